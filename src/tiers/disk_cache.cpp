@@ -24,6 +24,7 @@ constexpr std::int64_t kMaxSlackDivisor = 16;
 constexpr std::int64_t kMaxMovedBytes = 64 * kMiB;
 constexpr std::size_t kMovesInFlight = 8;
 
+constexpr Duration kReopenInterval = 1s;
 constexpr Duration kSaveInterval = 2s;
 constexpr Duration kSaveIntervalPerBlock = 50us;
 constexpr std::size_t kBlocksPerSaveStep = 4096;
@@ -71,6 +72,7 @@ struct DiskCache::State {
     for (const Extent& extent : extents) space.Free(extent);
   }
 
+  Task<Status> Open();
   void Adopt(ListedBlock listed);
   void Publish(const ChunkKey& chunk, CachedBlock block);
   bool Drop(ChunkKey chunk);
@@ -79,7 +81,7 @@ struct DiskCache::State {
   Task<bool> Store(ChunkKey chunk, Version version, Bytes block, Semaphore::Permit permit);
   Task<Status> Move(ChunkKey chunk);
   Task<bool> Resize(std::int64_t capacity_bytes);
-  Task<> KeepListing();
+  Task<> KeepFiles();
 
   Hooks hooks;
   CacheFiles files;
@@ -96,6 +98,19 @@ struct DiskCache::State {
   Semaphore resizing{1};
   Scope scope;
 };
+
+Task<Status> DiskCache::State::Open() {
+  const Semaphore::Permit turn = co_await resizing.Acquire();
+  space.SetLimit(limits.blocks_bytes);
+  const Status status = co_await files.Open([&](ListedBlock listed) { Adopt(std::move(listed)); });
+  if (!status.ok()) {
+    ++failures;
+    co_return status;
+  }
+  co_await files.SetLimits(limits);
+  open = true;
+  co_return Status();
+}
 
 void DiskCache::State::Adopt(ListedBlock listed) {
   if (Find(listed.chunk) != nullptr || !LiesWithin(listed.block, files.blocks_bytes())) return;
@@ -197,7 +212,7 @@ Task<bool> DiskCache::State::Resize(std::int64_t capacity_bytes) {
   const Semaphore::Permit turn = co_await resizing.Acquire();
   const std::int64_t old_limit = space.limit_bytes();
   limits = CacheFiles::LimitsFor(capacity_bytes);
-  space.SetLimit(open ? limits.blocks_bytes : 0);
+  space.SetLimit(limits.blocks_bytes);
   if (space.limit_bytes() < old_limit) {
     std::vector<ChunkKey> outside;
     std::size_t movable = 0;
@@ -223,7 +238,11 @@ Task<bool> DiskCache::State::Resize(std::int64_t capacity_bytes) {
   co_return true;
 }
 
-Task<> DiskCache::State::KeepListing() {
+Task<> DiskCache::State::KeepFiles() {
+  while (!open) {
+    co_await Sleep(kReopenInterval);
+    if ((co_await Open()).ok()) spdlog::info("the disk cache is open now");
+  }
   for (std::uint64_t saved = changes;;) {
     co_await Sleep(kSaveInterval + (std::ssize(entries) * kSaveIntervalPerBlock));
     if (std::exchange(saved, changes) == changes) continue;
@@ -248,19 +267,10 @@ DiskCache::DiskCache(Runtime& runtime, Disk& disk, std::int64_t capacity_bytes, 
 DiskCache::~DiskCache() = default;
 
 Task<> DiskCache::Recover() {
-  State& state = *state_;
-  state.space.SetLimit(state.limits.blocks_bytes);
-  const Status status =
-      co_await state.files.Open([&](ListedBlock listed) { state.Adopt(std::move(listed)); });
-  if (!status.ok()) {
-    spdlog::warn("running without a disk cache: {}", status.message());
-    ++state.failures;
-    state.space.SetLimit(0);
-    co_return;
+  if (const Status status = co_await state_->Open(); !status.ok()) {
+    spdlog::warn("running without a disk cache until it can be opened: {}", status.message());
   }
-  state.open = true;
-  co_await state.files.SetLimits(state.limits);
-  state.scope.Spawn(state.KeepListing());
+  state_->scope.Spawn(state_->KeepFiles());
 }
 
 std::optional<Version> DiskCache::VersionOf(const ChunkKey& chunk) const {
@@ -284,7 +294,7 @@ Task<Result<Bytes>> DiskCache::Get(ChunkKey chunk, Version version) {
 }
 
 Task<bool> DiskCache::Put(ChunkKey chunk, Version version, Bytes block) {
-  if (block.empty()) co_return false;
+  if (block.empty() || !state_->open) co_return false;
   Semaphore::Permit permit = co_await state_->writing.Acquire(CeilToSector(SizeOf(block)));
   co_return co_await state_->RunToEnd(
       state_->Store(chunk, version, std::move(block), std::move(permit)));

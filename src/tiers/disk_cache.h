@@ -28,6 +28,7 @@ class DiskCache {
   ~DiskCache();
 
   // Call once, first. Takes over the files of earlier runs, and finds most of their blocks again.
+  // If they cannot be opened, it holds nothing and keeps trying.
   Task<> Recover();
 
   std::optional<Version> VersionOf(const ChunkKey& chunk) const;

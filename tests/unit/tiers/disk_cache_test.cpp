@@ -153,6 +153,30 @@ TEST(DiskCache, FindsItsBlocksAfterARestart) {
   EXPECT_EQ(rig.right, before.size());
 }
 
+TEST(DiskCache, OpensByItselfOnceTheDiskWorksAgain) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Rig rig(seed, 2 * kMiB);
+    for (int step = 0; step < 30; ++step) ASSERT_TRUE(rig.Put(step, 60'000));
+    rig.world.RunFor(5s);
+    rig.Stop();
+    rig.disk.conditions.write_error_chance = 1;
+    rig.Restart(2 * kMiB);
+    EXPECT_FALSE(rig.Put(30, 60'000));
+    rig.world.Run(rig.cache->SetCapacity(kMiB));
+    rig.disk.conditions.write_error_chance = 0.7;  // So that either file may be the one to fail.
+    rig.world.RunFor(3s);
+    rig.disk.conditions = {};
+    rig.world.RunFor(3s);
+    rig.CheckAll();
+    EXPECT_GE(rig.right, 15U);
+    EXPECT_EQ(rig.wrong, 0U);
+    EXPECT_TRUE(rig.Put(30, 60'000));
+    rig.world.Run(rig.cache->SetCapacity(kMiB));
+    EXPECT_LE(rig.disk.used_bytes(), kMiB);
+  }
+}
+
 TEST(DiskCache, WorksOnAfterPowerLossDamageAndASmallerCapacity) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     SCOPED_TRACE(seed);
