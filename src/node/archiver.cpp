@@ -17,6 +17,8 @@ constexpr std::size_t kShardsAtOnce = 4;
 constexpr std::size_t kImagesAtOnce = 16;
 constexpr int kMaxTidyRounds = 16;
 constexpr int kMaxLogTries = 5;
+constexpr int kRecollectTimeouts = 30;
+constexpr Duration kMaxRecollectPause = 24h;
 
 }  // namespace
 
@@ -189,15 +191,27 @@ Task<Status> Archiver::Repair(ShardRoot root, std::function<Task<Status>(ShardUp
   co_return co_await LogRoot(root, through, *std::move(pointer));
 }
 
-// Later roots use only the recovery point's objects and newer ones.
+// Later roots use only the recovery point's objects and newer ones. A deposed owner's upload may
+// land after any collection, so each is repeated, at ever longer intervals.
 Task<> Archiver::CollectGarbage() {
+  struct Collected {
+    Version revision{};
+    MonotonicTime first;
+    MonotonicTime again;
+  };
+  std::map<ShardId, Collected> collected;
+  const Duration least_pause = kRecollectTimeouts * node_.options.failure_timeout;
   for (;;) {
-    co_await checkpoint_or_move_.Wait();
+    co_await checkpoint_or_move_.Wait(Now() + least_pause);
     for (std::size_t i = 0; i < recoverable_roots_.size(); ++i) {
       const ShardId shard = recoverable_roots_[i].shard;
-      if (!node_.Owns(shard) || collected_[shard] == recoverable_roots_[i].revision) continue;
-      const ShardRoot root = recoverable_roots_[i];
-      if ((co_await tiers_.index().CollectGarbage(root)).ok()) collected_[shard] = root.revision;
+      const Version revision = recoverable_roots_[i].revision;
+      if (!node_.Owns(shard) || revision == Version{}) continue;
+      Collected& last = collected[shard];
+      if (last.revision != revision) last = {revision, Now(), Now()};
+      if (Now() < last.again) continue;
+      if (!(co_await tiers_.index().CollectGarbage(recoverable_roots_[i])).ok()) continue;
+      last.again = Now() + std::min(least_pause + (Now() - last.first), kMaxRecollectPause);
     }
   }
 }

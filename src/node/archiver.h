@@ -44,7 +44,6 @@ class Archiver {
   std::int64_t pack_bytes_;
   Status trouble_;
   std::vector<ShardRoot> recoverable_roots_;
-  std::map<ShardId, Version> collected_;  // The revision at which each was last collected.
   Signal checkpoint_or_move_;
 };
 
