@@ -14,6 +14,8 @@ constexpr std::int64_t kRequestCostBytes = 64 * kKiB;  // So that tiny blocks ar
 constexpr int kRestTimeouts = 10;                      // Before each pass.
 constexpr std::size_t kPagesPerRepair = 64;
 constexpr int kPointChecksPerPeriod = 24;
+// Those beyond it are found again by a later pass.
+constexpr std::size_t kMaxLostChunks = 32'768;
 
 Duration TimeFor(std::int64_t bytes, double bytes_per_s) {
   return std::chrono::duration_cast<Duration>(
@@ -57,20 +59,17 @@ Task<> Scrubber::Run() {
   Scope scope;
   scope.Spawn(ScrubJournal());
   scope.Spawn(ScrubRecoveryPoint());
+  scope.Spawn(RecheckLosses());
   for (;;) {
     co_await Sleep(kRestTimeouts * node_.options.failure_timeout);
-    Status first;
     // From a random shard, so that restarts do not keep the last ones from ever being read.
     std::vector<ShardId> shards = node_.AllShards();
     std::ranges::rotate(shards, shards.begin() + static_cast<std::ptrdiff_t>(
                                                      node_.world.runtime.Random() % shards.size()));
     for (const ShardId shard : shards) {
-      for (const auto scrub : {&Scrubber::ScrubIndex, &Scrubber::ScrubImages}) {
-        const Status status = co_await (this->*scrub)(shard);
-        if (status.code() == Code::kDataLoss && first.ok()) trouble_ = first = status;
-      }
+      (void)co_await ScrubIndex(shard);
+      co_await ScrubImages(shard);
     }
-    trouble_ = first;
   }
 }
 
@@ -81,18 +80,23 @@ Duration Scrubber::ArchiveTimeFor(std::int64_t bytes) const {
 }
 
 Task<Status> Scrubber::ScrubIndex(ShardId shard) {
-  Status damage;
+  bool whole = true;
   for (IndexScrub scrub; !scrub.done() && node_.Owns(shard);) {
     const ShardRoot root = node_.RootOf(shard);
+    const IndexScrub before = scrub;
     const Result<std::int64_t> bytes = co_await tiers_.index().ScrubNext(root, scrub);
     if (!bytes.ok() && bytes.code() != Code::kDataLoss) co_return bytes.status();
-    if (!bytes.ok() && node_.RootOf(shard).revision == root.revision) damage = bytes.status();
+    if (!bytes.ok() && node_.RootOf(shard).revision == root.revision &&
+        std::exchange(whole, false)) {
+      lost_pages_[shard] = before;
+      trouble_ = bytes.status();
+    }
     if (scrub.damaged_count() >= (scrub.done() ? 1 : kPagesPerRepair)) {
       UPWELL_CO_TRY(co_await RenewPages(shard, scrub));
     }
     if (!root.pointer.empty()) co_await Sleep(ArchiveTimeFor(bytes.ok() ? *bytes : 0));
   }
-  co_return damage;
+  co_return Status();
 }
 
 Task<Status> Scrubber::RenewPages(ShardId shard, IndexScrub& scrub) {
@@ -110,26 +114,24 @@ Task<Status> Scrubber::RenewPages(ShardId shard, IndexScrub& scrub) {
   co_return Status();
 }
 
-Task<Status> Scrubber::ScrubImages(ShardId shard) {
-  Status damage;
+Task<> Scrubber::ScrubImages(ShardId shard) {
   for (ChunkKey after; node_.Owns(shard);) {
     const ShardRoot root = node_.RootOf(shard);
     const auto images = co_await tiers_.index().ImagesAfter(root, after);
-    if (!images.ok())
-      co_return node_.RootOf(shard).revision == root.revision ? images.status() : damage;
-    if (images->empty()) break;
+    if (!images.ok() || images->empty()) break;  // `ScrubIndex` reports a lost page.
     for (const ArchivedImage& image : *images) {
       // A new root may have moved it. Look again from here.
       if (node_.RootOf(shard).revision != root.revision && image.chunk != after) break;
       after = image.chunk;
       if (image.size_bytes == 0) continue;
       const Status status = co_await ScrubImage(root, image);
-      if (status.code() == Code::kDataLoss && node_.RootOf(shard).revision == root.revision)
-        damage = status;
+      if (status.code() == Code::kDataLoss && node_.RootOf(shard).revision == root.revision) {
+        if (lost_chunks_.size() < kMaxLostChunks) lost_chunks_.emplace(shard, image.chunk);
+        trouble_ = status;
+      }
       co_await Sleep(ArchiveTimeFor(image.size_bytes));
     }
   }
-  co_return damage;
 }
 
 Task<Status> Scrubber::ScrubImage(const ShardRoot& root, const ArchivedImage& image) {
@@ -150,6 +152,46 @@ Task<Status> Scrubber::ScrubImage(const ShardRoot& root, const ArchivedImage& im
   UPWELL_CO_TRY(co_await archiver_.Repair(
       root, [&](ShardUpdate& update) { return update.Add(image.chunk, image.version, *cached); }));
   ++node_.counters["repaired_images"];
+  co_return Status();
+}
+
+// One loss that remains is enough for the report, so a round mostly costs one request.
+Task<> Scrubber::RecheckLosses() {
+  for (;;) {
+    co_await Sleep(kRestTimeouts * node_.options.failure_timeout);
+    Status status;
+    while (status.ok() && !lost_pages_.empty()) {
+      const auto lost = lost_pages_.begin();
+      status = co_await RecheckIndex(lost->first, lost->second);
+      if (status.ok()) lost_pages_.erase(lost);
+    }
+    while (status.ok() && !lost_chunks_.empty()) {
+      const auto lost = lost_chunks_.begin();
+      status = co_await RecheckChunk(lost->first, lost->second);
+      if (status.ok()) lost_chunks_.erase(lost);
+    }
+    if (status.code() == Code::kDataLoss || (lost_pages_.empty() && lost_chunks_.empty())) {
+      trouble_ = status;
+    }
+  }
+}
+
+// Moves `from` on to the next page that is lost.
+Task<Status> Scrubber::RecheckIndex(ShardId shard, IndexScrub& from) {
+  for (IndexScrub scrub = from; !scrub.done() && node_.Owns(shard); from = scrub) {
+    UPWELL_CO_TRY(co_await tiers_.index().ScrubNext(node_.RootOf(shard), scrub));
+  }
+  co_return Status();
+}
+
+Task<Status> Scrubber::RecheckChunk(ShardId shard, ChunkKey chunk) {
+  if (!node_.Owns(shard)) co_return Status();
+  const ShardRoot root = node_.RootOf(shard);
+  const auto images = co_await tiers_.index().Find(root, chunk);
+  UPWELL_CO_TRY(images);
+  for (const ArchivedImage& image : *images) {
+    if (image.size_bytes > 0) UPWELL_CO_TRY(co_await ScrubImage(root, image));
+  }
   co_return Status();
 }
 

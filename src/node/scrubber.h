@@ -1,6 +1,9 @@
 // Reads stored data slowly, to find damage while there is still a second copy.
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "node/archiver.h"
 
 namespace upwell {
@@ -14,7 +17,8 @@ class Scrubber {
 
   Task<> Run();
 
-  // Names something in the archive that is damaged and has no other copy, if the last pass met one.
+  // Names something in the archive that is damaged and has no other copy. Once that is
+  // restored, rewritten or dropped, it is cleared within seconds.
   const Status& trouble() const { return trouble_.ok() ? point_trouble_ : trouble_; }
 
  private:
@@ -22,8 +26,11 @@ class Scrubber {
   Task<> ScrubRecoveryPoint();
   Task<Status> ScrubIndex(ShardId shard);
   Task<Status> RenewPages(ShardId shard, IndexScrub& scrub);
-  Task<Status> ScrubImages(ShardId shard);
+  Task<> ScrubImages(ShardId shard);
   Task<Status> ScrubImage(const ShardRoot& root, const ArchivedImage& image);
+  Task<> RecheckLosses();
+  Task<Status> RecheckIndex(ShardId shard, IndexScrub& from);
+  Task<Status> RecheckChunk(ShardId shard, ChunkKey chunk);
 
   Duration ArchiveTimeFor(std::int64_t bytes) const;
 
@@ -31,6 +38,8 @@ class Scrubber {
   TierManager& tiers_;
   PieceStore& pieces_;
   Archiver& archiver_;
+  std::map<ShardId, IndexScrub> lost_pages_;  // Where a scrub meets the shard's first.
+  std::set<std::pair<ShardId, ChunkKey>> lost_chunks_;
   Status trouble_;
   Status point_trouble_;
 };

@@ -1,6 +1,8 @@
-// What the scrub mends in the archive of a cluster that takes no writes.
+// What the scrub mends and reports, and what is collected, in the archive of a cluster that takes
+// no writes.
 #include <gtest/gtest.h>
 
+#include "client/admin.h"
 #include "node/archive_names.h"
 #include "node/recovery_points.h"
 #include "scenarios/scenario.h"
@@ -44,6 +46,82 @@ TEST(Scrub, StoresLostCopiesOfIndexPagesAndOfTheRecoveryPointAgain) {
     IndexScrub scrub;
     while (!scrub.done()) ASSERT_TRUE(world.Run(index.ScrubNext(root, scrub)).ok());
     EXPECT_EQ(scrub.damaged_count(), 0U) << shard;
+  }
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
+bool ReportsDamage(Scenario& scenario) {
+  const ClusterStatus status = *scenario.world.Run(GetStatus(scenario.testbed.client));
+  return std::ranges::any_of(status.nodes, [](const NodeStatus& node) {
+    return std::ranges::any_of(node.problems, [](const std::string& problem) {
+      return problem.starts_with("the archive is damaged");
+    });
+  });
+}
+
+enum class Loss : std::uint8_t { kImagesRestored, kImagesRewritten, kIndexRestored };
+
+class ScrubReport : public testing::TestWithParam<Loss> {};
+
+// A pass takes over an hour here.
+TEST_P(ScrubReport, LastsAsLongAsTheDamage) {
+  NodeOptions options = Scenario::Nodes(3);
+  options.scrub_period = 3h;
+  Scenario scenario(options);
+  World& world = scenario.world;
+  SimArchive& archive = scenario.cluster.archive;
+  world.Run(scenario.testbed.Flush());
+  ASSERT_TRUE(world.Run(Evict(scenario.testbed.client, /*disk=*/true)).ok());
+  const auto sound = archive.objects;
+  const RecoveryPoints points = *world.Run(RecoveryPoints::List(archive));
+  const LogState point = *world.Run(points.NewestSound(0))->state;
+  const ShardRoot root{ShardId{0}, {}, point.shards[0].root};
+  if (GetParam() == Loss::kIndexRestored) {
+    const PageRef top = DecodePointer(root.pointer)->images;
+    for (const BlockPlace place : {top.place, top.twin}) {
+      archive.objects.at(ObjectName(root.shard, place.object))[place.offset] ^= 1;
+    }
+    // The owner would store the page again from its memory.
+    for (Machine& machine : scenario.cluster.machines) scenario.cluster.PowerOff(machine, 1ms);
+    world.RunFor(8s);
+  } else {
+    Counters counters;
+    ArchiveIndex index(world.runtime(), archive, kMiB, counters);
+    const std::vector<ArchivedImage> images = *world.Run(index.ImagesAfter(root, {}));
+    for (const ArchivedImage& image : images) archive.objects.at(image.object)[image.offset] ^= 1;
+  }
+  for (const Duration began = world.now(); !ReportsDamage(scenario); world.RunFor(5s)) {
+    ASSERT_LT(world.now() - began, 1h);
+  }
+  world.RunFor(25s);
+  EXPECT_TRUE(ReportsDamage(scenario));
+
+  if (GetParam() == Loss::kImagesRewritten) {
+    User& user = scenario.AddUser("user");
+    ASSERT_TRUE(scenario.Await(scenario.Write(user, scenario.array.Slab(0, 2))).ok());
+    world.Run(scenario.testbed.Flush());
+  } else {
+    archive.objects = sound;
+  }
+  world.RunFor(11s);
+  EXPECT_FALSE(ReportsDamage(scenario));
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Losses, ScrubReport,
+                         testing::Values(Loss::kImagesRestored, Loss::kImagesRewritten,
+                                         Loss::kIndexRestored));
+
+TEST(Garbage, ADeposedOwnersUploadGoesHoweverLateItLands) {
+  Scenario scenario(Scenario::Nodes(3));
+  scenario.world.Run(scenario.testbed.Flush());
+  auto& objects = scenario.cluster.archive.objects;
+  const std::string orphan = ObjectName(ShardId{0}, {.revision = Version{}, .nonce = 1});
+  for (const Duration lateness : {Duration(5s), Duration(100s)}) {
+    scenario.world.RunFor(lateness);
+    objects[orphan] = "a pack";
+    scenario.world.RunFor(lateness + 90s);
+    EXPECT_FALSE(objects.contains(orphan));
   }
   EXPECT_EQ(scenario.Finish(), "");
 }
