@@ -21,6 +21,9 @@ class Upwell(Store):
         command.upwell("flush", "--cluster", self.address)
         tier = {"archive": "disk", "disk": "memory"}[self.header["start_tier"]]
         command.upwell("evict", "--tier", tier, "--cluster", self.address)
+        if tier == "memory":  # A load that outruns write-back leaves the cache little of the disk.
+            steps = f"--time=:{self.header['preloaded_steps']}"
+            command.upwell("warm", "array", steps, "--tier=disk", "--cluster", self.address)
 
     def connect(self, processes: int) -> None:
         import upwell
