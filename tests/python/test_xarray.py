@@ -1,6 +1,8 @@
 """Datasets through xarray and dask."""
 
 import pickle
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import dask.array as da
@@ -29,6 +31,15 @@ def sample(start="2020-01-01", steps=4, freq="D", **calendar):
 
 def stored(url, **options):
     return xr.open_dataset(url, engine="upwell", **options)
+
+
+@pytest.mark.parametrize("leaf", ["run", "run.nc", "run.zarr"])
+@pytest.mark.parametrize("opener", ["open_dataset", "open_datatree"])
+def test_a_fresh_process_guesses_the_engine_from_the_url(url, leaf, opener):
+    upwell.to_upwell(sample(), f"{url}/{leaf}")
+    script = f"import sys, xarray; print(xarray.{opener}(sys.argv[1]).attrs['title'])"
+    command = [sys.executable, "-c", script, f"{url}/{leaf}"]
+    assert subprocess.run(command, capture_output=True, text=True).stdout == "a run\n"
 
 
 def failing(dataset):

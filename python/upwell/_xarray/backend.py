@@ -6,7 +6,15 @@ from typing import Any
 
 import numpy as np
 import xarray as xr
-from xarray.backends import AbstractDataStore, BackendEntrypoint, StoreBackendEntrypoint, api
+from xarray.backends import (
+    AbstractDataStore,
+    BackendEntrypoint,
+    H5netcdfBackendEntrypoint,
+    NetCDF4BackendEntrypoint,
+    ScipyBackendEntrypoint,
+    StoreBackendEntrypoint,
+    api,
+)
 from xarray.core.indexing import LazilyIndexedArray
 
 from upwell import _attributes
@@ -33,6 +41,16 @@ def _mtime(filename_or_obj: Any) -> Any:
 # xarray names dask's tasks after the path and its time of change, which it cannot tell for a URL.
 # Dask would then answer a new opening with the cells of an old one. A backend has no other say.
 api._get_mtime = _mtime
+
+
+def _withhold_urls(backend: Any) -> None:
+    guess = backend.guess_can_open
+    backend.guess_can_open = lambda self, source: not _is_url(source) and guess(self, source)
+
+
+# xarray loads every backend before it guesses, but asks these first, and they claim any URL.
+for _backend in (NetCDF4BackendEntrypoint, H5netcdfBackendEntrypoint, ScipyBackendEntrypoint):
+    _withhold_urls(_backend)
 
 
 class _Store(AbstractDataStore):
