@@ -82,4 +82,3 @@ Each of these was narrowed after it failed, so each marks a limit of the product
 | The same | A disk that takes up to 2 s an operation is under the threshold for expulsion, and one lone stuck read is never noticed. | Mild runs hang the disk for 5 s or more, and reads get 3 s meanwhile. |
 | The same | Operations that met two faults in a row. | Faults are 3 s apart. |
 | No disk over its cap | Journals set aside by a recovery; cache files on a disk that fails changes; caps with no room for two journal segments. | Waived in the first two cases. The third gets two segments of slack. |
-| No node reports a problem in the end | A scrub that read garbled bytes says so until its next pass. | Excused in runs that garble. |

@@ -1,6 +1,7 @@
 // What every part of a node needs to know.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "base/counters.h"
@@ -24,6 +25,7 @@ struct NodeContext {
   Signal applied = {};  // After each batch.
   MemberId self{};      // Nobody until it has registered.
   Future<Result<NodeExit>> exit = {};
+  std::map<ChunkKey, Status> losses = {};  // A few of the chunks that it could not build.
 
   const LogState& state() const { return log.state(); }
   bool InGoodStanding() const { return state().InGoodStanding(self); }

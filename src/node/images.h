@@ -1,24 +1,16 @@
-// Builds a chunk's image at a version, from the nearest base and the pieces after it.
+// Gives a chunk's image at a version: from memory, or built once for all who wait for it.
 #pragma once
 
+#include <map>
 #include <optional>
-#include <tuple>
 
-#include "node/dirty_chunks.h"
 #include "node/follower.h"
-#include "node/peer_pieces.h"
+#include "node/salvager.h"
 
 namespace upwell {
 
-// Which state of a chunk to look at. This node must have applied the log that far.
-struct Moment {
-  Version at{};
-  bool pinned = false;  // A snapshot holds this version, so the archive keeps its images.
-};
-
-// Calls fail with kStale if this node has no seat in the chunk's shard, or no longer has that
-// version. A caller that waited must check afterwards that the chunk was not dropped meanwhile, nor
-// its snapshot released: the archive may by then have forgotten it.
+// A call gives the chunk as it was at the moment, whatever is logged while it waits, or fails.
+// kStale means that this node has no seat in the chunk's shard, or no longer has that state.
 class Images {
  public:
   using Loaded = TierManager::Loaded;
@@ -47,27 +39,27 @@ class Images {
   // See `Prefetcher::Loader`.
   Task<std::optional<Tier>> Prefetch(upwell::Prefetch prefetch);
 
+  // The block to archive in place of an unarchived image whose `Load` failed with `IsLoss`. See
+  // `Salvager::Encode`.
+  Task<Result<Bytes>> EncodeRemnant(LayoutPtr layout, ChunkKey chunk, Version version);
+
  private:
+  Result<Recipe> Choose(const LayoutPtr& layout, const ChunkKey& chunk, Moment moment) const;
   Task<Result<Loaded>> Build(LayoutPtr layout, ChunkKey chunk, Moment moment,
                              std::optional<MemoryUse> use);
-  Task<Result<Loaded>> BuildOnce(const LayoutPtr& layout, const ChunkKey& chunk, Moment& moment);
-  Task<Result<ArchivedImage>> FindArchived(ShardId shard, ChunkKey chunk, Moment& moment);
-  Task<Status> Overlay(const LayoutPtr& layout, const ChunkKey& chunk,
-                       std::span<const DirtyPiece> pieces, Loaded& loaded);
-  Task<Result<std::vector<PeerPieces::Wanted>>> Gather(ShardId shard, const ChunkKey& chunk,
-                                                       std::span<const DirtyPiece> pieces);
+  Task<Result<Assembler::Built>> BuildAroundLoss(const Recipe& recipe);
   Task<bool> RootMovedOn(ShardId shard, Version revision);
+  Task<> ReportUntilMended(LayoutPtr layout, ChunkKey chunk);
 
   NodeContext& node_;
   Follower& follower_;
   TierManager& tiers_;
-  PieceStore& pieces_;
-  PeerPieces& peers_;
   DirtyChunks& dirty_;
-  SingleFlight<std::tuple<ChunkKey, Version, bool>, Result<Loaded>> builds_;
-  std::int64_t& loaded_bytes_;
+  Assembler assembler_;
+  Salvager salvager_;
+  SingleFlight<std::pair<ChunkKey, Version>, Result<Loaded>> builds_;
   std::int64_t& prefetch_bytes_;
-  std::int64_t& disk_read_bytes_;
+  Scope reports_;
 };
 
 }  // namespace upwell

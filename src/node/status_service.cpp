@@ -40,6 +40,7 @@ void StatusService::AddProblems(pb::StatusResponse& status) const {
   report("its disk has failed", pieces_.journal().health());
   report("write-back fails", archiver_.trouble());
   report("the archive is damaged", scrubber_.trouble());
+  for (const auto& [chunk, loss] : node_.losses) report("a chunk cannot be read", loss);
 }
 
 }  // namespace upwell

@@ -21,6 +21,7 @@ if(UPWELL_SABOTAGE)
   foreach(
     bug IN
     ITEMS acknowledge-one-copy
+          cache-overtaken-image
           forget-decided-ids
           forget-snapshots
           ignore-intents
@@ -31,6 +32,7 @@ if(UPWELL_SABOTAGE)
           serve-stale-cache
           skip-barrier
           skip-missing-piece
+          skip-recheck
           skip-second-round
           skip-settle
           skip-sync

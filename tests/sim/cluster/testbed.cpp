@@ -95,17 +95,13 @@ bool Testbed::IsWhole(const ClusterStatus& status) {
                   status.shards_with_one_copy, status.shards_with_no_copy, status.shards_moving);
   bool whole = status.shards > 0 && status.shards_with_one_copy == 0 &&
                status.shards_with_no_copy == 0 && status.shards_moving == 0;
-  // A scrub that was given garbled bytes rightly says so, until its next pass.
-  const auto is_excused = [this](const std::string& problem) {
-    return witness.data_may_seem_lost && problem.starts_with("the archive is damaged");
-  };
   for (const Machine& machine : cluster.machines) {
     if (machine.drained) continue;
     const NodeStatus* node = NewestAt(status.nodes, machine.address, &NodeStatus::address);
     if (node == nullptr) {
       last_news_ += fmt::format("; {} is not listed", machine.host);
     } else if (!machine.running() || machine.stop.ready() || node->pid != machine.runs ||
-               node->state != "up" || !std::ranges::all_of(node->problems, is_excused)) {
+               node->state != "up" || !node->problems.empty()) {
       last_news_ += fmt::format("; run {} of {} is {} {}{}", node->pid, machine.host, node->state,
                                 node->problems, machine.stop.ready() ? " and stopping" : "");
     } else {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/admin.h"
 #include "client/snapshots.h"
 #include "client/write.h"
 
@@ -33,6 +34,10 @@ Workload::Workload(Testbed& testbed, Severity severity)
         &Workload::UseSnapshot, &Workload::UseLastingSnapshot, &Workload::UseScratchArray}) {
     actions_.insert(actions_.end(), dice_.OneOf({0, 1, 3}), rare);
   }
+  if (severity != Severity::kMild && dice_.Chance(0.4)) {
+    actions_.insert(actions_.end(), dice_.OneOf({2, 8}), &Workload::OvertakeLoads);
+    testbed.cluster.archive.stall_chance = dice_.OneOf({0.05, 0.2});
+  }
   processes_.resize(dice_.Between(2, 4));
   for (std::size_t i = 0; i < processes_.size(); ++i) Restart(i);
   tasks_.Spawn(KeepBursting());
@@ -40,6 +45,7 @@ Workload::Workload(Testbed& testbed, Severity severity)
 
 Workload::~Workload() {
   for (Process* process : processes_) process->Kill();
+  testbed_.cluster.archive.stall_chance = 0;
 }
 
 void Workload::Restart(std::size_t index) {
@@ -209,14 +215,70 @@ Task<> Workload::UseLastingSnapshot(Session& session) {
   }
 }
 
+// Cold reads of one cell, now and in two snapshots, while the log moves past their loads: the chunk
+// is overwritten or dropped, a snapshot ends, and a new root forgets what they were after.
+Task<> Workload::OvertakeLoads(Session& session) {
+  Client& client = session.client;
+  ArrayModel& array = NewScratchArray(session);
+  if (!(co_await Commit(client, {.edits = {edit::CreateArray{array.spec}}})).ok()) co_return;
+  const Result<Handle> present = co_await witness_.Open(client, array);
+  if (!present.ok()) co_return;
+  const Box cell{{1, 2}, {0, 1}};
+  const Transaction remove{.edits = {edit::Remove{array.spec.name}}};
+  std::vector handles{*present};
+  std::vector<SnapshotInfo> snapshots;
+  for (int i = 0; i < 2; ++i) {
+    if (i == 0 || dice_.Chance(0.5)) (void)co_await witness_.Write(client, {{&array, cell}});
+    const Result<TakenSnapshot> snapshot = co_await witness_.Snapshot(client);
+    if (!snapshot.ok()) continue;
+    snapshots.push_back(snapshot->info);
+    if (const auto past = co_await witness_.Open(client, array, *snapshot); past.ok())
+      handles.push_back(*past);
+  }
+  if (dice_.Chance(0.5)) (void)co_await witness_.Write(client, {{&array, cell}});
+  co_await FlushBriefly(client);
+  (void)co_await Evict(client, true);
+
+  const auto read = [&](Duration delay) -> Task<> {
+    co_await Sleep(delay);
+    (void)co_await witness_.Read(client, dice_.Pick(handles), {cell});
+  };
+  Scope reads;
+  for (int i = 0; i < 6; ++i) reads.Spawn(read(dice_.Between({0s, i < 4 ? 5ms : 1500ms})));
+  co_await Sleep(dice_.Between({0s, 10ms}));
+  if (!snapshots.empty() && dice_.Chance(0.7))
+    (void)co_await ReleaseSnapshot(client, dice_.Pick(snapshots));
+  if (dice_.Chance(0.6)) (void)co_await witness_.Write(client, {{&array, cell}});
+  if (dice_.Chance(0.4)) (void)co_await witness_.Drop(client, array, 1);
+  co_await FlushBriefly(client);
+  co_await reads.Join();
+  for (const Handle& handle : handles) (void)co_await witness_.Read(client, handle, {cell});
+  for (const SnapshotInfo& snapshot : snapshots) (void)co_await ReleaseSnapshot(client, snapshot);
+  (void)co_await Commit(client, remove);
+}
+
+Task<> Workload::FlushBriefly(Client& client) {
+  pb::AdminRequest request;
+  request.set_flush(true);
+  for (int tries = 0; tries < 40; ++tries, co_await Sleep(25ms)) {
+    const Result<AdminProgress> progress = co_await Administer(client, request);
+    if (!progress.ok() || progress->done) break;
+  }
+}
+
+ArrayModel& Workload::NewScratchArray(Session& session) {
+  std::string name = std::exchange(session.free_name, {});
+  if (name.empty()) name = fmt::format("scratch-{}", ++names_made_);
+  return witness_.AddScratchArray(
+      {.name = name, .shape = {2, 5}, .chunks = {1, 3}, .dims = {name + "-t", name + "-x"}}, 64);
+}
+
 // An array's whole life. It grows within its edge chunks, lives on in a snapshot when it is
 // removed, and passes its name to the next one.
 Task<> Workload::UseScratchArray(Session& session) {
   Client& client = session.client;
-  std::string name = std::exchange(session.free_name, {});
-  if (name.empty()) name = fmt::format("scratch-{}", ++names_made_);
-  ArrayModel& array = witness_.AddScratchArray(
-      {.name = name, .shape = {2, 5}, .chunks = {1, 3}, .dims = {name + "-t", name + "-x"}}, 64);
+  ArrayModel& array = NewScratchArray(session);
+  const std::string name = array.spec.name;
   ArraySpec narrow = array.spec;
   narrow.shape[1] = dice_.Between(1, 4);
   const Transaction create{.edits = {edit::CreateArray{narrow}}};

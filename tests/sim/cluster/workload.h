@@ -49,7 +49,10 @@ class Workload {
   Task<> UseSnapshot(Session& session);
   Task<> UseLastingSnapshot(Session& session);
   Task<> UseScratchArray(Session& session);
+  Task<> OvertakeLoads(Session& session);
 
+  static Task<> FlushBriefly(Client& client);
+  ArrayModel& NewScratchArray(Session& session);
   Task<> Browse(Client& client, ArrayModel& array, TakenSnapshot snapshot);
   Task<> SweepThrough(Client& client, Handle handle);
   Box RandomBox(const ArrayModel& array);

@@ -5,6 +5,8 @@
 namespace upwell::sim {
 namespace {
 
+constexpr DurationRange kStall{50ms, 1500ms};
+
 Status ReadOnly() { return Error(Code::kIoError, "the simulated archive is read-only"); }
 
 }  // namespace
@@ -26,7 +28,8 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
 }
 
 Task<Result<Bytes>> SimArchive::Get(std::string name, std::int64_t offset, std::int64_t size) {
-  return Call([this, name, offset, size]() -> Result<Bytes> {
+  if (dice().Chance(stall_chance)) co_await Sleep(dice().Between(kStall));
+  co_return co_await Call([this, name, offset, size]() -> Result<Bytes> {
     const auto object = objects.find(name);
     if (object == objects.end()) return Error(Code::kNotFound, "the archive has no {}", name);
     const std::string_view whole = object->second;

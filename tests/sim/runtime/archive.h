@@ -26,6 +26,7 @@ class SimArchive final : public Archive, public Service {
   bool full = false;
   bool read_only = false;
   double garble_chance = 0;  // That one `Get` gives a flipped bit.
+  double stall_chance = 0;   // That a read waits for long before it looks.
 
   std::int64_t puts = 0;
   std::int64_t gets = 0;
