@@ -1,11 +1,12 @@
 // The arrays, groups and snapshots that exist.
 #pragma once
 
-#include <map>
 #include <memory>
 #include <string>
+#include <tuple>
 
 #include "base/ids.h"
+#include "base/persistent_map.h"
 #include "base/range_set.h"
 #include "grid/layout.h"
 #include "upwell/array_spec.h"
@@ -45,18 +46,40 @@ struct ArrayEntry {
 
 struct SnapshotEntry;
 
-struct Catalog {
-  std::map<ArrayId, std::shared_ptr<const ArrayEntry>> arrays;
-  std::map<std::string, ArrayId> names;
-  std::map<std::string, std::shared_ptr<const Attributes>> groups;
-  std::map<std::string, std::shared_ptr<const SnapshotEntry>> snapshots;
+// A copy takes constant time, and an edit of it logarithmic time. Edit it only through its methods.
+class Catalog {
+ public:
+  PersistentMap<ArrayId, std::shared_ptr<const ArrayEntry>> arrays;
+  PersistentMap<std::string, ArrayId> names;
+  PersistentMap<std::string, std::shared_ptr<const Attributes>> groups;
+  PersistentMap<std::string, std::shared_ptr<const SnapshotEntry>> snapshots;
 
   // Null if there is none.
   std::shared_ptr<const ArrayEntry> Find(ArrayId id) const;
+
+  // Each replaces what had that id or name. A null group or snapshot only removes it.
   void Put(std::shared_ptr<const ArrayEntry> entry);
+  void PutGroup(const std::string& name, std::shared_ptr<const Attributes> attributes);
+  void PutSnapshot(const std::string& name, std::shared_ptr<const SnapshotEntry> snapshot);
+  void Remove(ArrayId id);
 
   // The array or group of that name and all below it, without snapshots. "" gives everything.
   Catalog Below(const std::string& name) const;
+
+  // What counts against `kMaxCatalogBytes`: its arrays and groups, and apart its snapshots.
+  std::int64_t charge_bytes() const { return charge_bytes_; }
+  std::int64_t snapshot_bytes(bool lasting) const { return snapshot_bytes_[lasting ? 1 : 0]; }
+
+  // Requires one of its arrays. Whether another in its group gives a dimension another length.
+  bool DisagreesWithGroup(const ArraySpec& spec) const;
+
+ private:
+  void CountDims(const ArraySpec& spec, std::int64_t change);
+
+  std::int64_t charge_bytes_ = 0;
+  std::array<std::int64_t, 2> snapshot_bytes_{};
+  // By group, dimension and length: how many arrays share it.
+  PersistentMap<std::tuple<std::string, std::string, std::int64_t>, std::int64_t> dim_lengths_;
 };
 
 // Keeps some arrays readable as they were at one version.

@@ -1,5 +1,7 @@
 #include "log/catalog_rules.h"
 
+#include <map>
+
 #include "base/limits.h"
 #include "base/status.h"
 
@@ -14,16 +16,12 @@ std::int64_t AttributeBytes(const Attributes& attributes) {
   return bytes;
 }
 
-std::int64_t SnapshotBytes(const Catalog& catalog, bool lasting) {
-  std::int64_t bytes = 0;
-  for (const auto& [name, snapshot] : catalog.snapshots) {
-    if (snapshot->lasting != lasting) continue;
-    bytes += kEntryOverheadBytes + std::ssize(name) + ChargeFor(snapshot->catalog);
-  }
-  return bytes;
-}
-
 }  // namespace
+
+std::string ParentOf(const std::string& name) {
+  const std::size_t slash = name.rfind('/');
+  return slash == std::string::npos ? "" : name.substr(0, slash);
+}
 
 std::int64_t ChargeFor(const ArrayEntry& array) {
   const ArraySpec& spec = array.spec;
@@ -38,15 +36,12 @@ std::int64_t ChargeFor(const std::string& group, const Attributes& attributes) {
   return kEntryOverheadBytes + std::ssize(group) + AttributeBytes(attributes);
 }
 
-std::int64_t ChargeFor(const Catalog& catalog) {
-  std::int64_t bytes = 0;
-  for (const auto& [id, array] : catalog.arrays) bytes += ChargeFor(*array);
-  for (const auto& [name, attributes] : catalog.groups) bytes += ChargeFor(name, *attributes);
-  return bytes;
+std::int64_t ChargeFor(const std::string& name, const SnapshotEntry& snapshot) {
+  return kEntryOverheadBytes + std::ssize(name) + snapshot.catalog.charge_bytes();
 }
 
 Status CheckLastingSize(const Catalog& catalog, std::int64_t grace_bytes) {
-  if (ChargeFor(catalog) + SnapshotBytes(catalog, true) <= kMaxCatalogBytes + grace_bytes)
+  if (catalog.charge_bytes() + catalog.snapshot_bytes(true) <= kMaxCatalogBytes + grace_bytes)
     return {};
   return Error(Code::kLimitExceeded,
                "names and attributes would pass {} MiB in all; delete arrays or snapshots",
@@ -54,23 +49,31 @@ Status CheckLastingSize(const Catalog& catalog, std::int64_t grace_bytes) {
 }
 
 Status CheckPassingSize(const Catalog& catalog) {
-  if (SnapshotBytes(catalog, false) <= kMaxCatalogBytes) return {};
+  if (catalog.snapshot_bytes(false) <= kMaxCatalogBytes) return {};
   return Error(Code::kLimitExceeded,
                "open snapshots would hold {} MiB of names and attributes; close some, or share one",
                kMaxCatalogBytes / kMiB);
 }
 
-Status CheckSharedDims(const Catalog& catalog, const std::string& group) {
-  if (group.empty()) return {};
-  const std::string prefix = group + "/";
+std::vector<std::size_t> SharedDimsOf(const ArraySpec& spec) {
+  std::vector<std::size_t> shared;
+  if (spec.scalar || spec.name.find('/') == std::string::npos) return shared;
+  for (std::size_t dim = 0; dim < spec.dims.size(); ++dim) {
+    if (spec.dims[dim] != fmt::format("dim_{}", dim)) shared.push_back(dim);
+  }
+  return shared;
+}
+
+// Only a refusal walks the group, to name two arrays that disagree.
+Status CheckSharedDims(const Catalog& catalog, const ArraySpec& changed) {
+  if (!catalog.DisagreesWithGroup(changed)) return {};
+  const std::string prefix = ParentOf(changed.name) + "/";
   std::map<std::string_view, std::pair<std::int64_t, std::string_view>> seen;
   for (auto named = catalog.names.lower_bound(prefix);
        named != catalog.names.end() && named->first.starts_with(prefix); ++named) {
     if (named->first.find('/', prefix.size()) != std::string::npos) continue;
     const ArraySpec& spec = catalog.arrays.at(named->second)->spec;
-    if (spec.scalar) continue;
-    for (std::size_t dim = 0; dim < spec.dims.size(); ++dim) {
-      if (spec.dims[dim] == fmt::format("dim_{}", dim)) continue;  // Nobody named it.
+    for (const std::size_t dim : SharedDimsOf(spec)) {
       const auto [length, holder] =
           seen.try_emplace(spec.dims[dim], spec.shape[dim], spec.name).first->second;
       if (length != spec.shape[dim]) {

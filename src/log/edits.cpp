@@ -19,11 +19,6 @@ constexpr std::int64_t kMaxCopiedBytes = 4 * kMaxCatalogBytes;
 // A drop may add a run of steps, and must work in a full catalog too.
 constexpr std::int64_t kDropGraceBytes = kMiB;
 
-std::string ParentOf(const std::string& name) {
-  const std::size_t slash = name.rfind('/');
-  return slash == std::string::npos ? "" : name.substr(0, slash);
-}
-
 // The name is a client's, and the refusal is kept until the horizon passes it.
 Status NoSuch(std::string_view what, const std::string& name) {
   return Error(Code::kNotFound, "there is no {} '{:.{}}'", what, name, kMaxNameBytes);
@@ -56,7 +51,9 @@ class Editor {
     if (adds_passing_snapshot_) UPWELL_TRY(CheckPassingSize(catalog_));
     if (may_grow_ || drops_)
       UPWELL_TRY(CheckLastingSize(catalog_, may_grow_ ? 0 : kDropGraceBytes));
-    for (const std::string& group : reshaped_groups_) UPWELL_TRY(CheckSharedDims(catalog_, group));
+    for (const ArrayId id : edited_arrays_) {
+      if (const auto array = catalog_.Find(id)) UPWELL_TRY(CheckSharedDims(catalog_, array->spec));
+    }
     return std::move(result_);
   }
 
@@ -95,12 +92,13 @@ class Editor {
 
   void Put(std::shared_ptr<const ArrayEntry> array) {
     copied_bytes_ += ChargeFor(*array);
+    edited_arrays_.insert(array->id());
     catalog_.Put(std::move(array));
   }
 
   void PutGroup(const std::string& name, Attributes attributes) {
     copied_bytes_ += ChargeFor(name, attributes);
-    catalog_.groups[name] = std::make_shared<const Attributes>(std::move(attributes));
+    catalog_.PutGroup(name, std::make_shared<const Attributes>(std::move(attributes)));
   }
 
   // Checks that the name is free, and creates the groups above it.
@@ -134,7 +132,6 @@ class Editor {
     auto entry = Decode(encoded);
     UPWELL_TRY(entry);
     UPWELL_TRY(Claim(entry->spec.name));
-    reshaped_groups_.insert(ParentOf(entry->spec.name));
     Put(std::make_shared<const ArrayEntry>(*std::move(entry)));
     return {};
   }
@@ -143,11 +140,8 @@ class Editor {
     UPWELL_TRY(CheckName(name));
     Catalog part = catalog_.Below(name);
     if (part.arrays.empty() && part.groups.empty()) return NoSuch("array or group", name);
-    for (const auto& [array_name, id] : part.names) {
-      catalog_.names.erase(array_name);
-      catalog_.arrays.erase(id);
-    }
-    for (const auto& [group, attributes] : part.groups) catalog_.groups.erase(group);
+    for (const auto& [id, array] : part.arrays) catalog_.Remove(id);
+    for (const auto& [group, attributes] : part.groups) catalog_.PutGroup(group, nullptr);
     return part;
   }
 
@@ -163,7 +157,6 @@ class Editor {
       UPWELL_TRY(Claim(moved->spec.name));
       Put(std::move(moved));
     }
-    reshaped_groups_.insert(ParentOf(to));
     return {};
   }
 
@@ -213,7 +206,6 @@ class Editor {
         spec.shape[dim] = extent;
         array.shape_version = state_.version;
       }
-      reshaped_groups_.insert(ParentOf(spec.name));
       return CheckSpec(spec);
     });
   }
@@ -245,9 +237,9 @@ class Editor {
       return NoSuch("group", target);
     }
     Catalog held = catalog_.Below(target);
-    copied_bytes_ += ChargeFor(held);
-    catalog_.snapshots[edit.name()] = std::make_shared<const SnapshotEntry>(
-        SnapshotEntry{state_.version, edit.lasting(), std::move(held)});
+    copied_bytes_ += held.charge_bytes();
+    catalog_.PutSnapshot(edit.name(), std::make_shared<const SnapshotEntry>(SnapshotEntry{
+                                          state_.version, edit.lasting(), std::move(held)}));
     return {};
   }
 
@@ -256,7 +248,7 @@ class Editor {
     if (snapshot == catalog_.snapshots.end()) return NoSuch("snapshot", name);
     if (by_reader_ && snapshot->second->lasting) return NeedsWriter();
     result_.frees_data = true;
-    catalog_.snapshots.erase(snapshot);
+    catalog_.PutSnapshot(name, nullptr);
     return {};
   }
 
@@ -264,7 +256,7 @@ class Editor {
   bool by_reader_;
   EditedCatalog result_;
   Catalog& catalog_;
-  std::set<std::string> reshaped_groups_;
+  std::set<ArrayId> edited_arrays_;
   std::int64_t copied_bytes_ = 0;
   bool may_grow_ = false;
   bool drops_ = false;
@@ -281,6 +273,12 @@ Result<EditedCatalog> ApplyEdits(const LogState& state, const pb::Change& change
 
 bool EditsCatalog(const pb::Change& change) {
   return !std::ranges::all_of(change.edits(), &pb::Edit::has_expect_shape);
+}
+
+bool MayVisitCatalog(const pb::Change& change) {
+  return std::ranges::any_of(change.edits(), [](const pb::Edit& edit) {
+    return edit.has_remove() || edit.has_rename() || !edit.take_snapshot().group().empty();
+  });
 }
 
 Status CheckShape(const Catalog& catalog, const pb::Edit::ExpectShape& expected) {

@@ -17,6 +17,8 @@ Result<EditedCatalog> ApplyEdits(const LogState& state, const pb::Change& change
 
 // False if its edits are only conditions.
 bool EditsCatalog(const pb::Change& change);
+// Whether it may take time in proportion to the catalog, as an edit of a whole group does.
+bool MayVisitCatalog(const pb::Change& change);
 Status CheckShape(const Catalog& catalog, const pb::Edit::ExpectShape& expected);
 
 Status NeedsWriter();

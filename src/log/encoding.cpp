@@ -139,13 +139,14 @@ Result<Catalog> Decode(const pb::Catalog& catalog) {
     decoded.Put(std::make_shared<const ArrayEntry>(*std::move(entry)));
   }
   for (const pb::Group& group : catalog.groups()) {
-    decoded.groups[group.name()] = std::make_shared<const Attributes>(Decode(group.attributes()));
+    decoded.PutGroup(group.name(), std::make_shared<const Attributes>(Decode(group.attributes())));
   }
   for (const pb::Snapshot& snapshot : catalog.snapshots()) {
     auto held = Decode(snapshot.catalog());
     UPWELL_TRY(held);
-    decoded.snapshots[snapshot.name()] = std::make_shared<const SnapshotEntry>(
-        SnapshotEntry{Version{snapshot.version()}, snapshot.lasting(), *std::move(held)});
+    decoded.PutSnapshot(snapshot.name(),
+                        std::make_shared<const SnapshotEntry>(SnapshotEntry{
+                            Version{snapshot.version()}, snapshot.lasting(), *std::move(held)}));
   }
   return decoded;
 }

@@ -11,7 +11,7 @@ namespace upwell {
 namespace {
 
 constexpr std::size_t kMaxQueuedRecords = 50'000;
-// Each change that edits the catalog copies it, and a node answers no heartbeat within a batch.
+// An edit of a group may visit the whole catalog, and a node answers no heartbeat within a batch.
 // This many entries take about 50 ms.
 constexpr std::size_t kMaxCopiedEntries = 100'000;
 constexpr Duration kAppendTimeout = 10s;
@@ -94,7 +94,7 @@ pb::Batch Appender::TakeBatch() {
     Entry& entry = queue_.front();
     if (Now() > entry.deadline) continue;
     bytes += entry.record.ByteSizeLong();
-    if (EditsCatalog(entry.record.change())) {
+    if (MayVisitCatalog(entry.record.change())) {
       copied_entries += catalog.arrays.size() + catalog.groups.size() + catalog.snapshots.size();
     }
     const bool full = bytes > kMaxChangeBytes || copied_entries > kMaxCopiedEntries;

@@ -92,8 +92,8 @@ Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& req
   }
   if (request.list_snapshots()) {
     for (const auto& [name, snapshot] : present.snapshots) {
-      part.snapshots[name] = std::make_shared<const SnapshotEntry>(
-          SnapshotEntry{snapshot->version, snapshot->lasting});
+      part.PutSnapshot(name, std::make_shared<const SnapshotEntry>(
+                                 SnapshotEntry{snapshot->version, snapshot->lasting}));
     }
   }
   Encode(part, answer.message.mutable_catalog());

@@ -1,4 +1,4 @@
-// Each edit copies the catalog on every node, and a node does nothing else within one batch.
+// An edit of a group may visit the whole catalog, and a node does nothing else within one batch.
 #include <gtest/gtest.h>
 
 #include "client/write.h"
@@ -7,7 +7,7 @@
 namespace upwell::sim {
 namespace {
 
-TEST(LargeCatalog, ACrowdOfEditsIsSpreadOverManyBatches) {
+TEST(LargeCatalog, ACrowdOfGroupEditsIsSpreadOverManyBatches) {
   Scenario scenario(Scenario::Nodes(2));
   User& user = scenario.AddUser("user");
   const auto create = [&](int first, int count) -> Task<Status> {
@@ -27,9 +27,12 @@ TEST(LargeCatalog, ACrowdOfEditsIsSpreadOverManyBatches) {
     ASSERT_TRUE(batch.ParseFromString(bytes));
     most = std::max(most, std::ranges::count_if(batch.records(), &pb::Record::has_change));
   };
+  const auto rename = [&](int i) -> Task<Status> {
+    const Transaction move{.edits = {edit::Rename{std::to_string(i), std::to_string(10'000 + i)}}};
+    co_return (co_await Commit(*user.client, move)).status();
+  };
   std::vector<Future<Status>> edits(50);
-  for (int i = 0; i < std::ssize(edits); ++i)
-    edits[i] = Scenario::Start(user, create(10'000 + i, 1));
+  for (int i = 0; i < std::ssize(edits); ++i) edits[i] = Scenario::Start(user, rename(i));
   for (const Future<Status>& edit : edits) EXPECT_TRUE(scenario.Await(edit).ok());
   scenario.cluster.log.on_append = usual;
   EXPECT_GT(most, 1);

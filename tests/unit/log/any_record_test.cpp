@@ -200,6 +200,14 @@ std::string Substance(const LogState& state) {
 void ExpectSound(const LogState& state) {
   EXPECT_TRUE(state.committer == MemberId{} || state.InGoodStanding(state.committer));
   EXPECT_EQ(state.catalog->names.size(), state.catalog->arrays.size());
+  const Catalog recounted = *Decode(Encode(state).catalog());
+  EXPECT_EQ(state.catalog->charge_bytes(), recounted.charge_bytes());
+  for (const bool lasting : {false, true})
+    EXPECT_EQ(state.catalog->snapshot_bytes(lasting), recounted.snapshot_bytes(lasting));
+  for (const auto& [id, array] : recounted.arrays) {
+    EXPECT_FALSE(recounted.DisagreesWithGroup(array->spec));
+    EXPECT_FALSE(state.catalog->DisagreesWithGroup(array->spec));
+  }
   EXPECT_FALSE(state.nodes.contains(NodeId{}));
   for (const auto& [id, member] : state.members) EXPECT_TRUE(state.nodes.contains(member.node));
   for (const ShardEntry& shard : state.shards) {
