@@ -60,23 +60,8 @@ Task<> HotImages::AskUntilIdle(Images::LayoutPtr layout, ChunkKey chunk) {
   if (!copy.image) copies_.erase(chunk);
 }
 
-// The owner, whose memory has the chunk. A step that was just written is in the journal of the
-// other member too, so that one takes half of the fetches ahead.
-MemberId HotImages::SourceFor(const Layout& layout, const ChunkKey& chunk, bool ahead) const {
-  const ShardEntry& shard = node_.state().shard(layout.ShardOf(chunk));
-  if (!ahead) return shard.Owner();
-  if (node_.Serves(layout.ShardOf(chunk))) return node_.self;
-  std::vector<MemberId> serving;
-  for (const Seat& seat : shard.write_set) {
-    if (seat.role == pb::ROLE_SERVING) serving.push_back(seat.member);
-  }
-  return serving.empty() ? MemberId{} : serving[node_.world.runtime.Random() % serving.size()];
-}
-
 Task<Result<HotImages::Checked>> HotImages::Ask(const Layout& layout, const ChunkKey& chunk,
                                                 Copy& copy, const Round& round) {
-  const MemberId source = SourceFor(layout, chunk, round.reader == ReaderId{});
-  if (source == MemberId{}) co_return Error(Code::kStale, "no node serves the chunk");
   if (!copy.image) {
     auto room = MakeRoom(layout.chunk_bytes());
     if (!room) co_return Error(Code::kStale, "this node has no memory to help with");
@@ -91,12 +76,12 @@ Task<Result<HotImages::Checked>> HotImages::Ask(const Layout& layout, const Chun
   wanted->set_held(copy.image.has_value());
   if (copy.image) wanted->set_held_version(Raw(copy.image->version));
 
-  auto reply = co_await Fetch(source, request);
+  auto fetched = co_await sources_.Fetch(layout, chunk, request);
   // Whatever went wrong, the client does best to ask a serving member itself.
-  if (!reply.ok()) co_return Error(Code::kStale, "cannot help: {}", reply.status().message());
-  const pb::FetchImagesResponse& response = reply->message;
+  if (!fetched.ok()) co_return Error(Code::kStale, "cannot help: {}", fetched.status().message());
+  auto& [response, cells] = fetched->reply;
   if (response.images_size() != 1 ||
-      (!reply->cells.empty() && std::ssize(reply->cells) != layout.chunk_bytes()) ||
+      (!cells.empty() && std::ssize(cells) != layout.chunk_bytes()) ||
       !co_await node_.WaitApplied(Version{response.last_freed()},
                                   Now() + node_.options.failure_timeout)) {
     co_return Error(Code::kStale, "this node is behind the chunk's owner");
@@ -104,26 +89,11 @@ Task<Result<HotImages::Checked>> HotImages::Ask(const Layout& layout, const Chun
   auto tier = static_cast<Tier>(std::min<std::uint32_t>(response.tier(), Raw(Tier::kArchive)));
   if (const Version version{response.images(0).version()};
       !copy.image || copy.image->version != version) {
-    copy.image = Image{std::move(reply->cells), version};
+    copy.image = Image{std::move(cells), version};
     // For its readers, it was not yet in this node's memory.
-    if (source != node_.self) tier = std::max(tier, Tier::kDisk);
+    if (!fetched->local) tier = std::max(tier, Tier::kDisk);
   }
   co_return Checked{*copy.image, Version{response.at()}, tier};
-}
-
-Task<Result<Reply<pb::FetchImagesResponse>>> HotImages::Fetch(
-    MemberId source, const pb::FetchImagesRequest& request) {
-  if (source != node_.self) {
-    const std::string& address = node_.AddressOf(source);
-    const MonotonicTime deadline = Now() + node_.options.failure_timeout * 3 / 4;
-    co_return co_await (request.images(0).held()
-                            ? node_.caller.Call<CheckImagesMethod>(address, request, deadline)
-                            : node_.caller.Call<FetchImagesMethod>(address, request, deadline));
-  }
-  auto answer = co_await local_.FetchImages(request);
-  UPWELL_CO_TRY(answer);
-  co_return Reply<pb::FetchImagesResponse>{std::move(answer->message),
-                                           answer->cells.empty() ? Bytes() : answer->cells.front()};
 }
 
 std::optional<Semaphore::Permit> HotImages::MakeRoom(std::int64_t bytes) {
@@ -138,6 +108,7 @@ std::optional<Semaphore::Permit> HotImages::MakeRoom(std::int64_t bytes) {
 }
 
 void HotImages::OnCommit(const CommittedWrite& write) {
+  sources_.OnCommit(write);
   if (tiles_.empty()) return;
   for (std::uint32_t part = 0; part < write.parts.size(); ++part) {
     const auto& [array, box] = write.parts[part];

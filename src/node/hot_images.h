@@ -1,7 +1,7 @@
 // A helper's copies of hot chunks that other nodes serve.
 #pragma once
 
-#include "node/image_service.h"
+#include "node/hot_sources.h"
 
 namespace upwell {
 
@@ -23,7 +23,7 @@ class HotImages {
   };
 
   HotImages(NodeContext& node, MemoryCache& memory, ImageService& local)
-      : node_(node), memory_(memory), local_(local) {}
+      : node_(node), memory_(memory), sources_(node, local) {}
 
   // As fresh as a read that begins now, and at or after `not_before`. On return, this node has
   // applied every drop that may have touched the image.
@@ -58,14 +58,11 @@ class HotImages {
   Task<> AskUntilIdle(Images::LayoutPtr layout, ChunkKey chunk);
   Task<Result<Checked>> Ask(const Layout& layout, const ChunkKey& chunk, Copy& copy,
                             const Round& round);
-  Task<Result<Reply<pb::FetchImagesResponse>>> Fetch(MemberId source,
-                                                     const pb::FetchImagesRequest& request);
-  MemberId SourceFor(const Layout& layout, const ChunkKey& chunk, bool ahead) const;
   std::optional<Semaphore::Permit> MakeRoom(std::int64_t bytes);
 
   NodeContext& node_;
   MemoryCache& memory_;
-  ImageService& local_;
+  HotSources sources_;
   std::map<ChunkKey, Copy> copies_;
   std::map<ChunkKey, Tile> tiles_;  // Keyed with a step of zero.
   Scope asking_;

@@ -66,26 +66,30 @@ Answered<FetchImagesMethod> ImageService::FetchImages(const pb::FetchImagesReque
 
   Answer<pb::FetchImagesResponse> answer{.cells = std::vector<Bytes>(chunks.size())};
   for (std::size_t i = 0; i < chunks.size(); ++i) answer.message.add_images();
-  const auto take = [&](int i, const Image& image) {
-    const auto& asked = request.images(i);
-    if (!asked.held() || Version{asked.held_version()} != image.version)
-      answer.cells[i] = image.cells;
-    answer.message.mutable_images(i)->set_version(Raw(image.version));
-    answer.message.mutable_images(i)->set_size_bytes(std::ssize(answer.cells[i]));
-  };
+  std::vector<int> wanted;
+  for (int i = 0; i < request.images_size(); ++i) {
+    const pb::FetchImagesRequest::Image& asked = request.images(i);
+    // An image that has left memory need not come back only to be found unchanged.
+    if (asked.held()) {
+      const auto version = co_await images_.VersionOf(array->layout, chunks[i], moment);
+      if (version.ok() && Raw(*version) == asked.held_version()) {
+        answer.message.mutable_images(i)->set_version(asked.held_version());
+        tiers_.memory().NoteRead(chunks[i]);
+        continue;
+      }
+    }
+    wanted.push_back(i);
+  }
   // The share of memory is one whose holders never wait for another node's images.
   Semaphore::Permit permit;
-  const auto unchanged = [&](const pb::FetchImagesRequest::Image& asked) {
-    const Image* image = images_.Peek(*array->layout, Decode(asked.chunk()), moment.at);
-    return asked.held() && image != nullptr && image->version == Version{asked.held_version()};
-  };
-  if (!std::ranges::all_of(request.images(), unchanged)) {
-    permit = co_await tiers_.memory().Reserve(MemoryUse::kReplies, most_bytes);
-  }
-  UPWELL_CO_TRY(co_await ForEach(chunks.size(), kLoadsAtOnce, [&](std::size_t i) -> Task<Status> {
+  if (!wanted.empty()) permit = co_await tiers_.memory().Reserve(MemoryUse::kReplies, most_bytes);
+  UPWELL_CO_TRY(co_await ForEach(wanted.size(), kLoadsAtOnce, [&](std::size_t n) -> Task<Status> {
+    const int i = wanted[n];
     const auto loaded = co_await Load(array->layout, chunks[i], moment);
     UPWELL_CO_TRY(loaded);
-    take(static_cast<int>(i), loaded->image);
+    answer.cells[i] = loaded->image.cells;
+    answer.message.mutable_images(i)->set_version(Raw(loaded->image.version));
+    answer.message.mutable_images(i)->set_size_bytes(std::ssize(answer.cells[i]));
     answer.message.set_tier(std::max<std::uint32_t>(answer.message.tier(), Raw(loaded->from)));
     co_return Status();
   }));

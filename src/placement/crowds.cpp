@@ -21,9 +21,9 @@ ChunkKey WholeStep(ChunkKey chunk) {
 // The owner sends one image to each helper, and each helper serves its part of the crowd. The sum
 // is least near the square root, and two members share the owner's part. A small crowd is not
 // worth many copies.
-std::uint32_t HelpersFor(std::uint32_t crowd, std::uint32_t least) {
+std::uint32_t HelpersFor(std::uint32_t crowd, std::uint32_t worth_a_copy) {
   return std::min(
-      {kMaxSpread, static_cast<std::uint32_t>(std::sqrt(2.0 * crowd)), 2 * crowd / least});
+      {kMaxSpread, static_cast<std::uint32_t>(std::sqrt(2.0 * crowd)), 2 * crowd / worth_a_copy});
 }
 
 }  // namespace
@@ -35,18 +35,22 @@ CrowdWatch::Advice CrowdWatch::Note(const ChunkKey& chunk, ReaderId reader, std:
     seen_.clear();
     counts_.clear();
   }
-  const std::uint32_t on_chunk = Count(chunk, reader, std::clamp(spread, 1U, kMaxSpread));
-  const std::uint32_t on_step = Count(WholeStep(chunk), reader, 1);
+  const Crowd on_chunk = Count(chunk, reader, std::clamp(spread, 1U, kMaxSpread));
+  const Crowd on_step = Count(WholeStep(chunk), reader, 1);
+  // Copies cost the members' links, and level nothing while each node has as many other readers.
+  const std::uint32_t worth_a_copy = std::max(least_, on_step.here - on_chunk.here);
+  const bool chunk_is_hot = on_chunk.in_all >= least_;
+  const bool step_is_hot = on_step.here >= least_;
   // A step whose tiles all live on one node needs only one helper for each.
-  return {std::max(Advise(chunk, on_chunk >= least_ ? HelpersFor(on_chunk, least_) : 0, now),
-                   Advise(WholeStep(chunk), on_step >= least_ ? 1 : 0, now)),
-          std::max(on_chunk, on_step) >= least_};
+  return {std::max(Advise(chunk, chunk_is_hot ? HelpersFor(on_chunk.in_all, worth_a_copy) : 0, now),
+                   Advise(WholeStep(chunk), step_is_hot ? 1 : 0, now)),
+          chunk_is_hot || step_is_hot};
 }
 
-std::uint32_t CrowdWatch::Count(const ChunkKey& key, ReaderId reader, std::uint32_t weight) {
-  std::uint32_t& count = counts_[key];
-  if (seen_.emplace(key, reader).second) count += weight;
-  return count;
+CrowdWatch::Crowd CrowdWatch::Count(const ChunkKey& key, ReaderId reader, std::uint32_t weight) {
+  Crowd& crowd = counts_[key];
+  if (seen_.emplace(key, reader).second) crowd = {crowd.here + 1, crowd.in_all + weight};
+  return crowd;
 }
 
 // The first readers of a crowd see it small, so they get the advice of the last one.

@@ -31,14 +31,19 @@ class CrowdWatch {
     MonotonicTime when;
   };
 
-  // Counts the reader once, and gives the size of the crowd so far.
-  std::uint32_t Count(const ChunkKey& key, ReaderId reader, std::uint32_t weight);
+  struct Crowd {
+    std::uint32_t here = 0;    // The readers that this node has seen.
+    std::uint32_t in_all = 0;  // With those that went to other helpers.
+  };
+
+  // Counts the reader once, and gives the crowd so far.
+  Crowd Count(const ChunkKey& key, ReaderId reader, std::uint32_t weight);
   std::uint32_t Advise(ChunkKey key, std::uint32_t spread, MonotonicTime now);
 
   std::uint32_t least_;
   MonotonicTime window_began_;
   absl::flat_hash_set<std::pair<ChunkKey, ReaderId>> seen_;
-  absl::flat_hash_map<ChunkKey, std::uint32_t> counts_;
+  absl::flat_hash_map<ChunkKey, Crowd> counts_;
   absl::flat_hash_map<ChunkKey, Memory> last_crowds_;  // By tile.
 };
 

@@ -156,5 +156,23 @@ TEST(CrowdsTest, ManyReadersMakeACrowdAndOneBusyReaderDoesNot) {
   EXPECT_EQ(crowds.Note(chunk, ReaderId{1}, 0, now).spread, 0) << "an old step of the same tile";
 }
 
+TEST(CrowdsTest, ATileOfAHotStepGetsCopiesOnlyForMoreThanItsShareOfReaders) {
+  const auto advice_with = [](int readers_of_the_tile) {
+    CrowdWatch crowds(24);
+    ChunkKey chunk{ArrayId{1}, 7};
+    for (int reader = 0; reader < 100; ++reader) {
+      chunk.tile[0] = 1 + reader;
+      crowds.Note(chunk, ReaderId(1000 + reader), 0, {});
+    }
+    chunk.tile[0] = 0;
+    std::uint32_t advice = 0;
+    for (int reader = 0; reader < readers_of_the_tile; ++reader)
+      advice = crowds.Note(chunk, ReaderId(reader), 0, {}).spread;
+    return advice;
+  };
+  EXPECT_EQ(advice_with(40), 1);
+  EXPECT_EQ(advice_with(200), 4);
+}
+
 }  // namespace
 }  // namespace upwell

@@ -1,0 +1,87 @@
+// What helper nodes ask of the members that serve a hot step, when those are busy or silent.
+#include <gtest/gtest.h>
+
+#include "client/admin.h"
+#include "scenarios/scenario.h"
+#include "wire/peer_methods.h"
+
+namespace upwell::sim {
+namespace {
+
+class HelperNodes : public testing::Test {
+ protected:
+  static NodeOptions EveryReaderIsACrowd() {
+    NodeOptions options = Scenario::Nodes(5);
+    options.least_crowd = 1;
+    options.prefetch = "off";
+    return options;
+  }
+
+  // Holds what matches, and notes whether helpers were used and whether one gave up.
+  void Watch(const std::function<bool(const Message&)>& hold) {
+    scenario_.Hold([this, hold](const Message& m) {
+      fetched_ |= m.Calls<FetchImagesMethod>();
+      checked_ |= m.Calls<CheckImagesMethod>();
+      gave_up_ |= m.Answers() && m.to == "reader" && m.envelope.code != Code::kOk;
+      return hold(m);
+    });
+  }
+
+  Duration TimeARead() {
+    const Duration began = scenario_.world.now();
+    EXPECT_TRUE(scenario_.Await(scenario_.Read(reader_, scenario_.whole_step)).ok());
+    return scenario_.world.now() - began;
+  }
+
+  void LeaveOnlyInTheArchive() {
+    scenario_.world.Run(scenario_.testbed.Flush());
+    EXPECT_TRUE(scenario_.world.Run(Evict(scenario_.testbed.client, true)).ok());
+  }
+
+  bool fetched_ = false;
+  bool checked_ = false;
+  bool gave_up_ = false;
+  Scenario scenario_{EveryReaderIsACrowd()};
+  User& reader_ = scenario_.AddUser("reader");
+};
+
+TEST_F(HelperNodes, WaitForAnOwnerThatIsSlowButAlive) {
+  LeaveOnlyInTheArchive();
+  scenario_.cluster.archive.conditions.latency = {600ms, 600ms};
+  Watch([](const Message&) { return false; });
+  EXPECT_GT(TimeARead(), 1s);
+  EXPECT_TRUE(fetched_);
+  EXPECT_FALSE(gave_up_);
+  scenario_.cluster.archive.conditions = {};
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
+TEST_F(HelperNodes, SoonSendTheReaderBackIfTheyCannotReachTheOwner) {
+  LeaveOnlyInTheArchive();
+  Watch([](const Message& m) { return m.Calls<FetchImagesMethod>() || m.Calls<PollMethod>(); });
+  EXPECT_LT(TimeARead(), 1s);
+  EXPECT_TRUE(gave_up_);
+  scenario_.Release();
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
+TEST_F(HelperNodes, HaveTheirCopiesCheckedWithoutTheOwnerLoadingThem) {
+  TimeARead();
+  LeaveOnlyInTheArchive();
+  Watch([](const Message&) { return false; });
+  const auto loaded_bytes = [this] {
+    const auto status = scenario_.world.Run(GetStatus(scenario_.testbed.client));
+    std::int64_t bytes = 0;
+    for (const NodeStatus& node : status->nodes) bytes += node.counters.at("loaded_bytes");
+    return bytes;
+  };
+  const std::int64_t before = loaded_bytes();
+  TimeARead();
+  EXPECT_TRUE(checked_);
+  // A fifth of the tiles have their owner for a helper, which must load them to answer.
+  EXPECT_LT(loaded_bytes() - before, scenario_.whole_step.cell_count() * kValueBytes / 2);
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
+}  // namespace
+}  // namespace upwell::sim
