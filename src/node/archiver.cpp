@@ -146,6 +146,8 @@ Task<Status> Archiver::AddImages(ShardUpdate& update, std::span<const Job> jobs)
 // Also leaves the block in the disk cache, since the journal is about to free its pieces.
 Task<Result<Bytes>> Archiver::EncodeImage(const Job& job) {
   const auto loaded = co_await images_.Load(job.layout, job.chunk, {job.version}, std::nullopt);
+  if (IsLoss(loaded.code()))
+    co_return co_await images_.EncodeRemnant(job.layout, job.chunk, job.version);
   UPWELL_CO_TRY(loaded);
   if (loaded->image.version != job.version)
     co_return Error(Code::kStale, "another node archived the shard");
