@@ -7,6 +7,7 @@
 #include <atomic>
 
 #include "base/check.h"
+#include "host/linux_memory_sharing.h"
 #include "host/poller.h"
 #include "host/tcp_network.h"
 #include "host/thread_pool.h"
@@ -95,6 +96,8 @@ void HostRuntime::Stop() {
 bool HostRuntime::inherited() const { return fork_depth_ != fork_depth; }
 
 MonotonicTime HostRuntime::Now() const { return BootTime(); }
+
+MemorySharing& HostRuntime::memory_sharing() { return LinuxMemorySharing(); }
 
 std::uint64_t HostRuntime::Random() {
   std::uint64_t value = 0;

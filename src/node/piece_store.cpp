@@ -241,7 +241,7 @@ PieceStore::HeldMap::iterator PieceStore::AddIntent(const PieceKey& key, Journal
                                                     Version staged_at) {
   const auto [piece, added] = held_.try_emplace(key, Held{slot, staged_at});
   if (added) {
-    ++intents_[key.chunk];
+    if (++intents_[key.chunk] == 1) on_intent_(key.chunk);
     intent_bytes_ += slot.size_bytes;
   } else {
     journal_.Release(slot);

@@ -2,7 +2,6 @@
 
 #include "grid/copy.h"
 #include "log/edits.h"
-#include "log/encoding.h"
 #include "tiers/stored.h"
 
 namespace upwell {
@@ -39,12 +38,9 @@ Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request)
     return Error(Code::kShapeChanged, "array '{}' has grown meanwhile", array->spec.name);
   }
   plan.layout = array->layout;
-  for (const pb::Selection& selection : request.selections()) {
-    const auto box = DecodeBox(selection.box());
-    UPWELL_TRY(box);
-    UPWELL_TRY(array->Admits(*box));
-    UPWELL_TRY(plan.selected.Add(*plan.layout, *box, selection));
-  }
+  auto selected = SelectCuts(*array, request.selections());
+  UPWELL_TRY(selected);
+  plan.selected = *std::move(selected);
   if (plan.selected.cuts.empty()) return Error(Code::kInvalidArgument, "the read names no chunk");
   return plan;
 }

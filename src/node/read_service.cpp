@@ -13,13 +13,14 @@ constexpr std::size_t kMaxCrowdedCuts = 64;
 }  // namespace
 
 ReadService::ReadService(NodeContext& node, Follower& follower, MemoryCache& memory, Images& images,
-                         ImageService& service, HotImages& hot)
+                         ImageService& service, HotImages& hot, WindowService& window)
     : node_(node),
       follower_(follower),
       memory_(memory),
       images_(images),
       service_(service),
       hot_(hot),
+      window_(window),
       crowds_(node.options.least_crowd),
       requests_(node.counters["read_requests"]),
       reads_(node.counters["reads"]),
@@ -37,6 +38,8 @@ Answered<ReadMethod> ReadService::Read(const pb::ReadRequest& request) {
   const auto catalog = node_.state().catalog;
   ReadAnswer answer;
   answer.message.set_map_version(Raw(node_.state().map_version));
+  if (const std::string* ticket = window_.TicketFor(request.place()))
+    answer.message.set_ticket(*ticket);
   AdviseSpread(request, *plan, answer.message);
   if (answer.message.redirect()) co_return answer;
   const Status status =
@@ -96,11 +99,13 @@ Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& 
     if (const Image* image = images_.Peek(*plan.layout, cut.chunk, plan.moment.at)) {
       cutter.Take(chunks.size(), *image);
       memory_.NoteRead(cut.chunk);
+      if (request.tried_window()) window_.Show(cut.chunk);
     } else {
       misses.push_back(chunks.size());
     }
     chunks.push_back(cut.chunk);
   }
+  window_.ReceiveNotes();
   service_.Learn(plan.layout, std::move(chunks), ReaderId{request.reader()}, request.hint());
   Tier slowest = Tier::kMemory;
   if (!misses.empty()) {
@@ -204,13 +209,6 @@ void ReadService::AdviseSpread(const pb::ReadRequest& request, const ReadPlan& p
   response.set_redirect(crowded && request.may_redirect() &&
                         plan.selected.bytes >=
                             std::min(kMinRedirectedBytes, plan.layout->chunk_bytes() / 2));
-}
-
-Answered<HintMethod> ReadService::Hint(const pb::HintRequest& request) {
-  if (const auto array = node_.state().catalog->Find(ArrayId{request.array()})) {
-    service_.Learn(array->layout, {}, ReaderId{request.reader()}, request.hint());
-  }
-  co_return Answer<pb::Empty>{};
 }
 
 }  // namespace upwell

@@ -3,6 +3,7 @@
 
 #include "node/hot_images.h"
 #include "node/read_plan.h"
+#include "node/window_service.h"
 #include "placement/crowds.h"
 #include "wire/methods.h"
 
@@ -11,10 +12,9 @@ namespace upwell {
 class ReadService {
  public:
   ReadService(NodeContext& node, Follower& follower, MemoryCache& memory, Images& images,
-              ImageService& service, HotImages& hot);
+              ImageService& service, HotImages& hot, WindowService& window);
 
   Answered<ReadMethod> Read(const pb::ReadRequest& request);
-  Answered<HintMethod> Hint(const pb::HintRequest& request);
 
  private:
   using ReadAnswer = Answer<pb::ReadResponse>;
@@ -34,6 +34,7 @@ class ReadService {
   Images& images_;
   ImageService& service_;
   HotImages& hot_;
+  WindowService& window_;
   CrowdWatch crowds_;
   std::int64_t& requests_;
   std::int64_t& reads_;

@@ -2,6 +2,7 @@
 
 #include "base/limits.h"
 #include "base/status.h"
+#include "log/encoding.h"
 
 namespace upwell {
 
@@ -19,6 +20,18 @@ Status Selected::Add(const Layout& layout, const Box& box, const pb::Selection& 
     }
   }
   return {};
+}
+
+Result<Selected> SelectCuts(const ArrayEntry& array,
+                            const google::protobuf::RepeatedPtrField<pb::Selection>& selections) {
+  Selected selected;
+  for (const pb::Selection& selection : selections) {
+    const auto box = DecodeBox(selection.box());
+    UPWELL_TRY(box);
+    UPWELL_TRY(array.Admits(*box));
+    UPWELL_TRY(selected.Add(*array.layout, *box, selection));
+  }
+  return selected;
 }
 
 }  // namespace upwell

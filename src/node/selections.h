@@ -17,4 +17,8 @@ struct Selected {
   Status Add(const Layout& layout, const Box& box, const pb::Selection& selection);
 };
 
+// Fails also if the array does not admit a box.
+Result<Selected> SelectCuts(const ArrayEntry& array,
+                            const google::protobuf::RepeatedPtrField<pb::Selection>& selections);
+
 }  // namespace upwell

@@ -9,6 +9,7 @@
 
 #include "base/scheduler.h"
 #include "base/task.h"
+#include "runtime/memory_sharing.h"
 #include "runtime/network.h"
 
 namespace upwell {
@@ -17,6 +18,7 @@ namespace upwell {
 class Runtime : public Scheduler {
  public:
   virtual Network& network() = 0;
+  virtual MemorySharing& memory_sharing() = 0;
 
   // Unpredictable on a real host, also after a fork. Seeded in the simulator.
   virtual std::uint64_t Random() = 0;

@@ -35,6 +35,9 @@ if(UPWELL_SABOTAGE)
           skip-recheck
           skip-second-round
           skip-settle
+          window-ignores-catalog
+          window-ignores-intents
+          window-ignores-lease
           skip-sync
           stale-helper
           unknown-as-unavailable)

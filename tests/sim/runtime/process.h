@@ -42,6 +42,7 @@ class Process final : public Runtime, private Network {
 
   MonotonicTime Now() const override;
   Network& network() override { return *this; }
+  MemorySharing& memory_sharing() override;
   std::uint64_t Random() override;
 
  private:
