@@ -35,24 +35,13 @@ Answered<ReadMethod> ReadService::Read(const pb::ReadRequest& request) {
   bool helping = false;
   const auto plan = co_await PlanFreshly(request, helping);
   UPWELL_CO_TRY(plan);
-  const auto catalog = node_.state().catalog;
   ReadAnswer answer;
   answer.message.set_map_version(Raw(node_.state().map_version));
   if (const std::string* ticket = window_.TicketFor(request.place()))
     answer.message.set_ticket(*ticket);
   AdviseSpread(request, *plan, answer.message);
   if (answer.message.redirect()) co_return answer;
-  const Status status =
-      co_await (helping ? Help(request, *plan, answer) : Serve(request, *plan, answer));
-  // The archive forgets what is dropped, so what was loaded meanwhile may be fill in its place.
-  if (node_.state().catalog != catalog && !Sabotaged("skip-recheck")) {
-    const auto again = PlanRead(node_.state(), request);
-    UPWELL_CO_TRY(again);
-    if (plan->moment.pinned && again->moment.at != plan->moment.at) {
-      co_return Error(Code::kStale, "the snapshot has been replaced");
-    }
-  }
-  UPWELL_CO_TRY(status);
+  UPWELL_CO_TRY(co_await (helping ? Help(request, *plan, answer) : Serve(request, *plan, answer)));
   co_return answer;
 }
 
