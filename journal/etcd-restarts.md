@@ -31,5 +31,10 @@ loopback took, in single runs:
 `tests/cluster/test_up.py` builds the dangerous history: a write that only members 1 and 3 hold, after
 which member 1 is rolled back.
 
-On separate machines no one process sees all three logs. There `upwell etcd` refuses an empty directory,
-and the operator must ask for `--replace` after a rollback.
+On separate machines no one process sees all three logs. At first `upwell etcd` only refused an empty
+directory, and left a rollback to the operator, who may not know of it. Now it follows the same rule as
+`up`: until it starts etcd it answers on the peer port with the end of its log, and asks the others for
+theirs. `tests/cluster/test_deployment.py` builds the same history.
+
+The price is that two stopped members no longer start without the third. They cannot tell their case from
+the one in which only the third holds a write. `--trust-disk` is the operator's word that no disk is old.

@@ -7,21 +7,16 @@
 #include "base/status.h"
 #include "cli/commands.h"
 #include "cli/config_file.h"
-#include "cli/etcd/ensemble.h"
-#include "cli/etcd/wal.h"
+#include "cli/etcd/own_member.h"
 #include "cli/files.h"
 #include "cli/machine.h"
 #include "cli/node_setup.h"
-#include "cli/process.h"
 #include "cli/quantity.h"
 
 namespace upwell {
 namespace {
 
 namespace fs = std::filesystem;
-
-// In a member's directory, from --found until its first start.
-constexpr std::string_view kFounding = "founding";
 
 Status Init(const Arguments& arguments) {
   const auto tls = ParseSwitch(ValueOr(arguments, "tls", "on"));
@@ -55,67 +50,6 @@ Status Init(const Arguments& arguments) {
   return {};
 }
 
-// One machine's member of the etcd that the settings name.
-class OwnMember {
- public:
-  OwnMember(const Settings& settings, int index)
-      : index_(index),
-        count_(std::ssize(settings.etcd)),
-        dir_(settings.etcd_dir),
-        ensemble_(MembersOf(settings), fs::path(settings.credentials).parent_path() / "etcd") {}
-
-  Status Found() const {
-    if (EndOfEtcdLog(dir_)) {
-      return Error(Code::kAlreadyExists, "{} already holds a member's data", dir_.string());
-    }
-    return ReplaceFile(dir_ / kFounding, "");
-  }
-
-  Status Replace() {
-    std::vector<int> others;
-    for (int i = 0; i < count_; ++i) {
-      if (i != index_) others.push_back(i);
-    }
-    if (others.size() < 2) return Error(Code::kInvalidArgument, "--replace needs three members");
-    Daemon learner(dir_, "catching-up");
-    const auto watch = [&] { return learner.ExitStatus() ? learner.Ended() : Status(); };
-    const auto start = [&] {
-      return learner.Start(ensemble_.Command(index_, dir_, /*founding=*/false), /*tied=*/true);
-    };
-    UPWELL_TRY(ensemble_.Replace(index_, others, dir_, start, watch));
-    fs::remove(dir_ / kFounding);
-    return Kill({learner});
-  }
-
-  // Returns only if it fails.
-  Status Become() const {
-    const bool founding = fs::remove(dir_ / kFounding);
-    if (!founding && (!EndOfEtcdLog(dir_) || EtcdEnsemble::IsBeingReplaced(dir_))) {
-      return Error(Code::kDataLoss,
-                   "{} holds no whole member, and one that has forgotten its past can lose "
-                   "acknowledged writes. Run this once with --found if the cluster is new, or with "
-                   "--replace if the disk was lost",
-                   dir_.string());
-    }
-    return BecomeProgram(ensemble_.Command(index_, dir_, founding));
-  }
-
- private:
-  // A member's peers reach it on the port after its clients'.
-  static std::vector<EtcdEnsemble::Member> MembersOf(const Settings& settings) {
-    std::vector<EtcdEnsemble::Member> members;
-    for (const std::string& client : settings.etcd) {
-      members.push_back({client, WithPort(client, ParseAddress(client)->port + 1)});
-    }
-    return members;
-  }
-
-  int index_;
-  int count_;
-  fs::path dir_;
-  EtcdEnsemble ensemble_;
-};
-
 Result<std::int64_t> OwnIndex(const Arguments& arguments, const std::vector<std::string>& members) {
   if (arguments.contains("member")) {
     const auto number = ParseInteger(arguments.at("member"), 1, std::ssize(members));
@@ -137,8 +71,8 @@ Status Etcd(const Arguments& arguments) {
   UPWELL_TRY(settings);
   const auto index = OwnIndex(arguments, settings->etcd);
   UPWELL_TRY(index);
-  if (arguments.contains("found") && arguments.contains("replace")) {
-    return Error(Code::kInvalidArgument, "give --found or --replace, not both");
+  if (arguments.contains("found") && arguments.contains("trust_disk")) {
+    return Error(Code::kInvalidArgument, "give --found or --trust-disk, not both");
   }
   umask(077);
   UPWELL_TRY(MakeDirectories(settings->etcd_dir));
@@ -146,7 +80,7 @@ Status Etcd(const Arguments& arguments) {
   UPWELL_TRY(lock);
   OwnMember member(*settings, *index);
   if (arguments.contains("found")) return member.Found();
-  if (arguments.contains("replace")) return member.Replace();
+  if (arguments.contains("trust_disk")) return member.TrustDisk();
   fcntl(lock->get(), F_SETFD, 0);  // etcd inherits the lock.
   return member.Become();
 }
@@ -180,7 +114,7 @@ std::vector<Command> DeployCommands() {
         FindSetting("etcd_dir")->option(),
         {"--member", "Its place in the setting `etcd`, from 1 (the one that is this machine)"},
         {"--found", "Only allow its next start to begin a new cluster", Option::kFlag},
-        {"--replace", "Only make it a new member, after its disk was lost or rolled back",
+        {"--trust-disk", "Only allow its next start not to wait for absent members",
          Option::kFlag}},
        Etcd},
   };

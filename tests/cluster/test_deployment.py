@@ -4,9 +4,11 @@ import json
 import shutil
 import signal
 import subprocess
+import time
+from pathlib import Path
 
 import pytest
-from harness import BINARY, free_ports, upwell
+from harness import BINARY, ROOT, free_ports, upwell
 
 import upwell as package
 
@@ -37,6 +39,14 @@ class Deployment:
         with open(self.root / f"{kind}-{machine}.log", "a") as log:
             command = [BINARY, *self.command(kind, machine)]
             self.running[kind, machine] = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def await_etcd(self, machine):
+        """Until its process has become etcd."""
+        name = Path(f"/proc/{self.running['etcd', machine].pid}/comm")
+        deadline = time.monotonic() + 120
+        while name.read_text() != "etcd\n":
+            assert time.monotonic() < deadline
+            time.sleep(0.05)
 
     def found(self, before_nodes=lambda: None):
         for machine in MACHINES:
@@ -97,19 +107,53 @@ def test_each_token_allows_only_its_role_over_tls(deployment, tmp_path):
     assert json.loads(deployment.run("reader", "status", "--json").stdout)["safe"]
 
 
-def test_an_etcd_member_with_a_lost_disk_starts_only_after_it_is_replaced(deployment, tmp_path):
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_an_etcd_member_catches_up_before_it_votes(deployment, tmp_path, disk):
     array = deployment.connect("writer").create_array("a", shape=(4,), dtype="int8")
     second = deployment.command("etcd", 2)
-    assert "stop it first" in upwell(*second, "--replace", check=False).stderr
+    assert "stop it first" in upwell(*second, "--trust-disk", check=False).stderr
     deployment.stop("etcd", 2)
     assert upwell(*second, "--found", check=False).returncode == 1
-    shutil.rmtree(tmp_path / "etcd-2")
-    assert "--replace" in upwell(*second, check=False).stderr
+    if disk == "empty":
+        shutil.rmtree(tmp_path / "etcd-2")
+    array[:] = 8
 
-    upwell(*second, "--replace")
     deployment.start("etcd", 2)
+    deployment.await_etcd(2)
     deployment.stop("etcd", 1)
-    array[:] = 9  # Needs the new member's vote.
+    array[:2] = 9  # Needs the new member's vote.
+    assert array[:].tolist() == [9, 9, 8, 8]
+
+
+def test_an_old_etcd_disk_does_not_outvote_the_only_copy_of_a_write(deployment, tmp_path):
+    array = deployment.connect("writer").create_array("a", shape=(4,), dtype="int8")
+    shutil.copytree(tmp_path / "etcd-1", tmp_path / "old")
+    deployment.stop("etcd", 2)
+    array[:] = 7  # Only members 1 and 3 have it, and then only member 3.
+    for kind, machine in list(deployment.running):
+        deployment.stop(kind, machine)
+    shutil.rmtree(tmp_path / "etcd-1")
+    (tmp_path / "old").rename(tmp_path / "etcd-1")
+
+    for machine in (1, 2):
+        deployment.start("etcd", machine)
+    for machine in MACHINES:
+        deployment.start("node", machine)
+    assert deployment.run("reader", "status", "--wait=4s").returncode != 0
+    assert "waiting for https://127.0.0.3" in (tmp_path / "etcd-1.log").read_text()
+    deployment.start("etcd", 3)
+    assert deployment.run("reader", "status", "--wait=2min").returncode == 0
+    assert deployment.connect("reader")["a"][:].tolist() == [7] * 4
+
+
+def test_a_trusted_etcd_disk_starts_without_an_absent_member(deployment):
+    array = deployment.connect("writer").create_array("a", shape=(4,), dtype="int8")
+    for machine in (1, 2):
+        deployment.stop("etcd", machine)
+    upwell(*deployment.command("etcd", 2), "--trust-disk")
+    deployment.start("etcd", 2)
+    deployment.await_etcd(2)
+    array[:] = 9
     assert array[:].tolist() == [9] * 4
 
 
@@ -130,3 +174,18 @@ def test_init_never_replaces_credentials(tmp_path):
     token = (tmp_path / "credentials/admin/token").read_text()
     assert upwell(*words, check=False).returncode == 1
     assert (tmp_path / "credentials/admin/token").read_text() == token
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd")
+def test_systemd_accepts_the_units(tmp_path):
+    for unit in (ROOT / "deploy").glob("*.service"):
+        text = unit.read_text().replace("/usr/local/bin/upwell", str(BINARY))
+        (tmp_path / unit.name).write_text(text)
+    command = ["systemd-analyze", "verify", *tmp_path.glob("*.service")]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert (done.returncode, "upwell" in done.stderr) == (0, False), done.stderr
+
+
+@pytest.mark.skipif(not shutil.which("promtool"), reason="needs Prometheus")
+def test_the_alerts_fire_when_they_should():
+    subprocess.run(["promtool", "test", "rules", ROOT / "deploy/alerts_test.yml"], check=True)

@@ -22,9 +22,9 @@ constexpr std::string_view kReplacingMark = "being-replaced";
 std::string Url(const std::string& address) { return "https://" + address; }
 
 // etcd binds to no names but localhost.
-std::string ListenUrl(const std::string& address) {
+std::string ListenAddress(const std::string& address) {
   const Address parsed = *ParseAddress(address);
-  return Url(parsed.IsLoopback() ? address : fmt::format("0.0.0.0:{}", parsed.port));
+  return parsed.IsLoopback() ? address : fmt::format("0.0.0.0:{}", parsed.port);
 }
 
 }  // namespace
@@ -33,6 +33,12 @@ EtcdEnsemble::EtcdEnsemble(std::vector<Member> members, const std::filesystem::p
     : members_(std::move(members)), tls_(EtcdServerFiles(role_directory)) {}
 
 std::string EtcdEnsemble::NameOf(int member) { return fmt::format("etcd-{}", member + 1); }
+
+std::string EtcdEnsemble::PeerUrl(int member) const { return Url(members_[member].peer); }
+
+std::string EtcdEnsemble::PeerListenAddress(int member) const {
+  return ListenAddress(members_[member].peer);
+}
 
 std::vector<std::string> EtcdEnsemble::Command(int member, const std::filesystem::path& data_dir,
                                                bool founding) const {
@@ -44,9 +50,9 @@ std::vector<std::string> EtcdEnsemble::Command(int member, const std::filesystem
     command.push_back(fmt::format("--{}={}", flag, value));
   };
   set("name", NameOf(member));
-  set("listen-client-urls", ListenUrl(own.client));
+  set("listen-client-urls", Url(ListenAddress(own.client)));
   set("advertise-client-urls", Url(own.client));
-  set("listen-peer-urls", ListenUrl(own.peer));
+  set("listen-peer-urls", Url(PeerListenAddress(member)));
   set("initial-advertise-peer-urls", Url(own.peer));
   set("initial-cluster", fmt::to_string(fmt::join(peers, ",")));
   set("initial-cluster-state", founding ? "new" : "existing");
@@ -111,7 +117,7 @@ Result<EtcdEnsemble::Identity> EtcdEnsemble::IdentityOf(int member, int asked) c
   for (const auto line : absl::StrSplit(*list, '\n')) {
     // Id, state, name, peer URL, client URL, whether it is a learner.
     const Words fields = absl::StrSplit(line, ", ");
-    if (fields.size() == 6 && fields[3] == Url(members_[member].peer)) {
+    if (fields.size() == 6 && fields[3] == PeerUrl(member)) {
       return Identity{fields[0], fields[5] == "true"};
     }
   }
@@ -142,7 +148,7 @@ Status EtcdEnsemble::Replace(int member, const std::vector<int>& others,
   }));
   std::filesystem::remove_all(data_dir / "member");
   const Words add = {"member", "add", NameOf(member), "--learner",
-                     "--peer-urls=" + Url(members_[member].peer)};
+                     "--peer-urls=" + PeerUrl(member)};
   UPWELL_TRY(step([&](const Identity& now) { return now.id.empty() ? add : Words{}; }));
   UPWELL_TRY(await_others());  // The newcomer gives up if the peer that it asks does not know it.
   UPWELL_TRY(start());

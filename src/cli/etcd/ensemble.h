@@ -25,6 +25,10 @@ class EtcdEnsemble {
   EtcdEnsemble(std::vector<Member> members, const std::filesystem::path& role_directory);
 
   static std::string NameOf(int member);
+  int size() const { return static_cast<int>(members_.size()); }
+  const TlsFiles& tls() const { return tls_; }
+  std::string PeerUrl(int member) const;
+  std::string PeerListenAddress(int member) const;
 
   // With `founding`, an empty `data_dir` starts a new etcd.
   std::vector<std::string> Command(int member, const std::filesystem::path& data_dir,

@@ -1,0 +1,34 @@
+// One machine's member of the etcd that the settings name.
+#pragma once
+
+#include <filesystem>
+
+#include "cli/etcd/roll_call.h"
+#include "cli/settings.h"
+
+namespace upwell {
+
+// The caller holds the lock on its directory.
+class OwnMember {
+ public:
+  OwnMember(const Settings& settings, int index);
+
+  // These two only leave word for the next `Become`: to begin a new etcd, or not to wait for the
+  // members that are absent.
+  Status Found() const;
+  Status TrustDisk() const;
+
+  // Waits until the member is sure to lack nothing that it once acknowledged, or has been replaced,
+  // and turns this process into etcd. Returns only if it fails.
+  Status Become();
+
+ private:
+  Result<NextStep> Decide(std::vector<int>& running) const;
+  Status Replace(const std::vector<int>& others);
+
+  int index_;
+  std::filesystem::path dir_;
+  EtcdEnsemble ensemble_;
+};
+
+}  // namespace upwell
