@@ -8,6 +8,7 @@
 #SBATCH --job-name=upwell
 #SBATCH --nodes=4
 #SBATCH --exclusive
+#SBATCH --signal=B:TERM@180
 set -euo pipefail
 
 shared=$(realpath -m "$1")
@@ -41,5 +42,12 @@ export UPWELL_CLUSTER=${UPWELL_CLUSTER%,} UPWELL_CREDENTIALS=$job/credentials/ad
 upwell status --wait 5min
 
 # The local disks go with the job, so the archive must have everything, even if the command fails.
-trap 'upwell flush && kill $(jobs -p) && wait && rmdir "$shared/in-use"' EXIT
-"${@:2}"
+# The signal ends the command three minutes before the time limit, which would end the nodes too.
+finish() {
+  kill "$command" 2>/dev/null && wait "$command" || true
+  upwell flush && kill $(jobs -p) && wait && rmdir "$shared/in-use"
+}
+"${@:2}" &
+command=$!
+trap finish EXIT
+wait "$command"
