@@ -7,7 +7,8 @@ could lose data, behind a broken S3 endpoint, and one could shut a cluster until
 ## etcd
 
 Read: the server's request checks, quota and apply code, its error table and its issues; nghttp2's
-session code. The log's contract tests ran on 3.4.16 and 3.4.23. **3.5 and 3.6 were read, not run.**
+session code. The log's contract tests ran on 3.4.16 and 3.4.23. **3.5 and 3.6 were read, not run:** neither
+Debian 12 nor conda-forge has them.
 
 | Compared | Found |
 | --- | --- |
