@@ -11,6 +11,7 @@
 #include "cli/files.h"
 #include "cli/machine.h"
 #include "cli/node_setup.h"
+#include "cli/process.h"
 #include "cli/quantity.h"
 
 namespace upwell {
@@ -81,8 +82,10 @@ Status Etcd(const Arguments& arguments) {
   OwnMember member(*settings, *index);
   if (arguments.contains("found")) return member.Found();
   if (arguments.contains("trust_disk")) return member.TrustDisk();
+  const auto command = member.AwaitCommand();
+  UPWELL_TRY(command);
   fcntl(lock->get(), F_SETFD, 0);  // etcd inherits the lock.
-  return member.Become();
+  return BecomeProgram(*command);
 }
 
 Option Required(std::string_view key) {

@@ -54,8 +54,8 @@ Status OwnMember::TrustDisk() const {
   return ReplaceFile(dir_ / kTrusted, "");
 }
 
-Status OwnMember::Become() {
-  if (fs::remove(dir_ / kFounding)) return BecomeProgram(ensemble_.Command(index_, dir_, true));
+Result<std::vector<std::string>> OwnMember::AwaitCommand() {
+  if (fs::remove(dir_ / kFounding)) return ensemble_.Command(index_, dir_, /*founding=*/true);
   for (;;) {
     std::vector<int> running;
     const Result<NextStep> step = Decide(running);
@@ -72,7 +72,7 @@ Status OwnMember::Become() {
     if (replaced.code() != Code::kStale) return replaced;
   }
   fs::remove(dir_ / kTrusted);
-  return BecomeProgram(ensemble_.Command(index_, dir_, /*founding=*/false));
+  return ensemble_.Command(index_, dir_, /*founding=*/false);
 }
 
 Result<NextStep> OwnMember::Decide(std::vector<int>& running) const {

@@ -13,14 +13,14 @@ class OwnMember {
  public:
   OwnMember(const Settings& settings, int index);
 
-  // These two only leave word for the next `Become`: to begin a new etcd, or not to wait for the
+  // These two only leave word for the next start: to begin a new etcd, or not to wait for the
   // members that are absent.
   Status Found() const;
   Status TrustDisk() const;
 
   // Waits until the member is sure to lack nothing that it once acknowledged, or has been replaced,
-  // and turns this process into etcd. Returns only if it fails.
-  Status Become();
+  // and gives the command that starts it.
+  Result<std::vector<std::string>> AwaitCommand();
 
  private:
   Result<NextStep> Decide(std::vector<int>& running) const;
