@@ -45,14 +45,9 @@ Status WorkOutAddresses(Settings& settings) {
 
 Result<Credentials> CredentialsFor(const Settings& settings) {
   if (settings.credentials.empty()) {
-    for (const auto& [key, address] :
-         {std::pair("listen", settings.node.listen), std::pair("http", settings.http)}) {
-      if (address.empty() || ParseAddress(address)->IsLoopback()) continue;
-      return Error(Code::kInvalidArgument,
-                   "{}: {} is on a network, which needs `credentials`; `upwell init` makes them",
-                   key, address);
-    }
-    return Credentials();
+    return Error(Code::kInvalidArgument,
+                 "credentials is not set, so anyone who reached this node could change its arrays; "
+                 "`upwell init` makes them");
   }
   auto credentials = LoadCredentials(settings.credentials);
   if (!credentials.ok())

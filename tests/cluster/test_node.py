@@ -80,17 +80,18 @@ def test_a_directory_in_use_or_of_another_cluster_is_refused(make_cluster, tmp_p
         ('memory = "256 gigs"', "upwell.toml:4: memory:"),
         ("memory = 256GB", "memory = 256GB"),
         ('memroy = "256GB"', '"memroy" is not a setting'),
+        ('listen = "127.0.0.1:7400"', "upwell init"),
         ('listen = "0.0.0.0:7400"', "upwell init"),
-        ('http = "0.0.0.0:8400"', "upwell init"),
         ('credentials = "missing"', "credentials:"),
     ],
 )
 def test_a_bad_settings_file_is_refused_by_key(tmp_path, line, complaint):
     config = tmp_path / "upwell.toml"
     config.write_text('dir = "node"\narchive = "archive"\netcd = ["localhost:2379"]\n')
-    upwell("node", "--config", config, "--check")
+    upwell("init", site := tmp_path / "site", "--etcd=localhost:2379", "--archive=archive")
+    upwell("node", "--config", config, "--check", "--credentials", site / "credentials/node")
     config.write_text(config.read_text() + line)
     refused = upwell("node", "--config", config, "--check", check=False)
     assert refused.returncode == 2
     assert complaint in refused.stderr
-    assert list(tmp_path.iterdir()) == [config]
+    assert set(tmp_path.iterdir()) == {config, site}
