@@ -77,7 +77,7 @@ void WindowService::Show(const ChunkKey& chunk) {
   const Image* image = images_.Peek(*array->layout, chunk, node_.state().version);
   if (image == nullptr) return;
   if (image->version > aged_through_ && node_.options.direct_after > 0ns) {
-    if (std::ssize(young_) < kMostSlots) young_.push_back(chunk);
+    young_.insert(chunk);
     return;
   }
   const auto& dropped = array->dropped.runs();

@@ -1,6 +1,8 @@
 // Shows ready images to the clients on this node's machine, and hears what they have read.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <deque>
 #include <memory>
 
@@ -43,7 +45,7 @@ class WindowService {
   struct Generation {
     MonotonicTime of_age{};
     Version version{};
-    std::vector<ChunkKey> chunks;
+    absl::btree_set<ChunkKey> chunks;
   };
 
   void FollowLog();
@@ -62,7 +64,7 @@ class WindowService {
   Version map_version_{};
   std::shared_ptr<const Catalog> catalog_;
   Version aged_through_{};
-  std::vector<ChunkKey> young_;
+  absl::btree_set<ChunkKey> young_;
   std::deque<Generation> generations_;
   MonotonicTime listen_until_ = MonotonicTime::min();
   Signal woken_;

@@ -35,12 +35,12 @@ if(UPWELL_SABOTAGE)
           skip-recheck
           skip-second-round
           skip-settle
-          window-ignores-catalog
-          window-ignores-intents
-          window-ignores-lease
           skip-sync
           stale-helper
-          unknown-as-unavailable)
+          unknown-as-unavailable
+          window-ignores-catalog
+          window-ignores-intents
+          window-ignores-lease)
     add_test(NAME Sabotage.${bug} COMMAND upwell_sim 0 5000 --until-failure --sabotage ${bug})
     set_tests_properties(Sabotage.${bug} PROPERTIES LABELS sabotage PASS_REGULAR_EXPRESSION
                                                     "seeds from 0: 1 failed")
