@@ -111,12 +111,14 @@ class Staging:
             self._remove(self._group)
 
     @contextlib.contextmanager
-    def attempt(self, *, keep_on_error: bool) -> Iterator[None]:
+    def attempt(self, *, resumable: bool) -> Iterator[None]:
+        """A failure removes what was built, unless a later attempt can go on from it. None can
+        after a ValueError, which the same source would raise again."""
         try:
             yield
         except BaseException as error:
             overtaken = isinstance(error, NotFound) and not exists(self._session, self._group)
-            if not keep_on_error:
+            if not resumable or (isinstance(error, ValueError) and not isinstance(error, Error)):
                 cleaner = threading.Thread(target=self._give_up, daemon=True)
                 cleaner.start()
                 cleaner.join(CLEANUP_WAIT_S)

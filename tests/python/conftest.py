@@ -1,5 +1,6 @@
 """One cluster serves the tests of a process. Each test works under a name of its own."""
 
+import time
 import uuid
 
 import hypothesis
@@ -30,6 +31,12 @@ def name(store):
     yield name
     if name in store:
         store.delete(name)
+    deadline = time.monotonic() + 30  # A failed attempt is removed in the background.
+    while unfinished := set(store.list(hidden=True)) - set(store.list()):
+        if time.monotonic() > deadline:
+            store.delete(".staging")
+            pytest.fail(f"it left {unfinished} behind")
+        time.sleep(0.05)
 
 
 @pytest.fixture

@@ -159,7 +159,7 @@ def test_files_that_cannot_be_joined_exactly_are_refused(store, name, netcdf):
     with pytest.raises(ValueError, match="'time' differs"):
         upwell.import_files(calendars, store, name, workers=1)
     counts = netcdf([0], one + 2**60, missing_value=-1), netcdf([1], one, missing_value=-2)
-    with pytest.raises(OSError, match="cannot keep"):
+    with pytest.raises(ValueError, match="cannot keep"):
         upwell.import_files(counts, store, name, workers=1)
     assert name not in store
 

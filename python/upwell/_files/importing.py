@@ -147,7 +147,7 @@ def import_files(
         source = series.combine(pool, scanned, dim, sort=not keep_order)
         specs = array_specs(source.schema, chunks, dim if len(files) > 1 else None)
         sizes = (math.prod(v.shape) * v.dtype.itemsize for v in source.schema.variables.values())
-        with staging.attempt(keep_on_error=True), progress_bar(name, sum(sizes), progress) as bar:
+        with staging.attempt(resumable=True), progress_bar(name, sum(sizes), progress) as bar:
             if (saved := staging.resume(fingerprint)) is None:
                 staging.create(group_attributes(source.schema), specs)
             done, done_bytes = saved or (0, 0)

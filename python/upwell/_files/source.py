@@ -28,10 +28,13 @@ class Part:
     def read(self, box: Box) -> NDArray[Any]:
         try:
             cells = np.asarray(self.reader(self.file, self.path, box[self.stacked :]))
-            cells = cells[np.newaxis] if self.stacked else cells
-            return cells if self.convert is None else self.convert(cells)
         except Exception as error:  # Each codec has errors of its own, and none names the file.
             raise OSError(f"cannot read {self.path!r} of {self.file}: {error}") from error
+        cells = cells[np.newaxis] if self.stacked else cells
+        try:
+            return cells if self.convert is None else self.convert(cells)
+        except ValueError as error:
+            raise ValueError(f"cannot join {self.path!r} of {self.file}: {error}") from error
 
 
 @dataclass(frozen=True)

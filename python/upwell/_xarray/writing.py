@@ -72,7 +72,7 @@ def _create(
     staging = Staging(session, name, replace=replace, remedy="pass mode='w' to replace it")
     schema, cells = encode_new(dataset, layout.pop("encoding") or {})
     specs = array_specs(schema, **layout)
-    with staging.attempt(keep_on_error=False):
+    with staging.attempt(resumable=False):
         staging.create(group_attributes(schema), specs)
         arrays = staging.arrays(cells)
         writes = [(arrays[p], tuple(slice(0, n) for n in c.shape), c) for p, c in cells.items()]
