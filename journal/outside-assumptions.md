@@ -21,7 +21,7 @@ Debian 12 nor conda-forge has them.
 | Compaction | We read no old revision and hold no watch. Issues 17780 and 18667 need a revision of only deletes, or a read at a revision; we make neither. A trim compacts the history of *all* keys, so an etcd cannot be shared with programs that watch. |
 | Error codes | `ResourceExhausted` means both full and busy. All but `InvalidArgument` and `OutOfRange` go to the next member. |
 | GOAWAY, and the 2³⁰ streams of a connection | nghttp2's check before each call covers both, and a new connection follows. Not tested. |
-| Flags | 3.6 renames the peers' SAN flag, and still takes the old name, which we pass. |
+| Flags | 3.6 renames the peers' SAN flag, and still takes the old name, which we pass. **Mismatch, left open:** 3.7's change log removes all such names. |
 
 ## S3
 
