@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::int64_t kSlabBytes = 16 * kMiB;
 constexpr std::int64_t kSlabChunks = 1024;
+constexpr std::int64_t kWavesPerDisk = 16;
 
 // A coarser grid, whose cells hold whole chunks and are each a good size for one write. Like a
 // model's output, they span several steps only if a step is small.
@@ -31,6 +32,14 @@ Layout SlabsOf(const Workload& workload) {
   }
   widen(slabs.order_dim);
   return slabs;
+}
+
+// A load that outruns write-back fills the journals, which take their room from the disk caches.
+// So data that must start on disk is flushed in waves.
+std::int64_t SlabsPerWave(const Workload& workload, const Layout& slabs) {
+  if (!workload.starts_on_disk) return INT64_MAX;
+  const std::int64_t disk_bytes = workload.cluster.nodes * workload.cluster.disk_bytes;
+  return std::max<std::int64_t>(1, disk_bytes / kWavesPerDisk / slabs.chunk_bytes());
 }
 
 Result<Array> Create(const Cluster& cluster, const ArraySpec& spec, bool replace) {
@@ -53,16 +62,18 @@ Result<Array> Preload(const Cluster& cluster, const Workload& workload,
   UPWELL_TRY(array);
   const Layout layout = SlabsOf(workload);
   const Cuts slabs(layout, workload.PreloadedBox());
-  UPWELL_TRY(RunInParallel(options, "preloading", slabs.size(), [&](std::int64_t i) {
-    const Box box = slabs[i].box;
-    std::vector<std::byte> cells(box.cell_count() * layout.cell_bytes());
-    MakeValues(box, layout.cell_bytes(), cells);
-    return array->Write(box, cells);
-  }));
-  UPWELL_TRY(RunInParallel(options, "flushing", 1, [&](std::int64_t) {
-    UPWELL_TRY(cluster.Flush());
-    return cluster.Evict(/*disk=*/!workload.starts_on_disk);
-  }));
+  for (std::int64_t first = 0, count = 0; first < slabs.size(); first += count) {
+    count = std::min(SlabsPerWave(workload, layout), slabs.size() - first);
+    UPWELL_TRY(RunInParallel(options, "preloading", count, [&](std::int64_t i) {
+      const Box box = slabs[first + i].box;
+      std::vector<std::byte> cells(box.cell_count() * layout.cell_bytes());
+      MakeValues(box, layout.cell_bytes(), cells);
+      return array->Write(box, cells);
+    }));
+    UPWELL_TRY(
+        RunInParallel(options, "flushing", 1, [&](std::int64_t) { return cluster.Flush(); }));
+  }
+  UPWELL_TRY(cluster.Evict(/*disk=*/!workload.starts_on_disk));
   return array;
 }
 
