@@ -10,21 +10,21 @@ from pathlib import Path
 import command
 from command import Json
 
-FAULT_AT_S = 60  # In forecast every job is running by then, and a step's writes begin.
+# In forecast every job is running by then, and a step has just begun: its first writes are staged,
+# and most are yet to be.
+FAULT_AT_S = 60.005
 FAULT_LENGTH_S = 15  # A paused node resumes after this. The stall share covers this long.
 
 
-def inject(address: str, bench: subprocess.Popen[str], fault: str) -> float:
+def inject(address: str, start: float, fault: str) -> float:
     """Gives the fault's time. A fault that ends in "committer" hits that node, and any other the
     busiest of the rest."""
-    while not command.status(address)["totals"].get("reads") and bench.poll() is None:
-        time.sleep(0.05)
-    due = time.monotonic() + FAULT_AT_S
-    time.sleep(FAULT_AT_S - 2)
+    due = start + FAULT_AT_S
+    time.sleep(max(0, due - 2 - time.time()))
     nodes = command.status(address)["nodes"]
     candidates = [node for node in nodes if node["committer"] == fault.endswith("committer")]
     pid = max(candidates, key=lambda node: node["reads"])["pid"]
-    time.sleep(max(0, due - time.monotonic()))
+    time.sleep(max(0, due - time.time()))
     began = time.time()
     if fault.startswith("kill"):
         os.kill(pid, signal.SIGKILL)
@@ -59,6 +59,7 @@ def run_with_fault(workload: Path, directory: Path, fault: str) -> Json:
     with command.running_cluster(directory, *flags) as address:
         words = ["upwell", "bench", str(workload), "--json", "--cluster", address]
         with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as bench:
-            began = inject(address, bench, fault)
-            run = json.loads(bench.communicate()[0].splitlines()[-1])
+            assert bench.stdout
+            began = inject(address, float(bench.stdout.readline().split()[-1]), fault)
+            run = json.loads(bench.stdout.readlines()[-1])
     return {**run, **fault_figures(run, began - run["start_unix_s"])}

@@ -26,6 +26,8 @@ COLUMNS: list[tuple[str, str, float]] = [
     ("unused %", "unused_prefetch", 100),
     ("skew", "skew", 1),
     ("resident MiB", "peak_resident_bytes", 2**-20),
+    ("failovers", "failovers", 1),
+    ("takeovers", "takeovers", 1),
     ("cores", "busy_cores", 1),
     ("fault stall %", "fault_stall_share", 100),
     ("two copies s", "two_copies_s", 1),

@@ -15,7 +15,7 @@ namespace upwell::bench {
 
 struct BenchOptions {
   ConnectOptions connect;  // The driver sets `io_threads`. `interrupted` also ends the run.
-  bool json = false;       // End the output with one line of JSON.
+  bool json = false;       // Announce the start, and end the output with one line of JSON.
   bool declared = false;   // Clients declare their reads ahead, through a snapshot's stream.
   bool replace = false;    // Remove an array that has the workload's name, instead of refusing.
   std::filesystem::path report;  // If not empty, gets a page with the run's plots.

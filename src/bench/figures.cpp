@@ -142,7 +142,17 @@ class Analysis {
   }
 
   Figures NodeFigures() const {
-    return {{"backlog_bytes", Total(trace_.samples.back(), "backlog_bytes_now")},
+    // Every node counts all that the log shows, for as long as it runs.
+    const auto logged = [this](const char* counter) {
+      std::int64_t most = 0;
+      for (const std::int64_t seen : GrowthByNode(trace_.samples, counter))
+        most = std::max(most, seen);
+      return most;
+    };
+    return {{"failovers", logged("expulsions")},
+            {"takeovers", logged("takeovers")},
+            {"relay_failures", Growth(trace_.samples, "relay_failures")},
+            {"backlog_bytes", Total(trace_.samples.back(), "backlog_bytes_now")},
             {"peak_resident_bytes", PeakByNode(trace_.samples, "peak_resident_bytes_now")}};
   }
 

@@ -23,6 +23,7 @@ Election::Election(NodeContext& node, Follower& follower, Appender& appender, Re
   follower.Observe([this](const AppliedRecord& applied) {
     if (applied.record.has_horizon()) last_record_ = Now();
     if (node_.state().committer == committer_) return;
+    if (node_.self != MemberId{} && applied.record.has_lead()) ++node_.counters["takeovers"];
     predecessor_ = {std::exchange(committer_, node_.state().committer), last_answer_};
     last_answer_ = last_led_ = last_record_ = Now();
   });
@@ -55,7 +56,8 @@ Task<> Election::Run() {
 
     const MemberId ousted = node_.state().committer;
     const bool vacant = ousted == MemberId{};
-    if (Now() - last_led_ < Turn() + (vacant ? 0ns : timeout)) continue;
+    const Duration overdue = Now() - last_led_ - (vacant ? 0ns : timeout);
+    if (overdue < 0ns || overdue < Turn()) continue;
     const bool abandoned = Now() - last_record_ > kPatienceAlone * timeout + Turn();
     if (!vacant && !abandoned && !co_await HasMajority()) continue;
     if (node_.state().committer != ousted) continue;

@@ -139,7 +139,10 @@ Task<Status> Follower::PassBarrier(pb::FollowRequest::Wait wait) {
   Status status(Code::kUnavailable, "");
   if (!node_.IsCommitter() && began >= shun_relay_until_) {
     status = co_await Follow(wait, timeout / 3);
-    if (!status.ok()) shun_relay_until_ = Now() + timeout;
+    if (!status.ok()) {
+      shun_relay_until_ = Now() + timeout;
+      ++node_.counters["relay_failures"];
+    }
   }
   if (!status.ok()) status = co_await DirectBarrier();
   UPWELL_CO_TRY(status);

@@ -34,6 +34,7 @@ Steward::Steward(NodeContext& node, Follower& follower, Appender& appender,
     if (record.has_gone()) seen_expelled_.erase(MemberId{record.gone()});
     if (record.has_expel() && applied.outcome.status.ok()) {
       seen_expelled_.try_emplace(MemberId{record.expel()}, Now());
+      if (node_.self != MemberId{}) ++node_.counters["expulsions"];
     }
     if (!node_.IsCommitter()) detector_.reset();
   });

@@ -62,6 +62,16 @@ TEST_F(SmallRun, FollowsTheDefinitions) {
   EXPECT_TRUE(IsClean(figures));
 }
 
+TEST_F(SmallRun, CountsAFailoverOnceThoughEveryNodeSawIt) {
+  EXPECT_EQ(FiguresOf(workload_, trace_)["failovers"], 0);
+  for (Sample& sample : std::span(trace_.samples).subspan(1)) {
+    for (NodeStatus& node : sample.status.nodes) node.counters["expulsions"] = 1;
+  }
+  const Figures figures = FiguresOf(workload_, trace_);
+  EXPECT_EQ(figures["failovers"], 1);
+  EXPECT_THAT(ReportText(figures), HasSubstr("1 nodes expelled, 0 changes"));
+}
+
 TEST_F(SmallRun, FailsForAWrongReadInTheWarmUp) {
   trace_.calls[0].wrong = true;
   EXPECT_FALSE(IsClean(FiguresOf(workload_, trace_)));
