@@ -4,6 +4,7 @@
 #include <compare>
 #include <cstdint>
 #include <type_traits>
+#include <utility>
 
 namespace upwell {
 
@@ -26,6 +27,11 @@ struct WriteId {
   std::uint64_t high = 0;
   std::uint64_t low = 0;
   auto operator<=>(const WriteId&) const = default;
+
+  template <typename Hash>  // For absl's hash tables. Never let their order decide anything.
+  friend Hash AbslHashValue(Hash hash, const WriteId& id) {
+    return Hash::combine(std::move(hash), id.high, id.low);
+  }
 };
 
 // The number inside an id.

@@ -36,13 +36,37 @@ Cuts::Cuts(const Layout& layout, const Box& box) : layout_(layout), box_(box) {
   }
 }
 
+std::int64_t Cuts::CoordAt(int dim, std::int64_t index) const {
+  const std::int64_t length = layout_.chunk_shape[dim];
+  return (box_[dim].start + index * std::max(box_[dim].step, length)) / length;
+}
+
+// A shard is a sum with one term for each partition dimension, so the list grows by dimensions.
+void Cuts::AppendShards(std::vector<ShardId>& shards) const {
+  if (size_ == 0) return;
+  const std::size_t first = shards.size();
+  shards.push_back(static_cast<ShardId>(layout_.shard_offset));
+  for (int dim = 0; dim < layout_.rank; ++dim) {
+    if (layout_.shard_strides[dim] == 0) continue;
+    const std::size_t sums = shards.size() - first;
+    shards.resize(first + sums * counts_[dim]);
+    for (std::int64_t index = counts_[dim] - 1; index >= 0; --index) {
+      const std::int64_t term =
+          CoordAt(dim, index) * layout_.shard_strides[dim] % layout_.shard_count;
+      for (std::size_t i = 0; i < sums; ++i) {
+        const std::int64_t sum = Raw(shards[first + i]) + term;
+        shards[first + index * sums + i] =
+            static_cast<ShardId>(sum < layout_.shard_count ? sum : sum - layout_.shard_count);
+      }
+    }
+  }
+}
+
 ChunkKey Cuts::ChunkAt(std::int64_t ordinal) const {
   UPWELL_CHECK(ordinal >= 0 && ordinal < size_, "cut {} of {}", ordinal, size_);
   Coords coords{};
   for (int dim = layout_.rank - 1; dim >= 0; --dim) {
-    const Range& range = box_[dim];
-    const std::int64_t length = layout_.chunk_shape[dim];
-    coords[dim] = (range.start + ordinal % counts_[dim] * std::max(range.step, length)) / length;
+    coords[dim] = CoordAt(dim, ordinal % counts_[dim]);
     ordinal /= counts_[dim];
   }
   return layout_.KeyOf(coords);

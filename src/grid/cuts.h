@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "grid/layout.h"
 #include "upwell/box.h"
@@ -29,7 +30,13 @@ class Cuts {
   ChunkKey ChunkAt(std::int64_t ordinal) const;
   Cut operator[](std::int64_t ordinal) const;
 
+  // Appends the chunks' shards, in no order and perhaps repeated. Requires a box within an array.
+  void AppendShards(std::vector<ShardId>& shards) const;
+
  private:
+  // The coordinate of the `index`th chunk touched along the dimension.
+  std::int64_t CoordAt(int dim, std::int64_t index) const;
+
   const Layout& layout_;
   Box box_;
   Coords counts_{};  // Chunks touched along each dimension.

@@ -21,7 +21,7 @@ Status CheckAcks(const LogState& state, const std::vector<ShardId>& shards,
   for (int i = 0; i < change.ack_shards_size(); ++i) {
     acks.emplace_back(ShardId{change.ack_shards(i)}, MemberId{change.ack_members(i)});
   }
-  std::ranges::sort(acks);
+  if (!std::ranges::is_sorted(acks)) std::ranges::sort(acks);
   for (const ShardId shard : shards) {
     // Only a node's newest member can be other than leaving, so these are on different nodes.
     int copies = 0;
@@ -40,9 +40,12 @@ Status CheckAcks(const LogState& state, const std::vector<ShardId>& shards,
 
 }  // namespace
 
-Result<CommittedWrite> CheckWrite(const LogState& state, const Catalog& catalog,
-                                  const pb::Change& change) {
-  CommittedWrite write{.version = state.version, .id = IdOf(change)};
+Result<const CommittedWrite*> WriteChecker::Check(const LogState& state, const Catalog& catalog,
+                                                  const pb::Change& change) {
+  write_.version = state.version;
+  write_.id = IdOf(change);
+  write_.parts.clear();
+  write_.shards.clear();
   std::int64_t chunks_left = kMaxChunksPerWrite;
   for (const pb::Part& part : change.parts()) {
     const auto array = catalog.Find(ArrayId{part.array()});
@@ -56,16 +59,19 @@ Result<CommittedWrite> CheckWrite(const LogState& state, const Catalog& catalog,
                    kMaxChunksPerWrite);
     }
     chunks_left -= cuts.size();
-    for (std::int64_t i = 0; i < cuts.size(); ++i) {
-      write.shards.push_back(array->layout->ShardOf(cuts.ChunkAt(i)));
+    cuts.AppendShards(write_.shards);
+    const Geometry geometry = array->geometry();
+    if (!last_array_ || last_array_->layout != geometry.layout ||
+        last_array_->shape != geometry.shape) {
+      last_array_ = std::make_shared<const Geometry>(geometry);
     }
-    write.parts.push_back({std::make_shared<const Geometry>(array->geometry()), *box});
+    write_.parts.push_back({last_array_, *box});
   }
-  std::ranges::sort(write.shards);
-  write.shards.erase(std::unique(write.shards.begin(), write.shards.end()), write.shards.end());
-  write.shards.shrink_to_fit();
-  UPWELL_TRY(CheckAcks(state, write.shards, change));
-  return write;
+  std::vector<ShardId>& shards = write_.shards;
+  std::ranges::sort(shards);
+  shards.erase(std::unique(shards.begin(), shards.end()), shards.end());
+  UPWELL_TRY(CheckAcks(state, shards, change));
+  return &write_;
 }
 
 }  // namespace upwell

@@ -23,9 +23,18 @@ struct CommittedWrite {
   std::vector<ShardId> shards;  // Sorted.
 };
 
-// Checks the boxes against `catalog`, which has the change's edits, and the acknowledgements
-// against the write sets. kStale means that staging more may help; other failures are final.
-Result<CommittedWrite> CheckWrite(const LogState& state, const Catalog& catalog,
-                                  const pb::Change& change);
+// Every node checks every write, so this keeps its buffers from one to the next.
+class WriteChecker {
+ public:
+  // Checks the boxes against `catalog`, which has the change's edits, and the acknowledgements
+  // against the write sets. kStale means that staging more may help; other failures are final.
+  // The write lasts until the next call.
+  Result<const CommittedWrite*> Check(const LogState& state, const Catalog& catalog,
+                                      const pb::Change& change);
+
+ private:
+  CommittedWrite write_;
+  std::shared_ptr<const Geometry> last_array_;  // Shared by writes in a row to one shape.
+};
 
 }  // namespace upwell

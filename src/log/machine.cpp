@@ -1,6 +1,7 @@
 #include "log/machine.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/status.h"
@@ -13,6 +14,21 @@ namespace {
 
 constexpr std::uint32_t kMaxShards = 65'536;
 constexpr std::uint64_t kFirstArrayIds = std::uint64_t{1} << 41;
+// A sweep visits every decided change, so it waits until it may remove one in this many.
+constexpr std::uint64_t kSweepShare = 4;
+// How a serialized record begins if it is a change: its field's number, and "length-delimited".
+constexpr char kChangeTag = pb::Record::kChangeFieldNumber << 3 | 2;
+
+// One change after another reuses the same message and its lists, which halves the time.
+bool ParseRecord(const std::string& bytes, pb::Record& record) {
+  if (!bytes.starts_with(kChangeTag)) return record.ParseFromString(bytes);
+  record.mutable_change()->Clear();
+  return record.MergeFromString(bytes);
+}
+
+Status Damaged(std::uint64_t batch) {
+  return Error(Code::kDataLoss, "batch {} of the log is damaged", batch);
+}
 
 }  // namespace
 
@@ -34,10 +50,9 @@ void LogMachine::Restore(LogState state) {
 
 Status LogMachine::Apply(std::string_view batch, const Observer& observer) {
   const std::uint64_t number = state_.last_batch + 1;
-  google::protobuf::Arena arena;
-  pb::Batch& parsed = *google::protobuf::Arena::CreateMessage<pb::Batch>(&arena);
-  if (!parsed.ParseFromArray(batch.data(), static_cast<int>(batch.size()))) {
-    return Error(Code::kDataLoss, "batch {} of the log is damaged", number);
+  pb::UnparsedBatch parsed;
+  if (stopped_ || !parsed.ParseFromArray(batch.data(), static_cast<int>(batch.size()))) {
+    return Damaged(number);
   }
   if (parsed.format() != kLogFormat) {
     return Error(Code::kInvalidArgument,
@@ -49,23 +64,29 @@ Status LogMachine::Apply(std::string_view batch, const Observer& observer) {
   }
   state_.last_batch = number;
   state_.last_checksum = Checksum(batch);
-  for (const pb::Record& record : parsed.records()) {
+  pb::Record record;
+  for (const std::string& bytes : parsed.records()) {
+    if (!ParseRecord(bytes, record)) {
+      stopped_ = true;
+      --state_.last_batch;
+      return Damaged(number);
+    }
     state_.version = Version{Raw(state_.version) + 1};
-    std::shared_ptr<const CommittedWrite> write;
+    const CommittedWrite* write = nullptr;
     Status status = ApplyRecord(record, write);
-    observer({record, parsed.nonce(), {state_.version, std::move(status)}, std::move(write)});
+    observer(
+        {record, std::ssize(bytes), parsed.nonce(), {state_.version, std::move(status)}, write});
   }
   return {};
 }
 
-Status LogMachine::ApplyRecord(const pb::Record& record,
-                               std::shared_ptr<const CommittedWrite>& write) {
+Status LogMachine::ApplyRecord(const pb::Record& record, const CommittedWrite*& write) {
   if (!state_.founded()) return Found(record.found());
   switch (record.kind_case()) {
     case pb::Record::kChange: {
       Status status = Commit(record.change(), write);
       if (status.code() == Code::kStale) return status;
-      decided_[{record.change().id_high(), record.change().id_low()}] = state_.version;
+      decided_[IdOf(record.change())] = state_.version;
       if (!status.ok()) refusals_[state_.version] = status;
       return status;
     }
@@ -73,8 +94,10 @@ Status LogMachine::ApplyRecord(const pb::Record& record,
       return AdvanceHorizon(Version{record.horizon()});
     case pb::Record::kCheckpoint:
       checkpoint_ = state_;
-      for (const auto& [id, version] : decided_) checkpoint_.decided.push_back(id.second);
-      std::ranges::sort(checkpoint_.decided);
+      checkpoint_.decided.reserve(decided_.size());
+      for (const auto& [id, version] : decided_) {
+        if (version >= state_.horizon) checkpoint_.decided.push_back(id.low);
+      }
       ForgetArchivedCommits();
       return {};
     case pb::Record::kArchived:
@@ -99,7 +122,7 @@ Status LogMachine::Found(const pb::Found& found) {
   return {};
 }
 
-Status LogMachine::Commit(const pb::Change& change, std::shared_ptr<const CommittedWrite>& write) {
+Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write) {
   const Version began{change.began()};
   if (began < state_.horizon) return {Code::kStale, "the change began too long ago"};
   if (began >= state_.version) return {Code::kInvalidArgument, "the change began in the future"};
@@ -113,7 +136,7 @@ Status LogMachine::Commit(const pb::Change& change, std::shared_ptr<const Commit
     UPWELL_TRY(result);
     edited = *std::move(result);
   }
-  auto checked = CheckWrite(state_, edited ? edited->catalog : *state_.catalog, change);
+  const auto checked = checker_.Check(state_, edited ? edited->catalog : *state_.catalog, change);
   UPWELL_TRY(checked);
 
   if (edited) {
@@ -121,12 +144,11 @@ Status LogMachine::Commit(const pb::Change& change, std::shared_ptr<const Commit
     state_.next_array = edited->next_array;
     if (edited->frees_data) state_.last_freed = state_.version;
   }
-  if (!checked->shards.empty()) {
-    write = std::make_shared<const CommittedWrite>(*std::move(checked));
+  if (!(*checked)->shards.empty()) {
+    write = *checked;
     for (const ShardId shard : write->shards)
       state_.shards[Raw(shard)].last_commit = write->version;
-    unarchived_.push_back(write);
-    unarchived_parts_ += std::ssize(write->parts);
+    unarchived_.Add(*write);
   }
   return {};
 }
@@ -135,7 +157,10 @@ Status LogMachine::AdvanceHorizon(Version horizon) {
   if (horizon >= state_.version) return {Code::kInvalidArgument, "a horizon in the future"};
   if (horizon <= state_.horizon) return {};
   state_.horizon = horizon;
-  absl::erase_if(decided_, [horizon](const auto& entry) { return entry.second < horizon; });
+  if (Raw(horizon) - Raw(swept_to_) >= decided_.size() / kSweepShare) {
+    absl::erase_if(decided_, [horizon](const auto& entry) { return entry.second < horizon; });
+    swept_to_ = horizon;
+  }
   refusals_.erase(refusals_.begin(), refusals_.lower_bound(horizon));
   return {};
 }
@@ -151,6 +176,7 @@ Status LogMachine::AcceptRoot(const pb::Archived& archived) {
   shard.revision = state_.version;
   shard.archived_through = through;
   shard.root = archived.root();
+  roots_moved_ = true;
   return {};
 }
 
@@ -167,18 +193,17 @@ Status LogMachine::AcceptRecoveryPoint(Version taken_at) {
 }
 
 void LogMachine::ForgetArchivedCommits() {
-  std::erase_if(unarchived_, [this](const auto& write) {
-    return std::ranges::all_of(write->shards, [&](ShardId shard) {
-      return state_.shard(shard).archived_through >= write->version;
+  if (!std::exchange(roots_moved_, false)) return;
+  unarchived_.ForgetIf([this](const CommittedWrite& write) {
+    return std::ranges::all_of(write.shards, [&](ShardId shard) {
+      return state_.shard(shard).archived_through >= write.version;
     });
   });
-  unarchived_parts_ = 0;
-  for (const auto& write : unarchived_) unarchived_parts_ += std::ssize(write->parts);
 }
 
 std::optional<Outcome> LogMachine::Decided(WriteId id) const {
-  const auto decided = decided_.find({id.high, id.low});
-  if (decided == decided_.end()) return std::nullopt;
+  const auto decided = decided_.find(id);
+  if (decided == decided_.end() || decided->second < state_.horizon) return std::nullopt;
   const auto refusal = refusals_.find(decided->second);
   return Outcome{decided->second, refusal == refusals_.end() ? Status() : refusal->second};
 }

@@ -3,7 +3,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -12,6 +11,7 @@
 
 #include "log/commit_rules.h"
 #include "log/state.h"
+#include "log/unarchived.h"
 
 namespace upwell {
 
@@ -21,11 +21,13 @@ struct Outcome {
   Status status;  // kStale if it came too late or too early, and a new try may succeed.
 };
 
+// What it refers to lasts only for the call that reports it.
 struct AppliedRecord {
   const pb::Record& record;
+  std::int64_t size_bytes;
   std::uint64_t batch_nonce;
   Outcome outcome;
-  std::shared_ptr<const CommittedWrite> write;  // If it committed cells.
+  const CommittedWrite* write;  // Null unless it committed cells.
 };
 
 // Whether nodes could parse a batch that holds the record. One that they cannot would stop them
@@ -42,7 +44,8 @@ class LogMachine {
   void Restore(LogState state);
 
   // Applies batch `state().last_batch + 1`, and calls `observer` after each record. Fails, and
-  // changes nothing, if the batch is damaged, of another format, or not the next in the chain.
+  // changes nothing, if the batch is damaged, of another format, or not the next in the chain. A
+  // record that does not parse stops the machine there, for good, short of that batch.
   Status Apply(std::string_view batch, const Observer& observer);
 
   const LogState& state() const { return state_; }
@@ -51,11 +54,8 @@ class LogMachine {
   // repeats: whoever appends must leave out the changes that are decided.
   std::optional<Outcome> Decided(WriteId id) const;
 
-  // Every commit that some shard's root lacks, and perhaps a few more, oldest first.
-  const std::deque<std::shared_ptr<const CommittedWrite>>& unarchived() const {
-    return unarchived_;
-  }
-  std::int64_t unarchived_parts() const { return unarchived_parts_; }
+  // Every commit that some shard's root lacks, and perhaps a few more.
+  const Unarchived& unarchived() const { return unarchived_; }
 
   // The state at the newest checkpoint. Its version is zero before the first.
   const LogState& checkpoint() const { return checkpoint_; }
@@ -64,9 +64,9 @@ class LogMachine {
   std::int64_t ShardsBehindCheckpoint() const;
 
  private:
-  Status ApplyRecord(const pb::Record& record, std::shared_ptr<const CommittedWrite>& write);
+  Status ApplyRecord(const pb::Record& record, const CommittedWrite*& write);
   Status Found(const pb::Found& found);
-  Status Commit(const pb::Change& change, std::shared_ptr<const CommittedWrite>& write);
+  Status Commit(const pb::Change& change, const CommittedWrite*& write);
   Status AdvanceHorizon(Version horizon);
   Status AcceptRoot(const pb::Archived& archived);
   Status AcceptRecoveryPoint(Version taken_at);
@@ -74,9 +74,12 @@ class LogMachine {
 
   LogState state_;
   LogState checkpoint_;
-  std::deque<std::shared_ptr<const CommittedWrite>> unarchived_;
-  std::int64_t unarchived_parts_ = 0;
-  absl::flat_hash_map<std::pair<std::uint64_t, std::uint64_t>, Version> decided_;
+  bool stopped_ = false;
+  WriteChecker checker_;
+  Unarchived unarchived_;
+  bool roots_moved_ = false;  // Since `unarchived_` was last pruned.
+  absl::flat_hash_map<WriteId, Version> decided_;
+  Version swept_to_{};  // `decided_` still lists the changes between this and the horizon.
   std::map<Version, Status> refusals_;
 };
 

@@ -95,6 +95,7 @@ pb::State Encode(const LogState& state) {
   }
   for (const ShardEntry& shard : state.shards) EncodeShard(shard, out.add_shards());
   out.mutable_decided()->Assign(state.decided.begin(), state.decided.end());
+  std::ranges::sort(*out.mutable_decided());
   return out;
 }
 

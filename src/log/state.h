@@ -68,8 +68,8 @@ struct LogState {
   std::map<NodeId, NodeEntry> nodes;
   std::map<MemberId, MemberEntry> members;  // Until they are gone.
   std::vector<ShardEntry> shards;
-  // Only at a checkpoint: the low halves of the ids decided since the horizon, sorted. They let a
-  // recovery tell which pieces on the nodes' disks it lacks.
+  // Only at a checkpoint: the low halves of the ids decided since the horizon. They let a recovery
+  // tell which pieces on the nodes' disks it lacks. `Encode` sorts them.
   std::vector<std::uint64_t> decided;
 
   bool founded() const { return !shards.empty(); }

@@ -7,7 +7,7 @@ namespace {
 
 // Every node remembers each change since the horizon, so under a flood it advances sooner.
 constexpr std::uint64_t kMaxRecordsSinceHorizon = 200'000;
-constexpr std::uint64_t kMaxRecordsSinceCheckpoint = 20'000;
+constexpr std::uint64_t kMaxRecordsSinceCheckpoint = 30'000;
 // A checkpoint that one shard cannot finish must not hold back the others for ever.
 constexpr int kStuckIntervals = 3;
 constexpr int kTicksPerTimeout = 40;
@@ -17,11 +17,11 @@ constexpr int kTicksPerTimeout = 40;
 Checkpointer::Checkpointer(NodeContext& node, Follower& follower, Appender& appender)
     : node_(node), appender_(appender), last_checkpoint_(Now()) {
   follower.Observe([this](const AppliedRecord& applied) {
-    CountChange(applied.record.has_change() ? applied.record.ByteSizeLong() : 0);
+    CountChange(applied.record.has_change() ? applied.size_bytes : 0);
     if (!applied.outcome.status.ok()) return;
     if (applied.record.has_change()) {
       last_change_ = applied.outcome.version;
-      dirty_since_ = dirty_since_.value_or(Now());
+      if (!dirty_since_) dirty_since_ = Now();
     } else if (applied.record.has_checkpoint()) {
       last_checkpoint_ = Now();
       dirty_since_.reset();
@@ -38,7 +38,9 @@ Task<> Checkpointer::Run() {
   scope.Spawn(KeepRecoveryPoint());
   for (;;) {
     co_await Sleep(node_.options.failure_timeout / (node_.IsCommitter() ? kTicksPerTimeout : 4));
-    if (!node_.IsCommitter() || !CheckpointIsDue()) continue;
+    if (!node_.IsCommitter()) continue;
+    if (std::exchange(noticed_change_, last_change_) != last_change_) last_change_at_ = Now();
+    if (!CheckpointIsDue()) continue;
     pb::Record checkpoint;
     checkpoint.set_checkpoint(true);
     (void)co_await appender_.Append(std::move(checkpoint));
@@ -74,9 +76,16 @@ bool Checkpointer::CheckpointIsDue() const {
   const Duration interval = node_.options.checkpoint_interval;
   if (state.recoverable < newest && Now() - last_checkpoint_ < kStuckIntervals * interval)
     return false;
-  if (Raw(state.version) - Raw(newest) > kMaxRecordsSinceCheckpoint) return true;
+  const std::uint64_t records = Raw(state.version) - Raw(newest);
+  if (records > kMaxRecordsSinceCheckpoint) return true;
   if (LogIsFull() && byte_marks_.back().first > newest) return true;
-  return dirty_since_ && (wanted_ > newest || Now() - *dirty_since_ >= interval);
+  if (!dirty_since_) return false;
+  if (wanted_ > newest || Now() - *dirty_since_ >= interval) return true;
+  // Either limit tends to be reached in a step's burst, where write-back does the most harm. So a
+  // checkpoint that is nearly due starts once a burst, and the reads that wait for it, are over.
+  const bool nearly_due = records > kMaxRecordsSinceCheckpoint / 2 ||
+                          last_change_at_ - *dirty_since_ >= interval * 2 / 3;
+  return nearly_due && Now() - last_change_at_ >= node_.options.failure_timeout / 2;
 }
 
 // The record is also the committer's sign of life, so it is logged even if nothing moves.

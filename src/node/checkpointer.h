@@ -37,6 +37,8 @@ class Checkpointer {
   Appender& appender_;
   Version wanted_{};
   Version last_change_{};
+  Version noticed_change_{};  // The same, when the committer last looked.
+  MonotonicTime last_change_at_;
   MonotonicTime last_checkpoint_;
   std::optional<MonotonicTime> dirty_since_;
   std::deque<std::pair<MonotonicTime, Version>> positions_;  // Where the log has lately been.

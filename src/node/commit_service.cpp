@@ -11,7 +11,7 @@ namespace upwell {
 namespace {
 
 // Every node keeps the commits that the archive lacks in memory. Past this many, writers wait.
-constexpr std::size_t kMaxUnarchivedCommits = 60'000;
+constexpr std::int64_t kMaxUnarchivedCommits = 60'000;
 // And past an eighth of the memory for their boxes, of which one commit may have thousands.
 constexpr std::int64_t kBytesPerPart = sizeof(CommittedWrite::Part) + sizeof(Geometry);
 constexpr std::size_t kMaxReaderChangeBytes = 4 * kMaxNameBytes;
@@ -32,7 +32,7 @@ pb::CommitResponse NotNow(std::string why) {
 
 bool TooMuchIsUnarchived(const NodeContext& node) {
   return node.log.unarchived().size() >= kMaxUnarchivedCommits ||
-         node.log.unarchived_parts() >=
+         node.log.unarchived().parts() >=
              std::max(kMaxChunksPerWrite, node.options.memory_bytes / 8 / kBytesPerPart);
 }
 
@@ -64,7 +64,9 @@ pb::AdminResponse Progress(bool done, std::int64_t shards_left) {
 }  // namespace
 
 Answered<CommitMethod> CommitService::Commit(const pb::Change& change) {
+  co_await node_.pacer.Turn();
   auto response = co_await Decide(change);
+  co_await node_.pacer.Turn();
   UPWELL_CO_TRY(response);
   if (response->version() == 0) response->set_version(Raw(node_.state().version));
   response->set_map_version(Raw(node_.state().map_version));

@@ -7,6 +7,7 @@
 #include "base/counters.h"
 #include "log/machine.h"
 #include "node/node.h"
+#include "node/pacer.h"
 #include "rpc/caller.h"
 #include "tiers/archive_index.h"
 #include "wire/peer_methods.h"
@@ -25,6 +26,7 @@ struct NodeContext {
   Signal applied = {};  // After each batch.
   MemberId self{};      // Nobody until it has registered.
   Future<Result<NodeExit>> exit = {};
+  Pacer pacer = {};
   std::map<ChunkKey, Status> losses = {};  // A few of the chunks that it could not build.
 
   const LogState& state() const { return log.state(); }

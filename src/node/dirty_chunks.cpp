@@ -22,7 +22,7 @@ void DirtyChunks::OnRecord(const AppliedRecord& applied) {
   if (!applied.outcome.status.ok()) return;
   if (applied.write) {
     const auto ours = [this](ShardId shard) { return shards_.contains(shard); };
-    if (std::ranges::any_of(applied.write->shards, ours)) Add(applied.write, std::nullopt);
+    if (std::ranges::any_of(applied.write->shards, ours)) Add(*applied.write, std::nullopt);
   } else if (record.has_archived()) {
     const auto shard = shards_.find(ShardId{record.archived().shard()});
     if (shard != shards_.end()) Clean(shard->second, Version{record.archived().through()});
@@ -35,8 +35,8 @@ void DirtyChunks::OnRecord(const AppliedRecord& applied) {
   }
 }
 
-void DirtyChunks::Add(const std::shared_ptr<const CommittedWrite>& write,
-                      std::optional<ShardId> only) {
+void DirtyChunks::Add(const CommittedWrite& committed, std::optional<ShardId> only) {
+  const auto write = std::make_shared<const CommittedWrite>(committed);
   for (std::uint32_t part = 0; part < write->parts.size(); ++part) {
     const DirtyPiece piece{write, part};
     const Layout& layout = *piece.array().layout;
@@ -61,10 +61,10 @@ void DirtyChunks::FollowSeat(ShardId shard) {
   if (seated) {
     shards_[shard] = {};
     const Version through = node_.state().shard(shard).archived_through;
-    for (const auto& write : node_.log.unarchived()) {
-      if (write->version > through && std::ranges::binary_search(write->shards, shard))
+    node_.log.unarchived().ForEach([&](const CommittedWrite& write) {
+      if (write.version > through && std::ranges::binary_search(write.shards, shard))
         Add(write, shard);
-    }
+    });
     return;
   }
   shards_.erase(shard);

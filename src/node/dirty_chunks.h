@@ -53,7 +53,7 @@ class DirtyChunks {
     std::int64_t bytes = 0;
   };
 
-  void Add(const std::shared_ptr<const CommittedWrite>& write, std::optional<ShardId> only);
+  void Add(const CommittedWrite& committed, std::optional<ShardId> only);
   void FollowSeat(ShardId shard);
   void Clean(Shard& shard, Version through);
 

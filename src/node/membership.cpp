@@ -29,8 +29,8 @@ Membership::Membership(NodeContext& node, Follower& follower, Appender& appender
         node_.exit.Set(NodeExit::kDrained);
       if (!applied.outcome.status.ok()) return;
       node_.self = MemberId{Raw(applied.outcome.version)};
-      spdlog::info("registered as node {}, member {}",
-                   Raw(node_.state().members.at(node_.self).node), Raw(node_.self));
+      id_ = node_.state().members.at(node_.self).node;
+      spdlog::info("registered as node {}, member {}", Raw(id_), Raw(node_.self));
     } else if (node_.self != MemberId{} && record.has_register_member() &&
                applied.outcome.status.ok() && node_.options.id != NodeId{} &&
                NodeId{record.register_member().node()} == node_.options.id &&
@@ -105,10 +105,8 @@ Task<Status> Membership::Found(bool directory_is_used) {
 
 Task<Result<NodeExit>> Membership::Run(Future<bool> stop) {
   while (!stop.ready()) {
-    const bool drained = std::ranges::any_of(node_.state().nodes, [this](const auto& node) {
-      return node.second.drained && node_.self != MemberId{} && node.second.member == node_.self;
-    });
-    if (drained) {
+    const NodeEntry* own = id_ == NodeId{} ? nullptr : &node_.state().nodes.at(id_);
+    if (own != nullptr && own->drained && own->member == node_.self) {
       co_await Sleep(node_.options.failure_timeout / 10);  // For the answer to the drain to leave.
       co_return NodeExit::kDrained;
     }

@@ -35,6 +35,7 @@ class Membership {
   bool snapshot_loaded_ = false;
   bool empty_disk_ = false;
   bool stopping_ = false;
+  NodeId id_{};  // Known once it has registered.
   std::uint64_t nonce_ = 0;
 };
 

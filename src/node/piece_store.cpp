@@ -37,7 +37,7 @@ Task<Status> PieceStore::Recover() {
     const auto held = AddIntent(piece.key, piece.slot, piece.staged_at);
     held->second.staged_at = std::max(held->second.staged_at, piece.staged_at);
   }
-  for (const auto& write : node_.log.unarchived()) Settle(write->id, write.get());
+  node_.log.unarchived().ForEach([this](const CommittedWrite& write) { Settle(write.id, &write); });
   for (auto piece = held_.begin(); piece != held_.end();) {
     const bool over = piece->second.committed == Version{} && node_.log.Decided(piece->first.write);
     piece = over ? Release(piece) : std::next(piece);
@@ -49,7 +49,7 @@ Task<Status> PieceStore::Recover() {
 void PieceStore::OnRecord(const AppliedRecord& applied) {
   const pb::Record& record = applied.record;
   if (record.has_change() && applied.outcome.status.code() != Code::kStale) {
-    Settle(IdOf(record.change()), applied.write.get());
+    Settle(IdOf(record.change()), applied.write);
   } else if (record.has_horizon()) {
     ReleaseExpiredIntents();
   } else if (record.has_checkpoint() && Sabotaged("release-before-archived")) {
@@ -69,6 +69,7 @@ void PieceStore::OnRecord(const AppliedRecord& applied) {
 
 // Ends the intents of a decided change. `write` is null if it was refused.
 void PieceStore::Settle(WriteId id, const CommittedWrite* write) {
+  if (!intents_of_write_.contains(id)) return;
   for (auto piece = held_.lower_bound({.write = id});
        piece != held_.end() && piece->first.write == id;) {
     const PieceKey& key = piece->first;
@@ -115,6 +116,7 @@ Task<Result<Version>> PieceStore::Store(
     co_return Error(Code::kUnavailable, "the disk of node {} has failed: {}", node_.options.address,
                     slots.status().message());
   }
+  co_await node_.pacer.Turn();
   const bool abandoned = std::ranges::count(abandoned_, pieces.front().key.write) > 0;
   for (std::size_t i = 0; i < pieces.size(); ++i) {
     const Piece& piece = pieces[i];
@@ -242,6 +244,7 @@ PieceStore::HeldMap::iterator PieceStore::AddIntent(const PieceKey& key, Journal
   const auto [piece, added] = held_.try_emplace(key, Held{slot, staged_at});
   if (added) {
     if (++intents_[key.chunk] == 1) on_intent_(key.chunk);
+    ++intents_of_write_[key.write];
     intent_bytes_ += slot.size_bytes;
   } else {
     journal_.Release(slot);
@@ -253,6 +256,8 @@ void PieceStore::EndIntent(HeldMap::const_iterator piece) {
   intent_bytes_ -= piece->second.slot.size_bytes;
   const auto count = intents_.find(piece->first.chunk);
   if (--count->second == 0) intents_.erase(count);
+  const auto of_write = intents_of_write_.find(piece->first.write);
+  if (--of_write->second == 0) intents_of_write_.erase(of_write);
 }
 
 void PieceStore::MarkCommitted(HeldMap::iterator piece, ShardId shard, Version version) {

@@ -97,6 +97,7 @@ class PieceStore {
   HeldMap held_;
   absl::flat_hash_map<ChunkKey, int> intents_;
   std::function<void(const ChunkKey&)> on_intent_ = [](const ChunkKey&) {};
+  absl::flat_hash_map<WriteId, int> intents_of_write_;  // Most commits have none here.
   absl::btree_map<PieceKey, Need> missing_;
   std::map<ShardId, std::int64_t> committed_in_shard_;
   std::int64_t committed_pieces_ = 0;

@@ -23,7 +23,7 @@ void StatusService::ReadGauges() {
   counters["memory_used_bytes_now"] = tiers_.memory().used_bytes();
   counters["disk_used_bytes_now"] = pieces_.journal().used_bytes() + tiers_.disk().used_bytes();
   counters["log_position_now"] = static_cast<std::int64_t>(node_.state().version);
-  counters["unarchived_commits_now"] = std::ssize(node_.log.unarchived());
+  counters["unarchived_commits_now"] = node_.log.unarchived().size();
   if (node_.options.annotate) node_.options.annotate(counters);
 }
 

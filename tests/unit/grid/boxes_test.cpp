@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <map>
 #include <random>
+#include <set>
 #include <vector>
 
 #include "base/limits.h"
@@ -98,6 +99,24 @@ TEST(Cuts, GiveEachCellToItsChunkInCOrder) {
       ASSERT_EQ(layout.CoordsOf(cut.chunk), chunk);
       ASSERT_EQ(CellsOf(cut.box), cells);
     }
+  }
+}
+
+TEST(Cuts, ListTheShardsOfTheirChunks) {
+  for (int seed = 0; seed < kSeeds; ++seed) {
+    SCOPED_TRACE(seed);
+    Draw draw(seed);
+    Layout layout = draw.AnyLayout();
+    layout.shard_count = draw.Between(1, 40);
+    layout.shard_offset = draw.Between(0, layout.shard_count - 1);
+    for (int dim = 0; dim < layout.rank; ++dim)
+      layout.shard_strides[dim] = draw.Between(0, 1) * draw.Between(0, layout.shard_count - 1);
+    const Cuts cuts(layout, draw.AnyBox());
+    std::set<ShardId> expected{ShardId{99}};
+    for (std::int64_t i = 0; i < cuts.size(); ++i) expected.insert(layout.ShardOf(cuts.ChunkAt(i)));
+    std::vector<ShardId> shards{ShardId{99}};
+    cuts.AppendShards(shards);
+    ASSERT_EQ(std::set(shards.begin(), shards.end()), expected);
   }
 }
 

@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "unit/log/test_log.h"
@@ -101,7 +102,7 @@ TEST_F(MachineTest, AGroupGrowsTogetherOrNotAtAll) {
   AddResize(alone, array, 11);
   EXPECT_EQ(Append(alone).code(), Code::kInvalidArgument);
   EXPECT_EQ(state().catalog->Find(array)->spec.shape[0], 10);
-  EXPECT_TRUE(machine.unarchived().empty());
+  EXPECT_EQ(machine.unarchived().size(), 0);
   pb::Record together = Write({10, 11}, {first, second});
   AddResize(together, array, 11);
   AddResize(together, other, 11);
@@ -211,7 +212,10 @@ TEST_F(MachineTest, AnUnarchivedCommitDoesNotKeepItsArraysOldAttributes) {
   AddResize(append, array, 11);
   Accept(append);
   EXPECT_TRUE(before.expired());
-  EXPECT_EQ(machine.unarchived().front()->parts[0].array->shape[0], 10);
+  std::vector<std::int64_t> lengths;
+  machine.unarchived().ForEach(
+      [&](const CommittedWrite& write) { lengths.push_back(write.parts[0].array->shape[0]); });
+  EXPECT_THAT(lengths, testing::ElementsAre(10, 11));
 }
 
 TEST_F(MachineTest, AReusedNameIsANewArray) {
@@ -231,7 +235,7 @@ TEST_F(MachineTest, OnlyARootThatBuildsOnThePresentOneIsAccepted) {
   EXPECT_EQ(machine.ShardsBehindCheckpoint(), 0);
   EXPECT_EQ(Append(Root({}, checkpoint)).code(), Code::kStale);
   Checkpoint();
-  EXPECT_TRUE(machine.unarchived().empty());
+  EXPECT_EQ(machine.unarchived().size(), 0);
 }
 
 TEST_F(MachineTest, ARestoredStateFollowsTheSameLog) {
@@ -252,6 +256,53 @@ TEST_F(MachineTest, ABatchOutOfTheChainChangesNothing) {
   EXPECT_EQ(machine.Apply(early, {}).code(), Code::kDataLoss);
   EXPECT_EQ(machine.Apply("\xff\xff", {}).code(), Code::kDataLoss);
   EXPECT_EQ(state().version, version);
+}
+
+TEST_F(MachineTest, ARecordThatDoesNotParseStopsTheLogBeforeItsBatch) {
+  const std::string good = BatchOf(Write({0, 1}, {first, second}));
+  pb::UnparsedBatch bad;
+  ASSERT_TRUE(bad.ParseFromString(good));
+  bad.add_records("\xff\xff");
+  const std::uint64_t last = state().last_batch;
+  EXPECT_EQ(machine.Apply(bad.SerializeAsString(), [](const AppliedRecord&) {}).code(),
+            Code::kDataLoss);
+  EXPECT_EQ(state().last_batch, last);
+  EXPECT_EQ(machine.Apply(BatchOf(NewChange()), {}).code(), Code::kDataLoss);
+}
+
+TEST_F(MachineTest, UnarchivedCommitsComeBackAsTheyWereApplied) {
+  const ArrayId other = Create("b", 1'000'000);
+  pb::Batch batch;
+  batch.set_format(kLogFormat);
+  batch.set_previous_checksum(state().last_checksum);
+  pb::Change& two_parts =
+      *(*batch.add_records() = Write({1, 9, 2}, {first, second})).mutable_change();
+  two_parts.add_parts()->set_array(Raw(other));
+  Encode(Box{{999'000, 999'999, 7}}, two_parts.mutable_parts(1)->mutable_box());
+  batch.add_records();
+  *batch.add_records() = Write({3, 4}, {first, second});
+  const auto describe = [](const CommittedWrite& write) {
+    std::string text = fmt::format("{} {} {} {}", Raw(write.version), write.id.high, write.id.low,
+                                   write.shards.size());
+    for (const auto& [array, box] : write.parts)
+      text += fmt::format(" {} {}", Raw(array->id()), ToString(box));
+    return text;
+  };
+  std::vector<std::string> applied;
+  std::vector<int> parts;
+  ASSERT_TRUE(machine
+                  .Apply(batch.SerializeAsString(),
+                         [&](const AppliedRecord& record) {
+                           if (record.write != nullptr) applied.push_back(describe(*record.write));
+                           parts.push_back(record.record.change().parts_size());
+                         })
+                  .ok());
+  EXPECT_THAT(parts, testing::ElementsAre(2, 0, 1));
+  std::vector<std::string> kept;
+  machine.unarchived().ForEach(
+      [&](const CommittedWrite& write) { kept.push_back(describe(write)); });
+  EXPECT_EQ(kept.size(), 2);
+  EXPECT_EQ(kept, applied);
 }
 
 }  // namespace

@@ -1,0 +1,26 @@
+// Keeps a burst of writes from standing between a read and its answer.
+#pragma once
+
+#include "base/scheduler.h"
+#include "base/semaphore.h"
+
+namespace upwell {
+
+// Tasks run in the order in which they woke, and a step wakes thousands at once. Those that pass
+// here go on only a few at a time, and the node looks at its sockets in between. So a read, a
+// heartbeat or a lease renewal waits for a few writes' work, and not for the whole burst's.
+class Pacer {
+ public:
+  // First come, first served.
+  Task<> Turn() {
+    const Semaphore::Permit turn = co_await turns_.Acquire();
+    co_await Yield();
+  }
+
+ private:
+  static constexpr std::int64_t kTurnsPerRound = 16;
+
+  Semaphore turns_{kTurnsPerRound};
+};
+
+}  // namespace upwell
