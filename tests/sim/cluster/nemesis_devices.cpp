@@ -1,6 +1,7 @@
 // Faults of the network, the disks, the log and the archive.
 #include <fmt/ranges.h>
 
+#include "client/admin.h"
 #include "sim/cluster/nemesis.h"
 
 namespace upwell::sim {
@@ -178,8 +179,10 @@ Task<> Nemesis::UpsetArchive(Machine& /*victim*/) {
 
 Task<> Nemesis::DamageArchive(Machine& /*victim*/) {
   std::map<std::string, std::string>& objects = cluster_.archive.objects;
+  std::map<std::string, std::string> backup;
   for (auto count = dice_.Between(1, 4); count > 0 && !objects.empty(); --count) {
     auto& [name, bytes] = dice_.Pick(objects);
+    backup.emplace(name, bytes);
     Trace("damages {}", name);
     if (bytes.empty() || dice_.Chance(0.3)) {
       objects.erase(std::string(name));
@@ -189,7 +192,12 @@ Task<> Nemesis::DamageArchive(Machine& /*victim*/) {
       dice_.Pick(bytes) ^= 1;
     }
   }
-  co_return;
+  // With a copy in some cache, nobody would notice.
+  (void)co_await Within(Now() + 1s, upwell::Evict(testbed_.client, true));
+  co_await Sleep(FaultLength());
+  if (dice_.Chance(0.5)) co_return;
+  Trace("restores the damaged objects");
+  for (auto& [name, bytes] : backup) objects[name] = std::move(bytes);
 }
 
 }  // namespace upwell::sim
