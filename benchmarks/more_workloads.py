@@ -262,6 +262,18 @@ def swamped(b: Builder) -> None:
     b.jobs("sweep", 64, 80, lambda: b.sweep(b.place(), 30, 120))
 
 
+def skims(b: Builder) -> None:
+    """Short cold sweeps by jobs that never think, so that only the archive's bandwidth counts."""
+    b.shape[1] = 4096
+
+    def skim() -> Iterator[Box]:
+        for _ in range(80):
+            yield from b.sweep(b.place(), 1, 9)
+
+    for _ in range(32):
+        b.job("skim", b.rng.uniform(0, 100), skim(), 1)
+
+
 def scan(b: Builder) -> None:
     """Random reads of a set that fits in memory, and later moves, beside scans of everything."""
     b.start_tier, b.warmup_ms = "disk", 5_000
@@ -292,7 +304,7 @@ def epochs(b: Builder) -> None:
 
 
 PATTERNS = (pool, threads, calendar, particles, series, maps, stations)
-PRESSURES = (hurried, glances, extracts, swamped, scan, epochs)
+PRESSURES = (hurried, glances, extracts, swamped, skims, scan, epochs)
 WORKLOADS = {f.__name__: f for f in (*PATTERNS, *PRESSURES)}
 
 

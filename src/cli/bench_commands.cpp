@@ -12,6 +12,7 @@
 #include "cli/commands.h"
 #include "cli/health.h"
 #include "cli/local/local_cluster.h"
+#include "cli/quantity.h"
 #include "cli/settings.h"
 #include "cli/signals.h"
 #include "cli/target.h"
@@ -123,7 +124,9 @@ Status Simulate(const Arguments& arguments) {
   auto workload = bench::LoadWorkload(arguments.at("workload"));
   UPWELL_TRY(workload);
   UPWELL_TRY(Reshape(workload->cluster, ClusterArguments(arguments, workload->cluster)));
-  bench::ComparePolicies(*workload, arguments.contains("json"), std::cout);
+  const auto jitter = ParseDuration(ValueOr(arguments, "archive_jitter", "0s"));
+  UPWELL_TRY(jitter);
+  bench::ComparePolicies(*workload, *jitter, arguments.contains("json"), std::cout);
   return {};
 }
 
@@ -136,6 +139,7 @@ std::vector<Command> BenchCommands() {
   for (const char* key : {"memory", "disk", "archive_rate", "archive_latency"}) {
     simulated.push_back(FindSetting(key)->option());
   }
+  simulated.push_back({"--archive-jitter", "The median of a random delay on each archive request"});
   std::vector<Option> options = {
       workload,
       json,

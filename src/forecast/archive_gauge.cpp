@@ -11,8 +11,19 @@ namespace {
 constexpr int kMemory = 8;  // In reads.
 constexpr double kMaxWindow = 256;
 constexpr double kToleratedDelay = 1.4;
-constexpr int kSaturationReads = 32;
-constexpr int kSaturationLatencies = 10;
+constexpr int kLongMemory = 32;
+
+// Slack follows the archive over this many of its latencies, but one read moves it only so far.
+constexpr double kSlackLatencies = 10;
+constexpr double kMaxSlackStep = 0.25;
+// Noise alone delays most reads of an idle archive, so a quarter of prompt ones is full slack. What
+// is kept above that rides out a burst.
+constexpr double kSlackOfPromptRead = 4;
+constexpr double kMaxSlack = 1.5;
+constexpr double kMeanNoiseOverJitter = 1.5;
+// A read may be prompt by luck. That says less the longer the mean queue is, and steeply so: with
+// the first power, sweeps that fill the archive wait 10% longer than with prefetch off, not 4%.
+constexpr double kQueueExponent = 4;
 
 }  // namespace
 
@@ -22,25 +33,30 @@ void ArchiveGauge::OnRead(std::int64_t bytes, Duration took, int loading, Monoto
   if (least == Duration{} || took < least) least = took;
   const double delay = Seconds(took) / Seconds(least);
 
-  // A queue changes slowly, so the change from one read to the next is the archive's own noise.
-  jitter_ += (std::abs(delay - std::exchange(last_, delay)) - jitter_) / kSaturationReads;
-  const bool prompt = delay <= kToleratedDelay + jitter_ / 4;
-  if (prompt) last_prompt_ = now;
-  queued_in_a_row_ = prompt ? 0 : std::min(queued_in_a_row_ + 1, kSaturationReads);
-  saturated_ =
-      queued_in_a_row_ == kSaturationReads && now - last_prompt_ > kSaturationLatencies * least;
+  UpdateSlack(delay, Seconds(now - std::exchange(last_read_, now)) / Seconds(least));
 
   samples_ = std::min(samples_ + 1, kMemory);
   mean_ += (delay - mean_) / samples_;
   if (samples_ < kMemory) return;
   least_mean_ = std::min(least_mean_, mean_);
-  if (!saturated_ && mean_ <= kToleratedDelay * least_mean_ + jitter_) {
+  if (!saturated() && mean_ <= kToleratedDelay * least_mean_ + jitter_) {
     if (loading >= patient_window()) window_ = std::min(window_ + 0.25, kMaxWindow);
     return;
   }
   window_ = std::max(window_ - 0.5, 1.0);
   // The archive itself may have become slower. It takes thousands of reads to believe that.
   if (window_ == 1) least += least / 8192;
+}
+
+void ArchiveGauge::UpdateSlack(double delay, double latencies_since_last) {
+  // A queue changes slowly, so the change from one read to the next is the archive's own noise.
+  jitter_ += (std::abs(delay - std::exchange(last_, delay)) - jitter_) / kLongMemory;
+  long_mean_ += (delay - long_mean_) / kLongMemory;
+  const bool prompt = delay <= kToleratedDelay + jitter_ / 4;
+  const double queued = std::max(long_mean_ - kMeanNoiseOverJitter * jitter_, 1.0);
+  const double shown = prompt ? kSlackOfPromptRead / std::pow(queued, kQueueExponent) : 0;
+  const double step = std::min(latencies_since_last / kSlackLatencies, kMaxSlackStep);
+  slack_ = std::min(slack_ + step * (shown - slack_), kMaxSlack);
 }
 
 }  // namespace upwell

@@ -20,21 +20,27 @@ class ArchiveGauge {
   int patient_window() const { return static_cast<int>(window_); }
   int urgent_window() const { return 2 * patient_window() + 16; }
 
-  // As in CoDel: not one read of late got through without queueing, so the queue is no burst. Each
-  // wasted load then takes the place of a needed one.
-  bool saturated() const { return saturated_; }
+  // The chance of being wasted that a load may run: 1 or more while reads often get through without
+  // queueing, and near 0 once none does, since a wasted load then takes the place of a needed one.
+  // It moves by degrees. With a switch, each prompt read let the guesses fill the queue again.
+  double slack() const { return slack_; }
+  bool saturated() const { return slack_ < kSaturatedSlack; }
 
  private:
+  static constexpr double kSaturatedSlack = 0.3;
+
+  void UpdateSlack(double delay, double latencies_since_last);
+
   std::array<Duration, 64> least_{};  // By the size's logarithm. Zero if there is none yet.
   double mean_ = 1;                   // Of delays, as multiples of the least.
+  double long_mean_ = 1;
   double last_ = 1;
   double jitter_ = 0;
   double least_mean_ = 1e9;
   int samples_ = 0;
   double window_ = 4;
-  MonotonicTime last_prompt_{};
-  int queued_in_a_row_ = 0;
-  bool saturated_ = false;
+  MonotonicTime last_read_{};
+  double slack_ = 1;
 };
 
 }  // namespace upwell

@@ -24,7 +24,7 @@ class LoadQueue {
   MonotonicTime NextStart() const;
   void OnEnded(const ChunkKey& key, std::optional<Tier> from, MonotonicTime now);
 
-  bool archive_saturated() const { return gauge_.saturated(); }
+  const ArchiveGauge& gauge() const { return gauge_; }
   void OnArchiveRead(std::int64_t bytes, Duration took, MonotonicTime now) {
     gauge_.OnRead(bytes, took, archive_.loading, now);
   }

@@ -16,8 +16,8 @@ constexpr std::int64_t kMemoryBytesPerStream = 512 * kKiB;
 constexpr std::int64_t kMinStreams = 8192;
 constexpr std::int64_t kClaimsPerStream = 16;
 
-// The least chance of being read at which a chunk is kept, loaded when due, or fetched early. The
-// last is for a load from an archive that is saturated.
+// The least chance of being read at which a chunk is kept, loaded when due, or fetched early. As
+// the archive loses its slack, the chance that a load from it needs rises to the last.
 constexpr double kClaimChance = 0.2;
 constexpr double kLoadChance = 0.4;
 constexpr double kStageChance = 0.95;
@@ -94,7 +94,7 @@ void Streams::Advance(LoadQueue& queue, MonotonicTime now) {
     ReaderStream& stream = followed.stream;
     // No stream takes more claims than it leaves for the others.
     spare_claims_ += stream.claim_count();
-    stream.Extend(ReachOf(stream.forecast(), queue.archive_saturated()), owns_, spare_claims_ / 2);
+    stream.Extend(ReachOf(stream.forecast(), queue.gauge()), owns_, spare_claims_ / 2);
     spare_claims_ -= stream.claim_count();
     if (stream.Expiry() <= now) {
       Forget(id);
@@ -107,7 +107,7 @@ void Streams::Advance(LoadQueue& queue, MonotonicTime now) {
   }
 }
 
-Reach Streams::ReachOf(const Forecast& forecast, bool saturated) {
+Reach Streams::ReachOf(const Forecast& forecast, const ArchiveGauge& archive) {
   const std::int64_t evidence = std::min(forecast.evidence, kMaxClaimedReads);
   if (eager_) return {.claim = kEagerReads, .load = evidence > 0 ? kEagerReads : 0};
   const std::int64_t horizon =
@@ -132,8 +132,8 @@ Reach Streams::ReachOf(const Forecast& forecast, bool saturated) {
   return {.claim = std::min(std::max(reach(kClaimChance), evidence + 2), horizon),
           .even = reach(0.5),
           .load = reach(kLoadChance),
-          .fetch = reach(saturated ? kSaturatedChance : kLoadChance),
-          .stage = saturated ? 0 : reach(kStageChance),
+          .fetch = reach(std::clamp(1 - archive.slack(), kLoadChance, kSaturatedChance)),
+          .stage = archive.saturated() ? 0 : reach(kStageChance),
           .memory_bytes = std::min(bytes, stream_bytes_),
           .total_bytes = bytes};
 }

@@ -52,7 +52,7 @@ class Streams {
 
   Survival& RecordOf(const Forecast& forecast);
   std::int64_t ReadsWithChance(const Forecast& forecast, double chance);
-  Reach ReachOf(const Forecast& forecast, bool saturated);
+  Reach ReachOf(const Forecast& forecast, const ArchiveGauge& archive);
   void Bet(Followed& followed);
   void Settle(Followed& followed, std::int64_t evidence_now);
   void SetAlarm(StreamId id, Followed& followed, MonotonicTime alarm);

@@ -50,10 +50,12 @@ std::string Row(const char* name, const SimulatedFigures& figures) {
 
 }  // namespace
 
-void ComparePolicies(const Workload& workload, bool json, std::ostream& out) {
+void ComparePolicies(const Workload& workload, Duration archive_jitter, bool json,
+                     std::ostream& out) {
   std::vector<std::future<SimulatedFigures>> runs;
   for (const auto& [contender, name] : kContenders) {
-    runs.push_back(std::async(std::launch::async, Simulate, std::cref(workload), contender));
+    runs.push_back(
+        std::async(std::launch::async, Simulate, std::cref(workload), contender, archive_jitter));
   }
   nlohmann::ordered_json all;
   std::string table = fmt::format(kRow, "policy", "stall", "ready", "slowdown p99", "loaded MiB",

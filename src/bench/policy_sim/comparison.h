@@ -8,6 +8,7 @@
 namespace upwell::bench {
 
 // Prints a table, or with `json` one line: an object with the figures of each policy.
-void ComparePolicies(const Workload& workload, bool json, std::ostream& out);
+void ComparePolicies(const Workload& workload, Duration archive_jitter, bool json,
+                     std::ostream& out);
 
 }  // namespace upwell::bench

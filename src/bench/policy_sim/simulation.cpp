@@ -28,7 +28,7 @@ std::shared_ptr<const Layout> PlacedLayout(const Workload& workload) {
 
 class Simulation {
  public:
-  Simulation(const Workload& workload, Contender contender);
+  Simulation(const Workload& workload, Contender contender, Duration archive_jitter);
   SimulatedFigures Run();
 
  private:
@@ -73,10 +73,11 @@ class Simulation {
   std::int64_t hints_ = 0;
 };
 
-Simulation::Simulation(const Workload& workload, Contender contender)
+Simulation::Simulation(const Workload& workload, Contender contender, Duration archive_jitter)
     : workload_(workload),
       layout_(PlacedLayout(workload)),
-      archive_(workload.cluster.archive_latency, workload.cluster.archive_rate_bytes_per_s) {
+      archive_(workload.cluster.archive_latency, workload.cluster.archive_rate_bytes_per_s,
+               archive_jitter) {
   for (int node = 0; node < workload.cluster.nodes; ++node) {
     const Policy::Options options{
         .memory_bytes = workload.cluster.memory_bytes,
@@ -242,8 +243,8 @@ double SimulatedWaits::stall_share() const {
   return Share(Seconds(waited), Seconds(waited + thought));
 }
 
-SimulatedFigures Simulate(const Workload& workload, Contender contender) {
-  return Simulation(workload, contender).Run();
+SimulatedFigures Simulate(const Workload& workload, Contender contender, Duration archive_jitter) {
+  return Simulation(workload, contender, archive_jitter).Run();
 }
 
 }  // namespace upwell::bench

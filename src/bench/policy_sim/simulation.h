@@ -37,6 +37,8 @@ struct SimulatedFigures {
 
 // Models the caches, the archive's latency and cap, a local disk and a fixed time for a warm read.
 // Leaves out CPU, the network, replicas and buffers. The same workload gives the same figures.
-SimulatedFigures Simulate(const Workload& workload, Contender contender);
+// `archive_jitter` is the median of a random delay that is added to each archive request.
+SimulatedFigures Simulate(const Workload& workload, Contender contender,
+                          Duration archive_jitter = {});
 
 }  // namespace upwell::bench

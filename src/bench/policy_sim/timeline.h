@@ -2,9 +2,11 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <random>
 
 #include "base/time.h"
 
@@ -36,20 +38,24 @@ class Timeline {
 // Any number of requests wait out the latency together, and then share the bandwidth in turn.
 class Device {
  public:
-  // A rate of zero is unlimited.
-  Device(Duration latency, std::int64_t rate_bytes_per_s)
-      : latency_(latency), rate_bytes_per_s_(rate_bytes_per_s) {}
+  // A rate of zero is unlimited. `jitter` is the median of a random delay, with an exponential
+  // tail, that each transfer takes besides.
+  Device(Duration latency, std::int64_t rate_bytes_per_s, Duration jitter = {})
+      : latency_(latency), rate_bytes_per_s_(rate_bytes_per_s), jitter_(jitter) {}
 
   // Returns when a transfer that is asked for `now` ends.
   MonotonicTime Transfer(std::int64_t bytes, MonotonicTime now) {
     busy_until_ = std::max(busy_until_, now + latency_);
     if (rate_bytes_per_s_ > 0) busy_until_ += bytes * Duration(1s) / rate_bytes_per_s_;
-    return busy_until_;
+    const double medians = -std::log2(static_cast<double>(random_()) / std::minstd_rand::max());
+    return busy_until_ + std::chrono::duration_cast<Duration>(medians * jitter_);
   }
 
  private:
   Duration latency_;
   std::int64_t rate_bytes_per_s_;
+  Duration jitter_;
+  std::minstd_rand random_{1};
   MonotonicTime busy_until_{};
 };
 

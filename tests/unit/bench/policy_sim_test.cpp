@@ -106,18 +106,21 @@ TEST(PolicySimulator, GuessesGiveWayWhenTheArchiveIsSaturated) {
       return step = i == 0 || random() % 5 == 0 ? random() % (kSteps - 300) : step + 1;
     });
   }
-  EXPECT_LE(Simulate(workload, Contender::kForecast).all.waited,
-            Simulate(workload, Contender::kLru).all.waited * 1.05);
+  for (const Duration jitter : {0ms, 5ms, 10ms, 20ms}) {
+    EXPECT_LE(Simulate(workload, Contender::kForecast, jitter).all.waited,
+              Simulate(workload, Contender::kLru, jitter).all.waited * 1.05)
+        << Seconds(jitter);
+  }
 }
 
 TEST(PolicySimulator, TheSameWorkloadGivesTheSameReport) {
   const Workload workload = Loops(1.2);
   std::ostringstream first, second, table;
-  ComparePolicies(workload, true, first);
-  ComparePolicies(workload, true, second);
+  ComparePolicies(workload, {}, true, first);
+  ComparePolicies(workload, {}, true, second);
   EXPECT_EQ(first.str(), second.str());
   EXPECT_GE(nlohmann::json::parse(first.str())["forecast"]["ready_rate"], 0.99);
-  ComparePolicies(workload, false, table);
+  ComparePolicies(workload, {}, false, table);
   EXPECT_THAT(table.str(), testing::HasSubstr("lru+readahead"));
 }
 
