@@ -62,6 +62,8 @@ class Stream {
   // return `Array::info` shows a shape that is as fresh. A failure uses up the box too.
   Result<Block> Next() const;
   void NextAsync(std::function<void(Result<Block>)> done) const;
+  // The next few blocks, as far as they are small, are a snapshot's and have arrived. Never waits.
+  Result<std::vector<Block>> TakeArrived() const;
 
   struct State;
   explicit Stream(std::shared_ptr<State> state) : state_(std::move(state)) {}

@@ -1,4 +1,4 @@
-// Binds reads, plain writes, streams and waits.
+// Binds reads, plain writes and waits.
 #include <utility>
 
 #include "bindings.h"
@@ -52,18 +52,6 @@ void ReadBoxes(const Array& array, nb::handle boxes, nb::handle cells,
   Block([&] { return array.Read(wanted, out, {.shape_version = shape_version}); });
 }
 
-void Declare(const Stream& stream, const std::vector<PlainIndex>& indices) {
-  std::vector<Box> boxes;
-  boxes.reserve(indices.size());
-  for (const PlainIndex& index : indices) boxes.push_back(index.box);
-  Block([&] { return stream.Declare(boxes); });
-}
-
-nb::object Next(const Stream& stream, const PlainIndex& index, nb::handle dtype) {
-  Stream::Block block = Block([&] { return stream.Next(); });
-  return AsIndexingResult(AdoptCells(dtype, index.result_shape(), std::move(block.cells)));
-}
-
 // Whether `key`, which gave `index`, selects the same cells at the newest shape seen.
 bool StillMeans(const Array& array, nb::handle key, const PlainIndex& index) {
   if (index.shape_version == 0 || index.shape_version == array.info()->shape_version) return true;
@@ -76,8 +64,6 @@ bool StillMeans(const Array& array, nb::handle key, const PlainIndex& index) {
 void BindArray(nb::module_& module) {
   const nb::class_<PlainIndex> opaque(module, "PlainIndex");
 
-  nb::class_<Stream>(module, "Stream").def("declare", Declare).def("next", Next);
-
   nb::class_<Array>(module, "Array")
       .def("info", &Array::info)
       .def("refresh", [](const Array& array) { return Block([&] { return array.Refresh(); }); })
@@ -86,7 +72,6 @@ void BindArray(nb::module_& module) {
       .def("read_plain", ReadPlain, nb::arg().none(), nb::arg())
       .def("write_plain", WritePlain, nb::arg(), nb::arg().none(), nb::arg(), nb::arg().none())
       .def("read", ReadBoxes)
-      .def("open_stream", &Array::OpenStream)
       .def(
           "wait",
           [](const Array& array, std::int64_t step,

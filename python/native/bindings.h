@@ -27,6 +27,7 @@ struct OwningTransaction {
 void BindInfo(nanobind::module_& module);
 void BindTransaction(nanobind::module_& module);
 void BindArray(nanobind::module_& module);
+void BindStream(nanobind::module_& module);
 void BindCluster(nanobind::module_& module);
 
 }  // namespace upwell::python

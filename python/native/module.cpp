@@ -9,5 +9,6 @@ NB_MODULE(_native, module) {
   upwell::python::BindInfo(module);
   upwell::python::BindTransaction(module);
   upwell::python::BindArray(module);
+  upwell::python::BindStream(module);
   upwell::python::BindCluster(module);
 }

@@ -124,7 +124,8 @@ class Array:
 
     def stream(self, keys: Iterable[Any]) -> Iterator[Any]:
         """`self[key]` for each key, fetched ahead yet never stale. Takes `keys` ahead too."""
-        return _streams.stream(self._native, self.dtype, self.__getitem__, keys)
+        frozen = self._session.snapshot is not None
+        return _streams.stream(self._native, self.dtype, self.__getitem__, keys, frozen=frozen)
 
     def sweep(self, /, **selection: Any) -> Iterator[tuple[Any, Any]]:
         """Streams (step, block) over the dimensions given as ranges or lists, or else over the

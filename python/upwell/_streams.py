@@ -15,10 +15,15 @@ DECLARE_BATCH_BLOCKS = 128
 
 
 def stream(
-    array: _native.Array, dtype: np.dtype[Any], read: Callable[[Any], Any], keys: Iterable[Any]
+    array: _native.Array,
+    dtype: np.dtype[Any],
+    read: Callable[[Any], Any],
+    keys: Iterable[Any],
+    *,
+    frozen: bool,
 ) -> Iterator[Any]:
     """Declares the first keys at once. Any but plain ones wait their turn, and go to `read`."""
-    source, rest = array.open_stream(), iter(keys)
+    source, rest = _native.Stream(array), iter(keys)
     waiting: deque[tuple[Any, _native.PlainIndex | None]] = deque()
 
     def declare(count: int) -> bool:
@@ -31,17 +36,21 @@ def stream(
         return len(batch) == count
 
     def blocks(more: bool) -> Iterator[Any]:
+        taken: deque[Any] = deque()
         while waiting:
             key, index = waiting.popleft()
             if more and len(waiting) <= MAX_DECLARED_BLOCKS - DECLARE_BATCH_BLOCKS:
                 more = declare(DECLARE_BATCH_BLOCKS)
             if index is None:
                 yield read(key)
-            else:
-                block = source.next(index, dtype)
-                yield block if array.still_means(key, index) else read(key)
+                continue
+            if not taken:
+                taken.extend(source.take(dtype))
+            block = taken.popleft()
+            yield block if frozen or array.still_means(key, index) else read(key)
 
-    return blocks(declare(MAX_DECLARED_BLOCKS))
+    # The first block is on its way while the other keys are resolved.
+    return blocks(declare(1) and declare(MAX_DECLARED_BLOCKS - 1))
 
 
 def _product(axes: Sequence[Iterable[Any]]) -> Iterator[tuple[Any, ...]]:

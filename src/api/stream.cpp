@@ -46,6 +46,12 @@ Result<Stream::Block> Stream::Next() const {
   return block;
 }
 
+Result<std::vector<Stream::Block>> Stream::TakeArrived() const {
+  BlockStream::Batch batch = state_->blocks->TakeArrived();
+  if (batch.more_to_fetch) UPWELL_TRY(state_->OnFetcher(&BlockStream::FetchAhead));
+  return std::move(batch.blocks);
+}
+
 void Stream::NextAsync(std::function<void(Result<Block>)> done) const {
   state_->array->cluster->RunAsync(
       state_->fetcher, [state = state_](Client& client) { return state->blocks->Next(client); },

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdlib>
+#include <deque>
 
 #include "base/limits.h"
 #include "client/fetch.h"
@@ -23,7 +24,9 @@ struct BlockStream::Slot {
 
   // The fetcher's until `arrived`, then the taker's.
   std::shared_ptr<std::byte> cells;
-  std::optional<Holding> holding;
+  std::optional<Holding> holding;  // For as long as the cells may need checking.
+  Tier slowest = Tier::kMemory;
+  std::int64_t retries = 0;
   std::string pattern;
   Status status;
   Signal ended;
@@ -37,6 +40,9 @@ using Slot = BlockStream::Slot;
 // Fetching waits at these two limits, but one block may exceed the bytes.
 constexpr std::int64_t kMaxBlocksAhead = 16;
 constexpr std::int64_t kMaxBytesAhead = 32 * kMiB;
+// One batch, which its taker holds besides.
+constexpr std::size_t kMaxBatchBlocks = kMaxBlocksAhead / 2;
+constexpr std::int64_t kMaxBatchBytes = 2 * kMiB;
 // Declaring more is refused.
 constexpr std::size_t kMaxDeclaredBoxes = 250'000;
 
@@ -44,11 +50,16 @@ constexpr std::size_t kMaxDeclaredBoxes = 250'000;
 Task<Status> Update(Client& client, const Reader& reader, Slot& slot, const Hint& hint) {
   const Version shape =
       reader.snapshot() ? Version{} : reader.array()->facts()->entry.shape_version;
-  const Status status = co_await Fetch(client, reader, *slot.holding, hint, shape);
-  if (status.code() != Code::kShapeChanged) co_return status;
-  UPWELL_CO_TRY(co_await RefreshArray(client, reader.array_id()));
-  slot.holding.emplace(reader.layout(), std::span(&slot.box, 1), slot.cells.get());
-  co_return co_await Fetch(client, reader, *slot.holding, hint, {});
+  Status status = co_await Fetch(client, reader, *slot.holding, hint, shape);
+  if (status.code() == Code::kShapeChanged) {
+    UPWELL_CO_TRY(co_await RefreshArray(client, reader.array_id()));
+    slot.holding.emplace(reader.layout(), std::span(&slot.box, 1), slot.cells.get());
+    status = co_await Fetch(client, reader, *slot.holding, hint, {});
+  }
+  slot.slowest = slot.holding->slowest;
+  slot.retries = slot.holding->retries;
+  if (reader.snapshot()) slot.holding.reset();
+  co_return status;
 }
 
 Task<Status> Fill(Client& client, const Reader& reader, Slot& slot, const Hint& hint) {
@@ -72,15 +83,45 @@ Task<> FetchEarly(Client& client, std::shared_ptr<Reader> reader, std::shared_pt
                         ? reader->BeforeRead(slot->box, facts->entry.spec.shape, began)
                         : Hint{};
   slot->status = co_await Fill(client, *reader, *slot, hint);
-  if (slot->status.ok()) reader->AfterRead(slot->holding->slowest, Now() - began, Now());
+  if (slot->status.ok()) reader->AfterRead(slot->slowest, Now() - began, Now());
   slot->ended.NotifyAll();
   slot->arrived = true;
 }
 
 }  // namespace
 
+struct BlockStream::Queues {
+  // Requires an unclaimed box.
+  std::shared_ptr<Slot> Claim() {
+    std::shared_ptr<Slot> slot = std::move(unclaimed.front());
+    unclaimed.pop_front();
+    slot->claimed = true;
+    if (slot->started_by) {
+      --blocks_ahead;
+      bytes_ahead -= slot->bytes;
+    }
+    return slot;
+  }
+
+  // Waking the fetcher costs more than all the rest, so it is left until a quarter is free.
+  bool MoreToFetch() const {
+    return !unstarted.empty() && blocks_ahead <= kMaxBlocksAhead / 4 * 3 &&
+           bytes_ahead <= kMaxBytesAhead / 4 * 3;
+  }
+
+  std::deque<std::shared_ptr<Slot>> unclaimed;
+  std::deque<std::shared_ptr<Slot>> unstarted;
+  std::vector<Box> unannounced;
+  std::int64_t blocks_ahead = 0;  // Started, and not yet claimed.
+  std::int64_t bytes_ahead = 0;
+  bool begun = false;
+  std::optional<std::uint64_t> fetching_first;  // The process that is, if any.
+};
+
 BlockStream::BlockStream(std::shared_ptr<Reader> handle)
-    : handle_(std::move(handle)), reader_(handle_->Sibling()) {}
+    : handle_(std::move(handle)),
+      reader_(handle_->Sibling()),
+      queues_(std::make_shared<Guarded<Queues>>()) {}
 
 Status BlockStream::Declare(std::span<const Box> boxes) {
   // The array may yet grow to hold a box, so its range is checked when it is taken.
@@ -96,7 +137,7 @@ Status BlockStream::Declare(std::span<const Box> boxes) {
     slots.back()->box = box;
     slots.back()->bytes = BytesOf(reader_->layout(), box);
   }
-  return queues_.With([&](Queues& queues) -> Status {
+  return queues_->With([&](Queues& queues) -> Status {
     if (queues.unclaimed.size() + slots.size() > kMaxDeclaredBoxes) return too_many;
     queues.unclaimed.insert(queues.unclaimed.end(), slots.begin(), slots.end());
     queues.unstarted.insert(queues.unstarted.end(), slots.begin(), slots.end());
@@ -106,29 +147,50 @@ Status BlockStream::Declare(std::span<const Box> boxes) {
   });
 }
 
-void BlockStream::FetchAhead(Client& fetcher) {
+void BlockStream::FetchAhead(Client& fetcher) { FetchAhead(fetcher, reader_, queues_); }
+
+// The first block is the one that a reader is sure to wait for, so no unclaimed one goes beside it.
+void BlockStream::FetchAhead(Client& fetcher, const std::shared_ptr<Reader>& reader,
+                             const std::shared_ptr<Guarded<Queues>>& shared) {
+  const std::uint64_t process = fetcher.options().process;
   std::vector<Box> unannounced;
   std::vector<std::shared_ptr<Slot>> starting;
-  queues_.With([&](Queues& queues) {
+  bool first = false;
+  shared->With([&](Queues& queues) {
     unannounced.swap(queues.unannounced);
     for (; !queues.unstarted.empty(); queues.unstarted.pop_front()) {
       Slot& slot = *queues.unstarted.front();
       if (!slot.claimed) {
         const bool room = queues.blocks_ahead < kMaxBlocksAhead &&
                           slot.bytes <= kMaxBytesAhead - queues.bytes_ahead;
-        if (!room && queues.blocks_ahead > 0) break;
+        if (queues.fetching_first == process || (!room && queues.blocks_ahead > 0)) break;
         ++queues.blocks_ahead;
         queues.bytes_ahead += slot.bytes;
       }
-      slot.started_by = fetcher.options().process;
+      if (!std::exchange(queues.begun, true)) {
+        first = true;
+        queues.fetching_first = process;
+      }
+      slot.started_by = process;
       slot.started_after_claim = slot.claimed;
       starting.push_back(queues.unstarted.front());
     }
   });
-  if (!unannounced.empty()) TellOwners(fetcher, *reader_, reader_->Declare(unannounced, Now()));
+  if (!unannounced.empty()) TellOwners(fetcher, *reader, reader->Declare(unannounced, Now()));
   for (std::shared_ptr<Slot>& slot : starting) {
-    fetcher.Spawn(FetchEarly(fetcher, reader_, std::move(slot)));
+    fetcher.Spawn(std::exchange(first, false) ? FetchFirst(fetcher, reader, std::move(slot), shared)
+                                              : FetchEarly(fetcher, reader, std::move(slot)));
   }
+}
+
+Task<> BlockStream::FetchFirst(Client& fetcher, std::shared_ptr<Reader> reader,
+                               std::shared_ptr<Slot> slot, std::weak_ptr<Guarded<Queues>> shared) {
+  co_await FetchEarly(fetcher, reader, std::move(slot));
+  co_await Yield();  // Its taker is woken first.
+  const auto alive = shared.lock();
+  if (!alive) co_return;
+  alive->With([](Queues& queues) { queues.fetching_first.reset(); });
+  FetchAhead(fetcher, reader, alive);
 }
 
 void BlockStream::Withdraw(Client& fetcher) {
@@ -136,29 +198,36 @@ void BlockStream::Withdraw(Client& fetcher) {
 }
 
 Result<BlockStream::Ticket> BlockStream::Claim() {
-  return queues_.With([](Queues& queues) -> Result<Ticket> {
+  return queues_->With([](Queues& queues) -> Result<Ticket> {
     if (queues.unclaimed.empty()) {
       return Status(Code::kInvalidArgument, "the stream has no box left; declare more first");
     }
-    Ticket ticket{.slot = std::move(queues.unclaimed.front())};
-    queues.unclaimed.pop_front();
-    ticket.slot->claimed = true;
-    if (ticket.slot->started_by) {
-      --queues.blocks_ahead;
-      queues.bytes_ahead -= ticket.slot->bytes;
-    }
-    ticket.arrived = ticket.slot->arrived;
-    // Waking the fetcher costs more than all the rest, so it is left until a quarter is free.
-    ticket.more_to_fetch = !queues.unstarted.empty() &&
-                           queues.blocks_ahead <= kMaxBlocksAhead / 4 * 3 &&
-                           queues.bytes_ahead <= kMaxBytesAhead / 4 * 3;
-    return ticket;
+    const std::shared_ptr<Slot> slot = queues.Claim();
+    return Ticket{slot, slot->arrived, queues.MoreToFetch()};
   });
 }
 
+bool BlockStream::IsFinal(const Slot& slot) const {
+  return slot.arrived && reader_->snapshot() && slot.status.ok();
+}
+
 std::optional<BlockStream::Block> BlockStream::TakeNow(const Ticket& ticket) {
-  if (!ticket.arrived || !reader_->snapshot() || !ticket.slot->status.ok()) return std::nullopt;
-  return Deliver(*ticket.slot, {});
+  return IsFinal(*ticket.slot) ? std::optional(Deliver(*ticket.slot, {})) : std::nullopt;
+}
+
+BlockStream::Batch BlockStream::TakeArrived() {
+  Batch batch;
+  std::vector<std::shared_ptr<Slot>> slots;
+  queues_->With([&](Queues& queues) {
+    std::int64_t room = kMaxBatchBytes;
+    while (slots.size() < kMaxBatchBlocks && !queues.unclaimed.empty() &&
+           IsFinal(*queues.unclaimed.front()) && (room -= queues.unclaimed.front()->bytes) >= 0) {
+      slots.push_back(queues.Claim());
+    }
+    batch.more_to_fetch = !slots.empty() && queues.MoreToFetch();
+  });
+  for (const std::shared_ptr<Slot>& slot : slots) batch.blocks.push_back(Deliver(*slot, {}));
+  return batch;
 }
 
 Task<Result<BlockStream::Block>> BlockStream::Take(Client& client, Ticket ticket) {
@@ -193,9 +262,8 @@ Task<Result<BlockStream::Block>> BlockStream::Next(Client& fetcher) {
 }
 
 BlockStream::Block BlockStream::Deliver(Slot& slot, Duration waited) {
-  handle_->Count(slot.holding->slowest, waited, slot.bytes, slot.holding->retries,
-                 std::move(slot.pattern));
-  return {std::move(slot.cells), {.tier = Raw(slot.holding->slowest)}};
+  handle_->Count(slot.slowest, waited, slot.bytes, slot.retries, std::move(slot.pattern));
+  return {std::move(slot.cells), {.tier = Raw(slot.slowest)}};
 }
 
 }  // namespace upwell

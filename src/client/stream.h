@@ -1,7 +1,6 @@
 // Reads declared boxes in order, fetching a bounded number of bytes ahead.
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <optional>
 #include <span>
@@ -44,23 +43,29 @@ class BlockStream {
   // the array's known shape are as fresh as a read that began at the claim.
   Task<Result<Block>> Take(Client& client, Ticket ticket);
 
+  // Claims and takes a few small blocks, as far as `TakeNow` would give them.
+  struct Batch {
+    std::vector<Block> blocks;
+    bool more_to_fetch = false;
+  };
+  Batch TakeArrived();
+
   // Claims and takes.
   Task<Result<Block>> Next(Client& fetcher);
 
  private:
-  struct Queues {
-    std::deque<std::shared_ptr<Slot>> unclaimed;
-    std::deque<std::shared_ptr<Slot>> unstarted;
-    std::vector<Box> unannounced;
-    std::int64_t blocks_ahead = 0;  // Started, and not yet claimed.
-    std::int64_t bytes_ahead = 0;
-  };
+  struct Queues;
 
+  static void FetchAhead(Client& fetcher, const std::shared_ptr<Reader>& reader,
+                         const std::shared_ptr<Guarded<Queues>>& shared);
+  static Task<> FetchFirst(Client& fetcher, std::shared_ptr<Reader> reader,
+                           std::shared_ptr<Slot> slot, std::weak_ptr<Guarded<Queues>> shared);
+  bool IsFinal(const Slot& slot) const;
   Block Deliver(Slot& slot, Duration waited);
 
   const std::shared_ptr<Reader> handle_;
   const std::shared_ptr<Reader> reader_;
-  Guarded<Queues> queues_;
+  const std::shared_ptr<Guarded<Queues>> queues_;
 };
 
 }  // namespace upwell

@@ -59,6 +59,17 @@ def test_a_block_fetched_early_is_never_stale(ocean, other):
     assert (next(blocks) == -2).all()
 
 
+def test_a_snapshots_stream_keeps_its_order_and_shapes_across_batches(ocean):
+    kinds = [0, np.s_[1, 2:5], np.s_[[4, 2], 1], np.s_[-1, 2, 3], np.s_[2:4, :, ::2], 5, 3]
+    model, keys = ocean[:], kinds * 100
+    with ocean.snapshot() as frozen:
+        blocks = frozen.stream(keys)
+        ocean[...] = 0
+        for key, block in zip(keys, blocks, strict=True):
+            assert_array_equal(block, model[key], strict=True)
+        assert sum(frozen.stats().reads.values()) == len(keys)
+
+
 def test_a_snapshot_keeps_one_version(ocean):
     before = ocean[:]
     with ocean.snapshot() as frozen:

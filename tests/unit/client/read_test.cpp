@@ -184,6 +184,22 @@ TEST_F(StreamTest, FetchesABoundedNumberOfBlocksAhead) {
   for (int i = 0; i < 500; ++i) ASSERT_EQ(NextValue(), 0);
 }
 
+TEST_F(StreamTest, TheFirstBlockGoesAloneAndTheRestFollowUnasked) {
+  ASSERT_TRUE(stream_.Declare(std::vector<Box>(500, {{0, 1}})).ok());
+  stream_.FetchAhead(*client_);
+  node(1).delay = 100ms;
+  world_.RunFor(50ms);
+  EXPECT_EQ(node(1).reads.size(), 1);
+  world_.RunFor(1s);
+  EXPECT_GT(node(1).reads.size(), 4);
+}
+
+TEST_F(StreamTest, BlocksThatMayBeStaleAreNotTakenInABatch) {
+  DeclareAndFetch({{{0, 1}}, {{1, 2}}});
+  EXPECT_TRUE(stream_.TakeArrived().blocks.empty());
+  EXPECT_EQ(NextValue(), 0);
+}
+
 TEST_F(StreamTest, ItsHandleDescribesItUntilTheNextPlainRead) {
   DeclareAndFetch({{{0, 1}}, {{4, 5}}, {{8, 9}}, {{12, 13}}});
   for (int i = 0; i < 4; ++i) {
