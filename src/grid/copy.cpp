@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <utility>
 
 #include "base/check.h"
 #include "grid/layout.h"
@@ -68,8 +69,54 @@ struct Plan {
   }
 };
 
+// Walks a plan's runs ahead of the copy, and has the processor fetch them. Left to itself, that
+// does not foresee short rows with gaps between them, and waits for memory at each.
+class Scout {
+ public:
+  static bool Pays(const Plan& plan) {
+    const Loop& rows = plan.loops[0];
+    return plan.run_bytes <= kLongestRunBytes &&
+           std::max(rows.from_stride, rows.to_stride) >= kLineBytes;
+  }
+
+  Scout(const Plan& plan, const std::byte* from, const std::byte* to)
+      : plan_(plan), from_(from), to_(to) {
+    for (std::int64_t ahead = 0; ahead < kAheadBytes; ahead += plan.run_bytes + kLineBytes) Step();
+  }
+
+  void Step() {
+    if (from_ == nullptr) return;
+    for (std::int64_t at = 0; at < plan_.run_bytes; at += kLineBytes) Fetch(at);
+    Fetch(plan_.run_bytes - 1);
+    for (int level = 0; level < plan_.depth; ++level) {
+      const Loop& loop = plan_.loops[level];
+      const bool wraps = ++turns_[level] == loop.count;
+      const std::int64_t moves = wraps ? 1 - std::exchange(turns_[level], 0) : 1;
+      from_ += moves * loop.from_stride;
+      to_ += moves * loop.to_stride;
+      if (!wraps) return;
+    }
+    from_ = nullptr;
+  }
+
+ private:
+  static constexpr std::int64_t kLineBytes = 64;
+  static constexpr std::int64_t kLongestRunBytes = 4096;
+  static constexpr std::int64_t kAheadBytes = 2048;  // Twice or half as far is no faster.
+
+  void Fetch(std::int64_t at) const {
+    __builtin_prefetch(from_ + at, 0);
+    __builtin_prefetch(to_ + at, 1);
+  }
+
+  const Plan& plan_;
+  const std::byte* from_;  // Null after the last run.
+  const std::byte* to_;
+  Coords turns_{};
+};
+
 template <typename CopyRun>
-void Execute(const Plan& plan, int level, const std::byte* from, std::byte* to, CopyRun copy_run) {
+void RunLoop(const Plan& plan, int level, const std::byte* from, std::byte* to, CopyRun copy_run) {
   const Loop loop = plan.loops[level];
   if (level == 0) {
     for (std::int64_t i = 0; i < loop.count; ++i) {
@@ -78,8 +125,19 @@ void Execute(const Plan& plan, int level, const std::byte* from, std::byte* to, 
     return;
   }
   for (std::int64_t i = 0; i < loop.count; ++i) {
-    Execute(plan, level - 1, from + i * loop.from_stride, to + i * loop.to_stride, copy_run);
+    RunLoop(plan, level - 1, from + i * loop.from_stride, to + i * loop.to_stride, copy_run);
   }
+}
+
+template <typename CopyRun>
+void Execute(const Plan& plan, const std::byte* from, std::byte* to, CopyRun copy_run) {
+  const int top = std::max(plan.depth - 1, 0);
+  if (!Scout::Pays(plan)) return RunLoop(plan, top, from, to, copy_run);
+  Scout scout(plan, from, to);
+  RunLoop(plan, top, from, to, [&scout, copy_run](const std::byte* in, std::byte* out) {
+    scout.Step();
+    copy_run(in, out);
+  });
 }
 
 // A call of memcpy costs more than moving a cell or a short row. These move pieces whose size the
@@ -102,14 +160,13 @@ struct CopyEnds {
 template <std::size_t kBytes = 1>
 void ExecuteForRunSize(const Plan& plan, const std::byte* from, std::byte* to) {
   constexpr std::size_t kLargestInlinedPiece = 64;
-  const int top = std::max(plan.depth - 1, 0);
   const auto run_bytes = static_cast<std::size_t>(plan.run_bytes);
   if constexpr (kBytes > kLargestInlinedPiece) {
-    Execute(plan, top, from, to, [=](auto* in, auto* out) { std::memcpy(out, in, run_bytes); });
+    Execute(plan, from, to, [=](auto* in, auto* out) { std::memcpy(out, in, run_bytes); });
   } else if (run_bytes == kBytes) {
-    Execute(plan, top, from, to, [](auto* in, auto* out) { CopyExact<kBytes>(in, out); });
+    Execute(plan, from, to, [](auto* in, auto* out) { CopyExact<kBytes>(in, out); });
   } else if (run_bytes < 2 * kBytes) {
-    Execute(plan, top, from, to, CopyEnds<kBytes>{plan.run_bytes});
+    Execute(plan, from, to, CopyEnds<kBytes>{plan.run_bytes});
   } else {
     ExecuteForRunSize<2 * kBytes>(plan, from, to);
   }
