@@ -11,10 +11,12 @@ from values import Box
 
 
 class Upwell(Store):
+    settings: tuple[str, ...] = ()
+
     def prepare(self) -> None:
         import upwell
 
-        flags = ["--archive", self.mount, *command.shape_flags(self.cluster)]
+        flags = ["--archive", self.mount, *command.shape_flags(self.cluster), *self.settings]
         self.address = command.upwell("up", "--dir", self.run / "cluster", *flags).splitlines()[-1]
         cluster = upwell.connect(self.address)
         self.preload(cluster.create_array("array", **self.array, fill_value=np.nan).__setitem__)
@@ -54,3 +56,9 @@ class Upwell(Store):
     def close(self) -> None:
         if (self.run / "cluster").exists():
             command.upwell("down", "--dir", self.run / "cluster")
+
+
+class UpwellOverTcp(Upwell):
+    """As clients on other machines reach it."""
+
+    settings = ("--direct-reads", "off")

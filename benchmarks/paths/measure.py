@@ -27,6 +27,7 @@ import upwell
 PROGRAM = Path(__file__).resolve().parents[2] / "build" / "upwell_paths"
 NODES = 4
 MIB = 2**20
+WARM_AFTER_S = 1.5  # A node shows no image that is under a second old.
 GOLDEN = np.uint64(0x9E3779B97F4A7C15)
 
 Box = tuple[slice, ...]
@@ -56,6 +57,7 @@ class Subject:
         """Then waits for write-back, which would disturb the timing."""
         self.cpp("write", 4, *self.steps(each))
         self.cluster.flush()
+        time.sleep(WARM_AFTER_S)
         return self
 
     def cpp(self, verb: str, *arguments: int | Box, cores: int | None = None) -> Any:
@@ -164,12 +166,17 @@ def main() -> None:
     )
     parser.add_argument("cases", nargs="*", default=[*CASES], help=f"any of {[*CASES]}")
     parser.add_argument("--dir", type=Path, required=True, help="on the disk to be measured")
+    parser.add_argument("--direct-reads", choices=["on", "off"], default="on", help="off: over TCP")
     arguments = parser.parse_args()
     cases = [CASES[name] for name in arguments.cases]
     with (
         tempfile.TemporaryDirectory(dir=arguments.dir) as scratch,
         upwell.local_cluster(
-            NODES, directory=Path(scratch, "cluster"), memory="2GiB", disk="4GiB"
+            NODES,
+            directory=Path(scratch, "cluster"),
+            memory="2GiB",
+            disk="4GiB",
+            direct_reads=arguments.direct_reads,
         ) as cluster,
     ):
         for case in cases:

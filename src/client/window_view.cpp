@@ -19,13 +19,17 @@ constexpr std::int64_t kFreeWasteBytes = 256 * kKiB;
 struct Cover {
   Cover(const Box& cut, const Box& whole, std::int64_t cell_bytes)
       : box(cut), outer_dims(cut.rank()), run_bytes(cell_bytes) {
-    while (outer_dims > 0 && (run_bytes * whole[outer_dims - 1].count() <= kGapBytes ||
-                              cut[outer_dims - 1].count() == whole[outer_dims - 1].count())) {
+    int outermost =
+        0;  // There are no gaps to bridge beyond the first dimension with several indices.
+    while (outermost + 1 < cut.rank() && cut[outermost].count() == 1) ++outermost;
+    while (outer_dims > outermost + 1 &&
+           (run_bytes * whole[outer_dims - 1].count() <= kGapBytes ||
+            cut[outer_dims - 1].count() == whole[outer_dims - 1].count())) {
       --outer_dims;
       box[outer_dims] = whole[outer_dims];
       run_bytes *= box[outer_dims].count();
     }
-    if (outer_dims > 0 && cut[outer_dims - 1].step <= 1 + kGapBytes / run_bytes) {
+    if (cut[outer_dims - 1].step <= 1 + kGapBytes / run_bytes) {
       Range& range = box[--outer_dims];
       range = {range.start, range.start + (range.count() - 1) * range.step + 1};
       run_bytes *= range.count();
