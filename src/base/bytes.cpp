@@ -1,6 +1,9 @@
 #include "base/bytes.h"
 
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // The same functions, with vector instructions chosen at run time.
+#endif
 
 #include <algorithm>
 #include <cstdlib>
@@ -39,7 +42,7 @@ Bytes Bytes::Adopt(std::shared_ptr<std::byte> storage, std::size_t size) {
 
 Bytes Bytes::Copy(std::span<const std::byte> source) {
   Bytes bytes = Allocate(source.size());
-  std::ranges::copy(source, bytes.data_);
+  std::copy_n(source.data(), source.size(), bytes.data_);
   return bytes;
 }
 
@@ -47,7 +50,7 @@ Bytes Bytes::Join(std::span<const Bytes> parts) {
   if (parts.size() == 1) return parts.front();
   Bytes joined = Allocate(TotalSize(parts));
   std::byte* next = joined.data_;
-  for (const Bytes& part : parts) next = std::ranges::copy(part.span(), next).out;
+  for (const Bytes& part : parts) next = std::copy_n(part.data(), part.size(), next);
   return joined;
 }
 

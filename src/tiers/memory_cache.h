@@ -17,7 +17,7 @@ namespace upwell {
 
 // A whole chunk, as it was from `version` until the next commit that touches it.
 struct Image {
-  Bytes cells;  // Empty if every cell is fill.
+  Bytes cells;  // Empty if every cell is fill. Never changed in place: clients may be copying them.
   Version version{};
 };
 
