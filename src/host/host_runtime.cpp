@@ -1,6 +1,7 @@
 #include "host/host_runtime.h"
 
 #include <pthread.h>
+#include <sched.h>
 #include <sys/random.h>
 
 #include <algorithm>
@@ -62,6 +63,8 @@ void HostRuntime::Drive(Task<> task, const std::function<bool()>& interrupted) {
     RunReady();
   }
   MonotonicTime next_check = interrupted ? began + kInterruptPeriod : kNever;
+  const MonotonicTime polls_until = vigil_.Begin(began);
+  bool waited = false;
   Scope scope;
   scope.Spawn(std::move(task));
   for (RunReady(); scope.size() != 0; RunReady()) {
@@ -69,8 +72,13 @@ void HostRuntime::Drive(Task<> task, const std::function<bool()>& interrupted) {
       if (interrupted()) break;
       next_check = Now() + kInterruptPeriod;
     }
-    poller_->Poll(std::min(NextWake(), next_check));
+    waited = true;
+    const MonotonicTime wake = std::min(NextWake(), next_check);
+    const bool polls = Now() < std::min(polls_until, wake);
+    if (polls) sched_yield();  // The node may have been woken on this very processor.
+    poller_->Poll(polls ? MonotonicTime::min() : wake);
   }
+  if (waited) vigil_.End(Now());
   scope.Cancel();
   // A full round may have left work behind, such as sending the task's last messages.
   if (NextWake() == MonotonicTime::min()) RunReady();
