@@ -1,7 +1,6 @@
 #include "host/host_runtime.h"
 
 #include <pthread.h>
-#include <sched.h>
 #include <sys/random.h>
 
 #include <algorithm>
@@ -73,10 +72,7 @@ void HostRuntime::Drive(Task<> task, const std::function<bool()>& interrupted) {
       next_check = Now() + kInterruptPeriod;
     }
     waited = true;
-    const MonotonicTime wake = std::min(NextWake(), next_check);
-    const bool polls = Now() < std::min(polls_until, wake);
-    if (polls) sched_yield();  // The node may have been woken on this very processor.
-    poller_->Poll(polls ? MonotonicTime::min() : wake);
+    poller_->Poll(Now() < polls_until ? MonotonicTime::min() : std::min(NextWake(), next_check));
   }
   if (waited) vigil_.End(Now());
   scope.Cancel();
