@@ -7,42 +7,12 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <mutex>
 
 #include "base/status.h"
-#include "base/units.h"
 
 namespace upwell {
 
 namespace fs = std::filesystem;
-
-namespace {
-
-constexpr std::int64_t kLeastPooledBytes = 32 * kKiB;
-constexpr std::int64_t kPooledBytes = 264 * kKiB;
-constexpr std::size_t kMaxSpareBuffers = 32;
-
-// Small reads are decoded and dropped at once. The buffer that was freed last is still in the
-// processor's cache, and needs no new pages.
-Bytes ReadBuffer(std::int64_t size) {
-  struct Pool {
-    std::mutex mutex;
-    std::vector<Bytes> spare;
-  };
-  static Pool& pool = *new Pool;  // Buffers may come back during exit.
-  if (size < kLeastPooledBytes || size > kPooledBytes) return Bytes::AllocateAligned(size);
-  const std::lock_guard lock(pool.mutex);
-  if (pool.spare.empty()) pool.spare.push_back(Bytes::AllocateAligned(kPooledBytes));
-  const Bytes buffer = std::move(pool.spare.back());
-  pool.spare.pop_back();
-  const auto give_back = [buffer](std::byte* /*data*/) {
-    const std::lock_guard held(pool.mutex);
-    if (pool.spare.size() < kMaxSpareBuffers) pool.spare.push_back(buffer);
-  };
-  return Bytes::Adopt({buffer.mutable_data(), give_back}, size);
-}
-
-}  // namespace
 
 Result<Fd> OpenDirect(const fs::path& path, int flags) {
   auto file = OpenFile(path, flags);
@@ -55,7 +25,7 @@ Result<Bytes> ReadDirect(const Fd& file, std::int64_t offset, std::int64_t size,
   constexpr std::int64_t kSector = Bytes::kDirectIoAlignment;
   const std::int64_t lead = offset % kSector;
   const std::int64_t wanted = (lead + size + kSector - 1) / kSector * kSector;
-  const Bytes buffer = ReadBuffer(wanted);
+  const Bytes buffer = Bytes::AllocateAligned(wanted);
   std::int64_t done = 0;
   // A short read need not be the end of the file: network file systems stop anywhere.
   while (done < lead + size) {
