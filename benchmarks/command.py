@@ -1,22 +1,25 @@
-"""Runs the `upwell` command that is on the path."""
+"""Runs the `upwell` command that is beside this Python, or else on the path."""
 
 import contextlib
 import json
+import shutil
 import subprocess
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
+UPWELL = shutil.which("upwell", path=Path(sys.executable).parent) or "upwell"
 
 
 def upwell(*words: object) -> str:
-    return subprocess.check_output(["upwell", *map(str, words)], text=True)
+    return subprocess.check_output([UPWELL, *map(str, words)], text=True)
 
 
 def status(address: str) -> Json:
     """Also when the cluster is unwell, which the command's exit code reports."""
-    command = ["upwell", "status", "--json", "--cluster", address]
+    command = [UPWELL, "status", "--json", "--cluster", address]
     return dict(json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout))
 
 

@@ -2,6 +2,7 @@
 """Append, overwrite, drop and read for a long time, and print what the cluster holds as it goes.
 
 The live data stays the same size, so nothing in the output should grow. Every read is checked.
+The last line sums up the run.
 """
 
 import argparse
@@ -11,7 +12,7 @@ import random
 import tempfile
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from pathlib import Path
 
@@ -24,9 +25,11 @@ from values import values
 import upwell
 
 STEP_SHAPE, CHUNKS = (8, 256, 256), (1, 8, 64, 64)  # 2 MiB a step.
-LIVE_STEPS = 200  # Over the cluster's memory.
+LIVE_STEPS = 200  # Over the cluster's memory, and over what its disks can cache.
 DROP_SLACK = 40  # Readers keep this far from the steps that are about to go.
-FLAGS = ("--nodes=4", "--memory=64MiB", "--disk=256MiB")
+MIB, MEMORY_MIB, ALLOWANCE_MIB, DISK_MIB = 2**20, 64, 64, 128
+FLAGS = ("--nodes=4", f"--memory={MEMORY_MIB}MiB", f"--disk={DISK_MIB}MiB")
+SAMPLES = 60
 REGIONS = [(slice(0, 8), slice(y, y + 50), slice(30, 100)) for y in range(0, 200, 50)]
 
 
@@ -34,9 +37,9 @@ class Load:
     """Each method is one client's round of work. They run side by side."""
 
     def __init__(self, cluster: upwell.Cluster) -> None:
-        self.noise = values(STEP_SHAPE, (slice(None),) * 3)
-        self.rolling = cluster.create_array("rolling", (0, *STEP_SHAPE), "float32", chunks=CHUNKS)
-        self.revised = cluster.create_array("revised", (8, *STEP_SHAPE), "float32", chunks=CHUNKS)
+        self.noise = values(STEP_SHAPE, (slice(None),) * 3).view("uint32")
+        self.rolling = cluster.create_array("rolling", (0, *STEP_SHAPE), "uint32", chunks=CHUNKS)
+        self.revised = cluster.create_array("revised", (8, *STEP_SHAPE), "uint32", chunks=CHUNKS)
         self.waits: dict[str, list[float]] = {"append": [], "overwrite": [], "read": []}
         self.steps = 0
         while self.steps < LIVE_STEPS:
@@ -65,57 +68,92 @@ class Load:
         np.testing.assert_array_equal(out, self.noise[region] + step)
 
 
-def usage(paths: list[Path]) -> tuple[int, int]:
+def usage(paths: Iterable[Path]) -> tuple[int, float]:
     """Files, and MiB."""
     sizes = []
     for file in (file for path in paths for file in path.rglob("*")):
         with contextlib.suppress(FileNotFoundError):
             sizes.append(file.stat().st_blocks * 512)
-    return len(sizes), sum(sizes) >> 20
+    return len(sizes), round(sum(sizes) / MIB, 1)
 
 
-def sample(address: str, directory: Path, load: Load) -> Json:
-    nodes = command.status(address)["nodes"]
-    waits, load.waits = load.waits, {name: [] for name in load.waits}
-    return {
-        "resident_mib": [node["resident_bytes_now"] >> 20 for node in nodes],
-        **{name: usage([*directory.glob(f"{name}*")]) for name in ("node", "archive", "etcd-1")},
-        **{f"{name}_p99_ms": (spread(times) or {}).get("p99") for name, times in waits.items()},
-    }
+class Gauges:
+    def __init__(self, address: str, directory: Path) -> None:
+        self.address, self.directory = address, directory
+        self.node_dirs = [path for path in directory.glob("node*") if path.is_dir()]
+        self.disk_mib = 0.0
+
+    def watch_disks(self) -> None:
+        self.disk_mib = max(self.disk_mib, *(usage([path])[1] for path in self.node_dirs))
+
+    def sample(self, load: Load) -> Json:
+        """A node's memory and disk are the largest of any. Disk and waits are since the last."""
+        nodes = command.status(self.address)["nodes"]
+        waits, load.waits = load.waits, {name: [] for name in load.waits}
+        disk_mib, self.disk_mib = self.disk_mib, 0
+        archive_files, archive_mib = usage([self.directory / "archive"])
+        return {
+            "resident_mib": max(node["resident_bytes_now"] for node in nodes) // MIB,
+            "peak_resident_mib": max(node["peak_resident_bytes_now"] for node in nodes) // MIB,
+            "disk_mib": disk_mib,
+            "node_files": usage(self.node_dirs)[0],
+            "archive_files": archive_files,
+            "archive_mib": archive_mib,
+            "log_mib": usage(self.directory.glob("etcd-1/**/snap"))[1],
+            "etcd_mib": usage([self.directory / "etcd-1"])[1],
+            **{f"{name}_p99_ms": (spread(times) or {}).get("p99") for name, times in waits.items()},
+        }
 
 
-def soak(address: str, directory: Path, minutes: float) -> None:
-    load, stop, began = Load(upwell.connect(address)), threading.Event(), time.monotonic()
+def soak(address: str, directory: Path, minutes: float) -> Iterator[Json]:
+    load, gauges, stop = (
+        Load(upwell.connect(address)),
+        Gauges(address, directory),
+        threading.Event(),
+    )
+    began = time.monotonic()
 
     def repeat(pause_s: float, work: Callable[..., None], *args: object) -> None:
         while not stop.wait(pause_s):
             work(*args)
 
-    with ThreadPoolExecutor(1 + 2 * len(REGIONS)) as pool:
+    with ThreadPoolExecutor(2 + 2 * len(REGIONS)) as pool:
         clients = [pool.submit(repeat, 0.5, load.append)]
+        clients += [pool.submit(repeat, 0.1, gauges.watch_disks)]
         clients += [pool.submit(repeat, 0.1, load.overwrite, region) for region in REGIONS]
         clients += [pool.submit(repeat, 0.05, load.read, region) for region in REGIONS]
         try:
-            while (elapsed := (time.monotonic() - began) / 60) < minutes:
-                for failed in wait(clients, min(60, 60 * (minutes - elapsed)), FIRST_EXCEPTION)[0]:
+            for minute in np.linspace(0, minutes, SAMPLES + 1)[1:].tolist():
+                left_s = began + 60 * minute - time.monotonic()
+                for failed in wait(clients, left_s, FIRST_EXCEPTION)[0]:
                     failed.result()
-                minute = round((time.monotonic() - began) / 60, 1)
-                print(
-                    json.dumps({"minute": minute, **sample(address, directory, load)}), flush=True
-                )
+                yield {"minute": round(minute, 2), **gauges.sample(load)}
         finally:
             stop.set()
+
+
+def summarize(samples: list[Json]) -> Json:
+    """Of each figure, its median in each sixth of the run, and its peak. The first warms up."""
+    summary: Json = {"memory_bound_mib": MEMORY_MIB + ALLOWANCE_MIB, "disk_cap_mib": DISK_MIB}
+    for name in list(samples[0])[1:]:
+        series = np.array([sample[name] for sample in samples], float)
+        sixths = np.nanmedian(series.reshape(6, -1), axis=1)
+        summary[name] = {"sixths": sixths.round(1).tolist(), "peak": np.nanmax(series)}
+    return summary
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--minutes", type=float, default=60)
     parser.add_argument("--work", type=Path, help="where the cluster's directory goes")
-    args = parser.parse_args()
+    args, samples = parser.parse_args(), []
     with tempfile.TemporaryDirectory(dir=args.work) as scratch:
         directory = Path(scratch, "cluster")
         with command.running_cluster(directory, *FLAGS) as address:
-            soak(address, directory, args.minutes)
+            for sample in soak(address, directory, args.minutes):
+                print(json.dumps(sample), flush=True)
+                samples.append(sample)
+    print(json.dumps(summarize(samples)))
 
 
 if __name__ == "__main__":
