@@ -37,6 +37,9 @@ def last_json(words: list[object], path: Path) -> Json:
 
 def run_case(case: Case, seed: int, work: Path, programs: Path) -> Json:
     """`programs` holds the `python` and `upwell` to run."""
+    if case.driver.endswith(".py"):
+        script = [programs / "python", HERE / case.driver, *case.flags]
+        return last_json([*script, "--seed", seed, "--work", work], programs)
     with tempfile.TemporaryDirectory(dir=work) as scratch:
         workload, cluster = Path(scratch, "workload.jsonl"), Path(scratch, "cluster")
         workload.write_text(generate(case.workload, case.size, seed, case.ratio))

@@ -12,7 +12,10 @@ UPWELL = ("--store", "upwell")
 
 @dataclass(frozen=True)
 class Case:
-    """`driver` is "bench" for `upwell bench`, "replay" for replay.py, or "fault"."""
+    """`driver` is "bench" for `upwell bench`, "replay" for replay.py, "fault", or a script.
+
+    A script makes its own load. It takes `--seed` and `--work`, and ends with a line of JSON.
+    """
 
     name: str
     driver: str
@@ -71,7 +74,20 @@ def scale() -> Iterator[Case]:
     yield Case("256-nodes", "bench", size=SIZES["huge"])
 
 
+def tiers() -> Iterator[Case]:
+    for kib in (128, 1024, 4096):
+        yield Case(f"disk-{kib}k", "tier_reads.py", ("disk", f"--chunk-kib={kib}"))
+    for archive in ("directory", "s3"):
+        for kib in (128, 4096):
+            flags = (archive, f"--chunk-kib={kib}", "--rounds=1")
+            yield Case(f"{archive}-{kib}k", "tier_reads.py", flags)
+    yield Case("million-chunks", "large_index.py", (str(10**6),))
+    yield Case("billion-chunks", "large_index.py", (str(10**9),))
+    for length in (1, 8, 32):
+        yield Case(f"chunks-of-{length}-steps", "long_chunks.py", (str(length),))
+
+
 SUITES = {
     suite.__name__.replace("_", "-"): suite
-    for suite in (main_job, declared, prefetch, thrash, hot_step, faults, capacity, scale)
+    for suite in (main_job, declared, prefetch, thrash, hot_step, faults, capacity, scale, tiers)
 }

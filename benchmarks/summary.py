@@ -31,6 +31,14 @@ COLUMNS: list[tuple[str, str, float]] = [
     ("cores", "busy_cores", 1),
     ("fault stall %", "fault_stall_share", 100),
     ("two copies s", "two_copies_s", 1),
+    ("% of limit", "share_of_limit.p50", 100),
+    ("worst %", "share_of_limit.min", 100),
+    ("best MiB/s", "read_mib_s", 1),
+    ("start s", "start_s", 1),
+    ("first read", "first_read_ms", 1),
+    ("flush s", "flush_s", 1),
+    ("etcd KiB", "etcd_bytes", 2**-10),
+    ("amplification", "write_amplification", 1),
 ]
 
 

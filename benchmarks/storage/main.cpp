@@ -13,6 +13,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--callers", options.callers)->check(CLI::PositiveNumber);
   app.add_option("--shards", options.shards)->check(CLI::PositiveNumber);
   app.add_option("--chunks-per-shard", options.chunks_per_shard)->check(CLI::PositiveNumber);
+  app.add_option("--stored-every", options.stored_every)->check(CLI::PositiveNumber);
   auto add = [&](const char* name, void (*measure)(const Options&)) {
     CLI::App* command = app.add_subcommand(name);
     command->add_option("path", options.path)->required();
@@ -23,5 +24,6 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   add("cache", MeasureCache);
   add("generate-index", GenerateIndex);
   add("index", MeasureIndex);
+  add("fill-archive", FillArchive);
   CLI11_PARSE(app, argc, argv);
 }

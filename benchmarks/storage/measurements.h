@@ -20,6 +20,7 @@ struct Options {
   std::int64_t callers = 32;
   std::int64_t shards = 1000;
   std::int64_t chunks_per_shard = 1'000'000;
+  std::int64_t stored_every = 1;
 };
 
 // `path` is a file of float32 cells.
@@ -29,6 +30,9 @@ void MeasureJournal(const Options& options);
 void MeasureCache(const Options& options);
 void GenerateIndex(const Options& options);
 void MeasureIndex(const Options& options);
+// For "array", of uint32 and shaped (step, tile, cell). Chunks are numbered in that order; those
+// at multiples of `stored_every` hold their number, and the others fill. Prints nothing.
+void FillArchive(const Options& options);
 
 class Stopwatch {
  public:

@@ -1,0 +1,60 @@
+"""A SeaweedFS S3 server on this machine. `./run test` installs it."""
+
+import contextlib
+import json
+import os
+import socket
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+WEED = Path(sys.prefix, "seaweedfs/bin/weed")
+PATIENCE_S = 30
+KEY, SECRET = "test-key", "test-secret"
+USER = {
+    "name": "test",
+    "credentials": [{"accessKey": KEY, "secretKey": SECRET}],
+    "actions": ["Admin", "Read", "Write", "List"],
+}
+FLAGS = """-s3 -ip=127.0.0.1 -ip.bind=127.0.0.1 -s3.ip.bind=127.0.0.1 -s3.port.iceberg=0
+    -master.telemetry=false -master.raftHashicorp -master.volumeSizeLimitMB=1024 -volume.max=32
+    -volume.minFreeSpace=0 -filer.localSocket=filer.sock -s3.localSocket=s3.sock -dir=.
+    -s3.config=users.json"""
+PORTS = [
+    f"{name}.port{kind}" for name in ("master", "volume", "filer", "s3") for kind in ("", ".grpc")
+]
+
+
+def make_bucket(url: str) -> None:
+    """Waits for the server to start."""
+    patience = f"--retry {PATIENCE_S} --retry-delay 1 --retry-all-errors"
+    signing = f"--aws-sigv4 aws:amz:us-east-1:s3 --user {KEY}:{SECRET}"
+    words = f"curl -sf -X PUT {patience} {signing} -H x-amz-content-sha256:UNSIGNED-PAYLOAD {url}"
+    subprocess.run(words.split(), check=True, stdout=subprocess.DEVNULL)
+
+
+@contextlib.contextmanager
+def running_s3(directory: Path) -> Iterator[str]:
+    """Points this process's AWS settings at it, and gives an archive's location."""
+    directory.mkdir()
+    (directory / "users.json").write_text(json.dumps({"identities": [USER]}))
+    with contextlib.ExitStack() as stack:
+        sockets = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in PORTS]
+        ports = {name: held.getsockname()[1] for name, held in zip(PORTS, sockets, strict=True)}
+    words = [str(WEED), "server", *FLAGS.split(), *(f"-{k}={port}" for k, port in ports.items())]
+    endpoint = f"http://127.0.0.1:{ports['s3.port']}"
+    quiet = subprocess.DEVNULL
+    with subprocess.Popen(words, cwd=directory, env={}, stdout=quiet, stderr=quiet) as server:
+        try:
+            os.environ.pop("AWS_SESSION_TOKEN", None)
+            os.environ.update(
+                AWS_ENDPOINT_URL_S3=endpoint,
+                AWS_ACCESS_KEY_ID=KEY,
+                AWS_SECRET_ACCESS_KEY=SECRET,
+                no_proxy="*",
+            )
+            make_bucket(f"{endpoint}/archive")
+            yield "s3://archive/cluster"
+        finally:
+            server.kill()
