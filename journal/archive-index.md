@@ -16,6 +16,21 @@ Generated with the shipped code, 1,000 shards, the images' bytes thrown away; 20
 | Lookup of a random chunk after preloading | under 1 ms | 20 ms |
 | Peak memory of the process | 43 MiB | 53 MiB |
 
+A whole cluster was later started over such an index (`benchmarks/large_index.py`). From a million chunks
+to a billion, a node's peak went from 42 to 48 MiB, and its start, its first read, a flush and etcd's size
+stayed as they were. That archive has few objects, since most of its chunks are fill.
+
+## Collecting garbage
+
+A collection lists a shard's folder and deletes what the root does not need, so it also finds what a
+crashed or deposed owner left. Two things were wrong with doing that once after each recovery point.
+
+- A deposed owner's upload can land later, and stayed until the next write-back. Each collection is now
+  repeated at doubling intervals, up to a day.
+- By arithmetic, a petabyte is 22 million objects, all listed every 90 s. A shard now rests in proportion to
+  its objects, which holds it to 20 listed a second, and frees space there up to 35 minutes late. Comparing
+  two roots would be cheaper still, but needs a second mechanism for the orphans.
+
 ## Options that were reasoned out, not built
 
 - **A table of packs in the root.** At Brinewater's pace a shard gains a pack with every step, so the table

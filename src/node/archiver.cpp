@@ -19,6 +19,10 @@ constexpr int kMaxTidyRounds = 16;
 constexpr int kMaxLogTries = 5;
 constexpr int kRecollectTimeouts = 30;
 constexpr Duration kMaxRecollectPause = 24h;
+// A collection lists all of a shard's objects, so a large shard rests in proportion. Its load on
+// the archive then stays the same however much that holds.
+constexpr std::int64_t kObjectsWithoutRest = 1000;
+constexpr Duration kRestPerObject = 50ms;
 
 }  // namespace
 
@@ -200,6 +204,7 @@ Task<> Archiver::CollectGarbage() {
     Version revision{};
     MonotonicTime first;
     MonotonicTime again;
+    MonotonicTime rested;
   };
   std::map<ShardId, Collected> collected;
   const Duration least_pause = kRecollectTimeouts * node_.options.failure_timeout;
@@ -210,9 +215,11 @@ Task<> Archiver::CollectGarbage() {
       const Version revision = recoverable_roots_[i].revision;
       if (!node_.Owns(shard) || revision == Version{}) continue;
       Collected& last = collected[shard];
-      if (last.revision != revision) last = {revision, Now(), Now()};
-      if (Now() < last.again) continue;
-      if (!(co_await tiers_.index().CollectGarbage(recoverable_roots_[i])).ok()) continue;
+      if (last.revision != revision) last = {revision, Now(), Now(), last.rested};
+      if (Now() < std::max(last.again, last.rested)) continue;
+      const auto objects = co_await tiers_.index().CollectGarbage(recoverable_roots_[i]);
+      if (!objects.ok()) continue;
+      last.rested = Now() + ((*objects - kObjectsWithoutRest) * kRestPerObject);
       last.again = Now() + std::min(least_pause + (Now() - last.first), kMaxRecollectPause);
     }
   }

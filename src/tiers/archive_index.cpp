@@ -152,12 +152,13 @@ Task<Result<std::vector<ImageName>>> ArchiveIndex::UploadedFor(ShardId shard, Re
   co_return images;
 }
 
-Task<Status> ArchiveIndex::CollectGarbage(ShardRoot root) {
+Task<Result<std::int64_t>> ArchiveIndex::CollectGarbage(ShardRoot root) {
   const Result<absl::btree_set<ObjectId>> needed = co_await NeededObjects(pages_, root);
   UPWELL_CO_TRY(needed);
   Result<std::vector<ObjectEntry>> garbage =
       co_await pages_.archive().List(ShardFolder(root.shard));
   UPWELL_CO_TRY(garbage);
+  const std::int64_t listed = std::ssize(*garbage);
   std::vector<Revisions> holds{{root.revision, kLatest}};
   for (const ObjectEntry& entry : *garbage) {
     if (const auto hold = ParseHoldName(root.shard, entry.name)) holds.push_back(*hold);
@@ -167,12 +168,13 @@ Task<Status> ArchiveIndex::CollectGarbage(ShardRoot root) {
     if (!object || needed->contains(*object)) return true;
     return std::ranges::any_of(holds, [&](Revisions hold) { return hold.Covers(*object); });
   });
-  co_return co_await ForEach(garbage->size(), kRemovalsInFlight,
-                             [&](std::size_t i) -> Task<Status> {
-                               UPWELL_CO_TRY(co_await pages_.archive().Remove((*garbage)[i].name));
-                               collected_bytes_ += (*garbage)[i].size_bytes;
-                               co_return Status();
-                             });
+  const auto remove = [&](std::size_t i) -> Task<Status> {
+    UPWELL_CO_TRY(co_await pages_.archive().Remove((*garbage)[i].name));
+    collected_bytes_ += (*garbage)[i].size_bytes;
+    co_return Status();
+  };
+  UPWELL_CO_TRY(co_await ForEach(garbage->size(), kRemovalsInFlight, remove));
+  co_return listed - std::ssize(*garbage);
 }
 
 }  // namespace upwell

@@ -126,5 +126,24 @@ TEST(Garbage, ADeposedOwnersUploadGoesHoweverLateItLands) {
   EXPECT_EQ(scenario.Finish(), "");
 }
 
+TEST(Garbage, AShardOfManyObjectsIsNotListedAtEveryCheckpoint) {
+  Scenario scenario(Scenario::Nodes(3));
+  auto& objects = scenario.cluster.archive.objects;
+  for (std::uint64_t nonce = 0; nonce < 3000; ++nonce) {
+    objects[ObjectName(ShardId{0}, {Version{1'000'000}, nonce})] = "too new to be collected";
+  }
+  scenario.world.Run(scenario.testbed.Flush());
+  scenario.world.RunFor(2s);
+  const auto orphan_in = [](std::uint32_t shard) { return ObjectName(ShardId{shard}, {}); };
+  objects[orphan_in(0)] = objects[orphan_in(1)] = "a pack";
+  ASSERT_TRUE(scenario.Await(scenario.Write(scenario.AddUser("user"), scenario.whole_step)).ok());
+  scenario.world.Run(scenario.testbed.Flush());
+  scenario.world.RunFor(2s);
+  EXPECT_TRUE(objects.contains(orphan_in(0)));
+  EXPECT_FALSE(objects.contains(orphan_in(1)));
+  scenario.world.RunFor(110s);
+  EXPECT_FALSE(objects.contains(orphan_in(0)));
+}
+
 }  // namespace
 }  // namespace upwell::sim
