@@ -66,9 +66,7 @@ def use(address: str, chunks: int, seed: int) -> Json:
         "first_read_ms": 1000 * first_s,
         "wait_ms": {"p50": 1000 * np.median(waits), "max": 1000 * max(waits)},
         "flush_s": flush_s,
-        "peak_resident_bytes": [
-            node["peak_resident_bytes_now"] for node in command.status(address)["nodes"]
-        ],
+        "peak_resident_bytes": command.peak_resident_bytes(address),
     }
 
 

@@ -90,9 +90,11 @@ def measure(args: argparse.Namespace, scratch: Path) -> Json:
                 fio_mib_s(scratch / "fio", args.chunk_kib, mib) if on_disk else args.cap_mib_s
             ]
             rates += [reading.mib_s("disk" if on_disk else "archive")]
+        resident = command.peak_resident_bytes(address)
     shares = np.divide(rates, limits)
     return {
         "read_mib_s": np.round(rates).tolist(),
+        "peak_resident_bytes": resident,
         "limit_mib_s": np.round(limits).tolist(),
         "share_of_limit": {"p50": np.median(shares).round(3), "min": shares.min().round(3)},
     }
