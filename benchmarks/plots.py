@@ -11,8 +11,11 @@ from summary import by_case, figure
 LABELS = {
     "peer": "TensorStore",
     "baseline": "Upwell's baseline",
-    "upwell": "Upwell, Python",
+    "upwell": "Upwell",
+    "upwell-tcp": "Upwell over TCP",
+    "upwell-tls": "Upwell over TLS",
     "upwell-cpp": "Upwell, C++",
+    "upwell-cpp-tcp": "Upwell over TCP, C++",
     "on": "Upwell",
     "eager": "Eager readahead over LRU",
     "off": "No prefetch",

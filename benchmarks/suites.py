@@ -8,6 +8,9 @@ from workloads import WORKLOADS
 
 PEER = ("--store", "tensorstore", "--ideal-disk-cache", "--write-back")
 UPWELL = ("--store", "upwell")
+# As from another machine, where no client can read a node's memory.
+UPWELL_TCP = ("--store", "upwell-tcp")
+TCP = ("--direct-reads", "off")
 
 
 @dataclass(frozen=True)
@@ -28,11 +31,16 @@ class Case:
 def main_job() -> Iterator[Case]:
     yield Case("peer", "replay", PEER)
     yield Case("upwell", "replay", UPWELL)
+    yield Case("upwell-tcp", "replay", UPWELL_TCP)
+    yield Case("upwell-tls", "replay", ("--store", "upwell-tls"))
     yield Case("upwell-cpp", "bench")
+    yield Case("upwell-cpp-tcp", "bench", TCP)
 
 
 def declared() -> Iterator[Case]:
-    yield from (replace(case, flags=(*case.flags, "--declared")) for case in main_job())
+    yield Case("peer", "replay", (*PEER, "--declared"))
+    yield Case("upwell", "replay", (*UPWELL, "--declared"))
+    yield Case("upwell-tcp", "replay", (*UPWELL_TCP, "--declared"))
 
 
 def prefetch() -> Iterator[Case]:
@@ -62,16 +70,22 @@ def faults() -> Iterator[Case]:
 
 
 def capacity() -> Iterator[Case]:
-    for readers in (192, 288, 384, 768, 1536, 3072):
+    for readers in (192, 288, 384, 512, 768, 1024, 1536, 2048, 3072):
         size = replace(SIZES["small"].with_readers(readers), forecast_ms=60_000)
         yield Case(f"peer-{readers}", "replay", PEER, size=size)
         yield Case(f"upwell-{readers}", "replay", UPWELL, size=size)
+        yield Case(f"upwell-tcp-{readers}", "replay", UPWELL_TCP, size=size)
 
 
 def scale() -> Iterator[Case]:
     yield from (Case(f"full-{name}", "bench", (), name, SIZES["full"]) for name in WORKLOADS)
     yield Case("real-chunks", "bench", size=SIZES["real"])
     yield Case("256-nodes", "bench", size=SIZES["huge"])
+
+
+def paths() -> Iterator[Case]:
+    yield Case("direct", "paths/measure.py")
+    yield Case("tcp", "paths/measure.py", TCP)
 
 
 def tiers() -> Iterator[Case]:
@@ -89,5 +103,16 @@ def tiers() -> Iterator[Case]:
 
 SUITES = {
     suite.__name__.replace("_", "-"): suite
-    for suite in (main_job, declared, prefetch, thrash, hot_step, faults, capacity, scale, tiers)
+    for suite in (
+        main_job,
+        declared,
+        prefetch,
+        thrash,
+        hot_step,
+        faults,
+        capacity,
+        scale,
+        paths,
+        tiers,
+    )
 }

@@ -64,7 +64,8 @@ def by_case(results: list[Json]) -> dict[str, list[Json]]:
 def describe(runs: list[Json]) -> str:
     """Times are in milliseconds unless they say otherwise."""
     parts = [f"{sum(map(is_clean, runs))} of {len(runs)} runs clean"]
-    for heading, path, scale in COLUMNS:
+    named = dict.fromkeys(name for run in runs for name in run.get("figures", ()))
+    for heading, path, scale in [*COLUMNS, *((name, f"figures.{name}", 1) for name in named)]:
         if values := [scale * n for run in runs if (n := figure(run, path)) is not None]:
             spread = f" ({min(values):.4g}-{max(values):.4g})" if len(values) > 1 else ""
             parts.append(f"{heading} {statistics.median(values):.4g}{spread}")

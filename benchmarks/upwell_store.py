@@ -62,3 +62,7 @@ class UpwellOverTcp(Upwell):
     """As clients on other machines reach it."""
 
     settings = ("--direct-reads", "off")
+
+
+class UpwellOverTls(Upwell):
+    settings = (*UpwellOverTcp.settings, "--tls", "on")

@@ -1,15 +1,17 @@
 #!/usr/bin/env python3
 """Time single reads and writes, through C++ and Python, each beside the machine's limit.
 
-    .venv/bin/python benchmarks/paths/measure.py --dir /scratch            # about a minute
-    .venv/bin/python benchmarks/paths/measure.py --dir /scratch small_read
+    .venv/bin/python benchmarks/paths/measure.py --work /scratch            # about a minute
+    .venv/bin/python benchmarks/paths/measure.py --work /scratch small_read
 
-It starts four nodes in DIR, which needs 12 GiB, and checks every cell that it reads.
+It starts four nodes in WORK, which needs 12 GiB, and checks every cell that it reads. Its last line
+has all the figures, as JSON.
 """
 
 import argparse
 import json
 import os
+import random
 import statistics
 import subprocess
 import tempfile
@@ -31,6 +33,12 @@ WARM_AFTER_S = 1.5  # A node shows no image that is under a second old.
 GOLDEN = np.uint64(0x9E3779B97F4A7C15)
 
 Box = tuple[slice, ...]
+figures: dict[str, float] = {}
+
+
+def report(name: str, value: float) -> None:
+    figures[name] = value
+    print(f"{name}: {value:.4g}", flush=True)
 
 
 def expected(shape: tuple[int, ...], box: Box) -> np.ndarray:
@@ -77,8 +85,8 @@ class Subject:
         return statistics.median(seconds)
 
     def report_read(self, name: str, repeats: int, box: Box) -> None:
-        cpp, python = self.cpp("read", repeats, box)["seconds"], self.python(repeats, box)
-        print(f"{name}: C++ {cpp * 1e3:.3f} ms, Python {python * 1e3:.3f} ms")
+        report(f"{name}, C++ ms", self.cpp("read", repeats, box)["seconds"] * 1e3)
+        report(f"{name}, Python ms", self.python(repeats, box) * 1e3)
 
     def _text(self, box: Box) -> str:
         ranges = (part.indices(n) for part, n in zip(box, self.shape, strict=True))
@@ -86,24 +94,27 @@ class Subject:
 
 
 def report_rate(name: str, rate: float, limit: float, source: str) -> None:
-    print(f"{name}: {rate / 1e9:.2f} GB/s, {rate / limit:.0%} of {limit / 1e9:.2f} ({source})")
+    report(f"{name}, GB/s", rate / 1e9)
+    report(f"{name}, % of {source}", 100 * rate / limit)
 
 
 def small_read(cluster: upwell.Cluster, _directory: Path) -> None:
     subject = Subject(cluster, (4, 512, 512), chunks=(1, 512, 512)).fill(1)
-    box = np.s_[1:2, 100:104, 200:208]
-    figures, python = subject.cpp("small", box), subject.python(20_000, box)
+    y, x = random.randrange(500), random.randrange(500)
+    box = np.s_[1:2, y : y + 4, x : x + 8]
+    times, python = subject.cpp("small", box), subject.python(20_000, box)
     for rank in ("p50", "p99"):
-        read, trip = figures["read"][rank] * 1e6, figures["tcp"][rank] * 1e6
-        print(f"small read {rank}: {read:.1f} us, {read / trip:.2f} times {trip:.1f} (TCP {rank})")
-    print(f"small read p50: Python adds {(python - figures['read']['p50']) * 1e6:.1f} us")
+        read, trip = times["read"][rank], times["tcp"][rank]
+        report(f"small read {rank}, us", read * 1e6)
+        report(f"small read {rank}, round trips", read / trip)
+    report("small read, Python adds us", (python - times["read"]["p50"]) * 1e6)
 
 
 def streams(cluster: upwell.Cluster, _directory: Path) -> None:
     subject = Subject(cluster, (1000, 256, 256), chunks=(1, 128, 128)).fill(50)
     for kind, waits in subject.cpp("stream", 1000, *subject.steps(1)).items():
-        p50, p99 = waits["p50"] * 1e6, waits["p99"] * 1e6
-        print(f"next block of a {kind} stream, 256 KiB: p50 {p50:.1f} us, p99 {p99:.1f} us")
+        for rank in ("p50", "p99"):
+            report(f"next 256 KiB of a {kind} stream {rank}, us", waits[rank] * 1e6)
 
 
 def large_reads(cluster: upwell.Cluster, _directory: Path) -> None:
@@ -134,7 +145,7 @@ def awkward_shapes(cluster: upwell.Cluster, _directory: Path) -> None:
 
     many = Subject(cluster, (10, 800, 800), chunks=(1, 8, 8))
     seconds = many.cpp("write", 1, *many.steps(10))["seconds"]
-    print(f"writing 100,000 chunks at once: C++ {seconds * 1e3:.0f} ms")
+    report("writing 100,000 chunks at once, C++ ms", seconds * 1e3)
     cluster.flush()
     many.report_read("a box of 100,000 chunks", 5, np.s_[:, :, :])
 
@@ -149,8 +160,9 @@ def tiny_writes(cluster: upwell.Cluster, _directory: Path) -> None:
         began = time.perf_counter()
         list(pool.map(subject.array.__setitem__, boxes, cells))
         python = time.perf_counter() - began
-    print(f"one tiny write: C++ {one * 1e3:.2f} ms")
-    print(f"4,096 tiny writes into one chunk, 64 threads: C++ {cpp:.2f} s, Python {python:.2f} s")
+    report("one tiny write, C++ ms", one * 1e3)
+    report("4,096 tiny writes into one chunk from 64 threads, C++ ms", cpp * 1e3)
+    report("4,096 tiny writes into one chunk from 64 threads, Python ms", python * 1e3)
     subject.report_read("reading them back", 21, np.s_[:, :64, :64])
 
 
@@ -165,12 +177,14 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("cases", nargs="*", default=[*CASES], help=f"any of {[*CASES]}")
-    parser.add_argument("--dir", type=Path, required=True, help="on the disk to be measured")
+    parser.add_argument("--seed", type=int, default=1, help="places the small read")
+    parser.add_argument("--work", type=Path, required=True, help="on the disk to be measured")
     parser.add_argument("--direct-reads", choices=["on", "off"], default="on", help="off: over TCP")
     arguments = parser.parse_args()
+    random.seed(arguments.seed)
     cases = [CASES[name] for name in arguments.cases]
     with (
-        tempfile.TemporaryDirectory(dir=arguments.dir) as scratch,
+        tempfile.TemporaryDirectory(dir=arguments.work) as scratch,
         upwell.local_cluster(
             NODES,
             directory=Path(scratch, "cluster"),
@@ -181,6 +195,7 @@ def main() -> None:
     ):
         for case in cases:
             case(cluster, Path(scratch))
+    print(json.dumps({"figures": figures}))
 
 
 if __name__ == "__main__":

@@ -24,6 +24,8 @@ constexpr std::int64_t kWindowMessages = 32;
 // request also counts as this fraction of the chunks that it touches.
 constexpr std::int64_t kChunkDiscount = 16;
 constexpr std::int64_t kLargeReadMessages = 8;
+// Past this, or if it is large, a read does better with many nodes cutting its cells at once.
+constexpr std::size_t kMaxDirectPieces = 128;
 
 using Selections = google::protobuf::RepeatedPtrField<pb::Selection>;
 
@@ -61,9 +63,9 @@ class Round {
   Task<Status> Run(std::vector<Share> shares);
   std::optional<NodeId> HelperFor(const PieceRef& piece, std::uint32_t spread) const;
   Status Route(const Share& share, std::vector<Share>& routed);
-  // Large reads do better with many nodes cutting their cells at once.
   bool MayReadDirectly() const {
-    return at_ == Version{} && !reader_.snapshot() && !IsLarge(client_, holding_);
+    return at_ == Version{} && !reader_.snapshot() && !IsLarge(client_, holding_) &&
+           holding_.pieces <= kMaxDirectPieces;
   }
   bool ReadDirectly(Share& share);
   Task<Status> Ask(Share& share);

@@ -14,13 +14,14 @@ Holding::Holding(const Layout& of, std::span<const Box> wanted, std::byte* out,
     bytes += BytesOf(layout, boxes[i]);
     CutIntoPieces(layout, boxes[i], i, shares.front().parcel.pieces);
   }
+  pieces = shares.front().parcel.pieces.size();
 }
 
 void Holding::Place(const Parcel& parcel, const Bytes& cells) const {
   const std::byte* next = cells.data();
-  parcel.ForEachBox([&](std::uint32_t index, std::span<const PieceRef> pieces) {
+  parcel.ForEachBox([&](std::uint32_t index, std::span<const PieceRef> of_box) {
     const Cuts cuts(layout, boxes[index]);
-    for (const PieceRef& piece : pieces) {
+    for (const PieceRef& piece : of_box) {
       const Box cut = cuts[piece.ordinal].box;
       CopyCells(cut, cut, next, boxes[index], outs[index], layout.cell_bytes());
       next += piece.bytes;

@@ -47,6 +47,7 @@ struct Holding {
   std::span<const Box> boxes;
   std::vector<std::byte*> outs;  // For each box.
   std::int64_t bytes = 0;
+  std::size_t pieces = 0;
   std::vector<Share> shares;
 
   Tier slowest = Tier::kMemory;
