@@ -52,6 +52,35 @@ std::string StepIsDroppedWhileItLoads() {
   return scenario.Finish();
 }
 
+// The same, but a snapshot's reader first loads the older image that is all the new root has.
+std::string StepIsDroppedAndItsPastIsRead() {
+  Scenario scenario(Scenario::Nodes(2));
+  World& world = scenario.world;
+  Testbed& testbed = scenario.testbed;
+  const Box chunk{{1, 2}, {0, 2}, {0, 2}};
+  User& present = scenario.AddUser("present");
+  User& past = scenario.AddUser("past");
+  const TakenSnapshot snapshot = *world.Run(testbed.witness.Snapshot(testbed.client, "old"));
+  past.handle = *world.Run(testbed.witness.Open(testbed.client, scenario.array, snapshot));
+  EXPECT_TRUE(scenario.Await(scenario.Write(present, chunk)).ok());
+  world.Run(testbed.Flush());
+  EXPECT_TRUE(world.Run(Evict(testbed.client, true)).ok());
+
+  scenario.cluster.archive.conditions = {.away = true, .time_to_fail = {2s, 2s}};
+  const Future<Status> read = scenario.Read(present, chunk);
+  world.RunFor(10ms);
+  scenario.cluster.archive.conditions = {};
+  EXPECT_TRUE(world.Run(testbed.witness.Drop(testbed.client, scenario.array, 1)).ok());
+  world.Run(testbed.Flush());
+  EXPECT_TRUE(scenario.Await(scenario.Read(past, chunk)).ok());
+  (void)scenario.Await(read);
+  return scenario.Finish();
+}
+
+TEST(NarrowRaces, AStepThatIsDroppedWhileItLoadsDoesNotTurnToItsPast) {
+  EXPECT_EQ(StepIsDroppedAndItsPastIsRead(), "");
+}
+
 TEST(NarrowRaces, ACommitThatAHandoffOvertookIsStagedAgain) {
   EXPECT_EQ(CommitArrivesAfterAHandoff(), "");
 }
@@ -96,6 +125,10 @@ std::string With(const char* bug, std::string (*story)()) {
 
 TEST(Sabotage, CommitWithoutAllAcks) {
   EXPECT_TRUE(With("commit-without-all-acks", CommitArrivesAfterAHandoff).starts_with("stale"));
+}
+
+TEST(Sabotage, CacheForgottenState) {
+  EXPECT_TRUE(With("cache-forgotten-state", StepIsDroppedAndItsPastIsRead).starts_with("stale"));
 }
 
 TEST(Sabotage, SkipRecheck) {

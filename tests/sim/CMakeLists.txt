@@ -32,7 +32,6 @@ if(UPWELL_SABOTAGE)
           serve-stale-cache
           skip-barrier
           skip-missing-piece
-          skip-recheck
           skip-second-round
           skip-settle
           skip-sync
