@@ -87,7 +87,8 @@ void Policy::OnRead(const std::shared_ptr<const Layout>& layout, const ChunkKey&
     if (s.popularity.OnRead(*chunk, foreseen && stream->looping(), now)) {
       s.speculation.OnVisit(*chunk);
     }
-    if (auto sweep = s.crowds.OnRead(*layout, key, reader, foreseen, now)) {
+    const MonotonicTime began = stream != nullptr ? stream->heard() : now;
+    if (auto sweep = s.crowds.OnRead(*layout, key, reader, began, foreseen, now)) {
       s.streams.Follow({key.array, sweep->number, true}, layout, std::move(sweep->forecast), now);
     }
   }

@@ -50,6 +50,8 @@ class ReaderStream {
   const Layout& layout() const { return *layout_; }
   // Whether the forecast foresaw the read that brought it.
   bool foresaw() const { return foresaw_; }
+  // When that read's first request came.
+  MonotonicTime heard() const { return heard_; }
   bool looping() const { return period_ > 0; }
   std::int64_t claim_count() const { return std::ssize(claims_); }
 

@@ -287,5 +287,19 @@ TEST(Policy, OneLargeReadBringsLittleElse) {
   EXPECT_LE(owner.prefetches * kChunkBytes, 4 << 20);
 }
 
+TEST(Policy, TheRequestsOfOneLargeReadAreNoSweep) {
+  Owner owner(100'000);
+  for (int step = 0; step < 10'000; ++step) owner.Store(Tier::kDisk, ChunkAt(step));
+  const Box period{{0, 1}, {1000, 9000}, {0, 9}, {0, 9}};
+  const Hint hint = ReaderModel(owner.layout).BeforeRead(period, kShape, owner.now);
+  for (int first = 1000; first < 9000; first += 20, owner.Wait(1ms)) {
+    owner.policy.OnHint(owner.layout, ReaderId{1}, hint.payload, owner.now);
+    for (int step = first; step < first + 20; ++step) {
+      owner.policy.OnRead(owner.layout, ChunkAt(step), ReaderId{1}, owner.now);
+    }
+  }
+  EXPECT_LE(owner.loads * kChunkBytes, 4 << 20);
+}
+
 }  // namespace
 }  // namespace upwell
