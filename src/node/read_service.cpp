@@ -7,6 +7,8 @@ namespace {
 
 constexpr int kMaxHelpRounds = 3;
 constexpr std::int64_t kMinRedirectedBytes = 16 * kKiB;
+// A node sends readers away once the answers for this part of a crowd have yet to leave.
+constexpr std::uint32_t kBacklogDivisor = 3;
 // A larger request is a scan, which is spread over many nodes as it is.
 constexpr std::size_t kMaxCrowdedCuts = 64;
 
@@ -194,8 +196,13 @@ void ReadService::AdviseSpread(const pb::ReadRequest& request, const ReadPlan& p
     crowded = crowded || advice.crowded_now;
   }
   response.set_spread(std::min<std::uint32_t>(spread, node_.state().members.size()));
+  // While answers leave as fast as they are made, a detour would only delay this one.
+  const bool backed_up =
+      memory_.held_bytes(MemoryUse::kReplies) >=
+      std::min(plan.selected.bytes * (node_.options.least_crowd / kBacklogDivisor),
+               memory_.share_bytes(MemoryUse::kReplies) / 2);
   // Sending a few cells costs no more than sending the reader away.
-  response.set_redirect(crowded && request.may_redirect() &&
+  response.set_redirect(crowded && backed_up && request.may_redirect() &&
                         plan.selected.bytes >=
                             std::min(kMinRedirectedBytes, plan.layout->chunk_bytes() / 2));
 }

@@ -51,6 +51,7 @@ class MemoryCache {
   // Gives nothing instead of waiting.
   std::optional<Semaphore::Permit> TryReserve(MemoryUse use, std::int64_t bytes);
   std::int64_t share_bytes(MemoryUse use) const { return shares_[Raw(use)].capacity(); }
+  std::int64_t held_bytes(MemoryUse use) const { return shares_[Raw(use)].held(); }
   // Images, buffers and bookkeeping.
   std::int64_t used_bytes() const;
   // Sets how much the node's records of unarchived pieces take.

@@ -83,5 +83,26 @@ TEST_F(HelperNodes, HaveTheirCopiesCheckedWithoutTheOwnerLoadingThem) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
+TEST(HotStep, AnOwnerThatKeepsUpAnswersAFirstCrowdAndSpreadsItsNextReads) {
+  Scenario scenario(Scenario::Nodes(5));
+  std::vector<User*> crowd(40);
+  for (std::size_t i = 0; i < crowd.size(); ++i)
+    crowd[i] = &scenario.AddUser(fmt::format("r{}", i));
+  bool helped = false;
+  scenario.Hold([&](const Message& m) {
+    helped |= m.Calls<FetchImagesMethod>();
+    return false;
+  });
+  const auto read_in_turn = [&] {
+    for (User* user : crowd)
+      EXPECT_TRUE(scenario.Await(scenario.Read(*user, scenario.one_chunk)).ok());
+  };
+  read_in_turn();
+  EXPECT_FALSE(helped);
+  read_in_turn();
+  EXPECT_TRUE(helped);
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
 }  // namespace
 }  // namespace upwell::sim
