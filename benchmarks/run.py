@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Run Upwell's benchmarks and its peer's in turn, print their figures and draw the plots.
 
-    .venv/bin/python benchmarks/run.py --out results                 # all: most of a working day
-    .venv/bin/python benchmarks/run.py --out results 'main-job/*'    # about 20 minutes
+    .venv/bin/python benchmarks/run.py --out results                 # all: about six hours
+    .venv/bin/python benchmarks/run.py --out results 'main-job/*'    # about half an hour
 
 Results collect in OUT/results.jsonl. A run that is there already is not repeated.
 """
@@ -25,6 +25,7 @@ from workloads import generate
 
 HERE = Path(__file__).resolve().parent
 BASELINE = "main-job/baseline"
+CAPACITY_STALL = 0.05
 
 
 def last_json(words: list[object], path: Path) -> Json:
@@ -49,6 +50,16 @@ def run_case(case: Case, seed: int, work: Path, programs: Path) -> Json:
         if case.driver == "replay":
             words = [programs / "python", HERE / "replay.py", workload, "--work", work]
         return last_json([*words, *case.flags], programs)
+
+
+def is_past_capacity(name: str, seed: int, results: list[Json]) -> bool:
+    """Whether the same store, with fewer readers, has already stalled too much."""
+    line = name.rpartition("-")[0]
+    return line.startswith("capacity/") and any(
+        (run["case"].rpartition("-")[0], run["seed"]) == (line, seed)
+        and run.get("stall_share", 1) > CAPACITY_STALL
+        for run in results
+    )
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -79,6 +90,8 @@ def main() -> None:
     done = {(result["case"], result["seed"]) for result in results}
     with tempfile.TemporaryDirectory(dir=args.out.resolve()) as work:
         for name, seed in ((n, s) for s in args.seeds for n in chosen if (n, s) not in done):
+            if is_past_capacity(name, seed, results):
+                continue
             home = args.baseline.resolve() / ".venv/bin" if name == BASELINE else programs
             result = {"case": name, "seed": seed, **run_case(cases[name], seed, Path(work), home)}
             results.append(result)

@@ -25,9 +25,36 @@ committed. It ran a 27 s `forecast` of 64 steps through Python, on the quiet mac
 | Clients, and nodes for 2 ms | 0.30 | 0.70% | 9.9 |
 
 Sleep explains nearly half of the median. Polling on the nodes was rejected: it takes 2.5 times the
-cores, and nodes often share a machine. Polling in clients alone looks cheap, but it rests on one run
-and was not tried on an overloaded machine, so it is left as the next thing to try. Fewer requests
-for each read did not help ([placement](placement.md)).
+cores, and nodes often share a machine. Fewer requests for each read did not help
+([placement](placement.md)), and [direct reads](direct-reads.md) avoid them where they can.
+
+Polling in clients alone was then measured read by read, in turn, through Python over TCP on a shared
+machine. Cells give the median and the p99 in µs, of 1,500 reads each:
+
+| While it waits, a client | Small read | The main job's read | Small read, 6 busy loops on 4 cores |
+| --- | --- | --- | --- |
+| Sleeps | 79, 145 | 221, 432 | 23, 1,216 |
+| Polls, and yields in between (`33ef44f`) | 45, 85 | 164, 323 | 24, 3,864 |
+| **Polls** | 44, 93 | 191, 372 | 24, 1,636 |
+
+Yielding gives a whole time slice to a busy neighbour. Not yielding can hold up a node that was woken
+on the same processor: on 2 cores the main job's read took 622 µs instead of 342, until `Vigil` backed
+off after each call that outlasts the polling. Polling costs a small read a third more processor time.
+
+## Copying rows
+
+Placing a read's cells ran at 3.6 GB/s, against 17 for the same copy in cache. The processor does not
+foresee rows of 100 bytes with gaps between them. A second cursor now runs 2 KiB ahead and prefetches
+both sides (`8a6697d`). Random cuts of 8 × 64 × 64 cells, one run each, in GB/s:
+
+| | Cold source | Cold target | Both | In cache |
+| --- | --- | --- | --- | --- |
+| Plain | 4.0 | 1.9 | 1.5 | 17 |
+| Prefetched | 5.1 | 5.3 | 3.6 | 18 |
+
+AVX2 for every second cell was tried outside the tree: 8.5 against 6.4 GB/s from memory. The nodes do
+that cut side by side, in about a quarter of the read's time, so it was left out. Checksums and codecs
+choose their vector instructions at run time.
 
 ## The committer at 256 nodes
 
