@@ -116,6 +116,11 @@ class Node {
     });
   }
 
+  Task<Semaphore::Permit> AdmitCells(std::int64_t bytes) {
+    co_await node_.pacer.Turn();
+    co_return co_await tiers_.memory().Reserve(MemoryUse::kInbound, bytes);
+  }
+
   pb::HeartbeatRequest Vitals() const {
     pb::HeartbeatRequest vitals;
     vitals.set_member(Raw(node_.self));
@@ -178,11 +183,10 @@ class Node {
   Scrubber scrubber_{node_, tiers_, pieces_, archiver_};
   StatusService status_{node_, follower_, tiers_, pieces_, dirty_, archiver_, scrubber_};
 
-  Server server_{node_.world.runtime,
-                 {.tokens = node_.options.tokens,
-                  .admit_cells = std::bind_front(&MemoryCache::Reserve, &tiers_.memory(),
-                                                 MemoryUse::kInbound)},
-                 node_.counters};
+  Server server_{
+      node_.world.runtime,
+      {.tokens = node_.options.tokens, .admit_cells = std::bind_front(&Node::AdmitCells, this)},
+      node_.counters};
   bool open_ = false;
   DiskProbe disk_probe_;
   Scope tasks_;

@@ -49,7 +49,6 @@ Result<std::vector<Piece>> CutPieces(const Catalog& catalog, const pb::StageRequ
 }  // namespace
 
 Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, Bytes cells) {
-  co_await node_.pacer.Turn();
   if (MemberId{request.member()} != node_.self)
     co_return Error(Code::kStale, "this node has rejoined");
   // The journal never empties to its last byte.
