@@ -32,10 +32,7 @@ Result<bool> RunBench(const Workload& workload, const std::string& addresses,
   UPWELL_TRY(array);
 
   Ledger ledger(workload);
-  Result<Trace> trace = Replay(workload, addresses, options, ledger, [&](auto start) {
-    if (!options.json) return;
-    out << fmt::format("starts at {:.6f}\n", Seconds(start.time_since_epoch())) << std::flush;
-  });
+  Result<Trace> trace = Replay(workload, addresses, options, ledger);
   UPWELL_TRY(trace);
   const Result<std::int64_t> lost = CountLostCells(*array, ledger, options);
   trace->read_back = lost.status();

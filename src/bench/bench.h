@@ -1,6 +1,7 @@
 // Replays a workload against a running cluster, and reports its figures.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -15,12 +16,14 @@ namespace upwell::bench {
 
 struct BenchOptions {
   ConnectOptions connect;  // The driver sets `io_threads`. `interrupted` also ends the run.
-  bool json = false;       // Announce the start, and end the output with one line of JSON.
+  bool json = false;       // End the output with one line of JSON.
   bool declared = false;   // Clients declare their reads ahead, through a snapshot's stream.
   bool replace = false;    // Remove an array that has the workload's name, instead of refusing.
   std::filesystem::path report;  // If not empty, gets a page with the run's plots.
   // Called a few times a second, on the caller's thread. May be empty.
   std::function<void(std::string_view phase, std::int64_t done, std::int64_t total)> progress;
+  // Hears the workload's time zero, a little before it comes. May be empty.
+  std::function<void(std::chrono::system_clock::time_point)> announce_start;
 };
 
 // Creates and preloads the workload's array, empties the cluster's caches as the workload asks,

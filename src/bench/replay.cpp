@@ -68,7 +68,7 @@ class Run {
     stage_.on_answered = [this] { wanted_samples_.release(); };
   }
 
-  Result<Trace> Play(std::vector<std::vector<Player>> players, const OnStart& on_start) {
+  Result<Trace> Play(std::vector<std::vector<Player>> players) {
     while (lanes_.size() < players.size()) {
       Result<std::unique_ptr<HostRuntime>> runtime = HostRuntime::Create();
       UPWELL_TRY(runtime);
@@ -78,7 +78,7 @@ class Run {
     trace_.samples.front().begin = trace_.samples.front().end = -kLeadIn;
     stage_.origin = std::chrono::steady_clock::now() + kLeadIn;
     trace_.start = std::chrono::system_clock::now() + kLeadIn;
-    on_start(trace_.start);
+    if (options_.announce_start) options_.announce_start(trace_.start);
     {
       std::vector<std::jthread> threads;
       threads.reserve(lanes_.size());
@@ -138,7 +138,7 @@ class Run {
 }  // namespace
 
 Result<Trace> Replay(const Workload& workload, const std::string& addresses,
-                     const BenchOptions& options, Ledger& ledger, const OnStart& on_start) {
+                     const BenchOptions& options, Ledger& ledger) {
   const unsigned lanes =
       std::clamp(std::thread::hardware_concurrency() / kCoresPerLane, 1U, kMaxLanes);
   // Jobs and ranks are separate programs, so a read must not queue behind writes in the client.
@@ -149,7 +149,7 @@ Result<Trace> Replay(const Workload& workload, const std::string& addresses,
   UPWELL_TRY(writers);
   auto players = Cast(workload, *readers, *writers, lanes, options);
   UPWELL_TRY(players);
-  return Run(workload, options, ledger, *readers).Play(*std::move(players), on_start);
+  return Run(workload, options, ledger, *readers).Play(*std::move(players));
 }
 
 }  // namespace upwell::bench

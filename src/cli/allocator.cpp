@@ -37,7 +37,20 @@ ProcessMemory OwnProcessMemory() {
   return {[statm] { return ResidentBytes(*statm); }, ReturnFreedPages};
 }
 
+void KeepFreedPages() {
+  unsigned arenas = 0;
+  std::size_t size = sizeof arenas;
+  mallctl("arenas.narenas", &arenas, &size, nullptr, 0);
+  ssize_t never = -1;
+  mallctl("arenas.dirty_decay_ms", nullptr, nullptr, &never, sizeof never);  // For later ones.
+  for (unsigned arena = 0; arena < arenas; ++arena) {
+    mallctl(fmt::format("arena.{}.dirty_decay_ms", arena).c_str(), nullptr, nullptr, &never,
+            sizeof never);
+  }
+}
+
 }  // namespace upwell
 #else
 upwell::ProcessMemory upwell::OwnProcessMemory() { return {}; }
+void upwell::KeepFreedPages() {}
 #endif

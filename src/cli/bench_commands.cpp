@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "bench/bench.h"
 #include "bench/policy_sim/comparison.h"
+#include "cli/allocator.h"
 #include "cli/commands.h"
 #include "cli/health.h"
 #include "cli/local/local_cluster.h"
@@ -50,6 +51,11 @@ Status Replay(const bench::Workload& workload, Target target, const Arguments& a
   const auto show = [&](std::string_view phase, std::int64_t done, std::int64_t total) {
     progress.Show(phase, done, total);
   };
+  const auto announce = [&](std::chrono::system_clock::time_point start) {
+    if (!arguments.contains("json")) return;
+    std::cout << fmt::format("starts at {:.6f}\n", Seconds(start.time_since_epoch())) << std::flush;
+  };
+  KeepFreedPages();
   std::ostringstream figures;
   const auto right = bench::RunBench(workload, target.addresses,
                                      {.connect = std::move(target.options),
@@ -57,7 +63,8 @@ Status Replay(const bench::Workload& workload, Target target, const Arguments& a
                                       .declared = arguments.contains("declared"),
                                       .replace = arguments.contains("replace"),
                                       .report = ValueOr(arguments, "report"),
-                                      .progress = show},
+                                      .progress = show,
+                                      .announce_start = announce},
                                      figures);
   progress.Clear();
   std::cout << figures.view() << std::flush;

@@ -10,8 +10,9 @@ namespace {
 constexpr std::int64_t kMaxRecentBytes = 4 * kMiB;
 constexpr std::size_t kMaxRecentBatches = 4096;
 constexpr Duration kRetryDelay = 20ms;
-// Bounds the polls that the committer answers each second, whatever the cluster's size.
-constexpr Duration kPollGapPerMember = 100us;
+// Bounds the polls that the committer answers each second, whatever the cluster's size. Each costs
+// it about 40 us, most of it to wake the member.
+constexpr Duration kPollGapPerMember = 300us;
 constexpr int kMaxEmptyReads = 100;
 
 }  // namespace
@@ -125,7 +126,9 @@ Task<> Follower::Tail() {
       co_await node_.applied.Wait();
       continue;
     }
-    const MonotonicTime next_poll = Now() + kPollGapPerMember * std::ssize(node_.state().members);
+    const MonotonicTime next_poll =
+        Now() +
+        std::min<Duration>(kPollGapPerMember * std::ssize(node_.state().members), RenewalPeriod());
     const Status status =
         co_await Follow(pb::FollowRequest::WAIT_FOR_NEWS, node_.options.failure_timeout);
     if (node_.state().committer == committer)
