@@ -53,7 +53,7 @@ both sides (`8a6697d`). Random cuts of 8 × 64 × 64 cells, one run each, in GB/
 | Prefetched | 5.1 | 5.3 | 3.6 | 18 |
 
 AVX2 for every second cell was tried outside the tree: 8.5 against 6.4 GB/s from memory. The nodes do
-that cut side by side, in about a quarter of the read's time, so it was left out. Checksums and codecs
+that cut side by side, in an estimated quarter of the read's time, so it was left out. Checksums and codecs
 choose their vector instructions at run time.
 
 ## The committer at 256 nodes

@@ -34,8 +34,13 @@ The guess for the median was 0.1 ms. It is twice that because the cells are cold
   hidden comes back with the next request for it.
 - **Young images are not shown.** The hot step's crowd then reaches the node as requests, so helper
   nodes work the same for every client.
-- **Reads of many chunks ask.** One cell over 10,000 steps took 7.3 ms directly, and 2.8 ms when four
-  nodes cut it at once.
+- **Larger reads ask.** The first limit was 16 MiB, which was wrong: one thread copies twice, where
+  four nodes cut at once. Medians of 200 reads in turn, from chunks of 2 MiB, in µs:
+
+  | Read | 2 KiB | 128 KiB | 512 KiB | 2 MiB | 8 MiB | One cell over 10,000 steps |
+  | --- | --- | --- | --- | --- | --- | --- |
+  | Direct | 59 | 167 | 364 | 1,148 | 3,421 | 7,300 |
+  | By request | 164 | 238 | 336 | 873 | 2,362 | 2,800 |
 
 The simulator gives every client a window on every node in half of its runs, even across partitions.
 Three sabotages of the window are caught by seeds 0, 14 and 283.
@@ -43,4 +48,4 @@ Three sabotages of the window are caught by seeds 0, 14 and 283.
 ## What it does not do
 
 It helps a workstation, and a job that shares a machine with its data. Readers on other machines, or
-under another user, gain nothing. So the figures are given both ways.
+under another user, gain nothing, and neither do reads of Brinewater's real size, some MiB each. So the figures are given both ways.

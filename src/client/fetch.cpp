@@ -24,7 +24,8 @@ constexpr std::int64_t kWindowMessages = 32;
 // request also counts as this fraction of the chunks that it touches.
 constexpr std::int64_t kChunkDiscount = 16;
 constexpr std::int64_t kLargeReadMessages = 8;
-// Past this, or if it is large, a read does better with many nodes cutting its cells at once.
+// Past either, a read is quicker with several nodes cutting its cells at once.
+constexpr std::int64_t kMaxDirectBytes = 512 * kKiB;
 constexpr std::size_t kMaxDirectPieces = 128;
 
 using Selections = google::protobuf::RepeatedPtrField<pb::Selection>;
@@ -64,7 +65,7 @@ class Round {
   std::optional<NodeId> HelperFor(const PieceRef& piece, std::uint32_t spread) const;
   Status Route(const Share& share, std::vector<Share>& routed);
   bool MayReadDirectly() const {
-    return at_ == Version{} && !reader_.snapshot() && !IsLarge(client_, holding_) &&
+    return at_ == Version{} && !reader_.snapshot() && holding_.bytes <= kMaxDirectBytes &&
            holding_.pieces <= kMaxDirectPieces;
   }
   bool ReadDirectly(Share& share);

@@ -56,7 +56,8 @@ def test_a_node_that_stopped_shows_nothing_stale(cluster, number):
     pid = cluster.pid("node-2")
     os.kill(pid, number)
     cluster.connect(timeout=77)["a"][:] = 2
-    assert (array[:] == 2).all()
+    for step in range(SHAPE[0]):
+        assert (array[step] == 2).all()
     if number == signal.SIGSTOP:
         os.kill(pid, signal.SIGCONT)
 
