@@ -41,8 +41,7 @@ WindowService::WindowService(NodeContext& node, Follower& follower, MemoryCache&
     spdlog::warn("clients on this machine will read over TCP: {}", offer.status().message());
     return;
   }
-  const SharedPages pages = (*offer)->pages;
-  open_.reset(new Open{*std::move(offer), {pages.board, slots}, NoteRing(pages.inbox)});
+  open_ = std::make_unique<Open>(*std::move(offer), slots);
   follower.Observe([this](const AppliedRecord& /*applied*/) { FollowLog(); });
   follower.OnGivingUpLease([this] { Vouch(); });
   pieces.OnIntent([this](const ChunkKey& chunk) {

@@ -37,6 +37,9 @@ class WindowService {
 
  private:
   struct Open {
+    Open(std::unique_ptr<MemoryOffer> made, std::size_t slots)
+        : offer(std::move(made)), window(offer->pages.board, slots), notes(offer->pages.inbox) {}
+
     std::unique_ptr<MemoryOffer> offer;
     WindowWriter window;
     NoteRing notes;
