@@ -9,6 +9,7 @@
 #include <cerrno>
 
 #include "base/status.h"
+#include "host/services/read_buffers.h"
 
 namespace upwell {
 
@@ -25,7 +26,8 @@ Result<Bytes> ReadDirect(const Fd& file, std::int64_t offset, std::int64_t size,
   constexpr std::int64_t kSector = Bytes::kDirectIoAlignment;
   const std::int64_t lead = offset % kSector;
   const std::int64_t wanted = (lead + size + kSector - 1) / kSector * kSector;
-  const Bytes buffer = Bytes::AllocateAligned(wanted);
+  static const auto kBuffers = std::make_shared<ReadBuffers>();
+  const Bytes buffer = kBuffers->Take(wanted);
   std::int64_t done = 0;
   // A short read need not be the end of the file: network file systems stop anywhere.
   while (done < lead + size) {

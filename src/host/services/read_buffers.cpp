@@ -1,0 +1,47 @@
+#include "host/services/read_buffers.h"
+
+#include <sys/mman.h>
+
+#include <cstdlib>
+
+#include "base/check.h"
+#include "base/units.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::size_t kHugePageBytes = 2 * kMiB;
+constexpr std::size_t kMaxPooledBytes = ReadBuffers::kPoolBytes / 8;
+
+}  // namespace
+
+ReadBuffers::ReadBuffers()
+    : pool_(static_cast<std::byte*>(std::aligned_alloc(kHugePageBytes, kPoolBytes)), std::free) {
+  UPWELL_CHECK(pool_ != nullptr, "cannot allocate {} bytes", kPoolBytes);
+  madvise(pool_.get(), kPoolBytes, MADV_HUGEPAGE);  // Refused where there are no huge pages.
+}
+
+// The lowest room first, so that a lightly used pool has only one page resident.
+Bytes ReadBuffers::Take(std::size_t size) {
+  if (size >= kUnitBytes && size <= kMaxPooledBytes) {
+    const std::size_t count = (size + kUnitBytes - 1) / kUnitBytes;
+    const std::lock_guard lock(mutex_);
+    for (std::size_t first = 0, unit = 0; unit < taken_.size(); ++unit) {
+      if (taken_[unit]) first = unit + 1;
+      if (unit + 1 - first < count) continue;
+      Mark(first, count, true);
+      const auto give_back = [self = shared_from_this(), first, count](std::byte* /*data*/) {
+        const std::lock_guard held(self->mutex_);
+        self->Mark(first, count, false);
+      };
+      return Bytes::Adopt({pool_.get() + (first * kUnitBytes), give_back}, size);
+    }
+  }
+  return Bytes::AllocateAligned(size);
+}
+
+void ReadBuffers::Mark(std::size_t first, std::size_t count, bool taken) {
+  for (std::size_t unit = first; unit < first + count; ++unit) taken_[unit] = taken;
+}
+
+}  // namespace upwell

@@ -1,0 +1,34 @@
+// Buffers for small direct reads, from a few huge pages that are used over and over.
+#pragma once
+
+#include <bitset>
+#include <cstddef>
+#include <memory>
+#include <mutex>
+
+#include "base/bytes.h"
+
+namespace upwell {
+
+// A disk fills one contiguous, recently used buffer much faster than scattered, cold pages.
+// Thread-safe. A buffer may outlive every other owner of the pool.
+class ReadBuffers : public std::enable_shared_from_this<ReadBuffers> {
+ public:
+  static constexpr std::size_t kPoolBytes = 4 << 20;
+
+  ReadBuffers();
+
+  // Aligned for direct I/O. What does not suit the pool, or finds it full, comes from the heap.
+  Bytes Take(std::size_t size);
+
+ private:
+  static constexpr std::size_t kUnitBytes = 16 << 10;
+
+  void Mark(std::size_t first, std::size_t count, bool taken);
+
+  const std::unique_ptr<std::byte, void (*)(void*)> pool_;
+  std::mutex mutex_;
+  std::bitset<kPoolBytes / kUnitBytes> taken_;
+};
+
+}  // namespace upwell
