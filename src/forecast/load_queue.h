@@ -35,6 +35,8 @@ class LoadQueue {
 
   // How long before its deadline a load should start.
   Duration Lead(Tier from) const { return (from == Tier::kDisk ? disk_ : archive_).Lead(); }
+  // Copies to disk start this much earlier, which rides out other nodes' bursts.
+  Duration StagingLead() const { return 8 * archive_.Lead(); }
 
  private:
   struct Wanted {

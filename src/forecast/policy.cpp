@@ -32,14 +32,16 @@ struct Policy::State {
 
   bool lru() const { return off || eager; }
 
-  // What keeping the chunk is worth: the reads of it to expect each second.
-  double Worth(Tier cache, const Chunk& chunk, MonotonicTime now) const {
+  // What keeping the chunk is worth: the reads of it to expect each second. It stops adding up once
+  // that comes to `enough`, and takes the cheapest terms first.
+  double Worth(Tier cache, const Chunk& chunk, MonotonicTime now, double enough) const {
     const double age = Seconds(now - chunk.touched + 1us);
     if (lru()) return 1 / age;
-    const double unforeseen =
-        popularity.ExpectedVisits(cache, chunk) / popularity.WindowSeconds(cache) +
-        chunk.odds / age;
-    return std::max(unforeseen, ReaderStream::ReadsPerSecond(chunk, now));
+    double unforeseen = chunk.odds / age;
+    if (unforeseen >= enough) return unforeseen;
+    unforeseen += popularity.ExpectedVisits(cache, chunk) / popularity.WindowSeconds(cache);
+    if (unforeseen >= enough) return unforeseen;
+    return std::max(unforeseen, ReaderStream::ReadsPerSecond(chunk, now, enough));
   }
 
   bool CanSpeculate() const {
@@ -130,12 +132,13 @@ std::optional<ChunkKey> Policy::Victim(Tier tier, MonotonicTime now) {
   const bool all = residents.size() <= kVictimSamples;
   for (std::size_t i = 0; i < std::min(residents.size(), kVictimSamples); ++i) {
     candidates.push_back(residents[all ? i : s.random() % residents.size()].get());
-    __builtin_prefetch(&candidates.back()->step);
+    __builtin_prefetch(&candidates.back()->odds);
+    __builtin_prefetch(&candidates.back()->visits_to_prove);
   }
   const Chunk* victim = nullptr;
-  double least = 0;
+  double least = std::numeric_limits<double>::infinity();
   for (const Chunk* chunk : candidates) {
-    const double worth = s.Worth(tier, *chunk, now);
+    const double worth = s.Worth(tier, *chunk, now, least);
     if (victim == nullptr || worth < least) std::tie(victim, least) = std::pair(chunk, worth);
   }
   if (tier == Tier::kDisk) s.speculation.OnDiskVictim(*victim);

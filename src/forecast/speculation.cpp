@@ -15,6 +15,9 @@ constexpr double kMinExpectedVisits = 0.05;
 constexpr int kTriesPerVisit = 4;
 constexpr int kTriesPerFind = 32;
 constexpr int kMaxTries = 256;
+// Once the disk has all that is popular, tries find nothing. So many in a row halve their rate.
+constexpr int kFailuresPerHalving = 256;
+constexpr int kMaxHalvings = 4;
 
 }  // namespace
 
@@ -28,7 +31,9 @@ Speculation::Speculation(ChunkTable& chunks, const Popularity& popularity, Reade
 
 void Speculation::OnVisit(Chunk& chunk) {
   recent_.push_back(&chunk);
-  tries_ = std::min(tries_ + kTriesPerVisit, kMaxTries);
+  if (++visits_ % (1U << (failures_ / kFailuresPerHalving)) == 0) {
+    tries_ = std::min(tries_ + kTriesPerVisit, kMaxTries);
+  }
   const double earned = std::exchange(chunk.speculative, false) ? kCreditPerRightGuess
                         : chunk.heat.visits.disk > 1            ? kCreditPerReturn
                                                                 : 0;
@@ -45,6 +50,7 @@ void Speculation::OnDiskVictim(const Chunk& victim) {
 
 Ref<Chunk> Speculation::Guess() {
   --tries_;
+  failures_ = std::min(failures_ + 1, kMaxHalvings * kFailuresPerHalving);
   const Chunk& of_tile = *recent_[random_() % recent_.size()];
   const Chunk& of_step = *recent_[random_() % recent_.size()];
   ChunkKey key = of_tile.key();
@@ -62,6 +68,7 @@ Ref<Chunk> Speculation::Guess() {
 }
 
 void Speculation::OnStarted(Chunk& chunk) {
+  failures_ = 0;
   chunk.speculative = true;
   chunks_.Remember(&chunk);
   credit_bytes_ -= chunk.layout()->chunk_bytes();

@@ -40,6 +40,8 @@ class Speculation {
   boost::circular_buffer_space_optimized<Ref<Chunk>> recent_{kRecentVisits};
   std::int64_t credit_bytes_ = 0;
   int tries_ = 0;
+  int failures_ = 0;  // Tries since the last find.
+  unsigned visits_ = 0;
   Heat bar_;  // The expected visits of recent victims.
 };
 

@@ -18,8 +18,6 @@ constexpr int kMaxClaimsWeighed = 8;  // A chunk with more is popular enough to 
 
 // Loading this early is cheaper than a timer for each read.
 constexpr Duration kMaxEarliness = 200ms;
-// Copies to disk start this many archive leads early, which rides out other nodes' bursts.
-constexpr int kStagingLeads = 8;
 constexpr Duration kGrace = 2s;
 constexpr Duration kGraceWithoutPace = 10s;
 
@@ -100,7 +98,7 @@ MonotonicTime ReaderStream::RequestLoads(LoadQueue& queue, MonotonicTime now) {
     const Claim& claim = claims_[requested_.disk];
     const std::int64_t reads = ReadsUntil(claim);
     const bool urgent = reads <= reach_.fetch && is_time(claim, archive_lead);
-    if (!urgent && !(reads <= reach_.stage && is_time(claim, kStagingLeads * archive_lead))) break;
+    if (!urgent && !(reads <= reach_.stage && is_time(claim, queue.StagingLead()))) break;
     const Tier to = urgent && requested_.disk < for_memory ? Tier::kMemory : Tier::kDisk;
     if (!claim.chunk->cached()) queue.Want(claim.chunk, to, Expected(claim));
   }
@@ -115,7 +113,7 @@ void ReaderStream::RequestEagerly(LoadQueue& queue, MonotonicTime now) {
   }
 }
 
-double ReaderStream::ReadsPerSecond(const Chunk& chunk, MonotonicTime now) {
+double ReaderStream::ReadsPerSecond(const Chunk& chunk, MonotonicTime now, double enough) {
   constexpr double kSoonestSeconds = 1e-4;
   double best = 0;
   int weighed = 0;
@@ -128,7 +126,7 @@ double ReaderStream::ReadsPerSecond(const Chunk& chunk, MonotonicTime now) {
     const auto reads = static_cast<double>(stream.ReadsUntil(claim));
     const double even = static_cast<double>(stream.reach_.even) + 0.01;
     best = std::max(best, even / (even + reads) / (Seconds(wait) + kSoonestSeconds * reads));
-    if (++weighed == kMaxClaimsWeighed) break;
+    if (best >= enough || ++weighed == kMaxClaimsWeighed) break;
   }
   return best;
 }

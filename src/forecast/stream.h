@@ -42,7 +42,8 @@ class ReaderStream {
   void RequestEagerly(LoadQueue& queue, MonotonicTime now);
 
   // The chance that a stream reads the chunk, over the seconds until it would. Zero without claims.
-  static double ReadsPerSecond(const Chunk& chunk, MonotonicTime now);
+  // Once it has found `enough`, it looks no further.
+  static double ReadsPerSecond(const Chunk& chunk, MonotonicTime now, double enough);
 
   // A reader that is silent until then has gone.
   MonotonicTime Expiry() const;

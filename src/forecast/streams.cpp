@@ -23,8 +23,9 @@ constexpr double kLoadChance = 0.4;
 constexpr double kStageChance = 0.95;
 constexpr double kSaturatedChance = 0.97;
 
-// A sweep's claims reach this far, in time, but at least and at most so many reads.
-constexpr Duration kClaimHorizon = 8s;
+// A sweep's claims reach this far in time, or as far as its loads do, but at least and at most so
+// many reads. Four times as far saves 1% of the main job's loads, and takes a third more claims.
+constexpr Duration kClaimHorizon = 2s;
 constexpr std::int64_t kMinClaimedReads = 16;
 constexpr std::int64_t kMaxClaimedReads = 4096;
 
@@ -56,7 +57,9 @@ void Streams::Follow(StreamId id, const std::shared_ptr<const Layout>& layout, F
   if (std::ssize(streams_) >= max_streams_ && !streams_.contains(id)) {
     Forget(alarms_.begin()->second);
   }
-  Followed& followed = streams_.try_emplace(id, chunks_, layout).first->second;
+  const auto [entry, is_new] = streams_.try_emplace(id, chunks_, layout);
+  Followed& followed = entry->second;
+  if (is_new) SetAlarm(id, followed, now);
   ReaderStream& stream = followed.stream;
   // A large read, or one that is tried again, brings the same hint several times.
   const Forecast& old = stream.forecast();
@@ -70,7 +73,7 @@ void Streams::Follow(StreamId id, const std::shared_ptr<const Layout>& layout, F
   spare_claims_ += stream.claim_count();
   stream.Hear(std::move(forecast), now);
   spare_claims_ -= stream.claim_count();
-  SetAlarm(id, followed, now);
+  if (!std::exchange(followed.heard, true)) heard_.push_back(id);
 }
 
 void Streams::Forget(StreamId id) {
@@ -88,31 +91,45 @@ const ReaderStream* Streams::Find(StreamId id) const {
 }
 
 void Streams::Advance(LoadQueue& queue, MonotonicTime now) {
+  for (const StreamId id : heard_) {
+    const auto found = streams_.find(id);
+    if (found != streams_.end() && found->second.heard) Advance(id, found->second, queue, now);
+  }
+  heard_.clear();
   while (NextAdvance() <= now) {
     const StreamId id = alarms_.begin()->second;
-    Followed& followed = streams_.at(id);
-    ReaderStream& stream = followed.stream;
-    // No stream takes more claims than it leaves for the others.
-    spare_claims_ += stream.claim_count();
-    stream.Extend(ReachOf(stream.forecast(), queue.gauge()), owns_, spare_claims_ / 2);
-    spare_claims_ -= stream.claim_count();
-    if (stream.Expiry() <= now) {
-      Forget(id);
-      continue;
-    }
-    if (stream.claim_count() > 0) Bet(followed);
-    if (eager_) stream.RequestEagerly(queue, now);
-    SetAlarm(id, followed,
-             std::min(stream.Expiry(), eager_ ? kNever : stream.RequestLoads(queue, now)));
+    Advance(id, streams_.at(id), queue, now);
   }
 }
 
-Reach Streams::ReachOf(const Forecast& forecast, const ArchiveGauge& archive) {
+void Streams::Advance(StreamId id, Followed& followed, LoadQueue& queue, MonotonicTime now) {
+  followed.heard = false;
+  ReaderStream& stream = followed.stream;
+  // No stream takes more claims than it leaves for the others.
+  spare_claims_ += stream.claim_count();
+  stream.Extend(ReachOf(stream.forecast(), queue), owns_, spare_claims_ / 2);
+  spare_claims_ -= stream.claim_count();
+  if (stream.Expiry() <= now) return Forget(id);
+  if (stream.claim_count() > 0) Bet(followed);
+  if (eager_) stream.RequestEagerly(queue, now);
+  const MonotonicTime alarm =
+      std::min(stream.Expiry(), eager_ ? kNever : stream.RequestLoads(queue, now));
+  // An alarm that rings early does no harm, and costs less than putting it off at every read.
+  if (alarm < followed.alarm || followed.alarm <= now) SetAlarm(id, followed, alarm);
+}
+
+MonotonicTime Streams::NextAdvance() const {
+  if (!heard_.empty()) return MonotonicTime::min();
+  return alarms_.empty() ? kNever : alarms_.begin()->first;
+}
+
+Reach Streams::ReachOf(const Forecast& forecast, const LoadQueue& queue) {
+  const ArchiveGauge& archive = queue.gauge();
   const std::int64_t evidence = std::min(forecast.evidence, kMaxClaimedReads);
   if (eager_) return {.claim = kEagerReads, .load = evidence > 0 ? kEagerReads : 0};
-  const std::int64_t horizon =
-      std::clamp(kClaimHorizon / std::max<Duration>(forecast.pace.interval, 1us), kMinClaimedReads,
-                 kMaxClaimedReads);
+  const Duration ahead = std::max(kClaimHorizon, 2 * queue.StagingLead());
+  const std::int64_t horizon = std::clamp(ahead / std::max<Duration>(forecast.pace.interval, 1us),
+                                          kMinClaimedReads, kMaxClaimedReads);
   if (forecast.basis == Basis::kDeclared) {
     // A promise is believed. But its pace is unknown at first, so it is acted on by degrees.
     const std::int64_t load = 4 + 2 * evidence;

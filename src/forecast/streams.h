@@ -37,7 +37,7 @@ class Streams {
 
   // Makes new claims, asks for the loads that are due, and forgets readers that went silent.
   void Advance(LoadQueue& queue, MonotonicTime now);
-  MonotonicTime NextAdvance() const { return alarms_.empty() ? kNever : alarms_.begin()->first; }
+  MonotonicTime NextAdvance() const;
 
   std::vector<std::string> Describe(const Policy::SpecOf& spec_of) const;
 
@@ -47,12 +47,14 @@ class Streams {
         : stream(chunks, layout) {}
     ReaderStream stream;
     MonotonicTime alarm{};
+    bool heard = false;    // Since it was last advanced.
     bool betting = false;  // That its reader comes for what it claimed.
   };
 
+  void Advance(StreamId id, Followed& followed, LoadQueue& queue, MonotonicTime now);
   Survival& RecordOf(const Forecast& forecast);
   std::int64_t ReadsWithChance(const Forecast& forecast, double chance);
-  Reach ReachOf(const Forecast& forecast, const ArchiveGauge& archive);
+  Reach ReachOf(const Forecast& forecast, const LoadQueue& queue);
   void Bet(Followed& followed);
   void Settle(Followed& followed, std::int64_t evidence_now);
   void SetAlarm(StreamId id, Followed& followed, MonotonicTime alarm);
@@ -65,6 +67,7 @@ class Streams {
   std::int64_t spare_claims_;
   absl::node_hash_map<StreamId, Followed> streams_;
   absl::btree_set<std::pair<MonotonicTime, StreamId>> alarms_;  // One for each stream.
+  std::vector<StreamId> heard_;                                 // Since the last `Advance`.
   std::array<Survival, 4> records_;                             // By basis.
 };
 
