@@ -22,7 +22,7 @@ constexpr double kSlackOfPromptRead = 4;
 constexpr double kMaxSlack = 1.5;
 constexpr double kMeanNoiseOverJitter = 1.5;
 // A read may be prompt by luck. That says less the longer the mean queue is, and steeply so: with
-// the first power, sweeps that fill the archive wait 10% longer than with prefetch off, not 4%.
+// the second power, sweeps that fill the archive wait 9% longer than with prefetch off, not 6%.
 constexpr double kQueueExponent = 4;
 
 }  // namespace
@@ -51,11 +51,12 @@ void ArchiveGauge::OnRead(std::int64_t bytes, Duration took, int loading, Monoto
 void ArchiveGauge::UpdateSlack(double delay, double latencies_since_last) {
   // A queue changes slowly, so the change from one read to the next is the archive's own noise.
   jitter_ += (std::abs(delay - std::exchange(last_, delay)) - jitter_) / kLongMemory;
-  long_mean_ += (delay - long_mean_) / kLongMemory;
+  const double step = std::min(latencies_since_last / kSlackLatencies, kMaxSlackStep);
+  // After a burst reads may be few, so time makes it forget too.
+  long_mean_ += (delay - long_mean_) * std::max(step, 1.0 / kLongMemory);
   const bool prompt = delay <= kToleratedDelay + jitter_ / 4;
   const double queued = std::max(long_mean_ - kMeanNoiseOverJitter * jitter_, 1.0);
   const double shown = prompt ? kSlackOfPromptRead / std::pow(queued, kQueueExponent) : 0;
-  const double step = std::min(latencies_since_last / kSlackLatencies, kMaxSlackStep);
   slack_ = std::min(slack_ + step * (shown - slack_), kMaxSlack);
 }
 
