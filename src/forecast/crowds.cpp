@@ -20,8 +20,7 @@ constexpr Duration kMaxPatience = 10min;
 }  // namespace
 
 std::optional<Crowds::Sweep> Crowds::OnRead(const Layout& layout, const ChunkKey& chunk,
-                                            ReaderId reader, MonotonicTime began, bool foreseen,
-                                            MonotonicTime now) {
+                                            ReaderId reader, bool foreseen, MonotonicTime now) {
   if (track_count_ >= kMaxTracks) {
     tiles_.clear();
     track_count_ = 0;
@@ -40,10 +39,9 @@ std::optional<Crowds::Sweep> Crowds::OnRead(const Layout& layout, const ChunkKey
     track_count_ += room ? 1 : 0;
     *track = {.number = ++last_number_};
   }
-  const bool same_request = reader == track->last_reader && began == track->last_began;
+  const bool same_request = reader == track->last_reader && now == track->last_read;
   const Duration gap = now - track->last_read;
   track->last_reader = reader;
-  track->last_began = began;
   track->last_read = now;
   if (std::ranges::find(track->steps, chunk.step) != track->steps.end()) return {};
   track->foreseen = foreseen ? track->foreseen + 1 : 0;

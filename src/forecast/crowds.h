@@ -27,9 +27,9 @@ class Crowds {
   explicit Crowds(ReaderStream::Owns owns) : owns_(std::move(owns)) {}
 
   // Gives a forecast if the read moved a sweep's front. A read that its own reader had `foreseen`
-  // may do that, but starts nothing. All requests of one read have the same `began`.
+  // may do that, but starts nothing.
   std::optional<Sweep> OnRead(const Layout& layout, const ChunkKey& chunk, ReaderId reader,
-                              MonotonicTime began, bool foreseen, MonotonicTime now);
+                              bool foreseen, MonotonicTime now);
 
  private:
   static constexpr std::size_t kTrackSteps = 64;
@@ -43,7 +43,6 @@ class Crowds {
     int requests = 0;
     int foreseen = 0;  // How many of its latest reads their own readers foresaw.
     ReaderId last_reader{};
-    MonotonicTime last_began{};
     MonotonicTime last_read{};
     // Once it is a sweep:
     std::int64_t origin = 0;

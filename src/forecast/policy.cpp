@@ -89,8 +89,10 @@ void Policy::OnRead(const std::shared_ptr<const Layout>& layout, const ChunkKey&
     if (s.popularity.OnRead(*chunk, foreseen && stream->looping(), now)) {
       s.speculation.OnVisit(*chunk);
     }
-    const MonotonicTime began = stream != nullptr ? stream->heard() : now;
-    if (auto sweep = s.crowds.OnRead(*layout, key, reader, began, foreseen, now)) {
+    // The later requests of one large read would pass for a fast sweep, and overshoot its end.
+    const bool later_request = stream != nullptr && stream->heard() < now;
+    if (auto sweep =
+            later_request ? std::nullopt : s.crowds.OnRead(*layout, key, reader, foreseen, now)) {
       s.streams.Follow({key.array, sweep->number, true}, layout, std::move(sweep->forecast), now);
     }
   }
