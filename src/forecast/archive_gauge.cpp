@@ -12,6 +12,10 @@ constexpr int kMemory = 8;  // In reads.
 constexpr double kMaxWindow = 256;
 constexpr double kToleratedDelay = 1.4;
 constexpr int kLongMemory = 32;
+// A read this quick came from a cache, or from an archive with no queue. It says nothing of how
+// long the others should take.
+constexpr Duration kCachedLatency = 2ms;
+constexpr Duration kCachedTimePerByte = 2ns;
 
 // Slack follows the archive over this many of its latencies, but one read moves it only so far.
 constexpr double kSlackLatencies = 10;
@@ -28,11 +32,11 @@ constexpr double kQueueExponent = 4;
 }  // namespace
 
 void ArchiveGauge::OnRead(std::int64_t bytes, Duration took, int loading, MonotonicTime now) {
-  took = std::max<Duration>(took, 1us);
-  Duration& least = least_[std::bit_width(static_cast<std::uint64_t>(bytes))];
-  if (least == Duration{} || took < least) least = took;
-  const double delay = Seconds(took) / Seconds(least);
-
+  LeastLatency& of_size = least_[std::bit_width(static_cast<std::uint64_t>(bytes))];
+  const Duration cached = kCachedLatency + bytes * kCachedTimePerByte;
+  if (took > cached) of_size.Add(took);
+  const Duration least = took > cached ? of_size.value() : cached;
+  const double delay = std::max(Seconds(took) / Seconds(least), 1.0);
   UpdateSlack(delay, Seconds(now - std::exchange(last_read_, now)) / Seconds(least));
 
   samples_ = std::min(samples_ + 1, kMemory);
@@ -44,8 +48,7 @@ void ArchiveGauge::OnRead(std::int64_t bytes, Duration took, int loading, Monoto
     return;
   }
   window_ = std::max(window_ - 0.5, 1.0);
-  // The archive itself may have become slower. It takes thousands of reads to believe that.
-  if (window_ == 1) least += least / 8192;
+  if (window_ == 1) of_size.Doubt();
 }
 
 void ArchiveGauge::UpdateSlack(double delay, double latencies_since_last) {

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "forecast/least_latency.h"
 
 namespace upwell {
 
@@ -31,8 +32,8 @@ class ArchiveGauge {
 
   void UpdateSlack(double delay, double latencies_since_last);
 
-  std::array<Duration, 64> least_{};  // By the size's logarithm. Zero if there is none yet.
-  double mean_ = 1;                   // Of delays, as multiples of the least.
+  std::array<LeastLatency, 64> least_;  // By the size's logarithm.
+  double mean_ = 1;                     // Of delays, as multiples of the least.
   double long_mean_ = 1;
   double last_ = 1;
   double jitter_ = 0;

@@ -1,0 +1,51 @@
+// What a node concludes from the time that its reads of the archive take.
+#include "forecast/archive_gauge.h"
+
+#include <gtest/gtest.h>
+
+#include "base/units.h"
+
+namespace upwell {
+namespace {
+
+class ArchiveGaugeTest : public testing::Test {
+ protected:
+  void Read(int count, Duration took) {
+    for (int i = 0; i < count; ++i) gauge_.OnRead(128 * kKiB, took, 0, now_ += 5ms);
+  }
+
+  ArchiveGauge gauge_;
+  MonotonicTime now_{};
+};
+
+TEST_F(ArchiveGaugeTest, AStandingQueueTakesTheSlackAndItsEndGivesItBack) {
+  Read(2, 20ms);
+  Read(300, 70ms);
+  EXPECT_LT(gauge_.slack(), 0.03);
+  Read(300, 21ms);
+  EXPECT_GE(gauge_.slack(), 1);
+}
+
+TEST_F(ArchiveGaugeTest, OnePromptReadDoesNotEndSaturation) {
+  Read(2, 20ms);
+  Read(300, 70ms);
+  Read(1, 20ms);
+  EXPECT_TRUE(gauge_.saturated());
+}
+
+TEST_F(ArchiveGaugeTest, AFewVeryQuickReadsDoNotMakeTheRestSeemQueued) {
+  Read(3, 3ms);
+  Read(300, 20ms);
+  EXPECT_GE(gauge_.slack(), 1);
+}
+
+TEST_F(ArchiveGaugeTest, NorDoManyThatACacheAnswered) {
+  for (int round = 0; round < 30; ++round) {
+    Read(2, 300us);
+    Read(20, 20ms);
+  }
+  EXPECT_GE(gauge_.slack(), 1);
+}
+
+}  // namespace
+}  // namespace upwell
