@@ -47,6 +47,7 @@ def prefetch() -> Iterator[Case]:
     for name in WORKLOADS:
         for setting in ("on", "off"):
             yield Case(f"{name}-{setting}", "bench", ("--prefetch", setting), name)
+    yield Case("full-archive", "full_archive.py")
 
 
 def thrash() -> Iterator[Case]:
@@ -60,7 +61,7 @@ def hot_step() -> Iterator[Case]:
     for name in ("newest", "newest-by-time"):
         for link, cap in (("free", ()), ("capped", ("--link-rate", "100MiB/s"))):
             for helpers in ("on", "off"):
-                flags = ("--helper-nodes", helpers, *cap)
+                flags = ("--helper-nodes", helpers, *TCP, *cap)
                 yield Case(f"{name}-{link}-helpers-{helpers}", "bench", flags, name)
 
 
