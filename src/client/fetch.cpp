@@ -281,6 +281,7 @@ Task<Status> Round::Defer(Share& share, Status failure) {
     holding_.shares.push_back(std::move(share));
     co_return Status();
   } else if (!MayPass(code)) {
+    if (code == Code::kDropped || code == Code::kNotFound) reader_.array()->Doubt();
     co_return failure;
   }
   // One broken connection says little: the node may have restarted long ago. The other member's

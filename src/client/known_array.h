@@ -1,6 +1,7 @@
 // The newest description of one array that a process has seen.
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "client/guarded.h"
@@ -27,9 +28,17 @@ class KnownArray {
   // Keeps the newer.
   void Update(std::shared_ptr<const Facts> facts);
 
+  // Call when a node has said that cells which the facts admit are dropped or removed.
+  void Doubt() { ++doubts_; }
+  // Zero if there is none. Otherwise pass it to `Settle`, after a refresh that began later.
+  std::uint64_t open_doubt() const { return doubts_ > settled_ ? doubts_.load() : 0; }
+  void Settle(std::uint64_t doubt) { settled_ = doubt; }
+
  private:
   const std::shared_ptr<const Layout> layout_;
   Guarded<std::shared_ptr<const Facts>> facts_;
+  std::atomic<std::uint64_t> doubts_ = 0;
+  std::atomic<std::uint64_t> settled_ = 0;
 };
 
 }  // namespace upwell

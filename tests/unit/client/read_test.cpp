@@ -40,6 +40,15 @@ TEST_F(ReadTest, StartsAgainIfThatVersionIsGone) {
   EXPECT_THAT(*ReadCells(kOneCellOfEachShard), Each(12));
 }
 
+TEST_F(ReadTest, CellsThatOneNodeCalledDroppedAreNotTakenFromAnotherThatLags) {
+  entry_.dropped.Add(0, 2 * kChunk);
+  Resize(entry_.spec.shape[0] + 1);  // Moves the log on.
+  node(1).failure = Status(Code::kDropped, "dropped");
+  EXPECT_EQ(ReadCells({0, 1}).code(), Code::kDropped);
+  EXPECT_EQ(ReadCells({kChunk, kChunk + 1}).code(), Code::kDropped);
+  EXPECT_THAT(node(2).reads, testing::IsEmpty());
+}
+
 TEST_F(ReadTest, APausedOwnerCostsUnderASecondAndOnlyOnce) {
   node(2).value = 2;
   ASSERT_THAT(*ReadCells({0, 1}), Each(0));
