@@ -72,17 +72,21 @@ Task<Result<bool>> TierManager::CopyToDisk(ChunkKey chunk, ArchivedImage where) 
 Task<Result<Bytes>> TierManager::FetchShared(ChunkKey chunk, ArchivedImage where) {
   const std::pair key(chunk, where.version);
   if (const auto landing = landing_.find(key); landing != landing_.end()) co_return landing->second;
-  co_return co_await fetches_.Run(key, [&] { return FetchBlock(chunk, where); });
+  // The scrubber's lone reads are left out: a quick one would make all the others seem queued.
+  co_return co_await fetches_.Run(key, [&]() -> Task<Result<Bytes>> {
+    const MonotonicTime began = Now();
+    auto block = co_await FetchBlock(chunk, where);
+    if (block.ok()) policy_.OnArchiveRead(std::ssize(*block), Now() - began, Now());
+    co_return block;
+  });
 }
 
 Task<Result<Bytes>> TierManager::FetchBlock(ChunkKey chunk, ArchivedImage where) {
-  const MonotonicTime began = Now();
-  auto block = co_await Within(began + kArchiveReadTimeout,
+  auto block = co_await Within(Now() + kArchiveReadTimeout,
                                archive_.Get(where.object, where.offset, where.size_bytes));
   if (!block) co_return Error(Code::kUnavailable, "the archive does not answer");
   UPWELL_CO_TRY(*block);
   archive_read_bytes_ += std::ssize(**block);
-  policy_.OnArchiveRead(std::ssize(**block), Now() - began, Now());
   const Status sound = co_await Compute(runtime_, where.size_bytes,
                                         [bytes = **block, seal = ImageSeal(chunk, where.version)] {
                                           return VerifyBlock(bytes, seal);
