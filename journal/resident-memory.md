@@ -47,13 +47,19 @@ Runs then peaked 51 to 62 MiB over the cap, and a leak was suspected. There was 
 statistics, held beyond its cap: 20 MiB of code and libraries, 8 in the extra page of each image, 7 of small
 objects, 4 of the allocator's tables, 2 in its thread caches, and the freed pages.
 
-Aligning images to pages, so that the extra one is never touched, saved at most 2 MiB: reused memory has it
-resident already. That was not kept. The loop now aims 8 MiB lower. One run each, eight nodes:
+Aiming lower is not free: what the allowance does not cover comes out of the cache, and a loop over 1.2 times
+memory feels each MiB. Starting images on a page leaves the extra one untouched. That first seemed to save only
+2 MiB, because the disk's read buffers, of another size, kept shifting the images about in reused memory. Once
+those had [their own pool](cold-reads.md), it saved 8. `thrash` cut to three nodes of 256 MiB, one run each:
 
-| | Peaks over the cap, MiB | Counted, MiB | Ready | Stall share |
-| --- | --- | --- | --- | --- |
-| Before | 49 to 58 | 256 | 99.63% | 0.83% |
-| Lower aim, and aligned images | 42 to 45 | 249 to 252 | 99.61% | 0.83% |
+| Headroom, MiB | Images start on a page | Peaks over the cap, MiB | Loaded, over Belady |
+| --- | --- | --- | --- |
+| 14 | no | 52 to 54 | 1.42 |
+| 18 | no | 49 to 51 | 1.48, and 1.49 |
+| 22 | no | 45 to 47 | 1.57 |
+| **18** | **yes** | 47 to 49 | 1.34 |
+
+One arena and smaller thread caches saved 2 MiB more at rest, and nothing at the peak.
 
 ## Limits
 

@@ -9,7 +9,7 @@ constexpr std::int64_t kAllowanceDivisor = 50;
 // A measurement takes a few microseconds.
 constexpr std::int64_t kBytesPerCheck = kMiB;
 // For what other threads and new connections take between two checks.
-constexpr std::int64_t kHeadroomBytes = 22 * kMiB;
+constexpr std::int64_t kHeadroomBytes = 18 * kMiB;
 // Freed pages may gather this far, so that they are reused and not returned at every check.
 constexpr std::int64_t kReusableBytes = 6 * kMiB;
 // A node without a cache would only queue more requests.
