@@ -24,7 +24,10 @@ from verdict import judge
 
 PORTABLE_FAULTS = nemesis.PROCESS_FAULTS + nemesis.DISK_FAULTS + nemesis.MOVES
 SETTINGS = {"nodes": 9, "memory": "8MiB", "disk": "256MiB", "checkpoint_interval": "5s"}
-WITNESSES = "helped_reads", "damaged_blocks", "archive_read_bytes", "prefetch_bytes"
+WITNESSES = [
+    *("direct_reads", "helped_reads", "prefetch_bytes"),
+    *("archive_read_bytes", "damaged_blocks", "archived_remnants"),
+]
 
 
 def restore_from_archive(cluster, load):
@@ -58,7 +61,7 @@ def campaign(
                 load.await_progress()
             assert not op.refused, f"no progress after {op}"
             totals = culprit.status()["totals"]
-            witnessed |= Counter({name: totals[name] for name in WITNESSES})
+            witnessed |= Counter({name: totals.get(name, 0) for name in WITNESSES})
             seconds = (op.end - op.start) / 1e9
             print(time.strftime("%T"), fault, *culprit.victims, f"{seconds:.1f} s", flush=True)
             culprit.victims.clear()

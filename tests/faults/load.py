@@ -17,6 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from history import OK, Recorder
+from resting import RestingClient
 from roles import Client, persist
 from scenes import SCENES
 from verdict import judge
@@ -38,9 +39,17 @@ CAST = [
     [(name, "snapshotter", 0.03) for name in ("wide", "trio", "deep")],
     [("appended", "follower", 0.02), ("appended", "historian", 0.05), ("appended", "dropper", 1)],
     [("published", "model", 0.3), ("published", "historian", 0.1), ("deep", "janitor", 3)],
+    [("resting", "rewriter", 0.5), ("bulky", "rewriter", 0.8), ("still", "rewriter", 1.5)],
+    [("lives", "keeper", 1.5)] * 3,
+    [("resting", "poller", 0.005)] * 6 + [("bulky", "poller", 0.02)] * 2,
+    [("still", "poller", 0.02)] * 24,
+    [("lives", "visitor", 0.004)] * 6,
+    [("resting", "streamer", 0.01), ("resting", "snapshotter", 0.1), ("bulky", "streamer", 0.05)],
+    [("resting", "forker", 0.1), ("bulky", "forker", 0.1)],
     [("hot", "reader", 0.07)] * CROWD,
     [("published", "follower", 0.02)] * CROWD,
 ]
+LONERS = "poller", "visitor"
 WRITING_PROCESSES = 6  # The first ones, which may be killed.
 CLIENTS_IN_A_PROCESS = 100
 PATIENCE_S = 120
@@ -50,12 +59,15 @@ def act(address, directory, seed, timeout, first_client, cast):
     """One process. It ends after SIGTERM, and at once if a client meets an unforeseen error."""
     stop = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
-    cluster = persist(lambda: upwell.connect(address, timeout=timeout))
 
     def play(number, scene, role, pause):
         rng = random.Random(f"{seed}/{number}")
         try:
-            client = Client(cluster, SCENES[scene], Recorder(directory, scene, number), rng)
+            # Handles with equal options share what they know, which would hide a stale view.
+            own = timeout + (number - first_client) / 100 * (role in LONERS)
+            cluster = persist(lambda: upwell.connect(address, timeout=own))
+            recorder = Recorder(directory, scene, number)
+            client = RestingClient(cluster, SCENES[scene], recorder, rng)
             for _ in getattr(client, role)():
                 if stop.wait(rng.uniform(0, 2 * pause)):
                     return

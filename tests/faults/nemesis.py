@@ -19,7 +19,8 @@ PROCESS_FAULTS = [
 ]
 DISK_FAULTS = [
     *("wipe_disk", "restore_old_disk", "truncate_disk", "corrupt_disk", "corrupt_cache"),
-    *("wipe_etcd_disk", "unmount_archive", "crash_without_archive", "corrupt_archive"),
+    *("wipe_etcd_disk", "restore_old_etcd_disk", "restore_old_etcd_disk_in_outage"),
+    *("unmount_archive", "crash_without_archive", "corrupt_archive", "mislay_archive_objects"),
 ]
 MOVES = ["add_and_drain", "kill_while_draining", "rolling_restart"]
 ISOLATED_FAULTS = ["cut_node", "cut_committer", "cut_from_etcd", "split", "read_only_archive"]
@@ -29,6 +30,7 @@ DISASTERS = ["wipe_most_disks", "roll_back_all_disks", "delete_from_archive", "r
 EXCUSES = {
     **{name: ["DataLoss", "StorageError"] for name in DISASTERS},
     "corrupt_archive": ["DataLoss", "StorageError"],
+    "mislay_archive_objects": ["DataLoss", "StorageError"],
     "unmount_archive": ["StorageError"],
     "crash_without_archive": ["StorageError"],
     "read_only_archive": ["StorageError"],
@@ -184,6 +186,18 @@ class Nemesis:
         self.linger()
         self.mend()
 
+    def restore_old_etcd_disk(self):
+        self.roll_back(victim := self.pick(1, ETCD), victim)
+        self.linger()
+        self.mend()
+
+    def restore_old_etcd_disk_in_outage(self):
+        """Only two members know the latest commits, and one of those gets an old disk back."""
+        behind, victim, other = self.pick(3, ETCD)
+        self.cluster.kill(behind)
+        self.roll_back([victim], [victim])
+        self.crash([other])
+
     def truncate_disk(self):
         with self.down(self.pick()) as disk:
             for path in [*disk.glob("journal-*"), *disk.glob("cache-*")]:
@@ -221,6 +235,20 @@ class Nemesis:
         self.linger()
         for path, offsets in damage.items():
             flip_bytes(path, offsets)
+
+    def mislay_archive_objects(self):
+        """Writes to their chunks go on, and are archived. The operator then finds the objects."""
+        self.cluster.run("flush", "--timeout=2min")
+        objects, moved = sorted(self.cluster.dir.glob("archive/shards/*/*")), {}
+        for number, path in enumerate(self.rng.sample(objects, len(objects) // 3)):
+            with contextlib.suppress(FileNotFoundError):
+                moved[path] = path.rename(self.cluster.dir / f"mislaid-{number}")
+        self.cluster.run("evict", "--tier=disk", check=False)
+        with self.meanwhile("flush", "--cluster", self.cluster.address):
+            time.sleep(6)
+            self.linger()
+        for path, elsewhere in moved.items():
+            elsewhere.rename(path)
 
     @contextlib.contextmanager
     def unmounted(self):

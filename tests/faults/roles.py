@@ -175,6 +175,8 @@ class Client:
         for number, array in enumerate(self.arrays):
             if hasattr(self.scene, "whole"):
                 yield self.read(self.scene.whole(number))
-            elif count := self.ask_length(number):
+            else:
+                count = self.ask_length(number)
+                assert count, f"{self.scene.name} has no published step, or cannot say"
                 kept = max((steps.stop for steps in array.dropped), default=0)
                 yield self.read_steps(number, kept, count)

@@ -136,6 +136,19 @@ class Series:
         return np.where(low == high, low, GARBAGE).tolist()
 
 
+@dataclass(frozen=True)
+class Nursery:
+    """A group whose arrays come and go, as lives.py describes."""
+
+    name: str
+
+    def create(self, cluster):
+        cluster.create_group(self.name)
+
+    def open(self, _):
+        return []
+
+
 def create_array(group, number, shape, chunks, codec):
     dims = "time", "y", "x"
     group.create_array(
@@ -152,6 +165,10 @@ SCENES = {
         Scene("deep", ("lz4",), atoms=(48, 2, 2), atom=(90, 126), chunk=(1, 128, 128)),
         Scene("large", ("zstd",), atoms=(1, 2, 3), atom=(650, 500), chunk=(1, 180, 180)),  # 15 MB.
         Scene("hot", ("zstd",), atoms=(1, 2, 2), atom=(24, 48), chunk=(1, 48, 48)),  # 2 chunks.
+        Scene("resting", ("zstd", "lz4"), atoms=(2, 4, 6), atom=(16, 16), chunk=(1, 32, 32)),
+        Scene("still", ("none",), atoms=(1, 3, 4), atom=(8, 8), chunk=(1, 8, 8)),
+        Scene("bulky", ("lz4",), atoms=(3, 2, 2), atom=(130, 190), chunk=(1, 256, 200)),
+        Nursery("lives"),
         Series("appended", ("zstd", "none")),
         Series("published", ("lz4",)),
     ]

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from box_check import check_boxes
 from history import OK, UNKNOWN, Op
+from lives import DROPPED, LENGTHENED, REMOVED, WIDENED, WRITTEN, Life, check_lives
 from scenes import FILL, GARBAGE, SCENES
 from step_check import check_steps
 from verdict import check_outcomes
@@ -80,6 +81,41 @@ BAD_STEPS = {
     "dropped step is read": [APPEND, op("drop", 20, stop=1), steps(30, 0, [10])],
     "too much is dropped": [APPEND, op("drop", 20, stop=1), op("steps", 30, "Dropped", first=1)],
 }
+
+
+def stage(start, number, outcome=OK):
+    return op("stage", start, outcome, life=1, stage=number)
+
+
+def look(start, index, number):
+    """It sees what that stage shows."""
+    answer = Life(1).answer(number, index)
+    if isinstance(answer, str):
+        return op("look", start, answer, life=1, index=index)
+    return op("look", start, life=1, index=index, seen=answer)
+
+
+BAD_LIVES = {
+    "old last step": [stage(10, LENGTHENED), look(20, "last", WRITTEN)],
+    "old width": [stage(10, WIDENED), look(20, "edge", LENGTHENED)],
+    "dropped step is read": [stage(10, DROPPED), look(20, "first", WIDENED)],
+    "removed array is read": [stage(10, REMOVED), look(20, "last", DROPPED)],
+    "array goes too early": [stage(10, DROPPED), look(20, "last", REMOVED), stage(30, REMOVED)],
+    "array vanishes": [stage(10, WRITTEN, "NotFound")],
+    "cells of no stage": [stage(10, WRITTEN), op("look", 20, life=1, index="all", seen=[2, 0])],
+    "wrong step is dropped": [stage(10, DROPPED), op("look", 20, "Dropped", life=1, index="last")],
+}
+
+
+@pytest.mark.parametrize("name", BAD_LIVES)
+def test_a_planted_violation_of_a_life_is_caught(name):
+    assert list(check_lives(BAD_LIVES[name]))
+
+
+def test_a_sound_life_passes():
+    history = [stage(10, WIDENED), look(20, "first", WIDENED), stage(30, DROPPED)]
+    history += [look(30, "all", WIDENED), look(40, "all", DROPPED), look(50, "last", WIDENED)]
+    assert not list(check_lives(history))
 
 
 @pytest.mark.parametrize("name", BAD_BOXES)

@@ -10,23 +10,30 @@ from pathlib import Path
 
 from box_check import check_boxes
 from history import OK, UNKNOWN, read_history
-from scenes import SCENES, Series
+from lives import check_lives
+from scenes import SCENES, Nursery, Scene, Series
 from step_check import check_steps
 
+CHECKS = {Scene: check_boxes, Series: check_steps, Nursery: check_lives}
 ALWAYS_ALLOWED = {OK, "Unavailable"}
-ALSO_ALLOWED = {"wait": {"TimedOut"}, "steps": {"Dropped"}} | {
-    kind: {UNKNOWN} for kind in ("write", "append", "drop", "snapshot")
-}
+ALSO_ALLOWED = {
+    "wait": {"TimedOut"},
+    "steps": {"Dropped"},
+    "look": {"Dropped", "NotFound"},
+    "stage": {"AlreadyExists", "NotFound"},
+} | {kind: {UNKNOWN} for kind in ("write", "append", "drop", "snapshot")}
 
 
 @dataclass
 class Verdict:
     violations: list = field(default_factory=list)
     counts: Counter = field(default_factory=Counter)  # By kind and outcome.
+    repeats: int = 0  # Further reads, which gave the same as the recorded ones before and after.
 
     def __str__(self):
         counts = [f"{kind} {outcome}: {n}" for (kind, outcome), n in sorted(self.counts.items())]
-        total = f"{self.counts.total()} operations, {len(self.violations)} violations"
+        total = f"{self.counts.total()} operations and {self.repeats} repeated reads"
+        total += f", {len(self.violations)} violations"
         return "\n".join([*self.violations[:20], ", ".join(counts), total])
 
 
@@ -42,10 +49,10 @@ def judge(directory):
     verdict, faults = Verdict(), read_history(directory, "faults")
     for name, scene in SCENES.items():
         ops = read_history(directory, name)
-        check = check_steps if isinstance(scene, Series) else check_boxes
-        found = [*check(ops), *check_outcomes(ops, faults)]
+        found = [*CHECKS[type(scene)](ops), *check_outcomes(ops, faults)]
         verdict.violations += [f"{name}: {sentence}" for sentence in found]
         verdict.counts.update((op.kind, op.outcome) for op in ops)
+        verdict.repeats += sum(op.facts.get("between", 0) for op in ops)
     return verdict
 
 
