@@ -31,10 +31,38 @@ each, on a busy 32-core machine. Each cell has the read p99, then the median fre
 - Short "unchanged" answers queued behind whole images on one connection, so every reader waited for
   the last image.
 
+## The collapse at 64 nodes
+
+`newest-by-time` at the `full` size had a skew of 4.3, and once took 14 s. On 12 cores it did not; on
+4 it did (skew 13.7, freshness up to 6.2 s). A line for every request, from clients and helpers, showed
+why. The step is as large as a node's memory, so both members build most images from the journal, a
+dozen reads each. Some 750 fetches came at once, and those at the back passed the helper's fixed
+deadline of 750 ms. Their work was thrown away, and their readers went to the owner, who was the
+bottleneck. The owner also rebuilt evicted images only to say "unchanged".
+
+Since 5771011 a helper waits while the member answers probes, and has only a small window of fetches
+with each member, so that the faster one sends more. The same run then had a skew of 2.1 and no
+timeout. Two of its steps still took 2.8 s, while the members built 40 images a second; other work was
+loading the disk, and no run in `/dev/shm` showed it.
+
+## The read p99
+
+`small`, seed 7, 4 or 8 steps, on 4 cores with the disks in `/dev/shm`. Read p99 in ms, of each run.
+
+| Change | Case | Before | After | Helpers off |
+| --- | --- | --- | --- | --- |
+| Both members send a new step, also the first time; a tile gets copies only for more than its share of readers | By time, capped | 202 (above) | 105, 119 | 279 |
+| The owner sends readers away only while its answers back up (53595e5) | `newest`, free | 42, 44, 51 | 31, 38 | 29 to 34 |
+| | By time, free | 51, 59, 62 | 41, 52 | 42 to 48 |
+
+- I had blamed new connections for the p99 on a free link. There were two other causes. The second
+  member looked up the base of a chunk that its pieces covered, which took 21 ms in the archive. And in
+  the first burst the clients were the bottleneck, not the owner, so the detour only added to it.
+- An owner sees only the answers that the kernel has yet to take. Small ones can queue in its sockets
+  unseen, and a first crowd for them is then served in place, once.
+
 ## What is still short
 
-- Partitioned by time, two members must send the whole step once, and it takes longer to send than to
-  write. Its p99 is only 1.4 times better than with helpers off.
-- On a free loopback link the median read is faster with helpers (4.1 against 6.3 ms), and the p99
-  slower (33 against 19 ms; by time, 478 against 58 in one noisy run). New connections in the first
-  bursts are the likely cause; that was not confirmed.
+- On a free link helpers only draw level. By time, their median read is slower in most runs (28 to 38
+  against 27 to 31 ms), since every cell makes two trips.
+- At the `full` size a third of each member's thread goes to waking a disk thread for each piece.

@@ -56,8 +56,45 @@ Seed 1. Commit 39ad699 reads the constants of the first three from the environme
 | The same chance of a read, whether or not the archive is saturated | 32 readers of short sweeps, who never think, wait 100 ms a read, not 70.5. With prefetch off they wait 68.6. |
 | No filling around shuffled runs (e5d8d8e) | The order in which dask read a climatology, replayed with a fast archive, waits 8.8 ms a read, not 3.5. |
 
-So where the archive's bandwidth is all that matters, prefetch still costs 1 to 3%: it needs some reads to
-notice. With a median of 10 ms of random delay added to each read it noticed late, and cost 29%.
+## A full archive
+
+Where the archive's bandwidth is all that matters, every wrong guess is a loss. Saturation was at first a
+switch, which one prompt read reset. With noisy latency the queue of the needed reads alone is short enough for
+that, so the guesses refilled it again and again: nodes judged the archive saturated only half the time. Now
+the chance that a load needs follows the recent share of prompt reads, discounted by the mean queue.
+
+Wait over that with prefetch off, for `skims`, seeds 101 to 103, by the median of the archive's random delay:
+
+| | None | 5 ms | 10 ms | 20 ms | 30 ms |
+| --- | --- | --- | --- | --- | --- |
+| A switch (5771011) | 1.05 to 1.08 | 1.18 to 1.19 | 1.24 to 1.25 | 1.09 to 1.10 | 0.87 to 0.88 |
+| By degrees | 1.01 to 1.04 | 1.05 to 1.06 | 1.05 to 1.08 | 1.01 | 0.85 |
+
+The rest is spent in the first second, and as readers finish and the archive is just short of full.
+
+**Unsolved:** on 64 nodes that meet this load with their first reads, most never see the archive without a
+queue, and the ratio is 1.5 with either design. Calling fewer reads prompt brought it to 1.2, but made `cold`
+wait up to three times as long. Nodes would have to share their least latency.
+
+The opposite error is worse. In the Python driver the archive is unthrottled while it is loaded, and one read
+by the scrubber then made all later ones seem queued: `cold` was 88% ready and stalled 4.4%. With such reads
+ignored it is 98.8% ready and stalls 0.69%. Taking the first cluster of four like reads for the latency, instead,
+cost `skims` up to 13% more.
+
+## What the policy costs
+
+`forecast` with 768 readers, by `perf`, as shares of 4 cores. The client's model takes 4 µs a read, and 3% of
+messages are hints alone, so neither was changed.
+
+| | Before | After 2b02b11 |
+| --- | --- | --- |
+| Choosing victims | 6.9% | 3.6% |
+| Planning loads | 5.5% | 3.9% |
+| Hearing hints and reads | 4.6% | 4.2% |
+| All of the nodes' serving threads | 26.8% | 22.7% |
+
+Most of it was cache misses on the claims of chunks that could not have been the victim, and guesses for a disk
+that already had everything. Claims now reach 2 s instead of 8, for 2% more loads in the simulator.
 
 ## Wrong guesses
 
