@@ -6,7 +6,10 @@ namespace upwell {
 namespace {
 
 constexpr int kHeartbeatsPerTimeout = 8;
-constexpr int kLastTurn = 16;
+// Later turns are shared, so that many dead members do not hold up an election for long. Not by
+// all, since hundreds of candidates at once keep etcd too busy to take any of them.
+constexpr int kSingleTurns = 16;
+constexpr int kMembersPerLateTurn = 8;
 // Without a majority, a node leads only after the log has shown no committer for this many
 // timeouts.
 constexpr int kPatienceAlone = 5;
@@ -39,7 +42,8 @@ Duration Election::Turn() const {
   for (const auto& [id, member] : node_.state().members) {
     turn += id > node_.self && id != committer_ && node_.state().InGoodStanding(id) ? 1 : 0;
   }
-  return std::min(turn, kLastTurn) * node_.options.failure_timeout / kHeartbeatsPerTimeout;
+  if (turn > kSingleTurns) turn = kSingleTurns + (turn - kSingleTurns) / kMembersPerLateTurn;
+  return turn * node_.options.failure_timeout / kHeartbeatsPerTimeout;
 }
 
 Task<> Election::Run() {

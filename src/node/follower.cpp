@@ -13,6 +13,9 @@ constexpr Duration kRetryDelay = 20ms;
 // Bounds the polls that the committer answers each second, whatever the cluster's size. Each costs
 // it about 40 us, most of it to wake the member.
 constexpr Duration kPollGapPerMember = 300us;
+// The same for the barriers that etcd passes while the committer is silent. If that is from load,
+// more would overload etcd too, and then no committer could come back.
+constexpr Duration kDirectGapPerMember = 1ms;
 constexpr int kMaxEmptyReads = 100;
 
 }  // namespace
@@ -147,7 +150,11 @@ Task<Status> Follower::PassBarrier(pb::FollowRequest::Wait wait) {
       ++node_.counters["relay_failures"];
     }
   }
-  if (!status.ok()) status = co_await DirectBarrier();
+  if (!status.ok()) {
+    while (!node_.IsCommitter() && Now() < next_direct_) co_await SleepUntil(next_direct_);
+    next_direct_ = Now() + kDirectGapPerMember * std::ssize(node_.state().members);
+    status = co_await DirectBarrier();
+  }
   UPWELL_CO_TRY(status);
   lease_.Renew(began, node_.state().lease());
   last_barrier_ = Now();

@@ -70,6 +70,7 @@ class Follower {
   std::function<void()> on_giving_up_ = [] {};
   std::optional<MonotonicTime> last_barrier_;
   MonotonicTime shun_relay_until_ = MonotonicTime::min();
+  MonotonicTime next_direct_ = MonotonicTime::min();
 
   Future<Status> next_barrier_;
   bool barrier_wanted_ = false;

@@ -1,7 +1,8 @@
 #include "placement/homes.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
-#include <map>
 #include <tuple>
 
 namespace upwell {
@@ -54,9 +55,13 @@ class Dealer {
     const std::size_t start = shard + (second ? 1 + shard / count % (count - 1) : 0);
     NodeId best = nodes_[start % count];
     const auto cost = [&](NodeId node) { return std::tuple(Clash(node, partner), load_.at(node)); };
+    auto least = cost(best);
     for (std::size_t i = 1; i < count; ++i) {
       const NodeId node = nodes_[(start + i) % count];
-      if (cost(node) < cost(best)) best = node;
+      // This runs for every node and shard, and the committer answers nobody meanwhile.
+      if (least <= std::tuple(0, load_.at(node)) || least <= cost(node)) continue;
+      best = node;
+      least = cost(node);
     }
     return best;
   }
@@ -84,7 +89,7 @@ class Dealer {
   const LogState& state_;
   const std::vector<NodeId>& nodes_;
   std::vector<Pair>& homes_;
-  std::map<NodeId, int> load_;
+  absl::flat_hash_map<NodeId, int> load_;
 };
 
 }  // namespace

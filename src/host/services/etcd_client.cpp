@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/scope.h"
 
 namespace upwell {
@@ -11,6 +13,9 @@ constexpr Duration kCallTimeout = 4s;
 // etcd silently drops what it had forwarded to a leader that died, so waiting longer is useless
 // then. But giving up is useless when its disk is merely slow. Hence tries overlap.
 constexpr Duration kHedgeDelay = 120ms;
+// An etcd that is slow from load must not get more of it, so slow answers stretch that up to here.
+constexpr Duration kMaxHedgeDelay = 2s;
+constexpr Duration kStretchLife = 2s;
 constexpr Duration kHedgeDelayPerByte = 200ns;
 // By then an election is over, so more tries would only add load.
 constexpr std::size_t kMaxTriesAtOnce = 12;
@@ -47,15 +52,21 @@ Task<Result<std::string>> EtcdClient::Call(std::string method, Bytes request) {
   auto decided = [&] { return outcome.code() != Code::kUnavailable; };
   Signal try_ended;
   auto try_member = [&](std::size_t member) -> Task<> {
+    const MonotonicTime began = Now();
     auto answer = co_await members_[member].Call(method, request);
     if (decided()) co_return;
     outcome = std::move(answer);
-    if (outcome.ok()) preferred_ = member;
+    if (outcome.ok()) {
+      preferred_ = member;
+      stretch_ = {2 * (Now() - began), Now() + kStretchLife};
+    }
     try_ended.NotifyAll();
   };
 
   Scope tries;
-  const Duration hedge_delay = kHedgeDelay + kHedgeDelayPerByte * request.size();
+  const Duration stretch = Now() < stretch_.until ? stretch_.delay : 0ns;
+  const Duration hedge_delay =
+      std::clamp(stretch, kHedgeDelay, kMaxHedgeDelay) + kHedgeDelayPerByte * request.size();
   const std::size_t first = preferred_;
   for (std::size_t count = 1; !decided() && Now() < deadline; ++count) {
     if (count > 1) ++repeats_;
@@ -67,6 +78,8 @@ Task<Result<std::string>> EtcdClient::Call(std::string method, Bytes request) {
     }
   }
   if (outcome.ok()) co_return outcome;
+  // Tries that were neither answered nor refused: etcd may be slower than a whole call.
+  if (tries.size() > 1) stretch_ = {2 * hedge_delay, Now() + kStretchLife};
   if (const std::string& message = outcome.status().message(); message.ends_with(kFullAlarm)) {
     const Status full = Error(Code::kUnavailable,
                               "etcd is full, and stays so until an operator frees it: see \"A full "

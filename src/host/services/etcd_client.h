@@ -28,6 +28,10 @@ class EtcdClient {
 
   std::vector<GrpcClient> members_;
   std::size_t preferred_ = 0;  // The last to win.
+  struct {
+    Duration delay{};
+    MonotonicTime until = MonotonicTime::min();
+  } stretch_;  // Of the wait before a second try, from how the last call went.
   std::uint64_t repeats_ = 0;
   MonotonicTime next_warning_ = MonotonicTime::min();
 };
