@@ -8,6 +8,8 @@
 
 #include <array>
 #include <charconv>
+#include <cstdlib>
+#include <filesystem>
 #include <memory>
 
 #include "base/check.h"
@@ -37,20 +39,20 @@ ProcessMemory OwnProcessMemory() {
   return {[statm] { return ResidentBytes(*statm); }, ReturnFreedPages};
 }
 
-void KeepFreedPages() {
-  unsigned arenas = 0;
-  std::size_t size = sizeof arenas;
-  mallctl("arenas.narenas", &arenas, &size, nullptr, 0);
-  ssize_t never = -1;
-  mallctl("arenas.dirty_decay_ms", nullptr, nullptr, &never, sizeof never);  // For later ones.
-  for (unsigned arena = 0; arena < arenas; ++arena) {
-    mallctl(fmt::format("arena.{}.dirty_decay_ms", arena).c_str(), nullptr, nullptr, &never,
-            sizeof never);
+void RestartWithDriverAllocator(char** argv) {
+  constexpr const char* kVariable = "MALLOC_CONF";
+  constexpr const char* kSettings = "narenas:32,dirty_decay_ms:-1";
+  const char* present = std::getenv(kVariable);
+  if (present != nullptr && std::string_view(present) != kSettings) return;  // The user's own.
+  if (present == nullptr) {
+    setenv(kVariable, kSettings, 1);
+    execv(std::filesystem::read_symlink("/proc/self/exe").c_str(), argv);
   }
+  unsetenv(kVariable);
 }
 
 }  // namespace upwell
 #else
 upwell::ProcessMemory upwell::OwnProcessMemory() { return {}; }
-void upwell::KeepFreedPages() {}
+void upwell::RestartWithDriverAllocator(char** /*argv*/) {}
 #endif

@@ -8,8 +8,9 @@ namespace upwell {
 // Empty under a sanitizer, whose own memory says nothing about the node's.
 ProcessMemory OwnProcessMemory();
 
-// For the benchmark's driver, which stands for thousands of programs. Returning its pages between
-// steps would make all its threads fault them in again at once, under the same locks.
-void KeepFreedPages();
+// For the benchmark's driver, whose threads stand for thousands of programs: with a node's settings
+// they would queue for two arenas, and fault their pages in again at every step. The allocator
+// reads its settings before `main`, so this starts the program again. Its children are unaffected.
+void RestartWithDriverAllocator(char** argv);
 
 }  // namespace upwell

@@ -9,7 +9,6 @@
 #include "base/status.h"
 #include "bench/bench.h"
 #include "bench/policy_sim/comparison.h"
-#include "cli/allocator.h"
 #include "cli/commands.h"
 #include "cli/health.h"
 #include "cli/local/local_cluster.h"
@@ -55,7 +54,6 @@ Status Replay(const bench::Workload& workload, Target target, const Arguments& a
     if (!arguments.contains("json")) return;
     std::cout << fmt::format("starts at {:.6f}\n", Seconds(start.time_since_epoch())) << std::flush;
   };
-  KeepFreedPages();
   std::ostringstream figures;
   const auto right = bench::RunBench(workload, target.addresses,
                                      {.connect = std::move(target.options),

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "cli/allocator.h"
 #include "cli/commands.h"
 
 // jemalloc's settings. Freed pages go back to the kernel within a second, so that resident memory
@@ -14,6 +15,7 @@ extern "C" const char* const malloc_conf =
 
 int main(int argc, char** argv) {
   using namespace upwell;
+  if (argc > 1 && std::string_view(argv[1]) == "bench") RestartWithDriverAllocator(argv);
   // A node holds a few connections for each client, and a client a few for each node.
   if (rlimit files{}; getrlimit(RLIMIT_NOFILE, &files) == 0) {
     files.rlim_cur = files.rlim_max;
