@@ -1,6 +1,14 @@
 #include "node/status_service.h"
 
 namespace upwell {
+namespace {
+
+// These come into being when they first count. A monitor would miss that event without a zero.
+constexpr std::array kLateCounters{
+    "archived_remnants",        "expulsions",     "repaired_images", "repaired_index_pages",
+    "repaired_recovery_points", "scrubbed_bytes", "staged_bytes",    "takeovers"};
+
+}  // namespace
 
 Answered<StatusMethod> StatusService::Report(const pb::Empty& /*request*/) {
   ReadGauges();
@@ -18,6 +26,7 @@ Answered<StatusMethod> StatusService::Report(const pb::Empty& /*request*/) {
 
 void StatusService::ReadGauges() {
   Counters& counters = node_.counters;
+  for (const char* name : kLateCounters) counters.try_emplace(name, 0);
   counters["backlog_bytes_now"] = dirty_.BacklogBytes();
   counters["missing_pieces_now"] = std::ssize(pieces_.missing());
   counters["memory_used_bytes_now"] = tiers_.memory().used_bytes();

@@ -59,6 +59,19 @@ def test_metrics_need_a_token_and_have_all_that_the_alerts_use(make_cluster):
     assert totals.keys() >= set(re.findall(r"upwell_\w+", (ROOT / "deploy/alerts.yml").read_text()))
 
 
+def test_a_fresh_node_has_every_documented_counter(cluster):
+    table = (ROOT / "docs/monitoring.md").read_text().partition("| Counters | What |")[2]
+    names = re.findall(r"`(\w+)`", "".join(re.findall(r"^\| [^|]*", table, re.MULTILINE)))
+    assert len(names) > 30
+    for node in cluster.status()["nodes"]:
+        assert [name for name in names if name not in node] == []
+        metrics = get(node["http_port"], "/metrics", token_of(cluster))[1]
+        for name in names:
+            stem = re.sub("_ns$", "_seconds", name)
+            metric = stem.removesuffix("_now") if stem.endswith("_now") else f"{stem}_total"
+            assert f"\nupwell_{metric} " in metrics
+
+
 def test_the_health_check_fails_while_etcd_is_out(cluster):
     port = ports_of(cluster)[0]
     assert get(port, "/health") == (200, "ok\n")
