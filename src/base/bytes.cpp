@@ -11,8 +11,15 @@
 #include "base/check.h"
 
 namespace upwell {
+namespace {
+
+constexpr std::size_t kLeastPagedBytes = 64 << 10;
+
+}  // namespace
 
 Bytes Bytes::Allocate(std::size_t size) {
+  // jemalloc would start it at a random offset, and so spread it over one more page.
+  if (size >= kLeastPagedBytes && size % kDirectIoAlignment == 0) return AllocateAligned(size);
   Bytes bytes;
   bytes.data_ = static_cast<std::byte*>(std::malloc(std::max<std::size_t>(size, 1)));
   UPWELL_CHECK(bytes.data_ != nullptr, "cannot allocate {} bytes", size);
