@@ -10,8 +10,12 @@ namespace {
 
 constexpr std::size_t kMaxPiecesAtOnce = 256;
 constexpr std::size_t kDiskReadsAtOnce = 16;
-// A lookup that took this long went to the archive for a page of the index.
-constexpr Duration kSlowLookup = 2ms;
+
+// Spawned, it runs only if its caller is suspended.
+Task<> NoteWait(bool& waited) {
+  waited = true;
+  co_return;
+}
 
 // How many of the pieces to hold in memory at once: about a chunk's worth.
 std::size_t WindowOf(const ChunkKey& chunk, std::span<const DirtyPiece> pieces,
@@ -41,10 +45,13 @@ Task<Result<Assembler::Built>> Assembler::Build(const Recipe& recipe) {
   if (const Image* image = recipe.base_image()) {
     built.loaded.image = *image;
   } else {
-    const MonotonicTime began = Now();
+    // A lookup waits only for a page of the index that is in the archive.
+    bool slow = false;
+    Scope watch;
+    watch.Spawn(NoteWait(slow));
     const auto base = co_await FindBase(recipe);
+    watch.Cancel();
     UPWELL_CO_TRY(base);
-    const bool slow = Now() - began > kSlowLookup;
     auto loaded = co_await tiers_.Load(recipe.layout(), recipe.chunk(), base->where);
     UPWELL_CO_TRY(loaded);
     built = {{std::move(loaded->image), slow ? Tier::kArchive : loaded->from}, base->newest_until};
