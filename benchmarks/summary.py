@@ -27,6 +27,7 @@ COLUMNS: list[tuple[str, str, float]] = [
     ("skew", "skew", 1),
     ("resident MiB", "peak_resident_bytes", 2**-20),
     ("failovers", "failovers", 1),
+    ("earlier failovers", "earlier_failovers", 1),
     ("takeovers", "takeovers", 1),
     ("cores", "busy_cores", 1),
     ("fault stall %", "fault_stall_share", 100),

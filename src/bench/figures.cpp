@@ -143,15 +143,14 @@ class Analysis {
 
   Figures NodeFigures() const {
     // Every node counts all that the log shows, for as long as it runs.
-    const auto logged = [this](const char* counter) {
-      std::int64_t most = 0;
-      for (const std::int64_t seen : GrowthByNode(trace_.samples, counter))
-        most = std::max(most, seen);
-      return most;
+    const auto most = [](const std::vector<std::int64_t>& seen) {
+      return seen.empty() ? 0 : std::ranges::max(seen);
     };
-    return {{"failovers", logged("expulsions")},
-            {"takeovers", logged("takeovers")},
-            {"relay_failures", Growth(trace_.samples, "relay_failures")},
+    const Samples all = trace_.samples;
+    return {{"failovers", most(GrowthByNode(all, "expulsions"))},
+            {"earlier_failovers", most(PeakByNode(all.first(1), "expulsions"))},
+            {"takeovers", most(GrowthByNode(all, "takeovers"))},
+            {"relay_failures", Growth(all, "relay_failures")},
             {"backlog_bytes", Total(trace_.samples.back(), "backlog_bytes_now")},
             {"peak_resident_bytes", PeakByNode(trace_.samples, "peak_resident_bytes_now")}};
   }

@@ -80,8 +80,9 @@ std::string ReportText(const Figures& f) {
                           Mib(f["sent_bytes"]), Mib(f["peer_sent_bytes"])));
   row("backlog", Mib(f["backlog_bytes"]));
   row("peak resident", Peaks(f["peak_resident_bytes"]));
-  row("failovers", fmt::format("{} nodes expelled, {} changes of committer", f["failovers"].dump(),
-                               f["takeovers"].dump()));
+  row("failovers",
+      fmt::format("{} nodes expelled, {} changes of committer; {} expelled before the run",
+                  f["failovers"].dump(), f["takeovers"].dump(), f["earlier_failovers"].dump()));
   row("driver's lag", Spread(f["driver_lag_ms"]));
   text += '\n' + KindsTable(f["kinds"]) + '\n';
   for (const auto& [error, count] : f["errors"].items()) {

@@ -69,6 +69,7 @@ TEST_F(SmallRun, CountsAFailoverOnceThoughEveryNodeSawIt) {
   }
   const Figures figures = FiguresOf(workload_, trace_);
   EXPECT_EQ(figures["failovers"], 1);
+  EXPECT_EQ(figures["earlier_failovers"], 0);
   EXPECT_THAT(ReportText(figures), HasSubstr("1 nodes expelled, 0 changes"));
 }
 
