@@ -22,4 +22,4 @@ few arenas, and a background thread that returns freed pages soon. The extra fau
 time. Returning pages sooner bought nothing. Two arenas stay, as a hedge against contention at rates that
 this workload does not reach; that was not measured.
 
-The settings are in `src/cli/main.cpp`.
+The settings are in `src/cli/main.cpp`. The benchmark's driver did contend, and [has its own](step-bursts.md).

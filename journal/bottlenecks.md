@@ -61,5 +61,4 @@ choose their vector instructions at run time.
 One node peaked at 471 MiB with a cap of 64. Reading the relay showed that the committer copied up to
 4 MiB of batches into each of 255 answers, and again into lease renewals. They are now shared
 (`83d1743`). With that and other bounds on memory, the peak fell to 134 MiB, but a step only from
-2.6 to 2.4 s. Every node applies all 12,000 commits, which is three million applications on 32 cores.
-That is the likely limit on one machine; it was not profiled.
+2.6 to 2.4 s. [The profile](step-bursts.md) found the rest.
