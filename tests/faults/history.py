@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 import upwell
 
 OK, UNKNOWN = "ok", "OutcomeUnknown"
+IDS_OF_A_CLIENT = 10**7
 
 
 @dataclass(slots=True)
@@ -26,6 +27,10 @@ class Op:
     facts: dict = field(default_factory=dict)
 
     @property
+    def client(self):
+        return self.id // IDS_OF_A_CLIENT
+
+    @property
     def refused(self):
         return self.outcome not in (OK, UNKNOWN)
 
@@ -34,7 +39,7 @@ class Recorder:
     def __init__(self, directory, scene, client):
         self.path = directory / f"{scene}.{client}.jsonl"
         self.file = self.path.open("xb", buffering=0)
-        self.ids = itertools.count(client * 10**7 + 1)
+        self.ids = itertools.count(client * IDS_OF_A_CLIENT + 1)
 
     def save(self, op):
         row = [op.id, op.kind, op.start, op.end, op.outcome, op.facts]

@@ -4,7 +4,7 @@ A life is a fixed row of stages, so a read's answer says between which two stage
 """
 
 import zlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 
 import numpy as np
@@ -86,11 +86,13 @@ def check_life(life, ops):
                 looks.append((op, fitting[0], fitting[-1]))
             else:
                 yield f"no stage gives {op}"
-    # An edit binds readers once it is acknowledged. Until then, nodes may differ.
+    # An edit binds readers once it is acknowledged. Until then, it binds those that have met it.
     known = Peak((op.end, op.facts["stage"]) for op in stages if op.outcome == OK)
     possible = Peak((op.start, op.facts["stage"]) for op in stages)
-    for op, earliest, latest in looks:
-        if latest < known.before(op.start):
-            yield f"stage {known.before(op.start)} was reached before {op}, which saw {latest}"
+    met = Counter()
+    for op, earliest, latest in sorted(looks, key=lambda look: look[0].id):
+        if latest < (reached := max(known.before(op.start), met[op.client])):
+            yield f"stage {reached} was reached before {op}, which saw {latest}"
+        met[op.client] = max(met[op.client], earliest)
         if earliest > possible.before(op.end):
             yield f"stage {earliest} had not begun by the end of {op}"

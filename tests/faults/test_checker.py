@@ -101,6 +101,10 @@ BAD_LIVES = {
     "dropped step is read": [stage(10, DROPPED), look(20, "first", WIDENED)],
     "removed array is read": [stage(10, REMOVED), look(20, "last", DROPPED)],
     "array goes too early": [stage(10, DROPPED), look(20, "last", REMOVED), stage(30, REMOVED)],
+    "dropped step comes back": [
+        stage(10, DROPPED, UNKNOWN),
+        *(look(20, "all", DROPPED), look(30, "first", WIDENED)),
+    ],
     "array vanishes": [stage(10, WRITTEN, "NotFound")],
     "cells of no stage": [stage(10, WRITTEN), op("look", 20, life=1, index="all", seen=[2, 0])],
     "wrong step is dropped": [stage(10, DROPPED), op("look", 20, "Dropped", life=1, index="last")],
