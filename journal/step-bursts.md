@@ -56,3 +56,7 @@ committer missed 4,037 barriers, and those nodes read the log from etcd: 7 s a s
 - **The stall share on 64 virtual machines** is 3%, against 1.7% on 8. In a burst's first 100 ms a bare
   TCP echo between the same machines takes 37 to 86 ms, against 10 to 14 with 8, while a node's thread
   is 40% busy. So most of that wait is in the test's tunnelled network, and a real one may differ.
+- **`huge` with its whole preload still expels nodes with no fault.** Two runs had 3 and 6 expulsions,
+  and no failed operation. Only one fell in a timed run; five came in the preload of 12 GB. The
+  256 nodes share one disk, so its lag is the suspect, but the log does not say whether a node was slow
+  or silent. In the run with that failover, one node peaked at 141 MiB, against a bound of 128.
