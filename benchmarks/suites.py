@@ -80,8 +80,10 @@ def capacity() -> Iterator[Case]:
 
 def scale() -> Iterator[Case]:
     yield from (Case(f"full-{name}", "bench", (), name, SIZES["full"]) for name in WORKLOADS)
+    yield Case("full-forecast-tcp", "bench", TCP, size=SIZES["full"])
     yield Case("real-chunks", "bench", size=SIZES["real"])
     yield Case("256-nodes", "bench", size=SIZES["huge"])
+    yield Case("256-nodes-tcp", "bench", TCP, size=SIZES["huge"])
 
 
 def paths() -> Iterator[Case]:
