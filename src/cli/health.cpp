@@ -29,12 +29,15 @@ std::string NameNodes(const std::vector<std::uint32_t>& ids) {
                      named < ids.size() ? fmt::format(" and {} more", ids.size() - named) : "");
 }
 
+bool HasLosses(const ClusterStatus& status) { return CounterOf(Totals(status), "losses_now") > 0; }
+
 std::string Verdict(const ClusterStatus& status) {
   if (status.shards == 0 || status.shards_with_no_copy > 0) {
     return fmt::format(
         "UNAVAILABLE: no node serves {} of {}. Start the nodes that are missing; requests wait.",
         status.shards_with_no_copy, Count(status.shards, "shard"));
   }
+  if (HasLosses(status)) return "DAMAGED: some data has no good copy. The nodes below name it.";
   if (status.shards_with_one_copy > 0) {
     return fmt::format(
         "AT RISK: {} of {} have one serving copy. They take no writes until a second node has "
@@ -56,8 +59,8 @@ Health Judge(const ClusterStatus& status) {
     for (const std::string& problem : node.problems) by_problem[problem].push_back(node.id);
   }
   Health health;
-  health.safe =
-      status.shards > 0 && status.shards_with_no_copy == 0 && status.shards_with_one_copy == 0;
+  health.safe = status.shards > 0 && status.shards_with_no_copy == 0 &&
+                status.shards_with_one_copy == 0 && !HasLosses(status);
   health.healthy = health.safe && by_problem.empty() && !by_state.contains("down") &&
                    !by_state.contains("unreachable");
   std::vector<std::string>& says = health.sentences;

@@ -29,6 +29,7 @@ void StatusService::ReadGauges() {
   for (const char* name : kLateCounters) counters.try_emplace(name, 0);
   counters["backlog_bytes_now"] = dirty_.BacklogBytes();
   counters["missing_pieces_now"] = std::ssize(pieces_.missing());
+  counters["losses_now"] = std::ssize(node_.losses) + (scrubber_.trouble().ok() ? 0 : 1);
   counters["memory_used_bytes_now"] = tiers_.memory().used_bytes();
   counters["disk_used_bytes_now"] = pieces_.journal().used_bytes() + tiers_.disk().used_bytes();
   counters["log_position_now"] = static_cast<std::int64_t>(node_.state().version);

@@ -66,8 +66,8 @@ std::vector<pb::Record> Steward::Plan() {
   const LogState& state = node_.state();
   std::vector<pb::Record> records;
   for (const MemberId member : detector_->ToExpel(state, Now())) {
-    spdlog::warn("expelling node {}: it is silent, or its disk is bad",
-                 Raw(state.members.at(member).node));
+    spdlog::warn("expelling node {}: {}", Raw(state.members.at(member).node),
+                 detector_->Charge(member, Now()));
     records.emplace_back().set_expel(Raw(member));
   }
   for (const auto& [id, member] : state.members) {

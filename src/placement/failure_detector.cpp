@@ -1,5 +1,7 @@
 #include "placement/failure_detector.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace upwell {
@@ -74,6 +76,15 @@ std::vector<MemberId> FailureDetector::ToExpel(const LogState& state, MonotonicT
     }
   }
   return expel;
+}
+
+std::string FailureDetector::Charge(MemberId member, MonotonicTime now) const {
+  const Record& record = records_.at(member);
+  if (now - record.last_heard > timeout_) {
+    return fmt::format("it has been silent for {} ms", (now - record.last_heard) / 1ms);
+  }
+  if (record.vitals.disk_failed) return "its disk has failed";
+  return fmt::format("its disk lags by {} ms", record.vitals.disk_lag / 1ms);
 }
 
 std::set<NodeId> FailureDetector::Usable(const LogState& state, MonotonicTime now) const {

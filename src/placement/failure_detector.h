@@ -3,6 +3,7 @@
 
 #include <map>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "base/time.h"
@@ -27,6 +28,9 @@ class FailureDetector {
 
   // Call several times in each timeout. Time in which it was not called counts against nobody.
   std::vector<MemberId> ToExpel(const LogState& state, MonotonicTime now);
+
+  // For a member that `ToExpel` has just given, in plain words.
+  std::string Charge(MemberId member, MonotonicTime now) const;
 
   // Call after `ToExpel`.
   std::set<NodeId> Usable(const LogState& state, MonotonicTime now) const;

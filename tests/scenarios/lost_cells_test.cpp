@@ -47,8 +47,10 @@ class LostCells : public testing::Test {
   std::vector<std::string> Problems() {
     std::vector<std::string> problems;
     const ClusterStatus status = *world_.Run(GetStatus(testbed_.client));
-    for (const NodeStatus& node : status.nodes)
+    for (const NodeStatus& node : status.nodes) {
       problems.insert(problems.end(), node.problems.begin(), node.problems.end());
+      if (node.counters.at("losses_now") > 0) problems.emplace_back("not safe");
+    }
     return problems;
   }
 
@@ -98,6 +100,7 @@ TEST_F(LostCells, WriteBackPassesALostBaseAndRestoringItLaterMendsTheChunk) {
   EXPECT_EQ(lost.code(), Code::kDataLoss);
   EXPECT_THAT(lost.message(), AllOf(HasSubstr(name), HasSubstr(named_)));
   EXPECT_THAT(Problems(), Contains(AllOf(HasSubstr(name), HasSubstr(named_))));
+  EXPECT_THAT(Problems(), Contains("not safe"));
 
   scenario_.cluster.archive.objects[name] = bytes;
   ASSERT_TRUE(Write(other_chunk_).ok());
@@ -105,6 +108,7 @@ TEST_F(LostCells, WriteBackPassesALostBaseAndRestoringItLaterMendsTheChunk) {
   world_.RunFor(10s);  // The restored object must outlast a collection.
   EXPECT_TRUE(ReadCold(scenario_.one_chunk).ok());
   EXPECT_THAT(Problems(), Not(Contains(HasSubstr(named_))));
+  EXPECT_THAT(Problems(), Not(Contains("not safe")));
   EXPECT_FALSE(testbed_.witness.Verdict().has_value());
 }
 

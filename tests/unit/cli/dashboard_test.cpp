@@ -48,6 +48,14 @@ TEST(Health, IsSafeButNotHealthyWhileNodesReportAProblem) {
   EXPECT_THAT(health.sentences, Contains("Nodes 1, 2: the archive is full"));
 }
 
+TEST(Health, IsNotSafeWhileANodeKnowsOfALoss) {
+  ClusterStatus status = TwoNodes();
+  status.nodes[1].counters["losses_now"] = 1;
+  const Health health = Judge(status);
+  EXPECT_FALSE(health.safe);
+  EXPECT_THAT(health.sentences.front(), StartsWith("DAMAGED"));
+}
+
 TEST(Dashboard, GivesRatesAndCountsARestartedNodeFromZero) {
   DashboardMaker maker;
   const std::chrono::steady_clock::time_point start;
