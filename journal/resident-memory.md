@@ -61,6 +61,11 @@ those had [their own pool](cold-reads.md), it saved 8. `thrash` cut to three nod
 
 One arena and smaller thread caches saved 2 MiB more at rest, and nothing at the peak.
 
+With chunks of 2 MiB, one run in three still peaked 65 MiB over the cap, and small chunks reached 64. The
+guess was that several loads are reserved together, while a check counted only the last as coming. It now counts
+three more. Six runs with 2 MiB chunks then peaked 52 to 57 MiB over the cap, and six with small ones 49 to 55.
+`thrash` loads 1.24 times Belady's bytes, against 1.22.
+
 ## Limits
 
 It is a control loop, not a proof. Each kind of buffer may hold one whole chunk whatever its share, so

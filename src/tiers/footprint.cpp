@@ -10,6 +10,9 @@ constexpr std::int64_t kAllowanceDivisor = 50;
 constexpr std::int64_t kBytesPerCheck = kMiB;
 // For what other threads and new connections take between two checks.
 constexpr std::int64_t kHeadroomBytes = 18 * kMiB;
+// Buffers of one size come together, and those reserved just before are not resident yet either.
+constexpr std::int64_t kOthersUnderWay = 3;
+constexpr std::int64_t kMaxUnderWayBytes = 12 * kMiB;
 // Freed pages may gather this far, so that they are reused and not returned at every check.
 constexpr std::int64_t kReusableBytes = 6 * kMiB;
 // A node without a cache would only queue more requests.
@@ -25,7 +28,8 @@ Footprint::Footprint(std::int64_t cap_bytes, ProcessMemory process, std::functio
 
 void Footprint::NoteGrowth(std::int64_t counted_bytes, std::int64_t grown_bytes) {
   unchecked_bytes_ += grown_bytes;
-  if (unchecked_bytes_ >= kBytesPerCheck) Check(counted_bytes, grown_bytes);
+  if (unchecked_bytes_ < kBytesPerCheck) return;
+  Check(counted_bytes, grown_bytes + std::min(kOthersUnderWay * grown_bytes, kMaxUnderWayBytes));
 }
 
 void Footprint::Check(std::int64_t counted_bytes, std::int64_t coming_bytes) {
