@@ -45,7 +45,8 @@ Nemesis::Nemesis(Testbed& testbed, Workload& workload, Watchers& watchers, const
     testbed.witness.data_may_seem_lost = true;
     faults_.insert(faults_.end(), {{"empty, old or truncated disk", &Nemesis::ReplaceDisk},
                                    {"bit rot", &Nemesis::RotDisk},
-                                   {"archive damage", &Nemesis::DamageArchive}});
+                                   {"archive damage", &Nemesis::DamageArchive},
+                                   {"mended archive damage", &Nemesis::DamageAndRestoreArchive}});
   }
   tasks_.Spawn(Run());
 }

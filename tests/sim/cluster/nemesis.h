@@ -67,6 +67,9 @@ class Nemesis {
   Task<> UpsetLog(Machine& victim);
   Task<> UpsetArchive(Machine& victim);
   Task<> DamageArchive(Machine& victim);
+  Task<> DamageAndRestoreArchive(Machine& victim);
+  // Gives them as they were.
+  Task<std::map<std::string, std::string>> DamageObjects();
 
   Testbed& testbed_;
   Cluster& cluster_;

@@ -177,7 +177,16 @@ Task<> Nemesis::UpsetArchive(Machine& /*victim*/) {
   }
 }
 
-Task<> Nemesis::DamageArchive(Machine& /*victim*/) {
+Task<> Nemesis::DamageArchive(Machine& /*victim*/) { (void)co_await DamageObjects(); }
+
+Task<> Nemesis::DamageAndRestoreArchive(Machine& /*victim*/) {
+  auto backup = co_await DamageObjects();
+  co_await Sleep(FaultLength());
+  Trace("restores the damaged objects");
+  for (auto& [name, bytes] : backup) cluster_.archive.objects[name] = std::move(bytes);
+}
+
+Task<std::map<std::string, std::string>> Nemesis::DamageObjects() {
   std::map<std::string, std::string>& objects = cluster_.archive.objects;
   std::map<std::string, std::string> backup;
   for (auto count = dice_.Between(1, 4); count > 0 && !objects.empty(); --count) {
@@ -194,10 +203,7 @@ Task<> Nemesis::DamageArchive(Machine& /*victim*/) {
   }
   // With a copy in some cache, nobody would notice.
   (void)co_await Within(Now() + 1s, upwell::Evict(testbed_.client, true));
-  co_await Sleep(FaultLength());
-  if (dice_.Chance(0.5)) co_return;
-  Trace("restores the damaged objects");
-  for (auto& [name, bytes] : backup) objects[name] = std::move(bytes);
+  co_return backup;
 }
 
 }  // namespace upwell::sim
