@@ -54,6 +54,7 @@ def campaign(
         recorder, culprit = Recorder(load.directory, "faults", 0), kind(cluster, load, rng)
         load.await_progress()
         for fault in faults:
+            load.address = cluster.address  # The first nodes may all have been drained.
             load.kill_a_writer(rng)
             with recorder.change(fault, excuses=nemesis.EXCUSES.get(fault, [])) as op:
                 getattr(culprit, fault)()

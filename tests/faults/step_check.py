@@ -54,7 +54,8 @@ def check_contents(ops):
     for source, steps in places.items():
         span, count = steps[-1] - steps[0] + 1, appends[source].facts["count"]
         enclosed = (steps[0] == 0 or steps[0] - 1 in claims) and steps[-1] + 1 in claims
-        if span > count or (enclosed and len(steps) < count):
+        split = any(source not in claims.get(step, {source}) for step in range(steps[0], steps[-1]))
+        if span > count or split or (enclosed and span < count):
             yield f"append {source} of {count} steps lies at {steps}"
 
 

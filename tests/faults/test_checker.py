@@ -75,6 +75,10 @@ BAD_STEPS = {
         *(op("append", 10, UNKNOWN, count=2), op("append", 20, first=1, count=1)),
         steps(30, 0, [10, 20]),
     ],
+    "an append inside another": [
+        *(op("append", 10, UNKNOWN, count=3), op("append", 20, first=1, count=1)),
+        steps(30, 0, [10, 20, 10]),
+    ],
     "stale shape": [APPEND, op("shape", 30, count=1)],
     "stale latest": [APPEND, op("published", 30, count=0)],
     "wait ends early": [op("wait", 5, step=0), APPEND],
@@ -136,6 +140,11 @@ def test_sound_steps_pass():
     history = [APPEND, NEXT, steps(30, 0, [10, 10, 20]), op("drop", 40, stop=1)]
     history += [op("steps", 50, "Dropped", first=0), op("shape", 60, count=3)]
     assert not list(check_steps(history))
+
+
+def test_the_middle_of_an_append_of_unknown_outcome_may_go_unread():
+    history = [op("append", 10, UNKNOWN, count=3), op("append", 20, first=3, count=1)]
+    assert not list(check_steps([*history, steps(30, 0, [10]), steps(40, 2, [10])]))
 
 
 def test_an_error_is_excused_only_during_its_fault():
