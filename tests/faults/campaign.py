@@ -62,7 +62,7 @@ def campaign(
                 load.await_progress()
             assert not op.refused, f"no progress after {op}"
             totals = culprit.status()["totals"]
-            witnessed |= Counter({name: totals.get(name, 0) for name in WITNESSES})
+            witnessed |= Counter({name: totals[name] for name in WITNESSES})
             seconds = (op.end - op.start) / 1e9
             print(time.strftime("%T"), fault, *culprit.victims, f"{seconds:.1f} s", flush=True)
             culprit.victims.clear()

@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import math
 from collections import defaultdict
 
 from history import OK
@@ -51,11 +52,13 @@ def check_contents(ops):
             yield f"step {step} belongs to several appends: {sorted(sources)}"
         for source in sources:
             places[source].append(step)
+    claimed = [-1, *sorted(claims), math.inf]
     for source, steps in places.items():
         span, count = steps[-1] - steps[0] + 1, appends[source].facts["count"]
-        enclosed = (steps[0] == 0 or steps[0] - 1 in claims) and steps[-1] + 1 in claims
+        below = claimed[bisect.bisect_left(claimed, steps[0]) - 1]
+        above = claimed[bisect.bisect_right(claimed, steps[-1])]
         split = any(source not in claims.get(step, {source}) for step in range(steps[0], steps[-1]))
-        if span > count or split or (enclosed and span < count):
+        if split or not span <= count < above - below:
             yield f"append {source} of {count} steps lies at {steps}"
 
 

@@ -79,6 +79,10 @@ BAD_STEPS = {
         *(op("append", 10, UNKNOWN, count=3), op("append", 20, first=1, count=1)),
         steps(30, 0, [10, 20, 10]),
     ],
+    "no room for an append": [
+        *(op("append", 10, UNKNOWN, count=3), op("append", 20, first=2, count=1)),
+        steps(30, 1, [10, 20]),
+    ],
     "stale shape": [APPEND, op("shape", 30, count=1)],
     "stale latest": [APPEND, op("published", 30, count=0)],
     "wait ends early": [op("wait", 5, step=0), APPEND],
