@@ -41,6 +41,10 @@ Yielding gives a whole time slice to a busy neighbour. Not yielding can hold up 
 on the same processor: on 2 cores the main job's read took 622 µs instead of 342, until `Vigil` backed
 off after each call that outlasts the polling. Polling costs a small read a third more processor time.
 
+On the quiet machine, polling took the small read from 143 µs to 63, but did nothing for the main job over
+TCP: 0.92% against the baseline's 0.90% in the same run. Its reads take 0.6 ms there, so `Vigil` presumably
+stops polling.
+
 ## Copying rows
 
 Placing a read's cells ran at 3.6 GB/s, against 17 for the same copy in cache. The processor does not
