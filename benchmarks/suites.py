@@ -8,9 +8,6 @@ from workloads import WORKLOADS
 
 PEER = ("--store", "tensorstore", "--ideal-disk-cache", "--write-back")
 UPWELL = ("--store", "upwell")
-# As from another machine, where no client can read a node's memory.
-UPWELL_TCP = ("--store", "upwell-tcp")
-TCP = ("--direct-reads", "off")
 
 
 @dataclass(frozen=True)
@@ -31,16 +28,13 @@ class Case:
 def main_job() -> Iterator[Case]:
     yield Case("peer", "replay", PEER)
     yield Case("upwell", "replay", UPWELL)
-    yield Case("upwell-tcp", "replay", UPWELL_TCP)
     yield Case("upwell-tls", "replay", ("--store", "upwell-tls"))
     yield Case("upwell-cpp", "bench")
-    yield Case("upwell-cpp-tcp", "bench", TCP)
 
 
 def declared() -> Iterator[Case]:
     yield Case("peer", "replay", (*PEER, "--declared"))
     yield Case("upwell", "replay", (*UPWELL, "--declared"))
-    yield Case("upwell-tcp", "replay", (*UPWELL_TCP, "--declared"))
 
 
 def prefetch() -> Iterator[Case]:
@@ -61,7 +55,7 @@ def hot_step() -> Iterator[Case]:
     for name in ("newest", "newest-by-time"):
         for link, cap in (("free", ()), ("capped", ("--link-rate", "100MiB/s"))):
             for helpers in ("on", "off"):
-                flags = ("--helper-nodes", helpers, *TCP, *cap)
+                flags = ("--helper-nodes", helpers, *cap)
                 yield Case(f"{name}-{link}-helpers-{helpers}", "bench", flags, name)
 
 
@@ -75,20 +69,16 @@ def capacity() -> Iterator[Case]:
         size = replace(SIZES["small"].with_readers(readers), forecast_ms=60_000)
         yield Case(f"peer-{readers}", "replay", PEER, size=size)
         yield Case(f"upwell-{readers}", "replay", UPWELL, size=size)
-        yield Case(f"upwell-tcp-{readers}", "replay", UPWELL_TCP, size=size)
 
 
 def scale() -> Iterator[Case]:
     yield from (Case(f"full-{name}", "bench", (), name, SIZES["full"]) for name in WORKLOADS)
-    yield Case("full-forecast-tcp", "bench", TCP, size=SIZES["full"])
     yield Case("real-chunks", "bench", size=SIZES["real"])
     yield Case("256-nodes", "bench", size=SIZES["huge"])
-    yield Case("256-nodes-tcp", "bench", TCP, size=SIZES["huge"])
 
 
 def paths() -> Iterator[Case]:
-    yield Case("direct", "paths/measure.py")
-    yield Case("tcp", "paths/measure.py", TCP)
+    yield Case("paths", "paths/measure.py")
 
 
 def tiers() -> Iterator[Case]:

@@ -76,7 +76,7 @@ def fio_mib_s(file: Path, chunk_kib: int, mib: int) -> float:
 def measure(args: argparse.Namespace, scratch: Path) -> Json:
     on_disk = args.tier == "disk"
     mib = args.mib or (1536 if on_disk else 4 * args.cap_mib_s // 32 * 32)
-    flags = [f"--nodes={NODES}", f"--disk={3 * mib}MiB", "--direct-reads=off"]
+    flags = [f"--nodes={NODES}", f"--disk={3 * mib}MiB"]
     if not on_disk:
         flags += [f"--archive-rate={args.cap_mib_s}MiB/s", "--archive-latency=20ms"]
     with contextlib.ExitStack() as stack:

@@ -58,11 +58,5 @@ class Upwell(Store):
             command.upwell("down", "--dir", self.run / "cluster")
 
 
-class UpwellOverTcp(Upwell):
-    """As clients on other machines reach it."""
-
-    settings = ("--direct-reads", "off")
-
-
 class UpwellOverTls(Upwell):
-    settings = (*UpwellOverTcp.settings, "--tls", "on")
+    settings = ("--tls", "on")

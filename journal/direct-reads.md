@@ -49,3 +49,9 @@ Three sabotages of the window are caught by seeds 0, 14 and 283.
 
 It helps a workstation, and a job that shares a machine with its data. Readers on other machines, or
 under another user, gain nothing, and neither do reads of Brinewater's real size, some MiB each. So the figures are given both ways.
+
+## Why they were removed
+
+They were a second copy of the freshness rule, needed the node's own uid, could not respect a user's
+rights, and did nothing for a job on another machine. Read-ahead into the client replaces them. The last
+commit that has them is `6d61921`, release 0.1.0.

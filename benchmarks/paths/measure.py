@@ -179,7 +179,6 @@ def main() -> None:
     parser.add_argument("cases", nargs="*", default=[*CASES], help=f"any of {[*CASES]}")
     parser.add_argument("--seed", type=int, default=1, help="places the small read")
     parser.add_argument("--work", type=Path, required=True, help="on the disk to be measured")
-    parser.add_argument("--direct-reads", choices=["on", "off"], default="on", help="off: over TCP")
     arguments = parser.parse_args()
     random.seed(arguments.seed)
     cases = [CASES[name] for name in arguments.cases]
@@ -190,7 +189,6 @@ def main() -> None:
             directory=Path(scratch, "cluster"),
             memory="2GiB",
             disk="4GiB",
-            direct_reads=arguments.direct_reads,
         ) as cluster,
     ):
         for case in cases:

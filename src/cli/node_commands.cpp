@@ -32,7 +32,6 @@ void AddResidentMemory(Counters& counters) {
 Task<Status> Serve(HostRuntime& runtime, const NodeSetup& setup, Future<bool> stop) {
   NodeOptions options = setup.settings.node;
   options.process_memory = OwnProcessMemory();
-  if (setup.settings.link_rate_bytes_per_s > 0) options.direct_reads = false;
   options.annotate = [&setup](Counters& counters) {
     AddResidentMemory(counters);
     counters["memory_cap_bytes_now"] = setup.settings.node.memory_bytes;

@@ -123,8 +123,6 @@ std::span<const Setting> AllSettings() {
        UPWELL_PARSE(node.prefetch, PrefetchMode(text))},
       {"helper_nodes", kTunable, "Whether other nodes help to serve hot chunks (on)",
        UPWELL_PARSE(node.helper_nodes, ParseSwitch(text))},
-      {"direct_reads", kTunable, "Whether clients on a node's machine read its memory (on)",
-       UPWELL_PARSE(node.direct_reads, ParseSwitch(text))},
       {"archive_rate", kTunable, "Caps the archive traffic of this machine's nodes together",
        UPWELL_PARSE(archive_rate_bytes_per_s, RateCap(text))},
       {"archive_latency", kTunable, "Delays each archive request, to imitate a slow archive",

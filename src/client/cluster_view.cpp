@@ -38,22 +38,6 @@ void ClusterView::SetSuspect(NodeId node, bool suspect) {
   });
 }
 
-std::optional<std::shared_ptr<const WindowView>> ClusterView::WindowOf(
-    const ClusterMap::Node& node) const {
-  return state_.With([&](State& state) -> std::optional<std::shared_ptr<const WindowView>> {
-    const auto known = state.windows.find(NodeId{node.id()});
-    if (known == state.windows.end() || Raw(known->second.first) != node.member()) return {};
-    return known->second.second;
-  });
-}
-
-void ClusterView::SetWindow(const ClusterMap::Node& node,
-                            std::shared_ptr<const WindowView> window) {
-  state_.With([&](State& state) {
-    state.windows[NodeId{node.id()}] = {MemberId{node.member()}, std::move(window)};
-  });
-}
-
 std::shared_ptr<KnownArray> ClusterView::FindArray(ArrayId id) const {
   return state_.With([&](State& state) {
     const auto found = state.arrays.find(id);

@@ -15,8 +15,6 @@
 
 namespace upwell {
 
-class WindowView;
-
 // Shared by all of the process's clients of that cluster. Thread-safe. Does no I/O.
 class ClusterView {
  public:
@@ -37,10 +35,6 @@ class ClusterView {
   Status Offer(ClusterMap map);
   void SetSuspect(NodeId node, bool suspect);
 
-  // Nothing until this run of the node has been asked for its window, and null if it gave none.
-  std::optional<std::shared_ptr<const WindowView>> WindowOf(const ClusterMap::Node& node) const;
-  void SetWindow(const ClusterMap::Node& node, std::shared_ptr<const WindowView> window);
-
   // Null unless someone still holds it.
   std::shared_ptr<KnownArray> FindArray(ArrayId id) const;
   // Gives the process's one record of that array, brought up to `entry`.
@@ -58,7 +52,6 @@ class ClusterView {
  private:
   struct State {
     std::shared_ptr<const Routes> routes = std::make_shared<Routes>();
-    std::map<NodeId, std::pair<MemberId, std::shared_ptr<const WindowView>>> windows;
     std::map<ArrayId, std::weak_ptr<KnownArray>> arrays;
     std::size_t sweep_arrays_at = 1;
     std::multiset<std::string> snapshots;

@@ -11,7 +11,6 @@
 #include "client/calls.h"
 #include "client/metadata.h"
 #include "client/routing.h"
-#include "client/window_view.h"
 #include "wire/methods.h"
 
 namespace upwell {
@@ -24,11 +23,6 @@ constexpr std::int64_t kWindowMessages = 32;
 // request also counts as this fraction of the chunks that it touches.
 constexpr std::int64_t kChunkDiscount = 16;
 constexpr std::int64_t kLargeReadMessages = 8;
-// Past either, a read is quicker with several nodes cutting its cells at once.
-constexpr std::int64_t kMaxDirectBytes = 512 * kKiB;
-constexpr std::size_t kMaxDirectPieces = 128;
-
-using Selections = google::protobuf::RepeatedPtrField<pb::Selection>;
 
 bool IsLarge(const Client& client, const Holding& holding) {
   return holding.bytes >= kLargeReadMessages * client.options().message_bytes;
@@ -64,14 +58,8 @@ class Round {
   Task<Status> Run(std::vector<Share> shares);
   std::optional<NodeId> HelperFor(const PieceRef& piece, std::uint32_t spread) const;
   Status Route(const Share& share, std::vector<Share>& routed);
-  bool MayReadDirectly() const {
-    return at_ == Version{} && !reader_.snapshot() && holding_.bytes <= kMaxDirectBytes &&
-           holding_.pieces <= kMaxDirectPieces;
-  }
-  bool ReadDirectly(Share& share);
   Task<Status> Ask(Share& share);
-  pb::ReadRequest RequestFor(const Share& share, const ClusterMap::Node& node) const;
-  void EncodePieces(const Share& share, Selections* out) const;
+  pb::ReadRequest RequestFor(const Share& share) const;
   Task<Status> Accept(Share& share, const Reply<pb::ReadResponse>& reply);
   Task<Status> Defer(Share& share, Status failure);
 
@@ -100,13 +88,6 @@ Task<Status> Round::Run(std::vector<Share> shares) {
       std::vector<NodeId> asked(routed.size());
       std::ranges::transform(routed, asked.begin(), &Share::node);
       TellOwners(client_, reader_, *hint_, std::move(asked));
-    }
-    if (MayReadDirectly()) {
-      std::vector<Share> left;
-      for (Share& share : routed) {
-        (ReadDirectly(share) ? holding_.shares : left).push_back(std::move(share));
-      }
-      routed = std::move(left);
     }
     UPWELL_CO_TRY(co_await ForEach(routed.size(), kMaxRequests,
                                    [&](std::size_t i) { return Ask(routed[i]); }));
@@ -161,19 +142,6 @@ Status Round::Route(const Share& share, std::vector<Share>& routed) {
   return {};
 }
 
-bool Round::ReadDirectly(Share& share) {
-  const ClusterMap::Node& node = *routes_->map->Find(share.node);
-  const auto window = client_.view().WindowOf(node).value_or(nullptr);
-  if (window == nullptr || share.history.spread != 0 ||
-      !window->Read(holding_, share, shape_version_)) {
-    return false;
-  }
-  pb::HintRequest note = NoteOf(client_, reader_, *hint_);
-  EncodePieces(share, note.mutable_read());
-  SendNote(client_, node, note);
-  return true;
-}
-
 Task<Status> Round::Ask(Share& share) {
   const std::int64_t touched = std::ssize(share.parcel.pieces) * reader_.layout().chunk_bytes();
   const Semaphore::Permit room =
@@ -184,7 +152,7 @@ Task<Status> Round::Ask(Share& share) {
     co_return Status();
   }
   const ClusterMap::Node& node = *routes_->map->Find(share.node);
-  const pb::ReadRequest request = RequestFor(share, node);
+  const pb::ReadRequest request = RequestFor(share);
   share.history.may_redirect = false;
   const auto reply =
       co_await Unless(client_.caller().Call<ReadMethod>(node.address(), request, kNever), retry_,
@@ -192,7 +160,6 @@ Task<Status> Round::Ask(Share& share) {
   if (!reply) co_return co_await Defer(share, Silence(node));
   if (!reply->ok()) co_return co_await Defer(share, reply->status());
   const pb::ReadResponse& response = (*reply)->message;
-  if (!request.place().empty()) OpenWindow(client_, node, response.ticket());
   holding_.advised_spread = std::max(holding_.advised_spread, response.spread());
   if (response.redirect()) {
     share.history.spread = response.spread();
@@ -202,21 +169,12 @@ Task<Status> Round::Ask(Share& share) {
   co_return co_await Accept(share, **reply);
 }
 
-void Round::EncodePieces(const Share& share, Selections* out) const {
-  share.parcel.ForEachBox([&](std::uint32_t box, std::span<const PieceRef> pieces) {
-    Encode(holding_.boxes[box], pieces, out->Add());
-  });
-}
-
-pb::ReadRequest Round::RequestFor(const Share& share, const ClusterMap::Node& node) const {
+pb::ReadRequest Round::RequestFor(const Share& share) const {
   pb::ReadRequest request;
   request.set_array(Raw(reader_.array_id()));
-  EncodePieces(share, request.mutable_selections());
-  if (MayReadDirectly()) {
-    const auto window = client_.view().WindowOf(node);
-    if (!window) request.set_place(client_.runtime().memory_sharing().place());
-    request.set_tried_window(!window || *window != nullptr);
-  }
+  share.parcel.ForEachBox([&](std::uint32_t box, std::span<const PieceRef> pieces) {
+    Encode(holding_.boxes[box], pieces, request.add_selections());
+  });
   if (reader_.snapshot()) request.set_snapshot(reader_.snapshot()->name);
   request.set_at(reader_.snapshot() ? reader_.snapshot()->version : Raw(at_));
   request.set_has_cells(share.history.held);

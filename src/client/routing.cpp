@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "client/window_view.h"
 #include "wire/methods.h"
 
 namespace upwell {
@@ -20,7 +19,7 @@ Task<> Tell(Client& client, pb::HintRequest request, std::vector<ShardId> shards
     const std::optional<NodeId> node = ChooseNode(*routes, shard);
     if (!node || Contains(told, *node)) continue;
     told.push_back(*node);
-    SendNote(client, *routes->map->Find(*node), request);
+    client.caller().Tell<HintMethod>(routes->map->Find(*node)->address(), request);
   }
 }
 
@@ -49,23 +48,13 @@ std::optional<NodeId> ChooseHelper(const ClusterView::Routes& routes, const Chun
   return routes.suspects.contains(helper) ? std::nullopt : std::optional(helper);
 }
 
-pb::HintRequest NoteOf(const Client& client, const Reader& reader, const Hint& hint) {
-  pb::HintRequest note;
-  note.set_array(Raw(reader.array_id()));
-  note.set_reader(Raw(reader.id(client)));
-  note.set_hint(hint.payload);
-  return note;
-}
-
-void SendNote(Client& client, const ClusterMap::Node& node, const pb::HintRequest& note) {
-  const auto window = client.view().WindowOf(node).value_or(nullptr);
-  if (window == nullptr || !window->Leave(note))
-    client.caller().Tell<HintMethod>(node.address(), note);
-}
-
 void TellOwners(Client& client, const Reader& reader, const Hint& hint, std::vector<NodeId> told) {
   if (hint.also_tell.empty()) return;
-  client.Spawn(Tell(client, NoteOf(client, reader, hint), hint.also_tell, std::move(told)));
+  pb::HintRequest request;
+  request.set_array(Raw(reader.array_id()));
+  request.set_reader(Raw(reader.id(client)));
+  request.set_hint(hint.payload);
+  client.Spawn(Tell(client, std::move(request), hint.also_tell, std::move(told)));
 }
 
 }  // namespace upwell

@@ -24,8 +24,4 @@ std::optional<NodeId> ChooseHelper(const ClusterView::Routes& routes, const Chun
 void TellOwners(Client& client, const Reader& reader, const Hint& hint,
                 std::vector<NodeId> told = {});
 
-pb::HintRequest NoteOf(const Client& client, const Reader& reader, const Hint& hint);
-// Leaves it at the node's window if it can, and otherwise sends it. It may be lost.
-void SendNote(Client& client, const ClusterMap::Node& node, const pb::HintRequest& note);
-
 }  // namespace upwell

@@ -7,7 +7,6 @@
 #include <atomic>
 
 #include "base/check.h"
-#include "host/linux_memory_sharing.h"
 #include "host/poller.h"
 #include "host/tcp_network.h"
 #include "host/thread_pool.h"
@@ -100,8 +99,6 @@ void HostRuntime::Stop() {
 bool HostRuntime::inherited() const { return fork_depth_ != fork_depth; }
 
 MonotonicTime HostRuntime::Now() const { return BootTime(); }
-
-MemorySharing& HostRuntime::memory_sharing() { return LinuxMemorySharing(); }
 
 std::uint64_t HostRuntime::Random() {
   std::uint64_t value = 0;

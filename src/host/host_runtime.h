@@ -69,7 +69,6 @@ class HostRuntime final : public Runtime {
 
   MonotonicTime Now() const override;
   Network& network() override { return *network_; }
-  MemorySharing& memory_sharing() override;
   std::uint64_t Random() override;
 
  private:

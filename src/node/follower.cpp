@@ -48,15 +48,6 @@ bool Follower::HasLease() const {
          (lease_.HeldAt(Now()) || Sabotaged("ignore-lease-expiry"));
 }
 
-MonotonicTime Follower::LeaseExpiry() const {
-  return HasLease() ? lease_.expiry() : MonotonicTime::min();
-}
-
-void Follower::GiveUpLease() {
-  gave_up_lease_ = true;
-  on_giving_up_();
-}
-
 bool Follower::ReachesLog() const {
   return last_barrier_ && Now() - *last_barrier_ < 2 * node_.options.failure_timeout;
 }

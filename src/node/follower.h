@@ -36,11 +36,8 @@ class Follower {
   Task<Status> FreshenCatalog();
 
   bool HasLease() const;
-  // In the past, if it has none.
-  MonotonicTime LeaseExpiry() const;
   // For good. A member that does this may log its own departure without waiting.
-  void GiveUpLease();
-  void OnGivingUpLease(std::function<void()> listener) { on_giving_up_ = std::move(listener); }
+  void GiveUpLease() { gave_up_lease_ = true; }
   // Whether a barrier has lately succeeded.
   bool ReachesLog() const;
 
@@ -67,7 +64,6 @@ class Follower {
   std::vector<LogMachine::Observer> observers_;
   Lease lease_;
   bool gave_up_lease_ = false;
-  std::function<void()> on_giving_up_ = [] {};
   std::optional<MonotonicTime> last_barrier_;
   MonotonicTime shun_relay_until_ = MonotonicTime::min();
   MonotonicTime next_direct_ = MonotonicTime::min();

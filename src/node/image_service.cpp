@@ -42,6 +42,13 @@ Task<> ImageService::LearnSoon(Images::LayoutPtr layout, std::vector<ChunkKey> c
   prefetcher_.Poke();
 }
 
+Answered<HintMethod> ImageService::Hint(const pb::HintRequest& request) {
+  if (const auto array = node_.state().catalog->Find(ArrayId{request.array()})) {
+    Learn(array->layout, {}, ReaderId{request.reader()}, request.hint());
+  }
+  co_return Answer<pb::Empty>{};
+}
+
 Answered<FetchImagesMethod> ImageService::FetchImages(const pb::FetchImagesRequest& request) {
   std::vector<ChunkKey> chunks;
   for (const auto& image : request.images()) chunks.push_back(Decode(image.chunk()));

@@ -3,6 +3,7 @@
 
 #include "node/images.h"
 #include "tiers/prefetcher.h"
+#include "wire/methods.h"
 
 namespace upwell {
 
@@ -32,6 +33,7 @@ class ImageService {
   void Learn(Images::LayoutPtr layout, std::vector<ChunkKey> chunks, ReaderId reader,
              std::string hint);
 
+  Answered<HintMethod> Hint(const pb::HintRequest& request);
   Answered<FetchImagesMethod> FetchImages(const pb::FetchImagesRequest& request);
 
  private:

@@ -16,7 +16,6 @@
 #include "node/scrubber.h"
 #include "node/stage_service.h"
 #include "node/status_service.h"
-#include "node/window_service.h"
 #include "rpc/server.h"
 
 namespace upwell {
@@ -56,7 +55,6 @@ class Node {
     tasks_.Spawn(prefetcher_.Run());
     tasks_.Spawn(merger_.Run());
     tasks_.Spawn(hot_images_.Run());
-    tasks_.Spawn(window_.Run());
     tasks_.Spawn(joiner_.Run());
     tasks_.Spawn(archiver_.Run());
     tasks_.Spawn(scrubber_.Run());
@@ -90,7 +88,7 @@ class Node {
     Route<DescribeMethod>(catalog_, &CatalogService::Describe);
     Route<AwaitStepMethod>(catalog_, &CatalogService::AwaitStep);
     Route<ReadMethod>(reads_, &ReadService::Read);
-    Route<HintMethod>(window_, &WindowService::Hint);
+    Route<HintMethod>(image_service_, &ImageService::Hint);
     Route<FetchImagesMethod>(image_service_, &ImageService::FetchImages);
     Route<CheckImagesMethod>(image_service_, &ImageService::FetchImages);
     Route<CommitMethod>(commits_, &CommitService::Commit);
@@ -107,10 +105,7 @@ class Node {
     Route<ProposeMethod>(members_, &MemberService::Propose);
     Route<EvictMethod>(inspector_, &Inspector::Evict);
     Route<AbandonMethod>(stages_, &StageService::Abandon);
-    server_.Handle<StatusMethod>([this](const pb::Empty& request, const Bytes& /*cells*/) {
-      window_.ReceiveNotes();
-      return status_.Report(request);
-    });
+    Route<StatusMethod>(status_, &StatusService::Report);
     server_.Handle<StageMethod>([this](const pb::StageRequest& request, Bytes cells) {
       return stages_.Stage(request, std::move(cells));
     });
@@ -138,7 +133,6 @@ class Node {
   }
 
   void OnWritten(const ChunkKey& chunk, const DirtyPiece& piece) {
-    window_.Hide(chunk);
     merger_.OnWritten(chunk, piece);
     tiers_.policy().OnWritten(piece.array().layout, chunk, Now());
   }
@@ -173,9 +167,7 @@ class Node {
   Merger merger_{node_, images_, pieces_, dirty_};
   ImageService image_service_{node_, follower_, tiers_, pieces_, images_, prefetcher_};
   HotImages hot_images_{node_, tiers_.memory(), image_service_};
-  WindowService window_{node_, follower_, tiers_.memory(), pieces_, images_, image_service_};
-  ReadService reads_{node_,          follower_,   tiers_.memory(), images_,
-                     image_service_, hot_images_, window_};
+  ReadService reads_{node_, follower_, tiers_.memory(), images_, image_service_, hot_images_};
   Warmer warmer_{node_, tiers_.memory(), images_};
   Joiner joiner_{node_, follower_, appender_, tiers_.memory(), pieces_, peers_, warmer_};
   Archiver archiver_{node_, follower_, appender_, tiers_, pieces_, dirty_, images_};

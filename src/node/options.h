@@ -32,9 +32,6 @@ struct NodeOptions {
   std::string prefetch = "on";     // See `Policy::Options`.
   std::uint32_t least_crowd = 24;  // So many readers at once make a chunk or a step hot.
   bool helper_nodes = true;        // Whether hot chunks are also served by other nodes.
-  bool direct_reads = true;        // Whether clients on this machine may read its memory.
-  // Until an image is this old, they must ask. New steps draw crowds, which the node has to see.
-  Duration direct_after = 1s;
 
   std::map<std::string, Access> tokens;  // See `Server::Options`.
   std::string peer_token;                // What it shows to other nodes.

@@ -243,7 +243,7 @@ PieceStore::HeldMap::iterator PieceStore::AddIntent(const PieceKey& key, Journal
                                                     Version staged_at) {
   const auto [piece, added] = held_.try_emplace(key, Held{slot, staged_at});
   if (added) {
-    if (++intents_[key.chunk] == 1) on_intent_(key.chunk);
+    ++intents_[key.chunk];
     ++intents_of_write_[key.write];
     intent_bytes_ += slot.size_bytes;
   } else {

@@ -50,8 +50,6 @@ class PieceStore {
   std::optional<PieceKey> KeyAfter(const PieceKey& key) const;
 
   bool HasIntentOn(const ChunkKey& chunk) const { return intents_.contains(chunk); }
-  // It is called as a chunk gets its first intent, before that is acknowledged.
-  void OnIntent(std::function<void(const ChunkKey&)> listener) { on_intent_ = std::move(listener); }
 
   // Notes the piece as missing unless it is here.
   void Require(const PieceKey& key, const Need& need);
@@ -96,7 +94,6 @@ class PieceStore {
   DiskShare share_;
   HeldMap held_;
   absl::flat_hash_map<ChunkKey, int> intents_;
-  std::function<void(const ChunkKey&)> on_intent_ = [](const ChunkKey&) {};
   absl::flat_hash_map<WriteId, int> intents_of_write_;  // Most commits have none here.
   absl::btree_map<PieceKey, Need> missing_;
   std::map<ShardId, std::int64_t> committed_in_shard_;

@@ -15,14 +15,13 @@ constexpr std::size_t kMaxCrowdedCuts = 64;
 }  // namespace
 
 ReadService::ReadService(NodeContext& node, Follower& follower, MemoryCache& memory, Images& images,
-                         ImageService& service, HotImages& hot, WindowService& window)
+                         ImageService& service, HotImages& hot)
     : node_(node),
       follower_(follower),
       memory_(memory),
       images_(images),
       service_(service),
       hot_(hot),
-      window_(window),
       crowds_(node.options.least_crowd),
       requests_(node.counters["read_requests"]),
       reads_(node.counters["reads"]),
@@ -39,8 +38,6 @@ Answered<ReadMethod> ReadService::Read(const pb::ReadRequest& request) {
   UPWELL_CO_TRY(plan);
   ReadAnswer answer;
   answer.message.set_map_version(Raw(node_.state().map_version));
-  if (const std::string* ticket = window_.TicketFor(request.place()))
-    answer.message.set_ticket(*ticket);
   AdviseSpread(request, *plan, answer.message);
   if (answer.message.redirect()) co_return answer;
   UPWELL_CO_TRY(co_await (helping ? Help(request, *plan, answer) : Serve(request, *plan, answer)));
@@ -90,13 +87,11 @@ Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& 
     if (const Image* image = images_.Peek(*plan.layout, cut.chunk, plan.moment.at)) {
       cutter.Take(chunks.size(), *image);
       memory_.NoteRead(cut.chunk);
-      if (request.tried_window()) window_.Show(cut.chunk);
     } else {
       misses.push_back(chunks.size());
     }
     chunks.push_back(cut.chunk);
   }
-  window_.ReceiveNotes();
   service_.Learn(plan.layout, std::move(chunks), ReaderId{request.reader()}, request.hint());
   Tier slowest = Tier::kMemory;
   if (!misses.empty()) {

@@ -3,7 +3,6 @@
 
 #include "node/hot_images.h"
 #include "node/read_plan.h"
-#include "node/window_service.h"
 #include "placement/crowds.h"
 #include "wire/methods.h"
 
@@ -12,7 +11,7 @@ namespace upwell {
 class ReadService {
  public:
   ReadService(NodeContext& node, Follower& follower, MemoryCache& memory, Images& images,
-              ImageService& service, HotImages& hot, WindowService& window);
+              ImageService& service, HotImages& hot);
 
   Answered<ReadMethod> Read(const pb::ReadRequest& request);
 
@@ -34,7 +33,6 @@ class ReadService {
   Images& images_;
   ImageService& service_;
   HotImages& hot_;
-  WindowService& window_;
   CrowdWatch crowds_;
   std::int64_t& requests_;
   std::int64_t& reads_;

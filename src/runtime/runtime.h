@@ -9,7 +9,6 @@
 
 #include "base/scheduler.h"
 #include "base/task.h"
-#include "runtime/memory_sharing.h"
 #include "runtime/network.h"
 
 namespace upwell {
@@ -18,7 +17,6 @@ namespace upwell {
 class Runtime : public Scheduler {
  public:
   virtual Network& network() = 0;
-  virtual MemorySharing& memory_sharing() = 0;
 
   // Unpredictable on a real host, also after a fork. Seeded in the simulator.
   virtual std::uint64_t Random() = 0;

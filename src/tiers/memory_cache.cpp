@@ -64,7 +64,6 @@ void MemoryCache::Keep(const ChunkKey& chunk, Image image, bool prefetched) {
     image_bytes_ += CostOf(image) - CostOf(old);
     old = std::move(image);
     policy_.OnStored(chunk, Tier::kMemory, Now());
-    on_change_(chunk, true);
     Trim();
     return;
   }
@@ -73,7 +72,6 @@ void MemoryCache::Keep(const ChunkKey& chunk, Image image, bool prefetched) {
   image_bytes_ += cost;
   entries_[chunk] = {.image = std::move(image), .prefetched = prefetched};
   policy_.OnStored(chunk, Tier::kMemory, Now());
-  on_change_(chunk, true);
 }
 
 void MemoryCache::NoteRead(const ChunkKey& chunk) {
@@ -91,7 +89,6 @@ void MemoryCache::Drop(const ChunkKey& chunk) {
     prefetch_unused_bytes_ += std::ssize(entry.image.cells);
   }
   policy_.OnDropped(chunk, Tier::kMemory);
-  on_change_(chunk, false);
 }
 
 void MemoryCache::ForEachKey(const std::function<void(const ChunkKey&)>& visit) const {

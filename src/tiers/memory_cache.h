@@ -38,11 +38,6 @@ class MemoryCache {
  public:
   MemoryCache(std::int64_t cap_bytes, ProcessMemory process, Policy& policy, Counters& counters);
 
-  // It is called once a chunk's image has been kept, replaced or dropped.
-  void OnChange(std::function<void(const ChunkKey&, bool kept)> listener) {
-    on_change_ = std::move(listener);
-  }
-
   // Makes the images give way to memory that the process holds and nothing counts.
   Task<> WatchProcess();
 
@@ -84,7 +79,6 @@ class MemoryCache {
   Policy& policy_;
   std::array<Semaphore, 8> shares_;
   absl::flat_hash_map<ChunkKey, Entry> entries_;
-  std::function<void(const ChunkKey&, bool)> on_change_ = [](const ChunkKey&, bool) {};
   std::uint64_t read_clock_ = 0;
   std::int64_t bookkeeping_bytes_ = 0;
   std::int64_t& image_bytes_;

@@ -25,7 +25,7 @@ from verdict import judge
 PORTABLE_FAULTS = nemesis.PROCESS_FAULTS + nemesis.DISK_FAULTS + nemesis.MOVES
 SETTINGS = {"nodes": 9, "memory": "8MiB", "disk": "256MiB", "checkpoint_interval": "5s"}
 WITNESSES = [
-    *("direct_reads", "helped_reads", "prefetch_bytes"),
+    *("helped_reads", "prefetch_bytes"),
     *("archive_read_bytes", "damaged_blocks", "archived_remnants"),
 ]
 

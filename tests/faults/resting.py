@@ -1,4 +1,4 @@
-"""Roles for cells that rest under heavy reading and then change, as direct reads need."""
+"""Roles for cells that rest under heavy reading and then change."""
 
 import contextlib
 import ctypes

@@ -18,10 +18,9 @@ CAMPAIGNS = {
 @pytest.mark.parametrize("name", CAMPAIGNS)
 def test_the_promises_hold_under(name, tmp_path):
     faults, settings = CAMPAIGNS[name]
-    verdict, witnessed = campaign.campaign(tmp_path, faults, seed=1, nodes=4, **settings)
+    verdict, _ = campaign.campaign(tmp_path, faults, seed=1, nodes=4, **settings)
     assert not verdict.violations, str(verdict)
     assert all(verdict.counts[kind, OK] for kind in ("write", "read", "append", "snapshot", "wait"))
-    assert bool(witnessed["direct_reads"]) == ("lease" not in settings)
 
 
 def can_cut():

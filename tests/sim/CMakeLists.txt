@@ -36,10 +36,7 @@ if(UPWELL_SABOTAGE)
           skip-settle
           skip-sync
           stale-helper
-          unknown-as-unavailable
-          window-ignores-catalog
-          window-ignores-intents
-          window-ignores-lease)
+          unknown-as-unavailable)
     add_test(NAME Sabotage.${bug} COMMAND upwell_sim 0 5000 --until-failure --sabotage ${bug})
     set_tests_properties(Sabotage.${bug} PROPERTIES LABELS sabotage PASS_REGULAR_EXPRESSION
                                                     "seeds from 0: 1 failed")

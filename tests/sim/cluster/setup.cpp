@@ -16,8 +16,6 @@ NodeOptions ChooseNodeOptions(Dice& dice) {
           .prefetch = dice.OneOf({"on", "on", "off"}),
           .least_crowd = dice.OneOf({1U, 1U, 2U, 24U}),
           .helper_nodes = dice.Chance(0.8),
-          .direct_reads = dice.Chance(0.5),
-          .direct_after = dice.OneOf<Duration>({0s, 0s, 1s}),
           .founders = dice.OneOf({2, 3, 3, 4, 5}),
           .shards = dice.OneOf({1, 2, 4, 7}),
           .lease = dice.OneOf<Duration>({0s, 200ms, 800ms, 800ms, 2s}),
@@ -110,7 +108,6 @@ Setup ChooseSetup(Dice& dice) {
 }
 
 void Furnish(Testbed& testbed, const Setup& setup) {
-  testbed.world.memory_sharing().Enable();
   AddArrays(testbed.witness, testbed.world.dice(), setup.scale);
   if (setup.severity == Severity::kMild) {
     testbed.witness.longest_waits = kFailoverTimes;

@@ -52,8 +52,6 @@ Duration Process::NextRun() const {
 
 MonotonicTime Process::Now() const { return ClockAt(world_.now()); }
 
-MemorySharing& Process::memory_sharing() { return world_.memory_sharing(); }
-
 std::uint64_t Process::Random() { return world_.dice().Bits(); }
 
 Task<> Process::RunElsewhere(std::function<void()> work) {

@@ -42,7 +42,6 @@ class Process final : public Runtime, private Network {
 
   MonotonicTime Now() const override;
   Network& network() override { return *this; }
-  MemorySharing& memory_sharing() override;
   std::uint64_t Random() override;
 
  private:

@@ -10,7 +10,6 @@
 
 #include "base/check.h"
 #include "sim/runtime/dice.h"
-#include "sim/runtime/memory_sharing.h"
 #include "sim/runtime/network.h"
 #include "sim/runtime/process.h"
 
@@ -59,7 +58,6 @@ class World {
   Duration now() const { return now_; }
   Dice& dice() { return dice_; }
   SimNetwork& network() { return network_; }
-  SimMemorySharing& memory_sharing() { return memory_sharing_; }
 
   // A digest of the time of every step, and of every message, so far.
   std::uint64_t fingerprint() const { return fingerprint_; }
@@ -75,7 +73,6 @@ class World {
   std::uint64_t fingerprint_ = 0;
   std::multimap<Duration, std::function<void()>> events_;
   SimNetwork network_;
-  SimMemorySharing memory_sharing_;
   std::list<Process> processes_;
   std::vector<Process*> living_;
   Scheduler::Enter entered_;
