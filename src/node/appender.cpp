@@ -6,6 +6,7 @@
 #include "base/sabotage.h"
 #include "log/edits.h"
 #include "log/encoding.h"
+#include "node/call_committer.h"
 
 namespace upwell {
 namespace {
@@ -24,12 +25,22 @@ Task<Result<Outcome>> Await(Future<Result<Outcome>> outcome) {
 
 }  // namespace
 
-Appender::Appender(NodeContext& node, Follower& follower) : node_(node), follower_(follower) {
-  follower.Observe([this](const AppliedRecord& applied) {
-    if (in_flight_.empty() || applied.batch_nonce != nonce_) return;
-    in_flight_.front().Set(applied.outcome);
-    in_flight_.pop_front();
-  });
+Appender::Appender(const LogView& log, const NodeOptions& options, Runtime& runtime,
+                   LogStore& log_store, Caller& caller, Replica& replica, Follower& follower,
+                   Barriers& barriers)
+    : log_(log),
+      options_(options),
+      runtime_(runtime),
+      log_store_(log_store),
+      caller_(caller),
+      replica_(replica),
+      follower_(follower),
+      barriers_(barriers) {}
+
+void Appender::OnRecord(const AppliedRecord& applied) {
+  if (in_flight_.empty() || applied.batch_nonce != nonce_) return;
+  in_flight_.front().Set(applied.outcome);
+  in_flight_.pop_front();
 }
 
 Future<Result<Outcome>> Appender::Enqueue(pb::Record record) {
@@ -60,12 +71,12 @@ Task<Status> Appender::AppendAll(std::vector<pb::Record> records) {
 }
 
 Task<Status> Appender::Propose(std::vector<pb::Record> records) {
-  if (node_.IsCommitter() || records.empty()) co_return co_await AppendAll(std::move(records));
+  if (log_.IsCommitter() || records.empty()) co_return co_await AppendAll(std::move(records));
   pb::ProposeRequest request;
   for (pb::Record& record : records) *request.add_records() = std::move(record);
   UPWELL_CO_TRY(
-      co_await node_.CallCommitter<ProposeMethod>(request, node_.options.failure_timeout));
-  co_return co_await follower_.Barrier();
+      co_await CallCommitter<ProposeMethod>(caller_, log_, request, options_.failure_timeout));
+  co_return co_await barriers_.Pass();
 }
 
 Task<> Appender::Run() {
@@ -84,10 +95,10 @@ Task<> Appender::Run() {
 pb::Batch Appender::TakeBatch() {
   pb::Batch batch;
   batch.set_format(kLogFormat);
-  batch.set_previous_checksum(node_.state().last_checksum);
-  batch.set_nonce(nonce_ = node_.world.runtime.Random());
+  batch.set_previous_checksum(log_.state().last_checksum);
+  batch.set_nonce(nonce_ = runtime_.Random());
   std::set<WriteId> taken;
-  const Catalog& catalog = *node_.state().catalog;
+  const Catalog& catalog = *log_.state().catalog;
   std::size_t bytes = 0;
   std::size_t copied_entries = 0;
   for (; !queue_.empty(); queue_.pop_front()) {
@@ -101,7 +112,7 @@ pb::Batch Appender::TakeBatch() {
     if (full && !batch.records().empty()) break;
     if (entry.record.has_change()) {
       const WriteId id = IdOf(entry.record.change());
-      if (const std::optional<Outcome> decided = node_.log.Decided(id);
+      if (const std::optional<Outcome> decided = log_.machine().Decided(id);
           decided && !Sabotaged("forget-decided-ids")) {
         entry.outcome.Set(*decided);
         continue;
@@ -119,11 +130,11 @@ pb::Batch Appender::TakeBatch() {
 // An append whose reply was lost may land at any time. Repeating the same bytes under the same
 // number, until that number is filled, leaves no doubt.
 Task<> Appender::Write(std::string batch) {
-  const std::uint64_t number = node_.state().last_batch + 1;
-  while (node_.state().last_batch < number) {
-    const Result<bool> stored = co_await node_.world.log.Append(number, batch);
+  const std::uint64_t number = log_.state().last_batch + 1;
+  while (log_.state().last_batch < number) {
+    const Result<bool> stored = co_await log_store_.Append(number, batch);
     if (stored.ok() && *stored) {
-      follower_.Apply(number, Bytes::Copy(batch));
+      replica_.Apply(number, Bytes::Copy(batch));
     } else if (!stored.ok() || !(co_await follower_.DirectBarrier()).ok()) {
       co_await Sleep(kRetryDelay);
     }

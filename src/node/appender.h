@@ -4,7 +4,13 @@
 #include <deque>
 #include <optional>
 
-#include "node/follower.h"
+#include "node/barriers.h"
+#include "node/log_view.h"
+#include "node/options.h"
+#include "rpc/caller.h"
+#include "runtime/log_store.h"
+#include "runtime/runtime.h"
+#include "wire/peer_methods.h"
 
 namespace upwell {
 
@@ -12,7 +18,10 @@ namespace upwell {
 // once are harmless.
 class Appender {
  public:
-  Appender(NodeContext& node, Follower& follower);
+  Appender(const LogView& log, const NodeOptions& options, Runtime& runtime, LogStore& log_store,
+           Caller& caller, Replica& replica, Follower& follower, Barriers& barriers);
+
+  void OnRecord(const AppliedRecord& applied);
 
   Task<> Run();
 
@@ -38,8 +47,14 @@ class Appender {
   pb::Batch TakeBatch();
   Task<> Write(std::string batch);
 
-  NodeContext& node_;
+  const LogView& log_;
+  const NodeOptions& options_;
+  Runtime& runtime_;
+  LogStore& log_store_;
+  Caller& caller_;
+  Replica& replica_;
   Follower& follower_;
+  Barriers& barriers_;
   std::deque<Entry> queue_;
   Signal queued_;
   std::uint64_t nonce_ = 0;                        // Of the batch in flight.

@@ -26,24 +26,27 @@ constexpr Duration kRestPerObject = 50ms;
 
 }  // namespace
 
-Archiver::Archiver(NodeContext& node, Follower& follower, Appender& appender, TierManager& tiers,
-                   PieceStore& pieces, const DirtyChunks& dirty, Images& images)
-    : node_(node),
+Archiver::Archiver(const LogView& log, const NodeOptions& options, Runtime& runtime,
+                   Archive& archive, Appender& appender, TierManager& tiers, PieceStore& pieces,
+                   const DirtyChunks& dirty, Images& images)
+    : log_(log),
+      options_(options),
+      runtime_(runtime),
+      archive_(archive),
       appender_(appender),
       tiers_(tiers),
       pieces_(pieces),
       dirty_(dirty),
       images_(images),
-      pack_bytes_(std::min(kMaxPackBytes, tiers.memory().share_bytes(MemoryUse::kWriteBack) / 8)) {
-  follower.Observe([this](const AppliedRecord& applied) {
-    if (applied.record.has_change() || !applied.outcome.status.ok()) return;
-    if (applied.record.has_recoverable()) {
-      recoverable_roots_.clear();
-      for (const ShardId shard : node_.AllShards())
-        recoverable_roots_.push_back(node_.RootOf(shard));
-    }
-    checkpoint_or_move_.NotifyAll();
-  });
+      pack_bytes_(std::min(kMaxPackBytes, tiers.memory().share_bytes(MemoryUse::kWriteBack) / 8)) {}
+
+void Archiver::OnRecord(const AppliedRecord& applied) {
+  if (applied.record.has_change() || !applied.outcome.status.ok()) return;
+  if (applied.record.has_recoverable()) {
+    recoverable_roots_.clear();
+    for (const ShardId shard : log_.AllShards()) recoverable_roots_.push_back(log_.RootOf(shard));
+  }
+  checkpoint_or_move_.NotifyAll();
 }
 
 Task<> Archiver::Run() {
@@ -54,15 +57,16 @@ Task<> Archiver::Run() {
 
 Task<> Archiver::WriteBack() {
   for (;;) {
-    std::vector<ShardId> shards = node_.AllShards();
-    std::erase_if(
-        shards, [this](ShardId id) { return !node_.Owns(id) || !node_.log.BehindCheckpoint(id); });
+    std::vector<ShardId> shards = log_.AllShards();
+    std::erase_if(shards, [this](ShardId id) {
+      return !log_.Owns(id) || !log_.machine().BehindCheckpoint(id);
+    });
     if (shards.empty()) {
       trouble_ = {};
       co_await checkpoint_or_move_.Wait();
       continue;
     }
-    Status status = co_await CheckMarker(node_.world.archive, node_.state().found.cluster_id());
+    Status status = co_await CheckMarker(archive_, log_.state().found.cluster_id());
     if (status.ok()) {
       // Readers share the archive, so write-back hurries only when the disk is filling.
       const std::size_t width = pieces_.WantsCheckpoint() ? kShardsAtOnce : 1;
@@ -77,14 +81,14 @@ Task<> Archiver::WriteBack() {
       if (!status.ok() && trouble_.ok()) spdlog::warn("write-back failed: {}", status.message());
       trouble_ = status;
     }
-    if (!status.ok()) co_await Sleep(node_.options.failure_timeout / 2);
+    if (!status.ok()) co_await Sleep(options_.failure_timeout / 2);
   }
 }
 
 Task<Status> Archiver::ArchiveShard(ShardId shard) {
-  if (!node_.Owns(shard) || !node_.log.BehindCheckpoint(shard)) co_return Status();
-  const ShardRoot base = node_.RootOf(shard);
-  const std::vector<ReadableView> views = ViewsOf(node_.log.checkpoint());
+  if (!log_.Owns(shard) || !log_.machine().BehindCheckpoint(shard)) co_return Status();
+  const ShardRoot base = log_.RootOf(shard);
+  const std::vector<ReadableView> views = ViewsOf(log_.machine().checkpoint());
   const std::vector<Job> jobs = JobsFor(shard, views);
   std::int64_t bytes = 0;
   std::int64_t largest = 0;
@@ -155,8 +159,8 @@ Task<Result<Bytes>> Archiver::EncodeImage(const Job& job) {
   UPWELL_CO_TRY(loaded);
   if (loaded->image.version != job.version)
     co_return Error(Code::kStale, "another node archived the shard");
-  const Bytes block = co_await Compute(
-      node_.world.runtime, 8 * job.layout->chunk_bytes(), [job, cells = loaded->image.cells] {
+  const Bytes block =
+      co_await Compute(runtime_, 8 * job.layout->chunk_bytes(), [job, cells = loaded->image.cells] {
         const Layout& layout = *job.layout;
         if (AllCellsAre(cells.span(), layout.fill_value)) return Bytes();
         return EncodeBlock(cells, layout.codec, layout.cell_bytes(),
@@ -176,21 +180,21 @@ Task<Status> Archiver::LogRoot(const ShardRoot& base, Version through, std::stri
   // The upload is worth a few tries, for as long as an election takes.
   for (int tries = 0; tries < kMaxLogTries; ++tries) {
     const Status proposed = co_await appender_.Propose({record});
-    if (proposed.ok() || node_.state().shard(base.shard).revision != base.revision)
+    if (proposed.ok() || log_.state().shard(base.shard).revision != base.revision)
       co_return Status();
-    co_await Sleep(node_.options.failure_timeout / 2);
+    co_await Sleep(options_.failure_timeout / 2);
   }
   co_return Error(Code::kUnavailable, "cannot log the new root of shard {}", Raw(base.shard));
 }
 
 Task<Status> Archiver::Repair(ShardRoot root, std::function<Task<Status>(ShardUpdate&)> mend) {
   // The newest checkpoint's views are the right ones only for a root that has reached it.
-  if (node_.log.BehindCheckpoint(root.shard) ||
-      node_.RootOf(root.shard).revision != root.revision) {
+  if (log_.machine().BehindCheckpoint(root.shard) ||
+      log_.RootOf(root.shard).revision != root.revision) {
     co_return Error(Code::kStale, "the shard is being archived");
   }
-  const Version through = node_.log.checkpoint().version;
-  ShardUpdate update(tiers_.index(), root, ViewsOf(node_.log.checkpoint()), pack_bytes_);
+  const Version through = log_.machine().checkpoint().version;
+  ShardUpdate update(tiers_.index(), root, ViewsOf(log_.machine().checkpoint()), pack_bytes_);
   UPWELL_CO_TRY(co_await mend(update));
   auto pointer = co_await update.Finish();
   UPWELL_CO_TRY(pointer);
@@ -207,13 +211,13 @@ Task<> Archiver::CollectGarbage() {
     MonotonicTime rested;
   };
   std::map<ShardId, Collected> collected;
-  const Duration least_pause = kRecollectTimeouts * node_.options.failure_timeout;
+  const Duration least_pause = kRecollectTimeouts * options_.failure_timeout;
   for (;;) {
     co_await checkpoint_or_move_.Wait(Now() + least_pause);
     for (std::size_t i = 0; i < recoverable_roots_.size(); ++i) {
       const ShardId shard = recoverable_roots_[i].shard;
       const Version revision = recoverable_roots_[i].revision;
-      if (!node_.Owns(shard) || revision == Version{}) continue;
+      if (!log_.Owns(shard) || revision == Version{}) continue;
       Collected& last = collected[shard];
       if (last.revision != revision) last = {revision, Now(), Now(), last.rested};
       if (Now() < std::max(last.again, last.rested)) continue;

@@ -3,14 +3,21 @@
 
 #include "node/appender.h"
 #include "node/images.h"
+#include "node/log_view.h"
+#include "node/options.h"
+#include "runtime/archive.h"
+#include "runtime/runtime.h"
 #include "tiers/shard_update.h"
 
 namespace upwell {
 
 class Archiver {
  public:
-  Archiver(NodeContext& node, Follower& follower, Appender& appender, TierManager& tiers,
-           PieceStore& pieces, const DirtyChunks& dirty, Images& images);
+  Archiver(const LogView& log, const NodeOptions& options, Runtime& runtime, Archive& archive,
+           Appender& appender, TierManager& tiers, PieceStore& pieces, const DirtyChunks& dirty,
+           Images& images);
+
+  void OnRecord(const AppliedRecord& applied);
 
   Task<> Run();
 
@@ -35,7 +42,10 @@ class Archiver {
   Task<Status> LogRoot(const ShardRoot& base, Version through, std::string pointer);
   Task<> CollectGarbage();
 
-  NodeContext& node_;
+  const LogView& log_;
+  const NodeOptions& options_;
+  Runtime& runtime_;
+  Archive& archive_;
   Appender& appender_;
   TierManager& tiers_;
   PieceStore& pieces_;

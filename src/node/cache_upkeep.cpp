@@ -4,20 +4,20 @@
 
 namespace upwell {
 
-Task<> TidyCaches(NodeContext& node, TierManager& tiers) {
+Task<> TidyCaches(const LogView& log, const NodeOptions& options, TierManager& tiers) {
   std::map<ShardId, Version> preloaded;
-  for (Version freed{};; co_await Sleep(node.options.failure_timeout / 2)) {
-    if (std::exchange(freed, node.state().last_freed) != freed) {
-      const auto unseen = [views = ViewsOf(node.state())](const ChunkKey& chunk) {
+  for (Version freed{};; co_await Sleep(options.failure_timeout / 2)) {
+    if (std::exchange(freed, log.state().last_freed) != freed) {
+      const auto unseen = [views = ViewsOf(log.state())](const ChunkKey& chunk) {
         return std::none_of(views.rbegin(), views.rend(),
                             [&](auto& view) { return Sees(view, chunk); });
       };
       tiers.memory().DropIf(unseen);
       tiers.disk().DropIf(unseen);
     }
-    for (const ShardId shard : node.AllShards()) {
-      if (!node.Owns(shard) || preloaded[shard] == node.state().shard(shard).revision) continue;
-      const ShardRoot root = node.RootOf(shard);
+    for (const ShardId shard : log.AllShards()) {
+      if (!log.Owns(shard) || preloaded[shard] == log.state().shard(shard).revision) continue;
+      const ShardRoot root = log.RootOf(shard);
       if ((co_await tiers.index().Preload(root)).ok()) preloaded[shard] = root.revision;
     }
   }

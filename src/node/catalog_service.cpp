@@ -41,24 +41,23 @@ void EncodeMap(const LogState& state, pb::ClusterMap& map) {
 
 }  // namespace
 
-CatalogService::CatalogService(NodeContext& node, Follower& follower)
-    : node_(node), follower_(follower) {
-  follower.Observe([this](const AppliedRecord& /*applied*/) {
-    if (seen_ == node_.state().catalog) return;
-    seen_ = node_.state().catalog;
-    catalog_changed_.NotifyAll();
-  });
+CatalogService::CatalogService(const LogView& log, const NodeOptions& options, Barriers& barriers)
+    : log_(log), options_(options), barriers_(barriers) {}
+
+void CatalogService::OnRecord() {
+  if (seen_ == log_.state().catalog) return;
+  seen_ = log_.state().catalog;
+  catalog_changed_.NotifyAll();
 }
 
 Answered<MapMethod> CatalogService::Map(const pb::MapRequest& request) {
-  const LogState& state = node_.state();
+  const LogState& state = log_.state();
   Answer<pb::MapResponse> answer;
   answer.message.set_position(Raw(state.version));
   if (state.map_version > Version{request.known_version()}) {
     EncodeMap(state, *answer.message.mutable_map());
-  } else if (!follower_.ReachesLog()) {
-    co_return Error(Code::kUnavailable, "node {} cannot reach the log in etcd",
-                    node_.options.address);
+  } else if (!barriers_.ReachesLog()) {
+    co_return Error(Code::kUnavailable, "node {} cannot reach the log in etcd", options_.address);
   }
   co_return answer;
 }
@@ -66,11 +65,11 @@ Answered<MapMethod> CatalogService::Map(const pb::MapRequest& request) {
 Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& request) {
   // A lease is not enough. The client may have learned of an edit that is not yet acknowledged:
   // from a wait for a step, or from being told that a name exists.
-  UPWELL_CO_TRY(co_await follower_.Barrier());
-  const Catalog& present = *node_.state().catalog;
+  UPWELL_CO_TRY(co_await barriers_.Pass());
+  const Catalog& present = *log_.state().catalog;
   const Catalog* catalog = &present;
   Answer<pb::DescribeResponse> answer;
-  answer.message.set_position(Raw(node_.state().version));
+  answer.message.set_position(Raw(log_.state().version));
   if (!request.snapshot().empty()) {
     const auto snapshot = present.snapshots.find(request.snapshot());
     if (snapshot == present.snapshots.end()) {
@@ -107,18 +106,18 @@ Answered<AwaitStepMethod> CatalogService::AwaitStep(const pb::AwaitStepRequest& 
   const MonotonicTime deadline =
       Now() + 1ms * std::clamp<std::int64_t>(request.wait_ms(), 0, kMaxAwaitMs);
   // The client may have opened a new array through a node that is further on than this one.
-  if (!node_.state().catalog->Find(ArrayId{request.array()})) {
-    UPWELL_CO_TRY(co_await follower_.Barrier());
+  if (!log_.state().catalog->Find(ArrayId{request.array()})) {
+    UPWELL_CO_TRY(co_await barriers_.Pass());
   }
   Answer<pb::AwaitStepResponse> answer;
   for (;;) {
     // Also ends the wait on a node that is cut off, so that the client asks another.
-    UPWELL_CO_TRY(co_await follower_.FreshenCatalog());
-    const auto array = node_.state().catalog->Find(ArrayId{request.array()});
+    UPWELL_CO_TRY(co_await barriers_.FreshenCatalog());
+    const auto array = log_.state().catalog->Find(ArrayId{request.array()});
     if (!array) co_return NoSuchArray(ArrayId{request.array()});
     answer.message.set_published(array->published.Covers(request.step(), request.step() + 1));
     if (answer.message.published() || Now() >= deadline) co_return answer;
-    co_await catalog_changed_.Wait(std::min(deadline, Now() + node_.options.failure_timeout));
+    co_await catalog_changed_.Wait(std::min(deadline, Now() + options_.failure_timeout));
   }
 }
 

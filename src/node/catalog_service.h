@@ -1,22 +1,28 @@
 // Answers clients' questions about the log's state: the map, the catalog and published steps.
 #pragma once
 
-#include "node/follower.h"
+#include "node/barriers.h"
+#include "node/log_view.h"
+#include "node/options.h"
+#include "rpc/reply.h"
 #include "wire/methods.h"
 
 namespace upwell {
 
 class CatalogService {
  public:
-  CatalogService(NodeContext& node, Follower& follower);
+  CatalogService(const LogView& log, const NodeOptions& options, Barriers& barriers);
+
+  void OnRecord();
 
   Answered<MapMethod> Map(const pb::MapRequest& request);
   Answered<DescribeMethod> Describe(const pb::DescribeRequest& request);
   Answered<AwaitStepMethod> AwaitStep(const pb::AwaitStepRequest& request);
 
  private:
-  NodeContext& node_;
-  Follower& follower_;
+  const LogView& log_;
+  const NodeOptions& options_;
+  Barriers& barriers_;
   std::shared_ptr<const Catalog> seen_;
   Signal catalog_changed_;
 };

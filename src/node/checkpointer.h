@@ -5,12 +5,19 @@
 #include <optional>
 
 #include "node/appender.h"
+#include "node/log_view.h"
+#include "node/options.h"
+#include "runtime/archive.h"
+#include "runtime/log_store.h"
 
 namespace upwell {
 
 class Checkpointer {
  public:
-  Checkpointer(NodeContext& node, Follower& follower, Appender& appender);
+  Checkpointer(const LogView& log, const NodeOptions& options, Archive& archive,
+               LogStore& log_store, Appender& appender);
+
+  void OnRecord(const AppliedRecord& applied);
 
   // Idle while another node is the committer.
   Task<> Run();
@@ -33,7 +40,10 @@ class Checkpointer {
   Task<Status> StoreRecoveryPoint();
   Task<> Trim();
 
-  NodeContext& node_;
+  const LogView& log_;
+  const NodeOptions& options_;
+  Archive& archive_;
+  LogStore& log_store_;
   Appender& appender_;
   Version wanted_{};
   Version last_change_{};

@@ -1,44 +1,42 @@
-// Answers the requests that only the committer can: commits, snapshot renewals and admin work.
+// Answers clients' commits, on the committer.
 #pragma once
 
 #include "node/checkpointer.h"
-#include "node/steward.h"
+#include "node/log_view.h"
+#include "node/options.h"
+#include "node/pacer.h"
+#include "node/relay.h"
+#include "rpc/reply.h"
+#include "runtime/runtime.h"
 #include "wire/methods.h"
 
 namespace upwell {
 
 class CommitService {
  public:
-  CommitService(NodeContext& node, Follower& follower, Appender& appender, Steward& steward,
-                Checkpointer& checkpointer)
-      : node_(node),
-        follower_(follower),
+  CommitService(const LogView& log, const NodeOptions& options, Runtime& runtime, Pacer& pacer,
+                Relay& relay, Appender& appender, Checkpointer& checkpointer)
+      : log_(log),
+        options_(options),
+        runtime_(runtime),
+        pacer_(pacer),
+        relay_(relay),
         appender_(appender),
-        steward_(steward),
         checkpointer_(checkpointer) {}
-
-  // Releases the snapshots that their clients have stopped renewing.
-  Task<> Run();
 
   Answered<CommitMethod> Commit(const pb::Change& change);
   Answered<ReaderCommitMethod> ReaderCommit(const pb::Change& change);
-  Answered<RenewMethod> Renew(const pb::RenewRequest& request);
-  Answered<AdminMethod> Admin(const pb::AdminRequest& request);
 
  private:
   Task<Result<pb::CommitResponse>> Decide(const pb::Change& change);
-  Task<Status> StartAdmin(const pb::AdminRequest& request);
-  Task<Result<pb::AdminResponse>> AdvanceAdmin(const pb::AdminRequest& request, Version ticket);
-  Task<Result<pb::AdminResponse>> AdvanceDrain(NodeId node);
-  Task<Status> LogDrain(NodeId node, bool done);
 
-  NodeContext& node_;
-  Follower& follower_;
+  const LogView& log_;
+  const NodeOptions& options_;
+  Runtime& runtime_;
+  Pacer& pacer_;
+  Relay& relay_;
   Appender& appender_;
-  Steward& steward_;
   Checkpointer& checkpointer_;
-  std::map<std::string, MonotonicTime> renewed_;
-  std::map<NodeId, Version> emptied_at_;  // When a draining node was first seen with no shard.
 };
 
 }  // namespace upwell

@@ -50,18 +50,18 @@ void DirtyChunks::Add(const CommittedWrite& committed, std::optional<ShardId> on
       shard->second.table[chunk].push_back(piece);
       shard->second.bytes += bytes;
       pieces_.Require(piece.KeyIn(chunk), {id, write->version, bytes});
-      if (node_.Owns(id)) on_written_(chunk, piece);
+      if (log_.Owns(id)) on_written_(chunk, piece);
     }
   }
 }
 
 void DirtyChunks::FollowSeat(ShardId shard) {
-  const bool seated = node_.SeatIn(shard) != nullptr;
+  const bool seated = log_.SeatIn(shard) != nullptr;
   if (seated == shards_.contains(shard)) return;
   if (seated) {
     shards_[shard] = {};
-    const Version through = node_.state().shard(shard).archived_through;
-    node_.log.unarchived().ForEach([&](const CommittedWrite& write) {
+    const Version through = log_.state().shard(shard).archived_through;
+    log_.machine().unarchived().ForEach([&](const CommittedWrite& write) {
       if (write.version > through && std::ranges::binary_search(write.shards, shard))
         Add(write, shard);
     });
@@ -70,7 +70,7 @@ void DirtyChunks::FollowSeat(ShardId shard) {
   shards_.erase(shard);
   pieces_.ForgetNeeds(shard);
   memory_.DropIf([&](const ChunkKey& chunk) {
-    const auto array = node_.state().catalog->Find(chunk.array);
+    const auto array = log_.state().catalog->Find(chunk.array);
     return !array || array->layout->ShardOf(chunk) == shard;
   });
 }
@@ -102,7 +102,7 @@ std::span<const DirtyPiece> DirtyChunks::Between(ShardId shard, const ChunkKey& 
 
 std::int64_t DirtyChunks::BacklogBytes() const {
   std::int64_t bytes = 0;
-  for (const auto& [id, shard] : shards_) bytes += node_.Owns(id) ? shard.bytes : 0;
+  for (const auto& [id, shard] : shards_) bytes += log_.Owns(id) ? shard.bytes : 0;
   return bytes;
 }
 

@@ -5,6 +5,7 @@
 
 #include <span>
 
+#include "node/log_view.h"
 #include "node/piece_store.h"
 
 namespace upwell {
@@ -32,8 +33,8 @@ class DirtyChunks {
   using OnWritten = std::function<void(const ChunkKey&, const DirtyPiece&)>;
 
   // `on_written` hears of each new piece in a shard that this node owns.
-  DirtyChunks(NodeContext& node, PieceStore& pieces, MemoryCache& memory, OnWritten on_written)
-      : node_(node), pieces_(pieces), memory_(memory), on_written_(std::move(on_written)) {}
+  DirtyChunks(const LogView& log, PieceStore& pieces, MemoryCache& memory, OnWritten on_written)
+      : log_(log), pieces_(pieces), memory_(memory), on_written_(std::move(on_written)) {}
 
   void OnRecord(const AppliedRecord& applied);
 
@@ -57,7 +58,7 @@ class DirtyChunks {
   void FollowSeat(ShardId shard);
   void Clean(Shard& shard, Version through);
 
-  NodeContext& node_;
+  const LogView& log_;
   PieceStore& pieces_;
   MemoryCache& memory_;
   OnWritten on_written_;

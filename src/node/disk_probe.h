@@ -3,20 +3,20 @@
 
 #include <optional>
 
-#include "node/context.h"
+#include "base/scheduler.h"
 #include "node/identity.h"
 
 namespace upwell {
 
 class DiskProbe {
  public:
-  Task<> Run(NodeContext& node) {
+  Task<> Run(Disk& disk, Duration period) {
     std::shared_ptr<File> file;
-    for (;; co_await Sleep(node.options.failure_timeout / 4)) {
+    for (;; co_await Sleep(period)) {
       began_ = Now();
       if (file) {
         (void)co_await file->Read(0, Bytes::kDirectIoAlignment);
-      } else if (auto opened = co_await node.world.disk.Open(kIdentityFile); opened.ok()) {
+      } else if (auto opened = co_await disk.Open(kIdentityFile); opened.ok()) {
         file = *std::move(opened);
       }
       began_.reset();

@@ -3,7 +3,12 @@
 
 #include <functional>
 
+#include "base/counters.h"
 #include "node/appender.h"
+#include "node/log_view.h"
+#include "node/options.h"
+#include "rpc/caller.h"
+#include "wire/peer_methods.h"
 
 namespace upwell {
 
@@ -12,7 +17,10 @@ class Election {
  public:
   using Report = std::function<pb::HeartbeatRequest()>;
 
-  Election(NodeContext& node, Follower& follower, Appender& appender, Report report);
+  Election(const LogView& log, const NodeOptions& options, Caller& caller, Counters& counters,
+           Appender& appender, Report report);
+
+  void OnRecord(const AppliedRecord& applied);
 
   Task<> Run();
 
@@ -26,7 +34,10 @@ class Election {
   Task<bool> HasMajority();
   Duration Turn() const;
 
-  NodeContext& node_;
+  const LogView& log_;
+  const NodeOptions& options_;
+  Caller& caller_;
+  Counters& counters_;
   Appender& appender_;
   Report report_;
   MemberId committer_{};

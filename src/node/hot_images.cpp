@@ -27,7 +27,7 @@ Task<Result<HotImages::Checked>> HotImages::Check(Images::LayoutPtr layout, Chun
   }
   if (const auto copy = copies_.find(chunk);
       Sabotaged("stale-helper") && copy != copies_.end() && copy->second.image) {
-    co_return Checked{*copy->second.image, node_.state().version};
+    co_return Checked{*copy->second.image, log_.state().version};
   }
   if (tiles_.size() >= kMaxTiles) tiles_.clear();
   std::uint32_t& step_read = tiles_[TileOf(chunk)].step_read;
@@ -82,8 +82,8 @@ Task<Result<HotImages::Checked>> HotImages::Ask(const Layout& layout, const Chun
   auto& [response, cells] = fetched->reply;
   if (response.images_size() != 1 ||
       (!cells.empty() && std::ssize(cells) != layout.chunk_bytes()) ||
-      !co_await node_.WaitApplied(Version{response.last_freed()},
-                                  Now() + node_.options.failure_timeout)) {
+      !co_await log_.WaitApplied(Version{response.last_freed()},
+                                 Now() + options_.failure_timeout)) {
     co_return Error(Code::kStale, "this node is behind the chunk's owner");
   }
   auto tier = static_cast<Tier>(std::min<std::uint32_t>(response.tier(), Raw(Tier::kArchive)));
@@ -134,7 +134,7 @@ void HotImages::OnCommit(const CommittedWrite& write) {
 }
 
 Task<> HotImages::Run() {
-  const Duration idle = kIdleTimeouts * node_.options.failure_timeout;
+  const Duration idle = kIdleTimeouts * options_.failure_timeout;
   for (;;) {
     co_await Sleep(idle);
     std::erase_if(copies_, [idle](const auto& entry) {

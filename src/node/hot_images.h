@@ -2,6 +2,10 @@
 #pragma once
 
 #include "node/hot_sources.h"
+#include "node/log_view.h"
+#include "node/options.h"
+#include "rpc/caller.h"
+#include "runtime/runtime.h"
 
 namespace upwell {
 
@@ -22,8 +26,12 @@ class HotImages {
     std::string_view hint = {};
   };
 
-  HotImages(NodeContext& node, MemoryCache& memory, ImageService& local)
-      : node_(node), memory_(memory), sources_(node, local) {}
+  HotImages(const LogView& log, const NodeOptions& options, Runtime& runtime, Caller& caller,
+            MemoryCache& memory, ImageService& local)
+      : log_(log),
+        options_(options),
+        memory_(memory),
+        sources_(log, options, runtime, caller, local) {}
 
   // As fresh as a read that begins now, and at or after `not_before`. On return, this node has
   // applied every drop that may have touched the image.
@@ -60,7 +68,8 @@ class HotImages {
                             const Round& round);
   std::optional<Semaphore::Permit> MakeRoom(std::int64_t bytes);
 
-  NodeContext& node_;
+  const LogView& log_;
+  const NodeOptions& options_;
   MemoryCache& memory_;
   HotSources sources_;
   std::map<ChunkKey, Copy> copies_;

@@ -17,7 +17,7 @@ Task<Result<HotSources::Fetched>> HotSources::Fetch(const Layout& layout, const 
                                                     const pb::FetchImagesRequest& request) {
   const ShardId shard = layout.ShardOf(chunk);
   if (request.images(0).held() || !WasJustWritten(shard, chunk)) {
-    co_return co_await Ask(node_.state().shard(shard).Owner(), request);
+    co_return co_await Ask(log_.state().shard(shard).Owner(), request);
   }
   const std::int64_t bytes = layout.chunk_bytes();
   const MemberId source = co_await AwaitRoom(shard, bytes);
@@ -43,7 +43,7 @@ void HotSources::OnCommit(const CommittedWrite& write) {
 bool HotSources::WasJustWritten(ShardId shard, const ChunkKey& chunk) const {
   const auto last = last_written_.find(chunk.array);
   return last != last_written_.end() && last->second.step - chunk.step <= 1 &&
-         last->second.version > node_.state().shard(shard).archived_through;
+         last->second.version > log_.state().shard(shard).archived_through;
 }
 
 Task<MemberId> HotSources::AwaitRoom(ShardId shard, std::int64_t bytes) {
@@ -56,7 +56,7 @@ Task<MemberId> HotSources::AwaitRoom(ShardId shard, std::int64_t bytes) {
 // The owner comes first, since it has merged the step in memory. An image that is larger than the
 // window takes longer to send than to merge, so then any idle member will do.
 std::optional<MemberId> HotSources::MemberWithRoom(ShardId shard, std::int64_t bytes) const {
-  const ShardEntry& entry = node_.state().shard(shard);
+  const ShardEntry& entry = log_.state().shard(shard);
   if (entry.Owner() == MemberId{}) return MemberId{};
   std::vector<MemberId> idle;
   for (const Seat& seat : entry.write_set) {
@@ -67,7 +67,7 @@ std::optional<MemberId> HotSources::MemberWithRoom(ShardId shard, std::int64_t b
     if (coming_bytes == 0) idle.push_back(seat.member);
   }
   if (idle.empty()) return std::nullopt;
-  return idle[node_.world.runtime.Random() % idle.size()];
+  return idle[runtime_.Random() % idle.size()];
 }
 
 // Giving up on a member that is only busy would waste the work that it has queued, and would send
@@ -75,21 +75,21 @@ std::optional<MemberId> HotSources::MemberWithRoom(ShardId shard, std::int64_t b
 Task<Result<HotSources::Fetched>> HotSources::Ask(MemberId source,
                                                   const pb::FetchImagesRequest& request) {
   if (source == MemberId{}) co_return Error(Code::kStale, "no node serves the chunk");
-  if (source == node_.self) {
+  if (source == log_.self()) {
     auto answer = co_await local_.FetchImages(request);
     UPWELL_CO_TRY(answer);
     co_return Fetched{
         {std::move(answer->message), answer->cells.empty() ? Bytes() : answer->cells.front()},
         true};
   }
-  const Duration timeout = node_.options.failure_timeout;
+  const Duration timeout = options_.failure_timeout;
   const MonotonicTime deadline = Now() + kLongestWaitTimeouts * timeout;
-  const std::string& address = node_.AddressOf(source);
+  const std::string& address = log_.AddressOf(source);
   std::optional<Result<Reply<pb::FetchImagesResponse>>> reply;
   Scope call;
   call.Spawn(Into(request.images(0).held()
-                      ? node_.caller.Call<CheckImagesMethod>(address, request, deadline)
-                      : node_.caller.Call<FetchImagesMethod>(address, request, deadline),
+                      ? caller_.Call<CheckImagesMethod>(address, request, deadline)
+                      : caller_.Call<FetchImagesMethod>(address, request, deadline),
                   reply));
   while (!co_await call.Join(Now() + timeout / 4)) {
     const bool alive = co_await probes_.Run(source, [&] { return IsAlive(source); });
@@ -100,9 +100,9 @@ Task<Result<HotSources::Fetched>> HotSources::Ask(MemberId source,
 }
 
 Task<bool> HotSources::IsAlive(MemberId source) {
-  if (!node_.state().InGoodStanding(source)) co_return false;
-  const MonotonicTime deadline = Now() + node_.options.failure_timeout / 2;
-  co_return (co_await node_.caller.Call<PollMethod>(node_.AddressOf(source), {}, deadline)).ok();
+  if (!log_.state().InGoodStanding(source)) co_return false;
+  const MonotonicTime deadline = Now() + options_.failure_timeout / 2;
+  co_return (co_await caller_.Call<PollMethod>(log_.AddressOf(source), {}, deadline)).ok();
 }
 
 }  // namespace upwell

@@ -5,6 +5,11 @@
 
 #include "base/single_flight.h"
 #include "node/image_service.h"
+#include "node/log_view.h"
+#include "node/options.h"
+#include "rpc/caller.h"
+#include "runtime/runtime.h"
+#include "wire/peer_methods.h"
 
 namespace upwell {
 
@@ -18,7 +23,9 @@ class HotSources {
     bool local = false;
   };
 
-  HotSources(NodeContext& node, ImageService& local) : node_(node), local_(local) {}
+  HotSources(const LogView& log, const NodeOptions& options, Runtime& runtime, Caller& caller,
+             ImageService& local)
+      : log_(log), options_(options), runtime_(runtime), caller_(caller), local_(local) {}
 
   // `request` names `chunk` alone. It waits for a member that is busy, but not for a silent one.
   Task<Result<Fetched>> Fetch(const Layout& layout, const ChunkKey& chunk,
@@ -38,7 +45,10 @@ class HotSources {
   Task<Result<Fetched>> Ask(MemberId source, const pb::FetchImagesRequest& request);
   Task<bool> IsAlive(MemberId source);
 
-  NodeContext& node_;
+  const LogView& log_;
+  const NodeOptions& options_;
+  Runtime& runtime_;
+  Caller& caller_;
   ImageService& local_;
   absl::flat_hash_map<ArrayId, Written> last_written_;
   std::map<MemberId, std::int64_t> coming_bytes_;  // No entry is zero.

@@ -8,12 +8,12 @@ namespace upwell {
 
 // Every write that could have committed was staged here first.
 bool ImageService::IsSettled(const ChunkKey& chunk) const {
-  return (!pieces_.HasIntentOn(chunk) || Sabotaged("ignore-intents")) && follower_.HasLease();
+  return (!pieces_.HasIntentOn(chunk) || Sabotaged("ignore-intents")) && barriers_.HasLease();
 }
 
 Status ImageService::CheckServing(const Layout& layout, const ChunkKey& chunk) const {
   const ShardId shard = layout.ShardOf(chunk);
-  if (node_.Serves(shard)) return {};
+  if (log_.Serves(shard)) return {};
   return Error(Code::kStale, "this node does not serve shard {}", Raw(shard));
 }
 
@@ -43,7 +43,7 @@ Task<> ImageService::LearnSoon(Images::LayoutPtr layout, std::vector<ChunkKey> c
 }
 
 Answered<HintMethod> ImageService::Hint(const pb::HintRequest& request) {
-  if (const auto array = node_.state().catalog->Find(ArrayId{request.array()})) {
+  if (const auto array = log_.state().catalog->Find(ArrayId{request.array()})) {
     Learn(array->layout, {}, ReaderId{request.reader()}, request.hint());
   }
   co_return Answer<pb::Empty>{};
@@ -57,11 +57,11 @@ Answered<FetchImagesMethod> ImageService::FetchImages(const pb::FetchImagesReque
   }
   const Version not_before{request.not_before()};
   if (!std::ranges::all_of(chunks, std::bind_front(&ImageService::IsSettled, this)) ||
-      node_.state().version < not_before) {
-    UPWELL_CO_TRY(co_await follower_.Barrier());
+      log_.state().version < not_before) {
+    UPWELL_CO_TRY(co_await barriers_.Pass());
   }
-  const auto array = node_.state().catalog->Find(chunks.front().array);
-  const Moment moment{node_.state().version};
+  const auto array = log_.state().catalog->Find(chunks.front().array);
+  const Moment moment{log_.state().version};
   if (!array || moment.at < not_before ||
       std::ranges::count(chunks, array->id(), &ChunkKey::array) != std::ssize(chunks)) {
     co_return Error(Code::kStale, "this node does not have that array");
@@ -101,7 +101,7 @@ Answered<FetchImagesMethod> ImageService::FetchImages(const pb::FetchImagesReque
     co_return Status();
   }));
   answer.message.set_at(Raw(moment.at));
-  answer.message.set_last_freed(Raw(node_.state().last_freed));
+  answer.message.set_last_freed(Raw(log_.state().last_freed));
   answer.keep = std::make_shared<Semaphore::Permit>(std::move(permit));
   std::erase_if(answer.cells, std::mem_fn(&Bytes::empty));
   if (request.reader() != 0)

@@ -2,8 +2,11 @@
 #pragma once
 
 #include "node/images.h"
+#include "node/log_view.h"
+#include "rpc/reply.h"
 #include "tiers/prefetcher.h"
 #include "wire/methods.h"
+#include "wire/peer_methods.h"
 
 namespace upwell {
 
@@ -12,10 +15,10 @@ class ImageService {
   // How many chunks one request loads side by side.
   static constexpr std::size_t kLoadsAtOnce = 128;
 
-  ImageService(NodeContext& node, Follower& follower, TierManager& tiers, PieceStore& pieces,
+  ImageService(const LogView& log, Barriers& barriers, TierManager& tiers, PieceStore& pieces,
                Images& images, Prefetcher& prefetcher)
-      : node_(node),
-        follower_(follower),
+      : log_(log),
+        barriers_(barriers),
         tiers_(tiers),
         pieces_(pieces),
         images_(images),
@@ -40,8 +43,8 @@ class ImageService {
   Task<> LearnSoon(Images::LayoutPtr layout, std::vector<ChunkKey> chunks, ReaderId reader,
                    std::string hint);
 
-  NodeContext& node_;
-  Follower& follower_;
+  const LogView& log_;
+  Barriers& barriers_;
   TierManager& tiers_;
   PieceStore& pieces_;
   Images& images_;

@@ -13,15 +13,17 @@ constexpr int kTimeoutsBetweenLossChecks = 5;
 
 }  // namespace
 
-Images::Images(NodeContext& node, Follower& follower, TierManager& tiers, PieceStore& pieces,
+Images::Images(const LogView& log, const NodeOptions& options, Runtime& runtime, Archive& archive,
+               Counters& counters, Barriers& barriers, TierManager& tiers, PieceStore& pieces,
                PeerPieces& peers, DirtyChunks& dirty)
-    : node_(node),
-      follower_(follower),
+    : log_(log),
+      options_(options),
+      barriers_(barriers),
       tiers_(tiers),
       dirty_(dirty),
-      assembler_(node.world.runtime, tiers, pieces, peers, node.counters),
-      salvager_(node, tiers, pieces, assembler_),
-      prefetch_bytes_(node.counters["prefetch_bytes"]) {}
+      assembler_(runtime, tiers, pieces, peers, counters),
+      salvager_(log, options, runtime, archive, counters, tiers, pieces, assembler_),
+      prefetch_bytes_(counters["prefetch_bytes"]) {}
 
 const Image* Images::Peek(const Layout& layout, const ChunkKey& chunk, Version at) const {
   const Image* image = tiers_.memory().Find(chunk);
@@ -33,15 +35,15 @@ const Image* Images::Peek(const Layout& layout, const ChunkKey& chunk, Version a
 void Images::Keep(const Layout& layout, const ChunkKey& chunk, Image image, Version at,
                   bool prefetched) {
   const ShardId shard = layout.ShardOf(chunk);
-  if (node_.SeatIn(shard) == nullptr) return;
-  if (node_.state().shard(shard).archived_through > at && !Sabotaged("cache-overtaken-image"))
+  if (log_.SeatIn(shard) == nullptr) return;
+  if (log_.state().shard(shard).archived_through > at && !Sabotaged("cache-overtaken-image"))
     return;
   if (prefetched) prefetch_bytes_ += std::ssize(image.cells);
   tiers_.memory().Keep(chunk, std::move(image), prefetched);
 }
 
 Result<Recipe> Images::Choose(const LayoutPtr& layout, const ChunkKey& chunk, Moment moment) const {
-  return Recipe::Choose(node_, dirty_, tiers_.memory(), layout, chunk, moment);
+  return Recipe::Choose(log_, dirty_, tiers_.memory(), layout, chunk, moment);
 }
 
 Task<Result<Images::Loaded>> Images::Load(LayoutPtr layout, ChunkKey chunk, Moment moment,
@@ -49,11 +51,11 @@ Task<Result<Images::Loaded>> Images::Load(LayoutPtr layout, ChunkKey chunk, Mome
   if (const Image* image = Peek(*layout, chunk, moment.at)) co_return Loaded{*image};
   const ShardId shard = layout->ShardOf(chunk);
   // Without a seat this node does not know the pieces, and so cannot tell which load to share.
-  if (!use || node_.SeatIn(shard) == nullptr) co_return co_await Build(layout, chunk, moment, use);
+  if (!use || log_.SeatIn(shard) == nullptr) co_return co_await Build(layout, chunk, moment, use);
   // No commit touches the chunk between this version and the moment.
   const auto pieces = dirty_.Between(shard, chunk, Version{}, moment.at);
   const Version same_since = pieces.empty()
-                                 ? std::min(moment.at, node_.state().shard(shard).archived_through)
+                                 ? std::min(moment.at, log_.state().shard(shard).archived_through)
                                  : pieces.back().version();
   co_return co_await builds_.Run({chunk, same_since},
                                  [&] { return Build(layout, chunk, moment, use); });
@@ -65,7 +67,7 @@ Task<Result<Images::Loaded>> Images::Build(LayoutPtr layout, ChunkKey chunk, Mom
   if (use) permit = co_await tiers_.memory().Reserve(*use, 2 * layout->chunk_bytes());
   const ShardId shard = layout->ShardOf(chunk);
   for (int tries = 0; tries < kMaxBuildTries; ++tries) {
-    const Version revision = node_.state().shard(shard).revision;
+    const Version revision = log_.state().shard(shard).revision;
     const auto recipe = Choose(layout, chunk, moment);
     UPWELL_CO_TRY(recipe);
     auto built = co_await assembler_.Build(*recipe);
@@ -85,8 +87,8 @@ Task<Result<Images::Loaded>> Images::Build(LayoutPtr layout, ChunkKey chunk, Mom
 }
 
 Task<bool> Images::RootMovedOn(ShardId shard, Version revision) {
-  const bool current = (co_await follower_.Barrier()).ok();
-  co_return !current || node_.state().shard(shard).revision != revision;
+  const bool current = (co_await barriers_.Pass()).ok();
+  co_return !current || log_.state().shard(shard).revision != revision;
 }
 
 Task<Result<Assembler::Built>> Images::BuildAroundLoss(const Recipe& recipe) {
@@ -98,8 +100,8 @@ Task<Result<Assembler::Built>> Images::BuildAroundLoss(const Recipe& recipe) {
         recipe.at()};
   }
   const Status loss = salvager_.Explain(recipe, salvage->remnant);
-  if (node_.losses.size() < kMaxReportedLosses &&
-      node_.losses.insert_or_assign(recipe.chunk(), loss).second) {
+  if (losses_.size() < kMaxReportedLosses &&
+      losses_.insert_or_assign(recipe.chunk(), loss).second) {
     reports_.Spawn(ReportUntilMended(recipe.layout(), recipe.chunk()));
   }
   co_return loss;
@@ -107,12 +109,12 @@ Task<Result<Assembler::Built>> Images::BuildAroundLoss(const Recipe& recipe) {
 
 Task<> Images::ReportUntilMended(LayoutPtr layout, ChunkKey chunk) {
   for (Code code = Code::kDataLoss; code != Code::kOk && code != Code::kStale;) {
-    co_await Sleep(kTimeoutsBetweenLossChecks * node_.options.failure_timeout);
-    const auto array = node_.state().catalog->Find(chunk.array);
+    co_await Sleep(kTimeoutsBetweenLossChecks * options_.failure_timeout);
+    const auto array = log_.state().catalog->Find(chunk.array);
     if (!array || !array->HasCellsIn(chunk)) break;
-    code = (co_await Load(layout, chunk, {node_.state().version}, MemoryUse::kPrefetch)).code();
+    code = (co_await Load(layout, chunk, {log_.state().version}, MemoryUse::kPrefetch)).code();
   }
-  node_.losses.erase(chunk);
+  losses_.erase(chunk);
 }
 
 Task<Result<Bytes>> Images::EncodeRemnant(LayoutPtr layout, ChunkKey chunk, Version version) {
@@ -139,7 +141,7 @@ Task<Result<Version>> Images::VersionOf(LayoutPtr layout, ChunkKey chunk, Moment
 }
 
 Task<bool> Images::IsNear(LayoutPtr layout, ChunkKey chunk) {
-  const auto recipe = Choose(layout, chunk, {node_.state().version});
+  const auto recipe = Choose(layout, chunk, {log_.state().version});
   if (!recipe.ok() || recipe->base_root() == nullptr) co_return recipe.ok();
   const auto base = co_await assembler_.FindBase(*recipe);
   co_return base.ok() &&
@@ -149,11 +151,11 @@ Task<bool> Images::IsNear(LayoutPtr layout, ChunkKey chunk) {
 Task<std::optional<Tier>> Images::Prefetch(upwell::Prefetch prefetch) {
   const auto& [layout, chunk, to] = prefetch;
   if (to == Tier::kMemory) {
-    const auto loaded = co_await Load(layout, chunk, {node_.state().version}, MemoryUse::kPrefetch);
+    const auto loaded = co_await Load(layout, chunk, {log_.state().version}, MemoryUse::kPrefetch);
     co_return loaded.ok() && loaded->from != Tier::kMemory ? std::optional(loaded->from)
                                                            : std::nullopt;
   }
-  const auto images = co_await tiers_.index().Find(node_.RootOf(layout->ShardOf(chunk)), chunk);
+  const auto images = co_await tiers_.index().Find(log_.RootOf(layout->ShardOf(chunk)), chunk);
   if (!images.ok() || images->empty()) co_return std::nullopt;
   const auto copied = co_await tiers_.CopyToDisk(chunk, images->back());
   co_return copied.ok() && *copied ? std::optional(Tier::kArchive) : std::nullopt;

@@ -4,8 +4,13 @@
 #include <map>
 #include <optional>
 
-#include "node/follower.h"
+#include "base/counters.h"
+#include "node/barriers.h"
+#include "node/log_view.h"
+#include "node/options.h"
 #include "node/salvager.h"
+#include "runtime/archive.h"
+#include "runtime/runtime.h"
 
 namespace upwell {
 
@@ -16,7 +21,8 @@ class Images {
   using Loaded = TierManager::Loaded;
   using LayoutPtr = std::shared_ptr<const Layout>;
 
-  Images(NodeContext& node, Follower& follower, TierManager& tiers, PieceStore& pieces,
+  Images(const LogView& log, const NodeOptions& options, Runtime& runtime, Archive& archive,
+         Counters& counters, Barriers& barriers, TierManager& tiers, PieceStore& pieces,
          PeerPieces& peers, DirtyChunks& dirty);
 
   // The image, if it is in memory. Valid until the next suspension.
@@ -43,6 +49,9 @@ class Images {
   // `Salvager::Encode`.
   Task<Result<Bytes>> EncodeRemnant(LayoutPtr layout, ChunkKey chunk, Version version);
 
+  // A few of the chunks that it could not build.
+  const std::map<ChunkKey, Status>& losses() const { return losses_; }
+
  private:
   Result<Recipe> Choose(const LayoutPtr& layout, const ChunkKey& chunk, Moment moment) const;
   Task<Result<Loaded>> Build(LayoutPtr layout, ChunkKey chunk, Moment moment,
@@ -51,8 +60,9 @@ class Images {
   Task<bool> RootMovedOn(ShardId shard, Version revision);
   Task<> ReportUntilMended(LayoutPtr layout, ChunkKey chunk);
 
-  NodeContext& node_;
-  Follower& follower_;
+  const LogView& log_;
+  const NodeOptions& options_;
+  Barriers& barriers_;
   TierManager& tiers_;
   DirtyChunks& dirty_;
   Assembler assembler_;
@@ -60,6 +70,7 @@ class Images {
   SingleFlight<std::pair<ChunkKey, Version>, Result<Loaded>> builds_;
   std::int64_t& prefetch_bytes_;
   Scope reports_;
+  std::map<ChunkKey, Status> losses_;
 };
 
 }  // namespace upwell

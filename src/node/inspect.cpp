@@ -16,7 +16,7 @@ constexpr Duration kWarmSlice = 500ms;
 }  // namespace
 
 Answered<SurveyMethod> Inspector::Survey(const pb::SurveyRequest& request) {
-  const auto array = node_.state().catalog->Find(ArrayId{request.array()});
+  const auto array = log_.state().catalog->Find(ArrayId{request.array()});
   if (!array) co_return NoSuchArray(ArrayId{request.array()});
   if (request.bin_width() < 1 || request.bins() < 0 || request.bins() > kMaxSurveyBins) {
     co_return Error(Code::kInvalidArgument, "a survey has at most {} bins", kMaxSurveyBins);
@@ -29,7 +29,7 @@ Answered<SurveyMethod> Inspector::Survey(const pb::SurveyRequest& request) {
   const auto count = [&](const ChunkKey& chunk, Numbers& bins) {
     const std::int64_t bin = chunk.step / request.bin_width();
     if (chunk.array == array->id() && bin < bins.size() &&
-        node_.Owns(array->layout->ShardOf(chunk))) {
+        log_.Owns(array->layout->ShardOf(chunk))) {
       ++bins[static_cast<int>(bin)];
     }
   };
@@ -47,7 +47,7 @@ Answered<SurveyMethod> Inspector::Survey(const pb::SurveyRequest& request) {
 }
 
 Answered<WarmMethod> Inspector::Warm(const pb::WarmRequest& request) {
-  const auto array = node_.state().catalog->Find(ArrayId{request.array()});
+  const auto array = log_.state().catalog->Find(ArrayId{request.array()});
   if (!array) co_return NoSuchArray(ArrayId{request.array()});
   const auto box = DecodeBox(request.box());
   UPWELL_CO_TRY(box);
@@ -61,7 +61,7 @@ Answered<WarmMethod> Inspector::Warm(const pb::WarmRequest& request) {
     for (std::int64_t seen = 1; next < cuts.size() && Now() < until; ++seen) {
       const ChunkKey chunk = cuts.ChunkAt(next++);
       if (seen % (kKeysAtOnce / kLoadsAtOnce) == 0) co_await Yield();
-      if (!node_.Owns(array->layout->ShardOf(chunk))) continue;
+      if (!log_.Owns(array->layout->ShardOf(chunk))) continue;
       if (!request.only_count() && array->HasCellsIn(chunk)) {
         UPWELL_CO_TRY(co_await Load(*array, chunk, tier));
       }
@@ -89,7 +89,7 @@ Task<bool> Inspector::IsWarm(const ArrayEntry& array, ChunkKey chunk, Tier tier)
 }
 
 Task<Status> Inspector::Load(const ArrayEntry& array, ChunkKey chunk, Tier tier) {
-  const Moment now = {node_.state().version};
+  const Moment now = {log_.state().version};
   Status status;
   if (tier == Tier::kMemory) {
     status = (co_await images_.Load(array.layout, chunk, now, MemoryUse::kPrefetch)).status();

@@ -3,14 +3,16 @@
 
 #include "node/images.h"
 #include "node/inspect_methods.h"
+#include "node/log_view.h"
+#include "rpc/reply.h"
 #include "wire/methods.h"
 
 namespace upwell {
 
 class Inspector {
  public:
-  Inspector(NodeContext& node, TierManager& tiers, Images& images)
-      : node_(node), tiers_(tiers), images_(images) {}
+  Inspector(const LogView& log, TierManager& tiers, Images& images)
+      : log_(log), tiers_(tiers), images_(images) {}
 
   Answered<SurveyMethod> Survey(const pb::SurveyRequest& request);
   Answered<WarmMethod> Warm(const pb::WarmRequest& request);
@@ -20,7 +22,7 @@ class Inspector {
   Task<bool> IsWarm(const ArrayEntry& array, ChunkKey chunk, Tier tier);
   Task<Status> Load(const ArrayEntry& array, ChunkKey chunk, Tier tier);
 
-  NodeContext& node_;
+  const LogView& log_;
   TierManager& tiers_;
   Images& images_;
 };

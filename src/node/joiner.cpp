@@ -12,26 +12,27 @@ constexpr std::size_t kShardsAtOnce = 4;
 
 }  // namespace
 
-Joiner::Joiner(NodeContext& node, Follower& follower, Appender& appender, MemoryCache& memory,
-               PieceStore& pieces, PeerPieces& peers, Warmer& warmer)
-    : node_(node),
+Joiner::Joiner(const LogView& log, const NodeOptions& options, Appender& appender,
+               MemoryCache& memory, PieceStore& pieces, PeerPieces& peers, Warmer& warmer)
+    : log_(log),
+      options_(options),
       appender_(appender),
       memory_(memory),
       pieces_(pieces),
       peers_(peers),
-      warmer_(warmer) {
-  follower.Observe([this](const AppliedRecord& applied) {
-    if (applied.record.has_move() && MemberId{applied.record.move().member()} == node_.self) {
-      seats_changed_.NotifyAll();
-    }
-  });
+      warmer_(warmer) {}
+
+void Joiner::OnRecord(const AppliedRecord& applied) {
+  if (applied.record.has_move() && MemberId{applied.record.move().member()} == log_.self()) {
+    seats_changed_.NotifyAll();
+  }
 }
 
 std::vector<pb::Record> Joiner::MovesFrom(pb::Role from, pb::Role to) const {
   std::vector<pb::Record> records;
-  if (!node_.InGoodStanding()) return records;
-  for (const ShardId shard : node_.AllShards()) {
-    const Seat* seat = node_.SeatIn(shard);
+  if (!log_.InGoodStanding()) return records;
+  for (const ShardId shard : log_.AllShards()) {
+    const Seat* seat = log_.SeatIn(shard);
     if (seat != nullptr && seat->role == from)
       *records.emplace_back().mutable_move() = MoveOf(shard, *seat, to);
   }
@@ -45,7 +46,7 @@ Task<> Joiner::ConfirmLeaving() {
     if (left.empty()) {
       co_await seats_changed_.Wait();
     } else if (!(co_await appender_.Propose(std::move(left))).ok()) {
-      co_await Sleep(node_.options.failure_timeout / 8);
+      co_await Sleep(options_.failure_timeout / 8);
     }
   }
 }
@@ -77,9 +78,9 @@ Task<> Joiner::Run() {
 
     if (!serving.empty() && (co_await appender_.Propose(std::move(serving))).ok()) continue;
     if (!complete.empty() || !incomplete.empty()) {
-      co_await Sleep(node_.options.failure_timeout / 4);
+      co_await Sleep(options_.failure_timeout / 4);
     } else if (MovesFrom(pb::ROLE_JOINING, pb::ROLE_SERVING).empty()) {
-      co_await seats_changed_.Wait(Now() + node_.options.failure_timeout);
+      co_await seats_changed_.Wait(Now() + options_.failure_timeout);
     }
   }
 }
@@ -107,7 +108,7 @@ Task<bool> Joiner::Complete(ShardId shard, std::vector<PeerPieces::Wanted> wante
     }
     if (!found.empty() && !(co_await pieces_.Store(std::move(found), {})).ok()) {
       // Only write-back makes room, and only an owner writes back. It can read from its peers.
-      co_return node_.state().shard(shard).Owner() == MemberId{};
+      co_return log_.state().shard(shard).Owner() == MemberId{};
     }
     if (!fetched.ok() && !members_lack) co_return false;
   }

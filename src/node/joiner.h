@@ -4,6 +4,8 @@
 #include <set>
 
 #include "node/appender.h"
+#include "node/log_view.h"
+#include "node/options.h"
 #include "node/warmer.h"
 
 namespace upwell {
@@ -11,8 +13,10 @@ namespace upwell {
 // The same loop repairs a serving member whose pieces were damaged.
 class Joiner {
  public:
-  Joiner(NodeContext& node, Follower& follower, Appender& appender, MemoryCache& memory,
+  Joiner(const LogView& log, const NodeOptions& options, Appender& appender, MemoryCache& memory,
          PieceStore& pieces, PeerPieces& peers, Warmer& warmer);
+
+  void OnRecord(const AppliedRecord& applied);
 
   Task<> Run();
 
@@ -22,7 +26,8 @@ class Joiner {
   Task<bool> Complete(ShardId shard, std::vector<PeerPieces::Wanted> wanted);
   std::vector<pb::Record> MovesFrom(pb::Role from, pb::Role to) const;
 
-  NodeContext& node_;
+  const LogView& log_;
+  const NodeOptions& options_;
   Appender& appender_;
   MemoryCache& memory_;
   PieceStore& pieces_;

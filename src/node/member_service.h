@@ -2,16 +2,19 @@
 #pragma once
 
 #include "node/checkpointer.h"
+#include "node/log_view.h"
 #include "node/steward.h"
+#include "rpc/reply.h"
+#include "wire/peer_methods.h"
 
 namespace upwell {
 
 class MemberService {
  public:
-  MemberService(NodeContext& node, const Follower& follower, Appender& appender,
+  MemberService(const LogView& log, const Barriers& barriers, Appender& appender,
                 const Election& election, Steward& steward, Checkpointer& checkpointer)
-      : node_(node),
-        follower_(follower),
+      : log_(log),
+        barriers_(barriers),
         appender_(appender),
         election_(election),
         steward_(steward),
@@ -22,8 +25,8 @@ class MemberService {
   Answered<ProposeMethod> Propose(const pb::ProposeRequest& request);
 
  private:
-  NodeContext& node_;
-  const Follower& follower_;
+  const LogView& log_;
+  const Barriers& barriers_;
   Appender& appender_;
   const Election& election_;
   Steward& steward_;

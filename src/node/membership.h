@@ -2,13 +2,23 @@
 #pragma once
 
 #include "node/appender.h"
+#include "node/exit.h"
+#include "node/log_view.h"
+#include "node/options.h"
+#include "runtime/archive.h"
+#include "runtime/disk.h"
+#include "runtime/log_store.h"
+#include "runtime/runtime.h"
 
 namespace upwell {
 
 class Membership {
  public:
-  // Must be the follower's first observer, since it sets `NodeContext::self`.
-  Membership(NodeContext& node, Follower& follower, Appender& appender);
+  Membership(const LogView& log, const NodeOptions& options, Runtime& runtime, Disk& disk,
+             Archive& archive, LogStore& log_store, ExitSignal& exit, Replica& replica,
+             Follower& follower, Barriers& barriers, Appender& appender);
+
+  void OnRecord(const AppliedRecord& applied);
 
   // Reads the log, or founds the cluster if there is none, and checks that the directory and the
   // archive are this cluster's. Waits out faults that may pass.
@@ -29,8 +39,16 @@ class Membership {
   // Through the committer, or straight to the log if that fails.
   Task<> Log(std::vector<pb::Record> records);
 
-  NodeContext& node_;
+  const LogView& log_;
+  const NodeOptions& options_;
+  Runtime& runtime_;
+  Disk& disk_;
+  Archive& archive_;
+  LogStore& log_store_;
+  ExitSignal& exit_;
+  Replica& replica_;
   Follower& follower_;
+  Barriers& barriers_;
   Appender& appender_;
   bool snapshot_loaded_ = false;
   bool empty_disk_ = false;

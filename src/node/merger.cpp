@@ -46,9 +46,9 @@ Task<> Merger::Work() {
 }
 
 Task<> Merger::Merge(ChunkKey chunk, Fresh fresh) {
-  const Version at = node_.state().version;
+  const Version at = log_.state().version;
   if (co_await images_.IsNear(fresh.layout, chunk)) {
-    (void)co_await images_.Load(fresh.layout, chunk, {node_.state().version}, MemoryUse::kLoads);
+    (void)co_await images_.Load(fresh.layout, chunk, {log_.state().version}, MemoryUse::kLoads);
   }
   for (const DirtyPiece& piece :
        dirty_.Between(fresh.layout->ShardOf(chunk), chunk, fresh.after, at)) {

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "node/images.h"
+#include "node/log_view.h"
 
 namespace upwell {
 
@@ -13,8 +14,8 @@ namespace upwell {
 // never fetches a base from the archive for that.
 class Merger {
  public:
-  Merger(NodeContext& node, Images& images, PieceStore& pieces, const DirtyChunks& dirty)
-      : node_(node), images_(images), pieces_(pieces), dirty_(dirty) {}
+  Merger(const LogView& log, Images& images, PieceStore& pieces, const DirtyChunks& dirty)
+      : log_(log), images_(images), pieces_(pieces), dirty_(dirty) {}
 
   void OnWritten(const ChunkKey& chunk, const DirtyPiece& piece);
   Task<> Run();
@@ -29,7 +30,7 @@ class Merger {
   Task<> Work();
   Task<> Merge(ChunkKey chunk, Fresh fresh);
 
-  NodeContext& node_;
+  const LogView& log_;
   Images& images_;
   PieceStore& pieces_;
   const DirtyChunks& dirty_;

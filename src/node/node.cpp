@@ -3,6 +3,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/admin_service.h"
 #include "node/cache_upkeep.h"
 #include "node/catalog_service.h"
 #include "node/commit_service.h"
@@ -14,6 +15,7 @@
 #include "node/merger.h"
 #include "node/read_service.h"
 #include "node/scrubber.h"
+#include "node/snapshot_expiry.h"
 #include "node/stage_service.h"
 #include "node/status_service.h"
 #include "rpc/server.h"
@@ -25,12 +27,7 @@ namespace {
 class Node {
  public:
   Node(NodeWorld world, const NodeOptions& options, Counters& counters)
-      : node_{world, options, counters, Caller(world.runtime, options.peer_token)} {
-    follower_.Observe([this](const AppliedRecord& applied) {
-      pieces_.OnRecord(applied);
-      dirty_.OnRecord(applied);
-      if (applied.write) hot_images_.OnCommit(*applied.write);
-    });
+      : world_(world), options_(options), counters_(counters) {
     AddHandlers();
   }
 
@@ -38,19 +35,36 @@ class Node {
     tasks_.Spawn(appender_.Run());
     tasks_.Spawn(Live(stop));
     tasks_.Spawn(StopIfStillOpening(stop));
-    co_await node_.exit.Wait();
-    co_return node_.exit.value();
+    co_await exit_.Wait();
+    co_return exit_.value();
   }
 
  private:
+  // The order in which parts see a record. Membership comes first, since it learns who this node
+  // is. Pieces come before dirty chunks, which list them.
+  void OnRecord(const AppliedRecord& applied) {
+    membership_.OnRecord(applied);
+    appender_.OnRecord(applied);
+    election_.OnRecord(applied);
+    steward_.OnRecord(applied);
+    checkpointer_.OnRecord(applied);
+    catalog_.OnRecord();
+    joiner_.OnRecord(applied);
+    archiver_.OnRecord(applied);
+    pieces_.OnRecord(applied);
+    dirty_.OnRecord(applied);
+    if (applied.write) hot_images_.OnCommit(*applied.write);
+  }
+
   Task<> Live(Future<bool> stop) {
-    if (const Status opened = co_await Open(); !opened.ok()) co_return node_.exit.Set(opened);
+    if (const Status opened = co_await Open(); !opened.ok()) co_return exit_.Set(opened);
     open_ = true;
+    tasks_.Spawn(barriers_.Run());
     tasks_.Spawn(follower_.Run());
     tasks_.Spawn(election_.Run());
     tasks_.Spawn(steward_.Run());
     tasks_.Spawn(checkpointer_.Run());
-    tasks_.Spawn(commits_.Run());
+    tasks_.Spawn(snapshot_expiry_.Run());
     tasks_.Spawn(pieces_.Run());
     tasks_.Spawn(prefetcher_.Run());
     tasks_.Spawn(merger_.Run());
@@ -58,22 +72,22 @@ class Node {
     tasks_.Spawn(joiner_.Run());
     tasks_.Spawn(archiver_.Run());
     tasks_.Spawn(scrubber_.Run());
-    tasks_.Spawn(disk_probe_.Run(node_));
-    if (node_.options.process_memory.resident_bytes) tasks_.Spawn(tiers_.memory().WatchProcess());
-    tasks_.Spawn(TidyCaches(node_, tiers_));
-    node_.exit.Set(co_await membership_.Run(stop));
+    tasks_.Spawn(disk_probe_.Run(world_.disk, options_.failure_timeout / 4));
+    if (options_.process_memory.resident_bytes) tasks_.Spawn(tiers_.memory().WatchProcess());
+    tasks_.Spawn(TidyCaches(log_, options_, tiers_));
+    exit_.Set(co_await membership_.Run(stop));
   }
 
   Task<Status> Open() {
     UPWELL_CO_TRY(co_await membership_.Open());
     UPWELL_CO_TRY(co_await pieces_.Recover());
     co_await tiers_.disk().Recover();
-    co_return server_.Listen(node_.options.listen);
+    co_return server_.Listen(options_.listen);
   }
 
   Task<> StopIfStillOpening(Future<bool> stop) {
     co_await stop.Wait();
-    if (!open_) node_.exit.Set(NodeExit::kStopped);
+    if (!open_) exit_.Set(NodeExit::kStopped);
   }
 
   template <typename M, typename Service>
@@ -93,9 +107,9 @@ class Node {
     Route<CheckImagesMethod>(image_service_, &ImageService::FetchImages);
     Route<CommitMethod>(commits_, &CommitService::Commit);
     Route<ReaderCommitMethod>(commits_, &CommitService::ReaderCommit);
-    Route<RenewMethod>(commits_, &CommitService::Renew);
-    Route<AdminMethod>(commits_, &CommitService::Admin);
-    Route<FollowMethod>(follower_, &Follower::Relay);
+    Route<RenewMethod>(snapshot_expiry_, &SnapshotExpiry::Renew);
+    Route<AdminMethod>(admin_, &AdminService::Admin);
+    Route<FollowMethod>(relay_, &Relay::Follow);
     Route<FetchPiecesMethod>(peers_, &PeerPieces::Serve);
     Route<HotChunksMethod>(warmer_, &Warmer::HotChunks);
     Route<SurveyMethod>(inspector_, &Inspector::Survey);
@@ -112,13 +126,13 @@ class Node {
   }
 
   Task<Semaphore::Permit> AdmitCells(std::int64_t bytes) {
-    co_await node_.pacer.Turn();
+    co_await pacer_.Turn();
     co_return co_await tiers_.memory().Reserve(MemoryUse::kInbound, bytes);
   }
 
   pb::HeartbeatRequest Vitals() const {
     pb::HeartbeatRequest vitals;
-    vitals.set_member(Raw(node_.self));
+    vitals.set_member(Raw(log_.self()));
     vitals.set_stopping(membership_.stopping());
     vitals.set_disk_failed(!pieces_.journal().health().ok());
     vitals.set_disk_lag_ns(std::max(pieces_.journal().lag(), disk_probe_.lag()).count());
@@ -127,8 +141,8 @@ class Node {
   }
 
   bool OwnsChunk(const Layout& layout, const ChunkKey& chunk) const {
-    if (!node_.Owns(layout.ShardOf(chunk))) return false;
-    const auto array = node_.state().catalog->Find(chunk.array);
+    if (!log_.Owns(layout.ShardOf(chunk))) return false;
+    const auto array = log_.state().catalog->Find(chunk.array);
     return array && array->HasCellsIn(chunk);
   }
 
@@ -137,48 +151,69 @@ class Node {
     tiers_.policy().OnWritten(piece.array().layout, chunk, Now());
   }
 
-  NodeContext node_;
-  Follower follower_{node_};
-  Appender appender_{node_, follower_};
-  Membership membership_{node_, follower_, appender_};
-  Election election_{node_, follower_, appender_, [this] { return Vitals(); }};
-  Steward steward_{node_, follower_, appender_, election_};
-  Checkpointer checkpointer_{node_, follower_, appender_};
-  CommitService commits_{node_, follower_, appender_, steward_, checkpointer_};
-  MemberService members_{node_, follower_, appender_, election_, steward_, checkpointer_};
-  CatalogService catalog_{node_, follower_};
+  NodeWorld world_;
+  const NodeOptions& options_;
+  Counters& counters_;
+  Caller caller_{world_.runtime, options_.peer_token};
+  Pacer pacer_;
+  ExitSignal exit_;
 
-  TierManager tiers_{node_.world.runtime,
-                     node_.world.disk,
-                     node_.world.archive,
-                     node_.options.process_memory,
-                     {.memory_bytes = node_.options.memory_bytes,
-                      .disk_bytes = node_.options.disk_bytes / 8 * 7,
-                      .prefetch = node_.options.prefetch,
-                      .seed = node_.world.runtime.Random(),
+  Replica replica_{exit_,
+                   {.on_record = std::bind_front(&Node::OnRecord, this),
+                    .on_batch = [this](const Bytes& batch) { relay_.OnBatch(batch); }}};
+  const LogView& log_ = replica_.view();
+  Follower follower_{log_, options_, world_.log, caller_, exit_, replica_};
+  Barriers barriers_{log_, options_, counters_, follower_};
+  Relay relay_{log_, options_, barriers_};
+  Appender appender_{log_,    options_, world_.runtime, world_.log,
+                     caller_, replica_, follower_,      barriers_};
+  Membership membership_{log_,  options_, world_.runtime, world_.disk, world_.archive, world_.log,
+                         exit_, replica_, follower_,      barriers_,   appender_};
+  Election election_{log_, options_, caller_, counters_, appender_, [this] { return Vitals(); }};
+  Steward steward_{log_, options_, counters_, appender_, election_};
+  Checkpointer checkpointer_{log_, options_, world_.archive, world_.log, appender_};
+  CommitService commits_{log_, options_, world_.runtime, pacer_, relay_, appender_, checkpointer_};
+  AdminService admin_{log_, barriers_, appender_, steward_, checkpointer_};
+  SnapshotExpiry snapshot_expiry_{log_, options_, world_.runtime, appender_};
+  MemberService members_{log_, barriers_, appender_, election_, steward_, checkpointer_};
+  CatalogService catalog_{log_, options_, barriers_};
+
+  TierManager tiers_{world_.runtime,
+                     world_.disk,
+                     world_.archive,
+                     options_.process_memory,
+                     {.memory_bytes = options_.memory_bytes,
+                      .disk_bytes = options_.disk_bytes / 8 * 7,
+                      .prefetch = options_.prefetch,
+                      .seed = world_.runtime.Random(),
                       .owns = std::bind_front(&Node::OwnsChunk, this)},
-                     node_.counters};
-  PieceStore pieces_{node_, tiers_};
-  StageService stages_{node_, follower_, pieces_};
-  PeerPieces peers_{node_, pieces_, tiers_.memory()};
-  DirtyChunks dirty_{node_, pieces_, tiers_.memory(), std::bind_front(&Node::OnWritten, this)};
-  Images images_{node_, follower_, tiers_, pieces_, peers_, dirty_};
+                     counters_};
+  PieceStore pieces_{log_, options_, world_.runtime, world_.disk, pacer_, counters_, tiers_};
+  StageService stages_{log_, options_, counters_, barriers_, pieces_};
+  PeerPieces peers_{log_, options_, caller_, pieces_, tiers_.memory()};
+  DirtyChunks dirty_{log_, pieces_, tiers_.memory(), std::bind_front(&Node::OnWritten, this)};
+  Images images_{log_,      options_, world_.runtime, world_.archive, counters_,
+                 barriers_, tiers_,   pieces_,        peers_,         dirty_};
   Prefetcher prefetcher_{tiers_.policy(), std::bind_front(&Images::Prefetch, &images_)};
-  Merger merger_{node_, images_, pieces_, dirty_};
-  ImageService image_service_{node_, follower_, tiers_, pieces_, images_, prefetcher_};
-  HotImages hot_images_{node_, tiers_.memory(), image_service_};
-  ReadService reads_{node_, follower_, tiers_.memory(), images_, image_service_, hot_images_};
-  Warmer warmer_{node_, tiers_.memory(), images_};
-  Joiner joiner_{node_, follower_, appender_, tiers_.memory(), pieces_, peers_, warmer_};
-  Archiver archiver_{node_, follower_, appender_, tiers_, pieces_, dirty_, images_};
-  Inspector inspector_{node_, tiers_, images_};
-  Scrubber scrubber_{node_, tiers_, pieces_, archiver_};
-  StatusService status_{node_, follower_, tiers_, pieces_, dirty_, archiver_, scrubber_};
+  Merger merger_{log_, images_, pieces_, dirty_};
+  ImageService image_service_{log_, barriers_, tiers_, pieces_, images_, prefetcher_};
+  HotImages hot_images_{log_, options_, world_.runtime, caller_, tiers_.memory(), image_service_};
+  ReadService reads_{log_,    options_,       counters_,  barriers_, tiers_.memory(),
+                     images_, image_service_, hot_images_};
+  Warmer warmer_{log_, options_, caller_, counters_, tiers_.memory(), images_};
+  Joiner joiner_{log_, options_, appender_, tiers_.memory(), pieces_, peers_, warmer_};
+  Archiver archiver_{log_,   options_, world_.runtime, world_.archive, appender_,
+                     tiers_, pieces_,  dirty_,         images_};
+  Inspector inspector_{log_, tiers_, images_};
+  Scrubber scrubber_{log_,      options_, world_.runtime, world_.archive,
+                     counters_, tiers_,   pieces_,        archiver_};
+  StatusService status_{log_,    options_, counters_, barriers_, tiers_,
+                        pieces_, dirty_,   images_,   archiver_, scrubber_};
 
   Server server_{
-      node_.world.runtime,
-      {.tokens = node_.options.tokens, .admit_cells = std::bind_front(&Node::AdmitCells, this)},
-      node_.counters};
+      world_.runtime,
+      {.tokens = options_.tokens, .admit_cells = std::bind_front(&Node::AdmitCells, this)},
+      counters_};
   bool open_ = false;
   DiskProbe disk_probe_;
   Scope tasks_;

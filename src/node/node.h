@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "base/signal.h"
+#include "node/exit.h"
 #include "node/options.h"
 #include "runtime/archive.h"
 #include "runtime/disk.h"
@@ -19,8 +19,6 @@ struct NodeWorld {
   Archive& archive;
   LogStore& log;
 };
-
-enum class NodeExit : std::uint8_t { kStopped, kDrained };
 
 // Serves until the node is drained, or until `stop` is set and its shards are handed over. Waits
 // out faults in the log and the archive. Fails if it cannot listen, or if the directory or the

@@ -18,11 +18,11 @@ Task<Status> PeerPieces::Fetch(ShardId shard, std::span<Wanted> wanted, bool* me
     NodeId node{};
     auto operator<=>(const Source&) const = default;
   };
-  const LogState& state = node_.state();
+  const LogState& state = log_.state();
   std::vector<Source> sources;
   bool all_answered = true;
   for (const auto& [id, entry] : state.nodes) {
-    if (entry.member == node_.self || entry.drained) continue;
+    if (entry.member == log_.self() || entry.drained) continue;
     const Seat* seat = state.shard(shard).SeatOf(entry.member);
     if (state.InGoodStanding(entry.member)) {
       sources.push_back({seat != nullptr && seat->role == pb::ROLE_SERVING ? 0 : 1, id});
@@ -65,8 +65,8 @@ Task<Status> PeerPieces::FetchFrom(std::string address, std::span<Wanted> wanted
     Encode(piece.key.chunk, name->mutable_chunk());
     asked.push_back(&piece);
   }
-  const auto reply = co_await node_.caller.Call<FetchPiecesMethod>(
-      std::move(address), request, Now() + kFetchTimeouts * node_.options.failure_timeout);
+  const auto reply = co_await caller_.Call<FetchPiecesMethod>(
+      std::move(address), request, Now() + kFetchTimeouts * options_.failure_timeout);
   UPWELL_CO_TRY(reply);
   std::size_t offset = 0;
   for (int i = 0; i < std::min(reply->message.sizes_size(), request.pieces_size()); ++i) {

@@ -1,7 +1,12 @@
 // Passes pieces between nodes. A piece is immutable, so any node that has one may supply it.
 #pragma once
 
+#include "node/log_view.h"
+#include "node/options.h"
 #include "node/piece_store.h"
+#include "rpc/caller.h"
+#include "rpc/reply.h"
+#include "wire/peer_methods.h"
 
 namespace upwell {
 
@@ -15,8 +20,9 @@ class PeerPieces {
     bool lacking() const { return cells.empty(); }
   };
 
-  PeerPieces(NodeContext& node, PieceStore& pieces, MemoryCache& memory)
-      : node_(node), pieces_(pieces), memory_(memory) {}
+  PeerPieces(const LogView& log, const NodeOptions& options, Caller& caller, PieceStore& pieces,
+             MemoryCache& memory)
+      : log_(log), options_(options), caller_(caller), pieces_(pieces), memory_(memory) {}
 
   // Fills in the cells that are empty, asking the shard's other members first. Fails with kDataLoss
   // if every node says that it lacks one, and with kUnavailable if some could not be asked.
@@ -28,7 +34,9 @@ class PeerPieces {
  private:
   Task<Status> FetchFrom(std::string address, std::span<Wanted> wanted);
 
-  NodeContext& node_;
+  const LogView& log_;
+  const NodeOptions& options_;
+  Caller& caller_;
   PieceStore& pieces_;
   MemoryCache& memory_;
 };

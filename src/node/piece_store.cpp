@@ -21,14 +21,18 @@ constexpr Duration kRoomPoll = 5ms;
 
 }  // namespace
 
-PieceStore::PieceStore(NodeContext& node, TierManager& tiers)
-    : node_(node),
+PieceStore::PieceStore(const LogView& log, const NodeOptions& options, Runtime& runtime, Disk& disk,
+                       Pacer& pacer, Counters& counters, TierManager& tiers)
+    : log_(log),
+      options_(options),
+      pacer_(pacer),
+      counters_(counters),
       tiers_(tiers),
-      capacity_bytes_(node.options.disk_bytes / 4 * 3),
+      capacity_bytes_(options.disk_bytes / 4 * 3),
       max_committed_pieces_(
-          std::max(kMinCommittedPieces, node.options.memory_bytes / 8 / kBookkeepingBytes)),
-      journal_(node.world.runtime, node.world.disk, capacity_bytes_, node.counters),
-      share_(node.options.disk_bytes, journal_, tiers.disk()) {}
+          std::max(kMinCommittedPieces, options.memory_bytes / 8 / kBookkeepingBytes)),
+      journal_(runtime, disk, capacity_bytes_, counters),
+      share_(options.disk_bytes, journal_, tiers.disk()) {}
 
 Task<Status> PieceStore::Recover() {
   const auto found = co_await journal_.Recover();
@@ -37,9 +41,11 @@ Task<Status> PieceStore::Recover() {
     const auto held = AddIntent(piece.key, piece.slot, piece.staged_at);
     held->second.staged_at = std::max(held->second.staged_at, piece.staged_at);
   }
-  node_.log.unarchived().ForEach([this](const CommittedWrite& write) { Settle(write.id, &write); });
+  log_.machine().unarchived().ForEach(
+      [this](const CommittedWrite& write) { Settle(write.id, &write); });
   for (auto piece = held_.begin(); piece != held_.end();) {
-    const bool over = piece->second.committed == Version{} && node_.log.Decided(piece->first.write);
+    const bool over =
+        piece->second.committed == Version{} && log_.machine().Decided(piece->first.write);
     piece = over ? Release(piece) : std::next(piece);
   }
   ReleaseExpiredIntents();
@@ -84,7 +90,7 @@ void PieceStore::Settle(WriteId id, const CommittedWrite* write) {
     }
     const ShardId shard = write->parts[key.part].array->layout->ShardOf(key.chunk);
     if (!std::ranges::binary_search(write->shards, shard) ||
-        node_.state().shard(shard).archived_through >= write->version) {
+        log_.state().shard(shard).archived_through >= write->version) {
       piece = Release(piece);
       continue;
     }
@@ -94,7 +100,7 @@ void PieceStore::Settle(WriteId id, const CommittedWrite* write) {
 
 void PieceStore::ReleaseExpiredIntents() {
   if (intents_.empty()) return;
-  ReleaseIf([horizon = node_.state().horizon](const Held& held) {
+  ReleaseIf([horizon = log_.state().horizon](const Held& held) {
     return held.committed == Version{} && held.staged_at < horizon;
   });
 }
@@ -104,7 +110,7 @@ Task<Result<Version>> PieceStore::Store(
   std::int64_t bytes = 0;
   for (const Piece& piece : pieces) bytes += std::ssize(piece.cells) + kFramingBytes;
   UPWELL_CO_TRY(co_await AwaitRoom(pieces.front().key.write, bytes));
-  Version least = node_.state().version;
+  Version least = log_.state().version;
   for (Piece& piece : pieces) {
     const auto needed = missing_.find(piece.key);
     piece.staged_at = needed == missing_.end() ? least : needed->second.version;
@@ -113,10 +119,10 @@ Task<Result<Version>> PieceStore::Store(
   const auto slots = co_await journal_.Append(pieces);
   if (!slots.ok()) {
     if (was_well) spdlog::warn("cannot write to the disk: {}", slots.status().message());
-    co_return Error(Code::kUnavailable, "the disk of node {} has failed: {}", node_.options.address,
+    co_return Error(Code::kUnavailable, "the disk of node {} has failed: {}", options_.address,
                     slots.status().message());
   }
-  co_await node_.pacer.Turn();
+  co_await pacer_.Turn();
   const bool abandoned = std::ranges::count(abandoned_, pieces.front().key.write) > 0;
   for (std::size_t i = 0; i < pieces.size(); ++i) {
     const Piece& piece = pieces[i];
@@ -125,7 +131,7 @@ Task<Result<Version>> PieceStore::Store(
     if (held->second.committed != Version{}) continue;
     if (const auto needed = missing_.extract(piece.key)) {
       MarkCommitted(held, needed.mapped().shard, needed.mapped().version);
-    } else if (abandoned || node_.log.Decided(piece.key.write)) {
+    } else if (abandoned || log_.machine().Decided(piece.key.write)) {
       Release(held);  // A late repeat: the log did not count on this copy.
     } else if (keep_in_memory && keep_in_memory(piece.key.chunk)) {
       // A copy, since the slice would pin its whole message.
@@ -155,15 +161,15 @@ Task<Status> PieceStore::AwaitRoom(WriteId id, std::int64_t bytes) {
 Status PieceStore::NoRoom() const {
   if (intent_bytes_ > committed_bytes_) {
     return Error(Code::kNoSpace, "the disk of node {} is full of writes that have yet to commit",
-                 node_.options.address);
+                 options_.address);
   }
   return Error(Code::kUnavailable,
                "the archive is behind: the disk of node {} is full of writes that wait for it",
-               node_.options.address);
+               options_.address);
 }
 
 void PieceStore::Abandon(WriteId id) {
-  if (node_.log.Decided(id)) return;
+  if (log_.machine().Decided(id)) return;
   Settle(id, nullptr);
   abandoned_.push_back(id);
   if (abandoned_.size() > kMaxAbandoned) abandoned_.pop_front();
@@ -173,7 +179,7 @@ Task<> PieceStore::Run() {
   for (;;) {
     co_await share_.Adjust();
     tiers_.memory().SetBookkeeping(std::ssize(held_) * kBookkeepingBytes);
-    co_await Sleep(node_.options.failure_timeout / 2);
+    co_await Sleep(options_.failure_timeout / 2);
   }
 }
 
@@ -189,10 +195,10 @@ Task<Result<Bytes>> PieceStore::Read(PieceKey key) {
       piece->second.committed != Version{} && piece->second.slot.segment == slot.segment &&
       piece->second.slot.offset == slot.offset) {
     spdlog::warn("a piece of chunk {} is damaged on disk", ToString(key.chunk));
-    ++node_.counters["damaged_blocks"];
+    ++counters_["damaged_blocks"];
     const Need need{piece->second.shard, piece->second.committed, slot.size_bytes};
     Release(piece);
-    if (node_.SeatIn(need.shard) != nullptr) missing_[key] = need;
+    if (log_.SeatIn(need.shard) != nullptr) missing_[key] = need;
   }
   co_return cells;
 }
@@ -235,7 +241,7 @@ bool PieceStore::WantsCheckpoint() const {
 }
 
 Status PieceStore::Backpressure() const {
-  return last_full_ && Now() - *last_full_ < node_.options.failure_timeout ? NoRoom() : Status();
+  return last_full_ && Now() - *last_full_ < options_.failure_timeout ? NoRoom() : Status();
 }
 
 // Keeps the piece that is there, if there is one.
@@ -266,7 +272,7 @@ void PieceStore::MarkCommitted(HeldMap::iterator piece, ShardId shard, Version v
   EndIntent(piece);
   held.committed = version;
   held.shard = shard;
-  if (!node_.Owns(shard)) held.in_memory.reset();
+  if (!log_.Owns(shard)) held.in_memory.reset();
   ++committed_in_shard_[shard];
   ++committed_pieces_;
   committed_bytes_ += held.slot.size_bytes;

@@ -7,8 +7,13 @@
 #include <deque>
 #include <optional>
 
-#include "node/context.h"
+#include "base/counters.h"
 #include "node/disk_share.h"
+#include "node/log_view.h"
+#include "node/options.h"
+#include "node/pacer.h"
+#include "runtime/disk.h"
+#include "runtime/runtime.h"
 #include "tiers/journal.h"
 #include "tiers/tier_manager.h"
 
@@ -25,7 +30,8 @@ class PieceStore {
     std::int64_t size_bytes = 0;
   };
 
-  PieceStore(NodeContext& node, TierManager& tiers);
+  PieceStore(const LogView& log, const NodeOptions& options, Runtime& runtime, Disk& disk,
+             Pacer& pacer, Counters& counters, TierManager& tiers);
 
   // Call once, with the log applied as far as a barrier.
   Task<Status> Recover();
@@ -86,7 +92,10 @@ class PieceStore {
   void ReleaseIf(const std::function<bool(const Held&)>& unneeded);
   void ReleaseExpiredIntents();
 
-  NodeContext& node_;
+  const LogView& log_;
+  const NodeOptions& options_;
+  Pacer& pacer_;
+  Counters& counters_;
   TierManager& tiers_;
   std::int64_t capacity_bytes_;
   std::int64_t max_committed_pieces_;

@@ -14,22 +14,23 @@ constexpr std::size_t kMaxCrowdedCuts = 64;
 
 }  // namespace
 
-ReadService::ReadService(NodeContext& node, Follower& follower, MemoryCache& memory, Images& images,
+ReadService::ReadService(const LogView& log, const NodeOptions& options, Counters& counters,
+                         Barriers& barriers, MemoryCache& memory, Images& images,
                          ImageService& service, HotImages& hot)
-    : node_(node),
-      follower_(follower),
+    : log_(log),
+      options_(options),
+      barriers_(barriers),
       memory_(memory),
       images_(images),
       service_(service),
       hot_(hot),
-      crowds_(node.options.least_crowd),
-      requests_(node.counters["read_requests"]),
-      reads_(node.counters["reads"]),
-      reads_by_tier_{&node.counters["reads_ready"], &node.counters["reads_disk"],
-                     &node.counters["reads_archive"]},
-      barrier_reads_(node.counters["barrier_reads"]),
-      helped_reads_(node.counters["helped_reads"]),
-      wait_ns_(node.counters["read_wait_ns"]) {}
+      crowds_(options.least_crowd),
+      requests_(counters["read_requests"]),
+      reads_(counters["reads"]),
+      reads_by_tier_{&counters["reads_ready"], &counters["reads_disk"], &counters["reads_archive"]},
+      barrier_reads_(counters["barrier_reads"]),
+      helped_reads_(counters["helped_reads"]),
+      wait_ns_(counters["read_wait_ns"]) {}
 
 Answered<ReadMethod> ReadService::Read(const pb::ReadRequest& request) {
   ++requests_;
@@ -37,7 +38,7 @@ Answered<ReadMethod> ReadService::Read(const pb::ReadRequest& request) {
   const auto plan = co_await PlanFreshly(request, helping);
   UPWELL_CO_TRY(plan);
   ReadAnswer answer;
-  answer.message.set_map_version(Raw(node_.state().map_version));
+  answer.message.set_map_version(Raw(log_.state().map_version));
   AdviseSpread(request, *plan, answer.message);
   if (answer.message.redirect()) co_return answer;
   UPWELL_CO_TRY(co_await (helping ? Help(request, *plan, answer) : Serve(request, *plan, answer)));
@@ -47,17 +48,17 @@ Answered<ReadMethod> ReadService::Read(const pb::ReadRequest& request) {
 // A refusal also takes a barrier, since this node may only be behind.
 Task<Result<ReadPlan>> ReadService::PlanFreshly(const pb::ReadRequest& request, bool& helping) {
   for (bool passed_barrier = Sabotaged("skip-barrier");; passed_barrier = true) {
-    auto plan = PlanRead(node_.state(), request);
+    auto plan = PlanRead(log_.state(), request);
     Status status = plan.status();
     bool settled = plan.ok();
     if (plan.ok()) {
       const auto& cuts = plan->selected.cuts;
       const auto owned = [&](const Cut& cut) {
-        return node_.Owns(plan->layout->ShardOf(cut.chunk));
+        return log_.Owns(plan->layout->ShardOf(cut.chunk));
       };
       helping = request.spread() != 0 && !plan->moment.pinned && !std::ranges::all_of(cuts, owned);
       // A helper's own state need only be fresh as to the catalog.
-      if (helping) settled = follower_.HasLease();
+      if (helping) settled = barriers_.HasLease();
       for (std::size_t i = 0; !helping && i < cuts.size() && status.ok(); ++i) {
         status = service_.CheckServing(*plan->layout, cuts[i].chunk);
         settled = settled &&
@@ -67,7 +68,7 @@ Task<Result<ReadPlan>> ReadService::PlanFreshly(const pb::ReadRequest& request, 
     if (status.ok() && (settled || passed_barrier)) co_return plan;
     if (passed_barrier) co_return status;
     ++barrier_reads_;
-    UPWELL_CO_TRY(co_await follower_.Barrier());
+    UPWELL_CO_TRY(co_await barriers_.Pass());
   }
 }
 
@@ -178,7 +179,7 @@ void ReadService::Finish(CellCutter cutter, Tier slowest, ReadAnswer& answer) {
 void ReadService::AdviseSpread(const pb::ReadRequest& request, const ReadPlan& plan,
                                pb::ReadResponse& response) {
   const auto& cuts = plan.selected.cuts;
-  if (!node_.options.helper_nodes || plan.moment.pinned || cuts.size() > kMaxCrowdedCuts ||
+  if (!options_.helper_nodes || plan.moment.pinned || cuts.size() > kMaxCrowdedCuts ||
       plan.layout->chunk_bytes() > memory_.share_bytes(MemoryUse::kHelping) / 2) {
     return;
   }
@@ -190,12 +191,11 @@ void ReadService::AdviseSpread(const pb::ReadRequest& request, const ReadPlan& p
     spread = std::max(spread, advice.spread);
     crowded = crowded || advice.crowded_now;
   }
-  response.set_spread(std::min<std::uint32_t>(spread, node_.state().members.size()));
+  response.set_spread(std::min<std::uint32_t>(spread, log_.state().members.size()));
   // While answers leave as fast as they are made, a detour would only delay this one.
-  const bool backed_up =
-      memory_.held_bytes(MemoryUse::kReplies) >=
-      std::min(plan.selected.bytes * (node_.options.least_crowd / kBacklogDivisor),
-               memory_.share_bytes(MemoryUse::kReplies) / 2);
+  const bool backed_up = memory_.held_bytes(MemoryUse::kReplies) >=
+                         std::min(plan.selected.bytes * (options_.least_crowd / kBacklogDivisor),
+                                  memory_.share_bytes(MemoryUse::kReplies) / 2);
   // Sending a few cells costs no more than sending the reader away.
   response.set_redirect(crowded && backed_up && request.may_redirect() &&
                         plan.selected.bytes >=

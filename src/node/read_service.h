@@ -1,17 +1,22 @@
 // Answers reads, as a serving member or as a helper.
 #pragma once
 
+#include "base/counters.h"
 #include "node/hot_images.h"
+#include "node/log_view.h"
+#include "node/options.h"
 #include "node/read_plan.h"
 #include "placement/crowds.h"
+#include "rpc/reply.h"
 #include "wire/methods.h"
 
 namespace upwell {
 
 class ReadService {
  public:
-  ReadService(NodeContext& node, Follower& follower, MemoryCache& memory, Images& images,
-              ImageService& service, HotImages& hot);
+  ReadService(const LogView& log, const NodeOptions& options, Counters& counters,
+              Barriers& barriers, MemoryCache& memory, Images& images, ImageService& service,
+              HotImages& hot);
 
   Answered<ReadMethod> Read(const pb::ReadRequest& request);
 
@@ -27,8 +32,9 @@ class ReadService {
   void AdviseSpread(const pb::ReadRequest& request, const ReadPlan& plan,
                     pb::ReadResponse& response);
 
-  NodeContext& node_;
-  Follower& follower_;
+  const LogView& log_;
+  const NodeOptions& options_;
+  Barriers& barriers_;
   MemoryCache& memory_;
   Images& images_;
   ImageService& service_;

@@ -43,11 +43,11 @@ bool SnapshotKeeps(const Catalog& catalog, Version version, const ChunkKey& chun
 
 }  // namespace
 
-Result<Recipe> Recipe::Choose(const NodeContext& node, const DirtyChunks& dirty,
+Result<Recipe> Recipe::Choose(const LogView& log, const DirtyChunks& dirty,
                               const MemoryCache& memory, std::shared_ptr<const Layout> layout,
                               const ChunkKey& chunk, Moment moment) {
   const ShardId shard = layout->ShardOf(chunk);
-  if (node.SeatIn(shard) == nullptr)
+  if (log.SeatIn(shard) == nullptr)
     return Error(Code::kStale, "this node does not hold shard {}", Raw(shard));
   Recipe recipe(std::move(layout), chunk, moment);
   const Image* cached = memory.Find(chunk);
@@ -65,15 +65,15 @@ Result<Recipe> Recipe::Choose(const NodeContext& node, const DirtyChunks& dirty,
   }
 
   // A chunk that took a write after the root's position had not been dropped by then.
-  const Catalog& catalog = *node.state().catalog;
+  const Catalog& catalog = *log.state().catalog;
   const bool has_last_state = !pieces.empty() || Keeps(catalog, chunk);
   const bool has_moment =
       moment.pinned && pieces.empty() ? SnapshotKeeps(catalog, moment.at, chunk) : has_last_state;
   if (!has_moment && !Sabotaged("skip-recheck"))
     return Error(Code::kStale, "chunk {} has been dropped or released since", ToString(chunk));
-  recipe.base_ = node.RootOf(shard);
+  recipe.base_ = log.RootOf(shard);
   if (has_last_state || Sabotaged("cache-forgotten-state"))
-    recipe.root_is_newest_until_ = node.state().shard(shard).archived_through;
+    recipe.root_is_newest_until_ = log.state().shard(shard).archived_through;
   return recipe;
 }
 

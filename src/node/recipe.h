@@ -26,7 +26,7 @@ class Recipe {
 
   // Fails with kStale if this node has no seat in the shard, or if the archive may have forgotten
   // the chunk: a root does not tell "never written" from "dropped" or "no longer in a snapshot".
-  static Result<Recipe> Choose(const NodeContext& node, const DirtyChunks& dirty,
+  static Result<Recipe> Choose(const LogView& log, const DirtyChunks& dirty,
                                const MemoryCache& memory, std::shared_ptr<const Layout> layout,
                                const ChunkKey& chunk, Moment moment);
 

@@ -63,7 +63,7 @@ Task<Result<Remnant>> Salvager::Recover(const Recipe& recipe, ArchivedImage wher
     co_return remnant;
   }
   UPWELL_CO_TRY(block);
-  auto remnant = co_await Compute(node_.world.runtime, layout->chunk_bytes(), [=] {
+  auto remnant = co_await Compute(runtime_, layout->chunk_bytes(), [=] {
     return Remnant::Decode(layout, chunk, where.version, *block);
   });
   if (!remnant.ok() || !remnant->Has(Remnant::Cell::kInBase)) co_return remnant;
@@ -72,7 +72,7 @@ Task<Result<Remnant>> Salvager::Recover(const Recipe& recipe, ArchivedImage wher
       recipe, {chunk, version, ObjectName(shard, place.object), place.offset, place.size_bytes},
       written);
   UPWELL_CO_TRY(base);
-  co_return co_await Compute(node_.world.runtime, layout->chunk_bytes(), [=]() mutable {
+  co_return co_await Compute(runtime_, layout->chunk_bytes(), [=]() mutable {
     remnant->TakeFrom(*base);
     return remnant;
   });
@@ -80,7 +80,7 @@ Task<Result<Remnant>> Salvager::Recover(const Recipe& recipe, ArchivedImage wher
 
 Status Salvager::Explain(const Recipe& recipe, const Remnant& remnant) const {
   const ChunkKey& chunk = recipe.chunk();
-  const auto array = node_.state().catalog->Find(chunk.array);
+  const auto array = log_.state().catalog->Find(chunk.array);
   const std::string cells =
       array ? fmt::format("{} of array '{}'", ToString(array->InsideOf(chunk)), array->spec.name)
             : fmt::format("{} of a deleted array", ToString(recipe.layout()->BoxOf(chunk)));
@@ -101,24 +101,24 @@ Task<Result<Bytes>> Salvager::Encode(const Recipe& recipe, Salvage salvage) {
   if (salvage.lacks_piece && salvage.remnant.Has(Remnant::Cell::kLost) && !MayGiveUpPieces(shard))
     co_return loss;
   if (salvage.remnant.Has(Remnant::Cell::kInBase)) {
-    Archive& archive = node_.world.archive;
+    Archive& archive = archive_;
     // An archive that is not mounted has lost nothing.
-    UPWELL_CO_TRY(co_await CheckMarker(archive, node_.state().found.cluster_id()));
+    UPWELL_CO_TRY(co_await CheckMarker(archive, log_.state().found.cluster_id()));
     const Version revision = salvage.remnant.base().place.object.revision;
     UPWELL_CO_TRY(
         co_await archive.Put(HoldName(shard, {revision, Version{Raw(revision) + 1}}), {}));
   }
   spdlog::warn("archiving what is left of a chunk: {}", loss.message());
-  ++node_.counters["archived_remnants"];
-  co_return co_await Compute(node_.world.runtime, 8 * recipe.layout()->chunk_bytes(),
+  ++counters_["archived_remnants"];
+  co_return co_await Compute(runtime_, 8 * recipe.layout()->chunk_bytes(),
                              [salvage] { return salvage.remnant.Encode(salvage.version); });
 }
 
 bool Salvager::MayGiveUpPieces(ShardId shard) {
-  const Wait now{node_.state().shard(shard).revision, Now()};
+  const Wait now{log_.state().shard(shard).revision, Now()};
   Wait& wait = waits_.try_emplace(shard, now).first->second;
   if (wait.revision != now.revision) wait = now;
-  return now.since - wait.since >= kTimeoutsToWaitForPieces * node_.options.failure_timeout &&
+  return now.since - wait.since >= kTimeoutsToWaitForPieces * options_.failure_timeout &&
          pieces_.WantsCheckpoint();
 }
 

@@ -3,8 +3,13 @@
 
 #include <map>
 
+#include "base/counters.h"
 #include "node/assembler.h"
+#include "node/log_view.h"
+#include "node/options.h"
 #include "node/remnant.h"
+#include "runtime/archive.h"
+#include "runtime/runtime.h"
 
 namespace upwell {
 
@@ -19,8 +24,16 @@ class Salvager {
     bool lacks_piece = false;
   };
 
-  Salvager(NodeContext& node, TierManager& tiers, PieceStore& pieces, Assembler& assembler)
-      : node_(node), tiers_(tiers), pieces_(pieces), assembler_(assembler) {}
+  Salvager(const LogView& log, const NodeOptions& options, Runtime& runtime, Archive& archive,
+           Counters& counters, TierManager& tiers, PieceStore& pieces, Assembler& assembler)
+      : log_(log),
+        options_(options),
+        runtime_(runtime),
+        archive_(archive),
+        counters_(counters),
+        tiers_(tiers),
+        pieces_(pieces),
+        assembler_(assembler) {}
 
   // Fails if something is only out of reach, or if the index is lost too.
   Task<Result<Salvage>> Collect(const Recipe& recipe);
@@ -43,7 +56,11 @@ class Salvager {
   Task<Result<Remnant>> Recover(const Recipe& recipe, ArchivedImage where, Box written);
   bool MayGiveUpPieces(ShardId shard);
 
-  NodeContext& node_;
+  const LogView& log_;
+  const NodeOptions& options_;
+  Runtime& runtime_;
+  Archive& archive_;
+  Counters& counters_;
   TierManager& tiers_;
   PieceStore& pieces_;
   Assembler& assembler_;

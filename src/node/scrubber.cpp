@@ -26,11 +26,11 @@ Duration TimeFor(std::int64_t bytes, double bytes_per_s) {
 
 Task<> Scrubber::ScrubJournal() {
   for (;;) {
-    co_await Sleep(kRestTimeouts * node_.options.failure_timeout);
+    co_await Sleep(kRestTimeouts * options_.failure_timeout);
     for (auto key = pieces_.KeyAfter({}); key; key = pieces_.KeyAfter(*key)) {
       const std::int64_t bytes = pieces_.SizeOf(*key);
       (void)co_await pieces_.Read(*key);
-      node_.counters["scrubbed_bytes"] += bytes;
+      counters_["scrubbed_bytes"] += bytes;
       co_await Sleep(TimeFor(bytes, kJournalBytesPerS));
     }
   }
@@ -39,19 +39,19 @@ Task<> Scrubber::ScrubJournal() {
 // A cluster that takes writes replaces its point often. One that is only read keeps it for years.
 Task<> Scrubber::ScrubRecoveryPoint() {
   for (;;) {
-    co_await Sleep(kRestTimeouts * node_.options.failure_timeout);
-    if (!node_.IsCommitter()) {
+    co_await Sleep(kRestTimeouts * options_.failure_timeout);
+    if (!log_.IsCommitter()) {
       point_trouble_ = {};
       continue;
     }
-    const Version recoverable = node_.state().recoverable;
-    const auto points = co_await RecoveryPoints::List(node_.world.archive);
+    const Version recoverable = log_.state().recoverable;
+    const auto points = co_await RecoveryPoints::List(archive_);
     if (!points.ok()) continue;
     const Result<bool> mended = co_await points->MendNewest();
-    if (mended.ok() && *mended) ++node_.counters["repaired_recovery_points"];
-    const bool lost = mended.code() == Code::kDataLoss && node_.state().recoverable == recoverable;
+    if (mended.ok() && *mended) ++counters_["repaired_recovery_points"];
+    const bool lost = mended.code() == Code::kDataLoss && log_.state().recoverable == recoverable;
     point_trouble_ = lost ? mended.status() : Status();
-    if (mended.ok()) co_await Sleep(node_.options.scrub_period / kPointChecksPerPeriod);
+    if (mended.ok()) co_await Sleep(options_.scrub_period / kPointChecksPerPeriod);
   }
 }
 
@@ -61,11 +61,11 @@ Task<> Scrubber::Run() {
   scope.Spawn(ScrubRecoveryPoint());
   scope.Spawn(RecheckLosses());
   for (;;) {
-    co_await Sleep(kRestTimeouts * node_.options.failure_timeout);
+    co_await Sleep(kRestTimeouts * options_.failure_timeout);
     // From a random shard, so that restarts do not keep the last ones from ever being read.
-    std::vector<ShardId> shards = node_.AllShards();
-    std::ranges::rotate(shards, shards.begin() + static_cast<std::ptrdiff_t>(
-                                                     node_.world.runtime.Random() % shards.size()));
+    std::vector<ShardId> shards = log_.AllShards();
+    std::ranges::rotate(
+        shards, shards.begin() + static_cast<std::ptrdiff_t>(runtime_.Random() % shards.size()));
     for (const ShardId shard : shards) {
       (void)co_await ScrubIndex(shard);
       co_await ScrubImages(shard);
@@ -75,18 +75,17 @@ Task<> Scrubber::Run() {
 
 // The archive is the scarce tier: one pass reads a disk's worth in `scrub_period`.
 Duration Scrubber::ArchiveTimeFor(std::int64_t bytes) const {
-  return TimeFor(
-      bytes, static_cast<double>(node_.options.disk_bytes) / Seconds(node_.options.scrub_period));
+  return TimeFor(bytes, static_cast<double>(options_.disk_bytes) / Seconds(options_.scrub_period));
 }
 
 Task<Status> Scrubber::ScrubIndex(ShardId shard) {
   bool whole = true;
-  for (IndexScrub scrub; !scrub.done() && node_.Owns(shard);) {
-    const ShardRoot root = node_.RootOf(shard);
+  for (IndexScrub scrub; !scrub.done() && log_.Owns(shard);) {
+    const ShardRoot root = log_.RootOf(shard);
     const IndexScrub before = scrub;
     const Result<std::int64_t> bytes = co_await tiers_.index().ScrubNext(root, scrub);
     if (!bytes.ok() && bytes.code() != Code::kDataLoss) co_return bytes.status();
-    if (!bytes.ok() && node_.RootOf(shard).revision == root.revision &&
+    if (!bytes.ok() && log_.RootOf(shard).revision == root.revision &&
         std::exchange(whole, false)) {
       lost_pages_[shard] = before;
       trouble_ = bytes.status();
@@ -100,32 +99,32 @@ Task<Status> Scrubber::ScrubIndex(ShardId shard) {
 }
 
 Task<Status> Scrubber::RenewPages(ShardId shard, IndexScrub& scrub) {
-  UPWELL_CO_TRY(co_await CheckMarker(node_.world.archive, node_.state().found.cluster_id()));
-  while (node_.Owns(shard) && node_.log.BehindCheckpoint(shard)) co_await node_.applied.Wait();
+  UPWELL_CO_TRY(co_await CheckMarker(archive_, log_.state().found.cluster_id()));
+  while (log_.Owns(shard) && log_.machine().BehindCheckpoint(shard)) co_await log_.NextBatch();
   spdlog::warn("index pages of shard {} have lost a copy; storing them again", Raw(shard));
   UPWELL_CO_TRY(
-      co_await archiver_.Repair(node_.RootOf(shard), [&](ShardUpdate& update) -> Task<Status> {
+      co_await archiver_.Repair(log_.RootOf(shard), [&](ShardUpdate& update) -> Task<Status> {
         update.Renew(scrub);
         co_return Status();
       }));
-  node_.counters["repaired_index_pages"] += static_cast<std::int64_t>(scrub.damaged_count());
+  counters_["repaired_index_pages"] += static_cast<std::int64_t>(scrub.damaged_count());
   scrub.images.damaged.clear();
   scrub.packs.damaged.clear();
   co_return Status();
 }
 
 Task<> Scrubber::ScrubImages(ShardId shard) {
-  for (ChunkKey after; node_.Owns(shard);) {
-    const ShardRoot root = node_.RootOf(shard);
+  for (ChunkKey after; log_.Owns(shard);) {
+    const ShardRoot root = log_.RootOf(shard);
     const auto images = co_await tiers_.index().ImagesAfter(root, after);
     if (!images.ok() || images->empty()) break;  // `ScrubIndex` reports a lost page.
     for (const ArchivedImage& image : *images) {
       // A new root may have moved it. Look again from here.
-      if (node_.RootOf(shard).revision != root.revision && image.chunk != after) break;
+      if (log_.RootOf(shard).revision != root.revision && image.chunk != after) break;
       after = image.chunk;
       if (image.size_bytes == 0) continue;
       const Status status = co_await ScrubImage(root, image);
-      if (status.code() == Code::kDataLoss && node_.RootOf(shard).revision == root.revision) {
+      if (status.code() == Code::kDataLoss && log_.RootOf(shard).revision == root.revision) {
         if (lost_chunks_.size() < kMaxLostChunks) lost_chunks_.emplace(shard, image.chunk);
         trouble_ = status;
       }
@@ -142,23 +141,23 @@ Task<Status> Scrubber::ScrubImage(const ShardRoot& root, const ArchivedImage& im
     cached = Status(Code::kNotFound, "");
   }
   const auto stored = co_await tiers_.FetchBlock(image.chunk, image);
-  node_.counters["scrubbed_bytes"] += image.size_bytes;
+  counters_["scrubbed_bytes"] += image.size_bytes;
   if (stored.code() != Code::kDataLoss && stored.code() != Code::kNotFound)
     co_return stored.status();
   // An archive that is not mounted has lost nothing.
-  UPWELL_CO_TRY(co_await CheckMarker(node_.world.archive, node_.state().found.cluster_id()));
+  UPWELL_CO_TRY(co_await CheckMarker(archive_, log_.state().found.cluster_id()));
   if (!cached.ok()) co_return Error(Code::kDataLoss, "{}", stored.status().message());
   spdlog::warn("{}; uploading it again from the disk cache", stored.status().message());
   UPWELL_CO_TRY(co_await archiver_.Repair(
       root, [&](ShardUpdate& update) { return update.Add(image.chunk, image.version, *cached); }));
-  ++node_.counters["repaired_images"];
+  ++counters_["repaired_images"];
   co_return Status();
 }
 
 // One loss that remains is enough for the report, so a round mostly costs one request.
 Task<> Scrubber::RecheckLosses() {
   for (;;) {
-    co_await Sleep(kRestTimeouts * node_.options.failure_timeout);
+    co_await Sleep(kRestTimeouts * options_.failure_timeout);
     Status status;
     while (status.ok() && !lost_pages_.empty()) {
       const auto lost = lost_pages_.begin();
@@ -178,15 +177,15 @@ Task<> Scrubber::RecheckLosses() {
 
 // Moves `from` on to the next page that is lost.
 Task<Status> Scrubber::RecheckIndex(ShardId shard, IndexScrub& from) {
-  for (IndexScrub scrub = from; !scrub.done() && node_.Owns(shard); from = scrub) {
-    UPWELL_CO_TRY(co_await tiers_.index().ScrubNext(node_.RootOf(shard), scrub));
+  for (IndexScrub scrub = from; !scrub.done() && log_.Owns(shard); from = scrub) {
+    UPWELL_CO_TRY(co_await tiers_.index().ScrubNext(log_.RootOf(shard), scrub));
   }
   co_return Status();
 }
 
 Task<Status> Scrubber::RecheckChunk(ShardId shard, ChunkKey chunk) {
-  if (!node_.Owns(shard)) co_return Status();
-  const ShardRoot root = node_.RootOf(shard);
+  if (!log_.Owns(shard)) co_return Status();
+  const ShardRoot root = log_.RootOf(shard);
   const auto images = co_await tiers_.index().Find(root, chunk);
   UPWELL_CO_TRY(images);
   for (const ArchivedImage& image : *images) {

@@ -4,7 +4,12 @@
 #include <map>
 #include <set>
 
+#include "base/counters.h"
 #include "node/archiver.h"
+#include "node/log_view.h"
+#include "node/options.h"
+#include "runtime/archive.h"
+#include "runtime/runtime.h"
 
 namespace upwell {
 
@@ -12,8 +17,16 @@ namespace upwell {
 // disk cache, if it is there. An index page or a recovery point is stored again from its twin.
 class Scrubber {
  public:
-  Scrubber(NodeContext& node, TierManager& tiers, PieceStore& pieces, Archiver& archiver)
-      : node_(node), tiers_(tiers), pieces_(pieces), archiver_(archiver) {}
+  Scrubber(const LogView& log, const NodeOptions& options, Runtime& runtime, Archive& archive,
+           Counters& counters, TierManager& tiers, PieceStore& pieces, Archiver& archiver)
+      : log_(log),
+        options_(options),
+        runtime_(runtime),
+        archive_(archive),
+        counters_(counters),
+        tiers_(tiers),
+        pieces_(pieces),
+        archiver_(archiver) {}
 
   Task<> Run();
 
@@ -34,7 +47,11 @@ class Scrubber {
 
   Duration ArchiveTimeFor(std::int64_t bytes) const;
 
-  NodeContext& node_;
+  const LogView& log_;
+  const NodeOptions& options_;
+  Runtime& runtime_;
+  Archive& archive_;
+  Counters& counters_;
   TierManager& tiers_;
   PieceStore& pieces_;
   Archiver& archiver_;

@@ -49,30 +49,30 @@ Result<std::vector<Piece>> CutPieces(const Catalog& catalog, const pb::StageRequ
 }  // namespace
 
 Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, Bytes cells) {
-  if (MemberId{request.member()} != node_.self)
+  if (MemberId{request.member()} != log_.self())
     co_return Error(Code::kStale, "this node has rejoined");
   // The journal never empties to its last byte.
   const std::int64_t most_bytes = pieces_.capacity_bytes() / 4 * 3;
   if (std::max<std::int64_t>(request.total_bytes(), std::ssize(cells)) > most_bytes) {
     co_return Error(Code::kLimitExceeded,
                     "the write puts {} bytes on node {}, whose disk takes {} at once; split it",
-                    request.total_bytes(), node_.options.address, most_bytes);
+                    request.total_bytes(), options_.address, most_bytes);
   }
-  auto pieces = CutPieces(*node_.state().catalog, request, cells);
+  auto pieces = CutPieces(*log_.state().catalog, request, cells);
   if (pieces.code() == Code::kNotFound) {
-    UPWELL_CO_TRY(co_await follower_.Barrier());
-    pieces = CutPieces(*node_.state().catalog, request, cells);
+    UPWELL_CO_TRY(co_await barriers_.Pass());
+    pieces = CutPieces(*log_.state().catalog, request, cells);
   }
   UPWELL_CO_TRY(pieces);
   const auto staged_at = co_await pieces_.Store(*std::move(pieces), [this](const ChunkKey& chunk) {
-    const auto array = node_.state().catalog->Find(chunk.array);
-    return array && node_.Owns(array->layout->ShardOf(chunk));
+    const auto array = log_.state().catalog->Find(chunk.array);
+    return array && log_.Owns(array->layout->ShardOf(chunk));
   });
   UPWELL_CO_TRY(staged_at);
-  node_.counters["staged_bytes"] += std::ssize(cells);
+  counters_["staged_bytes"] += std::ssize(cells);
   Answer<pb::StageResponse> answer;
   answer.message.set_staged_at(Raw(*staged_at));
-  answer.message.set_map_version(Raw(node_.state().map_version));
+  answer.message.set_map_version(Raw(log_.state().map_version));
   co_return answer;
 }
 

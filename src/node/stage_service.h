@@ -1,23 +1,30 @@
 // Takes a write's pieces from its client, and frees those of a write that it gives up.
 #pragma once
 
-#include "node/follower.h"
+#include "base/counters.h"
+#include "node/barriers.h"
+#include "node/log_view.h"
+#include "node/options.h"
 #include "node/piece_store.h"
+#include "rpc/reply.h"
 #include "wire/methods.h"
 
 namespace upwell {
 
 class StageService {
  public:
-  StageService(NodeContext& node, Follower& follower, PieceStore& pieces)
-      : node_(node), follower_(follower), pieces_(pieces) {}
+  StageService(const LogView& log, const NodeOptions& options, Counters& counters,
+               Barriers& barriers, PieceStore& pieces)
+      : log_(log), options_(options), counters_(counters), barriers_(barriers), pieces_(pieces) {}
 
   Answered<StageMethod> Stage(const pb::StageRequest& request, Bytes cells);
   Answered<AbandonMethod> Abandon(const pb::AbandonRequest& request);
 
  private:
-  NodeContext& node_;
-  Follower& follower_;
+  const LogView& log_;
+  const NodeOptions& options_;
+  Counters& counters_;
+  Barriers& barriers_;
   PieceStore& pieces_;
 };
 

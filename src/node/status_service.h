@@ -1,22 +1,30 @@
 // Reports a node's counters, its readers' sweeps and its problems.
 #pragma once
 
+#include "base/counters.h"
 #include "node/archiver.h"
+#include "node/log_view.h"
+#include "node/options.h"
 #include "node/scrubber.h"
+#include "rpc/reply.h"
 #include "wire/methods.h"
 
 namespace upwell {
 
 class StatusService {
  public:
-  StatusService(NodeContext& node, const Follower& follower, TierManager& tiers,
-                const PieceStore& pieces, const DirtyChunks& dirty, const Archiver& archiver,
+  StatusService(const LogView& log, const NodeOptions& options, Counters& counters,
+                const Barriers& barriers, TierManager& tiers, const PieceStore& pieces,
+                const DirtyChunks& dirty, const Images& images, const Archiver& archiver,
                 const Scrubber& scrubber)
-      : node_(node),
-        follower_(follower),
+      : log_(log),
+        options_(options),
+        counters_(counters),
+        barriers_(barriers),
         tiers_(tiers),
         pieces_(pieces),
         dirty_(dirty),
+        images_(images),
         archiver_(archiver),
         scrubber_(scrubber) {}
 
@@ -26,11 +34,14 @@ class StatusService {
   void ReadGauges();
   void AddProblems(pb::StatusResponse& status) const;
 
-  NodeContext& node_;
-  const Follower& follower_;
+  const LogView& log_;
+  const NodeOptions& options_;
+  Counters& counters_;
+  const Barriers& barriers_;
   TierManager& tiers_;
   const PieceStore& pieces_;
   const DirtyChunks& dirty_;
+  const Images& images_;
   const Archiver& archiver_;
   const Scrubber& scrubber_;
 };

@@ -26,18 +26,18 @@ pb::Record HomesRecord(const LogState& state, const std::set<NodeId>& nodes) {
 
 }  // namespace
 
-Steward::Steward(NodeContext& node, Follower& follower, Appender& appender,
-                 const Election& election)
-    : node_(node), appender_(appender), election_(election) {
-  follower.Observe([this](const AppliedRecord& applied) {
-    const pb::Record& record = applied.record;
-    if (record.has_gone()) seen_expelled_.erase(MemberId{record.gone()});
-    if (record.has_expel() && applied.outcome.status.ok()) {
-      seen_expelled_.try_emplace(MemberId{record.expel()}, Now());
-      if (node_.self != MemberId{}) ++node_.counters["expulsions"];
-    }
-    if (!node_.IsCommitter()) detector_.reset();
-  });
+Steward::Steward(const LogView& log, const NodeOptions& options, Counters& counters,
+                 Appender& appender, const Election& election)
+    : log_(log), options_(options), counters_(counters), appender_(appender), election_(election) {}
+
+void Steward::OnRecord(const AppliedRecord& applied) {
+  const pb::Record& record = applied.record;
+  if (record.has_gone()) seen_expelled_.erase(MemberId{record.gone()});
+  if (record.has_expel() && applied.outcome.status.ok()) {
+    seen_expelled_.try_emplace(MemberId{record.expel()}, Now());
+    if (log_.self() != MemberId{}) ++counters_["expulsions"];
+  }
+  if (!log_.IsCommitter()) detector_.reset();
 }
 
 void Steward::OnHeartbeat(const pb::HeartbeatRequest& heartbeat) {
@@ -49,10 +49,10 @@ void Steward::OnHeartbeat(const pb::HeartbeatRequest& heartbeat) {
 
 Task<> Steward::Run() {
   for (;;) {
-    co_await Sleep(node_.options.failure_timeout / kTicksPerTimeout);
-    if (!node_.IsCommitter()) continue;
+    co_await Sleep(options_.failure_timeout / kTicksPerTimeout);
+    if (!log_.IsCommitter()) continue;
     if (!detector_) {
-      detector_.emplace(node_.options.failure_timeout, Now());
+      detector_.emplace(options_.failure_timeout, Now());
       const auto [predecessor, last_answer] = election_.predecessor();
       detector_->SilentSince(predecessor, last_answer);
     }
@@ -63,7 +63,7 @@ Task<> Steward::Run() {
 }
 
 std::vector<pb::Record> Steward::Plan() {
-  const LogState& state = node_.state();
+  const LogState& state = log_.state();
   std::vector<pb::Record> records;
   for (const MemberId member : detector_->ToExpel(state, Now())) {
     spdlog::warn("expelling node {}: {}", Raw(state.members.at(member).node),
@@ -92,7 +92,7 @@ std::vector<pb::Record> Steward::Plan() {
 
 // Homes change when a node arrives or is drained, never merely because one is down.
 std::optional<pb::Record> Steward::PlanNewHomes(const std::set<NodeId>& usable) const {
-  const LogState& state = node_.state();
+  const LogState& state = log_.state();
   std::set<NodeId> nodes = NodesWithHomes(state);
   const bool founding = nodes.empty();
   const std::size_t leavers =
@@ -114,22 +114,22 @@ std::optional<pb::Record> Steward::PlanNewHomes(const std::set<NodeId>& usable) 
 Task<Status> Steward::Rebalance() {
   // A node that has only just registered has yet to send its first heartbeat.
   const auto newcomer = [this](const auto& node) {
-    return node_.state().InGoodStanding(node.second.member) && !node.second.draining &&
+    return log_.state().InGoodStanding(node.second.member) && !node.second.draining &&
            !usable_.contains(node.first);
   };
-  const Duration timeout = node_.options.failure_timeout;
+  const Duration timeout = options_.failure_timeout;
   for (const MonotonicTime deadline = Now() + timeout;
-       Now() < deadline && std::ranges::any_of(node_.state().nodes, newcomer);) {
+       Now() < deadline && std::ranges::any_of(log_.state().nodes, newcomer);) {
     co_await Sleep(timeout / kTicksPerTimeout);
   }
   if (!detector_ || usable_.size() < 2) {
     co_return Error(Code::kUnavailable, "rebalancing needs two nodes that are up");
   }
-  co_return (co_await appender_.Append(HomesRecord(node_.state(), usable_))).status();
+  co_return (co_await appender_.Append(HomesRecord(log_.state(), usable_))).status();
 }
 
 std::int64_t Steward::ShardsMoving() const {
-  return std::ranges::count_if(node_.state().shards, [this](const ShardEntry& shard) {
+  return std::ranges::count_if(log_.state().shards, [this](const ShardEntry& shard) {
     const auto away = [&](NodeId home) { return usable_.contains(home) && !shard.Seats(home); };
     return shard.write_set.size() != 2 || away(shard.home_owner) || away(shard.home_second) ||
            shard.ServingCount() != 2;

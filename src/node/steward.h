@@ -3,14 +3,20 @@
 
 #include <optional>
 
+#include "base/counters.h"
 #include "node/election.h"
+#include "node/log_view.h"
+#include "node/options.h"
 #include "placement/failure_detector.h"
 
 namespace upwell {
 
 class Steward {
  public:
-  Steward(NodeContext& node, Follower& follower, Appender& appender, const Election& election);
+  Steward(const LogView& log, const NodeOptions& options, Counters& counters, Appender& appender,
+          const Election& election);
+
+  void OnRecord(const AppliedRecord& applied);
 
   // Idle while another node is the committer.
   Task<> Run();
@@ -27,7 +33,9 @@ class Steward {
   std::vector<pb::Record> Plan();
   std::optional<pb::Record> PlanNewHomes(const std::set<NodeId>& usable) const;
 
-  NodeContext& node_;
+  const LogView& log_;
+  const NodeOptions& options_;
+  Counters& counters_;
   Appender& appender_;
   const Election& election_;
   std::optional<FailureDetector> detector_;

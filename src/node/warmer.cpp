@@ -17,10 +17,10 @@ constexpr std::int64_t kMaxBatchChunks = 256;
 Task<> Warmer::WarmFor(const std::vector<ShardId>& shards) {
   std::map<MemberId, pb::HotChunksRequest> by_owner;
   std::int64_t owned =
-      std::ranges::count_if(node_.AllShards(), [this](ShardId id) { return node_.Owns(id); });
+      std::ranges::count_if(log_.AllShards(), [this](ShardId id) { return log_.Owns(id); });
   for (const ShardId id : shards) {
-    const ShardEntry& shard = node_.state().shard(id);
-    if (shard.write_set.empty() || shard.write_set.front().member != node_.self ||
+    const ShardEntry& shard = log_.state().shard(id);
+    if (shard.write_set.empty() || shard.write_set.front().member != log_.self() ||
         shard.ServingCount() < 2) {
       continue;
     }
@@ -29,28 +29,27 @@ Task<> Warmer::WarmFor(const std::vector<ShardId>& shards) {
   }
   std::vector<Task<Status>> copies;
   for (auto& [owner, request] : by_owner) {
-    const std::int64_t budget_bytes =
-        node_.options.memory_bytes / 4 * 3 / owned * request.shards_size();
-    copies.push_back(WarmFrom(node_.AddressOf(owner), std::move(request), budget_bytes));
+    const std::int64_t budget_bytes = options_.memory_bytes / 4 * 3 / owned * request.shards_size();
+    copies.push_back(WarmFrom(log_.AddressOf(owner), std::move(request), budget_bytes));
   }
   if (copies.empty()) co_return;
-  (void)co_await Within(Now() + kWarmTimeouts * node_.options.failure_timeout,
+  (void)co_await Within(Now() + kWarmTimeouts * options_.failure_timeout,
                         WhenAll(std::move(copies)));
 }
 
 Task<Status> Warmer::WarmFrom(std::string address, pb::HotChunksRequest request,
                               std::int64_t budget_bytes) {
-  const auto hot = co_await node_.caller.Call<HotChunksMethod>(address, request, kNever);
+  const auto hot = co_await caller_.Call<HotChunksMethod>(address, request, kNever);
   UPWELL_CO_TRY(hot);
   std::map<ArrayId, std::vector<ChunkKey>> by_array;
   for (const pb::ChunkName& name : hot->message.chunks()) {
-    const auto array = node_.state().catalog->Find(ArrayId{name.array()});
+    const auto array = log_.state().catalog->Find(ArrayId{name.array()});
     if (!array) continue;
     if ((budget_bytes -= array->layout->chunk_bytes()) < 0) break;
     by_array[array->id()].push_back(Decode(name));
   }
   for (const auto& [id, chunks] : by_array) {
-    const auto array = node_.state().catalog->Find(id);
+    const auto array = log_.state().catalog->Find(id);
     if (!array) continue;
     const auto batch = static_cast<std::size_t>(
         std::clamp<std::int64_t>(kBatchBytes / array->layout->chunk_bytes(), 1, kMaxBatchChunks));
@@ -69,10 +68,10 @@ Task<Status> Warmer::Copy(const std::string& address, const Layout& layout,
   for (const ChunkKey& chunk : chunks) Encode(chunk, request.add_images()->mutable_chunk());
   const auto permit =
       co_await memory_.Reserve(MemoryUse::kPrefetch, std::ssize(chunks) * layout.chunk_bytes());
-  const auto reply = co_await node_.caller.Call<FetchImagesMethod>(address, request, kNever);
+  const auto reply = co_await caller_.Call<FetchImagesMethod>(address, request, kNever);
   UPWELL_CO_TRY(reply);
   const Version at{reply->message.at()};
-  co_await node_.WaitApplied(at, kNever);
+  co_await log_.WaitApplied(at, kNever);
   std::span<const std::byte> cells = reply->cells.span();
   for (int i = 0; i < std::min(reply->message.images_size(), request.images_size()); ++i) {
     const auto& image = reply->message.images(i);
@@ -82,7 +81,7 @@ Task<Status> Warmer::Copy(const std::string& address, const Layout& layout,
                  {Bytes::Copy(cells.first(image.size_bytes())), Version{image.version()}}, at,
                  false);
     cells = cells.subspan(image.size_bytes());
-    node_.counters["warmed_bytes"] += image.size_bytes();
+    counters_["warmed_bytes"] += image.size_bytes();
   }
   co_return Status();
 }
@@ -90,7 +89,7 @@ Task<Status> Warmer::Copy(const std::string& address, const Layout& layout,
 Answered<HotChunksMethod> Warmer::HotChunks(const pb::HotChunksRequest& request) {
   const std::set<std::uint32_t> shards(request.shards().begin(), request.shards().end());
   std::vector<ChunkKey> chunks = memory_.Hottest([&](const ChunkKey& chunk) {
-    const auto array = node_.state().catalog->Find(chunk.array);
+    const auto array = log_.state().catalog->Find(chunk.array);
     return array && shards.contains(Raw(array->layout->ShardOf(chunk)));
   });
   chunks.resize(std::min(chunks.size(), kMaxHotChunks));

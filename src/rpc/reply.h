@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/status.h"
+#include "base/task.h"
 
 namespace upwell {
 
@@ -22,5 +24,8 @@ struct Reply {
   Message message;
   Bytes cells;
 };
+
+template <typename M>
+using Answered = Task<Result<Answer<typename M::Response>>>;
 
 }  // namespace upwell

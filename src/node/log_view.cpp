@@ -1,16 +1,16 @@
-#include "node/context.h"
+#include "node/log_view.h"
 
 namespace upwell {
 
-std::vector<ShardId> NodeContext::AllShards() const {
+std::vector<ShardId> LogView::AllShards() const {
   std::vector<ShardId> shards(state().shards.size());
   for (std::uint32_t id = 0; id < shards.size(); ++id) shards[id] = ShardId{id};
   return shards;
 }
 
-Task<bool> NodeContext::WaitApplied(Version version, MonotonicTime deadline) {
+Task<bool> LogView::WaitApplied(Version version, MonotonicTime deadline) const {
   while (state().version < version) {
-    if (!co_await applied.Wait(deadline)) co_return false;
+    if (!co_await NextBatch(deadline)) co_return false;
   }
   co_return true;
 }
