@@ -28,7 +28,8 @@ endif()
 include(cmake/Layers.cmake)
 
 # Each layer may use only those before it.
-set(UPWELL_LAYERS base grid log placement forecast wire runtime rpc tiers client node host api bench cli)
+set(UPWELL_LAYERS base grid log placement forecast wire runtime rpc tiers client node recovery
+                  host api os config report etcd web local bench cli)
 foreach(layer IN LISTS UPWELL_LAYERS)
   add_subdirectory(src/${layer})
 endforeach()
@@ -52,6 +53,7 @@ if(UPWELL_TESTS)
   elseif(NOT UPWELL_SANITIZE)
     add_subdirectory(benchmarks/paths)
     add_subdirectory(benchmarks/policy)
+    add_subdirectory(benchmarks/probe)
     add_subdirectory(benchmarks/storage)
   endif()
 endif()

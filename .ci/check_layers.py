@@ -1,4 +1,4 @@
-"""Checks that each layer of src/ includes only itself and the layers before it."""
+"""Checks that each layer of src/, and each folder of a layer, includes only those before it."""
 
 import re
 import sys
@@ -6,29 +6,40 @@ from collections.abc import Iterator
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
-INCLUDE = re.compile(r'\s*(?:#\s*include|import)\s+"(\w+)/')
+INCLUDE = re.compile(r'\s*(?:#\s*include|import)\s+"([\w/]+)/')
 
 
-def layers() -> list[str]:
-    (names,) = re.findall(r"set\(UPWELL_LAYERS ([^)]*)\)", (ROOT / "CMakeLists.txt").read_text())
-    return str(names).split()
+def listed(keyword: str, directory: Path) -> list[str]:
+    text = (directory / "CMakeLists.txt").read_text()
+    return " ".join(re.findall(rf"{keyword} ([^)]*)\)", text)).split()
 
 
-def violations(directory: Path, allowed: list[str]) -> Iterator[str]:
-    for path in sorted(directory.rglob("*")):
+def ranks() -> dict[str, int]:
+    """The files at the top of a layer join its folders, so they come after them."""
+    order = ["upwell"]
+    for layer in listed(r"set\(UPWELL_LAYERS", ROOT):
+        order += [f"{layer}/{folder}" for folder in listed("FOLDERS", ROOT / "src" / layer)]
+        order.append(layer)
+    return {name: rank for rank, name in enumerate(order)}
+
+
+def violations(top: Path, order: dict[str, int]) -> Iterator[str]:
+    def rank(folder: str) -> int:
+        return order.get(folder, order.get(folder.split("/")[0], len(order)))
+
+    for path in sorted(top.rglob("*")):
         if path.suffix not in {".h", ".cpp", ".proto"}:
             continue
+        own = rank(path.parent.relative_to(top).as_posix())
         for number, line in enumerate(path.read_text().splitlines(), 1):
-            if (match := INCLUDE.match(line)) and match[1] not in allowed:
+            if (match := INCLUDE.match(line)) and rank(match[1]) > own:
                 yield f"{path.relative_to(ROOT)}:{number}: may not depend on {match[1]}/"
 
 
 def main() -> int:
-    order = ["upwell", *layers()]
-    found = list(violations(ROOT / "include", order[:1]))
-    for directory in sorted((ROOT / "src").iterdir()):
-        found += violations(directory, order[: order.index(directory.name) + 1])
-    print("\n".join(found) or "Every layer depends only on earlier ones.")
+    order = ranks()
+    found = [*violations(ROOT / "include", order), *violations(ROOT / "src", order)]
+    print("\n".join(found) or "Every layer and folder depends only on earlier ones.")
     return 1 if found else 0
 
 

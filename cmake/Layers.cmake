@@ -3,10 +3,11 @@
 find_package(PkgConfig REQUIRED)
 find_package(Protobuf REQUIRED)
 
-# upwell_layer(NAME [USES layer...] [LINKS library...]) builds the current folder's .cpp and .proto
-# files, except main.cpp, into upwell_NAME.
+# upwell_layer(NAME [USES layer...] [LINKS library...] [FOLDERS folder...]) builds the current
+# folder's .cpp and .proto files, except main.cpp, into upwell_NAME. Each of FOLDERS may include only
+# those before it, which .ci/check_layers.py checks.
 function(upwell_layer name)
-  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "USES;LINKS")
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "USES;LINKS;FOLDERS")
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   file(GLOB_RECURSE protos CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src *.proto)

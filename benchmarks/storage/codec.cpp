@@ -3,8 +3,8 @@
 #include <iterator>
 
 #include "measurements.h"
-#include "tiers/block.h"
-#include "tiers/stored.h"
+#include "tiers/common/block.h"
+#include "tiers/common/stored.h"
 
 namespace upwell::storage_bench {
 

@@ -5,10 +5,10 @@
 
 #include "host/services/directory_disk.h"
 #include "measurements.h"
-#include "tiers/block.h"
-#include "tiers/disk_cache.h"
-#include "tiers/journal.h"
-#include "tiers/stored.h"
+#include "tiers/common/block.h"
+#include "tiers/common/stored.h"
+#include "tiers/disk_cache/disk_cache.h"
+#include "tiers/journal/journal.h"
 
 namespace upwell::storage_bench {
 namespace {

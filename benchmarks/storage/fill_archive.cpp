@@ -5,11 +5,11 @@
 #include "base/limits.h"
 #include "host/services/open_archive.h"
 #include "measurements.h"
-#include "node/archive_names.h"
-#include "node/recovery_points.h"
-#include "node/views.h"
-#include "tiers/block.h"
-#include "tiers/shard_update.h"
+#include "node/archive/archive_names.h"
+#include "node/archive/recovery_points.h"
+#include "node/writeback/views.h"
+#include "tiers/archive/shard_update.h"
+#include "tiers/common/block.h"
 
 namespace upwell::storage_bench {
 namespace {

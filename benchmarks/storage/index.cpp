@@ -6,7 +6,7 @@
 
 #include "host/services/open_archive.h"
 #include "measurements.h"
-#include "tiers/shard_update.h"
+#include "tiers/archive/shard_update.h"
 
 namespace upwell::storage_bench {
 namespace {

@@ -1,3 +1,1 @@
-find_package(nlohmann_json REQUIRED GLOBAL)
-
 upwell_layer(bench USES api forecast grid placement LINKS nlohmann_json::nlohmann_json)

@@ -1,15 +1,6 @@
 find_package(CLI11 REQUIRED)
-find_package(nlohmann_json REQUIRED)
-find_package(tomlplusplus REQUIRED)
 
-foreach(kind html css js)
-  file(READ web/page.${kind} page_${kind})
-  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS web/page.${kind})
-endforeach()
-configure_file(web/assets.h.in ${PROJECT_BINARY_DIR}/generated/cli/web/assets.h @ONLY)
-
-upwell_layer(cli USES node api bench host_services
-             LINKS absl::strings CLI11::CLI11 nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus)
+upwell_layer(cli USES recovery web local bench LINKS CLI11::CLI11)
 set_source_files_properties(command.cpp PROPERTIES COMPILE_DEFINITIONS
                             UPWELL_VERSION="${PROJECT_VERSION}")
 

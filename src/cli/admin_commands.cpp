@@ -1,9 +1,9 @@
 // flush, evict, drain and rebalance.
 #include "base/status.h"
 #include "cli/commands.h"
-#include "cli/progress.h"
-#include "cli/quantity.h"
 #include "cli/target.h"
+#include "config/quantity.h"
+#include "report/progress.h"
 
 namespace upwell {
 namespace {

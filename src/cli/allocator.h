@@ -1,7 +1,7 @@
 // What a process learns from the kernel about its memory, and asks of its allocator.
 #pragma once
 
-#include "tiers/footprint.h"
+#include "tiers/memory/footprint.h"
 
 namespace upwell {
 

@@ -10,12 +10,12 @@
 #include "bench/bench.h"
 #include "bench/policy_sim/comparison.h"
 #include "cli/commands.h"
-#include "cli/health.h"
-#include "cli/local/local_cluster.h"
-#include "cli/quantity.h"
-#include "cli/settings.h"
-#include "cli/signals.h"
 #include "cli/target.h"
+#include "config/quantity.h"
+#include "config/settings.h"
+#include "local/local_cluster.h"
+#include "os/signals.h"
+#include "report/health.h"
 
 namespace upwell {
 namespace {

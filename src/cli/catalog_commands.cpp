@@ -1,10 +1,10 @@
 // ls, info, delete and snapshots.
 #include "base/status.h"
 #include "cli/commands.h"
-#include "cli/json.h"
-#include "cli/quantity.h"
-#include "cli/table.h"
 #include "cli/target.h"
+#include "config/quantity.h"
+#include "report/json.h"
+#include "report/table.h"
 
 namespace upwell {
 namespace {

@@ -1,7 +1,6 @@
 // Parses the command line. CLI11 is slow to compile, so only this file includes it.
 #include "cli/command.h"
 
-#include <absl/strings/ascii.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
@@ -44,12 +43,6 @@ Status Run(const Command& command, const Arguments& arguments) {
 
 }  // namespace
 
-std::string Option::key() const {
-  std::string key = absl::AsciiStrToLower(name.substr(name.find_first_not_of('-')));
-  std::ranges::replace(key, '-', '_');
-  return key;
-}
-
 int RunCommandLine(const std::vector<Command>& commands, int argc, char** argv) {
   CLI::App app("Upwell: a distributed store for huge multi-dimensional arrays.", "upwell");
   app.set_version_flag("--version", "upwell " UPWELL_VERSION);
@@ -79,17 +72,6 @@ int RunCommandLine(const std::vector<Command>& commands, int argc, char** argv) 
   }
   fmt::print(stderr, "{}", app.help());
   return kExitBadUsage;
-}
-
-std::string ValueOr(const Arguments& arguments, const std::string& key,
-                    const std::string& otherwise) {
-  const auto found = arguments.find(key);
-  return found == arguments.end() ? otherwise : found->second;
-}
-
-Status Blame(std::string_view culprit, const Status& failure) {
-  if (failure.ok()) return failure;
-  return Error(failure.code(), "{}: {}", culprit, failure.message());
 }
 
 }  // namespace upwell

@@ -6,13 +6,13 @@
 
 #include "base/status.h"
 #include "cli/commands.h"
-#include "cli/config_file.h"
-#include "cli/etcd/own_member.h"
-#include "cli/files.h"
-#include "cli/machine.h"
-#include "cli/node_setup.h"
-#include "cli/process.h"
-#include "cli/quantity.h"
+#include "config/config_file.h"
+#include "config/node_setup.h"
+#include "config/quantity.h"
+#include "etcd/own_member.h"
+#include "os/files.h"
+#include "os/machine.h"
+#include "os/process.h"
 
 namespace upwell {
 namespace {

@@ -1,7 +1,7 @@
 // up, add-node and down.
 #include "base/status.h"
 #include "cli/commands.h"
-#include "cli/local/local_cluster.h"
+#include "local/local_cluster.h"
 
 namespace upwell {
 namespace {

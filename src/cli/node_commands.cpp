@@ -10,12 +10,12 @@
 #include "base/status.h"
 #include "cli/allocator.h"
 #include "cli/commands.h"
-#include "cli/node_setup.h"
-#include "cli/signals.h"
-#include "cli/web/site.h"
+#include "config/node_setup.h"
 #include "host/address.h"
 #include "host/services/directory_disk.h"
 #include "node/node.h"
+#include "os/signals.h"
+#include "web/site.h"
 
 namespace upwell {
 namespace {

@@ -1,11 +1,11 @@
 // recover.
 #include "base/status.h"
 #include "cli/commands.h"
-#include "cli/local/local_cluster.h"
-#include "cli/node_setup.h"
+#include "config/node_setup.h"
 #include "host/services/directory_disk.h"
-#include "node/recovery.h"
-#include "node/recovery_losses.h"
+#include "local/local_cluster.h"
+#include "recovery/recovery.h"
+#include "recovery/recovery_losses.h"
 
 namespace upwell {
 namespace {

@@ -4,7 +4,7 @@
 #include <cstdlib>
 
 #include "base/status.h"
-#include "cli/quantity.h"
+#include "config/quantity.h"
 
 namespace upwell {
 

@@ -5,18 +5,18 @@
 #include <algorithm>
 
 #include "cli/commands.h"
-#include "cli/health.h"
-#include "cli/progress.h"
-#include "cli/quantity.h"
-#include "cli/settings.h"
 #include "cli/target.h"
 #include "client/admin.h"
 #include "client/metadata.h"
+#include "config/quantity.h"
+#include "config/settings.h"
 #include "grid/cuts.h"
 #include "host/credentials.h"
 #include "host/host_runtime.h"
 #include "log/encoding.h"
-#include "node/inspect_methods.h"
+#include "node/operator/inspect_methods.h"
+#include "report/health.h"
+#include "report/progress.h"
 
 namespace upwell {
 namespace {

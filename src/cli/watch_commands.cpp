@@ -7,11 +7,11 @@
 
 #include "base/status.h"
 #include "cli/commands.h"
-#include "cli/dashboard.h"
-#include "cli/machine.h"
-#include "cli/progress.h"
-#include "cli/quantity.h"
 #include "cli/target.h"
+#include "config/quantity.h"
+#include "os/machine.h"
+#include "report/dashboard.h"
+#include "report/progress.h"
 
 namespace upwell {
 namespace {

@@ -7,4 +7,3 @@ add_library(upwell_host STATIC ${sources})
 target_link_libraries(upwell_host PUBLIC upwell_wire upwell_runtime OpenSSL::SSL Threads::Threads)
 
 add_subdirectory(services)
-add_subdirectory(probe)

@@ -3,8 +3,8 @@
 
 #include <functional>
 
-#include "node/exit.h"
-#include "node/options.h"
+#include "node/common/exit.h"
+#include "node/common/options.h"
 #include "runtime/archive.h"
 #include "runtime/disk.h"
 #include "runtime/log_store.h"

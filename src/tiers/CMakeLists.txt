@@ -1,3 +1,4 @@
 pkg_check_modules(blosc REQUIRED IMPORTED_TARGET GLOBAL blosc)
 
-upwell_layer(tiers USES log forecast runtime LINKS PkgConfig::blosc)
+upwell_layer(tiers USES log forecast runtime LINKS PkgConfig::blosc
+             FOLDERS common memory journal disk_cache archive)

@@ -1,8 +1,8 @@
 #include "tiers/tier_manager.h"
 
 #include "base/units.h"
-#include "tiers/block.h"
-#include "tiers/compute.h"
+#include "tiers/common/block.h"
+#include "tiers/common/compute.h"
 
 namespace upwell {
 namespace {

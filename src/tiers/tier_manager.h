@@ -4,9 +4,9 @@
 #include "base/scope.h"
 #include "base/single_flight.h"
 #include "forecast/policy.h"
-#include "tiers/archive_index.h"
-#include "tiers/disk_cache.h"
-#include "tiers/memory_cache.h"
+#include "tiers/archive/archive_index.h"
+#include "tiers/disk_cache/disk_cache.h"
+#include "tiers/memory/memory_cache.h"
 
 namespace upwell {
 

@@ -4,7 +4,7 @@
 #include "base/units.h"
 #include "sim/runtime/archive.h"
 #include "sim/runtime/world.h"
-#include "tiers/shard_update.h"
+#include "tiers/archive/shard_update.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace upwell;

@@ -1,6 +1,6 @@
 // Decodes arbitrary blocks, and round-trips arbitrary cells.
-#include "tiers/block.h"
-#include "tiers/stored.h"
+#include "tiers/common/block.h"
+#include "tiers/common/stored.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace upwell;

@@ -2,8 +2,8 @@
 #include "base/units.h"
 #include "sim/runtime/disk.h"
 #include "sim/runtime/world.h"
-#include "tiers/disk_cache.h"
-#include "tiers/stored.h"
+#include "tiers/common/stored.h"
+#include "tiers/disk_cache/disk_cache.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace upwell;

@@ -1,9 +1,9 @@
 // Decodes frame heads with arbitrary entries, and scans a segment that holds one.
 #include "sim/runtime/disk.h"
 #include "sim/runtime/world.h"
-#include "tiers/direct_io.h"
-#include "tiers/journal_frame.h"
-#include "tiers/stored.h"
+#include "tiers/common/direct_io.h"
+#include "tiers/common/stored.h"
+#include "tiers/journal/journal_frame.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace upwell;

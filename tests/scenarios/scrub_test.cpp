@@ -3,10 +3,10 @@
 #include <gtest/gtest.h>
 
 #include "client/admin.h"
-#include "node/archive_names.h"
-#include "node/recovery_points.h"
+#include "node/archive/archive_names.h"
+#include "node/archive/recovery_points.h"
 #include "scenarios/scenario.h"
-#include "tiers/archive_index.h"
+#include "tiers/archive/archive_index.h"
 
 namespace upwell::sim {
 namespace {

@@ -5,7 +5,7 @@ target_link_libraries(upwell_sim_runtime PUBLIC upwell_runtime)
 
 file(GLOB cluster_sources CONFIGURE_DEPENDS cluster/*.cpp history/*.cpp)
 add_library(upwell_sim_cluster STATIC ${cluster_sources})
-target_link_libraries(upwell_sim_cluster PUBLIC upwell_sim_runtime upwell_node upwell_client)
+target_link_libraries(upwell_sim_cluster PUBLIC upwell_sim_runtime upwell_recovery upwell_client)
 
 find_package(CLI11 REQUIRED)
 add_executable(upwell_sim main.cpp)

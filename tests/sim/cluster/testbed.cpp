@@ -8,7 +8,7 @@
 #include "client/metadata.h"
 #include "client/snapshots.h"
 #include "client/write.h"
-#include "node/recovery.h"
+#include "recovery/recovery.h"
 
 namespace upwell::sim {
 namespace {

@@ -6,8 +6,8 @@
 #include "base/units.h"
 #include "sim/runtime/archive.h"
 #include "sim/runtime/world.h"
-#include "tiers/block.h"
-#include "tiers/shard_update.h"
+#include "tiers/archive/shard_update.h"
+#include "tiers/common/block.h"
 #include "unit/tiers/test_data.h"
 
 namespace upwell {

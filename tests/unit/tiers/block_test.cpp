@@ -1,5 +1,5 @@
 // Tests of the stored form of cells.
-#include "tiers/block.h"
+#include "tiers/common/block.h"
 
 #include <gtest/gtest.h>
 

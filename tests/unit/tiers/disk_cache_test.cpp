@@ -1,5 +1,5 @@
 // Tests of the disk cache, on a simulated disk.
-#include "tiers/disk_cache.h"
+#include "tiers/disk_cache/disk_cache.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // Tests of the bound on resident memory, against a model of a process and its allocator.
-#include "tiers/footprint.h"
+#include "tiers/memory/footprint.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // Tests of the journal, on a simulated disk.
-#include "tiers/journal.h"
+#include "tiers/journal/journal.h"
 
 #include <gtest/gtest.h>
 
@@ -9,7 +9,7 @@
 #include "base/limits.h"
 #include "sim/runtime/disk.h"
 #include "sim/runtime/world.h"
-#include "tiers/journal_files.h"
+#include "tiers/journal/journal_files.h"
 #include "unit/tiers/test_data.h"
 
 namespace upwell {

@@ -6,7 +6,7 @@
 #include "base/bytes.h"
 #include "grid/layout.h"
 #include "sim/runtime/dice.h"
-#include "tiers/stored.h"
+#include "tiers/common/stored.h"
 
 namespace upwell {
 

@@ -1,0 +1,28 @@
+#include "config/arguments.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "base/status.h"
+
+namespace upwell {
+
+std::string Option::key() const {
+  std::string key = absl::AsciiStrToLower(name.substr(name.find_first_not_of('-')));
+  std::ranges::replace(key, '-', '_');
+  return key;
+}
+
+std::string ValueOr(const Arguments& arguments, const std::string& key,
+                    const std::string& otherwise) {
+  const auto found = arguments.find(key);
+  return found == arguments.end() ? otherwise : found->second;
+}
+
+Status Blame(std::string_view culprit, const Status& failure) {
+  if (failure.ok()) return failure;
+  return Error(failure.code(), "{}: {}", culprit, failure.message());
+}
+
+}  // namespace upwell

@@ -1,0 +1,31 @@
+// Flags and settings as text, before they are parsed.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "upwell/result.h"
+
+namespace upwell {
+
+// What was typed, by key: `--archive-rate` and `NODE_ID` are "archive_rate" and "node_id". What
+// was left out is missing, and a flag that was given is "on".
+using Arguments = std::map<std::string, std::string>;
+
+struct Option {
+  enum Kind { kOptional, kRequired, kFlag };
+
+  std::string name;  // "--name", or "NAME" for one that goes by position.
+  std::string help;
+  Kind kind = kOptional;
+
+  std::string key() const;  // In `Arguments`.
+};
+
+std::string ValueOr(const Arguments& arguments, const std::string& key,
+                    const std::string& otherwise = {});
+
+// Puts the name of the key, flag or file at fault before a failure's message.
+Status Blame(std::string_view culprit, const Status& failure);
+
+}  // namespace upwell

@@ -1,0 +1,104 @@
+// The one TOML file that serves every node.
+#include "config/config_file.h"
+
+#include <absl/strings/match.h>
+#include <toml++/toml.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "base/status.h"
+#include "config/settings.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::string_view kHosts = "hosts";
+
+Status AtLine(const toml::source_region& where, const Status& failure) {
+  return Blame(fmt::format("{}:{}", *where.path, where.begin.line), failure);
+}
+
+// The value as it would be typed on the command line.
+std::optional<std::string> TextOf(const toml::node& value) {
+  if (value.is_string()) return value.value<std::string>();
+  if (value.is_boolean()) return value.value_or(false) ? "on" : "off";
+  if (value.is_integer()) return std::to_string(value.as_integer()->get());
+  if (value.is_floating_point()) return fmt::to_string(value.as_floating_point()->get());
+  return {};
+}
+
+Status Add(const std::string& key, const toml::node& value, Arguments& settings) {
+  std::optional<std::string> text = TextOf(value);
+  if (key == "etcd" && value.is_array() && value.is_homogeneous(toml::node_type::string)) {
+    std::vector<std::string> members;
+    for (const toml::node& member : *value.as_array()) members.push_back(*TextOf(member));
+    text = fmt::to_string(fmt::join(members, ","));
+  }
+  if (!text && FindSetting(key) != nullptr) {
+    return Error(Code::kInvalidArgument, "{}: expected one value, as in {} = \"...\"", key, key);
+  }
+  settings[key] = text.value_or("");
+  return ParseSettings({{key, settings[key]}}).status();
+}
+
+Result<Arguments> ReadTable(const toml::node& table, std::string_view name, bool top) {
+  if (!table.is_table()) {
+    return AtLine(table.source(),
+                  Error(Code::kInvalidArgument, "{}: expected a table, as in [hosts.NAME]", name));
+  }
+  Arguments settings;
+  for (const auto& [key, value] : *table.as_table()) {
+    if (top && key == kHosts && value.is_table()) continue;
+    UPWELL_TRY(AtLine(key.source(), Add(std::string(key.str()), value, settings)));
+  }
+  return settings;
+}
+
+Result<toml::table> Parse(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  if (!file || std::filesystem::is_directory(path)) {
+    return Error(Code::kInvalidArgument, "cannot read the settings file {}", path.string());
+  }
+  std::stringstream text;
+  text << file.rdbuf();
+  try {
+    return toml::parse(text.view(), path.string());
+  } catch (const toml::parse_error& error) {
+    std::string line;
+    for (toml::source_index i = 0; i < error.source().begin.line; ++i) std::getline(text, line);
+    return AtLine(error.source(),
+                  Error(Code::kInvalidArgument,
+                        "{:?} is not TOML, which is UTF-8 and quotes its text and sizes: {}",
+                        line.substr(0, line.find('\r')), error.description()));
+  }
+}
+
+}  // namespace
+
+Result<Arguments> ReadConfigFile(const std::filesystem::path& path, const std::string& host) {
+  const auto file = Parse(path);
+  UPWELL_TRY(file);
+  auto settings = ReadTable(*file, "", true);
+  UPWELL_TRY(settings);
+  const toml::table* hosts = file->get_as<toml::table>(kHosts);
+  if (hosts == nullptr) return settings;
+  for (const auto& [key, table] : *hosts) {
+    const std::string name(key.str());
+    const auto own = ReadTable(table, name, false);
+    UPWELL_TRY(own);
+    if (!absl::StartsWithIgnoreCase(host + ".", name + ".")) continue;
+    for (const auto& [setting, text] : *own) (*settings)[setting] = text;
+  }
+  return settings;
+}
+
+std::string FormatConfigFile(const Arguments& settings) {
+  toml::table table;
+  for (const auto& [key, text] : settings) table.insert(key, text);
+  std::ostringstream file;
+  file << toml::toml_formatter(table, toml::format_flags::allow_unicode_strings) << '\n';
+  return file.str();
+}
+
+}  // namespace upwell

@@ -1,0 +1,105 @@
+// Turns a settings file and flags into all that one node needs.
+#include "config/node_setup.h"
+
+#include <unistd.h>
+
+#include "base/status.h"
+#include "config/config_file.h"
+#include "host/services/etcd_log_store.h"
+#include "host/services/open_archive.h"
+#include "os/machine.h"
+
+namespace upwell {
+namespace {
+
+constexpr int kHttpPortOffset = 1000;
+
+Result<Arguments> MergeFileAndFlags(const Arguments& arguments) {
+  Arguments texts = OnlySettings(arguments);
+  AnchorPaths(texts, std::filesystem::current_path());
+  if (!arguments.contains("config")) return texts;
+  auto from_file = ReadConfigFile(arguments.at("config"), HostName());
+  UPWELL_TRY(from_file);
+  AnchorPaths(*from_file, std::filesystem::absolute(arguments.at("config")).parent_path());
+  texts.merge(*from_file);
+  return texts;
+}
+
+Status WorkOutAddresses(Settings& settings) {
+  NodeOptions& node = settings.node;
+  const Address listen = *ParseAddress(node.listen);
+  if (node.address.empty()) {
+    node.address = IsWildcard(listen) ? fmt::format("{}:{}", HostName(), listen.port) : node.listen;
+  }
+  if (IsWildcard(*ParseAddress(node.address))) {
+    return Error(Code::kInvalidArgument, "address: others cannot reach {}; name this machine",
+                 node.address);
+  }
+  if (settings.http.empty()) {
+    settings.http = WithPort(node.listen, listen.port + kHttpPortOffset);
+    UPWELL_TRY(Blame("http", ParseAddress(settings.http).status()));
+  }
+  if (settings.http == "off") settings.http.clear();
+  return {};
+}
+
+Result<Credentials> CredentialsFor(const Settings& settings) {
+  if (settings.credentials.empty()) {
+    return Error(Code::kInvalidArgument,
+                 "credentials is not set, so anyone who reached this node could change its arrays; "
+                 "`upwell init` makes them");
+  }
+  auto credentials = LoadCredentials(settings.credentials);
+  if (!credentials.ok())
+    return Error(Code::kInvalidArgument, "credentials: {}", credentials.status().message());
+  if (credentials->accepted_tokens.empty()) {
+    return Error(Code::kInvalidArgument, "credentials: {} is not the directory for the role `node`",
+                 settings.credentials);
+  }
+  return credentials;
+}
+
+}  // namespace
+
+std::vector<Option> NodeSetupOptions() {
+  std::vector<Option> options = {{"--config", "A TOML file of settings, which flags override"}};
+  for (const Setting& setting : AllSettings()) options.push_back(setting.option());
+  return options;
+}
+
+Result<Settings> ReadSettings(const Arguments& arguments,
+                              const std::vector<std::string>& required) {
+  const auto texts = MergeFileAndFlags(arguments);
+  UPWELL_TRY(texts);
+  for (const std::string& key : required) {
+    if (texts->contains(key)) continue;
+    return Error(Code::kInvalidArgument, "{} is not set. It is: {}", key, FindSetting(key)->help);
+  }
+  return ParseSettings(*texts);
+}
+
+Result<NodeSetup> ReadNodeSetup(const Arguments& arguments) {
+  auto settings = ReadSettings(arguments, {"dir", "etcd", "archive"});
+  UPWELL_TRY(settings);
+  UPWELL_TRY(WorkOutAddresses(*settings));
+  auto credentials = CredentialsFor(*settings);
+  UPWELL_TRY(credentials);
+  settings->node.pid = getpid();
+  settings->node.tokens = credentials->accepted_tokens;
+  settings->node.peer_token = credentials->token;
+  return NodeSetup{*std::move(settings), *std::move(credentials)};
+}
+
+Result<SharedStores> OpenSharedStores(HostRuntime& runtime, const NodeSetup& setup) {
+  const Settings& settings = setup.settings;
+  auto archive = OpenArchive(runtime, settings.archive, settings.archive_rate_bytes_per_s,
+                             settings.archive_latency);
+  UPWELL_TRY(Blame("archive", archive.status()));
+  auto log = OpenEtcdLogStore(
+      runtime,
+      {.endpoints = settings.etcd, .prefix = settings.etcd_prefix, .tls = setup.credentials.etcd});
+  UPWELL_TRY(Blame("etcd", log.status()));
+  return SharedStores{*std::move(archive), *std::move(log)};
+}
+
+}  // namespace upwell

@@ -1,0 +1,192 @@
+// Every setting of a node, under one key for the file and the command line.
+#include "config/settings.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/status.h"
+#include "config/quantity.h"
+#include "host/address.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::int64_t kMaxNodes = 4096;
+constexpr std::int64_t kMaxShards = 65536;
+constexpr std::int64_t kLeastMemoryBytes = 4 * kMiB;
+constexpr std::int64_t kLeastDiskBytes = 16 * kMiB;
+constexpr std::int64_t kLeastRateBytesPerS = 10 * kKiB;
+constexpr Duration kLongestDuration = 365 * 24h;
+
+template <typename T, typename Field>
+Status Keep(const Result<T>& value, Field& field) {
+  if (value.ok()) field = static_cast<Field>(*value);
+  return value.status();
+}
+
+Result<std::string> Text(const std::string& text) {
+  if (!text.empty() && std::ranges::none_of(text, absl::ascii_iscntrl)) return text;
+  return Error(Code::kInvalidArgument, "{:?} is empty or holds a control character", text);
+}
+
+Result<std::string> HostAndPort(const std::string& text) {
+  UPWELL_TRY(ParseAddress(text));
+  return text;
+}
+
+Result<std::int64_t> Size(const std::string& text, std::int64_t least_bytes) {
+  auto bytes = ParseSize(text);
+  if (!bytes.ok() || *bytes >= least_bytes) return bytes;
+  return Error(Code::kInvalidArgument, "{:?} is only {}; the least is {}", text, FormatSize(*bytes),
+               FormatSize(least_bytes));
+}
+
+Result<std::int64_t> RateCap(const std::string& text) {
+  auto rate = ParseRate(text);
+  if (!rate.ok() || *rate == 0 || *rate >= kLeastRateBytesPerS) return rate;
+  return Error(Code::kInvalidArgument, "{:?} is only {}/s; give at least {}/s, or 0 for no cap",
+               text, FormatSize(*rate), FormatSize(kLeastRateBytesPerS));
+}
+
+Result<Duration> Period(const std::string& text, std::chrono::milliseconds least) {
+  auto duration = ParseDuration(text);
+  if (!duration.ok() || (*duration >= least && *duration <= kLongestDuration)) return duration;
+  return Error(Code::kInvalidArgument, "{:?} is not between {}ms and a year", text, least.count());
+}
+
+Result<std::string> PrefetchMode(const std::string& text) {
+  if (text == "eager") return text;
+  const auto on = ParseSwitch(text);
+  if (!on.ok()) return Error(Code::kInvalidArgument, "{:?} is not on, off or eager", text);
+  return std::string(*on ? "on" : "off");
+}
+
+Result<spdlog::level::level_enum> LogLevel(const std::string& text) {
+  const auto level = spdlog::level::from_str(absl::AsciiStrToLower(text));
+  if (level != spdlog::level::off) return level;
+  return Error(Code::kInvalidArgument, "{:?} is not debug, info, warning or error", text);
+}
+
+Status Unknown(const std::string& key) {
+  std::vector<std::string_view> keys;
+  for (const Setting& setting : AllSettings()) keys.push_back(setting.key);
+  return Error(Code::kInvalidArgument, "{:?} is not a setting. These are: {}", key,
+               fmt::join(keys, ", "));
+}
+
+}  // namespace
+
+#define UPWELL_PARSE(field, value) \
+  [](const std::string& text, Settings& settings) { return Keep(value, settings.field); }
+
+std::span<const Setting> AllSettings() {
+  using enum Setting::Scope;
+  static const std::vector<Setting> kAll = {
+      {"dir", kPlace, "This node's own directory, on a local disk",
+       UPWELL_PARSE(node.dir, Text(text))},
+      {"listen", kPlace, "HOST:PORT for clients and other nodes (127.0.0.1:7400)",
+       UPWELL_PARSE(node.listen, HostAndPort(text))},
+      {"address", kPlace, "HOST:PORT at which others reach it (from `listen`, or the host's name)",
+       UPWELL_PARSE(node.address, HostAndPort(text))},
+      {"http", kPlace, "HOST:PORT for health, metrics and the page, or off (`listen`, port + 1000)",
+       UPWELL_PARSE(http, text == "off" ? Text(text) : HostAndPort(text))},
+      {"id", kPlace, "Its lasting number (assigned, by its address)",
+       UPWELL_PARSE(node.id, ParseInteger(text, 1, INT32_MAX))},
+      {"rack", kPlace, "Its rack. A shard's two copies lie in different racks",
+       UPWELL_PARSE(node.rack, Text(text))},
+      {"credentials", kPlace, "The `node` directory that `upwell init` made",
+       UPWELL_PARSE(credentials, Text(text))},
+      {"etcd", kPlace, "HOST:PORT of each etcd member, with commas",
+       UPWELL_PARSE(etcd, ParseAddresses(text))},
+      {"etcd_dir", kPlace, "Where `upwell etcd` keeps its member's data, on a local disk",
+       UPWELL_PARSE(etcd_dir, Text(text))},
+      {"etcd_prefix", kPlace, "Starts each of this cluster's keys in etcd (upwell/)",
+       UPWELL_PARSE(etcd_prefix, Text(text))},
+      {"founders", kPlace, "A new cluster places its shards once it has this many nodes (2)",
+       UPWELL_PARSE(node.founders, ParseInteger(text, 2, kMaxNodes))},
+
+      {"archive", kFounding, "A directory that all nodes share, or s3://BUCKET/PREFIX",
+       UPWELL_PARSE(archive, Text(text))},
+      {"shards", kFounding, "How many shards there are (8 for each founder, at least 64)",
+       UPWELL_PARSE(node.shards, ParseInteger(text, 1, kMaxShards))},
+      {"lease", kFounding, "How long a node reads without a barrier; 0 trusts no clock (800ms)",
+       UPWELL_PARSE(node.lease, Period(text, 0ms))},
+
+      {"memory", kTunable, "Memory for cells, on each node (256MiB)",
+       UPWELL_PARSE(node.memory_bytes, Size(text, kLeastMemoryBytes))},
+      {"disk", kTunable, "Local disk space, on each node (2GiB)",
+       UPWELL_PARSE(node.disk_bytes, Size(text, kLeastDiskBytes))},
+      {"prefetch", kTunable, "on, off, or eager for plain readahead (on)",
+       UPWELL_PARSE(node.prefetch, PrefetchMode(text))},
+      {"helper_nodes", kTunable, "Whether other nodes help to serve hot chunks (on)",
+       UPWELL_PARSE(node.helper_nodes, ParseSwitch(text))},
+      {"archive_rate", kTunable, "Caps the archive traffic of this machine's nodes together",
+       UPWELL_PARSE(archive_rate_bytes_per_s, RateCap(text))},
+      {"archive_latency", kTunable, "Delays each archive request, to imitate a slow archive",
+       UPWELL_PARSE(archive_latency, Period(text, 0ms))},
+      {"link_rate", kTunable, "Caps what each node sends",
+       UPWELL_PARSE(link_rate_bytes_per_s, RateCap(text))},
+      {"failure_timeout", kTunable, "A node that is silent this long is replaced (1s)",
+       UPWELL_PARSE(node.failure_timeout, Period(text, 100ms))},
+      {"write_window", kTunable, "A write must commit this soon after it starts (60s)",
+       UPWELL_PARSE(node.write_window, Period(text, 1s))},
+      {"checkpoint_interval", kTunable, "The longest that writes wait for write-back (20s)",
+       UPWELL_PARSE(node.checkpoint_interval, Period(text, 100ms))},
+      {"scrub_period", kTunable, "A node checks a disk's worth of the archive in this time (24h)",
+       UPWELL_PARSE(node.scrub_period, Period(text, 1s))},
+      {"log_level", kTunable, "debug, info, warning or error (info)",
+       UPWELL_PARSE(log_level, LogLevel(text))},
+  };
+  return kAll;
+}
+
+#undef UPWELL_PARSE
+
+Result<std::vector<std::string>> ParseAddresses(const std::string& text) {
+  std::vector<std::string> addresses = absl::StrSplit(text, ',');
+  for (std::string& address : addresses) {
+    absl::StripAsciiWhitespace(&address);
+    UPWELL_TRY(ParseAddress(address));
+  }
+  return addresses;
+}
+
+Option Setting::option() const {
+  std::string flag = "--" + key;
+  std::ranges::replace(flag, '_', '-');
+  return {flag, help};
+}
+
+const Setting* FindSetting(std::string_view key) {
+  const auto found = std::ranges::find(AllSettings(), key, &Setting::key);
+  return found == AllSettings().end() ? nullptr : &*found;
+}
+
+Arguments OnlySettings(const Arguments& arguments) {
+  Arguments kept = arguments;
+  std::erase_if(kept, [](const auto& entry) { return FindSetting(entry.first) == nullptr; });
+  return kept;
+}
+
+Result<Settings> ParseSettings(const Arguments& texts) {
+  Settings settings;
+  for (const auto& [key, text] : texts) {
+    const Setting* setting = FindSetting(key);
+    if (setting == nullptr) return Unknown(key);
+    UPWELL_TRY(Blame(key, setting->parse(text, settings)));
+  }
+  return settings;
+}
+
+void AnchorPaths(Arguments& texts, const std::string& base) {
+  for (const char* key : {"dir", "etcd_dir", "credentials", "archive"}) {
+    const std::string path = ValueOr(texts, key);
+    if (path.empty() || path.find("://") != std::string::npos) continue;
+    texts[key] = (std::filesystem::path(base) / path / "").lexically_normal().parent_path();
+  }
+}
+
+}  // namespace upwell

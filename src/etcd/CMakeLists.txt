@@ -1,0 +1,1 @@
+upwell_layer(etcd USES report)

@@ -1,0 +1,167 @@
+// The members of one etcd: how each is started, and how one is replaced.
+#include "etcd/ensemble.h"
+
+#include <absl/strings/str_split.h>
+
+#include <thread>
+
+#include "base/status.h"
+#include "host/address.h"
+#include "os/files.h"
+#include "os/process.h"
+
+namespace upwell {
+namespace {
+
+constexpr Duration kPatience = 90s;
+// Short at first, because etcdctl that finds a port closed waits a second before it tries again.
+constexpr Duration kFirstCallTimeout = 300ms;
+constexpr Duration kLongestCallTimeout = 5s;
+constexpr std::string_view kReplacingMark = "being-replaced";
+
+std::string Url(const std::string& address) { return "https://" + address; }
+
+// etcd binds to no names but localhost.
+std::string ListenAddress(const std::string& address) {
+  const Address parsed = *ParseAddress(address);
+  return parsed.IsLoopback() ? address : fmt::format("0.0.0.0:{}", parsed.port);
+}
+
+}  // namespace
+
+EtcdEnsemble::EtcdEnsemble(std::vector<Member> members, const std::filesystem::path& role_directory)
+    : members_(std::move(members)), tls_(EtcdServerFiles(role_directory)) {}
+
+std::string EtcdEnsemble::NameOf(int member) { return fmt::format("etcd-{}", member + 1); }
+
+std::string EtcdEnsemble::PeerUrl(int member) const { return Url(members_[member].peer); }
+
+std::string EtcdEnsemble::PeerListenAddress(int member) const {
+  return ListenAddress(members_[member].peer);
+}
+
+std::vector<std::string> EtcdEnsemble::Command(int member, const std::filesystem::path& data_dir,
+                                               bool founding) const {
+  Words peers;
+  for (const Member& peer : members_) peers.push_back(NameOf(peers.size()) + "=" + Url(peer.peer));
+  const Member& own = members_[member];
+  Words command = {"etcd", "--data-dir", data_dir};
+  const auto set = [&](const std::string& flag, const auto& value) {
+    command.push_back(fmt::format("--{}={}", flag, value));
+  };
+  set("name", NameOf(member));
+  set("listen-client-urls", Url(ListenAddress(own.client)));
+  set("advertise-client-urls", Url(own.client));
+  set("listen-peer-urls", Url(PeerListenAddress(member)));
+  set("initial-advertise-peer-urls", Url(own.peer));
+  set("initial-cluster", fmt::to_string(fmt::join(peers, ",")));
+  set("initial-cluster-state", founding ? "new" : "existing");
+  set("heartbeat-interval", 50);
+  set("election-timeout", 500);
+  set("pre-vote", true);
+  set("auto-compaction-retention", "5m");
+  set("snapshot-count", 10'000);  // It keeps this many entries in memory.
+  // That check waits five seconds after each start. `Replace` makes its own.
+  set("strict-reconfig-check", false);
+  set("logger", "zap");
+  set("log-level", "warn");
+  for (const std::string side : {"", "peer-"}) {
+    set(side + "client-cert-auth", true);
+    set(side + "trusted-ca-file", tls_.authority.native());
+    set(side + "cert-file", tls_.certificate.native());
+    set(side + "key-file", tls_.key.native());
+  }
+  // Peers prove themselves by the cluster's own authority, whichever interface they call from.
+  set("experimental-peer-skip-client-san-verification", true);
+  return command;
+}
+
+Result<std::string> EtcdEnsemble::Control(const std::vector<int>& members, Words words) const {
+  Words urls;
+  for (const int member : members) urls.push_back(Url(members_[member].client));
+  words.insert(words.begin(),
+               {"etcdctl", "--cacert", tls_.authority, "--cert", tls_.certificate, "--key",
+                tls_.key, fmt::format("--command-timeout={}s", Seconds(call_timeout_)),
+                "--endpoints", fmt::to_string(fmt::join(urls, ","))});
+  return RunProgram(words);
+}
+
+Status EtcdEnsemble::Retry(const Watch& watch, const std::function<Status()>& attempt) {
+  const auto deadline = std::chrono::steady_clock::now() + kPatience;
+  call_timeout_ = kFirstCallTimeout;
+  while (true) {
+    Status status = attempt();
+    if (status.code() != Code::kUnavailable) return status;
+    UPWELL_TRY(watch());
+    if (std::chrono::steady_clock::now() > deadline) {
+      return Error(Code::kTimedOut, "etcd does not answer; see its logs. etcdctl says: {}",
+                   status.message());
+    }
+    std::this_thread::sleep_for(50ms);
+    call_timeout_ = std::min(call_timeout_ * 3 / 2, kLongestCallTimeout);
+  }
+}
+
+Status EtcdEnsemble::Write(const std::vector<int>& members) const {
+  return Control(members, {"put", "upwell-probe", ""}).status();
+}
+
+Status EtcdEnsemble::AwaitWrite(const std::vector<int>& members, const Watch& watch) {
+  return Retry(watch, [&] { return Write(members); });
+}
+
+Result<EtcdEnsemble::Identity> EtcdEnsemble::IdentityOf(int member, int asked) const {
+  UPWELL_TRY(Write({asked}));  // The list comes from that member's own state, which may lag.
+  const auto list = Control({asked}, {"member", "list"});
+  UPWELL_TRY(list);
+  for (const auto line : absl::StrSplit(*list, '\n')) {
+    // Id, state, name, peer URL, client URL, whether it is a learner.
+    const Words fields = absl::StrSplit(line, ", ");
+    if (fields.size() == 6 && fields[3] == PeerUrl(member)) {
+      return Identity{fields[0], fields[5] == "true"};
+    }
+  }
+  return Identity{};
+}
+
+Status EtcdEnsemble::Replace(int member, const std::vector<int>& others,
+                             const std::filesystem::path& data_dir,
+                             const std::function<Status()>& start, const Watch& watch) {
+  // Each step looks before it acts, since a call that timed out may have taken effect.
+  const auto step = [&](const auto& command_for) {
+    return Retry(watch, [&]() -> Status {
+      const auto identity = IdentityOf(member, others.front());
+      UPWELL_TRY(identity);
+      const Words command = command_for(*identity);
+      return command.empty() ? Status() : Control(others, command).status();
+    });
+  };
+  const auto await_others = [&]() -> Status {
+    for (const int other : others) UPWELL_TRY(AwaitWrite({other}, watch));
+    return {};
+  };
+  UPWELL_TRY(await_others());
+  std::filesystem::create_directories(data_dir);
+  UPWELL_TRY(ReplaceFile(data_dir / kReplacingMark, ""));
+  UPWELL_TRY(step([](const Identity& now) {
+    return now.id.empty() ? Words{} : Words{"member", "remove", now.id};
+  }));
+  std::filesystem::remove_all(data_dir / "member");
+  const Words add = {"member", "add", NameOf(member), "--learner",
+                     "--peer-urls=" + PeerUrl(member)};
+  UPWELL_TRY(step([&](const Identity& now) { return now.id.empty() ? add : Words{}; }));
+  UPWELL_TRY(await_others());  // The newcomer gives up if the peer that it asks does not know it.
+  UPWELL_TRY(start());
+  UPWELL_TRY(step([](const Identity& now) {
+    return now.learner ? Words{"member", "promote", now.id} : Words{};
+  }));
+  UPWELL_TRY(AwaitWrite({member}, watch));
+  std::filesystem::remove(data_dir / kReplacingMark);
+  return {};
+}
+
+bool EtcdEnsemble::IsBeingReplaced(const std::filesystem::path& data_dir) {
+  return std::filesystem::exists(data_dir / kReplacingMark);
+}
+
+}  // namespace upwell

@@ -1,0 +1,115 @@
+#include "etcd/own_member.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "base/status.h"
+#include "host/address.h"
+#include "os/files.h"
+#include "os/machine.h"
+#include "os/process.h"
+
+namespace upwell {
+namespace {
+
+namespace fs = std::filesystem;
+using State = Attendance::State;
+
+// Files in a member's directory, until its next start.
+constexpr std::string_view kFounding = "founding";
+constexpr std::string_view kTrusted = "trusted";
+
+// A member's peers reach it on the port after its clients'.
+std::vector<EtcdEnsemble::Member> MembersOf(const Settings& settings) {
+  std::vector<EtcdEnsemble::Member> members;
+  for (const std::string& client : settings.etcd) {
+    members.push_back({client, WithPort(client, ParseAddress(client)->port + 1)});
+  }
+  return members;
+}
+
+RaftPosition EndOfWholeLog(const fs::path& dir) {
+  return EtcdEnsemble::IsBeingReplaced(dir) ? RaftPosition()
+                                            : EndOfEtcdLog(dir).value_or(RaftPosition());
+}
+
+}  // namespace
+
+OwnMember::OwnMember(const Settings& settings, int index)
+    : index_(index),
+      dir_(settings.etcd_dir),
+      ensemble_(MembersOf(settings), fs::path(settings.credentials).parent_path() / "etcd") {}
+
+Status OwnMember::Found() const {
+  if (EndOfEtcdLog(dir_)) {
+    return Error(Code::kAlreadyExists, "{} already holds a member's data", dir_.string());
+  }
+  return ReplaceFile(dir_ / kFounding, "");
+}
+
+Status OwnMember::TrustDisk() const {
+  if (EndOfWholeLog(dir_) == RaftPosition()) {
+    return Error(Code::kDataLoss, "{} holds no whole member; start another one", dir_.string());
+  }
+  return ReplaceFile(dir_ / kTrusted, "");
+}
+
+Result<std::vector<std::string>> OwnMember::AwaitCommand() {
+  if (fs::remove(dir_ / kFounding)) return ensemble_.Command(index_, dir_, /*founding=*/true);
+  for (;;) {
+    std::vector<int> running;
+    const Result<NextStep> step = Decide(running);
+    UPWELL_TRY(step);
+    if (*step == NextStep::kGiveUp) {
+      return Error(Code::kDataLoss,
+                   "no member of etcd has any data. If the cluster is new, or is to be recovered "
+                   "from its archive, run this once with --found on each of their machines");
+    }
+    if (*step == NextStep::kStart) break;
+    spdlog::info("the other members have a quorum; catching up under a new identity");
+    const Status replaced = Replace(running);
+    if (replaced.ok()) break;
+    if (replaced.code() != Code::kStale) return replaced;
+  }
+  fs::remove(dir_ / kTrusted);
+  return ensemble_.Command(index_, dir_, /*founding=*/false);
+}
+
+Result<NextStep> OwnMember::Decide(std::vector<int>& running) const {
+  const RaftPosition end = EndOfWholeLog(dir_);
+  std::vector<std::string> told;
+  return AwaitTurn(ensemble_, index_, end, [&](const std::vector<Attendance>& roll) {
+    running = MembersIn(roll, State::kRunning);
+    const NextStep step = DecideStart(roll, index_, fs::exists(dir_ / kTrusted));
+    std::vector<std::string> absent;
+    for (const int member : MembersIn(roll, State::kAbsent))
+      absent.push_back(ensemble_.PeerUrl(member));
+    if (step == NextStep::kWait && !absent.empty() && std::exchange(told, absent) != absent) {
+      spdlog::warn("waiting for {}, since {}", fmt::join(absent, " and "),
+                   end == RaftPosition()
+                       ? "this member has no data. A new cluster needs --found first"
+                       : "this member's disk may be old. If it is surely not, and they cannot be "
+                         "started, stop this and run it once with --trust-disk");
+    }
+    return step;
+  });
+}
+
+// Fails with kStale if one of the others stops meanwhile.
+Status OwnMember::Replace(const std::vector<int>& others) {
+  Daemon learner(dir_, "catching-up");
+  const auto watch = [&]() -> Status {
+    for (const int other : others) {
+      if (CallMember(ensemble_, other).state != State::kRunning) return {Code::kStale, "stopped"};
+    }
+    return learner.ExitStatus() ? learner.Ended() : Status();
+  };
+  const auto start = [&] {
+    return learner.Start(ensemble_.Command(index_, dir_, /*founding=*/false), /*tied=*/true);
+  };
+  const Status replaced = ensemble_.Replace(index_, others, dir_, start, watch);
+  UPWELL_TRY(Kill({learner}));
+  return replaced;
+}
+
+}  // namespace upwell

@@ -1,0 +1,34 @@
+// One machine's member of the etcd that the settings name.
+#pragma once
+
+#include <filesystem>
+
+#include "config/settings.h"
+#include "etcd/roll_call.h"
+
+namespace upwell {
+
+// The caller holds the lock on its directory.
+class OwnMember {
+ public:
+  OwnMember(const Settings& settings, int index);
+
+  // These two only leave word for the next start: to begin a new etcd, or not to wait for the
+  // members that are absent.
+  Status Found() const;
+  Status TrustDisk() const;
+
+  // Waits until the member is sure to lack nothing that it once acknowledged, or has been replaced,
+  // and gives the command that starts it.
+  Result<std::vector<std::string>> AwaitCommand();
+
+ private:
+  Result<NextStep> Decide(std::vector<int>& running) const;
+  Status Replace(const std::vector<int>& others);
+
+  int index_;
+  std::filesystem::path dir_;
+  EtcdEnsemble ensemble_;
+};
+
+}  // namespace upwell

@@ -1,0 +1,36 @@
+// Decides how a stopped etcd member may start, when it cannot tell whether its own disk is old.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "etcd/ensemble.h"
+#include "etcd/wal.h"
+
+namespace upwell {
+
+struct Attendance {
+  enum class State : std::uint8_t { kAbsent, kWaiting, kRunning };
+
+  State state = State::kAbsent;
+  RaftPosition log_end = {};  // Of one that waits. Zero if it has no whole log.
+};
+
+enum class NextStep : std::uint8_t { kWait, kStart, kReplace, kGiveUp };
+
+// A member that finds a quorum running is replaced. Otherwise, once all have been heard, the
+// longest logs start one by one until there is a quorum: unless two disks are old, it has every
+// committed entry. Gives up if no member has a log. With `trusted`, absent members are left out.
+NextStep DecideStart(const std::vector<Attendance>& roll, int own, bool trusted);
+
+std::vector<int> MembersIn(const std::vector<Attendance>& roll, Attendance::State state);
+
+// Asks on the member's peer port, and waits for at most a second.
+Attendance CallMember(const EtcdEnsemble& ensemble, int member);
+
+// Answers the others' calls, and calls them until `decide` gives something else than kWait.
+using Decide = std::function<NextStep(const std::vector<Attendance>&)>;
+Result<NextStep> AwaitTurn(const EtcdEnsemble& ensemble, int own, RaftPosition log_end,
+                           const Decide& decide);
+
+}  // namespace upwell

@@ -1,0 +1,1 @@
+upwell_layer(local USES etcd)

@@ -1,0 +1,230 @@
+// A whole cluster on this machine, kept in one directory.
+#include "local/local_cluster.h"
+
+#include <sys/stat.h>
+
+#include "base/status.h"
+#include "config/config_file.h"
+#include "config/quantity.h"
+#include "config/settings.h"
+#include "host/credentials.h"
+#include "local/local_etcd.h"
+#include "local/ports.h"
+#include "os/files.h"
+
+namespace upwell {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kMaxLocalNodes = 1024;
+
+Result<std::int64_t> RackCount(const Arguments& arguments) {
+  auto count = ParseInteger(ValueOr(arguments, "racks", "0"), 0, kMaxLocalNodes);
+  UPWELL_TRY(Blame("--racks", count.status()));
+  return count;
+}
+
+Result<bool> UsesTls(const Arguments& arguments) {
+  return ParseSwitch(ValueOr(arguments, "tls", "off"));
+}
+
+Status CheckArguments(const Arguments& arguments) {
+  UPWELL_TRY(NodeCount(arguments));
+  UPWELL_TRY(RackCount(arguments));
+  UPWELL_TRY(Blame("--tls", UsesTls(arguments).status()));
+  return ParseSettings(OnlySettings(arguments)).status();
+}
+
+auto FoundingValues(const Settings& settings) {
+  return std::tie(settings.archive, settings.node.shards, settings.node.lease);
+}
+
+}  // namespace
+
+std::vector<Option> UpOptions() {
+  std::vector<Option> options = {
+      {"--nodes", "How many nodes a new cluster gets, at least 2 (3)"},
+      {"--racks", "Deals a new cluster's nodes out to this many racks"},
+      {"--tls", "Whether a new cluster uses TLS, although it is on loopback (off)"}};
+  for (const Setting& setting : AllSettings()) {
+    if (setting.scope != Setting::kPlace) options.push_back(setting.option());
+  }
+  return options;
+}
+
+Result<std::int64_t> NodeCount(const Arguments& arguments) {
+  auto count = ParseInteger(ValueOr(arguments, "nodes", "3"), 1, kMaxLocalNodes);
+  UPWELL_TRY(Blame("--nodes", count.status()));
+  return std::max<std::int64_t>(*count, 2);  // Every write needs two.
+}
+
+LocalCluster::LocalCluster(const fs::path& dir, bool tied)
+    : dir_(fs::weakly_canonical(fs::absolute(dir))), tied_(tied) {}
+
+Result<std::string> LocalCluster::Up(const Arguments& arguments) {
+  UPWELL_TRY(CheckArguments(arguments));
+  umask(077);  // Inherited by etcd and the nodes.
+  fs::create_directories(dir_);
+  const auto lock = LockDirectory(dir_);
+  UPWELL_TRY(lock);
+  if (auto saved = LocalPlan::Load(dir_); saved.ok()) {
+    plan_ = *std::move(saved);
+    UPWELL_TRY(CheckLayout(arguments));
+  } else {
+    UPWELL_TRY(saved.code() == Code::kNotFound ? Create(arguments) : saved.status());
+  }
+  if (!fs::exists(dir_ / "credentials")) {
+    UPWELL_TRY(KillAll());  // Any that still run know only the lost secrets.
+    UPWELL_TRY(GenerateCredentials(dir_ / "credentials", {.tls = plan_.tls}));
+  }
+  UPWELL_TRY(SaveSettings(OnlySettings(arguments)));
+  auto addresses = StartMissing();
+  if (!addresses.ok() && !plan_.formed) UPWELL_TRY(KillAll());
+  return addresses;
+}
+
+Result<std::string> LocalCluster::AddNode() {
+  const auto lock = LockAndLoad();
+  UPWELL_TRY(lock);
+  UPWELL_TRY(PlanNodes(1));
+  return StartMissing();
+}
+
+Status LocalCluster::Down() {
+  const auto lock = LockAndLoad();
+  UPWELL_TRY(lock);
+  return KillAll();
+}
+
+Status LocalCluster::RefoundEtcd(bool discard, const std::function<Status()>& seed) {
+  const auto lock = LockAndLoad();
+  UPWELL_TRY(lock);
+  if (Nodes().AnyRunning())
+    return Error(Code::kUnavailable, "nodes are running; `upwell down` stops them");
+  LocalEtcd etcd(dir_, plan_, /*tied=*/true);
+  if (!discard && etcd.HasQuorumOfDisks()) {
+    return Error(Code::kAlreadyExists,
+                 "etcd still has its data, so `upwell up` should bring back every write. To go "
+                 "back to what is in the archive all the same, add --discard-etcd");
+  }
+  return etcd.Refound(seed);
+}
+
+Result<std::vector<fs::path>> LocalCluster::NodeDirs() {
+  UPWELL_TRY(LockAndLoad());
+  return Nodes().Dirs();
+}
+
+Result<Fd> LocalCluster::LockAndLoad() {
+  auto lock = LockDirectory(dir_);
+  UPWELL_TRY(lock);
+  auto saved = LocalPlan::Load(dir_);
+  UPWELL_TRY(saved);
+  plan_ = *std::move(saved);
+  return lock;
+}
+
+Status LocalCluster::Create(const Arguments& arguments) {
+  for (const auto& entry : fs::directory_iterator(dir_)) {
+    const std::string name = entry.path().filename();
+    if (entry.path() == ConfigPath() || name == "credentials" || name.starts_with("etcd-") ||
+        name.starts_with("node-")) {
+      return Error(Code::kAlreadyExists,
+                   "{} holds {} but no cluster.json, and would lose it; choose another --dir",
+                   dir_.string(), name);
+    }
+  }
+  fs::create_directory(dir_ / "run");
+  const auto ports = ReservePorts(2 * kEtcdMembers, dir_ / "run");
+  UPWELL_TRY(ports);
+  for (int i = 0; i < kEtcdMembers; ++i) {
+    plan_.etcd.push_back({ports->at(i), ports->at(kEtcdMembers + i)});
+  }
+  plan_.founders = *NodeCount(arguments);
+  plan_.tls = *UsesTls(arguments);
+  plan_.racks = *RackCount(arguments);
+  return PlanNodes(plan_.founders);
+}
+
+Status LocalCluster::CheckLayout(const Arguments& arguments) const {
+  const std::int64_t count = *NodeCount(arguments);
+  const auto present = std::ssize(plan_.Addresses());
+  if (arguments.contains("nodes") && count != plan_.founders && count != present) {
+    return Error(Code::kInvalidArgument,
+                 "--nodes: the cluster in {} has {} nodes; use `upwell add-node` or `upwell drain`",
+                 dir_.string(), present);
+  }
+  if ((arguments.contains("racks") && *RackCount(arguments) != plan_.racks) ||
+      (arguments.contains("tls") && *UsesTls(arguments) != plan_.tls)) {
+    return Error(Code::kInvalidArgument, "the cluster in {} was made with --racks {} --tls {}",
+                 dir_.string(), plan_.racks, plan_.tls ? "on" : "off");
+  }
+  return {};
+}
+
+Status LocalCluster::SaveSettings(const Arguments& changes) {
+  std::vector<std::string> etcd;
+  for (const auto& member : plan_.etcd) etcd.push_back(LoopbackAddress(member.client_port));
+  // Relative paths, so that a stopped cluster's directory can be moved or copied.
+  Result<Arguments> saved = Arguments{{"archive", "archive"},
+                                      {"credentials", "credentials/node"},
+                                      {"etcd", fmt::to_string(fmt::join(etcd, ","))},
+                                      {"founders", std::to_string(plan_.founders)}};
+  if (fs::exists(ConfigPath())) saved = ReadConfigFile(ConfigPath(), "");
+  UPWELL_TRY(saved);
+  Arguments wanted = changes;
+  AnchorPaths(wanted, fs::current_path());
+  wanted.insert(saved->begin(), saved->end());
+  if (wanted == *saved && fs::exists(ConfigPath())) return {};
+
+  Arguments before = *saved;
+  Arguments after = wanted;
+  AnchorPaths(before, dir_);
+  AnchorPaths(after, dir_);
+  if (plan_.formed &&
+      FoundingValues(*ParseSettings(before)) != FoundingValues(*ParseSettings(after))) {
+    return Error(Code::kInvalidArgument,
+                 "--archive, --shards and --lease cannot change once a cluster has formed; leave "
+                 "them out to keep those in {}",
+                 ConfigPath().string());
+  }
+  if (Nodes().AnyRunning()) {
+    fmt::print(stderr, "Running nodes keep their old settings until they start again.\n");
+  }
+  return ReplaceFile(ConfigPath(), FormatConfigFile(wanted));
+}
+
+Status LocalCluster::PlanNodes(int count) {
+  const auto ports = ReservePorts(2 * count, dir_ / "run");
+  UPWELL_TRY(ports);
+  for (int i = 0; i < count; ++i) {
+    const int id = std::ssize(plan_.nodes) + 1;
+    plan_.nodes.push_back({.id = id, .port = ports->at(i), .http_port = ports->at(count + i)});
+  }
+  return plan_.Save(dir_);
+}
+
+Result<std::string> LocalCluster::StartMissing() {
+  progress_.Show("starting etcd");
+  LocalEtcd etcd(dir_, plan_, tied_);
+  UPWELL_TRY(plan_.etcd_founded ? etcd.Revive() : etcd.Found());
+  plan_.etcd_founded = true;
+  UPWELL_TRY(plan_.Save(dir_));
+
+  UPWELL_TRY(AnnounceCredentials(dir_ / "credentials/admin", plan_.Addresses()));
+  UPWELL_TRY(Nodes().Revive(ConfigPath(), progress_));
+  plan_.formed = true;
+  UPWELL_TRY(plan_.Save(dir_));
+  progress_.Clear();
+  return plan_.AddressList();
+}
+
+Status LocalCluster::KillAll() {
+  // A copy of the directory names the same ports, and must leave the original's clients alone.
+  if (Nodes().AnyRunning()) WithdrawCredentials(plan_.Addresses());
+  UPWELL_TRY(Nodes().Stop());
+  return LocalEtcd(dir_, plan_, tied_).Stop();
+}
+
+}  // namespace upwell

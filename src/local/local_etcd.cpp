@@ -1,0 +1,147 @@
+// Runs the three etcd members of a local cluster.
+#include "local/local_etcd.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "etcd/wal.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::size_t kQuorum = 2;
+const std::vector<int> kEveryone = {0, 1, 2};
+
+std::vector<EtcdEnsemble::Member> MembersOf(const LocalPlan& plan) {
+  std::vector<EtcdEnsemble::Member> members;
+  for (const LocalPlan::EtcdMember& ports : plan.etcd) {
+    members.push_back({LoopbackAddress(ports.client_port), LoopbackAddress(ports.peer_port)});
+  }
+  return members;
+}
+
+}  // namespace
+
+LocalEtcd::LocalEtcd(const std::filesystem::path& dir, const LocalPlan& plan, bool tied)
+    : dir_(dir), tied_(tied), ensemble_(MembersOf(plan), dir / "credentials/etcd") {
+  for (const int member : kEveryone) daemons_.emplace_back(dir, EtcdEnsemble::NameOf(member));
+}
+
+std::filesystem::path LocalEtcd::DataDir(int member) const {
+  return dir_ / daemons_[member].name();
+}
+
+Status LocalEtcd::Start(int member, bool founding) {
+  return daemons_[member].Start(ensemble_.Command(member, DataDir(member), founding), tied_);
+}
+
+Status LocalEtcd::AllRunning(const std::vector<int>& members) const {
+  for (const int member : members) {
+    if (!daemons_[member].pid()) return daemons_[member].Ended();
+  }
+  return {};
+}
+
+Status LocalEtcd::Found() {
+  UPWELL_TRY(Stop());
+  for (const int member : kEveryone) {
+    std::filesystem::remove_all(DataDir(member));
+    UPWELL_TRY(Start(member, /*founding=*/true));
+  }
+  for (const int member : kEveryone) {
+    UPWELL_TRY(ensemble_.AwaitWrite({member}, [&] { return AllRunning(kEveryone); }));
+  }
+  return {};
+}
+
+bool LocalEtcd::HasQuorumOfDisks() const {
+  const auto has_data = [&](int member) { return EndOfEtcdLog(DataDir(member)).has_value(); };
+  return std::cmp_greater_equal(std::ranges::count_if(kEveryone, has_data), kQuorum);
+}
+
+Status LocalEtcd::Refound(const std::function<Status()>& seed) {
+  namespace fs = std::filesystem;
+  UPWELL_TRY(Stop());
+  fs::path aside;
+  for (int i = 1; !fs::create_directory(aside = dir_ / fmt::format("discarded-etcd-{}", i));) ++i;
+  const auto move_members = [&](const fs::path& from, const fs::path& to) {
+    for (const Daemon& daemon : daemons_) {
+      fs::remove_all(to / daemon.name());
+      if (fs::exists(from / daemon.name())) fs::rename(from / daemon.name(), to / daemon.name());
+    }
+  };
+  move_members(dir_, aside);
+  Status status = Found();
+  if (status.ok()) status = seed();
+  UPWELL_TRY(Stop());
+  if (!status.ok()) move_members(aside, dir_);
+  if (fs::is_empty(aside)) fs::remove(aside);
+  return status;
+}
+
+Status LocalEtcd::Replace(int member, const std::vector<int>& others) {
+  std::vector<int> needed = others;
+  const auto watch = [&] { return AllRunning(needed); };
+  const auto start = [&] {
+    needed.push_back(member);
+    return Start(member, /*founding=*/false);
+  };
+  return ensemble_.Replace(member, others, DataDir(member), start, watch);
+}
+
+// Whatever was committed is in the longest log, unless two disks are old. A quorum of just two that
+// includes that log can elect no leader without it. Once they have committed a write they both
+// hold everything, and the third member can go.
+Status LocalEtcd::TryToRevive() {
+  std::vector<int> members;
+  std::vector<std::pair<RaftPosition, int>> stopped;
+  for (const int member : kEveryone) {
+    if (EtcdEnsemble::IsBeingReplaced(DataDir(member))) {
+      UPWELL_TRY(Kill({daemons_[member]}));
+    } else if (daemons_[member].pid()) {
+      members.push_back(member);
+    } else if (!daemons_[member].started()) {  // Or else its disk has just failed to start it.
+      if (const auto end = EndOfEtcdLog(DataDir(member))) stopped.emplace_back(*end, member);
+    }
+  }
+  if (members.size() + stopped.size() < kQuorum) {
+    return Error(Code::kDataLoss,
+                 "two of the three etcd members in {} have lost their data or cannot start. "
+                 "If the data is gone for good, `upwell recover` reopens what is in the archive",
+                 dir_.string());
+  }
+  std::ranges::sort(stopped, std::greater());
+  const bool all_alike =
+      stopped.size() == kEtcdMembers && stopped.front().first == stopped.back().first;
+  for (const auto& [end, member] : stopped) {
+    if (members.size() >= kQuorum && !all_alike) break;
+    UPWELL_TRY(Start(member, /*founding=*/false));
+    members.push_back(member);
+  }
+  for (const int member : kEveryone) {
+    if (std::ranges::count(members, member) == 0) return Replace(member, members);
+  }
+  const auto watch = [&] { return AllRunning(kEveryone); };
+  for (const int member : kEveryone) {
+    if (daemons_[member].started()) UPWELL_TRY(ensemble_.AwaitWrite({member}, watch));
+  }
+  UPWELL_TRY(ensemble_.AwaitWrite(kEveryone, watch));
+  return watch();
+}
+
+// A try fails with kUnavailable if a member ends: one with a damaged disk, or one that had been
+// killed but had not yet died.
+Status LocalEtcd::Revive() {
+  Status ended;
+  for (int tries = 0; tries < kEtcdMembers; ++tries) {
+    Status status = TryToRevive();
+    if (status.code() == Code::kDataLoss && !ended.ok()) {
+      return Error(status.code(), "{}.\n{}", status.message(), ended.message());
+    }
+    if (status.code() != Code::kUnavailable) return status;
+    ended = std::move(status);
+  }
+  return ended;
+}
+
+}  // namespace upwell

@@ -1,0 +1,68 @@
+// Chooses loopback ports that will still be free when a stopped process starts again.
+#include "local/ports.h"
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <fstream>
+#include <random>
+
+#include "base/status.h"
+#include "os/files.h"
+
+namespace upwell {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Most well-known services lie below.
+constexpr int kFirstPort = 10'000;
+constexpr int kLastPort = 65'535;
+
+// Those in the ephemeral range come last, for machines where it leaves too few.
+std::vector<int> Candidates() {
+  int low = 0;
+  int high = 0;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> low >> high;
+  std::vector<int> ports(kLastPort - kFirstPort + 1);
+  std::iota(ports.begin(), ports.end(), kFirstPort);
+  std::ranges::shuffle(ports, std::mt19937(std::random_device()()));
+  std::ranges::partition(ports, [&](int port) { return port < low || port > high; });
+  return ports;
+}
+
+bool IsFree(int port) {
+  const sockaddr_in address = {.sin_family = AF_INET,
+                               .sin_port = htons(static_cast<std::uint16_t>(port)),
+                               .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  const Fd probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  return bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+}
+
+}  // namespace
+
+// A reservation is a link to its holder, named after the port.
+Result<std::vector<int>> ReservePorts(int count, const fs::path& holder) {
+  const auto rendezvous = RendezvousDirectory();
+  UPWELL_TRY(rendezvous);
+  const fs::path registry = *rendezvous / "reserved-ports";
+  fs::create_directories(registry);
+  const auto lock = LockDirectory(registry);
+  UPWELL_TRY(lock);
+  for (const auto& link : fs::directory_iterator(registry)) {
+    if (std::error_code unreadable; !link.exists(unreadable)) fs::remove(link);
+  }
+  std::vector<int> ports;
+  for (const int port : Candidates()) {
+    const fs::path link = registry / std::to_string(port);
+    if (fs::is_symlink(link) || !IsFree(port)) continue;
+    fs::create_symlink(holder, link);
+    ports.push_back(port);
+    if (std::ssize(ports) == count) return ports;
+  }
+  return Error(Code::kUnavailable, "too few ports are free; delete some of the clusters in {}",
+               registry.string());
+}
+
+}  // namespace upwell

@@ -1,0 +1,68 @@
+#include "node/archive/archive_names.h"
+
+#include <boost/endian/conversion.hpp>
+
+#include "base/scope.h"
+#include "base/status.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::size_t kChecksumBytes = 8;
+
+}  // namespace
+
+std::string MarkerName(std::uint64_t cluster_id) {
+  return fmt::format("{}{:016x}", kMarkerFolder, cluster_id);
+}
+
+Task<Status> CheckMarker(Archive& archive, std::uint64_t cluster_id) {
+  const auto markers = co_await archive.List(std::string(kMarkerFolder));
+  UPWELL_CO_TRY(markers);
+  if (markers->empty()) {
+    co_return Error(Code::kNotFound, "the archive lacks this cluster's marker; is it mounted?");
+  }
+  for (const ObjectEntry& marker : *markers) {
+    if (marker.name == MarkerName(cluster_id)) continue;
+    co_return Error(Code::kPermissionDenied,
+                    "the archive belongs to another cluster ({}); give each cluster its own",
+                    marker.name);
+  }
+  co_return Status();
+}
+
+std::string RecoveryPointName(Version taken_at) {
+  return fmt::format("{}{:020}", kRecoveryFolder, Raw(taken_at));
+}
+
+std::array<std::string, 2> RecoveryPointCopies(Version taken_at) {
+  return {RecoveryPointName(taken_at), RecoveryPointName(taken_at) + ".copy"};
+}
+
+Task<Status> PutRecoveryPoint(Archive& archive, Version taken_at, Bytes object) {
+  const auto names = RecoveryPointCopies(taken_at);
+  co_return co_await ForEach(names.size(), names.size(),
+                             [&](std::size_t i) { return archive.Put(names[i], {object}); });
+}
+
+Bytes EncodeRecoveryPoint(const LogState& state) {
+  std::string text = Encode(state).SerializeAsString();
+  std::array<unsigned char, kChecksumBytes> checksum{};
+  boost::endian::store_little_u64(checksum.data(), Checksum(text));
+  text.append(checksum.begin(), checksum.end());
+  return Bytes::Copy(text);
+}
+
+Result<LogState> DecodeRecoveryPoint(const Bytes& object) {
+  const std::string_view text = object.text().substr(0, object.size() - kChecksumBytes);
+  const auto* checksum = reinterpret_cast<const unsigned char*>(text.data() + text.size());
+  pb::State state;
+  if (object.size() < kChecksumBytes ||
+      boost::endian::load_little_u64(checksum) != Checksum(text) ||
+      !state.ParseFromArray(text.data(), static_cast<int>(text.size()))) {
+    return Error(Code::kDataLoss, "the recovery point is damaged");
+  }
+  return Decode(state);
+}
+
+}  // namespace upwell

@@ -1,0 +1,80 @@
+#include "node/committer/admin_service.h"
+
+namespace upwell {
+namespace {
+
+constexpr Duration kAdminWait = 1s;
+
+pb::AdminResponse Progress(bool done, std::int64_t shards_left) {
+  pb::AdminResponse response;
+  response.set_done(done);
+  response.set_shards_left(shards_left);
+  return response;
+}
+
+}  // namespace
+
+Answered<AdminMethod> AdminService::Admin(const pb::AdminRequest& request) {
+  if (!log_.IsCommitter()) co_return Error(Code::kStale, "the committer has changed");
+  UPWELL_CO_TRY(co_await barriers_.Pass());
+  if (Version{request.ticket()} > log_.state().version) {
+    co_return Error(Code::kInvalidArgument, "the ticket is not this cluster's; start again");
+  }
+  if (request.ticket() == 0) UPWELL_CO_TRY(co_await Start(request));
+  const Version ticket = request.ticket() != 0 ? Version{request.ticket()} : log_.state().version;
+  const MonotonicTime deadline = Now() + kAdminWait;
+  for (;;) {
+    auto response = co_await Advance(request, ticket);
+    UPWELL_CO_TRY(response);
+    response->set_ticket(Raw(ticket));
+    if (response->done() || !co_await log_.NextBatch(deadline)) {
+      co_return Answer<pb::AdminResponse>{*std::move(response)};
+    }
+  }
+}
+
+Task<Status> AdminService::Start(const pb::AdminRequest& request) {
+  if (request.has_rebalance()) co_return co_await steward_.Rebalance();
+  if (request.has_drain()) co_return co_await LogDrain(NodeId{request.drain()}, false);
+  co_return Status();
+}
+
+Task<Result<pb::AdminResponse>> AdminService::Advance(const pb::AdminRequest& request,
+                                                      Version ticket) {
+  if (request.has_drain()) co_return co_await AdvanceDrain(NodeId{request.drain()});
+  if (request.has_rebalance()) {
+    const std::int64_t moving = steward_.ShardsMoving();
+    co_return Progress(moving == 0, moving);
+  }
+  checkpointer_.Want(ticket);
+  co_return Progress(checkpointer_.Flushed(ticket), log_.machine().ShardsBehindCheckpoint());
+}
+
+// Its disk may hold the only copy of a piece, so it goes only once the archive has them all.
+Task<Result<pb::AdminResponse>> AdminService::AdvanceDrain(NodeId node) {
+  const LogState& state = log_.state();
+  const auto entry = state.nodes.find(node);
+  if (entry == state.nodes.end() || !entry->second.draining) {
+    co_return Error(Code::kInvalidArgument, "node {} is not being drained", Raw(node));
+  }
+  if (entry->second.drained) co_return Progress(true, 0);
+  const std::int64_t seats = std::ranges::count_if(
+      state.shards, [node](const ShardEntry& shard) { return shard.Seats(node); });
+  if (seats > 0) co_return Progress(false, seats);
+  const Version emptied = emptied_at_.try_emplace(node, state.version).first->second;
+  checkpointer_.Want(emptied);
+  if (!checkpointer_.Flushed(emptied)) co_return Progress(false, 0);
+  UPWELL_CO_TRY(co_await LogDrain(node, true));
+  co_return Progress(true, 0);
+}
+
+Task<Status> AdminService::LogDrain(NodeId node, bool done) {
+  pb::Record record;
+  record.mutable_drain()->set_node(Raw(node));
+  record.mutable_drain()->set_done(done);
+  const auto outcome = co_await appender_.Append(std::move(record));
+  UPWELL_CO_TRY(outcome);
+  co_return outcome->status;
+}
+
+}  // namespace upwell

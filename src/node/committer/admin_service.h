@@ -1,0 +1,38 @@
+// Carries out an operator's flush, drain or rebalance, on the committer.
+#pragma once
+
+#include "node/committer/checkpointer.h"
+#include "node/committer/steward.h"
+#include "node/replica/log_view.h"
+#include "rpc/reply.h"
+#include "wire/methods.h"
+
+namespace upwell {
+
+class AdminService {
+ public:
+  AdminService(const LogView& log, Barriers& barriers, Appender& appender, Steward& steward,
+               Checkpointer& checkpointer)
+      : log_(log),
+        barriers_(barriers),
+        appender_(appender),
+        steward_(steward),
+        checkpointer_(checkpointer) {}
+
+  Answered<AdminMethod> Admin(const pb::AdminRequest& request);
+
+ private:
+  Task<Status> Start(const pb::AdminRequest& request);
+  Task<Result<pb::AdminResponse>> Advance(const pb::AdminRequest& request, Version ticket);
+  Task<Result<pb::AdminResponse>> AdvanceDrain(NodeId node);
+  Task<Status> LogDrain(NodeId node, bool done);
+
+  const LogView& log_;
+  Barriers& barriers_;
+  Appender& appender_;
+  Steward& steward_;
+  Checkpointer& checkpointer_;
+  std::map<NodeId, Version> emptied_at_;  // When a draining node was first seen with no shard.
+};
+
+}  // namespace upwell

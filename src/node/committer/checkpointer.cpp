@@ -1,0 +1,174 @@
+#include "node/committer/checkpointer.h"
+
+#include "node/archive/archive_names.h"
+
+namespace upwell {
+namespace {
+
+// Every node remembers each change since the horizon, so under a flood it advances sooner.
+constexpr std::uint64_t kMaxRecordsSinceHorizon = 200'000;
+constexpr std::uint64_t kMaxRecordsSinceCheckpoint = 30'000;
+// A checkpoint that one shard cannot finish must not hold back the others for ever.
+constexpr int kStuckIntervals = 3;
+constexpr int kTicksPerTimeout = 40;
+
+}  // namespace
+
+Checkpointer::Checkpointer(const LogView& log, const NodeOptions& options, Archive& archive,
+                           LogStore& log_store, Appender& appender)
+    : log_(log),
+      options_(options),
+      archive_(archive),
+      log_store_(log_store),
+      appender_(appender),
+      last_checkpoint_(Now()) {}
+
+void Checkpointer::OnRecord(const AppliedRecord& applied) {
+  CountChange(applied.record.has_change() ? applied.size_bytes : 0);
+  if (!applied.outcome.status.ok()) return;
+  if (applied.record.has_change()) {
+    last_change_ = applied.outcome.version;
+    if (!dirty_since_) dirty_since_ = Now();
+  } else if (applied.record.has_checkpoint()) {
+    last_checkpoint_ = Now();
+    dirty_since_.reset();
+  } else if (applied.record.has_recoverable() && !trim_point_) {
+    trim_point_ = log_.machine().checkpoint();
+    trim_point_->decided = {};
+  }
+}
+
+Task<> Checkpointer::Run() {
+  Scope scope;
+  scope.Spawn(AdvanceHorizon());
+  scope.Spawn(KeepRecoveryPoint());
+  for (;;) {
+    co_await Sleep(options_.failure_timeout / (log_.IsCommitter() ? kTicksPerTimeout : 4));
+    if (!log_.IsCommitter()) continue;
+    if (std::exchange(noticed_change_, last_change_) != last_change_) last_change_at_ = Now();
+    if (!CheckpointIsDue()) continue;
+    pb::Record checkpoint;
+    checkpoint.set_checkpoint(true);
+    (void)co_await appender_.Append(std::move(checkpoint));
+  }
+}
+
+bool Checkpointer::Flushed(Version version) const {
+  return log_.state().recoverable >= std::min(version, last_change_);
+}
+
+// Refused changes take room too.
+void Checkpointer::CountChange(std::int64_t bytes) {
+  const LogState& state = log_.state();
+  change_bytes_ += bytes;
+  if (change_bytes_ >=
+      (byte_marks_.empty() ? trimmable_bytes_ : byte_marks_.back().second) + kMiB) {
+    byte_marks_.emplace_back(state.version, change_bytes_);
+  }
+  while (!byte_marks_.empty() &&
+         byte_marks_.front().first <= std::min(state.recoverable, state.horizon)) {
+    trimmable_bytes_ = byte_marks_.front().second;
+    byte_marks_.pop_front();
+  }
+}
+
+bool Checkpointer::LogIsFull() const {
+  return change_bytes_ - trimmable_bytes_ > options_.max_log_bytes;
+}
+
+bool Checkpointer::CheckpointIsDue() const {
+  const LogState& state = log_.state();
+  const Version newest = log_.machine().checkpoint().version;
+  const Duration interval = options_.checkpoint_interval;
+  if (state.recoverable < newest && Now() - last_checkpoint_ < kStuckIntervals * interval)
+    return false;
+  const std::uint64_t records = Raw(state.version) - Raw(newest);
+  if (records > kMaxRecordsSinceCheckpoint) return true;
+  if (LogIsFull() && byte_marks_.back().first > newest) return true;
+  if (!dirty_since_) return false;
+  if (wanted_ > newest || Now() - *dirty_since_ >= interval) return true;
+  // Either limit tends to be reached in a step's burst, where write-back does the most harm. So a
+  // checkpoint that is nearly due starts once a burst, and the reads that wait for it, are over.
+  const bool nearly_due = records > kMaxRecordsSinceCheckpoint / 2 ||
+                          last_change_at_ - *dirty_since_ >= interval * 2 / 3;
+  return nearly_due && Now() - last_change_at_ >= options_.failure_timeout / 2;
+}
+
+// The record is also the committer's sign of life, so it is logged even if nothing moves.
+Task<> Checkpointer::AdvanceHorizon() {
+  for (;;) {
+    co_await Sleep(options_.failure_timeout);
+    const LogState& state = log_.state();
+    Version horizon = state.horizon;
+    positions_.emplace_back(Now(), state.version);
+    while (Now() - positions_.front().first >= options_.write_window ||
+           Raw(state.version) - Raw(positions_.front().second) > kMaxRecordsSinceHorizon) {
+      horizon = std::max(horizon, positions_.front().second);
+      positions_.pop_front();
+    }
+    if (trim_point_ && !log_.IsCommitter() && horizon > trim_point_->version) trim_point_.reset();
+    if (!log_.IsCommitter()) continue;
+    pb::Record record;
+    record.set_horizon(Raw(horizon));
+    (void)co_await appender_.Append(std::move(record));
+  }
+}
+
+Task<> Checkpointer::KeepRecoveryPoint() {
+  for (;;) {
+    co_await log_.NextBatch();
+    if (!log_.IsCommitter()) continue;
+    if (!marked_) marked_ = (co_await MarkArchive()).ok();
+    const bool whole = log_.state().recoverable < log_.machine().checkpoint().version &&
+                       log_.machine().ShardsBehindCheckpoint() == 0;
+    if (whole && !(co_await StoreRecoveryPoint()).ok()) co_await Sleep(options_.failure_timeout);
+    co_await Trim();
+  }
+}
+
+// Only an archive that should be empty is marked. Otherwise a missing marker is a missing mount.
+Task<Status> Checkpointer::MarkArchive() {
+  const std::uint64_t cluster_id = log_.state().found.cluster_id();
+  const Status status = co_await CheckMarker(archive_, cluster_id);
+  const bool unused =
+      std::ranges::all_of(log_.state().shards, &std::string::empty, &ShardEntry::root);
+  if (status.code() != Code::kNotFound || !unused) co_return status;
+  co_return co_await archive_.Put(MarkerName(cluster_id), {});
+}
+
+Task<Status> Checkpointer::StoreRecoveryPoint() {
+  const Version taken_at = log_.state().version;
+  LogState point = log_.machine().checkpoint();
+  for (const ShardId id : log_.AllShards()) {
+    ShardEntry& shard = point.shards[Raw(id)];
+    shard.root = log_.state().shard(id).root;
+    shard.revision = log_.state().shard(id).revision;
+    shard.archived_through = point.version;
+  }
+  Archive& archive = archive_;
+  const std::string name = RecoveryPointName(taken_at);
+  UPWELL_CO_TRY(co_await CheckMarker(archive, point.found.cluster_id()));
+  UPWELL_CO_TRY(co_await PutRecoveryPoint(archive, taken_at, EncodeRecoveryPoint(point)));
+  pb::Record record;
+  record.set_recoverable(Raw(taken_at));
+  const auto outcome = co_await appender_.Append(std::move(record));
+  UPWELL_CO_TRY(outcome);
+  UPWELL_CO_TRY(outcome->status);
+
+  const auto points = co_await archive.List(std::string(kRecoveryFolder));
+  UPWELL_CO_TRY(points);
+  const std::string era_start = RecoveryPointName(FirstVersionOfEra(point.found.era()));
+  for (const ObjectEntry& old : *points) {
+    if (old.name >= era_start && old.name < name) UPWELL_CO_TRY(co_await archive.Remove(old.name));
+  }
+  co_return Status();
+}
+
+// A snapshot lists no decided changes, so it must wait until they are all behind the horizon.
+Task<> Checkpointer::Trim() {
+  if (!trim_point_ || log_.state().horizon < trim_point_->version) co_return;
+  const LogState point = *std::exchange(trim_point_, std::nullopt);
+  (void)co_await log_store_.Trim({point.last_batch, Encode(point).SerializeAsString()});
+}
+
+}  // namespace upwell

@@ -1,0 +1,62 @@
+// The committer's care of the log: horizons, checkpoints, recovery points and trimming.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "node/common/options.h"
+#include "node/replica/appender.h"
+#include "node/replica/log_view.h"
+#include "runtime/archive.h"
+#include "runtime/log_store.h"
+
+namespace upwell {
+
+class Checkpointer {
+ public:
+  Checkpointer(const LogView& log, const NodeOptions& options, Archive& archive,
+               LogStore& log_store, Appender& appender);
+
+  void OnRecord(const AppliedRecord& applied);
+
+  // Idle while another node is the committer.
+  Task<> Run();
+
+  // Asks for a checkpoint at or after `version`, as soon as the one under way is done.
+  void Want(Version version) { wanted_ = std::max(wanted_, version); }
+
+  // Whether the archive's recovery point has every change up to `version`.
+  bool Flushed(Version version) const;
+
+  // Whether further changes must wait for a trim. An etcd that fills stays shut until it is mended.
+  bool LogIsFull() const;
+
+ private:
+  Task<> AdvanceHorizon();
+  Task<> KeepRecoveryPoint();
+  void CountChange(std::int64_t bytes);
+  bool CheckpointIsDue() const;
+  Task<Status> MarkArchive();
+  Task<Status> StoreRecoveryPoint();
+  Task<> Trim();
+
+  const LogView& log_;
+  const NodeOptions& options_;
+  Archive& archive_;
+  LogStore& log_store_;
+  Appender& appender_;
+  Version wanted_{};
+  Version last_change_{};
+  Version noticed_change_{};  // The same, when the committer last looked.
+  MonotonicTime last_change_at_;
+  MonotonicTime last_checkpoint_;
+  std::optional<MonotonicTime> dirty_since_;
+  std::deque<std::pair<MonotonicTime, Version>> positions_;  // Where the log has lately been.
+  std::optional<LogState> trim_point_;  // A recoverable checkpoint that waits for the horizon.
+  std::int64_t change_bytes_ = 0;       // All that this node has seen logged.
+  std::int64_t trimmable_bytes_ = 0;    // Those of them that a trim may free.
+  std::deque<std::pair<Version, std::int64_t>> byte_marks_;  // What the first has been.
+  bool marked_ = false;
+};
+
+}  // namespace upwell

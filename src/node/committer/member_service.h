@@ -1,0 +1,36 @@
+// Answers what other members ask about the committer: heartbeats, polls and proposed records.
+#pragma once
+
+#include "node/committer/checkpointer.h"
+#include "node/committer/steward.h"
+#include "node/replica/log_view.h"
+#include "rpc/reply.h"
+#include "wire/peer_methods.h"
+
+namespace upwell {
+
+class MemberService {
+ public:
+  MemberService(const LogView& log, const Barriers& barriers, Appender& appender,
+                const Election& election, Steward& steward, Checkpointer& checkpointer)
+      : log_(log),
+        barriers_(barriers),
+        appender_(appender),
+        election_(election),
+        steward_(steward),
+        checkpointer_(checkpointer) {}
+
+  Answered<HeartbeatMethod> Heartbeat(const pb::HeartbeatRequest& request);
+  Answered<PollMethod> Poll(const pb::Empty& request);
+  Answered<ProposeMethod> Propose(const pb::ProposeRequest& request);
+
+ private:
+  const LogView& log_;
+  const Barriers& barriers_;
+  Appender& appender_;
+  const Election& election_;
+  Steward& steward_;
+  Checkpointer& checkpointer_;
+};
+
+}  // namespace upwell

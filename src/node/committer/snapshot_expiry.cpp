@@ -1,0 +1,42 @@
+#include "node/committer/snapshot_expiry.h"
+
+#include "log/encoding.h"
+
+namespace upwell {
+namespace {
+
+constexpr Duration kSnapshotLife = 60s;
+
+}  // namespace
+
+Answered<RenewMethod> SnapshotExpiry::Renew(const pb::RenewRequest& request) {
+  if (!log_.IsCommitter()) co_return Error(Code::kStale, "the committer has changed");
+  for (const std::string& name : request.snapshots()) {
+    if (log_.state().catalog->snapshots.contains(name)) renewed_[name] = Now();
+  }
+  co_return Answer<pb::Empty>{};
+}
+
+Task<> SnapshotExpiry::Run() {
+  for (;;) {
+    const MonotonicTime due = Now() + options_.failure_timeout;
+    co_await SleepUntil(due);
+    // Clients could not renew while this node was away.
+    if (!log_.IsCommitter() || Now() - due > kSnapshotLife / 10) renewed_.clear();
+    if (!log_.IsCommitter()) continue;
+    const auto& snapshots = log_.state().catalog->snapshots;
+    std::erase_if(renewed_, [&](const auto& entry) { return !snapshots.contains(entry.first); });
+    std::vector<pb::Record> releases;
+    for (const auto& [name, snapshot] : snapshots) {
+      if (snapshot->lasting) continue;
+      if (Now() - renewed_.try_emplace(name, Now()).first->second < kSnapshotLife) continue;
+      pb::Change* change = releases.emplace_back().mutable_change();
+      SetId({runtime_.Random(), runtime_.Random()}, change);
+      change->set_began(Raw(log_.state().version));
+      change->add_edits()->set_release_snapshot(name);
+    }
+    (void)co_await appender_.AppendAll(std::move(releases));
+  }
+}
+
+}  // namespace upwell

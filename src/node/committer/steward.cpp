@@ -1,0 +1,139 @@
+#include "node/committer/steward.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/sabotage.h"
+#include "placement/homes.h"
+#include "placement/moves.h"
+
+namespace upwell {
+namespace {
+
+constexpr int kTicksPerTimeout = 20;
+
+std::set<NodeId> NodesWithHomes(const LogState& state) {
+  std::set<NodeId> nodes;
+  for (const ShardEntry& shard : state.shards) nodes.insert({shard.home_owner, shard.home_second});
+  nodes.erase(NodeId{});
+  return nodes;
+}
+
+pb::Record HomesRecord(const LogState& state, const std::set<NodeId>& nodes) {
+  pb::Record record;
+  *record.mutable_homes() = PlanHomes(state, {nodes.begin(), nodes.end()});
+  return record;
+}
+
+}  // namespace
+
+Steward::Steward(const LogView& log, const NodeOptions& options, Counters& counters,
+                 Appender& appender, const Election& election)
+    : log_(log), options_(options), counters_(counters), appender_(appender), election_(election) {}
+
+void Steward::OnRecord(const AppliedRecord& applied) {
+  const pb::Record& record = applied.record;
+  if (record.has_gone()) seen_expelled_.erase(MemberId{record.gone()});
+  if (record.has_expel() && applied.outcome.status.ok()) {
+    seen_expelled_.try_emplace(MemberId{record.expel()}, Now());
+    if (log_.self() != MemberId{}) ++counters_["expulsions"];
+  }
+  if (!log_.IsCommitter()) detector_.reset();
+}
+
+void Steward::OnHeartbeat(const pb::HeartbeatRequest& heartbeat) {
+  if (!detector_) return;
+  detector_->Heard(
+      MemberId{heartbeat.member()},
+      {heartbeat.stopping(), heartbeat.disk_failed(), Duration(heartbeat.disk_lag_ns())}, Now());
+}
+
+Task<> Steward::Run() {
+  for (;;) {
+    co_await Sleep(options_.failure_timeout / kTicksPerTimeout);
+    if (!log_.IsCommitter()) continue;
+    if (!detector_) {
+      detector_.emplace(options_.failure_timeout, Now());
+      const auto [predecessor, last_answer] = election_.predecessor();
+      detector_->SilentSince(predecessor, last_answer);
+    }
+    if (!(co_await appender_.AppendAll(Plan())).ok()) {
+      planned_for_ = {};
+    }
+  }
+}
+
+std::vector<pb::Record> Steward::Plan() {
+  const LogState& state = log_.state();
+  std::vector<pb::Record> records;
+  for (const MemberId member : detector_->ToExpel(state, Now())) {
+    spdlog::warn("expelling node {}: {}", Raw(state.members.at(member).node),
+                 detector_->Charge(member, Now()));
+    records.emplace_back().set_expel(Raw(member));
+  }
+  for (const auto& [id, member] : state.members) {
+    if (state.InGoodStanding(id)) continue;
+    const MonotonicTime seen = seen_expelled_.try_emplace(id, Now()).first->second;
+    if (Now() >= seen + Lease::LongestLife(state.lease()) || Sabotaged("leave-before-lease-ends")) {
+      records.emplace_back().set_gone(Raw(id));
+    }
+  }
+  if (!records.empty()) return records;
+
+  std::set<NodeId> usable = detector_->Usable(state, Now());
+  if (planned_for_ == state.map_version && usable == usable_) return {};
+  planned_for_ = state.map_version;
+  usable_ = std::move(usable);
+  if (std::optional<pb::Record> homes = PlanNewHomes(usable_)) return {*std::move(homes)};
+  for (pb::Move& move : PlanMoves(state, usable_)) {
+    *records.emplace_back().mutable_move() = std::move(move);
+  }
+  return records;
+}
+
+// Homes change when a node arrives or is drained, never merely because one is down.
+std::optional<pb::Record> Steward::PlanNewHomes(const std::set<NodeId>& usable) const {
+  const LogState& state = log_.state();
+  std::set<NodeId> nodes = NodesWithHomes(state);
+  const bool founding = nodes.empty();
+  const std::size_t leavers =
+      std::erase_if(nodes, [&state](NodeId node) { return state.nodes.at(node).draining; });
+  const std::size_t stayers = nodes.size();
+  nodes.insert(usable.begin(), usable.end());
+  if (leavers == 0 && nodes.size() == stayers) return std::nullopt;
+  // A founder that is drained before there are homes must not be waited for.
+  const std::size_t drained =
+      std::ranges::count(state.nodes, true, [](const auto& node) { return node.second.draining; });
+  if (nodes.size() < 2 || (founding && nodes.size() + drained < state.found.founders())) {
+    return std::nullopt;
+  }
+  pb::Record record = HomesRecord(state, nodes);
+  if (record.homes().shards().empty()) return std::nullopt;
+  return record;
+}
+
+Task<Status> Steward::Rebalance() {
+  // A node that has only just registered has yet to send its first heartbeat.
+  const auto newcomer = [this](const auto& node) {
+    return log_.state().InGoodStanding(node.second.member) && !node.second.draining &&
+           !usable_.contains(node.first);
+  };
+  const Duration timeout = options_.failure_timeout;
+  for (const MonotonicTime deadline = Now() + timeout;
+       Now() < deadline && std::ranges::any_of(log_.state().nodes, newcomer);) {
+    co_await Sleep(timeout / kTicksPerTimeout);
+  }
+  if (!detector_ || usable_.size() < 2) {
+    co_return Error(Code::kUnavailable, "rebalancing needs two nodes that are up");
+  }
+  co_return (co_await appender_.Append(HomesRecord(log_.state(), usable_))).status();
+}
+
+std::int64_t Steward::ShardsMoving() const {
+  return std::ranges::count_if(log_.state().shards, [this](const ShardEntry& shard) {
+    const auto away = [&](NodeId home) { return usable_.contains(home) && !shard.Seats(home); };
+    return shard.write_set.size() != 2 || away(shard.home_owner) || away(shard.home_second) ||
+           shard.ServingCount() != 2;
+  });
+}
+
+}  // namespace upwell

@@ -1,0 +1,48 @@
+// The committer's care of membership: it expels the failed, and moves shards to where they belong.
+#pragma once
+
+#include <optional>
+
+#include "base/counters.h"
+#include "node/common/options.h"
+#include "node/member/election.h"
+#include "node/replica/log_view.h"
+#include "placement/failure_detector.h"
+
+namespace upwell {
+
+class Steward {
+ public:
+  Steward(const LogView& log, const NodeOptions& options, Counters& counters, Appender& appender,
+          const Election& election);
+
+  void OnRecord(const AppliedRecord& applied);
+
+  // Idle while another node is the committer.
+  Task<> Run();
+
+  void OnHeartbeat(const pb::HeartbeatRequest& heartbeat);
+
+  // Gives the shards new homes among the nodes that are usable now.
+  Task<Status> Rebalance();
+
+  // Shards that are not yet served by just the two nodes that should.
+  std::int64_t ShardsMoving() const;
+
+ private:
+  std::vector<pb::Record> Plan();
+  std::optional<pb::Record> PlanNewHomes(const std::set<NodeId>& usable) const;
+
+  const LogView& log_;
+  const NodeOptions& options_;
+  Counters& counters_;
+  Appender& appender_;
+  const Election& election_;
+  std::optional<FailureDetector> detector_;
+  // Every node notes this, so that a new committer has already been waiting.
+  std::map<MemberId, MonotonicTime> seen_expelled_;
+  Version planned_for_{};
+  std::set<NodeId> usable_;
+};
+
+}  // namespace upwell

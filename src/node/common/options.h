@@ -1,0 +1,51 @@
+// A node's settings.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <string>
+
+#include "base/counters.h"
+#include "base/ids.h"
+#include "base/time.h"
+#include "base/units.h"
+#include "tiers/memory/footprint.h"
+#include "wire/method.h"
+
+namespace upwell {
+
+struct NodeOptions {
+  NodeId id{};          // Zero: the log assigns one, and knows the node by its address.
+  std::string listen;   // host:port
+  std::string address;  // Where others reach it.
+  std::string rack;
+  std::int64_t pid = 0;  // These two are only reported.
+  std::string dir;
+  std::function<void(Counters&)> annotate;  // Adds the host's figures to a status. May be empty.
+  ProcessMemory process_memory;
+
+  std::int64_t memory_bytes = 256 * kMiB;
+  std::int64_t disk_bytes = 2 * kGiB;
+  // Of changes that cannot be trimmed yet. Trims lag, so etcd may hold three times as much.
+  std::int64_t max_log_bytes = 256 * kMiB;
+  std::string prefetch = "on";     // See `Policy::Options`.
+  std::uint32_t least_crowd = 24;  // So many readers at once make a chunk or a step hot.
+  bool helper_nodes = true;        // Whether hot chunks are also served by other nodes.
+
+  std::map<std::string, Access> tokens;  // See `Server::Options`.
+  std::string peer_token;                // What it shows to other nodes.
+
+  // These three count only on the node that finds the log empty.
+  int founders = 2;        // Shards get their homes once this many nodes have registered.
+  int shards = 0;          // Zero: eight for each founder, and at least 64.
+  Duration lease = 800ms;  // Zero: every read takes a barrier, and safety rests on no clock.
+
+  Duration failure_timeout = 1s;       // A node that is silent this long is replaced.
+  Duration write_window = 60s;         // A write must commit this soon after its first piece.
+  Duration checkpoint_interval = 20s;  // The longest that commits wait for write-back to start.
+  Duration scrub_period =
+      24h;  // A node checks as much of the archive as its disk holds in this time.
+};
+
+}  // namespace upwell

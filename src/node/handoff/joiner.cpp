@@ -1,0 +1,118 @@
+#include "node/handoff/joiner.h"
+
+#include "placement/moves.h"
+
+namespace upwell {
+namespace {
+
+// Small and few, so that repair leaves the disks and the network to readers.
+constexpr std::int64_t kMaxFetchBytes = 4 * kMiB;
+constexpr std::size_t kMaxFetchPieces = 1024;
+constexpr std::size_t kShardsAtOnce = 4;
+
+}  // namespace
+
+Joiner::Joiner(const LogView& log, const NodeOptions& options, Appender& appender,
+               MemoryCache& memory, PieceStore& pieces, PeerPieces& peers, Warmer& warmer)
+    : log_(log),
+      options_(options),
+      appender_(appender),
+      memory_(memory),
+      pieces_(pieces),
+      peers_(peers),
+      warmer_(warmer) {}
+
+void Joiner::OnRecord(const AppliedRecord& applied) {
+  if (applied.record.has_move() && MemberId{applied.record.move().member()} == log_.self()) {
+    seats_changed_.NotifyAll();
+  }
+}
+
+std::vector<pb::Record> Joiner::MovesFrom(pb::Role from, pb::Role to) const {
+  std::vector<pb::Record> records;
+  if (!log_.InGoodStanding()) return records;
+  for (const ShardId shard : log_.AllShards()) {
+    const Seat* seat = log_.SeatIn(shard);
+    if (seat != nullptr && seat->role == from)
+      *records.emplace_back().mutable_move() = MoveOf(shard, *seat, to);
+  }
+  return records;
+}
+
+// Having applied `leaving`, this member answers no more reads of the shard.
+Task<> Joiner::ConfirmLeaving() {
+  for (;;) {
+    std::vector<pb::Record> left = MovesFrom(pb::ROLE_LEAVING, pb::ROLE_LEFT);
+    if (left.empty()) {
+      co_await seats_changed_.Wait();
+    } else if (!(co_await appender_.Propose(std::move(left))).ok()) {
+      co_await Sleep(options_.failure_timeout / 8);
+    }
+  }
+}
+
+Task<> Joiner::Run() {
+  Scope scope;
+  scope.Spawn(ConfirmLeaving());
+  for (;;) {
+    // Both at once: a report must answer the seat whose needs were counted.
+    std::vector<pb::Record> serving = MovesFrom(pb::ROLE_JOINING, pb::ROLE_SERVING);
+    std::map<ShardId, std::vector<PeerPieces::Wanted>> by_shard;
+    for (const auto& [key, need] : pieces_.missing())
+      by_shard[need.shard].push_back({key, need.size_bytes});
+
+    std::vector work(std::make_move_iterator(by_shard.begin()),
+                     std::make_move_iterator(by_shard.end()));
+    std::set<ShardId> incomplete;
+    (void)co_await ForEach(work.size(), kShardsAtOnce, [&](std::size_t i) -> Task<Status> {
+      if (!co_await Complete(work[i].first, std::move(work[i].second)))
+        incomplete.insert(work[i].first);
+      co_return Status();
+    });
+    std::vector<ShardId> complete;
+    std::erase_if(serving, [&](const pb::Record& report) {
+      return incomplete.contains(ShardId{report.move().shard()});
+    });
+    for (const pb::Record& report : serving) complete.push_back(ShardId{report.move().shard()});
+    co_await warmer_.WarmFor(complete);
+
+    if (!serving.empty() && (co_await appender_.Propose(std::move(serving))).ok()) continue;
+    if (!complete.empty() || !incomplete.empty()) {
+      co_await Sleep(options_.failure_timeout / 4);
+    } else if (MovesFrom(pb::ROLE_JOINING, pb::ROLE_SERVING).empty()) {
+      co_await seats_changed_.Wait(Now() + options_.failure_timeout);
+    }
+  }
+}
+
+// A piece that no serving member has either is no reason to wait: only reads of its chunk fail,
+// and this loop goes on asking for it.
+Task<bool> Joiner::Complete(ShardId shard, std::vector<PeerPieces::Wanted> wanted) {
+  const std::int64_t most_bytes = std::min(
+      {kMaxFetchBytes, memory_.share_bytes(MemoryUse::kInbound) / 8, pieces_.capacity_bytes() / 8});
+  for (std::span rest(wanted); !rest.empty();) {
+    std::vector<PeerPieces::Wanted> batch;
+    std::int64_t bytes = 0;
+    for (; !rest.empty() && batch.size() < kMaxFetchPieces; rest = rest.subspan(1)) {
+      if (!pieces_.missing().contains(rest.front().key)) continue;
+      if (!batch.empty() && bytes + rest.front().size_bytes > most_bytes) break;
+      bytes += rest.front().size_bytes;
+      batch.push_back(rest.front());
+    }
+    const auto permit = co_await memory_.Reserve(MemoryUse::kInbound, 2 * bytes);
+    bool members_lack = false;
+    const Status fetched = co_await peers_.Fetch(shard, batch, &members_lack);
+    std::vector<Piece> found;
+    for (PeerPieces::Wanted& piece : batch) {
+      if (!piece.lacking()) found.push_back({.key = piece.key, .cells = std::move(piece.cells)});
+    }
+    if (!found.empty() && !(co_await pieces_.Store(std::move(found), {})).ok()) {
+      // Only write-back makes room, and only an owner writes back. It can read from its peers.
+      co_return log_.state().shard(shard).Owner() == MemberId{};
+    }
+    if (!fetched.ok() && !members_lack) co_return false;
+  }
+  co_return true;
+}
+
+}  // namespace upwell

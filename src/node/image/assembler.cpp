@@ -1,0 +1,133 @@
+#include "node/image/assembler.h"
+
+#include "base/sabotage.h"
+#include "grid/copy.h"
+#include "tiers/common/compute.h"
+#include "tiers/common/stored.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::size_t kMaxPiecesAtOnce = 256;
+constexpr std::size_t kDiskReadsAtOnce = 16;
+
+// Spawned, it runs only if its caller is suspended.
+Task<> NoteWait(bool& waited) {
+  waited = true;
+  co_return;
+}
+
+// How many of the pieces to hold in memory at once: about a chunk's worth.
+std::size_t WindowOf(const ChunkKey& chunk, std::span<const DirtyPiece> pieces,
+                     std::int64_t bytes) {
+  std::size_t count = 1;
+  bytes -= pieces.front().BytesIn(chunk);
+  while (count < std::min(pieces.size(), kMaxPiecesAtOnce) &&
+         (bytes -= pieces[count].BytesIn(chunk)) >= 0) {
+    ++count;
+  }
+  return count;
+}
+
+}  // namespace
+
+Assembler::Assembler(Runtime& runtime, TierManager& tiers, PieceStore& pieces, PeerPieces& peers,
+                     Counters& counters)
+    : runtime_(runtime),
+      tiers_(tiers),
+      pieces_(pieces),
+      peers_(peers),
+      loaded_bytes_(counters["loaded_bytes"]),
+      disk_read_bytes_(counters["disk_read_bytes"]) {}
+
+Task<Result<Assembler::Built>> Assembler::Build(const Recipe& recipe) {
+  Built built{.newest_until = recipe.at()};
+  if (const Image* image = recipe.base_image()) {
+    built.loaded.image = *image;
+  } else {
+    // A lookup waits only for a page of the index that is in the archive.
+    bool slow = false;
+    Scope watch;
+    watch.Spawn(NoteWait(slow));
+    const auto base = co_await FindBase(recipe);
+    watch.Cancel();
+    UPWELL_CO_TRY(base);
+    auto loaded = co_await tiers_.Load(recipe.layout(), recipe.chunk(), base->where);
+    UPWELL_CO_TRY(loaded);
+    built = {{std::move(loaded->image), slow ? Tier::kArchive : loaded->from}, base->newest_until};
+    loaded_bytes_ += std::ssize(built.loaded.image.cells);
+  }
+  if (!recipe.pieces().empty()) UPWELL_CO_TRY(co_await Overlay(recipe, built.loaded));
+  co_return built;
+}
+
+Task<Result<Recipe::Base>> Assembler::FindBase(const Recipe& recipe) {
+  auto images = co_await tiers_.index().Find(*recipe.base_root(), recipe.chunk());
+  UPWELL_CO_TRY(images);
+  co_return recipe.PickBase(*std::move(images));
+}
+
+Task<Status> Assembler::Overlay(const Recipe& recipe, TierManager::Loaded& loaded) {
+  const auto& layout = recipe.layout();
+  const ChunkKey& chunk = recipe.chunk();
+  std::span pieces = recipe.pieces();
+  const std::int64_t size = layout->chunk_bytes();
+  const Box whole = layout->BoxOf(chunk);
+  const Bytes base = std::exchange(loaded.image.cells, {});
+  Bytes& cells = loaded.image.cells;
+  loaded.image.version = pieces.back().version();
+  for (std::size_t count = 0; !pieces.empty(); pieces = pieces.subspan(count)) {
+    count = WindowOf(chunk, pieces, size);
+    for (const DirtyPiece& piece : pieces.first(count)) {
+      if (pieces_.IsInMemory(piece.KeyIn(chunk))) continue;
+      loaded.from = std::max(loaded.from, Tier::kDisk);
+      disk_read_bytes_ += piece.BytesIn(chunk);
+      loaded_bytes_ += piece.BytesIn(chunk);
+    }
+    const auto gathered = co_await Gather(recipe, pieces.first(count));
+    UPWELL_CO_TRY(gathered);
+    std::vector<std::pair<Box, Bytes>> layers;
+    for (std::size_t i = 0; i < count; ++i) {
+      if (!(*gathered)[i].cells.empty())
+        layers.emplace_back(pieces[i].BoxIn(chunk), (*gathered)[i].cells);
+    }
+    if (cells.empty() && pieces.size() == 1 && std::ssize(gathered->front().cells) == size) {
+      cells = gathered->front().cells;
+      break;
+    }
+    cells = co_await Compute(runtime_, size, [=, layers = std::move(layers)]() mutable {
+      if (cells.empty()) {
+        cells = base.empty() ? Bytes::Allocate(size) : Bytes::Copy(base.span());
+        if (base.empty()) FillCells(Writable(cells), layout->fill_value);
+      }
+      for (const auto& [box, piece] : layers) {
+        CopyCells(box, box, piece.data(), whole, cells.mutable_data(), layout->cell_bytes());
+      }
+      return cells;
+    });
+  }
+  co_return Status();
+}
+
+Task<Result<std::vector<PeerPieces::Wanted>>> Assembler::Gather(
+    const Recipe& recipe, std::span<const DirtyPiece> pieces) {
+  const ChunkKey& chunk = recipe.chunk();
+  std::vector<PeerPieces::Wanted> wanted;
+  for (const DirtyPiece& piece : pieces)
+    wanted.push_back({piece.KeyIn(chunk), piece.BytesIn(chunk)});
+  const Status local =
+      co_await ForEach(wanted.size(), kDiskReadsAtOnce, [&](std::size_t i) -> Task<Status> {
+        const auto cells = co_await pieces_.Read(wanted[i].key);
+        if (cells.ok() && std::ssize(*cells) == wanted[i].size_bytes) wanted[i].cells = *cells;
+        co_return cells.code() == Code::kIoError ? cells.status() : Status();
+      });
+  if (std::ranges::any_of(wanted, &PeerPieces::Wanted::lacking) &&
+      !Sabotaged("skip-missing-piece")) {
+    const Status fetched = co_await peers_.Fetch(recipe.layout()->ShardOf(chunk), wanted);
+    if (!fetched.ok())
+      co_return local.ok() ? fetched : Error(Code::kUnavailable, "{}", local.message());
+  }
+  co_return wanted;
+}
+
+}  // namespace upwell

@@ -1,0 +1,164 @@
+#include "node/image/images.h"
+
+#include "base/sabotage.h"
+
+namespace upwell {
+namespace {
+
+constexpr int kMaxBuildTries = 4;
+// Bytes that were garbled on their way must not pass for a lost object.
+constexpr int kTriesToConfirmLoss = 6;
+constexpr std::size_t kMaxReportedLosses = 16;
+constexpr int kTimeoutsBetweenLossChecks = 5;
+
+}  // namespace
+
+Images::Images(const LogView& log, const NodeOptions& options, Runtime& runtime, Archive& archive,
+               Counters& counters, Barriers& barriers, TierManager& tiers, PieceStore& pieces,
+               PeerPieces& peers, DirtyChunks& dirty)
+    : log_(log),
+      options_(options),
+      barriers_(barriers),
+      tiers_(tiers),
+      dirty_(dirty),
+      assembler_(runtime, tiers, pieces, peers, counters),
+      salvager_(log, options, runtime, archive, counters, tiers, pieces, assembler_),
+      prefetch_bytes_(counters["prefetch_bytes"]) {}
+
+const Image* Images::Peek(const Layout& layout, const ChunkKey& chunk, Version at) const {
+  const Image* image = tiers_.memory().Find(chunk);
+  if (image == nullptr || image->version > at) return nullptr;
+  if (Sabotaged("serve-stale-cache")) return image;
+  return dirty_.Between(layout.ShardOf(chunk), chunk, image->version, at).empty() ? image : nullptr;
+}
+
+void Images::Keep(const Layout& layout, const ChunkKey& chunk, Image image, Version at,
+                  bool prefetched) {
+  const ShardId shard = layout.ShardOf(chunk);
+  if (log_.SeatIn(shard) == nullptr) return;
+  if (log_.state().shard(shard).archived_through > at && !Sabotaged("cache-overtaken-image"))
+    return;
+  if (prefetched) prefetch_bytes_ += std::ssize(image.cells);
+  tiers_.memory().Keep(chunk, std::move(image), prefetched);
+}
+
+Result<Recipe> Images::Choose(const LayoutPtr& layout, const ChunkKey& chunk, Moment moment) const {
+  return Recipe::Choose(log_, dirty_, tiers_.memory(), layout, chunk, moment);
+}
+
+Task<Result<Images::Loaded>> Images::Load(LayoutPtr layout, ChunkKey chunk, Moment moment,
+                                          std::optional<MemoryUse> use) {
+  if (const Image* image = Peek(*layout, chunk, moment.at)) co_return Loaded{*image};
+  const ShardId shard = layout->ShardOf(chunk);
+  // Without a seat this node does not know the pieces, and so cannot tell which load to share.
+  if (!use || log_.SeatIn(shard) == nullptr) co_return co_await Build(layout, chunk, moment, use);
+  // No commit touches the chunk between this version and the moment.
+  const auto pieces = dirty_.Between(shard, chunk, Version{}, moment.at);
+  const Version same_since = pieces.empty()
+                                 ? std::min(moment.at, log_.state().shard(shard).archived_through)
+                                 : pieces.back().version();
+  co_return co_await builds_.Run({chunk, same_since},
+                                 [&] { return Build(layout, chunk, moment, use); });
+}
+
+Task<Result<Images::Loaded>> Images::Build(LayoutPtr layout, ChunkKey chunk, Moment moment,
+                                           std::optional<MemoryUse> use) {
+  Semaphore::Permit permit;
+  if (use) permit = co_await tiers_.memory().Reserve(*use, 2 * layout->chunk_bytes());
+  const ShardId shard = layout->ShardOf(chunk);
+  for (int tries = 0; tries < kMaxBuildTries; ++tries) {
+    const Version revision = log_.state().shard(shard).revision;
+    const auto recipe = Choose(layout, chunk, moment);
+    UPWELL_CO_TRY(recipe);
+    auto built = co_await assembler_.Build(*recipe);
+    if (!built.ok() && built.code() != Code::kStale) {
+      // A new root frees the pieces and the objects that it replaces.
+      if (co_await RootMovedOn(shard, revision)) continue;
+      if (IsLoss(built.code())) built = co_await BuildAroundLoss(*recipe);
+      if (!built.ok() && co_await RootMovedOn(shard, revision)) continue;
+    }
+    UPWELL_CO_TRY(built);
+    permit = {};
+    if (use)
+      Keep(*layout, chunk, built->loaded.image, built->newest_until, use == MemoryUse::kPrefetch);
+    co_return std::move(built->loaded);
+  }
+  co_return Error(Code::kStale, "the shard keeps changing");
+}
+
+Task<bool> Images::RootMovedOn(ShardId shard, Version revision) {
+  const bool current = (co_await barriers_.Pass()).ok();
+  co_return !current || log_.state().shard(shard).revision != revision;
+}
+
+Task<Result<Assembler::Built>> Images::BuildAroundLoss(const Recipe& recipe) {
+  const auto salvage = co_await salvager_.Collect(recipe);
+  UPWELL_CO_TRY(salvage);
+  if (salvage->remnant.whole()) {
+    co_return Assembler::Built{
+        {{Bytes::Copy(salvage->remnant.cells().span()), salvage->version}, Tier::kArchive},
+        recipe.at()};
+  }
+  const Status loss = salvager_.Explain(recipe, salvage->remnant);
+  if (losses_.size() < kMaxReportedLosses &&
+      losses_.insert_or_assign(recipe.chunk(), loss).second) {
+    reports_.Spawn(ReportUntilMended(recipe.layout(), recipe.chunk()));
+  }
+  co_return loss;
+}
+
+Task<> Images::ReportUntilMended(LayoutPtr layout, ChunkKey chunk) {
+  for (Code code = Code::kDataLoss; code != Code::kOk && code != Code::kStale;) {
+    co_await Sleep(kTimeoutsBetweenLossChecks * options_.failure_timeout);
+    const auto array = log_.state().catalog->Find(chunk.array);
+    if (!array || !array->HasCellsIn(chunk)) break;
+    code = (co_await Load(layout, chunk, {log_.state().version}, MemoryUse::kPrefetch)).code();
+  }
+  losses_.erase(chunk);
+}
+
+Task<Result<Bytes>> Images::EncodeRemnant(LayoutPtr layout, ChunkKey chunk, Version version) {
+  const auto recipe = Choose(layout, chunk, {version});
+  UPWELL_CO_TRY(recipe);
+  for (int tries = 1;; ++tries) {
+    auto salvage = co_await salvager_.Collect(*recipe);
+    UPWELL_CO_TRY(salvage);
+    if (salvage->version != version || salvage->remnant.whole())
+      co_return Error(Code::kStale, "chunk {} has been mended since", ToString(chunk));
+    if (tries == kTriesToConfirmLoss || !salvage->remnant.Has(Remnant::Cell::kInBase))
+      co_return co_await salvager_.Encode(*recipe, *std::move(salvage));
+  }
+}
+
+Task<Result<Version>> Images::VersionOf(LayoutPtr layout, ChunkKey chunk, Moment moment) {
+  if (const Image* image = Peek(*layout, chunk, moment.at)) co_return image->version;
+  const auto recipe = Choose(layout, chunk, moment);
+  UPWELL_CO_TRY(recipe);
+  if (!recipe->pieces().empty()) co_return recipe->pieces().back().version();
+  const auto base = co_await assembler_.FindBase(*recipe);
+  UPWELL_CO_TRY(base);
+  co_return base->where.version;
+}
+
+Task<bool> Images::IsNear(LayoutPtr layout, ChunkKey chunk) {
+  const auto recipe = Choose(layout, chunk, {log_.state().version});
+  if (!recipe.ok() || recipe->base_root() == nullptr) co_return recipe.ok();
+  const auto base = co_await assembler_.FindBase(*recipe);
+  co_return base.ok() &&
+      (base->where.size_bytes == 0 || tiers_.disk().VersionOf(chunk) == base->where.version);
+}
+
+Task<std::optional<Tier>> Images::Prefetch(upwell::Prefetch prefetch) {
+  const auto& [layout, chunk, to] = prefetch;
+  if (to == Tier::kMemory) {
+    const auto loaded = co_await Load(layout, chunk, {log_.state().version}, MemoryUse::kPrefetch);
+    co_return loaded.ok() && loaded->from != Tier::kMemory ? std::optional(loaded->from)
+                                                           : std::nullopt;
+  }
+  const auto images = co_await tiers_.index().Find(log_.RootOf(layout->ShardOf(chunk)), chunk);
+  if (!images.ok() || images->empty()) co_return std::nullopt;
+  const auto copied = co_await tiers_.CopyToDisk(chunk, images->back());
+  co_return copied.ok() && *copied ? std::optional(Tier::kArchive) : std::nullopt;
+}
+
+}  // namespace upwell

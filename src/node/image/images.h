@@ -1,0 +1,76 @@
+// Gives a chunk's image at a version: from memory, or built once for all who wait for it.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/counters.h"
+#include "node/common/options.h"
+#include "node/image/salvager.h"
+#include "node/replica/barriers.h"
+#include "node/replica/log_view.h"
+#include "runtime/archive.h"
+#include "runtime/runtime.h"
+
+namespace upwell {
+
+// A call gives the chunk as it was at the moment, whatever is logged while it waits, or fails.
+// kStale means that this node has no seat in the chunk's shard, or no longer has that state.
+class Images {
+ public:
+  using Loaded = TierManager::Loaded;
+  using LayoutPtr = std::shared_ptr<const Layout>;
+
+  Images(const LogView& log, const NodeOptions& options, Runtime& runtime, Archive& archive,
+         Counters& counters, Barriers& barriers, TierManager& tiers, PieceStore& pieces,
+         PeerPieces& peers, DirtyChunks& dirty);
+
+  // The image, if it is in memory. Valid until the next suspension.
+  const Image* Peek(const Layout& layout, const ChunkKey& chunk, Version at) const;
+
+  // Concurrent calls share one load. It takes its memory from `use` and leaves the image in the
+  // cache; without a `use` it does neither.
+  Task<Result<Loaded>> Load(LayoutPtr layout, ChunkKey chunk, Moment moment,
+                            std::optional<MemoryUse> use);
+
+  // The version that `Load` would give, without the cells.
+  Task<Result<Version>> VersionOf(LayoutPtr layout, ChunkKey chunk, Moment moment);
+
+  // Whether `Load` could do without an image from the archive.
+  Task<bool> IsNear(LayoutPtr layout, ChunkKey chunk);
+
+  // Caches an image that was the chunk's newest at `at`, if no commit since can have been missed.
+  void Keep(const Layout& layout, const ChunkKey& chunk, Image image, Version at, bool prefetched);
+
+  // See `Prefetcher::Loader`.
+  Task<std::optional<Tier>> Prefetch(upwell::Prefetch prefetch);
+
+  // The block to archive in place of an unarchived image whose `Load` failed with `IsLoss`. See
+  // `Salvager::Encode`.
+  Task<Result<Bytes>> EncodeRemnant(LayoutPtr layout, ChunkKey chunk, Version version);
+
+  // A few of the chunks that it could not build.
+  const std::map<ChunkKey, Status>& losses() const { return losses_; }
+
+ private:
+  Result<Recipe> Choose(const LayoutPtr& layout, const ChunkKey& chunk, Moment moment) const;
+  Task<Result<Loaded>> Build(LayoutPtr layout, ChunkKey chunk, Moment moment,
+                             std::optional<MemoryUse> use);
+  Task<Result<Assembler::Built>> BuildAroundLoss(const Recipe& recipe);
+  Task<bool> RootMovedOn(ShardId shard, Version revision);
+  Task<> ReportUntilMended(LayoutPtr layout, ChunkKey chunk);
+
+  const LogView& log_;
+  const NodeOptions& options_;
+  Barriers& barriers_;
+  TierManager& tiers_;
+  DirtyChunks& dirty_;
+  Assembler assembler_;
+  Salvager salvager_;
+  SingleFlight<std::pair<ChunkKey, Version>, Result<Loaded>> builds_;
+  std::int64_t& prefetch_bytes_;
+  Scope reports_;
+  std::map<ChunkKey, Status> losses_;
+};
+
+}  // namespace upwell

@@ -1,0 +1,90 @@
+#include "node/image/recipe.h"
+
+#include "base/sabotage.h"
+#include "grid/cuts.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::size_t kMaxTiles = 256;  // Each is compared with all others.
+
+// The newest pieces, if they hide all before them: one alone, or many that tile the chunk as a
+// model's ranks do.
+std::span<const DirtyPiece> HidingPieces(const ChunkKey& chunk,
+                                         std::span<const DirtyPiece> pieces) {
+  if (pieces.empty()) return {};
+  std::int64_t bare_cells = pieces.back().array().InsideOf(chunk).cell_count();
+  std::vector<Box> tiles;  // No two overlap.
+  for (std::size_t count = 1; count <= pieces.size(); ++count) {
+    const DirtyPiece& piece = pieces.last(count).front();
+    if (piece.Covers(chunk)) return pieces.last(count);
+    if (count > kMaxTiles) continue;
+    const Box box = piece.BoxIn(chunk);
+    if (std::ranges::any_of(tiles, std::bind_front(MayOverlap, box))) continue;
+    bare_cells -= tiles.emplace_back(box).cell_count();
+    if (bare_cells == 0) return pieces.last(count);
+  }
+  return {};
+}
+
+// Drops are for good, so every root so far has kept the chunk for this catalog's readers.
+bool Keeps(const Catalog& catalog, const ChunkKey& chunk) {
+  const auto array = catalog.Find(chunk.array);
+  if (!array) return false;
+  const Range steps = array->layout->BoxOf(chunk)[array->layout->order_dim];
+  return !array->dropped.Covers(steps.start, steps.stop);
+}
+
+bool SnapshotKeeps(const Catalog& catalog, Version version, const ChunkKey& chunk) {
+  return std::ranges::any_of(catalog.snapshots, [&](const auto& named) {
+    return named.second->version == version && Keeps(named.second->catalog, chunk);
+  });
+}
+
+}  // namespace
+
+Result<Recipe> Recipe::Choose(const LogView& log, const DirtyChunks& dirty,
+                              const MemoryCache& memory, std::shared_ptr<const Layout> layout,
+                              const ChunkKey& chunk, Moment moment) {
+  const ShardId shard = layout->ShardOf(chunk);
+  if (log.SeatIn(shard) == nullptr)
+    return Error(Code::kStale, "this node does not hold shard {}", Raw(shard));
+  Recipe recipe(std::move(layout), chunk, moment);
+  const Image* cached = memory.Find(chunk);
+  if (cached != nullptr && cached->version > moment.at) cached = nullptr;
+  const auto pieces =
+      dirty.Between(shard, chunk, cached != nullptr ? cached->version : Version{}, moment.at);
+  if (const auto hiding = HidingPieces(chunk, pieces); !hiding.empty()) {
+    recipe.pieces_.assign(hiding.begin(), hiding.end());
+    return recipe;
+  }
+  recipe.pieces_.assign(pieces.begin(), pieces.end());
+  if (cached != nullptr) {
+    recipe.base_ = *cached;
+    return recipe;
+  }
+
+  // A chunk that took a write after the root's position had not been dropped by then.
+  const Catalog& catalog = *log.state().catalog;
+  const bool has_last_state = !pieces.empty() || Keeps(catalog, chunk);
+  const bool has_moment =
+      moment.pinned && pieces.empty() ? SnapshotKeeps(catalog, moment.at, chunk) : has_last_state;
+  if (!has_moment && !Sabotaged("skip-recheck"))
+    return Error(Code::kStale, "chunk {} has been dropped or released since", ToString(chunk));
+  recipe.base_ = log.RootOf(shard);
+  if (has_last_state || Sabotaged("cache-forgotten-state"))
+    recipe.root_is_newest_until_ = log.state().shard(shard).archived_through;
+  return recipe;
+}
+
+Result<Recipe::Base> Recipe::PickBase(std::vector<ArchivedImage> images) const {
+  const bool overwritten = std::erase_if(images, [this](const ArchivedImage& image) {
+                             return image.version > at();
+                           }) > 0;
+  if (overwritten && !moment_.pinned && !Sabotaged("read-freed-version"))
+    return Error(Code::kStale, "chunk {} has been overwritten since", ToString(chunk_));
+  return Base{images.empty() ? ArchivedImage{} : std::move(images.back()),
+              overwritten ? at() : std::max(at(), root_is_newest_until_)};
+}
+
+}  // namespace upwell

@@ -1,0 +1,110 @@
+#include "node/member/election.h"
+
+#include <spdlog/spdlog.h>
+#include "node/replica/call_committer.h"
+
+namespace upwell {
+namespace {
+
+constexpr int kHeartbeatsPerTimeout = 8;
+// Later turns are shared, so that many dead members do not hold up an election for long. Not by
+// all, since hundreds of candidates at once keep etcd too busy to take any of them.
+constexpr int kSingleTurns = 16;
+constexpr int kMembersPerLateTurn = 8;
+// Without a majority, a node leads only after the log has shown no committer for this many
+// timeouts.
+constexpr int kPatienceAlone = 5;
+
+}  // namespace
+
+Election::Election(const LogView& log, const NodeOptions& options, Caller& caller,
+                   Counters& counters, Appender& appender, Report report)
+    : log_(log),
+      options_(options),
+      caller_(caller),
+      counters_(counters),
+      appender_(appender),
+      report_(std::move(report)),
+      last_answer_(Now()),
+      last_led_(Now()),
+      last_record_(Now()) {}
+
+void Election::OnRecord(const AppliedRecord& applied) {
+  if (applied.record.has_horizon()) last_record_ = Now();
+  if (log_.state().committer == committer_) return;
+  if (log_.self() != MemberId{} && applied.record.has_lead()) ++counters_["takeovers"];
+  predecessor_ = {std::exchange(committer_, log_.state().committer), last_answer_};
+  last_answer_ = last_led_ = last_record_ = Now();
+}
+
+bool Election::MissesCommitter() const {
+  return !log_.IsCommitter() && Now() - last_led_ > options_.failure_timeout * 3 / 4;
+}
+
+// Members try in turn, newest first, since older ones may be left over from before a restart.
+Duration Election::Turn() const {
+  int turn = 0;
+  for (const auto& [id, member] : log_.state().members) {
+    turn += id > log_.self() && id != committer_ && log_.state().InGoodStanding(id) ? 1 : 0;
+  }
+  if (turn > kSingleTurns) turn = kSingleTurns + (turn - kSingleTurns) / kMembersPerLateTurn;
+  return turn * options_.failure_timeout / kHeartbeatsPerTimeout;
+}
+
+Task<> Election::Run() {
+  const Duration timeout = options_.failure_timeout;
+  Scope heartbeats;
+  for (;;) {
+    const MonotonicTime due = Now() + timeout / kHeartbeatsPerTimeout;
+    co_await SleepUntil(due);
+    // This node was paused or starved, so the silence proves nothing.
+    if (Now() - due > timeout / 4) last_answer_ = last_led_ = last_record_ = Now();
+    if (!log_.InGoodStanding()) continue;
+    heartbeats.Spawn(SendHeartbeat());
+    if (log_.IsCommitter() || report_().stopping()) continue;
+
+    const MemberId ousted = log_.state().committer;
+    const bool vacant = ousted == MemberId{};
+    const Duration overdue = Now() - last_led_ - (vacant ? 0ns : timeout);
+    if (overdue < 0ns || overdue < Turn()) continue;
+    const bool abandoned = Now() - last_record_ > kPatienceAlone * timeout + Turn();
+    if (!vacant && !abandoned && !co_await HasMajority()) continue;
+    if (log_.state().committer != ousted) continue;
+    spdlog::info("member {} stands for committer", Raw(log_.self()));
+    pb::Record lead;
+    lead.set_lead(Raw(log_.self()));
+    (void)co_await appender_.Append(std::move(lead));
+  }
+}
+
+Task<> Election::SendHeartbeat() {
+  const MemberId asked = log_.state().committer;
+  const auto reply =
+      co_await CallCommitter<HeartbeatMethod>(caller_, log_, report_(), options_.failure_timeout);
+  if (!reply.ok() || asked != log_.state().committer) co_return;
+  last_answer_ = Now();
+  if (reply->message.leading()) last_led_ = Now();
+}
+
+Task<bool> Election::HasMajority() {
+  std::size_t voters = 0;
+  std::size_t support = 1;
+  Signal counted;
+  const MonotonicTime deadline = Now() + options_.failure_timeout / 4;
+  const auto ask = [&](std::string address) -> Task<> {
+    const auto reply = co_await caller_.Call<PollMethod>(address, pb::Empty(), deadline);
+    support += reply.ok() && reply->message.misses_committer() ? 1 : 0;
+    counted.NotifyAll();
+  };
+  Scope polls;
+  for (const auto& [id, member] : log_.state().members) {
+    if (!log_.state().InGoodStanding(id)) continue;
+    ++voters;
+    if (id != log_.self() && id != log_.state().committer) polls.Spawn(ask(log_.AddressOf(id)));
+  }
+  while (2 * support <= voters && polls.size() > 0 && co_await counted.Wait(deadline)) {
+  }
+  co_return 2 * support > voters;
+}
+
+}  // namespace upwell

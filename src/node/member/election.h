@@ -1,0 +1,50 @@
+// Sends heartbeats to the committer, and takes its place when it fails.
+#pragma once
+
+#include <functional>
+
+#include "base/counters.h"
+#include "node/common/options.h"
+#include "node/replica/appender.h"
+#include "node/replica/log_view.h"
+#include "rpc/caller.h"
+#include "wire/peer_methods.h"
+
+namespace upwell {
+
+// Two committers are safe, so this only has to settle soon on one that most nodes can reach.
+class Election {
+ public:
+  using Report = std::function<pb::HeartbeatRequest()>;
+
+  Election(const LogView& log, const NodeOptions& options, Caller& caller, Counters& counters,
+           Appender& appender, Report report);
+
+  void OnRecord(const AppliedRecord& applied);
+
+  Task<> Run();
+
+  bool MissesCommitter() const;
+
+  // The committer before this node's term, and when it last answered at all.
+  std::pair<MemberId, MonotonicTime> predecessor() const { return predecessor_; }
+
+ private:
+  Task<> SendHeartbeat();
+  Task<bool> HasMajority();
+  Duration Turn() const;
+
+  const LogView& log_;
+  const NodeOptions& options_;
+  Caller& caller_;
+  Counters& counters_;
+  Appender& appender_;
+  Report report_;
+  MemberId committer_{};
+  MonotonicTime last_answer_;
+  MonotonicTime last_led_;     // When the committer last said that it leads.
+  MonotonicTime last_record_;  // When it last showed in the log that it is alive.
+  std::pair<MemberId, MonotonicTime> predecessor_;
+};
+
+}  // namespace upwell

@@ -1,0 +1,69 @@
+#include "node/member/identity.h"
+
+#include "base/status.h"
+#include "tiers/common/direct_io.h"
+#include "tiers/common/stored.h"
+#include "tiers/journal/journal_files.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::uint32_t kFormat = 1;
+constexpr const char* kNewName = "identity.new";
+
+struct StoredIdentity {
+  std::uint64_t checksum;
+  std::uint32_t format;
+  std::uint32_t era;
+  std::uint64_t cluster_id;
+};
+
+Task<Status> Write(Runtime& runtime, Disk& disk, const pb::Found& cluster) {
+  const Bytes bytes =
+      Bytes::Copy(BytesOf(StoredIdentity{0, kFormat, cluster.era(), cluster.cluster_id()}));
+  Seal(Writable(bytes), 0);
+  const auto file = co_await disk.Open(kNewName);
+  UPWELL_CO_TRY(file);
+  UPWELL_CO_TRY(co_await WriteJoined(runtime, *file, 0, {bytes}));
+  UPWELL_CO_TRY(co_await (*file)->Sync());
+  co_return co_await disk.Rename(kNewName, kIdentityFile);
+}
+
+}  // namespace
+
+Task<Result<std::optional<DirectoryIdentity>>> ReadIdentity(Disk& disk) {
+  const auto files = co_await disk.List();
+  UPWELL_CO_TRY(files);
+  if (std::ranges::count(*files, kIdentityFile, &FileEntry::name) == 0)
+    co_return std::optional<DirectoryIdentity>();
+  const auto file = co_await disk.Open(kIdentityFile);
+  UPWELL_CO_TRY(file);
+  const auto bytes = co_await ReadExactly(*file, 0, sizeof(StoredIdentity));
+  if (bytes.code() != Code::kDataLoss) UPWELL_CO_TRY(bytes);
+  if (!bytes.ok() || !IsSealed(bytes->span(), 0)) co_return std::optional<DirectoryIdentity>();
+  const auto stored = RecordAt<StoredIdentity>(bytes->span());
+  if (stored.format != kFormat) {
+    co_return Error(Code::kInvalidArgument,
+                    "the node's directory has format {}, and this release reads {}; upgrade Upwell",
+                    stored.format, kFormat);
+  }
+  co_return std::optional(DirectoryIdentity{stored.cluster_id, stored.era});
+}
+
+Task<Status> ClaimDirectory(Runtime& runtime, Disk& disk, const pb::Found& cluster) {
+  const auto read = co_await ReadIdentity(disk);
+  UPWELL_CO_TRY(read);
+  const std::optional<DirectoryIdentity>& identity = *read;
+  if (!identity) co_return co_await Write(runtime, disk, cluster);
+  if (identity->cluster_id != cluster.cluster_id() || identity->era > cluster.era()) {
+    co_return Error(Code::kPermissionDenied,
+                    "the node's directory belongs to another cluster ({:016x}) than the one in "
+                    "etcd; check both settings, or give the node an empty directory",
+                    identity->cluster_id);
+  }
+  if (identity->era == cluster.era()) co_return Status();
+  UPWELL_CO_TRY(co_await SetJournalAside(disk));
+  co_return co_await Write(runtime, disk, cluster);
+}
+
+}  // namespace upwell

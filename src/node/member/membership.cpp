@@ -1,0 +1,185 @@
+#include "node/member/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/archive/archive_names.h"
+#include "node/member/identity.h"
+
+namespace upwell {
+namespace {
+
+constexpr int kShardsPerFounder = 8;
+constexpr int kMinShards = 64;
+constexpr int kHandOverTimeouts = 20;
+constexpr int kArchiveCheckTimeouts = 2;
+
+bool MayPass(const Status& status) {
+  return status.code() == Code::kUnavailable || status.code() == Code::kStale ||
+         status.code() == Code::kIoError || status.code() == Code::kNoSpace;
+}
+
+}  // namespace
+
+Membership::Membership(const LogView& log, const NodeOptions& options, Runtime& runtime, Disk& disk,
+                       Archive& archive, LogStore& log_store, ExitSignal& exit, Replica& replica,
+                       Follower& follower, Barriers& barriers, Appender& appender)
+    : log_(log),
+      options_(options),
+      runtime_(runtime),
+      disk_(disk),
+      archive_(archive),
+      log_store_(log_store),
+      exit_(exit),
+      replica_(replica),
+      follower_(follower),
+      barriers_(barriers),
+      appender_(appender) {}
+
+void Membership::OnRecord(const AppliedRecord& applied) {
+  const pb::Record& record = applied.record;
+  if (nonce_ != 0 && record.register_member().nonce() == nonce_) {
+    if (applied.outcome.status.code() == Code::kPermissionDenied) exit_.Set(NodeExit::kDrained);
+    if (!applied.outcome.status.ok()) return;
+    replica_.SetSelf(MemberId{Raw(applied.outcome.version)});
+    id_ = log_.state().members.at(log_.self()).node;
+    spdlog::info("registered as node {}, member {}", Raw(id_), Raw(log_.self()));
+  } else if (log_.self() != MemberId{} && record.has_register_member() &&
+             applied.outcome.status.ok() && options_.id != NodeId{} &&
+             NodeId{record.register_member().node()} == options_.id &&
+             record.register_member().address() != options_.address) {
+    exit_.Set(Error(Code::kAlreadyExists, "the node at {} has taken id {}; give each node its own",
+                    record.register_member().address(), Raw(options_.id)));
+  }
+}
+
+Task<Status> Membership::Open() {
+  if (!CheckLoggable(Registration()).ok()) {
+    co_return Error(Code::kInvalidArgument,
+                    "the node's address {:?}, rack {:?} and directory {:?} must be UTF-8",
+                    options_.address, options_.rack, options_.dir);
+  }
+  for (std::string last_message;;) {
+    const Status status = co_await TryOpen();
+    if (!MayPass(status)) co_return status;
+    if (std::exchange(last_message, status.message()) != status.message()) {
+      spdlog::warn("waiting to start: {}", status.message());
+    }
+    co_await Sleep(options_.failure_timeout / 10);
+  }
+}
+
+Task<Status> Membership::TryOpen() {
+  const auto identity = co_await ReadIdentity(disk_);
+  UPWELL_CO_TRY(identity);
+  if (!snapshot_loaded_) {
+    UPWELL_CO_TRY(co_await replica_.LoadSnapshot(log_store_));
+    snapshot_loaded_ = true;
+    empty_disk_ = !identity->has_value();
+  }
+  UPWELL_CO_TRY(co_await follower_.DirectBarrier());
+  if (!log_.state().founded()) UPWELL_CO_TRY(co_await Found(identity->has_value()));
+
+  // An archive that is away does not stop a node: nothing is written to it without its marker.
+  const auto marked = co_await Within(Now() + kArchiveCheckTimeouts * options_.failure_timeout,
+                                      CheckMarker(archive_, log_.state().found.cluster_id()));
+  if (marked && marked->code() == Code::kPermissionDenied) co_return *marked;
+  co_return co_await ClaimDirectory(runtime_, disk_, log_.state().found);
+}
+
+Task<Status> Membership::Found(bool directory_is_used) {
+  // Looks at the archive first: a marker that another founder wrote meanwhile is no conflict.
+  const auto markers = co_await archive_.List(std::string(kMarkerFolder));
+  UPWELL_CO_TRY(markers);
+  UPWELL_CO_TRY(co_await follower_.DirectBarrier());
+  if (log_.state().founded()) co_return Status();
+  if (directory_is_used || !markers->empty()) {
+    co_return Error(Code::kPermissionDenied,
+                    "etcd holds no log, but the {} belongs to a cluster; check the settings, or "
+                    "if etcd's data was lost, run `upwell recover`",
+                    directory_is_used ? "node's directory" : "archive");
+  }
+  const NodeOptions& options = options_;
+  pb::Record record;
+  pb::Found* found = record.mutable_found();
+  found->set_cluster_id(runtime_.Random());
+  found->set_shard_count(options.shards > 0
+                             ? options.shards
+                             : std::max(kMinShards, kShardsPerFounder * options.founders));
+  found->set_lease_ns(options.lease.count());
+  found->set_founders(options.founders);
+  const auto outcome = co_await appender_.Append(std::move(record));
+  if (log_.state().founded()) co_return Status();
+  co_return outcome.ok() ? outcome->status : outcome.status();
+}
+
+Task<Result<NodeExit>> Membership::Run(Future<bool> stop) {
+  while (!stop.ready()) {
+    const NodeEntry* own = id_ == NodeId{} ? nullptr : &log_.state().nodes.at(id_);
+    if (own != nullptr && own->drained && own->member == log_.self()) {
+      co_await Sleep(options_.failure_timeout / 10);  // For the answer to the drain to leave.
+      co_return NodeExit::kDrained;
+    }
+    if (!log_.InGoodStanding()) co_await Register();
+    co_await stop.Wait(Now() + options_.failure_timeout / 10);
+  }
+  stopping_ = true;
+  co_await HandOver();
+  co_return NodeExit::kStopped;
+}
+
+Task<> Membership::Register() {
+  // A new try keeps the nonce, so that one which lands late is harmless.
+  const bool nonce_is_spent = std::ranges::any_of(log_.state().nodes, [this](const auto& node) {
+    return node.second.registration.nonce() == nonce_;
+  });
+  if (nonce_ == 0 || nonce_is_spent) nonce_ = runtime_.Random() | 1U;
+  std::vector<pb::Record> records;
+  // It has applied its expulsion, so nobody need wait out its lease.
+  if (log_.state().members.contains(log_.self())) records.emplace_back().set_gone(Raw(log_.self()));
+  records.push_back(Registration());
+  co_await Log(std::move(records));
+}
+
+pb::Record Membership::Registration() const {
+  pb::Record record;
+  pb::Register* request = record.mutable_register_member();
+  request->set_node(Raw(options_.id));
+  request->set_address(options_.address);
+  request->set_rack(options_.rack);
+  request->set_empty_disk(empty_disk_ && log_.self() == MemberId{});
+  request->set_pid(options_.pid);
+  request->set_dir(options_.dir);
+  request->set_nonce(nonce_);
+  return record;
+}
+
+Task<> Membership::HandOver() {
+  const Duration timeout = options_.failure_timeout;
+  const MonotonicTime deadline = Now() + kHandOverTimeouts * timeout;
+  const auto worth_waiting = [this] {
+    const LogState& state = log_.state();
+    const auto up = std::ranges::count_if(
+        state.members, [&](auto& member) { return state.InGoodStanding(member.first); });
+    return up > 2 && log_.InGoodStanding() &&
+           std::ranges::any_of(log_.AllShards(),
+                               [this](ShardId shard) { return log_.SeatIn(shard) != nullptr; });
+  };
+  while (worth_waiting() && Now() < deadline) co_await Sleep(timeout / 20);
+  if (!log_.state().members.contains(log_.self())) co_return;
+  std::vector<pb::Record> records(2);
+  records[0].set_expel(Raw(log_.self()));
+  records[1].set_gone(Raw(log_.self()));
+  barriers_.GiveUpLease();
+  Scope leaving;
+  leaving.Spawn(Log(std::move(records)));
+  co_await leaving.Join(Now() + 2 * timeout);
+  co_await Sleep(timeout / 10);  // For the answers under way to leave.
+}
+
+Task<> Membership::Log(std::vector<pb::Record> records) {
+  if ((co_await appender_.Propose(records)).ok()) co_return;
+  (void)co_await follower_.DirectBarrier();
+  (void)co_await appender_.AppendAll(std::move(records));
+}
+
+}  // namespace upwell

@@ -1,0 +1,60 @@
+// This node's own way into the cluster, back into it, and out.
+#pragma once
+
+#include "node/common/exit.h"
+#include "node/common/options.h"
+#include "node/replica/appender.h"
+#include "node/replica/log_view.h"
+#include "runtime/archive.h"
+#include "runtime/disk.h"
+#include "runtime/log_store.h"
+#include "runtime/runtime.h"
+
+namespace upwell {
+
+class Membership {
+ public:
+  Membership(const LogView& log, const NodeOptions& options, Runtime& runtime, Disk& disk,
+             Archive& archive, LogStore& log_store, ExitSignal& exit, Replica& replica,
+             Follower& follower, Barriers& barriers, Appender& appender);
+
+  void OnRecord(const AppliedRecord& applied);
+
+  // Reads the log, or founds the cluster if there is none, and checks that the directory and the
+  // archive are this cluster's. Waits out faults that may pass.
+  Task<Status> Open();
+
+  // Registers, and again whenever this member is expelled, until `stop` is set or the node is
+  // drained.
+  Task<Result<NodeExit>> Run(Future<bool> stop);
+
+  bool stopping() const { return stopping_; }
+
+ private:
+  Task<Status> TryOpen();
+  Task<Status> Found(bool directory_is_used);
+  Task<> Register();
+  pb::Record Registration() const;
+  Task<> HandOver();
+  // Through the committer, or straight to the log if that fails.
+  Task<> Log(std::vector<pb::Record> records);
+
+  const LogView& log_;
+  const NodeOptions& options_;
+  Runtime& runtime_;
+  Disk& disk_;
+  Archive& archive_;
+  LogStore& log_store_;
+  ExitSignal& exit_;
+  Replica& replica_;
+  Follower& follower_;
+  Barriers& barriers_;
+  Appender& appender_;
+  bool snapshot_loaded_ = false;
+  bool empty_disk_ = false;
+  bool stopping_ = false;
+  NodeId id_{};  // Known once it has registered.
+  std::uint64_t nonce_ = 0;
+};
+
+}  // namespace upwell

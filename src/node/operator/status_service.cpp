@@ -1,0 +1,56 @@
+#include "node/operator/status_service.h"
+
+namespace upwell {
+namespace {
+
+// These come into being when they first count. A monitor would miss that event without a zero.
+constexpr std::array kLateCounters{
+    "archived_remnants",        "expulsions",     "repaired_images", "repaired_index_pages",
+    "repaired_recovery_points", "scrubbed_bytes", "staged_bytes",    "takeovers"};
+
+}  // namespace
+
+Answered<StatusMethod> StatusService::Report(const pb::Empty& /*request*/) {
+  ReadGauges();
+  Answer<pb::StatusResponse> answer;
+  pb::StatusResponse& status = answer.message;
+  status.mutable_counters()->insert(counters_.begin(), counters_.end());
+  const auto spec_of = [this](ArrayId id) {
+    const auto array = log_.state().catalog->Find(id);
+    return array ? &array->spec : nullptr;
+  };
+  for (std::string& sweep : tiers_.policy().Sweeps(spec_of)) status.add_sweeps(std::move(sweep));
+  AddProblems(status);
+  co_return answer;
+}
+
+void StatusService::ReadGauges() {
+  Counters& counters = counters_;
+  for (const char* name : kLateCounters) counters.try_emplace(name, 0);
+  counters["backlog_bytes_now"] = dirty_.BacklogBytes();
+  counters["missing_pieces_now"] = std::ssize(pieces_.missing());
+  counters["losses_now"] = std::ssize(images_.losses()) + (scrubber_.trouble().ok() ? 0 : 1);
+  counters["memory_used_bytes_now"] = tiers_.memory().used_bytes();
+  counters["disk_used_bytes_now"] = pieces_.journal().used_bytes() + tiers_.disk().used_bytes();
+  counters["log_position_now"] = static_cast<std::int64_t>(log_.state().version);
+  counters["unarchived_commits_now"] = log_.machine().unarchived().size();
+  if (options_.annotate) options_.annotate(counters);
+}
+
+void StatusService::AddProblems(pb::StatusResponse& status) const {
+  const auto report = [&status](std::string_view what, const Status& trouble) {
+    if (!trouble.ok()) status.add_problems(fmt::format("{}: {}", what, trouble.message()));
+  };
+  if (!barriers_.ReachesLog()) status.add_problems("it cannot reach the log in etcd");
+  report("writers are being slowed", pieces_.Backpressure());
+  if (const std::size_t missing = pieces_.missing().size(); missing > 0) {
+    status.add_problems(
+        fmt::format("it lacks {} pieces of recent writes, and is asking its peers", missing));
+  }
+  report("its disk has failed", pieces_.journal().health());
+  report("write-back fails", archiver_.trouble());
+  report("the archive is damaged", scrubber_.trouble());
+  for (const auto& [chunk, loss] : images_.losses()) report("a chunk cannot be read", loss);
+}
+
+}  // namespace upwell

@@ -1,0 +1,49 @@
+// Reports a node's counters, its readers' sweeps and its problems.
+#pragma once
+
+#include "base/counters.h"
+#include "node/common/options.h"
+#include "node/replica/log_view.h"
+#include "node/writeback/archiver.h"
+#include "node/writeback/scrubber.h"
+#include "rpc/reply.h"
+#include "wire/methods.h"
+
+namespace upwell {
+
+class StatusService {
+ public:
+  StatusService(const LogView& log, const NodeOptions& options, Counters& counters,
+                const Barriers& barriers, TierManager& tiers, const PieceStore& pieces,
+                const DirtyChunks& dirty, const Images& images, const Archiver& archiver,
+                const Scrubber& scrubber)
+      : log_(log),
+        options_(options),
+        counters_(counters),
+        barriers_(barriers),
+        tiers_(tiers),
+        pieces_(pieces),
+        dirty_(dirty),
+        images_(images),
+        archiver_(archiver),
+        scrubber_(scrubber) {}
+
+  Answered<StatusMethod> Report(const pb::Empty& request);
+
+ private:
+  void ReadGauges();
+  void AddProblems(pb::StatusResponse& status) const;
+
+  const LogView& log_;
+  const NodeOptions& options_;
+  Counters& counters_;
+  const Barriers& barriers_;
+  TierManager& tiers_;
+  const PieceStore& pieces_;
+  const DirtyChunks& dirty_;
+  const Images& images_;
+  const Archiver& archiver_;
+  const Scrubber& scrubber_;
+};
+
+}  // namespace upwell

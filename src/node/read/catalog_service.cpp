@@ -1,0 +1,124 @@
+#include "node/read/catalog_service.h"
+
+#include "log/edits.h"
+#include "log/encoding.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::int64_t kMaxAwaitMs = 30'000;
+
+pb::ClusterMap::NodeState StateOf(const LogState& state, const NodeEntry& node) {
+  if (node.drained) return pb::ClusterMap::NODE_DRAINED;
+  if (!state.InGoodStanding(node.member)) return pb::ClusterMap::NODE_DOWN;
+  return node.draining ? pb::ClusterMap::NODE_DRAINING : pb::ClusterMap::NODE_UP;
+}
+
+void EncodeMap(const LogState& state, pb::ClusterMap& map) {
+  map.set_version(Raw(state.map_version));
+  map.set_cluster_id(state.found.cluster_id());
+  if (state.committer != MemberId{})
+    map.set_committer_node(Raw(state.members.at(state.committer).node));
+  for (const auto& [id, node] : state.nodes) {
+    pb::ClusterMap::Node* out = map.add_nodes();
+    out->set_id(Raw(id));
+    out->set_member(Raw(node.member));
+    out->set_address(node.registration.address());
+    out->set_state(StateOf(state, node));
+    out->set_rack(node.registration.rack());
+    out->set_pid(node.registration.pid());
+    out->set_dir(node.registration.dir());
+  }
+  for (const ShardEntry& shard : state.shards) {
+    pb::ClusterMap::Shard* out = map.add_shards();
+    for (const Seat& seat : shard.write_set) {
+      out->add_members(Raw(seat.member));
+      out->add_nodes(Raw(seat.node));
+      out->add_roles(seat.role);
+    }
+  }
+}
+
+}  // namespace
+
+CatalogService::CatalogService(const LogView& log, const NodeOptions& options, Barriers& barriers)
+    : log_(log), options_(options), barriers_(barriers) {}
+
+void CatalogService::OnRecord() {
+  if (seen_ == log_.state().catalog) return;
+  seen_ = log_.state().catalog;
+  catalog_changed_.NotifyAll();
+}
+
+Answered<MapMethod> CatalogService::Map(const pb::MapRequest& request) {
+  const LogState& state = log_.state();
+  Answer<pb::MapResponse> answer;
+  answer.message.set_position(Raw(state.version));
+  if (state.map_version > Version{request.known_version()}) {
+    EncodeMap(state, *answer.message.mutable_map());
+  } else if (!barriers_.ReachesLog()) {
+    co_return Error(Code::kUnavailable, "node {} cannot reach the log in etcd", options_.address);
+  }
+  co_return answer;
+}
+
+Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& request) {
+  // A lease is not enough. The client may have learned of an edit that is not yet acknowledged:
+  // from a wait for a step, or from being told that a name exists.
+  UPWELL_CO_TRY(co_await barriers_.Pass());
+  const Catalog& present = *log_.state().catalog;
+  const Catalog* catalog = &present;
+  Answer<pb::DescribeResponse> answer;
+  answer.message.set_position(Raw(log_.state().version));
+  if (!request.snapshot().empty()) {
+    const auto snapshot = present.snapshots.find(request.snapshot());
+    if (snapshot == present.snapshots.end()) {
+      co_return Error(Code::kNotFound, "there is no snapshot '{}'", request.snapshot());
+    }
+    catalog = &snapshot->second->catalog;
+    answer.message.set_position(Raw(snapshot->second->version));
+  }
+  Catalog part;
+  if (request.array() != 0) {
+    auto array = catalog->Find(ArrayId{request.array()});
+    if (!array) co_return NoSuchArray(ArrayId{request.array()});
+    part.Put(std::move(array));
+  } else if (!request.list_snapshots()) {
+    part = catalog->Below(request.name());
+    if (!request.name().empty() && part.arrays.empty() && part.groups.empty()) {
+      co_return Error(Code::kNotFound, "there is no array or group '{}'", request.name());
+    }
+  }
+  if (request.list_snapshots()) {
+    for (const auto& [name, snapshot] : present.snapshots) {
+      part.PutSnapshot(name, std::make_shared<const SnapshotEntry>(
+                                 SnapshotEntry{snapshot->version, snapshot->lasting}));
+    }
+  }
+  Encode(part, answer.message.mutable_catalog());
+  co_return answer;
+}
+
+Answered<AwaitStepMethod> CatalogService::AwaitStep(const pb::AwaitStepRequest& request) {
+  if (request.step() < 0 || request.step() == INT64_MAX) {
+    co_return Error(Code::kOutOfRange, "there can be no step {}", request.step());
+  }
+  const MonotonicTime deadline =
+      Now() + 1ms * std::clamp<std::int64_t>(request.wait_ms(), 0, kMaxAwaitMs);
+  // The client may have opened a new array through a node that is further on than this one.
+  if (!log_.state().catalog->Find(ArrayId{request.array()})) {
+    UPWELL_CO_TRY(co_await barriers_.Pass());
+  }
+  Answer<pb::AwaitStepResponse> answer;
+  for (;;) {
+    // Also ends the wait on a node that is cut off, so that the client asks another.
+    UPWELL_CO_TRY(co_await barriers_.FreshenCatalog());
+    const auto array = log_.state().catalog->Find(ArrayId{request.array()});
+    if (!array) co_return NoSuchArray(ArrayId{request.array()});
+    answer.message.set_published(array->published.Covers(request.step(), request.step() + 1));
+    if (answer.message.published() || Now() >= deadline) co_return answer;
+    co_await catalog_changed_.Wait(std::min(deadline, Now() + options_.failure_timeout));
+  }
+}
+
+}  // namespace upwell

@@ -1,0 +1,30 @@
+// Answers clients' questions about the log's state: the map, the catalog and published steps.
+#pragma once
+
+#include "node/common/options.h"
+#include "node/replica/barriers.h"
+#include "node/replica/log_view.h"
+#include "rpc/reply.h"
+#include "wire/methods.h"
+
+namespace upwell {
+
+class CatalogService {
+ public:
+  CatalogService(const LogView& log, const NodeOptions& options, Barriers& barriers);
+
+  void OnRecord();
+
+  Answered<MapMethod> Map(const pb::MapRequest& request);
+  Answered<DescribeMethod> Describe(const pb::DescribeRequest& request);
+  Answered<AwaitStepMethod> AwaitStep(const pb::AwaitStepRequest& request);
+
+ private:
+  const LogView& log_;
+  const NodeOptions& options_;
+  Barriers& barriers_;
+  std::shared_ptr<const Catalog> seen_;
+  Signal catalog_changed_;
+};
+
+}  // namespace upwell

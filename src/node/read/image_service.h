@@ -1,0 +1,55 @@
+// A serving member's duties to readers, near or far: freshness, loads, and telling the policy.
+#pragma once
+
+#include "node/image/images.h"
+#include "node/replica/log_view.h"
+#include "rpc/reply.h"
+#include "tiers/memory/prefetcher.h"
+#include "wire/methods.h"
+#include "wire/peer_methods.h"
+
+namespace upwell {
+
+class ImageService {
+ public:
+  // How many chunks one request loads side by side.
+  static constexpr std::size_t kLoadsAtOnce = 128;
+
+  ImageService(const LogView& log, Barriers& barriers, TierManager& tiers, PieceStore& pieces,
+               Images& images, Prefetcher& prefetcher)
+      : log_(log),
+        barriers_(barriers),
+        tiers_(tiers),
+        pieces_(pieces),
+        images_(images),
+        prefetcher_(prefetcher) {}
+
+  // Whether this node's state of the chunk is fresh without a barrier, if it serves the chunk.
+  bool IsSettled(const ChunkKey& chunk) const;
+  Status CheckServing(const Layout& layout, const ChunkKey& chunk) const;
+
+  // `Images::Load` for a waiting reader, with failures that a client can act on.
+  Task<Result<Images::Loaded>> Load(const Images::LayoutPtr& layout, const ChunkKey& chunk,
+                                    Moment moment);
+
+  // Tells the policy of a read, once its answer is on its way.
+  void Learn(Images::LayoutPtr layout, std::vector<ChunkKey> chunks, ReaderId reader,
+             std::string hint);
+
+  Answered<HintMethod> Hint(const pb::HintRequest& request);
+  Answered<FetchImagesMethod> FetchImages(const pb::FetchImagesRequest& request);
+
+ private:
+  Task<> LearnSoon(Images::LayoutPtr layout, std::vector<ChunkKey> chunks, ReaderId reader,
+                   std::string hint);
+
+  const LogView& log_;
+  Barriers& barriers_;
+  TierManager& tiers_;
+  PieceStore& pieces_;
+  Images& images_;
+  Prefetcher& prefetcher_;
+  Scope learning_;
+};
+
+}  // namespace upwell

@@ -1,0 +1,80 @@
+#include "node/read/read_plan.h"
+
+#include "grid/copy.h"
+#include "log/edits.h"
+#include "tiers/common/stored.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::int64_t kMinSharedBytes = 16 * kKiB;
+
+// A cut that is one long run of its image is sent from the image itself. It must be most of it,
+// since the whole image stays in memory until it has left.
+bool CanShare(const Layout& layout, const Cut& cut) {
+  const std::int64_t bytes = cut.box.cell_count() * layout.cell_bytes();
+  return bytes >= std::max(kMinSharedBytes, layout.chunk_bytes() / 2) &&
+         ContiguousOffset(cut.box, layout.BoxOf(cut.chunk));
+}
+
+}  // namespace
+
+Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request) {
+  const Catalog* catalog = state.catalog.get();
+  ReadPlan plan{.moment = {request.at() != 0 ? Version{request.at()} : state.version}};
+  if (!request.snapshot().empty()) {
+    const auto snapshot = catalog->snapshots.find(request.snapshot());
+    if (snapshot == catalog->snapshots.end() ||
+        (request.at() != 0 && snapshot->second->version != plan.moment.at)) {
+      return Error(Code::kNotFound, "snapshot '{}' has been released", request.snapshot());
+    }
+    catalog = &snapshot->second->catalog;
+    plan.moment = {snapshot->second->version, true};
+  }
+  if (plan.moment.at > state.version) return Error(Code::kStale, "the log has no such version");
+  const auto array = catalog->Find(ArrayId{request.array()});
+  if (!array) return NoSuchArray(ArrayId{request.array()});
+  if (request.shape_version() != 0 && Version{request.shape_version()} != array->shape_version) {
+    return Error(Code::kShapeChanged, "array '{}' has grown meanwhile", array->spec.name);
+  }
+  plan.layout = array->layout;
+  auto selected = SelectCuts(*array, request.selections());
+  UPWELL_TRY(selected);
+  plan.selected = *std::move(selected);
+  if (plan.selected.cuts.empty()) return Error(Code::kInvalidArgument, "the read names no chunk");
+  return plan;
+}
+
+CellCutter::CellCutter(const ReadPlan& plan) : plan_(plan), cuts_(plan.selected.cuts.size()) {
+  const auto& cuts = plan.selected.cuts;
+  if (std::ranges::all_of(cuts, [&](const Cut& cut) { return CanShare(*plan.layout, cut); }))
+    return;
+  joined_ = Bytes::Allocate(plan.selected.bytes);
+  for (std::size_t i = 0, offset = 0; i < cuts.size(); offset += cuts_[i++].size()) {
+    cuts_[i] = joined_.Slice(offset, cuts[i].box.cell_count() * plan.layout->cell_bytes());
+  }
+}
+
+void CellCutter::Take(std::size_t cut, const Image& image) {
+  const Layout& layout = *plan_.layout;
+  const auto& [chunk, box] = plan_.selected.cuts[cut];
+  const std::int64_t cell_bytes = layout.cell_bytes();
+  const std::int64_t bytes = box.cell_count() * cell_bytes;
+  const Box whole = layout.BoxOf(chunk);
+  Bytes& out = cuts_[cut];
+  if (image.cells.empty()) {
+    if (out.empty()) out = Bytes::Allocate(bytes);
+    FillCells(Writable(out), layout.fill_value);
+  } else if (out.empty()) {
+    out = image.cells.Slice(ContiguousOffset(box, whole).value_or(0) * cell_bytes, bytes);
+  } else {
+    CopyCells(box, whole, image.cells.data(), box, out.mutable_data(), cell_bytes);
+  }
+  lo_ = std::max(lo_, image.version);
+}
+
+std::vector<Bytes> CellCutter::Finish() && {
+  return joined_.empty() ? std::move(cuts_) : std::vector{std::move(joined_)};
+}
+
+}  // namespace upwell

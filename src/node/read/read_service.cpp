@@ -1,0 +1,205 @@
+#include "node/read/read_service.h"
+
+#include "base/sabotage.h"
+
+namespace upwell {
+namespace {
+
+constexpr int kMaxHelpRounds = 3;
+constexpr std::int64_t kMinRedirectedBytes = 16 * kKiB;
+// A node sends readers away once the answers for this part of a crowd have yet to leave.
+constexpr std::uint32_t kBacklogDivisor = 3;
+// A larger request is a scan, which is spread over many nodes as it is.
+constexpr std::size_t kMaxCrowdedCuts = 64;
+
+}  // namespace
+
+ReadService::ReadService(const LogView& log, const NodeOptions& options, Counters& counters,
+                         Barriers& barriers, MemoryCache& memory, Images& images,
+                         ImageService& service, HotImages& hot)
+    : log_(log),
+      options_(options),
+      barriers_(barriers),
+      memory_(memory),
+      images_(images),
+      service_(service),
+      hot_(hot),
+      crowds_(options.least_crowd),
+      requests_(counters["read_requests"]),
+      reads_(counters["reads"]),
+      reads_by_tier_{&counters["reads_ready"], &counters["reads_disk"], &counters["reads_archive"]},
+      barrier_reads_(counters["barrier_reads"]),
+      helped_reads_(counters["helped_reads"]),
+      wait_ns_(counters["read_wait_ns"]) {}
+
+Answered<ReadMethod> ReadService::Read(const pb::ReadRequest& request) {
+  ++requests_;
+  bool helping = false;
+  const auto plan = co_await PlanFreshly(request, helping);
+  UPWELL_CO_TRY(plan);
+  ReadAnswer answer;
+  answer.message.set_map_version(Raw(log_.state().map_version));
+  AdviseSpread(request, *plan, answer.message);
+  if (answer.message.redirect()) co_return answer;
+  UPWELL_CO_TRY(co_await (helping ? Help(request, *plan, answer) : Serve(request, *plan, answer)));
+  co_return answer;
+}
+
+// A refusal also takes a barrier, since this node may only be behind.
+Task<Result<ReadPlan>> ReadService::PlanFreshly(const pb::ReadRequest& request, bool& helping) {
+  for (bool passed_barrier = Sabotaged("skip-barrier");; passed_barrier = true) {
+    auto plan = PlanRead(log_.state(), request);
+    Status status = plan.status();
+    bool settled = plan.ok();
+    if (plan.ok()) {
+      const auto& cuts = plan->selected.cuts;
+      const auto owned = [&](const Cut& cut) {
+        return log_.Owns(plan->layout->ShardOf(cut.chunk));
+      };
+      helping = request.spread() != 0 && !plan->moment.pinned && !std::ranges::all_of(cuts, owned);
+      // A helper's own state need only be fresh as to the catalog.
+      if (helping) settled = barriers_.HasLease();
+      for (std::size_t i = 0; !helping && i < cuts.size() && status.ok(); ++i) {
+        status = service_.CheckServing(*plan->layout, cuts[i].chunk);
+        settled = settled &&
+                  (request.at() != 0 || plan->moment.pinned || service_.IsSettled(cuts[i].chunk));
+      }
+    }
+    if (status.ok() && (settled || passed_barrier)) co_return plan;
+    if (passed_barrier) co_return status;
+    ++barrier_reads_;
+    UPWELL_CO_TRY(co_await barriers_.Pass());
+  }
+}
+
+Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& plan,
+                                ReadAnswer& answer) {
+  answer.message.set_hi(Raw(plan.moment.at));
+  if (request.has_cells() && co_await Unchanged(plan, Version{request.known_lo()})) {
+    answer.message.set_unchanged(true);
+    answer.message.set_lo(request.known_lo());
+    co_return Status();
+  }
+  co_await ReserveReply(plan, answer);
+  CellCutter cutter(plan);
+  std::vector<ChunkKey> chunks;
+  std::vector<std::size_t> misses;
+  for (const Cut& cut : plan.selected.cuts) {
+    if (const Image* image = images_.Peek(*plan.layout, cut.chunk, plan.moment.at)) {
+      cutter.Take(chunks.size(), *image);
+      memory_.NoteRead(cut.chunk);
+    } else {
+      misses.push_back(chunks.size());
+    }
+    chunks.push_back(cut.chunk);
+  }
+  service_.Learn(plan.layout, std::move(chunks), ReaderId{request.reader()}, request.hint());
+  Tier slowest = Tier::kMemory;
+  if (!misses.empty()) {
+    const MonotonicTime began = Now();
+    UPWELL_CO_TRY(co_await ForEach(
+        misses.size(), ImageService::kLoadsAtOnce, [&](std::size_t i) -> Task<Status> {
+          const auto loaded =
+              co_await service_.Load(plan.layout, plan.selected.cuts[misses[i]].chunk, plan.moment);
+          UPWELL_CO_TRY(loaded);
+          cutter.Take(misses[i], loaded->image);
+          slowest = std::max(slowest, loaded->from);
+          co_return Status();
+        }));
+    wait_ns_ += (Now() - began).count();
+  }
+  Finish(std::move(cutter), slowest, answer);
+  co_return Status();
+}
+
+// Each chunk is checked on its own, so the helper does for them what a client does for its nodes:
+// it asks again about those that were checked before the newest one's version.
+Task<Status> ReadService::Help(const pb::ReadRequest& request, const ReadPlan& plan,
+                               ReadAnswer& answer) {
+  const auto& cuts = plan.selected.cuts;
+  std::vector<std::optional<HotImages::Checked>> checked(cuts.size());
+  Version lo{};
+  Version hi{};
+  Tier slowest = Tier::kMemory;
+  const Version at{request.at()};
+  for (int round = 0; round == 0 || hi < lo; ++round) {
+    if (round == kMaxHelpRounds) co_return Error(Code::kStale, "the chunks keep changing");
+    const Version not_before = std::max(lo, at);
+    UPWELL_CO_TRY(co_await ForEach(cuts.size(), cuts.size(), [&](std::size_t i) -> Task<Status> {
+      if (checked[i] && checked[i]->at >= not_before) co_return Status();
+      auto copy = co_await hot_.Check(plan.layout, cuts[i].chunk, not_before,
+                                      {ReaderId{request.reader()}, request.hint()});
+      UPWELL_CO_TRY(copy);
+      lo = std::max(lo, copy->image.version);
+      slowest = std::max(slowest, copy->tier);
+      checked[i] = *std::move(copy);
+      co_return Status();
+    }));
+    hi = (*std::ranges::min_element(checked, {}, [](const auto& copy) { return copy->at; }))->at;
+  }
+  if (at != Version{} && lo > at)
+    co_return Error(Code::kStale, "a helper has only the newest version");
+  answer.message.set_hi(Raw(hi));
+  if (request.has_cells() && lo == Version{request.known_lo()}) {
+    answer.message.set_unchanged(true);
+    answer.message.set_lo(Raw(lo));
+    co_return Status();
+  }
+  co_await ReserveReply(plan, answer);
+  CellCutter cutter(plan);
+  for (std::size_t i = 0; i < cuts.size(); ++i) cutter.Take(i, checked[i]->image);
+  ++helped_reads_;
+  Finish(std::move(cutter), slowest, answer);
+  co_return Status();
+}
+
+Task<bool> ReadService::Unchanged(const ReadPlan& plan, Version known_lo) {
+  Version lo{};
+  for (const Cut& cut : plan.selected.cuts) {
+    const auto version = co_await images_.VersionOf(plan.layout, cut.chunk, plan.moment);
+    if (!version.ok()) co_return false;
+    lo = std::max(lo, *version);
+  }
+  co_return lo == known_lo;
+}
+
+Task<> ReadService::ReserveReply(const ReadPlan& plan, ReadAnswer& answer) {
+  answer.keep = std::make_shared<Semaphore::Permit>(
+      co_await memory_.Reserve(MemoryUse::kReplies, plan.selected.bytes));
+}
+
+void ReadService::Finish(CellCutter cutter, Tier slowest, ReadAnswer& answer) {
+  ++reads_;
+  ++*reads_by_tier_[Raw(slowest)];
+  answer.message.set_lo(Raw(cutter.lo()));
+  answer.message.set_tier(Raw(slowest));
+  answer.cells = std::move(cutter).Finish();
+}
+
+void ReadService::AdviseSpread(const pb::ReadRequest& request, const ReadPlan& plan,
+                               pb::ReadResponse& response) {
+  const auto& cuts = plan.selected.cuts;
+  if (!options_.helper_nodes || plan.moment.pinned || cuts.size() > kMaxCrowdedCuts ||
+      plan.layout->chunk_bytes() > memory_.share_bytes(MemoryUse::kHelping) / 2) {
+    return;
+  }
+  const MonotonicTime now = Now();
+  std::uint32_t spread = 0;
+  bool crowded = false;
+  for (const Cut& cut : cuts) {
+    const auto advice = crowds_.Note(cut.chunk, ReaderId{request.reader()}, request.spread(), now);
+    spread = std::max(spread, advice.spread);
+    crowded = crowded || advice.crowded_now;
+  }
+  response.set_spread(std::min<std::uint32_t>(spread, log_.state().members.size()));
+  // While answers leave as fast as they are made, a detour would only delay this one.
+  const bool backed_up = memory_.held_bytes(MemoryUse::kReplies) >=
+                         std::min(plan.selected.bytes * (options_.least_crowd / kBacklogDivisor),
+                                  memory_.share_bytes(MemoryUse::kReplies) / 2);
+  // Sending a few cells costs no more than sending the reader away.
+  response.set_redirect(crowded && backed_up && request.may_redirect() &&
+                        plan.selected.bytes >=
+                            std::min(kMinRedirectedBytes, plan.layout->chunk_bytes() / 2));
+}
+
+}  // namespace upwell

@@ -1,0 +1,51 @@
+// Answers reads, as a serving member or as a helper.
+#pragma once
+
+#include "base/counters.h"
+#include "node/common/options.h"
+#include "node/read/hot_images.h"
+#include "node/read/read_plan.h"
+#include "node/replica/log_view.h"
+#include "placement/crowds.h"
+#include "rpc/reply.h"
+#include "wire/methods.h"
+
+namespace upwell {
+
+class ReadService {
+ public:
+  ReadService(const LogView& log, const NodeOptions& options, Counters& counters,
+              Barriers& barriers, MemoryCache& memory, Images& images, ImageService& service,
+              HotImages& hot);
+
+  Answered<ReadMethod> Read(const pb::ReadRequest& request);
+
+ private:
+  using ReadAnswer = Answer<pb::ReadResponse>;
+
+  Task<Result<ReadPlan>> PlanFreshly(const pb::ReadRequest& request, bool& helping);
+  Task<Status> Serve(const pb::ReadRequest& request, const ReadPlan& plan, ReadAnswer& answer);
+  Task<Status> Help(const pb::ReadRequest& request, const ReadPlan& plan, ReadAnswer& answer);
+  Task<bool> Unchanged(const ReadPlan& plan, Version known_lo);
+  Task<> ReserveReply(const ReadPlan& plan, ReadAnswer& answer);
+  void Finish(CellCutter cutter, Tier slowest, ReadAnswer& answer);
+  void AdviseSpread(const pb::ReadRequest& request, const ReadPlan& plan,
+                    pb::ReadResponse& response);
+
+  const LogView& log_;
+  const NodeOptions& options_;
+  Barriers& barriers_;
+  MemoryCache& memory_;
+  Images& images_;
+  ImageService& service_;
+  HotImages& hot_;
+  CrowdWatch crowds_;
+  std::int64_t& requests_;
+  std::int64_t& reads_;
+  std::array<std::int64_t*, 3> reads_by_tier_;
+  std::int64_t& barrier_reads_;
+  std::int64_t& helped_reads_;
+  std::int64_t& wait_ns_;
+};
+
+}  // namespace upwell

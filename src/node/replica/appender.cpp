@@ -1,0 +1,144 @@
+#include "node/replica/appender.h"
+
+#include <set>
+
+#include "base/limits.h"
+#include "base/sabotage.h"
+#include "log/edits.h"
+#include "log/encoding.h"
+#include "node/replica/call_committer.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::size_t kMaxQueuedRecords = 50'000;
+// An edit of a group may visit the whole catalog, and a node answers no heartbeat within a batch.
+// This many entries take about 50 ms.
+constexpr std::size_t kMaxCopiedEntries = 100'000;
+constexpr Duration kAppendTimeout = 10s;
+constexpr Duration kRetryDelay = 20ms;
+
+Task<Result<Outcome>> Await(Future<Result<Outcome>> outcome) {
+  if (co_await outcome.Wait(Now() + kAppendTimeout)) co_return outcome.value();
+  co_return Error(Code::kUnavailable, "the log in etcd does not answer");
+}
+
+}  // namespace
+
+Appender::Appender(const LogView& log, const NodeOptions& options, Runtime& runtime,
+                   LogStore& log_store, Caller& caller, Replica& replica, Follower& follower,
+                   Barriers& barriers)
+    : log_(log),
+      options_(options),
+      runtime_(runtime),
+      log_store_(log_store),
+      caller_(caller),
+      replica_(replica),
+      follower_(follower),
+      barriers_(barriers) {}
+
+void Appender::OnRecord(const AppliedRecord& applied) {
+  if (in_flight_.empty() || applied.batch_nonce != nonce_) return;
+  in_flight_.front().Set(applied.outcome);
+  in_flight_.pop_front();
+}
+
+Future<Result<Outcome>> Appender::Enqueue(pb::Record record) {
+  Entry entry{std::move(record), Now() + kAppendTimeout};
+  Future<Result<Outcome>> outcome = entry.outcome;
+  // While etcd is away nothing else empties the queue, and every retry would add to it.
+  while (!queue_.empty() && Now() > queue_.front().deadline) queue_.pop_front();
+  if (const Status loggable = CheckLoggable(entry.record); !loggable.ok()) {
+    outcome.Set(Outcome{.status = loggable});
+  } else if (queue_.size() < kMaxQueuedRecords) {
+    queue_.push_back(std::move(entry));
+    queued_.NotifyAll();
+  } else {
+    outcome.Set(Error(Code::kStale, "too many records are waiting for the log"));
+  }
+  return outcome;
+}
+
+Task<Result<Outcome>> Appender::Append(pb::Record record) {
+  co_return co_await Await(Enqueue(std::move(record)));
+}
+
+Task<Status> Appender::AppendAll(std::vector<pb::Record> records) {
+  if (records.empty()) co_return Status();
+  Future<Result<Outcome>> last;
+  for (pb::Record& record : records) last = Enqueue(std::move(record));
+  co_return (co_await Await(last)).status();
+}
+
+Task<Status> Appender::Propose(std::vector<pb::Record> records) {
+  if (log_.IsCommitter() || records.empty()) co_return co_await AppendAll(std::move(records));
+  pb::ProposeRequest request;
+  for (pb::Record& record : records) *request.add_records() = std::move(record);
+  UPWELL_CO_TRY(
+      co_await CallCommitter<ProposeMethod>(caller_, log_, request, options_.failure_timeout));
+  co_return co_await barriers_.Pass();
+}
+
+Task<> Appender::Run() {
+  for (;;) {
+    while (queue_.empty()) co_await queued_.Wait();
+    const pb::Batch batch = TakeBatch();
+    if (batch.records().empty()) continue;
+    co_await Write(batch.SerializeAsString());
+    for (const auto& outcome : std::exchange(in_flight_, {})) {
+      outcome.Set(Error(Code::kStale, "another node appended first"));
+    }
+  }
+}
+
+// The append succeeds only if this node has applied the whole log, so it knows every repeat.
+pb::Batch Appender::TakeBatch() {
+  pb::Batch batch;
+  batch.set_format(kLogFormat);
+  batch.set_previous_checksum(log_.state().last_checksum);
+  batch.set_nonce(nonce_ = runtime_.Random());
+  std::set<WriteId> taken;
+  const Catalog& catalog = *log_.state().catalog;
+  std::size_t bytes = 0;
+  std::size_t copied_entries = 0;
+  for (; !queue_.empty(); queue_.pop_front()) {
+    Entry& entry = queue_.front();
+    if (Now() > entry.deadline) continue;
+    bytes += entry.record.ByteSizeLong();
+    if (MayVisitCatalog(entry.record.change())) {
+      copied_entries += catalog.arrays.size() + catalog.groups.size() + catalog.snapshots.size();
+    }
+    const bool full = bytes > kMaxChangeBytes || copied_entries > kMaxCopiedEntries;
+    if (full && !batch.records().empty()) break;
+    if (entry.record.has_change()) {
+      const WriteId id = IdOf(entry.record.change());
+      if (const std::optional<Outcome> decided = log_.machine().Decided(id);
+          decided && !Sabotaged("forget-decided-ids")) {
+        entry.outcome.Set(*decided);
+        continue;
+      }
+      if (!taken.insert(id).second) break;
+    }
+    // A checkpoint ends its batch, so that the log can be trimmed there.
+    if (!batch.records().empty() && batch.records().rbegin()->has_checkpoint()) break;
+    in_flight_.push_back(entry.outcome);
+    *batch.add_records() = std::move(entry.record);
+  }
+  return batch;
+}
+
+// An append whose reply was lost may land at any time. Repeating the same bytes under the same
+// number, until that number is filled, leaves no doubt.
+Task<> Appender::Write(std::string batch) {
+  const std::uint64_t number = log_.state().last_batch + 1;
+  while (log_.state().last_batch < number) {
+    const Result<bool> stored = co_await log_store_.Append(number, batch);
+    if (stored.ok() && *stored) {
+      replica_.Apply(number, Bytes::Copy(batch));
+    } else if (!stored.ok() || !(co_await follower_.DirectBarrier()).ok()) {
+      co_await Sleep(kRetryDelay);
+    }
+  }
+}
+
+}  // namespace upwell

@@ -1,0 +1,64 @@
+// Appends records to the log, in batches.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "node/common/options.h"
+#include "node/replica/barriers.h"
+#include "node/replica/log_view.h"
+#include "rpc/caller.h"
+#include "runtime/log_store.h"
+#include "runtime/runtime.h"
+#include "wire/peer_methods.h"
+
+namespace upwell {
+
+// Normally only the committer's is busy. Each append is conditional on the log's end, so two at
+// once are harmless.
+class Appender {
+ public:
+  Appender(const LogView& log, const NodeOptions& options, Runtime& runtime, LogStore& log_store,
+           Caller& caller, Replica& replica, Follower& follower, Barriers& barriers);
+
+  void OnRecord(const AppliedRecord& applied);
+
+  Task<> Run();
+
+  // Gives the record's outcome once this node has applied it; a change that was already decided
+  // gets its first outcome, and a record that is not `CheckLoggable` is refused. Fails with kStale
+  // if the record was not logged, and with kUnavailable if it may yet be.
+  Task<Result<Outcome>> Append(pb::Record record);
+
+  // Appends them, in one batch if they fit, and waits for the last.
+  Task<Status> AppendAll(std::vector<pb::Record> records);
+
+  // The same through the committer, wherever it is. Success means only that they were logged.
+  Task<Status> Propose(std::vector<pb::Record> records);
+
+ private:
+  struct Entry {
+    pb::Record record;
+    MonotonicTime deadline;
+    Future<Result<Outcome>> outcome = {};
+  };
+
+  Future<Result<Outcome>> Enqueue(pb::Record record);
+  pb::Batch TakeBatch();
+  Task<> Write(std::string batch);
+
+  const LogView& log_;
+  const NodeOptions& options_;
+  Runtime& runtime_;
+  LogStore& log_store_;
+  Caller& caller_;
+  Replica& replica_;
+  Follower& follower_;
+  Barriers& barriers_;
+  std::deque<Entry> queue_;
+  Signal queued_;
+  std::uint64_t nonce_ = 0;                        // Of the batch in flight.
+  std::deque<Future<Result<Outcome>>> in_flight_;  // One for each of its records.
+};
+
+}  // namespace upwell

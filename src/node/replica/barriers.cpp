@@ -1,0 +1,92 @@
+#include "node/replica/barriers.h"
+
+#include "base/sabotage.h"
+#include "base/scope.h"
+
+namespace upwell {
+namespace {
+
+constexpr Duration kRetryDelay = 20ms;
+// Bounds the barriers that etcd passes while the committer is silent. If that is from load,
+// more would overload etcd too, and then no committer could come back.
+constexpr Duration kDirectGapPerMember = 1ms;
+
+}  // namespace
+
+Task<> Barriers::Run() {
+  Scope scope;
+  scope.Spawn(Serve());
+  co_await RenewLease();
+}
+
+Task<Status> Barriers::FreshenCatalog() { co_return HasLease() ? Status() : co_await Pass(); }
+
+bool Barriers::HasLease() const {
+  return !gave_up_lease_ && log_.InGoodStanding() &&
+         (lease_.HeldAt(Now()) || Sabotaged("ignore-lease-expiry"));
+}
+
+bool Barriers::ReachesLog() const {
+  return last_barrier_ && Now() - *last_barrier_ < 2 * options_.failure_timeout;
+}
+
+Task<Status> Barriers::Join(bool lazy) {
+  const Future<Status> barrier = next_barrier_;
+  if (!lazy) {
+    barrier_wanted_ = true;
+    barrier_asked_.NotifyAll();
+  }
+  // A reader does better to ask the other member than to wait longer.
+  if (co_await barrier.Wait(Now() + options_.failure_timeout * 5 / 4)) co_return barrier.value();
+  co_return Error(Code::kUnavailable, "this node cannot reach the log in etcd");
+}
+
+Task<> Barriers::Serve() {
+  for (;;) {
+    // The committer's own steady barriers are the ones that all lease renewals share.
+    if (!barrier_wanted_) co_await barrier_asked_.Wait(Now() + follower_.RenewalPeriod());
+    if (!barrier_wanted_ && !log_.IsCommitter()) continue;
+    barrier_wanted_ = false;
+    const Future<Status> barrier = std::exchange(next_barrier_, {});
+    // One lost request to etcd must not hold up every read until it times out.
+    const auto attempt = [&]() -> Task<> {
+      barrier.Set(co_await PassOne(pb::FollowRequest::WAIT_BARRIER));
+    };
+    for (Scope attempts; !barrier.ready();) {
+      attempts.Spawn(attempt());
+      co_await barrier.Wait(Now() + options_.failure_timeout / 2);
+    }
+    if (!barrier.value().ok()) co_await Sleep(kRetryDelay);
+  }
+}
+
+Task<> Barriers::RenewLease() {
+  for (;;) {
+    co_await Sleep(follower_.RenewalPeriod());
+    if (!log_.IsCommitter()) (void)co_await PassOne(pb::FollowRequest::WAIT_LAZY_BARRIER);
+  }
+}
+
+Task<Status> Barriers::PassOne(pb::FollowRequest::Wait wait) {
+  const MonotonicTime began = Now();
+  const Duration timeout = options_.failure_timeout;
+  Status status(Code::kUnavailable, "");
+  if (!log_.IsCommitter() && began >= shun_relay_until_) {
+    status = co_await follower_.Follow(wait, timeout / 3);
+    if (!status.ok()) {
+      shun_relay_until_ = Now() + timeout;
+      ++counters_["relay_failures"];
+    }
+  }
+  if (!status.ok()) {
+    while (!log_.IsCommitter() && Now() < next_direct_) co_await SleepUntil(next_direct_);
+    next_direct_ = Now() + kDirectGapPerMember * std::ssize(log_.state().members);
+    status = co_await follower_.DirectBarrier();
+  }
+  UPWELL_CO_TRY(status);
+  lease_.Renew(began, log_.state().lease());
+  last_barrier_ = Now();
+  co_return Status();
+}
+
+}  // namespace upwell

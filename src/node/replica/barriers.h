@@ -1,0 +1,56 @@
+// Tells a node that its copy of the log is fresh: by a barrier, or by the lease that one earned.
+#pragma once
+
+#include <optional>
+
+#include "base/counters.h"
+#include "log/lease.h"
+#include "node/common/options.h"
+#include "node/replica/follower.h"
+#include "node/replica/log_view.h"
+
+namespace upwell {
+
+// All who wait at one time share one barrier.
+class Barriers {
+ public:
+  Barriers(const LogView& log, const NodeOptions& options, Counters& counters, Follower& follower)
+      : log_(log), options_(options), counters_(counters), follower_(follower) {}
+
+  Task<> Run();
+
+  // On success, every record that was logged before the call has been applied.
+  Task<Status> Pass() { return Join(false); }
+  // The same. A lazy caller starts no barrier, and waits for the next that comes anyway.
+  Task<Status> Join(bool lazy);
+
+  // On success, every edit of the catalog that was acknowledged before the call has been applied:
+  // the committer acknowledges one only when every lease that ignores it has ended.
+  Task<Status> FreshenCatalog();
+
+  bool HasLease() const;
+  // For good. A member that does this may log its own departure without waiting.
+  void GiveUpLease() { gave_up_lease_ = true; }
+  // Whether a barrier has lately succeeded.
+  bool ReachesLog() const;
+
+ private:
+  Task<> Serve();
+  Task<> RenewLease();
+  Task<Status> PassOne(pb::FollowRequest::Wait wait);
+
+  const LogView& log_;
+  const NodeOptions& options_;
+  Counters& counters_;
+  Follower& follower_;
+  Lease lease_;
+  bool gave_up_lease_ = false;
+  std::optional<MonotonicTime> last_barrier_;
+  MonotonicTime shun_relay_until_ = MonotonicTime::min();
+  MonotonicTime next_direct_ = MonotonicTime::min();
+  Future<Status> next_barrier_;
+  bool barrier_wanted_ = false;
+  Signal barrier_asked_;
+};
+
+}  // namespace upwell

@@ -1,0 +1,97 @@
+#include "node/replica/follower.h"
+
+#include "node/replica/call_committer.h"
+
+namespace upwell {
+namespace {
+
+constexpr Duration kRetryDelay = 20ms;
+// Bounds the polls that the committer answers each second, whatever the cluster's size. Each costs
+// it about 40 us, most of it to wake the member.
+constexpr Duration kPollGapPerMember = 300us;
+constexpr int kMaxEmptyReads = 100;
+
+}  // namespace
+
+Duration Follower::RenewalPeriod() const {
+  const Duration lease = log_.state().lease();
+  const Duration timeout = options_.failure_timeout;
+  return (lease > 0ns ? std::min(lease, timeout) : timeout) / 8;
+}
+
+Task<> Follower::Run() {
+  for (;;) {
+    const MemberId committer = log_.state().committer;
+    if (log_.IsCommitter() || committer == MemberId{}) {
+      co_await log_.NextBatch();
+      continue;
+    }
+    const MonotonicTime next_poll =
+        Now() +
+        std::min<Duration>(kPollGapPerMember * std::ssize(log_.state().members), RenewalPeriod());
+    const Status status =
+        co_await Follow(pb::FollowRequest::WAIT_FOR_NEWS, options_.failure_timeout);
+    if (log_.state().committer == committer)
+      co_await SleepUntil(status.ok() ? next_poll : Now() + kRetryDelay);
+  }
+}
+
+Task<Status> Follower::DirectBarrier() {
+  const std::uint64_t applied = log_.state().last_batch;
+  const auto end = co_await log_store_.Barrier();
+  UPWELL_CO_TRY(end);
+  if (*end < applied) {
+    const Status lost = Error(Code::kDataLoss,
+                              "the log in etcd ends at batch {}, but this node has applied {}; if "
+                              "etcd's data was lost, run `upwell recover`",
+                              *end, applied);
+    exit_.Set(lost);
+    co_return lost;
+  }
+  co_return co_await ReadThrough(*end);
+}
+
+Task<Status> Follower::Follow(pb::FollowRequest::Wait wait, Duration timeout) {
+  pb::FollowRequest request;
+  request.set_cluster_id(log_.state().found.cluster_id());
+  request.set_member(Raw(log_.self()));
+  request.set_last_batch(log_.state().last_batch);
+  request.set_wait(wait);
+  const MonotonicTime deadline = Now() + timeout;
+  const auto reply = co_await CallCommitter<FollowMethod>(caller_, log_, request, timeout);
+  UPWELL_CO_TRY(reply);
+  std::uint64_t number = request.last_batch();
+  std::size_t offset = 0;
+  for (const std::uint32_t size : reply->message.batch_bytes()) {
+    if (size > reply->cells.size() - offset)
+      co_return Error(Code::kUnavailable, "malformed batches");
+    replica_.Apply(++number, reply->cells.Slice(offset, size));
+    offset += size;
+  }
+  // A lease renewal brings no batches. They are on their way to `Run`.
+  while (wait == pb::FollowRequest::WAIT_LAZY_BARRIER &&
+         log_.state().last_batch < reply->message.end() && co_await log_.NextBatch(deadline)) {
+  }
+  co_return co_await ReadThrough(reply->message.end());
+}
+
+Task<Status> Follower::ReadThrough(std::uint64_t end) {
+  for (int empty_reads = 0; log_.state().last_batch < end;) {
+    std::uint64_t number = log_.state().last_batch + 1;
+    auto batches = co_await log_store_.Read(number);
+    if (batches.code() == Code::kStale && log_.state().last_batch < number) {
+      exit_.Set(batches.status());
+    }
+    if (!batches.ok() || exit_.ready() || empty_reads > kMaxEmptyReads) {
+      co_return Error(Code::kUnavailable, "cannot read the log: {}", batches.status().message());
+    }
+    for (const std::string& batch : *batches) replica_.Apply(number++, Bytes::Copy(batch));
+    if (batches->empty()) {
+      ++empty_reads;
+      co_await Sleep(kRetryDelay / 4);
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace upwell

@@ -1,0 +1,72 @@
+#include "node/replica/relay.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace upwell {
+namespace {
+
+constexpr std::int64_t kMaxRecentBytes = 4 * kMiB;
+constexpr std::size_t kMaxRecentBatches = 4096;
+
+}  // namespace
+
+void Relay::OnBatch(const Bytes& batch) {
+  recent_bytes_ += std::ssize(batch);
+  recent_.push_back(batch);
+  // Only the committer relays.
+  while (recent_bytes_ > (log_.IsCommitter() ? kMaxRecentBytes : 0) ||
+         recent_.size() > kMaxRecentBatches) {
+    recent_bytes_ -= std::ssize(recent_.front());
+    recent_.pop_front();
+  }
+}
+
+Answered<FollowMethod> Relay::Follow(const pb::FollowRequest& request) {
+  if (!log_.IsCommitter() || request.cluster_id() != log_.state().found.cluster_id()) {
+    co_return Error(Code::kStale, "this node is not the committer");
+  }
+  NoteProgress(MemberId{request.member()}, request.last_batch());
+  if (request.wait() != pb::FollowRequest::WAIT_FOR_NEWS) {
+    UPWELL_CO_TRY(co_await barriers_.Join(request.wait() == pb::FollowRequest::WAIT_LAZY_BARRIER));
+  } else if (log_.state().last_batch <= request.last_batch()) {
+    co_await log_.NextBatch(Now() + options_.failure_timeout / 2);
+  }
+  Answer<pb::FollowResponse> answer;
+  const std::uint64_t end = log_.state().last_batch;
+  answer.message.set_end(end);
+  if (request.wait() != pb::FollowRequest::WAIT_LAZY_BARRIER && request.last_batch() < end &&
+      end - request.last_batch() <= recent_.size()) {
+    answer.cells.assign(recent_.end() - static_cast<std::ptrdiff_t>(end - request.last_batch()),
+                        recent_.end());
+    for (const Bytes& batch : answer.cells) answer.message.add_batch_bytes(batch.size());
+  }
+  co_return answer;
+}
+
+void Relay::NoteProgress(MemberId member, std::uint64_t batch) {
+  const auto& members = log_.state().members;
+  if (members.contains(member)) progress_[member] = std::max(progress_[member], batch);
+  if (progress_.size() > members.size()) {
+    std::erase_if(progress_,
+                  [&members](const auto& entry) { return !members.contains(entry.first); });
+  }
+  if (waiters_ == 0) return;
+  std::uint64_t least = log_.state().last_batch;
+  for (const auto& [id, entry] : members) {
+    if (id != log_.self()) least = std::min(least, progress_[id]);
+    if (least <= applied_by_all_) return;
+  }
+  applied_by_all_ = least;
+  progressed_.NotifyAll();
+}
+
+Task<> Relay::AwaitAllMembers(std::uint64_t batch) {
+  const MonotonicTime leases_over = Now() + Lease::LongestLife(log_.state().lease());
+  ++waiters_;
+  const absl::Cleanup done = [this] { --waiters_; };
+  NoteProgress(log_.self(), log_.state().last_batch);
+  while (applied_by_all_ < batch && co_await progressed_.Wait(leases_over)) {
+  }
+}
+
+}  // namespace upwell

@@ -1,0 +1,43 @@
+// The committer's side of following: it passes batches and barriers on to the other members.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "node/common/options.h"
+#include "node/replica/barriers.h"
+#include "node/replica/log_view.h"
+#include "rpc/reply.h"
+#include "wire/peer_methods.h"
+
+namespace upwell {
+
+// This leaves etcd one busy client, whatever the cluster's size. Safety does not rest on who
+// relays: a barrier is always a real one in etcd.
+class Relay {
+ public:
+  Relay(const LogView& log, const NodeOptions& options, Barriers& barriers)
+      : log_(log), options_(options), barriers_(barriers) {}
+
+  void OnBatch(const Bytes& batch);
+
+  Answered<FollowMethod> Follow(const pb::FollowRequest& request);
+
+  // Waits until no member can answer without having applied this batch.
+  Task<> AwaitAllMembers(std::uint64_t batch);
+
+ private:
+  void NoteProgress(MemberId member, std::uint64_t batch);
+
+  const LogView& log_;
+  const NodeOptions& options_;
+  Barriers& barriers_;
+  std::deque<Bytes> recent_;  // The last batches.
+  std::int64_t recent_bytes_ = 0;
+  std::map<MemberId, std::uint64_t> progress_;
+  std::uint64_t applied_by_all_ = 0;
+  int waiters_ = 0;
+  Signal progressed_;
+};
+
+}  // namespace upwell

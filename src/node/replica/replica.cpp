@@ -1,0 +1,27 @@
+#include "node/replica/replica.h"
+
+namespace upwell {
+
+Task<Status> Replica::LoadSnapshot(LogStore& store) {
+  const auto snapshot = co_await store.ReadSnapshot();
+  UPWELL_CO_TRY(snapshot);
+  if (snapshot->last_batch == 0) co_return Status();
+  pb::State stored;
+  if (!stored.ParseFromString(snapshot->state)) {
+    co_return Error(Code::kDataLoss, "the log's snapshot in etcd is damaged; run `upwell recover`");
+  }
+  auto state = Decode(stored);
+  UPWELL_CO_TRY(state);
+  view_.machine_.Restore(*std::move(state));
+  co_return Status();
+}
+
+void Replica::Apply(std::uint64_t number, const Bytes& batch) {
+  if (number != view_.state().last_batch + 1) return;
+  const Status status = view_.machine_.Apply(batch.text(), listeners_.on_record);
+  if (!status.ok()) return exit_.Set(status);
+  listeners_.on_batch(batch);
+  view_.applied_.NotifyAll();
+}
+
+}  // namespace upwell

@@ -1,0 +1,109 @@
+#include "node/write/dirty_chunks.h"
+
+#include "grid/cuts.h"
+
+namespace upwell {
+
+Box DirtyPiece::BoxIn(const ChunkKey& chunk) const {
+  return CutOf(*array().layout, write->parts[part].box, chunk);
+}
+
+std::int64_t DirtyPiece::BytesIn(const ChunkKey& chunk) const {
+  return BoxIn(chunk).cell_count() * array().layout->cell_bytes();
+}
+
+// Shapes only grow, so nothing was ever written beyond the shape at its commit.
+bool DirtyPiece::Covers(const ChunkKey& chunk) const {
+  return BoxIn(chunk).cell_count() == array().InsideOf(chunk).cell_count();
+}
+
+void DirtyChunks::OnRecord(const AppliedRecord& applied) {
+  const pb::Record& record = applied.record;
+  if (!applied.outcome.status.ok()) return;
+  if (applied.write) {
+    const auto ours = [this](ShardId shard) { return shards_.contains(shard); };
+    if (std::ranges::any_of(applied.write->shards, ours)) Add(*applied.write, std::nullopt);
+  } else if (record.has_archived()) {
+    const auto shard = shards_.find(ShardId{record.archived().shard()});
+    if (shard != shards_.end()) Clean(shard->second, Version{record.archived().through()});
+  } else if (record.has_move()) {
+    FollowSeat(ShardId{record.move().shard()});
+  } else if (record.has_gone() || record.has_register_member()) {
+    std::vector<ShardId> held;
+    for (const auto& [id, shard] : shards_) held.push_back(id);
+    for (const ShardId shard : held) FollowSeat(shard);
+  }
+}
+
+void DirtyChunks::Add(const CommittedWrite& committed, std::optional<ShardId> only) {
+  const auto write = std::make_shared<const CommittedWrite>(committed);
+  for (std::uint32_t part = 0; part < write->parts.size(); ++part) {
+    const DirtyPiece piece{write, part};
+    const Layout& layout = *piece.array().layout;
+    const Cuts cuts(layout, write->parts[part].box);
+    for (std::int64_t i = 0; i < cuts.size(); ++i) {
+      const ChunkKey chunk = cuts.ChunkAt(i);
+      const ShardId id = layout.ShardOf(chunk);
+      const auto shard = shards_.find(id);
+      if (shard == shards_.end() || only.value_or(id) != id) continue;
+      const std::int64_t bytes = piece.BytesIn(chunk);
+      shard->second.table[chunk].push_back(piece);
+      shard->second.bytes += bytes;
+      pieces_.Require(piece.KeyIn(chunk), {id, write->version, bytes});
+      if (log_.Owns(id)) on_written_(chunk, piece);
+    }
+  }
+}
+
+void DirtyChunks::FollowSeat(ShardId shard) {
+  const bool seated = log_.SeatIn(shard) != nullptr;
+  if (seated == shards_.contains(shard)) return;
+  if (seated) {
+    shards_[shard] = {};
+    const Version through = log_.state().shard(shard).archived_through;
+    log_.machine().unarchived().ForEach([&](const CommittedWrite& write) {
+      if (write.version > through && std::ranges::binary_search(write.shards, shard))
+        Add(write, shard);
+    });
+    return;
+  }
+  shards_.erase(shard);
+  pieces_.ForgetNeeds(shard);
+  memory_.DropIf([&](const ChunkKey& chunk) {
+    const auto array = log_.state().catalog->Find(chunk.array);
+    return !array || array->layout->ShardOf(chunk) == shard;
+  });
+}
+
+void DirtyChunks::Clean(Shard& shard, Version through) {
+  for (auto entry = shard.table.begin(); entry != shard.table.end();) {
+    auto& [chunk, pieces] = *entry;
+    const auto kept = std::ranges::upper_bound(pieces, through, {}, &DirtyPiece::version);
+    const Image* cached = memory_.Find(chunk);
+    if (kept != pieces.begin() && cached != nullptr &&
+        cached->version < std::prev(kept)->version()) {
+      memory_.Drop(chunk);
+    }
+    for (auto piece = pieces.begin(); piece != kept; ++piece) shard.bytes -= piece->BytesIn(chunk);
+    pieces.erase(pieces.begin(), kept);
+    entry = pieces.empty() ? shard.table.erase(entry) : std::next(entry);
+  }
+}
+
+std::span<const DirtyPiece> DirtyChunks::Between(ShardId shard, const ChunkKey& chunk,
+                                                 Version after, Version through) const {
+  const auto held = shards_.find(shard);
+  if (held == shards_.end() || after >= through) return {};
+  const auto entry = held->second.table.find(chunk);
+  if (entry == held->second.table.end()) return {};
+  return {std::ranges::upper_bound(entry->second, after, {}, &DirtyPiece::version),
+          std::ranges::upper_bound(entry->second, through, {}, &DirtyPiece::version)};
+}
+
+std::int64_t DirtyChunks::BacklogBytes() const {
+  std::int64_t bytes = 0;
+  for (const auto& [id, shard] : shards_) bytes += log_.Owns(id) ? shard.bytes : 0;
+  return bytes;
+}
+
+}  // namespace upwell

@@ -1,0 +1,300 @@
+#include "node/write/piece_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/limits.h"
+#include "base/sabotage.h"
+#include "log/encoding.h"
+
+namespace upwell {
+namespace {
+
+// What a piece costs in this node's tables, and besides its cells on the disk.
+constexpr std::int64_t kBookkeepingBytes = 320;
+constexpr std::int64_t kFramingBytes = 128;
+constexpr std::int64_t kMinCommittedPieces = 20'000;
+constexpr std::int64_t kMaxIntents = 2 * kMaxChunksPerWrite;
+// Short, because a waiting message holds memory that smaller ones behind it could use.
+constexpr Duration kRoomWait = 250ms;
+constexpr std::size_t kMaxAbandoned = 256;
+constexpr Duration kRoomPoll = 5ms;
+
+}  // namespace
+
+PieceStore::PieceStore(const LogView& log, const NodeOptions& options, Runtime& runtime, Disk& disk,
+                       Pacer& pacer, Counters& counters, TierManager& tiers)
+    : log_(log),
+      options_(options),
+      pacer_(pacer),
+      counters_(counters),
+      tiers_(tiers),
+      capacity_bytes_(options.disk_bytes / 4 * 3),
+      max_committed_pieces_(
+          std::max(kMinCommittedPieces, options.memory_bytes / 8 / kBookkeepingBytes)),
+      journal_(runtime, disk, capacity_bytes_, counters),
+      share_(options.disk_bytes, journal_, tiers.disk()) {}
+
+Task<Status> PieceStore::Recover() {
+  const auto found = co_await journal_.Recover();
+  UPWELL_CO_TRY(found);
+  for (const Journal::Found& piece : *found) {
+    const auto held = AddIntent(piece.key, piece.slot, piece.staged_at);
+    held->second.staged_at = std::max(held->second.staged_at, piece.staged_at);
+  }
+  log_.machine().unarchived().ForEach(
+      [this](const CommittedWrite& write) { Settle(write.id, &write); });
+  for (auto piece = held_.begin(); piece != held_.end();) {
+    const bool over =
+        piece->second.committed == Version{} && log_.machine().Decided(piece->first.write);
+    piece = over ? Release(piece) : std::next(piece);
+  }
+  ReleaseExpiredIntents();
+  co_return Status();
+}
+
+void PieceStore::OnRecord(const AppliedRecord& applied) {
+  const pb::Record& record = applied.record;
+  if (record.has_change() && applied.outcome.status.code() != Code::kStale) {
+    Settle(IdOf(record.change()), applied.write);
+  } else if (record.has_horizon()) {
+    ReleaseExpiredIntents();
+  } else if (record.has_checkpoint() && Sabotaged("release-before-archived")) {
+    ReleaseIf([](const Held& held) { return held.committed != Version{}; });
+  } else if (record.has_archived() && applied.outcome.status.ok()) {
+    const ShardId shard{record.archived().shard()};
+    const Version through{record.archived().through()};
+    absl::erase_if(missing_, [&](const auto& piece) {
+      return piece.second.shard == shard && piece.second.version <= through;
+    });
+    if (!committed_in_shard_.contains(shard)) return;
+    ReleaseIf([&](const Held& held) {
+      return held.committed != Version{} && held.shard == shard && held.committed <= through;
+    });
+  }
+}
+
+// Ends the intents of a decided change. `write` is null if it was refused.
+void PieceStore::Settle(WriteId id, const CommittedWrite* write) {
+  if (!intents_of_write_.contains(id)) return;
+  for (auto piece = held_.lower_bound({.write = id});
+       piece != held_.end() && piece->first.write == id;) {
+    const PieceKey& key = piece->first;
+    if (piece->second.committed != Version{}) {
+      ++piece;
+      continue;
+    }
+    if (write == nullptr || key.part >= write->parts.size() ||
+        write->parts[key.part].array->id() != key.chunk.array) {
+      piece = Release(piece);
+      continue;
+    }
+    const ShardId shard = write->parts[key.part].array->layout->ShardOf(key.chunk);
+    if (!std::ranges::binary_search(write->shards, shard) ||
+        log_.state().shard(shard).archived_through >= write->version) {
+      piece = Release(piece);
+      continue;
+    }
+    MarkCommitted(piece++, shard, write->version);
+  }
+}
+
+void PieceStore::ReleaseExpiredIntents() {
+  if (intents_.empty()) return;
+  ReleaseIf([horizon = log_.state().horizon](const Held& held) {
+    return held.committed == Version{} && held.staged_at < horizon;
+  });
+}
+
+Task<Result<Version>> PieceStore::Store(
+    std::vector<Piece> pieces, const std::function<bool(const ChunkKey&)>& keep_in_memory) {
+  std::int64_t bytes = 0;
+  for (const Piece& piece : pieces) bytes += std::ssize(piece.cells) + kFramingBytes;
+  UPWELL_CO_TRY(co_await AwaitRoom(pieces.front().key.write, bytes));
+  Version least = log_.state().version;
+  for (Piece& piece : pieces) {
+    const auto needed = missing_.find(piece.key);
+    piece.staged_at = needed == missing_.end() ? least : needed->second.version;
+  }
+  const bool was_well = journal_.health().ok();
+  const auto slots = co_await journal_.Append(pieces);
+  if (!slots.ok()) {
+    if (was_well) spdlog::warn("cannot write to the disk: {}", slots.status().message());
+    co_return Error(Code::kUnavailable, "the disk of node {} has failed: {}", options_.address,
+                    slots.status().message());
+  }
+  co_await pacer_.Turn();
+  const bool abandoned = std::ranges::count(abandoned_, pieces.front().key.write) > 0;
+  for (std::size_t i = 0; i < pieces.size(); ++i) {
+    const Piece& piece = pieces[i];
+    const auto held = AddIntent(piece.key, (*slots)[i], piece.staged_at);
+    least = std::min(least, held->second.staged_at);
+    if (held->second.committed != Version{}) continue;
+    if (const auto needed = missing_.extract(piece.key)) {
+      MarkCommitted(held, needed.mapped().shard, needed.mapped().version);
+    } else if (abandoned || log_.machine().Decided(piece.key.write)) {
+      Release(held);  // A late repeat: the log did not count on this copy.
+    } else if (keep_in_memory && keep_in_memory(piece.key.chunk)) {
+      // A copy, since the slice would pin its whole message.
+      if (auto permit = tiers_.memory().TryReserve(MemoryUse::kPieces, std::ssize(piece.cells))) {
+        held->second.in_memory =
+            std::make_unique<InMemory>(Bytes::Copy(piece.cells.span()), *std::move(permit));
+      }
+    }
+  }
+  tiers_.memory().SetBookkeeping(std::ssize(held_) * kBookkeepingBytes);
+  co_return least;
+}
+
+Task<Status> PieceStore::AwaitRoom(WriteId id, std::int64_t bytes) {
+  const MonotonicTime deadline = Now() + kRoomWait;
+  while (share_.journal_bytes() + bytes > capacity_bytes_ ||
+         committed_pieces_ > max_committed_pieces_ ||
+         std::ssize(held_) - committed_pieces_ > kMaxIntents) {
+    last_full_ = Now();
+    if (Now() >= deadline || std::ranges::count(abandoned_, id) > 0) co_return NoRoom();
+    co_await Sleep(kRoomPoll);
+  }
+  co_await share_.MakeRoom(bytes);
+  co_return Status();
+}
+
+Status PieceStore::NoRoom() const {
+  if (intent_bytes_ > committed_bytes_) {
+    return Error(Code::kNoSpace, "the disk of node {} is full of writes that have yet to commit",
+                 options_.address);
+  }
+  return Error(Code::kUnavailable,
+               "the archive is behind: the disk of node {} is full of writes that wait for it",
+               options_.address);
+}
+
+void PieceStore::Abandon(WriteId id) {
+  if (log_.machine().Decided(id)) return;
+  Settle(id, nullptr);
+  abandoned_.push_back(id);
+  if (abandoned_.size() > kMaxAbandoned) abandoned_.pop_front();
+}
+
+Task<> PieceStore::Run() {
+  for (;;) {
+    co_await share_.Adjust();
+    tiers_.memory().SetBookkeeping(std::ssize(held_) * kBookkeepingBytes);
+    co_await Sleep(options_.failure_timeout / 2);
+  }
+}
+
+Task<Result<Bytes>> PieceStore::Read(PieceKey key) {
+  auto piece = held_.find(key);
+  if (piece == held_.end()) co_return Error(Code::kNotFound, "this node lacks the piece");
+  if (piece->second.in_memory) co_return piece->second.in_memory->cells;
+  const JournalSlot slot = piece->second.slot;
+  auto cells = co_await journal_.Read(key, slot);
+  // An I/O error may pass, and an intent must go on barring the fast path.
+  piece = held_.find(key);
+  if (cells.code() == Code::kDataLoss && piece != held_.end() &&
+      piece->second.committed != Version{} && piece->second.slot.segment == slot.segment &&
+      piece->second.slot.offset == slot.offset) {
+    spdlog::warn("a piece of chunk {} is damaged on disk", ToString(key.chunk));
+    ++counters_["damaged_blocks"];
+    const Need need{piece->second.shard, piece->second.committed, slot.size_bytes};
+    Release(piece);
+    if (log_.SeatIn(need.shard) != nullptr) missing_[key] = need;
+  }
+  co_return cells;
+}
+
+bool PieceStore::IsInMemory(const PieceKey& key) const {
+  const auto piece = held_.find(key);
+  return piece != held_.end() && piece->second.in_memory != nullptr;
+}
+
+void PieceStore::ForgetCells(const PieceKey& key) {
+  if (const auto piece = held_.find(key); piece != held_.end()) piece->second.in_memory.reset();
+}
+
+std::int64_t PieceStore::SizeOf(const PieceKey& key) const {
+  const auto piece = held_.find(key);
+  return piece == held_.end() ? 0 : piece->second.slot.size_bytes;
+}
+
+std::optional<PieceKey> PieceStore::KeyAfter(const PieceKey& key) const {
+  const auto next = held_.upper_bound(key);
+  return next == held_.end() ? std::nullopt : std::optional(next->first);
+}
+
+void PieceStore::Require(const PieceKey& key, const Need& need) {
+  const auto piece = held_.find(key);
+  if (piece == held_.end()) {
+    missing_[key] = need;
+  } else if (piece->second.committed == Version{}) {
+    MarkCommitted(piece, need.shard, need.version);
+  }
+}
+
+void PieceStore::ForgetNeeds(ShardId shard) {
+  absl::erase_if(missing_, [shard](const auto& piece) { return piece.second.shard == shard; });
+}
+
+bool PieceStore::WantsCheckpoint() const {
+  return committed_bytes_ > capacity_bytes_ / 4 || committed_pieces_ > max_committed_pieces_ / 2 ||
+         !Backpressure().ok();
+}
+
+Status PieceStore::Backpressure() const {
+  return last_full_ && Now() - *last_full_ < options_.failure_timeout ? NoRoom() : Status();
+}
+
+// Keeps the piece that is there, if there is one.
+PieceStore::HeldMap::iterator PieceStore::AddIntent(const PieceKey& key, JournalSlot slot,
+                                                    Version staged_at) {
+  const auto [piece, added] = held_.try_emplace(key, Held{slot, staged_at});
+  if (added) {
+    ++intents_[key.chunk];
+    ++intents_of_write_[key.write];
+    intent_bytes_ += slot.size_bytes;
+  } else {
+    journal_.Release(slot);
+  }
+  return piece;
+}
+
+void PieceStore::EndIntent(HeldMap::const_iterator piece) {
+  intent_bytes_ -= piece->second.slot.size_bytes;
+  const auto count = intents_.find(piece->first.chunk);
+  if (--count->second == 0) intents_.erase(count);
+  const auto of_write = intents_of_write_.find(piece->first.write);
+  if (--of_write->second == 0) intents_of_write_.erase(of_write);
+}
+
+void PieceStore::MarkCommitted(HeldMap::iterator piece, ShardId shard, Version version) {
+  Held& held = piece->second;
+  if (held.committed != Version{}) return;
+  EndIntent(piece);
+  held.committed = version;
+  held.shard = shard;
+  if (!log_.Owns(shard)) held.in_memory.reset();
+  ++committed_in_shard_[shard];
+  ++committed_pieces_;
+  committed_bytes_ += held.slot.size_bytes;
+}
+
+PieceStore::HeldMap::iterator PieceStore::Release(HeldMap::iterator piece) {
+  const Held& held = piece->second;
+  if (held.committed == Version{}) {
+    EndIntent(piece);
+  } else {
+    if (--committed_in_shard_[held.shard] == 0) committed_in_shard_.erase(held.shard);
+    --committed_pieces_;
+    committed_bytes_ -= held.slot.size_bytes;
+  }
+  journal_.Release(held.slot);
+  return held_.erase(piece);
+}
+
+void PieceStore::ReleaseIf(const std::function<bool(const Held&)>& unneeded) {
+  for (auto piece = held_.begin(); piece != held_.end();) {
+    piece = unneeded(piece->second) ? Release(piece) : std::next(piece);
+  }
+}
+
+}  // namespace upwell

@@ -1,0 +1,116 @@
+// The pieces on this node's disk: which are intents, which are committed, and which are missing.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <optional>
+
+#include "base/counters.h"
+#include "node/common/options.h"
+#include "node/common/pacer.h"
+#include "node/replica/log_view.h"
+#include "node/write/disk_share.h"
+#include "runtime/disk.h"
+#include "runtime/runtime.h"
+#include "tiers/journal/journal.h"
+#include "tiers/tier_manager.h"
+
+namespace upwell {
+
+// A piece goes only when the log says that the archive has it, or the log or its client that it can
+// never commit. Losing a shard deletes nothing, so no change of membership can lose data.
+class PieceStore {
+ public:
+  // A committed piece that one of this node's shards needs.
+  struct Need {
+    ShardId shard{};
+    Version version{};
+    std::int64_t size_bytes = 0;
+  };
+
+  PieceStore(const LogView& log, const NodeOptions& options, Runtime& runtime, Disk& disk,
+             Pacer& pacer, Counters& counters, TierManager& tiers);
+
+  // Call once, with the log applied as far as a barrier.
+  Task<Status> Recover();
+  void OnRecord(const AppliedRecord& applied);
+  // Gives the disk cache the room that the journal no longer needs.
+  Task<> Run();
+
+  // Syncs the pieces, after waiting a while for room. Gives their least `staged_at`. Those for
+  // which `keep_in_memory` holds stay there too, if there is room, until `ForgetCells`.
+  Task<Result<Version>> Store(std::vector<Piece> pieces,
+                              const std::function<bool(const ChunkKey&)>& keep_in_memory);
+
+  // Ends the intents of a write that can never commit, and refuses its pieces that are on the way.
+  void Abandon(WriteId id);
+
+  // Fails with kNotFound if it lacks the piece. A damaged piece becomes a missing one.
+  Task<Result<Bytes>> Read(PieceKey key);
+  bool IsInMemory(const PieceKey& key) const;
+  void ForgetCells(const PieceKey& key);
+  // Zero if it lacks the piece.
+  std::int64_t SizeOf(const PieceKey& key) const;
+  std::optional<PieceKey> KeyAfter(const PieceKey& key) const;
+
+  bool HasIntentOn(const ChunkKey& chunk) const { return intents_.contains(chunk); }
+
+  // Notes the piece as missing unless it is here.
+  void Require(const PieceKey& key, const Need& need);
+  void ForgetNeeds(ShardId shard);
+  const absl::btree_map<PieceKey, Need>& missing() const { return missing_; }
+
+  bool WantsCheckpoint() const;
+  // Why a writer has lately had to wait for room, if one has.
+  Status Backpressure() const;
+  const Journal& journal() const { return journal_; }
+  std::int64_t capacity_bytes() const { return capacity_bytes_; }
+
+ private:
+  struct InMemory {
+    Bytes cells;
+    Semaphore::Permit permit;
+  };
+  struct Held {
+    JournalSlot slot;
+    Version staged_at{};
+    Version committed{};  // Zero for an intent.
+    ShardId shard{};      // Known once it is committed.
+    std::unique_ptr<InMemory> in_memory = nullptr;
+  };
+  using HeldMap = absl::btree_map<PieceKey, Held>;
+
+  Task<Status> AwaitRoom(WriteId id, std::int64_t bytes);
+  Status NoRoom() const;
+  HeldMap::iterator AddIntent(const PieceKey& key, JournalSlot slot, Version staged_at);
+  void EndIntent(HeldMap::const_iterator piece);
+  void MarkCommitted(HeldMap::iterator piece, ShardId shard, Version version);
+  void Settle(WriteId id, const CommittedWrite* write);
+  HeldMap::iterator Release(HeldMap::iterator piece);
+  void ReleaseIf(const std::function<bool(const Held&)>& unneeded);
+  void ReleaseExpiredIntents();
+
+  const LogView& log_;
+  const NodeOptions& options_;
+  Pacer& pacer_;
+  Counters& counters_;
+  TierManager& tiers_;
+  std::int64_t capacity_bytes_;
+  std::int64_t max_committed_pieces_;
+  Journal journal_;
+  DiskShare share_;
+  HeldMap held_;
+  absl::flat_hash_map<ChunkKey, int> intents_;
+  absl::flat_hash_map<WriteId, int> intents_of_write_;  // Most commits have none here.
+  absl::btree_map<PieceKey, Need> missing_;
+  std::map<ShardId, std::int64_t> committed_in_shard_;
+  std::int64_t committed_pieces_ = 0;
+  std::int64_t committed_bytes_ = 0;
+  std::int64_t intent_bytes_ = 0;
+  std::deque<WriteId> abandoned_;  // The latest few.
+  std::optional<MonotonicTime> last_full_;
+};
+
+}  // namespace upwell

@@ -1,0 +1,31 @@
+// Takes a write's pieces from its client, and frees those of a write that it gives up.
+#pragma once
+
+#include "base/counters.h"
+#include "node/common/options.h"
+#include "node/replica/barriers.h"
+#include "node/replica/log_view.h"
+#include "node/write/piece_store.h"
+#include "rpc/reply.h"
+#include "wire/methods.h"
+
+namespace upwell {
+
+class StageService {
+ public:
+  StageService(const LogView& log, const NodeOptions& options, Counters& counters,
+               Barriers& barriers, PieceStore& pieces)
+      : log_(log), options_(options), counters_(counters), barriers_(barriers), pieces_(pieces) {}
+
+  Answered<StageMethod> Stage(const pb::StageRequest& request, Bytes cells);
+  Answered<AbandonMethod> Abandon(const pb::AbandonRequest& request);
+
+ private:
+  const LogView& log_;
+  const NodeOptions& options_;
+  Counters& counters_;
+  Barriers& barriers_;
+  PieceStore& pieces_;
+};
+
+}  // namespace upwell

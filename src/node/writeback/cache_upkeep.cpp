@@ -1,0 +1,26 @@
+#include "node/writeback/cache_upkeep.h"
+
+#include "node/writeback/views.h"
+
+namespace upwell {
+
+Task<> TidyCaches(const LogView& log, const NodeOptions& options, TierManager& tiers) {
+  std::map<ShardId, Version> preloaded;
+  for (Version freed{};; co_await Sleep(options.failure_timeout / 2)) {
+    if (std::exchange(freed, log.state().last_freed) != freed) {
+      const auto unseen = [views = ViewsOf(log.state())](const ChunkKey& chunk) {
+        return std::none_of(views.rbegin(), views.rend(),
+                            [&](auto& view) { return Sees(view, chunk); });
+      };
+      tiers.memory().DropIf(unseen);
+      tiers.disk().DropIf(unseen);
+    }
+    for (const ShardId shard : log.AllShards()) {
+      if (!log.Owns(shard) || preloaded[shard] == log.state().shard(shard).revision) continue;
+      const ShardRoot root = log.RootOf(shard);
+      if ((co_await tiers.index().Preload(root)).ok()) preloaded[shard] = root.revision;
+    }
+  }
+}
+
+}  // namespace upwell

@@ -1,0 +1,13 @@
+// Keeps a node's caches in step with the catalog and with the shards that it owns.
+#pragma once
+
+#include "node/common/options.h"
+#include "node/replica/log_view.h"
+#include "tiers/tier_manager.h"
+
+namespace upwell {
+
+// Frees the copies of what was dropped, and loads the index of each shard that the node owns.
+Task<> TidyCaches(const LogView& log, const NodeOptions& options, TierManager& tiers);
+
+}  // namespace upwell

@@ -1,0 +1,197 @@
+#include "node/writeback/scrubber.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/archive/archive_names.h"
+#include "node/archive/recovery_points.h"
+#include "tiers/common/block.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::int64_t kJournalBytesPerS = 4 * kMiB;
+constexpr std::int64_t kRequestCostBytes = 64 * kKiB;  // So that tiny blocks are paced too.
+constexpr int kRestTimeouts = 10;                      // Before each pass.
+constexpr std::size_t kPagesPerRepair = 64;
+constexpr int kPointChecksPerPeriod = 24;
+// Those beyond it are found again by a later pass.
+constexpr std::size_t kMaxLostChunks = 32'768;
+
+Duration TimeFor(std::int64_t bytes, double bytes_per_s) {
+  return std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(static_cast<double>(bytes + kRequestCostBytes) / bytes_per_s));
+}
+
+}  // namespace
+
+Task<> Scrubber::ScrubJournal() {
+  for (;;) {
+    co_await Sleep(kRestTimeouts * options_.failure_timeout);
+    for (auto key = pieces_.KeyAfter({}); key; key = pieces_.KeyAfter(*key)) {
+      const std::int64_t bytes = pieces_.SizeOf(*key);
+      (void)co_await pieces_.Read(*key);
+      counters_["scrubbed_bytes"] += bytes;
+      co_await Sleep(TimeFor(bytes, kJournalBytesPerS));
+    }
+  }
+}
+
+// A cluster that takes writes replaces its point often. One that is only read keeps it for years.
+Task<> Scrubber::ScrubRecoveryPoint() {
+  for (;;) {
+    co_await Sleep(kRestTimeouts * options_.failure_timeout);
+    if (!log_.IsCommitter()) {
+      point_trouble_ = {};
+      continue;
+    }
+    const Version recoverable = log_.state().recoverable;
+    const auto points = co_await RecoveryPoints::List(archive_);
+    if (!points.ok()) continue;
+    const Result<bool> mended = co_await points->MendNewest();
+    if (mended.ok() && *mended) ++counters_["repaired_recovery_points"];
+    const bool lost = mended.code() == Code::kDataLoss && log_.state().recoverable == recoverable;
+    point_trouble_ = lost ? mended.status() : Status();
+    if (mended.ok()) co_await Sleep(options_.scrub_period / kPointChecksPerPeriod);
+  }
+}
+
+Task<> Scrubber::Run() {
+  Scope scope;
+  scope.Spawn(ScrubJournal());
+  scope.Spawn(ScrubRecoveryPoint());
+  scope.Spawn(RecheckLosses());
+  for (;;) {
+    co_await Sleep(kRestTimeouts * options_.failure_timeout);
+    // From a random shard, so that restarts do not keep the last ones from ever being read.
+    std::vector<ShardId> shards = log_.AllShards();
+    std::ranges::rotate(
+        shards, shards.begin() + static_cast<std::ptrdiff_t>(runtime_.Random() % shards.size()));
+    for (const ShardId shard : shards) {
+      (void)co_await ScrubIndex(shard);
+      co_await ScrubImages(shard);
+    }
+  }
+}
+
+// The archive is the scarce tier: one pass reads a disk's worth in `scrub_period`.
+Duration Scrubber::ArchiveTimeFor(std::int64_t bytes) const {
+  return TimeFor(bytes, static_cast<double>(options_.disk_bytes) / Seconds(options_.scrub_period));
+}
+
+Task<Status> Scrubber::ScrubIndex(ShardId shard) {
+  bool whole = true;
+  for (IndexScrub scrub; !scrub.done() && log_.Owns(shard);) {
+    const ShardRoot root = log_.RootOf(shard);
+    const IndexScrub before = scrub;
+    const Result<std::int64_t> bytes = co_await tiers_.index().ScrubNext(root, scrub);
+    if (!bytes.ok() && bytes.code() != Code::kDataLoss) co_return bytes.status();
+    if (!bytes.ok() && log_.RootOf(shard).revision == root.revision &&
+        std::exchange(whole, false)) {
+      lost_pages_[shard] = before;
+      trouble_ = bytes.status();
+    }
+    if (scrub.damaged_count() >= (scrub.done() ? 1 : kPagesPerRepair)) {
+      UPWELL_CO_TRY(co_await RenewPages(shard, scrub));
+    }
+    if (!root.pointer.empty()) co_await Sleep(ArchiveTimeFor(bytes.ok() ? *bytes : 0));
+  }
+  co_return Status();
+}
+
+Task<Status> Scrubber::RenewPages(ShardId shard, IndexScrub& scrub) {
+  UPWELL_CO_TRY(co_await CheckMarker(archive_, log_.state().found.cluster_id()));
+  while (log_.Owns(shard) && log_.machine().BehindCheckpoint(shard)) co_await log_.NextBatch();
+  spdlog::warn("index pages of shard {} have lost a copy; storing them again", Raw(shard));
+  UPWELL_CO_TRY(
+      co_await archiver_.Repair(log_.RootOf(shard), [&](ShardUpdate& update) -> Task<Status> {
+        update.Renew(scrub);
+        co_return Status();
+      }));
+  counters_["repaired_index_pages"] += static_cast<std::int64_t>(scrub.damaged_count());
+  scrub.images.damaged.clear();
+  scrub.packs.damaged.clear();
+  co_return Status();
+}
+
+Task<> Scrubber::ScrubImages(ShardId shard) {
+  for (ChunkKey after; log_.Owns(shard);) {
+    const ShardRoot root = log_.RootOf(shard);
+    const auto images = co_await tiers_.index().ImagesAfter(root, after);
+    if (!images.ok() || images->empty()) break;  // `ScrubIndex` reports a lost page.
+    for (const ArchivedImage& image : *images) {
+      // A new root may have moved it. Look again from here.
+      if (log_.RootOf(shard).revision != root.revision && image.chunk != after) break;
+      after = image.chunk;
+      if (image.size_bytes == 0) continue;
+      const Status status = co_await ScrubImage(root, image);
+      if (status.code() == Code::kDataLoss && log_.RootOf(shard).revision == root.revision) {
+        if (lost_chunks_.size() < kMaxLostChunks) lost_chunks_.emplace(shard, image.chunk);
+        trouble_ = status;
+      }
+      co_await Sleep(ArchiveTimeFor(image.size_bytes));
+    }
+  }
+}
+
+Task<Status> Scrubber::ScrubImage(const ShardRoot& root, const ArchivedImage& image) {
+  const auto permit = co_await tiers_.memory().Reserve(MemoryUse::kPrefetch, 2 * image.size_bytes);
+  auto cached = co_await tiers_.disk().Get(image.chunk, image.version);
+  if (cached.ok() && !VerifyBlock(*cached, ImageSeal(image.chunk, image.version)).ok()) {
+    tiers_.disk().Drop(image.chunk);
+    cached = Status(Code::kNotFound, "");
+  }
+  const auto stored = co_await tiers_.FetchBlock(image.chunk, image);
+  counters_["scrubbed_bytes"] += image.size_bytes;
+  if (stored.code() != Code::kDataLoss && stored.code() != Code::kNotFound)
+    co_return stored.status();
+  // An archive that is not mounted has lost nothing.
+  UPWELL_CO_TRY(co_await CheckMarker(archive_, log_.state().found.cluster_id()));
+  if (!cached.ok()) co_return Error(Code::kDataLoss, "{}", stored.status().message());
+  spdlog::warn("{}; uploading it again from the disk cache", stored.status().message());
+  UPWELL_CO_TRY(co_await archiver_.Repair(
+      root, [&](ShardUpdate& update) { return update.Add(image.chunk, image.version, *cached); }));
+  ++counters_["repaired_images"];
+  co_return Status();
+}
+
+// One loss that remains is enough for the report, so a round mostly costs one request.
+Task<> Scrubber::RecheckLosses() {
+  for (;;) {
+    co_await Sleep(kRestTimeouts * options_.failure_timeout);
+    Status status;
+    while (status.ok() && !lost_pages_.empty()) {
+      const auto lost = lost_pages_.begin();
+      status = co_await RecheckIndex(lost->first, lost->second);
+      if (status.ok()) lost_pages_.erase(lost);
+    }
+    while (status.ok() && !lost_chunks_.empty()) {
+      const auto lost = lost_chunks_.begin();
+      status = co_await RecheckChunk(lost->first, lost->second);
+      if (status.ok()) lost_chunks_.erase(lost);
+    }
+    if (status.code() == Code::kDataLoss || (lost_pages_.empty() && lost_chunks_.empty())) {
+      trouble_ = status;
+    }
+  }
+}
+
+// Moves `from` on to the next page that is lost.
+Task<Status> Scrubber::RecheckIndex(ShardId shard, IndexScrub& from) {
+  for (IndexScrub scrub = from; !scrub.done() && log_.Owns(shard); from = scrub) {
+    UPWELL_CO_TRY(co_await tiers_.index().ScrubNext(log_.RootOf(shard), scrub));
+  }
+  co_return Status();
+}
+
+Task<Status> Scrubber::RecheckChunk(ShardId shard, ChunkKey chunk) {
+  if (!log_.Owns(shard)) co_return Status();
+  const ShardRoot root = log_.RootOf(shard);
+  const auto images = co_await tiers_.index().Find(root, chunk);
+  UPWELL_CO_TRY(images);
+  for (const ArchivedImage& image : *images) {
+    if (image.size_bytes > 0) UPWELL_CO_TRY(co_await ScrubImage(root, image));
+  }
+  co_return Status();
+}
+
+}  // namespace upwell

@@ -1,0 +1,64 @@
+// Reads stored data slowly, to find damage while there is still a second copy.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/counters.h"
+#include "node/common/options.h"
+#include "node/replica/log_view.h"
+#include "node/writeback/archiver.h"
+#include "runtime/archive.h"
+#include "runtime/runtime.h"
+
+namespace upwell {
+
+// A damaged piece is fetched from a peer. A damaged image in the archive is uploaded again from the
+// disk cache, if it is there. An index page or a recovery point is stored again from its twin.
+class Scrubber {
+ public:
+  Scrubber(const LogView& log, const NodeOptions& options, Runtime& runtime, Archive& archive,
+           Counters& counters, TierManager& tiers, PieceStore& pieces, Archiver& archiver)
+      : log_(log),
+        options_(options),
+        runtime_(runtime),
+        archive_(archive),
+        counters_(counters),
+        tiers_(tiers),
+        pieces_(pieces),
+        archiver_(archiver) {}
+
+  Task<> Run();
+
+  // Names something in the archive that is damaged and has no other copy. Once that is
+  // restored, rewritten or dropped, it is cleared within seconds.
+  const Status& trouble() const { return trouble_.ok() ? point_trouble_ : trouble_; }
+
+ private:
+  Task<> ScrubJournal();
+  Task<> ScrubRecoveryPoint();
+  Task<Status> ScrubIndex(ShardId shard);
+  Task<Status> RenewPages(ShardId shard, IndexScrub& scrub);
+  Task<> ScrubImages(ShardId shard);
+  Task<Status> ScrubImage(const ShardRoot& root, const ArchivedImage& image);
+  Task<> RecheckLosses();
+  Task<Status> RecheckIndex(ShardId shard, IndexScrub& from);
+  Task<Status> RecheckChunk(ShardId shard, ChunkKey chunk);
+
+  Duration ArchiveTimeFor(std::int64_t bytes) const;
+
+  const LogView& log_;
+  const NodeOptions& options_;
+  Runtime& runtime_;
+  Archive& archive_;
+  Counters& counters_;
+  TierManager& tiers_;
+  PieceStore& pieces_;
+  Archiver& archiver_;
+  std::map<ShardId, IndexScrub> lost_pages_;  // Where a scrub meets the shard's first.
+  std::set<std::pair<ShardId, ChunkKey>> lost_chunks_;
+  Status trouble_;
+  Status point_trouble_;
+};
+
+}  // namespace upwell

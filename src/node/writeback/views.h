@@ -1,0 +1,16 @@
+// Who may still read which steps: the present, and each snapshot.
+#pragma once
+
+#include <vector>
+
+#include "log/state.h"
+#include "tiers/archive/retention.h"
+
+namespace upwell {
+
+// Oldest first, so the present is last.
+std::vector<ReadableView> ViewsOf(const LogState& state);
+
+bool Sees(const ReadableView& view, const ChunkKey& chunk);
+
+}  // namespace upwell

@@ -1,0 +1,1 @@
+upwell_layer(os USES host LINKS absl::strings)

@@ -1,0 +1,42 @@
+// This machine's names and addresses.
+#include "os/machine.h"
+
+#include <fmt/format.h>
+#include <netdb.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+#include <memory>
+
+#include "host/posix.h"
+
+namespace upwell {
+
+std::string HostName() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
+}
+
+// Only a local address can be bound.
+bool IsThisMachine(const std::string& host) {
+  addrinfo* first = nullptr;
+  if (getaddrinfo(host.c_str(), nullptr, nullptr, &first) != 0) return false;
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(first, freeaddrinfo);
+  for (const addrinfo* found = first; found != nullptr; found = found->ai_next) {
+    const Fd probe(socket(found->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    if (bind(probe.get(), found->ai_addr, found->ai_addrlen) == 0) return true;
+  }
+  return false;
+}
+
+bool IsWildcard(const Address& address) {
+  return address.host == "0.0.0.0" || address.host == "::";
+}
+
+std::string WithPort(const std::string& address, int port) {
+  return fmt::format("{}:{}", address.substr(0, address.rfind(':')), port);
+}
+
+}  // namespace upwell

@@ -1,0 +1,206 @@
+// Starts, finds and stops other processes.
+#include "os/process.h"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <deque>
+#include <fstream>
+#include <thread>
+
+#include "base/status.h"
+#include "base/time.h"
+#include "host/posix.h"
+
+namespace upwell {
+namespace {
+
+constexpr Duration kKillTimeout = 60s;
+constexpr std::size_t kLogLinesShown = 5;
+// A daemon keeps only its stdio and its lock. A pipe above them reports a failed start.
+constexpr int kLockFd = 3;
+constexpr int kReportFd = 4;
+
+struct Pipe {
+  Fd from;
+  Fd to;
+};
+
+Result<Pipe> MakePipe() {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return SystemError(Code::kIoError, "make a pipe");
+  return Pipe{Fd(ends[0]), Fd(ends[1])};
+}
+
+std::vector<char*> Pointers(const std::vector<std::string>& words) {
+  std::vector<char*> pointers;
+  for (const std::string& word : words) pointers.push_back(const_cast<char*>(word.c_str()));
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+// etcd and etcdctl read their own variables, which would clash with the flags that they are given.
+std::vector<std::string> Environment() {
+  std::vector<std::string> kept;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view text = *entry;
+    if (!text.starts_with("ETCD_") && !text.starts_with("ETCDCTL_")) kept.emplace_back(text);
+  }
+  return kept;
+}
+
+Status CannotRun(const std::string& program) {
+  if (errno != ENOENT || !program.starts_with("etcd"))
+    return SystemError(Code::kIoError, "run", program);
+  return Error(Code::kNotFound,
+               "{} is not on the PATH; install it with `apt install etcd-server etcd-client` or "
+               "`conda install -c conda-forge etcd`",
+               program);
+}
+
+std::string ReadToEnd(Pipe pipe) {
+  pipe.to = Fd();
+  const int fd = pipe.from.get();
+  std::string text;
+  std::array<char, 4096> buffer;
+  for (ssize_t size; (size = TEMP_FAILURE_RETRY(read(fd, buffer.data(), buffer.size()))) > 0;) {
+    text.append(buffer.data(), size);
+  }
+  return text;
+}
+
+// Forks, and in the child calls `prepare`, which may only make system calls and gives whether
+// they worked, and then runs `command`.
+template <typename Prepare>
+Result<pid_t> Spawn(const std::vector<std::string>& command, Prepare prepare) {
+  const std::vector<std::string> environment = Environment();
+  const std::vector<char*> argv = Pointers(command);
+  const std::vector<char*> envp = Pointers(environment);
+  auto report = MakePipe();
+  UPWELL_TRY(report);
+  const pid_t child = fork();
+  if (child == 0) {
+    sigset_t none;
+    sigemptyset(&none);
+    sigprocmask(SIG_SETMASK, &none, nullptr);
+    const int report_fd = fcntl(report->to.get(), F_DUPFD_CLOEXEC, kReportFd);
+    if (prepare(report_fd)) execvpe(argv.front(), argv.data(), envp.data());
+    const char error = static_cast<char>(errno);
+    _exit(write(report_fd, &error, 1) == 1 ? 127 : 126);
+  }
+  if (child > 0) {
+    const std::string error = ReadToEnd(*std::move(report));
+    if (error.empty()) return child;
+    waitpid(child, nullptr, 0);
+    errno = static_cast<unsigned char>(error.front());
+  }
+  return CannotRun(command.front());
+}
+
+bool OpenAs(int fd, const char* path, int flags) {
+  const int opened = open(path, flags, 0600);
+  return opened == fd || (opened >= 0 && dup2(opened, fd) == fd && close(opened) == 0);
+}
+
+}  // namespace
+
+Daemon::Daemon(const std::filesystem::path& cluster_dir, std::string name)
+    : name_(std::move(name)),
+      lock_path_(cluster_dir / "run" / (name_ + ".lock")),
+      log_path_(cluster_dir / "logs" / (name_ + ".log")) {}
+
+std::optional<pid_t> Daemon::pid() const {
+  const auto file = OpenFile(lock_path_, O_RDONLY);
+  struct flock lock = {.l_type = F_WRLCK};
+  if (!file.ok() || fcntl(file->get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return {};
+  return lock.l_pid;
+}
+
+Status Daemon::Start(const std::vector<std::string>& command, bool tied) {
+  std::filesystem::create_directories(lock_path_.parent_path());
+  std::filesystem::create_directories(log_path_.parent_path());
+  const auto child = Spawn(command, [&](int report_fd) {
+    if (report_fd > kReportFd) close_range(kReportFd, report_fd - 1, 0);
+    close_range(report_fd + 1, ~0U, 0);
+    close(kLockFd);
+    struct flock lock = {.l_type = F_WRLCK};
+    return setsid() >= 0 && prctl(PR_SET_PDEATHSIG, tied ? SIGKILL : 0) == 0 && chdir("/") == 0 &&
+           OpenAs(STDIN_FILENO, "/dev/null", O_RDONLY) &&
+           OpenAs(STDOUT_FILENO, log_path_.c_str(), O_WRONLY | O_CREAT | O_APPEND) &&
+           dup2(STDOUT_FILENO, STDERR_FILENO) >= 0 &&
+           OpenAs(kLockFd, lock_path_.c_str(), O_RDWR | O_CREAT) &&
+           fcntl(kLockFd, F_SETLK, &lock) == 0;
+  });
+  UPWELL_TRY(child);
+  child_ = *child;
+  exit_status_.reset();
+  return {};
+}
+
+std::optional<int> Daemon::ExitStatus() {
+  int status = 0;
+  if (started() && !exit_status_ && waitpid(child_, &status, WNOHANG) == child_) {
+    exit_status_ = status;
+  }
+  return exit_status_;
+}
+
+Status Daemon::Ended() const {
+  std::deque<std::string> last_lines;
+  std::ifstream log(log_path_);
+  for (std::string line; std::getline(log, line);) {
+    last_lines.push_back(line);
+    if (last_lines.size() > kLogLinesShown) last_lines.pop_front();
+  }
+  return Error(Code::kUnavailable, "{} has stopped. {} ends:\n  {}", name_, log_path_.string(),
+               fmt::join(last_lines, "\n  "));
+}
+
+Status Kill(const std::vector<Daemon>& daemons) {
+  for (const Daemon& daemon : daemons) {
+    const auto pid = daemon.pid();
+    if (pid && *pid <= 0) {
+      return Error(Code::kPermissionDenied, "{} runs in another container; stop it from there",
+                   daemon.name());
+    }
+    if (pid && kill(*pid, SIGKILL) != 0 && errno != ESRCH) {
+      return SystemError(Code::kPermissionDenied, "stop", daemon.name());
+    }
+  }
+  const auto deadline = std::chrono::steady_clock::now() + kKillTimeout;
+  for (const Daemon& daemon : daemons) {
+    while (daemon.pid()) {
+      if (std::chrono::steady_clock::now() > deadline) {
+        return Error(Code::kTimedOut, "{} was killed but has not ended; its disk may be stuck",
+                     daemon.name());
+      }
+      std::this_thread::sleep_for(5ms);
+    }
+  }
+  return {};
+}
+
+Result<std::string> RunProgram(const std::vector<std::string>& command) {
+  auto output = MakePipe();
+  UPWELL_TRY(output);
+  const auto child = Spawn(command, [&](int /*report_fd*/) {
+    return dup2(output->to.get(), STDOUT_FILENO) >= 0 && dup2(output->to.get(), STDERR_FILENO) >= 0;
+  });
+  UPWELL_TRY(child);
+  std::string text = ReadToEnd(*std::move(output));
+  int status = 0;
+  waitpid(*child, &status, 0);
+  if (status != 0) return Status(Code::kUnavailable, std::move(text));
+  return text;
+}
+
+Status BecomeProgram(const std::vector<std::string>& command) {
+  execvpe(command.front().c_str(), Pointers(command).data(), Pointers(Environment()).data());
+  return CannotRun(command.front());
+}
+
+}  // namespace upwell

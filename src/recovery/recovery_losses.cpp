@@ -1,0 +1,139 @@
+#include "recovery/recovery_losses.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/scope.h"
+#include "node/archive/archive_names.h"
+#include "node/archive/recovery_points.h"
+#include "tiers/archive/archive_index.h"
+#include "tiers/journal/journal_files.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::size_t kShardsInFlight = 16;
+
+using Chunks = std::set<ChunkKey>;
+
+// Behind the horizon, a write had committed by the checkpoint, or never could.
+bool IsSettled(const Journal::Found& piece, const LogState& point) {
+  return piece.staged_at < point.horizon ||
+         std::ranges::binary_search(point.decided, piece.key.write.low);
+}
+
+// A node frees a shard's pieces once that shard is archived, which may be well before the next
+// recovery point.
+Task<Status> AddArchivedLater(ArchiveIndex& index, std::uint32_t era, const LogState& point,
+                              std::map<ArrayId, Chunks>& lost) {
+  co_return co_await ForEach(
+      point.shards.size(), kShardsInFlight, [&](std::size_t i) -> Task<Status> {
+        const auto images = co_await index.UploadedFor(
+            static_cast<ShardId>(i), {point.shards[i].revision, FirstVersionOfEra(era + 1)});
+        UPWELL_CO_TRY(images);
+        for (const auto& [chunk, version] : *images) {
+          if (version > point.version) lost[chunk.array].insert(chunk);
+        }
+        co_return Status();
+      });
+}
+
+// Joins the boxes that meet along `dim` and match along every other.
+std::vector<Box> JoinAlong(std::vector<Box> boxes, int dim) {
+  auto across = [dim](const Box& box) {
+    std::array<std::pair<std::int64_t, std::int64_t>, kMaxRank> ranges{};
+    for (int d = 0; d < box.rank(); ++d) {
+      if (d != dim) ranges.at(d) = {box[d].start, box[d].stop};
+    }
+    return ranges;
+  };
+  std::ranges::sort(boxes, {},
+                    [&](const Box& box) { return std::pair(across(box), box[dim].start); });
+  std::vector<Box> joined;
+  for (const Box& box : boxes) {
+    if (!joined.empty() && joined.back()[dim].stop == box[dim].start &&
+        across(joined.back()) == across(box)) {
+      joined.back()[dim].stop = box[dim].stop;
+    } else {
+      joined.push_back(box);
+    }
+  }
+  return joined;
+}
+
+std::vector<Box> RegionsOf(const ArrayEntry& entry, const Chunks& chunks) {
+  std::vector<Box> boxes;
+  for (const ChunkKey& chunk : chunks) {
+    Box& box = boxes.emplace_back(entry.layout->BoxOf(chunk));
+    for (int dim = 0; dim < box.rank(); ++dim) {
+      // A chunk wholly outside the shape belongs to growth that was lost too.
+      const std::int64_t extent = entry.spec.shape[dim];
+      if (box[dim].start < extent) box[dim].stop = std::min(box[dim].stop, extent);
+    }
+  }
+  for (int dim = entry.layout->rank - 1; dim >= 0; --dim) boxes = JoinAlong(std::move(boxes), dim);
+  return boxes;
+}
+
+}  // namespace
+
+Task<Result<std::vector<LostWrites>>> FindLostWrites(Runtime& runtime, Archive& archive,
+                                                     std::vector<Disk*> disks) {
+  const Result<RecoveryPoints> points = co_await RecoveryPoints::List(archive);
+  UPWELL_CO_TRY(points);
+  if (points->newest_era() == 0) {
+    co_return Error(Code::kInvalidArgument,
+                    "this cluster has not been recovered; recover it first");
+  }
+  Counters counters;
+  ArchiveIndex index(runtime, archive, /*cache_bytes=*/0, counters);
+  std::vector<LogState> point_of_era;
+  std::map<ArrayId, Chunks> lost;
+  for (std::uint32_t era = 0; era < points->newest_era(); ++era) {
+    const Result<RecoveryPoints::Found> found = co_await points->NewestSound(era);
+    UPWELL_CO_TRY(found);
+    point_of_era.push_back(found->state.value_or(LogState()));
+    UPWELL_CO_TRY(co_await AddArchivedLater(index, era, point_of_era.back(), lost));
+  }
+  for (Disk* disk : disks) {
+    const Result<std::vector<Journal::Found>> pieces = co_await InspectJournals(runtime, *disk);
+    UPWELL_CO_TRY(pieces);
+    for (const Journal::Found& piece : *pieces) {
+      const std::uint32_t era = EraOf(piece.staged_at);
+      if (era < point_of_era.size() && !IsSettled(piece, point_of_era[era])) {
+        lost[piece.key.chunk.array].insert(piece.key.chunk);
+      }
+    }
+  }
+
+  std::vector<LostWrites> losses;
+  for (const auto& [array, chunks] : lost) {
+    LostWrites& writes =
+        losses.emplace_back(LostWrites{.array = array, .chunk_count = chunks.size()});
+    for (const LogState& point : point_of_era) {
+      if (const std::shared_ptr<const ArrayEntry> entry = point.catalog->Find(array)) {
+        writes.name = entry->spec.name;
+        writes.regions = RegionsOf(*entry, chunks);
+      }
+    }
+  }
+  co_return losses;
+}
+
+std::string ToString(const std::vector<LostWrites>& losses) {
+  if (losses.empty())
+    return "Neither the archive nor these disks show a write that was not restored.\n";
+  std::string text = "The archive and these disks show writes that were not restored:\n";
+  for (const LostWrites& lost : losses) {
+    const std::string array =
+        lost.name.empty()
+            ? fmt::format("an array created after the recovery point (id {})", Raw(lost.array))
+            : fmt::format("{:?}", lost.name);
+    text += fmt::format("  {}: {} chunk(s)\n", array, lost.chunk_count);
+    for (const Box& region : lost.regions) text += fmt::format("    {}\n", ToString(region));
+  }
+  return text;
+}
+
+}  // namespace upwell

@@ -1,0 +1,127 @@
+// Says in plain words whether a cluster's data is safe, and what is behind.
+#include "report/health.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "config/quantity.h"
+#include "report/json.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::size_t kMaxNodesNamed = 8;
+
+Counters WithPromised(Counters counters) {
+  for (const char* name : {"reads", "reads_ready", "requests", "sent_bytes", "disk_read_bytes",
+                           "archive_read_bytes", "prefetch_bytes", "prefetch_unused_bytes"}) {
+    counters.emplace(name, 0);
+  }
+  counters.erase("http_port_now");
+  return counters;
+}
+
+std::string NameNodes(const std::vector<std::uint32_t>& ids) {
+  const std::size_t named = std::min(ids.size(), kMaxNodesNamed);
+  return fmt::format("{} {}{}", ids.size() == 1 ? "Node" : "Nodes",
+                     fmt::join(ids.begin(), ids.begin() + named, ", "),
+                     named < ids.size() ? fmt::format(" and {} more", ids.size() - named) : "");
+}
+
+bool HasLosses(const ClusterStatus& status) { return CounterOf(Totals(status), "losses_now") > 0; }
+
+std::string Verdict(const ClusterStatus& status) {
+  if (status.shards == 0 || status.shards_with_no_copy > 0) {
+    return fmt::format(
+        "UNAVAILABLE: no node serves {} of {}. Start the nodes that are missing; requests wait.",
+        status.shards_with_no_copy, Count(status.shards, "shard"));
+  }
+  if (HasLosses(status)) return "DAMAGED: some data has no good copy. The nodes below name it.";
+  if (status.shards_with_one_copy > 0) {
+    return fmt::format(
+        "AT RISK: {} of {} have one serving copy. They take no writes until a second node has "
+        "joined them.",
+        status.shards_with_one_copy, Count(status.shards, "shard"));
+  }
+  return fmt::format("The data is safe: each of the {} is served by two nodes.",
+                     Count(status.shards, "shard"));
+}
+
+}  // namespace
+
+Health Judge(const ClusterStatus& status) {
+  std::map<std::string, std::vector<std::uint32_t>> by_state;
+  std::map<std::string, std::vector<std::uint32_t>> by_problem;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.state != "up" && node.state != "drained") by_state[node.state].push_back(node.id);
+    if (node.state == "unreachable") continue;  // Its one problem says just that.
+    for (const std::string& problem : node.problems) by_problem[problem].push_back(node.id);
+  }
+  Health health;
+  health.safe = status.shards > 0 && status.shards_with_no_copy == 0 &&
+                status.shards_with_one_copy == 0 && !HasLosses(status);
+  health.healthy = health.safe && by_problem.empty() && !by_state.contains("down") &&
+                   !by_state.contains("unreachable");
+  std::vector<std::string>& says = health.sentences;
+  says.push_back(Verdict(status));
+  for (const auto& [state, ids] : by_state) {
+    says.push_back(fmt::format("{} {} {}.", NameNodes(ids), ids.size() == 1 ? "is" : "are", state));
+  }
+  for (const auto& [problem, ids] : by_problem) says.push_back(NameNodes(ids) + ": " + problem);
+  if (status.shards_moving > 0) {
+    says.push_back(fmt::format("Moving {} between nodes.", Count(status.shards_moving, "shard")));
+  }
+  if (const std::int64_t backlog = CounterOf(Totals(status), "backlog_bytes_now"); backlog > 0) {
+    says.push_back(fmt::format("The archive is behind by {}, which waits on the nodes' disks.",
+                               FormatSize(backlog)));
+  } else if (health.healthy) {
+    says.emplace_back("The archive has every acknowledged write.");
+  }
+  return health;
+}
+
+Counters Totals(const ClusterStatus& status) {
+  Counters totals;
+  for (const NodeStatus& node : status.nodes) {
+    for (const auto& [name, value] : node.counters) totals[name] += value;
+  }
+  return WithPromised(std::move(totals));
+}
+
+std::int64_t CounterOf(const Counters& counters, const std::string& name) {
+  const auto found = counters.find(name);
+  return found == counters.end() ? 0 : found->second;
+}
+
+std::string StatusJson(const ClusterStatus& status) {
+  Json nodes = Json::array();
+  for (const NodeStatus& node : status.nodes) {
+    Json entry = {{"id", node.id},
+                  {"pid", node.pid},
+                  {"address", node.address},
+                  {"http_port", CounterOf(node.counters, "http_port_now")},
+                  {"dir", node.dir},
+                  {"rack", node.rack},
+                  {"state", node.state},
+                  {"committer", node.committer},
+                  {"shards_owned", node.shards_owned},
+                  {"shards_held", node.shards_held},
+                  {"problems", node.problems},
+                  {"sweeps", node.sweeps}};
+    for (const auto& [name, value] : WithPromised(node.counters)) entry.emplace(name, value);
+    nodes.push_back(std::move(entry));
+  }
+  const Health health = Judge(status);
+  return Dump({{"safe", health.safe},
+               {"healthy", health.healthy},
+               {"summary", health.sentences},
+               {"shards", status.shards},
+               {"shards_with_one_copy", status.shards_with_one_copy},
+               {"shards_with_no_copy", status.shards_with_no_copy},
+               {"shards_moving", status.shards_moving},
+               {"totals", Totals(status)},
+               {"nodes", std::move(nodes)}});
+}
+
+}  // namespace upwell

@@ -1,0 +1,180 @@
+#include "tiers/archive/archive_index.h"
+
+#include <absl/container/btree_set.h>
+
+#include "tiers/archive/index_tree.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::size_t kPreloadedPagesPerLevel = 16;
+constexpr std::size_t kRemovalsInFlight = 16;
+
+Result<std::vector<ArchivedImage>> Describe(ShardId shard,
+                                            const Result<std::vector<ImageRow>>& rows) {
+  UPWELL_TRY(rows);
+  std::vector<ArchivedImage> images;
+  images.reserve(rows->size());
+  for (const auto& [chunk, version, place] : *rows) {
+    images.push_back({.chunk = chunk,
+                      .version = version,
+                      .object = place.size_bytes == 0 ? "" : ObjectName(shard, place.object),
+                      .offset = place.offset,
+                      .size_bytes = place.size_bytes});
+  }
+  return images;
+}
+
+// The tree of packs stands for the images, so their leaves, nearly all of the index, stay unread.
+Task<Result<absl::btree_set<ObjectId>>> NeededObjects(PageStore& pages, ShardRoot root) {
+  if (root.pointer.empty()) co_return absl::btree_set<ObjectId>();
+  const Result<RootPointer> tops = DecodePointer(root.pointer);
+  UPWELL_CO_TRY(tops);
+  absl::btree_set<ObjectId> needed;
+  auto need = [&](const PageRef& page) { needed.insert({page.place.object, page.twin.object}); };
+  need(tops->images);
+  need(tops->packs);
+  const IndexTree<ImageRow> images(pages, root.shard, tops->images);
+  UPWELL_CO_TRY(co_await images.Walk(
+      [&](const PageLink<ImageRow>& link) {
+        need(link.page);
+        return link.page.height > 0;
+      },
+      [](const ImageRow&) {}));
+  const IndexTree<PackRow> packs(pages, root.shard, tops->packs);
+  UPWELL_CO_TRY(co_await packs.Walk(
+      [&](const PageLink<PackRow>& link) {
+        need(link.page);
+        return true;
+      },
+      [&](const PackRow& pack) { needed.insert(pack.key); }));
+  co_return needed;
+}
+
+}  // namespace
+
+ArchiveIndex::ArchiveIndex(Runtime& runtime, Archive& archive, std::int64_t cache_bytes,
+                           Counters& counters, std::size_t page_rows)
+    : pages_(runtime, archive, cache_bytes, counters),
+      page_rows_(page_rows),
+      collected_bytes_(counters["archive_collected_bytes"]) {}
+
+Task<Result<std::vector<ArchivedImage>>> ArchiveIndex::Find(ShardRoot root, ChunkKey chunk) {
+  const Result<RootPointer> pointer = DecodePointer(root.pointer);
+  UPWELL_CO_TRY(pointer);
+  const IndexTree<ImageRow> tree(pages_, root.shard, pointer->images);
+  co_return Describe(root.shard, co_await tree.Find(chunk));
+}
+
+Task<Result<std::vector<ArchivedImage>>> ArchiveIndex::ImagesAfter(ShardRoot root, ChunkKey after) {
+  const Result<RootPointer> pointer = DecodePointer(root.pointer);
+  UPWELL_CO_TRY(pointer);
+  const IndexTree<ImageRow> tree(pages_, root.shard, pointer->images);
+  co_return Describe(root.shard, co_await tree.After(after));
+}
+
+Task<Result<std::int64_t>> ArchiveIndex::ScrubNext(ShardRoot root, IndexScrub& scrub) {
+  const Result<RootPointer> tops = DecodePointer(root.pointer);
+  scrub.packs.done |= !tops.ok();
+  scrub.images.done |= !tops.ok();
+  UPWELL_CO_TRY(tops);
+  const IndexTree<ImageRow> images(pages_, root.shard, tops->images);
+  const IndexTree<PackRow> packs(pages_, root.shard, tops->packs);
+  if (scrub.images.done) co_return co_await packs.ScrubNext(scrub.packs);
+  co_return co_await images.ScrubNext(scrub.images);
+}
+
+Task<Status> ArchiveIndex::Preload(ShardRoot root) {
+  const Result<RootPointer> pointer = DecodePointer(root.pointer);
+  UPWELL_CO_TRY(pointer);
+  const IndexTree<ImageRow> tree(pages_, root.shard, pointer->images);
+  for (std::vector<PageLink<ImageRow>> level{{.page = tree.top()}}; !level.empty();) {
+    std::vector<PageLink<ImageRow>> below;
+    UPWELL_CO_TRY(
+        co_await ForEach(level.size(), kPagesInFlight, [&](std::size_t i) -> Task<Status> {
+          const PageRef ref = level[i].page;
+          // Leaves stop early, so that the upper pages of the node's other shards fit too.
+          if (ref.height == 0 && !pages_.half_empty()) co_return Status();
+          const Result<Bytes> page = co_await tree.Load(ref, Caching::kKeep);
+          if (page.ok() && ref.height > 0) {
+            std::ranges::copy(PageRecords<PageLink<ImageRow>>(*page), std::back_inserter(below));
+          }
+          co_return page.status();
+        }));
+    std::ranges::sort(below, std::greater(), [](const PageLink<ImageRow>& link) {
+      return std::pair(link.summary.newest, link.last);
+    });
+    below.resize(pages_.half_empty() ? std::min(below.size(), kPreloadedPagesPerLevel) : 0);
+    level = std::move(below);
+  }
+  co_return Status();
+}
+
+Task<Result<std::vector<std::string>>> ArchiveIndex::MissingObjects(ShardRoot root) {
+  Result<absl::btree_set<ObjectId>> needed = co_await NeededObjects(pages_, root);
+  UPWELL_CO_TRY(needed);
+  const Result<std::vector<ObjectEntry>> present =
+      co_await pages_.archive().List(ShardFolder(root.shard));
+  UPWELL_CO_TRY(present);
+  for (const ObjectEntry& entry : *present) {
+    if (const auto object = ParseObjectName(root.shard, entry.name)) needed->erase(*object);
+  }
+  std::vector<std::string> missing;
+  for (const ObjectId object : *needed) missing.push_back(ObjectName(root.shard, object));
+  co_return missing;
+}
+
+Task<Result<std::vector<ImageName>>> ArchiveIndex::UploadedFor(ShardId shard, Revisions revisions) {
+  const Result<std::vector<ObjectEntry>> entries =
+      co_await pages_.archive().List(ShardFolder(shard));
+  UPWELL_CO_TRY(entries);
+  std::vector<ImageName> images;
+  auto read_listing = [&](std::size_t i) -> Task<Status> {
+    constexpr std::int64_t kEndBytes = sizeof(PageRef);
+    const auto& [name, size_bytes] = (*entries)[i];
+    const std::optional<ObjectId> object = ParseObjectName(shard, name);
+    if (!object || !revisions.Covers(*object) || size_bytes < kEndBytes) {
+      co_return Status();
+    }
+    const Result<Bytes> end =
+        co_await pages_.archive().Get(name, size_bytes - kEndBytes, kEndBytes);
+    UPWELL_CO_TRY(end);
+    const auto ref = SizeOf(*end) == kEndBytes ? RecordAt<PageRef>(end->span()) : PageRef();
+    if (ref.place.object != *object) co_return Status();  // It holds only index pages.
+    const Result<Bytes> listing =
+        co_await pages_.Load(shard, ref, sizeof(ImageName), Caching::kOnce);
+    if (listing.code() == Code::kDataLoss) co_return Status();
+    UPWELL_CO_TRY(listing);
+    std::ranges::copy(PageRecords<ImageName>(*listing), std::back_inserter(images));
+    co_return Status();
+  };
+  UPWELL_CO_TRY(co_await ForEach(entries->size(), kPagesInFlight, read_listing));
+  co_return images;
+}
+
+Task<Result<std::int64_t>> ArchiveIndex::CollectGarbage(ShardRoot root) {
+  const Result<absl::btree_set<ObjectId>> needed = co_await NeededObjects(pages_, root);
+  UPWELL_CO_TRY(needed);
+  Result<std::vector<ObjectEntry>> garbage =
+      co_await pages_.archive().List(ShardFolder(root.shard));
+  UPWELL_CO_TRY(garbage);
+  const std::int64_t listed = std::ssize(*garbage);
+  std::vector<Revisions> holds{{root.revision, kLatest}};
+  for (const ObjectEntry& entry : *garbage) {
+    if (const auto hold = ParseHoldName(root.shard, entry.name)) holds.push_back(*hold);
+  }
+  std::erase_if(*garbage, [&](const ObjectEntry& entry) {
+    const std::optional<ObjectId> object = ParseObjectName(root.shard, entry.name);
+    if (!object || needed->contains(*object)) return true;
+    return std::ranges::any_of(holds, [&](Revisions hold) { return hold.Covers(*object); });
+  });
+  const auto remove = [&](std::size_t i) -> Task<Status> {
+    UPWELL_CO_TRY(co_await pages_.archive().Remove((*garbage)[i].name));
+    collected_bytes_ += (*garbage)[i].size_bytes;
+    co_return Status();
+  };
+  UPWELL_CO_TRY(co_await ForEach(garbage->size(), kRemovalsInFlight, remove));
+  co_return listed - std::ssize(*garbage);
+}
+
+}  // namespace upwell

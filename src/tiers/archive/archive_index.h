@@ -1,0 +1,84 @@
+// Finds a shard's images in the archive, through a paged index that lives there too.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/counters.h"
+#include "grid/layout.h"
+#include "runtime/archive.h"
+#include "runtime/runtime.h"
+#include "tiers/archive/index_tree.h"
+
+namespace upwell {
+
+// One state of a shard in the archive, as the log names it.
+struct ShardRoot {
+  ShardId shard{};
+  Version revision{};   // The record that named it. Zero before the first.
+  std::string pointer;  // About 130 bytes, made by `ShardUpdate`. Empty for an empty shard.
+};
+
+struct ArchivedImage {
+  ChunkKey chunk;
+  Version version{};  // Of the newest commit in it.
+  std::string object;
+  std::int64_t offset = 0;
+  std::int64_t size_bytes = 0;  // Of its block. Zero if every cell is fill.
+};
+
+// How far a scrub of a shard's index has come, and what it found. It may go on in a later root.
+struct IndexScrub {
+  bool done() const { return images.done && packs.done; }
+  std::size_t damaged_count() const { return images.damaged.size() + packs.damaged.size(); }
+
+  TreeScrub<ChunkKey> images;
+  TreeScrub<ObjectId> packs;
+};
+
+// Caches pages within `cache_bytes`; concurrent misses share a load. Each page is checksummed, and
+// stored in two objects. The loss of both copies is a failure, never "no image".
+class ArchiveIndex {
+ public:
+  // A million chunks then take three levels, and a page decodes in tens of microseconds.
+  static constexpr std::size_t kPageRows = 1024;
+
+  // `page_rows` is for the pages that it writes. It reads pages of any size.
+  ArchiveIndex(Runtime& runtime, Archive& archive, std::int64_t cache_bytes, Counters& counters,
+               std::size_t page_rows = kPageRows);
+
+  // The chunk's images, oldest first. None if it was never written.
+  Task<Result<std::vector<ArchivedImage>>> Find(ShardRoot root, ChunkKey chunk);
+
+  // All images of some of the next chunks after `after`, in order: about a page of them. None at
+  // the end. Start a walk from `ChunkKey{}`. It leaves the pages that readers use in the cache.
+  Task<Result<std::vector<ArchivedImage>>> ImagesAfter(ShardRoot root, ChunkKey after);
+
+  // Checks both copies of the next few pages, and gives how many bytes it read. After kDataLoss,
+  // `scrub` has passed the page that is lost. `ShardUpdate::Renew` mends the others.
+  Task<Result<std::int64_t>> ScrubNext(ShardRoot root, IndexScrub& scrub);
+
+  // Loads the root and the newest pages, while the cache has room, so that reads need not.
+  Task<Status> Preload(ShardRoot root);
+
+  // The objects that the root needs and the archive lacks. Reads no images.
+  Task<Result<std::vector<std::string>>> MissingObjects(ShardRoot root);
+
+  // The images that were uploaded for those revisions, as far as their packs are
+  // there and sound. It needs no root, so it also finds what only a lost log named.
+  Task<Result<std::vector<ImageName>>> UploadedFor(ShardId shard, Revisions revisions);
+
+  // Deletes the shard's objects that were uploaded for a revision before `root.revision` and that
+  // `root` does not need. The log can never name those again. Spares those under a
+  // hold: see `HoldName`. Gives how many objects are left, which is what the next call will cost.
+  Task<Result<std::int64_t>> CollectGarbage(ShardRoot root);
+
+ private:
+  friend class ShardUpdate;
+
+  PageStore pages_;
+  std::size_t page_rows_;
+  std::int64_t& collected_bytes_;
+};
+
+}  // namespace upwell

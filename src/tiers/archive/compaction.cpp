@@ -1,0 +1,108 @@
+#include "tiers/archive/compaction.h"
+
+#include "tiers/common/block.h"
+#include "tiers/common/compute.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::size_t kMaxPacks = 32;
+
+// Neighbours share a request, dead bytes between them and all.
+constexpr std::int64_t kMaxGapBytes = 64 * kKiB;
+constexpr std::int64_t kMaxRunBytes = kMiB;
+constexpr std::size_t kRunsInFlight = 4;
+
+bool IsDamage(const Status& status) {
+  return status.code() == Code::kDataLoss || status.code() == Code::kNotFound;
+}
+
+std::int64_t EndOf(const ImageRow& row) {
+  return std::int64_t{row.place.offset} + row.place.size_bytes;
+}
+
+std::vector<std::vector<ImageRow>> CutIntoRuns(std::vector<ImageRow> rows) {
+  std::ranges::sort(rows, {}, &ImageRow::place);
+  std::vector<std::vector<ImageRow>> runs;
+  for (const ImageRow& row : rows) {
+    if (runs.empty() || row.place.offset - EndOf(runs.back().back()) > kMaxGapBytes ||
+        EndOf(row) - runs.back().front().place.offset > kMaxRunBytes) {
+      runs.emplace_back();
+    }
+    runs.back().push_back(row);
+  }
+  return runs;
+}
+
+// The sound blocks of a run, in buffers of their own.
+std::vector<std::pair<ImageRow, Bytes>> SoundBlocks(const std::vector<ImageRow>& run,
+                                                    const Bytes& bytes) {
+  std::vector<std::pair<ImageRow, Bytes>> blocks;
+  const std::int64_t start = run.front().place.offset;
+  for (const ImageRow& row : run) {
+    if (EndOf(row) - start > SizeOf(bytes)) break;
+    const Bytes block = bytes.Slice(row.place.offset - start, row.place.size_bytes);
+    if (VerifyBlock(block, ImageSeal(row.key, row.version)).ok()) {
+      blocks.emplace_back(row, Bytes::Copy(block.span()));
+    }
+  }
+  return blocks;
+}
+
+}  // namespace
+
+Task<Result<SparsePacks>> ChooseSparsePacks(IndexTree<PackRow> packs, std::int64_t budget_bytes) {
+  SparsePacks sparse;
+  auto has_room = [&] {
+    const bool room = budget_bytes > 0 && sparse.chosen.size() < kMaxPacks;
+    sparse.more |= !room;
+    return room;
+  };
+  UPWELL_CO_TRY(co_await packs.Walk(
+      [&](const PageLink<PackRow>& link) { return link.summary.sparse_count > 0 && has_room(); },
+      [&](const PackRow& row) {
+        if (!row.sparse() || !has_room()) return;
+        sparse.chosen.push_back(row);
+        budget_bytes -= row.live_bytes;
+      }));
+  co_return sparse;
+}
+
+Task<Status> ReadSurvivors(PageStore& pages, ShardId shard, PageRef images, PackRow pack,
+                           const Retention& retention,
+                           std::function<Task<Status>(ImageRow, Bytes)> keep) {
+  const Result<Bytes> listing =
+      co_await pages.Load(shard, pack.listing, sizeof(ImageName), Caching::kOnce);
+  if (!listing.ok()) co_return IsDamage(listing.status()) ? Status() : listing.status();
+
+  const IndexTree<ImageRow> tree(pages, shard, images);
+  const std::span<const ImageName> names = PageRecords<ImageName>(*listing);
+  std::vector<ImageRow> needed;
+  UPWELL_CO_TRY(co_await ForEach(names.size(), kPagesInFlight, [&](std::size_t i) -> Task<Status> {
+    const Result<std::vector<ImageRow>> rows = co_await tree.Find(names[i].chunk);
+    if (!rows.ok()) co_return IsDamage(rows.status()) ? Status() : rows.status();
+    for (std::size_t r = 0; r < rows->size(); ++r) {
+      const ImageRow& row = (*rows)[r];
+      if (row.version == names[i].version && row.place.object == pack.key &&
+          retention.Needs(*rows, r)) {
+        needed.push_back(row);
+      }
+    }
+    co_return Status();
+  }));
+
+  const std::vector<std::vector<ImageRow>> runs = CutIntoRuns(std::move(needed));
+  co_return co_await ForEach(runs.size(), kRunsInFlight, [&](std::size_t i) -> Task<Status> {
+    const std::int64_t start = runs[i].front().place.offset;
+    const Result<Bytes> bytes = co_await pages.archive().Get(ObjectName(shard, pack.key), start,
+                                                             EndOf(runs[i].back()) - start);
+    if (!bytes.ok()) co_return IsDamage(bytes.status()) ? Status() : bytes.status();
+    auto check = [run = runs[i], read = *bytes] { return SoundBlocks(run, read); };
+    for (auto& [row, block] : co_await Compute(pages.runtime(), SizeOf(*bytes), std::move(check))) {
+      UPWELL_CO_TRY(co_await keep(row, std::move(block)));
+    }
+    co_return Status();
+  });
+}
+
+}  // namespace upwell

@@ -1,0 +1,27 @@
+// Finds the packs that are mostly dead, and reads what is still needed from them.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "tiers/archive/index_tree.h"
+#include "tiers/archive/retention.h"
+
+namespace upwell {
+
+struct SparsePacks {
+  std::vector<PackRow> chosen;
+  bool more = false;
+};
+
+// A few dozen at most, with about `budget_bytes` live in them.
+Task<Result<SparsePacks>> ChooseSparsePacks(IndexTree<PackRow> packs, std::int64_t budget_bytes);
+
+// Hands `keep` each needed image in the pack, with its block. Passes over damage, which must stay
+// where reads report it.
+Task<Status> ReadSurvivors(PageStore& pages, ShardId shard, PageRef images, PackRow pack,
+                           const Retention& retention,
+                           std::function<Task<Status>(ImageRow, Bytes)> keep);
+
+}  // namespace upwell

@@ -1,0 +1,111 @@
+#include "tiers/archive/page_store.h"
+
+#include "tiers/common/block.h"
+#include "tiers/common/compute.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::int64_t kMaxFetches = 64;
+// Later misses join a load, so one that hung would hang them all for good.
+constexpr Duration kFetchTimeout = 30s;
+constexpr std::int64_t kBookkeepingBytes = 256;
+
+}  // namespace
+
+PageStore::PageStore(Runtime& runtime, Archive& archive, std::int64_t cache_bytes,
+                     Counters& counters)
+    : runtime_(runtime),
+      archive_(archive),
+      capacity_bytes_(cache_bytes),
+      cached_bytes_now_(counters["index_cache_bytes_now"]),
+      loads_(counters["index_page_loads"]),
+      twin_loads_(counters["index_twin_loads"]),
+      written_bytes_(counters["archive_written_bytes"]),
+      fetching_(kMaxFetches) {}
+
+Task<Result<Bytes>> PageStore::Load(ShardId shard, PageRef ref, std::int64_t record_bytes,
+                                    Caching caching) {
+  if (ref.count == 0) co_return Bytes();
+  if (const auto found = cached_.find(ref.place); found != cached_.end()) {
+    if (caching == Caching::kKeep) {
+      by_recency_.splice(by_recency_.begin(), by_recency_, found->second);
+    }
+    co_return found->second->page;
+  }
+  const auto [loading, first] = loading_.try_emplace(ref.place);
+  loading->second.keep |= caching == Caching::kKeep;
+  if (first) {
+    loading_bytes_ += ref.count * record_bytes;
+    scope_.Spawn(Share(shard, ref, ref.count * record_bytes));
+  }
+  const Future<Result<Bytes>> page = loading->second.page;
+  co_await page.Wait();
+  co_return page.value();
+}
+
+Task<Result<bool>> PageStore::BothCopiesAreSound(ShardId shard, PageRef ref,
+                                                 std::int64_t record_bytes) {
+  for (const BlockPlace place : {ref.place, ref.twin}) {
+    const Result<Bytes> page = co_await Fetch(shard, place, ref.seal, ref.count * record_bytes);
+    if (page.code() == Code::kUnavailable) co_return page.status();
+    if (!page.ok()) co_return false;
+  }
+  co_return true;
+}
+
+Task<Status> PageStore::Upload(std::string name, std::vector<Bytes> blocks) {
+  const auto size_bytes = static_cast<std::int64_t>(TotalSize(blocks));
+  UPWELL_CO_TRY(co_await archive_.Put(std::move(name), std::move(blocks)));
+  written_bytes_ += size_bytes;
+  co_return Status();
+}
+
+void PageStore::Keep(BlockPlace place, Bytes page) {
+  if (cached_.contains(place)) return;
+  cached_bytes_ += SizeOf(page) + kBookkeepingBytes;
+  by_recency_.push_front({place, std::move(page)});
+  cached_[place] = by_recency_.begin();
+  while (cached_bytes_ > capacity_bytes_) {
+    cached_bytes_ -= SizeOf(by_recency_.back().page) + kBookkeepingBytes;
+    cached_.erase(by_recency_.back().place);
+    by_recency_.pop_back();
+  }
+  cached_bytes_now_ = cached_bytes_;
+}
+
+Task<Result<Bytes>> PageStore::Fetch(ShardId shard, BlockPlace place, std::uint64_t seal,
+                                     std::int64_t size_bytes) {
+  const Semaphore::Permit permit = co_await fetching_.Acquire();
+  ++loads_;
+  const std::string name = ObjectName(shard, place.object);
+  std::optional<Result<Bytes>> page =
+      co_await Within(Now() + kFetchTimeout, archive_.Get(name, place.offset, place.size_bytes));
+  if (!page) co_return Error(Code::kUnavailable, "the archive is not answering for {}", name);
+  if (page->ok()) {
+    auto decode = [block = **page, size_bytes, seal] {
+      return DecodeBlock(block, size_bytes, seal);
+    };
+    page = co_await Compute(runtime_, size_bytes, std::move(decode));
+  }
+  if (page->ok()) co_return *page;
+  co_return Error(page->code() == Code::kNotFound ? Code::kDataLoss : page->code(),
+                  "cannot read the index page in archive object {}: {}", name,
+                  page->status().message());
+}
+
+Task<> PageStore::Share(ShardId shard, PageRef ref, std::int64_t size_bytes) {
+  Result<Bytes> page = co_await Fetch(shard, ref.place, ref.seal, size_bytes);
+  if (!page.ok() && page.code() != Code::kUnavailable && ref.twin.size_bytes > 0) {
+    ++twin_loads_;
+    Result<Bytes> twin = co_await Fetch(shard, ref.twin, ref.seal, size_bytes);
+    // The page is lost only if both copies are.
+    if (twin.code() != Code::kDataLoss) page = std::move(twin);
+  }
+  loading_bytes_ -= size_bytes;
+  const Loading loading = std::move(loading_.extract(ref.place).mapped());
+  if (page.ok() && loading.keep) Keep(ref.place, *page);
+  loading.page.Set(std::move(page));
+}
+
+}  // namespace upwell

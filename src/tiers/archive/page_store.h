@@ -1,0 +1,80 @@
+// Loads index pages from the archive, and keeps the recent ones in memory.
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <map>
+#include <span>
+
+#include "base/counters.h"
+#include "base/scope.h"
+#include "base/semaphore.h"
+#include "runtime/archive.h"
+#include "runtime/runtime.h"
+#include "tiers/archive/index_format.h"
+#include "tiers/common/stored.h"
+
+namespace upwell {
+
+// A page's records, in place. Valid while `page` lives.
+template <Stored Record>
+std::span<const Record> PageRecords(const Bytes& page) {
+  return {reinterpret_cast<const Record*>(page.data()), page.size() / sizeof(Record)};
+}
+
+// One pass over many pages should not push out those that readers use.
+enum class Caching : std::uint8_t { kKeep, kOnce };
+
+class PageStore {
+ public:
+  PageStore(Runtime& runtime, Archive& archive, std::int64_t cache_bytes, Counters& counters);
+
+  // Gives `ref.count` records. Concurrent misses share a load. Fails with kDataLoss if
+  // both copies are missing or damaged.
+  Task<Result<Bytes>> Load(ShardId shard, PageRef ref, std::int64_t record_bytes, Caching caching);
+
+  // Reads both copies of a tree's page, whatever is cached, and gives whether both are sound.
+  Task<Result<bool>> BothCopiesAreSound(ShardId shard, PageRef ref, std::int64_t record_bytes);
+
+  // Stores a pack, or an object of pages.
+  Task<Status> Upload(std::string name, std::vector<Bytes> blocks);
+
+  void Keep(BlockPlace place, Bytes page);
+  // Counts the pages on their way too.
+  bool half_empty() const { return cached_bytes_ + loading_bytes_ < capacity_bytes_ / 2; }
+
+  Runtime& runtime() const { return runtime_; }
+  Archive& archive() const { return archive_; }
+
+ private:
+  struct Cached {
+    BlockPlace place;
+    Bytes page;
+  };
+  struct Loading {
+    Future<Result<Bytes>> page;
+    bool keep = false;
+  };
+
+  Task<Result<Bytes>> Fetch(ShardId shard, BlockPlace place, std::uint64_t seal,
+                            std::int64_t size_bytes);
+  Task<> Share(ShardId shard, PageRef ref, std::int64_t size_bytes);
+
+  Runtime& runtime_;
+  Archive& archive_;
+  const std::int64_t capacity_bytes_;
+  std::int64_t cached_bytes_ = 0;
+  std::int64_t loading_bytes_ = 0;
+  std::int64_t& cached_bytes_now_;
+  std::int64_t& loads_;
+  std::int64_t& twin_loads_;
+  std::int64_t& written_bytes_;
+
+  std::list<Cached> by_recency_;  // The most recent first.
+  std::map<BlockPlace, std::list<Cached>::iterator> cached_;
+  std::map<BlockPlace, Loading> loading_;
+  Semaphore fetching_;
+  Scope scope_;
+};
+
+}  // namespace upwell

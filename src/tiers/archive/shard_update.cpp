@@ -1,0 +1,158 @@
+#include "tiers/archive/shard_update.h"
+
+#include <absl/container/btree_map.h>
+
+#include "tiers/archive/compaction.h"
+#include "tiers/archive/index_editors.h"
+#include "tiers/archive/tree_rewrite.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::int64_t kMaxPackBytes = kGiB;
+constexpr std::size_t kMaxImagesPerPack = 16'384;
+constexpr std::size_t kCompactionsInFlight = 4;
+
+}  // namespace
+
+struct ShardUpdate::State {
+  State(ArchiveIndex& index, ShardRoot from, std::vector<ReadableView> views, std::int64_t size)
+      : pages(index.pages_),
+        page_rows(index.page_rows_),
+        base(std::move(from)),
+        retention(std::move(views)),
+        pack_bytes(std::clamp<std::int64_t>(size, 1, kMaxPackBytes)),
+        pack(pages, base.shard, base.revision),
+        page_objects(pages, base.shard, base.revision) {}
+
+  Task<Status> Add(ChunkKey chunk, Version version, Bytes block);
+  void ListPack();
+  Task<Status> FlushPack();
+  Task<Status> Compact(RootPointer root);
+  std::vector<ImageRow> TakeAdded();
+
+  PageStore& pages;
+  const std::size_t page_rows;
+  const ShardRoot base;
+  const Retention retention;
+  const std::int64_t pack_bytes;
+
+  absl::btree_map<ImageName, BlockPlace> added;
+  std::int64_t added_bytes = 0;
+  ObjectWriter pack;
+  std::vector<ImageName> pack_images;
+  std::optional<PageRef> pack_listing;
+  PackEdits pack_edits;
+  // Pages below the tops outlive the images written with them, so they must not keep a pack alive.
+  PageObjects page_objects;
+  IndexScrub renewed;
+  bool more_to_free = false;
+};
+
+Task<Status> ShardUpdate::State::Add(ChunkKey chunk, Version version, Bytes block) {
+  BlockPlace& place = added[{chunk, version}];
+  if (place.size_bytes > 0) pack_edits.For(place.object).freed_bytes += place.size_bytes;
+  added_bytes += SizeOf(block);
+  place = block.empty() ? BlockPlace() : pack.Append(std::move(block));
+  pack_images.push_back({chunk, version});
+  if (pack.size_bytes() < pack_bytes && pack_images.size() < kMaxImagesPerPack) co_return Status();
+  ListPack();
+  co_return co_await FlushPack();
+}
+
+// Ends the pack's images with the list by which compaction and recovery find them.
+void ShardUpdate::State::ListPack() {
+  if (pack_images.empty()) return;
+  std::ranges::sort(pack_images);
+  pack_images.erase(std::ranges::unique(pack_images).begin(), pack_images.end());
+  const auto size = static_cast<std::uint32_t>(pack.size_bytes());
+  const PageRef listing = pack.AppendPage<ImageName>(pack_images, 0, /*twin=*/nullptr);
+  pack_edits.For(listing.place.object).created = PackRow{
+      .key = listing.place.object, .live_bytes = size, .full_bytes = size, .listing = listing};
+  pack_listing = listing;
+  pack_images.clear();
+}
+
+Task<Status> ShardUpdate::State::FlushPack() {
+  if (!pack_listing) co_return Status();
+  pack.Append(Bytes::Copy(BytesOf(*pack_listing)));
+  pack_listing.reset();
+  co_return co_await pack.Flush();
+}
+
+// A survivor is added again under its own version, like a repair. The budget grows with the
+// update, so that compaction keeps pace with any rate of overwriting.
+Task<Status> ShardUpdate::State::Compact(RootPointer root) {
+  const Result<SparsePacks> sparse = co_await ChooseSparsePacks({pages, base.shard, root.packs},
+                                                                std::max(pack_bytes, added_bytes));
+  UPWELL_CO_TRY(sparse);
+  more_to_free |= sparse->more;
+  auto keep = [this](ImageRow row, Bytes block) -> Task<Status> {
+    if (added.contains({row.key, row.version})) co_return Status();
+    co_return co_await Add(row.key, row.version, std::move(block));
+  };
+  co_return co_await ForEach(sparse->chosen.size(), kCompactionsInFlight, [&](std::size_t i) {
+    pack_edits.For(sparse->chosen[i].key).compacted = true;
+    return ReadSurvivors(pages, base.shard, root.images, sparse->chosen[i], retention, keep);
+  });
+}
+
+std::vector<ImageRow> ShardUpdate::State::TakeAdded() {
+  std::vector<ImageRow> rows;
+  rows.reserve(added.size());
+  for (const auto& [image, place] : std::exchange(added, {})) {
+    rows.push_back({image.chunk, image.version, place});
+  }
+  return rows;
+}
+
+ShardUpdate::ShardUpdate(ArchiveIndex& index, ShardRoot base, std::vector<ReadableView> views,
+                         std::int64_t pack_bytes)
+    : state_(std::make_unique<State>(index, std::move(base), std::move(views), pack_bytes)) {}
+
+ShardUpdate::~ShardUpdate() = default;
+
+Task<Status> ShardUpdate::Add(ChunkKey chunk, Version version, Bytes block) {
+  return state_->Add(chunk, version, std::move(block));
+}
+
+void ShardUpdate::Renew(const IndexScrub& scrub) { state_->renewed = scrub; }
+
+Task<Result<std::string>> ShardUpdate::Finish() {
+  State& state = *state_;
+  const Result<RootPointer> root = DecodePointer(state.base.pointer);
+  UPWELL_CO_TRY(root);
+  UPWELL_CO_TRY(co_await state.Compact(*root));
+  state.ListPack();
+
+  ImageEditor image_editor(state.retention, state.pack_edits);
+  TreeRewrite images({state.pages, state.base.shard, root->images}, image_editor,
+                     state.page_objects, state.page_rows);
+  const Result<bool> images_changed =
+      co_await images.Apply(state.TakeAdded(), state.renewed.images.damaged);
+  UPWELL_CO_TRY(images_changed);
+
+  PackEditor pack_editor;
+  TreeRewrite packs({state.pages, state.base.shard, root->packs}, pack_editor, state.page_objects,
+                    state.page_rows);
+  const Result<bool> packs_changed =
+      co_await packs.Apply(state.pack_edits.InOrder(), state.renewed.packs.damaged);
+  UPWELL_CO_TRY(packs_changed);
+
+  if (!*images_changed && !*packs_changed) {
+    state.more_to_free = false;
+    co_return state.base.pointer;
+  }
+  state.more_to_free |= image_editor.cut_short() || pack_editor.left_sparse_pack();
+  ObjectWriter& object = state.pack_listing ? state.pack : state.page_objects.second;
+  ObjectWriter& twin = state.page_objects.first;
+  const RootPointer next{images.AppendTop(object, twin), packs.AppendTop(object, twin)};
+  UPWELL_CO_TRY(co_await ForEach(2, 2, [&](std::size_t i) {
+    return i == 0 ? state.FlushPack() : state.page_objects.Flush();
+  }));
+  co_return EncodePointer(next);
+}
+
+bool ShardUpdate::more_to_free() const { return state_->more_to_free; }
+
+}  // namespace upwell

@@ -1,0 +1,110 @@
+#include "tiers/common/block.h"
+
+#include <blosc.h>
+
+#include <optional>
+
+#include "base/status.h"
+#include "base/units.h"
+#include "tiers/common/stored.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::uint16_t kFormat = 1;
+
+struct Header {
+  std::uint64_t checksum = 0;
+  std::uint16_t format = kFormat;
+  std::uint16_t codec = 0;  // Other than none, the payload is a Blosc buffer.
+  std::uint32_t size_bytes = 0;
+};
+
+// Below this saving, decoding on every read costs more than the bytes are worth.
+constexpr std::size_t kLeastSavingDivisor = 8;
+constexpr std::size_t kLeastCompressedBytes = 512;
+
+// A sample from all over the block, because a field may be land in one place and sea in another.
+constexpr std::size_t kSampleRuns = 8;
+constexpr std::size_t kSampleRunBytes = 512;
+constexpr std::size_t kLeastSampledBytes = 8 * kSampleRuns * kSampleRunBytes;
+
+constexpr std::size_t kShuffleBlockBytes = 256 * kKiB;
+
+// Gives nothing unless it saves enough.
+std::optional<Bytes> Compress(std::span<const std::byte> cells, Codec codec,
+                              std::size_t cell_bytes) {
+  if (cells.size() < kLeastCompressedBytes) return std::nullopt;
+  const bool zstd = codec == Codec::kZstd;
+  const Bytes out = Bytes::Allocate(cells.size() - (cells.size() / kLeastSavingDivisor));
+  const int size = blosc_compress_ctx(
+      /*clevel=*/zstd ? 1 : 9, BLOSC_SHUFFLE, cell_bytes, cells.size(), cells.data(),
+      out.mutable_data(), out.size(), zstd ? BLOSC_ZSTD_COMPNAME : BLOSC_LZ4_COMPNAME,
+      kShuffleBlockBytes, /*numinternalthreads=*/1);
+  if (size <= 0) return std::nullopt;
+  return out.Slice(0, size);
+}
+
+bool LooksCompressible(const Bytes& cells, Codec codec, std::size_t cell_bytes) {
+  if (cells.size() < kLeastSampledBytes || cell_bytes > BLOSC_MAX_TYPESIZE) return true;
+  const std::size_t run_cells = kSampleRunBytes / cell_bytes;
+  const std::size_t last_start = (cells.size() / cell_bytes) - run_cells;
+  std::vector<Bytes> runs;
+  runs.reserve(kSampleRuns);
+  for (std::size_t i = 0; i < kSampleRuns; ++i) {
+    const std::size_t start = last_start * i / (kSampleRuns - 1);
+    runs.push_back(cells.Slice(start * cell_bytes, run_cells * cell_bytes));
+  }
+  return Compress(Bytes::Join(runs).span(), codec, cell_bytes).has_value();
+}
+
+}  // namespace
+
+std::uint64_t ImageSeal(const ChunkKey& chunk, Version version) {
+  return Checksum(BytesOf(chunk), Raw(version));
+}
+
+Bytes EncodeBlock(const Bytes& cells, Codec codec, std::int64_t cell_bytes, std::uint64_t seal) {
+  UPWELL_CHECK(cell_bytes > 0 && cells.size() <= BLOSC_MAX_BUFFERSIZE);
+  std::optional<Bytes> compressed;
+  if (codec != Codec::kNone && LooksCompressible(cells, codec, cell_bytes)) {
+    compressed = Compress(cells.span(), codec, cell_bytes);
+  }
+  const Header header{.codec = Raw(compressed ? codec : Codec::kNone),
+                      .size_bytes = static_cast<std::uint32_t>(cells.size())};
+  Bytes block = Bytes::Join(std::array{Bytes::Copy(BytesOf(header)), compressed.value_or(cells)});
+  Seal(Writable(block), seal);
+  return block;
+}
+
+Status VerifyBlock(const Bytes& block, std::uint64_t seal) {
+  if (block.size() >= sizeof(Header) && IsSealed(block.span(), seal)) return {};
+  return Error(Code::kDataLoss, "a block of {} bytes fails its checksum", block.size());
+}
+
+Result<Bytes> DecodeBlock(const Bytes& block, std::int64_t size_bytes, std::uint64_t seal) {
+  UPWELL_TRY(VerifyBlock(block, seal));
+  const auto header = RecordAt<Header>(block.span());
+  if (header.format != kFormat || header.codec > Raw(Codec::kLz4)) {
+    return Error(Code::kDataLoss, "a block has format {} and codec {}; use a newer Upwell",
+                 header.format, header.codec);
+  }
+  if (header.size_bytes != size_bytes) {
+    return Error(Code::kDataLoss, "a block holds {} bytes, not {}", header.size_bytes, size_bytes);
+  }
+
+  const std::span<const std::byte> payload = block.span().subspan(sizeof(Header));
+  if (header.codec == Raw(Codec::kNone)) {
+    if (payload.size() == header.size_bytes) return Bytes::Copy(payload);
+  } else if (std::size_t size = 0;
+             blosc_cbuffer_validate(payload.data(), payload.size(), &size) == 0 &&
+             size == header.size_bytes) {
+    Bytes cells = Bytes::Allocate(size);
+    if (blosc_decompress_ctx(payload.data(), cells.mutable_data(), size, 1) == size_bytes) {
+      return cells;
+    }
+  }
+  return Error(Code::kDataLoss, "a block does not decode to its {} bytes", size_bytes);
+}
+
+}  // namespace upwell

@@ -1,0 +1,328 @@
+#include "tiers/disk_cache/disk_cache.h"
+
+#include <absl/container/btree_map.h>
+#include <spdlog/spdlog.h>
+
+#include "base/scope.h"
+#include "base/semaphore.h"
+#include "base/units.h"
+#include "tiers/common/stored.h"
+#include "tiers/disk_cache/cache_files.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::int64_t kMaxWritingBytes = 16 * kMiB;
+
+// Each extent costs a request, so more victims go before a block is cut finer than this. But no
+// more than this share of the cache is emptied for it.
+constexpr std::size_t kFewExtents = 3;
+constexpr std::int64_t kLongExtentBytes = 256 * kKiB;
+constexpr std::int64_t kMaxSlackDivisor = 16;
+
+// The journal may be waiting for the space, so a shrink drops the blocks that it cannot move soon.
+constexpr std::int64_t kMaxMovedBytes = 64 * kMiB;
+constexpr std::size_t kMovesInFlight = 8;
+
+constexpr Duration kReopenInterval = 1s;
+constexpr Duration kSaveInterval = 2s;
+constexpr Duration kSaveIntervalPerBlock = 50us;
+constexpr std::size_t kBlocksPerSaveStep = 4096;
+
+bool LiesWithin(const CachedBlock& block, std::int64_t limit_bytes) {
+  return std::ranges::all_of(block.extents, [&](Extent e) { return e.end() <= limit_bytes; });
+}
+
+Task<> Deliver(Task<bool> task, Future<bool> result) { result.Set(co_await task); }
+
+}  // namespace
+
+struct DiskCache::State {
+  struct Entry {
+    CachedBlock block;
+    std::uint64_t serial = 0;  // Changes whenever the chunk's place does.
+  };
+
+  State(Runtime& runtime, Disk& disk, std::int64_t capacity_bytes, Hooks given, Counters& counters)
+      : hooks(std::move(given)),
+        files(runtime, disk),
+        limits(CacheFiles::LimitsFor(capacity_bytes)),
+        evictions(counters["disk_cache_evictions"]),
+        written_bytes(counters["disk_cache_written_bytes"]),
+        failures(counters["disk_cache_failures"]) {}
+
+  // Cancelling the caller leaves the task running. A write that was abandoned could otherwise land
+  // on space that is in use again.
+  Task<bool> RunToEnd(Task<bool> task) {
+    const Future<bool> result;
+    scope.Spawn(Deliver(std::move(task), result));
+    co_await result.Wait();
+    co_return result.value();
+  }
+
+  const Entry* Find(const ChunkKey& chunk) const {
+    const auto found = entries.find(chunk);
+    return found == entries.end() ? nullptr : &found->second;
+  }
+  bool Has(const ChunkKey& chunk, std::uint64_t serial) const {
+    const Entry* entry = Find(chunk);
+    return entry != nullptr && entry->serial == serial;
+  }
+  void Free(const Extents& extents) {
+    for (const Extent& extent : extents) space.Free(extent);
+  }
+
+  Task<Status> Open();
+  void Adopt(ListedBlock listed);
+  void Publish(const ChunkKey& chunk, CachedBlock block);
+  bool Drop(ChunkKey chunk);
+  std::optional<Extents> MakeRoom(std::int64_t size_bytes);
+  Task<std::optional<CachedBlock>> Write(Version version, Bytes block);
+  Task<bool> Store(ChunkKey chunk, Version version, Bytes block, Semaphore::Permit permit);
+  Task<Status> Move(ChunkKey chunk);
+  Task<bool> Resize(std::int64_t capacity_bytes);
+  Task<> KeepFiles();
+
+  Hooks hooks;
+  CacheFiles files;
+  CacheFiles::Limits limits;
+  std::int64_t& evictions;
+  std::int64_t& written_bytes;
+  std::int64_t& failures;
+
+  bool open = false;
+  ExtentAllocator space;
+  absl::btree_map<ChunkKey, Entry> entries;
+  std::uint64_t changes = 0;
+  Semaphore writing{kMaxWritingBytes};
+  Semaphore resizing{1};
+  Scope scope;
+};
+
+Task<Status> DiskCache::State::Open() {
+  const Semaphore::Permit turn = co_await resizing.Acquire();
+  space.SetLimit(limits.blocks_bytes);
+  const Status status = co_await files.Open([&](ListedBlock listed) { Adopt(std::move(listed)); });
+  if (!status.ok()) {
+    ++failures;
+    co_return status;
+  }
+  co_await files.SetLimits(limits);
+  open = true;
+  co_return Status();
+}
+
+void DiskCache::State::Adopt(ListedBlock listed) {
+  if (Find(listed.chunk) != nullptr || !LiesWithin(listed.block, files.blocks_bytes())) return;
+  Extents claimed;
+  for (const Extent& extent : listed.block.extents) {
+    if (!space.Claim(extent)) {
+      Free(claimed);
+      return;
+    }
+    claimed.push_back(extent);
+  }
+  Publish(listed.chunk, std::move(listed.block));
+}
+
+void DiskCache::State::Publish(const ChunkKey& chunk, CachedBlock block) {
+  const std::int64_t size_bytes = block.size_bytes;
+  entries[chunk] = {std::move(block), ++changes};
+  hooks.stored(chunk, size_bytes);
+}
+
+bool DiskCache::State::Drop(ChunkKey chunk) {
+  const auto found = entries.find(chunk);
+  if (found == entries.end()) return false;
+  Free(found->second.block.extents);
+  entries.erase(found);
+  ++changes;
+  hooks.dropped(chunk);
+  return true;
+}
+
+std::optional<Extents> DiskCache::State::MakeRoom(std::int64_t size_bytes) {
+  if (size_bytes > space.limit_bytes()) return std::nullopt;
+  const std::int64_t most_free = size_bytes + (space.limit_bytes() / kMaxSlackDivisor);
+  while (true) {
+    if (std::ssize(entries) < limits.block_count) {
+      const std::size_t max_extents =
+          space.free_bytes() < most_free ? kFewExtents + (size_bytes / kLongExtentBytes) : SIZE_MAX;
+      if (auto extents = space.Allocate(size_bytes, max_extents)) return extents;
+    }
+    const std::optional<ChunkKey> victim = hooks.victim();
+    if (!victim || !Drop(*victim)) return std::nullopt;
+    ++evictions;
+  }
+}
+
+// The caller holds a permit of `writing`.
+Task<std::optional<CachedBlock>> DiskCache::State::Write(Version version, Bytes block) {
+  std::optional<Extents> extents = MakeRoom(CeilToSector(SizeOf(block)));
+  if (!extents) co_return std::nullopt;
+  CachedBlock written{version, SizeOf(block), *std::move(extents)};
+  const Status status = co_await files.Write(written.extents, std::move(block));
+  if (status.ok() && LiesWithin(written, space.limit_bytes())) {
+    written_bytes += written.size_bytes;
+    co_return written;
+  }
+  if (!status.ok()) ++failures;
+  Free(written.extents);
+  co_return std::nullopt;
+}
+
+Task<bool> DiskCache::State::Store(ChunkKey chunk, Version version, Bytes block,
+                                   Semaphore::Permit permit) {
+  const Semaphore::Permit held = std::move(permit);
+  // An older version is worthless, so it gives up its space before any victim does.
+  if (const Entry* old = Find(chunk)) {
+    if (old->block.version >= version) co_return old->block.version == version;
+    Drop(chunk);
+  }
+  std::optional<CachedBlock> written = co_await Write(version, std::move(block));
+  if (!written) co_return false;
+  if (const Entry* rival = Find(chunk); rival != nullptr && rival->block.version >= version) {
+    Free(written->extents);
+    co_return rival->block.version == version;
+  }
+  Drop(chunk);
+  Publish(chunk, *std::move(written));
+  co_return true;
+}
+
+// The policy hears nothing of it, so the block keeps its rank.
+Task<Status> DiskCache::State::Move(ChunkKey chunk) {
+  if (Find(chunk) == nullptr) co_return Status();
+  const Entry old = *Find(chunk);
+  const Semaphore::Permit permit = co_await writing.Acquire(old.block.size_bytes);
+  const Result<Bytes> block = co_await files.Read(old.block);
+  if (!block.ok() || !Has(chunk, old.serial)) co_return Status();
+  std::optional<CachedBlock> written = co_await Write(old.block.version, *block);
+  if (!written) co_return Status();
+  if (Has(chunk, old.serial)) {
+    entries[chunk] = {*std::move(written), ++changes};
+    Free(old.block.extents);
+  } else {
+    Free(written->extents);
+  }
+  co_return Status();
+}
+
+Task<bool> DiskCache::State::Resize(std::int64_t capacity_bytes) {
+  const Semaphore::Permit turn = co_await resizing.Acquire();
+  const std::int64_t old_limit = space.limit_bytes();
+  limits = CacheFiles::LimitsFor(capacity_bytes);
+  space.SetLimit(limits.blocks_bytes);
+  if (space.limit_bytes() < old_limit) {
+    std::vector<ChunkKey> outside;
+    std::size_t movable = 0;
+    std::int64_t outside_bytes = 0;
+    if (files.blocks_bytes() > space.limit_bytes()) {
+      for (const auto& [chunk, entry] : entries) {
+        if (LiesWithin(entry.block, space.limit_bytes())) continue;
+        outside.push_back(chunk);
+        outside_bytes += entry.block.size_bytes;
+        if (outside_bytes <= kMaxMovedBytes) ++movable;
+      }
+    }
+    std::ignore =
+        co_await ForEach(movable, kMovesInFlight, [&](std::size_t i) { return Move(outside[i]); });
+    for (const ChunkKey& chunk : outside) {
+      const Entry* entry = Find(chunk);
+      if (entry != nullptr && !LiesWithin(entry->block, space.limit_bytes())) Drop(chunk);
+    }
+    // Waits out the writes that got their space under the old limit.
+    co_await writing.Acquire(kMaxWritingBytes);
+  }
+  co_await files.SetLimits(limits);
+  co_return true;
+}
+
+Task<> DiskCache::State::KeepFiles() {
+  while (!open) {
+    co_await Sleep(kReopenInterval);
+    if ((co_await Open()).ok()) spdlog::info("the disk cache is open now");
+  }
+  for (std::uint64_t saved = changes;;) {
+    co_await Sleep(kSaveInterval + (std::ssize(entries) * kSaveIntervalPerBlock));
+    if (std::exchange(saved, changes) == changes) continue;
+    std::optional<ChunkKey> last;
+    auto next = [&] {
+      std::vector<ListedBlock> blocks;
+      for (auto it = last ? entries.upper_bound(*last) : entries.begin();
+           it != entries.end() && blocks.size() < kBlocksPerSaveStep; ++it) {
+        blocks.push_back({it->first, it->second.block});
+        last = it->first;
+      }
+      return blocks;
+    };
+    if (!(co_await files.SaveListing(next)).ok()) ++failures;
+  }
+}
+
+DiskCache::DiskCache(Runtime& runtime, Disk& disk, std::int64_t capacity_bytes, Hooks hooks,
+                     Counters& counters)
+    : state_(std::make_unique<State>(runtime, disk, capacity_bytes, std::move(hooks), counters)) {}
+
+DiskCache::~DiskCache() = default;
+
+Task<> DiskCache::Recover() {
+  if (const Status status = co_await state_->Open(); !status.ok()) {
+    spdlog::warn("running without a disk cache until it can be opened: {}", status.message());
+  }
+  state_->scope.Spawn(state_->KeepFiles());
+}
+
+std::optional<Version> DiskCache::VersionOf(const ChunkKey& chunk) const {
+  const State::Entry* entry = state_->Find(chunk);
+  return entry == nullptr ? std::nullopt : std::optional(entry->block.version);
+}
+
+Task<Result<Bytes>> DiskCache::Get(ChunkKey chunk, Version version) {
+  while (VersionOf(chunk) == version) {
+    const State::Entry entry = *state_->Find(chunk);
+    Result<Bytes> block = co_await state_->files.Read(entry.block);
+    // If it was evicted or moved meanwhile, those may be another block's bytes.
+    if (!state_->Has(chunk, entry.serial)) continue;
+    if (!block.ok()) {
+      ++state_->failures;
+      state_->Drop(chunk);
+    }
+    co_return block;
+  }
+  co_return Error(Code::kNotFound, "chunk {} is not in the disk cache", ToString(chunk));
+}
+
+Task<bool> DiskCache::Put(ChunkKey chunk, Version version, Bytes block) {
+  if (block.empty() || !state_->open) co_return false;
+  Semaphore::Permit permit = co_await state_->writing.Acquire(CeilToSector(SizeOf(block)));
+  co_return co_await state_->RunToEnd(
+      state_->Store(chunk, version, std::move(block), std::move(permit)));
+}
+
+void DiskCache::Drop(const ChunkKey& chunk) { state_->Drop(chunk); }
+
+void DiskCache::DropIf(const std::function<bool(const ChunkKey&)>& unwanted) {
+  std::vector<ChunkKey> chunks;
+  for (const auto& [chunk, entry] : state_->entries) {
+    if (unwanted(chunk)) chunks.push_back(chunk);
+  }
+  for (const ChunkKey& chunk : chunks) state_->Drop(chunk);
+}
+
+std::vector<ChunkKey> DiskCache::KeysAfter(const ChunkKey& after, std::size_t limit) const {
+  std::vector<ChunkKey> chunks;
+  for (auto it = state_->entries.upper_bound(after);
+       it != state_->entries.end() && chunks.size() < limit; ++it) {
+    chunks.push_back(it->first);
+  }
+  return chunks;
+}
+
+Task<> DiskCache::SetCapacity(std::int64_t capacity_bytes) {
+  co_await state_->RunToEnd(state_->Resize(capacity_bytes));
+}
+
+std::int64_t DiskCache::used_bytes() const { return state_->files.used_bytes(); }
+
+}  // namespace upwell

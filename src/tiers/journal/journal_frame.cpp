@@ -1,0 +1,188 @@
+#include "tiers/journal/journal_frame.h"
+
+#include <optional>
+
+#include "base/limits.h"
+#include "base/scope.h"
+#include "tiers/common/compute.h"
+#include "tiers/common/direct_io.h"
+#include "tiers/common/stored.h"
+
+namespace upwell {
+namespace {
+
+struct Header {
+  std::uint64_t checksum = 0;  // Of the header and the entries.
+  std::uint64_t mark = 0;      // Lets a scan reject a sector at a glance.
+  std::uint32_t piece_count = 0;
+  std::uint32_t synced_bytes = 0;
+};
+
+struct Entry {
+  WriteId write;
+  ChunkKey chunk;
+  Version staged_at{};
+  std::uint64_t checksum = 0;
+  std::uint32_t part = 0;
+  std::uint32_t size_bytes = 0;
+};
+
+constexpr std::int64_t kSearchBytes = kMiB;
+constexpr std::size_t kChecksInFlight = 16;
+
+// What a scan skips is lost for good, so it tries hard, and tells bad sectors from a bad disk.
+constexpr int kReadAttempts = 4;
+constexpr std::int64_t kMaxUnreadable = 16;
+
+template <typename Read>
+Task<Result<Bytes>> Insist(Read read, std::int64_t& unreadable) {
+  for (int attempt = 1;; ++attempt) {
+    Result<Bytes> bytes = co_await read();
+    if (bytes.code() != Code::kIoError) co_return bytes;
+    if (attempt == kReadAttempts) {
+      ++unreadable;
+      co_return bytes;
+    }
+  }
+}
+
+std::uint64_t MarkOf(FramePlace place) { return Checksum(BytesOf(place)); }
+
+// The size of the head that seems to start here.
+std::optional<std::int64_t> PeekHeadBytes(FramePlace place, std::span<const std::byte> start) {
+  if (start.size() < sizeof(Header)) return std::nullopt;
+  const auto header = RecordAt<Header>(start);
+  if (header.mark != MarkOf(place) || header.piece_count > kMaxPiecesPerFrame) return std::nullopt;
+  return FrameHeadBytes(header.piece_count);
+}
+
+// The next sector that seems to start a frame, or else the file's end.
+Task<std::int64_t> SearchForFrame(File& file, FramePlace from, std::int64_t file_bytes) {
+  for (std::int64_t start = from.offset; start < file_bytes; start += kSearchBytes) {
+    const Result<Bytes> window = co_await file.Read(start, kSearchBytes);
+    // The caller then tries sector after sector, and so gets past the unreadable ones.
+    if (!window.ok()) co_return start;
+    for (std::int64_t at = 0; at < SizeOf(*window); at += kSectorBytes) {
+      if (PeekHeadBytes({from.salt, start + at}, window->span().subspan(at))) co_return start + at;
+    }
+  }
+  co_return file_bytes;
+}
+
+// Empty if there seems to be none.
+Task<Bytes> ReadHead(std::shared_ptr<File> file, FramePlace place, std::int64_t& unreadable) {
+  Result<Bytes> head =
+      co_await Insist([&] { return file->Read(place.offset, kSectorBytes); }, unreadable);
+  const auto size = head.ok() ? PeekHeadBytes(place, head->span()) : std::nullopt;
+  if (!size) co_return Bytes();
+  if (*size > SizeOf(*head)) {
+    head = co_await Insist([&] { return ReadExactly(file, place.offset, *size); }, unreadable);
+  }
+  co_return head.ok() ? *head : Bytes();
+}
+
+std::int64_t EndOf(const JournalSlot& slot) { return std::int64_t{slot.offset} + slot.size_bytes; }
+
+}  // namespace
+
+std::int64_t FrameHeadBytes(std::size_t piece_count) {
+  return static_cast<std::int64_t>(sizeof(Header) + (piece_count * sizeof(Entry)));
+}
+
+std::uint64_t PieceChecksum(const PieceKey& key, const Bytes& cells) {
+  return Checksum(cells.span(),
+                  Checksum(BytesOf(key.chunk), Checksum(BytesOf(key.write), key.part)));
+}
+
+Bytes EncodeFrameHead(FramePlace place, std::int64_t synced_bytes, std::span<const Piece> pieces) {
+  const Header header{.mark = MarkOf(place),
+                      .piece_count = static_cast<std::uint32_t>(pieces.size()),
+                      .synced_bytes = static_cast<std::uint32_t>(synced_bytes)};
+  Bytes head = Bytes::Allocate(FrameHeadBytes(pieces.size()));
+  std::byte* next = std::ranges::copy(BytesOf(header), head.mutable_data()).out;
+  for (const Piece& piece : pieces) {
+    const Entry entry{.write = piece.key.write,
+                      .chunk = piece.key.chunk,
+                      .staged_at = piece.staged_at,
+                      .checksum = PieceChecksum(piece.key, piece.cells),
+                      .part = piece.key.part,
+                      .size_bytes = static_cast<std::uint32_t>(piece.cells.size())};
+    next = std::ranges::copy(BytesOf(entry), next).out;
+  }
+  Seal(Writable(head), place.salt);
+  return head;
+}
+
+std::vector<Journal::Found> DecodeFrameHead(FramePlace place, std::span<const std::byte> head) {
+  const std::optional<std::int64_t> size = PeekHeadBytes(place, head);
+  if (!size || *size > std::ssize(head) || !IsSealed(head.first(*size), place.salt)) return {};
+  std::vector<Journal::Found> pieces;
+  std::int64_t offset = place.offset + *size;
+  for (const Entry& entry : RecordsIn<Entry>(head.first(*size).subspan(sizeof(Header)))) {
+    if (entry.size_bytes > kMaxChunkBytes || offset > UINT32_MAX) return {};
+    pieces.push_back({.key = {entry.write, entry.part, entry.chunk},
+                      .staged_at = entry.staged_at,
+                      .slot = {.offset = static_cast<std::uint32_t>(offset),
+                               .size_bytes = entry.size_bytes,
+                               .checksum = entry.checksum}});
+    offset += entry.size_bytes;
+  }
+  return pieces;
+}
+
+Task<Result<Bytes>> ReadPiece(Runtime& runtime, std::shared_ptr<File> file, PieceKey key,
+                              JournalSlot slot) {
+  const Result<Bytes> read = co_await ReadExactly(std::move(file), slot.offset, slot.size_bytes);
+  UPWELL_CO_TRY(read);
+  auto check = [key, slot, cells = *read]() -> Result<Bytes> {
+    if (PieceChecksum(key, cells) != slot.checksum) {
+      return Error(Code::kDataLoss, "a piece of chunk {} in the journal fails its checksum",
+                   ToString(key.chunk));
+    }
+    // The piece may be kept as an image. With its sectors, it would take the allocator's next size.
+    return Bytes::Copy(cells.span());
+  };
+  co_return co_await Compute(runtime, slot.size_bytes, std::move(check));
+}
+
+Task<Result<std::vector<Journal::Found>>> ScanSegment(Runtime& runtime, std::shared_ptr<File> file,
+                                                      std::uint64_t salt, std::int64_t file_bytes) {
+  const std::int64_t most_unreadable = std::min(kMaxUnreadable, file_bytes / kSectorBytes / 4);
+  std::int64_t unreadable = 0;
+  std::vector<Journal::Found> listed;
+  std::int64_t synced_bytes = 0;
+  for (std::int64_t offset = 0; offset < file_bytes && unreadable <= most_unreadable;) {
+    const Bytes head = co_await ReadHead(file, {salt, offset}, unreadable);
+    const std::vector<Journal::Found> pieces = DecodeFrameHead({salt, offset}, head.span());
+    if (pieces.empty()) {
+      offset = co_await SearchForFrame(*file, {salt, offset + kSectorBytes}, file_bytes);
+      continue;
+    }
+    synced_bytes = std::max<std::int64_t>(synced_bytes, RecordAt<Header>(head.span()).synced_bytes);
+    listed.insert(listed.end(), pieces.begin(), pieces.end());
+    offset = CeilToSector(EndOf(pieces.back().slot));
+  }
+
+  // A head may have reached the disk without its cells. Taken for a copy, such a piece would leave
+  // its write with one copy too few.
+  std::vector<bool> torn(listed.size());
+  auto check = [&](std::size_t i) -> Task<Status> {
+    if (EndOf(listed[i].slot) > std::min(synced_bytes, file_bytes)) {
+      auto read = [&] { return ReadPiece(runtime, file, listed[i].key, listed[i].slot); };
+      torn[i] = !(co_await Insist(read, unreadable)).ok();
+    }
+    co_return Status();
+  };
+  std::ignore = co_await ForEach(listed.size(), kChecksInFlight, check);
+  if (unreadable > most_unreadable) {
+    co_return Error(Code::kIoError,
+                    "the journal cannot be read; mend the disk, or start on an empty directory");
+  }
+  std::vector<Journal::Found> found;
+  for (std::size_t i = 0; i < listed.size(); ++i) {
+    if (!torn[i]) found.push_back(listed[i]);
+  }
+  co_return found;
+}
+
+}  // namespace upwell

@@ -1,0 +1,134 @@
+#include "tiers/memory/memory_cache.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace upwell {
+namespace {
+
+// An entry here and in the policy. It matters when chunks are tiny.
+constexpr std::int64_t kEntryBytes = 320;
+constexpr Duration kWatchInterval = 50ms;
+
+std::int64_t CostOf(const Image& image) { return std::ssize(image.cells) + kEntryBytes; }
+
+}  // namespace
+
+MemoryCache::MemoryCache(std::int64_t cap_bytes, ProcessMemory process, Policy& policy,
+                         Counters& counters)
+    : footprint_(cap_bytes, std::move(process), [this] { Trim(); }),
+      policy_(policy),
+      shares_{Semaphore(cap_bytes / 8),  Semaphore(cap_bytes / 8), Semaphore(cap_bytes / 8),
+              Semaphore(cap_bytes / 8),  Semaphore(cap_bytes / 8), Semaphore(cap_bytes / 8),
+              Semaphore(cap_bytes / 16), Semaphore(cap_bytes / 16)},
+      image_bytes_(counters["memory_image_bytes_now"] = 0),
+      prefetch_unused_bytes_(counters["prefetch_unused_bytes"]) {}
+
+Task<> MemoryCache::WatchProcess() {
+  for (;; co_await Sleep(kWatchInterval)) footprint_.Check(used_bytes());
+}
+
+Task<Semaphore::Permit> MemoryCache::Reserve(MemoryUse use, std::int64_t bytes) {
+  Semaphore::Permit permit = co_await shares_[Raw(use)].Acquire(bytes);
+  MakeRoomFor(bytes);
+  co_return permit;
+}
+
+std::optional<Semaphore::Permit> MemoryCache::TryReserve(MemoryUse use, std::int64_t bytes) {
+  auto permit = shares_[Raw(use)].TryAcquire(bytes);
+  if (permit) MakeRoomFor(bytes);
+  return permit;
+}
+
+std::int64_t MemoryCache::used_bytes() const {
+  std::int64_t bytes = image_bytes_ + bookkeeping_bytes_;
+  for (const Semaphore& share : shares_) bytes += share.held();
+  return bytes;
+}
+
+void MemoryCache::SetBookkeeping(std::int64_t bytes) {
+  bookkeeping_bytes_ = bytes;
+  Trim();
+}
+
+const Image* MemoryCache::Find(const ChunkKey& chunk) const {
+  const auto entry = entries_.find(chunk);
+  return entry == entries_.end() ? nullptr : &entry->second.image;
+}
+
+void MemoryCache::Keep(const ChunkKey& chunk, Image image, bool prefetched) {
+  if (const auto entry = entries_.find(chunk); entry != entries_.end()) {
+    Image& old = entry->second.image;
+    if (old.version >= image.version) return;
+    image_bytes_ += CostOf(image) - CostOf(old);
+    old = std::move(image);
+    policy_.OnStored(chunk, Tier::kMemory, Now());
+    Trim();
+    return;
+  }
+  const std::int64_t cost = CostOf(image);
+  Trim(cost);
+  image_bytes_ += cost;
+  entries_[chunk] = {.image = std::move(image), .prefetched = prefetched};
+  policy_.OnStored(chunk, Tier::kMemory, Now());
+}
+
+void MemoryCache::NoteRead(const ChunkKey& chunk) {
+  if (const auto entry = entries_.find(chunk); entry != entries_.end()) {
+    entry->second.last_read = ++read_clock_;
+  }
+}
+
+void MemoryCache::Drop(const ChunkKey& chunk) {
+  const auto dropped = entries_.extract(chunk);
+  if (dropped.empty()) return;
+  const Entry& entry = dropped.mapped();
+  image_bytes_ -= CostOf(entry.image);
+  if (entry.prefetched && entry.last_read == 0) {
+    prefetch_unused_bytes_ += std::ssize(entry.image.cells);
+  }
+  policy_.OnDropped(chunk, Tier::kMemory);
+}
+
+void MemoryCache::ForEachKey(const std::function<void(const ChunkKey&)>& visit) const {
+  for (const auto& [chunk, entry] : entries_) visit(chunk);
+}
+
+void MemoryCache::DropIf(const std::function<bool(const ChunkKey&)>& unwanted) {
+  std::vector<ChunkKey> chunks;
+  for (const auto& [chunk, entry] : entries_) {
+    if (unwanted(chunk)) chunks.push_back(chunk);
+  }
+  std::ranges::sort(chunks);
+  for (const ChunkKey& chunk : chunks) Drop(chunk);
+}
+
+std::vector<ChunkKey> MemoryCache::Hottest(
+    const std::function<bool(const ChunkKey&)>& wanted) const {
+  std::vector<std::pair<std::uint64_t, ChunkKey>> read;
+  for (const auto& [chunk, entry] : entries_) {
+    if (entry.last_read != 0 && wanted(chunk)) read.emplace_back(entry.last_read, chunk);
+  }
+  std::ranges::sort(read, std::greater());
+  std::vector<ChunkKey> chunks;
+  chunks.reserve(read.size());
+  for (const auto& [when, chunk] : read) chunks.push_back(chunk);
+  return chunks;
+}
+
+void MemoryCache::MakeRoomFor(std::int64_t reserved_bytes) {
+  Trim();
+  footprint_.NoteGrowth(used_bytes(), reserved_bytes);
+}
+
+void MemoryCache::Trim(std::int64_t incoming_bytes) {
+  while (used_bytes() + incoming_bytes > footprint_.limit_bytes() && !entries_.empty()) {
+    const std::optional<ChunkKey> victim = policy_.Victim(Tier::kMemory, Now());
+    UPWELL_CHECK(victim && entries_.contains(*victim), "the policy lost track of {} images",
+                 entries_.size());
+    Drop(*victim);
+  }
+}
+
+}  // namespace upwell

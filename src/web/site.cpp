@@ -1,0 +1,184 @@
+// What a node serves over HTTP: its health, its metrics and the status page.
+#include "web/site.h"
+
+#include <absl/strings/numbers.h>
+
+#include "client/admin.h"
+#include "client/metadata.h"
+#include "os/http_server.h"
+#include "report/dashboard.h"
+#include "report/json.h"
+#include "report/tier_map.h"
+#include "rpc/tokens.h"
+#include "web/assets.h"
+#include "web/metrics.h"
+#include "wire/methods.h"
+
+namespace upwell {
+namespace {
+
+constexpr Duration kOwnStatusTimeout = 2s;
+constexpr Duration kClusterTimeout = 5s;
+// However many are watching, the cluster is asked no more often.
+constexpr Duration kDashboardLifetime = 1s;
+constexpr int kMapBins = 256;
+constexpr std::string_view kUseHttps =
+    "HTTP/1.1 400 Bad Request\r\nConnection: close\r\n\r\nThis cluster uses TLS: ask for "
+    "https://\n";
+
+HttpResponse Unavailable(const Status& failure) { return {503, failure.message() + "\n"}; }
+HttpResponse AsJson(const Json& json) { return {200, Dump(json), "application/json"}; }
+
+class Routes {
+ public:
+  Routes(Runtime& runtime, const NodeOptions& node)
+      : node_(node),
+        client_(runtime, std::make_shared<ClusterView>(std::vector{node.address}),
+                {.timeout = kClusterTimeout, .token = node.peer_token}) {}
+
+  Task<HttpResponse> Answer(HttpRequest request) {
+    const std::string& path = request.path;
+    if (path == "/") co_return HttpResponse{200, kPageHtml, "text/html; charset=utf-8"};
+    if (path == "/page.js") co_return HttpResponse{200, kPageJs, "text/javascript"};
+    if (path == "/page.css") co_return HttpResponse{200, kPageCss, "text/css"};
+    if (path == "/health") co_return co_await ShowHealth();
+    if (!AccessOf(request.token, node_.tokens)) {
+      co_return HttpResponse{401, "send one of this cluster's tokens as a bearer token\n"};
+    }
+    if (path == "/metrics") co_return co_await ShowMetrics();
+    if (path == "/api/dashboard") co_return co_await ShowDashboard();
+    if (path == "/api/arrays") co_return co_await ShowArrays();
+    constexpr std::string_view kTiers = "/api/tiers/";
+    if (std::uint64_t id = 0;
+        path.starts_with(kTiers) && absl::SimpleAtoi(path.substr(kTiers.size()), &id)) {
+      co_return co_await ShowTiers(ArrayId{id});
+    }
+    co_return HttpResponse{404, "no such page\n"};
+  }
+
+ private:
+  Task<Result<Reply<pb::StatusResponse>>> OwnStatus() {
+    co_return co_await client_.caller().Call<StatusMethod>(node_.address, {},
+                                                           Now() + kOwnStatusTimeout);
+  }
+
+  // Needs no token, so it gives no detail.
+  Task<HttpResponse> ShowHealth() {
+    const auto status = co_await OwnStatus();
+    if (status.ok() && status->message.problems().empty()) co_return HttpResponse{200, "ok\n"};
+    co_return HttpResponse{503, "unwell; `upwell status` says why\n"};
+  }
+
+  Task<HttpResponse> ShowMetrics() {
+    const auto own = co_await OwnStatus();
+    if (!own.ok()) co_return Unavailable(own.status());
+    Counters counters(own->message.counters().begin(), own->message.counters().end());
+    counters["problems_now"] = own->message.problems_size();
+    // The committer alone speaks for the cluster, or each scrape would cost every node a call.
+    const Status reached = co_await client_.RefreshMap();
+    const auto map = client_.view().map();
+    if (reached.ok() && map->committer() && map->committer()->address() == node_.address) {
+      if (const auto cluster = co_await GetStatus(client_); cluster.ok()) {
+        counters["cluster_shards_now"] = cluster->shards;
+        counters["cluster_shards_with_one_copy_now"] = cluster->shards_with_one_copy;
+        counters["cluster_shards_with_no_copy_now"] = cluster->shards_with_no_copy;
+        counters["cluster_shards_moving_now"] = cluster->shards_moving;
+      }
+    }
+    co_return HttpResponse{200, FormatMetrics(counters), "text/plain; version=0.0.4"};
+  }
+
+  Task<HttpResponse> ShowDashboard() {
+    const auto turn = co_await dashboard_turn_.Acquire(1);
+    if (Now() < dashboard_stale_at_) co_return dashboard_;
+    const auto status = co_await GetStatus(client_);
+    if (!status.ok()) co_return Unavailable(status.status());
+    const Dashboard made = maker_.Next(*status, std::chrono::steady_clock::now());
+    dashboard_ = AsJson({{"safe", made.health.safe},
+                         {"healthy", made.health.healthy},
+                         {"summary", made.health.sentences},
+                         {"period", made.period},
+                         {"figures", made.figures},
+                         {"nodes", made.nodes},
+                         {"sweeps", made.sweeps}});
+    dashboard_stale_at_ = Now() + kDashboardLifetime;
+    co_return dashboard_;
+  }
+
+  Task<HttpResponse> ShowArrays() {
+    const auto listing = co_await List(client_, "");
+    if (!listing.ok()) co_return Unavailable(listing.status());
+    Json arrays = Json::array();
+    for (const ArrayInfo& array : listing->arrays) {
+      arrays.push_back({{"id", std::to_string(array.id)}, {"name", array.spec.name}});
+    }
+    co_return AsJson(arrays);
+  }
+
+  Task<HttpResponse> ShowTiers(ArrayId id) {
+    const auto turn = co_await survey_turn_.Acquire(1);
+    const auto array = co_await RefreshArray(client_, id);
+    if (!array.ok()) {
+      co_return HttpResponse{array.code() == Code::kNotFound ? 404 : 503, array.status().message()};
+    }
+    const auto facts = (*array)->facts();
+    const auto map = co_await MapTiers(client_, facts->info, kMapBins);
+    if (!map.ok()) co_return Unavailable(map.status());
+    Json bins = Json::array();
+    for (const TierMap::Bin& bin : map->bins) {
+      bins.push_back({{"start", bin.start},
+                      {"stop", bin.stop},
+                      {"chunks", bin.chunks},
+                      {"memory", bin.in_memory},
+                      {"disk", bin.on_disk},
+                      {"dropped", bin.dropped}});
+    }
+    co_return AsJson({{"order", facts->info.spec.order},
+                      {"latest", facts->info.latest ? Json(*facts->info.latest) : Json()},
+                      {"silent_nodes", map->silent_nodes},
+                      {"bins", bins}});
+  }
+
+  const NodeOptions& node_;
+  Client client_;
+  Semaphore dashboard_turn_{1};
+  Semaphore survey_turn_{1};
+  DashboardMaker maker_;
+  HttpResponse dashboard_;
+  MonotonicTime dashboard_stale_at_ = MonotonicTime::min();
+};
+
+Task<> Serve(Runtime& runtime, NodeOptions node, std::unique_ptr<StreamListener> listener,
+             Future<bool> stop) {
+  Routes routes(runtime, node);
+  Scope scope;
+  scope.Spawn(
+      ServeHttp(*listener, [&](HttpRequest request) { return routes.Answer(std::move(request)); }));
+  co_await stop.Wait();
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Site>> Site::Start(const NodeSetup& setup) {
+  auto runtime =
+      HostRuntime::Create({.tls = setup.credentials.tls, .same_user = setup.credentials.same_user});
+  UPWELL_TRY(runtime);
+  auto listener = StreamListener::Open((*runtime)->poller(), setup.settings.http,
+                                       setup.credentials.tls, kUseHttps);
+  UPWELL_TRY(listener);
+  return std::make_unique<Site>(*std::move(runtime), *std::move(listener), setup.settings.node);
+}
+
+Site::Site(std::unique_ptr<HostRuntime> runtime, std::unique_ptr<StreamListener> listener,
+           const NodeOptions& node)
+    : runtime_(std::move(runtime)),
+      thread_([this, task = Serve(*runtime_, node, std::move(listener), stop_)]() mutable {
+        runtime_->Run(std::move(task));
+      }) {}
+
+Site::~Site() {
+  runtime_->Post([this] { stop_.Set(true); });
+  thread_.join();
+}
+
+}  // namespace upwell
