@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "log/catalog.h"
+#include "log/level.h"
 #include "log/records.pb.h"
 
 namespace upwell {
@@ -55,6 +56,7 @@ struct ShardEntry {
 // Plain data, cheap to copy.
 struct LogState {
   pb::Found found;
+  Level level = kNewestLevel;  // Of the last batch. Never decreases.
   Version version{};
   std::uint64_t last_batch = 0;
   std::uint64_t last_checksum = 0;
