@@ -27,7 +27,13 @@ enum class Code : std::uint8_t {
   kCancelled = 13,         // The caller gave up.
   kIoError = 14,           // A disk or the archive failed.
   kNoSpace = 15,           // A disk or the archive is full.
-  kStale = 16,             // Internal: the caller's map or version is out of date.
+
+  // The rest stay inside Upwell. No public call returns them.
+  kWrongNode = 16,     // Refresh the map, and ask another node.
+  kVersionGone = 17,   // That state of the chunk cannot be had here. Start again from the newest.
+  kOutdated = 18,      // The record had no effect. Build it again from the log's present state.
+  kTrimmed = 19,       // Those batches are gone. Read the log again from its snapshot.
+  kOtherCluster = 20,  // Another cluster answers at that address. Connect afresh.
 };
 
 std::string_view CodeName(Code code);

@@ -60,7 +60,7 @@ Result<Cluster> Cluster::Connect(const std::string& addresses, ConnectOptions op
     state->pool = *std::move(pool);
     reached = state->Run([](Client& client) { return client.Connect(); });
     if (reached.ok()) return Cluster(state);
-    if (reached.code() != Code::kStale) return reached;
+    if (reached.code() != Code::kOtherCluster) return reached;
   }
   return Status(Code::kUnavailable, reached.message());
 }

@@ -1,7 +1,6 @@
 // Parses the command line. CLI11 is slow to compile, so only this file includes it.
 #include "cli/command.h"
 
-
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <filesystem>

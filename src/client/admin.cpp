@@ -14,7 +14,8 @@ constexpr Duration kStatusLimit = 2s;
 // One round may reach only a node that is behind, so the committer is asked as well.
 Task<Result<std::shared_ptr<const ClusterMap>>> PresentMap(Client& client) {
   const Status reached = co_await client.Connect();
-  if (reached.code() == Code::kStale) co_return Status(Code::kUnavailable, reached.message());
+  if (reached.code() == Code::kOtherCluster)
+    co_return Status(Code::kUnavailable, reached.message());
   UPWELL_CO_TRY(reached);
   const auto map = client.view().map();
   if (map->committer() != nullptr) co_await client.Probe(NodeId{map->committer()->id()}, kSilence);

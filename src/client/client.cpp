@@ -10,7 +10,7 @@
 namespace upwell {
 namespace {
 
-constexpr std::int64_t kStagingWindowMessages = 64;
+constexpr std::int64_t kStagingMessages = 64;
 
 constexpr Duration kConnectLimit = 4s;
 // Nodes that refuse outright may be restarting, but more likely the address is wrong.
@@ -35,7 +35,7 @@ Client::Client(Runtime& runtime, std::shared_ptr<ClusterView> view, ClientOption
       options_(std::move(options)),
       order_seed_(runtime.Random()),
       caller_(runtime, options_.token),
-      staging_window_(kStagingWindowMessages * options_.message_bytes) {}
+      staging_room_(kStagingMessages * options_.message_bytes) {}
 
 Task<Status> Client::Connect() {
   const MonotonicTime deadline = Now() + std::min(options_.timeout, kConnectLimit);

@@ -32,8 +32,9 @@ class Client {
  public:
   Client(Runtime& runtime, std::shared_ptr<ClusterView> view, ClientOptions options = {});
 
-  // Fetches a whole map from a seed. Fails within a few seconds if none answers, and with kStale
-  // if the view is another cluster's. Operations work without it, but take `timeout` to fail.
+  // Fetches a whole map from a seed. Fails within a few seconds if none answers, and with
+  // kOtherCluster if the view is another cluster's. Operations work without it, but take `timeout`
+  // to fail.
   Task<Status> Connect();
 
   Runtime& runtime() { return runtime_; }
@@ -41,7 +42,7 @@ class Client {
   ClusterView& view() { return *view_; }
   const ClientOptions& options() const { return options_; }
   // Bounds the cells that all of this client's writes have copied out for sending.
-  Semaphore& staging_window() { return staging_window_; }
+  Semaphore& staging_room() { return staging_room_; }
 
   // Runs `task` until it ends, or this client does.
   void Spawn(Task<> task) { background_.Spawn(std::move(task)); }
@@ -83,7 +84,7 @@ class Client {
   const ClientOptions options_;
   const std::uint64_t order_seed_;
   Caller caller_;
-  Semaphore staging_window_;
+  Semaphore staging_room_;
   std::optional<Future<Status>> refresh_;  // The round that is under way.
   std::uint64_t rounds_ = 0;
   MonotonicTime next_refresh_ = MonotonicTime::min();

@@ -16,7 +16,7 @@ Status ClusterView::Offer(ClusterMap map) {
   return state_.With([&](State& state) -> Status {
     const ClusterMap& known = *state.routes->map;
     if (known.cluster_id() != 0 && offered->cluster_id() != known.cluster_id()) {
-      return {Code::kStale, "another cluster now answers at this address; connect again"};
+      return {Code::kOtherCluster, "another cluster now answers at this address; connect again"};
     }
     if (offered->version() > known.version()) {
       state.routes = std::make_shared<Routes>(Routes{offered, state.routes->suspects});

@@ -18,38 +18,38 @@ namespace {
 
 // One read's requests that are under way, and their cells in whole messages.
 constexpr std::size_t kMaxRequests = 128;
-constexpr std::int64_t kWindowMessages = 32;
+constexpr std::int64_t kMessagesInFlight = 32;
 // A node may have to load a whole chunk for each cell. So that answers keep coming even then, a
 // request also counts as this fraction of the chunks that it touches.
 constexpr std::int64_t kChunkDiscount = 16;
 constexpr std::int64_t kLargeReadMessages = 8;
 
-bool IsLarge(const Client& client, const Holding& holding) {
-  return holding.bytes >= kLargeReadMessages * client.options().message_bytes;
+bool IsLarge(const Client& client, const ReadBuffer& buffer) {
+  return buffer.bytes >= kLargeReadMessages * client.options().message_bytes;
 }
 
 // Asks for some shares until each has an answer: a fresh one, or one at a given version.
 class Round {
  public:
-  Round(Client& client, const Reader& reader, Holding& holding, Retry& retry)
+  Round(Client& client, const Reader& reader, ReadBuffer& buffer, Retry& retry)
       : client_(client),
         reader_(reader),
-        holding_(holding),
+        buffer_(buffer),
         retry_(retry),
-        window_(kWindowMessages * client.options().message_bytes) {}
+        in_flight_(kMessagesInFlight * client.options().message_bytes) {}
 
   Task<Status> AskFresh(const Hint& hint, Version shape_version) {
     hint_ = &hint;
     shape_version_ = shape_version;
-    return Run(std::exchange(holding_.shares, {}));
+    return Run(std::exchange(buffer_.shares, {}));
   }
 
-  // Fails with kStale if a node cannot answer at that version.
+  // Fails with kVersionGone if a node cannot answer at that version.
   Task<Status> AskAt(Version at) {
     at_ = at;
     std::vector<Share> behind;
-    for (Share& share : std::exchange(holding_.shares, {})) {
-      (share.history.hi < at ? behind : holding_.shares).push_back(std::move(share));
+    for (Share& share : std::exchange(buffer_.shares, {})) {
+      (share.history.hi < at ? behind : buffer_.shares).push_back(std::move(share));
     }
     return Run(std::move(behind));
   }
@@ -65,12 +65,12 @@ class Round {
 
   Client& client_;
   const Reader& reader_;
-  Holding& holding_;
+  ReadBuffer& buffer_;
   Retry& retry_;
   const Hint* hint_ = nullptr;
   Version shape_version_{};
   Version at_{};
-  Semaphore window_;
+  Semaphore in_flight_;
   std::shared_ptr<const ClusterView::Routes> routes_;
   std::vector<Share> deferred_;
   bool troubled_ = false;  // Some of those need time to pass, or a newer map.
@@ -104,7 +104,7 @@ Task<Status> Round::Run(std::vector<Share> shares) {
 
 std::optional<NodeId> Round::HelperFor(const PieceRef& piece, std::uint32_t spread) const {
   if (spread == 0) return std::nullopt;
-  const ChunkKey chunk = Cuts(holding_.layout, holding_.boxes[piece.box]).ChunkAt(piece.ordinal);
+  const ChunkKey chunk = Cuts(buffer_.layout, buffer_.boxes[piece.box]).ChunkAt(piece.ordinal);
   return ChooseHelper(*routes_, chunk, reader_.id(client_), spread);
 }
 
@@ -145,7 +145,7 @@ Status Round::Route(const Share& share, std::vector<Share>& routed) {
 Task<Status> Round::Ask(Share& share) {
   const std::int64_t touched = std::ssize(share.parcel.pieces) * reader_.layout().chunk_bytes();
   const Semaphore::Permit room =
-      co_await window_.Acquire(std::max(share.parcel.bytes, touched / kChunkDiscount));
+      co_await in_flight_.Acquire(std::max(share.parcel.bytes, touched / kChunkDiscount));
   // While it waited for its turn, its node may have turned out to be dead.
   if (client_.view().routes() != routes_ || retry_.expired()) {
     deferred_.push_back(std::move(share));
@@ -160,7 +160,7 @@ Task<Status> Round::Ask(Share& share) {
   if (!reply) co_return co_await Defer(share, Silence(node));
   if (!reply->ok()) co_return co_await Defer(share, reply->status());
   const pb::ReadResponse& response = (*reply)->message;
-  holding_.advised_spread = std::max(holding_.advised_spread, response.spread());
+  buffer_.advised_spread = std::max(buffer_.advised_spread, response.spread());
   if (response.redirect()) {
     share.history.spread = response.spread();
     deferred_.push_back(std::move(share));
@@ -173,7 +173,7 @@ pb::ReadRequest Round::RequestFor(const Share& share) const {
   pb::ReadRequest request;
   request.set_array(Raw(reader_.array_id()));
   share.parcel.ForEachBox([&](std::uint32_t box, std::span<const PieceRef> pieces) {
-    Encode(holding_.boxes[box], pieces, request.add_selections());
+    Encode(buffer_.boxes[box], pieces, request.add_selections());
   });
   if (reader_.snapshot()) request.set_snapshot(reader_.snapshot()->name);
   request.set_at(reader_.snapshot() ? reader_.snapshot()->version : Raw(at_));
@@ -195,10 +195,10 @@ Task<Status> Round::Accept(Share& share, const Reply<pb::ReadResponse>& reply) {
                     Raw(share.node), reply.cells.size(), share.parcel.bytes);
   }
   if (!response.unchanged()) {
-    const auto place = [&] { holding_.Place(share.parcel, reply.cells); };
+    const auto place = [&] { buffer_.Place(share.parcel, reply.cells); };
     // A lone large read is bound by this thread, so others put its cells in place. Several at once
     // use several cores already, and would only pay for the hand-offs.
-    if (IsLarge(client_, holding_) && client_.view().large_reads() == 1) {
+    if (IsLarge(client_, buffer_) && client_.view().large_reads() == 1) {
       co_await OffloadBorrowing(client_.runtime(), place);
     } else {
       place();
@@ -206,11 +206,11 @@ Task<Status> Round::Accept(Share& share, const Reply<pb::ReadResponse>& reply) {
   }
   const auto tier =
       static_cast<Tier>(std::min<std::uint32_t>(response.tier(), Raw(Tier::kArchive)));
-  holding_.slowest = std::max(holding_.slowest, tier);
+  buffer_.slowest = std::max(buffer_.slowest, tier);
   share.history.held = true;
   share.history.lo = Version{response.lo()};
   share.history.hi = Version{response.hi()};
-  holding_.shares.push_back(std::move(share));
+  buffer_.shares.push_back(std::move(share));
   client_.NoteMapVersion(response.map_version());
   retry_.NoteProgress();
   co_return Status();
@@ -234,9 +234,9 @@ Task<Status> Round::Defer(Share& share, Status failure) {
   if (code == Code::kDataLoss) {
     share.history.damaged.push_back(share.node);
     damage_ = failure;
-  } else if (code == Code::kStale && at_ != Version{}) {
-    version_gone_ = std::move(failure);
-    holding_.shares.push_back(std::move(share));
+  } else if ((code == Code::kVersionGone || code == Code::kWrongNode) && at_ != Version{}) {
+    version_gone_ = {Code::kVersionGone, failure.message()};
+    buffer_.shares.push_back(std::move(share));
     co_return Status();
   } else if (!MayPass(code)) {
     if (code == Code::kDropped || code == Code::kNotFound) reader_.array()->Doubt();
@@ -254,7 +254,7 @@ Task<Status> Round::Defer(Share& share, Status failure) {
     share.history.shunned.push_back(share.node);
   }
   ++share.history.failures;
-  ++holding_.retries;
+  ++buffer_.retries;
   retry_.NoteObstacle(failure);
   troubled_ = true;
   deferred_.push_back(std::move(share));
@@ -263,33 +263,33 @@ Task<Status> Round::Defer(Share& share, Status failure) {
 
 }  // namespace
 
-Task<Status> Fetch(Client& client, const Reader& reader, Holding& holding, const Hint& hint,
+Task<Status> Fetch(Client& client, const Reader& reader, ReadBuffer& buffer, const Hint& hint,
                    Version shape_version) {
-  const bool large = IsLarge(client, holding);
+  const bool large = IsLarge(client, buffer);
   if (large) ++client.view().large_reads();
   const absl::Cleanup ended = [&] {
     if (large) --client.view().large_reads();
   };
   Retry retry(client);
-  UPWELL_CO_TRY(co_await Round(client, reader, holding, retry).AskFresh(hint, shape_version));
-  if (reader.snapshot() || holding.shares.size() < 2 || Sabotaged("skip-second-round")) {
+  UPWELL_CO_TRY(co_await Round(client, reader, buffer, retry).AskFresh(hint, shape_version));
+  if (reader.snapshot() || buffer.shares.size() < 2 || Sabotaged("skip-second-round")) {
     co_return Status();
   }
   // Starting again is no progress, so these tries have a deadline of their own.
   for (Retry restarts(client);; co_await restarts.Pause()) {
     Version newest{};
     Version known_until = kLatest;
-    for (const Share& share : holding.shares) {
+    for (const Share& share : buffer.shares) {
       newest = std::max(newest, share.history.lo);
       known_until = std::min(known_until, share.history.hi);
     }
     if (known_until >= newest) co_return Status();
-    const Status status = co_await Round(client, reader, holding, retry).AskAt(newest);
-    if (status.code() != Code::kStale) co_return status;
+    const Status status = co_await Round(client, reader, buffer, retry).AskAt(newest);
+    if (status.code() != Code::kVersionGone) co_return status;
     restarts.NoteObstacle(status);
     if (restarts.expired()) co_return restarts.GiveUp("read cells that keep changing");
-    ++holding.retries;
-    UPWELL_CO_TRY(co_await Round(client, reader, holding, retry).AskFresh({}, shape_version));
+    ++buffer.retries;
+    UPWELL_CO_TRY(co_await Round(client, reader, buffer, retry).AskFresh({}, shape_version));
   }
 }
 

@@ -2,14 +2,14 @@
 #pragma once
 
 #include "client/client.h"
-#include "client/holding.h"
+#include "client/read_buffer.h"
 #include "client/reader.h"
 
 namespace upwell {
 
 // Makes the buffer as fresh as a read that begins now, or as the reader's snapshot. Cells that it
-// already holds travel only if they have changed. After a failure, the holding is of no use.
-Task<Status> Fetch(Client& client, const Reader& reader, Holding& holding, const Hint& hint,
+// already holds travel only if they have changed. After a failure, the buffer is of no use.
+Task<Status> Fetch(Client& client, const Reader& reader, ReadBuffer& buffer, const Hint& hint,
                    Version shape_version);
 
 }  // namespace upwell

@@ -30,15 +30,15 @@ class KnownArray {
 
   // Call when a node has said that cells which the facts admit are dropped or removed.
   void Doubt() { ++doubts_; }
-  // Zero if there is none. Otherwise pass it to `Settle`, after a refresh that began later.
-  std::uint64_t open_doubt() const { return doubts_ > settled_ ? doubts_.load() : 0; }
-  void Settle(std::uint64_t doubt) { settled_ = doubt; }
+  // Zero if there is none. Otherwise pass it to `ClearDoubt`, after a refresh that began later.
+  std::uint64_t open_doubt() const { return doubts_ > cleared_ ? doubts_.load() : 0; }
+  void ClearDoubt(std::uint64_t doubt) { cleared_ = doubt; }
 
  private:
   const std::shared_ptr<const Layout> layout_;
   Guarded<std::shared_ptr<const Facts>> facts_;
   std::atomic<std::uint64_t> doubts_ = 0;
-  std::atomic<std::uint64_t> settled_ = 0;
+  std::atomic<std::uint64_t> cleared_ = 0;
 };
 
 }  // namespace upwell

@@ -24,7 +24,7 @@ void CutIntoPieces(const Layout& layout, const Box& box, std::uint32_t box_index
                    std::vector<PieceRef>& pieces);
 
 // The pieces of one message, in the order in which their cells travel.
-struct Parcel {
+struct PieceList {
   std::vector<PieceRef> pieces;
   std::int64_t bytes = 0;
 

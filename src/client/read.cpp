@@ -41,7 +41,7 @@ Task<Result<std::shared_ptr<const KnownArray::Facts>>> Admit(Client& client, con
   const std::uint64_t doubt = reader.array()->open_doubt();
   if ((!verdict.ok() || unchecked || doubt != 0) && !reader.snapshot()) {
     UPWELL_CO_TRY(co_await RefreshArray(client, reader.array_id()));
-    if (doubt != 0) reader.array()->Settle(doubt);
+    if (doubt != 0) reader.array()->ClearDoubt(doubt);
     facts = reader.array()->facts();
     verdict = Check(facts->entry, boxes, shape_version);
   }
@@ -62,17 +62,17 @@ Task<Result<ReadInfo>> Read(Client& client, Reader& reader, std::span<const Box>
   const bool modelled = boxes.size() == 1;
   const Hint hint = modelled ? reader.BeforeRead(boxes.front(), entry.spec.shape, began) : Hint{};
   const bool helped = modelled && !reader.snapshot();
-  Holding holding(reader.layout(), boxes, out.data(),
-                  helped ? std::optional(reader.SpreadFor(boxes.front())) : std::nullopt);
+  ReadBuffer buffer(reader.layout(), boxes, out.data(),
+                    helped ? std::optional(reader.SpreadFor(boxes.front())) : std::nullopt);
   UPWELL_CO_TRY(
-      co_await Fetch(client, reader, holding, hint, reader.snapshot() ? Version{} : shape_version));
+      co_await Fetch(client, reader, buffer, hint, reader.snapshot() ? Version{} : shape_version));
   const MonotonicTime ended = Now();
   if (modelled) {
-    reader.AfterRead(holding.slowest, ended - began, ended);
-    reader.NoteAdvice(boxes.front(), holding.advised_spread);
+    reader.AfterRead(buffer.slowest, ended - began, ended);
+    reader.NoteAdvice(boxes.front(), buffer.advised_spread);
   }
-  reader.Count(holding.slowest, ended - began, std::ssize(out), holding.retries);
-  co_return ReadInfo{.tier = Raw(holding.slowest)};
+  reader.Count(buffer.slowest, ended - began, std::ssize(out), buffer.retries);
+  co_return ReadInfo{.tier = Raw(buffer.slowest)};
 }
 
 }  // namespace upwell

@@ -11,7 +11,8 @@ constexpr Duration kLongestPause = 150ms;
 }  // namespace
 
 bool MayPass(Code code) {
-  return code == Code::kUnavailable || code == Code::kStale || code == Code::kIoError ||
+  return code == Code::kUnavailable || code == Code::kWrongNode || code == Code::kVersionGone ||
+         code == Code::kOutdated || code == Code::kOtherCluster || code == Code::kIoError ||
          code == Code::kNoSpace || code == Code::kTimedOut || code == Code::kCancelled;
 }
 

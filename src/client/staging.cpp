@@ -118,7 +118,7 @@ Status Staging::Plan(const ClusterMap& map) {
 }
 
 Task<> Staging::Run(MemberId member, Job& job) {
-  std::vector<Parcel> parcels(1);
+  std::vector<PieceList> parcels(1);
   std::int64_t total_bytes = 0;
   for (const PieceRef& piece : change_.pieces) {
     if (acks_.contains({piece.shard, member})) total_bytes += piece.bytes;
@@ -141,7 +141,7 @@ Task<> Staging::Run(MemberId member, Job& job) {
 }
 
 // Keeps trying until it is cancelled: the member has left, or the write's time is up.
-Task<Status> Staging::Send(MemberId member, const Job& job, const Parcel& parcel,
+Task<Status> Staging::Send(MemberId member, const Job& job, const PieceList& parcel,
                            std::int64_t total_bytes) {
   pb::StageRequest request;
   SetId(id_, &request);
@@ -154,7 +154,7 @@ Task<Status> Staging::Send(MemberId member, const Job& job, const Parcel& parcel
     Encode(change_.parts[index].box, pieces, out.mutable_selection());
   });
   for (Backoff backoff(client_.runtime());; co_await backoff.Pause()) {
-    const Semaphore::Permit room = co_await client_.staging_window().Acquire(parcel.bytes);
+    const Semaphore::Permit room = co_await client_.staging_room().Acquire(parcel.bytes);
     std::vector<Bytes> cells(1, Gather(parcel));
     const auto reply =
         co_await client_.caller().Call<StageMethod>(job.address, request, kNever, std::move(cells));
@@ -172,7 +172,7 @@ Task<Status> Staging::Send(MemberId member, const Job& job, const Parcel& parcel
   }
 }
 
-Bytes Staging::Gather(const Parcel& parcel) const {
+Bytes Staging::Gather(const PieceList& parcel) const {
   const Bytes cells = AllocateMessageBuffer(parcel.bytes);
   std::byte* next = cells.mutable_data();
   parcel.ForEachBox([&](std::uint32_t index, std::span<const PieceRef> pieces) {

@@ -36,9 +36,9 @@ class Staging {
   // Starts and cancels jobs to suit the map. Gives what the commit is waiting for, if anything.
   Status Plan(const ClusterMap& map);
   Task<> Run(MemberId member, Job& job);
-  Task<Status> Send(MemberId member, const Job& job, const Parcel& parcel,
+  Task<Status> Send(MemberId member, const Job& job, const PieceList& parcel,
                     std::int64_t total_bytes);
-  Bytes Gather(const Parcel& parcel) const;
+  Bytes Gather(const PieceList& parcel) const;
   Task<> FollowMap();
 
   Client& client_;

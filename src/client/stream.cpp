@@ -24,7 +24,7 @@ struct BlockStream::Slot {
 
   // The fetcher's until `arrived`, then the taker's.
   std::shared_ptr<std::byte> cells;
-  std::optional<Holding> holding;  // For as long as the cells may need checking.
+  std::optional<ReadBuffer> buffer;  // For as long as the cells may need checking.
   Tier slowest = Tier::kMemory;
   std::int64_t retries = 0;
   std::string pattern;
@@ -50,15 +50,15 @@ constexpr std::size_t kMaxDeclaredBoxes = 250'000;
 Task<Status> Update(Client& client, const Reader& reader, Slot& slot, const Hint& hint) {
   const Version shape =
       reader.snapshot() ? Version{} : reader.array()->facts()->entry.shape_version;
-  Status status = co_await Fetch(client, reader, *slot.holding, hint, shape);
+  Status status = co_await Fetch(client, reader, *slot.buffer, hint, shape);
   if (status.code() == Code::kShapeChanged) {
     UPWELL_CO_TRY(co_await RefreshArray(client, reader.array_id()));
-    slot.holding.emplace(reader.layout(), std::span(&slot.box, 1), slot.cells.get());
-    status = co_await Fetch(client, reader, *slot.holding, hint, {});
+    slot.buffer.emplace(reader.layout(), std::span(&slot.box, 1), slot.cells.get());
+    status = co_await Fetch(client, reader, *slot.buffer, hint, {});
   }
-  slot.slowest = slot.holding->slowest;
-  slot.retries = slot.holding->retries;
-  if (reader.snapshot()) slot.holding.reset();
+  slot.slowest = slot.buffer->slowest;
+  slot.retries = slot.buffer->retries;
+  if (reader.snapshot()) slot.buffer.reset();
   co_return status;
 }
 
@@ -71,7 +71,7 @@ Task<Status> Fill(Client& client, const Reader& reader, Slot& slot, const Hint& 
                     "no memory for a block of {} bytes; declare smaller boxes", slot.bytes);
   }
   slot.cells.reset(cells, std::free);
-  slot.holding.emplace(reader.layout(), box, cells);
+  slot.buffer.emplace(reader.layout(), box, cells);
   co_return co_await Update(client, reader, slot, hint);
 }
 

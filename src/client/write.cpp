@@ -57,7 +57,7 @@ class Attempt {
 };
 
 Status Refusal(const pb::CommitResponse& response) {
-  const bool known = response.code() > 0 && response.code() < Raw(Code::kStale);
+  const bool known = response.code() > 0 && response.code() < Raw(Code::kWrongNode);
   return {known ? static_cast<Code>(response.code()) : Code::kInvalidArgument, response.message()};
 }
 

@@ -69,7 +69,7 @@ Result<std::vector<std::string>> OwnMember::AwaitCommand() {
     spdlog::info("the other members have a quorum; catching up under a new identity");
     const Status replaced = Replace(running);
     if (replaced.ok()) break;
-    if (replaced.code() != Code::kStale) return replaced;
+    if (replaced.code() != Code::kOutdated) return replaced;
   }
   fs::remove(dir_ / kTrusted);
   return ensemble_.Command(index_, dir_, /*founding=*/false);
@@ -95,12 +95,13 @@ Result<NextStep> OwnMember::Decide(std::vector<int>& running) const {
   });
 }
 
-// Fails with kStale if one of the others stops meanwhile.
+// Fails with kOutdated if one of the others stops meanwhile.
 Status OwnMember::Replace(const std::vector<int>& others) {
   Daemon learner(dir_, "catching-up");
   const auto watch = [&]() -> Status {
     for (const int other : others) {
-      if (CallMember(ensemble_, other).state != State::kRunning) return {Code::kStale, "stopped"};
+      if (CallMember(ensemble_, other).state != State::kRunning)
+        return {Code::kOutdated, "stopped"};
     }
     return learner.ExitStatus() ? learner.Ended() : Status();
   };

@@ -9,7 +9,7 @@ namespace upwell {
 namespace {
 
 constexpr int kMemory = 8;  // In reads.
-constexpr double kMaxWindow = 256;
+constexpr double kMaxDepth = 256;
 constexpr double kToleratedDelay = 1.4;
 constexpr int kLongMemory = 32;
 // A read this quick came from a cache, or from an archive with no queue. It says nothing of how
@@ -44,11 +44,11 @@ void ArchiveGauge::OnRead(std::int64_t bytes, Duration took, int loading, Monoto
   if (samples_ < kMemory) return;
   least_mean_ = std::min(least_mean_, mean_);
   if (!saturated() && mean_ <= kToleratedDelay * least_mean_ + jitter_) {
-    if (loading >= patient_window()) window_ = std::min(window_ + 0.25, kMaxWindow);
+    if (loading >= patient_depth()) depth_ = std::min(depth_ + 0.25, kMaxDepth);
     return;
   }
-  window_ = std::max(window_ - 0.5, 1.0);
-  if (window_ == 1) of_size.Doubt();
+  depth_ = std::max(depth_ - 0.5, 1.0);
+  if (depth_ == 1) of_size.Doubt();
 }
 
 void ArchiveGauge::UpdateSlack(double delay, double latencies_since_last) {

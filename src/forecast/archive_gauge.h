@@ -18,8 +18,8 @@ class ArchiveGauge {
 
   // How many prefetches may be under way when one starts that could wait. As in LEDBAT, it grows
   // while the mean delay stays low and shrinks when it does not, so these yield to all other reads.
-  int patient_window() const { return static_cast<int>(window_); }
-  int urgent_window() const { return 2 * patient_window() + 16; }
+  int patient_depth() const { return static_cast<int>(depth_); }
+  int urgent_depth() const { return 2 * patient_depth() + 16; }
 
   // The chance of being wasted that a load may run: 1 or more while reads often get through without
   // queueing, and near 0 once none does, since a wasted load then takes the place of a needed one.
@@ -39,7 +39,7 @@ class ArchiveGauge {
   double jitter_ = 0;
   double least_mean_ = 1e9;
   int samples_ = 0;
-  double window_ = 4;
+  double depth_ = 4;
   MonotonicTime last_read_{};
   double slack_ = 1;
 };

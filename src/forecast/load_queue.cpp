@@ -58,10 +58,10 @@ MonotonicTime LoadQueue::StartTime(const Source& source) const {
   if (source.wanted.empty()) return kNever;
   const Wanted& first = source.wanted.top();
   if (!NeedsLoad(first)) return kAtOnce;
-  if (source.loading >= (&source == &disk_ ? kMaxDiskLoads : gauge_.urgent_window())) return kNever;
+  if (source.loading >= (&source == &disk_ ? kMaxDiskLoads : gauge_.urgent_depth())) return kNever;
   if (source.loading > 0 && loading_bytes_ >= max_loading_bytes_) return kNever;
   if (&source == &disk_) return HasRoom(Tier::kMemory, *first.chunk) ? kAtOnce : kNever;
-  if (first.to == Tier::kMemory || source.loading < gauge_.patient_window()) return kAtOnce;
+  if (first.to == Tier::kMemory || source.loading < gauge_.patient_depth()) return kAtOnce;
   return first.due - source.Lead();
 }
 
@@ -77,7 +77,7 @@ bool LoadQueue::HasRoom(Tier cache, const Chunk& chunk) const {
 
 bool LoadQueue::ArchiveIsIdle(MonotonicTime now) const {
   return archive_.wanted.empty() && !gauge_.saturated() &&
-         archive_.loading < gauge_.patient_window() && loading_bytes_ < max_loading_bytes_ / 2 &&
+         archive_.loading < gauge_.patient_depth() && loading_bytes_ < max_loading_bytes_ / 2 &&
          now >= disk_refuses_until_;
 }
 

@@ -39,7 +39,7 @@ struct Policy::State {
     if (lru()) return 1 / age;
     double unforeseen = chunk.odds / age;
     if (unforeseen >= enough) return unforeseen;
-    unforeseen += popularity.ExpectedVisits(cache, chunk) / popularity.WindowSeconds(cache);
+    unforeseen += popularity.ExpectedVisits(cache, chunk) / popularity.MemorySeconds(cache);
     if (unforeseen >= enough) return unforeseen;
     return std::max(unforeseen, ReaderStream::ReadsPerSecond(chunk, now, enough));
   }

@@ -34,8 +34,8 @@ bool Popularity::OnRead(Chunk& chunk, bool looping, MonotonicTime now) {
   last_visit_ = now;
   clock_ += bytes;
   for (const Tier cache : kCaches) {
-    window_seconds_[cache] *= std::exp2(-halvings_per_byte_[cache] * bytes);
-    window_seconds_[cache] += Seconds(pause);
+    memory_seconds_[cache] *= std::exp2(-halvings_per_byte_[cache] * bytes);
+    memory_seconds_[cache] += Seconds(pause);
     if (chunk.visits_to_prove[cache] > 0) --chunk.visits_to_prove[cache];
   }
   if (looping) return false;

@@ -21,7 +21,7 @@ class Popularity {
   // Recent visits, as `cache` remembers them.
   double ExpectedVisits(Tier cache, const Chunk& chunk) const;
   // The time over which those were counted.
-  double WindowSeconds(Tier cache) const { return window_seconds_[cache]; }
+  double MemorySeconds(Tier cache) const { return memory_seconds_[cache]; }
 
   double Faded(Tier cache, const Heat& heat) const;
   std::int64_t clock() const { return clock_; }
@@ -32,7 +32,7 @@ class Popularity {
   PerCache<float> halvings_per_byte_;
   std::int64_t visit_length_bytes_;
   std::int64_t clock_ = 0;
-  PerCache<double> window_seconds_{1, 1};
+  PerCache<double> memory_seconds_{1, 1};
   std::optional<MonotonicTime> last_visit_;
 };
 

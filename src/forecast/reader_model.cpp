@@ -4,7 +4,7 @@
 
 #include "base/limits.h"
 #include "forecast/declaration.h"
-#include "forecast/herald.h"
+#include "forecast/owners_ahead.h"
 #include "forecast/pattern_learner.h"
 
 namespace upwell {
@@ -20,13 +20,13 @@ struct ReaderModel::State {
     if (best == nullptr) return {};
     Forecast forecast = *best;
     forecast.pace = pace.pace();
-    return {EncodeHint(forecast), herald.ShardsToTell(forecast, reading, shape)};
+    return {EncodeHint(forecast), ahead.ShardsToTell(forecast, reading, shape)};
   }
 
   std::shared_ptr<const Layout> layout;
   PatternLearner learner{*layout};
   Declaration declaration{*layout};
-  Herald herald{*layout};
+  OwnersAhead ahead{*layout};
   PaceMeter pace;
   std::optional<MonotonicTime> last_began;
   Duration stalled{};  // Since then.

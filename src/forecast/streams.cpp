@@ -64,11 +64,11 @@ void Streams::Follow(StreamId id, const std::shared_ptr<const Layout>& layout, F
   // A large read, or one that is tried again, brings the same hint several times.
   const Forecast& old = stream.forecast();
   if (forecast.next != old.next || forecast.pattern != old.pattern) {
-    Settle(followed, forecast.evidence);
+    Score(followed, forecast.evidence);
   } else if (forecast.end == old.end) {
     return;
   } else {
-    Settle(followed, old.evidence + 1);
+    Score(followed, old.evidence + 1);
   }
   spare_claims_ += stream.claim_count();
   stream.Hear(std::move(forecast), now);
@@ -79,7 +79,7 @@ void Streams::Follow(StreamId id, const std::shared_ptr<const Layout>& layout, F
 void Streams::Forget(StreamId id) {
   const auto found = streams_.find(id);
   if (found == streams_.end()) return;
-  Settle(found->second, 0);
+  Score(found->second, 0);
   spare_claims_ += found->second.stream.claim_count();
   alarms_.erase({found->second.alarm, id});
   streams_.erase(found);
@@ -172,7 +172,7 @@ void Streams::Bet(Followed& followed) {
   if (!forecast.pace.known()) RecordOf(forecast).Doubt(forecast.evidence, 1);
 }
 
-void Streams::Settle(Followed& followed, std::int64_t evidence_now) {
+void Streams::Score(Followed& followed, std::int64_t evidence_now) {
   if (!std::exchange(followed.betting, false)) return;
   const Forecast& forecast = followed.stream.forecast();
   if (!forecast.pace.known()) RecordOf(forecast).Doubt(forecast.evidence, -1);

@@ -56,7 +56,7 @@ class Streams {
   std::int64_t ReadsWithChance(const Forecast& forecast, double chance);
   Reach ReachOf(const Forecast& forecast, const LoadQueue& queue);
   void Bet(Followed& followed);
-  void Settle(Followed& followed, std::int64_t evidence_now);
+  void Score(Followed& followed, std::int64_t evidence_now);
   void SetAlarm(StreamId id, Followed& followed, MonotonicTime alarm);
 
   ChunkTable& chunks_;

@@ -61,7 +61,7 @@ void HostRuntime::Drive(Task<> task, const std::function<bool()>& interrupted) {
     RunReady();
   }
   MonotonicTime next_check = interrupted ? began + kInterruptPeriod : kNever;
-  const MonotonicTime polls_until = vigil_.Begin(began);
+  const MonotonicTime polls_until = poll_gauge_.Begin(began);
   bool waited = false;
   Scope scope;
   scope.Spawn(std::move(task));
@@ -73,7 +73,7 @@ void HostRuntime::Drive(Task<> task, const std::function<bool()>& interrupted) {
     waited = true;
     poller_->Poll(Now() < polls_until ? MonotonicTime::min() : std::min(NextWake(), next_check));
   }
-  if (waited) vigil_.End(Now());
+  if (waited) poll_gauge_.End(Now());
   scope.Cancel();
   // A full round may have left work behind, such as sending the task's last messages.
   if (NextWake() == MonotonicTime::min()) RunReady();

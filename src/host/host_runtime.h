@@ -7,7 +7,7 @@
 
 #include "base/scope.h"
 #include "host/network_options.h"
-#include "host/vigil.h"
+#include "host/poll_gauge.h"
 #include "runtime/runtime.h"
 
 namespace upwell {
@@ -82,7 +82,7 @@ class HostRuntime final : public Runtime {
   std::unique_ptr<Network> network_;
   std::uint64_t fork_depth_;
   MonotonicTime last_driven_;
-  Vigil vigil_;
+  PollGauge poll_gauge_;
   bool stopped_ = false;
 };
 

@@ -30,6 +30,19 @@ bool ArrayEntry::HasCellsIn(const ChunkKey& chunk) const {
   return box.cell_count() > 0 && !dropped.Covers(steps.start, steps.stop);
 }
 
+bool ArrayEntry::IsFreed(const ChunkKey& chunk) const {
+  const Range steps = layout->BoxOf(chunk)[layout->order_dim];
+  return dropped.Covers(steps.start, steps.stop);
+}
+
+RangeSet ArrayEntry::FreedChunkSteps() const {
+  const std::int64_t length = layout->chunk_shape[layout->order_dim];
+  RangeSet freed;
+  for (const auto& [start, stop] : dropped.runs())
+    freed.Add((start + length - 1) / length, stop / length);
+  return freed;
+}
+
 Box ArrayEntry::InsideOf(const ChunkKey& chunk) const { return Inside(*layout, spec.shape, chunk); }
 
 Status ArrayEntry::Admits(const Box& box) const {

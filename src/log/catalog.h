@@ -40,6 +40,11 @@ struct ArrayEntry {
   // Whether any of those is in a step that was not dropped.
   bool HasCellsIn(const ChunkKey& chunk) const;
 
+  // A chunk is freed once all of its steps are dropped, those past the array's end too, since the
+  // array may yet grow into them. The second form gives every such `ChunkKey::step`.
+  bool IsFreed(const ChunkKey& chunk) const;
+  RangeSet FreedChunkSteps() const;
+
   // Whether `box` may be read or written: inside the shape, and clear of dropped steps.
   Status Admits(const Box& box) const;
 };

@@ -28,12 +28,12 @@ Status CheckAcks(const LogState& state, const std::vector<ShardId>& shards,
     for (const Seat& seat : state.shard(shard).write_set) {
       if (!std::ranges::binary_search(acks, std::pair(shard, seat.member)) &&
           !Sabotaged("commit-without-all-acks") && !Sabotaged("acknowledge-one-copy")) {
-        return Error(Code::kStale, "node {} has not acknowledged shard {}", Raw(seat.node),
+        return Error(Code::kOutdated, "node {} has not acknowledged shard {}", Raw(seat.node),
                      Raw(shard));
       }
       copies += seat.role != pb::ROLE_LEAVING ? 1 : 0;
     }
-    if (copies < 2) return Error(Code::kStale, "shard {} has fewer than two nodes", Raw(shard));
+    if (copies < 2) return Error(Code::kOutdated, "shard {} has fewer than two nodes", Raw(shard));
   }
   return {};
 }

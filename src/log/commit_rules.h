@@ -27,7 +27,7 @@ struct CommittedWrite {
 class WriteChecker {
  public:
   // Checks the boxes against `catalog`, which has the change's edits, and the acknowledgements
-  // against the write sets. kStale means that staging more may help; other failures are final.
+  // against the write sets. kOutdated means that staging more may help; other failures are final.
   // The write lasts until the next call.
   Result<const CommittedWrite*> Check(const LogState& state, const Catalog& catalog,
                                       const pb::Change& change);

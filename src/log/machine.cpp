@@ -85,7 +85,7 @@ Status LogMachine::ApplyRecord(const pb::Record& record, const CommittedWrite*& 
   switch (record.kind_case()) {
     case pb::Record::kChange: {
       Status status = Commit(record.change(), write);
-      if (status.code() == Code::kStale) return status;
+      if (status.code() == Code::kOutdated) return status;
       decided_[IdOf(record.change())] = state_.version;
       if (!status.ok()) refusals_[state_.version] = status;
       return status;
@@ -124,7 +124,7 @@ Status LogMachine::Found(const pb::Found& found) {
 
 Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write) {
   const Version began{change.began()};
-  if (began < state_.horizon) return {Code::kStale, "the change began too long ago"};
+  if (began < state_.horizon) return {Code::kOutdated, "the change began too long ago"};
   if (began >= state_.version) return {Code::kInvalidArgument, "the change began in the future"};
 
   std::optional<EditedCatalog> edited;
@@ -171,7 +171,7 @@ Status LogMachine::AcceptRoot(const pb::Archived& archived) {
   const Version through{archived.through()};
   if (Version{archived.builds_on()} != shard.revision || through < shard.archived_through ||
       through > checkpoint_.version) {
-    return {Code::kStale, "the shard's root has moved on"};
+    return {Code::kOutdated, "the shard's root has moved on"};
   }
   shard.revision = state_.version;
   shard.archived_through = through;
@@ -185,7 +185,7 @@ Status LogMachine::AcceptRecoveryPoint(Version taken_at) {
     return shard.revision > taken_at;
   };
   if (checkpoint_.version > taken_at || std::ranges::any_of(state_.shards, has_newer_root)) {
-    return {Code::kStale, "the archive has moved on since the recovery point was taken"};
+    return {Code::kOutdated, "the archive has moved on since the recovery point was taken"};
   }
   state_.recoverable = checkpoint_.version;
   ForgetArchivedCommits();

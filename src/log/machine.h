@@ -18,7 +18,7 @@ namespace upwell {
 // What became of a record.
 struct Outcome {
   Version version{};
-  Status status;  // kStale if it came too late or too early, and a new try may succeed.
+  Status status;  // kOutdated if it came too late or too early, and a new try may succeed.
 };
 
 // What it refers to lasts only for the call that reports it.

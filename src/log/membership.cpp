@@ -8,7 +8,7 @@
 namespace upwell {
 namespace {
 
-Status Outdated() { return {Code::kStale, "the record answers a state that has passed"}; }
+Status Outdated() { return {Code::kOutdated, "the record answers a state that has passed"}; }
 
 void PutHomesFirst(ShardEntry& shard) {
   std::ranges::sort(shard.write_set, {}, [&shard](const Seat& seat) {

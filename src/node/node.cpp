@@ -46,7 +46,7 @@ class Node {
     membership_.OnRecord(applied);
     appender_.OnRecord(applied);
     election_.OnRecord(applied);
-    steward_.OnRecord(applied);
+    mover_.OnRecord(applied);
     checkpointer_.OnRecord(applied);
     catalog_.OnRecord();
     joiner_.OnRecord(applied);
@@ -62,7 +62,7 @@ class Node {
     tasks_.Spawn(barriers_.Run());
     tasks_.Spawn(follower_.Run());
     tasks_.Spawn(election_.Run());
-    tasks_.Spawn(steward_.Run());
+    tasks_.Spawn(mover_.Run());
     tasks_.Spawn(checkpointer_.Run());
     tasks_.Spawn(snapshot_expiry_.Run());
     tasks_.Spawn(pieces_.Run());
@@ -170,12 +170,12 @@ class Node {
   Membership membership_{log_,  options_, world_.runtime, world_.disk, world_.archive, world_.log,
                          exit_, replica_, follower_,      barriers_,   appender_};
   Election election_{log_, options_, caller_, counters_, appender_, [this] { return Vitals(); }};
-  Steward steward_{log_, options_, counters_, appender_, election_};
+  ShardMover mover_{log_, options_, counters_, appender_, election_};
   Checkpointer checkpointer_{log_, options_, world_.archive, world_.log, appender_};
   CommitService commits_{log_, options_, world_.runtime, pacer_, relay_, appender_, checkpointer_};
-  AdminService admin_{log_, barriers_, appender_, steward_, checkpointer_};
+  AdminService admin_{log_, barriers_, appender_, mover_, checkpointer_};
   SnapshotExpiry snapshot_expiry_{log_, options_, world_.runtime, appender_};
-  MemberService members_{log_, barriers_, appender_, election_, steward_, checkpointer_};
+  MemberService members_{log_, barriers_, appender_, election_, mover_, checkpointer_};
   CatalogService catalog_{log_, options_, barriers_};
 
   TierManager tiers_{world_.runtime,
@@ -226,7 +226,7 @@ Task<Result<NodeExit>> RunNode(NodeWorld world, NodeOptions options, Future<bool
   for (;;) {
     const auto node = std::make_unique<Node>(world, options, counters);
     Result<NodeExit> exit = co_await node->Run(stop);
-    if (exit.code() != Code::kStale) co_return exit;
+    if (exit.code() != Code::kTrimmed) co_return exit;
     spdlog::warn("the log was trimmed past this node; reading it afresh");
   }
 }

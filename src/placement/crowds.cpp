@@ -6,7 +6,7 @@
 namespace upwell {
 namespace {
 
-constexpr Duration kWindow = 100ms;
+constexpr Duration kPeriod = 100ms;
 constexpr std::uint32_t kMaxSpread = 1024;
 constexpr std::uint32_t kStepsRemembered = 4;
 constexpr std::size_t kMaxSeen = 32'768;
@@ -30,8 +30,8 @@ std::uint32_t HelpersFor(std::uint32_t crowd, std::uint32_t worth_a_copy) {
 
 CrowdWatch::Advice CrowdWatch::Note(const ChunkKey& chunk, ReaderId reader, std::uint32_t spread,
                                     MonotonicTime now) {
-  if (now - window_began_ > kWindow || seen_.size() > kMaxSeen) {
-    window_began_ = now;
+  if (now - period_began_ > kPeriod || seen_.size() > kMaxSeen) {
+    period_began_ = now;
     seen_.clear();
     counts_.clear();
   }
@@ -58,7 +58,7 @@ std::uint32_t CrowdWatch::Advise(ChunkKey key, std::uint32_t spread, MonotonicTi
   const std::uint32_t step = std::exchange(key.step, 0);
   if (const auto last = last_crowds_.find(key); last != last_crowds_.end()) {
     const Memory& memory = last->second;
-    const bool applies = step == memory.step ? now - memory.when < 2 * kWindow
+    const bool applies = step == memory.step ? now - memory.when < 2 * kPeriod
                                              : step - memory.step <= kStepsRemembered;
     if (applies && spread == 0) return memory.spread;
     // It shrinks by a little at each step.

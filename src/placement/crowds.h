@@ -41,7 +41,7 @@ class CrowdWatch {
   std::uint32_t Advise(ChunkKey key, std::uint32_t spread, MonotonicTime now);
 
   std::uint32_t least_;
-  MonotonicTime window_began_;
+  MonotonicTime period_began_;
   absl::flat_hash_set<std::pair<ChunkKey, ReaderId>> seen_;
   absl::flat_hash_map<ChunkKey, Crowd> counts_;
   absl::flat_hash_map<ChunkKey, Memory> last_crowds_;  // By tile.

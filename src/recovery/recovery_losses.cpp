@@ -18,7 +18,7 @@ constexpr std::size_t kShardsInFlight = 16;
 using Chunks = std::set<ChunkKey>;
 
 // Behind the horizon, a write had committed by the checkpoint, or never could.
-bool IsSettled(const Journal::Found& piece, const LogState& point) {
+bool IsCovered(const Journal::Found& piece, const LogState& point) {
   return piece.staged_at < point.horizon ||
          std::ranges::binary_search(point.decided, piece.key.write.low);
 }
@@ -101,7 +101,7 @@ Task<Result<std::vector<LostWrites>>> FindLostWrites(Runtime& runtime, Archive& 
     UPWELL_CO_TRY(pieces);
     for (const Journal::Found& piece : *pieces) {
       const std::uint32_t era = EraOf(piece.staged_at);
-      if (era < point_of_era.size() && !IsSettled(piece, point_of_era[era])) {
+      if (era < point_of_era.size() && !IsCovered(piece, point_of_era[era])) {
         lost[piece.key.chunk.array].insert(piece.key.chunk);
       }
     }

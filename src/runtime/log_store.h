@@ -29,7 +29,7 @@ class LogStore {
   virtual Task<Result<std::uint64_t>> Barrier() = 0;
 
   // Consecutive batches from `first`, a few MiB at most. It may lag, and give none. Fails with
-  // kStale if `first` has been trimmed.
+  // kTrimmed if `first` has been trimmed.
   virtual Task<Result<std::vector<std::string>>> Read(std::uint64_t first) = 0;
 
   // Stores the snapshot, of any size, unless a later one is there; then frees the batches that it

@@ -37,7 +37,7 @@ Result<Envelope> DecodeEnvelope(std::string head) {
   Trailer trailer{};
   const std::size_t body_bytes = head.size() - sizeof trailer;
   std::memcpy(&trailer, head.data() + body_bytes, sizeof trailer);
-  if (trailer.kind > Envelope::Kind::kAnswer || trailer.code > Code::kStale) {
+  if (trailer.kind > Envelope::Kind::kAnswer || trailer.code > Code::kOtherCluster) {
     return Error(Code::kInvalidArgument, "malformed message");
   }
   head.resize(body_bytes);

@@ -114,7 +114,7 @@ class EtcdLogStore final : public LogStore {
     auto response = co_await client_.Run(txn);
     UPWELL_CO_TRY(response);
     if (first <= NumberIn(ValueIn(*response, 2))) {
-      co_return Error(Code::kStale, "batch {} has been trimmed from the log", first);
+      co_return Error(Code::kTrimmed, "batch {} has been trimmed from the log", first);
     }
 
     std::vector<std::string> batches;

@@ -15,7 +15,7 @@ pb::AdminResponse Progress(bool done, std::int64_t shards_left) {
 }  // namespace
 
 Answered<AdminMethod> AdminService::Admin(const pb::AdminRequest& request) {
-  if (!log_.IsCommitter()) co_return Error(Code::kStale, "the committer has changed");
+  if (!log_.IsCommitter()) co_return Error(Code::kWrongNode, "the committer has changed");
   UPWELL_CO_TRY(co_await barriers_.Pass());
   if (Version{request.ticket()} > log_.state().version) {
     co_return Error(Code::kInvalidArgument, "the ticket is not this cluster's; start again");
@@ -34,7 +34,7 @@ Answered<AdminMethod> AdminService::Admin(const pb::AdminRequest& request) {
 }
 
 Task<Status> AdminService::Start(const pb::AdminRequest& request) {
-  if (request.has_rebalance()) co_return co_await steward_.Rebalance();
+  if (request.has_rebalance()) co_return co_await mover_.Rebalance();
   if (request.has_drain()) co_return co_await LogDrain(NodeId{request.drain()}, false);
   co_return Status();
 }
@@ -43,7 +43,7 @@ Task<Result<pb::AdminResponse>> AdminService::Advance(const pb::AdminRequest& re
                                                       Version ticket) {
   if (request.has_drain()) co_return co_await AdvanceDrain(NodeId{request.drain()});
   if (request.has_rebalance()) {
-    const std::int64_t moving = steward_.ShardsMoving();
+    const std::int64_t moving = mover_.ShardsMoving();
     co_return Progress(moving == 0, moving);
   }
   checkpointer_.Want(ticket);

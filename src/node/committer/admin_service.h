@@ -2,7 +2,7 @@
 #pragma once
 
 #include "node/committer/checkpointer.h"
-#include "node/committer/steward.h"
+#include "node/committer/shard_mover.h"
 #include "node/replica/log_view.h"
 #include "rpc/reply.h"
 #include "wire/methods.h"
@@ -11,12 +11,12 @@ namespace upwell {
 
 class AdminService {
  public:
-  AdminService(const LogView& log, Barriers& barriers, Appender& appender, Steward& steward,
+  AdminService(const LogView& log, Barriers& barriers, Appender& appender, ShardMover& mover,
                Checkpointer& checkpointer)
       : log_(log),
         barriers_(barriers),
         appender_(appender),
-        steward_(steward),
+        mover_(mover),
         checkpointer_(checkpointer) {}
 
   Answered<AdminMethod> Admin(const pb::AdminRequest& request);
@@ -30,7 +30,7 @@ class AdminService {
   const LogView& log_;
   Barriers& barriers_;
   Appender& appender_;
-  Steward& steward_;
+  ShardMover& mover_;
   Checkpointer& checkpointer_;
   std::map<NodeId, Version> emptied_at_;  // When a draining node was first seen with no shard.
 };

@@ -82,10 +82,10 @@ Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& change)
   *record.mutable_change() = change;
   co_await PlaceNewArrays(runtime_, log_.state(), *record.mutable_change());
   const auto outcome = co_await appender_.Append(std::move(record));
-  if (outcome.code() == Code::kStale) co_return NotNow(outcome.status().message());
+  if (outcome.code() == Code::kOutdated) co_return NotNow(outcome.status().message());
   UPWELL_CO_TRY(outcome);
 
-  if (outcome->status.code() == Code::kStale) {
+  if (outcome->status.code() == Code::kOutdated) {
     const bool too_old = Version{change.began()} < log_.state().horizon;
     co_return Verdict(
         too_old ? pb::CommitResponse::VERDICT_TOO_OLD : pb::CommitResponse::VERDICT_RESTAGE,

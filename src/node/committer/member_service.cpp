@@ -5,7 +5,7 @@ namespace upwell {
 Answered<HeartbeatMethod> MemberService::Heartbeat(const pb::HeartbeatRequest& request) {
   Answer<pb::HeartbeatResponse> answer;
   answer.message.set_leading(log_.IsCommitter() && barriers_.ReachesLog());
-  steward_.OnHeartbeat(request);
+  mover_.OnHeartbeat(request);
   if (request.wants_checkpoint() &&
       log_.state().recoverable == log_.machine().checkpoint().version) {
     checkpointer_.Want(log_.state().version);
@@ -20,7 +20,7 @@ Answered<PollMethod> MemberService::Poll(const pb::Empty& /*request*/) {
 }
 
 Answered<ProposeMethod> MemberService::Propose(const pb::ProposeRequest& request) {
-  if (!log_.IsCommitter()) co_return Error(Code::kStale, "the committer has changed");
+  if (!log_.IsCommitter()) co_return Error(Code::kWrongNode, "the committer has changed");
   UPWELL_CO_TRY(co_await appender_.AppendAll({request.records().begin(), request.records().end()}));
   co_return Answer<pb::Empty>{};
 }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "node/committer/checkpointer.h"
-#include "node/committer/steward.h"
+#include "node/committer/shard_mover.h"
 #include "node/replica/log_view.h"
 #include "rpc/reply.h"
 #include "wire/peer_methods.h"
@@ -12,12 +12,12 @@ namespace upwell {
 class MemberService {
  public:
   MemberService(const LogView& log, const Barriers& barriers, Appender& appender,
-                const Election& election, Steward& steward, Checkpointer& checkpointer)
+                const Election& election, ShardMover& mover, Checkpointer& checkpointer)
       : log_(log),
         barriers_(barriers),
         appender_(appender),
         election_(election),
-        steward_(steward),
+        mover_(mover),
         checkpointer_(checkpointer) {}
 
   Answered<HeartbeatMethod> Heartbeat(const pb::HeartbeatRequest& request);
@@ -29,7 +29,7 @@ class MemberService {
   const Barriers& barriers_;
   Appender& appender_;
   const Election& election_;
-  Steward& steward_;
+  ShardMover& mover_;
   Checkpointer& checkpointer_;
 };
 

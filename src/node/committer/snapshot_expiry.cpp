@@ -10,7 +10,7 @@ constexpr Duration kSnapshotLife = 60s;
 }  // namespace
 
 Answered<RenewMethod> SnapshotExpiry::Renew(const pb::RenewRequest& request) {
-  if (!log_.IsCommitter()) co_return Error(Code::kStale, "the committer has changed");
+  if (!log_.IsCommitter()) co_return Error(Code::kWrongNode, "the committer has changed");
   for (const std::string& name : request.snapshots()) {
     if (log_.state().catalog->snapshots.contains(name)) renewed_[name] = Now();
   }

@@ -18,8 +18,8 @@ Task<> NoteWait(bool& waited) {
 }
 
 // How many of the pieces to hold in memory at once: about a chunk's worth.
-std::size_t WindowOf(const ChunkKey& chunk, std::span<const DirtyPiece> pieces,
-                     std::int64_t bytes) {
+std::size_t PiecesThatFit(const ChunkKey& chunk, std::span<const DirtyPiece> pieces,
+                          std::int64_t bytes) {
   std::size_t count = 1;
   bytes -= pieces.front().BytesIn(chunk);
   while (count < std::min(pieces.size(), kMaxPiecesAtOnce) &&
@@ -77,7 +77,7 @@ Task<Status> Assembler::Overlay(const Recipe& recipe, TierManager::Loaded& loade
   Bytes& cells = loaded.image.cells;
   loaded.image.version = pieces.back().version();
   for (std::size_t count = 0; !pieces.empty(); pieces = pieces.subspan(count)) {
-    count = WindowOf(chunk, pieces, size);
+    count = PiecesThatFit(chunk, pieces, size);
     for (const DirtyPiece& piece : pieces.first(count)) {
       if (pieces_.IsInMemory(piece.KeyIn(chunk))) continue;
       loaded.from = std::max(loaded.from, Tier::kDisk);

@@ -71,7 +71,7 @@ Task<Result<Images::Loaded>> Images::Build(LayoutPtr layout, ChunkKey chunk, Mom
     const auto recipe = Choose(layout, chunk, moment);
     UPWELL_CO_TRY(recipe);
     auto built = co_await assembler_.Build(*recipe);
-    if (!built.ok() && built.code() != Code::kStale) {
+    if (!built.ok() && built.code() != Code::kVersionGone) {
       // A new root frees the pieces and the objects that it replaces.
       if (co_await RootMovedOn(shard, revision)) continue;
       if (IsLoss(built.code())) built = co_await BuildAroundLoss(*recipe);
@@ -83,7 +83,7 @@ Task<Result<Images::Loaded>> Images::Build(LayoutPtr layout, ChunkKey chunk, Mom
       Keep(*layout, chunk, built->loaded.image, built->newest_until, use == MemoryUse::kPrefetch);
     co_return std::move(built->loaded);
   }
-  co_return Error(Code::kStale, "the shard keeps changing");
+  co_return Error(Code::kVersionGone, "the shard keeps changing");
 }
 
 Task<bool> Images::RootMovedOn(ShardId shard, Version revision) {
@@ -108,7 +108,7 @@ Task<Result<Assembler::Built>> Images::BuildAroundLoss(const Recipe& recipe) {
 }
 
 Task<> Images::ReportUntilMended(LayoutPtr layout, ChunkKey chunk) {
-  for (Code code = Code::kDataLoss; code != Code::kOk && code != Code::kStale;) {
+  for (Code code = Code::kDataLoss; code != Code::kOk && !MovedOn(code);) {
     co_await Sleep(kTimeoutsBetweenLossChecks * options_.failure_timeout);
     const auto array = log_.state().catalog->Find(chunk.array);
     if (!array || !array->HasCellsIn(chunk)) break;
@@ -124,7 +124,7 @@ Task<Result<Bytes>> Images::EncodeRemnant(LayoutPtr layout, ChunkKey chunk, Vers
     auto salvage = co_await salvager_.Collect(*recipe);
     UPWELL_CO_TRY(salvage);
     if (salvage->version != version || salvage->remnant.whole())
-      co_return Error(Code::kStale, "chunk {} has been mended since", ToString(chunk));
+      co_return Error(Code::kVersionGone, "chunk {} has been mended since", ToString(chunk));
     if (tries == kTriesToConfirmLoss || !salvage->remnant.Has(Remnant::Cell::kInBase))
       co_return co_await salvager_.Encode(*recipe, *std::move(salvage));
   }

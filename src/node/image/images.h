@@ -15,7 +15,8 @@
 namespace upwell {
 
 // A call gives the chunk as it was at the moment, whatever is logged while it waits, or fails.
-// kStale means that this node has no seat in the chunk's shard, or no longer has that state.
+// kWrongNode means that this node has no seat in the chunk's shard, and kVersionGone that it no
+// longer has that state.
 class Images {
  public:
   using Loaded = TierManager::Loaded;

@@ -30,9 +30,7 @@ std::span<const DirtyPiece> HidingPieces(const ChunkKey& chunk,
 // Drops are for good, so every root so far has kept the chunk for this catalog's readers.
 bool Keeps(const Catalog& catalog, const ChunkKey& chunk) {
   const auto array = catalog.Find(chunk.array);
-  if (!array) return false;
-  const Range steps = array->layout->BoxOf(chunk)[array->layout->order_dim];
-  return !array->dropped.Covers(steps.start, steps.stop);
+  return array && !array->IsFreed(chunk);
 }
 
 bool SnapshotKeeps(const Catalog& catalog, Version version, const ChunkKey& chunk) {
@@ -48,7 +46,7 @@ Result<Recipe> Recipe::Choose(const LogView& log, const DirtyChunks& dirty,
                               const ChunkKey& chunk, Moment moment) {
   const ShardId shard = layout->ShardOf(chunk);
   if (log.SeatIn(shard) == nullptr)
-    return Error(Code::kStale, "this node does not hold shard {}", Raw(shard));
+    return Error(Code::kWrongNode, "this node does not hold shard {}", Raw(shard));
   Recipe recipe(std::move(layout), chunk, moment);
   const Image* cached = memory.Find(chunk);
   if (cached != nullptr && cached->version > moment.at) cached = nullptr;
@@ -70,7 +68,8 @@ Result<Recipe> Recipe::Choose(const LogView& log, const DirtyChunks& dirty,
   const bool has_moment =
       moment.pinned && pieces.empty() ? SnapshotKeeps(catalog, moment.at, chunk) : has_last_state;
   if (!has_moment && !Sabotaged("skip-recheck"))
-    return Error(Code::kStale, "chunk {} has been dropped or released since", ToString(chunk));
+    return Error(Code::kVersionGone, "chunk {} has been dropped or released since",
+                 ToString(chunk));
   recipe.base_ = log.RootOf(shard);
   if (has_last_state || Sabotaged("cache-forgotten-state"))
     recipe.root_is_newest_until_ = log.state().shard(shard).archived_through;
@@ -82,7 +81,7 @@ Result<Recipe::Base> Recipe::PickBase(std::vector<ArchivedImage> images) const {
                              return image.version > at();
                            }) > 0;
   if (overwritten && !moment_.pinned && !Sabotaged("read-freed-version"))
-    return Error(Code::kStale, "chunk {} has been overwritten since", ToString(chunk_));
+    return Error(Code::kVersionGone, "chunk {} has been overwritten since", ToString(chunk_));
   return Base{images.empty() ? ArchivedImage{} : std::move(images.back()),
               overwritten ? at() : std::max(at(), root_is_newest_until_)};
 }

@@ -8,6 +8,9 @@
 
 namespace upwell {
 
+// Whether a build failed only because its shard or its chunk has moved on, which harms no data.
+inline bool MovedOn(Code code) { return code == Code::kWrongNode || code == Code::kVersionGone; }
+
 // Which state of a chunk to look at. This node must have applied the log that far.
 struct Moment {
   Version at{};
@@ -24,8 +27,9 @@ class Recipe {
     Version newest_until{};
   };
 
-  // Fails with kStale if this node has no seat in the shard, or if the archive may have forgotten
-  // the chunk: a root does not tell "never written" from "dropped" or "no longer in a snapshot".
+  // Fails with kWrongNode if this node has no seat in the shard, and with kVersionGone if the
+  // archive may have forgotten the chunk: a root does not tell "never written" from "dropped" or
+  // "no longer in a snapshot".
   static Result<Recipe> Choose(const LogView& log, const DirtyChunks& dirty,
                                const MemoryCache& memory, std::shared_ptr<const Layout> layout,
                                const ChunkKey& chunk, Moment moment);
@@ -39,7 +43,8 @@ class Recipe {
   // To lay over the base, oldest first.
   const std::vector<DirtyPiece>& pieces() const { return pieces_; }
 
-  // Picks from the chunk's images in `base_root`. Fails with kStale if it has only a newer state.
+  // Picks from the chunk's images in `base_root`. Fails with kVersionGone if it has only a newer
+  // state.
   Result<Base> PickBase(std::vector<ArchivedImage> images) const;
 
  private:

@@ -14,7 +14,8 @@ constexpr int kHandOverTimeouts = 20;
 constexpr int kArchiveCheckTimeouts = 2;
 
 bool MayPass(const Status& status) {
-  return status.code() == Code::kUnavailable || status.code() == Code::kStale ||
+  return status.code() == Code::kUnavailable || status.code() == Code::kWrongNode ||
+         status.code() == Code::kOutdated || status.code() == Code::kTrimmed ||
          status.code() == Code::kIoError || status.code() == Code::kNoSpace;
 }
 

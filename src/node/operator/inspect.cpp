@@ -98,7 +98,7 @@ Task<Status> Inspector::Load(const ArrayEntry& array, ChunkKey chunk, Tier tier)
     // A prefetch keeps its failure to itself.
     status = (co_await images_.Load(array.layout, chunk, now, MemoryUse::kPrefetch)).status();
   }
-  co_return status.code() == Code::kStale ? Status() : status;  // The count will show it.
+  co_return MovedOn(status.code()) ? Status() : status;  // The count will show it.
 }
 
 }  // namespace upwell

@@ -23,7 +23,7 @@ ChunkKey TileOf(ChunkKey chunk) {
 Task<Result<HotImages::Checked>> HotImages::Check(Images::LayoutPtr layout, ChunkKey chunk,
                                                   Version not_before, Asker asker) {
   if (copies_.size() >= kMaxCopies && !copies_.contains(chunk)) {
-    co_return Error(Code::kStale, "this node helps with too many chunks");
+    co_return Error(Code::kWrongNode, "this node helps with too many chunks");
   }
   if (const auto copy = copies_.find(chunk);
       Sabotaged("stale-helper") && copy != copies_.end() && copy->second.image) {
@@ -64,7 +64,7 @@ Task<Result<HotImages::Checked>> HotImages::Ask(const Layout& layout, const Chun
                                                 Copy& copy, const Round& round) {
   if (!copy.image) {
     auto room = MakeRoom(layout.chunk_bytes());
-    if (!room) co_return Error(Code::kStale, "this node has no memory to help with");
+    if (!room) co_return Error(Code::kWrongNode, "this node has no memory to help with");
     copy.permit = *std::move(room);
   }
   pb::FetchImagesRequest request;
@@ -78,13 +78,14 @@ Task<Result<HotImages::Checked>> HotImages::Ask(const Layout& layout, const Chun
 
   auto fetched = co_await sources_.Fetch(layout, chunk, request);
   // Whatever went wrong, the client does best to ask a serving member itself.
-  if (!fetched.ok()) co_return Error(Code::kStale, "cannot help: {}", fetched.status().message());
+  if (!fetched.ok())
+    co_return Error(Code::kWrongNode, "cannot help: {}", fetched.status().message());
   auto& [response, cells] = fetched->reply;
   if (response.images_size() != 1 ||
       (!cells.empty() && std::ssize(cells) != layout.chunk_bytes()) ||
       !co_await log_.WaitApplied(Version{response.last_freed()},
                                  Now() + options_.failure_timeout)) {
-    co_return Error(Code::kStale, "this node is behind the chunk's owner");
+    co_return Error(Code::kWrongNode, "this node is behind the chunk's owner");
   }
   auto tier = static_cast<Tier>(std::min<std::uint32_t>(response.tier(), Raw(Tier::kArchive)));
   if (const Version version{response.images(0).version()};

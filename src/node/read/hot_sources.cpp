@@ -74,7 +74,7 @@ std::optional<MemberId> HotSources::MemberWithRoom(ShardId shard, std::int64_t b
 // it the whole crowd besides.
 Task<Result<HotSources::Fetched>> HotSources::Ask(MemberId source,
                                                   const pb::FetchImagesRequest& request) {
-  if (source == MemberId{}) co_return Error(Code::kStale, "no node serves the chunk");
+  if (source == MemberId{}) co_return Error(Code::kWrongNode, "no node serves the chunk");
   if (source == log_.self()) {
     auto answer = co_await local_.FetchImages(request);
     UPWELL_CO_TRY(answer);

@@ -7,22 +7,21 @@
 namespace upwell {
 
 // Every write that could have committed was staged here first.
-bool ImageService::IsSettled(const ChunkKey& chunk) const {
+bool ImageService::HasFastPath(const ChunkKey& chunk) const {
   return (!pieces_.HasIntentOn(chunk) || Sabotaged("ignore-intents")) && barriers_.HasLease();
 }
 
 Status ImageService::CheckServing(const Layout& layout, const ChunkKey& chunk) const {
   const ShardId shard = layout.ShardOf(chunk);
   if (log_.Serves(shard)) return {};
-  return Error(Code::kStale, "this node does not serve shard {}", Raw(shard));
+  return Error(Code::kWrongNode, "this node does not serve shard {}", Raw(shard));
 }
 
 Task<Result<Images::Loaded>> ImageService::Load(const Images::LayoutPtr& layout,
                                                 const ChunkKey& chunk, Moment moment) {
   auto loaded = co_await images_.Load(layout, chunk, moment, MemoryUse::kLoads);
   tiers_.memory().NoteRead(chunk);
-  if (loaded.ok() || loaded.code() == Code::kStale || loaded.code() == Code::kDataLoss)
-    co_return loaded;
+  if (loaded.ok() || MovedOn(loaded.code()) || loaded.code() == Code::kDataLoss) co_return loaded;
   // A file's or an object's error must not pass for the array's.
   co_return Error(loaded.code() == Code::kNotFound ? Code::kDataLoss : Code::kUnavailable,
                   "cannot load chunk {}: {}", ToString(chunk), loaded.status().message());
@@ -56,7 +55,7 @@ Answered<FetchImagesMethod> ImageService::FetchImages(const pb::FetchImagesReque
     co_return Error(Code::kInvalidArgument, "a request for {} images", chunks.size());
   }
   const Version not_before{request.not_before()};
-  if (!std::ranges::all_of(chunks, std::bind_front(&ImageService::IsSettled, this)) ||
+  if (!std::ranges::all_of(chunks, std::bind_front(&ImageService::HasFastPath, this)) ||
       log_.state().version < not_before) {
     UPWELL_CO_TRY(co_await barriers_.Pass());
   }
@@ -64,7 +63,7 @@ Answered<FetchImagesMethod> ImageService::FetchImages(const pb::FetchImagesReque
   const Moment moment{log_.state().version};
   if (!array || moment.at < not_before ||
       std::ranges::count(chunks, array->id(), &ChunkKey::array) != std::ssize(chunks)) {
-    co_return Error(Code::kStale, "this node does not have that array");
+    co_return Error(Code::kWrongNode, "this node does not have that array");
   }
   const std::int64_t most_bytes = std::ssize(chunks) * array->layout->chunk_bytes();
   if (most_bytes > kMaxMessageCellBytes)

@@ -25,7 +25,7 @@ class ImageService {
         prefetcher_(prefetcher) {}
 
   // Whether this node's state of the chunk is fresh without a barrier, if it serves the chunk.
-  bool IsSettled(const ChunkKey& chunk) const;
+  bool HasFastPath(const ChunkKey& chunk) const;
   Status CheckServing(const Layout& layout, const ChunkKey& chunk) const;
 
   // `Images::Load` for a waiting reader, with failures that a client can act on.

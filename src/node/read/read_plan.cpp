@@ -31,7 +31,8 @@ Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request)
     catalog = &snapshot->second->catalog;
     plan.moment = {snapshot->second->version, true};
   }
-  if (plan.moment.at > state.version) return Error(Code::kStale, "the log has no such version");
+  if (plan.moment.at > state.version)
+    return Error(Code::kVersionGone, "the log has no such version");
   const auto array = catalog->Find(ArrayId{request.array()});
   if (!array) return NoSuchArray(ArrayId{request.array()});
   if (request.shape_version() != 0 && Version{request.shape_version()} != array->shape_version) {

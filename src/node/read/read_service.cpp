@@ -50,7 +50,7 @@ Task<Result<ReadPlan>> ReadService::PlanFreshly(const pb::ReadRequest& request, 
   for (bool passed_barrier = Sabotaged("skip-barrier");; passed_barrier = true) {
     auto plan = PlanRead(log_.state(), request);
     Status status = plan.status();
-    bool settled = plan.ok();
+    bool fresh = plan.ok();
     if (plan.ok()) {
       const auto& cuts = plan->selected.cuts;
       const auto owned = [&](const Cut& cut) {
@@ -58,14 +58,14 @@ Task<Result<ReadPlan>> ReadService::PlanFreshly(const pb::ReadRequest& request, 
       };
       helping = request.spread() != 0 && !plan->moment.pinned && !std::ranges::all_of(cuts, owned);
       // A helper's own state need only be fresh as to the catalog.
-      if (helping) settled = barriers_.HasLease();
+      if (helping) fresh = barriers_.HasLease();
       for (std::size_t i = 0; !helping && i < cuts.size() && status.ok(); ++i) {
         status = service_.CheckServing(*plan->layout, cuts[i].chunk);
-        settled = settled &&
-                  (request.at() != 0 || plan->moment.pinned || service_.IsSettled(cuts[i].chunk));
+        fresh = fresh &&
+                (request.at() != 0 || plan->moment.pinned || service_.HasFastPath(cuts[i].chunk));
       }
     }
-    if (status.ok() && (settled || passed_barrier)) co_return plan;
+    if (status.ok() && (fresh || passed_barrier)) co_return plan;
     if (passed_barrier) co_return status;
     ++barrier_reads_;
     UPWELL_CO_TRY(co_await barriers_.Pass());
@@ -123,7 +123,7 @@ Task<Status> ReadService::Help(const pb::ReadRequest& request, const ReadPlan& p
   Tier slowest = Tier::kMemory;
   const Version at{request.at()};
   for (int round = 0; round == 0 || hi < lo; ++round) {
-    if (round == kMaxHelpRounds) co_return Error(Code::kStale, "the chunks keep changing");
+    if (round == kMaxHelpRounds) co_return Error(Code::kVersionGone, "the chunks keep changing");
     const Version not_before = std::max(lo, at);
     UPWELL_CO_TRY(co_await ForEach(cuts.size(), cuts.size(), [&](std::size_t i) -> Task<Status> {
       if (checked[i] && checked[i]->at >= not_before) co_return Status();
@@ -138,7 +138,7 @@ Task<Status> ReadService::Help(const pb::ReadRequest& request, const ReadPlan& p
     hi = (*std::ranges::min_element(checked, {}, [](const auto& copy) { return copy->at; }))->at;
   }
   if (at != Version{} && lo > at)
-    co_return Error(Code::kStale, "a helper has only the newest version");
+    co_return Error(Code::kVersionGone, "a helper has only the newest version");
   answer.message.set_hi(Raw(hi));
   if (request.has_cells() && lo == Version{request.known_lo()}) {
     answer.message.set_unchanged(true);

@@ -54,7 +54,7 @@ Future<Result<Outcome>> Appender::Enqueue(pb::Record record) {
     queue_.push_back(std::move(entry));
     queued_.NotifyAll();
   } else {
-    outcome.Set(Error(Code::kStale, "too many records are waiting for the log"));
+    outcome.Set(Error(Code::kOutdated, "too many records are waiting for the log"));
   }
   return outcome;
 }
@@ -86,7 +86,7 @@ Task<> Appender::Run() {
     if (batch.records().empty()) continue;
     co_await Write(batch.SerializeAsString());
     for (const auto& outcome : std::exchange(in_flight_, {})) {
-      outcome.Set(Error(Code::kStale, "another node appended first"));
+      outcome.Set(Error(Code::kOutdated, "another node appended first"));
     }
   }
 }

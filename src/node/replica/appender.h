@@ -26,8 +26,8 @@ class Appender {
   Task<> Run();
 
   // Gives the record's outcome once this node has applied it; a change that was already decided
-  // gets its first outcome, and a record that is not `CheckLoggable` is refused. Fails with kStale
-  // if the record was not logged, and with kUnavailable if it may yet be.
+  // gets its first outcome, and a record that is not `CheckLoggable` is refused. Fails with
+  // kOutdated if the record was not logged, and with kUnavailable if it may yet be.
   Task<Result<Outcome>> Append(pb::Record record);
 
   // Appends them, in one batch if they fit, and waits for the last.

@@ -79,7 +79,7 @@ Task<Status> Follower::ReadThrough(std::uint64_t end) {
   for (int empty_reads = 0; log_.state().last_batch < end;) {
     std::uint64_t number = log_.state().last_batch + 1;
     auto batches = co_await log_store_.Read(number);
-    if (batches.code() == Code::kStale && log_.state().last_batch < number) {
+    if (batches.code() == Code::kTrimmed && log_.state().last_batch < number) {
       exit_.Set(batches.status());
     }
     if (!batches.ok() || exit_.ready() || empty_reads > kMaxEmptyReads) {

@@ -23,7 +23,7 @@ void Relay::OnBatch(const Bytes& batch) {
 
 Answered<FollowMethod> Relay::Follow(const pb::FollowRequest& request) {
   if (!log_.IsCommitter() || request.cluster_id() != log_.state().found.cluster_id()) {
-    co_return Error(Code::kStale, "this node is not the committer");
+    co_return Error(Code::kWrongNode, "this node is not the committer");
   }
   NoteProgress(MemberId{request.member()}, request.last_batch());
   if (request.wait() != pb::FollowRequest::WAIT_FOR_NEWS) {

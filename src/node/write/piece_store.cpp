@@ -42,7 +42,7 @@ Task<Status> PieceStore::Recover() {
     held->second.staged_at = std::max(held->second.staged_at, piece.staged_at);
   }
   log_.machine().unarchived().ForEach(
-      [this](const CommittedWrite& write) { Settle(write.id, &write); });
+      [this](const CommittedWrite& write) { Resolve(write.id, &write); });
   for (auto piece = held_.begin(); piece != held_.end();) {
     const bool over =
         piece->second.committed == Version{} && log_.machine().Decided(piece->first.write);
@@ -54,8 +54,8 @@ Task<Status> PieceStore::Recover() {
 
 void PieceStore::OnRecord(const AppliedRecord& applied) {
   const pb::Record& record = applied.record;
-  if (record.has_change() && applied.outcome.status.code() != Code::kStale) {
-    Settle(IdOf(record.change()), applied.write);
+  if (record.has_change() && applied.outcome.status.code() != Code::kOutdated) {
+    Resolve(IdOf(record.change()), applied.write);
   } else if (record.has_horizon()) {
     ReleaseExpiredIntents();
   } else if (record.has_checkpoint() && Sabotaged("release-before-archived")) {
@@ -74,7 +74,7 @@ void PieceStore::OnRecord(const AppliedRecord& applied) {
 }
 
 // Ends the intents of a decided change. `write` is null if it was refused.
-void PieceStore::Settle(WriteId id, const CommittedWrite* write) {
+void PieceStore::Resolve(WriteId id, const CommittedWrite* write) {
   if (!intents_of_write_.contains(id)) return;
   for (auto piece = held_.lower_bound({.write = id});
        piece != held_.end() && piece->first.write == id;) {
@@ -170,7 +170,7 @@ Status PieceStore::NoRoom() const {
 
 void PieceStore::Abandon(WriteId id) {
   if (log_.machine().Decided(id)) return;
-  Settle(id, nullptr);
+  Resolve(id, nullptr);
   abandoned_.push_back(id);
   if (abandoned_.size() > kMaxAbandoned) abandoned_.pop_front();
 }

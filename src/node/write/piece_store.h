@@ -87,7 +87,7 @@ class PieceStore {
   HeldMap::iterator AddIntent(const PieceKey& key, JournalSlot slot, Version staged_at);
   void EndIntent(HeldMap::const_iterator piece);
   void MarkCommitted(HeldMap::iterator piece, ShardId shard, Version version);
-  void Settle(WriteId id, const CommittedWrite* write);
+  void Resolve(WriteId id, const CommittedWrite* write);
   HeldMap::iterator Release(HeldMap::iterator piece);
   void ReleaseIf(const std::function<bool(const Held&)>& unneeded);
   void ReleaseExpiredIntents();

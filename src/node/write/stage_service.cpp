@@ -50,7 +50,7 @@ Result<std::vector<Piece>> CutPieces(const Catalog& catalog, const pb::StageRequ
 
 Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, Bytes cells) {
   if (MemberId{request.member()} != log_.self())
-    co_return Error(Code::kStale, "this node has rejoined");
+    co_return Error(Code::kWrongNode, "this node has rejoined");
   // The journal never empties to its last byte.
   const std::int64_t most_bytes = pieces_.capacity_bytes() / 4 * 3;
   if (std::max<std::int64_t>(request.total_bytes(), std::ssize(cells)) > most_bytes) {

@@ -24,6 +24,11 @@ constexpr Duration kMaxRecollectPause = 24h;
 constexpr std::int64_t kObjectsWithoutRest = 1000;
 constexpr Duration kRestPerObject = 50ms;
 
+// The log has moved on meanwhile. That is no trouble: the next round starts from its new state.
+bool Overtaken(const Status& status) {
+  return status.code() == Code::kOutdated || MovedOn(status.code());
+}
+
 }  // namespace
 
 Archiver::Archiver(const LogView& log, const NodeOptions& options, Runtime& runtime,
@@ -72,12 +77,11 @@ Task<> Archiver::WriteBack() {
       const std::size_t width = pieces_.WantsCheckpoint() ? kShardsAtOnce : 1;
       (void)co_await ForEach(shards.size(), width, [&](std::size_t i) -> Task<Status> {
         const Status archived = co_await ArchiveShard(shards[i]);
-        if (status.ok() || status.code() == Code::kStale)
-          status = archived.ok() ? status : archived;
+        if (status.ok() || Overtaken(status)) status = archived.ok() ? status : archived;
         co_return Status();  // One shard's trouble must not hold back the others.
       });
     }
-    if (status.code() != Code::kStale) {
+    if (!Overtaken(status)) {
       if (!status.ok() && trouble_.ok()) spdlog::warn("write-back failed: {}", status.message());
       trouble_ = status;
     }
@@ -121,7 +125,7 @@ std::vector<Archiver::Job> Archiver::JobsFor(ShardId shard,
     for (const ReadableView& view : views) {
       if (&view != &views.back() && Sabotaged("forget-snapshots")) continue;
       const auto after = std::ranges::upper_bound(all, view.version, {}, &DirtyPiece::version);
-      if (after == all.begin() || std::prev(after)->version() == last || !Sees(view, chunk))
+      if (after == all.begin() || std::prev(after)->version() == last || !view.Sees(chunk))
         continue;
       last = std::prev(after)->version();
       jobs.push_back({std::prev(after)->array().layout, chunk, last});
@@ -158,7 +162,7 @@ Task<Result<Bytes>> Archiver::EncodeImage(const Job& job) {
     co_return co_await images_.EncodeRemnant(job.layout, job.chunk, job.version);
   UPWELL_CO_TRY(loaded);
   if (loaded->image.version != job.version)
-    co_return Error(Code::kStale, "another node archived the shard");
+    co_return Error(Code::kOutdated, "another node archived the shard");
   const Bytes block =
       co_await Compute(runtime_, 8 * job.layout->chunk_bytes(), [job, cells = loaded->image.cells] {
         const Layout& layout = *job.layout;
@@ -191,7 +195,7 @@ Task<Status> Archiver::Repair(ShardRoot root, std::function<Task<Status>(ShardUp
   // The newest checkpoint's views are the right ones only for a root that has reached it.
   if (log_.machine().BehindCheckpoint(root.shard) ||
       log_.RootOf(root.shard).revision != root.revision) {
-    co_return Error(Code::kStale, "the shard is being archived");
+    co_return Error(Code::kOutdated, "the shard is being archived");
   }
   const Version through = log_.machine().checkpoint().version;
   ShardUpdate update(tiers_.index(), root, ViewsOf(log_.machine().checkpoint()), pack_bytes_);

@@ -10,7 +10,7 @@ Task<> TidyCaches(const LogView& log, const NodeOptions& options, TierManager& t
     if (std::exchange(freed, log.state().last_freed) != freed) {
       const auto unseen = [views = ViewsOf(log.state())](const ChunkKey& chunk) {
         return std::none_of(views.rbegin(), views.rend(),
-                            [&](auto& view) { return Sees(view, chunk); });
+                            [&](auto& view) { return view.Sees(chunk); });
       };
       tiers.memory().DropIf(unseen);
       tiers.disk().DropIf(unseen);

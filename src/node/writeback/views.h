@@ -11,6 +11,4 @@ namespace upwell {
 // Oldest first, so the present is last.
 std::vector<ReadableView> ViewsOf(const LogState& state);
 
-bool Sees(const ReadableView& view, const ChunkKey& chunk);
-
 }  // namespace upwell

@@ -24,15 +24,19 @@ std::optional<std::uint64_t> DigestOfDropped(const RangeSet& dropped, std::int64
 
 }  // namespace
 
+bool ReadableView::Sees(const ChunkKey& chunk) const {
+  const auto dropped = dropped_steps.find(chunk.array);
+  return dropped != dropped_steps.end() &&
+         !dropped->second.Covers(chunk.step, std::int64_t{chunk.step} + 1);
+}
+
 bool Retention::Needs(std::span<const ImageRow> rows, std::size_t index) const {
   const ImageRow& row = rows[index];
   const bool superseded = index + 1 < rows.size() && rows[index + 1].key == row.key;
   return std::ranges::any_of(views_, [&](const ReadableView& view) {
     if (view.version < row.version) return false;
     if (superseded && rows[index + 1].version <= view.version) return false;
-    const auto dropped = view.dropped_steps.find(row.key.array);
-    return dropped != view.dropped_steps.end() &&
-           !dropped->second.Covers(row.key.step, std::int64_t{row.key.step} + 1);
+    return view.Sees(row.key);
   });
 }
 

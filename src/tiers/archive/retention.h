@@ -16,6 +16,8 @@ namespace upwell {
 struct ReadableView {
   Version version{};
   std::map<ArrayId, RangeSet> dropped_steps;  // Has an entry for each of its arrays.
+
+  bool Sees(const ChunkKey& chunk) const;
 };
 
 class Retention {

@@ -7,26 +7,26 @@
 namespace upwell {
 namespace {
 
-// Copying one window overlaps writing the others.
-constexpr std::size_t kWindowBytes = kMiB;
-constexpr std::size_t kWindowsInFlight = 4;
+// Copying one strip overlaps writing the others.
+constexpr std::size_t kStripBytes = kMiB;
+constexpr std::size_t kStripsInFlight = 4;
 
-std::vector<std::vector<Bytes>> CutIntoWindows(const std::vector<Bytes>& parts) {
-  std::vector<std::vector<Bytes>> windows;
+std::vector<std::vector<Bytes>> CutIntoStrips(const std::vector<Bytes>& parts) {
+  std::vector<std::vector<Bytes>> strips;
   std::size_t room = 0;
   for (const Bytes& part : parts) {
     for (std::size_t done = 0; done < part.size();) {
       if (room == 0) {
-        windows.emplace_back();
-        room = kWindowBytes;
+        strips.emplace_back();
+        room = kStripBytes;
       }
       const std::size_t size = std::min(room, part.size() - done);
-      windows.back().push_back(part.Slice(done, size));
+      strips.back().push_back(part.Slice(done, size));
       done += size;
       room -= size;
     }
   }
-  return windows;
+  return strips;
 }
 
 Bytes JoinAligned(const std::vector<Bytes>& parts) {
@@ -53,12 +53,12 @@ Task<Result<Bytes>> ReadExactly(std::shared_ptr<File> file, std::int64_t offset,
 
 Task<Status> WriteJoined(Runtime& runtime, std::shared_ptr<File> file, std::int64_t offset,
                          std::vector<Bytes> parts) {
-  std::vector<std::vector<Bytes>> windows = CutIntoWindows(parts);
-  co_return co_await ForEach(windows.size(), kWindowsInFlight, [&](std::size_t i) -> Task<Status> {
-    const auto size = static_cast<std::int64_t>(TotalSize(windows[i]));
-    auto join = [window = std::move(windows[i])] { return JoinAligned(window); };
+  std::vector<std::vector<Bytes>> strips = CutIntoStrips(parts);
+  co_return co_await ForEach(strips.size(), kStripsInFlight, [&](std::size_t i) -> Task<Status> {
+    const auto size = static_cast<std::int64_t>(TotalSize(strips[i]));
+    auto join = [strip = std::move(strips[i])] { return JoinAligned(strip); };
     Bytes joined = co_await Compute(runtime, size, std::move(join));
-    co_return co_await file->Write(offset + static_cast<std::int64_t>(i * kWindowBytes),
+    co_return co_await file->Write(offset + static_cast<std::int64_t>(i * kStripBytes),
                                    std::move(joined));
   });
 }

@@ -25,7 +25,7 @@ Task<Result<std::uint64_t>> SimLogStore::Barrier() {
 
 Task<Result<std::vector<std::string>>> SimLogStore::Read(std::uint64_t first) {
   return Call([this, first]() -> Result<std::vector<std::string>> {
-    if (first <= last_trimmed()) return Error(Code::kStale, "batch {} was trimmed", first);
+    if (first <= last_trimmed()) return Error(Code::kTrimmed, "batch {} was trimmed", first);
     const Duration visible_until = now() - dice().Between(read_lag);
     std::vector<std::string> found;
     for (std::size_t i = first - last_trimmed() - 1; i < batches_.size(); ++i) {

@@ -33,7 +33,7 @@ TEST_F(ReadTest, AsksAnOwnerThatIsBehindAgainAtTheNewestVersion) {
 TEST_F(ReadTest, StartsAgainIfThatVersionIsGone) {
   node(2).lo = node(2).hi = node(2).value = 9;
   node(1).before_read = [&](Node& self, const pb::ReadRequest& request) {
-    self.failure = request.at() != 0 ? Status(Code::kStale, "gone") : Status();
+    self.failure = request.at() != 0 ? Status(Code::kVersionGone, "gone") : Status();
     if (request.at() == 0) return;
     for (Node* each : {&node(1), &node(2)}) each->lo = each->hi = each->value = 12;
   };
@@ -142,7 +142,7 @@ TEST_F(ReadTest, TakesTheNextStepFromAHelperForAsLongAsThatIsAdvised) {
 TEST_F(ReadTest, GoesStraightToTheOwnerIfAHelperCannotHelp) {
   node(1).spread = 1;
   ASSERT_TRUE(ReadCells({0, 1}).ok());
-  for (const Code code : {Code::kStale, Code::kNotFound, Code::kDataLoss}) {
+  for (const Code code : {Code::kWrongNode, Code::kNotFound, Code::kDataLoss}) {
     node(4).failure = {code, "cannot help"};
     const Duration began = world_.now();
     EXPECT_THAT(*ReadCells({8, 9}), Each(0));
@@ -157,7 +157,7 @@ TEST_F(ReadTest, ACrowdedOwnerRedirectsAReadOnlyOnce) {
   node(1).redirects = true;
   node(4).value = 4;
   EXPECT_THAT(*ReadCells({0, 1}), Each(4));
-  node(4).failure = {Code::kStale, "cannot help"};
+  node(4).failure = {Code::kWrongNode, "cannot help"};
   EXPECT_THAT(*ReadCells({8, 9}), Each(0));
   EXPECT_THAT(*ReadCells({0, 1}), Each(0));
 }

@@ -84,7 +84,7 @@ TYPED_TEST(LogStoreContract, TheLatestSnapshotStandsForTrimmedBatches) {
   const LogSnapshot snapshot = this->Do(log.ReadSnapshot());
   EXPECT_EQ(snapshot.last_batch, 3);
   EXPECT_TRUE(snapshot.state == large);
-  EXPECT_EQ(this->Await(log.Read(3)).code(), Code::kStale);
+  EXPECT_EQ(this->Await(log.Read(3)).code(), Code::kTrimmed);
   EXPECT_THAT(this->Do(log.Read(4)), ElementsAre("4"));
   EXPECT_EQ(this->Do(log.Barrier()), 4);
 }

@@ -52,11 +52,11 @@ class MachineTest : public ::testing::Test, public TestLog {
 };
 
 TEST_F(MachineTest, AWriteNeedsEveryMemberOfTodaysWriteSet) {
-  EXPECT_EQ(Append(Write({0, 1}, {first})).code(), Code::kStale);
+  EXPECT_EQ(Append(Write({0, 1}, {first})).code(), Code::kOutdated);
   Accept(Write({0, 1}, {first, second}));
   const MemberId third = Register(3);
   Accept(Move(0, third, pb::ROLE_JOINING));
-  EXPECT_EQ(Append(Write({0, 1}, {first, second})).code(), Code::kStale);
+  EXPECT_EQ(Append(Write({0, 1}, {first, second})).code(), Code::kOutdated);
   Accept(Write({0, 1}, {first, second, third}));
   EXPECT_EQ(machine.unarchived().size(), 2);
 }
@@ -67,7 +67,7 @@ TEST_F(MachineTest, ARestartedNodeDoesNotCountTwice) {
   Accept(expel);
   const MemberId again = Register(1);
   Accept(Move(0, again, pb::ROLE_JOINING));
-  EXPECT_EQ(Append(Write({0, 1}, {first, second, again})).code(), Code::kStale);
+  EXPECT_EQ(Append(Write({0, 1}, {first, second, again})).code(), Code::kOutdated);
 }
 
 TEST_F(MachineTest, ALateReportCannotAnswerALaterRecord) {
@@ -77,7 +77,7 @@ TEST_F(MachineTest, ALateReportCannotAnswerALaterRecord) {
   Accept(Move(0, third, pb::ROLE_LEAVING, joined));
   Accept(Move(0, third, pb::ROLE_LEFT, state().version));
   Accept(Move(0, third, pb::ROLE_JOINING));
-  EXPECT_EQ(Append(Move(0, third, pb::ROLE_SERVING, joined)).code(), Code::kStale);
+  EXPECT_EQ(Append(Move(0, third, pb::ROLE_SERVING, joined)).code(), Code::kOutdated);
 }
 
 TEST_F(MachineTest, TheHorizonBarsOlderChangesAndOnlyFinalOutcomesAreKept) {
@@ -85,14 +85,14 @@ TEST_F(MachineTest, TheHorizonBarsOlderChangesAndOnlyFinalOutcomesAreKept) {
   const pb::Record refused = Write({0, 11}, {first, second});
   const pb::Record unstaged = Write({0, 1}, {first});
   EXPECT_EQ(Append(refused).code(), Code::kOutOfRange);
-  EXPECT_EQ(Append(unstaged).code(), Code::kStale);
+  EXPECT_EQ(Append(unstaged).code(), Code::kOutdated);
   EXPECT_EQ(machine.Decided(IdOf(refused.change())).value_or(Outcome{}).status.code(),
             Code::kOutOfRange);
   EXPECT_FALSE(machine.Decided(IdOf(unstaged.change())));
   pb::Record horizon;
   horizon.set_horizon(Raw(state().version));
   Accept(horizon);
-  EXPECT_EQ(Append(late).code(), Code::kStale);
+  EXPECT_EQ(Append(late).code(), Code::kOutdated);
   EXPECT_FALSE(machine.Decided(IdOf(refused.change())));
 }
 
@@ -233,7 +233,7 @@ TEST_F(MachineTest, OnlyARootThatBuildsOnThePresentOneIsAccepted) {
   EXPECT_EQ(machine.ShardsBehindCheckpoint(), 1);
   Accept(Root({}, checkpoint));
   EXPECT_EQ(machine.ShardsBehindCheckpoint(), 0);
-  EXPECT_EQ(Append(Root({}, checkpoint)).code(), Code::kStale);
+  EXPECT_EQ(Append(Root({}, checkpoint)).code(), Code::kOutdated);
   Checkpoint();
   EXPECT_EQ(machine.unarchived().size(), 0);
 }

@@ -1,4 +1,4 @@
-#include "node/committer/steward.h"
+#include "node/committer/shard_mover.h"
 
 #include <spdlog/spdlog.h>
 
@@ -26,11 +26,11 @@ pb::Record HomesRecord(const LogState& state, const std::set<NodeId>& nodes) {
 
 }  // namespace
 
-Steward::Steward(const LogView& log, const NodeOptions& options, Counters& counters,
-                 Appender& appender, const Election& election)
+ShardMover::ShardMover(const LogView& log, const NodeOptions& options, Counters& counters,
+                       Appender& appender, const Election& election)
     : log_(log), options_(options), counters_(counters), appender_(appender), election_(election) {}
 
-void Steward::OnRecord(const AppliedRecord& applied) {
+void ShardMover::OnRecord(const AppliedRecord& applied) {
   const pb::Record& record = applied.record;
   if (record.has_gone()) seen_expelled_.erase(MemberId{record.gone()});
   if (record.has_expel() && applied.outcome.status.ok()) {
@@ -40,14 +40,14 @@ void Steward::OnRecord(const AppliedRecord& applied) {
   if (!log_.IsCommitter()) detector_.reset();
 }
 
-void Steward::OnHeartbeat(const pb::HeartbeatRequest& heartbeat) {
+void ShardMover::OnHeartbeat(const pb::HeartbeatRequest& heartbeat) {
   if (!detector_) return;
   detector_->Heard(
       MemberId{heartbeat.member()},
       {heartbeat.stopping(), heartbeat.disk_failed(), Duration(heartbeat.disk_lag_ns())}, Now());
 }
 
-Task<> Steward::Run() {
+Task<> ShardMover::Run() {
   for (;;) {
     co_await Sleep(options_.failure_timeout / kTicksPerTimeout);
     if (!log_.IsCommitter()) continue;
@@ -62,7 +62,7 @@ Task<> Steward::Run() {
   }
 }
 
-std::vector<pb::Record> Steward::Plan() {
+std::vector<pb::Record> ShardMover::Plan() {
   const LogState& state = log_.state();
   std::vector<pb::Record> records;
   for (const MemberId member : detector_->ToExpel(state, Now())) {
@@ -91,7 +91,7 @@ std::vector<pb::Record> Steward::Plan() {
 }
 
 // Homes change when a node arrives or is drained, never merely because one is down.
-std::optional<pb::Record> Steward::PlanNewHomes(const std::set<NodeId>& usable) const {
+std::optional<pb::Record> ShardMover::PlanNewHomes(const std::set<NodeId>& usable) const {
   const LogState& state = log_.state();
   std::set<NodeId> nodes = NodesWithHomes(state);
   const bool founding = nodes.empty();
@@ -111,7 +111,7 @@ std::optional<pb::Record> Steward::PlanNewHomes(const std::set<NodeId>& usable) 
   return record;
 }
 
-Task<Status> Steward::Rebalance() {
+Task<Status> ShardMover::Rebalance() {
   // A node that has only just registered has yet to send its first heartbeat.
   const auto newcomer = [this](const auto& node) {
     return log_.state().InGoodStanding(node.second.member) && !node.second.draining &&
@@ -128,7 +128,7 @@ Task<Status> Steward::Rebalance() {
   co_return (co_await appender_.Append(HomesRecord(log_.state(), usable_))).status();
 }
 
-std::int64_t Steward::ShardsMoving() const {
+std::int64_t ShardMover::ShardsMoving() const {
   return std::ranges::count_if(log_.state().shards, [this](const ShardEntry& shard) {
     const auto away = [&](NodeId home) { return usable_.contains(home) && !shard.Seats(home); };
     return shard.write_set.size() != 2 || away(shard.home_owner) || away(shard.home_second) ||

@@ -27,21 +27,21 @@ struct Share {
     std::vector<NodeId> damaged;  // They have no good copy.
   };
 
-  Parcel parcel;
+  PieceList parcel;
   NodeId node{};
   History history;
 };
 
 // Belongs to no runtime, so one client may fill it and another bring it up to date.
-struct Holding {
+struct ReadBuffer {
   // Requires boxes that fit the array, and room for one after another at `out`. The arguments must
   // outlive this. Helpers are used only if `spread` is given: that many, or if it is zero, as many
   // as a crowded member asks for.
-  Holding(const Layout& of, std::span<const Box> wanted, std::byte* out,
-          std::optional<std::uint32_t> spread = {});
+  ReadBuffer(const Layout& of, std::span<const Box> wanted, std::byte* out,
+             std::optional<std::uint32_t> spread = {});
 
   // Copies an answer's cells to their places. Different parcels may be placed at once.
-  void Place(const Parcel& parcel, const Bytes& cells) const;
+  void Place(const PieceList& parcel, const Bytes& cells) const;
 
   const Layout& layout;
   std::span<const Box> boxes;

@@ -1,11 +1,11 @@
-#include "client/holding.h"
+#include "client/read_buffer.h"
 
 #include "grid/copy.h"
 
 namespace upwell {
 
-Holding::Holding(const Layout& of, std::span<const Box> wanted, std::byte* out,
-                 std::optional<std::uint32_t> spread)
+ReadBuffer::ReadBuffer(const Layout& of, std::span<const Box> wanted, std::byte* out,
+                       std::optional<std::uint32_t> spread)
     : layout(of), boxes(wanted), shares(1) {
   shares.front().history.spread = spread.value_or(0);
   shares.front().history.may_redirect = spread == 0U;
@@ -17,7 +17,7 @@ Holding::Holding(const Layout& of, std::span<const Box> wanted, std::byte* out,
   pieces = shares.front().parcel.pieces.size();
 }
 
-void Holding::Place(const Parcel& parcel, const Bytes& cells) const {
+void ReadBuffer::Place(const PieceList& parcel, const Bytes& cells) const {
   const std::byte* next = cells.data();
   parcel.ForEachBox([&](std::uint32_t index, std::span<const PieceRef> of_box) {
     const Cuts cuts(layout, boxes[index]);

@@ -11,10 +11,10 @@
 
 namespace upwell {
 
-class Steward {
+class ShardMover {
  public:
-  Steward(const LogView& log, const NodeOptions& options, Counters& counters, Appender& appender,
-          const Election& election);
+  ShardMover(const LogView& log, const NodeOptions& options, Counters& counters, Appender& appender,
+             const Election& election);
 
   void OnRecord(const AppliedRecord& applied);
 

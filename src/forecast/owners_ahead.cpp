@@ -1,4 +1,4 @@
-#include "forecast/herald.h"
+#include "forecast/owners_ahead.h"
 
 #include <algorithm>
 
@@ -23,7 +23,7 @@ std::int64_t NoticeInReads(const Forecast& forecast) {
 
 }  // namespace
 
-void Herald::ForEachShard(Box box, auto visit) const {
+void OwnersAhead::ForEachShard(Box box, auto visit) const {
   if (box.cell_count() == 0) return;
   for (int dim = 0; dim < layout_.rank; ++dim) {
     if (layout_.shard_strides[dim] == 0) box[dim] = {0, 1};
@@ -34,8 +34,8 @@ void Herald::ForEachShard(Box box, auto visit) const {
   }
 }
 
-std::vector<ShardId> Herald::ShardsToTell(const Forecast& forecast, const Box* reading,
-                                          std::span<const std::int64_t> shape) {
+std::vector<ShardId> OwnersAhead::ShardsToTell(const Forecast& forecast, const Box* reading,
+                                               std::span<const std::int64_t> shape) {
   if (reading != nullptr && KeepsToItsShards(forecast.pattern)) return {};
   // A pattern that was adjusted, but did not fail, is close enough to what the owners have heard.
   if (forecast.pattern != last_.pattern || forecast.next < last_.next) {
@@ -64,7 +64,7 @@ std::vector<ShardId> Herald::ShardsToTell(const Forecast& forecast, const Box* r
   return shards;
 }
 
-bool Herald::KeepsToItsShards(const Pattern& pattern) const {
+bool OwnersAhead::KeepsToItsShards(const Pattern& pattern) const {
   const auto stays = [&](const Coords& shift) {
     for (int dim = 0; dim < layout_.rank; ++dim) {
       if (shift[dim] != 0 && layout_.shard_strides[dim] != 0) return false;

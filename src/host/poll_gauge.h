@@ -10,7 +10,7 @@ namespace upwell {
 // Waking a thread takes about as long as a small read from a node nearby. But polling only burns
 // the processor if the nodes are far or slow, or waiting for this very processor. So each
 // call that outlasts the polling is followed by more calls that do without. Reads no clock.
-class Vigil {
+class PollGauge {
  public:
   // Gives the time until which the call is to poll.
   MonotonicTime Begin(MonotonicTime now) {

@@ -13,9 +13,9 @@ namespace upwell {
 // An owner that hears a forecast acts on it for some reads ahead. So a shard is told only if the
 // sweep is about to reach it, and it has not heard lately. A sweep that keeps to its shards, or
 // soon comes back to each, costs no message. `layout` must outlive it.
-class Herald {
+class OwnersAhead {
  public:
-  explicit Herald(const Layout& layout) : layout_(layout) {}
+  explicit OwnersAhead(const Layout& layout) : layout_(layout) {}
 
   // `reading` is the box whose requests carry the forecast, or null if none do.
   std::vector<ShardId> ShardsToTell(const Forecast& forecast, const Box* reading,
