@@ -1,0 +1,51 @@
+# Design journal
+
+Each file records one decision: the problem, the options tried with their numbers, the wrong guesses,
+and the reason for the choice. Files describe the code as it was when they were written.
+[The manual](../README.md#manual) describes it as it is.
+
+## Keeping the promises
+
+- [A shard is its archived root plus the log's later commits](checkpoints.md)
+- [Building images that cannot be wrong](images.md)
+- [Records are judged on apply, and the committer relays the log](log-relay.md)
+- [A catalog that edits do not copy](catalog.md)
+- [Datasets from other tools: whole, and as labelled](datasets.md)
+- [Restarting etcd when a disk may be old](etcd-restarts.md)
+- [What the code assumes of etcd, S3 and Linux](outside-assumptions.md)
+
+## Reading before the reader asks
+
+- [Prefetch: learn in the handle, keep score on the owner](prefetch.md)
+- [Eviction: by the expected time of next use](eviction.md)
+- [Declared reads: where the last tenth of a percent goes](declared-reads.md)
+- [A client on a node's machine reads its memory](direct-reads.md)
+- [Spreading the hot step over helper nodes](helper-nodes.md)
+- [Neighbouring chunks lie on different nodes](placement.md)
+- [Reading from the disk and the archive at their limits](cold-reads.md)
+
+## Moving bytes
+
+- [A call costs little more than its socket](transport.md)
+- [A blocking call drives the event loop on its own thread](client-lanes.md)
+- [Large reads: recycle buffers, and place cells in parallel only when alone](client-large-reads.md)
+- [A step's burst, from 8 nodes to 512](step-bursts.md)
+- [Where the main job's time goes](bottlenecks.md)
+- [Talking to etcd without gRPC's library](etcd-client.md)
+- [Python indexing: two paths, and shapes that grow](python-indexing.md)
+- [Which allocator the node uses](allocator.md)
+- [Holding resident memory to the cap](resident-memory.md)
+
+## Storage
+
+- [The journal: frames in reused files](journal-segments.md)
+- [The archive's index: two trees for each shard](archive-index.md)
+- [A changed chunk is uploaded whole](long-chunks.md)
+
+## Testing and review
+
+- [Simulating the shipped code, and judging it from outside](simulation.md)
+- [The independent check](independent-check.md)
+- [A newcomer's review](new-user.md)
+- [The baseline](baseline.md)
+- [A short study: array formats, sharding and prefetch](study.md)
