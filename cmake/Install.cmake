@@ -48,6 +48,6 @@ endif()
 set(package ${CMAKE_INSTALL_LIBDIR}/cmake/Upwell)
 install(EXPORT Upwell NAMESPACE Upwell:: FILE UpwellConfig.cmake
         DESTINATION ${package} COMPONENT library)
-write_basic_package_version_file(UpwellConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(UpwellConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/UpwellConfigVersion.cmake
         DESTINATION ${package} COMPONENT library)

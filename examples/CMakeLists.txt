@@ -3,7 +3,7 @@
 cmake_minimum_required(VERSION 3.20)
 project(UpwellExamples LANGUAGES C CXX Fortran)
 
-find_package(Upwell 0.1 REQUIRED)
+find_package(Upwell 0.2 REQUIRED)
 find_package(MPI REQUIRED COMPONENTS Fortran)
 
 add_executable(tile c/tile.c)

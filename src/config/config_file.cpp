@@ -14,6 +14,8 @@ namespace upwell {
 namespace {
 
 constexpr std::string_view kHosts = "hosts";
+// No longer a setting, but 0.1.0 saved it in the directories of local clusters.
+constexpr std::string_view kRetired = "direct_reads";
 
 Status AtLine(const toml::source_region& where, const Status& failure) {
   return Blame(fmt::format("{}:{}", *where.path, where.begin.line), failure);
@@ -49,7 +51,7 @@ Result<Arguments> ReadTable(const toml::node& table, std::string_view name, bool
   }
   Arguments settings;
   for (const auto& [key, value] : *table.as_table()) {
-    if (top && key == kHosts && value.is_table()) continue;
+    if (key == kRetired || (top && key == kHosts && value.is_table())) continue;
     UPWELL_TRY(AtLine(key.source(), Add(std::string(key.str()), value, settings)));
   }
   return settings;

@@ -137,6 +137,8 @@ std::span<const Setting> AllSettings() {
        UPWELL_PARSE(node.checkpoint_interval, Period(text, 100ms))},
       {"scrub_period", kTunable, "A node checks a disk's worth of the archive in this time (24h)",
        UPWELL_PARSE(node.scrub_period, Period(text, 1s))},
+      {"ignore_hashes_through", kTunable, "Trusts its own state up to this batch; see recovery.md",
+       UPWELL_PARSE(node.ignore_hashes_through, ParseInteger(text, 0, INT64_MAX))},
       {"log_level", kTunable, "debug, info, warning or error (info)",
        UPWELL_PARSE(log_level, LogLevel(text))},
   };

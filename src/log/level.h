@@ -1,22 +1,23 @@
-// Levels let the log's rules change while a cluster runs.
+// When the log's level rises, and which records wait for it.
 #pragma once
 
-#include <cstdint>
+#include "base/release.h"
+#include "log/records.pb.h"
+#include "upwell/result.h"
 
 namespace upwell {
 
-// Names the kinds of record that exist and the rules that judge them. Every batch carries its level
-// and is judged by it for ever, so a rule that changes keeps its old form for the levels below:
-//
-//   if (state.level >= Level::kRelease02) { the new rule } else { the old one }
-//
-// A level is also the format number of a batch and of a stored state.
-enum class Level : std::uint32_t {
-  kRelease01 = 1,
-  kRelease02 = 2,
-};
+struct LogState;
 
-// The highest level that this release knows.
-inline constexpr Level kNewestLevel = Level::kRelease02;
+// The level of the batch that follows `state`. It rises once all founders have registered, and
+// every node that is not drained, up or down, has registered a higher one.
+Level NextLevel(const LogState& state);
+
+// Each refuses a kind that was added after `level`, as a release that ends there would.
+Status CheckKindExists(const pb::Record& record, Level level);
+Status CheckKindExists(const pb::Edit& edit, Level level);
+
+// Fails unless a release that knows up to `known` can read a batch or state of that format.
+Result<Level> LevelOfFormat(std::uint32_t format, Level known);
 
 }  // namespace upwell

@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "log/edits.h"
 #include "log/encoding.h"
+#include "log/level.h"
 #include "log/membership.h"
 
 namespace upwell {
@@ -14,6 +15,7 @@ namespace {
 
 constexpr std::uint32_t kMaxShards = 65'536;
 constexpr std::uint64_t kFirstArrayIds = std::uint64_t{1} << 41;
+constexpr std::uint64_t kHashMultiplier = 0x9e3779b97f4a7c15;  // Odd, so that it loses no bit.
 // A sweep visits every decided change, so it waits until it may remove one in this many.
 constexpr std::uint64_t kSweepShare = 4;
 // How a serialized record begins if it is a change: its field's number, and "length-delimited".
@@ -54,14 +56,8 @@ Status LogMachine::Apply(std::string_view batch, const Observer& observer) {
   if (stopped_ || !parsed.ParseFromArray(batch.data(), static_cast<int>(batch.size()))) {
     return Damaged(number);
   }
-  if (parsed.format() != kLogFormat) {
-    return Error(Code::kInvalidArgument,
-                 "batch {} of the log has format {}, and this release reads {}; upgrade Upwell",
-                 number, parsed.format(), kLogFormat);
-  }
-  if (parsed.previous_checksum() != state_.last_checksum) {
-    return Error(Code::kDataLoss, "batch {} of the log does not follow the one before", number);
-  }
+  UPWELL_TRY(CheckFollows(parsed));
+  state_.level = Level{parsed.format()};
   state_.last_batch = number;
   state_.last_checksum = Checksum(batch);
   pb::Record record;
@@ -74,14 +70,37 @@ Status LogMachine::Apply(std::string_view batch, const Observer& observer) {
     state_.version = Version{Raw(state_.version) + 1};
     const CommittedWrite* write = nullptr;
     Status status = ApplyRecord(record, write);
+    // A checkpoint has already copied the state, which must not differ from that copy.
+    if (status.ok() && !record.has_checkpoint() && state_.level >= Level::kRelease02) {
+      state_.accepted_hash = (state_.accepted_hash ^ Raw(state_.version)) * kHashMultiplier;
+    }
     observer(
         {record, std::ssize(bytes), parsed.nonce(), {state_.version, std::move(status)}, write});
   }
   return {};
 }
 
+Status LogMachine::CheckFollows(const pb::UnparsedBatch& batch) const {
+  const std::uint64_t number = state_.last_batch + 1;
+  const Result<Level> level = LevelOfFormat(batch.format(), options_.known_level);
+  UPWELL_TRY(level);
+  if (batch.previous_checksum() != state_.last_checksum ||
+      (state_.founded() && *level < state_.level)) {
+    return Error(Code::kDataLoss, "batch {} of the log does not follow the one before", number);
+  }
+  if (batch.state_hash() != 0 && number > options_.ignore_hashes_through &&
+      batch.state_hash() != HashOf(state_)) {
+    return Error(Code::kDataLoss,
+                 "this node's state differs from the committer's at batch {} of the log, so it "
+                 "stops; see \"A node whose state differs\" in docs/recovery.md",
+                 number);
+  }
+  return {};
+}
+
 Status LogMachine::ApplyRecord(const pb::Record& record, const CommittedWrite*& write) {
   if (!state_.founded()) return Found(record.found());
+  UPWELL_TRY(CheckKindExists(record, state_.level));
   switch (record.kind_case()) {
     case pb::Record::kChange: {
       Status status = Commit(record.change(), write);
@@ -126,6 +145,7 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
   const Version began{change.began()};
   if (began < state_.horizon) return {Code::kOutdated, "the change began too long ago"};
   if (began >= state_.version) return {Code::kInvalidArgument, "the change began in the future"};
+  for (const pb::Edit& edit : change.edits()) UPWELL_TRY(CheckKindExists(edit, state_.level));
 
   std::optional<EditedCatalog> edited;
   if (!EditsCatalog(change)) {

@@ -39,13 +39,22 @@ class LogMachine {
  public:
   using Observer = std::function<void(const AppliedRecord&)>;
 
+  struct Options {
+    Level known_level = ThisRelease().level;
+    std::uint64_t ignore_hashes_through = 0;  // A batch's number.
+  };
+
+  LogMachine() = default;
+  explicit LogMachine(Options options) : options_(options) {}
+
   // Requires a state from just after a checkpoint. What the machine says of unarchived and decided
   // changes is whole once it has applied the log that followed, as far as the trim.
   void Restore(LogState state);
 
   // Applies batch `state().last_batch + 1`, and calls `observer` after each record. Fails, and
-  // changes nothing, if the batch is damaged, of another format, or not the next in the chain. A
-  // record that does not parse stops the machine there, for good, short of that batch.
+  // changes nothing, if the batch is damaged, of an unknown level, not the next in the chain, or
+  // from an author whose state differed. A record that does not parse stops the machine there, for
+  // good, short of that batch.
   Status Apply(std::string_view batch, const Observer& observer);
 
   const LogState& state() const { return state_; }
@@ -64,6 +73,7 @@ class LogMachine {
   std::int64_t ShardsBehindCheckpoint() const;
 
  private:
+  Status CheckFollows(const pb::UnparsedBatch& batch) const;
   Status ApplyRecord(const pb::Record& record, const CommittedWrite*& write);
   Status Found(const pb::Found& found);
   Status Commit(const pb::Change& change, const CommittedWrite*& write);
@@ -72,6 +82,7 @@ class LogMachine {
   Status AcceptRecoveryPoint(Version taken_at);
   void ForgetArchivedCommits();
 
+  Options options_;
   LogState state_;
   LogState checkpoint_;
   bool stopped_ = false;

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "base/status.h"
 #include "log/encoding.h"
+#include "log/level.h"
 
 namespace upwell {
 namespace {
@@ -68,11 +70,12 @@ bool LogState::InGoodStanding(MemberId member) const {
 
 pb::State Encode(const LogState& state) {
   pb::State out;
-  out.set_format(kLogFormat);
+  out.set_format(Raw(state.level));
   *out.mutable_found() = state.found;
   out.set_version(Raw(state.version));
   out.set_last_batch(state.last_batch);
   out.set_last_checksum(state.last_checksum);
+  out.set_accepted_hash(state.accepted_hash);
   out.set_horizon(Raw(state.horizon));
   out.set_committer(Raw(state.committer));
   out.set_map_version(Raw(state.map_version));
@@ -100,17 +103,16 @@ pb::State Encode(const LogState& state) {
 }
 
 Result<LogState> Decode(const pb::State& state) {
-  if (state.format() != kLogFormat) {
-    return Error(Code::kInvalidArgument,
-                 "the log's state has format {}, and this release reads {}; upgrade Upwell",
-                 state.format(), kLogFormat);
-  }
+  const Result<Level> level = LevelOfFormat(state.format(), ThisRelease().level);
+  UPWELL_TRY(level);
   auto catalog = Decode(state.catalog());
   UPWELL_TRY(catalog);
   LogState out{.found = state.found(),
+               .level = *level,
                .version = Version{state.version()},
                .last_batch = state.last_batch(),
                .last_checksum = state.last_checksum(),
+               .accepted_hash = state.accepted_hash(),
                .horizon = Version{state.horizon()},
                .committer = MemberId{state.committer()},
                .map_version = Version{state.map_version()},
@@ -132,6 +134,10 @@ Result<LogState> Decode(const pb::State& state) {
     out.shards.push_back(*std::move(shard));
   }
   return out;
+}
+
+std::uint64_t HashOf(const LogState& state) {
+  return Checksum(Encode(state).SerializeAsString()) | 1U;
 }
 
 }  // namespace upwell

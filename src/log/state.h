@@ -6,15 +6,12 @@
 #include <string>
 #include <vector>
 
+#include "base/release.h"
 #include "base/time.h"
 #include "log/catalog.h"
-#include "log/level.h"
 #include "log/records.pb.h"
 
 namespace upwell {
-
-// Of batches and of stored states. It also names the rules by which records are checked.
-inline constexpr std::uint32_t kLogFormat = 1;
 
 struct NodeEntry {
   pb::Register registration;
@@ -60,6 +57,8 @@ struct LogState {
   Version version{};
   std::uint64_t last_batch = 0;
   std::uint64_t last_checksum = 0;
+  // Of the positions of all accepted records, so that a verdict counts after its effect is gone.
+  std::uint64_t accepted_hash = 0;
   Version horizon{};
   MemberId committer{};
   Version map_version{};  // The last record that changed what clients route by.
@@ -84,5 +83,8 @@ struct LogState {
 
 pb::State Encode(const LogState& state);
 Result<LogState> Decode(const pb::State& state);
+
+// Never zero. Equal on all nodes at one position, whatever their release, or one of them is wrong.
+std::uint64_t HashOf(const LogState& state);
 
 }  // namespace upwell

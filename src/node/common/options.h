@@ -8,6 +8,7 @@
 
 #include "base/counters.h"
 #include "base/ids.h"
+#include "base/release.h"
 #include "base/time.h"
 #include "base/units.h"
 #include "tiers/memory/footprint.h"
@@ -46,6 +47,9 @@ struct NodeOptions {
   Duration checkpoint_interval = 20s;  // The longest that commits wait for write-back to start.
   Duration scrub_period =
       24h;  // A node checks as much of the archive as its disk holds in this time.
+
+  Release release = ThisRelease();
+  std::uint64_t ignore_hashes_through = 0;  // See `LogMachine::Options`.
 };
 
 }  // namespace upwell

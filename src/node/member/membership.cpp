@@ -73,7 +73,8 @@ Task<Status> Membership::TryOpen() {
   const auto identity = co_await ReadIdentity(disk_);
   UPWELL_CO_TRY(identity);
   if (!snapshot_loaded_) {
-    UPWELL_CO_TRY(co_await replica_.LoadSnapshot(log_store_));
+    const LogMachine::Options machine{options_.release.level, options_.ignore_hashes_through};
+    UPWELL_CO_TRY(co_await replica_.LoadSnapshot(log_store_, machine));
     snapshot_loaded_ = true;
     empty_disk_ = !identity->has_value();
   }
@@ -151,6 +152,7 @@ pb::Record Membership::Registration() const {
   request->set_pid(options_.pid);
   request->set_dir(options_.dir);
   request->set_nonce(nonce_);
+  request->set_level(Raw(options_.release.level));
   return record;
 }
 

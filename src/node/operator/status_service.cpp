@@ -33,6 +33,8 @@ void StatusService::ReadGauges() {
   counters["memory_used_bytes_now"] = tiers_.memory().used_bytes();
   counters["disk_used_bytes_now"] = pieces_.journal().used_bytes() + tiers_.disk().used_bytes();
   counters["log_position_now"] = static_cast<std::int64_t>(log_.state().version);
+  counters["level_now"] = Raw(log_.state().level);
+  counters["known_level_now"] = Raw(options_.release.level);
   counters["unarchived_commits_now"] = log_.machine().unarchived().size();
   if (options_.annotate) options_.annotate(counters);
 }

@@ -6,6 +6,7 @@
 #include "base/sabotage.h"
 #include "log/edits.h"
 #include "log/encoding.h"
+#include "log/level.h"
 #include "node/replica/call_committer.h"
 
 namespace upwell {
@@ -94,7 +95,7 @@ Task<> Appender::Run() {
 // The append succeeds only if this node has applied the whole log, so it knows every repeat.
 pb::Batch Appender::TakeBatch() {
   pb::Batch batch;
-  batch.set_format(kLogFormat);
+  batch.set_format(Raw(std::min(NextLevel(log_.state()), options_.release.level)));
   batch.set_previous_checksum(log_.state().last_checksum);
   batch.set_nonce(nonce_ = runtime_.Random());
   std::set<WriteId> taken;
@@ -119,8 +120,11 @@ pb::Batch Appender::TakeBatch() {
       }
       if (!taken.insert(id).second) break;
     }
-    // A checkpoint ends its batch, so that the log can be trimmed there.
-    if (!batch.records().empty() && batch.records().rbegin()->has_checkpoint()) break;
+    // A checkpoint is alone in its batch, so that the hash covers all of its state, and the log can
+    // be trimmed there.
+    const bool checkpoint = entry.record.has_checkpoint();
+    if (!batch.records().empty() && (checkpoint || batch.records(0).has_checkpoint())) break;
+    if (checkpoint) batch.set_state_hash(HashOf(log_.state()));
     in_flight_.push_back(entry.outcome);
     *batch.add_records() = std::move(entry.record);
   }

@@ -1,8 +1,11 @@
 #include "node/replica/replica.h"
 
+#include "log/level.h"
+
 namespace upwell {
 
-Task<Status> Replica::LoadSnapshot(LogStore& store) {
+Task<Status> Replica::LoadSnapshot(LogStore& store, LogMachine::Options options) {
+  view_.machine_ = LogMachine(options);
   const auto snapshot = co_await store.ReadSnapshot();
   UPWELL_CO_TRY(snapshot);
   if (snapshot->last_batch == 0) co_return Status();
@@ -10,6 +13,7 @@ Task<Status> Replica::LoadSnapshot(LogStore& store) {
   if (!stored.ParseFromString(snapshot->state)) {
     co_return Error(Code::kDataLoss, "the log's snapshot in etcd is damaged; run `upwell recover`");
   }
+  UPWELL_CO_TRY(LevelOfFormat(stored.format(), options.known_level));
   auto state = Decode(stored);
   UPWELL_CO_TRY(state);
   view_.machine_.Restore(*std::move(state));

@@ -22,7 +22,7 @@ class Replica {
   const LogView& view() const { return view_; }
 
   // Call before all else. Loads the stored snapshot, if there is one.
-  Task<Status> LoadSnapshot(LogStore& store);
+  Task<Status> LoadSnapshot(LogStore& store, LogMachine::Options options);
 
   // Ignores a batch that is not the next. One that is broken ends the node.
   void Apply(std::uint64_t number, const Bytes& batch);

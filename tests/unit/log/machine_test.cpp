@@ -273,7 +273,7 @@ TEST_F(MachineTest, ARecordThatDoesNotParseStopsTheLogBeforeItsBatch) {
 TEST_F(MachineTest, UnarchivedCommitsComeBackAsTheyWereApplied) {
   const ArrayId other = Create("b", 1'000'000);
   pb::Batch batch;
-  batch.set_format(kLogFormat);
+  batch.set_format(Raw(state().level));
   batch.set_previous_checksum(state().last_checksum);
   pb::Change& two_parts =
       *(*batch.add_records() = Write({1, 9, 2}, {first, second})).mutable_change();

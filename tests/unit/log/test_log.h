@@ -21,7 +21,7 @@ class TestLog {
 
   std::string BatchOf(const pb::Record& record) const {
     pb::Batch batch;
-    batch.set_format(kLogFormat);
+    batch.set_format(Raw(state().level));
     batch.set_previous_checksum(state().last_checksum);
     *batch.add_records() = record;
     return batch.SerializeAsString();

@@ -1,0 +1,58 @@
+#include "log/level.h"
+
+#include <algorithm>
+#include <array>
+#include <optional>
+
+#include "base/status.h"
+#include "log/state.h"
+
+namespace upwell {
+namespace {
+
+struct LastKinds {
+  int record;
+  int edit;
+};
+
+// The highest field numbers of each level but the newest, which has all the higher ones.
+constexpr std::array kLastKinds{LastKinds{pb::Record::kRecoverable, pb::Edit::kExpectShape}};
+static_assert(kLastKinds.size() + 1 == Raw(kNewestLevel), "add a row for the level before");
+
+Status CheckKind(int kind, int LastKinds::* last, Level level) {
+  if (level >= kNewestLevel || kind <= kLastKinds.at(Raw(level) - 1).*last) return {};
+  return Error(Code::kInvalidArgument,
+               "the cluster is still at level {}, which lacks this; upgrade all of its nodes",
+               Raw(level));
+}
+
+}  // namespace
+
+Level NextLevel(const LogState& state) {
+  if (!state.founded()) return kOldestAppendedLevel;
+  const Level least = std::max(state.level, kOldestAppendedLevel);
+  if (state.nodes.size() < state.found.founders()) return least;
+  std::optional<Level> known_to_all;
+  for (const auto& [id, node] : state.nodes) {
+    const Level known{node.registration.level()};
+    if (!node.drained) known_to_all = std::min(known_to_all.value_or(known), known);
+  }
+  return std::max(least, known_to_all.value_or(least));
+}
+
+Status CheckKindExists(const pb::Record& record, Level level) {
+  return CheckKind(record.kind_case(), &LastKinds::record, level);
+}
+
+Status CheckKindExists(const pb::Edit& edit, Level level) {
+  return CheckKind(edit.kind_case(), &LastKinds::edit, level);
+}
+
+Result<Level> LevelOfFormat(std::uint32_t format, Level known) {
+  if (format >= Raw(Level::kRelease01) && format <= Raw(known)) return Level{format};
+  return Error(Code::kInvalidArgument,
+               "the log is at level {}, and this release knows levels up to {}; upgrade Upwell",
+               format, Raw(known));
+}
+
+}  // namespace upwell
