@@ -1,225 +1,256 @@
-"""Encodes variables by the CF conventions, and refuses any encoding that would change them."""
+"""Decides how the variables of a dataset are stored: anew, or as stored arrays hold them."""
 
 import warnings
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
 from typing import Any
 
-import dask.array as da
 import numpy as np
-import pandas as pd
 import xarray as xr
 from numpy.typing import NDArray
 from xarray import conventions
 
-from upwell import _attributes
-from upwell._casting import cast_exactly
-from upwell._catalog import Contents, has_time_units
-from upwell._schema import GroupSchema, Schema, Variable, text_dtype
-from upwell._spec import dims_of
+from upwell import _attributes, _native
+from upwell._catalog import Contents
+from upwell._fills import (
+    MARKER_KEYS,
+    NOT_A_TIME,
+    cf_attrs,
+    counts_time,
+    has_time_units,
+    markers,
+    with_bounds,
+)
+from upwell._schema import Variable, text_width
+from upwell._spec import dims_of, stored_dtype
+from upwell._xarray.coding import CODING_KEYS, SCALE_KEYS, encode, is_time
+from upwell._xarray.times import time_encoding
+from upwell._xarray.values import MAX_LOADED_BYTES, prepared
 
-_PACKING = ("scale_factor", "add_offset", "_FillValue", "missing_value", "_Unsigned")
-_CODING = (*_PACKING, "units", "calendar", "dtype")
+_PACKING_KEYS = (*SCALE_KEYS, *MARKER_KEYS, "_Unsigned", "dtype")
 _SPAN_UNITS = ("day", "hour", "minute", "second", "millisecond", "microsecond", "nanosecond")
-# A larger variable that is still in its file is read in blocks.
-MAX_LOADED_BYTES = 64 << 20
-# Times that came from floats were never exact.
-FLOAT_TIME_ERROR = np.timedelta64(10, "us")
+_CHUNK_KEYS = ("chunks", "chunksizes")
+_ASKABLE_KEYS = {*CODING_KEYS, *_CHUNK_KEYS, "coordinates", *conventions.CF_RELATED_DATA}
 
 
-def _is_date(variable: xr.Variable) -> bool:
-    if variable.dtype != object or not variable.size:
-        return bool(variable.dtype.kind == "M")
-    return hasattr(variable[(0,) * variable.ndim].values.item(), "calendar")
+@dataclass
+class Encoded:
+    """A variable of a new array. `is_lazy` says that the caller gave it as a dask array."""
+
+    variable: Variable
+    cells: Any
+    is_lazy: bool
 
 
-def _prepared(variable: xr.Variable) -> xr.Variable:
-    """A copy, with its cells in NumPy or dask. Times and Python objects are few, and loaded."""
-    variable = variable.to_base_variable()
-    if not isinstance(variable.dtype, np.dtype) or variable.dtype.kind in "OT":
-        return variable.copy(data=np.asarray(variable.values, object))
-    if variable.dtype.kind in "Mm" and variable.nbytes <= MAX_LOADED_BYTES:
-        return variable.compute()
-    if not variable._in_memory and variable.chunks is None and variable.nbytes > MAX_LOADED_BYTES:
-        return variable.chunk("auto")
-    return variable.copy(deep=False)
-
-
-def _verified(
-    cells: NDArray[Any], values: NDArray[Any], label: str, coding: dict[str, Any], exact: bool
-) -> NDArray[Any]:
-    """Returns `cells` if they decode to `values`."""
-    kind = values.dtype.kind
-    if kind in "iufc" and cells.dtype.kind in "fc":  # These may round, but not overflow.
-        if not coding.keys() & {"scale_factor", "add_offset"}:
-            cast_exactly(values, cells.dtype, label)
-        return cells
-    unit: Any = np.datetime_data(values.dtype)[0] if kind in "Mm" else "ns"
-    times = kind in "MO" and xr.coders.CFDatetimeCoder(
-        use_cftime=kind == "O" or None, time_unit=unit
-    )
-    spans = kind == "m" and xr.coders.CFTimedeltaCoder(time_unit=unit)
-    flat, wanted = xr.Variable("cell", cells.ravel(), coding), values.ravel()
-    with warnings.catch_warnings(action="ignore"):
-        try:
-            back = conventions.decode_cf_variable(
-                label, flat, decode_times=times, decode_timedelta=spans, concat_characters=False
-            ).values
-            if kind in "MmO":
-                error = FLOAT_TIME_ERROR * (not exact)
-                same = abs(back - wanted) <= (error.item() if kind == "O" else error)
-            elif "scale_factor" in coding or "add_offset" in coding:
-                same = np.isclose(back, wanted, 1e-6, np.abs(coding.get("scale_factor", 1)))
-            else:
-                same = back == wanted
-            same |= pd.isnull(back) & pd.isnull(wanted)
-        except (TypeError, ValueError, OverflowError):  # Dates of two calendars.
-            same = np.zeros(wanted.shape, bool)
-    if not same.all():
+def _checked_encoding(name: str, variable: xr.Variable, asked: Mapping[str, Any]) -> dict[str, Any]:
+    usable = _ASKABLE_KEYS - (set() if is_time(variable) else {"units", "calendar"})
+    if unknown := sorted(asked.keys() - usable):
         raise ValueError(
-            f"{label!r} is stored as {cells.dtype} with {coding}, which cannot keep its value "
-            f"{wanted[~same][0]!r}; a new dataset can be given another `encoding`"
+            f"encoding= has {unknown} for {name!r}, but Upwell takes only {sorted(usable)} for it; "
+            "compression is the cluster's own"
         )
-    return cells
+    return dict(asked)
 
 
-def _checked(name: str, given: xr.Variable, encoded: Any, attrs: Mapping[str, Any]) -> Any:
-    """`encoded`, which raises when it is computed unless it reads back as `given`."""
-    is_time = given.dtype.kind in "MmO" and encoded.dtype.kind in "iuf"
-    is_narrowed = encoded.dtype.kind in "iufc" and encoded.dtype != given.dtype
-    if not (is_time or is_narrowed) or not given.size:
-        return encoded
-    coding = {key: attrs[key] for key in _CODING if key in attrs}
-    exact = np.dtype(given.encoding.get("dtype", int)).kind != "f"
-    if given.chunks is None:
-        return _verified(np.asarray(encoded), given.values, name, coding, exact)
-    return da.map_blocks(
-        _verified, encoded, given.data, label=name, coding=coding, exact=exact, meta=encoded._meta
-    )
+def _asked_chunks(name: str, variable: xr.Variable, asked: Mapping[str, Any]) -> Any:
+    given = next((asked[key] for key in _CHUNK_KEYS if asked.get(key) is not None), None)
+    if given is None:
+        return None
+    lengths = np.full(variable.ndim, given) if np.ndim(given) == 0 else np.asarray(given)
+    if lengths.shape != (variable.ndim,) or (lengths.size and lengths.dtype.kind not in "iu"):
+        raise ValueError(f"the chunks of {name!r} need a length for each of {variable.dims}")
+    return tuple(lengths.tolist()) or None
 
 
-def _with_bounds(attrs: Mapping[str, dict[str, Any]]) -> dict[str, dict[str, Any]]:
-    """Attributes by variable, where the bounds of a time have its units and calendar."""
-    result = dict(attrs)
-    for own in attrs.values():
-        if has_time_units(own) and (bounds := str(own.get("bounds"))) in attrs:
-            result[bounds] = {k: own[k] for k in ("units", "calendar") if k in own} | attrs[bounds]
-    return result
+def _text_dtype(variable: xr.Variable, asked: Mapping[str, Any], roomy: bool) -> np.dtype[Any]:
+    kind = variable.dtype.kind
+    longest = variable.dtype.itemsize // np.dtype(f"{kind}1").itemsize
+    wanted = np.dtype(asked.get("dtype", object))
+    if wanted.kind not in "SUOT":
+        raise ValueError(f"text cannot be stored as {wanted}")
+    if wanted.kind == kind and wanted.itemsize > 1:  # "S1" is how netCDF is asked for characters.
+        return wanted
+    wide = np.dtype(f"{kind}{text_width(longest)}")
+    if roomy or (kind == "U" and variable.ndim and variable.size * wide.itemsize <= MAX_LOADED_BYTES):
+        return wide
+    return np.dtype(f"{kind}{max(longest, 2 if kind == 'S' else 1)}")  # S1 reads as one text.
 
 
-def _leave_room(variable: xr.Variable) -> None:
-    """xarray would pick the coarsest units that fit these times, and later ones might not fit."""
-    encoding = variable.encoding
-    if "units" not in encoding:
-        unit = np.datetime_data(variable.dtype)[0] if variable.dtype != object else "us"
-        if variable.chunks is None and variable.dtype == object:
-            unit = unit if any(date.microsecond for date in variable.values.flat) else "s"
-        elif variable.chunks is None:
-            whole = variable.values.astype(f"{variable.dtype.kind}8[s]")
-            unit = "s" if np.array_equal(whole, variable.values, equal_nan=True) else unit
-        prefix = {"s": "", "ms": "milli", "us": "micro", "ns": "nano"}[unit]
-        epoch = "" if variable.dtype.kind == "m" else " since 1970-01-01"
-        encoding["units"] = f"{prefix}seconds{epoch}"
-        encoding.setdefault("dtype", np.dtype(np.int64))
-    elif "dtype" not in encoding:
-        coarse = str(encoding["units"]).startswith(("day", "hour", "minute"))
-        encoding["dtype"] = np.dtype(np.float64 if coarse and _fits_floats(variable) else np.int64)
+def _stored_form(variable: xr.Variable, encoding: Mapping[str, Any]) -> xr.Variable:
+    """A variable of no matter, with the type and the attributes that xarray would store."""
+    if variable.dtype.kind in "SU":
+        added = {k: v for k, v in encoding.items() if k in MARKER_KEYS and v is not None}
+        related = {k: v for k, v in encoding.items() if k in conventions.CF_RELATED_DATA}
+        return xr.Variable((), np.zeros((), encoding["dtype"]), variable.attrs | added | related)
+    sample = np.zeros(1, variable.dtype if variable.dtype.kind in "bfcm" else float)
+    attrs, encoding = dict(variable.attrs), dict(encoding)
+    encoding["dtype"] = dtype = np.dtype(encoding.get("dtype", variable.dtype))
+    if variable.dtype.kind in "MO":
+        if clash := attrs.keys() & {"units", "calendar"}:
+            raise ValueError(f"dates take {clash.pop()!r} from their encoding, not as an attribute")
+        attrs |= {key: encoding.pop(key) for key in ("units", "calendar")}
+    with warnings.catch_warnings(action="ignore"):
+        form = conventions.encode_cf_variable(xr.Variable("cell", sample, attrs, encoding))
+    if "_Unsigned" in encoding:  # xarray drops it where no marker is declared.
+        form.attrs["_Unsigned"] = encoding["_Unsigned"]
+    return xr.Variable((), np.zeros((), stored_dtype(dtype)), form.attrs)
 
 
-def _fits_floats(variable: xr.Variable) -> bool:
-    trial = variable.copy(deep=False)
-    trial.encoding["dtype"] = np.dtype(np.float64)
-    encoded = conventions.encode_cf_variable(trial)
+def _describe(
+    name: str, variable: xr.Variable, encoding: Mapping[str, Any], is_frame: bool
+) -> tuple[Variable, Any]:
+    """`is_frame` says that its cells stay unwritten for now, and so must be able to be missing."""
     try:
-        _checked("", variable, encoded.data, encoded.attrs)
-    except ValueError:
-        return False
-    return True
+        form = _stored_form(variable, encoding)
+    except (ValueError, OverflowError) as error:
+        raise ValueError(f"{name!r} cannot be stored with its encoding: {error}") from error
+    dtype, attrs, fill = form.dtype, dict(form.attrs), None
+    if dtype.kind in "iu" and variable.dtype.kind in "fMmO" and not markers(attrs, dtype).size:
+        if dtype == np.int64 and is_time(variable):
+            fill = NOT_A_TIME
+        elif is_frame:
+            is_signed = dtype.kind == "i" and attrs.get("_Unsigned") != "true"
+            attrs["_FillValue"] = np.array(np.iinfo(dtype).min if is_signed else -1).astype(dtype)[()]
+    # What the variable's own attributes declare is already applied to its values.
+    coding = {key: value for key, value in attrs.items() if key not in variable.attrs}
+    described = Variable(variable.shape, dtype, tuple(map(str, variable.dims)), attrs, fill)
+    return described, encode(name, variable, dtype, coding)
+
+
+def _bounded(variables: Mapping[str, xr.Variable]) -> dict[str, str]:
+    """The names of the dates that have bounds, by the names of those."""
+    dates = {name: v for name, v in variables.items() if v.dtype.kind in "MO"}
+    pairs = ((str((v.attrs | v.encoding).get("bounds")), name) for name, v in dates.items())
+    return {bounds: name for bounds, name in pairs if bounds in dates and bounds != name}
 
 
 def encode_new(
-    dataset: xr.Dataset, encoding: Mapping[str, Mapping[str, Any]]
-) -> tuple[Schema, dict[str, Any]]:
-    """A dataset's schema, and its stored cells by name."""
+    dataset: xr.Dataset,
+    encoding: Mapping[str, Mapping[str, Any]],
+    *,
+    compute: bool,
+    stored: Collection[str] = (),
+) -> tuple[dict[str, Any], dict[str, Encoded]]:
+    """The attributes of a dataset's group, and its variables, except those `stored` already."""
     if unknown := encoding.keys() - dataset.variables.keys():
         raise ValueError(f"encoding= names {sorted(unknown)}, which the dataset does not have")
+    if kept := sorted(encoding.keys() & stored):
+        raise ValueError(f"{kept} are stored already, and keep their encoding")
     dataset = dataset.copy()
     for name, settings in encoding.items():
-        dataset.variables[name].encoding = dict(settings)
-    variables, attrs = conventions.encode_dataset_coordinates(dataset)
-    given, texts = {}, set()
-    for name, variable in variables.items():
-        if not isinstance(name, str) or not name or "/" in name:
-            raise ValueError(f"variables are named by strings without '/', but got {name!r}")
+        own = dataset.variables[name]
+        links = {k: v for k, v in own.encoding.items() if k in conventions.CF_RELATED_DATA}
+        own.encoding = links | dict(settings)
+    originals, attrs = conventions.encode_dataset_coordinates(dataset)
+    given = {}
+    for name, variable in originals.items():
+        for label in (name, *variable.dims):
+            if not isinstance(label, str) or not label or "/" in name:
+                raise ValueError(f"names are strings without '/', but got {label!r}")
         conventions.ensure_not_multiindex(variable, name=name)
-        given[name] = variable = _prepared(variable)
-        if variable.dtype == object and not _is_date(variable):
-            given[name] = variable = variable.astype(text_dtype(variable.values.flat, name))
-            texts.add(name)
-        if variable.dtype == "S1":  # It would be read as the characters of one text.
-            given[name] = variable = variable.astype("S2")
-        if variable.dtype.kind in "bSU":
-            variable.encoding["dtype"] = variable.dtype
-    bounds = {(v.attrs | v.encoding).get("bounds") for v in given.values() if _is_date(v)}
-    for name, variable in given.items():
-        if variable.dtype.kind in "MmO" and name not in bounds:
-            _leave_room(variable)
-    encoded, attrs = conventions.cf_encoder(given, attrs)
-    for name, variable in encoded.items():  # xarray drops these from bounds, and from full bytes.
-        variable.attrs = given[name].attrs | variable.attrs
-        if "_Unsigned" in variable.encoding:
-            variable.attrs["_Unsigned"] = variable.encoding["_Unsigned"]
-    coding = _with_bounds({name: variable.attrs for name, variable in encoded.items()})
-    described = {
-        name: Variable(
-            v.shape, v.dtype, v.dims, dict(v.attrs), notes={"text": True} if name in texts else {}
-        )
-        for name, v in encoded.items()
-    }
-    cells = {name: _checked(name, given[name], v.data, coding[name]) for name, v in encoded.items()}
-    unlimited = sorted(dataset.encoding.get("unlimited_dims", ()))
-    return Schema({"": GroupSchema(dict(attrs))}, described, unlimited), cells
+        if name not in stored:
+            given[name] = prepared(name, variable)
+    bounded, result, chosen = _bounded(given), {}, {}
+    for name in sorted(given, key=bounded.__contains__):  # Times come before their bounds.
+        variable, original = given[name], originals[name]
+        asked = _checked_encoding(name, variable, encoding.get(name, {}))
+        is_asked, own = bool(asked.keys() & CODING_KEYS), dict(variable.encoding)
+        is_text = variable.dtype.kind in "SU" and original.dtype.kind not in "SU"
+        if variable.dtype.kind in "SU":
+            own["dtype"] = _text_dtype(variable, asked, is_text or variable.dims == (name,))
+        elif variable.dtype.kind == "b" and not is_asked:
+            own["dtype"] = variable.dtype
+        elif name in bounded and not is_asked:
+            own = chosen[bounded[name]]
+        elif is_time(variable):
+            family = [variable, *(given[b] for b, time in bounded.items() if time == name)]
+            coding = {key: own.pop(key) for key in CODING_KEYS if key in own}
+            chosen[name] = time_encoding(family, coding, asked=is_asked, compute=compute)
+            own |= chosen[name]
+        is_lazy = original.chunks is not None
+        try:
+            described, cells = _describe(name, variable, own, is_lazy and not compute)
+        except ValueError:
+            if is_asked or is_time(variable) or variable.dtype.kind in "SU":
+                raise
+            # The values have outgrown the packing of the file that they came from.
+            plain = {key: value for key, value in own.items() if key not in _PACKING_KEYS}
+            described, cells = _describe(name, variable, plain, False)
+        described.notes |= {"text": True} if is_text else {}
+        described.asked_chunks = _asked_chunks(name, variable, asked)
+        result[name] = Encoded(described, cells, is_lazy)
+    for bounds, time in bounded.items():  # CF would have bounds inherit these.
+        ours, theirs = result[bounds].variable.attrs, result[time].variable.attrs
+        if all(ours[key] == theirs[key] for key in ("units", "calendar")):
+            del ours["units"], ours["calendar"]
+    return dict(attrs), {name: result[name] for name in given}
 
 
 def _same_coding(ours: Mapping[str, Any], theirs: Mapping[str, Any]) -> bool:
-    return all(str(ours.get(key)) == str(theirs.get(key)) for key in _CODING)
+    return all(str(ours.get(key)) == str(theirs.get(key)) for key in CODING_KEYS)
+
+
+def _check_suits(name: str, variable: xr.Variable, dtype: Any, attrs: Mapping[str, Any]) -> None:
+    kind, units = variable.dtype.kind, attrs.get("units")
+    if dtype.kind in "SUMm" or kind in "SU":
+        if {kind, dtype.kind} not in ({"S", "U"}, {kind}):
+            raise ValueError(f"{name!r} is stored as {dtype}, which cannot hold {variable.dtype}")
+        return
+    if kind == "m":
+        suits = str(units).lower().removesuffix("s") in _SPAN_UNITS
+    elif kind in "MO":
+        suits = has_time_units(attrs)
+    else:
+        suits = not counts_time(attrs) or "units" in variable.attrs
+    if not suits:
+        raise ValueError(
+            f"{name!r} is stored with the units {units!r}, "
+            f"which do not suit values of type {variable.dtype}"
+        )
+    if not is_time(variable) and str(variable.attrs.get("units", units)) != str(units):
+        raise ValueError(
+            f"{name!r} is stored with the units {units!r}, but these values have "
+            f"{variable.attrs['units']!r}; convert them first"
+        )
+
+
+def _characters(name: str, variable: xr.Variable, width: int, attrs: dict[str, Any]) -> NDArray[Any]:
+    """netCDF keeps text as characters along one more dimension, which xarray hides."""
+    dtype = np.dtype(f"S{width}")
+    _check_suits(name, variable, dtype, attrs)
+    coding = {"_Encoding": attrs.get("_Encoding", "utf-8")}
+    texts = np.ascontiguousarray(encode(name, variable.compute(), dtype, coding))
+    return texts.view("S1").reshape(*variable.shape, width)
 
 
 def _encode_as(
-    name: str, variable: xr.Variable, dtype: np.dtype[Any], attrs: dict[str, Any]
+    name: str,
+    variable: xr.Variable,
+    spec: _native.ArraySpec,
+    ours: dict[str, Any],
+    theirs: dict[str, Any],
 ) -> Any:
-    is_date = _is_date(variable)
-    is_time = is_date or variable.dtype.kind == "m"
-    is_span = str(attrs.get("dtype")).startswith("timedelta")
-    if variable.dtype.kind == "m":
-        suits = str(attrs.get("units")).lower().removesuffix("s") in _SPAN_UNITS
-    else:
-        suits = is_date == has_time_units(attrs) and (not is_span or "units" in variable.attrs)
-    if not suits:
-        raise ValueError(
-            f"{name!r} is stored with the units {attrs.get('units')!r}, "
-            f"which do not suit values of type {variable.dtype}"
-        )
-    if not is_time and str(variable.attrs.get("units", attrs.get("units"))) != str(
-        attrs.get("units")
-    ):
-        raise ValueError(
-            f"{name!r} is stored with the units {attrs.get('units')!r}, but these values have "
-            f"{variable.attrs['units']!r}; convert them first"
-        )
-    if variable.dtype.kind not in "biuf" + "c" * (dtype.kind == "c") and not is_time:
-        raise TypeError(f"{name!r} is stored as {dtype}, which cannot hold {variable.dtype}")
-    keys = (*_PACKING, "units", "calendar") if is_time else _PACKING
-    encoding = {key: attrs[key] for key in keys if key in attrs} | {"dtype": dtype}
-    if "_FillValue" in encoding:
-        encoding.pop("missing_value", None)
-    if is_date:
-        encoding.setdefault("calendar", "standard")
-    if variable.dtype.kind in "iu" and encoding.keys() & {"scale_factor", "add_offset"}:
-        variable = variable.astype(float)
-    bare = xr.Variable(variable.dims, variable.data, {}, encoding)
-    with warnings.catch_warnings(action="ignore"):  # Of changed units or NaN, which are refused.
-        encoded = conventions.encode_cf_variable(bare, name=name).data.astype(dtype, copy=False)
-    return _checked(name, variable, encoded, attrs)
+    dims, dtype = dims_of(spec), np.dtype(spec.dtype)
+    is_blank = variable.dtype == object and bool(variable.isnull().all())
+    variable = prepared(name, variable)
+    if is_blank and dtype.kind not in "SU":  # Objects that are all missing have no type.
+        kind = dtype if dtype.kind in "Mm" else "M8[ns]" if has_time_units(ours) else float
+        variable = xr.Variable(variable.dims, np.full(variable.shape, None).astype(kind))
+    if list(variable.dims) == list(_attributes.note(spec.attributes, "dims", [None])):
+        variable = xr.Variable(dims, variable.data, variable.attrs, variable.encoding)
+    if dtype == "S1" and dims and set(variable.dims) == set(dims[:-1]):
+        return _characters(name, variable.transpose(*dims[:-1]), spec.shape[-1], ours)
+    if sorted(map(str, variable.dims)) != sorted(dims):
+        raise ValueError(f"{name!r} is stored with dimensions {dims}, not {variable.dims}")
+    variable = variable.transpose(*dims)
+    if variable.dtype == dtype and _same_coding(ours, theirs):
+        return variable.data
+    if variable.dtype.kind in "iuf":  # It may be packed, or count time, in its own way.
+        variable.attrs = theirs
+        decoded = conventions.decode_cf_variable(name, variable, decode_timedelta=False)
+        variable = prepared(name, decoded) if theirs.keys() & CODING_KEYS else variable
+    _check_suits(name, variable, dtype, ours)
+    return encode(name, variable, dtype, ours)
 
 
 def encode_like(dataset: xr.Dataset, contents: Contents) -> dict[str, Any]:
@@ -227,38 +258,13 @@ def encode_like(dataset: xr.Dataset, contents: Contents) -> dict[str, Any]:
     dimensions, units of time or packing."""
     if unknown := dataset.variables.keys() - contents.arrays.keys():
         raise ValueError(
-            f"{contents.name!r} has no arrays {sorted(map(str, unknown))}; use drop_vars on them"
+            f"{contents.name!r} has no arrays {sorted(map(str, unknown))}; "
+            "add them first with mode='a', or use drop_vars on them"
         )
-    ours = _with_bounds(
-        {n: _attributes.decode(i.spec.attributes) for n, i in contents.arrays.items()}
-    )
-    theirs = _with_bounds({str(n): v.attrs for n, v in dataset.variables.items()})
-    cells = {}
-    for key, variable in dataset.variables.items():
-        name = str(key)
-        spec = contents.arrays[name].spec
-        dims, dtype = dims_of(spec), np.dtype(spec.dtype)
-        if dtype == "S1" and variable.ndim == len(dims) - 1:
-            cells[name] = _characters(name, variable.transpose(*dims[:-1]), spec.shape[-1])
-            continue
-        if set(variable.dims) != set(dims):
-            raise ValueError(f"{name!r} is stored with dimensions {dims}, not {variable.dims}")
-        variable = _prepared(variable).transpose(*dims)
-        if dtype.kind in "SUMm":
-            cells[name] = cast_exactly(variable.values, dtype, spec.name)
-        elif variable.dtype == dtype and _same_coding(ours[name], theirs[name]):
-            cells[name] = variable.data
-        else:
-            if variable.dtype.kind in "iuf":  # It may be packed, or count time, in its own way.
-                variable.attrs = theirs[name]
-                variable = conventions.decode_cf_variable(name, variable, decode_timedelta=False)
-            cells[name] = _encode_as(name, _prepared(variable), dtype, ours[name])
-    return cells
-
-
-def _characters(name: str, variable: xr.Variable, width: int) -> NDArray[Any]:
-    """netCDF keeps text as characters along one more dimension, which xarray hides."""
-    texts = [text if isinstance(text, bytes) else text.encode() for text in variable.values.flat]
-    if any(len(text) > width for text in texts):
-        raise ValueError(f"{name!r} holds at most {width} bytes, not {max(texts, key=len)!r}")
-    return np.array(texts, f"S{width}").view("S1").reshape(*variable.shape, width)
+    given = {str(name): variable for name, variable in dataset.variables.items()}
+    ours = with_bounds({name: cf_attrs(info.spec) for name, info in contents.arrays.items()})
+    theirs = with_bounds({name: variable.attrs for name, variable in given.items()})
+    return {
+        name: _encode_as(name, variable, contents.arrays[name].spec, ours[name], theirs[name])
+        for name, variable in given.items()
+    }

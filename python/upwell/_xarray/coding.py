@@ -1,0 +1,160 @@
+"""Turns values into stored cells by the CF conventions, and refuses any that would change.
+
+A *coding* is the attributes that say how cells stand for values: packing, markers of missing cells,
+and units of time. Values in memory and in dask take the same path.
+"""
+
+import warnings
+from collections.abc import Mapping
+from typing import Any
+
+import dask.array as da
+import numpy as np
+import pandas as pd
+import xarray as xr
+from numpy.typing import NDArray
+from xarray import conventions
+
+from upwell._casting import cast_exactly
+from upwell._fills import MARKER_KEYS, NOT_A_TIME, markers
+
+SCALE_KEYS = ("scale_factor", "add_offset")
+CODING_KEYS = (*SCALE_KEYS, *MARKER_KEYS, "_Unsigned", "_Encoding", "units", "calendar", "dtype")
+# Times that came from floats were never exact.
+FLOAT_TIME_ERROR = np.timedelta64(10, "us")
+# Cells are encoded in runs, so that the copies on the way stay small.
+RUN_CELLS = 1 << 18
+
+
+def is_time(values: Any) -> bool:
+    """Whether prepared values are dates or spans. Of Python objects, only dates stay objects."""
+    return bool(values.dtype.kind in "MmO")
+
+
+def _unfit(label: str, dtype: np.dtype[Any], coding: Mapping[str, Any], value: Any) -> ValueError:
+    return ValueError(
+        f"{label!r} is stored as {dtype} with {dict(coding)}, which cannot keep its value "
+        f"{value!r}; a new dataset can be given another `encoding`"
+    )
+
+
+def _decoded(counts: NDArray[Any], coding: Mapping[str, Any], like: np.dtype[Any]) -> NDArray[Any]:
+    options: dict[str, Any] = {"decode_times": like.kind in "MO", "decode_timedelta": like.kind == "m"}
+    unit: Any = np.datetime_data(like)[0] if like.kind in "Mm" else "ns"
+    if not hasattr(xr, "coders") or not hasattr(xr.coders, "CFTimedeltaCoder"):
+        options["use_cftime"] = like.kind == "O" or None  # Before 2025.1.2, all is in nanoseconds.
+    elif like.kind in "MO":
+        options["decode_times"] = xr.coders.CFDatetimeCoder(like.kind == "O" or None, unit)
+    elif like.kind == "m":
+        options["decode_timedelta"] = xr.coders.CFTimedeltaCoder(unit)
+        options["decode_timedelta"].decode_via_units = True
+    variable = xr.Variable("cell", counts, coding)
+    return conventions.decode_cf_variable("", variable, **options).values
+
+
+def _counted(
+    values: NDArray[Any], dtype: np.dtype[Any], coding: Mapping[str, Any], exact: bool
+) -> tuple[NDArray[Any], NDArray[np.bool_]]:
+    """Values as packed numbers or counts of time, and which of those read back as the value."""
+    keys = (*SCALE_KEYS, "units", "calendar") if is_time(values) else SCALE_KEYS
+    coding = {key: coding[key] for key in keys if key in coding}
+    encoding = coding | {"dtype": dtype, "_FillValue": None}
+    if values.dtype.kind in "MO":
+        encoding.setdefault("calendar", "standard")
+    elif values.dtype.kind in "biu" or (values.dtype.kind == "f" and dtype.itemsize > 2):
+        values = values.astype(np.float64)  # float32 would lose more than the packing does.
+    counts = conventions.encode_cf_variable(xr.Variable("cell", values, {}, encoding)).values
+    counts = counts.astype(dtype, copy=False)
+    back = _decoded(counts, coding, values.dtype)
+    if is_time(values):
+        error = FLOAT_TIME_ERROR * (not exact)
+        return counts, abs(back - values) <= (error.item() if values.dtype == object else error)
+    share = max(1e-6, np.finfo(dtype).eps if dtype.kind in "fc" else 0)
+    step = np.abs(coding.get("scale_factor", 1)) + share * np.abs(coding.get("add_offset", 0))
+    return counts, np.isclose(back, values, share, step)
+
+
+def _marker(dtype: np.dtype[Any], coding: Mapping[str, Any], values: NDArray[Any]) -> Any:
+    """The cell for a missing value, or None if there is none."""
+    if (declared := markers(coding, dtype)).size:
+        return declared[0]
+    if dtype.kind in "fc":
+        return np.nan
+    return NOT_A_TIME if dtype == np.int64 and is_time(values) else None
+
+
+def _encode_run(
+    values: NDArray[Any], label: str, dtype: np.dtype[Any], coding: Mapping[str, Any], exact: bool
+) -> NDArray[Any]:
+    missing, marker = pd.isnull(values), _marker(dtype, coding, values)
+    if has_missing := missing.any():
+        if marker is None:
+            raise _unfit(label, dtype, coding, values[missing][0])
+        if missing.all():
+            return np.full(values.shape, marker, dtype)
+        values = np.where(missing, values[[missing.argmin()]], values)
+    sign = {"true": "u", "false": "i"}.get(str(coding.get("_Unsigned")))
+    counting = np.dtype(f"{sign}{dtype.itemsize}") if sign and dtype.kind in "iu" else dtype
+    if is_time(values) or coding.keys() & SCALE_KEYS:
+        try:
+            with warnings.catch_warnings(action="ignore"):  # Of changes, which are refused below.
+                counts, kept = _counted(values, counting, coding, exact)
+        except (TypeError, ValueError, OverflowError) as error:  # As for dates of two calendars.
+            raise _unfit(label, dtype, coding, values[0]) from error
+    else:
+        plain = cast_exactly(values, bool, label) if coding.get("dtype") == "bool" else values
+        counts, kept = cast_exactly(plain, counting, label), np.ones(values.shape, bool)
+    cells = counts.view(dtype)
+    for taken in markers(coding, dtype):
+        kept &= cells != taken
+    if not kept.all():
+        raise _unfit(label, dtype, coding, values[~kept][0])
+    return np.where(missing, np.array(marker, dtype), cells) if has_missing else cells
+
+
+def _encode_block(
+    values: Any, label: str, stored: np.dtype[Any], coding: Mapping[str, Any], exact: bool
+) -> NDArray[Any]:
+    if stored.kind in "SUMm":
+        return _cast_labels(np.asarray(values), label, stored, coding)
+    flat = np.ravel(values)
+    cells = np.empty(flat.size, stored)
+    for start in range(0, flat.size, RUN_CELLS):
+        run = slice(start, start + RUN_CELLS)
+        cells[run] = _encode_run(flat[run], label, stored, coding, exact)
+    return cells.reshape(np.shape(values))
+
+
+def _cast_labels(
+    values: NDArray[Any], label: str, dtype: np.dtype[Any], coding: Mapping[str, Any]
+) -> NDArray[Any]:
+    """Text, or times that are stored as such. Missing text is empty unless it has a marker."""
+    if dtype.kind == "S" and values.dtype.kind == "U":
+        values = np.char.encode(values, coding.get("_Encoding", "utf-8"))
+    cells = cast_exactly(values, dtype, label)
+    for taken in markers(coding, dtype):
+        if taken and (cells == taken).any():
+            raise _unfit(label, dtype, coding, taken)
+        return np.where(cells == dtype.type(), taken, cells).astype(dtype)
+    return cells
+
+
+def encode(name: str, variable: xr.Variable, dtype: np.dtype[Any], attrs: Mapping[str, Any]) -> Any:
+    """The cells of that type and those attributes that read back as the prepared `variable`.
+
+    Floats round to the type or the packing, and nothing else changes. If a value would, this raises
+    ValueError; for a dask array, computing the result does.
+    """
+    coding = {key: attrs[key] for key in CODING_KEYS if key in attrs}
+    if "dtype" in coding:
+        coding["dtype"] = str(coding["dtype"])
+    declared = markers(coding, dtype)
+    is_coded = coding.keys() & {*SCALE_KEYS, "_Unsigned", "dtype"} or (declared == declared).any()
+    if variable.dtype == dtype and not is_coded:
+        return variable.data
+    exact = not is_time(variable) or np.dtype(variable.encoding.get("dtype", int)).kind != "f"
+    settings = {"label": name, "stored": dtype, "coding": coding, "exact": exact}
+    if variable.chunks is None:
+        return _encode_block(variable.values, name, dtype, coding, exact)
+    meta = np.empty((0,) * variable.ndim, dtype)
+    return da.map_blocks(_encode_block, variable.data, **settings, dtype=dtype, meta=meta)
