@@ -18,10 +18,11 @@ from numpy.typing import DTypeLike, NDArray
 from upwell import _native, _reading, _streams
 from upwell._attributes import Attributes
 from upwell._commit import Steps, commit
+from upwell._fills import fill_of
 from upwell._indexing import Planner, plan_numpy, plan_outer, plan_points
 from upwell._interrupts import threads
 from upwell._session import Session
-from upwell._spec import dims_of, extents, fill_of, shape_of
+from upwell._spec import dims_of, extents, shape_of
 from upwell._stats import ReaderStats
 from upwell.errors import NotFound
 

@@ -10,6 +10,13 @@ def _kept(cells: NDArray[Any], cast: NDArray[Any]) -> Any:
     given, stored = cells.dtype.kind, cast.dtype.kind
     if stored in "fc" and given in "fc":
         return (np.isinf(cast) == np.isinf(cells)) & ((stored == "c") | (cells.imag == 0))
+    if stored in "fc" and given == "O":  # Python's integers have any size.
+        pairs = zip(cells.flat, cast.flat, strict=True)
+        kept = [
+            _kept(np.asarray(a), b) if np.asarray(a).dtype != object else a is None or a == b.item()
+            for a, b in pairs
+        ]
+        return np.reshape(kept, cells.shape).astype(bool)
     if stored in "fc" and given not in "iu":
         return np.ones(cells.shape, bool)
     if given in "iu" and stored in "iu":

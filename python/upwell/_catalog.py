@@ -1,18 +1,15 @@
 """One group's arrays and attributes, as they all were at one version."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from dataclasses import dataclass
-from typing import Any
-
-import numpy as np
 
 from upwell import _attributes, _native
 from upwell._array import Array, open_arrays
+from upwell._fills import NOT_A_TIME as NOT_A_TIME
+from upwell._fills import has_time_units as has_time_units
 from upwell._session import Session
-from upwell._spec import dims_of, fill_of
+from upwell._spec import dims_of
 from upwell.errors import NotFound
-
-NOT_A_TIME = np.int64(np.iinfo(np.int64).min)  # As xarray encodes it.
 
 
 def join(group: str, name: str) -> str:
@@ -21,10 +18,6 @@ def join(group: str, name: str) -> str:
     if not name:
         raise ValueError("a name cannot be empty")
     return f"{group}/{name}" if group else name
-
-
-def has_time_units(attrs: Mapping[str, Any]) -> bool:
-    return " since " in str(attrs.get("units"))
 
 
 def exists(session: Session, name: str) -> bool:
@@ -86,21 +79,24 @@ class Contents:
             raise ValueError(f"{self.name!r} has no dimension {dim!r}, only {tuple(self.sizes())}")
         return found
 
+    def sharing(self, dim: str) -> dict[str, _native.ArrayInfo]:
+        """`along`, with the arrays of inner groups that have `dim` at the same length, by path.
+        xarray opens a tree only while they agree."""
+        found, length = self.along(dim), self.sizes()[dim]
+        for path, group in self.walk():
+            if path and group.sizes().get(dim) == length:
+                found |= {join(path, name): info for name, info in group.along(dim).items()}
+        return found
+
     def labels(self, dim: str) -> set[str]:
         """The arrays that label a dimension: its coordinate, times along it, and their bounds."""
         along, names = self.along(dim), set()
+        attrs = {name: _attributes.decode(i.spec.attributes) for name, i in self.arrays.items()}
+        holders = [_attributes.decode(self.attributes), *attrs.values()]
+        coordinates = {name for own in holders for name in str(own.get("coordinates", "")).split()}
         for name, info in along.items():
-            attrs = _attributes.decode(info.spec.attributes)
-            is_time = info.spec.dtype.startswith("datetime") or has_time_units(attrs)
-            if info.spec.dims == [dim] and (name == dim or is_time):
-                names |= {name, str(attrs.get("bounds")), str(attrs.get("climatology"))}
+            own, is_plain = attrs[name], info.spec.dims == [dim]
+            is_time = info.spec.dtype.startswith("datetime") or has_time_units(own)
+            if name == dim or (is_time and (is_plain or name in coordinates)):
+                names |= {name, str(own.get("bounds")), str(own.get("climatology"))}
         return names & along.keys()
-
-
-def fill_means_missing(spec: _native.ArraySpec) -> bool:
-    """Whether an unwritten cell reads as "no value", rather than as a plausible one."""
-    fill: Any = fill_of(spec)
-    declared = _attributes.decode(spec.attributes).get("_FillValue")
-    is_blank = np.dtype(spec.dtype).kind in "SU" and not fill
-    is_declared = declared is not None and np.all(fill == declared)
-    return bool(fill != fill or is_blank or is_declared or spec.fill_value == NOT_A_TIME.tobytes())

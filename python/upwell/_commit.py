@@ -12,9 +12,10 @@ import numpy as np
 
 from upwell import _native
 from upwell._casting import cast_exactly
+from upwell._fills import masked_cell
 from upwell._indexing import Grid, Planner, plan_numpy
 from upwell._session import Session
-from upwell._spec import dims_of, extents, fill_of, shape_of
+from upwell._spec import dims_of, extents, shape_of
 from upwell.errors import LimitExceeded, ShapeChanged, Unavailable
 
 T = TypeVar("T")
@@ -143,7 +144,7 @@ def plain_cells(value: Any, spec: _native.ArraySpec, *, exact: bool = False) -> 
             "transpose them first"
         )
     if np.ma.is_masked(value):
-        cells = np.full(value.shape, fill_of(spec), spec.dtype)
+        cells = np.full(value.shape, masked_cell(spec), spec.dtype)
         cells[~value.mask] = plain_cells(value.compressed(), spec, exact=exact)
         return cells
     return cast_exactly(np.asarray(value), spec.dtype, spec.name) if exact else value

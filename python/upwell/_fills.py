@@ -35,7 +35,11 @@ def markers(attrs: Mapping[str, Any], dtype: np.dtype[Any]) -> NDArray[Any]:
     found: list[Any] = []
     for declared in (np.ravel(attrs[key]) for key in MARKER_KEYS if key in attrs):
         kinds = {declared.dtype.kind, dtype.kind}
-        if kinds <= set("iuf") or kinds in ({"S"}, {"U"}) or (dtype.kind == "c" and kinds <= set("iufc")):
+        if (
+            kinds <= set("iuf")
+            or kinds in ({"S"}, {"U"})
+            or (dtype.kind == "c" and kinds <= set("iufc"))
+        ):
             with np.errstate(all="ignore"):
                 cast = declared.astype(dtype)
             may_differ = dtype.kind in "fc" or ("_Unsigned" in attrs and kinds <= set("iu"))

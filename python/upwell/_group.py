@@ -11,8 +11,9 @@ from numpy.typing import DTypeLike
 from upwell import _attributes
 from upwell._array import Array
 from upwell._attributes import Attributes
-from upwell._catalog import Contents, exists, fill_means_missing, join
+from upwell._catalog import Contents, exists, join
 from upwell._commit import Draft, Steps, commit
+from upwell._growing import append_to_all, grow
 from upwell._session import Session
 from upwell._spec import Chunks, make_spec
 from upwell._transaction import Transaction
@@ -131,17 +132,20 @@ class Group(Namespace):
         """A handle to this version of all below. With a name, it lasts until it is deleted."""
         return Group(self._session.frozen(0, self._name, name), self._name)
 
-    def append(self, values: Mapping[str, Any], dim: str | None = None) -> range:
+    def append(
+        self, values: Mapping[str, Any], dim: str | None = None, *, repeat_labels: bool = False
+    ) -> range:
         """Adds and publishes steps of every array that has `dim`, and returns their indices.
 
         `values` are stored as they are, by array name. `dim` is the arrays' ordering dimension
-        unless given. Safe from many clients at once.
+        unless given. Safe from many clients at once. Labels that are unique stay so, unless
+        `repeat_labels` is set.
         """
 
         def build(draft: Draft) -> range:
             contents = self._contents()
             along = dim or _ordering_dim(contents, values)
-            return append_to_all(draft, contents, along, values)
+            return append_to_all(self._session, draft, contents, along, values, repeat_labels)
 
         return commit(self._session, build)
 
@@ -155,7 +159,7 @@ class Group(Namespace):
         def build(draft: Draft) -> None:
             contents = self._contents()
             for dim, length in lengths.items():
-                _grow(draft, contents, dim, length)
+                grow(self._session, draft, contents, dim, length)
 
         commit(self._session, build)
 
@@ -187,38 +191,3 @@ def _ordering_dim(contents: Contents, names: Iterable[str]) -> str:
             f"or name one with dim=; its arrays are {tuple(contents.arrays)}"
         )
     return orders.pop()
-
-
-def append_to_all(draft: Draft, contents: Contents, dim: str, values: Mapping[str, Any]) -> range:
-    along = contents.along(dim)
-    if along.keys() != values.keys():
-        raise ValueError(
-            f"an append to {contents.name!r} along {dim!r} needs exactly {sorted(along)}, "
-            f"but got {sorted(values)}"
-        )
-    steps = {name: draft.append(info, dim, values[name]) for name, info in along.items()}
-    if len(set(steps.values())) > 1:
-        counts = {name: len(taken) for name, taken in steps.items()}
-        raise ValueError(f"every array must get as many steps along {dim!r}, but got {counts}")
-    return steps.popitem()[1]
-
-
-def _grow(draft: Draft, contents: Contents, dim: str, length: int | Mapping[str, Any]) -> None:
-    along = contents.along(dim)
-    labels = length if isinstance(length, Mapping) else {}
-    if unknown := labels.keys() - along.keys():
-        raise ValueError(f"{contents.name!r} has no arrays {sorted(unknown)} along {dim!r}")
-    if isinstance(length, Mapping):
-        ends = {draft.append(along[name], dim, cells).stop for name, cells in labels.items()}
-        if len(ends) != 1:
-            raise ValueError(f"give the same number of labels along {dim!r} for each array")
-        length = ends.pop()
-    if length > contents.sizes()[dim]:
-        for name in sorted(contents.labels(dim) - labels.keys()):
-            if not fill_means_missing(along[name].spec):
-                raise ValueError(
-                    f"the new steps would be labelled with the fill value of {name!r}; "
-                    f"give their labels, as in resize({dim}={{{name!r}: [...]}})"
-                )
-    for name in along.keys() - labels.keys():
-        draft.resize(along[name], {dim: length})

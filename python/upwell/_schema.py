@@ -10,7 +10,7 @@ import numpy as np
 
 from upwell import _attributes, _native
 from upwell._blocks import grown
-from upwell._catalog import NOT_A_TIME, has_time_units
+from upwell._fills import has_time_units
 from upwell._spec import make_spec
 
 # Text of any length is stored at a fixed width, with room for longer labels to come.
@@ -31,6 +31,7 @@ class Variable:
     fill_value: Any = None
     source_chunks: tuple[int, ...] | None = None
     notes: dict[str, Any] = field(default_factory=dict)
+    asked_chunks: tuple[int, ...] | None = None
 
 
 @dataclass
@@ -60,6 +61,10 @@ class Schema:
         return sorted((d for d in likely if d in dims), key=lambda d: d not in self.unlimited)
 
 
+def text_width(longest: int) -> int:
+    return max(MIN_TEXT_WIDTH, 2 * longest) if longest < 1024 else longest
+
+
 def text_dtype(texts: Iterable[Any], name: str) -> np.dtype[Any]:
     """A fixed width for Python strings."""
     kinds, longest = set(), 0
@@ -70,8 +75,7 @@ def text_dtype(texts: Iterable[Any], name: str) -> np.dtype[Any]:
         longest = max(longest, len(text))
     if len(kinds) > 1:
         raise TypeError(f"{name!r} mixes str and bytes; convert it to one of them")
-    width = max(MIN_TEXT_WIDTH, 2 * longest) if longest < 1024 else longest
-    return np.dtype(f"{kinds.pop() if kinds else 'U'}{width}")
+    return np.dtype(f"{kinds.pop() if kinds else 'U'}{text_width(longest)}")
 
 
 def _stored_dims(variable: Variable, sizes: dict[str, int]) -> list[str]:
@@ -84,15 +88,6 @@ def _stored_dims(variable: Variable, sizes: dict[str, int]) -> list[str]:
             name = f"{dim or f'dim_{axis}'}_{copies}"
         dims.append(name)
     return dims
-
-
-def _fill(variable: Variable) -> Any:
-    """None leaves it to the attributes, or else to the type."""
-    is_time = variable.dtype == np.int64 and has_time_units(variable.attrs)
-    declares = variable.attrs.keys() & {"_FillValue", "missing_value"}
-    if variable.fill_value is None and is_time and not declares:
-        return NOT_A_TIME
-    return variable.fill_value
 
 
 def aligned_block(variable: Variable, chunks: list[int]) -> list[int]:
@@ -126,11 +121,12 @@ def array_specs(
             notes["dims"] = variable.dims
         describe = functools.partial(
             make_spec, path or "array", variable.shape, variable.dtype, dims=dims, notes=notes,
-            order=next((dim for dim in orders if dim in dims), None), fill_value=_fill(variable),
-            attrs=variable.attrs,
+            order=next((dim for dim in orders if dim in dims), None),
+            fill_value=variable.fill_value, attrs=variable.attrs,
         )  # fmt: skip
         default = _chunks(variable, _native.complete_spec(describe()).chunks)
-        specs[path] = _native.complete_spec(describe(chunks=map((chunks or {}).get, dims, default)))
+        lengths = variable.asked_chunks or map((chunks or {}).get, dims, default)
+        specs[path] = _native.complete_spec(describe(chunks=lengths))
     known = {dim for group in sizes.values() for dim in group}
     if unknown := {*(chunks or {}), *([order] if order else [])} - known:
         raise ValueError(f"there is no dimension {unknown.pop()!r}, only {sorted(known)}")

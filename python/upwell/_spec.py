@@ -9,6 +9,7 @@ from numpy.typing import DTypeLike
 
 from upwell import _attributes, _native
 from upwell._casting import cast_exactly
+from upwell._fills import default_fill
 
 # Lengths in order, or some of them by dimension. -1 is the whole dimension.
 Chunks = int | Iterable[int] | Mapping[str, int]
@@ -34,10 +35,6 @@ def dims_of(spec: _native.ArraySpec) -> tuple[str, ...]:
     return () if spec.scalar else tuple(spec.dims)
 
 
-def fill_of(spec: _native.ArraySpec) -> Any:
-    return np.frombuffer(spec.fill_value, spec.dtype)[0]
-
-
 def extents(values: int | Iterable[int]) -> list[int]:
     result = [operator.index(n) for n in (values if isinstance(values, Iterable) else [values])]
     if any(not 0 <= n < 2**63 for n in result):
@@ -61,16 +58,6 @@ def _chunk_lengths(chunks: Chunks, spec: _native.ArraySpec) -> list[int]:
     wanted = list(chunks) if isinstance(chunks, Iterable) else [chunks] * len(spec.shape)
     whole = dict(enumerate(spec.shape))
     return extents(whole.get(dim) or 1 if n == -1 else n for dim, n in enumerate(wanted))
-
-
-def _declared_fill(attrs: Mapping[str, Any], cell: np.dtype[Any]) -> Any:
-    """What CF's attributes call missing. Unwritten cells must not pass for values."""
-    for key in ("_FillValue", "missing_value") if cell.kind in "iuf" else ():
-        declared = np.ravel(attrs.get(key, []))
-        if declared.size and declared.dtype.kind in "iuf":
-            with np.errstate(all="ignore"):
-                return declared.astype(cell)[0]
-    return None
 
 
 def _fill_bytes(value: Any, cell: np.dtype[Any], name: str) -> bytes:
@@ -105,7 +92,7 @@ def make_spec(
     spec.dims = _names(dims)
     spec.order = order or ""
     spec.partition = _names(partition)
-    fill_value = _declared_fill(attrs or {}, cell) if fill_value is None else fill_value
+    fill_value = default_fill(attrs or {}, cell) if fill_value is None else fill_value
     if fill_value is not None:
         spec.fill_value = _fill_bytes(fill_value, cell, name)
     spec.codec = codec or ""

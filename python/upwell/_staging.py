@@ -3,7 +3,7 @@
 import contextlib
 import threading
 import uuid
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 from upwell import _attributes, _native
@@ -87,11 +87,28 @@ class Staging:
     def arrays(self, paths: Iterable[str]) -> dict[str, Array]:
         return open_arrays(self._session, {path: self._name(path) for path in paths})
 
+    def _publish(self, draft: Draft) -> None:
+        for info in self._session.list(self._group).arrays:
+            if steps := info.spec.shape[info.order_dim]:
+                draft.edits.publish(info.id, 0, steps)
+
+    def merge(self, paths: Iterable[str], first: Callable[[Draft], None], *, publish: bool) -> None:
+        """Moves these arrays into the target, which exists, in one commit with `first`."""
+
+        def build(draft: Draft) -> None:
+            first(draft)
+            if publish:
+                self._publish(draft)
+            for path in paths:
+                draft.edits.rename(self._name(path), f"{self._target}/{path}")
+            draft.edits.remove(self._group)
+
+        commit(self._session, build)
+
     def finish(self, *, publish: bool = True) -> None:
         def build(draft: Draft) -> None:
-            for info in self._session.list(self._group).arrays if publish else []:
-                if steps := info.spec.shape[info.order_dim]:
-                    draft.edits.publish(info.id, 0, steps)
+            if publish:
+                self._publish(draft)
             if self._replace and exists(self._session, self._target):
                 draft.edits.remove(self._target)
             draft.edits.rename(self._name(""), self._target)

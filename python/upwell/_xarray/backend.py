@@ -17,14 +17,16 @@ from xarray.backends import (
 )
 from xarray.core.indexing import LazilyIndexedArray
 
-from upwell import _attributes
+from upwell import _attributes, _native
 from upwell._array import Array
 from upwell._catalog import Contents, join
 from upwell._cluster import URL_SCHEME, locate
+from upwell._fills import cf_attrs, has_time_units, with_bounds
 from upwell._group import Group
 from upwell._session import Session
-from upwell._spec import shape_of
+from upwell._spec import dims_of, shape_of
 from upwell._xarray.cells import LazyCells
+from upwell._xarray.dates import as_dates
 
 _file_mtime: Any = api._get_mtime
 
@@ -54,36 +56,46 @@ for _backend in (NetCDF4BackendEntrypoint, H5netcdfBackendEntrypoint, ScipyBacke
 
 
 class _Store(AbstractDataStore):
-    def __init__(self, session: Session, contents: Contents) -> None:
-        self._session, self._contents = session, contents
+    def __init__(self, variables: dict[str, xr.Variable], attrs: dict[str, Any]) -> None:
+        self._variables, self._attrs = variables, attrs
 
     def get_attrs(self) -> dict[str, Any]:
-        return _attributes.decode(self._contents.attributes)
+        return self._attrs
 
     def get_variables(self) -> dict[str, xr.Variable]:
-        variables: dict[str, xr.Variable] = {}
-        sizes: dict[str, int] = {}
-        arrays = self._contents.open(self._session)
-        for name, info in self._contents.ordered_arrays().items():
-            array = arrays[name]
-            stored, shape = info.spec.attributes, shape_of(info.spec)
-            dtype = np.dtype(object) if _attributes.note(stored, "text") else array.dtype
-            dims = [  # Only default names, such as dim_0, can have two lengths.
-                dim if sizes.setdefault(dim, length) == length else f"{name}_{dim}"
-                for dim, length in zip(array.dims, shape, strict=True)
-            ]
-            variables[name] = xr.Variable(
-                dims,
-                LazilyIndexedArray(LazyCells(array, shape, dtype)),
-                _attributes.decode(stored),
-                {"preferred_chunks": dict(zip(dims, array.chunks, strict=True))},
-            )
-        return variables
+        return self._variables
+
+
+def _dims(name: str, spec: _native.ArraySpec, sizes: dict[str, int]) -> list[str]:
+    """A file's variable may have one dimension twice, which an array cannot."""
+    dims, noted = dims_of(spec), _attributes.note(spec.attributes, "dims", [])
+    if None not in noted and len(set(noted)) < len(noted):
+        dims = noted
+    return [  # Only default names, such as dim_0, can have two lengths.
+        dim if sizes.setdefault(dim, length) == length else f"{name}_{dim}"
+        for dim, length in zip(dims, shape_of(spec), strict=True)
+    ]
 
 
 def _decode(session: Session, contents: Contents, **options: Any) -> xr.Dataset:
-    dataset = StoreBackendEntrypoint().open_dataset(_Store(session, contents), **options)
+    arrays, variables, opened = contents.open(session), {}, []
+    specs = {name: info.spec for name, info in contents.ordered_arrays().items()}
+    attrs = {name: cf_attrs(spec) for name, spec in specs.items()}
+    dated, sizes = with_bounds(attrs), dict[str, int]()
+    for name, spec in specs.items():
+        array, dims = arrays[name], _dims(name, spec, sizes)
+        dtype = np.dtype(object) if _attributes.note(spec.attributes, "text") else array.dtype
+        opened.append(cells := LazyCells(array, shape_of(spec), dtype))
+        encoding = {"preferred_chunks": dict(zip(dims, array.chunks, strict=True))}
+        variable = xr.Variable(dims, LazilyIndexedArray(cells), attrs[name], encoding)
+        if has_time_units(dated[name]) and dtype.kind in "iuf":
+            variable = as_dates(name, variable, cells, dated[name], options)
+        variables[name] = variable
+    store = _Store(variables, _attributes.decode(contents.attributes))
+    dataset = StoreBackendEntrypoint().open_dataset(store, **options)
     dataset.set_close(None)  # There is nothing to close, and the store would not pickle.
+    for cells in opened:
+        cells.is_probed = False
     return dataset
 
 

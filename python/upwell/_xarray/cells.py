@@ -8,6 +8,7 @@ from xarray.backends import BackendArray
 from xarray.core import indexing
 
 from upwell._array import Array
+from upwell.errors import Dropped
 
 
 def _pinned(item: Any, extent: int) -> Any:
@@ -53,15 +54,23 @@ def _read_points(array: Array, key: tuple[Any, ...]) -> NDArray[Any]:
 
 
 class LazyCells(BackendArray):
+    """While it `is_probed`, a dropped cell reads as fill: xarray looks at one to learn a type."""
+
     def __init__(self, array: Array, shape: tuple[int, ...], dtype: np.dtype[Any]) -> None:
         self.array, self.shape, self.dtype = array, shape, dtype
+        self.is_probed = True
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> NDArray[Any]:
         items = tuple(map(_pinned, key.tuple, self.shape))
-        if isinstance(key, indexing.VectorizedIndexer):
-            cells = _read_points(self.array, items)
-        elif any(isinstance(item, np.ndarray) for item in items):
-            cells = self.array.oindex[items]
-        else:
-            cells = self.array[items]
+        try:
+            if isinstance(key, indexing.VectorizedIndexer):
+                cells = _read_points(self.array, items)
+            elif any(isinstance(item, np.ndarray) for item in items):
+                cells = self.array.oindex[items]
+            else:
+                cells = self.array[items]
+        except Dropped:
+            cells = np.broadcast_to(self.array.fill_value, self.shape)[items]
+            if not self.is_probed or cells.size != 1:
+                raise
         return np.asarray(cells, self.dtype)

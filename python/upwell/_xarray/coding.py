@@ -39,7 +39,10 @@ def _unfit(label: str, dtype: np.dtype[Any], coding: Mapping[str, Any], value: A
 
 
 def _decoded(counts: NDArray[Any], coding: Mapping[str, Any], like: np.dtype[Any]) -> NDArray[Any]:
-    options: dict[str, Any] = {"decode_times": like.kind in "MO", "decode_timedelta": like.kind == "m"}
+    options: dict[str, Any] = {
+        "decode_times": like.kind in "MO",
+        "decode_timedelta": like.kind == "m",
+    }
     unit: Any = np.datetime_data(like)[0] if like.kind in "Mm" else "ns"
     if not hasattr(xr, "coders") or not hasattr(xr.coders, "CFTimedeltaCoder"):
         options["use_cftime"] = like.kind == "O" or None  # Before 2025.1.2, all is in nanoseconds.

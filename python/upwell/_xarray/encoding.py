@@ -42,14 +42,18 @@ class Encoded:
     is_lazy: bool
 
 
-def _checked_encoding(name: str, variable: xr.Variable, asked: Mapping[str, Any]) -> dict[str, Any]:
-    usable = _ASKABLE_KEYS - (set() if is_time(variable) else {"units", "calendar"})
-    if unknown := sorted(asked.keys() - usable):
-        raise ValueError(
-            f"encoding= has {unknown} for {name!r}, but Upwell takes only {sorted(usable)} for it; "
-            "compression is the cluster's own"
-        )
-    return dict(asked)
+def check_encoding(dataset: xr.Dataset, encoding: Mapping[str, Mapping[str, Any]]) -> None:
+    """Refuses what would be left unused."""
+    if absent := encoding.keys() - dataset.variables.keys():
+        raise ValueError(f"encoding= names {sorted(absent)}, which the dataset does not have")
+    for name, asked in encoding.items():
+        is_timeless = dataset.variables[name].dtype.kind not in "MmO"
+        usable = _ASKABLE_KEYS - ({"units", "calendar"} if is_timeless else set())
+        if unknown := sorted(asked.keys() - usable):
+            raise ValueError(
+                f"encoding= has {unknown} for {name!r}, but Upwell takes only {sorted(usable)} "
+                "for it, and compresses by itself"
+            )
 
 
 def _asked_chunks(name: str, variable: xr.Variable, asked: Mapping[str, Any]) -> Any:
@@ -71,7 +75,9 @@ def _text_dtype(variable: xr.Variable, asked: Mapping[str, Any], roomy: bool) ->
     if wanted.kind == kind and wanted.itemsize > 1:  # "S1" is how netCDF is asked for characters.
         return wanted
     wide = np.dtype(f"{kind}{text_width(longest)}")
-    if roomy or (kind == "U" and variable.ndim and variable.size * wide.itemsize <= MAX_LOADED_BYTES):
+    if roomy or (
+        kind == "U" and variable.ndim and variable.size * wide.itemsize <= MAX_LOADED_BYTES
+    ):
         return wide
     return np.dtype(f"{kind}{max(longest, 2 if kind == 'S' else 1)}")  # S1 reads as one text.
 
@@ -110,7 +116,9 @@ def _describe(
             fill = NOT_A_TIME
         elif is_frame:
             is_signed = dtype.kind == "i" and attrs.get("_Unsigned") != "true"
-            attrs["_FillValue"] = np.array(np.iinfo(dtype).min if is_signed else -1).astype(dtype)[()]
+            attrs["_FillValue"] = np.array(np.iinfo(dtype).min if is_signed else -1).astype(dtype)[
+                ()
+            ]
     # What the variable's own attributes declare is already applied to its values.
     coding = {key: value for key, value in attrs.items() if key not in variable.attrs}
     described = Variable(variable.shape, dtype, tuple(map(str, variable.dims)), attrs, fill)
@@ -132,8 +140,7 @@ def encode_new(
     stored: Collection[str] = (),
 ) -> tuple[dict[str, Any], dict[str, Encoded]]:
     """The attributes of a dataset's group, and its variables, except those `stored` already."""
-    if unknown := encoding.keys() - dataset.variables.keys():
-        raise ValueError(f"encoding= names {sorted(unknown)}, which the dataset does not have")
+    check_encoding(dataset, encoding)
     if kept := sorted(encoding.keys() & stored):
         raise ValueError(f"{kept} are stored already, and keep their encoding")
     dataset = dataset.copy()
@@ -153,7 +160,7 @@ def encode_new(
     bounded, result, chosen = _bounded(given), {}, {}
     for name in sorted(given, key=bounded.__contains__):  # Times come before their bounds.
         variable, original = given[name], originals[name]
-        asked = _checked_encoding(name, variable, encoding.get(name, {}))
+        asked = encoding.get(name, {})
         is_asked, own = bool(asked.keys() & CODING_KEYS), dict(variable.encoding)
         is_text = variable.dtype.kind in "SU" and original.dtype.kind not in "SU"
         if variable.dtype.kind in "SU":
@@ -214,7 +221,9 @@ def _check_suits(name: str, variable: xr.Variable, dtype: Any, attrs: Mapping[st
         )
 
 
-def _characters(name: str, variable: xr.Variable, width: int, attrs: dict[str, Any]) -> NDArray[Any]:
+def _characters(
+    name: str, variable: xr.Variable, width: int, attrs: dict[str, Any]
+) -> NDArray[Any]:
     """netCDF keeps text as characters along one more dimension, which xarray hides."""
     dtype = np.dtype(f"S{width}")
     _check_suits(name, variable, dtype, attrs)

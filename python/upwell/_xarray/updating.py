@@ -3,7 +3,7 @@
 import mmap
 import os
 import tempfile
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import dask.array as da
@@ -13,9 +13,10 @@ from numpy.typing import NDArray
 
 from upwell._array import Array
 from upwell._blocks import Box, shape_of_box
-from upwell._catalog import Contents, fill_means_missing
+from upwell._catalog import Contents, join
 from upwell._commit import Draft, check_write_size, commit
-from upwell._group import append_to_all
+from upwell._fills import fill_means_missing
+from upwell._growing import append_to_all
 from upwell._session import Session
 from upwell._spec import dims_of
 from upwell._xarray.encoding import encode_like
@@ -23,6 +24,8 @@ from upwell.errors import NotFound
 
 # Dask arrays are computed this much at a time. More than that waits for its commit in a file.
 MAX_COMPUTED_BYTES = 256 << 20
+
+Write = tuple[Array, Box, Any]
 
 
 def _spool(like: da.Array) -> NDArray[Any]:
@@ -65,7 +68,7 @@ class Update:
                 "reindex the data to match, or leave it out with drop_vars"
             )
 
-    def _split(self, dims: set[str], why: str) -> dict[str, Any]:
+    def split(self, dims: set[str], why: str) -> dict[str, Any]:
         """The cells that lie along any of `dims`. The others must be the stored ones."""
         along = {}
         for name, cells in self._cells.items():
@@ -74,23 +77,6 @@ class Update:
             else:
                 along[name] = cells
         return along
-
-    def append(self, dim: str) -> range:
-        cells = self._split({dim}, f"has no dimension {dim!r} to append along")
-        check_write_size(sum(array.nbytes for array in cells.values()), "append fewer steps")
-        if missing := self._contents.along(dim).keys() - cells.keys():
-            raise ValueError(f"an append along {dim!r} must also have {sorted(missing)}")
-        cells = _computed(cells)
-
-        def build(draft: Draft) -> range:
-            now = Contents.fetch(self._session, self._contents.name)
-            if any(
-                info.id != self._contents.arrays.get(n, info).id for n, info in now.arrays.items()
-            ):
-                raise NotFound(f"{now.name!r} was replaced meanwhile; nothing was appended")
-            return append_to_all(draft, now, dim, cells)
-
-        return commit(self._session, build)
 
     def _find(self, dim: str) -> slice:
         """Where the dataset's labels stand among the stored ones."""
@@ -106,19 +92,20 @@ class Update:
             )
         return slice(found[0], found[0] + len(given))
 
-    def _spans(self, region: str | Mapping[str, Any]) -> dict[str, slice]:
+    def spans(self, region: str | Mapping[str, Any]) -> dict[str, slice]:
+        """The region's slices along those of its dimensions that the dataset has."""
         if isinstance(region, str):
             region = {str(dim): region for dim in self._dataset.indexes}
         sizes, spans = self._contents.sizes(), {}
         for dim, span in region.items():
-            if dim not in sizes or dim not in self._dataset.dims:
+            if dim not in self._dataset.dims:
+                continue
+            if dim not in sizes:
                 raise ValueError(f"both datasets need the region's dimension {dim!r}")
             span = self._find(dim) if isinstance(span, str) and span == "auto" else span
             if not isinstance(span, slice) or span.step not in (None, 1):
                 raise TypeError(f"a region takes 'auto' or slices without steps, not {span!r}")
             spans[dim] = slice(*span.indices(sizes[dim])[:2])
-        if not spans:
-            raise ValueError("the region has no dimension; name one, with a slice")
         return spans
 
     def _labels_are_new(self, name: str, box: Box) -> bool:
@@ -136,10 +123,20 @@ class Update:
             )
         return bool(differs.any())
 
-    def regions(self, region: str | Mapping[str, Any]) -> list[tuple[Array, Box, Any]]:
+    def overwrites(self) -> list[Write]:
+        """What replaces whole variables. Labels stay, since other variables rest on them."""
+        for name in self._cells.keys() & self._contents.sizes().keys():
+            self._check_unchanged(name, "labels other variables")
+        return [
+            (self._arrays[name], tuple(slice(0, length) for length in cells.shape), cells)
+            for name, cells in self._cells.items()
+            if name not in self._contents.sizes()
+        ]
+
+    def regions(self, spans: Mapping[str, slice]) -> list[Write]:
         """What to write, and where."""
-        spans, writes = self._spans(region), []
-        for name, cells in self._split(set(spans), "lies along none of the region").items():
+        writes = []
+        for name, cells in self.split(set(spans), "lies along none of the region").items():
             spec = self._contents.arrays[name].spec
             lengths = zip(spec.dims, spec.shape, strict=True)
             box = tuple(spans.get(dim, slice(0, length)) for dim, length in lengths)
@@ -152,13 +149,77 @@ class Update:
         return writes
 
 
-def write_atomically(writes: list[tuple[Array, Box, Any]]) -> None:
-    check_write_size(sum(cells.nbytes for *_, cells in writes), "pass atomic=False")
+def updates(
+    session: Session, contents: Contents, tree: Mapping[str, xr.Dataset]
+) -> dict[str, Update]:
+    groups = dict(contents.walk())
+    if unknown := sorted(tree.keys() - groups.keys()):
+        raise ValueError(f"{contents.name!r} has no groups {unknown}; add them with mode='a'")
+    return {path: Update(session, groups[path], dataset) for path, dataset in tree.items()}
+
+
+def append(
+    session: Session,
+    contents: Contents,
+    tree: Mapping[str, xr.Dataset],
+    dim: str,
+    repeat_labels: bool,
+) -> range:
+    cells = {
+        join(path, name): along
+        for path, update in updates(session, contents, tree).items()
+        for name, along in update.split({dim}, f"has no dimension {dim!r} to append along").items()
+    }
+    check_write_size(sum(array.nbytes for array in cells.values()), "append fewer steps")
+    cells = _computed(cells)
+    ids = {i.spec.name: i.id for _, group in contents.walk() for i in group.arrays.values()}
+
+    def build(draft: Draft) -> range:
+        now = Contents.fetch(session, contents.name)
+        infos = (info for _, group in now.walk() for info in group.arrays.values())
+        if any(info.id != ids.get(info.spec.name, info.id) for info in infos):
+            raise NotFound(f"{now.name!r} was replaced meanwhile; nothing was appended")
+        return append_to_all(session, draft, now, dim, cells, repeat_labels)
+
+    return commit(session, build)
+
+
+def region_writes(
+    session: Session,
+    contents: Contents,
+    tree: Mapping[str, xr.Dataset],
+    region: str | Mapping[str, Any],
+) -> list[Write]:
+    spans: dict[str, dict[str, slice]] = {}
+    writes = []
+    for path, update in updates(session, contents, tree).items():
+        # A group's labels may stand in a group above it.
+        above = spans.get(path.rpartition("/")[0], {}) if path else {}
+        above = {dim: span for dim, span in above.items() if dim not in tree[path].indexes}
+        own = region if isinstance(region, str) else {**region, **above}
+        spans[path] = above | update.spans(own)
+        writes += update.regions(spans[path])
+    found = {dim for own in spans.values() for dim in own}
+    if absent := [] if isinstance(region, str) else sorted(region.keys() - found):
+        raise ValueError(f"both datasets need the region's dimension {absent[0]!r}")
+    if not found:
+        raise ValueError("the region has no dimension; name one, with a slice")
+    return writes
+
+
+def gathered(writes: list[Write], remedy: str) -> Callable[[Draft], None]:
+    """Computes the cells, and returns what puts them all in one commit."""
+    check_write_size(sum(cells.nbytes for *_, cells in writes), remedy)
     computed = _computed({str(index): cells for index, (*_, cells) in enumerate(writes)})
 
     def build(draft: Draft) -> None:
         for (array, box, _), cells in zip(writes, computed.values(), strict=True):
             draft.write(draft.info(array._native), box, cells)
 
+    return build
+
+
+def write_atomically(writes: list[Write], *after: object) -> None:
+    """`after` are results that dask must have first."""
     if writes:
-        commit(writes[0][0]._session, build)
+        commit(writes[0][0]._session, gathered(writes, "use region= with atomic=False"))

@@ -1,0 +1,133 @@
+"""Adds steps to all arrays of a group at once, so that the dataset still opens afterwards."""
+
+import contextlib
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from upwell import _native
+from upwell._array import Array
+from upwell._catalog import Contents, join
+from upwell._commit import Draft, plain_cells
+from upwell._fills import NOT_A_TIME, fill_means_missing, fill_of, is_hand_made
+from upwell._session import Session
+from upwell.errors import PermissionDenied
+
+
+def _check_not_inherited(session: Session, contents: Contents, dim: str) -> None:
+    """A group that shares `dim` with one above it cannot grow alone."""
+    top, nested, _ = contents.name.partition("/")
+    if not nested or contents.lone:
+        return
+    with contextlib.suppress(PermissionDenied):  # Who may not read the tree does not open it.
+        for _, group in Contents.fetch(session, top).walk():
+            is_above = contents.name.startswith(f"{group.name}/")
+            if is_above and group.sizes().get(dim) == contents.sizes()[dim]:
+                raise ValueError(
+                    f"{contents.name!r} shares {dim!r} with {group.name!r}, which would no longer "
+                    f"open as a tree; add the steps to {group.name!r} and its groups at once"
+                )
+
+
+def _labels(cells: NDArray[Any], spec: _native.ArraySpec) -> NDArray[Any]:
+    """Those that are not missing. netCDF's rows of characters count as one label each."""
+    if len(spec.dims) == 2:
+        return np.ascontiguousarray(cells).view(f"S{spec.shape[1]}").ravel()
+    cells = np.ravel(cells)
+    return cells[(cells != fill_of(spec)) & (cells == cells)] if fill_means_missing(spec) else cells
+
+
+def _check_new_labels(session: Session, info: _native.ArrayInfo, dim: str, value: Any) -> None:
+    """The append is bound to the shape in `info`, so no label can slip in before its commit."""
+    spec = info.spec
+    is_text = spec.dtype == "S1" and len(spec.dims) == 2 and spec.dims[0] == dim and spec.shape[1]
+    if spec.name.rpartition("/")[2] != dim or not (spec.dims == [dim] or is_text):
+        return
+    array = Array(session, session.open_array(info.id))
+    edges = [0, *(edge for run in info.dropped for edge in (run.start, run.stop)), spec.shape[0]]
+    runs = [array[start:stop] for start, stop in zip(edges[::2], edges[1::2], strict=True)]
+    stored = _labels(np.concatenate(runs), spec)
+    given = _labels(plain_cells(value, spec, exact=True), spec)
+    labels, counts = np.unique(np.concatenate([stored, given]), return_counts=True)
+    if stored.size and (counts > 1).any() and np.unique(stored).size == stored.size:
+        raise ValueError(
+            f"{spec.name!r} would have the label {labels[counts > 1][0]} twice (as it is stored); "
+            "if this append is a retry, the first one succeeded. Overwrite steps with region=, "
+            "or pass repeat_labels=True"
+        )
+
+
+def _holders(contents: Contents, dim: str, path: str = "") -> Iterator[tuple[str, Contents]]:
+    """The outermost groups that have `dim`."""
+    if dim in contents.sizes():
+        yield path, contents
+    else:
+        for name, group in contents.groups.items():
+            yield from _holders(group, dim, join(path, name))
+
+
+def append_to_all(
+    session: Session,
+    draft: Draft,
+    contents: Contents,
+    dim: str,
+    values: Mapping[str, Any],
+    repeat_labels: bool = False,
+) -> range:
+    """`values` are stored cells, by relative path, for every array that shares `dim`."""
+    holders = [
+        (path, group)
+        for path, group in _holders(contents, dim)
+        if not path or any(name.startswith(f"{path}/") for name in values)
+    ] or [("", contents)]
+    along = {join(p, name): info for p, g in holders for name, info in g.sharing(dim).items()}
+    if along.keys() != values.keys():
+        raise ValueError(
+            f"an append to {contents.name!r} along {dim!r} needs exactly {sorted(along)}, "
+            f"but got {sorted(values)}"
+        )
+    _check_not_inherited(session, holders[0][1], dim)
+    steps = {name: draft.append(info, dim, values[name]) for name, info in along.items()}
+    if len(set(map(len, steps.values()))) > 1:
+        counts = {name: len(taken) for name, taken in steps.items()}
+        raise ValueError(f"every array must get as many steps along {dim!r}, but got {counts}")
+    for name, info in {} if repeat_labels else along.items():
+        _check_new_labels(session, info, dim, values[name])
+    return next(iter(steps.values()))
+
+
+def _may_lack_labels(spec: _native.ArraySpec) -> bool:
+    """A program that reads its own integer times as they are stored would take NaT for one."""
+    is_count = is_hand_made(spec) and spec.dtype == "int64" and fill_of(spec) == NOT_A_TIME
+    return fill_means_missing(spec) and not is_count
+
+
+def grow(
+    session: Session, draft: Draft, contents: Contents, dim: str, length: int | Mapping[str, Any]
+) -> None:
+    """`length` may be the new steps' labels, by relative path."""
+    along = contents.sharing(dim)
+    labels = length if isinstance(length, Mapping) else {}
+    if unknown := labels.keys() - along.keys():
+        raise ValueError(f"{contents.name!r} has no arrays {sorted(unknown)} along {dim!r}")
+    if isinstance(length, Mapping):
+        ends = {draft.append(along[name], dim, cells).stop for name, cells in labels.items()}
+        if len(ends) != 1:
+            raise ValueError(f"give the same number of labels along {dim!r} for each array")
+        length = ends.pop()
+        for name, cells in labels.items():
+            _check_new_labels(session, along[name], dim, cells)
+    if length > contents.sizes()[dim]:
+        _check_not_inherited(session, contents, dim)
+        groups = [(path, group) for path, group in contents.walk() if dim in group.sizes()]
+        needed = {join(path, name) for path, group in groups for name in group.labels(dim)}
+        for name in sorted((needed & along.keys()) - labels.keys()):
+            if not _may_lack_labels(along[name].spec):
+                raise ValueError(
+                    f"the new steps would be labelled with the fill value of {name!r}; "
+                    f"give their labels, as in resize({dim}={{{name!r}: [...]}})"
+                )
+    for name in along.keys() - labels.keys():
+        draft.resize(along[name], {dim: length})

@@ -1,0 +1,71 @@
+"""Reads counts of time as dates, with the missing ones missing in every calendar.
+
+xarray alone turns a missing date of cftime's into the reference date, or fails to open the dataset.
+So it is given only the cells that hold dates.
+"""
+
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+import xarray as xr
+from numpy.typing import NDArray
+from xarray import conventions
+from xarray.backends import BackendArray
+from xarray.core import indexing
+
+from upwell._fills import NOT_A_TIME
+from upwell._xarray.cells import LazyCells
+
+
+class _LazyDates(BackendArray):
+    def __init__(
+        self, name: str, cells: LazyCells, attrs: dict[str, Any], options: dict[str, Any]
+    ) -> None:
+        self._name, self._cells, self._attrs, self._options = name, cells, attrs, options
+        self.shape, self.dtype = cells.shape, np.dtype(object)
+
+    def decoded(self, counts: NDArray[Any], attrs: dict[str, Any], **options: Any) -> xr.Variable:
+        variables = {self._name: xr.Variable("cell", counts, attrs)}
+        options = self._options | options | {"decode_coords": False}
+        return conventions.decode_cf_variables(variables, {}, **options)[0][self._name]
+
+    def known(self, counts: NDArray[Any]) -> NDArray[np.bool_]:
+        plain = self.decoded(counts, self._attrs, decode_times=False, decode_timedelta=False)
+        return np.asarray(~np.isnan(plain.values) & (counts != NOT_A_TIME))
+
+    def __getitem__(self, key: indexing.ExplicitIndexer) -> NDArray[Any]:
+        counts = self._cells[key]
+        known = self.known(counts.ravel()).reshape(counts.shape)
+        dates = self.decoded(counts[known], self._attrs).values if known.any() else None
+        dtype = self.dtype if dates is None else dates.dtype
+        cells = np.full(counts.shape, np.nan if dtype.kind == "O" else "NaT", dtype)
+        if dates is not None:
+            cells[known] = dates
+        return cells
+
+
+def as_dates(
+    name: str,
+    variable: xr.Variable,
+    cells: LazyCells,
+    attrs: dict[str, Any],
+    options: Mapping[str, Any],
+) -> xr.Variable:
+    """`variable` decoded, or as it is if the `options` of `open_dataset` leave its times alone."""
+    wanted, skipped = options.get("decode_times", True), options.get("drop_variables") or ()
+    wanted = wanted.get(name, True) if isinstance(wanted, Mapping) else wanted
+    if not wanted or name in ([skipped] if isinstance(skipped, str) else skipped):
+        return variable
+    dates = _LazyDates(name, cells, attrs, {**options, "drop_variables": None})
+    keys = [indexing.BasicIndexer((end,) * variable.ndim) for end in (0, -1) if variable.size]
+    ends = np.array([cells[key] for key in keys], cells.dtype)
+    ends = ends[dates.known(ends)]
+    # The first and last dates choose between NumPy's and cftime's. Without any, the calendar does.
+    sample = ends if ends.size else np.zeros(1, cells.dtype)
+    modern = {"units": "days since 2000-01-01"} | {k: attrs[k] for k in ["calendar"] if k in attrs}
+    dates.dtype = dates.decoded(sample, attrs if ends.size else modern).dtype
+    plain = dates.decoded(sample, attrs, decode_times=False, decode_timedelta=False)
+    encoding = variable.encoding | plain.encoding
+    encoding |= {key: plain.attrs.pop(key) for key in ("units", "calendar") if key in plain.attrs}
+    return xr.Variable(variable.dims, indexing.LazilyIndexedArray(dates), plain.attrs, encoding)
