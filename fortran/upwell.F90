@@ -45,19 +45,28 @@ module upwell
 contains
 
   ! Without `addresses`, uses $UPWELL_CLUSTER. `timeout` is in seconds.
-  subroutine connect(cluster, addresses, timeout, stat, errmsg)
+  subroutine connect(cluster, addresses, timeout, stat, errmsg, credentials, priority)
     class(upwell_cluster), intent(out) :: cluster
     character(*), intent(in), optional :: addresses
     real, intent(in), optional :: timeout
     integer, intent(out), optional :: stat
     character(*), intent(inout), optional :: errmsg
-    real(c_double) :: seconds
-    seconds = 0
-    if (present(timeout)) seconds = timeout
+    character(*), intent(in), optional :: credentials, priority
+    character(:, kind=c_char), allocatable, target :: c_credentials, c_priority
+    type(c_connect_options) :: options
+    if (present(timeout)) options%timeout_s = timeout
+    if (present(credentials)) then
+      c_credentials = to_c(credentials)
+      options%credentials = c_loc(c_credentials)
+    end if
+    if (present(priority)) then
+      c_priority = to_c(priority)
+      options%priority = c_loc(c_priority)
+    end if
     if (present(addresses)) then
-      call check(c_connect(to_c(addresses), seconds, cluster%handle), stat, errmsg)
+      call check(c_connect(to_c(addresses), options, cluster%handle), stat, errmsg)
     else
-      call check(c_connect(timeout_s=seconds, cluster=cluster%handle), stat, errmsg)
+      call check(c_connect(options=options, cluster=cluster%handle), stat, errmsg)
     end if
   end subroutine
 

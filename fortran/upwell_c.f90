@@ -12,6 +12,11 @@ module upwell_c
     type(c_ptr) :: partition = c_null_ptr, fill_value = c_null_ptr
   end type
 
+  type, bind(c) :: c_connect_options
+    real(c_double) :: timeout_s = 0
+    type(c_ptr) :: credentials = c_null_ptr, priority = c_null_ptr
+  end type
+
   type, bind(c) :: c_box
     integer(c_int) :: rank = 0
     integer(c_int64_t) :: start(max_rank) = 0, count(max_rank) = 0, stride(max_rank) = 0
@@ -51,10 +56,11 @@ module upwell_c
       import
     end function
 
-    integer(c_int) function c_connect(addresses, timeout_s, cluster) bind(c, name="upwell_connect")
+    integer(c_int) function c_connect(addresses, options, cluster) &
+        bind(c, name="upwell_connect_with")
       import
       character(kind=c_char), intent(in), optional :: addresses(*)
-      real(c_double), value :: timeout_s
+      type(c_connect_options), intent(in) :: options
       type(c_ptr), intent(out) :: cluster
     end function
 

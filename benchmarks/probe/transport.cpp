@@ -76,9 +76,10 @@ class ServerThread {
   explicit ServerThread(const NetworkOptions& options)
       : runtime_(Must(HostRuntime::Create(options))), server_(*runtime_, {}, counters_) {
     std::ranges::fill(std::span(cells_.mutable_data(), cells_.size()), std::byte{1});
-    server_.Handle<Fetch>([this](const Size& size, Bytes) -> Task<Result<Answer<Size>>> {
-      co_return Answer<Size>{size, {cells_.Slice(0, size.bytes)}};
-    });
+    server_.Handle<Fetch>(
+        [this](const Size& size, Bytes, const Call&) -> Task<Result<Answer<Size>>> {
+          co_return Answer<Size>{size, {cells_.Slice(0, size.bytes)}};
+        });
     sockaddr_in free_port{};
     BoundSocket(free_port);
     address = fmt::format("127.0.0.1:{}", ntohs(free_port.sin_port));
@@ -109,7 +110,7 @@ void Measure(const std::string& label, const NetworkOptions& options) {
   for (int i = 0; i < kFanOut; ++i) servers.emplace_back(options);
   const auto runtime = Must(HostRuntime::Create(options));
   const Scheduler::Enter enter(*runtime);
-  Caller caller(*runtime, "");
+  Caller caller(*runtime, {});
   auto fetch = [&](std::size_t server, std::int64_t bytes) -> Task<Status> {
     const std::string& address = std::next(servers.begin(), server)->address;
     const auto reply = Must(co_await caller.Call<Fetch>(address, {bytes}, Now() + 30s));
@@ -136,7 +137,7 @@ void Measure(const std::string& label, const NetworkOptions& options) {
          [&] { std::ignore = runtime->Run(ForEach(kFanOut, kFanOut, fan_out)); });
   }
   time(label + " first call", [&] {
-    Caller fresh(*runtime, "");
+    Caller fresh(*runtime, {});
     Must(runtime->Run(fresh.Call<Fetch>(servers.front().address, {}, Now() + 30s)));
   });
   for (const auto& [what, times] : samples) PrintLatencies(what, times);

@@ -17,6 +17,7 @@
 #include "upwell/info.h"
 #include "upwell/result.h"
 #include "upwell/transaction.h"
+#include "upwell/user.h"
 
 namespace upwell {
 
@@ -27,6 +28,8 @@ struct ConnectOptions {
   // Polled a few times a second on a thread that is blocked. True ends its call with kCancelled,
   // or with kOutcomeUnknown.
   std::function<bool()> interrupted;
+  // Asking for more than the credentials were granted gives what they were granted.
+  Priority priority = Priority::kNormal;
 };
 
 struct ReadOptions {

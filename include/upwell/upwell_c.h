@@ -60,12 +60,21 @@ typedef struct upwell_box {
   int64_t stride[UPWELL_MAX_RANK]; /* 0 means 1. */
 } upwell_box;
 
+/* Zero or NULL gives a field its default. */
+typedef struct upwell_connect_options {
+  double timeout_s;
+  const char* credentials; /* A directory. */
+  const char* priority;    /* "low", "normal" or "high", as far as the credentials allow. */
+} upwell_connect_options;
+
 /* Describes this thread's last failure. Valid until its next one. */
 const char* upwell_error(void);
 
 /* `addresses` is "host:port[,host:port...]", or NULL for $UPWELL_CLUSTER. An operation gives up
  * after `timeout_s` without progress; 0 means 30 s. */
 upwell_code upwell_connect(const char* addresses, double timeout_s, upwell_cluster** cluster);
+upwell_code upwell_connect_with(const char* addresses, const upwell_connect_options* options,
+                                upwell_cluster** cluster);
 /* Arrays that are open stay usable. Takes NULL too, as does `upwell_close`. */
 void upwell_disconnect(upwell_cluster* cluster);
 

@@ -17,10 +17,15 @@ auto Blocking(Outcome (Self::*method)(Args...) const) {
 }
 
 Cluster Connect(const std::string& addresses, std::chrono::milliseconds timeout,
-                const std::string& credentials) {
-  const ConnectOptions options{
-      .timeout = timeout, .credentials = credentials, .interrupted = SignalRaised};
-  return Block([&] { return Cluster::Connect(addresses, options); });
+                const std::string& credentials, const std::string& priority) {
+  return Block([&]() -> Result<Cluster> {
+    const auto parsed = ParsePriority(priority);
+    if (!parsed.ok()) return parsed.status();
+    return Cluster::Connect(addresses, {.timeout = timeout,
+                                        .credentials = credentials,
+                                        .interrupted = SignalRaised,
+                                        .priority = *parsed});
+  });
 }
 
 }  // namespace

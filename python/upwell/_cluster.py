@@ -52,11 +52,13 @@ def connect(
     timeout: float = 30,
     credentials: str | os.PathLike[str] | None = None,
     read_only: bool = False,
+    priority: Literal["low", "normal", "high"] = "normal",
 ) -> Cluster:
     """Connects to "host:port[,host:port...]", by default that of UPWELL_CLUSTER.
 
     An operation fails after `timeout` seconds without progress. `credentials` is a directory, for
-    when they are not in the usual places.
+    when they are not in the usual places. `priority` says whose requests go first where they wait,
+    up to what the credentials were granted.
     """
     address = address or os.environ.get("UPWELL_CLUSTER")
     if not address:
@@ -65,7 +67,7 @@ def connect(
     if not 0 < timeout < 1e9:
         raise ValueError(f"the timeout must be a positive number of seconds, not {timeout}")
     directory = os.path.abspath(credentials) if credentials else ""
-    endpoint = Endpoint(address.removeprefix(URL_SCHEME).rstrip("/"), timeout, directory)
+    endpoint = Endpoint(address.removeprefix(URL_SCHEME).rstrip("/"), timeout, directory, priority)
     return Cluster(Session(endpoint, endpoint.connect(), read_only))
 
 

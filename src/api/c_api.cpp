@@ -131,18 +131,28 @@ extern "C" {
 const char* upwell_error() { return last_error.c_str(); }
 
 upwell_code upwell_connect(const char* addresses, double timeout_s, upwell_cluster** cluster) {
-  return Report({cluster}, [&]() -> Status {
-    *cluster = nullptr;
+  const upwell_connect_options options = {.timeout_s = timeout_s};
+  return upwell_connect_with(addresses, &options, cluster);
+}
+
+upwell_code upwell_connect_with(const char* addresses, const upwell_connect_options* options,
+                                upwell_cluster** cluster) {
+  if (cluster != nullptr) *cluster = nullptr;
+  return Report({options, cluster}, [&]() -> Status {
     if (addresses == nullptr) addresses = secure_getenv("UPWELL_CLUSTER");
     if (addresses == nullptr) {
       return {Code::kInvalidArgument,
               "no cluster was named; give its address, or set UPWELL_CLUSTER"};
     }
-    const auto timeout = Milliseconds(timeout_s);
+    const auto timeout = Milliseconds(options->timeout_s);
     UPWELL_TRY(timeout);
-    ConnectOptions options;
-    if (timeout_s != 0) options.timeout = *timeout;
-    const auto connected = Cluster::Connect(addresses, options);
+    const auto priority =
+        ParsePriority(options->priority != nullptr ? options->priority : "normal");
+    UPWELL_TRY(priority);
+    ConnectOptions settings{.priority = *priority};
+    if (options->timeout_s != 0) settings.timeout = *timeout;
+    if (options->credentials != nullptr) settings.credentials = options->credentials;
+    const auto connected = Cluster::Connect(addresses, settings);
     UPWELL_TRY(connected);
     *cluster = new upwell_cluster{*connected};
     return {};

@@ -4,6 +4,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <climits>
 #include <map>
 #include <sstream>
 #include <tuple>
@@ -22,14 +24,15 @@ constexpr int kMaxIoThreads = 256;
 constexpr Duration kMaxTimeout = 24h * 365;
 
 constinit std::atomic<std::uint64_t> this_process = 0;
+constinit std::atomic<std::uint64_t> pools_made = 0;
 
 // Pids come round again, so the ancestry is mixed in.
 void NoteFork() { this_process = (this_process + getpid()) * 0x9e3779b97f4a7c15; }
 
 [[maybe_unused]] const int kRegistered = pthread_atfork(nullptr, nullptr, NoteFork);
 
-// Seeds, token, whether it uses TLS, timeout, I/O threads.
-using Key = std::tuple<std::vector<std::string>, std::string, bool, Duration, int>;
+// Seeds, token, whether it uses TLS, timeout, I/O threads, priority.
+using Key = std::tuple<std::vector<std::string>, std::string, bool, Duration, int, Priority>;
 using Pools = std::map<Key, std::weak_ptr<LanePool>>;
 // Never destroyed, since other threads may connect while the process exits.
 const Guarded<Pools>& open_pools = *new Guarded<Pools>();
@@ -66,15 +69,16 @@ Result<std::shared_ptr<LanePool>> LanePool::Open(const std::string& addresses,
   const Duration timeout =
       std::min(options.timeout, std::chrono::floor<std::chrono::milliseconds>(kMaxTimeout));
   const auto fresh = std::make_shared<LanePool>(
-      LaneRecipe{.view = std::make_shared<ClusterView>(*seeds),
-                 .client = {.timeout = timeout, .token = credentials->token},
-                 .network = {.tls = credentials->tls,
-                             .same_user = credentials->same_user,
-                             .allocate_cells = AllocateMessageBuffer}},
+      LaneRecipe{
+          .view = std::make_shared<ClusterView>(*seeds),
+          .client = {.timeout = timeout, .token = credentials->token, .priority = options.priority},
+          .network = {.tls = credentials->tls,
+                      .same_user = credentials->same_user,
+                      .allocate_cells = AllocateMessageBuffer}},
       options.io_threads);
 
   const Key key(*seeds, credentials->token, credentials->tls != nullptr, timeout,
-                options.io_threads);
+                options.io_threads, options.priority);
   return open_pools.With([&](Pools& pools) {
     std::erase_if(pools, [](const auto& pool) { return pool.second.expired(); });
     std::shared_ptr<LanePool> known = pools[key].lock();
@@ -85,7 +89,7 @@ Result<std::shared_ptr<LanePool>> LanePool::Open(const std::string& addresses,
 }
 
 LanePool::LanePool(LaneRecipe recipe, int io_threads)
-    : recipe_(std::move(recipe)), io_threads_(io_threads) {}
+    : recipe_(std::move(recipe)), io_threads_(io_threads), number_(++pools_made) {}
 
 // A parent's lanes are left exactly as the fork found them: some were being driven, and all share
 // their sockets with the parent.
@@ -154,6 +158,9 @@ Result<std::shared_ptr<IoThread>> LanePool::Io(std::size_t number) {
 LaneRecipe LanePool::RecipeHere() const {
   LaneRecipe recipe = recipe_;
   recipe.client.process = ThisProcess();
+  std::array<char, HOST_NAME_MAX + 1> host{};
+  gethostname(host.data(), HOST_NAME_MAX);
+  recipe.client.name = fmt::format("{}:{}/{}", host.data(), getpid(), number_);
   return recipe;
 }
 

@@ -56,6 +56,7 @@ class LanePool {
 
   const LaneRecipe recipe_;
   const std::size_t io_threads_;
+  const std::uint64_t number_;  // Tells it from the process's other pools.
   std::atomic<std::size_t> next_io_ = 0;
   Guarded<std::unique_ptr<Stock>> stock_{std::make_unique<Stock>()};
 };

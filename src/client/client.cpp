@@ -34,7 +34,10 @@ Client::Client(Runtime& runtime, std::shared_ptr<ClusterView> view, ClientOption
       view_(std::move(view)),
       options_(std::move(options)),
       order_seed_(runtime.Random()),
-      caller_(runtime, options_.token),
+      caller_(runtime, {.token = options_.token,
+                        .client = options_.name,
+                        .priority = options_.priority,
+                        .patience = options_.timeout}),
       staging_room_(kStagingMessages * options_.message_bytes) {}
 
 Task<Status> Client::Connect() {

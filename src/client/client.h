@@ -25,6 +25,8 @@ struct ClientOptions {
   std::uint64_t process = 0;
   // Large reads and writes are cut into messages of about this size.
   std::int64_t message_bytes = 2 * kMiB;
+  std::string name;  // See `Origin::client`.
+  Priority priority = Priority::kNormal;
 };
 
 // Belongs to one runtime, and must outlive its operations.

@@ -68,6 +68,7 @@ class FramedConnection final : public Connection {
   void Send(std::string head, std::vector<Bytes> cells, std::shared_ptr<void> keep) override;
   Task<Result<MessageHead>> ReceiveHead() override;
   Task<Result<Bytes>> ReceiveCells() override;
+  std::string PeerAddress() const override { return stream_->PeerAddress(); }
 
  private:
   struct Outgoing {

@@ -1,7 +1,9 @@
 #include "host/socket.h"
 
+#include <netdb.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <cerrno>
 
 #include "base/status.h"
@@ -37,5 +39,20 @@ Result<std::size_t> Socket::Write(std::span<const iovec> parts) {
 }
 
 void Socket::Shutdown() { shutdown(fd(), SHUT_RDWR); }
+
+std::string Socket::PeerAddress() const {
+  sockaddr_storage peer{};
+  socklen_t size = sizeof peer;
+  auto* address = reinterpret_cast<sockaddr*>(&peer);
+  std::array<char, NI_MAXHOST> host{};
+  std::array<char, NI_MAXSERV> port{};
+  if (getpeername(fd(), address, &size) != 0 ||
+      getnameinfo(address, size, host.data(), host.size(), port.data(), port.size(),
+                  NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
+    return {};
+  }
+  return peer.ss_family == AF_INET6 ? fmt::format("[{}]:{}", host.data(), port.data())
+                                    : fmt::format("{}:{}", host.data(), port.data());
+}
 
 }  // namespace upwell

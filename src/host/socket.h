@@ -5,6 +5,7 @@
 
 #include <memory>
 #include <span>
+#include <string>
 
 #include "host/poller.h"
 
@@ -22,6 +23,8 @@ class ByteStream {
   virtual Signal& changed() = 0;
   // Tells the peer at once that the stream has ended.
   virtual void Shutdown() = 0;
+  // "host:port" in numbers. Empty if the stream has ended.
+  virtual std::string PeerAddress() const = 0;
 };
 
 class Socket final : public ByteStream {
@@ -35,6 +38,7 @@ class Socket final : public ByteStream {
   Result<std::size_t> Write(std::span<const iovec> parts) override;
   Signal& changed() override { return readiness_.changed; }
   void Shutdown() override;
+  std::string PeerAddress() const override;
 
   int fd() const { return fd_.get(); }
 

@@ -78,6 +78,7 @@ class TlsStream final : public ByteStream {
 
   Signal& changed() override { return plain_->changed(); }
   void Shutdown() override { plain_->Shutdown(); }
+  std::string PeerAddress() const override { return plain_->PeerAddress(); }
 
   static int ReadCiphertext(BIO* transport, char* data, std::size_t size, std::size_t* got) {
     auto& stream = *static_cast<TlsStream*>(BIO_get_data(transport));

@@ -90,10 +90,19 @@ class Node {
     if (!open_) exit_.Set(NodeExit::kStopped);
   }
 
-  template <typename M, typename Service>
-  void Route(Service& service, Answered<M> (Service::*method)(const typename M::Request&)) {
-    server_.Handle<M>([&service, method](const M::Request& request, const Bytes& /*cells*/) {
-      return (service.*method)(request);
+  // `method` takes the request and, if it wants them, the `Call` and then the cells.
+  template <typename M, typename Service, typename... Extras>
+  void Route(Service& service,
+             Answered<M> (Service::*method)(const typename M::Request&, Extras...)) {
+    server_.Handle<M>([&service, method](const M::Request& request, [[maybe_unused]] Bytes cells,
+                                         [[maybe_unused]] const Call& call) {
+      if constexpr (sizeof...(Extras) == 0) {
+        return (service.*method)(request);
+      } else if constexpr (sizeof...(Extras) == 1) {
+        return (service.*method)(request, call);
+      } else {
+        return (service.*method)(request, call, std::move(cells));
+      }
     });
   }
 
@@ -120,9 +129,7 @@ class Node {
     Route<EvictMethod>(inspector_, &Inspector::Evict);
     Route<AbandonMethod>(stages_, &StageService::Abandon);
     Route<StatusMethod>(status_, &StatusService::Report);
-    server_.Handle<StageMethod>([this](const pb::StageRequest& request, Bytes cells) {
-      return stages_.Stage(request, std::move(cells));
-    });
+    Route<StageMethod>(stages_, &StageService::Stage);
   }
 
   Task<Semaphore::Permit> AdmitCells(std::int64_t bytes) {
@@ -154,7 +161,9 @@ class Node {
   NodeWorld world_;
   const NodeOptions& options_;
   Counters& counters_;
-  Caller caller_{world_.runtime, options_.peer_token};
+  Caller caller_{
+      world_.runtime,
+      {.token = options_.peer_token, .client = options_.address, .priority = Priority::kHigh}};
   Pacer pacer_;
   ExitSignal exit_;
 

@@ -12,17 +12,17 @@ struct Caller::State {
   // A link that is replaced lives on until its last call ends.
   std::shared_ptr<Link> LinkTo(const std::string& address, Channel channel) {
     std::shared_ptr<Link>& link = links[address].at(static_cast<std::size_t>(channel));
-    if (!link || !link->Usable()) link = std::make_shared<Link>(runtime, address, token);
+    if (!link || !link->Usable()) link = std::make_shared<Link>(runtime, address, options);
     return link;
   }
 
   Runtime& runtime;
-  std::string token;
+  CallerOptions options;
   absl::btree_map<std::string, std::array<std::shared_ptr<Link>, kChannelCount>> links;
 };
 
-Caller::Caller(Runtime& runtime, std::string token)
-    : state_(std::make_unique<State>(runtime, std::move(token))) {}
+Caller::Caller(Runtime& runtime, CallerOptions options)
+    : state_(std::make_unique<State>(runtime, std::move(options))) {}
 
 Caller::~Caller() = default;
 

@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "base/time.h"
+#include "rpc/caller_options.h"
 #include "rpc/reply.h"
 #include "runtime/runtime.h"
 #include "wire/method.h"
@@ -17,7 +18,7 @@ namespace upwell {
 // Belongs to one runtime, and must outlive its calls.
 class Caller {
  public:
-  Caller(Runtime& runtime, std::string token);
+  Caller(Runtime& runtime, CallerOptions options);
   ~Caller();
 
   // Sends once, and gives the handler's answer or failure. Fails with kUnavailable if the

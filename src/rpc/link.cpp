@@ -2,7 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/ids.h"
 #include "base/limits.h"
+#include "wire/hello.pb.h"
 
 namespace upwell {
 namespace {
@@ -16,12 +18,17 @@ constexpr std::int64_t kLargeCallBytes = 64 * kKiB;
 
 }  // namespace
 
-Link::Link(Runtime& runtime, std::string address, std::string token)
+Link::Link(Runtime& runtime, std::string address, const CallerOptions& options)
     : runtime_(runtime),
       address_(std::move(address)),
+      patience_(options.patience),
       queued_call_bytes_(kMaxQueuedCallBytes),
       last_heard_(runtime.Now()) {
-  scope_.Spawn(Run(std::move(token)));
+  pb::Hello hello;
+  hello.set_token(options.token);
+  hello.set_client(options.client);
+  hello.set_priority(Raw(options.priority));
+  scope_.Spawn(Run(hello.SerializeAsString()));
 }
 
 bool Link::Usable() const {
@@ -63,11 +70,20 @@ Task<Result<Reply<std::string>>> Link::Call(std::uint16_t method, std::string re
   connection_->Send(EncodeEnvelope({.kind = Envelope::Kind::kCall,
                                     .call = id,
                                     .method = method,
-                                    .body = std::move(request)}),
+                                    .body = std::move(request),
+                                    .time_left_ms = TimeLeftMs(deadline)}),
                     std::move(cells), std::move(room));
   co_await call.ended.Wait(deadline);
   if (!call.outcome) co_return TimedOut();
   co_return std::move(*call.outcome);
+}
+
+std::uint32_t Link::TimeLeftMs(MonotonicTime deadline) const {
+  const MonotonicTime now = runtime_.Now();
+  if (patience_ != Duration{}) deadline = std::min(deadline, now + patience_);
+  if (deadline == kNever) return 0;
+  const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - now);
+  return std::clamp<std::int64_t>(left.count(), 1, UINT32_MAX);
 }
 
 void Link::Tell(std::uint16_t method, std::string request) {
@@ -94,9 +110,9 @@ void Link::SendTell(std::string head) {
   connection_->Send(std::move(head), {}, std::move(keep));
 }
 
-Task<> Link::Run(std::string token) {
+Task<> Link::Run(std::string hello) {
   std::optional<Status> status =
-      co_await Within(runtime_.Now() + kOpenTimeout, Open(std::move(token)));
+      co_await Within(runtime_.Now() + kOpenTimeout, Open(std::move(hello)));
   if (status && status->ok()) {
     open_ = true;
     for (std::string& head : std::exchange(early_tells_, {})) SendTell(std::move(head));
@@ -115,11 +131,11 @@ Task<> Link::Run(std::string token) {
 
 // No request leaves before the welcome. So a refusal is never lost in a reset, and calls to a
 // paused node are known not to have been sent.
-Task<Status> Link::Open(std::string token) {
+Task<Status> Link::Open(std::string hello) {
   auto connection = co_await runtime_.network().Connect(address_);
   UPWELL_CO_TRY(connection);
   connection_ = std::move(*connection);
-  connection_->Send(EncodeEnvelope({.kind = Envelope::Kind::kHello, .body = std::move(token)}), {},
+  connection_->Send(EncodeEnvelope({.kind = Envelope::Kind::kHello, .body = std::move(hello)}), {},
                     nullptr);
   Bytes cells;
   const auto welcome = co_await ReceiveAnswer(cells);

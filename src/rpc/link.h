@@ -10,6 +10,7 @@
 
 #include "base/scope.h"
 #include "base/semaphore.h"
+#include "rpc/caller_options.h"
 #include "rpc/reply.h"
 #include "runtime/runtime.h"
 #include "wire/envelope.h"
@@ -22,7 +23,7 @@ class Link {
   // A link is suspect once a request that nobody awaits any more has met this much silence.
   static constexpr Duration kSilenceLimit = 1s;
 
-  Link(Runtime& runtime, std::string address, std::string token);
+  Link(Runtime& runtime, std::string address, const CallerOptions& options);
 
   // False if it has failed, or is suspect. Calls under way on a suspect link may still succeed.
   bool Usable() const;
@@ -39,8 +40,9 @@ class Link {
     Signal ended;
   };
 
-  Task<> Run(std::string token);
-  Task<Status> Open(std::string token);
+  Task<> Run(std::string hello);
+  Task<Status> Open(std::string hello);
+  std::uint32_t TimeLeftMs(MonotonicTime deadline) const;
   Task<Status> ReceiveAnswers();
   Task<Result<Envelope>> ReceiveAnswer(Bytes& cells);
   void SendTell(std::string head);
@@ -49,6 +51,7 @@ class Link {
 
   Runtime& runtime_;
   const std::string address_;
+  const Duration patience_;
   bool open_ = false;
   Status failure_;
   Signal opened_or_failed_;

@@ -1,6 +1,7 @@
 #include "rpc/server.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
 #include <optional>
@@ -10,6 +11,7 @@
 #include "base/scope.h"
 #include "rpc/tokens.h"
 #include "wire/envelope.h"
+#include "wire/hello.pb.h"
 
 namespace upwell {
 namespace {
@@ -35,15 +37,24 @@ constexpr std::int64_t kFewRequests = 4;
 // A connection or listener that is never empty gives way to the others this often.
 constexpr int kRequestsPerTurn = 32;
 constexpr int kConnectionsPerTurn = 16;
+constexpr std::size_t kMaxClientNameBytes = 96;
 
 std::string_view AccessName(Access access) {
   if (access == Access::kRead) return "read-only";
-  return access == Access::kWrite ? "read-write" : "admin";
+  if (access == Access::kWrite) return "read-write";
+  return access == Access::kAdmin ? "admin" : "a node's own";
+}
+
+// It is the caller's own text, and ends up in logs and on terminals.
+std::string TidyClientName(const std::string& name) {
+  std::string tidy = name.substr(0, kMaxClientNameBytes);
+  std::ranges::replace_if(tidy, [](unsigned char c) { return !absl::ascii_isgraph(c); }, '?');
+  return tidy;
 }
 
 // One accepted connection. Its running requests keep it alive.
 struct Session {
-  Access access = Access::kRead;
+  std::shared_ptr<const Origin> origin;  // Null until the hello is accepted.
   std::uint64_t last_call = 0;
   std::int64_t running = 0;
   std::int64_t running_bytes = 0;
@@ -93,12 +104,14 @@ struct Server::State {
     Bytes cells;
     Semaphore::Permit cell_permit;
     std::int64_t cost_bytes = 0;
+    MonotonicTime deadline = kNever;
   };
 
   Task<> Accept(std::unique_ptr<Listener> listener);
   Task<> Serve(std::unique_ptr<Connection> connection);
   Task<bool> Greet(Session& session);
-  Result<Access> Authenticate(MessageHead hello) const;
+  Task<Result<Origin>> Authenticate(MessageHead head, std::string address) const;
+  Task<Result<Account>> AccountOf(std::string token) const;
   Task<std::optional<Request>> Receive(Session& session);
   void Start(const std::shared_ptr<Session>& session, Request request);
   Result<const Route*> Admit(const Session& session, const Request& request) const;
@@ -163,31 +176,49 @@ Task<bool> Server::State::Greet(Session& session) {
   const bool over_limit = connections > options.max_connections;
   auto hello = co_await session.connection->ReceiveHead();
   if (!hello.ok()) co_return false;
-  Result<Access> access = Authenticate(std::move(*hello));
-  if (access.ok() && over_limit) {
-    access = Error(Code::kUnavailable, "it has its limit of {} connections; use fewer clients",
+  Result<Origin> origin =
+      co_await Authenticate(std::move(*hello), session.connection->PeerAddress());
+  if (origin.ok() && over_limit) {
+    origin = Error(Code::kUnavailable, "it has its limit of {} connections; use fewer clients",
                    options.max_connections);
   }
-  if (access.ok()) {
-    session.access = *access;
+  if (origin.ok()) {
+    session.origin = std::make_shared<const Origin>(*std::move(origin));
     Send(session, {}, Answer<std::string>());
     co_return true;
   }
-  Send(session, {}, access.status());
+  Send(session, {}, origin.status());
   while (session.queued_bytes != 0) co_await session.answer_left.Wait();
   co_return false;
 }
 
-Result<Access> Server::State::Authenticate(MessageHead hello) const {
-  const auto envelope = DecodeEnvelope(std::move(hello.head));
-  UPWELL_TRY(envelope);
-  if (envelope->kind != Kind::kHello || hello.cell_bytes != 0) {
-    return Error(Code::kInvalidArgument, "a connection must start with a hello");
+Task<Result<Origin>> Server::State::Authenticate(MessageHead head, std::string address) const {
+  const auto envelope = DecodeEnvelope(std::move(head.head));
+  UPWELL_CO_TRY(envelope);
+  pb::Hello hello;
+  if (envelope->kind != Kind::kHello || head.cell_bytes != 0 ||
+      !hello.ParseFromString(envelope->body)) {
+    co_return Error(Code::kInvalidArgument, "a connection must start with a hello");
   }
-  if (const auto access = AccessOf(envelope->body, options.tokens)) return *access;
-  return Error(Code::kPermissionDenied,
-               "{}; set UPWELL_CREDENTIALS to a directory of this cluster's credentials",
-               envelope->body.empty() ? "it needs a token" : "it does not know the token");
+  const auto account = co_await AccountOf(hello.token());
+  UPWELL_CO_TRY(account);
+  const auto priority = std::min<std::uint32_t>(hello.priority(), Raw(account->priority));
+  co_return Origin{.account = *account,
+                   .address = std::move(address),
+                   .client = TidyClientName(hello.client()),
+                   .priority = static_cast<Priority>(priority)};
+}
+
+Task<Result<Account>> Server::State::AccountOf(std::string token) const {
+  if (const auto access = AccessOf(token, options.tokens)) co_return RoleAccount(*access);
+  if (options.find_user && !token.empty()) {
+    auto account = co_await options.find_user(token);
+    if (account.code() != Code::kNotFound) co_return account;
+  }
+  co_return Error(
+      Code::kPermissionDenied,
+      "{}; set UPWELL_CREDENTIALS to a directory of this cluster's credentials",
+      token.empty() ? "it needs a token" : "it does not know the token, or it was revoked");
 }
 
 // Gives nothing if the connection has failed, or has broken the protocol.
@@ -202,6 +233,9 @@ Task<std::optional<Server::State::Request>> Server::State::Receive(Session& sess
   }
   Request request{.envelope = std::move(*envelope),
                   .cost_bytes = head_bytes + kMessageOverheadBytes};
+  if (const auto left_ms = request.envelope.time_left_ms; left_ms != 0) {
+    request.deadline = runtime.Now() + left_ms * 1ms;
+  }
   if (cell_bytes != 0) {
     if (options.admit_cells) request.cell_permit = co_await options.admit_cells(cell_bytes);
     auto cells = co_await session.connection->ReceiveCells();
@@ -240,9 +274,9 @@ Result<const Server::State::Route*> Server::State::Admit(const Session& session,
     return Error(Code::kInvalidArgument, "the node has no method {}; upgrade it",
                  request.envelope.method);
   }
-  if (session.access < route->second.access) {
+  if (session.origin->account.access < route->second.access) {
     return Error(Code::kPermissionDenied, "this needs a token that is {}, but yours is {}",
-                 AccessName(route->second.access), AccessName(session.access));
+                 AccessName(route->second.access), AccessName(session.origin->account.access));
   }
   if (session.running >= kFewRequests &&
       (session.running_bytes + request.cost_bytes > kMaxRunningBytesPerConnection ||
@@ -253,7 +287,9 @@ Result<const Server::State::Route*> Server::State::Admit(const Session& session,
 }
 
 Task<> Server::State::Run(std::shared_ptr<Session> session, const Route& route, Request request) {
-  auto answer = co_await route.handler(std::move(request.envelope.body), std::move(request.cells));
+  const Call call{session->origin, request.deadline};
+  auto answer =
+      co_await route.handler(std::move(request.envelope.body), std::move(request.cells), call);
   --session->running;
   session->running_bytes -= request.cost_bytes;
   running_bytes -= request.cost_bytes;

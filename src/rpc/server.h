@@ -9,6 +9,7 @@
 #include "base/counters.h"
 #include "base/semaphore.h"
 #include "base/status.h"
+#include "rpc/call.h"
 #include "rpc/reply.h"
 #include "runtime/runtime.h"
 #include "wire/method.h"
@@ -22,28 +23,33 @@ namespace upwell {
 class Server {
  public:
   struct Options {
-    // What each token allows. If there are none, everyone is an admin.
+    // What each token allows. If there are none, everything is allowed.
     std::map<std::string, Access> tokens;
     // Awaited before a request's cells are received. The permit is held until it is answered.
     std::function<Task<Semaphore::Permit>(std::int64_t bytes)> admit_cells;
     // Further ones are refused. A client process has up to three for each thread that calls.
     std::int64_t max_connections = 65'536;
+    // Looks up a token that is not in `tokens`. Fails with kNotFound if it is nobody's. May be
+    // empty.
+    std::function<Task<Result<Account>>(std::string token)> find_user;
   };
 
   Server(Runtime& runtime, Options options, Counters& counters);
   ~Server();
 
-  // `handler(const M::Request&, Bytes cells)` gives a `Task<Result<Answer<M::Response>>>`.
+  // `handler(const M::Request&, Bytes cells, const Call&)` gives a
+  // `Task<Result<Answer<M::Response>>>`.
   template <typename M, typename Handler>
   void Handle(Handler handler) {
     HandleRaw(M::kId, M::kAccess,
-              [handler](std::string text, Bytes cells) -> Task<Result<Answer<std::string>>> {
+              [handler](std::string text, Bytes cells,
+                        const Call& call) -> Task<Result<Answer<std::string>>> {
                 typename M::Request request;
                 if (!request.ParseFromString(text)) {
                   co_return Error(Code::kInvalidArgument, "malformed request for method {}",
                                   M::kId);
                 }
-                auto answer = co_await handler(request, std::move(cells));
+                auto answer = co_await handler(request, std::move(cells), call);
                 UPWELL_CO_TRY(answer);
                 co_return Answer<std::string>{answer->message.SerializeAsString(),
                                               std::move(answer->cells), std::move(answer->keep)};
@@ -53,7 +59,8 @@ class Server {
   Status Listen(const std::string& address);
 
  private:
-  using RawHandler = std::function<Task<Result<Answer<std::string>>>(std::string, Bytes)>;
+  using RawHandler =
+      std::function<Task<Result<Answer<std::string>>>(std::string, Bytes, const Call&)>;
   void HandleRaw(std::uint16_t method, Access access, RawHandler handler);
 
   struct State;

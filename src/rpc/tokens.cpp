@@ -1,5 +1,7 @@
 #include "rpc/tokens.h"
 
+#include <array>
+
 namespace upwell {
 namespace {
 
@@ -16,12 +18,19 @@ bool MatchesSecret(std::string_view shown, std::string_view secret) {
 
 std::optional<Access> AccessOf(std::string_view shown,
                                const std::map<std::string, Access>& tokens) {
-  if (tokens.empty()) return Access::kAdmin;
+  if (tokens.empty()) return Access::kNode;
   std::optional<Access> granted;
   for (const auto& [token, access] : tokens) {
     if (MatchesSecret(shown, token)) granted = access;
   }
   return granted;
+}
+
+Account RoleAccount(Access access) {
+  static constexpr std::array kNames = {"reader", "writer", "admin", "node"};
+  return {.user = kNames.at(Raw(access)),
+          .access = access,
+          .priority = access >= Access::kAdmin ? Priority::kHigh : Priority::kNormal};
 }
 
 }  // namespace upwell

@@ -40,6 +40,9 @@ class Connection {
   // `ReceiveCells` after each head whose `cell_bytes` is not zero.
   virtual Task<Result<MessageHead>> ReceiveHead() = 0;
   virtual Task<Result<Bytes>> ReceiveCells() = 0;
+
+  // Where the other side is, for people to read.
+  virtual std::string PeerAddress() const = 0;
 };
 
 class Listener {

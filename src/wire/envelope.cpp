@@ -15,7 +15,9 @@ struct Trailer {
   Envelope::Kind kind;
   std::uint8_t version;  // Last, so that it is found whatever a later version puts before it.
 };
-static_assert(sizeof(Trailer) == kEnvelopeBytes);
+// Only a call has it, between its body and its trailer.
+using TimeLeft = boost::endian::little_uint32_buf_t;
+static_assert(sizeof(TimeLeft) + sizeof(Trailer) == kEnvelopeBytes);
 
 }  // namespace
 
@@ -23,6 +25,10 @@ std::string EncodeEnvelope(Envelope envelope) {
   Trailer trailer{.code = envelope.code, .kind = envelope.kind, .version = kWireVersion};
   trailer.call = envelope.call;
   trailer.method = envelope.method;
+  if (envelope.kind == Envelope::Kind::kCall) {
+    const TimeLeft time_left(envelope.time_left_ms);
+    envelope.body.append(reinterpret_cast<const char*>(&time_left), sizeof time_left);
+  }
   envelope.body.append(reinterpret_cast<const char*>(&trailer), sizeof trailer);
   return std::move(envelope.body);
 }
@@ -35,14 +41,20 @@ Result<Envelope> DecodeEnvelope(std::string head) {
   }
   if (head.size() < sizeof(Trailer)) return Error(Code::kInvalidArgument, "truncated message");
   Trailer trailer{};
-  const std::size_t body_bytes = head.size() - sizeof trailer;
+  std::size_t body_bytes = head.size() - sizeof trailer;
   std::memcpy(&trailer, head.data() + body_bytes, sizeof trailer);
   if (trailer.kind > Envelope::Kind::kAnswer || trailer.code > Code::kOtherCluster) {
     return Error(Code::kInvalidArgument, "malformed message");
   }
+  TimeLeft time_left(0);
+  if (trailer.kind == Envelope::Kind::kCall) {
+    if (body_bytes < sizeof time_left) return Error(Code::kInvalidArgument, "truncated message");
+    body_bytes -= sizeof time_left;
+    std::memcpy(&time_left, head.data() + body_bytes, sizeof time_left);
+  }
   head.resize(body_bytes);
-  return Envelope{trailer.kind, trailer.call.value(), trailer.method.value(), trailer.code,
-                  std::move(head)};
+  return Envelope{trailer.kind, trailer.call.value(), trailer.method.value(),
+                  trailer.code, std::move(head),      time_left.value()};
 }
 
 }  // namespace upwell

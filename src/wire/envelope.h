@@ -10,11 +10,11 @@
 namespace upwell {
 
 inline constexpr std::uint8_t kWireVersion = 1;
-inline constexpr std::size_t kEnvelopeBytes = 13;
+inline constexpr std::size_t kEnvelopeBytes = 17;  // At most.
 
 struct Envelope {
   enum class Kind : std::uint8_t {
-    kHello,   // Opens a connection. The body is a token.
+    kHello,   // Opens a connection. The body is a `pb::Hello`.
     kCall,    // The body is a request.
     kTell,    // The same, but nobody awaits the answer.
     kPing,    // Asks for a sign of life.
@@ -26,6 +26,8 @@ struct Envelope {
   std::uint16_t method = 0;
   Code code = Code::kOk;
   std::string body;
+  // How much longer the caller of a call will wait for its answer. Zero: without end.
+  std::uint32_t time_left_ms = 0;
 };
 
 // The fields follow the body, so that neither of these has to move it.

@@ -5,8 +5,8 @@
 
 namespace upwell {
 
-// The least that a caller's token must allow. Nodes call each other as admin.
-enum class Access : std::uint8_t { kRead, kWrite, kAdmin };
+// The least that a caller's token must allow. Each includes those before it.
+enum class Access : std::uint8_t { kRead, kWrite, kAdmin, kNode };
 
 // Each channel has its own connection, so that bulk data never delays what is urgent.
 enum class Channel : std::uint8_t { kControl, kRead, kBulk };

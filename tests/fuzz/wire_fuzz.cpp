@@ -27,6 +27,7 @@ class Recording final : public ByteStream {
   Result<std::size_t> Write(std::span<const iovec>) override { return 0; }
   Signal& changed() override { return never_; }
   void Shutdown() override {}
+  std::string PeerAddress() const override { return {}; }
 
  private:
   std::string_view bytes_;
@@ -62,14 +63,14 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   Server server(world.runtime(),
                 {.admit_cells = [&](std::int64_t bytes) { return memory.Acquire(bytes); }},
                 counters);
-  server.Handle<StageMethod>(
-      [](const pb::StageRequest&, Bytes cells) -> Task<Result<Answer<pb::StageResponse>>> {
-        co_return Answer<pb::StageResponse>{{}, {cells}};
-      });
+  server.Handle<StageMethod>([](const pb::StageRequest&, Bytes cells,
+                                const Call&) -> Task<Result<Answer<pb::StageResponse>>> {
+    co_return Answer<pb::StageResponse>{{}, {cells}};
+  });
   UPWELL_CHECK(server.Listen(kAddress).ok());
 
   world.Run(Replay(world.runtime(), {reinterpret_cast<const char*>(data), size}));
-  Caller caller(world.runtime(), "");
+  Caller caller(world.runtime(), {});
   UPWELL_CHECK(world.Run(caller.Call<StageMethod>(kAddress, {}, Now() + 1s)).ok());
   UPWELL_CHECK(memory.held() == 0);
   return 0;

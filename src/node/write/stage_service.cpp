@@ -48,7 +48,8 @@ Result<std::vector<Piece>> CutPieces(const Catalog& catalog, const pb::StageRequ
 
 }  // namespace
 
-Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, Bytes cells) {
+Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const Call& /*call*/,
+                                          Bytes cells) {
   if (MemberId{request.member()} != log_.self())
     co_return Error(Code::kWrongNode, "this node has rejoined");
   // The journal never empties to its last byte.

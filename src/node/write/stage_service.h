@@ -6,6 +6,7 @@
 #include "node/replica/barriers.h"
 #include "node/replica/log_view.h"
 #include "node/write/piece_store.h"
+#include "rpc/call.h"
 #include "rpc/reply.h"
 #include "wire/methods.h"
 
@@ -17,7 +18,7 @@ class StageService {
                Barriers& barriers, PieceStore& pieces)
       : log_(log), options_(options), counters_(counters), barriers_(barriers), pieces_(pieces) {}
 
-  Answered<StageMethod> Stage(const pb::StageRequest& request, Bytes cells);
+  Answered<StageMethod> Stage(const pb::StageRequest& request, const Call& call, Bytes cells);
   Answered<AbandonMethod> Abandon(const pb::AbandonRequest& request);
 
  private:

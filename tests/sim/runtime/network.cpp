@@ -118,6 +118,8 @@ class SimNetwork::Endpoint final : public Connection {
   Endpoint& operator=(const Endpoint&) = delete;
   ~Endpoint() override { link_->End(side_); }
 
+  std::string PeerAddress() const override { return link_->streams.at(1 - side_).sender->host(); }
+
   void Send(std::string head, std::vector<Bytes> cells, std::shared_ptr<void> keep) override {
     UPWELL_CHECK(std::ssize(head) <= kMaxMessageHeadBytes &&
                  TotalSize(cells) <= std::size_t{kMaxMessageCellBytes});

@@ -108,14 +108,15 @@ Task<> ScriptedCluster::Serve(int id) {
   Node& self = node(id);
   Counters counters;
   Server server(*self.process, {}, counters);
-  server.Handle<MapMethod>([&](const pb::MapRequest& request, Bytes) -> Answering<MapMethod> {
-    pb::MapResponse response;
-    if (request.known_version() < map_.version()) *response.mutable_map() = map_;
-    response.set_position(self.staged_at);
-    co_return Answer<pb::MapResponse>{response};
-  });
+  server.Handle<MapMethod>(
+      [&](const pb::MapRequest& request, Bytes, const upwell::Call&) -> Answering<MapMethod> {
+        pb::MapResponse response;
+        if (request.known_version() < map_.version()) *response.mutable_map() = map_;
+        response.set_position(self.staged_at);
+        co_return Answer<pb::MapResponse>{response};
+      });
   server.Handle<DescribeMethod>(
-      [&](const pb::DescribeRequest&, Bytes) -> Answering<DescribeMethod> {
+      [&](const pb::DescribeRequest&, Bytes, const upwell::Call&) -> Answering<DescribeMethod> {
         Catalog catalog;
         catalog.Put(std::make_shared<ArrayEntry>(entry_));
         pb::DescribeResponse response;
@@ -123,7 +124,8 @@ Task<> ScriptedCluster::Serve(int id) {
         response.set_position(Raw(entry_.shape_version));
         co_return Answer<pb::DescribeResponse>{response};
       });
-  server.Handle<ReadMethod>([&](const pb::ReadRequest& request, Bytes) -> Answering<ReadMethod> {
+  server.Handle<ReadMethod>([&](const pb::ReadRequest& request, Bytes,
+                                const upwell::Call&) -> Answering<ReadMethod> {
     self.reads.push_back(request);
     if (self.before_read) self.before_read(self, request);
     const Status failure = self.failure;  // The next request may change it during the delay.
@@ -145,32 +147,34 @@ Task<> ScriptedCluster::Serve(int id) {
     }
     co_return answer;
   });
-  server.Handle<StageMethod>([&](const pb::StageRequest& request, Bytes) -> Answering<StageMethod> {
-    self.stages.push_back(request);
-    co_await Sleep(self.delay);
-    UPWELL_CO_TRY(self.failure);
-    pb::StageResponse response;
-    response.set_staged_at(self.staged_at);
-    co_return Answer<pb::StageResponse>{response};
-  });
-  server.Handle<CommitMethod>([&](const pb::Change& change, Bytes) -> Answering<CommitMethod> {
-    commits_.push_back(change);
-    if (before_commit_) before_commit_();
-    co_await Sleep(self.delay);
-    pb::CommitResponse response;
-    response.set_verdict(pb::CommitResponse::VERDICT_COMMITTED);
-    if (!verdicts_.empty()) {
-      const auto verdict = verdicts_.front();
-      verdicts_.pop_front();
-      UPWELL_CO_TRY(verdict);
-      response.set_verdict(*verdict);
-    }
-    response.set_version(1000);
-    response.set_code(Raw(Code::kDropped));
-    response.set_message("the committer's reason");
-    response.set_map_version(map_.version());
-    co_return Answer<pb::CommitResponse>{response};
-  });
+  server.Handle<StageMethod>(
+      [&](const pb::StageRequest& request, Bytes, const upwell::Call&) -> Answering<StageMethod> {
+        self.stages.push_back(request);
+        co_await Sleep(self.delay);
+        UPWELL_CO_TRY(self.failure);
+        pb::StageResponse response;
+        response.set_staged_at(self.staged_at);
+        co_return Answer<pb::StageResponse>{response};
+      });
+  server.Handle<CommitMethod>(
+      [&](const pb::Change& change, Bytes, const upwell::Call&) -> Answering<CommitMethod> {
+        commits_.push_back(change);
+        if (before_commit_) before_commit_();
+        co_await Sleep(self.delay);
+        pb::CommitResponse response;
+        response.set_verdict(pb::CommitResponse::VERDICT_COMMITTED);
+        if (!verdicts_.empty()) {
+          const auto verdict = verdicts_.front();
+          verdicts_.pop_front();
+          UPWELL_CO_TRY(verdict);
+          response.set_verdict(*verdict);
+        }
+        response.set_version(1000);
+        response.set_code(Raw(Code::kDropped));
+        response.set_message("the committer's reason");
+        response.set_map_version(map_.version());
+        co_return Answer<pb::CommitResponse>{response};
+      });
   UPWELL_CHECK(server.Listen(AddressOf(id)).ok());
   co_await SleepUntil(kNever);
 }

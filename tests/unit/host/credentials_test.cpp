@@ -36,14 +36,14 @@ class Secrets : public testing::Test {
     Counters counters;
     Server server(*node_loop, {node.accepted_tokens}, counters);
     server.Handle<EvictMethod>(
-        [](const pb::EvictRequest&, Bytes) -> Task<Result<Answer<pb::Empty>>> {
+        [](const pb::EvictRequest&, Bytes, const upwell::Call&) -> Task<Result<Answer<pb::Empty>>> {
           co_return Answer<pb::Empty>();
         });
     Must(server.Listen(port.address()));
     Status status;
     std::thread thread([&] {
       const TestLoop loop({.tls = client.tls});
-      Caller caller(*loop, client.token);
+      Caller caller(*loop, {client.token});
       status = loop->Run(caller.Call<EvictMethod>(port.address(), {}, Now() + 60s)).status();
       node_loop->Stop();
     });

@@ -7,6 +7,7 @@
 #include "rpc/link.h"
 #include "rpc/server.h"
 #include "sim/runtime/world.h"
+#include "wire/hello.pb.h"
 
 namespace upwell {
 namespace {
@@ -34,12 +35,16 @@ class Calls : public testing::Test {
 
   void Restart() {
     const Scheduler::Enter enter(node);
-    server.emplace(node,
-                   Server::Options{{{"reader", Access::kRead}, {"writer", Access::kWrite}},
-                                   [this](std::int64_t bytes) { return memory.Acquire(bytes); },
-                                   max_connections},
-                   counters);
-    auto echo = [this](const Text& request, Bytes cells) -> Task<Result<Answer<Text>>> {
+    server.emplace(
+        node,
+        Server::Options{
+            {{"reader", Access::kRead}, {"writer", Access::kWrite}, {"boss", Access::kAdmin}},
+            [this](std::int64_t bytes) { return memory.Acquire(bytes); },
+            max_connections},
+        counters);
+    auto echo = [this](const Text& request, Bytes cells,
+                       const upwell::Call& call) -> Task<Result<Answer<Text>>> {
+      last_call = call;
       heard.push_back(request.text);
       if (request.text == "fail") co_return Error(Code::kDropped, "as asked");
       if (request.text == "huge") cells = Bytes::Allocate(kMaxMessageCellBytes + 1);
@@ -47,11 +52,12 @@ class Calls : public testing::Test {
     };
     server->Handle<Echo>(echo);
     server->Handle<Store>(echo);
-    server->Handle<Poll>([this](const Text& request, Bytes) -> Task<Result<Answer<Text>>> {
-      co_await event.Wait();
-      ++polls_ended;
-      co_return Answer<Text>{request};
-    });
+    server->Handle<Poll>(
+        [this](const Text& request, Bytes, const upwell::Call&) -> Task<Result<Answer<Text>>> {
+          co_await event.Wait();
+          ++polls_ended;
+          co_return Answer<Text>{request};
+        });
     ASSERT_TRUE(server->Listen(kAddress).ok());
   }
 
@@ -63,8 +69,10 @@ class Calls : public testing::Test {
 
   // A connection that has been welcomed, for messages that no `Caller` would send.
   std::unique_ptr<Connection> Raw() {
+    pb::Hello hello;
+    hello.set_token("writer");
     auto connection = *world.Run(world.runtime().network().Connect(kAddress));
-    connection->Send(EncodeEnvelope({.body = "writer"}), {}, nullptr);
+    connection->Send(EncodeEnvelope({.body = hello.SerializeAsString()}), {}, nullptr);
     EXPECT_TRUE(world.Run(connection->ReceiveHead()).ok());
     return connection;
   }
@@ -75,10 +83,11 @@ class Calls : public testing::Test {
   Semaphore memory{kMiB};
   std::int64_t max_connections = 100;
   std::vector<std::string> heard;
+  upwell::Call last_call;
   Future<bool> event;
   int polls_ended = 0;
   std::optional<Server> server;
-  Caller caller{world.runtime(), "writer"};
+  Caller caller{world.runtime(), {"writer"}};
   bool sent = false;
 };
 
@@ -108,15 +117,36 @@ TEST_F(Calls, BadOnesFailAloneAndKeepTheConnection) {
 
 TEST_F(Calls, TokensDecideAccess) {
   for (const char* token : {"", "write", "writerwriter", "Writer"}) {
-    Caller stranger(world.runtime(), token);
+    Caller stranger(world.runtime(), {token});
     const Status status = Call<Echo>(stranger, "").status();
     EXPECT_EQ(status.code(), Code::kPermissionDenied);
     EXPECT_THAT(status.message(), Not(HasSubstr("rite")));
   }
-  Caller reader(world.runtime(), "reader");
+  Caller reader(world.runtime(), {"reader"});
   EXPECT_EQ(Call<Store>(reader, "", {Bytes::Copy("abc")}).code(), Code::kPermissionDenied);
   EXPECT_TRUE(heard.empty());
   EXPECT_TRUE(Call<Echo>(reader, "").ok());
+}
+
+TEST_F(Calls, AHandlerLearnsWhoCallsAndUntilWhen) {
+  Caller job(world.runtime(), {.token = "boss", .client = "job\n7", .priority = Priority::kHigh});
+  const MonotonicTime began = world.runtime().Now();
+  ASSERT_TRUE(Call<Echo>(job, "").ok());
+  EXPECT_EQ(last_call.from->account.user, "admin");
+  EXPECT_EQ(last_call.from->client, "job?7");
+  EXPECT_EQ(last_call.from->priority, Priority::kHigh);
+  EXPECT_NE(last_call.from->address, "");
+  EXPECT_GE(last_call.deadline, began + 500ms);
+  EXPECT_LT(last_call.deadline, began + 600ms);
+}
+
+TEST_F(Calls, AnAccountCapsThePriority) {
+  for (const auto& [asked, given] :
+       {std::pair(Priority::kHigh, Priority::kNormal), std::pair(Priority::kLow, Priority::kLow)}) {
+    Caller job(world.runtime(), {.token = "reader", .priority = asked});
+    ASSERT_TRUE(Call<Echo>(job, "").ok());
+    EXPECT_EQ(last_call.from->priority, given);
+  }
 }
 
 TEST_F(Calls, ARefusedPeerIsHeardNoFurther) {
@@ -147,7 +177,7 @@ TEST_F(Calls, ThousandsOfPollsShareAConnectionAndTheExcessIsRefused) {
   Scope polls;
   for (int i = 0; i < kPolls; ++i) polls.Spawn(poll(i));
   world.RunFor(10s);
-  Caller other(world.runtime(), "reader");
+  Caller other(world.runtime(), {"reader"});
   EXPECT_TRUE(Call<Echo>(other, "").ok());
   event.Set(true);
   world.Run(polls.Join());
@@ -158,7 +188,7 @@ TEST_F(Calls, ThousandsOfPollsShareAConnectionAndTheExcessIsRefused) {
 
 TEST_F(Calls, AHandlerOutlastsItsCaller) {
   {
-    Caller brief(world.runtime(), "reader");
+    Caller brief(world.runtime(), {"reader"});
     EXPECT_EQ(Call<Poll>(brief, "").code(), Code::kUnavailable);
     EXPECT_TRUE(sent);
   }
