@@ -130,7 +130,7 @@ TEST_F(Calls, TokensDecideAccess) {
 
 TEST_F(Calls, AHandlerLearnsWhoCallsAndUntilWhen) {
   Caller job(world.runtime(), {.token = "boss", .client = "job\n7", .priority = Priority::kHigh});
-  const MonotonicTime began = world.runtime().Now();
+  const MonotonicTime began = node.Now();
   ASSERT_TRUE(Call<Echo>(job, "").ok());
   EXPECT_EQ(last_call.from->account.user, "admin");
   EXPECT_EQ(last_call.from->client, "job?7");
