@@ -59,6 +59,7 @@ class Node {
   Task<> Live(Future<bool> stop) {
     if (const Status opened = co_await Open(); !opened.ok()) co_return exit_.Set(opened);
     open_ = true;
+    tasks_.Spawn(bookmark_.Run());
     tasks_.Spawn(barriers_.Run());
     tasks_.Spawn(follower_.Run());
     tasks_.Spawn(election_.Run());
@@ -167,17 +168,21 @@ class Node {
   Pacer pacer_;
   ExitSignal exit_;
 
-  Replica replica_{exit_,
-                   {.on_record = std::bind_front(&Node::OnRecord, this),
-                    .on_batch = [this](const Bytes& batch) { relay_.OnBatch(batch); }}};
+  Replica replica_{
+      exit_,
+      {.on_record = std::bind_front(&Node::OnRecord, this), .on_batch = [this](const Bytes& batch) {
+         relay_.OnBatch(batch);
+         bookmark_.OnBatch();
+       }}};
   const LogView& log_ = replica_.view();
+  LogBookmark bookmark_{log_, world_.runtime, world_.disk};
   Follower follower_{log_, options_, world_.log, caller_, exit_, replica_};
   Barriers barriers_{log_, options_, counters_, follower_};
   Relay relay_{log_, options_, barriers_};
   Appender appender_{log_,    options_, world_.runtime, world_.log,
                      caller_, replica_, follower_,      barriers_};
   Membership membership_{log_,  options_, world_.runtime, world_.disk, world_.archive, world_.log,
-                         exit_, replica_, follower_,      barriers_,   appender_};
+                         exit_, replica_, bookmark_,      follower_,   barriers_,      appender_};
   Election election_{log_, options_, caller_, counters_, appender_, [this] { return Vitals(); }};
   ShardMover mover_{log_, options_, counters_, appender_, election_};
   Checkpointer checkpointer_{log_, options_, world_.archive, world_.log, appender_};

@@ -9,7 +9,7 @@ namespace {
 
 TEST(FullLog, HoldsBackChangesWhileItCannotBeTrimmedAndOpensAgain) {
   NodeOptions options = Scenario::Nodes(3);
-  options.max_log_bytes = 4 * kMiB;
+  options.limits.log_bytes = 4 * kMiB;
   Scenario scenario(options);
   User& user = scenario.AddUser("user", {.timeout = 2s});
   const Transaction edit{.edits = {edit::SetAttributes{

@@ -5,9 +5,8 @@
 namespace upwell {
 namespace {
 
-// Every node remembers each change since the horizon, so under a flood it advances sooner.
-constexpr std::uint64_t kMaxRecordsSinceHorizon = 200'000;
-constexpr std::uint64_t kMaxRecordsSinceCheckpoint = 30'000;
+// The log's size is known to one part in this many of its limit.
+constexpr std::int64_t kByteMarks = 256;
 // A checkpoint that one shard cannot finish must not hold back the others for ever.
 constexpr int kStuckIntervals = 3;
 constexpr int kTicksPerTimeout = 40;
@@ -61,8 +60,8 @@ bool Checkpointer::Flushed(Version version) const {
 void Checkpointer::CountChange(std::int64_t bytes) {
   const LogState& state = log_.state();
   change_bytes_ += bytes;
-  if (change_bytes_ >=
-      (byte_marks_.empty() ? trimmable_bytes_ : byte_marks_.back().second) + kMiB) {
+  if (change_bytes_ >= (byte_marks_.empty() ? trimmable_bytes_ : byte_marks_.back().second) +
+                           options_.limits.log_bytes / kByteMarks) {
     byte_marks_.emplace_back(state.version, change_bytes_);
   }
   while (!byte_marks_.empty() &&
@@ -73,7 +72,7 @@ void Checkpointer::CountChange(std::int64_t bytes) {
 }
 
 bool Checkpointer::LogIsFull() const {
-  return change_bytes_ - trimmable_bytes_ > options_.max_log_bytes;
+  return change_bytes_ - trimmable_bytes_ > options_.limits.log_bytes;
 }
 
 bool Checkpointer::CheckpointIsDue() const {
@@ -83,13 +82,13 @@ bool Checkpointer::CheckpointIsDue() const {
   if (state.recoverable < newest && Now() - last_checkpoint_ < kStuckIntervals * interval)
     return false;
   const std::uint64_t records = Raw(state.version) - Raw(newest);
-  if (records > kMaxRecordsSinceCheckpoint) return true;
+  if (records > options_.limits.records_since_checkpoint) return true;
   if (LogIsFull() && byte_marks_.back().first > newest) return true;
   if (!dirty_since_) return false;
   if (wanted_ > newest || Now() - *dirty_since_ >= interval) return true;
   // Either limit tends to be reached in a step's burst, where write-back does the most harm. So a
   // checkpoint that is nearly due starts once a burst, and the reads that wait for it, are over.
-  const bool nearly_due = records > kMaxRecordsSinceCheckpoint / 2 ||
+  const bool nearly_due = records > options_.limits.records_since_checkpoint / 2 ||
                           last_change_at_ - *dirty_since_ >= interval * 2 / 3;
   return nearly_due && Now() - last_change_at_ >= options_.failure_timeout / 2;
 }
@@ -102,7 +101,8 @@ Task<> Checkpointer::AdvanceHorizon() {
     Version horizon = state.horizon;
     positions_.emplace_back(Now(), state.version);
     while (Now() - positions_.front().first >= options_.write_window ||
-           Raw(state.version) - Raw(positions_.front().second) > kMaxRecordsSinceHorizon) {
+           Raw(state.version) - Raw(positions_.front().second) >
+               options_.limits.records_since_horizon) {
       horizon = std::max(horizon, positions_.front().second);
       positions_.pop_front();
     }

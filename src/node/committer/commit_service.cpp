@@ -10,9 +10,8 @@
 namespace upwell {
 namespace {
 
-// Every node keeps the commits that the archive lacks in memory. Past this many, writers wait.
-constexpr std::int64_t kMaxUnarchivedCommits = 60'000;
-// And past an eighth of the memory for their boxes, of which one commit may have thousands.
+// Unarchived commits may take an eighth of the memory for their boxes, of which one commit may have
+// thousands.
 constexpr std::int64_t kBytesPerPart = sizeof(CommittedWrite::Part) + sizeof(Geometry);
 constexpr std::size_t kMaxReaderChangeBytes = 4 * kMaxNameBytes;
 
@@ -28,9 +27,10 @@ pb::CommitResponse NotNow(std::string why) {
   return Verdict(pb::CommitResponse::VERDICT_NOT_NOW, {Code::kUnavailable, std::move(why)});
 }
 
-bool TooMuchIsUnarchived(const Unarchived& unarchived, std::int64_t memory_bytes) {
-  return unarchived.size() >= kMaxUnarchivedCommits ||
-         unarchived.parts() >= std::max(kMaxChunksPerWrite, memory_bytes / 8 / kBytesPerPart);
+bool TooMuchIsUnarchived(const Unarchived& unarchived, const NodeOptions& options) {
+  return unarchived.size() >= options.limits.unarchived_commits ||
+         unarchived.parts() >=
+             std::max(kMaxChunksPerWrite, options.memory_bytes / 8 / kBytesPerPart);
 }
 
 // On another thread: for a large grid on many shards, the search takes a good part of a second.
@@ -68,8 +68,7 @@ Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& change)
                             kMaxChangeBytes / kKiB));
   }
   if (!log_.IsCommitter()) co_return NotNow("the committer has changed");
-  if (!change.parts().empty() &&
-      TooMuchIsUnarchived(log_.machine().unarchived(), options_.memory_bytes) &&
+  if (!change.parts().empty() && TooMuchIsUnarchived(log_.machine().unarchived(), options_) &&
       !log_.machine().Decided(IdOf(change))) {
     checkpointer_.Want(log_.state().version);
     co_return NotNow("the archive is behind: too many writes are waiting for it");

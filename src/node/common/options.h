@@ -11,6 +11,7 @@
 #include "base/release.h"
 #include "base/time.h"
 #include "base/units.h"
+#include "node/common/node_limits.h"
 #include "tiers/memory/footprint.h"
 #include "wire/method.h"
 
@@ -28,8 +29,7 @@ struct NodeOptions {
 
   std::int64_t memory_bytes = 256 * kMiB;
   std::int64_t disk_bytes = 2 * kGiB;
-  // Of changes that cannot be trimmed yet. Trims lag, so etcd may hold three times as much.
-  std::int64_t max_log_bytes = 256 * kMiB;
+  NodeLimits limits;
   std::string prefetch = "on";     // See `Policy::Options`.
   std::uint32_t least_crowd = 24;  // So many readers at once make a chunk or a step hot.
   bool helper_nodes = true;        // Whether hot chunks are also served by other nodes.

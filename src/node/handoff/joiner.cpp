@@ -7,7 +7,6 @@ namespace {
 
 // Small and few, so that repair leaves the disks and the network to readers.
 constexpr std::int64_t kMaxFetchBytes = 4 * kMiB;
-constexpr std::size_t kMaxFetchPieces = 1024;
 constexpr std::size_t kShardsAtOnce = 4;
 
 }  // namespace
@@ -93,7 +92,8 @@ Task<bool> Joiner::Complete(ShardId shard, std::vector<PeerPieces::Wanted> wante
   for (std::span rest(wanted); !rest.empty();) {
     std::vector<PeerPieces::Wanted> batch;
     std::int64_t bytes = 0;
-    for (; !rest.empty() && batch.size() < kMaxFetchPieces; rest = rest.subspan(1)) {
+    for (; !rest.empty() && batch.size() < options_.limits.pieces_per_fetch;
+         rest = rest.subspan(1)) {
       if (!pieces_.missing().contains(rest.front().key)) continue;
       if (!batch.empty() && bytes + rest.front().size_bytes > most_bytes) break;
       bytes += rest.front().size_bytes;

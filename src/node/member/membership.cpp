@@ -23,7 +23,8 @@ bool MayPass(const Status& status) {
 
 Membership::Membership(const LogView& log, const NodeOptions& options, Runtime& runtime, Disk& disk,
                        Archive& archive, LogStore& log_store, ExitSignal& exit, Replica& replica,
-                       Follower& follower, Barriers& barriers, Appender& appender)
+                       LogBookmark& bookmark, Follower& follower, Barriers& barriers,
+                       Appender& appender)
     : log_(log),
       options_(options),
       runtime_(runtime),
@@ -32,6 +33,7 @@ Membership::Membership(const LogView& log, const NodeOptions& options, Runtime& 
       log_store_(log_store),
       exit_(exit),
       replica_(replica),
+      bookmark_(bookmark),
       follower_(follower),
       barriers_(barriers),
       appender_(appender) {}
@@ -74,12 +76,15 @@ Task<Status> Membership::TryOpen() {
   UPWELL_CO_TRY(identity);
   if (!snapshot_loaded_) {
     const LogMachine::Options machine{options_.release.level, options_.ignore_hashes_through};
+    UPWELL_CO_TRY(co_await bookmark_.Load());
     UPWELL_CO_TRY(co_await replica_.LoadSnapshot(log_store_, machine));
+    bookmark_.OnBatch();
     snapshot_loaded_ = true;
     empty_disk_ = !identity->has_value();
   }
   UPWELL_CO_TRY(co_await follower_.DirectBarrier());
   if (!log_.state().founded()) UPWELL_CO_TRY(co_await Found(identity->has_value()));
+  UPWELL_CO_TRY(bookmark_.Check());
 
   // An archive that is away does not stop a node: nothing is written to it without its marker.
   const auto marked = co_await Within(Now() + kArchiveCheckTimeouts * options_.failure_timeout,

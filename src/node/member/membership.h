@@ -4,6 +4,7 @@
 #include "node/common/exit.h"
 #include "node/common/options.h"
 #include "node/replica/appender.h"
+#include "node/replica/log_bookmark.h"
 #include "node/replica/log_view.h"
 #include "runtime/archive.h"
 #include "runtime/disk.h"
@@ -16,7 +17,7 @@ class Membership {
  public:
   Membership(const LogView& log, const NodeOptions& options, Runtime& runtime, Disk& disk,
              Archive& archive, LogStore& log_store, ExitSignal& exit, Replica& replica,
-             Follower& follower, Barriers& barriers, Appender& appender);
+             LogBookmark& bookmark, Follower& follower, Barriers& barriers, Appender& appender);
 
   void OnRecord(const AppliedRecord& applied);
 
@@ -47,6 +48,7 @@ class Membership {
   LogStore& log_store_;
   ExitSignal& exit_;
   Replica& replica_;
+  LogBookmark& bookmark_;
   Follower& follower_;
   Barriers& barriers_;
   Appender& appender_;

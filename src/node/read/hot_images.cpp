@@ -7,7 +7,6 @@
 namespace upwell {
 namespace {
 
-constexpr std::size_t kMaxCopies = 4096;
 constexpr std::size_t kMaxTiles = 4096;
 constexpr int kIdleTimeouts = 10;
 // A tile is followed while its readers are at most this many steps behind its writers.
@@ -22,7 +21,7 @@ ChunkKey TileOf(ChunkKey chunk) {
 
 Task<Result<HotImages::Checked>> HotImages::Check(Images::LayoutPtr layout, ChunkKey chunk,
                                                   Version not_before, Asker asker) {
-  if (copies_.size() >= kMaxCopies && !copies_.contains(chunk)) {
+  if (copies_.size() >= options_.limits.helped_chunks && !copies_.contains(chunk)) {
     co_return Error(Code::kWrongNode, "this node helps with too many chunks");
   }
   if (const auto copy = copies_.find(chunk);
@@ -128,7 +127,8 @@ void HotImages::OnCommit(const CommittedWrite& write) {
       const std::int64_t cells = array->InsideOf(chunk).cell_count();
       const bool was_whole = tile.cells_written >= cells;
       tile.cells_written += cuts[i].box.cell_count();
-      if (!was_whole && tile.cells_written >= cells && copies_.size() < kMaxCopies)
+      if (!was_whole && tile.cells_written >= cells &&
+          copies_.size() < options_.limits.helped_chunks)
         NextRound(array->layout, chunk);
     }
   }

@@ -1,6 +1,7 @@
 #include "node/replica/follower.h"
 
 #include "node/replica/call_committer.h"
+#include "node/replica/log_bookmark.h"
 
 namespace upwell {
 namespace {
@@ -41,10 +42,8 @@ Task<Status> Follower::DirectBarrier() {
   const auto end = co_await log_store_.Barrier();
   UPWELL_CO_TRY(end);
   if (*end < applied) {
-    const Status lost = Error(Code::kDataLoss,
-                              "the log in etcd ends at batch {}, but this node has applied {}; if "
-                              "etcd's data was lost, run `upwell recover`",
-                              *end, applied);
+    const Status lost = LogWentBackwards(
+        fmt::format("it ends at batch {}, but this node has read batch {}", *end, applied));
     exit_.Set(lost);
     co_return lost;
   }

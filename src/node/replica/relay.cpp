@@ -6,7 +6,6 @@ namespace upwell {
 namespace {
 
 constexpr std::int64_t kMaxRecentBytes = 4 * kMiB;
-constexpr std::size_t kMaxRecentBatches = 4096;
 
 }  // namespace
 
@@ -15,7 +14,7 @@ void Relay::OnBatch(const Bytes& batch) {
   recent_.push_back(batch);
   // Only the committer relays.
   while (recent_bytes_ > (log_.IsCommitter() ? kMaxRecentBytes : 0) ||
-         recent_.size() > kMaxRecentBatches) {
+         recent_.size() > options_.limits.relayed_batches) {
     recent_bytes_ -= std::ssize(recent_.front());
     recent_.pop_front();
   }

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/limits.h"
 #include "base/sabotage.h"
 #include "log/encoding.h"
 
@@ -13,10 +12,8 @@ namespace {
 constexpr std::int64_t kBookkeepingBytes = 320;
 constexpr std::int64_t kFramingBytes = 128;
 constexpr std::int64_t kMinCommittedPieces = 20'000;
-constexpr std::int64_t kMaxIntents = 2 * kMaxChunksPerWrite;
 // Short, because a waiting message holds memory that smaller ones behind it could use.
 constexpr Duration kRoomWait = 250ms;
-constexpr std::size_t kMaxAbandoned = 256;
 constexpr Duration kRoomPoll = 5ms;
 
 }  // namespace
@@ -149,7 +146,7 @@ Task<Status> PieceStore::AwaitRoom(WriteId id, std::int64_t bytes) {
   const MonotonicTime deadline = Now() + kRoomWait;
   while (share_.journal_bytes() + bytes > capacity_bytes_ ||
          committed_pieces_ > max_committed_pieces_ ||
-         std::ssize(held_) - committed_pieces_ > kMaxIntents) {
+         std::ssize(held_) - committed_pieces_ > options_.limits.intents) {
     last_full_ = Now();
     if (Now() >= deadline || std::ranges::count(abandoned_, id) > 0) co_return NoRoom();
     co_await Sleep(kRoomPoll);
@@ -172,7 +169,7 @@ void PieceStore::Abandon(WriteId id) {
   if (log_.machine().Decided(id)) return;
   Resolve(id, nullptr);
   abandoned_.push_back(id);
-  if (abandoned_.size() > kMaxAbandoned) abandoned_.pop_front();
+  if (abandoned_.size() > options_.limits.abandoned_writes) abandoned_.pop_front();
 }
 
 Task<> PieceStore::Run() {

@@ -1,0 +1,36 @@
+// The bounds of a node's queues, tables and batches.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/limits.h"
+#include "base/units.h"
+
+namespace upwell {
+
+// They are no settings: only tests change them. The simulator draws them small, so that what
+// happens at a limit happens within a run.
+struct NodeLimits {
+  // Of changes that cannot be trimmed yet. Past it, writers wait. Trims lag, so etcd may hold three
+  // times as much.
+  std::int64_t log_bytes = 256 * kMiB;
+  // Past it, a checkpoint is due.
+  std::uint64_t records_since_checkpoint = 30'000;
+  // Every node remembers each change since the horizon, so under a flood it advances sooner.
+  std::uint64_t records_since_horizon = 200'000;
+  // Every node keeps the commits that the archive lacks in memory. Past this many, writers wait.
+  std::int64_t unarchived_commits = 60'000;
+  // Of pieces on this node whose writes have yet to commit. Past it, writers wait.
+  std::int64_t intents = 2 * kMaxChunksPerWrite;
+  // Writes that their clients gave up. Past it, the oldest is forgotten.
+  std::size_t abandoned_writes = 256;
+  // The committer keeps these to relay. A member that lags further reads from etcd.
+  std::size_t relayed_batches = 4096;
+  // That a joining member asks for in one request.
+  std::size_t pieces_per_fetch = 1024;
+  // That a helper node keeps copies of. Past it, readers go to the owner.
+  std::size_t helped_chunks = 4096;
+};
+
+}  // namespace upwell

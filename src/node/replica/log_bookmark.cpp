@@ -1,0 +1,120 @@
+#include "node/replica/log_bookmark.h"
+
+#include "base/status.h"
+#include "tiers/common/direct_io.h"
+#include "tiers/common/stored.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::uint64_t kFormat = 1;
+constexpr const char* kFileName = "log-bookmark";
+// Written in turn, a sector each, so that a torn write leaves the place before it.
+constexpr std::int64_t kSlots = 2;
+// No commit waits for the bookmark, so after a crash it may lag by this much.
+constexpr Duration kGapBetweenSaves = 100ms;
+
+struct StoredPlace {
+  std::uint64_t checksum;
+  std::uint64_t format;
+  LogBookmark::Place place;
+};
+
+}  // namespace
+
+Status LogWentBackwards(std::string_view evidence) {
+  return Error(Code::kDataLoss,
+               "the log in etcd has gone backwards: {}. It may lack acknowledged writes, so this "
+               "node stops. Give etcd its newest directories back; if they are gone for good, "
+               "discard etcd's data and run `upwell recover`",
+               evidence);
+}
+
+Task<Status> LogBookmark::Load() {
+  const auto files = co_await disk_.List();
+  UPWELL_CO_TRY(files);
+  if (std::ranges::count(*files, kFileName, &FileEntry::name) == 0) co_return Status();
+  const auto file = co_await disk_.Open(kFileName);
+  UPWELL_CO_TRY(file);
+  for (std::int64_t slot = 0; slot < kSlots; ++slot) {
+    const auto bytes = co_await ReadExactly(*file, slot * kSectorBytes, sizeof(StoredPlace));
+    if (bytes.code() != Code::kDataLoss) UPWELL_CO_TRY(bytes);
+    if (!bytes.ok() || !IsSealed(bytes->span(), 0)) continue;
+    const auto stored = RecordAt<StoredPlace>(bytes->span());
+    if (stored.format != kFormat) {
+      co_return Error(Code::kInvalidArgument,
+                      "{} has format {}, and this release reads {}; upgrade Upwell", kFileName,
+                      stored.format, kFormat);
+    }
+    if (loaded_ && loaded_->batch >= stored.place.batch) continue;
+    loaded_ = stored.place;
+    next_slot_ = (slot + 1) % kSlots;
+  }
+  co_return Status();
+}
+
+bool LogBookmark::IsOfThisLog() const {
+  const pb::Found& found = log_.state().found;
+  return loaded_ && loaded_->cluster_id == found.cluster_id() && loaded_->era == found.era();
+}
+
+void LogBookmark::OnBatch() {
+  if (loaded_ && loaded_->batch == log_.state().last_batch) {
+    batch_differs_ = loaded_->batch_checksum != log_.state().last_checksum;
+  }
+}
+
+Status LogBookmark::Check() const {
+  if (!IsOfThisLog()) return {};
+  const LogState& state = log_.state();
+  if (state.last_batch < loaded_->batch) {
+    return LogWentBackwards(fmt::format("it ends at batch {}, but this node has read batch {}",
+                                        state.last_batch, loaded_->batch));
+  }
+  // Nodes that knew no better may have made it as long again, and even trimmed it.
+  if (batch_differs_) {
+    return LogWentBackwards(
+        fmt::format("its batch {} is not the one that this node has read", loaded_->batch));
+  }
+  const auto node = state.nodes.find(NodeId{loaded_->node});
+  const std::uint64_t newest_member = node == state.nodes.end() ? 0 : Raw(node->second.member);
+  if (newest_member < loaded_->member) {
+    return LogWentBackwards(
+        fmt::format("it lacks this node's registration at version {}", loaded_->member));
+  }
+  return {};
+}
+
+Task<> LogBookmark::Run() {
+  Place place = IsOfThisLog() ? *loaded_ : Place{};
+  const LogState& state = log_.state();
+  for (std::uint64_t saved = place.batch;; co_await Sleep(kGapBetweenSaves)) {
+    while (state.last_batch == saved) co_await log_.NextBatch();
+    place.cluster_id = state.found.cluster_id();
+    place.era = state.found.era();
+    place.batch = state.last_batch;
+    place.batch_checksum = state.last_checksum;
+    if (const auto self = state.members.find(log_.self()); self != state.members.end()) {
+      place.node = Raw(self->second.node);
+      place.member = Raw(self->first);
+    }
+    // The journal reports a disk that fails.
+    if ((co_await Save(place)).ok()) saved = place.batch;
+  }
+}
+
+Task<Status> LogBookmark::Save(Place place) {
+  if (!file_) {
+    auto opened = co_await disk_.Open(kFileName);
+    UPWELL_CO_TRY(opened);
+    file_ = *std::move(opened);
+  }
+  const Bytes bytes = Bytes::Copy(BytesOf(StoredPlace{0, kFormat, place}));
+  Seal(Writable(bytes), 0);
+  UPWELL_CO_TRY(co_await WriteJoined(runtime_, file_, next_slot_ * kSectorBytes, {bytes}));
+  UPWELL_CO_TRY(co_await file_->Sync());
+  next_slot_ = (next_slot_ + 1) % kSlots;
+  co_return Status();
+}
+
+}  // namespace upwell

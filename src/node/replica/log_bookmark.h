@@ -1,0 +1,57 @@
+// Remembers, on a node's disk, how far the node has read the log.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "node/replica/log_view.h"
+#include "runtime/disk.h"
+#include "runtime/runtime.h"
+
+namespace upwell {
+
+// If all of etcd is put back to an earlier copy, its log is sound but lacks acknowledged writes.
+// Only the nodes can tell. A bookmark that is missing, damaged or old makes a node tell less often,
+// but never wrongly.
+class LogBookmark {
+ public:
+  // Where the log stood, and the node's newest member at that time.
+  struct Place {
+    std::uint64_t cluster_id = 0;
+    std::uint32_t era = 0;
+    std::uint32_t node = 0;  // Zero until it has registered.
+    std::uint64_t member = 0;
+    std::uint64_t batch = 0;
+    std::uint64_t batch_checksum = 0;
+  };
+
+  LogBookmark(const LogView& log, Runtime& runtime, Disk& disk)
+      : log_(log), runtime_(runtime), disk_(disk) {}
+
+  // Call before the log is read. Fails on a format that it does not know.
+  Task<Status> Load();
+  // Call after the log's snapshot is loaded, and after each batch.
+  void OnBatch();
+  // Call after a barrier. Fails with kDataLoss if this log is not the one that the node had read.
+  Status Check() const;
+
+  // Moves the bookmark along with the log. Requires that `Check` passed.
+  Task<> Run();
+
+ private:
+  bool IsOfThisLog() const;
+  Task<Status> Save(Place place);
+
+  const LogView& log_;
+  Runtime& runtime_;
+  Disk& disk_;
+  std::shared_ptr<File> file_;
+  std::optional<Place> loaded_;
+  bool batch_differs_ = false;
+  std::int64_t next_slot_ = 0;  // Never the one that holds the newest place.
+};
+
+// What a node says as it stops. `evidence` says how it knows.
+Status LogWentBackwards(std::string_view evidence);
+
+}  // namespace upwell
