@@ -17,6 +17,7 @@
 #include "node/read/read_service.h"
 #include "node/write/stage_service.h"
 #include "node/writeback/cache_upkeep.h"
+#include "node/writeback/collector.h"
 #include "node/writeback/scrubber.h"
 #include "rpc/server.h"
 
@@ -51,6 +52,7 @@ class Node {
     catalog_.OnRecord();
     joiner_.OnRecord(applied);
     archiver_.OnRecord(applied);
+    collector_.OnRecord(applied);
     pieces_.OnRecord(applied);
     dirty_.OnRecord(applied);
     if (applied.write) hot_images_.OnCommit(*applied.write);
@@ -72,6 +74,7 @@ class Node {
     tasks_.Spawn(hot_images_.Run());
     tasks_.Spawn(joiner_.Run());
     tasks_.Spawn(archiver_.Run());
+    tasks_.Spawn(collector_.Run());
     tasks_.Spawn(scrubber_.Run());
     tasks_.Spawn(disk_probe_.Run(world_.disk, options_.failure_timeout / 4));
     if (options_.process_memory.resident_bytes) tasks_.Spawn(tiers_.memory().WatchProcess());
@@ -216,11 +219,13 @@ class Node {
                      images_, image_service_, hot_images_};
   Warmer warmer_{log_, options_, caller_, counters_, tiers_.memory(), images_};
   Joiner joiner_{log_, options_, appender_, tiers_.memory(), pieces_, peers_, warmer_};
-  Archiver archiver_{log_,   options_, world_.runtime, world_.archive, appender_,
-                     tiers_, pieces_,  dirty_,         images_};
+  RootWriter roots_{log_, options_, appender_, tiers_};
+  ImagePacker packer_{world_.runtime, tiers_, dirty_, images_, roots_.pack_bytes()};
+  Archiver archiver_{log_, options_, world_.archive, pieces_, packer_, roots_};
+  Collector collector_{log_, options_, tiers_.index()};
   Inspector inspector_{log_, tiers_, images_};
   Scrubber scrubber_{log_,      options_, world_.runtime, world_.archive,
-                     counters_, tiers_,   pieces_,        archiver_};
+                     counters_, tiers_,   pieces_,        roots_};
   StatusService status_{log_,    options_, counters_, barriers_, tiers_,
                         pieces_, dirty_,   images_,   archiver_, scrubber_};
 

@@ -103,7 +103,7 @@ Task<Status> Scrubber::RenewPages(ShardId shard, IndexScrub& scrub) {
   while (log_.Owns(shard) && log_.machine().BehindCheckpoint(shard)) co_await log_.NextBatch();
   spdlog::warn("index pages of shard {} have lost a copy; storing them again", Raw(shard));
   UPWELL_CO_TRY(
-      co_await archiver_.Repair(log_.RootOf(shard), [&](ShardUpdate& update) -> Task<Status> {
+      co_await roots_.Repair(log_.RootOf(shard), [&](ShardUpdate& update) -> Task<Status> {
         update.Renew(scrub);
         co_return Status();
       }));
@@ -148,7 +148,7 @@ Task<Status> Scrubber::ScrubImage(const ShardRoot& root, const ArchivedImage& im
   UPWELL_CO_TRY(co_await CheckMarker(archive_, log_.state().found.cluster_id()));
   if (!cached.ok()) co_return Error(Code::kDataLoss, "{}", stored.status().message());
   spdlog::warn("{}; uploading it again from the disk cache", stored.status().message());
-  UPWELL_CO_TRY(co_await archiver_.Repair(
+  UPWELL_CO_TRY(co_await roots_.Repair(
       root, [&](ShardUpdate& update) { return update.Add(image.chunk, image.version, *cached); }));
   ++counters_["repaired_images"];
   co_return Status();

@@ -7,7 +7,8 @@
 #include "base/counters.h"
 #include "node/common/options.h"
 #include "node/replica/log_view.h"
-#include "node/writeback/archiver.h"
+#include "node/write/piece_store.h"
+#include "node/writeback/root_writer.h"
 #include "runtime/archive.h"
 #include "runtime/runtime.h"
 
@@ -18,7 +19,7 @@ namespace upwell {
 class Scrubber {
  public:
   Scrubber(const LogView& log, const NodeOptions& options, Runtime& runtime, Archive& archive,
-           Counters& counters, TierManager& tiers, PieceStore& pieces, Archiver& archiver)
+           Counters& counters, TierManager& tiers, PieceStore& pieces, RootWriter& roots)
       : log_(log),
         options_(options),
         runtime_(runtime),
@@ -26,7 +27,7 @@ class Scrubber {
         counters_(counters),
         tiers_(tiers),
         pieces_(pieces),
-        archiver_(archiver) {}
+        roots_(roots) {}
 
   Task<> Run();
 
@@ -54,7 +55,7 @@ class Scrubber {
   Counters& counters_;
   TierManager& tiers_;
   PieceStore& pieces_;
-  Archiver& archiver_;
+  RootWriter& roots_;
   std::map<ShardId, IndexScrub> lost_pages_;  // Where a scrub meets the shard's first.
   std::set<std::pair<ShardId, ChunkKey>> lost_chunks_;
   Status trouble_;

@@ -1,0 +1,85 @@
+#include "node/writeback/image_packer.h"
+
+#include "base/sabotage.h"
+#include "grid/copy.h"
+#include "node/writeback/views.h"
+#include "tiers/common/block.h"
+#include "tiers/common/compute.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::size_t kImagesAtOnce = 16;
+
+}  // namespace
+
+Task<Semaphore::Permit> ImagePacker::Reserve(std::span<const Job> jobs) {
+  std::int64_t bytes = 0;
+  std::int64_t largest = 0;
+  for (const Job& job : jobs) {
+    bytes += job.layout->chunk_bytes();
+    largest = std::max(largest, job.layout->chunk_bytes());
+  }
+  // For the pack, the images on their way into it, and their blocks. One may outgrow a pack.
+  co_return co_await tiers_.memory().Reserve(MemoryUse::kWriteBack,
+                                             2 * (std::min(bytes, pack_bytes_) + largest));
+}
+
+std::vector<ImagePacker::Job> ImagePacker::JobsFor(ShardId shard,
+                                                   const std::vector<ReadableView>& views) const {
+  std::vector<Job> jobs;
+  for (const auto& [chunk, all] : dirty_.TableOf(shard)) {
+    Version last{};
+    for (const ReadableView& view : views) {
+      if (&view != &views.back() && Sabotaged("forget-snapshots")) continue;
+      const auto after = std::ranges::upper_bound(all, view.version, {}, &DirtyPiece::version);
+      if (after == all.begin() || std::prev(after)->version() == last || !view.Sees(chunk))
+        continue;
+      last = std::prev(after)->version();
+      jobs.push_back({std::prev(after)->array().layout, chunk, last});
+    }
+  }
+  std::ranges::sort(jobs, {}, [](const Job& job) {
+    return std::tie(job.chunk.array, job.chunk.tile, job.chunk.step, job.version);
+  });
+  return jobs;
+}
+
+Task<Status> ImagePacker::AddImages(ShardUpdate& update, std::span<const Job> jobs) {
+  for (std::size_t count = 0; !jobs.empty(); jobs = jobs.subspan(count)) {
+    std::vector<Task<Result<Bytes>>> encodings;
+    std::int64_t room = pack_bytes_ / 2;
+    for (count = 0; count < std::min(jobs.size(), kImagesAtOnce) && room >= 0; ++count) {
+      room -= jobs[count].layout->chunk_bytes();
+      encodings.push_back(EncodeImage(jobs[count]));
+    }
+    std::vector<Result<Bytes>> blocks = co_await WhenAll(std::move(encodings));
+    for (std::size_t i = 0; i < count; ++i) {
+      UPWELL_CO_TRY(blocks[i]);
+      UPWELL_CO_TRY(co_await update.Add(jobs[i].chunk, jobs[i].version, *std::move(blocks[i])));
+    }
+    co_await Yield();
+  }
+  co_return Status();
+}
+
+// Also leaves the block in the disk cache, since the journal is about to free its pieces.
+Task<Result<Bytes>> ImagePacker::EncodeImage(const Job& job) {
+  const auto loaded = co_await images_.Load(job.layout, job.chunk, {job.version}, std::nullopt);
+  if (IsLoss(loaded.code()))
+    co_return co_await images_.EncodeRemnant(job.layout, job.chunk, job.version);
+  UPWELL_CO_TRY(loaded);
+  if (loaded->image.version != job.version)
+    co_return Error(Code::kOutdated, "another node archived the shard");
+  const Bytes block =
+      co_await Compute(runtime_, 8 * job.layout->chunk_bytes(), [job, cells = loaded->image.cells] {
+        const Layout& layout = *job.layout;
+        if (AllCellsAre(cells.span(), layout.fill_value)) return Bytes();
+        return EncodeBlock(cells, layout.codec, layout.cell_bytes(),
+                           ImageSeal(job.chunk, job.version));
+      });
+  if (!block.empty()) co_await tiers_.disk().Put(job.chunk, job.version, block);
+  co_return block;
+}
+
+}  // namespace upwell

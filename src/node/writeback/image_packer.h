@@ -1,0 +1,42 @@
+// Turns a shard's dirty chunks into the blocks that write-back uploads.
+#pragma once
+
+#include "node/image/images.h"
+#include "node/replica/log_view.h"
+#include "runtime/runtime.h"
+#include "tiers/archive/shard_update.h"
+
+namespace upwell {
+
+class ImagePacker {
+ public:
+  struct Job {
+    Images::LayoutPtr layout;
+    ChunkKey chunk;
+    Version version{};
+  };
+
+  ImagePacker(Runtime& runtime, TierManager& tiers, const DirtyChunks& dirty, Images& images,
+              std::int64_t pack_bytes)
+      : runtime_(runtime), tiers_(tiers), dirty_(dirty), images_(images), pack_bytes_(pack_bytes) {}
+
+  // Each version of a dirty chunk that some view sees, with a tile's steps together.
+  std::vector<Job> JobsFor(ShardId shard, const std::vector<ReadableView>& views) const;
+
+  // Waits for the memory that `AddImages` needs for these jobs.
+  Task<Semaphore::Permit> Reserve(std::span<const Job> jobs);
+
+  // Fails with kOutdated if another node has archived the shard meanwhile.
+  Task<Status> AddImages(ShardUpdate& update, std::span<const Job> jobs);
+
+ private:
+  Task<Result<Bytes>> EncodeImage(const Job& job);
+
+  Runtime& runtime_;
+  TierManager& tiers_;
+  const DirtyChunks& dirty_;
+  Images& images_;
+  std::int64_t pack_bytes_;
+};
+
+}  // namespace upwell

@@ -1,0 +1,66 @@
+#include "node/writeback/root_writer.h"
+
+#include "node/writeback/views.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::int64_t kMaxPackBytes = 64 * kMiB;
+constexpr int kMaxTidyRounds = 16;
+constexpr int kMaxLogTries = 5;
+
+}  // namespace
+
+RootWriter::RootWriter(const LogView& log, const NodeOptions& options, Appender& appender,
+                       TierManager& tiers)
+    : log_(log),
+      options_(options),
+      appender_(appender),
+      tiers_(tiers),
+      pack_bytes_(std::min(kMaxPackBytes, tiers.memory().share_bytes(MemoryUse::kWriteBack) / 8)) {}
+
+Task<Status> RootWriter::Advance(ShardRoot base, std::vector<ReadableView> views, Edit edit) {
+  ShardRoot root = base;
+  for (int round = 0; round < kMaxTidyRounds; ++round) {
+    ShardUpdate update(tiers_.index(), root, views, pack_bytes_);
+    if (round == 0) UPWELL_CO_TRY(co_await edit(update));
+    auto pointer = co_await update.Finish();
+    UPWELL_CO_TRY(pointer);
+    root.pointer = *std::move(pointer);
+    if (!update.more_to_free()) break;
+  }
+  co_return co_await LogRoot(base, views.back().version, std::move(root.pointer));
+}
+
+Task<Status> RootWriter::LogRoot(const ShardRoot& base, Version through, std::string pointer) {
+  pb::Record record;
+  pb::Archived* archived = record.mutable_archived();
+  archived->set_shard(Raw(base.shard));
+  archived->set_builds_on(Raw(base.revision));
+  archived->set_through(Raw(through));
+  archived->set_root(std::move(pointer));
+  // The upload is worth a few tries, for as long as an election takes.
+  for (int tries = 0; tries < kMaxLogTries; ++tries) {
+    const Status proposed = co_await appender_.Propose({record});
+    if (proposed.ok() || log_.state().shard(base.shard).revision != base.revision)
+      co_return Status();
+    co_await Sleep(options_.failure_timeout / 2);
+  }
+  co_return Error(Code::kUnavailable, "cannot log the new root of shard {}", Raw(base.shard));
+}
+
+Task<Status> RootWriter::Repair(ShardRoot root, Edit mend) {
+  // The newest checkpoint's views are the right ones only for a root that has reached it.
+  if (log_.machine().BehindCheckpoint(root.shard) ||
+      log_.RootOf(root.shard).revision != root.revision) {
+    co_return Error(Code::kOutdated, "the shard is being archived");
+  }
+  const Version through = log_.machine().checkpoint().version;
+  ShardUpdate update(tiers_.index(), root, ViewsOf(log_.machine().checkpoint()), pack_bytes_);
+  UPWELL_CO_TRY(co_await mend(update));
+  auto pointer = co_await update.Finish();
+  UPWELL_CO_TRY(pointer);
+  co_return co_await LogRoot(root, through, *std::move(pointer));
+}
+
+}  // namespace upwell

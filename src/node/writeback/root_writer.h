@@ -1,0 +1,40 @@
+// Gives a shard a new root: uploads an update of its index, then logs it.
+#pragma once
+
+#include <functional>
+
+#include "node/common/options.h"
+#include "node/replica/appender.h"
+#include "node/replica/log_view.h"
+#include "tiers/archive/shard_update.h"
+#include "tiers/tier_manager.h"
+
+namespace upwell {
+
+class RootWriter {
+ public:
+  using Edit = std::function<Task<Status>(ShardUpdate&)>;
+
+  RootWriter(const LogView& log, const NodeOptions& options, Appender& appender,
+             TierManager& tiers);
+
+  // Logs a root that has `base`, what `edit` adds, and no image that `views` cannot see. The
+  // shard then counts as archived through the last view.
+  Task<Status> Advance(ShardRoot base, std::vector<ReadableView> views, Edit edit);
+
+  // Logs a root that replaces what is damaged in `root` with what `mend` gives the update.
+  Task<Status> Repair(ShardRoot root, Edit mend);
+
+  std::int64_t pack_bytes() const { return pack_bytes_; }
+
+ private:
+  Task<Status> LogRoot(const ShardRoot& base, Version through, std::string pointer);
+
+  const LogView& log_;
+  const NodeOptions& options_;
+  Appender& appender_;
+  TierManager& tiers_;
+  std::int64_t pack_bytes_;
+};
+
+}  // namespace upwell
