@@ -4,6 +4,11 @@ include(GoogleTest)
 add_subdirectory(sim)
 add_subdirectory(scenarios)
 
+# The command as the next release, for the test of a rolling upgrade.
+add_executable(upwell_next ${PROJECT_SOURCE_DIR}/src/cli/main.cpp sim/cluster/next_release.cpp)
+target_link_libraries(upwell_next upwell_cli)
+set_target_properties(upwell_next PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
 # One program for each folder of unit/, which mirrors src/. Each may use the simulated runtime.
 foreach(layer IN LISTS UPWELL_LAYERS)
   file(GLOB sources CONFIGURE_DEPENDS unit/${layer}/*.cpp)

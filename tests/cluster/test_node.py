@@ -1,16 +1,22 @@
 """`upwell node` in a running cluster: stopping, racks, and what it refuses."""
 
 import signal
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from harness import free_ports, upwell, wait_until
+from harness import BINARY, free_ports, upwell, wait_until
 
 
-def test_a_rolling_restart_under_load_fails_no_request(make_cluster):
+def levels(cluster):
+    return {node["level_now"] for node in cluster.status()["nodes"]}
+
+
+def test_a_rolling_upgrade_across_a_level_under_load_fails_no_request(make_cluster):
     cluster = make_cluster(nodes=4, checkpoint_interval="1s")
+    (old_level,) = levels(cluster)
     clients = 4
     cluster.connect().create_array(
         "a", shape=(clients, 96, 96), chunks=(2, 32, 32), dtype="int64", fill_value=0
@@ -27,16 +33,28 @@ def test_a_rolling_restart_under_load_fails_no_request(make_cluster):
             other = array[(client + 1) % clients]
             assert other.min() == other.max()
 
+    def work_a_while():
+        goal = max(rounds) + 3
+        wait_until(lambda: min(rounds) >= goal or any(job.done() for job in jobs))
+
     with ThreadPoolExecutor(clients) as pool:
         jobs = [pool.submit(work, client) for client in range(clients)]
         try:
             for node in range(1, 5):
-                goal = max(rounds) + 3
-                wait_until(lambda goal=goal: min(rounds) >= goal or any(j.done() for j in jobs))
+                work_a_while()
+                assert levels(cluster) == {old_level}
                 cluster.kill(f"node-{node}", number=signal.SIGTERM)
                 assert cluster.log(f"node-{node}").endswith("stopped\n")
                 assert cluster.status()["safe"]  # Its shards had two other homes before it left.
-                cluster.up()
+                next_release = BINARY.with_name("upwell_next")
+                subprocess.run([next_release, "up", "--dir", cluster.dir], check=True, timeout=180)
+            wait_until(lambda: levels(cluster) == {old_level + 1})
+            cluster.run("flush")  # Every node compares its state at this checkpoint.
+            work_a_while()
+            cluster.kill("node-1", number=signal.SIGTERM)
+            assert upwell("up", "--dir", cluster.dir, check=False).returncode != 0
+            assert "upgrade Upwell" in cluster.log("node-1")
+            work_a_while()
         finally:
             done.set()
         for job in jobs:

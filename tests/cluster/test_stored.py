@@ -16,6 +16,8 @@ KEPT = slice(DROPPED.stop, None)
 def stored(request, make_cluster):
     cluster = make_cluster(**SETTINGS)
     unpack(ROOT / "tests/stored" / request.param, cluster)
+    with (cluster.dir / "upwell.toml").open("a") as settings:
+        settings.write("direct_reads = 'off'\n")  # As `upwell up` of 0.1.0 saved that flag.
     return cluster
 
 

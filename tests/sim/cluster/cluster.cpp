@@ -14,6 +14,7 @@ Machine::Machine(World& world, std::size_t place)
 
 Cluster::Cluster(World& world, ClusterSettings settings)
     : log(world), archive(world), world_(world), settings_(std::move(settings)) {
+  settings_.node.release = {};  // The one that ships. See next_release.cpp.
   log.on_append = [this](const std::string& batch) {
     TraceBatch(log.last_batch(), batch);
     log_grew.NotifyAll();
@@ -89,6 +90,7 @@ Task<> Cluster::Supervise(Machine& machine, NodeOptions options) {
   Trace("starts");
   const Result<NodeExit> exit =
       co_await RunNode({process, machine.disk, archive, log}, std::move(options), machine.stop);
+  machine.last_exit = exit.status();
   machine.drained = exit.ok() && *exit == NodeExit::kDrained;
   Trace("exits{} {}", machine.drained ? ", drained" : "", exit.status().message());
   world_.After(0s, [this, &machine, &process] {

@@ -32,6 +32,7 @@ struct Machine {
   std::int64_t runs = 0;  // The present run reports this as its pid.
   Future<bool> stop;
   bool drained = false;
+  Status last_exit;  // Of the last run that ended by itself.
 };
 
 // Like a service manager, it starts a node again whenever it ends, unless it was drained.
@@ -53,6 +54,7 @@ class Cluster {
   Process& StartProcess(std::string host);
   std::vector<std::string> seeds() const;
   const ClusterSettings& settings() const { return settings_; }
+  NodeOptions& node_options() { return settings_.node; }  // For the nodes that start from now on.
 
   SimLogStore log;
   SimArchive archive;

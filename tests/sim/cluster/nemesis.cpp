@@ -17,6 +17,7 @@ Nemesis::Nemesis(Testbed& testbed, Workload& workload, Watchers& watchers, const
       {"pause", &Nemesis::Pause, Severity::kMild},
       {"graceful stop", &Nemesis::StopGracefully, Severity::kMild},
       {"graceful stop of all nodes", &Nemesis::StopAll},
+      {"rolling upgrade", &Nemesis::Upgrade, Severity::kMild},
       {"client death", &Nemesis::KillClient},
       {"client pause", &Nemesis::PauseClient},
       {"add-node", &Nemesis::AddNode, Severity::kMild},

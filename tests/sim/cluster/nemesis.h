@@ -47,6 +47,7 @@ class Nemesis {
   Task<> Pause(Machine& victim);
   Task<> StopGracefully(Machine& victim);
   Task<> StopAll(Machine& victim);
+  Task<> Upgrade(Machine& victim);
   Task<> KillClient(Machine& victim);
   Task<> PauseClient(Machine& victim);
   Task<> AddNode(Machine& victim);

@@ -42,6 +42,19 @@ Task<> Nemesis::StopAll(Machine& /*victim*/) {
   co_return;
 }
 
+// Nodes that other faults restart meanwhile come back with the next release too.
+Task<> Nemesis::Upgrade(Machine& /*victim*/) {
+  cluster_.node_options().release = ThisRelease();
+  for (std::size_t i = 0; i < cluster_.machines.size(); ++i) {
+    cluster_.machines[i].stop.Set(true);
+    if (mild()) {
+      co_await testbed_.AwaitWhole();
+    } else {
+      co_await Sleep(FaultLength() / 2);
+    }
+  }
+}
+
 Task<> Nemesis::KillClient(Machine& /*victim*/) {
   const std::size_t index = dice_.Below(workload_.processes().size());
   Process& process = *workload_.processes()[index];
