@@ -11,6 +11,7 @@
 #include "node/image/merger.h"
 #include "node/member/disk_probe.h"
 #include "node/member/membership.h"
+#include "node/member/old_nodes.h"
 #include "node/operator/inspect.h"
 #include "node/operator/status_service.h"
 #include "node/read/catalog_service.h"
@@ -84,6 +85,7 @@ class Node {
 
   Task<Status> Open() {
     UPWELL_CO_TRY(co_await membership_.Open());
+    co_await AwaitOldNodesStopped(log_.state(), caller_, options_.failure_timeout);
     UPWELL_CO_TRY(co_await pieces_.Recover());
     co_await tiers_.disk().Recover();
     co_return server_.Listen(options_.listen);
@@ -229,10 +231,11 @@ class Node {
   StatusService status_{log_,    options_, counters_, barriers_, tiers_,
                         pieces_, dirty_,   images_,   archiver_, scrubber_};
 
-  Server server_{
-      world_.runtime,
-      {.tokens = options_.tokens, .admit_cells = std::bind_front(&Node::AdmitCells, this)},
-      counters_};
+  Server server_{world_.runtime,
+                 {.tokens = options_.tokens,
+                  .admit_cells = std::bind_front(&Node::AdmitCells, this),
+                  .wire = options_.release.wire},
+                 counters_};
   bool open_ = false;
   DiskProbe disk_probe_;
   Scope tasks_;

@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "base/limits.h"
+#include "wire/handshake.h"
 #include "wire/hello.pb.h"
 
 namespace upwell {
@@ -15,6 +16,8 @@ constexpr std::size_t kMaxQueuedTellBytes = kMiB;
 // Past this, large calls wait, so that retries against a slow node do not pile up.
 constexpr std::int64_t kMaxQueuedCallBytes = 16 * kMiB;
 constexpr std::int64_t kLargeCallBytes = 64 * kKiB;
+
+std::size_t QueuedBytes(const Envelope& tell) { return tell.body.size() + kEnvelopeBytes; }
 
 }  // namespace
 
@@ -28,6 +31,7 @@ Link::Link(Runtime& runtime, std::string address, const CallerOptions& options)
   hello.set_token(options.token);
   hello.set_client(options.client);
   hello.set_priority(Raw(options.priority));
+  hello.set_oldest_version(ThisRelease().wire.oldest);
   scope_.Spawn(Run(hello.SerializeAsString()));
 }
 
@@ -67,11 +71,11 @@ Task<Result<Reply<std::string>>> Link::Call(std::uint16_t method, std::string re
   if (sent != nullptr) *sent = true;
   id = ++last_call_;
   pending_.emplace(id, &call);
-  connection_->Send(EncodeEnvelope({.kind = Envelope::Kind::kCall,
-                                    .call = id,
-                                    .method = method,
-                                    .body = std::move(request),
-                                    .time_left_ms = TimeLeftMs(deadline)}),
+  connection_->Send(Encoded({.kind = Envelope::Kind::kCall,
+                             .call = id,
+                             .method = method,
+                             .body = std::move(request),
+                             .time_left_ms = TimeLeftMs(deadline)}),
                     std::move(cells), std::move(room));
   co_await call.ended.Wait(deadline);
   if (!call.outcome) co_return TimedOut();
@@ -87,27 +91,31 @@ std::uint32_t Link::TimeLeftMs(MonotonicTime deadline) const {
 }
 
 void Link::Tell(std::uint16_t method, std::string request) {
-  std::string head =
-      EncodeEnvelope({.kind = Envelope::Kind::kTell, .method = method, .body = std::move(request)});
   // Tells get no answers, so only a ping can show that a link which carries nothing else is dead.
   if (const MonotonicTime now = runtime_.Now();
       unanswered_since_ == kNever && now >= last_heard_ + kSilenceLimit) {
     unanswered_since_ = now;
-    if (open_) connection_->Send(EncodeEnvelope({.kind = Envelope::Kind::kPing}), {}, nullptr);
+    if (open_) connection_->Send(Encoded({.kind = Envelope::Kind::kPing}), {}, nullptr);
   }
-  if (queued_tell_bytes_ + head.size() > kMaxQueuedTellBytes) return;
-  queued_tell_bytes_ += head.size();
+  Envelope tell{.kind = Envelope::Kind::kTell, .method = method, .body = std::move(request)};
+  if (queued_tell_bytes_ + QueuedBytes(tell) > kMaxQueuedTellBytes) return;
+  queued_tell_bytes_ += QueuedBytes(tell);
   if (open_) {
-    SendTell(std::move(head));
+    SendTell(std::move(tell));
   } else {
-    early_tells_.push_back(std::move(head));
+    early_tells_.push_back(std::move(tell));
   }
 }
 
-void Link::SendTell(std::string head) {
-  std::shared_ptr<void> keep(nullptr,
-                             [this, bytes = head.size()](void*) { queued_tell_bytes_ -= bytes; });
-  connection_->Send(std::move(head), {}, std::move(keep));
+void Link::SendTell(Envelope tell) {
+  std::shared_ptr<void> keep(
+      nullptr, [this, bytes = QueuedBytes(tell)](void*) { queued_tell_bytes_ -= bytes; });
+  connection_->Send(Encoded(std::move(tell)), {}, std::move(keep));
+}
+
+std::string Link::Encoded(Envelope envelope) const {
+  envelope.version = version_;
+  return EncodeEnvelope(std::move(envelope));
 }
 
 Task<> Link::Run(std::string hello) {
@@ -115,7 +123,7 @@ Task<> Link::Run(std::string hello) {
       co_await Within(runtime_.Now() + kOpenTimeout, Open(std::move(hello)));
   if (status && status->ok()) {
     open_ = true;
-    for (std::string& head : std::exchange(early_tells_, {})) SendTell(std::move(head));
+    for (Envelope& tell : std::exchange(early_tells_, {})) SendTell(std::move(tell));
     opened_or_failed_.NotifyAll();
     status = co_await ReceiveAnswers();
   }
@@ -135,11 +143,14 @@ Task<Status> Link::Open(std::string hello) {
   auto connection = co_await runtime_.network().Connect(address_);
   UPWELL_CO_TRY(connection);
   connection_ = std::move(*connection);
-  connection_->Send(EncodeEnvelope({.kind = Envelope::Kind::kHello, .body = std::move(hello)}), {},
+  connection_->Send(Encoded({.kind = Envelope::Kind::kHello, .body = std::move(hello)}), {},
                     nullptr);
   Bytes cells;
   const auto welcome = co_await ReceiveAnswer(cells);
   UPWELL_CO_TRY(welcome);
+  // A node of 0.1.0 refuses in its own version, and does not say which side is the older.
+  version_ = welcome->version;
+  UPWELL_CO_TRY(AgreeOnVersion(ThisRelease().wire, {version_, version_}));
   if (welcome->code == Code::kOk) co_return Status();
   co_return Error(welcome->code, "{} refused the connection: {}", address_, welcome->body);
 }

@@ -45,7 +45,8 @@ class Link {
   std::uint32_t TimeLeftMs(MonotonicTime deadline) const;
   Task<Status> ReceiveAnswers();
   Task<Result<Envelope>> ReceiveAnswer(Bytes& cells);
-  void SendTell(std::string head);
+  void SendTell(Envelope tell);
+  std::string Encoded(Envelope envelope) const;
   Status Broken(const Status& cause) const;
   Status TimedOut() const;
 
@@ -53,12 +54,14 @@ class Link {
   const std::string address_;
   const Duration patience_;
   bool open_ = false;
+  // Of the wire: the newest that this release speaks, until the node has chosen.
+  std::uint8_t version_ = ThisRelease().wire.newest;
   Status failure_;
   Signal opened_or_failed_;
 
   std::uint64_t last_call_ = 0;
   absl::btree_map<std::uint64_t, PendingCall*> pending_;
-  std::vector<std::string> early_tells_;
+  std::vector<Envelope> early_tells_;
   std::size_t queued_tell_bytes_ = 0;
   Semaphore queued_call_bytes_;
 

@@ -11,6 +11,7 @@
 #include "base/scope.h"
 #include "rpc/tokens.h"
 #include "wire/envelope.h"
+#include "wire/handshake.h"
 #include "wire/hello.pb.h"
 
 namespace upwell {
@@ -54,6 +55,7 @@ std::string TidyClientName(const std::string& name) {
 
 // One accepted connection. Its running requests keep it alive.
 struct Session {
+  std::uint8_t version = WireVersions().newest;
   std::shared_ptr<const Origin> origin;  // Null until the hello is accepted.
   std::uint64_t last_call = 0;
   std::int64_t running = 0;
@@ -110,7 +112,7 @@ struct Server::State {
   Task<> Accept(std::unique_ptr<Listener> listener);
   Task<> Serve(std::unique_ptr<Connection> connection);
   Task<bool> Greet(Session& session);
-  Task<Result<Origin>> Authenticate(MessageHead head, std::string address) const;
+  Task<Result<Origin>> Authenticate(Session& session, MessageHead head) const;
   Task<Result<Account>> AccountOf(std::string token) const;
   Task<std::optional<Request>> Receive(Session& session);
   void Start(const std::shared_ptr<Session>& session, Request request);
@@ -176,8 +178,7 @@ Task<bool> Server::State::Greet(Session& session) {
   const bool over_limit = connections > options.max_connections;
   auto hello = co_await session.connection->ReceiveHead();
   if (!hello.ok()) co_return false;
-  Result<Origin> origin =
-      co_await Authenticate(std::move(*hello), session.connection->PeerAddress());
+  Result<Origin> origin = co_await Authenticate(session, std::move(*hello));
   if (origin.ok() && over_limit) {
     origin = Error(Code::kUnavailable, "it has its limit of {} connections; use fewer clients",
                    options.max_connections);
@@ -192,19 +193,25 @@ Task<bool> Server::State::Greet(Session& session) {
   co_return false;
 }
 
-Task<Result<Origin>> Server::State::Authenticate(MessageHead head, std::string address) const {
+Task<Result<Origin>> Server::State::Authenticate(Session& session, MessageHead head) const {
   const auto envelope = DecodeEnvelope(std::move(head.head));
   UPWELL_CO_TRY(envelope);
   pb::Hello hello;
-  if (envelope->kind != Kind::kHello || head.cell_bytes != 0 ||
-      !hello.ParseFromString(envelope->body)) {
+  // The versions come first, since an old caller's hello need not parse.
+  const bool parsed = hello.ParseFromString(envelope->body);
+  const auto oldest = static_cast<std::uint8_t>(std::min(hello.oldest_version(), 255U));
+  const Result<std::uint8_t> agreed = AgreeOnVersion({oldest, envelope->version}, options.wire);
+  // An old caller reads a refusal only in its own version.
+  session.version = agreed.ok() ? *agreed : envelope->version;
+  UPWELL_CO_TRY(agreed);
+  if (envelope->kind != Kind::kHello || head.cell_bytes != 0 || !parsed) {
     co_return Error(Code::kInvalidArgument, "a connection must start with a hello");
   }
   const auto account = co_await AccountOf(hello.token());
   UPWELL_CO_TRY(account);
   const auto priority = std::min<std::uint32_t>(hello.priority(), Raw(account->priority));
   co_return Origin{.account = *account,
-                   .address = std::move(address),
+                   .address = session.connection->PeerAddress(),
                    .client = TidyClientName(hello.client()),
                    .priority = static_cast<Priority>(priority)};
 }
@@ -228,7 +235,8 @@ Task<std::optional<Server::State::Request>> Server::State::Receive(Session& sess
   const auto head_bytes = static_cast<std::int64_t>(message->head.size());
   const auto cell_bytes = static_cast<std::int64_t>(message->cell_bytes);
   auto envelope = DecodeEnvelope(std::move(message->head));
-  if (!envelope.ok() || envelope->kind == Kind::kHello || envelope->kind == Kind::kAnswer) {
+  if (!envelope.ok() || envelope->version != session.version || envelope->kind == Kind::kHello ||
+      envelope->kind == Kind::kAnswer) {
     co_return std::nullopt;
   }
   Request request{.envelope = std::move(*envelope),
@@ -320,7 +328,8 @@ void Server::State::Send(Session& session, const Envelope& asked,
       EncodeEnvelope({.kind = Kind::kAnswer,
                       .call = asked.call,
                       .code = answer.code(),
-                      .body = std::move(content.message)}),
+                      .body = std::move(content.message),
+                      .version = session.version}),
       std::move(content.cells),
       std::make_shared<QueuedAnswer>(session, head_bytes, cell_bytes, std::move(content.keep)));
 }

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/counters.h"
+#include "base/release.h"
 #include "base/semaphore.h"
 #include "base/status.h"
 #include "rpc/call.h"
@@ -32,6 +33,7 @@ class Server {
     // Looks up a token that is not in `tokens`. Fails with kNotFound if it is nobody's. May be
     // empty.
     std::function<Task<Result<Account>>(std::string token)> find_user;
+    WireVersions wire = ThisRelease().wire;
   };
 
   Server(Runtime& runtime, Options options, Counters& counters);

@@ -22,7 +22,7 @@ static_assert(sizeof(TimeLeft) + sizeof(Trailer) == kEnvelopeBytes);
 }  // namespace
 
 std::string EncodeEnvelope(Envelope envelope) {
-  Trailer trailer{.code = envelope.code, .kind = envelope.kind, .version = kWireVersion};
+  Trailer trailer{.code = envelope.code, .kind = envelope.kind, .version = envelope.version};
   trailer.call = envelope.call;
   trailer.method = envelope.method;
   if (envelope.kind == Envelope::Kind::kCall) {
@@ -34,11 +34,6 @@ std::string EncodeEnvelope(Envelope envelope) {
 }
 
 Result<Envelope> DecodeEnvelope(std::string head) {
-  if (!head.empty() && static_cast<std::uint8_t>(head.back()) != kWireVersion) {
-    return Error(Code::kInvalidArgument,
-                 "wire version {} met version {}; use the same release of Upwell on both sides",
-                 kWireVersion, static_cast<std::uint8_t>(head.back()));
-  }
   if (head.size() < sizeof(Trailer)) return Error(Code::kInvalidArgument, "truncated message");
   Trailer trailer{};
   std::size_t body_bytes = head.size() - sizeof trailer;
@@ -53,8 +48,8 @@ Result<Envelope> DecodeEnvelope(std::string head) {
     std::memcpy(&time_left, head.data() + body_bytes, sizeof time_left);
   }
   head.resize(body_bytes);
-  return Envelope{trailer.kind, trailer.call.value(), trailer.method.value(),
-                  trailer.code, std::move(head),      time_left.value()};
+  return Envelope{trailer.kind,    trailer.call.value(), trailer.method.value(), trailer.code,
+                  std::move(head), time_left.value(),    trailer.version};
 }
 
 }  // namespace upwell

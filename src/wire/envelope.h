@@ -5,11 +5,11 @@
 #include <cstdint>
 #include <string>
 
+#include "base/release.h"
 #include "upwell/result.h"
 
 namespace upwell {
 
-inline constexpr std::uint8_t kWireVersion = 1;
 inline constexpr std::size_t kEnvelopeBytes = 17;  // At most.
 
 struct Envelope {
@@ -28,9 +28,11 @@ struct Envelope {
   std::string body;
   // How much longer the caller of a call will wait for its answer. Zero: without end.
   std::uint32_t time_left_ms = 0;
+  std::uint8_t version = WireVersions().newest;  // After the hello, the one that was agreed.
 };
 
-// The fields follow the body, so that neither of these has to move it.
+// The fields follow the body, so that neither of these has to move it. A hello and its answer
+// must keep their layout in every version, or an old peer could not be told to upgrade.
 std::string EncodeEnvelope(Envelope envelope);
 Result<Envelope> DecodeEnvelope(std::string head);
 

@@ -157,6 +157,15 @@ TEST_F(Calls, ARefusedPeerIsHeardNoFurther) {
   EXPECT_EQ(counters["connections_now"], 0);
 }
 
+TEST_F(Calls, AClientOfTheFirstReleaseIsToldToUpgradeInItsOwnVersion) {
+  using namespace std::string_literals;
+  const auto raw = *world.Run(world.runtime().network().Connect(kAddress));
+  raw->Send("writer\0\0\0\0\0\0\0\0\0\0\0\0\x01"s, {}, nullptr);
+  const std::string refusal = world.Run(raw->ReceiveHead())->head;
+  EXPECT_THAT(refusal, HasSubstr("upgrade Upwell on the client"));
+  EXPECT_THAT(refusal, testing::EndsWith(")\0\0\0\0\0\0\0\0\0\0\x01\x04\x01"s));
+}
+
 TEST_F(Calls, ConnectionsPastTheLimitAreToldSo) {
   max_connections = 1;
   Restart();

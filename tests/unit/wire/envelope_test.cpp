@@ -3,24 +3,26 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "wire/handshake.h"
+
 namespace upwell {
 namespace {
 
 using namespace std::string_literals;
 
-const std::string kSample = "body\x02\x01\0\0\0\0\0\0\x07\0\x03\x04\x01"s;
+const std::string kSample = "body\x02\x01\0\0\0\0\0\0\x07\0\x03\x04\x02"s;
 
 TEST(Envelope, KeepsItsLayout) {
   EXPECT_EQ(EncodeEnvelope({Envelope::Kind::kAnswer, 258, 7, Code::kNotFound, "body"}), kSample);
   EXPECT_THAT(*DecodeEnvelope(kSample),
-              testing::FieldsAre(Envelope::Kind::kAnswer, 258, 7, Code::kNotFound, "body", 0));
+              testing::FieldsAre(Envelope::Kind::kAnswer, 258, 7, Code::kNotFound, "body", 0, 2));
 }
 
 TEST(Envelope, ACallCarriesItsTimeLeft) {
   const std::string head = EncodeEnvelope({Envelope::Kind::kCall, 1, 7, Code::kOk, "body", 9});
   EXPECT_THAT(head, testing::StartsWith("body\x09\0\0\0\x01"s));
   EXPECT_THAT(*DecodeEnvelope(head),
-              testing::FieldsAre(Envelope::Kind::kCall, 1, 7, Code::kOk, "body", 9));
+              testing::FieldsAre(Envelope::Kind::kCall, 1, 7, Code::kOk, "body", 9, 2));
   EXPECT_FALSE(DecodeEnvelope(head.substr(5)).ok());
 }
 
@@ -32,7 +34,14 @@ TEST(Envelope, RefusesWhatItDoesNotKnow) {
     head[head.size() - from_end] = 99;
     EXPECT_FALSE(DecodeEnvelope(head).ok());
   }
-  EXPECT_THAT(DecodeEnvelope("\x02").status().message(), testing::HasSubstr("version 2"));
+}
+
+TEST(Handshake, AgreesOnTheNewestSharedVersionOrNamesTheOlderSide) {
+  using testing::HasSubstr;
+  EXPECT_EQ(*AgreeOnVersion({2, 4}, {2, 3}), 3);
+  EXPECT_EQ(*AgreeOnVersion({2, 3}, {3, 5}), 3);
+  EXPECT_THAT(AgreeOnVersion({2, 3}, {4, 5}).status().message(), HasSubstr("Upwell on the client"));
+  EXPECT_THAT(AgreeOnVersion({4, 5}, {2, 3}).status().message(), HasSubstr("Upwell on the nodes"));
 }
 
 }  // namespace
