@@ -8,44 +8,120 @@
 #SBATCH --job-name=upwell
 #SBATCH --nodes=4
 #SBATCH --exclusive
+#SBATCH --no-kill
 #SBATCH --signal=B:TERM@180
 set -euo pipefail
 
 shared=$(realpath -m "$1")
-job=$shared/job-$SLURM_JOB_ID
-scratch=${UPWELL_SCRATCH:-/var/tmp}/upwell-$SLURM_JOB_ID # On each machine's own disk.
+lock=$shared/in-use # Points to the job whose machines may hold writes that the archive lacks.
+job=$shared/job-$SLURM_JOB_ID.${SLURM_RESTART_COUNT:-0}
 port=${UPWELL_PORT:-7400}
 mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 ((${#hosts[@]} >= 3)) || { echo "Upwell needs at least three machines" >&2 && exit 2; }
+first_three=$(IFS=, && echo "${hosts[*]:0:3}")
+head=$SLURMD_NODENAME # Runs this script.
+[[ ${hosts[0]} == "$head" ]] && deputy=${hosts[1]} || deputy=${hosts[0]}
+
+# NFS may take a minute to show a new file, but shows new contents at once.
+stopped() { grep -q archived "$job/stop"; }
+
+# Like a service manager, starts `upwell $1` again whenever it ends.
+keep_running() {
+  until stopped; do
+    upwell "$1" --config "$job/upwell.toml" >>"$job/$1-$SLURMD_NODENAME.log" 2>&1 &
+    until sleep 1 && { stopped || ! kill -0 $! 2>/dev/null; }; do :; done
+  done
+  [[ $1 == node ]] || sleep 3 # A node needs etcd to sign off.
+  kill $! 2>/dev/null
+  wait
+}
+
+# The local disks go with the job, so the archive must have everything, even if the command fails.
+archive_and_stop() {
+  until stopped || timeout 10 upwell flush; do sleep 1; done
+  echo archived >"$job/stop"
+  [[ $(readlink "$lock") != "$job" ]] || rm -f "$lock"
+}
+
+head_has_failed() {
+  local left
+  left=$(squeue --noheader --job "$SLURM_JOB_ID" --format %N) && [[ $left ]] &&
+    left=$(scontrol show hostnames "$left") && ! grep -qxF "$head" <<<"$left"
+}
+
+# If the head fails, Slurm either sends SIGTERM or lets the job go on without its script. The deputy
+# then ends the command, if need be, and archives in the head's place.
+stand_by() {
+  trap 'archive_and_stop; exit' TERM
+  for ((second = 1; ; ++second)); do
+    if stopped; then return; fi
+    if ((second % 10 == 0)) && head_has_failed; then break; fi
+    sleep 1
+  done
+  squeue --noheader --steps --job "$SLURM_JOB_ID" --format '%i %j' |
+    awk '$1 ~ /\.[0-9]+$/ && $2 != "upwell-service" { print $1 }' | xargs -r scancel
+  archive_and_stop
+  scancel "$SLURM_JOB_ID"
+}
+
+# Runs shell code on each of some machines. Without --no-kill here too, Slurm would end it on all of
+# them when one fails. It outlasts SIGTERM, so that a cancelled job can still flush.
+run_on() {
+  local count
+  count=$(scontrol show hostnames "$1" | wc -l)
+  srun --job-name=upwell-service --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none \
+    --nodelist="$1" --nodes="$count" --ntasks="$count" --ntasks-per-node=1 \
+    bash -c "trap : TERM; $(declare -p job lock head && declare -f); $2"
+}
+
+nodes_that_are() {
+  upwell status 2>/dev/null | awk -v state="$1" '$1 ~ /^[0-9]+\*?$/ && $4 == state { print $1 + 0 }'
+}
 
 mkdir -p "$shared"
-mkdir "$shared/in-use" || { echo "If no job is using $shared, remove in-use" >&2 && exit 1; }
-
-etcd=$(printf "%s:$((port + 1))," "${hosts[@]:0:3}")
-upwell init "$job" --etcd "${etcd%,}" --archive "$shared/archive" --founders "${#hosts[@]}" \
-  --dir "$scratch/node" --etcd-dir "$scratch/etcd" --listen "0.0.0.0:$port" \
-  --memory "${UPWELL_MEMORY:-32GiB}" --disk "${UPWELL_DISK:-200GiB}"
-
-config=(--config "$job/upwell.toml")
-first_three=$(IFS=, && echo "${hosts[*]:0:3}")
-on_each=(srun --overlap --ntasks-per-node=1 --cpu-bind=none --kill-on-bad-exit=0)
-on_three=("${on_each[@]}" --nodes=3 --ntasks=3 --nodelist="$first_three")
-on_all=("${on_each[@]}" --ntasks="${#hosts[@]}")
-
-"${on_three[@]}" upwell etcd "${config[@]}" --found
-"${on_three[@]}" --output="$job/etcd-%N.log" upwell etcd "${config[@]}" &
-[[ ! -d $shared/archive/recovery ]] || upwell recover "${config[@]}"
-"${on_all[@]}" --output="$job/node-%N.log" upwell node "${config[@]}" &
+if ! ln -sT "$job" "$lock" 2>/dev/null; then
+  # A job has its machines to itself, so one that had these has ended.
+  machines=$(cat "$lock/machines" 2>/dev/null || true)
+  if [[ $machines != "$SLURM_JOB_NODELIST" ]]; then
+    echo "Another job uses $shared, or ended before its last writes were archived. If it has" \
+      "ended, submit this one with --nodelist=$machines to get them back. To go on without" \
+      "them, remove $lock." >&2
+    exit 1
+  fi
+  job=$(readlink "$lock")
+  : >"$job/stop"
+  run_on "$first_three" "keep_running etcd" &
+else
+  trap 'rm "$lock"' EXIT # Nothing has been written yet.
+  scratch=${UPWELL_SCRATCH:-/var/tmp}/upwell-${job##*/} # On each machine's own disk.
+  etcd=$(printf "%s:$((port + 1))," "${hosts[@]:0:3}")
+  upwell init "$job" --etcd "${etcd%,}" --archive "$shared/archive" --founders "${#hosts[@]}" \
+    --dir "$scratch/node" --etcd-dir "$scratch/etcd" --listen "0.0.0.0:$port" \
+    --memory "${UPWELL_MEMORY:-32GiB}" --disk "${UPWELL_DISK:-200GiB}"
+  echo "$SLURM_JOB_NODELIST" >"$job/machines"
+  : >"$job/stop"
+  run_on "$first_three" 'upwell etcd --config "$job/upwell.toml" --found'
+  run_on "$first_three" "keep_running etcd" &
+  [[ ! -d $shared/archive/recovery ]] || upwell recover --config "$job/upwell.toml"
+fi
 
 UPWELL_CLUSTER=$(printf "%s:$port," "${hosts[@]:0:3}")
 export UPWELL_CLUSTER=${UPWELL_CLUSTER%,} UPWELL_CREDENTIALS=$job/credentials/admin
-upwell status --wait 5min
+run_on "$SLURM_JOB_NODELIST" "keep_running node" &
+run_on "$deputy" stand_by &
+deadline=$((SECONDS + 300))
+until (($(nodes_that_are up | wc -l) >= ${#hosts[@]} || SECONDS > deadline)); do sleep 1; done
+# The archive also remembers the machines of earlier jobs.
+((SECONDS > deadline)) || nodes_that_are down | xargs -r -n 1 upwell drain
+upwell status --wait 1min
 
-# The local disks go with the job, so the archive must have everything, even if the command fails.
-# The signal ends the command three minutes before the time limit, which would end the nodes too.
+# SIGTERM comes three minutes before the time limit, which would end the nodes too.
 finish() {
+  trap '' TERM
   kill "$command" 2>/dev/null && wait "$command" || true
-  upwell flush && kill $(jobs -p) && wait && rmdir "$shared/in-use"
+  archive_and_stop
+  # A step waits for ever for its task on a machine that has failed.
+  for _ in {1..30}; do [[ -z $(jobs -pr) ]] || sleep 1; done
 }
 "${@:2}" &
 command=$!

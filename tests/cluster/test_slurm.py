@@ -1,0 +1,113 @@
+"""deploy/slurm.sbatch, on a real Slurm whose machines fail."""
+
+import os
+import shutil
+import subprocess
+import sys
+
+import pytest
+from harness import ROOT, wait_until
+from local_slurm import LocalSlurm
+
+pytestmark = pytest.mark.skipif(
+    not all(map(shutil.which, ["slurmctld", "slurmd", "sbatch", "unshare", "ip"]))
+    or subprocess.run(["unshare", "--net", "true"]).returncode != 0,
+    reason="needs Slurm, and the right to make namespaces",
+)
+
+# Writes step after step until a file tells it to stop, and notes each acknowledgement.
+WRITER = """
+import pathlib, time, upwell
+steps = upwell.connect().create_array("steps", (100_000, 64), "int32", chunks=(1, 8))
+with open("acknowledged", "a", buffering=1) as notes:
+    for step in range(100_000):
+        steps[step] = step + 1
+        print(step, file=notes)
+        time.sleep(0.05)
+        if pathlib.Path("enough").exists():
+            break
+"""
+
+READER = """
+import numpy as np, upwell
+count = len(open("acknowledged").readlines())
+assert (upwell.connect()["steps"][:count] == np.arange(1, count + 1)[:, None]).all()
+print("all there")
+"""
+
+
+@pytest.fixture
+def slurm(tmp_path):
+    slurm = LocalSlurm(tmp_path, 4)
+    slurm.environment |= {"UPWELL_MEMORY": "128MiB", "UPWELL_DISK": "256MiB"}
+    (tmp_path / "writer.py").write_text(WRITER)
+    (tmp_path / "reader.py").write_text(READER)
+    (tmp_path / "acknowledged").touch()
+    try:
+        slurm.boot_all()
+        yield slurm
+    finally:
+        slurm.destroy()
+
+
+def submit(slurm, script, options="", launcher=""):
+    batch = ROOT / "deploy/slurm.sbatch"
+    command = f"{launcher} {sys.executable} {script}"
+    return slurm.run(f"sbatch --parsable {options} {batch} shared {command}")
+
+
+def output_at_end(slurm, job):
+    wait_until(lambda: not slurm.run(f"squeue --noheader --job {job} --states PD,R,CF"), 180)
+    return (slurm.dir / f"slurm-{job}.out").read_text()
+
+
+def await_more_writes(slurm):
+    notes = slurm.dir / "acknowledged"
+    before = notes.read_text().count("\n")
+    wait_until(lambda: notes.read_text().count("\n") > before + 20)
+
+
+def await_archived(slurm):
+    wait_until(lambda: not os.path.lexists(slurm.dir / "shared/in-use"), 120)
+
+
+def read_back(slurm, options):
+    return output_at_end(slurm, submit(slurm, "reader.py", options))
+
+
+def test_the_job_goes_on_without_a_machine(slurm):
+    job = submit(slurm, "writer.py")
+    await_more_writes(slurm)
+    slurm.fail("n3")
+    wait_until(lambda: slurm.run(f"squeue --noheader --job {job} --format %N") != "n[1-4]")
+    await_more_writes(slurm)
+    (slurm.dir / "enough").touch()
+    output_at_end(slurm, job)
+    assert "ExitCode=0:0" in slurm.run(f"scontrol show job {job}")
+    assert "all there" in read_back(slurm, "--nodes 3")
+
+
+def test_the_writes_are_archived_if_the_machine_of_the_script_fails(slurm):
+    submit(slurm, "writer.py", launcher="srun --overlap --no-kill -N1 -n1 -w n4")
+    await_more_writes(slurm)
+    slurm.fail("n1")
+    await_archived(slurm)
+    assert "all there" in read_back(slurm, "--nodes 3")
+
+
+def test_a_cancelled_job_archives_its_writes(slurm):
+    job = submit(slurm, "writer.py")
+    await_more_writes(slurm)
+    slurm.run(f"scancel {job}")
+    await_archived(slurm)
+    assert "all there" in read_back(slurm, "--nodes 3")
+
+
+def test_a_job_on_the_same_machines_gets_stranded_writes_back(slurm):
+    job = submit(slurm, "writer.py", "--no-requeue")
+    await_more_writes(slurm)
+    slurm.fail("n1", "n2", "n3", "n4")
+    slurm.run(f"scancel {job}")
+    slurm.boot_all()
+    assert "--nodelist=n[1-4]" in read_back(slurm, "--nodes 3")
+    assert "all there" in read_back(slurm, "--nodelist=n[1-4]")
