@@ -60,6 +60,23 @@ bool RunSeed(std::uint64_t seed, std::map<std::string, Tally>& tallies) {
   return status == 0;
 }
 
+#ifdef UPWELL_SABOTAGE
+// A seed that fails anyway says nothing about the bug.
+int CatchBug(const std::string& bug, std::uint64_t first, std::uint64_t count) {
+  std::map<std::string, Tally> tallies;
+  for (std::uint64_t seed = first; seed < first + count; ++seed) {
+    active_sabotage = bug;
+    if (RunSeed(seed, tallies)) continue;
+    active_sabotage = {};
+    const bool caught = RunSeed(seed, tallies);
+    fmt::print("seed {} fails with {}, and {} without it\n", seed, bug, caught ? "passes" : "also");
+    if (caught) return EXIT_SUCCESS;
+  }
+  fmt::print("{} seeds from {}: none catches {}\n", count, first, bug);
+  return EXIT_FAILURE;
+}
+#endif
+
 int Main(int argc, char** argv) {
   std::uint64_t first = 0;
   std::uint64_t count = 1;
@@ -72,8 +89,13 @@ int Main(int argc, char** argv) {
   app.add_flag("--counts", print_counts, "Print what happened, how often, and in how many runs");
 #ifdef UPWELL_SABOTAGE
   app.add_option("--sabotage", active_sabotage, "The deliberate bug to switch on");
+  std::string bug;
+  app.add_option("--catch", bug, "Find a seed that fails with this bug, and passes without it");
 #endif
   CLI11_PARSE(app, argc, argv);
+#ifdef UPWELL_SABOTAGE
+  if (!bug.empty()) return CatchBug(bug, first, count);
+#endif
 
   std::map<std::string, Tally> tallies;
   std::uint64_t ran = 0;

@@ -25,6 +25,22 @@ NodeOptions ChooseNodeOptions(Dice& dice) {
           .scrub_period = dice.OneOf<Duration>({1s, 1h})};
 }
 
+// Each is shrunk by itself, so that a run meets some limits and is not held back by all.
+void ShrinkLimits(NodeLimits& limits, Dice& dice) {
+  const auto shrink = [&dice]<typename T>(T& limit, std::initializer_list<std::int64_t> choices) {
+    if (dice.Chance(0.3)) limit = static_cast<T>(dice.OneOf(choices));
+  };
+  shrink(limits.log_bytes, {2 * kKiB, 16 * kKiB});
+  shrink(limits.records_since_checkpoint, {10, 100});
+  shrink(limits.records_since_horizon, {20, 200});
+  shrink(limits.unarchived_commits, {1, 4, 30});
+  shrink(limits.intents, {8, 100});
+  shrink(limits.abandoned_writes, {0, 1});
+  shrink(limits.relayed_batches, {0, 2});
+  shrink(limits.pieces_per_fetch, {1, 3});
+  shrink(limits.helped_chunks, {1, 3});
+}
+
 void AddArrays(Witness& witness, Dice& dice, Scale scale) {
   const std::int64_t steps = dice.Between(1, 5);
   ArraySpec ocean{
@@ -90,6 +106,7 @@ Setup ChooseSetup(Dice& dice) {
     setup.fault_time *= 2;
     return setup;
   }
+  if (dice.Chance(0.5)) ShrinkLimits(node.limits, dice);
   setup.loses_log = setup.severity == Severity::kHarsh && dice.Chance(0.1);
   if (setup.loses_log) setup.fault_time /= 2;
   // These runs cost many times as much.
