@@ -1,7 +1,6 @@
 """`import_files`: copies netCDF files or Zarr stores into a cluster."""
 
 import contextlib
-import glob
 import hashlib
 import itertools
 import math
@@ -23,6 +22,7 @@ from upwell._array import Array
 from upwell._blocks import BLOCK_BYTES, Box, all_fill, boxes, grown, in_order, shape_of_box
 from upwell._cluster import Cluster
 from upwell._files import netcdf_source, series, zarr_source
+from upwell._files.finding import StrPath, expand
 from upwell._files.progress import progress_bar
 from upwell._files.source import Cells, Source
 from upwell._schema import MAX_ALIGNED_BYTES, aligned_block, array_specs, group_attributes
@@ -31,8 +31,6 @@ from upwell._staging import Staging
 SAVE_EVERY_S = 1.0
 BLOCKS_PER_TASK = 3
 DEFAULT_WORKERS = min(8, 2 * len(os.sched_getaffinity(0)))
-
-StrPath = str | os.PathLike[str]
 
 
 def _start_worker() -> None:
@@ -58,20 +56,6 @@ def _workers(count: int) -> Iterator[Executor]:
         raise
     finally:
         pool.shutdown(cancel_futures=True)
-
-
-def _expand(sources: StrPath | Iterable[StrPath]) -> list[str]:
-    files: list[str] = []
-    for source in map(str, [sources] if isinstance(sources, str | os.PathLike) else sources):
-        matches = [source] if os.path.exists(source) else sorted(glob.glob(source))
-        if not matches:
-            raise FileNotFoundError(f"there is no file or directory {source}")
-        if os.path.isdir(source) and not zarr_source.has_metadata(source):
-            matches = sorted(map(str, Path(source).glob("*.nc"))) or matches
-        files += map(os.path.abspath, matches)
-    if not files:
-        raise ValueError("there is nothing to import; name at least one file")
-    return files
 
 
 def _fingerprint(files: list[str], settings: object) -> str:
@@ -137,7 +121,7 @@ def import_files(
     `keep_order`. `skip` leaves variables out. `name` appears only once all is copied. After a
     failure, the same call goes on where this one stopped.
     """
-    files = _expand(sources)
+    files = expand(sources)
     skip = [skip] if isinstance(skip, str) else sorted(skip)
     staging = Staging(cluster._session, name, replace=replace, remedy="pass --replace")
     settings = (dim, keep_order, skip, chunks, BLOCK_BYTES)

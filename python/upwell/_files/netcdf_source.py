@@ -1,7 +1,6 @@
 """Reads one netCDF file, with nothing unpacked or masked."""
 
 import functools
-import math
 import mmap
 import os
 from collections.abc import Collection
@@ -9,18 +8,29 @@ from typing import Any
 
 import netCDF4
 import numpy as np
+from numpy.typing import NDArray
 
-from upwell._blocks import Box
+from upwell._blocks import Box, shape_of_box
 from upwell._catalog import join
 from upwell._files.source import Cells, Part, Source
 from upwell._schema import GroupSchema, Variable, text_dtype
 
 MAX_OPEN_FILES = 4
+# The library reads a header in pages, and so past the end of a file that has few cells.
+MAX_PADDED_FILE_BYTES = 16 << 20
+PADDING = b"\x01" * (64 << 10)
+
+_SIGNATURES = (b"CDF\x01", b"CDF\x02", b"CDF\x05", b"\x89HDF")
 
 
-def _open(file: str) -> netCDF4.Dataset:
+def has_signature(file: str | os.PathLike[str]) -> bool:
+    with open(file, "rb") as raw:
+        return raw.read(4) in _SIGNATURES
+
+
+def _open(file: str, image: Any = None) -> netCDF4.Dataset:
     netCDF4.set_chunk_cache(1)  # Blocks cover whole chunks, and each variable would keep a cache.
-    dataset = netCDF4.Dataset(file, auto_complex=True)
+    dataset = netCDF4.Dataset(file, memory=image)
     dataset.set_auto_maskandscale(False)
     dataset.set_auto_chartostring(False)
     return dataset
@@ -29,21 +39,80 @@ def _open(file: str) -> netCDF4.Dataset:
 _open_shared = functools.lru_cache(MAX_OPEN_FILES)(_open)
 
 
-def _read(file: str, path: str, box: Box) -> Any:
-    return _open_shared(file)[path][box or ...]
+def _complex_dtype(dtype: np.dtype[Any]) -> np.dtype[Any] | None:
+    """What a compound type of a real and an imaginary part stands for. netCDF4's `auto_complex`
+    would also take any last dimension of length 2 with a name such as "comp" for such a pair."""
+    names = tuple(name.lower() for name in dtype.names or ())
+    is_pair = names in (("r", "i"), ("re", "im"), ("real", "imag"))
+    if is_pair and dtype[0] == dtype[1] and dtype[0].kind == "f":
+        return np.dtype(f"c{2 * dtype[0].itemsize}")
+    return None
 
 
-def _attrs(holder: Any) -> dict[str, Any]:
-    return {key: holder.getncattr(key) for key in holder.ncattrs()}
+def _cells(variable: Any, box: Box) -> NDArray[Any]:
+    cells = np.asarray(variable[box or ...], object if variable.dtype is str else None)
+    if not cells.dtype.names:
+        return cells
+    numbers = np.empty(cells.shape, _complex_dtype(cells.dtype))
+    numbers.real, numbers.imag = (cells[name] for name in cells.dtype.names)
+    return numbers
 
 
-def _describe(variable: Any, path: str) -> Variable:
+def _written_shape(file: str, variable: Any) -> tuple[int, ...]:
+    """How far a variable reaches. It may be shorter than its unlimited dimensions, and if one of
+    those is not its first, the library shifts the cells of a read that goes past its end."""
+    if not any(dim.isunlimited() for dim in variable.get_dims()[1:]):
+        return tuple(variable.shape)
+    import h5py  # It brings a second HDF5 library, which few files need.
+
+    with h5py.File(file, "r", locking=False) as raw:
+        group = raw[variable.group().path]
+        return tuple(group.get(f"_nc4_non_coord_{variable.name}", group.get(variable.name)).shape)
+
+
+def _read_within(variable: Any, written: tuple[int, ...], box: Box) -> NDArray[Any]:
+    inside = tuple(
+        slice(min(s.start, n), min(s.stop, n)) for s, n in zip(box, written, strict=True)
+    )
+    if inside == box:
+        return _cells(variable, box)
+    fill = _cells(variable, tuple(slice(span.stop - 1, span.stop) for span in box))
+    cells = np.broadcast_to(fill, shape_of_box(box)).copy()
+    if all(lengths := shape_of_box(inside)):
+        cells[tuple(map(slice, lengths))] = _cells(variable, inside)
+    return cells
+
+
+def _read(file: str, path: str, written: tuple[int, ...], box: Box) -> NDArray[Any]:
+    return _read_within(_open_shared(file)[path], written, box)
+
+
+def _attrs(holder: Any) -> tuple[dict[str, Any], dict[str, Any]]:
+    """Attributes, and a note of those that are not UTF-8. They are taken for Latin-1, which has a
+    letter for every byte, so that an export can give the same bytes back."""
+    attrs = {key: holder.getncattr(key) for key in holder.ncattrs()}
+    latin = {}
+    for key, value in attrs.items():
+        if isinstance(value, str | list) and "\ufffd" in "".join(value):
+            other = holder.getncattr(key, encoding="latin-1")
+            if "".join(other).encode("latin-1") != "".join(value).encode():
+                latin[key] = other
+    return attrs | latin, {"latin1": list(latin)} if latin else {}
+
+
+def _describe(variable: Any, path: str, written: tuple[int, ...]) -> Variable:
     dtype, kind = variable.dtype, variable.datatype
-    notes: dict[str, Any] = {"deflate": bool((variable.filters() or {}).get("zlib"))}
+    attrs, notes = _attrs(variable)
+    notes["deflate"] = bool((variable.filters() or {}).get("zlib"))
     if dtype is str:
-        dtype, notes["text"] = text_dtype(np.asarray(variable[...], object).flat, path), True
+        texts = _read_within(variable, written, tuple(slice(0, n) for n in variable.shape))
+        dtype, notes["text"] = text_dtype(texts.flat, path), True
     elif isinstance(kind, netCDF4.EnumType):
         notes["enum"] = [kind.name, kind.enum_dict]
+    elif (numbers := _complex_dtype(dtype)) is not None:
+        dtype = numbers
+        if "_FillValue" in attrs:
+            attrs["_FillValue"] = numbers.type(complex(*attrs["_FillValue"].item()))
     elif isinstance(kind, netCDF4.VLType) or dtype.kind == "V":
         raise ValueError(
             f"{path!r} has a compound or ragged type, which no array can hold; "
@@ -51,39 +120,59 @@ def _describe(variable: Any, path: str) -> Variable:
         )
     chunks = variable.chunking()
     return Variable(
-        variable.shape, dtype, variable.dimensions, _attrs(variable), notes=notes,
+        variable.shape, dtype, variable.dimensions, attrs, notes=notes,
         source_chunks=tuple(chunks) if isinstance(chunks, list) else None,
     )  # fmt: skip
 
 
+def _default_fill(variable: Any) -> Any:
+    """What netCDF4 masks in a variable that declares no _FillValue."""
+    dtype = np.dtype(variable.dtype)
+    if dtype.kind not in "iuf" or dtype.itemsize == 1 or "_FillValue" in variable.ncattrs():
+        return None
+    return dtype.type(netCDF4.default_fillvals[dtype.str[1:]])
+
+
 def _add_group(source: Source, group: Any, path: str, skip: Collection[str]) -> None:
     dims = [(name, len(dim), dim.isunlimited()) for name, dim in group.dimensions.items()]
-    source.schema.groups[path] = GroupSchema(_attrs(group), {"dimensions": dims})
+    attrs, notes = _attrs(group)
+    source.schema.groups[path] = GroupSchema(attrs, notes | {"dimensions": dims})
     source.schema.unlimited += [name for name, _, unlimited in dims if unlimited]
     for name, variable in group.variables.items():
         if (inner := join(path, name)) not in skip:
-            source.schema.variables[inner] = _describe(variable, inner)
-            source.cells[inner] = Cells([Part(_read, source.file, inner)])
+            written = _written_shape(source.file, variable)
+            source.schema.variables[inner] = _describe(variable, inner, written)
+            reader = functools.partial(_read, source.file, inner, written)
+            part = Part(reader, source.file, inner, default_fill=_default_fill(variable))
+            source.cells[inner] = Cells([part])
     for name, child in group.groups.items():
         if join(path, name) not in skip:
             _add_group(source, child, join(path, name), skip)
 
 
+def _last_cells(dataset: netCDF4.Dataset) -> dict[str, bytes]:
+    return {
+        name: _cells(variable, tuple(slice(n - 1, n) for n in variable.shape)).tobytes()
+        for name, variable in dataset.variables.items()
+        if all(variable.shape)
+    }
+
+
 def _check_complete(file: str, dataset: netCDF4.Dataset) -> None:
-    """The library reads zeros past the end of a classic file. HDF5 checks the length itself."""
+    """The library reads zeros past the end of a classic file. From an image in memory, it reads
+    the padding instead, or fails. HDF5 checks the length itself."""
     if not dataset.data_model.startswith("NETCDF3"):
         return
-    size = os.path.getsize(file)
-    with open(file, "rb") as raw, mmap.mmap(raw.fileno(), 0, prot=mmap.PROT_READ) as image:
-        # Opened in memory, it refuses such reads.
-        try:
-            with netCDF4.Dataset(file, memory=image) as whole:
-                whole.set_auto_maskandscale(False)
-                for variable in whole.variables.values():
-                    if math.prod(variable.shape):
-                        variable[tuple(n - 1 for n in variable.shape) or ...]
-        except (OSError, RuntimeError) as error:
-            raise ValueError(f"{file} is cut short at {size} bytes; copy it again") from error
+    with open(file, "rb") as raw:
+        image = mmap.mmap(raw.fileno(), 0, prot=mmap.PROT_READ)
+    cut_short = ValueError(f"{file} is cut short at {len(image)} bytes; copy it again")
+    try:
+        padded = image[:] + PADDING if len(image) <= MAX_PADDED_FILE_BYTES else image
+        with _open(file, padded) as whole:
+            if _last_cells(whole) != _last_cells(dataset):
+                raise cut_short
+    except (OSError, RuntimeError, IndexError) as error:
+        raise cut_short from error
 
 
 def scan(file: str, skip: Collection[str]) -> Source:
@@ -92,6 +181,7 @@ def scan(file: str, skip: Collection[str]) -> Source:
         with _open(file) as dataset:
             _check_complete(file, dataset)
             _add_group(source, dataset, "", skip)
-    except OSError as error:
-        raise ValueError(f"{file} is not a whole netCDF file: {error.strerror}") from error
+    except (OSError, RuntimeError, UnicodeError) as error:
+        cause = getattr(error, "strerror", None) or error
+        raise ValueError(f"{file} is not a whole netCDF file: {cause}") from error
     return source

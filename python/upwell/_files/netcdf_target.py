@@ -1,9 +1,11 @@
 """Writes a netCDF-4 file, and resumes one that was closed unfinished."""
 
+import contextlib
 import hashlib
 import json
-import os
-from collections.abc import Generator, Mapping
+import re
+import warnings
+from collections.abc import Generator, Iterator, Mapping
 from concurrent.futures import Executor
 from pathlib import Path
 from typing import Any
@@ -14,8 +16,11 @@ from numpy.typing import NDArray
 
 from upwell import _attributes
 from upwell._blocks import Box, in_order
-from upwell._catalog import NOT_A_TIME, Contents
+from upwell._catalog import Contents
 from upwell._files.outgoing import Outgoing, digest_of, plain
+from upwell._files.placing import sync
+from upwell._files.zarr_source import is_bookkeeping
+from upwell._fills import NOT_A_TIME
 
 _TIME_UNITS = {
     "D": "days", "h": "hours", "m": "minutes", "s": "seconds",
@@ -23,19 +28,45 @@ _TIME_UNITS = {
 }  # fmt: skip
 
 
-def _set_attrs(holder: Any, attrs: Mapping[str, Any]) -> None:
+def _rounds_writes(attribute: str) -> bool:
+    """Whether the library, on finding it in a file, would round the cells that are written."""
+    return attribute == "least_significant_digit" or attribute.startswith("_Quantize")
+
+
+def _set_attr(holder: Any, key: str, value: Any) -> None:
     """What netCDF has no type for becomes JSON text."""
+    cells = np.asarray(None)
+    with contextlib.suppress(ValueError):  # Lists of unequal lengths.
+        cells = np.asarray(value)
+    if cells.ndim > 1 or plain(cells) != plain(value):  # NumPy has made mixed items alike.
+        cells = np.asarray(None)
+    if isinstance(value, str | bytes):
+        holder.setncattr(key, value)
+    elif cells.dtype.kind in "SU" and cells.ndim == 1:
+        holder.setncattr_string(key, cells.tolist())
+    elif cells.dtype.kind in "biuf":
+        holder.setncattr(key, _storable(cells))
+    else:
+        holder.setncattr(key, json.dumps(plain(value)))
+
+
+def _set_attrs(holder: Any, attrs: Mapping[str, Any], stored: Mapping[str, str]) -> None:
+    """A name that netCDF-4 reserves or forbids, such as NAME or a/b, is changed, with a warning."""
+    latin = _attributes.note(stored, "latin1", [])
     for key, value in attrs.items():
-        is_ragged = isinstance(value, list | tuple) and len({type(item) for item in value}) > 1
-        cells = np.asarray(None if is_ragged else value, object if is_ragged else None)
-        if isinstance(value, str | bytes):
-            holder.setncattr(key, value)
-        elif cells.dtype.kind == "U" and cells.ndim == 1:
-            holder.setncattr_string(key, cells.tolist())
-        elif cells.dtype.kind in "biuf" and cells.ndim <= 1:
-            holder.setncattr(key, _storable(cells))
-        else:
-            holder.setncattr(key, json.dumps(plain(value)))
+        if is_bookkeeping(key) or key == "_ARRAY_DIMENSIONS":
+            continue
+        if key in latin and isinstance(value, str):
+            with contextlib.suppress(UnicodeEncodeError):  # It has been changed since.
+                value = value.encode("latin-1")
+        try:
+            _set_attr(holder, key, value)
+        except AttributeError:
+            allowed = re.sub(r"\W", "_", key) + "_"
+            while allowed in attrs or allowed in holder.ncattrs():
+                allowed += "_"
+            _set_attr(holder, allowed, value)
+            warnings.warn(f"netCDF allows no attribute {key!r}, so it is {allowed!r}", stacklevel=1)
 
 
 def _time_dtype(dtype: np.dtype[Any]) -> tuple[np.dtype[Any], str]:
@@ -51,6 +82,8 @@ def _storable(cells: NDArray[Any]) -> NDArray[Any]:
             return cells.astype(np.int8)
         case "f" if cells.itemsize == 2:
             return cells.astype(np.float32)
+        case "c":
+            return cells.view([(part, cells.real.dtype) for part in "ri"])
         case "M" | "m":
             return cells.astype(_time_dtype(cells.dtype)[0], casting="safe").view(np.int64)
         case "U":
@@ -84,7 +117,7 @@ class _Layout:
 
     def add_group(self, path: str, stored: dict[str, str], below: list[Outgoing]) -> None:
         group = self._group(path)
-        _set_attrs(group, _attributes.decode(stored))
+        _set_attrs(group, _attributes.decode(stored), stored)
         sizes = {d: n for a in reversed(below) for d, n in zip(a.array.dims, a.shape, strict=True)}
         for name, length, unlimited in _attributes.note(stored, "dimensions", []):
             self._lengths[path, name] = sizes.get(name, length)
@@ -114,32 +147,58 @@ class _Layout:
         lengths = zip(dims, source.shape + sample.shape[1:], strict=True)
         attrs = source.attrs | _type_attrs(array.dtype)
         kind: Any = str if sample.dtype == object else np.dtype(sample.dtype.str).newbyteorder("=")
+        fill = attrs.pop("_FillValue", None)
+        if (
+            array.dtype.kind == "c"
+        ):  # As netCDF4 names it. Its `auto_complex` also takes real pairs.
+            title = f"_PFNC_{'FLOAT' if array.dtype == np.complex64 else 'DOUBLE'}_COMPLEX_TYPE"
+            kind = group.cmptypes.get(title) or group.createCompoundType(sample.dtype, title)
+            fill = None if fill is None or fill != fill else _storable(np.array(fill, array.dtype))
         if enum := source.note("enum"):
             kind = group.enumtypes.get(enum[0]) or group.createEnumType(kind, *enum)
         deflate = bool(dims and source.note("deflate") and kind is not str)
         variable = group.createVariable(
             name, kind, [self._dimension(parent, dim, length) for dim, length in lengths],
-            fill_value=attrs.pop("_FillValue", None), zlib=deflate, complevel=1, shuffle=deflate,
+            fill_value=fill, zlib=deflate, complevel=1, shuffle=deflate,
             chunksizes=source.chunks + sample.shape[1:] if source.shape else None,
         )  # fmt: skip
-        _set_attrs(variable, attrs)
+        _set_attrs(
+            variable, {k: v for k, v in attrs.items() if not _rounds_writes(k)}, source.stored
+        )
 
 
 def _create(file: netCDF4.Dataset, root: Contents, variables: Mapping[str, Outgoing]) -> None:
     layout = _Layout(file)
-    for path, group in root.walk():
-        below = [a for at, a in variables.items() if not path or at.startswith(f"{path}/")]
-        layout.add_group(path, group.attributes, below)
-    for path, source in variables.items():
-        layout.add_variable(path, source)
+    path = ""
+    try:
+        for path, group in root.walk():
+            below = [a for at, a in variables.items() if not path or at.startswith(f"{path}/")]
+            layout.add_group(path, group.attributes, below)
+        for path, source in variables.items():
+            layout.add_variable(path, source)
+    except RuntimeError as error:
+        raise ValueError(
+            f"netCDF cannot hold {path!r} ({error}); rename it, or export to Zarr"
+        ) from error
 
 
-def _raw_variable(file: netCDF4.Dataset, path: str) -> Any:
-    variable = file[path]
-    variable.set_auto_maskandscale(False)
-    variable.set_auto_chartostring(False)
-    variable.set_var_chunk_cache(1)  # Blocks cover whole chunks, so a cache only costs memory.
-    return variable
+@contextlib.contextmanager
+def _without_chunk_caches() -> Iterator[None]:
+    """Blocks cover whole chunks, so a cache only costs memory. Setting one variable's cache instead
+    makes the library mistake a variable for the dimension of the same name."""
+    before = netCDF4.get_chunk_cache()
+    netCDF4.set_chunk_cache(1)
+    try:
+        yield
+    finally:
+        netCDF4.set_chunk_cache(*before)
+
+
+def _put(variable: Any, box: Box, cells: NDArray[Any]) -> None:
+    if names := getattr(variable.datatype, "enum_dict", None):
+        # netCDF4 refuses values that have no name, such as the fill of cells never written.
+        names.update({value: value for value in np.unique(cells).tolist()})
+    variable[box or ...] = _storable(cells)
 
 
 def _fetch(
@@ -161,7 +220,7 @@ def write(
     facts = (
         [(path, group.attributes) for path, group in root.walk()],
         [
-            (path, a.stored, a.shape, a.chunks, a.array.dims, a.array.dtype)
+            (path, a.stored, a.shape, a.chunks, a.array.dims, a.array.dtype, a.array.fill_value)
             for path, a in variables.items()
         ],
     )
@@ -170,27 +229,35 @@ def write(
     written = {key: digest for key, _, digest in (line.partition(" ") for line in lines)}
     for stale in work.glob("*.log"):
         stale.unlink()
-    file = netCDF4.Dataset(data, "a" if written else "w", format="NETCDF4", auto_complex=True)
+    sync(work)  # Or after a power loss, the list might vouch for a file that has been opened since.
+    with _without_chunk_caches():
+        file = netCDF4.Dataset(data, "a" if written else "w", format="NETCDF4")
     between_writes = False
     try:
         if not written:
-            _create(file, root, variables)
+            with _without_chunk_caches():
+                _create(file, root, variables)
+        file.set_auto_maskandscale(False)
+        file.set_auto_chartostring(False)
         tasks = (
             (source, box, variable, f"{number}.{block}")
             for number, (path, source) in enumerate(variables.items())
-            for variable in [_raw_variable(file, path)]
+            for variable in [file[path]]
             for block, box in enumerate(source.blocks())
         )
         between_writes = True
         for variable, box, key, cells, digest in in_order(pool, _fetch, tasks, window):
             if written.get(key) != digest:
                 between_writes = False
-                variable[box or ...] = _storable(cells)
+                _put(variable, box, cells)
                 written[key], between_writes = digest, True
             yield cells.nbytes
+        between_writes = False
+        for path, source in variables.items():
+            late = {key: value for key, value in source.attrs.items() if _rounds_writes(key)}
+            _set_attrs(file[path], late, source.stored)
     finally:
         file.close()
         if between_writes:
-            with data.open("rb") as closed:
-                os.fsync(closed.fileno())
+            sync(data)
             listing.write_text("".join(f"{key} {digest}\n" for key, digest in written.items()))

@@ -1,6 +1,7 @@
 """What an export writes: arrays of one snapshot, perhaps cut to a selection."""
 
 import hashlib
+import json
 import math
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
@@ -12,6 +13,7 @@ from numpy.typing import NDArray
 from upwell import _attributes, _native
 from upwell._array import Array
 from upwell._blocks import BLOCK_BYTES, Box, boxes, grown
+from upwell._fills import cf_attrs, markers
 from upwell._spec import shape_of
 from upwell.errors import Dropped
 
@@ -19,14 +21,17 @@ from upwell.errors import Dropped
 @dataclass(frozen=True)
 class Outgoing:
     array: Array
-    stored: dict[str, str]
+    spec: _native.ArraySpec
     taken: tuple[range, ...]
 
     @classmethod
     def of(cls, array: Array, info: _native.ArrayInfo, cuts: Mapping[str, slice]) -> "Outgoing":
         spec = info.spec
-        lengths = zip(spec.dims, shape_of(spec), strict=False)
-        taken = tuple(range(length)[cuts.get(dim, slice(None))] for dim, length in lengths)
+        names = _attributes.note(spec.attributes, "dims", spec.dims)  # One may be repeated.
+        taken = tuple(
+            range(length)[cuts.get(dim, cuts.get(name, slice(None)))]
+            for dim, name, length in zip(spec.dims, names, shape_of(spec), strict=False)
+        )
         for run in info.dropped:
             steps = taken[info.order_dim]
             if max(run.start, steps.start) < min(run.stop, steps.stop):
@@ -34,7 +39,11 @@ class Outgoing:
                     f"steps {run.start}:{run.stop} of {spec.name!r} were dropped; "
                     f"export others, as with --select {spec.order}={run.stop}:"
                 )
-        return cls(array, spec.attributes, taken)
+        return cls(array, spec, taken)
+
+    @property
+    def stored(self) -> dict[str, str]:
+        return self.spec.attributes
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -51,12 +60,13 @@ class Outgoing:
     @property
     def attrs(self) -> dict[str, Any]:
         """Without a _FillValue that no cell can equal. Cast, it would hide a real value."""
-        attrs, dtype = _attributes.decode(self.stored), self.array.dtype
-        missing = np.asarray(attrs.get("_FillValue", 0))
-        if dtype.kind in "iu" and missing.dtype.kind in "iuf":
-            with np.errstate(invalid="ignore"):
-                if (missing.astype(dtype) != missing).any():
-                    del attrs["_FillValue"]
+        attrs, dtype = cf_attrs(self.spec), self.array.dtype
+        if dtype.kind in "iu" and "_FillValue" in attrs:
+            declared = {k: v for k, v in attrs.items() if k != "missing_value"}
+            if (cells := markers(declared, dtype)).size:
+                attrs["_FillValue"] = cells[0]
+            else:
+                del attrs["_FillValue"]
         return attrs
 
     def note(self, key: str, default: Any = None) -> Any:
@@ -77,7 +87,7 @@ def digest_of(cells: NDArray[Any]) -> str:
 
 
 def plain(value: Any) -> Any:
-    """An attribute as JSON can hold it."""
+    """An attribute as JSON can hold it. Numbers that it lacks are spelled as in Zarr's fills."""
     match value:
         case np.ndarray() | np.generic():
             return plain((value.astype(str) if value.dtype.kind in "Mm" else value).tolist())
@@ -88,5 +98,7 @@ def plain(value: Any) -> Any:
         case bytes():
             return value.decode(errors="backslashreplace")
         case complex():
-            return [value.real, value.imag]
+            return plain([value.real, value.imag])
+        case float() if not math.isfinite(value):
+            return json.dumps(value)
     return value

@@ -1,136 +1,306 @@
-"""Brings a variable to one encoding, when the files of a series each have their own."""
+"""Brings a variable to one encoding, when the files of a series each have their own.
+
+xarray decodes each file's cells as if that file stood alone.
+"""
 
 import functools
-import re
-from collections.abc import Callable, Sequence
-from dataclasses import replace
+import warnings
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from concurrent.futures import Executor
+from dataclasses import dataclass, replace
 from typing import Any
 
-import cftime
+import netCDF4
 import numpy as np
+import xarray as xr
 from numpy.typing import NDArray
 
+from upwell._blocks import Box, shape_of_box
 from upwell._casting import cast_exactly
-from upwell._catalog import has_time_units
-from upwell._files.source import Source
-from upwell._schema import Variable
+from upwell._files import times
+from upwell._files.source import Cells, Part, Source
+from upwell._fills import has_time_units
+from upwell._schema import Variable, text_dtype
 
-Convert = Callable[[NDArray[Any]], NDArray[Any]]
-
-_MISSING = ("_FillValue", "missing_value")
-_PACKING = (*_MISSING, "scale_factor", "add_offset", "_Unsigned")
-_IN_PACKED_UNITS = ("valid_min", "valid_max", "valid_range", "actual_range")
-_SAME_CALENDAR = {"gregorian": "standard", "365_day": "noleap", "366_day": "all_leap"}
+_SCALING = ("scale_factor", "add_offset", "_Unsigned")
+_PACKING = ("_FillValue", "missing_value", *_SCALING)
+_LIMITS = ("valid_min", "valid_max", "valid_range")
+_CODING = (*_PACKING, *_LIMITS, "units", "calendar", "dtype", "_Encoding")
 
 
-def time_coding(source: Source, path: str) -> tuple[str, str] | None:
-    """The units and calendar of a time, or of the time that `path` bounds."""
+@dataclass(frozen=True)
+class Share:
+    """A variable as one file, or one series, holds it."""
+
+    variable: Variable
+    cells: Cells
+
+    @property
+    def file(self) -> str:
+        return self.cells.parts[0].file
+
+    def recoded(self, read: Callable[["Share", Box], Any], **changes: Any) -> "Share":
+        """With `changes` to the variable, whose cells `read` makes from the present ones."""
+        part = Part(
+            functools.partial(read, self), self.file, self.cells.parts[0].path, recoded=True
+        )
+        return Share(replace(self.variable, **changes), Cells([part]))
+
+
+def coding(source: Source, path: str) -> dict[str, Any]:
+    """A variable's attributes. The bounds of a time take the units and calendar that they lack."""
     variables = source.schema.variables
     group, _, name = path.rpartition("/")
-    bounded = (
-        other.attrs
-        for at, other in variables.items()
-        if at.rpartition("/")[0] == group
-        and name in (str(other.attrs.get("bounds")), str(other.attrs.get("climatology")))
-    )
     own = variables[path].attrs
-    attrs = own if "units" in own or variables[path].dtype.kind not in "iuf" else next(bounded, own)
-    if not has_time_units(attrs):
-        return None
-    calendar = str(attrs.get("calendar", "standard")).lower()
-    return attrs["units"], _SAME_CALENDAR.get(calendar, calendar)
+    for at, other in variables.items():
+        is_bounded = name in (str(other.attrs.get("bounds")), str(other.attrs.get("climatology")))
+        if is_bounded and at.rpartition("/")[0] == group and has_time_units(other.attrs):
+            return {k: other.attrs[k] for k in ("units", "calendar") if k in other.attrs} | own
+    return own
 
 
-def _invalid(attrs: dict[str, Any], cells: NDArray[Any]) -> Any:
-    """Which cells lie outside the valid range. CF gives it in the stored type, before unpacking."""
-
-    def limits(key: str) -> NDArray[Any]:
-        declared = np.ravel(attrs.get(key, []))
-        same_size = declared.dtype.kind in "iu" and declared.itemsize == cells.itemsize
-        applies = declared.dtype.kind == "f" if cells.dtype.kind == "f" else same_size
-        return declared.astype(cells.dtype) if applies else np.empty(0)
-
-    lows = [*limits("valid_min"), *limits("valid_range")[:1]]
-    highs = [*limits("valid_max"), *limits("valid_range")[1:]]
-    return (cells < max(lows, default=-np.inf)) | (cells > min(highs, default=np.inf))
+def _in_counts(attrs: Mapping[str, Any], key: str, dtype: np.dtype[Any]) -> bool:
+    """Whether a limit applies before unpacking, as CF has it. Reanalyses often give the limits of
+    packed integers as floats, in physical units."""
+    is_packed = dtype.kind in "iu" and bool(attrs.keys() & {"scale_factor", "add_offset"})
+    return np.asarray(attrs.get(key, "")).dtype.kind in ("iu" if is_packed else "iuf")
 
 
-def unpacked(attrs: dict[str, Any], cells: NDArray[Any]) -> NDArray[np.float64]:
-    """Physical values, with NaN for the missing ones."""
-    counts = cells
-    if sign := {"true": ("i", "u"), "false": ("u", "i")}.get(str(attrs.get("_Unsigned")).lower()):
-        counts = cells.view(cells.dtype.str.replace(*sign))
-    is_missing = _invalid(attrs, counts)
-    for key in _MISSING:
-        missing = np.ravel(attrs.get(key, []))
-        if cells.dtype.kind == "f":
-            missing = missing.astype(cells.dtype)
-        is_missing |= np.isin(cells, missing) | np.isin(counts, missing)
-    values = counts.astype(np.float64) * attrs.get("scale_factor", 1) + attrs.get("add_offset", 0)
-    return np.where(is_missing, np.nan, values)
+def _invalid(attrs: Mapping[str, Any], default_fill: Any, cells: NDArray[Any]) -> Any:
+    """What netCDF4 masks, but xarray does not: the default fill, and cells outside the valid
+    range. Once cells are unpacked, neither could be told any more."""
+    is_unsigned = cells.dtype.kind == "i" and str(attrs.get("_Unsigned")).lower() == "true"
+    counts = cells.view(cells.dtype.str.replace("i", "u")) if is_unsigned else cells
+
+    def limits(key: str) -> list[Any]:
+        declared = np.ravel(attrs[key] if _in_counts(attrs, key, cells.dtype) else [])
+        stored = declared.astype(cells.dtype)
+        return list(stored.view(counts.dtype)) if (stored == declared).all() else []
+
+    invalid = np.zeros(cells.shape, bool) if default_fill is None else counts == default_fill
+    if cells.dtype.kind in "iuf":
+        both = limits("valid_range")
+        for low in both[:1] or limits("valid_min")[:1]:
+            invalid |= counts < low
+        for high in both[1:2] or limits("valid_max")[:1]:
+            invalid |= counts > high
+    return invalid
 
 
-def rebased(old: tuple[str, str], units: str, values: NDArray[np.float64]) -> NDArray[np.float64]:
-    """The same instants, counted in other units."""
-    known, result = ~np.isnan(values), values.copy()
-    if old[0] != units and known.any():
-        result[known] = cftime.date2num(cftime.num2date(values[known], *old), units, old[1])
+def unpacked(attrs: Mapping[str, Any], cells: NDArray[Any]) -> NDArray[Any]:
+    """Physical values, with NaN for the missing ones, in the type that xarray gives them."""
+    packed = xr.Variable("cell", cells.ravel(), {k: attrs[k] for k in _PACKING if k in attrs})
+    with warnings.catch_warnings(action="ignore"):
+        decoded = xr.conventions.decode_cf_variable("", packed, decode_times=False)
+        return np.asarray(decoded.values).reshape(cells.shape)
+
+
+def _with_gaps(share: Share, box: Box) -> tuple[NDArray[Any], NDArray[np.bool_]]:
+    """Physical values, and which of them are missing. Integers that are not scaled stay whole."""
+    attrs, cells = share.variable.attrs, share.cells.read(box)
+    with np.errstate(all="ignore"):
+        values = unpacked(attrs, cells)
+        missing = (values != values) | _invalid(attrs, share.cells.parts[0].default_fill, cells)
+    if cells.dtype.kind in "iu" and not attrs.keys() & {"scale_factor", "add_offset"}:
+        values = unpacked({key: attrs[key] for key in _SCALING if key in attrs}, cells)
+    return values, missing
+
+
+def _read_numbers(dtype: np.dtype[Any], share: Share, box: Box) -> NDArray[Any]:
+    values, missing = _with_gaps(share, box)
+    if dtype.kind in "fc" and values.dtype.kind == "f":
+        return np.where(missing, dtype.type(np.nan), values)
+    if dtype.kind not in "fc":
+        return cast_exactly(values, dtype, "the joined variable")
+    result = np.full(values.shape, np.nan, dtype)
+    result[~missing] = cast_exactly(values[~missing], dtype, "the joined variable")
     return result
 
 
-def _recode(
-    attrs: dict[str, Any], times: tuple[tuple[str, str], str] | None, cells: NDArray[Any]
-) -> NDArray[Any]:
-    values = unpacked(attrs, cells)
-    cast_exactly(cells[~np.isnan(values)], np.float64, "the joined variable")
-    return values if times is None else rebased(*times, values)
+def _differ(shares: Sequence[Share], keys: Iterable[str]) -> bool:
+    """By type too, since float32 and float64 scales of one value unpack differently."""
+    return any(len({repr(share.variable.attrs.get(key)) for share in shares}) > 1 for key in keys)
 
 
-def _differing(files: Sequence[Source], values: Sequence[Any]) -> tuple[str, Any] | None:
-    pairs = zip(files, values, strict=True)
-    return next(((file.file, value) for file, value in pairs if value != values[0]), None)
+def _require_same(path: str, what: str, shares: Sequence[Share], values: Sequence[Any]) -> None:
+    for share, value in zip(shares, values, strict=True):
+        if value != values[0]:
+            raise ValueError(
+                f"{path!r} has the {what} {values[0]!r} in {shares[0].file}, but {value!r} in "
+                f"{share.file}; import them apart, or leave it out with --skip {path}"
+            )
 
 
-def _require_same(path: str, what: str, files: Sequence[Source], values: Sequence[Any]) -> None:
-    if other := _differing(files, values):
-        raise ValueError(
-            f"{path!r} has the {what} {values[0]!r} in {files[0].file}, but {other[1]!r} in "
-            f"{other[0]}; import them apart, or leave it out with --skip {path}"
-        )
-
-
-def _packing(variable: Variable) -> list[Any]:
-    declared = [np.ravel(variable.attrs.get(key, [])).tolist() for key in _PACKING]
-    return [variable.dtype.newbyteorder("="), repr(declared)]
-
-
-def unify(files: Sequence[Source], path: str) -> tuple[Variable, list[Convert | None]]:
-    """One description for all files, and what turns each file's cells into it.
-
-    Cells keep their bits if the files agree. Otherwise they become floats, in physical units or in
-    seconds since the first file's date.
-    """
-    variables = [file.schema.variables[path] for file in files]
-    codings = [time_coding(file, path) for file in files]
-    first, unchanged = variables[0], [None] * len(files)
-    _require_same(path, "dimensions", files, [variable.dims for variable in variables])
-    _require_same(path, "calendar", files, [coding and coding[1] for coding in codings])
-    if codings[0] is None:
-        _require_same(path, "units", files, [str(v.attrs.get("units")) for v in variables])
-    if first.dtype.kind not in "iuf":
-        _require_same(path, "kind of cell", files, [v.dtype.kind for v in variables])
-        return replace(first, dtype=np.result_type(*(v.dtype for v in variables))), list(unchanged)
-    if not _differing(files, codings) and not _differing(files, list(map(_packing, variables))):
-        return replace(first), list(unchanged)
-    is_single = all(v.dtype == np.float32 and "scale_factor" not in v.attrs for v in variables)
-    dtype = np.dtype(np.float32 if is_single and codings[0] is None else np.float64)
-    attrs = {k: v for k, v in first.attrs.items() if k not in (*_PACKING, *_IN_PACKED_UNITS)}
-    units = codings[0][0] if codings[0] else ""
-    if _differing(files, codings):  # An hour is no exact number of days.
-        units = re.sub(r"^\s*(days?|hours?|minutes?) ", "seconds ", units, flags=re.IGNORECASE)
-        attrs |= {"units": units} if "units" in attrs else {}
-    converts: list[Convert | None] = [
-        functools.partial(_recode, variable.attrs, coding and (coding, units))
-        for variable, coding in zip(variables, codings, strict=True)
+def _plain_attrs(shares: Sequence[Share]) -> dict[str, Any]:
+    """The first file's attributes, less those that would be false of unpacked cells."""
+    first = shares[0].variable
+    is_scaled = any(share.variable.attrs.keys() & set(_SCALING) for share in shares)
+    stale = [
+        key
+        for key in _LIMITS
+        if _differ(shares, [key]) or (is_scaled and _in_counts(first.attrs, key, first.dtype))
     ]
-    return replace(first, dtype=dtype, attrs=attrs, fill_value=None), converts
+    return {key: value for key, value in first.attrs.items() if key not in (*_PACKING, *stale)}
+
+
+def _counted_anew(shares: Sequence[Share]) -> dict[str, Any]:
+    return {k: v for k, v in _plain_attrs(shares).items() if k not in (*_LIMITS, "actual_range")}
+
+
+def _as_numbers(shares: Sequence[Share]) -> list[Share]:
+    empty = [unpacked(s.variable.attrs, np.empty(0, s.variable.dtype)) for s in shares]
+    dtype = np.result_type(*empty, *[np.float32] * _differ(shares, _LIMITS))
+    read, attrs = functools.partial(_read_numbers, dtype), _plain_attrs(shares)
+    if _differ(shares, ["dtype"]):  # Only some of them are bool.
+        attrs.pop("dtype", None)
+    return [share.recoded(read, dtype=dtype, attrs=attrs, fill_value=None) for share in shares]
+
+
+def _read_durations(units: str, share: Share, box: Box) -> NDArray[Any]:
+    factor = times.ratio(str(times.duration_units(share.variable.attrs)), units)
+    return np.asarray(_read_numbers(np.dtype(np.float64), share, box) * factor)
+
+
+def _as_durations(shares: Sequence[Share]) -> list[Share]:
+    """For those that xarray reads as plain numbers. They take the shortest of the files' units."""
+    units = times.shortest(times.duration_units(share.variable.attrs) for share in shares)
+    read, attrs = (
+        functools.partial(_read_durations, units),
+        _counted_anew(shares) | {"units": units},
+    )
+    dtype = np.dtype(np.float64)
+    return [share.recoded(read, dtype=dtype, attrs=attrs, fill_value=None) for share in shares]
+
+
+def _survey(share: Share, use_cftime: bool) -> times.Survey:
+    blocks = (_with_gaps(share, box) for box in share.cells.blocks(share.variable.shape))
+    try:
+        return times.survey(share.variable.attrs, blocks, use_cftime)
+    except (ValueError, OverflowError) as error:
+        path = share.cells.parts[0].path
+        raise ValueError(
+            f"the files count {path!r} in different ways, and that of {share.file} cannot be "
+            f"converted: {error}; import them apart, or leave it out with --skip {path}"
+        ) from error
+
+
+def _read_times(scale: times.Scale, share: Share, box: Box) -> NDArray[Any]:
+    return scale.count(share.variable.attrs, *_with_gaps(share, box))
+
+
+def _as_times(pool: Executor, path: str, shares: Sequence[Share]) -> list[Share]:
+    surveys = list(pool.map(_survey, shares, [False] * len(shares)))
+    if len({survey.calendar is None for survey in surveys}) > 1:  # Some are beyond NumPy's years.
+        surveys = list(pool.map(_survey, shares, [True] * len(shares)))
+    _require_same(path, "calendar", shares, [survey.calendar for survey in surveys])
+    scale = times.common_scale([share.variable.attrs for share in shares], surveys)
+    read, attrs = functools.partial(_read_times, scale), _counted_anew(shares) | scale.attrs
+    return [
+        share.recoded(read, dtype=scale.dtype, attrs=attrs, fill_value=None) for share in shares
+    ]
+
+
+def _read_padded(share: Share, box: Box) -> NDArray[Any]:
+    span, width = box[-1], share.variable.shape[-1]
+    own = share.cells.read((*box[:-1], slice(min(span.start, width), min(span.stop, width))))
+    cells = np.zeros(shape_of_box(box), "S1")
+    cells[..., : own.shape[-1]] = own
+    return cells
+
+
+def _read_spelled(share: Share, box: Box) -> NDArray[Any]:
+    characters = share.cells.read((*box, slice(0, share.variable.shape[-1])))
+    return np.asarray(
+        netCDF4.chartostring(characters, share.variable.attrs.get("_Encoding", "utf-8"))
+    )
+
+
+def _as_strings(share: Share) -> Share:
+    variable = share.variable
+    return share.recoded(
+        _read_spelled, shape=variable.shape[:-1], dims=variable.dims[:-1], source_chunks=None,
+        dtype=text_dtype([" " * variable.shape[-1]], ""), notes={"text": True}, fill_value=None,
+        attrs={k: v for k, v in variable.attrs.items() if k not in ("_Encoding", *_PACKING)},
+    )  # fmt: skip
+
+
+def _with_one_width(shares: Sequence[Share], dim: str | None) -> Sequence[Share]:
+    """Classic netCDF spells text out along a last dimension, as wide as each file needs it."""
+    spelled = [
+        s.variable.dtype == "S1" and s.variable.dims[-1:] not in ((), (dim,)) for s in shares
+    ]
+    if not any(spelled):
+        return shares
+    if not all(spelled) or _differ(shares, ["_Encoding"]):
+        return [_as_strings(s) if is_so else s for s, is_so in zip(shares, spelled, strict=True)]
+    widest = max((share.variable for share in shares), key=lambda variable: variable.shape[-1])
+    return [
+        share
+        if (own.dims[-1], own.shape[-1]) == (widest.dims[-1], widest.shape[-1])
+        else share.recoded(
+            _read_padded,
+            shape=(*own.shape[:-1], widest.shape[-1]),
+            dims=(*own.dims[:-1], widest.dims[-1]),
+        )
+        for share in shares
+        for own in [share.variable]
+    ]
+
+
+def _read_transposed(axes: list[int], share: Share, box: Box) -> NDArray[Any]:
+    return share.cells.read(tuple(box[axes.index(n)] for n in range(len(axes)))).transpose(axes)
+
+
+def _transposed(share: Share, dims: tuple[str | None, ...]) -> Share:
+    own = share.variable
+    if own.dims == dims or set(own.dims) != set(dims) or len(set(dims)) != len(own.dims):
+        return share
+    axes = [own.dims.index(dim) for dim in dims]
+    read = functools.partial(_read_transposed, axes)
+    return share.recoded(read, dims=dims, shape=tuple(own.shape[axis] for axis in axes))
+
+
+def _read_cast(dtype: np.dtype[Any], share: Share, box: Box) -> NDArray[Any]:
+    return cast_exactly(share.cells.read(box), dtype, "the joined variable")
+
+
+def _as_widest(path: str, shares: Sequence[Share]) -> list[Share]:
+    """For text, and for times that Zarr holds in NumPy's own types."""
+    variables = [share.variable for share in shares]
+    _require_same(path, "kind of cell", shares, [v.dtype.kind for v in variables])
+    _require_same(path, "_FillValue", shares, [v.attrs.get("_FillValue") or "" for v in variables])
+    dtype = np.result_type(*(variable.dtype for variable in variables))
+    read = functools.partial(_read_cast, dtype)
+    return [s if s.variable.dtype == dtype else s.recoded(read, dtype=dtype) for s in shares]
+
+
+def unify(pool: Executor, files: Sequence[Source], path: str, dim: str | None) -> list[Share]:
+    """Each file's share of a variable, all in one type and encoding: that of the first share.
+
+    Cells keep their bits if the files agree. `dim` is the dimension of the series. Raises
+    ValueError if no encoding can hold them all.
+    """
+    given = [Share(file.schema.variables[path], file.cells[path]) for file in files]
+    dims = (widened := _with_one_width(given, dim))[0].variable.dims
+    given = [_transposed(share, dims) for share in widened]
+    _require_same(path, "dimensions", given, [share.variable.dims for share in given])
+    _require_same(path, "enumeration", given, [s.variable.notes.get("enum") for s in given])
+    if any(share.variable.dtype.kind not in "biufc" for share in given):
+        return _as_widest(path, given)
+    shares = [
+        replace(share, variable=replace(share.variable, attrs=coding(file, path)))
+        for share, file in zip(given, files, strict=True)
+    ]
+    if len({s.variable.dtype.newbyteorder("=") for s in shares}) == 1 and not _differ(
+        shares, _CODING
+    ):
+        return given
+    attrs = [share.variable.attrs for share in shares]
+    units = [times.duration_units(own) for own in attrs]
+    if all(map(has_time_units, attrs)) or (all(units) and any(map(times.is_timedelta, attrs))):
+        return _as_times(pool, path, shares)
+    if all(units) and len(set(units)) > 1:
+        return _as_durations(shares)
+    if not all(units):
+        _require_same(path, "units", shares, [str(own.get("units")) for own in attrs])
+    return _as_numbers(shares)

@@ -7,30 +7,29 @@ from concurrent.futures import Executor
 from dataclasses import replace
 from typing import Any
 
-from numpy.typing import NDArray
-
-from upwell._files.recoding import rebased, time_coding, unify, unpacked
+from upwell._catalog import join
+from upwell._files.recoding import coding, unify, unpacked
 from upwell._files.source import Cells, Part, Source
+from upwell._fills import has_time_units
 from upwell._schema import Schema
 
 
-def _whole(source: Source, path: str) -> tuple[slice, ...]:
-    return tuple(slice(0, length) for length in source.schema.variables[path].shape)
+def _first_to_differ(pool: Executor, files: Sequence[Source], path: str) -> Source | None:
+    """The first file in which the variable has other values than in the first, however coded."""
+    shares = unify(pool, files, path, None)
+    cells, shapes = [share.cells for share in shares], [share.variable.shape for share in shares]
+    digests = list(pool.map(Cells.digest, cells, shapes))
+    return next((f for f, digest in zip(files, digests, strict=True) if digest != digests[0]), None)
 
 
-def _digests(pool: Executor, files: Sequence[Source], path: str) -> list[Any]:
-    """Equal for the files in which the variable means the same."""
-    variables = [file.schema.variables[path] for file in files]
-    cells = pool.map(Cells.digest, [f.cells[path] for f in files], [v.shape for v in variables])
-    keys = ("units", "scale_factor", "add_offset", "_Unsigned")
-    meanings = [(v.dims, *(str(v.attrs.get(key)) for key in keys)) for v in variables]
-    return list(zip(cells, meanings, [time_coding(f, path) for f in files], strict=True))
+def _is_time(source: Source, path: str) -> bool:
+    return source.schema.variables[path].dtype.kind == "M" or has_time_units(coding(source, path))
 
 
 def _clocks(source: Source, dims: tuple[str, ...]) -> list[str]:
     """The times that have just these dimensions."""
     variables = source.schema.variables
-    return [p for p, v in variables.items() if v.dims == dims and time_coding(source, p)]
+    return [p for p, v in variables.items() if v.dims == dims and _is_time(source, p)]
 
 
 def _series_dim(pool: Executor, files: Sequence[Source]) -> str:
@@ -38,35 +37,36 @@ def _series_dim(pool: Executor, files: Sequence[Source]) -> str:
     first = files[0]
     scalars = sorted(_clocks(first, ()), key=lambda path: path != "time")
     for path in [*first.schema.time_dims(), *scalars]:
-        if path not in scalars or len(set(_digests(pool, files, path))) > 1:
-            return path
+        if path not in scalars or _first_to_differ(pool, files, path):
+            return path.rpartition("/")[2]
     raise ValueError(f"{first.file} has no time to join the files along; name one with --dim")
 
 
-def _labels(pool: Executor, files: Sequence[Source], path: str) -> list[NDArray[Any]]:
-    """Each file's values of one variable, comparable with the others'."""
-    unify(files, path)
-    cells = pool.map(Cells.read, [f.cells[path] for f in files], [_whole(f, path) for f in files])
-    first, labels = time_coding(files[0], path), []
-    for file, raw in zip(files, cells, strict=True):
-        values, own = (
-            unpacked(file.schema.variables[path].attrs, raw.ravel()),
-            time_coding(file, path),
-        )
-        labels.append(rebased(own, first[0], values) if own and first else values)
-    return labels
+def _labels(pool: Executor, files: Sequence[Source], path: str) -> list[list[Any]]:
+    """Each file's known values of one variable, comparable with the others'."""
+    shares = unify(pool, files, path, None)
+    wholes = [tuple(slice(0, length) for length in share.variable.shape) for share in shares]
+    cells = pool.map(Cells.read, [share.cells for share in shares], wholes)
+    labels = (unpacked(shares[0].variable.attrs, raw.ravel()) for raw in cells)
+    known = (values[values == values] for values in labels)
+    # Python's integers can be negated, whatever their type was.
+    return [(at.view("i8") if at.dtype.kind in "Mm" else at).tolist() for at in known]
 
 
 def _in_order(pool: Executor, files: Sequence[Source], dim: str) -> list[Source]:
     """Sorts by the labels along `dim`, since names such as 10.nc and 2.nc sort wrongly."""
     variables = files[0].schema.variables
-    own = [dim] if dim in variables and variables[dim].dtype.kind in "iuf" else []
+    own = [
+        path
+        for path, v in variables.items()
+        if path.rpartition("/")[2] == dim and v.dims in ((), (dim,)) and v.dtype.kind in "iufMm"
+    ]
     clocks = _clocks(files[0], (dim,))
     overlap = None
-    for path in [dim] if dim in clocks else [*clocks, *own]:  # NEMO's own labels are all zero.
-        pairs = [
-            (at, f) for at, f in zip(_labels(pool, files, path), files, strict=True) if at.size
-        ]
+    # Other times come before labels that are no times, since NEMO's are all zero.
+    for path in [path for path in own if _is_time(files[0], path)][:1] or [*clocks, *own]:
+        labelled = list(zip(_labels(pool, files, path), files, strict=True))
+        pairs = [(at, file) for at, file in labelled if at]
         sign = -1 if any(at[0] > at[-1] for at, _ in pairs) else 1
         pairs.sort(key=lambda pair: sign * pair[0][0])
         clashes = (
@@ -75,7 +75,7 @@ def _in_order(pool: Executor, files: Sequence[Source], dim: str) -> list[Source]
             if not sign * earlier[-1] < sign * later[0]
         )
         if (clash := next(clashes, None)) is None:
-            return [file for _, file in pairs] or list(files)
+            return [file for _, file in pairs] + [file for at, file in labelled if not at]
         overlap = overlap or clash
     if overlap:
         raise ValueError(f"{overlap}; leave one out, or pass --keep-order to join them as given")
@@ -89,30 +89,46 @@ def _natural(name: str) -> list[int | str]:
 def _grid(schema: Schema) -> set[str]:
     """The variables that say where cells lie."""
     names = {path for path, v in schema.variables.items() if v.dims == (path.rpartition("/")[2],)}
-    for variable in schema.variables.values():
+    for path, variable in schema.variables.items():
         for key in ("coordinates", "bounds", "grid_mapping"):
-            names.update(str(variable.attrs.get(key, "")).split())
+            for name in str(variable.attrs.get(key, "")).split():
+                names |= {name.lstrip("/"), join(path.rpartition("/")[0], name)}
     return names
 
 
-def _join(files: Sequence[Source], path: str, dim: str, result: Source) -> None:
-    variable, converts = unify(files, path)
+def _steps(file: Source, dim: str) -> int:
+    variables = file.schema.variables.values()
+    return next((v.shape[v.dims.index(dim)] for v in variables if dim in v.dims), 1)
+
+
+def _join(pool: Executor, files: Sequence[Source], path: str, dim: str, result: Source) -> None:
+    shares = unify(pool, files, path, dim)
+    variable = replace(shares[0].variable)
     stacked = dim not in variable.dims
     if stacked:
         chunks = variable.source_chunks and (1, *variable.source_chunks)
         variable = replace(variable, dims=(dim, *variable.dims), source_chunks=chunks)
     axis, stop = variable.dims.index(dim), 0
     parts: list[Part] = []
-    for file, convert in zip(files, converts, strict=True):
-        shape = (1,) * stacked + file.schema.variables[path].shape
+    for file, share in zip(files, shares, strict=True):
+        shape = (_steps(file, dim), *share.variable.shape) if stacked else share.variable.shape
         start, stop = stop, stop + shape[axis]
         grown = (*shape[:axis], stop, *shape[axis + 1 :])
         if parts and grown != (*variable.shape[:axis], stop, *variable.shape[axis + 1 :]):
             raise ValueError(f"{path!r} has another shape in {file.file} than in {files[0].file}")
         variable.shape = grown
-        (part,) = file.cells[path].parts
-        parts.append(replace(part, start=start, stop=stop, stacked=stacked, convert=convert))
+        (part,) = share.cells.parts
+        parts.append(replace(part, start=start, stop=stop, stacked=stacked))
     result.schema.variables[path], result.cells[path] = variable, Cells(parts, axis)
+
+
+def _keep(pool: Executor, files: Sequence[Source], path: str, result: Source) -> None:
+    """Takes the first file's, though text must be as wide as other text on its dimension."""
+    first = files[0].schema.variables[path], files[0].cells[path]
+    if first[0].dtype == "S1":
+        share = unify(pool, files, path, None)[0]
+        first = share.variable, share.cells
+    result.schema.variables[path], result.cells[path] = first
 
 
 def _concatenate(pool: Executor, files: Sequence[Source], dim: str | None, sort: bool) -> Source:
@@ -127,13 +143,12 @@ def _concatenate(pool: Executor, files: Sequence[Source], dim: str | None, sort:
     result = Source(first.file, replace(first.schema, variables={}))
     for path, variable in variables.items():
         if dim in variable.dims or (is_new and (path == dim or path not in grid)):
-            _join(files, path, dim, result)
-        elif len(set(digests := _digests(pool, files, path))) == 1:
-            result.schema.variables[path], result.cells[path] = variable, first.cells[path]
-        elif is_new and (not variable.dims or time_coding(first, path)):
-            _join(files, path, dim, result)
+            _join(pool, files, path, dim, result)
+        elif (other := _first_to_differ(pool, files, path)) is None:
+            _keep(pool, files, path, result)
+        elif path not in grid or not variable.dims or (is_new and _is_time(first, path)):
+            _join(pool, files, path, dim, result)
         else:
-            other = files[next(i for i, digest in enumerate(digests) if digest != digests[0])]
             raise ValueError(
                 f"{path!r} does not lie along {dim!r}, yet differs between {first.file} and "
                 f"{other.file}; import them apart, or leave it out with --skip {path}"
@@ -157,7 +172,7 @@ def _merge(pool: Executor, result: Source, other: Source) -> None:
                 raise refuse(f"the length of {dim!r}")
         if path not in result.cells:
             result.schema.variables[path], result.cells[path] = variable, other.cells[path]
-        elif len(set(_digests(pool, [result, other], path))) > 1:
+        elif _first_to_differ(pool, [result, other], path):
             raise refuse(repr(path))
     result.schema.groups = other.schema.groups | result.schema.groups
 

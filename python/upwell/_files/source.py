@@ -2,14 +2,14 @@
 
 import bisect
 import hashlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from upwell._blocks import BLOCK_BYTES, Box, boxes, grown
+from upwell._blocks import BLOCK_BYTES, Box, boxes, grown, shape_of_box
 from upwell._schema import Schema
 
 
@@ -17,24 +17,26 @@ from upwell._schema import Schema
 class Part:
     """One file's share of a variable. It pickles, so any process can read it."""
 
-    reader: Callable[[str, str, Box], Any]  # Takes the file, the path in it, and a box.
+    reader: Callable[[Box], Any]
     file: str
     path: str
     start: int = 0  # Along the axis of the series.
     stop: int = 0
-    stacked: bool = False  # Whether the file lacks that axis.
-    convert: Callable[[NDArray[Any]], NDArray[Any]] | None = None
+    stacked: bool = False  # Whether the file lacks that axis, so that its cells hold for each step.
+    recoded: bool = False  # Whether `reader` gives other cells than the file holds.
+    default_fill: Any = None  # What the format takes for missing, though no attribute says so.
 
     def read(self, box: Box) -> NDArray[Any]:
         try:
-            cells = np.asarray(self.reader(self.file, self.path, box[self.stacked :]))
+            cells = np.asarray(self.reader(box[self.stacked :]))
         except Exception as error:  # Each codec has errors of its own, and none names the file.
-            raise OSError(f"cannot read {self.path!r} of {self.file}: {error}") from error
-        cells = cells[np.newaxis] if self.stacked else cells
-        try:
-            return cells if self.convert is None else self.convert(cells)
-        except ValueError as error:
-            raise ValueError(f"cannot join {self.path!r} of {self.file}: {error}") from error
+            if not self.recoded:
+                raise OSError(f"cannot read {self.path!r} of {self.file}: {error}") from error
+            if isinstance(error, ValueError):
+                raise ValueError(f"cannot join {self.path!r} of {self.file}: {error}") from error
+            raise
+        steps = shape_of_box(box[: self.stacked])
+        return np.broadcast_to(cells, steps + cells.shape) if steps else cells
 
 
 @dataclass(frozen=True)
@@ -62,10 +64,14 @@ class Cells:
             pieces.append(part.read((*box[:axis], own, *box[axis + 1 :])))
         return pieces[0] if len(pieces) == 1 else np.concatenate(pieces, axis)
 
+    @staticmethod
+    def blocks(shape: tuple[int, ...]) -> Iterator[Box]:
+        return boxes(shape, grown([1] * len(shape), shape, 8, BLOCK_BYTES))
+
     def digest(self, shape: tuple[int, ...]) -> str:
         """Equal for equal values of one type."""
         hashed = hashlib.sha256(str(shape).encode())
-        for box in boxes(shape, grown([1] * len(shape), shape, 8, BLOCK_BYTES)):
+        for box in self.blocks(shape):
             cells = self.read(box)
             is_text = cells.dtype.kind in "OUT"
             native = cells.astype(cells.dtype.newbyteorder("=")) if not is_text else cells

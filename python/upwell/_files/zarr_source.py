@@ -21,7 +21,11 @@ MAX_OPEN_ARRAYS = 16
 
 
 def is_store(file: str) -> bool:
-    return Path(file).is_dir() or file.endswith(".zip")
+    return Path(file).is_dir() or file.lower().endswith(".zip")
+
+
+def is_bookkeeping(attribute: str) -> bool:
+    return attribute.lower().startswith(("_nczarr_", "_ncproperties"))
 
 
 def has_metadata(folder: str | Path) -> bool:
@@ -55,15 +59,26 @@ def _missing_value(text: Any, dtype: np.dtype[Any]) -> Any:
     return dtype.type(struct.unpack("<d", base64.b64decode(text))[0] if is_packed else text)
 
 
+def _attrs(node: Any) -> dict[str, Any]:
+    """Without what netCDF-C notes for itself when it writes Zarr."""
+    return {key: value for key, value in node.attrs.items() if not is_bookkeeping(key)}
+
+
 def _describe(array: Any, path: str) -> Variable:
-    attrs, dtype, fill, notes = dict(array.attrs), array.dtype, array.fill_value, {}
+    attrs, dtype, fill, notes = _attrs(array), array.dtype, array.fill_value, {}
+    if dtype.kind == "V":
+        raise ValueError(
+            f"{path!r} has a compound type, which no array can hold; "
+            f"leave it out with --skip {path}"
+        )
     if dtype.kind in "OT":
         dtype, notes["text"] = text_dtype([*np.asarray(array[...], object).flat], path), True
     dims = getattr(array.metadata, "dimension_names", None)
     if dims is None and "_ARRAY_DIMENSIONS" in attrs:
         dims = attrs.pop("_ARRAY_DIMENSIONS")
-        if fill is not None and dtype.kind in "iufc":  # In version 2, xarray masks the fill value.
-            attrs.setdefault("_FillValue", fill)
+        # In version 2, xarray masks the fill value.
+        if fill is not None and (dtype.kind in "iufc" or (dtype.kind in "SU" and fill)):
+            attrs["_FillValue"] = fill
     elif "_FillValue" in attrs:
         attrs["_FillValue"] = _missing_value(attrs["_FillValue"], dtype)
     if fill is None and dtype.kind in "fc":
@@ -81,23 +96,26 @@ def _add(source: Source, path: str, skip: Collection[str]) -> None:
         node = None
     if isinstance(node, zarr.Array):
         source.schema.variables[path] = _describe(node, path)
-        source.cells[path] = Cells([Part(_read, source.file, path)])
+        source.cells[path] = Cells(
+            [Part(functools.partial(_read, source.file, path), source.file, path)]
+        )
         return
     folder = Path(source.file, path)
     if folder.is_dir():
-        names = [c.name for c in folder.iterdir() if c.is_dir() and not c.name.startswith(".")]
+        folders = (child for child in folder.iterdir() if child.is_dir())
+        names = [c.name for c in folders if has_metadata(c) or not c.name.startswith(".")]
     else:
         names = list(node or ())
     known = len(source.schema.groups), len(source.cells)
     for name in sorted(names):
         _add(source, join(path, name), skip)
     if node is not None or known != (len(source.schema.groups), len(source.cells)):
-        source.schema.groups[path] = GroupSchema({} if node is None else dict(node.attrs))
+        source.schema.groups[path] = GroupSchema({} if node is None else _attrs(node))
 
 
 def scan(file: str, skip: Collection[str]) -> Source:
     source = Source(file)
     _add(source, "", skip)
     if not source.schema.groups and not source.cells:
-        raise ValueError(f"{file} is no Zarr store, and holds no .nc files")
+        raise ValueError(f"{file} is no Zarr store, and holds no netCDF files")
     return source

@@ -8,62 +8,120 @@ import warnings
 from collections.abc import Generator, Mapping
 from concurrent.futures import Executor
 from pathlib import Path
-from typing import Any, TextIO
+from typing import Any
 
 import numpy as np
 import zarr
+from numpy.typing import NDArray
 from zarr.errors import UnstableSpecificationWarning
 
 from upwell import _attributes
 from upwell._blocks import Box, all_fill, in_order
 from upwell._catalog import Contents
 from upwell._files.outgoing import Outgoing, digest_of, plain
+from upwell._files.placing import sync_tree
+from upwell._files.recoding import unpacked
+from upwell._fills import has_time_units
+
+_SCALING = {"scale_factor", "add_offset"}
 
 
 def _missing_value(value: Any, dtype: np.dtype[Any]) -> Any:
     """A _FillValue, as xarray expects it."""
     if dtype.kind == "c":
-        return [_missing_value(part, np.dtype(float)) for part in plain(complex(value))]
+        return [_missing_value(part, np.dtype(float)) for part in (value.real, value.imag)]
     if dtype.kind == "f":
         return base64.b64encode(struct.pack("<d", np.ravel(value)[0])).decode()
-    if dtype.kind == "S":
-        return base64.b64encode(value if isinstance(value, bytes) else value.encode()).decode()
     return plain(value)
 
 
+def _unpacks_to_float32(source: Outgoing) -> bool:
+    attrs = source.attrs
+    is_scaled = bool(attrs.keys() & _SCALING) and not has_time_units(attrs)
+    is_real = source.array.dtype.kind in "iuf"
+    return is_scaled and is_real and unpacked(attrs, np.empty(0, source.array.dtype)).dtype == "f4"
+
+
+def _float_counts(attrs: Mapping[str, Any], cells: NDArray[Any]) -> NDArray[Any]:
+    """Packed cells as float32, with NaN for the missing ones.
+
+    JSON has no float32, so xarray would unpack integers to float64, and to slightly other values.
+    It unpacks these to the very values that it reads from the source.
+    """
+    counts = unpacked({k: v for k, v in attrs.items() if k not in _SCALING}, cells)
+    return counts.astype(np.float32)
+
+
+def _float_count_attrs(source: Outgoing) -> dict[str, Any]:
+    attrs = source.attrs
+    sign = {key: attrs[key] for key in ("_Unsigned",) if key in attrs}
+    for key in ("valid_min", "valid_max", "valid_range") if sign else ():
+        if key in attrs and (limits := np.asarray(attrs[key])).dtype == source.array.dtype:
+            attrs[key] = unpacked(sign, limits)
+    kept = {k: v for k, v in attrs.items() if k not in ("missing_value", "_Unsigned")}
+    return kept | {"_FillValue": np.nan}
+
+
+def _attrs(attrs: dict[str, Any], dtype: np.dtype[Any]) -> dict[str, Any]:
+    marks = np.ravel(attrs.get("missing_value", []))
+    if dtype.kind == "f" and marks.dtype.kind == "f" and np.isinf(marks).any():
+        # As text it would mask nothing, so it has to be the _FillValue too.
+        fills = {*marks[np.isinf(marks)].tolist(), *np.ravel(attrs.get("_FillValue", [])).tolist()}
+        if len(fills := {fill for fill in fills if fill == fill}) > 1:
+            raise ValueError("Zarr cannot hold an infinite missing_value beside another _FillValue")
+        attrs = attrs | {"_FillValue": fills.pop()}
+    result: dict[str, Any] = plain(attrs)
+    if dtype.kind in "SUMm":  # xarray opens no store in which these have one.
+        if isinstance(blank := attrs.get("_FillValue"), str):
+            result.setdefault("missing_value", blank)
+        result.pop("_FillValue", None)
+    elif "_FillValue" in attrs:
+        result["_FillValue"] = _missing_value(attrs["_FillValue"], dtype)
+    return result
+
+
 def _settings(source: Outgoing) -> dict[str, Any]:
-    array, attrs = source.array, plain(source.attrs)
-    if "_FillValue" in attrs:
-        attrs["_FillValue"] = _missing_value(source.attrs["_FillValue"], array.dtype)
+    array, attrs = source.array, source.attrs
+    dtype, fill = array.dtype, array.fill_value
+    if _unpacks_to_float32(source):
+        dtype, fill = np.dtype(np.float32), _float_counts(attrs, np.asarray(fill))[()]
+        attrs = _float_count_attrs(source)
     dims = source.note("dims", array.dims)
     return {
         "shape": source.shape,
         "chunks": source.chunks,
-        "dtype": str if source.note("text") and array.dtype.kind == "U" else array.dtype,
-        "fill_value": array.fill_value,
+        "dtype": str if source.note("text") and dtype.kind == "U" else dtype,
+        "fill_value": fill,
         "dimension_names": dims if any(dims) else None,
-        "attributes": attrs,
+        "attributes": _attrs(attrs, dtype),
     }
 
 
 def _create(store: Path, groups: Mapping[str, Any], arrays: Mapping[str, Any]) -> None:
+    for path in [*groups, *arrays]:
+        if "\\" in path or path.rpartition("/")[2] == "zarr.json":
+            raise ValueError(f"Zarr cannot hold the name {path!r}; rename it, or export to netCDF")
     for path, attrs in groups.items():
         zarr.create_group(store, path=path, attributes=attrs, zarr_format=3)
     for path, settings in arrays.items():
         zarr.create_array(store, name=path or None, zarr_format=3, **settings)
 
 
-def _copy(source: Outgoing, box: Box, target: Any, key: str, had: str | None, log: TextIO) -> int:
-    cells = source.read(box)
-    digest = digest_of(cells)
-    if digest != had:
-        if had:
-            log.write(f"{key} changing\n")
+def _holds(target: Any, box: Box, cells: NDArray[Any]) -> bool:
+    try:
+        return digest_of(np.ascontiguousarray(target[box], cells.dtype)) == digest_of(cells)
+    except Exception:  # A chunk that a crash cut short. Each codec has errors of its own.
+        return False
+
+
+def _copy(source: Outgoing, box: Box, target: Any, as_floats: bool, resumed: bool) -> int:
+    stored = source.read(box)
+    cells = _float_counts(source.attrs, stored) if as_floats else stored
+    if not (resumed and _holds(target, box, cells)):
         # zarr would leave out a chunk that equals the fill, even if its NaNs have other bits.
-        is_fill = all_fill(cells, source.array.fill_value)
+        is_fill = all_fill(cells, target.fill_value)
         target.with_config({"write_empty_chunks": not is_fill})[box] = cells
-        log.write(f"{key} {digest}\n")
-    return cells.nbytes
+    return stored.nbytes
 
 
 def write(
@@ -71,27 +129,30 @@ def write(
 ) -> Generator[int, None, None]:
     """Makes `work`/data, and yields the size of each block that is done.
 
-    The cells may have changed since an unfinished run. So every block is read, and written unless
-    that run's log has its digest.
+    Since an unfinished run, the cells may have changed, and a power loss may have undone any of its
+    writes. So every block is read, and written unless the store is seen to hold it.
     """
     groups = {} if root.lone else dict(root.walk())
     group_attrs = {path: plain(_attributes.decode(g.attributes)) for path, g in groups.items()}
     settings = {path: _settings(source) for path, source in arrays.items()}
     layout = hashlib.sha256(repr((group_attrs, settings)).encode()).hexdigest()
-    store, log_path = work / "data", work / f"{layout}.log"
+    store, created = work / "data", work / f"{layout}.created"
     with warnings.catch_warnings(action="ignore", category=UnstableSpecificationWarning):
-        if not (log_path.exists() and store.is_dir()):
+        if resumed := created.exists() and store.is_dir():
+            for torn in store.rglob("*.partial"):
+                if torn.is_file():
+                    torn.unlink()
+        else:
             shutil.rmtree(work)
             work.mkdir()
             _create(store, group_attrs, settings)
-        with log_path.open("a+", buffering=1) as log:
-            log.write("\n")  # The last line may be cut short.
-            log.seek(0)
-            written = {key: digest for key, _, digest in (n.strip().partition(" ") for n in log)}
-            tasks = (
-                (source, box, target, f"{number}.{block}", written.get(f"{number}.{block}"), log)
-                for number, (path, source) in enumerate(arrays.items())
-                for target in [zarr.open_array(store, path=path, mode="r+")]
-                for block, box in enumerate(source.blocks())
-            )
-            yield from in_order(pool, _copy, tasks, window)
+            sync_tree(store, pool, window)
+            created.touch()
+        tasks = (
+            (source, box, target, as_floats, resumed)
+            for path, source in arrays.items()
+            for target in [zarr.open_array(store, path=path, mode="r+")]
+            for as_floats in [_unpacks_to_float32(source)]
+            for box in source.blocks()
+        )
+        yield from in_order(pool, _copy, tasks, window)

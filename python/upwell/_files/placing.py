@@ -1,0 +1,98 @@
+"""Gives a finished export its name. At no moment can a crash lose both it and what it replaces."""
+
+import contextlib
+import ctypes
+import fcntl
+import os
+import shutil
+from collections.abc import Iterator
+from concurrent.futures import Executor
+from pathlib import Path
+
+from upwell._blocks import in_order
+
+_AT_FDCWD, _RENAME_EXCHANGE = -100, 2
+
+
+def sync(path: str | Path) -> None:
+    """Makes a file, or the names in a directory, durable."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def sync_tree(root: Path, pool: Executor, window: int) -> None:
+    """Makes a file durable, or a directory with all below it."""
+    below = (
+        (os.path.join(folder, name),)
+        for folder, folders, files in os.walk(root)
+        for name in (*files, *folders)
+    )
+    for _ in in_order(pool, sync, below, window):
+        pass
+    sync(root)
+
+
+def _folder(target: Path) -> Path:
+    return target.with_name(f".{target.name}.partial")
+
+
+def _remove(path: Path) -> None:
+    if path.is_dir() and not path.is_symlink():
+        shutil.rmtree(path)
+    else:
+        path.unlink(missing_ok=True)
+
+
+def _restore(target: Path) -> None:
+    """Undoes a replacement that stopped between its two renames."""
+    old = _folder(target) / "old"
+    if os.path.lexists(old) and not os.path.lexists(target):
+        old.rename(target)
+        sync(target.parent)
+
+
+@contextlib.contextmanager
+def workplace(target: Path) -> Iterator[Path]:
+    """A folder beside `target` that is this export's alone. It stays after a failure, unless that
+    is a ValueError, which a second run would meet again."""
+    folder = _folder(target)
+    (folder / "work").mkdir(parents=True, exist_ok=True)
+    with (folder / "lock").open("w") as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise FileExistsError(f"another export is writing {target}") from None
+        _restore(target)
+        for name in ("old", "new"):
+            _remove(folder / name)
+        try:
+            yield folder / "work"
+        except BaseException as error:
+            _restore(target)
+            if type(error) is ValueError:
+                shutil.rmtree(folder)
+            raise
+        shutil.rmtree(folder)
+
+
+def _exchange(first: Path, second: Path) -> bool:
+    """Swaps two names in one step. Network file systems cannot."""
+    names = _AT_FDCWD, os.fsencode(first), _AT_FDCWD, os.fsencode(second)
+    return bool(ctypes.CDLL(None).renameat2(*names, _RENAME_EXCHANGE) == 0)
+
+
+def put_in_place(data: Path, target: Path) -> None:
+    """`data` is durable, and lies in `target`'s workplace, which receives what was there before."""
+    folder = _folder(target)
+    if not os.path.lexists(target) or not (data.is_dir() or target.is_dir()):
+        data.replace(target)
+    else:
+        new = data.rename(folder / "new")  # So that no run resumes from the old store.
+        if not _exchange(new, target):
+            target.rename(folder / "old")
+            sync(folder)
+            new.rename(target)
+    sync(target.parent)

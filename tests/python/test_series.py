@@ -1,0 +1,216 @@
+"""A series of files equals each file decoded alone, then joined."""
+
+import cftime
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+from xarray.testing import assert_equal, assert_identical
+
+import upwell
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+CALENDARS = [
+    ["standard", "gregorian", "proleptic_gregorian"],
+    ["noleap", "365_day"],
+    ["360_day"],
+    ["julian"],
+    ["all_leap", "366_day"],
+]
+PACKINGS = [
+    {},
+    {"dtype": "f4"},
+    {"dtype": "f4", "_FillValue": np.float32(1e20)},
+    {"dtype": "f8", "missing_value": -999.0, "_FillValue": None},
+    {"dtype": "i2", "scale_factor": 0.01, "add_offset": 3.0, "_FillValue": -32768},
+    {"dtype": "i2", "scale_factor": np.float32(0.01), "add_offset": np.float32(3), "_FillValue": 7},
+    {"dtype": "i4", "scale_factor": np.float32(0.001), "_FillValue": -1},
+    {"dtype": "i1", "_Unsigned": "true", "scale_factor": 0.25, "_FillValue": -1},
+]
+
+
+@pytest.fixture
+def load(store, name):
+    return lambda files, **options: upwell.import_files(files, store, name, workers=2, **options)
+
+
+def joined(files, dim="time"):
+    parts = [xr.load_dataset(file) for file in files]
+    return xr.concat(parts, dim, data_vars="different", coords="different", compat="equals")
+
+
+def random_series(rng, folder):
+    """Files in the order of their times, of which each has its own name, format and encoding."""
+
+    def pick(choices):
+        return choices[rng.integers(len(choices))]
+
+    calendars, year = pick(CALENDARS), pick([1850, 2020, 2200])
+    pace = np.timedelta64(pick([250, 3600_000, 21600_000, 86400_000]), "ms").item()
+    start = cftime.datetime(year, 2, 27, calendar=calendars[0])
+    files, taken = [], 0
+    for number in rng.permutation(rng.integers(2, 5)):
+        steps = pick([1, 1, 2, 3])
+        time = np.array([start + pace * step for step in range(taken, taken + steps + 1)])
+        taken += steps
+        sst = np.where(rng.random((steps, 3)) < 0.2, np.nan, rng.uniform(0, 50, (steps, 3)))
+        leads = np.array(rng.integers(0, 99, steps), pick(["m8[D]", "m8[h]", "m8[ms]"]))
+        seen = np.datetime64(f"{year}-01-01", "ns") + leads
+        seen[1:2] = leads[2:] = "NaT"
+        width = pick(["i1", "i2", "i4"])
+        dataset = xr.Dataset(
+            {
+                "sst": (("time", "x"), sst, {"units": "K"}),
+                "count": ("time", np.full(steps, np.iinfo(width).max, width)),
+                "wet": ("time", rng.random(steps) < 0.5),
+                "lead": ("time", leads.astype(pick(["m8[ms]", "m8[ns]"]))),
+                "seen": ("time", seen),
+                "ship": ("time", ["é" * rng.integers(1, 80) for _ in range(steps)]),
+                "edges": (("time", "nv"), np.stack([time[:-1], time[1:]], 1)),
+                "run": ((), pick([1.0, 2.0])),
+            },
+            {"time": ("time", time[:-1], {"bounds": "edges"}), "x": np.arange(3, dtype=width)},
+        )
+        dataset["sst"] = dataset.sst.T if rng.random() < 0.2 else dataset.sst
+        dataset.sst.encoding = dict(pick(PACKINGS))
+        units = f"{pick(['days', 'hours', 'seconds'])} since {year - pick([0, 1, 50])}-02-27"
+        dataset.time.encoding = {"units": units, "calendar": pick(calendars), "dtype": "f8"}
+        dataset.edges.encoding = {"dtype": "f8"}
+        files.append(folder / f"{number}.nc")
+        if classic := rng.random() < 0.4:
+            dataset.lead.encoding = dataset.seen.encoding = {"dtype": "f8"}
+        dataset.to_netcdf(files[-1], format="NETCDF3_64BIT" if classic else "NETCDF4")
+    return files
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_a_series_equals_its_files_and_so_do_its_exports(load, seed, tmp_path):
+    files = random_series(np.random.default_rng(seed), tmp_path)
+    group, expected = load(tmp_path), joined(files)
+    assert_equal(xr.load_dataset(group), expected)
+    for target in (tmp_path / "out.nc", tmp_path / "out.zarr"):
+        upwell.export_files(group, target)
+        assert_equal(xr.load_dataset(target), expected)
+
+
+def write(path, times, units="days since 2000-01-01", **variables):
+    """Each variable is its type, its first cells as stored, and its attributes."""
+    with netCDF4.Dataset(path, "w") as file:
+        file.createDimension("time", None)
+        file.createVariable("time", "f8", "time")[:] = times
+        file["time"].units = units
+        for name, (dtype, cells, attrs) in variables.items():
+            file.createVariable(name, dtype, "time", fill_value=attrs.get("_FillValue"))
+            file[name][: len(cells)] = np.array(cells, dtype)
+            file[name].setncatts({key: attrs[key] for key in attrs.keys() - {"_FillValue"}})
+    return path
+
+
+@pytest.mark.parametrize("dtype", ["i1", "u1", "i2", "u2", "i4", "f4", "f8"])
+@pytest.mark.parametrize(
+    "limits",
+    [{}, {"valid_range": [2, 8]}, {"valid_min": np.int16(2)}, {"valid_max": 8, "missing_value": 5}],
+)
+def test_what_netcdf4_masks_stays_missing_when_unpacked(load, dtype, limits, tmp_path):
+    files = [
+        write(tmp_path / f"{n}.nc", np.arange(4) + 4 * n, v=(dtype, [1, 5, 9], attrs))
+        for n in range(2)
+        for attrs in [limits | {"scale_factor": n + 0.5}]
+    ]
+    expected = np.ma.concatenate([netCDF4.Dataset(file)["v"][:] for file in files])
+    np.testing.assert_array_equal(load(files)["v"][:], expected.astype(float).filled(np.nan))
+
+
+def test_each_file_keeps_its_own_valid_range(load, tmp_path):
+    files = [
+        write(tmp_path / f"{n}.nc", [2 * n, 2 * n + 1], v=("i2", [5, 9], {"valid_max": 5 + 4 * n}))
+        for n in range(2)
+    ]
+    result = load(files)["v"]
+    np.testing.assert_array_equal(result[:], [5, np.nan, 5, 9])
+    assert "valid_max" not in result.attrs
+
+
+def test_limits_in_physical_units_are_not_held_against_packed_cells(load, tmp_path):
+    limits = {"valid_range": np.float32([150, 400])}
+    files = [
+        write(tmp_path / f"{n}.nc", [n], v=("i2", [9], limits | {"add_offset": 200.0 + n}))
+        for n in range(2)
+    ]
+    assert load(files)["v"][:].tolist() == [209, 210]
+
+
+def test_bounds_with_units_of_their_own_take_the_calendar_of_their_time(load, tmp_path):
+    files = []
+    for year in (2000, 2050):
+        units = f"days since {year}-01-01"
+        files.append(
+            write(tmp_path / f"{year}.nc", [15], units, end=("f8", [30], {"units": units}))
+        )
+        with netCDF4.Dataset(files[-1], "a") as file:
+            file["time"].setncatts({"calendar": "360_day", "bounds": "end"})
+    assert_identical(xr.load_dataset(load(files)), joined(files))
+
+
+def test_a_series_may_run_past_the_years_that_numpy_holds(load, tmp_path):
+    years = (1, 2000, 2300)
+    files = [write(tmp_path / f"{y}.nc", [0.25], f"days since {y:04}-01-01") for y in years]
+    expected = [cftime.DatetimeGregorian(year, 1, 1, 6) for year in years]
+    assert xr.load_dataset(load(files)).time.values.tolist() == expected
+
+
+def test_plain_durations_take_the_shortest_units(load, tmp_path):
+    units = ["days", "hours"]
+    files = [write(tmp_path / f"{n}.nc", [n], v=("i4", [6], {"units": units[n]})) for n in range(2)]
+    result = load(files)["v"]
+    assert (result[:].tolist(), result.attrs["units"]) == ([144, 6], "hours")
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "complaint"),
+    [
+        (("i8", [2**60 + 1], {}), ("f8", [0.5], {}), "cannot keep"),
+        (("i8", [2**60 + 1], {"_FillValue": 1}), ("i8", [1], {"_FillValue": 2}), "cannot keep"),
+        (("i8", [-1], {}), ("u8", [2**63 + 1], {}), "cannot keep"),
+        (
+            ("f8", [1], {"units": "months since 1900-1-1"}),
+            ("f8", [1], {"units": "days since 1900-1-1"}),
+            "months",
+        ),
+    ],
+)
+def test_values_that_no_one_type_holds_are_refused(
+    store, name, load, first, second, complaint, tmp_path
+):
+    files = [write(tmp_path / f"{n}.nc", [n], v=v) for n, v in enumerate([first, second])]
+    with pytest.raises(ValueError, match=complaint):
+        load(files)
+    assert name not in store
+
+
+def test_a_file_without_steps_joins_in(load, tmp_path):
+    files = [
+        write(tmp_path / f"{n}.nc", times, f"days since 200{n}-01-01", v=("f4", times, {}))
+        for n, times in enumerate([[], [1, 2], [], [3]])
+    ]
+    assert_identical(xr.load_dataset(load(files)), joined(files[1::2]))
+
+
+def test_scalar_times_of_any_units_are_stacked_in_order(load, tmp_path):
+    days = xr.date_range("2020-01-01", periods=3, freq="18h")
+    whole = xr.Dataset({"v": (("time", "x"), np.eye(3))}, {"time": days, "made": days[0]})
+    for step in range(3):
+        whole.made.encoding["units"] = f"hours since 200{step}-01-01"
+        whole.isel(time=step).to_netcdf(tmp_path / f"{9 - step}.nc")
+    assert_identical(xr.load_dataset(load(tmp_path)), whole)
+
+
+def test_zarr_stores_that_hold_times_at_two_resolutions_are_joined(store, name, load, tmp_path):
+    times = [np.array(["2020-01-02"], "M8[D]"), np.array(["2020-01-01T06"], "M8[h]")]
+    for number, time in enumerate(times):
+        zarr.create_group(tmp_path / f"{number}.zarr").create_array(
+            "time", data=time, dimension_names=["time"]
+        )
+    assert (load(f"{tmp_path}/*.zarr")["time"][:] == np.concatenate(times[::-1])).all()
