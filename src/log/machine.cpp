@@ -121,6 +121,9 @@ Status LogMachine::ApplyRecord(const pb::Record& record, const CommittedWrite*& 
       return {};
     case pb::Record::kArchived:
       return AcceptRoot(record.archived());
+    case pb::Record::kPulse:
+      state_.pulse = std::max(state_.pulse, Version{record.pulse()});
+      return {};
     case pb::Record::kRecoverable:
       return AcceptRecoveryPoint(Version{record.recoverable()});
     default:

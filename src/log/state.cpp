@@ -82,6 +82,7 @@ pb::State Encode(const LogState& state) {
   out.set_next_array(state.next_array);
   out.set_last_freed(Raw(state.last_freed));
   out.set_recoverable(Raw(state.recoverable));
+  out.set_pulse(Raw(state.pulse));
   Encode(*state.catalog, out.mutable_catalog());
   for (const auto& [id, node] : state.nodes) {
     pb::State::Node* encoded = out.add_nodes();
@@ -119,6 +120,7 @@ Result<LogState> Decode(const pb::State& state) {
                .next_array = state.next_array(),
                .last_freed = Version{state.last_freed()},
                .recoverable = Version{state.recoverable()},
+               .pulse = Version{state.pulse()},
                .catalog = std::make_shared<const Catalog>(*std::move(catalog))};
   out.decided.assign(state.decided().begin(), state.decided().end());
   for (const pb::State::Node& node : state.nodes()) {

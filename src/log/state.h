@@ -65,6 +65,7 @@ struct LogState {
   std::uint64_t next_array = 1;
   Version last_freed{};  // The last record after which the archive may hold less.
   Version recoverable{};
+  Version pulse{};  // The newest that the archive is known to hold. See node/archive/markers.h.
   std::shared_ptr<const Catalog> catalog = std::make_shared<const Catalog>();
   std::map<NodeId, NodeEntry> nodes;
   std::map<MemberId, MemberEntry> members;  // Until they are gone.
