@@ -1,25 +1,49 @@
-! Reads and writes for one cell type. The includer defines the four names that end this file.
+! Reads and writes for one cell type. The includer defines the names that end this file.
+!
+! `values` is not declared `contiguous`, because gfortran then takes some sections, such as those
+! named by `associate`, for contiguous without packing them. They are packed here instead.
 
 subroutine WRITE_CELLS(array, values, start, count, stride, stat, errmsg)
   class(upwell_array), intent(in) :: array
-  CELL_TYPE, intent(in), contiguous, target :: values(..)
+  CELL_TYPE, intent(in), target :: values(..)
   integer, intent(in) :: start(:)
   integer, intent(in), optional :: count(:), stride(:)
   integer, intent(out), optional :: stat
   character(*), intent(inout), optional :: errmsg
-  call move_cells(c_write, array, DTYPE, values, storage_size(values), start, count, stride, &
-                  stat, errmsg)
+  CELL_TYPE, allocatable, target :: packed(:)
+  type(c_ptr) :: cells
+  integer :: code
+  cells = address_of(values)
+  if (has_gaps(values)) then
+#define EACH_RANK(n) rank (n); packed = reshape(values, [size(values, kind=int64)])
+#include "ranks.inc"
+    cells = c_loc(packed)
+  end if
+  call move_cells(c_write, array, DTYPE, cells, shape(values, int64), storage_size(values), &
+                  start, count, stride, code, stat, errmsg)
 end subroutine
 
 subroutine READ_CELLS(array, values, start, count, stride, stat, errmsg)
   class(upwell_array), intent(in) :: array
-  CELL_TYPE, intent(inout), contiguous, target :: values(..)
+  CELL_TYPE, intent(inout), target :: values(..)
   integer, intent(in) :: start(:)
   integer, intent(in), optional :: count(:), stride(:)
   integer, intent(out), optional :: stat
   character(*), intent(inout), optional :: errmsg
-  call move_cells(c_read, array, DTYPE, values, storage_size(values), start, count, stride, &
-                  stat, errmsg)
+  CELL_TYPE, allocatable, target :: packed(:)
+  type(c_ptr) :: cells
+  integer :: code
+  cells = address_of(values)
+  if (has_gaps(values)) then
+    allocate (packed(size(values, kind=int64)))
+    cells = c_loc(packed)
+  end if
+  call move_cells(c_read, array, DTYPE, cells, shape(values, int64), storage_size(values), &
+                  start, count, stride, code, stat, errmsg)
+  if (code == upwell_ok .and. allocated(packed)) then
+#define EACH_RANK(n) rank (n); values = reshape(packed, shape(values, int64))
+#include "ranks.inc"
+  end if
 end subroutine
 
 #undef CELL_TYPE

@@ -305,24 +305,28 @@ contains
 #define READ_CELLS read_complex128
 #include "transfer.inc"
 
-  ! Without `count`, the box has the shape of `values`, and one cell along any further dimensions.
-  subroutine move_cells(c_call, array, dtype, values, cell_bits, start, count, stride, stat, errmsg)
+  ! Without `count`, the box has the shape of the values, and one cell along any further dimensions.
+  ! `cells` is their address, in array element order and with no gaps.
+  subroutine move_cells(c_call, array, dtype, cells, extents, cell_bits, start, count, stride, &
+                        code, stat, errmsg)
     procedure(c_transfer) :: c_call
     class(upwell_array), intent(in) :: array
     character(*), intent(in) :: dtype
-    type(*), contiguous, target :: values(..)
+    type(c_ptr), intent(in) :: cells
+    integer(int64), intent(in) :: extents(:)
     integer, intent(in) :: cell_bits, start(:)
     integer, intent(in), optional :: count(:), stride(:)
+    integer, intent(out) :: code
     integer, intent(out), optional :: stat
     character(*), intent(inout), optional :: errmsg
     type(c_box) :: box
-    type(c_ptr) :: cells
     integer(c_size_t) :: bytes
-    integer :: n, i
+    integer :: n
 
     n = size(start)
+    code = upwell_invalid_argument
     if (n > max_rank .or. .not. (has_size(count, n) .and. has_size(stride, n)) .or. &
-        (rank(values) > n .and. .not. present(count))) then
+        (size(extents) > n .and. .not. present(count))) then
       call refuse("start, count and stride need one entry for each dimension of the array", &
                   stat, errmsg)
       return
@@ -334,15 +338,25 @@ contains
       box%count(:n) = reversed(count)
     else
       box%count(:n) = 1
-      do i = 1, rank(values)
-        box%count(n + 1 - i) = size(values, i, kind=c_int64_t)
-      end do
+      box%count(n:n + 1 - size(extents):-1) = max(extents, 0_int64)  ! gfortran has -1 for (2:0).
     end if
-    bytes = size(values, kind=c_size_t)*(cell_bits/8)
-    cells = c_null_ptr
-    if (bytes > 0) cells = c_loc(values)
-    call check(c_call(array%handle, box, to_c(dtype), cells, bytes), stat, errmsg)
+    bytes = product(max(extents, 0_int64))*(cell_bits/8)
+    code = c_call(array%handle, box, to_c(dtype), cells, bytes)
+    call check(code, stat, errmsg)
   end subroutine
+
+  ! Null without cells.
+  type(c_ptr) function address_of(values)
+    type(*), target :: values(..)
+    address_of = c_null_ptr
+    if (size(values, kind=int64) > 0) address_of = c_loc(values)
+  end function
+
+  logical function has_gaps(values)
+    type(*) :: values(..)
+    has_gaps = size(values, kind=int64) > 1
+    if (has_gaps) has_gaps = .not. is_contiguous(values)
+  end function
 
   ! Empty unless `cell` is of that type.
   function bytes_of(cell, dtype) result(bytes)

@@ -47,11 +47,14 @@ def markers(attrs: Mapping[str, Any], dtype: np.dtype[Any]) -> NDArray[Any]:
     return np.array(found, dtype)
 
 
-def default_fill(attrs: Mapping[str, Any], dtype: np.dtype[Any]) -> Any:
+def default_fill(attrs: Mapping[str, Any], dtype: np.dtype[Any], *, hand_made: bool) -> Any:
     """A fill that will not pass for a value, or None for the type's own: NaN, NaT or zero."""
     if (declared := markers(attrs, dtype)).size:
         return declared[0]
-    return NOT_A_TIME if dtype == np.int64 and counts_time(attrs) else None
+    # Readers know the least int64 for NaT. `cf_attrs` tells them of a hand-made array's least int32.
+    if counts_time(attrs) and (dtype == np.int64 or (dtype == np.int32 and hand_made)):
+        return np.iinfo(dtype).min
+    return None
 
 
 def fill_of(spec: _native.ArraySpec) -> Any:

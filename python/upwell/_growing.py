@@ -7,11 +7,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from upwell import _native
+from upwell import _attributes, _native
 from upwell._array import Array
 from upwell._catalog import Contents, join
 from upwell._commit import Draft, plain_cells
-from upwell._fills import NOT_A_TIME, fill_means_missing, fill_of, is_hand_made
+from upwell._fills import MARKER_KEYS, fill_means_missing, fill_of, is_hand_made
 from upwell._session import Session
 from upwell.errors import PermissionDenied
 
@@ -99,8 +99,9 @@ def append_to_all(
 
 
 def _may_lack_labels(spec: _native.ArraySpec) -> bool:
-    """A program that reads its own integer times as they are stored would take NaT for one."""
-    is_count = is_hand_made(spec) and spec.dtype == "int64" and fill_of(spec) == NOT_A_TIME
+    """A program that reads its own integers as stored would take an undeclared fill for a label."""
+    is_declared = _attributes.decode(spec.attributes).keys() & MARKER_KEYS
+    is_count = is_hand_made(spec) and spec.dtype.startswith("int") and not is_declared
     return fill_means_missing(spec) and not is_count
 
 

@@ -92,7 +92,9 @@ def make_spec(
     spec.dims = _names(dims)
     spec.order = order or ""
     spec.partition = _names(partition)
-    fill_value = default_fill(attrs or {}, cell) if fill_value is None else fill_value
+    fill_value = (
+        default_fill(attrs or {}, cell, hand_made=not notes) if fill_value is None else fill_value
+    )
     if fill_value is not None:
         spec.fill_value = _fill_bytes(fill_value, cell, name)
     spec.codec = codec or ""

@@ -25,6 +25,7 @@ namespace fs = std::filesystem;
 constexpr std::size_t kMinTokenBytes = 16;
 constexpr std::size_t kMaxTokenBytes = 1024;
 constexpr const char* kTokenFile = "token";
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";  // Windows editors add it.
 
 struct Role {
   const char* name;
@@ -117,7 +118,13 @@ Result<std::string> ReadToken(const fs::path& path) {
         "{}; name one role's directory, such as `reader`, of those that `upwell init` made",
         text.status().message());
   }
+  if (text->starts_with(kByteOrderMark)) text->erase(0, kByteOrderMark.size());
   absl::StripAsciiWhitespace(&*text);
+  if (!std::ranges::all_of(*text, absl::ascii_isprint)) {
+    return Error(Code::kInvalidArgument,
+                 "{} must hold one line of plain text; save it as UTF-8, or copy it again",
+                 path.native());
+  }
   if (text->size() < kMinTokenBytes || text->size() > kMaxTokenBytes) {
     return Error(Code::kInvalidArgument, "{} must hold a token of {} to {} characters",
                  path.native(), kMinTokenBytes, kMaxTokenBytes);

@@ -76,6 +76,15 @@ def test_fortran_sees_the_transpose_of_what_python_sees(cluster, prefix):
     assert dict(grid.attrs) == {"units": 'a "b"', "scale": 0.5}
 
 
+@pytest.mark.parametrize("level", ["-O0", "-O2"])
+def test_fortran_moves_the_right_cells_in_every_form_of_argument(cluster, prefix, level):
+    source = ROOT / "tests" / "cluster" / "fortran_forms.F90"
+    options = level, "-ffree-line-length-none"
+    program = compile_with_pkg_config("gfortran", source, "upwell-fortran", prefix, *options)
+    run(program, UPWELL_CLUSTER=cluster.address)
+    cluster.connect().delete("forms")
+
+
 def test_a_python_job_follows_the_mpi_model(cluster, examples):
     job = subprocess.Popen(
         [sys.executable, EXAMPLES / "ocean_model" / "follow.py"],

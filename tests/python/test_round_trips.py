@@ -83,13 +83,20 @@ def generate(seed):
     calendar, freq = pick(rng, *CALENDARS), pick(rng, "D", "6h", "h", "MS", "10min")
     start = pick(rng, "1850-01-01", "2027-02-27")
     edges = xr.date_range(start, periods=sizes["time"] + 1, freq=freq, calendar=calendar)
-    edges = edges.values.astype("M8[ns]") if isinstance(edges, pd.Index) and edges.dtype.kind == "M" else edges.values
+    edges = (
+        edges.values.astype("M8[ns]")
+        if isinstance(edges, pd.Index) and edges.dtype.kind == "M"
+        else edges.values
+    )
     dataset = xr.Dataset(coords={"time": edges[:-1]}, attrs={"seed": seed, "unit": "°C"})
     if pick(rng, True, False):
         dataset["time_bnds"] = ("time", "nv"), np.stack([edges[:-1], edges[1:]], 1)
         dataset.time.attrs["bounds"] = "time_bnds"
     if pick(rng, True, False):
-        dataset.time.encoding = {"units": "minutes since 1850-01-01", "dtype": pick(rng, "f8", "i4")}
+        dataset.time.encoding = {
+            "units": "minutes since 1850-01-01",
+            "dtype": pick(rng, "f8", "i4"),
+        }
     for index in range(4):
         dims = pick(rng, ("time",), ("time", "x"), ("x", "time", "comp"), ("x",), ())
         make = pick(rng, *KINDS)
@@ -102,7 +109,7 @@ def generate(seed):
 
 def through_netcdf(dataset, path):
     with warnings.catch_warnings(action="ignore"):
-        dataset.to_netcdf(path)
+        dataset.compute().to_netcdf(path)
         return xr.load_dataset(path)
 
 
@@ -126,7 +133,11 @@ def file_by_file(dataset, url, path):
 
 
 def from_no_steps(dataset, url, path):
-    upwell.to_upwell(dataset.isel(time=slice(0, 0)), url)
+    empty = dataset.isel(time=slice(0, 0)).copy()
+    for name in empty.variables.keys() & {"time", "time_bnds"}:  # No date shows the calendar.
+        calendar = dataset.time.dt.calendar
+        empty[name].encoding = {"units": "seconds since 1850-01-01", "calendar": calendar}
+    upwell.to_upwell(empty, url)
     upwell.to_upwell(dataset, url, append_dim="time")
 
 
@@ -136,7 +147,11 @@ def by_regions(dataset, url, path):
         if "time" in variable.dims and name != "time":
             frame[name] = variable.chunk()
     fixed = [name for name, variable in dataset.variables.items() if "time" not in variable.dims]
-    upwell.to_upwell(frame.assign({name: dataset.variables[name].compute() for name in fixed}), url, compute=False)
+    upwell.to_upwell(
+        frame.assign({name: dataset.variables[name].compute() for name in fixed}),
+        url,
+        compute=False,
+    )
     empty = xr.load_dataset(url)
     for name, variable in dataset.variables.items():
         can_say_so = variable.dtype.kind in "fMm" or name == "time_bnds"
@@ -157,13 +172,22 @@ def copied(dataset, url, path):
     upwell.to_upwell(xr.open_dataset(url, chunks={}), url, mode="w", compute=False).compute()
 
 
-ROUTES = [at_once, delayed, step_by_step, file_by_file, from_no_steps, by_regions, variable_by_variable, copied]
+ROUTES = [
+    at_once,
+    delayed,
+    step_by_step,
+    file_by_file,
+    from_no_steps,
+    by_regions,
+    variable_by_variable,
+    copied,
+]
 
 
 def assert_same(result, wanted):
     xr.testing.assert_identical(result, wanted)
     for name, variable in wanted.variables.items():
-        if variable.dtype.kind in "biuf":
+        if variable.dtype.kind in "biuf" and variable.size:
             assert result[name].dtype == variable.dtype, name
 
 

@@ -78,14 +78,14 @@ def _dims(name: str, spec: _native.ArraySpec, sizes: dict[str, int]) -> list[str
 
 
 def _decode(session: Session, contents: Contents, **options: Any) -> xr.Dataset:
-    arrays, variables, opened = contents.open(session), {}, []
+    arrays, variables = contents.open(session), {}
     specs = {name: info.spec for name, info in contents.ordered_arrays().items()}
     attrs = {name: cf_attrs(spec) for name, spec in specs.items()}
     dated, sizes = with_bounds(attrs), dict[str, int]()
     for name, spec in specs.items():
         array, dims = arrays[name], _dims(name, spec, sizes)
         dtype = np.dtype(object) if _attributes.note(spec.attributes, "text") else array.dtype
-        opened.append(cells := LazyCells(array, shape_of(spec), dtype))
+        cells = LazyCells(array, shape_of(spec), dtype)
         encoding = {"preferred_chunks": dict(zip(dims, array.chunks, strict=True))}
         variable = xr.Variable(dims, LazilyIndexedArray(cells), attrs[name], encoding)
         if has_time_units(dated[name]) and dtype.kind in "iuf":
@@ -94,8 +94,6 @@ def _decode(session: Session, contents: Contents, **options: Any) -> xr.Dataset:
     store = _Store(variables, _attributes.decode(contents.attributes))
     dataset = StoreBackendEntrypoint().open_dataset(store, **options)
     dataset.set_close(None)  # There is nothing to close, and the store would not pickle.
-    for cells in opened:
-        cells.is_probed = False
     return dataset
 
 

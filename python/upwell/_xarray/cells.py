@@ -53,12 +53,15 @@ def _read_points(array: Array, key: tuple[Any, ...]) -> NDArray[Any]:
     return np.asarray(cells if cells.shape == shape else np.broadcast_to(cells, shape).copy())
 
 
-class LazyCells(BackendArray):
-    """While it `is_probed`, a dropped cell reads as fill: xarray looks at one to learn a type."""
+def is_probe(key: indexing.ExplicitIndexer, dtype: np.dtype[Any]) -> bool:
+    """xarray looks at the first of any Python objects, even to open them. If that cell was dropped,
+    it must read as missing, or nothing else could be read."""
+    return dtype.kind == "O" and all(isinstance(item, int) and item == 0 for item in key.tuple)
 
+
+class LazyCells(BackendArray):
     def __init__(self, array: Array, shape: tuple[int, ...], dtype: np.dtype[Any]) -> None:
         self.array, self.shape, self.dtype = array, shape, dtype
-        self.is_probed = True
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> NDArray[Any]:
         items = tuple(map(_pinned, key.tuple, self.shape))
@@ -70,7 +73,7 @@ class LazyCells(BackendArray):
             else:
                 cells = self.array[items]
         except Dropped:
-            cells = np.broadcast_to(self.array.fill_value, self.shape)[items]
-            if not self.is_probed or cells.size != 1:
+            if not is_probe(key, self.dtype):
                 raise
+            cells = self.array.fill_value
         return np.asarray(cells, self.dtype)

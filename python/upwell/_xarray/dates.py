@@ -4,6 +4,7 @@ xarray alone turns a missing date of cftime's into the reference date, or fails 
 So it is given only the cells that hold dates.
 """
 
+import contextlib
 from collections.abc import Mapping
 from typing import Any
 
@@ -15,7 +16,8 @@ from xarray.backends import BackendArray
 from xarray.core import indexing
 
 from upwell._fills import NOT_A_TIME
-from upwell._xarray.cells import LazyCells
+from upwell._xarray.cells import LazyCells, is_probe
+from upwell.errors import Dropped
 
 
 class _LazyDates(BackendArray):
@@ -35,7 +37,12 @@ class _LazyDates(BackendArray):
         return np.asarray(~np.isnan(plain.values) & (counts != NOT_A_TIME))
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> NDArray[Any]:
-        counts = self._cells[key]
+        try:
+            counts = self._cells[key]
+        except Dropped:
+            if not is_probe(key, self.dtype):
+                raise
+            return np.array(np.nan, object)
         known = self.known(counts.ravel()).reshape(counts.shape)
         dates = self.decoded(counts[known], self._attrs).values if known.any() else None
         dtype = self.dtype if dates is None else dates.dtype
@@ -58,8 +65,10 @@ def as_dates(
     if not wanted or name in ([skipped] if isinstance(skipped, str) else skipped):
         return variable
     dates = _LazyDates(name, cells, attrs, {**options, "drop_variables": None})
-    keys = [indexing.BasicIndexer((end,) * variable.ndim) for end in (0, -1) if variable.size]
-    ends = np.array([cells[key] for key in keys], cells.dtype)
+    ends = np.empty(0, cells.dtype)
+    for end in (0, -1) if variable.size else ():
+        with contextlib.suppress(Dropped):
+            ends = np.append(ends, cells[indexing.BasicIndexer((end,) * variable.ndim)])
     ends = ends[dates.known(ends)]
     # The first and last dates choose between NumPy's and cftime's. Without any, the calendar does.
     sample = ends if ends.size else np.zeros(1, cells.dtype)

@@ -232,6 +232,15 @@ def _characters(
     return texts.view("S1").reshape(*variable.shape, width)
 
 
+def _blank(variable: xr.Variable, dtype: np.dtype[Any], attrs: Mapping[str, Any]) -> xr.Variable:
+    """No values, or only missing objects, have no type of their own. They suit any array."""
+    if dtype.kind in "SU":
+        return xr.Variable(variable.dims, np.zeros(variable.shape, dtype))
+    times = "M8[ns]" if has_time_units(attrs) else "m8[ns]"
+    kind = dtype if dtype.kind in "Mm" else times if counts_time(attrs) else float
+    return xr.Variable(variable.dims, np.full(variable.shape, None).astype(kind))
+
+
 def _encode_as(
     name: str,
     variable: xr.Variable,
@@ -240,11 +249,10 @@ def _encode_as(
     theirs: dict[str, Any],
 ) -> Any:
     dims, dtype = dims_of(spec), np.dtype(spec.dtype)
-    is_blank = variable.dtype == object and bool(variable.isnull().all())
+    is_untyped = variable.dtype == object or (variable.dtype.kind == "f" and dtype.kind in "SU")
+    if not variable.size or (is_untyped and variable.isnull().all()):
+        variable = _blank(variable, dtype, ours)
     variable = prepared(name, variable)
-    if is_blank and dtype.kind not in "SU":  # Objects that are all missing have no type.
-        kind = dtype if dtype.kind in "Mm" else "M8[ns]" if has_time_units(ours) else float
-        variable = xr.Variable(variable.dims, np.full(variable.shape, None).astype(kind))
     if list(variable.dims) == list(_attributes.note(spec.attributes, "dims", [None])):
         variable = xr.Variable(dims, variable.data, variable.attrs, variable.encoding)
     if dtype == "S1" and dims and set(variable.dims) == set(dims[:-1]):

@@ -9,6 +9,7 @@ import xarray as xr
 from numpy.typing import NDArray
 
 from upwell._casting import cast_exactly
+from upwell._fills import has_time_units
 
 # A larger variable that is still in its file is read in blocks.
 MAX_LOADED_BYTES = 64 << 20
@@ -46,7 +47,11 @@ def prepared(name: str, variable: xr.Variable) -> xr.Variable:
     if not isinstance(variable.dtype, np.dtype) or variable.dtype.kind in "OT":
         # Only the objects themselves tell their type and width.
         data = variable.data if variable.chunks is None else variable.values
-        cells = _plain(name, np.asarray(data.astype(object), object))
+        objects = np.asarray(data.astype(object), object)
+        if has_time_units(variable.encoding) and pd.isnull(objects).all():
+            cells = np.full(variable.shape, "NaT", "M8[ns]")
+        else:
+            cells = _plain(name, objects)
         lazy = cells if variable.chunks is None else da.from_array(cells, variable.chunks)
         return xr.Variable(variable.dims, lazy, variable.attrs, variable.encoding)
     if not variable._in_memory and variable.chunks is None and variable.nbytes > MAX_LOADED_BYTES:

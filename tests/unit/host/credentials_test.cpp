@@ -95,6 +95,15 @@ TEST_F(Secrets, AreRefusedIfEveryoneCanReadThem) {
   EXPECT_THAT(LoadCredentials(scratch / "ours").status().message(), HasSubstr("one role's"));
 }
 
+TEST_F(Secrets, ATokenSavedOnWindowsWorksOrIsNamed) {
+  const std::string token = Load("ours/reader").token;
+  std::ofstream(scratch / "ours/reader/token") << "\xEF\xBB\xBF" << token << "\r\n";
+  EXPECT_EQ(Load("ours/reader").token, token);
+  std::ofstream(scratch / "ours/reader/token") << "\xFF\xFE" << token;
+  EXPECT_THAT(LoadCredentials(scratch / "ours/reader").status().message(),
+              HasSubstr("reader/token"));
+}
+
 TEST_F(Secrets, ANodeThatLacksAFileDoesNotStartOpen) {
   for (const char* file : {"reader.token", "ca.pem"}) {
     const fs::path path = scratch / "ours/node" / file;

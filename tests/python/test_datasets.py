@@ -1,0 +1,294 @@
+"""What `to_upwell` keeps, adds and refuses, and which cells xarray then sees as missing."""
+
+import datetime
+
+import cftime
+import dask
+import dask.array as da
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+from numpy.testing import assert_array_equal
+from xarray.testing import assert_identical
+
+import upwell
+from upwell import to_upwell
+
+pytestmark = pytest.mark.filterwarnings("ignore:Converting non-nanosecond")
+
+
+def steps(*times, **more):
+    return xr.Dataset({"v": ("time", np.ones(len(times))), **more}, {"time": list(times)})
+
+
+def line(cells, **attrs):
+    return xr.Dataset({"v": ("time", cells, attrs)})
+
+
+def tree(*times):
+    ocean = xr.Dataset({"v": ("time", np.array(times) / 2)}, attrs={"realm": "ocean"})
+    groups = {"/": xr.Dataset(coords={"time": list(times)}), "/ocean/deep": ocean, "/empty": None}
+    return xr.DataTree.from_dict(groups | {"/grid": xr.Dataset({"area": ("x", [1.0, 2.0])})})
+
+
+@pytest.mark.parametrize(
+    ("dtype", "options", "masks"),
+    [
+        ("f4", {"fill_value": 1e20}, True),
+        ("i2", {"fill_value": -1}, True),
+        ("u1", {"fill_value": 255}, True),
+        ("c8", {"fill_value": 1e20}, True),
+        ("f4", {"attrs": {"_FillValue": 1e20}}, True),
+        ("f4", {"attrs": {"missing_value": -999.9}}, True),
+        ("f4", {"fill_value": 1e20, "attrs": {"_FillValue": -9.0}}, True),
+        ("i2", {"fill_value": -1, "attrs": {"scale_factor": 1.0}}, True),
+        ("f4", {"fill_value": 0}, False),
+        ("i4", {}, False),
+        ("u1", {"attrs": {"_FillValue": -9999}}, False),
+        ("bool", {"fill_value": True}, False),
+    ],
+)
+@pytest.mark.filterwarnings("ignore:.*multiple fill values")
+def test_a_fill_is_missing_unless_it_is_zero(store, name, url, dtype, options, masks):
+    store.create_array(name, 3, dtype, **options)[:2] = np.ma.masked_array([1, 1], [0, 1])
+    assert xr.load_dataset(url)[name].isnull().values.tolist() == [False, masks, masks]
+
+
+def test_a_masked_cell_takes_the_declared_marker_over_a_fill_of_zero(store, name, url):
+    array = store.create_array(name, 3, "i2", fill_value=0, attrs={"_FillValue": -9})
+    array[:2] = np.ma.masked_array([1, 1], [0, 1])
+    assert_array_equal(xr.load_dataset(url)[name], [1, np.nan, 0])
+
+
+@pytest.mark.parametrize("calendar", ["standard", "noleap", "360_day"])
+@pytest.mark.parametrize("dtype", ["i4", "i8", "f8"])
+@pytest.mark.parametrize("epoch", ["2000-01-01", "0001-01-01"])
+@pytest.mark.filterwarnings("ignore")
+def test_unwritten_dates_are_missing(store, name, url, calendar, dtype, epoch):
+    attrs = {"units": f"days since {epoch}", "calendar": calendar}
+    array = store.create_array(name, 3, dtype, attrs=attrs)
+    assert xr.load_dataset(url)[name].isnull().all()
+    array[1] = 0
+    assert xr.load_dataset(url, chunks={})[name].isnull().values.tolist() == [True, False, True]
+
+
+@pytest.mark.parametrize(
+    ("cells", "encoding"),
+    [
+        (np.zeros(2, "M8[ns]"), {"units": "days since 1970-01-01", "dtype": "i4"}),
+        (np.zeros(2, "m8[ns]"), {}),
+        (np.zeros(2), {"dtype": "i2", "scale_factor": 0.5}),
+        (np.zeros(2, "c8"), {}),
+        (np.array([cftime.DatetimeNoLeap(2000, 1, 1)] * 2), {}),
+    ],
+)
+def test_a_frame_is_missing_until_it_is_computed(url, cells, encoding):
+    dataset = line(cells)
+    pending = to_upwell(dataset.chunk(time=1), url, encoding={"v": encoding}, compute=False)
+    assert xr.load_dataset(url).v.isnull().all()
+    pending.compute()
+    assert_identical(xr.load_dataset(url), dataset)
+
+
+@pytest.mark.parametrize("source", ["url", "handle", "task"])
+def test_a_dataset_is_replaced_by_a_lazy_function_of_itself(store, name, url, source):
+    to_upwell(line([1.0, 2.0]), url)
+    task = dask.delayed(lambda: xr.load_dataset(url).v.values)()
+    cells = {
+        "url": xr.open_dataset(url, chunks={}).v.data,
+        "handle": da.from_array(store[name]["v"]),
+        "task": da.from_delayed(task, (2,), float),
+    }[source]
+    pending = to_upwell(line(cells + 1), url, mode="w", compute=False)
+    assert xr.load_dataset(url).v.values.tolist() == [1, 2]
+    pending.compute()
+    assert xr.load_dataset(url).v.values.tolist() == [2, 3]
+
+
+def test_a_frame_of_other_cells_replaces_a_dataset_at_once(url):
+    to_upwell(line([1.0, 2.0]), url)
+    to_upwell(xr.zeros_like(xr.open_dataset(url, chunks={})), url, mode="w", compute=False)
+    assert xr.load_dataset(url).v.isnull().all()
+
+
+@pytest.mark.parametrize("lazy", [False, True])
+@pytest.mark.parametrize(
+    ("first", "encoding", "later"),
+    [
+        ([1.0], {"_FillValue": 0.0}, [0.0]),
+        ([1.0], {"missing_value": -9.0, "dtype": "f4"}, [-9.0000000001]),
+        ([1], {"_FillValue": -1}, [-1]),
+        ([1.0], {"dtype": "i2", "scale_factor": 0.5, "_FillValue": -2}, [-1.0]),
+        ([1.0], {"dtype": "f2", "scale_factor": 0.5}, [1e9]),
+        ([1.0], {"dtype": "i2"}, [np.nan]),
+        ([1], {}, [1.5]),
+        ([1], {}, np.array([2**63], "u8")),
+        ([1], {"dtype": "u1"}, [256]),
+        ([1.0], {}, [2**53 + 1]),
+        ([1.0], {}, [1j]),
+        ([True], {}, [2]),
+        (["a"], {}, ["b" * 65]),
+        (["a"], {"dtype": "U2"}, ["abc"]),
+        (["a"], {"_FillValue": "none"}, ["none"]),
+        (np.zeros(1, "M8[ns]"), {}, np.ones(1, "M8[ns]")),
+    ],
+)
+def test_a_value_that_would_read_back_changed_is_refused(store, url, first, encoding, later, lazy):
+    to_upwell(line(first), url, encoding={"v": encoding})
+    before, bad = xr.load_dataset(url), line(later).chunk() if lazy else line(later)
+    for how in ({"append_dim": "time"}, {"region": {"time": slice(0, 1)}}, {"mode": "a"}):
+        with pytest.raises(ValueError, match="v'"):
+            to_upwell(bad, url, **how)
+    assert_identical(xr.load_dataset(url), before)
+
+
+@pytest.mark.parametrize("cells", [[1.5], [np.nan], [1e9]])
+def test_values_that_outgrew_their_file_are_stored_without_its_packing(url, cells):
+    dataset = line(cells)
+    dataset.v.encoding = {"dtype": np.dtype("i2"), "zlib": True, "chunksizes": (9,)}
+    to_upwell(dataset, url)
+    assert_identical(xr.load_dataset(url), dataset)
+
+
+@pytest.mark.parametrize(
+    ("cells", "wanted"),
+    [
+        (np.array(["a", None, np.nan], object), ["a", "", ""]),
+        (np.array([b"a", None], object), [b"a", b""]),
+        (np.array([None, None], object), ["", ""]),
+        (pd.array(["a", None], "string"), ["a", ""]),
+        (pd.Categorical(["a", "b", None]), ["a", "b", ""]),
+        (np.array(["é", "b"], np.dtypes.StringDType()), ["é", "b"]),
+        (pd.array([1, None], "Int64"), [1, np.nan]),
+        (np.array([2**62 + 1, 1], object), [2**62 + 1, 1]),
+        (np.array([True, False], object), [True, False]),
+        (np.array([datetime.date(2027, 1, 1), None]), np.array(["2027", "NaT"], "M8[s]")),
+        (np.array([1.5, 2], ">f8"), [1.5, 2]),
+        (np.array([1.5, 2], "f2"), [1.5, 2]),
+    ],
+)
+def test_values_of_python_and_pandas_are_stored_and_appended(url, cells, wanted):
+    for _ in range(2):
+        to_upwell(line(cells), url, append_dim="time")
+    assert_array_equal(xr.load_dataset(url).v.values, np.tile(wanted, 2))
+
+
+@pytest.mark.parametrize("cells", [["a\0"], ["a", 1], [2**62 + 1, None], [2**70], [{}]])
+def test_objects_that_no_array_keeps_are_refused(url, cells):
+    with pytest.raises((ValueError, TypeError), match="'v'"):
+        to_upwell(line(np.array(cells, object)), url)
+
+
+@pytest.mark.parametrize("key", ["scalefactor", "zlib", "units"])
+def test_an_encoding_that_would_go_unused_is_refused(store, name, url, key):
+    with pytest.raises(ValueError, match=key):
+        to_upwell(line([1.0]), url, encoding={"v": {key: 1}})
+    assert name not in store
+
+
+@pytest.mark.parametrize("key", ["chunks", "chunksizes"])
+def test_an_encoding_gives_one_variable_its_chunks(store, name, url, key):
+    to_upwell(steps(*range(9)), url, chunks={"time": 4}, encoding={"v": {key: (2,)}})
+    assert (store[name]["v"].chunks, store[name]["time"].chunks) == ((2,), (4,))
+
+
+@pytest.mark.parametrize("labels", [[1, 2], ["red", "infrared"], pd.date_range("2027", periods=2)])
+def test_unique_labels_stay_unique(url, labels):
+    first, second = labels
+    to_upwell(steps(first), url)
+    for repeated in (steps(first), steps(second, first), steps(second, second)):
+        with pytest.raises(ValueError, match="twice"):
+            to_upwell(repeated, url, append_dim="time")
+    to_upwell(steps(first), url, append_dim="time", repeat_labels=True)
+    to_upwell(steps(second, first), url, append_dim="time")
+    assert_identical(xr.load_dataset(url), steps(first, first, second, first))
+
+
+def test_a_group_refuses_a_repeated_label_too(store, name, url):
+    to_upwell(steps(1), url)
+    with pytest.raises(ValueError, match="twice"):
+        store[name].append({"time": 1, "v": 0})
+    with pytest.raises(ValueError, match="twice"):
+        store[name].resize(time={"time": [1]})
+    assert store[name].append({"time": 1, "v": 0}, repeat_labels=True) == range(1, 2)
+
+
+@pytest.mark.parametrize("compute", [True, False])
+def test_variables_are_added_and_overwritten(store, name, url, compute):
+    to_upwell(steps(1, 2).assign_coords(height=2.0).assign_attrs(a=1), url, mode="a")
+    old = xr.open_dataset(url, chunks={})
+    new = old.assign(v=old.v.assign_attrs(note="x") * 3, w=old.v + 1).assign_attrs(b=2)
+    new = new.assign_coords(run=("time", ["a", "b"]))
+    wanted = new.compute()
+    pending = to_upwell(new, url, mode="a", compute=compute)
+    if not compute:
+        pending.compute()
+    assert_identical(xr.load_dataset(url), wanted)
+    assert to_upwell(wanted.assign_coords(time=[3, 4]), url, append_dim="time") == range(2, 4)
+
+
+@pytest.mark.parametrize("times", [(1, 3), (2, 1), (1, 2, 3)])
+def test_a_variable_with_other_labels_is_not_added(url, times):
+    to_upwell(steps(1, 2), url)
+    with pytest.raises(ValueError, match="'time'"):
+        to_upwell(steps(*times).rename(v="w"), url, mode="a")
+    assert_identical(xr.load_dataset(url), steps(1, 2))
+
+
+def test_a_tree_is_made_appended_overwritten_and_added_to(store, name, url):
+    to_upwell(tree(1, 2), url, encoding={"/ocean/deep": {"v": {"dtype": "f4"}}})
+    assert store[name]["ocean/deep/v"].dtype == np.float32
+    assert to_upwell(tree(3), url, append_dim="time") == range(2, 3)
+    assert_identical(xr.open_datatree(url), tree(1, 2, 3))
+    for region in ("auto", {"time": "auto"}, {"time": slice(1, 2)}):
+        store[name]["ocean/deep/v"][1] = 0
+        to_upwell(tree(2), url, region=region)
+        assert_identical(xr.open_datatree(url), tree(1, 2, 3))
+    more = tree(1, 2, 3)
+    more["ice/thin"] = xr.DataTree(xr.Dataset({"h": ("time", [4, 5, 6])}))
+    more["grid/mask"] = xr.DataArray([True, False], dims="x")
+    to_upwell(more, url, mode="a")
+    assert_identical(xr.open_datatree(url), more)
+
+
+def test_a_part_of_a_tree_never_grows_alone(store, name, url):
+    to_upwell(tree(1, 2), url)
+    with pytest.raises(ValueError, match="ocean/deep/v"):
+        to_upwell(xr.Dataset(coords={"time": [3]}), url, append_dim="time")
+    with pytest.raises(ValueError, match="shares 'time'"):
+        to_upwell(line([1.0]), f"{url}/ocean/deep", append_dim="time")
+    with pytest.raises(ValueError, match="shares 'time'"):
+        store[name]["ocean/deep"].resize(time=3)
+    store[name].resize(time={"time": [3]})
+    store[name].append({"time": 4, "ocean/deep/v": 2.0})
+    assert_array_equal(xr.open_datatree(url)["ocean/deep/v"], [0.5, 1, np.nan, 2])
+
+
+@pytest.mark.parametrize("chunks", [None, {"time": 1}])
+@pytest.mark.parametrize("calendar", ["standard", "noleap"])
+@pytest.mark.parametrize("dropped", [slice(0, 2), slice(3, 4)])
+@pytest.mark.filterwarnings("ignore:The specified chunks")
+def test_dates_and_text_of_any_shape_open_after_a_drop(store, name, url, chunks, calendar, dropped):
+    dates = xr.date_range("2027-01-01", periods=8, calendar=calendar).values.reshape(4, 2)
+    dataset = steps(
+        *dates[:, 0], seen=(("time", "x"), dates), note=("time", np.array([*"abcd"], object))
+    )
+    dataset = dataset.assign_coords(valid=dataset.seen)
+    to_upwell(dataset, url)
+    store[name].drop(time=dropped)
+    result = xr.open_dataset(url, chunks=chunks)
+    assert_identical(result.valid.variable, dataset.valid.variable)
+    assert_identical(result.isel(time=2), dataset.isel(time=2))
+    with pytest.raises(upwell.Dropped):
+        result.seen.isel(time=dropped.start).load()
+
+
+@pytest.mark.filterwarnings("ignore:Duplicate dimension")
+def test_a_dimension_that_a_variable_has_twice_keeps_its_name(url):
+    dataset = xr.Dataset({"cov": (("time", "x", "x"), np.arange(4.0).reshape(1, 2, 2))})
+    for _ in range(2):
+        to_upwell(dataset, url, append_dim="time")
+    result = xr.load_dataset(url)["cov"]
+    assert result.dims == ("time", "x", "x")
+    assert_array_equal(result, [[[0, 1], [2, 3]]] * 2)
