@@ -5,8 +5,7 @@ from dataclasses import dataclass
 
 from upwell import _attributes, _native
 from upwell._array import Array, open_arrays
-from upwell._fills import NOT_A_TIME as NOT_A_TIME
-from upwell._fills import has_time_units as has_time_units
+from upwell._fills import has_time_units
 from upwell._session import Session
 from upwell._spec import dims_of
 from upwell.errors import NotFound

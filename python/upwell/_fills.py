@@ -51,7 +51,7 @@ def default_fill(attrs: Mapping[str, Any], dtype: np.dtype[Any], *, hand_made: b
     """A fill that will not pass for a value, or None for the type's own: NaN, NaT or zero."""
     if (declared := markers(attrs, dtype)).size:
         return declared[0]
-    # Readers know the least int64 for NaT. `cf_attrs` tells them of a hand-made array's least int32.
+    # Readers take the least int64 for NaT, and `cf_attrs` declares a hand-made array's fill.
     if counts_time(attrs) and (dtype == np.int64 or (dtype == np.int32 and hand_made)):
         return np.iinfo(dtype).min
     return None
