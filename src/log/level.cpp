@@ -31,7 +31,9 @@ Status CheckKind(int kind, int LastKinds::* last, Level level) {
 Level NextLevel(const LogState& state) {
   if (!state.founded()) return kOldestAppendedLevel;
   const Level least = std::max(state.level, kOldestAppendedLevel);
-  if (state.nodes.size() < state.found.founders()) return least;
+  // A founder that has yet to register may be older. Once there are homes, none is waited for.
+  const bool has_homes = state.shards.front().home_owner != NodeId{};
+  if (!has_homes && state.nodes.size() < state.found.founders()) return least;
   std::optional<Level> known_to_all;
   for (const auto& [id, node] : state.nodes) {
     const Level known{node.registration.level()};

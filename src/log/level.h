@@ -9,8 +9,8 @@ namespace upwell {
 
 struct LogState;
 
-// The level of the batch that follows `state`. It rises once all founders have registered, and
-// every node that is not drained, up or down, has registered a higher one.
+// The level of the batch that follows `state`. It rises once the cluster has formed, and every
+// node that is not drained, up or down, has registered a higher one.
 Level NextLevel(const LogState& state);
 
 // Each refuses a kind that was added after `level`, as a release that ends there would.

@@ -49,11 +49,13 @@ TEST_F(Levels, RiseOnlyOnceEveryNodeThatIsNotDrainedKnowsTheNext) {
   EXPECT_EQ(NextLevel(state()), kNext);
 }
 
-TEST_F(Levels, WaitForAllFounders) {
+TEST_F(Levels, WaitForAllFoundersUnlessTheClusterFormedWithout) {
   RegisterAt(1, kNext);
   LogState early = state();
   early.found.set_founders(2);
   EXPECT_EQ(NextLevel(early), kOldestAppendedLevel);
+  early.shards[0].home_owner = NodeId{1};
+  EXPECT_EQ(NextLevel(early), kNext);
 }
 
 TEST_F(Levels, NeverFallAndStopAMachineThatDoesNotKnowThem) {
@@ -77,6 +79,20 @@ TEST_F(Levels, TheFirstReleasesStateKeepsItsFormUntilThisOneAppends) {
   EXPECT_EQ(Encode(old.state()).format(), 1);
   EXPECT_EQ(old.state().accepted_hash, 0);
   EXPECT_EQ(NextLevel(old.state()), Level::kRelease02);
+}
+
+TEST_F(Levels, AKindOfRecordIsRefusedBelowTheLevelThatAddedIt) {
+  pb::Record record;
+  record.set_recoverable(1);
+  EXPECT_TRUE(CheckKindExists(record, Level::kRelease01).ok());
+  record.set_pulse(1);
+  EXPECT_TRUE(CheckKindExists(record, Level::kRelease02).ok());
+
+  LogState first = state();
+  first.level = Level::kRelease01;
+  machine.Restore(first);
+  EXPECT_THAT(Append(record).message(), HasSubstr("upgrade all of its nodes"));
+  EXPECT_EQ(state().pulse, Version{});
 }
 
 TEST_F(Levels, AMachineWhoseStateDiffersStopsBeforeTheCheckpoint) {
