@@ -86,7 +86,7 @@ Task<std::optional<Result<Version>>> Attempt::Commit() {
         co_return Refusal(*response);
       case pb::CommitResponse::VERDICT_TOO_OLD:
         in_doubt_ = doubted_before_try_;
-        if (tries_ == 1) co_return std::nullopt;
+        if (!in_doubt_) co_return std::nullopt;
         co_return Fail({Code::kUnavailable, "the commit was delayed past the write window"});
       case pb::CommitResponse::VERDICT_NOT_NOW:
         in_doubt_ = doubted_before_try_;

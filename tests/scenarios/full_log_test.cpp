@@ -31,5 +31,26 @@ TEST(FullLog, HoldsBackChangesWhileItCannotBeTrimmedAndOpensAgain) {
   EXPECT_EQ(scenario.Finish(), "");
 }
 
+// The log has room again only once the horizon has passed the changes in it, and so also the
+// start of a write that waited behind them.
+TEST(FullLog, AWriteThatWaitsForRoomGetsThrough) {
+  NodeOptions options = Scenario::Nodes(3);
+  options.limits.log_bytes = 64 * kKiB;
+  options.write_window = 2s;
+  Scenario scenario(options);
+  User& user = scenario.AddUser("user");
+  scenario.cluster.archive.conditions.away = true;
+  const Transaction edit{.edits = {edit::SetAttributes{
+                             .array = scenario.array.id,
+                             .set = {{"history", '"' + std::string(400 * kKiB, 'x') + '"'}}}}};
+  ASSERT_TRUE(scenario.world.Run(Commit(scenario.testbed.client, edit)).ok());
+  const Future<Status> write = scenario.Write(user, scenario.one_chunk);
+  scenario.world.RunFor(2 * options.write_window);
+  EXPECT_FALSE(write.ready());
+  scenario.cluster.archive.conditions.away = false;
+  EXPECT_EQ(scenario.Await(write).message(), "");
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
 }  // namespace
 }  // namespace upwell::sim
