@@ -16,7 +16,7 @@ add_executable(sim_test ${selftest_sources})
 target_link_libraries(sim_test upwell_sim_cluster GTest::gmock GTest::gtest_main)
 gtest_discover_tests(sim_test DISCOVERY_MODE PRE_TEST)
 
-# Each deliberate bug must make some seed break a promise. Most need only a few.
+# Each deliberate bug must make some seed break a promise that it keeps without the bug.
 if(UPWELL_SABOTAGE)
   foreach(
     bug IN
@@ -24,6 +24,7 @@ if(UPWELL_SABOTAGE)
           cache-overtaken-image
           forget-decided-ids
           forget-snapshots
+          ignore-bookmark
           ignore-intents
           ignore-lease-expiry
           leave-before-lease-ends
@@ -37,8 +38,7 @@ if(UPWELL_SABOTAGE)
           skip-sync
           stale-helper
           unknown-as-unavailable)
-    add_test(NAME Sabotage.${bug} COMMAND upwell_sim 0 5000 --until-failure --sabotage ${bug})
-    set_tests_properties(Sabotage.${bug} PROPERTIES LABELS sabotage PASS_REGULAR_EXPRESSION
-                                                    "seeds from 0: 1 failed")
+    add_test(NAME Sabotage.${bug} COMMAND upwell_sim 0 5000 --catch ${bug})
+    set_tests_properties(Sabotage.${bug} PROPERTIES LABELS sabotage)
   endforeach()
 endif()

@@ -1,5 +1,6 @@
 #include "node/replica/log_bookmark.h"
 
+#include "base/sabotage.h"
 #include "base/status.h"
 #include "tiers/common/direct_io.h"
 #include "tiers/common/stored.h"
@@ -65,7 +66,7 @@ void LogBookmark::OnBatch() {
 }
 
 Status LogBookmark::Check() const {
-  if (!IsOfThisLog()) return {};
+  if (!IsOfThisLog() || Sabotaged("ignore-bookmark")) return {};
   const LogState& state = log_.state();
   if (state.last_batch < loaded_->batch) {
     return LogWentBackwards(fmt::format("it ends at batch {}, but this node has read batch {}",

@@ -71,7 +71,7 @@ void Cluster::StartAfter(Duration downtime, Machine& machine) {
 }
 
 void Cluster::Start(Machine& machine) {
-  if (machine.drained || machine.running()) return;
+  if (machine.drained || machine.dead || machine.running()) return;
   NodeOptions options = settings_.node;
   // Founders are numbered by their operator, and later nodes by the log.
   if (std::cmp_less(machine.index, options.founders)) {

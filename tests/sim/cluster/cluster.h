@@ -32,10 +32,11 @@ struct Machine {
   std::int64_t runs = 0;  // The present run reports this as its pid.
   Future<bool> stop;
   bool drained = false;
-  Status last_exit;  // Of the last run that ended by itself.
+  bool dead = false;  // It is not started again.
+  Status last_exit;   // Of the last run that ended by itself.
 };
 
-// Like a service manager, it starts a node again whenever it ends, unless it was drained.
+// Like a service manager, it starts a node again whenever it ends, unless it is drained or dead.
 class Cluster {
  public:
   Cluster(World& world, ClusterSettings settings);

@@ -14,6 +14,7 @@ Nemesis::Nemesis(Testbed& testbed, Workload& workload, Watchers& watchers, const
   std::vector<Fault> all{
       {"crash", &Nemesis::Crash, Severity::kMild},
       {"crash of all nodes", &Nemesis::CrashAll},
+      {"death of a machine", &Nemesis::Die, Severity::kMild},
       {"pause", &Nemesis::Pause, Severity::kMild},
       {"graceful stop", &Nemesis::StopGracefully, Severity::kMild},
       {"graceful stop of all nodes", &Nemesis::StopAll},
@@ -46,6 +47,7 @@ Nemesis::Nemesis(Testbed& testbed, Workload& workload, Watchers& watchers, const
     testbed.witness.data_may_seem_lost = true;
     faults_.insert(faults_.end(), {{"empty, old or truncated disk", &Nemesis::ReplaceDisk},
                                    {"bit rot", &Nemesis::RotDisk},
+                                   {"death of a machine", &Nemesis::Die},
                                    {"archive damage", &Nemesis::DamageArchive},
                                    {"mended archive damage", &Nemesis::DamageAndRestoreArchive}});
   }

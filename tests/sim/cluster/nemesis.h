@@ -34,6 +34,8 @@ class Nemesis {
   Duration FaultLength();
   bool mild() const { return severity_ == Severity::kMild; }
   bool reckless() const { return severity_ == Severity::kReckless; }
+  std::size_t Staying() const { return cluster_.machines.size() - testbed_.draining.size(); }
+  std::size_t FewestMachines() const { return mild() ? 3 : 2; }
   std::vector<std::string> Hosts();
 
   // Gives a setting another value for a while.
@@ -44,6 +46,7 @@ class Nemesis {
   // In nemesis_processes.cpp.
   Task<> Crash(Machine& victim);
   Task<> CrashAll(Machine& victim);
+  Task<> Die(Machine& victim);
   Task<> Pause(Machine& victim);
   Task<> StopGracefully(Machine& victim);
   Task<> StopAll(Machine& victim);

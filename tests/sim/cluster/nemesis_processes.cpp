@@ -30,6 +30,26 @@ Task<> Nemesis::CrashAll(Machine& /*victim*/) {
   co_return;
 }
 
+// The operator drains it, after adding a machine if too few are left.
+Task<> Nemesis::Die(Machine& victim) {
+  co_await testbed_.OpenArrays();
+  const bool is_needed = Staying() <= FewestMachines();
+  if (victim.index == 0 || !victim.running() || !testbed_.IsListed(victim) ||
+      (damaged_ != nullptr && !reckless()) ||
+      (is_needed && cluster_.machines.size() == kMaxMachines)) {
+    co_return;
+  }
+  victim.dead = true;
+  cluster_.PowerOff(victim, {});
+  testbed_.WillDrain(victim);
+  if (is_needed) cluster_.AddMachine();
+  damaged_ = &victim;
+  co_await Sleep(FaultLength());
+  co_await testbed_.Drain(victim);
+  co_await testbed_.AwaitWhole();
+  damaged_ = nullptr;
+}
+
 Task<> Nemesis::Pause(Machine& victim) { return PauseFor(*victim.process, FaultLength()); }
 
 Task<> Nemesis::StopGracefully(Machine& victim) {
@@ -85,8 +105,7 @@ Task<> Nemesis::AddNode(Machine& /*victim*/) {
 
 Task<> Nemesis::Drain(Machine& victim) {
   // Clients know only the founders' addresses, so one of those stays.
-  const std::size_t staying = cluster_.machines.size() - testbed_.draining.size();
-  if (victim.index == 0 || staying <= (mild() ? 3 : 2)) co_return;
+  if (victim.index == 0 || Staying() <= FewestMachines()) co_return;
   co_await testbed_.Drain(victim);
 }
 

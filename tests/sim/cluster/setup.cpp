@@ -107,8 +107,10 @@ Setup ChooseSetup(Dice& dice) {
     return setup;
   }
   if (dice.Chance(0.5)) ShrinkLimits(node.limits, dice);
-  setup.loses_log = setup.severity == Severity::kHarsh && dice.Chance(0.1);
-  if (setup.loses_log) setup.fault_time /= 2;
+  if (setup.severity == Severity::kHarsh && dice.Chance(0.15)) {
+    setup.disaster = dice.OneOf({Disaster::kLostLog, Disaster::kOldLog});
+    setup.fault_time /= 2;
+  }
   // These runs cost many times as much.
   if (dice.Chance(0.04)) {
     setup.scale = dice.OneOf({Scale::kManyChunks, Scale::kLargeChunks});

@@ -23,10 +23,17 @@ enum class Scale : std::uint8_t {
   kLargeChunks,  // So that copying and compressing move to other threads.
 };
 
+// What befalls the whole cluster halfway through a run.
+enum class Disaster : std::uint8_t {
+  kNone,
+  kLostLog,  // It is recovered from the archive.
+  kOldLog,   // An earlier copy takes its place. Then the newer one returns, or it is recovered.
+};
+
 struct Setup {
   Severity severity = Severity::kHarsh;
   Scale scale = Scale::kSmall;
-  bool loses_log = false;  // Halfway, and is recovered from the archive.
+  Disaster disaster = Disaster::kNone;
   Duration fault_time{};
   Duration longest_fault = 8s;
   ClusterSettings cluster;

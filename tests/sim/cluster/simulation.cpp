@@ -5,6 +5,9 @@
 namespace upwell::sim {
 namespace {
 
+constexpr Duration kSlowestDiskTime = 9s;  // For an operation that began during a fault.
+constexpr Duration kTimeToStop = 6s;
+
 void Announce(Testbed& testbed, const Setup& setup) {
   const NodeOptions& node = setup.cluster.node;
   const char* severity = std::array{"mild", "harsh", "reckless"}.at(Raw(setup.severity));
@@ -24,14 +27,51 @@ void Torment(Testbed& testbed, const Setup& setup) {
   Trace("the faults are over");
 }
 
+// Under load, and with the nodes running or not. All must stop, and none may serve the past.
+bool SurviveOldLog(Testbed& testbed, SimLogStore::Contents old) {
+  World& world = testbed.world;
+  Cluster& cluster = testbed.cluster;
+  if (!world.Run(testbed.DemandWhole())) return false;
+  world.RunFor(kSlowestDiskTime);
+  SimLogStore::Contents newest;
+  {
+    const Workload workload(testbed, Severity::kHarsh);
+    world.RunFor(world.dice().Between({0s, 1s}));
+    Trace("the log goes back");
+    const bool restarts = world.dice().Chance(0.5);
+    for (Machine& machine : cluster.machines) {
+      machine.last_exit = {};
+      if (restarts) cluster.PowerOff(machine, world.dice().Between({0s, 1s}));
+    }
+    newest = cluster.log.Restore(std::move(old));
+    world.RunFor(kTimeToStop);
+  }
+  for (const Machine& machine : cluster.machines) {
+    if (machine.drained || machine.last_exit.code() == Code::kDataLoss) continue;
+    testbed.witness.Report("goes on with an old log", machine.host);
+    return false;
+  }
+  ++testbed.witness.outcomes["stops for an old log"];
+  if (world.dice().Chance(0.5)) return world.Run(testbed.RecoverFromLossOfLog());
+  cluster.log.Restore(std::move(newest));
+  return true;
+}
+
+bool SurviveDisaster(Testbed& testbed, const Setup& setup) {
+  World& world = testbed.world;
+  world.Run(testbed.OpenArrays());
+  world.Run(testbed.Flush());
+  SimLogStore::Contents old_log;
+  world.After(world.dice().Between({0s, setup.fault_time / 2}),
+              [&] { old_log = testbed.cluster.log.Copy(); });
+  Torment(testbed, setup);
+  if (setup.disaster == Disaster::kOldLog) return SurviveOldLog(testbed, std::move(old_log));
+  return world.Run(testbed.RecoverFromLossOfLog());
+}
+
 void Play(Testbed& testbed, const Setup& setup) {
   World& world = testbed.world;
-  if (setup.loses_log) {
-    world.Run(testbed.OpenArrays());
-    world.Run(testbed.Flush());
-    Torment(testbed, setup);
-    if (!world.Run(testbed.RecoverFromLossOfLog())) return;
-  }
+  if (setup.disaster != Disaster::kNone && !SurviveDisaster(testbed, setup)) return;
   Torment(testbed, setup);
   world.Run(setup.severity == Severity::kReckless ? testbed.ReadWhatIsLeft() : testbed.Settle());
 }

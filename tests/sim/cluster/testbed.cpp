@@ -76,8 +76,17 @@ Task<> Testbed::Rebalance() {
   return Administer(request);
 }
 
-Task<> Testbed::Drain(Machine& machine) {
+bool Testbed::IsListed(const Machine& machine) {
+  const std::shared_ptr<const ClusterMap> map = client.view().map();
+  return NewestAt(map->nodes(), machine.address, &ClusterMap::Node::address) != nullptr;
+}
+
+void Testbed::WillDrain(Machine& machine) {
   if (std::ranges::count(draining, &machine) == 0) draining.push_back(&machine);
+}
+
+Task<> Testbed::Drain(Machine& machine) {
+  WillDrain(machine);
   for (; !machine.drained; co_await Sleep(kPollInterval)) {
     (void)co_await client.RefreshMap();
     const std::shared_ptr<const ClusterMap> map = client.view().map();
@@ -86,6 +95,7 @@ Task<> Testbed::Drain(Machine& machine) {
     pb::AdminRequest request;
     request.set_drain(node->id());
     co_await Administer(request);
+    if (machine.dead) machine.drained = true;
   }
 }
 
@@ -196,13 +206,17 @@ Task<> Testbed::RemoveEverything() {
   }
 }
 
-Task<> Testbed::Settle() {
+Task<bool> Testbed::DemandWhole() {
   cluster.StartAll();
-  const MonotonicTime calm = Now() + kStragglerTime;
   for (Machine* machine : std::vector(draining)) {
-    if (!co_await Demand("drain", Drain(*machine))) co_return;
+    if (!co_await Demand("drain", Drain(*machine))) co_return false;
   }
-  if (!co_await Demand("become whole", AwaitWhole())) co_return;
+  co_return co_await Demand("become whole", AwaitWhole());
+}
+
+Task<> Testbed::Settle() {
+  const MonotonicTime calm = Now() + kStragglerTime;
+  if (!co_await DemandWhole()) co_return;
   if (!co_await Demand("open the arrays", OpenArrays())) co_return;
   if (!co_await DemandEverything("once whole")) co_return;
 
@@ -242,7 +256,7 @@ Task<> Testbed::ReadWhatIsLeft() {
 Task<bool> Testbed::RecoverFromLossOfLog() {
   cluster.StartAll();
   for (Machine& machine : cluster.machines) cluster.PowerOff(machine, kStragglerTime);
-  cluster.log.Erase();
+  cluster.log.Restore({});
   lost_log_ = true;
   Trace("the log is lost");
   const OperationId point = witness.ImplySnapshot(flushed_through_);
@@ -253,10 +267,7 @@ Task<bool> Testbed::RecoverFromLossOfLog() {
                    recovery.ok() ? ToString(*recovery) : recovery.status().message());
     co_return false;
   }
-  for (Machine* machine : std::vector(draining)) {
-    if (!co_await Demand("drain after recovery", Drain(*machine))) co_return false;
-  }
-  if (!co_await Demand("become whole after recovery", AwaitWhole())) co_return false;
+  if (!co_await DemandWhole()) co_return false;
   for (ArrayModel& array : witness.arrays) {
     Result<Handle> handle = co_await witness.Open(client, array);
     if (handle.ok()) handle->snapshot = point;

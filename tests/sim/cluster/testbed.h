@@ -17,6 +17,11 @@ class Testbed {
   Testbed(const Testbed&) = delete;
   Testbed& operator=(const Testbed&) = delete;
 
+  // Whether the operator's map has a node on it.
+  bool IsListed(const Machine& machine);
+  // Adds it to `draining`.
+  void WillDrain(Machine& machine);
+
   // Each asks again until it is done, so give it a deadline.
   Task<> Flush();
   Task<> Rebalance();
@@ -24,6 +29,10 @@ class Testbed {
   // Until every node that is not drained is up and untroubled, and every shard rests on two.
   Task<> AwaitWhole();
   Task<> OpenArrays();
+
+  // Call when the faults are over. Starts the nodes and finishes the drains. Like all that give a
+  // bool here, it gives whether the run can go on.
+  Task<bool> DemandWhole();
 
   // Call when the faults are over. The cluster must become whole, finish a flush, take a write and
   // give back every cell. Then it must do so again with all disks wiped, or with its caches
@@ -33,7 +42,7 @@ class Testbed {
   Task<> ReadWhatIsLeft();
 
   // Stops every node, erases the log and recovers it. The arrays must be as they all were at one
-  // moment, no earlier than the last flush. Gives whether the run can go on.
+  // moment, no earlier than the last flush.
   Task<bool> RecoverFromLossOfLog();
 
   World& world;
@@ -42,7 +51,7 @@ class Testbed {
   Cluster cluster;
   Client client;
   std::vector<TakenSnapshot> lasting_snapshots;  // Nobody has tried to release these.
-  std::vector<Machine*> draining;                // Those that `Drain` was called for.
+  std::vector<Machine*> draining;                // Those that are, or are to be, drained.
   Counters node_counters;                        // Summed over the nodes, once they were whole.
 
  private:

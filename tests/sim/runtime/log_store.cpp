@@ -53,10 +53,11 @@ Task<Result<LogSnapshot>> SimLogStore::ReadSnapshot() {
   return Call([this]() -> Result<LogSnapshot> { return snapshot_; });
 }
 
-void SimLogStore::Erase() {
-  Interrupt();
-  snapshot_ = {};
-  batches_.clear();
+SimLogStore::Contents SimLogStore::Restore(Contents contents) {
+  Restart();
+  std::swap(snapshot_, contents.snapshot);
+  std::swap(batches_, contents.batches);
+  return contents;
 }
 
 }  // namespace upwell::sim

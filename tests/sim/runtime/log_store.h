@@ -14,6 +14,15 @@ class SimLogStore final : public LogStore, public Service {
  public:
   static constexpr const char* kHost = "log";
 
+  struct Batch {
+    std::string bytes;
+    Duration appended_at;
+  };
+  struct Contents {
+    LogSnapshot snapshot;
+    std::deque<Batch> batches;
+  };
+
   explicit SimLogStore(World& world) : Service(world, kHost) {}
 
   Task<Result<bool>> Append(std::uint64_t number, std::string batch) override;
@@ -22,8 +31,9 @@ class SimLogStore final : public LogStore, public Service {
   Task<Status> Trim(LogSnapshot snapshot) override;
   Task<Result<LogSnapshot>> ReadSnapshot() override;
 
-  // Loses everything, for good.
-  void Erase();
+  // For old and lost logs: `Restore(earlier)`, `Restore({})`. It gives what it replaces.
+  Contents Copy() const { return {snapshot_, batches_}; }
+  Contents Restore(Contents contents);
 
   std::uint64_t last_batch() const { return snapshot_.last_batch + batches_.size(); }
   std::uint64_t last_trimmed() const { return snapshot_.last_batch; }
@@ -34,11 +44,6 @@ class SimLogStore final : public LogStore, public Service {
   std::function<void(const std::string& batch)> on_append;  // Called from outside every task.
 
  private:
-  struct Batch {
-    std::string bytes;
-    Duration appended_at;
-  };
-
   LogSnapshot snapshot_;
   std::deque<Batch> batches_;  // Those after the snapshot.
 };

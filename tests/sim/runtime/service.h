@@ -29,9 +29,14 @@ class Service {
   Conditions conditions;
 
  protected:
-  // `effect` gives a Status or Result.
+  // `request` gives a Status or Result.
   template <typename Effect>
-  Task<std::invoke_result_t<Effect>> Call(Effect effect) {
+  Task<std::invoke_result_t<Effect>> Call(Effect request) {
+    auto effect = [this, request = std::move(request),
+                   run = runs_]() -> std::invoke_result_t<Effect> {
+      if (run != runs_) return Error(Code::kUnavailable, "the {} has restarted", host_);
+      return request();
+    };
     const std::string& caller = Process::Current().host();
     if (conditions.away || world_.network().IsCut(caller, host_) ||
         dice().Chance(conditions.lost_request_chance)) {
@@ -49,7 +54,8 @@ class Service {
     co_return Error(Code::kUnavailable, "the {} did not answer", host_);
   }
 
-  void Interrupt() { operations_.Interrupt(); }
+  // The calls that have yet to take effect fail.
+  void Restart() { ++runs_; }
   Dice& dice() { return world_.dice(); }
   Duration now() const { return world_.now(); }
 
@@ -57,6 +63,7 @@ class Service {
   World& world_;
   std::string host_;
   Operations operations_;
+  std::int64_t runs_ = 0;
 };
 
 }  // namespace upwell::sim

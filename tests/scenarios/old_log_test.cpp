@@ -1,0 +1,77 @@
+// All of etcd is put back to an earlier copy, under nodes that have read further.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "scenarios/scenario.h"
+
+namespace upwell::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class OldLog : public testing::Test {
+ protected:
+  OldLog() {
+    for (const Machine& machine : cluster_.machines) old_disks_.push_back(machine.disk.Copy());
+    EXPECT_TRUE(scenario_.Await(scenario_.Write(user_, scenario_.whole_step)).ok());
+    scenario_.world.RunFor(200ms);
+  }
+
+  void PowerOffAll(Duration downtime) {
+    for (Machine& machine : cluster_.machines) cluster_.PowerOff(machine, downtime);
+  }
+
+  void ExpectAllStop(const std::string& evidence) {
+    EXPECT_EQ(scenario_.Await(scenario_.Read(user_, scenario_.whole_step)).code(),
+              Code::kUnavailable);
+    for (const Machine& machine : cluster_.machines) {
+      EXPECT_THAT(machine.last_exit.message(), HasSubstr("has gone backwards"));
+      EXPECT_THAT(machine.last_exit.message(), HasSubstr(evidence));
+    }
+  }
+
+  // The others, with disks as old as the log, go on for that long. Then the first node returns.
+  std::string ExitAfterLogGrewFor(Duration time) {
+    PowerOffAll(1ms);
+    Machine& first = cluster_.machines.front();
+    first.dead = true;
+    cluster_.log.Restore(old_log_);
+    for (std::size_t i = 1; i < old_disks_.size(); ++i) {
+      cluster_.machines[i].disk.Restore(old_disks_[i]);
+    }
+    scenario_.world.RunFor(time);
+    first.dead = false;
+    cluster_.StartAll();
+    scenario_.world.RunFor(5s);
+    return first.last_exit.message();
+  }
+
+  Scenario scenario_{Scenario::Nodes(3)};
+  Cluster& cluster_ = scenario_.cluster;
+  User& user_ = scenario_.AddUser("user");
+  const SimLogStore::Contents old_log_ = cluster_.log.Copy();
+  std::vector<SimDisk::Contents> old_disks_;
+};
+
+TEST_F(OldLog, StopsTheNodesUntilTheNewerLogIsBack) {
+  PowerOffAll(1ms);
+  const SimLogStore::Contents newest = cluster_.log.Copy();
+  cluster_.log.Restore(old_log_);
+  ExpectAllStop("it ends at batch");
+  cluster_.log.Restore(newest);
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
+TEST_F(OldLog, StopsNodesThatAreRunning) {
+  cluster_.log.Restore(old_log_);
+  scenario_.world.RunFor(5s);
+  ExpectAllStop("it ends at batch");
+}
+
+TEST_F(OldLog, IsNoticedAlthoughItHasGrownAgain) {
+  cluster_.archive.read_only = true;  // So that the log is not trimmed.
+  EXPECT_THAT(ExitAfterLogGrewFor(30s), HasSubstr("is not the one that this node has read"));
+}
+
+}  // namespace
+}  // namespace upwell::sim
