@@ -3,6 +3,7 @@
 #include "base/units.h"
 #include "tiers/common/block.h"
 #include "tiers/common/compute.h"
+#include "tiers/common/loss.h"
 
 namespace upwell {
 namespace {
@@ -82,16 +83,19 @@ Task<Result<Bytes>> TierManager::FetchShared(ChunkKey chunk, ArchivedImage where
 }
 
 Task<Result<Bytes>> TierManager::FetchBlock(ChunkKey chunk, ArchivedImage where) {
-  auto block = co_await Within(Now() + kArchiveReadTimeout,
-                               archive_.Get(where.object, where.offset, where.size_bytes));
-  if (!block) co_return Error(Code::kUnavailable, "the archive does not answer");
-  UPWELL_CO_TRY(*block);
-  archive_read_bytes_ += std::ssize(**block);
-  const Status sound = co_await Compute(runtime_, where.size_bytes,
-                                        [bytes = **block, seal = ImageSeal(chunk, where.version)] {
-                                          return VerifyBlock(bytes, seal);
-                                        });
-  if (sound.ok()) co_return *std::move(block);
+  auto fetched = co_await ReadTwiceIfDamaged([&]() -> Task<Result<Bytes>> {
+    auto block = co_await Within(Now() + kArchiveReadTimeout,
+                                 archive_.Get(where.object, where.offset, where.size_bytes));
+    if (!block) co_return Error(Code::kUnavailable, "the archive does not answer");
+    UPWELL_CO_TRY(*block);
+    archive_read_bytes_ += std::ssize(**block);
+    const auto check = [bytes = **block, seal = ImageSeal(chunk, where.version)] {
+      return VerifyBlock(bytes, seal);
+    };
+    UPWELL_CO_TRY(co_await Compute(runtime_, where.size_bytes, check));
+    co_return *std::move(block);
+  });
+  if (fetched.code() != Code::kDataLoss) co_return fetched;
   ++damaged_blocks_;
   co_return Error(Code::kDataLoss, "chunk {} is damaged in archive object {}; restore the object",
                   ToString(chunk), where.object);

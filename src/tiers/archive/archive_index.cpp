@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include "tiers/archive/index_tree.h"
+#include "tiers/archive/pack_reader.h"
 
 namespace upwell {
 namespace {
@@ -63,7 +64,10 @@ Task<Result<std::vector<ArchivedImage>>> ArchiveIndex::Find(ShardRoot root, Chun
   const Result<RootPointer> pointer = DecodePointer(root.pointer);
   UPWELL_CO_TRY(pointer);
   const IndexTree<ImageRow> tree(pages_, root.shard, pointer->images);
-  co_return Describe(root.shard, co_await tree.Find(chunk));
+  Result<std::vector<ImageRow>> rows = co_await tree.Find(chunk);
+  if (rows.ok() && pointer->doubt && pointer->doubt->Covers(chunk))
+    rows->insert(rows->begin(), {chunk, kUnknownVersion, kNowhere});
+  co_return Describe(root.shard, rows);
 }
 
 Task<Result<std::vector<ArchivedImage>>> ArchiveIndex::ImagesAfter(ShardRoot root, ChunkKey after) {
@@ -125,30 +129,10 @@ Task<Result<std::vector<std::string>>> ArchiveIndex::MissingObjects(ShardRoot ro
 }
 
 Task<Result<std::vector<ImageName>>> ArchiveIndex::UploadedFor(ShardId shard, Revisions revisions) {
-  const Result<std::vector<ObjectEntry>> entries =
-      co_await pages_.archive().List(ShardFolder(shard));
-  UPWELL_CO_TRY(entries);
+  const Result<std::vector<ListedPack>> packs = co_await ListPacks(pages_, shard, revisions);
+  UPWELL_CO_TRY(packs);
   std::vector<ImageName> images;
-  auto read_listing = [&](std::size_t i) -> Task<Status> {
-    constexpr std::int64_t kEndBytes = sizeof(PageRef);
-    const auto& [name, size_bytes] = (*entries)[i];
-    const std::optional<ObjectId> object = ParseObjectName(shard, name);
-    if (!object || !revisions.Covers(*object) || size_bytes < kEndBytes) {
-      co_return Status();
-    }
-    const Result<Bytes> end =
-        co_await pages_.archive().Get(name, size_bytes - kEndBytes, kEndBytes);
-    UPWELL_CO_TRY(end);
-    const auto ref = SizeOf(*end) == kEndBytes ? RecordAt<PageRef>(end->span()) : PageRef();
-    if (ref.place.object != *object) co_return Status();  // It holds only index pages.
-    const Result<Bytes> listing =
-        co_await pages_.Load(shard, ref, sizeof(ImageName), Caching::kOnce);
-    if (listing.code() == Code::kDataLoss) co_return Status();
-    UPWELL_CO_TRY(listing);
-    std::ranges::copy(PageRecords<ImageName>(*listing), std::back_inserter(images));
-    co_return Status();
-  };
-  UPWELL_CO_TRY(co_await ForEach(entries->size(), kPagesInFlight, read_listing));
+  for (const ListedPack& pack : *packs) std::ranges::copy(pack.images, std::back_inserter(images));
   co_return images;
 }
 

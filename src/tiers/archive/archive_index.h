@@ -16,7 +16,7 @@ namespace upwell {
 struct ShardRoot {
   ShardId shard{};
   Version revision{};   // The record that named it. Zero before the first.
-  std::string pointer;  // About 130 bytes, made by `ShardUpdate`. Empty for an empty shard.
+  std::string pointer;  // About 530 bytes, made by `ShardUpdate`. Empty for an empty shard.
 };
 
 struct ArchivedImage {
@@ -47,7 +47,8 @@ class ArchiveIndex {
   ArchiveIndex(Runtime& runtime, Archive& archive, std::int64_t cache_bytes, Counters& counters,
                std::size_t page_rows = kPageRows);
 
-  // The chunk's images, oldest first. None if it was never written.
+  // The chunk's images, oldest first. None if it was never written. One that is in `Doubt` starts
+  // with an image that cannot be read.
   Task<Result<std::vector<ArchivedImage>>> Find(ShardRoot root, ChunkKey chunk);
 
   // All images of some of the next chunks after `after`, in order: about a page of them. None at
@@ -73,9 +74,11 @@ class ArchiveIndex {
   // hold: see `HoldName`. Gives how many objects are left, which is what the next call will cost.
   Task<Result<std::int64_t>> CollectGarbage(ShardRoot root);
 
- private:
-  friend class ShardUpdate;
+  // For those who write the index.
+  PageStore& pages() { return pages_; }
+  std::size_t page_rows() const { return page_rows_; }
 
+ private:
   PageStore pages_;
   std::size_t page_rows_;
   std::int64_t& collected_bytes_;

@@ -2,6 +2,7 @@
 
 #include "tiers/common/block.h"
 #include "tiers/common/compute.h"
+#include "tiers/common/loss.h"
 
 namespace upwell {
 namespace {
@@ -12,10 +13,6 @@ constexpr std::size_t kMaxPacks = 32;
 constexpr std::int64_t kMaxGapBytes = 64 * kKiB;
 constexpr std::int64_t kMaxRunBytes = kMiB;
 constexpr std::size_t kRunsInFlight = 4;
-
-bool IsDamage(const Status& status) {
-  return status.code() == Code::kDataLoss || status.code() == Code::kNotFound;
-}
 
 std::int64_t EndOf(const ImageRow& row) {
   return std::int64_t{row.place.offset} + row.place.size_bytes;
@@ -73,14 +70,14 @@ Task<Status> ReadSurvivors(PageStore& pages, ShardId shard, PageRef images, Pack
                            std::function<Task<Status>(ImageRow, Bytes)> keep) {
   const Result<Bytes> listing =
       co_await pages.Load(shard, pack.listing, sizeof(ImageName), Caching::kOnce);
-  if (!listing.ok()) co_return IsDamage(listing.status()) ? Status() : listing.status();
+  if (!listing.ok()) co_return IsLoss(listing.code()) ? Status() : listing.status();
 
   const IndexTree<ImageRow> tree(pages, shard, images);
   const std::span<const ImageName> names = PageRecords<ImageName>(*listing);
   std::vector<ImageRow> needed;
   UPWELL_CO_TRY(co_await ForEach(names.size(), kPagesInFlight, [&](std::size_t i) -> Task<Status> {
     const Result<std::vector<ImageRow>> rows = co_await tree.Find(names[i].chunk);
-    if (!rows.ok()) co_return IsDamage(rows.status()) ? Status() : rows.status();
+    if (!rows.ok()) co_return IsLoss(rows.code()) ? Status() : rows.status();
     for (std::size_t r = 0; r < rows->size(); ++r) {
       const ImageRow& row = (*rows)[r];
       if (row.version == names[i].version && row.place.object == pack.key &&
@@ -96,7 +93,7 @@ Task<Status> ReadSurvivors(PageStore& pages, ShardId shard, PageRef images, Pack
     const std::int64_t start = runs[i].front().place.offset;
     const Result<Bytes> bytes = co_await pages.archive().Get(ObjectName(shard, pack.key), start,
                                                              EndOf(runs[i].back()) - start);
-    if (!bytes.ok()) co_return IsDamage(bytes.status()) ? Status() : bytes.status();
+    if (!bytes.ok()) co_return IsLoss(bytes.code()) ? Status() : bytes.status();
     auto check = [run = runs[i], read = *bytes] { return SoundBlocks(run, read); };
     for (auto& [row, block] : co_await Compute(pages.runtime(), SizeOf(*bytes), std::move(check))) {
       UPWELL_CO_TRY(co_await keep(row, std::move(block)));

@@ -35,6 +35,10 @@ std::vector<ImageRow> ImageEditor::Merge(std::span<const Row> rows, std::span<co
       Free(merged[i]);
     }
   }
+  if (census_) {
+    census_->Remove(rows);
+    census_->Add(kept);
+  }
   return kept;
 }
 
@@ -74,7 +78,8 @@ bool ImageEditor::IsSwept(const PageLink<Row>& link) const {
 }
 
 void ImageEditor::Free(const Row& row) {
-  if (row.place.size_bytes > 0) packs_.For(row.place.object).freed_bytes += row.place.size_bytes;
+  if (row.place.size_bytes == 0 || row.place == kNowhere) return;
+  packs_.For(row.place.object).freed_bytes += row.place.size_bytes;
 }
 
 std::vector<PackRow> PackEditor::Merge(std::span<const Row> rows, std::span<const Edit> edits) {

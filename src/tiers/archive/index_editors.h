@@ -33,9 +33,9 @@ class ImageEditor {
   using Row = ImageRow;
   using Edit = ImageRow;  // In order of version too. Replaces the row of the same version.
 
-  // Notes in `packs` the bytes that it frees.
-  ImageEditor(const Retention& retention, PackEdits& packs)
-      : retention_(retention), packs_(packs) {}
+  // Notes in `packs` the bytes that it frees, and keeps `census`, if any, up to date.
+  ImageEditor(const Retention& retention, PackEdits& packs, std::optional<Census>& census)
+      : retention_(retention), packs_(packs), census_(census) {}
 
   std::vector<Row> Merge(std::span<const Row> rows, std::span<const Edit> edits);
   bool ShouldSweep(const PageLink<Row>& link);
@@ -51,6 +51,7 @@ class ImageEditor {
 
   const Retention& retention_;
   PackEdits& packs_;
+  std::optional<Census>& census_;
   std::size_t leaves_swept_ = 0;
   bool cut_short_ = false;
 };

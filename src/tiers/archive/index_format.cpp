@@ -1,5 +1,6 @@
 #include "tiers/archive/index_format.h"
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/status.h"
@@ -8,7 +9,8 @@
 namespace upwell {
 namespace {
 
-constexpr char kFormat = 1;
+constexpr char kUncountedFormat = 1;
+constexpr char kFormat = 2;
 constexpr std::size_t kHexDigits = 16;
 
 std::uint64_t HexAt(const char* digits) {
@@ -22,6 +24,19 @@ std::pair<std::uint64_t, std::uint64_t> NumbersIn(const std::string& name) {
   if (name.size() <= 2 * kHexDigits) return {};
   const char* second = name.data() + name.size() - kHexDigits;
   return {HexAt(second - 1 - kHexDigits), HexAt(second)};
+}
+
+template <Stored T>
+void Append(const T& record, std::string& out) {
+  out.append(reinterpret_cast<const char*>(&record), sizeof(T));
+}
+
+template <Stored T>
+std::optional<T> Take(std::string_view& bytes) {
+  if (bytes.size() < sizeof(T)) return std::nullopt;
+  const T record = RecordAt<T>(std::as_bytes(std::span(bytes)));
+  bytes.remove_prefix(sizeof(T));
+  return record;
 }
 
 }  // namespace
@@ -48,18 +63,62 @@ std::optional<Revisions> ParseHoldName(ShardId shard, const std::string& name) {
   return HoldName(shard, hold) == name ? std::optional(hold) : std::nullopt;
 }
 
+// Neighbouring steps get different buckets, since one lost pack mostly holds one step.
+std::uint32_t Census::BucketOf(const ChunkKey& chunk) {
+  return (Checksum(BytesOf(chunk.array)) + chunk.step) % kBuckets;
+}
+
+void Census::Count(std::span<const ImageRow> rows, bool removed) {
+  const auto term = [removed](const ImageRow& row) {
+    const std::uint64_t checksum = Checksum(BytesOf(row.key), Raw(row.version));
+    return removed ? 0 - checksum : checksum;
+  };
+  const auto has_block = [](const ImageRow& row) { return row.place.size_bytes > 0; };
+  while (!rows.empty()) {
+    const ChunkKey chunk = rows.front().key;
+    std::size_t count = 1;
+    while (count < rows.size() && rows[count].key == chunk) ++count;
+    const std::span<const ImageRow> own = rows.first(count);
+    const std::uint32_t bucket = BucketOf(chunk);
+    if (std::ranges::any_of(own, has_block)) newest[bucket] += term(own.back());
+    if (count > 1) {
+      for (const ImageRow& row : own) kept[bucket] += static_cast<std::uint32_t>(term(row));
+    }
+    last_array = std::max(last_array, chunk.array);
+    last_step = std::max<std::uint64_t>(last_step, chunk.step);
+    rows = rows.subspan(count);
+  }
+}
+
+bool Doubt::Covers(const ChunkKey& chunk) const {
+  return first <= chunk && chunk <= last && chunk.array <= census.last_array &&
+         chunk.step <= census.last_step && (buckets >> Census::BucketOf(chunk) & 1U) != 0;
+}
+
 std::string EncodePointer(const RootPointer& root) {
-  if (root.images.count == 0) return {};
-  return kFormat + std::string(Bytes::Copy(BytesOf(root)).text());
+  if (root.images.count == 0 && !root.doubt) return {};
+  UPWELL_CHECK(root.census || !root.doubt);
+  std::string pointer(1, root.census ? kFormat : kUncountedFormat);
+  Append(root.images, pointer);
+  Append(root.packs, pointer);
+  if (root.census) Append(*root.census, pointer);
+  if (root.doubt) Append(*root.doubt, pointer);
+  return pointer;
 }
 
 Result<RootPointer> DecodePointer(std::string_view pointer) {
   if (pointer.empty()) return RootPointer();
-  if (pointer.front() != kFormat || pointer.size() != 1 + sizeof(RootPointer)) {
+  std::string_view rest = pointer.substr(1);
+  const auto images = Take<PageRef>(rest);
+  const auto packs = Take<PageRef>(rest);
+  const auto census = Take<Census>(rest);
+  const auto doubt = Take<Doubt>(rest);
+  if (!images || !packs || !rest.empty() ||
+      pointer.front() != (census ? kFormat : kUncountedFormat)) {
     return Error(Code::kDataLoss, "a shard's root has format {} and {} bytes; use a newer Upwell",
                  int{pointer.front()}, pointer.size());
   }
-  return RecordAt<RootPointer>(std::as_bytes(std::span(pointer.substr(1))));
+  return RootPointer{*images, *packs, census, doubt};
 }
 
 }  // namespace upwell

@@ -1,9 +1,11 @@
 // The stored form of a shard in the archive: its objects' names, and the pages of its two trees.
 #pragma once
 
+#include <array>
 #include <compare>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -42,6 +44,11 @@ struct BlockPlace {
   std::uint32_t size_bytes = 0;
   auto operator<=>(const BlockPlace&) const = default;
 };
+
+// Stands for an image that went with a lost page of the index. No object has this name.
+inline constexpr BlockPlace kNowhere{.size_bytes = 1};
+// The version of such an image if that is lost too. Every real one is later.
+inline constexpr Version kUnknownVersion{1};
 
 // A page is a block of records of one type: rows at height zero, and links above that.
 struct PageRef {
@@ -99,10 +106,50 @@ struct PackRow {
   bool sparse() const { return live_bytes <= full_bytes / 3; }
 };
 
+// Sums of checksums over the rows of images. Packs alone cannot show that none of them is missing,
+// and an older image, or fill, would then pass for a chunk's newest. The log's copy of these sums
+// proves a rebuilt index right, one bucket of steps at a time.
+struct Census {
+  static constexpr std::uint32_t kBuckets = 32;
+  static std::uint32_t BucketOf(const ChunkKey& chunk);
+
+  // The rows are in order, and hold all of each of their chunks'.
+  void Add(std::span<const ImageRow> rows) { Count(rows, false); }
+  void Remove(std::span<const ImageRow> rows) { Count(rows, true); }
+
+  // Over each chunk's newest row, unless all of the chunk's are fill.
+  std::array<std::uint64_t, kBuckets> newest{};
+  // Over all rows of the chunks that have several, as those in snapshots do.
+  std::array<std::uint32_t, kBuckets> kept{};
+  // No row has ever been beyond either.
+  ArrayId last_array{};
+  std::uint64_t last_step = 0;
+
+ private:
+  void Count(std::span<const ImageRow> rows, bool removed);
+};
+
+// The chunks for which a rebuild could not prove what the lost pages had said. Each reads as lost
+// until it is written again.
+struct Doubt {
+  bool Covers(const ChunkKey& chunk) const;
+  // Keeps all that a later rebuild could use from being collected.
+  Revisions hold() const { return {{}, Version{Raw(revision) + 1}}; }
+
+  Census census;  // Of the rows from `first` to `last` in the damaged root.
+  ChunkKey first;
+  ChunkKey last;
+  Version through{};          // That root held every commit up to here.
+  Version revision{};         // Its own.
+  std::uint64_t buckets = 0;  // A bit for each that is in doubt.
+};
+
 // What the log holds for a shard.
 struct RootPointer {
   PageRef images;
   PageRef packs;
+  std::optional<Census> census = Census();  // Format 1 has none.
+  std::optional<Doubt> doubt = std::nullopt;
 };
 
 std::string EncodePointer(const RootPointer& root);

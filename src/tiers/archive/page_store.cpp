@@ -2,6 +2,7 @@
 
 #include "tiers/common/block.h"
 #include "tiers/common/compute.h"
+#include "tiers/common/loss.h"
 
 namespace upwell {
 namespace {
@@ -79,19 +80,20 @@ Task<Result<Bytes>> PageStore::Fetch(ShardId shard, BlockPlace place, std::uint6
   const Semaphore::Permit permit = co_await fetching_.Acquire();
   ++loads_;
   const std::string name = ObjectName(shard, place.object);
-  std::optional<Result<Bytes>> page =
-      co_await Within(Now() + kFetchTimeout, archive_.Get(name, place.offset, place.size_bytes));
-  if (!page) co_return Error(Code::kUnavailable, "the archive is not answering for {}", name);
-  if (page->ok()) {
-    auto decode = [block = **page, size_bytes, seal] {
-      return DecodeBlock(block, size_bytes, seal);
+  const Result<Bytes> page = co_await ReadTwiceIfDamaged([&]() -> Task<Result<Bytes>> {
+    const std::optional<Result<Bytes>> block =
+        co_await Within(Now() + kFetchTimeout, archive_.Get(name, place.offset, place.size_bytes));
+    if (!block) co_return Error(Code::kUnavailable, "the archive is not answering");
+    UPWELL_CO_TRY(*block);
+    auto decode = [bytes = **block, size_bytes, seal] {
+      return DecodeBlock(bytes, size_bytes, seal);
     };
-    page = co_await Compute(runtime_, size_bytes, std::move(decode));
-  }
-  if (page->ok()) co_return *page;
-  co_return Error(page->code() == Code::kNotFound ? Code::kDataLoss : page->code(),
+    co_return co_await Compute(runtime_, size_bytes, std::move(decode));
+  });
+  if (page.ok()) co_return page;
+  co_return Error(IsLoss(page.code()) ? Code::kDataLoss : page.code(),
                   "cannot read the index page in archive object {}: {}", name,
-                  page->status().message());
+                  page.status().message());
 }
 
 Task<> PageStore::Share(ShardId shard, PageRef ref, std::int64_t size_bytes) {
@@ -101,6 +103,7 @@ Task<> PageStore::Share(ShardId shard, PageRef ref, std::int64_t size_bytes) {
     Result<Bytes> twin = co_await Fetch(shard, ref.twin, ref.seal, size_bytes);
     // The page is lost only if both copies are.
     if (twin.code() != Code::kDataLoss) page = std::move(twin);
+    if (page.code() == Code::kDataLoss) shards_with_lost_pages_.insert(shard);
   }
   loading_bytes_ -= size_bytes;
   const Loading loading = std::move(loading_.extract(ref.place).mapped());

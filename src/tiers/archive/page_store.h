@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <list>
 #include <map>
+#include <set>
 #include <span>
 
 #include "base/counters.h"
@@ -43,6 +44,9 @@ class PageStore {
   // Counts the pages on their way too.
   bool half_empty() const { return cached_bytes_ + loading_bytes_ < capacity_bytes_ / 2; }
 
+  // Where `Load` has found both copies of a page bad. Whoever looks into one takes it out.
+  std::set<ShardId>& shards_with_lost_pages() { return shards_with_lost_pages_; }
+
   Runtime& runtime() const { return runtime_; }
   Archive& archive() const { return archive_; }
 
@@ -73,6 +77,7 @@ class PageStore {
   std::list<Cached> by_recency_;  // The most recent first.
   std::map<BlockPlace, std::list<Cached>::iterator> cached_;
   std::map<BlockPlace, Loading> loading_;
+  std::set<ShardId> shards_with_lost_pages_;
   Semaphore fetching_;
   Scope scope_;
 };

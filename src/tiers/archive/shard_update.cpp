@@ -17,8 +17,8 @@ constexpr std::size_t kCompactionsInFlight = 4;
 
 struct ShardUpdate::State {
   State(ArchiveIndex& index, ShardRoot from, std::vector<ReadableView> views, std::int64_t size)
-      : pages(index.pages_),
-        page_rows(index.page_rows_),
+      : pages(index.pages()),
+        page_rows(index.page_rows()),
         base(std::move(from)),
         retention(std::move(views)),
         pack_bytes(std::clamp<std::int64_t>(size, 1, kMaxPackBytes)),
@@ -43,7 +43,7 @@ struct ShardUpdate::State {
   std::vector<ImageName> pack_images;
   std::optional<PageRef> pack_listing;
   PackEdits pack_edits;
-  // Pages below the tops outlive the images written with them, so they must not keep a pack alive.
+  // Apart from the packs, so that the index can be rebuilt whole after the loss of any pages.
   PageObjects page_objects;
   IndexScrub renewed;
   bool more_to_free = false;
@@ -125,7 +125,8 @@ Task<Result<std::string>> ShardUpdate::Finish() {
   UPWELL_CO_TRY(co_await state.Compact(*root));
   state.ListPack();
 
-  ImageEditor image_editor(state.retention, state.pack_edits);
+  RootPointer next = *root;
+  ImageEditor image_editor(state.retention, state.pack_edits, next.census);
   TreeRewrite images({state.pages, state.base.shard, root->images}, image_editor,
                      state.page_objects, state.page_rows);
   const Result<bool> images_changed =
@@ -144,9 +145,8 @@ Task<Result<std::string>> ShardUpdate::Finish() {
     co_return state.base.pointer;
   }
   state.more_to_free |= image_editor.cut_short() || pack_editor.left_sparse_pack();
-  ObjectWriter& object = state.pack_listing ? state.pack : state.page_objects.second;
-  ObjectWriter& twin = state.page_objects.first;
-  const RootPointer next{images.AppendTop(object, twin), packs.AppendTop(object, twin)};
+  next.images = images.AppendTop();
+  next.packs = packs.AppendTop();
   UPWELL_CO_TRY(co_await ForEach(2, 2, [&](std::size_t i) {
     return i == 0 ? state.FlushPack() : state.page_objects.Flush();
   }));

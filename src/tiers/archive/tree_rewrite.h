@@ -25,7 +25,7 @@ class TreeRewrite {
   using Row = typename Editor::Row;
   using Edits = std::span<const typename Editor::Edit>;
 
-  // Pages below the top go to `out`, which the caller flushes at the end.
+  // Pages go to `out`, which the caller flushes at the end.
   TreeRewrite(IndexTree<Row> tree, Editor& editor, PageObjects& out, std::size_t page_rows)
       : tree_(tree), editor_(editor), out_(out), page_rows_(page_rows) {}
 
@@ -45,10 +45,10 @@ class TreeRewrite {
     co_return top_.changed;
   }
 
-  // The top changes with every update, so it may ride in objects that are made anyway.
-  PageRef AppendTop(ObjectWriter& object, ObjectWriter& twin) const {
-    return top_.height == 0 ? object.AppendPage<Row>(top_.rows, 0, &twin)
-                            : object.AppendPage<PageLink<Row>>(top_.links, top_.height, &twin);
+  PageRef AppendTop() const {
+    return top_.height == 0
+               ? out_.first.AppendPage<Row>(top_.rows, 0, &out_.second)
+               : out_.first.AppendPage<PageLink<Row>>(top_.links, top_.height, &out_.second);
   }
 
  private:

@@ -77,6 +77,20 @@ Bytes EncodeBlock(const Bytes& cells, Codec codec, std::int64_t cell_bytes, std:
   return block;
 }
 
+std::optional<std::size_t> LengthOfBlock(std::span<const std::byte> bytes) {
+  if (bytes.size() < sizeof(Header)) return std::nullopt;
+  const auto header = RecordAt<Header>(bytes);
+  const std::span<const std::byte> rest = bytes.subspan(sizeof(Header));
+  std::size_t payload_bytes = header.size_bytes;
+  if (header.codec != Raw(Codec::kNone)) {
+    if (rest.size() < BLOSC_MIN_HEADER_LENGTH) return std::nullopt;
+    std::size_t unused = 0;
+    blosc_cbuffer_sizes(rest.data(), &unused, &payload_bytes, &unused);
+  }
+  if (header.format != kFormat || payload_bytes > rest.size()) return std::nullopt;
+  return sizeof(Header) + payload_bytes;
+}
+
 Status VerifyBlock(const Bytes& block, std::uint64_t seal) {
   if (block.size() >= sizeof(Header) && IsSealed(block.span(), seal)) return {};
   return Error(Code::kDataLoss, "a block of {} bytes fails its checksum", block.size());

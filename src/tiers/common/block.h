@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/bytes.h"
 #include "grid/layout.h"
@@ -17,6 +18,9 @@ Bytes EncodeBlock(const Bytes& cells, Codec codec, std::int64_t cell_bytes, std:
 
 // Gives `size_bytes` bytes in a buffer of just that size, or fails with kDataLoss.
 Result<Bytes> DecodeBlock(const Bytes& block, std::int64_t size_bytes, std::uint64_t seal);
+
+// The length of the block that `bytes` start with, by its header. Nothing if it cannot be one.
+std::optional<std::size_t> LengthOfBlock(std::span<const std::byte> bytes);
 
 // Checks the checksum alone.
 Status VerifyBlock(const Bytes& block, std::uint64_t seal);

@@ -6,6 +6,7 @@
 #include "base/scope.h"
 #include "tiers/common/compute.h"
 #include "tiers/common/direct_io.h"
+#include "tiers/common/loss.h"
 #include "tiers/common/stored.h"
 
 namespace upwell {
@@ -132,17 +133,20 @@ std::vector<Journal::Found> DecodeFrameHead(FramePlace place, std::span<const st
 
 Task<Result<Bytes>> ReadPiece(Runtime& runtime, std::shared_ptr<File> file, PieceKey key,
                               JournalSlot slot) {
-  const Result<Bytes> read = co_await ReadExactly(std::move(file), slot.offset, slot.size_bytes);
-  UPWELL_CO_TRY(read);
-  auto check = [key, slot, cells = *read]() -> Result<Bytes> {
-    if (PieceChecksum(key, cells) != slot.checksum) {
-      return Error(Code::kDataLoss, "a piece of chunk {} in the journal fails its checksum",
-                   ToString(key.chunk));
-    }
-    // The piece may be kept as an image. With its sectors, it would take the allocator's next size.
-    return Bytes::Copy(cells.span());
-  };
-  co_return co_await Compute(runtime, slot.size_bytes, std::move(check));
+  co_return co_await ReadTwiceIfDamaged([&]() -> Task<Result<Bytes>> {
+    const Result<Bytes> read = co_await ReadExactly(file, slot.offset, slot.size_bytes);
+    UPWELL_CO_TRY(read);
+    auto check = [key, slot, cells = *read]() -> Result<Bytes> {
+      if (PieceChecksum(key, cells) != slot.checksum) {
+        return Error(Code::kDataLoss, "a piece of chunk {} in the journal fails its checksum",
+                     ToString(key.chunk));
+      }
+      // The piece may be kept as an image. With its sectors, it would take the allocator's next
+      // size.
+      return Bytes::Copy(cells.span());
+    };
+    co_return co_await Compute(runtime, slot.size_bytes, std::move(check));
+  });
 }
 
 Task<Result<std::vector<Journal::Found>>> ScanSegment(Runtime& runtime, std::shared_ptr<File> file,
@@ -152,8 +156,13 @@ Task<Result<std::vector<Journal::Found>>> ScanSegment(Runtime& runtime, std::sha
   std::vector<Journal::Found> listed;
   std::int64_t synced_bytes = 0;
   for (std::int64_t offset = 0; offset < file_bytes && unreadable <= most_unreadable;) {
-    const Bytes head = co_await ReadHead(file, {salt, offset}, unreadable);
-    const std::vector<Journal::Found> pieces = DecodeFrameHead({salt, offset}, head.span());
+    const std::int64_t unreadable_before = unreadable;
+    Bytes head = co_await ReadHead(file, {salt, offset}, unreadable);
+    std::vector<Journal::Found> pieces = DecodeFrameHead({salt, offset}, head.span());
+    if (pieces.empty() && unreadable == unreadable_before) {  // It may have been garbled.
+      head = co_await ReadHead(file, {salt, offset}, unreadable);
+      pieces = DecodeFrameHead({salt, offset}, head.span());
+    }
     if (pieces.empty()) {
       offset = co_await SearchForFrame(*file, {salt, offset + kSectorBytes}, file_bytes);
       continue;

@@ -183,7 +183,7 @@ TEST_F(RecoveryTest, ListsJustTheChunksOfLaterWrites) {
 
   const ShardRoot emptied{.revision = FirstVersionOfEra(1)};
   ASSERT_TRUE(world_.Run(index_.CollectGarbage(emptied)).ok());
-  EXPECT_EQ(archive_.removals, 2);  // The restored objects, and not the later ones.
+  EXPECT_EQ(archive_.removals, 3);  // The restored objects, and not the later ones.
   ASSERT_TRUE(world_.Run(SetJournalAside(disk_)).ok());
   Stage({{{{0, 5}, 0, Chunk(6, 0)}, FirstVersionOfEra(1)}});
   EXPECT_EQ(ToString(*Losses()), ToString(losses));

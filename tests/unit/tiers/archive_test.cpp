@@ -2,10 +2,12 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <set>
 
 #include "base/units.h"
 #include "sim/runtime/archive.h"
 #include "sim/runtime/world.h"
+#include "tiers/archive/index_rebuild.h"
 #include "tiers/archive/shard_update.h"
 #include "tiers/common/block.h"
 #include "unit/tiers/test_data.h"
@@ -117,6 +119,50 @@ class Rig {
     return world.Run(index->Find(at, chunk));
   }
 
+  // Removes both copies of the page, and forgets what is cached.
+  void Lose(const PageRef& page) {
+    for (const BlockPlace place : {page.place, page.twin})
+      archive.objects.erase(ObjectName(root.shard, place.object));
+    Restart();
+  }
+
+  // Gives whether no chunk is left in doubt.
+  bool Rebuild() {
+    const auto pointer = world.Run(RebuildIndex(*index, root, kLatest, views));
+    UPWELL_CHECK(pointer.ok(), "{}", pointer.status().message());
+    root = {root.shard, Version{Raw(root.revision) + 1}, *pointer};
+    return !DecodePointer(root.pointer)->doubt;
+  }
+
+  // Checks that each view finds of each chunk the right image, or one that cannot be read. Gives
+  // the chunks of which the present finds the latter.
+  std::set<ChunkKey> Unreadable() {
+    std::set<ChunkKey> unreadable;
+    for (const ReadableView& view : views) {
+      std::map<ChunkKey, std::pair<Version, std::int64_t>> right;
+      for (const auto& [image, size] : written) {
+        if (!view.Sees(image.first)) continue;
+        right.try_emplace(image.first);
+        if (image.second <= view.version) right[image.first] = {image.second, size};
+      }
+      for (const auto& [chunk, image] : right) {
+        std::vector<ArchivedImage> found = *Find(root, chunk);
+        std::erase_if(found, [&](const auto& one) { return one.version > view.version; });
+        const ArchivedImage last = found.empty() ? ArchivedImage() : found.back();
+        if (last.size_bytes > 0 && !archive.objects.contains(last.object)) {
+          if (&view == &present()) unreadable.insert(chunk);
+          continue;
+        }
+        const std::string block =
+            last.size_bytes == 0
+                ? ""
+                : archive.objects.at(last.object).substr(last.offset, last.size_bytes);
+        EXPECT_TRUE(block == BlockOf(chunk, image.first, image.second).text()) << ToString(chunk);
+      }
+    }
+    return unreadable;
+  }
+
   std::int64_t ArchiveBytes() const {
     std::size_t bytes = 0;
     for (const auto& [name, object] : archive.objects) bytes += object.size();
@@ -214,11 +260,11 @@ TEST(Archive, RandomOverwritesKeepTheArchiveWithinThreeTimesItsData) {
   EXPECT_EQ(rig.Held(rig.root), rig.Needed());
 }
 
-TEST(Archive, ASmallShardTakesTwoObjectsToUpdateAndOneRequestToSearch) {
+TEST(Archive, ASmallShardTakesThreeObjectsToUpdateAndOneRequestToSearch) {
   Rig rig(1, ArchiveIndex::kPageRows);
   ASSERT_TRUE(rig.Update(Steps(0, 100, Version{1})));
   ASSERT_TRUE(rig.Update(Steps(100, 200, Version{2})));
-  EXPECT_EQ(rig.archive.puts, 4);
+  EXPECT_EQ(rig.archive.puts, 6);
   EXPECT_EQ(rig.archive.gets, 0);
   EXPECT_EQ(rig.counters["archive_written_bytes"], rig.ArchiveBytes());
 
@@ -373,6 +419,77 @@ TEST(Archive, APageThatIsLostTwiceIsAFailureAndNothingIsCollected) {
   }
 }
 
+TEST(Rebuild, RestoresEveryImageAfterTheLossOfTheTopPage) {
+  for (const std::size_t page_rows : {4U, 1024U}) {
+    Rig rig(1, page_rows);
+    ASSERT_TRUE(rig.Update(Steps(0, 60, Version{10})));
+    rig.views.push_back({Version{10}, {{ArrayId{1}, {}}}});
+    ASSERT_TRUE(rig.Update(Steps(20, 70, Version{20})));
+    rig.FreeAll();
+    rig.Lose(DecodePointer(rig.root.pointer)->images);
+    EXPECT_EQ(rig.world.Run(CheckIndex(*rig.index, rig.root)).code(), Code::kDataLoss);
+    rig.present().dropped_steps[ArrayId{1}].Add(65, 70);
+
+    EXPECT_TRUE(rig.Rebuild());
+    rig.FreeAll();
+    EXPECT_EQ(rig.Held(rig.root), rig.Needed());
+  }
+}
+
+TEST(Rebuild, NeverTakesAnOlderImageOrFillForALostOneAndARestoreSettlesIt) {
+  Rig rig(1, 1024);
+  ASSERT_TRUE(rig.Update(Steps(0, 10, Version{10})));
+  ASSERT_TRUE(rig.Update(Steps(9, 11, Version{20})));
+  const auto pack = rig.archive.objects.extract(rig.Find(rig.root, Chunk(1, 9))->back().object);
+  rig.Lose(DecodePointer(rig.root.pointer)->images);
+
+  EXPECT_FALSE(rig.Rebuild());
+  EXPECT_EQ(rig.Unreadable(), (std::set{Chunk(1, 9), Chunk(1, 10)}));
+  EXPECT_TRUE(rig.Find(rig.root, Chunk(1, 9 + Census::kBuckets))->empty());
+  rig.FreeAll();
+  rig.archive.objects[pack.key()] = pack.mapped();
+  EXPECT_TRUE(rig.Rebuild());
+  EXPECT_EQ(rig.Held(rig.root), rig.Needed());
+}
+
+TEST(Rebuild, GivesTheRightImageOrNoneWhateverIsLostAndHowOften) {
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    SCOPED_TRACE(seed);
+    Rig rig(seed, seed % 2 == 0 ? 4 : 1024);
+    sim::Dice& dice = rig.world.dice();
+    std::uint64_t last_array = 1;
+    for (std::uint64_t round = 1; round <= 24; ++round) {
+      const Version now{10 * round};
+      Images images;
+      for (std::int64_t i = dice.Between(1, 8); i > 0; --i) {
+        const ChunkKey chunk =
+            Chunk(Raw(dice.Pick(rig.present().dropped_steps).first), dice.Between(0, 40));
+        if (rig.present().Sees(chunk)) images[{chunk, now}] = dice.Chance(0.2) ? 0 : 100;
+      }
+      ASSERT_TRUE(rig.Update(images));
+      rig.FreeAll();
+      EditViews(rig, now, last_array);
+      if (round % 8 != 0 || rig.archive.objects.empty()) continue;
+      for (std::int64_t i = dice.Between(0, 2); i > 0 && !rig.archive.objects.empty(); --i)
+        rig.archive.objects.erase(dice.Pick(rig.archive.objects).first);
+      rig.Lose(DecodePointer(rig.root.pointer)->images);
+      rig.Rebuild();
+      rig.Unreadable();
+    }
+  }
+}
+
+TEST(Rebuild, ARootOfFormatOneGetsTheCensusThatItsUpdatesWouldHaveKept) {
+  Rig rig(1, 4);
+  ASSERT_TRUE(rig.Update(Steps(0, 60, Version{10})));
+  ASSERT_TRUE(rig.Update(Steps(20, 70, Version{20})));
+  RootPointer old = *DecodePointer(rig.root.pointer);
+  old.census.reset();
+  const ShardRoot root{rig.root.shard, rig.root.revision, EncodePointer(old)};
+  EXPECT_EQ(root.pointer.size(), 129U);
+  EXPECT_EQ(*rig.world.Run(WithCensus(*rig.index, root)), rig.root.pointer);
+}
+
 TEST(Archive, CompactionLeavesADamagedImageWhereReadsReportIt) {
   Rig rig(1, 64);
   ASSERT_TRUE(rig.Update(Steps(0, 30, Version{1})));
@@ -411,7 +528,7 @@ TEST(Archive, CollectionSparesHeldObjectsUpdatesUnderWayAndStrangers) {
   EXPECT_EQ(rig.archive.removals, 0);
   rig.archive.objects.erase(hold);
   ASSERT_TRUE(rig.world.Run(rig.index->CollectGarbage(rig.root)).ok());
-  EXPECT_EQ(rig.archive.removals, 2);
+  EXPECT_EQ(rig.archive.removals, 3);
 }
 
 }  // namespace

@@ -1,0 +1,27 @@
+// Reads what packs say of themselves, with no index.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "tiers/archive/page_store.h"
+
+namespace upwell {
+
+struct ListedPack {
+  PageRef listing;
+  std::vector<ImageName> images;
+
+  ObjectId id() const { return listing.place.object; }
+};
+
+// The shard's packs of those revisions, newest first, less those whose listing is lost.
+Task<Result<std::vector<ListedPack>>> ListPacks(PageStore& pages, ShardId shard,
+                                                Revisions revisions);
+
+// Reads the whole pack, and gives the place of each image: zero for fill, and `kNowhere` for those
+// that damage may have hit.
+Task<Result<std::map<ImageName, BlockPlace>>> LocateImages(PageStore& pages, ShardId shard,
+                                                           const ListedPack& pack);
+
+}  // namespace upwell
