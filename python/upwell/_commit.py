@@ -121,6 +121,8 @@ class Draft:
                 raise IndexError(f"steps are counted from 0, so {steps} cannot be dropped")
             ends = sorted((steps[0], steps[-1])) if steps else (0, -1)
             steps = slice(ends[0], ends[1] + 1, abs(steps.step))
+        elif isinstance(steps, bool):
+            raise TypeError(f"{steps} names no step to drop; give a slice, a range or one step")
         elif not isinstance(steps, slice):
             steps = operator.index(steps)
         key = plan_numpy(steps, Grid((self.shape(info)[info.order_dim],), 1)).key

@@ -184,6 +184,8 @@ def test_dropped_steps_are_errors_and_others_keep_their_indices(ocean, other):
             access()
     with pytest.raises(ValueError, match="ordering"):
         ocean.drop(x=slice(0, 2))
+    with pytest.raises(TypeError, match="names no step"):
+        ocean.drop(time=True)
 
 
 def test_a_read_only_handle_changes_nothing(ocean, other):

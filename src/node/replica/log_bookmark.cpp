@@ -56,7 +56,8 @@ Task<Status> LogBookmark::Load() {
 
 bool LogBookmark::IsOfThisLog() const {
   const pb::Found& found = log_.state().found;
-  return loaded_ && loaded_->cluster_id == found.cluster_id() && loaded_->era == found.era();
+  return loaded_ && loaded_->cluster_id == found.cluster_id() && loaded_->life == found.life() &&
+         loaded_->era == found.era();
 }
 
 void LogBookmark::OnBatch() {
@@ -92,6 +93,7 @@ Task<> LogBookmark::Run() {
   for (std::uint64_t saved = place.batch;; co_await Sleep(kGapBetweenSaves)) {
     while (state.last_batch == saved) co_await log_.NextBatch();
     place.cluster_id = state.found.cluster_id();
+    place.life = state.found.life();
     place.era = state.found.era();
     place.batch = state.last_batch;
     place.batch_checksum = state.last_checksum;

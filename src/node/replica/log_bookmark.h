@@ -18,6 +18,7 @@ class LogBookmark {
   // Where the log stood, and the node's newest member at that time.
   struct Place {
     std::uint64_t cluster_id = 0;
+    std::uint64_t life = 0;
     std::uint32_t era = 0;
     std::uint32_t node = 0;  // Zero until it has registered.
     std::uint64_t member = 0;
