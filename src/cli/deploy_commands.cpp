@@ -24,12 +24,13 @@ Status Init(const Arguments& arguments) {
   UPWELL_TRY(Blame("--tls", tls.status()));
   Arguments texts = OnlySettings(arguments);
   AnchorPaths(texts, fs::current_path());
-  texts.insert({{"listen", "0.0.0.0:7400"},
-                {"dir", "/var/lib/upwell/node"},
+  texts.insert({{"dir", "/var/lib/upwell/node"},
                 {"etcd_dir", "/var/lib/upwell/etcd"},
                 {"credentials", "credentials/node"}});
   const auto settings = ParseSettings(texts);
   UPWELL_TRY(settings);
+  const bool ipv6 = IsIpv6Only(ParseAddress(settings->etcd.front())->host);
+  texts.emplace("listen", ipv6 ? "[::]:7400" : "0.0.0.0:7400");
 
   const fs::path out = fs::absolute(arguments.at("directory"));
   if (fs::exists(out / "upwell.toml")) {

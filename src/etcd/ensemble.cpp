@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/status.h"
+#include "etcd/programs.h"
 #include "host/address.h"
 #include "os/files.h"
 #include "os/process.h"
@@ -18,10 +19,13 @@ constexpr Duration kPatience = 90s;
 constexpr Duration kFirstCallTimeout = 300ms;
 constexpr Duration kLongestCallTimeout = 5s;
 constexpr std::string_view kReplacingMark = "being-replaced";
+// Members reach each other directly, whatever web proxy the site sets. Go reads this spelling
+// first.
+constexpr const char* kNoProxy = "NO_PROXY=*";
 
 std::string Url(const std::string& address) { return "https://" + address; }
 
-// etcd binds to no names but localhost.
+// etcd binds to no names but localhost. It takes 0.0.0.0 for every address, IPv6 ones too.
 std::string ListenAddress(const std::string& address) {
   const Address parsed = *ParseAddress(address);
   return parsed.IsLoopback() ? address : fmt::format("0.0.0.0:{}", parsed.port);
@@ -40,12 +44,15 @@ std::string EtcdEnsemble::PeerListenAddress(int member) const {
   return ListenAddress(members_[member].peer);
 }
 
-std::vector<std::string> EtcdEnsemble::Command(int member, const std::filesystem::path& data_dir,
-                                               bool founding) const {
+Result<std::vector<std::string>> EtcdEnsemble::Command(int member,
+                                                       const std::filesystem::path& data_dir,
+                                                       bool founding) const {
+  const auto& etcd = FindEtcd();
+  UPWELL_TRY(etcd);
   Words peers;
   for (const Member& peer : members_) peers.push_back(NameOf(peers.size()) + "=" + Url(peer.peer));
   const Member& own = members_[member];
-  Words command = {"etcd", "--data-dir", data_dir};
+  Words command = {kNoProxy, etcd->server, "--data-dir", data_dir};
   const auto set = [&](const std::string& flag, const auto& value) {
     command.push_back(fmt::format("--{}={}", flag, value));
   };
@@ -72,16 +79,23 @@ std::vector<std::string> EtcdEnsemble::Command(int member, const std::filesystem
     set(side + "key-file", tls_.key.native());
   }
   // Peers prove themselves by the cluster's own authority, whichever interface they call from.
-  set("experimental-peer-skip-client-san-verification", true);
+  // No flag for that is known to both 3.5 and 3.7.
+  if (etcd->minor_version >= 6) {
+    set("peer-skip-client-san-verification", true);
+  } else {
+    command.insert(command.begin(), "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION=true");
+  }
   return command;
 }
 
 Result<std::string> EtcdEnsemble::Control(const std::vector<int>& members, Words words) const {
+  const auto& etcd = FindEtcd();
+  UPWELL_TRY(etcd);
   Words urls;
   for (const int member : members) urls.push_back(Url(members_[member].client));
   words.insert(words.begin(),
-               {"etcdctl", "--cacert", tls_.authority, "--cert", tls_.certificate, "--key",
-                tls_.key, fmt::format("--command-timeout={}s", Seconds(call_timeout_)),
+               {kNoProxy, etcd->control, "--cacert", tls_.authority, "--cert", tls_.certificate,
+                "--key", tls_.key, fmt::format("--command-timeout={}s", Seconds(call_timeout_)),
                 "--endpoints", fmt::to_string(fmt::join(urls, ","))});
   return RunProgram(words);
 }

@@ -27,12 +27,13 @@ class EtcdEnsemble {
   static std::string NameOf(int member);
   int size() const { return static_cast<int>(members_.size()); }
   const TlsFiles& tls() const { return tls_; }
+  const std::string& PeerAddress(int member) const { return members_[member].peer; }
   std::string PeerUrl(int member) const;
   std::string PeerListenAddress(int member) const;
 
   // With `founding`, an empty `data_dir` starts a new etcd.
-  std::vector<std::string> Command(int member, const std::filesystem::path& data_dir,
-                                   bool founding) const;
+  Result<std::vector<std::string>> Command(int member, const std::filesystem::path& data_dir,
+                                           bool founding) const;
 
   // Waits until a write through any of `members` has committed, and that member has applied it.
   Status AwaitWrite(const std::vector<int>& members, const Watch& watch);

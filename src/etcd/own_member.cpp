@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/status.h"
+#include "etcd/programs.h"
 #include "host/address.h"
 #include "os/files.h"
 #include "os/machine.h"
@@ -28,9 +29,8 @@ std::vector<EtcdEnsemble::Member> MembersOf(const Settings& settings) {
   return members;
 }
 
-RaftPosition EndOfWholeLog(const fs::path& dir) {
-  return EtcdEnsemble::IsBeingReplaced(dir) ? RaftPosition()
-                                            : EndOfEtcdLog(dir).value_or(RaftPosition());
+Result<RaftPosition> EndOfWholeLog(const fs::path& dir) {
+  return EtcdEnsemble::IsBeingReplaced(dir) ? RaftPosition() : EndOfEtcdLog(dir);
 }
 
 }  // namespace
@@ -41,20 +41,23 @@ OwnMember::OwnMember(const Settings& settings, int index)
       ensemble_(MembersOf(settings), fs::path(settings.credentials).parent_path() / "etcd") {}
 
 Status OwnMember::Found() const {
-  if (EndOfEtcdLog(dir_)) {
+  if (HasEtcdLog(dir_)) {
     return Error(Code::kAlreadyExists, "{} already holds a member's data", dir_.string());
   }
   return ReplaceFile(dir_ / kFounding, "");
 }
 
 Status OwnMember::TrustDisk() const {
-  if (EndOfWholeLog(dir_) == RaftPosition()) {
+  const auto end = EndOfWholeLog(dir_);
+  UPWELL_TRY(end);
+  if (*end == RaftPosition()) {
     return Error(Code::kDataLoss, "{} holds no whole member; start another one", dir_.string());
   }
   return ReplaceFile(dir_ / kTrusted, "");
 }
 
 Result<std::vector<std::string>> OwnMember::AwaitCommand() {
+  UPWELL_TRY(FindEtcd());
   if (fs::remove(dir_ / kFounding)) return ensemble_.Command(index_, dir_, /*founding=*/true);
   for (;;) {
     std::vector<int> running;
@@ -76,9 +79,10 @@ Result<std::vector<std::string>> OwnMember::AwaitCommand() {
 }
 
 Result<NextStep> OwnMember::Decide(std::vector<int>& running) const {
-  const RaftPosition end = EndOfWholeLog(dir_);
+  const auto end = EndOfWholeLog(dir_);
+  UPWELL_TRY(end);
   std::vector<std::string> told;
-  return AwaitTurn(ensemble_, index_, end, [&](const std::vector<Attendance>& roll) {
+  return AwaitTurn(ensemble_, index_, *end, [&](const std::vector<Attendance>& roll) {
     running = MembersIn(roll, State::kRunning);
     const NextStep step = DecideStart(roll, index_, fs::exists(dir_ / kTrusted));
     std::vector<std::string> absent;
@@ -86,7 +90,7 @@ Result<NextStep> OwnMember::Decide(std::vector<int>& running) const {
       absent.push_back(ensemble_.PeerUrl(member));
     if (step == NextStep::kWait && !absent.empty() && std::exchange(told, absent) != absent) {
       spdlog::warn("waiting for {}, since {}", fmt::join(absent, " and "),
-                   end == RaftPosition()
+                   *end == RaftPosition()
                        ? "this member has no data. A new cluster needs --found first"
                        : "this member's disk may be old. If it is surely not, and they cannot be "
                          "started, stop this and run it once with --trust-disk");
@@ -97,16 +101,20 @@ Result<NextStep> OwnMember::Decide(std::vector<int>& running) const {
 
 // Fails with kOutdated if one of the others stops meanwhile.
 Status OwnMember::Replace(const std::vector<int>& others) {
+  const auto runtime = HostRuntime::Create();
+  UPWELL_TRY(runtime);
   Daemon learner(dir_, "catching-up");
   const auto watch = [&]() -> Status {
     for (const int other : others) {
-      if (CallMember(ensemble_, other).state != State::kRunning)
+      if ((*runtime)->Run(CallMember(**runtime, ensemble_, other)).state != State::kRunning)
         return {Code::kOutdated, "stopped"};
     }
     return learner.ExitStatus() ? learner.Ended() : Status();
   };
-  const auto start = [&] {
-    return learner.Start(ensemble_.Command(index_, dir_, /*founding=*/false), /*tied=*/true);
+  const auto start = [&]() -> Status {
+    const auto command = ensemble_.Command(index_, dir_, /*founding=*/false);
+    UPWELL_TRY(command);
+    return learner.Start(*command, /*tied=*/true);
   };
   const Status replaced = ensemble_.Replace(index_, others, dir_, start, watch);
   UPWELL_TRY(Kill({learner}));

@@ -1,12 +1,13 @@
 #include "etcd/roll_call.h"
 
-#include <curl/curl.h>
-
 #include <algorithm>
-#include <sstream>
+#include <array>
+#include <regex>
 
-#include "host/host_runtime.h"
+#include "base/status.h"
+#include "host/address.h"
 #include "os/http_server.h"
+#include "os/machine.h"
 
 namespace upwell {
 namespace {
@@ -15,21 +16,59 @@ using State = Attendance::State;
 
 // etcd itself answers it with 404.
 constexpr std::string_view kPath = "/upwell-log-end";
-constexpr long kCallTimeoutMs = 1000;
+constexpr Duration kCallTimeout = 1s;
 constexpr Duration kCallInterval = 200ms;
 constexpr std::size_t kMaxAnswerBytes = 1024;
 
-std::size_t Append(char* data, std::size_t /*one*/, std::size_t size, void* text) {
-  std::string& answer = *static_cast<std::string*>(text);
-  return answer.append(data, size).size() <= kMaxAnswerBytes ? size : 0;
+// Gives nothing for an answer that is not whole yet, or is neither of the two.
+std::optional<Attendance> Understand(const std::string& answer) {
+  static const std::regex kRunning(R"(^HTTP/1\.\d 404 )");
+  static const std::regex kWaiting(R"(^HTTP/1\.\d 200 [^]*\r\n\r\n(\d{1,19}) (\d{1,19})\n$)");
+  if (std::regex_search(answer, kRunning)) return Attendance{State::kRunning};
+  std::smatch end;
+  if (!std::regex_search(answer, end, kWaiting)) return {};
+  return Attendance{State::kWaiting, {std::stoull(end[1]), std::stoull(end[2])}};
+}
+
+// It does not read to the stream's end, since etcd takes seconds to close it.
+Task<Result<Attendance>> Ask(HostRuntime& runtime, const EtcdEnsemble& ensemble, int member) {
+  const std::string& address = ensemble.PeerAddress(member);
+  const auto tls = LoadTlsContext(ensemble.tls());
+  UPWELL_CO_TRY(tls);
+  auto stream = co_await ConnectTcp(runtime, runtime.poller(), address);
+  UPWELL_CO_TRY(stream);
+  stream = co_await ConnectTls(**tls, *std::move(stream),
+                               {address, ParseAddress(address)->host, TlsPeer::Kind::kEtcdHttp});
+  UPWELL_CO_TRY(stream);
+  std::string request = fmt::format("GET {} HTTP/1.0\r\n\r\n", kPath);
+  const iovec whole = {request.data(), request.size()};  // A new connection has room for it.
+  UPWELL_CO_TRY((*stream)->Write({&whole, 1}));
+  std::string answer;
+  for (std::array<char, kMaxAnswerBytes> buffer; answer.size() < kMaxAnswerBytes;) {
+    const auto size = (*stream)->Read(std::as_writable_bytes(std::span(buffer)));
+    UPWELL_CO_TRY(size);
+    if (*size == 0) co_await (*stream)->changed().Wait();
+    answer.append(buffer.data(), *size);
+    if (const auto attendance = Understand(answer)) co_return *attendance;
+  }
+  co_return Attendance();
+}
+
+// On the addresses that etcd itself will take: all of both families, unless the machine lacks IPv6.
+Result<std::unique_ptr<StreamListener>> Listen(Poller& poller, const std::string& address,
+                                               const std::shared_ptr<const TlsContext>& tls) {
+  if (const Address parsed = *ParseAddress(address); IsWildcard(parsed)) {
+    auto listener = StreamListener::Open(poller, fmt::format("[::]:{}", parsed.port), tls);
+    if (listener.ok()) return listener;
+  }
+  return StreamListener::Open(poller, address, tls);
 }
 
 Task<Result<NextStep>> Attend(HostRuntime& runtime, const EtcdEnsemble& ensemble, int own,
                               RaftPosition log_end, const Decide& decide) {
   const auto tls = LoadTlsContext(ensemble.tls());
   UPWELL_CO_TRY(tls);
-  const auto listener =
-      StreamListener::Open(runtime.poller(), ensemble.PeerListenAddress(own), *tls);
+  const auto listener = Listen(runtime.poller(), ensemble.PeerListenAddress(own), *tls);
   UPWELL_CO_TRY(listener);
   Scope answering;
   answering.Spawn(ServeHttp(**listener, [&](HttpRequest request) -> Task<HttpResponse> {
@@ -39,8 +78,7 @@ Task<Result<NextStep>> Attend(HostRuntime& runtime, const EtcdEnsemble& ensemble
   for (;; co_await Sleep(kCallInterval)) {
     std::vector<Attendance> roll(ensemble.size(), {State::kWaiting, log_end});
     for (int member = 0; member < ensemble.size(); ++member) {
-      if (member != own)
-        roll[member] = co_await runtime.Offload([&] { return CallMember(ensemble, member); });
+      if (member != own) roll[member] = co_await CallMember(runtime, ensemble, member);
     }
     if (const NextStep step = decide(roll); step != NextStep::kWait) co_return step;
   }
@@ -67,31 +105,9 @@ NextStep DecideStart(const std::vector<Attendance>& roll, int own, bool trusted)
   return longest == own ? NextStep::kStart : NextStep::kWait;
 }
 
-Attendance CallMember(const EtcdEnsemble& ensemble, int member) {
-  const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> call(curl_easy_init(),
-                                                                 curl_easy_cleanup);
-  const auto set = [&](CURLoption option, auto value) {
-    curl_easy_setopt(call.get(), option, value);
-  };
-  std::string answer;
-  set(CURLOPT_URL, (ensemble.PeerUrl(member) + std::string(kPath)).c_str());
-  set(CURLOPT_PROXY, "");
-  set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});  // etcd takes HTTP/2 for gRPC.
-  set(CURLOPT_CAINFO, ensemble.tls().authority.c_str());
-  set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
-  set(CURLOPT_SSLCERT, ensemble.tls().certificate.c_str());
-  set(CURLOPT_SSLKEY, ensemble.tls().key.c_str());
-  set(CURLOPT_NOSIGNAL, 1L);
-  set(CURLOPT_TIMEOUT_MS, kCallTimeoutMs);
-  set(CURLOPT_WRITEFUNCTION, Append);
-  set(CURLOPT_WRITEDATA, &answer);
-  long status = 0;
-  if (curl_easy_perform(call.get()) != CURLE_OK) return {};
-  curl_easy_getinfo(call.get(), CURLINFO_RESPONSE_CODE, &status);
-  if (status == 404) return {State::kRunning};
-  RaftPosition end;
-  if (status != 200 || !(std::istringstream(answer) >> end.term >> end.index)) return {};
-  return {State::kWaiting, end};
+Task<Attendance> CallMember(HostRuntime& runtime, const EtcdEnsemble& ensemble, int member) {
+  const auto answer = co_await Within(Now() + kCallTimeout, Ask(runtime, ensemble, member));
+  co_return answer && answer->ok() ? **answer : Attendance();
 }
 
 Result<NextStep> AwaitTurn(const EtcdEnsemble& ensemble, int own, RaftPosition log_end,

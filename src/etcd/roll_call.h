@@ -6,6 +6,7 @@
 
 #include "etcd/ensemble.h"
 #include "etcd/wal.h"
+#include "host/host_runtime.h"
 
 namespace upwell {
 
@@ -26,7 +27,7 @@ NextStep DecideStart(const std::vector<Attendance>& roll, int own, bool trusted)
 std::vector<int> MembersIn(const std::vector<Attendance>& roll, Attendance::State state);
 
 // Asks on the member's peer port, and waits for at most a second.
-Attendance CallMember(const EtcdEnsemble& ensemble, int member);
+Task<Attendance> CallMember(HostRuntime& runtime, const EtcdEnsemble& ensemble, int member);
 
 // Answers the others' calls, and calls them until `decide` gives something else than kWait.
 using Decide = std::function<NextStep(const std::vector<Attendance>&)>;

@@ -1,55 +1,120 @@
 // Finds how far a stopped etcd member's log reaches.
 #include "etcd/wal.h"
 
+#include <aws/checksums/crc.h>
+#include <spdlog/spdlog.h>
+
 #include <fstream>
 #include <set>
 
-#include "base/units.h"
+#include "base/status.h"
 #include "etcd/wal.pb.h"
 
 namespace upwell {
 namespace {
 
-constexpr std::uint64_t kMaxRecordBytes = 64 * kMiB;
+namespace fs = std::filesystem;
+using Record = pb::EtcdWalRecord;
 
-// A frame starts with eight bytes: the record's length, under a top byte that counts its padding.
-// Zeros, or a torn record, end the file.
-bool ReadRecord(std::ifstream& file, pb::EtcdWalRecord& record) {
-  std::uint64_t header = 0;
-  file.read(reinterpret_cast<char*>(&header), sizeof header);
-  const std::uint64_t length = header & ((std::uint64_t{1} << 56) - 1);
-  if (!file || length == 0 || length > kMaxRecordBytes) return false;
-  std::string bytes(length, '\0');
-  file.read(bytes.data(), static_cast<std::streamsize>(length));
-  const bool whole = file && record.ParseFromString(bytes);
-  file.ignore(static_cast<std::streamsize>((header >> 56) & 7));
-  return whole;
+constexpr std::size_t kSectorBytes = 512;
+
+// A crash leaves whole sectors of the last write as they were: zeros.
+bool IsTorn(std::string_view frame, std::uint64_t offset) {
+  for (std::size_t size = kSectorBytes - offset % kSectorBytes; !frame.empty();
+       size = kSectorBytes) {
+    const std::string_view sector = frame.substr(0, size);
+    if (sector.find_first_not_of('\0') == std::string_view::npos) return true;
+    frame.remove_prefix(sector.size());
+  }
+  return false;
+}
+
+class LogReader {
+ public:
+  // A frame starts with eight bytes: the record's length, under a top byte that counts its padding.
+  Status ReadSegment(const fs::path& path, bool last) {
+    std::ifstream file(path, std::ios::binary);
+    std::error_code error;
+    const std::uint64_t size = fs::file_size(path, error);
+    for (std::uint64_t offset = 0, header = 0; file && offset + sizeof header <= size;) {
+      if (!file.read(reinterpret_cast<char*>(&header), sizeof header) || header == 0) break;
+      offset += sizeof header;
+      const std::uint64_t length = header & ((std::uint64_t{1} << 56) - 1);
+      const std::uint64_t padded = length + ((header >> 56) & 7);
+      if (padded > size - offset) return last ? Status() : Damaged(path, offset);
+      std::string frame(padded, '\0');
+      if (!file.read(frame.data(), std::ssize(frame))) break;
+      Record record;
+      if (!record.ParseFromString(frame.substr(0, length)) || !Verify(record)) {
+        return last && IsTorn(frame, offset) ? Status() : Damaged(path, offset);
+      }
+      UPWELL_TRY(Apply(record, path));
+      offset += padded;
+    }
+    if (error || !file) return Error(Code::kIoError, "cannot read {}", path.string());
+    return {};
+  }
+
+  RaftPosition end() const { return end_; }
+
+ private:
+  static Status Damaged(const fs::path& path, std::uint64_t offset) {
+    return Error(Code::kDataLoss, "{} is damaged at byte {}", path.string(), offset);
+  }
+
+  // One CRC-32C runs through all records' data. Each segment begins by stating it so far.
+  bool Verify(const Record& record) {
+    if (record.type() == Record::CHECKSUM && crc_ == 0) crc_ = record.crc();
+    crc_ = aws_checksums_crc32c(reinterpret_cast<const std::uint8_t*>(record.data().data()),
+                                static_cast<int>(record.data().size()), crc_);
+    return crc_ == record.crc() && record.type() != Record::NONE;
+  }
+
+  Status Apply(const Record& record, const fs::path& path) {
+    pb::EtcdWalEntry entry;
+    pb::EtcdWalSnapshot snapshot;
+    if (record.type() == Record::ENTRY && entry.ParseFromString(record.data())) {
+      end_ = {entry.term(), entry.index()};  // A later entry overrules those from its index on.
+    } else if (record.type() == Record::SNAPSHOT && snapshot.ParseFromString(record.data())) {
+      end_ = std::max(end_, RaftPosition{snapshot.term(), snapshot.index()});
+    } else if (record.type() != Record::METADATA && record.type() != Record::STATE &&
+               record.type() != Record::CHECKSUM) {
+      return Error(Code::kInvalidArgument,
+                   "{} was written by a version of etcd that this Upwell does not know",
+                   path.string());
+    }
+    return {};
+  }
+
+  std::uint32_t crc_ = 0;
+  RaftPosition end_;
+};
+
+std::set<fs::path> Segments(const fs::path& data_dir) {
+  std::set<fs::path> segments;
+  std::error_code missing;
+  for (const auto& entry : fs::directory_iterator(data_dir / "member/wal", missing)) {
+    if (entry.path().extension() == ".wal") segments.insert(entry.path());
+  }
+  return segments;
 }
 
 }  // namespace
 
-std::optional<RaftPosition> EndOfEtcdLog(const std::filesystem::path& data_dir) {
-  std::set<std::filesystem::path> segments;
-  std::error_code missing;
-  for (const auto& entry : std::filesystem::directory_iterator(data_dir / "member/wal", missing)) {
-    if (entry.path().extension() == ".wal") segments.insert(entry.path());
-  }
-  RaftPosition end;
-  for (const std::filesystem::path& segment : segments) {
-    std::ifstream file(segment, std::ios::binary);
-    pb::EtcdWalEntry entry;
-    pb::EtcdWalSnapshot snapshot;
-    for (pb::EtcdWalRecord record; ReadRecord(file, record);) {
-      if (record.type() == pb::EtcdWalRecord::ENTRY && entry.ParseFromString(record.data())) {
-        end = {entry.term(), entry.index()};  // A later entry overrules those from its index on.
-      } else if (record.type() == pb::EtcdWalRecord::SNAPSHOT &&
-                 snapshot.ParseFromString(record.data())) {
-        end = std::max(end, RaftPosition{snapshot.term(), snapshot.index()});
-      }
+bool HasEtcdLog(const fs::path& data_dir) { return !Segments(data_dir).empty(); }
+
+Result<RaftPosition> EndOfEtcdLog(const fs::path& data_dir) {
+  const std::set<fs::path> segments = Segments(data_dir);
+  LogReader reader;
+  for (const fs::path& segment : segments) {
+    const Status status = reader.ReadSegment(segment, segment == *segments.rbegin());
+    if (status.code() == Code::kInvalidArgument) return status;
+    if (!status.ok()) {
+      spdlog::warn("{}, so that member of etcd counts as having lost its data", status.message());
+      return RaftPosition();
     }
   }
-  if (end.index == 0) return {};
-  return end;
+  return reader.end().index == 0 ? RaftPosition() : reader.end();
 }
 
 }  // namespace upwell

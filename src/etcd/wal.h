@@ -4,7 +4,8 @@
 #include <compare>
 #include <cstdint>
 #include <filesystem>
-#include <optional>
+
+#include "upwell/result.h"
 
 namespace upwell {
 
@@ -15,7 +16,11 @@ struct RaftPosition {
   auto operator<=>(const RaftPosition&) const = default;
 };
 
-// The last entry in the member's data directory, or nothing if it has none.
-std::optional<RaftPosition> EndOfEtcdLog(const std::filesystem::path& data_dir);
+// Whether the member's data directory holds a log at all, sound or not.
+bool HasEtcdLog(const std::filesystem::path& data_dir);
+
+// The last entry that etcd would find there. Zero if there is none, or if the log is damaged other
+// than by a torn last write. Fails if the log is sound but holds records of an unknown kind.
+Result<RaftPosition> EndOfEtcdLog(const std::filesystem::path& data_dir);
 
 }  // namespace upwell

@@ -43,6 +43,7 @@ Fd MakeSocket(const addrinfo& endpoint) {
   };
   // On outgoing sockets too, or one that happens to get a stopped node's port bars its restart.
   set(SOL_SOCKET, SO_REUSEADDR, 1);
+  if (endpoint.ai_family == AF_INET6) set(IPPROTO_IPV6, IPV6_V6ONLY, 0);
   set(IPPROTO_TCP, TCP_NODELAY, 1);
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
   set(IPPROTO_TCP, TCP_KEEPIDLE, kProbeAfterSeconds);

@@ -220,9 +220,11 @@ Task<Result<std::unique_ptr<ByteStream>>> ConnectTls(const TlsContext& context,
   SSL_set_default_read_buffer_len(stream->ssl(), kReceiveBufferBytes);
   SSL_set_verify(stream->ssl(), SSL_VERIFY_PEER, nullptr);
   SSL_set1_host(stream->ssl(), peer.name.c_str());
-  if (peer.http2) {
+  if (peer.kind == TlsPeer::Kind::kEtcdGrpc) {
     constexpr std::array<unsigned char, 3> kProtocols = {2, 'h', '2'};
     SSL_set_alpn_protos(stream->ssl(), kProtocols.data(), kProtocols.size());
+  }
+  if (peer.kind != TlsPeer::Kind::kNode) {
     SSL_set_min_proto_version(stream->ssl(), TLS1_2_VERSION);  // The newest that etcd 3.4 has.
   }
 

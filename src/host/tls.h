@@ -32,9 +32,11 @@ std::unique_ptr<ByteStream> AcceptTls(const TlsContext& context, std::unique_ptr
                                       std::string_view refusal);
 
 struct TlsPeer {
+  enum class Kind : std::uint8_t { kNode, kEtcdGrpc, kEtcdHttp };
+
   std::string address;                      // For messages.
   std::string name = kNodeCertificateName;  // A host name or IP address in its certificate.
-  bool http2 = false;
+  Kind kind = Kind::kNode;
 };
 
 // Fails with kPermissionDenied if the peer cannot prove its name.

@@ -32,7 +32,9 @@ std::filesystem::path LocalEtcd::DataDir(int member) const {
 }
 
 Status LocalEtcd::Start(int member, bool founding) {
-  return daemons_[member].Start(ensemble_.Command(member, DataDir(member), founding), tied_);
+  const auto command = ensemble_.Command(member, DataDir(member), founding);
+  UPWELL_TRY(command);
+  return daemons_[member].Start(*command, tied_);
 }
 
 Status LocalEtcd::AllRunning(const std::vector<int>& members) const {
@@ -55,7 +57,10 @@ Status LocalEtcd::Found() {
 }
 
 bool LocalEtcd::HasQuorumOfDisks() const {
-  const auto has_data = [&](int member) { return EndOfEtcdLog(DataDir(member)).has_value(); };
+  const auto has_data = [&](int member) {
+    const auto end = EndOfEtcdLog(DataDir(member));
+    return !end.ok() || *end != RaftPosition();
+  };
   return std::cmp_greater_equal(std::ranges::count_if(kEveryone, has_data), kQuorum);
 }
 
@@ -101,7 +106,9 @@ Status LocalEtcd::TryToRevive() {
     } else if (daemons_[member].pid()) {
       members.push_back(member);
     } else if (!daemons_[member].started()) {  // Or else its disk has just failed to start it.
-      if (const auto end = EndOfEtcdLog(DataDir(member))) stopped.emplace_back(*end, member);
+      const auto end = EndOfEtcdLog(DataDir(member));
+      UPWELL_TRY(end);
+      if (*end != RaftPosition()) stopped.emplace_back(*end, member);
     }
   }
   if (members.size() + stopped.size() < kQuorum) {

@@ -31,6 +31,17 @@ bool IsThisMachine(const std::string& host) {
   return false;
 }
 
+bool IsIpv6Only(const std::string& host) {
+  const auto has = [&](int family) {
+    const addrinfo hints{.ai_family = family};
+    addrinfo* found = nullptr;
+    if (getaddrinfo(host.c_str(), nullptr, &hints, &found) != 0) return false;
+    freeaddrinfo(found);
+    return true;
+  };
+  return has(AF_INET6) && !has(AF_INET);
+}
+
 bool IsWildcard(const Address& address) {
   return address.host == "0.0.0.0" || address.host == "::";
 }

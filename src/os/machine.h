@@ -12,6 +12,9 @@ std::string HostName();
 // Whether `host` resolves to one of this machine's addresses.
 bool IsThisMachine(const std::string& host);
 
+// Whether `host` has IPv6 addresses and no others.
+bool IsIpv6Only(const std::string& host);
+
 // Whether it stands for all of this machine's interfaces.
 bool IsWildcard(const Address& address);
 

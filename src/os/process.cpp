@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <deque>
@@ -43,23 +44,39 @@ std::vector<char*> Pointers(const std::vector<std::string>& words) {
   return pointers;
 }
 
-// etcd and etcdctl read their own variables, which would clash with the flags that they are given.
-std::vector<std::string> Environment() {
-  std::vector<std::string> kept;
-  for (char** entry = environ; *entry != nullptr; ++entry) {
-    const std::string_view text = *entry;
-    if (!text.starts_with("ETCD_") && !text.starts_with("ETCDCTL_")) kept.emplace_back(text);
+// A command's words, split into the program's arguments and its whole environment.
+struct Invocation {
+  explicit Invocation(const std::vector<std::string>& command) {
+    const auto program = std::ranges::find_if(
+        command, [](const std::string& word) { return word.find('=') >= word.find('/'); });
+    words.assign(program, command.end());
+    environment.assign(command.begin(), program);
+    for (char** entry = environ; *entry != nullptr; ++entry) {
+      const std::string_view text = *entry;
+      const auto overrides = [&](const std::string& word) {
+        return word.starts_with(text.substr(0, text.find('=') + 1));
+      };
+      // etcd and etcdctl read their own variables, which would clash with their flags.
+      if (!text.starts_with("ETCD_") && !text.starts_with("ETCDCTL_") &&
+          std::none_of(command.begin(), program, overrides)) {
+        environment.emplace_back(text);
+      }
+    }
   }
-  return kept;
-}
 
-Status CannotRun(const std::string& program) {
-  if (errno != ENOENT || !program.starts_with("etcd"))
-    return SystemError(Code::kIoError, "run", program);
-  return Error(Code::kNotFound,
-               "{} is not on the PATH; install it with `apt install etcd-server etcd-client` or "
-               "`conda install -c conda-forge etcd`",
-               program);
+  Status CannotRun() const { return SystemError(Code::kIoError, "run", words.front()); }
+
+  std::vector<std::string> words;
+  std::vector<std::string> environment;
+};
+
+// Those that a child of this process would inherit. The kernels of RHEL 8 lack close_range.
+std::vector<int> OpenDescriptors() {
+  std::vector<int> open;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    open.push_back(std::stoi(entry.path().filename()));
+  }
+  return open;
 }
 
 std::string ReadToEnd(Pipe pipe) {
@@ -77,9 +94,9 @@ std::string ReadToEnd(Pipe pipe) {
 // they worked, and then runs `command`.
 template <typename Prepare>
 Result<pid_t> Spawn(const std::vector<std::string>& command, Prepare prepare) {
-  const std::vector<std::string> environment = Environment();
-  const std::vector<char*> argv = Pointers(command);
-  const std::vector<char*> envp = Pointers(environment);
+  const Invocation invocation(command);
+  const std::vector<char*> argv = Pointers(invocation.words);
+  const std::vector<char*> envp = Pointers(invocation.environment);
   auto report = MakePipe();
   UPWELL_TRY(report);
   const pid_t child = fork();
@@ -98,7 +115,7 @@ Result<pid_t> Spawn(const std::vector<std::string>& command, Prepare prepare) {
     waitpid(child, nullptr, 0);
     errno = static_cast<unsigned char>(error.front());
   }
-  return CannotRun(command.front());
+  return invocation.CannotRun();
 }
 
 bool OpenAs(int fd, const char* path, int flags) {
@@ -123,9 +140,11 @@ std::optional<pid_t> Daemon::pid() const {
 Status Daemon::Start(const std::vector<std::string>& command, bool tied) {
   std::filesystem::create_directories(lock_path_.parent_path());
   std::filesystem::create_directories(log_path_.parent_path());
+  const std::vector<int> inherited = OpenDescriptors();
   const auto child = Spawn(command, [&](int report_fd) {
-    if (report_fd > kReportFd) close_range(kReportFd, report_fd - 1, 0);
-    close_range(report_fd + 1, ~0U, 0);
+    for (const int fd : inherited) {
+      if (fd > kLockFd && fd != report_fd) close(fd);
+    }
     close(kLockFd);
     struct flock lock = {.l_type = F_WRLCK};
     return setsid() >= 0 && prctl(PR_SET_PDEATHSIG, tied ? SIGKILL : 0) == 0 && chdir("/") == 0 &&
@@ -199,8 +218,10 @@ Result<std::string> RunProgram(const std::vector<std::string>& command) {
 }
 
 Status BecomeProgram(const std::vector<std::string>& command) {
-  execvpe(command.front().c_str(), Pointers(command).data(), Pointers(Environment()).data());
-  return CannotRun(command.front());
+  const Invocation invocation(command);
+  execvpe(invocation.words.front().c_str(), Pointers(invocation.words).data(),
+          Pointers(invocation.environment).data());
+  return invocation.CannotRun();
 }
 
 }  // namespace upwell

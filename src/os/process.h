@@ -12,6 +12,8 @@
 
 namespace upwell {
 
+// In every `command` here, leading words of the form NAME=VALUE set variables, as in a shell.
+
 // A named place for one process. The process holds a record lock on the place's file for as long
 // as it lives, and the kernel says who holds it. So a reused pid or a zombie is never taken for it.
 class Daemon {

@@ -16,23 +16,24 @@ MACHINES = (1, 2, 3)
 
 
 class Deployment:
-    def __init__(self, root):
+    def __init__(self, root, host="127.0.0.{}"):
+        self.host = host.format
         self.root = root
-        self.port = free_ports(3)
-        self.address = f"127.0.0.1:{self.port}"
+        self.port = free_ports(7)
+        self.address = f"{self.host(1)}:{self.port}"
         self.running = {}
         self.init()
 
     def init(self):
         root = self.root
-        etcd = ",".join(f"127.0.0.{machine}:{self.port + 1}" for machine in MACHINES)
+        etcd = ",".join(f"{self.host(m)}:{self.port + 2 * m - 1}" for m in MACHINES)
         upwell("init", root / "etc", "--etcd", etcd, "--archive", root / "archive", "--founders=3")
 
     def command(self, kind, machine):
         words = [kind, "--config", self.root / "etc/upwell.toml"]
         if kind == "etcd":
             return [*words, f"--member={machine}", f"--etcd-dir={self.root}/etcd-{machine}"]
-        listen = f"--listen=127.0.0.{machine}:{self.port}"
+        listen = f"--listen={self.host(machine)}:{self.port}"
         return [*words, listen, "--http=off", f"--dir={self.root}/node-{machine}"]
 
     def start(self, kind, machine):
@@ -186,6 +187,6 @@ def test_systemd_accepts_the_units(tmp_path):
     assert (done.returncode, "upwell" in done.stderr) == (0, False), done.stderr
 
 
-@pytest.mark.skipif(not shutil.which("promtool"), reason="needs Prometheus")
+@pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool")
 def test_the_alerts_fire_when_they_should():
     subprocess.run(["promtool", "test", "rules", ROOT / "deploy/alerts_test.yml"], check=True)

@@ -1,23 +1,35 @@
-// The settings that AWS's own tools use.
+// The settings that AWS's own tools use: the environment, and then a profile in the shared files.
 #pragma once
 
+#include <initializer_list>
+#include <memory>
 #include <string>
 
 #include "upwell/result.h"
 
+struct aws_profile_collection;
+
 namespace upwell {
 
 struct AwsSettings {
-  std::string access_key_id;
-  std::string secret_access_key;
-  std::string session_token;
+  // Empty if the profile lacks it.
+  std::string Property(const std::string& key) const;
+
+  std::string profile;
+  std::shared_ptr<aws_profile_collection> profiles;  // Both files, merged.
   std::string region;
-  std::string endpoint_url;  // Empty: AWS itself.
+  std::string s3_url;
+  bool s3_is_aws = false;  // No setting named an endpoint.
+  std::string sts_url;
   std::string ca_bundle;
 };
 
-// From the environment, then the profile in the shared credentials and config files. Asks no
-// metadata service. Fails if it finds no key.
+// Fails if a file is malformed or lacks a section that is asked for, since what it would have said
+// might have kept the data from going to AWS.
 Result<AwsSettings> ReadAwsSettings();
+
+// The first of the variables that is set and not empty.
+std::string FirstVariable(std::initializer_list<const char*> names,
+                          const std::string& otherwise = "");
 
 }  // namespace upwell

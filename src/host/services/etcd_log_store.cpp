@@ -222,7 +222,7 @@ Result<std::unique_ptr<LogStore>> OpenEtcdLogStore(HostRuntime& runtime, EtcdOpt
   for (const std::string& endpoint : options.endpoints) {
     const auto address = ParseAddress(endpoint);
     UPWELL_TRY(address);
-    members.emplace_back(runtime, TlsPeer{endpoint, address->host, true}, *tls);
+    members.emplace_back(runtime, TlsPeer{endpoint, address->host, TlsPeer::Kind::kEtcdGrpc}, *tls);
   }
   return {std::make_unique<EtcdLogStore>(EtcdClient(std::move(members)), options.prefix)};
 }

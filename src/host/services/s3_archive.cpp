@@ -1,25 +1,19 @@
 #include "host/services/s3_archive.h"
 
-#include <curl/curl.h>
-
 #include <algorithm>
 #include <array>
 #include <cctype>
 #include <pugixml.hpp>
 #include <sstream>
 
-#include "base/check.h"
 #include "base/status.h"
 #include "base/units.h"
-#include "host/services/s3_request.h"
-#include "host/thread_pool.h"
+#include "host/services/s3_bucket.h"
 
 namespace upwell {
 namespace {
 
-// Each thread keeps a connection with its own buffers and trusted certificates.
-constexpr std::size_t kMaxReadThreads = 16;
-constexpr std::size_t kMaxWriteThreads = 4;
+// For answers that ask for another try. The client has its own, for when there is no answer.
 constexpr int kMaxTries = 6;
 constexpr Duration kFirstRetryDelay = 50ms;
 // Larger objects go in parts of this size, so that a failure repeats little.
@@ -40,7 +34,7 @@ pugi::xml_document Xml(const Bytes& text) {
   return document;
 }
 
-Status Judge(const S3Request& request, const S3Response& response) {
+Status Judge(const S3Request& request, const AwsResponse& response) {
   const long status = response.status;
   const bool succeeded = status / 100 == 2;
   const std::string_view method = request.method;
@@ -114,9 +108,8 @@ Bytes CompletionOf(const std::vector<std::string>& etags) {
 
 class S3Archive final : public Archive {
  public:
-  S3Archive(HostRuntime& runtime, std::string bucket, std::string prefix)
+  S3Archive(HostRuntime& runtime, std::unique_ptr<S3Bucket> bucket, std::string prefix)
       : runtime_(runtime), bucket_(std::move(bucket)), prefix_(std::move(prefix)) {}
-  ~S3Archive() override { closing_ = true; }
 
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override {
     const std::string key = prefix_ + name;
@@ -198,22 +191,20 @@ class S3Archive final : public Archive {
         .status();
   }
 
-  Task<Result<S3Response>> Send(S3Request request) {
-    ThreadPool& pool = request.method == std::string_view("GET") ? readers_ : writers_;
+  Task<Result<AwsResponse>> Send(S3Request request) {
     Duration delay = kFirstRetryDelay;
     for (int tries = 1;; ++tries, delay *= 2) {
-      auto response = co_await runtime_.OffloadTo(
-          pool, [this, request] { return PerformS3Request(bucket_, request, closing_); });
+      auto response = co_await bucket_->Send(request);
       const Status status = response.ok() ? Judge(request, *response) : response.status();
       if (status.ok()) co_return response;
-      if (status.code() != Code::kUnavailable || tries == kMaxTries) {
+      if (!response.ok() || status.code() != Code::kUnavailable || tries == kMaxTries) {
         Code code = status.code();
         if (code == Code::kPermissionDenied) {
           const bool missing = !request.range.empty() && co_await ListingLacks(request.key);
           code = missing ? Code::kNotFound : Code::kIoError;
         }
-        co_return Error(code, "{} s3://{}/{} failed: {}", request.method, bucket_, request.key,
-                        status.message());
+        co_return Error(code, "{} s3://{}/{} failed: {}", request.method, bucket_->name(),
+                        request.key, status.message());
       }
       co_await Sleep(delay / 2 + Duration(runtime_.Random() % delay.count()));
     }
@@ -232,15 +223,13 @@ class S3Archive final : public Archive {
   }
 
   Status Malformed() const {
-    return Error(Code::kIoError, "s3://{} sent a malformed answer; check the endpoint", bucket_);
+    return Error(Code::kIoError, "s3://{} sent a malformed answer; check the endpoint",
+                 bucket_->name());
   }
 
   HostRuntime& runtime_;
-  const std::string bucket_;
+  const std::unique_ptr<S3Bucket> bucket_;
   const std::string prefix_;
-  std::atomic<bool> closing_ = false;
-  ThreadPool readers_{"upwell-get", kMaxReadThreads};
-  ThreadPool writers_{"upwell-put", kMaxWriteThreads};
 };
 
 }  // namespace
@@ -256,9 +245,9 @@ Result<std::unique_ptr<Archive>> OpenS3Archive(HostRuntime& runtime, std::string
                  "the archive's bucket is not valid; write s3://BUCKET/PREFIX, and give keys and "
                  "the endpoint in AWS's usual settings");
   }
-  UPWELL_TRY(ReadAwsSettings());
-  UPWELL_CHECK(curl_global_init(CURL_GLOBAL_DEFAULT) == CURLE_OK, "cannot start libcurl");
-  return {std::make_unique<S3Archive>(runtime, bucket, std::move(prefix))};
+  auto opened = S3Bucket::Open(runtime, bucket);
+  UPWELL_TRY(opened);
+  return {std::make_unique<S3Archive>(runtime, *std::move(opened), std::move(prefix))};
 }
 
 }  // namespace upwell

@@ -8,7 +8,8 @@
 
 namespace upwell {
 
-// Points this process's AWS settings at `endpoint`, and away from the user's own files.
+// Points this process's AWS settings at `endpoint` alone: away from the user's own files, from AWS
+// and from any metadata service.
 void UseS3Endpoint(const std::string& endpoint);
 
 class S3Server {

@@ -1,14 +1,8 @@
-// The S3 archive's settings, and its answer to a server that misbehaves.
+// What the S3 archive sends, and its answer to a server that misbehaves.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <fstream>
-
-#include "base/units.h"
-#include "host/services/open_archive.h"
-#include "host/services/s3_request.h"
-#include "host/tcp.h"
-#include "unit/host/s3_server.h"
+#include "unit/host/scripted_s3.h"
 
 namespace upwell {
 namespace {
@@ -17,62 +11,6 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::Not;
 using testing::StartsWith;
-
-struct Scripted {
-  int status;
-  std::string body;
-  std::string headers = "ETag: \"e\"\r\n";
-};
-
-std::string S3Error(const std::string& code) {
-  return fmt::format("<Error><Code>{}</Code><Token-0>hush</Token-0></Error>", code);
-}
-
-class ScriptedS3 : public testing::Test {
- protected:
-  ScriptedS3() {
-    UseS3Endpoint(port.address());
-    archive = Must(OpenArchive(*loop, "s3://bucket"));
-  }
-
-  // Answers one request on each connection. Status zero hangs up instead.
-  Task<> Serve(std::vector<Scripted> script) {
-    for (const auto& [status, body, headers] : script) {
-      const auto stream = Must(co_await listener->Accept());
-      std::string request;
-      while (!IsWhole(request)) {
-        const std::size_t got = Must(stream->Read(std::as_writable_bytes(std::span(buffer))));
-        request.append(buffer, 0, got);
-        if (got == 0) co_await stream->changed().Wait();
-      }
-      requests.push_back(request.substr(0, request.find(" HTTP/")));
-      if (status == 0) continue;
-      std::string text =
-          fmt::format("HTTP/1.1 {} X\r\nConnection: close\r\n{}Content-Length: {}\r\n\r\n{}",
-                      status, headers, body.size(), body);
-      const iovec part{text.data(), text.size()};
-      EXPECT_EQ(Must(stream->Write({&part, 1})), text.size());
-    }
-  }
-
-  static bool IsWhole(std::string_view request) {
-    constexpr std::string_view kLength = "Content-Length: ";
-    const std::size_t end = request.find("\r\n\r\n");
-    if (end == std::string_view::npos) return false;
-    const std::size_t length = request.substr(0, end).find(kLength);
-    return length == std::string_view::npos ||
-           request.size() - end - 4 == std::strtoul(&request[length + kLength.size()], nullptr, 10);
-  }
-
-  TestLoop loop;
-  ReservedPort port;
-  std::unique_ptr<StreamListener> listener =
-      Must(StreamListener::Open(loop->poller(), port.address(), nullptr));
-  std::unique_ptr<Archive> archive;
-  std::string buffer = std::string(kMiB, '\0');
-  std::vector<std::string> requests;
-  Scope scope;
-};
 
 TEST_F(ScriptedS3, RetriesPassingFaultsAndCutsAWholeObject) {
   scope.Spawn(Serve({{503, S3Error("SlowDown")}, {0, ""}, {200, "hello world"}}));
@@ -149,33 +87,40 @@ TEST_F(ScriptedS3, ACompletionThatFailsInsideASuccessIsTriedAgain) {
                                     "POST /bucket/a?uploadId=u", "DELETE /bucket/a?uploadId=u"));
 }
 
-TEST(S3Settings, ComeFromTheEnvironmentAndThenTheProfile) {
-  const ScratchDirectory scratch;
-  std::ofstream(scratch / "config") << "[default]\nregion=x\n[profile sea]\nregion = eu-north-1\n";
-  std::ofstream(scratch / "keys") << "[sea]\r\naws_access_key_id = K\r\n# aws_access_key_id = L\r\n"
-                                     "aws_secret_access_key = S=\r\naws_session_token = T\r\n";
-  UseS3Endpoint("127.0.0.1:1");
-  setenv("AWS_CONFIG_FILE", (scratch / "config").c_str(), 1);
-  setenv("AWS_SHARED_CREDENTIALS_FILE", (scratch / "keys").c_str(), 1);
-  setenv("AWS_PROFILE", "sea", 1);
-  unsetenv("AWS_REGION");
-  unsetenv("AWS_DEFAULT_REGION");
-  AwsSettings settings = Must(ReadAwsSettings());
-  EXPECT_EQ(settings.access_key_id + settings.session_token, "test-key");
-  EXPECT_EQ(settings.region, "eu-north-1");
-
-  unsetenv("AWS_ACCESS_KEY_ID");
-  settings = Must(ReadAwsSettings());
-  EXPECT_EQ(settings.access_key_id + settings.secret_access_key + settings.session_token, "KS=T");
-  setenv("AWS_PROFILE", "land", 1);
-  EXPECT_THAT(ReadAwsSettings().status().message(), HasSubstr("'land'"));
+TEST_F(ScriptedS3, ABodyIsSigned) {
+  scope.Spawn(Serve({{200, ""}}));
+  Must(loop->Run(archive->Put("a", {Bytes::Copy("a"), Bytes::Copy("bc")})));
+  EXPECT_THAT(heard.at(0), HasSubstr("x-amz-content-sha256: ba7816bf8f01cfea414140de5dae2223b003"));
 }
 
-TEST(S3Settings, ChooseTheUrl) {
-  const AwsSettings aws{.region = "r"};
-  EXPECT_EQ(S3Url(aws, "b", {.key = "a b/c"}), "https://b.s3.r.amazonaws.com/a%20b/c");
-  EXPECT_EQ(S3Url(aws, "b.c", {.query = {{"z", "/"}, {"a", ""}}}),
-            "https://s3.r.amazonaws.com/b.c/?a=&z=%2F");
+TEST_F(ScriptedS3, AnObjectThatReadsLikeAnErrorIsAnObject) {
+  scope.Spawn(Serve({{200, S3Error("InternalError")}}));
+  EXPECT_EQ(Must(loop->Run(archive->Get("a", 0, kKiB))).text(), S3Error("InternalError"));
+}
+
+TEST_F(ScriptedS3, ManyReadsAreInFlightAtOnceAndCanBeCancelled) {
+  constexpr int kReads = 100;
+  std::vector<std::unique_ptr<ByteStream>> unanswered;
+  const auto read = [&]() -> Task<> { std::ignore = co_await archive->Get("a", 0, 1); };
+  Scope reads;
+  for (int i = 0; i < kReads; ++i) reads.Spawn(read());
+  for (const MonotonicTime deadline = Now() + 10s; unanswered.size() < kReads;) {
+    auto stream = loop->Run(Within(deadline, listener->Accept()));
+    ASSERT_TRUE(stream) << unanswered.size();
+    unanswered.push_back(Must(*std::move(stream)));
+  }
+}
+
+TEST_F(ScriptedS3, AWebProxyCarriesTheRequestsUnlessItIsExempt) {
+  setenv("http_proxy", ("http://" + port.address()).c_str(), 1);
+  setenv("no_proxy", "localhost", 1);
+  setenv("AWS_ENDPOINT_URL_S3", "http://127.0.0.2:1", 1);
+  scope.Spawn(Serve({{200, "x"}, {200, "x"}}));
+  Must(loop->Run(Must(OpenArchive(*loop, "s3://bucket"))->Get("a", 0, 1)));
+  UseS3Endpoint(port.address());
+  Must(loop->Run(Must(OpenArchive(*loop, "s3://bucket"))->Get("a", 0, 1)));
+  unsetenv("http_proxy");
+  EXPECT_THAT(requests, ElementsAre("GET http://127.0.0.2:1/bucket/a", "GET /bucket/a"));
 }
 
 TEST(S3Settings, ABadLocationIsRefusedWithoutBeingRepeated) {

@@ -1,0 +1,104 @@
+#include "host/services/s3_bucket.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/ranges.h>
+#include <openssl/sha.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/status.h"
+#include "base/units.h"
+#include "host/services/aws.h"
+
+namespace upwell {
+namespace {
+
+// A body is joined into one buffer for as long as it is in flight. This bounds those copies.
+constexpr std::int64_t kMaxUploadBytes = 256 * kMiB;
+// Any change counts as at least this much, which leaves half of the connections to reads.
+constexpr std::int64_t kLeastUploadBytes = kMaxUploadBytes / (AwsClient::kMaxConnections / 2);
+
+constexpr std::array<std::string_view, 4> kKeyErrors = {
+    "<Code>ExpiredToken<", "<Code>InvalidAccessKeyId<", "<Code>InvalidToken<",
+    "<Code>SignatureDoesNotMatch<"};
+
+bool RefusesKey(const AwsResponse& response) {
+  return response.status / 100 == 4 && std::ranges::any_of(kKeyErrors, [&](std::string_view code) {
+           return response.body.text().find(code) != std::string_view::npos;
+         });
+}
+
+AwsRequest WithBody(const std::vector<Bytes>& parts) {
+  const Bytes body = Bytes::Join(parts);
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(body.data()), body.size(), digest.data());
+  return {.body = body, .body_sha256 = fmt::format("{:02x}", fmt::join(digest, ""))};
+}
+
+}  // namespace
+
+std::string S3Url(const AwsSettings& settings, const std::string& bucket,
+                  const S3Request& request) {
+  std::string url = settings.s3_url;
+  // AWS's certificate would not cover a host name made of a bucket's with a dot.
+  if (settings.s3_is_aws && bucket.find('.') == std::string::npos) {
+    url.insert(url.find("//") + 2, bucket + ".");
+  } else {
+    url += "/" + bucket;
+  }
+  url += "/" + absl::StrReplaceAll(UrlEscape(request.key), {{"%2F", "/"}});
+  char separator = '?';
+  for (const auto& [name, value] : request.query) {
+    url += fmt::format("{}{}={}", std::exchange(separator, '&'), name, UrlEscape(value));
+  }
+  return url;
+}
+
+Result<std::unique_ptr<S3Bucket>> S3Bucket::Open(HostRuntime& runtime, std::string name) {
+  auto settings = ReadAwsSettings();
+  UPWELL_TRY(settings);
+  UPWELL_TRY(ChooseKeySource(*settings));
+  auto client = AwsClient::Open(runtime, *settings, settings->s3_url);
+  UPWELL_TRY(client);
+  return std::make_unique<S3Bucket>(runtime, *std::move(settings), std::move(name),
+                                    *std::move(client));
+}
+
+S3Bucket::S3Bucket(HostRuntime& runtime, AwsSettings settings, std::string name,
+                   std::unique_ptr<AwsClient> client)
+    : runtime_(runtime),
+      settings_(std::move(settings)),
+      name_(std::move(name)),
+      client_(std::move(client)),
+      keys_(runtime),
+      upload_bytes_(kMaxUploadBytes) {}
+
+Task<Result<AwsResponse>> S3Bucket::Send(S3Request request) {
+  Semaphore::Permit permit;
+  if (request.method != std::string_view("GET")) {
+    const auto size = static_cast<std::int64_t>(TotalSize(request.body));
+    permit = co_await upload_bytes_.Acquire(std::max(size, kLeastUploadBytes));
+  }
+  AwsRequest http;
+  if (request.body.empty()) {
+    http = WithBody({});
+  } else {
+    http = co_await runtime_.Offload([parts = request.body] { return WithBody(parts); });
+  }
+  http.method = request.method;
+  http.url = S3Url(settings_, name_, request);
+  if (!request.range.empty()) http.headers.emplace_back("Range", "bytes=" + request.range);
+
+  for (bool repeated = false;; repeated = true) {
+    const auto key = co_await keys_.Get();
+    UPWELL_CO_TRY(key);
+    http.key = *key;
+    auto response = co_await client_->Send(http);
+    if (repeated || !response.ok() || !RefusesKey(*response) || !co_await keys_.Replace(*key)) {
+      co_return response;
+    }
+  }
+}
+
+}  // namespace upwell

@@ -1,0 +1,45 @@
+// Signed requests to one bucket of S3.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/semaphore.h"
+#include "host/services/aws_keys.h"
+
+namespace upwell {
+
+struct S3Request {
+  const char* method = "GET";
+  std::string key;  // Empty for the bucket itself.
+  std::map<std::string, std::string> query;
+  std::vector<Bytes> body;
+  std::string range;  // "FIRST-LAST", or empty.
+};
+
+std::string S3Url(const AwsSettings& settings, const std::string& bucket, const S3Request& request);
+
+// Not thread-safe.
+class S3Bucket {
+ public:
+  // Checks that there is a source of keys, but sends nothing yet.
+  static Result<std::unique_ptr<S3Bucket>> Open(HostRuntime& runtime, std::string name);
+  S3Bucket(HostRuntime& runtime, AwsSettings settings, std::string name,
+           std::unique_ptr<AwsClient> client);
+
+  const std::string& name() const { return name_; }
+
+  // As `AwsClient::Send`. A request whose key has been rotated is sent again with the new one.
+  Task<Result<AwsResponse>> Send(S3Request request);
+
+ private:
+  HostRuntime& runtime_;
+  const AwsSettings settings_;
+  const std::string name_;
+  const std::unique_ptr<AwsClient> client_;
+  AwsKeys keys_;
+  Semaphore upload_bytes_;
+};
+
+}  // namespace upwell

@@ -1,0 +1,86 @@
+"""etcd as other sites have it: behind a web proxy, on IPv6 alone, and in other versions."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from harness import upwell
+from test_deployment import MACHINES, Deployment
+
+OWN_NETWORK = ["unshare", "--user", "--map-root-user", "--net"]
+
+
+def has_own_network():
+    return shutil.which("ip") and subprocess.run([*OWN_NETWORK, "true"]).returncode == 0
+
+
+def live_on_ipv6_behind_a_proxy(root):
+    """Runs in a network of its own, since nothing sends loopback addresses through a proxy."""
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    for machine in MACHINES:
+        address = f"fd00::{machine}/128"
+        subprocess.run(["ip", "address", "add", address, "dev", "lo", "nodad"], check=True)
+    os.environ.update(https_proxy="http://127.0.0.1:1", HTTPS_PROXY="http://127.0.0.1:1")
+    os.environ.update(no_proxy="localhost", NO_PROXY="localhost")
+    deployment = Deployment(root, host="[fd00::{}]")
+    assert 'listen = "[::]:7400"' in (root / "etc/upwell.toml").read_text()
+    try:
+        deployment.found()
+        array = deployment.connect("writer").create_array("a", shape=(4,), dtype="int8")
+        array[:] = 7
+        for machine in MACHINES:
+            deployment.stop("etcd", machine)
+        for machine in MACHINES:
+            deployment.start("etcd", machine)
+        for machine in MACHINES:
+            deployment.await_etcd(machine)
+        array[:2] = 8
+        assert array[:].tolist() == [8, 8, 7, 7]
+    finally:
+        deployment.scrap()
+
+
+@pytest.mark.skipif(not has_own_network(), reason="needs namespaces and iproute2")
+def test_members_form_and_restart_on_ipv6_behind_a_proxy(tmp_path):
+    subprocess.run([*OWN_NETWORK, sys.executable, __file__, tmp_path], check=True)
+
+
+@pytest.fixture
+def pretend(tmp_path, monkeypatch):
+    """Puts first on the PATH an etcd that tells a version, and otherwise only prints its flags."""
+
+    def make(version):
+        program = tmp_path / "bin/etcd"
+        program.parent.mkdir()
+        program.write_text(
+            f'#!/bin/sh\n[ "$1" = --version ] && echo "etcd Version: {version}" || echo "$@"\n'
+        )
+        program.chmod(0o755)
+        monkeypatch.setenv("PATH", f"{program.parent}:{os.environ['PATH']}")
+        command = Deployment(tmp_path).command("etcd", 1)
+        upwell(*command, "--found")
+        return upwell(*command, check=False)
+
+    return make
+
+
+@pytest.mark.parametrize("version", ["3.4.16", "3.5.30", "3.6.0", "3.7.1"])
+def test_each_version_gets_flags_that_it_knows(pretend, version):
+    flags = pretend(version).stdout
+    assert "--initial-cluster=" in flags
+    assert "--experimental" not in flags
+    assert ("--peer-skip-client-san-verification" in flags) == (version >= "3.6")
+
+
+@pytest.mark.parametrize("version", ["3.3.27", "3.8.0-alpha.0", "4.5.0"])
+def test_an_unknown_version_is_refused(pretend, version):
+    done = pretend(version)
+    assert (done.returncode, done.stdout) == (1, "")
+    assert f"is etcd {version}, and this Upwell knows only" in done.stderr
+
+
+if __name__ == "__main__":
+    live_on_ipv6_behind_a_proxy(Path(sys.argv[1]))

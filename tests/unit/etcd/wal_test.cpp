@@ -1,0 +1,118 @@
+// Reading etcd's log. The cluster tests read those that real members wrote.
+#include "etcd/wal.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <boost/crc.hpp>
+#include <fstream>
+
+#include "etcd/wal.pb.h"
+
+namespace upwell {
+namespace {
+
+namespace fs = std::filesystem;
+using Record = pb::EtcdWalRecord;
+
+class EtcdLog : public testing::Test {
+ protected:
+  EtcdLog() {
+    fs::create_directories(dir / "member/wal");
+    BeginSegment();
+  }
+  ~EtcdLog() override { fs::remove_all(dir); }
+
+  void Add(int type, const std::string& data) {
+    crc.process_bytes(data.data(), data.size());
+    Record record;
+    record.set_type(static_cast<Record::Type>(type));
+    record.set_crc(crc.checksum());
+    record.set_data(data);
+    const std::string bytes = record.SerializeAsString();
+    const std::uint64_t padding = -bytes.size() % 8;
+    const std::uint64_t header = bytes.size() | (padding == 0 ? 0 : (0x80 | padding) << 56);
+    segments.back().append(reinterpret_cast<const char*>(&header), sizeof header);
+    segments.back() += bytes + std::string(padding, '\0');
+  }
+  void BeginSegment() {
+    segments.emplace_back();
+    Add(Record::CHECKSUM, "");
+    Add(Record::METADATA, "member");
+  }
+  void AddEntry(std::uint64_t term, std::uint64_t index) {
+    pb::EtcdWalEntry entry;
+    entry.set_term(term);
+    entry.set_index(index);
+    Add(Record::ENTRY, entry.SerializeAsString() + "\x22\xD0\x0F" + std::string(2000, 'x'));
+  }
+
+  Result<RaftPosition> End() {
+    for (std::size_t i = 0; i < segments.size(); ++i) {
+      std::ofstream(dir / "member/wal" / (std::to_string(i) + ".wal")) << segments[i];
+    }
+    return EndOfEtcdLog(dir);
+  }
+
+  const fs::path dir = testing::TempDir() + "upwell-wal-" + std::to_string(getpid());
+  boost::crc_optimal<32, 0x1EDC6F41, 0xFFFFFFFF, 0xFFFFFFFF, true, true> crc;
+  std::vector<std::string> segments;
+};
+
+TEST_F(EtcdLog, EndsAtTheLastEntryOfAnySegment) {
+  AddEntry(1, 8);
+  BeginSegment();
+  AddEntry(2, 7);
+  BeginSegment();
+  segments.back() += std::string(4096, '\0');
+  EXPECT_EQ(*End(), (RaftPosition{2, 7}));
+  fs::remove(dir / "member/wal/0.wal");  // As etcd does after a snapshot.
+  EXPECT_EQ(*EndOfEtcdLog(dir), (RaftPosition{2, 7}));
+}
+
+TEST_F(EtcdLog, ATornLastWriteDoesNotCount) {
+  AddEntry(1, 1);
+  AddEntry(1, 2);
+  segments[0].replace(3072, 512, 512, '\0');
+  EXPECT_EQ(*End(), (RaftPosition{1, 1}));
+  segments[0].resize(3000);
+  EXPECT_EQ(*End(), (RaftPosition{1, 1}));
+}
+
+TEST_F(EtcdLog, NoFlippedBitMakesItLookLonger) {
+  AddEntry(1, 1);
+  const std::size_t second = segments[0].size();
+  AddEntry(1, 2);
+  for (std::size_t bit = 8 * second; bit < 8 * (second + 32); ++bit) {
+    segments[0][bit / 8] ^= static_cast<char>(1 << bit % 8);
+    const auto end = End();
+    EXPECT_TRUE(!end.ok() || *end <= (RaftPosition{1, 2})) << bit;
+    segments[0][bit / 8] ^= static_cast<char>(1 << bit % 8);
+  }
+}
+
+TEST_F(EtcdLog, ADamagedOneCountsAsLostButStillAsThere) {
+  AddEntry(1, 1);
+  AddEntry(1, 2);
+  segments[0][1000] = 'y';
+  EXPECT_EQ(*End(), RaftPosition());
+  EXPECT_TRUE(HasEtcdLog(dir));
+}
+
+TEST_F(EtcdLog, SoDoesOneThatLacksASegment) {
+  for (const int index : {1, 2, 3}) {
+    AddEntry(1, index);
+    BeginSegment();
+  }
+  segments.erase(segments.begin() + 1);
+  EXPECT_EQ(*End(), RaftPosition());
+}
+
+TEST_F(EtcdLog, AnUnknownKindOfRecordIsRefused) {
+  AddEntry(1, 1);
+  Add(9, "news");
+  EXPECT_EQ(End().code(), Code::kInvalidArgument);
+}
+
+}  // namespace
+}  // namespace upwell
