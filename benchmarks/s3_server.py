@@ -9,7 +9,7 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-WEED = Path(sys.prefix, "seaweedfs/bin/weed")
+WEED = Path(sys.prefix, "tools/bin/weed")
 PATIENCE_S = 30
 KEY, SECRET = "test-key", "test-secret"
 USER = {
@@ -52,6 +52,7 @@ def running_s3(directory: Path) -> Iterator[str]:
                 AWS_ENDPOINT_URL_S3=endpoint,
                 AWS_ACCESS_KEY_ID=KEY,
                 AWS_SECRET_ACCESS_KEY=SECRET,
+                AWS_EC2_METADATA_DISABLED="true",
                 no_proxy="*",
             )
             make_bucket(f"{endpoint}/archive")

@@ -1,0 +1,70 @@
+# Installs what dependencies.txt lists. For scripts to source.
+
+PACKAGING=$(dirname "$(realpath "${BASH_SOURCE[0]}")")
+MICROMAMBA=$(type -P micromamba || echo "${MAMBA_EXE:-}")
+
+say() { printf '\n== %s\n' "$*" >&2; }
+
+# listed debian|conda PURPOSE... prints the packages, one to a line.
+listed() {
+  awk -v column="$([[ $1 == debian ]] && echo 2 || echo 3)" -v wanted=" ${*:2} " \
+    'NF && index(wanted, " " $1 " ") && $column != "-" { print $column }' \
+    "$PACKAGING/dependencies.txt" | tr , '\n' | sort -u
+}
+
+# install_debian PURPOSE...
+install_debian() {
+  local missing=() root=() package
+  for package in $(listed debian "$@"); do
+    [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] ||
+      missing+=("$package")
+  done
+  ((${#missing[@]})) || return 0
+  say "Installing ${missing[*]}"
+  ((EUID == 0)) || root=(sudo)
+  "${root[@]}" apt-get update -qq
+  "${root[@]}" env DEBIAN_FRONTEND=noninteractive \
+    apt-get install -y -qq --no-install-recommends "${missing[@]}"
+  # Debian starts an etcd of its own, open to every local user. Upwell needs only the program.
+  if [[ " ${missing[*]} " == *" etcd-server "* && -d /run/systemd/system ]]; then
+    "${root[@]}" systemctl disable --now etcd
+  fi
+}
+
+# install_conda PREFIX PACKAGE... adds what that environment lacks.
+install_conda() {
+  local prefix=$1 verb=create
+  if [[ -e $prefix/installed ]]; then
+    printf '%s\n' "${@:2}" | grep -qvxFf "$prefix/installed" || return 0
+    verb=install
+  fi
+  say "Installing packages from conda-forge in $prefix"
+  "$MICROMAMBA" "$verb" --yes --prefix "$prefix" --override-channels --channel conda-forge \
+    --log-level error "${@:2}" >/dev/null
+  printf '%s\n' "${@:2}" >>"$prefix/installed"
+}
+
+# use_conda PREFIX makes builds take their compilers and libraries from that environment alone.
+use_conda() {
+  export PATH=$1/bin:$PATH CMAKE_PREFIX_PATH=$1 PKG_CONFIG_LIBDIR=$1/lib/pkgconfig
+  export LDFLAGS=-Wl,-rpath,$1/lib
+  unset PKG_CONFIG_PATH CFLAGS CXXFLAGS CPPFLAGS
+}
+
+# unpack_debian13 DIRECTORY PURPOSE changes nothing outside that directory, and needs no root.
+unpack_debian13() (
+  packages=$(listed debian "$2")
+  [[ $(cat "$1/unpacked" 2>/dev/null) != "$packages" ]] || exit 0
+  say "Unpacking" $packages "from Debian 13 in $1"
+  mkdir -p "$1/lists/partial"
+  cd "$1"
+  mirror=$(apt-get indextargets --no-release-info --format '$(REPO_URI)' 'Release: bookworm')
+  echo "deb ${mirror%%$'\n'*} trixie main" >sources.list
+  apt=(apt-get -qq -o "Dir::Etc::SourceList=$PWD/sources.list" -o Dir::Etc::SourceParts=-
+    -o "Dir::State::Lists=$PWD/lists" -o "Dir::Cache=$PWD/lists" -o "APT::Sandbox::User=$(id -un)")
+  "${apt[@]}" update
+  "${apt[@]}" download $packages
+  for package in *.deb; do dpkg-deb -x "$package" .; done
+  rm -r lists ./*.deb
+  echo "$packages" >unpacked
+)
