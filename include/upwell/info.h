@@ -36,6 +36,7 @@ struct SnapshotInfo {
   std::string name;
   std::uint64_t version = 0;
   bool lasting = false;
+  std::uint64_t release_key = 0;  // Lets a reader release it. Only its taker has one.
 };
 
 struct ReadInfo {

@@ -143,6 +143,12 @@ class Cluster {
   Status Evict(bool disk) const;
   Result<ClusterStatus> GetStatus() const;
 
+  // These three need the admin's token. The user's credentials go into the new `directory`.
+  Status AddUser(const User& user, const std::string& directory) const;
+  // On success, no node serves that user any more, even on a connection that is open.
+  Status RevokeUser(const std::string& name) const;
+  Result<std::vector<User>> ListUsers() const;
+
   struct State;
   explicit Cluster(std::shared_ptr<State> state) : state_(std::move(state)) {}
 

@@ -14,6 +14,7 @@ struct LaneRecipe {
   std::shared_ptr<ClusterView> view;
   ClientOptions client;
   NetworkOptions network;
+  std::string authority;  // See `Credentials`.
 };
 
 // One thread at a time drives it.

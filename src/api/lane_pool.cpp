@@ -74,7 +74,8 @@ Result<std::shared_ptr<LanePool>> LanePool::Open(const std::string& addresses,
           .client = {.timeout = timeout, .token = credentials->token, .priority = options.priority},
           .network = {.tls = credentials->tls,
                       .same_user = credentials->same_user,
-                      .allocate_cells = AllocateMessageBuffer}},
+                      .allocate_cells = AllocateMessageBuffer},
+          .authority = credentials->authority},
       options.io_threads);
 
   const Key key(*seeds, credentials->token, credentials->tls != nullptr, timeout,

@@ -29,6 +29,7 @@ class LanePool {
   ~LanePool();
 
   ClusterView& view() const { return *recipe_.view; }
+  const std::string& authority() const { return recipe_.authority; }
 
   // A lane for the caller to drive, which goes back when it is dropped. Null if all are busy.
   struct GiveBack {

@@ -19,6 +19,10 @@ inline constexpr std::int64_t kMaxAttributeBytes = 512 * kKiB;
 // snapshots may hold as much again.
 inline constexpr std::int64_t kMaxCatalogBytes = 16 * kMiB;
 
+inline constexpr std::int64_t kMaxUsers = 10'000;
+inline constexpr std::int64_t kMaxUserNameBytes = 128;
+inline constexpr std::int64_t kMaxRightsPerUser = 64;
+
 // One commit, as it is encoded in the log.
 inline constexpr std::int64_t kMaxChangeBytes = 1000 * kKiB;
 inline constexpr std::int64_t kMaxChunksPerWrite = 250'000;

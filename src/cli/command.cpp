@@ -13,8 +13,12 @@ namespace {
 constexpr int kExitFailed = 1;
 constexpr int kExitBadUsage = 2;
 
-void Declare(CLI::App& app, const Command& command, Arguments& arguments) {
-  CLI::App* declared = app.add_subcommand(command.name, command.summary);
+CLI::App* Declare(CLI::App& app, const Command& command, Arguments& arguments) {
+  const std::size_t space = command.name.find(' ');
+  CLI::App* parent =
+      space == std::string::npos ? &app : app.get_subcommand(command.name.substr(0, space));
+  CLI::App* declared = parent->add_subcommand(command.name.substr(space + 1), command.summary);
+  if (!command.run) declared->require_subcommand(1);
   declared->footer("Example:\n  " + command.example)->group("Commands");
   for (const Option& option : command.options) {
     const auto keep = [&arguments, key = option.key()](const std::string& value) {
@@ -22,6 +26,13 @@ void Declare(CLI::App& app, const Command& command, Arguments& arguments) {
     };
     if (option.kind == Option::kFlag) {
       declared->add_flag_callback(option.name, [keep] { keep("on"); }, option.help);
+    } else if (option.kind == Option::kRepeated) {
+      const auto append = [&arguments, key = option.key()](const std::string& value) {
+        arguments[key] += value + '\0';
+      };
+      declared->add_option_function<std::string>(option.name, append, option.help)
+          ->type_name("VALUE")
+          ->trigger_on_parse();
     } else {
       declared->add_option_function<std::string>(option.name, keep, option.help)
           ->type_name(option.name.starts_with('-') ? "VALUE" : "")
@@ -30,6 +41,7 @@ void Declare(CLI::App& app, const Command& command, Arguments& arguments) {
                                                              : CLI::MultiOptionPolicy::Throw);
     }
   }
+  return declared;
 }
 
 Status Run(const Command& command, const Arguments& arguments) {
@@ -48,7 +60,8 @@ int RunCommandLine(const std::vector<Command>& commands, int argc, char** argv) 
   app.require_subcommand(0, 1);
   app.get_formatter()->column_width(30);
   Arguments arguments;
-  for (const Command& command : commands) Declare(app, command, arguments);
+  std::map<std::string, const CLI::App*> declared;
+  for (const Command& command : commands) declared[command.name] = Declare(app, command, arguments);
   app.footer(
       "The Python package's `upwell` also has `import` and `export`.\n\n"
       "Example:\n  export UPWELL_CLUSTER=$(upwell up --dir ~/cluster)\n  upwell status");
@@ -63,7 +76,7 @@ int RunCommandLine(const std::vector<Command>& commands, int argc, char** argv) 
     return app.exit(error) == 0 ? 0 : kExitBadUsage;
   }
   for (const Command& command : commands) {
-    if (!app.got_subcommand(command.name)) continue;
+    if (!command.run || !declared[command.name]->parsed()) continue;
     const Status status = Run(command, arguments);
     if (status.ok()) return 0;
     fmt::print(stderr, "upwell {}: {}\n", command.name, status.message());

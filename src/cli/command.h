@@ -10,7 +10,7 @@
 namespace upwell {
 
 struct Command {
-  std::string name;
+  std::string name;  // "user add" goes below "user", which comes earlier and has no `run`.
   std::string summary;
   std::string example;
   std::vector<Option> options;

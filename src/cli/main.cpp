@@ -24,7 +24,7 @@ int main(int argc, char** argv) {
   std::vector<Command> commands;
   for (const auto family :
        {LocalCommands, DeployCommands, NodeCommands, WatchCommands, CatalogCommands, AdminCommands,
-        WarmCommands, RecoverCommands, BenchCommands}) {
+        UserCommands, WarmCommands, RecoverCommands, BenchCommands}) {
     std::ranges::move(family(), std::back_inserter(commands));
   }
   return RunCommandLine(commands, argc, argv);

@@ -4,6 +4,7 @@
 #include "client/metadata.h"
 #include "client/write.h"
 #include "grid/spec.h"
+#include "log/edit_rights.h"
 #include "wire/methods.h"
 
 namespace upwell {
@@ -11,39 +12,34 @@ namespace {
 
 constexpr Duration kRenewalPeriod = 5s;
 
-Access AccessFor(bool lasting) { return lasting ? Access::kWrite : Access::kRead; }
-
 }  // namespace
 
 Task<Result<SnapshotInfo>> TakeSnapshot(Client& client, ArrayId array, std::string group,
                                         std::string name, bool* in_doubt) {
   const bool lasting = !name.empty();
-  if (!lasting) name = fmt::format("temporary-{:016x}", client.runtime().Random());
+  if (!lasting) name = fmt::format("{}{:016x}", kTemporaryPrefix, client.runtime().Random());
   UPWELL_CO_TRY(CheckName(name));
   if (!group.empty()) UPWELL_CO_TRY(CheckName(group));
+  const std::uint64_t key = lasting ? 0 : client.runtime().Random() | 1U;
   pb::Edit edit;
   pb::Edit::TakeSnapshot& take = *edit.mutable_take_snapshot();
   take.set_name(name);
   take.set_array(Raw(array));
   take.set_group(std::move(group));
   take.set_lasting(lasting);
-  const auto version = co_await CommitEdit(client, std::move(edit), AccessFor(lasting), in_doubt);
+  take.set_release_key(key);
+  const auto version = co_await CommitEdit(client, std::move(edit), in_doubt);
   UPWELL_CO_TRY(version);
-  co_return SnapshotInfo{std::move(name), Raw(*version), lasting};
+  co_return SnapshotInfo{std::move(name), Raw(*version), lasting, key};
 }
 
 Task<Status> ReleaseSnapshot(Client& client, SnapshotInfo snapshot, bool* in_doubt) {
-  if (snapshot.lasting) {
-    // An old handle must not release a newer snapshot that has its name.
-    const auto present = co_await FindSnapshot(client, snapshot.name);
-    UPWELL_CO_TRY(present);
-    if (present->version != snapshot.version) co_return Released(snapshot);
-  }
   pb::Edit edit;
-  edit.set_release_snapshot(snapshot.name);
-  const auto version =
-      co_await CommitEdit(client, std::move(edit), AccessFor(snapshot.lasting), in_doubt);
-  co_return version.status();
+  pb::Edit::ReleaseSnapshot& release = *edit.mutable_release_snapshot();
+  release.set_name(snapshot.name);
+  release.set_version(snapshot.version);
+  release.set_key(snapshot.release_key);
+  co_return (co_await CommitEdit(client, std::move(edit), in_doubt)).status();
 }
 
 Task<Result<std::vector<SnapshotInfo>>> ListSnapshots(Client& client) {

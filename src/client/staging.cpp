@@ -15,7 +15,6 @@ namespace {
 
 // Enough for a member to receive some messages while it syncs others.
 constexpr std::size_t kMessagesPerMember = 8;
-constexpr Duration kAbandonTimeout = 250ms;
 
 bool HasTwoCopies(std::span<const ClusterMap::Member> write_set) {
   std::optional<NodeId> first;
@@ -53,22 +52,9 @@ Task<Status> Staging::Complete(bool may_give_way) {
   co_return refusal_;
 }
 
-// The horizon frees those on a node that does not answer.
-Task<> Staging::Abandon() {
-  jobs_.clear();
-  pb::AbandonRequest request;
-  SetId(id_, &request);
-  std::vector<Task<Result<Reply<pb::Empty>>>> calls;
-  calls.reserve(asked_.size());
-  for (const std::string& address : asked_) {
-    calls.push_back(
-        client_.caller().Call<AbandonMethod>(address, request, Now() + kAbandonTimeout));
-  }
-  co_await WhenAll(std::move(calls));
-}
-
 void Staging::Attest(pb::Change& message) const {
   message.set_began(Raw(began_));
+  message.set_receipts(receipts_);
   message.clear_ack_shards();
   message.clear_ack_members();
   for (const auto& [shard, member] : acks_) {
@@ -106,7 +92,7 @@ Status Staging::Plan(const ClusterMap& map) {
     Job& job = jobs_[member];
     if (job.running.size() > 0) continue;
     job.address = map.Find(debt.node)->address();
-    asked_.insert(job.address);
+    began_sending_ = true;
     job.shards = std::move(debt.shards);
     job.running.Spawn(Run(member, job));
   }
@@ -129,11 +115,13 @@ Task<> Staging::Run(MemberId member, Job& job) {
     }
     parcels.back().Add(piece);
   }
+  std::string receipts;
   Status status = co_await ForEach(parcels.size(), kMessagesPerMember, [&](std::size_t i) {
-    return Send(member, job, parcels[i], total_bytes);
+    return Send(member, job, parcels[i], total_bytes, receipts);
   });
   if (status.ok()) {
     for (const ShardId shard : job.shards) acks_.insert({shard, member});
+    receipts_ += receipts;
   } else {
     refusal_ = std::move(status);
   }
@@ -142,7 +130,7 @@ Task<> Staging::Run(MemberId member, Job& job) {
 
 // Keeps trying until it is cancelled: the member has left, or the write's time is up.
 Task<Status> Staging::Send(MemberId member, const Job& job, const PieceList& parcel,
-                           std::int64_t total_bytes) {
+                           std::int64_t total_bytes, std::string& receipts) {
   pb::StageRequest request;
   SetId(id_, &request);
   request.set_member(Raw(member));
@@ -162,6 +150,7 @@ Task<Status> Staging::Send(MemberId member, const Job& job, const PieceList& par
       began_ = std::min(began_, Version{reply->message.staged_at()});
       client_.NotePosition(Version{reply->message.staged_at()});
       client_.NoteMapVersion(reply->message.map_version());
+      receipts += reply->message.receipt();
       retry_.NoteProgress();
       co_return Status();
     }

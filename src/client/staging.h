@@ -19,10 +19,10 @@ class Staging {
   // fill a member's disk.
   Task<Status> Complete(bool may_give_way);
 
-  // Frees the pieces. Requires that the change can never commit.
-  Task<> Abandon();
+  // Whether any member may hold a piece.
+  bool began_sending() const { return began_sending_; }
 
-  // Sets the change's `began` and acknowledgements.
+  // Sets the change's `began`, acknowledgements and receipts.
   void Attest(pb::Change& message) const;
 
  private:
@@ -37,7 +37,7 @@ class Staging {
   Status Plan(const ClusterMap& map);
   Task<> Run(MemberId member, Job& job);
   Task<Status> Send(MemberId member, const Job& job, const PieceList& parcel,
-                    std::int64_t total_bytes);
+                    std::int64_t total_bytes, std::string& receipts);
   Bytes Gather(const PieceList& parcel) const;
   Task<> FollowMap();
 
@@ -47,7 +47,8 @@ class Staging {
   Retry& retry_;
   std::set<ShardId> shards_;
   std::set<std::pair<ShardId, MemberId>> acks_;
-  std::set<std::string> asked_;  // Addresses.
+  std::string receipts_;  // For exactly the pieces of `acks_`.
+  bool began_sending_ = false;
   bool may_give_way_ = false;
   Version began_ = kLatest;
   Status refusal_;  // A failure that no further try can mend.

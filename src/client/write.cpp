@@ -16,15 +16,15 @@ namespace {
 constexpr int kMaxIds = 3;
 constexpr Duration kFirstGiveWayPause = 250ms;
 constexpr Duration kLastGiveWayPause = 4s;
+constexpr Duration kGiveUpTimeout = 250ms;
 constexpr Duration kLastTryMargin = 250ms;
 
 // One change under one id, from its first piece to the log's last word.
 class Attempt {
  public:
-  Attempt(Client& client, PreparedChange& change, Access needs, bool& in_doubt)
+  Attempt(Client& client, PreparedChange& change, bool& in_doubt)
       : client_(client),
         message_(change.message),
-        needs_(needs),
         in_doubt_(in_doubt),
         id_{client.runtime().Random(), client.runtime().Random()},
         retry_(client),
@@ -33,19 +33,19 @@ class Attempt {
   // Gives nothing if the change came too late, and may start again under a new id.
   Task<std::optional<Result<Version>>> Run() {
     auto outcome = co_await Commit();
-    if (!in_doubt_ && !(outcome && outcome->ok())) co_await staging_.Abandon();
+    if (!in_doubt_ && !(outcome && outcome->ok()) && staging_.began_sending()) co_await GiveUp();
     co_return outcome;
   }
 
  private:
   Task<std::optional<Result<Version>>> Commit();
   Task<Result<pb::CommitResponse>> Propose();
+  Task<> GiveUp();
   Task<Status> AwaitMap(std::uint64_t version);
   Status Fail(const Status& cause) const;
 
   Client& client_;
   pb::Change& message_;
-  const Access needs_;
   // Whether the log may have taken a request, or may yet. Only its verdict can end that.
   bool& in_doubt_;
   bool doubted_before_try_ = false;
@@ -76,6 +76,7 @@ Task<std::optional<Result<Version>>> Attempt::Commit() {
       if (response.code() == Code::kPermissionDenied) in_doubt_ = doubted_before_try_;
       co_return Fail(response.status());
     }
+    const Duration round_trip = Now() - tried_at_;
     client_.NotePosition(Version{response->version()});
     client_.NoteMapVersion(response->map_version());
     switch (response->verdict()) {
@@ -84,6 +85,9 @@ Task<std::optional<Result<Version>>> Attempt::Commit() {
       case pb::CommitResponse::VERDICT_REFUSED:
         in_doubt_ = false;
         co_return Refusal(*response);
+      case pb::CommitResponse::VERDICT_TURNED_AWAY:
+        in_doubt_ = doubted_before_try_;
+        co_return Fail(Refusal(*response));
       case pb::CommitResponse::VERDICT_TOO_OLD:
         in_doubt_ = doubted_before_try_;
         if (!in_doubt_) co_return std::nullopt;
@@ -92,8 +96,9 @@ Task<std::optional<Result<Version>>> Attempt::Commit() {
         in_doubt_ = doubted_before_try_;
         retry_.NoteObstacle({Code::kUnavailable, response->message()});
         client_.StartRefresh();
+        co_await SleepUntil(std::min(Now() + response->retry_after_ms() * 1ms, retry_.deadline()));
         // A try that the deadline cut short would turn this plain failure into a doubt.
-        if (!in_doubt_ && retry_.deadline() - Now() < kLastTryMargin + 2 * (Now() - tried_at_)) {
+        if (!in_doubt_ && retry_.deadline() - Now() < kLastTryMargin + 2 * round_trip) {
           co_return retry_.GiveUp("commit");
         }
         break;
@@ -117,11 +122,18 @@ Task<Result<pb::CommitResponse>> Attempt::Propose() {
     tried_at_ = Now();
     doubted_before_try_ = in_doubt_;
   };
-  if (needs_ == Access::kRead) {
-    return AskCommitter<ReaderCommitMethod>(client_, message_, retry_, "commit", &in_doubt_,
-                                            before_try);
-  }
   return AskCommitter<CommitMethod>(client_, message_, retry_, "commit", &in_doubt_, before_try);
+}
+
+// Members free the pieces only on the log's word, or their receipts would stop being true. If this
+// fails, the horizon frees them.
+Task<> Attempt::GiveUp() {
+  pb::Change request;
+  SetId(id_, &request);
+  request.set_give_up(true);
+  Retry brief(client_, kGiveUpTimeout);
+  std::ignore =
+      co_await AskCommitter<CommitMethod>(client_, request, brief, "give up", nullptr, [] {});
 }
 
 Task<Status> Attempt::AwaitMap(std::uint64_t version) {
@@ -138,13 +150,12 @@ Status Attempt::Fail(const Status& cause) const {
                cause.message());
 }
 
-Task<Result<Version>> CommitPrepared(Client& client, PreparedChange& change, Access needs,
-                                     bool* in_doubt) {
+Task<Result<Version>> CommitPrepared(Client& client, PreparedChange& change, bool* in_doubt) {
   bool unwatched = false;
   std::optional<Retry> giving_way;
   Duration longest_pause = kFirstGiveWayPause;
   for (int overtaken = 0; overtaken < kMaxIds;) {
-    Attempt attempt(client, change, needs, in_doubt != nullptr ? *in_doubt : unwatched);
+    Attempt attempt(client, change, in_doubt != nullptr ? *in_doubt : unwatched);
     auto outcome = co_await attempt.Run();
     if (!outcome) {
       ++overtaken;
@@ -170,13 +181,13 @@ Task<Result<Version>> Commit(Client& client, const Transaction& transaction, boo
   auto change = co_await Prepare(client, transaction);
   UPWELL_CO_TRY(change);
   if (change->message.edits().empty() && change->parts.empty()) co_return Version{};
-  co_return co_await CommitPrepared(client, *change, Access::kWrite, in_doubt);
+  co_return co_await CommitPrepared(client, *change, in_doubt);
 }
 
-Task<Result<Version>> CommitEdit(Client& client, pb::Edit edit, Access needs, bool* in_doubt) {
+Task<Result<Version>> CommitEdit(Client& client, pb::Edit edit, bool* in_doubt) {
   PreparedChange change;
   *change.message.add_edits() = std::move(edit);
-  co_return co_await CommitPrepared(client, change, needs, in_doubt);
+  co_return co_await CommitPrepared(client, change, in_doubt);
 }
 
 }  // namespace upwell

@@ -13,7 +13,6 @@ Task<Result<Version>> Commit(Client& client, const Transaction& transaction,
                              bool* in_doubt = nullptr);
 
 // The same for one edit that a `Transaction` cannot express.
-Task<Result<Version>> CommitEdit(Client& client, pb::Edit edit, Access needs,
-                                 bool* in_doubt = nullptr);
+Task<Result<Version>> CommitEdit(Client& client, pb::Edit edit, bool* in_doubt = nullptr);
 
 }  // namespace upwell

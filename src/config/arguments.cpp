@@ -1,6 +1,7 @@
 #include "config/arguments.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 
@@ -18,6 +19,12 @@ std::string ValueOr(const Arguments& arguments, const std::string& key,
                     const std::string& otherwise) {
   const auto found = arguments.find(key);
   return found == arguments.end() ? otherwise : found->second;
+}
+
+std::vector<std::string> ValuesOf(const Arguments& arguments, const std::string& key) {
+  std::vector<std::string> values = absl::StrSplit(ValueOr(arguments, key), '\0');
+  values.pop_back();
+  return values;
 }
 
 Status Blame(std::string_view culprit, const Status& failure) {

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "upwell/result.h"
 
@@ -13,7 +14,7 @@ namespace upwell {
 using Arguments = std::map<std::string, std::string>;
 
 struct Option {
-  enum Kind { kOptional, kRequired, kFlag };
+  enum Kind { kOptional, kRequired, kFlag, kRepeated };
 
   std::string name;  // "--name", or "NAME" for one that goes by position.
   std::string help;
@@ -24,6 +25,9 @@ struct Option {
 
 std::string ValueOr(const Arguments& arguments, const std::string& key,
                     const std::string& otherwise = {});
+
+// Those of a `kRepeated` option, in order. `Arguments` holds each with a NUL after it.
+std::vector<std::string> ValuesOf(const Arguments& arguments, const std::string& key);
 
 // Puts the name of the key, flag or file at fault before a failure's message.
 Status Blame(std::string_view culprit, const Status& failure);

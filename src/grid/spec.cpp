@@ -27,19 +27,6 @@ bool IsUtf8(std::string_view text) {
   return true;
 }
 
-Status CheckLabel(std::string_view what, std::string_view text) {
-  if (text.empty()) return Invalid("a {} must not be empty", what);
-  if (std::ssize(text) > kMaxNameBytes) {
-    return Error(Code::kLimitExceeded, "a {} has {} bytes, and the limit is {}", what, text.size(),
-                 kMaxNameBytes);
-  }
-  const auto is_control = [](unsigned char c) { return c < 0x20 || c == 0x7f; };
-  if (!IsUtf8(text) || std::ranges::any_of(text, is_control)) {
-    return Invalid("the {} {:?} must be UTF-8 without control characters", what, text);
-  }
-  return {};
-}
-
 Status CheckShape(const ArraySpec& spec) {
   if (spec.shape.empty()) return Invalid("the shape needs at least one dimension");
   if (spec.shape.size() > kMaxRank) {
@@ -159,6 +146,19 @@ Result<Codec> CodecNamed(std::string_view name) {
   return Invalid("unknown codec '{:.64}': use zstd, lz4 or none", name);
 }
 
+Status CheckLabel(std::string_view what, std::string_view text) {
+  if (text.empty()) return Invalid("a {} must not be empty", what);
+  if (std::ssize(text) > kMaxNameBytes) {
+    return Error(Code::kLimitExceeded, "a {} has {} bytes, and the limit is {}", what, text.size(),
+                 kMaxNameBytes);
+  }
+  const auto is_control = [](unsigned char c) { return c < 0x20 || c == 0x7f; };
+  if (!IsUtf8(text) || std::ranges::any_of(text, is_control)) {
+    return Invalid("the {} {:?} must be UTF-8 without control characters", what, text);
+  }
+  return {};
+}
+
 Status CheckName(std::string_view name) {
   UPWELL_TRY(CheckLabel("name", name));
   for (const auto range : std::views::split(name, '/')) {
@@ -219,6 +219,14 @@ Status CheckBox(const Box& box, std::span<const std::int64_t> shape) {
     }
   }
   return {};
+}
+
+Status CheckWithinLargestShape(const Layout& layout, const Box& box) {
+  Coords largest{};
+  for (int dim = 0; dim < layout.rank; ++dim) {
+    largest[dim] = std::min(kMaxExtent, layout.chunk_shape[dim] * kMaxChunksPerDim);
+  }
+  return CheckBox(box, std::span(largest).first(layout.rank));
 }
 
 }  // namespace upwell

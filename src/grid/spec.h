@@ -14,7 +14,9 @@ namespace upwell {
 Result<std::int64_t> CellBytesOf(std::string_view dtype);
 Result<Codec> CodecNamed(std::string_view name);
 
-// Names are UTF-8 without control characters; "/" separates non-empty parts.
+// Labels are UTF-8 without control characters. `what` is the noun for messages.
+Status CheckLabel(std::string_view what, std::string_view text);
+// A name is a label in which "/" separates non-empty parts.
 Status CheckName(std::string_view name);
 Status CheckAttributes(const Attributes& attributes);
 
@@ -32,5 +34,7 @@ Layout LayoutOf(const ArraySpec& spec, ArrayId id);
 
 // kInvalidArgument for a wrong rank or step, kOutOfRange unless 0 <= start <= stop <= extent.
 Status CheckBox(const Box& box, std::span<const std::int64_t> shape);
+// The same, for the largest shape that such an array could grow to.
+Status CheckWithinLargestShape(const Layout& layout, const Box& box);
 
 }  // namespace upwell

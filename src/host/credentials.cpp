@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <sys/random.h>
 #include <unistd.h>
@@ -12,6 +13,7 @@
 #include <cstdlib>
 
 #include "base/check.h"
+#include "base/crypto.h"
 #include "base/status.h"
 #include "host/address.h"
 #include "host/certificates.h"
@@ -78,11 +80,11 @@ Result<std::map<fs::path, std::string>> PlanFiles(const CredentialsPlan& plan) {
   add(FilesIn("etcd"), identities->issued[0]);
   add(FilesIn("node", "etcd-"), identities->issued[1]);
   if (plan.tls) add(FilesIn("node"), identities->issued[2]);
+  files[fs::path("node") / kTokenFile] = NewToken();
   for (const Role& role : kClientRoles) {
     const std::string token = NewToken();
     files[fs::path(role.name) / kTokenFile] = token;
     files[AcceptedTokenFile("node", role)] = token;
-    if (role.access == Access::kAdmin) files[fs::path("node") / kTokenFile] = token;
     if (plan.tls) files[FilesIn(role.name).authority] = identities->authority.certificate;
   }
   return files;
@@ -142,21 +144,57 @@ Result<fs::path> AnnouncementFor(const std::string& address) {
   return *directory / fmt::format("port-{}", parsed->port);
 }
 
-}  // namespace
+// 0.1.0 gave nodes the admin's token. Those of such a cluster all work out a token of their own
+// from the rest of their directory, which no client has.
+Result<std::string> DeriveNodeToken(const Credentials& node) {
+  std::string secrets;
+  for (const auto& [token, access] : node.accepted_tokens) secrets += token;
+  if (node.etcd) {
+    const auto key = ReadWholeFile(node.etcd->key);
+    UPWELL_TRY(key);
+    secrets += *key;
+  }
+  return absl::BytesToHexString(Sha256(secrets));
+}
 
-Status GenerateCredentials(const fs::path& directory, const CredentialsPlan& plan) {
-  const auto files = PlanFiles(plan);
-  UPWELL_TRY(files);
+// Whole or not at all.
+Status WriteDirectory(const fs::path& directory, const std::map<fs::path, std::string>& files) {
   std::error_code ignored;
   const fs::path target = (fs::absolute(directory, ignored) / "").lexically_normal().parent_path();
   UPWELL_TRY(MakeDirectories(target.parent_path()));
   std::string draft = target.native() + ".XXXXXX";
   if (mkdtemp(draft.data()) == nullptr) return FileError("create the directory", target);
   const absl::Cleanup tidy = [&] { fs::remove_all(draft, ignored); };
-  for (const auto& [path, text] : *files) UPWELL_TRY(WriteSecret(draft / path, text));
+  for (const auto& [path, text] : files) UPWELL_TRY(WriteSecret(draft / path, text));
   if (rename(draft.c_str(), target.c_str()) == 0) return SyncDirectory(target.parent_path());
   if (errno != ENOTEMPTY && errno != EEXIST) return FileError("create the directory", target);
   return Error(Code::kAlreadyExists, "{} is not empty; choose another directory", target.native());
+}
+
+}  // namespace
+
+Status GenerateCredentials(const fs::path& directory, const CredentialsPlan& plan) {
+  const auto files = PlanFiles(plan);
+  UPWELL_TRY(files);
+  return WriteDirectory(directory, *files);
+}
+
+Result<std::string> GenerateUserCredentials(const fs::path& directory,
+                                            const std::string& authority) {
+  if (directory.empty())
+    return Status(Code::kInvalidArgument, "name a directory for the credentials");
+  const std::string token = NewToken();
+  std::map<fs::path, std::string> files = {{kTokenFile, token}};
+  if (!authority.empty()) files[FilesIn({}).authority] = authority;
+  UPWELL_TRY(WriteDirectory(directory, files));
+  return std::string(absl::StripAsciiWhitespace(token));
+}
+
+void RemoveUserCredentials(const fs::path& directory) {
+  std::error_code ignored;
+  for (const fs::path& made : {directory / kTokenFile, FilesIn(directory).authority, directory}) {
+    fs::remove(made, ignored);
+  }
 }
 
 TlsFiles EtcdServerFiles(const fs::path& role_directory) { return FilesIn(role_directory); }
@@ -181,11 +219,20 @@ Result<Credentials> LoadCredentials(const fs::path& role_directory) {
     auto tls = LoadTlsContext(is_node ? files : TlsFiles{files.authority});
     UPWELL_TRY(tls);
     credentials.tls = std::move(*tls);
+    auto authority = ReadWholeFile(files.authority);
+    UPWELL_TRY(authority);
+    credentials.authority = *std::move(authority);
   }
   if (const TlsFiles files = FilesIn(role_directory, "etcd-"); AnyExists(files)) {
     UPWELL_TRY(CheckPrivate(files.key));
     credentials.etcd = files;
   }
+  if (credentials.accepted_tokens.contains(credentials.token)) {
+    auto derived = DeriveNodeToken(credentials);
+    UPWELL_TRY(derived);
+    credentials.token = *std::move(derived);
+  }
+  if (is_node) credentials.accepted_tokens.emplace(credentials.token, Access::kNode);
   credentials.same_user = is_node;
   return credentials;
 }

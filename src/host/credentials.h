@@ -21,6 +21,7 @@ struct Credentials {
   // For `NetworkOptions`: without TLS, a stranger who took a stopped node's port would be shown the
   // token. Set for nodes, and for credentials that were announced.
   bool same_user = false;
+  std::string authority;  // The certificate that `tls` trusts, in PEM. Empty without TLS.
 
   // Only nodes have these.
   std::map<std::string, Access> accepted_tokens;
@@ -36,6 +37,12 @@ struct CredentialsPlan {
 // role: `node`, `etcd`, `admin`, `writer`, `reader`, and `authority`, which no process reads. Fails
 // with kAlreadyExists if `directory` is there and not empty.
 Status GenerateCredentials(const std::filesystem::path& directory, const CredentialsPlan& plan);
+
+// Makes one user's `directory` in the same way, and gives its new token. `authority` is as in
+// `Credentials`.
+Result<std::string> GenerateUserCredentials(const std::filesystem::path& directory,
+                                            const std::string& authority);
+void RemoveUserCredentials(const std::filesystem::path& directory);
 
 // What an etcd server needs for both its client and its peer port, given its role's directory.
 TlsFiles EtcdServerFiles(const std::filesystem::path& role_directory);

@@ -92,6 +92,8 @@ struct SnapshotEntry {
   Version version{};
   bool lasting = false;
   Catalog catalog;
+  std::string owner;  // The user or role that took it.
+  std::uint64_t release_key = 0;
 };
 
 }  // namespace upwell

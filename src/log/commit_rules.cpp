@@ -40,8 +40,15 @@ Status CheckAcks(const LogState& state, const std::vector<ShardId>& shards,
 
 }  // namespace
 
+Status TooManyChunks() {
+  return Error(Code::kLimitExceeded, "a write may touch at most {} chunks; split it",
+               kMaxChunksPerWrite);
+}
+
 Result<const CommittedWrite*> WriteChecker::Check(const LogState& state, const Catalog& catalog,
                                                   const pb::Change& change) {
+  const auto rights = Rights::OfAuthor(state.users, change);
+  UPWELL_TRY(rights);
   write_.version = state.version;
   write_.id = IdOf(change);
   write_.parts.clear();
@@ -50,14 +57,12 @@ Result<const CommittedWrite*> WriteChecker::Check(const LogState& state, const C
   for (const pb::Part& part : change.parts()) {
     const auto array = catalog.Find(ArrayId{part.array()});
     if (!array) return NoSuchArray(ArrayId{part.array()});
+    UPWELL_TRY(rights->CheckWrite(array->spec.name));
     const auto box = DecodeBox(part.box());
     UPWELL_TRY(box);
     UPWELL_TRY(array->Admits(*box));
     const Cuts cuts(*array->layout, *box);
-    if (cuts.size() > chunks_left) {
-      return Error(Code::kLimitExceeded, "a write may touch at most {} chunks; split it",
-                   kMaxChunksPerWrite);
-    }
+    if (cuts.size() > chunks_left) return TooManyChunks();
     chunks_left -= cuts.size();
     cuts.AppendShards(write_.shards);
     const Geometry geometry = array->geometry();

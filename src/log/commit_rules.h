@@ -23,12 +23,14 @@ struct CommittedWrite {
   std::vector<ShardId> shards;  // Sorted.
 };
 
+Status TooManyChunks();
+
 // Every node checks every write, so this keeps its buffers from one to the next.
 class WriteChecker {
  public:
-  // Checks the boxes against `catalog`, which has the change's edits, and the acknowledgements
-  // against the write sets. kOutdated means that staging more may help; other failures are final.
-  // The write lasts until the next call.
+  // Checks the boxes against `catalog`, which has the change's edits, and against the author's
+  // rights, and the acknowledgements against the write sets. kOutdated means that staging more may
+  // help; other failures are final. The write lasts until the next call.
   Result<const CommittedWrite*> Check(const LogState& state, const Catalog& catalog,
                                       const pb::Change& change);
 

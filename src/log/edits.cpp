@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "grid/spec.h"
 #include "log/catalog_rules.h"
+#include "log/edit_rights.h"
 #include "log/encoding.h"
 
 namespace upwell {
@@ -26,10 +27,11 @@ Status NoSuch(std::string_view what, const std::string& name) {
 
 class Editor {
  public:
-  Editor(const LogState& state, bool by_reader)
+  Editor(const LogState& state, const pb::Change& change, const Rights& rights)
       : state_(state),
-        by_reader_(by_reader),
-        result_{*state.catalog, state.next_array},
+        change_(change),
+        rights_(rights),
+        result_{*state.catalog, state.next_array, state.users},
         catalog_(result_.catalog) {}
 
   Status Apply(const pb::Edit& edit) {
@@ -37,9 +39,13 @@ class Editor {
       adds_passing_snapshot_ = true;
     } else if (edit.has_drop()) {
       drops_ = true;
-    } else if (!edit.has_remove() && !edit.has_release_snapshot()) {
+    } else if (!edit.has_remove() && !edit.has_release_snapshot() &&
+               !edit.has_release_snapshot_by_name() && !edit.has_add_user() &&
+               !edit.has_revoke_user()) {
       may_grow_ = true;
     }
+    if (edit.has_release_snapshot()) UPWELL_TRY(CheckStillThere(edit.release_snapshot()));
+    UPWELL_TRY(CheckRights(rights_, catalog_, edit));
     UPWELL_TRY(Dispatch(edit));
     if (copied_bytes_ <= kMaxCopiedBytes) return {};
     return Error(Code::kLimitExceeded,
@@ -80,8 +86,14 @@ class Editor {
         return Mark(edit.publish(), &ArrayEntry::published);
       case pb::Edit::kTakeSnapshot:
         return TakeSnapshot(edit.take_snapshot());
+      case pb::Edit::kReleaseSnapshotByName:
+        return ReleaseSnapshot(edit.release_snapshot_by_name());
       case pb::Edit::kReleaseSnapshot:
-        return ReleaseSnapshot(edit.release_snapshot());
+        return ReleaseSnapshot(edit.release_snapshot().name());
+      case pb::Edit::kAddUser:
+        return result_.users.Add(edit.add_user(), state_.version);
+      case pb::Edit::kRevokeUser:
+        return result_.users.Revoke(edit.revoke_user());
       case pb::Edit::kExpectShape:
         return CheckShape(catalog_, edit.expect_shape());
       case pb::Edit::KIND_NOT_SET:
@@ -239,21 +251,30 @@ class Editor {
     Catalog held = catalog_.Below(target);
     copied_bytes_ += held.charge_bytes();
     catalog_.PutSnapshot(edit.name(), std::make_shared<const SnapshotEntry>(SnapshotEntry{
-                                          state_.version, edit.lasting(), std::move(held)}));
+                                          state_.version, edit.lasting(), std::move(held),
+                                          change_.author().user(), edit.release_key()}));
     return {};
+  }
+
+  Status CheckStillThere(const pb::Edit::ReleaseSnapshot& edit) const {
+    const auto* snapshot = catalog_.snapshots.Get(edit.name());
+    if (snapshot == nullptr || (*snapshot)->version == Version{edit.version()}) return {};
+    return Error(Code::kNotFound, "snapshot '{}' of version {} was released", edit.name(),
+                 edit.version());
   }
 
   Status ReleaseSnapshot(const std::string& name) {
     const auto snapshot = catalog_.snapshots.find(name);
     if (snapshot == catalog_.snapshots.end()) return NoSuch("snapshot", name);
-    if (by_reader_ && snapshot->second->lasting) return NeedsWriter();
+    if (change_.by_reader() && snapshot->second->lasting) return Rights::ToRead().CheckWrite(name);
     result_.frees_data = true;
     catalog_.PutSnapshot(name, nullptr);
     return {};
   }
 
   const LogState& state_;
-  bool by_reader_;
+  const pb::Change& change_;
+  const Rights& rights_;
   EditedCatalog result_;
   Catalog& catalog_;
   std::set<ArrayId> edited_arrays_;
@@ -266,7 +287,9 @@ class Editor {
 }  // namespace
 
 Result<EditedCatalog> ApplyEdits(const LogState& state, const pb::Change& change) {
-  Editor editor(state, change.by_reader());
+  const auto rights = Rights::OfAuthor(state.users, change);
+  UPWELL_TRY(rights);
+  Editor editor(state, change, *rights);
   for (const pb::Edit& edit : change.edits()) UPWELL_TRY(editor.Apply(edit));
   return std::move(editor).Finish();
 }
@@ -286,10 +309,6 @@ Status CheckShape(const Catalog& catalog, const pb::Edit::ExpectShape& expected)
   if (!array) return NoSuchArray(ArrayId{expected.array()});
   if (array->shape_version == Version{expected.shape_version()}) return {};
   return Error(Code::kShapeChanged, "array '{}' has grown meanwhile", array->spec.name);
-}
-
-Status NeedsWriter() {
-  return {Code::kPermissionDenied, "this change needs a token that may write"};
 }
 
 Status NoSuchArray(ArrayId id) {

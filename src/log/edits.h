@@ -9,10 +9,12 @@ namespace upwell {
 struct EditedCatalog {
   Catalog catalog;
   std::uint64_t next_array = 0;
+  Users users;
   bool frees_data = false;
 };
 
-// `state.version` is the change's own. Fails if any edit does, or if the result is inconsistent.
+// `state.version` is the change's own. Fails if any edit does or is beyond its author's rights, or
+// if the result is inconsistent.
 Result<EditedCatalog> ApplyEdits(const LogState& state, const pb::Change& change);
 
 // False if its edits are only conditions.
@@ -21,7 +23,6 @@ bool EditsCatalog(const pb::Change& change);
 bool MayVisitCatalog(const pb::Change& change);
 Status CheckShape(const Catalog& catalog, const pb::Edit::ExpectShape& expected);
 
-Status NeedsWriter();
 Status NoSuchArray(ArrayId id);
 
 }  // namespace upwell

@@ -127,6 +127,8 @@ void Encode(const Catalog& catalog, pb::Catalog* out) {
     encoded->set_name(name);
     encoded->set_version(Raw(snapshot->version));
     encoded->set_lasting(snapshot->lasting);
+    encoded->set_owner(snapshot->owner);
+    encoded->set_release_key(snapshot->release_key);
     Encode(snapshot->catalog, encoded->mutable_catalog());
   }
 }
@@ -146,7 +148,8 @@ Result<Catalog> Decode(const pb::Catalog& catalog) {
     UPWELL_TRY(held);
     decoded.PutSnapshot(snapshot.name(),
                         std::make_shared<const SnapshotEntry>(SnapshotEntry{
-                            Version{snapshot.version()}, snapshot.lasting(), *std::move(held)}));
+                            Version{snapshot.version()}, snapshot.lasting(), *std::move(held),
+                            snapshot.owner(), snapshot.release_key()}));
   }
   return decoded;
 }

@@ -150,6 +150,8 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
   if (began >= state_.version) return {Code::kInvalidArgument, "the change began in the future"};
   for (const pb::Edit& edit : change.edits()) UPWELL_TRY(CheckKindExists(edit, state_.level));
 
+  if (change.give_up()) return {Code::kCancelled, "its writer gave the change up"};
+
   std::optional<EditedCatalog> edited;
   if (!EditsCatalog(change)) {
     for (const pb::Edit& edit : change.edits())
@@ -164,6 +166,7 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
 
   if (edited) {
     state_.catalog = std::make_shared<const Catalog>(std::move(edited->catalog));
+    state_.users = std::move(edited->users);
     state_.next_array = edited->next_array;
     if (edited->frees_data) state_.last_freed = state_.version;
   }

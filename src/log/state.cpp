@@ -84,6 +84,7 @@ pb::State Encode(const LogState& state) {
   out.set_recoverable(Raw(state.recoverable));
   out.set_pulse(Raw(state.pulse));
   Encode(*state.catalog, out.mutable_catalog());
+  state.users.Encode(out.mutable_users());
   for (const auto& [id, node] : state.nodes) {
     pb::State::Node* encoded = out.add_nodes();
     *encoded->mutable_registration() = node.registration;
@@ -123,6 +124,7 @@ Result<LogState> Decode(const pb::State& state) {
                .pulse = Version{state.pulse()},
                .catalog = std::make_shared<const Catalog>(*std::move(catalog))};
   out.decided.assign(state.decided().begin(), state.decided().end());
+  for (const pb::User& user : state.users()) UPWELL_TRY(out.users.Add(user, Version{user.grant()}));
   for (const pb::State::Node& node : state.nodes()) {
     out.nodes[NodeId{node.registration().node()}] = {node.registration(), MemberId{node.member()},
                                                      node.draining(), node.drained()};

@@ -10,6 +10,7 @@
 #include "base/time.h"
 #include "log/catalog.h"
 #include "log/records.pb.h"
+#include "log/users.h"
 
 namespace upwell {
 
@@ -67,6 +68,7 @@ struct LogState {
   Version recoverable{};
   Version pulse{};  // The newest that the archive is known to hold. See node/archive/markers.h.
   std::shared_ptr<const Catalog> catalog = std::make_shared<const Catalog>();
+  Users users;
   std::map<NodeId, NodeEntry> nodes;
   std::map<MemberId, MemberEntry> members;  // Until they are gone.
   std::vector<ShardEntry> shards;

@@ -3,6 +3,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/access/access_control.h"
+#include "node/access/audit.h"
 #include "node/committer/admin_service.h"
 #include "node/committer/commit_service.h"
 #include "node/committer/member_service.h"
@@ -56,6 +58,7 @@ class Node {
     collector_.OnRecord(applied);
     pieces_.OnRecord(applied);
     dirty_.OnRecord(applied);
+    Audit(log_, applied);
     if (applied.write) hot_images_.OnCommit(*applied.write);
   }
 
@@ -100,28 +103,32 @@ class Node {
   template <typename M, typename Service, typename... Extras>
   void Route(Service& service,
              Answered<M> (Service::*method)(const typename M::Request&, Extras...)) {
-    server_.Handle<M>([&service, method](const M::Request& request, [[maybe_unused]] Bytes cells,
-                                         [[maybe_unused]] const Call& call) {
-      if constexpr (sizeof...(Extras) == 0) {
-        return (service.*method)(request);
-      } else if constexpr (sizeof...(Extras) == 1) {
-        return (service.*method)(request, call);
-      } else {
-        return (service.*method)(request, call, std::move(cells));
-      }
-    });
+    server_.Handle<M>(
+        [this, &service, method](const M::Request& request, Bytes cells, const Call& call) {
+          Answered<M> handler = [&] {
+            if constexpr (sizeof...(Extras) == 0) {
+              return (service.*method)(request);
+            } else if constexpr (sizeof...(Extras) == 1) {
+              return (service.*method)(request, call);
+            } else {
+              return (service.*method)(request, call, std::move(cells));
+            }
+          }();
+          if (call.from->account.grant == Version{}) return handler;
+          return access_.Guard<M>(request, call, std::move(handler));
+        });
   }
 
   void AddHandlers() {
     Route<MapMethod>(catalog_, &CatalogService::Map);
     Route<DescribeMethod>(catalog_, &CatalogService::Describe);
+    Route<UsersMethod>(catalog_, &CatalogService::ListUsers);
     Route<AwaitStepMethod>(catalog_, &CatalogService::AwaitStep);
     Route<ReadMethod>(reads_, &ReadService::Read);
     Route<HintMethod>(image_service_, &ImageService::Hint);
     Route<FetchImagesMethod>(image_service_, &ImageService::FetchImages);
     Route<CheckImagesMethod>(image_service_, &ImageService::FetchImages);
     Route<CommitMethod>(commits_, &CommitService::Commit);
-    Route<ReaderCommitMethod>(commits_, &CommitService::ReaderCommit);
     Route<RenewMethod>(snapshot_expiry_, &SnapshotExpiry::Renew);
     Route<AdminMethod>(admin_, &AdminService::Admin);
     Route<FollowMethod>(relay_, &Relay::Follow);
@@ -133,7 +140,6 @@ class Node {
     Route<PollMethod>(members_, &MemberService::Poll);
     Route<ProposeMethod>(members_, &MemberService::Propose);
     Route<EvictMethod>(inspector_, &Inspector::Evict);
-    Route<AbandonMethod>(stages_, &StageService::Abandon);
     Route<StatusMethod>(status_, &StatusService::Report);
     Route<StageMethod>(stages_, &StageService::Stage);
   }
@@ -183,6 +189,7 @@ class Node {
   LogBookmark bookmark_{log_, world_.runtime, world_.disk};
   Follower follower_{log_, options_, world_.log, caller_, exit_, replica_};
   Barriers barriers_{log_, options_, counters_, follower_};
+  AccessControl access_{log_, barriers_};
   Relay relay_{log_, options_, barriers_};
   Appender appender_{log_,    options_, world_.runtime, world_.log,
                      caller_, replica_, follower_,      barriers_};
@@ -191,7 +198,8 @@ class Node {
   Election election_{log_, options_, caller_, counters_, appender_, [this] { return Vitals(); }};
   ShardMover mover_{log_, options_, counters_, appender_, election_};
   Checkpointer checkpointer_{log_, options_, world_.archive, world_.log, appender_};
-  CommitService commits_{log_, options_, world_.runtime, pacer_, relay_, appender_, checkpointer_};
+  CommitService commits_{log_,      options_, world_.runtime, pacer_,
+                         barriers_, relay_,   appender_,      checkpointer_};
   AdminService admin_{log_, barriers_, appender_, mover_, checkpointer_};
   SnapshotExpiry snapshot_expiry_{log_, options_, world_.runtime, appender_};
   MemberService members_{log_, barriers_, appender_, election_, mover_, checkpointer_};
@@ -234,6 +242,7 @@ class Node {
   Server server_{world_.runtime,
                  {.tokens = options_.tokens,
                   .admit_cells = std::bind_front(&Node::AdmitCells, this),
+                  .find_user = std::bind_front(&AccessControl::FindUser, &access_),
                   .wire = options_.release.wire},
                  counters_};
   bool open_ = false;

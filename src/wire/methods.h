@@ -12,10 +12,8 @@ using DescribeMethod =
 using ReadMethod = Method<3, pb::ReadRequest, pb::ReadResponse, Access::kRead, Channel::kRead>;
 using HintMethod = Method<4, pb::HintRequest, pb::Empty, Access::kRead, Channel::kRead>;
 using StageMethod = Method<5, pb::StageRequest, pb::StageResponse, Access::kWrite, Channel::kBulk>;
-using CommitMethod = Method<6, pb::Change, pb::CommitResponse, Access::kWrite, Channel::kControl>;
-// For changes that only take or release snapshots that are not lasting, which readers may do.
-using ReaderCommitMethod =
-    Method<7, pb::Change, pb::CommitResponse, Access::kRead, Channel::kControl>;
+// Readers commit too, to take and release snapshots. The log checks each change against its rights.
+using CommitMethod = Method<6, pb::Change, pb::CommitResponse, Access::kRead, Channel::kControl>;
 using AwaitStepMethod =
     Method<8, pb::AwaitStepRequest, pb::AwaitStepResponse, Access::kRead, Channel::kControl>;
 using RenewMethod = Method<9, pb::RenewRequest, pb::Empty, Access::kRead, Channel::kControl>;
@@ -23,6 +21,6 @@ using StatusMethod = Method<10, pb::Empty, pb::StatusResponse, Access::kRead, Ch
 using AdminMethod =
     Method<11, pb::AdminRequest, pb::AdminResponse, Access::kAdmin, Channel::kControl>;
 using EvictMethod = Method<12, pb::EvictRequest, pb::Empty, Access::kAdmin, Channel::kControl>;
-using AbandonMethod = Method<13, pb::AbandonRequest, pb::Empty, Access::kWrite, Channel::kControl>;
+using UsersMethod = Method<30, pb::Empty, pb::UsersResponse, Access::kAdmin, Channel::kControl>;
 
 }  // namespace upwell

@@ -8,7 +8,7 @@
 namespace upwell {
 
 template <std::uint16_t Id, typename Request, typename Response, Channel On = Channel::kControl>
-using PeerMethod = Method<Id, Request, Response, Access::kAdmin, On>;
+using PeerMethod = Method<Id, Request, Response, Access::kNode, On>;
 
 using FollowMethod = PeerMethod<100, pb::FollowRequest, pb::FollowResponse, Channel::kRead>;
 using HeartbeatMethod = PeerMethod<101, pb::HeartbeatRequest, pb::HeartbeatResponse>;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "log/encoding.h"
+#include "node/access/receipts.h"
 #include "scenarios/scenario.h"
 #include "wire/methods.h"
 
@@ -31,7 +32,7 @@ TEST(BadInput, AChangeThatIsTooDeepForABatchNeverReachesTheLog) {
   pb::Change change = NewChange(scenario);
   ASSERT_TRUE(change.MergeFromString(std::string(kDepth, kOpenUnknownGroup) +
                                      std::string(kDepth, kCloseUnknownGroup)));
-  const auto reply = CallCommitter<ReaderCommitMethod>(scenario, change);
+  const auto reply = CallCommitter<CommitMethod>(scenario, change);
   ASSERT_TRUE(reply.ok()) << reply.status().message();
   EXPECT_EQ(reply->message.verdict(), pb::CommitResponse::VERDICT_REFUSED);
   EXPECT_EQ(scenario.Finish(), "");
@@ -48,21 +49,6 @@ TEST(BadInput, ANodeWhoseDirectoryIsNotUtf8SaysSoAndHarmsNobody) {
   const Result<NodeExit> exit = scenario.world.Run(RunNode(world, options, {}));
   EXPECT_THAT(exit.status().message(), testing::HasSubstr("must be UTF-8"));
   EXPECT_EQ(scenario.Finish(), "");
-}
-
-TEST(BadInput, AReaderCannotReleaseALastingSnapshot) {
-  Scenario scenario(Scenario::Nodes(2));
-  pb::Change change = NewChange(scenario);
-  pb::Edit* edit = change.add_edits();
-  edit->mutable_take_snapshot()->set_name("daily");
-  edit->mutable_take_snapshot()->set_lasting(true);
-  EXPECT_EQ(CallCommitter<ReaderCommitMethod>(scenario, change).code(), Code::kPermissionDenied);
-  EXPECT_EQ(CallCommitter<CommitMethod>(scenario, change)->message.verdict(),
-            pb::CommitResponse::VERDICT_COMMITTED);
-  SetId({2, 2}, &change);
-  edit->set_release_snapshot("daily");
-  EXPECT_EQ(CallCommitter<ReaderCommitMethod>(scenario, change)->message.code(),
-            Raw(Code::kPermissionDenied));
 }
 
 // Every node keeps each box until the archive has its commit.
@@ -83,10 +69,21 @@ TEST(BadInput, CommitsOfManyEmptyBoxesWaitForTheArchive) {
       change.add_ack_members(member);
     }
   }
+  const auto& keepers = map.shards(0).members();  // Of two nodes, both keep every shard.
   pb::CommitResponse last;
   std::uint64_t commits = 0;
   do {
     SetId({1, ++commits}, &change);
+    change.clear_receipts();
+    for (const std::uint64_t member : keepers) {
+      pb::StageRequest stage;
+      SetId(IdOf(change), &stage);
+      stage.set_member(member);
+      stage.add_pieces()->set_array(array);
+      *stage.mutable_pieces(0)->mutable_selection()->mutable_box() = change.parts(0).box();
+      stage.mutable_pieces(0)->mutable_selection()->add_ordinals(0);
+      *change.mutable_receipts() += Receipts("").Issue(stage, Version{change.began()});
+    }
     last = CallCommitter<CommitMethod>(scenario, change)->message;
   } while (last.verdict() == pb::CommitResponse::VERDICT_COMMITTED && commits < 20);
   EXPECT_EQ(commits, 8);

@@ -20,7 +20,10 @@ TEST(FullLog, HoldsBackChangesWhileItCannotBeTrimmedAndOpensAgain) {
   };
   scenario.cluster.archive.conditions.away = true;
   int committed = 0;
-  while (committed < 30 && scenario.Await(Scenario::Start(user, commit())).ok()) ++committed;
+  // Its share slows it long before the log is full, so it has to persist.
+  for (int tries = 0; tries < 400; ++tries) {
+    committed += scenario.Await(Scenario::Start(user, commit())).ok() ? 1 : 0;
+  }
   EXPECT_EQ(committed, 11);
   scenario.world.RunFor(2 * options.write_window);
   EXPECT_EQ(scenario.Await(Scenario::Start(user, commit())).code(), Code::kUnavailable);

@@ -30,6 +30,8 @@ class Checkpointer {
 
   // Whether further changes must wait for a trim. An etcd that fills stays shut until it is mended.
   bool LogIsFull() const;
+  // Of the changes that no trim can free yet.
+  std::int64_t HeldBytes() const { return change_bytes_ - trimmable_bytes_; }
 
  private:
   Task<> AdvanceHorizon();

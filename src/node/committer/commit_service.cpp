@@ -5,6 +5,7 @@
 #include "grid/spec.h"
 #include "log/edits.h"
 #include "log/encoding.h"
+#include "node/access/access_control.h"
 #include "placement/lattice.h"
 
 namespace upwell {
@@ -14,6 +15,14 @@ namespace {
 // thousands.
 constexpr std::int64_t kBytesPerPart = sizeof(CommittedWrite::Part) + sizeof(Geometry);
 constexpr std::size_t kMaxReaderChangeBytes = 4 * kMaxNameBytes;
+// What an edit costs besides its bytes: every member applies it before it is acknowledged.
+constexpr std::int64_t kEditOverheadBytes = kKiB;
+// A write of cells is charged only for what its description takes beyond this.
+constexpr std::int64_t kFreeWriteBytes = 4 * kKiB;
+// Even a log that is nearly full takes a forecast's few small edits.
+constexpr std::int64_t kLeastRoomBytes = kMiB;
+// A trim may make room sooner than a client's share fades.
+constexpr Duration kLongestRetryPause = 1s;
 
 pb::CommitResponse Verdict(pb::CommitResponse::Verdict verdict, const Status& why = {}) {
   pb::CommitResponse response;
@@ -31,6 +40,22 @@ bool TooMuchIsUnarchived(const Unarchived& unarchived, const NodeOptions& option
   return unarchived.size() >= options.limits.unarchived_commits ||
          unarchived.parts() >=
              std::max(kMaxChunksPerWrite, options.memory_bytes / 8 / kBytesPerPart);
+}
+
+// Thousands of writes make a step, so they carry no more than the log needs to judge them.
+void Sign(pb::Change& change, const Origin& from) {
+  change.clear_author();
+  if (from.account.grant != Version{}) change.mutable_author()->set_grant(Raw(from.account.grant));
+  if (!EditsCatalog(change)) return;
+  change.mutable_author()->set_user(from.account.user);
+  change.mutable_author()->set_address(from.address);
+  change.mutable_author()->set_client(from.client);
+}
+
+std::int64_t CostOf(const pb::Change& change) {
+  const auto bytes = static_cast<std::int64_t>(change.ByteSizeLong());
+  if (EditsCatalog(change) || change.parts().empty()) return bytes + kEditOverheadBytes;
+  return std::max<std::int64_t>(bytes - kFreeWriteBytes, 0);
 }
 
 // On another thread: for a large grid on many shards, the search takes a good part of a second.
@@ -51,9 +76,9 @@ Task<> PlaceNewArrays(Runtime& runtime, const LogState& state, pb::Change& chang
 
 }  // namespace
 
-Answered<CommitMethod> CommitService::Commit(const pb::Change& change) {
+Answered<CommitMethod> CommitService::Commit(const pb::Change& change, const Call& call) {
   co_await pacer_.Turn();
-  auto response = co_await Decide(change);
+  auto response = co_await Decide(change, *call.from);
   co_await pacer_.Turn();
   UPWELL_CO_TRY(response);
   if (response->version() == 0) response->set_version(Raw(log_.state().version));
@@ -61,60 +86,123 @@ Answered<CommitMethod> CommitService::Commit(const pb::Change& change) {
   co_return Answer<pb::CommitResponse>{*std::move(response)};
 }
 
-Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& change) {
-  if (change.ByteSizeLong() > kMaxChangeBytes) {
+Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& request,
+                                                       const Origin& from) {
+  if (request.ByteSizeLong() - request.receipts().size() > kMaxChangeBytes) {
     co_return Verdict(pb::CommitResponse::VERDICT_REFUSED,
                       Error(Code::kLimitExceeded, "a commit may take {} KiB to describe; split it",
                             kMaxChangeBytes / kKiB));
   }
   if (!log_.IsCommitter()) co_return NotNow("the committer has changed");
-  if (!change.parts().empty() && TooMuchIsUnarchived(log_.machine().unarchived(), options_) &&
-      !log_.machine().Decided(IdOf(change))) {
-    checkpointer_.Want(log_.state().version);
-    co_return NotNow("the archive is behind: too many writes are waiting for it");
-  }
-  if (checkpointer_.LogIsFull() && !log_.machine().Decided(IdOf(change))) {
-    co_return NotNow(
-        "the log is full of recent changes; send fewer or smaller attributes and boxes");
-  }
   pb::Record record;
-  *record.mutable_change() = change;
-  co_await PlaceNewArrays(runtime_, log_.state(), *record.mutable_change());
-  const auto outcome = co_await appender_.Append(std::move(record));
+  pb::Change& change = *record.mutable_change();
+  change = request;
+  Sign(change, from);
+  if (change.give_up()) change.set_began(Raw(log_.state().version));
+  if (auto answer = co_await Screen(change, from)) co_return *std::move(answer);
+  // A repeat has not been screened, so it must not reach the log, which may forget its id
+  // meanwhile.
+  const std::optional<Outcome> decided = log_.machine().Decided(IdOf(change));
+  const bool repeat = decided && !Sabotaged("forget-decided-ids");
+  if (!repeat) co_await PlaceNewArrays(runtime_, log_.state(), change);
+  const Result<Outcome> outcome = repeat ? *decided : co_await appender_.Append(std::move(record));
   if (outcome.code() == Code::kOutdated) co_return NotNow(outcome.status().message());
   UPWELL_CO_TRY(outcome);
 
   if (outcome->status.code() == Code::kOutdated) {
-    const bool too_old = Version{change.began()} < log_.state().horizon;
+    const bool too_old = Version{request.began()} < log_.state().horizon;
     co_return Verdict(
         too_old ? pb::CommitResponse::VERDICT_TOO_OLD : pb::CommitResponse::VERDICT_RESTAGE,
         outcome->status);
   }
   if (!outcome->status.ok())
     co_return Verdict(pb::CommitResponse::VERDICT_REFUSED, outcome->status);
-  if (EditsCatalog(change) && !Sabotaged("skip-settle"))
+  if (EditsCatalog(request) && !Sabotaged("skip-settle"))
     co_await relay_.AwaitAllMembers(log_.state().last_batch);
   pb::CommitResponse response = Verdict(pb::CommitResponse::VERDICT_COMMITTED);
   response.set_version(Raw(outcome->version));
   co_return response;
 }
 
-// Only the log knows whether a snapshot is lasting at the moment of its release.
-Answered<ReaderCommitMethod> CommitService::ReaderCommit(const pb::Change& change) {
-  const auto harmless = [](const pb::Edit& edit) {
-    return edit.has_take_snapshot() ? !edit.take_snapshot().lasting() : edit.has_release_snapshot();
-  };
-  if (!change.parts().empty() || !std::ranges::all_of(change.edits(), harmless)) {
-    co_return NeedsWriter();
+// Even a refused change takes room in the log, so one that is sure to be refused is kept out.
+Task<std::optional<pb::CommitResponse>> CommitService::Screen(pb::Change& change,
+                                                              const Origin& from) {
+  for (bool passed_barrier = false;; passed_barrier = true) {
+    if (log_.machine().Decided(IdOf(change))) co_return std::nullopt;
+    const bool too_old = Version{change.began()} < log_.state().horizon;
+    const Status foreseen = too_old ? Status() : Foresee(change, from);
+    if (!too_old && foreseen.ok()) break;
+    if (passed_barrier) {
+      co_return Verdict(
+          too_old ? pb::CommitResponse::VERDICT_TOO_OLD : pb::CommitResponse::VERDICT_TURNED_AWAY,
+          foreseen);
+    }
+    // This node may have been deposed, and so be behind.
+    const Status passed = co_await barriers_.Pass();
+    if (!passed.ok()) co_return NotNow(passed.message());
   }
-  // Even a refused change takes room in the log.
-  if (change.ByteSizeLong() > kMaxReaderChangeBytes) {
-    co_return Error(Code::kLimitExceeded, "a reader's change may take {} bytes",
-                    kMaxReaderChangeBytes);
+  change.clear_receipts();
+  co_return HoldBack(change, from);
+}
+
+Status CommitService::Foresee(const pb::Change& change, const Origin& from) {
+  const LogState& state = log_.state();
+  const auto rights = RightsOf(state, from.account);
+  UPWELL_TRY(rights);
+  if (Version{change.began()} > state.version) {
+    return {Code::kInvalidArgument, "the change began in the future"};
   }
-  pb::Change marked = change;
-  marked.set_by_reader(true);
-  co_return co_await Commit(marked);
+  if (from.account.access == Access::kRead) {
+    const auto snapshots = [](const pb::Edit& edit) {
+      return edit.has_take_snapshot() || edit.has_release_snapshot();
+    };
+    if (!EditsCatalog(change) || change.give_up() || !change.parts().empty() ||
+        !std::ranges::all_of(change.edits(), snapshots)) {
+      return {Code::kPermissionDenied, "this change needs a token that may write"};
+    }
+    if (change.ByteSizeLong() > kMaxReaderChangeBytes) {
+      return Error(Code::kLimitExceeded, "a reader's change may take {} bytes",
+                   kMaxReaderChangeBytes);
+    }
+  }
+  if (!change.parts().empty()) UPWELL_TRY(receipts_.Check(*state.catalog, change));
+  // A trial doubles the edits' cost on this node, so those who may edit anything are spared it.
+  if (rights->MayWrite("") || !EditsCatalog(change)) return {};
+  pb::Change trial = change;
+  for (pb::Edit& edit : *trial.mutable_edits()) {
+    if (!edit.has_create_array()) continue;
+    // The search for a placement is dear, so it comes later. Any placement gets the same verdict.
+    pb::Edit::CreateArray& create = *edit.mutable_create_array();
+    create.mutable_shard_strides()->Resize(create.spec().shape_size(), 0);
+  }
+  return ApplyEdits(state, trial).status();
+}
+
+std::optional<pb::CommitResponse> CommitService::HoldBack(const pb::Change& change,
+                                                          const Origin& from) {
+  if (!change.parts().empty() && TooMuchIsUnarchived(log_.machine().unarchived(), options_)) {
+    checkpointer_.Want(log_.state().version);
+    return NotNow("the archive is behind: too many writes are waiting for it");
+  }
+  // An admin must be able to revoke the very user who filled the log.
+  if (from.account.access >= Access::kAdmin && change.edits_size() == 1 &&
+      change.edits(0).has_revoke_user())
+    return std::nullopt;
+  if (checkpointer_.LogIsFull()) {
+    return NotNow("the log is full of recent changes; send fewer or smaller attributes and boxes");
+  }
+  const std::int64_t cost_bytes = CostOf(change);
+  if (cost_bytes == 0) return std::nullopt;
+  const std::int64_t room_bytes =
+      std::max(kLeastRoomBytes, options_.limits.log_bytes / 4 * 3 - checkpointer_.HeldBytes());
+  const Duration wait = shares_.Take(from, cost_bytes, room_bytes, Now());
+  if (wait == Duration{}) return std::nullopt;
+  pb::CommitResponse response = NotNow(
+      "this client has had its share of the log for now; edit less often, or send smaller "
+      "attributes");
+  response.set_retry_after_ms(
+      std::chrono::ceil<std::chrono::milliseconds>(std::min(wait, kLongestRetryPause)).count());
+  return response;
 }
 
 }  // namespace upwell

@@ -1,11 +1,16 @@
 // Answers clients' commits, on the committer.
 #pragma once
 
+#include <optional>
+
+#include "node/access/receipts.h"
 #include "node/committer/checkpointer.h"
+#include "node/committer/log_shares.h"
 #include "node/common/options.h"
 #include "node/common/pacer.h"
 #include "node/replica/log_view.h"
 #include "node/replica/relay.h"
+#include "rpc/call.h"
 #include "rpc/reply.h"
 #include "runtime/runtime.h"
 #include "wire/methods.h"
@@ -15,28 +20,35 @@ namespace upwell {
 class CommitService {
  public:
   CommitService(const LogView& log, const NodeOptions& options, Runtime& runtime, Pacer& pacer,
-                Relay& relay, Appender& appender, Checkpointer& checkpointer)
+                Barriers& barriers, Relay& relay, Appender& appender, Checkpointer& checkpointer)
       : log_(log),
         options_(options),
         runtime_(runtime),
         pacer_(pacer),
+        barriers_(barriers),
         relay_(relay),
         appender_(appender),
         checkpointer_(checkpointer) {}
 
-  Answered<CommitMethod> Commit(const pb::Change& change);
-  Answered<ReaderCommitMethod> ReaderCommit(const pb::Change& change);
+  Answered<CommitMethod> Commit(const pb::Change& change, const Call& call);
 
  private:
-  Task<Result<pb::CommitResponse>> Decide(const pb::Change& change);
+  Task<Result<pb::CommitResponse>> Decide(const pb::Change& request, const Origin& from);
+  // Gives the answer if the change is not to be logged. Otherwise it has been charged for.
+  Task<std::optional<pb::CommitResponse>> Screen(pb::Change& change, const Origin& from);
+  Status Foresee(const pb::Change& change, const Origin& from);
+  std::optional<pb::CommitResponse> HoldBack(const pb::Change& change, const Origin& from);
 
   const LogView& log_;
   const NodeOptions& options_;
   Runtime& runtime_;
   Pacer& pacer_;
+  Barriers& barriers_;
   Relay& relay_;
   Appender& appender_;
   Checkpointer& checkpointer_;
+  Receipts receipts_{options_.peer_token};
+  LogShares shares_{options_.write_window + options_.checkpoint_interval};
 };
 
 }  // namespace upwell

@@ -33,7 +33,12 @@ Task<> SnapshotExpiry::Run() {
       pb::Change* change = releases.emplace_back().mutable_change();
       SetId({runtime_.Random(), runtime_.Random()}, change);
       change->set_began(Raw(log_.state().version));
-      change->add_edits()->set_release_snapshot(name);
+      change->mutable_author()->set_user("node");
+      change->mutable_author()->set_address(options_.address);
+      change->mutable_author()->set_client("snapshot-expiry");
+      pb::Edit::ReleaseSnapshot* release = change->add_edits()->mutable_release_snapshot();
+      release->set_name(name);
+      release->set_version(Raw(snapshot->version));
     }
     (void)co_await appender_.AppendAll(std::move(releases));
   }

@@ -23,8 +23,6 @@ struct NodeLimits {
   std::int64_t unarchived_commits = 60'000;
   // Of pieces on this node whose writes have yet to commit. Past it, writers wait.
   std::int64_t intents = 2 * kMaxChunksPerWrite;
-  // Writes that their clients gave up. Past it, the oldest is forgotten.
-  std::size_t abandoned_writes = 256;
   // The committer keeps these to relay. A member that lags further reads from etcd.
   std::size_t relayed_batches = 4096;
   // That a joining member asks for in one request.

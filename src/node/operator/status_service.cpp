@@ -1,5 +1,7 @@
 #include "node/operator/status_service.h"
 
+#include "node/access/access_control.h"
+
 namespace upwell {
 namespace {
 
@@ -10,14 +12,16 @@ constexpr std::array kLateCounters{
 
 }  // namespace
 
-Answered<StatusMethod> StatusService::Report(const pb::Empty& /*request*/) {
+Answered<StatusMethod> StatusService::Report(const pb::Empty& /*request*/, const Call& call) {
   ReadGauges();
   Answer<pb::StatusResponse> answer;
   pb::StatusResponse& status = answer.message;
   status.mutable_counters()->insert(counters_.begin(), counters_.end());
-  const auto spec_of = [this](ArrayId id) {
+  const auto rights = RightsOf(log_.state(), call.from->account);
+  UPWELL_CO_TRY(rights);
+  const auto spec_of = [&](ArrayId id) {
     const auto array = log_.state().catalog->Find(id);
-    return array ? &array->spec : nullptr;
+    return array && rights->MayRead(array->spec.name) ? &array->spec : nullptr;
   };
   for (std::string& sweep : tiers_.policy().Sweeps(spec_of)) status.add_sweeps(std::move(sweep));
   AddProblems(status);

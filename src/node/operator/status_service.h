@@ -6,6 +6,7 @@
 #include "node/replica/log_view.h"
 #include "node/writeback/archiver.h"
 #include "node/writeback/scrubber.h"
+#include "rpc/call.h"
 #include "rpc/reply.h"
 #include "wire/methods.h"
 
@@ -28,7 +29,7 @@ class StatusService {
         archiver_(archiver),
         scrubber_(scrubber) {}
 
-  Answered<StatusMethod> Report(const pb::Empty& request);
+  Answered<StatusMethod> Report(const pb::Empty& request, const Call& call);
 
  private:
   void ReadGauges();

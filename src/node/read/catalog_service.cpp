@@ -2,6 +2,7 @@
 
 #include "log/edits.h"
 #include "log/encoding.h"
+#include "node/access/access_control.h"
 
 namespace upwell {
 namespace {
@@ -39,6 +40,20 @@ void EncodeMap(const LogState& state, pb::ClusterMap& map) {
   }
 }
 
+// The groups above a readable one are there too, without their attributes.
+Catalog Readable(const Catalog& listed, const Catalog& present, const Rights& rights) {
+  Catalog part;
+  for (const auto& [id, array] : listed.arrays) {
+    const auto now = present.Find(id);
+    if (rights.MayRead((now ? now : array)->spec.name)) part.Put(array);
+  }
+  for (const auto& [name, attributes] : listed.groups) {
+    if (!rights.MaySee(name)) continue;
+    part.PutGroup(name, rights.MayRead(name) ? attributes : std::make_shared<const Attributes>());
+  }
+  return part;
+}
+
 }  // namespace
 
 CatalogService::CatalogService(const LogView& log, const NodeOptions& options, Barriers& barriers)
@@ -62,10 +77,15 @@ Answered<MapMethod> CatalogService::Map(const pb::MapRequest& request) {
   co_return answer;
 }
 
-Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& request) {
+Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& request,
+                                                  const Call& call) {
   // A lease is not enough. The client may have learned of an edit that is not yet acknowledged:
   // from a wait for a step, or from being told that a name exists.
   UPWELL_CO_TRY(co_await barriers_.Pass());
+  const auto rights = RightsOf(log_.state(), call.from->account);
+  UPWELL_CO_TRY(rights);
+  if (!request.name().empty() && !rights->MaySee(request.name()))
+    co_return rights->CheckRead(request.name());
   const Catalog& present = *log_.state().catalog;
   const Catalog* catalog = &present;
   Answer<pb::DescribeResponse> answer;
@@ -85,6 +105,7 @@ Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& req
     part.Put(std::move(array));
   } else if (!request.list_snapshots()) {
     part = catalog->Below(request.name());
+    if (!rights->MayRead("")) part = Readable(part, present, *rights);
     if (!request.name().empty() && part.arrays.empty() && part.groups.empty()) {
       co_return Error(Code::kNotFound, "there is no array or group '{}'", request.name());
     }
@@ -96,6 +117,15 @@ Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& req
     }
   }
   Encode(part, answer.message.mutable_catalog());
+  co_return answer;
+}
+
+Answered<UsersMethod> CatalogService::ListUsers(const pb::Empty& /*request*/) {
+  UPWELL_CO_TRY(co_await barriers_.Pass());
+  Answer<pb::UsersResponse> answer;
+  for (const auto& [name, entry] : log_.state().users.by_name()) {
+    Encode(entry->user, answer.message.add_users());
+  }
   co_return answer;
 }
 

@@ -1,9 +1,11 @@
-// Answers clients' questions about the log's state: the map, the catalog and published steps.
+// Answers clients' questions about the log's state: the map, the catalog, users and published
+// steps.
 #pragma once
 
 #include "node/common/options.h"
 #include "node/replica/barriers.h"
 #include "node/replica/log_view.h"
+#include "rpc/call.h"
 #include "rpc/reply.h"
 #include "wire/methods.h"
 
@@ -16,7 +18,8 @@ class CatalogService {
   void OnRecord();
 
   Answered<MapMethod> Map(const pb::MapRequest& request);
-  Answered<DescribeMethod> Describe(const pb::DescribeRequest& request);
+  Answered<DescribeMethod> Describe(const pb::DescribeRequest& request, const Call& call);
+  Answered<UsersMethod> ListUsers(const pb::Empty& request);
   Answered<AwaitStepMethod> AwaitStep(const pb::AwaitStepRequest& request);
 
  private:

@@ -120,15 +120,20 @@ Task<Result<Version>> PieceStore::Store(
                     slots.status().message());
   }
   co_await pacer_.Turn();
-  const bool abandoned = std::ranges::count(abandoned_, pieces.front().key.write) > 0;
+  // The log forgets a verdict once the horizon has passed it. By then, a receipt that was given
+  // after the verdict must be too old as well.
+  const std::optional<Outcome> decided = log_.machine().Decided(pieces.front().key.write);
+  if (decided) least = std::min(least, decided->version);
+  bool repeats_differ = false;
   for (std::size_t i = 0; i < pieces.size(); ++i) {
     const Piece& piece = pieces[i];
     const auto held = AddIntent(piece.key, (*slots)[i], piece.staged_at);
+    if (held->second.slot.size_bytes != (*slots)[i].size_bytes) repeats_differ = true;
     least = std::min(least, held->second.staged_at);
     if (held->second.committed != Version{}) continue;
     if (const auto needed = missing_.extract(piece.key)) {
       MarkCommitted(held, needed.mapped().shard, needed.mapped().version);
-    } else if (abandoned || log_.machine().Decided(piece.key.write)) {
+    } else if (decided) {
       Release(held);  // A late repeat: the log did not count on this copy.
     } else if (keep_in_memory && keep_in_memory(piece.key.chunk)) {
       // A copy, since the slice would pin its whole message.
@@ -139,6 +144,7 @@ Task<Result<Version>> PieceStore::Store(
     }
   }
   tiers_.memory().SetBookkeeping(std::ssize(held_) * kBookkeepingBytes);
+  if (repeats_differ) co_return Error(Code::kInvalidArgument, "a piece came again in another size");
   co_return least;
 }
 
@@ -148,7 +154,7 @@ Task<Status> PieceStore::AwaitRoom(WriteId id, std::int64_t bytes) {
          committed_pieces_ > max_committed_pieces_ ||
          std::ssize(held_) - committed_pieces_ > options_.limits.intents) {
     last_full_ = Now();
-    if (Now() >= deadline || std::ranges::count(abandoned_, id) > 0) co_return NoRoom();
+    if (Now() >= deadline || log_.machine().Decided(id)) co_return NoRoom();
     co_await Sleep(kRoomPoll);
   }
   co_await share_.MakeRoom(bytes);
@@ -163,13 +169,6 @@ Status PieceStore::NoRoom() const {
   return Error(Code::kUnavailable,
                "the archive is behind: the disk of node {} is full of writes that wait for it",
                options_.address);
-}
-
-void PieceStore::Abandon(WriteId id) {
-  if (log_.machine().Decided(id)) return;
-  Resolve(id, nullptr);
-  abandoned_.push_back(id);
-  if (abandoned_.size() > options_.limits.abandoned_writes) abandoned_.pop_front();
 }
 
 Task<> PieceStore::Run() {

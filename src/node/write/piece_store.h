@@ -44,9 +44,6 @@ class PieceStore {
   Task<Result<Version>> Store(std::vector<Piece> pieces,
                               const std::function<bool(const ChunkKey&)>& keep_in_memory);
 
-  // Ends the intents of a write that can never commit, and refuses its pieces that are on the way.
-  void Abandon(WriteId id);
-
   // Fails with kNotFound if it lacks the piece. A damaged piece becomes a missing one.
   Task<Result<Bytes>> Read(PieceKey key);
   bool IsInMemory(const PieceKey& key) const;
@@ -109,7 +106,6 @@ class PieceStore {
   std::int64_t committed_pieces_ = 0;
   std::int64_t committed_bytes_ = 0;
   std::int64_t intent_bytes_ = 0;
-  std::deque<WriteId> abandoned_;  // The latest few.
   std::optional<MonotonicTime> last_full_;
 };
 

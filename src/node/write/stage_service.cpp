@@ -4,32 +4,28 @@
 #include "grid/spec.h"
 #include "log/edits.h"
 #include "log/encoding.h"
+#include "node/access/access_control.h"
 #include "node/common/selections.h"
 
 namespace upwell {
 namespace {
 
-// An append stages its pieces beyond the present shape, so only the commit checks that.
-Status CheckAgainstLimits(const Layout& layout, const Box& box) {
-  std::vector<std::int64_t> largest(layout.rank);
-  for (int dim = 0; dim < layout.rank; ++dim) {
-    largest[dim] = std::min(kMaxExtent, layout.chunk_shape[dim] * kMaxChunksPerDim);
-  }
-  return CheckBox(box, largest);
-}
-
-Result<std::vector<Piece>> CutPieces(const Catalog& catalog, const pb::StageRequest& request,
-                                     const Bytes& cells) {
+Result<std::vector<Piece>> CutPieces(const LogState& state, const Account& account,
+                                     const pb::StageRequest& request, const Bytes& cells) {
+  const auto rights = RightsOf(state, account);
+  UPWELL_TRY(rights);
   std::vector<Piece> pieces;
   Selected selected;
   std::size_t offset = 0;
   for (const pb::StageRequest::Pieces& part : request.pieces()) {
-    const auto array = catalog.Find(ArrayId{part.array()});
+    const auto array = state.catalog->Find(ArrayId{part.array()});
     if (!array) return NoSuchArray(ArrayId{part.array()});
+    UPWELL_TRY(rights->CheckWrite(array->spec.name));
     const Layout& layout = *array->layout;
     const auto box = DecodeBox(part.selection().box());
     UPWELL_TRY(box);
-    UPWELL_TRY(CheckAgainstLimits(layout, *box));
+    // An append stages its pieces beyond the present shape, so only the commit checks that.
+    UPWELL_TRY(CheckWithinLargestShape(layout, *box));
     UPWELL_TRY(selected.Add(layout, *box, part.selection()));
     if (selected.bytes > std::ssize(cells)) break;
     for (const Cut& cut : std::span(selected.cuts).subspan(pieces.size())) {
@@ -48,7 +44,7 @@ Result<std::vector<Piece>> CutPieces(const Catalog& catalog, const pb::StageRequ
 
 }  // namespace
 
-Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const Call& /*call*/,
+Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const Call& call,
                                           Bytes cells) {
   if (MemberId{request.member()} != log_.self())
     co_return Error(Code::kWrongNode, "this node has rejoined");
@@ -59,10 +55,10 @@ Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const
                     "the write puts {} bytes on node {}, whose disk takes {} at once; split it",
                     request.total_bytes(), options_.address, most_bytes);
   }
-  auto pieces = CutPieces(*log_.state().catalog, request, cells);
-  if (pieces.code() == Code::kNotFound) {
+  auto pieces = CutPieces(log_.state(), call.from->account, request, cells);
+  if (pieces.code() == Code::kNotFound || pieces.code() == Code::kPermissionDenied) {
     UPWELL_CO_TRY(co_await barriers_.Pass());
-    pieces = CutPieces(*log_.state().catalog, request, cells);
+    pieces = CutPieces(log_.state(), call.from->account, request, cells);
   }
   UPWELL_CO_TRY(pieces);
   const auto staged_at = co_await pieces_.Store(*std::move(pieces), [this](const ChunkKey& chunk) {
@@ -73,13 +69,9 @@ Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const
   counters_["staged_bytes"] += std::ssize(cells);
   Answer<pb::StageResponse> answer;
   answer.message.set_staged_at(Raw(*staged_at));
+  answer.message.set_receipt(receipts_.Issue(request, *staged_at));
   answer.message.set_map_version(Raw(log_.state().map_version));
   co_return answer;
-}
-
-Answered<AbandonMethod> StageService::Abandon(const pb::AbandonRequest& request) {
-  pieces_.Abandon(IdOf(request));
-  co_return Answer<pb::Empty>{};
 }
 
 }  // namespace upwell

@@ -1,7 +1,8 @@
-// Takes a write's pieces from its client, and frees those of a write that it gives up.
+// Takes a write's pieces from its client, and gives receipts for them.
 #pragma once
 
 #include "base/counters.h"
+#include "node/access/receipts.h"
 #include "node/common/options.h"
 #include "node/replica/barriers.h"
 #include "node/replica/log_view.h"
@@ -19,7 +20,6 @@ class StageService {
       : log_(log), options_(options), counters_(counters), barriers_(barriers), pieces_(pieces) {}
 
   Answered<StageMethod> Stage(const pb::StageRequest& request, const Call& call, Bytes cells);
-  Answered<AbandonMethod> Abandon(const pb::AbandonRequest& request);
 
  private:
   const LogView& log_;
@@ -27,6 +27,7 @@ class StageService {
   Counters& counters_;
   Barriers& barriers_;
   PieceStore& pieces_;
+  Receipts receipts_{options_.peer_token};
 };
 
 }  // namespace upwell

@@ -35,7 +35,6 @@ void ShrinkLimits(NodeLimits& limits, Dice& dice) {
   shrink(limits.records_since_horizon, {20, 200});
   shrink(limits.unarchived_commits, {1, 4, 30});
   shrink(limits.intents, {8, 100});
-  shrink(limits.abandoned_writes, {0, 1});
   shrink(limits.relayed_batches, {0, 2});
   shrink(limits.pieces_per_fetch, {1, 3});
   shrink(limits.helped_chunks, {1, 3});

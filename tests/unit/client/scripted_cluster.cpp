@@ -158,6 +158,7 @@ Task<> ScriptedCluster::Serve(int id) {
       });
   server.Handle<CommitMethod>(
       [&](const pb::Change& change, Bytes, const upwell::Call&) -> Answering<CommitMethod> {
+        if (change.give_up()) co_return Answer<pb::CommitResponse>{};
         commits_.push_back(change);
         if (before_commit_) before_commit_();
         co_await Sleep(self.delay);

@@ -68,6 +68,18 @@ TEST_F(Secrets, ArePrivateAndNeverReplaced) {
   EXPECT_EQ(std::distance(fs::directory_iterator(scratch / ""), {}), 1);
 }
 
+TEST_F(Secrets, GiveNodesATokenOfTheirOwnEvenInADirectoryOfTheFirstRelease) {
+  for (const bool old : {false, true}) {
+    if (old) {
+      fs::copy_file(scratch / "ours/admin/token", scratch / "ours/node/token",
+                    fs::copy_options::overwrite_existing);
+    }
+    const Credentials node = Load("ours/node");
+    EXPECT_EQ(node.accepted_tokens.at(node.token), Access::kNode);
+    EXPECT_EQ(node.accepted_tokens.at(Load("ours/admin").token), Access::kAdmin);
+  }
+}
+
 TEST_F(Secrets, OpenOnlyTheirOwnClusterAndRole) {
   Must(GenerateCredentials(scratch / "other", {}));
   const Credentials node = Load("ours/node");

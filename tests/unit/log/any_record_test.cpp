@@ -67,7 +67,7 @@ class RecordMaker {
   }
 
   void MakeEdit(pb::Edit& edit) {
-    switch (static_cast<pb::Edit::KindCase>(Below(pb::Edit::kExpectShape + 1))) {
+    switch (static_cast<pb::Edit::KindCase>(Below(pb::Edit::kRevokeUser + 1))) {
       case pb::Edit::KIND_NOT_SET:
       case pb::Edit::kCreateArray:
         return MakeArray(*edit.mutable_create_array());
@@ -95,8 +95,17 @@ class RecordMaker {
         edit.mutable_take_snapshot()->set_group(Name());
         edit.mutable_take_snapshot()->set_lasting(Below(2) == 0);
         return edit.mutable_take_snapshot()->set_name(Name());
+      case pb::Edit::kReleaseSnapshotByName:
+        return edit.set_release_snapshot_by_name(Name());
       case pb::Edit::kReleaseSnapshot:
-        return edit.set_release_snapshot(Name());
+        edit.mutable_release_snapshot()->set_version(Position());
+        return edit.mutable_release_snapshot()->set_name(Name());
+      case pb::Edit::kAddUser:
+        edit.mutable_add_user()->set_token_digest(std::string(32, static_cast<char>(Below(9))));
+        edit.mutable_add_user()->add_write(Name());
+        return edit.mutable_add_user()->set_name(Name());
+      case pb::Edit::kRevokeUser:
+        return edit.set_revoke_user(Name());
       case pb::Edit::kExpectShape:
         return edit.mutable_expect_shape()->set_array(Array());
     }

@@ -178,14 +178,14 @@ TEST_F(MachineTest, DropsWorkInAFullCatalogButCannotGrowItWithoutEnd) {
 
 TEST_F(MachineTest, ARefusalDoesNotKeepAHugeName) {
   pb::Record release = NewChange();
-  release.mutable_change()->add_edits()->set_release_snapshot(std::string(900'000, 'x'));
+  release.mutable_change()->add_edits()->set_release_snapshot_by_name(std::string(900'000, 'x'));
   EXPECT_LT(Append(release).message().size(), 2'000);
 }
 
 TEST_F(MachineTest, AReaderCannotReleaseASnapshotThatBecameLastingOnTheWay) {
   pb::Record release = NewChange();
   release.mutable_change()->set_by_reader(true);
-  release.mutable_change()->add_edits()->set_release_snapshot("daily");
+  release.mutable_change()->add_edits()->set_release_snapshot_by_name("daily");
   pb::Record take = NewChange();
   auto* snapshot = take.mutable_change()->add_edits()->mutable_take_snapshot();
   snapshot->set_name("daily");

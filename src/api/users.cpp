@@ -1,0 +1,31 @@
+// The calls of `Cluster` that manage users.
+#include "client/users.h"
+
+#include "api/cluster_state.h"
+#include "host/credentials.h"
+#include "log/users.h"
+
+namespace upwell {
+
+// The directory comes first: a user whose token was never saved would only block its name.
+Status Cluster::AddUser(const User& user, const std::string& directory) const {
+  UPWELL_TRY(CheckUser(user));
+  const auto token = GenerateUserCredentials(directory, state_->pool->authority());
+  UPWELL_TRY(token);
+  const Status added = state_->RunChange([&](Client& client, bool* in_doubt) {
+    return upwell::AddUser(client, user, *token, in_doubt);
+  });
+  if (!added.ok() && added.code() != Code::kOutcomeUnknown) RemoveUserCredentials(directory);
+  return added;
+}
+
+Status Cluster::RevokeUser(const std::string& name) const {
+  return state_->RunChange(
+      [&](Client& client, bool* in_doubt) { return upwell::RevokeUser(client, name, in_doubt); });
+}
+
+Result<std::vector<User>> Cluster::ListUsers() const {
+  return state_->Run([](Client& client) { return upwell::ListUsers(client); });
+}
+
+}  // namespace upwell

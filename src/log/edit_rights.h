@@ -1,0 +1,16 @@
+// Decides whether an edit is within its author's rights.
+#pragma once
+
+#include "log/catalog.h"
+#include "log/users.h"
+
+namespace upwell {
+
+// What the names of snapshots that are not lasting begin with.
+inline constexpr std::string_view kTemporaryPrefix = "temporary-";
+
+// `catalog` has the change's earlier edits. An edit of something that is missing passes here, since
+// it fails anyway.
+Status CheckRights(const Rights& rights, const Catalog& catalog, const pb::Edit& edit);
+
+}  // namespace upwell

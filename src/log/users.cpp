@@ -1,0 +1,164 @@
+#include "log/users.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/crypto.h"
+#include "base/limits.h"
+#include "base/status.h"
+#include "grid/spec.h"
+
+namespace upwell {
+namespace {
+
+// An audit line must never leave it open whether a user or a role acted.
+constexpr std::array<std::string_view, 4> kRoleNames = {"reader", "writer", "admin", "node"};
+
+template <typename Key>
+const UserEntry* EntryIn(const PersistentMap<Key, Users::Entry>& entries, const Key& key) {
+  const Users::Entry* entry = entries.Get(key);
+  return entry == nullptr ? nullptr : entry->get();
+}
+
+bool IsWithinAny(std::string_view name, const std::vector<std::string>& groups) {
+  return std::ranges::any_of(groups, [name](const auto& group) { return IsWithin(name, group); });
+}
+
+Status Denied(const UserEntry& entry, std::string_view verb, std::string_view name) {
+  const std::string what =
+      name.empty() ? "the whole cluster" : fmt::format("'{:.{}}'", name, kMaxNameBytes);
+  return Error(Code::kPermissionDenied, "user '{}' may not {} {}; ask an admin for that right",
+               entry.user.name, verb, what);
+}
+
+}  // namespace
+
+Status CheckUser(const User& user) {
+  if (std::ssize(user.name) > kMaxUserNameBytes ||
+      std::ssize(user.read) + std::ssize(user.write) > kMaxRightsPerUser) {
+    return Error(Code::kLimitExceeded, "a user may have a name of {} bytes, and {} rights",
+                 kMaxUserNameBytes, kMaxRightsPerUser);
+  }
+  UPWELL_TRY(CheckLabel("user's name", user.name));
+  if (std::ranges::count(kRoleNames, user.name) > 0) {
+    return Error(Code::kInvalidArgument, "'{}' is the name of a role; pick another", user.name);
+  }
+  if (user.priority > Priority::kHigh) return {Code::kInvalidArgument, "no such priority"};
+  for (const auto* groups : {&user.read, &user.write}) {
+    for (const std::string& group : *groups) {
+      if (!group.empty()) UPWELL_TRY(CheckName(group));
+    }
+  }
+  return {};
+}
+
+void Encode(const User& user, pb::User* out) {
+  out->set_name(user.name);
+  out->mutable_read()->Assign(user.read.begin(), user.read.end());
+  out->mutable_write()->Assign(user.write.begin(), user.write.end());
+  out->set_priority(Raw(user.priority));
+}
+
+User Decode(const pb::User& user) {
+  return {.name = user.name(),
+          .read = {user.read().begin(), user.read().end()},
+          .write = {user.write().begin(), user.write().end()},
+          .priority = static_cast<Priority>(std::min<std::uint32_t>(user.priority(), UINT8_MAX))};
+}
+
+const UserEntry* Users::Find(Version grant) const { return EntryIn(by_grant_, grant); }
+
+const UserEntry* Users::FindByDigest(const std::string& token_digest) const {
+  return EntryIn(by_digest_, token_digest);
+}
+
+Status Users::Add(const pb::User& user, Version grant) {
+  const auto entry =
+      std::make_shared<const UserEntry>(UserEntry{Decode(user), user.token_digest(), grant});
+  UPWELL_TRY(CheckUser(entry->user));
+  if (by_name_.contains(user.name())) {
+    return Error(Code::kAlreadyExists,
+                 "user '{}' already exists; to change its rights, revoke it and add it again",
+                 user.name());
+  }
+  if (user.token_digest().size() != kSha256Bytes || by_digest_.contains(user.token_digest()) ||
+      by_grant_.contains(grant)) {
+    return {Code::kInvalidArgument, "each user needs a token and a commit of its own"};
+  }
+  if (std::ssize(by_name_) >= kMaxUsers) {
+    return Error(Code::kLimitExceeded, "a cluster may have {} users; revoke some", kMaxUsers);
+  }
+  by_name_.Set(user.name(), entry);
+  by_grant_.Set(grant, entry);
+  by_digest_.Set(user.token_digest(), entry);
+  return {};
+}
+
+Status Users::Revoke(const std::string& name) {
+  if (!by_name_.contains(name)) {
+    return Error(Code::kNotFound, "there is no user '{:.{}}'; see `upwell user ls`", name,
+                 kMaxUserNameBytes);
+  }
+  const Entry entry = by_name_.at(name);
+  by_name_.Erase(entry->user.name);
+  by_grant_.Erase(entry->grant);
+  by_digest_.Erase(entry->token_digest);
+  return {};
+}
+
+void Users::Encode(google::protobuf::RepeatedPtrField<pb::User>* out) const {
+  for (const auto& [name, entry] : by_name_) {
+    pb::User* user = out->Add();
+    upwell::Encode(entry->user, user);
+    user->set_token_digest(entry->token_digest);
+    user->set_grant(Raw(entry->grant));
+  }
+}
+
+bool IsWithin(std::string_view name, std::string_view group) {
+  return group.empty() ||
+         (name.starts_with(group) && (name.size() == group.size() || name[group.size()] == '/'));
+}
+
+Result<Rights> Rights::OfUser(const Users& users, Version grant) {
+  if (const UserEntry* user = users.Find(grant)) return Rights(user, false, false);
+  return Status(Code::kPermissionDenied,
+                "these credentials have been revoked; ask an admin for new ones");
+}
+
+Result<Rights> Rights::OfAuthor(const Users& users, const pb::Change& change) {
+  const pb::Author& author = change.author();
+  if (author.grant() != 0) return OfUser(users, Version{author.grant()});
+  if (author.user() == "reader") return ToRead();
+  return author.user() == "writer" ? ToWrite() : ToAdminister();
+}
+
+bool Rights::MayRead(std::string_view name) const {
+  return user_ == nullptr || IsWithinAny(name, user_->user.read) || MayWrite(name);
+}
+
+bool Rights::MayWrite(std::string_view name) const {
+  return user_ == nullptr ? writes_all_ : IsWithinAny(name, user_->user.write);
+}
+
+bool Rights::MaySee(std::string_view name) const {
+  const auto lies_below = [name](const std::string& group) { return IsWithin(group, name); };
+  return MayRead(name) || std::ranges::any_of(user_->user.read, lies_below) ||
+         std::ranges::any_of(user_->user.write, lies_below);
+}
+
+Status Rights::CheckRead(std::string_view name) const {
+  return MayRead(name) ? Status() : Denied(*user_, "read", name);
+}
+
+Status Rights::CheckWrite(std::string_view name) const {
+  if (MayWrite(name)) return {};
+  if (user_ != nullptr) return Denied(*user_, "write", name);
+  return {Code::kPermissionDenied, "this change needs a token that may write"};
+}
+
+Status Rights::CheckAdminister() const {
+  return administers_ ? Status() : Status(Code::kPermissionDenied, "this needs the admin's token");
+}
+
+}  // namespace upwell

@@ -1,0 +1,52 @@
+#include "node/access/access_control.h"
+
+#include "base/crypto.h"
+#include "log/edits.h"
+
+namespace upwell {
+
+Result<Rights> RightsOf(const LogState& state, const Account& account) {
+  if (account.grant != Version{}) return Rights::OfUser(state.users, account.grant);
+  if (account.access == Access::kRead) return Rights::ToRead();
+  return account.access == Access::kWrite ? Rights::ToWrite() : Rights::ToAdminister();
+}
+
+Task<Result<Account>> AccessControl::FindUser(std::string token) {
+  const std::string digest = Sha256(token);
+  if (log_.state().users.FindByDigest(digest) == nullptr) {
+    UPWELL_CO_TRY(co_await barriers_.FreshenCatalog());
+  }
+  const UserEntry* entry = log_.state().users.FindByDigest(digest);
+  if (entry == nullptr) co_return Status(Code::kNotFound, "no user has that token");
+  co_return Account{.user = entry->user.name,
+                    .access = entry->user.write.empty() ? Access::kRead : Access::kWrite,
+                    .priority = entry->user.priority,
+                    .grant = entry->grant};
+}
+
+// Rights follow an array when it is renamed, also into its snapshots. Only one that has been
+// deleted goes by the name that the snapshot knows.
+Status AccessControl::Check(const Account& account, const Subject& subject) const {
+  const auto rights = RightsOf(log_.state(), account);
+  UPWELL_TRY(rights);
+  if (subject.array == ArrayId{} || rights->MayRead("")) return {};
+  const Catalog& present = *log_.state().catalog;
+  auto array = present.Find(subject.array);
+  if (!array && !subject.snapshot.empty()) {
+    const auto* snapshot = present.snapshots.Get(subject.snapshot);
+    if (snapshot == nullptr) {
+      return Error(Code::kNotFound, "snapshot '{}' has been released", subject.snapshot);
+    }
+    array = (*snapshot)->catalog.Find(subject.array);
+  }
+  return array ? rights->CheckRead(array->spec.name) : NoSuchArray(subject.array);
+}
+
+// This node may only be behind.
+Task<Status> AccessControl::CheckAfresh(const Account& account, const Subject& subject) {
+  UPWELL_CO_TRY(RightsOf(log_.state(), account));
+  UPWELL_CO_TRY(co_await barriers_.Pass());
+  co_return Check(account, subject);
+}
+
+}  // namespace upwell

@@ -1,0 +1,61 @@
+// Lets users in by their tokens, and keeps their requests within their rights.
+#pragma once
+
+#include <string>
+
+#include "log/users.h"
+#include "node/replica/barriers.h"
+#include "node/replica/log_view.h"
+#include "rpc/call.h"
+#include "rpc/reply.h"
+#include "wire/methods.h"
+
+namespace upwell {
+
+// By the log's present state. Fails if the account has been revoked.
+Result<Rights> RightsOf(const LogState& state, const Account& account);
+
+// A revocation is acknowledged only when every member has applied it or has lost its lease, so a
+// node that holds a lease, or has just passed a barrier, knows of them all.
+class AccessControl {
+ public:
+  AccessControl(const LogView& log, Barriers& barriers) : log_(log), barriers_(barriers) {}
+
+  // For `Server::Options`.
+  Task<Result<Account>> FindUser(std::string token);
+
+  // Runs a user's request, unless the user is revoked or lacks the right to read the request's
+  // `array`, if it has that field. What else a request may touch is for its handler to check.
+  template <typename M>
+  Answered<M> Guard(const typename M::Request& request, const Call& call, Answered<M> handler) {
+    const Account& account = call.from->account;
+    // The log judges a commit at its own position, and its writer must hear the verdict.
+    if constexpr (std::is_same_v<M, CommitMethod>) co_return co_await handler;
+    // These hold no data, and are what finds the way round a node that is cut off.
+    if constexpr (!std::is_same_v<M, MapMethod> && !std::is_same_v<M, StatusMethod>) {
+      UPWELL_CO_TRY(co_await barriers_.FreshenCatalog());
+    }
+    Subject subject;
+    if constexpr (requires { request.array(); }) subject.array = ArrayId{request.array()};
+    if constexpr (requires { request.snapshot(); }) subject.snapshot = request.snapshot();
+    if (!Check(account, subject).ok()) UPWELL_CO_TRY(co_await CheckAfresh(account, subject));
+    auto answer = co_await handler;
+    // The handler may have waited long, for the archive or for a step.
+    UPWELL_CO_TRY(RightsOf(log_.state(), account));
+    co_return answer;
+  }
+
+ private:
+  struct Subject {
+    ArrayId array{};  // Zero: none.
+    std::string snapshot;
+  };
+
+  Status Check(const Account& account, const Subject& subject) const;
+  Task<Status> CheckAfresh(const Account& account, const Subject& subject);
+
+  const LogView& log_;
+  Barriers& barriers_;
+};
+
+}  // namespace upwell

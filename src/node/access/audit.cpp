@@ -1,0 +1,76 @@
+#include "node/access/audit.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "log/edits.h"
+
+namespace upwell {
+namespace {
+
+std::set<std::string_view> NamesMadeBy(const pb::Change& change) {
+  std::set<std::string_view> names;
+  for (const pb::Edit& edit : change.edits()) {
+    if (edit.has_create_array()) names.insert(edit.create_array().spec().name());
+    if (edit.has_create_group()) names.insert(edit.create_group().name());
+    if (edit.has_rename()) names.insert(edit.rename().to());
+  }
+  return names;
+}
+
+std::string Dropping(const pb::Edit::Steps& steps, const Catalog& catalog) {
+  const auto array = catalog.Find(ArrayId{steps.array()});
+  return fmt::format("dropped steps {}:{} of {}", steps.start(), steps.stop(),
+                     array ? fmt::format("{:?}", array->spec.name) : "an array that it deleted");
+}
+
+std::string Adding(const pb::User& user) {
+  const User decoded = Decode(user);
+  return fmt::format("added user {:?}, who reads {} and writes {} at priority {}", decoded.name,
+                     decoded.read, decoded.write, PriorityName(decoded.priority));
+}
+
+}  // namespace
+
+std::vector<std::string> AuditedDeeds(const pb::Change& change, const Catalog& catalog) {
+  const std::set<std::string_view> made = NamesMadeBy(change);
+  std::vector<std::string> deeds;
+  for (const pb::Edit& edit : change.edits()) {
+    if (edit.has_remove()) {
+      const char* verb = made.contains(edit.remove()) ? "replaced" : "deleted";
+      deeds.push_back(fmt::format("{} {:?}", verb, edit.remove()));
+    } else if (edit.has_rename()) {
+      deeds.push_back(fmt::format("renamed {:?} to {:?}", edit.rename().from(), edit.rename().to()));
+    } else if (edit.has_drop()) {
+      deeds.push_back(Dropping(edit.drop(), catalog));
+    } else if (edit.has_release_snapshot()) {
+      deeds.push_back(fmt::format("released snapshot {:?}", edit.release_snapshot().name()));
+    } else if (edit.has_release_snapshot_by_name()) {
+      deeds.push_back(fmt::format("released snapshot {:?}", edit.release_snapshot_by_name()));
+    } else if (edit.has_add_user()) {
+      deeds.push_back(Adding(edit.add_user()));
+    } else if (edit.has_revoke_user()) {
+      deeds.push_back(fmt::format("revoked user {:?}", edit.revoke_user()));
+    }
+  }
+  return deeds;
+}
+
+void Audit(const LogView& log, const AppliedRecord& applied) {
+  const pb::Change& change = applied.record.change();
+  const pb::Author& author = change.author();
+  if (author.user().empty() || !applied.outcome.status.ok()) return;
+  // A job that closes its own unnamed snapshot is routine, and one line of it is enough.
+  const bool routine = change.edits_size() == 1 && change.edits(0).release_snapshot().key() != 0;
+  if (routine && !log.IsCommitter()) return;
+  // A record may have been logged just as every node went down, so a restart repeats the lines.
+  const char* again = log.self() == MemberId{} ? ", replayed at start" : "";
+  for (const std::string& deed : AuditedDeeds(change, *log.state().catalog)) {
+    spdlog::info("audit: user {:?} at {} {} (client {}, version {}{})", author.user(),
+                 author.address(), deed, author.client(), Raw(applied.outcome.version), again);
+  }
+}
+
+}  // namespace upwell

@@ -1,0 +1,112 @@
+#include "node/access/receipts.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/limits.h"
+#include "base/status.h"
+#include "grid/cuts.h"
+#include "grid/spec.h"
+#include "log/commit_rules.h"
+#include "log/edits.h"
+#include "log/encoding.h"
+
+namespace upwell {
+namespace {
+
+using Block = BlockCipher::Block;
+
+// A write set has two members, and each handoff that a write meets adds one. This bounds the work.
+constexpr std::int64_t kMaxAcksPerShard = 64;
+
+// The first 128 bits of a digest of all that gives a part's cells their meaning.
+Block NameOfPart(WriteId id, std::uint32_t part, std::uint64_t array, const Numbers& box) {
+  absl::InlinedVector<std::uint64_t, 4 + 3 * kMaxRank> fields{id.high, id.low, part, array};
+  fields.insert(fields.end(), box.begin(), box.end());
+  const std::string digest = Sha256(
+      {reinterpret_cast<const char*>(fields.data()), fields.size() * sizeof(std::uint64_t)});
+  Block name;
+  std::memcpy(static_cast<void*>(&name), digest.data(), sizeof name);
+  return name;
+}
+
+Block NameOfPiece(Block part, std::int64_t ordinal, std::uint64_t member) {
+  return {part.high ^ static_cast<std::uint64_t>(ordinal), part.low ^ member};
+}
+
+Status Forged() {
+  return {Code::kPermissionDenied, "the nodes' receipts do not cover this write's cells"};
+}
+
+}  // namespace
+
+Receipts::Receipts(std::string_view secret)
+    : numbers_(fmt::format("numbers of pieces {}", secret)),
+      seal_(fmt::format("seal of receipts {}", secret)) {}
+
+std::uint64_t Receipts::SumOfPending() {
+  numbers_.Encrypt(pending_);
+  std::uint64_t sum = 0;
+  for (const Block& number : pending_) sum += number.low;
+  return sum;
+}
+
+std::string Receipts::Issue(const pb::StageRequest& request, Version staged_at) {
+  pending_.clear();
+  for (const pb::StageRequest::Pieces& pieces : request.pieces()) {
+    const Block part =
+        NameOfPart(IdOf(request), pieces.part(), pieces.array(), pieces.selection().box());
+    for (const std::int64_t ordinal : pieces.selection().ordinals()) {
+      pending_.push_back(NameOfPiece(part, ordinal, request.member()));
+    }
+  }
+  Block receipt{Raw(staged_at), SumOfPending()};
+  seal_.Encrypt({&receipt, 1});
+  return {reinterpret_cast<const char*>(&receipt), sizeof receipt};
+}
+
+Status Receipts::Check(const Catalog& catalog, const pb::Change& change) {
+  if (change.receipts().size() % sizeof(Block) != 0 ||
+      change.ack_shards_size() != change.ack_members_size() ||
+      !std::ranges::is_sorted(change.ack_shards())) {
+    return Forged();
+  }
+  std::uint64_t balance = 0;
+  std::int64_t chunks_left = kMaxChunksPerWrite;
+  for (int index = 0; index < change.parts_size(); ++index) {
+    const pb::Part& part = change.parts(index);
+    const auto array = catalog.Find(ArrayId{part.array()});
+    if (!array) return NoSuchArray(ArrayId{part.array()});
+    const auto box = DecodeBox(part.box());
+    UPWELL_TRY(box);
+    UPWELL_TRY(CheckWithinLargestShape(*array->layout, *box));
+    const Cuts cuts(*array->layout, *box);
+    if (cuts.size() > chunks_left) return TooManyChunks();
+    chunks_left -= cuts.size();
+    const Block name = NameOfPart(IdOf(change), index, part.array(), part.box());
+    pending_.clear();
+    for (std::int64_t ordinal = 0; ordinal < cuts.size(); ++ordinal) {
+      const auto acks = std::ranges::equal_range(
+          change.ack_shards(), Raw(array->layout->ShardOf(cuts.ChunkAt(ordinal))));
+      if (std::ssize(acks) > kMaxAcksPerShard) return Forged();
+      const auto first = change.ack_members().begin() + (acks.begin() - change.ack_shards().begin());
+      for (auto member = first; member != first + std::ssize(acks); ++member) {
+        pending_.push_back(NameOfPiece(name, ordinal, *member));
+      }
+    }
+    balance += SumOfPending();
+  }
+
+  std::vector<Block> receipts(change.receipts().size() / sizeof(Block));
+  change.receipts().copy(reinterpret_cast<char*>(receipts.data()), change.receipts().size());
+  seal_.Decrypt(receipts);
+  for (const auto& [staged_at, sum] : receipts) {
+    if (staged_at < change.began()) return Forged();
+    balance -= sum;
+  }
+  return balance == 0 ? Status() : Forged();
+}
+
+}  // namespace upwell

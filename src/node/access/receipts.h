@@ -1,0 +1,41 @@
+// Proves to the committer that the members which a change names have synced its pieces.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/crypto.h"
+#include "log/catalog.h"
+#include "wire/messages.pb.h"
+
+namespace upwell {
+
+// Acknowledgements travel through the writer, who could otherwise commit cells that no node has.
+//
+// Every piece on every member has a secret number. A receipt is the sum of the numbers of one
+// message's pieces, and the position at which they were staged, encrypted. The committer adds up
+// the receipts, and expects the sum for all the pieces that the change claims. So a receipt is
+// small whatever it covers, nodes keep nothing, and the log never holds one. Not thread-safe.
+class Receipts {
+ public:
+  // All nodes of a cluster must have the same secret, and nobody else.
+  explicit Receipts(std::string_view secret);
+
+  // Requires that this member has synced all the request's pieces.
+  std::string Issue(const pb::StageRequest& request, Version staged_at);
+
+  // Fails with kPermissionDenied unless the change's receipts cover exactly the pieces in the
+  // shards that it says were acknowledged, none staged before its `began`. Fails as the log would
+  // if an array is missing, or a box is malformed.
+  Status Check(const Catalog& catalog, const pb::Change& change);
+
+ private:
+  std::uint64_t SumOfPending();
+
+  BlockCipher numbers_;
+  BlockCipher seal_;
+  std::vector<BlockCipher::Block> pending_;  // Names of pieces, to be turned into numbers.
+};
+
+}  // namespace upwell
