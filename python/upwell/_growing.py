@@ -39,6 +39,12 @@ def _labels(cells: NDArray[Any], spec: _native.ArraySpec) -> NDArray[Any]:
     return cells[(cells != fill_of(spec)) & (cells == cells)] if fill_means_missing(spec) else cells
 
 
+def kept_runs(info: _native.ArrayInfo) -> list[slice]:
+    """The runs of steps that have not been dropped."""
+    edges = [0, *(edge for run in info.dropped for edge in (run.start, run.stop))]
+    return list(map(slice, edges[::2], [*edges[1::2], info.spec.shape[info.order_dim]]))
+
+
 def _check_new_labels(session: Session, info: _native.ArrayInfo, dim: str, value: Any) -> None:
     """The append is bound to the shape in `info`, so no label can slip in before its commit."""
     spec = info.spec
@@ -46,9 +52,7 @@ def _check_new_labels(session: Session, info: _native.ArrayInfo, dim: str, value
     if spec.name.rpartition("/")[2] != dim or not (spec.dims == [dim] or is_text):
         return
     array = Array(session, session.open_array(info.id))
-    edges = [0, *(edge for run in info.dropped for edge in (run.start, run.stop)), spec.shape[0]]
-    runs = [array[start:stop] for start, stop in zip(edges[::2], edges[1::2], strict=True)]
-    stored = _labels(np.concatenate(runs), spec)
+    stored = _labels(np.concatenate([array[run] for run in kept_runs(info)]), spec)
     given = _labels(plain_cells(value, spec, exact=True), spec)
     labels, counts = np.unique(np.concatenate([stored, given]), return_counts=True)
     if stored.size and (counts > 1).any() and np.unique(stored).size == stored.size:

@@ -180,7 +180,7 @@ def test_objects_that_no_array_keeps_are_refused(url, cells):
         to_upwell(line(np.array(cells, object)), url)
 
 
-@pytest.mark.parametrize("key", ["scalefactor", "zlib", "units"])
+@pytest.mark.parametrize("key", ["scalefactor", "least_significant_digit", "units"])
 def test_an_encoding_that_would_go_unused_is_refused(store, name, url, key):
     with pytest.raises(ValueError, match=key):
         to_upwell(line([1.0]), url, encoding={"v": {key: 1}})
@@ -189,7 +189,7 @@ def test_an_encoding_that_would_go_unused_is_refused(store, name, url, key):
 
 @pytest.mark.parametrize("key", ["chunks", "chunksizes"])
 def test_an_encoding_gives_one_variable_its_chunks(store, name, url, key):
-    to_upwell(steps(*range(9)), url, chunks={"time": 4}, encoding={"v": {key: (2,)}})
+    to_upwell(steps(*range(9)), url, chunks={"time": 4}, encoding={"v": {key: (2,), "zlib": True}})
     assert (store[name]["v"].chunks, store[name]["time"].chunks) == ((2,), (4,))
 
 
@@ -292,3 +292,73 @@ def test_a_dimension_that_a_variable_has_twice_keeps_its_name(url):
     result = xr.load_dataset(url)["cov"]
     assert result.dims == ("time", "x", "x")
     assert_array_equal(result, [[[0, 1], [2, 3]]] * 2)
+
+
+@pytest.mark.parametrize("labels", [[1, 2], ["a", "b"], pd.date_range("2027", periods=2)])
+def test_a_dataset_opens_after_its_labels_were_dropped_too(store, name, url, labels):
+    to_upwell(steps(*labels), url)
+    for array in store[name]:
+        store[name][array].drop(time=0)
+    result = xr.open_dataset(url)
+    assert result.time[0].isnull() or result.time[0] == ""
+    assert result.v.sel(time=labels[1]) == 1
+
+
+def packed_file(path, cells, scale):
+    packing = {"dtype": "i2", "scale_factor": scale, "_FillValue": -1}
+    line(cells).to_netcdf(path, encoding={"v": packing})
+    return xr.load_dataset(path)
+
+
+def test_files_that_are_packed_each_in_its_own_way_append_unchanged(url, tmp_path):
+    files = [packed_file(tmp_path / f"{s}.nc", [1234 * s], s) for s in (0.1, 0.001, 100.0)]
+    for one in files:
+        to_upwell(one, url, append_dim="time")
+    assert_identical(xr.load_dataset(url), xr.concat(files, "time"))
+    to_upwell(files[0], url, mode="w")
+    with pytest.raises(ValueError, match="cannot keep"):
+        to_upwell(files[1], url, append_dim="time")
+
+
+def test_dates_keep_their_own_calendar_over_that_of_their_file(url):
+    dataset = steps(*xr.date_range("2000-02-29", periods=2, calendar="360_day"))
+    dataset.time.encoding = {"units": "days since 2000-01-01", "calendar": "standard"}
+    to_upwell(dataset, url)
+    assert_identical(xr.load_dataset(url), dataset)
+
+
+@pytest.mark.parametrize("how", [{"mode": "w"}, {"append_dim": "time"}, {"mode": "a"}])
+def test_blocks_of_another_type_than_dask_announced_are_not_cut(url, how):
+    to_upwell(line([1, 2]), url)
+    halves = da.arange(2, chunks=1).map_blocks(lambda block: block / 2, dtype=int)
+    with pytest.raises(ValueError, match="cannot keep"):
+        to_upwell(line(halves), url, **how)
+    assert xr.load_dataset(url).v.values.tolist() == [1, 2]
+
+
+def counted(units, times, link):
+    attrs = {"units": units, link: "edges"}
+    return xr.Dataset({"edges": (("time", "two"), [times * 2])}, {"time": ("time", times, attrs)})
+
+
+def test_a_time_keeps_its_units_while_plain_numbers_count_in_them(url):
+    raw = counted("days since 2000-01-01", [3], "climatology")
+    to_upwell(xr.decode_cf(raw), url)
+    result = xr.load_dataset(url, decode_times=False)
+    assert (result.time.units, result.edges.values.tolist()) == (raw.time.units, [[3, 3]])
+
+
+def test_added_bounds_count_in_the_units_that_they_came_with(url):
+    raw = counted("days since 2000-01-01", [3], "bounds")
+    to_upwell(xr.Dataset(coords={"time": pd.to_datetime(["2000-01-04"])}), url)
+    to_upwell(raw, url, mode="a")
+    assert_identical(xr.load_dataset(url), xr.decode_cf(raw))
+
+
+@pytest.mark.parametrize("calendar", ["standard", "noleap"])
+def test_files_of_one_step_each_append_at_any_interval(url, tmp_path, calendar):
+    times = xr.date_range("2000-01-01", periods=3, freq="370min", calendar=calendar)
+    for time in times:
+        steps(time).to_netcdf(tmp_path / "step.nc")
+        to_upwell(xr.load_dataset(tmp_path / "step.nc"), url, append_dim="time")
+    assert_identical(xr.load_dataset(url), steps(*times))

@@ -278,5 +278,7 @@ def test_workers_in_other_processes_read_and_write(url):
         upwell.to_upwell(sample().chunk(time=3, x=5), url, chunks=CHUNKS)
         upwell.to_upwell(LATER.chunk(y=2), url, append_dim="time")
         upwell.to_upwell(stored(url, chunks={}), f"{url}/copy", compute=False).compute()
+        lazy = stored(f"{url}/copy", chunks={})
+        upwell.to_upwell(lazy, f"{url}/copy", mode="w", compute=False).compute()
         result = stored(f"{url}/copy", chunks={}).compute()
     assert_identical(result, xr.concat([sample(), LATER], "time"))

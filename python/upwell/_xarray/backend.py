@@ -25,7 +25,7 @@ from upwell._fills import cf_attrs, has_time_units, with_bounds
 from upwell._group import Group
 from upwell._session import Session
 from upwell._spec import dims_of, shape_of
-from upwell._xarray.cells import LazyCells
+from upwell._xarray.cells import KeptLabels, LazyCells
 from upwell._xarray.dates import as_dates
 
 _file_mtime: Any = api._get_mtime
@@ -86,6 +86,8 @@ def _decode(session: Session, contents: Contents, **options: Any) -> xr.Dataset:
         array, dims = arrays[name], _dims(name, spec, sizes)
         dtype = np.dtype(object) if _attributes.note(spec.attributes, "text") else array.dtype
         cells = LazyCells(array, shape_of(spec), dtype)
+        if dims == [name] and contents.arrays[name].dropped:
+            cells = KeptLabels(array, contents.arrays[name], dtype)
         encoding = {"preferred_chunks": dict(zip(dims, array.chunks, strict=True))}
         variable = xr.Variable(dims, LazilyIndexedArray(cells), attrs[name], encoding)
         if has_time_units(dated[name]) and dtype.kind in "iuf":

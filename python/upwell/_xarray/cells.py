@@ -7,7 +7,11 @@ from numpy.typing import NDArray
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
+from upwell import _native
 from upwell._array import Array
+from upwell._casting import cast_exactly
+from upwell._fills import fill_means_missing
+from upwell._growing import kept_runs
 from upwell.errors import Dropped
 
 
@@ -77,3 +81,19 @@ class LazyCells(BackendArray):
                 raise
             cells = self.array.fill_value
         return np.asarray(cells, self.dtype)
+
+
+class KeptLabels(LazyCells):
+    """A coordinate whose dropped steps read as missing: xarray needs all of it to open."""
+
+    def __init__(self, array: Array, info: _native.ArrayInfo, dtype: np.dtype[Any]) -> None:
+        can_say_so = fill_means_missing(info.spec)
+        super().__init__(
+            array, tuple(info.spec.shape), dtype if can_say_so else np.result_type(dtype, float)
+        )
+        self._labels = np.full(self.shape, array.fill_value if can_say_so else np.nan, self.dtype)
+        for run in kept_runs(info):
+            self._labels[run] = cast_exactly(array[run], self.dtype, array.name)
+
+    def __getitem__(self, key: indexing.ExplicitIndexer) -> NDArray[Any]:
+        return np.asarray(self._labels[key.tuple], self.dtype)

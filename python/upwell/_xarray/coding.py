@@ -34,7 +34,7 @@ def is_time(values: Any) -> bool:
 def _unfit(label: str, dtype: np.dtype[Any], coding: Mapping[str, Any], value: Any) -> ValueError:
     return ValueError(
         f"{label!r} is stored as {dtype} with {dict(coding)}, which cannot keep its value "
-        f"{value!r}; a new dataset can be given another `encoding`"
+        f"{value!r}; a new dataset can be given another `encoding`, or none with drop_encoding()"
     )
 
 
@@ -73,8 +73,10 @@ def _counted(
         error = FLOAT_TIME_ERROR * (not exact)
         return counts, abs(back - values) <= (error.item() if values.dtype == object else error)
     share = max(1e-6, np.finfo(dtype).eps if dtype.kind in "fc" else 0)
-    step = np.abs(coding.get("scale_factor", 1)) + share * np.abs(coding.get("add_offset", 0))
-    return counts, np.isclose(back, values, share, step)
+    step = 0 if exact else np.abs(coding.get("scale_factor", 1))
+    return counts, np.isclose(
+        back, values, share, step + share * np.abs(coding.get("add_offset", 0)), True
+    )
 
 
 def _marker(dtype: np.dtype[Any], coding: Mapping[str, Any], values: NDArray[Any]) -> Any:
@@ -95,7 +97,8 @@ def _encode_run(
             raise _unfit(label, dtype, coding, values[missing][0])
         if missing.all():
             return np.full(values.shape, marker, dtype)
-        values = np.where(missing, values[[missing.argmin()]], values)
+        if is_time(values) or dtype.kind not in "fc":
+            values = np.where(missing, values[[missing.argmin()]], values)
     sign = {"true": "u", "false": "i"}.get(str(coding.get("_Unsigned")))
     counting = np.dtype(f"{sign}{dtype.itemsize}") if sign and dtype.kind in "iu" else dtype
     if is_time(values) or coding.keys() & SCALE_KEYS:
@@ -142,6 +145,26 @@ def _cast_labels(
     return cells
 
 
+def as_announced(name: str, variable: xr.Variable) -> Any:
+    """Its cells. Dask's blocks need not have the type that it announced, and must not be cut."""
+    data, dtype = variable.data, variable.dtype
+    return data if variable.chunks is None else data.map_blocks(_cast, name, dtype, meta=data._meta)
+
+
+def _cast(block: Any, label: str, dtype: np.dtype[Any]) -> NDArray[Any]:
+    return cast_exactly(np.asarray(block), dtype, label)
+
+
+def _is_exact(variable: xr.Variable, coding: Mapping[str, Any]) -> bool:
+    """Times may not round unless they came from floats, nor numbers that were packed otherwise."""
+    own = variable.encoding
+    if is_time(variable):
+        return not np.issubdtype(own.get("dtype", int), np.floating)
+    return any(
+        key in own and not np.array_equal(own[key], coding.get(key, 0)) for key in SCALE_KEYS
+    )
+
+
 def encode(name: str, variable: xr.Variable, dtype: np.dtype[Any], attrs: Mapping[str, Any]) -> Any:
     """The cells of that type and those attributes that read back as the prepared `variable`.
 
@@ -154,8 +177,8 @@ def encode(name: str, variable: xr.Variable, dtype: np.dtype[Any], attrs: Mappin
     declared = markers(coding, dtype)
     is_coded = coding.keys() & {*SCALE_KEYS, "_Unsigned", "dtype"} or (declared == declared).any()
     if variable.dtype == dtype and not is_coded:
-        return variable.data
-    exact = not is_time(variable) or np.dtype(variable.encoding.get("dtype", int)).kind != "f"
+        return as_announced(name, variable)
+    exact = _is_exact(variable, coding)
     settings = {"label": name, "stored": dtype, "coding": coding, "exact": exact}
     if variable.chunks is None:
         return _encode_block(variable.values, name, dtype, coding, exact)

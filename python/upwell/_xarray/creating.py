@@ -24,6 +24,7 @@ from upwell._xarray.updating import Update, Write, gathered, write_atomically
 class Layout:
     chunks: Mapping[str, int] | None
     order: str | None
+    append_dim: str | None
     encodings: Mapping[str, Mapping[str, Any]]  # By group, then by variable.
 
 
@@ -32,11 +33,13 @@ def _encode(
 ) -> tuple[Schema, dict[str, Encoded]]:
     if unknown := sorted(layout.encodings.keys() - tree.keys()):
         raise ValueError(f"a tree's encoding= is by group, but the tree has no groups {unknown}")
-    schema, encoded = Schema({}, {}), {}
+    schema, encoded = Schema({}, {}), dict[str, Encoded]()
     for path, dataset in tree.items():
         known = stored[path].arrays.keys() if path in stored else ()
         encoding = layout.encodings.get(path, {})
-        attrs, own = encode_new(dataset, encoding, compute=compute, stored=known)
+        attrs, own = encode_new(
+            dataset, encoding, compute=compute, stored=known, append_dim=layout.append_dim
+        )
         schema.groups[path] = GroupSchema(attrs)
         unlimited = dataset.encoding.get("unlimited_dims") or ()
         schema.unlimited += [unlimited] if isinstance(unlimited, str) else sorted(unlimited)

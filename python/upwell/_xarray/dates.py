@@ -33,8 +33,8 @@ class _LazyDates(BackendArray):
         return conventions.decode_cf_variables(variables, {}, **options)[0][self._name]
 
     def known(self, counts: NDArray[Any]) -> NDArray[np.bool_]:
-        plain = self.decoded(counts, self._attrs, decode_times=False, decode_timedelta=False)
-        return np.asarray(~np.isnan(plain.values) & (counts != NOT_A_TIME))
+        plain = self.decoded(counts, self._attrs, decode_times=False, decode_timedelta=False).values
+        return np.asarray(~np.isnan(plain) & (plain != NOT_A_TIME))
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> NDArray[Any]:
         try:

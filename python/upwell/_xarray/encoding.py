@@ -23,7 +23,7 @@ from upwell._fills import (
 )
 from upwell._schema import Variable, text_width
 from upwell._spec import dims_of, stored_dtype
-from upwell._xarray.coding import CODING_KEYS, SCALE_KEYS, encode, is_time
+from upwell._xarray.coding import CODING_KEYS, SCALE_KEYS, as_announced, encode, is_time
 from upwell._xarray.times import time_encoding
 from upwell._xarray.values import MAX_LOADED_BYTES, prepared
 
@@ -31,6 +31,11 @@ _PACKING_KEYS = (*SCALE_KEYS, *MARKER_KEYS, "_Unsigned", "dtype")
 _SPAN_UNITS = ("day", "hour", "minute", "second", "millisecond", "microsecond", "nanosecond")
 _CHUNK_KEYS = ("chunks", "chunksizes")
 _ASKABLE_KEYS = {*CODING_KEYS, *_CHUNK_KEYS, "coordinates", *conventions.CF_RELATED_DATA}
+# Lossless compression and checksums, which every array has, and xarray's notes about a file.
+_MET_KEYS = {
+    *("zlib", "complevel", "compression", "shuffle", "fletcher32", "contiguous"),
+    *("compressor", "compressors", "source", "original_shape", "preferred_chunks"),
+}
 
 
 @dataclass
@@ -49,10 +54,10 @@ def check_encoding(dataset: xr.Dataset, encoding: Mapping[str, Mapping[str, Any]
     for name, asked in encoding.items():
         is_timeless = dataset.variables[name].dtype.kind not in "MmO"
         usable = _ASKABLE_KEYS - ({"units", "calendar"} if is_timeless else set())
-        if unknown := sorted(asked.keys() - usable):
+        if unknown := sorted(asked.keys() - usable - _MET_KEYS):
             raise ValueError(
                 f"encoding= has {unknown} for {name!r}, but Upwell takes only {sorted(usable)} "
-                "for it, and compresses by itself"
+                "for it"
             )
 
 
@@ -69,7 +74,7 @@ def _asked_chunks(name: str, variable: xr.Variable, asked: Mapping[str, Any]) ->
 def _text_dtype(variable: xr.Variable, asked: Mapping[str, Any], roomy: bool) -> np.dtype[Any]:
     kind = variable.dtype.kind
     longest = variable.dtype.itemsize // np.dtype(f"{kind}1").itemsize
-    wanted = np.dtype(asked.get("dtype", object))
+    wanted: np.dtype[Any] = np.dtype(asked.get("dtype", object))
     if wanted.kind not in "SUOT":
         raise ValueError(f"text cannot be stored as {wanted}")
     if wanted.kind == kind and wanted.itemsize > 1:  # "S1" is how netCDF is asked for characters.
@@ -125,6 +130,10 @@ def _describe(
     return described, encode(name, variable, dtype, coding)
 
 
+def _unpacked(encoding: Mapping[str, Any]) -> dict[str, Any]:
+    return {key: value for key, value in encoding.items() if key not in _PACKING_KEYS}
+
+
 def _bounded(variables: Mapping[str, xr.Variable]) -> dict[str, str]:
     """The names of the dates that have bounds, by the names of those."""
     dates = {name: v for name, v in variables.items() if v.dtype.kind in "MO"}
@@ -132,57 +141,81 @@ def _bounded(variables: Mapping[str, xr.Variable]) -> dict[str, str]:
     return {bounds: name for bounds, name in pairs if bounds in dates and bounds != name}
 
 
+def _with_encoding(
+    dataset: xr.Dataset, encoding: Mapping[str, Mapping[str, Any]]
+) -> tuple[dict[str, xr.Variable], dict[str, Any]]:
+    """Copies of the variables, and the dataset's attributes, with its coordinates named in them."""
+    check_encoding(dataset, encoding)
+    dataset = dataset.copy()
+    for name, variable in dataset.variables.items():
+        for label in (name, *variable.dims):
+            if not isinstance(label, str) or not label or "/" in str(name):
+                raise ValueError(f"names are strings without '/', but got {label!r}")
+        conventions.ensure_not_multiindex(variable, name=name)
+    for name, settings in encoding.items():
+        variable = dataset.variables[name]
+        links = {k: v for k, v in variable.encoding.items() if k in conventions.CF_RELATED_DATA}
+        variable.encoding = links | dict(settings)
+    variables, attrs = conventions.encode_dataset_coordinates(dataset)
+    return variables, dict(attrs)
+
+
+def _pin_plain_bounds(variables: Mapping[str, xr.Variable], stored: Collection[str]) -> set[str]:
+    """Bounds that are still numbers count in their time's units, which therefore must not change.
+    Returns those times. Where one is stored already, the bounds get units of their own."""
+    pinned = set()
+    for name, time in variables.items():
+        known = time.attrs | time.encoding
+        for key in ("bounds", "climatology") if has_time_units(known) else ():
+            bounds = variables.get(str(known.get(key)))
+            if bounds is not None and not is_time(bounds) and "units" not in bounds.attrs:
+                pinned.add(name)
+                if name in stored:
+                    bounds.attrs |= {k: known[k] for k in ("units", "calendar") if k in known}
+    return pinned
+
+
 def encode_new(
     dataset: xr.Dataset,
     encoding: Mapping[str, Mapping[str, Any]],
     *,
     compute: bool,
-    stored: Collection[str] = (),
+    stored: Collection[str],
+    append_dim: str | None,
 ) -> tuple[dict[str, Any], dict[str, Encoded]]:
     """The attributes of a dataset's group, and its variables, except those `stored` already."""
-    check_encoding(dataset, encoding)
     if kept := sorted(encoding.keys() & stored):
         raise ValueError(f"{kept} are stored already, and keep their encoding")
-    dataset = dataset.copy()
-    for name, settings in encoding.items():
-        own = dataset.variables[name]
-        links = {k: v for k, v in own.encoding.items() if k in conventions.CF_RELATED_DATA}
-        own.encoding = links | dict(settings)
-    originals, attrs = conventions.encode_dataset_coordinates(dataset)
-    given = {}
-    for name, variable in originals.items():
-        for label in (name, *variable.dims):
-            if not isinstance(label, str) or not label or "/" in name:
-                raise ValueError(f"names are strings without '/', but got {label!r}")
-        conventions.ensure_not_multiindex(variable, name=name)
-        if name not in stored:
-            given[name] = prepared(name, variable)
-    bounded, result, chosen = _bounded(given), {}, {}
+    originals, attrs = _with_encoding(dataset, encoding)
+    pinned = _pin_plain_bounds(originals, stored)
+    given = {name: prepared(name, v) for name, v in originals.items() if name not in stored}
+    bounded, result = _bounded(given), {}
+    chosen: dict[str, dict[str, Any]] = {}
     for name in sorted(given, key=bounded.__contains__):  # Times come before their bounds.
-        variable, original = given[name], originals[name]
-        asked = encoding.get(name, {})
-        is_asked, own = bool(asked.keys() & CODING_KEYS), dict(variable.encoding)
-        is_text = variable.dtype.kind in "SU" and original.dtype.kind not in "SU"
+        variable, asked, own = given[name], encoding.get(name, {}), dict(given[name].encoding)
+        is_asked = bool(asked.keys() & CODING_KEYS) or name in pinned
+        is_text = variable.dtype.kind in "SU" and originals[name].dtype.kind not in "SU"
         if variable.dtype.kind in "SU":
             own["dtype"] = _text_dtype(variable, asked, is_text or variable.dims == (name,))
         elif variable.dtype.kind == "b" and not is_asked:
             own["dtype"] = variable.dtype
         elif name in bounded and not is_asked:
-            own = chosen[bounded[name]]
+            own = _unpacked(own) | chosen[bounded[name]]
         elif is_time(variable):
             family = [variable, *(given[b] for b, time in bounded.items() if time == name)]
             coding = {key: own.pop(key) for key in CODING_KEYS if key in own}
             chosen[name] = time_encoding(family, coding, asked=is_asked, compute=compute)
             own |= chosen[name]
-        is_lazy = original.chunks is not None
+        elif append_dim in variable.dims and "source" in own and own.keys() & SCALE_KEYS:
+            own = _unpacked(own)  # The next file may be packed in another way.
+        is_lazy = originals[name].chunks is not None
         try:
             described, cells = _describe(name, variable, own, is_lazy and not compute)
         except ValueError:
             if is_asked or is_time(variable) or variable.dtype.kind in "SU":
                 raise
             # The values have outgrown the packing of the file that they came from.
-            plain = {key: value for key, value in own.items() if key not in _PACKING_KEYS}
-            described, cells = _describe(name, variable, plain, False)
+            described, cells = _describe(name, variable, _unpacked(own), False)
         described.notes |= {"text": True} if is_text else {}
         described.asked_chunks = _asked_chunks(name, variable, asked)
         result[name] = Encoded(described, cells, is_lazy)
@@ -190,7 +223,7 @@ def encode_new(
         ours, theirs = result[bounds].variable.attrs, result[time].variable.attrs
         if all(ours[key] == theirs[key] for key in ("units", "calendar")):
             del ours["units"], ours["calendar"]
-    return dict(attrs), {name: result[name] for name in given}
+    return attrs, {name: result[name] for name in given}
 
 
 def _same_coding(ours: Mapping[str, Any], theirs: Mapping[str, Any]) -> bool:
@@ -261,7 +294,7 @@ def _encode_as(
         raise ValueError(f"{name!r} is stored with dimensions {dims}, not {variable.dims}")
     variable = variable.transpose(*dims)
     if variable.dtype == dtype and _same_coding(ours, theirs):
-        return variable.data
+        return as_announced(name, variable)
     if variable.dtype.kind in "iuf":  # It may be packed, or count time, in its own way.
         variable.attrs = theirs
         decoded = conventions.decode_cf_variable(name, variable, decode_timedelta=False)

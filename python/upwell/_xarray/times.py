@@ -4,6 +4,7 @@ import re
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
+import cftime
 import numpy as np
 import pandas as pd
 import xarray as xr
@@ -17,11 +18,16 @@ _COARSE_UNIT = re.compile(r"^\s*(day|hour|minute)s?\b", re.IGNORECASE)
 _INT64, _FLOAT64 = np.dtype(np.int64), np.dtype(np.float64)
 
 
-def _calendar(variable: xr.Variable) -> str:
-    if variable.dtype != object:
-        return "proleptic_gregorian"
-    cells = variable.values
-    return str(cells[~pd.isnull(cells)][0].calendar)
+def _calendar(variable: xr.Variable, given: str | None, asked: bool) -> str:
+    """The given one, unless the dates have been converted to another since they were read."""
+    own = "proleptic_gregorian"
+    if variable.dtype == object:
+        cells = variable.values
+        own = cells[~pd.isnull(cells)][0].calendar
+    if given is None or asked or not variable.size:
+        return given or own
+    named = cftime.datetime(2000, 1, 1, calendar=given.lower()).calendar
+    return given if named == own or (named == "standard" and variable.dtype != object) else own
 
 
 def _fits(variables: Sequence[xr.Variable], encoding: Mapping[str, Any]) -> bool:
@@ -38,7 +44,7 @@ def _suits_only_these(variable: xr.Variable, encoding: Mapping[str, Any]) -> boo
     """Left to itself, xarray counts from a file's first time, in the coarsest units that fit."""
     if not (coarse := _COARSE_UNIT.match(encoding["units"])) or encoding.keys() & SCALE_KEYS:
         return False
-    whole = np.dtype(encoding["dtype"]).kind != "f"
+    whole: bool = np.dtype(encoding["dtype"]).kind != "f"
     if variable.dtype.kind == "m" or not variable.size or (whole and coarse[1].lower() == "day"):
         return whole
     first = variable[(slice(0, 1),) * variable.ndim].compute()
@@ -58,13 +64,17 @@ def _candidates(
             units = _COARSE_UNIT.sub("seconds", given["units"])
             bare = {key: value for key, value in own.items() if key not in MARKER_KEYS}
             yield bare | {"units": units, "dtype": _FLOAT64 if is_float else _INT64}
+        if (
+            not asked and np.dtype(own["dtype"]) == np.float32
+        ):  # It cannot tell seconds apart for long.
+            yield own | {"dtype": _FLOAT64}
         yield own
         yield {"dtype": _INT64} | given
         if asked:
             return
     kept = {k: v for k, v in given.items() if asked or k == "calendar"}
     finest = "us" if variable.dtype == object else np.datetime_data(variable.dtype)[0]
-    for unit in _FINE_UNITS if seen else [finest]:
+    for unit in ("s", "ms", "us", finest) if seen else [finest]:
         epoch = "" if variable.dtype.kind == "m" else " since 1970-01-01"
         yield {"dtype": _INT64} | kept | {"units": _FINE_UNITS.get(unit, "seconds") + epoch}
 
@@ -79,7 +89,7 @@ def time_encoding(
     """
     time, start = variables[0], dict(given)
     if time.dtype.kind != "m":
-        start.setdefault("calendar", _calendar(time))
+        start["calendar"] = _calendar(time, start.get("calendar"), asked)
     seen = all(v.chunks is None or (compute and v.nbytes <= MAX_LOADED_BYTES) for v in variables)
     loaded = [variable.compute() for variable in variables] if seen else []
     candidates = list(_candidates(loaded[0] if seen else time, start, asked, seen))

@@ -75,7 +75,7 @@ def to_upwell(
     tree, encodings = _by_group(dataset, name), {"": encoding or {}}
     if isinstance(dataset, xr.DataTree):
         encodings = {path.strip("/"): own for path, own in (encoding or {}).items()}
-    layout = Layout(chunks, order or append_dim, encodings)
+    layout = Layout(chunks, order or append_dim, append_dim, encodings)
     extends = append_dim is not None or mode == "a"
     if region is None and not (extends and exists(session, name)):
         try:
