@@ -36,6 +36,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [Where the main job's time goes](bottlenecks.md)
 - [Talking to etcd without gRPC's library](etcd-client.md)
 - [Python indexing: two paths, and shapes that grow](python-indexing.md)
+- [Values through xarray: one encoder, and what counts as missing](xarray-values.md)
 - [Which allocator the node uses](allocator.md)
 - [Holding resident memory to the cap](resident-memory.md)
 
