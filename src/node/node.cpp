@@ -214,6 +214,9 @@ class Node {
                       .prefetch = options_.prefetch,
                       .seed = world_.runtime.Random(),
                       .owns = std::bind_front(&Node::OwnsChunk, this)},
+                     {.cache_bytes = std::max(options_.limits.least_index_cache_bytes,
+                                              options_.memory_bytes / 100),
+                      .page_rows = options_.limits.index_page_rows},
                      counters_};
   PieceStore pieces_{log_, options_, world_.runtime, world_.disk, pacer_, counters_, tiers_};
   StageService stages_{log_, options_, counters_, barriers_, pieces_};

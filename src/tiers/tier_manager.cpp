@@ -1,6 +1,5 @@
 #include "tiers/tier_manager.h"
 
-#include "base/units.h"
 #include "tiers/common/block.h"
 #include "tiers/common/compute.h"
 #include "tiers/common/loss.h"
@@ -8,13 +7,12 @@
 namespace upwell {
 namespace {
 
-constexpr std::int64_t kMinIndexCacheBytes = 8 * kMiB;
 constexpr Duration kArchiveReadTimeout = 60s;
 
 }  // namespace
 
 TierManager::TierManager(Runtime& runtime, Disk& disk, Archive& archive, ProcessMemory process,
-                         const Policy::Options& options, Counters& counters)
+                         const Policy::Options& options, IndexSizes index, Counters& counters)
     : runtime_(runtime),
       archive_(archive),
       policy_(options),
@@ -26,7 +24,7 @@ TierManager::TierManager(Runtime& runtime, Disk& disk, Archive& archive, Process
              .dropped = [this](const ChunkKey& chunk) { policy_.OnDropped(chunk, Tier::kDisk); },
              .victim = [this] { return policy_.Victim(Tier::kDisk, Now()); }},
             counters),
-      index_(runtime, archive, std::max(kMinIndexCacheBytes, options.memory_bytes / 100), counters),
+      index_(runtime, archive, index.cache_bytes, counters, index.page_rows),
       disk_read_bytes_(counters["disk_read_bytes"]),
       archive_read_bytes_(counters["archive_read_bytes"]),
       damaged_blocks_(counters["damaged_blocks"]) {}

@@ -17,8 +17,13 @@ class TierManager {
     Tier from = Tier::kMemory;
   };
 
+  struct IndexSizes {
+    std::int64_t cache_bytes = 0;
+    std::size_t page_rows = 0;
+  };
+
   TierManager(Runtime& runtime, Disk& disk, Archive& archive, ProcessMemory process,
-              const Policy::Options& options, Counters& counters);
+              const Policy::Options& options, IndexSizes index, Counters& counters);
 
   Policy& policy() { return policy_; }
   MemoryCache& memory() { return memory_; }

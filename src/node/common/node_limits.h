@@ -6,6 +6,7 @@
 
 #include "base/limits.h"
 #include "base/units.h"
+#include "tiers/archive/archive_index.h"
 
 namespace upwell {
 
@@ -23,12 +24,18 @@ struct NodeLimits {
   std::int64_t unarchived_commits = 60'000;
   // Of pieces on this node whose writes have yet to commit. Past it, writers wait.
   std::int64_t intents = 2 * kMaxChunksPerWrite;
+  // Writes that their clients gave up. Past it, the oldest is forgotten.
+  std::size_t abandoned_writes = 256;
   // The committer keeps these to relay. A member that lags further reads from etcd.
   std::size_t relayed_batches = 4096;
   // That a joining member asks for in one request.
   std::size_t pieces_per_fetch = 1024;
   // That a helper node keeps copies of. Past it, readers go to the owner.
   std::size_t helped_chunks = 4096;
+  // In each page of the archive's index that this node writes.
+  std::size_t index_page_rows = ArchiveIndex::kPageRows;
+  // The index's pages get a hundredth of the memory, and at least this.
+  std::int64_t least_index_cache_bytes = 8 * kMiB;
 };
 
 }  // namespace upwell

@@ -38,6 +38,8 @@ void ShrinkLimits(NodeLimits& limits, Dice& dice) {
   shrink(limits.relayed_batches, {0, 2});
   shrink(limits.pieces_per_fetch, {1, 3});
   shrink(limits.helped_chunks, {1, 3});
+  shrink(limits.index_page_rows, {2, 8});
+  shrink(limits.least_index_cache_bytes, {0});
 }
 
 void AddArrays(Witness& witness, Dice& dice, Scale scale) {

@@ -88,13 +88,15 @@ void Testbed::WillDrain(Machine& machine) {
 Task<> Testbed::Drain(Machine& machine) {
   WillDrain(machine);
   for (; !machine.drained; co_await Sleep(kPollInterval)) {
-    (void)co_await client.RefreshMap();
+    if (!(co_await client.RefreshMap()).ok()) continue;
     const std::shared_ptr<const ClusterMap> map = client.view().map();
     const auto* node = NewestAt(map->nodes(), machine.address, &ClusterMap::Node::address);
-    if (node == nullptr) continue;
-    pb::AdminRequest request;
-    request.set_drain(node->id());
-    co_await Administer(request);
+    // A recovered log does not know the nodes that came after its recovery point.
+    if (node != nullptr) {
+      pb::AdminRequest request;
+      request.set_drain(node->id());
+      co_await Administer(request);
+    }
     if (machine.dead) machine.drained = true;
   }
 }
