@@ -9,3 +9,12 @@ pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
 upwell_layer(base LINKS absl::btree absl::cleanup absl::flat_hash_map absl::flat_hash_set
              absl::inlined_vector Boost::headers OpenSSL::Crypto PkgConfig::fmt spdlog::spdlog$<$<BOOL:${UPWELL_BUNDLE}>:_header_only>
              PkgConfig::xxhash)
+
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  foreach(vectors avx2 avx512f)
+    add_library(xxh3_${vectors} OBJECT xxh3.c)
+    target_link_libraries(xxh3_${vectors} PRIVATE PkgConfig::xxhash)
+    target_compile_options(xxh3_${vectors} PRIVATE -m${vectors} -DUPWELL_XXH3_NAME=xxh3_${vectors})
+    target_sources(upwell_base PRIVATE $<TARGET_OBJECTS:xxh3_${vectors}>)
+  endforeach()
+endif()

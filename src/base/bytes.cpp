@@ -1,14 +1,14 @@
 #include "base/bytes.h"
 
 #include <xxhash.h>
-#ifdef __x86_64__
-#include <xxh_x86dispatch.h>  // The same functions, with vector instructions chosen at run time.
-#endif
 
 #include <algorithm>
 #include <cstdlib>
 
 #include "base/check.h"
+
+// See xxh3.c.
+extern "C" decltype(XXH3_64bits_withSeed) xxh3_avx2, xxh3_avx512f;
 
 namespace upwell {
 namespace {
@@ -76,6 +76,10 @@ std::size_t TotalSize(std::span<const Bytes> parts) {
 }
 
 std::uint64_t Checksum(std::span<const std::byte> data, std::uint64_t seed) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx512f")) return xxh3_avx512f(data.data(), data.size(), seed);
+  if (__builtin_cpu_supports("avx2")) return xxh3_avx2(data.data(), data.size(), seed);
+#endif
   return XXH3_64bits_withSeed(data.data(), data.size(), seed);
 }
 
