@@ -2,6 +2,9 @@
 
 import itertools
 import math
+import mmap
+import os
+import tempfile
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, Future
@@ -43,6 +46,14 @@ def all_fill(cells: NDArray[Any], fill: Any) -> bool:
     bits = f"u{cells.itemsize}" if cells.itemsize in (1, 2, 4, 8) else f"V{cells.itemsize}"
     flat, wanted = cells.reshape(-1).view(bits), np.array([fill], cells.dtype).view(bits)
     return bool((flat[:1] == wanted).all() and (flat == wanted).all())
+
+
+def spool(shape: tuple[int, ...], dtype: np.dtype[Any]) -> NDArray[Any]:
+    """An array in a temporary file, for cells that wait for one commit and may exceed memory."""
+    with tempfile.TemporaryFile(prefix="upwell-") as file:
+        size = math.prod(shape) * dtype.itemsize
+        os.posix_fallocate(file.fileno(), 0, size or 1)  # Else a full disk is a SIGBUS.
+        return np.ndarray(shape, dtype, mmap.mmap(file.fileno(), 0))
 
 
 def in_order(

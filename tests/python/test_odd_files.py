@@ -300,3 +300,58 @@ def test_a_replacement_that_fails_halfway_leaves_the_old_store(ocean, monkeypatc
     assert (zarr.open("out.zarr")[...] == old).all()
     upwell.export_files(ocean, "out.zarr", replace=True)
     assert (os.listdir(), zarr.open("out.zarr")[...].mean()) == (["out.zarr"], 1)
+
+
+def random_variable(rng, sizes):
+    def pick(choices):
+        return choices[rng.integers(len(choices))]
+
+    dims = rng.permutation(list(sizes)).tolist()[: pick([0, 1, 1, 2, 3])]
+    shape = [sizes[dim] for dim in dims]
+    kind = pick(["?", "i1", "u1", "i2", "u4", "i8", "u8", "f4", "f8", "M8[ns]", "m8[s]", "S", "U", "O"])
+    cells, coding = rng.integers(0, 100, shape), {}
+    gaps = rng.random(shape) < 0.3
+    if kind in "SUO":
+        words = np.array(["", "a", "a b ", "x" * 70, "e" if kind == "S" else "é°"], kind)
+        cells = np.asarray(words[cells % len(words)], words.dtype)
+    elif kind[0] in "iu":
+        cells = np.where(gaps, np.iinfo(kind).max, cells.astype(kind))
+    elif kind[0] in "Mm":
+        cells = np.where(gaps, np.array("NaT", kind), (cells * 10**9).astype(kind))
+    elif kind[0] == "f":
+        cells = np.where(gaps, np.nan, cells / 7).astype(kind)
+        scale = pick([np.float32, float])(0.3)
+        coding = pick(
+            [
+                {},
+                {"_FillValue": 1e20},
+                {"_FillValue": 0},
+                {"missing_value": -9, "_FillValue": None},
+                {"dtype": "i2", "scale_factor": scale, "_FillValue": -9},
+                {"dtype": "u1", "scale_factor": scale, "add_offset": scale, "_FillValue": 255},
+                {"dtype": "i4", "_FillValue": -1},
+            ]
+        )
+    attrs = pick([{}, {"long_name": "é"}, {"flags": [1, 2], "size": 2.5}])
+    return xr.Variable(dims, cells.astype(bool) if kind == "?" else cells, attrs, coding)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_any_tree_reads_as_its_source_does_after_import_and_export(load, seed):
+    rng = np.random.default_rng(seed)
+    sizes = {"time": rng.integers(0, 4), "comp": 2, "x": rng.integers(0, 4)}
+    groups = {
+        path: xr.Dataset({f"v{n}": random_variable(rng, sizes) for n in range(4)})
+        for path in ("/", "/a", "/a/b")
+    }
+    tree, source = xr.DataTree.from_dict(groups), "in.zarr" if seed % 2 else "in.nc"
+    if seed % 2:
+        tree.to_zarr(source, zarr_format=2 + seed // 2 % 2)
+    else:
+        tree.to_netcdf(source)
+    group, expected = load(source), xr.open_datatree(source).load()
+    assert_identical(xr.open_datatree(group), expected)
+    for target in ("out.nc", "out.zarr"):
+        upwell.export_files(group, target)
+        result = xr.open_datatree(target).load()
+        assert_identical(result, expected)

@@ -9,6 +9,7 @@ import zarr
 from xarray.testing import assert_equal, assert_identical
 
 import upwell
+from upwell._files import appending
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -93,6 +94,17 @@ def test_a_series_equals_its_files_and_so_do_its_exports(load, seed, tmp_path):
     for target in (tmp_path / "out.nc", tmp_path / "out.zarr"):
         upwell.export_files(group, target)
         assert_equal(xr.load_dataset(target), expected)
+
+
+@pytest.mark.parametrize("seed", range(30, 45))
+def test_files_appended_in_any_batches_equal_the_series(load, seed, tmp_path):
+    rng = np.random.default_rng(seed)
+    files = random_series(rng, tmp_path)
+    cuts = sorted({1, *rng.integers(1, len(files), 2)})
+    for batch in np.split(np.array(files), cuts):
+        group = load(batch[::-1], append=True)
+    assert_equal(xr.load_dataset(group), joined(files))
+    assert group["sst"].latest() == group.sizes["time"] - 1
 
 
 def write(path, times, units="days since 2000-01-01", **variables):
@@ -214,3 +226,56 @@ def test_zarr_stores_that_hold_times_at_two_resolutions_are_joined(store, name, 
             "time", data=time, dimension_names=["time"]
         )
     assert (load(f"{tmp_path}/*.zarr")["time"][:] == np.concatenate(times[::-1])).all()
+
+
+def test_an_append_that_fits_the_stored_encoding_keeps_the_arrays(load, tmp_path):
+    group = load(write(tmp_path / "a.nc", [0], v=("i2", [1], {"scale_factor": 0.5})))
+    time, v = group["time"], group["v"]
+    later = write(tmp_path / "b.nc", [12], "hours since 2000-01-02", v=("f4", [3.5], {}))
+    load(later, append=True)
+    assert (time[:].tolist(), v[:].tolist()) == ([0, 1.5], [1, 7])
+
+
+@pytest.mark.parametrize(
+    ("times", "variables", "complaint"),
+    [
+        ([6], {"v": ("f4", [1], {})}, "overlap"),
+        ([1], {"v": ("f4", [1], {})}, "comes before"),
+        ([7], {}, "lack"),
+        ([7], {"v": ("f4", [1], {}), "w": ("f4", [1], {})}, "--skip w"),
+        ([7], {"v": ("f4", [1], {"units": "K"})}, "units"),
+        ([7], {"v": ("f8", [0.1], {})}, "--replace"),
+    ],
+)
+def test_an_append_that_does_not_fit_changes_nothing(
+    load, times, variables, complaint, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(appending, "MAX_RECODED_BYTES", 4)
+    group = load(write(tmp_path / "a.nc", [5, 6], v=("f4", [1, 2], {})))
+    with pytest.raises(ValueError, match=complaint):
+        load(write(tmp_path / "b.nc", times, **variables), append=True)
+    assert_identical(xr.load_dataset(group), xr.load_dataset(tmp_path / "a.nc"))
+
+
+def test_files_of_one_step_and_one_variable_each_are_appended(load, tmp_path):
+    days = xr.date_range("2020-01-01", periods=3, freq="6h")
+    whole = xr.Dataset({name: (("time", "x"), np.eye(3)) for name in "uv"}, {"time": days})
+    for step in range(3):
+        for name in "uv":
+            whole[[name]].isel(time=step).to_netcdf(tmp_path / f"{name}{step}.nc")
+        group = load(f"{tmp_path}/?{step}.nc", append=True)
+    assert_identical(xr.load_dataset(group), whole)
+
+
+def test_an_append_that_another_overtakes_is_planned_again(load, tmp_path, monkeypatch):
+    files = [write(tmp_path / f"{n}.nc", [n], v=("f4", [n], {})) for n in range(2)]
+    group, check = load(files[0]), appending.check_write_size
+
+    def overtake(*arguments):
+        monkeypatch.setattr(appending, "check_write_size", check)
+        group.append({"time": [1], "v": [1]})
+
+    monkeypatch.setattr(appending, "check_write_size", overtake)
+    with pytest.raises(ValueError, match="overlap"):
+        load(files[1], append=True)
+    assert group["v"][:].tolist() == [0, 1]

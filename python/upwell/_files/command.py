@@ -12,6 +12,7 @@ NAME appears only once it is whole. Run the same command again to resume.
 
 Example:
   upwell import run/*.nc --name ocean --chunks time=1,lat=256,lon=256
+  upwell import run/tomorrow.nc --name ocean --append
 """
 _EXPORT_HELP = """\
 Copies one version of an array or a group to a Zarr v3 store (.zarr) or a netCDF file (.nc).
@@ -62,6 +63,7 @@ def _parser() -> argparse.ArgumentParser:
     add = verbs.add_parser("import", description=_IMPORT_HELP, **style).add_argument
     add("sources", nargs="+", metavar="SOURCE")
     add("--name", required=True)
+    add("--append", action="store_true", help="add the files' steps to NAME, if it exists")
     add("--dim", help="the dimension to join files along (default: their time)")
     add("--keep-order", action="store_true", help="join files as given, not by their times")
     add("--skip", action="append", default=[], metavar="VARIABLE", help="leave it out")

@@ -21,7 +21,7 @@ from upwell import _native
 from upwell._array import Array
 from upwell._blocks import BLOCK_BYTES, Box, all_fill, boxes, grown, in_order, shape_of_box
 from upwell._cluster import Cluster
-from upwell._files import netcdf_source, series, zarr_source
+from upwell._files import appending, netcdf_source, series, zarr_source
 from upwell._files.finding import StrPath, expand
 from upwell._files.progress import progress_bar
 from upwell._files.source import Cells, Source
@@ -108,6 +108,7 @@ def import_files(
     name: str,
     *,
     replace: bool = False,
+    append: bool = False,
     dim: str | None = None,
     keep_order: bool = False,
     skip: Collection[str] = (),
@@ -120,12 +121,30 @@ def import_files(
     Several files are joined along `dim`, by default their time, in the order of their labels unless
     `keep_order`. `skip` leaves variables out. `name` appears only once all is copied. After a
     failure, the same call goes on where this one stopped.
+
+    With `append`, the files' steps are added to `name` in one commit, if it exists.
     """
     files = expand(sources)
     skip = [skip] if isinstance(skip, str) else sorted(skip)
-    staging = Staging(cluster._session, name, replace=replace, remedy="pass --replace")
+    if append and replace:
+        raise ValueError("an import either appends or replaces; pass only one of them")
     settings = (dim, keep_order, skip, chunks, BLOCK_BYTES)
     fingerprint = _fingerprint(files, settings)
+
+    def check_files() -> None:
+        if _fingerprint(files, settings) != fingerprint:
+            raise OSError("the files changed while they were read; import them again")
+
+    if append and name in cluster:
+        cluster._session.writer()
+        with _workers(workers) as pool, progress_bar(name, None, progress) as bar:
+            scanned = list(pool.map(_scan, files, itertools.repeat(skip)))
+            appending.append(
+                cluster._session, name, scanned, dim, not keep_order, (pool, 2 * workers),
+                bar.update, check_files,
+            )  # fmt: skip
+        return cluster[name]
+    staging = Staging(cluster._session, name, replace=replace, remedy="pass --replace or --append")
     with _workers(workers) as pool:
         scanned = list(pool.map(_scan, files, itertools.repeat(skip)))
         source = series.combine(pool, scanned, dim, sort=not keep_order)
@@ -149,7 +168,6 @@ def import_files(
                 if time.monotonic() >= save_at:
                     staging.save(fingerprint, (done, done_bytes))
                     save_at = time.monotonic() + SAVE_EVERY_S
-            if _fingerprint(files, settings) != fingerprint:
-                raise OSError("the files changed while they were read; import them again")
+            check_files()
             staging.finish()
     return cluster[name]

@@ -18,7 +18,7 @@ from upwell._schema import GroupSchema, Variable, text_dtype
 MAX_OPEN_FILES = 4
 # The library reads a header in pages, and so past the end of a file that has few cells.
 MAX_PADDED_FILE_BYTES = 16 << 20
-PADDING = b"\x01" * (64 << 10)
+PADDING = b"\xff" * (64 << 10)
 
 _SIGNATURES = (b"CDF\x01", b"CDF\x02", b"CDF\x05", b"\x89HDF")
 
@@ -125,10 +125,9 @@ def _describe(variable: Any, path: str, written: tuple[int, ...]) -> Variable:
     )  # fmt: skip
 
 
-def _default_fill(variable: Any) -> Any:
+def default_fill(dtype: np.dtype[Any], attrs: Collection[str]) -> Any:
     """What netCDF4 masks in a variable that declares no _FillValue."""
-    dtype = np.dtype(variable.dtype)
-    if dtype.kind not in "iuf" or dtype.itemsize == 1 or "_FillValue" in variable.ncattrs():
+    if dtype.kind not in "iuf" or dtype.itemsize == 1 or "_FillValue" in attrs:
         return None
     return dtype.type(netCDF4.default_fillvals[dtype.str[1:]])
 
@@ -141,9 +140,9 @@ def _add_group(source: Source, group: Any, path: str, skip: Collection[str]) -> 
     for name, variable in group.variables.items():
         if (inner := join(path, name)) not in skip:
             written = _written_shape(source.file, variable)
-            source.schema.variables[inner] = _describe(variable, inner, written)
+            own = source.schema.variables[inner] = _describe(variable, inner, written)
             reader = functools.partial(_read, source.file, inner, written)
-            part = Part(reader, source.file, inner, default_fill=_default_fill(variable))
+            part = Part(reader, source.file, inner, default_fill=default_fill(own.dtype, own.attrs))
             source.cells[inner] = Cells([part])
     for name, child in group.groups.items():
         if join(path, name) not in skip:

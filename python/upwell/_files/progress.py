@@ -5,7 +5,7 @@ from typing import Any
 from tqdm import tqdm
 
 
-def progress_bar(label: str, total_bytes: int, shown: bool | None) -> Any:
+def progress_bar(label: str, total_bytes: int | None, shown: bool | None) -> Any:
     """With `shown` None, it is drawn only on a terminal."""
     return tqdm(
         desc=label, total=total_bytes, unit="B", unit_scale=True, unit_divisor=1024,

@@ -19,7 +19,7 @@ from upwell._blocks import Box, shape_of_box
 from upwell._casting import cast_exactly
 from upwell._files import times
 from upwell._files.source import Cells, Part, Source
-from upwell._fills import has_time_units
+from upwell._fills import counts_time, has_time_units, markers
 from upwell._schema import Variable, text_dtype
 
 _SCALING = ("scale_factor", "add_offset", "_Unsigned")
@@ -272,6 +272,41 @@ def _as_widest(path: str, shares: Sequence[Share]) -> list[Share]:
     dtype = np.result_type(*(variable.dtype for variable in variables))
     read = functools.partial(_read_cast, dtype)
     return [s if s.variable.dtype == dtype else s.recoded(read, dtype=dtype) for s in shares]
+
+
+def _decoded(share: Share, box: Box) -> tuple[NDArray[Any], NDArray[np.bool_]]:
+    """The values that are not missing, as xarray gives them, and a mask of the others."""
+    values, missing = _with_gaps(share, box)
+    attrs, known = share.variable.attrs, values[~missing]
+    return times.decode(attrs, known, False) if counts_time(
+        attrs
+    ) and known.size else known, missing
+
+
+def _read_encoded(like: Variable, default_fill: Any, share: Share, box: Box) -> NDArray[Any]:
+    from upwell._xarray.coding import encode  # It brings in dask, which only this needs.
+
+    known, missing = _decoded(share, box)
+    blank = np.nan if like.dtype.kind == "f" else 0
+    cells = np.full(missing.shape, next(iter(markers(like.attrs, like.dtype)), blank), like.dtype)
+    if known.size:
+        cells[~missing] = encode("", xr.Variable("cell", known), like.dtype, like.attrs)
+    written = Part(lambda _: cells, share.file, "", default_fill=default_fill)
+    back, gaps = _decoded(Share(like, Cells([written])), box)
+    if known.dtype.kind in "iuf" and (gaps == missing).all():
+        known = cast_exactly(known, back.dtype, "") if known.dtype.kind != "f" else known
+    if (gaps != missing).any() or (back != known).any():
+        raise ValueError("the stored encoding would change it")
+    return cells
+
+
+def encoded_as(share: Share, like: Variable, default_fill: Any) -> Share:
+    """In the encoding of `like`. This, or reading it, raises ValueError if a value would change."""
+    ours, theirs = like.attrs, share.variable.attrs
+    if not (counts_time(ours) and counts_time(theirs)) and ours.get("units") != theirs.get("units"):
+        raise ValueError("the units differ")
+    read = functools.partial(_read_encoded, like, default_fill)
+    return _transposed(share, like.dims).recoded(read, dtype=like.dtype, attrs=ours)
 
 
 def unify(pool: Executor, files: Sequence[Source], path: str, dim: str | None) -> list[Share]:

@@ -8,10 +8,10 @@ from dataclasses import replace
 from typing import Any
 
 from upwell._catalog import join
-from upwell._files.recoding import coding, unify, unpacked
-from upwell._files.source import Cells, Part, Source
+from upwell._files.recoding import Share, coding, unify, unpacked
+from upwell._files.source import Cells, Source
 from upwell._fills import has_time_units
-from upwell._schema import Schema
+from upwell._schema import Schema, Variable
 
 
 def _first_to_differ(pool: Executor, files: Sequence[Source], path: str) -> Source | None:
@@ -32,7 +32,7 @@ def _clocks(source: Source, dims: tuple[str, ...]) -> list[str]:
     return [p for p, v in variables.items() if v.dims == dims and _is_time(source, p)]
 
 
-def _series_dim(pool: Executor, files: Sequence[Source]) -> str:
+def series_dim(pool: Executor, files: Sequence[Source]) -> str:
     """The time dimension, or else a scalar time that differs from file to file."""
     first = files[0]
     scalars = sorted(_clocks(first, ()), key=lambda path: path != "time")
@@ -42,9 +42,9 @@ def _series_dim(pool: Executor, files: Sequence[Source]) -> str:
     raise ValueError(f"{first.file} has no time to join the files along; name one with --dim")
 
 
-def _labels(pool: Executor, files: Sequence[Source], path: str) -> list[list[Any]]:
+def _labels(pool: Executor, files: Sequence[Source], path: str, dim: str) -> list[list[Any]]:
     """Each file's known values of one variable, comparable with the others'."""
-    shares = unify(pool, files, path, None)
+    shares = unify(pool, [with_dim(file, path, dim) for file in files], path, dim)
     wholes = [tuple(slice(0, length) for length in share.variable.shape) for share in shares]
     cells = pool.map(Cells.read, [share.cells for share in shares], wholes)
     labels = (unpacked(shares[0].variable.attrs, raw.ravel()) for raw in cells)
@@ -53,8 +53,11 @@ def _labels(pool: Executor, files: Sequence[Source], path: str) -> list[list[Any
     return [(at.view("i8") if at.dtype.kind in "Mm" else at).tolist() for at in known]
 
 
-def _in_order(pool: Executor, files: Sequence[Source], dim: str) -> list[Source]:
-    """Sorts by the labels along `dim`, since names such as 10.nc and 2.nc sort wrongly."""
+def _by_labels(pool: Executor, files: Sequence[Source], dim: str) -> list[Source] | None:
+    """Sorts by the labels along `dim`, since names such as 10.nc and 2.nc sort wrongly.
+
+    Returns None if there are no labels, and raises ValueError if they overlap.
+    """
     variables = files[0].schema.variables
     own = [
         path
@@ -65,21 +68,21 @@ def _in_order(pool: Executor, files: Sequence[Source], dim: str) -> list[Source]
     overlap = None
     # Other times come before labels that are no times, since NEMO's are all zero.
     for path in [path for path in own if _is_time(files[0], path)][:1] or [*clocks, *own]:
-        labelled = list(zip(_labels(pool, files, path), files, strict=True))
+        labelled = list(zip(_labels(pool, files, path, dim), files, strict=True))
         pairs = [(at, file) for at, file in labelled if at]
         sign = -1 if any(at[0] > at[-1] for at, _ in pairs) else 1
         pairs.sort(key=lambda pair: sign * pair[0][0])
         clashes = (
             f"{a.file} and {b.file} overlap in {path!r}"
             for (earlier, a), (later, b) in itertools.pairwise(pairs)
-            if not sign * earlier[-1] < sign * later[0]
+            if not max(sign * at for at in earlier) < min(sign * at for at in later)
         )
         if (clash := next(clashes, None)) is None:
             return [file for _, file in pairs] + [file for at, file in labelled if not at]
         overlap = overlap or clash
     if overlap:
         raise ValueError(f"{overlap}; leave one out, or pass --keep-order to join them as given")
-    return sorted(files, key=lambda file: _natural(file.file))
+    return None
 
 
 def _natural(name: str) -> list[int | str]:
@@ -101,25 +104,40 @@ def _steps(file: Source, dim: str) -> int:
     return next((v.shape[v.dims.index(dim)] for v in variables if dim in v.dims), 1)
 
 
-def _join(pool: Executor, files: Sequence[Source], path: str, dim: str, result: Source) -> None:
-    shares = unify(pool, files, path, dim)
-    variable = replace(shares[0].variable)
-    stacked = dim not in variable.dims
-    if stacked:
-        chunks = variable.source_chunks and (1, *variable.source_chunks)
-        variable = replace(variable, dims=(dim, *variable.dims), source_chunks=chunks)
-    axis, stop = variable.dims.index(dim), 0
-    parts: list[Part] = []
-    for file, share in zip(files, shares, strict=True):
-        shape = (_steps(file, dim), *share.variable.shape) if stacked else share.variable.shape
+def with_dim(file: Source, path: str, dim: str) -> Source:
+    """The file, where the variable holds for each step along `dim` if it lacked that dimension."""
+    variable = file.schema.variables[path]
+    if dim in variable.dims:
+        return file
+    stacked = replace(
+        variable,
+        shape=(_steps(file, dim), *variable.shape),
+        dims=(dim, *variable.dims),
+        source_chunks=variable.source_chunks and (1, *variable.source_chunks),
+    )
+    (part,) = file.cells[path].parts
+    schema = replace(file.schema, variables=file.schema.variables | {path: stacked})
+    return Source(file.file, schema, file.cells | {path: Cells([replace(part, stacked=True)])})
+
+
+def end_to_end(shares: Sequence[Share], path: str, dim: str) -> tuple[Variable, Cells]:
+    """Joins shares of one encoding."""
+    first = shares[0].variable
+    axis, stop, parts = first.dims.index(dim), 0, []
+    before, after = first.shape[:axis], first.shape[axis + 1 :]
+    for share in shares:
+        shape = share.variable.shape
+        if (shape[:axis], shape[axis + 1 :]) != (before, after):
+            raise ValueError(f"{path!r} has another shape in {share.file} than in {shares[0].file}")
         start, stop = stop, stop + shape[axis]
-        grown = (*shape[:axis], stop, *shape[axis + 1 :])
-        if parts and grown != (*variable.shape[:axis], stop, *variable.shape[axis + 1 :]):
-            raise ValueError(f"{path!r} has another shape in {file.file} than in {files[0].file}")
-        variable.shape = grown
         (part,) = share.cells.parts
-        parts.append(replace(part, start=start, stop=stop, stacked=stacked))
-    result.schema.variables[path], result.cells[path] = variable, Cells(parts, axis)
+        parts.append(replace(part, start=start, stop=stop))
+    return replace(first, shape=(*before, stop, *after)), Cells(parts, axis)
+
+
+def _join(pool: Executor, files: Sequence[Source], path: str, dim: str, result: Source) -> None:
+    shares = unify(pool, [with_dim(file, path, dim) for file in files], path, dim)
+    result.schema.variables[path], result.cells[path] = end_to_end(shares, path, dim)
 
 
 def _keep(pool: Executor, files: Sequence[Source], path: str, result: Source) -> None:
@@ -131,18 +149,15 @@ def _keep(pool: Executor, files: Sequence[Source], path: str, result: Source) ->
     result.schema.variables[path], result.cells[path] = first
 
 
-def _concatenate(pool: Executor, files: Sequence[Source], dim: str | None, sort: bool) -> Source:
-    if len(files) == 1:
-        return files[0]
-    dim = dim or _series_dim(pool, files)
-    files = _in_order(pool, files, dim) if sort else files
+def _concatenate(pool: Executor, files: Sequence[Source], dim: str) -> Source:
     first = files[0]
     variables = first.schema.variables
     is_new = all(dim not in variable.dims for variable in variables.values())
     grid = _grid(first.schema)
     result = Source(first.file, replace(first.schema, variables={}))
     for path, variable in variables.items():
-        if dim in variable.dims or (is_new and (path == dim or path not in grid)):
+        is_along = any(dim in file.schema.variables[path].dims for file in files)
+        if is_along or (is_new and (path == dim or path not in grid)):
             _join(pool, files, path, dim, result)
         elif (other := _first_to_differ(pool, files, path)) is None:
             _keep(pool, files, path, result)
@@ -154,6 +169,39 @@ def _concatenate(pool: Executor, files: Sequence[Source], dim: str | None, sort:
                 f"{other.file}; import them apart, or leave it out with --skip {path}"
             )
     return result
+
+
+def _series(pool: Executor, files: Sequence[Source], dim: str | None, sort: bool) -> Source:
+    if len(files) == 1:
+        return files[0]
+    dim = dim or series_dim(pool, files)
+    if sort:
+        files = _by_labels(pool, files, dim) or sorted(files, key=lambda f: _natural(f.file))
+    return _concatenate(pool, files, dim)
+
+
+def extend(
+    pool: Executor, stored: Source, files: list[Source], dim: str, sort: bool
+) -> tuple[list[Source], Source]:
+    """The files in order, and a series of `stored` and then them."""
+    if sort:
+        ordered = _by_labels(pool, [stored, *files], dim)
+        if ordered and ordered[0] is not stored and _steps(stored, dim):
+            raise ValueError(
+                f"{ordered[0].file} comes before {stored.file} along {dim!r}; import the old and "
+                "new files together, or pass --keep-order to add it at the end"
+            )
+        ordered = ordered or sorted(files, key=lambda file: _natural(file.file))
+        files = [file for file in ordered if file is not stored]
+    return files, _concatenate(pool, [stored, *files], dim)
+
+
+def families(files: Sequence[Source]) -> list[list[Source]]:
+    """The files, grouped by the variables that they hold."""
+    found: dict[frozenset[str], list[Source]] = {}
+    for file in files:
+        found.setdefault(frozenset(file.cells), []).append(file)
+    return list(found.values())
 
 
 def _merge(pool: Executor, result: Source, other: Source) -> None:
@@ -179,10 +227,7 @@ def _merge(pool: Executor, result: Source, other: Source) -> None:
 
 def combine(pool: Executor, files: Sequence[Source], dim: str | None, sort: bool) -> Source:
     """Attributes are those of the first file. Raises ValueError if the files do not fit."""
-    families: dict[frozenset[str], list[Source]] = {}
-    for file in files:
-        families.setdefault(frozenset(file.cells), []).append(file)
-    result, *others = (_concatenate(pool, family, dim, sort) for family in families.values())
+    result, *others = (_series(pool, family, dim, sort) for family in families(files))
     for other in others:
         _merge(pool, result, other)
     return result

@@ -42,7 +42,7 @@ def ratio(longer: str, shorter: str) -> int:
     return int(np.timedelta64(1, UNITS[longer]) // np.timedelta64(1, UNITS[shorter]))
 
 
-def _decode(attrs: Attrs, counts: NDArray[Any], use_cftime: bool) -> NDArray[Any]:
+def decode(attrs: Attrs, counts: NDArray[Any], use_cftime: bool) -> NDArray[Any]:
     with warnings.catch_warnings(action="ignore"):
         if not has_time_units(attrs):
             return decode_cf_timedelta(counts, str(duration_units(attrs)))
@@ -82,7 +82,7 @@ def survey(attrs: Attrs, blocks: Iterable[tuple[NDArray[Any], Any]], use_cftime:
     for counts, missing in blocks:
         has_gaps |= bool(missing.any())
         if not missing.all():
-            times = _decode(attrs, counts[~missing], use_cftime)
+            times = decode(attrs, counts[~missing], use_cftime)
             calendar = times[0].calendar if times.dtype == object else calendar
             units = shortest([units, _whole_units(*_ticks(times))])
     return Survey(calendar, units, has_gaps)
@@ -102,7 +102,7 @@ class Scale:
         """Converts one file's unpacked counts."""
         cells = np.full(counts.shape, np.nan if self.dtype.kind == "f" else NOT_A_TIME, self.dtype)
         if not missing.all():
-            ticks, tick = _ticks(_decode(attrs, counts[~missing], self.use_cftime))
+            ticks, tick = _ticks(decode(attrs, counts[~missing], self.use_cftime))
             finest = shortest([tick, self.units])
             whole = ticks * ratio(tick, finest) // ratio(self.units, finest)
             cells[~missing] = whole - self.origin
@@ -122,7 +122,7 @@ def common_scale(codings: Sequence[Attrs], surveys: Sequence[Survey]) -> Scale:
     if units != "seconds":  # A float would round them.
         return Scale(np.dtype(np.int64), {"units": since} | gaps, units, 0, use_cftime)
     origin = 0
-    ticks, tick = _ticks(_decode(first, np.zeros(1, np.int64), use_cftime))
+    ticks, tick = _ticks(decode(first, np.zeros(1, np.int64), use_cftime))
     # xarray cannot tell missing times if it has to count from a distant date.
     if not has_gaps and _whole_units(ticks, tick) == units:
         origin = int(ticks[0]) // ratio(units, tick)

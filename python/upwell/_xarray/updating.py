@@ -1,8 +1,5 @@
 """Appends to a stored dataset, or overwrites a region of it, in one commit."""
 
-import mmap
-import os
-import tempfile
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -12,7 +9,7 @@ import xarray as xr
 from numpy.typing import NDArray
 
 from upwell._array import Array
-from upwell._blocks import Box, shape_of_box
+from upwell._blocks import Box, shape_of_box, spool
 from upwell._catalog import Contents, join
 from upwell._commit import Draft, check_write_size, commit
 from upwell._fills import fill_means_missing
@@ -28,17 +25,11 @@ MAX_COMPUTED_BYTES = 256 << 20
 Write = tuple[Array, Box, Any]
 
 
-def _spool(like: da.Array) -> NDArray[Any]:
-    with tempfile.TemporaryFile(prefix="upwell-") as file:
-        os.posix_fallocate(file.fileno(), 0, int(like.nbytes) or 1)  # Else a full disk is a SIGBUS.
-        return np.ndarray(like.shape, like.dtype, mmap.mmap(file.fileno(), 0))
-
-
 def _computed(cells: Mapping[str, Any]) -> dict[str, Any]:
     lazy = {name: array for name, array in cells.items() if isinstance(array, da.Array)}
     if sum(array.nbytes for array in lazy.values()) <= MAX_COMPUTED_BYTES:
         return {**cells, **da.compute(lazy)[0]}
-    spools = {name: _spool(array) for name, array in lazy.items()}
+    spools = {name: spool(array.shape, array.dtype) for name, array in lazy.items()}
     for name, array in lazy.items():
         chunks = da.core.normalize_chunks(
             "auto", array.shape, MAX_COMPUTED_BYTES, array.dtype, array.chunks

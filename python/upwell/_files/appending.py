@@ -1,0 +1,236 @@
+"""Adds files to a stored dataset, as if they had been imported together with its own."""
+
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Executor
+from dataclasses import dataclass, replace
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from upwell import _attributes, _native
+from upwell._array import Array
+from upwell._blocks import in_order, spool
+from upwell._catalog import Contents, join
+from upwell._commit import Draft, check_write_size, commit
+from upwell._files import netcdf_source, series
+from upwell._files.recoding import Share, coding, encoded_as
+from upwell._files.source import Cells, Part, Source
+from upwell._fills import cf_attrs
+from upwell._growing import append_to_all
+from upwell._schema import GroupSchema, Schema, Variable, array_specs
+from upwell._session import Session
+from upwell._spec import dims_of, shape_of
+from upwell._staging import Staging
+from upwell.errors import Unavailable
+
+# An array whose encoding cannot hold the new steps is replaced by one that can. That must be quick,
+# since no commit can be made to depend on the cells of an array staying as they are.
+MAX_RECODED_BYTES = 64 << 20
+# Each attempt is lost to another client's append.
+MAX_ATTEMPTS = 20
+
+_NOTES = ("text", "enum", "deflate", "latin1")
+
+
+class _Overtaken(Exception):
+    """The dataset has changed since the append was planned."""
+
+
+def _infos(contents: Contents) -> dict[str, _native.ArrayInfo]:
+    return {
+        "" if contents.lone else join(at, name): info
+        for at, group in contents.walk()
+        for name, info in group.ordered_arrays().items()
+    }
+
+
+def _as_source(session: Session, name: str, infos: dict[str, _native.ArrayInfo]) -> Source:
+    source = Source(f"the dataset {name!r}")
+    for path, info in infos.items():
+        spec, array = info.spec, Array(session, session.open_array(info.id))
+        notes = {k: n for k in _NOTES if (n := _attributes.note(spec.attributes, k)) is not None}
+        dims, attrs = _attributes.note(spec.attributes, "dims", dims_of(spec)), cf_attrs(spec)
+        source.schema.variables[path] = Variable(
+            shape_of(spec), array.dtype, tuple(dims), attrs, array.fill_value, notes=notes
+        )
+        was_netcdf = "deflate" in notes
+        fill = netcdf_source.default_fill(array.dtype, attrs) if was_netcdf else None
+        source.cells[path] = Cells([Part(array.__getitem__, source.file, path, default_fill=fill)])
+    return source
+
+
+def _filled(pool: Executor, window: int, share: Share, done: Callable[[int], Any]) -> NDArray[Any]:
+    cells = spool(share.variable.shape, share.variable.dtype)
+    blocks = list(share.cells.blocks(cells.shape))
+    tasks = ((share.cells.within(box), box) for box in blocks)
+    for box, block in zip(blocks, in_order(pool, Cells.read, tasks, window), strict=True):
+        cells[box] = block
+        done(block.size * cells.itemsize)
+    return cells
+
+
+def _along(variable: Variable, axis: int, parts: Sequence[Part]) -> Share:
+    """The steps that `parts` hold, counted from zero."""
+    start = parts[0].start
+    moved = [replace(part, start=part.start - start, stop=part.stop - start) for part in parts]
+    shape = (*variable.shape[:axis], moved[-1].stop, *variable.shape[axis + 1 :])
+    return Share(replace(variable, shape=shape), Cells(moved, axis))
+
+
+@dataclass
+class _Append:
+    """One attempt. It holds the dataset as it was when the attempt began."""
+
+    session: Session
+    name: str
+    pool: Executor
+    window: int
+    done: Callable[[int], Any]
+    check_files: Callable[[], None]
+
+    def __post_init__(self) -> None:
+        self._infos = _infos(Contents.fetch(self.session, self.name))
+        self._stored = _as_source(self.session, self.name, self._infos)
+        self._recoded: dict[str, Share] = {}
+
+    def _check_unchanged(self) -> Contents:
+        contents = Contents.fetch(self.session, self.name)
+        now = {path: (info.id, info.spec.shape) for path, info in _infos(contents).items()}
+        if any(now.get(path) != (i.id, i.spec.shape) for path, i in self._infos.items()):
+            raise _Overtaken
+        return contents
+
+    def _in_stored_encoding(self, files: Sequence[Source], path: str, dim: str) -> Share | None:
+        """The files' steps as the stored array would hold them, if it can hold them at all."""
+        own = self._stored.schema.variables[path]
+        if own.dtype.kind not in "iuf" or dim not in own.dims:
+            return None
+        like = replace(own, attrs=coding(self._stored, path))
+        fill, shares = self._stored.cells[path].parts[0].default_fill, []
+        for file in (series.with_dim(file, path, dim) for file in files):
+            given = replace(file.schema.variables[path], attrs=coding(file, path))
+            shares.append(encoded_as(Share(given, file.cells[path]), like, fill))
+        return Share(*series.end_to_end(shares, path, dim))
+
+    def _steps(
+        self, files: Sequence[Source], joined: Source, path: str, dim: str
+    ) -> NDArray[Any] | None:
+        """The new cells of one array. Notes in `_recoded` if the stored ones must give way."""
+        variable, cells = joined.schema.variables[path], joined.cells[path]
+        head, *tail = cells.parts
+        if cells.axis is None:
+            if head.recoded:
+                self._recoded[path] = Share(variable, cells)
+            return None
+        if head.recoded or head.stacked:
+            try:
+                if share := self._in_stored_encoding(files, path, dim):
+                    return _filled(self.pool, self.window, share, self.done)
+            except ValueError:
+                pass  # It does not hold them exactly.
+            self._recoded[path] = _along(variable, cells.axis, [head])
+        return _filled(self.pool, self.window, _along(variable, cells.axis, tail), self.done)
+
+    def _recode(self, dim: str) -> None:
+        """Replaces arrays by others with the same values, in one commit."""
+        for path in self._recoded:
+            own = self._stored.schema.variables[path]
+            is_large = np.prod(own.shape) * own.dtype.itemsize > MAX_RECODED_BYTES
+            if is_large or self._infos[path].dropped or not path:
+                raise ValueError(
+                    f"{path or self.name!r} is stored with a type or packing that cannot hold the "
+                    "new values exactly; import the old and new files together, with --replace"
+                )
+        old = {path: self._stored.cells[path] for path in self._recoded}
+        shapes = {path: self._stored.schema.variables[path].shape for path in old}
+        digests = {path: old[path].digest(shapes[path]) for path in old}
+        variables = {path: self._laid_out(path, share) for path, share in self._recoded.items()}
+        groups = {path.rpartition("/")[0]: GroupSchema({}) for path in variables}
+        specs = array_specs(Schema(groups, variables, [dim]), None, None)
+        staging = Staging(self.session, self.name, replace=True, remedy="")
+
+        def remove_old(draft: Draft) -> None:
+            self._check_unchanged()
+            if digests != {path: old[path].digest(shapes[path]) for path in old}:
+                raise _Overtaken
+            for info in map(self._infos.__getitem__, old):
+                draft.expect_shape(info)
+                draft.edits.remove(info.spec.name)
+
+        with staging.attempt(resumable=False):
+            staging.create({path: {} for path in groups}, specs)
+            for path, array in staging.arrays(specs).items():
+                array[...] = _filled(self.pool, self.window, self._recoded[path], lambda _: None)
+            infos = [self._infos[path] for path in specs]
+            published = all(i.latest == i.spec.shape[i.order_dim] - 1 for i in infos)
+            staging.merge(specs, remove_old, publish=published)
+        now = _infos(Contents.fetch(self.session, self.name))
+        self._infos |= {
+            path: now[path] for path in specs if now[path].spec.shape == specs[path].shape
+        }
+
+    def _laid_out(self, path: str, share: Share) -> Variable:
+        """In the stored array's chunks, where its dimensions are the same."""
+        spec = self._infos[path].spec
+        is_alike = dims_of(spec) == share.variable.dims and not spec.scalar
+        return replace(share.variable, asked_chunks=tuple(spec.chunks) if is_alike else None)
+
+    def _families(self, files: Sequence[Source]) -> Iterator[tuple[Source, list[Source]]]:
+        """The files that hold the same variables, with those variables of the stored dataset."""
+        for family in series.families(files):
+            first = family[0]
+            if unknown := first.cells.keys() - self._stored.cells.keys():
+                raise ValueError(
+                    f"{first.file} has {min(unknown)!r}, which {self._stored.file} lacks; "
+                    f"leave it out with --skip {min(unknown)}"
+                )
+            variables = {path: self._stored.schema.variables[path] for path in first.cells}
+            yield replace(self._stored, schema=replace(first.schema, variables=variables)), family
+
+    def run(self, files: Sequence[Source], dim: str | None, sort: bool) -> None:
+        steps: dict[str, NDArray[Any]] = {}
+        for stored, family in self._families(files):
+            dim = dim or series.series_dim(self.pool, [stored, *family])
+            family, joined = series.extend(self.pool, stored, family, dim, sort)
+            for path in joined.cells:
+                if (cells := self._steps(family, joined, path, dim)) is None:
+                    continue
+                known = steps.setdefault(path, cells)
+                if known is not cells and known.tobytes() != cells.tobytes():
+                    raise ValueError(f"files of different variables differ in {path!r}")
+        along = {path for path, v in self._stored.schema.variables.items() if dim in v.dims}
+        if lacking := along - steps.keys():
+            raise ValueError(f"the files lack {sorted(lacking)}, which {self._stored.file} has")
+        check_write_size(sum(cells.nbytes for cells in steps.values()), "append fewer files")
+        self.check_files()
+        if self._recoded:
+            self._recode(str(dim))
+
+        def build(draft: Draft) -> None:
+            now = self._check_unchanged()
+            values = {path or next(iter(now.arrays)): cells for path, cells in steps.items()}
+            append_to_all(self.session, draft, now, str(dim), values, repeat_labels=True)
+
+        commit(self.session, build)
+
+
+def append(
+    session: Session,
+    name: str,
+    files: Sequence[Source],
+    dim: str | None,
+    sort: bool,
+    workers: tuple[Executor, int],
+    done: Callable[[int], Any],
+    check_files: Callable[[], None],
+) -> None:
+    """Adds all steps in one commit, or none. `workers` are a pool and how many tasks to give it at
+    once, and `done` is told the size of each block that has been read. `check_files` raises if
+    they have changed since they were scanned."""
+    for _ in range(MAX_ATTEMPTS):
+        try:
+            return _Append(session, name, *workers, done, check_files).run(files, dim, sort)
+        except _Overtaken:
+            continue
+    raise Unavailable(f"other clients kept changing {name!r}; nothing was appended, so try again")
