@@ -173,15 +173,33 @@ def test_attribute_names_that_netcdf4_forbids_are_changed_with_a_warning(store, 
     }
 
 
-def test_zarr_metadata_is_json_and_infinite_marks_still_mask(store, name):
+def test_zarr_metadata_is_json_and_infinite_marks_still_mask(store, name, load):
     group = store.create_group(name, {"range": np.float32([-np.inf, np.nan]), "z": complex(np.inf)})
-    attrs = {"missing_value": np.inf, "deep": {"a": [np.nan]}}
+    attrs = {"missing_value": np.inf, "valid_min": -np.inf, "deep": {"a": [np.nan]}}
     group.create_array("v", 2, "f4", attrs=attrs)[:] = [1, np.inf]
     result = exported(group, "out.zarr")
     np.testing.assert_array_equal(result.v, [1, np.nan])
     assert result.attrs["range"] == ["-Infinity", "NaN"]
     for file in Path("out.zarr").rglob("zarr.json"):
         json.loads(file.read_text(), parse_constant=pytest.fail)
+    assert load("out.zarr", replace=True)["v"].attrs["valid_min"] == -np.inf
+
+
+def test_unwritten_complex_cells_stay_missing_in_netcdf(store, name):
+    array = store.create_array(name, 2, "complex64", fill_value=1e20)
+    array[0] = 1j
+    upwell.export_files(array, "out.nc")
+    np.testing.assert_array_equal(xr.load_dataarray("out.nc", auto_complex=True), [1j, np.nan])
+
+
+def test_a_dimension_keeps_its_length_though_an_inner_group_has_its_own(load):
+    with netCDF4.Dataset("in.nc", "w") as file:
+        file.createDimension("x", 2)
+        file.createGroup("g").createDimension("x", 3)
+        for path in ("g/v", "h/v"):
+            file.createVariable(path, "f4", "x")[:] = 1
+    upwell.export_files(load("in.nc"), "out.nc")
+    assert of_netcdf("out.nc") == of_netcdf("in.nc")
 
 
 def test_text_with_a_fill_value_opens_in_xarray_from_zarr(load):
@@ -308,7 +326,9 @@ def random_variable(rng, sizes):
 
     dims = rng.permutation(list(sizes)).tolist()[: pick([0, 1, 1, 2, 3])]
     shape = [sizes[dim] for dim in dims]
-    kind = pick(["?", "i1", "u1", "i2", "u4", "i8", "u8", "f4", "f8", "M8[ns]", "m8[s]", "S", "U", "O"])
+    kind = pick(
+        ["?", "i1", "u1", "i2", "u4", "i8", "u8", "f4", "f8", "M8[ns]", "m8[s]", "S", "U", "O"]
+    )
     cells, coding = rng.integers(0, 100, shape), {}
     gaps = rng.random(shape) < 0.3
     if kind in "SUO":

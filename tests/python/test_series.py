@@ -279,3 +279,13 @@ def test_an_append_that_another_overtakes_is_planned_again(load, tmp_path, monke
     with pytest.raises(ValueError, match="overlap"):
         load(files[1], append=True)
     assert group["v"][:].tolist() == [0, 1]
+
+
+def test_a_longer_label_is_appended_but_not_twice(load, tmp_path):
+    files = [tmp_path / f"{band}.nc" for band in ("red", "infrared")]
+    for file in files:
+        xr.Dataset({"v": ("band", [1])}, {"band": [file.stem]}).to_netcdf(file, format="NETCDF3_CLASSIC")
+        group = load(file, append=True, dim="band")
+    with pytest.raises(ValueError, match="twice"):
+        load(files[0], append=True, dim="band")
+    assert_equal(xr.load_dataset(group), joined(files, "band"))

@@ -207,10 +207,15 @@ class _Append:
         if self._recoded:
             self._recode(str(dim))
 
+        # `series.extend` has judged labels that are numbers, and knows that NEMO's are all zero.
+        may_repeat = not sort or all(
+            cells.dtype.kind not in "SU" for p, cells in steps.items() if p.rpartition("/")[2] == dim
+        )
+
         def build(draft: Draft) -> None:
             now = self._check_unchanged()
             values = {path or next(iter(now.arrays)): cells for path, cells in steps.items()}
-            append_to_all(self.session, draft, now, str(dim), values, repeat_labels=True)
+            append_to_all(self.session, draft, now, str(dim), values, may_repeat)
 
         commit(self.session, build)
 

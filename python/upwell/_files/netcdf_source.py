@@ -162,6 +162,8 @@ def _check_complete(file: str, dataset: netCDF4.Dataset) -> None:
     the padding instead, or fails. HDF5 checks the length itself."""
     if not dataset.data_model.startswith("NETCDF3"):
         return
+    if not dataset.variables:  # As when the zeros begin within the header.
+        raise ValueError(f"{file} holds no variables; if it is cut short, copy it again")
     with open(file, "rb") as raw:
         image = mmap.mmap(raw.fileno(), 0, prot=mmap.PROT_READ)
     cut_short = ValueError(f"{file} is cut short at {len(image)} bytes; copy it again")

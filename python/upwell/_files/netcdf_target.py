@@ -16,11 +16,11 @@ from numpy.typing import NDArray
 
 from upwell import _attributes
 from upwell._blocks import Box, in_order
-from upwell._catalog import Contents
+from upwell._catalog import Contents, join
 from upwell._files.outgoing import Outgoing, digest_of, plain
 from upwell._files.placing import sync
 from upwell._files.zarr_source import is_bookkeeping
-from upwell._fills import NOT_A_TIME
+from upwell._fills import NOT_A_TIME, markers
 
 _TIME_UNITS = {
     "D": "days", "h": "hours", "m": "minutes", "s": "seconds",
@@ -115,10 +115,9 @@ class _Layout:
     def _group(self, path: str) -> Any:
         return self._file.createGroup(path) if path else self._file
 
-    def add_group(self, path: str, stored: dict[str, str], below: list[Outgoing]) -> None:
+    def add_group(self, path: str, stored: dict[str, str], sizes: Mapping[str, int]) -> None:
         group = self._group(path)
         _set_attrs(group, _attributes.decode(stored), stored)
-        sizes = {d: n for a in reversed(below) for d, n in zip(a.array.dims, a.shape, strict=True)}
         for name, length, unlimited in _attributes.note(stored, "dimensions", []):
             self._lengths[path, name] = sizes.get(name, length)
             group.createDimension(name, None if unlimited else sizes.get(name, length))
@@ -153,7 +152,7 @@ class _Layout:
         ):  # As netCDF4 names it. Its `auto_complex` also takes real pairs.
             title = f"_PFNC_{'FLOAT' if array.dtype == np.complex64 else 'DOUBLE'}_COMPLEX_TYPE"
             kind = group.cmptypes.get(title) or group.createCompoundType(sample.dtype, title)
-            fill = None if fill is None or fill != fill else _storable(np.array(fill, array.dtype))
+            fill = None  # netCDF4 takes none for a compound type, so `_fetch` writes NaN instead.
         if enum := source.note("enum"):
             kind = group.enumtypes.get(enum[0]) or group.createEnumType(kind, *enum)
         deflate = bool(dims and source.note("deflate") and kind is not str)
@@ -167,13 +166,23 @@ class _Layout:
         )
 
 
+def _sizes(path: str, group: Contents, variables: Mapping[str, Outgoing]) -> dict[str, int]:
+    """The lengths of a group's dimensions, and of those that its inner groups take from it."""
+    sizes: dict[str, int] = {}
+    for name, inner in group.groups.items():
+        own = {dim for dim, *_ in _attributes.note(inner.attributes, "dimensions", [])}
+        sizes |= {d: n for d, n in _sizes(join(path, name), inner, variables).items() if d not in own}
+    for source in (variables[join(path, name)] for name in reversed(group.ordered_arrays())):
+        sizes |= zip(source.array.dims, source.shape, strict=True)
+    return sizes
+
+
 def _create(file: netCDF4.Dataset, root: Contents, variables: Mapping[str, Outgoing]) -> None:
     layout = _Layout(file)
     path = ""
     try:
         for path, group in root.walk():
-            below = [a for at, a in variables.items() if not path or at.startswith(f"{path}/")]
-            layout.add_group(path, group.attributes, below)
+            layout.add_group(path, group.attributes, _sizes(path, group, variables))
         for path, source in variables.items():
             layout.add_variable(path, source)
     except RuntimeError as error:
@@ -205,6 +214,8 @@ def _fetch(
     source: Outgoing, box: Box, variable: Any, key: str
 ) -> tuple[Any, Box, str, NDArray[Any], str]:
     cells = source.read(box)
+    if cells.dtype.kind == "c":
+        cells = np.where(np.isin(cells, markers(source.attrs, cells.dtype)), np.nan, cells)
     return variable, box, key, cells, digest_of(cells)
 
 

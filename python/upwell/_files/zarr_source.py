@@ -19,6 +19,8 @@ from upwell._schema import GroupSchema, Variable, text_dtype
 
 MAX_OPEN_ARRAYS = 16
 
+_RANGES = ("valid_min", "valid_max", "valid_range", "actual_range")
+
 
 def is_store(file: str) -> bool:
     return Path(file).is_dir() or file.lower().endswith(".zip")
@@ -64,6 +66,13 @@ def _attrs(node: Any) -> dict[str, Any]:
     return {key: value for key, value in node.attrs.items() if not is_bookkeeping(key)}
 
 
+def _number(value: Any) -> Any:
+    """JSON has only text for these."""
+    if isinstance(value, list):
+        return list(map(_number, value))
+    return float(value) if value in ("NaN", "Infinity", "-Infinity") else value
+
+
 def _describe(array: Any, path: str) -> Variable:
     attrs, dtype, fill, notes = _attrs(array), array.dtype, array.fill_value, {}
     if dtype.kind == "V":
@@ -73,6 +82,8 @@ def _describe(array: Any, path: str) -> Variable:
         )
     if dtype.kind in "OT":
         dtype, notes["text"] = text_dtype([*np.asarray(array[...], object).flat], path), True
+    for key in attrs.keys() & _RANGES if dtype.kind in "iuf" else ():
+        attrs[key] = _number(attrs[key])
     dims = getattr(array.metadata, "dimension_names", None)
     if dims is None and "_ARRAY_DIMENSIONS" in attrs:
         dims = attrs.pop("_ARRAY_DIMENSIONS")

@@ -64,12 +64,16 @@ def _float_count_attrs(source: Outgoing) -> dict[str, Any]:
 
 def _attrs(attrs: dict[str, Any], dtype: np.dtype[Any]) -> dict[str, Any]:
     marks = np.ravel(attrs.get("missing_value", []))
-    if dtype.kind == "f" and marks.dtype.kind == "f" and np.isinf(marks).any():
-        # As text it would mask nothing, so it has to be the _FillValue too.
-        fills = {*marks[np.isinf(marks)].tolist(), *np.ravel(attrs.get("_FillValue", [])).tolist()}
-        if len(fills := {fill for fill in fills if fill == fill}) > 1:
-            raise ValueError("Zarr cannot hold an infinite missing_value beside another _FillValue")
-        attrs = attrs | {"_FillValue": fills.pop()}
+    if marks.dtype.kind == "f" and not np.isfinite(marks).all():
+        # JSON would make text of these. NaN needs no mark, and an infinity can be the _FillValue.
+        finite = marks[np.isfinite(marks)]
+        attrs = {k: v for k, v in attrs.items() if k != "missing_value"}
+        attrs |= {"missing_value": finite} if finite.size else {}
+        if dtype.kind == "f" and np.isinf(marks).any():
+            fills = {*marks[np.isinf(marks)].tolist(), *np.ravel(attrs.get("_FillValue", []))}
+            if len(fills := {fill for fill in fills if fill == fill}) > 1:
+                raise ValueError("Zarr cannot mark cells with an infinity and another _FillValue")
+            attrs["_FillValue"] = fills.pop()
     result: dict[str, Any] = plain(attrs)
     if dtype.kind in "SUMm":  # xarray opens no store in which these have one.
         if isinstance(blank := attrs.get("_FillValue"), str):
