@@ -37,6 +37,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [Talking to etcd without gRPC's library](etcd-client.md)
 - [Python indexing: two paths, and shapes that grow](python-indexing.md)
 - [Values through xarray: one encoder, and what counts as missing](xarray-values.md)
+- [Joining files without changing a value](file-series.md)
 - [Which allocator the node uses](allocator.md)
 - [Holding resident memory to the cap](resident-memory.md)
 

@@ -42,10 +42,7 @@ _LAZY = {
 def __getattr__(name: str) -> Any:
     if name not in _LAZY:
         raise AttributeError(f"module 'upwell' has no attribute {name!r}")
-    try:
-        return getattr(importlib.import_module(_LAZY[name]), name)
-    except ModuleNotFoundError as error:
-        raise ModuleNotFoundError(f"{error}: install upwell[xarray] to use {name}") from error
+    return getattr(importlib.import_module(_LAZY[name]), name)
 
 
 __all__ = [

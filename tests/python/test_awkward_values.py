@@ -156,7 +156,7 @@ def test_unpacking_a_series_keeps_missing_cells_missing(store, name, netcdf, cel
 def test_files_that_cannot_be_joined_exactly_are_refused(store, name, netcdf):
     one = np.ones(1, "i8")
     calendars = netcdf([70], one, "u", "noleap"), netcdf([70], one, "v", "360_day")
-    with pytest.raises(ValueError, match="'time' differs"):
+    with pytest.raises(ValueError, match="'time' has the calendar"):
         upwell.import_files(calendars, store, name, workers=1)
     counts = netcdf([0], one + 2**60, missing_value=-1), netcdf([1], one, missing_value=-2)
     with pytest.raises(ValueError, match="cannot keep"):

@@ -284,7 +284,9 @@ def test_an_append_that_another_overtakes_is_planned_again(load, tmp_path, monke
 def test_a_longer_label_is_appended_but_not_twice(load, tmp_path):
     files = [tmp_path / f"{band}.nc" for band in ("red", "infrared")]
     for file in files:
-        xr.Dataset({"v": ("band", [1])}, {"band": [file.stem]}).to_netcdf(file, format="NETCDF3_CLASSIC")
+        xr.Dataset({"v": ("band", [1])}, {"band": [file.stem]}).to_netcdf(
+            file, format="NETCDF3_CLASSIC"
+        )
         group = load(file, append=True, dim="band")
     with pytest.raises(ValueError, match="twice"):
         load(files[0], append=True, dim="band")

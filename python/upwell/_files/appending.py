@@ -209,7 +209,9 @@ class _Append:
 
         # `series.extend` has judged labels that are numbers, and knows that NEMO's are all zero.
         may_repeat = not sort or all(
-            cells.dtype.kind not in "SU" for p, cells in steps.items() if p.rpartition("/")[2] == dim
+            cells.dtype.kind not in "SU"
+            for p, cells in steps.items()
+            if p.rpartition("/")[2] == dim
         )
 
         def build(draft: Draft) -> None:

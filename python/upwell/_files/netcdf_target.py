@@ -171,7 +171,9 @@ def _sizes(path: str, group: Contents, variables: Mapping[str, Outgoing]) -> dic
     sizes: dict[str, int] = {}
     for name, inner in group.groups.items():
         own = {dim for dim, *_ in _attributes.note(inner.attributes, "dimensions", [])}
-        sizes |= {d: n for d, n in _sizes(join(path, name), inner, variables).items() if d not in own}
+        sizes |= {
+            d: n for d, n in _sizes(join(path, name), inner, variables).items() if d not in own
+        }
     for source in (variables[join(path, name)] for name in reversed(group.ordered_arrays())):
         sizes |= zip(source.array.dims, source.shape, strict=True)
     return sizes

@@ -79,6 +79,7 @@ def _invalid(attrs: Mapping[str, Any], default_fill: Any, cells: NDArray[Any]) -
 
     invalid = np.zeros(cells.shape, bool) if default_fill is None else counts == default_fill
     if cells.dtype.kind in "iuf":
+        invalid |= np.isin(cells, markers(attrs, cells.dtype))  # They may have the other sign.
         both = limits("valid_range")
         for low in both[:1] or limits("valid_min")[:1]:
             invalid |= counts < low
