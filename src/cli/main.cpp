@@ -24,7 +24,7 @@ int main(int argc, char** argv) {
   std::vector<Command> commands;
   for (const auto family :
        {LocalCommands, DeployCommands, NodeCommands, WatchCommands, CatalogCommands, AdminCommands,
-        UserCommands, WarmCommands, RecoverCommands, BenchCommands}) {
+        UserCommands, WarmCommands, RecoverCommands, BackupCommands, BenchCommands}) {
     std::ranges::move(family(), std::back_inserter(commands));
   }
   return RunCommandLine(commands, argc, argv);

@@ -14,7 +14,7 @@ constexpr Duration kEtcdPatience = 30s;
 
 using Paths = std::vector<std::filesystem::path>;
 
-Task<Status> SeedLog(HostRuntime& runtime, const NodeSetup& setup) {
+Task<Status> SeedLog(HostRuntime& runtime, const NodeSetup& setup, const Arguments& arguments) {
   const auto stores = OpenSharedStores(runtime, setup);
   UPWELL_CO_TRY(stores);
   // The new etcd may have been started a moment ago.
@@ -22,7 +22,9 @@ Task<Status> SeedLog(HostRuntime& runtime, const NodeSetup& setup) {
        co_await Sleep(100ms)) {
     if ((co_await stores->log->Barrier()).code() != Code::kUnavailable) break;
   }
-  const auto recovery = co_await RecoverLog(runtime, *stores->log, *stores->archive);
+  const auto recovery = co_await RecoverLog(
+      runtime, *stores->log, *stores->archive,
+      arguments.contains("allow_missing") ? IfDamaged::kGoOn : IfDamaged::kFail);
   UPWELL_CO_TRY(recovery);
   fmt::print("{}", ToString(*recovery));
   co_return Status();
@@ -51,8 +53,9 @@ Status RecoverLocal(HostRuntime& runtime, const Arguments& arguments) {
   const auto setup = ReadNodeSetup({{"config", cluster.ConfigPath()}, {"dir", node_dirs->front()}});
   UPWELL_TRY(setup);
   if (!arguments.contains("losses")) {
-    UPWELL_TRY(cluster.RefoundEtcd(arguments.contains("discard_etcd"),
-                                   [&] { return runtime.Run(SeedLog(runtime, *setup)); }));
+    UPWELL_TRY(cluster.RefoundEtcd(arguments.contains("discard_etcd"), [&] {
+      return runtime.Run(SeedLog(runtime, *setup, arguments));
+    }));
   }
   return runtime.Run(ListLosses(runtime, *setup, *node_dirs));
 }
@@ -69,7 +72,7 @@ Status Recover(const Arguments& arguments) {
   UPWELL_TRY(setup);
   return runtime.Run(arguments.contains("losses")
                          ? ListLosses(runtime, *setup, {setup->settings.node.dir})
-                         : SeedLog(runtime, *setup));
+                         : SeedLog(runtime, *setup, arguments));
 }
 
 }  // namespace
@@ -82,6 +85,8 @@ std::vector<Command> RecoverCommands() {
             {"--discard-etcd", "With --dir: go on although two etcd members still have data",
              Option::kFlag},
             {"--config", "A real cluster's settings. Its nodes are stopped, and its etcd is new"},
+            {"--allow-missing", "Go on although the archive lacks objects; their chunks are lost",
+             Option::kFlag},
             {"--losses", "Only list the writes on this machine that a recovery did not restore",
              Option::kFlag}},
            Recover}};

@@ -5,6 +5,8 @@
 
 #include "base/status.h"
 #include "config/quantity.h"
+#include "config/settings.h"
+#include "host/credentials.h"
 
 namespace upwell {
 
@@ -35,6 +37,25 @@ Result<ClusterStatus> AskStatus(const Target& target) {
   const auto cluster = Cluster::Connect(target.addresses, target.options);
   UPWELL_TRY(cluster);
   return cluster->GetStatus();
+}
+
+Status WithClient(const Arguments& arguments,
+                  const std::function<Task<Status>(HostRuntime&, Client&)>& work) {
+  const auto target = FindTarget(arguments);
+  UPWELL_TRY(target);
+  const auto seeds = ParseAddresses(target->addresses);
+  UPWELL_TRY(seeds);
+  const auto credentials = FindCredentials(target->options.credentials, *seeds);
+  UPWELL_TRY(credentials);
+  const auto runtime =
+      HostRuntime::Create({.tls = credentials->tls, .same_user = credentials->same_user});
+  UPWELL_TRY(runtime);
+  const auto run = [&]() -> Task<Status> {
+    Client client(**runtime, std::make_shared<ClusterView>(*seeds),
+                  {.timeout = target->options.timeout, .token = credentials->token});
+    co_return co_await work(**runtime, client);
+  };
+  return (*runtime)->Run(run());
 }
 
 Command ClusterCommand(std::string name, std::string summary, std::string example,

@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "cli/command.h"
+#include "client/client.h"
+#include "host/host_runtime.h"
 #include "upwell/upwell.h"
 
 namespace upwell {
@@ -21,6 +23,10 @@ Result<Target> FindTarget(const Arguments& arguments);
 
 // Connects, and asks once.
 Result<ClusterStatus> AskStatus(const Target& target);
+
+// Runs `work` with a client of the cluster, for calls that the public interface lacks.
+Status WithClient(const Arguments& arguments,
+                  const std::function<Task<Status>(HostRuntime&, Client&)>& work);
 
 // Makes a command that connects first.
 Command ClusterCommand(std::string name, std::string summary, std::string example,

@@ -11,8 +11,6 @@
 #include "config/quantity.h"
 #include "config/settings.h"
 #include "grid/cuts.h"
-#include "host/credentials.h"
-#include "host/host_runtime.h"
 #include "log/encoding.h"
 #include "node/operator/inspect_methods.h"
 #include "report/health.h"
@@ -124,26 +122,12 @@ Task<Status> WarmWith(Client& client, const Arguments& arguments, Tier tier) {
   co_return Status();
 }
 
-Task<Status> ConnectAndWarm(Runtime& runtime, std::vector<std::string> seeds, ClientOptions options,
-                            const Arguments& arguments, Tier tier) {
-  Client client(runtime, std::make_shared<ClusterView>(std::move(seeds)), std::move(options));
-  co_return co_await WarmWith(client, arguments, tier);
-}
-
 Status Warm(const Arguments& arguments) {
   const auto tier = ParseCacheTier(arguments.at("tier"));
   UPWELL_TRY(Blame("--tier", tier.status()));
-  const auto target = FindTarget(arguments);
-  UPWELL_TRY(target);
-  const auto seeds = ParseAddresses(target->addresses);
-  UPWELL_TRY(seeds);
-  const auto credentials = FindCredentials(target->options.credentials, *seeds);
-  UPWELL_TRY(credentials);
-  const auto runtime =
-      HostRuntime::Create({.tls = credentials->tls, .same_user = credentials->same_user});
-  UPWELL_TRY(runtime);
-  const ClientOptions options = {.timeout = target->options.timeout, .token = credentials->token};
-  return (*runtime)->Run(ConnectAndWarm(**runtime, *seeds, options, arguments, *tier));
+  return WithClient(arguments, [&](HostRuntime& /*runtime*/, Client& client) {
+    return WarmWith(client, arguments, *tier);
+  });
 }
 
 }  // namespace

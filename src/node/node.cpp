@@ -14,6 +14,7 @@
 #include "node/member/disk_probe.h"
 #include "node/member/membership.h"
 #include "node/member/old_nodes.h"
+#include "node/operator/backup_service.h"
 #include "node/operator/inspect.h"
 #include "node/operator/status_service.h"
 #include "node/read/catalog_service.h"
@@ -70,6 +71,7 @@ class Node {
     tasks_.Spawn(follower_.Run());
     tasks_.Spawn(election_.Run());
     tasks_.Spawn(mover_.Run());
+    tasks_.Spawn(pulse_.Run());
     tasks_.Spawn(checkpointer_.Run());
     tasks_.Spawn(snapshot_expiry_.Run());
     tasks_.Spawn(pieces_.Run());
@@ -134,6 +136,9 @@ class Node {
     Route<FollowMethod>(relay_, &Relay::Follow);
     Route<FetchPiecesMethod>(peers_, &PeerPieces::Serve);
     Route<HotChunksMethod>(warmer_, &Warmer::HotChunks);
+    Route<ListObjectsMethod>(backups_, &BackupService::List);
+    Route<ReadObjectMethod>(backups_, &BackupService::Read);
+    Route<SpareMethod>(backups_, &BackupService::Spare);
     Route<SurveyMethod>(inspector_, &Inspector::Survey);
     Route<WarmMethod>(inspector_, &Inspector::Warm);
     Route<HeartbeatMethod>(members_, &MemberService::Heartbeat);
@@ -187,17 +192,19 @@ class Node {
        }}};
   const LogView& log_ = replica_.view();
   LogBookmark bookmark_{log_, world_.runtime, world_.disk};
+  GuardedArchive archive_{log_, world_.archive, exit_, counters_};
   Follower follower_{log_, options_, world_.log, caller_, exit_, replica_};
   Barriers barriers_{log_, options_, counters_, follower_};
   AccessControl access_{log_, barriers_};
   Relay relay_{log_, options_, barriers_};
   Appender appender_{log_,    options_, world_.runtime, world_.log,
                      caller_, replica_, follower_,      barriers_};
-  Membership membership_{log_,  options_, world_.runtime, world_.disk, world_.archive, world_.log,
-                         exit_, replica_, bookmark_,      follower_,   barriers_,      appender_};
+  Membership membership_{log_,  options_, world_.runtime, world_.disk, archive_,  world_.log,
+                         exit_, replica_, bookmark_,      follower_,   barriers_, appender_};
   Election election_{log_, options_, caller_, counters_, appender_, [this] { return Vitals(); }};
   ShardMover mover_{log_, options_, counters_, appender_, election_};
-  Checkpointer checkpointer_{log_, options_, world_.archive, world_.log, appender_};
+  PulseKeeper pulse_{log_, archive_, appender_};
+  Checkpointer checkpointer_{log_, options_, archive_, pulse_, world_.log, appender_};
   CommitService commits_{log_,      options_, world_.runtime, pacer_,
                          barriers_, relay_,   appender_,      checkpointer_};
   AdminService admin_{log_, barriers_, appender_, mover_, checkpointer_};
@@ -207,7 +214,7 @@ class Node {
 
   TierManager tiers_{world_.runtime,
                      world_.disk,
-                     world_.archive,
+                     archive_,
                      options_.process_memory,
                      {.memory_bytes = options_.memory_bytes,
                       .disk_bytes = options_.disk_bytes / 8 * 7,
@@ -222,8 +229,8 @@ class Node {
   StageService stages_{log_, options_, counters_, barriers_, pieces_};
   PeerPieces peers_{log_, options_, caller_, pieces_, tiers_.memory()};
   DirtyChunks dirty_{log_, pieces_, tiers_.memory(), std::bind_front(&Node::OnWritten, this)};
-  Images images_{log_,      options_, world_.runtime, world_.archive, counters_,
-                 barriers_, tiers_,   pieces_,        peers_,         dirty_};
+  Images images_{log_,      options_, world_.runtime, archive_, counters_,
+                 barriers_, tiers_,   pieces_,        peers_,   dirty_};
   Prefetcher prefetcher_{tiers_.policy(), std::bind_front(&Images::Prefetch, &images_)};
   Merger merger_{log_, images_, pieces_, dirty_};
   ImageService image_service_{log_, barriers_, tiers_, pieces_, images_, prefetcher_};
@@ -234,13 +241,13 @@ class Node {
   Joiner joiner_{log_, options_, appender_, tiers_.memory(), pieces_, peers_, warmer_};
   RootWriter roots_{log_, options_, appender_, tiers_};
   ImagePacker packer_{world_.runtime, tiers_, dirty_, images_, roots_.pack_bytes()};
-  Archiver archiver_{log_, options_, world_.archive, pieces_, packer_, roots_};
+  Archiver archiver_{log_, options_, archive_, pieces_, packer_, roots_};
   Collector collector_{log_, options_, tiers_.index()};
+  BackupService backups_{archive_, collector_};
   Inspector inspector_{log_, tiers_, images_};
-  Scrubber scrubber_{log_,      options_, world_.runtime, world_.archive,
-                     counters_, tiers_,   pieces_,        roots_};
-  StatusService status_{log_,    options_, counters_, barriers_, tiers_,
-                        pieces_, dirty_,   images_,   archiver_, scrubber_};
+  Scrubber scrubber_{log_, options_, world_.runtime, archive_, counters_, tiers_, pieces_, roots_};
+  StatusService status_{log_,    options_,  counters_, barriers_,  tiers_, pieces_,      dirty_,
+                        images_, archiver_, scrubber_, collector_, pulse_, checkpointer_};
 
   Server server_{world_.runtime,
                  {.tokens = options_.tokens,

@@ -1,1 +1,1 @@
-upwell_layer(recovery USES node)
+upwell_layer(recovery USES node client)

@@ -1,8 +1,11 @@
 #include "recovery/recovery.h"
 
+#include <fmt/ranges.h>
+
 #include "base/scope.h"
 #include "base/units.h"
 #include "node/archive/archive_names.h"
+#include "node/archive/markers.h"
 #include "node/archive/recovery_points.h"
 #include "tiers/archive/archive_index.h"
 
@@ -11,16 +14,22 @@ namespace {
 
 constexpr std::int64_t kIndexCacheBytes = 16 * kMiB;
 constexpr std::size_t kShardsInFlight = 16;
+// Long enough for a running cluster to replace its committer and go on with its pulses.
+constexpr Duration kWatchTime = 3 * kPulsePeriod + 1s;
+constexpr std::uint64_t kFirstArrayIds = std::uint64_t{1} << 40;
+constexpr std::size_t kMaxNamedDamage = 20;
 
 // Versions, batches and array ids jump past all that the lost log can have given out. So nothing
 // that a disk, a client or a stray node remembers can pass for something new.
-LogState BeginEra(LogState state, std::uint32_t era) {
+LogState BeginEra(LogState state, std::uint32_t era, std::uint64_t life) {
   const Version start = FirstVersionOfEra(era);
   state.found.set_era(era);
+  state.found.set_life(life);
   // The point may predate the shards' first homes, and some founders may be gone since.
   state.found.set_founders(std::min(state.found.founders(), 2U));
-  state.version = state.horizon = state.map_version = state.recoverable = start;
-  state.last_batch = state.next_array = Raw(start);
+  state.version = state.horizon = state.map_version = state.recoverable = state.pulse = start;
+  state.last_batch = Raw(start);
+  state.next_array = Raw(start) + life % kFirstArrayIds;  // Two lives may share an era.
   state.committer = {};
   state.members.clear();
   state.decided.clear();
@@ -72,12 +81,58 @@ Status NotEmpty() {
           "Otherwise stop them, start etcd on new, empty directories, and recover again"};
 }
 
+Status StillInUse() {
+  return {Code::kAlreadyExists,
+          "a cluster is running on this archive. To recover it, stop all its nodes first. To try a "
+          "restore beside it, point `archive` at a copy that `upwell backup` made"};
+}
+
+// A backup has no pulses, so nobody need wait for one.
+Task<Status> WatchForLife(Archive& archive, std::uint64_t cluster_id, const Markers& first) {
+  for (const MonotonicTime end = Now() + kWatchTime; !first.pulses.empty() && Now() < end;) {
+    co_await Sleep(kPulsePeriod / 4);
+    const Result<Markers> later = co_await ReadMarkers(archive, cluster_id);
+    UPWELL_CO_TRY(later);
+    UPWELL_CO_TRY(later->owner);
+    if (!std::ranges::includes(first.pulses, later->pulses)) co_return StillInUse();
+  }
+  co_return Status();
+}
+
+// Earlier lives stop once they see the new life's pulse. If one of them, or another recovery, did
+// anything before that, the point may be out of date, and this one backs off.
+Task<Status> Fence(Archive& archive, const pb::Found& found, Markers before, Version newest_point) {
+  const Pulse first{FirstVersionOfEra(found.era()), found.life()};
+  UPWELL_CO_TRY(co_await archive.Put(PulseName(found.cluster_id(), first), {}));
+  before.pulses.push_back(first);
+  const Result<Markers> after = co_await ReadMarkers(archive, found.cluster_id());
+  UPWELL_CO_TRY(after);
+  const Result<RecoveryPoints> points = co_await RecoveryPoints::List(archive);
+  UPWELL_CO_TRY(points);
+  if (after->pulses == before.pulses && points->newest() == newest_point) co_return Status();
+  UPWELL_CO_TRY(co_await archive.Remove(PulseName(found.cluster_id(), first)));
+  co_return StillInUse();
+}
+
 }  // namespace
 
-Task<Result<Recovery>> RecoverLog(Runtime& runtime, LogStore& log, Archive& archive) {
+Status JudgeDamage(std::span<const std::string> damage, IfDamaged if_damaged) {
+  if (damage.empty() || if_damaged == IfDamaged::kGoOn) return {};
+  return Error(Code::kDataLoss,
+               "the archive is not whole, in {} place(s). Restore what is missing, or add "
+               "--allow-missing to go on without it:\n  {}",
+               damage.size(),
+               fmt::join(damage.first(std::min(damage.size(), kMaxNamedDamage)), "\n  "));
+}
+
+Task<Result<Recovery>> RecoverLog(Runtime& runtime, LogStore& log, Archive& store,
+                                  IfDamaged if_damaged) {
   const Result<std::uint64_t> end = co_await log.Barrier();
   UPWELL_CO_TRY(end);
   if (*end != 0) co_return NotEmpty();
+  const Result<Archive::Pinned> pinned = co_await store.Pin();
+  UPWELL_CO_TRY(pinned);
+  Archive& archive = *pinned->archive;
 
   const Result<RecoveryPoints> points = co_await RecoveryPoints::List(archive);
   UPWELL_CO_TRY(points);
@@ -89,9 +144,13 @@ Task<Result<Recovery>> RecoverLog(Runtime& runtime, LogStore& log, Archive& arch
                     found->damaged.front());
   }
   const LogState& point = *found->state;
-  UPWELL_CO_TRY(co_await CheckMarker(archive, point.found.cluster_id()));
+  const Result<Markers> markers = co_await ReadMarkers(archive, point.found.cluster_id());
+  UPWELL_CO_TRY(markers);
+  UPWELL_CO_TRY(markers->owner);
+  UPWELL_CO_TRY(co_await WatchForLife(archive, point.found.cluster_id(), *markers));
 
-  Recovery recovery{.era = points->newest_era() + 1,
+  const Version last_pulse = markers->pulses.empty() ? Version{} : markers->pulses.back().position;
+  Recovery recovery{.era = EraOf(std::max(points->newest(), last_pulse)) + 1,
                     .point = found->name,
                     .version = point.version,
                     .array_count = point.catalog->arrays.size()};
@@ -99,10 +158,12 @@ Task<Result<Recovery>> RecoverLog(Runtime& runtime, LogStore& log, Archive& arch
     recovery.damage.push_back(fmt::format("The newer recovery point {} is damaged", name));
   }
   UPWELL_CO_TRY(co_await NoteMissingObjects(runtime, archive, point, recovery.damage));
-  UPWELL_CO_TRY(co_await HoldLaterObjects(archive, point, recovery.era));
+  UPWELL_CO_TRY(JudgeDamage(recovery.damage, if_damaged));
 
   // The archive learns of the era first, so that no later recovery can begin the same one.
-  const LogState seed = BeginEra(point, recovery.era);
+  const LogState seed = BeginEra(point, recovery.era, runtime.Random() | 1U);
+  UPWELL_CO_TRY(co_await Fence(archive, seed.found, *markers, points->newest()));
+  UPWELL_CO_TRY(co_await HoldLaterObjects(archive, point, recovery.era));
   UPWELL_CO_TRY(co_await PutRecoveryPoint(archive, seed.version, EncodeRecoveryPoint(seed)));
   UPWELL_CO_TRY(co_await log.Trim({seed.last_batch, Encode(seed).SerializeAsString()}));
   const Result<std::uint64_t> new_end = co_await log.Barrier();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -21,9 +22,15 @@ struct Recovery {
   std::vector<std::string> damage;
 };
 
-// Seeds an empty log from the newest sound recovery point, in a new era. Deletes nothing. Refuses a
-// log that is not empty, with kAlreadyExists. After any other failure, it may be run again.
-Task<Result<Recovery>> RecoverLog(Runtime& runtime, LogStore& log, Archive& archive);
+enum class IfDamaged : std::uint8_t { kFail, kGoOn };
+// Fails with kDataLoss, and names the damage, if there is any and it is not to go on.
+Status JudgeDamage(std::span<const std::string> damage, IfDamaged if_damaged);
+
+// Seeds an empty log from the newest sound recovery point, as a new life of the cluster, and fences
+// the earlier ones. Deletes nothing. Fails with kAlreadyExists if the log is not empty or the
+// cluster still runs, and with kDataLoss if there is `damage`. It may be run again after a failure.
+Task<Result<Recovery>> RecoverLog(Runtime& runtime, LogStore& log, Archive& store,
+                                  IfDamaged if_damaged = IfDamaged::kFail);
 
 // Lines for the operator.
 std::string ToString(const Recovery& recovery);

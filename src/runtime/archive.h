@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -21,7 +22,18 @@ struct ObjectEntry {
 // kNoSpace, kIoError or kUnavailable.
 class Archive {
  public:
+  struct Pinned {
+    std::shared_ptr<Archive> archive;
+    std::uint64_t place = 0;  // Differs for a copy. Zero if this kind of archive cannot be pinned.
+  };
+
   virtual ~Archive() = default;
+
+  // The archive that the path shows now, which a later change of mount does not redirect. Keep it
+  // briefly, since it holds the mount, and no longer than this object.
+  virtual Task<Result<Pinned>> Pin() {
+    co_return Pinned{std::shared_ptr<Archive>(std::shared_ptr<void>(), this)};
+  }
 
   // The object is the parts joined. It appears whole or not at all, and is durable on return.
   virtual Task<Status> Put(std::string name, std::vector<Bytes> parts) = 0;

@@ -67,6 +67,7 @@ class ScrubReport : public testing::TestWithParam<Loss> {};
 TEST_P(ScrubReport, LastsAsLongAsTheDamage) {
   NodeOptions options = Scenario::Nodes(3);
   options.scrub_period = 3h;
+  options.scrub_rate_bytes_per_s = 400;
   Scenario scenario(options);
   World& world = scenario.world;
   SimArchive& archive = scenario.cluster.archive;
@@ -101,7 +102,7 @@ TEST_P(ScrubReport, LastsAsLongAsTheDamage) {
     ASSERT_TRUE(scenario.Await(scenario.Write(user, scenario.array.Slab(0, 2))).ok());
     world.Run(scenario.testbed.Flush());
   } else {
-    archive.objects = sound;
+    for (const auto& [name, bytes] : sound) archive.objects[name] = bytes;
   }
   world.RunFor(11s);
   EXPECT_FALSE(ReportsDamage(scenario));

@@ -1,6 +1,7 @@
 #include "host/services/directory_archive.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -46,7 +47,7 @@ Status WriteParts(const Fd& file, std::span<const Bytes> parts, const fs::path& 
 Status PutFile(const fs::path& draft, const fs::path& path, std::span<const Bytes> parts) {
   absl::Cleanup discard = [&] { unlink(draft.c_str()); };
   {
-    // If the archive has been unmounted, this fails before anything is made in its place.
+    UPWELL_TRY(MakeDirectories(draft.parent_path()));
     const auto file = OpenFile(draft, O_WRONLY | O_CREAT | O_EXCL);
     UPWELL_TRY(file);
     UPWELL_TRY(WriteParts(*file, parts, draft));
@@ -89,34 +90,79 @@ void RemoveAbandonedDrafts(const fs::path& folder) {
   }
 }
 
+// What an archive shares with its pinned views.
+struct Shared {
+  Shared(HostRuntime& host, fs::path root) : runtime(host), path(std::move(root)) {}
+
+  HostRuntime& runtime;
+  const fs::path path;
+  std::set<std::pair<std::uint64_t, fs::path>> durable_folders;  // Each with its place.
+  MonotonicTime next_sweep = MonotonicTime::min();
+  ThreadPool readers{"upwell-get", kMaxReadThreads};
+  ThreadPool writers{"upwell-put", kMaxWriteThreads};
+};
+
+struct OpenRoot {
+  Fd directory;
+  std::uint64_t place = 0;
+};
+
+Result<std::shared_ptr<const OpenRoot>> OpenRootAt(const fs::path& path) {
+  auto directory = OpenFile(path, O_RDONLY | O_DIRECTORY);
+  if (directory.code() == Code::kNotFound) {
+    return Error(Code::kNotFound, "the archive {} has gone; is it mounted?", path.native());
+  }
+  UPWELL_TRY(directory);
+  struct stat info{};
+  if (fstat(directory->get(), &info) != 0) return FileError("inspect", path);
+  // The device's number is left out, since it may change with each mount.
+  return std::make_shared<const OpenRoot>(OpenRoot{*std::move(directory), info.st_ino});
+}
+
 class DirectoryArchive final : public Archive {
  public:
-  DirectoryArchive(HostRuntime& runtime, fs::path root)
-      : runtime_(runtime), root_(std::move(root)) {}
+  explicit DirectoryArchive(std::shared_ptr<Shared> shared,
+                            std::shared_ptr<const OpenRoot> pin = nullptr)
+      : shared_(std::move(shared)),
+        pin_(std::move(pin)),
+        root_(pin_ ? fs::path(fmt::format("/proc/self/fd/{}/", pin_->directory.get()))
+                   : shared_->path / "") {}
+
+  Task<Result<Pinned>> Pin() override {
+    const auto pin =
+        co_await Run(shared_->readers, "", [root = root_] { return OpenRootAt(root); });
+    UPWELL_CO_TRY(pin);
+    co_return Pinned{std::make_shared<DirectoryArchive>(shared_, *pin), (*pin)->place};
+  }
 
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override {
-    const fs::path folder = fs::path(name).parent_path();
-    const fs::path draft = root_ / kDraftFolder / fmt::format("{:016x}", runtime_.Random());
-    UPWELL_CO_TRY(
-        co_await Run(writers_, name, [draft, path = root_ / name, parts = std::move(parts)] {
-          return PutFile(draft, path, parts);
-        }));
+    const fs::path draft = root_ / kDraftFolder / fmt::format("{:016x}", shared_->runtime.Random());
+    const bool sweep = pin_ && Now() >= shared_->next_sweep;
+    if (sweep) shared_->next_sweep = Now() + kAbandonedAfter;
+    auto put = [draft, sweep, path = root_ / name, parts = std::move(parts)] {
+      if (sweep) RemoveAbandonedDrafts(draft.parent_path());
+      return PutFile(draft, path, parts);
+    };
+    UPWELL_CO_TRY(co_await Run(shared_->writers, name, std::move(put)));
     // Whoever made the folder may not have synced its parent yet, or may have died first.
-    if (durable_folders_.contains(folder)) co_return Status();
-    UPWELL_CO_TRY(co_await Run(
-        writers_, name, [this, folder] { return ForFoldersAbove(root_, folder, SyncDirectory); }));
-    durable_folders_.insert(folder);
+    const fs::path folder = fs::path(name).parent_path();
+    const std::pair key(pin_ ? pin_->place : 0, folder);
+    if (shared_->durable_folders.contains(key)) co_return Status();
+    UPWELL_CO_TRY(co_await Run(shared_->writers, name, [root = root_, folder] {
+      return ForFoldersAbove(root, folder, SyncDirectory);
+    }));
+    shared_->durable_folders.insert(key);
     co_return Status();
   }
 
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override {
-    return Run(readers_, name,
+    return Run(shared_->readers, name,
                [path = root_ / name, offset, size] { return GetFile(path, offset, size); });
   }
 
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override {
     const auto files =
-        co_await Run(readers_, folder, [path = root_ / folder] { return ListFiles(path); });
+        co_await Run(shared_->readers, folder, [path = root_ / folder] { return ListFiles(path); });
     std::vector<ObjectEntry> objects;
     if (files.code() == Code::kNotFound) co_return objects;
     UPWELL_CO_TRY(files);
@@ -125,42 +171,42 @@ class DirectoryArchive final : public Archive {
   }
 
   Task<Status> Remove(std::string name) override {
-    return Run(writers_, name, [path = root_ / name] { return RemoveFile(path); });
+    return Run(shared_->writers, name, [path = root_ / name] { return RemoveFile(path); });
   }
 
  private:
-  // Neither an archive that is not mounted nor an old view of one may pass for lost objects.
+  // The work keeps the pin, whose number could otherwise come to mean another directory.
   template <typename Work, typename Outcome = std::invoke_result_t<Work>>
   Task<Outcome> Run(ThreadPool& pool, std::string name, Work work) {
-    return runtime_.OffloadTo(
-        pool, [this, name = std::move(name), work = std::move(work)]() -> Outcome {
-          Outcome outcome = work();
-          if (outcome.code() != Code::kNotFound) return outcome;
-          if (access((root_ / kDraftFolder).c_str(), F_OK) != 0) {
-            return Error(Code::kUnavailable, "the archive {} has gone; mount it again",
-                         root_.native());
-          }
-          // NFS remembers for up to a minute that a name was missing, unless its folder is opened.
-          std::ignore = ForFoldersAbove(root_, name, [](const fs::path& folder) {
-            return OpenFile(folder, O_RDONLY | O_DIRECTORY).status();
-          });
-          return work();
+    auto run = [pin = pin_, root = root_, shown = shared_->path / "", name = std::move(name),
+                work = std::move(work)]() -> Outcome {
+      Outcome outcome = work();
+      if (outcome.code() == Code::kNotFound) {
+        // NFS remembers for up to a minute that a name was missing, unless its folder is opened.
+        std::ignore = ForFoldersAbove(root, name, [](const fs::path& folder) {
+          return OpenFile(folder, O_RDONLY | O_DIRECTORY).status();
         });
+        outcome = work();
+      }
+      if (outcome.ok()) return outcome;
+      return Status(outcome.code(), absl::StrReplaceAll(outcome.status().message(),
+                                                        {{root.native(), shown.native()}}));
+    };
+    return shared_->runtime.OffloadTo(pool, std::move(run));
   }
 
-  HostRuntime& runtime_;
+  const std::shared_ptr<Shared> shared_;
+  const std::shared_ptr<const OpenRoot> pin_;  // Null unless this is a pinned view.
   const fs::path root_;
-  std::set<fs::path> durable_folders_;
-  ThreadPool readers_{"upwell-get", kMaxReadThreads};
-  ThreadPool writers_{"upwell-put", kMaxWriteThreads};
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Archive>> OpenDirectoryArchive(HostRuntime& runtime, const fs::path& root) {
-  UPWELL_TRY(MakeDirectories(root / kDraftFolder));
-  RemoveAbandonedDrafts(root / kDraftFolder);
-  return {std::make_unique<DirectoryArchive>(runtime, root)};
+  // It may be a mount point that is still bare, so nothing is made yet.
+  const auto directory = OpenFile(root, O_RDONLY | O_DIRECTORY);
+  if (directory.code() != Code::kNotFound) UPWELL_TRY(directory);
+  return {std::make_unique<DirectoryArchive>(std::make_shared<Shared>(runtime, root))};
 }
 
 }  // namespace upwell

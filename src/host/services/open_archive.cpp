@@ -19,7 +19,9 @@ Result<std::unique_ptr<Archive>> OpenArchive(HostRuntime& runtime, const std::st
   if (!archive.ok() || (rate_bytes_per_s == 0 && latency == 0ns)) return archive;
   std::error_code ignored;
   const std::string identity =
-      s3 ? location : std::filesystem::canonical(location, ignored).native();
+      s3 ? location
+         : (std::filesystem::weakly_canonical(std::filesystem::absolute(location), ignored) / "")
+               .native();
   return ThrottleArchive(std::move(*archive), identity, rate_bytes_per_s, latency);
 }
 

@@ -10,7 +10,7 @@
 
 namespace upwell {
 
-// `location` is "s3://bucket/prefix", or a directory, which is created if it is missing.
+// `location` is "s3://bucket/prefix", or a directory, which the first `Put` creates.
 //
 // The other two make a fast archive act as a slow one, unless they are zero. `latency` comes before
 // each request. The rate is one cap on reads and writes together, shared by all of this user's

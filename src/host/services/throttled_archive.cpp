@@ -35,12 +35,21 @@ Result<std::shared_ptr<Word>> MapSharedWord(const std::string& identity) {
 
 class ThrottledArchive final : public Archive {
  public:
-  ThrottledArchive(std::unique_ptr<Archive> archive, std::shared_ptr<Word> booked_until_ns,
+  ThrottledArchive(std::shared_ptr<Archive> archive, std::shared_ptr<Word> booked_until_ns,
                    std::int64_t rate_bytes_per_s, Duration latency)
       : archive_(std::move(archive)),
         booked_until_ns_(std::move(booked_until_ns)),
+        rate_bytes_per_s_(rate_bytes_per_s),
         latency_(latency) {
     if (booked_until_ns_) throttle_.emplace(*booked_until_ns_, rate_bytes_per_s);
+  }
+
+  Task<Result<Pinned>> Pin() override {
+    Result<Pinned> pinned = co_await archive_->Pin();
+    UPWELL_CO_TRY(pinned);
+    pinned->archive = std::make_shared<ThrottledArchive>(pinned->archive, booked_until_ns_,
+                                                         rate_bytes_per_s_, latency_);
+    co_return pinned;
   }
 
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override {
@@ -77,9 +86,10 @@ class ThrottledArchive final : public Archive {
     }
   }
 
-  std::unique_ptr<Archive> archive_;
+  std::shared_ptr<Archive> archive_;
   std::shared_ptr<Word> booked_until_ns_;
   std::optional<Throttle> throttle_;
+  std::int64_t rate_bytes_per_s_;
   Duration latency_;
 };
 

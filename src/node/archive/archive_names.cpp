@@ -12,25 +12,6 @@ constexpr std::size_t kChecksumBytes = 8;
 
 }  // namespace
 
-std::string MarkerName(std::uint64_t cluster_id) {
-  return fmt::format("{}{:016x}", kMarkerFolder, cluster_id);
-}
-
-Task<Status> CheckMarker(Archive& archive, std::uint64_t cluster_id) {
-  const auto markers = co_await archive.List(std::string(kMarkerFolder));
-  UPWELL_CO_TRY(markers);
-  if (markers->empty()) {
-    co_return Error(Code::kNotFound, "the archive lacks this cluster's marker; is it mounted?");
-  }
-  for (const ObjectEntry& marker : *markers) {
-    if (marker.name == MarkerName(cluster_id)) continue;
-    co_return Error(Code::kPermissionDenied,
-                    "the archive belongs to another cluster ({}); give each cluster its own",
-                    marker.name);
-  }
-  co_return Status();
-}
-
 std::string RecoveryPointName(Version taken_at) {
   return fmt::format("{}{:020}", kRecoveryFolder, Raw(taken_at));
 }
@@ -43,6 +24,16 @@ Task<Status> PutRecoveryPoint(Archive& archive, Version taken_at, Bytes object) 
   const auto names = RecoveryPointCopies(taken_at);
   co_return co_await ForEach(names.size(), names.size(),
                              [&](std::size_t i) { return archive.Put(names[i], {object}); });
+}
+
+Task<Status> RemoveRecoveryPoints(Archive& archive, Version first, Version stop) {
+  const auto points = co_await archive.List(std::string(kRecoveryFolder));
+  UPWELL_CO_TRY(points);
+  for (const ObjectEntry& point : *points) {
+    if (point.name < RecoveryPointName(first) || point.name >= RecoveryPointName(stop)) continue;
+    UPWELL_CO_TRY(co_await archive.Remove(point.name));
+  }
+  co_return Status();
 }
 
 Bytes EncodeRecoveryPoint(const LogState& state) {

@@ -1,4 +1,4 @@
-// The archive's objects that belong to the whole cluster, not to a shard.
+// The names and the stored form of recovery points.
 #pragma once
 
 #include <array>
@@ -10,14 +10,6 @@
 
 namespace upwell {
 
-// Holds one empty object, named for the cluster that the archive belongs to.
-inline constexpr std::string_view kMarkerFolder = "cluster/";
-std::string MarkerName(std::uint64_t cluster_id);
-
-// Fails with kNotFound if the archive has no marker, as when it is not mounted, and with
-// kPermissionDenied if it is another cluster's.
-Task<Status> CheckMarker(Archive& archive, std::uint64_t cluster_id);
-
 // Holds recovery points. Their names sort by age.
 inline constexpr std::string_view kRecoveryFolder = "recovery/";
 std::string RecoveryPointName(Version taken_at);
@@ -25,6 +17,8 @@ std::string RecoveryPointName(Version taken_at);
 // Each is stored twice. The second name sorts right after the first.
 std::array<std::string, 2> RecoveryPointCopies(Version taken_at);
 Task<Status> PutRecoveryPoint(Archive& archive, Version taken_at, Bytes object);
+// Removes the points from `first` to just before `stop`.
+Task<Status> RemoveRecoveryPoints(Archive& archive, Version first, Version stop);
 
 // A `pb::State`, then its checksum as 8 little-endian bytes.
 Bytes EncodeRecoveryPoint(const LogState& state);
@@ -32,5 +26,8 @@ Result<LogState> DecodeRecoveryPoint(const Bytes& object);
 
 // Each era's versions start here, above all of the one before.
 inline Version FirstVersionOfEra(std::uint32_t era) { return Version{std::uint64_t{era} << 48}; }
+inline std::uint32_t EraOf(Version version) {
+  return static_cast<std::uint32_t>(Raw(version) / Raw(FirstVersionOfEra(1)));
+}
 
 }  // namespace upwell

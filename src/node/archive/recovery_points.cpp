@@ -29,10 +29,6 @@ Task<Result<Bytes>> ReadSoundCopy(Archive& archive, std::string name) {
 
 }  // namespace
 
-std::uint32_t EraOf(Version version) {
-  return static_cast<std::uint32_t>(Raw(version) / Raw(FirstVersionOfEra(1)));
-}
-
 Task<Result<RecoveryPoints>> RecoveryPoints::List(Archive& archive) {
   const auto entries = co_await archive.List(std::string(kRecoveryFolder));
   UPWELL_CO_TRY(entries);

@@ -23,6 +23,7 @@ class RecoveryPoints {
   // Fails with kNotFound if there is none.
   static Task<Result<RecoveryPoints>> List(Archive& archive);
 
+  Version newest() const { return *points_.begin(); }
   // Damaged points count too: their era's versions may be in use on the disks.
   std::uint32_t newest_era() const;
 
@@ -39,7 +40,5 @@ class RecoveryPoints {
   Archive* archive_;
   std::set<Version, std::greater<>> points_;
 };
-
-std::uint32_t EraOf(Version version);
 
 }  // namespace upwell

@@ -13,11 +13,12 @@ constexpr int kTicksPerTimeout = 40;
 
 }  // namespace
 
-Checkpointer::Checkpointer(const LogView& log, const NodeOptions& options, Archive& archive,
-                           LogStore& log_store, Appender& appender)
+Checkpointer::Checkpointer(const LogView& log, const NodeOptions& options, GuardedArchive& archive,
+                           PulseKeeper& pulse, LogStore& log_store, Appender& appender)
     : log_(log),
       options_(options),
       archive_(archive),
+      pulse_(pulse),
       log_store_(log_store),
       appender_(appender),
       last_checkpoint_(Now()) {}
@@ -117,23 +118,21 @@ Task<> Checkpointer::AdvanceHorizon() {
 Task<> Checkpointer::KeepRecoveryPoint() {
   for (;;) {
     co_await log_.NextBatch();
-    if (!log_.IsCommitter()) continue;
-    if (!marked_) marked_ = (co_await MarkArchive()).ok();
+    if (!log_.IsCommitter()) {
+      trouble_ = {};
+      continue;
+    }
     const bool whole = log_.state().recoverable < log_.machine().checkpoint().version &&
                        log_.machine().ShardsBehindCheckpoint() == 0;
-    if (whole && !(co_await StoreRecoveryPoint()).ok()) co_await Sleep(options_.failure_timeout);
+    if (whole) {
+      const Status stored = co_await StoreRecoveryPoint();
+      const bool archive_failed =
+          stored.code() == Code::kIoError || stored.code() == Code::kNoSpace;
+      trouble_ = archive_failed ? stored : Status();
+      if (!stored.ok()) co_await Sleep(options_.failure_timeout);
+    }
     co_await Trim();
   }
-}
-
-// Only an archive that should be empty is marked. Otherwise a missing marker is a missing mount.
-Task<Status> Checkpointer::MarkArchive() {
-  const std::uint64_t cluster_id = log_.state().found.cluster_id();
-  const Status status = co_await CheckMarker(archive_, cluster_id);
-  const bool unused =
-      std::ranges::all_of(log_.state().shards, &std::string::empty, &ShardEntry::root);
-  if (status.code() != Code::kNotFound || !unused) co_return status;
-  co_return co_await archive_.Put(MarkerName(cluster_id), {});
 }
 
 Task<Status> Checkpointer::StoreRecoveryPoint() {
@@ -145,23 +144,15 @@ Task<Status> Checkpointer::StoreRecoveryPoint() {
     shard.revision = log_.state().shard(id).revision;
     shard.archived_through = point.version;
   }
-  Archive& archive = archive_;
-  const std::string name = RecoveryPointName(taken_at);
-  UPWELL_CO_TRY(co_await CheckMarker(archive, point.found.cluster_id()));
-  UPWELL_CO_TRY(co_await PutRecoveryPoint(archive, taken_at, EncodeRecoveryPoint(point)));
+  UPWELL_CO_TRY(co_await PutRecoveryPoint(archive_, taken_at, EncodeRecoveryPoint(point)));
+  UPWELL_CO_TRY(co_await pulse_.Beat());
   pb::Record record;
   record.set_recoverable(Raw(taken_at));
   const auto outcome = co_await appender_.Append(std::move(record));
   UPWELL_CO_TRY(outcome);
   UPWELL_CO_TRY(outcome->status);
 
-  const auto points = co_await archive.List(std::string(kRecoveryFolder));
-  UPWELL_CO_TRY(points);
-  const std::string era_start = RecoveryPointName(FirstVersionOfEra(point.found.era()));
-  for (const ObjectEntry& old : *points) {
-    if (old.name >= era_start && old.name < name) UPWELL_CO_TRY(co_await archive.Remove(old.name));
-  }
-  co_return Status();
+  co_return co_await RemoveRecoveryPoints(archive_, FirstVersionOfEra(point.found.era()), taken_at);
 }
 
 // A snapshot lists no decided changes, so it must wait until they are all behind the horizon.

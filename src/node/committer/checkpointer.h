@@ -4,18 +4,18 @@
 #include <deque>
 #include <optional>
 
+#include "node/archive/pulse_keeper.h"
 #include "node/common/options.h"
 #include "node/replica/appender.h"
 #include "node/replica/log_view.h"
-#include "runtime/archive.h"
 #include "runtime/log_store.h"
 
 namespace upwell {
 
 class Checkpointer {
  public:
-  Checkpointer(const LogView& log, const NodeOptions& options, Archive& archive,
-               LogStore& log_store, Appender& appender);
+  Checkpointer(const LogView& log, const NodeOptions& options, GuardedArchive& archive,
+               PulseKeeper& pulse, LogStore& log_store, Appender& appender);
 
   void OnRecord(const AppliedRecord& applied);
 
@@ -33,18 +33,21 @@ class Checkpointer {
   // Of the changes that no trim can free yet.
   std::int64_t HeldBytes() const { return change_bytes_ - trimmable_bytes_; }
 
+  // Why the last recovery point could not be stored, or the older ones deleted.
+  const Status& trouble() const { return trouble_; }
+
  private:
   Task<> AdvanceHorizon();
   Task<> KeepRecoveryPoint();
   void CountChange(std::int64_t bytes);
   bool CheckpointIsDue() const;
-  Task<Status> MarkArchive();
   Task<Status> StoreRecoveryPoint();
   Task<> Trim();
 
   const LogView& log_;
   const NodeOptions& options_;
-  Archive& archive_;
+  GuardedArchive& archive_;
+  PulseKeeper& pulse_;
   LogStore& log_store_;
   Appender& appender_;
   Version wanted_{};
@@ -58,7 +61,7 @@ class Checkpointer {
   std::int64_t change_bytes_ = 0;       // All that this node has seen logged.
   std::int64_t trimmable_bytes_ = 0;    // Those of them that a trim may free.
   std::deque<std::pair<Version, std::int64_t>> byte_marks_;  // What the first has been.
-  bool marked_ = false;
+  Status trouble_;
 };
 
 }  // namespace upwell

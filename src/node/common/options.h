@@ -45,8 +45,8 @@ struct NodeOptions {
   Duration failure_timeout = 1s;       // A node that is silent this long is replaced.
   Duration write_window = 60s;         // A write must commit this soon after its first piece.
   Duration checkpoint_interval = 20s;  // The longest that commits wait for write-back to start.
-  Duration scrub_period =
-      24h;  // A node checks as much of the archive as its disk holds in this time.
+  Duration scrub_period = 24h;         // The scrub reads nothing twice in this time.
+  std::int64_t scrub_rate_bytes_per_s = 2 * kMiB;  // From the archive, on each node.
 
   Release release = ThisRelease();
   std::uint64_t ignore_hashes_through = 0;  // See `LogMachine::Options`.

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/archive/archive_names.h"
 #include "tiers/common/compute.h"
 
 namespace upwell {
@@ -102,8 +101,6 @@ Task<Result<Bytes>> Salvager::Encode(const Recipe& recipe, Salvage salvage) {
     co_return loss;
   if (salvage.remnant.Has(Remnant::Cell::kInBase)) {
     Archive& archive = archive_;
-    // An archive that is not mounted has lost nothing.
-    UPWELL_CO_TRY(co_await CheckMarker(archive, log_.state().found.cluster_id()));
     const Version revision = salvage.remnant.base().place.object.revision;
     UPWELL_CO_TRY(
         co_await archive.Put(HoldName(shard, {revision, Version{Raw(revision) + 1}}), {}));

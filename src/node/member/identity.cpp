@@ -1,14 +1,16 @@
 #include "node/member/identity.h"
 
+#include "base/sabotage.h"
 #include "base/status.h"
 #include "tiers/common/direct_io.h"
 #include "tiers/common/stored.h"
+#include "tiers/disk_cache/cache_files.h"
 #include "tiers/journal/journal_files.h"
 
 namespace upwell {
 namespace {
 
-constexpr std::uint32_t kFormat = 1;
+constexpr std::uint32_t kFormat = 2;
 constexpr const char* kNewName = "identity.new";
 
 struct StoredIdentity {
@@ -16,11 +18,12 @@ struct StoredIdentity {
   std::uint32_t format;
   std::uint32_t era;
   std::uint64_t cluster_id;
+  std::uint64_t life;  // Not in format 1.
 };
 
 Task<Status> Write(Runtime& runtime, Disk& disk, const pb::Found& cluster) {
-  const Bytes bytes =
-      Bytes::Copy(BytesOf(StoredIdentity{0, kFormat, cluster.era(), cluster.cluster_id()}));
+  const Bytes bytes = Bytes::Copy(
+      BytesOf(StoredIdentity{0, kFormat, cluster.era(), cluster.cluster_id(), cluster.life()}));
   Seal(Writable(bytes), 0);
   const auto file = co_await disk.Open(kNewName);
   UPWELL_CO_TRY(file);
@@ -40,29 +43,43 @@ Task<Result<std::optional<DirectoryIdentity>>> ReadIdentity(Disk& disk) {
   UPWELL_CO_TRY(file);
   const auto bytes = co_await ReadExactly(*file, 0, sizeof(StoredIdentity));
   if (bytes.code() != Code::kDataLoss) UPWELL_CO_TRY(bytes);
-  if (!bytes.ok() || !IsSealed(bytes->span(), 0)) co_return std::optional<DirectoryIdentity>();
+  if (!bytes.ok()) co_return std::optional<DirectoryIdentity>();
   const auto stored = RecordAt<StoredIdentity>(bytes->span());
-  if (stored.format != kFormat) {
+  const std::size_t size = stored.format == 1 ? offsetof(StoredIdentity, life) : sizeof stored;
+  if (!IsSealed(bytes->span().first(size), 0)) co_return std::optional<DirectoryIdentity>();
+  if (stored.format > kFormat) {
     co_return Error(Code::kInvalidArgument,
                     "the node's directory has format {}, and this release reads {}; upgrade Upwell",
                     stored.format, kFormat);
   }
-  co_return std::optional(DirectoryIdentity{stored.cluster_id, stored.era});
+  DirectoryIdentity identity{stored.cluster_id, stored.era, {}};
+  if (stored.format > 1 || stored.era == 0) identity.life = stored.format > 1 ? stored.life : 0;
+  co_return std::optional(identity);
 }
 
 Task<Status> ClaimDirectory(Runtime& runtime, Disk& disk, const pb::Found& cluster) {
   const auto read = co_await ReadIdentity(disk);
   UPWELL_CO_TRY(read);
   const std::optional<DirectoryIdentity>& identity = *read;
-  if (!identity) co_return co_await Write(runtime, disk, cluster);
-  if (identity->cluster_id != cluster.cluster_id() || identity->era > cluster.era()) {
+  if (identity && identity->cluster_id != cluster.cluster_id()) {
     co_return Error(Code::kPermissionDenied,
                     "the node's directory belongs to another cluster ({:016x}) than the one in "
                     "etcd; check both settings, or give the node an empty directory",
                     identity->cluster_id);
   }
-  if (identity->era == cluster.era()) co_return Status();
-  UPWELL_CO_TRY(co_await SetJournalAside(disk));
+  if (identity && identity->era > cluster.era()) {
+    co_return Error(Code::kPermissionDenied,
+                    "the node's directory has been through more recoveries than the cluster in "
+                    "etcd; check both settings. To go back to an older backup, give the node an "
+                    "empty directory");
+  }
+  const bool same_era = identity && identity->era == cluster.era();
+  if (same_era && identity->life == cluster.life()) co_return Status();
+  if (identity && (!same_era || identity->life.value_or(0) != cluster.life())) {
+    UPWELL_CO_TRY(co_await SetJournalAside(disk));
+  }
+  // Two lives give the same versions to different cells.
+  if (!Sabotaged("keep-cache-of-another-life")) UPWELL_CO_TRY(co_await CacheFiles::Delete(disk));
   co_return co_await Write(runtime, disk, cluster);
 }
 

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/archive/archive_names.h"
 #include "node/member/identity.h"
 
 namespace upwell {
@@ -22,9 +21,9 @@ bool MayPass(const Status& status) {
 }  // namespace
 
 Membership::Membership(const LogView& log, const NodeOptions& options, Runtime& runtime, Disk& disk,
-                       Archive& archive, LogStore& log_store, ExitSignal& exit, Replica& replica,
-                       LogBookmark& bookmark, Follower& follower, Barriers& barriers,
-                       Appender& appender)
+                       GuardedArchive& archive, LogStore& log_store, ExitSignal& exit,
+                       Replica& replica, LogBookmark& bookmark, Follower& follower,
+                       Barriers& barriers, Appender& appender)
     : log_(log),
       options_(options),
       runtime_(runtime),
@@ -87,19 +86,19 @@ Task<Status> Membership::TryOpen() {
   UPWELL_CO_TRY(bookmark_.Check());
 
   // An archive that is away does not stop a node: nothing is written to it without its marker.
-  const auto marked = co_await Within(Now() + kArchiveCheckTimeouts * options_.failure_timeout,
-                                      CheckMarker(archive_, log_.state().found.cluster_id()));
+  const auto marked =
+      co_await Within(Now() + kArchiveCheckTimeouts * options_.failure_timeout, archive_.Check());
   if (marked && marked->code() == Code::kPermissionDenied) co_return *marked;
   co_return co_await ClaimDirectory(runtime_, disk_, log_.state().found);
 }
 
 Task<Status> Membership::Found(bool directory_is_used) {
   // Looks at the archive first: a marker that another founder wrote meanwhile is no conflict.
-  const auto markers = co_await archive_.List(std::string(kMarkerFolder));
-  UPWELL_CO_TRY(markers);
+  const auto marked = co_await archive_.IsMarked();
+  UPWELL_CO_TRY(marked);
   UPWELL_CO_TRY(co_await follower_.DirectBarrier());
   if (log_.state().founded()) co_return Status();
-  if (directory_is_used || !markers->empty()) {
+  if (directory_is_used || *marked) {
     co_return Error(Code::kPermissionDenied,
                     "etcd holds no log, but the {} belongs to a cluster; check the settings, or "
                     "if etcd's data was lost, run `upwell recover`",

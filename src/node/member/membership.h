@@ -1,12 +1,12 @@
 // This node's own way into the cluster, back into it, and out.
 #pragma once
 
+#include "node/archive/guarded_archive.h"
 #include "node/common/exit.h"
 #include "node/common/options.h"
 #include "node/replica/appender.h"
 #include "node/replica/log_bookmark.h"
 #include "node/replica/log_view.h"
-#include "runtime/archive.h"
 #include "runtime/disk.h"
 #include "runtime/log_store.h"
 #include "runtime/runtime.h"
@@ -16,7 +16,7 @@ namespace upwell {
 class Membership {
  public:
   Membership(const LogView& log, const NodeOptions& options, Runtime& runtime, Disk& disk,
-             Archive& archive, LogStore& log_store, ExitSignal& exit, Replica& replica,
+             GuardedArchive& archive, LogStore& log_store, ExitSignal& exit, Replica& replica,
              LogBookmark& bookmark, Follower& follower, Barriers& barriers, Appender& appender);
 
   void OnRecord(const AppliedRecord& applied);
@@ -44,7 +44,7 @@ class Membership {
   const NodeOptions& options_;
   Runtime& runtime_;
   Disk& disk_;
-  Archive& archive_;
+  GuardedArchive& archive_;
   LogStore& log_store_;
   ExitSignal& exit_;
   Replica& replica_;

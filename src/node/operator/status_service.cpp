@@ -54,7 +54,12 @@ void StatusService::AddProblems(pb::StatusResponse& status) const {
         fmt::format("it lacks {} pieces of recent writes, and is asking its peers", missing));
   }
   report("its disk has failed", pieces_.journal().health());
+  report("it cannot use the archive", pulse_.trouble());
   report("write-back fails", archiver_.trouble());
+  report("recovery points cannot be stored or deleted", checkpointer_.trouble());
+  const Status collecting = collector_.trouble();
+  report("it cannot delete from the archive",
+         collecting.ok() ? pulse_.removal_trouble() : collecting);
   report("the archive is damaged", scrubber_.trouble());
   for (const auto& [chunk, loss] : images_.losses()) report("a chunk cannot be read", loss);
 }

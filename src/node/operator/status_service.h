@@ -2,9 +2,11 @@
 #pragma once
 
 #include "base/counters.h"
+#include "node/committer/checkpointer.h"
 #include "node/common/options.h"
 #include "node/replica/log_view.h"
 #include "node/writeback/archiver.h"
+#include "node/writeback/collector.h"
 #include "node/writeback/scrubber.h"
 #include "rpc/call.h"
 #include "rpc/reply.h"
@@ -17,7 +19,8 @@ class StatusService {
   StatusService(const LogView& log, const NodeOptions& options, Counters& counters,
                 const Barriers& barriers, TierManager& tiers, const PieceStore& pieces,
                 const DirtyChunks& dirty, const Images& images, const Archiver& archiver,
-                const Scrubber& scrubber)
+                const Scrubber& scrubber, const Collector& collector, const PulseKeeper& pulse,
+                const Checkpointer& checkpointer)
       : log_(log),
         options_(options),
         counters_(counters),
@@ -27,7 +30,10 @@ class StatusService {
         dirty_(dirty),
         images_(images),
         archiver_(archiver),
-        scrubber_(scrubber) {}
+        scrubber_(scrubber),
+        collector_(collector),
+        pulse_(pulse),
+        checkpointer_(checkpointer) {}
 
   Answered<StatusMethod> Report(const pb::Empty& request, const Call& call);
 
@@ -45,6 +51,9 @@ class StatusService {
   const Images& images_;
   const Archiver& archiver_;
   const Scrubber& scrubber_;
+  const Collector& collector_;
+  const PulseKeeper& pulse_;
+  const Checkpointer& checkpointer_;
 };
 
 }  // namespace upwell

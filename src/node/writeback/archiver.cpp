@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/archive/archive_names.h"
 #include "node/writeback/views.h"
 
 namespace upwell {
@@ -33,7 +32,7 @@ Task<> Archiver::Run() {
       co_await checkpoint_or_move_.Wait();
       continue;
     }
-    Status status = co_await CheckMarker(archive_, log_.state().found.cluster_id());
+    Status status = co_await archive_.Check();
     if (status.ok()) {
       // Readers share the archive, so write-back hurries only when the disk is filling.
       const std::size_t width = pieces_.WantsCheckpoint() ? kShardsAtOnce : 1;

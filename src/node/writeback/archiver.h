@@ -1,18 +1,18 @@
 // Writes an owner's shards back to the archive at each checkpoint.
 #pragma once
 
+#include "node/archive/guarded_archive.h"
 #include "node/common/options.h"
 #include "node/replica/log_view.h"
 #include "node/writeback/image_packer.h"
 #include "node/writeback/root_writer.h"
-#include "runtime/archive.h"
 
 namespace upwell {
 
 class Archiver {
  public:
-  Archiver(const LogView& log, const NodeOptions& options, Archive& archive, PieceStore& pieces,
-           ImagePacker& packer, RootWriter& roots)
+  Archiver(const LogView& log, const NodeOptions& options, GuardedArchive& archive,
+           PieceStore& pieces, ImagePacker& packer, RootWriter& roots)
       : log_(log),
         options_(options),
         archive_(archive),
@@ -32,7 +32,7 @@ class Archiver {
 
   const LogView& log_;
   const NodeOptions& options_;
-  Archive& archive_;
+  GuardedArchive& archive_;
   PieceStore& pieces_;
   ImagePacker& packer_;
   RootWriter& roots_;

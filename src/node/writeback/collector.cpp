@@ -1,6 +1,6 @@
 #include "node/writeback/collector.h"
 
-#include <map>
+#include "base/check.h"
 
 namespace upwell {
 namespace {
@@ -23,6 +23,24 @@ void Collector::OnRecord(const AppliedRecord& applied) {
   checkpoint_or_move_.NotifyAll();
 }
 
+void Collector::Spare(std::uint64_t backup, Version revision, MonotonicTime expiry) {
+  spared_[backup] = {revision, expiry};
+}
+
+Version Collector::SparedBefore() {
+  std::erase_if(spared_, [](const auto& entry) { return entry.second.expiry <= Now(); });
+  Version before{};
+  for (const auto& [backup, spared] : spared_) before = std::max(before, spared.revision);
+  return before;
+}
+
+Status Collector::trouble() const {
+  for (const auto& [shard, trouble] : troubles_) {
+    if (log_.Owns(shard)) return trouble;
+  }
+  return {};
+}
+
 // Later roots use only the recovery point's objects and newer ones. A deposed owner's upload may
 // land after any collection, so each is repeated, at ever longer intervals.
 Task<> Collector::Run() {
@@ -43,8 +61,17 @@ Task<> Collector::Run() {
       Collected& last = collected[shard];
       if (last.revision != revision) last = {revision, Now(), Now(), last.rested};
       if (Now() < std::max(last.again, last.rested)) continue;
-      const auto objects = co_await index_.CollectGarbage(recoverable_roots_[i]);
+      UPWELL_CHECK(revision <= log_.RootOf(shard).revision, "collecting for root {}, after {}",
+                   Raw(revision), Raw(log_.RootOf(shard).revision));
+      const Version spared = SparedBefore();
+      const auto objects = co_await index_.CollectGarbage(recoverable_roots_[i], spared);
+      troubles_.erase(shard);
+      // An archive that is away, and a lost index, are reported as such.
+      if (objects.code() == Code::kIoError || objects.code() == Code::kNoSpace) {
+        troubles_[shard] = objects.status();
+      }
       if (!objects.ok()) continue;
+      if (spared != Version{}) last.first = Now();
       last.rested = Now() + ((*objects - kObjectsWithoutRest) * kRestPerObject);
       last.again = Now() + std::min(least_pause + (Now() - last.first), kMaxRecollectPause);
     }

@@ -1,6 +1,7 @@
 // Deletes the objects of an owner's shards that the recovery point no longer needs.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "node/common/options.h"
@@ -18,11 +19,27 @@ class Collector {
 
   Task<> Run();
 
+  // Spares the objects of revisions before `revision` until `expiry`. It replaces what the same
+  // backup asked for earlier.
+  void Spare(std::uint64_t backup, Version revision, MonotonicTime expiry);
+
+  // Why one of its shards could not be collected when it last tried.
+  Status trouble() const;
+
  private:
+  struct Spared {
+    Version revision{};
+    MonotonicTime expiry;
+  };
+
+  Version SparedBefore();
+
   const LogView& log_;
   const NodeOptions& options_;
   ArchiveIndex& index_;
   std::vector<ShardRoot> recoverable_roots_;
+  std::map<std::uint64_t, Spared> spared_;
+  std::map<ShardId, Status> troubles_;
   Signal checkpoint_or_move_;
 };
 

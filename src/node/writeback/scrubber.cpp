@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/archive/archive_names.h"
 #include "node/archive/recovery_points.h"
 #include "tiers/common/block.h"
 
@@ -11,9 +10,10 @@ namespace {
 
 constexpr std::int64_t kJournalBytesPerS = 4 * kMiB;
 constexpr std::int64_t kRequestCostBytes = 64 * kKiB;  // So that tiny blocks are paced too.
-constexpr int kRestTimeouts = 10;                      // Before each pass.
+constexpr Duration kRest = 10s;                        // Between looks at what is due.
+// An archive that is never idle is still scrubbed, at one request in this time.
+constexpr Duration kMaxYield = 10s;
 constexpr std::size_t kPagesPerRepair = 64;
-constexpr int kPointChecksPerPeriod = 24;
 // Those beyond it are found again by a later pass.
 constexpr std::size_t kMaxLostChunks = 32'768;
 
@@ -25,9 +25,15 @@ Duration TimeFor(std::int64_t bytes, double bytes_per_s) {
 }  // namespace
 
 Task<> Scrubber::ScrubJournal() {
-  for (;;) {
-    co_await Sleep(kRestTimeouts * options_.failure_timeout);
+  for (std::map<PieceKey, MonotonicTime> due;;) {
+    co_await Sleep(kRest);
+    const auto last_due = std::exchange(due, {});
     for (auto key = pieces_.KeyAfter({}); key; key = pieces_.KeyAfter(*key)) {
+      if (const auto last = last_due.find(*key); last != last_due.end() && Now() < last->second) {
+        due.insert(*last);
+        continue;
+      }
+      due[*key] = Now() + options_.scrub_period;
       const std::int64_t bytes = pieces_.SizeOf(*key);
       (void)co_await pieces_.Read(*key);
       counters_["scrubbed_bytes"] += bytes;
@@ -39,7 +45,7 @@ Task<> Scrubber::ScrubJournal() {
 // A cluster that takes writes replaces its point often. One that is only read keeps it for years.
 Task<> Scrubber::ScrubRecoveryPoint() {
   for (;;) {
-    co_await Sleep(kRestTimeouts * options_.failure_timeout);
+    co_await Sleep(kRest);
     if (!log_.IsCommitter()) {
       point_trouble_ = {};
       continue;
@@ -51,7 +57,7 @@ Task<> Scrubber::ScrubRecoveryPoint() {
     if (mended.ok() && *mended) ++counters_["repaired_recovery_points"];
     const bool lost = mended.code() == Code::kDataLoss && log_.state().recoverable == recoverable;
     point_trouble_ = lost ? mended.status() : Status();
-    if (mended.ok()) co_await Sleep(options_.scrub_period / kPointChecksPerPeriod);
+    if (mended.ok()) co_await Sleep(options_.scrub_period);
   }
 }
 
@@ -60,22 +66,30 @@ Task<> Scrubber::Run() {
   scope.Spawn(ScrubJournal());
   scope.Spawn(ScrubRecoveryPoint());
   scope.Spawn(RecheckLosses());
-  for (;;) {
-    co_await Sleep(kRestTimeouts * options_.failure_timeout);
+  for (std::map<ShardId, MonotonicTime> due;;) {
+    co_await Sleep(kRest);
     // From a random shard, so that restarts do not keep the last ones from ever being read.
     std::vector<ShardId> shards = log_.AllShards();
     std::ranges::rotate(
         shards, shards.begin() + static_cast<std::ptrdiff_t>(runtime_.Random() % shards.size()));
     for (const ShardId shard : shards) {
+      if (!log_.Owns(shard) || log_.RootOf(shard).pointer.empty()) continue;
+      if (due.contains(shard) && Now() < due[shard]) continue;
+      co_await AwaitTurn(0);
+      if (!(co_await archive_.Check()).ok()) break;  // An outage must not use up the pass.
+      due[shard] = Now() + options_.scrub_period;
       (void)co_await ScrubIndex(shard);
       co_await ScrubImages(shard);
     }
   }
 }
 
-// The archive is the scarce tier: one pass reads a disk's worth in `scrub_period`.
-Duration Scrubber::ArchiveTimeFor(std::int64_t bytes) const {
-  return TimeFor(bytes, static_cast<double>(options_.disk_bytes) / Seconds(options_.scrub_period));
+// The archive is the scarce tier, so the scrub keeps to its rate and then lets all others go first.
+Task<> Scrubber::AwaitTurn(std::int64_t bytes_read) {
+  if (const std::int64_t rate = options_.scrub_rate_bytes_per_s; rate > 0) {
+    co_await Sleep(TimeFor(bytes_read, static_cast<double>(rate)));
+  }
+  co_await archive_.AwaitIdle(Now() + kMaxYield);
 }
 
 Task<Status> Scrubber::ScrubIndex(ShardId shard) {
@@ -93,13 +107,12 @@ Task<Status> Scrubber::ScrubIndex(ShardId shard) {
     if (scrub.damaged_count() >= (scrub.done() ? 1 : kPagesPerRepair)) {
       UPWELL_CO_TRY(co_await RenewPages(shard, scrub));
     }
-    if (!root.pointer.empty()) co_await Sleep(ArchiveTimeFor(bytes.ok() ? *bytes : 0));
+    if (!root.pointer.empty()) co_await AwaitTurn(bytes.ok() ? *bytes : 0);
   }
   co_return Status();
 }
 
 Task<Status> Scrubber::RenewPages(ShardId shard, IndexScrub& scrub) {
-  UPWELL_CO_TRY(co_await CheckMarker(archive_, log_.state().found.cluster_id()));
   while (log_.Owns(shard) && log_.machine().BehindCheckpoint(shard)) co_await log_.NextBatch();
   spdlog::warn("index pages of shard {} have lost a copy; storing them again", Raw(shard));
   UPWELL_CO_TRY(
@@ -128,7 +141,7 @@ Task<> Scrubber::ScrubImages(ShardId shard) {
         if (lost_chunks_.size() < kMaxLostChunks) lost_chunks_.emplace(shard, image.chunk);
         trouble_ = status;
       }
-      co_await Sleep(ArchiveTimeFor(image.size_bytes));
+      co_await AwaitTurn(image.size_bytes);
     }
   }
 }
@@ -144,8 +157,6 @@ Task<Status> Scrubber::ScrubImage(const ShardRoot& root, const ArchivedImage& im
   counters_["scrubbed_bytes"] += image.size_bytes;
   if (stored.code() != Code::kDataLoss && stored.code() != Code::kNotFound)
     co_return stored.status();
-  // An archive that is not mounted has lost nothing.
-  UPWELL_CO_TRY(co_await CheckMarker(archive_, log_.state().found.cluster_id()));
   if (!cached.ok()) co_return Error(Code::kDataLoss, "{}", stored.status().message());
   spdlog::warn("{}; uploading it again from the disk cache", stored.status().message());
   UPWELL_CO_TRY(co_await roots_.Repair(
@@ -157,7 +168,7 @@ Task<Status> Scrubber::ScrubImage(const ShardRoot& root, const ArchivedImage& im
 // One loss that remains is enough for the report, so a round mostly costs one request.
 Task<> Scrubber::RecheckLosses() {
   for (;;) {
-    co_await Sleep(kRestTimeouts * options_.failure_timeout);
+    co_await Sleep(kRest);
     Status status;
     while (status.ok() && !lost_pages_.empty()) {
       const auto lost = lost_pages_.begin();

@@ -5,21 +5,23 @@
 #include <set>
 
 #include "base/counters.h"
+#include "node/archive/guarded_archive.h"
 #include "node/common/options.h"
 #include "node/replica/log_view.h"
 #include "node/write/piece_store.h"
 #include "node/writeback/root_writer.h"
-#include "runtime/archive.h"
 #include "runtime/runtime.h"
 
 namespace upwell {
 
 // A damaged piece is fetched from a peer. A damaged image in the archive is uploaded again from the
 // disk cache, if it is there. An index page or a recovery point is stored again from its twin.
+// It passes over each shard at most once in `scrub_period`, and gives way to all other transfers.
 class Scrubber {
  public:
-  Scrubber(const LogView& log, const NodeOptions& options, Runtime& runtime, Archive& archive,
-           Counters& counters, TierManager& tiers, PieceStore& pieces, RootWriter& roots)
+  Scrubber(const LogView& log, const NodeOptions& options, Runtime& runtime,
+           GuardedArchive& archive, Counters& counters, TierManager& tiers, PieceStore& pieces,
+           RootWriter& roots)
       : log_(log),
         options_(options),
         runtime_(runtime),
@@ -35,6 +37,9 @@ class Scrubber {
   // restored, rewritten or dropped, it is cleared within seconds.
   const Status& trouble() const { return trouble_.ok() ? point_trouble_ : trouble_; }
 
+  // Some of the chunks whose archived image it found damaged, with no other copy.
+  const std::set<std::pair<ShardId, ChunkKey>>& lost_chunks() const { return lost_chunks_; }
+
  private:
   Task<> ScrubJournal();
   Task<> ScrubRecoveryPoint();
@@ -46,12 +51,12 @@ class Scrubber {
   Task<Status> RecheckIndex(ShardId shard, IndexScrub& from);
   Task<Status> RecheckChunk(ShardId shard, ChunkKey chunk);
 
-  Duration ArchiveTimeFor(std::int64_t bytes) const;
+  Task<> AwaitTurn(std::int64_t bytes_read);
 
   const LogView& log_;
   const NodeOptions& options_;
   Runtime& runtime_;
-  Archive& archive_;
+  GuardedArchive& archive_;
   Counters& counters_;
   TierManager& tiers_;
   PieceStore& pieces_;

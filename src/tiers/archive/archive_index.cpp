@@ -136,14 +136,14 @@ Task<Result<std::vector<ImageName>>> ArchiveIndex::UploadedFor(ShardId shard, Re
   co_return images;
 }
 
-Task<Result<std::int64_t>> ArchiveIndex::CollectGarbage(ShardRoot root) {
+Task<Result<std::int64_t>> ArchiveIndex::CollectGarbage(ShardRoot root, Version spare_before) {
   const Result<absl::btree_set<ObjectId>> needed = co_await NeededObjects(pages_, root);
   UPWELL_CO_TRY(needed);
   Result<std::vector<ObjectEntry>> garbage =
       co_await pages_.archive().List(ShardFolder(root.shard));
   UPWELL_CO_TRY(garbage);
   const std::int64_t listed = std::ssize(*garbage);
-  std::vector<Revisions> holds{{root.revision, kLatest}};
+  std::vector<Revisions> holds{{root.revision, kLatest}, {Version{}, spare_before}};
   for (const ObjectEntry& entry : *garbage) {
     if (const auto hold = ParseHoldName(root.shard, entry.name)) holds.push_back(*hold);
   }

@@ -32,6 +32,11 @@ CacheFiles::Limits CacheFiles::LimitsFor(std::int64_t capacity_bytes) {
   return {count, std::min(usable - listing_bytes, kMaxBlocksBytes), listing_bytes};
 }
 
+Task<Status> CacheFiles::Delete(Disk& disk) {
+  UPWELL_CO_TRY(co_await disk.Remove(std::string(kListingName)));
+  co_return co_await disk.Remove(std::string(kBlocksName));
+}
+
 Task<Status> CacheFiles::SizedFile::Resize(std::int64_t size) {
   size_bytes = std::max(size_bytes, size);  // Even a failure may have grown it.
   UPWELL_CO_TRY(co_await file->Resize(size));

@@ -23,6 +23,9 @@ class CacheFiles {
   };
   static Limits LimitsFor(std::int64_t capacity_bytes);
 
+  // Durably. They must not be open.
+  static Task<Status> Delete(Disk& disk);
+
   CacheFiles(Runtime& runtime, Disk& disk) : runtime_(runtime), disk_(disk) {}
 
   // Gives `found` each block that the last run listed. Its place may have been used again since.

@@ -21,7 +21,7 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
     const std::uint64_t checksum = Checksum(object.span());
     UPWELL_CHECK(checksums_.try_emplace(name, checksum).first->second == checksum,
                  "{} was given two contents", name);
-    objects[name] = object.text();
+    shown()[name] = object.text();
     ++puts;
     return {};
   });
@@ -30,8 +30,8 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
 Task<Result<Bytes>> SimArchive::Get(std::string name, std::int64_t offset, std::int64_t size) {
   if (dice().Chance(stall_chance)) co_await Sleep(dice().Between(kStall));
   co_return co_await Call([this, name, offset, size]() -> Result<Bytes> {
-    const auto object = objects.find(name);
-    if (object == objects.end()) return Error(Code::kNotFound, "the archive has no {}", name);
+    const auto object = shown().find(name);
+    if (object == shown().end()) return Error(Code::kNotFound, "the archive has no {}", name);
     const std::string_view whole = object->second;
     const Bytes part = Bytes::Copy(whole.substr(std::min(offset, std::ssize(whole)), size));
     if (!part.empty() && dice().Chance(garble_chance)) {
@@ -46,8 +46,8 @@ Task<Result<Bytes>> SimArchive::Get(std::string name, std::int64_t offset, std::
 Task<Result<std::vector<ObjectEntry>>> SimArchive::List(std::string folder) {
   return Call([this, folder]() -> Result<std::vector<ObjectEntry>> {
     std::vector<ObjectEntry> entries;
-    for (auto object = objects.lower_bound(folder);
-         object != objects.end() && object->first.starts_with(folder); ++object) {
+    for (auto object = shown().lower_bound(folder);
+         object != shown().end() && object->first.starts_with(folder); ++object) {
       if (object->first.find('/', folder.size()) != std::string::npos) continue;
       entries.push_back({object->first, std::ssize(object->second)});
     }
@@ -57,8 +57,8 @@ Task<Result<std::vector<ObjectEntry>>> SimArchive::List(std::string folder) {
 
 Task<Status> SimArchive::Remove(std::string name) {
   return Call([this, name]() -> Status {
-    if (read_only) return ReadOnly();
-    removals += static_cast<std::int64_t>(objects.erase(name));
+    if (read_only || (undeletable && name.starts_with(*undeletable))) return ReadOnly();
+    removals += static_cast<std::int64_t>(shown().erase(name));
     return {};
   });
 }

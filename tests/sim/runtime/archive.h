@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "runtime/archive.h"
@@ -21,8 +22,17 @@ class SimArchive final : public Archive, public Service {
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override;
   Task<Status> Remove(std::string name) override;
 
+  // Starts afresh from a copy, whose names may then get other contents than they had here.
+  void RestoreFrom(std::map<std::string, std::string> copy) {
+    objects = std::move(copy);
+    checksums_.clear();
+  }
+
   // Tests may change these at any time, and damage the objects.
   std::map<std::string, std::string> objects;
+  // While it is set, the path shows this, and calls act on it instead.
+  std::optional<std::map<std::string, std::string>> stand_in;
+  std::optional<std::string> undeletable;  // Names that begin so cannot be removed.
   bool full = false;
   bool read_only = false;
   double garble_chance = 0;  // That one `Get` gives a flipped bit.
@@ -34,6 +44,8 @@ class SimArchive final : public Archive, public Service {
   std::int64_t bytes_read = 0;
 
  private:
+  std::map<std::string, std::string>& shown() { return stand_in ? *stand_in : objects; }
+
   std::map<std::string, std::uint64_t> checksums_;  // Of every object that there ever was.
 };
 

@@ -104,14 +104,25 @@ TYPED_TEST(ArchiveContract, Holds) {
   this->ListsMoreThanAPage();
 }
 
-TEST(DirectoryArchive, OneThatHasGoneIsNotTakenForEmpty) {
+TEST(DirectoryArchive, OpeningItMakesNothing) {
+  InDirectory on;
+  EXPECT_EQ(on.Run(on.archive->Pin()).code(), Code::kNotFound);
+  EXPECT_FALSE(std::filesystem::exists(on.scratch / "archive"));
+}
+
+TEST(DirectoryArchive, APinFollowsItsDirectoryAndTellsItFromACopy) {
   InDirectory on;
   Must(on.Run(on.archive->Put("f/a", {Bytes::Copy("a")})));
+  const Archive::Pinned pinned = Must(on.Run(on.archive->Pin()));
   std::filesystem::rename(on.scratch / "archive", on.scratch / "away");
-  EXPECT_EQ(on.Run(on.archive->Get("f/a", 0, 1)).code(), Code::kUnavailable);
-  EXPECT_EQ(on.Run(on.archive->List("f/")).code(), Code::kUnavailable);
-  EXPECT_EQ(on.Run(on.archive->Put("f/b", {})).code(), Code::kUnavailable);
-  EXPECT_FALSE(std::filesystem::exists(on.scratch / "archive"));
+  std::filesystem::copy(on.scratch / "away", on.scratch / "archive",
+                        std::filesystem::copy_options::recursive);
+  Must(on.Run(pinned.archive->Put("f/b", {})));
+  Must(on.Run(pinned.archive->Remove("f/a")));
+  EXPECT_EQ(Must(on.Run(pinned.archive->List("f/"))).at(0).name, "f/b");
+  EXPECT_EQ(Must(on.Run(on.archive->List("f/"))).at(0).name, "f/a");
+  EXPECT_FALSE(std::filesystem::exists(on.scratch / "archive/f/b"));
+  EXPECT_NE(Must(on.Run(on.archive->Pin())).place, pinned.place);
 }
 
 TEST(ThrottledArchive, AllWhoOpenALocationShareOneRate) {

@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "log/machine.h"
 #include "node/archive/archive_names.h"
+#include "node/archive/markers.h"
 #include "node/archive/recovery_points.h"
 #include "recovery/recovery_losses.h"
 #include "sim/runtime/archive.h"
@@ -67,8 +68,8 @@ class RecoveryTest : public testing::Test {
     ASSERT_TRUE(world_.Run(journal.Append(std::move(pieces))).ok());
   }
 
-  Result<Recovery> Recover(LogStore& log) {
-    return world_.Run(RecoverLog(world_.runtime(), log, archive_));
+  Result<Recovery> Recover(LogStore& log, IfDamaged if_damaged = IfDamaged::kFail) {
+    return world_.Run(RecoverLog(world_.runtime(), log, archive_, if_damaged));
   }
   Result<std::vector<LostWrites>> Losses() {
     return world_.Run(FindLostWrites(world_.runtime(), archive_, {&disk_}));
@@ -123,7 +124,7 @@ TEST_F(RecoveryTest, NeverBeginsAnEraTwiceEvenIfItsPointIsDamaged) {
     archive_.objects.at(name) = "x";
   }
   sim::SimLogStore second(world_);
-  const Result<Recovery> recovery = Recover(second);
+  const Result<Recovery> recovery = Recover(second, IfDamaged::kGoOn);
   EXPECT_EQ(recovery->era, 2U);
   EXPECT_EQ(recovery->version, Version{100});
   EXPECT_THAT(recovery->damage, ElementsAre(HasSubstr("is damaged")));
@@ -143,7 +144,7 @@ TEST_F(RecoveryTest, EitherCopyOfAPointWillDoAndMendsTheOther) {
       auto damaged = sound;
       damaged.at(name)[5] ^= 1;
       if (missing) damaged.erase(name);
-      archive_.objects = damaged;
+      archive_.RestoreFrom(damaged);
       sim::SimLogStore log(world_);
       const Result<Recovery> recovery = Recover(log);
       ASSERT_TRUE(recovery.ok()) << recovery.status().message();
@@ -158,7 +159,12 @@ TEST_F(RecoveryTest, EitherCopyOfAPointWillDoAndMendsTheOther) {
 TEST_F(RecoveryTest, SaysWhichShardTheArchiveHasLost) {
   std::erase_if(archive_.objects,
                 [](const auto& object) { return object.first.starts_with("shards/"); });
-  EXPECT_THAT(Recover(log_)->damage, ElementsAre(HasSubstr("shard 0")));
+  const auto before = archive_.objects;
+  const Status refusal = Recover(log_).status();
+  EXPECT_EQ(refusal.code(), Code::kDataLoss);
+  EXPECT_THAT(refusal.message(), HasSubstr("shard 0"));
+  EXPECT_EQ(archive_.objects, before);
+  EXPECT_THAT(Recover(log_, IfDamaged::kGoOn)->damage, ElementsAre(HasSubstr("shard 0")));
 }
 
 TEST_F(RecoveryTest, ListsJustTheChunksOfLaterWrites) {

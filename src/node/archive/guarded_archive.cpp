@@ -1,0 +1,174 @@
+#include "node/archive/guarded_archive.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "base/check.h"
+#include "base/sabotage.h"
+#include "base/scope.h"
+
+namespace upwell {
+namespace {
+
+// Calls share a check, so one that hung would hang them all for good.
+constexpr Duration kCheckTimeout = 30s;
+
+Status Away(const Status& cause) { return {Code::kUnavailable, cause.message()}; }
+
+}  // namespace
+
+GuardedArchive::GuardedArchive(const LogView& log, Archive& store, ExitSignal& exit,
+                               Counters& counters)
+    : log_(log),
+      store_(store),
+      exit_(exit),
+      failed_removals_(counters["archive_failed_removals"]) {}
+
+auto GuardedArchive::Busy() {
+  ++transfers_;
+  return absl::Cleanup([this] {
+    if (--transfers_ == 0) idle_.NotifyAll();
+  });
+}
+
+Task<Status> GuardedArchive::Put(std::string name, std::vector<Bytes> parts) {
+  const auto busy = Busy();
+  const Result<Pinned> pinned = co_await CheckBefore();
+  UPWELL_CO_TRY(pinned);
+  UPWELL_CO_TRY(co_await pinned->archive->Put(name, std::move(parts)));
+  UPWELL_CO_TRY(co_await CheckAfter());
+  if (pinned->place != 0 || Sabotaged("trust-the-path")) co_return Status();
+  // Without a pin, something else may have come and gone between the two checks.
+  const Result<Bytes> stored = co_await store_.Get(name, 0, 1);
+  if (stored.code() != Code::kNotFound) co_return stored.status();
+  co_return Error(Code::kUnavailable, "{} did not reach the archive", name);
+}
+
+// Blocks are sealed, so a whole answer needs no check, wherever it came from.
+Task<Result<Bytes>> GuardedArchive::Get(std::string name, std::int64_t offset, std::int64_t size) {
+  const auto busy = Busy();
+  Result<Bytes> data = co_await store_.Get(name, offset, size);
+  if (data.ok() ? std::ssize(*data) == size : data.code() == Code::kUnavailable) co_return data;
+  const Result<Pinned> pinned = co_await CheckBefore();
+  UPWELL_CO_TRY(pinned);
+  data = co_await pinned->archive->Get(name, offset, size);
+  UPWELL_CO_TRY(co_await CheckAfter());
+  co_return data;
+}
+
+Task<Result<std::vector<ObjectEntry>>> GuardedArchive::List(std::string folder) {
+  const Result<Pinned> pinned = co_await CheckBefore();
+  UPWELL_CO_TRY(pinned);
+  auto entries = co_await pinned->archive->List(std::move(folder));
+  UPWELL_CO_TRY(co_await CheckAfter());
+  co_return entries;
+}
+
+Task<Status> GuardedArchive::Remove(std::string name) {
+  AssertUnneeded(name);
+  const Result<Pinned> pinned = co_await CheckBefore();
+  UPWELL_CO_TRY(pinned);
+  const Status removed = co_await pinned->archive->Remove(std::move(name));
+  if (!removed.ok()) ++failed_removals_;
+  co_return removed;
+}
+
+// What the log alone shows to be needed, whatever the caller has worked out.
+void GuardedArchive::AssertUnneeded(const std::string& name) const {
+  const LogState& state = log_.state();
+  const std::uint64_t id = state.found.cluster_id();
+  UPWELL_CHECK(name != MarkerName(id) && name != PulseName(id, {state.pulse, state.found.life()}),
+               "removing {}, by which the cluster knows its archive", name);
+  const std::vector<std::string> parts = absl::StrSplit(name, '/');
+  std::uint32_t number = 0;
+  if (parts.size() != 3 || !absl::SimpleAtoi(parts[1], &number)) return;
+  const ShardRoot root = log_.RootOf(ShardId{number});
+  const std::optional<ObjectId> object = ParseObjectName(root.shard, name);
+  const Result<RootPointer> tops = DecodePointer(root.pointer);
+  if (!object || !tops.ok()) return;
+  UPWELL_CHECK(object->revision < root.revision, "removing {}, which the root after {} may name",
+               name, Raw(root.revision));
+  for (const PageRef& top : {tops->images, tops->packs}) {
+    UPWELL_CHECK(top.count == 0 || (*object != top.place.object && *object != top.twin.object),
+                 "removing {}, which holds the top of a shard's index", name);
+  }
+}
+
+Task<Status> GuardedArchive::Check() { co_return (co_await Inspect()).status(); }
+
+Task<Result<bool>> GuardedArchive::IsMarked() {
+  const auto markers = co_await store_.List(std::string(kMarkerFolder));
+  UPWELL_CO_TRY(markers);
+  co_return !markers->empty();
+}
+
+Task<Status> GuardedArchive::MarkIfNew() {
+  const auto is_new = [&state = log_.state()] {
+    return state.pulse == Version{} && state.recoverable == Version{} &&
+           std::ranges::all_of(state.shards, &std::string::empty, &ShardEntry::root);
+  };
+  if (!is_new() || (co_await Check()).code() != Code::kNotFound || !is_new()) co_return Status();
+  co_return co_await store_.Put(MarkerName(log_.state().found.cluster_id()), {});
+}
+
+Task<> GuardedArchive::AwaitIdle(MonotonicTime deadline) {
+  while (transfers_ > 0) {
+    if (!co_await idle_.Wait(deadline)) co_return;
+  }
+}
+
+Task<Result<Archive::Pinned>> GuardedArchive::CheckBefore() {
+  if (Sabotaged("trust-the-path")) co_return co_await store_.Pin();
+  const Result<Pinned> pinned = co_await checks_.Run(true, [this]() -> Task<Result<Pinned>> {
+    auto inspected = co_await Within(Now() + kCheckTimeout, Inspect());
+    if (!inspected) co_return Error(Code::kUnavailable, "the archive does not answer");
+    co_return *std::move(inspected);
+  });
+  if (!pinned.ok()) co_return Away(pinned.status());
+  co_return pinned;
+}
+
+// It joins no other check, which may have looked before the call that it is to vouch for.
+Task<Status> GuardedArchive::CheckAfter() {
+  if (Sabotaged("trust-the-path")) co_return Status();
+  const Status status = co_await Check();
+  co_return status.ok() ? status : Away(status);
+}
+
+Task<Result<Archive::Pinned>> GuardedArchive::Inspect() {
+  const Version earlier_pulse = log_.state().pulse;
+  const Result<Pinned> pinned = co_await store_.Pin();
+  UPWELL_CO_TRY(pinned);
+  const auto markers = co_await ReadMarkers(*pinned->archive, log_.state().found.cluster_id());
+  UPWELL_CO_TRY(markers);
+  UPWELL_CO_TRY(Judge(*markers, earlier_pulse, pinned->place));
+  place_ = pinned->place;
+  co_return pinned;
+}
+
+// A later pulse than the log's proves nothing: it may have gone astray into a copy.
+Status GuardedArchive::Judge(const Markers& markers, Version earlier_pulse, std::uint64_t place) {
+  UPWELL_TRY(markers.owner);
+  const pb::Found& found = log_.state().found;
+  const Pulse logged{log_.state().pulse, found.life()};
+  if (earlier_pulse != Version{} && !markers.Has({earlier_pulse, found.life()}) &&
+      !markers.Has(logged)) {
+    return Error(Code::kUnavailable,
+                 "the archive lacks {}, so it is an older copy or a backup; bring the real one "
+                 "back, or see \"A lost archive\" in recovery.md",
+                 PulseName(found.cluster_id(), logged));
+  }
+  if (place_.value_or(place) != place) {
+    return {Code::kUnavailable,
+            "the archive's directory has been replaced by a copy; bring the real one back, or if "
+            "it was moved for good, restart the nodes"};
+  }
+  if (!markers.Outlive(found)) return {};
+  const Status fenced(Code::kPermissionDenied,
+                      "`upwell recover` has given the archive to another life of this cluster; "
+                      "point this node at the etcd that was recovered, or recover again");
+  exit_.Set(fenced);
+  return fenced;
+}
+
+}  // namespace upwell

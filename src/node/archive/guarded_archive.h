@@ -1,0 +1,56 @@
+// The one way from a node to the archive. It acts only on the archive that the log describes.
+#pragma once
+
+#include "base/counters.h"
+#include "base/single_flight.h"
+#include "node/archive/markers.h"
+#include "node/common/exit.h"
+#include "node/replica/log_view.h"
+#include "runtime/archive.h"
+
+namespace upwell {
+
+// The archive's path may show a mount point, another cluster's archive or a copy of this one, at
+// any instant. Calls then fail with kUnavailable. So a put that succeeds is in the real archive,
+// and an object that is not found is really missing. Once a recovery has given the archive to
+// another life of the cluster, it ends the node.
+class GuardedArchive final : public Archive {
+ public:
+  GuardedArchive(const LogView& log, Archive& store, ExitSignal& exit, Counters& counters);
+
+  Task<Status> Put(std::string name, std::vector<Bytes> parts) override;
+  Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override;
+  Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override;
+  Task<Status> Remove(std::string name) override;
+
+  // Whether the real archive is there now. Fails with kPermissionDenied if it is another cluster's
+  // or another life's, and with kNotFound if there is no marker.
+  Task<Status> Check();
+
+  // Whether any cluster has marked the place. It needs no log.
+  Task<Result<bool>> IsMarked();
+  // Marks an unmarked place, if the cluster has never stored anything.
+  Task<Status> MarkIfNew();
+
+  // Waits until this node has no read or upload under way, or until the deadline.
+  Task<> AwaitIdle(MonotonicTime deadline);
+
+ private:
+  Task<Result<Pinned>> Inspect();
+  Status Judge(const Markers& markers, Version earlier_pulse, std::uint64_t place);
+  Task<Result<Pinned>> CheckBefore();
+  Task<Status> CheckAfter();
+  void AssertUnneeded(const std::string& name) const;
+  auto Busy();
+
+  const LogView& log_;
+  Archive& store_;
+  ExitSignal& exit_;
+  std::int64_t& failed_removals_;
+  std::optional<std::uint64_t> place_;  // Where it first found the real archive.
+  SingleFlight<bool, Result<Pinned>> checks_;
+  int transfers_ = 0;
+  Signal idle_;
+};
+
+}  // namespace upwell

@@ -1,0 +1,54 @@
+#include "node/archive/markers.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "node/archive/archive_names.h"
+
+namespace upwell {
+
+std::string MarkerName(std::uint64_t cluster_id) {
+  return fmt::format("{}{:016x}", kMarkerFolder, cluster_id);
+}
+
+std::string PulseName(std::uint64_t cluster_id, Pulse pulse) {
+  return fmt::format("{}-{:016x}-{:016x}", MarkerName(cluster_id), Raw(pulse.position), pulse.life);
+}
+
+Markers::Markers(std::span<const ObjectEntry> entries, std::uint64_t cluster_id)
+    : owner(Code::kNotFound, "the archive lacks this cluster's marker; is it mounted?") {
+  for (const ObjectEntry& entry : entries) {
+    const std::vector<std::string> parts = absl::StrSplit(entry.name, '-');
+    std::uint64_t position = 0;
+    std::uint64_t life = 0;
+    if (parts.size() == 3 && absl::SimpleHexAtoi(parts[1], &position) &&
+        absl::SimpleHexAtoi(parts[2], &life)) {
+      if (parts[0] == MarkerName(cluster_id)) pulses.push_back({Version{position}, life});
+    } else if (entry.name != MarkerName(cluster_id)) {
+      owner = Error(Code::kPermissionDenied,
+                    "the archive belongs to another cluster ({}); give each cluster its own",
+                    entry.name);
+    } else if (owner.code() == Code::kNotFound) {
+      owner = {};
+    }
+  }
+}
+
+bool Markers::Has(Pulse pulse) const { return std::ranges::count(pulses, pulse) > 0; }
+
+bool Markers::Outlive(const pb::Found& found) const {
+  return std::ranges::any_of(pulses, [&](Pulse pulse) {
+    return pulse.life != found.life() && EraOf(pulse.position) >= found.era();
+  });
+}
+
+Task<Result<Markers>> ReadMarkers(Archive& archive, std::uint64_t cluster_id) {
+  const auto entries = co_await archive.List(std::string(kMarkerFolder));
+  UPWELL_CO_TRY(entries);
+  co_return Markers(*entries, cluster_id);
+}
+
+}  // namespace upwell

@@ -1,0 +1,44 @@
+// The empty objects that say whose an archive is, and how recent.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "log/state.h"
+#include "runtime/archive.h"
+
+namespace upwell {
+
+// Holds the marker, which is named for the cluster, and the pulses.
+inline constexpr std::string_view kMarkerFolder = "cluster/";
+std::string MarkerName(std::uint64_t cluster_id);
+
+// The committer stores a pulse this often, then logs it. An archive that lacks the log's pulse is
+// an older copy, and one whose pulses go on is in use.
+inline constexpr Duration kPulsePeriod = 2s;
+
+struct Pulse {
+  Version position{};  // Of the log, so it also tells the era.
+  std::uint64_t life = 0;
+  auto operator<=>(const Pulse&) const = default;
+};
+std::string PulseName(std::uint64_t cluster_id, Pulse pulse);
+
+// What an archive's marker folder says to one cluster.
+struct Markers {
+  Markers(std::span<const ObjectEntry> entries, std::uint64_t cluster_id);
+
+  // Fails with kNotFound if there is no marker, as when the archive is not mounted, and with
+  // kPermissionDenied if it is another cluster's.
+  Status owner;
+  std::vector<Pulse> pulses;  // Of all the cluster's lives, oldest first.
+
+  bool Has(Pulse pulse) const;
+  // Whether a recovery has begun a life that replaces this one.
+  bool Outlive(const pb::Found& found) const;
+};
+Task<Result<Markers>> ReadMarkers(Archive& archive, std::uint64_t cluster_id);
+
+}  // namespace upwell

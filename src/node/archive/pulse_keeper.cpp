@@ -1,0 +1,64 @@
+#include "node/archive/pulse_keeper.h"
+
+#include "base/scope.h"
+
+namespace upwell {
+namespace {
+
+constexpr Duration kLookPeriod = 10s;
+constexpr Duration kPatience = 30s;
+// A node whose copy of the log lags by more pulses than this cannot use the archive.
+constexpr std::size_t kKeptPulses = 8;
+constexpr int kBeatsPerRemoval = 4;
+
+}  // namespace
+
+Task<> PulseKeeper::Run() {
+  for (int beats = 0;;) {
+    const bool committer = log_.IsCommitter();
+    const MonotonicTime began = Now();
+    trouble_ = (co_await Within(began + kPatience, committer ? Beat() : archive_.Check()))
+                   .value_or(Status(Code::kUnavailable, "it does not answer"));
+    if (!committer) removal_trouble_ = {};
+    if (committer && trouble_.ok() && ++beats % kBeatsPerRemoval == 0) {
+      removal_trouble_ = (co_await Within(began + kPatience, RemoveOldPulses())).value_or(Status());
+    }
+    // Until the first pulse, the committer may not have marked the archive yet.
+    const Version pulse = log_.state().pulse;
+    if (!committer && pulse == Version{}) trouble_ = {};
+    const MonotonicTime next = began + (committer || !trouble_.ok() ? kPulsePeriod : kLookPeriod);
+    // Another's pulse shows that the archive is back.
+    while (Now() < next && log_.IsCommitter() == committer &&
+           (trouble_.ok() || log_.state().pulse == pulse)) {
+      co_await log_.NextBatch(next);
+    }
+  }
+}
+
+Task<Status> PulseKeeper::Beat() {
+  UPWELL_CO_TRY(co_await archive_.MarkIfNew());
+  const LogState& state = log_.state();
+  const Pulse pulse{state.version, state.found.life()};
+  UPWELL_CO_TRY(co_await archive_.Put(PulseName(state.found.cluster_id(), pulse), {}));
+  pb::Record record;
+  record.set_pulse(Raw(pulse.position));
+  (void)co_await appender_.Append(std::move(record));  // The log's trouble is reported elsewhere.
+  co_return Status();
+}
+
+// Those of earlier lives stay. A life that wakes knows by them that this is the real archive.
+Task<Status> PulseKeeper::RemoveOldPulses() {
+  const pb::Found found = log_.state().found;
+  auto markers = co_await ReadMarkers(archive_, found.cluster_id());
+  UPWELL_CO_TRY(markers);
+  std::vector<Pulse>& old = markers->pulses;
+  std::erase_if(old, [&](Pulse pulse) {
+    return pulse.life != found.life() || pulse.position >= log_.state().pulse;
+  });
+  old.resize(old.size() - std::min(old.size(), kKeptPulses));
+  co_return co_await ForEach(old.size(), kKeptPulses, [&](std::size_t i) {
+    return archive_.Remove(PulseName(found.cluster_id(), old[i]));
+  });
+}
+
+}  // namespace upwell

@@ -1,0 +1,36 @@
+// Leaves the cluster's sign of life in the archive, and notices when the archive is away.
+#pragma once
+
+#include "node/archive/guarded_archive.h"
+#include "node/replica/appender.h"
+#include "node/replica/log_view.h"
+
+namespace upwell {
+
+class PulseKeeper {
+ public:
+  PulseKeeper(const LogView& log, GuardedArchive& archive, Appender& appender)
+      : log_(log), archive_(archive), appender_(appender) {}
+
+  // The committer stores pulses. Other nodes only look at the archive now and then.
+  Task<> Run();
+
+  // Stores a pulse and logs it. No copy made before the call can then pass for the archive.
+  Task<Status> Beat();
+
+  // Why the archive could not be used when it last tried.
+  const Status& trouble() const { return trouble_; }
+  // Why old pulses could not be deleted.
+  const Status& removal_trouble() const { return removal_trouble_; }
+
+ private:
+  Task<Status> RemoveOldPulses();
+
+  const LogView& log_;
+  GuardedArchive& archive_;
+  Appender& appender_;
+  Status trouble_;
+  Status removal_trouble_;
+};
+
+}  // namespace upwell

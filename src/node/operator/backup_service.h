@@ -1,0 +1,29 @@
+// Lets a backup read the archive, and keeps what it copies from being collected.
+#pragma once
+
+#include "base/semaphore.h"
+#include "node/operator/backup_methods.h"
+#include "node/writeback/collector.h"
+#include "rpc/reply.h"
+#include "runtime/archive.h"
+
+namespace upwell {
+
+class BackupService {
+ public:
+  BackupService(Archive& archive, Collector& collector)
+      : archive_(archive), collector_(collector) {}
+
+  Answered<ListObjectsMethod> List(const pb::ListObjectsRequest& request);
+  Answered<ReadObjectMethod> Read(const pb::ReadObjectRequest& request);
+  Answered<SpareMethod> Spare(const pb::SpareRequest& request);
+
+ private:
+  static constexpr std::int64_t kMaxReadingBytes = 4 * kMaxObjectReadBytes;  // More must wait.
+
+  Archive& archive_;
+  Collector& collector_;
+  Semaphore reading_{kMaxReadingBytes};
+};
+
+}  // namespace upwell

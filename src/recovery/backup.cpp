@@ -1,0 +1,136 @@
+#include "recovery/backup.h"
+
+#include "node/archive/archive_names.h"
+#include "node/archive/markers.h"
+#include "node/archive/recovery_points.h"
+#include "recovery/cluster_archive.h"
+#include "recovery/shard_copier.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::string_view kBackupFolder = "backup/";
+constexpr std::size_t kShardsAtOnce = 8;
+constexpr int kMaxRounds = 4;
+
+struct Point {
+  Version taken_at{};
+  LogState state;
+};
+
+Task<Result<Point>> NewestPoint(Archive& archive) {
+  for (int round = 0; round < kMaxRounds; ++round) {
+    const Result<RecoveryPoints> points = co_await RecoveryPoints::List(archive);
+    if (points.code() == Code::kNotFound) {
+      co_return Error(Code::kNotFound, "the cluster has archived nothing yet");
+    }
+    UPWELL_CO_TRY(points);
+    const auto found = co_await points->NewestSound(points->newest_era());
+    UPWELL_CO_TRY(found);
+    // A point that seems damaged may just have been replaced.
+    if (found->state && found->damaged.empty()) co_return Point{points->newest(), *found->state};
+  }
+  co_return Error(Code::kDataLoss,
+                  "the cluster's recovery point is damaged; the next write and flush replace it");
+}
+
+// A backup deletes what its predecessor no longer needs, which would ruin any other archive.
+Task<Status> ClaimDestination(Archive& destination, const pb::Found& found) {
+  const std::string label =
+      fmt::format("{}{:016x}-{:016x}", kBackupFolder, found.cluster_id(), found.life());
+  const auto labels = co_await destination.List(std::string(kBackupFolder));
+  UPWELL_CO_TRY(labels);
+  const Result<Markers> markers = co_await ReadMarkers(destination, found.cluster_id());
+  UPWELL_CO_TRY(markers);
+  const bool labelled = std::ranges::count(*labels, label, &ObjectEntry::name) > 0;
+  const bool unused = markers->owner.code() == Code::kNotFound;
+  if (!markers->pulses.empty() || !(unused || (labelled && markers->owner.ok()))) {
+    co_return Error(Code::kAlreadyExists,
+                    "the destination is a cluster's archive, or a backup of another cluster or "
+                    "from before a recovery; choose a new one");
+  }
+  if (!unused) co_return Status();
+  UPWELL_CO_TRY(co_await destination.Put(label, {}));
+  co_return co_await destination.Put(MarkerName(found.cluster_id()), {});
+}
+
+ShardRoot RootIn(const LogState& point, std::size_t shard) {
+  return {static_cast<ShardId>(shard), point.shards[shard].revision, point.shards[shard].root};
+}
+
+// The new point goes in last, and only then may what the old one needs go.
+Task<Status> Publish(Archive& destination, const Point& point, ShardCopier& copier) {
+  UPWELL_CO_TRY(co_await ClaimDestination(destination, point.state.found));
+  UPWELL_CO_TRY(
+      co_await PutRecoveryPoint(destination, point.taken_at, EncodeRecoveryPoint(point.state)));
+  UPWELL_CO_TRY(co_await RemoveRecoveryPoints(destination, Version{}, point.taken_at));
+  co_return co_await ForEach(point.state.shards.size(), kShardsAtOnce,
+                             [&](std::size_t i) { return copier.Prune(RootIn(point.state, i)); });
+}
+
+Task<Result<Backup>> CopyPoint(const LogState& point, ShardCopier& copier,
+                               const BackupOptions& options) {
+  Backup backup{.version = point.version, .array_count = point.catalog->arrays.size()};
+  std::int64_t done = 0;
+  UPWELL_CO_TRY(
+      co_await ForEach(point.shards.size(), kShardsAtOnce, [&](std::size_t i) -> Task<Status> {
+        UPWELL_CO_TRY(co_await copier.Copy(RootIn(point, i), backup));
+        if (options.on_progress) options.on_progress(++done, std::ssize(point.shards));
+        co_return Status();
+      }));
+  backup.copied_bytes = copier.copied_bytes();
+  co_return backup;
+}
+
+// A collection that began before the nodes were asked to spare works from a point no newer than
+// the one that is read afterwards, so it deletes nothing that this one needs.
+Task<Result<Backup>> CopyNewest(Runtime& runtime, ClusterArchive& source, Archive& store,
+                                const BackupOptions& options) {
+  co_await source.Spare(kLatest);
+  Result<Point> point = co_await NewestPoint(source);
+  UPWELL_CO_TRY(point);
+  UPWELL_CO_TRY(co_await ClaimDestination(store, point->state.found));
+  const Result<Archive::Pinned> pinned = co_await store.Pin();
+  UPWELL_CO_TRY(pinned);
+  ShardCopier copier(runtime, source, *pinned->archive, options);
+  for (int round = 1;; ++round) {
+    co_await source.Spare(point->taken_at);
+    const Result<Backup> backup = co_await CopyPoint(point->state, copier, options);
+    UPWELL_CO_TRY(backup);
+    if (!backup->damage.empty() && round < kMaxRounds) {
+      // A node that restarted may have collected them. A newer point then does without.
+      co_await source.Spare(kLatest);
+      Result<Point> newer = co_await NewestPoint(source);
+      UPWELL_CO_TRY(newer);
+      if (newer->taken_at != point->taken_at) {
+        point = std::move(newer);
+        continue;
+      }
+    }
+    UPWELL_CO_TRY(JudgeDamage(backup->damage, options.if_damaged));
+    UPWELL_CO_TRY(co_await Publish(*pinned->archive, *point, copier));
+    co_return backup;
+  }
+}
+
+}  // namespace
+
+Task<Result<Backup>> BackUp(Client& client, Archive& destination, BackupOptions options) {
+  ClusterArchive source(client);
+  Result<Backup> backup = co_await CopyNewest(client.runtime(), source, destination, options);
+  co_await source.Spare(Version{});
+  co_return backup;
+}
+
+std::string ToString(const Backup& backup) {
+  constexpr double kMB = 1e6;
+  std::string text = fmt::format(
+      "Backed up {} array(s) as of version {}: {} objects, {:.1f} MB, of which {:.1f} MB were "
+      "copied.\n",
+      backup.array_count, Raw(backup.version), backup.object_count,
+      static_cast<double>(backup.size_bytes) / kMB, static_cast<double>(backup.copied_bytes) / kMB);
+  for (const std::string& line : backup.damage) text += line + ".\n";
+  return text;
+}
+
+}  // namespace upwell

@@ -1,0 +1,36 @@
+// Copies a running cluster's newest recovery point, with all that it needs, to another archive.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "client/client.h"
+#include "recovery/recovery.h"
+
+namespace upwell {
+
+struct BackupOptions {
+  // Trusts an object that is in the destination with the right size, instead of reading it again.
+  bool quick = false;
+  IfDamaged if_damaged = IfDamaged::kFail;
+  std::function<void(std::int64_t shards_done, std::int64_t shards)> on_progress = {};
+};
+
+struct Backup {
+  Version version{};  // It has all commits up to this one, and no later one.
+  std::size_t array_count = 0;
+  std::int64_t object_count = 0;
+  std::int64_t size_bytes = 0;
+  std::int64_t copied_bytes = 0;
+  std::vector<std::string> damage;  // What neither the archive nor the destination has whole.
+};
+
+// `destination` must be unused, or hold a backup of the same life of this cluster, which it
+// replaces. Until it succeeds, that one stays whole. Fails with kDataLoss if there is `damage`.
+Task<Result<Backup>> BackUp(Client& client, Archive& destination, BackupOptions options = {});
+
+// Lines for the operator.
+std::string ToString(const Backup& backup);
+
+}  // namespace upwell

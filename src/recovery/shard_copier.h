@@ -1,0 +1,47 @@
+// Copies the objects of a shard from one archive to another, and checks every block that is needed.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "recovery/backup.h"
+#include "tiers/archive/inventory.h"
+
+namespace upwell {
+
+class ShardCopier {
+ public:
+  ShardCopier(Runtime& runtime, Archive& source, Archive& destination,
+              const BackupOptions& options);
+
+  // Adds the shard's objects, and any damage, to `backup`.
+  Task<Status> Copy(ShardRoot root, Backup& backup);
+
+  // Deletes the destination's objects that only earlier roots need.
+  Task<Status> Prune(ShardRoot root);
+
+  std::int64_t copied_bytes() const { return copied_bytes_; }
+
+ private:
+  using Sizes = std::map<std::string, std::int64_t>;
+
+  Task<Status> CopyObject(const std::string& name, const std::vector<SealedBlock>& blocks,
+                          const Sizes& originals, const Sizes& copies, Backup& backup);
+  Task<Result<Bytes>> ReadSound(Archive& archive, const std::string& name, const Sizes& sizes,
+                                const std::vector<SealedBlock>& blocks);
+  Task<Status> Store(const std::string& name, Bytes object);
+
+  Runtime& runtime_;
+  Archive& source_;
+  Archive& destination_;
+  const bool quick_;
+  const bool keep_damaged_;
+  Counters counters_;
+  PageStore source_pages_;
+  ArchiveIndex destination_index_;
+  Semaphore memory_;
+  std::set<std::string> checked_;  // In the destination, during this backup.
+  std::int64_t copied_bytes_ = 0;
+};
+
+}  // namespace upwell

@@ -1,0 +1,175 @@
+// What happens when the archive's path shows something else, or another life takes the archive.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "client/admin.h"
+#include "node/archive/markers.h"
+#include "recovery/recovery.h"
+#include "scenarios/scenario.h"
+
+namespace upwell::sim {
+namespace {
+
+using ::testing::HasSubstr;
+using Objects = std::map<std::string, std::string>;
+
+std::string Problems(Scenario& scenario) {
+  std::string text;
+  const ClusterStatus status = *scenario.world.Run(GetStatus(scenario.testbed.client));
+  for (const NodeStatus& node : status.nodes) {
+    for (const std::string& problem : node.problems) text += problem + "\n";
+  }
+  return text;
+}
+
+Task<Status> Flush(Client& client) {
+  pb::AdminRequest request;
+  request.set_flush(true);
+  for (;;) {
+    const auto progress = co_await Administer(client, request);
+    if (progress.ok() && progress->done) co_return Status();
+  }
+}
+
+Objects ArchiveOfAnotherCluster() {
+  Scenario other(Scenario::Nodes(3), /*seed=*/99);
+  other.world.Run(other.testbed.Flush());
+  return other.cluster.archive.objects;
+}
+
+enum class StandIn : std::uint8_t { kBareMountPoint, kAnotherCluster, kOlderCopy };
+
+class Swap : public testing::TestWithParam<StandIn> {
+ protected:
+  // Leaves the first step flushed twice over, and gives what is to appear at the path.
+  Objects Prepare() {
+    scenario.world.Run(scenario.testbed.Flush());
+    const Objects copy = archive.objects;
+    EXPECT_TRUE(scenario.Await(scenario.Write(user, scenario.whole_step)).ok());
+    scenario.world.Run(scenario.testbed.Flush());
+    return GetParam() == StandIn::kOlderCopy ? copy : foreign;
+  }
+
+  const Objects foreign =
+      GetParam() == StandIn::kAnotherCluster ? ArchiveOfAnotherCluster() : Objects();
+  Scenario scenario{Scenario::Nodes(3)};
+  SimArchive& archive = scenario.cluster.archive;
+  User& user = scenario.AddUser("user");
+};
+
+TEST_P(Swap, MakesReadsAndFlushesWaitAndTouchesNothing) {
+  const Objects stand_in = Prepare();
+  ASSERT_TRUE(scenario.world.Run(Evict(scenario.testbed.client, /*disk=*/true)).ok());
+  archive.stand_in = stand_in;
+  EXPECT_EQ(scenario.Await(scenario.Read(user, scenario.whole_step)).code(), Code::kUnavailable);
+  ASSERT_TRUE(scenario.Await(scenario.Write(user, scenario.one_chunk)).ok());
+  const Future<Status> flush = Scenario::Start(user, Flush(*user.client));
+  scenario.world.RunFor(100s);
+  EXPECT_FALSE(flush.ready());
+  EXPECT_THAT(Problems(scenario), HasSubstr("cannot use the archive"));
+  EXPECT_EQ(archive.stand_in, stand_in);
+
+  archive.stand_in.reset();
+  EXPECT_TRUE(scenario.Await(flush).ok());
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
+// This archive cannot be pinned, so an upload that is under way may land in the stand-in.
+TEST_P(Swap, AtAnyInstantOfWriteBackLosesNothing) {
+  const Objects stand_in = Prepare();
+  archive.conditions.latency = {1ms, 3ms};
+  for (Duration delay = 0ms; delay < 150ms; delay += 2ms) {
+    ASSERT_TRUE(scenario.Await(scenario.Write(user, scenario.whole_step)).ok());
+    const Future<Status> flush = Scenario::Start(user, Flush(*user.client));
+    scenario.world.RunFor(delay);
+    archive.stand_in = stand_in;
+    scenario.world.RunFor(delay % 4ms == 0ms ? 3ms : 1s);
+    ASSERT_TRUE(std::ranges::includes(*archive.stand_in, stand_in));
+    archive.stand_in.reset();
+    ASSERT_TRUE(scenario.Await(flush).ok());
+    SimArchive copy(scenario.world);
+    copy.objects = archive.objects;
+    SimLogStore log(scenario.world);
+    const auto recovery = scenario.world.Run(RecoverLog(scenario.world.runtime(), log, copy));
+    ASSERT_TRUE(recovery.ok()) << recovery.status().message();
+  }
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Archive, Swap,
+                         testing::Values(StandIn::kBareMountPoint, StandIn::kAnotherCluster,
+                                         StandIn::kOlderCopy));
+
+TEST(Lives, RecoveryRefusesAClusterThatRunsThoughIdleOrLeaderless) {
+  Scenario scenario(Scenario::Nodes(3));
+  World& world = scenario.world;
+  world.Run(scenario.testbed.Flush());
+  SimLogStore log(world);
+  for (const bool leaderless : {false, true}) {
+    if (leaderless) scenario.cluster.Kill(scenario.Committer(), 20s);
+    EXPECT_EQ(world.Run(RecoverLog(world.runtime(), log, scenario.cluster.archive)).code(),
+              Code::kAlreadyExists);
+  }
+  EXPECT_EQ(*world.Run(log.Barrier()), 0U);
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
+TEST(Lives, OneThatWakesAfterARecoveryStopsAndChangesNothing) {
+  Scenario scenario(Scenario::Nodes(3));
+  World& world = scenario.world;
+  SimArchive& archive = scenario.cluster.archive;
+  world.Run(scenario.testbed.Flush());
+  archive.conditions.away = true;
+  ASSERT_TRUE(scenario.Await(scenario.Write(scenario.AddUser("user"), scenario.whole_step)).ok());
+  world.RunFor(5s);
+  SimArchive recovered(world);
+  recovered.objects = archive.objects;
+  SimLogStore log(world);
+  ASSERT_TRUE(world.Run(RecoverLog(world.runtime(), log, recovered)).ok());
+
+  archive.objects = recovered.objects;
+  archive.conditions.away = false;
+  world.RunFor(60s);
+  EXPECT_EQ(archive.objects, recovered.objects);
+  for (const Machine& machine : scenario.cluster.machines) {
+    EXPECT_THAT(machine.last_exit.message(), HasSubstr("another life"));
+  }
+}
+
+TEST(Garbage, ThatCannotBeDeletedShowsInStatusUntilItIs) {
+  Scenario scenario(Scenario::Nodes(3));
+  World& world = scenario.world;
+  world.Run(scenario.testbed.Flush());
+  scenario.cluster.archive.undeletable = "shards/";
+  User& user = scenario.AddUser("user");
+  ASSERT_TRUE(scenario.Await(scenario.Write(user, scenario.array.Slab(0, 2))).ok());
+  world.Run(scenario.testbed.Flush());
+  world.RunFor(5s);
+  EXPECT_THAT(Problems(scenario), HasSubstr("cannot delete from the archive"));
+  scenario.cluster.archive.undeletable.reset();
+  world.RunFor(40s);
+  EXPECT_EQ(Problems(scenario), "");
+}
+
+TEST(Scrub, PassesOnceAPeriodAtItsRate) {
+  NodeOptions options = Scenario::Nodes(3);
+  options.scrub_period = 10min;
+  options.scrub_rate_bytes_per_s = 64 * kKiB;  // About one request a second.
+  Scenario scenario(options);
+  const SimArchive& archive = scenario.cluster.archive;
+  scenario.world.Run(scenario.testbed.Flush());
+  const auto reads_in = [&](Duration time) {
+    const std::int64_t before = archive.bytes_read;
+    scenario.world.RunFor(time);
+    return archive.bytes_read - before;
+  };
+  const std::int64_t at_first = reads_in(15s);
+  const std::int64_t later = reads_in(105s);
+  EXPECT_GT(at_first, 0);
+  EXPECT_GT(later, 0);
+  EXPECT_EQ(reads_in(7min), 0);
+  EXPECT_EQ(reads_in(5min), at_first + later);
+}
+
+}  // namespace
+}  // namespace upwell::sim

@@ -1,0 +1,101 @@
+// Backups of a simulated cluster.
+#include "recovery/backup.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "scenarios/scenario.h"
+
+namespace upwell::sim {
+namespace {
+
+class Backups : public testing::Test {
+ protected:
+  Backups() { world.Run(scenario.testbed.Flush()); }
+
+  Result<Backup> Run(BackupOptions options = {}) {
+    return world.Run(BackUp(scenario.testbed.client, destination, std::move(options)));
+  }
+  Result<Recovery> Restore() {
+    SimArchive copy(world);
+    copy.objects = destination.objects;
+    SimLogStore log(world);
+    return world.Run(RecoverLog(world.runtime(), log, copy));
+  }
+  void Rewrite() {
+    ASSERT_TRUE(scenario.Await(scenario.Write(user, scenario.array.Slab(0, 2))).ok());
+    world.Run(scenario.testbed.Flush());
+  }
+  static std::string& LargestIn(SimArchive& archive) {
+    const auto size = [](const auto& object) {
+      return object.first.starts_with("shards/") ? object.second.size() : 0;
+    };
+    return std::ranges::max_element(archive.objects, {}, size)->second;
+  }
+
+  Scenario scenario{Scenario::Nodes(3)};
+  World& world = scenario.world;
+  User& user = scenario.AddUser("user");
+  SimArchive destination{world};
+};
+
+Task<Status> BackUpInto(Client& client, Archive& destination, Backup& backup) {
+  Result<Backup> made = co_await BackUp(client, destination);
+  if (made.ok()) backup = *made;
+  co_return made.status();
+}
+
+TEST_F(Backups, ASlowOneIsWholeThoughAllThatItCopiesIsRewritten) {
+  const Version first = Run()->version;
+  destination.objects.clear();
+  destination.conditions.latency = {1s, 4s};
+  Backup backup;
+  const Future<Status> done = Scenario::Start(user, BackUpInto(*user.client, destination, backup));
+  for (world.RunFor(1s); !done.ready(); world.RunFor(2s)) Rewrite();
+  ASSERT_TRUE(done.value().ok()) << done.value().message();
+  EXPECT_EQ(backup.version, first);
+  EXPECT_EQ(Restore()->version, first);
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
+TEST_F(Backups, ARepeatCopiesOnlyWhatIsNewOrDamagedAndDropsWhatIsOld) {
+  const Backup first = *Run();
+  EXPECT_EQ(first.copied_bytes, first.size_bytes);
+  EXPECT_EQ(Run()->copied_bytes, 0);
+
+  const auto sound = destination.objects;
+  LargestIn(destination)[20] ^= 1;
+  EXPECT_EQ(Run({.quick = true})->copied_bytes, 0);
+  EXPECT_EQ(Run()->copied_bytes, std::ssize(LargestIn(destination)));
+  EXPECT_EQ(destination.objects, sound);
+
+  Rewrite();
+  const Backup later = *Run();
+  EXPECT_EQ(destination.objects.size(), sound.size());
+  EXPECT_GT(later.version, first.version);
+  EXPECT_EQ(Restore()->version, later.version);
+}
+
+TEST_F(Backups, DamageInTheArchiveFailsItAndLeavesTheLastOneWhole) {
+  const Version first = Run()->version;
+  Rewrite();
+  world.RunFor(2s);
+  LargestIn(scenario.cluster.archive)[20] ^= 1;
+  EXPECT_EQ(Run().code(), Code::kDataLoss);
+  EXPECT_EQ(Restore()->version, first);
+  EXPECT_THAT(Run({.if_damaged = IfDamaged::kGoOn})->damage,
+              testing::ElementsAre(testing::HasSubstr("is damaged")));
+}
+
+TEST_F(Backups, NeverGoIntoAClustersArchiveOrAnotherClustersBackup) {
+  for (const auto& objects :
+       {scenario.cluster.archive.objects,
+        {{"backup/0000000000000005-0000000000000000", ""}, {"cluster/0000000000000005", ""}}}) {
+    destination.objects = objects;
+    EXPECT_EQ(Run().code(), Code::kAlreadyExists);
+    EXPECT_EQ(destination.objects, objects);
+  }
+}
+
+}  // namespace
+}  // namespace upwell::sim
