@@ -14,6 +14,8 @@ from upwell._session import Session
 from upwell.errors import AlreadyExists, Error, NotFound
 
 STAGING_GROUP = ".staging"
+# Leaves most of a name's bytes for the paths below it.
+MAX_LABEL_BYTES = 256
 # Well below the limit of one commit, even with one more array of the largest attributes.
 MAX_BATCH_BYTES = 256 << 10
 # The failure may be Ctrl-C, pressed because the cluster does not answer.
@@ -27,7 +29,10 @@ class Staging:
         """Refuses at once a name that is taken or wrong. `remedy` says how to ask for `replace`."""
         self._session, self._target = session, target
         self._replace, self._remedy = replace, remedy
-        self._group = f"{STAGING_GROUP}/{uuid.uuid4().hex}"
+        # The cluster gives the group the rights of the target that its name ends with.
+        label = target.replace("%", "%25").replace("/", "%2F")
+        label = label.encode(errors="ignore")[:MAX_LABEL_BYTES].decode(errors="ignore")
+        self._group = f"{STAGING_GROUP}/{uuid.uuid4().hex}:{label}"
         session.writer()
         probe = _native.ArraySpec()
         probe.name, probe.shape, probe.dtype = target, [1], "bool"

@@ -1,5 +1,7 @@
 #include "log/users.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 #include <array>
 
@@ -14,19 +16,33 @@ namespace {
 // An audit line must never leave it open whether a user or a role acted.
 constexpr std::array<std::string_view, 4> kRoleNames = {"reader", "writer", "admin", "node"};
 
+constexpr std::string_view kStagingGroup = ".staging";
+
 template <typename Key>
 const UserEntry* EntryIn(const PersistentMap<Key, Users::Entry>& entries, const Key& key) {
   const Users::Entry* entry = entries.Get(key);
   return entry == nullptr ? nullptr : entry->get();
 }
 
+// A dataset is built as ".staging/ID:TARGET/...", with TARGET's slashes escaped, and then renamed.
+// Meanwhile it has the rights of its target.
+std::string TargetOf(std::string_view name) {
+  if (!IsWithin(name, kStagingGroup) || name == kStagingGroup) return std::string(name);
+  std::string_view attempt = name.substr(kStagingGroup.size() + 1);
+  attempt = attempt.substr(0, attempt.find('/'));
+  const std::size_t colon = attempt.find(':');
+  if (colon == std::string_view::npos) return std::string(name);
+  return absl::StrReplaceAll(std::string(attempt.substr(colon + 1)), {{"%2F", "/"}, {"%25", "%"}});
+}
+
 bool IsWithinAny(std::string_view name, const std::vector<std::string>& groups) {
-  return std::ranges::any_of(groups, [name](const auto& group) { return IsWithin(name, group); });
+  const std::string target = TargetOf(name);
+  return std::ranges::any_of(groups, [&](const auto& group) { return IsWithin(target, group); });
 }
 
 Status Denied(const UserEntry& entry, std::string_view verb, std::string_view name) {
   const std::string what =
-      name.empty() ? "the whole cluster" : fmt::format("'{:.{}}'", name, kMaxNameBytes);
+      name.empty() ? "the whole cluster" : fmt::format("'{:.{}}'", TargetOf(name), kMaxNameBytes);
   return Error(Code::kPermissionDenied, "user '{}' may not {} {}; ask an admin for that right",
                entry.user.name, verb, what);
 }
@@ -143,7 +159,8 @@ bool Rights::MayWrite(std::string_view name) const {
 
 bool Rights::MaySee(std::string_view name) const {
   const auto lies_below = [name](const std::string& group) { return IsWithin(group, name); };
-  return MayRead(name) || std::ranges::any_of(user_->user.read, lies_below) ||
+  return MayRead(name) || name == kStagingGroup ||
+         std::ranges::any_of(user_->user.read, lies_below) ||
          std::ranges::any_of(user_->user.write, lies_below);
 }
 

@@ -1,0 +1,166 @@
+"""Users, their rights, revocation and the audit, on a real cluster with TLS."""
+
+import json
+import shutil
+import threading
+
+import numpy as np
+import pytest
+import xarray as xr
+from harness import wait_until
+
+import upwell
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    cluster = make_cluster(tls="on")
+    admin = cluster.connect()
+    for name in ("forecast/sst", "forecast-secret/sst", "scratch/bo/notes"):
+        admin.create_array(name, (4, 8), "int64", dims=("time", "x"))[:] = 5
+    return cluster
+
+
+def add(cluster, name, *rights):
+    directory = cluster.dir.parent / f"user-{len(list(cluster.dir.parent.iterdir()))}"
+    cluster.run("user", "add", name, "--out", directory, *rights)
+    return directory
+
+
+def test_rights_go_by_group(cluster):
+    ana = cluster.connect(
+        credentials=add(cluster, "ana", "--read", "forecast", "--write", "scratch/ana/")
+    )
+    sst = ana["forecast/sst"]
+    assert (sst[:] == 5).all()
+    mine = ana.create_array("scratch/ana/mean", (4,), "int64")
+    mine[:] = 1
+    upwell.to_upwell(
+        xr.Dataset({"v": ("x", np.arange(3))}), ana.create_group("scratch/ana/set"), mode="w"
+    )
+    with sst.snapshot() as then:
+        assert (then[:] == 5).all()
+    sst.snapshot("scratch/ana/pin")
+    ana.delete_snapshot("scratch/ana/pin")
+    cluster.connect().snapshot("all")
+
+    for refused in (
+        lambda: sst.__setitem__(0, 1),
+        lambda: sst.attrs.__setitem__("a", 1),
+        lambda: sst.drop(time=slice(0, 1)),
+        lambda: sst.publish(0),
+        lambda: sst.resize((5, 8)),
+        lambda: sst.snapshot("mine"),
+        lambda: ana.delete("forecast/sst"),
+        lambda: ana.delete_snapshot("all"),
+        lambda: ana.rename("scratch/ana/mean", "forecast/mean"),
+        lambda: ana.rename("forecast/sst", "scratch/ana/sst"),
+        lambda: ana.create_group("scratch/anabel"),
+        lambda: ana["forecast-secret/sst"],
+        lambda: ana["scratch/bo/notes"],
+        lambda: ana.at("all")["forecast-secret/sst"],
+        lambda: upwell.to_upwell(xr.Dataset(), ana["forecast"], mode="w"),
+        ana.flush,
+    ):
+        with pytest.raises(upwell.PermissionDenied):
+            refused()
+    assert (
+        "secret" not in cluster.run("ls", "--credentials", ana._session.endpoint.credentials).stdout
+    )
+
+    # Rights follow the present name, for a handle that is open and in a snapshot too.
+    old = ana.at("all")["forecast/sst"]
+    cluster.connect().rename("forecast/sst", "forecast-secret/moved")
+    for handle in (sst, old):
+        with pytest.raises(upwell.PermissionDenied, match="'ana' may not read"):
+            handle[:]
+
+
+def test_a_revocation_holds_on_open_connections_and_after_a_restart(cluster):
+    directory = add(cluster, "ana", "--write", "forecast", "--priority", "high")
+    other = add(cluster, "bo")
+    sst = cluster.connect(credentials=directory, priority="high")["forecast/sst"]
+    sst[0] = sst[1]
+    ended = []
+
+    def wait():
+        with pytest.raises(upwell.PermissionDenied) as error:
+            sst.wait(3, timeout=60)
+        ended.append(error)
+
+    waiter = threading.Thread(target=wait)
+    waiter.start()
+    cluster.run("user", "revoke", "ana")
+    for refused in (lambda: sst[:], lambda: sst.__setitem__(0, 1), sst.snapshot):
+        with pytest.raises(upwell.PermissionDenied, match="revoked"):
+            refused()
+    waiter.join()
+    assert ended
+
+    add(cluster, "ana")
+    cluster.connect().flush()
+    cluster.down()
+    cluster.up()
+    with pytest.raises(upwell.PermissionDenied):
+        cluster.connect(credentials=directory)
+    assert (cluster.connect(credentials=other)["forecast/sst"][:] == 5).all()
+
+
+def test_the_commands_say_what_is_wrong_and_leave_nothing_behind(cluster, tmp_path):
+    name = '<b>Zoë "Z"</b>'
+    directory = add(cluster, name, "--write", "a", "--write", "b/c", "--priority", "high")
+    assert json.loads(cluster.run("user", "ls", "--json").stdout) == [
+        {"name": name, "read": ["/"], "write": ["a", "b/c"], "priority": "high"}
+    ]
+    out = ("--out", tmp_path / "new")
+    writer = ("--credentials", cluster.dir / "credentials/writer")
+    for words, cause in (
+        (("add", name, *out), "already exists"),
+        (("add", "admin", *out), "name of a role"),
+        (("add", "a\nb", *out), "control characters"),
+        (("add", "bo", *out, "--write", ""), "name a group"),
+        (("add", "bo", *out, "--priority", "top"), "low, normal or high"),
+        (("add", "bo", "--out", directory), "not empty"),
+        (("add", "bo", *out, *writer), "admin"),
+        (("add", "bo", *out, "--credentials", directory), "admin"),
+        (("ls", *writer), "admin"),
+        (("revoke", name, *writer), "admin"),
+        (("revoke", "nobody"), "no user"),
+    ):
+        assert cause in cluster.run("user", *words, check=False).stderr, words
+        assert not (tmp_path / "new").exists()
+    assert cluster.run("user", "ls").stdout.count("\n") == 2
+    with pytest.raises(ValueError, match="low, normal or high"):
+        cluster.connect(priority="urgent")
+
+
+def test_every_node_logs_who_deleted_replaced_dropped_and_released(cluster):
+    ana = cluster.connect(credentials=add(cluster, "ana", "--write", "forecast"))
+    ana["forecast/sst"].snapshot("pin")
+    ana.delete_snapshot("pin")
+    ana["forecast/sst"].drop(time=slice(0, 2))
+    upwell.to_upwell(
+        xr.Dataset({"v": ("x", np.arange(3))}), ana.create_group("forecast/set"), mode="w"
+    )
+    cluster.connect(credentials=cluster.dir / "credentials/writer").delete("forecast/sst")
+    for node in ("node-1", "node-2", "node-3"):
+        wait_until(lambda node=node: 'deleted "forecast/sst"' in cluster.log(node))
+        lines = [line for line in cluster.log(node).splitlines() if " at 127.0.0.1:" in line]
+        for user, deed in (
+            ("admin", 'added user "ana"'),
+            ("ana", 'released snapshot "pin"'),
+            ("ana", 'dropped steps 0:2 of "forecast/sst"'),
+            ("ana", 'replaced "forecast/set"'),
+            ("writer", 'deleted "forecast/sst"'),
+        ):
+            assert any(f'user "{user}" at' in line and deed in line for line in lines), lines
+
+
+def test_nodes_whose_directory_has_the_admins_token_still_keep_a_role_of_their_own(cluster):
+    credentials = cluster.dir / "credentials"
+    cluster.down()
+    shutil.copy(credentials / "admin/token", credentials / "node/token")
+    cluster.up()
+    sst = cluster.connect(credentials=credentials / "writer")["forecast/sst"]
+    sst[:] = 6
+    assert (cluster.connect(credentials=credentials / "reader")["forecast/sst"][:] == 6).all()
