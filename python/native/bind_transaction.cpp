@@ -36,6 +36,7 @@ void BindTransaction(nb::module_& module) {
   using Id = std::uint64_t;
   using Step = std::int64_t;
   using Name = std::string;
+  module.attr("MAX_ATTRIBUTE_BYTES") = kMaxAttributeBytes;
   module.attr("MAX_BYTES_PER_WRITE") = kMaxBytesPerWrite;
   nb::class_<OwningTransaction>(module, "Transaction")
       .def(nb::init<>())

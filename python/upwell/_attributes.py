@@ -11,6 +11,9 @@ from typing import Any
 
 import numpy as np
 
+from upwell._native import MAX_ATTRIBUTE_BYTES
+from upwell.errors import LimitExceeded
+
 _NOTE = "upwell:"
 
 
@@ -76,13 +79,36 @@ def _load(text: str) -> Any:
         return text
 
 
+def _room_after(value: Any, room_bytes: int) -> int:
+    """Counts the least that the value can take as text, and stops once that is too much."""
+    if isinstance(value, np.ndarray):
+        countable = value.dtype.kind in "SU" and value.size <= room_bytes
+        return room_bytes - (int(np.char.str_len(value).sum()) if countable else value.size)
+    if isinstance(value, str | bytes):
+        return room_bytes - len(value)
+    if isinstance(value, list | tuple | Mapping):
+        room_bytes -= len(value)
+        for item in value.items() if isinstance(value, Mapping) else value:
+            if room_bytes < 0:
+                break
+            room_bytes = _room_after(item, room_bytes)
+    return room_bytes
+
+
 def encode(values: Mapping[str, Any], notes: Mapping[str, Any] | None = None) -> dict[str, str]:
     """Stored text for users' attributes and the package's notes."""
-    for key in values:
+    room_bytes = MAX_ATTRIBUTE_BYTES
+    for key, value in values.items():
         if not isinstance(key, str):
             raise TypeError(f"attributes are named by strings, but got {key!r}")
         if key.startswith(_NOTE):
             raise ValueError(f"attribute names that start with {_NOTE!r} are reserved: {key!r}")
+        # Packing a huge value, only to have it refused, would take many times its size.
+        if (room_bytes := _room_after(value, room_bytes - len(key))) < 0:
+            raise LimitExceeded(
+                f"with {key[:64]!r}, the attributes pass the limit of {MAX_ATTRIBUTE_BYTES} "
+                "bytes: store large values as arrays"
+            )
     merged = {**values, **{_NOTE + key: note for key, note in (notes or {}).items()}}
     return {key: json.dumps(_pack(value)) for key, value in merged.items()}
 

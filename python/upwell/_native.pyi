@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+MAX_ATTRIBUTE_BYTES: int
 MAX_BYTES_PER_WRITE: int
 
 class ArraySpec:

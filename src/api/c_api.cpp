@@ -229,7 +229,10 @@ upwell_code upwell_drop(const upwell_array* array, int64_t start, int64_t stop) 
 }
 
 upwell_code upwell_set_text(const upwell_array* array, const char* attribute, const char* text) {
-  return Report({array, attribute, text}, [&] { return SetAttribute(*array, attribute, text); });
+  return Report({array, attribute, text}, [&] {
+    UPWELL_TRY(CheckAttributeBytes(std::ssize(std::string_view(text))));
+    return SetAttribute(*array, attribute, text);
+  });
 }
 
 upwell_code upwell_set_number(const upwell_array* array, const char* attribute, double number) {

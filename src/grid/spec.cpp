@@ -173,10 +173,15 @@ Status CheckName(std::string_view name) {
 
 Status CheckAttributes(const Attributes& attributes) {
   std::int64_t bytes = 0;
+  for (const auto& [key, value] : attributes) bytes += std::ssize(key) + std::ssize(value);
+  UPWELL_TRY(CheckAttributeBytes(bytes));
   for (const auto& [key, value] : attributes) {
     if (!IsUtf8(key) || !IsUtf8(value)) return Invalid("the attribute {:.64?} is not UTF-8", key);
-    bytes += std::ssize(key) + std::ssize(value);
   }
+  return {};
+}
+
+Status CheckAttributeBytes(std::int64_t bytes) {
   if (bytes <= kMaxAttributeBytes) return {};
   return Error(Code::kLimitExceeded,
                "the attributes take {} bytes, and the limit is {}: store large values as arrays",

@@ -19,6 +19,8 @@ Status CheckLabel(std::string_view what, std::string_view text);
 // A name is a label in which "/" separates non-empty parts.
 Status CheckName(std::string_view name);
 Status CheckAttributes(const Attributes& attributes);
+// For a caller that would otherwise copy or convert a huge value first.
+Status CheckAttributeBytes(std::int64_t bytes);
 
 // Fills every empty field, then checks the whole. Chunks default to 1 to 4 MiB, floats fill with
 // NaN, the order is the time dimension or else the first, and the default partition is never the

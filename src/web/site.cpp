@@ -27,6 +27,9 @@ constexpr std::string_view kUseHttps =
     "https://\n";
 
 HttpResponse Unavailable(const Status& failure) { return {503, failure.message() + "\n"}; }
+HttpResponse Unauthorized() {
+  return {401, "send one of this cluster's tokens as a bearer token\n"};
+}
 HttpResponse AsJson(const Json& json) { return {200, Dump(json), "application/json"}; }
 
 class Routes {
@@ -42,16 +45,25 @@ class Routes {
     if (path == "/page.js") co_return HttpResponse{200, kPageJs, "text/javascript"};
     if (path == "/page.css") co_return HttpResponse{200, kPageCss, "text/css"};
     if (path == "/health") co_return co_await ShowHealth();
+    // Only the node knows users and their rights, so it is asked in the user's own name.
+    std::optional<Client> user;
     if (!AccessOf(request.token, node_.tokens)) {
-      co_return HttpResponse{401, "send one of this cluster's tokens as a bearer token\n"};
+      if (request.token.empty()) co_return Unauthorized();
+      user.emplace(
+          client_.runtime(), std::make_shared<ClusterView>(std::vector{node_.address}),
+          ClientOptions{.timeout = kClusterTimeout, .token = request.token, .name = "status-page"});
+      const Status admitted = co_await user->Connect();
+      if (admitted.code() == Code::kPermissionDenied) co_return Unauthorized();
+      if (!admitted.ok()) co_return Unavailable(admitted);
     }
+    Client& viewer = user ? *user : client_;
     if (path == "/metrics") co_return co_await ShowMetrics();
-    if (path == "/api/dashboard") co_return co_await ShowDashboard();
-    if (path == "/api/arrays") co_return co_await ShowArrays();
+    if (path == "/api/dashboard") co_return co_await ShowDashboard(!user);
+    if (path == "/api/arrays") co_return co_await ShowArrays(viewer);
     constexpr std::string_view kTiers = "/api/tiers/";
     if (std::uint64_t id = 0;
         path.starts_with(kTiers) && absl::SimpleAtoi(path.substr(kTiers.size()), &id)) {
-      co_return co_await ShowTiers(ArrayId{id});
+      co_return co_await ShowTiers(viewer, ArrayId{id});
     }
     co_return HttpResponse{404, "no such page\n"};
   }
@@ -88,25 +100,33 @@ class Routes {
     co_return HttpResponse{200, FormatMetrics(counters), "text/plain; version=0.0.4"};
   }
 
-  Task<HttpResponse> ShowDashboard() {
-    const auto turn = co_await dashboard_turn_.Acquire(1);
-    if (Now() < dashboard_stale_at_) co_return dashboard_;
-    const auto status = co_await GetStatus(client_);
-    if (!status.ok()) co_return Unavailable(status.status());
-    const Dashboard made = maker_.Next(*status, std::chrono::steady_clock::now());
-    dashboard_ = AsJson({{"safe", made.health.safe},
-                         {"healthy", made.health.healthy},
-                         {"summary", made.health.sentences},
-                         {"period", made.period},
-                         {"figures", made.figures},
-                         {"nodes", made.nodes},
-                         {"sweeps", made.sweeps}});
-    dashboard_stale_at_ = Now() + kDashboardLifetime;
-    co_return dashboard_;
+  // All viewers share one dashboard, and its sweeps name arrays that a user may have no right to.
+  Task<HttpResponse> ShowDashboard(bool with_sweeps) {
+    if (const Status made = co_await RefreshDashboard(); !made.ok()) co_return Unavailable(made);
+    Json dashboard = dashboard_;
+    if (!with_sweeps) dashboard["sweeps"].clear();
+    co_return AsJson(dashboard);
   }
 
-  Task<HttpResponse> ShowArrays() {
-    const auto listing = co_await List(client_, "");
+  Task<Status> RefreshDashboard() {
+    const auto turn = co_await dashboard_turn_.Acquire(1);
+    if (Now() < dashboard_stale_at_) co_return Status();
+    const auto status = co_await GetStatus(client_);
+    UPWELL_CO_TRY(status);
+    const Dashboard made = maker_.Next(*status, std::chrono::steady_clock::now());
+    dashboard_ = Json({{"safe", made.health.safe},
+                       {"healthy", made.health.healthy},
+                       {"summary", made.health.sentences},
+                       {"period", made.period},
+                       {"figures", made.figures},
+                       {"nodes", made.nodes},
+                       {"sweeps", made.sweeps}});
+    dashboard_stale_at_ = Now() + kDashboardLifetime;
+    co_return Status();
+  }
+
+  static Task<HttpResponse> ShowArrays(Client& viewer) {
+    const auto listing = co_await List(viewer, "");
     if (!listing.ok()) co_return Unavailable(listing.status());
     Json arrays = Json::array();
     for (const ArrayInfo& array : listing->arrays) {
@@ -115,14 +135,14 @@ class Routes {
     co_return AsJson(arrays);
   }
 
-  Task<HttpResponse> ShowTiers(ArrayId id) {
+  Task<HttpResponse> ShowTiers(Client& viewer, ArrayId id) {
     const auto turn = co_await survey_turn_.Acquire(1);
-    const auto array = co_await RefreshArray(client_, id);
+    const auto array = co_await RefreshArray(viewer, id);
     if (!array.ok()) {
       co_return HttpResponse{array.code() == Code::kNotFound ? 404 : 503, array.status().message()};
     }
     const auto facts = (*array)->facts();
-    const auto map = co_await MapTiers(client_, facts->info, kMapBins);
+    const auto map = co_await MapTiers(viewer, facts->info, kMapBins);
     if (!map.ok()) co_return Unavailable(map.status());
     Json bins = Json::array();
     for (const TierMap::Bin& bin : map->bins) {
@@ -144,7 +164,7 @@ class Routes {
   Semaphore dashboard_turn_{1};
   Semaphore survey_turn_{1};
   DashboardMaker maker_;
-  HttpResponse dashboard_;
+  Json dashboard_;
   MonotonicTime dashboard_stale_at_ = MonotonicTime::min();
 };
 

@@ -2,12 +2,14 @@
 
 import json
 import shutil
+import ssl
 import threading
 
 import numpy as np
 import pytest
 import xarray as xr
 from harness import wait_until
+from test_page import get
 
 import upwell
 
@@ -42,7 +44,7 @@ def test_rights_go_by_group(cluster):
         assert (then[:] == 5).all()
     sst.snapshot("scratch/ana/pin")
     ana.delete_snapshot("scratch/ana/pin")
-    cluster.connect().snapshot("all")
+    cluster.run("snapshots", "--take", "all")
 
     for refused in (
         lambda: sst.__setitem__(0, 1),
@@ -58,7 +60,7 @@ def test_rights_go_by_group(cluster):
         lambda: ana.create_group("scratch/anabel"),
         lambda: ana["forecast-secret/sst"],
         lambda: ana["scratch/bo/notes"],
-        lambda: ana.at("all")["forecast-secret/sst"],
+        lambda: ana.open("forecast-secret/sst", snapshot="all"),
         lambda: upwell.to_upwell(xr.Dataset(), ana["forecast"], mode="w"),
         ana.flush,
     ):
@@ -69,7 +71,7 @@ def test_rights_go_by_group(cluster):
     )
 
     # Rights follow the present name, for a handle that is open and in a snapshot too.
-    old = ana.at("all")["forecast/sst"]
+    old = ana.open("forecast/sst", snapshot="all")
     cluster.connect().rename("forecast/sst", "forecast-secret/moved")
     for handle in (sst, old):
         with pytest.raises(upwell.PermissionDenied, match="'ana' may not read"):
@@ -154,6 +156,18 @@ def test_every_node_logs_who_deleted_replaced_dropped_and_released(cluster):
             ("writer", 'deleted "forecast/sst"'),
         ):
             assert any(f'user "{user}" at' in line and deed in line for line in lines), lines
+
+
+def test_the_status_page_shows_a_user_only_its_own_arrays(cluster):
+    token = (add(cluster, "ana", "--read", "forecast") / "token").read_text().strip()
+    port = cluster.status()["nodes"][0]["http_port"]
+    tls = ssl.create_default_context(cafile=cluster.dir / "credentials/reader/ca.pem")
+    tls.check_hostname = False
+    status, text = get(port, "/api/arrays", token, tls=tls)
+    assert (status, [array["name"] for array in json.loads(text)]) == (200, ["forecast/sst"])
+    assert get(port, "/api/dashboard", token, tls=tls)[0] == 200
+    cluster.run("user", "revoke", "ana")
+    assert get(port, "/api/dashboard", token, tls=tls)[0] == 401
 
 
 def test_nodes_whose_directory_has_the_admins_token_still_keep_a_role_of_their_own(cluster):

@@ -170,3 +170,18 @@ def test_spans_of_time_come_back_from_netcdf(store, name, tmp_path):
     array[:] = spans
     upwell.export_files(array, tmp_path / "spans.nc")
     assert_array_equal(xr.load_dataset(tmp_path / "spans.nc")[name], spans)
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda: np.broadcast_to(0.5, 10**11),
+        lambda: [[0] * 10**5] * 10**5,
+        lambda: {"notes": ["x" * 10**6] * 10**5},
+        lambda: np.broadcast_to(np.str_("x" * 10**4), 10**3),
+    ],
+)
+def test_a_huge_attribute_is_refused_before_it_is_packed(make, monkeypatch):
+    monkeypatch.setattr(upwell._attributes, "_pack", None)
+    with pytest.raises(upwell.LimitExceeded, match="store large values as arrays"):
+        upwell._attributes.encode({"history": make()})
