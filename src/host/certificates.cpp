@@ -1,5 +1,6 @@
 #include "host/certificates.h"
 
+#include <fmt/ranges.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>

@@ -4,6 +4,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
+#include <fmt/ranges.h>
 #include <sys/random.h>
 #include <unistd.h>
 
