@@ -362,3 +362,31 @@ def test_files_of_one_step_each_append_at_any_interval(url, tmp_path, calendar):
         steps(time).to_netcdf(tmp_path / "step.nc")
         to_upwell(xr.load_dataset(tmp_path / "step.nc"), url, append_dim="time")
     assert_identical(xr.load_dataset(url), steps(*times))
+
+
+def test_only_missing_text_takes_its_marker(url):
+    dataset = line(np.array(["a", "", np.nan], object))
+    for _ in range(2):
+        to_upwell(dataset, url, append_dim="time", encoding={"v": {"_FillValue": "NA"}})
+    assert_identical(xr.load_dataset(url), xr.concat([dataset] * 2, "time"))
+
+
+@pytest.mark.parametrize(
+    ("cells", "encoding"),
+    [
+        ([1.0], {"dtype": "i2", "scale_factor": 0.5}),
+        (np.zeros(1, "M8[ns]"), {"dtype": "i4", "units": "hours since 1970-01-01"}),
+        (np.zeros(1, "m8[ns]"), {}),
+        ([cftime.DatetimeNoLeap(2000, 1, 1)], {}),
+    ],
+)
+def test_the_cells_that_a_resize_adds_are_missing(store, name, url, cells, encoding):
+    to_upwell(line(cells), url, encoding={"v": encoding})
+    store[name].resize(time=2)
+    assert xr.load_dataset(url).v.isnull().values.tolist() == [False, True]
+
+
+def test_packing_may_use_every_integer(url):
+    dataset = line([-64.0, 63.5])
+    to_upwell(dataset, url, encoding={"v": {"dtype": "i1", "scale_factor": 0.5}})
+    assert_identical(xr.load_dataset(url), dataset)

@@ -121,28 +121,16 @@ def _encode_run(
 def _encode_block(
     values: Any, label: str, stored: np.dtype[Any], coding: Mapping[str, Any], exact: bool
 ) -> NDArray[Any]:
+    if stored.kind == "S" and values.dtype.kind == "U":
+        values = np.char.encode(values, coding.get("_Encoding", "utf-8"))
     if stored.kind in "SUMm":
-        return _cast_labels(np.asarray(values), label, stored, coding)
+        return _cast(values, label, stored)
     flat = np.ravel(values)
     cells = np.empty(flat.size, stored)
     for start in range(0, flat.size, RUN_CELLS):
         run = slice(start, start + RUN_CELLS)
         cells[run] = _encode_run(flat[run], label, stored, coding, exact)
     return cells.reshape(np.shape(values))
-
-
-def _cast_labels(
-    values: NDArray[Any], label: str, dtype: np.dtype[Any], coding: Mapping[str, Any]
-) -> NDArray[Any]:
-    """Text, or times that are stored as such. Missing text is empty unless it has a marker."""
-    if dtype.kind == "S" and values.dtype.kind == "U":
-        values = np.char.encode(values, coding.get("_Encoding", "utf-8"))
-    cells = cast_exactly(values, dtype, label)
-    for taken in markers(coding, dtype):
-        if taken and (cells == taken).any():
-            raise _unfit(label, dtype, coding, taken)
-        return np.where(cells == dtype.type(), taken, cells).astype(dtype)
-    return cells
 
 
 def as_announced(name: str, variable: xr.Variable) -> Any:

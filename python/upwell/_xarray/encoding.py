@@ -1,8 +1,9 @@
 """Decides how the variables of a dataset are stored: anew, or as stored arrays hold them."""
 
+import contextlib
 import warnings
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
@@ -107,6 +108,12 @@ def _stored_form(variable: xr.Variable, encoding: Mapping[str, Any]) -> xr.Varia
     return xr.Variable((), np.zeros((), stored_dtype(dtype)), form.attrs)
 
 
+def _spare_marker(dtype: np.dtype[Any], attrs: Mapping[str, Any]) -> Any:
+    """The least signed integer or the greatest unsigned one, which packing seldom reaches."""
+    is_signed = dtype.kind == "i" and attrs.get("_Unsigned") != "true"
+    return np.array(np.iinfo(dtype).min if is_signed else -1).astype(dtype)[()]
+
+
 def _describe(
     name: str, variable: xr.Variable, encoding: Mapping[str, Any], is_frame: bool
 ) -> tuple[Variable, Any]:
@@ -115,18 +122,19 @@ def _describe(
         form = _stored_form(variable, encoding)
     except (ValueError, OverflowError) as error:
         raise ValueError(f"{name!r} cannot be stored with its encoding: {error}") from error
-    dtype, attrs, fill = form.dtype, dict(form.attrs), None
-    if dtype.kind in "iu" and variable.dtype.kind in "fMmO" and not markers(attrs, dtype).size:
-        if dtype == np.int64 and is_time(variable):
-            fill = NOT_A_TIME
-        elif is_frame:
-            is_signed = dtype.kind == "i" and attrs.get("_Unsigned") != "true"
-            attrs["_FillValue"] = np.array(np.iinfo(dtype).min if is_signed else -1).astype(dtype)[
-                ()
-            ]
+    dtype, attrs = form.dtype, dict(form.attrs)
+    described = Variable(variable.shape, dtype, tuple(map(str, variable.dims)), attrs)
     # What the variable's own attributes declare is already applied to its values.
     coding = {key: value for key, value in attrs.items() if key not in variable.attrs}
-    described = Variable(variable.shape, dtype, tuple(map(str, variable.dims)), attrs, fill)
+    if dtype.kind in "iu" and variable.dtype.kind in "fMmO" and not markers(attrs, dtype).size:
+        spare = {"_FillValue": _spare_marker(dtype, attrs)}
+        is_coded = (is_time(variable) or coding.keys() & SCALE_KEYS) and variable.dims != (name,)
+        if dtype == np.int64 and is_time(variable):
+            described.fill_value = NOT_A_TIME
+        elif is_frame or (is_coded and variable.chunks is None):  # A resize leaves cells unwritten.
+            with contextlib.suppress(ValueError):  # The values may need every cell there is.
+                cells = encode(name, variable, dtype, coding | spare)
+                return replace(described, attrs=attrs | spare), cells
     return described, encode(name, variable, dtype, coding)
 
 
@@ -188,7 +196,9 @@ def encode_new(
         raise ValueError(f"{kept} are stored already, and keep their encoding")
     originals, attrs = _with_encoding(dataset, encoding)
     pinned = _pin_plain_bounds(originals, stored)
-    given = {name: prepared(name, v) for name, v in originals.items() if name not in stored}
+    given = {
+        name: prepared(name, v, v.encoding) for name, v in originals.items() if name not in stored
+    }
     bounded, result = _bounded(given), {}
     chosen: dict[str, dict[str, Any]] = {}
     for name in sorted(given, key=bounded.__contains__):  # Times come before their bounds.
@@ -285,7 +295,7 @@ def _encode_as(
     is_untyped = variable.dtype == object or (variable.dtype.kind == "f" and dtype.kind in "SU")
     if not variable.size or (is_untyped and variable.isnull().all()):
         variable = _blank(variable, dtype, ours)
-    variable = prepared(name, variable)
+    variable = prepared(name, variable, ours)
     if list(variable.dims) == list(_attributes.note(spec.attributes, "dims", [None])):
         variable = xr.Variable(dims, variable.data, variable.attrs, variable.encoding)
     if dtype == "S1" and dims and set(variable.dims) == set(dims[:-1]):
@@ -298,7 +308,7 @@ def _encode_as(
     if variable.dtype.kind in "iuf":  # It may be packed, or count time, in its own way.
         variable.attrs = theirs
         decoded = conventions.decode_cf_variable(name, variable, decode_timedelta=False)
-        variable = prepared(name, decoded) if theirs.keys() & CODING_KEYS else variable
+        variable = prepared(name, decoded, ours) if theirs.keys() & CODING_KEYS else variable
     _check_suits(name, variable, dtype, ours)
     return encode(name, variable, dtype, ours)
 

@@ -1,5 +1,6 @@
 """Brings a variable's values to a form that can be encoded: NumPy or dask, of a plain type."""
 
+from collections.abc import Mapping
 from typing import Any
 
 import dask.array as da
@@ -9,7 +10,7 @@ import xarray as xr
 from numpy.typing import NDArray
 
 from upwell._casting import cast_exactly
-from upwell._fills import has_time_units
+from upwell._fills import MARKER_KEYS, has_time_units
 
 # A larger variable that is still in its file is read in blocks.
 MAX_LOADED_BYTES = 64 << 20
@@ -41,9 +42,22 @@ def _plain(name: str, objects: NDArray[Any]) -> NDArray[Any]:
     return np.where(missing, np.nan, cells) if missing.any() else cells
 
 
-def prepared(name: str, variable: xr.Variable) -> xr.Variable:
-    """A copy that is a dask array if the variable was one, or is large and still in its file."""
+def _marked(name: str, variable: xr.Variable, marker: str | bytes) -> xr.Variable:
+    cells = np.asarray(variable.values, object)
+    missing = np.asarray(pd.isnull(cells))
+    if marker in cells[~missing].tolist():
+        raise ValueError(f"{name!r} holds {marker!r}, which it also uses for missing text")
+    return variable.copy(data=np.where(missing, marker, cells)) if missing.any() else variable
+
+
+def prepared(name: str, variable: xr.Variable, coding: Mapping[str, Any]) -> xr.Variable:
+    """A copy that is a dask array if the variable was one, or is large and still in its file.
+    Missing text becomes the marker that `coding` has for it."""
     variable = variable.to_base_variable()
+    marker = coding.get("_FillValue", coding.get("missing_value"))
+    is_raw = variable.attrs.keys() & MARKER_KEYS
+    if isinstance(marker, str | bytes) and marker and not is_raw:
+        variable = _marked(name, variable, marker)
     if not isinstance(variable.dtype, np.dtype) or variable.dtype.kind in "OT":
         # Only the objects themselves tell their type and width.
         data = variable.data if variable.chunks is None else variable.values
