@@ -18,3 +18,8 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
     target_sources(upwell_base PRIVATE $<TARGET_OBJECTS:xxh3_${vectors}>)
   endforeach()
 endif()
+
+# Debian's fmt has fmt::join in format.h, so a build there never shows that this header is missing.
+if(fmt_VERSION VERSION_GREATER_EQUAL 11)
+  target_compile_options(upwell_base PUBLIC "$<$<COMPILE_LANGUAGE:CXX>:--include=fmt/ranges.h>")
+endif()
