@@ -57,6 +57,30 @@ struct ReaderStats {
   std::string pattern;  // What was learned, or declared to the stream last read, in plain words.
 };
 
+// A chunk that cannot be read, in the present or in a snapshot.
+struct Loss {
+  enum class Cause : std::uint8_t {
+    kAwaitsDisk,  // No running node has a write to it. The disk of one of `nodes` may.
+    kGivenUp,     // An operator gave such a write up.
+    kObject,      // Its archive object, which `detail` names if it can, is missing or damaged.
+    kIndex,       // Not a chunk, but a page of the archive's index. `detail` says which.
+    kUnproved,    // A rebuild of the index could not tell what it held.
+  };
+
+  Cause cause{};
+  std::uint64_t array_id = 0;
+  std::string array = {};
+  Box cells = {};
+  std::vector<std::uint32_t> nodes = {};
+  std::string detail = {};
+};
+
+enum class LossAction : std::uint8_t {
+  kList,
+  kAccept,  // Gives up, for good, the writes that no running node has.
+  kRepair,  // Rebuilds the archive's index from the packs wherever it is damaged.
+};
+
 struct NodeStatus {
   std::uint32_t id = 0;
   std::int64_t pid = 0;

@@ -142,6 +142,8 @@ class Cluster {
   // Drops cached copies from every node's memory, and from its disk too if `disk`.
   Status Evict(bool disk) const;
   Result<ClusterStatus> GetStatus() const;
+  // Gives what cannot be read after the action. It takes as long as it needs.
+  Result<std::vector<Loss>> FindLosses(LossAction action = LossAction::kList) const;
 
   // These three need the admin's token. The user's credentials go into the new `directory`.
   Status AddUser(const User& user, const std::string& directory) const;

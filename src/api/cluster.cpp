@@ -1,6 +1,7 @@
 // The public `Cluster`.
 #include "api/handles.h"
 #include "client/admin.h"
+#include "client/losses.h"
 #include "client/metadata.h"
 #include "client/write.h"
 
@@ -123,6 +124,10 @@ Status Cluster::Rebalance(const Progress& progress) const {
 
 Status Cluster::Evict(bool disk) const {
   return state_->Run([&](Client& client) { return upwell::Evict(client, disk); });
+}
+
+Result<std::vector<Loss>> Cluster::FindLosses(LossAction action) const {
+  return state_->Run([action](Client& client) { return upwell::FindLosses(client, action); });
 }
 
 Result<ClusterStatus> Cluster::GetStatus() const {

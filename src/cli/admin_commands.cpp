@@ -1,8 +1,9 @@
-// flush, evict, drain and rebalance.
+// flush, evict, drain, rebalance, lost and repair.
 #include "base/status.h"
 #include "cli/commands.h"
 #include "cli/target.h"
 #include "config/quantity.h"
+#include "report/losses.h"
 #include "report/progress.h"
 
 namespace upwell {
@@ -39,6 +40,21 @@ Status Rebalance(const Cluster& cluster, const Arguments& /*arguments*/) {
   return WithProgress("moving", [&](const auto& report) { return cluster.Rebalance(report); });
 }
 
+Status Lost(const Cluster& cluster, const Arguments& arguments) {
+  const auto losses =
+      cluster.FindLosses(arguments.contains("accept") ? LossAction::kAccept : LossAction::kList);
+  UPWELL_TRY(losses);
+  fmt::print("{}", arguments.contains("json") ? LossesJson(*losses) + "\n" : FormatLosses(*losses));
+  return {};
+}
+
+Status Repair(const Cluster& cluster, const Arguments& /*arguments*/) {
+  const auto losses = cluster.FindLosses(LossAction::kRepair);
+  UPWELL_TRY(losses);
+  fmt::print("The archive's index is sound now.\n{}", FormatLosses(*losses));
+  return {};
+}
+
 }  // namespace
 
 std::vector<Command> AdminCommands() {
@@ -52,6 +68,13 @@ std::vector<Command> AdminCommands() {
                      {{"NODE_ID", "As `upwell status` shows it", Option::kRequired}}, Drain),
       ClusterCommand("rebalance", "Spread the shards evenly over the nodes", "upwell rebalance", {},
                      Rebalance),
+      ClusterCommand(
+          "lost", "List what cannot be read, and whose disk would mend it", "upwell lost",
+          {{"--accept", "Give up, for good, the writes that no running node has", Option::kFlag},
+           {"--json", "Print every chunk, as one line of JSON", Option::kFlag}},
+          Lost),
+      ClusterCommand("repair", "Rebuild a damaged archive index from the packs", "upwell repair",
+                     {}, Repair),
   };
 }
 

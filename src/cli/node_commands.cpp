@@ -49,8 +49,8 @@ Task<Status> Serve(HostRuntime& runtime, const NodeSetup& setup, Future<bool> st
     UPWELL_CO_TRY(Blame("http", started.status()));
     site = *std::move(started);
   }
-  const auto exit =
-      co_await RunNode({runtime, **disk, *stores->archive, *stores->log}, options, stop);
+  const auto exit = co_await RunNode(
+      {runtime, **disk, *stores->archive, *stores->log, stores->log_members}, options, stop);
   UPWELL_CO_TRY(exit);
   spdlog::info(*exit == NodeExit::kDrained ? "this node has been drained" : "stopped");
   co_return Status();

@@ -95,11 +95,20 @@ Result<SharedStores> OpenSharedStores(HostRuntime& runtime, const NodeSetup& set
   auto archive = OpenArchive(runtime, settings.archive, settings.archive_rate_bytes_per_s,
                              settings.archive_latency);
   UPWELL_TRY(Blame("archive", archive.status()));
-  auto log = OpenEtcdLogStore(
-      runtime,
-      {.endpoints = settings.etcd, .prefix = settings.etcd_prefix, .tls = setup.credentials.etcd});
+  const auto open_log = [&](std::vector<std::string> endpoints) {
+    return OpenEtcdLogStore(runtime, {.endpoints = std::move(endpoints),
+                                      .prefix = settings.etcd_prefix,
+                                      .tls = setup.credentials.etcd});
+  };
+  auto log = open_log(settings.etcd);
   UPWELL_TRY(Blame("etcd", log.status()));
-  return SharedStores{*std::move(archive), *std::move(log)};
+  std::vector<LogMember> members;
+  for (const std::string& endpoint : settings.etcd) {
+    auto member = open_log({endpoint});
+    UPWELL_TRY(member);
+    members.push_back({endpoint, *std::move(member)});
+  }
+  return SharedStores{*std::move(archive), *std::move(log), std::move(members)};
 }
 
 }  // namespace upwell

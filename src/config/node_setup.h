@@ -29,6 +29,7 @@ Result<NodeSetup> ReadNodeSetup(const Arguments& arguments);
 struct SharedStores {
   std::unique_ptr<Archive> archive;
   std::unique_ptr<LogStore> log;
+  std::vector<LogMember> log_members;
 };
 Result<SharedStores> OpenSharedStores(HostRuntime& runtime, const NodeSetup& setup);
 

@@ -61,6 +61,18 @@ std::shared_ptr<const ArrayEntry> Catalog::Find(ArrayId id) const {
   return found == nullptr ? nullptr : *found;
 }
 
+std::shared_ptr<const ArrayEntry> Catalog::FindReadable(const ChunkKey& chunk) const {
+  const auto in = [&chunk](const Catalog& view) {
+    auto array = view.Find(chunk.array);
+    return array && !array->IsFreed(chunk) ? array : nullptr;
+  };
+  if (auto array = in(*this)) return array;
+  for (const auto& [name, snapshot] : snapshots) {
+    if (auto array = in(snapshot->catalog)) return array;
+  }
+  return nullptr;
+}
+
 void Catalog::Put(std::shared_ptr<const ArrayEntry> entry) {
   const ArrayId id = entry->id();
   Remove(id);

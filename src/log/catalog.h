@@ -61,6 +61,8 @@ class Catalog {
 
   // Null if there is none.
   std::shared_ptr<const ArrayEntry> Find(ArrayId id) const;
+  // The chunk's array in the present, or else in a snapshot. Null if all have freed the chunk.
+  std::shared_ptr<const ArrayEntry> FindReadable(const ChunkKey& chunk) const;
 
   // Each replaces what had that id or name. A null group or snapshot only removes it.
   void Put(std::shared_ptr<const ArrayEntry> entry);

@@ -124,6 +124,8 @@ Status LogMachine::ApplyRecord(const pb::Record& record, const CommittedWrite*& 
     case pb::Record::kPulse:
       state_.pulse = std::max(state_.pulse, Version{record.pulse()});
       return {};
+    case pb::Record::kLosses:
+      return ApplyLosses(record.losses(), state_.shards.size(), state_.lost);
     case pb::Record::kRecoverable:
       return AcceptRecoveryPoint(Version{record.recoverable()});
     default:

@@ -99,6 +99,7 @@ pb::State Encode(const LogState& state) {
     encoded->set_expelled_at(Raw(member.expelled_at));
   }
   for (const ShardEntry& shard : state.shards) EncodeShard(shard, out.add_shards());
+  for (const auto& [key, piece] : state.lost) Encode(*piece, out.add_lost());
   out.mutable_decided()->Assign(state.decided.begin(), state.decided.end());
   std::ranges::sort(*out.mutable_decided());
   return out;
@@ -131,6 +132,11 @@ Result<LogState> Decode(const pb::State& state) {
   }
   for (const pb::State::Member& member : state.members()) {
     out.members[MemberId{member.id()}] = {NodeId{member.node()}, Version{member.expelled_at()}};
+  }
+  for (const pb::LostPiece& encoded : state.lost()) {
+    const Result<LostPiece> piece = Decode(encoded);
+    UPWELL_TRY(piece);
+    out.lost.Set(piece->key, std::make_shared<const LostPiece>(*piece));
   }
   for (const pb::State::Shard& encoded : state.shards()) {
     auto shard = DecodeShard(encoded, out);

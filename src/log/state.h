@@ -9,6 +9,7 @@
 #include "base/release.h"
 #include "base/time.h"
 #include "log/catalog.h"
+#include "log/lost_pieces.h"
 #include "log/records.pb.h"
 #include "log/users.h"
 
@@ -72,6 +73,7 @@ struct LogState {
   std::map<NodeId, NodeEntry> nodes;
   std::map<MemberId, MemberEntry> members;  // Until they are gone.
   std::vector<ShardEntry> shards;
+  LostPieces lost = {};
   // Only at a checkpoint: the low halves of the ids decided since the horizon. They let a recovery
   // tell which pieces on the nodes' disks it lacks. `Encode` sorts them.
   std::vector<std::uint64_t> decided;

@@ -19,6 +19,7 @@
 #include "node/operator/status_service.h"
 #include "node/read/catalog_service.h"
 #include "node/read/read_service.h"
+#include "node/repair/loss_service.h"
 #include "node/write/stage_service.h"
 #include "node/writeback/cache_upkeep.h"
 #include "node/writeback/collector.h"
@@ -59,6 +60,7 @@ class Node {
     collector_.OnRecord(applied);
     pieces_.OnRecord(applied);
     dirty_.OnRecord(applied);
+    mender_.OnRecord(applied);
     Audit(log_, applied);
     if (applied.write) hot_images_.OnCommit(*applied.write);
   }
@@ -82,6 +84,8 @@ class Node {
     tasks_.Spawn(archiver_.Run());
     tasks_.Spawn(collector_.Run());
     tasks_.Spawn(scrubber_.Run());
+    tasks_.Spawn(mender_.Run());
+    tasks_.Spawn(doctor_.Run());
     tasks_.Spawn(disk_probe_.Run(world_.disk, options_.failure_timeout / 4));
     if (options_.process_memory.resident_bytes) tasks_.Spawn(tiers_.memory().WatchProcess());
     tasks_.Spawn(TidyCaches(log_, options_, tiers_));
@@ -145,6 +149,7 @@ class Node {
     Route<PollMethod>(members_, &MemberService::Poll);
     Route<ProposeMethod>(members_, &MemberService::Propose);
     Route<EvictMethod>(inspector_, &Inspector::Evict);
+    Route<LossesMethod>(losses_, &LossService::Serve);
     Route<StatusMethod>(status_, &StatusService::Report);
     Route<StageMethod>(stages_, &StageService::Stage);
   }
@@ -161,6 +166,7 @@ class Node {
     vitals.set_disk_failed(!pieces_.journal().health().ok());
     vitals.set_disk_lag_ns(std::max(pieces_.journal().lag(), disk_probe_.lag()).count());
     vitals.set_wants_checkpoint(pieces_.WantsCheckpoint());
+    vitals.set_write_back_fails(!archiver_.trouble().ok());
     return vitals;
   }
 
@@ -246,8 +252,13 @@ class Node {
   BackupService backups_{archive_, collector_};
   Inspector inspector_{log_, tiers_, images_};
   Scrubber scrubber_{log_, options_, world_.runtime, archive_, counters_, tiers_, pieces_, roots_};
-  StatusService status_{log_,    options_,  counters_, barriers_,  tiers_, pieces_,      dirty_,
-                        images_, archiver_, scrubber_, collector_, pulse_, checkpointer_};
+  Mender mender_{log_,    options_, counters_,          appender_, tiers_,
+                 pieces_, dirty_,   images_.salvager(), roots_};
+  IndexDoctor doctor_{log_, counters_, archive_, tiers_.index(), roots_};
+  LossService losses_{log_, barriers_, pieces_, images_, scrubber_, mender_, doctor_};
+  StatusService status_{log_,       options_, counters_,     barriers_, tiers_,
+                        pieces_,    dirty_,   images_,       archiver_, scrubber_,
+                        collector_, pulse_,   checkpointer_, losses_,   world_.log_members};
 
   Server server_{world_.runtime,
                  {.tokens = options_.tokens,

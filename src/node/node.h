@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 
 #include "node/common/exit.h"
 #include "node/common/options.h"
@@ -18,6 +19,7 @@ struct NodeWorld {
   Disk& disk;
   Archive& archive;
   LogStore& log;
+  std::span<const LogMember> log_members = {};
 };
 
 // Serves until the node is drained, or until `stop` is set and its shards are handed over. Waits

@@ -31,19 +31,26 @@ std::string NameNodes(const std::vector<std::uint32_t>& ids) {
 
 bool HasLosses(const ClusterStatus& status) { return CounterOf(Totals(status), "losses_now") > 0; }
 
+std::int64_t PiecesWithOneCopy(const ClusterStatus& status) {
+  return CounterOf(Totals(status), "uncopied_pieces_now");
+}
+
 std::string Verdict(const ClusterStatus& status) {
   if (status.shards == 0 || status.shards_with_no_copy > 0) {
     return fmt::format(
         "UNAVAILABLE: no node serves {} of {}. Start the nodes that are missing; requests wait.",
         status.shards_with_no_copy, Count(status.shards, "shard"));
   }
-  if (HasLosses(status)) return "DAMAGED: some data has no good copy. The nodes below name it.";
+  if (HasLosses(status))
+    return "DAMAGED: some data cannot be read. `upwell lost` lists it, with the remedies.";
   if (status.shards_with_one_copy > 0) {
     return fmt::format(
         "AT RISK: {} of {} have one serving copy. They take no writes until a second node has "
         "joined them.",
         status.shards_with_one_copy, Count(status.shards, "shard"));
   }
+  if (PiecesWithOneCopy(status) > 0)
+    return "AT RISK: some recent writes have one sound copy. A second is being fetched.";
   return fmt::format("The data is safe: each of the {} is served by two nodes.",
                      Count(status.shards, "shard"));
 }
@@ -60,7 +67,8 @@ Health Judge(const ClusterStatus& status) {
   }
   Health health;
   health.safe = status.shards > 0 && status.shards_with_no_copy == 0 &&
-                status.shards_with_one_copy == 0 && !HasLosses(status);
+                status.shards_with_one_copy == 0 && !HasLosses(status) &&
+                PiecesWithOneCopy(status) == 0;
   health.healthy = health.safe && by_problem.empty() && !by_state.contains("down") &&
                    !by_state.contains("unreachable");
   std::vector<std::string>& says = health.sentences;

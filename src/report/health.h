@@ -10,7 +10,7 @@
 namespace upwell {
 
 struct Health {
-  bool safe = false;     // Every shard has two serving copies that answer, and no loss is known.
+  bool safe = false;     // Every write has two copies that answer, or is archived, as far as known.
   bool healthy = false;  // Safe, with no node down and no problem reported.
   std::vector<std::string> sentences;
 };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,12 @@ class LogStore {
   // stands for. On an empty log, it also makes the log end at `last_batch`.
   virtual Task<Status> Trim(LogSnapshot snapshot) = 0;
   virtual Task<Result<LogSnapshot>> ReadSnapshot() = 0;
+};
+
+// One of the servers that keep the log, reached on its own. The log hides a member that is down.
+struct LogMember {
+  std::string name;
+  std::unique_ptr<LogStore> store;
 };
 
 }  // namespace upwell

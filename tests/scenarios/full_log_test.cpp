@@ -34,6 +34,23 @@ TEST(FullLog, HoldsBackChangesWhileItCannotBeTrimmedAndOpensAgain) {
   EXPECT_EQ(scenario.Finish(), "");
 }
 
+TEST(FullLog, StillTakesADropAndADelete) {
+  NodeOptions options = Scenario::Nodes(3);
+  options.limits.log_bytes = 64 * kKiB;
+  Scenario scenario(options);
+  scenario.cluster.archive.conditions.away = true;
+  const auto commit = [&](Edit edit) {
+    return scenario.world.Run(Commit(scenario.testbed.client, {.edits = {edit}})).status();
+  };
+  const edit::SetAttributes large{.array = scenario.array.id,
+                                  .set = {{"history", '"' + std::string(400 * kKiB, 'x') + '"'}}};
+  ASSERT_TRUE(commit(large).ok());
+  ASSERT_EQ(commit(edit::SetAttributes{.array = scenario.array.id, .set = {{"a", "1"}}}).code(),
+            Code::kUnavailable);
+  EXPECT_EQ(commit(edit::Drop{scenario.array.id, 0, 1}).message(), "");
+  EXPECT_EQ(commit(edit::Remove{"ocean"}).message(), "");
+}
+
 // The log has room again only once the horizon has passed the changes in it, and so also the
 // start of a write that waited behind them.
 TEST(FullLog, AWriteThatWaitsForRoomGetsThrough) {

@@ -3,14 +3,19 @@
 #include <gtest/gtest.h>
 
 #include "client/admin.h"
+#include "client/losses.h"
+#include "node/archive/recovery_points.h"
 #include "scenarios/scenario.h"
+#include "tiers/archive/index_format.h"
 
 namespace upwell::sim {
 namespace {
 
 using testing::AllOf;
 using testing::Contains;
+using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::IsEmpty;
 using testing::Not;
 
 const Box kTopRow{{0, 1}, {0, 1}, {0, 2}};
@@ -73,14 +78,53 @@ class LostCells : public testing::Test {
   void LosePiece(const Box& box) {
     scenario_.cluster.archive.read_only = true;
     ASSERT_TRUE(Write(box).ok());
+    old_disks_.clear();
     for (Machine& machine : scenario_.cluster.machines) {
       scenario_.cluster.PowerOff(machine, 1ms);
+      old_disks_.push_back(machine.disk.Copy());
       machine.disk.Restore({});
     }
     world_.RunFor(20s);
     scenario_.cluster.archive.read_only = false;
   }
 
+  // Requires that everything else has been archived.
+  void ReturnDisk(const SimDisk::Contents& disk) {
+    Machine& machine = scenario_.cluster.machines.front();
+    scenario_.cluster.PowerOff(machine, 1ms);
+    machine.disk.Restore(disk);
+    world_.RunFor(20s);
+  }
+
+  std::vector<Loss> Losses(LossAction action = LossAction::kList) {
+    return *world_.Run(FindLosses(testbed_.client, action));
+  }
+
+  // Many times what the journals hold.
+  void WriteMuch() {
+    for (int i = 0; i < 400; ++i) ASSERT_EQ(Write({{1, 2}, {0, 10}, {0, 16}}).message(), "");
+  }
+
+  // Takes the objects of every index page away, or every object, and restarts the nodes.
+  std::map<std::string, std::string> LoseIndex(bool packs_too) {
+    auto& objects = scenario_.cluster.archive.objects;
+    world_.RunFor(5s);
+    EXPECT_TRUE(world_.Run(Evict(testbed_.client, true)).ok());
+    const RecoveryPoints points = *world_.Run(RecoveryPoints::List(scenario_.cluster.archive));
+    const PageRef top =
+        DecodePointer(world_.Run(points.NewestSound(0))->state->shards[0].root)->images;
+    std::map<std::string, std::string> lost;
+    for (const auto& [name, bytes] : std::map(objects)) {
+      const auto object = ParseObjectName(ShardId{0}, name);
+      if (object && (packs_too || object == top.place.object || object == top.twin.object))
+        lost.insert(objects.extract(name));
+    }
+    for (Machine& machine : scenario_.cluster.machines) scenario_.cluster.PowerOff(machine, 1ms);
+    world_.RunFor(10s);
+    return lost;
+  }
+
+  std::vector<SimDisk::Contents> old_disks_;
   Scenario scenario_{Options()};
   World& world_ = scenario_.world;
   Testbed& testbed_ = scenario_.testbed;
@@ -133,18 +177,105 @@ TEST_F(LostCells, ALostPieceIsWaitedForWhileWritersHaveRoom) {
   EXPECT_FALSE(testbed_.witness.Verdict().has_value());
 }
 
-TEST_F(LostCells, ALostPieceDoesNotBlockWritersForGood) {
+TEST_F(LostCells, ALostPieceStopsNoWriterAndItsDiskMendsItMuchLater) {
   LosePiece(kTopRow);
-  const Box step{{1, 2}, {0, 10}, {0, 16}};
-  for (int i = 0; i < 1000 && Write(step).ok();) ++i;
-  ASSERT_FALSE(Write(step).ok());
-  world_.RunFor(600s);
-  EXPECT_TRUE(Write(step).ok());
+  WriteMuch();
+  ASSERT_TRUE(Write(kBottomRow).ok());
+  world_.RunFor(1h);
   EXPECT_THAT(ReadCold(scenario_.one_chunk).message(), HasSubstr(named_));
   EXPECT_TRUE(ReadCold(other_chunk_).ok());
+  const std::vector<Loss> losses = Losses();
+  ASSERT_EQ(losses.size(), 1U);
+  EXPECT_EQ(losses[0].cause, Loss::Cause::kAwaitsDisk);
+  EXPECT_EQ(losses[0].cells, scenario_.one_chunk);
+  EXPECT_THAT(losses[0].nodes, ElementsAre(1, 2));
+
+  ReturnDisk(old_disks_.front());
+  EXPECT_THAT(Losses(), IsEmpty());
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
+TEST_F(LostCells, AnOlderPieceThatReturnsNeverFillsTheHoleOfANewerOne) {
+  LosePiece(scenario_.one_chunk);
+  const SimDisk::Contents with_older = old_disks_.front();
+  world_.RunFor(1min);
+  LosePiece(kTopRow);
+  world_.RunFor(1min);
+  ReturnDisk(with_older);
+  EXPECT_EQ(ReadCold(scenario_.one_chunk).code(), Code::kDataLoss);
+  ReturnDisk(old_disks_.front());
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
+TEST_F(LostCells, AcceptingALossLetsAFlushEndAndTheCellsStayLostUntilTheyAreWritten) {
+  LosePiece(kTopRow);
+  EXPECT_FALSE(FlushesWithin(30s));
+  const std::vector<Loss> losses = Losses(LossAction::kAccept);
+  ASSERT_EQ(losses.size(), 1U);
+  EXPECT_EQ(losses[0].cause, Loss::Cause::kGivenUp);
+  Flush();
+  for (Machine& machine : scenario_.cluster.machines) scenario_.cluster.PowerOff(machine, 1ms);
+  world_.RunFor(10s);
+  EXPECT_THAT(Problems(), Contains("not safe"));
+  EXPECT_EQ(ReadCold(scenario_.one_chunk).code(), Code::kDataLoss);
   ASSERT_TRUE(Write(kTopRow).ok());
-  EXPECT_TRUE(ReadCold(scenario_.one_chunk).ok());
-  EXPECT_FALSE(testbed_.witness.Verdict().has_value());
+  Flush();
+  EXPECT_THAT(Losses(), IsEmpty());
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
+TEST_F(LostCells, ALostPieceDoesNotPinTheLog) {
+  LosePiece(kTopRow);
+  const std::uint64_t batch = scenario_.cluster.log.last_batch();
+  ASSERT_TRUE(Write(other_chunk_).ok());
+  world_.RunFor(5min);
+  ASSERT_TRUE(Write(other_chunk_).ok());
+  world_.RunFor(5min);
+  EXPECT_GT(world_.Run(scenario_.cluster.log.ReadSnapshot())->last_batch, batch);
+}
+
+TEST_F(LostCells, ARepairRebuildsALostIndexWhole) {
+  LoseIndex(/*packs_too=*/false);
+  EXPECT_THAT(Problems(), Contains("not safe"));
+  EXPECT_EQ(Losses().at(0).cause, Loss::Cause::kIndex);
+  EXPECT_THAT(Losses(LossAction::kRepair), IsEmpty());
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
+TEST_F(LostCells, WriteBackPassesALostIndexAndRestoringTheObjectsLaterMendsIt) {
+  const auto lost = LoseIndex(/*packs_too=*/true);
+  WriteMuch();
+  Flush();
+  EXPECT_EQ(ReadCold(scenario_.one_chunk).code(), Code::kDataLoss);
+  EXPECT_EQ(Losses().size(), 40U);
+  EXPECT_THAT(Problems(), Contains("not safe"));
+  scenario_.cluster.archive.objects.insert(lost.begin(), lost.end());
+  world_.RunFor(20s);
+  EXPECT_THAT(Losses(), IsEmpty());
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
+TEST_F(LostCells, WritingEverythingAgainEndsTheLossOfAnIndex) {
+  LoseIndex(/*packs_too=*/true);
+  ASSERT_TRUE(Write(scenario_.array.Slab(0, 2)).ok());
+  Flush();
+  EXPECT_THAT(Losses(), IsEmpty());
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
+// One piece of the stuck shard lands in every segment of the journal.
+TEST(StuckShard, PinsNoJournalAndStopsNoOtherWriter) {
+  NodeOptions options = Scenario::Nodes(2);
+  options.disk_bytes = 2 * kMiB;
+  options.shards = 40;
+  Scenario scenario(options);
+  scenario.world.Run(scenario.testbed.Flush());
+  scenario.cluster.archive.unwritable = ShardFolder(ShardId{0});
+  User& user = scenario.AddUser("user");
+  for (int i = 0; i < 600; ++i)
+    ASSERT_EQ(scenario.Await(scenario.Write(user, scenario.whole_step)).message(), "") << i;
+  scenario.cluster.archive.unwritable.reset();
+  EXPECT_EQ(scenario.Finish(), "");
 }
 
 }  // namespace

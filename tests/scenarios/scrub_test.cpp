@@ -23,6 +23,11 @@ TEST(Scrub, StoresLostCopiesOfIndexPagesAndOfTheRecoveryPointAgain) {
     return *world.Run(points.NewestSound(0));
   };
   const RecoveryPoints::Found point = newest_point();
+  const std::string sound = archive.objects.extract(point.name).mapped();
+  world.RunFor(40s);
+  EXPECT_EQ(archive.objects[point.name], sound);
+
+  // Only now, since a repair of the index brings a new recovery point.
   std::size_t damaged = 0;
   for (std::size_t shard = 0; shard < point.state->shards.size(); ++shard) {
     const std::string& root = point.state->shards[shard].root;
@@ -32,10 +37,7 @@ TEST(Scrub, StoresLostCopiesOfIndexPagesAndOfTheRecoveryPointAgain) {
     ++damaged;
   }
   ASSERT_GT(damaged, 0U);
-  const std::string sound = archive.objects.extract(point.name).mapped();
-
   world.RunFor(40s);
-  EXPECT_EQ(archive.objects[point.name], sound);
   ASSERT_TRUE(scenario.Await(scenario.Write(scenario.AddUser("user"), scenario.one_chunk)).ok());
   world.Run(scenario.testbed.Flush());
   Counters counters;

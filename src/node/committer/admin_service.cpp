@@ -12,6 +12,20 @@ pb::AdminResponse Progress(bool done, std::int64_t shards_left) {
   return response;
 }
 
+// The archive is as whole as it can be made, but lacks writes that nobody has given up.
+Status CheckNothingAwaited(const LogState& state, std::optional<NodeId> from) {
+  const auto awaited = std::ranges::count_if(state.lost, [from](const auto& entry) {
+    return entry.second->awaited() &&
+           (!from || std::ranges::count(entry.second->holders, *from) > 0);
+  });
+  if (awaited == 0) return {};
+  return Error(
+      Code::kUnavailable,
+      "{} pieces of acknowledged writes are on no running node{}. `upwell lost` says whose "
+      "disk has them, and `upwell lost --accept` gives them up",
+      awaited, from ? fmt::format(", and node {} may have them", Raw(*from)) : "");
+}
+
 }  // namespace
 
 Answered<AdminMethod> AdminService::Admin(const pb::AdminRequest& request) {
@@ -47,6 +61,7 @@ Task<Result<pb::AdminResponse>> AdminService::Advance(const pb::AdminRequest& re
     co_return Progress(moving == 0, moving);
   }
   checkpointer_.Want(ticket);
+  if (checkpointer_.Flushed(ticket)) UPWELL_CO_TRY(CheckNothingAwaited(log_.state(), std::nullopt));
   co_return Progress(checkpointer_.Flushed(ticket), log_.machine().ShardsBehindCheckpoint());
 }
 
@@ -64,6 +79,7 @@ Task<Result<pb::AdminResponse>> AdminService::AdvanceDrain(NodeId node) {
   const Version emptied = emptied_at_.try_emplace(node, state.version).first->second;
   checkpointer_.Want(emptied);
   if (!checkpointer_.Flushed(emptied)) co_return Progress(false, 0);
+  UPWELL_CO_TRY(CheckNothingAwaited(state, node));
   UPWELL_CO_TRY(co_await LogDrain(node, true));
   co_return Progress(true, 0);
 }

@@ -1,5 +1,6 @@
 #include "node/committer/checkpointer.h"
 
+#include "base/limits.h"
 #include "node/archive/archive_names.h"
 
 namespace upwell {
@@ -9,6 +10,8 @@ namespace {
 constexpr std::int64_t kByteMarks = 256;
 // A checkpoint that one shard cannot finish must not hold back the others for ever.
 constexpr int kStuckIntervals = 3;
+constexpr int kStuckTimeouts = 2;  // The same, once its owner has said that it fails.
+constexpr std::int64_t kLogReserveDivisor = 4;
 constexpr int kTicksPerTimeout = 40;
 
 }  // namespace
@@ -29,6 +32,9 @@ void Checkpointer::OnRecord(const AppliedRecord& applied) {
   if (applied.record.has_change()) {
     last_change_ = applied.outcome.version;
     if (!dirty_since_) dirty_since_ = Now();
+  } else if (IsRepair(applied.record)) {
+    last_repair_ = applied.outcome.version;
+    if (!dirty_since_) dirty_since_ = Now();
   } else if (applied.record.has_checkpoint()) {
     last_checkpoint_ = Now();
     dirty_since_.reset();
@@ -36,6 +42,12 @@ void Checkpointer::OnRecord(const AppliedRecord& applied) {
     trim_point_ = log_.machine().checkpoint();
     trim_point_->decided = {};
   }
+}
+
+// Whether the recovery point is out of date after it, although nothing was written.
+bool Checkpointer::IsRepair(const pb::Record& record) const {
+  if (record.has_losses()) return record.losses().action() != pb::Losses::NOTE;
+  return record.has_archived() && log_.state().recoverable >= log_.machine().checkpoint().version;
 }
 
 Task<> Checkpointer::Run() {
@@ -54,7 +66,17 @@ Task<> Checkpointer::Run() {
 }
 
 bool Checkpointer::Flushed(Version version) const {
-  return log_.state().recoverable >= std::min(version, last_change_);
+  return log_.state().recoverable >= std::max(std::min(version, last_change_), last_repair_);
+}
+
+void Checkpointer::WantRoom() {
+  if (log_.state().recoverable == log_.machine().checkpoint().version || IsStuck())
+    Want(log_.state().version);
+}
+
+bool Checkpointer::IsStuck() const {
+  const Duration patience = kStuckTimeouts * options_.failure_timeout;
+  return stuck_at_ > Now() - patience && Now() - last_checkpoint_ >= patience;
 }
 
 // Refused changes take room too.
@@ -76,11 +98,18 @@ bool Checkpointer::LogIsFull() const {
   return change_bytes_ - trimmable_bytes_ > options_.limits.log_bytes;
 }
 
+bool Checkpointer::ReserveIsFull() const {
+  const std::int64_t limit_bytes = options_.limits.log_bytes;
+  return change_bytes_ - trimmable_bytes_ >
+         limit_bytes + limit_bytes / kLogReserveDivisor + kMaxChangeBytes;
+}
+
 bool Checkpointer::CheckpointIsDue() const {
   const LogState& state = log_.state();
   const Version newest = log_.machine().checkpoint().version;
   const Duration interval = options_.checkpoint_interval;
-  if (state.recoverable < newest && Now() - last_checkpoint_ < kStuckIntervals * interval)
+  if (state.recoverable < newest && Now() - last_checkpoint_ < kStuckIntervals * interval &&
+      !IsStuck())
     return false;
   const std::uint64_t records = Raw(state.version) - Raw(newest);
   if (records > options_.limits.records_since_checkpoint) return true;
@@ -143,6 +172,10 @@ Task<Status> Checkpointer::StoreRecoveryPoint() {
     shard.root = log_.state().shard(id).root;
     shard.revision = log_.state().shard(id).revision;
     shard.archived_through = point.version;
+  }
+  point.lost = log_.state().lost;  // It explains the holes in those roots.
+  for (const auto& [key, piece] : log_.state().lost) {
+    if (key.version > point.version) point.lost.Erase(key);
   }
   UPWELL_CO_TRY(co_await PutRecoveryPoint(archive_, taken_at, EncodeRecoveryPoint(point)));
   UPWELL_CO_TRY(co_await pulse_.Beat());

@@ -23,13 +23,19 @@ class Checkpointer {
   Task<> Run();
 
   // Asks for a checkpoint at or after `version`, as soon as the one under way is done.
-  void Want(Version version) { wanted_ = std::max(wanted_, version); }
+  void Want(Version version) { wanted_ = std::max({wanted_, version, last_repair_}); }
+  // The same, for a member whose journal is filling.
+  void WantRoom();
+  // A member cannot archive some shard, so the checkpoint under way is not worth waiting for.
+  void NoteStuckShard() { stuck_at_ = Now(); }
 
-  // Whether the archive's recovery point has every change up to `version`.
+  // Whether the archive's recovery point has every change up to `version`, and every repair.
   bool Flushed(Version version) const;
 
   // Whether further changes must wait for a trim. An etcd that fills stays shut until it is mended.
   bool LogIsFull() const;
+  // The same for small changes that only free data, which may be the way out. They have a reserve.
+  bool ReserveIsFull() const;
   // Of the changes that no trim can free yet.
   std::int64_t HeldBytes() const { return change_bytes_ - trimmable_bytes_; }
 
@@ -41,6 +47,8 @@ class Checkpointer {
   Task<> KeepRecoveryPoint();
   void CountChange(std::int64_t bytes);
   bool CheckpointIsDue() const;
+  bool IsStuck() const;
+  bool IsRepair(const pb::Record& record) const;
   Task<Status> StoreRecoveryPoint();
   Task<> Trim();
 
@@ -52,6 +60,8 @@ class Checkpointer {
   Appender& appender_;
   Version wanted_{};
   Version last_change_{};
+  Version last_repair_{};
+  MonotonicTime stuck_at_ = MonotonicTime::min();
   Version noticed_change_{};  // The same, when the committer last looked.
   MonotonicTime last_change_at_;
   MonotonicTime last_checkpoint_;

@@ -58,6 +58,14 @@ std::int64_t CostOf(const pb::Change& change) {
   return std::max<std::int64_t>(bytes - kFreeWriteBytes, 0);
 }
 
+bool OnlyFrees(const pb::Change& change) {
+  const auto frees = [](const pb::Edit& edit) {
+    return edit.has_drop() || edit.has_remove() || edit.has_release_snapshot();
+  };
+  return change.parts().empty() && !change.by_reader() &&
+         std::ranges::all_of(change.edits(), frees);
+}
+
 // On another thread: for a large grid on many shards, the search takes a good part of a second.
 Task<> PlaceNewArrays(Runtime& runtime, const LogState& state, pb::Change& change) {
   for (pb::Edit& edit : *change.mutable_edits()) {
@@ -188,7 +196,7 @@ std::optional<pb::CommitResponse> CommitService::HoldBack(const pb::Change& chan
   if (from.account.access >= Access::kAdmin && change.edits_size() == 1 &&
       change.edits(0).has_revoke_user())
     return std::nullopt;
-  if (checkpointer_.LogIsFull()) {
+  if (OnlyFrees(change) ? checkpointer_.ReserveIsFull() : checkpointer_.LogIsFull()) {
     return NotNow("the log is full of recent changes; send fewer or smaller attributes and boxes");
   }
   const std::int64_t cost_bytes = CostOf(change);

@@ -6,10 +6,8 @@ Answered<HeartbeatMethod> MemberService::Heartbeat(const pb::HeartbeatRequest& r
   Answer<pb::HeartbeatResponse> answer;
   answer.message.set_leading(log_.IsCommitter() && barriers_.ReachesLog());
   mover_.OnHeartbeat(request);
-  if (request.wants_checkpoint() &&
-      log_.state().recoverable == log_.machine().checkpoint().version) {
-    checkpointer_.Want(log_.state().version);
-  }
+  if (request.write_back_fails()) checkpointer_.NoteStuckShard();
+  if (request.wants_checkpoint()) checkpointer_.WantRoom();
   co_return answer;
 }
 

@@ -104,9 +104,12 @@ Task<bool> Joiner::Complete(ShardId shard, std::vector<PeerPieces::Wanted> wante
     const Status fetched = co_await peers_.Fetch(shard, batch, &members_lack);
     std::vector<Piece> found;
     for (PeerPieces::Wanted& piece : batch) {
+      pieces_.NoteSought(piece.key, !piece.lacking());
       if (!piece.lacking()) found.push_back({.key = piece.key, .cells = std::move(piece.cells)});
     }
-    if (!found.empty() && !(co_await pieces_.Store(std::move(found), {})).ok()) {
+    // An owner goes on even without room, to learn which pieces write-back must do without.
+    if (!found.empty() && !(co_await pieces_.Store(std::move(found), {})).ok() &&
+        !log_.Owns(shard)) {
       // Only write-back makes room, and only an owner writes back. It can read from its peers.
       co_return log_.state().shard(shard).Owner() == MemberId{};
     }

@@ -75,6 +75,9 @@ Task<Status> Assembler::Overlay(const Recipe& recipe, TierManager::Loaded& loade
   const Box whole = layout->BoxOf(chunk);
   const Bytes base = std::exchange(loaded.image.cells, {});
   Bytes& cells = loaded.image.cells;
+  UPWELL_CHECK(loaded.image.version < pieces.front().version(),
+               "the image of chunk {} would go back from version {} to {}", ToString(chunk),
+               Raw(loaded.image.version), Raw(pieces.front().version()));
   loaded.image.version = pieces.back().version();
   for (std::size_t count = 0; !pieces.empty(); pieces = pieces.subspan(count)) {
     count = PiecesThatFit(chunk, pieces, size);
@@ -115,6 +118,11 @@ Task<Result<std::vector<PeerPieces::Wanted>>> Assembler::Gather(
   std::vector<PeerPieces::Wanted> wanted;
   for (const DirtyPiece& piece : pieces)
     wanted.push_back({piece.KeyIn(chunk), piece.BytesIn(chunk)});
+  co_return co_await Gather(recipe.layout()->ShardOf(chunk), std::move(wanted));
+}
+
+Task<Result<std::vector<PeerPieces::Wanted>>> Assembler::Gather(
+    ShardId shard, std::vector<PeerPieces::Wanted> wanted) {
   const Status local =
       co_await ForEach(wanted.size(), kDiskReadsAtOnce, [&](std::size_t i) -> Task<Status> {
         const auto cells = co_await pieces_.Read(wanted[i].key);
@@ -123,7 +131,7 @@ Task<Result<std::vector<PeerPieces::Wanted>>> Assembler::Gather(
       });
   if (std::ranges::any_of(wanted, &PeerPieces::Wanted::lacking) &&
       !Sabotaged("skip-missing-piece")) {
-    const Status fetched = co_await peers_.Fetch(recipe.layout()->ShardOf(chunk), wanted);
+    const Status fetched = co_await peers_.Fetch(shard, wanted);
     if (!fetched.ok())
       co_return local.ok() ? fetched : Error(Code::kUnavailable, "{}", local.message());
   }

@@ -26,6 +26,8 @@ class Assembler {
   // no node has one of them.
   Task<Result<std::vector<PeerPieces::Wanted>>> Gather(const Recipe& recipe,
                                                        std::span<const DirtyPiece> pieces);
+  Task<Result<std::vector<PeerPieces::Wanted>>> Gather(ShardId shard,
+                                                       std::vector<PeerPieces::Wanted> wanted);
 
  private:
   Task<Status> Overlay(const Recipe& recipe, TierManager::Loaded& loaded);

@@ -6,8 +6,6 @@ namespace upwell {
 namespace {
 
 constexpr int kMaxBuildTries = 4;
-// Bytes that were garbled on their way must not pass for a lost object.
-constexpr int kTriesToConfirmLoss = 6;
 constexpr std::size_t kMaxReportedLosses = 16;
 constexpr int kTimeoutsBetweenLossChecks = 5;
 
@@ -22,7 +20,7 @@ Images::Images(const LogView& log, const NodeOptions& options, Runtime& runtime,
       tiers_(tiers),
       dirty_(dirty),
       assembler_(runtime, tiers, pieces, peers, counters),
-      salvager_(log, options, runtime, archive, counters, tiers, pieces, assembler_),
+      salvager_(log, runtime, archive, counters, tiers, assembler_),
       prefetch_bytes_(counters["prefetch_bytes"]) {}
 
 const Image* Images::Peek(const Layout& layout, const ChunkKey& chunk, Version at) const {
@@ -74,8 +72,10 @@ Task<Result<Images::Loaded>> Images::Build(LayoutPtr layout, ChunkKey chunk, Mom
     if (!built.ok() && built.code() != Code::kVersionGone) {
       // A new root frees the pieces and the objects that it replaces.
       if (co_await RootMovedOn(shard, revision)) continue;
-      if (IsLoss(built.code())) built = co_await BuildAroundLoss(*recipe);
+      std::string object;
+      if (MayBeLost(chunk, built.code())) built = co_await BuildAroundLoss(*recipe, object);
       if (!built.ok() && co_await RootMovedOn(shard, revision)) continue;
+      if (IsLoss(built.code())) Report(*recipe, {built.status(), std::move(object)});
     }
     UPWELL_CO_TRY(built);
     permit = {};
@@ -91,7 +91,11 @@ Task<bool> Images::RootMovedOn(ShardId shard, Version revision) {
   co_return !current || log_.state().shard(shard).revision != revision;
 }
 
-Task<Result<Assembler::Built>> Images::BuildAroundLoss(const Recipe& recipe) {
+bool Images::MayBeLost(const ChunkKey& chunk, Code code) const {
+  return IsLoss(code) || (code == Code::kUnavailable && !LostIn(log_.state().lost, chunk).empty());
+}
+
+Task<Result<Assembler::Built>> Images::BuildAroundLoss(const Recipe& recipe, std::string& object) {
   const auto salvage = co_await salvager_.Collect(recipe);
   UPWELL_CO_TRY(salvage);
   if (salvage->remnant.whole()) {
@@ -99,12 +103,15 @@ Task<Result<Assembler::Built>> Images::BuildAroundLoss(const Recipe& recipe) {
         {{Bytes::Copy(salvage->remnant.cells().span()), salvage->version}, Tier::kArchive},
         recipe.at()};
   }
-  const Status loss = salvager_.Explain(recipe, salvage->remnant);
+  object = salvage->remnant.MissingObject();
+  co_return salvager_.Explain(recipe, *salvage);
+}
+
+void Images::Report(const Recipe& recipe, Failure failure) {
   if (losses_.size() < kMaxReportedLosses &&
-      losses_.insert_or_assign(recipe.chunk(), loss).second) {
+      losses_.insert_or_assign(recipe.chunk(), std::move(failure)).second) {
     reports_.Spawn(ReportUntilMended(recipe.layout(), recipe.chunk()));
   }
-  co_return loss;
 }
 
 Task<> Images::ReportUntilMended(LayoutPtr layout, ChunkKey chunk) {
@@ -120,14 +127,11 @@ Task<> Images::ReportUntilMended(LayoutPtr layout, ChunkKey chunk) {
 Task<Result<Bytes>> Images::EncodeRemnant(LayoutPtr layout, ChunkKey chunk, Version version) {
   const auto recipe = Choose(layout, chunk, {version});
   UPWELL_CO_TRY(recipe);
-  for (int tries = 1;; ++tries) {
-    auto salvage = co_await salvager_.Collect(*recipe);
-    UPWELL_CO_TRY(salvage);
-    if (salvage->version != version || salvage->remnant.whole())
-      co_return Error(Code::kVersionGone, "chunk {} has been mended since", ToString(chunk));
-    if (tries == kTriesToConfirmLoss || !salvage->remnant.Has(Remnant::Cell::kInBase))
-      co_return co_await salvager_.Encode(*recipe, *std::move(salvage));
-  }
+  auto salvage = co_await salvager_.Collect(*recipe);
+  UPWELL_CO_TRY(salvage);
+  if (salvage->version != version || salvage->remnant.whole())
+    co_return Error(Code::kVersionGone, "chunk {} has been mended since", ToString(chunk));
+  co_return co_await salvager_.Pass(*recipe, *std::move(salvage));
 }
 
 Task<Result<Version>> Images::VersionOf(LayoutPtr layout, ChunkKey chunk, Moment moment) {
@@ -137,6 +141,8 @@ Task<Result<Version>> Images::VersionOf(LayoutPtr layout, ChunkKey chunk, Moment
   if (!recipe->pieces().empty()) co_return recipe->pieces().back().version();
   const auto base = co_await assembler_.FindBase(*recipe);
   UPWELL_CO_TRY(base);
+  if (base->where.version == kUnknownVersion)
+    co_return Error(Code::kDataLoss, "the archive has lost chunk {}", ToString(chunk));
   co_return base->where.version;
 }
 

@@ -46,18 +46,27 @@ class Images {
   // See `Prefetcher::Loader`.
   Task<std::optional<Tier>> Prefetch(upwell::Prefetch prefetch);
 
-  // The block to archive in place of an unarchived image whose `Load` failed with `IsLoss`. See
-  // `Salvager::Encode`.
+  // Whether a `Load` that failed with `code` may have met a loss, and not a passing failure.
+  bool MayBeLost(const ChunkKey& chunk, Code code) const;
+
+  // The block to archive in place of an unarchived image that may be lost. See `Salvager::Pass`.
   Task<Result<Bytes>> EncodeRemnant(LayoutPtr layout, ChunkKey chunk, Version version);
 
   // A few of the chunks that it could not build.
-  const std::map<ChunkKey, Status>& losses() const { return losses_; }
+  struct Failure {
+    Status why;
+    std::string object;  // If one is missing.
+  };
+  const std::map<ChunkKey, Failure>& losses() const { return losses_; }
+
+  Salvager& salvager() { return salvager_; }
 
  private:
   Result<Recipe> Choose(const LayoutPtr& layout, const ChunkKey& chunk, Moment moment) const;
   Task<Result<Loaded>> Build(LayoutPtr layout, ChunkKey chunk, Moment moment,
                              std::optional<MemoryUse> use);
-  Task<Result<Assembler::Built>> BuildAroundLoss(const Recipe& recipe);
+  Task<Result<Assembler::Built>> BuildAroundLoss(const Recipe& recipe, std::string& object);
+  void Report(const Recipe& recipe, Failure failure);
   Task<bool> RootMovedOn(ShardId shard, Version revision);
   Task<> ReportUntilMended(LayoutPtr layout, ChunkKey chunk);
 
@@ -71,7 +80,7 @@ class Images {
   SingleFlight<std::pair<ChunkKey, Version>, Result<Loaded>> builds_;
   std::int64_t& prefetch_bytes_;
   Scope reports_;
-  std::map<ChunkKey, Status> losses_;
+  std::map<ChunkKey, Failure> losses_;
 };
 
 }  // namespace upwell

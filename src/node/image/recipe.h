@@ -43,6 +43,9 @@ class Recipe {
   // To lay over the base, oldest first.
   const std::vector<DirtyPiece>& pieces() const { return pieces_; }
 
+  // What the log listed as lost in the chunk, oldest first. It explains the holes in that root.
+  const std::vector<LostPiece>& lost() const { return lost_; }
+
   // Picks from the chunk's images in `base_root`. Fails with kVersionGone if it has only a newer
   // state.
   Result<Base> PickBase(std::vector<ArchivedImage> images) const;
@@ -57,6 +60,7 @@ class Recipe {
   std::variant<Image, ShardRoot> base_;
   Version root_is_newest_until_{};  // Zero if the root may have forgotten the chunk's last state.
   std::vector<DirtyPiece> pieces_;
+  std::vector<LostPiece> lost_;
 };
 
 }  // namespace upwell

@@ -52,6 +52,7 @@ Result<Remnant> Remnant::Decode(std::shared_ptr<const Layout> layout, const Chun
 }
 
 Bytes Remnant::Encode(Version version) const {
+  if (whole()) return EncodeImage(*layout_, chunk_, version, cells_);
   const std::array parts{Bytes::Copy(BytesOf(Header{.base = base_})), cells_, kinds_};
   return EncodeBlock(Bytes::Join(parts), Codec::kZstd, 1, ImageSeal(chunk_, version));
 }
@@ -67,14 +68,28 @@ void Remnant::LeaveIn(const Base& base, const Box& box) {
   Mark(box, Cell::kInBase);
 }
 
-void Remnant::TakeFrom(const Remnant& base) {
+bool Remnant::Take(Cell kind, const Remnant& other) {
   const auto size = static_cast<std::size_t>(layout_->cell_bytes());
+  bool changed = false;
   for (std::size_t i = 0; i < kinds_.size(); ++i) {
-    if (kinds_.data()[i] != std::byte{Raw(Cell::kInBase)}) continue;
-    kinds_.mutable_data()[i] = base.kinds_.data()[i];
-    std::copy_n(base.cells_.data() + i * size, size, cells_.mutable_data() + i * size);
+    if (kinds_.data()[i] != std::byte{Raw(kind)}) continue;
+    changed |= kinds_.data()[i] != other.kinds_.data()[i];
+    kinds_.mutable_data()[i] = other.kinds_.data()[i];
+    std::copy_n(other.cells_.data() + i * size, size, cells_.mutable_data() + i * size);
   }
-  base_ = base.base_;
+  if (kind == Cell::kInBase) base_ = other.base_;
+  return changed;
+}
+
+bool Remnant::Lacks(const Box& box) const {
+  const Bytes kinds = Bytes::Allocate(box.cell_count());
+  CopyCells(box, layout_->BoxOf(chunk_), kinds_.data(), box, kinds.mutable_data(), 1);
+  return kinds.text().find_first_not_of(static_cast<char>(Cell::kKnown)) != std::string_view::npos;
+}
+
+std::string Remnant::MissingObject() const {
+  if (!Has(Cell::kInBase) || base_.place == kNowhere) return "";
+  return ObjectName(layout_->ShardOf(chunk_), base_.place.object);
 }
 
 bool Remnant::Has(Cell kind) const {

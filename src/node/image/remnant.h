@@ -23,17 +23,23 @@ class Remnant {
   Remnant(std::shared_ptr<const Layout> layout, const ChunkKey& chunk, const Bytes& cells);
   static Result<Remnant> Decode(std::shared_ptr<const Layout> layout, const ChunkKey& chunk,
                                 Version version, const Bytes& block);
+  // Gives an ordinary image's block if it is whole.
   Bytes Encode(Version version) const;
 
   void Write(const Box& box, const Bytes& cells);
   void Lose(const Box& box) { Mark(box, Cell::kLost); }
   void LeaveIn(const Base& base, const Box& box);
-  // Takes the cells that were left in the base from what could be read of it.
-  void TakeFrom(const Remnant& base);
+  // Replaces the cells of that kind with those of `other`, which for `kInBase` is what could be
+  // read of the base. Gives whether any is of another kind now.
+  bool Take(Cell kind, const Remnant& other);
 
   bool Has(Cell kind) const;
   bool whole() const { return !Has(Cell::kInBase) && !Has(Cell::kLost); }
-  // Requires `whole`.
+  // Whether any cell in the box is not known.
+  bool Lacks(const Box& box) const;
+  // The name of the base's object. Empty if it needs none, or if the name is lost too.
+  std::string MissingObject() const;
+  // Only those that are known mean anything.
   const Bytes& cells() const { return cells_; }
   // Requires a cell that is `kInBase`.
   const Base& base() const { return base_; }

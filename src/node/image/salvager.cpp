@@ -5,11 +5,6 @@
 #include "tiers/common/compute.h"
 
 namespace upwell {
-namespace {
-
-constexpr int kTimeoutsToWaitForPieces = 600;
-
-}  // namespace
 
 Task<Result<Salvager::Salvage>> Salvager::Collect(const Recipe& recipe) {
   const ChunkKey& chunk = recipe.chunk();
@@ -18,37 +13,82 @@ Task<Result<Salvager::Salvage>> Salvager::Collect(const Recipe& recipe) {
   if (const Image* image = recipe.base_image()) {
     salvage = {Remnant(recipe.layout(), chunk, image->cells), image->version};
   } else {
-    const auto base = co_await assembler_.FindBase(recipe);
+    auto base = co_await assembler_.FindBase(recipe);
     UPWELL_CO_TRY(base);
+    base->where.chunk = chunk;
     // Beyond the array's edge the base held fill, which nobody could write again.
-    auto remnant = co_await Recover(
-        recipe, base->where,
-        pieces.empty() ? recipe.layout()->BoxOf(chunk) : pieces.front().array().InsideOf(chunk));
-    UPWELL_CO_TRY(remnant);
-    salvage = {*std::move(remnant), base->where.version};
+    const Box written =
+        pieces.empty() ? recipe.layout()->BoxOf(chunk) : pieces.front().array().InsideOf(chunk);
+    auto reopened = co_await Reopen(recipe.layout(), base->where, written, recipe.lost());
+    UPWELL_CO_TRY(reopened);
+    salvage = *std::move(reopened);
   }
+  std::vector<Box> unlisted;
   for (const DirtyPiece& piece : pieces) {
     const auto gathered = co_await assembler_.Gather(recipe, {&piece, 1});
-    if (gathered.code() == Code::kDataLoss) {
-      salvage->remnant.Lose(piece.BoxIn(chunk));
-      salvage->lacks_piece = true;
-    } else {
-      UPWELL_CO_TRY(gathered);
+    const auto listed = std::ranges::find(
+        recipe.lost(), LostPiece::Key{chunk, piece.version(), piece.part}, &LostPiece::key);
+    if (gathered.ok()) {
       salvage->remnant.Write(piece.BoxIn(chunk), gathered->front().cells);
+    } else if (listed != recipe.lost().end()) {
+      salvage->remnant.Lose(piece.BoxIn(chunk));
+      salvage->out_of_reach |= listed->awaited() && gathered.code() != Code::kDataLoss;
+    } else {
+      if (gathered.code() != Code::kDataLoss) co_return gathered.status();
+      salvage->remnant.Lose(unlisted.emplace_back(piece.BoxIn(chunk)));
     }
     salvage->version = piece.version();
   }
+  salvage->unlisted =
+      std::ranges::any_of(unlisted, [&](const Box& box) { return salvage->remnant.Lacks(box); });
   co_return *std::move(salvage);
 }
 
-// The block is an image, a remnant, or unreadable. Only `written` can differ from fill in it.
+// A cell that is marked lost was last written by the newest listed piece that covers it. So the
+// listed pieces, laid over each other in order, give what belongs in every hole.
+Task<Result<Salvager::Salvage>> Salvager::Reopen(LayoutPtr layout, ArchivedImage where, Box written,
+                                                 std::span<const LostPiece> lost) {
+  auto salvage = co_await Recover(layout, where, written);
+  if (!salvage.ok() || !salvage->remnant.Has(Remnant::Cell::kLost)) co_return salvage;
+  Remnant found(layout, where.chunk, {});
+  found.Lose(layout->BoxOf(where.chunk));
+  for (const LostPiece& piece : lost) {
+    if (piece.is_image() || piece.key.version > where.version) continue;
+    found.Lose(piece.box);
+    if (piece.given_up || !salvage->remnant.Lacks(piece.box)) continue;
+    const Result<Bytes> cells = co_await Fetch(*layout, piece);
+    if (cells.ok()) found.Write(piece.box, *cells);
+    salvage->out_of_reach |= !cells.ok() && cells.code() != Code::kDataLoss;
+  }
+  if (!found.Has(Remnant::Cell::kKnown)) co_return salvage;
+  co_return co_await Compute(runtime_, layout->chunk_bytes(), [=]() mutable {
+    salvage->gained |= salvage->remnant.Take(Remnant::Cell::kLost, found);
+    return salvage;
+  });
+}
+
+Task<Result<Bytes>> Salvager::Fetch(const Layout& layout, const LostPiece& piece) {
+  const PeerPieces::Wanted wanted{{piece.write, piece.key.part, piece.key.chunk},
+                                  piece.box.cell_count() * layout.cell_bytes()};
+  const auto gathered = co_await assembler_.Gather(piece.shard, std::vector(1, wanted));
+  UPWELL_CO_TRY(gathered);
+  co_return gathered->front().cells;
+}
+
+Task<bool> Salvager::CanFetch(const LostPiece& piece) {
+  const auto array = log_.state().catalog->FindReadable(piece.key.chunk);
+  if (array == nullptr) co_return false;
+  co_return (co_await Fetch(*array->layout, piece)).ok();
+}
+
+// The block is an image, a remnant, or unreadable.
 // NOLINTNEXTLINE(misc-no-recursion): a remnant's base is older than itself.
-Task<Result<Remnant>> Salvager::Recover(const Recipe& recipe, ArchivedImage where, Box written) {
-  const auto& layout = recipe.layout();
-  const ChunkKey& chunk = recipe.chunk();
+Task<Result<Salvager::Salvage>> Salvager::Recover(LayoutPtr layout, ArchivedImage where,
+                                                  Box written) {
+  const ChunkKey chunk = where.chunk;
   const ShardId shard = layout->ShardOf(chunk);
   const auto loaded = co_await tiers_.Load(layout, chunk, where);
-  if (loaded.ok()) co_return Remnant(layout, chunk, loaded->image.cells);
+  if (loaded.ok()) co_return Salvage{Remnant(layout, chunk, loaded->image.cells), where.version};
   if (!IsLoss(loaded.code())) co_return loaded.status();
 
   const auto block = co_await tiers_.FetchBlock(chunk, where);
@@ -59,64 +99,78 @@ Task<Result<Remnant>> Salvager::Recover(const Recipe& recipe, ArchivedImage wher
          {ParseObjectName(shard, where.object).value_or(ObjectId()),
           static_cast<std::uint32_t>(where.offset), static_cast<std::uint32_t>(where.size_bytes)}},
         written);
-    co_return remnant;
+    co_return Salvage{remnant, where.version};
   }
   UPWELL_CO_TRY(block);
   auto remnant = co_await Compute(runtime_, layout->chunk_bytes(), [=] {
     return Remnant::Decode(layout, chunk, where.version, *block);
   });
-  if (!remnant.ok() || !remnant->Has(Remnant::Cell::kInBase)) co_return remnant;
-  const auto& [version, place] = remnant->base();
-  const auto base = co_await Recover(
-      recipe, {chunk, version, ObjectName(shard, place.object), place.offset, place.size_bytes},
-      written);
+  // The block is sound, so the load met another: a remnant that this image has since replaced.
+  if (!remnant.ok()) co_return Error(Code::kUnavailable, "{}", remnant.status().message());
+  Salvage salvage{*std::move(remnant), where.version};
+  if (!salvage.remnant.Has(Remnant::Cell::kInBase)) co_return salvage;
+  const auto [version, place] = salvage.remnant.base();
+  const ArchivedImage below{chunk, version, ObjectName(shard, place.object), place.offset,
+                            place.size_bytes};
+  const auto base = co_await Recover(layout, below, written);
   UPWELL_CO_TRY(base);
   co_return co_await Compute(runtime_, layout->chunk_bytes(), [=]() mutable {
-    remnant->TakeFrom(*base);
-    return remnant;
+    salvage.gained = salvage.remnant.Take(Remnant::Cell::kInBase, base->remnant);
+    return salvage;
   });
 }
 
-Status Salvager::Explain(const Recipe& recipe, const Remnant& remnant) const {
+Status Salvager::Explain(const Recipe& recipe, const Salvage& salvage) const {
   const ChunkKey& chunk = recipe.chunk();
-  const auto array = log_.state().catalog->Find(chunk.array);
+  const auto array = log_.state().catalog->FindReadable(chunk);
   const std::string cells =
       array ? fmt::format("{} of array '{}'", ToString(array->InsideOf(chunk)), array->spec.name)
             : fmt::format("{} of a deleted array", ToString(recipe.layout()->BoxOf(chunk)));
-  if (remnant.Has(Remnant::Cell::kLost)) {
+  if (salvage.remnant.Has(Remnant::Cell::kLost)) {
+    if (salvage.out_of_reach) {
+      return Error(Code::kUnavailable,
+                   "a write to {} is only on nodes that are down; `upwell lost` says which", cells);
+    }
     return Error(Code::kDataLoss,
-                 "both copies of a write to {} are lost; write those cells again, or drop them",
+                 "both copies of a write to {} are lost; write those cells again, drop them, or "
+                 "see `upwell lost`",
+                 cells);
+  }
+  const BlockPlace& place = salvage.remnant.base().place;
+  if (place == kNowhere) {
+    return Error(Code::kDataLoss,
+                 "the archive has lost {} with part of its index; write those cells again, drop "
+                 "them, or see `upwell lost`",
                  cells);
   }
   return Error(Code::kDataLoss,
                "archive object {} is damaged or missing, and with it {}; restore the object, write "
                "those cells again, or drop them",
-               ObjectName(recipe.layout()->ShardOf(chunk), remnant.base().place.object), cells);
+               ObjectName(recipe.layout()->ShardOf(chunk), place.object), cells);
 }
 
-Task<Result<Bytes>> Salvager::Encode(const Recipe& recipe, Salvage salvage) {
+Task<Result<Bytes>> Salvager::Pass(const Recipe& recipe, Salvage salvage) {
   const ShardId shard = recipe.layout()->ShardOf(recipe.chunk());
-  const Status loss = Explain(recipe, salvage.remnant);
-  if (salvage.lacks_piece && salvage.remnant.Has(Remnant::Cell::kLost) && !MayGiveUpPieces(shard))
-    co_return loss;
+  const Status loss = Explain(recipe, salvage);
+  if (salvage.unlisted) co_return loss;
   if (salvage.remnant.Has(Remnant::Cell::kInBase)) {
-    Archive& archive = archive_;
-    const Version revision = salvage.remnant.base().place.object.revision;
-    UPWELL_CO_TRY(
-        co_await archive.Put(HoldName(shard, {revision, Version{Raw(revision) + 1}}), {}));
+    const auto [version, place] = salvage.remnant.base();
+    const Revisions hold{place.object.revision, Version{Raw(place.object.revision) + 1}};
+    if (place != kNowhere) UPWELL_CO_TRY(co_await archive_.Put(HoldName(shard, hold), {}));
+    lost_images_.push_back({.key = {recipe.chunk(), version, LostPiece::kImage},
+                            .shard = shard,
+                            .box = recipe.layout()->BoxOf(recipe.chunk()),
+                            .object = salvage.remnant.MissingObject()});
   }
   spdlog::warn("archiving what is left of a chunk: {}", loss.message());
-  ++counters_["archived_remnants"];
-  co_return co_await Compute(runtime_, 8 * recipe.layout()->chunk_bytes(),
-                             [salvage] { return salvage.remnant.Encode(salvage.version); });
+  ++archived_remnants_;
+  co_return co_await Encode(std::move(salvage));
 }
 
-bool Salvager::MayGiveUpPieces(ShardId shard) {
-  const Wait now{log_.state().shard(shard).revision, Now()};
-  Wait& wait = waits_.try_emplace(shard, now).first->second;
-  if (wait.revision != now.revision) wait = now;
-  return now.since - wait.since >= kTimeoutsToWaitForPieces * options_.failure_timeout &&
-         pieces_.WantsCheckpoint();
+Task<Bytes> Salvager::Encode(Salvage salvage) {
+  const std::int64_t work_bytes = 8 * std::ssize(salvage.remnant.cells());
+  co_return co_await Compute(runtime_, work_bytes,
+                             [salvage] { return salvage.remnant.Encode(salvage.version); });
 }
 
 }  // namespace upwell

@@ -1,70 +1,76 @@
 // Saves what it can of an image whose base or pieces are lost.
 #pragma once
 
-#include <map>
+#include <span>
+#include <vector>
 
 #include "base/counters.h"
-#include "node/common/options.h"
 #include "node/image/assembler.h"
 #include "node/image/remnant.h"
 #include "node/replica/log_view.h"
 #include "runtime/archive.h"
 #include "runtime/runtime.h"
+#include "tiers/common/loss.h"
 
 namespace upwell {
 
-// Whether a load failed for want of something that should be there.
-inline bool IsLoss(Code code) { return code == Code::kDataLoss || code == Code::kNotFound; }
-
 class Salvager {
  public:
+  using LayoutPtr = std::shared_ptr<const Layout>;
+
   struct Salvage {
-    Remnant remnant;  // Whole if later writes hide the loss, or if an object has been restored.
+    Remnant remnant;  // Whole if later writes hide the loss, or if what was lost has returned.
     Version version{};
-    bool lacks_piece = false;
+    bool gained = false;        // It has cells that the archived remnant lacks.
+    bool out_of_reach = false;  // A node that is down may have a piece that it lacks.
+    bool unlisted = false;      // It lacks a piece that the log does not list as lost.
   };
 
-  Salvager(const LogView& log, const NodeOptions& options, Runtime& runtime, Archive& archive,
-           Counters& counters, TierManager& tiers, PieceStore& pieces, Assembler& assembler)
+  Salvager(const LogView& log, Runtime& runtime, Archive& archive, Counters& counters,
+           TierManager& tiers, Assembler& assembler)
       : log_(log),
-        options_(options),
         runtime_(runtime),
         archive_(archive),
-        counters_(counters),
         tiers_(tiers),
-        pieces_(pieces),
-        assembler_(assembler) {}
+        assembler_(assembler),
+        archived_remnants_(counters["archived_remnants"]) {}
 
-  // Fails if something is only out of reach, or if the index is lost too.
+  // Fails if the archive or an unlisted piece is only out of reach, or if the index is lost too.
   Task<Result<Salvage>> Collect(const Recipe& recipe);
 
-  // Names the chunk as its users know it, what it lacks, and the remedies.
-  Status Explain(const Recipe& recipe, const Remnant& remnant) const;
+  // Reads an archived image or remnant, and fills its holes with the pieces that can be found.
+  // `lost` is the log's list for the chunk, of the same instant as the root that has `where`. Only
+  // `written` can differ from fill.
+  Task<Result<Salvage>> Reopen(LayoutPtr layout, ArchivedImage where, Box written,
+                               std::span<const LostPiece> lost);
 
-  // The block for the archive. The missing base is never collected after this, so restoring it
-  // still mends the chunk. Giving up on a piece is for good, and a disk with it may yet return. So
-  // that fails, with the explanation, until it has held up write-back for long and the journal is
-  // filling.
-  Task<Result<Bytes>> Encode(const Recipe& recipe, Salvage salvage);
+  // Whether some running node has the piece.
+  Task<bool> CanFetch(const LostPiece& piece);
+
+  // Names the chunk as its users know it, what it lacks, and the remedies.
+  Status Explain(const Recipe& recipe, const Salvage& salvage) const;
+
+  // The block with which write-back passes the loss. Fails, with the explanation, unless the log
+  // lists every piece that is missing. A missing base is never collected after this, so restoring
+  // it still mends the chunk.
+  Task<Result<Bytes>> Pass(const Recipe& recipe, Salvage salvage);
+  // An image's block if it is whole, and otherwise a remnant's.
+  Task<Bytes> Encode(Salvage salvage);
+
+  // The missing bases that `Pass` has met, for the log's list.
+  std::vector<LostPiece> TakeLostImages() { return std::exchange(lost_images_, {}); }
 
  private:
-  struct Wait {
-    Version revision{};  // Of the shard's root.
-    MonotonicTime since;
-  };
-
-  Task<Result<Remnant>> Recover(const Recipe& recipe, ArchivedImage where, Box written);
-  bool MayGiveUpPieces(ShardId shard);
+  Task<Result<Salvage>> Recover(LayoutPtr layout, ArchivedImage where, Box written);
+  Task<Result<Bytes>> Fetch(const Layout& layout, const LostPiece& piece);
 
   const LogView& log_;
-  const NodeOptions& options_;
   Runtime& runtime_;
   Archive& archive_;
-  Counters& counters_;
   TierManager& tiers_;
-  PieceStore& pieces_;
   Assembler& assembler_;
-  std::map<ShardId, Wait> waits_;
+  std::int64_t& archived_remnants_;
+  std::vector<LostPiece> lost_images_;
 };
 
 }  // namespace upwell

@@ -6,16 +6,23 @@ namespace upwell {
 namespace {
 
 // These come into being when they first count. A monitor would miss that event without a zero.
-constexpr std::array kLateCounters{
-    "archived_remnants",        "expulsions",     "repaired_images", "repaired_index_pages",
-    "repaired_recovery_points", "scrubbed_bytes", "staged_bytes",    "takeovers"};
+constexpr std::array kLateCounters{"expulsions",
+                                   "repaired_images",
+                                   "repaired_index_pages",
+                                   "repaired_recovery_points",
+                                   "scrubbed_bytes",
+                                   "staged_bytes",
+                                   "takeovers"};
+
+constexpr Duration kLogMemberWait = 1s;  // Within the time that a client waits for a status.
 
 }  // namespace
 
 Answered<StatusMethod> StatusService::Report(const pb::Empty& /*request*/, const Call& call) {
-  ReadGauges();
   Answer<pb::StatusResponse> answer;
   pb::StatusResponse& status = answer.message;
+  if (log_.IsCommitter()) co_await ProbeLogMembers(status);
+  ReadGauges();
   status.mutable_counters()->insert(counters_.begin(), counters_.end());
   const auto rights = RightsOf(log_.state(), call.from->account);
   UPWELL_CO_TRY(rights);
@@ -28,12 +35,28 @@ Answered<StatusMethod> StatusService::Report(const pb::Empty& /*request*/, const
   co_return answer;
 }
 
+// A barrier goes through Raft, so a member that is up but cut off from the others fails it too.
+Task<> StatusService::ProbeLogMembers(pb::StatusResponse& status) const {
+  std::vector<Task<std::optional<Result<std::uint64_t>>>> probes;
+  for (const LogMember& member : log_members_)
+    probes.push_back(Within(Now() + kLogMemberWait, member.store->Barrier()));
+  const auto answers = co_await WhenAll(std::move(probes));
+  for (std::size_t i = 0; i < answers.size(); ++i) {
+    if (const auto& answer = answers[i]; answer && answer->ok()) continue;
+    status.add_problems(fmt::format("the etcd member at {} does not answer", log_members_[i].name));
+  }
+}
+
 void StatusService::ReadGauges() {
   Counters& counters = counters_;
   for (const char* name : kLateCounters) counters.try_emplace(name, 0);
   counters["backlog_bytes_now"] = dirty_.BacklogBytes();
   counters["missing_pieces_now"] = std::ssize(pieces_.missing());
-  counters["losses_now"] = std::ssize(images_.losses()) + (scrubber_.trouble().ok() ? 0 : 1);
+  counters["uncopied_pieces_now"] = std::ranges::count_if(
+      pieces_.missing(), [this](const auto& piece) { return log_.Serves(piece.second.shard); });
+  counters["losses_now"] =
+      std::max<std::int64_t>({std::ssize(losses_.Known()), std::ssize(images_.losses()),
+                              scrubber_.trouble().ok() ? 0 : 1});
   counters["memory_used_bytes_now"] = tiers_.memory().used_bytes();
   counters["disk_used_bytes_now"] = pieces_.journal().used_bytes() + tiers_.disk().used_bytes();
   counters["log_position_now"] = static_cast<std::int64_t>(log_.state().version);
@@ -61,7 +84,9 @@ void StatusService::AddProblems(pb::StatusResponse& status) const {
   report("it cannot delete from the archive",
          collecting.ok() ? pulse_.removal_trouble() : collecting);
   report("the archive is damaged", scrubber_.trouble());
-  for (const auto& [chunk, loss] : images_.losses()) report("a chunk cannot be read", loss);
+  for (const auto& [chunk, loss] : images_.losses()) report("a chunk cannot be read", loss.why);
+  if (counters_["losses_now"] > 0) status.add_problems("its shards have losses; run `upwell lost`");
+  if (log_.state().committer == MemberId{}) status.add_problems("it knows of no committer");
 }
 
 }  // namespace upwell

@@ -4,12 +4,14 @@
 #include "base/counters.h"
 #include "node/committer/checkpointer.h"
 #include "node/common/options.h"
+#include "node/repair/loss_service.h"
 #include "node/replica/log_view.h"
 #include "node/writeback/archiver.h"
 #include "node/writeback/collector.h"
 #include "node/writeback/scrubber.h"
 #include "rpc/call.h"
 #include "rpc/reply.h"
+#include "runtime/log_store.h"
 #include "wire/methods.h"
 
 namespace upwell {
@@ -20,7 +22,8 @@ class StatusService {
                 const Barriers& barriers, TierManager& tiers, const PieceStore& pieces,
                 const DirtyChunks& dirty, const Images& images, const Archiver& archiver,
                 const Scrubber& scrubber, const Collector& collector, const PulseKeeper& pulse,
-                const Checkpointer& checkpointer)
+                const Checkpointer& checkpointer, const LossService& losses,
+                std::span<const LogMember> log_members)
       : log_(log),
         options_(options),
         counters_(counters),
@@ -33,11 +36,14 @@ class StatusService {
         scrubber_(scrubber),
         collector_(collector),
         pulse_(pulse),
-        checkpointer_(checkpointer) {}
+        checkpointer_(checkpointer),
+        losses_(losses),
+        log_members_(log_members) {}
 
   Answered<StatusMethod> Report(const pb::Empty& request, const Call& call);
 
  private:
+  Task<> ProbeLogMembers(pb::StatusResponse& status) const;
   void ReadGauges();
   void AddProblems(pb::StatusResponse& status) const;
 
@@ -54,6 +60,8 @@ class StatusService {
   const Collector& collector_;
   const PulseKeeper& pulse_;
   const Checkpointer& checkpointer_;
+  const LossService& losses_;
+  std::span<const LogMember> log_members_;
 };
 
 }  // namespace upwell

@@ -42,11 +42,9 @@ Task<Status> PeerPieces::Fetch(ShardId shard, std::span<Wanted> wanted, bool* me
   if (lacking == wanted.end()) co_return Status();
   const std::string chunk = ToString(lacking->key.chunk);
   if (!all_answered) {
-    co_return Error(
-        Code::kUnavailable,
-        "a write to chunk {} is only on nodes that are down; start them, or drain those "
-        "that are gone for good",
-        chunk);
+    co_return Error(Code::kUnavailable,
+                    "a write to chunk {} is only on nodes that are down; `upwell lost` says which",
+                    chunk);
   }
   co_return Error(
       Code::kDataLoss,

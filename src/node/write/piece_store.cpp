@@ -15,6 +15,9 @@ constexpr std::int64_t kMinCommittedPieces = 20'000;
 // Short, because a waiting message holds memory that smaller ones behind it could use.
 constexpr Duration kRoomWait = 250ms;
 constexpr Duration kRoomPoll = 5ms;
+// Stragglers are moved out of a segment if they fill less than this part of it.
+constexpr std::int64_t kSparseSegmentDivisor = 4;
+constexpr std::int64_t kMaxMovedBytes = 4 * kMiB;
 
 }  // namespace
 
@@ -38,6 +41,10 @@ Task<Status> PieceStore::Recover() {
     const auto held = AddIntent(piece.key, piece.slot, piece.staged_at);
     held->second.staged_at = std::max(held->second.staged_at, piece.staged_at);
   }
+  for (const auto& [key, lost] : log_.state().lost) {
+    const auto piece = held_.find({lost->write, key.part, key.chunk});
+    if (piece != held_.end() && lost->awaited()) MarkCommitted(piece, lost->shard, key.version);
+  }
   log_.machine().unarchived().ForEach(
       [this](const CommittedWrite& write) { Resolve(write.id, &write); });
   for (auto piece = held_.begin(); piece != held_.end();) {
@@ -55,20 +62,32 @@ void PieceStore::OnRecord(const AppliedRecord& applied) {
     Resolve(IdOf(record.change()), applied.write);
   } else if (record.has_horizon()) {
     ReleaseExpiredIntents();
-  } else if (record.has_checkpoint() && Sabotaged("release-before-archived")) {
-    ReleaseIf([](const Held& held) { return held.committed != Version{}; });
+  } else if (record.has_checkpoint()) {
+    last_checkpoint_ = Now();
+    if (Sabotaged("release-before-archived"))
+      ReleaseIf([](const auto& piece) { return piece.second.committed != Version{}; });
+  } else if (record.has_losses() && record.losses().action() != pb::Losses::NOTE) {
+    ReleaseDone();
   } else if (record.has_archived() && applied.outcome.status.ok()) {
     const ShardId shard{record.archived().shard()};
     const Version through{record.archived().through()};
     absl::erase_if(missing_, [&](const auto& piece) {
       return piece.second.shard == shard && piece.second.version <= through;
     });
-    if (!committed_in_shard_.contains(shard)) return;
-    ReleaseIf([&](const Held& held) {
-      return held.committed != Version{} && held.shard == shard && held.committed <= through;
-    });
+    if (committed_in_shard_.contains(shard)) ReleaseDone();
   }
 }
+
+// Whether it is committed, and the archive has it or an operator has given it up.
+bool PieceStore::IsDone(const HeldMap::value_type& piece) const {
+  const auto& [key, held] = piece;
+  const LogState& state = log_.state();
+  return held.committed != Version{} &&
+         held.committed <= state.shard(held.shard).archived_through &&
+         !IsAwaited(state.lost, {key.chunk, held.committed, key.part});
+}
+
+void PieceStore::ReleaseDone() { ReleaseIf(std::bind_front(&PieceStore::IsDone, this)); }
 
 // Ends the intents of a decided change. `write` is null if it was refused.
 void PieceStore::Resolve(WriteId id, const CommittedWrite* write) {
@@ -97,8 +116,8 @@ void PieceStore::Resolve(WriteId id, const CommittedWrite* write) {
 
 void PieceStore::ReleaseExpiredIntents() {
   if (intents_.empty()) return;
-  ReleaseIf([horizon = log_.state().horizon](const Held& held) {
-    return held.committed == Version{} && held.staged_at < horizon;
+  ReleaseIf([horizon = log_.state().horizon](const auto& piece) {
+    return piece.second.committed == Version{} && piece.second.staged_at < horizon;
   });
 }
 
@@ -173,30 +192,90 @@ Status PieceStore::NoRoom() const {
 
 Task<> PieceStore::Run() {
   for (;;) {
+    co_await MoveStragglers();
     co_await share_.Adjust();
     tiers_.memory().SetBookkeeping(std::ssize(held_) * kBookkeepingBytes);
     co_await Sleep(options_.failure_timeout / 2);
   }
 }
 
-Task<Result<Bytes>> PieceStore::Read(PieceKey key) {
-  auto piece = held_.find(key);
-  if (piece == held_.end()) co_return Error(Code::kNotFound, "this node lacks the piece");
-  if (piece->second.in_memory) co_return piece->second.in_memory->cells;
-  const JournalSlot slot = piece->second.slot;
-  auto cells = co_await journal_.Read(key, slot);
-  // An I/O error may pass, and an intent must go on barring the fast path.
-  piece = held_.find(key);
-  if (cells.code() == Code::kDataLoss && piece != held_.end() &&
-      piece->second.committed != Version{} && piece->second.slot.segment == slot.segment &&
-      piece->second.slot.offset == slot.offset) {
-    spdlog::warn("a piece of chunk {} is damaged on disk", ToString(key.chunk));
-    ++counters_["damaged_blocks"];
-    const Need need{piece->second.shard, piece->second.committed, slot.size_bytes};
-    Release(piece);
-    if (log_.SeatIn(need.shard) != nullptr) missing_[key] = need;
+// A segment is freed only with its last piece. So the few pieces of a shard that cannot be archived
+// would keep the whole journal, and stop the writers of all other shards.
+Task<> PieceStore::MoveStragglers() {
+  if (journal_.used_bytes() < capacity_bytes_ / 2 ||
+      Now() - last_checkpoint_ < options_.failure_timeout)
+    co_return;
+  const Version checkpoint = log_.machine().checkpoint().version;
+  struct Segment {
+    std::vector<PieceKey> keys;
+    std::int64_t bytes = 0;
+    bool movable = true;
+  };
+  std::map<std::uint32_t, Segment> segments;
+  for (const auto& [key, held] : held_) {
+    Segment& segment = segments[held.slot.segment];
+    segment.movable &= held.committed != Version{} && held.committed <= checkpoint && !held.damaged;
+    if (!segment.movable) continue;
+    segment.keys.push_back(key);
+    segment.bytes += held.slot.size_bytes + kFramingBytes;
   }
-  co_return cells;
+  std::erase_if(segments, [this](const auto& segment) {
+    return !segment.second.movable ||
+           segment.second.bytes > journal_.segment_bytes() / kSparseSegmentDivisor;
+  });
+  if (segments.size() < 2) co_return;  // They would only go from one to another.
+  std::vector<Piece> pieces;
+  std::int64_t bytes = 0;
+  for (const auto& [number, segment] : segments) {
+    for (const PieceKey& key : segment.keys) {
+      const Result<Bytes> cells = co_await Read(key);
+      const auto piece = held_.find(key);
+      if (!cells.ok() || piece == held_.end()) continue;
+      pieces.push_back({key, piece->second.staged_at, *cells});
+      bytes += std::ssize(*cells) + kFramingBytes;
+      if (bytes < std::min(kMaxMovedBytes, journal_.segment_bytes())) continue;
+      if (!(co_await Move(std::exchange(pieces, {}), std::exchange(bytes, 0))).ok()) co_return;
+    }
+  }
+  (void)co_await Move(std::move(pieces), bytes);
+}
+
+Task<Status> PieceStore::Move(std::vector<Piece> pieces, std::int64_t bytes) {
+  co_await share_.MakeRoom(bytes);
+  const auto slots = co_await journal_.Append(pieces);
+  UPWELL_CO_TRY(slots);
+  for (std::size_t i = 0; i < pieces.size(); ++i) {
+    const auto piece = held_.find(pieces[i].key);
+    const JournalSlot slot = (*slots)[i];
+    journal_.Release(piece == held_.end() ? slot : std::exchange(piece->second.slot, slot));
+  }
+  co_return Status();
+}
+
+Task<Result<Bytes>> PieceStore::Read(PieceKey key) {
+  for (;;) {
+    auto piece = held_.find(key);
+    if (piece == held_.end()) co_return Error(Code::kNotFound, "this node lacks the piece");
+    if (piece->second.in_memory) co_return piece->second.in_memory->cells;
+    const JournalSlot slot = piece->second.slot;
+    auto cells = co_await journal_.Read(key, slot);
+    piece = held_.find(key);
+    if (piece == held_.end()) co_return cells;
+    Held& held = piece->second;
+    if (held.slot.segment != slot.segment || held.slot.offset != slot.offset) continue;
+    if (cells.ok() && std::exchange(held.damaged, false)) missing_.erase(key);
+    // An I/O error may pass, and an intent is never fetched from a peer.
+    if (cells.code() == Code::kDataLoss && held.committed != Version{} &&
+        !std::exchange(held.damaged, true)) {
+      spdlog::warn("a piece of chunk {} is damaged on disk", ToString(key.chunk));
+      ++counters_["damaged_blocks"];
+      if (log_.SeatIn(held.shard) != nullptr &&
+          held.committed > log_.state().shard(held.shard).archived_through) {
+        missing_[key] = {held.shard, held.committed, slot.size_bytes};
+      }
+    }
+    co_return cells;
+  }
 }
 
 bool PieceStore::IsInMemory(const PieceKey& key) const {
@@ -220,11 +299,18 @@ std::optional<PieceKey> PieceStore::KeyAfter(const PieceKey& key) const {
 
 void PieceStore::Require(const PieceKey& key, const Need& need) {
   const auto piece = held_.find(key);
-  if (piece == held_.end()) {
+  if (piece == held_.end() || piece->second.damaged) {
     missing_[key] = need;
   } else if (piece->second.committed == Version{}) {
     MarkCommitted(piece, need.shard, need.version);
   }
+}
+
+void PieceStore::NoteSought(const PieceKey& key, bool found) {
+  const auto piece = missing_.find(key);
+  if (piece == missing_.end()) return;
+  std::optional<MonotonicTime>& since = piece->second.sought_since;
+  since = found ? std::nullopt : std::optional(since.value_or(Now()));
 }
 
 void PieceStore::ForgetNeeds(ShardId shard) {
@@ -240,7 +326,7 @@ Status PieceStore::Backpressure() const {
   return last_full_ && Now() - *last_full_ < options_.failure_timeout ? NoRoom() : Status();
 }
 
-// Keeps the piece that is there, if there is one.
+// Keeps the piece that is there, if there is a sound one.
 PieceStore::HeldMap::iterator PieceStore::AddIntent(const PieceKey& key, JournalSlot slot,
                                                     Version staged_at) {
   const auto [piece, added] = held_.try_emplace(key, Held{slot, staged_at});
@@ -248,6 +334,10 @@ PieceStore::HeldMap::iterator PieceStore::AddIntent(const PieceKey& key, Journal
     ++intents_[key.chunk];
     ++intents_of_write_[key.write];
     intent_bytes_ += slot.size_bytes;
+  } else if (piece->second.damaged && piece->second.slot.size_bytes == slot.size_bytes) {
+    journal_.Release(std::exchange(piece->second.slot, slot));
+    piece->second.damaged = false;
+    missing_.erase(key);
   } else {
     journal_.Release(slot);
   }
@@ -279,6 +369,10 @@ PieceStore::HeldMap::iterator PieceStore::Release(HeldMap::iterator piece) {
   if (held.committed == Version{}) {
     EndIntent(piece);
   } else {
+    UPWELL_CHECK(IsDone(*piece) || Sabotaged("release-before-archived"),
+                 "a piece of commit {} is released, and shard {} is archived through {}",
+                 Raw(held.committed), Raw(held.shard),
+                 Raw(log_.state().shard(held.shard).archived_through));
     if (--committed_in_shard_[held.shard] == 0) committed_in_shard_.erase(held.shard);
     --committed_pieces_;
     committed_bytes_ -= held.slot.size_bytes;
@@ -287,9 +381,9 @@ PieceStore::HeldMap::iterator PieceStore::Release(HeldMap::iterator piece) {
   return held_.erase(piece);
 }
 
-void PieceStore::ReleaseIf(const std::function<bool(const Held&)>& unneeded) {
+void PieceStore::ReleaseIf(const std::function<bool(const HeldMap::value_type&)>& unneeded) {
   for (auto piece = held_.begin(); piece != held_.end();) {
-    piece = unneeded(piece->second) ? Release(piece) : std::next(piece);
+    piece = unneeded(*piece) ? Release(piece) : std::next(piece);
   }
 }
 

@@ -20,7 +20,8 @@
 namespace upwell {
 
 // A piece goes only when the log says that the archive has it, or the log or its client that it can
-// never commit. Losing a shard deletes nothing, so no change of membership can lose data.
+// never commit. Losing a shard deletes nothing, so no change of membership can lose data. One that
+// the log lists as lost stays until it has mended its chunk, or an operator has given it up.
 class PieceStore {
  public:
   // A committed piece that one of this node's shards needs.
@@ -28,6 +29,7 @@ class PieceStore {
     ShardId shard{};
     Version version{};
     std::int64_t size_bytes = 0;
+    std::optional<MonotonicTime> sought_since = std::nullopt;  // In vain, among all running nodes.
   };
 
   PieceStore(const LogView& log, const NodeOptions& options, Runtime& runtime, Disk& disk,
@@ -44,7 +46,8 @@ class PieceStore {
   Task<Result<Version>> Store(std::vector<Piece> pieces,
                               const std::function<bool(const ChunkKey&)>& keep_in_memory);
 
-  // Fails with kNotFound if it lacks the piece. A damaged piece becomes a missing one.
+  // Fails with kNotFound if it lacks the piece. A damaged piece counts as missing, but is kept and
+  // tried again until a sound copy replaces it.
   Task<Result<Bytes>> Read(PieceKey key);
   bool IsInMemory(const PieceKey& key) const;
   void ForgetCells(const PieceKey& key);
@@ -56,6 +59,7 @@ class PieceStore {
 
   // Notes the piece as missing unless it is here.
   void Require(const PieceKey& key, const Need& need);
+  void NoteSought(const PieceKey& key, bool found);
   void ForgetNeeds(ShardId shard);
   const absl::btree_map<PieceKey, Need>& missing() const { return missing_; }
 
@@ -75,6 +79,7 @@ class PieceStore {
     Version staged_at{};
     Version committed{};  // Zero for an intent.
     ShardId shard{};      // Known once it is committed.
+    bool damaged = false;
     std::unique_ptr<InMemory> in_memory = nullptr;
   };
   using HeldMap = absl::btree_map<PieceKey, Held>;
@@ -86,8 +91,12 @@ class PieceStore {
   void MarkCommitted(HeldMap::iterator piece, ShardId shard, Version version);
   void Resolve(WriteId id, const CommittedWrite* write);
   HeldMap::iterator Release(HeldMap::iterator piece);
-  void ReleaseIf(const std::function<bool(const Held&)>& unneeded);
+  void ReleaseIf(const std::function<bool(const HeldMap::value_type&)>& unneeded);
   void ReleaseExpiredIntents();
+  bool IsDone(const HeldMap::value_type& piece) const;
+  void ReleaseDone();
+  Task<> MoveStragglers();
+  Task<Status> Move(std::vector<Piece> pieces, std::int64_t bytes);
 
   const LogView& log_;
   const NodeOptions& options_;
@@ -107,6 +116,7 @@ class PieceStore {
   std::int64_t committed_bytes_ = 0;
   std::int64_t intent_bytes_ = 0;
   std::optional<MonotonicTime> last_full_;
+  MonotonicTime last_checkpoint_ = Now();
 };
 
 }  // namespace upwell

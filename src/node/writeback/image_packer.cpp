@@ -1,7 +1,6 @@
 #include "node/writeback/image_packer.h"
 
 #include "base/sabotage.h"
-#include "grid/copy.h"
 #include "node/writeback/views.h"
 #include "tiers/common/block.h"
 #include "tiers/common/compute.h"
@@ -66,17 +65,14 @@ Task<Status> ImagePacker::AddImages(ShardUpdate& update, std::span<const Job> jo
 // Also leaves the block in the disk cache, since the journal is about to free its pieces.
 Task<Result<Bytes>> ImagePacker::EncodeImage(const Job& job) {
   const auto loaded = co_await images_.Load(job.layout, job.chunk, {job.version}, std::nullopt);
-  if (IsLoss(loaded.code()))
+  if (images_.MayBeLost(job.chunk, loaded.code()))
     co_return co_await images_.EncodeRemnant(job.layout, job.chunk, job.version);
   UPWELL_CO_TRY(loaded);
   if (loaded->image.version != job.version)
     co_return Error(Code::kOutdated, "another node archived the shard");
   const Bytes block =
       co_await Compute(runtime_, 8 * job.layout->chunk_bytes(), [job, cells = loaded->image.cells] {
-        const Layout& layout = *job.layout;
-        if (AllCellsAre(cells.span(), layout.fill_value)) return Bytes();
-        return EncodeBlock(cells, layout.codec, layout.cell_bytes(),
-                           ImageSeal(job.chunk, job.version));
+        return upwell::EncodeImage(*job.layout, job.chunk, job.version, cells);
       });
   if (!block.empty()) co_await tiers_.disk().Put(job.chunk, job.version, block);
   co_return block;

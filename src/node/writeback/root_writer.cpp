@@ -20,6 +20,8 @@ RootWriter::RootWriter(const LogView& log, const NodeOptions& options, Appender&
       pack_bytes_(std::min(kMaxPackBytes, tiers.memory().share_bytes(MemoryUse::kWriteBack) / 8)) {}
 
 Task<Status> RootWriter::Advance(ShardRoot base, std::vector<ReadableView> views, Edit edit) {
+  if (!pauses_[base.shard].expired())
+    co_return Error(Code::kUnavailable, "the index of shard {} is being rebuilt", Raw(base.shard));
   ShardRoot root = base;
   for (int round = 0; round < kMaxTidyRounds; ++round) {
     ShardUpdate update(tiers_.index(), root, views, pack_bytes_);
@@ -47,6 +49,21 @@ Task<Status> RootWriter::LogRoot(const ShardRoot& base, Version through, std::st
     co_await Sleep(options_.failure_timeout / 2);
   }
   co_return Error(Code::kUnavailable, "cannot log the new root of shard {}", Raw(base.shard));
+}
+
+Task<Status> RootWriter::Replace(ShardRoot root, std::string pointer) {
+  const ShardEntry& shard = log_.state().shard(root.shard);
+  if (shard.revision == root.revision) {
+    UPWELL_CO_TRY(co_await LogRoot(root, shard.archived_through, pointer));
+    if (log_.RootOf(root.shard).pointer == pointer) co_return Status();
+  }
+  co_return Error(Code::kOutdated, "shard {} is being archived", Raw(root.shard));
+}
+
+RootWriter::Pause RootWriter::PauseWriteBack(ShardId shard) {
+  Pause pause = std::make_shared<ShardId>(shard);
+  pauses_[shard] = pause;
+  return pause;
 }
 
 Task<Status> RootWriter::Repair(ShardRoot root, Edit mend) {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <memory>
 
 #include "node/common/options.h"
 #include "node/replica/appender.h"
@@ -25,6 +27,13 @@ class RootWriter {
   // Logs a root that replaces what is damaged in `root` with what `mend` gives the update.
   Task<Status> Repair(ShardRoot root, Edit mend);
 
+  // Logs a root with the same contents as `root`. Fails with kOutdated if that is not the shard's.
+  Task<Status> Replace(ShardRoot root, std::string pointer);
+
+  // While it is kept, `Advance` fails for the shard, so that a long rebuild is not overtaken.
+  using Pause = std::shared_ptr<void>;
+  Pause PauseWriteBack(ShardId shard);
+
   std::int64_t pack_bytes() const { return pack_bytes_; }
 
  private:
@@ -35,6 +44,7 @@ class RootWriter {
   Appender& appender_;
   TierManager& tiers_;
   std::int64_t pack_bytes_;
+  std::map<ShardId, std::weak_ptr<void>> pauses_;
 };
 
 }  // namespace upwell

@@ -6,6 +6,7 @@
 
 #include "base/status.h"
 #include "base/units.h"
+#include "grid/copy.h"
 #include "tiers/common/stored.h"
 
 namespace upwell {
@@ -75,6 +76,12 @@ Bytes EncodeBlock(const Bytes& cells, Codec codec, std::int64_t cell_bytes, std:
   Bytes block = Bytes::Join(std::array{Bytes::Copy(BytesOf(header)), compressed.value_or(cells)});
   Seal(Writable(block), seal);
   return block;
+}
+
+Bytes EncodeImage(const Layout& layout, const ChunkKey& chunk, Version version,
+                  const Bytes& cells) {
+  if (AllCellsAre(cells.span(), layout.fill_value)) return {};
+  return EncodeBlock(cells, layout.codec, layout.cell_bytes(), ImageSeal(chunk, version));
 }
 
 std::optional<std::size_t> LengthOfBlock(std::span<const std::byte> bytes) {

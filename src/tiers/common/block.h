@@ -16,6 +16,9 @@ std::uint64_t ImageSeal(const ChunkKey& chunk, Version version);
 // The block names its format version and codec. These functions are pure and thread-safe.
 Bytes EncodeBlock(const Bytes& cells, Codec codec, std::int64_t cell_bytes, std::uint64_t seal);
 
+// The block of a chunk's image. Empty if every cell is fill.
+Bytes EncodeImage(const Layout& layout, const ChunkKey& chunk, Version version, const Bytes& cells);
+
 // Gives `size_bytes` bytes in a buffer of just that size, or fails with kDataLoss.
 Result<Bytes> DecodeBlock(const Bytes& block, std::int64_t size_bytes, std::uint64_t seal);
 

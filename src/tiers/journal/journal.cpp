@@ -267,6 +267,8 @@ std::int64_t Journal::used_bytes() const {
   return state_->segments.used_bytes() + state_->queued_bytes;
 }
 
+std::int64_t Journal::segment_bytes() const { return state_->segments.segment_bytes(); }
+
 Status Journal::health() const { return state_->health; }
 
 Duration Journal::lag() const {

@@ -15,7 +15,7 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
   UPWELL_CHECK(name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789./-") == name.npos, "{}",
                name);
   return Call([this, name, parts]() -> Status {
-    if (read_only) return ReadOnly();
+    if (read_only || (unwritable && name.starts_with(*unwritable))) return ReadOnly();
     if (full) return Error(Code::kNoSpace, "the simulated archive is full");
     const Bytes object = Bytes::Join(parts);
     const std::uint64_t checksum = Checksum(object.span());

@@ -35,8 +35,9 @@ class SimArchive final : public Archive, public Service {
   std::optional<std::string> undeletable;  // Names that begin so cannot be removed.
   bool full = false;
   bool read_only = false;
-  double garble_chance = 0;  // That one `Get` gives a flipped bit.
-  double stall_chance = 0;   // That a read waits for long before it looks.
+  std::optional<std::string> unwritable;  // A folder that takes no objects.
+  double garble_chance = 0;               // That one `Get` gives a flipped bit.
+  double stall_chance = 0;                // That a read waits for long before it looks.
 
   std::int64_t puts = 0;
   std::int64_t gets = 0;

@@ -1,0 +1,74 @@
+#include "log/lost_pieces.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "log/encoding.h"
+
+namespace upwell {
+
+std::vector<LostPiece> LostIn(const LostPieces& lost, const ChunkKey& chunk) {
+  std::vector<LostPiece> pieces;
+  for (auto it = lost.lower_bound({chunk}); it != lost.end() && it->first.chunk == chunk; ++it) {
+    pieces.push_back(*it->second);
+  }
+  return pieces;
+}
+
+bool IsAwaited(const LostPieces& lost, const LostPiece::Key& key) {
+  const auto* piece = lost.Get(key);
+  return piece != nullptr && (*piece)->awaited();
+}
+
+void Encode(const LostPiece& piece, pb::LostPiece* out) {
+  const ChunkKey& chunk = piece.key.chunk;
+  out->set_array(Raw(chunk.array));
+  out->set_step(chunk.step);
+  out->mutable_tile()->Assign(chunk.tile.begin(), chunk.tile.end());
+  out->set_version(Raw(piece.key.version));
+  out->set_part(piece.key.part);
+  out->set_shard(Raw(piece.shard));
+  SetId(piece.write, out);
+  Encode(piece.box, out->mutable_box());
+  for (const NodeId node : piece.holders) out->add_holders(Raw(node));
+  out->set_object(piece.object);
+  out->set_given_up(piece.given_up);
+}
+
+Result<LostPiece> Decode(const pb::LostPiece& piece) {
+  const Result<Box> box = DecodeBox(piece.box());
+  UPWELL_TRY(box);
+  LostPiece out{
+      .key = {{ArrayId{piece.array()}, piece.step()}, Version{piece.version()}, piece.part()},
+      .shard = ShardId{piece.shard()},
+      .write = IdOf(piece),
+      .box = *box,
+      .object = piece.object(),
+      .given_up = piece.given_up()};
+  if (piece.tile_size() != std::ssize(out.key.chunk.tile))
+    return Error(Code::kInvalidArgument, "a lost piece names no chunk");
+  std::ranges::copy(piece.tile(), out.key.chunk.tile.begin());
+  for (const std::uint32_t node : piece.holders()) out.holders.push_back(NodeId{node});
+  return out;
+}
+
+Status ApplyLosses(const pb::Losses& record, std::size_t shard_count, LostPieces& lost) {
+  LostPieces next = lost;
+  for (const pb::LostPiece& encoded : record.pieces()) {
+    Result<LostPiece> piece = Decode(encoded);
+    UPWELL_TRY(piece);
+    if (encoded.shard() >= shard_count) return {Code::kInvalidArgument, "no such shard"};
+    const LostPiece::Key key = piece->key;
+    const bool listed = next.contains(key);
+    piece->given_up = record.action() == pb::Losses::GIVE_UP;
+    if (record.action() == pb::Losses::FORGET) {
+      if (listed) next.Erase(key);
+    } else if (listed == piece->given_up) {  // A late note must not undo a giving up.
+      next.Set(key, std::make_shared<const LostPiece>(*std::move(piece)));
+    }
+  }
+  lost = std::move(next);
+  return {};
+}
+
+}  // namespace upwell

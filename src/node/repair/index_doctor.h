@@ -1,0 +1,65 @@
+// Finds what the archive lacks of this node's shards, and rebuilds an index that has lost pages.
+#pragma once
+
+#include <map>
+
+#include "base/counters.h"
+#include "node/replica/log_view.h"
+#include "node/writeback/root_writer.h"
+#include "runtime/archive.h"
+
+namespace upwell {
+
+// By itself, it looks at a shard when this node becomes its owner and while anything is wrong with
+// it, and rebuilds only an index that stops write-back. A rebuild gives nothing up.
+class IndexDoctor {
+ public:
+  struct Damage {
+    bool empty() const { return index.ok() && chunks.empty(); }
+
+    Status index;  // Why a page cannot be read.
+    // With the object that is missing, or "" if the chunk went with a page. The first few thousand.
+    std::map<ChunkKey, std::string> chunks;
+  };
+
+  IndexDoctor(const LogView& log, Counters& counters, Archive& archive, ArchiveIndex& index,
+              RootWriter& roots);
+
+  Task<> Run();
+
+  // Reads the shard's whole index, and lists its objects. Reads no image.
+  Task<Result<Damage>> Examine(ShardId shard);
+  // Checks both copies of every page, and rebuilds the index unless all is well.
+  Task<Status> Repair(ShardId shard);
+
+  // As of the last look at the shard.
+  const Damage* DamageIn(ShardId shard) const;
+
+ private:
+  struct Patient {
+    Damage damage;
+    Version revision{};  // Of the root that was looked at.
+    MonotonicTime again = MonotonicTime::min();
+    std::size_t held_objects = 0;  // Under its doubt's hold. More means that some were restored.
+  };
+
+  Task<Status> Attend(ShardId shard);
+  Task<Result<Damage>> Look(ShardId shard, bool whole_index);
+  Task<Status> FindMissing(const ShardRoot& root, Damage& damage);
+  Task<Status> FindDoubted(const ShardRoot& root, Catalog catalog, Damage& damage);
+  Task<Status> FindDoubtedIn(const ShardRoot& root, const ArrayEntry& array, Version version,
+                             Damage& damage);
+  Task<Status> ReviewDoubt(ShardId shard);
+  Task<Status> Rebuild(ShardId shard);
+  Task<Status> Replace(const ShardRoot& root, std::string pointer);
+
+  const LogView& log_;
+  Archive& archive_;
+  ArchiveIndex& index_;
+  RootWriter& roots_;
+  std::int64_t& rebuilt_indexes_;
+  std::map<ShardId, Patient> patients_;
+  Semaphore rebuilding_{1};  // One at a time, since each holds a shard's rows in memory.
+};
+
+}  // namespace upwell

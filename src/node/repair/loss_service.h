@@ -1,0 +1,53 @@
+// Tells operators what cannot be read in this node's shards, and carries out their remedies.
+#pragma once
+
+#include <map>
+
+#include "node/repair/index_doctor.h"
+#include "node/repair/mender.h"
+#include "node/writeback/scrubber.h"
+#include "rpc/reply.h"
+#include "upwell/info.h"
+#include "wire/loss_methods.h"
+
+namespace upwell {
+
+class LossService {
+ public:
+  LossService(const LogView& log, Barriers& barriers, const PieceStore& pieces,
+              const Images& images, const Scrubber& scrubber, Mender& mender, IndexDoctor& doctor)
+      : log_(log),
+        barriers_(barriers),
+        pieces_(pieces),
+        images_(images),
+        scrubber_(scrubber),
+        mender_(mender),
+        doctor_(doctor) {}
+
+  Answered<LossesMethod> Serve(const pb::LossesRequest& request);
+
+  // What this node knows to be unreadable in the shards that it owns, without looking.
+  std::vector<Loss> Known() const;
+
+ private:
+  struct Job {
+    Future<Result<pb::LossesResponse>> outcome;
+    MonotonicTime asked;
+  };
+
+  Task<> Work(pb::LossesRequest request, Future<Result<pb::LossesResponse>> outcome);
+  Task<Result<pb::LossesResponse>> Act(ShardId shard, pb::LossesRequest::Action action);
+  std::vector<Loss> KnownIn(ShardId shard) const;
+
+  const LogView& log_;
+  Barriers& barriers_;
+  const PieceStore& pieces_;
+  const Images& images_;
+  const Scrubber& scrubber_;
+  Mender& mender_;
+  IndexDoctor& doctor_;
+  std::map<std::uint64_t, Job> jobs_;
+  Scope work_;
+};
+
+}  // namespace upwell

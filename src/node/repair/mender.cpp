@@ -1,0 +1,196 @@
+#include "node/repair/mender.h"
+
+#include <spdlog/spdlog.h>
+
+namespace upwell {
+namespace {
+
+// Time enough for a holder that is only restarting, so that most failures leave no remnant.
+constexpr int kTimeoutsBeforeListing = 5;
+constexpr Duration kRoundPause = 500ms;
+// A chunk is tried again at doubling intervals, up to the longer of these two.
+constexpr Duration kLongestPause = 4s;
+constexpr Duration kLongestPausePerPiece = 100ms;
+constexpr std::size_t kPiecesPerRecord = 1000;
+
+}  // namespace
+
+Mender::Mender(const LogView& log, const NodeOptions& options, Counters& counters,
+               Appender& appender, TierManager& tiers, const PieceStore& pieces,
+               const DirtyChunks& dirty, Salvager& salvager, RootWriter& roots)
+    : log_(log),
+      options_(options),
+      appender_(appender),
+      tiers_(tiers),
+      pieces_(pieces),
+      dirty_(dirty),
+      salvager_(salvager),
+      roots_(roots),
+      mended_images_(counters["mended_images"]) {}
+
+void Mender::OnRecord(const AppliedRecord& applied) {
+  seats_.OnRecord(applied);
+  if (log_.state().lost.empty()) return;
+  node_arrived_ |= applied.record.has_register_member();
+  if (node_arrived_ || applied.record.has_archived()) news_.NotifyAll();
+}
+
+Task<> Mender::Run() {
+  for (;;) {
+    co_await news_.Wait(Now() + std::min(kRoundPause, options_.failure_timeout));
+    const auto turn = co_await turn_.Acquire();
+    (void)co_await NoteMissing(std::nullopt);
+    if (std::exchange(node_arrived_, false) || log_.state().lost.empty()) visits_.clear();
+    std::set<ShardId> shards;
+    for (const auto& [key, piece] : log_.state().lost) shards.insert(piece->shard);
+    for (const ShardId shard : shards) {
+      for (Result<bool> more = true; more.ok() && *more;) more = co_await Mend(shard);
+    }
+  }
+}
+
+Task<Status> Mender::Refresh(ShardId shard) {
+  const auto turn = co_await turn_.Acquire();
+  UPWELL_CO_TRY(co_await NoteMissing(shard));
+  for (const auto& [key, piece] : log_.state().lost) {
+    if (piece->shard == shard) visits_.erase(key.chunk);
+  }
+  // A shard that cannot be mended just now can still be reported on.
+  for (Result<bool> more = true; more.ok() && *more;) more = co_await Mend(shard);
+  co_return Status();
+}
+
+Task<Status> Mender::GiveUp(ShardId shard) {
+  const auto turn = co_await turn_.Acquire();
+  std::vector<LostPiece> pieces;
+  for (LostPiece& piece : Outstanding(shard)) {
+    if (!piece.awaited()) continue;
+    if (co_await salvager_.CanFetch(piece)) continue;
+    pieces.push_back(std::move(piece));
+  }
+  if (!pieces.empty())
+    spdlog::warn("giving up {} pieces of shard {}, as an operator asks", pieces.size(), Raw(shard));
+  co_return co_await Log(pb::Losses::GIVE_UP, std::move(pieces));
+}
+
+std::vector<LostPiece> Mender::Outstanding(ShardId shard) const {
+  const LogState& state = log_.state();
+  std::vector<LostPiece> pieces;
+  for (const auto& [key, piece] : state.lost) {
+    if (piece->shard != shard || state.catalog->FindReadable(key.chunk) == nullptr) continue;
+    const bool turned_up = key.version > state.shard(shard).archived_through &&
+                           !pieces_.missing().contains({piece->write, key.part, key.chunk});
+    if (!turned_up) pieces.push_back(*piece);
+  }
+  return pieces;
+}
+
+Task<Status> Mender::NoteMissing(std::optional<ShardId> at_once) {
+  const MonotonicTime overdue = Now() - kTimeoutsBeforeListing * options_.failure_timeout;
+  std::vector<LostPiece> pieces = salvager_.TakeLostImages();
+  for (const auto& [key, need] : pieces_.missing()) {
+    if (!need.sought_since || !log_.Owns(need.shard)) continue;
+    if (*need.sought_since > overdue && need.shard != at_once) continue;
+    const LostPiece::Key name{key.chunk, need.version, key.part};
+    if (log_.state().lost.contains(name)) continue;
+    for (const DirtyPiece& piece :
+         dirty_.Between(need.shard, key.chunk, Version{Raw(need.version) - 1}, need.version)) {
+      if (piece.part != key.part) continue;
+      pieces.push_back({name, need.shard, key.write, piece.BoxIn(key.chunk),
+                        seats_.HoldersOf(need.shard, need.version)});
+    }
+  }
+  co_return co_await Log(pb::Losses::NOTE, std::move(pieces));
+}
+
+Task<Result<bool>> Mender::Mend(ShardId shard) {
+  if (!log_.Owns(shard)) co_return false;
+  // The list must be of the same instant as the root, whose holes it explains.
+  const ShardRoot root = log_.RootOf(shard);
+  std::map<ChunkKey, std::vector<LostPiece>> by_chunk;
+  for (const auto& [key, piece] : log_.state().lost) {
+    if (piece->shard == shard && key.version <= log_.state().shard(shard).archived_through)
+      by_chunk[key.chunk].push_back(*piece);
+  }
+  Findings findings;
+  for (auto& [chunk, lost] : by_chunk) {
+    if (findings.mended_bytes >= roots_.pack_bytes()) break;
+    // One chunk's trouble must not hold back the others.
+    (void)co_await Examine(root, std::move(lost), findings);
+  }
+  UPWELL_CO_TRY(co_await Log(pb::Losses::FORGET, std::move(findings.unneeded)));
+  if (findings.mended.empty()) co_return false;
+  for (const Mended& image : findings.mended) visits_.erase(image.chunk);
+  UPWELL_CO_TRY(co_await roots_.Repair(root, [&](ShardUpdate& update) -> Task<Status> {
+    for (const Mended& image : findings.mended)
+      UPWELL_CO_TRY(co_await update.Add(image.chunk, image.version, image.block));
+    co_return Status();
+  }));
+  for (const Mended& image : findings.mended) tiers_.disk().Drop(image.chunk);
+  mended_images_ += std::ssize(findings.mended);
+  co_return log_.RootOf(shard).revision != root.revision;
+}
+
+Task<Status> Mender::Examine(const ShardRoot& root, std::vector<LostPiece> lost,
+                             Findings& findings) {
+  const ChunkKey chunk = lost.front().key.chunk;
+  std::vector<ArchivedImage> images;
+  const auto array = log_.state().catalog->FindReadable(chunk);
+  if (array != nullptr) {
+    auto found = co_await tiers_.index().Find(root, chunk);
+    UPWELL_CO_TRY(found);
+    images = *std::move(found);
+  }
+  std::erase_if(images, [&](const auto& image) { return image.version < lost[0].key.version; });
+
+  Visit visit = visits_[chunk];
+  const auto before = std::exchange(visit.images, {});
+  for (const ArchivedImage& image : images) visit.images.emplace_back(image.object, image.version);
+  if (visit.images == before && Now() < visit.again) co_return Status();
+  const auto listed = static_cast<std::int64_t>(log_.state().lost.size());
+  visit.pause = std::min(std::max(kRoundPause, 2 * visit.pause),
+                         std::max(kLongestPause, listed * kLongestPausePerPiece));
+  visit.again = Now() + visit.pause;
+  visits_[chunk] = std::move(visit);
+
+  std::set<LostPiece::Key> needed;
+  for (const ArchivedImage& image : images) {
+    const auto permit =
+        co_await tiers_.memory().Reserve(MemoryUse::kPrefetch, 3 * array->layout->chunk_bytes());
+    const auto salvage =
+        co_await salvager_.Reopen(array->layout, image, array->layout->BoxOf(chunk), lost);
+    UPWELL_CO_TRY(salvage);
+    for (const LostPiece& piece : lost) {
+      // What it has gained is not in the archive yet.
+      if (piece.key.version <= image.version &&
+          (salvage->gained || salvage->remnant.Lacks(piece.box))) {
+        needed.insert(piece.key);
+      }
+    }
+    if (!salvage->gained) continue;
+    const Bytes block = co_await salvager_.Encode(*salvage);
+    findings.mended_bytes += array->layout->chunk_bytes();
+    findings.mended.push_back({chunk, image.version, block});
+  }
+  for (LostPiece& piece : lost) {
+    if (!needed.contains(piece.key)) findings.unneeded.push_back(std::move(piece));
+  }
+  co_return Status();
+}
+
+// In the order given. A chunk's oldest entry must be forgotten first, or it would seem to explain
+// the holes of newer ones.
+Task<Status> Mender::Log(pb::Losses::Action action, std::vector<LostPiece> pieces) {
+  for (std::span rest(pieces); !rest.empty();) {
+    pb::Record record;
+    record.mutable_losses()->set_action(action);
+    const std::size_t count = std::min(rest.size(), kPiecesPerRecord);
+    for (const LostPiece& piece : rest.first(count))
+      Encode(piece, record.mutable_losses()->add_pieces());
+    UPWELL_CO_TRY(co_await appender_.Propose({record}));
+    rest = rest.subspan(count);
+  }
+  co_return Status();
+}
+
+}  // namespace upwell

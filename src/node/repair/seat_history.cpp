@@ -1,0 +1,45 @@
+#include "node/repair/seat_history.h"
+
+#include <set>
+
+namespace upwell {
+
+void SeatHistory::OnRecord(const AppliedRecord& applied) {
+  const pb::Record& record = applied.record;
+  const bool first = shards_.size() != log_.state().shards.size();
+  shards_.resize(log_.state().shards.size());
+  if (first || record.has_gone()) {
+    for (const ShardId shard : log_.AllShards()) Update(shard);
+  } else if (record.has_move() && applied.outcome.status.ok()) {
+    Update(ShardId{record.move().shard()});
+  }
+}
+
+void SeatHistory::Update(ShardId shard) {
+  const ShardEntry& entry = log_.state().shard(shard);
+  const Version now = log_.state().version;
+  std::map<MemberId, Tenure>& tenures = shards_[Raw(shard)];
+  for (const Seat& seat : entry.write_set) {
+    tenures.try_emplace(seat.member, Tenure{seat.node, now}).first->second.left = kLatest;
+  }
+  for (auto& [member, tenure] : tenures) {
+    if (entry.SeatOf(member) == nullptr) tenure.left = std::min(tenure.left, now);
+  }
+  std::erase_if(tenures, [&](const auto& tenure) {
+    return tenure.second.left != kLatest && (tenure.second.left <= entry.archived_through ||
+                                             entry.last_commit <= entry.archived_through);
+  });
+}
+
+std::vector<NodeId> SeatHistory::HoldersOf(ShardId shard, Version commit) const {
+  const LogState& state = log_.state();
+  std::set<NodeId> nodes;
+  for (const auto& [member, tenure] : shards_.at(Raw(shard))) {
+    if (member == log_.self() || tenure.left < commit || state.nodes.at(tenure.node).drained)
+      continue;
+    if (tenure.joined <= commit || !state.InGoodStanding(member)) nodes.insert(tenure.node);
+  }
+  return {nodes.begin(), nodes.end()};
+}
+
+}  // namespace upwell

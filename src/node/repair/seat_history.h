@@ -1,0 +1,34 @@
+// Remembers who has held each shard, to say whose disk may have a write that is missing.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "node/replica/log_view.h"
+
+namespace upwell {
+
+// Every node keeps it, since it may be given any shard. It goes back to the shard's root.
+class SeatHistory {
+ public:
+  explicit SeatHistory(const LogView& log) : log_(log) {}
+
+  void OnRecord(const AppliedRecord& applied);
+
+  // The nodes, in order, that took the commit, or that joined later and have stopped since.
+  std::vector<NodeId> HoldersOf(ShardId shard, Version commit) const;
+
+ private:
+  struct Tenure {
+    NodeId node{};
+    Version joined{};
+    Version left = kLatest;
+  };
+
+  void Update(ShardId shard);
+
+  const LogView& log_;
+  std::vector<std::map<MemberId, Tenure>> shards_;
+};
+
+}  // namespace upwell

@@ -1,0 +1,95 @@
+#include "report/losses.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "config/quantity.h"
+#include "grid/layout.h"
+#include "report/json.h"
+#include "report/table.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::size_t kMaxChunksShown = 20;
+
+const char* NameOf(Loss::Cause cause) {
+  switch (cause) {
+    case Loss::Cause::kAwaitsDisk:
+      return "awaits_disk";
+    case Loss::Cause::kGivenUp:
+      return "given_up";
+    case Loss::Cause::kObject:
+      return "object";
+    case Loss::Cause::kIndex:
+      return "index";
+    default:
+      return "unproved";
+  }
+}
+
+std::string Remedy(const Loss& loss) {
+  switch (loss.cause) {
+    case Loss::Cause::kAwaitsDisk:
+      if (loss.nodes.empty()) {
+        return "No running node has a sound copy of a write. If no old disk has one, give it up "
+               "with `upwell lost --accept`.";
+      }
+      return fmt::format(
+          "A write is only on the disk of node {}. Start the node with that disk, or give the "
+          "write up with `upwell lost --accept`.",
+          fmt::join(loss.nodes, " or node "));
+    case Loss::Cause::kGivenUp:
+      return "A write was given up. Write these cells again, or drop them.";
+    case Loss::Cause::kObject:
+      return fmt::format(
+          "The archive object {} is missing or damaged. Restore it, write these cells again, or "
+          "drop them.",
+          loss.detail.empty() ? "that holds them" : loss.detail);
+    case Loss::Cause::kIndex:
+      return fmt::format("Run `upwell repair`: {}.", loss.detail);
+    default:
+      return "Their entries in the archive's index were lost, and so was a pack. Restore the "
+             "objects and run `upwell repair`, write these cells again, or drop them.";
+  }
+}
+
+}  // namespace
+
+std::string FormatLosses(std::span<const Loss> losses) {
+  if (losses.empty()) return "Nothing is lost.\n";
+  std::map<std::pair<std::string, std::string>, std::vector<const Loss*>> groups;
+  for (const Loss& loss : losses) groups[{loss.array, Remedy(loss)}].push_back(&loss);
+  std::string text;
+  for (const auto& [group, members] : groups) {
+    const auto& [array, remedy] = group;
+    if (members.front()->cause == Loss::Cause::kIndex) {
+      text += fmt::format("Part of the archive's index is lost. {}\n", Printable(remedy));
+      continue;
+    }
+    text += fmt::format("{} of '{}' cannot be read. {}\n", Count(std::ssize(members), "chunk"),
+                        Printable(array), Printable(remedy));
+    for (std::size_t i = 0; i < std::min(members.size(), kMaxChunksShown); ++i)
+      text += fmt::format("  {}\n", ToString(members[i]->cells));
+    if (members.size() > kMaxChunksShown)
+      text += fmt::format("  and {} more, which --json lists\n", members.size() - kMaxChunksShown);
+  }
+  return text;
+}
+
+std::string LossesJson(std::span<const Loss> losses) {
+  Json list = Json::array();
+  for (const Loss& loss : losses) {
+    Json cells = Json::array();
+    for (const Range& range : loss.cells) cells.push_back({range.start, range.stop});
+    list.push_back({{"array", loss.array},
+                    {"cells", std::move(cells)},
+                    {"cause", NameOf(loss.cause)},
+                    {"nodes", loss.nodes},
+                    {"remedy", Remedy(loss)}});
+  }
+  return Dump({{"losses", std::move(list)}});
+}
+
+}  // namespace upwell

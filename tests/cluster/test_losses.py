@@ -1,0 +1,104 @@
+"""Losses beyond the promises: what `status` and `lost` say, and that the remedies work."""
+
+import json
+import shutil
+import signal
+
+import numpy as np
+import pytest
+from harness import wait_until
+
+import upwell
+
+HOLDERS = ("node-1", "node-2")
+
+
+def rows(cluster, name="a", steps=1):
+    """An array with one chunk in each shard, for each step."""
+    shape, chunks = (steps, 64, 2048), (1, 1, 2048)
+    return cluster.connect(timeout=10).create_array(name, shape, "int64", chunks=chunks)
+
+
+def losses(cluster, *flags):
+    return json.loads(cluster.run("lost", "--json", *flags).stdout)["losses"]
+
+
+def write_much(cluster):
+    """More than the journals of 32 MiB disks hold."""
+    other = rows(cluster, "other", steps=80)
+    for step in range(80):
+        other[step] = np.random.default_rng(step).integers(0, 2**62, (64, 2048))
+
+
+def test_disks_that_return_late_mend_a_write_and_nobody_waited_for_them(make_cluster):
+    cluster = make_cluster(nodes=5, disk="32MiB")
+    rows(cluster)[0] = 2
+    cluster.kill(*HOLDERS)
+    for name in HOLDERS:
+        (cluster.dir / name).rename(cluster.dir / f"{name}.disk")
+    cluster.up()
+    write_much(cluster)
+    assert not cluster.status()["safe"]
+    assert {(loss["array"], *loss["nodes"]) for loss in losses(cluster)} == {("a", 1, 2)}
+    assert "upwell lost" in cluster.run("flush", "--timeout=2s", check=False).stderr
+
+    cluster.kill("node-1", number=signal.SIGTERM)
+    shutil.rmtree(cluster.dir / "node-1")
+    (cluster.dir / "node-1.disk").rename(cluster.dir / "node-1")
+    cluster.up()
+    cluster.run("flush")
+    assert (cluster.connect()["a"][0] == 2).all()
+    assert cluster.run("lost").stdout == "Nothing is lost.\n"
+    cluster.run("status", "--wait=20s")
+
+
+def test_dead_holders_are_drained_only_once_their_writes_are_given_up(make_cluster):
+    cluster = make_cluster(nodes=5)
+    array = rows(cluster)
+    array[0] = 2
+    cluster.kill(*HOLDERS)
+    wait_until(lambda: cluster.status()["summary"][0].startswith("DAMAGED"))
+    refused = cluster.run("drain", 1, "--timeout=2s", check=False)
+    assert refused.returncode != 0
+    assert "upwell lost --accept" in refused.stderr
+
+    given_up = losses(cluster, "--accept")
+    assert {loss["cause"] for loss in given_up} == {"given_up"}
+    for node in (1, 2):
+        cluster.run("drain", node)
+    lost_rows = {loss["cells"][1][0] for loss in given_up}
+    for row in range(64):
+        if row in lost_rows:
+            with pytest.raises(upwell.DataLoss):
+                array[0, row]
+            array[0, row] = 2
+    cluster.run("flush")
+    assert (array[0] == 2).all()
+    cluster.run("status", "--wait=20s")
+
+
+def test_repair_rebuilds_an_index_from_the_packs(cluster):
+    cells = np.random.default_rng(0).integers(0, 1000, (3, 64, 2048))
+    rows(cluster, steps=3)[:] = cells
+    cluster.run("flush")
+    cluster.run("evict", "--tier", "disk")
+    cluster.down()
+    *pages, _pack = sorted(
+        (cluster.dir / "archive/shards/0").iterdir(), key=lambda p: p.stat().st_size
+    )
+    for page in pages:
+        page.unlink()
+    cluster.up()
+    wait_until(lambda: not cluster.status()["safe"])
+    assert "upwell repair" in cluster.run("lost").stdout
+    assert "Nothing is lost" in cluster.run("repair").stdout
+    assert (cluster.connect()["a"][:] == cells).all()
+    cluster.run("status", "--wait=20s")
+
+
+def test_check_fails_while_an_etcd_member_is_down(cluster):
+    cluster.kill("etcd-2")
+    wait_until(lambda: "etcd member" in " ".join(cluster.status()["summary"]))
+    assert cluster.run("status", "--check", check=False).returncode == 1
+    cluster.up()
+    cluster.run("status", "--wait=20s")
