@@ -68,8 +68,16 @@ TEST_F(OldLog, StopsNodesThatAreRunning) {
   ExpectAllStop("it ends at batch");
 }
 
+TEST_F(OldLog, StopsNodesWhoseDisksWentBackWithIt) {
+  scenario_.world.RunFor(5s);
+  PowerOffAll(1ms);
+  cluster_.log.Restore(old_log_);
+  for (Machine& machine : cluster_.machines) machine.disk.Restore(old_disks_[machine.index]);
+  ExpectAllStop("the archive has seen");
+}
+
 TEST_F(OldLog, IsNoticedAlthoughItHasGrownAgain) {
-  cluster_.archive.read_only = true;  // So that the log is not trimmed.
+  cluster_.archive.conditions.away = true;  // So that it tells nothing, and nothing is trimmed.
   EXPECT_THAT(ExitAfterLogGrewFor(30s), HasSubstr("is not the one that this node has read"));
 }
 

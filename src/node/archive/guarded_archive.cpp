@@ -96,6 +96,16 @@ void GuardedArchive::AssertUnneeded(const std::string& name) const {
 
 Task<Status> GuardedArchive::Check() { co_return (co_await Inspect()).status(); }
 
+Task<Result<Version>> GuardedArchive::NewestPulse() {
+  const auto markers = co_await ReadMarkers(store_, log_.state().found.cluster_id());
+  UPWELL_CO_TRY(markers);
+  Version newest{};
+  for (const Pulse pulse : markers->pulses) {
+    if (pulse.life == log_.state().found.life()) newest = std::max(newest, pulse.position);
+  }
+  co_return newest;
+}
+
 Task<Result<bool>> GuardedArchive::IsMarked() {
   const auto markers = co_await store_.List(std::string(kMarkerFolder));
   UPWELL_CO_TRY(markers);

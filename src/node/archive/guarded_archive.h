@@ -27,6 +27,9 @@ class GuardedArchive final : public Archive {
   // or another life's, and with kNotFound if there is no marker.
   Task<Status> Check();
 
+  // The furthest position of the log at which this life stored a pulse, in whatever is at the path.
+  Task<Result<Version>> NewestPulse();
+
   // Whether any cluster has marked the place. It needs no log.
   Task<Result<bool>> IsMarked();
   // Marks an unmarked place, if the cluster has never stored anything.

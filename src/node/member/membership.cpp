@@ -89,7 +89,20 @@ Task<Status> Membership::TryOpen() {
   const auto marked =
       co_await Within(Now() + kArchiveCheckTimeouts * options_.failure_timeout, archive_.Check());
   if (marked && marked->code() == Code::kPermissionDenied) co_return *marked;
+  if (marked) UPWELL_CO_TRY(co_await CheckLogAgainstArchive());
   co_return co_await ClaimDirectory(runtime_, disk_, log_.state().found);
+}
+
+// For a node whose disk is as old as the log, or empty.
+Task<Status> Membership::CheckLogAgainstArchive() {
+  const auto pulse = co_await Within(Now() + kArchiveCheckTimeouts * options_.failure_timeout,
+                                     archive_.NewestPulse());
+  if (!pulse || !pulse->ok() || **pulse <= log_.state().version) co_return Status();
+  UPWELL_CO_TRY(co_await follower_.DirectBarrier());
+  if (**pulse <= log_.state().version) co_return Status();
+  co_return LogWentBackwards(
+      fmt::format("it ends at version {}, but the archive has seen version {}",
+                  Raw(log_.state().version), Raw(**pulse)));
 }
 
 Task<Status> Membership::Found(bool directory_is_used) {

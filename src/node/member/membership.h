@@ -33,6 +33,7 @@ class Membership {
 
  private:
   Task<Status> TryOpen();
+  Task<Status> CheckLogAgainstArchive();
   Task<Status> Found(bool directory_is_used);
   Task<> Register();
   pb::Record Registration() const;
