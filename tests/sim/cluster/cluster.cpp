@@ -1,5 +1,6 @@
 #include "sim/cluster/cluster.h"
 
+#include "log/records.pb.h"
 #include "sim/cluster/trace.h"
 
 namespace upwell::sim {
@@ -17,6 +18,11 @@ Cluster::Cluster(World& world, ClusterSettings settings)
   settings_.node.release = {};  // The one that ships. See next_release.cpp.
   log.on_append = [this](const std::string& batch) {
     TraceBatch(log.last_batch(), batch);
+    pb::Batch parsed;
+    parsed.ParseFromString(batch);
+    for (const pb::Record& record : parsed.records()) {
+      if (record.has_pulse()) logged_pulse = record.pulse();
+    }
     log_grew.NotifyAll();
   };
   for (int i = 0; i < settings_.node.founders; ++i) AddMachine();

@@ -36,6 +36,8 @@ Nemesis::Nemesis(Testbed& testbed, Workload& workload, Watchers& watchers, const
       {"bit rot", &Nemesis::RotDisk},
       {"bad log", &Nemesis::UpsetLog},
       {"bad archive", &Nemesis::UpsetArchive},
+      {"swapped archive", &Nemesis::SwapArchive},
+      {"backup", &Nemesis::BackUp, Severity::kMild},
   };
   std::erase_if(all, [this](const Fault& fault) { return fault.least > severity_; });
   const double share = dice_.OneOf({0.15, 0.4, 1.0});
@@ -43,6 +45,7 @@ Nemesis::Nemesis(Testbed& testbed, Workload& workload, Watchers& watchers, const
     if (dice_.Chance(share)) faults_.push_back(fault);
   }
   faults_.push_back(dice_.Pick(all));
+  if (setup.disaster == Disaster::kRestore) faults_.push_back({"backup", &Nemesis::BackUp});
   if (reckless()) {
     testbed.witness.data_may_seem_lost = true;
     faults_.insert(faults_.end(), {{"empty, old or truncated disk", &Nemesis::ReplaceDisk},

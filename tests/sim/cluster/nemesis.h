@@ -57,6 +57,7 @@ class Nemesis {
   Task<> Drain(Machine& victim);
   Task<> Rebalance(Machine& victim);
   Task<> Flush(Machine& victim);
+  Task<> BackUp(Machine& victim);
   Task<> Evict(Machine& victim);
 
   // In nemesis_devices.cpp.
@@ -70,6 +71,7 @@ class Nemesis {
   Task<> RotDisk(Machine& victim);
   Task<> UpsetLog(Machine& victim);
   Task<> UpsetArchive(Machine& victim);
+  Task<> SwapArchive(Machine& victim);
   Task<> DamageArchive(Machine& victim);
   Task<> DamageAndRestoreArchive(Machine& victim);
   // Gives them as they were.
@@ -87,6 +89,7 @@ class Nemesis {
   Machine* last_victim_ = nullptr;
   Machine* damaged_ = nullptr;  // Its disk has lost data that may have only one other copy.
   bool damage_is_latent_ = false;
+  bool backing_up_ = false;
   std::vector<const void*> overridden_;
   Scope tasks_;
 };

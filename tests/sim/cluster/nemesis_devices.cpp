@@ -2,11 +2,14 @@
 #include <fmt/ranges.h>
 
 #include "client/admin.h"
+#include "node/archive/archive_names.h"
+#include "node/archive/markers.h"
 #include "sim/cluster/nemesis.h"
 
 namespace upwell::sim {
 namespace {
 
+using Objects = std::map<std::string, std::string>;
 using Links = std::vector<std::pair<std::string, std::string>>;
 
 Links Between(const std::vector<std::string>& side, const std::vector<std::string>& all) {
@@ -19,6 +22,16 @@ Links Between(const std::vector<std::string>& side, const std::vector<std::strin
     }
   }
   return links;
+}
+
+// With other random parts in its names, so that a collector would take its objects for garbage.
+Objects OfAnotherCluster(const Objects& own) {
+  Objects other{{MarkerName(1), ""}, {RecoveryPointName(Version{1}), "another's"}};
+  for (const auto& [name, bytes] : own) {
+    if (!name.starts_with("shards/")) continue;
+    other[name.substr(0, name.size() - 8) + "00000000"] = "another's";
+  }
+  return other;
 }
 
 Service::Conditions Upset(Service::Conditions conditions, Dice& dice) {
@@ -177,6 +190,39 @@ Task<> Nemesis::UpsetArchive(Machine& /*victim*/) {
   }
 }
 
+// The path shows a bare mount point, an earlier copy, or another cluster's archive.
+Task<> Nemesis::SwapArchive(Machine& /*victim*/) {
+  SimArchive& archive = cluster_.archive;
+  // A cluster that has stored nothing takes whatever it finds for its archive.
+  if (archive.objects.lower_bound("recovery/") == archive.objects.end()) co_return;
+  const std::size_t kind = dice_.Below(3);
+  Objects shown;
+  if (kind == 1) {
+    shown = archive.objects;
+    co_await Sleep(FaultLength());
+  } else if (kind == 2) {
+    shown = OfAnotherCluster(archive.objects);
+  }
+  if (archive.stand_in) co_return;
+  Trace("the archive is {}", std::array{"unmounted", "an earlier copy", "another's"}.at(kind));
+  archive.stand_in = shown;
+  // Nothing tells a copy with the log's pulse from the archive itself, so the cluster may go on in
+  // it. The operator then copies into the archive what that lacks.
+  const std::string pulse = fmt::format("-{:016x}-", cluster_.logged_pulse);
+  const bool passes_for_real = std::ranges::any_of(shown, [&](const auto& object) {
+    return object.first.starts_with(kMarkerFolder) && object.first.find(pulse) != std::string::npos;
+  });
+  if (passes_for_real) testbed_.witness.data_may_seem_lost = true;
+  const absl::Cleanup mount = [&] {
+    if (kind == 2 && !std::ranges::includes(*archive.stand_in, shown)) {
+      testbed_.witness.Report("harms another archive", "one of its objects is gone or changed");
+    }
+    if (passes_for_real) archive.objects.merge(*archive.stand_in);
+    archive.stand_in.reset();
+  };
+  co_await Sleep(FaultLength());
+}
+
 Task<> Nemesis::DamageArchive(Machine& /*victim*/) { (void)co_await DamageObjects(); }
 
 Task<> Nemesis::DamageAndRestoreArchive(Machine& /*victim*/) {
@@ -186,9 +232,9 @@ Task<> Nemesis::DamageAndRestoreArchive(Machine& /*victim*/) {
   for (auto& [name, bytes] : backup) cluster_.archive.objects[name] = std::move(bytes);
 }
 
-Task<std::map<std::string, std::string>> Nemesis::DamageObjects() {
-  std::map<std::string, std::string>& objects = cluster_.archive.objects;
-  std::map<std::string, std::string> backup;
+Task<Objects> Nemesis::DamageObjects() {
+  Objects& objects = cluster_.archive.objects;
+  Objects backup;
   for (auto count = dice_.Between(1, 4); count > 0 && !objects.empty(); --count) {
     auto& [name, bytes] = dice_.Pick(objects);
     backup.emplace(name, bytes);

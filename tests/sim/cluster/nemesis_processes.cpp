@@ -113,6 +113,12 @@ Task<> Nemesis::Rebalance(Machine& /*victim*/) { return testbed_.Rebalance(); }
 
 Task<> Nemesis::Flush(Machine& /*victim*/) { return testbed_.Flush(); }
 
+Task<> Nemesis::BackUp(Machine& /*victim*/) {
+  if (std::exchange(backing_up_, true)) co_return;
+  (void)co_await testbed_.BackUp();
+  backing_up_ = false;
+}
+
 Task<> Nemesis::Evict(Machine& /*victim*/) {
   (void)co_await upwell::Evict(testbed_.client, dice_.Chance(0.5));
 }

@@ -108,8 +108,8 @@ Setup ChooseSetup(Dice& dice) {
     return setup;
   }
   if (dice.Chance(0.5)) ShrinkLimits(node.limits, dice);
-  if (setup.severity == Severity::kHarsh && dice.Chance(0.15)) {
-    setup.disaster = dice.OneOf({Disaster::kLostLog, Disaster::kOldLog});
+  if (setup.severity == Severity::kHarsh && dice.Chance(0.2)) {
+    setup.disaster = dice.OneOf({Disaster::kLostLog, Disaster::kOldLog, Disaster::kRestore});
     setup.fault_time /= 2;
   }
   // These runs cost many times as much.

@@ -28,6 +28,7 @@ enum class Disaster : std::uint8_t {
   kNone,
   kLostLog,  // It is recovered from the archive.
   kOldLog,   // An earlier copy takes its place. Then the newer one returns, or it is recovered.
+  kRestore,  // The log and the archive are lost, and a backup is restored, once or twice.
 };
 
 struct Setup {

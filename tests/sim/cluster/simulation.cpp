@@ -57,10 +57,24 @@ bool SurviveOldLog(Testbed& testbed, SimLogStore::Contents old) {
   return true;
 }
 
+bool SurviveRestores(Testbed& testbed, const Setup& setup) {
+  World& world = testbed.world;
+  if (const Status made = world.Run(testbed.BackUp()); !made.ok()) {
+    testbed.witness.Report("cannot back up", made.message());
+    return false;
+  }
+  for (auto restores = world.dice().Between(1, 2); restores > 0; --restores) {
+    Torment(testbed, setup);
+    if (!world.Run(testbed.RestoreBackup())) return false;
+  }
+  return true;
+}
+
 bool SurviveDisaster(Testbed& testbed, const Setup& setup) {
   World& world = testbed.world;
   world.Run(testbed.OpenArrays());
   world.Run(testbed.Flush());
+  if (setup.disaster == Disaster::kRestore) return SurviveRestores(testbed, setup);
   SimLogStore::Contents old_log;
   world.After(world.dice().Between({0s, setup.fault_time / 2}),
               [&] { old_log = testbed.cluster.log.Copy(); });

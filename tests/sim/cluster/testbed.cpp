@@ -8,6 +8,7 @@
 #include "client/metadata.h"
 #include "client/snapshots.h"
 #include "client/write.h"
+#include "recovery/backup.h"
 #include "recovery/recovery.h"
 
 namespace upwell::sim {
@@ -255,13 +256,47 @@ Task<> Testbed::ReadWhatIsLeft() {
   (void)co_await ReadEverything();
 }
 
+Task<Status> Testbed::BackUp() {
+  if (restored_point_) co_return Status();  // The backup belongs to the earlier life.
+  const std::int64_t flushed = flushed_through_;
+  const Result<Backup> made = co_await upwell::BackUp(client, backup_);
+  ++witness.outcomes[fmt::format("backup: {}", CodeName(made.code()))];
+  if (made.code() == Code::kDataLoss && !witness.data_may_seem_lost) {
+    witness.Report("cannot back up", made.status().message());
+  }
+  UPWELL_CO_TRY(made);
+  backed_up_through_ = flushed;
+  co_return Status();
+}
+
 Task<bool> Testbed::RecoverFromLossOfLog() {
+  return Recover(witness.ImplySnapshot(flushed_through_));
+}
+
+Task<bool> Testbed::RestoreBackup() {
+  Trace("restores the backup");
+  ++witness.outcomes["restores of a backup"];
+  for (Machine& machine : cluster.machines) {
+    cluster.PowerOff(machine, kStragglerTime);
+    if (world.dice().Chance(0.3)) machine.disk.Restore({});
+  }
+  cluster.archive.RestoreFrom(backup_.objects);
+  // The operator connects again, since a client never follows a cluster back in time.
+  std::destroy_at(&client);
+  std::construct_at(&client, world.runtime(), std::make_shared<ClusterView>(cluster.seeds()));
+  const OperationId point =
+      restored_point_ ? *restored_point_ : witness.ImplySnapshot(backed_up_through_);
+  if (!co_await Recover(point)) co_return false;
+  restored_point_ = witness.ImplySnapshot(witness.Tick());
+  co_return true;
+}
+
+Task<bool> Testbed::Recover(OperationId point) {
   cluster.StartAll();
   for (Machine& machine : cluster.machines) cluster.PowerOff(machine, kStragglerTime);
   cluster.log.Restore({});
   lost_log_ = true;
   Trace("the log is lost");
-  const OperationId point = witness.ImplySnapshot(flushed_through_);
   const Result<Recovery> recovery =
       co_await RecoverLog(world.runtime(), cluster.log, cluster.archive);
   if (!recovery.ok() || !recovery->damage.empty()) {

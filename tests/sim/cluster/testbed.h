@@ -19,6 +19,8 @@ class Testbed {
 
   // Whether the operator's map has a node on it.
   bool IsListed(const Machine& machine);
+  // One try, into the same place each time.
+  Task<Status> BackUp();
   // Adds it to `draining`.
   void WillDrain(Machine& machine);
 
@@ -44,6 +46,8 @@ class Testbed {
   // Stops every node, erases the log and recovers it. The arrays must be as they all were at one
   // moment, no earlier than the last flush.
   Task<bool> RecoverFromLossOfLog();
+  // The same from the backup, which replaces the archive. A second restore must equal the first.
+  Task<bool> RestoreBackup();
 
   World& world;
   Tracing tracing;
@@ -59,12 +63,16 @@ class Testbed {
   Task<> Administer(pb::AdminRequest request);
   bool IsWhole(const ClusterStatus& status);
   Task<bool> Demand(const char* what, Task<> work);
+  Task<bool> Recover(OperationId point);
   Task<> RemoveEverything();
   Task<Status> ReadSteps(Handle handle);
   Task<Status> ReadEverything();
   Task<bool> DemandEverything(const char* when);
 
   std::int64_t flushed_through_ = 0;  // On the history's clock.
+  SimArchive backup_{world};
+  std::int64_t backed_up_through_ = 0;
+  std::optional<OperationId> restored_point_;  // The moment just after the last restore.
   // What a recovery cannot restore is kept for the operator, on the disks and in the archive.
   bool lost_log_ = false;
   std::string last_news_;  // Why the operator is still waiting.

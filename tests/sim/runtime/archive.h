@@ -24,6 +24,7 @@ class SimArchive final : public Archive, public Service {
 
   // Starts afresh from a copy, whose names may then get other contents than they had here.
   void RestoreFrom(std::map<std::string, std::string> copy) {
+    Restart();
     objects = std::move(copy);
     checksums_.clear();
   }
