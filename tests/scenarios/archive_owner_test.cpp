@@ -136,6 +136,20 @@ TEST(Lives, OneThatWakesAfterARecoveryStopsAndChangesNothing) {
   }
 }
 
+TEST(WriteBack, ThatIsSlowerThanManyCheckpointIntervalsStillEndsAFlushUnderLoad) {
+  NodeOptions options = Scenario::Nodes(3);
+  options.checkpoint_interval = 100ms;
+  Scenario scenario(options);
+  scenario.cluster.archive.conditions.latency = {20ms, 100ms};
+  User& user = scenario.AddUser("user");
+  const Future<Status> flush = Scenario::Start(user, Flush(*user.client));
+  for (const Duration began = scenario.world.now(); !flush.ready(); scenario.world.RunFor(50ms)) {
+    ASSERT_LT(scenario.world.now() - began, 30s);
+    ASSERT_TRUE(scenario.Await(scenario.Write(user, scenario.whole_step)).ok());
+  }
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
 TEST(Garbage, ThatCannotBeDeletedShowsInStatusUntilItIs) {
   Scenario scenario(Scenario::Nodes(3));
   World& world = scenario.world;

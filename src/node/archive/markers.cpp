@@ -19,7 +19,9 @@ std::string PulseName(std::uint64_t cluster_id, Pulse pulse) {
 }
 
 Markers::Markers(std::span<const ObjectEntry> entries, std::uint64_t cluster_id)
-    : owner(Code::kNotFound, "the archive lacks this cluster's marker; is it mounted?") {
+    : owner(Error(Code::kNotFound,
+                  "the archive lacks this cluster's marker; is it mounted? It should hold {}",
+                  MarkerName(cluster_id))) {
   for (const ObjectEntry& entry : entries) {
     const std::vector<std::string> parts = absl::StrSplit(entry.name, '-');
     std::uint64_t position = 0;

@@ -9,7 +9,10 @@ namespace {
 // The log's size is known to one part in this many of its limit.
 constexpr std::int64_t kByteMarks = 256;
 // A checkpoint that one shard cannot finish must not hold back the others for ever.
+// Write-back that is only slow must be left to finish, or there would never be a recovery point.
+// So the wait counts from the last root, and doubles whenever a root has come too late.
 constexpr int kStuckIntervals = 3;
+constexpr int kMaxPatience = 64;
 constexpr int kStuckTimeouts = 2;  // The same, once its owner has said that it fails.
 constexpr std::int64_t kLogReserveDivisor = 4;
 constexpr int kTicksPerTimeout = 40;
@@ -24,11 +27,18 @@ Checkpointer::Checkpointer(const LogView& log, const NodeOptions& options, Guard
       pulse_(pulse),
       log_store_(log_store),
       appender_(appender),
-      last_checkpoint_(Now()) {}
+      last_checkpoint_(Now()),
+      last_progress_(Now()) {}
 
 void Checkpointer::OnRecord(const AppliedRecord& applied) {
   CountChange(applied.record.has_change() ? applied.size_bytes : 0);
   if (!applied.outcome.status.ok()) return;
+  if (applied.record.has_archived()) {
+    last_progress_ = Now();
+    overtook_ |= Version{applied.record.archived().through()} < log_.machine().checkpoint().version;
+  } else if (applied.record.has_recoverable()) {
+    patience_ = 1;
+  }
   if (applied.record.has_change()) {
     last_change_ = applied.outcome.version;
     if (!dirty_since_) dirty_since_ = Now();
@@ -36,8 +46,9 @@ void Checkpointer::OnRecord(const AppliedRecord& applied) {
     last_repair_ = applied.outcome.version;
     if (!dirty_since_) dirty_since_ = Now();
   } else if (applied.record.has_checkpoint()) {
-    last_checkpoint_ = Now();
+    last_checkpoint_ = last_progress_ = Now();
     dirty_since_.reset();
+    if (std::exchange(overtook_, false)) patience_ = std::min(2 * patience_, kMaxPatience);
   } else if (applied.record.has_recoverable() && !trim_point_) {
     trim_point_ = log_.machine().checkpoint();
     trim_point_->decided = {};
@@ -108,8 +119,8 @@ bool Checkpointer::CheckpointIsDue() const {
   const LogState& state = log_.state();
   const Version newest = log_.machine().checkpoint().version;
   const Duration interval = options_.checkpoint_interval;
-  if (state.recoverable < newest && Now() - last_checkpoint_ < kStuckIntervals * interval &&
-      !IsStuck())
+  if (state.recoverable < newest &&
+      Now() - last_progress_ < patience_ * kStuckIntervals * interval && !IsStuck())
     return false;
   const std::uint64_t records = Raw(state.version) - Raw(newest);
   if (records > options_.limits.records_since_checkpoint) return true;

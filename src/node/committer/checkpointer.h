@@ -65,6 +65,9 @@ class Checkpointer {
   Version noticed_change_{};  // The same, when the committer last looked.
   MonotonicTime last_change_at_;
   MonotonicTime last_checkpoint_;
+  MonotonicTime last_progress_;  // The last checkpoint or root.
+  int patience_ = 1;
+  bool overtook_ = false;  // A root has come for an earlier checkpoint than the newest.
   std::optional<MonotonicTime> dirty_since_;
   std::deque<std::pair<MonotonicTime, Version>> positions_;  // Where the log has lately been.
   std::optional<LogState> trim_point_;  // A recoverable checkpoint that waits for the horizon.
