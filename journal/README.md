@@ -47,6 +47,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [The journal: frames in reused files](journal-segments.md)
 - [The archive's index: two trees for each shard](archive-index.md)
 - [A changed chunk is uploaded whole](long-chunks.md)
+- [One owner for the archive](archive-owner.md)
 
 ## Testing and review
 
