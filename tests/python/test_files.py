@@ -284,4 +284,6 @@ def test_the_commands_replace_nothing_unless_told(store, name, command, tmp_path
     assert_equal(xr.open_zarr(target, consolidated=False), month(2))
     assert command("export", name, target, "--replace").returncode == 0
     assert_equal(xr.open_zarr(target, consolidated=False), month(1))
+    assert command("import", files[0], "--name", name, "--append").returncode == 0
+    assert store[name].sizes["time"] == 6
     assert command("status").returncode == 0

@@ -245,6 +245,8 @@ def test_one_array_brings_its_coordinates(store, name, load, target):
     store.delete_snapshot(name)
     assert_identical(result, expected.isel(time=slice(1, None)))
     assert exported(group["sst"], target, replace=True).lat.values.tolist() == [0, 0, 0]
+    with group["sst"].snapshot() as alone:
+        assert list(exported(alone, "alone.nc").variables) == ["sst"]
 
 
 def test_a_group_brings_the_coordinates_that_it_inherits(load):

@@ -175,9 +175,13 @@ def test_a_series_may_run_past_the_years_that_numpy_holds(load, tmp_path):
 
 def test_plain_durations_take_the_shortest_units(load, tmp_path):
     units = ["days", "hours"]
-    files = [write(tmp_path / f"{n}.nc", [n], v=("i4", [6], {"units": units[n]})) for n in range(2)]
+    files = [
+        write(tmp_path / f"{n}.nc", [n, n + 0.5], v=("i8", [6, -(2**63)], {"units": units[n]}))
+        for n in range(2)
+    ]
     result = load(files)["v"]
-    assert (result[:].tolist(), result.attrs["units"]) == ([144, 6], "hours")
+    np.testing.assert_array_equal(result[:], [144, np.nan, 6, np.nan])
+    assert result.attrs["units"] == "hours"
 
 
 @pytest.mark.parametrize(

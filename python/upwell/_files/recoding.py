@@ -19,7 +19,7 @@ from upwell._blocks import Box, shape_of_box
 from upwell._casting import cast_exactly
 from upwell._files import times
 from upwell._files.source import Cells, Part, Source
-from upwell._fills import counts_time, has_time_units, markers
+from upwell._fills import NOT_A_TIME, counts_time, has_time_units, markers
 from upwell._schema import Variable, text_dtype
 
 _SCALING = ("scale_factor", "add_offset", "_Unsigned")
@@ -102,6 +102,8 @@ def _with_gaps(share: Share, box: Box) -> tuple[NDArray[Any], NDArray[np.bool_]]
     with np.errstate(all="ignore"):
         values = unpacked(attrs, cells)
         missing = (values != values) | _invalid(attrs, share.cells.parts[0].default_fill, cells)
+    if cells.dtype == np.int64 and (has_time_units(attrs) or times.duration_units(attrs)):
+        missing |= cells == NOT_A_TIME  # xarray writes it without declaring it.
     if cells.dtype.kind in "iu" and not attrs.keys() & {"scale_factor", "add_offset"}:
         values = unpacked({key: attrs[key] for key in _SCALING if key in attrs}, cells)
     return values, missing
