@@ -15,6 +15,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [Datasets from other tools: whole, and as labelled](datasets.md)
 - [Restarting etcd when a disk may be old](etcd-restarts.md)
 - [Nodes keep a bookmark of the log](log-bookmark.md)
+- [Passing a loss without giving it up](losses.md)
 - [A Slurm job that loses a machine](slurm.md)
 - [What the code assumes of etcd, S3 and Linux](outside-assumptions.md)
 

@@ -224,6 +224,29 @@ TEST_F(LostCells, AcceptingALossLetsAFlushEndAndTheCellsStayLostUntilTheyAreWrit
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
+TEST_F(LostCells, APieceThatBothDisksGarbleForAWhileIsKept) {
+  scenario_.cluster.archive.read_only = true;
+  ASSERT_TRUE(Write(kTopRow).ok());
+  world_.RunFor(1s);
+  const auto garble = [&] {
+    for (Machine& machine : scenario_.cluster.machines) {
+      for (const FileEntry& file : machine.disk.entries()) {
+        if (!file.name.starts_with("journal")) continue;
+        for (std::int64_t at = 0; at < file.size_bytes; at += 8)
+          machine.disk.file(file.name).FlipBit(at, 0);
+      }
+    }
+  };
+  garble();
+  EXPECT_EQ(ReadCold(scenario_.one_chunk).code(), Code::kDataLoss);
+  scenario_.cluster.archive.read_only = false;
+  world_.RunFor(1min);
+  EXPECT_THAT(Problems(), Contains("not safe"));
+  garble();
+  world_.RunFor(10s);
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
 TEST_F(LostCells, ALostPieceDoesNotPinTheLog) {
   LosePiece(kTopRow);
   const std::uint64_t batch = scenario_.cluster.log.last_batch();

@@ -23,7 +23,7 @@ Task<Result<Images::Loaded>> ImageService::Load(const Images::LayoutPtr& layout,
   tiers_.memory().NoteRead(chunk);
   if (loaded.ok() || MovedOn(loaded.code()) || loaded.code() == Code::kDataLoss) co_return loaded;
   // A file's or an object's error must not pass for the array's.
-  co_return Error(loaded.code() == Code::kNotFound ? Code::kDataLoss : Code::kUnavailable,
+  co_return Error(IsLoss(loaded.code()) ? Code::kDataLoss : Code::kUnavailable,
                   "cannot load chunk {}: {}", ToString(chunk), loaded.status().message());
 }
 

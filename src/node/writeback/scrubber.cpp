@@ -4,6 +4,7 @@
 
 #include "node/archive/recovery_points.h"
 #include "tiers/common/block.h"
+#include "tiers/common/loss.h"
 
 namespace upwell {
 namespace {
@@ -155,8 +156,7 @@ Task<Status> Scrubber::ScrubImage(const ShardRoot& root, const ArchivedImage& im
   }
   const auto stored = co_await tiers_.FetchBlock(image.chunk, image);
   counters_["scrubbed_bytes"] += image.size_bytes;
-  if (stored.code() != Code::kDataLoss && stored.code() != Code::kNotFound)
-    co_return stored.status();
+  if (!IsLoss(stored.code())) co_return stored.status();
   if (!cached.ok()) co_return Error(Code::kDataLoss, "{}", stored.status().message());
   spdlog::warn("{}; uploading it again from the disk cache", stored.status().message());
   UPWELL_CO_TRY(co_await roots_.Repair(

@@ -10,6 +10,7 @@
 #include "sim/runtime/disk.h"
 #include "sim/runtime/world.h"
 #include "tiers/journal/journal_files.h"
+#include "tiers/journal/journal_frame.h"
 #include "unit/tiers/test_data.h"
 
 namespace upwell {
@@ -97,6 +98,46 @@ void TakeRandomStep(Rig& rig) {
   while (!rig.kept.empty() && dice.Chance(0.6)) rig.Release(dice.Pick(rig.kept).first);
   if (dice.Chance(0.03)) rig.appends.Cancel();
   rig.world.RunFor(dice.Chance(0.02) ? 1s : dice.Between({0us, 500us}));
+}
+
+// Garbles the first read of each place, as a bad cable might.
+class GarblingFile final : public File {
+ public:
+  explicit GarblingFile(std::shared_ptr<File> file) : file_(std::move(file)) {}
+
+  Task<Result<Bytes>> Read(std::int64_t offset, std::int64_t size) override {
+    Result<Bytes> bytes = co_await file_->Read(offset, size);
+    if (!bytes.ok() || !seen_.emplace(offset, size).second) co_return bytes;
+    const Bytes garbled = Bytes::Copy(bytes->span());
+    for (std::size_t i = 0; i < garbled.size(); ++i) garbled.mutable_data()[i] ^= std::byte{1};
+    co_return garbled;
+  }
+  Task<Status> Write(std::int64_t offset, Bytes data) override {
+    return file_->Write(offset, data);
+  }
+  Task<Status> Resize(std::int64_t size) override { return file_->Resize(size); }
+  Task<Status> Sync() override { return file_->Sync(); }
+
+ private:
+  std::shared_ptr<File> file_;
+  std::set<std::pair<std::int64_t, std::int64_t>> seen_;
+};
+
+TEST(Journal, OneGarbledReadCondemnsNothing) {
+  Rig rig(1, 16 * kMiB);
+  for (int frame = 0; frame < 3; ++frame) rig.world.Run(rig.Append({5000, 5000}));
+  rig.Stop();
+  std::size_t found = 0;
+  const std::vector<SegmentFile> segments = *rig.world.Run(ListSegments(rig.disk));
+  for (const auto& [entry, salt] : segments) {
+    const auto file = std::make_shared<GarblingFile>(*rig.world.Run(rig.disk.Open(entry.name)));
+    const auto pieces =
+        rig.world.Run(ScanSegment(rig.world.runtime(), file, salt, entry.size_bytes));
+    found += pieces->size();
+    for (const Journal::Found& piece : *pieces)
+      EXPECT_TRUE(rig.world.Run(ReadPiece(rig.world.runtime(), file, piece.key, piece.slot)).ok());
+  }
+  EXPECT_EQ(found, 6U);
 }
 
 TEST(Journal, KeepsWhatItAcknowledgedThroughErrorsAndPowerLoss) {

@@ -1,0 +1,54 @@
+# Passing a loss without giving it up
+
+## The problem
+
+In 0.1.0 a shard could not be archived while one of its pieces was missing. That stopped the recovery
+point, and with it trimming, collection, `flush` and every drain. The way out was to give the piece up after
+600 timeouts, which lost a write whose two disks later came back intact. A lost index page had no way out.
+
+## Lost pieces
+
+| Option | Verdict |
+| --- | --- |
+| Wait until an operator accepts the loss | Safe, but the shard's other chunks cannot be archived, so their writers stop. |
+| Archive the shard around the chunk | A root would no longer mean "every commit up to here", which everything rests on. |
+| Archive the chunk with a hole, and list the piece in the log | Chosen. |
+
+The list is what makes a returning disk keep the piece, although the shard's root has passed it. Remnants
+already marked cells as lost, and their format did not have to change: a lost cell was last written by the
+newest listed piece that covers it. That holds only if the list and the root are read at one instant, and
+if a chunk's entries are forgotten oldest first. A piece that was given up stays listed, so that an older
+one cannot fill its hole with stale cells.
+
+The price is that a recovery point may hold such a hole where an older point had older cells. The owner
+waits five timeouts before it lists a piece, so that a restart does not cause this.
+
+A drain could have finished regardless, with the drained node handing its pieces over if it ever started.
+But whoever sees a drain succeed wipes the disk, so it fails instead, and names `lost --accept`.
+
+## A lost index
+
+Packs list their images, so an index can be rebuilt from them. The first plan was just that, and it is
+wrong. The top page rode in the update's last pack, so losing it meant losing that pack, and the rebuild
+would have served the chunks' older images, or fill, without a word.
+
+| Option | Verdict |
+| --- | --- |
+| Trust the packs | Wrong cells, as above. |
+| Call the whole shard lost | Right, but `repair` would mend nothing. |
+| Keep the previous root alive | An idle shard would keep garbage for ever, and it fails if more is lost. |
+| Keep sums over the rows in the log | Chosen. The proof does not depend on what was lost. |
+
+There are 32 sums, by step, since a pack mostly holds one step. A root pointer grows from 129 to 529 bytes.
+The top pages also left the pack, so losing them costs no image. That takes a third object for each update
+of a shard of under 1,024 chunks; larger ones wrote three already.
+
+One weakness remains. An image of fill has no block, and its name goes when its pack is collected. If an
+older image of that chunk is still in some pack, the sum fails although nothing is missing, and its bucket
+reads as lost.
+
+## What still pins
+
+A shard whose folder in the archive refuses writes keeps the log from being trimmed, because its commits
+are known only from the log. Its pieces are moved together, so that they do not keep the journal's
+segments, and drops and deletes have a reserve in the log.
