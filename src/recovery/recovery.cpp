@@ -58,8 +58,8 @@ Task<Status> NoteMissingObjects(Runtime& runtime, Archive& archive, const LogSta
         }
         UPWELL_CO_TRY(missing);
         for (const std::string& object : *missing) {
-          damage.push_back(
-              fmt::format("The archive lacks {}; any chunks in it cannot be read", object));
+          damage.push_back(fmt::format(
+              "The archive lacks {}, or part of it; any chunks in it cannot be read", object));
         }
         co_return Status();
       });

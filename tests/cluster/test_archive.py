@@ -164,6 +164,8 @@ def test_a_backup_under_load_restores_one_moment(destination, make_cluster):
     cluster.up()
     (step,) = np.unique(cluster.connect()["a"][:] - base)
     assert acknowledged <= step <= written[-1]
+    cluster.connect()["a"][0] = 1
+    cluster.run("flush")
     assert cluster.run("backup", destination, check=False).returncode != 0
 
 

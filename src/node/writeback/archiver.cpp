@@ -7,7 +7,8 @@
 namespace upwell {
 namespace {
 
-constexpr std::size_t kShardsAtOnce = 4;
+// With less to write than this, a shard waits on round trips, and takes little from the readers.
+constexpr std::int64_t kSmallShardBytes = kMiB;
 
 // The log has moved on meanwhile. That is no trouble: the next round starts from its new state.
 bool Overtaken(const Status& status) {
@@ -34,9 +35,7 @@ Task<> Archiver::Run() {
     }
     Status status = co_await archive_.Check();
     if (status.ok()) {
-      // Readers share the archive, so write-back hurries only when the disk is filling.
-      const std::size_t width = pieces_.WantsCheckpoint() ? kShardsAtOnce : 1;
-      (void)co_await ForEach(shards.size(), width, [&](std::size_t i) -> Task<Status> {
+      (void)co_await ForEach(shards.size(), kShardsAtOnce, [&](std::size_t i) -> Task<Status> {
         const Status archived = co_await ArchiveShard(shards[i]);
         if (status.ok() || Overtaken(status)) status = archived.ok() ? status : archived;
         co_return Status();  // One shard's trouble must not hold back the others.
@@ -55,6 +54,11 @@ Task<Status> Archiver::ArchiveShard(ShardId shard) {
   const ShardRoot base = log_.RootOf(shard);
   const std::vector<ReadableView> views = ViewsOf(log_.machine().checkpoint());
   const auto jobs = packer_.JobsFor(shard, views);
+  std::int64_t bytes = 0;
+  for (const ImagePacker::Job& job : jobs) bytes += job.layout->chunk_bytes();
+  // Readers share the archive, so large shards go one at a time unless the disk is filling.
+  const bool alone = bytes >= kSmallShardBytes && !pieces_.WantsCheckpoint();
+  const auto turn = co_await turns_.Acquire(alone ? turns_.capacity() : 1);
   const auto permit = co_await packer_.Reserve(jobs);
   co_return co_await roots_.Advance(
       base, views, [&](ShardUpdate& update) { return packer_.AddImages(update, jobs); });

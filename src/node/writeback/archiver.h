@@ -28,6 +28,8 @@ class Archiver {
   const Status& trouble() const { return trouble_; }
 
  private:
+  static constexpr std::int64_t kShardsAtOnce = 4;
+
   Task<Status> ArchiveShard(ShardId shard);
 
   const LogView& log_;
@@ -36,6 +38,7 @@ class Archiver {
   PieceStore& pieces_;
   ImagePacker& packer_;
   RootWriter& roots_;
+  Semaphore turns_{kShardsAtOnce};
   Status trouble_;
   Signal checkpoint_or_move_;
 };

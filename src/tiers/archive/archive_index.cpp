@@ -1,6 +1,6 @@
 #include "tiers/archive/archive_index.h"
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 
 #include "tiers/archive/index_tree.h"
 #include "tiers/archive/pack_reader.h"
@@ -26,13 +26,21 @@ Result<std::vector<ArchivedImage>> Describe(ShardId shard,
   return images;
 }
 
+using Needs = absl::btree_map<ObjectId, std::int64_t>;  // Each with the least size that it has.
+
 // The tree of packs stands for the images, so their leaves, nearly all of the index, stay unread.
-Task<Result<absl::btree_set<ObjectId>>> NeededObjects(PageStore& pages, ShardRoot root) {
-  if (root.pointer.empty()) co_return absl::btree_set<ObjectId>();
+Task<Result<Needs>> NeededObjects(PageStore& pages, ShardRoot root) {
+  if (root.pointer.empty()) co_return Needs();
   const Result<RootPointer> tops = DecodePointer(root.pointer);
   UPWELL_CO_TRY(tops);
-  absl::btree_set<ObjectId> needed;
-  auto need = [&](const PageRef& page) { needed.insert({page.place.object, page.twin.object}); };
+  Needs needed;
+  auto need = [&](const PageRef& page) {
+    for (const BlockPlace& place : {page.place, page.twin}) {
+      if (place.size_bytes == 0) continue;
+      std::int64_t& size_bytes = needed[place.object];
+      size_bytes = std::max(size_bytes, std::int64_t{place.offset} + place.size_bytes);
+    }
+  };
   need(tops->images);
   need(tops->packs);
   const IndexTree<ImageRow> images(pages, root.shard, tops->images);
@@ -48,7 +56,10 @@ Task<Result<absl::btree_set<ObjectId>>> NeededObjects(PageStore& pages, ShardRoo
         need(link.page);
         return true;
       },
-      [&](const PackRow& pack) { needed.insert(pack.key); }));
+      [&](const PackRow& pack) {
+        needed.try_emplace(pack.key);
+        need(pack.listing);
+      }));
   co_return needed;
 }
 
@@ -115,16 +126,19 @@ Task<Status> ArchiveIndex::Preload(ShardRoot root) {
 }
 
 Task<Result<std::vector<std::string>>> ArchiveIndex::MissingObjects(ShardRoot root) {
-  Result<absl::btree_set<ObjectId>> needed = co_await NeededObjects(pages_, root);
+  Result<Needs> needed = co_await NeededObjects(pages_, root);
   UPWELL_CO_TRY(needed);
   const Result<std::vector<ObjectEntry>> present =
       co_await pages_.archive().List(ShardFolder(root.shard));
   UPWELL_CO_TRY(present);
   for (const ObjectEntry& entry : *present) {
-    if (const auto object = ParseObjectName(root.shard, entry.name)) needed->erase(*object);
+    const std::optional<ObjectId> object = ParseObjectName(root.shard, entry.name);
+    const auto need = object ? needed->find(*object) : needed->end();
+    if (need != needed->end() && entry.size_bytes >= need->second) needed->erase(need);
   }
   std::vector<std::string> missing;
-  for (const ObjectId object : *needed) missing.push_back(ObjectName(root.shard, object));
+  for (const auto& [object, size_bytes] : *needed)
+    missing.push_back(ObjectName(root.shard, object));
   co_return missing;
 }
 
@@ -137,7 +151,7 @@ Task<Result<std::vector<ImageName>>> ArchiveIndex::UploadedFor(ShardId shard, Re
 }
 
 Task<Result<std::int64_t>> ArchiveIndex::CollectGarbage(ShardRoot root, Version spare_before) {
-  const Result<absl::btree_set<ObjectId>> needed = co_await NeededObjects(pages_, root);
+  const Result<Needs> needed = co_await NeededObjects(pages_, root);
   UPWELL_CO_TRY(needed);
   Result<std::vector<ObjectEntry>> garbage =
       co_await pages_.archive().List(ShardFolder(root.shard));

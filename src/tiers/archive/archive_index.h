@@ -62,7 +62,7 @@ class ArchiveIndex {
   // Loads the root and the newest pages, while the cache has room, so that reads need not.
   Task<Status> Preload(ShardRoot root);
 
-  // The objects that the root needs and the archive lacks. Reads no images.
+  // The objects that the root needs and the archive lacks, or has cut short. Reads no images.
   Task<Result<std::vector<std::string>>> MissingObjects(ShardRoot root);
 
   // The images that were uploaded for those revisions, as far as their packs are

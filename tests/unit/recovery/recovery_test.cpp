@@ -167,6 +167,16 @@ TEST_F(RecoveryTest, SaysWhichShardTheArchiveHasLost) {
   EXPECT_THAT(Recover(log_, IfDamaged::kGoOn)->damage, ElementsAre(HasSubstr("shard 0")));
 }
 
+TEST_F(RecoveryTest, RefusesAnObjectThatACopyCutShort) {
+  const auto whole = archive_.objects;
+  for (const auto& [name, bytes] : whole) {
+    if (!name.starts_with("shards/")) continue;
+    archive_.objects = whole;
+    archive_.objects[name].resize(bytes.size() / 4);
+    EXPECT_THAT(Recover(log_).status().message(), HasSubstr(name));
+  }
+}
+
 TEST_F(RecoveryTest, ListsJustTheChunksOfLaterWrites) {
   Stage({{{{0, 1}, 0, Chunk(7, 0)}, Version{40}},              // Behind the horizon.
          {{{0, kDecidedWrite}, 0, Chunk(0, 0)}, Version{89}},  // Committed before the checkpoint.
