@@ -33,6 +33,13 @@ These options were weighed on paper, and not built.
 A put takes three requests in a directory and four in S3, where it took one. An idle cluster makes about
 three requests a second, and each node one more every ten seconds.
 
+With 20 ms of latency, a flush of 64 small shards on three nodes rose from about 0.8 s to 1.6 s. Small
+shards now overlap, which brought it to 0.6 s. Each figure is from four flushes on a busy machine.
+
+The slower puts also exposed an older fault. A new checkpoint began once the last had been unfinished for
+three intervals, so steady writes could overtake a slow write-back for ever, and no flush ended. The wait
+now counts from the last root, and doubles when a root comes too late.
+
 ## What is left
 
 A copy made since the last pulse, so at most 2 s old, is the archive for all that S3 or a node that has

@@ -1,10 +1,16 @@
 """The archive of a real cluster: its path shows something else, it is backed up and restored."""
 
+import contextlib
+import os
+import select
 import shutil
+import socket
+import socketserver
 import subprocess
 import sys
 import threading
 import time
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -81,6 +87,62 @@ def test_a_swap_during_write_back_loses_and_touches_nothing(cluster, stand_in):
     np.testing.assert_array_equal(cluster.connect()["a"][:], want)
 
 
+class Switch(socketserver.BaseRequestHandler):
+    """Passes a connection on to the port `server.target`, and cuts it when that changes."""
+
+    def handle(self):
+        target = self.server.target
+        with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", target)) as far:
+            while True:
+                ready = select.select([self.request, far], [], [])[0][0]
+                if not (data := ready.recv(1 << 16)) or self.server.target != target:
+                    return
+                (far if ready is self.request else self.request).sendall(data)
+
+
+@pytest.fixture
+def switched_s3(tmp_path):
+    """One endpoint in front of two servers, which have the same bucket."""
+    if not WEED.exists():
+        pytest.skip("needs weed")
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(mock.patch.dict(os.environ))
+        ports = []
+        for name in ("real", "other"):
+            location = stack.enter_context(running_s3(tmp_path / name))
+            ports.append(int(os.environ["AWS_ENDPOINT_URL_S3"].rpartition(":")[2]))
+        switch = stack.enter_context(socketserver.ThreadingTCPServer(("127.0.0.1", 0), Switch))
+        switch.daemon_threads, switch.target = True, ports[0]
+        threading.Thread(target=switch.serve_forever, daemon=True).start()
+        stack.callback(switch.shutdown)
+        os.environ["AWS_ENDPOINT_URL_S3"] = f"http://127.0.0.1:{switch.server_address[1]}"
+        yield location, switch, *ports
+
+
+def test_an_s3_endpoint_that_shows_another_bucket_loses_nothing(switched_s3, make_cluster):
+    location, switch, real, other = switched_s3
+    cluster = make_cluster(archive=location)
+    db = cluster.connect(timeout=3)
+    array, want = create(db), cells(1)
+    array[0] = want[0]
+    db.flush()
+    db.evict("disk")
+    array[1:] = want[1:]
+    flush = subprocess.Popen([BINARY, "flush", "--cluster", cluster.address])
+    for target in [other, real] * 10 + [other]:
+        time.sleep(0.05)
+        switch.target = target
+    with pytest.raises(Unavailable):
+        array[0]
+    switch.target = real
+    assert flush.wait(60) == 0
+
+    db.evict("disk")
+    cluster.down()
+    cluster.up()
+    np.testing.assert_array_equal(cluster.connect()["a"][:], want)
+
+
 def test_a_running_cluster_keeps_its_archive_and_a_stopped_one_is_fenced(make_cluster):
     live, drill = make_cluster(), make_cluster()
     db = live.connect()
@@ -130,7 +192,7 @@ def destination(request, tmp_path):
     elif not WEED.exists():
         pytest.skip("needs weed")
     else:
-        with running_s3(tmp_path / "s3") as location:
+        with mock.patch.dict(os.environ), running_s3(tmp_path / "s3") as location:
             yield location
 
 
