@@ -16,7 +16,7 @@ std::vector<Command> AdminCommands();    // Move a cluster's data.
 std::vector<Command> UserCommands();     // Say who may use it.
 std::vector<Command> WarmCommands();     // Fill its caches.
 std::vector<Command> RecoverCommands();  // Reopen its archive.
-std::vector<Command> BackupCommands();  // Copy its archive.
+std::vector<Command> BackupCommands();   // Copy its archive.
 std::vector<Command> BenchCommands();    // Replay workloads.
 
 }  // namespace upwell
