@@ -43,6 +43,10 @@ There are 32 sums, by step, since a pack mostly holds one step. A root pointer g
 The top pages also left the pack, so losing them costs no image. That takes a third object for each update
 of a shard of under 1,024 chunks; larger ones wrote three already.
 
+The collector assumes that later roots need only the recovery point's objects and newer ones. A rebuild
+breaks that, since it takes up packs that the point had no use for. The first version missed this, and
+passed its tests by the luck of timing. A rebuild now first leaves a mark that stops collection by older roots.
+
 One weakness remains. An image of fill has no block, and its name goes when its pack is collected. If an
 older image of that chunk is still in some pack, the sum fails although nothing is missing, and its bucket
 reads as lost.

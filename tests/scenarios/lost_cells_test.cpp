@@ -278,6 +278,14 @@ TEST_F(LostCells, WriteBackPassesALostIndexAndRestoringTheObjectsLaterMendsIt) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
+TEST_F(LostCells, ARepairStoresALostPackAgainFromTheDiskCache) {
+  world_.RunFor(5s);
+  std::erase_if(scenario_.cluster.archive.objects,
+                [](const auto& object) { return object.first.starts_with("shards/"); });
+  EXPECT_THAT(Losses(LossAction::kRepair), IsEmpty());
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
 TEST_F(LostCells, WritingEverythingAgainEndsTheLossOfAnIndex) {
   LoseIndex(/*packs_too=*/true);
   ASSERT_TRUE(Write(scenario_.array.Slab(0, 2)).ok());

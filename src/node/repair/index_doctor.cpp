@@ -39,8 +39,9 @@ Task<> IndexDoctor::Run() {
         continue;
       }
       const MonotonicTime began = Now();
-      const Status attended = co_await Attend(shard);
-      if (attended.code() == Code::kCancelled) continue;
+      const bool suspect = index_.pages().shards_with_lost_pages().erase(shard) > 0;
+      if (!IsDue(shard, suspect)) continue;
+      const Status attended = co_await Attend(shard, suspect || DamageIn(shard) != nullptr);
       Patient& patient = patients_[shard];
       const bool well =
           attended.ok() && patient.damage.empty() && !DoubtOf(log_.state().shard(shard).root);
@@ -49,24 +50,23 @@ Task<> IndexDoctor::Run() {
   }
 }
 
-// Fails with kCancelled if the shard is not due.
-Task<Status> IndexDoctor::Attend(ShardId shard) {
-  const Patient before = patients_[shard];
-  const bool suspect = index_.pages().shards_with_lost_pages().erase(shard) > 0;
-  const bool lost = !before.damage.index.ok();
-  const bool changed = !before.damage.empty() && before.revision != log_.RootOf(shard).revision;
+// `suspect` says that something has met a lost page since the last round.
+bool IndexDoctor::IsDue(ShardId shard, bool suspect) {
+  const Patient& patient = patients_[shard];
+  const bool news = suspect && patient.damage.index.ok();
   const bool stuck = suspect && log_.machine().BehindCheckpoint(shard);
-  if (Now() < before.again && !changed && !stuck && (lost || !suspect))
-    co_return Status(Code::kCancelled, "");
-  if (log_.state().shard(shard).root.empty() && before.damage.empty()) co_return Status();
+  const bool changed = !patient.damage.empty() && patient.revision != log_.RootOf(shard).revision;
+  return news || stuck || changed || Now() >= patient.again;
+}
 
-  const Result<Damage> damage = co_await Look(shard, suspect || lost);
+Task<Status> IndexDoctor::Attend(ShardId shard, bool whole_index) {
+  const Result<Damage> damage = co_await Look(shard, whole_index);
   UPWELL_CO_TRY(damage);
   const ShardRoot root = log_.RootOf(shard);
   if (!damage->index.ok()) {
     if (!log_.machine().BehindCheckpoint(shard)) co_return Status();
     UPWELL_CO_TRY(co_await Rebuild(shard));
-    co_return (co_await Look(shard, false)).status();
+    co_return (co_await Look(shard, true)).status();
   }
   const Result<RootPointer> pointer = DecodePointer(root.pointer);
   UPWELL_CO_TRY(pointer);
@@ -74,7 +74,7 @@ Task<Status> IndexDoctor::Attend(ShardId shard) {
   if (pointer->census) co_return Status();
   Result<std::string> counted = co_await WithCensus(index_, root);
   UPWELL_CO_TRY(counted);
-  co_return co_await Replace(root, *std::move(counted));
+  co_return co_await roots_.Replace(root, *std::move(counted));
 }
 
 Task<Result<IndexDoctor::Damage>> IndexDoctor::Examine(ShardId shard) { return Look(shard, true); }
@@ -84,7 +84,8 @@ Task<Result<IndexDoctor::Damage>> IndexDoctor::Look(ShardId shard, bool whole_in
   Damage damage;
   Status status;
   if (whole_index) status = co_await CheckIndex(index_, root);
-  if (status.ok()) status = co_await FindMissing(root, damage);
+  if (status.ok() && !root.pointer.empty())
+    status = co_await FindMissing(root, whole_index, damage);
   if (status.ok()) status = co_await FindDoubted(root, *log_.state().catalog, damage);
   if (status.code() != Code::kDataLoss) UPWELL_CO_TRY(status);
   damage.index = status;
@@ -98,10 +99,12 @@ Task<Result<IndexDoctor::Damage>> IndexDoctor::Look(ShardId shard, bool whole_in
   co_return damage;
 }
 
-Task<Status> IndexDoctor::FindMissing(const ShardRoot& root, Damage& damage) {
+Task<Status> IndexDoctor::FindMissing(const ShardRoot& root, bool whole_index, Damage& damage) {
   const auto missing = co_await index_.MissingObjects(root);
   UPWELL_CO_TRY(missing);
-  const std::set<std::string> objects(missing->begin(), missing->end());
+  std::set<std::string> objects(missing->begin(), missing->end());
+  const std::string nowhere = ObjectName(root.shard, kNowhere.object);
+  if (whole_index) objects.insert(nowhere);
   for (ChunkKey after; !objects.empty() && damage.chunks.size() < kMaxChunksListed;) {
     const auto images = co_await index_.ImagesAfter(root, after);
     UPWELL_CO_TRY(images);
@@ -109,7 +112,7 @@ Task<Status> IndexDoctor::FindMissing(const ShardRoot& root, Damage& damage) {
     after = images->back().chunk;
     for (const ArchivedImage& image : *images) {
       if (objects.contains(image.object) && log_.state().catalog->FindReadable(image.chunk))
-        damage.chunks[image.chunk] = image.object;
+        damage.chunks[image.chunk] = image.object == nowhere ? "" : image.object;
     }
   }
   co_return Status();
@@ -176,20 +179,21 @@ Task<Status> IndexDoctor::ReviewDoubt(ShardId shard) {
   if (doubted.empty()) UPWELL_CO_TRY(co_await FindDoubted(root, at_checkpoint, doubted));
   if (doubted.empty() && current) {
     pointer->doubt.reset();
-    co_return co_await Replace(root, EncodePointer(*pointer));
+    co_return co_await roots_.Replace(root, EncodePointer(*pointer));
   }
 
   const auto objects = co_await archive_.List(ShardFolder(shard));
   UPWELL_CO_TRY(objects);
   const Version revision = pointer->doubt->revision;
-  const std::size_t held = std::ranges::count_if(*objects, [&](const ObjectEntry& entry) {
+  const std::size_t count = std::ranges::count_if(*objects, [&](const ObjectEntry& entry) {
     const std::optional<ObjectId> object = ParseObjectName(shard, entry.name);
     return object && object->revision < revision;
   });
-  if (held <= patients_[shard].held_objects) co_return Status();
+  const std::pair held(revision, count);
+  if (held <= patients_[shard].held) co_return Status();
   UPWELL_CO_TRY(co_await Rebuild(shard));
-  patients_[shard].held_objects = held;
-  co_return (co_await Look(shard, false)).status();
+  patients_[shard].held = held;
+  co_return (co_await Look(shard, true)).status();
 }
 
 Task<Status> IndexDoctor::Repair(ShardId shard) {
@@ -212,19 +216,9 @@ Task<Status> IndexDoctor::Rebuild(ShardId shard) {
   Result<std::string> pointer = co_await RebuildIndex(
       index_, root, log_.state().shard(shard).archived_through, ViewsOf(log_.state()));
   UPWELL_CO_TRY(pointer);
-  UPWELL_CO_TRY(co_await Replace(root, *std::move(pointer)));
+  UPWELL_CO_TRY(co_await roots_.Replace(root, *std::move(pointer)));
   ++rebuilt_indexes_;
   co_return Status();
-}
-
-// A doubt's hold goes with it.
-Task<Status> IndexDoctor::Replace(const ShardRoot& root, std::string pointer) {
-  const std::optional<Doubt> old = DoubtOf(root.pointer);
-  const std::optional<Doubt> next = DoubtOf(pointer);
-  UPWELL_CO_TRY(co_await roots_.Replace(root, std::move(pointer)));
-  if (!old || (next && next->revision == old->revision)) co_return Status();
-  patients_[root.shard].held_objects = 0;
-  co_return co_await archive_.Remove(HoldName(root.shard, old->hold()));
 }
 
 const IndexDoctor::Damage* IndexDoctor::DamageIn(ShardId shard) const {

@@ -40,18 +40,20 @@ class IndexDoctor {
     Damage damage;
     Version revision{};  // Of the root that was looked at.
     MonotonicTime again = MonotonicTime::min();
-    std::size_t held_objects = 0;  // Under its doubt's hold. More means that some were restored.
+    // The revision of the root that left a doubt, and how many objects were older at the last
+    // rebuild. More means that some were restored.
+    std::pair<Version, std::size_t> held;
   };
 
-  Task<Status> Attend(ShardId shard);
+  bool IsDue(ShardId shard, bool suspect);
+  Task<Status> Attend(ShardId shard, bool whole_index);
   Task<Result<Damage>> Look(ShardId shard, bool whole_index);
-  Task<Status> FindMissing(const ShardRoot& root, Damage& damage);
+  Task<Status> FindMissing(const ShardRoot& root, bool whole_index, Damage& damage);
   Task<Status> FindDoubted(const ShardRoot& root, Catalog catalog, Damage& damage);
   Task<Status> FindDoubtedIn(const ShardRoot& root, const ArrayEntry& array, Version version,
                              Damage& damage);
   Task<Status> ReviewDoubt(ShardId shard);
   Task<Status> Rebuild(ShardId shard);
-  Task<Status> Replace(const ShardRoot& root, std::string pointer);
 
   const LogView& log_;
   Archive& archive_;

@@ -33,7 +33,7 @@ Task<Result<pb::LossesResponse>> LossService::Act(ShardId shard, pb::LossesReque
   UPWELL_CO_TRY(co_await barriers_.Pass());
   const Status deposed = Error(Code::kWrongNode, "this node does not own shard {}", Raw(shard));
   if (!log_.Owns(shard)) co_return deposed;
-  if (action == pb::LossesRequest::REPAIR) UPWELL_CO_TRY(co_await doctor_.Repair(shard));
+  if (action == pb::LossesRequest::REPAIR) UPWELL_CO_TRY(co_await Repair(shard));
   UPWELL_CO_TRY(co_await mender_.Refresh(shard));
   if (action == pb::LossesRequest::ACCEPT) UPWELL_CO_TRY(co_await mender_.GiveUp(shard));
   UPWELL_CO_TRY(co_await doctor_.Examine(shard));
@@ -53,6 +53,18 @@ Task<Result<pb::LossesResponse>> LossService::Act(ShardId shard, pb::LossesReque
     out->set_detail(loss.detail);
   }
   co_return response;
+}
+
+// A missing image may still be in the disk cache, where the scrub could come too late for it.
+Task<Status> LossService::Repair(ShardId shard) {
+  UPWELL_CO_TRY(co_await doctor_.Repair(shard));
+  const Result<IndexDoctor::Damage> damage = co_await doctor_.Examine(shard);
+  UPWELL_CO_TRY(damage);
+  for (const auto& [chunk, object] : damage->chunks) {
+    const Status mended = co_await scrubber_.RecheckChunk(shard, chunk);
+    if (!IsLoss(mended.code())) UPWELL_CO_TRY(mended);
+  }
+  co_return Status();
 }
 
 std::vector<Loss> LossService::Known() const {

@@ -15,7 +15,7 @@ namespace upwell {
 class LossService {
  public:
   LossService(const LogView& log, Barriers& barriers, const PieceStore& pieces,
-              const Images& images, const Scrubber& scrubber, Mender& mender, IndexDoctor& doctor)
+              const Images& images, Scrubber& scrubber, Mender& mender, IndexDoctor& doctor)
       : log_(log),
         barriers_(barriers),
         pieces_(pieces),
@@ -37,13 +37,14 @@ class LossService {
 
   Task<> Work(pb::LossesRequest request, Future<Result<pb::LossesResponse>> outcome);
   Task<Result<pb::LossesResponse>> Act(ShardId shard, pb::LossesRequest::Action action);
+  Task<Status> Repair(ShardId shard);
   std::vector<Loss> KnownIn(ShardId shard) const;
 
   const LogView& log_;
   Barriers& barriers_;
   const PieceStore& pieces_;
   const Images& images_;
-  const Scrubber& scrubber_;
+  Scrubber& scrubber_;
   Mender& mender_;
   IndexDoctor& doctor_;
   std::map<std::uint64_t, Job> jobs_;

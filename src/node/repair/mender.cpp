@@ -117,6 +117,7 @@ Task<Result<bool>> Mender::Mend(ShardId shard) {
     if (findings.mended_bytes >= roots_.pack_bytes()) break;
     // One chunk's trouble must not hold back the others.
     (void)co_await Examine(root, std::move(lost), findings);
+    co_await Yield();
   }
   UPWELL_CO_TRY(co_await Log(pb::Losses::FORGET, std::move(findings.unneeded)));
   if (findings.mended.empty()) co_return false;

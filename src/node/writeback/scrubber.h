@@ -40,6 +40,9 @@ class Scrubber {
   // Some of the chunks whose archived image it found damaged, with no other copy.
   const std::set<std::pair<ShardId, ChunkKey>>& lost_chunks() const { return lost_chunks_; }
 
+  // Checks the chunk's images now, and stores a bad one again if the disk cache has it.
+  Task<Status> RecheckChunk(ShardId shard, ChunkKey chunk);
+
  private:
   Task<> ScrubJournal();
   Task<> ScrubRecoveryPoint();
@@ -49,7 +52,6 @@ class Scrubber {
   Task<Status> ScrubImage(const ShardRoot& root, const ArchivedImage& image);
   Task<> RecheckLosses();
   Task<Status> RecheckIndex(ShardId shard, IndexScrub& from);
-  Task<Status> RecheckChunk(ShardId shard, ChunkKey chunk);
 
   Task<> AwaitTurn(std::int64_t bytes_read);
 

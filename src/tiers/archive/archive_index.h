@@ -71,7 +71,8 @@ class ArchiveIndex {
 
   // Deletes the shard's objects that were uploaded for a revision before `root.revision` and that
   // `root` does not need. The log can never name those again. Spares those under a
-  // hold: see `HoldName`. Gives how many objects are left, which is what the next call will cost.
+  // hold: see `HoldName`, `Doubt` and `RebuildMarkName`. Gives how many objects are left, which is
+  // what the next call will cost.
   Task<Result<std::int64_t>> CollectGarbage(ShardRoot root, Version spare_before = {});
 
   // For those who write the index.

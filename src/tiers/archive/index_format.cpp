@@ -63,6 +63,15 @@ std::optional<Revisions> ParseHoldName(ShardId shard, const std::string& name) {
   return HoldName(shard, hold) == name ? std::optional(hold) : std::nullopt;
 }
 
+std::string RebuildMarkName(ShardId shard, Version revision) {
+  return fmt::format("{}rebuilt-from-{:016x}", ShardFolder(shard), Raw(revision));
+}
+
+std::optional<Version> ParseRebuildMarkName(ShardId shard, const std::string& name) {
+  const Version revision{NumbersIn(name).second};
+  return RebuildMarkName(shard, revision) == name ? std::optional(revision) : std::nullopt;
+}
+
 // Neighbouring steps get different buckets, since one lost pack mostly holds one step.
 std::uint32_t Census::BucketOf(const ChunkKey& chunk) {
   return (Checksum(BytesOf(chunk.array)) + chunk.step) % kBuckets;

@@ -37,6 +37,11 @@ struct Revisions {
 std::string HoldName(ShardId shard, Revisions hold);
 std::optional<Revisions> ParseHoldName(ShardId shard, const std::string& name);
 
+// An empty object that says that the root of this revision was rebuilt. A rebuild may take up packs
+// that the root did not need, so neither it nor an older root can tell what is garbage.
+std::string RebuildMarkName(ShardId shard, Version revision);
+std::optional<Version> ParseRebuildMarkName(ShardId shard, const std::string& name);
+
 // Where a block lies.
 struct BlockPlace {
   ObjectId object;
@@ -133,14 +138,12 @@ struct Census {
 // until it is written again.
 struct Doubt {
   bool Covers(const ChunkKey& chunk) const;
-  // Keeps all that a later rebuild could use from being collected.
-  Revisions hold() const { return {{}, Version{Raw(revision) + 1}}; }
 
   Census census;  // Of the rows from `first` to `last` in the damaged root.
   ChunkKey first;
   ChunkKey last;
   Version through{};          // That root held every commit up to here.
-  Version revision{};         // Its own.
+  Version revision{};         // Its own. No older object is collected while the doubt lasts.
   std::uint64_t buckets = 0;  // A bit for each that is in doubt.
 };
 

@@ -84,6 +84,7 @@ class Rebuild {
 Task<Result<std::string>> Rebuild::Run(Version through) {
   const Result<RootPointer> old = DecodePointer(root_.pointer);
   UPWELL_CO_TRY(old);
+  UPWELL_CO_TRY(co_await pages_.archive().Put(RebuildMarkName(root_.shard, root_.revision), {}));
   UPWELL_CO_TRY(co_await Gather({.last = LastKey(), .page = old->images}));
   auto packs = co_await ListPacks(pages_, root_.shard, {{}, root_.revision});
   UPWELL_CO_TRY(packs);
@@ -105,10 +106,7 @@ Task<Result<std::string>> Rebuild::Run(Version through) {
   }
   Result<RootPointer> next = co_await Store();
   UPWELL_CO_TRY(next);
-  if (doubt && doubt->buckets != 0) {
-    UPWELL_CO_TRY(co_await pages_.archive().Put(HoldName(root_.shard, doubt->hold()), {}));
-    next->doubt = doubt;
-  }
+  if (doubt && doubt->buckets != 0) next->doubt = doubt;
   co_return EncodePointer(*next);
 }
 

@@ -76,8 +76,9 @@ Task<Result<std::vector<ListedPack>>> ListPacks(PageStore& pages, ShardId shard,
     const std::optional<ObjectId> object = ParseObjectName(shard, entry.name);
     if (!object || !revisions.Covers(*object) || entry.size_bytes < kEndBytes) co_return Status();
     Result<ListedPack> pack = co_await ReadListing(pages, shard, *object, entry.size_bytes);
-    if (pack.ok()) packs.push_back(*std::move(pack));
-    co_return IsLoss(pack.code()) ? Status() : pack.status();
+    if (!pack.ok()) co_return IsLoss(pack.code()) ? Status() : pack.status();
+    packs.push_back(*std::move(pack));
+    co_return Status();
   };
   UPWELL_CO_TRY(co_await ForEach(entries->size(), kPagesInFlight, read));
   std::ranges::sort(packs, std::greater(), &ListedPack::id);

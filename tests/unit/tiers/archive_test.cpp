@@ -448,7 +448,27 @@ TEST(Rebuild, NeverTakesAnOlderImageOrFillForALostOneAndARestoreSettlesIt) {
   EXPECT_TRUE(rig.Find(rig.root, Chunk(1, 9 + Census::kBuckets))->empty());
   rig.FreeAll();
   rig.archive.objects[pack.key()] = pack.mapped();
+  const ShardRoot in_doubt = rig.root;
   EXPECT_TRUE(rig.Rebuild());
+  // The recovery point lags, and its root needs none of the packs that were taken up.
+  ASSERT_TRUE(rig.world.Run(rig.index->CollectGarbage(in_doubt)).ok());
+  rig.FreeAll();
+  EXPECT_EQ(rig.Held(rig.root), rig.Needed());
+  rig.present().dropped_steps.clear();
+  rig.FreeAll();
+  EXPECT_TRUE(rig.archive.objects.empty());
+}
+
+TEST(Rebuild, KeepsACopyThatOnlyAnAbandonedUpdateHadStored) {
+  Rig rig(1, 1024);
+  ASSERT_TRUE(rig.world.Run(rig.Upload(Steps(0, 10, Version{10}))).ok());
+  ASSERT_TRUE(rig.Update(Steps(0, 10, Version{10})));
+  const ShardRoot recovery_point = rig.root;
+  ASSERT_TRUE(rig.Update(Steps(10, 20, Version{20})));
+  rig.archive.objects.erase(rig.Find(rig.root, Chunk(1, 0))->back().object);
+  rig.Lose(DecodePointer(rig.root.pointer)->images);
+  EXPECT_TRUE(rig.Rebuild());
+  ASSERT_TRUE(rig.world.Run(rig.index->CollectGarbage(recovery_point)).ok());
   EXPECT_EQ(rig.Held(rig.root), rig.Needed());
 }
 
