@@ -64,7 +64,7 @@ std::shared_ptr<const ArrayEntry> Catalog::Find(ArrayId id) const {
 std::shared_ptr<const ArrayEntry> Catalog::FindReadable(const ChunkKey& chunk) const {
   const auto in = [&chunk](const Catalog& view) {
     auto array = view.Find(chunk.array);
-    return array && !array->IsFreed(chunk) ? array : nullptr;
+    return array && array->HasCellsIn(chunk) ? array : nullptr;
   };
   if (auto array = in(*this)) return array;
   for (const auto& [name, snapshot] : snapshots) {

@@ -49,7 +49,11 @@ Answered<AdminMethod> AdminService::Admin(const pb::AdminRequest& request) {
 
 Task<Status> AdminService::Start(const pb::AdminRequest& request) {
   if (request.has_rebalance()) co_return co_await mover_.Rebalance();
-  if (request.has_drain()) co_return co_await LogDrain(NodeId{request.drain()}, false);
+  if (request.has_drain()) {
+    const auto node = log_.state().nodes.find(NodeId{request.drain()});
+    if (node != log_.state().nodes.end() && node->second.draining) co_return Status();
+    co_return co_await LogDrain(NodeId{request.drain()}, false);
+  }
   co_return Status();
 }
 

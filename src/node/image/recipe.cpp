@@ -48,6 +48,7 @@ Result<Recipe> Recipe::Choose(const LogView& log, const DirtyChunks& dirty,
   if (log.SeatIn(shard) == nullptr)
     return Error(Code::kWrongNode, "this node does not hold shard {}", Raw(shard));
   Recipe recipe(std::move(layout), chunk, moment);
+  recipe.readers_ = Readers(log.machine());
   recipe.lost_ = LostIn(log.state().lost, chunk);
   const Image* cached = memory.Find(chunk);
   if (cached != nullptr && cached->version > moment.at) cached = nullptr;

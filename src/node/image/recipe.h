@@ -4,6 +4,7 @@
 #include <variant>
 #include <vector>
 
+#include "node/image/readers.h"
 #include "node/write/dirty_chunks.h"
 
 namespace upwell {
@@ -46,6 +47,8 @@ class Recipe {
   // What the log listed as lost in the chunk, oldest first. It explains the holes in that root.
   const std::vector<LostPiece>& lost() const { return lost_; }
 
+  const Readers& readers() const { return readers_; }
+
   // Picks from the chunk's images in `base_root`. Fails with kVersionGone if it has only a newer
   // state.
   Result<Base> PickBase(std::vector<ArchivedImage> images) const;
@@ -61,6 +64,7 @@ class Recipe {
   Version root_is_newest_until_{};  // Zero if the root may have forgotten the chunk's last state.
   std::vector<DirtyPiece> pieces_;
   std::vector<LostPiece> lost_;
+  Readers readers_;
 };
 
 }  // namespace upwell

@@ -63,6 +63,12 @@ void Remnant::Write(const Box& box, const Bytes& cells) {
   Mark(box, Cell::kKnown);
 }
 
+bool Remnant::Forget(const Box& box) {
+  const bool lacked = Lacks(box);
+  Mark(box, Cell::kKnown);
+  return lacked;
+}
+
 void Remnant::LeaveIn(const Base& base, const Box& box) {
   base_ = base;
   Mark(box, Cell::kInBase);

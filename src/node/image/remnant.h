@@ -28,6 +28,8 @@ class Remnant {
 
   void Write(const Box& box, const Bytes& cells);
   void Lose(const Box& box) { Mark(box, Cell::kLost); }
+  // For cells that nobody can read: they count as known. Gives whether any was not.
+  bool Forget(const Box& box);
   void LeaveIn(const Base& base, const Box& box);
   // Replaces the cells of that kind with those of `other`, which for `kInBase` is what could be
   // read of the base. Gives whether any is of another kind now.

@@ -39,6 +39,8 @@ Task<Result<Salvager::Salvage>> Salvager::Collect(const Recipe& recipe) {
     }
     salvage->version = piece.version();
   }
+  for (const Box& part : recipe.readers().DroppedParts(chunk, salvage->version))
+    salvage->remnant.Forget(part);
   salvage->unlisted =
       std::ranges::any_of(unlisted, [&](const Box& box) { return salvage->remnant.Lacks(box); });
   co_return *std::move(salvage);
@@ -57,7 +59,10 @@ Task<Result<Salvager::Salvage>> Salvager::Reopen(LayoutPtr layout, ArchivedImage
     found.Lose(piece.box);
     if (piece.given_up || !salvage->remnant.Lacks(piece.box)) continue;
     const Result<Bytes> cells = co_await Fetch(*layout, piece);
-    if (cells.ok()) found.Write(piece.box, *cells);
+    if (cells.ok()) {
+      found.Write(piece.box, *cells);
+      salvage->found.push_back(piece.key);
+    }
     salvage->out_of_reach |= !cells.ok() && cells.code() != Code::kDataLoss;
   }
   if (!found.Has(Remnant::Cell::kKnown)) co_return salvage;

@@ -21,9 +21,10 @@ class Salvager {
   struct Salvage {
     Remnant remnant;  // Whole if later writes hide the loss, or if what was lost has returned.
     Version version{};
-    bool gained = false;        // It has cells that the archived remnant lacks.
-    bool out_of_reach = false;  // A node that is down may have a piece that it lacks.
-    bool unlisted = false;      // It lacks a piece that the log does not list as lost.
+    bool gained = false;                     // It has cells that the archived remnant lacks.
+    bool out_of_reach = false;               // A node that is down may have a piece that it lacks.
+    bool unlisted = false;                   // It lacks a piece that the log does not list as lost.
+    std::vector<LostPiece::Key> found = {};  // The listed pieces that it could fetch.
   };
 
   Salvager(const LogView& log, Runtime& runtime, Archive& archive, Counters& counters,

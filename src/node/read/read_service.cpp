@@ -41,7 +41,10 @@ Answered<ReadMethod> ReadService::Read(const pb::ReadRequest& request) {
   answer.message.set_map_version(Raw(log_.state().map_version));
   AdviseSpread(request, *plan, answer.message);
   if (answer.message.redirect()) co_return answer;
+  const Version last_freed = log_.state().last_freed;
   UPWELL_CO_TRY(co_await (helping ? Help(request, *plan, answer) : Serve(request, *plan, answer)));
+  // An image that was built after a drop may have anything in the cells that were dropped.
+  if (log_.state().last_freed != last_freed) UPWELL_CO_TRY(PlanRead(log_.state(), request));
   co_return answer;
 }
 

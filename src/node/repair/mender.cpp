@@ -65,7 +65,10 @@ Task<Status> Mender::GiveUp(ShardId shard) {
   std::vector<LostPiece> pieces;
   for (LostPiece& piece : Outstanding(shard)) {
     if (!piece.awaited()) continue;
-    if (co_await salvager_.CanFetch(piece)) continue;
+    // One that is there is of no use if the remnant that it belongs in is lost too.
+    const bool useless = visits_[piece.key.chunk].hopeless &&
+                         piece.key.version <= log_.state().shard(shard).archived_through;
+    if (!useless && co_await salvager_.CanFetch(piece)) continue;
     pieces.push_back(std::move(piece));
   }
   if (!pieces.empty())
@@ -152,27 +155,39 @@ Task<Status> Mender::Examine(const ShardRoot& root, std::vector<LostPiece> lost,
   visit.pause = std::min(std::max(kRoundPause, 2 * visit.pause),
                          std::max(kLongestPause, listed * kLongestPausePerPiece));
   visit.again = Now() + visit.pause;
+  visit.hopeless = false;
   visits_[chunk] = std::move(visit);
 
+  const Readers readers(log_.machine());
   std::set<LostPiece::Key> needed;
+  bool gained = false;
   for (const ArchivedImage& image : images) {
     const auto permit =
         co_await tiers_.memory().Reserve(MemoryUse::kPrefetch, 3 * array->layout->chunk_bytes());
-    const auto salvage =
+    auto salvage =
         co_await salvager_.Reopen(array->layout, image, array->layout->BoxOf(chunk), lost);
     UPWELL_CO_TRY(salvage);
+    Remnant& remnant = salvage->remnant;
+    // An image that cannot be read may yet be restored, and must not be replaced by nothing.
+    const bool unreadable = remnant.Has(Remnant::Cell::kInBase);
+    for (const Box& part : readers.DroppedParts(chunk, image.version))
+      salvage->gained |= remnant.Forget(part) && (!unreadable || remnant.whole());
     for (const LostPiece& piece : lost) {
-      // What it has gained is not in the archive yet.
+      // A piece that is there and fills no hole is hidden by newer ones. A gain is not archived
+      // yet.
+      const bool hidden = !unreadable && std::ranges::count(salvage->found, piece.key) > 0;
       if (piece.key.version <= image.version &&
-          (salvage->gained || salvage->remnant.Lacks(piece.box))) {
+          (salvage->gained || (!hidden && remnant.Lacks(piece.box)))) {
         needed.insert(piece.key);
       }
     }
+    gained |= salvage->gained;
     if (!salvage->gained) continue;
     const Bytes block = co_await salvager_.Encode(*salvage);
     findings.mended_bytes += array->layout->chunk_bytes();
     findings.mended.push_back({chunk, image.version, block});
   }
+  visits_[chunk].hopeless = !gained;
   for (LostPiece& piece : lost) {
     if (!needed.contains(piece.key)) findings.unneeded.push_back(std::move(piece));
   }

@@ -36,6 +36,7 @@ class Mender {
     std::vector<std::pair<std::string, Version>> images;
     MonotonicTime again = MonotonicTime::min();
     Duration pause{};
+    bool hopeless = false;  // All could be looked at, and nothing mended.
   };
   struct Mended {
     ChunkKey chunk;

@@ -148,6 +148,7 @@ Task<> Scrubber::ScrubImages(ShardId shard) {
 }
 
 Task<Status> Scrubber::ScrubImage(const ShardRoot& root, const ArchivedImage& image) {
+  if (log_.state().catalog->FindReadable(image.chunk) == nullptr) co_return Status();
   const auto permit = co_await tiers_.memory().Reserve(MemoryUse::kPrefetch, 2 * image.size_bytes);
   auto cached = co_await tiers_.disk().Get(image.chunk, image.version);
   if (cached.ok() && !VerifyBlock(*cached, ImageSeal(image.chunk, image.version)).ok()) {
