@@ -75,9 +75,10 @@ class LostCells : public testing::Test {
     return {};
   }
 
-  void LosePiece(const Box& box) {
+  void LosePiece(const Box& box, Duration after = {}) {
     scenario_.cluster.archive.read_only = true;
     ASSERT_TRUE(Write(box).ok());
+    world_.RunFor(after);
     old_disks_.clear();
     for (Machine& machine : scenario_.cluster.machines) {
       scenario_.cluster.PowerOff(machine, 1ms);
@@ -89,8 +90,8 @@ class LostCells : public testing::Test {
   }
 
   // Requires that everything else has been archived.
-  void ReturnDisk(const SimDisk::Contents& disk) {
-    Machine& machine = scenario_.cluster.machines.front();
+  void ReturnDisk(const SimDisk::Contents& disk, std::size_t to = 0) {
+    Machine& machine = scenario_.cluster.machines[to];
     scenario_.cluster.PowerOff(machine, 1ms);
     machine.disk.Restore(disk);
     world_.RunFor(20s);
@@ -192,6 +193,18 @@ TEST_F(LostCells, ALostPieceStopsNoWriterAndItsDiskMendsItMuchLater) {
 
   ReturnDisk(old_disks_.front());
   EXPECT_THAT(Losses(), IsEmpty());
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
+// A write-back that failed has left the whole image in the owner's disk cache.
+TEST_F(LostCells, AnImageInTheDiskCacheDoesNotPassForAMendedArchive) {
+  LosePiece(kTopRow, /*after=*/1min);
+  world_.RunFor(2min);
+  scenario_.cluster.archive.read_only = true;
+  for (std::size_t machine = 0; machine < 2; ++machine) ReturnDisk(old_disks_[machine], machine);
+  scenario_.cluster.archive.read_only = false;
+  world_.RunFor(1min);
+  EXPECT_EQ(ReadCold(scenario_.one_chunk).message(), "");
   EXPECT_EQ(scenario_.Finish(), "");
 }
 

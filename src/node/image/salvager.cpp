@@ -92,24 +92,30 @@ Task<Result<Salvager::Salvage>> Salvager::Recover(LayoutPtr layout, ArchivedImag
                                                   Box written) {
   const ChunkKey chunk = where.chunk;
   const ShardId shard = layout->ShardOf(chunk);
-  const auto loaded = co_await tiers_.Load(layout, chunk, where);
-  if (loaded.ok()) co_return Salvage{Remnant(layout, chunk, loaded->image.cells), where.version};
-  if (!IsLoss(loaded.code())) co_return loaded.status();
-
+  if (where.size_bytes == 0) co_return Salvage{Remnant(layout, chunk, {}), where.version};
   const auto block = co_await tiers_.FetchBlock(chunk, where);
+  if (!IsLoss(block.code())) UPWELL_CO_TRY(block);
+  const auto decode = [=] { return Remnant::Decode(layout, chunk, where.version, *block); };
+  Result<Remnant> remnant = Error(Code::kNotFound, "there is no block");
+  if (block.ok()) remnant = co_await Compute(runtime_, layout->chunk_bytes(), decode);
+
+  // The disk cache may have the whole image, from a write-back that failed, where the archive has
+  // a remnant or nothing.
+  const auto loaded = co_await tiers_.Load(layout, chunk, where);
+  if (loaded.ok()) {
+    co_return Salvage{Remnant(layout, chunk, loaded->image.cells), where.version,
+                      /*gained=*/!block.ok() || remnant.ok()};
+  }
+  if (!IsLoss(loaded.code())) co_return loaded.status();
   if (IsLoss(block.code())) {
-    Remnant remnant(layout, chunk, {});
-    remnant.LeaveIn(
+    Remnant nothing(layout, chunk, {});
+    nothing.LeaveIn(
         {where.version,
          {ParseObjectName(shard, where.object).value_or(ObjectId()),
           static_cast<std::uint32_t>(where.offset), static_cast<std::uint32_t>(where.size_bytes)}},
         written);
-    co_return Salvage{remnant, where.version};
+    co_return Salvage{nothing, where.version};
   }
-  UPWELL_CO_TRY(block);
-  auto remnant = co_await Compute(runtime_, layout->chunk_bytes(), [=] {
-    return Remnant::Decode(layout, chunk, where.version, *block);
-  });
   // The block is sound, so the load met another: a remnant that this image has since replaced.
   if (!remnant.ok()) co_return Error(Code::kUnavailable, "{}", remnant.status().message());
   Salvage salvage{*std::move(remnant), where.version};
