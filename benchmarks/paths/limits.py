@@ -3,7 +3,10 @@
 import json
 import socket
 import subprocess
+import tempfile
 from pathlib import Path
+
+BARE_TLS = Path(__file__).resolve().parents[2] / "build" / "upwell_bare_tls"
 
 
 def _free_port() -> int:
@@ -27,6 +30,16 @@ def network(streams: int) -> float:
     for server in servers:
         server.communicate()
     return float(sum(report["end"]["sum_received"]["bits_per_second"] for report in reports) / 8)
+
+
+def bare_tls(streams: int, confined: str = "", cores: int = 0) -> float:
+    """OpenSSL over loopback. `confined`, "send" or "receive", names the ends that get `cores`."""
+    with tempfile.TemporaryDirectory() as scratch:
+        files = [f"{scratch}/certificate", f"{scratch}/key"]
+        make = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=limit -out {} -keyout {}"
+        subprocess.run(make.format(*files).split(), check=True, capture_output=True)
+        ends = [confined, str(cores)] if confined else []
+        return float(subprocess.check_output([BARE_TLS, *files, str(streams), "2", *ends]))
 
 
 def synced_writes(directory: Path, jobs: int, total_bytes: int) -> float:

@@ -1,9 +1,11 @@
 // Times one path through the C++ client, checks every cell, and prints one JSON object.
 //
-//   upwell_paths ADDRESS small ARRAY BOX            beside a bare TCP round trip
-//   upwell_paths ADDRESS stream ARRAY PAUSE_US BOX... waits for each block, outside a snapshot and
-//   in one upwell_paths ADDRESS read ARRAY REPEATS BOX...  one thread for each box upwell_paths
-//   ADDRESS write ARRAY THREADS BOX... threads take the boxes in turn
+//   upwell_paths ADDRESS small ARRAY BOX               beside a bare TCP round trip
+//   upwell_paths ADDRESS stream ARRAY PAUSE_US BOX...  each block's wait, live and in a snapshot
+//   upwell_paths ADDRESS read ARRAY REPEATS BOX...     one thread for each box
+//   upwell_paths ADDRESS flood ARRAY THREADS BOX...    random boxes, from the first line of
+//                                                      standard input until its end
+//   upwell_paths ADDRESS write ARRAY THREADS BOX...    threads take the boxes in turn
 //
 // A box is "start:stop:step,...". Arrays are uint32, and each cell holds a hash of its place.
 #include <algorithm>
@@ -12,10 +14,13 @@
 #include <chrono>
 #include <cstring>
 #include <iostream>
+#include <mutex>
 #include <nlohmann/json.hpp>
+#include <random>
 #include <sstream>
 #include <thread>
 
+#include "base/bytes.h"
 #include "base/check.h"
 #include "echo.h"
 #include "upwell/upwell.h"
@@ -78,7 +83,9 @@ double TimeRead(const Array& array, const Box& box, Cells& out) {
 
 Json Percentiles(std::vector<double> seconds) {
   std::ranges::sort(seconds);
-  return {{"p50", seconds[seconds.size() / 2]}, {"p99", seconds[seconds.size() * 99 / 100]}};
+  return {{"p50", seconds[seconds.size() / 2]},
+          {"p99", seconds[seconds.size() * 99 / 100]},
+          {"max", seconds.back()}};
 }
 
 Json SmallReads(const Array& array, const Box& box, const Echo& echo) {
@@ -119,6 +126,39 @@ Json Reads(const Array& array, int repeats, const std::vector<Box>& boxes) {
   }
   for (std::thread& thread : threads) thread.join();
   return {{"seconds", Percentiles(slowest)["p50"]}};
+}
+
+// Says when it is ready, so that several processes can start together. Checking is timed too.
+Json Flood(const Array& array, int thread_count, const std::vector<Box>& boxes) {
+  const auto sum = [](const Cells& cells) { return Checksum(std::as_bytes(std::span(cells))); };
+  std::vector<std::uint64_t> sums;
+  for (const Box& box : boxes) sums.push_back(sum(Expected(array, box)));
+  std::string line;
+  std::cout << "ready" << std::endl;
+  std::getline(std::cin, line);
+
+  std::mutex mutex;
+  std::vector<double> waits;
+  std::int64_t bytes = 0;
+  const auto read = [&](const std::stop_token& stop) {
+    std::minstd_rand random(std::random_device{}());
+    for (Cells out; !stop.stop_requested();) {
+      const std::size_t i = random() % boxes.size();
+      out.resize(boxes[i].cell_count());
+      const double wait = TimeRead(array, boxes[i], out);
+      UPWELL_CHECK(sum(out) == sums[i]);
+      const std::scoped_lock lock(mutex);
+      waits.push_back(wait);
+      bytes += std::ssize(std::as_bytes(std::span(out)));
+    }
+  };
+  const double seconds = Time([&] {
+    std::vector<std::jthread> threads;
+    for (int t = 0; t < thread_count; ++t) threads.emplace_back(read);
+    std::getline(std::cin, line);
+    for (std::jthread& thread : threads) thread.request_stop();
+  });
+  return {{"rate", static_cast<double>(bytes) / seconds}, {"read", Percentiles(waits)}};
 }
 
 Json Streamed(const Array& array, std::chrono::microseconds pause, const std::vector<Box>& boxes) {
@@ -179,6 +219,7 @@ Json Run(const std::vector<std::string>& words) {
   std::vector<Box> boxes;
   std::transform(words.begin() + 5, words.end(), std::back_inserter(boxes), ParseBox);
   if (words[2] == "stream") return Streams(*cluster, *array, std::stoi(words[4]), boxes);
+  if (words[2] == "flood") return Flood(*array, std::stoi(words[4]), boxes);
   return (words[2] == "read" ? Reads : Writes)(*array, std::stoi(words[4]), boxes);
 }
 

@@ -9,6 +9,7 @@ has all the figures, as JSON.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import random
@@ -16,7 +17,7 @@ import statistics
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -30,6 +31,7 @@ PROGRAM = Path(__file__).resolve().parents[2] / "build" / "upwell_paths"
 NODES = 4
 MIB = 2**20
 WARM_AFTER_S = 1.5  # A node shows no image that is under a second old.
+FLOOD_S = 4
 GOLDEN = np.uint64(0x9E3779B97F4A7C15)
 
 Box = tuple[slice, ...]
@@ -69,10 +71,38 @@ class Subject:
         return self
 
     def cpp(self, verb: str, *arguments: int | Box, cores: int | None = None) -> Any:
+        return json.loads(subprocess.check_output(self._command(verb, arguments, cores)))
+
+    @contextlib.contextmanager
+    def flood(
+        self, processes: int, threads: int, boxes: list[Box], cores: int | None = None
+    ) -> Iterator[list[Any]]:
+        """Reads flat out during the block. The list then has each process's figures."""
+        command = self._command("flood", (threads, *boxes), cores)
+        pipes: Any = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        readers: list[Any] = [subprocess.Popen(command, **pipes) for _ in range(processes)]
+        for reader in readers:
+            assert reader.stdout.readline() == "ready\n"
+        for reader in readers:
+            print(file=reader.stdin, flush=True)
+        results: list[Any] = []
+        yield results
+        for reader in readers:
+            reader.stdin.close()
+        results.extend(json.load(reader.stdout) for reader in readers)
+
+    def flood_rate(
+        self, processes: int, threads: int, boxes: list[Box], cores: int | None = None
+    ) -> float:
+        with self.flood(processes, threads, boxes, cores) as results:
+            time.sleep(FLOOD_S)
+        return float(sum(result["rate"] for result in results))
+
+    def _command(self, verb: str, arguments: Sequence[int | Box], cores: int | None) -> list[str]:
         words = [str(word) if isinstance(word, int) else self._text(word) for word in arguments]
         command = [str(PROGRAM), self.cluster.address, verb, "subject", *words]
         allowed = ",".join(map(str, sorted(os.sched_getaffinity(0), reverse=True)[:cores]))
-        return json.loads(subprocess.check_output(["taskset", "-c", allowed, *command]))
+        return ["taskset", "-c", allowed, *command]
 
     def python(self, repeats: int, box: Box) -> float:
         right, seconds = expected(self.shape, box), []
@@ -137,6 +167,41 @@ def large_writes(cluster: upwell.Cluster, directory: Path) -> None:
     report_rate("large writes, 4 threads", 1024 * MIB / seconds, limit, source)
 
 
+def one_node(cluster: upwell.Cluster, _directory: Path) -> None:
+    """Reads of 4 MiB by many clients, from an array that has one owner."""
+    cores = len(os.sched_getaffinity(0))
+    limit = max(limits.bare_tls(streams) for streams in (cores // 2, cores))
+    report("bare TLS, GB/s", limit / 1e9)
+    subject = Subject(cluster, (256, 1024, 1024), chunks=(1, 1024, 1024), partition=["dim_1"])
+    whole = subject.fill(16).steps(1)
+    rate = subject.flood_rate(max(cores // 4, 1), 4, whole)
+    report_rate("one node, whole chunks", rate, limit, "bare TLS")
+    cut = [np.s_[t : t + 2, :, 100:612] for t in range(0, 256, 2)]
+    rate = subject.flood_rate(max(cores // 4, 1), 4, cut)
+    report_rate("one node, halves of two chunks", rate, limit, "bare TLS")
+
+
+def one_client(cluster: upwell.Cluster, _directory: Path) -> None:
+    """One process on four cores, which makes one call at a time or four."""
+    receiving, sending = (
+        max(limits.bare_tls(streams, end, 4) for streams in (4, 8)) for end in ("receive", "send")
+    )
+    report("bare TLS into 4 cores, GB/s", receiving / 1e9)
+    report("bare TLS out of 4 cores, GB/s", sending / 1e9)
+    for owners, spec in (("4 owners", {}), ("1 owner", {"partition": ["dim_1"]})):
+        side = 512 if owners == "4 owners" else 2048
+        subject = Subject(cluster, (64, 2048, 2048), chunks=(1, side, 512), **spec).fill(4)
+        for threads in (1, 4):
+            boxes = subject.steps(64 // threads)
+            rate = 1024 * MIB / subject.cpp("read", 9, *boxes, cores=4)["seconds"]
+            report_rate(f"reads from {owners}, {threads} at a time", rate, receiving, "bare TLS")
+    for threads in (1, 4):
+        subject = Subject(cluster, (64, 2048, 2048), chunks=(1, 512, 512))
+        cluster.flush()
+        rate = 1024 * MIB / subject.cpp("write", threads, *subject.steps(16), cores=4)["seconds"]
+        report_rate(f"writes, {threads} at a time", rate, sending / 2, "half of bare TLS")
+
+
 def awkward_shapes(cluster: upwell.Cluster, _directory: Path) -> None:
     series = Subject(cluster, (10_000, 64, 64), chunks=(1, 64, 64)).fill(500)
     series.report_read("one cell over 10,000 steps", 21, np.s_[:, 7:8, 9:10])
@@ -170,18 +235,21 @@ CASES: dict[str, Callable[[upwell.Cluster, Path], None]] = {
     case.__name__: case
     for case in (small_read, streams, large_reads, large_writes, awkward_shapes, tiny_writes)
 }
+# These run only when they are named, and need --tls.
+TLS_CASES = {case.__name__: case for case in (one_node, one_client)}
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("cases", nargs="*", default=[*CASES], help=f"any of {[*CASES]}")
+    parser.add_argument("cases", nargs="*", default=[*CASES], help=f"any of {[*CASES, *TLS_CASES]}")
+    parser.add_argument("--tls", action="store_const", const="on", default="off")
     parser.add_argument("--seed", type=int, default=1, help="places the small read")
     parser.add_argument("--work", type=Path, required=True, help="on the disk to be measured")
     arguments = parser.parse_args()
     random.seed(arguments.seed)
-    cases = [CASES[name] for name in arguments.cases]
+    cases = [(CASES | TLS_CASES)[name] for name in arguments.cases]
     with (
         tempfile.TemporaryDirectory(dir=arguments.work) as scratch,
         upwell.local_cluster(
@@ -189,6 +257,7 @@ def main() -> None:
             directory=Path(scratch, "cluster"),
             memory="2GiB",
             disk="4GiB",
+            tls=arguments.tls,
         ) as cluster,
     ):
         for case in cases:

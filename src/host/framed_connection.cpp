@@ -26,6 +26,10 @@ constexpr std::size_t kLargeHeadBytes = 16 * kKiB;
 // The most that moves before other tasks get a turn.
 constexpr std::size_t kBytesPerTurn = kMiB;
 constexpr std::size_t kMaxPartsPerWrite = 256;
+// The rest of a large message stays with the loop once it is this small.
+constexpr std::size_t kTailBytes = 64 * kKiB;
+// The most of a message that TLS may have taken from the socket and not yet handed on.
+constexpr std::size_t kHeldBackBytes = 32 * kKiB;
 // A throttle counts smaller messages but does not hold them up, or heartbeats would starve.
 constexpr std::size_t kUnthrottledBytes = kKiB;
 // A peer that moves a message more slowly than this uses up its `stall_limit`.
@@ -58,6 +62,22 @@ class Patience {
   Duration left_;
 };
 
+using Parts = absl::InlinedVector<iovec, kMaxPartsPerWrite>;
+
+// Writes what the stream takes, and leaves the rest in `parts`.
+Result<std::size_t> WriteFront(ByteStream& stream, std::span<iovec>& parts) {
+  if (parts.empty()) return 0;
+  const Result<std::size_t> written = stream.Write(parts);
+  for (std::size_t left = written.ok() ? *written : 0; left != 0 && !parts.empty();) {
+    iovec& part = parts.front();
+    const std::size_t taken = std::min(left, part.iov_len);
+    part = {static_cast<char*>(part.iov_base) + taken, part.iov_len - taken};
+    left -= taken;
+    if (part.iov_len == 0) parts = parts.subspan(1);
+  }
+  return written;
+}
+
 class FramedConnection final : public Connection {
  public:
   FramedConnection(std::unique_ptr<ByteStream> stream, FramingOptions options)
@@ -86,15 +106,26 @@ class FramedConnection final : public Connection {
   }
   Status Fail(const Status& cause);
 
+  bool IsBulk(std::size_t bytes) const {
+    return options_.mover != nullptr && bytes >= BulkMover::kLeastBytes;
+  }
+  Task<Result<std::size_t>> Lend(BulkMover::Step step);
+
   Task<> SendQueued();
+  Task<std::size_t> WriteElsewhere(std::size_t limit);
   std::size_t WriteSome(std::size_t limit);
+  Parts Unwritten(std::size_t limit) const;
+  std::size_t NoteWritten(const Result<std::size_t>& written);
 
   Task<Status> Fill(std::span<std::byte> target, bool starts_message);
+  void WakeAt(std::size_t bytes);
+  Task<Result<std::size_t>> ReadElsewhere(std::span<std::byte> target);
   Result<std::size_t> ReadSome(std::span<std::byte> target);
 
   std::unique_ptr<ByteStream> stream_;
   const FramingOptions options_;
   Status failure_;
+  bool lent_ = false;  // Another thread has the stream, and may be reading the queue's cells.
 
   std::list<Outgoing> queue_;
   std::size_t queued_bytes_ = 0;  // Not yet written.
@@ -112,11 +143,23 @@ class FramedConnection final : public Connection {
 Status FramedConnection::Fail(const Status& cause) {
   if (failure_.ok()) {
     failure_ = Status(Code::kUnavailable, cause.message());
-    queue_.clear();
+    if (!lent_) queue_.clear();
     stream_->Shutdown();
     stream_->changed().NotifyAll();
   }
   return failure_;
+}
+
+Task<Result<std::size_t>> FramedConnection::Lend(BulkMover::Step step) {
+  const Semaphore::Permit turn = co_await options_.mover->AwaitTurn();
+  while (lent_ && failure_.ok()) co_await stream_->changed().Wait();
+  UPWELL_CO_TRY(failure_);
+  lent_ = true;
+  const absl::Cleanup returned = [&] {
+    lent_ = false;
+    if (!failure_.ok()) queue_.clear();
+  };
+  co_return co_await options_.mover->Lend(*stream_->socket(), std::move(step));
 }
 
 // The first message of a round leaves at once. Those that follow it leave together, when the
@@ -130,7 +173,7 @@ void FramedConnection::Send(std::string head, std::vector<Bytes> cells,
   queue_.push_back({prefix, std::move(head), std::move(cells), std::move(keep)});
   queued_bytes_ += queue_.back().size();
   if (std::exchange(sending_, true)) return;
-  if (options_.send_throttle == nullptr) WriteSome(kBytesPerTurn);
+  if (options_.send_throttle == nullptr && !IsBulk(queued_bytes_)) WriteSome(kBytesPerTurn);
   queue_filled_.NotifyAll();
 }
 
@@ -138,17 +181,31 @@ Task<> FramedConnection::SendQueued() {
   while (failure_.ok()) {
     Patience patience = FreshPatience();
     std::size_t granted = 0;
-    while (!queue_.empty()) {
+    std::optional<BulkMover::Transfer> bulk;
+    while (!queue_.empty() && failure_.ok()) {
+      if (!bulk && IsBulk(queued_bytes_)) {
+        bulk.emplace(*options_.mover);
+        co_await Yield();  // So that it sees the other transfers that begin in this round.
+        continue;
+      }
+      const bool elsewhere = bulk && queued_bytes_ > kTailBytes && options_.mover->Pays();
       if (Throttle* throttle = options_.send_throttle; throttle == nullptr) {
-        granted = kBytesPerTurn;
+        granted = elsewhere ? BulkMover::kTurnBytes : kBytesPerTurn;
       } else if (granted == 0) {
         granted = std::min<std::size_t>(queued_bytes_, throttle->slice_bytes());
         const MonotonicTime passed = throttle->Book(Now(), granted);
         if (granted > kUnthrottledBytes) co_await SleepUntil(passed);
         continue;
       }
-      if (const std::size_t written = WriteSome(granted); written != 0) {
-        granted -= written;
+      std::size_t written = 0;
+      if (!elsewhere || granted <= kTailBytes) {
+        written = WriteSome(granted);
+      } else if (!lent_ && stream_->socket()->writable()) {
+        written = co_await WriteElsewhere(granted);
+        if (written == 0) continue;  // News may have come while it was away.
+      }
+      if (written != 0) {
+        granted -= std::min(granted, written);
         patience.Earn(written);
         if (!queue_.empty()) co_await Yield();
       } else if (failure_.ok()) {
@@ -156,13 +213,24 @@ Task<> FramedConnection::SendQueued() {
         if (!waited.ok()) std::ignore = Fail(waited);
       }
     }
+    bulk.reset();
     sending_ = false;
     co_await queue_filled_.Wait();
   }
 }
 
+Task<std::size_t> FramedConnection::WriteElsewhere(std::size_t limit) {
+  Parts parts = Unwritten(limit);
+  std::span<iovec> rest(parts);
+  co_return NoteWritten(co_await Lend([&](std::size_t) { return WriteFront(*stream_, rest); }));
+}
+
 std::size_t FramedConnection::WriteSome(std::size_t limit) {
-  absl::InlinedVector<iovec, kMaxPartsPerWrite> parts;
+  return lent_ ? 0 : NoteWritten(stream_->Write(Unwritten(limit)));
+}
+
+Parts FramedConnection::Unwritten(std::size_t limit) const {
+  Parts parts;
   std::size_t skip = front_written_;
   auto add = [&](const void* data, std::size_t size) {
     const std::size_t skipped = std::min(skip, size);
@@ -180,12 +248,12 @@ std::size_t FramedConnection::WriteSome(std::size_t limit) {
       break;
     }
   }
+  return parts;
+}
 
-  const auto written = stream_->Write(parts);
-  if (!written.ok()) {
-    std::ignore = Fail(written.status());
-    return 0;
-  }
+std::size_t FramedConnection::NoteWritten(const Result<std::size_t>& written) {
+  if (!written.ok()) std::ignore = Fail(written.status());
+  if (!failure_.ok()) return 0;
   queued_bytes_ -= *written;
   front_written_ += *written;
   while (!queue_.empty() && front_written_ >= queue_.front().size()) {
@@ -227,26 +295,53 @@ Task<Status> FramedConnection::Fill(std::span<std::byte> target, bool starts_mes
     std::ignore = Fail(Error(Code::kUnavailable, "a receive was cancelled"));
   };
   Patience patience = FreshPatience();
+  std::optional<BulkMover::Transfer> bulk;
+  if (IsBulk(target.size())) bulk.emplace(*options_.mover);
   std::size_t this_turn = 0;
   while (!target.empty() && failure_.ok()) {
-    const auto got = ReadSome(target.first(std::min(target.size(), kBytesPerTurn)));
+    const bool far_to_go = bulk && target.size() > kTailBytes;
+    const bool elsewhere = far_to_go && !lent_ && read_ahead_.empty() &&
+                           stream_->socket()->readable() && options_.mover->Pays();
+    Result<std::size_t> got = 0;
+    if (elsewhere) {
+      got = co_await ReadElsewhere(target.first(std::min(target.size(), BulkMover::kTurnBytes)));
+    } else if (!lent_) {
+      got = ReadSome(target.first(std::min(target.size(), kBytesPerTurn)));
+    }
     if (!got.ok()) co_return Fail(got.status());
-    if (*got != 0) {
+    if (*got != 0 || elsewhere) {
       starts_message = false;
       target = target.subspan(*got);
       patience.Earn(*got);
       this_turn += *got;
       if (this_turn < kBytesPerTurn || target.empty()) continue;
       co_await Yield();
-    } else if (starts_message) {
-      co_await stream_->changed().Wait();
-    } else if (const Status waited = co_await patience.Wait(stream_->changed()); !waited.ok()) {
-      co_return Fail(waited);
+    } else {
+      // A trip to another thread for each packet would cost more than it saves.
+      WakeAt(far_to_go ? std::min(target.size() - kHeldBackBytes, BulkMover::kLeastBytes) : 1);
+      if (!failure_.ok()) break;
+      if (starts_message) {
+        co_await stream_->changed().Wait();
+      } else if (const Status waited = co_await patience.Wait(stream_->changed()); !waited.ok()) {
+        co_return Fail(waited);
+      }
     }
     this_turn = 0;
   }
   std::move(cancelled).Cancel();
   co_return failure_;
+}
+
+void FramedConnection::WakeAt(std::size_t bytes) {
+  if (options_.mover == nullptr || lent_) return;
+  if (const Status set = stream_->socket()->WakeAt(bytes); !set.ok()) std::ignore = Fail(set);
+}
+
+Task<Result<std::size_t>> FramedConnection::ReadElsewhere(std::span<std::byte> target) {
+  return Lend([this, target](std::size_t done) -> Result<std::size_t> {
+    if (done == target.size()) return 0;
+    return stream_->Read(target.subspan(done));
+  });
 }
 
 Result<std::size_t> FramedConnection::ReadSome(std::span<std::byte> target) {

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/semaphore.h"
+#include "host/bulk_mover.h"
 #include "host/socket.h"
 #include "host/throttle.h"
 #include "runtime/network.h"
@@ -14,6 +15,8 @@ struct FramingOptions {
   // Set on the accepting side, which does not trust its peer. Large heads wait for room here.
   Semaphore* head_room = nullptr;
   Throttle* send_throttle = nullptr;
+  // Null: the loop moves every byte itself. Otherwise the stream must have a socket.
+  BulkMover* mover = nullptr;
   // On the accepting side, the longest that the peer may hold up a message.
   Duration stall_limit = 8s;
   Bytes (*allocate_cells)(std::size_t size) = Bytes::Allocate;

@@ -8,34 +8,18 @@
 
 #include "base/check.h"
 #include "host/poller.h"
+#include "host/shared_pools.h"
 #include "host/tcp_network.h"
-#include "host/thread_pool.h"
 
 namespace upwell {
 namespace {
 
-constexpr unsigned kMaxWorkerThreads = 8;
 // After this long without a driver, connections may have closed, or answers arrived, unseen.
 constexpr Duration kCatchUpAfter = 50ms;
 
 std::atomic<std::uint64_t> fork_depth = 0;
-// Never destroyed: work may be running at exit, and a forked child has none of the threads.
-std::atomic<ThreadPool*> workers = nullptr;
 
-void AfterForkInChild() {
-  ++fork_depth;
-  workers = nullptr;
-}
-
-[[maybe_unused]] const int kForkHandler = pthread_atfork(nullptr, nullptr, AfterForkInChild);
-
-ThreadPool& Workers() {
-  ThreadPool* present = workers;
-  if (present != nullptr) return *present;
-  auto fresh = std::make_unique<ThreadPool>(
-      "upwell-work", std::clamp(std::thread::hardware_concurrency(), 2U, kMaxWorkerThreads));
-  return workers.compare_exchange_strong(present, fresh.get()) ? *fresh.release() : *present;
-}
+[[maybe_unused]] const int kForkHandler = pthread_atfork(nullptr, nullptr, [] { ++fork_depth; });
 
 }  // namespace
 
@@ -117,7 +101,7 @@ Task<> HostRuntime::RunOn(ThreadPool& pool, std::function<void()> work) {
 }
 
 Task<> HostRuntime::RunElsewhere(std::function<void()> work) {
-  return RunOn(Workers(), std::move(work));
+  return RunOn(WorkThreads(), std::move(work));
 }
 
 }  // namespace upwell

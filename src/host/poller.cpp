@@ -75,6 +75,7 @@ void Poller::Poll(MonotonicTime wake) {
     auto& readiness = *static_cast<Readiness*>(event.data.ptr);
     readiness.hung_up |= (event.events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
     readiness.readable |= (event.events & EPOLLIN) != 0;
+    readiness.writable |= (event.events & EPOLLOUT) != 0;
     readiness.changed.NotifyAll();
   }
   if (std::exchange(timer_readiness_.readable, false)) timer_rings_ = kNever;

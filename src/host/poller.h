@@ -28,6 +28,7 @@ class Mailbox {
 // What a poller has learned about one descriptor.
 struct Readiness {
   bool readable = false;  // Whoever drains the descriptor clears it.
+  bool writable = true;   // Whoever fills it clears it.
   bool hung_up = false;
   Signal changed;
 };

@@ -22,7 +22,7 @@ Socket::~Socket() {
 }
 
 Result<std::size_t> Socket::Read(std::span<std::byte> buffer) {
-  if (!readiness_.readable && !readiness_.hung_up) return 0;
+  if (!readable()) return 0;
   const ssize_t got = recv(fd(), buffer.data(), buffer.size(), 0);
   if (got == 0) return Error(Code::kUnavailable, "the other side closed it");
   if (got < 0 && errno != EAGAIN) return SystemError(Code::kUnavailable, "receive");
@@ -35,7 +35,30 @@ Result<std::size_t> Socket::Write(std::span<const iovec> parts) {
   const msghdr message{.msg_iov = const_cast<iovec*>(parts.data()), .msg_iovlen = parts.size()};
   const ssize_t put = sendmsg(fd(), &message, MSG_NOSIGNAL);
   if (put < 0 && errno != EAGAIN) return SystemError(Code::kUnavailable, "send");
+  ssize_t offered = 0;
+  for (const iovec& part : parts) offered += static_cast<ssize_t>(part.iov_len);
+  readiness_.writable = put == offered;
   return std::max<ssize_t>(put, 0);
+}
+
+Status Socket::WakeAt(std::size_t bytes) {
+  int wanted = static_cast<int>(bytes);
+  if (wanted == wake_at_bytes_) return {};
+  // Before Linux 4.18, a mark that the buffer cannot reach is waited for for ever.
+  int buffer_bytes = 0;
+  socklen_t size = sizeof buffer_bytes;
+  if (wanted > 1) getsockopt(fd(), SOL_SOCKET, SO_RCVBUF, &buffer_bytes, &size);
+  wanted = std::max(1, std::min(wanted, buffer_bytes / 4));
+  setsockopt(fd(), SOL_SOCKET, SO_RCVLOWAT, &wanted, sizeof wanted);
+  if (wanted >= std::exchange(wake_at_bytes_, wanted)) return {};
+  // What has arrived already may pass the lower mark, and registering anew reports that.
+  poller_.Forget(fd_);
+  return poller_.Watch(fd_, readiness_);
+}
+
+Status Socket::RejoinLoop() {
+  readiness_.changed.NotifyAll();
+  return poller_.Watch(fd_, readiness_);
 }
 
 void Socket::Shutdown() { shutdown(fd(), SHUT_RDWR); }

@@ -11,6 +11,8 @@
 
 namespace upwell {
 
+class Socket;
+
 // Where `Read` or `Write` gives zero, wait for `changed` and try again. The end of the stream is a
 // failure.
 class ByteStream {
@@ -25,6 +27,8 @@ class ByteStream {
   virtual void Shutdown() = 0;
   // "host:port" in numbers. Empty if the stream has ended.
   virtual std::string PeerAddress() const = 0;
+  // What carries it, if that is a socket.
+  virtual Socket* socket() { return nullptr; }
 };
 
 class Socket final : public ByteStream {
@@ -39,13 +43,25 @@ class Socket final : public ByteStream {
   Signal& changed() override { return readiness_.changed; }
   void Shutdown() override;
   std::string PeerAddress() const override;
+  Socket* socket() override { return this; }
 
   int fd() const { return fd_.get(); }
+  // Whether a call may find something to do.
+  bool readable() const { return readiness_.readable || readiness_.hung_up; }
+  bool writable() const { return readiness_.writable || readiness_.hung_up; }
+
+  // Has `changed` report incoming bytes only once about this many are there. They must be due.
+  Status WakeAt(std::size_t bytes);
+
+  // Between these two the poller leaves the socket alone, so another thread may read and write.
+  void LeaveLoop() { poller_.Forget(fd_); }
+  Status RejoinLoop();
 
  private:
   Poller& poller_;
   Fd fd_;
   Readiness readiness_;
+  int wake_at_bytes_ = 1;
 };
 
 }  // namespace upwell

@@ -3,6 +3,7 @@
 #include "base/limits.h"
 #include "base/status.h"
 #include "host/framed_connection.h"
+#include "host/shared_pools.h"
 #include "host/tcp.h"
 #include "host/tls.h"
 #include "wire/envelope.h"
@@ -39,7 +40,10 @@ class TcpListener final : public Listener {
 class TcpNetwork final : public Network {
  public:
   TcpNetwork(Runtime& runtime, Poller& poller, NetworkOptions options)
-      : runtime_(runtime), poller_(poller), options_(std::move(options)) {
+      : runtime_(runtime),
+        poller_(poller),
+        options_(std::move(options)),
+        mover_(poller.mailbox(), UsableCores()) {
     if (options_.send_rate_bytes_per_s > 0) {
       throttle_ = std::make_unique<Throttle>(link_booked_until_ns_, options_.send_rate_bytes_per_s);
     }
@@ -51,21 +55,25 @@ class TcpNetwork final : public Network {
       stream = co_await ConnectTls(*options_.tls, std::move(*stream), {address});
     UPWELL_CO_TRY(stream);
     co_return MakeFramedConnection(std::move(*stream), {.send_throttle = throttle_.get(),
+                                                        .mover = &mover_,
                                                         .allocate_cells = options_.allocate_cells});
   }
 
   Result<std::unique_ptr<Listener>> Listen(const std::string& address) override {
     auto streams = StreamListener::Open(poller_, address, options_.tls, TlsRequired());
     UPWELL_TRY(streams);
+    mover_.StartServing();
     return {std::make_unique<TcpListener>(
         std::move(*streams),
-        FramingOptions{.head_room = &head_room_, .send_throttle = throttle_.get()})};
+        FramingOptions{
+            .head_room = &head_room_, .send_throttle = throttle_.get(), .mover = &mover_})};
   }
 
  private:
   Runtime& runtime_;
   Poller& poller_;
   const NetworkOptions options_;
+  BulkMover mover_;
   Semaphore head_room_{kMaxMessageHeadBytes};
   std::atomic<std::int64_t> link_booked_until_ns_ = 0;
   std::unique_ptr<Throttle> throttle_;

@@ -24,7 +24,7 @@ namespace {
 constexpr std::size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 // Records are sent this many bytes at a time: a system call for each would cost more than AES.
 constexpr std::size_t kBatchBytes = 64 * kKiB;
-// Only for those who connect. A node has hundreds of writers that wait with a full buffer.
+// A node takes this only for large messages: it has thousands of writers that wait with a full one.
 constexpr std::size_t kReceiveBufferBytes = 64 * kKiB;
 
 class TlsStream final : public ByteStream {
@@ -51,7 +51,7 @@ class TlsStream final : public ByteStream {
         (reason == SSL_R_WRONG_VERSION_NUMBER || reason == SSL_R_HTTP_REQUEST)) {
       outgoing_ = refusal_;
     }
-    UPWELL_TRY(Drain());
+    UPWELL_TRY(Drain(false));
     UPWELL_TRY(Explain(outcome));
     return outcome == 1;
   }
@@ -60,6 +60,9 @@ class TlsStream final : public ByteStream {
     const auto ready = Handshake();
     UPWELL_TRY(ready);
     if (!*ready) return 0;
+    if (SSL_is_server(ssl()) != 0) {
+      SSL_set_default_read_buffer_len(ssl(), buffer.size() > kBatchBytes ? kReceiveBufferBytes : 0);
+    }
     std::size_t got = 0;
     ERR_clear_error();
     UPWELL_TRY(Explain(SSL_read_ex(ssl(), buffer.data(), buffer.size(), &got)));
@@ -71,14 +74,17 @@ class TlsStream final : public ByteStream {
     const auto ready = Handshake();
     UPWELL_TRY(ready);
     if (!*ready) return 0;
-    if (sealed_bytes_ == 0) UPWELL_TRY(SealBatch(parts));
-    UPWELL_TRY(Drain());
+    std::size_t offered = 0;
+    for (const iovec& part : parts) offered += part.iov_len;
+    if (sealed_bytes_ == 0) UPWELL_TRY(SealBatch(parts, std::min(offered, kBatchBytes)));
+    UPWELL_TRY(Drain(offered > sealed_bytes_));
     return outgoing_.empty() ? std::exchange(sealed_bytes_, 0) : 0;
   }
 
   Signal& changed() override { return plain_->changed(); }
   void Shutdown() override { plain_->Shutdown(); }
   std::string PeerAddress() const override { return plain_->PeerAddress(); }
+  Socket* socket() override { return plain_->socket(); }
 
   static int ReadCiphertext(BIO* transport, char* data, std::size_t size, std::size_t* got) {
     auto& stream = *static_cast<TlsStream*>(BIO_get_data(transport));
@@ -98,10 +104,7 @@ class TlsStream final : public ByteStream {
 
  private:
   // Small parts share a record. Large ones are sealed where they lie.
-  Status SealBatch(std::span<const iovec> parts) {
-    std::size_t total = 0;
-    for (const iovec& part : parts) total += part.iov_len;
-    total = std::min(total, kBatchBytes);
+  Status SealBatch(std::span<const iovec> parts, std::size_t total) {
     outgoing_.reserve(total + total / 64 + 64);
 
     std::array<char, kRecordBytes> record;
@@ -130,14 +133,16 @@ class TlsStream final : public ByteStream {
     return {};
   }
 
-  Status Drain() {
+  // Keeps its buffer only if more is to follow.
+  Status Drain(bool more) {
     if (outgoing_.empty()) return {};
     const iovec rest{outgoing_.data() + drained_bytes_, outgoing_.size() - drained_bytes_};
     const auto put = plain_->Write({&rest, 1});
     UPWELL_TRY(put);
     drained_bytes_ += *put;
     if (drained_bytes_ == outgoing_.size()) {
-      std::string().swap(outgoing_);
+      outgoing_.clear();
+      if (!more) outgoing_.shrink_to_fit();
       drained_bytes_ = 0;
     }
     return {};

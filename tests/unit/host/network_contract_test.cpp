@@ -34,6 +34,10 @@ class NetworkContract : public Contract<Implementation> {
  protected:
   void SetUp() override {
     listener = Must(network().Listen(this->on.address));
+    Connect();
+  }
+
+  void Connect() {
     scope.Spawn(Accept());
     near = this->Do(network().Connect(this->on.address));
     near->Send("hello", {}, nullptr);
@@ -87,6 +91,45 @@ TYPED_TEST(NetworkContract, CarriesTheLargestMessage) {
   this->near->Send(std::string(head), {cells}, std::move(keep));
   this->ExpectMessage(*this->far, head, cells);
   EXPECT_TRUE(kept.expired());
+}
+
+// Sizes lie on both sides of the one from which another thread moves a message.
+TYPED_TEST(NetworkContract, LargeAndSmallMessagesCrossInBothDirectionsAtOnce) {
+  static constexpr std::size_t kMessages = 40;
+  const Bytes pattern = Pattern(6 * kMiB, 7);
+  const auto cells = [&](std::size_t i) {
+    return pattern.Slice(i, 1 + (i % 2 == 0 ? i * i * i * 97 % (5 * kMiB) : i));
+  };
+  const auto send = [&](Connection& connection) -> Task<> {
+    for (std::size_t i = 0; i < kMessages; ++i) {
+      connection.Send(std::to_string(i), {cells(i)}, nullptr);
+      co_await Sleep(i % 3 * 200us);
+    }
+  };
+  const auto receive = [&](Connection& connection) -> Task<> {
+    for (std::size_t i = 0; i < kMessages; ++i) {
+      EXPECT_EQ(Must(co_await connection.ReceiveHead()).head, std::to_string(i));
+      EXPECT_TRUE(Must(co_await connection.ReceiveCells()).text() == cells(i).text()) << i;
+    }
+  };
+  for (Connection* connection : {this->near.get(), this->far.get()}) {
+    this->scope.Spawn(send(*connection));
+    this->scope.Spawn(receive(*connection));
+  }
+  this->Await(this->scope.Join());
+}
+
+TYPED_TEST(NetworkContract, ALargeMessageMayBeAbandonedAtAnyMoment) {
+  for (int round = 0; round < 20; ++round) {
+    auto keep = std::make_shared<int>();
+    const std::weak_ptr<int> kept = keep;
+    this->near->Send("", {Pattern(8 * kMiB, round)}, std::move(keep));
+    this->Do(this->far->ReceiveHead());
+    std::ignore = this->Await(Within(Now() + round * 50us, this->far->ReceiveCells()));
+    this->near.reset();
+    EXPECT_TRUE(kept.expired());
+    this->Connect();
+  }
 }
 
 TYPED_TEST(NetworkContract, ClosingFailsTheOtherSideForGood) {

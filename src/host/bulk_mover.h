@@ -1,0 +1,63 @@
+// Moves the bytes of one event loop's large messages on other threads.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/semaphore.h"
+#include "base/units.h"
+#include "host/socket.h"
+
+namespace upwell {
+
+// A connection stays with its loop, which does all its waiting and moves its small messages. When
+// the socket is ready for a large one, the loop lends it to a thread for one turn. That thread
+// copies and encrypts until the socket would block, and gives it back.
+//
+// Belongs to one loop, and must outlive its connections.
+class BulkMover {
+ public:
+  // A smaller message takes less time than the trip to another thread and back.
+  static constexpr std::size_t kLeastBytes = 256 * kKiB;
+  // A turn holds up the connection's other direction, and everyone who waits for a thread.
+  static constexpr std::size_t kTurnBytes = 4 * kMiB;
+
+  // Marks a large message as under way, for as long as it lives.
+  class Transfer {
+   public:
+    explicit Transfer(BulkMover& mover) : mover_(mover) { ++mover_.transfers_; }
+    Transfer(const Transfer&) = delete;
+    Transfer& operator=(const Transfer&) = delete;
+    ~Transfer() { --mover_.transfers_; }
+
+   private:
+    BulkMover& mover_;
+  };
+
+  // Moves some bytes without blocking, after `done` earlier ones. Zero ends the turn.
+  using Step = std::function<Result<std::size_t>(std::size_t done)>;
+
+  BulkMover(std::shared_ptr<Mailbox> mailbox, std::size_t cores);
+
+  // From now on the loop has others to answer, and moves no large message itself.
+  void StartServing() { serving_ = true; }
+  // Whether to lend. A caller with one transfer has nothing better to do than to move it.
+  bool Pays() const { return cores_ > 1 && (serving_ || transfers_ > 1); }
+
+  // Hold the permit during `Lend`.
+  Task<Semaphore::Permit> AwaitTurn() { return turns_.Acquire(); }
+
+  // Repeats `step` on another thread, and gives the bytes that it moved. Meanwhile the loop may
+  // only shut the socket down. `step` may refer to what the caller owns: cancelling blocks until
+  // the step under way has ended.
+  Task<Result<std::size_t>> Lend(Socket& socket, Step step);
+
+ private:
+  const std::shared_ptr<Mailbox> mailbox_;
+  const std::size_t cores_;
+  Semaphore turns_;
+  int transfers_ = 0;
+  bool serving_ = false;
+};
+
+}  // namespace upwell
