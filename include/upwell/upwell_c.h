@@ -1,6 +1,6 @@
 /* Upwell's C client. Indices start at 0, and buffers are dense, in C order.
  *
- * Calls block. Handles are thread-safe, and work after a fork. A call that fails gives a code other
+ * Calls block. Handles other than transactions are thread-safe, and work after a fork. A call that fails gives a code other
  * than UPWELL_OK, and `upwell_error` says why. Only UPWELL_OUTCOME_UNKNOWN may have changed
  * anything. */
 #ifndef UPWELL_UPWELL_C_H
@@ -38,6 +38,8 @@ typedef enum upwell_code {
 
 typedef struct upwell_cluster upwell_cluster;
 typedef struct upwell_array upwell_array;
+typedef struct upwell_group upwell_group;
+typedef struct upwell_transaction upwell_transaction;
 
 /* Fields after `shape` may be NULL, for the defaults of upwell/array_spec.h. */
 typedef struct upwell_spec {
@@ -83,6 +85,9 @@ upwell_code upwell_create(const upwell_cluster* cluster, const upwell_spec* spec
 upwell_code upwell_open(const upwell_cluster* cluster, const char* name, upwell_array** array);
 /* Deletes an array, or a group with all below it. */
 upwell_code upwell_remove(const upwell_cluster* cluster, const char* name);
+upwell_code upwell_rename(const upwell_cluster* cluster, const char* from, const char* to);
+/* Blocks until an array or a group has the name. A negative `timeout_s` means no limit. */
+upwell_code upwell_wait_for_name(const upwell_cluster* cluster, const char* name, double timeout_s);
 void upwell_close(upwell_array* array);
 
 /* These two never change, and give 0 and "" for NULL. The text lives as long as the handle. */
@@ -106,6 +111,10 @@ upwell_code upwell_drop(const upwell_array* array, int64_t start, int64_t stop);
 /* `text` is UTF-8. */
 upwell_code upwell_set_text(const upwell_array* array, const char* attribute, const char* text);
 upwell_code upwell_set_number(const upwell_array* array, const char* attribute, double number);
+/* Keeps the type: `dtype` is "int8" to "uint64", "float32", "float64", "complex64" or "complex128".
+ * One value reads back as a scalar, and any other `count` as an array. */
+upwell_code upwell_set_attribute(const upwell_array* array, const char* attribute,
+                                 const char* dtype, const void* values, size_t count);
 
 /* Says that a step is whole. */
 upwell_code upwell_publish(const upwell_array* array, int64_t step);
@@ -113,6 +122,61 @@ upwell_code upwell_publish(const upwell_array* array, int64_t step);
 upwell_code upwell_wait(const upwell_array* array, int64_t step, double timeout_s);
 /* The newest published step, or -1. */
 upwell_code upwell_latest(const upwell_array* array, int64_t* step);
+/* Withdraws the step and all later ones, as before a model that restarts writes them again. */
+upwell_code upwell_unpublish(const upwell_array* array, int64_t step);
+/* Keeps `steps` steps, up to the newest published one. Older ones are dropped, now and whenever a
+ * step is published. 0 keeps all from now on. */
+upwell_code upwell_retain(const upwell_array* array, int64_t steps);
+
+/* A group holds the arrays whose names begin with its name and a slash. Its steps run along the
+ * ordering dimension of its variables. Each call below is like the one for an array, and acts on
+ * all of them at once. Dropping and retaining spare the times that label the steps. */
+upwell_code upwell_group_create(const upwell_cluster* cluster, const char* name,
+                                upwell_group** group);
+upwell_code upwell_group_open(const upwell_cluster* cluster, const char* name,
+                              upwell_group** group);
+void upwell_group_close(upwell_group* group);
+upwell_code upwell_group_set_text(const upwell_group* group, const char* attribute,
+                                  const char* text);
+upwell_code upwell_group_set_attribute(const upwell_group* group, const char* attribute,
+                                       const char* dtype, const void* values, size_t count);
+/* How many steps it has, published or not. */
+upwell_code upwell_group_length(const upwell_group* group, int64_t* steps);
+upwell_code upwell_group_publish(const upwell_group* group, int64_t step);
+upwell_code upwell_group_unpublish(const upwell_group* group, int64_t step);
+upwell_code upwell_group_wait(const upwell_group* group, int64_t step, double timeout_s);
+upwell_code upwell_group_latest(const upwell_group* group, int64_t* step);
+upwell_code upwell_group_drop(const upwell_group* group, int64_t start, int64_t stop);
+upwell_code upwell_group_retain(const upwell_group* group, int64_t steps);
+
+/* A transaction collects changes to arrays of one cluster, which then commit all or not at all.
+ * Committing or preparing empties it, whatever the outcome, and it can be used again. Once adding to
+ * it has failed, so do those two, which keeps a step that lacks a variable from showing. */
+upwell_code upwell_transaction_begin(const upwell_cluster* cluster,
+                                     upwell_transaction** transaction);
+/* Commits nothing. Takes NULL too. */
+void upwell_transaction_close(upwell_transaction* transaction);
+/* Copies the cells. The box may reach into a step that the commit adds. */
+upwell_code upwell_transaction_write(upwell_transaction* transaction, const upwell_array* array,
+                                     const upwell_box* box, const char* dtype, const void* cells,
+                                     size_t bytes);
+upwell_code upwell_transaction_resize(upwell_transaction* transaction, const upwell_array* array,
+                                      const int64_t* shape);
+upwell_code upwell_transaction_publish(upwell_transaction* transaction, const upwell_array* array,
+                                       int64_t step);
+/* Adds step number `step` to all of a group's arrays, stores `time` as its coordinate, and publishes
+ * it. The step may exist already, as after a restart, but must leave no gap. The coordinate is the
+ * array that is named after the dimension, and must be able to hold `time` exactly. */
+upwell_code upwell_transaction_append(upwell_transaction* transaction, const upwell_group* group,
+                                      int64_t step, double time);
+/* Syncs the cells on the nodes, shows nothing, and gives a ticket: bytes for the process that will
+ * commit. They last until the next call on the transaction. See `Cluster::Prepare` in upwell.h. */
+upwell_code upwell_transaction_prepare(upwell_transaction* transaction, const void** ticket,
+                                       size_t* bytes);
+/* Includes prepared parts in the commit. Takes one ticket, or several end to end. */
+upwell_code upwell_transaction_add_tickets(upwell_transaction* transaction, const void* tickets,
+                                           size_t bytes);
+upwell_code upwell_transaction_commit(upwell_transaction* transaction);
 
 #ifdef __cplusplus
 }

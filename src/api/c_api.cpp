@@ -1,25 +1,12 @@
-// The C client, over the C++ one.
+// The C client's connections and arrays, over the C++ client.
 #include <algorithm>
 #include <cmath>
 #include <cstdlib>
-#include <nlohmann/json.hpp>
 
-#include "base/status.h"
+#include "api/c_handles.h"
 #include "grid/spec.h"
-#include "upwell/upwell.h"
-#include "upwell/upwell_c.h"
 
 // NOLINTBEGIN(readability-identifier-naming): the names are C's.
-struct upwell_cluster {
-  upwell::Cluster cluster;
-};
-
-struct upwell_array {
-  upwell::Cluster cluster;
-  upwell::Array array;
-  std::shared_ptr<const upwell::ArrayInfo> opened;  // For the facts that never change.
-};
-
 namespace upwell {
 namespace {
 
@@ -29,17 +16,6 @@ static_assert(UPWELL_NO_SPACE == static_cast<int>(Code::kNoSpace));
 constexpr double kLongestSeconds = 1e9;
 
 thread_local std::string last_error;
-
-// Runs `call` unless one of the `needed` pointers is null.
-template <typename Call>
-upwell_code Report(std::initializer_list<const void*> needed, Call call) {
-  const Status status =
-      std::ranges::find(needed, nullptr) == needed.end()
-          ? call()
-          : Status(Code::kInvalidArgument, "a required argument is null, or a handle is not open");
-  if (!status.ok()) last_error = status.message();
-  return static_cast<upwell_code>(status.code());
-}
 
 Result<std::chrono::milliseconds> Milliseconds(double seconds) {
   if (std::isnan(seconds)) return Status(Code::kInvalidArgument, "the timeout is not a number");
@@ -75,7 +51,29 @@ Result<ArraySpec> SpecOf(const upwell_spec& given) {
   return spec;
 }
 
-// Also checks the buffer's type and presence.
+Status Adopt(const Cluster& cluster, const Result<Array>& opened, upwell_array** array) {
+  UPWELL_TRY(opened);
+  *array = new upwell_array{cluster, *opened, opened->info()};
+  return {};
+}
+
+Status Apply(const upwell_array& array, Edit edit) {
+  return array.cluster.Commit({.edits = {std::move(edit)}});
+}
+
+}  // namespace
+
+upwell_code CodeOf(const Status& status) {
+  if (!status.ok()) last_error = status.message();
+  return static_cast<upwell_code>(status.code());
+}
+
+Result<std::optional<std::chrono::milliseconds>> WaitOf(double timeout_s) {
+  const auto timeout = Milliseconds(timeout_s);
+  UPWELL_TRY(timeout);
+  return timeout_s < 0 ? std::nullopt : std::optional(*timeout);
+}
+
 Result<Box> BoxOf(const upwell_array& array, const upwell_box& given, const char* dtype,
                   const void* cells, std::size_t bytes) {
   const ArraySpec& spec = array.opened->spec;
@@ -102,29 +100,6 @@ Result<Box> BoxOf(const upwell_array& array, const upwell_box& given, const char
   }
   return box;
 }
-
-Status Adopt(const Cluster& cluster, const Result<Array>& opened, upwell_array** array) {
-  UPWELL_TRY(opened);
-  *array = new upwell_array{cluster, *opened, opened->info()};
-  return {};
-}
-
-Status Apply(const upwell_array& array, Edit edit) {
-  return array.cluster.Commit({.edits = {std::move(edit)}});
-}
-
-// Values are JSON, as the Python package expects.
-Status SetAttribute(const upwell_array& array, const char* name, const nlohmann::json& value) {
-  std::string text;
-  try {
-    text = value.dump();
-  } catch (const nlohmann::json::type_error&) {
-    return Status(Code::kInvalidArgument, "an attribute's text must be UTF-8");
-  }
-  return Apply(array, edit::SetAttributes{.array = array.opened->id, .set = {{name, text}}});
-}
-
-}  // namespace
 
 extern "C" {
 
@@ -182,6 +157,19 @@ upwell_code upwell_remove(const upwell_cluster* cluster, const char* name) {
                 [&] { return cluster->cluster.Commit({.edits = {edit::Remove{name}}}); });
 }
 
+upwell_code upwell_rename(const upwell_cluster* cluster, const char* from, const char* to) {
+  return Report({cluster, from, to},
+                [&] { return cluster->cluster.Commit({.edits = {edit::Rename{from, to}}}); });
+}
+
+upwell_code upwell_wait_for_name(const upwell_cluster* cluster, const char* name, double timeout_s) {
+  return Report({cluster, name}, [&]() -> Status {
+    const auto timeout = WaitOf(timeout_s);
+    UPWELL_TRY(timeout);
+    return cluster->cluster.Wait(name, *timeout);
+  });
+}
+
 void upwell_close(upwell_array* array) { delete array; }
 
 int upwell_rank(const upwell_array* array) {
@@ -228,18 +216,12 @@ upwell_code upwell_drop(const upwell_array* array, int64_t start, int64_t stop) 
   return Report({array}, [&] { return Apply(*array, edit::Drop{array->opened->id, start, stop}); });
 }
 
-upwell_code upwell_set_text(const upwell_array* array, const char* attribute, const char* text) {
-  return Report({array, attribute, text}, [&] {
-    UPWELL_TRY(CheckAttributeBytes(std::ssize(std::string_view(text))));
-    return SetAttribute(*array, attribute, text);
-  });
+upwell_code upwell_unpublish(const upwell_array* array, int64_t step) {
+  return Report({array}, [&] { return Apply(*array, edit::Unpublish{array->opened->id, step}); });
 }
 
-upwell_code upwell_set_number(const upwell_array* array, const char* attribute, double number) {
-  return Report({array, attribute}, [&]() -> Status {
-    if (!std::isfinite(number)) return {Code::kInvalidArgument, "the number must be finite"};
-    return SetAttribute(*array, attribute, number);
-  });
+upwell_code upwell_retain(const upwell_array* array, int64_t steps) {
+  return Report({array}, [&] { return Apply(*array, edit::Retain{array->opened->id, steps}); });
 }
 
 upwell_code upwell_publish(const upwell_array* array, int64_t step) {
@@ -248,9 +230,9 @@ upwell_code upwell_publish(const upwell_array* array, int64_t step) {
 
 upwell_code upwell_wait(const upwell_array* array, int64_t step, double timeout_s) {
   return Report({array}, [&]() -> Status {
-    const auto timeout = Milliseconds(timeout_s);
+    const auto timeout = WaitOf(timeout_s);
     UPWELL_TRY(timeout);
-    return array->array.Wait(step, timeout_s < 0 ? std::nullopt : std::optional(*timeout));
+    return array->array.Wait(step, *timeout);
   });
 }
 

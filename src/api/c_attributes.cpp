@@ -1,0 +1,110 @@
+// The C client's attributes, in the JSON that python/upwell/_attributes.py reads.
+#include <fmt/ranges.h>
+
+#include <cmath>
+#include <complex>
+#include <cstring>
+#include <nlohmann/json.hpp>
+
+#include "api/c_handles.h"
+#include "base/limits.h"
+
+// NOLINTBEGIN(readability-identifier-naming): the names are C's.
+namespace upwell {
+namespace {
+
+using Json = nlohmann::json;
+
+// JSON has no NaN, infinity or complex number, so those go as their bytes.
+template <typename Number>
+Json Pack(char kind, const void* values, std::size_t count) {
+  const std::span bytes(static_cast<const unsigned char*>(values), count * sizeof(Number));
+  Json packed = {{"$type", count == 1 ? "scalar" : "array"},
+                 {"dtype", fmt::format("<{}{}", kind, sizeof(Number))},
+                 {"shape", count == 1 ? Json::array() : Json::array({count})}};
+  if constexpr (std::is_arithmetic_v<Number>) {
+    std::vector<Number> numbers(count);
+    std::ranges::copy(bytes, reinterpret_cast<unsigned char*>(numbers.data()));
+    if (std::ranges::all_of(numbers, [](Number number) { return std::isfinite(number); })) {
+      packed["value"] = count == 1 ? Json(numbers[0]) : Json(numbers);
+      return packed;
+    }
+  }
+  packed["hex"] = fmt::format("{:02x}", fmt::join(bytes, ""));
+  return packed;
+}
+
+Result<Json> Typed(std::string_view dtype, const void* values, std::size_t count) {
+  if (values == nullptr && count > 0) return Status(Code::kInvalidArgument, "the values are null");
+  if (count > kMaxAttributeBytes) {
+    return Error(Code::kLimitExceeded, "attributes may take {} KiB", kMaxAttributeBytes / kKiB);
+  }
+  if (dtype == "int8") return Pack<std::int8_t>('i', values, count);
+  if (dtype == "int16") return Pack<std::int16_t>('i', values, count);
+  if (dtype == "int32") return Pack<std::int32_t>('i', values, count);
+  if (dtype == "int64") return Pack<std::int64_t>('i', values, count);
+  if (dtype == "uint8") return Pack<std::uint8_t>('u', values, count);
+  if (dtype == "uint16") return Pack<std::uint16_t>('u', values, count);
+  if (dtype == "uint32") return Pack<std::uint32_t>('u', values, count);
+  if (dtype == "uint64") return Pack<std::uint64_t>('u', values, count);
+  if (dtype == "float32") return Pack<float>('f', values, count);
+  if (dtype == "float64") return Pack<double>('f', values, count);
+  if (dtype == "complex64") return Pack<std::complex<float>>('c', values, count);
+  if (dtype == "complex128") return Pack<std::complex<double>>('c', values, count);
+  return Error(Code::kInvalidArgument, "an attribute holds text or numbers, not '{}'", dtype);
+}
+
+Status Set(const Cluster& cluster, edit::SetAttributes edit, const char* name,
+           const Result<Json>& value) {
+  UPWELL_TRY(value);
+  try {
+    edit.set[name] = value->dump();
+  } catch (const Json::type_error&) {
+    return Status(Code::kInvalidArgument, "an attribute's text must be UTF-8");
+  }
+  return cluster.Commit({.edits = {std::move(edit)}});
+}
+
+Status Set(const upwell_array& array, const char* name, const Result<Json>& value) {
+  return Set(array.cluster, {.array = array.opened->id}, name, value);
+}
+
+Status Set(const upwell_group& group, const char* name, const Result<Json>& value) {
+  return Set(group.cluster, {.group = group.name}, name, value);
+}
+
+}  // namespace
+
+extern "C" {
+
+upwell_code upwell_set_text(const upwell_array* array, const char* attribute, const char* text) {
+  return Report({array, attribute, text}, [&] { return Set(*array, attribute, Json(text)); });
+}
+
+upwell_code upwell_set_number(const upwell_array* array, const char* attribute, double number) {
+  return Report({array, attribute}, [&]() -> Status {
+    if (!std::isfinite(number)) return {Code::kInvalidArgument, "the number must be finite"};
+    return Set(*array, attribute, Json(number));
+  });
+}
+
+upwell_code upwell_set_attribute(const upwell_array* array, const char* attribute,
+                                 const char* dtype, const void* values, size_t count) {
+  return Report({array, attribute, dtype},
+                [&] { return Set(*array, attribute, Typed(dtype, values, count)); });
+}
+
+upwell_code upwell_group_set_text(const upwell_group* group, const char* attribute,
+                                  const char* text) {
+  return Report({group, attribute, text}, [&] { return Set(*group, attribute, Json(text)); });
+}
+
+upwell_code upwell_group_set_attribute(const upwell_group* group, const char* attribute,
+                                       const char* dtype, const void* values, size_t count) {
+  return Report({group, attribute, dtype},
+                [&] { return Set(*group, attribute, Typed(dtype, values, count)); });
+}
+
+}  // extern "C"
+}  // namespace upwell
+// NOLINTEND(readability-identifier-naming)

@@ -1,0 +1,99 @@
+// The C client's groups.
+#include "api/c_handles.h"
+
+// NOLINTBEGIN(readability-identifier-naming): the names are C's.
+namespace upwell {
+namespace {
+
+// Commits what `add(steps, transaction)` adds.
+template <typename Add>
+upwell_code EditSteps(const upwell_group* group, Add add) {
+  return Report({group}, [&]() -> Status {
+    const auto steps = group->cluster.StepsOf(group->name);
+    UPWELL_TRY(steps);
+    Transaction transaction;
+    if constexpr (std::is_void_v<decltype(add(*steps, transaction))>) {
+      add(*steps, transaction);
+    } else {
+      UPWELL_TRY(add(*steps, transaction));
+    }
+    return group->cluster.Commit(transaction);
+  });
+}
+
+// A group that has no steps yet gives `none`.
+template <typename Get>
+upwell_code AskSteps(const upwell_group* group, std::int64_t* answer, std::int64_t none, Get get) {
+  return Report({group, answer}, [&]() -> Status {
+    const auto listing = group->cluster.List(group->name);
+    UPWELL_TRY(listing);
+    const auto steps = GroupSteps::Of(*listing);
+    *answer = steps.ok() ? get(*steps) : none;
+    return steps.code() == Code::kNotFound ? Status() : steps.status();
+  });
+}
+
+}  // namespace
+
+extern "C" {
+
+upwell_code upwell_group_create(const upwell_cluster* cluster, const char* name,
+                                upwell_group** group) {
+  if (group != nullptr) *group = nullptr;
+  return Report({cluster, name, group}, [&]() -> Status {
+    UPWELL_TRY(cluster->cluster.Commit({.edits = {edit::CreateGroup{name}}}));
+    *group = new upwell_group{cluster->cluster, name};
+    return {};
+  });
+}
+
+upwell_code upwell_group_open(const upwell_cluster* cluster, const char* name,
+                              upwell_group** group) {
+  if (group != nullptr) *group = nullptr;
+  return Report({cluster, name, group}, [&]() -> Status {
+    const auto listing = cluster->cluster.List(name);
+    UPWELL_TRY(listing);
+    if (!listing->groups.contains(name)) return Error(Code::kNotFound, "'{}' is no group", name);
+    *group = new upwell_group{cluster->cluster, name};
+    return {};
+  });
+}
+
+void upwell_group_close(upwell_group* group) { delete group; }
+
+upwell_code upwell_group_length(const upwell_group* group, int64_t* steps) {
+  return AskSteps(group, steps, 0, std::mem_fn(&GroupSteps::length));
+}
+
+upwell_code upwell_group_latest(const upwell_group* group, int64_t* step) {
+  return AskSteps(group, step, -1, [](const GroupSteps& all) { return all.latest().value_or(-1); });
+}
+
+upwell_code upwell_group_publish(const upwell_group* group, int64_t step) {
+  return EditSteps(group, [&](const GroupSteps& all, Transaction& to) { all.Publish(step, to); });
+}
+
+upwell_code upwell_group_unpublish(const upwell_group* group, int64_t step) {
+  return EditSteps(group, [&](const GroupSteps& all, Transaction& to) { all.Unpublish(step, to); });
+}
+
+upwell_code upwell_group_drop(const upwell_group* group, int64_t start, int64_t stop) {
+  return EditSteps(group,
+                   [&](const GroupSteps& all, Transaction& to) { return all.Drop(start, stop, to); });
+}
+
+upwell_code upwell_group_retain(const upwell_group* group, int64_t steps) {
+  return EditSteps(group, [&](const GroupSteps& all, Transaction& to) { all.Retain(steps, to); });
+}
+
+upwell_code upwell_group_wait(const upwell_group* group, int64_t step, double timeout_s) {
+  return Report({group}, [&]() -> Status {
+    const auto timeout = WaitOf(timeout_s);
+    UPWELL_TRY(timeout);
+    return group->cluster.WaitForStep(group->name, step, *timeout);
+  });
+}
+
+}  // extern "C"
+}  // namespace upwell
+// NOLINTEND(readability-identifier-naming)

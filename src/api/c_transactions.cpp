@@ -1,0 +1,185 @@
+// The C client's transactions and tickets.
+#include <cmath>
+#include <deque>
+#include <limits>
+
+#include "api/c_handles.h"
+#include "client/tickets.h"
+
+// NOLINTBEGIN(readability-identifier-naming): the names are C's.
+struct upwell_transaction {
+  struct Collected {
+    upwell::Transaction changes;
+    std::deque<std::string> cells;                    // What the writes refer to.
+    std::map<std::string, std::int64_t> group_lengths;  // After its appends.
+    upwell::Status failure;
+  };
+
+  upwell::Cluster cluster;
+  Collected collected;
+  std::string ticket;
+};
+
+namespace upwell {
+namespace {
+
+using Collected = upwell_transaction::Collected;
+
+template <typename Add>
+upwell_code Collect(upwell_transaction* transaction, std::initializer_list<const void*> needed,
+                    Add add) {
+  if (transaction == nullptr) return Report({transaction}, [] { return Status(); });
+  Collected& collected = transaction->collected;
+  const upwell_code code = Report(needed, [&] { return add(collected); });
+  if (code != UPWELL_OK && collected.failure.ok()) {
+    collected.failure = Error(static_cast<Code>(code),
+                              "a change could not be added to the transaction: {}", upwell_error());
+  }
+  return code;
+}
+
+void AddWrite(Collected& to, std::uint64_t array, const Box& box, std::string cells) {
+  to.changes.writes.push_back(
+      {array, box, std::as_bytes(std::span(to.cells.emplace_back(std::move(cells))))});
+}
+
+// Empty if the type cannot hold the number.
+template <typename Number>
+std::string Exactly(double time) {
+  // The upper bound is a power of two, and so exact, once one is added.
+  if (!(time >= static_cast<double>(std::numeric_limits<Number>::lowest()) &&
+        time < static_cast<double>(std::numeric_limits<Number>::max()) + 1)) {
+    return "";
+  }
+  const auto number = static_cast<Number>(time);
+  if (static_cast<double>(number) != time) return "";
+  return {reinterpret_cast<const char*>(&number), sizeof number};
+}
+
+Result<std::string> CellOf(const ArraySpec& spec, double time) {
+  const std::string& dtype = spec.dtype;
+  std::string cell;
+  if (dtype == "float64") cell = Exactly<double>(time);
+  if (dtype == "float32") cell = Exactly<float>(time);
+  if (dtype == "int16") cell = Exactly<std::int16_t>(time);
+  if (dtype == "int32") cell = Exactly<std::int32_t>(time);
+  if (dtype == "uint32") cell = Exactly<std::uint32_t>(time);
+  if (dtype == "uint64") cell = Exactly<std::uint64_t>(time);
+  if (dtype == "int64" || dtype.starts_with("datetime64") || dtype.starts_with("timedelta64")) {
+    cell = Exactly<std::int64_t>(time);
+  }
+  if (!cell.empty()) return cell;
+  return Error(Code::kInvalidArgument, "'{}' is of type {}, which cannot hold the time {} exactly",
+               spec.name, dtype, time);
+}
+
+Status Append(Collected& to, const upwell_group& group, std::int64_t step, double time) {
+  const auto steps = group.cluster.StepsOf(group.name);
+  UPWELL_TRY(steps);
+  const ArrayInfo* coordinate = steps->coordinate();
+  if (coordinate == nullptr) {
+    return Error(Code::kInvalidArgument, "create the array '{0}/{1}', along '{1}', for the times",
+                 group.name, steps->dim());
+  }
+  std::int64_t& length = to.group_lengths.try_emplace(group.name, steps->length()).first->second;
+  if (step < 0 || step > length) {
+    return Error(Code::kOutOfRange, "'{}' has {} steps, so step {} cannot be the next", group.name,
+                 length, step);
+  }
+  auto cell = CellOf(coordinate->spec, time);
+  UPWELL_TRY(cell);
+  if (step == length) steps->Grow(++length, to.changes);
+  steps->Publish(step, to.changes);
+  Box box;
+  box.push_back({step, step + 1});
+  AddWrite(to, coordinate->id, box, *std::move(cell));
+  return {};
+}
+
+}  // namespace
+
+extern "C" {
+
+upwell_code upwell_transaction_begin(const upwell_cluster* cluster,
+                                     upwell_transaction** transaction) {
+  if (transaction != nullptr) *transaction = nullptr;
+  return Report({cluster, transaction}, [&] {
+    *transaction = new upwell_transaction{cluster->cluster};
+    return Status();
+  });
+}
+
+void upwell_transaction_close(upwell_transaction* transaction) { delete transaction; }
+
+upwell_code upwell_transaction_write(upwell_transaction* transaction, const upwell_array* array,
+                                     const upwell_box* box, const char* dtype, const void* cells,
+                                     size_t bytes) {
+  return Collect(transaction, {array, box, dtype}, [&](Collected& to) -> Status {
+    const auto where = BoxOf(*array, *box, dtype, cells, bytes);
+    UPWELL_TRY(where);
+    const auto* first = static_cast<const char*>(cells);
+    AddWrite(to, array->opened->id, *where, {first, first + bytes});
+    return {};
+  });
+}
+
+upwell_code upwell_transaction_resize(upwell_transaction* transaction, const upwell_array* array,
+                                      const int64_t* shape) {
+  return Collect(transaction, {array, shape}, [&](Collected& to) {
+    to.changes.edits.emplace_back(
+        edit::Resize{array->opened->id, {shape, shape + upwell_rank(array)}});
+    return Status();
+  });
+}
+
+upwell_code upwell_transaction_publish(upwell_transaction* transaction, const upwell_array* array,
+                                       int64_t step) {
+  return Collect(transaction, {array}, [&](Collected& to) {
+    to.changes.edits.emplace_back(edit::Publish{array->opened->id, step});
+    return Status();
+  });
+}
+
+upwell_code upwell_transaction_append(upwell_transaction* transaction, const upwell_group* group,
+                                      int64_t step, double time) {
+  return Collect(transaction, {group}, [&](Collected& to) { return Append(to, *group, step, time); });
+}
+
+upwell_code upwell_transaction_add_tickets(upwell_transaction* transaction, const void* tickets,
+                                           size_t bytes) {
+  return Collect(transaction, {}, [&](Collected& to) -> Status {
+    if (tickets == nullptr || bytes == 0) return {Code::kInvalidArgument, "there are no tickets"};
+    for (std::string& ticket : SplitTickets({static_cast<const char*>(tickets), bytes})) {
+      to.changes.tickets.push_back(std::move(ticket));
+    }
+    return {};
+  });
+}
+
+upwell_code upwell_transaction_prepare(upwell_transaction* transaction, const void** ticket,
+                                       size_t* bytes) {
+  return Report({transaction, ticket, bytes}, [&]() -> Status {
+    *ticket = nullptr;
+    *bytes = 0;
+    const Collected collected = std::exchange(transaction->collected, {});
+    UPWELL_TRY(collected.failure);
+    auto made = transaction->cluster.Prepare(collected.changes);
+    UPWELL_TRY(made);
+    transaction->ticket = *std::move(made);
+    *ticket = transaction->ticket.data();
+    *bytes = transaction->ticket.size();
+    return {};
+  });
+}
+
+upwell_code upwell_transaction_commit(upwell_transaction* transaction) {
+  return Report({transaction}, [&]() -> Status {
+    const Collected collected = std::exchange(transaction->collected, {});
+    UPWELL_TRY(collected.failure);
+    return transaction->cluster.Commit(collected.changes);
+  });
+}
+
+}  // extern "C"
+}  // namespace upwell
+// NOLINTEND(readability-identifier-naming)

@@ -1,0 +1,245 @@
+#include "upwell/group_steps.h"
+
+#include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "base/limits.h"
+#include "base/range_set.h"
+#include "base/status.h"
+#include "log/catalog_rules.h"
+
+namespace upwell {
+namespace {
+
+// Values are JSON, or else plain text. Empty if it is missing, or is no text.
+std::string TextOf(const Attributes& attributes, const std::string& key) {
+  const auto found = attributes.find(key);
+  if (found == attributes.end()) return "";
+  auto value = nlohmann::json::parse(found->second, nullptr, /*allow_exceptions=*/false);
+  if (value.is_discarded()) return found->second;
+  if (value.is_object() && value.contains("value")) value = value["value"];  // NumPy's text.
+  return value.is_string() ? value.get<std::string>() : "";
+}
+
+std::string Sibling(const std::string& group, const std::string& name) {
+  return group.empty() ? name : group + "/" + name;
+}
+
+bool Has(const ArrayInfo& array, const std::string& dim) {
+  return !array.spec.scalar && std::ranges::count(array.spec.dims, dim) > 0;
+}
+
+std::int64_t LengthOf(const ArrayInfo& array, const std::string& dim) {
+  return array.spec.shape[std::ranges::find(array.spec.dims, dim) - array.spec.dims.begin()];
+}
+
+bool IsNamedAfter(const ArrayInfo& array, const std::string& dim) {
+  return array.spec.name == Sibling(ParentOf(array.spec.name), dim);
+}
+
+bool HoldsTimes(const ArrayInfo& array) {
+  return array.spec.dtype.starts_with("datetime") ||
+         boost::contains(TextOf(array.spec.attributes, "units"), " since ");
+}
+
+// A mask or a coordinate is ordered by some dimension too, so the candidates are ranked: time
+// first, then a dimension that orders every array that has it, then that of the largest arrays.
+Result<std::string> ChooseDim(const Listing& listing) {
+  struct Claim {
+    bool is_time = false;
+    bool orders_all = true;
+    std::size_t ranks = 0;
+    auto operator<=>(const Claim&) const = default;
+  };
+  std::map<std::string, Claim> claims;
+  for (const ArrayInfo& array : listing.arrays) {
+    if (array.spec.scalar) continue;
+    const std::string& order = array.spec.order;
+    claims[order].ranks += array.spec.dims.size();
+    claims[order].is_time |=
+        boost::icontains(order, "time") || (IsNamedAfter(array, order) && HoldsTimes(array));
+  }
+  for (const ArrayInfo& array : listing.arrays) {
+    for (const std::string& dim : array.spec.dims) {
+      if (dim != array.spec.order && claims.contains(dim)) claims[dim].orders_all = false;
+    }
+  }
+  if (claims.empty()) return Status(Code::kNotFound, "the group has no arrays with steps");
+  const auto claim_of = &decltype(claims)::value_type::second;
+  const auto best = std::ranges::max_element(claims, {}, claim_of);
+  if (std::ranges::count(claims, best->second, claim_of) == 1) return best->first;
+  return Error(Code::kInvalidArgument,
+               "the group's arrays are ordered by several dimensions; name one, such as '{}'",
+               best->first);
+}
+
+std::vector<Range> RangesOf(const RangeSet& set) {
+  std::vector<Range> ranges;
+  for (const auto& [start, stop] : set.runs()) ranges.push_back({start, stop});
+  return ranges;
+}
+
+}  // namespace
+
+std::set<std::uint64_t> LabelsOf(const Listing& listing, const std::string& dim) {
+  std::set<std::string> coordinates;
+  const auto note_coordinates = [&](const std::string& group, const Attributes& attributes) {
+    std::istringstream names(TextOf(attributes, "coordinates"));
+    for (std::string name; names >> name;) coordinates.insert(Sibling(group, name));
+  };
+  for (const auto& [group, attributes] : listing.groups) note_coordinates(group, attributes);
+  for (const ArrayInfo& array : listing.arrays) {
+    note_coordinates(ParentOf(array.spec.name), array.spec.attributes);
+  }
+  std::set<std::string> names;
+  for (const ArrayInfo& array : listing.arrays) {
+    const ArraySpec& spec = array.spec;
+    const bool is_coordinate = spec.dims.size() == 1 || coordinates.contains(spec.name);
+    if (!Has(array, dim) || !(IsNamedAfter(array, dim) || (is_coordinate && HoldsTimes(array)))) {
+      continue;
+    }
+    names.insert(spec.name);
+    for (const char* key : {"bounds", "climatology"}) {
+      names.insert(Sibling(ParentOf(spec.name), TextOf(spec.attributes, key)));
+    }
+  }
+  std::set<std::uint64_t> labels;
+  for (const ArrayInfo& array : listing.arrays) {
+    if (Has(array, dim) && names.contains(array.spec.name)) labels.insert(array.id);
+  }
+  return labels;
+}
+
+Result<GroupSteps> GroupSteps::Of(const Listing& listing, const std::string& dim) {
+  const auto chosen = dim.empty() ? ChooseDim(listing) : dim;
+  UPWELL_TRY(chosen);
+  GroupSteps steps;
+  steps.dim_ = *chosen;
+  std::map<std::string, std::int64_t> length_in_group;
+  for (const ArrayInfo& array : listing.arrays) {
+    if (Has(array, *chosen)) length_in_group[ParentOf(array.spec.name)] = LengthOf(array, *chosen);
+  }
+  for (const ArrayInfo& array : listing.arrays) {
+    if (!Has(array, *chosen)) continue;
+    std::int64_t outermost = LengthOf(array, *chosen);
+    for (std::string group = ParentOf(array.spec.name); !group.empty(); group = ParentOf(group)) {
+      if (length_in_group.contains(group)) outermost = length_in_group[group];
+    }
+    if (outermost != LengthOf(array, *chosen)) continue;
+    (array.spec.order == *chosen ? steps.ordered_ : steps.others_).push_back(array);
+  }
+  if (steps.ordered_.empty()) {
+    return Error(Code::kNotFound, "none of the group's arrays is ordered by '{}'", *chosen);
+  }
+  steps.labels_ = LabelsOf(listing, *chosen);
+  return steps;
+}
+
+std::int64_t GroupSteps::length() const {
+  std::int64_t least = kMaxExtent;
+  for (const ArrayInfo& array : ordered_) least = std::min(least, LengthOf(array, dim_));
+  return least;
+}
+
+const ArrayInfo* GroupSteps::coordinate() const {
+  const ArrayInfo* outermost = nullptr;
+  for (const ArrayInfo& array : ordered_) {
+    if (array.spec.dims.size() != 1 || !IsNamedAfter(array, dim_)) continue;
+    if (outermost == nullptr || array.spec.name.size() < outermost->spec.name.size()) {
+      outermost = &array;
+    }
+  }
+  return outermost;
+}
+
+std::vector<const ArrayInfo*> GroupSteps::Deciding() const {
+  const auto is_label = [this](const ArrayInfo& array) { return labels_.contains(array.id); };
+  const bool only_labels = std::ranges::all_of(ordered_, is_label);
+  std::vector<const ArrayInfo*> deciding;
+  for (const ArrayInfo& array : ordered_) {
+    if (only_labels || !is_label(array)) deciding.push_back(&array);
+  }
+  return deciding;
+}
+
+std::vector<Range> GroupSteps::published() const {
+  RangeSet common;
+  common.Add(0, kMaxExtent);
+  for (const ArrayInfo* array : Deciding()) {
+    std::int64_t gap_start = 0;
+    for (const Range& run : array->published) {
+      common.Remove(std::exchange(gap_start, run.stop), run.start);
+    }
+    common.Remove(gap_start, kMaxExtent);
+  }
+  return RangesOf(common);
+}
+
+std::vector<Range> GroupSteps::readable() const {
+  RangeSet kept;
+  for (const Range& run : published()) kept.Add(run.start, run.stop);
+  for (const ArrayInfo& array : ordered_) {
+    for (const Range& run : array.dropped) kept.Remove(run.start, run.stop);
+  }
+  return RangesOf(kept);
+}
+
+std::optional<std::int64_t> GroupSteps::latest() const {
+  const std::vector<Range> runs = published();
+  return runs.empty() ? std::nullopt : std::optional(runs.back().stop - 1);
+}
+
+const ArrayInfo* GroupSteps::Awaited(std::int64_t step) const {
+  const auto has_step = [step](const Range& run) { return run.start <= step && step < run.stop; };
+  for (const ArrayInfo* array : Deciding()) {
+    if (std::ranges::none_of(array->published, has_step)) return array;
+  }
+  return nullptr;
+}
+
+void GroupSteps::Grow(std::int64_t length, Transaction& transaction) const {
+  for (const auto* arrays : {&ordered_, &others_}) {
+    for (const ArrayInfo& array : *arrays) {
+      if (LengthOf(array, dim_) >= length) continue;
+      edit::Resize resize{array.id};
+      for (const std::string& dim : array.spec.dims) resize.shape.push_back(dim == dim_ ? length : -1);
+      transaction.edits.emplace_back(std::move(resize));
+    }
+  }
+}
+
+void GroupSteps::Publish(std::int64_t step, Transaction& transaction) const {
+  for (const ArrayInfo& array : ordered_) {
+    transaction.edits.emplace_back(edit::Publish{array.id, step});
+  }
+}
+
+void GroupSteps::Unpublish(std::int64_t step, Transaction& transaction) const {
+  for (const ArrayInfo& array : ordered_) {
+    transaction.edits.emplace_back(edit::Unpublish{array.id, step});
+  }
+}
+
+Status GroupSteps::Drop(std::int64_t start, std::int64_t stop, Transaction& transaction) const {
+  for (const ArrayInfo& array : others_) {
+    if (labels_.contains(array.id)) continue;
+    return Error(Code::kInvalidArgument,
+                 "'{}' drops steps along its ordering dimension '{}', not along '{}'",
+                 array.spec.name, array.spec.order, dim_);
+  }
+  for (const ArrayInfo& array : ordered_) {
+    if (!labels_.contains(array.id)) transaction.edits.emplace_back(edit::Drop{array.id, start, stop});
+  }
+  return {};
+}
+
+void GroupSteps::Retain(std::int64_t steps, Transaction& transaction) const {
+  for (const ArrayInfo& array : ordered_) {
+    if (!labels_.contains(array.id)) transaction.edits.emplace_back(edit::Retain{array.id, steps});
+  }
+}
+
+}  // namespace upwell

@@ -1,0 +1,70 @@
+// The calls of the public `Cluster` that wait for names and for groups' steps.
+#include "api/handles.h"
+#include "client/metadata.h"
+
+namespace upwell {
+namespace {
+
+using Timeout = std::optional<std::chrono::milliseconds>;
+
+// A group that has no arrays yet gives nothing to wait on.
+constexpr Duration kEmptyGroupPoll = 50ms;
+
+// Each round waits for one array, and then looks at all again: a step may have been withdrawn from
+// another meanwhile, or the group replaced.
+Task<Status> AwaitGroupStep(Client& client, const std::string& group, const std::string& dim,
+                            std::int64_t step, Duration timeout) {
+  const MonotonicTime until = Now() + timeout;
+  for (;;) {
+    const auto listing = co_await List(client, group);
+    UPWELL_CO_TRY(listing);
+    const auto steps = GroupSteps::Of(*listing, dim);
+    if (!steps.ok() && steps.code() != Code::kNotFound) co_return steps.status();
+    const ArrayInfo* awaited = steps.ok() ? steps->Awaited(step) : nullptr;
+    if (steps.ok() && awaited == nullptr) co_return Status();
+    if (Now() >= until) {
+      co_return Error(Code::kTimedOut, "step {} of '{}' is not published yet", step, group);
+    }
+    if (awaited == nullptr) {
+      co_await SleepUntil(std::min(until, Now() + kEmptyGroupPoll));
+      continue;
+    }
+    // The array may not be one of the steps' at all, while the group is still being made.
+    const Status status = co_await AwaitStep(client, ArrayId{awaited->id}, step,
+                                             std::min(until, Now() + kLongestPoll));
+    if (!status.ok() && status.code() != Code::kNotFound && status.code() != Code::kTimedOut) {
+      co_return status;
+    }
+  }
+}
+
+Task<Status> AwaitNameFor(Client& client, const std::string& name, Duration timeout) {
+  co_return co_await AwaitName(client, name, Now() + timeout);
+}
+
+}  // namespace
+
+Result<GroupSteps> Cluster::StepsOf(const std::string& group, const std::string& dim,
+                                    const Snapshot* snapshot) const {
+  const auto listing = List(group, snapshot);
+  UPWELL_TRY(listing);
+  auto steps = GroupSteps::Of(*listing, dim);
+  if (steps.ok()) return steps;
+  return Error(Code::kInvalidArgument, "'{}': {}", group, steps.status().message());
+}
+
+// A wait may be long, and must not keep a lane from reads.
+Status Cluster::Wait(const std::string& name, Timeout timeout) const {
+  return state_->RunOnIoThread(state_->pool->NextIoNumber(), [&](Client& client) {
+    return AwaitNameFor(client, name, WaitLimit(timeout));
+  });
+}
+
+Status Cluster::WaitForStep(const std::string& group, std::int64_t step, Timeout timeout,
+                            const std::string& dim) const {
+  return state_->RunOnIoThread(state_->pool->NextIoNumber(), [&](Client& client) {
+    return AwaitGroupStep(client, group, dim, step, WaitLimit(timeout));
+  });
+}
+
+}  // namespace upwell

@@ -1,0 +1,24 @@
+// How a change carries the parts that other processes staged, each under an id of its own.
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+#include "log/records.pb.h"
+#include "upwell/result.h"
+
+namespace upwell {
+
+// Turns a request's `prepared` into the form that is logged. A step of 3,000 ranks and 30 variables
+// takes megabytes to describe, but says nearly the same thing over and over.
+void PackPrepared(pb::Change& change);
+
+// These take a change as it is logged.
+std::vector<WriteId> PreparedIds(const pb::Change& change);
+// One entry for each id, with its boxes and acknowledgements. Fails if an id comes twice.
+Result<pb::Prepared> UnpackPrepared(const pb::Change& change);
+
+// Whether a change, in either form, has cells of its own or prepared ones.
+bool WritesCells(const pb::Change& change);
+
+}  // namespace upwell
