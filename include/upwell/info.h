@@ -24,6 +24,8 @@ struct ArrayInfo {
   std::uint64_t shape_version = 0;
   std::vector<Range> dropped;
   std::optional<std::int64_t> latest;  // The newest published step.
+  std::vector<Range> published;
+  std::optional<std::int64_t> retained_steps;  // See `edit::Retain`.
 };
 
 // Arrays and groups, as they all were at one version.

@@ -54,6 +54,17 @@ struct Publish {
   std::int64_t step = 0;
   std::int64_t count = 1;
 };
+// Withdraws `step` and all later ones, as before a model that restarts writes them again.
+struct Unpublish {
+  std::uint64_t array = 0;
+  std::int64_t step = 0;
+};
+// Keeps the newest published step and those before it, `steps` in all. Older ones are dropped, now
+// and whenever a step is published. Zero keeps all from now on.
+struct Retain {
+  std::uint64_t array = 0;
+  std::int64_t steps = 0;
+};
 // Refuses the transaction, with kShapeChanged, unless this is the array's shape version. Followed
 // by a `Resize` and a write at the old end, it makes an append.
 struct ExpectShape {
@@ -65,7 +76,7 @@ struct ExpectShape {
 
 using Edit =
     std::variant<edit::CreateArray, edit::CreateGroup, edit::Remove, edit::Rename,
-                 edit::SetAttributes, edit::Resize, edit::Drop, edit::Publish, edit::ExpectShape>;
+                 edit::SetAttributes, edit::Resize, edit::Drop, edit::Publish, edit::Unpublish, edit::Retain, edit::ExpectShape>;
 
 struct BoxWrite {
   std::uint64_t array = 0;
@@ -78,6 +89,9 @@ struct BoxWrite {
 struct Transaction {
   std::vector<Edit> edits = {};
   std::vector<BoxWrite> writes = {};
+  // From `Cluster::Prepare`. Their edits come before these edits, and their writes before these
+  // writes, in order. An edit that several of them have is made once.
+  std::vector<std::string> tickets = {};
 };
 
 }  // namespace upwell

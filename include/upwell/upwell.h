@@ -14,6 +14,7 @@
 #include <string>
 #include <vector>
 
+#include "upwell/group_steps.h"
 #include "upwell/info.h"
 #include "upwell/result.h"
 #include "upwell/transaction.h"
@@ -123,6 +124,32 @@ class Cluster {
   // The array or group of that name with all below it. "" lists everything.
   Result<Listing> List(const std::string& name = "", const Snapshot* snapshot = nullptr) const;
 
+  // Blocks until an array or a group has the name. Fails with kTimedOut.
+  Status Wait(const std::string& name, std::optional<std::chrono::milliseconds> timeout) const;
+
+  // A group's steps as they are now. See `GroupSteps::Of` for `dim`.
+  Result<GroupSteps> StepsOf(const std::string& group, const std::string& dim = "",
+                             const Snapshot* snapshot = nullptr) const;
+  // Blocks until all the group's arrays have published the step. Fails with kTimedOut.
+  Status WaitForStep(const std::string& group, std::int64_t step,
+                     std::optional<std::chrono::milliseconds> timeout,
+                     const std::string& dim = "") const;
+
+  // The indices along `dim` of an array or a group whose times lie from `first` to `last`, both
+  // included. Dates are written as in "2027-01-06T18:00", in the calendar of the dimension's
+  // coordinate. One that stops short means its whole period, and an empty one leaves that end open.
+  Result<Range> FindDates(const std::string& name, const std::string& dim, const std::string& first,
+                          const std::string& last, const Snapshot* snapshot = nullptr) const;
+
+  // Syncs the transaction's cells on the nodes, shows nothing, and gives a ticket. Any process with
+  // the same credentials can commit it, once, within the cluster's `write_window`. Otherwise the
+  // cells are freed. Boxes may reach into steps that the commit will add.
+  Result<std::string> Prepare(const Transaction& transaction) const;
+  // Keeps the tickets of the last `age` valid for longer. Gives how soon to call it again.
+  Result<std::chrono::milliseconds> HoldParts(std::chrono::milliseconds age) const;
+
+  // A ticket fails it with kTimedOut if it is stale, and with kAlreadyExists if it was committed.
+  // A commit that fails leaves its tickets as they were.
   Status Commit(const Transaction& transaction) const;
   void CommitAsync(Transaction transaction, std::function<void(Status)> done) const;
 

@@ -49,6 +49,16 @@ void BindCluster(nb::module_& module) {
            [](const Cluster& cluster, const OwningTransaction& owning) {
              Block([&] { return cluster.Commit(owning.transaction); });
            })
+      .def("prepare",
+           [](const Cluster& cluster, const OwningTransaction& owning) {
+             const std::string ticket = Block([&] { return cluster.Prepare(owning.transaction); });
+             return nb::bytes(ticket.data(), ticket.size());
+           })
+      .def("hold_parts", Blocking(&Cluster::HoldParts))
+      .def("steps_of", Blocking(&Cluster::StepsOf), nb::arg(), nb::arg(), nb::arg().none())
+      .def("wait", Blocking(&Cluster::Wait), nb::arg(), nb::arg().none())
+      .def("wait_for_step", Blocking(&Cluster::WaitForStep), nb::arg(), nb::arg(), nb::arg().none(), nb::arg())
+      .def("find_dates", Blocking(&Cluster::FindDates), nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg().none())
       .def("take_snapshot", Blocking(&Cluster::TakeSnapshot))
       .def("open_snapshot", Blocking(&Cluster::OpenSnapshot))
       .def("list_snapshots", Blocking(&Cluster::ListSnapshots))

@@ -40,6 +40,8 @@ void BindInfo(nb::module_& module) {
       .def_ro("order_dim", &ArrayInfo::order_dim)
       .def_ro("shape_version", &ArrayInfo::shape_version)
       .def_ro("dropped", &ArrayInfo::dropped)
+      .def_ro("published", &ArrayInfo::published)
+      .def_ro("retained_steps", &ArrayInfo::retained_steps)
       .def_ro("latest", &ArrayInfo::latest);
 
   nb::class_<Listing>(module, "Listing")

@@ -1,9 +1,11 @@
-// Binds the edits and writes of a transaction.
+// Binds the edits and writes of a transaction, for arrays and for whole groups.
 #include <utility>
 
 #include "base/limits.h"
 #include "bindings.h"
+#include "blocking.h"
 #include "cells.h"
+#include "upwell/group_steps.h"
 
 namespace upwell::python {
 namespace {
@@ -14,6 +16,12 @@ namespace nb = nanobind;
 template <typename Kind, typename... Fields>
 void AddEdit(OwningTransaction& self, Fields... fields) {
   self.transaction.edits.emplace_back(Kind{std::move(fields)...});
+}
+
+auto AddEdits(void (GroupSteps::*method)(std::int64_t, Transaction&) const) {
+  return [method](const GroupSteps& steps, std::int64_t number, OwningTransaction& owning) {
+    (steps.*method)(number, owning.transaction);
+  };
 }
 
 void AddWrites(OwningTransaction& self, std::uint64_t array, nb::handle boxes, nb::object cells) {
@@ -48,11 +56,32 @@ void BindTransaction(nb::module_& module) {
       .def("resize", AddEdit<edit::Resize, Id, std::vector<std::int64_t>>)
       .def("drop", AddEdit<edit::Drop, Id, Step, Step>)
       .def("publish", AddEdit<edit::Publish, Id, Step, Step>)
+      .def("unpublish", AddEdit<edit::Unpublish, Id, Step>)
+      .def("retain", AddEdit<edit::Retain, Id, Step>)
+      .def("add_ticket",
+           [](OwningTransaction& self, const nb::bytes& ticket) {
+             self.transaction.tickets.emplace_back(ticket.c_str(), ticket.size());
+           })
       .def("expect_shape", AddEdit<edit::ExpectShape, Id, std::uint64_t>)
       .def("write", AddWrites)
       .def("__bool__", [](const OwningTransaction& self) {
-        return !self.transaction.edits.empty() || !self.transaction.writes.empty();
+        return !self.transaction.edits.empty() || !self.transaction.writes.empty() || !self.transaction.tickets.empty();
       });
+
+  nb::class_<GroupSteps>(module, "GroupSteps")
+      .def_static("of", [](const Listing& listing, const Name& dim) { return Check(GroupSteps::Of(listing, dim)); })
+      .def_prop_ro("dim", &GroupSteps::dim)
+      .def_prop_ro("readable", &GroupSteps::readable)
+      .def_prop_ro("published", &GroupSteps::published)
+      .def_prop_ro("latest", &GroupSteps::latest)
+      .def("publish", AddEdits(&GroupSteps::Publish))
+      .def("unpublish", AddEdits(&GroupSteps::Unpublish))
+      .def("retain", AddEdits(&GroupSteps::Retain));
+
+  module.def("labels_of", [](std::vector<ArrayInfo> arrays, std::map<Name, Attributes> groups, const Name& dim) {
+    const std::set<Id> labels = LabelsOf({std::move(arrays), std::move(groups)}, dim);
+    return std::vector(labels.begin(), labels.end());
+  });
 }
 
 }  // namespace upwell::python

@@ -8,7 +8,7 @@ from upwell._cluster import Cluster, connect
 from upwell._group import Group
 from upwell._local import local_cluster
 from upwell._stats import ReaderStats
-from upwell._transaction import Transaction
+from upwell._transaction import Part, Transaction
 from upwell.errors import (
     AlreadyExists,
     DataLoss,
@@ -59,6 +59,7 @@ __all__ = [
     "NotFound",
     "OutOfRange",
     "OutcomeUnknown",
+    "Part",
     "PermissionDenied",
     "ReaderStats",
     "StorageError",

@@ -8,7 +8,6 @@ import operator
 import uuid
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
-from datetime import timedelta
 from numbers import Number
 from typing import Any, Self
 
@@ -17,13 +16,15 @@ from numpy.typing import DTypeLike, NDArray
 
 from upwell import _native, _reading, _streams
 from upwell._attributes import Attributes
-from upwell._commit import Steps, commit
+from upwell._commit import commit
+from upwell._dates import DatesOrSteps, as_steps
 from upwell._fills import fill_of
 from upwell._indexing import Planner, plan_numpy, plan_outer, plan_points
 from upwell._interrupts import threads
 from upwell._session import Session
 from upwell._spec import dims_of, extents, shape_of
 from upwell._stats import ReaderStats
+from upwell._steps import checked_step, checked_window, wait_limit
 from upwell.errors import NotFound
 
 # Copies of one pickled handle are one reader in each process, so the prefetcher sees their sweep.
@@ -146,16 +147,28 @@ class Array:
         array, step = self._native.info().id, checked_step(step)
         commit(self._session, lambda draft: draft.edits.publish(array, step, 1))
 
+    def unpublish(self, step: int) -> None:
+        """Withdraws the step and all later ones, as before a restarted model writes them again."""
+        array, step = self._native.info().id, checked_step(step)
+        commit(self._session, lambda draft: draft.edits.unpublish(array, step))
+
+    def retain(self, steps: int | None) -> None:
+        """Keeps this many steps, up to the newest published one. Older ones are dropped, now and
+        whenever a step is published. None keeps all from now on."""
+        array, window = self._native.info().id, checked_window(steps)
+        commit(self._session, lambda draft: draft.edits.retain(array, window))
+
+    @property
+    def retained_steps(self) -> int | None:
+        return self._native.refresh().retained_steps
+
     def latest(self) -> int | None:
         """The newest published step."""
         return self._native.refresh().latest
 
     def wait(self, step: int, timeout: float | None = None) -> None:
         """Blocks until the step is published. Raises `TimedOut` after `timeout` seconds."""
-        forever = timeout is None or timeout == math.inf
-        self._native.wait(
-            checked_step(step), None if forever else timedelta(seconds=max(timeout or 0, 0))
-        )
+        self._native.wait(checked_step(step), wait_limit(timeout))
 
     def resize(self, shape: int | Iterable[int] | None = None, /, **lengths: int) -> None:
         """Grows to a whole new shape, or along the named dimensions."""
@@ -173,11 +186,15 @@ class Array:
             self._session, lambda draft: draft.append(self._native.refresh(), order, value)
         )
 
-    def drop(self, /, **steps: Steps) -> None:
-        """Frees steps, as in `drop(time=slice(0, 512))`. The others keep their indices."""
+    def drop(self, /, **steps: DatesOrSteps) -> None:
+        """Frees steps, as in `drop(time=slice(0, 512))`. The others keep their indices.
+
+        Dates, as in `slice(None, "2027-01-06")`, include both ends, as in xarray.
+        """
         if len(steps) != 1:
             raise TypeError(f"name the steps to drop, as in drop({self.order}=slice(0, 10))")
         ((dim, taken),) = steps.items()
+        taken = as_steps(self._session, self.name, dim, taken)
         commit(self._session, lambda draft: draft.drop(draft.info(self._native), dim, taken))
 
     def stats(self) -> ReaderStats:
@@ -245,12 +262,6 @@ def open_arrays(session: Session, targets: Mapping[str, str | int]) -> dict[str,
     with threads(OPEN_THREADS) as pool:
         natives = pool.map(session.open_array, targets.values())
         return {key: Array(session, native) for key, native in zip(targets, natives, strict=True)}
-
-
-def checked_step(step: int) -> int:
-    if not 0 <= operator.index(step) < 2**63:
-        raise IndexError(f"steps are counted from 0, so there is no step {step}")
-    return operator.index(step)
 
 
 @functools.lru_cache(MAX_SHARED_HANDLES)

@@ -5,7 +5,6 @@ from dataclasses import dataclass
 
 from upwell import _attributes, _native
 from upwell._array import Array, open_arrays
-from upwell._fills import has_time_units
 from upwell._session import Session
 from upwell._spec import dims_of
 from upwell.errors import NotFound
@@ -89,13 +88,6 @@ class Contents:
 
     def labels(self, dim: str) -> set[str]:
         """The arrays that label a dimension: its coordinate, times along it, and their bounds."""
-        along, names = self.along(dim), set()
-        attrs = {name: _attributes.decode(i.spec.attributes) for name, i in self.arrays.items()}
-        holders = [_attributes.decode(self.attributes), *attrs.values()]
-        coordinates = {name for own in holders for name in str(own.get("coordinates", "")).split()}
-        for name, info in along.items():
-            own, is_plain = attrs[name], info.spec.dims == [dim]
-            is_time = info.spec.dtype.startswith("datetime") or has_time_units(own)
-            if name == dim or (is_time and (is_plain or name in coordinates)):
-                names |= {name, str(own.get("bounds")), str(own.get("climatology"))}
-        return names & along.keys()
+        along = self.along(dim)
+        ids = _native.labels_of([*self.arrays.values()], {self.name: self.attributes}, dim)
+        return {name for name, info in along.items() if info.id in ids}

@@ -2,11 +2,15 @@
 
 import os
 from collections.abc import Iterable
-from typing import Literal
+from contextlib import AbstractContextManager
+from typing import Any, Literal
 
 from upwell._array import Array
+from upwell._catalog import join
 from upwell._group import Group, Namespace
 from upwell._session import Endpoint, Session
+from upwell._steps import wait_limit
+from upwell._transaction import Part, holding_parts
 
 URL_SCHEME = "upwell://"
 
@@ -24,6 +28,29 @@ class Cluster(Namespace):
     def url(self, name: str) -> str:
         """What `xarray.open_dataset` and `to_upwell` take."""
         return f"{URL_SCHEME}{self.address}/{name}"
+
+    def wait(self, name: str, timeout: float | None = None) -> Any:
+        """Blocks until an array or a group has the name, and opens it. Raises `TimedOut` after
+        `timeout` seconds."""
+        self._session.client.wait(join("", name), wait_limit(timeout))
+        return self.open(name)
+
+    def prepare(self) -> Part:
+        """Like `transaction`, but its `with` block only stages the cells, and leaves a ticket."""
+        return Part(self._session)
+
+    def commit(self, tickets: Iterable[bytes]) -> None:
+        """Shows prepared parts all at once, or none of them. Where they overlap, the later wins.
+
+        Raises `TimedOut` if a ticket is stale, and `AlreadyExists` if it was committed before. To
+        publish or resize in the same commit, use `Transaction.add_tickets`.
+        """
+        with self.transaction() as transaction:
+            transaction.add_tickets(tickets)
+
+    def hold_parts(self) -> AbstractContextManager[None]:
+        """Keeps the tickets that any process makes during the `with` block from going stale."""
+        return holding_parts(self._session)
 
     def snapshots(self) -> list[str]:
         """The names of the lasting snapshots."""
@@ -71,11 +98,15 @@ def connect(
     return Cluster(Session(endpoint, endpoint.connect(), read_only))
 
 
-def locate(target: str | Array | Group) -> tuple[Session, str]:
+def locate(
+    target: str | Array | Group, credentials: str | os.PathLike[str] | None = None
+) -> tuple[Session, str]:
     """The session and name of a handle, or of upwell://ADDRESS/NAME. NAME is taken as written."""
     if isinstance(target, Array | Group):
+        if credentials is not None:
+            raise ValueError("a handle has its credentials already; give them only with a URL")
         return target._session, target.name
     address, _, name = str(target).removeprefix(URL_SCHEME).partition("/")
     if not str(target).startswith(URL_SCHEME) or not name.strip("/"):
         raise ValueError(f"expected a URL such as upwell://HOST:PORT/NAME, but got {target!r}")
-    return connect(address)._session, name.strip("/")
+    return connect(address, credentials=credentials)._session, name.strip("/")

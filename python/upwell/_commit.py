@@ -19,6 +19,7 @@ from upwell._spec import dims_of, extents, shape_of
 from upwell.errors import LimitExceeded, ShapeChanged, Unavailable
 
 T = TypeVar("T")
+U = TypeVar("U")
 Steps = slice | range | int
 
 # An index such as `:` or -1 is checked against the shape this often. Then it takes the shape as
@@ -37,6 +38,14 @@ def check_write_size(size_bytes: int, remedy: str) -> None:
             f"one commit holds at most {_native.MAX_BYTES_PER_WRITE >> 30} GiB, "
             f"but this has {size_bytes / 2**30:.0f} GiB; {remedy}"
         )
+
+
+class Promised:
+    """Stands in an append for cells that will come as tickets. `box` then says where they go."""
+
+    def __init__(self, shape: tuple[int, ...]) -> None:
+        self.shape, self.ndim = shape, len(shape)
+        self.box: tuple[slice, ...] | None = None
 
 
 class Draft:
@@ -91,7 +100,8 @@ class Draft:
     def append(self, info: _native.ArrayInfo, dim: str, value: Any) -> range:
         """`value` is one step, or several along `dim`. Publishes them, and gives their indices."""
         shape, axis = self.shape(info), info.spec.dims.index(dim)
-        cells = plain_cells(value, info.spec, exact=True)
+        is_promised = isinstance(value, Promised)
+        cells = value if is_promised else plain_cells(value, info.spec, exact=True)
         if cells.ndim == len(shape) - 1:
             cells = np.expand_dims(cells, axis)
         step_shape = shape[:axis] + shape[axis + 1 :]
@@ -105,7 +115,10 @@ class Draft:
         if steps:
             self.resize(info, {dim: steps.stop})
             key = (*[slice(None)] * axis, slice(steps.start, steps.stop))
-            self.write(info, key, cells)
+            if is_promised:
+                value.box = (*key, *(slice(0, length) for length in shape[axis + 1 :]))
+            else:
+                self.write(info, key, cells)
             if axis == info.order_dim:
                 self.edits.publish(info.id, steps.start, len(steps))
         return steps
@@ -155,6 +168,15 @@ def plain_cells(value: Any, spec: _native.ArraySpec, *, exact: bool = False) -> 
 def commit(session: Session, build: Callable[[Draft], T]) -> T:
     """Commits what `build` puts in a draft, and returns its result."""
     client = session.writer()
+    return _send(build, lambda edits: client.commit(edits) if edits else None)[0]
+
+
+def prepare(session: Session, build: Callable[[Draft], object]) -> bytes:
+    """Stages what `build` puts in a draft, and returns its ticket."""
+    return _send(build, session.writer().prepare)[1]
+
+
+def _send(build: Callable[[Draft], T], send: Callable[[_native.Transaction], U]) -> tuple[T, U]:
     for attempt in itertools.count():
         draft, began = Draft(attempt), time.monotonic()
         try:
@@ -164,9 +186,7 @@ def commit(session: Session, build: Callable[[Draft], T]) -> T:
                 raise
             continue  # It may suit a newer shape.
         try:
-            if draft.edits:
-                client.commit(draft.edits)
-            return result
+            return result, send(draft.edits)
         except ShapeChanged:
             if attempt == MAX_APPEND_ATTEMPTS:
                 break

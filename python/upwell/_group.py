@@ -8,16 +8,18 @@ from typing import Any, Self
 
 from numpy.typing import DTypeLike
 
-from upwell import _attributes
+from upwell import _attributes, _native
 from upwell._array import Array
 from upwell._attributes import Attributes
 from upwell._catalog import Contents, exists, join
-from upwell._commit import Draft, Steps, commit
+from upwell._commit import Draft, commit
+from upwell._dates import DatesOrSteps, as_steps
 from upwell._growing import append_to_all, grow
 from upwell._session import Session
 from upwell._spec import Chunks, make_spec
+from upwell._steps import checked_step, checked_window, wait_limit
 from upwell._transaction import Transaction
-from upwell.errors import NotFound
+from upwell.errors import NotFound, TimedOut
 
 
 class Namespace:
@@ -163,14 +165,57 @@ class Group(Namespace):
 
         commit(self._session, build)
 
-    def drop(self, /, **steps: Steps) -> None:
-        """Frees steps of every array that has the dimension, except those that label it."""
+    def _steps(self, dim: str | None) -> _native.GroupSteps:
+        return self._session.client.steps_of(self._name, dim or "", self._session.snapshot)
+
+    def publish(self, step: int, *, dim: str | None = None) -> None:
+        """Says, for all arrays at once, that a step is whole.
+
+        Steps run along the ordering dimension of the group's variables, unless `dim` names another.
+        Arrays without it, such as a mask, take no part, here or in the calls below.
+        """
+        step = checked_step(step)
+        commit(self._session, lambda draft: self._steps(dim).publish(step, draft.edits))
+
+    def unpublish(self, step: int, *, dim: str | None = None) -> None:
+        """Withdraws the step and all later ones, as before a restarted model writes them again."""
+        step = checked_step(step)
+        commit(self._session, lambda draft: self._steps(dim).unpublish(step, draft.edits))
+
+    def retain(self, steps: int | None, *, dim: str | None = None) -> None:
+        """`Array.retain`, for each array that the group has now, except those that label steps."""
+        window = checked_window(steps)
+        commit(self._session, lambda draft: self._steps(dim).retain(window, draft.edits))
+
+    def latest(self, *, dim: str | None = None) -> int | None:
+        """The newest step that all arrays have published."""
+        listing = self._session.client.list(self._name, self._session.snapshot)
+        try:
+            return _native.GroupSteps.of(listing, dim or "").latest
+        except NotFound:  # It is still being made.
+            return None
+
+    def wait(self, step: int, timeout: float | None = None, *, dim: str | None = None) -> None:
+        """Blocks until all arrays have published the step. Raises `TimedOut` after `timeout`."""
+        step = checked_step(step)
+        if self._session.snapshot is None:
+            self._session.client.wait_for_step(self._name, step, wait_limit(timeout), dim or "")
+        elif not any(run.start <= step < run.stop for run in self._steps(dim).published):
+            raise TimedOut(f"step {step} is not published in this snapshot")
+
+    def drop(self, /, **steps: DatesOrSteps) -> None:
+        """Frees steps of every array that has the dimension, except those that label it.
+
+        Takes indices or dates, as `Array.drop` does.
+        """
+        indices = {dim: as_steps(self._session, self._name, dim, s) for dim, s in steps.items()}
 
         def build(draft: Draft) -> None:
             contents = self._contents()
-            for dim, taken in steps.items():
-                labels = contents.labels(dim)
-                for name, info in contents.along(dim).items():
+            for dim, taken in indices.items():
+                groups = [(path, group) for path, group in contents.walk() if dim in group.sizes()]
+                labels = {join(path, name) for path, group in groups for name in group.labels(dim)}
+                for name, info in contents.sharing(dim).items():
                     if name not in labels:
                         draft.drop(info, dim, taken)
 

@@ -1,15 +1,29 @@
-"""Several changes, to any arrays, in one commit."""
+"""Several changes, to any arrays, in one commit, from one process or from many."""
 
+import contextlib
 import copy
-from collections.abc import Callable, Mapping
-from typing import Any, Self
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from datetime import timedelta
+from typing import TYPE_CHECKING, Any, Self
 
 import numpy as np
 
 from upwell import _attributes
-from upwell._array import Array, checked_step
-from upwell._commit import Draft, commit, plain_cells
+from upwell._array import Array
+from upwell._catalog import Contents
+from upwell._commit import Draft, commit, plain_cells, prepare
+from upwell._growing import grow
 from upwell._session import Session
+from upwell._steps import checked_step
+from upwell.errors import Error
+
+if TYPE_CHECKING:
+    from upwell._group import Group
+
+# Soon enough for the shortest write window, and late enough that small jobs never ask.
+FIRST_HOLD_AFTER_S = 0.25
 
 
 class Transaction:
@@ -23,13 +37,19 @@ class Transaction:
         self._session = session
         self._steps: list[Callable[[Draft], object]] | None = []
 
-    def _add(self, array: Array, step: Callable[[Draft, Any], object]) -> None:
+    def _add_step(self, step: Callable[[Draft], object], *targets: "Array | Group") -> None:
         if self._steps is None:
             raise RuntimeError("this transaction has ended; begin another")
-        array._session.writer()
-        if array._session.endpoint.address != self._session.endpoint.address:
-            raise ValueError(f"{array.name!r} was opened at another address than the transaction")
-        self._steps.append(lambda draft: step(draft, draft.info(array._native)))
+        for target in targets:
+            target._session.writer()
+            if target._session.endpoint.address != self._session.endpoint.address:
+                raise ValueError(
+                    f"{target.name!r} was opened at another address than the transaction"
+                )
+        self._steps.append(step)
+
+    def _add(self, array: Array, step: Callable[[Draft, Any], object]) -> None:
+        self._add_step(lambda draft: step(draft, draft.info(array._native)), array)
 
     def write(self, array: Array, key: Any, value: Any) -> None:
         """`array[key] = value`. Takes a copy, so the caller may reuse its buffer."""
@@ -38,12 +58,35 @@ class Transaction:
         value = np.array(value) if hasattr(value, "__array__") else copy.deepcopy(value)
         self._add(array, lambda draft, info: draft.write(info, key, value))
 
-    def resize(self, array: Array, /, **lengths: int) -> None:
-        self._add(array, lambda draft, info: draft.resize(info, lengths))
+    def resize(self, target: "Array | Group", /, **lengths: Any) -> None:
+        """As `Array.resize` or `Group.resize`."""
+        if isinstance(target, Array):
+            return self._add(target, lambda draft, info: draft.resize(info, lengths))
 
-    def publish(self, array: Array, step: int) -> None:
+        def build(draft: Draft) -> None:
+            contents = Contents.fetch(self._session, target.name)
+            for dim, length in lengths.items():
+                grow(self._session, draft, contents, dim, length)
+
+        lengths = copy.deepcopy(lengths)
+        self._add_step(build, target)
+
+    def publish(self, target: "Array | Group", step: int) -> None:
         step = checked_step(step)
-        self._add(array, lambda draft, info: draft.edits.publish(info.id, step, 1))
+        if isinstance(target, Array):
+            self._add(target, lambda draft, info: draft.edits.publish(info.id, step, 1))
+        else:
+            self._add_step(lambda draft: target._steps(None).publish(step, draft.edits), target)
+
+    def add_tickets(self, tickets: Iterable[bytes]) -> None:
+        """Includes prepared parts. Their changes come before the transaction's own."""
+        given = [] if isinstance(tickets, bytes | str) else [*tickets]
+        if isinstance(tickets, bytes | str) or not all(
+            isinstance(ticket, bytes | bytearray | memoryview) for ticket in given
+        ):
+            raise TypeError("give a list of tickets, each the bytes of a part's `ticket`")
+        kept = [bytes(ticket) for ticket in given]
+        self._add_step(lambda draft: [draft.edits.add_ticket(ticket) for ticket in kept])
 
     def set_attrs(self, array: Array, values: Mapping[str, Any]) -> None:
         stored = _attributes.encode(values)
@@ -56,3 +99,42 @@ class Transaction:
         steps, self._steps = self._steps, None
         if error_type is None and steps:
             commit(self._session, lambda draft: [step(draft) for step in steps])
+
+
+class Part(Transaction):
+    """One process's share of a commit. When its `with` block ends without an error, the cells are
+    safe on the nodes, but show only once some process commits its `ticket`."""
+
+    _ticket: bytes | None = None
+
+    @property
+    def ticket(self) -> bytes:
+        """Commits once, with the same credentials, within the cluster's `write_window`."""
+        if self._ticket is None:
+            raise RuntimeError("a part has a ticket once its `with` block has ended without error")
+        return self._ticket
+
+    def __exit__(self, error_type: object, *error: object) -> None:
+        steps, self._steps = self._steps, None
+        if error_type is None and steps is not None:
+            self._ticket = prepare(self._session, lambda draft: [step(draft) for step in steps])
+
+
+@contextlib.contextmanager
+def holding_parts(session: Session) -> Iterator[None]:
+    """Renews a hold in the background. The nodes keep it for a write window after the block."""
+    client, began, ended = session.writer(), time.monotonic(), threading.Event()
+
+    def renew() -> float:
+        return client.hold_parts(timedelta(seconds=time.monotonic() - began)).total_seconds()
+
+    def keep_renewing(pause_s: float) -> None:
+        with contextlib.suppress(Error):  # The commit will meet it too.
+            while not ended.wait(pause_s):
+                pause_s = renew()
+
+    threading.Thread(target=keep_renewing, args=(FIRST_HOLD_AFTER_S,), daemon=True).start()
+    try:
+        yield
+    finally:
+        ended.set()

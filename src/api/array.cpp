@@ -6,8 +6,6 @@
 namespace upwell {
 namespace {
 
-constexpr std::chrono::milliseconds kLongestWait = 24h * 365 * 100;
-
 Result<Transaction> WriteOf(const Array::State& array, const Box& box,
                             std::span<const std::byte> cells) {
   if (array.snapshot) {
@@ -80,7 +78,7 @@ Status Array::Wait(std::int64_t step, std::optional<std::chrono::milliseconds> t
     if (step >= 0 && step < INT64_MAX && facts->entry.published.Covers(step, step + 1)) return {};
     return Error(Code::kTimedOut, "step {} is not published in this snapshot", step);
   }
-  const Duration limit = std::clamp(timeout.value_or(kLongestWait), 0ms, kLongestWait);
+  const Duration limit = WaitLimit(timeout);
   // A wait may be long, and must not keep a lane from reads.
   return state_->cluster->RunOnIoThread(state_->cluster->pool->NextIoNumber(), [&](Client& client) {
     return AwaitStepFor(client, facts->entry.id(), step, limit);

@@ -3,6 +3,7 @@
 #include "client/admin.h"
 #include "client/losses.h"
 #include "client/metadata.h"
+#include "client/tickets.h"
 #include "client/write.h"
 
 namespace upwell {
@@ -87,6 +88,18 @@ Result<Array> Cluster::OpenArray(std::uint64_t id, const Snapshot* snapshot) con
 Result<Listing> Cluster::List(const std::string& name, const Snapshot* snapshot) const {
   return state_->Run(
       [&](Client& client) { return upwell::List(client, name, InfoOrNone(snapshot)); });
+}
+
+Result<std::string> Cluster::Prepare(const Transaction& transaction) const {
+  return state_->Run([&](Client& client) { return upwell::Prepare(client, transaction); });
+}
+
+Result<std::chrono::milliseconds> Cluster::HoldParts(std::chrono::milliseconds age) const {
+  const auto again = state_->RunOnIoThread(state_->pool->NextIoNumber(), [&](Client& client) {
+    return upwell::HoldParts(client, WaitLimit(age));
+  });
+  UPWELL_TRY(again);
+  return std::chrono::floor<std::chrono::milliseconds>(*again);
 }
 
 Status Cluster::Commit(const Transaction& transaction) const {

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <map>
-#include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "api/attribute_text.h"
 #include "base/limits.h"
 #include "base/range_set.h"
 #include "base/status.h"
@@ -13,16 +13,6 @@
 
 namespace upwell {
 namespace {
-
-// Values are JSON, or else plain text. Empty if it is missing, or is no text.
-std::string TextOf(const Attributes& attributes, const std::string& key) {
-  const auto found = attributes.find(key);
-  if (found == attributes.end()) return "";
-  auto value = nlohmann::json::parse(found->second, nullptr, /*allow_exceptions=*/false);
-  if (value.is_discarded()) return found->second;
-  if (value.is_object() && value.contains("value")) value = value["value"];  // NumPy's text.
-  return value.is_string() ? value.get<std::string>() : "";
-}
 
 std::string Sibling(const std::string& group, const std::string& name) {
   return group.empty() ? name : group + "/" + name;

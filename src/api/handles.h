@@ -9,6 +9,12 @@
 
 namespace upwell {
 
+// A caller's timeout, short enough to add to the time. None means as good as for ever.
+inline Duration WaitLimit(std::optional<std::chrono::milliseconds> timeout) {
+  constexpr std::chrono::milliseconds kLongestWait = 24h * 365 * 100;
+  return std::clamp(timeout.value_or(kLongestWait), 0ms, kLongestWait);
+}
+
 // Renews a snapshot that is not lasting. If this process took it, releases it at the end.
 struct Snapshot::State {
   State(std::shared_ptr<Cluster::State> of, SnapshotInfo snapshot, bool taken_here);

@@ -27,6 +27,9 @@ inline constexpr std::int64_t kMaxRightsPerUser = 64;
 inline constexpr std::int64_t kMaxChangeBytes = 1000 * kKiB;
 inline constexpr std::int64_t kMaxChunksPerWrite = 250'000;
 inline constexpr std::int64_t kMaxBytesPerWrite = 64 * kGiB;
+// Of one commit. Its limit on chunks counts those of all its tickets.
+inline constexpr std::int64_t kMaxTickets = 30'000;
+inline constexpr std::int64_t kMaxTicketBytes = 23 * kMiB;
 
 // One message. Clients cut larger reads and writes into several.
 inline constexpr std::int64_t kMaxMessageHeadBytes = 24 * kMiB;

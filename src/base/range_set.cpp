@@ -16,6 +16,16 @@ void RangeSet::Add(std::int64_t start, std::int64_t stop) {
   runs_.emplace(start, stop);
 }
 
+void RangeSet::Remove(std::int64_t start, std::int64_t stop) {
+  if (start >= stop) return;
+  Add(start, stop);
+  const auto run = std::prev(runs_.upper_bound(start));
+  const auto [first, end] = *run;
+  runs_.erase(run);
+  Add(first, start);
+  Add(stop, end);
+}
+
 bool RangeSet::Covers(std::int64_t start, std::int64_t stop) const {
   const auto after = runs_.upper_bound(start);
   return after != runs_.begin() && std::prev(after)->second >= stop;

@@ -10,8 +10,9 @@ namespace upwell {
 
 class RangeSet {
  public:
-  // Adds start..stop-1.
+  // Each takes start..stop-1.
   void Add(std::int64_t start, std::int64_t stop);
+  void Remove(std::int64_t start, std::int64_t stop);
 
   // Whether all of start..stop-1 is in the set. Requires `start < stop`.
   bool Covers(std::int64_t start, std::int64_t stop) const;

@@ -87,6 +87,17 @@ Status EncodeEdit(const edit::Publish& edit, pb::Edit& out) {
   return {};
 }
 
+Status EncodeEdit(const edit::Unpublish& edit, pb::Edit& out) {
+  EncodeSteps(edit.array, edit.step, 0, *out.mutable_unpublish());
+  return {};
+}
+
+Status EncodeEdit(const edit::Retain& edit, pb::Edit& out) {
+  out.mutable_retain()->set_array(edit.array);
+  out.mutable_retain()->set_steps(edit.steps);
+  return {};
+}
+
 Status EncodeEdit(const edit::ExpectShape& edit, pb::Edit& out) {
   out.mutable_expect_shape()->set_array(edit.array);
   out.mutable_expect_shape()->set_shape_version(edit.shape_version);
@@ -96,7 +107,7 @@ Status EncodeEdit(const edit::ExpectShape& edit, pb::Edit& out) {
 // What the log will say about the writes to one array, as far as `entry` can tell. It has the last
 // word, but by then the cells have travelled.
 Status CheckWrites(const Transaction& transaction, std::span<const BoxWrite* const> writes,
-                   const ArrayEntry& entry) {
+                   const ArrayEntry& entry, Goal goal) {
   std::optional<ArrayEntry> resized;
   for (const Edit& edit : transaction.edits) {
     const auto* expect = std::get_if<edit::ExpectShape>(&edit);
@@ -112,6 +123,11 @@ Status CheckWrites(const Transaction& transaction, std::span<const BoxWrite* con
     }
     UPWELL_TRY(CheckSpec(resized->spec));
   }
+  if (goal == Goal::kPrepare && !entry.spec.scalar) {
+    const Layout& layout = *entry.layout;
+    (resized ? *resized : resized.emplace(entry)).spec.shape[layout.order_dim] =
+        std::min(kMaxExtent, layout.chunk_shape[layout.order_dim] * kMaxChunksPerDim);
+  }
   for (const BoxWrite* write : writes) {
     UPWELL_TRY((resized ? *resized : entry).Admits(write->box));
     const std::int64_t bytes = BytesOf(*entry.layout, write->box);
@@ -125,21 +141,21 @@ Status CheckWrites(const Transaction& transaction, std::span<const BoxWrite* con
 
 Task<Result<std::shared_ptr<const Layout>>> CheckArray(Client& client,
                                                        const Transaction& transaction, ArrayId id,
-                                                       std::span<const BoxWrite* const> writes) {
+                                                       std::span<const BoxWrite* const> writes, Goal goal) {
   if (const auto known = client.view().FindArray(id)) {
-    if (CheckWrites(transaction, writes, known->facts()->entry).ok()) co_return known->layout();
+    if (CheckWrites(transaction, writes, known->facts()->entry, goal).ok()) co_return known->layout();
   }
   const auto known = co_await RefreshArray(client, id);
   UPWELL_CO_TRY(known);
-  UPWELL_CO_TRY(CheckWrites(transaction, writes, (*known)->facts()->entry));
+  UPWELL_CO_TRY(CheckWrites(transaction, writes, (*known)->facts()->entry, goal));
   co_return (*known)->layout();
 }
 
-Status CheckSize(const PreparedChange& change) {
+Status CheckSize(const PlannedChange& change) {
   std::int64_t chunks = 0;
   std::int64_t bytes = 0;
   std::int64_t shards = 0;
-  for (const PreparedChange::Part& part : change.parts) {
+  for (const PlannedChange::Part& part : change.parts) {
     chunks += Cuts(*part.layout, part.box).size();
     bytes += BytesOf(*part.layout, part.box);
     shards = std::min(chunks, part.layout->shard_count);
@@ -161,6 +177,12 @@ Status CheckSize(const PreparedChange& change) {
   return {};
 }
 
+void CutParts(PlannedChange& change) {
+  for (std::uint32_t i = 0; i < change.parts.size(); ++i) {
+    CutIntoPieces(*change.parts[i].layout, change.parts[i].box, i, change.pieces);
+  }
+}
+
 }  // namespace
 
 Status ShapeChanged(const ArrayEntry& entry) {
@@ -168,8 +190,8 @@ Status ShapeChanged(const ArrayEntry& entry) {
                entry.spec.name, fmt::join(entry.spec.shape, ", "));
 }
 
-Task<Result<PreparedChange>> Prepare(Client& client, const Transaction& transaction) {
-  PreparedChange change;
+Task<Result<PlannedChange>> PlanChange(Client& client, const Transaction& transaction, Goal goal) {
+  PlannedChange change;
   for (const Edit& edit : transaction.edits) {
     pb::Edit& out = *change.message.add_edits();
     UPWELL_CO_TRY(std::visit([&](const auto& kind) { return EncodeEdit(kind, out); }, edit));
@@ -178,7 +200,7 @@ Task<Result<PreparedChange>> Prepare(Client& client, const Transaction& transact
   for (const BoxWrite& write : transaction.writes) writes[ArrayId{write.array}].push_back(&write);
   std::map<ArrayId, std::shared_ptr<const Layout>> layouts;
   for (const auto& [id, of_array] : writes) {
-    auto layout = co_await CheckArray(client, transaction, id, of_array);
+    auto layout = co_await CheckArray(client, transaction, id, of_array, goal);
     UPWELL_CO_TRY(layout);
     layouts[id] = *std::move(layout);
   }
@@ -190,9 +212,26 @@ Task<Result<PreparedChange>> Prepare(Client& client, const Transaction& transact
     Encode(write.box, part.mutable_box());
   }
   UPWELL_CO_TRY(CheckSize(change));
-  for (std::uint32_t i = 0; i < change.parts.size(); ++i) {
-    CutIntoPieces(*change.parts[i].layout, change.parts[i].box, i, change.pieces);
+  CutParts(change);
+  co_return change;
+}
+
+Task<Result<PlannedChange>> PlanStaged(Client& client, const pb::Change& staged) {
+  PlannedChange change;
+  for (const pb::Part& part : staged.parts()) {
+    auto known = client.view().FindArray(ArrayId{part.array()});
+    if (!known) {
+      const auto found = co_await RefreshArray(client, ArrayId{part.array()});
+      UPWELL_CO_TRY(found);
+      known = *found;
+    }
+    const auto box = DecodeBox(part.box());
+    UPWELL_CO_TRY(box);
+    UPWELL_CO_TRY(CheckWithinLargestShape(*known->layout(), *box));
+    change.parts.push_back({known->layout(), *box});
   }
+  UPWELL_CO_TRY(CheckSize(change));
+  CutParts(change);
   co_return change;
 }
 

@@ -11,7 +11,7 @@
 namespace upwell {
 
 // Refers to the transaction's cells.
-struct PreparedChange {
+struct PlannedChange {
   struct Part {
     std::shared_ptr<const Layout> layout;
     Box box;
@@ -23,8 +23,14 @@ struct PreparedChange {
   std::vector<PieceRef> pieces;
 };
 
+// A part may reach past the end of the ordering dimension, since its commit may add the steps.
+enum class Goal : std::uint8_t { kCommit, kPrepare };
+
 // Stages nothing. Asks for an array's shape only if it is unknown, or if a box does not fit it.
-Task<Result<PreparedChange>> Prepare(Client& client, const Transaction& transaction);
+Task<Result<PlannedChange>> PlanChange(Client& client, const Transaction& transaction, Goal goal);
+
+// The pieces of a change that was staged elsewhere, without their cells.
+Task<Result<PlannedChange>> PlanStaged(Client& client, const pb::Change& staged);
 
 // kShapeChanged, naming the array and its present shape.
 Status ShapeChanged(const ArrayEntry& entry);

@@ -9,6 +9,8 @@ ArrayInfo InfoOf(const ArrayEntry& entry) {
                  .order_dim = entry.layout->order_dim,
                  .shape_version = Raw(entry.shape_version)};
   for (const auto& [start, stop] : entry.dropped.runs()) info.dropped.push_back({start, stop});
+  for (const auto& [start, stop] : entry.published.runs()) info.published.push_back({start, stop});
+  if (entry.retained_steps > 0) info.retained_steps = entry.retained_steps;
   if (!entry.published.runs().empty()) info.latest = entry.published.runs().rbegin()->second - 1;
   return info;
 }

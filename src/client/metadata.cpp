@@ -10,8 +10,17 @@
 namespace upwell {
 namespace {
 
-// Short enough that a reader soon leaves a node that has paused.
-constexpr Duration kLongestPoll = 1s;
+template <typename M>
+Task<Status> Await(Client& client, typename M::Request request, MonotonicTime until, Status late) {
+  while (true) {
+    const Duration hold = std::clamp(until - Now(), Duration{}, kLongestPoll);
+    request.set_wait_ms(std::chrono::ceil<std::chrono::milliseconds>(hold).count());
+    const auto response = co_await AskAnyNode<M>(client, request, "wait", hold);
+    UPWELL_CO_TRY(response);
+    if (response->published()) co_return Status();
+    if (Now() >= until) co_return late;
+  }
+}
 
 // A name that was released and taken again means another snapshot.
 Task<Result<Description>> DescribeIn(Client& client, pb::DescribeRequest request,
@@ -107,15 +116,16 @@ Task<Status> AwaitStep(Client& client, ArrayId array, std::int64_t step, Monoton
   pb::AwaitStepRequest request;
   request.set_array(Raw(array));
   request.set_step(step);
-  while (true) {
-    const Duration hold = std::clamp(until - Now(), Duration{}, kLongestPoll);
-    request.set_wait_ms(std::chrono::ceil<std::chrono::milliseconds>(hold).count());
-    const auto response =
-        co_await AskAnyNode<AwaitStepMethod>(client, request, "wait for a step", hold);
-    UPWELL_CO_TRY(response);
-    if (response->published()) co_return Status();
-    if (Now() >= until) co_return Error(Code::kTimedOut, "step {} is not published yet", step);
-  }
+  co_return co_await Await<AwaitStepMethod>(client, std::move(request), until,
+                           Error(Code::kTimedOut, "step {} is not published yet", step));
+}
+
+Task<Status> AwaitName(Client& client, std::string name, MonotonicTime until) {
+  UPWELL_CO_TRY(CheckName(name));
+  pb::AwaitNameRequest request;
+  request.set_name(name);
+  co_return co_await Await<AwaitNameMethod>(client, std::move(request), until,
+                           Error(Code::kTimedOut, "there is no array or group '{}' yet", name));
 }
 
 }  // namespace upwell

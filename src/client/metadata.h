@@ -31,7 +31,12 @@ Task<Result<std::shared_ptr<KnownArray>>> RefreshArray(Client& client, ArrayId a
 Task<Result<Listing>> List(Client& client, std::string name,
                            std::optional<SnapshotInfo> snapshot = {});
 
+// Of one request to wait. Short enough that a reader soon leaves a node that has paused.
+inline constexpr Duration kLongestPoll = 1s;
+
 // Returns once the step is published. Fails with kTimedOut at `until`.
 Task<Status> AwaitStep(Client& client, ArrayId array, std::int64_t step, MonotonicTime until);
+// The same, once an array or a group has the name.
+Task<Status> AwaitName(Client& client, std::string name, MonotonicTime until);
 
 }  // namespace upwell

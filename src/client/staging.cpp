@@ -28,9 +28,18 @@ bool HasTwoCopies(std::span<const ClusterMap::Member> write_set) {
 
 }  // namespace
 
-Staging::Staging(Client& client, const PreparedChange& change, WriteId id, Retry& retry)
+Staging::Staging(Client& client, const PlannedChange& change, WriteId id, Retry& retry)
     : client_(client), change_(change), id_(id), retry_(retry) {
   for (const PieceRef& piece : change.pieces) shards_.insert(piece.shard);
+}
+
+void Staging::Resume(const pb::Change& staged) {
+  resumed_ = true;
+  began_ = Version{staged.began()};
+  receipts_ = staged.receipts();
+  for (int i = 0; i < staged.ack_shards_size(); ++i) {
+    acks_.insert({ShardId{staged.ack_shards(i)}, MemberId{staged.ack_members(i)}});
+  }
 }
 
 Task<Status> Staging::Complete(bool may_give_way) {
@@ -135,6 +144,7 @@ Task<Status> Staging::Send(MemberId member, const Job& job, const PieceList& par
   SetId(id_, &request);
   request.set_member(Raw(member));
   request.set_total_bytes(total_bytes);
+  if (resumed_) request.set_copy_began(Raw(began_));
   parcel.ForEachBox([&](std::uint32_t index, std::span<const PieceRef> pieces) {
     pb::StageRequest::Pieces& out = *request.add_pieces();
     out.set_part(index);
@@ -143,7 +153,8 @@ Task<Status> Staging::Send(MemberId member, const Job& job, const PieceList& par
   });
   for (Backoff backoff(client_.runtime());; co_await backoff.Pause()) {
     const Semaphore::Permit room = co_await client_.staging_room().Acquire(parcel.bytes);
-    std::vector<Bytes> cells(1, Gather(parcel));
+    std::vector<Bytes> cells;
+    if (!resumed_) cells.push_back(Gather(parcel));
     const auto reply =
         co_await client_.caller().Call<StageMethod>(job.address, request, kNever, std::move(cells));
     if (reply.ok()) {
@@ -165,7 +176,7 @@ Bytes Staging::Gather(const PieceList& parcel) const {
   const Bytes cells = AllocateMessageBuffer(parcel.bytes);
   std::byte* next = cells.mutable_data();
   parcel.ForEachBox([&](std::uint32_t index, std::span<const PieceRef> pieces) {
-    const PreparedChange::Part& part = change_.parts[index];
+    const PlannedChange::Part& part = change_.parts[index];
     const Cuts cuts(*part.layout, part.box);
     for (const PieceRef& piece : pieces) {
       const Box cut = cuts[piece.ordinal].box;

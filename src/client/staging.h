@@ -12,7 +12,10 @@ namespace upwell {
 // Its arguments must outlive it.
 class Staging {
  public:
-  Staging(Client& client, const PreparedChange& change, WriteId id, Retry& retry);
+  Staging(Client& client, const PlannedChange& change, WriteId id, Retry& retry);
+
+  // Goes on from a part that was staged elsewhere. Members that lack its pieces then copy them.
+  void Resume(const pb::Change& staged);
 
   // Stages what is missing, until the map says that the log would accept the change. Call it again
   // once the map has changed. With `may_give_way`, it fails with kNoSpace when uncommitted writes
@@ -42,7 +45,7 @@ class Staging {
   Task<> FollowMap();
 
   Client& client_;
-  const PreparedChange& change_;
+  const PlannedChange& change_;
   const WriteId id_;
   Retry& retry_;
   std::set<ShardId> shards_;
@@ -50,6 +53,7 @@ class Staging {
   std::string receipts_;  // For exactly the pieces of `acks_`.
   bool began_sending_ = false;
   bool may_give_way_ = false;
+  bool resumed_ = false;
   Version began_ = kLatest;
   Status refusal_;  // A failure that no further try can mend.
   Signal changed_;

@@ -5,8 +5,11 @@
 #include "base/sabotage.h"
 #include "client/calls.h"
 #include "client/change.h"
+#include "client/metadata.h"
 #include "client/staging.h"
+#include "client/tickets.h"
 #include "log/encoding.h"
+#include "log/prepared.h"
 #include "wire/methods.h"
 
 namespace upwell {
@@ -14,6 +17,7 @@ namespace {
 
 // A write that the horizon overtakes this often is too slow ever to commit.
 constexpr int kMaxIds = 3;
+constexpr std::size_t kShapesCheckedAtOnce = 32;
 constexpr Duration kFirstGiveWayPause = 250ms;
 constexpr Duration kLastGiveWayPause = 4s;
 constexpr Duration kGiveUpTimeout = 250ms;
@@ -22,7 +26,7 @@ constexpr Duration kLastTryMargin = 250ms;
 // One change under one id, from its first piece to the log's last word.
 class Attempt {
  public:
-  Attempt(Client& client, PreparedChange& change, bool& in_doubt)
+  Attempt(Client& client, PlannedChange& change, bool& in_doubt)
       : client_(client),
         message_(change.message),
         in_doubt_(in_doubt),
@@ -31,13 +35,21 @@ class Attempt {
         staging_(client, change, id_, retry_) {}
 
   // Gives nothing if the change came too late, and may start again under a new id.
-  Task<std::optional<Result<Version>>> Run() {
-    auto outcome = co_await Commit();
+  Task<std::optional<Result<Version>>> Run(Goal goal) {
+    SetId(id_, &message_);
+    std::optional<Result<Version>> outcome;
+    if (goal == Goal::kCommit) {
+      outcome = co_await Commit();
+    } else {
+      const Status staged = co_await Stage();
+      outcome = staged.ok() ? Result<Version>(Version{}) : staged;
+    }
     if (!in_doubt_ && !(outcome && outcome->ok()) && staging_.began_sending()) co_await GiveUp();
     co_return outcome;
   }
 
  private:
+  Task<Status> Stage();
   Task<std::optional<Result<Version>>> Commit();
   Task<Result<pb::CommitResponse>> Propose();
   Task<> GiveUp();
@@ -61,15 +73,19 @@ Status Refusal(const pb::CommitResponse& response) {
   return {known ? static_cast<Code>(response.code()) : Code::kInvalidArgument, response.message()};
 }
 
+Task<Status> Attempt::Stage() {
+  if (!message_.parts().empty()) {
+    UPWELL_CO_TRY(co_await staging_.Complete(tries_ == 0));
+    staging_.Attest(message_);
+  }
+  if (!message_.prepared().empty()) co_return co_await CompletePrepared(client_, message_, retry_);
+  co_return Status();
+}
+
 Task<std::optional<Result<Version>>> Attempt::Commit() {
-  SetId(id_, &message_);
   if (message_.parts().empty()) message_.set_began(Raw(co_await client_.RecentPosition()));
   while (true) {
-    if (!message_.parts().empty()) {
-      if (const Status staged = co_await staging_.Complete(tries_ == 0); !staged.ok())
-        co_return Fail(staged);
-      staging_.Attest(message_);
-    }
+    if (const Status staged = co_await Stage(); !staged.ok()) co_return Fail(staged);
     const auto response = co_await Propose();
     if (!response.ok()) {
       // A request that was turned away at the door never reached the log.
@@ -90,6 +106,7 @@ Task<std::optional<Result<Version>>> Attempt::Commit() {
         co_return Fail(Refusal(*response));
       case pb::CommitResponse::VERDICT_TOO_OLD:
         in_doubt_ = doubted_before_try_;
+        if (!message_.prepared().empty()) co_return Fail(StaleTicket());
         if (!in_doubt_) co_return std::nullopt;
         co_return Fail({Code::kUnavailable, "the commit was delayed past the write window"});
       case pb::CommitResponse::VERDICT_NOT_NOW:
@@ -150,13 +167,13 @@ Status Attempt::Fail(const Status& cause) const {
                cause.message());
 }
 
-Task<Result<Version>> CommitPrepared(Client& client, PreparedChange& change, bool* in_doubt) {
+Task<Result<Version>> RunAttempts(Client& client, PlannedChange& change, Goal goal, bool* in_doubt) {
   bool unwatched = false;
   std::optional<Retry> giving_way;
   Duration longest_pause = kFirstGiveWayPause;
   for (int overtaken = 0; overtaken < kMaxIds;) {
     Attempt attempt(client, change, in_doubt != nullptr ? *in_doubt : unwatched);
-    auto outcome = co_await attempt.Run();
+    auto outcome = co_await attempt.Run(goal);
     if (!outcome) {
       ++overtaken;
       continue;
@@ -175,19 +192,59 @@ Task<Result<Version>> CommitPrepared(Client& client, PreparedChange& change, boo
                    "the write took longer than the cluster's write window each time; split it");
 }
 
+Task<Status> KnowCluster(Client& client) {
+  for (Retry retry(client); client.view().map()->shard_count() == 0; co_await retry.Pause()) {
+    if (retry.expired()) co_return retry.GiveUp("reach the cluster");
+    UPWELL_CO_TRY(co_await RefreshWithin(client, retry));
+  }
+  co_return Status();
+}
+
+// A part's conditions are checked when it is prepared, while it can still be built again.
+Task<Status> CheckShapesNow(Client& client, const Transaction& transaction) {
+  std::vector<edit::ExpectShape> expected;
+  for (const Edit& edit : transaction.edits) {
+    if (const auto* expect = std::get_if<edit::ExpectShape>(&edit)) expected.push_back(*expect);
+  }
+  co_return co_await ForEach(expected.size(), kShapesCheckedAtOnce, [&](std::size_t i) -> Task<Status> {
+    const auto known = co_await RefreshArray(client, ArrayId{expected[i].array});
+    UPWELL_CO_TRY(known);
+    const auto facts = (*known)->facts();
+    const bool same = facts->entry.shape_version == Version{expected[i].shape_version};
+    co_return same ? Status() : ShapeChanged(facts->entry);
+  });
+}
+
 }  // namespace
 
 Task<Result<Version>> Commit(Client& client, const Transaction& transaction, bool* in_doubt) {
-  auto change = co_await Prepare(client, transaction);
+  auto change = co_await PlanChange(client, transaction, Goal::kCommit);
   UPWELL_CO_TRY(change);
-  if (change->message.edits().empty() && change->parts.empty()) co_return Version{};
-  co_return co_await CommitPrepared(client, *change, in_doubt);
+  if (!transaction.tickets.empty()) UPWELL_CO_TRY(co_await KnowCluster(client));
+  UPWELL_CO_TRY(AddTickets(client, transaction.tickets, change->message));
+  if (change->message.edits().empty() && !WritesCells(change->message)) co_return Version{};
+  co_return co_await RunAttempts(client, *change, Goal::kCommit, in_doubt);
+}
+
+Task<Result<std::string>> Prepare(Client& client, const Transaction& transaction) {
+  if (!transaction.tickets.empty()) {
+    co_return Error(Code::kInvalidArgument, "tickets can be committed, but not prepared again");
+  }
+  UPWELL_CO_TRY(co_await KnowCluster(client));
+  UPWELL_CO_TRY(co_await CheckShapesNow(client, transaction));
+  auto change = co_await PlanChange(client, transaction, Goal::kPrepare);
+  UPWELL_CO_TRY(change);
+  auto& edits = *change->message.mutable_edits();
+  edits.erase(std::remove_if(edits.begin(), edits.end(), std::mem_fn(&pb::Edit::has_expect_shape)),
+              edits.end());
+  UPWELL_CO_TRY(co_await RunAttempts(client, *change, Goal::kPrepare, nullptr));
+  co_return MakeTicket(client, change->message);
 }
 
 Task<Result<Version>> CommitEdit(Client& client, pb::Edit edit, bool* in_doubt) {
-  PreparedChange change;
+  PlannedChange change;
   *change.message.add_edits() = std::move(edit);
-  co_return co_await CommitPrepared(client, change, in_doubt);
+  co_return co_await RunAttempts(client, change, Goal::kCommit, in_doubt);
 }
 
 }  // namespace upwell

@@ -15,4 +15,7 @@ Task<Result<Version>> Commit(Client& client, const Transaction& transaction,
 // The same for one edit that a `Transaction` cannot express.
 Task<Result<Version>> CommitEdit(Client& client, pb::Edit edit, bool* in_doubt = nullptr);
 
+// Stages the transaction's cells, commits nothing, and gives a ticket. See `Cluster::Prepare`.
+Task<Result<std::string>> Prepare(Client& client, const Transaction& transaction);
+
 }  // namespace upwell

@@ -31,6 +31,8 @@ struct ArrayEntry {
   Version shape_version{};  // The record that last set the shape.
   RangeSet dropped;         // Indices along the ordering dimension.
   RangeSet published;
+  // If not zero, publishing drops all but this many steps, up to the newest published one.
+  std::int64_t retained_steps = 0;
 
   ArrayId id() const { return layout->array; }
   Geometry geometry() const;

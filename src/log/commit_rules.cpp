@@ -8,6 +8,7 @@
 #include "grid/cuts.h"
 #include "log/edits.h"
 #include "log/encoding.h"
+#include "log/prepared.h"
 
 namespace upwell {
 namespace {
@@ -38,6 +39,11 @@ Status CheckAcks(const LogState& state, const std::vector<ShardId>& shards,
   return {};
 }
 
+void SortDistinct(std::vector<ShardId>& shards) {
+  std::ranges::sort(shards);
+  shards.erase(std::unique(shards.begin(), shards.end()), shards.end());
+}
+
 }  // namespace
 
 Status TooManyChunks() {
@@ -50,33 +56,46 @@ Result<const CommittedWrite*> WriteChecker::Check(const LogState& state, const C
   const auto rights = Rights::OfAuthor(state.users, change);
   UPWELL_TRY(rights);
   write_.version = state.version;
-  write_.id = IdOf(change);
   write_.parts.clear();
   write_.shards.clear();
-  std::int64_t chunks_left = kMaxChunksPerWrite;
-  for (const pb::Part& part : change.parts()) {
+  chunks_left_ = kMaxChunksPerWrite;
+  if (!change.prepared_ids().empty()) {
+    const auto prepared = UnpackPrepared(change);
+    UPWELL_TRY(prepared);
+    for (const pb::Change& entry : prepared->entries()) {
+      UPWELL_TRY(Add(state, catalog, *rights, entry));
+    }
+  }
+  UPWELL_TRY(Add(state, catalog, *rights, change));
+  SortDistinct(write_.shards);
+  return &write_;
+}
+
+Status WriteChecker::Add(const LogState& state, const Catalog& catalog, const Rights& rights,
+                         const pb::Change& staged) {
+  staged_shards_.clear();
+  std::uint32_t number = 0;
+  for (const pb::Part& part : staged.parts()) {
     const auto array = catalog.Find(ArrayId{part.array()});
     if (!array) return NoSuchArray(ArrayId{part.array()});
-    UPWELL_TRY(rights->CheckWrite(array->spec.name));
+    UPWELL_TRY(rights.CheckWrite(array->spec.name));
     const auto box = DecodeBox(part.box());
     UPWELL_TRY(box);
     UPWELL_TRY(array->Admits(*box));
     const Cuts cuts(*array->layout, *box);
-    if (cuts.size() > chunks_left) return TooManyChunks();
-    chunks_left -= cuts.size();
-    cuts.AppendShards(write_.shards);
+    if (cuts.size() > chunks_left_) return TooManyChunks();
+    chunks_left_ -= cuts.size();
+    cuts.AppendShards(staged_shards_);
     const Geometry geometry = array->geometry();
     if (!last_array_ || last_array_->layout != geometry.layout ||
         last_array_->shape != geometry.shape) {
       last_array_ = std::make_shared<const Geometry>(geometry);
     }
-    write_.parts.push_back({last_array_, *box});
+    write_.parts.push_back({last_array_, *box, IdOf(staged), number++});
   }
-  std::vector<ShardId>& shards = write_.shards;
-  std::ranges::sort(shards);
-  shards.erase(std::unique(shards.begin(), shards.end()), shards.end());
-  UPWELL_TRY(CheckAcks(state, shards, change));
-  return &write_;
+  SortDistinct(staged_shards_);
+  write_.shards.insert(write_.shards.end(), staged_shards_.begin(), staged_shards_.end());
+  return CheckAcks(state, staged_shards_, staged);
 }
 
 }  // namespace upwell

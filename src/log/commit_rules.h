@@ -15,10 +15,12 @@ struct CommittedWrite {
     // As it was at the commit. Not its entry, of which each append makes a new copy.
     std::shared_ptr<const Geometry> array;
     Box box;
+    // What its pieces were staged as. The parts of one id are in a row, numbered from zero.
+    WriteId id;
+    std::uint32_t number = 0;
   };
 
   Version version{};
-  WriteId id;
   absl::InlinedVector<Part, 1> parts;
   std::vector<ShardId> shards;  // Sorted.
 };
@@ -35,6 +37,12 @@ class WriteChecker {
                                       const pb::Change& change);
 
  private:
+  // Adds the parts that were staged under one id.
+  Status Add(const LogState& state, const Catalog& catalog, const Rights& rights,
+             const pb::Change& staged);
+
+  std::int64_t chunks_left_ = 0;
+  std::vector<ShardId> staged_shards_;
   CommittedWrite write_;
   std::shared_ptr<const Geometry> last_array_;  // Shared by writes in a row to one shape.
 };

@@ -58,6 +58,10 @@ Status CheckRights(const Rights& rights, const Catalog& catalog, const pb::Edit&
       return CheckWrite(rights, catalog, edit.drop().array());
     case pb::Edit::kPublish:
       return CheckWrite(rights, catalog, edit.publish().array());
+    case pb::Edit::kUnpublish:
+      return CheckWrite(rights, catalog, edit.unpublish().array());
+    case pb::Edit::kRetain:
+      return CheckWrite(rights, catalog, edit.retain().array());
     case pb::Edit::kTakeSnapshot:
       return CheckTake(rights, catalog, edit.take_snapshot());
     case pb::Edit::kReleaseSnapshotByName:

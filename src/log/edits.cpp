@@ -37,7 +37,7 @@ class Editor {
   Status Apply(const pb::Edit& edit) {
     if (edit.has_take_snapshot() && !edit.take_snapshot().lasting()) {
       adds_passing_snapshot_ = true;
-    } else if (edit.has_drop()) {
+    } else if (edit.has_drop() || edit.has_unpublish() || edit.has_retain()) {
       drops_ = true;
     } else if (!edit.has_remove() && !edit.has_release_snapshot() &&
                !edit.has_release_snapshot_by_name() && !edit.has_add_user() &&
@@ -84,6 +84,10 @@ class Editor {
         return Mark(edit.drop(), &ArrayEntry::dropped);
       case pb::Edit::kPublish:
         return Mark(edit.publish(), &ArrayEntry::published);
+      case pb::Edit::kUnpublish:
+        return Unpublish(edit.unpublish());
+      case pb::Edit::kRetain:
+        return Retain(edit.retain());
       case pb::Edit::kTakeSnapshot:
         return TakeSnapshot(edit.take_snapshot());
       case pb::Edit::kReleaseSnapshotByName:
@@ -230,8 +234,34 @@ class Editor {
                      array.spec.name, steps.start(), steps.stop(), array.spec.order, length);
       }
       (array.*set).Add(steps.start(), steps.stop());
+      DropUnretained(array);
       return Status();
     });
+  }
+
+  Status Unpublish(const pb::Edit::Steps& steps) {
+    if (steps.start() < 0) return Error(Code::kOutOfRange, "no array has a step {}", steps.start());
+    return Modify(steps.array(), [&](ArrayEntry& array) {
+      array.published.Remove(steps.start(), kMaxExtent);
+      return Status();
+    });
+  }
+
+  Status Retain(const pb::Edit::Retain& edit) {
+    if (edit.steps() < 0) return Error(Code::kInvalidArgument, "cannot keep {} steps", edit.steps());
+    return Modify(edit.array(), [&](ArrayEntry& array) {
+      array.retained_steps = edit.steps();
+      DropUnretained(array);
+      return Status();
+    });
+  }
+
+  void DropUnretained(ArrayEntry& array) {
+    if (array.retained_steps == 0 || array.published.runs().empty()) return;
+    const std::int64_t first_kept = array.published.runs().rbegin()->second - array.retained_steps;
+    if (first_kept <= 0 || array.dropped.Covers(0, first_kept)) return;
+    array.dropped.Add(0, first_kept);
+    result_.frees_data = true;
   }
 
   Status TakeSnapshot(const pb::Edit::TakeSnapshot& edit) {

@@ -9,6 +9,7 @@
 #include "log/encoding.h"
 #include "log/level.h"
 #include "log/membership.h"
+#include "log/prepared.h"
 
 namespace upwell {
 namespace {
@@ -106,7 +107,12 @@ Status LogMachine::ApplyRecord(const pb::Record& record, const CommittedWrite*& 
       Status status = Commit(record.change(), write);
       if (status.code() == Code::kOutdated) return status;
       decided_[IdOf(record.change())] = state_.version;
-      if (!status.ok()) refusals_[state_.version] = status;
+      if (!status.ok()) {
+        // Its tickets are left as they were, so that a corrected commit can still use them.
+        refusals_[state_.version] = status;
+        return status;
+      }
+      for (const WriteId id : PreparedIds(record.change())) decided_[id] = state_.version;
       return status;
     }
     case pb::Record::kHorizon:

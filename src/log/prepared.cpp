@@ -75,6 +75,10 @@ Result<pb::Prepared> UnpackPrepared(const pb::Change& change) {
   return prepared;
 }
 
+Status TicketWasUsed() {
+  return {Code::kAlreadyExists, "a ticket has been committed already, and each commits only once"};
+}
+
 bool WritesCells(const pb::Change& change) {
   return !change.parts().empty() || !change.prepared().empty() || !change.prepared_ids().empty();
 }

@@ -18,6 +18,8 @@ std::vector<WriteId> PreparedIds(const pb::Change& change);
 // One entry for each id, with its boxes and acknowledgements. Fails if an id comes twice.
 Result<pb::Prepared> UnpackPrepared(const pb::Change& change);
 
+Status TicketWasUsed();
+
 // Whether a change, in either form, has cells of its own or prepared ones.
 bool WritesCells(const pb::Change& change);
 

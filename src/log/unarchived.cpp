@@ -8,8 +8,8 @@ namespace upwell {
 namespace {
 
 constexpr std::size_t kMaxVarintBytes = 10;
-constexpr std::size_t kNumbersPerWrite = 5;
-constexpr std::size_t kMaxNumbersPerPart = 1 + 3 * kMaxRank;
+constexpr std::size_t kNumbersPerWrite = 3;
+constexpr std::size_t kMaxNumbersPerPart = 4 + 3 * kMaxRank;
 
 }  // namespace
 
@@ -23,12 +23,15 @@ void Unarchived::Add(const CommittedWrite& write) {
     next = google::protobuf::io::CodedOutputStream::WriteVarint64ToArray(number, next);
   };
   put(Raw(write.version));
-  put(write.id.high);
-  put(write.id.low);
   put(write.shards.size());
   for (const ShardId shard : write.shards) put(Raw(shard));
   put(write.parts.size());
-  for (const auto& [array, box] : write.parts) {
+  for (const auto& [array, box, id, number] : write.parts) {
+    put(number);
+    if (number == 0) {
+      put(id.high);
+      put(id.low);
+    }
     if (arrays_.empty() || arrays_.back() != array) arrays_.push_back(array);
     put(arrays_.size() - 1);
     for (const Range& range : box) {
@@ -54,11 +57,14 @@ void Unarchived::ForEach(const std::function<void(const CommittedWrite&)>& visit
   CommittedWrite write;
   for (std::int64_t i = 0; i < size_; ++i) {
     write.version = Version{get()};
-    write.id = {get(), get()};
     write.shards.resize(get());
     for (ShardId& shard : write.shards) shard = static_cast<ShardId>(get());
     write.parts.resize(get());
-    for (auto& [array, box] : write.parts) {
+    WriteId last_id;
+    for (auto& [array, box, id, number] : write.parts) {
+      number = static_cast<std::uint32_t>(get());
+      if (number == 0) last_id = {get(), get()};
+      id = last_id;
       array = arrays_[get()];
       box = {};
       while (box.rank() < array->layout->rank)

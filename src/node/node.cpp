@@ -135,6 +135,8 @@ class Node {
     Route<FetchImagesMethod>(image_service_, &ImageService::FetchImages);
     Route<CheckImagesMethod>(image_service_, &ImageService::FetchImages);
     Route<CommitMethod>(commits_, &CommitService::Commit);
+    Route<HoldMethod>(checkpointer_, &Checkpointer::Hold);
+    Route<AwaitNameMethod>(catalog_, &CatalogService::AwaitName);
     Route<RenewMethod>(snapshot_expiry_, &SnapshotExpiry::Renew);
     Route<AdminMethod>(admin_, &AdminService::Admin);
     Route<FollowMethod>(relay_, &Relay::Follow);
@@ -232,8 +234,8 @@ class Node {
                       .page_rows = options_.limits.index_page_rows},
                      counters_};
   PieceStore pieces_{log_, options_, world_.runtime, world_.disk, pacer_, counters_, tiers_};
-  StageService stages_{log_, options_, counters_, barriers_, pieces_};
   PeerPieces peers_{log_, options_, caller_, pieces_, tiers_.memory()};
+  StageService stages_{log_, options_, counters_, barriers_, tiers_.memory(), pieces_, peers_};
   DirtyChunks dirty_{log_, pieces_, tiers_.memory(), std::bind_front(&Node::OnWritten, this)};
   Images images_{log_,      options_, world_.runtime, archive_, counters_,
                  barriers_, tiers_,   pieces_,        peers_,   dirty_};

@@ -1,4 +1,2 @@
-pkg_check_modules(blosc REQUIRED IMPORTED_TARGET GLOBAL blosc)
-
 upwell_layer(tiers USES log forecast runtime LINKS PkgConfig::blosc
              FOLDERS common memory journal disk_cache archive)

@@ -1,5 +1,7 @@
 """Lets `xarray.open_dataset` read an array or a group, lazily."""
 
+import contextlib
+import os
 import uuid
 from collections.abc import Iterable
 from typing import Any
@@ -27,6 +29,7 @@ from upwell._session import Session
 from upwell._spec import dims_of, shape_of
 from upwell._xarray.cells import KeptLabels, LazyCells
 from upwell._xarray.dates import as_dates
+from upwell.errors import NotFound
 
 _file_mtime: Any = api._get_mtime
 
@@ -77,7 +80,21 @@ def _dims(name: str, spec: _native.ArraySpec, sizes: dict[str, int]) -> list[str
     ]
 
 
-def _decode(session: Session, contents: Contents, **options: Any) -> xr.Dataset:
+def _published(root: Contents) -> dict[str, Any]:
+    """Selects the steps that all of the tree's arrays have published, and that none has dropped."""
+    listing = _native.Listing()
+    listing.arrays = [info for _, group in root.walk() for info in group.arrays.values()]
+    listing.groups = {group.name: group.attributes for _, group in root.walk()}
+    with contextlib.suppress(NotFound):
+        steps = _native.GroupSteps.of(listing, "")
+        runs = [range(run.start, run.stop) for run in steps.readable] or [range(0)]
+        if len(runs) == 1:
+            return {steps.dim: slice(runs[0].start, runs[0].stop)}
+        return {steps.dim: np.concatenate([np.arange(run.start, run.stop) for run in runs])}
+    return {}
+
+
+def _decode(session: Session, contents: Contents, steps: dict[str, Any], **options: Any) -> xr.Dataset:
     arrays, variables = contents.open(session), {}
     specs = {name: info.spec for name, info in contents.ordered_arrays().items()}
     attrs = {name: cf_attrs(spec) for name, spec in specs.items()}

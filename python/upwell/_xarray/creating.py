@@ -17,7 +17,7 @@ from upwell._staging import Staging
 from upwell._xarray.coding import CODING_KEYS
 from upwell._xarray.encoding import Encoded, encode_new
 from upwell._xarray.storing import reads_from, write_in_blocks
-from upwell._xarray.updating import Update, Write, gathered, write_atomically
+from upwell._xarray.updating import Update, Write, staged, write_later
 
 
 @dataclass(frozen=True)
@@ -156,7 +156,7 @@ def add(
     with staging.attempt(resumable=False):
         staging.create({path: {} for path in groups}, specs)
         later = _write(staging, encoded, compute)
-        overwrite = gathered(overwrites if compute else [], "leave out the stored variables")
+        overwrite = staged(overwrites if compute else [])
 
         def update(draft: Draft) -> None:
             now = dict(Contents.fetch(session, contents.name).walk())
@@ -172,4 +172,4 @@ def add(
 
         staging.merge(encoded, update, publish=compute)
     # New variables may be computed from the cells that are to be overwritten.
-    return None if compute else delayed(write_atomically)(overwrites, _deferred(later))
+    return None if compute else write_later(overwrites, _deferred(later))

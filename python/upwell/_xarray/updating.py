@@ -3,40 +3,23 @@
 from collections.abc import Callable, Mapping
 from typing import Any
 
-import dask.array as da
+import dask
 import numpy as np
 import xarray as xr
+from dask.delayed import delayed
 from numpy.typing import NDArray
 
-from upwell._array import Array
-from upwell._blocks import Box, shape_of_box, spool
+from upwell._array import open_arrays
+from upwell._blocks import Box, shape_of_box
 from upwell._catalog import Contents, join
-from upwell._commit import Draft, check_write_size, commit
+from upwell._commit import Draft, Promised, check_write_size, commit
 from upwell._fills import fill_means_missing
 from upwell._growing import append_to_all
 from upwell._session import Session
 from upwell._spec import dims_of
 from upwell._xarray.encoding import encode_like
-from upwell.errors import NotFound
-
-# Dask arrays are computed this much at a time. More than that waits for its commit in a file.
-MAX_COMPUTED_BYTES = 256 << 20
-
-Write = tuple[Array, Box, Any]
-
-
-def _computed(cells: Mapping[str, Any]) -> dict[str, Any]:
-    lazy = {name: array for name, array in cells.items() if isinstance(array, da.Array)}
-    if sum(array.nbytes for array in lazy.values()) <= MAX_COMPUTED_BYTES:
-        return {**cells, **da.compute(lazy)[0]}
-    spools = {name: spool(array.shape, array.dtype) for name, array in lazy.items()}
-    for name, array in lazy.items():
-        chunks = da.core.normalize_chunks(
-            "auto", array.shape, MAX_COMPUTED_BYTES, array.dtype, array.chunks
-        )
-        for box in da.core.slices_from_chunks(chunks):
-            spools[name][box] = array[box].compute()
-    return {**cells, **spools}
+from upwell._xarray.parts import Write, delayed_tickets, is_lazy, tickets_for
+from upwell.errors import NotFound, TimedOut
 
 
 def _equal(a: NDArray[Any], b: NDArray[Any]) -> NDArray[np.bool_]:
@@ -162,15 +145,23 @@ def append(
         for name, along in update.split({dim}, f"has no dimension {dim!r} to append along").items()
     }
     check_write_size(sum(array.nbytes for array in cells.values()), "append fewer steps")
-    cells = _computed(cells)
+    # Labels are checked here, against the stored ones.
+    lazy = {name: c for name, c in cells.items() if is_lazy(c) and name.rpartition("/")[2] != dim}
+    (cells,) = dask.compute({name: c for name, c in cells.items() if name not in lazy})
     ids = {i.spec.name: i.id for _, group in contents.walk() for i in group.arrays.values()}
 
     def build(draft: Draft) -> range:
         now = Contents.fetch(session, contents.name)
-        infos = (info for _, group in now.walk() for info in group.arrays.values())
-        if any(info.id != ids.get(info.spec.name, info.id) for info in infos):
+        infos = {join(path, n): i for path, group in now.walk() for n, i in group.arrays.items()}
+        if any(info.id != ids.get(info.spec.name, info.id) for info in infos.values()):
             raise NotFound(f"{now.name!r} was replaced meanwhile; nothing was appended")
-        return append_to_all(session, draft, now, dim, cells, repeat_labels)
+        promised = {name: Promised(array.shape) for name, array in lazy.items()}
+        steps = append_to_all(session, draft, now, dim, cells | promised, repeat_labels)
+        arrays = open_arrays(session, {name: infos[name].id for name in lazy})
+        writes = [(arrays[name], p.box, lazy[name]) for name, p in promised.items() if p.box]
+        for ticket in tickets_for(writes):
+            draft.edits.add_ticket(ticket)
+        return steps
 
     return commit(session, build)
 
@@ -198,19 +189,46 @@ def region_writes(
     return writes
 
 
-def gathered(writes: list[Write], remedy: str) -> Callable[[Draft], None]:
-    """Computes the cells, and returns what puts them all in one commit."""
-    check_write_size(sum(cells.nbytes for *_, cells in writes), remedy)
-    computed = _computed({str(index): cells for index, (*_, cells) in enumerate(writes)})
+def _check_size(writes: list[Write]) -> None:
+    size_bytes = sum(cells.nbytes for *_, cells in writes)
+    check_write_size(size_bytes, "write it in parts, or use region= with atomic=False")
+
+
+def staged(writes: list[Write], tickets: list[bytes] | None = None) -> Callable[[Draft], None]:
+    """Stages the lazy cells, unless `tickets` stand for them, and returns what puts all the cells
+    in one commit."""
+    _check_size(writes)
+    parts = tickets_for(writes) if tickets is None else tickets
 
     def build(draft: Draft) -> None:
-        for (array, box, _), cells in zip(writes, computed.values(), strict=True):
-            draft.write(draft.info(array._native), box, cells)
+        for ticket in parts:
+            draft.edits.add_ticket(ticket)
+        for array, box, cells in writes:
+            if not is_lazy(cells):
+                draft.write(draft.info(array._native), box, np.asarray(cells))
 
     return build
 
 
-def write_atomically(writes: list[Write], *after: object) -> None:
-    """`after` are results that dask must have first."""
+def write_atomically(writes: list[Write], tickets: list[bytes] | None = None) -> None:
     if writes:
-        commit(writes[0][0]._session, gathered(writes, "use region= with atomic=False"))
+        commit(writes[0][0]._session, staged(writes, tickets))
+
+
+class _Commit:
+    """The last task of a delayed write. As an object, it keeps dask from gathering the cells."""
+
+    def __init__(self, writes: list[Write]) -> None:
+        self._writes = writes
+
+    def __call__(self, tickets: list[bytes], *after: object) -> None:
+        try:
+            write_atomically(self._writes, tickets)
+        except TimedOut:  # Nobody held the parts while dask ran. This task does.
+            write_atomically(self._writes)
+
+
+def write_later(writes: list[Write], *after: object) -> Any:
+    """A `Delayed` for `write_atomically`. `after` are results that dask must have first."""
+    _check_size(writes)
+    return delayed(_Commit(writes), pure=False)(delayed_tickets(writes), *after)

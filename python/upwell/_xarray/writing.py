@@ -1,17 +1,17 @@
 """`to_upwell`: stores an xarray dataset."""
 
+import os
 from collections.abc import Mapping
 from typing import Any
 
 import xarray as xr
-from dask.delayed import delayed
 
 from upwell._catalog import Contents, exists
 from upwell._cluster import locate
 from upwell._xarray.creating import Layout, add, create
 from upwell._xarray.encoding import check_encoding
 from upwell._xarray.storing import write_in_blocks
-from upwell._xarray.updating import append, region_writes, write_atomically
+from upwell._xarray.updating import append, region_writes, write_atomically, write_later
 from upwell.errors import AlreadyExists
 
 
@@ -42,6 +42,7 @@ def to_upwell(
     compute: bool = True,
     atomic: bool = True,
     repeat_labels: bool = False,
+    credentials: str | os.PathLike[str] | None = None,
 ) -> Any:
     """Stores a dataset at upwell://HOST:PORT/NAME, or in an open group or array.
 
@@ -52,7 +53,7 @@ def to_upwell(
 
     `append_dim` adds steps in one commit and returns their indices; the first append makes the
     dataset. `region` (slices by dimension, or "auto") overwrites cells in one commit, or with
-    `atomic=False` in one for each block, straight from dask's workers. Both keep the stored units
+    `atomic=False` in one for each block. Both write straight from dask's workers, keep the stored units
     and packing, and refuse values that those cannot hold, and coordinates that differ. An append
     repeats a label of an axis whose labels are unique only with `repeat_labels`.
 
@@ -71,7 +72,7 @@ def to_upwell(
             f"mode={mode!r} does not apply: use 'w' to replace a dataset, 'a' to add to it, "
             "and no mode with append_dim= or region="
         )
-    session, name = locate(target)
+    session, name = locate(target, credentials)
     tree, encodings = _by_group(dataset, name), {"": encoding or {}}
     if isinstance(dataset, xr.DataTree):
         encodings = {path.strip("/"): own for path, own in (encoding or {}).items()}
@@ -97,4 +98,4 @@ def to_upwell(
     if not atomic:
         pending = write_in_blocks(writes)
         return pending.compute() if compute else pending
-    return write_atomically(writes) if compute else delayed(write_atomically)(writes)
+    return write_atomically(writes) if compute else write_later(writes)

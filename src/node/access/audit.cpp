@@ -45,6 +45,10 @@ std::vector<std::string> AuditedDeeds(const pb::Change& change, const Catalog& c
       deeds.push_back(fmt::format("renamed {:?} to {:?}", edit.rename().from(), edit.rename().to()));
     } else if (edit.has_drop()) {
       deeds.push_back(Dropping(edit.drop(), catalog));
+    } else if (edit.has_retain() && edit.retain().steps() > 0) {
+      const auto array = catalog.Find(ArrayId{edit.retain().array()});
+      deeds.push_back(fmt::format("limited {:?} to its newest {} steps",
+                                  array ? array->spec.name : "", edit.retain().steps()));
     } else if (edit.has_release_snapshot()) {
       deeds.push_back(fmt::format("released snapshot {:?}", edit.release_snapshot().name()));
     } else if (edit.has_release_snapshot_by_name()) {

@@ -22,8 +22,8 @@ using Block = BlockCipher::Block;
 constexpr std::int64_t kMaxAcksPerShard = 64;
 
 // The first 128 bits of a digest of all that gives a part's cells their meaning.
-Block NameOfPart(WriteId id, std::uint32_t part, std::uint64_t array, const Numbers& box) {
-  absl::InlinedVector<std::uint64_t, 4 + 3 * kMaxRank> fields{id.high, id.low, part, array};
+Block NameOfPart(const Account& account, WriteId id, std::uint32_t part, std::uint64_t array, const Numbers& box) {
+  absl::InlinedVector<std::uint64_t, 6 + 3 * kMaxRank> fields{Raw(account.grant), Raw(account.access), id.high, id.low, part, array};
   fields.insert(fields.end(), box.begin(), box.end());
   const std::string digest = Sha256(
       {reinterpret_cast<const char*>(fields.data()), fields.size() * sizeof(std::uint64_t)});
@@ -53,11 +53,11 @@ std::uint64_t Receipts::SumOfPending() {
   return sum;
 }
 
-std::string Receipts::Issue(const pb::StageRequest& request, Version staged_at) {
+std::string Receipts::Issue(const pb::StageRequest& request, Version staged_at, const Account& account) {
   pending_.clear();
   for (const pb::StageRequest::Pieces& pieces : request.pieces()) {
     const Block part =
-        NameOfPart(IdOf(request), pieces.part(), pieces.array(), pieces.selection().box());
+        NameOfPart(account, IdOf(request), pieces.part(), pieces.array(), pieces.selection().box());
     for (const std::int64_t ordinal : pieces.selection().ordinals()) {
       pending_.push_back(NameOfPiece(part, ordinal, request.member()));
     }
@@ -67,14 +67,22 @@ std::string Receipts::Issue(const pb::StageRequest& request, Version staged_at) 
   return {reinterpret_cast<const char*>(&receipt), sizeof receipt};
 }
 
-Status Receipts::Check(const Catalog& catalog, const pb::Change& change) {
+Status Receipts::Check(const Catalog& catalog, const pb::Change& change, const Account& account) {
+  std::int64_t chunks_left = kMaxChunksPerWrite;
+  for (const pb::Change& part : change.prepared()) {
+    UPWELL_TRY(CheckOne(catalog, part, change.began(), account, chunks_left));
+  }
+  return CheckOne(catalog, change, change.began(), account, chunks_left);
+}
+
+Status Receipts::CheckOne(const Catalog& catalog, const pb::Change& change, std::uint64_t began,
+                          const Account& account, std::int64_t& chunks_left) {
   if (change.receipts().size() % sizeof(Block) != 0 ||
       change.ack_shards_size() != change.ack_members_size() ||
       !std::ranges::is_sorted(change.ack_shards())) {
     return Forged();
   }
   std::uint64_t balance = 0;
-  std::int64_t chunks_left = kMaxChunksPerWrite;
   for (int index = 0; index < change.parts_size(); ++index) {
     const pb::Part& part = change.parts(index);
     const auto array = catalog.Find(ArrayId{part.array()});
@@ -85,7 +93,7 @@ Status Receipts::Check(const Catalog& catalog, const pb::Change& change) {
     const Cuts cuts(*array->layout, *box);
     if (cuts.size() > chunks_left) return TooManyChunks();
     chunks_left -= cuts.size();
-    const Block name = NameOfPart(IdOf(change), index, part.array(), part.box());
+    const Block name = NameOfPart(account, IdOf(change), index, part.array(), part.box());
     pending_.clear();
     for (std::int64_t ordinal = 0; ordinal < cuts.size(); ++ordinal) {
       const auto acks = std::ranges::equal_range(
@@ -103,7 +111,7 @@ Status Receipts::Check(const Catalog& catalog, const pb::Change& change) {
   change.receipts().copy(reinterpret_cast<char*>(receipts.data()), change.receipts().size());
   seal_.Decrypt(receipts);
   for (const auto& [staged_at, sum] : receipts) {
-    if (staged_at < change.began()) return Forged();
+    if (staged_at < began) return Forged();
     balance -= sum;
   }
   return balance == 0 ? Status() : Forged();

@@ -7,6 +7,7 @@
 
 #include "base/crypto.h"
 #include "log/catalog.h"
+#include "rpc/call.h"
 #include "wire/messages.pb.h"
 
 namespace upwell {
@@ -23,14 +24,16 @@ class Receipts {
   explicit Receipts(std::string_view secret);
 
   // Requires that this member has synced all the request's pieces.
-  std::string Issue(const pb::StageRequest& request, Version staged_at);
+  std::string Issue(const pb::StageRequest& request, Version staged_at, const Account& account);
 
   // Fails with kPermissionDenied unless the change's receipts cover exactly the pieces in the
-  // shards that it says were acknowledged, none staged before its `began`. Fails as the log would
+  // shards that it says were acknowledged, none staged before its `began` or by another user. Each prepared part has receipts of its own. Fails as the log would
   // if an array is missing, or a box is malformed.
-  Status Check(const Catalog& catalog, const pb::Change& change);
+  Status Check(const Catalog& catalog, const pb::Change& change, const Account& account);
 
  private:
+  Status CheckOne(const Catalog& catalog, const pb::Change& change, std::uint64_t began,
+                  const Account& account, std::int64_t& chunks_left);
   std::uint64_t SumOfPending();
 
   BlockCipher numbers_;

@@ -13,6 +13,9 @@ constexpr std::int64_t kByteMarks = 256;
 // So the wait counts from the last root, and doubles whenever a root has come too late.
 constexpr int kStuckIntervals = 3;
 constexpr int kMaxPatience = 64;
+// Holds also keep the parts of jobs that have died, so they must end.
+constexpr Duration kLongestHold = 6h;
+constexpr int kHoldsPerWindow = 6;
 constexpr int kStuckTimeouts = 2;  // The same, once its owner has said that it fails.
 constexpr std::int64_t kLogReserveDivisor = 4;
 constexpr int kTicksPerTimeout = 40;
@@ -134,6 +137,23 @@ bool Checkpointer::CheckpointIsDue() const {
   return nearly_due && Now() - last_change_at_ >= options_.failure_timeout / 2;
 }
 
+Answered<HoldMethod> Checkpointer::Hold(const pb::HoldRequest& request) {
+  const Duration period = options_.write_window / kHoldsPerWindow;
+  const Duration age = 1ms * std::clamp<std::int64_t>(request.age_ms(), 0, kLongestHold / 1ms);
+  // Rounded, so that one job's requests share an entry, and the entries are few.
+  const MonotonicTime from = Now() - age;
+  holds_[from - from.time_since_epoch() % period] = Now() + options_.write_window;
+  Answer<pb::HoldResponse> answer;
+  answer.message.set_again_ms(period / 1ms);
+  co_return answer;
+}
+
+Duration Checkpointer::WriteWindow() {
+  std::erase_if(holds_, [](const auto& hold) { return hold.second < Now(); });
+  if (holds_.empty() || HeldBytes() > options_.limits.log_bytes / 2) return options_.write_window;
+  return options_.write_window + (Now() - holds_.begin()->first);
+}
+
 // The record is also the committer's sign of life, so it is logged even if nothing moves.
 Task<> Checkpointer::AdvanceHorizon() {
   for (;;) {
@@ -141,7 +161,8 @@ Task<> Checkpointer::AdvanceHorizon() {
     const LogState& state = log_.state();
     Version horizon = state.horizon;
     positions_.emplace_back(Now(), state.version);
-    while (Now() - positions_.front().first >= options_.write_window ||
+    const Duration window = WriteWindow();
+    while (Now() - positions_.front().first >= window ||
            Raw(state.version) - Raw(positions_.front().second) >
                options_.limits.records_since_horizon) {
       horizon = std::max(horizon, positions_.front().second);

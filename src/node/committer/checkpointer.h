@@ -2,13 +2,16 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "node/archive/pulse_keeper.h"
 #include "node/common/options.h"
 #include "node/replica/appender.h"
 #include "node/replica/log_view.h"
+#include "rpc/reply.h"
 #include "runtime/log_store.h"
+#include "wire/methods.h"
 
 namespace upwell {
 
@@ -32,6 +35,9 @@ class Checkpointer {
   // Whether the archive's recovery point has every change up to `version`, and every repair.
   bool Flushed(Version version) const;
 
+  // Lets a job that prepares parts for long still commit them. The bounds on the log come first.
+  Answered<HoldMethod> Hold(const pb::HoldRequest& request);
+
   // Whether further changes must wait for a trim. An etcd that fills stays shut until it is mended.
   bool LogIsFull() const;
   // The same for small changes that only free data, which may be the way out. They have a reserve.
@@ -43,6 +49,7 @@ class Checkpointer {
   const Status& trouble() const { return trouble_; }
 
  private:
+  Duration WriteWindow();
   Task<> AdvanceHorizon();
   Task<> KeepRecoveryPoint();
   void CountChange(std::int64_t bytes);
@@ -70,6 +77,7 @@ class Checkpointer {
   bool overtook_ = false;  // A root has come for an earlier checkpoint than the newest.
   std::optional<MonotonicTime> dirty_since_;
   std::deque<std::pair<MonotonicTime, Version>> positions_;  // Where the log has lately been.
+  std::map<MonotonicTime, MonotonicTime> holds_;  // From when parts are held, and until when.
   std::optional<LogState> trim_point_;  // A recoverable checkpoint that waits for the horizon.
   std::int64_t change_bytes_ = 0;       // All that this node has seen logged.
   std::int64_t trimmable_bytes_ = 0;    // Those of them that a trim may free.

@@ -5,6 +5,7 @@
 #include "grid/spec.h"
 #include "log/edits.h"
 #include "log/encoding.h"
+#include "log/prepared.h"
 #include "node/access/access_control.h"
 #include "placement/lattice.h"
 
@@ -36,6 +37,17 @@ pb::CommitResponse NotNow(std::string why) {
   return Verdict(pb::CommitResponse::VERDICT_NOT_NOW, {Code::kUnavailable, std::move(why)});
 }
 
+bool IsTooLarge(const pb::Change& change) {
+  return change.ByteSizeLong() - change.receipts().size() >
+         kMaxChangeBytes;
+}
+
+pb::CommitResponse TooLarge() {
+  return Verdict(pb::CommitResponse::VERDICT_REFUSED,
+                 Error(Code::kLimitExceeded, "a commit may take {} KiB to describe; split it",
+                       kMaxChangeBytes / kKiB));
+}
+
 bool TooMuchIsUnarchived(const Unarchived& unarchived, const NodeOptions& options) {
   return unarchived.size() >= options.limits.unarchived_commits ||
          unarchived.parts() >=
@@ -54,7 +66,7 @@ void Sign(pb::Change& change, const Origin& from) {
 
 std::int64_t CostOf(const pb::Change& change) {
   const auto bytes = static_cast<std::int64_t>(change.ByteSizeLong());
-  if (EditsCatalog(change) || change.parts().empty()) return bytes + kEditOverheadBytes;
+  if (EditsCatalog(change) || !WritesCells(change)) return bytes + kEditOverheadBytes;
   return std::max<std::int64_t>(bytes - kFreeWriteBytes, 0);
 }
 
@@ -96,11 +108,7 @@ Answered<CommitMethod> CommitService::Commit(const pb::Change& change, const Cal
 
 Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& request,
                                                        const Origin& from) {
-  if (request.ByteSizeLong() - request.receipts().size() > kMaxChangeBytes) {
-    co_return Verdict(pb::CommitResponse::VERDICT_REFUSED,
-                      Error(Code::kLimitExceeded, "a commit may take {} KiB to describe; split it",
-                            kMaxChangeBytes / kKiB));
-  }
+  if (request.prepared().empty() && IsTooLarge(request)) co_return TooLarge();
   if (!log_.IsCommitter()) co_return NotNow("the committer has changed");
   pb::Record record;
   pb::Change& change = *record.mutable_change();
@@ -150,6 +158,8 @@ Task<std::optional<pb::CommitResponse>> CommitService::Screen(pb::Change& change
     if (!passed.ok()) co_return NotNow(passed.message());
   }
   change.clear_receipts();
+  PackPrepared(change);
+  if (!change.prepared_ids().empty() && IsTooLarge(change)) co_return TooLarge();
   co_return HoldBack(change, from);
 }
 
@@ -164,7 +174,7 @@ Status CommitService::Foresee(const pb::Change& change, const Origin& from) {
     const auto snapshots = [](const pb::Edit& edit) {
       return edit.has_take_snapshot() || edit.has_release_snapshot();
     };
-    if (!EditsCatalog(change) || change.give_up() || !change.parts().empty() ||
+    if (!EditsCatalog(change) || change.give_up() || WritesCells(change) ||
         !std::ranges::all_of(change.edits(), snapshots)) {
       return {Code::kPermissionDenied, "this change needs a token that may write"};
     }
@@ -173,7 +183,7 @@ Status CommitService::Foresee(const pb::Change& change, const Origin& from) {
                    kMaxReaderChangeBytes);
     }
   }
-  if (!change.parts().empty()) UPWELL_TRY(receipts_.Check(*state.catalog, change));
+  if (WritesCells(change)) UPWELL_TRY(receipts_.Check(*state.catalog, change, from.account));
   // A trial doubles the edits' cost on this node, so those who may edit anything are spared it.
   if (rights->MayWrite("") || !EditsCatalog(change)) return {};
   pb::Change trial = change;
@@ -188,7 +198,7 @@ Status CommitService::Foresee(const pb::Change& change, const Origin& from) {
 
 std::optional<pb::CommitResponse> CommitService::HoldBack(const pb::Change& change,
                                                           const Origin& from) {
-  if (!change.parts().empty() && TooMuchIsUnarchived(log_.machine().unarchived(), options_)) {
+  if (WritesCells(change) && TooMuchIsUnarchived(log_.machine().unarchived(), options_)) {
     checkpointer_.Want(log_.state().version);
     return NotNow("the archive is behind: too many writes are waiting for it");
   }

@@ -133,20 +133,39 @@ Answered<AwaitStepMethod> CatalogService::AwaitStep(const pb::AwaitStepRequest& 
   if (request.step() < 0 || request.step() == INT64_MAX) {
     co_return Error(Code::kOutOfRange, "there can be no step {}", request.step());
   }
-  const MonotonicTime deadline =
-      Now() + 1ms * std::clamp<std::int64_t>(request.wait_ms(), 0, kMaxAwaitMs);
   // The client may have opened a new array through a node that is further on than this one.
   if (!log_.state().catalog->Find(ArrayId{request.array()})) {
     UPWELL_CO_TRY(co_await barriers_.Pass());
   }
+  co_return co_await Await(request.wait_ms(), [&](const Catalog& catalog) -> Result<bool> {
+    const auto array = catalog.Find(ArrayId{request.array()});
+    if (!array) return NoSuchArray(ArrayId{request.array()});
+    return array->published.Covers(request.step(), request.step() + 1);
+  });
+}
+
+Answered<AwaitNameMethod> CatalogService::AwaitName(const pb::AwaitNameRequest& request,
+                                                    const Call& call) {
+  const std::string& name = request.name();
+  co_return co_await Await(request.wait_ms(), [&](const Catalog& catalog) -> Result<bool> {
+    const auto rights = RightsOf(log_.state(), call.from->account);
+    UPWELL_TRY(rights);
+    if (!rights->MaySee(name)) return rights->CheckRead(name);
+    return catalog.names.contains(name) || catalog.groups.contains(name);
+  });
+}
+
+Answered<AwaitStepMethod> CatalogService::Await(std::int64_t wait_ms,
+                                                std::function<Result<bool>(const Catalog&)> holds) {
+  const MonotonicTime deadline = Now() + 1ms * std::clamp<std::int64_t>(wait_ms, 0, kMaxAwaitMs);
   Answer<pb::AwaitStepResponse> answer;
   for (;;) {
     // Also ends the wait on a node that is cut off, so that the client asks another.
     UPWELL_CO_TRY(co_await barriers_.FreshenCatalog());
-    const auto array = log_.state().catalog->Find(ArrayId{request.array()});
-    if (!array) co_return NoSuchArray(ArrayId{request.array()});
-    answer.message.set_published(array->published.Covers(request.step(), request.step() + 1));
-    if (answer.message.published() || Now() >= deadline) co_return answer;
+    const Result<bool> held = holds(*log_.state().catalog);
+    UPWELL_CO_TRY(held);
+    answer.message.set_published(*held);
+    if (*held || Now() >= deadline) co_return answer;
     co_await catalog_changed_.Wait(std::min(deadline, Now() + options_.failure_timeout));
   }
 }

@@ -21,8 +21,12 @@ class CatalogService {
   Answered<DescribeMethod> Describe(const pb::DescribeRequest& request, const Call& call);
   Answered<UsersMethod> ListUsers(const pb::Empty& request);
   Answered<AwaitStepMethod> AwaitStep(const pb::AwaitStepRequest& request);
+  Answered<AwaitNameMethod> AwaitName(const pb::AwaitNameRequest& request, const Call& call);
 
  private:
+  // Answers once `holds` gives true for the catalog, or fails, or the time is up.
+  Answered<AwaitStepMethod> Await(std::int64_t wait_ms, std::function<Result<bool>(const Catalog&)> holds);
+
   const LogView& log_;
   const NodeOptions& options_;
   Barriers& barriers_;

@@ -111,7 +111,7 @@ void HotImages::OnCommit(const CommittedWrite& write) {
   sources_.OnCommit(write);
   if (tiles_.empty()) return;
   for (std::uint32_t part = 0; part < write.parts.size(); ++part) {
-    const auto& [array, box] = write.parts[part];
+    const auto& [array, box, id, number] = write.parts[part];
     const Layout& layout = *array->layout;
     const Cuts cuts(layout, box);
     for (std::int64_t i = 0; i < cuts.size(); ++i) {

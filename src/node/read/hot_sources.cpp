@@ -31,7 +31,7 @@ Task<Result<HotSources::Fetched>> HotSources::Fetch(const Layout& layout, const 
 
 void HotSources::OnCommit(const CommittedWrite& write) {
   if (last_written_.size() >= kMaxArrays) last_written_.clear();
-  for (const auto& [array, box] : write.parts) {
+  for (const auto& [array, box, id, number] : write.parts) {
     const Layout& layout = *array->layout;
     const std::int64_t step =
         (box[layout.order_dim].stop - 1) / layout.chunk_shape[layout.order_dim];

@@ -7,6 +7,7 @@
 #include "log/edits.h"
 #include "log/encoding.h"
 #include "log/level.h"
+#include "log/prepared.h"
 #include "node/replica/call_committer.h"
 
 namespace upwell {
@@ -118,7 +119,16 @@ pb::Batch Appender::TakeBatch() {
         entry.outcome.Set(*decided);
         continue;
       }
-      if (!taken.insert(id).second) break;
+      // A part that committed twice would name pieces that the first checkpoint has freed.
+      std::vector<WriteId> ids = PreparedIds(entry.record.change());
+      const auto is_decided = [this](WriteId part) { return log_.machine().Decided(part).has_value(); };
+      if (std::ranges::any_of(ids, is_decided) && !Sabotaged("reuse-tickets")) {
+        entry.outcome.Set(Outcome{.status = TicketWasUsed()});
+        continue;
+      }
+      ids.push_back(id);
+      if (std::ranges::any_of(ids, [&](WriteId one) { return taken.contains(one); })) break;
+      taken.insert(ids.begin(), ids.end());
     }
     // A checkpoint is alone in its batch, so that the hash covers all of its state, and the log can
     // be trimmed there.

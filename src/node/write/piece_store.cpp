@@ -46,7 +46,7 @@ Task<Status> PieceStore::Recover() {
     if (piece != held_.end() && lost->awaited()) MarkCommitted(piece, lost->shard, key.version);
   }
   log_.machine().unarchived().ForEach(
-      [this](const CommittedWrite& write) { Resolve(write.id, &write); });
+      [this](const CommittedWrite& write) { Resolve(write); });
   for (auto piece = held_.begin(); piece != held_.end();) {
     const bool over =
         piece->second.committed == Version{} && log_.machine().Decided(piece->first.write);
@@ -59,7 +59,8 @@ Task<Status> PieceStore::Recover() {
 void PieceStore::OnRecord(const AppliedRecord& applied) {
   const pb::Record& record = applied.record;
   if (record.has_change() && applied.outcome.status.code() != Code::kOutdated) {
-    Resolve(IdOf(record.change()), applied.write);
+    if (applied.write != nullptr) Resolve(*applied.write);
+    Resolve(IdOf(record.change()), nullptr, {});
   } else if (record.has_horizon()) {
     ReleaseExpiredIntents();
   } else if (record.has_checkpoint()) {
@@ -89,8 +90,16 @@ bool PieceStore::IsDone(const HeldMap::value_type& piece) const {
 
 void PieceStore::ReleaseDone() { ReleaseIf(std::bind_front(&PieceStore::IsDone, this)); }
 
-// Ends the intents of a decided change. `write` is null if it was refused.
-void PieceStore::Resolve(WriteId id, const CommittedWrite* write) {
+void PieceStore::Resolve(const CommittedWrite& write) {
+  for (auto first = write.parts.begin(), last = first; first != write.parts.end(); first = last) {
+    while (last != write.parts.end() && last->id == first->id) ++last;
+    Resolve(first->id, &write, {first, last});
+  }
+}
+
+// Ends the intents of a decided id. `parts` are those of `write` that it committed, if any.
+void PieceStore::Resolve(WriteId id, const CommittedWrite* write,
+                         std::span<const CommittedWrite::Part> parts) {
   if (!intents_of_write_.contains(id)) return;
   for (auto piece = held_.lower_bound({.write = id});
        piece != held_.end() && piece->first.write == id;) {
@@ -99,12 +108,12 @@ void PieceStore::Resolve(WriteId id, const CommittedWrite* write) {
       ++piece;
       continue;
     }
-    if (write == nullptr || key.part >= write->parts.size() ||
-        write->parts[key.part].array->id() != key.chunk.array) {
+    if (key.part >= parts.size() ||
+        parts[key.part].array->id() != key.chunk.array) {
       piece = Release(piece);
       continue;
     }
-    const ShardId shard = write->parts[key.part].array->layout->ShardOf(key.chunk);
+    const ShardId shard = parts[key.part].array->layout->ShardOf(key.chunk);
     if (!std::ranges::binary_search(write->shards, shard) ||
         log_.state().shard(shard).archived_through >= write->version) {
       piece = Release(piece);

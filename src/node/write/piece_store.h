@@ -89,7 +89,9 @@ class PieceStore {
   HeldMap::iterator AddIntent(const PieceKey& key, JournalSlot slot, Version staged_at);
   void EndIntent(HeldMap::const_iterator piece);
   void MarkCommitted(HeldMap::iterator piece, ShardId shard, Version version);
-  void Resolve(WriteId id, const CommittedWrite* write);
+  void Resolve(const CommittedWrite& write);
+  void Resolve(WriteId id, const CommittedWrite* write,
+               std::span<const CommittedWrite::Part> parts);
   HeldMap::iterator Release(HeldMap::iterator piece);
   void ReleaseIf(const std::function<bool(const HeldMap::value_type&)>& unneeded);
   void ReleaseExpiredIntents();

@@ -1,24 +1,30 @@
 #include "node/write/stage_service.h"
 
+#include <map>
+
 #include "base/limits.h"
 #include "grid/spec.h"
 #include "log/edits.h"
 #include "log/encoding.h"
+#include "log/prepared.h"
 #include "node/access/access_control.h"
 #include "node/common/selections.h"
 
 namespace upwell {
 namespace {
 
-Result<std::vector<Piece>> CutPieces(const LogState& state, const Account& account,
-                                     const pb::StageRequest& request, const Bytes& cells) {
-  const auto rights = RightsOf(state, account);
+constexpr std::size_t kShardsCopiedAtOnce = 8;
+
+}  // namespace
+
+Result<StageService::Named> StageService::PiecesNamedBy(const pb::StageRequest& request,
+                                                        const Account& account) const {
+  const auto rights = RightsOf(log_.state(), account);
   UPWELL_TRY(rights);
-  std::vector<Piece> pieces;
+  Named named;
   Selected selected;
-  std::size_t offset = 0;
   for (const pb::StageRequest::Pieces& part : request.pieces()) {
-    const auto array = state.catalog->Find(ArrayId{part.array()});
+    const auto array = log_.state().catalog->Find(ArrayId{part.array()});
     if (!array) return NoSuchArray(ArrayId{part.array()});
     UPWELL_TRY(rights->CheckWrite(array->spec.name));
     const Layout& layout = *array->layout;
@@ -27,22 +33,42 @@ Result<std::vector<Piece>> CutPieces(const LogState& state, const Account& accou
     // An append stages its pieces beyond the present shape, so only the commit checks that.
     UPWELL_TRY(CheckWithinLargestShape(layout, *box));
     UPWELL_TRY(selected.Add(layout, *box, part.selection()));
-    if (selected.bytes > std::ssize(cells)) break;
-    for (const Cut& cut : std::span(selected.cuts).subspan(pieces.size())) {
-      const auto size = static_cast<std::size_t>(cut.box.cell_count() * layout.cell_bytes());
-      pieces.push_back(
-          {.key = {IdOf(request), part.part(), cut.chunk}, .cells = cells.Slice(offset, size)});
-      offset += size;
+    for (const Cut& cut : std::span(selected.cuts).subspan(named.pieces.size())) {
+      named.pieces.push_back(
+          {{IdOf(request), part.part(), cut.chunk}, cut.box.cell_count() * layout.cell_bytes()});
+      named.shards.push_back(layout.ShardOf(cut.chunk));
     }
   }
-  if (selected.bytes != std::ssize(cells) || pieces.empty()) {
-    return Error(Code::kInvalidArgument, "the pieces do not match the {} bytes of cells that came",
-                 cells.size());
+  named.bytes = selected.bytes;
+  if (named.pieces.empty() || named.bytes > kMaxMessageCellBytes) {
+    return Error(Code::kInvalidArgument, "a message cannot hold {} bytes of pieces", named.bytes);
   }
-  return pieces;
+  return named;
 }
 
-}  // namespace
+// The process that had the cells may have ended long ago. A node that restarted has them on its disk.
+Task<Status> StageService::Copy(Named& named, Version began) {
+  std::map<ShardId, std::vector<PeerPieces::Wanted>> by_shard;
+  for (std::size_t i = 0; i < named.pieces.size(); ++i) {
+    PeerPieces::Wanted& piece = named.pieces[i];
+    if (const auto own = co_await pieces_.Read(piece.key);
+        own.ok() && std::ssize(*own) == piece.size_bytes) {
+      piece.cells = *own;
+    }
+    by_shard[named.shards[i]].push_back(std::move(piece));
+  }
+  std::vector work(by_shard.begin(), by_shard.end());
+  const Status fetched = co_await ForEach(work.size(), kShardsCopiedAtOnce, [&](std::size_t i) {
+    return peers_.Fetch(work[i].first, work[i].second);
+  });
+  named.pieces.clear();
+  for (const auto& [shard, pieces] : work) {
+    named.pieces.insert(named.pieces.end(), pieces.begin(), pieces.end());
+  }
+  if (fetched.ok()) co_return fetched;
+  if (log_.machine().Decided(named.pieces.front().key.write)) co_return TicketWasUsed();
+  co_return began < log_.state().horizon ? Status(Code::kDataLoss, "the part has expired") : fetched;
+}
 
 Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const Call& call,
                                           Bytes cells) {
@@ -55,21 +81,37 @@ Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const
                     "the write puts {} bytes on node {}, whose disk takes {} at once; split it",
                     request.total_bytes(), options_.address, most_bytes);
   }
-  auto pieces = CutPieces(log_.state(), call.from->account, request, cells);
-  if (pieces.code() == Code::kNotFound || pieces.code() == Code::kPermissionDenied) {
+  auto named = PiecesNamedBy(request, call.from->account);
+  if (named.code() == Code::kNotFound || named.code() == Code::kPermissionDenied) {
     UPWELL_CO_TRY(co_await barriers_.Pass());
-    pieces = CutPieces(log_.state(), call.from->account, request, cells);
+    named = PiecesNamedBy(request, call.from->account);
   }
-  UPWELL_CO_TRY(pieces);
-  const auto staged_at = co_await pieces_.Store(*std::move(pieces), [this](const ChunkKey& chunk) {
+  UPWELL_CO_TRY(named);
+  const bool copies = request.copy_began() != 0;
+  if (std::ssize(cells) != (copies ? 0 : named->bytes)) {
+    co_return Error(Code::kInvalidArgument,
+                    "the pieces do not match the {} bytes of cells that came", cells.size());
+  }
+  std::optional<Semaphore::Permit> room;
+  if (copies) {
+    room = co_await memory_.Reserve(MemoryUse::kInbound, 2 * named->bytes);
+    UPWELL_CO_TRY(co_await Copy(*named, Version{request.copy_began()}));
+  }
+  std::vector<Piece> pieces;
+  for (std::size_t offset = 0; PeerPieces::Wanted& piece : named->pieces) {
+    pieces.push_back({.key = piece.key,
+                      .cells = copies ? std::move(piece.cells) : cells.Slice(offset, piece.size_bytes)});
+    offset += piece.size_bytes;
+  }
+  const auto staged_at = co_await pieces_.Store(std::move(pieces), [this](const ChunkKey& chunk) {
     const auto array = log_.state().catalog->Find(chunk.array);
     return array && log_.Owns(array->layout->ShardOf(chunk));
   });
   UPWELL_CO_TRY(staged_at);
-  counters_["staged_bytes"] += std::ssize(cells);
+  counters_["staged_bytes"] += named->bytes;
   Answer<pb::StageResponse> answer;
   answer.message.set_staged_at(Raw(*staged_at));
-  answer.message.set_receipt(receipts_.Issue(request, *staged_at));
+  answer.message.set_receipt(receipts_.Issue(request, *staged_at, call.from->account));
   answer.message.set_map_version(Raw(log_.state().map_version));
   co_return answer;
 }

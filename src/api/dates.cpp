@@ -1,0 +1,145 @@
+// Finds the steps that lie between two dates.
+#include <cmath>
+#include <cstring>
+
+#include "api/attribute_text.h"
+#include "api/calendar.h"
+#include "base/status.h"
+#include "log/catalog_rules.h"
+#include "upwell/upwell.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::int64_t kTimesAtOnce = 1 << 20;
+// No date lies this many units from its origin, but netCDF's default fill does.
+constexpr long double kLargestTime = 1e19L;
+// A float such as 1/24 of a day is meant to be a round time.
+constexpr long double kRoundingNs = 1e6;
+
+template <typename Number>
+long double NumberAt(const void* cell) {
+  Number number;
+  std::memcpy(&number, cell, sizeof number);
+  return number;
+}
+
+// Turns a coordinate's cells into instants.
+struct TimeAxis {
+  Calendar calendar;
+  Calendar::Units units;
+  long double (*number_at)(const void*);
+  long double missing = NAN;
+  bool rounds = false;
+
+  std::optional<Instant> At(const void* cell) const {
+    const long double number = number_at(cell);
+    if (number == missing || number == INT64_MIN || !(std::abs(number) < kLargestTime)) return {};
+    if (!rounds) return units.origin + static_cast<Instant>(number) * units.length;
+    const long double grain = std::min<long double>(kRoundingNs, units.length);
+    return units.origin + static_cast<Instant>(std::round(number * units.length / grain) * grain);
+  }
+};
+
+Result<TimeAxis> AxisOf(const ArraySpec& spec) {
+  static const std::map<std::string, long double (*)(const void*)> kReaders{
+      {"float64", NumberAt<double>},       {"float32", NumberAt<float>},
+      {"int64", NumberAt<std::int64_t>},   {"int32", NumberAt<std::int32_t>},
+      {"int16", NumberAt<std::int16_t>},   {"int8", NumberAt<std::int8_t>},
+      {"uint64", NumberAt<std::uint64_t>}, {"uint32", NumberAt<std::uint32_t>},
+      {"uint16", NumberAt<std::uint16_t>}, {"uint8", NumberAt<std::uint8_t>}};
+  std::string dtype = spec.dtype;
+  std::string units = TextOf(spec.attributes, "units");
+  std::string calendar_name = TextOf(spec.attributes, "calendar");
+  if (const std::string_view prefix = "datetime64["; dtype.starts_with(prefix)) {
+    const std::string unit = dtype.substr(prefix.size(), dtype.size() - prefix.size() - 1);
+    units = (unit == "m" ? "min" : unit == "W" ? "week" : unit) + " since 1970-01-01";
+    calendar_name = "proleptic_gregorian";
+    dtype = "int64";
+  }
+  if (!kReaders.contains(dtype) || spec.attributes.contains("scale_factor") ||
+      spec.attributes.contains("add_offset")) {
+    return Status(Code::kInvalidArgument, "its cells are not plain times");
+  }
+  const auto calendar = Calendar::Named(calendar_name);
+  UPWELL_TRY(calendar);
+  const auto parsed = calendar->ParseUnits(units);
+  UPWELL_TRY(parsed);
+  TimeAxis axis{*calendar, *parsed, kReaders.at(dtype), NAN, dtype.starts_with("float")};
+  // Zero is every array's default fill, and also the origin's own time.
+  const long double fill = spec.fill_value.empty() ? 0 : axis.number_at(spec.fill_value.data());
+  if (fill != 0) axis.missing = fill;
+  return axis;
+}
+
+// As in netCDF, it is in the same group or in one above.
+Result<Array> OpenCoordinate(const Cluster& cluster, const std::string& name,
+                             const std::string& dim, const Snapshot* snapshot) {
+  for (std::string group = name;; group = ParentOf(group)) {
+    auto array = cluster.OpenArray(group.empty() ? dim : group + "/" + dim, snapshot);
+    if (array.ok() && array->info()->spec.dims == std::vector{dim}) return array;
+    if (!array.ok() && array.code() != Code::kNotFound && array.code() != Code::kPermissionDenied) {
+      return array;
+    }
+    if (group.empty()) break;
+  }
+  return Error(Code::kInvalidArgument,
+               "'{}' has no coordinate '{}' that gives its steps' dates; use indices", name, dim);
+}
+
+// Calls `visit(index, cell)` for each cell that was not dropped.
+template <typename Visit>
+Status ForEachCell(const Array& array, const ArrayInfo& info, Visit visit) {
+  std::vector<Range> gaps = info.dropped;
+  gaps.push_back({info.spec.shape[0], info.spec.shape[0]});
+  std::vector<std::byte> cells;
+  for (std::int64_t next = 0; const Range& gap : gaps) {
+    while (next < gap.start) {
+      const std::int64_t count = std::min(kTimesAtOnce, gap.start - next);
+      cells.resize(count * info.cell_bytes);
+      UPWELL_TRY(array.Read(Box{{next, next + count}}, cells));
+      for (std::int64_t i = 0; i < count; ++i) visit(next++, &cells[i * info.cell_bytes]);
+    }
+    next = gap.stop;
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Range> Cluster::FindDates(const std::string& name, const std::string& dim,
+                                 const std::string& first, const std::string& last,
+                                 const Snapshot* snapshot) const {
+  const auto coordinate = OpenCoordinate(*this, name, dim, snapshot);
+  UPWELL_TRY(coordinate);
+  const auto info = coordinate->info();
+  const auto axis = AxisOf(info->spec);
+  if (!axis.ok()) {
+    return Error(Code::kInvalidArgument, "'{}' gives no dates: {}; use indices", info->spec.name,
+                 axis.status().message());
+  }
+  const auto from = first.empty() ? Calendar::Period{} : axis->calendar.Parse(first);
+  UPWELL_TRY(from);
+  const auto to = last.empty() ? Calendar::Period{} : axis->calendar.Parse(last);
+  UPWELL_TRY(to);
+  std::optional<Range> found;
+  bool passed = false;
+  bool in_a_row = true;
+  UPWELL_TRY(ForEachCell(*coordinate, *info, [&](std::int64_t index, const std::byte* cell) {
+    const std::optional<Instant> time = axis->At(cell);
+    if (!time) return;
+    if ((first.empty() || *time >= from->start) && (last.empty() || *time < to->stop)) {
+      in_a_row = in_a_row && !passed;
+      found = Range{found ? found->start : index, index + 1};
+    } else {
+      passed = found.has_value();
+    }
+  }));
+  if (in_a_row) return found.value_or(Range{0, 0});
+  return Error(Code::kInvalidArgument,
+               "the steps of those dates are not in a row, as the times of '{}' are out of order "
+               "or unwritten; use indices",
+               info->spec.name);
+}
+
+}  // namespace upwell
