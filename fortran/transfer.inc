@@ -23,6 +23,19 @@ subroutine WRITE_CELLS(array, values, start, count, stride, stat, errmsg)
                   start, count, stride, code, stat, errmsg)
 end subroutine
 
+subroutine ADD_CELLS(transaction, array, values, start, count, stride, stat, errmsg)
+  class(upwell_transaction), intent(in) :: transaction
+  type(upwell_array), intent(in) :: array
+  CELL_TYPE, intent(in), target :: values(..)
+  integer, intent(in) :: start(:)
+  integer, intent(in), optional :: count(:), stride(:)
+  integer, intent(out), optional :: stat
+  character(*), intent(inout), optional :: errmsg
+  type(upwell_array) :: collecting
+  collecting = upwell_array(array%handle, .true., transaction%handle)
+  call WRITE_CELLS(collecting, values, start, count, stride, stat, errmsg)
+end subroutine
+
 subroutine READ_CELLS(array, values, start, count, stride, stat, errmsg)
   class(upwell_array), intent(in) :: array
   CELL_TYPE, intent(inout), target :: values(..)
@@ -50,3 +63,4 @@ end subroutine
 #undef DTYPE
 #undef WRITE_CELLS
 #undef READ_CELLS
+#undef ADD_CELLS

@@ -16,22 +16,52 @@ module upwell
     upwell_shape_changed = 9, upwell_limit_exceeded = 10, upwell_permission_denied = 11, &
     upwell_timed_out = 12, upwell_cancelled = 13, upwell_io_error = 14, upwell_no_space = 15
 
-  ! Copies of a cluster or an array share one handle. Close only one of them.
+  ! Copies of any of these share one handle. Close only one of them.
   type, public :: upwell_cluster
     type(c_ptr), private :: handle = c_null_ptr
   contains
-    procedure :: connect, disconnect, create, remove
-    procedure :: open => open_array
+    procedure :: connect, disconnect, create, create_group, remove, begin
+    procedure :: rename => rename_item
+    procedure :: wait => wait_for_name
+    procedure, private :: open_array, open_group
+    generic :: open => open_array, open_group
   end type
 
-  type, public :: upwell_array
+  ! What arrays and groups have in common.
+  type, abstract :: upwell_item
     type(c_ptr), private :: handle = c_null_ptr
   contains
-    procedure :: get_shape, resize, drop, publish, get_latest
+    procedure :: drop, publish, unpublish, retain, get_latest
     procedure :: wait => wait_for_step
-    procedure :: close => close_array
-    procedure, private :: set_text, set_number
-    generic :: set_attribute => set_text, set_number
+    procedure :: close => close_item
+    procedure, private :: set_value, set_values
+    generic :: set_attribute => set_value, set_values
+  end type
+
+  type, public, extends(upwell_item) :: upwell_group
+  contains
+    procedure :: get_length
+  end type
+
+  type, public :: upwell_transaction
+    type(c_ptr), private :: handle = c_null_ptr
+  contains
+    procedure :: append, prepare, commit
+    procedure :: resize => add_resize
+    procedure :: publish => add_publish
+    procedure :: close => close_transaction
+    procedure, private :: add_float32, add_float64, add_int8, add_int16, &
+      add_int32, add_int64, add_complex64, add_complex128
+    generic :: write => add_float32, add_float64, add_int8, add_int16, &
+      add_int32, add_int64, add_complex64, add_complex128
+  end type
+
+  type, public, extends(upwell_item) :: upwell_array
+    ! Only in the copy through which a transaction writes.
+    logical, private :: collects = .false.
+    type(c_ptr), private :: transaction = c_null_ptr
+  contains
+    procedure :: get_shape, resize
     procedure, private :: write_float32, write_float64, write_int8, write_int16, &
       write_int32, write_int64, write_complex64, write_complex128
     generic :: write => write_float32, write_float64, write_int8, write_int16, &
@@ -108,8 +138,8 @@ contains
       return
     end if
     if (present(fill_value)) then
-      c_fill = bytes_of(fill_value, dtype)
-      if (size(c_fill) == 0) then
+      c_fill = bytes_of(fill_value)
+      if (dtype_of(fill_value) /= dtype) then
         call refuse("the fill value must be of the array's type, "//trim(dtype), stat, errmsg)
         return
       end if
@@ -169,11 +199,56 @@ contains
     call check(c_remove(cluster%handle, to_c(name)), stat, errmsg)
   end subroutine
 
-  subroutine close_array(array)
-    class(upwell_array), intent(inout) :: array
-    call c_close(array%handle)
-    array%handle = c_null_ptr
+  subroutine rename_item(cluster, from, to, stat, errmsg)
+    class(upwell_cluster), intent(in) :: cluster
+    character(*), intent(in) :: from, to
+    integer, intent(out), optional :: stat
+    character(*), intent(inout), optional :: errmsg
+    call check(c_rename(cluster%handle, to_c(from), to_c(to)), stat, errmsg)
   end subroutine
+
+  ! Until an array or a group has the name.
+  subroutine wait_for_name(cluster, name, timeout, stat, errmsg)
+    class(upwell_cluster), intent(in) :: cluster
+    character(*), intent(in) :: name
+    real, intent(in), optional :: timeout
+    integer, intent(out), optional :: stat
+    character(*), intent(inout), optional :: errmsg
+    call check(c_wait_for_name(cluster%handle, to_c(name), seconds_of(timeout)), stat, errmsg)
+  end subroutine
+
+  subroutine create_group(cluster, group, name, stat, errmsg)
+    class(upwell_cluster), intent(in) :: cluster
+    type(upwell_group), intent(out) :: group
+    character(*), intent(in) :: name
+    integer, intent(out), optional :: stat
+    character(*), intent(inout), optional :: errmsg
+    call check(c_group_create(cluster%handle, to_c(name), group%handle), stat, errmsg)
+  end subroutine
+
+  subroutine open_group(cluster, group, name, stat, errmsg)
+    class(upwell_cluster), intent(in) :: cluster
+    type(upwell_group), intent(out) :: group
+    character(*), intent(in) :: name
+    integer, intent(out), optional :: stat
+    character(*), intent(inout), optional :: errmsg
+    call check(c_group_open(cluster%handle, to_c(name), group%handle), stat, errmsg)
+  end subroutine
+
+  subroutine close_item(item)
+    class(upwell_item), intent(inout) :: item
+    if (is_group(item)) then
+      call c_group_close(item%handle)
+    else
+      call c_close(item%handle)
+    end if
+    item%handle = c_null_ptr
+  end subroutine
+
+  logical function is_group(item)
+    class(upwell_item), intent(in) :: item
+    is_group = extends_type_of(item, upwell_group())
+  end function
 
   subroutine get_shape(array, shape, stat, errmsg)
     class(upwell_array), intent(in) :: array
@@ -199,110 +274,64 @@ contains
     end if
   end subroutine
 
-  ! Frees the steps `first` to `last`. The others keep their indices.
-  subroutine drop(array, first, last, stat, errmsg)
-    class(upwell_array), intent(in) :: array
-    integer, intent(in) :: first, last
-    integer, intent(out), optional :: stat
-    character(*), intent(inout), optional :: errmsg
-    call check(c_drop(array%handle, first - 1_c_int64_t, int(last, c_int64_t)), stat, errmsg)
-  end subroutine
-
-  subroutine set_text(array, name, text, stat, errmsg)
-    class(upwell_array), intent(in) :: array
-    character(*), intent(in) :: name, text
-    integer, intent(out), optional :: stat
-    character(*), intent(inout), optional :: errmsg
-    call check(c_set_text(array%handle, to_c(name), to_c(text)), stat, errmsg)
-  end subroutine
-
-  subroutine set_number(array, name, number, stat, errmsg)
-    class(upwell_array), intent(in) :: array
-    character(*), intent(in) :: name
-    real(real64), intent(in) :: number
-    integer, intent(out), optional :: stat
-    character(*), intent(inout), optional :: errmsg
-    call check(c_set_number(array%handle, to_c(name), number), stat, errmsg)
-  end subroutine
-
-  subroutine publish(array, step, stat, errmsg)
-    class(upwell_array), intent(in) :: array
-    integer, intent(in) :: step
-    integer, intent(out), optional :: stat
-    character(*), intent(inout), optional :: errmsg
-    call check(c_publish(array%handle, step - 1_c_int64_t), stat, errmsg)
-  end subroutine
-
-  subroutine wait_for_step(array, step, timeout, stat, errmsg)
-    class(upwell_array), intent(in) :: array
-    integer, intent(in) :: step
-    real, intent(in), optional :: timeout
-    integer, intent(out), optional :: stat
-    character(*), intent(inout), optional :: errmsg
-    real(c_double) :: seconds
-    seconds = -1
-    if (present(timeout)) seconds = timeout
-    call check(c_wait(array%handle, step - 1_c_int64_t, seconds), stat, errmsg)
-  end subroutine
-
-  ! The newest published step, or 0.
-  subroutine get_latest(array, step, stat, errmsg)
-    class(upwell_array), intent(in) :: array
-    integer(int64), intent(out) :: step
-    integer, intent(out), optional :: stat
-    character(*), intent(inout), optional :: errmsg
-    integer(c_int64_t) :: from_zero(1)
-    from_zero = -1
-    call check(c_latest(array%handle, from_zero), stat, errmsg)
-    step = from_zero(1) + 1
-  end subroutine
+#include "attributes.inc"
+#include "steps.inc"
+#include "transactions.inc"
 
 #define CELL_TYPE real(real32)
 #define DTYPE "float32"
 #define WRITE_CELLS write_float32
 #define READ_CELLS read_float32
+#define ADD_CELLS add_float32
 #include "transfer.inc"
 
 #define CELL_TYPE real(real64)
 #define DTYPE "float64"
 #define WRITE_CELLS write_float64
 #define READ_CELLS read_float64
+#define ADD_CELLS add_float64
 #include "transfer.inc"
 
 #define CELL_TYPE integer(int8)
 #define DTYPE "int8"
 #define WRITE_CELLS write_int8
 #define READ_CELLS read_int8
+#define ADD_CELLS add_int8
 #include "transfer.inc"
 
 #define CELL_TYPE integer(int16)
 #define DTYPE "int16"
 #define WRITE_CELLS write_int16
 #define READ_CELLS read_int16
+#define ADD_CELLS add_int16
 #include "transfer.inc"
 
 #define CELL_TYPE integer(int32)
 #define DTYPE "int32"
 #define WRITE_CELLS write_int32
 #define READ_CELLS read_int32
+#define ADD_CELLS add_int32
 #include "transfer.inc"
 
 #define CELL_TYPE integer(int64)
 #define DTYPE "int64"
 #define WRITE_CELLS write_int64
 #define READ_CELLS read_int64
+#define ADD_CELLS add_int64
 #include "transfer.inc"
 
 #define CELL_TYPE complex(real32)
 #define DTYPE "complex64"
 #define WRITE_CELLS write_complex64
 #define READ_CELLS read_complex64
+#define ADD_CELLS add_complex64
 #include "transfer.inc"
 
 #define CELL_TYPE complex(real64)
 #define DTYPE "complex128"
 #define WRITE_CELLS write_complex128
 #define READ_CELLS read_complex128
+#define ADD_CELLS add_complex128
 #include "transfer.inc"
 
   ! Without `count`, the box has the shape of the values, and one cell along any further dimensions.
@@ -327,6 +356,7 @@ contains
     code = upwell_invalid_argument
     if (n > max_rank .or. .not. (has_size(count, n) .and. has_size(stride, n)) .or. &
         (size(extents) > n .and. .not. present(count))) then
+      if (array%collects) call spoil(array%transaction)
       call refuse("start, count and stride need one entry for each dimension of the array", &
                   stat, errmsg)
       return
@@ -341,7 +371,11 @@ contains
       box%count(n:n + 1 - size(extents):-1) = max(extents, 0_int64)  ! gfortran has -1 for (2:0).
     end if
     bytes = product(max(extents, 0_int64))*(cell_bits/8)
-    code = c_call(array%handle, box, to_c(dtype), cells, bytes)
+    if (array%collects) then
+      code = c_add_write(array%transaction, array%handle, box, to_c(dtype), cells, bytes)
+    else
+      code = c_call(array%handle, box, to_c(dtype), cells, bytes)
+    end if
     call check(code, stat, errmsg)
   end subroutine
 
@@ -356,32 +390,6 @@ contains
     type(*) :: values(..)
     has_gaps = size(values, kind=int64) > 1
     if (has_gaps) has_gaps = .not. is_contiguous(values)
-  end function
-
-  ! Empty unless `cell` is of that type.
-  function bytes_of(cell, dtype) result(bytes)
-    class(*), intent(in) :: cell
-    character(*), intent(in) :: dtype
-    integer(int8), allocatable :: bytes(:)
-    allocate (bytes(0))
-    select type (cell)
-    type is (real(real32))
-      if (dtype == "float32") bytes = transfer(cell, bytes)
-    type is (real(real64))
-      if (dtype == "float64") bytes = transfer(cell, bytes)
-    type is (integer(int8))
-      if (dtype == "int8") bytes = transfer(cell, bytes)
-    type is (integer(int16))
-      if (dtype == "int16") bytes = transfer(cell, bytes)
-    type is (integer(int32))
-      if (dtype == "int32") bytes = transfer(cell, bytes)
-    type is (integer(int64))
-      if (dtype == "int64") bytes = transfer(cell, bytes)
-    type is (complex(real32))
-      if (dtype == "complex64") bytes = transfer(cell, bytes)
-    type is (complex(real64))
-      if (dtype == "complex128") bytes = transfer(cell, bytes)
-    end select
   end function
 
   pure function reversed(numbers)

@@ -37,6 +37,46 @@ module upwell_c
       integer(c_int64_t) :: numbers(*)
     end function
 
+    integer(c_int) function c_opener(cluster, name, item) bind(c)
+      import
+      type(c_ptr), value :: cluster
+      character(kind=c_char), intent(in) :: name(*)
+      type(c_ptr), intent(out) :: item
+    end function
+
+    integer(c_int) function c_step_edit(item, number) bind(c)
+      import
+      type(c_ptr), value :: item
+      integer(c_int64_t), value :: number
+    end function
+
+    integer(c_int) function c_dropper(item, start, stop) bind(c)
+      import
+      type(c_ptr), value :: item
+      integer(c_int64_t), value :: start, stop
+    end function
+
+    integer(c_int) function c_waiter(item, step, timeout_s) bind(c)
+      import
+      type(c_ptr), value :: item
+      integer(c_int64_t), value :: step
+      real(c_double), value :: timeout_s
+    end function
+
+    integer(c_int) function c_text_setter(item, attribute, text) bind(c)
+      import
+      type(c_ptr), value :: item
+      character(kind=c_char), intent(in) :: attribute(*), text(*)
+    end function
+
+    integer(c_int) function c_number_setter(item, attribute, dtype, values, count) bind(c)
+      import
+      type(c_ptr), value :: item
+      character(kind=c_char), intent(in) :: attribute(*), dtype(*)
+      integer(c_int8_t), intent(in) :: values(*)
+      integer(c_size_t), value :: count
+    end function
+
     subroutine c_free(handle) bind(c)
       import
       type(c_ptr), value :: handle
@@ -50,6 +90,27 @@ module upwell_c
   procedure(c_numbers), bind(c, name="upwell_latest") :: c_latest
   procedure(c_free), bind(c, name="upwell_disconnect") :: c_disconnect
   procedure(c_free), bind(c, name="upwell_close") :: c_close
+  procedure(c_free), bind(c, name="upwell_group_close") :: c_group_close
+  procedure(c_free), bind(c, name="upwell_transaction_close") :: c_transaction_close
+  procedure(c_opener), bind(c, name="upwell_open") :: c_open
+  procedure(c_opener), bind(c, name="upwell_group_open") :: c_group_open
+  procedure(c_opener), bind(c, name="upwell_group_create") :: c_group_create
+  procedure(c_numbers), bind(c, name="upwell_group_latest") :: c_group_latest
+  procedure(c_numbers), bind(c, name="upwell_group_length") :: c_group_length
+  procedure(c_step_edit), bind(c, name="upwell_publish") :: c_publish
+  procedure(c_step_edit), bind(c, name="upwell_group_publish") :: c_group_publish
+  procedure(c_step_edit), bind(c, name="upwell_unpublish") :: c_unpublish
+  procedure(c_step_edit), bind(c, name="upwell_group_unpublish") :: c_group_unpublish
+  procedure(c_step_edit), bind(c, name="upwell_retain") :: c_retain
+  procedure(c_step_edit), bind(c, name="upwell_group_retain") :: c_group_retain
+  procedure(c_dropper), bind(c, name="upwell_drop") :: c_drop
+  procedure(c_dropper), bind(c, name="upwell_group_drop") :: c_group_drop
+  procedure(c_waiter), bind(c, name="upwell_wait") :: c_wait
+  procedure(c_waiter), bind(c, name="upwell_group_wait") :: c_group_wait
+  procedure(c_text_setter), bind(c, name="upwell_set_text") :: c_set_text
+  procedure(c_text_setter), bind(c, name="upwell_group_set_text") :: c_group_set_text
+  procedure(c_number_setter), bind(c, name="upwell_set_attribute") :: c_set_numbers
+  procedure(c_number_setter), bind(c, name="upwell_group_set_attribute") :: c_group_set_numbers
 
   interface
     type(c_ptr) function c_error() bind(c, name="upwell_error")
@@ -71,13 +132,6 @@ module upwell_c
       type(c_ptr), intent(out) :: array
     end function
 
-    integer(c_int) function c_open(cluster, name, array) bind(c, name="upwell_open")
-      import
-      type(c_ptr), value :: cluster
-      character(kind=c_char), intent(in) :: name(*)
-      type(c_ptr), intent(out) :: array
-    end function
-
     integer(c_int) function c_remove(cluster, name) bind(c, name="upwell_remove")
       import
       type(c_ptr), value :: cluster
@@ -89,36 +143,76 @@ module upwell_c
       type(c_ptr), value :: array
     end function
 
-    integer(c_int) function c_drop(array, start, stop) bind(c, name="upwell_drop")
+    integer(c_int) function c_rename(cluster, from, to) bind(c, name="upwell_rename")
       import
-      type(c_ptr), value :: array
-      integer(c_int64_t), value :: start, stop
+      type(c_ptr), value :: cluster
+      character(kind=c_char), intent(in) :: from(*), to(*)
     end function
 
-    integer(c_int) function c_set_text(array, attribute, text) bind(c, name="upwell_set_text")
+    integer(c_int) function c_wait_for_name(cluster, name, timeout_s) &
+        bind(c, name="upwell_wait_for_name")
       import
-      type(c_ptr), value :: array
-      character(kind=c_char), intent(in) :: attribute(*), text(*)
-    end function
-
-    integer(c_int) function c_set_number(array, attribute, number) bind(c, name="upwell_set_number")
-      import
-      type(c_ptr), value :: array
-      character(kind=c_char), intent(in) :: attribute(*)
-      real(c_double), value :: number
-    end function
-
-    integer(c_int) function c_publish(array, step) bind(c, name="upwell_publish")
-      import
-      type(c_ptr), value :: array
-      integer(c_int64_t), value :: step
-    end function
-
-    integer(c_int) function c_wait(array, step, timeout_s) bind(c, name="upwell_wait")
-      import
-      type(c_ptr), value :: array
-      integer(c_int64_t), value :: step
+      type(c_ptr), value :: cluster
+      character(kind=c_char), intent(in) :: name(*)
       real(c_double), value :: timeout_s
+    end function
+
+    integer(c_int) function c_begin(cluster, transaction) bind(c, name="upwell_transaction_begin")
+      import
+      type(c_ptr), value :: cluster
+      type(c_ptr), intent(out) :: transaction
+    end function
+
+    integer(c_int) function c_add_write(transaction, array, box, dtype, cells, bytes) &
+        bind(c, name="upwell_transaction_write")
+      import
+      type(c_ptr), value :: transaction, array, cells
+      type(c_box), intent(in) :: box
+      character(kind=c_char), intent(in) :: dtype(*)
+      integer(c_size_t), value :: bytes
+    end function
+
+    integer(c_int) function c_add_resize(transaction, array, shape) &
+        bind(c, name="upwell_transaction_resize")
+      import
+      type(c_ptr), value :: transaction, array
+      integer(c_int64_t), intent(in) :: shape(*)
+    end function
+
+    integer(c_int) function c_add_publish(transaction, array, step) &
+        bind(c, name="upwell_transaction_publish")
+      import
+      type(c_ptr), value :: transaction, array
+      integer(c_int64_t), value :: step
+    end function
+
+    integer(c_int) function c_append(transaction, group, step, time) &
+        bind(c, name="upwell_transaction_append")
+      import
+      type(c_ptr), value :: transaction, group
+      integer(c_int64_t), value :: step
+      real(c_double), value :: time
+    end function
+
+    integer(c_int) function c_add_tickets(transaction, tickets, bytes) &
+        bind(c, name="upwell_transaction_add_tickets")
+      import
+      type(c_ptr), value :: transaction
+      integer(c_int8_t), intent(in) :: tickets(*)
+      integer(c_size_t), value :: bytes
+    end function
+
+    integer(c_int) function c_prepare(transaction, ticket, bytes) &
+        bind(c, name="upwell_transaction_prepare")
+      import
+      type(c_ptr), value :: transaction
+      type(c_ptr), intent(out) :: ticket
+      integer(c_size_t), intent(inout) :: bytes
+    end function
+
+    integer(c_int) function c_commit(transaction) bind(c, name="upwell_transaction_commit")
+      import
+      type(c_ptr), value :: transaction
     end function
 
     integer(c_size_t) function c_strlen(text) bind(c, name="strlen")

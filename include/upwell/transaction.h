@@ -65,6 +65,18 @@ struct Retain {
   std::uint64_t array = 0;
   std::int64_t steps = 0;
 };
+// These two let a program copy an array and then replace it, without losing a write that came
+// between. Watch it under a random key that is not zero, copy it, and put `ExpectUnwritten` first
+// in the swap. That fails with kShapeChanged if the array has been written, edited or watched
+// since.
+struct Watch {
+  std::uint64_t array = 0;
+  std::uint64_t key = 0;
+};
+struct ExpectUnwritten {
+  std::uint64_t array = 0;
+  std::uint64_t key = 0;
+};
 // Refuses the transaction, with kShapeChanged, unless this is the array's shape version. Followed
 // by a `Resize` and a write at the old end, it makes an append.
 struct ExpectShape {
@@ -76,7 +88,8 @@ struct ExpectShape {
 
 using Edit =
     std::variant<edit::CreateArray, edit::CreateGroup, edit::Remove, edit::Rename,
-                 edit::SetAttributes, edit::Resize, edit::Drop, edit::Publish, edit::Unpublish, edit::Retain, edit::ExpectShape>;
+                 edit::SetAttributes, edit::Resize, edit::Drop, edit::Publish, edit::Unpublish,
+                 edit::Retain, edit::Watch, edit::ExpectUnwritten, edit::ExpectShape>;
 
 struct BoxWrite {
   std::uint64_t array = 0;

@@ -1,8 +1,8 @@
 /* Upwell's C client. Indices start at 0, and buffers are dense, in C order.
  *
- * Calls block. Handles other than transactions are thread-safe, and work after a fork. A call that fails gives a code other
- * than UPWELL_OK, and `upwell_error` says why. Only UPWELL_OUTCOME_UNKNOWN may have changed
- * anything. */
+ * Calls block. Handles other than transactions are thread-safe, and work after a fork. A call that
+ * fails gives a code other than UPWELL_OK, and `upwell_error` says why. Only UPWELL_OUTCOME_UNKNOWN
+ * may have changed anything. */
 #ifndef UPWELL_UPWELL_C_H
 #define UPWELL_UPWELL_C_H
 
@@ -150,8 +150,8 @@ upwell_code upwell_group_drop(const upwell_group* group, int64_t start, int64_t 
 upwell_code upwell_group_retain(const upwell_group* group, int64_t steps);
 
 /* A transaction collects changes to arrays of one cluster, which then commit all or not at all.
- * Committing or preparing empties it, whatever the outcome, and it can be used again. Once adding to
- * it has failed, so do those two, which keeps a step that lacks a variable from showing. */
+ * Committing or preparing empties it, whatever the outcome, and it can be used again. Once adding
+ * to it has failed, so do those two, which keeps a step that lacks a variable from showing. */
 upwell_code upwell_transaction_begin(const upwell_cluster* cluster,
                                      upwell_transaction** transaction);
 /* Commits nothing. Takes NULL too. */
@@ -164,9 +164,10 @@ upwell_code upwell_transaction_resize(upwell_transaction* transaction, const upw
                                       const int64_t* shape);
 upwell_code upwell_transaction_publish(upwell_transaction* transaction, const upwell_array* array,
                                        int64_t step);
-/* Adds step number `step` to all of a group's arrays, stores `time` as its coordinate, and publishes
- * it. The step may exist already, as after a restart, but must leave no gap. The coordinate is the
- * array that is named after the dimension, and must be able to hold `time` exactly. */
+/* Adds step number `step` to all of a group's arrays, stores `time` as its coordinate, and
+ * publishes it. The step may exist already, as after a restart, but must leave no gap. The
+ * coordinate is the array that is named after the dimension, and must be able to hold `time`
+ * exactly. */
 upwell_code upwell_transaction_append(upwell_transaction* transaction, const upwell_group* group,
                                       int64_t step, double time);
 /* Syncs the cells on the nodes, shows nothing, and gives a ticket: bytes for the process that will

@@ -57,8 +57,10 @@ void BindCluster(nb::module_& module) {
       .def("hold_parts", Blocking(&Cluster::HoldParts))
       .def("steps_of", Blocking(&Cluster::StepsOf), nb::arg(), nb::arg(), nb::arg().none())
       .def("wait", Blocking(&Cluster::Wait), nb::arg(), nb::arg().none())
-      .def("wait_for_step", Blocking(&Cluster::WaitForStep), nb::arg(), nb::arg(), nb::arg().none(), nb::arg())
-      .def("find_dates", Blocking(&Cluster::FindDates), nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg().none())
+      .def("wait_for_step", Blocking(&Cluster::WaitForStep), nb::arg(), nb::arg(), nb::arg().none(),
+           nb::arg())
+      .def("find_dates", Blocking(&Cluster::FindDates), nb::arg(), nb::arg(), nb::arg(), nb::arg(),
+           nb::arg().none())
       .def("take_snapshot", Blocking(&Cluster::TakeSnapshot))
       .def("open_snapshot", Blocking(&Cluster::OpenSnapshot))
       .def("list_snapshots", Blocking(&Cluster::ListSnapshots))

@@ -46,8 +46,8 @@ void BindInfo(nb::module_& module) {
 
   nb::class_<Listing>(module, "Listing")
       .def(nb::init<>())
-      .def_ro("arrays", &Listing::arrays)
-      .def_ro("groups", &Listing::groups);
+      .def_rw("arrays", &Listing::arrays)
+      .def_rw("groups", &Listing::groups);
 
   nb::class_<SnapshotInfo>(module, "SnapshotInfo")
       .def_ro("name", &SnapshotInfo::name)

@@ -58,6 +58,8 @@ void BindTransaction(nb::module_& module) {
       .def("publish", AddEdit<edit::Publish, Id, Step, Step>)
       .def("unpublish", AddEdit<edit::Unpublish, Id, Step>)
       .def("retain", AddEdit<edit::Retain, Id, Step>)
+      .def("watch", AddEdit<edit::Watch, Id, std::uint64_t>)
+      .def("expect_unwritten", AddEdit<edit::ExpectUnwritten, Id, std::uint64_t>)
       .def("add_ticket",
            [](OwningTransaction& self, const nb::bytes& ticket) {
              self.transaction.tickets.emplace_back(ticket.c_str(), ticket.size());
@@ -65,11 +67,13 @@ void BindTransaction(nb::module_& module) {
       .def("expect_shape", AddEdit<edit::ExpectShape, Id, std::uint64_t>)
       .def("write", AddWrites)
       .def("__bool__", [](const OwningTransaction& self) {
-        return !self.transaction.edits.empty() || !self.transaction.writes.empty() || !self.transaction.tickets.empty();
+        return !self.transaction.edits.empty() || !self.transaction.writes.empty() ||
+               !self.transaction.tickets.empty();
       });
 
   nb::class_<GroupSteps>(module, "GroupSteps")
-      .def_static("of", [](const Listing& listing, const Name& dim) { return Check(GroupSteps::Of(listing, dim)); })
+      .def_static("of", [](const Listing& listing,
+                           const Name& dim) { return Check(GroupSteps::Of(listing, dim)); })
       .def_prop_ro("dim", &GroupSteps::dim)
       .def_prop_ro("readable", &GroupSteps::readable)
       .def_prop_ro("published", &GroupSteps::published)
@@ -78,8 +82,8 @@ void BindTransaction(nb::module_& module) {
       .def("unpublish", AddEdits(&GroupSteps::Unpublish))
       .def("retain", AddEdits(&GroupSteps::Retain));
 
-  module.def("labels_of", [](std::vector<ArrayInfo> arrays, std::map<Name, Attributes> groups, const Name& dim) {
-    const std::set<Id> labels = LabelsOf({std::move(arrays), std::move(groups)}, dim);
+  module.def("labels_of", [](const Listing& listing, const Name& dim) {
+    const std::set<Id> labels = LabelsOf(listing, dim);
     return std::vector(labels.begin(), labels.end());
   });
 }

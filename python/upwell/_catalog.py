@@ -55,6 +55,12 @@ class Contents:
         for name, group in self.groups.items():
             yield from group.walk(join(path, name))
 
+    def listing(self) -> _native.Listing:
+        listing = _native.Listing()
+        listing.arrays = [info for _, group in self.walk() for info in group.arrays.values()]
+        listing.groups = {group.name: group.attributes for _, group in self.walk()}
+        return listing
+
     def ordered_arrays(self) -> dict[str, _native.ArrayInfo]:
         """In the order of the file or dataset that they came from."""
         names = [*_attributes.note(self.attributes, "arrays", []), *self.arrays]
@@ -89,5 +95,5 @@ class Contents:
     def labels(self, dim: str) -> set[str]:
         """The arrays that label a dimension: its coordinate, times along it, and their bounds."""
         along = self.along(dim)
-        ids = _native.labels_of([*self.arrays.values()], {self.name: self.attributes}, dim)
+        ids = _native.labels_of(self.listing(), dim)
         return {name for name, info in along.items() if info.id in ids}

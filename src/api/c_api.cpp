@@ -162,7 +162,8 @@ upwell_code upwell_rename(const upwell_cluster* cluster, const char* from, const
                 [&] { return cluster->cluster.Commit({.edits = {edit::Rename{from, to}}}); });
 }
 
-upwell_code upwell_wait_for_name(const upwell_cluster* cluster, const char* name, double timeout_s) {
+upwell_code upwell_wait_for_name(const upwell_cluster* cluster, const char* name,
+                                 double timeout_s) {
   return Report({cluster, name}, [&]() -> Status {
     const auto timeout = WaitOf(timeout_s);
     UPWELL_TRY(timeout);

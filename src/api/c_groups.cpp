@@ -78,8 +78,8 @@ upwell_code upwell_group_unpublish(const upwell_group* group, int64_t step) {
 }
 
 upwell_code upwell_group_drop(const upwell_group* group, int64_t start, int64_t stop) {
-  return EditSteps(group,
-                   [&](const GroupSteps& all, Transaction& to) { return all.Drop(start, stop, to); });
+  return EditSteps(
+      group, [&](const GroupSteps& all, Transaction& to) { return all.Drop(start, stop, to); });
 }
 
 upwell_code upwell_group_retain(const upwell_group* group, int64_t steps) {

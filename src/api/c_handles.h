@@ -32,7 +32,8 @@ upwell_code CodeOf(const Status& status);
 // Runs `call` unless one of the `needed` pointers is null.
 template <typename Call>
 upwell_code Report(std::initializer_list<const void*> needed, Call call) {
-  return CodeOf(std::ranges::find(needed, nullptr) == needed.end()
+  return CodeOf(
+      std::ranges::find(needed, nullptr) == needed.end()
           ? call()
           : Status(Code::kInvalidArgument, "a required argument is null, or a handle is not open"));
 }

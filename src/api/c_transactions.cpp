@@ -10,7 +10,7 @@
 struct upwell_transaction {
   struct Collected {
     upwell::Transaction changes;
-    std::deque<std::string> cells;                    // What the writes refer to.
+    std::deque<std::string> cells;                      // What the writes refer to.
     std::map<std::string, std::int64_t> group_lengths;  // After its appends.
     upwell::Status failure;
   };
@@ -142,7 +142,8 @@ upwell_code upwell_transaction_publish(upwell_transaction* transaction, const up
 
 upwell_code upwell_transaction_append(upwell_transaction* transaction, const upwell_group* group,
                                       int64_t step, double time) {
-  return Collect(transaction, {group}, [&](Collected& to) { return Append(to, *group, step, time); });
+  return Collect(transaction, {group},
+                 [&](Collected& to) { return Append(to, *group, step, time); });
 }
 
 upwell_code upwell_transaction_add_tickets(upwell_transaction* transaction, const void* tickets,

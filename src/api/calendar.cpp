@@ -24,11 +24,11 @@ std::int64_t FloorDiv(std::int64_t a, std::int64_t b) { return a / b - (a % b < 
 
 Result<Calendar> Calendar::Named(const std::string& name) {
   static const std::map<std::string, Kind> kKinds{
-      {"", Kind::kMixed},           {"standard", Kind::kMixed},
-      {"gregorian", Kind::kMixed},  {"proleptic_gregorian", Kind::kGregorian},
-      {"julian", Kind::kJulian},    {"noleap", Kind::k365Days},
-      {"365_day", Kind::k365Days},  {"all_leap", Kind::k366Days},
-      {"366_day", Kind::k366Days},  {"360_day", Kind::k360Days}};
+      {"", Kind::kMixed},          {"standard", Kind::kMixed},
+      {"gregorian", Kind::kMixed}, {"proleptic_gregorian", Kind::kGregorian},
+      {"julian", Kind::kJulian},   {"noleap", Kind::k365Days},
+      {"365_day", Kind::k365Days}, {"all_leap", Kind::k366Days},
+      {"366_day", Kind::k366Days}, {"360_day", Kind::k360Days}};
   const auto kind = kKinds.find(boost::to_lower_copy(name));
   if (kind != kKinds.end()) return Calendar(kind->second);
   return Error(Code::kInvalidArgument, "{:?} is none of CF's calendars", name);
@@ -59,7 +59,9 @@ Result<Calendar::Period> Calendar::Parse(const std::string& date) const {
       "{:.64?} is no date of this calendar; write one as 2027-01-06 or 2027-01-06T18:00", date);
   std::smatch match;
   if (date.size() > kMaxDateBytes || !std::regex_match(date, match, kForm)) return refusal;
-  const auto field = [&](int i, int absent) { return match[i].matched ? std::stoi(match[i]) : absent; };
+  const auto field = [&](int i, int absent) {
+    return match[i].matched ? std::stoi(match[i]) : absent;
+  };
   const int year = field(1, 0);
   const int month = field(2, 1);
   const int day = field(3, 1);
@@ -67,9 +69,13 @@ Result<Calendar::Period> Calendar::Parse(const std::string& date) const {
       field(6, 0) > 59 || DayNumber(year, month, day) >= DayNumber(year, month + 1, 1)) {
     return refusal;
   }
-  Instant length = match[6].matched ? kSecond : match[5].matched ? kMinute : match[4].matched ? kHour : kDay;
+  Instant length = match[6].matched   ? kSecond
+                   : match[5].matched ? kMinute
+                   : match[4].matched ? kHour
+                                      : kDay;
   for (auto digits = match[7].length(); digits > 0; --digits) length /= 10;
-  const std::int64_t zone = (match[8] == "-" ? -1 : 1) * (field(9, 0) * kHour + field(10, 0) * kMinute);
+  const std::int64_t zone =
+      (match[8] == "-" ? -1 : 1) * (field(9, 0) * kHour + field(10, 0) * kMinute);
   const Instant start = Instant{DayNumber(year, month, day)} * kDay + field(4, 0) * kHour +
                         field(5, 0) * kMinute + field(6, 0) * kSecond + field(7, 0) * length - zone;
   if (match[3].matched) return Period{start, start + length};
@@ -77,13 +83,23 @@ Result<Calendar::Period> Calendar::Parse(const std::string& date) const {
 }
 
 Result<Calendar::Units> Calendar::ParseUnits(const std::string& units) const {
-  static const std::map<std::string, std::int64_t> kLengths{
-      {"week", 7 * kDay},  {"day", kDay},        {"d", kDay},
-      {"hour", kHour},     {"hr", kHour},        {"h", kHour},
-      {"minute", kMinute}, {"min", kMinute},     {"second", kSecond},
-      {"sec", kSecond},    {"s", kSecond},       {"millisecond", 1'000'000},
-      {"ms", 1'000'000},   {"microsecond", 1000}, {"us", 1000},
-      {"nanosecond", 1},   {"ns", 1}};
+  static const std::map<std::string, std::int64_t> kLengths{{"week", 7 * kDay},
+                                                            {"day", kDay},
+                                                            {"d", kDay},
+                                                            {"hour", kHour},
+                                                            {"hr", kHour},
+                                                            {"h", kHour},
+                                                            {"minute", kMinute},
+                                                            {"min", kMinute},
+                                                            {"second", kSecond},
+                                                            {"sec", kSecond},
+                                                            {"s", kSecond},
+                                                            {"millisecond", 1'000'000},
+                                                            {"ms", 1'000'000},
+                                                            {"microsecond", 1000},
+                                                            {"us", 1000},
+                                                            {"nanosecond", 1},
+                                                            {"ns", 1}};
   const std::string_view since = " since ";
   const std::size_t at = units.find(since);
   std::string unit = boost::to_lower_copy(boost::trim_copy(units.substr(0, at)));

@@ -195,7 +195,8 @@ void GroupSteps::Grow(std::int64_t length, Transaction& transaction) const {
     for (const ArrayInfo& array : *arrays) {
       if (LengthOf(array, dim_) >= length) continue;
       edit::Resize resize{array.id};
-      for (const std::string& dim : array.spec.dims) resize.shape.push_back(dim == dim_ ? length : -1);
+      for (const std::string& dim : array.spec.dims)
+        resize.shape.push_back(dim == dim_ ? length : -1);
       transaction.edits.emplace_back(std::move(resize));
     }
   }
@@ -221,7 +222,8 @@ Status GroupSteps::Drop(std::int64_t start, std::int64_t stop, Transaction& tran
                  array.spec.name, array.spec.order, dim_);
   }
   for (const ArrayInfo& array : ordered_) {
-    if (!labels_.contains(array.id)) transaction.edits.emplace_back(edit::Drop{array.id, start, stop});
+    if (!labels_.contains(array.id))
+      transaction.edits.emplace_back(edit::Drop{array.id, start, stop});
   }
   return {};
 }

@@ -98,6 +98,18 @@ Status EncodeEdit(const edit::Retain& edit, pb::Edit& out) {
   return {};
 }
 
+Status EncodeEdit(const edit::Watch& edit, pb::Edit& out) {
+  out.mutable_watch()->set_array(edit.array);
+  out.mutable_watch()->set_key(edit.key);
+  return {};
+}
+
+Status EncodeEdit(const edit::ExpectUnwritten& edit, pb::Edit& out) {
+  out.mutable_expect_unwritten()->set_array(edit.array);
+  out.mutable_expect_unwritten()->set_key(edit.key);
+  return {};
+}
+
 Status EncodeEdit(const edit::ExpectShape& edit, pb::Edit& out) {
   out.mutable_expect_shape()->set_array(edit.array);
   out.mutable_expect_shape()->set_shape_version(edit.shape_version);
@@ -141,9 +153,11 @@ Status CheckWrites(const Transaction& transaction, std::span<const BoxWrite* con
 
 Task<Result<std::shared_ptr<const Layout>>> CheckArray(Client& client,
                                                        const Transaction& transaction, ArrayId id,
-                                                       std::span<const BoxWrite* const> writes, Goal goal) {
+                                                       std::span<const BoxWrite* const> writes,
+                                                       Goal goal) {
   if (const auto known = client.view().FindArray(id)) {
-    if (CheckWrites(transaction, writes, known->facts()->entry, goal).ok()) co_return known->layout();
+    if (CheckWrites(transaction, writes, known->facts()->entry, goal).ok())
+      co_return known->layout();
   }
   const auto known = co_await RefreshArray(client, id);
   UPWELL_CO_TRY(known);

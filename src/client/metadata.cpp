@@ -116,16 +116,18 @@ Task<Status> AwaitStep(Client& client, ArrayId array, std::int64_t step, Monoton
   pb::AwaitStepRequest request;
   request.set_array(Raw(array));
   request.set_step(step);
-  co_return co_await Await<AwaitStepMethod>(client, std::move(request), until,
-                           Error(Code::kTimedOut, "step {} is not published yet", step));
+  co_return co_await Await<AwaitStepMethod>(
+      client, std::move(request), until,
+      Error(Code::kTimedOut, "step {} is not published yet", step));
 }
 
 Task<Status> AwaitName(Client& client, std::string name, MonotonicTime until) {
   UPWELL_CO_TRY(CheckName(name));
   pb::AwaitNameRequest request;
   request.set_name(name);
-  co_return co_await Await<AwaitNameMethod>(client, std::move(request), until,
-                           Error(Code::kTimedOut, "there is no array or group '{}' yet", name));
+  co_return co_await Await<AwaitNameMethod>(
+      client, std::move(request), until,
+      Error(Code::kTimedOut, "there is no array or group '{}' yet", name));
 }
 
 }  // namespace upwell

@@ -167,7 +167,8 @@ Status Attempt::Fail(const Status& cause) const {
                cause.message());
 }
 
-Task<Result<Version>> RunAttempts(Client& client, PlannedChange& change, Goal goal, bool* in_doubt) {
+Task<Result<Version>> RunAttempts(Client& client, PlannedChange& change, Goal goal,
+                                  bool* in_doubt) {
   bool unwatched = false;
   std::optional<Retry> giving_way;
   Duration longest_pause = kFirstGiveWayPause;
@@ -206,13 +207,14 @@ Task<Status> CheckShapesNow(Client& client, const Transaction& transaction) {
   for (const Edit& edit : transaction.edits) {
     if (const auto* expect = std::get_if<edit::ExpectShape>(&edit)) expected.push_back(*expect);
   }
-  co_return co_await ForEach(expected.size(), kShapesCheckedAtOnce, [&](std::size_t i) -> Task<Status> {
-    const auto known = co_await RefreshArray(client, ArrayId{expected[i].array});
-    UPWELL_CO_TRY(known);
-    const auto facts = (*known)->facts();
-    const bool same = facts->entry.shape_version == Version{expected[i].shape_version};
-    co_return same ? Status() : ShapeChanged(facts->entry);
-  });
+  co_return co_await ForEach(
+      expected.size(), kShapesCheckedAtOnce, [&](std::size_t i) -> Task<Status> {
+        const auto known = co_await RefreshArray(client, ArrayId{expected[i].array});
+        UPWELL_CO_TRY(known);
+        const auto facts = (*known)->facts();
+        const bool same = facts->entry.shape_version == Version{expected[i].shape_version};
+        co_return same ? Status() : ShapeChanged(facts->entry);
+      });
 }
 
 }  // namespace

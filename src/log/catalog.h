@@ -33,6 +33,8 @@ struct ArrayEntry {
   RangeSet published;
   // If not zero, publishing drops all but this many steps, up to the newest published one.
   std::int64_t retained_steps = 0;
+  // Set by a watch, and zero again after any write or edit. So only a watched array pays for it.
+  std::uint64_t watch_key = 0;
 
   ArrayId id() const { return layout->array; }
   Geometry geometry() const;

@@ -58,6 +58,7 @@ Result<const CommittedWrite*> WriteChecker::Check(const LogState& state, const C
   write_.version = state.version;
   write_.parts.clear();
   write_.shards.clear();
+  watched_.clear();
   chunks_left_ = kMaxChunksPerWrite;
   if (!change.prepared_ids().empty()) {
     const auto prepared = UnpackPrepared(change);
@@ -86,6 +87,9 @@ Status WriteChecker::Add(const LogState& state, const Catalog& catalog, const Ri
     if (cuts.size() > chunks_left_) return TooManyChunks();
     chunks_left_ -= cuts.size();
     cuts.AppendShards(staged_shards_);
+    if (array->watch_key != 0 && std::ranges::count(watched_, array->id()) == 0) {
+      watched_.push_back(array->id());
+    }
     const Geometry geometry = array->geometry();
     if (!last_array_ || last_array_->layout != geometry.layout ||
         last_array_->shape != geometry.shape) {

@@ -36,6 +36,9 @@ class WriteChecker {
   Result<const CommittedWrite*> Check(const LogState& state, const Catalog& catalog,
                                       const pb::Change& change);
 
+  // The arrays of that write that are being watched.
+  const std::vector<ArrayId>& watched() const { return watched_; }
+
  private:
   // Adds the parts that were staged under one id.
   Status Add(const LogState& state, const Catalog& catalog, const Rights& rights,
@@ -43,6 +46,7 @@ class WriteChecker {
 
   std::int64_t chunks_left_ = 0;
   std::vector<ShardId> staged_shards_;
+  std::vector<ArrayId> watched_;
   CommittedWrite write_;
   std::shared_ptr<const Geometry> last_array_;  // Shared by writes in a row to one shape.
 };

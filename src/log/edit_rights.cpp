@@ -10,7 +10,8 @@ Status CheckWrite(const Rights& rights, const Catalog& catalog, std::uint64_t id
   return array ? rights.CheckWrite(array->spec.name) : Status();
 }
 
-// A lasting snapshot keeps data stored, so it takes a right to write: to its subject, or to its name.
+// A lasting snapshot keeps data stored, so it takes a right to write: to its subject, or to its
+// name.
 Status CheckTake(const Rights& rights, const Catalog& catalog, const pb::Edit::TakeSnapshot& take) {
   const auto array = catalog.Find(ArrayId{take.array()});
   if (take.array() != 0 && !array) return {};
@@ -60,6 +61,10 @@ Status CheckRights(const Rights& rights, const Catalog& catalog, const pb::Edit&
       return CheckWrite(rights, catalog, edit.publish().array());
     case pb::Edit::kUnpublish:
       return CheckWrite(rights, catalog, edit.unpublish().array());
+    case pb::Edit::kWatch:
+      return CheckWrite(rights, catalog, edit.watch().array());
+    case pb::Edit::kExpectUnwritten:
+      return CheckWrite(rights, catalog, edit.expect_unwritten().array());
     case pb::Edit::kRetain:
       return CheckWrite(rights, catalog, edit.retain().array());
     case pb::Edit::kTakeSnapshot:

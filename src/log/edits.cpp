@@ -86,6 +86,13 @@ class Editor {
         return Mark(edit.publish(), &ArrayEntry::published);
       case pb::Edit::kUnpublish:
         return Unpublish(edit.unpublish());
+      case pb::Edit::kWatch:
+        return Modify(edit.watch().array(), [&](ArrayEntry& array) {
+          array.watch_key = edit.watch().key();
+          return Status();
+        });
+      case pb::Edit::kExpectUnwritten:
+        return CheckUnwritten(edit.expect_unwritten());
       case pb::Edit::kRetain:
         return Retain(edit.retain());
       case pb::Edit::kTakeSnapshot:
@@ -169,6 +176,7 @@ class Editor {
     }
     for (const auto& [id, array] : part->arrays) {
       auto moved = std::make_shared<ArrayEntry>(*array);
+      moved->watch_key = 0;
       moved->spec.name = to + array->spec.name.substr(from.size());
       UPWELL_TRY(Claim(moved->spec.name));
       Put(std::move(moved));
@@ -181,6 +189,7 @@ class Editor {
     const auto present = catalog_.Find(ArrayId{id});
     if (!present) return NoSuchArray(ArrayId{id});
     auto entry = std::make_shared<ArrayEntry>(*present);
+    entry->watch_key = 0;
     UPWELL_TRY(change(*entry));
     Put(std::move(entry));
     return {};
@@ -239,6 +248,13 @@ class Editor {
     });
   }
 
+  Status CheckUnwritten(const pb::Edit::Watch& watch) const {
+    const auto array = catalog_.Find(ArrayId{watch.array()});
+    if (!array) return NoSuchArray(ArrayId{watch.array()});
+    if (watch.key() != 0 && array->watch_key == watch.key()) return {};
+    return Error(Code::kShapeChanged, "array '{}' has changed meanwhile", array->spec.name);
+  }
+
   Status Unpublish(const pb::Edit::Steps& steps) {
     if (steps.start() < 0) return Error(Code::kOutOfRange, "no array has a step {}", steps.start());
     return Modify(steps.array(), [&](ArrayEntry& array) {
@@ -248,7 +264,8 @@ class Editor {
   }
 
   Status Retain(const pb::Edit::Retain& edit) {
-    if (edit.steps() < 0) return Error(Code::kInvalidArgument, "cannot keep {} steps", edit.steps());
+    if (edit.steps() < 0)
+      return Error(Code::kInvalidArgument, "cannot keep {} steps", edit.steps());
     return Modify(edit.array(), [&](ArrayEntry& array) {
       array.retained_steps = edit.steps();
       DropUnretained(array);
@@ -322,6 +339,16 @@ Result<EditedCatalog> ApplyEdits(const LogState& state, const pb::Change& change
   Editor editor(state, change, *rights);
   for (const pb::Edit& edit : change.edits()) UPWELL_TRY(editor.Apply(edit));
   return std::move(editor).Finish();
+}
+
+void EndWatches(LogState& state, std::span<const ArrayId> written) {
+  Catalog catalog = *state.catalog;
+  for (const ArrayId id : written) {
+    auto entry = std::make_shared<ArrayEntry>(*catalog.Find(id));
+    entry->watch_key = 0;
+    catalog.Put(std::move(entry));
+  }
+  state.catalog = std::make_shared<const Catalog>(std::move(catalog));
 }
 
 bool EditsCatalog(const pb::Change& change) {

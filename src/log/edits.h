@@ -1,6 +1,8 @@
 // The rules for editing the catalog.
 #pragma once
 
+#include <span>
+
 #include "log/state.h"
 
 namespace upwell {
@@ -16,6 +18,9 @@ struct EditedCatalog {
 // `state.version` is the change's own. Fails if any edit does or is beyond its author's rights, or
 // if the result is inconsistent.
 Result<EditedCatalog> ApplyEdits(const LogState& state, const pb::Change& change);
+
+// Requires arrays of the catalog.
+void EndWatches(LogState& state, std::span<const ArrayId> written);
 
 // False if its edits are only conditions.
 bool EditsCatalog(const pb::Change& change);

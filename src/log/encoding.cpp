@@ -29,6 +29,7 @@ void EncodeEntry(const ArrayEntry& entry, pb::ArrayEntry* out) {
   out->set_shape_version(Raw(entry.shape_version));
   EncodeRuns(entry.dropped, out->mutable_dropped());
   EncodeRuns(entry.published, out->mutable_published());
+  out->set_watch_key(entry.watch_key);
   out->set_retained_steps(entry.retained_steps);
 }
 
@@ -114,7 +115,8 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
                     .shape_version = Version{entry.shape_version()},
                     .dropped = DecodeRuns(entry.dropped()),
                     .published = DecodeRuns(entry.published()),
- .retained_steps = entry.retained_steps()};
+                    .retained_steps = entry.retained_steps(),
+                    .watch_key = entry.watch_key()};
 }
 
 void Encode(const Catalog& catalog, pb::Catalog* out) {

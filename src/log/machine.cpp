@@ -39,7 +39,7 @@ Status Damaged(std::uint64_t batch) {
 // has just been parsed lies two levels deeper in a batch.
 Status CheckLoggable(const pb::Record& record) {
   google::protobuf::Arena arena;
-  pb::Batch& batch = *google::protobuf::Arena::CreateMessage<pb::Batch>(&arena);
+  pb::Batch& batch = *pb::Batch::default_instance().New(&arena);
   *batch.add_records() = record;
   if (batch.ParseFromString(batch.SerializeAsString())) return {};
   return {Code::kInvalidArgument, "the record has text that is not UTF-8, or is nested too deeply"};
@@ -180,6 +180,7 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
   }
   if (!(*checked)->shards.empty()) {
     write = *checked;
+    if (!checker_.watched().empty()) EndWatches(state_, checker_.watched());
     for (const ShardId shard : write->shards)
       state_.shards[Raw(shard)].last_commit = write->version;
     unarchived_.Add(*write);

@@ -60,7 +60,8 @@ class LogMachine {
   const LogState& state() const { return state_; }
 
   // The final outcome of a change, unless it began behind the horizon. `Apply` does not look for
-  // repeats: whoever appends must leave out the changes that are decided, or have a prepared part that is.
+  // repeats: whoever appends must leave out the changes that are decided, or have a prepared part
+  // that is.
   std::optional<Outcome> Decided(WriteId id) const;
 
   // Every commit that some shard's root lacks, and perhaps a few more.

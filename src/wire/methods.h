@@ -23,6 +23,7 @@ using AdminMethod =
 using EvictMethod = Method<12, pb::EvictRequest, pb::Empty, Access::kAdmin, Channel::kControl>;
 using UsersMethod = Method<30, pb::Empty, pb::UsersResponse, Access::kAdmin, Channel::kControl>;
 using HoldMethod = Method<70, pb::HoldRequest, pb::HoldResponse, Access::kWrite, Channel::kControl>;
-using AwaitNameMethod = Method<71, pb::AwaitNameRequest, pb::AwaitStepResponse, Access::kRead, Channel::kControl>;
+using AwaitNameMethod =
+    Method<71, pb::AwaitNameRequest, pb::AwaitStepResponse, Access::kRead, Channel::kControl>;
 
 }  // namespace upwell

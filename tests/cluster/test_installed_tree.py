@@ -7,6 +7,7 @@ import sys
 
 import numpy as np
 import pytest
+import xarray as xr
 from harness import ROOT
 
 EXAMPLES = ROOT / "examples"
@@ -85,26 +86,71 @@ def test_fortran_moves_the_right_cells_in_every_form_of_argument(cluster, prefix
     cluster.connect().delete("forms")
 
 
-def test_a_python_job_follows_the_mpi_model(cluster, examples):
+def test_fortran_runs_a_group_through_its_steps(cluster, prefix):
+    source = ROOT / "tests" / "cluster" / "fortran_cycle.f90"
+    program = compile_with_pkg_config("gfortran", source, "upwell-fortran", prefix)
+    run(program, UPWELL_CLUSTER=cluster.address)
+
+    stored = xr.open_dataset(cluster.connect()["cycle"], published=True)
+    assert stored.time.dt.strftime("%d %H").values.tolist() == ["06 18", "07 00"]
+    assert stored.sst.values[:, 1].tolist() == [[3, -3, 3, -3], [50] * 4]
+    wanted = {
+        "title": "a cycle",
+        "member": np.int16(7),
+        "valid_range": np.array([-2, 40.1], "f4"),
+        "big": np.int64(2**63 - 1),
+        "z": np.complex64(1 - 2j),
+    }
+    for key, value in (stored.attrs | stored.sst.attrs).items():
+        np.testing.assert_array_equal(value, wanted.pop(key), strict=True)
+    assert not wanted
+
+
+def waves(steps):
+    """The heights that examples/ocean_model should give."""
+    lat, lon = np.ogrid[1:91, 1:181]
+    wet = (lat > 4) & (lat <= 86) & ((lon - 90) ** 2 + (lat - 50) ** 2 > 12**2)
+    height = wet * np.exp(-((lon - 60) ** 2 + (lat - 45) ** 2) / 50)
+    flows = np.zeros((2, *height.shape))
+    for _ in range(steps):
+        yield np.where(wet, height, np.nan)
+        for _ in range(4):
+            for axis, flow in enumerate(flows):
+                flow -= 0.5 * (np.roll(height, -1, axis) - height) * (wet & np.roll(wet, -1, axis))
+            height = height - 0.5 * sum(f - np.roll(f, 1, axis) for axis, f in enumerate(flows))
+
+
+def test_an_xarray_job_follows_an_mpi_model_that_is_killed(cluster, examples, tmp_path):
+    def model(ranks, *words):
+        mpirun = ["mpirun", "--allow-run-as-root", "--oversubscribe", "-n", str(ranks)]
+        shared_memory_only = ["--mca", "pml", "ob1", "--mca", "btl", "self,vader"]
+        yielding = ["--mca", "mpi_yield_when_idle", "1"]
+        command = [*mpirun, *shared_memory_only, *yielding, examples / "model", *words]
+        return run(*command, UPWELL_CLUSTER=cluster.address)
+
+    days, store = ["2027-01-06", "2027-01-07"], cluster.connect()
     job = subprocess.Popen(
-        [sys.executable, EXAMPLES / "ocean_model" / "follow.py"],
+        [sys.executable, EXAMPLES / "ocean_model" / "follow.py", tmp_path, *days],
         env={**os.environ, "UPWELL_CLUSTER": cluster.address},
         stdout=subprocess.PIPE,
         text=True,
     )
     try:
-        mpirun = ["mpirun", "--allow-run-as-root", "--oversubscribe", "-n", "7"]
-        shared_memory_only = ["--mca", "pml", "ob1", "--mca", "btl", "self,vader"]
-        run(*mpirun, *shared_memory_only, examples / "model", UPWELL_CLUSTER=cluster.address)
+        with pytest.raises(AssertionError, match="Killed"):
+            model(6, days[0], "16")
+        broken = xr.open_dataset(store[f"forecast/{days[0]}"])
+        assert 12 < broken.sizes["time"] < 16  # Rank 0 may not have committed step 15 yet.
+        assert "restarting after step 12" in model(4, days[0])
+        model(7, days[1])
         lines = job.communicate(timeout=120)[0].splitlines()
     finally:
         job.kill()
 
-    lat, lon = np.ogrid[1:181, 1:361]
-    heat = np.where((lon - 120) ** 2 + (lat - 90) ** 2 < 40**2, 30.0, 4.0)
-    stored = cluster.connect()["temperature"]
-    assert len(lines) == 24
-    for step, line in enumerate(lines):
-        np.testing.assert_allclose(stored[step], heat, rtol=1e-5)
-        assert float(line.split()[3]) == pytest.approx(heat.mean(), abs=1e-3)
-        heat = 0.2 * (heat + sum(np.roll(heat, by, axis) for by in (1, -1) for axis in (0, 1)))
+    wanted = np.array([*waves(25)])
+    restarted, whole = (xr.open_dataset(store[f"forecast/{d}"], published=True) for d in days)
+    np.testing.assert_allclose(whole.height, wanted, atol=1e-5)
+    xr.testing.assert_identical(restarted.drop_vars("time"), whole.drop_vars("time"))
+    assert [line.split()[0] for line in lines[24:26]] == ["2027-01-07T00"] * 2
+    highest = [float(line.split()[3]) for line in lines]
+    np.testing.assert_allclose(highest, np.tile(np.nanmax(wanted, (1, 2)), 2), atol=2e-5)
+    assert all((tmp_path / f"{day}.png").read_bytes().startswith(b"\x89PNG") for day in days)

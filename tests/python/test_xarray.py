@@ -195,8 +195,7 @@ def test_values_that_do_not_fit_their_packing_are_refused(store, name, url):
     assert name not in store
 
 
-def test_a_large_append_waits_in_a_file(url, monkeypatch):
-    monkeypatch.setattr("upwell._xarray.updating.MAX_COMPUTED_BYTES", 300)
+def test_an_append_takes_blocks_that_do_not_line_up_with_chunks(url):
     upwell.to_upwell(sample(steps=0), url)
     upwell.to_upwell(LATER.chunk(time=1, y=4), url, append_dim="time")
     assert_identical(stored(url), LATER)

@@ -82,7 +82,8 @@ TEST(BadInput, CommitsOfManyEmptyBoxesWaitForTheArchive) {
       stage.add_pieces()->set_array(array);
       *stage.mutable_pieces(0)->mutable_selection()->mutable_box() = change.parts(0).box();
       stage.mutable_pieces(0)->mutable_selection()->add_ordinals(0);
-      *change.mutable_receipts() += Receipts("").Issue(stage, Version{change.began()}, {.access = Access::kAdmin});
+      *change.mutable_receipts() +=
+          Receipts("").Issue(stage, Version{change.began()}, {.access = Access::kAdmin});
     }
     last = CallCommitter<CommitMethod>(scenario, change)->message;
   } while (last.verdict() == pb::CommitResponse::VERDICT_COMMITTED && commits < 20);

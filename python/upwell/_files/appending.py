@@ -1,5 +1,7 @@
 """Adds files to a stored dataset, as if they had been imported together with its own."""
 
+import itertools
+import uuid
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, replace
@@ -10,7 +12,7 @@ from numpy.typing import NDArray
 
 from upwell import _attributes, _native
 from upwell._array import Array
-from upwell._blocks import in_order, spool
+from upwell._blocks import BLOCK_BYTES, Box, boxes, grown, in_order, spool
 from upwell._catalog import Contents, join
 from upwell._commit import Draft, check_write_size, commit
 from upwell._files import netcdf_source, series
@@ -24,9 +26,6 @@ from upwell._spec import dims_of, shape_of
 from upwell._staging import Staging
 from upwell.errors import Unavailable
 
-# An array whose encoding cannot hold the new steps is replaced by one that can. That must be quick,
-# since no commit can be made to depend on the cells of an array staying as they are.
-MAX_RECODED_BYTES = 64 << 20
 # Each attempt is lost to another client's append.
 MAX_ATTEMPTS = 20
 
@@ -68,6 +67,26 @@ def _filled(pool: Executor, window: int, share: Share, done: Callable[[int], Any
         cells[box] = block
         done(block.size * cells.itemsize)
     return cells
+
+
+def _copy_cells(pool: Executor, window: int, share: Share, array: Array) -> None:
+    def copy(box: Box) -> None:
+        array[box] = Cells.read(share.cells.within(box), box)
+
+    shape = share.variable.shape
+    block = grown(array.chunks, shape, array.dtype.itemsize, BLOCK_BYTES)
+    for _ in in_order(pool, copy, ((box,) for box in boxes(shape, block)), window):
+        pass
+
+
+def _copy_steps(old: _native.ArrayInfo, new: _native.ArrayInfo, draft: Draft) -> None:
+    """Gives `new` the published steps and the retention of `old`."""
+    if dims_of(old.spec) and old.spec.order == new.spec.order:
+        for run in old.published:
+            draft.edits.publish(new.id, run.start, run.stop - run.start)
+        draft.edits.retain(new.id, old.retained_steps or 0)
+    elif old.latest == old.spec.shape[old.order_dim] - 1:  # Its one step gains a dimension.
+        draft.edits.publish(new.id, 0, new.spec.shape[new.order_dim])
 
 
 def _along(variable: Variable, axis: int, parts: Sequence[Part]) -> Share:
@@ -134,37 +153,39 @@ class _Append:
 
     def _recode(self, dim: str) -> None:
         """Replaces arrays by others with the same values, in one commit."""
-        for path in self._recoded:
-            own = self._stored.schema.variables[path]
-            is_large = np.prod(own.shape) * own.dtype.itemsize > MAX_RECODED_BYTES
-            if is_large or self._infos[path].dropped or not path:
+        old, key = {path: self._infos[path] for path in self._recoded}, uuid.uuid4().int >> 64 | 1
+        for path, info in old.items():
+            if info.dropped or not path:
                 raise ValueError(
                     f"{path or self.name!r} is stored with a type or packing that cannot hold the "
                     "new values exactly; import the old and new files together, with --replace"
                 )
-        old = {path: self._stored.cells[path] for path in self._recoded}
-        shapes = {path: self._stored.schema.variables[path].shape for path in old}
-        digests = {path: old[path].digest(shapes[path]) for path in old}
+        # From here on, any write or edit makes the swap fail, instead of being lost.
+        commit(self.session, lambda draft: [draft.edits.watch(i.id, key) for i in old.values()])
+        watched = _infos(self._check_unchanged())
+        for path, info in old.items():
+            if watched[path].dropped or watched[path].spec.attributes != info.spec.attributes:
+                raise _Overtaken
         variables = {path: self._laid_out(path, share) for path, share in self._recoded.items()}
         groups = {path.rpartition("/")[0]: GroupSchema({}) for path in variables}
         specs = array_specs(Schema(groups, variables, [dim]), None, None)
         staging = Staging(self.session, self.name, replace=True, remedy="")
 
-        def remove_old(draft: Draft) -> None:
-            self._check_unchanged()
-            if digests != {path: old[path].digest(shapes[path]) for path in old}:
+        tries = itertools.count()
+
+        def swap(draft: Draft) -> None:
+            if next(tries):
                 raise _Overtaken
-            for info in map(self._infos.__getitem__, old):
-                draft.expect_shape(info)
+            for path, info in old.items():
+                draft.edits.expect_unwritten(info.id, key)
                 draft.edits.remove(info.spec.name)
+                _copy_steps(watched[path], arrays[path]._native.info(), draft)
 
         with staging.attempt(resumable=False):
             staging.create({path: {} for path in groups}, specs)
-            for path, array in staging.arrays(specs).items():
-                array[...] = _filled(self.pool, self.window, self._recoded[path], lambda _: None)
-            infos = [self._infos[path] for path in specs]
-            published = all(i.latest == i.spec.shape[i.order_dim] - 1 for i in infos)
-            staging.merge(specs, remove_old, publish=published)
+            for path, array in (arrays := staging.arrays(specs)).items():
+                _copy_cells(self.pool, self.window, self._recoded[path], array)
+            staging.merge(specs, swap, publish=False)
         now = _infos(Contents.fetch(self.session, self.name))
         self._infos |= {
             path: now[path] for path in specs if now[path].spec.shape == specs[path].shape

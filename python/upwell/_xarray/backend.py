@@ -1,6 +1,5 @@
 """Lets `xarray.open_dataset` read an array or a group, lazily."""
 
-import contextlib
 import os
 import uuid
 from collections.abc import Iterable
@@ -80,21 +79,29 @@ def _dims(name: str, spec: _native.ArraySpec, sizes: dict[str, int]) -> list[str
     ]
 
 
-def _published(root: Contents) -> dict[str, Any]:
-    """Selects the steps that all of the tree's arrays have published, and that none has dropped."""
-    listing = _native.Listing()
-    listing.arrays = [info for _, group in root.walk() for info in group.arrays.values()]
-    listing.groups = {group.name: group.attributes for _, group in root.walk()}
-    with contextlib.suppress(NotFound):
-        steps = _native.GroupSteps.of(listing, "")
-        runs = [range(run.start, run.stop) for run in steps.readable] or [range(0)]
-        if len(runs) == 1:
-            return {steps.dim: slice(runs[0].start, runs[0].stop)}
-        return {steps.dim: np.concatenate([np.arange(run.start, run.stop) for run in runs])}
-    return {}
+def _published(root: Contents) -> dict[str, dict[str, Any]]:
+    """For each group that has steps, selects those that are published and not dropped. Groups that
+    share their steps with one above them get the same, or they would not open as a tree."""
+    try:
+        dim = _native.GroupSteps.of(root.listing(), "").dim
+    except NotFound:
+        return {}
+    selections: dict[str, dict[str, Any]] = {}
+    for path, group in root.walk():
+        if path in selections or dim not in group.sizes():
+            continue
+        runs = _native.GroupSteps.of(group.listing(), dim).readable
+        spans = [slice(run.start, run.stop) for run in runs] or [slice(0, 0)]
+        kept = spans[0] if len(spans) == 1 else np.r_[tuple(spans)]
+        for inner, below in group.walk(path):
+            if below.sizes().get(dim) == group.sizes()[dim]:
+                selections[inner] = {dim: kept}
+    return selections
 
 
-def _decode(session: Session, contents: Contents, steps: dict[str, Any], **options: Any) -> xr.Dataset:
+def _decode(
+    session: Session, contents: Contents, steps: dict[str, Any], **options: Any
+) -> xr.Dataset:
     arrays, variables = contents.open(session), {}
     specs = {name: info.spec for name, info in contents.ordered_arrays().items()}
     attrs = {name: cf_attrs(spec) for name, spec in specs.items()}
@@ -109,15 +116,17 @@ def _decode(session: Session, contents: Contents, steps: dict[str, Any], **optio
         variable = xr.Variable(dims, LazilyIndexedArray(cells), attrs[name], encoding)
         if has_time_units(dated[name]) and dtype.kind in "iuf":
             variable = as_dates(name, variable, cells, dated[name], options)
-        variables[name] = variable
+        variables[name] = variable.isel(steps, missing_dims="ignore") if steps else variable
     store = _Store(variables, _attributes.decode(contents.attributes))
     dataset = StoreBackendEntrypoint().open_dataset(store, **options)
     dataset.set_close(None)  # There is nothing to close, and the store would not pickle.
     return dataset
 
 
-def _fetch(source: Any, snapshot: str | None, group: str | None) -> tuple[Session, Contents]:
-    session, name = locate(source)
+def _fetch(
+    source: Any, snapshot: str | None, group: str | None, credentials: Any
+) -> tuple[Session, Contents]:
+    session, name = locate(source, credentials)
     if inner := (group or "").strip("/"):
         name = join(name, inner)
     session = session if snapshot is None else session.at(snapshot)
@@ -146,9 +155,15 @@ class UpwellBackend(BackendEntrypoint):
         decode_timedelta: Any = None,
         snapshot: str | None = None,
         group: str | None = None,
+        published: bool = False,
+        credentials: str | os.PathLike[str] | None = None,
     ) -> xr.Dataset:
+        """With `published`, shows only the steps that are published and not dropped."""
+        session, root = _fetch(filename_or_obj, snapshot, group, credentials)
         return _decode(
-            *_fetch(filename_or_obj, snapshot, group),
+            session,
+            root,
+            _published(root).get("", {}) if published else {},
             drop_variables=drop_variables,
             mask_and_scale=mask_and_scale,
             decode_times=decode_times,
@@ -159,10 +174,13 @@ class UpwellBackend(BackendEntrypoint):
         )
 
     def open_groups_as_dict(self, filename_or_obj: Any, **options: Any) -> dict[str, xr.Dataset]:
-        session, root = _fetch(
-            filename_or_obj, options.pop("snapshot", None), options.pop("group", None)
-        )
-        return {f"/{path}": _decode(session, group, **options) for path, group in root.walk()}
+        where = (options.pop(key, None) for key in ("snapshot", "group", "credentials"))
+        session, root = _fetch(filename_or_obj, *where)
+        steps = _published(root) if options.pop("published", False) else {}
+        return {
+            f"/{path}": _decode(session, group, steps.get(path, {}), **options)
+            for path, group in root.walk()
+        }
 
     def open_datatree(self, filename_or_obj: Any, **options: Any) -> xr.DataTree:
         return xr.DataTree.from_dict(self.open_groups_as_dict(filename_or_obj, **options))

@@ -61,7 +61,9 @@ def delayed_tickets(writes: list[Write]) -> list[Any]:
         # Blocks that several variables share are computed once only if the graph stays as it is.
         blocks = cells.to_delayed(optimize_graph=False).ravel()
         for block, spans in zip(blocks, da.core.slices_from_chunks(cells.chunks), strict=True):
-            offsets, shape = zip(*((int(s.start), int(s.stop - s.start)) for s in spans), strict=True)
+            offsets, shape = zip(
+                *((int(s.start), int(s.stop - s.start)) for s in spans), strict=True
+            )
             tickets.append(delayed(_stage)(target, block, offsets, shape))
     return tickets
 

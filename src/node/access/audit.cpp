@@ -42,7 +42,8 @@ std::vector<std::string> AuditedDeeds(const pb::Change& change, const Catalog& c
       const char* verb = made.contains(edit.remove()) ? "replaced" : "deleted";
       deeds.push_back(fmt::format("{} {:?}", verb, edit.remove()));
     } else if (edit.has_rename()) {
-      deeds.push_back(fmt::format("renamed {:?} to {:?}", edit.rename().from(), edit.rename().to()));
+      deeds.push_back(
+          fmt::format("renamed {:?} to {:?}", edit.rename().from(), edit.rename().to()));
     } else if (edit.has_drop()) {
       deeds.push_back(Dropping(edit.drop(), catalog));
     } else if (edit.has_retain() && edit.retain().steps() > 0) {

@@ -22,11 +22,13 @@ using Block = BlockCipher::Block;
 constexpr std::int64_t kMaxAcksPerShard = 64;
 
 // The first 128 bits of a digest of all that gives a part's cells their meaning.
-Block NameOfPart(const Account& account, WriteId id, std::uint32_t part, std::uint64_t array, const Numbers& box) {
-  absl::InlinedVector<std::uint64_t, 6 + 3 * kMaxRank> fields{Raw(account.grant), Raw(account.access), id.high, id.low, part, array};
+Block NameOfPart(const Account& account, WriteId id, std::uint32_t part, std::uint64_t array,
+                 const Numbers& box) {
+  absl::InlinedVector<std::uint64_t, 6 + 3 * kMaxRank> fields{
+      Raw(account.grant), Raw(account.access), id.high, id.low, part, array};
   fields.insert(fields.end(), box.begin(), box.end());
-  const std::string digest = Sha256(
-      {reinterpret_cast<const char*>(fields.data()), fields.size() * sizeof(std::uint64_t)});
+  const std::string digest =
+      Sha256({reinterpret_cast<const char*>(fields.data()), fields.size() * sizeof(std::uint64_t)});
   Block name;
   std::memcpy(static_cast<void*>(&name), digest.data(), sizeof name);
   return name;
@@ -53,7 +55,8 @@ std::uint64_t Receipts::SumOfPending() {
   return sum;
 }
 
-std::string Receipts::Issue(const pb::StageRequest& request, Version staged_at, const Account& account) {
+std::string Receipts::Issue(const pb::StageRequest& request, Version staged_at,
+                            const Account& account) {
   pending_.clear();
   for (const pb::StageRequest::Pieces& pieces : request.pieces()) {
     const Block part =
@@ -99,7 +102,8 @@ Status Receipts::CheckOne(const Catalog& catalog, const pb::Change& change, std:
       const auto acks = std::ranges::equal_range(
           change.ack_shards(), Raw(array->layout->ShardOf(cuts.ChunkAt(ordinal))));
       if (std::ssize(acks) > kMaxAcksPerShard) return Forged();
-      const auto first = change.ack_members().begin() + (acks.begin() - change.ack_shards().begin());
+      const auto first =
+          change.ack_members().begin() + (acks.begin() - change.ack_shards().begin());
       for (auto member = first; member != first + std::ssize(acks); ++member) {
         pending_.push_back(NameOfPiece(name, ordinal, *member));
       }

@@ -27,8 +27,9 @@ class Receipts {
   std::string Issue(const pb::StageRequest& request, Version staged_at, const Account& account);
 
   // Fails with kPermissionDenied unless the change's receipts cover exactly the pieces in the
-  // shards that it says were acknowledged, none staged before its `began` or by another user. Each prepared part has receipts of its own. Fails as the log would
-  // if an array is missing, or a box is malformed.
+  // shards that it says were acknowledged, none staged before its `began` or by another user. Each
+  // prepared part has receipts of its own. Fails as the log would if an array is missing, or a box
+  // is malformed.
   Status Check(const Catalog& catalog, const pb::Change& change, const Account& account);
 
  private:

@@ -38,8 +38,7 @@ pb::CommitResponse NotNow(std::string why) {
 }
 
 bool IsTooLarge(const pb::Change& change) {
-  return change.ByteSizeLong() - change.receipts().size() >
-         kMaxChangeBytes;
+  return change.ByteSizeLong() - change.receipts().size() > kMaxChangeBytes;
 }
 
 pb::CommitResponse TooLarge() {

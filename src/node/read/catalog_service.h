@@ -25,7 +25,8 @@ class CatalogService {
 
  private:
   // Answers once `holds` gives true for the catalog, or fails, or the time is up.
-  Answered<AwaitStepMethod> Await(std::int64_t wait_ms, std::function<Result<bool>(const Catalog&)> holds);
+  Answered<AwaitStepMethod> Await(std::int64_t wait_ms,
+                                  std::function<Result<bool>(const Catalog&)> holds);
 
   const LogView& log_;
   const NodeOptions& options_;

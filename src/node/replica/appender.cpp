@@ -121,7 +121,9 @@ pb::Batch Appender::TakeBatch() {
       }
       // A part that committed twice would name pieces that the first checkpoint has freed.
       std::vector<WriteId> ids = PreparedIds(entry.record.change());
-      const auto is_decided = [this](WriteId part) { return log_.machine().Decided(part).has_value(); };
+      const auto is_decided = [this](WriteId part) {
+        return log_.machine().Decided(part).has_value();
+      };
       if (std::ranges::any_of(ids, is_decided) && !Sabotaged("reuse-tickets")) {
         entry.outcome.Set(Outcome{.status = TicketWasUsed()});
         continue;

@@ -17,7 +17,8 @@ struct DirtyPiece {
   Version version() const { return write->version; }
   const Geometry& array() const { return *write->parts[part].array; }
   PieceKey KeyIn(const ChunkKey& chunk) const {
- return {write->parts[part].id, write->parts[part].number, chunk}; }
+    return {write->parts[part].id, write->parts[part].number, chunk};
+  }
   Box BoxIn(const ChunkKey& chunk) const;
   std::int64_t BytesIn(const ChunkKey& chunk) const;
   // Whether it hides all that was written to the chunk before it.

@@ -45,8 +45,7 @@ Task<Status> PieceStore::Recover() {
     const auto piece = held_.find({lost->write, key.part, key.chunk});
     if (piece != held_.end() && lost->awaited()) MarkCommitted(piece, lost->shard, key.version);
   }
-  log_.machine().unarchived().ForEach(
-      [this](const CommittedWrite& write) { Resolve(write); });
+  log_.machine().unarchived().ForEach([this](const CommittedWrite& write) { Resolve(write); });
   for (auto piece = held_.begin(); piece != held_.end();) {
     const bool over =
         piece->second.committed == Version{} && log_.machine().Decided(piece->first.write);
@@ -108,8 +107,7 @@ void PieceStore::Resolve(WriteId id, const CommittedWrite* write,
       ++piece;
       continue;
     }
-    if (key.part >= parts.size() ||
-        parts[key.part].array->id() != key.chunk.array) {
+    if (key.part >= parts.size() || parts[key.part].array->id() != key.chunk.array) {
       piece = Release(piece);
       continue;
     }

@@ -46,7 +46,8 @@ Result<StageService::Named> StageService::PiecesNamedBy(const pb::StageRequest& 
   return named;
 }
 
-// The process that had the cells may have ended long ago. A node that restarted has them on its disk.
+// The process that had the cells may have ended long ago. A node that restarted has them on its
+// disk.
 Task<Status> StageService::Copy(Named& named, Version began) {
   std::map<ShardId, std::vector<PeerPieces::Wanted>> by_shard;
   for (std::size_t i = 0; i < named.pieces.size(); ++i) {
@@ -67,7 +68,8 @@ Task<Status> StageService::Copy(Named& named, Version began) {
   }
   if (fetched.ok()) co_return fetched;
   if (log_.machine().Decided(named.pieces.front().key.write)) co_return TicketWasUsed();
-  co_return began < log_.state().horizon ? Status(Code::kDataLoss, "the part has expired") : fetched;
+  co_return began < log_.state().horizon ? Status(Code::kDataLoss, "the part has expired")
+                                         : fetched;
 }
 
 Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const Call& call,
@@ -98,9 +100,10 @@ Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const
     UPWELL_CO_TRY(co_await Copy(*named, Version{request.copy_began()}));
   }
   std::vector<Piece> pieces;
-  for (std::size_t offset = 0; PeerPieces::Wanted& piece : named->pieces) {
-    pieces.push_back({.key = piece.key,
-                      .cells = copies ? std::move(piece.cells) : cells.Slice(offset, piece.size_bytes)});
+  for (std::size_t offset = 0; PeerPieces::Wanted & piece : named->pieces) {
+    pieces.push_back(
+        {.key = piece.key,
+         .cells = copies ? std::move(piece.cells) : cells.Slice(offset, piece.size_bytes)});
     offset += piece.size_bytes;
   }
   const auto staged_at = co_await pieces_.Store(std::move(pieces), [this](const ChunkKey& chunk) {

@@ -18,7 +18,13 @@ class StageService {
  public:
   StageService(const LogView& log, const NodeOptions& options, Counters& counters,
                Barriers& barriers, MemoryCache& memory, PieceStore& pieces, PeerPieces& peers)
-      : log_(log), options_(options), counters_(counters), barriers_(barriers), memory_(memory), pieces_(pieces), peers_(peers) {}
+      : log_(log),
+        options_(options),
+        counters_(counters),
+        barriers_(barriers),
+        memory_(memory),
+        pieces_(pieces),
+        peers_(peers) {}
 
   Answered<StageMethod> Stage(const pb::StageRequest& request, const Call& call, Bytes cells);
 

@@ -282,9 +282,10 @@ TEST_F(MachineTest, UnarchivedCommitsComeBackAsTheyWereApplied) {
   batch.add_records();
   *batch.add_records() = Write({3, 4}, {first, second});
   const auto describe = [](const CommittedWrite& write) {
-    std::string text = fmt::format("{} {}", Raw(write.version),                                   write.shards.size());
+    std::string text = fmt::format("{} {}", Raw(write.version), write.shards.size());
     for (const auto& [array, box, id, number] : write.parts)
-      text += fmt::format(" {} {} {} {} {}", Raw(array->id()), ToString(box), id.high, id.low, number);
+      text +=
+          fmt::format(" {} {} {} {} {}", Raw(array->id()), ToString(box), id.high, id.low, number);
     return text;
   };
   std::vector<std::string> applied;
