@@ -1,9 +1,8 @@
 """Many processes prepare parts, and one commit shows all of them or none."""
 
-import multiprocessing
 import time
-from concurrent.futures import ProcessPoolExecutor
 
+import dask
 import dask.array as da
 import numpy as np
 import pytest
@@ -20,9 +19,14 @@ def ticket_for(cluster, array, key, value):
 
 def test_parts_from_other_processes_show_together_and_in_order(store, ocean):
     before, keys = ocean[...], [np.s_[1, :4], np.s_[1, 3:], np.s_[1:3, 0, ::2]]
-    with ProcessPoolExecutor(2, multiprocessing.get_context("spawn")) as pool:
-        tickets = [pool.submit(ticket_for, store, ocean, k, -i) for i, k in enumerate(keys)]
-        tickets = [ticket.result() for ticket in tickets]
+
+    def stage(i):
+        with store.prepare() as part:
+            part.write(ocean, keys[i], -i)
+        return part.ticket
+
+    parts = map(dask.delayed(stage), range(3))
+    tickets = dask.compute(*parts, scheduler="processes", num_workers=2)
     with store.prepare() as idle:
         pass
     np.testing.assert_array_equal(ocean[...], before)
@@ -96,7 +100,7 @@ def test_parts_append_a_step_with_its_time(store, name):
 
 def test_a_step_of_many_ranks_and_variables_fits_one_commit(store, name):
     run = store.create_group(name)
-    arrays = [run.create_array(f"v{i}", (1, 40, 40), "i2", chunks=(1, 8, 8)) for i in range(30)]
+    arrays = [run.create_array(f"v{i}", (1, 40, 40), "i2", chunks=(1, 8, 8)) for i in range(40)]
     tickets = []
     for y in range(40):
         edits = upwell._native.Transaction()

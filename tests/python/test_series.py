@@ -248,17 +248,29 @@ def test_an_append_that_fits_the_stored_encoding_keeps_the_arrays(load, tmp_path
         ([7], {}, "lack"),
         ([7], {"v": ("f4", [1], {}), "w": ("f4", [1], {})}, "--skip w"),
         ([7], {"v": ("f4", [1], {"units": "K"})}, "units"),
-        ([7], {"v": ("f8", [0.1], {})}, "--replace"),
     ],
 )
-def test_an_append_that_does_not_fit_changes_nothing(
-    load, times, variables, complaint, tmp_path, monkeypatch
-):
-    monkeypatch.setattr(appending, "MAX_RECODED_BYTES", 4)
+def test_an_append_that_does_not_fit_changes_nothing(load, times, variables, complaint, tmp_path):
     group = load(write(tmp_path / "a.nc", [5, 6], v=("f4", [1, 2], {})))
     with pytest.raises(ValueError, match=complaint):
         load(write(tmp_path / "b.nc", times, **variables), append=True)
     assert_identical(xr.load_dataset(group), xr.load_dataset(tmp_path / "a.nc"))
+
+
+def test_a_write_just_before_an_array_is_recoded_is_kept(load, tmp_path, monkeypatch):
+    group = load(write(tmp_path / "a.nc", [5, 6], v=("f4", [1, 2], {})))
+    group["v"].retain(steps=10)
+    copy_steps, writes = appending._copy_steps, [9]
+
+    def after_the_copy(*arguments):  # The swap's commit is all that follows.
+        if writes:
+            group["v"][0] = writes.pop()
+        copy_steps(*arguments)
+
+    monkeypatch.setattr(appending, "_copy_steps", after_the_copy)
+    load(write(tmp_path / "b.nc", [7], v=("f8", [0.1], {})), append=True)
+    assert not writes and group["v"][:].tolist() == [9, 2, 0.1]
+    assert (group["v"].retained_steps, group.latest()) == (10, 2)
 
 
 def test_files_of_one_step_and_one_variable_each_are_appended(load, tmp_path):

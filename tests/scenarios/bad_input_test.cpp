@@ -83,7 +83,7 @@ TEST(BadInput, CommitsOfManyEmptyBoxesWaitForTheArchive) {
       *stage.mutable_pieces(0)->mutable_selection()->mutable_box() = change.parts(0).box();
       stage.mutable_pieces(0)->mutable_selection()->add_ordinals(0);
       *change.mutable_receipts() +=
-          Receipts("").Issue(stage, Version{change.began()}, {.access = Access::kAdmin});
+          Receipts("").Issue(stage, Version{change.began()}, {.access = Access::kNode});
     }
     last = CallCommitter<CommitMethod>(scenario, change)->message;
   } while (last.verdict() == pb::CommitResponse::VERDICT_COMMITTED && commits < 20);

@@ -69,13 +69,15 @@ def _filled(pool: Executor, window: int, share: Share, done: Callable[[int], Any
     return cells
 
 
-def _copy_cells(pool: Executor, window: int, share: Share, array: Array) -> None:
-    def copy(box: Box) -> None:
-        array[box] = Cells.read(share.cells.within(box), box)
+def _copy_block(cells: Cells, array: Array, box: Box) -> None:
+    array[box] = cells.read(box)
 
+
+def _copy_cells(pool: Executor, window: int, share: Share, array: Array) -> None:
     shape = share.variable.shape
-    block = grown(array.chunks, shape, array.dtype.itemsize, BLOCK_BYTES)
-    for _ in in_order(pool, copy, ((box,) for box in boxes(shape, block)), window):
+    blocks = boxes(shape, grown(array.chunks, shape, array.dtype.itemsize, BLOCK_BYTES))
+    tasks = ((share.cells.within(box), array, box) for box in blocks)
+    for _ in in_order(pool, _copy_block, tasks, window):
         pass
 
 
