@@ -27,6 +27,7 @@ if(UPWELL_SABOTAGE)
           ignore-bookmark
           ignore-intents
           ignore-lease-expiry
+          keep-cache-of-another-life
           leave-before-lease-ends
           read-freed-version
           release-before-archived
@@ -37,6 +38,7 @@ if(UPWELL_SABOTAGE)
           skip-settle
           skip-sync
           stale-helper
+          trust-the-path
           unknown-as-unavailable)
     add_test(NAME Sabotage.${bug} COMMAND upwell_sim 0 5000 --catch ${bug})
     set_tests_properties(Sabotage.${bug} PROPERTIES LABELS sabotage)

@@ -25,6 +25,8 @@ Nemesis::Nemesis(Testbed& testbed, Workload& workload, Watchers& watchers, const
       {"drain", &Nemesis::Drain, Severity::kMild},
       {"rebalance", &Nemesis::Rebalance, Severity::kMild},
       {"flush", &Nemesis::Flush, Severity::kMild},
+      {"repair", &Nemesis::Repair, Severity::kMild},
+      {"lost --accept", &Nemesis::AcceptLosses, Severity::kReckless},
       {"evict", &Nemesis::Evict, Severity::kMild},
       {"isolation", &Nemesis::Isolate, Severity::kMild},
       {"partition", &Nemesis::Partition},

@@ -58,6 +58,8 @@ class Nemesis {
   Task<> Rebalance(Machine& victim);
   Task<> Flush(Machine& victim);
   Task<> BackUp(Machine& victim);
+  Task<> Repair(Machine& victim);
+  Task<> AcceptLosses(Machine& victim);
   Task<> Evict(Machine& victim);
 
   // In nemesis_devices.cpp.

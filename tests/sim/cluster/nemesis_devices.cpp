@@ -194,7 +194,7 @@ Task<> Nemesis::UpsetArchive(Machine& /*victim*/) {
 Task<> Nemesis::SwapArchive(Machine& /*victim*/) {
   SimArchive& archive = cluster_.archive;
   // A cluster that has stored nothing takes whatever it finds for its archive.
-  if (archive.objects.lower_bound("recovery/") == archive.objects.end()) co_return;
+  if (cluster_.logged_pulse == 0) co_return;
   const std::size_t kind = dice_.Below(3);
   Objects shown;
   if (kind == 1) {

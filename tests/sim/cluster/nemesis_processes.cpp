@@ -1,5 +1,6 @@
 // Faults of whole processes, and the operator's commands.
 #include "client/admin.h"
+#include "client/losses.h"
 #include "sim/cluster/nemesis.h"
 
 namespace upwell::sim {
@@ -117,6 +118,14 @@ Task<> Nemesis::BackUp(Machine& /*victim*/) {
   if (std::exchange(backing_up_, true)) co_return;
   (void)co_await testbed_.BackUp();
   backing_up_ = false;
+}
+
+Task<> Nemesis::Repair(Machine& /*victim*/) {
+  (void)co_await FindLosses(testbed_.client, LossAction::kRepair);
+}
+
+Task<> Nemesis::AcceptLosses(Machine& /*victim*/) {
+  (void)co_await FindLosses(testbed_.client, LossAction::kAccept);
 }
 
 Task<> Nemesis::Evict(Machine& /*victim*/) {

@@ -95,7 +95,9 @@ Setup ChooseSetup(Dice& dice) {
   Setup setup{.fault_time = dice.Between({4s, 20s}),
               .cluster = {ChooseNodeOptions(dice), dice.OneOf({0.0, kMaxClockDrift})}};
   NodeOptions& node = setup.cluster.node;
-  if (dice.Chance(0.25)) setup.severity = dice.OneOf({Severity::kMild, Severity::kReckless});
+  if (dice.Chance(0.375)) {
+    setup.severity = dice.OneOf({Severity::kMild, Severity::kReckless, Severity::kReckless});
+  }
   if (setup.severity == Severity::kMild) {
     const NodeOptions shipped;
     node.founders = std::max(node.founders, 3);

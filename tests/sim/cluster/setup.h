@@ -13,7 +13,8 @@ enum class Severity : std::uint8_t {
   kMild,
   // Any faults at once, but the last copy of data is never destroyed. All data must come back.
   kHarsh,
-  // Disks and archive objects are destroyed at will. Reads may fail, but not lie.
+  // Machines, disks and archive objects are destroyed at will. Reads may fail, but not lie, and the
+  // manual's remedies must bring the cluster back.
   kReckless,
 };
 

@@ -43,8 +43,10 @@ bool SurviveOldLog(Testbed& testbed, SimLogStore::Contents old) {
       machine.last_exit = {};
       if (restarts) cluster.PowerOff(machine, world.dice().Between({0s, 1s}));
     }
+    cluster.archive.conditions.away = world.dice().Chance(0.5);  // Only the disks can tell then.
     newest = cluster.log.Restore(std::move(old));
     world.RunFor(kTimeToStop);
+    cluster.archive.conditions.away = false;
   }
   for (const Machine& machine : cluster.machines) {
     if (machine.drained || machine.last_exit.code() == Code::kDataLoss) continue;
@@ -87,7 +89,8 @@ void Play(Testbed& testbed, const Setup& setup) {
   World& world = testbed.world;
   if (setup.disaster != Disaster::kNone && !SurviveDisaster(testbed, setup)) return;
   Torment(testbed, setup);
-  world.Run(setup.severity == Severity::kReckless ? testbed.ReadWhatIsLeft() : testbed.Settle());
+  if (setup.severity == Severity::kReckless && !world.Run(testbed.MendLosses())) return;
+  world.Run(testbed.Settle());
 }
 
 }  // namespace

@@ -38,6 +38,7 @@ Testbed::Testbed(World& simulated, ClusterSettings settings)
       witness(world),
       cluster(world, std::move(settings)),
       client(world.runtime(), std::make_shared<ClusterView>(cluster.seeds())) {
+  backup_.is_backup = true;
   cluster.on_durable = [this](const Machine& machine, std::span<const std::byte> synced) {
     witness.copies.Scan(machine.index, synced);
     CheckCap(machine);
@@ -169,12 +170,16 @@ Task<Status> Testbed::ReadSteps(Handle handle) {
   co_return failure;
 }
 
-Task<Status> Testbed::ReadEverything() {
+std::vector<std::optional<TakenSnapshot>> Testbed::Views() const {
   std::vector<std::optional<TakenSnapshot>> views(lasting_snapshots.begin(),
                                                   lasting_snapshots.end());
   views.emplace_back();
+  return views;
+}
+
+Task<Status> Testbed::ReadEverything() {
   Status failure;
-  for (const std::optional<TakenSnapshot>& view : views) {
+  for (const std::optional<TakenSnapshot>& view : Views()) {
     for (ArrayModel& array : witness.arrays) {
       const Result<Handle> handle = co_await witness.Open(client, array, view);
       UPWELL_CO_TRY(handle);
@@ -201,7 +206,12 @@ Task<> Testbed::RemoveEverything() {
     removal.edits.emplace_back(edit::Remove{array.spec.name});
   (void)co_await Commit(client, removal);
   co_await Flush();
-  const auto holds_cells = [](const auto& object) { return object.first.starts_with("shards/"); };
+  // A hold keeps objects that a chunk with lost cells may yet be mended from.
+  const auto holds_cells = [&objects = cluster.archive.objects](const auto& object) {
+    const std::string hold = object.first.substr(0, object.first.rfind('/')) + "/hold-";
+    const auto next = objects.lower_bound(hold);
+    return hold.starts_with("shards/") && (next == objects.end() || !next->first.starts_with(hold));
+  };
   for (;; co_await Sleep(kPollInterval)) {
     const auto left = std::ranges::find_if(cluster.archive.objects, holds_cells);
     if (left == cluster.archive.objects.end() || lost_log_) co_return;
@@ -248,12 +258,6 @@ Task<> Testbed::Settle() {
   if (!co_await Demand("restart on empty disks", AwaitWhole())) co_return;
   node_counters = before;
   co_await DemandEverything("from the archive alone");
-}
-
-Task<> Testbed::ReadWhatIsLeft() {
-  cluster.StartAll();
-  co_await Sleep(kStragglerTime);
-  (void)co_await ReadEverything();
 }
 
 Task<Status> Testbed::BackUp() {

@@ -40,8 +40,10 @@ class Testbed {
   // give back every cell. Then it must do so again with all disks wiped, or with its caches
   // emptied, and in that case free the archive once all is removed.
   Task<> Settle();
-  // For a cluster that lost more than it promises to survive: reads may fail, but not lie.
-  Task<> ReadWhatIsLeft();
+  // For a cluster that lost more than it promises to survive. Repairs it, gives up the writes that
+  // are gone, and drains the dead. All but what is then listed as lost must be readable, and that
+  // is written again.
+  Task<bool> MendLosses();
 
   // Stops every node, erases the log and recovers it. The arrays must be as they all were at one
   // moment, no earlier than the last flush.
@@ -68,6 +70,15 @@ class Testbed {
   Task<Status> ReadSteps(Handle handle);
   Task<Status> ReadEverything();
   Task<bool> DemandEverything(const char* when);
+  // The lasting snapshots, and the present.
+  std::vector<std::optional<TakenSnapshot>> Views() const;
+
+  // In testbed_remedies.cpp.
+  Task<> ActOnLosses(LossAction action);
+  Task<> CreateMarkersThatStatusNames();
+  Task<> GiveUpAndFlush();
+  Task<bool> DemandAllButLosses(Handle handle);
+  Task<bool> RewriteLosses();
 
   std::int64_t flushed_through_ = 0;  // On the history's clock.
   SimArchive backup_{world};
@@ -75,7 +86,8 @@ class Testbed {
   std::optional<OperationId> restored_point_;  // The moment just after the last restore.
   // What a recovery cannot restore is kept for the operator, on the disks and in the archive.
   bool lost_log_ = false;
-  std::string last_news_;  // Why the operator is still waiting.
+  std::vector<Loss> losses_;  // As last listed.
+  std::string last_news_;     // Why the operator is still waiting.
 };
 
 }  // namespace upwell::sim

@@ -19,7 +19,7 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
     if (full) return Error(Code::kNoSpace, "the simulated archive is full");
     const Bytes object = Bytes::Join(parts);
     const std::uint64_t checksum = Checksum(object.span());
-    UPWELL_CHECK(checksums_.try_emplace(name, checksum).first->second == checksum,
+    UPWELL_CHECK(is_backup || checksums_.try_emplace(name, checksum).first->second == checksum,
                  "{} was given two contents", name);
     shown()[name] = object.text();
     ++puts;

@@ -34,6 +34,7 @@ class SimArchive final : public Archive, public Service {
   // While it is set, the path shows this, and calls act on it instead.
   std::optional<std::map<std::string, std::string>> stand_in;
   std::optional<std::string> undeletable;  // Names that begin so cannot be removed.
+  bool is_backup = false;                  // A sound copy may then replace one with damage.
   bool full = false;
   bool read_only = false;
   std::optional<std::string> unwritable;  // A folder that takes no objects.
