@@ -65,6 +65,7 @@ std::string StepIsDroppedAndItsPastIsRead() {
   EXPECT_TRUE(scenario.Await(scenario.Write(present, chunk)).ok());
   world.Run(testbed.Flush());
   EXPECT_TRUE(world.Run(Evict(testbed.client, true)).ok());
+  world.RunFor(200ms);  // For the collector, so that the outage holds up nothing but the read.
 
   scenario.cluster.archive.conditions = {.away = true, .time_to_fail = {2s, 2s}};
   const Future<Status> read = scenario.Read(present, chunk);
@@ -73,6 +74,7 @@ std::string StepIsDroppedAndItsPastIsRead() {
   EXPECT_TRUE(world.Run(testbed.witness.Drop(testbed.client, scenario.array, 1)).ok());
   world.Run(testbed.Flush());
   EXPECT_TRUE(scenario.Await(scenario.Read(past, chunk)).ok());
+  EXPECT_FALSE(read.ready());
   (void)scenario.Await(read);
   return scenario.Finish();
 }
