@@ -280,6 +280,7 @@ TEST_F(LostCells, ARepairRebuildsALostIndexWhole) {
 
 TEST_F(LostCells, WriteBackPassesALostIndexAndRestoringTheObjectsLaterMendsIt) {
   const auto lost = LoseIndex(/*packs_too=*/true);
+  ASSERT_TRUE(Write(kTopRow).ok());
   WriteMuch();
   Flush();
   EXPECT_EQ(ReadCold(scenario_.one_chunk).code(), Code::kDataLoss);

@@ -30,6 +30,7 @@ class Remnant {
   void Lose(const Box& box) { Mark(box, Cell::kLost); }
   // For cells that nobody can read: they count as known. Gives whether any was not.
   bool Forget(const Box& box);
+  void set_base(const Base& base) { base_ = base; }
   void LeaveIn(const Base& base, const Box& box);
   // Replaces the cells of that kind with those of `other`, which for `kInBase` is what could be
   // read of the base. Gives whether any is of another kind now.

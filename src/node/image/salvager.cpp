@@ -166,8 +166,8 @@ Task<Result<Bytes>> Salvager::Pass(const Recipe& recipe, Salvage salvage) {
   if (salvage.unlisted) co_return loss;
   if (salvage.remnant.Has(Remnant::Cell::kInBase)) {
     const auto [version, place] = salvage.remnant.base();
-    const Revisions hold{place.object.revision, Version{Raw(place.object.revision) + 1}};
-    if (place != kNowhere) UPWELL_CO_TRY(co_await archive_.Put(HoldName(shard, hold), {}));
+    if (place != kNowhere)
+      UPWELL_CO_TRY(co_await archive_.Put(HoldName(shard, HoldOn(place.object)), {}));
     lost_images_.push_back({.key = {recipe.chunk(), version, LostPiece::kImage},
                             .shard = shard,
                             .box = recipe.layout()->BoxOf(recipe.chunk()),

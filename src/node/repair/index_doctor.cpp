@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "grid/cuts.h"
+#include "node/image/remnant.h"
 #include "node/writeback/views.h"
 #include "tiers/archive/index_rebuild.h"
+#include "tiers/common/loss.h"
 
 namespace upwell {
 namespace {
@@ -177,7 +179,13 @@ Task<Status> IndexDoctor::ReviewDoubt(ShardId shard) {
   Damage doubted;
   UPWELL_CO_TRY(co_await FindDoubted(root, *log_.state().catalog, doubted));
   if (doubted.empty()) UPWELL_CO_TRY(co_await FindDoubted(root, at_checkpoint, doubted));
-  if (doubted.empty() && current) {
+  // A remnant may wait for what is in doubt. It is listed a moment after it is archived.
+  const bool awaited = std::ranges::any_of(log_.state().lost, [shard](const auto& lost) {
+    return lost.second->shard == shard && lost.first.version == kUnknownVersion;
+  });
+  MonotonicTime& mattered = patients_[shard].doubt_mattered;
+  if (!doubted.empty() || awaited || !current) mattered = Now();
+  if (Now() - mattered > 2 * kLeastRest) {
     pointer->doubt.reset();
     co_return co_await roots_.Replace(root, EncodePointer(*pointer));
   }
@@ -214,11 +222,33 @@ Task<Status> IndexDoctor::Rebuild(ShardId shard) {
   const ShardRoot root = log_.RootOf(shard);
   spdlog::warn("rebuilding the archive's index of shard {} from its packs", Raw(shard));
   Result<std::string> pointer = co_await RebuildIndex(
-      index_, root, log_.state().shard(shard).archived_through, ViewsOf(log_.state()));
+      index_, root, log_.state().shard(shard).archived_through, ViewsOf(log_.state()),
+      std::bind_front(&IndexDoctor::RebaseRemnant, this, shard));
   UPWELL_CO_TRY(pointer);
   UPWELL_CO_TRY(co_await roots_.Replace(root, *std::move(pointer)));
   ++rebuilt_indexes_;
   co_return Status();
+}
+
+// Only names the base. The mender then fills the remnant from it, as from any restored object.
+Task<Result<Bytes>> IndexDoctor::RebaseRemnant(ShardId shard, ImageRow later, ImageRow base) {
+  const auto array = log_.state().catalog->FindReadable(later.key);
+  if (array == nullptr) co_return Bytes();
+  const Result<Remnant> read = co_await ReadTwiceIfDamaged([&]() -> Task<Result<Remnant>> {
+    const Result<Bytes> block = co_await archive_.Get(ObjectName(shard, later.place.object),
+                                                      later.place.offset, later.place.size_bytes);
+    UPWELL_CO_TRY(block);
+    co_return Remnant::Decode(array->layout, later.key, later.version, *block);
+  });
+  if (IsLoss(read.code())) co_return Bytes();  // Mostly an ordinary image.
+  UPWELL_CO_TRY(read);
+  Remnant remnant = *read;
+  if (!remnant.Has(Remnant::Cell::kInBase) || remnant.base().version != kUnknownVersion)
+    co_return Bytes();
+  if (base.place.size_bytes > 0)
+    UPWELL_CO_TRY(co_await archive_.Put(HoldName(shard, HoldOn(base.place.object)), {}));
+  remnant.set_base({base.version, base.place});
+  co_return remnant.Encode(later.version);
 }
 
 const IndexDoctor::Damage* IndexDoctor::DamageIn(ShardId shard) const {

@@ -43,6 +43,7 @@ class IndexDoctor {
     // The revision of the root that left a doubt, and how many objects were older at the last
     // rebuild. More means that some were restored.
     std::pair<Version, std::size_t> held;
+    MonotonicTime doubt_mattered = Now();
   };
 
   bool IsDue(ShardId shard, bool suspect);
@@ -54,6 +55,7 @@ class IndexDoctor {
                              Damage& damage);
   Task<Status> ReviewDoubt(ShardId shard);
   Task<Status> Rebuild(ShardId shard);
+  Task<Result<Bytes>> RebaseRemnant(ShardId shard, ImageRow later, ImageRow base);
 
   const LogView& log_;
   Archive& archive_;

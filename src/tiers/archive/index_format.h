@@ -34,6 +34,9 @@ struct Revisions {
 };
 
 // A hold is an empty object. While it is there, the objects of its revisions are not collected.
+inline Revisions HoldOn(ObjectId object) {
+  return {object.revision, Version{Raw(object.revision) + 1}};
+}
 std::string HoldName(ShardId shard, Revisions hold);
 std::optional<Revisions> ParseHoldName(ShardId shard, const std::string& name);
 

@@ -60,7 +60,7 @@ class Rebuild {
         root_(std::move(root)),
         views_(std::move(views)) {}
 
-  Task<Result<std::string>> Run(Version through);
+  Task<Result<std::string>> Run(Version through, const Rebase& rebase);
 
  private:
   Task<Status> Gather(PageLink<ImageRow> link);
@@ -70,6 +70,7 @@ class Rebuild {
   bool Prove(const Doubt& doubt, std::uint32_t bucket, const Rows& candidates);
   void Adopt(const Rows& rows, bool snapshots_are_whole);
   bool IsSeen(const ChunkKey& chunk, Version before = kLatest) const;
+  Task<Status> RebaseLaterImages(const Doubt& settled, const Rebase& rebase);
   Task<Result<RootPointer>> Store();
 
   PageStore& pages_;
@@ -81,7 +82,7 @@ class Rebuild {
   std::vector<ListedPack> packs_;
 };
 
-Task<Result<std::string>> Rebuild::Run(Version through) {
+Task<Result<std::string>> Rebuild::Run(Version through, const Rebase& rebase) {
   const Result<RootPointer> old = DecodePointer(root_.pointer);
   UPWELL_CO_TRY(old);
   UPWELL_CO_TRY(co_await pages_.archive().Put(RebuildMarkName(root_.shard, root_.revision), {}));
@@ -94,6 +95,7 @@ Task<Result<std::string>> Rebuild::Run(Version through) {
   if (doubt) {
     const Result<Places> candidates = co_await Candidates(*doubt);
     UPWELL_CO_TRY(candidates);
+    Doubt settled = *doubt;
     std::array<Rows, Census::kBuckets> buckets;
     for (const ImageRow& row : RowsOf(*candidates))
       buckets[Census::BucketOf(row.key)].push_back(row);
@@ -103,6 +105,8 @@ Task<Result<std::string>> Rebuild::Run(Version through) {
         doubt->buckets &= ~bit;
       co_await Yield();
     }
+    settled.buckets &= ~doubt->buckets;
+    UPWELL_CO_TRY(co_await RebaseLaterImages(settled, rebase));
   }
   Result<RootPointer> next = co_await Store();
   UPWELL_CO_TRY(next);
@@ -260,6 +264,27 @@ bool Rebuild::IsSeen(const ChunkKey& chunk, Version before) const {
   });
 }
 
+Task<Status> Rebuild::RebaseLaterImages(const Doubt& settled, const Rebase& rebase) {
+  ImageRow base;
+  for (auto& [name, place] : rows_) {
+    const ImageRow row{name.chunk, name.version, place};
+    if (row.key != base.key) base = {row.key};
+    if (row.version <= settled.through) base = row;
+    if (row.version <= settled.through || !settled.Covers(row.key) || place.size_bytes == 0)
+      continue;
+    const Result<Bytes> block = co_await rebase(row, base);
+    UPWELL_CO_TRY(block);
+    if (block->empty()) continue;
+    ObjectWriter pack(pages_, root_.shard, root_.revision);
+    place = pack.Append(*block);
+    const PageRef listing = pack.AppendPage<ImageName>({&name, 1}, 0, /*twin=*/nullptr);
+    pack.Append(Bytes::Copy(BytesOf(listing)));
+    packs_.push_back({listing, {name}});
+    UPWELL_CO_TRY(co_await pack.Flush());
+  }
+  co_return Status();
+}
+
 Task<Result<RootPointer>> Rebuild::Store() {
   const Rows rows = RowsOf(rows_);
   std::map<ObjectId, PackRow> used;
@@ -299,9 +324,9 @@ Task<Status> ReadAll(PageStore& pages, ShardId shard, PageRef top) {
 }  // namespace
 
 Task<Result<std::string>> RebuildIndex(ArchiveIndex& index, ShardRoot root, Version through,
-                                       std::vector<ReadableView> views) {
+                                       std::vector<ReadableView> views, Rebase rebase) {
   Rebuild rebuild(index, std::move(root), std::move(views));
-  co_return co_await rebuild.Run(through);
+  co_return co_await rebuild.Run(through, rebase);
 }
 
 Task<Result<std::string>> WithCensus(ArchiveIndex& index, ShardRoot root) {

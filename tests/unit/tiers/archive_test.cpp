@@ -128,7 +128,8 @@ class Rig {
 
   // Gives whether no chunk is left in doubt.
   bool Rebuild() {
-    const auto pointer = world.Run(RebuildIndex(*index, root, kLatest, views));
+    const auto unchanged = [](ImageRow, ImageRow) -> Task<Result<Bytes>> { co_return Bytes(); };
+    const auto pointer = world.Run(RebuildIndex(*index, root, kLatest, views, unchanged));
     UPWELL_CHECK(pointer.ok(), "{}", pointer.status().message());
     root = {root.shard, Version{Raw(root.revision) + 1}, *pointer};
     return !DecodePointer(root.pointer)->doubt;
