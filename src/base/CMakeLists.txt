@@ -7,7 +7,7 @@ pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
 
 # fmt comes before spdlog, because Debian's spdlog exports older copies of its functions.
 upwell_layer(base LINKS absl::btree absl::cleanup absl::flat_hash_map absl::flat_hash_set
-             absl::inlined_vector Boost::headers OpenSSL::Crypto PkgConfig::fmt spdlog::spdlog$<$<BOOL:${UPWELL_BUNDLE}>:_header_only>
+             absl::function_ref absl::inlined_vector absl::strings Boost::headers OpenSSL::Crypto PkgConfig::fmt spdlog::spdlog$<$<BOOL:${UPWELL_BUNDLE}>:_header_only>
              PkgConfig::xxhash)
 
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)

@@ -16,6 +16,7 @@ thread_local Scheduler* current = nullptr;
 void Waiter::await_suspend(std::coroutine_handle<> coroutine) {
   coroutine_ = coroutine;
   scheduler_ = &Scheduler::Current();
+  requester_ = scheduler_->requester_;
   if (queue_ != nullptr) queue_->push_back(*this);
   if (deadline_ != kNever) scheduler_->timers_.insert(*this);
 }
@@ -44,9 +45,11 @@ void Scheduler::RunReady() {
   }
   for (int resumed = 0; resumed < kMaxResumesPerRound && !ready_.empty(); ++resumed) {
     const std::coroutine_handle<> coroutine = ready_.front().coroutine_;
+    requester_ = ready_.front().requester_;
     ready_.pop_front();
     coroutine.resume();
   }
+  requester_ = {};
 }
 
 MonotonicTime Scheduler::NextWake() const {

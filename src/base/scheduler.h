@@ -5,6 +5,8 @@
 #include <boost/intrusive/set.hpp>
 #include <coroutine>
 
+#include "base/requester.h"
+#include "base/task.h"
 #include "base/time.h"
 
 namespace upwell {
@@ -50,6 +52,7 @@ class Waiter {
   MonotonicTime deadline_;
   Scheduler* scheduler_ = nullptr;
   std::coroutine_handle<> coroutine_;
+  Requester requester_;
   bool woken_ = false;
 };
 
@@ -78,6 +81,9 @@ class Scheduler {
 
   virtual MonotonicTime Now() const = 0;
 
+  // Of the running task. It follows the task through its suspensions.
+  Requester& requester() { return requester_; }
+
   // Resumes the tasks that are ready or due, and those that they wake, in order. Returns after a
   // bounded number, so that the driver can poll for I/O.
   void RunReady();
@@ -90,9 +96,27 @@ class Scheduler {
 
   Waiter::Queue ready_;
   Waiter::Timers timers_;
+  Requester requester_;
 };
 
 inline MonotonicTime Now() { return Scheduler::Current().Now(); }
+
+inline Requester CurrentRequester() { return Scheduler::Current().requester(); }
+
+// Awaits `task` as the work of `requester`.
+template <typename T>
+Task<T> OnBehalfOf(Requester requester, Task<T> task) {
+  // No destructor restores it, since a cancellation runs those inside another task.
+  const Requester own = std::exchange(Scheduler::Current().requester(), requester);
+  if constexpr (std::is_void_v<T>) {
+    co_await task;
+    Scheduler::Current().requester() = own;
+  } else {
+    T result = co_await task;
+    Scheduler::Current().requester() = own;
+    co_return result;
+  }
+}
 
 inline Waiter SleepUntil(MonotonicTime time) { return {nullptr, time}; }
 inline Waiter Sleep(Duration duration) { return SleepUntil(Now() + duration); }

@@ -1,71 +1,92 @@
 // A bound on something that tasks share, such as bytes in flight.
 #pragma once
 
-#include <boost/intrusive/list.hpp>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <utility>
 
+#include "base/fair_queue.h"
 #include "base/signal.h"
 
 namespace upwell {
 
-// First come, first served. A request above the whole capacity is granted when nothing else is
-// held, so it is slow but never stuck. Must outlive its permits. Not thread-safe.
+// Serves the tasks that wait in the order of a `FairQueue`, by their requesters. A request above
+// the whole capacity is granted when nothing else is held, so it is slow but never stuck. Must
+// outlive its permits. Not thread-safe.
 class Semaphore {
  public:
+  // Whose permits a request must find room beside.
+  enum class Beside : std::uint8_t {
+    kAll,
+    kSameUser,          // Each user has the capacity to itself, in each rank.
+    kSameOrHigherRank,  // No request waits for the permits of a lower rank.
+  };
+
   // Gives its amount back when it is destroyed.
   class Permit {
    public:
     Permit() = default;
     Permit(Permit&& other) noexcept
-        : owner_(std::exchange(other.owner_, nullptr)), amount_(other.amount_) {}
+        : owner_(std::exchange(other.owner_, nullptr)),
+          group_(other.group_),
+          amount_(other.amount_) {}
     Permit& operator=(Permit&& other) noexcept {
       std::swap(owner_, other.owner_);
+      std::swap(group_, other.group_);
       std::swap(amount_, other.amount_);
       return *this;
     }
-    ~Permit() {
-      if (owner_ != nullptr) owner_->Release(amount_);
-    }
+    ~Permit() { GiveBack(amount_); }
+
+    // Gives back up to this much now.
+    void GiveBack(std::int64_t amount);
 
    private:
     friend class Semaphore;
-    Permit(Semaphore* owner, std::int64_t amount) : owner_(owner), amount_(amount) {}
+    Permit(Semaphore* owner, std::uint64_t group, std::int64_t amount)
+        : owner_(owner), group_(group), amount_(amount) {}
 
     Semaphore* owner_ = nullptr;
+    std::uint64_t group_ = 0;
     std::int64_t amount_ = 0;
   };
 
-  explicit Semaphore(std::int64_t capacity) : capacity_(capacity) {}
+  explicit Semaphore(std::int64_t capacity, Beside beside = Beside::kAll)
+      : capacity_(capacity), beside_(beside) {}
 
   Task<Permit> Acquire(std::int64_t amount = 1);
   // Gives nothing instead of waiting, and never goes over the capacity.
   std::optional<Permit> TryAcquire(std::int64_t amount);
+  // Permits that are held stay valid.
+  void SetCapacity(std::int64_t capacity);
 
   std::int64_t held() const { return held_; }
   std::int64_t capacity() const { return capacity_; }
+  bool contended() const { return !queue_.empty(); }
 
  private:
-  struct Request : boost::intrusive::list_base_hook<> {
+  struct Request : FairQueue::Entry {
     Request(Semaphore& semaphore, std::int64_t wanted);
     Request(const Request&) = delete;
     Request& operator=(const Request&) = delete;
     ~Request();
 
     Semaphore& owner;
-    std::int64_t amount;
     Permit permit;
     Signal granted;
   };
 
-  bool Fits(std::int64_t amount) const { return held_ == 0 || held_ + amount <= capacity_; }
-  Permit Take(std::int64_t amount);
-  void Release(std::int64_t amount);
+  std::uint64_t GroupOf(const Requester& requester) const;
+  bool Fits(const Requester& requester, std::int64_t amount) const;
+  Permit Take(const Requester& requester, std::int64_t amount);
+  void Grant();
 
   std::int64_t capacity_;
+  Beside beside_;
   std::int64_t held_ = 0;
-  boost::intrusive::list<Request> queue_;
+  std::map<std::uint64_t, std::int64_t> held_by_group_;  // Empty with `Beside::kAll`.
+  FairQueue queue_;
 };
 
 }  // namespace upwell

@@ -53,6 +53,75 @@ TEST_F(TasksTest, ASemaphoreServesInOrderAndAdmitsAnOversizedRequestAlone) {
   EXPECT_EQ(Now().time_since_epoch(), 3s);
 }
 
+// Takes `amount` for a second, again and again, and counts what it got.
+Task<> KeepAsking(Semaphore& semaphore, int amount, int& got) {
+  for (;;) got += co_await Hold(semaphore, amount, 1s);
+}
+
+TEST_F(TasksTest, UsersShareEvenlyWhateverTheirThreadsClientsAndSizes) {
+  Semaphore semaphore(4);
+  std::array<int, 4> got{};
+  auto body = [&]() -> Task<> {
+    Scope scope;
+    const auto start = [&](Requester requester, int threads, int amount, int& count) {
+      for (int i = 0; i < threads; ++i)
+        scope.Spawn(OnBehalfOf(requester, KeepAsking(semaphore, amount, count)));
+    };
+    start({.user = 1, .client = 1, .rank = Rank::kNormal}, 100, 1, got[0]);
+    start({.user = 1, .client = 2, .rank = Rank::kNormal}, 3, 1, got[1]);
+    start({.user = 2, .client = 3, .rank = Rank::kNormal}, 2, 2, got[2]);
+    start({.user = 3, .client = 4, .rank = Rank::kLow}, 100, 1, got[3]);
+    co_await Sleep(1000s);
+  };
+  Drive(body());
+  EXPECT_NEAR(got[0] + got[1], got[2], 10);
+  EXPECT_NEAR(got[0], got[1], 10);
+  EXPECT_GT(got[2], 1500);
+  EXPECT_EQ(got[3], 0);
+}
+
+TEST_F(TasksTest, OverdueRequestsGoFirstAndGuessesLast) {
+  Semaphore semaphore(1);
+  std::string order;
+  auto take = [&](char name) -> Task<> {
+    co_await Hold(semaphore, 1, 1s);
+    order += name;
+  };
+  auto body = [&]() -> Task<> {
+    Scope scope;
+    scope.Spawn(take('-'));
+    scope.Spawn(OnBehalfOf({.client = 1, .rank = Rank::kNormal, .guess = true}, take('g')));
+    scope.Spawn(OnBehalfOf({.client = 1, .rank = Rank::kNormal}, take('r')));
+    scope.Spawn(OnBehalfOf({.client = Requester::kOverdue, .rank = Rank::kNormal}, take('o')));
+    scope.Spawn(OnBehalfOf({.client = 1, .rank = Rank::kHigh}, take('h')));
+    scope.Spawn(take('c'));
+    co_await scope.Join();
+  };
+  Drive(body());
+  EXPECT_EQ(order, "-chorg");
+}
+
+TEST_F(TasksTest, APermitCountsOnlyAgainstThoseItIsBeside) {
+  constexpr Requester kLow{.user = 1, .rank = Rank::kLow};
+  constexpr Requester kOtherLow{.user = 2, .rank = Rank::kLow};
+  constexpr Requester kHigh{.user = 3, .rank = Rank::kHigh};
+  Semaphore by_user(1, Semaphore::Beside::kSameUser);
+  Semaphore by_rank(1, Semaphore::Beside::kSameOrHigherRank);
+  auto waits = [](Semaphore& semaphore, Requester holder, Requester asker) -> Task<bool> {
+    const auto held = co_await OnBehalfOf(holder, semaphore.Acquire());
+    co_return !co_await Within(upwell::Now() + 1s, OnBehalfOf(asker, semaphore.Acquire()));
+  };
+  auto body = [&]() -> Task<> {
+    EXPECT_TRUE(co_await waits(by_user, kLow, kLow));
+    EXPECT_FALSE(co_await waits(by_user, kLow, kOtherLow));
+    EXPECT_TRUE(co_await waits(by_rank, kLow, kOtherLow));
+    EXPECT_TRUE(co_await waits(by_rank, kHigh, kLow));
+    EXPECT_FALSE(co_await waits(by_rank, kLow, kHigh));
+    EXPECT_EQ(CurrentRequester().rank, Rank::kCluster);
+  };
+  Drive(body());
+}
+
 TEST_F(TasksTest, ForEachStartsNothingAfterAFailure) {
   int started = 0;
   auto body = [&]() -> Task<> {
