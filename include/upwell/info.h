@@ -67,6 +67,7 @@ struct Loss {
     kObject,      // Its archive object, which `detail` names if it can, is missing or damaged.
     kIndex,       // Not a chunk, but a page of the archive's index. `detail` says which.
     kUnproved,    // A rebuild of the index could not tell what it held.
+    kUnchecked,   // Not a chunk: the archive is out of reach, so more may be lost than is listed.
   };
 
   Cause cause{};

@@ -1,6 +1,7 @@
 #include "report/losses.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <map>
 
@@ -24,6 +25,8 @@ const char* NameOf(Loss::Cause cause) {
       return "object";
     case Loss::Cause::kIndex:
       return "index";
+    case Loss::Cause::kUnchecked:
+      return "unchecked";
     default:
       return "unproved";
   }
@@ -48,7 +51,11 @@ std::string Remedy(const Loss& loss) {
           "drop them.",
           loss.detail.empty() ? "that holds them" : loss.detail);
     case Loss::Cause::kIndex:
-      return fmt::format("Run `upwell repair`: {}.", loss.detail);
+      return fmt::format("Part of the archive's index is lost. Run `upwell repair`: {}.",
+                         loss.detail);
+    case Loss::Cause::kUnchecked:
+      return "The archive is out of reach, so more may be lost than is listed. See `upwell "
+             "status`.";
     default:
       return "Their entries in the archive's index were lost, and so was a pack. Restore the "
              "objects and run `upwell repair`, write these cells again, or drop them.";
@@ -64,8 +71,8 @@ std::string FormatLosses(std::span<const Loss> losses) {
   std::string text;
   for (const auto& [group, members] : groups) {
     const auto& [array, remedy] = group;
-    if (members.front()->cause == Loss::Cause::kIndex) {
-      text += fmt::format("Part of the archive's index is lost. {}\n", Printable(remedy));
+    if (members.front()->array_id == 0) {
+      text += Printable(remedy) + "\n";
       continue;
     }
     text += fmt::format("{} of '{}' cannot be read. {}\n", Count(std::ssize(members), "chunk"),

@@ -260,6 +260,14 @@ TEST_F(LostCells, APieceThatBothDisksGarbleForAWhileIsKept) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
+TEST_F(LostCells, ALossIsListedAndAcceptedWhileTheArchiveIsAway) {
+  LosePiece(kTopRow);
+  scenario_.cluster.archive.conditions.away = true;
+  std::set<Loss::Cause> causes;
+  for (const Loss& loss : Losses(LossAction::kAccept)) causes.insert(loss.cause);
+  EXPECT_THAT(causes, ElementsAre(Loss::Cause::kGivenUp, Loss::Cause::kUnchecked));
+}
+
 TEST_F(LostCells, ALostPieceDoesNotPinTheLog) {
   LosePiece(kTopRow);
   const std::uint64_t batch = scenario_.cluster.log.last_batch();
@@ -302,6 +310,9 @@ TEST_F(LostCells, ARepairStoresALostPackAgainFromTheDiskCache) {
 
 TEST_F(LostCells, WritingEverythingAgainEndsTheLossOfAnIndex) {
   LoseIndex(/*packs_too=*/true);
+  ASSERT_TRUE(Write(kTopRow).ok());
+  Flush();
+  world_.RunFor(5s);
   ASSERT_TRUE(Write(scenario_.array.Slab(0, 2)).ok());
   Flush();
   EXPECT_THAT(Losses(), IsEmpty());

@@ -36,13 +36,16 @@ Task<Result<pb::LossesResponse>> LossService::Act(ShardId shard, pb::LossesReque
   if (action == pb::LossesRequest::REPAIR) UPWELL_CO_TRY(co_await Repair(shard));
   UPWELL_CO_TRY(co_await mender_.Refresh(shard));
   if (action == pb::LossesRequest::ACCEPT) UPWELL_CO_TRY(co_await mender_.GiveUp(shard));
-  UPWELL_CO_TRY(co_await doctor_.Examine(shard));
+  const Status examined = (co_await doctor_.Examine(shard)).status();
+  if (examined.code() == Code::kOutdated) co_return examined;
   if (!log_.Owns(shard)) co_return deposed;
 
   pb::LossesResponse response;
   response.set_done(true);
   std::vector<Loss> losses = KnownIn(shard);
   losses.resize(std::min(losses.size(), kMaxLossesPerShard));
+  if (!examined.ok())
+    losses.push_back({.cause = Loss::Cause::kUnchecked, .detail = examined.message()});
   for (const Loss& loss : losses) {
     pb::LossesResponse::Loss* out = response.add_losses();
     out->set_cause(Raw(loss.cause));

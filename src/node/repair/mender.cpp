@@ -146,6 +146,8 @@ Task<Status> Mender::Examine(const ShardRoot& root, std::vector<LostPiece> lost,
     images = *std::move(found);
   }
   std::erase_if(images, [&](const auto& image) { return image.version < lost[0].key.version; });
+  // A doubt's stand-in stays for as long as the doubt, which in turn waits for this entry.
+  if (images.size() > 1 && images.front().version == kUnknownVersion) images.erase(images.begin());
 
   Visit visit = visits_[chunk];
   const auto before = std::exchange(visit.images, {});
