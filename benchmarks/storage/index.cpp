@@ -74,7 +74,8 @@ std::string PointerName(std::int64_t shard) { return fmt::format("pointers/{}", 
 // last image fills its pack, so that only index pages are left for `Finish` to upload.
 Task<std::string> AddChunks(Machine& machine, ShardRoot base, std::int64_t start,
                             std::int64_t stop) {
-  ShardUpdate update(*machine.index, std::move(base), {{kLatest, {{ArrayId{1}, {}}}}}, kPackBytes);
+  ShardUpdate update(*machine.index, std::move(base),
+                     {{kLatest, [](const ChunkKey&) { return true; }}}, kPackBytes);
   machine.archive.discarding = true;
   for (std::int64_t i = start; i < stop; ++i) {
     const ChunkKey chunk = KeyOf(i);

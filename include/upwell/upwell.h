@@ -121,8 +121,10 @@ class Cluster {
   // With `snapshot`, the handle reads that snapshot, keeps it alive, and refuses writes.
   Result<Array> OpenArray(const std::string& name, const Snapshot* snapshot = nullptr) const;
   Result<Array> OpenArray(std::uint64_t id, const Snapshot* snapshot = nullptr) const;
-  // The array or group of that name with all below it. "" lists everything.
-  Result<Listing> List(const std::string& name = "", const Snapshot* snapshot = nullptr) const;
+  // The array or group of that name with all below it. "" lists everything. With `levels`, it goes
+  // no further down than that: 1 gives what is directly in the group, and 0 nothing below it.
+  Result<Listing> List(const std::string& name = "", const Snapshot* snapshot = nullptr,
+                       std::optional<int> levels = {}) const;
 
   // Blocks until an array or a group has the name. Fails with kTimedOut.
   Status Wait(const std::string& name, std::optional<std::chrono::milliseconds> timeout) const;

@@ -19,7 +19,7 @@ def join(group: str, name: str) -> str:
 
 
 def exists(session: Session, name: str) -> bool:
-    listing = session.list(name)
+    listing = session.list(name, levels=0)
     return bool(listing.arrays) or name in listing.groups
 
 
@@ -32,8 +32,9 @@ class Contents:
     lone: bool = False  # Whether `name` is an array, shown as a group that holds only it.
 
     @classmethod
-    def fetch(cls, session: Session, name: str) -> "Contents":
-        listing = session.list(name)
+    def fetch(cls, session: Session, name: str, levels: int | None = None) -> "Contents":
+        """With `levels`, whatever lies further below `name` is left out."""
+        listing = session.list(name, levels)
         stored, infos = listing.groups, listing.arrays
         if len(infos) == 1 and infos[0].spec.name == name:
             return cls(name, {}, {name.rpartition("/")[2]: infos[0]}, {}, lone=True)

@@ -28,8 +28,8 @@ class Namespace:
     def __init__(self, session: Session, name: str) -> None:
         self._session, self._name = session, name
 
-    def _contents(self) -> Contents:
-        return Contents.fetch(self._session, self._name)
+    def _contents(self, levels: int | None = None) -> Contents:
+        return Contents.fetch(self._session, self._name, levels)
 
     def create_array(
         self,
@@ -69,7 +69,7 @@ class Namespace:
         try:
             return Array(session, session.open_array(path))
         except NotFound:
-            Contents.fetch(session, path)
+            Contents.fetch(session, path, levels=0)
             return Group(session, path)
 
     def list(self, *, hidden: bool = False) -> builtins.list[str]:
@@ -101,7 +101,7 @@ class Namespace:
 
     def __iter__(self) -> Iterator[str]:
         """The names of the arrays and groups directly below."""
-        contents = self._contents()
+        contents = self._contents(levels=1)
         names = [*contents.ordered_arrays(), *contents.groups]
         return (name for name in names if not name.startswith("."))
 
@@ -121,14 +121,14 @@ class Group(Namespace):
 
     @property
     def sizes(self) -> dict[str, int]:
-        return self._contents().sizes()
+        return self._contents(levels=1).sizes()
 
     @property
     def attrs(self) -> Attributes:
         def change(values: dict[str, str], erase: list[str]) -> None:
             commit(self._session, lambda d: d.edits.set_attributes(0, self._name, values, erase))
 
-        return Attributes(lambda: self._contents().attributes, change)
+        return Attributes(lambda: self._contents(levels=0).attributes, change)
 
     def snapshot(self, name: str | None = None) -> "Group":
         """A handle to this version of all below. With a name, it lasts until it is deleted."""

@@ -18,16 +18,13 @@ from upwell.errors import PermissionDenied
 
 def _check_not_inherited(session: Session, contents: Contents, dim: str) -> None:
     """A group that shares `dim` with one above it cannot grow alone."""
-    top, nested, _ = contents.name.partition("/")
-    if not nested or contents.lone:
-        return
-    with contextlib.suppress(PermissionDenied):  # Who may not read the tree does not open it.
-        for _, group in Contents.fetch(session, top).walk():
-            is_above = contents.name.startswith(f"{group.name}/")
-            if is_above and group.sizes().get(dim) == contents.sizes()[dim]:
+    above = "" if contents.lone else contents.name
+    while above := above.rpartition("/")[0]:
+        with contextlib.suppress(PermissionDenied):  # Who may not read the tree does not open it.
+            if Contents.fetch(session, above, levels=1).sizes().get(dim) == contents.sizes()[dim]:
                 raise ValueError(
-                    f"{contents.name!r} shares {dim!r} with {group.name!r}, which would no longer "
-                    f"open as a tree; add the steps to {group.name!r} and its groups at once"
+                    f"{contents.name!r} shares {dim!r} with {above!r}, which would no longer "
+                    f"open as a tree; add the steps to {above!r} and its groups at once"
                 )
 
 

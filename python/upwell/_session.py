@@ -51,10 +51,10 @@ class Session:
     def open_array(self, name_or_id: str | int) -> _native.Array:
         return self.client.open_array(name_or_id, self.snapshot)
 
-    def list(self, name: str) -> _native.Listing:
-        """The array or group of that name with all below it, or nothing."""
+    def list(self, name: str, levels: int | None = None) -> _native.Listing:
+        """The array or group of that name with all below it, or `levels` of it, or nothing."""
         try:
-            return self.client.list(name, self.snapshot)
+            return self.client.list(name, self.snapshot, levels)
         except NotFound:
             if self.snapshot is not None:  # One that has ended must not pass for an empty one.
                 self._again(_Identity.of(self.snapshot))

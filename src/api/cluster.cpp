@@ -85,9 +85,10 @@ Result<Array> Cluster::OpenArray(std::uint64_t id, const Snapshot* snapshot) con
   return Open(state_, ArrayId{id}, snapshot);
 }
 
-Result<Listing> Cluster::List(const std::string& name, const Snapshot* snapshot) const {
+Result<Listing> Cluster::List(const std::string& name, const Snapshot* snapshot,
+                              std::optional<int> levels) const {
   return state_->Run(
-      [&](Client& client) { return upwell::List(client, name, InfoOrNone(snapshot)); });
+      [&](Client& client) { return upwell::List(client, name, InfoOrNone(snapshot), levels); });
 }
 
 Result<std::string> Cluster::Prepare(const Transaction& transaction) const {

@@ -15,9 +15,12 @@ inline constexpr std::int64_t kMaxChunkBytes = 64 * kMiB;
 inline constexpr std::int64_t kMaxCellBytes = 64 * kKiB;
 // Of one array or group.
 inline constexpr std::int64_t kMaxAttributeBytes = 512 * kKiB;
-// Names, shapes and attributes of all arrays, groups and named snapshots together. Other
-// snapshots may hold as much again.
-inline constexpr std::int64_t kMaxCatalogBytes = 16 * kMiB;
+// Names, shapes and attributes of all arrays, groups and named snapshots together.
+inline constexpr std::int64_t kMaxCatalogBytes = 512 * kMiB;
+// Of what has been changed or deleted, and only snapshots still see. Past it, none can be taken.
+inline constexpr std::int64_t kMaxHistoryBytes = 512 * kMiB;
+// That one user, or the token of one role, has open.
+inline constexpr std::int64_t kMaxUnnamedSnapshots = 20'000;
 
 inline constexpr std::int64_t kMaxUsers = 10'000;
 inline constexpr std::int64_t kMaxUserNameBytes = 128;

@@ -14,7 +14,8 @@
 namespace upwell {
 
 // An AVL tree. A copy takes constant time, and a change copies only the shared nodes on its path.
-// A change ends this map's iterators, but not those of its copies. Copies belong to one thread.
+// A change ends this map's iterators, but not those of its copies. Copies are changed on one
+// thread. Another may read a copy that nobody changes.
 template <typename Key, typename Value>
 class PersistentMap {
   struct Node;
@@ -84,6 +85,16 @@ class PersistentMap {
     while (node != nullptr && node->entry.first != key)
       node = (node->entry.first < key ? node->right : node->left).get();
     return node == nullptr ? nullptr : &node->entry.second;
+  }
+  // The entry with the greatest key below this one. Null if there is none.
+  const value_type* Before(const Key& key) const {
+    const value_type* found = nullptr;
+    for (const Node* node = root_.get(); node != nullptr;) {
+      const bool before = node->entry.first < key;
+      if (before) found = &node->entry;
+      node = (before ? node->right : node->left).get();
+    }
+    return found;
   }
   bool contains(const Key& key) const { return Get(key) != nullptr; }
   const Value& at(const Key& key) const {

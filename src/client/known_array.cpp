@@ -8,6 +8,7 @@ ArrayInfo InfoOf(const ArrayEntry& entry) {
                  .cell_bytes = entry.layout->cell_bytes(),
                  .order_dim = entry.layout->order_dim,
                  .shape_version = Raw(entry.shape_version)};
+  info.spec.attributes = entry.attributes.Unpack();
   for (const auto& [start, stop] : entry.dropped.runs()) info.dropped.push_back({start, stop});
   for (const auto& [start, stop] : entry.published.runs()) info.published.push_back({start, stop});
   if (entry.retained_steps > 0) info.retained_steps = entry.retained_steps;

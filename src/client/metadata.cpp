@@ -3,6 +3,7 @@
 #include "base/limits.h"
 #include "client/calls.h"
 #include "grid/spec.h"
+#include "log/catalog_writer.h"
 #include "log/edits.h"
 #include "log/encoding.h"
 #include "wire/methods.h"
@@ -64,6 +65,7 @@ Task<Result<std::shared_ptr<Reader>>> OpenArray(Client& client,
   if (name != nullptr) {
     UPWELL_CO_TRY(CheckName(*name));
     request.set_name(*name);
+    request.set_levels(0);
   } else {
     id = std::get<ArrayId>(array);
     request.set_array(Raw(id));
@@ -96,8 +98,10 @@ Task<Result<std::shared_ptr<KnownArray>>> RefreshArray(Client& client, ArrayId a
   co_return client.view().NoteArray(*entry, found->as_of);
 }
 
-Task<Result<Listing>> List(Client& client, std::string name, std::optional<SnapshotInfo> snapshot) {
+Task<Result<Listing>> List(Client& client, std::string name, std::optional<SnapshotInfo> snapshot,
+                           std::optional<int> levels) {
   pb::DescribeRequest request;
+  if (levels) request.set_levels(std::max(*levels, 0));
   request.set_name(std::move(name));
   const auto found = co_await DescribeIn(client, std::move(request), snapshot);
   UPWELL_CO_TRY(found);

@@ -29,7 +29,8 @@ Task<Result<std::shared_ptr<Reader>>> OpenArray(Client& client,
 Task<Result<std::shared_ptr<KnownArray>>> RefreshArray(Client& client, ArrayId array);
 
 Task<Result<Listing>> List(Client& client, std::string name,
-                           std::optional<SnapshotInfo> snapshot = {});
+                           std::optional<SnapshotInfo> snapshot = {},
+                           std::optional<int> levels = {});
 
 // Of one request to wait. Short enough that a reader soon leaves a node that has paused.
 inline constexpr Duration kLongestPoll = 1s;

@@ -3,6 +3,8 @@
 #include "base/status.h"
 #include "grid/spec.h"
 #include "log/catalog_rules.h"
+#include "log/encoding.h"
+#include "log/users.h"
 
 namespace upwell {
 
@@ -12,6 +14,53 @@ Box Inside(const Layout& layout, std::span<const std::int64_t> shape, const Chun
   Box box = layout.BoxOf(chunk);
   for (int dim = 0; dim < box.rank(); ++dim) box[dim].stop = std::min(box[dim].stop, shape[dim]);
   return box;
+}
+
+template <typename Key>
+void AddTo(PersistentMap<Key, std::int64_t>& counts, Key key, std::int64_t change) {
+  const std::int64_t* before = counts.Get(key);
+  const std::int64_t count = (before == nullptr ? 0 : *before) + change;
+  count == 0 ? counts.Erase(key) : counts.Set(std::move(key), count);
+}
+
+int DepthOf(const std::string& name) {
+  return name.empty() ? 0 : 1 + static_cast<int>(std::ranges::count(name, '/'));
+}
+
+const std::string& NameIn(const std::string& key) { return key; }
+const std::string& NameIn(const std::pair<std::string, Version>& key) { return key.first; }
+
+// Visits the entries of `top` and of the names below it, leaping over those that lie too deep.
+template <typename Map, typename Visit>
+bool Walk(const Map& entries, const std::string& top, std::optional<int> levels, Visit visit) {
+  const auto seek = [&entries](const std::string& name) {
+    if constexpr (std::is_same_v<typename Map::value_type::first_type, std::string>) {
+      return entries.lower_bound(name);
+    } else {
+      return entries.lower_bound({name, Version{}});
+    }
+  };
+  for (auto entry = seek(top); entry != entries.end() && NameIn(entry->first) == top; ++entry) {
+    if (!visit(*entry)) return false;
+  }
+  if (levels == 0) return true;
+  const std::string prefix = top.empty() ? "" : top + "/";
+  for (auto entry = seek(prefix);
+       entry != entries.end() && NameIn(entry->first).starts_with(prefix);) {
+    const std::string& name = NameIn(entry->first);
+    std::size_t slash = levels ? name.find('/', prefix.size()) : std::string::npos;
+    for (int level = 1; level < levels && slash != std::string::npos; ++level) {
+      slash = name.find('/', slash + 1);
+    }
+    if (slash != std::string::npos) {
+      entry = seek(name.substr(0, slash) + char{'/' + 1});
+    } else if (visit(*entry)) {
+      ++entry;
+    } else {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace
@@ -61,22 +110,43 @@ std::shared_ptr<const ArrayEntry> Catalog::Find(ArrayId id) const {
   return found == nullptr ? nullptr : *found;
 }
 
+std::shared_ptr<const ArrayEntry> Catalog::Find(ArrayId id, const SnapshotEntry& snapshot) const {
+  if (snapshot.copy) return snapshot.copy->Find(id);
+  const FormerEntry* former = history_.At(id, snapshot.version);
+  auto array = former != nullptr ? former->array : Find(id);
+  // It may have been made since, or renamed into the subject.
+  const bool seen = array && IsWithin(array->spec.name, snapshot.subject) &&
+                    history_.At(array->spec.name, snapshot.version) == former;
+  return seen ? array : nullptr;
+}
+
 std::shared_ptr<const ArrayEntry> Catalog::FindReadable(const ChunkKey& chunk) const {
-  const auto in = [&chunk](const Catalog& view) {
-    auto array = view.Find(chunk.array);
-    return array && array->HasCellsIn(chunk) ? array : nullptr;
-  };
-  if (auto array = in(*this)) return array;
+  const auto keeps = [&chunk](const auto& array) { return array && array->HasCellsIn(chunk); };
+  if (auto array = Find(chunk.array); keeps(array)) return array;
+  for (const FormerEntry* former = history_.At(chunk.array, Version{}); former != nullptr;
+       former = history_.At(chunk.array, former->until)) {
+    if (keeps(former->array)) return former->array;
+  }
+  if (copies_ == 0) return nullptr;
   for (const auto& [name, snapshot] : snapshots) {
-    if (auto array = in(snapshot->catalog)) return array;
+    if (auto array = Find(chunk.array, *snapshot); keeps(array)) return array;
   }
   return nullptr;
+}
+
+void Catalog::Preserve(const std::string& name, Version version) {
+  if (!history_.IsSeen(name)) return;
+  const ArrayId* id = names.Get(name);
+  const auto* group = groups.Get(name);
+  history_.Add(
+      {name, version, id != nullptr ? Find(*id) : nullptr, group != nullptr ? *group : nullptr});
 }
 
 void Catalog::Put(std::shared_ptr<const ArrayEntry> entry) {
   const ArrayId id = entry->id();
   Remove(id);
   charge_bytes_ += ChargeFor(*entry);
+  digest_ += DigestOf(*entry);
   CountDims(entry->spec, 1);
   names.Set(entry->spec.name, id);
   arrays.Set(id, std::move(entry));
@@ -86,21 +156,35 @@ void Catalog::Remove(ArrayId id) {
   const auto entry = Find(id);
   if (!entry) return;
   charge_bytes_ -= ChargeFor(*entry);
+  digest_ -= DigestOf(*entry);
   CountDims(entry->spec, -1);
   names.Erase(entry->spec.name);
   arrays.Erase(id);
 }
 
 void Catalog::PutGroup(const std::string& name, std::shared_ptr<const Attributes> attributes) {
-  if (const auto* old = groups.Get(name)) charge_bytes_ -= ChargeFor(name, **old);
+  if (const auto* old = groups.Get(name)) {
+    charge_bytes_ -= ChargeFor(name, **old);
+    digest_ -= DigestOf(name, **old);
+  }
   if (!attributes) return groups.Erase(name);
   charge_bytes_ += ChargeFor(name, *attributes);
+  digest_ += DigestOf(name, *attributes);
   groups.Set(name, std::move(attributes));
 }
 
 void Catalog::PutSnapshot(const std::string& name, std::shared_ptr<const SnapshotEntry> snapshot) {
   const auto charge = [&](const SnapshotEntry& entry, std::int64_t sign) {
     snapshot_bytes_[entry.lasting ? 1 : 0] += sign * ChargeFor(name, entry);
+    digest_ += sign * DigestOf(name, entry);
+    if (!entry.lasting) AddTo(unnamed_snapshots_, entry.owner, sign);
+    if (entry.copy) {
+      copies_ += sign;
+    } else if (sign > 0) {
+      history_.AddSnapshot(entry.subject, entry.version);
+    } else {
+      history_.RemoveSnapshot(entry.subject, entry.version);
+    }
   };
   if (const auto* old = snapshots.Get(name)) charge(**old, -1);
   if (!snapshot) return snapshots.Erase(name);
@@ -108,33 +192,45 @@ void Catalog::PutSnapshot(const std::string& name, std::shared_ptr<const Snapsho
   snapshots.Set(name, std::move(snapshot));
 }
 
-Catalog Catalog::Below(const std::string& name) const {
-  Catalog part;
-  if (name.empty()) {
-    part = *this;
-    part.snapshots = {};
-    part.snapshot_bytes_ = {};
-    return part;
+bool Catalog::ForEachBelow(const std::string& name, const SnapshotEntry* snapshot,
+                           std::optional<int> levels,
+                           const std::function<bool(const NamedEntry&)>& visit) const {
+  const Catalog& source = snapshot != nullptr && snapshot->copy ? *snapshot->copy : *this;
+  const bool looks_back = snapshot != nullptr && !snapshot->copy;
+  std::string top = name;
+  if (looks_back && !IsWithin(name, snapshot->subject)) {
+    if (!IsWithin(snapshot->subject, name)) return true;
+    top = snapshot->subject;
+    if (levels) *levels -= DepthOf(top) - DepthOf(name);
+    if (levels.value_or(0) < 0) return true;
   }
-  const auto visit = [&name](const auto& by_name, const auto& take) {
-    if (const auto exact = by_name.find(name); exact != by_name.end()) take(*exact);
-    const std::string prefix = name + "/";
-    for (auto it = by_name.lower_bound(prefix);
-         it != by_name.end() && it->first.starts_with(prefix); ++it) {
-      take(*it);
-    }
+  const auto former_of = [&](const std::string& edited) {
+    return looks_back ? history_.At(edited, snapshot->version) : nullptr;
   };
-  visit(names, [&](const auto& named) { part.Put(arrays.at(named.second)); });
-  visit(groups, [&](const auto& group) { part.PutGroup(group.first, group.second); });
-  return part;
+  const auto group = [&](const auto& entry) {
+    return former_of(entry.first) != nullptr || visit({entry.first, nullptr, entry.second});
+  };
+  const auto array = [&](const auto& entry) {
+    return former_of(entry.first) != nullptr ||
+           visit({entry.first, source.arrays.at(entry.second), nullptr});
+  };
+  const auto former = [&](const auto& entry) {
+    const FormerEntry& then = *entry.second;
+    return former_of(then.name) != &then || (!then.array && !then.group) ||
+           visit({then.name, then.array, then.group});
+  };
+  return Walk(source.groups, top, levels, group) && Walk(source.names, top, levels, array) &&
+         (!looks_back || Walk(history_.by_name(), top, levels, former));
+}
+
+std::int64_t Catalog::UnnamedSnapshotsOf(const std::string& owner) const {
+  const std::int64_t* count = unnamed_snapshots_.Get(owner);
+  return count == nullptr ? 0 : *count;
 }
 
 void Catalog::CountDims(const ArraySpec& spec, std::int64_t change) {
   for (const std::size_t dim : SharedDimsOf(spec)) {
-    std::tuple key(ParentOf(spec.name), spec.dims[dim], spec.shape[dim]);
-    const std::int64_t* before = dim_lengths_.Get(key);
-    const std::int64_t count = (before == nullptr ? 0 : *before) + change;
-    count == 0 ? dim_lengths_.Erase(key) : dim_lengths_.Set(std::move(key), count);
+    AddTo(dim_lengths_, std::tuple(ParentOf(spec.name), spec.dims[dim], spec.shape[dim]), change);
   }
 }
 

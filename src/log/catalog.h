@@ -1,7 +1,9 @@
 // The arrays, groups and snapshots that exist.
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <tuple>
 
@@ -9,6 +11,8 @@
 #include "base/persistent_map.h"
 #include "base/range_set.h"
 #include "grid/layout.h"
+#include "log/catalog_history.h"
+#include "log/packed_attributes.h"
 #include "upwell/array_spec.h"
 #include "upwell/result.h"
 
@@ -26,7 +30,7 @@ struct Geometry {
 
 // Shared as a constant: an edit makes a new one.
 struct ArrayEntry {
-  ArraySpec spec;
+  ArraySpec spec;  // Without its attributes.
   std::shared_ptr<const Layout> layout;
   Version shape_version{};  // The record that last set the shape.
   RangeSet dropped;         // Indices along the ordering dimension.
@@ -35,6 +39,7 @@ struct ArrayEntry {
   std::int64_t retained_steps = 0;
   // Set by a watch, and zero again after any write or edit. So only a watched array pays for it.
   std::uint64_t watch_key = 0;
+  PackedAttributes attributes;
 
   ArrayId id() const { return layout->array; }
   Geometry geometry() const;
@@ -55,6 +60,13 @@ struct ArrayEntry {
 
 struct SnapshotEntry;
 
+// An array or a group. The other of the two is null.
+struct NamedEntry {
+  const std::string& name;
+  const std::shared_ptr<const ArrayEntry>& array;
+  const std::shared_ptr<const Attributes>& group;
+};
+
 // A copy takes constant time, and an edit of it logarithmic time. Edit it only through its methods.
 class Catalog {
  public:
@@ -65,17 +77,32 @@ class Catalog {
 
   // Null if there is none.
   std::shared_ptr<const ArrayEntry> Find(ArrayId id) const;
+  // As one of this catalog's snapshots sees it.
+  std::shared_ptr<const ArrayEntry> Find(ArrayId id, const SnapshotEntry& snapshot) const;
   // The chunk's array in the present, or else in a snapshot. Null if all have freed the chunk.
   std::shared_ptr<const ArrayEntry> FindReadable(const ChunkKey& chunk) const;
 
+  // Keeps what the name stands for, if a snapshot sees that. Call it before an edit of that
+  // version.
+  void Preserve(const std::string& name, Version version);
   // Each replaces what had that id or name. A null group or snapshot only removes it.
   void Put(std::shared_ptr<const ArrayEntry> entry);
   void PutGroup(const std::string& name, std::shared_ptr<const Attributes> attributes);
   void PutSnapshot(const std::string& name, std::shared_ptr<const SnapshotEntry> snapshot);
+  void PutFormer(FormerEntry former) { history_.Add(std::move(former)); }
   void Remove(ArrayId id);
 
-  // The array or group of that name and all below it, without snapshots. "" gives everything.
-  Catalog Below(const std::string& name) const;
+  // Visits the array or group of that name and all below it, or no more than `levels` below it, in
+  // the present or in `snapshot`. "" stands above everything. Stops, and gives false, when `visit`
+  // does. In the present, groups come first, and each kind in the order of its names.
+  bool ForEachBelow(const std::string& name, const SnapshotEntry* snapshot,
+                    std::optional<int> levels,
+                    const std::function<bool(const NamedEntry&)>& visit) const;
+
+  const CatalogHistory& history() const { return history_; }
+  // Equal for equal catalogs. Takes constant time.
+  std::uint64_t digest() const { return digest_ + history_.digest(); }
+  std::int64_t UnnamedSnapshotsOf(const std::string& owner) const;
 
   // What counts against `kMaxCatalogBytes`: its arrays and groups, and apart its snapshots.
   std::int64_t charge_bytes() const { return charge_bytes_; }
@@ -87,6 +114,10 @@ class Catalog {
  private:
   void CountDims(const ArraySpec& spec, std::int64_t change);
 
+  CatalogHistory history_;
+  std::uint64_t digest_ = 0;
+  PersistentMap<std::string, std::int64_t> unnamed_snapshots_;  // How many, by owner.
+  std::int64_t copies_ = 0;                                     // Snapshots that have one.
   std::int64_t charge_bytes_ = 0;
   std::array<std::int64_t, 2> snapshot_bytes_{};
   // By group, dimension and length: how many arrays share it.
@@ -97,9 +128,11 @@ class Catalog {
 struct SnapshotEntry {
   Version version{};
   bool lasting = false;
-  Catalog catalog;
-  std::string owner;  // The user or role that took it.
+  std::string subject;  // The name, at that version, of the array or group that it keeps.
+  std::string owner;    // The user or role that took it.
   std::uint64_t release_key = 0;
+  // One that was taken at level 1 has this instead of a subject, and no part in the history.
+  std::shared_ptr<const Catalog> copy;
 };
 
 }  // namespace upwell

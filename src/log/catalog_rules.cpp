@@ -9,12 +9,11 @@ namespace upwell {
 namespace {
 
 constexpr std::int64_t kEntryOverheadBytes = 200;
-
-std::int64_t AttributeBytes(const Attributes& attributes) {
-  std::int64_t bytes = 0;
-  for (const auto& [key, value] : attributes) bytes += std::ssize(key) + std::ssize(value) + 8;
-  return bytes;
-}
+constexpr std::int64_t kLevel1CatalogBytes = 16 * kMiB;
+// Besides its charge: its entry, its layout, and its places in the maps.
+constexpr std::int64_t kResidentBytesPerArray = kKiB;
+// Half of what a node may take beyond its `memory`.
+constexpr std::int64_t kHarmlessResidentBytes = 32 * kMiB;
 
 }  // namespace
 
@@ -26,40 +25,84 @@ std::string ParentOf(const std::string& name) {
 std::int64_t ChargeFor(const ArrayEntry& array) {
   const ArraySpec& spec = array.spec;
   std::int64_t bytes = kEntryOverheadBytes + std::ssize(spec.name) + std::ssize(spec.fill_value) +
-                       AttributeBytes(spec.attributes) +
+                       array.attributes.charge_bytes() +
                        16 * (std::ssize(array.dropped.runs()) + std::ssize(array.published.runs()));
   for (const std::string& dim : spec.dims) bytes += 2 * std::ssize(dim);
   return bytes;
 }
 
 std::int64_t ChargeFor(const std::string& group, const Attributes& attributes) {
-  return kEntryOverheadBytes + std::ssize(group) + AttributeBytes(attributes);
+  return kEntryOverheadBytes + std::ssize(group) + ChargeFor(attributes);
 }
 
 std::int64_t ChargeFor(const std::string& name, const SnapshotEntry& snapshot) {
-  return kEntryOverheadBytes + std::ssize(name) + snapshot.catalog.charge_bytes();
+  return kEntryOverheadBytes + std::ssize(name) + std::ssize(snapshot.subject) +
+         (snapshot.copy ? snapshot.copy->charge_bytes() : 0);
 }
 
-Status CheckLastingSize(const Catalog& catalog, std::int64_t grace_bytes) {
-  if (catalog.charge_bytes() + catalog.snapshot_bytes(true) <= kMaxCatalogBytes + grace_bytes)
-    return {};
+std::int64_t ChargeFor(const FormerEntry& former) {
+  if (former.array) return ChargeFor(*former.array);
+  return ChargeFor(former.name, former.group ? *former.group : Attributes());
+}
+
+Status CheckLastingSize(const Catalog& catalog, Level level, std::int64_t grace_bytes) {
+  const std::int64_t limit_bytes =
+      level >= Level::kRelease02 ? kMaxCatalogBytes : kLevel1CatalogBytes;
+  if (catalog.charge_bytes() + catalog.snapshot_bytes(true) <= limit_bytes + grace_bytes) return {};
   return Error(Code::kLimitExceeded,
                "names and attributes would pass {} MiB in all; delete arrays or snapshots",
-               kMaxCatalogBytes / kMiB);
+               limit_bytes / kMiB);
 }
 
-Status CheckPassingSize(const Catalog& catalog) {
-  if (catalog.snapshot_bytes(false) <= kMaxCatalogBytes) return {};
+Status CheckSnapshotRoom(const Catalog& catalog, Level level, const std::string& owner,
+                         bool lasting) {
+  if (level < Level::kRelease02) {
+    if (lasting || catalog.snapshot_bytes(false) <= kLevel1CatalogBytes) return {};
+    return {Code::kLimitExceeded, "open snapshots would hold too many names and attributes"};
+  }
+  if (!lasting && catalog.UnnamedSnapshotsOf(owner) > kMaxUnnamedSnapshots) {
+    return Error(Code::kLimitExceeded, "'{}' has {} snapshots open; close some, or share one",
+                 owner, kMaxUnnamedSnapshots);
+  }
+  // The last quarter is kept for those who may write.
+  const std::int64_t limit_bytes = lasting ? kMaxHistoryBytes : kMaxHistoryBytes / 4 * 3;
+  if (catalog.history().charge_bytes() <= limit_bytes) return {};
   return Error(Code::kLimitExceeded,
-               "open snapshots would hold {} MiB of names and attributes; close some, or share one",
-               kMaxCatalogBytes / kMiB);
+               "snapshots already hold {} MiB of old names and attributes; release some",
+               limit_bytes / kMiB);
+}
+
+std::vector<std::string> CatalogWarnings(const Catalog& catalog, std::int64_t memory_bytes) {
+  std::vector<std::string> warnings;
+  const std::int64_t used_bytes = catalog.charge_bytes() + catalog.snapshot_bytes(true);
+  if (used_bytes > kMaxCatalogBytes / 3 * 2) {
+    warnings.push_back(fmt::format(
+        "the catalog is filling: names and attributes take {} of {} MiB; delete old arrays",
+        used_bytes / kMiB, kMaxCatalogBytes / kMiB));
+  }
+  const CatalogHistory& history = catalog.history();
+  if (history.charge_bytes() > kMaxHistoryBytes / 2) {
+    warnings.push_back(fmt::format(
+        "snapshots hold {} of {} MiB of old names and attributes in the catalog; release some",
+        history.charge_bytes() / kMiB, kMaxHistoryBytes / kMiB));
+  }
+  const std::int64_t arrays = std::ssize(catalog.arrays) + std::ssize(history.by_id());
+  const std::int64_t resident_bytes =
+      used_bytes + history.charge_bytes() + arrays * kResidentBytesPerArray;
+  if (resident_bytes > std::max(memory_bytes / 2, kHarmlessResidentBytes)) {
+    warnings.push_back(fmt::format(
+        "the catalog may take {} MiB of its {} MiB of memory; raise `memory`, or delete old arrays",
+        resident_bytes / kMiB, memory_bytes / kMiB));
+  }
+  return warnings;
 }
 
 std::vector<std::size_t> SharedDimsOf(const ArraySpec& spec) {
   std::vector<std::size_t> shared;
   if (spec.scalar || spec.name.find('/') == std::string::npos) return shared;
   for (std::size_t dim = 0; dim < spec.dims.size(); ++dim) {
-    if (spec.dims[dim] != fmt::format("dim_{}", dim)) shared.push_back(dim);
+    if (!spec.dims[dim].starts_with("dim_") || spec.dims[dim] != fmt::format("dim_{}", dim))
+      shared.push_back(dim);
   }
   return shared;
 }

@@ -1,6 +1,7 @@
 // What must hold of a catalog as a whole: its size, and its groups' dimensions.
 #pragma once
 
+#include "base/release.h"
 #include "log/catalog.h"
 
 namespace upwell {
@@ -12,11 +13,17 @@ std::string ParentOf(const std::string& name);
 std::int64_t ChargeFor(const ArrayEntry& array);
 std::int64_t ChargeFor(const std::string& group, const Attributes& attributes);
 std::int64_t ChargeFor(const std::string& name, const SnapshotEntry& snapshot);
+std::int64_t ChargeFor(const FormerEntry& former);
 
 // Of arrays, groups and lasting snapshots, which may pass the limit by `grace_bytes`.
-Status CheckLastingSize(const Catalog& catalog, std::int64_t grace_bytes);
-// Of the other snapshots. Readers may take these, so they must not crowd out a writer.
-Status CheckPassingSize(const Catalog& catalog);
+Status CheckLastingSize(const Catalog& catalog, Level level, std::int64_t grace_bytes);
+// After `owner` has taken a snapshot. Readers may take those that are not lasting, so what
+// snapshots hold never stops an edit, but only further snapshots.
+Status CheckSnapshotRoom(const Catalog& catalog, Level level, const std::string& owner,
+                         bool lasting);
+
+// In plain words, each limit that the catalog nears on a node with that much memory.
+std::vector<std::string> CatalogWarnings(const Catalog& catalog, std::int64_t memory_bytes);
 
 // Arrays at the top level are unrelated. Those of a group share the dimensions that have names.
 std::vector<std::size_t> SharedDimsOf(const ArraySpec& spec);

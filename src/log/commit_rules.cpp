@@ -27,8 +27,9 @@ Status CheckAcks(const LogState& state, const std::vector<ShardId>& shards,
     // Only a node's newest member can be other than leaving, so these are on different nodes.
     int copies = 0;
     for (const Seat& seat : state.shard(shard).write_set) {
-      if (!std::ranges::binary_search(acks, std::pair(shard, seat.member)) &&
-          !Sabotaged("commit-without-all-acks") && !Sabotaged("acknowledge-one-copy")) {
+      const bool acked = seat.since <= Version{change.acks_checked_at()} ||
+                         std::ranges::binary_search(acks, std::pair(shard, seat.member));
+      if (!acked && !Sabotaged("commit-without-all-acks") && !Sabotaged("acknowledge-one-copy")) {
         return Error(Code::kOutdated, "node {} has not acknowledged shard {}", Raw(seat.node),
                      Raw(shard));
       }
@@ -72,6 +73,15 @@ Result<const CommittedWrite*> WriteChecker::Check(const LogState& state, const C
   return &write_;
 }
 
+std::shared_ptr<const Geometry> WriteChecker::GeometryOf(const ArrayEntry& array) {
+  const Geometry geometry = array.geometry();
+  auto& recent = geometries_[Raw(array.id()) % geometries_.size()];
+  if (!recent || recent->layout != geometry.layout || recent->shape != geometry.shape) {
+    recent = std::make_shared<const Geometry>(geometry);
+  }
+  return recent;
+}
+
 Status WriteChecker::Add(const LogState& state, const Catalog& catalog, const Rights& rights,
                          const pb::Change& staged) {
   staged_shards_.clear();
@@ -90,12 +100,7 @@ Status WriteChecker::Add(const LogState& state, const Catalog& catalog, const Ri
     if (array->watch_key != 0 && std::ranges::count(watched_, array->id()) == 0) {
       watched_.push_back(array->id());
     }
-    const Geometry geometry = array->geometry();
-    if (!last_array_ || last_array_->layout != geometry.layout ||
-        last_array_->shape != geometry.shape) {
-      last_array_ = std::make_shared<const Geometry>(geometry);
-    }
-    write_.parts.push_back({last_array_, *box, IdOf(staged), number++});
+    write_.parts.push_back({GeometryOf(*array), *box, IdOf(staged), number++});
   }
   SortDistinct(staged_shards_);
   write_.shards.insert(write_.shards.end(), staged_shards_.begin(), staged_shards_.end());

@@ -44,11 +44,14 @@ class WriteChecker {
   Status Add(const LogState& state, const Catalog& catalog, const Rights& rights,
              const pb::Change& staged);
 
+  std::shared_ptr<const Geometry> GeometryOf(const ArrayEntry& array);
+
   std::int64_t chunks_left_ = 0;
   std::vector<ShardId> staged_shards_;
   std::vector<ArrayId> watched_;
   CommittedWrite write_;
-  std::shared_ptr<const Geometry> last_array_;  // Shared by writes in a row to one shape.
+  // By id. Writes to one shape share it, even when a model takes its variables in turn.
+  std::array<std::shared_ptr<const Geometry>, 256> geometries_;
 };
 
 }  // namespace upwell

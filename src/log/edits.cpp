@@ -16,13 +16,29 @@ namespace {
 // Spreads the first chunks of successive arrays, which for small ones are their only chunks.
 constexpr std::uint64_t kShardOffsetStep = 7919;
 // A few bytes of edit can copy the whole catalog, on every node and again at each restart.
-constexpr std::int64_t kMaxCopiedBytes = 4 * kMaxCatalogBytes;
+constexpr std::int64_t kMaxCopiedBytes = 64 * kMiB;
 // A drop may add a run of steps, and must work in a full catalog too.
 constexpr std::int64_t kDropGraceBytes = kMiB;
 
 // The name is a client's, and the refusal is kept until the horizon passes it.
 Status NoSuch(std::string_view what, const std::string& name) {
   return Error(Code::kNotFound, "there is no {} '{:.{}}'", what, name, kMaxNameBytes);
+}
+
+// An array or a group, with all below it. Groups are in the order of their names.
+struct Subtree {
+  std::vector<std::pair<std::string, std::shared_ptr<const Attributes>>> groups;
+  std::vector<std::shared_ptr<const ArrayEntry>> arrays;
+};
+
+Subtree Below(const Catalog& catalog, const std::string& name) {
+  Subtree tree;
+  catalog.ForEachBelow(name, nullptr, std::nullopt, [&tree](const NamedEntry& entry) {
+    if (entry.array) tree.arrays.push_back(entry.array);
+    if (entry.group) tree.groups.emplace_back(entry.name, entry.group);
+    return true;
+  });
+  return tree;
 }
 
 class Editor {
@@ -54,9 +70,12 @@ class Editor {
   }
 
   Result<EditedCatalog> Finish() && {
-    if (adds_passing_snapshot_) UPWELL_TRY(CheckPassingSize(catalog_));
+    if (adds_passing_snapshot_ || change_.edits(0).has_take_snapshot()) {
+      UPWELL_TRY(CheckSnapshotRoom(catalog_, state_.level, change_.author().user(),
+                                   !adds_passing_snapshot_));
+    }
     if (may_grow_ || drops_)
-      UPWELL_TRY(CheckLastingSize(catalog_, may_grow_ ? 0 : kDropGraceBytes));
+      UPWELL_TRY(CheckLastingSize(catalog_, state_.level, may_grow_ ? 0 : kDropGraceBytes));
     for (const ArrayId id : edited_arrays_) {
       if (const auto array = catalog_.Find(id)) UPWELL_TRY(CheckSharedDims(catalog_, array->spec));
     }
@@ -116,11 +135,13 @@ class Editor {
   void Put(std::shared_ptr<const ArrayEntry> array) {
     copied_bytes_ += ChargeFor(*array);
     edited_arrays_.insert(array->id());
+    catalog_.Preserve(array->spec.name, state_.version);
     catalog_.Put(std::move(array));
   }
 
   void PutGroup(const std::string& name, Attributes attributes) {
     copied_bytes_ += ChargeFor(name, attributes);
+    catalog_.Preserve(name, state_.version);
     catalog_.PutGroup(name, std::make_shared<const Attributes>(std::move(attributes)));
   }
 
@@ -159,12 +180,18 @@ class Editor {
     return {};
   }
 
-  Result<Catalog> Extract(const std::string& name) {
+  Result<Subtree> Extract(const std::string& name) {
     UPWELL_TRY(CheckName(name));
-    Catalog part = catalog_.Below(name);
+    Subtree part = Below(catalog_, name);
     if (part.arrays.empty() && part.groups.empty()) return NoSuch("array or group", name);
-    for (const auto& [id, array] : part.arrays) catalog_.Remove(id);
-    for (const auto& [group, attributes] : part.groups) catalog_.PutGroup(group, nullptr);
+    for (const auto& array : part.arrays) {
+      catalog_.Preserve(array->spec.name, state_.version);
+      catalog_.Remove(array->id());
+    }
+    for (const auto& [group, attributes] : part.groups) {
+      catalog_.Preserve(group, state_.version);
+      catalog_.PutGroup(group, nullptr);
+    }
     return part;
   }
 
@@ -174,7 +201,7 @@ class Editor {
     for (const auto& [group, attributes] : part->groups) {
       UPWELL_TRY(CreateGroup(to + group.substr(from.size()), *attributes));
     }
-    for (const auto& [id, array] : part->arrays) {
+    for (const auto& array : part->arrays) {
       auto moved = std::make_shared<ArrayEntry>(*array);
       moved->watch_key = 0;
       moved->spec.name = to + array->spec.name.substr(from.size());
@@ -202,7 +229,12 @@ class Editor {
       return CheckAttributes(attributes);
     };
     if (edit.array() != 0) {
-      return Modify(edit.array(), [&](ArrayEntry& array) { return update(array.spec.attributes); });
+      return Modify(edit.array(), [&](ArrayEntry& array) {
+        Attributes attributes = array.attributes.Unpack();
+        UPWELL_TRY(update(attributes));
+        array.attributes = PackedAttributes(attributes);
+        return Status();
+      });
     }
     const auto group = catalog_.groups.find(edit.group());
     if (group == catalog_.groups.end()) return NoSuch("group", edit.group());
@@ -295,12 +327,29 @@ class Editor {
     } else if (!target.empty() && !catalog_.groups.contains(target)) {
       return NoSuch("group", target);
     }
-    Catalog held = catalog_.Below(target);
-    copied_bytes_ += held.charge_bytes();
-    catalog_.PutSnapshot(edit.name(), std::make_shared<const SnapshotEntry>(SnapshotEntry{
-                                          state_.version, edit.lasting(), std::move(held),
-                                          change_.author().user(), edit.release_key()}));
+    SnapshotEntry snapshot{.version = state_.version,
+                           .lasting = edit.lasting(),
+                           .owner = change_.author().user(),
+                           .release_key = edit.release_key()};
+    if (state_.level < Level::kRelease02) {
+      snapshot.copy = CopyOf(target);
+      copied_bytes_ += snapshot.copy->charge_bytes();
+    } else if (change_.edits_size() == 1) {
+      snapshot.subject = target;
+    } else {
+      // The history tells snapshots and edits apart by their versions.
+      return {Code::kLimitExceeded, "a commit that takes a snapshot may make no other edit"};
+    }
+    catalog_.PutSnapshot(edit.name(), std::make_shared<const SnapshotEntry>(std::move(snapshot)));
     return {};
+  }
+
+  std::shared_ptr<const Catalog> CopyOf(const std::string& name) const {
+    const Subtree tree = Below(catalog_, name);
+    auto copy = std::make_shared<Catalog>();
+    for (const auto& array : tree.arrays) copy->Put(array);
+    for (const auto& [group, attributes] : tree.groups) copy->PutGroup(group, attributes);
+    return copy;
   }
 
   Status CheckStillThere(const pb::Edit::ReleaseSnapshot& edit) const {
@@ -356,9 +405,8 @@ bool EditsCatalog(const pb::Change& change) {
 }
 
 bool MayVisitCatalog(const pb::Change& change) {
-  return std::ranges::any_of(change.edits(), [](const pb::Edit& edit) {
-    return edit.has_remove() || edit.has_rename() || !edit.take_snapshot().group().empty();
-  });
+  return std::ranges::any_of(
+      change.edits(), [](const pb::Edit& edit) { return edit.has_remove() || edit.has_rename(); });
 }
 
 Status CheckShape(const Catalog& catalog, const pb::Edit::ExpectShape& expected) {

@@ -1,5 +1,6 @@
 #include "log/encoding.h"
 
+#include "base/bytes.h"
 #include "base/status.h"
 #include "grid/spec.h"
 
@@ -19,7 +20,7 @@ RangeSet DecodeRuns(const Numbers& numbers) {
   return set;
 }
 
-void EncodeEntry(const ArrayEntry& entry, pb::ArrayEntry* out) {
+void EncodeWithoutAttributes(const ArrayEntry& entry, pb::ArrayEntry* out) {
   const Layout& layout = *entry.layout;
   out->set_id(Raw(entry.id()));
   Encode(entry.spec, out->mutable_spec());
@@ -110,52 +111,54 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
   std::ranges::copy(entry.shard_strides(), layout.shard_strides.begin());
   layout.shard_offset = entry.shard_offset();
   layout.shard_count = entry.shard_count();
+  const PackedAttributes attributes(std::exchange(spec.attributes, {}));
   return ArrayEntry{.spec = std::move(spec),
                     .layout = std::make_shared<const Layout>(std::move(layout)),
                     .shape_version = Version{entry.shape_version()},
                     .dropped = DecodeRuns(entry.dropped()),
                     .published = DecodeRuns(entry.published()),
                     .retained_steps = entry.retained_steps(),
-                    .watch_key = entry.watch_key()};
+                    .watch_key = entry.watch_key(),
+                    .attributes = attributes};
 }
 
-void Encode(const Catalog& catalog, pb::Catalog* out) {
-  for (const auto& [id, entry] : catalog.arrays) EncodeEntry(*entry, out->add_arrays());
-  for (const auto& [name, attributes] : catalog.groups) {
-    pb::Group* group = out->add_groups();
-    group->set_name(name);
-    Encode(*attributes, group->mutable_attributes());
-  }
-  for (const auto& [name, snapshot] : catalog.snapshots) {
-    pb::Snapshot* encoded = out->add_snapshots();
-    encoded->set_name(name);
-    encoded->set_version(Raw(snapshot->version));
-    encoded->set_lasting(snapshot->lasting);
-    encoded->set_owner(snapshot->owner);
-    encoded->set_release_key(snapshot->release_key);
-    Encode(snapshot->catalog, encoded->mutable_catalog());
-  }
+void Encode(const ArrayEntry& entry, pb::ArrayEntry* out) {
+  EncodeWithoutAttributes(entry, out);
+  Encode(entry.attributes.Unpack(), out->mutable_spec()->mutable_attributes());
 }
 
-Result<Catalog> Decode(const pb::Catalog& catalog) {
-  Catalog decoded;
-  for (const pb::ArrayEntry& array : catalog.arrays()) {
-    auto entry = Decode(array);
-    UPWELL_TRY(entry);
-    decoded.Put(std::make_shared<const ArrayEntry>(*std::move(entry)));
-  }
-  for (const pb::Group& group : catalog.groups()) {
-    decoded.PutGroup(group.name(), std::make_shared<const Attributes>(Decode(group.attributes())));
-  }
-  for (const pb::Snapshot& snapshot : catalog.snapshots()) {
-    auto held = Decode(snapshot.catalog());
-    UPWELL_TRY(held);
-    decoded.PutSnapshot(snapshot.name(),
-                        std::make_shared<const SnapshotEntry>(SnapshotEntry{
-                            Version{snapshot.version()}, snapshot.lasting(), *std::move(held),
-                            snapshot.owner(), snapshot.release_key()}));
-  }
-  return decoded;
+void EncodeWithoutCopy(const std::string& name, const SnapshotEntry& snapshot, pb::Snapshot* out) {
+  out->set_name(name);
+  out->set_version(Raw(snapshot.version));
+  out->set_lasting(snapshot.lasting);
+  out->set_subject(snapshot.subject);
+  out->set_owner(snapshot.owner);
+  out->set_release_key(snapshot.release_key);
+}
+
+std::uint64_t DigestOf(const ArrayEntry& entry) {
+  pb::ArrayEntry encoded;
+  EncodeWithoutAttributes(entry, &encoded);
+  return Checksum(encoded.SerializeAsString(), entry.attributes.digest());
+}
+
+std::uint64_t DigestOf(const std::string& group, const Attributes& attributes) {
+  std::uint64_t digest = Checksum(group);
+  for (const auto& [key, value] : attributes) digest = Checksum(value, Checksum(key, digest));
+  return digest;
+}
+
+std::uint64_t DigestOf(const std::string& name, const SnapshotEntry& snapshot) {
+  pb::Snapshot encoded;
+  EncodeWithoutCopy(name, snapshot, &encoded);
+  return Checksum(encoded.SerializeAsString(), snapshot.copy ? snapshot.copy->digest() : 0);
+}
+
+std::uint64_t DigestOf(const FormerEntry& former) {
+  std::uint64_t seed = Raw(former.until);
+  if (former.array) seed += DigestOf(*former.array);
+  if (former.group) seed += DigestOf(former.name, *former.group);
+  return Checksum(former.name, seed);
 }
 
 }  // namespace upwell

@@ -1,4 +1,4 @@
-// Converts boxes and the catalog to and from their messages.
+// Converts boxes and the catalog's entries to and from their messages.
 #pragma once
 
 #include "log/catalog.h"
@@ -20,10 +20,16 @@ Attributes Decode(const AttributeList& list);
 void Encode(const ArraySpec& spec, pb::Spec* out);
 ArraySpec Decode(const pb::Spec& spec);
 
+void Encode(const ArrayEntry& entry, pb::ArrayEntry* out);
 Result<ArrayEntry> Decode(const pb::ArrayEntry& entry);
 
-void Encode(const Catalog& catalog, pb::Catalog* out);
-Result<Catalog> Decode(const pb::Catalog& catalog);
+void EncodeWithoutCopy(const std::string& name, const SnapshotEntry& snapshot, pb::Snapshot* out);
+
+// Of all that is stored of each. A catalog's digest is the sum of its entries'.
+std::uint64_t DigestOf(const ArrayEntry& entry);
+std::uint64_t DigestOf(const std::string& group, const Attributes& attributes);
+std::uint64_t DigestOf(const std::string& name, const SnapshotEntry& snapshot);
+std::uint64_t DigestOf(const FormerEntry& former);
 
 // For any message with `id_high` and `id_low`.
 template <typename Message>

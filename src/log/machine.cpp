@@ -228,12 +228,7 @@ Status LogMachine::AcceptRecoveryPoint(Version taken_at) {
 }
 
 void LogMachine::ForgetArchivedCommits() {
-  if (!std::exchange(roots_moved_, false)) return;
-  unarchived_.ForgetIf([this](const CommittedWrite& write) {
-    return std::ranges::all_of(write.shards, [&](ShardId shard) {
-      return state_.shard(shard).archived_through >= write.version;
-    });
-  });
+  if (roots_moved_) roots_moved_ = !unarchived_.ForgetArchived(state_.shards);
 }
 
 std::optional<Outcome> LogMachine::Decided(WriteId id) const {

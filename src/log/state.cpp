@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/status.h"
+#include "log/catalog_writer.h"
 #include "log/encoding.h"
 #include "log/level.h"
 
@@ -147,7 +148,9 @@ Result<LogState> Decode(const pb::State& state) {
 }
 
 std::uint64_t HashOf(const LogState& state) {
-  return Checksum(Encode(state).SerializeAsString()) | 1U;
+  LogState rest = state;
+  rest.catalog = std::make_shared<const Catalog>();
+  return Checksum(Encode(rest).SerializeAsString(), state.catalog->digest()) | 1U;
 }
 
 }  // namespace upwell

@@ -212,13 +212,14 @@ class Node {
   Election election_{log_, options_, caller_, counters_, appender_, [this] { return Vitals(); }};
   ShardMover mover_{log_, options_, counters_, appender_, election_};
   PulseKeeper pulse_{log_, archive_, appender_};
-  Checkpointer checkpointer_{log_, options_, archive_, pulse_, world_.log, appender_};
+  Checkpointer checkpointer_{log_,   options_,   world_.runtime, archive_,
+                             pulse_, world_.log, appender_};
   CommitService commits_{log_,      options_, world_.runtime, pacer_,
                          barriers_, relay_,   appender_,      checkpointer_};
   AdminService admin_{log_, barriers_, appender_, mover_, checkpointer_};
   SnapshotExpiry snapshot_expiry_{log_, options_, world_.runtime, appender_};
   MemberService members_{log_, barriers_, appender_, election_, mover_, checkpointer_};
-  CatalogService catalog_{log_, options_, barriers_};
+  CatalogService catalog_{log_, options_, world_.runtime, barriers_};
 
   TierManager tiers_{world_.runtime,
                      world_.disk,

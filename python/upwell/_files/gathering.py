@@ -51,7 +51,7 @@ def _gather(session: Session, name: str) -> tuple[Contents, str]:
     root, top, parent = Contents.fetch(session, name), name, name
     while parent := parent.rpartition("/")[0]:
         try:
-            above = Contents.fetch(session, parent)
+            above = Contents.fetch(session, parent, levels=1)
         except (NotFound, PermissionDenied):  # It is outside the snapshot, or the user's groups.
             break
         if found := _coordinates(root, above):

@@ -37,7 +37,7 @@ Status AccessControl::Check(const Account& account, const Subject& subject) cons
     if (snapshot == nullptr) {
       return Error(Code::kNotFound, "snapshot '{}' has been released", subject.snapshot);
     }
-    array = (*snapshot)->catalog.Find(subject.array);
+    array = present.Find(subject.array, **snapshot);
   }
   return array ? rights->CheckRead(array->spec.name) : NoSuchArray(subject.array);
 }

@@ -44,13 +44,17 @@ Bytes EncodeRecoveryPoint(const LogState& state) {
   return Bytes::Copy(text);
 }
 
-Result<LogState> DecodeRecoveryPoint(const Bytes& object) {
+bool IsSoundRecoveryPoint(const Bytes& object) {
+  if (object.size() < kChecksumBytes) return false;
   const std::string_view text = object.text().substr(0, object.size() - kChecksumBytes);
   const auto* checksum = reinterpret_cast<const unsigned char*>(text.data() + text.size());
+  return boost::endian::load_little_u64(checksum) == Checksum(text);
+}
+
+Result<LogState> DecodeRecoveryPoint(const Bytes& object) {
   pb::State state;
-  if (object.size() < kChecksumBytes ||
-      boost::endian::load_little_u64(checksum) != Checksum(text) ||
-      !state.ParseFromArray(text.data(), static_cast<int>(text.size()))) {
+  if (!IsSoundRecoveryPoint(object) ||
+      !state.ParseFromArray(object.data(), static_cast<int>(object.size() - kChecksumBytes))) {
     return Error(Code::kDataLoss, "the recovery point is damaged");
   }
   return Decode(state);

@@ -22,6 +22,8 @@ Task<Status> RemoveRecoveryPoints(Archive& archive, Version first, Version stop)
 
 // A `pb::State`, then its checksum as 8 little-endian bytes.
 Bytes EncodeRecoveryPoint(const LogState& state);
+// Checks the checksum alone, which is far quicker than decoding.
+bool IsSoundRecoveryPoint(const Bytes& object);
 Result<LogState> DecodeRecoveryPoint(const Bytes& object);
 
 // Each era's versions start here, above all of the one before.

@@ -19,10 +19,7 @@ Task<Result<Bytes>> ReadSoundCopy(Archive& archive, std::string name) {
     Result<Bytes> object = co_await archive.Get(name, 0, kMaxPointBytes);
     if (object.code() == Code::kNotFound) break;
     UPWELL_CO_TRY(object);
-    const Status status = DecodeRecoveryPoint(*object).status();
-    if (status.code() == Code::kDataLoss) continue;
-    UPWELL_CO_TRY(status);
-    co_return object;
+    if (IsSoundRecoveryPoint(*object)) co_return object;
   }
   co_return Error(Code::kDataLoss, "the recovery point {} is missing or damaged", name);
 }
@@ -60,8 +57,11 @@ Task<Result<RecoveryPoints::Found>> RecoveryPoints::NewestSound(std::uint32_t er
       const Result<Bytes> object = co_await ReadSoundCopy(*archive_, name);
       if (!object.ok() && object.code() != Code::kDataLoss) doubt = object.status();
       if (!object.ok()) continue;
+      Result<LogState> state = DecodeRecoveryPoint(*object);
+      if (state.code() == Code::kDataLoss) continue;
+      UPWELL_CO_TRY(state);
       found.name = name;
-      found.state = *DecodeRecoveryPoint(*object);
+      found.state = *std::move(state);
       co_return found;
     }
     UPWELL_CO_TRY(doubt);

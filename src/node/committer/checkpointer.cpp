@@ -22,10 +22,12 @@ constexpr int kTicksPerTimeout = 40;
 
 }  // namespace
 
-Checkpointer::Checkpointer(const LogView& log, const NodeOptions& options, GuardedArchive& archive,
-                           PulseKeeper& pulse, LogStore& log_store, Appender& appender)
+Checkpointer::Checkpointer(const LogView& log, const NodeOptions& options, Runtime& runtime,
+                           GuardedArchive& archive, PulseKeeper& pulse, LogStore& log_store,
+                           Appender& appender)
     : log_(log),
       options_(options),
+      runtime_(runtime),
       archive_(archive),
       pulse_(pulse),
       log_store_(log_store),
@@ -209,7 +211,9 @@ Task<Status> Checkpointer::StoreRecoveryPoint() {
   for (const auto& [key, piece] : log_.state().lost) {
     if (key.version > point.version) point.lost.Erase(key);
   }
-  UPWELL_CO_TRY(co_await PutRecoveryPoint(archive_, taken_at, EncodeRecoveryPoint(point)));
+  // A large catalog takes most of a second to encode.
+  Bytes object = co_await runtime_.Offload([point] { return EncodeRecoveryPoint(point); });
+  UPWELL_CO_TRY(co_await PutRecoveryPoint(archive_, taken_at, std::move(object)));
   UPWELL_CO_TRY(co_await pulse_.Beat());
   pb::Record record;
   record.set_recoverable(Raw(taken_at));
@@ -224,7 +228,9 @@ Task<Status> Checkpointer::StoreRecoveryPoint() {
 Task<> Checkpointer::Trim() {
   if (!trim_point_ || log_.state().horizon < trim_point_->version) co_return;
   const LogState point = *std::exchange(trim_point_, std::nullopt);
-  (void)co_await log_store_.Trim({point.last_batch, Encode(point).SerializeAsString()});
+  std::string state =
+      co_await runtime_.Offload([point] { return Encode(point).SerializeAsString(); });
+  (void)co_await log_store_.Trim({point.last_batch, std::move(state)});
 }
 
 }  // namespace upwell

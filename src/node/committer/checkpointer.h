@@ -11,14 +11,16 @@
 #include "node/replica/log_view.h"
 #include "rpc/reply.h"
 #include "runtime/log_store.h"
+#include "runtime/runtime.h"
 #include "wire/methods.h"
 
 namespace upwell {
 
 class Checkpointer {
  public:
-  Checkpointer(const LogView& log, const NodeOptions& options, GuardedArchive& archive,
-               PulseKeeper& pulse, LogStore& log_store, Appender& appender);
+  Checkpointer(const LogView& log, const NodeOptions& options, Runtime& runtime,
+               GuardedArchive& archive, PulseKeeper& pulse, LogStore& log_store,
+               Appender& appender);
 
   void OnRecord(const AppliedRecord& applied);
 
@@ -61,6 +63,7 @@ class Checkpointer {
 
   const LogView& log_;
   const NodeOptions& options_;
+  Runtime& runtime_;
   GuardedArchive& archive_;
   PulseKeeper& pulse_;
   LogStore& log_store_;

@@ -12,9 +12,8 @@
 namespace upwell {
 namespace {
 
-// Unarchived commits may take an eighth of the memory for their boxes, of which one commit may have
-// thousands.
-constexpr std::int64_t kBytesPerPart = sizeof(CommittedWrite::Part) + sizeof(Geometry);
+// Unarchived commits may take an eighth of the memory, or this much if that is more.
+constexpr std::int64_t kLeastUnarchivedBytes = 3 * kMiB;
 constexpr std::size_t kMaxReaderChangeBytes = 4 * kMaxNameBytes;
 // What an edit costs besides its bytes: every member applies it before it is acknowledged.
 constexpr std::int64_t kEditOverheadBytes = kKiB;
@@ -49,13 +48,14 @@ pb::CommitResponse TooLarge() {
 
 bool TooMuchIsUnarchived(const Unarchived& unarchived, const NodeOptions& options) {
   return unarchived.size() >= options.limits.unarchived_commits ||
-         unarchived.parts() >=
-             std::max(kMaxChunksPerWrite, options.memory_bytes / 8 / kBytesPerPart);
+         unarchived.memory_bytes() >= std::max(kLeastUnarchivedBytes, options.memory_bytes / 8);
 }
 
 // Thousands of writes make a step, so they carry no more than the log needs to judge them.
 void Sign(pb::Change& change, const Origin& from) {
   change.clear_author();
+  change.clear_acks_checked_at();
+  for (pb::Change& prepared : *change.mutable_prepared()) prepared.clear_acks_checked_at();
   if (from.account.grant != Version{}) change.mutable_author()->set_grant(Raw(from.account.grant));
   if (!EditsCatalog(change)) return;
   change.mutable_author()->set_user(from.account.user);
@@ -157,9 +157,22 @@ Task<std::optional<pb::CommitResponse>> CommitService::Screen(pb::Change& change
     if (!passed.ok()) co_return NotNow(passed.message());
   }
   change.clear_receipts();
+  CondenseAcks(change);
   PackPrepared(change);
   if (!change.prepared_ids().empty() && IsTooLarge(change)) co_return TooLarge();
   co_return HoldBack(change, from);
+}
+
+// The log cannot be trimmed while the archive is away, and a day of a model's commits must fit.
+void CommitService::CondenseAcks(pb::Change& change) {
+  const LogState& state = log_.state();
+  if (change.parts().empty() || !change.prepared().empty() || EditsCatalog(change) ||
+      !checker_.Check(state, *state.catalog, change).ok()) {
+    return;
+  }
+  change.clear_ack_shards();
+  change.clear_ack_members();
+  change.set_acks_checked_at(Raw(state.version));
 }
 
 Status CommitService::Foresee(const pb::Change& change, const Origin& from) {
@@ -211,7 +224,7 @@ std::optional<pb::CommitResponse> CommitService::HoldBack(const pb::Change& chan
   const std::int64_t cost_bytes = CostOf(change);
   if (cost_bytes == 0) return std::nullopt;
   const std::int64_t room_bytes =
-      std::max(kLeastRoomBytes, options_.limits.log_bytes / 4 * 3 - checkpointer_.HeldBytes());
+      std::max(kLeastRoomBytes, options_.limits.log_bytes / 8 * 3 - checkpointer_.HeldBytes());
   const Duration wait = shares_.Take(from, cost_bytes, room_bytes, Now());
   if (wait == Duration{}) return std::nullopt;
   pb::CommitResponse response = NotNow(

@@ -36,6 +36,7 @@ class CommitService {
   Task<Result<pb::CommitResponse>> Decide(const pb::Change& request, const Origin& from);
   // Gives the answer if the change is not to be logged. Otherwise it has been charged for.
   Task<std::optional<pb::CommitResponse>> Screen(pb::Change& change, const Origin& from);
+  void CondenseAcks(pb::Change& change);
   Status Foresee(const pb::Change& change, const Origin& from);
   std::optional<pb::CommitResponse> HoldBack(const pb::Change& change, const Origin& from);
 
@@ -47,6 +48,7 @@ class CommitService {
   Relay& relay_;
   Appender& appender_;
   Checkpointer& checkpointer_;
+  WriteChecker checker_;
   Receipts receipts_{options_.peer_token};
   LogShares shares_{options_.write_window + options_.checkpoint_interval};
 };

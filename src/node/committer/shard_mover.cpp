@@ -10,6 +10,8 @@ namespace upwell {
 namespace {
 
 constexpr int kTicksPerTimeout = 20;
+// About twice what a round of joins takes a member, so that it keeps up with its heartbeats.
+constexpr Duration kJoinRoundPause = 200ms;
 
 std::set<NodeId> NodesWithHomes(const LogState& state) {
   std::set<NodeId> nodes;
@@ -84,10 +86,27 @@ std::vector<pb::Record> ShardMover::Plan() {
   planned_for_ = state.map_version;
   usable_ = std::move(usable);
   if (std::optional<pb::Record> homes = PlanNewHomes(usable_)) return {*std::move(homes)};
-  for (pb::Move& move : PlanMoves(state, usable_)) {
+  for (pb::Move& move : PaceJoins(PlanMoves(state, usable_))) {
     *records.emplace_back().mutable_move() = std::move(move);
   }
   return records;
+}
+
+std::vector<pb::Move> ShardMover::PaceJoins(std::vector<pb::Move> moves) {
+  const std::int64_t looks_per_join = std::max<std::int64_t>(log_.machine().unarchived().size(), 1);
+  const std::int64_t allowed =
+      Now() < next_joins_at_
+          ? 0
+          : std::max<std::int64_t>(options_.limits.looks_per_round_of_joins / looks_per_join, 1);
+  std::map<std::uint64_t, std::int64_t> joins;
+  const auto withheld = std::erase_if(moves, [&](const pb::Move& move) {
+    return move.role() == pb::ROLE_JOINING && ++joins[move.member()] > allowed;
+  });
+  if (withheld > 0) {
+    planned_for_ = {};
+    if (allowed > 0) next_joins_at_ = Now() + kJoinRoundPause;
+  }
+  return moves;
 }
 
 // Homes change when a node arrives or is drained, never merely because one is down.

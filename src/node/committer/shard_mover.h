@@ -31,6 +31,8 @@ class ShardMover {
 
  private:
   std::vector<pb::Record> Plan();
+  // Leaves some joins for later, if there are very many unarchived commits.
+  std::vector<pb::Move> PaceJoins(std::vector<pb::Move> moves);
   std::optional<pb::Record> PlanNewHomes(const std::set<NodeId>& usable) const;
 
   const LogView& log_;
@@ -41,6 +43,7 @@ class ShardMover {
   std::optional<FailureDetector> detector_;
   // Every node notes this, so that a new committer has already been waiting.
   std::map<MemberId, MonotonicTime> seen_expelled_;
+  MonotonicTime next_joins_at_ = MonotonicTime::min();
   Version planned_for_{};
   std::set<NodeId> usable_;
 };

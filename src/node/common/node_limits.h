@@ -15,17 +15,18 @@ namespace upwell {
 struct NodeLimits {
   // Of changes that cannot be trimmed yet. Past it, writers wait. Trims lag, so etcd may hold three
   // times as much.
-  std::int64_t log_bytes = 256 * kMiB;
+  std::int64_t log_bytes = 512 * kMiB;
   // Past it, a checkpoint is due.
   std::uint64_t records_since_checkpoint = 30'000;
   // Every node remembers each change since the horizon, so under a flood it advances sooner.
   std::uint64_t records_since_horizon = 200'000;
   // Every node keeps the commits that the archive lacks in memory. Past this many, writers wait.
-  std::int64_t unarchived_commits = 60'000;
+  std::int64_t unarchived_commits = 10'000'000;
+  // A member looks through them for each shard that it joins, and answers nobody meanwhile. So it
+  // is given no more shards at once than take this many looks.
+  std::int64_t looks_per_round_of_joins = 4'000'000;
   // Of pieces on this node whose writes have yet to commit. Past it, writers wait.
   std::int64_t intents = 2 * kMaxChunksPerWrite;
-  // Writes that their clients gave up. Past it, the oldest is forgotten.
-  std::size_t abandoned_writes = 256;
   // The committer keeps these to relay. A member that lags further reads from etcd.
   std::size_t relayed_batches = 4096;
   // That a joining member asks for in one request.

@@ -8,15 +8,15 @@ namespace upwell {
 std::vector<Box> Readers::DroppedParts(const ChunkKey& chunk, Version version) const {
   std::shared_ptr<const ArrayEntry> oldest = present_->Find(chunk.array);
   Version oldest_at = kLatest;
-  const auto consider = [&](const Catalog& catalog, Version at) {
-    if (at < version || at >= oldest_at || !catalog.arrays.contains(chunk.array)) return;
-    oldest = catalog.Find(chunk.array);
+  const auto consider = [&](std::shared_ptr<const ArrayEntry> array, Version at) {
+    if (at < version || at >= oldest_at || !array) return;
+    oldest = std::move(array);
     oldest_at = at;
   };
-  consider(*at_checkpoint_, checkpoint_);
+  consider(at_checkpoint_->Find(chunk.array), checkpoint_);
   for (const Catalog* catalog : {present_.get(), at_checkpoint_.get()}) {
     for (const auto& [name, snapshot] : catalog->snapshots)
-      consider(snapshot->catalog, snapshot->version);
+      consider(catalog->Find(chunk.array, *snapshot), snapshot->version);
   }
   std::vector<Box> parts;
   if (oldest == nullptr) return parts;

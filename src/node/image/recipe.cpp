@@ -27,15 +27,15 @@ std::span<const DirtyPiece> HidingPieces(const ChunkKey& chunk,
   return {};
 }
 
-// Drops are for good, so every root so far has kept the chunk for this catalog's readers.
-bool Keeps(const Catalog& catalog, const ChunkKey& chunk) {
-  const auto array = catalog.Find(chunk.array);
+// Drops are for good, so every root so far has kept the chunk for this entry's readers.
+bool Keeps(const std::shared_ptr<const ArrayEntry>& array, const ChunkKey& chunk) {
   return array && !array->IsFreed(chunk);
 }
 
 bool SnapshotKeeps(const Catalog& catalog, Version version, const ChunkKey& chunk) {
   return std::ranges::any_of(catalog.snapshots, [&](const auto& named) {
-    return named.second->version == version && Keeps(named.second->catalog, chunk);
+    return named.second->version == version &&
+           Keeps(catalog.Find(chunk.array, *named.second), chunk);
   });
 }
 
@@ -66,7 +66,7 @@ Result<Recipe> Recipe::Choose(const LogView& log, const DirtyChunks& dirty,
 
   // A chunk that took a write after the root's position had not been dropped by then.
   const Catalog& catalog = *log.state().catalog;
-  const bool has_last_state = !pieces.empty() || Keeps(catalog, chunk);
+  const bool has_last_state = !pieces.empty() || Keeps(catalog.Find(chunk.array), chunk);
   const bool has_moment =
       moment.pinned && pieces.empty() ? SnapshotKeeps(catalog, moment.at, chunk) : has_last_state;
   if (!has_moment && !Sabotaged("skip-recheck"))

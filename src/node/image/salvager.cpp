@@ -27,7 +27,8 @@ Task<Result<Salvager::Salvage>> Salvager::Collect(const Recipe& recipe) {
   for (const DirtyPiece& piece : pieces) {
     const auto gathered = co_await assembler_.Gather(recipe, {&piece, 1});
     const auto listed = std::ranges::find(
-        recipe.lost(), LostPiece::Key{chunk, piece.version(), piece.part}, &LostPiece::key);
+        recipe.lost(), LostPiece::Key{chunk, piece.version(), piece.KeyIn(chunk).part},
+        &LostPiece::key);
     if (gathered.ok()) {
       salvage->remnant.Write(piece.BoxIn(chunk), gathered->front().cells);
     } else if (listed != recipe.lost().end()) {

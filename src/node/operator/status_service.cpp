@@ -1,5 +1,6 @@
 #include "node/operator/status_service.h"
 
+#include "log/catalog_rules.h"
 #include "node/access/access_control.h"
 
 namespace upwell {
@@ -59,6 +60,7 @@ void StatusService::ReadGauges() {
                               scrubber_.trouble().ok() ? 0 : 1});
   counters["memory_used_bytes_now"] = tiers_.memory().used_bytes();
   counters["disk_used_bytes_now"] = pieces_.journal().used_bytes() + tiers_.disk().used_bytes();
+  counters["catalog_bytes_now"] = log_.state().catalog->charge_bytes();
   counters["log_position_now"] = static_cast<std::int64_t>(log_.state().version);
   counters["level_now"] = Raw(log_.state().level);
   counters["known_level_now"] = Raw(options_.release.level);
@@ -71,6 +73,9 @@ void StatusService::AddProblems(pb::StatusResponse& status) const {
     if (!trouble.ok()) status.add_problems(fmt::format("{}: {}", what, trouble.message()));
   };
   if (!barriers_.ReachesLog()) status.add_problems("it cannot reach the log in etcd");
+  for (std::string& warning : CatalogWarnings(*log_.state().catalog, options_.memory_bytes)) {
+    status.add_problems(std::move(warning));
+  }
   report("writers are being slowed", pieces_.Backpressure());
   if (const std::size_t missing = pieces_.missing().size(); missing > 0) {
     status.add_problems(

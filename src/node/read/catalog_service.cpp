@@ -8,6 +8,8 @@ namespace upwell {
 namespace {
 
 constexpr std::int64_t kMaxAwaitMs = 30'000;
+// About a millisecond's work. A larger listing is made on another thread.
+constexpr std::int64_t kMaxInlineListingBytes = 128 * kKiB;
 
 pb::ClusterMap::NodeState StateOf(const LogState& state, const NodeEntry& node) {
   if (node.drained) return pb::ClusterMap::NODE_DRAINED;
@@ -40,24 +42,11 @@ void EncodeMap(const LogState& state, pb::ClusterMap& map) {
   }
 }
 
-// The groups above a readable one are there too, without their attributes.
-Catalog Readable(const Catalog& listed, const Catalog& present, const Rights& rights) {
-  Catalog part;
-  for (const auto& [id, array] : listed.arrays) {
-    const auto now = present.Find(id);
-    if (rights.MayRead((now ? now : array)->spec.name)) part.Put(array);
-  }
-  for (const auto& [name, attributes] : listed.groups) {
-    if (!rights.MaySee(name)) continue;
-    part.PutGroup(name, rights.MayRead(name) ? attributes : std::make_shared<const Attributes>());
-  }
-  return part;
-}
-
 }  // namespace
 
-CatalogService::CatalogService(const LogView& log, const NodeOptions& options, Barriers& barriers)
-    : log_(log), options_(options), barriers_(barriers) {}
+CatalogService::CatalogService(const LogView& log, const NodeOptions& options, Runtime& runtime,
+                               Barriers& barriers)
+    : log_(log), options_(options), runtime_(runtime), barriers_(barriers) {}
 
 void CatalogService::OnRecord() {
   if (seen_ == log_.state().catalog) return;
@@ -86,38 +75,43 @@ Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& req
   UPWELL_CO_TRY(rights);
   if (!request.name().empty() && !rights->MaySee(request.name()))
     co_return rights->CheckRead(request.name());
-  const Catalog& present = *log_.state().catalog;
-  const Catalog* catalog = &present;
+  ListingJob job{.catalog = log_.state().catalog,
+                 .name = request.name(),
+                 .users = log_.state().users,
+                 .rights = *rights};
   Answer<pb::DescribeResponse> answer;
   answer.message.set_position(Raw(log_.state().version));
   if (!request.snapshot().empty()) {
-    const auto snapshot = present.snapshots.find(request.snapshot());
-    if (snapshot == present.snapshots.end()) {
+    const auto* snapshot = job.catalog->snapshots.Get(request.snapshot());
+    if (snapshot == nullptr) {
       co_return Error(Code::kNotFound, "there is no snapshot '{}'", request.snapshot());
     }
-    catalog = &snapshot->second->catalog;
-    answer.message.set_position(Raw(snapshot->second->version));
+    job.snapshot = *snapshot;
+    answer.message.set_position(Raw(job.snapshot->version));
   }
-  Catalog part;
-  if (request.array() != 0) {
-    auto array = catalog->Find(ArrayId{request.array()});
-    if (!array) co_return NoSuchArray(ArrayId{request.array()});
-    part.Put(std::move(array));
-  } else if (!request.list_snapshots()) {
-    part = catalog->Below(request.name());
-    if (!rights->MayRead("")) part = Readable(part, present, *rights);
-    if (!request.name().empty() && part.arrays.empty() && part.groups.empty()) {
+  pb::Catalog& listing = *answer.message.mutable_catalog();
+  if (const ArrayId id{request.array()}; id != ArrayId{}) {
+    const auto array = job.snapshot ? job.catalog->Find(id, *job.snapshot) : job.catalog->Find(id);
+    if (!array) co_return NoSuchArray(id);
+    Encode(*array, listing.add_arrays());
+  } else if (request.list_snapshots()) {
+    for (const auto& [name, snapshot] : job.catalog->snapshots) {
+      EncodeWithoutCopy(name, {snapshot->version, snapshot->lasting}, listing.add_snapshots());
+    }
+  } else {
+    if (request.has_levels()) job.levels = std::min<std::uint32_t>(request.levels(), kMaxNameBytes);
+    listing = co_await List(std::move(job));
+    if (!request.name().empty() && listing.ByteSizeLong() == 0) {
       co_return Error(Code::kNotFound, "there is no array or group '{}'", request.name());
     }
   }
-  if (request.list_snapshots()) {
-    for (const auto& [name, snapshot] : present.snapshots) {
-      part.PutSnapshot(name, std::make_shared<const SnapshotEntry>(
-                                 SnapshotEntry{snapshot->version, snapshot->lasting}));
-    }
-  }
-  Encode(part, answer.message.mutable_catalog());
   co_return answer;
+}
+
+Task<pb::Catalog> CatalogService::List(ListingJob job) {
+  if (auto listing = job.Run(kMaxInlineListingBytes)) co_return *std::move(listing);
+  const Semaphore::Permit turn = co_await large_listings_.Acquire();
+  co_return co_await runtime_.Offload([job = std::move(job)] { return job.Run().value(); });
 }
 
 Answered<UsersMethod> CatalogService::ListUsers(const pb::Empty& /*request*/) {

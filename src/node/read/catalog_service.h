@@ -2,18 +2,22 @@
 // steps.
 #pragma once
 
+#include "base/semaphore.h"
 #include "node/common/options.h"
+#include "node/read/listings.h"
 #include "node/replica/barriers.h"
 #include "node/replica/log_view.h"
 #include "rpc/call.h"
 #include "rpc/reply.h"
+#include "runtime/runtime.h"
 #include "wire/methods.h"
 
 namespace upwell {
 
 class CatalogService {
  public:
-  CatalogService(const LogView& log, const NodeOptions& options, Barriers& barriers);
+  CatalogService(const LogView& log, const NodeOptions& options, Runtime& runtime,
+                 Barriers& barriers);
 
   void OnRecord();
 
@@ -24,13 +28,18 @@ class CatalogService {
   Answered<AwaitNameMethod> AwaitName(const pb::AwaitNameRequest& request, const Call& call);
 
  private:
+  static constexpr std::int64_t kLargeListingsAtOnce = 2;
+
+  Task<pb::Catalog> List(ListingJob job);
   // Answers once `holds` gives true for the catalog, or fails, or the time is up.
   Answered<AwaitStepMethod> Await(std::int64_t wait_ms,
                                   std::function<Result<bool>(const Catalog&)> holds);
 
   const LogView& log_;
   const NodeOptions& options_;
+  Runtime& runtime_;
   Barriers& barriers_;
+  Semaphore large_listings_{kLargeListingsAtOnce};
   std::shared_ptr<const Catalog> seen_;
   Signal catalog_changed_;
 };

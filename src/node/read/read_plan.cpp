@@ -21,6 +21,7 @@ bool CanShare(const Layout& layout, const Cut& cut) {
 
 Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request) {
   const Catalog* catalog = state.catalog.get();
+  const SnapshotEntry* pinned = nullptr;
   ReadPlan plan{.moment = {request.at() != 0 ? Version{request.at()} : state.version}};
   if (!request.snapshot().empty()) {
     const auto snapshot = catalog->snapshots.find(request.snapshot());
@@ -28,13 +29,14 @@ Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request)
         (request.at() != 0 && snapshot->second->version != plan.moment.at)) {
       return Error(Code::kNotFound, "snapshot '{}' has been released", request.snapshot());
     }
-    catalog = &snapshot->second->catalog;
+    pinned = snapshot->second.get();
     plan.moment = {snapshot->second->version, true};
   }
   if (plan.moment.at > state.version)
     return Error(Code::kVersionGone, "the log has no such version");
-  const auto array = catalog->Find(ArrayId{request.array()});
-  if (!array) return NoSuchArray(ArrayId{request.array()});
+  const ArrayId id{request.array()};
+  const auto array = pinned != nullptr ? catalog->Find(id, *pinned) : catalog->Find(id);
+  if (!array) return NoSuchArray(id);
   if (request.shape_version() != 0 && Version{request.shape_version()} != array->shape_version) {
     return Error(Code::kShapeChanged, "array '{}' has grown meanwhile", array->spec.name);
   }

@@ -125,7 +125,12 @@ Task<Status> IndexDoctor::FindDoubted(const ShardRoot& root, Catalog catalog, Da
   for (const auto& [id, array] : catalog.arrays)
     UPWELL_CO_TRY(co_await FindDoubtedIn(root, *array, kLatest, damage));
   for (const auto& [name, snapshot] : catalog.snapshots) {
-    for (const auto& [id, array] : snapshot->catalog.arrays)
+    std::vector<std::shared_ptr<const ArrayEntry>> arrays;
+    catalog.ForEachBelow("", snapshot.get(), std::nullopt, [&arrays](const NamedEntry& entry) {
+      if (entry.array) arrays.push_back(entry.array);
+      return true;
+    });
+    for (const auto& array : arrays)
       UPWELL_CO_TRY(co_await FindDoubtedIn(root, *array, snapshot->version, damage));
   }
   co_return Status();

@@ -98,7 +98,7 @@ Task<Status> Mender::NoteMissing(std::optional<ShardId> at_once) {
     if (log_.state().lost.contains(name)) continue;
     for (const DirtyPiece& piece :
          dirty_.Between(need.shard, key.chunk, Version{Raw(need.version) - 1}, need.version)) {
-      if (piece.part != key.part) continue;
+      if (piece.KeyIn(key.chunk) != key) continue;
       pieces.push_back({name, need.shard, key.write, piece.BoxIn(key.chunk),
                         seats_.HoldersOf(need.shard, need.version)});
     }

@@ -1,11 +1,43 @@
 #include "node/write/dirty_chunks.h"
 
+#include <google/protobuf/io/coded_stream.h>
+
 #include "grid/cuts.h"
 
 namespace upwell {
+namespace {
+
+constexpr std::size_t kMaxVarintBytes = 10;
+
+}  // namespace
+
+DirtyPiece::DirtyPiece(Version version, const CommittedWrite::Part& part) {
+  std::array<std::uint8_t, kMaxVarintBytes * 3 * kMaxRank> box;
+  std::uint8_t* next = box.data();
+  for (const Range& range : part.box) {
+    for (const std::int64_t number : {range.start, range.stop - range.start, range.step}) {
+      next = google::protobuf::io::CodedOutputStream::WriteVarint64ToArray(number, next);
+    }
+  }
+  part_ = std::make_shared<const Part>(
+      Part{version, part.array, part.id, part.number, {box.data(), next}});
+}
 
 Box DirtyPiece::BoxIn(const ChunkKey& chunk) const {
-  return CutOf(*array().layout, write->parts[part].box, chunk);
+  google::protobuf::io::CodedInputStream in(
+      reinterpret_cast<const std::uint8_t*>(part_->box.data()),
+      static_cast<int>(part_->box.size()));
+  const auto get = [&in] {
+    std::uint64_t number = 0;
+    in.ReadVarint64(&number);
+    return static_cast<std::int64_t>(number);
+  };
+  Box box;
+  while (box.rank() < array().layout->rank) {
+    const std::int64_t start = get();
+    box.push_back({start, start + get(), get()});
+  }
+  return CutOf(*array().layout, box, chunk);
 }
 
 std::int64_t DirtyPiece::BytesIn(const ChunkKey& chunk) const {
@@ -35,12 +67,11 @@ void DirtyChunks::OnRecord(const AppliedRecord& applied) {
   }
 }
 
-void DirtyChunks::Add(const CommittedWrite& committed, std::optional<ShardId> only) {
-  const auto write = std::make_shared<const CommittedWrite>(committed);
-  for (std::uint32_t part = 0; part < write->parts.size(); ++part) {
-    const DirtyPiece piece{write, part};
+void DirtyChunks::Add(const CommittedWrite& write, std::optional<ShardId> only) {
+  for (const CommittedWrite::Part& part : write.parts) {
+    const DirtyPiece piece(write.version, part);
     const Layout& layout = *piece.array().layout;
-    const Cuts cuts(layout, write->parts[part].box);
+    const Cuts cuts(layout, part.box);
     for (std::int64_t i = 0; i < cuts.size(); ++i) {
       const ChunkKey chunk = cuts.ChunkAt(i);
       const ShardId id = layout.ShardOf(chunk);
@@ -49,7 +80,7 @@ void DirtyChunks::Add(const CommittedWrite& committed, std::optional<ShardId> on
       const std::int64_t bytes = piece.BytesIn(chunk);
       shard->second.table[chunk].push_back(piece);
       shard->second.bytes += bytes;
-      pieces_.Require(piece.KeyIn(chunk), {id, write->version, bytes});
+      pieces_.Require(piece.KeyIn(chunk), {id, write.version, bytes});
       if (log_.Owns(id)) on_written_(chunk, piece);
     }
   }
@@ -61,9 +92,8 @@ void DirtyChunks::FollowSeat(ShardId shard) {
   if (seated) {
     shards_[shard] = {};
     const Version through = log_.state().shard(shard).archived_through;
-    log_.machine().unarchived().ForEach([&](const CommittedWrite& write) {
-      if (write.version > through && std::ranges::binary_search(write.shards, shard))
-        Add(write, shard);
+    log_.machine().unarchived().ForEachIn(shard, [&](const CommittedWrite& write) {
+      if (write.version > through) Add(write, shard);
     });
     return;
   }

@@ -10,19 +10,29 @@
 
 namespace upwell {
 
-struct DirtyPiece {
-  std::shared_ptr<const CommittedWrite> write;
-  std::uint32_t part = 0;
+// One part of a commit, shared by all the chunks that it touches. A node may hold millions.
+class DirtyPiece {
+ public:
+  DirtyPiece(Version version, const CommittedWrite::Part& part);
 
-  Version version() const { return write->version; }
-  const Geometry& array() const { return *write->parts[part].array; }
-  PieceKey KeyIn(const ChunkKey& chunk) const {
-    return {write->parts[part].id, write->parts[part].number, chunk};
-  }
+  Version version() const { return part_->version; }
+  const Geometry& array() const { return *part_->array; }
+  PieceKey KeyIn(const ChunkKey& chunk) const { return {part_->id, part_->number, chunk}; }
   Box BoxIn(const ChunkKey& chunk) const;
   std::int64_t BytesIn(const ChunkKey& chunk) const;
   // Whether it hides all that was written to the chunk before it.
   bool Covers(const ChunkKey& chunk) const;
+
+ private:
+  struct Part {
+    Version version{};
+    std::shared_ptr<const Geometry> array;
+    WriteId id;
+    std::uint32_t number = 0;
+    std::string box;  // As varints, since a `Box` has room for the highest rank.
+  };
+
+  std::shared_ptr<const Part> part_;
 };
 
 // Built from the log alone, so it is whole from the moment that this node has a seat.
@@ -56,7 +66,7 @@ class DirtyChunks {
     std::int64_t bytes = 0;
   };
 
-  void Add(const CommittedWrite& committed, std::optional<ShardId> only);
+  void Add(const CommittedWrite& write, std::optional<ShardId> only);
   void FollowSeat(ShardId shard);
   void Clean(Shard& shard, Version through);
 

@@ -10,6 +10,8 @@ namespace {
 
 // What a piece costs in this node's tables, and besides its cells on the disk.
 constexpr std::int64_t kBookkeepingBytes = 320;
+// Of the memory. While the archive is away, taking the model's writes matters more than the cache.
+constexpr std::int64_t kMaxBookkeepingEighths = 5;
 constexpr std::int64_t kFramingBytes = 128;
 constexpr std::int64_t kMinCommittedPieces = 20'000;
 // Short, because a waiting message holds memory that smaller ones behind it could use.
@@ -30,7 +32,8 @@ PieceStore::PieceStore(const LogView& log, const NodeOptions& options, Runtime& 
       tiers_(tiers),
       capacity_bytes_(options.disk_bytes / 4 * 3),
       max_committed_pieces_(
-          std::max(kMinCommittedPieces, options.memory_bytes / 8 / kBookkeepingBytes)),
+          std::max(kMinCommittedPieces,
+                   options.memory_bytes / 8 * kMaxBookkeepingEighths / kBookkeepingBytes)),
       journal_(runtime, disk, capacity_bytes_, counters),
       share_(options.disk_bytes, journal_, tiers.disk()) {}
 
@@ -121,11 +124,23 @@ void PieceStore::Resolve(WriteId id, const CommittedWrite* write,
   }
 }
 
+// It goes by the writes that have intents, since committed pieces may be millions.
 void PieceStore::ReleaseExpiredIntents() {
-  if (intents_.empty()) return;
-  ReleaseIf([horizon = log_.state().horizon](const auto& piece) {
-    return piece.second.committed == Version{} && piece.second.staged_at < horizon;
-  });
+  std::vector<WriteId> writes;
+  for (const auto& [id, count] : intents_of_write_) writes.push_back(id);
+  std::ranges::sort(writes);
+  for (const WriteId id : writes) {
+    for (auto piece = held_.lower_bound({.write = id});
+         piece != held_.end() && piece->first.write == id;) {
+      const Held& held = piece->second;
+      const bool expired = held.committed == Version{} && held.staged_at < log_.state().horizon;
+      piece = expired ? Release(piece) : std::next(piece);
+    }
+  }
+}
+
+std::int64_t PieceStore::BookkeepingBytes() const {
+  return std::ssize(held_) * kBookkeepingBytes + log_.machine().unarchived().memory_bytes();
 }
 
 Task<Result<Version>> PieceStore::Store(
@@ -169,7 +184,7 @@ Task<Result<Version>> PieceStore::Store(
       }
     }
   }
-  tiers_.memory().SetBookkeeping(std::ssize(held_) * kBookkeepingBytes);
+  tiers_.memory().SetBookkeeping(BookkeepingBytes());
   if (repeats_differ) co_return Error(Code::kInvalidArgument, "a piece came again in another size");
   co_return least;
 }
@@ -201,7 +216,7 @@ Task<> PieceStore::Run() {
   for (;;) {
     co_await MoveStragglers();
     co_await share_.Adjust();
-    tiers_.memory().SetBookkeeping(std::ssize(held_) * kBookkeepingBytes);
+    tiers_.memory().SetBookkeeping(BookkeepingBytes());
     co_await Sleep(options_.failure_timeout / 2);
   }
 }
@@ -325,7 +340,9 @@ void PieceStore::ForgetNeeds(ShardId shard) {
 }
 
 bool PieceStore::WantsCheckpoint() const {
-  return committed_bytes_ > capacity_bytes_ / 4 || committed_pieces_ > max_committed_pieces_ / 2 ||
+  return committed_bytes_ > capacity_bytes_ / 4 ||
+         committed_pieces_ >
+             std::max(kMinCommittedPieces, max_committed_pieces_ / kMaxBookkeepingEighths) / 2 ||
          !Backpressure().ok();
 }
 

@@ -95,6 +95,7 @@ class PieceStore {
   HeldMap::iterator Release(HeldMap::iterator piece);
   void ReleaseIf(const std::function<bool(const HeldMap::value_type&)>& unneeded);
   void ReleaseExpiredIntents();
+  std::int64_t BookkeepingBytes() const;
   bool IsDone(const HeldMap::value_type& piece) const;
   void ReleaseDone();
   Task<> MoveStragglers();

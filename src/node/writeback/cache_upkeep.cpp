@@ -1,16 +1,13 @@
 #include "node/writeback/cache_upkeep.h"
 
-#include "node/writeback/views.h"
-
 namespace upwell {
 
 Task<> TidyCaches(const LogView& log, const NodeOptions& options, TierManager& tiers) {
   std::map<ShardId, Version> preloaded;
   for (Version freed{};; co_await Sleep(options.failure_timeout / 2)) {
     if (std::exchange(freed, log.state().last_freed) != freed) {
-      const auto unseen = [views = ViewsOf(log.state())](const ChunkKey& chunk) {
-        return std::none_of(views.rbegin(), views.rend(),
-                            [&](auto& view) { return view.Sees(chunk); });
+      const auto unseen = [&log](const ChunkKey& chunk) {
+        return !log.state().catalog->FindReadable(chunk);
       };
       tiers.memory().DropIf(unseen);
       tiers.disk().DropIf(unseen);

@@ -8,7 +8,7 @@
 
 namespace upwell {
 
-// Oldest first, so the present is last.
+// Oldest first, so the present is last. Takes no longer for a larger catalog.
 std::vector<ReadableView> ViewsOf(const LogState& state);
 
 }  // namespace upwell

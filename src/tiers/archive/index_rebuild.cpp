@@ -134,6 +134,16 @@ Task<Status> Rebuild::Gather(PageLink<ImageRow> link) {
                              [&](std::size_t i) { return Gather(links[i]); });
 }
 
+// The highest id from `first` to `last` that some view has. Zero if there is none.
+ArrayId LastArrayIn(const std::vector<ReadableView>& views, ArrayId first, ArrayId last) {
+  ArrayId found{};
+  for (const ReadableView& view : views) {
+    if (!view.list) continue;
+    view.list(first, last, [&found](ArrayId array, auto&&...) { found = std::max(found, array); });
+  }
+  return found;
+}
+
 Doubt Rebuild::DoubtAbout(const RootPointer& old, Version through) const {
   Doubt doubt{.census = old.census.value_or(Census()),
               .first = lost_->first,
@@ -146,10 +156,8 @@ Doubt Rebuild::DoubtAbout(const RootPointer& old, Version through) const {
   if (!old.census) {
     unprovable = doubt.buckets;
     doubt.census.last_step = UINT32_MAX;
-    for (const ReadableView& view : views_) {
-      for (const auto& [array, dropped] : view.dropped_steps)
-        doubt.census.last_array = std::max(doubt.census.last_array, array);
-    }
+    doubt.census.last_array =
+        std::max(doubt.census.last_array, LastArrayIn(views_, ArrayId{}, ArrayId{UINT64_MAX}));
   } else if (old.doubt) {
     unprovable = old.doubt->buckets;
     doubt.first = std::min(doubt.first, old.doubt->first);
@@ -216,9 +224,7 @@ bool Rebuild::Prove(const Doubt& doubt, std::uint32_t bucket, const Rows& candid
   Rows seen;
   std::map<ChunkKey, Rows> dropped;  // By step, or for an array that is gone, by array.
   for (const ImageRow& row : candidates) {
-    const bool exists = std::ranges::any_of(views_, [&row](const ReadableView& view) {
-      return view.dropped_steps.contains(row.key.array);
-    });
+    const bool exists = LastArrayIn(views_, row.key.array, row.key.array) != ArrayId{};
     (IsSeen(row.key) ? seen : dropped[{row.key.array, exists ? row.key.step : 0}]).push_back(row);
   }
   const auto sum_of = [bucket](const Rows& rows) {

@@ -24,12 +24,6 @@ std::optional<std::uint64_t> DigestOfDropped(const RangeSet& dropped, std::int64
 
 }  // namespace
 
-bool ReadableView::Sees(const ChunkKey& chunk) const {
-  const auto dropped = dropped_steps.find(chunk.array);
-  return dropped != dropped_steps.end() &&
-         !dropped->second.Covers(chunk.step, std::int64_t{chunk.step} + 1);
-}
-
 bool Retention::Needs(std::span<const ImageRow> rows, std::size_t index) const {
   const ImageRow& row = rows[index];
   const bool superseded = index + 1 < rows.size() && rows[index + 1].key == row.key;
@@ -44,16 +38,19 @@ std::uint64_t Retention::Fingerprint(const ChunkKey& first, const ChunkKey& last
                                      Version newest) const {
   // A new snapshot makes the same claims on older images as the present, and so changes nothing.
   std::vector<std::array<std::uint64_t, 3>> claims;
-  for (const ReadableView& view : views_) {
-    if (view.version < oldest) continue;
-    for (auto it = view.dropped_steps.lower_bound(first.array);
-         it != view.dropped_steps.end() && it->first <= last.array; ++it) {
-      const std::int64_t start = it->first == first.array ? first.step : 0;
-      const std::int64_t final_step = it->first == last.array ? last.step : UINT32_MAX;
-      if (const auto digest = DigestOfDropped(it->second, start, final_step + 1)) {
-        claims.push_back({Raw(it->first), Raw(std::min(view.version, newest)), *digest});
-      }
+  const auto note = [&](ArrayId array, Version version, const RangeSet& freed_steps) {
+    if (version < oldest) return;
+    const std::int64_t start = array == first.array ? first.step : 0;
+    const std::int64_t final_step = array == last.array ? last.step : UINT32_MAX;
+    if (const auto digest = DigestOfDropped(freed_steps, start, final_step + 1)) {
+      claims.push_back({Raw(array), Raw(std::min(version, newest)), *digest});
     }
+  };
+  for (const ReadableView& view : views_) {
+    if (view.list) view.list(first.array, last.array, note);
+    // It may need images that the newer views, which are listed in its place, do not.
+    if (oldest <= view.version && view.version < newest)
+      claims.push_back({0, Raw(view.version), 0});
   }
   std::ranges::sort(claims);
   claims.erase(std::ranges::unique(claims).begin(), claims.end());

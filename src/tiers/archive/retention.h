@@ -2,7 +2,7 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -11,13 +11,20 @@
 
 namespace upwell {
 
-// Someone who may still read: the present, or a snapshot. It needs, of each chunk of its arrays
-// whose `ChunkKey::step` is not dropped, the newest image at or before its version.
+// Someone who may still read: the present, or a snapshot. Of each chunk that it sees, it needs the
+// newest image at or before its version.
 struct ReadableView {
-  Version version{};
-  std::map<ArrayId, RangeSet> dropped_steps;  // Has an entry for each of its arrays.
+  // Says that the view of that version sees all chunks of the array but those of the freed steps.
+  using Visit = std::function<void(ArrayId array, Version version, const RangeSet& freed_steps)>;
+  using List = std::function<void(ArrayId first, ArrayId last, const Visit& visit)>;
 
-  bool Sees(const ChunkKey& chunk) const;
+  bool Sees(const ChunkKey& chunk) const { return sees(chunk); }
+
+  Version version{};
+  std::function<bool(const ChunkKey&)> sees;
+  // Visits the arrays from `first` to `last`. Thousands of snapshots may see an array alike, so
+  // only the newest of them need be visited, and through any view's `list`. May be empty.
+  List list;
 };
 
 class Retention {

@@ -5,6 +5,7 @@
 #include "client/write.h"
 #include "grid/cuts.h"
 #include "grid/spec.h"
+#include "log/catalog_writer.h"
 #include "log/encoding.h"
 #include "rpc/server.h"
 #include "wire/methods.h"

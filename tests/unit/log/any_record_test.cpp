@@ -2,6 +2,7 @@
 #include <random>
 
 #include "base/limits.h"
+#include "log/catalog_writer.h"
 #include "unit/log/test_log.h"
 
 namespace upwell {
@@ -210,6 +211,7 @@ void ExpectSound(const LogState& state) {
   EXPECT_TRUE(state.committer == MemberId{} || state.InGoodStanding(state.committer));
   EXPECT_EQ(state.catalog->names.size(), state.catalog->arrays.size());
   const Catalog recounted = *Decode(Encode(state).catalog());
+  EXPECT_EQ(state.catalog->digest(), recounted.digest());
   EXPECT_EQ(state.catalog->charge_bytes(), recounted.charge_bytes());
   for (const bool lasting : {false, true})
     EXPECT_EQ(state.catalog->snapshot_bytes(lasting), recounted.snapshot_bytes(lasting));

@@ -110,7 +110,10 @@ TEST_F(MachineTest, AGroupGrowsTogetherOrNotAtAll) {
   EXPECT_EQ(state().catalog->Find(other)->spec.shape[0], 11);
 }
 
-TEST_F(MachineTest, ReadersSnapshotsCannotCrowdOutAWriter) {
+TEST_F(MachineTest, AtLevel1ReadersSnapshotsCannotCrowdOutAWriter) {
+  LogState old = state();
+  old.level = Level::kRelease01;
+  machine.Restore(old);
   pb::Record annotate = NewChange();
   auto* attributes = annotate.mutable_change()->add_edits()->mutable_set_attributes();
   attributes->set_array(Raw(array));

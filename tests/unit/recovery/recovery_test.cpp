@@ -57,7 +57,8 @@ class RecoveryTest : public testing::Test {
   }
 
   std::string Upload(ShardRoot base, ChunkKey chunk, Version version) {
-    ShardUpdate update(index_, std::move(base), {{kLatest, {{kArray, {}}}}}, kMiB);
+    ShardUpdate update(index_, std::move(base), {{kLatest, [](const ChunkKey&) { return true; }}},
+                       kMiB);
     EXPECT_TRUE(world_.Run(update.Add(chunk, version, Bytes::Copy("block"))).ok());
     return *world_.Run(update.Finish());
   }

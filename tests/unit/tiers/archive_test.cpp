@@ -33,6 +33,26 @@ auto PlaceOf(const ArchivedImage& image) {
   return std::tuple(image.version, image.object, image.offset, image.size_bytes);
 }
 
+struct View {
+  bool Sees(const ChunkKey& chunk) const {
+    const auto dropped = dropped_steps.find(chunk.array);
+    return dropped != dropped_steps.end() &&
+           !dropped->second.Covers(chunk.step, std::int64_t{chunk.step} + 1);
+  }
+
+  operator ReadableView() const {
+    return {version, [view = *this](const ChunkKey& chunk) { return view.Sees(chunk); },
+            [view = *this](ArrayId first, ArrayId last, const ReadableView::Visit& visit) {
+              for (const auto& [array, dropped] : view.dropped_steps) {
+                if (first <= array && array <= last) visit(array, view.version, dropped);
+              }
+            }};
+  }
+
+  Version version{};
+  std::map<ArrayId, RangeSet> dropped_steps;  // Has an entry for each of its arrays.
+};
+
 class Rig {
  public:
   Rig(std::uint64_t seed, std::size_t rows) : world(seed), page_rows(rows) { Restart(); }
@@ -41,10 +61,10 @@ class Rig {
     index.emplace(world.runtime(), archive, cache_bytes, counters, page_rows);
   }
 
-  ReadableView& present() { return views.front(); }
+  View& present() { return views.front(); }
 
   Task<Result<std::string>> Upload(Images images) {
-    ShardUpdate update(*index, root, views, pack_bytes);
+    ShardUpdate update(*index, root, {views.begin(), views.end()}, pack_bytes);
     update.Renew(renewed);
     for (const auto& [image, size] : images) {
       UPWELL_CO_TRY(
@@ -72,7 +92,7 @@ class Rig {
 
   Images Needed() const {
     Images needed;
-    for (const ReadableView& view : views) {
+    for (const View& view : views) {
       std::map<ChunkKey, Images::value_type const*> newest;
       for (const Images::value_type& image : written) {
         const auto& [chunk, version] = image.first;
@@ -129,7 +149,8 @@ class Rig {
   // Gives whether no chunk is left in doubt.
   bool Rebuild() {
     const auto unchanged = [](ImageRow, ImageRow) -> Task<Result<Bytes>> { co_return Bytes(); };
-    const auto pointer = world.Run(RebuildIndex(*index, root, kLatest, views, unchanged));
+    const auto pointer =
+        world.Run(RebuildIndex(*index, root, kLatest, {views.begin(), views.end()}, unchanged));
     UPWELL_CHECK(pointer.ok(), "{}", pointer.status().message());
     root = {root.shard, Version{Raw(root.revision) + 1}, *pointer};
     return !DecodePointer(root.pointer)->doubt;
@@ -139,7 +160,7 @@ class Rig {
   // the chunks of which the present finds the latter.
   std::set<ChunkKey> Unreadable() {
     std::set<ChunkKey> unreadable;
-    for (const ReadableView& view : views) {
+    for (const View& view : views) {
       std::map<ChunkKey, std::pair<Version, std::int64_t>> right;
       for (const auto& [image, size] : written) {
         if (!view.Sees(image.first)) continue;
@@ -176,7 +197,7 @@ class Rig {
   std::int64_t pack_bytes = 64 * kMiB;
   Counters counters;
   std::optional<ArchiveIndex> index;
-  std::vector<ReadableView> views{{kLatest, {{ArrayId{1}, {}}}}};
+  std::vector<View> views{{kLatest, {{ArrayId{1}, {}}}}};
   ShardRoot root{ShardId{3}};
   Images written;
   IndexScrub renewed;
@@ -193,7 +214,7 @@ void EditViews(Rig& rig, Version now, std::uint64_t& last_array) {
     dice.Pick(arrays).second.Add(start, start + dice.Between(1, 8));
   }
   if (dice.Chance(0.2)) {
-    ReadableView snapshot{now, arrays};
+    View snapshot{now, arrays};
     if (dice.Chance(0.5)) snapshot.dropped_steps = {dice.Pick(arrays)};
     rig.views.push_back(snapshot);
   }

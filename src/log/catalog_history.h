@@ -1,0 +1,67 @@
+// What names used to stand for, as far as some snapshot still sees it.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "base/ids.h"
+#include "base/persistent_map.h"
+#include "upwell/array_spec.h"
+
+namespace upwell {
+
+struct ArrayEntry;
+
+// What a name stood for just before an edit: an array, a group, or neither.
+struct FormerEntry {
+  std::string name;
+  Version until{};  // The edit.
+  std::shared_ptr<const ArrayEntry> array;
+  std::shared_ptr<const Attributes> group;
+};
+
+// A snapshot copies nothing. It is a version and a subject, the name of an array or a group. The
+// first edit of a name that some snapshot sees leaves the name's former entry here, and that goes
+// when no snapshot sees it any more. So snapshots cost what has changed since, however many they are.
+//
+// A copy takes constant time.
+class CatalogHistory {
+ public:
+  using Entry = std::shared_ptr<const FormerEntry>;
+  using ByName = PersistentMap<std::pair<std::string, Version>, Entry>;
+  using ById = PersistentMap<std::pair<ArrayId, Version>, Entry>;
+
+  // No two snapshots, and no snapshot and edit, may have the same version.
+  void AddSnapshot(const std::string& subject, Version version);
+  void RemoveSnapshot(const std::string& subject, Version version);
+
+  // Whether some snapshot sees what the name stands for now. If so, `Add` that before an edit.
+  bool IsSeen(const std::string& name) const { return NewestViewer(name, kLatest).has_value(); }
+  void Add(FormerEntry former);
+
+  // What a snapshot of that version sees under a name within its subject. Null: what is there now.
+  const FormerEntry* At(const std::string& name, Version version) const;
+  // The array's first former entry after that version, under any name. Null if it has none.
+  const FormerEntry* At(ArrayId id, Version version) const;
+  // The version of the newest snapshot that sees what the name stood for just before `until`.
+  std::optional<Version> NewestViewer(const std::string& name, Version until) const;
+
+  const ByName& by_name() const { return by_name_; }
+  const ById& by_id() const { return by_id_; }
+  std::int64_t charge_bytes() const { return charge_bytes_; }
+  std::uint64_t digest() const { return digest_; }
+
+ private:
+  void Remove(const FormerEntry& former);
+
+  PersistentMap<std::pair<std::string, Version>, bool> snapshots_;  // By subject.
+  ByName by_name_;
+  ById by_id_;
+  PersistentMap<std::pair<Version, std::string>, Entry> by_until_;
+  std::int64_t charge_bytes_ = 0;
+  std::uint64_t digest_ = 0;
+};
+
+}  // namespace upwell

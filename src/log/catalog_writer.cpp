@@ -1,0 +1,150 @@
+#include "log/catalog_writer.h"
+
+#include <blosc.h>
+
+#include "base/check.h"
+#include "base/status.h"
+#include "base/units.h"
+#include "log/catalog_rules.h"
+#include "log/encoding.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::int64_t kPageBytes = kMiB;
+// A page ends with the entry that fills it, which may be a whole snapshot from level 1.
+constexpr std::size_t kMaxPageBytes = 64 * kMiB;
+constexpr int kCompressionLevel = 1;
+
+Result<pb::Catalog> ReadPage(const std::string& page) {
+  std::size_t size_bytes = 0;
+  if (blosc_cbuffer_validate(page.data(), page.size(), &size_bytes) == 0 && size_bytes <= kMaxPageBytes) {
+    std::string text(size_bytes, 0);
+    pb::Catalog entries;
+    if (blosc_decompress_ctx(page.data(), text.data(), text.size(), 1) == std::ssize(text) &&
+        entries.ParseFromString(text)) {
+      return entries;
+    }
+  }
+  return Status(Code::kDataLoss, "a page of the catalog is damaged");
+}
+
+Result<std::shared_ptr<const ArrayEntry>> Share(const pb::ArrayEntry& array) {
+  auto entry = Decode(array);
+  UPWELL_TRY(entry);
+  return std::make_shared<const ArrayEntry>(*std::move(entry));
+}
+
+std::shared_ptr<const Attributes> Share(const pb::Group& group) {
+  return std::make_shared<const Attributes>(Decode(group.attributes()));
+}
+
+// NOLINTBEGIN(misc-no-recursion): a snapshot from level 1 holds a catalog, which holds no snapshot.
+Status AddEntries(const pb::Catalog& entries, Catalog& catalog) {
+  for (const pb::ArrayEntry& array : entries.arrays()) {
+    auto entry = Share(array);
+    UPWELL_TRY(entry);
+    catalog.Put(*std::move(entry));
+  }
+  for (const pb::Group& group : entries.groups()) catalog.PutGroup(group.name(), Share(group));
+  for (const pb::Snapshot& snapshot : entries.snapshots()) {
+    SnapshotEntry entry{.version = Version{snapshot.version()},
+                        .lasting = snapshot.lasting(),
+                        .subject = snapshot.subject(),
+                        .owner = snapshot.owner(),
+                        .release_key = snapshot.release_key()};
+    if (snapshot.has_copy()) {
+      auto copy = Decode(snapshot.copy());
+      UPWELL_TRY(copy);
+      entry.copy = std::make_shared<const Catalog>(*std::move(copy));
+    }
+    catalog.PutSnapshot(snapshot.name(), std::make_shared<const SnapshotEntry>(std::move(entry)));
+  }
+  for (const pb::FormerEntry& former : entries.history()) {
+    FormerEntry entry{former.name(), Version{former.until()}};
+    if (former.has_group()) entry.group = Share(former.group());
+    if (former.has_array()) {
+      auto array = Share(former.array());
+      UPWELL_TRY(array);
+      entry.array = *std::move(array);
+    }
+    catalog.PutFormer(std::move(entry));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Catalog> Decode(const pb::Catalog& catalog) {
+  Catalog decoded;
+  UPWELL_TRY(AddEntries(catalog, decoded));
+  for (const std::string& page : catalog.pages()) {
+    const auto entries = ReadPage(page);
+    UPWELL_TRY(entries);
+    UPWELL_TRY(AddEntries(*entries, decoded));
+  }
+  return decoded;
+}
+
+void Encode(const Catalog& catalog, pb::Catalog* out) {
+  CatalogWriter writer(out);
+  for (const auto& [id, array] : catalog.arrays) writer.Add(*array);
+  for (const auto& [name, attributes] : catalog.groups) writer.Add(name, *attributes);
+  for (const auto& [name, snapshot] : catalog.snapshots) writer.Add(name, *snapshot);
+  for (const auto& [key, former] : catalog.history().by_name()) writer.Add(*former);
+}
+
+void CatalogWriter::Add(const std::string& name, const SnapshotEntry& snapshot) {
+  pb::Snapshot* encoded = page_.add_snapshots();
+  EncodeWithoutCopy(name, snapshot, encoded);
+  if (snapshot.copy) Encode(*snapshot.copy, encoded->mutable_copy());
+  Count(ChargeFor(name, snapshot));
+}
+// NOLINTEND(misc-no-recursion)
+
+void CatalogWriter::Add(const ArrayEntry& array) {
+  Encode(array, page_.add_arrays());
+  Count(ChargeFor(array));
+}
+
+void CatalogWriter::Add(const std::string& group, const Attributes& attributes) {
+  pb::Group* encoded = page_.add_groups();
+  encoded->set_name(group);
+  Encode(attributes, encoded->mutable_attributes());
+  Count(ChargeFor(group, attributes));
+}
+
+void CatalogWriter::Add(const FormerEntry& former) {
+  pb::FormerEntry* encoded = page_.add_history();
+  encoded->set_name(former.name);
+  encoded->set_until(Raw(former.until));
+  if (former.array) Encode(*former.array, encoded->mutable_array());
+  if (former.group) Encode(*former.group, encoded->mutable_group()->mutable_attributes());
+  Count(ChargeFor(former));
+}
+
+CatalogWriter::~CatalogWriter() {
+  if (out_.pages().empty()) {
+    out_ = std::move(page_);
+  } else if (page_bytes_ != 0) {
+    EndPage();
+  }
+}
+
+void CatalogWriter::Count(std::int64_t charge_bytes) {
+  page_bytes_ += charge_bytes;
+  if (page_bytes_ >= kPageBytes) EndPage();
+}
+
+void CatalogWriter::EndPage() {
+  const std::string text = page_.SerializeAsString();
+  std::string page(text.size() + BLOSC_MAX_OVERHEAD, 0);
+  const int size_bytes = blosc_compress_ctx(kCompressionLevel, BLOSC_NOSHUFFLE, 1, text.size(), text.data(),
+                                            page.data(), page.size(), "zstd", kPageBytes, 1);
+  UPWELL_CHECK(size_bytes > 0, "Blosc failed with {}", size_bytes);
+  out_.add_pages(page.data(), size_bytes);
+  page_.Clear();
+  page_bytes_ = 0;
+}
+
+}  // namespace upwell
