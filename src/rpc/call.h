@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/ids.h"
+#include "base/requester.h"
 #include "base/time.h"
 #include "upwell/user.h"
 #include "wire/method.h"
@@ -27,6 +28,7 @@ struct Origin {
   // the caller's own word, so it divides a user's share but never decides a right.
   std::string client;
   Priority priority = Priority::kNormal;  // What it asked for, capped by its account.
+  Requester requester;                    // Its handlers run on this one's behalf.
 };
 
 // Lasts until the handler ends. Work that outlives the handler keeps a copy.

@@ -55,7 +55,9 @@ Task<Result<Reply<std::string>>> Link::Call(std::uint16_t method, std::string re
   PendingCall call;
   const absl::Cleanup forget = [&, began = runtime_.Now()] {
     if (call.outcome) return;
-    pending_.erase(id);
+    if (pending_.erase(id) != 0) {
+      connection_->Send(Encoded({.kind = Envelope::Kind::kCancel, .call = id}), {}, nullptr);
+    }
     unanswered_since_ = std::min(unanswered_since_, std::max(began, last_heard_));
   };
 

@@ -53,17 +53,31 @@ std::string TidyClientName(const std::string& name) {
   return tidy;
 }
 
+Requester RequesterOf(const Origin& origin) {
+  if (origin.account.access == Access::kNode) return {};
+  constexpr std::array kRanks = {Rank::kLow, Rank::kNormal, Rank::kHigh};
+  const auto hash = [](std::string_view name) {
+    return static_cast<std::uint32_t>(Checksum(name));
+  };
+  return {.user = hash(origin.account.user),
+          .client = std::max(hash(origin.client), Requester::kOverdue + 1),
+          .rank = kRanks.at(Raw(origin.priority))};
+}
+
 // One accepted connection. Its running requests keep it alive.
 struct Session {
   std::uint8_t version = WireVersions().newest;
   std::shared_ptr<const Origin> origin;  // Null until the hello is accepted.
+  std::shared_ptr<Usage::Meter> meter;   // The same.
   std::uint64_t last_call = 0;
   std::int64_t running = 0;
   std::int64_t running_bytes = 0;
   std::int64_t queued_bytes = 0;
   std::int64_t queued_head_bytes = 0;
   Signal answer_left;
-  std::unique_ptr<Connection> connection;  // Null once closed. Its queue refers to the above.
+  std::map<std::uint64_t, Scope> cancellable;  // By call.
+  std::vector<std::uint64_t> ended;            // Of those. A task cannot remove its own scope.
+  std::unique_ptr<Connection> connection;      // Null once closed. Its queue refers to the above.
 };
 
 // Counts an answer against its session until the answer has left.
@@ -96,8 +110,7 @@ class QueuedAnswer {
 }  // namespace
 
 struct Server::State {
-  struct Route {
-    Access access;
+  struct Route : Terms {
     RawHandler handler;
   };
 
@@ -106,18 +119,52 @@ struct Server::State {
     Bytes cells;
     Semaphore::Permit cell_permit;
     std::int64_t cost_bytes = 0;
+    MonotonicTime arrived;
     MonotonicTime deadline = kNever;
+  };
+
+  // Counts a request as running, however it ends.
+  class Running {
+   public:
+    Running(State& server, std::shared_ptr<Session> session, const Request& request, bool metered)
+        : server_(server),
+          session_(std::move(session)),
+          cost_bytes_(request.cost_bytes),
+          metered_(metered) {
+      Count(1);
+    }
+    Running(const Running&) = delete;
+    Running& operator=(const Running&) = delete;
+    ~Running() { Count(-1); }
+
+    Session& session() const { return *session_; }
+    bool metered() const { return metered_; }
+
+   private:
+    void Count(int change) const {
+      session_->running += change;
+      session_->running_bytes += change * cost_bytes_;
+      server_.running_bytes += change * cost_bytes_;
+      if (metered_) session_->meter->running() += change;
+    }
+
+    State& server_;
+    std::shared_ptr<Session> session_;
+    std::int64_t cost_bytes_;
+    bool metered_;
   };
 
   Task<> Accept(std::unique_ptr<Listener> listener);
   Task<> Serve(std::unique_ptr<Connection> connection);
+  Task<> TakeRequests(std::shared_ptr<Session> session);
   Task<bool> Greet(Session& session);
   Task<Result<Origin>> Authenticate(Session& session, MessageHead head) const;
   Task<Result<Account>> AccountOf(std::string token) const;
   Task<std::optional<Request>> Receive(Session& session);
   void Start(const std::shared_ptr<Session>& session, Request request);
   Result<const Route*> Admit(const Session& session, const Request& request) const;
-  Task<> Run(std::shared_ptr<Session> session, const Route& route, Request request);
+  void Cancel(Session& session, std::uint64_t call);
+  Task<> Run(std::unique_ptr<Running> running, const Route& route, Request request);
   void Send(Session& session, const Envelope& asked, Result<Answer<std::string>> answer);
 
   Runtime& runtime;
@@ -125,6 +172,7 @@ struct Server::State {
   Counters& counters;
   std::int64_t& requests = counters["requests"];
   std::int64_t& refused_requests = counters["refused_requests"];
+  std::int64_t& cancelled_requests = counters["cancelled_requests"];
   std::int64_t& connections = counters["connections_now"];
   std::int64_t& refused_connections = counters["refused_connections"];
   std::int64_t& sent_bytes = counters["sent_bytes"];
@@ -157,12 +205,17 @@ Task<> Server::State::Serve(std::unique_ptr<Connection> connection) {
   ++connections;
   const absl::Cleanup close = [&] {
     --connections;
+    while (!session->cancellable.empty()) Cancel(*session, session->cancellable.begin()->first);
     session->connection.reset();
   };
   if (!(co_await Within(runtime.Now() + kHelloTimeout, Greet(*session))).value_or(false)) {
     ++refused_connections;
     co_return;
   }
+  co_await OnBehalfOf(session->origin->requester, TakeRequests(session));
+}
+
+Task<> Server::State::TakeRequests(std::shared_ptr<Session> session) {
   while (true) {
     for (int turn = 0; turn < kRequestsPerTurn; ++turn) {
       while (session->queued_bytes > kMaxQueuedAnswerBytes) co_await session->answer_left.Wait();
@@ -184,6 +237,8 @@ Task<bool> Server::State::Greet(Session& session) {
                    options.max_connections);
   }
   if (origin.ok()) {
+    origin->requester = RequesterOf(*origin);
+    session.meter = options.usage->MeterOf(*origin);
     session.origin = std::make_shared<const Origin>(*std::move(origin));
     Send(session, {}, Answer<std::string>());
     co_return true;
@@ -240,9 +295,10 @@ Task<std::optional<Server::State::Request>> Server::State::Receive(Session& sess
     co_return std::nullopt;
   }
   Request request{.envelope = std::move(*envelope),
-                  .cost_bytes = head_bytes + kMessageOverheadBytes};
+                  .cost_bytes = head_bytes + kMessageOverheadBytes,
+                  .arrived = runtime.Now()};
   if (const auto left_ms = request.envelope.time_left_ms; left_ms != 0) {
-    request.deadline = runtime.Now() + left_ms * 1ms;
+    request.deadline = request.arrived + left_ms * 1ms;
   }
   if (cell_bytes != 0) {
     if (options.admit_cells) request.cell_permit = co_await options.admit_cells(cell_bytes);
@@ -256,6 +312,9 @@ Task<std::optional<Server::State::Request>> Server::State::Receive(Session& sess
 
 void Server::State::Start(const std::shared_ptr<Session>& session, Request request) {
   if (request.envelope.kind == Kind::kPing) return Send(*session, {}, Answer<std::string>());
+  for (const std::uint64_t call : session->ended) session->cancellable.erase(call);
+  session->ended.clear();
+  if (request.envelope.kind == Kind::kCancel) return Cancel(*session, request.envelope.call);
   if (request.envelope.kind == Kind::kCall) {
     // A repeat could take effect after its caller has had the first answer.
     if (request.envelope.call <= session->last_call) return;
@@ -268,10 +327,19 @@ void Server::State::Start(const std::shared_ptr<Session>& session, Request reque
     if (request.envelope.kind == Kind::kCall) Send(*session, request.envelope, route.status());
     return;
   }
-  ++session->running;
-  session->running_bytes += request.cost_bytes;
-  running_bytes += request.cost_bytes;
-  scope.Spawn(Run(session, **route, std::move(request)));
+  const bool awaited = request.envelope.kind == Kind::kCall;
+  const bool metered = awaited && (*route)->channel != Channel::kControl &&
+                       request.envelope.method < kFirstPeerMethod;
+  auto running = std::make_unique<Running>(*this, session, request, metered);
+  Scope& owner = awaited && (*route)->if_abandoned == IfAbandoned::kCancel
+                     ? session->cancellable[request.envelope.call]
+                     : scope;
+  owner.Spawn(Run(std::move(running), **route, std::move(request)));
+}
+
+void Server::State::Cancel(Session& session, std::uint64_t call) {
+  if (const auto work = session.cancellable.extract(call))
+    cancelled_requests += work.mapped().size();
 }
 
 // Overload is refused rather than waited out: the requests that are running may be long polls.
@@ -294,16 +362,22 @@ Result<const Server::State::Route*> Server::State::Admit(const Session& session,
   return &route->second;
 }
 
-Task<> Server::State::Run(std::shared_ptr<Session> session, const Route& route, Request request) {
-  const Call call{session->origin, request.deadline};
+Task<> Server::State::Run(std::unique_ptr<Running> running, const Route& route, Request request) {
+  Session& session = running->session();
+  const Call call{session.origin, request.deadline};
+  const std::size_t cell_bytes = request.cells.size();
   auto answer =
       co_await route.handler(std::move(request.envelope.body), std::move(request.cells), call);
-  --session->running;
-  session->running_bytes -= request.cost_bytes;
-  running_bytes -= request.cost_bytes;
-  if (request.envelope.kind == Kind::kCall) {
-    Send(*session, request.envelope, std::move(answer));
+  if (running->metered()) {
+    session.meter->Add(
+        {.requests_per_s = 1,
+         .read_bytes_per_s = answer.ok() ? static_cast<double>(TotalSize(answer->cells)) : 0,
+         .written_bytes_per_s = static_cast<double>(cell_bytes),
+         .waited_s_per_s = Seconds(runtime.Now() - request.arrived)});
   }
+  if (request.envelope.kind != Kind::kCall) co_return;
+  if (route.if_abandoned == IfAbandoned::kCancel) session.ended.push_back(request.envelope.call);
+  Send(session, request.envelope, std::move(answer));
 }
 
 void Server::State::Send(Session& session, const Envelope& asked,
@@ -339,9 +413,8 @@ Server::Server(Runtime& runtime, Options options, Counters& counters)
 
 Server::~Server() = default;
 
-void Server::HandleRaw(std::uint16_t method, Access access, RawHandler handler) {
-  const bool added =
-      state_->routes.emplace(method, State::Route{access, std::move(handler)}).second;
+void Server::HandleRaw(std::uint16_t method, Terms terms, RawHandler handler) {
+  const bool added = state_->routes.emplace(method, State::Route{terms, std::move(handler)}).second;
   UPWELL_CHECK(added, "method {} has two handlers", method);
 }
 

@@ -12,13 +12,15 @@
 #include "base/status.h"
 #include "rpc/call.h"
 #include "rpc/reply.h"
+#include "rpc/usage.h"
 #include "runtime/runtime.h"
 #include "wire/method.h"
 
 namespace upwell {
 
-// Runs each request as a task of its own, to its end even if the caller goes away. Destroying the
-// server cancels them. It moves the counters `requests`, `refused_requests`, `connections_now`,
+// Runs each request as a task of its own, on behalf of its caller. The method says whether it goes
+// on without that caller. Destroying the server cancels them all. It moves the counters `requests`,
+// `refused_requests`, `cancelled_requests`, `connections_now`,
 // `refused_connections`, `sent_bytes` and `received_bytes`. Calls between nodes count as
 // `peer_requests` and `peer_sent_bytes` instead.
 class Server {
@@ -34,6 +36,7 @@ class Server {
     // empty.
     std::function<Task<Result<Account>>(std::string token)> find_user;
     WireVersions wire = ThisRelease().wire;
+    std::shared_ptr<Usage> usage = std::make_shared<Usage>();
   };
 
   Server(Runtime& runtime, Options options, Counters& counters);
@@ -43,7 +46,7 @@ class Server {
   // `Task<Result<Answer<M::Response>>>`.
   template <typename M, typename Handler>
   void Handle(Handler handler) {
-    HandleRaw(M::kId, M::kAccess,
+    HandleRaw(M::kId, {M::kAccess, M::kChannel, M::kIfAbandoned},
               [handler](std::string text, Bytes cells,
                         const Call& call) -> Task<Result<Answer<std::string>>> {
                 typename M::Request request;
@@ -63,7 +66,12 @@ class Server {
  private:
   using RawHandler =
       std::function<Task<Result<Answer<std::string>>>(std::string, Bytes, const Call&)>;
-  void HandleRaw(std::uint16_t method, Access access, RawHandler handler);
+  struct Terms {
+    Access access;
+    Channel channel;
+    IfAbandoned if_abandoned;
+  };
+  void HandleRaw(std::uint16_t method, Terms terms, RawHandler handler);
 
   struct State;
   std::unique_ptr<State> state_;

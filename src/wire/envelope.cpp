@@ -38,7 +38,7 @@ Result<Envelope> DecodeEnvelope(std::string head) {
   Trailer trailer{};
   std::size_t body_bytes = head.size() - sizeof trailer;
   std::memcpy(&trailer, head.data() + body_bytes, sizeof trailer);
-  if (trailer.kind > Envelope::Kind::kAnswer || trailer.code > Code::kOtherCluster) {
+  if (trailer.kind > Envelope::Kind::kCancel || trailer.code > Code::kOtherCluster) {
     return Error(Code::kInvalidArgument, "malformed message");
   }
   TimeLeft time_left(0);

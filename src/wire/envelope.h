@@ -19,6 +19,7 @@ struct Envelope {
     kTell,    // The same, but nobody awaits the answer.
     kPing,    // Asks for a sign of life.
     kAnswer,  // The body is a response or, with a failure's code, its message.
+    kCancel,  // Nobody awaits the answer to this call any more.
   };
 
   Kind kind = Kind::kHello;

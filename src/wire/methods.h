@@ -9,7 +9,8 @@ namespace upwell {
 using MapMethod = Method<1, pb::MapRequest, pb::MapResponse, Access::kRead, Channel::kControl>;
 using DescribeMethod =
     Method<2, pb::DescribeRequest, pb::DescribeResponse, Access::kRead, Channel::kControl>;
-using ReadMethod = Method<3, pb::ReadRequest, pb::ReadResponse, Access::kRead, Channel::kRead>;
+using ReadMethod = Method<3, pb::ReadRequest, pb::ReadResponse, Access::kRead, Channel::kRead,
+                          IfAbandoned::kCancel>;
 using HintMethod = Method<4, pb::HintRequest, pb::Empty, Access::kRead, Channel::kRead>;
 using StageMethod = Method<5, pb::StageRequest, pb::StageResponse, Access::kWrite, Channel::kBulk>;
 // Readers commit too, to take and release snapshots. The log checks each change against its rights.

@@ -7,8 +7,9 @@
 
 namespace upwell {
 
-template <std::uint16_t Id, typename Request, typename Response, Channel On = Channel::kControl>
-using PeerMethod = Method<Id, Request, Response, Access::kNode, On>;
+template <std::uint16_t Id, typename Request, typename Response, Channel On = Channel::kControl,
+          IfAbandoned Then = IfAbandoned::kFinish>
+using PeerMethod = Method<Id, Request, Response, Access::kNode, On, Then>;
 
 using FollowMethod = PeerMethod<100, pb::FollowRequest, pb::FollowResponse, Channel::kRead>;
 using HeartbeatMethod = PeerMethod<101, pb::HeartbeatRequest, pb::HeartbeatResponse>;
@@ -17,10 +18,10 @@ using ProposeMethod = PeerMethod<103, pb::ProposeRequest, pb::Empty>;
 using FetchPiecesMethod =
     PeerMethod<104, pb::FetchPiecesRequest, pb::FetchPiecesResponse, Channel::kBulk>;
 using HotChunksMethod = PeerMethod<105, pb::HotChunksRequest, pb::HotChunksResponse>;
-using FetchImagesMethod =
-    PeerMethod<106, pb::FetchImagesRequest, pb::FetchImagesResponse, Channel::kBulk>;
+using FetchImagesMethod = PeerMethod<106, pb::FetchImagesRequest, pb::FetchImagesResponse,
+                                     Channel::kBulk, IfAbandoned::kCancel>;
 // The same, for images that the asker holds. Its short answers must not queue behind whole images.
-using CheckImagesMethod =
-    PeerMethod<107, pb::FetchImagesRequest, pb::FetchImagesResponse, Channel::kRead>;
+using CheckImagesMethod = PeerMethod<107, pb::FetchImagesRequest, pb::FetchImagesResponse,
+                                     Channel::kRead, IfAbandoned::kCancel>;
 
 }  // namespace upwell

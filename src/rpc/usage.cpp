@@ -1,0 +1,84 @@
+#include "rpc/usage.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/scheduler.h"
+
+namespace upwell {
+namespace {
+
+constexpr Duration kMemory = 2s;
+constexpr double kLeastRequestsPerS = 0.01;
+constexpr std::size_t kMaxRows = 64;  // Of users, and as many of clients.
+
+void KeepBusiest(std::vector<ClientLoad>& rows) {
+  std::ranges::stable_sort(rows, std::greater(), &ClientLoad::bytes_per_s);
+  rows.resize(std::min(rows.size(), kMaxRows));
+}
+
+bool IsIdle(const ClientLoad& load) {
+  return load.running == 0 && load.requests_per_s < kLeastRequestsPerS;
+}
+
+}  // namespace
+
+Usage::Meter::Meter(const Origin& origin)
+    : load_{.user = origin.account.user, .client = origin.client, .priority = origin.priority},
+      faded_at_(Now()) {}
+
+void Usage::Meter::Add(const ClientLoad& amounts) {
+  Fade();
+  for (const auto rate : ClientLoad::kRates) load_.*rate += amounts.*rate / Seconds(kMemory);
+}
+
+void Usage::Meter::Fade() {
+  const MonotonicTime now = Now();
+  const double kept = std::exp(-Seconds(now - std::exchange(faded_at_, now)) / Seconds(kMemory));
+  for (const auto rate : ClientLoad::kRates) load_.*rate *= kept;
+}
+
+std::shared_ptr<Usage::Meter> Usage::MeterOf(const Origin& origin) {
+  if (meters_.size() > forget_at_) Forget();
+  const Requester& from = origin.requester;
+  std::shared_ptr<Meter>& meter = meters_[{from.user, from.rank, from.client}];
+  if (!meter) meter = std::make_shared<Meter>(origin);
+  return meter;
+}
+
+void Usage::NoteArchiveRead(std::int64_t bytes) {
+  const Requester from = CurrentRequester();
+  // An overdue request names no client, and counts for the user's first.
+  const auto meter = meters_.lower_bound({from.user, from.rank, from.client});
+  if (meter == meters_.end() || std::get<0>(meter->first) != from.user) return;
+  meter->second->Add({.archive_bytes_per_s = static_cast<double>(bytes)});
+}
+
+void Usage::Forget() {
+  std::erase_if(meters_, [](const auto& entry) {
+    entry.second->Fade();
+    return entry.second.use_count() == 1 && IsIdle(entry.second->load_);
+  });
+  forget_at_ = 2 * meters_.size() + kMaxRows;
+}
+
+std::vector<ClientLoad> Usage::Busiest() {
+  Forget();
+  std::vector<ClientLoad> users;
+  std::vector<ClientLoad> clients;
+  for (const auto& [key, meter] : meters_) {
+    const ClientLoad& load = meter->load_;
+    if (IsIdle(load)) continue;
+    if (users.empty() || users.back().user != load.user || users.back().priority != load.priority) {
+      users.push_back({.user = load.user, .priority = load.priority});
+    }
+    users.back() += load;
+    if (!load.client.empty()) clients.push_back(load);
+  }
+  KeepBusiest(users);
+  KeepBusiest(clients);
+  users.insert(users.end(), clients.begin(), clients.end());
+  return users;
+}
+
+}  // namespace upwell
