@@ -14,12 +14,16 @@
 #include "client/snapshots.h"
 #include "host/address.h"
 #include "host/credentials.h"
+#include "host/shared_pools.h"
 
 namespace upwell {
 namespace {
 
-// Calls beyond these run on the I/O threads. Each lane may hold three sockets to each node.
+// Calls beyond these run on the I/O threads. Each lane holds a few sockets to each node.
 constexpr std::size_t kMaxLanes = 8;
+// Each core beyond the caller's gets two connections to move, since one is often waiting.
+constexpr int kStreamsPerCore = 2;
+constexpr int kMaxStreams = 16;
 constexpr int kMaxIoThreads = 256;
 constexpr Duration kMaxTimeout = 24h * 365;
 
@@ -159,6 +163,8 @@ Result<std::shared_ptr<IoThread>> LanePool::Io(std::size_t number) {
 LaneRecipe LanePool::RecipeHere() const {
   LaneRecipe recipe = recipe_;
   recipe.client.process = ThisProcess();
+  recipe.client.max_streams =
+      std::min(kStreamsPerCore * static_cast<int>(UsableCores() - 1) + 1, kMaxStreams);
   std::array<char, HOST_NAME_MAX + 1> host{};
   gethostname(host.data(), HOST_NAME_MAX);
   recipe.client.name = fmt::format("{}:{}/{}", host.data(), getpid(), number_);

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <charconv>
 #include <cstdlib>
 #include <filesystem>
@@ -14,6 +15,7 @@
 
 #include "base/check.h"
 #include "host/posix.h"
+#include "host/shared_pools.h"
 
 namespace upwell {
 namespace {
@@ -32,11 +34,21 @@ void ReturnFreedPages() {
   mallctl(fmt::format("arena.{}.purge", MALLCTL_ARENAS_ALL).c_str(), nullptr, nullptr, nullptr, 0);
 }
 
+bool StartReturningFreedPages() {
+  static std::atomic<bool> running = false;
+  if (running.exchange(true)) return false;
+  WorkThreads().Submit([] {
+    ReturnFreedPages();
+    running = false;
+  });
+  return true;
+}
+
 }  // namespace
 
 ProcessMemory OwnProcessMemory() {
   const auto statm = std::make_shared<Fd>(open("/proc/self/statm", O_RDONLY | O_CLOEXEC));
-  return {[statm] { return ResidentBytes(*statm); }, ReturnFreedPages};
+  return {[statm] { return ResidentBytes(*statm); }, ReturnFreedPages, StartReturningFreedPages};
 }
 
 void RestartWithDriverAllocator(char** argv) {

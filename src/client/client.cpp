@@ -37,7 +37,9 @@ Client::Client(Runtime& runtime, std::shared_ptr<ClusterView> view, ClientOption
       caller_(runtime, {.token = options_.token,
                         .client = options_.name,
                         .priority = options_.priority,
-                        .patience = options_.timeout}),
+                        .patience = options_.timeout,
+                        .max_streams = options_.max_streams,
+                        .large_call_bytes = options_.large_call_bytes()}),
       staging_room_(kStagingMessages * options_.message_bytes) {}
 
 Task<Status> Client::Connect() {

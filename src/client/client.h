@@ -27,6 +27,10 @@ struct ClientOptions {
   std::int64_t message_bytes = 2 * kMiB;
   std::string name;  // See `Origin::client`.
   Priority priority = Priority::kNormal;
+  int max_streams = 1;  // See `CallerOptions`. One also says that there is only one core.
+
+  // A call of this size is worth a connection to itself, and a trip to another thread.
+  std::int64_t large_call_bytes() const { return message_bytes / 4; }
 };
 
 // Belongs to one runtime, and must outlive its operations.

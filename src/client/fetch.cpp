@@ -154,9 +154,10 @@ Task<Status> Round::Ask(Share& share) {
   const ClusterMap::Node& node = *routes_->map->Find(share.node);
   const pb::ReadRequest request = RequestFor(share);
   share.history.may_redirect = false;
-  const auto reply =
-      co_await Unless(client_.caller().Call<ReadMethod>(node.address(), request, kNever), retry_,
-                      kSilence, [&] { return IsLost(client_, node, share.history.failures); });
+  const auto reply = co_await Unless(
+      client_.caller().Call<ReadMethod>(node.address(), request, kNever, {}, nullptr,
+                                        share.parcel.bytes),
+      retry_, kSilence, [&] { return IsLost(client_, node, share.history.failures); });
   if (!reply) co_return co_await Defer(share, Silence(node));
   if (!reply->ok()) co_return co_await Defer(share, reply->status());
   const pb::ReadResponse& response = (*reply)->message;

@@ -4,6 +4,7 @@
 
 #include "base/limits.h"
 #include "base/sabotage.h"
+#include "client/borrowing.h"
 #include "client/calls.h"
 #include "client/message_buffers.h"
 #include "grid/copy.h"
@@ -14,7 +15,10 @@ namespace upwell {
 namespace {
 
 // Enough for a member to receive some messages while it syncs others.
-constexpr std::size_t kMessagesPerMember = 8;
+constexpr std::size_t kMessagesPerMember = 16;
+constexpr std::int64_t kLonePieceDivisor = 2;
+// A write with this many messages under way has other threads copy its cells.
+constexpr std::int64_t kLeastOffloadedMessages = 2;
 
 bool HasTwoCopies(std::span<const ClusterMap::Member> write_set) {
   std::optional<NodeId> first;
@@ -115,11 +119,16 @@ Status Staging::Plan(const ClusterMap& map) {
 Task<> Staging::Run(MemberId member, Job& job) {
   std::vector<PieceList> parcels(1);
   std::int64_t total_bytes = 0;
+  bool after_lone = false;
   for (const PieceRef& piece : change_.pieces) {
     if (acks_.contains({piece.shard, member})) total_bytes += piece.bytes;
     if (!job.shards.contains(piece.shard)) continue;
     total_bytes += piece.bytes;
-    if (!parcels.back().HasRoom(piece, client_.options().message_bytes, kMaxChunksPerMessage)) {
+    // A large piece travels alone, so that its message's buffer can become the chunk's image.
+    const std::int64_t most_bytes = client_.options().message_bytes;
+    const bool alone = piece.bytes >= most_bytes / kLonePieceDivisor;
+    if (!parcels.back().HasRoom(piece, std::exchange(after_lone, alone) || alone ? 0 : most_bytes,
+                                kMaxChunksPerMessage)) {
       parcels.emplace_back();
     }
     parcels.back().Add(piece);
@@ -154,7 +163,7 @@ Task<Status> Staging::Send(MemberId member, const Job& job, const PieceList& par
   for (Backoff backoff(client_.runtime());; co_await backoff.Pause()) {
     const Semaphore::Permit room = co_await client_.staging_room().Acquire(parcel.bytes);
     std::vector<Bytes> cells;
-    if (!resumed_) cells.push_back(Gather(parcel));
+    if (!resumed_) cells.push_back(co_await Gather(parcel));
     const auto reply =
         co_await client_.caller().Call<StageMethod>(job.address, request, kNever, std::move(cells));
     if (reply.ok()) {
@@ -172,19 +181,28 @@ Task<Status> Staging::Send(MemberId member, const Job& job, const PieceList& par
   }
 }
 
-Bytes Staging::Gather(const PieceList& parcel) const {
+Task<Bytes> Staging::Gather(const PieceList& parcel) const {
   const Bytes cells = AllocateMessageBuffer(parcel.bytes);
-  std::byte* next = cells.mutable_data();
-  parcel.ForEachBox([&](std::uint32_t index, std::span<const PieceRef> pieces) {
-    const PlannedChange::Part& part = change_.parts[index];
-    const Cuts cuts(*part.layout, part.box);
-    for (const PieceRef& piece : pieces) {
-      const Box cut = cuts[piece.ordinal].box;
-      CopyCells(cut, part.box, part.cells, cut, next, part.layout->cell_bytes());
-      next += piece.bytes;
-    }
-  });
-  return cells;
+  const auto copy = [&] {
+    std::byte* next = cells.mutable_data();
+    parcel.ForEachBox([&](std::uint32_t index, std::span<const PieceRef> pieces) {
+      const PlannedChange::Part& part = change_.parts[index];
+      const Cuts cuts(*part.layout, part.box);
+      for (const PieceRef& piece : pieces) {
+        const Box cut = cuts[piece.ordinal].box;
+        CopyCells(cut, part.box, part.cells, cut, next, part.layout->cell_bytes());
+        next += piece.bytes;
+      }
+    });
+  };
+  const ClientOptions& options = client_.options();
+  if (options.max_streams > 1 && parcel.bytes >= options.large_call_bytes() &&
+      client_.staging_room().held() > kLeastOffloadedMessages * options.message_bytes) {
+    co_await OffloadBorrowing(client_.runtime(), copy);
+  } else {
+    copy();
+  }
+  co_return cells;
 }
 
 Task<> Staging::FollowMap() {

@@ -41,7 +41,7 @@ class Staging {
   Task<> Run(MemberId member, Job& job);
   Task<Status> Send(MemberId member, const Job& job, const PieceList& parcel,
                     std::int64_t total_bytes, std::string& receipts);
-  Bytes Gather(const PieceList& parcel) const;
+  Task<Bytes> Gather(const PieceList& parcel) const;
   Task<> FollowMap();
 
   Client& client_;

@@ -244,7 +244,7 @@ class Node {
   Merger merger_{log_, images_, pieces_, dirty_};
   ImageService image_service_{log_, barriers_, tiers_, pieces_, images_, prefetcher_};
   HotImages hot_images_{log_, options_, world_.runtime, caller_, tiers_.memory(), image_service_};
-  ReadService reads_{log_,    options_,       counters_,  barriers_, tiers_.memory(),
+  ReadService reads_{log_,    options_,       world_.runtime, counters_, barriers_, tiers_.memory(),
                      images_, image_service_, hot_images_};
   Warmer warmer_{log_, options_, caller_, counters_, tiers_.memory(), images_};
   Joiner joiner_{log_, options_, appender_, tiers_.memory(), pieces_, peers_, warmer_};

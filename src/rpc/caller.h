@@ -14,8 +14,8 @@
 
 namespace upwell {
 
-// Connects on demand, one connection for each address and channel, and again after a failure.
-// Belongs to one runtime, and must outlive its calls.
+// Connects on demand, and again after a failure. Small calls to one address and channel share a
+// connection; large ones may get more. Belongs to one runtime, and must outlive its calls.
 class Caller {
  public:
   Caller(Runtime& runtime, CallerOptions options);
@@ -24,14 +24,13 @@ class Caller {
   // Sends once, and gives the handler's answer or failure. Fails with kUnavailable if the
   // connection fails or the deadline passes; the handler may then still run. May be cancelled.
   // If `sent` is not null, it is set once the request may have left this process.
+  // `answer_bytes` is how many cells are expected back, and only chooses the connection.
   template <typename M>
-  Task<Result<Reply<typename M::Response>>> Call(std::string address,
-                                                 const typename M::Request& request,
-                                                 MonotonicTime deadline,
-                                                 std::vector<Bytes> cells = {},
-                                                 bool* sent = nullptr) {
+  Task<Result<Reply<typename M::Response>>> Call(
+      std::string address, const typename M::Request& request, MonotonicTime deadline,
+      std::vector<Bytes> cells = {}, bool* sent = nullptr, std::int64_t answer_bytes = 0) {
     auto raw = co_await CallRaw(address, M::kId, M::kChannel, request.SerializeAsString(),
-                                std::move(cells), deadline, sent);
+                                std::move(cells), deadline, sent, answer_bytes);
     UPWELL_CO_TRY(raw);
     Reply<typename M::Response> reply{{}, std::move(raw->cells)};
     if (!reply.message.ParseFromString(raw->message)) {
@@ -50,7 +49,7 @@ class Caller {
   Task<Result<Reply<std::string>>> CallRaw(std::string address, std::uint16_t method,
                                            Channel channel, std::string request,
                                            std::vector<Bytes> cells, MonotonicTime deadline,
-                                           bool* sent);
+                                           bool* sent, std::int64_t answer_bytes);
   void TellRaw(const std::string& address, std::uint16_t method, Channel channel,
                std::string request);
 

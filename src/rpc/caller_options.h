@@ -1,6 +1,7 @@
 // How a process introduces itself to the nodes that it calls.
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 #include "base/time.h"
@@ -14,6 +15,10 @@ struct CallerOptions {
   Priority priority = Priority::kNormal;
   // The longest that a node is told to work on one call, whatever its deadline. Zero: no limit.
   Duration patience{};
+  // One thread at each end moves a connection's bytes, so calls of at least `large_call_bytes`
+  // spread over more connections, until this many are busy with them.
+  int max_streams = 1;
+  std::int64_t large_call_bytes = 0;
 };
 
 }  // namespace upwell

@@ -28,7 +28,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   for (const ChunkKey& chunk : cache.KeysAfter({}, SIZE_MAX)) {
     UPWELL_CHECK(world.Run(cache.Get(chunk, cache.VersionOf(chunk).value())).ok());
   }
-  cache.DropIf([](const ChunkKey&) { return true; });
+  world.Run(cache.DropIf([](const ChunkKey&) { return true; }));
   UPWELL_CHECK(world.Run(cache.Put({}, Version{1}, sector)));
   return 0;
 }

@@ -88,11 +88,11 @@ Task<Status> Warmer::Copy(const std::string& address, const Layout& layout,
 
 Answered<HotChunksMethod> Warmer::HotChunks(const pb::HotChunksRequest& request) {
   const std::set<std::uint32_t> shards(request.shards().begin(), request.shards().end());
-  std::vector<ChunkKey> chunks = memory_.Hottest([&](const ChunkKey& chunk) {
+  const auto wanted = [&](const ChunkKey& chunk) {
     const auto array = log_.state().catalog->Find(chunk.array);
     return array && shards.contains(Raw(array->layout->ShardOf(chunk)));
-  });
-  chunks.resize(std::min(chunks.size(), kMaxHotChunks));
+  };
+  const std::vector<ChunkKey> chunks = co_await memory_.Hottest(wanted, kMaxHotChunks);
   Answer<pb::HotChunksResponse> answer;
   for (const ChunkKey& chunk : chunks) Encode(chunk, answer.message.add_chunks());
   co_return answer;

@@ -33,7 +33,7 @@ Answered<SurveyMethod> Inspector::Survey(const pb::SurveyRequest& request) {
       ++bins[static_cast<int>(bin)];
     }
   };
-  tiers_.memory().ForEachKey([&](const ChunkKey& chunk) { count(chunk, in_memory); });
+  co_await tiers_.memory().ForEachKey([&](const ChunkKey& chunk) { count(chunk, in_memory); });
   ChunkKey after = {.array = ArrayId{request.array() - 1}, .step = UINT32_MAX};
   for (; after.array <= array->id(); co_await Yield()) {
     const std::vector<ChunkKey> chunks = tiers_.disk().KeysAfter(after, kKeysAtOnce);
@@ -79,7 +79,8 @@ Answered<WarmMethod> Inspector::Warm(const pb::WarmRequest& request) {
 Answered<EvictMethod> Inspector::Evict(const pb::EvictRequest& request) {
   const auto all = [](const ChunkKey& /*chunk*/) { return true; };
   tiers_.memory().DropIf(all);
-  if (request.disk()) tiers_.disk().DropIf(all);
+  if (request.disk()) co_await tiers_.disk().DropIf(all);
+  co_await tiers_.memory().AwaitDrops();
   co_return Answer<pb::Empty>{};
 }
 

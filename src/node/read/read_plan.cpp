@@ -2,6 +2,7 @@
 
 #include "grid/copy.h"
 #include "log/edits.h"
+#include "tiers/common/compute.h"
 #include "tiers/common/stored.h"
 
 namespace upwell {
@@ -48,7 +49,8 @@ Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request)
   return plan;
 }
 
-CellCutter::CellCutter(const ReadPlan& plan) : plan_(plan), cuts_(plan.selected.cuts.size()) {
+CellCutter::CellCutter(Runtime& runtime, const ReadPlan& plan)
+    : runtime_(runtime), plan_(plan), cuts_(plan.selected.cuts.size()) {
   const auto& cuts = plan.selected.cuts;
   if (std::ranges::all_of(cuts, [&](const Cut& cut) { return CanShare(*plan.layout, cut); }))
     return;
@@ -63,17 +65,31 @@ void CellCutter::Take(std::size_t cut, const Image& image) {
   const auto& [chunk, box] = plan_.selected.cuts[cut];
   const std::int64_t cell_bytes = layout.cell_bytes();
   const std::int64_t bytes = box.cell_count() * cell_bytes;
-  const Box whole = layout.BoxOf(chunk);
-  Bytes& out = cuts_[cut];
-  if (image.cells.empty()) {
-    if (out.empty()) out = Bytes::Allocate(bytes);
-    FillCells(Writable(out), layout.fill_value);
-  } else if (out.empty()) {
-    out = image.cells.Slice(ContiguousOffset(box, whole).value_or(0) * cell_bytes, bytes);
-  } else {
-    CopyCells(box, whole, image.cells.data(), box, out.mutable_data(), cell_bytes);
-  }
   lo_ = std::max(lo_, image.version);
+  Bytes& out = cuts_[cut];
+  if (out.empty() && !image.cells.empty()) {
+    const std::int64_t first = ContiguousOffset(box, layout.BoxOf(chunk)).value_or(0);
+    out = image.cells.Slice(first * cell_bytes, bytes);
+    return;
+  }
+  if (out.empty()) out = Bytes::Allocate(bytes);
+  jobs_.push_back({plan_.selected.cuts[cut], image.cells, out});
+  job_bytes_ += bytes;
+}
+
+Task<> CellCutter::Copy() {
+  auto copy = [layout = plan_.layout, jobs = std::exchange(jobs_, {})]() mutable {
+    for (auto& [cut, image, out] : jobs) {
+      if (image.empty()) {
+        FillCells(Writable(out), layout->fill_value);
+      } else {
+        CopyCells(cut.box, layout->BoxOf(cut.chunk), image.data(), cut.box, out.mutable_data(),
+                  layout->cell_bytes());
+      }
+    }
+    return true;
+  };
+  co_await Compute(runtime_, std::exchange(job_bytes_, 0), std::move(copy));
 }
 
 std::vector<Bytes> CellCutter::Finish() && {

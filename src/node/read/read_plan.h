@@ -18,17 +18,30 @@ Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request)
 class CellCutter {
  public:
   // The plan must outlive it.
-  explicit CellCutter(const ReadPlan& plan);
+  CellCutter(Runtime& runtime, const ReadPlan& plan);
 
+  // Keeps the image until the next `Copy`.
   void Take(std::size_t cut, const Image& image);
+  // Cuts the cells out of the images that it keeps, on another thread if they are many. Calls may
+  // overlap.
+  Task<> Copy();
 
   // The newest version among the images.
   Version lo() const { return lo_; }
-  // Requires that every cut has been taken.
+  // Requires that every cut has been taken and copied.
   std::vector<Bytes> Finish() &&;
 
  private:
+  struct Job {
+    Cut cut;
+    Bytes image;  // Empty if it is all fill.
+    Bytes out;
+  };
+
+  Runtime& runtime_;
   const ReadPlan& plan_;
+  std::vector<Job> jobs_;
+  std::int64_t job_bytes_ = 0;
   Bytes joined_;  // Empty if the cuts are sent from the images themselves.
   std::vector<Bytes> cuts_;
   Version lo_{};

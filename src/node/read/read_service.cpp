@@ -14,11 +14,12 @@ constexpr std::size_t kMaxCrowdedCuts = 64;
 
 }  // namespace
 
-ReadService::ReadService(const LogView& log, const NodeOptions& options, Counters& counters,
-                         Barriers& barriers, MemoryCache& memory, Images& images,
-                         ImageService& service, HotImages& hot)
+ReadService::ReadService(const LogView& log, const NodeOptions& options, Runtime& runtime,
+                         Counters& counters, Barriers& barriers, MemoryCache& memory,
+                         Images& images, ImageService& service, HotImages& hot)
     : log_(log),
       options_(options),
+      runtime_(runtime),
       barriers_(barriers),
       memory_(memory),
       images_(images),
@@ -84,7 +85,7 @@ Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& 
     co_return Status();
   }
   co_await ReserveReply(plan, answer);
-  CellCutter cutter(plan);
+  CellCutter cutter(runtime_, plan);
   std::vector<ChunkKey> chunks;
   std::vector<std::size_t> misses;
   for (const Cut& cut : plan.selected.cuts) {
@@ -97,6 +98,7 @@ Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& 
     chunks.push_back(cut.chunk);
   }
   service_.Learn(plan.layout, std::move(chunks), ReaderId{request.reader()}, request.hint());
+  co_await cutter.Copy();
   Tier slowest = Tier::kMemory;
   if (!misses.empty()) {
     const MonotonicTime began = Now();
@@ -106,6 +108,7 @@ Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& 
               co_await service_.Load(plan.layout, plan.selected.cuts[misses[i]].chunk, plan.moment);
           UPWELL_CO_TRY(loaded);
           cutter.Take(misses[i], loaded->image);
+          co_await cutter.Copy();
           slowest = std::max(slowest, loaded->from);
           co_return Status();
         }));
@@ -149,8 +152,9 @@ Task<Status> ReadService::Help(const pb::ReadRequest& request, const ReadPlan& p
     co_return Status();
   }
   co_await ReserveReply(plan, answer);
-  CellCutter cutter(plan);
+  CellCutter cutter(runtime_, plan);
   for (std::size_t i = 0; i < cuts.size(); ++i) cutter.Take(i, checked[i]->image);
+  co_await cutter.Copy();
   ++helped_reads_;
   Finish(std::move(cutter), slowest, answer);
   co_return Status();

@@ -14,7 +14,7 @@ namespace upwell {
 
 class ReadService {
  public:
-  ReadService(const LogView& log, const NodeOptions& options, Counters& counters,
+  ReadService(const LogView& log, const NodeOptions& options, Runtime& runtime, Counters& counters,
               Barriers& barriers, MemoryCache& memory, Images& images, ImageService& service,
               HotImages& hot);
 
@@ -34,6 +34,7 @@ class ReadService {
 
   const LogView& log_;
   const NodeOptions& options_;
+  Runtime& runtime_;
   Barriers& barriers_;
   MemoryCache& memory_;
   Images& images_;

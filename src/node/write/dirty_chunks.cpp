@@ -99,7 +99,7 @@ void DirtyChunks::FollowSeat(ShardId shard) {
   }
   shards_.erase(shard);
   pieces_.ForgetNeeds(shard);
-  memory_.DropIf([&](const ChunkKey& chunk) {
+  memory_.DropIf([this, shard](const ChunkKey& chunk) {
     const auto array = log_.state().catalog->Find(chunk.array);
     return !array || array->layout->ShardOf(chunk) == shard;
   });

@@ -4,6 +4,7 @@
 
 #include "base/sabotage.h"
 #include "log/encoding.h"
+#include "tiers/common/compute.h"
 
 namespace upwell {
 namespace {
@@ -17,6 +18,8 @@ constexpr std::int64_t kMinCommittedPieces = 20'000;
 // Short, because a waiting message holds memory that smaller ones behind it could use.
 constexpr Duration kRoomWait = 250ms;
 constexpr Duration kRoomPoll = 5ms;
+// Releasing this many takes about a millisecond.
+constexpr int kReleasesPerTurn = 2048;
 // Stragglers are moved out of a segment if they fill less than this part of it.
 constexpr std::int64_t kSparseSegmentDivisor = 4;
 constexpr std::int64_t kMaxMovedBytes = 4 * kMiB;
@@ -27,6 +30,7 @@ PieceStore::PieceStore(const LogView& log, const NodeOptions& options, Runtime& 
                        Pacer& pacer, Counters& counters, TierManager& tiers)
     : log_(log),
       options_(options),
+      runtime_(runtime),
       pacer_(pacer),
       counters_(counters),
       tiers_(tiers),
@@ -90,7 +94,29 @@ bool PieceStore::IsDone(const HeldMap::value_type& piece) const {
          !IsAwaited(state.lost, {key.chunk, held.committed, key.part});
 }
 
-void PieceStore::ReleaseDone() { ReleaseIf(std::bind_front(&PieceStore::IsDone, this)); }
+void PieceStore::ReleaseDone() {
+  if (releasing_.size() != 0) {
+    release_again_ = true;
+  } else if (const auto next = ReleaseSomeDone({})) {
+    releasing_.Spawn(ReleaseDoneFrom(*next));
+  }
+}
+
+Task<> PieceStore::ReleaseDoneFrom(PieceKey first) {
+  for (std::optional<PieceKey> next = first; next;) {
+    co_await Yield();
+    next = ReleaseSomeDone(*next);
+    if (!next && std::exchange(release_again_, false)) next = PieceKey{};
+  }
+}
+
+std::optional<PieceKey> PieceStore::ReleaseSomeDone(const PieceKey& first) {
+  auto piece = held_.lower_bound(first);
+  for (int visits = 0; piece != held_.end() && visits < kReleasesPerTurn; ++visits) {
+    piece = IsDone(*piece) ? Release(piece) : std::next(piece);
+  }
+  return piece == held_.end() ? std::nullopt : std::optional(piece->first);
+}
 
 void PieceStore::Resolve(const CommittedWrite& write) {
   for (auto first = write.parts.begin(), last = first; first != write.parts.end(); first = last) {
@@ -143,6 +169,30 @@ std::int64_t PieceStore::BookkeepingBytes() const {
   return std::ssize(held_) * kBookkeepingBytes + log_.machine().unarchived().memory_bytes();
 }
 
+// Null for the pieces that are not wanted, or find no room.
+Task<std::vector<std::unique_ptr<PieceStore::InMemory>>> PieceStore::Retain(
+    std::span<const Piece> pieces, const std::function<bool(const ChunkKey&)>& wanted) {
+  std::vector<std::unique_ptr<InMemory>> kept(pieces.size());
+  std::vector<std::pair<Bytes, Bytes>> copies;
+  std::int64_t copied_bytes = 0;
+  for (std::size_t i = 0; wanted && i < pieces.size(); ++i) {
+    const Bytes& cells = pieces[i].cells;
+    if (!wanted(pieces[i].key.chunk)) continue;
+    auto permit = tiers_.memory().TryReserve(MemoryUse::kPieces, std::ssize(cells));
+    if (!permit) continue;
+    kept[i] = std::make_unique<InMemory>(cells, *std::move(permit));
+    // One piece of several would pin their whole message.
+    if (pieces.size() == 1) continue;
+    kept[i]->cells = copies.emplace_back(cells, Bytes::Allocate(cells.size())).second;
+    copied_bytes += std::ssize(cells);
+  }
+  co_await Compute(runtime_, copied_bytes, [copies = std::move(copies)] {
+    for (const auto& [from, to] : copies) std::copy_n(from.data(), from.size(), to.mutable_data());
+    return true;
+  });
+  co_return kept;
+}
+
 Task<Result<Version>> PieceStore::Store(
     std::vector<Piece> pieces, const std::function<bool(const ChunkKey&)>& keep_in_memory) {
   std::int64_t bytes = 0;
@@ -160,6 +210,7 @@ Task<Result<Version>> PieceStore::Store(
     co_return Error(Code::kUnavailable, "the disk of node {} has failed: {}", options_.address,
                     slots.status().message());
   }
+  auto in_memory = co_await Retain(pieces, keep_in_memory);
   co_await pacer_.Turn();
   // The log forgets a verdict once the horizon has passed it. By then, a receipt that was given
   // after the verdict must be too old as well.
@@ -176,12 +227,8 @@ Task<Result<Version>> PieceStore::Store(
       MarkCommitted(held, needed.mapped().shard, needed.mapped().version);
     } else if (decided) {
       Release(held);  // A late repeat: the log did not count on this copy.
-    } else if (keep_in_memory && keep_in_memory(piece.key.chunk)) {
-      // A copy, since the slice would pin its whole message.
-      if (auto permit = tiers_.memory().TryReserve(MemoryUse::kPieces, std::ssize(piece.cells))) {
-        held->second.in_memory =
-            std::make_unique<InMemory>(Bytes::Copy(piece.cells.span()), *std::move(permit));
-      }
+    } else if (in_memory[i]) {
+      held->second.in_memory = std::move(in_memory[i]);
     }
   }
   tiers_.memory().SetBookkeeping(BookkeepingBytes());

@@ -98,11 +98,17 @@ class PieceStore {
   std::int64_t BookkeepingBytes() const;
   bool IsDone(const HeldMap::value_type& piece) const;
   void ReleaseDone();
+  Task<> ReleaseDoneFrom(PieceKey first);
+  // Visits a few pieces, and gives the key of the next.
+  std::optional<PieceKey> ReleaseSomeDone(const PieceKey& first);
+  Task<std::vector<std::unique_ptr<InMemory>>> Retain(
+      std::span<const Piece> pieces, const std::function<bool(const ChunkKey&)>& wanted);
   Task<> MoveStragglers();
   Task<Status> Move(std::vector<Piece> pieces, std::int64_t bytes);
 
   const LogView& log_;
   const NodeOptions& options_;
+  Runtime& runtime_;
   Pacer& pacer_;
   Counters& counters_;
   TierManager& tiers_;
@@ -120,6 +126,8 @@ class PieceStore {
   std::int64_t intent_bytes_ = 0;
   std::optional<MonotonicTime> last_full_;
   MonotonicTime last_checkpoint_ = Now();
+  bool release_again_ = false;  // More pieces became done while `releasing_` was on its way.
+  Scope releasing_;
 };
 
 }  // namespace upwell

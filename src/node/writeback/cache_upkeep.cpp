@@ -10,7 +10,7 @@ Task<> TidyCaches(const LogView& log, const NodeOptions& options, TierManager& t
         return !log.state().catalog->FindReadable(chunk);
       };
       tiers.memory().DropIf(unseen);
-      tiers.disk().DropIf(unseen);
+      co_await tiers.disk().DropIf(unseen);
     }
     for (const ShardId shard : log.AllShards()) {
       if (!log.Owns(shard) || preloaded[shard] == log.state().shard(shard).revision) continue;

@@ -24,6 +24,10 @@ constexpr std::int64_t kMaxSlackDivisor = 16;
 constexpr std::int64_t kMaxMovedBytes = 64 * kMiB;
 constexpr std::size_t kMovesInFlight = 8;
 
+// A turn of a walk over all blocks takes under a millisecond.
+constexpr std::size_t kVisitsPerTurn = 8192;
+constexpr std::size_t kVisitsPerDrop = 32;
+
 constexpr Duration kReopenInterval = 1s;
 constexpr Duration kSaveInterval = 2s;
 constexpr Duration kSaveIntervalPerBlock = 50us;
@@ -72,6 +76,8 @@ struct DiskCache::State {
     for (const Extent& extent : extents) space.Free(extent);
   }
 
+  // `visit` gives whether it dropped the block. Other tasks run between the calls.
+  Task<> Visit(std::function<bool(ChunkKey, const CachedBlock&)> visit);
   Task<Status> Open();
   void Adopt(ListedBlock listed);
   void Publish(const ChunkKey& chunk, CachedBlock block);
@@ -98,6 +104,21 @@ struct DiskCache::State {
   Semaphore resizing{1};
   Scope scope;
 };
+
+Task<> DiskCache::State::Visit(std::function<bool(ChunkKey, const CachedBlock&)> visit) {
+  std::size_t work = 0;
+  for (auto entry = entries.begin(); entry != entries.end();) {
+    const ChunkKey chunk = entry->first;
+    const bool dropped = visit(chunk, entry->second.block);
+    work += dropped ? kVisitsPerDrop : 1;
+    const bool pauses = work >= kVisitsPerTurn;
+    if (pauses) {
+      work = 0;
+      co_await Yield();
+    }
+    entry = dropped || pauses ? entries.upper_bound(chunk) : std::next(entry);
+  }
+}
 
 Task<Status> DiskCache::State::Open() {
   const Semaphore::Permit turn = co_await resizing.Acquire();
@@ -214,22 +235,22 @@ Task<bool> DiskCache::State::Resize(std::int64_t capacity_bytes) {
   limits = CacheFiles::LimitsFor(capacity_bytes);
   space.SetLimit(limits.blocks_bytes);
   if (space.limit_bytes() < old_limit) {
-    std::vector<ChunkKey> outside;
-    std::size_t movable = 0;
-    std::int64_t outside_bytes = 0;
     if (files.blocks_bytes() > space.limit_bytes()) {
-      for (const auto& [chunk, entry] : entries) {
-        if (LiesWithin(entry.block, space.limit_bytes())) continue;
-        outside.push_back(chunk);
-        outside_bytes += entry.block.size_bytes;
-        if (outside_bytes <= kMaxMovedBytes) ++movable;
+      std::vector<ChunkKey> movable;
+      std::int64_t outside_bytes = 0;
+      co_await Visit([&](ChunkKey chunk, const CachedBlock& block) {
+        if (LiesWithin(block, space.limit_bytes())) return false;
+        outside_bytes += block.size_bytes;
+        if (outside_bytes > kMaxMovedBytes) return Drop(chunk);
+        movable.push_back(chunk);
+        return false;
+      });
+      std::ignore = co_await ForEach(movable.size(), kMovesInFlight,
+                                     [&](std::size_t i) { return Move(movable[i]); });
+      for (const ChunkKey& chunk : movable) {
+        const Entry* entry = Find(chunk);
+        if (entry != nullptr && !LiesWithin(entry->block, space.limit_bytes())) Drop(chunk);
       }
-    }
-    std::ignore =
-        co_await ForEach(movable, kMovesInFlight, [&](std::size_t i) { return Move(outside[i]); });
-    for (const ChunkKey& chunk : outside) {
-      const Entry* entry = Find(chunk);
-      if (entry != nullptr && !LiesWithin(entry->block, space.limit_bytes())) Drop(chunk);
     }
     // Waits out the writes that got their space under the old limit.
     co_await writing.Acquire(kMaxWritingBytes);
@@ -302,12 +323,11 @@ Task<bool> DiskCache::Put(ChunkKey chunk, Version version, Bytes block) {
 
 void DiskCache::Drop(const ChunkKey& chunk) { state_->Drop(chunk); }
 
-void DiskCache::DropIf(const std::function<bool(const ChunkKey&)>& unwanted) {
-  std::vector<ChunkKey> chunks;
-  for (const auto& [chunk, entry] : state_->entries) {
-    if (unwanted(chunk)) chunks.push_back(chunk);
-  }
-  for (const ChunkKey& chunk : chunks) state_->Drop(chunk);
+Task<> DiskCache::DropIf(std::function<bool(const ChunkKey&)> unwanted) {
+  co_return co_await state_->Visit([&](ChunkKey chunk, const CachedBlock& /*block*/) {
+    if (!unwanted(chunk)) return false;
+    return state_->Drop(chunk);
+  });
 }
 
 std::vector<ChunkKey> DiskCache::KeysAfter(const ChunkKey& after, std::size_t limit) const {

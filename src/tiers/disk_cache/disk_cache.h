@@ -38,7 +38,8 @@ class DiskCache {
   Task<bool> Put(ChunkKey chunk, Version version, Bytes block);
 
   void Drop(const ChunkKey& chunk);
-  void DropIf(const std::function<bool(const ChunkKey&)>& unwanted);
+  // Lets other tasks run as it goes.
+  Task<> DropIf(std::function<bool(const ChunkKey&)> unwanted);
   // Up to `limit` keys after `after`, in order.
   std::vector<ChunkKey> KeysAfter(const ChunkKey& after, std::size_t limit) const;
 

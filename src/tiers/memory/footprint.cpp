@@ -15,6 +15,8 @@ constexpr std::int64_t kOthersUnderWay = 3;
 constexpr std::int64_t kMaxUnderWayBytes = 12 * kMiB;
 // Freed pages may gather this far, so that they are reused and not returned at every check.
 constexpr std::int64_t kReusableBytes = 6 * kMiB;
+// Evicting this much takes a few milliseconds at most, however small the images.
+constexpr std::int64_t kMaxStepBytes = 8 * kMiB;
 // A node without a cache would only queue more requests.
 constexpr std::int64_t kLeastLimitDivisor = 4;
 
@@ -35,12 +37,22 @@ void Footprint::NoteGrowth(std::int64_t counted_bytes, std::int64_t grown_bytes)
 void Footprint::Check(std::int64_t counted_bytes, std::int64_t coming_bytes) {
   unchecked_bytes_ = 0;
   if (!process_.resident_bytes) return;
-  const std::int64_t target = cap_bytes_ - kHeadroomBytes - kReusableBytes +
-                              std::max(kLeastAllowanceBytes, cap_bytes_ / kAllowanceDivisor);
+  const std::int64_t allowance = std::max(kLeastAllowanceBytes, cap_bytes_ / kAllowanceDivisor);
+  const std::int64_t target = cap_bytes_ - kHeadroomBytes - kReusableBytes + allowance;
+  // A large allowance holds so many freed pages that returning them here would pause the node for
+  // a tenth of a second. So another thread starts on them while half of it is left.
+  const std::int64_t margin = (allowance - kLeastAllowanceBytes) / 2;
   const auto measure_room = [&] { return target - process_.resident_bytes() - coming_bytes; };
   std::int64_t room = measure_room();
   if (room >= -kReusableBytes) {
-    limit_bytes_ = std::clamp(counted_bytes + room, limit_bytes_, cap_bytes_);
+    if (margin == 0 || room >= margin) {
+      limit_bytes_ = std::clamp(counted_bytes + room - margin, limit_bytes_, cap_bytes_);
+    } else if (process_.start_returning_freed_pages()) {
+      const std::int64_t step = std::min(margin - room, kMaxStepBytes);
+      limit_bytes_ =
+          std::clamp(counted_bytes - step, cap_bytes_ / kLeastLimitDivisor, limit_bytes_);
+      trim_();
+    }
     return;
   }
   // Images go only for what is still resident after this.

@@ -12,6 +12,8 @@ namespace upwell {
 struct ProcessMemory {
   std::function<std::int64_t()> resident_bytes;
   std::function<void()> return_freed_pages;
+  // The same on another thread. Gives false, and does nothing, while an earlier one runs.
+  std::function<bool()> start_returning_freed_pages;
 };
 
 // No count of buffers can be whole: libraries have their own, and the allocator rounds sizes up

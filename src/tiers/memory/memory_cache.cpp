@@ -9,6 +9,10 @@ namespace {
 
 // An entry here and in the policy. It matters when chunks are tiny.
 constexpr std::int64_t kEntryBytes = 320;
+// Dropping this many takes under a millisecond. Tiny caches take fewer, so that tests see the
+// turns.
+constexpr std::int64_t kMaxVisitsPerTurn = 256;
+constexpr std::int64_t kCapPerVisit = 256 * kKiB;
 constexpr Duration kWatchInterval = 50ms;
 
 std::int64_t CostOf(const Image& image) { return std::ssize(image.cells) + kEntryBytes; }
@@ -22,6 +26,7 @@ MemoryCache::MemoryCache(std::int64_t cap_bytes, ProcessMemory process, Policy& 
       shares_{Semaphore(cap_bytes / 8),  Semaphore(cap_bytes / 8), Semaphore(cap_bytes / 8),
               Semaphore(cap_bytes / 8),  Semaphore(cap_bytes / 8), Semaphore(cap_bytes / 8),
               Semaphore(cap_bytes / 16), Semaphore(cap_bytes / 16)},
+      visits_per_turn_(std::clamp<std::int64_t>(cap_bytes / kCapPerVisit, 1, kMaxVisitsPerTurn)),
       image_bytes_(counters["memory_image_bytes_now"] = 0),
       prefetch_unused_bytes_(counters["prefetch_unused_bytes"]) {}
 
@@ -54,10 +59,11 @@ void MemoryCache::SetBookkeeping(std::int64_t bytes) {
 
 const Image* MemoryCache::Find(const ChunkKey& chunk) const {
   const auto entry = entries_.find(chunk);
-  return entry == entries_.end() ? nullptr : &entry->second.image;
+  return entry == entries_.end() || IsBanned(chunk, entry->second) ? nullptr : &entry->second.image;
 }
 
 void MemoryCache::Keep(const ChunkKey& chunk, Image image, bool prefetched) {
+  if (!bans_.empty() && Find(chunk) == nullptr) Drop(chunk);
   if (const auto entry = entries_.find(chunk); entry != entries_.end()) {
     Image& old = entry->second.image;
     if (old.version >= image.version) return;
@@ -70,7 +76,8 @@ void MemoryCache::Keep(const ChunkKey& chunk, Image image, bool prefetched) {
   const std::int64_t cost = CostOf(image);
   Trim(cost);
   image_bytes_ += cost;
-  entries_[chunk] = {.image = std::move(image), .prefetched = prefetched};
+  entries_[chunk] = {
+      .image = std::move(image), .bans_passed = bans_made_, .prefetched = prefetched};
   policy_.OnStored(chunk, Tier::kMemory, Now());
 }
 
@@ -91,30 +98,55 @@ void MemoryCache::Drop(const ChunkKey& chunk) {
   policy_.OnDropped(chunk, Tier::kMemory);
 }
 
-void MemoryCache::ForEachKey(const std::function<void(const ChunkKey&)>& visit) const {
-  for (const auto& [chunk, entry] : entries_) visit(chunk);
+void MemoryCache::DropIf(Filter unwanted) {
+  bans_.push_back(std::move(unwanted));
+  ++bans_made_;
+  if (sweeping_.size() == 0) sweeping_.Spawn(Sweep());
 }
 
-void MemoryCache::DropIf(const std::function<bool(const ChunkKey&)>& unwanted) {
-  std::vector<ChunkKey> chunks;
-  for (const auto& [chunk, entry] : entries_) {
-    if (unwanted(chunk)) chunks.push_back(chunk);
-  }
-  std::ranges::sort(chunks);
-  for (const ChunkKey& chunk : chunks) Drop(chunk);
+bool MemoryCache::IsBanned(const ChunkKey& chunk, const Entry& entry) const {
+  const auto newer = std::min<std::int64_t>(bans_made_ - entry.bans_passed, std::ssize(bans_));
+  return std::any_of(bans_.end() - newer, bans_.end(),
+                     [&](const Filter& ban) { return ban(chunk); });
 }
 
-std::vector<ChunkKey> MemoryCache::Hottest(
-    const std::function<bool(const ChunkKey&)>& wanted) const {
-  std::vector<std::pair<std::uint64_t, ChunkKey>> read;
-  for (const auto& [chunk, entry] : entries_) {
-    if (entry.last_read != 0 && wanted(chunk)) read.emplace_back(entry.last_read, chunk);
+Task<> MemoryCache::Sweep() {
+  while (!bans_.empty()) {
+    const auto covered = std::ssize(bans_);
+    co_await Visit([this](ChunkKey chunk, const Entry& entry) {
+      if (IsBanned(chunk, entry)) Drop(chunk);
+    });
+    bans_.erase(bans_.begin(), bans_.begin() + covered);
   }
-  std::ranges::sort(read, std::greater());
+}
+
+Task<> MemoryCache::Visit(std::function<void(ChunkKey, const Entry&)> visit) const {
+  std::size_t visits = 0;
+  for (auto entry = entries_.begin(); entry != entries_.end();) {
+    const ChunkKey chunk = entry->first;
+    visit(chunk, entry->second);
+    if (++visits % visits_per_turn_ == 0) co_await Yield();
+    entry = entries_.upper_bound(chunk);
+  }
+}
+
+Task<> MemoryCache::ForEachKey(std::function<void(const ChunkKey&)> visit) const {
+  co_await Visit([&](ChunkKey chunk, const Entry& entry) {
+    if (!IsBanned(chunk, entry)) visit(chunk);
+  });
+}
+
+Task<std::vector<ChunkKey>> MemoryCache::Hottest(Filter wanted, std::size_t limit) const {
+  absl::btree_map<std::uint64_t, ChunkKey, std::greater<>> hottest;
+  co_await Visit([&](ChunkKey chunk, const Entry& entry) {
+    if (entry.last_read == 0 || !wanted(chunk) || IsBanned(chunk, entry)) return;
+    hottest.emplace(entry.last_read, chunk);
+    if (hottest.size() > limit) hottest.erase(std::prev(hottest.end()));
+  });
   std::vector<ChunkKey> chunks;
-  chunks.reserve(read.size());
-  for (const auto& [when, chunk] : read) chunks.push_back(chunk);
-  return chunks;
+  chunks.reserve(hottest.size());
+  for (const auto& [when, chunk] : hottest) chunks.push_back(chunk);
+  co_return chunks;
 }
 
 void MemoryCache::MakeRoomFor(std::int64_t reserved_bytes) {

@@ -1,14 +1,16 @@
 // Chunk images in memory, and the one cap that they share with every buffer in flight.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 
 #include <array>
+#include <deque>
 #include <functional>
 #include <optional>
 
 #include "base/bytes.h"
 #include "base/counters.h"
+#include "base/scope.h"
 #include "base/semaphore.h"
 #include "forecast/policy.h"
 #include "tiers/memory/footprint.h"
@@ -58,19 +60,29 @@ class MemoryCache {
   void Keep(const ChunkKey& chunk, Image image, bool prefetched);
   void NoteRead(const ChunkKey& chunk);
   void Drop(const ChunkKey& chunk);
-  // In no order.
-  void ForEachKey(const std::function<void(const ChunkKey&)>& visit) const;
-  void DropIf(const std::function<bool(const ChunkKey&)>& unwanted);
 
-  // Those that pass `wanted` and that were read, most lately read first.
-  std::vector<ChunkKey> Hottest(const std::function<bool(const ChunkKey&)>& wanted) const;
+  // A large cache has millions of images, so these visit a few at a time and let other tasks run.
+  using Filter = std::function<bool(const ChunkKey&)>;
+  // Those that it has now and that are `unwanted` are never found again. It keeps `unwanted` until
+  // it has freed them.
+  void DropIf(Filter unwanted);
+  Task<> AwaitDrops() { co_await sweeping_.Join(); }
+  Task<> ForEachKey(std::function<void(const ChunkKey&)> visit) const;
+  // Up to `limit` of those that pass `wanted` and that were read, most lately read first.
+  Task<std::vector<ChunkKey>> Hottest(Filter wanted, std::size_t limit) const;
 
  private:
   struct Entry {
     Image image;
-    std::uint64_t last_read = 0;  // On `read_clock_`. Zero if never.
+    std::uint64_t last_read = 0;    // On `read_clock_`. Zero if never.
+    std::uint64_t bans_passed = 0;  // How many had been made when it was stored.
     bool prefetched = false;
   };
+
+  bool IsBanned(const ChunkKey& chunk, const Entry& entry) const;
+  Task<> Sweep();
+  // `visit` may drop the entry that it is given.
+  Task<> Visit(std::function<void(ChunkKey, const Entry&)> visit) const;
 
   void MakeRoomFor(std::int64_t reserved_bytes);
   void Trim(std::int64_t incoming_bytes = 0);
@@ -78,11 +90,15 @@ class MemoryCache {
   Footprint footprint_;
   Policy& policy_;
   std::array<Semaphore, 8> shares_;
-  absl::flat_hash_map<ChunkKey, Entry> entries_;
+  const std::size_t visits_per_turn_;
+  absl::btree_map<ChunkKey, Entry> entries_;  // A hash table would pause the node as it grew.
+  std::deque<Filter> bans_;  // The last calls of `DropIf`, which the sweep has yet to finish.
+  std::uint64_t bans_made_ = 0;
   std::uint64_t read_clock_ = 0;
   std::int64_t bookkeeping_bytes_ = 0;
   std::int64_t& image_bytes_;
   std::int64_t& prefetch_unused_bytes_;
+  Scope sweeping_;
 };
 
 }  // namespace upwell

@@ -115,6 +115,28 @@ TEST_F(Calls, BadOnesFailAloneAndKeepTheConnection) {
   EXPECT_EQ(counters["connections_now"], 1);
 }
 
+TEST_F(Calls, LargeOnesSpreadOverAFewConnections) {
+  Caller spreading(world.runtime(),
+                   {.token = "writer", .max_streams = 3, .large_call_bytes = kKiB});
+  const auto connections_after = [&](std::size_t at_once, std::int64_t answer_bytes) {
+    EXPECT_TRUE(world
+                    .Run(ForEach(10, at_once,
+                                 [&](std::size_t) -> Task<Status> {
+                                   const Text request;
+                                   co_return (co_await spreading.Call<Echo>(kAddress, request,
+                                                                            kNever, {}, nullptr,
+                                                                            answer_bytes))
+                                       .status();
+                                 }))
+                    .ok());
+    return counters["connections_now"];
+  };
+  EXPECT_EQ(connections_after(10, kKiB - 1), 1);
+  EXPECT_EQ(connections_after(1, kKiB), 1);
+  EXPECT_EQ(connections_after(2, kKiB), 2);
+  EXPECT_EQ(connections_after(10, kKiB), 3);
+}
+
 TEST_F(Calls, TokensDecideAccess) {
   for (const char* token : {"", "write", "writerwriter", "Writer"}) {
     Caller stranger(world.runtime(), {token});

@@ -143,7 +143,7 @@ TEST(DiskCache, KeepsTheNewerVersion) {
 TEST(DiskCache, FindsItsBlocksAfterARestart) {
   Rig rig(1, 8 * kMiB);
   for (int step = 0; step < 400; ++step) rig.Put(step, rig.world.dice().Between(1, 60'000));
-  rig.cache->DropIf([](const ChunkKey& chunk) { return chunk.step % 7 == 0; });
+  rig.world.Run(rig.cache->DropIf([](const ChunkKey& chunk) { return chunk.step % 7 == 0; }));
   const std::vector<ChunkKey> before = rig.cache->KeysAfter({}, SIZE_MAX);
   rig.world.RunFor(5s);
   rig.Stop();

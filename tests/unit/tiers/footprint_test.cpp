@@ -22,10 +22,11 @@ struct Process {
     freed += evicted;
   }
   // Gives the most that was resident.
-  std::int64_t Churn() {
+  std::int64_t Churn(int count = 20'000) {
     std::int64_t peak = 0;
-    for (int i = 0; i < 20'000; ++i) {
+    for (int i = 0; i < count; ++i) {
       images += 256 * kKiB;
+      if (returning_for > 0 && --returning_for == 0) freed = 0;
       peak = std::max(peak, Resident());
       Trim();
       footprint.NoteGrowth(images, 256 * kKiB);
@@ -33,12 +34,23 @@ struct Process {
     return peak;
   }
 
+  bool StartReturning() { return returning_for == 0 && (returning_for = 40) != 0; }
+  void Return() {
+    freed = 0;
+    ++pauses;
+  }
+
+  std::int64_t cap = kCap;
   double slack = 0;
   std::int64_t other = 30 * kMiB;
   std::int64_t images = 0;
   std::int64_t freed = 0;
+  int returning_for = 0;  // How many more images come before the other thread is done.
+  int pauses = 0;
   Footprint footprint{
-      kCap, {[this] { return Resident(); }, [this] { freed = 0; }}, [this] { Trim(); }};
+      cap,
+      {[this] { return Resident(); }, [this] { Return(); }, [this] { return StartReturning(); }},
+      [this] { Trim(); }};
 };
 
 TEST(Footprint, FreedPagesAndWhatTheAllowanceCoversCostNoImages) {
@@ -52,6 +64,16 @@ TEST(Footprint, TheAllocatorsSlackComesOutOfTheCapAndLittleMore) {
   EXPECT_LE(process.Churn(), kBound);
   process.freed = 0;
   EXPECT_GE(process.Resident(), kBound - 32 * kMiB);
+}
+
+TEST(Footprint, ALargeCacheKeepsItsBoundWithoutWaitingForFreedPages) {
+  for (const double slack : {0.0, 0.1}) {
+    Process process{.cap = 64 * kGiB, .slack = slack};
+    EXPECT_LE(process.Churn(600'000), process.cap + process.cap / 50);
+    EXPECT_EQ(process.pauses, 0);
+    process.freed = 0;
+    EXPECT_GE(process.Resident(), process.cap - 64 * kMiB);
+  }
 }
 
 TEST(Footprint, TheCacheGivesWayToOtherMemoryAndGrowsBack) {

@@ -1,0 +1,90 @@
+#!/usr/bin/env python3
+"""Fill one node's large cache, put it through its upkeep, and time its longest pause.
+
+    .venv/bin/python benchmarks/paths/large_cache.py --work /dev/shm --gib 68 --chunk-kib 128
+
+One thread reads a few cells from each node, over and over. Its longest read in each phase bounds
+the node's pauses from above; the first phase shows what the machine alone adds. The cells compress
+to almost nothing, so WORK needs only 8 GiB.
+"""
+
+import argparse
+import json
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+from measure import MIB, PROGRAM, Subject, figures, report
+
+import upwell
+
+GIB = 2**30
+CALL_BYTES = 32 * MIB
+THREADS = 4
+OVERFILL = 1.2
+SETTLE_S = 3
+
+
+def run(cluster: upwell.Cluster, cap_bytes: int, chunk_bytes: int) -> None:
+    each, width = CALL_BYTES // chunk_bytes, chunk_bytes // 4
+    calls = int(OVERFILL * cap_bytes / CALL_BYTES)
+    probe = Subject(cluster, (1, 8, 8), chunks=(1, 1, 8)).fill(1)
+    large = cluster.create_array("large", (calls * each, width), "uint32", chunks=(1, width))
+
+    def write(call: int) -> None:
+        large[call * each : (call + 1) * each] = np.full((each, width), call + 1, "uint32")
+
+    def read(call: int) -> None:
+        assert (large[call * each : (call + 1) * each] == call + 1).all()
+
+    def largest(counter: str) -> int:
+        command = [PROGRAM.with_name("upwell"), "status", "--json", "--cluster", cluster.address]
+        nodes = json.loads(subprocess.run(command, capture_output=True, check=False).stdout)
+        return int(max(node[counter] for node in nodes["nodes"]))
+
+    def phase(name: str, work: Callable[[], object]) -> None:
+        with probe.flood(1, 1, [np.s_[:, :, :]]) as results:
+            began = time.monotonic()
+            work()
+            seconds = time.monotonic() - began
+            time.sleep(SETTLE_S)
+        held = largest("memory_image_bytes_now") / GIB
+        report(
+            f"{name} ({seconds:.0f} s, {held:.1f} GiB left), ms", results[0]["read"]["max"] * 1e3
+        )
+
+    with ThreadPoolExecutor(THREADS) as pool:
+        order = np.random.default_rng(1).permutation(calls)[: calls // 2].tolist()
+        phase("idle", lambda: time.sleep(SETTLE_S))
+        phase("write", lambda: list(pool.map(write, range(calls))))
+        phase("read at random", lambda: list(pool.map(read, order)))
+    phase("drop a third", lambda: large.drop(dim_0=slice(0, calls // 3 * each)))
+    phase("delete", lambda: cluster.__delitem__("large"))
+    report("peak over the cap, MiB", (largest("peak_resident_bytes_now") - cap_bytes) / MIB)
+    report("allowed over the cap, MiB", max(64 * MIB, cap_bytes / 50) / MIB)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--gib", type=int, required=True, help="the node's memory")
+    parser.add_argument("--chunk-kib", type=int, default=128)
+    parser.add_argument("--work", type=Path, required=True)
+    arguments = parser.parse_args()
+    with (
+        tempfile.TemporaryDirectory(dir=arguments.work) as scratch,
+        upwell.local_cluster(
+            2, directory=scratch, memory=f"{arguments.gib}GiB", disk="3GiB", tls="on"
+        ) as cluster,
+    ):
+        run(cluster, arguments.gib * GIB, arguments.chunk_kib * 1024)
+    print(json.dumps({"figures": figures}))
+
+
+if __name__ == "__main__":
+    main()
