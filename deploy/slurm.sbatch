@@ -31,8 +31,11 @@ keep_running() {
     upwell "$1" --config "$job/upwell.toml" >>"$job/$1-$SLURMD_NODENAME.log" 2>&1 &
     until sleep 1 && { stopped || ! kill -0 $! 2>/dev/null; }; do :; done
   done
-  [[ $1 == node ]] || sleep 3 # A node needs etcd to sign off.
-  kill $! 2>/dev/null
+  # Nodes sign off while etcd is still there. An etcd that has lost its peers may never end by
+  # itself, and would keep its ports from the next job.
+  [[ $1 == etcd ]] || kill $! 2>/dev/null
+  sleep 3
+  kill -KILL $! 2>/dev/null
   wait
 }
 
