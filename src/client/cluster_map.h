@@ -29,6 +29,8 @@ class ClusterMap {
 
   std::uint64_t version() const { return message_.version(); }
   std::uint64_t cluster_id() const { return message_.cluster_id(); }
+  std::uint64_t life() const { return message_.life(); }
+  std::uint32_t era() const { return message_.era(); }
   const auto& nodes() const { return message_.nodes(); }
   // Those that are neither down nor draining, by id.
   std::span<const NodeId> up_nodes() const { return up_nodes_; }

@@ -6,6 +6,12 @@
 #include "base/status.h"
 
 namespace upwell {
+namespace {
+
+constexpr std::string_view kWentBack =
+    "the cluster has been restored to an earlier time; connect again";
+
+}  // namespace
 
 std::shared_ptr<const ClusterView::Routes> ClusterView::routes() const {
   return state_.With([](State& state) { return state.routes; });
@@ -18,11 +24,27 @@ Status ClusterView::Offer(ClusterMap map) {
     if (known.cluster_id() != 0 && offered->cluster_id() != known.cluster_id()) {
       return {Code::kOtherCluster, "another cluster now answers at this address; connect again"};
     }
+    // Versions grow with the era, but a restored backup may use the same ones again.
+    if (known.cluster_id() != 0 && offered->life() != known.life() &&
+        offered->era() <= known.era()) {
+      return {Code::kOtherCluster, std::string(kWentBack)};
+    }
     if (offered->version() > known.version()) {
       state.routes = std::make_shared<Routes>(Routes{offered, state.routes->suspects});
     }
     return {};
   });
+}
+
+Version ClusterView::catalog_position() const {
+  return state_.With([](State& state) { return state.catalog_position; });
+}
+
+Status ClusterView::NoteCatalog(Version position, Version position_when_asked) {
+  if (position < position_when_asked) return {Code::kUnavailable, std::string(kWentBack)};
+  state_.With(
+      [&](State& state) { state.catalog_position = std::max(state.catalog_position, position); });
+  return {};
 }
 
 void ClusterView::SetSuspect(NodeId node, bool suspect) {

@@ -31,9 +31,14 @@ class ClusterView {
 
   std::shared_ptr<const Routes> routes() const;
   std::shared_ptr<const ClusterMap> map() const { return routes()->map; }
-  // Keeps the newer map. Fails if this one belongs to another cluster.
+  // Keeps the newer map. Fails if this one belongs to another cluster, or to an earlier time.
   Status Offer(ClusterMap map);
   void SetSuspect(NodeId node, bool suspect);
+
+  // Of the newest answer about the present catalog. A later request never gets an older one, unless
+  // a backup has been restored. `NoteCatalog` then fails, since the known shapes may be wrong.
+  Version catalog_position() const;
+  Status NoteCatalog(Version position, Version position_when_asked);
 
   // Null unless someone still holds it.
   std::shared_ptr<KnownArray> FindArray(ArrayId id) const;
@@ -53,6 +58,7 @@ class ClusterView {
   struct State {
     std::shared_ptr<const Routes> routes = std::make_shared<Routes>();
     std::map<ArrayId, std::weak_ptr<KnownArray>> arrays;
+    Version catalog_position{};
     std::size_t sweep_arrays_at = 1;
     std::multiset<std::string> snapshots;
   };

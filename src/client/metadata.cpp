@@ -49,8 +49,12 @@ Status Released(const SnapshotInfo& snapshot) {
 }
 
 Task<Result<Description>> Describe(Client& client, pb::DescribeRequest request) {
+  const Version known = client.view().catalog_position();
   const auto response = co_await AskAnyNode<DescribeMethod>(client, request, "read the catalog");
   UPWELL_CO_TRY(response);
+  if (request.snapshot().empty()) {
+    UPWELL_CO_TRY(client.view().NoteCatalog(Version{response->position()}, known));
+  }
   auto catalog = Decode(response->catalog());
   UPWELL_CO_TRY(catalog);
   co_return Description{*std::move(catalog), Version{response->position()}};
