@@ -24,7 +24,8 @@ struct FormerEntry {
 
 // A snapshot copies nothing. It is a version and a subject, the name of an array or a group. The
 // first edit of a name that some snapshot sees leaves the name's former entry here, and that goes
-// when no snapshot sees it any more. So snapshots cost what has changed since, however many they are.
+// when no snapshot sees it any more. So snapshots cost what has changed since, however many they
+// are.
 //
 // A copy takes constant time.
 class CatalogHistory {

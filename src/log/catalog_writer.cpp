@@ -18,7 +18,8 @@ constexpr int kCompressionLevel = 1;
 
 Result<pb::Catalog> ReadPage(const std::string& page) {
   std::size_t size_bytes = 0;
-  if (blosc_cbuffer_validate(page.data(), page.size(), &size_bytes) == 0 && size_bytes <= kMaxPageBytes) {
+  if (blosc_cbuffer_validate(page.data(), page.size(), &size_bytes) == 0 &&
+      size_bytes <= kMaxPageBytes) {
     std::string text(size_bytes, 0);
     pb::Catalog entries;
     if (blosc_decompress_ctx(page.data(), text.data(), text.size(), 1) == std::ssize(text) &&
@@ -139,8 +140,9 @@ void CatalogWriter::Count(std::int64_t charge_bytes) {
 void CatalogWriter::EndPage() {
   const std::string text = page_.SerializeAsString();
   std::string page(text.size() + BLOSC_MAX_OVERHEAD, 0);
-  const int size_bytes = blosc_compress_ctx(kCompressionLevel, BLOSC_NOSHUFFLE, 1, text.size(), text.data(),
-                                            page.data(), page.size(), "zstd", kPageBytes, 1);
+  const int size_bytes =
+      blosc_compress_ctx(kCompressionLevel, BLOSC_NOSHUFFLE, 1, text.size(), text.data(),
+                         page.data(), page.size(), "zstd", kPageBytes, 1);
   UPWELL_CHECK(size_bytes > 0, "Blosc failed with {}", size_bytes);
   out_.add_pages(page.data(), size_bytes);
   page_.Clear();

@@ -34,7 +34,8 @@ PackedAttributes::PackedAttributes(const Attributes& attributes) {
   std::weak_ptr<const Block>& slot = recent[digest % kRecentSlots];
   block_ = slot.lock();
   if (block_ && block_->text == text) return;
-  slot = block_ = std::make_shared<const Block>(Block{std::move(text), ChargeFor(attributes), digest});
+  slot = block_ =
+      std::make_shared<const Block>(Block{std::move(text), ChargeFor(attributes), digest});
 }
 
 Attributes PackedAttributes::Unpack() const {

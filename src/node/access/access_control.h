@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "base/sabotage.h"
 #include "log/users.h"
 #include "node/replica/barriers.h"
 #include "node/replica/log_view.h"
@@ -33,7 +34,7 @@ class AccessControl {
     if constexpr (std::is_same_v<M, CommitMethod>) co_return co_await handler;
     // These hold no data, and are what finds the way round a node that is cut off.
     if constexpr (!std::is_same_v<M, MapMethod> && !std::is_same_v<M, StatusMethod>) {
-      UPWELL_CO_TRY(co_await barriers_.FreshenCatalog());
+      if (!Sabotaged("serve-revoked-user")) UPWELL_CO_TRY(co_await barriers_.FreshenCatalog());
     }
     Subject subject;
     if constexpr (requires { request.array(); }) subject.array = ArrayId{request.array()};

@@ -16,6 +16,7 @@ NodeOptions ChooseNodeOptions(Dice& dice) {
           .prefetch = dice.OneOf({"on", "on", "off"}),
           .least_crowd = dice.OneOf({1U, 1U, 2U, 24U}),
           .helper_nodes = dice.Chance(0.8),
+          .tokens = {{"", Access::kNode}},  // So that any other token is looked up as a user's.
           .founders = dice.OneOf({2, 3, 3, 4, 5}),
           .shards = dice.OneOf({1, 2, 4, 7}),
           .lease = dice.OneOf<Duration>({0s, 200ms, 800ms, 800ms, 2s}),
@@ -34,6 +35,7 @@ void ShrinkLimits(NodeLimits& limits, Dice& dice) {
   shrink(limits.records_since_checkpoint, {10, 100});
   shrink(limits.records_since_horizon, {20, 200});
   shrink(limits.unarchived_commits, {1, 4, 30});
+  shrink(limits.looks_per_round_of_joins, {1, 20});
   shrink(limits.intents, {8, 100});
   shrink(limits.relayed_batches, {0, 2});
   shrink(limits.pieces_per_fetch, {1, 3});

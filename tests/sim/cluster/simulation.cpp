@@ -1,6 +1,7 @@
 #include "sim/cluster/simulation.h"
 
 #include "sim/cluster/nemesis.h"
+#include "sim/cluster/revoker.h"
 
 namespace upwell::sim {
 namespace {
@@ -21,6 +22,7 @@ void Announce(Testbed& testbed, const Setup& setup) {
 void Torment(Testbed& testbed, const Setup& setup) {
   Workload workload(testbed, setup.severity);
   Watchers watchers(testbed);
+  const Revoker revoker(testbed);
   const Nemesis nemesis(testbed, workload, watchers, setup);
   testbed.world.RunFor(setup.fault_time);
   testbed.witness.longest_waits.reset();

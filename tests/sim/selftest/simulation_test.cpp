@@ -44,6 +44,7 @@ TEST(Simulation, ReachesEveryTierAndEveryBackgroundJob) {
                                   "read: dropped",
                                   "snapshot read: ok",
                                   "stream: ok",
+                                  "revocations",
                                   "recovery: ok",
                                   "backup: ok",
                                   "restores of a backup",
