@@ -19,6 +19,7 @@ struct Prefetch {
   std::shared_ptr<const Layout> layout;
   ChunkKey chunk;
   Tier to = Tier::kMemory;  // Memory or disk.
+  ReaderId reader{};        // Whose forecast wanted it. Zero if it is for no reader in particular.
 };
 
 // Reads no clock and does no I/O, so that a simulator can run it. Its memory is bounded, whatever

@@ -91,7 +91,7 @@ MonotonicTime ReaderStream::RequestLoads(LoadQueue& queue, MonotonicTime now) {
     const Claim& claim = claims_[requested_.memory];
     const std::int64_t reach = claim.chunk->cached() ? reach_.load : reach_.fetch;
     if (ReadsUntil(claim) > reach || !is_time(claim, queue.Lead(Tier::kDisk))) break;
-    queue.Want(claim.chunk, Tier::kMemory, Expected(claim));
+    queue.Want(claim.chunk, Tier::kMemory, Expected(claim), reader_);
   }
   requested_.disk = std::max(requested_.disk, requested_.memory);
   for (; requested_.disk < claims_within(reach_.total_bytes); ++requested_.disk) {
@@ -100,7 +100,7 @@ MonotonicTime ReaderStream::RequestLoads(LoadQueue& queue, MonotonicTime now) {
     const bool urgent = reads <= reach_.fetch && is_time(claim, archive_lead);
     if (!urgent && !(reads <= reach_.stage && is_time(claim, queue.StagingLead()))) break;
     const Tier to = urgent && requested_.disk < for_memory ? Tier::kMemory : Tier::kDisk;
-    if (!claim.chunk->cached()) queue.Want(claim.chunk, to, Expected(claim));
+    if (!claim.chunk->cached()) queue.Want(claim.chunk, to, Expected(claim), reader_);
   }
   return wake;
 }
@@ -109,7 +109,7 @@ void ReaderStream::RequestEagerly(LoadQueue& queue, MonotonicTime now) {
   for (; requested_.memory < claims_.size(); ++requested_.memory) {
     const Claim& claim = claims_[requested_.memory];
     if (ReadsUntil(claim) > reach_.load) break;
-    queue.Want(claim.chunk, Tier::kMemory, now);
+    queue.Want(claim.chunk, Tier::kMemory, now, reader_);
   }
 }
 

@@ -26,8 +26,9 @@ class ReaderStream {
  public:
   using Owns = std::function<bool(const Layout&, const ChunkKey&)>;
 
-  ReaderStream(ChunkTable& chunks, std::shared_ptr<const Layout> layout)
-      : chunks_(chunks), layout_(std::move(layout)) {}
+  // `reader` is zero for a crowd's sweep.
+  ReaderStream(ChunkTable& chunks, std::shared_ptr<const Layout> layout, ReaderId reader)
+      : chunks_(chunks), layout_(std::move(layout)), reader_(reader) {}
   ReaderStream(const ReaderStream&) = delete;
   ReaderStream& operator=(const ReaderStream&) = delete;
   ~ReaderStream() { ReleaseAll(); }
@@ -74,6 +75,7 @@ class ReaderStream {
 
   ChunkTable& chunks_;
   std::shared_ptr<const Layout> layout_;
+  ReaderId reader_;
   Forecast forecast_;
   bool foresaw_ = false;
   std::int64_t period_ = 0;

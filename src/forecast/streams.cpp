@@ -57,7 +57,8 @@ void Streams::Follow(StreamId id, const std::shared_ptr<const Layout>& layout, F
   if (std::ssize(streams_) >= max_streams_ && !streams_.contains(id)) {
     Forget(alarms_.begin()->second);
   }
-  const auto [entry, is_new] = streams_.try_emplace(id, chunks_, layout);
+  const auto [entry, is_new] =
+      streams_.try_emplace(id, chunks_, layout, ReaderId{id.crowd ? 0 : id.number});
   Followed& followed = entry->second;
   if (is_new) SetAlarm(id, followed, now);
   ReaderStream& stream = followed.stream;

@@ -43,8 +43,8 @@ class Streams {
 
  private:
   struct Followed {
-    Followed(ChunkTable& chunks, const std::shared_ptr<const Layout>& layout)
-        : stream(chunks, layout) {}
+    Followed(ChunkTable& chunks, const std::shared_ptr<const Layout>& layout, ReaderId reader)
+        : stream(chunks, layout, reader) {}
     ReaderStream stream;
     MonotonicTime alarm{};
     bool heard = false;    // Since it was last advanced.

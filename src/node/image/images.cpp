@@ -155,7 +155,7 @@ Task<bool> Images::IsNear(LayoutPtr layout, ChunkKey chunk) {
 }
 
 Task<std::optional<Tier>> Images::Prefetch(upwell::Prefetch prefetch) {
-  const auto& [layout, chunk, to] = prefetch;
+  const auto& [layout, chunk, to, reader] = prefetch;
   if (to == Tier::kMemory) {
     const auto loaded = co_await Load(layout, chunk, {log_.state().version}, MemoryUse::kPrefetch);
     co_return loaded.ok() && loaded->from != Tier::kMemory ? std::optional(loaded->from)
