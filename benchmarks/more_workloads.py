@@ -29,6 +29,8 @@ class Builder:
     chunks: list[int] = field(default_factory=lambda: [1, 1, 8, 64, 64])
     partition: list[str] = field(default_factory=lambda: ["variable", "lat", "lon"])
     memory_mib: int = 128
+    archive_mib_s: int = 200
+    preloaded_steps: int | None = None  # All of them, if none.
     start_tier: str = "archive"
     warmup_ms: int = 0
     clients: list[Line] = field(default_factory=list)
@@ -97,8 +99,8 @@ class Builder:
         return {
             "name": name,
             "array": array | {"order": "time", "partition": self.partition},
-            "cluster": cluster | {"archive_mib_s": 200, "archive_latency_ms": 20},
-            "preloaded_steps": self.shape[1],
+            "cluster": cluster | {"archive_mib_s": self.archive_mib_s, "archive_latency_ms": 20},
+            "preloaded_steps": self.preloaded_steps or self.shape[1],
             "start_tier": self.start_tier,
             "warmup_ms": self.warmup_ms,
         }
@@ -305,23 +307,23 @@ def epochs(b: Builder) -> None:
 
 PATTERNS = (pool, threads, calendar, particles, series, maps, stations)
 PRESSURES = (hurried, glances, extracts, swamped, skims, scan, epochs)
-WORKLOADS = {f.__name__: f for f in (*PATTERNS, *PRESSURES)}
 
 
-def main() -> None:
+def main(description: str | None, makers: Iterable[Callable[[Builder], None]]) -> None:
+    workloads = {maker.__name__: maker for maker in makers}
     parser = argparse.ArgumentParser(
-        description=__doc__,
-        epilog="\n".join(f"{name:10} {f.__doc__}" for name, f in WORKLOADS.items()),
+        description=description,
+        epilog="\n".join(f"{name:10} {f.__doc__}" for name, f in workloads.items()),
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
-    parser.add_argument("workload", choices=WORKLOADS)
+    parser.add_argument("workload", choices=workloads)
     parser.add_argument("--seed", type=int, default=1)
     args = parser.parse_args()
     builder = Builder(random.Random(args.seed))
-    WORKLOADS[args.workload](builder)
+    workloads[args.workload](builder)
     for line in (builder.header(args.workload), *builder.clients):
         sys.stdout.write(json.dumps(line, separators=(",", ":")) + "\n")
 
 
 if __name__ == "__main__":
-    main()
+    main(__doc__, (*PATTERNS, *PRESSURES))
