@@ -123,15 +123,18 @@ std::shared_ptr<const ArrayEntry> Catalog::Find(ArrayId id, const SnapshotEntry&
 std::shared_ptr<const ArrayEntry> Catalog::FindReadable(const ChunkKey& chunk) const {
   const auto keeps = [&chunk](const auto& array) { return array && array->HasCellsIn(chunk); };
   if (auto array = Find(chunk.array); keeps(array)) return array;
+  // Shapes only grow, so the newest has all of the chunk that any snapshot can read.
+  std::shared_ptr<const ArrayEntry> widest;
+  const auto consider = [&](const std::shared_ptr<const ArrayEntry>& array) {
+    if (keeps(array) && (!widest || array->shape_version > widest->shape_version)) widest = array;
+  };
   for (const FormerEntry* former = history_.At(chunk.array, Version{}); former != nullptr;
        former = history_.At(chunk.array, former->until)) {
-    if (keeps(former->array)) return former->array;
+    consider(former->array);
   }
-  if (copies_ == 0) return nullptr;
-  for (const auto& [name, snapshot] : snapshots) {
-    if (auto array = Find(chunk.array, *snapshot); keeps(array)) return array;
-  }
-  return nullptr;
+  if (copies_ == 0) return widest;
+  for (const auto& [name, snapshot] : snapshots) consider(Find(chunk.array, *snapshot));
+  return widest;
 }
 
 void Catalog::Preserve(const std::string& name, Version version) {
