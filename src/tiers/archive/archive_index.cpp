@@ -157,16 +157,23 @@ Task<Result<std::int64_t>> ArchiveIndex::CollectGarbage(ShardRoot root, Version 
       co_await pages_.archive().List(ShardFolder(root.shard));
   UPWELL_CO_TRY(garbage);
   const std::int64_t listed = std::ssize(*garbage);
+  // A remnant's hold is on one revision, and an empty shard has no remnant left.
+  const auto is_spent = [&](Revisions hold) {
+    return root.pointer.empty() && hold.stop <= root.revision && hold.first >= spare_before &&
+           Raw(hold.stop) == Raw(hold.first) + 1;
+  };
   std::vector<Revisions> holds{{root.revision, kLatest}, {Version{}, spare_before}};
   if (const auto doubt = DecodePointer(root.pointer)->doubt) holds.push_back({{}, doubt->revision});
   for (const ObjectEntry& entry : *garbage) {
     if (ParseRebuildMarkName(root.shard, entry.name) >= root.revision) co_return listed;
-    if (const auto hold = ParseHoldName(root.shard, entry.name)) holds.push_back(*hold);
+    const auto hold = ParseHoldName(root.shard, entry.name);
+    if (hold && !is_spent(*hold)) holds.push_back(*hold);
   }
   std::erase_if(*garbage, [&](const ObjectEntry& entry) {
     // A deposed owner may yet collect by an old root, so a mark stays while it can protect
     // anything.
     if (ParseRebuildMarkName(root.shard, entry.name)) return !root.pointer.empty();
+    if (const auto hold = ParseHoldName(root.shard, entry.name)) return !is_spent(*hold);
     const std::optional<ObjectId> object = ParseObjectName(root.shard, entry.name);
     if (!object || needed->contains(*object)) return true;
     return std::ranges::any_of(holds, [&](Revisions hold) { return hold.Covers(*object); });

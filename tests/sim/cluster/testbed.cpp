@@ -206,12 +206,7 @@ Task<> Testbed::RemoveEverything() {
     removal.edits.emplace_back(edit::Remove{array.spec.name});
   (void)co_await Commit(client, removal);
   co_await Flush();
-  // A hold keeps objects that a chunk with lost cells may yet be mended from.
-  const auto holds_cells = [&objects = cluster.archive.objects](const auto& object) {
-    const std::string hold = object.first.substr(0, object.first.rfind('/')) + "/hold-";
-    const auto next = objects.lower_bound(hold);
-    return hold.starts_with("shards/") && (next == objects.end() || !next->first.starts_with(hold));
-  };
+  const auto holds_cells = [](const auto& object) { return object.first.starts_with("shards/"); };
   for (;; co_await Sleep(kPollInterval)) {
     const auto left = std::ranges::find_if(cluster.archive.objects, holds_cells);
     if (left == cluster.archive.objects.end() || lost_log_) co_return;
