@@ -55,6 +55,29 @@ Task<Status> SetJournalAside(Disk& disk) {
   co_return Status();
 }
 
+Task<Result<std::vector<Piece>>> ReadSetAside(Runtime& runtime, Disk& disk,
+                                              std::set<PieceKey> wanted) {
+  const Result<std::vector<SegmentFile>> files = co_await ListAfterPrefix(disk, kAsidePrefix);
+  UPWELL_CO_TRY(files);
+  std::vector<Piece> pieces;
+  for (const auto& [entry, salt] : *files) {
+    if (wanted.empty()) break;
+    const Result<std::shared_ptr<File>> file = co_await disk.Open(entry.name);
+    UPWELL_CO_TRY(file);
+    const auto found = co_await ScanSegment(runtime, *file, salt, entry.size_bytes);
+    UPWELL_CO_TRY(found);
+    for (const Journal::Found& piece : *found) {
+      if (!wanted.contains(piece.key)) continue;
+      const Result<Bytes> cells = co_await ReadPiece(runtime, *file, piece.key, piece.slot);
+      if (cells.code() == Code::kDataLoss) continue;
+      UPWELL_CO_TRY(cells);
+      wanted.erase(piece.key);
+      pieces.push_back({piece.key, piece.staged_at, *cells});
+    }
+  }
+  co_return pieces;
+}
+
 Task<Result<std::vector<Journal::Found>>> InspectJournals(Runtime& runtime, Disk& disk) {
   std::vector<Journal::Found> found;
   for (const std::string_view prefix : {kAsidePrefix, std::string_view()}) {

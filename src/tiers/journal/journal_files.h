@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,10 @@ Task<Result<std::vector<SegmentFile>>> ListSegments(Disk& disk);
 
 // Renames the journal's files, so that no `Journal` uses or removes them. Safe to repeat.
 Task<Status> SetJournalAside(Disk& disk);
+
+// Those of the `wanted` pieces that are sound in what was set aside.
+Task<Result<std::vector<Piece>>> ReadSetAside(Runtime& runtime, Disk& disk,
+                                              std::set<PieceKey> wanted);
 
 // The pieces in the journal and in all that was set aside, released ones too. Changes nothing.
 Task<Result<std::vector<Journal::Found>>> InspectJournals(Runtime& runtime, Disk& disk);
