@@ -44,7 +44,7 @@ class BulkMover {
   // Whether to lend. A caller with one transfer has nothing better to do than to move it.
   bool Pays() const { return cores_ > 1 && (serving_ || transfers_ > 1); }
 
-  // Hold the permit during `Lend`.
+  // Hold the permit during `Lend`. When threads are short, turns go by the tasks' requesters.
   Task<Semaphore::Permit> AwaitTurn() { return turns_.Acquire(); }
 
   // Repeats `step` on another thread, and gives the bytes that it moved. Meanwhile the loop may

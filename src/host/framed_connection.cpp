@@ -30,8 +30,6 @@ constexpr std::size_t kMaxPartsPerWrite = 256;
 constexpr std::size_t kTailBytes = 64 * kKiB;
 // The most of a message that TLS may have taken from the socket and not yet handed on.
 constexpr std::size_t kHeldBackBytes = 32 * kKiB;
-// A throttle counts smaller messages but does not hold them up, or heartbeats would starve.
-constexpr std::size_t kUnthrottledBytes = kKiB;
 // A peer that moves a message more slowly than this uses up its `stall_limit`.
 constexpr Duration kPatiencePerByte = Duration(1s) / (64 * kKiB);
 
@@ -96,6 +94,7 @@ class FramedConnection final : public Connection {
     std::string head;
     std::vector<Bytes> cells;
     std::shared_ptr<void> keep;
+    Requester requester;
 
     std::size_t size() const { return sizeof prefix + head.size() + prefix.cell_bytes.value(); }
   };
@@ -170,10 +169,11 @@ void FramedConnection::Send(std::string head, std::vector<Bytes> cells,
   FramePrefix prefix{};
   prefix.head_bytes = head.size();
   prefix.cell_bytes = TotalSize(cells);
-  queue_.push_back({prefix, std::move(head), std::move(cells), std::move(keep)});
+  queue_.push_back(
+      {prefix, std::move(head), std::move(cells), std::move(keep), CurrentRequester()});
   queued_bytes_ += queue_.back().size();
   if (std::exchange(sending_, true)) return;
-  if (options_.send_throttle == nullptr && !IsBulk(queued_bytes_)) WriteSome(kBytesPerTurn);
+  if (options_.capped_link == nullptr && !IsBulk(queued_bytes_)) WriteSome(kBytesPerTurn);
   queue_filled_.NotifyAll();
 }
 
@@ -189,19 +189,18 @@ Task<> FramedConnection::SendQueued() {
         continue;
       }
       const bool elsewhere = bulk && queued_bytes_ > kTailBytes && options_.mover->Pays();
-      if (Throttle* throttle = options_.send_throttle; throttle == nullptr) {
+      if (CappedLink* link = options_.capped_link; link == nullptr) {
         granted = elsewhere ? BulkMover::kTurnBytes : kBytesPerTurn;
       } else if (granted == 0) {
-        granted = std::min<std::size_t>(queued_bytes_, throttle->slice_bytes());
-        const MonotonicTime passed = throttle->Book(Now(), granted);
-        if (granted > kUnthrottledBytes) co_await SleepUntil(passed);
+        granted = std::min<std::size_t>(queued_bytes_, link->slice_bytes());
+        co_await OnBehalfOf(queue_.front().requester, link->Pass(granted));
         continue;
       }
       std::size_t written = 0;
       if (!elsewhere || granted <= kTailBytes) {
         written = WriteSome(granted);
       } else if (!lent_ && stream_->socket()->writable()) {
-        written = co_await WriteElsewhere(granted);
+        written = co_await OnBehalfOf(queue_.front().requester, WriteElsewhere(granted));
         if (written == 0) continue;  // News may have come while it was away.
       }
       if (written != 0) {

@@ -5,8 +5,8 @@
 
 #include "base/semaphore.h"
 #include "host/bulk_mover.h"
+#include "host/capped_link.h"
 #include "host/socket.h"
-#include "host/throttle.h"
 #include "runtime/network.h"
 
 namespace upwell {
@@ -14,7 +14,7 @@ namespace upwell {
 struct FramingOptions {
   // Set on the accepting side, which does not trust its peer. Large heads wait for room here.
   Semaphore* head_room = nullptr;
-  Throttle* send_throttle = nullptr;
+  CappedLink* capped_link = nullptr;
   // Null: the loop moves every byte itself. Otherwise the stream must have a socket.
   BulkMover* mover = nullptr;
   // On the accepting side, the longest that the peer may hold up a message.

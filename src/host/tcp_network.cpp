@@ -45,7 +45,7 @@ class TcpNetwork final : public Network {
         options_(std::move(options)),
         mover_(poller.mailbox(), UsableCores()) {
     if (options_.send_rate_bytes_per_s > 0) {
-      throttle_ = std::make_unique<Throttle>(link_booked_until_ns_, options_.send_rate_bytes_per_s);
+      capped_link_ = std::make_unique<CappedLink>(options_.send_rate_bytes_per_s);
     }
   }
 
@@ -54,7 +54,7 @@ class TcpNetwork final : public Network {
     if (stream.ok() && options_.tls)
       stream = co_await ConnectTls(*options_.tls, std::move(*stream), {address});
     UPWELL_CO_TRY(stream);
-    co_return MakeFramedConnection(std::move(*stream), {.send_throttle = throttle_.get(),
+    co_return MakeFramedConnection(std::move(*stream), {.capped_link = capped_link_.get(),
                                                         .mover = &mover_,
                                                         .allocate_cells = options_.allocate_cells});
   }
@@ -66,7 +66,7 @@ class TcpNetwork final : public Network {
     return {std::make_unique<TcpListener>(
         std::move(*streams),
         FramingOptions{
-            .head_room = &head_room_, .send_throttle = throttle_.get(), .mover = &mover_})};
+            .head_room = &head_room_, .capped_link = capped_link_.get(), .mover = &mover_})};
   }
 
  private:
@@ -75,8 +75,7 @@ class TcpNetwork final : public Network {
   const NetworkOptions options_;
   BulkMover mover_;
   Semaphore head_room_{kMaxMessageHeadBytes};
-  std::atomic<std::int64_t> link_booked_until_ns_ = 0;
-  std::unique_ptr<Throttle> throttle_;
+  std::unique_ptr<CappedLink> capped_link_;
 };
 
 }  // namespace

@@ -33,7 +33,8 @@ class Connection {
 
   // Queues a message, and keeps `cells` alive until they are sent. Never waits: the caller bounds
   // the queue. `keep` is destroyed, on this thread, once the message has left or the connection
-  // has failed, so it can hold a permit for the bytes.
+  // has failed, so it can hold a permit for the bytes. Where connections compete for threads or
+  // for a capped link, the message has the place of the calling task's requester.
   virtual void Send(std::string head, std::vector<Bytes> cells, std::shared_ptr<void> keep) = 0;
 
   // Receiving takes two steps, so that the receiver can find room for the cells first. Call

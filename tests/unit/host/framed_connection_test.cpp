@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include "base/limits.h"
+#include "sim/runtime/world.h"
 #include "unit/host/support.h"
 
 namespace upwell {
@@ -76,6 +77,49 @@ TEST_F(AcceptedConnection, FailsAndFreesItsQueueIfThePeerNeverReads) {
   EXPECT_EQ(head_room.held(), 1);
   EXPECT_EQ(Receive(), Code::kUnavailable);
   EXPECT_EQ(head_room.held(), 0);
+}
+
+TEST(CappedLink, ServesRanksInOrderAndUsersEvenlyHoweverManyConnectionsTheyHave) {
+  sim::World world;
+  CappedLink link(256 * kMiB);
+  std::array<int, 3> slices{};
+  const auto send = [&](std::uint32_t user) -> Task<> {
+    for (;; ++slices[user]) co_await link.Pass(link.slice_bytes());
+  };
+  const auto compete = [&]() -> Task<> {
+    Scope senders;
+    for (int i = 0; i < 4; ++i) {
+      senders.Spawn(OnBehalfOf({.user = 0, .rank = Rank::kNormal}, send(0)));
+      for (int j = 0; j < 8; ++j)
+        senders.Spawn(OnBehalfOf({.user = 1, .rank = Rank::kNormal}, send(1)));
+      senders.Spawn(OnBehalfOf({.user = 2, .rank = Rank::kLow}, send(2)));
+    }
+    while (slices[0] + slices[1] < 400) co_await Sleep(1ms);
+  };
+  world.Run(compete());
+  EXPECT_NEAR(slices[0], slices[1], 20);
+  EXPECT_EQ(slices[2], 0);
+}
+
+TEST(CappedLink, OneSenderOfAHigherRankHasItAll) {
+  sim::World world;
+  CappedLink link(256 * kMiB);
+  int low_slices = 0;
+  const auto send_low = [&]() -> Task<> {
+    for (;; ++low_slices) co_await link.Pass(link.slice_bytes());
+  };
+  const auto send_high = [&]() -> Task<> {
+    Scope others;
+    for (int i = 0; i < 8; ++i) others.Spawn(OnBehalfOf({.rank = Rank::kLow}, send_low()));
+    for (int i = 0; i < 400; ++i) {
+      co_await link.Pass(link.slice_bytes());
+      co_await Sleep(100us);
+    }
+    EXPECT_EQ(low_slices, 0);
+    co_await Sleep(100ms);
+    EXPECT_NEAR(low_slices, 400, 10);
+  };
+  world.Run(OnBehalfOf({.rank = Rank::kHigh}, send_high()));
 }
 
 TEST(Throttle, BooksTransfersInTurnAndSavesUpLittle) {
