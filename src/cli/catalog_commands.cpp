@@ -1,8 +1,13 @@
-// ls, info, delete and snapshots.
+// ls, info, delete, drop, retain and snapshots.
 #include "base/status.h"
 #include "cli/commands.h"
+#include "cli/step_ranges.h"
 #include "cli/target.h"
+#include "cli/value_text.h"
+#include "client/admin.h"
 #include "config/quantity.h"
+#include "log/catalog_rules.h"
+#include "node/operator/inspect_methods.h"
 #include "report/json.h"
 #include "report/table.h"
 
@@ -27,7 +32,56 @@ std::string LatestOf(const ArrayInfo& array) {
   return array.latest ? std::to_string(*array.latest) : "-";
 }
 
-Json ToJson(const ArrayInfo& array) {
+struct Stored {
+  std::map<std::uint64_t, std::int64_t> bytes;  // By array.
+  bool whole = false;  // Otherwise a node did not answer, or ran out of time.
+
+  std::string Text(std::int64_t size) const { return (whole ? "" : ">= ") + FormatSize(size); }
+};
+
+Task<Status> AskSizes(Client& client, const pb::SizesRequest& request, Stored& stored) {
+  UPWELL_CO_TRY(co_await client.Connect());
+  const auto map = client.view().map();
+  std::vector<Task<Result<Reply<pb::SizesResponse>>>> calls;
+  for (const ClusterMap::Node& node : map->nodes()) {
+    if (!IsRunning(node)) continue;
+    calls.push_back(
+        client.caller().Call<SizesMethod>(node.address(), request, Now() + kLongestSizing + 1s));
+  }
+  std::int64_t shards = 0;
+  for (const auto& reply : co_await WhenAll(std::move(calls))) {
+    if (!reply.ok() || reply->message.bytes_size() != request.arrays_size()) continue;
+    shards += reply->message.whole_shards();
+    for (int i = 0; i < request.arrays_size(); ++i) {
+      stored.bytes[request.arrays(i)] += reply->message.bytes(i);
+    }
+  }
+  stored.whole = shards >= map->shard_count();
+  co_return Status();
+}
+
+// A listing is worth having without its sizes, so a failure only leaves them incomplete.
+Stored StoredSizesOf(const Listing& listing, const Arguments& arguments) {
+  Stored stored;
+  pb::SizesRequest request;
+  for (const ArrayInfo& array : listing.arrays) {
+    request.add_arrays(array.id);
+    stored.bytes[array.id] = 0;
+  }
+  std::ignore = WithClient(arguments, [&](HostRuntime& /*runtime*/, Client& client) {
+    return AskSizes(client, request, stored);
+  });
+  return stored;
+}
+
+std::string RunsOf(const std::vector<Range>& runs) {
+  std::vector<std::string> texts;
+  texts.reserve(runs.size());
+  for (const Range& steps : runs) texts.push_back(fmt::format("{}:{}", steps.start, steps.stop));
+  return Joined(texts, ", ");
+}
+
+Json ToJson(const ArrayInfo& array, const Stored& stored) {
   const ArraySpec& spec = array.spec;
   Json dropped = Json::array();
   for (const Range& steps : array.dropped) dropped.push_back({steps.start, steps.stop});
@@ -39,17 +93,16 @@ Json ToJson(const ArrayInfo& array) {
           {"order", spec.order},
           {"partition", spec.partition},
           {"codec", spec.codec},
+          {"fill_value", FormatFill(spec)},
+          {"stored_bytes", stored.whole ? Json(stored.bytes.at(array.id)) : Json()},
+          {"retained_steps", array.retained_steps ? Json(*array.retained_steps) : Json()},
           {"latest", array.latest ? Json(*array.latest) : Json()},
           {"dropped", dropped},
           {"attributes", spec.attributes}};
 }
 
-Table Describe(const ArrayInfo& array) {
+Table Describe(const ArrayInfo& array, const Stored& stored) {
   const ArraySpec& spec = array.spec;
-  std::vector<std::string> dropped;
-  for (const Range& steps : array.dropped) {
-    dropped.push_back(fmt::format("{}:{}", steps.start, steps.stop));
-  }
   return {{"Array", spec.name},
           {"Type", spec.dtype},
           {"Dimensions", Joined(spec.dims, ", ")},
@@ -58,8 +111,12 @@ Table Describe(const ArrayInfo& array) {
           {"Ordered by", spec.order},
           {"Partitioned by", Joined(spec.partition, ", ")},
           {"Codec", spec.codec},
+          {"Fill value", FormatFill(spec)},
+          {"Stored", stored.Text(stored.bytes.at(array.id))},
+          {"Published steps", RunsOf(array.published)},
           {"Latest step", LatestOf(array)},
-          {"Dropped steps", Joined(dropped, ", ")}};
+          {"Dropped steps", RunsOf(array.dropped)},
+{"Retains", array.retained_steps ? Count(*array.retained_steps, "step") : "all steps"}};
 }
 
 Status List(const Cluster& cluster, const Arguments& arguments) {
@@ -71,18 +128,25 @@ Status List(const Cluster& cluster, const Arguments& arguments) {
            ("/" + name.substr(below.size())).find("/.") != std::string::npos;
   };
   Json json = {{"arrays", Json::array()}, {"groups", Json::array()}};
-  Table table = {{"NAME", "TYPE", "SHAPE", "SIZE", "LATEST"}};
+  Table table = {{"NAME", "TYPE", "SHAPE", "SIZE", "STORED", "LATEST"}};
+  const Stored stored = StoredSizesOf(*listing, arguments);
+  std::map<std::string, std::int64_t> group_bytes;
+  for (const ArrayInfo& array : listing->arrays) {
+    for (std::string group = ParentOf(array.spec.name); !group.empty(); group = ParentOf(group)) {
+      group_bytes[group] += stored.bytes.at(array.id);
+    }
+  }
   for (const auto& [name, attributes] : listing->groups) {
     if (name.empty() || hidden(name)) continue;
     json["groups"].push_back(name);
-    table.push_back({name + "/", "group"});
+    table.push_back({name + "/", "group", "", "", stored.Text(group_bytes[name])});
   }
   for (const ArrayInfo& array : listing->arrays) {
     const ArraySpec& spec = array.spec;
     if (hidden(spec.name)) continue;
-    json["arrays"].push_back(ToJson(array));
+    json["arrays"].push_back(ToJson(array, stored));
     table.push_back({spec.name, spec.dtype, Joined(spec.shape, "x"),
-                     SizeOf(spec.shape, array.cell_bytes), LatestOf(array)});
+                     SizeOf(spec.shape, array.cell_bytes), stored.Text(stored.bytes.at(array.id)), LatestOf(array)});
   }
   std::sort(table.begin() + 1, table.end());
   fmt::print("{}", arguments.contains("json") ? Dump(json) + "\n" : FormatTable(table));
@@ -96,15 +160,26 @@ Status Info(const Cluster& cluster, const Arguments& arguments) {
   Json json = {{"name", name}, {"arrays", listing->arrays.size()}};
   Table table = {{"Group", name}, {"Holds", Count(listing->arrays.size(), "array")}};
   Attributes attributes;
+  const Stored stored = StoredSizesOf(*listing, arguments);
   if (const auto group = listing->groups.find(name); group != listing->groups.end()) {
     json["attributes"] = attributes = group->second;
+    std::int64_t bytes = 0;
+    for (const auto& [id, size] : stored.bytes) bytes += size;
+    json["stored_bytes"] = stored.whole ? Json(bytes) : Json();
+    table.push_back({"Stored", stored.Text(bytes)});
+    if (const auto steps = GroupSteps::Of(*listing); steps.ok()) {
+      json["latest"] = steps->latest() ? Json(*steps->latest()) : Json();
+      table.push_back({"Steps", fmt::format("{} along {}", steps->length(), steps->dim())});
+      table.push_back({"Published steps", RunsOf(steps->published())});
+    }
   } else if (listing->arrays.size() == 1 && listing->arrays.front().spec.name == name) {
-    json = ToJson(listing->arrays.front());
-    table = Describe(listing->arrays.front());
+    json = ToJson(listing->arrays.front(), stored);
+    table = Describe(listing->arrays.front(), stored);
     attributes = listing->arrays.front().spec.attributes;
   }
-  for (const auto& [key, value] : attributes) {
+  for (const auto& [key, packed] : attributes) {
     if (key.starts_with("upwell:")) continue;  // The Python package's own notes.
+    const std::string value = FormatAttribute(packed);
     const bool cut = value.size() > kMaxAttributeShownBytes;
     table.push_back({":" + key, value.substr(0, kMaxAttributeShownBytes) + (cut ? "..." : "")});
   }
@@ -123,6 +198,40 @@ Status Delete(const Cluster& cluster, const Arguments& arguments) {
                  name, Count(listing->arrays.size(), "array"));
   }
   return cluster.Commit({.edits = {edit::Remove{name}}});
+}
+
+Result<GroupSteps> StepsOf(const Cluster& cluster, const Arguments& arguments) {
+  if (arguments.at("name").empty()) return Error(Code::kInvalidArgument, "NAME is empty");
+  return cluster.StepsOf(arguments.at("name"), ValueOr(arguments, "dim"));
+}
+
+Status Drop(const Cluster& cluster, const Arguments& arguments) {
+  const std::string& name = arguments.at("name");
+  const auto steps = StepsOf(cluster, arguments);
+  UPWELL_TRY(steps);
+  const auto range = ParseSteps(cluster, name, steps->dim(), steps->length(), arguments.at("time"));
+  UPWELL_TRY(Blame("--time", range.status()));
+  if (range->count() == 0) {
+    fmt::print("No step of {:?} has those dates.\n", name);
+    return {};
+  }
+  Transaction transaction;
+  UPWELL_TRY(steps->Drop(range->start, range->stop, transaction));
+  UPWELL_TRY(cluster.Commit(transaction));
+  fmt::print("Dropped steps {}:{} of {}.\n", range->start, range->stop,
+             Count(transaction.edits.size(), "array"));
+  return {};
+}
+
+Status Retain(const Cluster& cluster, const Arguments& arguments) {
+  const std::string& given = arguments.at("steps");
+  const auto count = given == "all" ? Result<std::int64_t>(0) : ParseInteger(given, 1, INT64_MAX);
+  UPWELL_TRY(Blame("--steps", count.status()));
+  const auto steps = StepsOf(cluster, arguments);
+  UPWELL_TRY(steps);
+  Transaction transaction;
+  steps->Retain(*count, transaction);
+  return cluster.Commit(transaction);
 }
 
 Status Take(const Cluster& cluster, const std::string& name, const std::string& subject) {
@@ -164,6 +273,7 @@ Status Snapshots(const Cluster& cluster, const Arguments& arguments) {
 
 std::vector<Command> CatalogCommands() {
   const Option name = {"NAME", "An array or a group", Option::kRequired};
+  const Option dim = {"--dim", "The dimension of the steps (the ordering dimension)"};
   const Option json = {"--json", "Print one line of JSON", Option::kFlag};
   return {
       ClusterCommand("ls", "List arrays and groups", "upwell ls forecasts",
@@ -178,6 +288,16 @@ std::vector<Command> CatalogCommands() {
                      "upwell delete scratch/run-7",
                      {name, {"--recursive", "Delete a group with its arrays", Option::kFlag}},
                      Delete),
+      ClusterCommand("drop", "Free some steps of an array or a group. The others keep their indices",
+                     "upwell drop forecast --time :2027-01-06",
+                     {name,
+                      {"--time", "A:B, for indices A to B-1 or dates A to B", Option::kRequired},
+                      dim},
+                     Drop),
+      ClusterCommand("retain", "Keep only the newest steps, and drop older ones as more are published",
+                     "upwell retain forecast --steps 960",
+                     {name, {"--steps", "How many to keep, or all", Option::kRequired}, dim},
+                     Retain),
       ClusterCommand("snapshots", "List snapshots, after taking or releasing one if asked",
                      "upwell snapshots --take before-rerun --of ocean",
                      {{"--take", "Take a lasting snapshot under this name"},

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cli/commands.h"
+#include "cli/step_ranges.h"
 #include "cli/target.h"
 #include "client/admin.h"
 #include "client/metadata.h"
@@ -22,24 +23,11 @@ namespace {
 // One answer may wait for several loads from a slow archive.
 constexpr Duration kCallTimeout = 120s;
 
-// "A:B" with either end left out, or one index.
-Result<Range> ParseRange(const std::string& text, std::int64_t extent) {
-  const std::vector<std::string> ends = absl::StrSplit(text, absl::MaxSplits(':', 1));
-  const bool single = ends.size() == 1;
-  const auto start = ParseInteger(ends[0].empty() && !single ? "0" : ends[0], 0, extent - 1);
-  UPWELL_TRY(start);
-  if (single) return Range{*start, *start + 1};
-  if (ends[1].empty()) return Range{*start, extent};
-  const auto stop = ParseInteger(ends[1], *start + 1, extent);
-  UPWELL_TRY(stop);
-  return Range{*start, *stop};
-}
-
-Result<Box> ParseBox(const ArrayInfo& array, const Arguments& arguments) {
+Result<Box> ParseBox(const Cluster& cluster, const ArrayInfo& array, const Arguments& arguments) {
   const ArraySpec& spec = array.spec;
   Box box;
   for (const std::int64_t extent : spec.shape) box.push_back({0, extent});
-  const auto steps = ParseRange(arguments.at("time"), spec.shape[array.order_dim]);
+  const auto steps = ParseSteps(cluster, spec.name, spec.order, spec.shape[array.order_dim], arguments.at("time"));
   UPWELL_TRY(Blame("--time", steps.status()));
   box[array.order_dim] = *steps;
   const std::string region = ValueOr(arguments, "region");
@@ -51,10 +39,11 @@ Result<Box> ParseBox(const ArrayInfo& array, const Arguments& arguments) {
       return Error(Code::kInvalidArgument, "--region: {:?} is none of the dimensions {:?}",
                    limit.first, fmt::join(spec.dims, ", "));
     }
-    const auto range = ParseRange(limit.second, spec.shape[dim]);
+    const auto range = ParseSteps(cluster, spec.name, limit.first, spec.shape[dim], limit.second);
     UPWELL_TRY(Blame("--region", range.status()));
     box[dim] = *range;
   }
+  if (box.cell_count() == 0) return Error(Code::kInvalidArgument, "no step has those dates");
   return box;
 }
 
@@ -79,23 +68,15 @@ Task<Result<std::int64_t>> Pass(Client& client, const ClusterStatus& cluster,
   co_return warm;
 }
 
-Task<Status> WarmWith(Client& client, const Arguments& arguments, Tier tier) {
+Task<Status> WarmWith(Client& client, ArrayId id, Box box, Tier tier) {
   const auto cluster = co_await GetStatus(client);
   UPWELL_CO_TRY(cluster);
-  const std::string& name = arguments.at("name");
-  pb::DescribeRequest describe;
-  describe.set_name(name);
-  const auto description = co_await Describe(client, describe);
-  UPWELL_CO_TRY(description);
-  const Catalog& catalog = description->catalog;
-  if (!catalog.names.contains(name))
-    co_return Error(Code::kNotFound, "no array is called {:?}", name);
-  const auto array = catalog.Find(catalog.names.at(name));
-  const auto box = ParseBox(InfoOf(*array), arguments);
-  UPWELL_CO_TRY(box);
+  const auto array = co_await RefreshArray(client, id);
+  UPWELL_CO_TRY(array);
+  const Layout& layout = *(*array)->layout();
 
-  const std::int64_t chunks = Cuts(*array->layout, *box).size();
-  const double bytes = 1.0 * chunks * array->layout->chunk_bytes();
+  const std::int64_t chunks = Cuts(layout, box).size();
+  const double bytes = 1.0 * chunks * layout.chunk_bytes();
   const std::string place = tier == Tier::kMemory ? "memory" : "disk";
   const std::int64_t room_bytes = CounterOf(Totals(*cluster), place + "_cap_bytes_now");
   if (bytes > room_bytes) {
@@ -105,8 +86,8 @@ Task<Status> WarmWith(Client& client, const Arguments& arguments, Tier tier) {
                     FormatSize(bytes), FormatSize(room_bytes), place);
   }
   pb::WarmRequest request;
-  request.set_array(Raw(array->id()));
-  Encode(*box, request.mutable_box());
+  request.set_array(Raw(id));
+  Encode(box, request.mutable_box());
   request.set_to_memory(tier == Tier::kMemory);
   UPWELL_CO_TRY(co_await Pass(client, *cluster, request, chunks));
   request.set_only_count(true);  // Later chunks may have pushed earlier ones out.
@@ -122,11 +103,15 @@ Task<Status> WarmWith(Client& client, const Arguments& arguments, Tier tier) {
   co_return Status();
 }
 
-Status Warm(const Arguments& arguments) {
+Status Warm(const Cluster& cluster, const Arguments& arguments) {
   const auto tier = ParseCacheTier(arguments.at("tier"));
   UPWELL_TRY(Blame("--tier", tier.status()));
+  const auto array = cluster.OpenArray(arguments.at("name"));
+  UPWELL_TRY(array);
+  const auto box = ParseBox(cluster, *array->info(), arguments);
+  UPWELL_TRY(box);
   return WithClient(arguments, [&](HostRuntime& /*runtime*/, Client& client) {
-    return WarmWith(client, arguments, *tier);
+    return WarmWith(client, ArrayId{array->info()->id}, *box, *tier);
   });
 }
 
@@ -134,14 +119,13 @@ Status Warm(const Arguments& arguments) {
 
 std::vector<Command> WarmCommands() {
   return {
-      {"warm", "Load some steps of an array ahead of a job",
+      ClusterCommand("warm", "Load some steps of an array ahead of a job",
        "upwell warm ocean --time 1200:1600 --region variable=0,lat=100:400 --tier disk",
-       WithTargetOptions(
            {{"NAME", "The array", Option::kRequired},
-            {"--time", "A:B, for indices A to B-1 along its ordering dimension", Option::kRequired},
+            {"--time", "A:B, for indices A to B-1 or dates A to B along its ordering dimension", Option::kRequired},
             {"--tier", "memory or disk", Option::kRequired},
-            {"--region", "DIMENSION=A:B for other dimensions, with commas (all of each)"}}),
-       Warm}};
+            {"--region", "DIMENSION=A:B for other dimensions, with commas (all of each)"}},
+ Warm)};
 }
 
 }  // namespace upwell

@@ -30,6 +30,7 @@ CAST = [
     [("wide", "writer", 0.05), ("single", "writer", 0.03), ("trio", "transactor", 0.05)],
     [("wide", "writer", 0.05), ("single", "writer", 0.03), ("appended", "appender", 0.1)],
     [("wide", "writer", 0.05), ("trio", "transactor", 0.05), ("deep", "writer", 0.05)],
+    [("trio", "preparer", 0.05), ("trio", "preparer", 0.05)],
     [("single", "writer", 0.03), ("trio", "writer", 0.05), ("appended", "appender", 0.1)],
     [("deep", "writer", 0.05), ("hot", "writer", 0.05), ("appended", "appender", 0.1)],
     [("large", "writer", 1.5), ("large", "writer", 1.5), ("large", "reader", 0.7)],
@@ -50,7 +51,7 @@ CAST = [
     [("published", "follower", 0.02)] * CROWD,
 ]
 LONERS = "poller", "visitor"
-WRITING_PROCESSES = 6  # The first ones, which may be killed.
+WRITING_PROCESSES = 7  # The first ones, which may be killed.
 CLIENTS_IN_A_PROCESS = 100
 PATIENCE_S = 120
 

@@ -60,6 +60,21 @@ class Client:
                     change.write(self.arrays[box.array], scene.index(box), scene.cells(box, op.id))
             yield
 
+    def preparer(self):
+        """Like `transactor`, in parts. Faults may come between them and their commit."""
+        scene = self.scene
+        while True:
+            boxes = [scene.draw(self.rng, array) for array in range(len(self.arrays))]
+            with self.record.change("write", mask=sum(map(scene.mask, boxes))) as op:
+                tickets = []
+                for box in boxes:
+                    with self.cluster.prepare() as part:
+                        part.write(self.arrays[box.array], scene.index(box), scene.cells(box, op.id))
+                    tickets.append(part.ticket)
+                time.sleep(self.rng.choice([0, 0, 0.05, 0.5]))
+                self.cluster.commit(tickets)
+            yield
+
     def reader(self):
         while True:
             self.read(self.scene.draw(self.rng))

@@ -1,6 +1,7 @@
 """`upwell import` and `upwell export`."""
 
 import argparse
+import re
 import sys
 from typing import Any
 
@@ -19,7 +20,7 @@ Copies one version of an array or a group to a Zarr v3 store (.zarr) or a netCDF
 TARGET appears only once it is whole. Run the same command again to resume a Zarr store.
 
 Example:
-  upwell export ocean january.zarr --select time=0:124
+  upwell export ocean january.zarr --select time=2027-01-01:2027-01-31
 """
 
 
@@ -34,8 +35,14 @@ def lengths(text: str) -> dict[str, int]:
 def slices(text: str) -> dict[str, slice]:
     result = {}
     for dim, value in _pairs(text):
-        start, stop = (int(bound) if bound else None for bound in value.split(":"))
-        result[dim] = slice(start, stop)
+        # A time of day has colons too, but only a date begins with a year and a dash.
+        if dates := re.fullmatch(r"(|\d{4}-.*?):(|\d{4}-.*)", value):
+            result[dim] = slice(dates[1] or None, dates[2] or None)
+        elif re.match(r"\d{4}-", value):
+            result[dim] = slice(value, value)
+        else:
+            start, stop = (int(bound) if bound else None for bound in value.split(":"))
+            result[dim] = slice(start, stop)
     return result
 
 
@@ -72,7 +79,8 @@ def _parser() -> argparse.ArgumentParser:
     add = verbs.add_parser("export", description=_EXPORT_HELP, **style).add_argument
     add("name", metavar="NAME")
     add("target", metavar="TARGET")
-    add("--select", type=slices, metavar="DIM=A:B,...", help="export only these indices")
+    add("--select", type=slices, metavar="DIM=A:B,...", help="only indices A to B-1, or dates A to B")
+    add("--compress", action=argparse.BooleanOptionalAction, help="deflate a netCDF file")
     add("--snapshot", help="export this named snapshot")
     return parser
 

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from upwell._array import Array
 from upwell._catalog import join
+from upwell._dates import as_steps
 from upwell._files import netcdf_target, placing, zarr_source, zarr_target
 from upwell._files.gathering import gathered
 from upwell._files.outgoing import Outgoing
@@ -33,12 +34,15 @@ def export_files(
     *,
     replace: bool = False,
     select: Mapping[str, slice] | None = None,
+    compress: bool | None = None,
     workers: int = DEFAULT_WORKERS,
     progress: bool | None = None,
 ) -> None:
     """Writes one version of `source` to a path that ends in .zarr or .nc, bit for bit.
 
-    The coordinates that it has in the groups above come along. `select` cuts it by dimension.
+    The coordinates that it has in the groups above come along. `select` cuts it by dimension,
+    with indices or dates. A netCDF variable is deflated unless it came from a plain netCDF file or
+    has no codec; `compress` decides that for all.
     `target` appears only once it is whole. After a failure, the same
     call keeps the blocks that were written and have not changed.
     """
@@ -47,12 +51,19 @@ def export_files(
         raise ValueError(f"cannot tell the format of {target}; end its name in .zarr or .nc")
     if any(span.step not in (None, 1) for span in cuts.values()):
         raise ValueError("an export selects slices without steps")
+    if compress is not None and write is not netcdf_target.write:
+        raise ValueError("compress is for netCDF files; a Zarr store is always compressed")
     if not path.parent.is_dir():
         raise FileNotFoundError(f"there is no directory {path.parent}")
     _check_target(path, replace)
     with gathered(source) as (session, root):
+        given = cuts
+        cuts = {dim: as_steps(session, source.name, dim, span) for dim, span in given.items()}
+        for dim, span in cuts.items():
+            if span is not given[dim] and span.start == span.stop:
+                raise ValueError(f"no step of {source.name!r} has those dates along {dim!r}")
         arrays = {
-            "" if root.lone else join(at, name): Outgoing.of(handles[name], info, cuts)
+            "" if root.lone else join(at, name): Outgoing.of(handles[name], info, cuts, compress)
             for at, group in root.walk()
             for handles in [group.open(session)]
             for name, info in group.ordered_arrays().items()

@@ -155,7 +155,7 @@ class _Layout:
             fill = None  # netCDF4 takes none for a compound type, so `_fetch` writes NaN instead.
         if enum := source.note("enum"):
             kind = group.enumtypes.get(enum[0]) or group.createEnumType(kind, *enum)
-        deflate = bool(dims and source.note("deflate") and kind is not str)
+        deflate = bool(dims and source.deflate and kind is not str)
         variable = group.createVariable(
             name, kind, [self._dimension(parent, dim, length) for dim, length in lengths],
             fill_value=fill, zlib=deflate, complevel=1, shuffle=deflate,
@@ -233,7 +233,7 @@ def write(
     facts = (
         [(path, group.attributes) for path, group in root.walk()],
         [
-            (path, a.stored, a.shape, a.chunks, a.array.dims, a.array.dtype, a.array.fill_value)
+            (path, a.stored, a.deflate, a.shape, a.chunks, a.array.dims, a.array.dtype, a.array.fill_value)
             for path, a in variables.items()
         ],
     )

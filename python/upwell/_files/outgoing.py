@@ -23,9 +23,10 @@ class Outgoing:
     array: Array
     spec: _native.ArraySpec
     taken: tuple[range, ...]
+    deflate: bool  # In a netCDF file.
 
     @classmethod
-    def of(cls, array: Array, info: _native.ArrayInfo, cuts: Mapping[str, slice]) -> "Outgoing":
+    def of(cls, array: Array, info: _native.ArrayInfo, cuts: Mapping[str, slice], compress: bool | None = None) -> "Outgoing":
         spec = info.spec
         names = _attributes.note(spec.attributes, "dims", spec.dims)  # One may be repeated.
         taken = tuple(
@@ -39,7 +40,8 @@ class Outgoing:
                     f"steps {run.start}:{run.stop} of {spec.name!r} were dropped; "
                     f"export others, as with --select {spec.order}={run.stop}:"
                 )
-        return cls(array, spec, taken)
+        usual = _attributes.note(spec.attributes, "deflate", spec.codec != "none")
+        return cls(array, spec, taken, usual if compress is None else compress)
 
     @property
     def stored(self) -> dict[str, str]:

@@ -13,6 +13,8 @@
 namespace upwell::sim {
 namespace {
 
+constexpr std::string_view kInParts = " in parts";
+
 std::string Label(std::string_view verb, const Handle& handle, const std::vector<Box>& boxes) {
   std::string label = fmt::format("{} {}", verb, handle.array->spec.name);
   for (const Box& box : boxes) label += Describe(box);
@@ -57,9 +59,10 @@ Task<Result<Handle>> Witness::Open(Client& client, ArrayModel& array,
   co_return handle;
 }
 
-Task<Status> Witness::Write(Client& client, std::vector<Target> targets, std::vector<Edit> edits) {
+Task<Status> Witness::Write(Client& client, std::vector<Target> targets, std::vector<Edit> edits, std::optional<InParts> parts) {
   std::string label = edits.empty() ? "write" : "append";
   for (const auto& [array, box] : targets) label += " " + array->spec.name + Describe(box);
+  if (parts) label += kInParts;
   const OperationId id = Begin(std::move(label));
 
   Transaction transaction{.edits = std::move(edits)};
@@ -76,15 +79,45 @@ Task<Status> Witness::Write(Client& client, std::vector<Target> targets, std::ve
 
   bool in_doubt = false;
   absl::Cleanup if_cancelled = [&] { history_[id].refused = !in_doubt; };
-  const Result<Version> version = co_await Commit(client, transaction, &in_doubt);
+  Result<Version> version = Version{};
+  if (parts) {
+    const Status prepared = co_await PrepareParts(client, transaction, parts->pause);
+    if (!prepared.ok()) version = prepared;
+    start_times_[id] += parts->pause;  // That wait was not the cluster's.
+  }
+  if (version.ok()) version = co_await Commit(client, transaction, &in_doubt);
   std::move(if_cancelled).Cancel();
-  End(id, transaction.edits.empty() ? "write" : "append", version.status());
+  End(id, parts ? "parts" : transaction.edits.empty() ? "write" : "append", version.status());
   if (version.ok()) {
     Trace("#{} is v{}", id, Raw(*version));
     Announce(targets.front());
   }
   JudgeWrite(id, targets, version.status());
+  if (version.ok() && parts && parts->try_again && !transaction.tickets.empty()) {
+    co_await CommitAgain(client, id, transaction.tickets.back(), parts->pause);
+  }
   co_return version.status();
+}
+
+// The history has one write, which begins here and may show only after its last part is staged. So
+// a reader that sees some parts without the others, or the parts of a refused commit, is caught.
+Task<Status> Witness::PrepareParts(Client& client, Transaction& transaction, Duration pause) {
+  for (const BoxWrite& write : std::exchange(transaction.writes, {})) {
+    const Transaction part{.writes = {write}};
+    auto ticket = co_await Prepare(client, part);
+    UPWELL_CO_TRY(ticket);
+    transaction.tickets.push_back(*std::move(ticket));
+  }
+  co_await Sleep(pause);
+  co_return Status();
+}
+
+Task<> Witness::CommitAgain(Client& client, OperationId id, std::string ticket, Duration pause) {
+  co_await Sleep(pause);
+  const Transaction again{.tickets = {std::move(ticket)}};
+  const Result<Version> version = co_await Commit(client, again);
+  ++outcomes[fmt::format("reuse {}", CodeName(version.code()))];
+  if (version.ok()) Report("double commit", fmt::format("a ticket of #{} committed twice", id));
 }
 
 void Witness::JudgeWrite(OperationId id, const std::vector<Target>& targets, const Status& status) {
@@ -110,6 +143,9 @@ void Witness::JudgeWrite(OperationId id, const std::vector<Target>& targets, con
     case Code::kOutOfRange:
       allowed = std::ranges::any_of(targets, allows);
       break;
+    case Code::kTimedOut:  // A ticket went stale.
+      allowed = write.label.ends_with(kInParts);
+      break;
     case Code::kShapeChanged:
       allowed = write.label.starts_with("append");
       break;
@@ -123,7 +159,7 @@ void Witness::JudgeWrite(OperationId id, const std::vector<Target>& targets, con
   }
 }
 
-Task<Status> Witness::Append(Client& client, ArrayModel& array) {
+Task<Status> Witness::Append(Client& client, ArrayModel& array, std::optional<InParts> parts) {
   const std::int64_t known_length = array.known_length();
   const auto refreshed = co_await RefreshArray(client, ArrayId{array.id});
   UPWELL_CO_TRY(refreshed);
@@ -140,7 +176,7 @@ Task<Status> Witness::Append(Client& client, ArrayModel& array) {
   std::vector<Edit> edits{edit::ExpectShape{array.id, info.shape_version},
                           edit::Resize{array.id, shape}, edit::Publish{array.id, step}};
   std::vector<Target> targets{{&array, array.Slab(step, step + 1)}};
-  UPWELL_CO_TRY(co_await Write(client, std::move(targets), std::move(edits)));
+  UPWELL_CO_TRY(co_await Write(client, std::move(targets), std::move(edits), parts));
   if (std::exchange(array.steps[step].append_acknowledged, true)) {
     Report("double append", fmt::format("step {} of {}", step, array.spec.name));
   }

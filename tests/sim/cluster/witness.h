@@ -33,6 +33,12 @@ struct Handle {
   std::optional<OperationId> snapshot;
 };
 
+// Has each target of a write prepared on its own, and all committed together.
+struct InParts {
+  Duration pause{};       // Before the commit.
+  bool try_again = false;  // Afterwards, with a ticket that has committed. That must change nothing.
+};
+
 struct LongestWaits {
   Duration read;
   Duration change;
@@ -52,9 +58,9 @@ class Witness {
                             std::optional<TakenSnapshot> snapshot = {});
 
   // One transaction, with values of its own.
-  Task<Status> Write(Client& client, std::vector<Target> targets, std::vector<Edit> edits = {});
+  Task<Status> Write(Client& client, std::vector<Target> targets, std::vector<Edit> edits = {}, std::optional<InParts> parts = {});
   // Adds and publishes a step, unless another client gets there first.
-  Task<Status> Append(Client& client, ArrayModel& array);
+  Task<Status> Append(Client& client, ArrayModel& array, std::optional<InParts> parts = {});
   Task<Status> Drop(Client& client, ArrayModel& array, std::int64_t step);
   Task<Status> Await(Client& client, ArrayModel& array, std::int64_t step, Duration patience);
 
@@ -88,6 +94,8 @@ class Witness {
  private:
   OperationId Begin(std::string label);
   void End(OperationId id, std::string_view kind, const Status& status);
+  Task<Status> PrepareParts(Client& client, Transaction& transaction, Duration pause);
+  Task<> CommitAgain(Client& client, OperationId id, std::string ticket, Duration pause);
   void Announce(const Target& change);
   void JudgeWrite(OperationId id, const std::vector<Target>& targets, const Status& status);
   void JudgeRead(OperationId id, const Handle& handle, const std::vector<Box>& boxes,

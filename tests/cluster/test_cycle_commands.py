@@ -1,0 +1,116 @@
+"""Expiring, listing and exporting a forecast by command, and its tickets on a real cluster."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+from harness import wait_until
+
+import upwell
+
+
+@pytest.fixture
+def run(cluster):
+    times = xr.date_range("2027-02-28", periods=8, freq="12h", calendar="noleap", use_cftime=True)
+    cells = np.arange(8, dtype="f4")[:, None] * np.ones(100_000, "f4")
+    store = cluster.connect()
+    data = xr.Dataset({"sst": (("time", "x"), cells)}, {"time": times})
+    upwell.to_upwell(data, store.url("run"), chunks={"time": 1})
+    return store["run"]
+
+
+def test_drop_warm_and_retain_take_dates_or_indices(cluster, run):
+    warmed = cluster.run("warm", "run/sst", "--tier", "disk", "--time", "2027-03-01T12:00:2027-03-02")
+    assert "3 chunks" in warmed.stdout
+    for wrong in ("2027-02-29", "5:2027-03-01", "2027-03-01:5", "9:", "", "soon"):
+        assert cluster.run("drop", "run", "--time", wrong, check=False).returncode == 2, wrong
+    assert "No step" in cluster.run("drop", "run", "--time", ":2026-12-31").stdout
+    assert run["sst"].dropped == []
+    cluster.run("drop", "run", "--time", ":2027-03-01T00:00")
+    cluster.run("drop", "run/sst", "--time", "3")
+    assert (run["sst"].dropped, run["time"].dropped) == ([range(4)], [])
+    cluster.run("retain", "run", "--steps", "2")
+    assert xr.open_dataset(run, published=True).sst.values[:, 0].tolist() == [6, 7]
+
+
+def test_ls_and_info_show_stored_sizes_and_plain_fills(cluster, run):
+    def stored():
+        arrays = json.loads(cluster.run("ls", "--json").stdout)["arrays"]
+        return {array["name"]: array["stored_bytes"] for array in arrays}
+
+    attrs = {"_FillValue": np.float32("nan"), "valid_range": np.array([-2, 40.1], "f4")}
+    noise = run.create_array("noise", (4, 1 << 16), "f4", attrs=attrs, codec="none")
+    noise[:2] = np.random.default_rng(1).random((2, 1 << 16))
+    assert stored()["run/noise"] >= 1 << 19
+    cluster.connect().flush()
+    assert 0 < stored()["run/sst"] < run["sst"].nbytes / 10
+    assert 1 << 19 <= stored()["run/noise"] < 1.1 * noise.nbytes
+    assert "STORED" in cluster.run("ls").stdout
+    info = " ".join(cluster.run("info", "run/noise").stdout.split())
+    for line in ("Fill value nan", ":_FillValue nan (float32)", "[-2, 40.1] (float32)"):
+        assert line in info
+
+
+def test_an_export_selects_dates_and_is_compressed(cluster, run, tmp_path):
+    command = [Path(sys.executable).with_name("upwell"), "export", "--cluster", cluster.address]
+    for name, flags in (("small", []), ("plain", ["--no-compress"])):
+        target = tmp_path / f"{name}.nc"
+        select = "time=2027-03-01:2027-03-02T06:30"
+        subprocess.run([*command, "run", target, "--select", select, *flags], check=True)
+        with netCDF4.Dataset(target) as file:
+            assert file["sst"][:, 0].tolist() == [2, 3, 4]
+            assert file["sst"].filters()["zlib"] == (name == "small")
+
+
+def test_only_its_own_user_commits_a_ticket(make_cluster, tmp_path):
+    cluster = make_cluster(tls="on")
+    cluster.connect().create_array("shared/a", 2, "i4")
+    for name in ("ana", "bo"):
+        cluster.run("user", "add", name, "--out", tmp_path / name, "--write", "shared")
+    ana, bo = (cluster.connect(credentials=tmp_path / name) for name in ("ana", "bo"))
+    with ana.prepare() as part:
+        part.write(ana["shared/a"], 0, 7)
+    for other in (bo, cluster.connect()):
+        with pytest.raises(upwell.PermissionDenied, match="another user"):
+            other.commit([part.ticket])
+    cluster.connect(credentials=tmp_path / "ana").commit([part.ticket])
+    opened = xr.open_dataset(ana.url("shared"), credentials=tmp_path / "bo")
+    assert opened.a.values.tolist() == [7, 0]
+    with pytest.raises(upwell.Error):
+        xr.open_dataset(ana.url("shared"), credentials=tmp_path)
+
+
+def test_parts_outlive_a_node_that_held_them(make_cluster):
+    cluster = make_cluster(nodes=4)
+    store = cluster.connect()
+    array, tickets = store.create_array("a", (64, 64), "i4", chunks=(8, 8)), []
+    for row in range(64):
+        with store.prepare() as part:
+            part.write(array, row, row)
+        tickets.append(part.ticket)
+    cluster.kill("node-2")
+    store.commit(tickets)
+    cluster.kill("node-3")
+    assert (array[...].T == np.arange(64)).all()
+
+
+def test_parts_whose_commit_never_comes_are_freed(make_cluster):
+    cluster = make_cluster(write_window="2s", disk="256MiB")
+    store = cluster.connect()
+    array = store.create_array("a", 32 << 20, "u1")
+
+    def journal_bytes():
+        return cluster.status()["totals"]["journal_bytes_now"]
+
+    with store.hold_parts():
+        for _ in range(4):
+            with store.prepare() as part:
+                part.write(array, ..., 1)
+        assert journal_bytes() >= 8 * array.nbytes
+    wait_until(lambda: journal_bytes() < 2 * array.nbytes)
+    assert not array[...].any()
