@@ -49,6 +49,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [The archive's index: two trees for each shard](archive-index.md)
 - [A changed chunk is uploaded whole](long-chunks.md)
 - [One owner for the archive](archive-owner.md)
+- [One commit for the parts of many processes](prepared-parts.md)
 
 ## Testing and review
 

@@ -105,7 +105,7 @@ def test_parts_whose_commit_never_comes_are_freed(make_cluster):
     array = store.create_array("a", 32 << 20, "u1")
 
     def journal_bytes():
-        return cluster.status()["totals"]["journal_bytes_now"]
+        return cluster.status()["totals"]["disk_used_bytes_now"]
 
     with store.hold_parts():
         for _ in range(4):

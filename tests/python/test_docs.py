@@ -36,6 +36,12 @@ def test_the_python_page(tmp_path):
         assert "pattern" in run(["python", "-c", code], tmp_path, UPWELL_CLUSTER=cluster.address)
 
 
+def test_the_recipes_for_forecasts(tmp_path):
+    code = "".join(code for _, code in examples("docs/cycles.md"))
+    with upwell.local_cluster(nodes=2) as cluster:
+        run(["python", "-c", code], tmp_path, UPWELL_CLUSTER=cluster.address)
+
+
 def test_the_guide(tmp_path):
     steps = [
         code if language == "sh" else f"python - <<'END'\n{code}END\n"
