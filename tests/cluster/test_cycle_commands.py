@@ -94,6 +94,12 @@ def test_parts_outlive_a_node_that_held_them(make_cluster):
             part.write(array, row, row)
         tickets.append(part.ticket)
     cluster.kill("node-2")
+
+    def others_stand_in():  # They lack the parts.
+        nodes = json.loads(cluster.run("status", "--json", check=False).stdout)["nodes"]
+        return any(node["state"] == "down" and not node["shards_held"] for node in nodes)
+
+    wait_until(others_stand_in)
     store.commit(tickets)
     cluster.kill("node-3")
     assert (array[...].T == np.arange(64)).all()

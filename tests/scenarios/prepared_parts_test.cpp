@@ -21,19 +21,28 @@ Status CommitAfter(Scenario& scenario, const std::function<void()>& meanwhile) {
   return scenario.Await(write);
 }
 
-TEST(PreparedParts, CommitAfterTheirNodesHaveHandedOver) {
+Status CommitAfterDraining(std::size_t keepers) {
   NodeOptions options = Scenario::Nodes(5);
   options.write_window = 60s;
   Scenario scenario(options);
-  const Status status = CommitAfter(scenario, [&] {
-    Machine& keeper = *scenario.Keepers().front();
-    if (&keeper != &scenario.Committer()) scenario.world.Run(scenario.testbed.Drain(keeper));
-    Machine& other = *scenario.Keepers().back();
-    if (&other != &scenario.Committer()) scenario.world.Run(scenario.testbed.Drain(other));
+  Status status = CommitAfter(scenario, [&] {
+    const std::vector<Machine*> machines = scenario.Keepers();
+    for (Machine* keeper : std::span(machines).first(keepers)) {
+      scenario.world.Run(scenario.testbed.Drain(*keeper));
+    }
     scenario.AwaitWhole();
   });
-  EXPECT_TRUE(status.ok()) << status.message();
   EXPECT_EQ(scenario.Finish(), "");
+  return status;
+}
+
+TEST(PreparedParts, AreCopiedToAMemberThatCameLater) {
+  const Status status = CommitAfterDraining(1);
+  EXPECT_TRUE(status.ok()) << status.message();
+}
+
+TEST(PreparedParts, DoNotCommitOnceBothOfTheirNodesAreGone) {
+  EXPECT_FALSE(CommitAfterDraining(2).ok());
 }
 
 TEST(PreparedParts, AreRefusedOnceTheHorizonHasPassedThem) {

@@ -22,6 +22,7 @@ if(UPWELL_SABOTAGE)
     bug IN
     ITEMS acknowledge-one-copy
           cache-overtaken-image
+          commit-first-ticket-only
           forget-decided-ids
           forget-snapshots
           ignore-bookmark
@@ -31,6 +32,7 @@ if(UPWELL_SABOTAGE)
           leave-before-lease-ends
           read-freed-version
           release-before-archived
+          reuse-tickets
           serve-stale-cache
           skip-barrier
           skip-missing-piece

@@ -11,11 +11,19 @@ namespace {
 
 constexpr DurationRange kBurstGap{1ms, 1200ms};
 constexpr std::int64_t kMaxActionsPerBurst = 4;
+constexpr double kPartsChance = 0.15;
 constexpr std::size_t kMaxLastingSnapshots = 2;
 
 Box AtStep(Box box, std::int64_t step) {
   box[0] = {step, step + 1};
   return box;
+}
+
+// A long pause lets nodes fail, shards move and the horizon pass before the commit.
+std::optional<InParts> DrawParts(Dice& dice) {
+  if (!dice.Chance(kPartsChance)) return std::nullopt;
+  const auto pause = dice.OneOf<Duration>({0s, 0s, 20ms, 300ms, 1500ms, 3s});
+  return InParts{pause, dice.Chance(0.3)};
 }
 
 }  // namespace
@@ -115,7 +123,7 @@ Task<> Workload::Write(Session& session) {
     ArrayModel* array = dice_.Pick(session.handles).array;
     targets.push_back({array, RandomBox(*array)});
   }
-  (void)co_await witness_.Write(session.client, std::move(targets));
+  (void)co_await witness_.Write(session.client, std::move(targets), {}, DrawParts(dice_));
 }
 
 Task<> Workload::Read(Session& session) {
@@ -159,7 +167,8 @@ Task<> Workload::Hammer(Session& session) {
 }
 
 Task<> Workload::Append(Session& session) {
-  (void)co_await witness_.Append(session.client, *dice_.Pick(session.handles).array);
+  ArrayModel& array = *dice_.Pick(session.handles).array;
+  (void)co_await witness_.Append(session.client, array, DrawParts(dice_));
 }
 
 Task<> Workload::Follow(Session& session) {
