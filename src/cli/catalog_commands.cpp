@@ -116,7 +116,7 @@ Table Describe(const ArrayInfo& array, const Stored& stored) {
           {"Published steps", RunsOf(array.published)},
           {"Latest step", LatestOf(array)},
           {"Dropped steps", RunsOf(array.dropped)},
-{"Retains", array.retained_steps ? Count(*array.retained_steps, "step") : "all steps"}};
+          {"Retains", array.retained_steps ? Count(*array.retained_steps, "step") : "all steps"}};
 }
 
 Status List(const Cluster& cluster, const Arguments& arguments) {
@@ -146,7 +146,8 @@ Status List(const Cluster& cluster, const Arguments& arguments) {
     if (hidden(spec.name)) continue;
     json["arrays"].push_back(ToJson(array, stored));
     table.push_back({spec.name, spec.dtype, Joined(spec.shape, "x"),
-                     SizeOf(spec.shape, array.cell_bytes), stored.Text(stored.bytes.at(array.id)), LatestOf(array)});
+                     SizeOf(spec.shape, array.cell_bytes), stored.Text(stored.bytes.at(array.id)),
+                     LatestOf(array)});
   }
   std::sort(table.begin() + 1, table.end());
   fmt::print("{}", arguments.contains("json") ? Dump(json) + "\n" : FormatTable(table));
@@ -288,16 +289,15 @@ std::vector<Command> CatalogCommands() {
                      "upwell delete scratch/run-7",
                      {name, {"--recursive", "Delete a group with its arrays", Option::kFlag}},
                      Delete),
-      ClusterCommand("drop", "Free some steps of an array or a group. The others keep their indices",
-                     "upwell drop forecast --time :2027-01-06",
-                     {name,
-                      {"--time", "A:B, for indices A to B-1 or dates A to B", Option::kRequired},
-                      dim},
-                     Drop),
-      ClusterCommand("retain", "Keep only the newest steps, and drop older ones as more are published",
-                     "upwell retain forecast --steps 960",
-                     {name, {"--steps", "How many to keep, or all", Option::kRequired}, dim},
-                     Retain),
+      ClusterCommand(
+          "drop", "Free some steps of an array or a group. The others keep their indices",
+          "upwell drop forecast --time :2027-01-06",
+          {name, {"--time", "A:B, for indices A to B-1 or dates A to B", Option::kRequired}, dim},
+          Drop),
+      ClusterCommand(
+          "retain", "Keep only the newest steps, and drop older ones as more are published",
+          "upwell retain forecast --steps 960",
+          {name, {"--steps", "How many to keep, or all", Option::kRequired}, dim}, Retain),
       ClusterCommand("snapshots", "List snapshots, after taking or releasing one if asked",
                      "upwell snapshots --take before-rerun --of ocean",
                      {{"--take", "Take a lasting snapshot under this name"},

@@ -24,7 +24,8 @@ Number As(std::string_view cell) {
 float HalfToFloat(std::uint16_t bits) {
   const int exponent = bits >> 10U & 31U;
   const auto fraction = static_cast<float>(bits & 1023U);
-  float size = exponent == 0 ? std::ldexp(fraction, -24) : std::ldexp(fraction + 1024, exponent - 25);
+  float size =
+      exponent == 0 ? std::ldexp(fraction, -24) : std::ldexp(fraction + 1024, exponent - 25);
   if (exponent == 31) size = fraction == 0 ? INFINITY : NAN;
   return bits >> 15U != 0 ? -size : size;
 }
@@ -47,7 +48,8 @@ std::string FormatCell(std::string_view dtype, std::string_view cell) {
     std::string text;
     for (; As<char32_t>(cell) != 0; cell.remove_prefix(sizeof(char32_t))) {
       const auto letter = As<std::uint32_t>(cell);
-      text += letter < 128 ? std::string(1, static_cast<char>(letter)) : fmt::format("<U+{:04X}>", letter);
+      text += letter < 128 ? std::string(1, static_cast<char>(letter))
+                           : fmt::format("<U+{:04X}>", letter);
     }
     return fmt::format("{:?}", text);
   }
@@ -73,7 +75,8 @@ std::optional<std::string> FormatTyped(const Json& packed) {
   if (kind != "scalar" && kind != "array") return std::nullopt;
   const std::string dtype = DtypeName(packed.at("dtype"));
   const Result<std::int64_t> size = CellBytesOf(dtype);
-  if (!size.ok()) return packed.contains("value") ? std::optional(Dump(packed["value"])) : std::nullopt;
+  if (!size.ok())
+    return packed.contains("value") ? std::optional(Dump(packed["value"])) : std::nullopt;
   std::vector<std::string> cells;
   if (packed.contains("hex")) {
     const std::string bytes = absl::HexStringToBytes(packed["hex"].get<std::string>());

@@ -27,7 +27,8 @@ Result<Box> ParseBox(const Cluster& cluster, const ArrayInfo& array, const Argum
   const ArraySpec& spec = array.spec;
   Box box;
   for (const std::int64_t extent : spec.shape) box.push_back({0, extent});
-  const auto steps = ParseSteps(cluster, spec.name, spec.order, spec.shape[array.order_dim], arguments.at("time"));
+  const auto steps =
+      ParseSteps(cluster, spec.name, spec.order, spec.shape[array.order_dim], arguments.at("time"));
   UPWELL_TRY(Blame("--time", steps.status()));
   box[array.order_dim] = *steps;
   const std::string region = ValueOr(arguments, "region");
@@ -118,14 +119,15 @@ Status Warm(const Cluster& cluster, const Arguments& arguments) {
 }  // namespace
 
 std::vector<Command> WarmCommands() {
-  return {
-      ClusterCommand("warm", "Load some steps of an array ahead of a job",
-       "upwell warm ocean --time 1200:1600 --region variable=0,lat=100:400 --tier disk",
-           {{"NAME", "The array", Option::kRequired},
-            {"--time", "A:B, for indices A to B-1 or dates A to B along its ordering dimension", Option::kRequired},
-            {"--tier", "memory or disk", Option::kRequired},
-            {"--region", "DIMENSION=A:B for other dimensions, with commas (all of each)"}},
- Warm)};
+  return {ClusterCommand(
+      "warm", "Load some steps of an array ahead of a job",
+      "upwell warm ocean --time 1200:1600 --region variable=0,lat=100:400 --tier disk",
+      {{"NAME", "The array", Option::kRequired},
+       {"--time", "A:B, for indices A to B-1 or dates A to B along its ordering dimension",
+        Option::kRequired},
+       {"--tier", "memory or disk", Option::kRequired},
+       {"--region", "DIMENSION=A:B for other dimensions, with commas (all of each)"}},
+      Warm)};
 }
 
 }  // namespace upwell

@@ -25,7 +25,9 @@ def run(cluster):
 
 
 def test_drop_warm_and_retain_take_dates_or_indices(cluster, run):
-    warmed = cluster.run("warm", "run/sst", "--tier", "disk", "--time", "2027-03-01T12:00:2027-03-02")
+    warmed = cluster.run(
+        "warm", "run/sst", "--tier", "disk", "--time", "2027-03-01T12:00:2027-03-02"
+    )
     assert "3 chunks" in warmed.stdout
     for wrong in ("2027-02-29", "5:2027-03-01", "2027-03-01:5", "9:", "", "soon"):
         assert cluster.run("drop", "run", "--time", wrong, check=False).returncode == 2, wrong

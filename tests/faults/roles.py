@@ -69,7 +69,9 @@ class Client:
                 tickets = []
                 for box in boxes:
                     with self.cluster.prepare() as part:
-                        part.write(self.arrays[box.array], scene.index(box), scene.cells(box, op.id))
+                        part.write(
+                            self.arrays[box.array], scene.index(box), scene.cells(box, op.id)
+                        )
                     tickets.append(part.ticket)
                 time.sleep(self.rng.choice([0, 0, 0.05, 0.5]))
                 self.cluster.commit(tickets)

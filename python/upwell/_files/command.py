@@ -79,7 +79,12 @@ def _parser() -> argparse.ArgumentParser:
     add = verbs.add_parser("export", description=_EXPORT_HELP, **style).add_argument
     add("name", metavar="NAME")
     add("target", metavar="TARGET")
-    add("--select", type=slices, metavar="DIM=A:B,...", help="only indices A to B-1, or dates A to B")
+    add(
+        "--select",
+        type=slices,
+        metavar="DIM=A:B,...",
+        help="only indices A to B-1, or dates A to B",
+    )
     add("--compress", action=argparse.BooleanOptionalAction, help="deflate a netCDF file")
     add("--snapshot", help="export this named snapshot")
     return parser

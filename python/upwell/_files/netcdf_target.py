@@ -233,7 +233,16 @@ def write(
     facts = (
         [(path, group.attributes) for path, group in root.walk()],
         [
-            (path, a.stored, a.deflate, a.shape, a.chunks, a.array.dims, a.array.dtype, a.array.fill_value)
+            (
+                path,
+                a.stored,
+                a.deflate,
+                a.shape,
+                a.chunks,
+                a.array.dims,
+                a.array.dtype,
+                a.array.fill_value,
+            )
             for path, a in variables.items()
         ],
     )

@@ -26,7 +26,13 @@ class Outgoing:
     deflate: bool  # In a netCDF file.
 
     @classmethod
-    def of(cls, array: Array, info: _native.ArrayInfo, cuts: Mapping[str, slice], compress: bool | None = None) -> "Outgoing":
+    def of(
+        cls,
+        array: Array,
+        info: _native.ArrayInfo,
+        cuts: Mapping[str, slice],
+        compress: bool | None = None,
+    ) -> "Outgoing":
         spec = info.spec
         names = _attributes.note(spec.attributes, "dims", spec.dims)  # One may be repeated.
         taken = tuple(

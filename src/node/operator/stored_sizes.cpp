@@ -7,7 +7,9 @@ namespace {
 
 constexpr std::size_t kShardsAtOnce = 16;
 
-ChunkKey JustBefore(ArrayId array) { return {.array = ArrayId{Raw(array) - 1}, .step = UINT32_MAX}; }
+ChunkKey JustBefore(ArrayId array) {
+  return {.array = ArrayId{Raw(array) - 1}, .step = UINT32_MAX};
+}
 
 }  // namespace
 

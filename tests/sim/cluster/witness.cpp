@@ -59,7 +59,8 @@ Task<Result<Handle>> Witness::Open(Client& client, ArrayModel& array,
   co_return handle;
 }
 
-Task<Status> Witness::Write(Client& client, std::vector<Target> targets, std::vector<Edit> edits, std::optional<InParts> parts) {
+Task<Status> Witness::Write(Client& client, std::vector<Target> targets, std::vector<Edit> edits,
+                            std::optional<InParts> parts) {
   std::string label = edits.empty() ? "write" : "append";
   for (const auto& [array, box] : targets) label += " " + array->spec.name + Describe(box);
   if (parts) label += kInParts;

@@ -35,8 +35,9 @@ struct Handle {
 
 // Has each target of a write prepared on its own, and all committed together.
 struct InParts {
-  Duration pause{};       // Before the commit.
-  bool try_again = false;  // Afterwards, with a ticket that has committed. That must change nothing.
+  Duration pause{};  // Before the commit.
+  bool try_again =
+      false;  // Afterwards, with a ticket that has committed. That must change nothing.
 };
 
 struct LongestWaits {
@@ -58,7 +59,8 @@ class Witness {
                             std::optional<TakenSnapshot> snapshot = {});
 
   // One transaction, with values of its own.
-  Task<Status> Write(Client& client, std::vector<Target> targets, std::vector<Edit> edits = {}, std::optional<InParts> parts = {});
+  Task<Status> Write(Client& client, std::vector<Target> targets, std::vector<Edit> edits = {},
+                     std::optional<InParts> parts = {});
   // Adds and publishes a step, unless another client gets there first.
   Task<Status> Append(Client& client, ArrayModel& array, std::optional<InParts> parts = {});
   Task<Status> Drop(Client& client, ArrayModel& array, std::int64_t step);
