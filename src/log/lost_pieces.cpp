@@ -15,9 +15,14 @@ std::vector<LostPiece> LostIn(const LostPieces& lost, const ChunkKey& chunk) {
   return pieces;
 }
 
-bool IsAwaited(const LostPieces& lost, const LostPiece::Key& key) {
-  const auto* piece = lost.Get(key);
-  return piece != nullptr && (*piece)->awaited();
+const LostPiece* FindLost(const LostPieces& lost, const ChunkKey& chunk, Version version,
+                          WriteId write, std::uint32_t number) {
+  for (auto it = lost.lower_bound({chunk, version});
+       it != lost.end() && it->first.chunk == chunk && it->first.version == version; ++it) {
+    const LostPiece& piece = *it->second;
+    if (!piece.is_image() && piece.write == write && piece.number == number) return &piece;
+  }
+  return nullptr;
 }
 
 void Encode(const LostPiece& piece, pb::LostPiece* out) {
@@ -27,6 +32,7 @@ void Encode(const LostPiece& piece, pb::LostPiece* out) {
   out->mutable_tile()->Assign(chunk.tile.begin(), chunk.tile.end());
   out->set_version(Raw(piece.key.version));
   out->set_part(piece.key.part);
+  out->set_number(piece.number);
   out->set_shard(Raw(piece.shard));
   SetId(piece.write, out);
   Encode(piece.box, out->mutable_box());
@@ -44,7 +50,8 @@ Result<LostPiece> Decode(const pb::LostPiece& piece) {
       .write = IdOf(piece),
       .box = *box,
       .object = piece.object(),
-      .given_up = piece.given_up()};
+      .given_up = piece.given_up(),
+      .number = piece.number()};
   if (piece.tile_size() != std::ssize(out.key.chunk.tile))
     return Error(Code::kInvalidArgument, "a lost piece names no chunk");
   std::ranges::copy(piece.tile(), out.key.chunk.tile.begin());

@@ -18,7 +18,7 @@ struct LostPiece {
   struct Key {
     ChunkKey chunk;
     Version version{};
-    std::uint32_t part = 0;  // `kImage` for an image.
+    std::uint32_t part = 0;  // Its place in the commit, or `kImage` for an image.
     auto operator<=>(const Key&) const = default;
   };
   static constexpr std::uint32_t kImage = UINT32_MAX;
@@ -34,13 +34,16 @@ struct LostPiece {
   std::vector<NodeId> holders = {};  // Whose disks may have it.
   std::string object = {};
   bool given_up = false;
+  std::uint32_t number = 0;  // Of the part, among those that were staged as `write`.
 };
 
 // By chunk, and then in the order of writing.
 using LostPieces = PersistentMap<LostPiece::Key, std::shared_ptr<const LostPiece>>;
 
 std::vector<LostPiece> LostIn(const LostPieces& lost, const ChunkKey& chunk);
-bool IsAwaited(const LostPieces& lost, const LostPiece::Key& key);
+// The entry for a piece as it was staged, or null.
+const LostPiece* FindLost(const LostPieces& lost, const ChunkKey& chunk, Version version,
+                          WriteId write, std::uint32_t number);
 
 void Encode(const LostPiece& piece, pb::LostPiece* out);
 Result<LostPiece> Decode(const pb::LostPiece& piece);

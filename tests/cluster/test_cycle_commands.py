@@ -104,7 +104,7 @@ def test_parts_outlive_a_node_that_held_them(make_cluster):
     wait_until(others_stand_in)
     store.commit(tickets)
     cluster.kill("node-3")
-    assert (array[...].T == np.arange(64)).all()
+    assert (np.arange(64) == array[...].T).all()
 
 
 def test_parts_whose_commit_never_comes_are_freed(make_cluster):

@@ -43,7 +43,7 @@ def test_a_bad_ticket_spoils_the_commit_but_not_the_other_tickets(store, ocean):
     good, other = ticket_for(store, ocean, 0, -1), ticket_for(store, ocean, 1, -1)
     flipped = [other[:i] + bytes([other[i] ^ 1]) + other[i + 1 :] for i in range(len(other))]
     for bad in [*flipped, b"", other[:-1], other + b"\0", good]:
-        with pytest.raises(upwell.InvalidArgument, match="damaged|twice"):
+        with pytest.raises(upwell.InvalidArgument, match=r"damaged|twice"):
             store.commit([good, bad])
     ocean.drop(time=1)
     with pytest.raises(upwell.Dropped):
@@ -110,7 +110,7 @@ def test_a_step_of_many_ranks_and_variables_fits_one_commit(store, name):
         tickets.append(store._session.client.prepare(edits))
     assert sum(map(len, tickets)) > 1 << 20  # More than a record of the log may take.
     store.commit(tickets)
-    assert all((array[0].T == np.arange(40)).all() for array in arrays)
+    assert all((np.arange(40) == array[0].T).all() for array in arrays)
 
 
 @pytest.mark.parametrize("how", [{"region": {"time": slice(0, 4)}}, {"append_dim": "time"}])

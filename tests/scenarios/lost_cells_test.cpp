@@ -79,6 +79,10 @@ class LostCells : public testing::Test {
     scenario_.cluster.archive.read_only = true;
     ASSERT_TRUE(Write(box).ok());
     world_.RunFor(after);
+    LoseDisks();
+  }
+
+  void LoseDisks() {
     old_disks_.clear();
     for (Machine& machine : scenario_.cluster.machines) {
       scenario_.cluster.PowerOff(machine, 1ms);
@@ -176,6 +180,23 @@ TEST_F(LostCells, ALostPieceIsWaitedForWhileWritersHaveRoom) {
   Flush();
   EXPECT_TRUE(ReadCold(scenario_.one_chunk).ok());
   EXPECT_FALSE(testbed_.witness.Verdict().has_value());
+}
+
+// Each is the first part of its own id, in one commit.
+TEST_F(LostCells, PreparedPartsOfOneChunkAreLostAndMendedEachOnItsOwn) {
+  scenario_.cluster.archive.read_only = true;
+  const std::vector<Target> parts{{&scenario_.array, kTopRow},
+                                  {&scenario_.array, {{0, 1}, {0, 2}, {0, 1}}}};
+  auto write = testbed_.witness.Write(*user_.client, parts, {}, InParts{});
+  ASSERT_TRUE(scenario_.Await(Scenario::Start(user_, std::move(write))).ok());
+  LoseDisks();
+  WriteMuch();
+  EXPECT_FALSE(ReadCold(scenario_.one_chunk).ok());
+  EXPECT_EQ(Losses().size(), 1U);
+
+  ReturnDisk(old_disks_.front());
+  EXPECT_THAT(Losses(), IsEmpty());
+  EXPECT_EQ(scenario_.Finish(), "");
 }
 
 TEST_F(LostCells, ALostPieceStopsNoWriterAndItsDiskMendsItMuchLater) {

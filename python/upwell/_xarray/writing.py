@@ -53,9 +53,9 @@ def to_upwell(
 
     `append_dim` adds steps in one commit and returns their indices; the first append makes the
     dataset. `region` (slices by dimension, or "auto") overwrites cells in one commit, or with
-    `atomic=False` in one for each block. Both write straight from dask's workers, keep the stored units
-    and packing, and refuse values that those cannot hold, and coordinates that differ. An append
-    repeats a label of an axis whose labels are unique only with `repeat_labels`.
+    `atomic=False` in one for each block. Both write straight from dask's workers, keep the stored
+    units and packing, and refuse values that those cannot hold, and coordinates that differ. An
+    append repeats a label of an axis whose labels are unique only with `repeat_labels`.
 
     With `compute=False`, dask arrays are left to the returned `Delayed`. A new dataset then appears
     at once, with fill in their place, as a frame for regions.

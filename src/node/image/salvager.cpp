@@ -27,8 +27,7 @@ Task<Result<Salvager::Salvage>> Salvager::Collect(const Recipe& recipe) {
   for (const DirtyPiece& piece : pieces) {
     const auto gathered = co_await assembler_.Gather(recipe, {&piece, 1});
     const auto listed = std::ranges::find(
-        recipe.lost(), LostPiece::Key{chunk, piece.version(), piece.KeyIn(chunk).part},
-        &LostPiece::key);
+        recipe.lost(), LostPiece::Key{chunk, piece.version(), piece.place()}, &LostPiece::key);
     if (gathered.ok()) {
       salvage->remnant.Write(piece.BoxIn(chunk), gathered->front().cells);
     } else if (listed != recipe.lost().end()) {
@@ -74,7 +73,7 @@ Task<Result<Salvager::Salvage>> Salvager::Reopen(LayoutPtr layout, ArchivedImage
 }
 
 Task<Result<Bytes>> Salvager::Fetch(const Layout& layout, const LostPiece& piece) {
-  const PeerPieces::Wanted wanted{{piece.write, piece.key.part, piece.key.chunk},
+  const PeerPieces::Wanted wanted{{piece.write, piece.number, piece.key.chunk},
                                   piece.box.cell_count() * layout.cell_bytes()};
   const auto gathered = co_await assembler_.Gather(piece.shard, std::vector(1, wanted));
   UPWELL_CO_TRY(gathered);

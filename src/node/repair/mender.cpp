@@ -82,7 +82,7 @@ std::vector<LostPiece> Mender::Outstanding(ShardId shard) const {
   for (const auto& [key, piece] : state.lost) {
     if (piece->shard != shard || state.catalog->FindReadable(key.chunk) == nullptr) continue;
     const bool turned_up = key.version > state.shard(shard).archived_through &&
-                           !pieces_.missing().contains({piece->write, key.part, key.chunk});
+                           !pieces_.missing().contains({piece->write, piece->number, key.chunk});
     if (!turned_up) pieces.push_back(*piece);
   }
   return pieces;
@@ -94,13 +94,16 @@ Task<Status> Mender::NoteMissing(std::optional<ShardId> at_once) {
   for (const auto& [key, need] : pieces_.missing()) {
     if (!need.sought_since || !log_.Owns(need.shard)) continue;
     if (*need.sought_since > overdue && need.shard != at_once) continue;
-    const LostPiece::Key name{key.chunk, need.version, key.part};
-    if (log_.state().lost.contains(name)) continue;
+    if (FindLost(log_.state().lost, key.chunk, need.version, key.write, key.part)) continue;
     for (const DirtyPiece& piece :
          dirty_.Between(need.shard, key.chunk, Version{Raw(need.version) - 1}, need.version)) {
       if (piece.KeyIn(key.chunk) != key) continue;
-      pieces.push_back({name, need.shard, key.write, piece.BoxIn(key.chunk),
-                        seats_.HoldersOf(need.shard, need.version)});
+      pieces.push_back({.key = {key.chunk, need.version, piece.place()},
+                        .shard = need.shard,
+                        .write = key.write,
+                        .box = piece.BoxIn(key.chunk),
+                        .holders = seats_.HoldersOf(need.shard, need.version),
+                        .number = key.part});
     }
   }
   co_return co_await Log(pb::Losses::NOTE, std::move(pieces));

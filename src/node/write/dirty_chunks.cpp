@@ -11,7 +11,7 @@ constexpr std::size_t kMaxVarintBytes = 10;
 
 }  // namespace
 
-DirtyPiece::DirtyPiece(Version version, const CommittedWrite::Part& part) {
+DirtyPiece::DirtyPiece(Version version, const CommittedWrite::Part& part, std::uint32_t place) {
   std::array<std::uint8_t, kMaxVarintBytes * 3 * kMaxRank> box;
   std::uint8_t* next = box.data();
   for (const Range& range : part.box) {
@@ -20,7 +20,7 @@ DirtyPiece::DirtyPiece(Version version, const CommittedWrite::Part& part) {
     }
   }
   part_ = std::make_shared<const Part>(
-      Part{version, part.array, part.id, part.number, {box.data(), next}});
+      Part{version, part.array, part.id, part.number, place, {box.data(), next}});
 }
 
 Box DirtyPiece::BoxIn(const ChunkKey& chunk) const {
@@ -68,8 +68,8 @@ void DirtyChunks::OnRecord(const AppliedRecord& applied) {
 }
 
 void DirtyChunks::Add(const CommittedWrite& write, std::optional<ShardId> only) {
-  for (const CommittedWrite::Part& part : write.parts) {
-    const DirtyPiece piece(write.version, part);
+  for (std::uint32_t place = 0; const CommittedWrite::Part& part : write.parts) {
+    const DirtyPiece piece(write.version, part, place++);
     const Layout& layout = *piece.array().layout;
     const Cuts cuts(layout, part.box);
     for (std::int64_t i = 0; i < cuts.size(); ++i) {

@@ -13,10 +13,12 @@ namespace upwell {
 // One part of a commit, shared by all the chunks that it touches. A node may hold millions.
 class DirtyPiece {
  public:
-  DirtyPiece(Version version, const CommittedWrite::Part& part);
+  DirtyPiece(Version version, const CommittedWrite::Part& part, std::uint32_t place);
 
   Version version() const { return part_->version; }
   const Geometry& array() const { return *part_->array; }
+  // Among all the parts of its commit.
+  std::uint32_t place() const { return part_->place; }
   PieceKey KeyIn(const ChunkKey& chunk) const { return {part_->id, part_->number, chunk}; }
   Box BoxIn(const ChunkKey& chunk) const;
   std::int64_t BytesIn(const ChunkKey& chunk) const;
@@ -29,6 +31,7 @@ class DirtyPiece {
     std::shared_ptr<const Geometry> array;
     WriteId id;
     std::uint32_t number = 0;
+    std::uint32_t place = 0;
     std::string box;  // As varints, since a `Box` has room for the highest rank.
   };
 

@@ -49,7 +49,7 @@ Task<Status> PieceStore::Recover() {
     held->second.staged_at = std::max(held->second.staged_at, piece.staged_at);
   }
   for (const auto& [key, lost] : log_.state().lost) {
-    const auto piece = held_.find({lost->write, key.part, key.chunk});
+    const auto piece = held_.find({lost->write, lost->number, key.chunk});
     if (piece != held_.end() && lost->awaited()) MarkCommitted(piece, lost->shard, key.version);
   }
   log_.machine().unarchived().ForEach([this](const CommittedWrite& write) { Resolve(write); });
@@ -89,9 +89,11 @@ void PieceStore::OnRecord(const AppliedRecord& applied) {
 bool PieceStore::IsDone(const HeldMap::value_type& piece) const {
   const auto& [key, held] = piece;
   const LogState& state = log_.state();
-  return held.committed != Version{} &&
-         held.committed <= state.shard(held.shard).archived_through &&
-         !IsAwaited(state.lost, {key.chunk, held.committed, key.part});
+  if (held.committed == Version{} || held.committed > state.shard(held.shard).archived_through) {
+    return false;
+  }
+  const LostPiece* lost = FindLost(state.lost, key.chunk, held.committed, key.write, key.part);
+  return lost == nullptr || !lost->awaited();
 }
 
 void PieceStore::ReleaseDone() {
