@@ -4,7 +4,6 @@ import asyncio
 import functools
 import itertools
 import math
-import operator
 import uuid
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass

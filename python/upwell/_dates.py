@@ -7,7 +7,7 @@ import numpy as np
 
 from upwell._session import Session
 
-# Indices, or a date, or a slice of dates: text, or the objects of datetime, NumPy, pandas or cftime.
+# Indices, a date, or a slice of dates: text, or objects of datetime, NumPy, pandas or cftime.
 DatesOrSteps = Any
 
 

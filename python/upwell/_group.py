@@ -189,7 +189,7 @@ class Group(Namespace):
 
     def latest(self, *, dim: str | None = None) -> int | None:
         """The newest step that all arrays have published."""
-        listing = self._session.client.list(self._name, self._session.snapshot)
+        listing = self._session.client.list(self._name, self._session.snapshot, None)
         try:
             return _native.GroupSteps.of(listing, dim or "").latest
         except NotFound:  # It is still being made.

@@ -61,7 +61,8 @@ class Transaction:
     def resize(self, target: "Array | Group", /, **lengths: Any) -> None:
         """As `Array.resize` or `Group.resize`."""
         if isinstance(target, Array):
-            return self._add(target, lambda draft, info: draft.resize(info, lengths))
+            self._add(target, lambda draft, info: draft.resize(info, lengths))
+            return
 
         def build(draft: Draft) -> None:
             contents = Contents.fetch(self._session, target.name)
@@ -86,7 +87,12 @@ class Transaction:
         ):
             raise TypeError("give a list of tickets, each the bytes of a part's `ticket`")
         kept = [bytes(ticket) for ticket in given]
-        self._add_step(lambda draft: [draft.edits.add_ticket(ticket) for ticket in kept])
+
+        def build(draft: Draft) -> None:
+            for ticket in kept:
+                draft.edits.add_ticket(ticket)
+
+        self._add_step(build)
 
     def set_attrs(self, array: Array, values: Mapping[str, Any]) -> None:
         stored = _attributes.encode(values)

@@ -7,7 +7,6 @@ from concurrent.futures import Executor
 from dataclasses import dataclass, replace
 from typing import Any
 
-import numpy as np
 from numpy.typing import NDArray
 
 from upwell import _attributes, _native
@@ -163,7 +162,10 @@ class _Append:
                     "new values exactly; import the old and new files together, with --replace"
                 )
         # From here on, any write or edit makes the swap fail, instead of being lost.
-        commit(self.session, lambda draft: [draft.edits.watch(i.id, key) for i in old.values()])
+        watch = _native.Transaction()
+        for info in old.values():
+            watch.watch(info.id, key)
+        self.session.writer().commit(watch)
         watched = _infos(self._check_unchanged())
         for path, info in old.items():
             if watched[path].dropped or watched[path].spec.attributes != info.spec.attributes:

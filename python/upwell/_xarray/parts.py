@@ -3,7 +3,6 @@
 import uuid
 from typing import Any
 
-import dask
 import dask.array as da
 import numpy as np
 from dask.delayed import delayed
@@ -73,4 +72,4 @@ def tickets_for(writes: list[Write]) -> list[bytes]:
     if not (pending := delayed_tickets(writes)):
         return []
     with holding_parts(writes[0][0]._session):
-        return list(dask.compute(*pending))
+        return list(da.compute(*pending))

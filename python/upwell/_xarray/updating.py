@@ -3,7 +3,7 @@
 from collections.abc import Callable, Mapping
 from typing import Any
 
-import dask
+import dask.array as da
 import numpy as np
 import xarray as xr
 from dask.delayed import delayed
@@ -147,7 +147,7 @@ def append(
     check_write_size(sum(array.nbytes for array in cells.values()), "append fewer steps")
     # Labels are checked here, against the stored ones.
     lazy = {name: c for name, c in cells.items() if is_lazy(c) and name.rpartition("/")[2] != dim}
-    (cells,) = dask.compute({name: c for name, c in cells.items() if name not in lazy})
+    (cells,) = da.compute({name: c for name, c in cells.items() if name not in lazy})
     ids = {i.spec.name: i.id for _, group in contents.walk() for i in group.arrays.values()}
 
     def build(draft: Draft) -> range:
