@@ -45,7 +45,8 @@ Status CheckLoggable(const pb::Record& record) {
   return {Code::kInvalidArgument, "the record has text that is not UTF-8, or is nested too deeply"};
 }
 
-void LogMachine::Restore(LogState state) {
+void LogMachine::Restore(LogState state, Unarchived unarchived) {
+  unarchived_ = std::move(unarchived);
   state_ = std::move(state);
   state_.decided.clear();
   checkpoint_ = state_;

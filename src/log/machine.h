@@ -47,9 +47,10 @@ class LogMachine {
   LogMachine() = default;
   explicit LogMachine(Options options) : options_(options) {}
 
-  // Requires a state from just after a checkpoint. What the machine says of unarchived and decided
-  // changes is whole once it has applied the log that followed, as far as the trim.
-  void Restore(LogState state);
+  // Requires a state from just after a checkpoint, and its unarchived commits unless it has become
+  // the recovery point. What the machine says of unarchived and decided changes is whole once it
+  // has applied the log that followed, as far as the trim.
+  void Restore(LogState state, Unarchived unarchived = {});
 
   // Applies batch `state().last_batch + 1`, and calls `observer` after each record. Fails, and
   // changes nothing, if the batch is damaged, of an unknown level, not the next in the chain, or

@@ -1,6 +1,7 @@
 // A flood of large changes must not fill etcd, which would then stay shut.
 #include <gtest/gtest.h>
 
+#include "client/admin.h"
 #include "client/write.h"
 #include "scenarios/scenario.h"
 
@@ -49,6 +50,33 @@ TEST(FullLog, StillTakesADropAndADelete) {
             Code::kUnavailable);
   EXPECT_EQ(commit(edit::Drop{scenario.array.id, 0, 1}).message(), "");
   EXPECT_EQ(commit(edit::Remove{"ocean"}).message(), "");
+}
+
+// These writes take the log's limit ten times over, and the first is in no root until the end.
+TEST(FullLog, AShardThatCannotBeArchivedDoesNotPinIt) {
+  NodeOptions options = Scenario::Nodes(2);
+  options.shards = 40;
+  options.write_window = 2s;
+  options.limits.log_bytes = 4 * kKiB;
+  Scenario scenario(options);
+  scenario.world.Run(scenario.testbed.Flush());
+  scenario.cluster.archive.unwritable = ShardFolder(ShardId{0});
+  User& user = scenario.AddUser("user");
+  ASSERT_EQ(scenario.Await(scenario.Write(user, {{1, 2}, {0, 10}, {0, 16}})).message(), "");
+  const std::uint64_t first_write = scenario.cluster.log.last_batch();
+  for (int i = 0; i < 600; ++i) {
+    ASSERT_EQ(scenario.Await(scenario.Write(user, scenario.whole_step)).message(), "") << i;
+  }
+  EXPECT_GT(scenario.cluster.log.last_trimmed(), first_write);
+
+  for (Machine& machine : scenario.cluster.machines) scenario.cluster.PowerOff(machine, 1s);
+  scenario.world.RunFor(20s);
+  EXPECT_EQ(scenario.Await(scenario.Read(user, {{0, 2}, {0, 10}, {0, 16}})).message(), "");
+  pb::AdminRequest flush;
+  flush.set_flush(true);
+  EXPECT_FALSE(scenario.world.Run(Administer(scenario.testbed.client, flush))->done);
+  scenario.cluster.archive.unwritable.reset();
+  EXPECT_EQ(scenario.Finish(), "");
 }
 
 // The log has room again only once the horizon has passed the changes in it, and so also the

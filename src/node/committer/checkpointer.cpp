@@ -1,6 +1,7 @@
 #include "node/committer/checkpointer.h"
 
 #include "base/limits.h"
+#include "log/backlog.h"
 #include "node/archive/archive_names.h"
 
 namespace upwell {
@@ -18,6 +19,10 @@ constexpr Duration kLongestHold = 6h;
 constexpr int kHoldsPerWindow = 6;
 constexpr int kStuckTimeouts = 2;  // The same, once its owner has said that it fails.
 constexpr std::int64_t kLogReserveDivisor = 4;
+// Past the recovery point, the log is trimmed once it holds this part of its limit, if what is
+// unarchived takes no more than this in memory. That is some 400,000 commits.
+constexpr std::int64_t kStuckTrimDivisor = 8;
+constexpr std::int64_t kMaxStoredBacklogBytes = 16 * kMiB;
 constexpr int kTicksPerTimeout = 40;
 
 }  // namespace
@@ -36,10 +41,13 @@ Checkpointer::Checkpointer(const LogView& log, const NodeOptions& options, Runti
       last_progress_(Now()) {}
 
 void Checkpointer::OnRecord(const AppliedRecord& applied) {
+  // The changes before the log's snapshot are not replayed, and the archive may still lack them.
+  if (last_change_ == Version{}) last_change_ = log_.machine().checkpoint().version;
   CountChange(applied.record.has_change() ? applied.size_bytes : 0);
   if (!applied.outcome.status.ok()) return;
   if (applied.record.has_archived()) {
     last_progress_ = Now();
+    archived_since_checkpoint_ = true;
     overtook_ |= Version{applied.record.archived().through()} < log_.machine().checkpoint().version;
   } else if (applied.record.has_recoverable()) {
     patience_ = 1;
@@ -54,10 +62,27 @@ void Checkpointer::OnRecord(const AppliedRecord& applied) {
     last_checkpoint_ = last_progress_ = Now();
     dirty_since_.reset();
     if (std::exchange(overtook_, false)) patience_ = std::min(2 * patience_, kMaxPatience);
+    if (!trim_point_ && ShouldTrimPastRecoveryPoint()) SetTrimPoint(log_.machine().unarchived());
+    previous_checkpoint_ = applied.outcome.version;
+    archived_since_checkpoint_ = false;
   } else if (applied.record.has_recoverable() && !trim_point_) {
-    trim_point_ = log_.machine().checkpoint();
-    trim_point_->decided = {};
+    SetTrimPoint({});
   }
+}
+
+void Checkpointer::SetTrimPoint(Unarchived backlog) {
+  trim_point_ = log_.machine().checkpoint();
+  trim_point_->decided = {};
+  trim_backlog_ = std::move(backlog);
+}
+
+// While some shards are stuck and the others are archived, most of the log is of no more use. The
+// few commits that still matter then go into its snapshot.
+bool Checkpointer::ShouldTrimPastRecoveryPoint() const {
+  return log_.IsCommitter() && archived_since_checkpoint_ &&
+         log_.state().recoverable < previous_checkpoint_ &&
+         HeldBytes() > options_.limits.log_bytes / kStuckTrimDivisor &&
+         log_.machine().unarchived().memory_bytes() <= kMaxStoredBacklogBytes;
 }
 
 // Whether the recovery point is out of date after it, although nothing was written.
@@ -104,7 +129,8 @@ void Checkpointer::CountChange(std::int64_t bytes) {
     byte_marks_.emplace_back(state.version, change_bytes_);
   }
   while (!byte_marks_.empty() &&
-         byte_marks_.front().first <= std::min(state.recoverable, state.horizon)) {
+         byte_marks_.front().first <=
+             std::min(std::max(state.recoverable, trimmed_through_), state.horizon)) {
     trimmable_bytes_ = byte_marks_.front().second;
     byte_marks_.pop_front();
   }
@@ -229,8 +255,11 @@ Task<> Checkpointer::Trim() {
   if (!trim_point_ || log_.state().horizon < trim_point_->version) co_return;
   const LogState point = *std::exchange(trim_point_, std::nullopt);
   std::string state =
-      co_await runtime_.Offload([point] { return Encode(point).SerializeAsString(); });
-  (void)co_await log_store_.Trim({point.last_batch, std::move(state)});
+      co_await runtime_.Offload([point, backlog = std::exchange(trim_backlog_, {})] {
+        return Encode(point).SerializeAsString() + EncodeBacklog(backlog);
+      });
+  const Status trimmed = co_await log_store_.Trim({point.last_batch, std::move(state)});
+  if (trimmed.ok()) trimmed_through_ = point.version;
 }
 
 }  // namespace upwell

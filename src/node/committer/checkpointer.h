@@ -59,6 +59,8 @@ class Checkpointer {
   bool IsStuck() const;
   bool IsRepair(const pb::Record& record) const;
   Task<Status> StoreRecoveryPoint();
+  void SetTrimPoint(Unarchived backlog);
+  bool ShouldTrimPastRecoveryPoint() const;
   Task<> Trim();
 
   const LogView& log_;
@@ -81,9 +83,13 @@ class Checkpointer {
   std::optional<MonotonicTime> dirty_since_;
   std::deque<std::pair<MonotonicTime, Version>> positions_;  // Where the log has lately been.
   std::map<MonotonicTime, MonotonicTime> holds_;  // From when parts are held, and until when.
-  std::optional<LogState> trim_point_;  // A recoverable checkpoint that waits for the horizon.
-  std::int64_t change_bytes_ = 0;       // All that this node has seen logged.
-  std::int64_t trimmable_bytes_ = 0;    // Those of them that a trim may free.
+  std::optional<LogState> trim_point_;            // A checkpoint that waits for the horizon.
+  Unarchived trim_backlog_;                       // Its commits, if it is not recoverable.
+  Version trimmed_through_{};
+  Version previous_checkpoint_{};
+  bool archived_since_checkpoint_ = false;
+  std::int64_t change_bytes_ = 0;                            // All that this node has seen logged.
+  std::int64_t trimmable_bytes_ = 0;                         // Those of them that a trim may free.
   std::deque<std::pair<Version, std::int64_t>> byte_marks_;  // What the first has been.
   Status trouble_;
 };

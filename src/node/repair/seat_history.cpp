@@ -8,6 +8,7 @@ void SeatHistory::OnRecord(const AppliedRecord& applied) {
   const pb::Record& record = applied.record;
   const bool first = shards_.size() != log_.state().shards.size();
   shards_.resize(log_.state().shards.size());
+  if (first) known_from_ = log_.state().version;
   if (first || record.has_gone()) {
     for (const ShardId shard : log_.AllShards()) Update(shard);
   } else if (record.has_move() && applied.outcome.status.ok()) {
@@ -34,6 +35,11 @@ void SeatHistory::Update(ShardId shard) {
 std::vector<NodeId> SeatHistory::HoldersOf(ShardId shard, Version commit) const {
   const LogState& state = log_.state();
   std::set<NodeId> nodes;
+  if (commit < known_from_) {
+    for (const auto& [id, node] : state.nodes) {
+      if (!node.drained && node.member != log_.self()) nodes.insert(id);
+    }
+  }
   for (const auto& [member, tenure] : shards_.at(Raw(shard))) {
     if (member == log_.self() || tenure.left < commit || state.nodes.at(tenure.node).drained)
       continue;

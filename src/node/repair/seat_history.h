@@ -15,7 +15,8 @@ class SeatHistory {
 
   void OnRecord(const AppliedRecord& applied);
 
-  // The nodes, in order, that took the commit, or that joined later and have stopped since.
+  // The nodes, in order, that took the commit, or that joined later and have stopped since. For a
+  // commit that this node never saw logged, all the others.
   std::vector<NodeId> HoldersOf(ShardId shard, Version commit) const;
 
  private:
@@ -28,6 +29,7 @@ class SeatHistory {
   void Update(ShardId shard);
 
   const LogView& log_;
+  Version known_from_{};  // The log before it had been trimmed when this node started.
   std::vector<std::map<MemberId, Tenure>> shards_;
 };
 

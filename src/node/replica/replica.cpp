@@ -1,5 +1,6 @@
 #include "node/replica/replica.h"
 
+#include "log/backlog.h"
 #include "log/level.h"
 
 namespace upwell {
@@ -16,7 +17,9 @@ Task<Status> Replica::LoadSnapshot(LogStore& store, LogMachine::Options options)
   UPWELL_CO_TRY(LevelOfFormat(stored.format(), options.known_level));
   auto state = Decode(stored);
   UPWELL_CO_TRY(state);
-  view_.machine_.Restore(*std::move(state));
+  auto unarchived = DecodeBacklog(snapshot->state);
+  UPWELL_CO_TRY(unarchived);
+  view_.machine_.Restore(*std::move(state), *std::move(unarchived));
   co_return Status();
 }
 
