@@ -11,6 +11,8 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [Records are judged on apply, and the committer relays the log](log-relay.md)
 - [A batch carries its level, and a checkpoint a hash](levels.md)
 - [Users live in the log, and members give receipts](users.md)
+- [Snapshots that copy nothing, and a catalog of ten years](catalog-history.md)
+- [A day of commits without the archive](long-outage.md)
 - [A catalog that edits do not copy](catalog.md)
 - [Datasets from other tools: whole, and as labelled](datasets.md)
 - [Restarting etcd when a disk may be old](etcd-restarts.md)

@@ -21,7 +21,8 @@ std::shared_ptr<EVP_CIPHER_CTX> Keyed(std::string key, bool encrypts) {
 void Permute(EVP_CIPHER_CTX& cipher, std::span<BlockCipher::Block> blocks) {
   const int size_bytes = static_cast<int>(blocks.size_bytes());
   int done_bytes = 0;
-  EVP_CipherUpdate(&cipher, Unsigned(blocks.data()), &done_bytes, Unsigned(blocks.data()), size_bytes);
+  EVP_CipherUpdate(&cipher, Unsigned(blocks.data()), &done_bytes, Unsigned(blocks.data()),
+                   size_bytes);
   UPWELL_CHECK(done_bytes == size_bytes, "AES took {} of {} bytes", done_bytes, size_bytes);
 }
 

@@ -28,7 +28,6 @@ Status CheckAcks(const LogState& state, const std::vector<ShardId>& shards,
     int copies = 0;
     for (const Seat& seat : state.shard(shard).write_set) {
       const bool acked = seat.since <= Version{change.acks_checked_at()} ||
-                         (change.acks_checked_at() != 0 && Sabotaged("trust-checked-acks")) ||
                          std::ranges::binary_search(acks, std::pair(shard, seat.member));
       if (!acked && !Sabotaged("commit-without-all-acks") && !Sabotaged("acknowledge-one-copy")) {
         return Error(Code::kOutdated, "node {} has not acknowledged shard {}", Raw(seat.node),

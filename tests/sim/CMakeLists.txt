@@ -33,6 +33,7 @@ if(UPWELL_SABOTAGE)
           read-freed-version
           release-before-archived
           reuse-tickets
+          serve-revoked-user
           serve-stale-cache
           skip-barrier
           skip-missing-piece

@@ -24,7 +24,8 @@ Duration LogShares::Take(const Origin& from, std::int64_t cost_bytes, std::int64
                          MonotonicTime now) {
   if (usage_.size() >= sweep_at_size_) {
     for (auto entry = usage_.begin(); entry != usage_.end();) {
-      entry = Decayed(entry->second, now) < kForgottenBytes ? usage_.erase(entry) : std::next(entry);
+      entry =
+          Decayed(entry->second, now) < kForgottenBytes ? usage_.erase(entry) : std::next(entry);
     }
     sweep_at_size_ = std::max(kLeastSweptSize, 2 * usage_.size());
   }

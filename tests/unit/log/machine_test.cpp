@@ -61,6 +61,20 @@ TEST_F(MachineTest, AWriteNeedsEveryMemberOfTodaysWriteSet) {
   EXPECT_EQ(machine.unarchived().size(), 2);
 }
 
+TEST_F(MachineTest, AcknowledgementsThatTheCommitterCheckedCountOnlyUntilAMemberJoins) {
+  const auto checked_at = [this](Version position) {
+    pb::Record record = Write({0, 1}, {});
+    record.mutable_change()->set_acks_checked_at(Raw(position));
+    return record;
+  };
+  const Version before = state().version;
+  const MemberId third = Register(3);
+  Accept(checked_at(before));
+  Accept(Move(0, third, pb::ROLE_JOINING));
+  EXPECT_EQ(Append(checked_at(before)).code(), Code::kOutdated);
+  Accept(checked_at(state().version));
+}
+
 TEST_F(MachineTest, ARestartedNodeDoesNotCountTwice) {
   pb::Record expel;
   expel.set_expel(Raw(second));
