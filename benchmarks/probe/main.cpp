@@ -25,12 +25,14 @@ int main(int argc, char** argv) {
     upwell::probe::DiskReads(words[1]);
   } else if (command == "archive" && words.size() == 2) {
     upwell::probe::ArchiveRate(words[1]);
+  } else if (command == "bulk" && words.size() == 2) {
+    upwell::probe::ArchiveBulk(words[1]);
   } else if (command == "log" && words.size() >= 3) {
     upwell::probe::Log({words.begin() + 2, words.end()}, words[1]);
   } else {
     fmt::print(stderr,
                "usage: host_probe transport [NODE_CREDENTIALS] | disk DIR | archive LOCATION |\n"
-               "                  log NODE_CREDENTIALS HOST:PORT...\n");
+               "                  bulk LOCATION | log NODE_CREDENTIALS HOST:PORT...\n");
     return 2;
   }
 }

@@ -18,6 +18,8 @@ void Transport(const std::string& credentials);
 void DiskReads(const std::string& directory);
 // The share of a cap that reads and writes reach, and a small read's wait behind them.
 void ArchiveRate(const std::string& location);
+// Prints MB/s as JSON, with nothing between the client and the archive.
+void ArchiveBulk(const std::string& location);
 // Appends and barriers for some seconds, and the longest gap. Fail a member meanwhile.
 void Log(const std::vector<std::string>& endpoints, const std::string& credentials);
 

@@ -1,4 +1,6 @@
 // The speed of the disk, the archive's throttle and the log store.
+#include <random>
+
 #include "base/units.h"
 #include "host/services/directory_disk.h"
 #include "host/services/etcd_log_store.h"
@@ -70,6 +72,30 @@ void ArchiveRate(const std::string& location) {
   const double bytes = times[0].size() * TotalSize(pack) + times[1].size() * kMiB;
   fmt::print("{:.1f}% of 200 MiB/s\n", 100 * bytes / Seconds(Now() - began) / kRate);
   PrintLatencies("1 KiB meanwhile, 20 ms away", times[2]);
+}
+
+void ArchiveBulk(const std::string& location) {
+  constexpr std::size_t kObjects = 256;
+  constexpr std::int64_t kObjectBytes = 16 * kMiB;
+  const auto runtime = Must(HostRuntime::Create());
+  const Scheduler::Enter enter(*runtime);
+  const auto archive = Must(OpenArchive(*runtime, location));
+  const std::vector<Bytes> object = {Bytes::Allocate(kObjectBytes)};
+  std::mt19937 random(1);  // A server may compress.
+  std::generate_n(object[0].mutable_data(), kObjectBytes, [&] { return std::byte(random()); });
+
+  const MonotonicTime began = Now();
+  const Status put = runtime->Run(ForEach(kObjects, 32, [&](std::size_t i) {
+    return archive->Put(fmt::format("bulk/{}", i), object);
+  }));
+  UPWELL_CHECK(put.ok(), "{}", put.message());
+  const double put_rate = kObjects * kObjectBytes / Seconds(Now() - began);
+  const auto gets = runtime->Run(Repeat(128, [&] {
+    return archive->Get(fmt::format("bulk/{}", runtime->Random() % kObjects),
+                        runtime->Random() % (kObjectBytes / kMiB) * kMiB, kMiB);
+  }));
+  fmt::print("{{\"put\": {:.0f}, \"get\": {:.0f}}}\n", put_rate / 1e6,
+             gets.size() * kMiB / Seconds(kLength) / 1e6);
 }
 
 void Log(const std::vector<std::string>& endpoints, const std::string& credentials) {

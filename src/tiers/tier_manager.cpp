@@ -32,6 +32,7 @@ TierManager::TierManager(Runtime& runtime, Disk& disk, Archive& archive, Process
 Task<Result<TierManager::Loaded>> TierManager::Load(std::shared_ptr<const Layout> layout,
                                                     ChunkKey chunk, ArchivedImage where) {
   if (where.size_bytes == 0) co_return Loaded{{.version = where.version}};
+  last_load_ = Now();
   const std::int64_t size = layout->chunk_bytes();
   const auto decode = [&](Bytes block) {
     return Compute(runtime_, size,
@@ -59,6 +60,7 @@ Task<Result<TierManager::Loaded>> TierManager::Load(std::shared_ptr<const Layout
 
 Task<Result<bool>> TierManager::CopyToDisk(ChunkKey chunk, ArchivedImage where) {
   if (where.size_bytes == 0 || disk_.VersionOf(chunk) == where.version) co_return false;
+  last_load_ = Now();
   auto permit = co_await memory_.Reserve(MemoryUse::kPrefetch, where.size_bytes);
   const auto block = co_await FetchShared(chunk, where);
   UPWELL_CO_TRY(block);

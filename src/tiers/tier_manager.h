@@ -41,6 +41,9 @@ class TierManager {
   // The image's block as the archive has it, verified.
   Task<Result<Bytes>> FetchBlock(ChunkKey chunk, ArchivedImage where);
 
+  // When an image was last wanted from the disk or the archive.
+  MonotonicTime last_load() const { return last_load_; }
+
  private:
   Task<Result<Bytes>> FetchShared(ChunkKey chunk, ArchivedImage where);
   Task<> KeepOnDisk(ChunkKey chunk, Version version, Bytes block, Semaphore::Permit permit);
@@ -56,6 +59,7 @@ class TierManager {
   std::int64_t& disk_read_bytes_;
   std::int64_t& archive_read_bytes_;
   std::int64_t& damaged_blocks_;
+  MonotonicTime last_load_ = MonotonicTime::min();
   Scope background_;
 };
 

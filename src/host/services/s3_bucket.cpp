@@ -16,8 +16,10 @@ namespace {
 
 // A body is joined into one buffer for as long as it is in flight. This bounds those copies.
 constexpr std::int64_t kMaxUploadBytes = 256 * kMiB;
-// Any change counts as at least this much, which leaves half of the connections to reads.
-constexpr std::int64_t kLeastUploadBytes = kMaxUploadBytes / (AwsClient::kMaxConnections / 2);
+// Small changes queue apart, or the completion of an upload would wait for all later ones' parts.
+constexpr std::int64_t kSmallBodyBytes = 64 * kKiB;
+// Each of the two queues has this many, which leaves half of the connections to reads.
+constexpr std::int64_t kChangesAtOnce = AwsClient::kMaxConnections / 4;
 
 constexpr std::array<std::string_view, 4> kKeyErrors = {
     "<Code>ExpiredToken<", "<Code>InvalidAccessKeyId<", "<Code>InvalidToken<",
@@ -72,13 +74,17 @@ S3Bucket::S3Bucket(HostRuntime& runtime, AwsSettings settings, std::string name,
       name_(std::move(name)),
       client_(std::move(client)),
       keys_(runtime),
-      upload_bytes_(kMaxUploadBytes) {}
+      upload_bytes_(kMaxUploadBytes),
+      small_changes_(kChangesAtOnce) {}
 
 Task<Result<AwsResponse>> S3Bucket::Send(S3Request request) {
   Semaphore::Permit permit;
   if (request.method != std::string_view("GET")) {
     const auto size = static_cast<std::int64_t>(TotalSize(request.body));
-    permit = co_await upload_bytes_.Acquire(std::max(size, kLeastUploadBytes));
+    permit =
+        co_await (size < kSmallBodyBytes
+                      ? small_changes_.Acquire()
+                      : upload_bytes_.Acquire(std::max(size, kMaxUploadBytes / kChangesAtOnce)));
   }
   AwsRequest http;
   if (request.body.empty()) {

@@ -40,6 +40,7 @@ class S3Bucket {
   const std::unique_ptr<AwsClient> client_;
   AwsKeys keys_;
   Semaphore upload_bytes_;
+  Semaphore small_changes_;
 };
 
 }  // namespace upwell

@@ -9,6 +9,7 @@ namespace {
 
 // With less to write than this, a shard waits on round trips, and takes little from the readers.
 constexpr std::int64_t kSmallShardBytes = kMiB;
+constexpr std::int64_t kShardsBesideReaders = 4;
 
 // The log has moved on meanwhile. That is no trouble: the next round starts from its new state.
 bool Overtaken(const Status& status) {
@@ -56,12 +57,15 @@ Task<Status> Archiver::ArchiveShard(ShardId shard) {
   const auto jobs = packer_.JobsFor(shard, views);
   std::int64_t bytes = 0;
   for (const ImagePacker::Job& job : jobs) bytes += job.layout->chunk_bytes();
-  // Readers share the archive, so large shards go one at a time unless the disk is filling.
+  // Readers share the archive and the memory, so large shards go one at a time unless the disk is
+  // filling. With no such readers, or with writers waiting, only memory limits the uploads.
+  const bool hurry = packer_.TiersAreIdle() || !pieces_.Backpressure().ok();
   const bool alone = bytes >= kSmallShardBytes && !pieces_.WantsCheckpoint();
-  const auto turn = co_await turns_.Acquire(alone ? turns_.capacity() : 1);
+  const auto turn =
+      co_await turns_.Acquire(hurry ? 1 : turns_.capacity() / (alone ? 1 : kShardsBesideReaders));
   const auto permit = co_await packer_.Reserve(jobs);
   co_return co_await roots_.Advance(
-      base, views, [&](ShardUpdate& update) { return packer_.AddImages(update, jobs); });
+      base, views, [&](ShardUpdate& update) { return packer_.AddImages(update, jobs, hurry); });
 }
 
 }  // namespace upwell

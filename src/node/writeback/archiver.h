@@ -28,7 +28,7 @@ class Archiver {
   const Status& trouble() const { return trouble_; }
 
  private:
-  static constexpr std::int64_t kShardsAtOnce = 4;
+  static constexpr std::int64_t kShardsAtOnce = 32;
 
   Task<Status> ArchiveShard(ShardId shard);
 

@@ -9,8 +9,11 @@ namespace upwell {
 namespace {
 
 constexpr std::size_t kImagesAtOnce = 16;
+constexpr Duration kIdleAfter = 5s;
 
 }  // namespace
+
+bool ImagePacker::TiersAreIdle() const { return tiers_.last_load() + kIdleAfter < Now(); }
 
 Task<Semaphore::Permit> ImagePacker::Reserve(std::span<const Job> jobs) {
   std::int64_t bytes = 0;
@@ -44,7 +47,12 @@ std::vector<ImagePacker::Job> ImagePacker::JobsFor(ShardId shard,
   return jobs;
 }
 
-Task<Status> ImagePacker::AddImages(ShardUpdate& update, std::span<const Job> jobs) {
+Task<Status> ImagePacker::AddImages(ShardUpdate& update, std::span<const Job> jobs, bool hurry) {
+  if (hurry) {
+    update.OverlapUploads([this](std::int64_t bytes) {
+      return tiers_.memory().TryReserve(MemoryUse::kWriteBack, bytes);
+    });
+  }
   for (std::size_t count = 0; !jobs.empty(); jobs = jobs.subspan(count)) {
     std::vector<Task<Result<Bytes>>> encodings;
     std::int64_t room = pack_bytes_ / 2;

@@ -23,11 +23,15 @@ class ImagePacker {
   // Each version of a dirty chunk that some view sees, with a tile's steps together.
   std::vector<Job> JobsFor(ShardId shard, const std::vector<ReadableView>& views) const;
 
+  // Whether no reader has lately needed the slower tiers, which write-back would take from it.
+  bool TiersAreIdle() const;
+
   // Waits for the memory that `AddImages` needs for these jobs.
   Task<Semaphore::Permit> Reserve(std::span<const Job> jobs);
 
-  // Fails with kOutdated if another node has archived the shard meanwhile.
-  Task<Status> AddImages(ShardUpdate& update, std::span<const Job> jobs);
+  // Fails with kOutdated if another node has archived the shard meanwhile. With `hurry`, packs
+  // upload side by side as far as memory allows.
+  Task<Status> AddImages(ShardUpdate& update, std::span<const Job> jobs, bool hurry);
 
  private:
   Task<Result<Bytes>> EncodeImage(const Job& job);

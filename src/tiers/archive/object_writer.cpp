@@ -32,11 +32,11 @@ PageRef ObjectWriter::AppendPage(Bytes page, std::int64_t record_bytes, std::uin
 }
 
 Task<Status> ObjectWriter::Flush() {
-  if (blocks_.empty()) co_return Status();
+  if (blocks_.empty()) return []() -> Task<Status> { co_return Status(); }();
   std::string name = ObjectName(shard_, object_);
   object_.nonce = pages_.runtime().Random();
   size_bytes_ = 0;
-  co_return co_await pages_.Upload(std::move(name), std::exchange(blocks_, {}));
+  return pages_.Upload(std::move(name), std::exchange(blocks_, {}));
 }
 
 Task<Status> PageObjects::Flush() {

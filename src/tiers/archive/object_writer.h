@@ -24,7 +24,7 @@ class ObjectWriter {
     return AppendPage(Bytes::Copy(std::as_bytes(records)), sizeof(Record), height, twin);
   }
 
-  // Uploads the object, unless it is empty. Appends made meanwhile go to the next.
+  // Uploads the object, unless it is empty. Appends after this call go to the next.
   Task<Status> Flush();
 
   std::int64_t size_bytes() const { return size_bytes_; }

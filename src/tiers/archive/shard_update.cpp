@@ -28,6 +28,7 @@ struct ShardUpdate::State {
   Task<Status> Add(ChunkKey chunk, Version version, Bytes block);
   void ListPack();
   Task<Status> FlushPack();
+  Task<> AwaitUpload(Task<Status> upload, Semaphore::Permit memory);
   Task<Status> Compact(RootPointer root);
   std::vector<ImageRow> TakeAdded();
 
@@ -47,6 +48,9 @@ struct ShardUpdate::State {
   PageObjects page_objects;
   IndexScrub renewed;
   bool more_to_free = false;
+  Reserve reserve;
+  Status failed_upload;
+  Scope uploads;
 };
 
 Task<Status> ShardUpdate::State::Add(ChunkKey chunk, Version version, Bytes block) {
@@ -56,8 +60,16 @@ Task<Status> ShardUpdate::State::Add(ChunkKey chunk, Version version, Bytes bloc
   place = block.empty() ? BlockPlace() : pack.Append(std::move(block));
   pack_images.push_back({chunk, version});
   if (pack.size_bytes() < pack_bytes && pack_images.size() < kMaxImagesPerPack) co_return Status();
+  UPWELL_CO_TRY(failed_upload);
   ListPack();
-  co_return co_await FlushPack();
+  auto memory = reserve ? reserve(pack.size_bytes()) : std::nullopt;
+  if (!memory) co_return co_await FlushPack();
+  uploads.Spawn(AwaitUpload(FlushPack(), *std::move(memory)));
+  co_return Status();
+}
+
+Task<> ShardUpdate::State::AwaitUpload(Task<Status> upload, Semaphore::Permit /*memory*/) {
+  if (const Status status = co_await upload; !status.ok()) failed_upload = status;
 }
 
 // Ends the pack's images with the list by which compaction and recovery find them.
@@ -73,11 +85,11 @@ void ShardUpdate::State::ListPack() {
   pack_images.clear();
 }
 
+// The pack ends with this call, not when its task starts. One without a listing is empty.
 Task<Status> ShardUpdate::State::FlushPack() {
-  if (!pack_listing) co_return Status();
-  pack.Append(Bytes::Copy(BytesOf(*pack_listing)));
+  if (pack_listing) pack.Append(Bytes::Copy(BytesOf(*pack_listing)));
   pack_listing.reset();
-  co_return co_await pack.Flush();
+  return pack.Flush();
 }
 
 // A survivor is added again under its own version, like a repair. The budget grows with the
@@ -116,6 +128,8 @@ Task<Status> ShardUpdate::Add(ChunkKey chunk, Version version, Bytes block) {
   return state_->Add(chunk, version, std::move(block));
 }
 
+void ShardUpdate::OverlapUploads(Reserve reserve) { state_->reserve = std::move(reserve); }
+
 void ShardUpdate::Renew(const IndexScrub& scrub) { state_->renewed = scrub; }
 
 Task<Result<std::string>> ShardUpdate::Finish() {
@@ -150,6 +164,8 @@ Task<Result<std::string>> ShardUpdate::Finish() {
   UPWELL_CO_TRY(co_await ForEach(2, 2, [&](std::size_t i) {
     return i == 0 ? state.FlushPack() : state.page_objects.Flush();
   }));
+  co_await state.uploads.Join();
+  UPWELL_CO_TRY(state.failed_upload);
   co_return EncodePointer(next);
 }
 

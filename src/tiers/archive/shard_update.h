@@ -1,10 +1,13 @@
 // Uploads a shard's next state: new images in packs, and the index pages that change.
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "base/semaphore.h"
 #include "tiers/archive/archive_index.h"
 #include "tiers/archive/retention.h"
 
@@ -21,6 +24,11 @@ class ShardUpdate {
   // One call at a time. Blocks lie in the order given, so give a tile's steps together. An empty
   // block means all fill. An image that the base has under that version is replaced: a repair.
   Task<Status> Add(ChunkKey chunk, Version version, Bytes block);
+
+  // Lets `Add` go on while a full pack uploads, whenever `reserve` finds memory for that many
+  // bytes.
+  using Reserve = std::function<std::optional<Semaphore::Permit>(std::int64_t)>;
+  void OverlapUploads(Reserve reserve);
 
   // Makes `Finish` store new copies of the pages that the scrub found damaged.
   void Renew(const IndexScrub& scrub);
