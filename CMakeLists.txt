@@ -25,6 +25,13 @@ if(UPWELL_SANITIZE MATCHES address) # The same build serves the fuzzers.
   add_compile_options($<$<COMPILE_LANGUAGE:CXX>:-fsanitize=fuzzer-no-link>)
 endif()
 
+# The wheel must run on an older libstdc++ than it is built with. So it takes in its own, and shows
+# none of it to the libraries that use the system's.
+set(UPWELL_BUNDLE "" CACHE PATH "For python/build_wheel.sh: what else the wheel carries")
+if(UPWELL_BUNDLE)
+  add_link_options(-static-libstdc++ LINKER:--exclude-libs,ALL LINKER:--as-needed)
+endif()
+
 include(cmake/Layers.cmake)
 
 # Each layer may use only those before it.
@@ -34,9 +41,7 @@ foreach(layer IN LISTS UPWELL_LAYERS)
   add_subdirectory(src/${layer})
 endforeach()
 
-if(NOT SKBUILD)
-  include(cmake/Install.cmake)
-endif()
+include(cmake/Install.cmake)
 
 if(UPWELL_PYTHON)
   add_subdirectory(python)

@@ -1,7 +1,10 @@
 # Defines one library for each folder of src/.
 
 find_package(PkgConfig REQUIRED)
-find_package(Protobuf REQUIRED)
+find_package(Protobuf CONFIG QUIET) # Only its own file knows that newer versions need Abseil.
+if(NOT Protobuf_FOUND)
+  find_package(Protobuf MODULE REQUIRED)
+endif()
 
 # upwell_layer(NAME [USES layer...] [LINKS library...] [FOLDERS folder...]) builds the current
 # folder's .cpp and .proto files, except main.cpp, into upwell_NAME. Each of FOLDERS may include only

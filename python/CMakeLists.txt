@@ -15,8 +15,11 @@ target_link_options(upwell_python PRIVATE LINKER:--exclude-libs,ALL)
 add_dependencies(upwell_python upwell)
 
 if(SKBUILD)
-  install(TARGETS upwell_python LIBRARY DESTINATION upwell COMPONENT python)
-  install(TARGETS upwell RUNTIME DESTINATION upwell/bin COMPONENT python)
+  install(TARGETS upwell_python LIBRARY DESTINATION . COMPONENT python)
+  install(TARGETS upwell RUNTIME DESTINATION bin COMPONENT python)
+  if(UPWELL_BUNDLE)
+    install(DIRECTORY ${UPWELL_BUNDLE}/ DESTINATION . USE_SOURCE_PERMISSIONS COMPONENT python)
+  endif()
 else()
   # A checkout's package runs from its sources.
   set(package ${CMAKE_CURRENT_SOURCE_DIR}/upwell)

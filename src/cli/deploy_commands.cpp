@@ -1,4 +1,4 @@
-// init and etcd: what a real cluster needs before its nodes start.
+// init, etcd and prefix: what a site needs before its nodes and programs start.
 #include <fcntl.h>
 #include <sys/stat.h>
 
@@ -89,6 +89,20 @@ Status Etcd(const Arguments& arguments) {
   return BecomeProgram(*command);
 }
 
+// In a wheel, the C library is beside this program's folder. With conda it is further up.
+Status Prefix(const Arguments& /*arguments*/) {
+  for (fs::path folder = fs::read_symlink("/proc/self/exe"); folder != folder.root_path();) {
+    folder = folder.parent_path();
+    if (fs::exists(folder / "include/upwell/upwell_c.h") && fs::exists(folder / "share/upwell")) {
+      fmt::print("{}\n", folder.string());
+      return {};
+    }
+  }
+  return Error(Code::kNotFound,
+               "the C library is not installed with this program; run "
+               "`cmake --install build --component library --prefix PREFIX`");
+}
+
 Option Required(std::string_view key) {
   Option option = FindSetting(key)->option();
   option.kind = Option::kRequired;
@@ -121,6 +135,11 @@ std::vector<Command> DeployCommands() {
         {"--trust-disk", "Only allow its next start not to wait for absent members",
          Option::kFlag}},
        Etcd},
+      {"prefix",
+       "Print where the C library and the Fortran module are installed",
+       "cmake -S . -B build -DCMAKE_PREFIX_PATH=$(upwell prefix)",
+       {},
+       Prefix},
   };
 }
 

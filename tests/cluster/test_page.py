@@ -96,6 +96,8 @@ def test_silent_and_malformed_requests_keep_nobody_out(cluster):
 
 @pytest.fixture
 def page():
+    if not shutil.which("chromium"):
+        pytest.skip("needs chromium")
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
         yield browser.new_page()
