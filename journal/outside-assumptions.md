@@ -4,6 +4,9 @@ The simulator tests Upwell against our own idea of these three, so it cannot fin
 call to them was therefore read against their source or manual. No mismatch could give wrong cells. One
 could lose data, behind a broken S3 endpoint, and one could shut a cluster until an operator came.
 
+The rows on curl and on etcd's flags describe 0.1.0. [S3 through AWS's libraries](s3-client.md) and
+[installing](installing.md) say what replaced them.
+
 ## etcd
 
 Read: the server's request checks, quota and apply code, its error table and its issues; nghttp2's
