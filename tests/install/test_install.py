@@ -18,7 +18,6 @@ from pathlib import Path
 import pytest
 from harness import ROOT
 
-
 pytestmark = pytest.mark.timeout(3600)
 needs_micromamba = pytest.mark.skipif(not shutil.which("micromamba"), reason="needs micromamba")
 
