@@ -75,14 +75,14 @@ module upwell
 contains
 
   ! Without `addresses`, uses $UPWELL_CLUSTER. `timeout` is in seconds.
-  subroutine connect(cluster, addresses, timeout, stat, errmsg, credentials, priority)
+  subroutine connect(cluster, addresses, timeout, stat, errmsg, credentials, priority, read_ahead)
     class(upwell_cluster), intent(out) :: cluster
     character(*), intent(in), optional :: addresses
     real, intent(in), optional :: timeout
     integer, intent(out), optional :: stat
     character(*), intent(inout), optional :: errmsg
-    character(*), intent(in), optional :: credentials, priority
-    character(:, kind=c_char), allocatable, target :: c_credentials, c_priority
+    character(*), intent(in), optional :: credentials, priority, read_ahead
+    character(:, kind=c_char), allocatable, target :: c_credentials, c_priority, c_read_ahead
     type(c_connect_options) :: options
     if (present(timeout)) options%timeout_s = timeout
     if (present(credentials)) then
@@ -92,6 +92,10 @@ contains
     if (present(priority)) then
       c_priority = to_c(priority)
       options%priority = c_loc(c_priority)
+    end if
+    if (present(read_ahead)) then
+      c_read_ahead = to_c(read_ahead)
+      options%read_ahead = c_loc(c_read_ahead)
     end if
     if (present(addresses)) then
       call check(c_connect(to_c(addresses), options, cluster%handle), stat, errmsg)

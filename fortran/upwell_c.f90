@@ -14,7 +14,7 @@ module upwell_c
 
   type, bind(c) :: c_connect_options
     real(c_double) :: timeout_s = 0
-    type(c_ptr) :: credentials = c_null_ptr, priority = c_null_ptr
+    type(c_ptr) :: credentials = c_null_ptr, priority = c_null_ptr, read_ahead = c_null_ptr
   end type
 
   type, bind(c) :: c_box

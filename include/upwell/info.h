@@ -41,8 +41,27 @@ struct SnapshotInfo {
   std::uint64_t release_key = 0;  // Lets a reader release it. Only its taker has one.
 };
 
+// How much of `Array::info`'s shape is to be as fresh as the cells that a read gives.
+enum class FreshShape : std::uint8_t {
+  kNone,
+  kAllButSteps,  // All but the length of the ordering dimension.
+  kAll,          // This takes a round trip, even for cells that are already there.
+};
+
+struct ReadOptions {
+  // If not zero, the read fails with kShapeChanged unless this is still the array's shape version.
+  // Set it when the box was worked out from the shape.
+  std::uint64_t shape_version = 0;
+  // The box does not depend on the length of the ordering dimension. So the read may succeed though
+  // steps were added, and cells that are already there need no round trip.
+  bool any_steps = false;
+  // If not null, cells that were read ahead are handed over here, and not copied to the buffer.
+  std::shared_ptr<std::byte>* hand_over = nullptr;
+};
+
 struct ReadInfo {
   int tier = 0;  // The slowest that a chunk was in on arrival: 0 memory, 1 disk, 2 archive.
+  bool already_there = false;  // The cells had been read ahead, and no node was asked.
 };
 
 struct StreamBlock {
@@ -56,6 +75,9 @@ struct ReaderStats {
   std::array<std::chrono::nanoseconds, 3> waited{};
   std::int64_t bytes = 0;
   std::int64_t retries = 0;
+  std::int64_t already_there = 0;  // They count among the reads from memory too.
+  std::int64_t ahead_bytes = 0;    // Fetched before they were asked for.
+  std::int64_t vain_bytes = 0;     // Those of them that were let go unread.
   std::string pattern;  // What was learned, or declared to the stream last read, in plain words.
 };
 

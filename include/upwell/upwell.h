@@ -25,18 +25,15 @@ namespace upwell {
 struct ConnectOptions {
   std::chrono::milliseconds timeout{30'000};  // For one operation to make progress.
   std::string credentials;                    // A directory. Empty: look in the usual places.
-  int io_threads = 1;                         // For asynchronous calls and streams.
+  int io_threads = 1;                         // For asynchronous calls and read-ahead.
   // Polled a few times a second on a thread that is blocked. True ends its call with kCancelled,
   // or with kOutcomeUnknown.
   std::function<bool()> interrupted;
   // Asking for more than the credentials were granted gives what they were granted.
   Priority priority = Priority::kNormal;
-};
-
-struct ReadOptions {
-  // If not zero, the read fails with kShapeChanged unless this is still the array's shape version.
-  // Set it when the box was worked out from the shape.
-  std::uint64_t shape_version = 0;
+  // Nothing is fetched ahead, for guesses or streams, while the process holds this much. Zero turns
+  // read-ahead off.
+  std::int64_t read_ahead_bytes = std::int64_t{256} << 20;
 };
 
 // Keeps arrays readable as they were at one version. One without a name ends with the last handle
@@ -62,10 +59,12 @@ class Stream {
 
   // Adds boxes to the end. Declare a few hundred ahead, so that owners can load them in time.
   Status Declare(std::span<const Box> boxes) const;
-  // The next declared box. Outside a snapshot, it is as fresh as a read that began now, and on
-  // return `Array::info` shows a shape that is as fresh. A failure uses up the box too.
-  Result<Block> Next() const;
+  // The next declared box. Outside a snapshot, it is as fresh as a read that began now. A failure
+  // uses up the box too.
+  Result<Block> Next(FreshShape shape = FreshShape::kNone) const;
   void NextAsync(std::function<void(Result<Block>)> done) const;
+  // The same, if the block is already there. Otherwise it changes nothing. Never waits.
+  std::optional<Block> TakeReady(FreshShape shape = FreshShape::kNone) const;
   // The next few blocks, as far as they are small, are a snapshot's and have arrived. Never waits.
   Result<std::vector<Block>> TakeArrived() const;
 
@@ -88,6 +87,8 @@ class Array {
 
   // Never stale, never torn. After a failure, `out` holds nothing useful.
   Result<ReadInfo> Read(const Box& box, std::span<std::byte> out, ReadOptions options = {}) const;
+  // The same, if the cells were read ahead and need no round trip. Never waits, and never copies.
+  std::optional<StreamBlock> TakeReady(const Box& box, ReadOptions options = {}) const;
   // All at one version. `out` gets one box after another.
   Result<ReadInfo> Read(std::span<const Box> boxes, std::span<std::byte> out,
                         ReadOptions options = {}) const;

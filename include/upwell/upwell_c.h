@@ -67,6 +67,7 @@ typedef struct upwell_connect_options {
   double timeout_s;
   const char* credentials; /* A directory. */
   const char* priority;    /* "low", "normal" or "high", as far as the credentials allow. */
+  const char* read_ahead;  /* The process's memory for it, such as "256MiB". "0" turns it off. */
 } upwell_connect_options;
 
 /* Describes this thread's last failure. Valid until its next one. */

@@ -27,11 +27,19 @@ bool ShapeHeld(const Status& status) {
 nb::object ReadPlain(const Array& array, nb::handle key, nb::handle dtype) {
   const std::optional<PlainIndex> index = Resolve(array, key);
   if (!index) return nb::none();
+  ReadOptions options{.shape_version = index->shape_version, .any_steps = index->any_steps};
+  const auto adopt = [&](std::shared_ptr<std::byte> early) {
+    return AsIndexingResult(AdoptCells(dtype, index->result_shape(), std::move(early)));
+  };
+  // It keeps the GIL: getting that back from a busy thread takes far longer than this.
+  if (auto block = array.TakeReady(index->box, options)) return adopt(std::move(block->cells));
   nb::object cells = NewArray(dtype, index->result_shape());
   const std::span<std::byte> out = BytesOf(cells);
-  const Result<ReadInfo> read = Unlocked(
-      [&] { return array.Read(index->box, out, {.shape_version = index->shape_version}); });
-  return ShapeHeld(read.status()) ? AsIndexingResult(std::move(cells)) : nb::none();
+  std::shared_ptr<std::byte> early;
+  options.hand_over = &early;
+  const Result<ReadInfo> read = Unlocked([&] { return array.Read(index->box, out, options); });
+  if (!ShapeHeld(read.status())) return nb::none();
+  return early ? adopt(std::move(early)) : AsIndexingResult(std::move(cells));
 }
 
 // False, with nothing written, also if the cells would have to be cast, broadcast or rearranged.

@@ -1,4 +1,5 @@
 // Binds connections, the catalog and snapshots.
+#include "base/sizes.h"
 #include "bindings.h"
 #include "blocking.h"
 #include "upwell/upwell.h"
@@ -17,14 +18,18 @@ auto Blocking(Outcome (Self::*method)(Args...) const) {
 }
 
 Cluster Connect(const std::string& addresses, std::chrono::milliseconds timeout,
-                const std::string& credentials, const std::string& priority) {
+                const std::string& credentials, const std::string& priority,
+                const std::string& read_ahead) {
   return Block([&]() -> Result<Cluster> {
     const auto parsed = ParsePriority(priority);
     if (!parsed.ok()) return parsed.status();
+    const auto read_ahead_bytes = ParseSize(read_ahead);
+    if (!read_ahead_bytes.ok()) return read_ahead_bytes.status();
     return Cluster::Connect(addresses, {.timeout = timeout,
                                         .credentials = credentials,
                                         .interrupted = SignalRaised,
-                                        .priority = *parsed});
+                                        .priority = *parsed,
+                                        .read_ahead_bytes = *read_ahead_bytes});
   });
 }
 

@@ -59,6 +59,9 @@ void BindInfo(nb::module_& module) {
       .def_ro("waited", &ReaderStats::waited)
       .def_ro("bytes", &ReaderStats::bytes)
       .def_ro("retries", &ReaderStats::retries)
+      .def_ro("already_there", &ReaderStats::already_there)
+      .def_ro("ahead_bytes", &ReaderStats::ahead_bytes)
+      .def_ro("vain_bytes", &ReaderStats::vain_bytes)
       .def_ro("pattern", &ReaderStats::pattern);
 }
 

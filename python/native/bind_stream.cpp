@@ -26,18 +26,16 @@ class IndexStream {
     declared_.insert(declared_.end(), indices.begin(), indices.end());
   }
 
-  // The next block, and any that are at hand behind it. After a reader's pause the processor's
-  // caches are cold, so a call costs far more than each further block does.
-  nb::list Take(nb::handle dtype) {
-    std::vector<Stream::Block> blocks = Check(stream_.TakeArrived());
-    if (blocks.empty()) blocks.push_back(Block([&] { return stream_.Next(); }));
-    nb::list arrays;
-    for (Stream::Block& block : blocks) {
-      const auto shape = declared_.front().result_shape();
-      arrays.append(AsIndexingResult(AdoptCells(dtype, shape, std::move(block.cells))));
-      declared_.pop_front();
-    }
-    return arrays;
+  nb::object Take(nb::handle dtype) {
+    if (declared_.empty()) throw nb::index_error("the stream has no box left");
+    const PlainIndex index = declared_.front();
+    declared_.pop_front();
+    const FreshShape shape = index.shape_version == 0 ? FreshShape::kNone
+                             : index.any_steps        ? FreshShape::kAllButSteps
+                                                      : FreshShape::kAll;
+    std::optional<Stream::Block> block = stream_.TakeReady(shape);
+    if (!block) block = Block([&] { return stream_.Next(shape); });
+    return AsIndexingResult(AdoptCells(dtype, index.result_shape(), std::move(block->cells)));
   }
 
  private:

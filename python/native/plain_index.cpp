@@ -40,9 +40,14 @@ class Resolver {
   int rank() const { return static_cast<int>(info_.spec.shape.size()); }
   std::int64_t extent() const { return info_.spec.shape[index_.box.rank()]; }
 
+  void FollowShape() {
+    index_.shape_version = info_.shape_version;
+    if (index_.box.rank() == info_.order_dim) index_.any_steps = false;
+  }
+
   bool AddInteger(std::int64_t at) {
     if (at < 0) {
-      index_.shape_version = info_.shape_version;
+      FollowShape();
       at += extent();
     }
     if (at < 0 || at >= extent()) return false;
@@ -51,7 +56,7 @@ class Resolver {
   }
 
   bool AddSlice(Py_ssize_t start, Py_ssize_t stop, Py_ssize_t step) {
-    if (start < 0 || stop < 0 || stop > extent()) index_.shape_version = info_.shape_version;
+    if (start < 0 || stop < 0 || stop > extent()) FollowShape();
     const std::int64_t count = PySlice_AdjustIndices(extent(), &start, &stop, step);
     if (count == 0) return false;
     index_.box.push_back({start, start + (count - 1) * step + 1, count > 1 ? step : 1});

@@ -15,6 +15,7 @@ namespace upwell::python {
 struct PlainIndex {
   Box box;
   std::uint64_t shape_version = 0;  // Zero if the box is the same at any larger shape.
+  bool any_steps = true;            // It is the same however many steps are added.
   std::array<std::int64_t, kMaxRank> result_extents{};
   std::size_t result_rank = 0;
 

@@ -80,12 +80,14 @@ def connect(
     credentials: str | os.PathLike[str] | None = None,
     read_only: bool = False,
     priority: Literal["low", "normal", "high"] = "normal",
+    read_ahead: int | str = "256MiB",
 ) -> Cluster:
     """Connects to "host:port[,host:port...]", by default that of UPWELL_CLUSTER.
 
     An operation fails after `timeout` seconds without progress. `credentials` is a directory, for
     when they are not in the usual places. `priority` says whose requests go first where they wait,
-    up to what the credentials were granted.
+    up to what the credentials were granted. `read_ahead` is the most that this process holds of
+    cells that it fetched before they were asked for. 0 turns that off.
     """
     address = address or os.environ.get("UPWELL_CLUSTER")
     if not address:
@@ -94,7 +96,9 @@ def connect(
     if not 0 < timeout < 1e9:
         raise ValueError(f"the timeout must be a positive number of seconds, not {timeout}")
     directory = os.path.abspath(credentials) if credentials else ""
-    endpoint = Endpoint(address.removeprefix(URL_SCHEME).rstrip("/"), timeout, directory, priority)
+    endpoint = Endpoint(
+        address.removeprefix(URL_SCHEME).rstrip("/"), timeout, directory, priority, str(read_ahead)
+    )
     return Cluster(Session(endpoint, endpoint.connect(), read_only))
 
 

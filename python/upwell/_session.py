@@ -22,12 +22,15 @@ class Endpoint:
     timeout_s: float
     credentials: str
     priority: str
+    read_ahead: str
     # Tells this connection from an earlier one, to a cluster that had the same address.
     token: str = field(default_factory=lambda: uuid.uuid4().hex)
 
     def connect(self) -> _native.Cluster:
         timeout = timedelta(seconds=self.timeout_s)
-        return _native.Cluster.connect(self.address, timeout, self.credentials, self.priority)
+        return _native.Cluster.connect(
+            self.address, timeout, self.credentials, self.priority, self.read_ahead
+        )
 
 
 class _Identity(NamedTuple):

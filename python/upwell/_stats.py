@@ -16,6 +16,9 @@ class ReaderStats:
     read_bytes: int
     retries: int
     pattern: str  # What the prefetcher learned, in plain words.
+    already_there: int  # Reads that were served from this process, and count as from memory.
+    ahead_bytes: int  # Fetched before they were asked for.
+    vain_bytes: int  # Those of them that were let go unread.
 
     @classmethod
     def of(cls, stats: _native.ReaderStats) -> "ReaderStats":
@@ -26,6 +29,9 @@ class ReaderStats:
             stats.bytes,
             stats.retries,
             stats.pattern,
+            stats.already_there,
+            stats.ahead_bytes,
+            stats.vain_bytes,
         )
 
     def __str__(self) -> str:
@@ -33,6 +39,8 @@ class ReaderStats:
             f"{sum(self.reads.values())} reads of {self.read_bytes / 2**20:.1f} MiB in all waited "
             f"{sum(self.waited_s.values()):.3f} s, with {self.retries} retries",
             *(f"  {t:8}{self.reads[t]:8} reads {self.waited_s[t]:10.3f} s" for t in _TIERS),
+            f"read ahead: {self.already_there} reads were already there, and "
+            f"{self.vain_bytes / 2**20:.1f} of {self.ahead_bytes / 2**20:.1f} MiB came in vain",
             f"pattern: {self.pattern or 'none learned'}",
         ]
         return "\n".join(lines)

@@ -36,7 +36,6 @@ def stream(
         return len(batch) == count
 
     def blocks(more: bool) -> Iterator[Any]:
-        taken: deque[Any] = deque()
         while waiting:
             key, index = waiting.popleft()
             if more and len(waiting) <= MAX_DECLARED_BLOCKS - DECLARE_BATCH_BLOCKS:
@@ -44,9 +43,7 @@ def stream(
             if index is None:
                 yield read(key)
                 continue
-            if not taken:
-                taken.extend(source.take(dtype))
-            block = taken.popleft()
+            block = source.take(dtype)
             yield block if frozen or array.still_means(key, index) else read(key)
 
     # The first block is on its way while the other keys are resolved.

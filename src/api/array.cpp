@@ -1,7 +1,9 @@
 // The public `Array`.
 #include "api/handles.h"
+#include "api/pool_fetcher.h"
 #include "client/metadata.h"
 #include "client/read.h"
+#include "host/posix.h"
 
 namespace upwell {
 namespace {
@@ -20,6 +22,15 @@ Task<Status> AwaitStepFor(Client& client, ArrayId array, std::int64_t step, Dura
 
 }  // namespace
 
+Array::State::State(std::shared_ptr<Cluster::State> of, std::shared_ptr<Reader> as,
+                    std::optional<Snapshot> in)
+    : cluster(std::move(of)),
+      reader(std::move(as)),
+      snapshot(std::move(in)),
+      fetcher(cluster->pool->NextIoNumber()),
+      ahead(reader, ReadAhead::Kind::kGuessed,
+            FetcherOn(cluster->pool, fetcher, cluster->read_ahead_bytes)) {}
+
 std::shared_ptr<const ArrayInfo> Array::info() const {
   auto facts = state_->reader->array()->facts();
   const ArrayInfo* info = &facts->info;
@@ -35,11 +46,23 @@ Result<std::shared_ptr<const ArrayInfo>> Array::Refresh() const {
 }
 
 Result<ReadInfo> Array::Read(const Box& box, std::span<std::byte> out, ReadOptions options) const {
-  return Read(std::span(&box, 1), out, options);
+  if (auto block = state_->ahead.TakeNow(box, std::ssize(out), options, BootTime()))
+    return Deliver(*std::move(block), out, options);
+  const ReadAhead::Ticket ticket = state_->ahead.Claim(box, BootTime());
+  const auto read = [&](Client& client) {
+    return state_->ahead.Read(client, ticket, box, out, options);
+  };
+  return ticket.needs_fetcher ? state_->cluster->RunOnIoThread(state_->fetcher, read)
+                              : state_->cluster->Run(read);
+}
+
+std::optional<StreamBlock> Array::TakeReady(const Box& box, ReadOptions options) const {
+  return state_->ahead.TakeNow(box, std::nullopt, options, BootTime());
 }
 
 Result<ReadInfo> Array::Read(std::span<const Box> boxes, std::span<std::byte> out,
                              ReadOptions options) const {
+  if (boxes.size() == 1) return Read(boxes.front(), out, options);
   return state_->cluster->Run([&](Client& client) {
     return upwell::Read(client, *state_->reader, boxes, out, Version{options.shape_version});
   });
@@ -47,11 +70,11 @@ Result<ReadInfo> Array::Read(std::span<const Box> boxes, std::span<std::byte> ou
 
 void Array::ReadAsync(const Box& box, std::span<std::byte> out, ReadOptions options,
                       std::function<void(Result<ReadInfo>)> done) const {
+  const ReadAhead::Ticket ticket = state_->ahead.Claim(box, BootTime());
   state_->cluster->RunAsync(
-      state_->cluster->pool->NextIoNumber(),
-      [state = state_, box, out, options](Client& client) {
-        return upwell::Read(client, *state->reader, std::span(&box, 1), out,
-                            Version{options.shape_version});
+      ticket.needs_fetcher ? state_->fetcher : state_->cluster->pool->NextIoNumber(),
+      [state = state_, ticket, box, out, options](Client& client) {
+        return state->ahead.Read(client, ticket, box, out, options);
       },
       std::move(done));
 }

@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "api/c_handles.h"
+#include "base/sizes.h"
 #include "grid/spec.h"
 
 // NOLINTBEGIN(readability-identifier-naming): the names are C's.
@@ -124,7 +125,11 @@ upwell_code upwell_connect_with(const char* addresses, const upwell_connect_opti
     const auto priority =
         ParsePriority(options->priority != nullptr ? options->priority : "normal");
     UPWELL_TRY(priority);
-    ConnectOptions settings{.priority = *priority};
+    const Result<std::int64_t> read_ahead = options->read_ahead != nullptr
+                                                ? ParseSize(options->read_ahead)
+                                                : ConnectOptions().read_ahead_bytes;
+    UPWELL_TRY(read_ahead);
+    ConnectOptions settings{.priority = *priority, .read_ahead_bytes = *read_ahead};
     if (options->timeout_s != 0) settings.timeout = *timeout;
     if (options->credentials != nullptr) settings.credentials = options->credentials;
     const auto connected = Cluster::Connect(addresses, settings);

@@ -21,7 +21,7 @@ Result<Array> Open(const std::shared_ptr<Cluster::State>& cluster,
       cluster->Run([&](Client& client) { return OpenArray(client, array, InfoOrNone(snapshot)); });
   UPWELL_TRY(reader);
   const auto held = snapshot != nullptr ? std::optional(*snapshot) : std::nullopt;
-  return Array(std::make_shared<Array::State>(Array::State{cluster, *std::move(reader), held}));
+  return Array(std::make_shared<Array::State>(cluster, *std::move(reader), held));
 }
 
 Task<Result<AdminProgress>> AdministerAfter(Duration pause, Client& client,
@@ -53,7 +53,10 @@ Task<Status> CommitForStatus(Client& client, const Transaction& transaction, boo
 
 Result<Cluster> Cluster::Connect(const std::string& addresses, ConnectOptions options) {
   const auto state = std::make_shared<State>();
+  if (options.read_ahead_bytes < 0)
+    return Status(Code::kInvalidArgument, "the memory for read-ahead cannot be negative");
   state->interrupted = options.interrupted;
+  state->read_ahead_bytes = options.read_ahead_bytes;
   Status reached;
   // A second try gets a new pool, if the one that this process had leads to a cluster that is gone.
   for (int tries = 0; tries < 2; ++tries) {

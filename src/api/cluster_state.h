@@ -20,6 +20,7 @@ using OutcomeOf = decltype(std::declval<std::invoke_result_t<Make, Client&>>().a
 struct Cluster::State {
   std::shared_ptr<LanePool> pool;
   std::function<bool()> interrupted;
+  std::int64_t read_ahead_bytes = 0;
 
   // Runs on this thread if a lane is idle, which saves two hand-offs between threads.
   template <typename Make>

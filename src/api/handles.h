@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "api/cluster_state.h"
-#include "client/reader.h"
+#include "client/read_ahead.h"
 
 namespace upwell {
 
@@ -29,9 +29,13 @@ struct Snapshot::State {
 };
 
 struct Array::State {
-  std::shared_ptr<Cluster::State> cluster;
-  std::shared_ptr<Reader> reader;
-  std::optional<Snapshot> snapshot;
+  State(std::shared_ptr<Cluster::State> of, std::shared_ptr<Reader> as, std::optional<Snapshot> in);
+
+  const std::shared_ptr<Cluster::State> cluster;
+  const std::shared_ptr<Reader> reader;
+  const std::optional<Snapshot> snapshot;
+  const std::size_t fetcher;  // The number of the I/O thread that reads ahead for it.
+  ReadAhead ahead;
 };
 
 }  // namespace upwell

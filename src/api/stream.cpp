@@ -1,60 +1,66 @@
 // The public `Stream`.
-#include "client/stream.h"
-
 #include "api/handles.h"
+#include "api/pool_fetcher.h"
+#include "host/posix.h"
 
 namespace upwell {
+namespace {
+
+constexpr std::size_t kMaxBatchBlocks = 8;
+constexpr std::int64_t kMaxBatchBytes = 2 * kMiB;
+
+}  // namespace
 
 struct Stream::State {
   explicit State(std::shared_ptr<Array::State> of)
       : array(std::move(of)),
-        blocks(std::make_shared<BlockStream>(array->reader)),
-        fetcher(array->cluster->pool->NextIoNumber()) {}
-  State(const State&) = delete;
-  State& operator=(const State&) = delete;
-  ~State() { std::ignore = OnFetcher(&BlockStream::Withdraw); }
-
-  Status OnFetcher(void (BlockStream::*action)(Client&)) const {
-    const auto thread = array->cluster->pool->Io(fetcher);
-    UPWELL_TRY(thread);
-    (*thread)->Post([stream = blocks, action](Client& client) { ((*stream).*action)(client); });
-    return {};
-  }
+        fetcher(array->cluster->pool->NextIoNumber()),
+        ahead(array->reader, ReadAhead::Kind::kDeclared,
+              FetcherOn(array->cluster->pool, fetcher, array->cluster->read_ahead_bytes)) {}
 
   const std::shared_ptr<Array::State> array;
-  const std::shared_ptr<BlockStream> blocks;
   const std::size_t fetcher;  // The number of its I/O thread.
+  ReadAhead ahead;
 };
 
 Stream Array::OpenStream() const { return Stream(std::make_shared<Stream::State>(state_)); }
 
 Status Stream::Declare(std::span<const Box> boxes) const {
-  UPWELL_TRY(state_->blocks->Declare(boxes));
-  return state_->OnFetcher(&BlockStream::FetchAhead);
+  return state_->ahead.Declare(boxes, BootTime());
 }
 
-Result<Stream::Block> Stream::Next() const {
-  const auto ticket = state_->blocks->Claim();
+Result<Stream::Block> Stream::Next(FreshShape shape) const {
+  if (std::optional<Block> block = TakeReady(shape)) return *std::move(block);
+  const auto ticket = state_->ahead.ClaimNext(BootTime());
   UPWELL_TRY(ticket);
   const Cluster::State& cluster = *state_->array->cluster;
-  const auto take = [&](Client& client) { return state_->blocks->Take(client, *ticket); };
-  if (!ticket->arrived) return cluster.RunOnIoThread(state_->fetcher, take);
-  std::optional<Block> at_hand = state_->blocks->TakeNow(*ticket);
-  Result<Block> block = at_hand ? *std::move(at_hand) : cluster.Run(take);
-  // Only now, so that the check does not queue behind the next fetch.
-  if (ticket->more_to_fetch) UPWELL_TRY(state_->OnFetcher(&BlockStream::FetchAhead));
-  return block;
+  const auto take = [&](Client& client) { return state_->ahead.Take(client, *ticket, shape); };
+  return ticket->needs_fetcher ? cluster.RunOnIoThread(state_->fetcher, take) : cluster.Run(take);
+}
+
+std::optional<Stream::Block> Stream::TakeReady(FreshShape shape) const {
+  return state_->ahead.TakeNextNow(shape, BootTime());
 }
 
 Result<std::vector<Stream::Block>> Stream::TakeArrived() const {
-  BlockStream::Batch batch = state_->blocks->TakeArrived();
-  if (batch.more_to_fetch) UPWELL_TRY(state_->OnFetcher(&BlockStream::FetchAhead));
-  return std::move(batch.blocks);
+  std::vector<Block> blocks;
+  for (std::int64_t room = kMaxBatchBytes;
+       state_->array->snapshot && blocks.size() < kMaxBatchBlocks;) {
+    std::optional<Block> block = state_->ahead.TakeNextNow(FreshShape::kNone, BootTime(), &room);
+    if (!block) break;
+    blocks.push_back(*std::move(block));
+  }
+  return blocks;
 }
 
 void Stream::NextAsync(std::function<void(Result<Block>)> done) const {
+  const auto ticket = state_->ahead.ClaimNext(BootTime());
+  if (!ticket.ok()) return done(ticket.status());
   state_->array->cluster->RunAsync(
-      state_->fetcher, [state = state_](Client& client) { return state->blocks->Next(client); },
+      state_->fetcher,
+      [state = state_, ticket = *ticket](Client& client) {
+        return state->ahead.Take(client, ticket, FreshShape::kNone);
+      },
       std::move(done));
 }
 

@@ -13,6 +13,7 @@
 #include "base/semaphore.h"
 #include "base/units.h"
 #include "client/cluster_view.h"
+#include "client/lease_holder.h"
 #include "rpc/caller.h"
 #include "runtime/runtime.h"
 
@@ -45,6 +46,7 @@ class Client {
 
   Runtime& runtime() { return runtime_; }
   Caller& caller() { return caller_; }
+  LeaseHolder& leases() { return leases_; }
   ClusterView& view() { return *view_; }
   const ClientOptions& options() const { return options_; }
   // Bounds the cells that all of this client's writes have copied out for sending.
@@ -90,6 +92,7 @@ class Client {
   const ClientOptions options_;
   const std::uint64_t order_seed_;
   Caller caller_;
+  LeaseHolder leases_{caller_, runtime_.Random()};
   Semaphore staging_room_;
   std::optional<Future<Status>> refresh_;  // The round that is under way.
   std::uint64_t rounds_ = 0;

@@ -23,6 +23,8 @@ constexpr std::int64_t kMessagesInFlight = 32;
 // request also counts as this fraction of the chunks that it touches.
 constexpr std::int64_t kChunkDiscount = 16;
 constexpr std::int64_t kLargeReadMessages = 8;
+// Its reader may come to wait for a guess, and then tries for itself.
+constexpr Duration kGuessTimeout = 2s;
 
 bool IsLarge(const Client& client, const ReadBuffer& buffer) {
   return buffer.bytes >= kLargeReadMessages * client.options().message_bytes;
@@ -59,7 +61,7 @@ class Round {
   std::optional<NodeId> HelperFor(const PieceRef& piece, std::uint32_t spread) const;
   Status Route(const Share& share, std::vector<Share>& routed);
   Task<Status> Ask(Share& share);
-  pb::ReadRequest RequestFor(const Share& share) const;
+  pb::ReadRequest RequestTo(const ClusterMap::Node& node, const Share& share);
   Task<Status> Accept(Share& share, const Reply<pb::ReadResponse>& reply);
   Task<Status> Defer(Share& share, Status failure);
 
@@ -152,7 +154,8 @@ Task<Status> Round::Ask(Share& share) {
     co_return Status();
   }
   const ClusterMap::Node& node = *routes_->map->Find(share.node);
-  const pb::ReadRequest request = RequestFor(share);
+  const pb::ReadRequest request = RequestTo(node, share);
+  const MonotonicTime sent = Now();
   share.history.may_redirect = false;
   const auto reply = co_await Unless(
       client_.caller().Call<ReadMethod>(node.address(), request, kNever, {}, nullptr,
@@ -167,35 +170,30 @@ Task<Status> Round::Ask(Share& share) {
     deferred_.push_back(std::move(share));
     co_return Status();
   }
+  share.history.lease = CellLease::Of(request, sent, response);
   co_return co_await Accept(share, **reply);
 }
 
-pb::ReadRequest Round::RequestFor(const Share& share) const {
-  pb::ReadRequest request;
-  request.set_array(Raw(reader_.array_id()));
-  share.parcel.ForEachBox([&](std::uint32_t box, std::span<const PieceRef> pieces) {
-    Encode(buffer_.boxes[box], pieces, request.add_selections());
-  });
-  if (reader_.snapshot()) request.set_snapshot(reader_.snapshot()->name);
-  request.set_at(reader_.snapshot() ? reader_.snapshot()->version : Raw(at_));
-  request.set_has_cells(share.history.held);
-  request.set_known_lo(Raw(share.history.lo));
-  request.set_may_redirect(share.history.may_redirect);
-  request.set_spread(share.history.spread);
+pb::ReadRequest Round::RequestTo(const ClusterMap::Node& node, const Share& share) {
+  pb::ReadRequest request = RequestFor(client_, reader_, buffer_, share);
+  if (!reader_.snapshot()) request.set_at(Raw(at_));
   request.set_shape_version(Raw(shape_version_));
-  request.set_reader(Raw(reader_.id(client_)));
   if (hint_ != nullptr && !hint_->payload.empty()) request.set_hint(hint_->payload);
+  if (request.guess()) client_.leases().Ask(node.address(), buffer_.guess, request);
   return request;
 }
 
 Task<Status> Round::Accept(Share& share, const Reply<pb::ReadResponse>& reply) {
   const pb::ReadResponse& response = reply.message;
-  if (response.unchanged() ? !share.history.held
-                           : std::cmp_not_equal(reply.cells.size(), share.parcel.bytes)) {
+  const bool blank = buffer_.guess != 0 && response.written() == pb::WRITTEN_NONE;
+  if (response.unchanged()
+          ? !share.history.held
+          : std::cmp_not_equal(reply.cells.size(), blank ? 0 : share.parcel.bytes)) {
     co_return Error(Code::kUnavailable, "node {} sent {} bytes of cells instead of {}",
                     Raw(share.node), reply.cells.size(), share.parcel.bytes);
   }
-  if (!response.unchanged()) {
+  buffer_.received_bytes += std::ssize(reply.cells);
+  if (!reply.cells.empty()) {
     const auto place = [&] { buffer_.Place(share.parcel, reply.cells); };
     // A lone large read is bound by this thread, so others put its cells in place. Several at once
     // use several cores already, and would only pay for the hand-offs.
@@ -208,7 +206,8 @@ Task<Status> Round::Accept(Share& share, const Reply<pb::ReadResponse>& reply) {
   const auto tier =
       static_cast<Tier>(std::min<std::uint32_t>(response.tier(), Raw(Tier::kArchive)));
   buffer_.slowest = std::max(buffer_.slowest, tier);
-  share.history.held = true;
+  share.history.held = !blank;
+  share.history.written = response.written();
   share.history.lo = Version{response.lo()};
   share.history.hi = Version{response.hi()};
   buffer_.shares.push_back(std::move(share));
@@ -264,6 +263,25 @@ Task<Status> Round::Defer(Share& share, Status failure) {
 
 }  // namespace
 
+pb::ReadRequest RequestFor(const Client& client, const Reader& reader, const ReadBuffer& buffer,
+                           const Share& share) {
+  pb::ReadRequest request;
+  request.set_array(Raw(reader.array_id()));
+  share.parcel.ForEachBox([&](std::uint32_t box, std::span<const PieceRef> pieces) {
+    Encode(buffer.boxes[box], pieces, request.add_selections());
+  });
+  if (reader.snapshot()) request.set_snapshot(reader.snapshot()->name);
+  request.set_at(reader.snapshot() ? reader.snapshot()->version : 0);
+  request.set_has_cells(share.history.held);
+  request.set_known_lo(Raw(share.history.lo));
+  request.set_may_redirect(share.history.may_redirect);
+  request.set_spread(share.history.spread);
+  request.set_reader(Raw(reader.id(client)));
+  request.set_guess(buffer.guess != 0);
+  request.set_written(share.history.written);
+  return request;
+}
+
 Task<Status> Fetch(Client& client, const Reader& reader, ReadBuffer& buffer, const Hint& hint,
                    Version shape_version) {
   const bool large = IsLarge(client, buffer);
@@ -271,7 +289,8 @@ Task<Status> Fetch(Client& client, const Reader& reader, ReadBuffer& buffer, con
   const absl::Cleanup ended = [&] {
     if (large) --client.view().large_reads();
   };
-  Retry retry(client);
+  const Duration timeout = client.options().timeout;
+  Retry retry(client, buffer.guess != 0 ? std::min(timeout, kGuessTimeout) : timeout);
   UPWELL_CO_TRY(co_await Round(client, reader, buffer, retry).AskFresh(hint, shape_version));
   if (reader.snapshot() || buffer.shares.size() < 2 || Sabotaged("skip-second-round")) {
     co_return Status();

@@ -12,4 +12,8 @@ namespace upwell {
 Task<Status> Fetch(Client& client, const Reader& reader, ReadBuffer& buffer, const Hint& hint,
                    Version shape_version);
 
+// What asks a node whether the share's cells are still the newest, and for them if not.
+pb::ReadRequest RequestFor(const Client& client, const Reader& reader, const ReadBuffer& buffer,
+                           const Share& share);
+
 }  // namespace upwell

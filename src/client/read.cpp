@@ -17,6 +17,8 @@ Status Check(const ArrayEntry& entry, std::span<const Box> boxes, Version shape_
   return {};
 }
 
+}  // namespace
+
 Status CheckRoom(const ArrayEntry& entry, std::span<const Box> boxes, std::int64_t room) {
   std::int64_t bytes = 0;
   for (const Box& box : boxes) bytes += std::min(BytesOf(*entry.layout, box), INT64_MAX - bytes);
@@ -25,8 +27,6 @@ Status CheckRoom(const ArrayEntry& entry, std::span<const Box> boxes, std::int64
                "this read of array '{}' gives {} bytes, but its buffer has {}", entry.spec.name,
                bytes, room);
 }
-
-}  // namespace
 
 Task<Result<std::shared_ptr<const KnownArray::Facts>>> Admit(Client& client, const Reader& reader,
                                                              std::span<const Box> boxes,
@@ -71,8 +71,9 @@ Task<Result<ReadInfo>> Read(Client& client, Reader& reader, std::span<const Box>
     reader.AfterRead(buffer.slowest, ended - began, ended);
     reader.NoteAdvice(boxes.front(), buffer.advised_spread);
   }
-  reader.Count(buffer.slowest, ended - began, std::ssize(out), buffer.retries);
-  co_return ReadInfo{.tier = Raw(buffer.slowest)};
+  const ReadInfo info{.tier = Raw(buffer.slowest)};
+  reader.Count(info, ended - began, std::ssize(out), buffer.retries);
+  co_return info;
 }
 
 }  // namespace upwell

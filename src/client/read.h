@@ -14,6 +14,9 @@ Task<Result<std::shared_ptr<const KnownArray::Facts>>> Admit(Client& client, con
                                                              std::span<const Box> boxes,
                                                              Version shape_version);
 
+// Whether the boxes take exactly `room` bytes.
+Status CheckRoom(const ArrayEntry& entry, std::span<const Box> boxes, std::int64_t room);
+
 // `out` gets one box after another, and must have exactly their size. If `shape_version` is not
 // zero, the read fails with kShapeChanged unless it is the array's.
 Task<Result<ReadInfo>> Read(Client& client, Reader& reader, std::span<const Box> boxes,

@@ -29,4 +29,10 @@ void ReadBuffer::Place(const PieceList& parcel, const Bytes& cells) const {
   });
 }
 
+CellLease ReadBuffer::Lease() const {
+  std::vector<CellLease> leases;
+  for (const Share& share : shares) leases.push_back(share.history.lease);
+  return CellLease::OfAll(leases);
+}
+
 }  // namespace upwell

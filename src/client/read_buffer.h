@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "client/lease_holder.h"
 #include "client/pieces.h"
 #include "forecast/tier.h"
 
@@ -20,6 +21,8 @@ struct Share {
     bool held = false;
     Version lo{};
     Version hi{};
+    CellLease lease;
+    pb::Written written = pb::WRITTEN_UNKNOWN;
     bool may_redirect = false;  // Whether a crowded member may send it to the helpers, once.
     std::uint32_t spread = 0;   // If not zero, it is asked of one of this many helpers.
     int failures = 0;
@@ -42,6 +45,8 @@ struct ReadBuffer {
 
   // Copies an answer's cells to their places. Different parcels may be placed at once.
   void Place(const PieceList& parcel, const Bytes& cells) const;
+  // On all of its cells.
+  CellLease Lease() const;
 
   const Layout& layout;
   std::span<const Box> boxes;
@@ -49,7 +54,10 @@ struct ReadBuffer {
   std::int64_t bytes = 0;
   std::size_t pieces = 0;
   std::vector<Share> shares;
+  // If not zero, no reader waits for these cells yet, and this is their slice's number.
+  std::uint64_t guess = 0;
 
+  std::int64_t received_bytes = 0;
   Tier slowest = Tier::kMemory;
   std::uint32_t advised_spread = 0;
   std::int64_t retries = 0;

@@ -21,6 +21,10 @@ Hint Reader::Declare(std::span<const Box> boxes, MonotonicTime now) {
   return model_.With([&](ReaderModel& model) { return model.Declare(boxes, now); });
 }
 
+std::vector<Box> Reader::Upcoming(std::size_t count, std::span<const std::int64_t> shape) const {
+  return model_.With([&](const ReaderModel& model) { return model.Upcoming(count, shape); });
+}
+
 std::uint32_t Reader::SpreadFor(const Box& box) const {
   return advice_.With([&](Advice& advice) -> std::uint32_t {
     advice.box[layout().order_dim] = box[layout().order_dim];
@@ -38,14 +42,22 @@ std::string Reader::Pattern() const {
       [&](const ReaderModel& model) { return model.Describe(facts->info.spec.dims); });
 }
 
-void Reader::Count(Tier slowest, Duration waited, std::int64_t bytes, std::int64_t retries,
+void Reader::Count(const ReadInfo& read, Duration waited, std::int64_t bytes, std::int64_t retries,
                    std::string pattern) {
   stats_.With([&](ReaderStats& stats) {
-    ++stats.reads.at(Raw(slowest));
-    stats.waited.at(Raw(slowest)) += waited;
+    ++stats.reads.at(read.tier);
+    stats.already_there += read.already_there ? 1 : 0;
+    stats.waited.at(read.tier) += waited;
     stats.bytes += bytes;
     stats.retries += retries;
     stats.pattern.swap(pattern);
+  });
+}
+
+void Reader::CountAhead(std::int64_t bytes, std::int64_t vain_bytes) {
+  stats_.With([&](ReaderStats& stats) {
+    stats.ahead_bytes += bytes;
+    stats.vain_bytes += vain_bytes;
   });
 }
 

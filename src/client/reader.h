@@ -28,10 +28,11 @@ class Reader {
   // Another reader of the same array, which has learned nothing.
   std::shared_ptr<Reader> Sibling() const;
 
-  // These three pass on to its `ReaderModel`.
+  // These four pass on to its `ReaderModel`.
   Hint BeforeRead(const Box& box, std::span<const std::int64_t> shape, MonotonicTime now);
   void AfterRead(Tier slowest, Duration waited, MonotonicTime now);
   Hint Declare(std::span<const Box> boxes, MonotonicTime now);
+  std::vector<Box> Upcoming(std::size_t count, std::span<const std::int64_t> shape) const;
 
   // Over how many helpers to spread a read of `box`: what the answers to the last read advised, if
   // that was of the same cells at other steps, and otherwise zero.
@@ -41,8 +42,9 @@ class Reader {
   // What its model has learned, in plain words.
   std::string Pattern() const;
   // For a stream's block, `pattern` is the stream's. `stats` shows that of the last read counted.
-  void Count(Tier slowest, Duration waited, std::int64_t bytes, std::int64_t retries,
+  void Count(const ReadInfo& read, Duration waited, std::int64_t bytes, std::int64_t retries,
              std::string pattern = {});
+  void CountAhead(std::int64_t bytes, std::int64_t vain_bytes);
   ReaderStats stats() const;
 
  private:

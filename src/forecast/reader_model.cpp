@@ -65,6 +65,24 @@ Hint ReaderModel::Declare(std::span<const Box> boxes, MonotonicTime /*now*/) {
   return s.Tell(s.declaration.forecast(), nullptr, unbounded);
 }
 
+std::vector<Box> ReaderModel::Upcoming(std::size_t count,
+                                       std::span<const std::int64_t> shape) const {
+  std::vector<Box> boxes;
+  const Forecast* forecast = state_->Best();
+  if (forecast == nullptr) return boxes;
+  const int order_dim = state_->layout->order_dim;
+  for (std::int64_t i = forecast->next; i < forecast->end && boxes.size() < count; ++i) {
+    const Box whole = forecast->pattern.At(i);
+    Coords limits{};
+    std::ranges::copy(shape, limits.begin());
+    if (whole[order_dim].start >= limits[order_dim]) limits[order_dim] = kMaxExtent;
+    const Box box = ClipTo(whole, limits);
+    if (box.cell_count() == 0) break;
+    boxes.push_back(box);
+  }
+  return boxes;
+}
+
 std::string ReaderModel::Describe(std::span<const std::string> dims) const {
   const Forecast* forecast = state_->Best();
   if (forecast == nullptr || forecast->basis == Basis::kOpening) return "no pattern yet";

@@ -33,6 +33,10 @@ class ReaderModel {
   // `BeforeRead` calls show its progress. Declaring none withdraws the promise.
   Hint Declare(std::span<const Box> boxes, MonotonicTime now);
 
+  // Up to `count` boxes that it expects next, in order. They are cut to `shape` as the reader would
+  // cut them, but those that begin past the last step are not: the array may yet grow.
+  std::vector<Box> Upcoming(std::size_t count, std::span<const std::int64_t> shape) const;
+
   // What it has learned, in plain words. `dims` are the dimensions' names.
   std::string Describe(std::span<const std::string> dims) const;
 

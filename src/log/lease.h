@@ -15,6 +15,7 @@ class Lease {
     expiry_ = std::max(expiry_, barrier_began + length);
   }
 
+  MonotonicTime expiry() const { return expiry_; }
   bool HeldAt(MonotonicTime now) const { return now < expiry_; }
 
   // How long another node must wait, after it saw a record in the log, until no member holds a

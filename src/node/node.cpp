@@ -71,6 +71,7 @@ class Node {
     tasks_.Spawn(bookmark_.Run());
     tasks_.Spawn(barriers_.Run());
     tasks_.Spawn(follower_.Run());
+    tasks_.Spawn(leases_.Run());
     tasks_.Spawn(election_.Run());
     tasks_.Spawn(mover_.Run());
     tasks_.Spawn(pulse_.Run());
@@ -131,6 +132,10 @@ class Node {
     Route<UsersMethod>(catalog_, &CatalogService::ListUsers);
     Route<AwaitStepMethod>(catalog_, &CatalogService::AwaitStep);
     Route<ReadMethod>(reads_, &ReadService::Read);
+    Route<ConfirmMethod>(reads_, &ReadService::Confirm);
+    Route<SpentMethod>(guesses_, &GuessService::Spent);
+    Route<RecallMethod>(leases_, &ReaderLeases::AwaitRecall);
+    Route<EndLeasesMethod>(leases_, &ReaderLeases::EndLeases);
     Route<HintMethod>(image_service_, &ImageService::Hint);
     Route<FetchImagesMethod>(image_service_, &ImageService::FetchImages);
     Route<CheckImagesMethod>(image_service_, &ImageService::FetchImages);
@@ -204,18 +209,20 @@ class Node {
   Follower follower_{log_, options_, world_.log, caller_, exit_, replica_};
   Barriers barriers_{log_, options_, counters_, follower_};
   AccessControl access_{log_, barriers_};
+  ReaderLeases leases_{log_, barriers_, access_, caller_, counters_};
   Relay relay_{log_, options_, barriers_};
   Appender appender_{log_,    options_, world_.runtime, world_.log,
                      caller_, replica_, follower_,      barriers_};
-  Membership membership_{log_,  options_, world_.runtime, world_.disk, archive_,  world_.log,
-                         exit_, replica_, bookmark_,      follower_,   barriers_, appender_};
+  Membership membership_{log_,       options_,  world_.runtime, world_.disk, archive_,
+                         world_.log, exit_,     replica_,       bookmark_,   follower_,
+                         barriers_,  appender_, leases_};
   Election election_{log_, options_, caller_, counters_, appender_, [this] { return Vitals(); }};
   ShardMover mover_{log_, options_, counters_, appender_, election_};
   PulseKeeper pulse_{log_, archive_, appender_};
   Checkpointer checkpointer_{log_,   options_,   world_.runtime, archive_,
                              pulse_, world_.log, appender_};
-  CommitService commits_{log_,      options_, world_.runtime, pacer_,
-                         barriers_, relay_,   appender_,      checkpointer_};
+  CommitService commits_{log_,   options_,  world_.runtime, pacer_, barriers_,
+                         relay_, appender_, checkpointer_,  leases_};
   AdminService admin_{log_, barriers_, appender_, mover_, checkpointer_};
   SnapshotExpiry snapshot_expiry_{log_, options_, world_.runtime, appender_};
   MemberService members_{log_, barriers_, appender_, election_, mover_, checkpointer_};
@@ -236,7 +243,8 @@ class Node {
                      counters_};
   PieceStore pieces_{log_, options_, world_.runtime, world_.disk, pacer_, counters_, tiers_};
   PeerPieces peers_{log_, options_, caller_, pieces_, tiers_.memory()};
-  StageService stages_{log_, options_, counters_, barriers_, tiers_.memory(), pieces_, peers_};
+  StageService stages_{log_,    options_, counters_, barriers_, tiers_.memory(),
+                       pieces_, peers_,   leases_};
   DirtyChunks dirty_{log_, pieces_, tiers_.memory(), std::bind_front(&Node::OnWritten, this)};
   Images images_{log_,      options_, world_.runtime, archive_, counters_,
                  barriers_, tiers_,   pieces_,        peers_,   dirty_};
@@ -244,10 +252,11 @@ class Node {
   Merger merger_{log_, images_, pieces_, dirty_};
   ImageService image_service_{log_, barriers_, tiers_, pieces_, images_, prefetcher_};
   HotImages hot_images_{log_, options_, world_.runtime, caller_, tiers_.memory(), image_service_};
+  GuessService guesses_{log_, options_, counters_, dirty_, image_service_, leases_};
   ReadService reads_{log_,    options_,       world_.runtime, counters_, barriers_, tiers_.memory(),
-                     images_, image_service_, hot_images_};
+                     images_, image_service_, hot_images_,    guesses_};
   Warmer warmer_{log_, options_, caller_, counters_, tiers_.memory(), images_};
-  Joiner joiner_{log_, options_, appender_, tiers_.memory(), pieces_, peers_, warmer_};
+  Joiner joiner_{log_, options_, appender_, tiers_.memory(), pieces_, peers_, warmer_, leases_};
   RootWriter roots_{log_, options_, appender_, tiers_};
   ImagePacker packer_{world_.runtime, tiers_, dirty_, images_, roots_.pack_bytes()};
   Archiver archiver_{log_, options_, archive_, pieces_, packer_, roots_};

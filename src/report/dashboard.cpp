@@ -118,6 +118,7 @@ Dashboard DashboardMaker::Next(const ClusterStatus& status,
   const Reading total(totals, seconds);
   dashboard.figures = {
       {"Reads", total.Events("reads")},
+      {"Already at the reader", total.Events("reads_already_there")},
       {"Ready in memory", total.Share("reads_ready", "reads")},
       {"Waited for disk", total.Share("reads_disk", "reads")},
       {"Waited for archive", total.Share("reads_archive", "reads")},

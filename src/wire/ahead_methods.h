@@ -8,7 +8,8 @@ namespace upwell {
 
 // A guess that never brings cells: it says whether those held are unchanged, and renews their
 // lease.
-using ConfirmMethod = Method<60, pb::ReadRequest, pb::ReadResponse, Access::kRead, Channel::kControl>;
+using ConfirmMethod =
+    Method<60, pb::ReadRequest, pb::ReadResponse, Access::kRead, Channel::kControl>;
 using RecallMethod =
     Method<61, pb::RecallRequest, pb::RecallResponse, Access::kRead, Channel::kControl>;
 using SpentMethod = Method<62, pb::SpentRequest, pb::Empty, Access::kRead, Channel::kControl>;

@@ -25,6 +25,14 @@ class AccessControl {
   // For `Server::Options`.
   Task<Result<Account>> FindUser(std::string token);
 
+  struct Subject {
+    ArrayId array{};  // Zero: none.
+    std::string snapshot;
+  };
+
+  // Whether the account may read that, by the log's present state.
+  Status Check(const Account& account, const Subject& subject) const;
+
   // Runs a user's request, unless the user is revoked or lacks the right to read the request's
   // `array`, if it has that field. What else a request may touch is for its handler to check.
   template <typename M>
@@ -47,12 +55,6 @@ class AccessControl {
   }
 
  private:
-  struct Subject {
-    ArrayId array{};  // Zero: none.
-    std::string snapshot;
-  };
-
-  Status Check(const Account& account, const Subject& subject) const;
   Task<Status> CheckAfresh(const Account& account, const Subject& subject);
 
   const LogView& log_;

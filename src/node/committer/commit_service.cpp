@@ -120,6 +120,7 @@ Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& request
   const std::optional<Outcome> decided = log_.machine().Decided(IdOf(change));
   const bool repeat = decided && !Sabotaged("forget-decided-ids");
   if (!repeat) co_await PlaceNewArrays(runtime_, log_.state(), change);
+  const auto before = repeat || !EditsCatalog(request) ? nullptr : log_.state().catalog;
   const Result<Outcome> outcome = repeat ? *decided : co_await appender_.Append(std::move(record));
   if (outcome.code() == Code::kOutdated) co_return NotNow(outcome.status().message());
   UPWELL_CO_TRY(outcome);
@@ -132,8 +133,12 @@ Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& request
   }
   if (!outcome->status.ok())
     co_return Verdict(pb::CommitResponse::VERDICT_REFUSED, outcome->status);
-  if (EditsCatalog(request) && !Sabotaged("skip-settle"))
+  if (EditsCatalog(request) && !Sabotaged("skip-settle")) {
+    Scope settling;
+    settling.Spawn(leases_.AwaitEndedEverywhere(request, outcome->version, before.get()));
     co_await relay_.AwaitAllMembers(log_.state().last_batch);
+    co_await settling.Join();
+  }
   pb::CommitResponse response = Verdict(pb::CommitResponse::VERDICT_COMMITTED);
   response.set_version(Raw(outcome->version));
   co_return response;

@@ -8,6 +8,7 @@
 #include "node/committer/log_shares.h"
 #include "node/common/options.h"
 #include "node/common/pacer.h"
+#include "node/lease/reader_leases.h"
 #include "node/replica/log_view.h"
 #include "node/replica/relay.h"
 #include "rpc/call.h"
@@ -20,7 +21,8 @@ namespace upwell {
 class CommitService {
  public:
   CommitService(const LogView& log, const NodeOptions& options, Runtime& runtime, Pacer& pacer,
-                Barriers& barriers, Relay& relay, Appender& appender, Checkpointer& checkpointer)
+                Barriers& barriers, Relay& relay, Appender& appender, Checkpointer& checkpointer,
+                ReaderLeases& leases)
       : log_(log),
         options_(options),
         runtime_(runtime),
@@ -28,7 +30,8 @@ class CommitService {
         barriers_(barriers),
         relay_(relay),
         appender_(appender),
-        checkpointer_(checkpointer) {}
+        checkpointer_(checkpointer),
+        leases_(leases) {}
 
   Answered<CommitMethod> Commit(const pb::Change& change, const Call& call);
 
@@ -48,6 +51,7 @@ class CommitService {
   Relay& relay_;
   Appender& appender_;
   Checkpointer& checkpointer_;
+  ReaderLeases& leases_;
   WriteChecker checker_;
   Receipts receipts_{options_.peer_token};
   LogShares shares_{options_.write_window + options_.checkpoint_interval};

@@ -1,5 +1,6 @@
 #include "node/handoff/joiner.h"
 
+#include "base/sabotage.h"
 #include "placement/moves.h"
 
 namespace upwell {
@@ -12,14 +13,16 @@ constexpr std::size_t kShardsAtOnce = 4;
 }  // namespace
 
 Joiner::Joiner(const LogView& log, const NodeOptions& options, Appender& appender,
-               MemoryCache& memory, PieceStore& pieces, PeerPieces& peers, Warmer& warmer)
+               MemoryCache& memory, PieceStore& pieces, PeerPieces& peers, Warmer& warmer,
+               ReaderLeases& leases)
     : log_(log),
       options_(options),
       appender_(appender),
       memory_(memory),
       pieces_(pieces),
       peers_(peers),
-      warmer_(warmer) {}
+      warmer_(warmer),
+      leases_(leases) {}
 
 void Joiner::OnRecord(const AppliedRecord& applied) {
   if (applied.record.has_move() && MemberId{applied.record.move().member()} == log_.self()) {
@@ -38,13 +41,17 @@ std::vector<pb::Record> Joiner::MovesFrom(pb::Role from, pb::Role to) const {
   return records;
 }
 
-// Having applied `leaving`, this member answers no more reads of the shard.
+// Having applied `leaving`, this member answers no more reads of the shard. Its readers must stop
+// too, since writes will no longer pass here.
 Task<> Joiner::ConfirmLeaving() {
   for (;;) {
     std::vector<pb::Record> left = MovesFrom(pb::ROLE_LEAVING, pb::ROLE_LEFT);
     if (left.empty()) {
       co_await seats_changed_.Wait();
-    } else if (!(co_await appender_.Propose(std::move(left))).ok()) {
+      continue;
+    }
+    if (!Sabotaged("leave-under-lease")) co_await leases_.EndUnfounded();
+    if (!(co_await appender_.Propose(std::move(left))).ok()) {
       co_await Sleep(options_.failure_timeout / 8);
     }
   }

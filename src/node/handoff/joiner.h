@@ -5,6 +5,7 @@
 
 #include "node/common/options.h"
 #include "node/handoff/warmer.h"
+#include "node/lease/reader_leases.h"
 #include "node/replica/appender.h"
 #include "node/replica/log_view.h"
 
@@ -14,7 +15,7 @@ namespace upwell {
 class Joiner {
  public:
   Joiner(const LogView& log, const NodeOptions& options, Appender& appender, MemoryCache& memory,
-         PieceStore& pieces, PeerPieces& peers, Warmer& warmer);
+         PieceStore& pieces, PeerPieces& peers, Warmer& warmer, ReaderLeases& leases);
 
   void OnRecord(const AppliedRecord& applied);
 
@@ -33,6 +34,7 @@ class Joiner {
   PieceStore& pieces_;
   PeerPieces& peers_;
   Warmer& warmer_;
+  ReaderLeases& leases_;
   Signal seats_changed_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/sabotage.h"
 #include "node/member/identity.h"
 
 namespace upwell {
@@ -23,7 +24,7 @@ bool MayPass(const Status& status) {
 Membership::Membership(const LogView& log, const NodeOptions& options, Runtime& runtime, Disk& disk,
                        GuardedArchive& archive, LogStore& log_store, ExitSignal& exit,
                        Replica& replica, LogBookmark& bookmark, Follower& follower,
-                       Barriers& barriers, Appender& appender)
+                       Barriers& barriers, Appender& appender, ReaderLeases& leases)
     : log_(log),
       options_(options),
       runtime_(runtime),
@@ -35,7 +36,8 @@ Membership::Membership(const LogView& log, const NodeOptions& options, Runtime& 
       bookmark_(bookmark),
       follower_(follower),
       barriers_(barriers),
-      appender_(appender) {}
+      appender_(appender),
+      leases_(leases) {}
 
 void Membership::OnRecord(const AppliedRecord& applied) {
   const pb::Record& record = applied.record;
@@ -153,7 +155,8 @@ Task<> Membership::Register() {
   });
   if (nonce_ == 0 || nonce_is_spent) nonce_ = runtime_.Random() | 1U;
   std::vector<pb::Record> records;
-  // It has applied its expulsion, so nobody need wait out its lease.
+  // It has applied its expulsion, so nobody need wait out its lease, once its readers' have ended.
+  if (!Sabotaged("leave-under-lease")) co_await leases_.EndUnfounded();
   if (log_.state().members.contains(log_.self())) records.emplace_back().set_gone(Raw(log_.self()));
   records.push_back(Registration());
   co_await Log(std::move(records));
@@ -190,6 +193,7 @@ Task<> Membership::HandOver() {
   records[0].set_expel(Raw(log_.self()));
   records[1].set_gone(Raw(log_.self()));
   barriers_.GiveUpLease();
+  co_await leases_.EndUnfounded();
   Scope leaving;
   leaving.Spawn(Log(std::move(records)));
   co_await leaving.Join(Now() + 2 * timeout);

@@ -4,6 +4,7 @@
 #include "node/archive/guarded_archive.h"
 #include "node/common/exit.h"
 #include "node/common/options.h"
+#include "node/lease/reader_leases.h"
 #include "node/replica/appender.h"
 #include "node/replica/log_bookmark.h"
 #include "node/replica/log_view.h"
@@ -17,7 +18,8 @@ class Membership {
  public:
   Membership(const LogView& log, const NodeOptions& options, Runtime& runtime, Disk& disk,
              GuardedArchive& archive, LogStore& log_store, ExitSignal& exit, Replica& replica,
-             LogBookmark& bookmark, Follower& follower, Barriers& barriers, Appender& appender);
+             LogBookmark& bookmark, Follower& follower, Barriers& barriers, Appender& appender,
+             ReaderLeases& leases);
 
   void OnRecord(const AppliedRecord& applied);
 
@@ -53,6 +55,7 @@ class Membership {
   Follower& follower_;
   Barriers& barriers_;
   Appender& appender_;
+  ReaderLeases& leases_;
   bool snapshot_loaded_ = false;
   bool empty_disk_ = false;
   bool stopping_ = false;

@@ -16,7 +16,8 @@ constexpr std::size_t kMaxCrowdedCuts = 64;
 
 ReadService::ReadService(const LogView& log, const NodeOptions& options, Runtime& runtime,
                          Counters& counters, Barriers& barriers, MemoryCache& memory,
-                         Images& images, ImageService& service, HotImages& hot)
+                         Images& images, ImageService& service, HotImages& hot,
+                         GuessService& guesses)
     : log_(log),
       options_(options),
       runtime_(runtime),
@@ -25,6 +26,7 @@ ReadService::ReadService(const LogView& log, const NodeOptions& options, Runtime
       images_(images),
       service_(service),
       hot_(hot),
+      guesses_(guesses),
       crowds_(options.least_crowd),
       requests_(counters["read_requests"]),
       reads_(counters["reads"]),
@@ -33,19 +35,36 @@ ReadService::ReadService(const LogView& log, const NodeOptions& options, Runtime
       helped_reads_(counters["helped_reads"]),
       wait_ns_(counters["read_wait_ns"]) {}
 
-Answered<ReadMethod> ReadService::Read(const pb::ReadRequest& request) {
+Answered<ReadMethod> ReadService::Read(const pb::ReadRequest& request, const Call& call) {
   ++requests_;
   bool helping = false;
   const auto plan = co_await PlanFreshly(request, helping);
   UPWELL_CO_TRY(plan);
   ReadAnswer answer;
   answer.message.set_map_version(Raw(log_.state().map_version));
-  AdviseSpread(request, *plan, answer.message);
+  if (!request.guess()) AdviseSpread(request, *plan, answer.message);
   if (answer.message.redirect()) co_return answer;
   const Version last_freed = log_.state().last_freed;
   UPWELL_CO_TRY(co_await (helping ? Help(request, *plan, answer) : Serve(request, *plan, answer)));
   // An image that was built after a drop may have anything in the cells that were dropped.
   if (log_.state().last_freed != last_freed) UPWELL_CO_TRY(PlanRead(log_.state(), request));
+  if (request.guess()) {
+    guesses_.Vouch(request, call, *plan, answer);
+  } else if (!answer.message.unchanged()) {
+    ++reads_;
+    ++*reads_by_tier_.at(answer.message.tier());
+  }
+  co_return answer;
+}
+
+Answered<ConfirmMethod> ReadService::Confirm(const pb::ReadRequest& request, const Call& call) {
+  if (request.await_writes()) UPWELL_CO_TRY(co_await guesses_.AwaitWrites(request));
+  bool helping = false;
+  const auto plan = co_await PlanFreshly(request, helping);
+  UPWELL_CO_TRY(plan);
+  ReadAnswer answer;
+  answer.message.set_unchanged(!helping && co_await Unchanged(*plan, Version{request.known_lo()}));
+  if (answer.message.unchanged()) guesses_.Vouch(request, call, *plan, answer);
   co_return answer;
 }
 
@@ -97,7 +116,8 @@ Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& 
     }
     chunks.push_back(cut.chunk);
   }
-  service_.Learn(plan.layout, std::move(chunks), ReaderId{request.reader()}, request.hint());
+  if (!request.guess())
+    service_.Learn(plan.layout, std::move(chunks), ReaderId{request.reader()}, request.hint());
   co_await cutter.Copy();
   Tier slowest = Tier::kMemory;
   if (!misses.empty()) {
@@ -112,7 +132,7 @@ Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& 
           slowest = std::max(slowest, loaded->from);
           co_return Status();
         }));
-    wait_ns_ += (Now() - began).count();
+    if (!request.guess()) wait_ns_ += (Now() - began).count();
   }
   Finish(std::move(cutter), slowest, answer);
   co_return Status();
@@ -176,8 +196,6 @@ Task<> ReadService::ReserveReply(const ReadPlan& plan, ReadAnswer& answer) {
 }
 
 void ReadService::Finish(CellCutter cutter, Tier slowest, ReadAnswer& answer) {
-  ++reads_;
-  ++*reads_by_tier_[Raw(slowest)];
   answer.message.set_lo(Raw(cutter.lo()));
   answer.message.set_tier(Raw(slowest));
   answer.cells = std::move(cutter).Finish();

@@ -3,6 +3,7 @@
 
 #include "base/counters.h"
 #include "node/common/options.h"
+#include "node/read/guess_service.h"
 #include "node/read/hot_images.h"
 #include "node/read/read_plan.h"
 #include "node/replica/log_view.h"
@@ -16,9 +17,10 @@ class ReadService {
  public:
   ReadService(const LogView& log, const NodeOptions& options, Runtime& runtime, Counters& counters,
               Barriers& barriers, MemoryCache& memory, Images& images, ImageService& service,
-              HotImages& hot);
+              HotImages& hot, GuessService& guesses);
 
-  Answered<ReadMethod> Read(const pb::ReadRequest& request);
+  Answered<ReadMethod> Read(const pb::ReadRequest& request, const Call& call);
+  Answered<ConfirmMethod> Confirm(const pb::ReadRequest& request, const Call& call);
 
  private:
   using ReadAnswer = Answer<pb::ReadResponse>;
@@ -40,6 +42,7 @@ class ReadService {
   Images& images_;
   ImageService& service_;
   HotImages& hot_;
+  GuessService& guesses_;
   CrowdWatch crowds_;
   std::int64_t& requests_;
   std::int64_t& reads_;

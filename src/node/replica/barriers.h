@@ -29,6 +29,7 @@ class Barriers {
   Task<Status> FreshenCatalog();
 
   bool HasLease() const;
+  MonotonicTime LeaseExpiry() const { return lease_.expiry(); }
   // For good. A member that does this may log its own departure without waiting.
   void GiveUpLease() { gave_up_lease_ = true; }
   // Whether a barrier has lately succeeded.

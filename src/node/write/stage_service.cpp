@@ -39,6 +39,7 @@ Result<StageService::Named> StageService::PiecesNamedBy(const pb::StageRequest& 
       named.shards.push_back(layout.ShardOf(cut.chunk));
     }
   }
+  named.cuts.assign(selected.cuts.begin(), selected.cuts.end());
   named.bytes = selected.bytes;
   if (named.pieces.empty() || named.bytes > kMaxMessageCellBytes) {
     return Error(Code::kInvalidArgument, "a message cannot hold {} bytes of pieces", named.bytes);
@@ -111,6 +112,9 @@ Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const
     return array && log_.Owns(array->layout->ShardOf(chunk));
   });
   UPWELL_CO_TRY(staged_at);
+  // Before the receipt, and so before the commit: no reader may see the old cells after another has
+  // seen the new.
+  co_await leases_.EndOn(named->cuts);
   counters_["staged_bytes"] += named->bytes;
   Answer<pb::StageResponse> answer;
   answer.message.set_staged_at(Raw(*staged_at));

@@ -4,6 +4,7 @@
 #include "base/counters.h"
 #include "node/access/receipts.h"
 #include "node/common/options.h"
+#include "node/lease/reader_leases.h"
 #include "node/replica/barriers.h"
 #include "node/replica/log_view.h"
 #include "node/write/peer_pieces.h"
@@ -17,14 +18,16 @@ namespace upwell {
 class StageService {
  public:
   StageService(const LogView& log, const NodeOptions& options, Counters& counters,
-               Barriers& barriers, MemoryCache& memory, PieceStore& pieces, PeerPieces& peers)
+               Barriers& barriers, MemoryCache& memory, PieceStore& pieces, PeerPieces& peers,
+               ReaderLeases& leases)
       : log_(log),
         options_(options),
         counters_(counters),
         barriers_(barriers),
         memory_(memory),
         pieces_(pieces),
-        peers_(peers) {}
+        peers_(peers),
+        leases_(leases) {}
 
   Answered<StageMethod> Stage(const pb::StageRequest& request, const Call& call, Bytes cells);
 
@@ -32,6 +35,7 @@ class StageService {
   struct Named {
     std::vector<PeerPieces::Wanted> pieces;
     std::vector<ShardId> shards;  // Of each piece.
+    std::vector<Cut> cuts;
     std::int64_t bytes = 0;
   };
 
@@ -45,6 +49,7 @@ class StageService {
   MemoryCache& memory_;
   PieceStore& pieces_;
   PeerPieces& peers_;
+  ReaderLeases& leases_;
   Receipts receipts_{options_.peer_token};
 };
 

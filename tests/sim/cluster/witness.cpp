@@ -8,6 +8,7 @@
 #include "client/read.h"
 #include "client/snapshots.h"
 #include "client/write.h"
+#include "sim/cluster/fetcher.h"
 #include "sim/cluster/trace.h"
 
 namespace upwell::sim {
@@ -213,16 +214,21 @@ Task<Status> Witness::Read(Client& client, Handle handle, std::vector<Box> boxes
   std::size_t cell_count = 0;
   for (const Box& box : boxes) cell_count += box.cell_count();
   std::vector<std::byte> cells(cell_count * handle.array->cell_bytes);
-  const Result<ReadInfo> read = co_await upwell::Read(client, *handle.reader, boxes, cells);
+  Task<Result<ReadInfo>> reading = handle.ahead && boxes.size() == 1
+                                       ? ReadGuessing(client, *handle.ahead, boxes.front(), cells)
+                                       : upwell::Read(client, *handle.reader, boxes, cells);
+  const Result<ReadInfo> read = co_await reading;
+  if (read.ok() && read->already_there) ++outcomes["read: already there"];
   End(id, handle.snapshot ? "snapshot read" : "read", read.status());
   if (read.ok()) ++outcomes[fmt::format("reads from tier {}", read->tier)];
   JudgeRead(id, handle, boxes, read.status(), cells.data());
   co_return read.status();
 }
 
-Task<Status> Witness::Next(Client& client, Handle handle, BlockStream& stream, Box box) {
+Task<Status> Witness::Next(Client& client, Handle handle, ReadAhead& stream, Box box) {
   const OperationId id = Begin(Label("stream", handle, {box}));
-  const Result<BlockStream::Block> block = co_await stream.Next(client);
+  const Result<StreamBlock> block = co_await ReadNext(client, stream);
+  if (block.ok() && block->info.already_there) ++outcomes["stream: already there"];
   End(id, handle.snapshot ? "snapshot stream" : "stream", block.status());
   JudgeRead(id, handle, {box}, block.status(), block.ok() ? block->cells.get() : nullptr);
   co_return block.status();

@@ -8,8 +8,8 @@
 
 #include "base/counters.h"
 #include "client/client.h"
+#include "client/read_ahead.h"
 #include "client/reader.h"
-#include "client/stream.h"
 #include "sim/cluster/array_model.h"
 #include "sim/cluster/values.h"
 #include "sim/runtime/world.h"
@@ -31,6 +31,7 @@ struct Handle {
   ArrayModel* array = nullptr;
   std::shared_ptr<Reader> reader;
   std::optional<OperationId> snapshot;
+  std::shared_ptr<ReadAhead> ahead = nullptr;  // If it guesses.
 };
 
 // Has each target of a write prepared on its own, and all committed together.
@@ -68,7 +69,7 @@ class Witness {
 
   Task<Status> Read(Client& client, Handle handle, std::vector<Box> boxes);
   // The stream's next block, which must be that of `box`.
-  Task<Status> Next(Client& client, Handle handle, BlockStream& stream, Box box);
+  Task<Status> Next(Client& client, Handle handle, ReadAhead& stream, Box box);
   // Of every array. It lasts if it has a name.
   Task<Result<TakenSnapshot>> Snapshot(Client& client, std::string name = {});
 

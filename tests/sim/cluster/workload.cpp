@@ -5,6 +5,7 @@
 #include "client/admin.h"
 #include "client/snapshots.h"
 #include "client/write.h"
+#include "sim/cluster/fetcher.h"
 
 namespace upwell::sim {
 namespace {
@@ -144,8 +145,8 @@ Task<> Workload::SweepThrough(Client& client, Handle handle) {
   for (std::int64_t step = 0; step < std::ssize(boxes); ++step) boxes[step] = AtStep(region, step);
   if (dice_.Chance(0.3)) std::ranges::reverse(boxes);
 
-  BlockStream stream(handle.reader);
-  const bool declared = dice_.Chance(0.6) && stream.Declare(boxes).ok();
+  ReadAhead stream(handle.reader, ReadAhead::Kind::kDeclared, FetcherFor(client));
+  const bool declared = dice_.Chance(0.6) && stream.Declare(boxes, Now()).ok();
   const Duration pace = dice_.OneOf<Duration>({0s, 2ms, 100ms});
   for (const Box& box : boxes) {
     Task<Status> read = declared ? witness_.Next(client, handle, stream, box)

@@ -1,7 +1,7 @@
 // How reads and streams choose nodes and agree on one version, whatever the nodes answer.
 #include <gmock/gmock.h>
 
-#include "client/stream.h"
+#include "sim/cluster/fetcher.h"
 #include "unit/client/scripted_cluster.h"
 
 namespace upwell {
@@ -164,17 +164,17 @@ TEST_F(ReadTest, ACrowdedOwnerRedirectsAReadOnlyOnce) {
 
 class StreamTest : public ScriptedCluster {
  protected:
-  int NextValue() {
-    const auto block = world_.Run(stream_.Next(*client_));
+  int NextValue(FreshShape shape = FreshShape::kNone) {
+    const auto block = world_.Run(sim::ReadNext(*client_, stream_, shape));
     return block.ok() ? std::to_integer<int>(*block->cells) : -static_cast<int>(block.code());
   }
+  Task<Status> Declare(std::vector<Box> boxes) { co_return stream_.Declare(boxes, Now()); }
   void DeclareAndFetch(const std::vector<Box>& boxes) {
-    ASSERT_TRUE(stream_.Declare(boxes).ok());
-    stream_.FetchAhead(*client_);
+    ASSERT_TRUE(world_.Run(Declare(boxes)).ok());
     world_.RunFor(1s);
   }
 
-  BlockStream stream_{reader_};
+  ReadAhead stream_{reader_, ReadAhead::Kind::kDeclared, sim::FetcherFor(*client_)};
 };
 
 TEST_F(StreamTest, ABlockFetchedEarlyIsCheckedWhenItIsTaken) {
@@ -194,18 +194,17 @@ TEST_F(StreamTest, FetchesABoundedNumberOfBlocksAhead) {
 }
 
 TEST_F(StreamTest, TheFirstBlockGoesAloneAndTheRestFollowUnasked) {
-  ASSERT_TRUE(stream_.Declare(std::vector<Box>(500, {{0, 1}})).ok());
-  stream_.FetchAhead(*client_);
   node(1).delay = 100ms;
+  ASSERT_TRUE(world_.Run(Declare(std::vector<Box>(500, {{0, 1}}))).ok());
   world_.RunFor(50ms);
   EXPECT_EQ(node(1).reads.size(), 1);
   world_.RunFor(1s);
   EXPECT_GT(node(1).reads.size(), 4);
 }
 
-TEST_F(StreamTest, BlocksThatMayBeStaleAreNotTakenInABatch) {
+TEST_F(StreamTest, BlocksWithoutALeaseAreNotTakenAtOnce) {
   DeclareAndFetch({{{0, 1}}, {{1, 2}}});
-  EXPECT_TRUE(stream_.TakeArrived().blocks.empty());
+  EXPECT_FALSE(stream_.TakeNextNow(FreshShape::kNone, {}));
   EXPECT_EQ(NextValue(), 0);
 }
 
@@ -222,7 +221,7 @@ TEST_F(StreamTest, ItsHandleDescribesItUntilTheNextPlainRead) {
 TEST_F(StreamTest, ShowsGrowthThatCameAfterTheFetch) {
   DeclareAndFetch({{{0, 1}}, {{64, 65}}, {{99, 100}}});
   Resize(65);
-  EXPECT_EQ(NextValue(), 0);
+  EXPECT_EQ(NextValue(FreshShape::kAll), 0);
   EXPECT_THAT(reader_->array()->facts()->info.spec.shape, ElementsAre(65));
   EXPECT_EQ(NextValue(), 0);
   EXPECT_EQ(NextValue(), -Raw(Code::kOutOfRange));

@@ -1,0 +1,54 @@
+#include "base/sizes.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
+#include <charconv>
+#include <cmath>
+
+#include "base/status.h"
+
+namespace upwell {
+namespace typed {
+
+std::optional<Quantity> Split(std::string_view typed) {
+  std::string text = absl::StrReplaceAll(std::string(typed), {{"\u00a0", " "}, {"\u202f", " "}});
+  absl::StripAsciiWhitespace(&text);
+  Quantity quantity;
+  const char* last = text.data() + text.size();
+  const auto [end, error] = std::from_chars(text.data(), last, quantity.number);
+  if (error != std::errc() || !std::isfinite(quantity.number) || quantity.number < 0) return {};
+  quantity.unit = absl::StrReplaceAll(std::string(end, last), {{" ", ""}});
+  return quantity;
+}
+
+std::optional<double> BytesIn(const std::string& unit) {
+  if (unit.empty() || unit == "b" || unit == "byte" || unit == "bytes") return 1;
+  const std::size_t prefix = std::string_view("kmgtp").find(unit.front());
+  if (prefix == std::string_view::npos) return {};
+  const std::string rest = unit.substr(1);
+  if (rest == "b" || rest == "byte" || rest == "bytes") return std::pow(1000, prefix + 1);
+  if (rest.empty() || rest == "i" || rest == "ib") return std::pow(1024, prefix + 1);
+  return {};
+}
+
+Status NotA(std::string_view text, std::string_view kind, std::string_view examples) {
+  return Error(Code::kInvalidArgument, "{:?} is not {}; write it as in {}", text, kind, examples);
+}
+
+Result<std::int64_t> Whole(std::string_view text, double value) {
+  if (value >= 0x1p62) return Error(Code::kInvalidArgument, "{:?} is too large", text);
+  return static_cast<std::int64_t>(value > 0 ? std::max(1.0, std::round(value)) : 0);
+}
+
+}  // namespace typed
+
+Result<std::int64_t> ParseSize(std::string_view text) {
+  const auto quantity = typed::Split(text);
+  const auto scale =
+      quantity ? typed::BytesIn(absl::AsciiStrToLower(quantity->unit)) : std::nullopt;
+  if (!scale) return typed::NotA(text, "a size", "512MiB, 256GB or 1.5 TiB");
+  return typed::Whole(text, quantity->number * *scale);
+}
+
+}  // namespace upwell

@@ -1,0 +1,114 @@
+#include "client/ahead_queue.h"
+
+#include <algorithm>
+
+#include "base/sabotage.h"
+
+namespace upwell {
+namespace {
+
+// The next slice is fetched this much early, to ride out a step's burst on its node. For a guess
+// that costs nothing, since that slice would be fetched anyway.
+constexpr Duration kSlack = 200ms;
+constexpr Duration kDeclaredSlack = 50ms;  // For the slices behind it, if none can be in vain.
+// A sweep's last guesses are in vain, so it earns each further one with this many right ones.
+constexpr std::int64_t kHitsPerSlice = 8;
+constexpr Duration kLeastPatience = 2s;
+constexpr Duration kPatienceAtUnknownPace = 6s;
+constexpr Duration kShortestLookPeriod = 2ms;
+constexpr Duration kLongestLookPeriod = 100ms;
+
+}  // namespace
+
+void AheadQueue::Enter(std::uint64_t this_process) {
+  if (std::exchange(process, this_process) == this_process || Sabotaged("inherit-leases")) return;
+  for (; declared && !slices.empty(); slices.pop_back()) unstarted.push_front(slices.back()->box);
+  // None of these is destroyed here: the parent's tasks, which never run again, still hold them.
+  slices.clear();
+  spent.clear();
+  tender.reset();
+  unannounced.assign(unstarted.begin(), unstarted.end());
+  reads_under_way = 0;
+  tender_looks_at = kNever;
+}
+
+std::shared_ptr<Slice> AheadQueue::Find(const Box* box) const {
+  const auto found = std::ranges::find_if(
+      slices, [box](const auto& slice) { return box == nullptr || slice->box == *box; });
+  return found == slices.end() ? nullptr : *found;
+}
+
+bool AheadQueue::IsCurrent(const Slice& slice, MonotonicTime now) const {
+  if (slice.fetching || slice.lease.epoch == 0) return false;
+  return (now < slice.lease.expiry || Sabotaged("use-expired-lease")) &&
+         slice.lease.epoch == *epoch;
+}
+
+void AheadQueue::Claim(const std::shared_ptr<Slice>& slice, MonotonicTime now) {
+  std::erase(slices, slice);
+  slice->claimed = true;
+  if (slice->bytes > 0) unheard.push_back({slice->box, now});
+  ++hits_in_a_row;
+  BeginRead(now);
+}
+
+void AheadQueue::Drop(std::size_t index) {
+  const auto slice = slices.begin() + static_cast<std::ptrdiff_t>(index);
+  (*slice)->claimed = true;
+  spent.push_back({std::move(*slice)});
+  slices.erase(slice);
+}
+
+void AheadQueue::BeginRead(MonotonicTime now) {
+  if (reads++ > 0) think.Add(reads_under_way > 0 ? Duration{} : now - last_active);
+  ++reads_under_way;
+  last_active = now;
+}
+
+void AheadQueue::EndRead(MonotonicTime now) {
+  reads_under_way = std::max(reads_under_way - 1, 0);
+  last_active = now;
+}
+
+void AheadQueue::NoteFetch(Duration took) {
+  usual_fetch = slow_fetch == Duration{} ? took : usual_fetch + (took - usual_fetch) / 8;
+  slow_fetch = std::max({took, slow_fetch - slow_fetch / 4, Duration(1)});
+}
+
+// A wake-up costs more than all the rest of a read that is already there.
+bool AheadQueue::MustWake(MonotonicTime now) {
+  if (tender_looks_at <= now + LookPeriod()) return false;
+  if (tender_looks_at != kNever && slices.size() > kMaxSlices / 4 * 3) return false;
+  tender_looks_at = now;
+  return true;
+}
+
+std::size_t AheadQueue::Depth() const {
+  if (declared) return slow_fetch == Duration{} ? 1 : kMaxSlices;
+  if (!guessing || reads < rest_until_read) return 0;
+  // Readers that never think are bound by their own threads, and would share the fetcher's one.
+  if (IsHurried() && last_active < alone_from) return 0;
+  return std::min<std::size_t>(kMaxSlices, 1 + hits_in_a_row / kHitsPerSlice);
+}
+
+MonotonicTime AheadQueue::NeededAt(std::size_t place) const {
+  return last_active + think.pace().Earliest(static_cast<std::int64_t>(place) + 1);
+}
+
+MonotonicTime AheadQueue::FetchAt(std::size_t place) const {
+  const Duration slack = place == 0 ? kSlack : declared ? kDeclaredSlack : Duration{};
+  return NeededAt(place) - 2 * slow_fetch - slack;
+}
+
+MonotonicTime AheadQueue::PatientUntil() const {
+  const Pace& pace = think.pace();
+  return last_active + (pace.known() ? kLeastPatience + 2 * (pace.interval + pace.burst)
+                                     : kPatienceAtUnknownPace);
+}
+
+Duration AheadQueue::LookPeriod() const {
+  const Duration period = std::min(think.pace().Earliest(1) / 4, kLongestLookPeriod);
+  return period < kShortestLookPeriod ? Duration{} : period;
+}
+
+}  // namespace upwell
