@@ -66,7 +66,7 @@ Task<Status> IndexDoctor::Attend(ShardId shard, bool whole_index) {
   UPWELL_CO_TRY(damage);
   const ShardRoot root = log_.RootOf(shard);
   if (!damage->index.ok()) {
-    if (!log_.machine().BehindCheckpoint(shard)) co_return Status();
+    if (!log_.machine().BehindCheckpoint(shard) || DoubtOf(root.pointer)) co_return Status();
     UPWELL_CO_TRY(co_await Rebuild(shard));
     co_return (co_await Look(shard, true)).status();
   }
@@ -204,6 +204,7 @@ Task<Status> IndexDoctor::ReviewDoubt(ShardId shard) {
   });
   const std::pair held(revision, count);
   if (held <= patients_[shard].held) co_return Status();
+  UPWELL_CO_TRY(co_await CheckIndex(index_, root));
   UPWELL_CO_TRY(co_await Rebuild(shard));
   patients_[shard].held = held;
   co_return (co_await Look(shard, true)).status();

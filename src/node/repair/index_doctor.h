@@ -11,7 +11,8 @@
 namespace upwell {
 
 // By itself, it looks at a shard when this node becomes its owner and while anything is wrong with
-// it, and rebuilds only an index that stops write-back. A rebuild gives nothing up.
+// it, and rebuilds only an index that stops write-back. A rebuild gives nothing up, unless pages
+// are lost while an earlier doubt is open: that could never be settled then, so it takes `Repair`.
 class IndexDoctor {
  public:
   struct Damage {
