@@ -5,6 +5,7 @@
 #include "base/sabotage.h"
 #include "log/encoding.h"
 #include "tiers/common/compute.h"
+#include "tiers/journal/journal_files.h"
 
 namespace upwell {
 namespace {
@@ -31,6 +32,7 @@ PieceStore::PieceStore(const LogView& log, const NodeOptions& options, Runtime& 
     : log_(log),
       options_(options),
       runtime_(runtime),
+      disk_(disk),
       pacer_(pacer),
       counters_(counters),
       tiers_(tiers),
@@ -48,6 +50,7 @@ Task<Status> PieceStore::Recover() {
     const auto held = AddIntent(piece.key, piece.slot, piece.staged_at);
     held->second.staged_at = std::max(held->second.staged_at, piece.staged_at);
   }
+  UPWELL_CO_TRY(co_await TakeBackAwaitedPieces());
   for (const auto& [key, lost] : log_.state().lost) {
     const auto piece = held_.find({lost->write, lost->number, key.chunk});
     if (piece != held_.end() && lost->awaited()) MarkCommitted(piece, lost->shard, key.version);
@@ -59,6 +62,24 @@ Task<Status> PieceStore::Recover() {
     piece = over ? Release(piece) : std::next(piece);
   }
   ReleaseExpiredIntents();
+  co_return Status();
+}
+
+// A recovery point may have holes that wait for this disk, whose journal the recovery set aside.
+Task<Status> PieceStore::TakeBackAwaitedPieces() {
+  std::set<PieceKey> wanted;
+  for (const auto& [key, lost] : log_.state().lost) {
+    const PieceKey piece{lost->write, key.part, key.chunk};
+    if (lost->awaited() && !held_.contains(piece)) wanted.insert(piece);
+  }
+  if (wanted.empty()) co_return Status();
+  const auto pieces = co_await ReadSetAside(runtime_, disk_, std::move(wanted));
+  if (!pieces.ok() || pieces->empty()) co_return pieces.status();
+  const auto slots = co_await journal_.Append(*pieces);
+  UPWELL_CO_TRY(slots);
+  for (std::size_t i = 0; i < pieces->size(); ++i) {
+    AddIntent((*pieces)[i].key, (*slots)[i], (*pieces)[i].staged_at);
+  }
   co_return Status();
 }
 

@@ -70,6 +70,7 @@ class PieceStore {
   std::int64_t capacity_bytes() const { return capacity_bytes_; }
 
  private:
+  Task<Status> TakeBackAwaitedPieces();
   struct InMemory {
     Bytes cells;
     Semaphore::Permit permit;
@@ -109,6 +110,7 @@ class PieceStore {
   const LogView& log_;
   const NodeOptions& options_;
   Runtime& runtime_;
+  Disk& disk_;
   Pacer& pacer_;
   Counters& counters_;
   TierManager& tiers_;
