@@ -32,6 +32,9 @@ constexpr std::size_t kTailBytes = 64 * kKiB;
 constexpr std::size_t kHeldBackBytes = 32 * kKiB;
 // A peer that moves a message more slowly than this uses up its `stall_limit`.
 constexpr Duration kPatiencePerByte = Duration(1s) / (64 * kKiB);
+// While others wait, a peer may be silent this long: more than TCP takes to resend a lost packet.
+constexpr Duration kHurriedStallLimit = 450ms;
+constexpr Duration kHurryPeriod = 50ms;
 
 // How much longer a peer may hold up a message. Waiting spends it, and progress earns it back.
 class Patience {
@@ -43,14 +46,15 @@ class Patience {
     if (limit_) left_ = std::min<Duration>(*limit_, left_ + bytes * kPatiencePerByte);
   }
 
-  Task<Status> Wait(Signal& progress) {
+  // Also ends at `look_again`.
+  Task<Status> Wait(Signal& progress, MonotonicTime look_again) {
     if (!limit_) {
       co_await progress.Wait();
       co_return Status();
     }
     if (left_ == 0ns) co_return Error(Code::kUnavailable, "the other side stalled in a message");
     const MonotonicTime deadline = Now() + left_;
-    co_await progress.Wait(deadline);
+    co_await progress.Wait(std::min(deadline, look_again));
     left_ = std::max(deadline - Now(), 0ns);
     co_return Status();
   }
@@ -87,6 +91,7 @@ class FramedConnection final : public Connection {
   Task<Result<MessageHead>> ReceiveHead() override;
   Task<Result<Bytes>> ReceiveCells() override;
   std::string PeerAddress() const override { return stream_->PeerAddress(); }
+  void HurryWhile(const std::function<bool()>& others_wait) override { others_wait_ = others_wait; }
 
  private:
   struct Outgoing {
@@ -103,6 +108,7 @@ class FramedConnection final : public Connection {
   Patience FreshPatience() const {
     return Patience(accepted() ? std::optional(options_.stall_limit) : std::nullopt);
   }
+  Task<Status> AwaitPeer(Patience& patience);
   Status Fail(const Status& cause);
 
   bool IsBulk(std::size_t bytes) const {
@@ -123,6 +129,7 @@ class FramedConnection final : public Connection {
 
   std::unique_ptr<ByteStream> stream_;
   const FramingOptions options_;
+  std::function<bool()> others_wait_;
   Status failure_;
   bool lent_ = false;  // Another thread has the stream, and may be reading the queue's cells.
 
@@ -138,6 +145,19 @@ class FramedConnection final : public Connection {
 
   Scope scope_;
 };
+
+Task<Status> FramedConnection::AwaitPeer(Patience& patience) {
+  if (!others_wait_ || stream_->socket() == nullptr) {
+    co_return co_await patience.Wait(stream_->changed(), kNever);
+  }
+  const MonotonicTime look_again = Now() + kHurryPeriod;
+  UPWELL_CO_TRY(co_await patience.Wait(stream_->changed(), look_again));
+  if (Now() >= look_again && !lent_ && others_wait_() &&
+      stream_->socket()->QuietFor() >= kHurriedStallLimit) {
+    co_return Error(Code::kUnavailable, "the other side stalled while others waited");
+  }
+  co_return Status();
+}
 
 Status FramedConnection::Fail(const Status& cause) {
   if (failure_.ok()) {
@@ -208,7 +228,7 @@ Task<> FramedConnection::SendQueued() {
         patience.Earn(written);
         if (!queue_.empty()) co_await Yield();
       } else if (failure_.ok()) {
-        const Status waited = co_await patience.Wait(stream_->changed());
+        const Status waited = co_await AwaitPeer(patience);
         if (!waited.ok()) std::ignore = Fail(waited);
       }
     }
@@ -321,7 +341,7 @@ Task<Status> FramedConnection::Fill(std::span<std::byte> target, bool starts_mes
       if (!failure_.ok()) break;
       if (starts_message) {
         co_await stream_->changed().Wait();
-      } else if (const Status waited = co_await patience.Wait(stream_->changed()); !waited.ok()) {
+      } else if (const Status waited = co_await AwaitPeer(patience); !waited.ok()) {
         co_return Fail(waited);
       }
     }

@@ -1,6 +1,8 @@
 #include "host/socket.h"
 
 #include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -39,6 +41,13 @@ Result<std::size_t> Socket::Write(std::span<const iovec> parts) {
   for (const iovec& part : parts) offered += static_cast<ssize_t>(part.iov_len);
   readiness_.writable = put == offered;
   return std::max<ssize_t>(put, 0);
+}
+
+Duration Socket::QuietFor() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(fd(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  return std::min(info.tcpi_last_data_sent, info.tcpi_last_data_recv) * 1ms;
 }
 
 Status Socket::WakeAt(std::size_t bytes) {

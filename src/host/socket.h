@@ -50,6 +50,10 @@ class Socket final : public ByteStream {
   bool readable() const { return readiness_.readable || readiness_.hung_up; }
   bool writable() const { return readiness_.writable || readiness_.hung_up; }
 
+  // How long ago the kernel last sent or received any data. For a peer that merely reads or writes
+  // slowly, that is much more recent than the last `changed`.
+  Duration QuietFor() const;
+
   // Has `changed` report incoming bytes only once about this many are there. They must be due.
   Status WakeAt(std::size_t bytes);
 

@@ -13,15 +13,6 @@ namespace {
 
 constexpr std::size_t kMaxNodesNamed = 8;
 
-Counters WithPromised(Counters counters) {
-  for (const char* name : {"reads", "reads_ready", "requests", "sent_bytes", "disk_read_bytes",
-                           "archive_read_bytes", "prefetch_bytes", "prefetch_unused_bytes"}) {
-    counters.emplace(name, 0);
-  }
-  counters.erase("http_port_now");
-  return counters;
-}
-
 std::string NameNodes(const std::vector<std::uint32_t>& ids) {
   const std::size_t named = std::min(ids.size(), kMaxNodesNamed);
   return fmt::format("{} {}{}", ids.size() == 1 ? "Node" : "Nodes",
@@ -94,7 +85,8 @@ Counters Totals(const ClusterStatus& status) {
   for (const NodeStatus& node : status.nodes) {
     for (const auto& [name, value] : node.counters) totals[name] += value;
   }
-  return WithPromised(std::move(totals));
+  totals.erase("http_port_now");
+  return totals;
 }
 
 std::int64_t CounterOf(const Counters& counters, const std::string& name) {
@@ -103,6 +95,7 @@ std::int64_t CounterOf(const Counters& counters, const std::string& name) {
 }
 
 std::string StatusJson(const ClusterStatus& status) {
+  const Counters totals = Totals(status);
   Json nodes = Json::array();
   for (const NodeStatus& node : status.nodes) {
     Json entry = {{"id", node.id},
@@ -117,7 +110,8 @@ std::string StatusJson(const ClusterStatus& status) {
                   {"shards_held", node.shards_held},
                   {"problems", node.problems},
                   {"sweeps", node.sweeps}};
-    for (const auto& [name, value] : WithPromised(node.counters)) entry.emplace(name, value);
+    // A node that is down shows zeros, so that every entry has the same keys.
+    for (const auto& [name, total] : totals) entry.emplace(name, CounterOf(node.counters, name));
     nodes.push_back(std::move(entry));
   }
   const Health health = Judge(status);
@@ -128,7 +122,7 @@ std::string StatusJson(const ClusterStatus& status) {
                {"shards_with_one_copy", status.shards_with_one_copy},
                {"shards_with_no_copy", status.shards_with_no_copy},
                {"shards_moving", status.shards_moving},
-               {"totals", Totals(status)},
+               {"totals", totals},
                {"nodes", std::move(nodes)}});
 }
 

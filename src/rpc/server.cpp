@@ -202,6 +202,7 @@ Task<> Server::State::Accept(std::unique_ptr<Listener> listener) {
 Task<> Server::State::Serve(std::unique_ptr<Connection> connection) {
   const auto session = std::make_shared<Session>();
   session->connection = std::move(connection);
+  session->connection->HurryWhile(options.others_wait);
   ++connections;
   const absl::Cleanup close = [&] {
     --connections;

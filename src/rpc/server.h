@@ -36,6 +36,8 @@ class Server {
     // empty.
     std::function<Task<Result<Account>>(std::string token)> find_user;
     WireVersions wire = ThisRelease().wire;
+    // See `Connection::HurryWhile`. May be empty.
+    std::function<bool()> others_wait = nullptr;
     std::shared_ptr<Usage> usage = std::make_shared<Usage>();
   };
 

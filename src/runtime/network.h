@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -41,6 +42,10 @@ class Connection {
   // `ReceiveCells` after each head whose `cell_bytes` is not zero.
   virtual Task<Result<MessageHead>> ReceiveHead() = 0;
   virtual Task<Result<Bytes>> ReceiveCells() = 0;
+
+  // While `others_wait()`, for memory that this connection's messages may hold, its peer may stall
+  // for only a fraction of a second. A network whose peers cannot stall ignores it.
+  virtual void HurryWhile(const std::function<bool()>& /*others_wait*/) {}
 
   // Where the other side is, for people to read.
   virtual std::string PeerAddress() const = 0;

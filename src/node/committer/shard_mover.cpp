@@ -30,14 +30,18 @@ pb::Record HomesRecord(const LogState& state, const std::set<NodeId>& nodes) {
 
 ShardMover::ShardMover(const LogView& log, const NodeOptions& options, Counters& counters,
                        Appender& appender, const Election& election)
-    : log_(log), options_(options), counters_(counters), appender_(appender), election_(election) {}
+    : log_(log),
+      options_(options),
+      expulsions_(counters["expulsions"]),
+      appender_(appender),
+      election_(election) {}
 
 void ShardMover::OnRecord(const AppliedRecord& applied) {
   const pb::Record& record = applied.record;
   if (record.has_gone()) seen_expelled_.erase(MemberId{record.gone()});
   if (record.has_expel() && applied.outcome.status.ok()) {
     seen_expelled_.try_emplace(MemberId{record.expel()}, Now());
-    if (log_.self() != MemberId{}) ++counters_["expulsions"];
+    if (log_.self() != MemberId{}) ++expulsions_;
   }
   if (!log_.IsCommitter()) detector_.reset();
 }

@@ -37,7 +37,7 @@ class ShardMover {
 
   const LogView& log_;
   const NodeOptions& options_;
-  Counters& counters_;
+  std::int64_t& expulsions_;
   Appender& appender_;
   const Election& election_;
   std::optional<FailureDetector> detector_;

@@ -81,7 +81,7 @@ Task<Status> Warmer::Copy(const std::string& address, const Layout& layout,
                  {Bytes::Copy(cells.first(image.size_bytes())), Version{image.version()}}, at,
                  false);
     cells = cells.subspan(image.size_bytes());
-    counters_["warmed_bytes"] += image.size_bytes();
+    warmed_bytes_ += image.size_bytes();
   }
   co_return Status();
 }

@@ -19,7 +19,7 @@ class Warmer {
       : log_(log),
         options_(options),
         caller_(caller),
-        counters_(counters),
+        warmed_bytes_(counters["warmed_bytes"]),
         memory_(memory),
         images_(images) {}
 
@@ -38,7 +38,7 @@ class Warmer {
   const LogView& log_;
   const NodeOptions& options_;
   Caller& caller_;
-  Counters& counters_;
+  std::int64_t& warmed_bytes_;
   MemoryCache& memory_;
   Images& images_;
 };

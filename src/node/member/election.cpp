@@ -22,7 +22,7 @@ Election::Election(const LogView& log, const NodeOptions& options, Caller& calle
     : log_(log),
       options_(options),
       caller_(caller),
-      counters_(counters),
+      takeovers_(counters["takeovers"]),
       appender_(appender),
       report_(std::move(report)),
       last_answer_(Now()),
@@ -32,7 +32,7 @@ Election::Election(const LogView& log, const NodeOptions& options, Caller& calle
 void Election::OnRecord(const AppliedRecord& applied) {
   if (applied.record.has_horizon()) last_record_ = Now();
   if (log_.state().committer == committer_) return;
-  if (log_.self() != MemberId{} && applied.record.has_lead()) ++counters_["takeovers"];
+  if (log_.self() != MemberId{} && applied.record.has_lead()) ++takeovers_;
   predecessor_ = {std::exchange(committer_, log_.state().committer), last_answer_};
   last_answer_ = last_led_ = last_record_ = Now();
 }

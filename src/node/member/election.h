@@ -37,7 +37,7 @@ class Election {
   const LogView& log_;
   const NodeOptions& options_;
   Caller& caller_;
-  Counters& counters_;
+  std::int64_t& takeovers_;
   Appender& appender_;
   Report report_;
   MemberId committer_{};

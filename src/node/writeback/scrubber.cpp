@@ -37,7 +37,7 @@ Task<> Scrubber::ScrubJournal() {
       due[*key] = Now() + options_.scrub_period;
       const std::int64_t bytes = pieces_.SizeOf(*key);
       (void)co_await pieces_.Read(*key);
-      counters_["scrubbed_bytes"] += bytes;
+      scrubbed_bytes_ += bytes;
       co_await Sleep(TimeFor(bytes, kJournalBytesPerS));
     }
   }
@@ -55,7 +55,7 @@ Task<> Scrubber::ScrubRecoveryPoint() {
     const auto points = co_await RecoveryPoints::List(archive_);
     if (!points.ok()) continue;
     const Result<bool> mended = co_await points->MendNewest();
-    if (mended.ok() && *mended) ++counters_["repaired_recovery_points"];
+    if (mended.ok() && *mended) ++repaired_recovery_points_;
     const bool lost = mended.code() == Code::kDataLoss && log_.state().recoverable == recoverable;
     point_trouble_ = lost ? mended.status() : Status();
     if (mended.ok()) co_await Sleep(options_.scrub_period);
@@ -121,7 +121,7 @@ Task<Status> Scrubber::RenewPages(ShardId shard, IndexScrub& scrub) {
         update.Renew(scrub);
         co_return Status();
       }));
-  counters_["repaired_index_pages"] += static_cast<std::int64_t>(scrub.damaged_count());
+  repaired_index_pages_ += static_cast<std::int64_t>(scrub.damaged_count());
   scrub.images.damaged.clear();
   scrub.packs.damaged.clear();
   co_return Status();
@@ -156,13 +156,13 @@ Task<Status> Scrubber::ScrubImage(const ShardRoot& root, const ArchivedImage& im
     cached = Status(Code::kNotFound, "");
   }
   const auto stored = co_await tiers_.FetchBlock(image.chunk, image);
-  counters_["scrubbed_bytes"] += image.size_bytes;
+  scrubbed_bytes_ += image.size_bytes;
   if (!IsLoss(stored.code())) co_return stored.status();
   if (!cached.ok()) co_return Error(Code::kDataLoss, "{}", stored.status().message());
   spdlog::warn("{}; uploading it again from the disk cache", stored.status().message());
   UPWELL_CO_TRY(co_await roots_.Repair(
       root, [&](ShardUpdate& update) { return update.Add(image.chunk, image.version, *cached); }));
-  ++counters_["repaired_images"];
+  ++repaired_images_;
   co_return Status();
 }
 

@@ -26,7 +26,10 @@ class Scrubber {
         options_(options),
         runtime_(runtime),
         archive_(archive),
-        counters_(counters),
+        scrubbed_bytes_(counters["scrubbed_bytes"]),
+        repaired_recovery_points_(counters["repaired_recovery_points"]),
+        repaired_index_pages_(counters["repaired_index_pages"]),
+        repaired_images_(counters["repaired_images"]),
         tiers_(tiers),
         pieces_(pieces),
         roots_(roots) {}
@@ -59,7 +62,10 @@ class Scrubber {
   const NodeOptions& options_;
   Runtime& runtime_;
   GuardedArchive& archive_;
-  Counters& counters_;
+  std::int64_t& scrubbed_bytes_;
+  std::int64_t& repaired_recovery_points_;
+  std::int64_t& repaired_index_pages_;
+  std::int64_t& repaired_images_;
   TierManager& tiers_;
   PieceStore& pieces_;
   RootWriter& roots_;

@@ -3,6 +3,7 @@
 #include <deque>
 #include <set>
 
+#include "base/histogram.h"
 #include "base/limits.h"
 #include "base/sabotage.h"
 #include "base/semaphore.h"
@@ -66,6 +67,7 @@ struct Journal::State {
         segments(host, disk, capacity_bytes),
         written_bytes(counters["journal_written_bytes"]),
         syncs(counters["journal_syncs"]),
+        sync_times(counters, "journal_sync"),
         failures(counters["journal_failures"]) {}
 
   Task<> Dispatch();
@@ -83,6 +85,7 @@ struct Journal::State {
   JournalSegments segments;
   std::int64_t& written_bytes;
   std::int64_t& syncs;
+  Histogram sync_times;
   std::int64_t& failures;
 
   Status health;
@@ -179,7 +182,9 @@ Task<Status> Journal::State::Sync(JournalSegment& segment) {
   UPWELL_CO_TRY(segment.failure);
   const std::uint64_t covered = segment.frames_written;
   ++syncs;
+  const MonotonicTime began = Now();
   const Status status = co_await segment.file->Sync();
+  sync_times.Add(Now() - began);
   if (status.ok()) {
     segment.frames_synced = covered;
   } else {

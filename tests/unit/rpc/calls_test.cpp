@@ -25,6 +25,7 @@ struct Text {
 using Echo = Method<1, Text, Text, Access::kRead, Channel::kControl>;
 using Poll = Method<2, Text, Text, Access::kRead, Channel::kControl>;
 using Store = Method<kFirstPeerMethod, Text, Text, Access::kWrite, Channel::kBulk>;
+using Fetch = Method<3, Text, Text, Access::kRead, Channel::kRead, IfAbandoned::kCancel>;
 using Unknown = Method<4, Text, Text, Access::kRead, Channel::kControl>;
 
 constexpr const char* kAddress = "node:7400";
@@ -56,6 +57,12 @@ class Calls : public testing::Test {
         [this](const Text& request, Bytes, const upwell::Call&) -> Task<Result<Answer<Text>>> {
           co_await event.Wait();
           ++polls_ended;
+          co_return Answer<Text>{request};
+        });
+    server->Handle<Fetch>(
+        [this](const Text& request, Bytes, const upwell::Call&) -> Task<Result<Answer<Text>>> {
+          const Semaphore::Permit held = co_await memory.Acquire(1);
+          co_await event.Wait();
           co_return Answer<Text>{request};
         });
     ASSERT_TRUE(server->Listen(kAddress).ok());
@@ -228,6 +235,24 @@ TEST_F(Calls, AHandlerOutlastsItsCaller) {
   world.RunFor(1s);
   EXPECT_EQ(polls_ended, 1);
   EXPECT_EQ(counters["connections_now"], 0);
+}
+
+TEST_F(Calls, ACancellableHandlerEndsWithItsCallOrItsConnection) {
+  Caller patient(world.runtime(), {"reader"});
+  EXPECT_EQ(Call<Fetch>(patient, "").code(), Code::kUnavailable);
+  world.RunFor(100ms);
+  EXPECT_EQ(counters["connections_now"], 1);
+  EXPECT_EQ(memory.held(), 0);
+
+  auto connection = Raw();
+  connection->Send(EncodeEnvelope({.kind = Kind::kCall, .call = 1, .method = Fetch::kId}), {},
+                   nullptr);
+  world.RunFor(100ms);
+  EXPECT_EQ(memory.held(), 1);
+  connection.reset();
+  world.RunFor(100ms);
+  EXPECT_EQ(memory.held(), 0);
+  EXPECT_EQ(counters["cancelled_requests"], 2);
 }
 
 TEST_F(Calls, CellsWaitForRoomWithoutHoldingUpOtherChannels) {
