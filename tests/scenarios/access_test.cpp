@@ -125,6 +125,22 @@ TEST_F(Tokens, AWriterCannotForgeAnAcknowledgement) {
   EXPECT_EQ(Send("writer", change).verdict(), Response::VERDICT_COMMITTED);
 }
 
+TEST_F(Tokens, APreparedPartCommitsOnlyForItsUserAndWithItsReceipts) {
+  Enrol(scenario, {.name = "ana", .write = {""}});
+  pb::Change part = NewWrite();
+  const auto commit = [&](const std::string& token) {
+    pb::Change change = NewChange();
+    change.set_began(part.began());
+    *change.add_prepared() = part;
+    return static_cast<Code>(Send(token, change).code());
+  };
+  EXPECT_EQ(commit("writer"), Code::kPermissionDenied);
+  part.set_receipts(StageAll(part));
+  for (const char* other : {"reader", "ana", ""}) EXPECT_EQ(commit(other), Code::kPermissionDenied);
+  EXPECT_EQ(commit("writer"), Code::kOk);
+  EXPECT_EQ(commit("writer"), Code::kAlreadyExists);
+}
+
 TEST_F(Tokens, ReceiptsForPiecesThatWereGivenUpNeverCount) {
   pb::Change change = NewWrite();
   pb::Change give_up;

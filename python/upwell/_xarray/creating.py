@@ -18,7 +18,7 @@ from upwell._xarray.coding import CODING_KEYS
 from upwell._xarray.encoding import Encoded, encode_new
 from upwell._xarray.parts import Write
 from upwell._xarray.storing import reads_from, write_in_blocks
-from upwell._xarray.updating import Update, Write, staged, write_later
+from upwell._xarray.updating import Update, staged, write_later
 
 
 @dataclass(frozen=True)

@@ -1,6 +1,7 @@
 // Feeds the machine arbitrary records. One that crashed it would stop every node, for good.
 #include <random>
 
+#include "log/prepared.h"
 #include "base/limits.h"
 #include "log/catalog_writer.h"
 #include "unit/log/test_log.h"
@@ -68,7 +69,10 @@ class RecordMaker {
   }
 
   void MakeEdit(pb::Edit& edit) {
-    switch (static_cast<pb::Edit::KindCase>(Below(pb::Edit::kRevokeUser + 1))) {
+    // Field numbers have a gap, which the draw skips.
+    constexpr int kGap = pb::Edit::kUnpublish - pb::Edit::kRevokeUser - 1;
+    const auto kind = Below(pb::Edit::kExpectUnwritten + 1 - kGap);
+    switch (static_cast<pb::Edit::KindCase>(kind > pb::Edit::kRevokeUser ? kind + kGap : kind)) {
       case pb::Edit::KIND_NOT_SET:
       case pb::Edit::kCreateArray:
         return MakeArray(*edit.mutable_create_array());
@@ -91,6 +95,17 @@ class RecordMaker {
         return MakeSteps(*edit.mutable_drop());
       case pb::Edit::kPublish:
         return MakeSteps(*edit.mutable_publish());
+      case pb::Edit::kUnpublish:
+        return MakeSteps(*edit.mutable_unpublish());
+      case pb::Edit::kRetain:
+        edit.mutable_retain()->set_steps(Mostly(Below(9)));
+        return edit.mutable_retain()->set_array(Array());
+      case pb::Edit::kWatch:
+        edit.mutable_watch()->set_key(Below(2));
+        return edit.mutable_watch()->set_array(Array());
+      case pb::Edit::kExpectUnwritten:
+        edit.mutable_expect_unwritten()->set_key(Below(2));
+        return edit.mutable_expect_unwritten()->set_array(Array());
       case pb::Edit::kTakeSnapshot:
         edit.mutable_take_snapshot()->set_array(Below(2) * Array());
         edit.mutable_take_snapshot()->set_group(Name());
@@ -131,7 +146,20 @@ class RecordMaker {
         change.add_ack_members(Raw(seat.member));
       }
     }
+    if (Below(4) == 0) AddPrepared(change);
     return record;
+  }
+
+  // Copies of the change's own boxes, whose packed form is sometimes damaged.
+  void AddPrepared(pb::Change& change) {
+    pb::Change part = change;
+    for (auto count = 1 + Below(3); count > 0; --count) {
+      part.set_id_high(Below(9));
+      *change.add_prepared() = part;
+    }
+    PackPrepared(change);
+    std::string& packed = *change.mutable_packed_prepared();
+    if (Below(3) == 0) packed[Below(std::ssize(packed))] = static_cast<char>(Below(256));
   }
 
   pb::Record Move() {
