@@ -5,7 +5,6 @@
 #include <fmt/ranges.h>
 
 #include <cmath>
-#include <cstring>
 #include <map>
 
 #include "grid/spec.h"
@@ -17,7 +16,7 @@ namespace {
 template <typename Number>
 Number As(std::string_view cell) {
   Number number{};
-  std::memcpy(&number, cell.data(), std::min(cell.size(), sizeof number));
+  cell.copy(reinterpret_cast<char*>(&number), sizeof number);
   return number;
 }
 
