@@ -17,6 +17,7 @@
 #include "node/operator/backup_service.h"
 #include "node/operator/inspect.h"
 #include "node/operator/status_service.h"
+#include "node/operator/stored_sizes.h"
 #include "node/read/catalog_service.h"
 #include "node/read/read_service.h"
 #include "node/repair/loss_service.h"
@@ -151,6 +152,7 @@ class Node {
     Route<ReadObjectMethod>(backups_, &BackupService::Read);
     Route<SpareMethod>(backups_, &BackupService::Spare);
     Route<SurveyMethod>(inspector_, &Inspector::Survey);
+    Route<SizesMethod>(sizes_, &StoredSizes::Measure);
     Route<WarmMethod>(inspector_, &Inspector::Warm);
     Route<HeartbeatMethod>(members_, &MemberService::Heartbeat);
     Route<PollMethod>(members_, &MemberService::Poll);
@@ -263,6 +265,7 @@ class Node {
   Collector collector_{log_, options_, tiers_.index()};
   BackupService backups_{archive_, collector_};
   Inspector inspector_{log_, tiers_, images_};
+  StoredSizes sizes_{log_, tiers_.index(), dirty_};
   Scrubber scrubber_{log_, options_, world_.runtime, archive_, counters_, tiers_, pieces_, roots_};
   Mender mender_{log_,    options_, counters_,          appender_, tiers_,
                  pieces_, dirty_,   images_.salvager(), roots_};

@@ -40,6 +40,24 @@ def test_drop_warm_and_retain_take_dates_or_indices(cluster, run):
     assert xr.open_dataset(run, published=True).sst.values[:, 0].tolist() == [6, 7]
 
 
+def test_ls_and_info_show_stored_sizes_and_plain_fills(cluster, run):
+    def stored():
+        arrays = json.loads(cluster.run("ls", "--json").stdout)["arrays"]
+        return {array["name"]: array["stored_bytes"] for array in arrays}
+
+    attrs = {"_FillValue": np.float32("nan"), "valid_range": np.array([-2, 40.1], "f4")}
+    noise = run.create_array("noise", (4, 1 << 16), "f4", attrs=attrs, codec="none")
+    noise[:2] = np.random.default_rng(1).random((2, 1 << 16))
+    assert stored()["run/noise"] >= 1 << 19
+    cluster.connect().flush()
+    assert 0 < stored()["run/sst"] < run["sst"].nbytes / 10
+    assert 1 << 19 <= stored()["run/noise"] < 1.1 * noise.nbytes
+    assert "STORED" in cluster.run("ls").stdout
+    info = " ".join(cluster.run("info", "run/noise").stdout.split())
+    for line in ("Fill value nan", ":_FillValue nan (float32)", "[-2, 40.1] (float32)"):
+        assert line in info
+
+
 def test_an_export_selects_dates_and_is_compressed(cluster, run, tmp_path):
     command = [Path(sys.executable).with_name("upwell"), "export", "--cluster", cluster.address]
     for name, flags in (("small", []), ("plain", ["--no-compress"])):

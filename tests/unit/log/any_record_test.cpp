@@ -1,9 +1,9 @@
 // Feeds the machine arbitrary records. One that crashed it would stop every node, for good.
 #include <random>
 
-#include "log/prepared.h"
 #include "base/limits.h"
 #include "log/catalog_writer.h"
+#include "log/prepared.h"
 #include "unit/log/test_log.h"
 
 namespace upwell {
