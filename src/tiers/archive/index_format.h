@@ -148,6 +148,8 @@ struct Doubt {
   Version through{};          // That root held every commit up to here.
   Version revision{};         // Its own. No older object is collected while the doubt lasts.
   std::uint64_t buckets = 0;  // A bit for each that is in doubt.
+  PageRef
+      images;  // The damaged root's, since its pages may return. Empty if it had a doubt itself.
 };
 
 // What the log holds for a shard.

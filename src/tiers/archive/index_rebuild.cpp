@@ -65,6 +65,7 @@ class Rebuild {
  private:
   Task<Status> Gather(PageLink<ImageRow> link);
   Doubt DoubtAbout(const RootPointer& old, Version through) const;
+  Task<Result<bool>> AdoptReturnedPages(const Doubt& doubt);
   Task<Result<Places>> Candidates(const Doubt& doubt);
   void KeepNeeded(Places& places) const;
   bool Prove(const Doubt& doubt, std::uint32_t bucket, const Rows& candidates);
@@ -92,6 +93,14 @@ Task<Result<std::string>> Rebuild::Run(Version through, const Rebase& rebase) {
   packs_ = *std::move(packs);
 
   std::optional<Doubt> doubt = lost_ ? DoubtAbout(*old, through) : old->doubt;
+  if (doubt && !lost_) {
+    const Result<bool> returned = co_await AdoptReturnedPages(*doubt);
+    UPWELL_CO_TRY(returned);
+    if (*returned) {
+      UPWELL_CO_TRY(co_await RebaseLaterImages(*doubt, rebase));
+      doubt.reset();
+    }
+  }
   if (doubt) {
     const Result<Places> candidates = co_await Candidates(*doubt);
     UPWELL_CO_TRY(candidates);
@@ -150,7 +159,8 @@ Doubt Rebuild::DoubtAbout(const RootPointer& old, Version through) const {
               .last = lost_->second,
               .through = through,
               .revision = root_.revision,
-              .buckets = (std::uint64_t{1} << Census::kBuckets) - 1};
+              .buckets = (std::uint64_t{1} << Census::kBuckets) - 1,
+              .images = old.doubt ? PageRef() : old.images};
   // The census says nothing of a root that has none, or of what an earlier loss left in doubt.
   std::uint64_t unprovable = 0;
   if (!old.census) {
@@ -174,6 +184,25 @@ Doubt Rebuild::DoubtAbout(const RootPointer& old, Version through) const {
     if ((unprovable >> bucket & 1U) != 0) doubt.census.newest[bucket] = pages_.runtime().Random();
   }
   return doubt;
+}
+
+// The damaged root's own rows need no proof. The census could not give one for images of fill,
+// which no pack lists, or for older images once the snapshots have changed.
+Task<Result<bool>> Rebuild::AdoptReturnedPages(const Doubt& doubt) {
+  if (doubt.images.count == 0) co_return false;
+  Rows rows;
+  const IndexTree<ImageRow> tree(pages_, root_.shard, doubt.images);
+  const Status walked = co_await tree.Walk([](const PageLink<ImageRow>&) { return true; },
+                                           [&](const ImageRow& row) {
+                                             if (doubt.Covers(row.key)) rows.push_back(row);
+                                           });
+  if (walked.code() == Code::kDataLoss) co_return false;
+  UPWELL_CO_TRY(walked);
+  for (const auto& [chunk, version, place] : rows) {
+    BlockPlace& known = rows_.try_emplace({chunk, version}, place).first->second;
+    if (known == kNowhere) known = place;
+  }
+  co_return true;
 }
 
 // What the lost root would have had for the chunks in doubt, if no pack is missing.

@@ -494,6 +494,23 @@ TEST(Rebuild, KeepsACopyThatOnlyAnAbandonedUpdateHadStored) {
   EXPECT_EQ(rig.Held(rig.root), rig.Needed());
 }
 
+TEST(Rebuild, PagesThatReturnSettleWhatTheCensusCannot) {
+  Rig rig(1, 4);
+  ASSERT_TRUE(rig.Update(Steps(0, 10, Version{10})));
+  ASSERT_TRUE(rig.Update(Steps(3, 6, Version{20}, /*size=*/0)));
+  ASSERT_TRUE(rig.Update(Steps(10, 20, Version{30})));
+  const auto whole = rig.archive.objects;
+  rig.archive.objects.erase(rig.Find(rig.root, Chunk(1, 0))->back().object);
+  rig.Lose(DecodePointer(rig.root.pointer)->images);
+  EXPECT_FALSE(rig.Rebuild());
+  rig.FreeAll();
+
+  rig.archive.objects.insert(whole.begin(), whole.end());
+  EXPECT_TRUE(rig.Rebuild());
+  rig.FreeAll();
+  EXPECT_EQ(rig.Held(rig.root), rig.Needed());
+}
+
 TEST(Rebuild, GivesTheRightImageOrNoneWhateverIsLostAndHowOften) {
   for (std::uint64_t seed = 1; seed <= 60; ++seed) {
     SCOPED_TRACE(seed);
