@@ -43,9 +43,10 @@ on four nodes with TLS. All shared one busy 32-core machine with the ranks, so o
 | A step of 3,000 ranks | 3,000 commits | Parts and one commit | Of which the commit |
 | --- | --- | --- | --- |
 | One variable, tiles of 90 x 90 | 707, 812, 549, 918 | 505, 732, 449, 675 | 56 to 73 |
-| 30 variables, tiles of 16 x 16 | 935, 2,154 | 967, 2,306 | 477, 738 |
+| 30 variables, tiles of 16 x 16 | 935, 2,154, 2,519 | 967, 2,306, 2,128 | 477, 738, 680 |
 
-With 90,000 tiny boxes, the one commit is no gain, and was 3 to 7% slower. Every node must apply all the
+With 90,000 tiny boxes, the one commit is no clear gain: from 7% slower to 16% faster.
+Every node must apply all the
 boxes, which takes it about 100 ms, first the committer and then the others. With 3,000 commits that work overlaps
 the staging. A profile showed no single large cost: checking the boxes and listing their pieces each take about
 a third of it. Relaying a batch before applying it would be the next thing to try.
