@@ -34,6 +34,9 @@ inline constexpr std::int64_t kMaxBytesPerWrite = 64 * kGiB;
 inline constexpr std::int64_t kMaxTickets = 30'000;
 inline constexpr std::int64_t kMaxTicketBytes = 23 * kMiB;
 
+// A client keeps about a hundred bytes for each.
+inline constexpr std::int64_t kMaxChunksInOneRead = 10'000'000;
+
 // One message. Clients cut larger reads and writes into several.
 inline constexpr std::int64_t kMaxMessageHeadBytes = 24 * kMiB;
 inline constexpr std::int64_t kMaxMessageCellBytes = kMaxChunkBytes + kMiB;

@@ -22,6 +22,8 @@ constexpr std::int64_t kMessagesInFlight = 32;
 // A node may have to load a whole chunk for each cell. So that answers keep coming even then, a
 // request also counts as this fraction of the chunks that it touches.
 constexpr std::int64_t kChunkDiscount = 16;
+// And each piece as this many bytes, for what a node spends on finding it.
+constexpr std::int64_t kLeastPieceCostBytes = 2 * kKiB;
 constexpr std::int64_t kLargeReadMessages = 8;
 // Its reader may come to wait for a guess, and then tries for itself.
 constexpr Duration kGuessTimeout = 2s;
@@ -76,6 +78,9 @@ class Round {
   std::shared_ptr<const ClusterView::Routes> routes_;
   std::vector<Share> deferred_;
   bool troubled_ = false;  // Some of those need time to pass, or a newer map.
+  // Somewhat more than was left when a node said that it was too little. Only if other answers
+  // have put the deadline off that far is it worth asking again.
+  Duration least_time_left_{};
   Status damage_;
   Status version_gone_;
 };
@@ -95,7 +100,7 @@ Task<Status> Round::Run(std::vector<Share> shares) {
                                    [&](std::size_t i) { return Ask(routed[i]); }));
     shares = std::exchange(deferred_, {});
     if (shares.empty()) co_return version_gone_;
-    if (retry_.expired()) {
+    if (retry_.expired() || retry_.deadline() - Now() < std::exchange(least_time_left_, {})) {
       co_return retry_.GiveUp(fmt::format("read '{}'", reader_.array()->facts()->info.spec.name));
     }
     if (!std::exchange(troubled_, false)) continue;
@@ -146,8 +151,9 @@ Status Round::Route(const Share& share, std::vector<Share>& routed) {
 
 Task<Status> Round::Ask(Share& share) {
   const std::int64_t touched = std::ssize(share.parcel.pieces) * reader_.layout().chunk_bytes();
-  const Semaphore::Permit room =
-      co_await in_flight_.Acquire(std::max(share.parcel.bytes, touched / kChunkDiscount));
+  const Semaphore::Permit room = co_await in_flight_.Acquire(
+      std::max({share.parcel.bytes, touched / kChunkDiscount,
+                std::ssize(share.parcel.pieces) * kLeastPieceCostBytes}));
   // While it waited for its turn, its node may have turned out to be dead.
   if (client_.view().routes() != routes_ || retry_.expired()) {
     deferred_.push_back(std::move(share));
@@ -165,6 +171,15 @@ Task<Status> Round::Ask(Share& share) {
   if (!reply->ok()) co_return co_await Defer(share, reply->status());
   const pb::ReadResponse& response = (*reply)->message;
   buffer_.advised_spread = std::max(buffer_.advised_spread, response.spread());
+  if (response.busy()) {
+    retry_.NoteObstacle(Error(Code::kUnavailable,
+                              "node {} cannot get the cells from the archive in time", node.id()));
+    if (request.guess()) co_return retry_.GiveUp("read ahead");
+    least_time_left_ = (sent + client_.options().timeout - Now()) * 3 / 2;
+    share.history.overdue = true;
+    deferred_.push_back(std::move(share));
+    co_return Status();
+  }
   if (response.redirect()) {
     share.history.spread = response.spread();
     deferred_.push_back(std::move(share));
@@ -277,6 +292,7 @@ pb::ReadRequest RequestFor(const Client& client, const Reader& reader, const Rea
   request.set_may_redirect(share.history.may_redirect);
   request.set_spread(share.history.spread);
   request.set_reader(Raw(reader.id(client)));
+  request.set_overdue(share.history.overdue);
   request.set_guess(buffer.guess != 0);
   request.set_written(share.history.written);
   return request;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/limits.h"
 #include "client/change.h"
 #include "client/fetch.h"
 #include "client/metadata.h"
@@ -13,7 +14,16 @@ Status Check(const ArrayEntry& entry, std::span<const Box> boxes, Version shape_
   if (shape_version != Version{} && shape_version != entry.shape_version) {
     return ShapeChanged(entry);
   }
-  for (const Box& box : boxes) UPWELL_TRY(entry.Admits(box));
+  std::int64_t chunks = 0;
+  for (const Box& box : boxes) {
+    UPWELL_TRY(entry.Admits(box));
+    chunks += std::min(Cuts(*entry.layout, box).size(), kMaxChunksInOneRead + 1);
+    if (chunks <= kMaxChunksInOneRead) continue;
+    return Error(Code::kLimitExceeded,
+                 "one read may touch {} chunks; read array '{}' in parts, from a snapshot if they "
+                 "must agree",
+                 kMaxChunksInOneRead, entry.spec.name);
+  }
   return {};
 }
 

@@ -26,6 +26,7 @@ struct Share {
     bool may_redirect = false;  // Whether a crowded member may send it to the helpers, once.
     std::uint32_t spread = 0;   // If not zero, it is asked of one of this many helpers.
     int failures = 0;
+    bool overdue = false;         // A node was too busy for it.
     std::vector<NodeId> shunned;  // They failed, so the other members come first.
     std::vector<NodeId> damaged;  // They have no good copy.
   };

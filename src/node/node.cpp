@@ -197,6 +197,7 @@ class Node {
       world_.runtime,
       {.token = options_.peer_token, .client = options_.address, .priority = Priority::kHigh}};
   Pacer pacer_;
+  std::shared_ptr<Usage> usage_ = std::make_shared<Usage>();
   ExitSignal exit_;
 
   Replica replica_{
@@ -248,15 +249,17 @@ class Node {
   StageService stages_{log_,    options_, counters_, barriers_, tiers_.memory(),
                        pieces_, peers_,   leases_};
   DirtyChunks dirty_{log_, pieces_, tiers_.memory(), std::bind_front(&Node::OnWritten, this)};
-  Images images_{log_,      options_, world_.runtime, archive_, counters_,
-                 barriers_, tiers_,   pieces_,        peers_,   dirty_};
+  Images images_{log_,   options_, world_.runtime, archive_, counters_, barriers_,
+                 tiers_, pieces_,  peers_,         dirty_,   *usage_};
+  ReadAdmission admission_{counters_, tiers_, images_};
   Prefetcher prefetcher_{tiers_.policy(), std::bind_front(&Images::Prefetch, &images_)};
   Merger merger_{log_, images_, pieces_, dirty_};
-  ImageService image_service_{log_, barriers_, tiers_, pieces_, images_, prefetcher_};
+  ImageService image_service_{log_, barriers_, tiers_, pieces_, images_, prefetcher_, admission_};
   HotImages hot_images_{log_, options_, world_.runtime, caller_, tiers_.memory(), image_service_};
   GuessService guesses_{log_, options_, counters_, dirty_, image_service_, leases_};
-  ReadService reads_{log_,    options_,       world_.runtime, counters_, barriers_, tiers_.memory(),
-                     images_, image_service_, hot_images_,    guesses_};
+  ReadService reads_{log_,        options_,        world_.runtime, counters_,
+                     barriers_,   tiers_.memory(), images_,        image_service_,
+                     hot_images_, admission_,      guesses_};
   Warmer warmer_{log_, options_, caller_, counters_, tiers_.memory(), images_};
   Joiner joiner_{log_, options_, appender_, tiers_.memory(), pieces_, peers_, warmer_, leases_};
   RootWriter roots_{log_, options_, appender_, tiers_};
@@ -271,15 +274,18 @@ class Node {
                  pieces_, dirty_,   images_.salvager(), roots_};
   IndexDoctor doctor_{log_, counters_, archive_, tiers_.index(), roots_};
   LossService losses_{log_, barriers_, pieces_, images_, scrubber_, mender_, doctor_};
-  StatusService status_{log_,       options_, counters_,     barriers_, tiers_,
-                        pieces_,    dirty_,   images_,       archiver_, scrubber_,
-                        collector_, pulse_,   checkpointer_, losses_,   world_.log_members};
+  StatusService status_{log_,       options_, counters_,         barriers_, tiers_,
+                        pieces_,    dirty_,   images_,           archiver_, scrubber_,
+                        collector_, pulse_,   checkpointer_,     losses_,   archive_,
+                        admission_, *usage_,  world_.log_members};
 
   Server server_{world_.runtime,
                  {.tokens = options_.tokens,
                   .admit_cells = std::bind_front(&Node::AdmitCells, this),
                   .find_user = std::bind_front(&AccessControl::FindUser, &access_),
-                  .wire = options_.release.wire},
+                  .wire = options_.release.wire,
+                  .others_wait = [this] { return tiers_.memory().ConnectionsContend(); },
+                  .usage = usage_},
                  counters_};
   bool open_ = false;
   DiskProbe disk_probe_;

@@ -11,7 +11,8 @@ namespace upwell {
 
 // The archive serves whatever it is sent, in no useful order. So a node sends it only a window of
 // bytes, just enough to keep it busy. Nobody knows the archive's rate, or what other nodes ask of
-// it, so the window follows the delay: it grows while reads are prompt, and shrinks when they queue.
+// it, so the window follows the delay: it grows while reads are prompt, and shrinks when they
+// queue.
 class ArchiveQueue {
  public:
   // What a read counts for in the window.

@@ -73,13 +73,17 @@ Task<Result<bool>> TierManager::CopyToDisk(ChunkKey chunk, ArchivedImage where) 
 Task<Result<Bytes>> TierManager::FetchShared(ChunkKey chunk, ArchivedImage where) {
   const std::pair key(chunk, where.version);
   if (const auto landing = landing_.find(key); landing != landing_.end()) co_return landing->second;
-  // The scrubber's lone reads are left out: a quick one would make all the others seem queued.
-  co_return co_await fetches_.Run(key, [&]() -> Task<Result<Bytes>> {
-    const MonotonicTime began = Now();
-    auto block = co_await FetchBlock(chunk, where);
-    if (block.ok()) policy_.OnArchiveRead(std::ssize(*block), Now() - began, Now());
-    co_return block;
-  });
+  co_return co_await fetches_.Run(key, [=, this] { return FetchTimed(chunk, where); });
+}
+
+// The scrubber's lone reads are left out: a quick one would make all the others seem queued.
+Task<Result<Bytes>> TierManager::FetchTimed(ChunkKey chunk, ArchivedImage where) {
+  const MonotonicTime began = Now();
+  auto block = co_await FetchBlock(chunk, where);
+  UPWELL_CO_TRY(block);
+  policy_.OnArchiveRead(std::ssize(*block), Now() - began, Now());
+  archive_queue_.OnRead(std::ssize(*block), Now() - began);
+  co_return block;
 }
 
 Task<Result<Bytes>> TierManager::FetchBlock(ChunkKey chunk, ArchivedImage where) {

@@ -5,6 +5,7 @@
 #include "base/single_flight.h"
 #include "forecast/policy.h"
 #include "tiers/archive/archive_index.h"
+#include "tiers/archive_queue.h"
 #include "tiers/disk_cache/disk_cache.h"
 #include "tiers/memory/memory_cache.h"
 
@@ -29,6 +30,8 @@ class TierManager {
   MemoryCache& memory() { return memory_; }
   DiskCache& disk() { return disk_; }
   ArchiveIndex& index() { return index_; }
+  // Take a turn in it before a `Load` or `CopyToDisk` that needs the archive.
+  ArchiveQueue& archive_queue() { return archive_queue_; }
 
   // From the disk if a sound copy is there, or else from the archive, leaving one on the disk.
   // Concurrent calls share the request.
@@ -46,6 +49,7 @@ class TierManager {
 
  private:
   Task<Result<Bytes>> FetchShared(ChunkKey chunk, ArchivedImage where);
+  Task<Result<Bytes>> FetchTimed(ChunkKey chunk, ArchivedImage where);
   Task<> KeepOnDisk(ChunkKey chunk, Version version, Bytes block, Semaphore::Permit permit);
 
   Runtime& runtime_;
@@ -54,6 +58,7 @@ class TierManager {
   MemoryCache memory_;
   DiskCache disk_;
   ArchiveIndex index_;
+  ArchiveQueue archive_queue_;
   SingleFlight<std::pair<ChunkKey, Version>, Result<Bytes>> fetches_;
   std::map<std::pair<ChunkKey, Version>, Bytes> landing_;  // Blocks on their way to the disk.
   std::int64_t& disk_read_bytes_;

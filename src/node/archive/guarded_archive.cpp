@@ -22,7 +22,9 @@ GuardedArchive::GuardedArchive(const LogView& log, Archive& store, ExitSignal& e
     : log_(log),
       store_(store),
       exit_(exit),
-      failed_removals_(counters["archive_failed_removals"]) {}
+      failed_removals_(counters["archive_failed_removals"]),
+      gets_(counters, "archive_get"),
+      puts_(counters, "archive_put") {}
 
 auto GuardedArchive::Busy() {
   ++transfers_;
@@ -35,7 +37,9 @@ Task<Status> GuardedArchive::Put(std::string name, std::vector<Bytes> parts) {
   const auto busy = Busy();
   const Result<Pinned> pinned = co_await CheckBefore();
   UPWELL_CO_TRY(pinned);
+  const MonotonicTime began = Now();
   UPWELL_CO_TRY(co_await pinned->archive->Put(name, std::move(parts)));
+  puts_.Add(Now() - began);
   UPWELL_CO_TRY(co_await CheckAfter());
   if (pinned->place != 0 || Sabotaged("trust-the-path")) co_return Status();
   // Without a pin, something else may have come and gone between the two checks.
@@ -47,12 +51,23 @@ Task<Status> GuardedArchive::Put(std::string name, std::vector<Bytes> parts) {
 // Blocks are sealed, so a whole answer needs no check, wherever it came from.
 Task<Result<Bytes>> GuardedArchive::Get(std::string name, std::int64_t offset, std::int64_t size) {
   const auto busy = Busy();
-  Result<Bytes> data = co_await store_.Get(name, offset, size);
+  Result<Bytes> data = co_await TimedGet(name, offset, size);
   if (data.ok() ? std::ssize(*data) == size : data.code() == Code::kUnavailable) co_return data;
   const Result<Pinned> pinned = co_await CheckBefore();
   UPWELL_CO_TRY(pinned);
   data = co_await pinned->archive->Get(name, offset, size);
   UPWELL_CO_TRY(co_await CheckAfter());
+  co_return data;
+}
+
+Task<Result<Bytes>> GuardedArchive::TimedGet(std::string name, std::int64_t offset,
+                                             std::int64_t size) {
+  const auto watch = silence_.Watch();
+  const MonotonicTime began = Now();
+  Result<Bytes> data = co_await store_.Get(std::move(name), offset, size);
+  if (data.code() == Code::kUnavailable) co_return data;
+  gets_.Add(Now() - began);
+  silence_.NoteAnswer(Now() - began);
   co_return data;
 }
 

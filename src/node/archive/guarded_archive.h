@@ -1,9 +1,10 @@
 // The one way from a node to the archive. It acts only on the archive that the log describes.
 #pragma once
 
-#include "base/counters.h"
+#include "base/histogram.h"
 #include "base/single_flight.h"
 #include "node/archive/markers.h"
+#include "node/archive/silence_watch.h"
 #include "node/common/exit.h"
 #include "node/replica/log_view.h"
 #include "runtime/archive.h"
@@ -35,10 +36,14 @@ class GuardedArchive final : public Archive {
   // Marks an unmarked place, if the cluster has never stored anything.
   Task<Status> MarkIfNew();
 
+  // Why reads from the archive hang, if they do.
+  Status silence() const { return silence_.trouble(); }
+
   // Waits until this node has no read or upload under way, or until the deadline.
   Task<> AwaitIdle(MonotonicTime deadline);
 
  private:
+  Task<Result<Bytes>> TimedGet(std::string name, std::int64_t offset, std::int64_t size);
   Task<Result<Pinned>> Inspect();
   Status Judge(const Markers& markers, Version earlier_pulse, std::uint64_t place);
   Task<Result<Pinned>> CheckBefore();
@@ -50,6 +55,9 @@ class GuardedArchive final : public Archive {
   Archive& store_;
   ExitSignal& exit_;
   std::int64_t& failed_removals_;
+  Histogram gets_;
+  Histogram puts_;
+  SilenceWatch silence_;
   std::optional<std::uint64_t> place_;  // Where it first found the real archive.
   SingleFlight<bool, Result<Pinned>> checks_;
   int transfers_ = 0;

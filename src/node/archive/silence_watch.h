@@ -29,7 +29,8 @@ class SilenceWatch {
     const Duration silence = silent_for_ + (reads_ > 0 ? since : Duration{});
     if (silence < kLeastSilence + kUsualTimes * usual_ || (reads_ == 0 && since > kEvidenceLasts))
       return {};
-    return {Code::kUnavailable, "it answers no reads; cells in memory and on disk are still served"};
+    return {Code::kUnavailable,
+            "it answers no reads; cells in memory and on disk are still served"};
   }
 
  private:

@@ -13,12 +13,13 @@ constexpr int kTimeoutsBetweenLossChecks = 5;
 
 Images::Images(const LogView& log, const NodeOptions& options, Runtime& runtime, Archive& archive,
                Counters& counters, Barriers& barriers, TierManager& tiers, PieceStore& pieces,
-               PeerPieces& peers, DirtyChunks& dirty)
+               PeerPieces& peers, DirtyChunks& dirty, Usage& usage)
     : log_(log),
       options_(options),
       barriers_(barriers),
       tiers_(tiers),
       dirty_(dirty),
+      usage_(usage),
       assembler_(runtime, tiers, pieces, peers, counters),
       salvager_(log, runtime, archive, counters, tiers, assembler_),
       prefetch_bytes_(counters["prefetch_bytes"]) {}
@@ -47,22 +48,41 @@ Result<Recipe> Images::Choose(const LayoutPtr& layout, const ChunkKey& chunk, Mo
 Task<Result<Images::Loaded>> Images::Load(LayoutPtr layout, ChunkKey chunk, Moment moment,
                                           std::optional<MemoryUse> use) {
   if (const Image* image = Peek(*layout, chunk, moment.at)) co_return Loaded{*image};
+  co_return co_await (use ? LoadShared(layout, chunk, moment, *use, {})
+                          : Build(layout, chunk, moment, use, {}));
+}
+
+Task<Result<Images::Loaded>> Images::LoadShared(LayoutPtr layout, ChunkKey chunk, Moment moment,
+                                                MemoryUse use, Room room) {
+  const auto admit = [&] { return AwaitRoom(layout, chunk, moment, use, std::move(room)); };
+  const auto build = [=, this](Room given) {
+    return Build(layout, chunk, moment, use, std::move(given));
+  };
   const ShardId shard = layout->ShardOf(chunk);
   // Without a seat this node does not know the pieces, and so cannot tell which load to share.
-  if (!use || log_.SeatIn(shard) == nullptr) co_return co_await Build(layout, chunk, moment, use);
+  if (log_.SeatIn(shard) == nullptr) co_return co_await build(co_await admit());
   // No commit touches the chunk between this version and the moment.
   const auto pieces = dirty_.Between(shard, chunk, Version{}, moment.at);
   const Version same_since = pieces.empty()
                                  ? std::min(moment.at, log_.state().shard(shard).archived_through)
                                  : pieces.back().version();
-  co_return co_await builds_.Run({chunk, same_since},
-                                 [&] { return Build(layout, chunk, moment, use); });
+  co_return co_await builds_.Run({chunk, same_since}, admit, build);
+}
+
+// A load that waits for the archive holds no memory that one from the disk could use.
+Task<Images::Room> Images::AwaitRoom(LayoutPtr layout, ChunkKey chunk, Moment moment, MemoryUse use,
+                                     Room room) {
+  if (const auto bytes = co_await BytesInArchive(layout, chunk, moment); bytes.ok() && *bytes > 0) {
+    if (!room.archive_turn) room.archive_turn = co_await tiers_.archive_queue().Turn(*bytes);
+    if (use == MemoryUse::kLoads) use = MemoryUse::kColdLoads;
+    usage_.NoteArchiveRead(*bytes);
+  }
+  room.memory = co_await tiers_.memory().Reserve(use, 2 * layout->chunk_bytes());
+  co_return room;
 }
 
 Task<Result<Images::Loaded>> Images::Build(LayoutPtr layout, ChunkKey chunk, Moment moment,
-                                           std::optional<MemoryUse> use) {
-  Semaphore::Permit permit;
-  if (use) permit = co_await tiers_.memory().Reserve(*use, 2 * layout->chunk_bytes());
+                                           std::optional<MemoryUse> use, Room room) {
   const ShardId shard = layout->ShardOf(chunk);
   for (int tries = 0; tries < kMaxBuildTries; ++tries) {
     const Version revision = log_.state().shard(shard).revision;
@@ -78,7 +98,7 @@ Task<Result<Images::Loaded>> Images::Build(LayoutPtr layout, ChunkKey chunk, Mom
       if (IsLoss(built.code())) Report(*recipe, {built.status(), std::move(object)});
     }
     UPWELL_CO_TRY(built);
-    permit = {};
+    room = {};
     if (use)
       Keep(*layout, chunk, built->loaded.image, built->newest_until, use == MemoryUse::kPrefetch);
     co_return std::move(built->loaded);
@@ -146,25 +166,48 @@ Task<Result<Version>> Images::VersionOf(LayoutPtr layout, ChunkKey chunk, Moment
   co_return base->where.version;
 }
 
-Task<bool> Images::IsNear(LayoutPtr layout, ChunkKey chunk) {
-  const auto recipe = Choose(layout, chunk, {log_.state().version});
-  if (!recipe.ok() || recipe->base_root() == nullptr) co_return recipe.ok();
+Task<Result<std::int64_t>> Images::BytesInArchive(LayoutPtr layout, ChunkKey chunk, Moment moment) {
+  const auto recipe = Choose(layout, chunk, moment);
+  UPWELL_CO_TRY(recipe);
+  if (recipe->base_root() == nullptr) co_return 0;
   const auto base = co_await assembler_.FindBase(*recipe);
-  co_return base.ok() &&
-      (base->where.size_bytes == 0 || tiers_.disk().VersionOf(chunk) == base->where.version);
+  UPWELL_CO_TRY(base);
+  co_return tiers_.disk().VersionOf(chunk) == base->where.version ? 0 : base->where.size_bytes;
 }
 
-Task<std::optional<Tier>> Images::Prefetch(upwell::Prefetch prefetch) {
-  const auto& [layout, chunk, to, reader] = prefetch;
-  if (to == Tier::kMemory) {
-    const auto loaded = co_await Load(layout, chunk, {log_.state().version}, MemoryUse::kPrefetch);
+Task<bool> Images::IsNear(LayoutPtr layout, ChunkKey chunk) {
+  const auto bytes = co_await BytesInArchive(layout, chunk, {log_.state().version});
+  co_return bytes.ok() && *bytes == 0;
+}
+
+Task<std::optional<Tier>> Images::Prefetch(upwell::Prefetch prefetch, bool may_queue) {
+  const auto& layout = prefetch.layout;
+  const ChunkKey& chunk = prefetch.chunk;
+  Room room;
+  if (!may_queue) {
+    const auto bytes = co_await BytesInArchive(layout, chunk, {log_.state().version});
+    if (bytes.ok() && *bytes > 0) {
+      room.archive_turn = tiers_.archive_queue().TryTurn(*bytes);
+      if (!room.archive_turn) co_return std::nullopt;
+    }
+  }
+  if (prefetch.to == Tier::kMemory) {
+    const Moment now{log_.state().version};
+    if (Peek(*layout, chunk, now.at) != nullptr) co_return std::nullopt;
+    const auto loaded =
+        co_await LoadShared(layout, chunk, now, MemoryUse::kPrefetch, std::move(room));
     co_return loaded.ok() && loaded->from != Tier::kMemory ? std::optional(loaded->from)
                                                            : std::nullopt;
   }
   const auto images = co_await tiers_.index().Find(log_.RootOf(layout->ShardOf(chunk)), chunk);
   if (!images.ok() || images->empty()) co_return std::nullopt;
-  const auto copied = co_await tiers_.CopyToDisk(chunk, images->back());
-  co_return copied.ok() && *copied ? std::optional(Tier::kArchive) : std::nullopt;
+  const ArchivedImage& where = images->back();
+  if (!room.archive_turn)
+    room.archive_turn = co_await tiers_.archive_queue().Turn(where.size_bytes);
+  const auto copied = co_await tiers_.CopyToDisk(chunk, where);
+  if (!copied.ok() || !*copied) co_return std::nullopt;
+  usage_.NoteArchiveRead(where.size_bytes);
+  co_return Tier::kArchive;
 }
 
 }  // namespace upwell

@@ -9,6 +9,7 @@
 #include "node/image/salvager.h"
 #include "node/replica/barriers.h"
 #include "node/replica/log_view.h"
+#include "rpc/usage.h"
 #include "runtime/archive.h"
 #include "runtime/runtime.h"
 
@@ -24,27 +25,29 @@ class Images {
 
   Images(const LogView& log, const NodeOptions& options, Runtime& runtime, Archive& archive,
          Counters& counters, Barriers& barriers, TierManager& tiers, PieceStore& pieces,
-         PeerPieces& peers, DirtyChunks& dirty);
+         PeerPieces& peers, DirtyChunks& dirty, Usage& usage);
 
   // The image, if it is in memory. Valid until the next suspension.
   const Image* Peek(const Layout& layout, const ChunkKey& chunk, Version at) const;
 
-  // Concurrent calls share one load. It takes its memory from `use` and leaves the image in the
-  // cache; without a `use` it does neither.
+  // Concurrent calls share one load. It waits for memory from `use` and for its turn at the
+  // archive, and leaves the image in the cache; without a `use` it does none of these.
   Task<Result<Loaded>> Load(LayoutPtr layout, ChunkKey chunk, Moment moment,
                             std::optional<MemoryUse> use);
 
   // The version that `Load` would give, without the cells.
   Task<Result<Version>> VersionOf(LayoutPtr layout, ChunkKey chunk, Moment moment);
 
-  // Whether `Load` could do without an image from the archive.
+  // What `Load` would have to fetch from the archive.
+  Task<Result<std::int64_t>> BytesInArchive(LayoutPtr layout, ChunkKey chunk, Moment moment);
+  // Whether that is nothing, for the newest image.
   Task<bool> IsNear(LayoutPtr layout, ChunkKey chunk);
 
   // Caches an image that was the chunk's newest at `at`, if no commit since can have been missed.
   void Keep(const Layout& layout, const ChunkKey& chunk, Image image, Version at, bool prefetched);
 
   // See `Prefetcher::Loader`.
-  Task<std::optional<Tier>> Prefetch(upwell::Prefetch prefetch);
+  Task<std::optional<Tier>> Prefetch(upwell::Prefetch prefetch, bool may_queue = true);
 
   // Whether a `Load` that failed with `code` may have met a loss, and not a passing failure.
   bool MayBeLost(const ChunkKey& chunk, Code code) const;
@@ -62,9 +65,18 @@ class Images {
   Salvager& salvager() { return salvager_; }
 
  private:
+  // What a load holds while it runs.
+  struct Room {
+    std::optional<Semaphore::Permit> archive_turn;
+    Semaphore::Permit memory;
+  };
+
+  Task<Result<Loaded>> LoadShared(LayoutPtr layout, ChunkKey chunk, Moment moment, MemoryUse use,
+                                  Room room);
+  Task<Room> AwaitRoom(LayoutPtr layout, ChunkKey chunk, Moment moment, MemoryUse use, Room room);
   Result<Recipe> Choose(const LayoutPtr& layout, const ChunkKey& chunk, Moment moment) const;
   Task<Result<Loaded>> Build(LayoutPtr layout, ChunkKey chunk, Moment moment,
-                             std::optional<MemoryUse> use);
+                             std::optional<MemoryUse> use, Room room);
   Task<Result<Assembler::Built>> BuildAroundLoss(const Recipe& recipe, std::string& object);
   void Report(const Recipe& recipe, Failure failure);
   Task<bool> RootMovedOn(ShardId shard, Version revision);
@@ -75,6 +87,7 @@ class Images {
   Barriers& barriers_;
   TierManager& tiers_;
   DirtyChunks& dirty_;
+  Usage& usage_;
   Assembler assembler_;
   Salvager salvager_;
   SingleFlight<std::pair<ChunkKey, Version>, Result<Loaded>> builds_;

@@ -6,15 +6,6 @@
 namespace upwell {
 namespace {
 
-// These come into being when they first count. A monitor would miss that event without a zero.
-constexpr std::array kLateCounters{"expulsions",
-                                   "repaired_images",
-                                   "repaired_index_pages",
-                                   "repaired_recovery_points",
-                                   "scrubbed_bytes",
-                                   "staged_bytes",
-                                   "takeovers"};
-
 constexpr Duration kLogMemberWait = 1s;  // Within the time that a client waits for a status.
 
 }  // namespace
@@ -32,6 +23,14 @@ Answered<StatusMethod> StatusService::Report(const pb::Empty& /*request*/, const
     return array && rights->MayRead(array->spec.name) ? &array->spec : nullptr;
   };
   for (std::string& sweep : tiers_.policy().Sweeps(spec_of)) status.add_sweeps(std::move(sweep));
+  for (const ClientLoad& load : usage_.Busiest()) {
+    pb::ClientLoad& out = *status.add_loads();
+    out.set_user(load.user);
+    out.set_client(load.client);
+    out.set_priority(Raw(load.priority));
+    out.set_running(load.running);
+    for (const auto rate : ClientLoad::kRates) out.add_rates(load.*rate);
+  }
   AddProblems(status);
   co_return answer;
 }
@@ -50,7 +49,6 @@ Task<> StatusService::ProbeLogMembers(pb::StatusResponse& status) const {
 
 void StatusService::ReadGauges() {
   Counters& counters = counters_;
-  for (const char* name : kLateCounters) counters.try_emplace(name, 0);
   counters["backlog_bytes_now"] = dirty_.BacklogBytes();
   counters["missing_pieces_now"] = std::ssize(pieces_.missing());
   counters["uncopied_pieces_now"] = std::ranges::count_if(
@@ -83,6 +81,8 @@ void StatusService::AddProblems(pb::StatusResponse& status) const {
   }
   report("its disk has failed", pieces_.journal().health());
   report("it cannot use the archive", pulse_.trouble());
+  report("the archive hangs", archive_.silence());
+  if (archive_.silence().ok()) report("reads are being refused", admission_.trouble());
   report("write-back fails", archiver_.trouble());
   report("recovery points cannot be stored or deleted", checkpointer_.trouble());
   const Status collecting = collector_.trouble();

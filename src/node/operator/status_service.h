@@ -4,6 +4,7 @@
 #include "base/counters.h"
 #include "node/committer/checkpointer.h"
 #include "node/common/options.h"
+#include "node/read/read_admission.h"
 #include "node/repair/loss_service.h"
 #include "node/replica/log_view.h"
 #include "node/writeback/archiver.h"
@@ -23,6 +24,7 @@ class StatusService {
                 const DirtyChunks& dirty, const Images& images, const Archiver& archiver,
                 const Scrubber& scrubber, const Collector& collector, const PulseKeeper& pulse,
                 const Checkpointer& checkpointer, const LossService& losses,
+                const GuardedArchive& archive, const ReadAdmission& admission, Usage& usage,
                 std::span<const LogMember> log_members)
       : log_(log),
         options_(options),
@@ -38,6 +40,9 @@ class StatusService {
         pulse_(pulse),
         checkpointer_(checkpointer),
         losses_(losses),
+        archive_(archive),
+        admission_(admission),
+        usage_(usage),
         log_members_(log_members) {}
 
   Answered<StatusMethod> Report(const pb::Empty& request, const Call& call);
@@ -61,6 +66,9 @@ class StatusService {
   const PulseKeeper& pulse_;
   const Checkpointer& checkpointer_;
   const LossService& losses_;
+  const GuardedArchive& archive_;
+  const ReadAdmission& admission_;
+  Usage& usage_;
   std::span<const LogMember> log_members_;
 };
 

@@ -76,7 +76,7 @@ Task<Result<HotSources::Fetched>> HotSources::Ask(MemberId source,
                                                   const pb::FetchImagesRequest& request) {
   if (source == MemberId{}) co_return Error(Code::kWrongNode, "no node serves the chunk");
   if (source == log_.self()) {
-    auto answer = co_await local_.FetchImages(request);
+    auto answer = co_await local_.FetchImages(request, Call());
     UPWELL_CO_TRY(answer);
     co_return Fetched{
         {std::move(answer->message), answer->cells.empty() ? Bytes() : answer->cells.front()},

@@ -36,6 +36,7 @@ Task<> ImageService::LearnSoon(Images::LayoutPtr layout, std::vector<ChunkKey> c
                                ReaderId reader, std::string hint) {
   co_await Yield();
   const MonotonicTime now = Now();
+  prefetcher_.NoteReader(reader);
   tiers_.policy().OnHint(layout, reader, hint, now);
   for (const ChunkKey& chunk : chunks) tiers_.policy().OnRead(layout, chunk, reader, now);
   prefetcher_.Poke();
@@ -48,7 +49,8 @@ Answered<HintMethod> ImageService::Hint(const pb::HintRequest& request) {
   co_return Answer<pb::Empty>{};
 }
 
-Answered<FetchImagesMethod> ImageService::FetchImages(const pb::FetchImagesRequest& request) {
+Answered<FetchImagesMethod> ImageService::FetchImages(const pb::FetchImagesRequest& request,
+                                                      const Call& call) {
   std::vector<ChunkKey> chunks;
   for (const auto& image : request.images()) chunks.push_back(Decode(image.chunk()));
   if (chunks.empty() || std::ssize(chunks) > kMaxChunksPerMessage) {
@@ -87,12 +89,18 @@ Answered<FetchImagesMethod> ImageService::FetchImages(const pb::FetchImagesReque
     wanted.push_back(i);
   }
   // The share of memory is one whose holders never wait for another node's images.
-  Semaphore::Permit permit;
-  if (!wanted.empty()) permit = co_await tiers_.memory().Reserve(MemoryUse::kReplies, most_bytes);
+  std::shared_ptr<ReadAdmission::Ticket> ticket;
+  if (!wanted.empty()) {
+    std::vector<ChunkKey> needed(wanted.size());
+    std::ranges::transform(wanted, needed.begin(), [&](int i) { return chunks[i]; });
+    ticket = co_await admission_.Admit(array->layout, needed, moment, most_bytes, call.deadline);
+    if (!ticket) co_return Error(Code::kUnavailable, "the archive is busy");
+  }
   UPWELL_CO_TRY(co_await ForEach(wanted.size(), kLoadsAtOnce, [&](std::size_t n) -> Task<Status> {
     const int i = wanted[n];
     const auto loaded = co_await Load(array->layout, chunks[i], moment);
     UPWELL_CO_TRY(loaded);
+    ticket->NoteLoaded(n);
     answer.cells[i] = loaded->image.cells;
     answer.message.mutable_images(i)->set_version(Raw(loaded->image.version));
     answer.message.mutable_images(i)->set_size_bytes(std::ssize(answer.cells[i]));
@@ -101,7 +109,7 @@ Answered<FetchImagesMethod> ImageService::FetchImages(const pb::FetchImagesReque
   }));
   answer.message.set_at(Raw(moment.at));
   answer.message.set_last_freed(Raw(log_.state().last_freed));
-  answer.keep = std::make_shared<Semaphore::Permit>(std::move(permit));
+  answer.keep = std::move(ticket);
   std::erase_if(answer.cells, std::mem_fn(&Bytes::empty));
   if (request.reader() != 0)
     Learn(array->layout, std::move(chunks), ReaderId{request.reader()}, request.hint());

@@ -2,7 +2,9 @@
 #pragma once
 
 #include "node/image/images.h"
+#include "node/read/read_admission.h"
 #include "node/replica/log_view.h"
+#include "rpc/call.h"
 #include "rpc/reply.h"
 #include "tiers/memory/prefetcher.h"
 #include "wire/methods.h"
@@ -16,13 +18,14 @@ class ImageService {
   static constexpr std::size_t kLoadsAtOnce = 128;
 
   ImageService(const LogView& log, Barriers& barriers, TierManager& tiers, PieceStore& pieces,
-               Images& images, Prefetcher& prefetcher)
+               Images& images, Prefetcher& prefetcher, ReadAdmission& admission)
       : log_(log),
         barriers_(barriers),
         tiers_(tiers),
         pieces_(pieces),
         images_(images),
-        prefetcher_(prefetcher) {}
+        prefetcher_(prefetcher),
+        admission_(admission) {}
 
   // Whether this node's state of the chunk is fresh without a barrier, if it serves the chunk.
   bool HasFastPath(const ChunkKey& chunk) const;
@@ -37,7 +40,7 @@ class ImageService {
              std::string hint);
 
   Answered<HintMethod> Hint(const pb::HintRequest& request);
-  Answered<FetchImagesMethod> FetchImages(const pb::FetchImagesRequest& request);
+  Answered<FetchImagesMethod> FetchImages(const pb::FetchImagesRequest& request, const Call& call);
 
  private:
   Task<> LearnSoon(Images::LayoutPtr layout, std::vector<ChunkKey> chunks, ReaderId reader,
@@ -49,6 +52,7 @@ class ImageService {
   PieceStore& pieces_;
   Images& images_;
   Prefetcher& prefetcher_;
+  ReadAdmission& admission_;
   Scope learning_;
 };
 

@@ -17,7 +17,7 @@ constexpr std::size_t kMaxCrowdedCuts = 64;
 ReadService::ReadService(const LogView& log, const NodeOptions& options, Runtime& runtime,
                          Counters& counters, Barriers& barriers, MemoryCache& memory,
                          Images& images, ImageService& service, HotImages& hot,
-                         GuessService& guesses)
+                         ReadAdmission& admission, GuessService& guesses)
     : log_(log),
       options_(options),
       runtime_(runtime),
@@ -26,6 +26,7 @@ ReadService::ReadService(const LogView& log, const NodeOptions& options, Runtime
       images_(images),
       service_(service),
       hot_(hot),
+      admission_(admission),
       guesses_(guesses),
       crowds_(options.least_crowd),
       requests_(counters["read_requests"]),
@@ -33,10 +34,18 @@ ReadService::ReadService(const LogView& log, const NodeOptions& options, Runtime
       reads_by_tier_{&counters["reads_ready"], &counters["reads_disk"], &counters["reads_archive"]},
       barrier_reads_(counters["barrier_reads"]),
       helped_reads_(counters["helped_reads"]),
-      wait_ns_(counters["read_wait_ns"]) {}
+      waits_(counters, "read_wait") {}
 
 Answered<ReadMethod> ReadService::Read(const pb::ReadRequest& request, const Call& call) {
+  Requester requester = call.from->requester;
+  requester.guess = request.guess();
+  if (request.overdue()) requester.client = Requester::kOverdue;
+  return OnBehalfOf(requester, Respond(request, call));
+}
+
+Answered<ReadMethod> ReadService::Respond(const pb::ReadRequest& request, const Call& call) {
   ++requests_;
+  const Semaphore::Permit planning = co_await admission_.AwaitPlanning(request);
   bool helping = false;
   const auto plan = co_await PlanFreshly(request, helping);
   UPWELL_CO_TRY(plan);
@@ -45,7 +54,9 @@ Answered<ReadMethod> ReadService::Read(const pb::ReadRequest& request, const Cal
   if (!request.guess()) AdviseSpread(request, *plan, answer.message);
   if (answer.message.redirect()) co_return answer;
   const Version last_freed = log_.state().last_freed;
-  UPWELL_CO_TRY(co_await (helping ? Help(request, *plan, answer) : Serve(request, *plan, answer)));
+  UPWELL_CO_TRY(co_await (helping ? Help(request, *plan, answer)
+                                  : Serve(request, *plan, call.deadline, answer)));
+  if (answer.message.busy()) co_return answer;
   // An image that was built after a drop may have anything in the cells that were dropped.
   if (log_.state().last_freed != last_freed) UPWELL_CO_TRY(PlanRead(log_.state(), request));
   if (request.guess()) {
@@ -96,44 +107,51 @@ Task<Result<ReadPlan>> ReadService::PlanFreshly(const pb::ReadRequest& request, 
 }
 
 Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& plan,
-                                ReadAnswer& answer) {
+                                MonotonicTime deadline, ReadAnswer& answer) {
   answer.message.set_hi(Raw(plan.moment.at));
   if (request.has_cells() && co_await Unchanged(plan, Version{request.known_lo()})) {
     answer.message.set_unchanged(true);
     answer.message.set_lo(request.known_lo());
     co_return Status();
   }
-  co_await ReserveReply(plan, answer);
+  const MonotonicTime began = Now();
+  std::vector<ChunkKey> chunks(plan.selected.cuts.size());
+  std::ranges::transform(plan.selected.cuts, chunks.begin(), &Cut::chunk);
+  const auto ticket =
+      co_await admission_.Admit(plan.layout, chunks, plan.moment, plan.selected.bytes, deadline);
+  if (!ticket) {
+    answer.message.set_busy(true);
+    co_return Status();
+  }
+  answer.keep = ticket;
   CellCutter cutter(runtime_, plan);
-  std::vector<ChunkKey> chunks;
   std::vector<std::size_t> misses;
-  for (const Cut& cut : plan.selected.cuts) {
-    if (const Image* image = images_.Peek(*plan.layout, cut.chunk, plan.moment.at)) {
-      cutter.Take(chunks.size(), *image);
-      memory_.NoteRead(cut.chunk);
+  for (std::size_t i = 0; i < chunks.size(); ++i) {
+    if (const Image* image = images_.Peek(*plan.layout, chunks[i], plan.moment.at)) {
+      cutter.Take(i, *image);
+      memory_.NoteRead(chunks[i]);
     } else {
-      misses.push_back(chunks.size());
+      misses.push_back(i);
     }
-    chunks.push_back(cut.chunk);
   }
   if (!request.guess())
     service_.Learn(plan.layout, std::move(chunks), ReaderId{request.reader()}, request.hint());
   co_await cutter.Copy();
   Tier slowest = Tier::kMemory;
   if (!misses.empty()) {
-    const MonotonicTime began = Now();
     UPWELL_CO_TRY(co_await ForEach(
         misses.size(), ImageService::kLoadsAtOnce, [&](std::size_t i) -> Task<Status> {
           const auto loaded =
               co_await service_.Load(plan.layout, plan.selected.cuts[misses[i]].chunk, plan.moment);
           UPWELL_CO_TRY(loaded);
+          ticket->NoteLoaded(misses[i]);
           cutter.Take(misses[i], loaded->image);
           co_await cutter.Copy();
           slowest = std::max(slowest, loaded->from);
           co_return Status();
         }));
-    if (!request.guess()) wait_ns_ += (Now() - began).count();
   }
+  if (!request.guess()) waits_.Add(Now() - began);
   Finish(std::move(cutter), slowest, answer);
   co_return Status();
 }
@@ -171,7 +189,8 @@ Task<Status> ReadService::Help(const pb::ReadRequest& request, const ReadPlan& p
     answer.message.set_lo(Raw(lo));
     co_return Status();
   }
-  co_await ReserveReply(plan, answer);
+  answer.keep = std::make_shared<Semaphore::Permit>(
+      co_await memory_.Reserve(MemoryUse::kReplies, plan.selected.bytes));
   CellCutter cutter(runtime_, plan);
   for (std::size_t i = 0; i < cuts.size(); ++i) cutter.Take(i, checked[i]->image);
   co_await cutter.Copy();
@@ -188,11 +207,6 @@ Task<bool> ReadService::Unchanged(const ReadPlan& plan, Version known_lo) {
     lo = std::max(lo, *version);
   }
   co_return lo == known_lo;
-}
-
-Task<> ReadService::ReserveReply(const ReadPlan& plan, ReadAnswer& answer) {
-  answer.keep = std::make_shared<Semaphore::Permit>(
-      co_await memory_.Reserve(MemoryUse::kReplies, plan.selected.bytes));
 }
 
 void ReadService::Finish(CellCutter cutter, Tier slowest, ReadAnswer& answer) {

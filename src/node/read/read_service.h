@@ -1,7 +1,7 @@
 // Answers reads, as a serving member or as a helper.
 #pragma once
 
-#include "base/counters.h"
+#include "base/histogram.h"
 #include "node/common/options.h"
 #include "node/read/guess_service.h"
 #include "node/read/hot_images.h"
@@ -17,7 +17,7 @@ class ReadService {
  public:
   ReadService(const LogView& log, const NodeOptions& options, Runtime& runtime, Counters& counters,
               Barriers& barriers, MemoryCache& memory, Images& images, ImageService& service,
-              HotImages& hot, GuessService& guesses);
+              HotImages& hot, ReadAdmission& admission, GuessService& guesses);
 
   Answered<ReadMethod> Read(const pb::ReadRequest& request, const Call& call);
   Answered<ConfirmMethod> Confirm(const pb::ReadRequest& request, const Call& call);
@@ -25,11 +25,12 @@ class ReadService {
  private:
   using ReadAnswer = Answer<pb::ReadResponse>;
 
+  Answered<ReadMethod> Respond(const pb::ReadRequest& request, const Call& call);
   Task<Result<ReadPlan>> PlanFreshly(const pb::ReadRequest& request, bool& helping);
-  Task<Status> Serve(const pb::ReadRequest& request, const ReadPlan& plan, ReadAnswer& answer);
+  Task<Status> Serve(const pb::ReadRequest& request, const ReadPlan& plan, MonotonicTime deadline,
+                     ReadAnswer& answer);
   Task<Status> Help(const pb::ReadRequest& request, const ReadPlan& plan, ReadAnswer& answer);
   Task<bool> Unchanged(const ReadPlan& plan, Version known_lo);
-  Task<> ReserveReply(const ReadPlan& plan, ReadAnswer& answer);
   void Finish(CellCutter cutter, Tier slowest, ReadAnswer& answer);
   void AdviseSpread(const pb::ReadRequest& request, const ReadPlan& plan,
                     pb::ReadResponse& response);
@@ -42,6 +43,7 @@ class ReadService {
   Images& images_;
   ImageService& service_;
   HotImages& hot_;
+  ReadAdmission& admission_;
   GuessService& guesses_;
   CrowdWatch crowds_;
   std::int64_t& requests_;
@@ -49,7 +51,7 @@ class ReadService {
   std::array<std::int64_t*, 3> reads_by_tier_;
   std::int64_t& barrier_reads_;
   std::int64_t& helped_reads_;
-  std::int64_t& wait_ns_;
+  Histogram waits_;
 };
 
 }  // namespace upwell

@@ -13,6 +13,8 @@ constexpr std::int64_t kEntryBytes = 320;
 // turns.
 constexpr std::int64_t kMaxVisitsPerTurn = 256;
 constexpr std::int64_t kCapPerVisit = 256 * kKiB;
+// Of the cap, for each `MemoryUse`.
+constexpr std::array kThirtySeconds = {4, 4, 3, 2, 3, 4, 4, 4, 2, 2};
 constexpr Duration kWatchInterval = 50ms;
 
 std::int64_t CostOf(const Image& image) { return std::ssize(image.cells) + kEntryBytes; }
@@ -23,9 +25,9 @@ MemoryCache::MemoryCache(std::int64_t cap_bytes, ProcessMemory process, Policy& 
                          Counters& counters)
     : footprint_(cap_bytes, std::move(process), [this] { Trim(); }),
       policy_(policy),
-      shares_{Semaphore(cap_bytes / 8),  Semaphore(cap_bytes / 8), Semaphore(cap_bytes / 8),
-              Semaphore(cap_bytes / 8),  Semaphore(cap_bytes / 8), Semaphore(cap_bytes / 8),
-              Semaphore(cap_bytes / 16), Semaphore(cap_bytes / 16)},
+      shares_(std::apply(
+          [&](auto... parts) { return std::array{Semaphore(cap_bytes / 32 * parts)...}; },
+          kThirtySeconds)),
       visits_per_turn_(std::clamp<std::int64_t>(cap_bytes / kCapPerVisit, 1, kMaxVisitsPerTurn)),
       image_bytes_(counters["memory_image_bytes_now"] = 0),
       prefetch_unused_bytes_(counters["prefetch_unused_bytes"]) {}
@@ -50,6 +52,12 @@ std::int64_t MemoryCache::used_bytes() const {
   std::int64_t bytes = image_bytes_ + bookkeeping_bytes_;
   for (const Semaphore& share : shares_) bytes += share.held();
   return bytes;
+}
+
+bool MemoryCache::ConnectionsContend() const {
+  return std::ranges::any_of(std::array{MemoryUse::kInbound, MemoryUse::kReplies,
+                                        MemoryUse::kColdReplies, MemoryUse::kPeers},
+                             [this](MemoryUse use) { return shares_[Raw(use)].contended(); });
 }
 
 void MemoryCache::SetBookkeeping(std::int64_t bytes) {

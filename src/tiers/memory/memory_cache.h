@@ -25,14 +25,16 @@ struct Image {
 
 // Each use has a share of the cap to itself, so that none can starve or deadlock another.
 enum class MemoryUse : std::uint8_t {
-  kInbound,    // Pieces on their way to the journal.
-  kReplies,    // Cells on their way to a reader.
-  kLoads,      // Images being built for a waiting reader.
-  kPrefetch,   // Images being built ahead of need.
-  kWriteBack,  // Packs on their way to the archive.
-  kPieces,     // Fresh pieces, kept until they are merged.
-  kHelping,    // Hot images that other nodes own.
-  kPeers,      // Cells on their way to another node.
+  kInbound,      // Pieces on their way to the journal.
+  kReplies,      // Cells on their way to a reader.
+  kColdReplies,  // The same, while some of them are awaited from the archive.
+  kLoads,        // Images being built for a waiting reader.
+  kColdLoads,    // The same, from the archive.
+  kPrefetch,     // Images being built ahead of need.
+  kWriteBack,    // Packs on their way to the archive.
+  kPieces,       // Fresh pieces, kept until they are merged.
+  kHelping,      // Hot images that other nodes own.
+  kPeers,        // Cells on their way to another node.
 };
 
 // The images get whatever the buffers do not hold at the moment.
@@ -49,6 +51,8 @@ class MemoryCache {
   std::optional<Semaphore::Permit> TryReserve(MemoryUse use, std::int64_t bytes);
   std::int64_t share_bytes(MemoryUse use) const { return shares_[Raw(use)].capacity(); }
   std::int64_t held_bytes(MemoryUse use) const { return shares_[Raw(use)].held(); }
+  // Whether requests wait for memory that other connections hold.
+  bool ConnectionsContend() const;
   // Images, buffers and bookkeeping.
   std::int64_t used_bytes() const;
   // Sets how much the node's records of unarchived pieces take.
@@ -89,7 +93,7 @@ class MemoryCache {
 
   Footprint footprint_;
   Policy& policy_;
-  std::array<Semaphore, 8> shares_;
+  std::array<Semaphore, 10> shares_;
   const std::size_t visits_per_turn_;
   absl::btree_map<ChunkKey, Entry> entries_;  // A hash table would pause the node as it grew.
   std::deque<Filter> bans_;  // The last calls of `DropIf`, which the sweep has yet to finish.

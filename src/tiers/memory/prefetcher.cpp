@@ -1,6 +1,12 @@
 #include "tiers/memory/prefetcher.h"
 
 namespace upwell {
+namespace {
+
+constexpr std::size_t kMaxReaders = 16'384;
+constexpr Duration kRankLingers = 5s;
+
+}  // namespace
 
 Task<> Prefetcher::Run() {
   Scope loads;
@@ -17,8 +23,35 @@ void Prefetcher::Poke() {
   if (policy_.NextPlan() < asleep_until_) poked_.NotifyAll();
 }
 
+void Prefetcher::NoteReader(ReaderId reader) {
+  const Requester requester = CurrentRequester();
+  if (requester.rank == Rank::kCluster || requester.client == Requester::kOverdue) return;
+  if (readers_[0].size() >= kMaxReaders) readers_[1] = std::exchange(readers_[0], {});
+  readers_[0][reader] = requester;
+}
+
+// A load that no known reader wants is only a use for spare bandwidth.
+Requester Prefetcher::RequesterOf(ReaderId reader) const {
+  for (const auto& generation : readers_) {
+    if (const auto found = generation.find(reader); found != generation.end()) return found->second;
+  }
+  return {.rank = Rank::kLow};
+}
+
+bool Prefetcher::IsOutranked(Rank rank) const {
+  return std::ranges::any_of(last_prefetch_, [rank](const auto& last) {
+    return last.first < rank && Now() - last.second < kRankLingers;
+  });
+}
+
+// The policy has only so many loads under way, so one that queued would keep a more urgent
+// reader's from starting.
 Task<> Prefetcher::Carry(Prefetch prefetch) {
-  const std::optional<Tier> from = co_await loader_(prefetch);
+  Requester requester = RequesterOf(prefetch.reader);
+  requester.guess = true;
+  last_prefetch_[requester.rank] = Now();
+  const std::optional<Tier> from =
+      co_await OnBehalfOf(requester, loader_(prefetch, !IsOutranked(requester.rank)));
   policy_.OnPrefetched(prefetch.chunk, from, Now());
   Poke();
 }

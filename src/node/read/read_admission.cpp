@@ -1,0 +1,103 @@
+#include "node/read/read_admission.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::int64_t kManyChunks = 512;
+constexpr std::size_t kLookupsAtOnce = 32;
+// A user's begun reads keep the archive's window full while the next one begins.
+constexpr std::int64_t kWindowsBegun = 2;
+constexpr int kTimeMemory = 8;  // In reads.
+constexpr int kTimeMargin = 2;
+constexpr Duration kLeastTimeLeft = 100ms;
+// Its reader may come to wait for a guess, and does better then to ask for real.
+constexpr Duration kLongestGuessWait = 100ms;
+constexpr Duration kTroubleLasts = 5s;
+
+}  // namespace
+
+void ReadAdmission::Ticket::NoteLoaded(std::size_t chunk) {
+  if (archive_bytes_.empty() || archive_bytes_[chunk] == 0) return;
+  turn_.GiveBack(archive_bytes_[chunk]);
+  bytes_left_ -= std::exchange(archive_bytes_[chunk], 0);
+  if (bytes_left_ > 0) return;
+  owner_->usual_time_ += (Now() - began_ - owner_->usual_time_) / kTimeMemory;
+}
+
+Task<Semaphore::Permit> ReadAdmission::AwaitPlanning(const pb::ReadRequest& request) {
+  std::int64_t chunks = 0;
+  for (const pb::Selection& selection : request.selections()) chunks += selection.ordinals_size();
+  if (chunks < kManyChunks) co_return Semaphore::Permit();
+  Semaphore::Permit permit = co_await planned_chunks_.Acquire(chunks);
+  co_await Yield();  // So that a run of them never keeps the node from its sockets.
+  co_return permit;
+}
+
+Task<std::shared_ptr<ReadAdmission::Ticket>> ReadAdmission::Admit(const Images::LayoutPtr& layout,
+                                                                  std::span<const ChunkKey> chunks,
+                                                                  Moment moment,
+                                                                  std::int64_t answer_bytes,
+                                                                  MonotonicTime deadline) {
+  auto ticket = std::make_shared<Ticket>();
+  co_await FindCold(layout, chunks, moment, *ticket);
+  const bool guess = CurrentRequester().guess;
+  MonotonicTime begin_by = guess ? Now() + kLongestGuessWait : deadline;
+  if (ticket->bytes_left_ == 0) {
+    auto memory = tiers_.memory().TryReserve(MemoryUse::kReplies, answer_bytes);
+    if (!memory) {
+      memory = co_await Within(guess ? begin_by : kNever,
+                               tiers_.memory().Reserve(MemoryUse::kReplies, answer_bytes));
+    }
+    if (!memory) co_return nullptr;
+    ticket->memory_ = *std::move(memory);
+    co_return ticket;
+  }
+  if (!guess && deadline != kNever) {
+    // However slow the last reads were, some begin, or it would never learn better.
+    begin_by -= std::min(kTimeMargin * usual_time_ + kLeastTimeLeft, (deadline - Now()) / 2);
+  }
+  if (co_await Within(begin_by, BeginCold(answer_bytes, *ticket))) co_return ticket;
+  if (!guess) {
+    ++refused_;
+    last_refusal_ = Now();
+  }
+  co_return nullptr;
+}
+
+Task<> ReadAdmission::FindCold(const Images::LayoutPtr& layout, std::span<const ChunkKey> chunks,
+                               Moment moment, Ticket& ticket) {
+  std::vector<std::size_t> misses;
+  for (std::size_t i = 0; i < chunks.size(); ++i) {
+    if (images_.Peek(*layout, chunks[i], moment.at) == nullptr) misses.push_back(i);
+  }
+  if (misses.empty()) co_return;
+  std::ignore = co_await ForEach(misses.size(), kLookupsAtOnce, [&](std::size_t i) -> Task<Status> {
+    // What has failed here fails again in the load, which says why.
+    const auto bytes = co_await images_.BytesInArchive(layout, chunks[misses[i]], moment);
+    UPWELL_CO_TRY(bytes);
+    if (*bytes == 0) co_return Status();
+    ticket.archive_bytes_.resize(chunks.size());
+    ticket.archive_bytes_[misses[i]] = ArchiveQueue::CostOf(*bytes);
+    ticket.bytes_left_ += ArchiveQueue::CostOf(*bytes);
+    co_return Status();
+  });
+}
+
+Task<bool> ReadAdmission::BeginCold(std::int64_t answer_bytes, Ticket& ticket) {
+  // No user may fill the share, or the next to come would wait for that user's loads.
+  begun_.SetCapacity(std::min(kWindowsBegun * tiers_.archive_queue().window_bytes(),
+                              tiers_.memory().share_bytes(MemoryUse::kColdReplies) / 3 * 2));
+  ticket.turn_ = co_await begun_.Acquire(ticket.bytes_left_);
+  ticket.memory_ = co_await tiers_.memory().Reserve(MemoryUse::kColdReplies, answer_bytes);
+  ticket.owner_ = this;
+  ticket.began_ = Now();
+  co_return true;
+}
+
+Status ReadAdmission::trouble() const {
+  if (!last_refusal_ || Now() - *last_refusal_ > kTroubleLasts) return {};
+  return {Code::kUnavailable,
+          "more is asked of the archive than it can deliver in time; `upwell top` shows by whom"};
+}
+
+}  // namespace upwell

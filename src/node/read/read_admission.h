@@ -1,0 +1,66 @@
+// Gives a read the memory for its answer, in a way that lets no slow read hold up a fast one.
+#pragma once
+
+#include <optional>
+
+#include "base/counters.h"
+#include "base/limits.h"
+#include "node/image/images.h"
+#include "wire/messages.pb.h"
+
+namespace upwell {
+
+// A read that needs the archive is cold. It first waits for its turn, holding nothing, and then
+// takes its memory from a share that only cold reads use. Each user has only a few begun at once,
+// so what is begun ends soon. One that could no longer end in time is not begun: otherwise a long
+// queue would spend the whole archive on answers that come too late.
+class ReadAdmission {
+ public:
+  // Keep it until the answer has left.
+  class Ticket {
+   public:
+    // Call as each of the read's chunks has been loaded, with its place among them.
+    void NoteLoaded(std::size_t chunk);
+
+   private:
+    friend class ReadAdmission;
+
+    ReadAdmission* owner_ = nullptr;
+    MonotonicTime began_;
+    std::vector<std::int64_t> archive_bytes_;  // For each chunk. Empty unless the read is cold.
+    std::int64_t bytes_left_ = 0;
+    Semaphore::Permit turn_;
+    Semaphore::Permit memory_;
+  };
+
+  ReadAdmission(Counters& counters, TierManager& tiers, Images& images)
+      : tiers_(tiers), images_(images), refused_(counters["busy_reads"]) {}
+
+  // Call first, and keep the permit while the request's plan lasts. The plan of one that names
+  // thousands of chunks takes more memory and time than its cells.
+  Task<Semaphore::Permit> AwaitPlanning(const pb::ReadRequest& request);
+
+  // Gives null if the read should be refused, since it could not be answered by the deadline, or
+  // is a guess that would have to wait.
+  Task<std::shared_ptr<Ticket>> Admit(const Images::LayoutPtr& layout,
+                                      std::span<const ChunkKey> chunks, Moment moment,
+                                      std::int64_t answer_bytes, MonotonicTime deadline);
+
+  // Why reads have lately been refused, if any have.
+  Status trouble() const;
+
+ private:
+  Task<> FindCold(const Images::LayoutPtr& layout, std::span<const ChunkKey> chunks, Moment moment,
+                  Ticket& ticket);
+  Task<bool> BeginCold(std::int64_t answer_bytes, Ticket& ticket);
+
+  TierManager& tiers_;
+  Images& images_;
+  Semaphore begun_{0, Semaphore::Beside::kSameUser};
+  Semaphore planned_chunks_{2 * kMaxChunksPerMessage, Semaphore::Beside::kSameUser};
+  Duration usual_time_{};  // From a cold read's beginning to its last load.
+  std::optional<MonotonicTime> last_refusal_;
+  std::int64_t& refused_;
+};
+
+}  // namespace upwell
