@@ -27,8 +27,8 @@ int DepthOf(const std::string& name) {
   return name.empty() ? 0 : 1 + static_cast<int>(std::ranges::count(name, '/'));
 }
 
-const std::string& NameIn(const std::string& key) { return key; }
-const std::string& NameIn(const std::pair<std::string, Version>& key) { return key.first; }
+std::string_view NameIn(const std::string& key) { return key; }
+std::string_view NameIn(const std::pair<std::string, Version>& key) { return key.first; }
 
 // Visits the entries of `top` and of the names below it, leaping over those that lie too deep.
 template <typename Map, typename Visit>
@@ -47,13 +47,13 @@ bool Walk(const Map& entries, const std::string& top, std::optional<int> levels,
   const std::string prefix = top.empty() ? "" : top + "/";
   for (auto entry = seek(prefix);
        entry != entries.end() && NameIn(entry->first).starts_with(prefix);) {
-    const std::string& name = NameIn(entry->first);
+    const std::string_view name = NameIn(entry->first);
     std::size_t slash = levels ? name.find('/', prefix.size()) : std::string::npos;
     for (int level = 1; level < levels && slash != std::string::npos; ++level) {
       slash = name.find('/', slash + 1);
     }
     if (slash != std::string::npos) {
-      entry = seek(name.substr(0, slash) + char{'/' + 1});
+      entry = seek(std::string(name.substr(0, slash)) + char{'/' + 1});
     } else if (visit(*entry)) {
       ++entry;
     } else {
