@@ -5,11 +5,21 @@
 #include <cmath>
 #include <utility>
 
+#include "base/units.h"
+
 namespace upwell {
 namespace {
 
 constexpr int kMemory = 8;  // In reads.
+constexpr double kLeastDepth = 1.0 / 8;
 constexpr double kMaxDepth = 256;
+constexpr double kMaxDepthStep = 0.5;
+constexpr double kIdleDepthFactor = 1.05;
+// Loads that are due may exceed the depth by this much. All nodes may do so at once, and a job's
+// first read then waits behind them all.
+constexpr std::int64_t kBurstBytes = 2 * kMiB;
+constexpr std::int64_t kMaxBurst = 16;
+constexpr double kUnqueuedDelay = 1.1;
 constexpr double kToleratedDelay = 1.4;
 constexpr int kLongMemory = 32;
 // A read this quick came from a cache, or from an archive with no queue. It says nothing of how
@@ -38,17 +48,29 @@ void ArchiveGauge::OnRead(std::int64_t bytes, Duration took, int loading, Monoto
   const Duration least = took > cached ? of_size.value() : cached;
   const double delay = std::max(Seconds(took) / Seconds(least), 1.0);
   UpdateSlack(delay, Seconds(now - std::exchange(last_read_, now)) / Seconds(least));
+  UpdateDepths(delay, loading);
+  if (samples_ == kMemory && depth_ < 1) of_size.Doubt();
+}
 
+void ArchiveGauge::UpdateDepths(double delay, int loading) {
   samples_ = std::min(samples_ + 1, kMemory);
   mean_ += (delay - mean_) / samples_;
-  if (samples_ < kMemory) return;
-  least_mean_ = std::min(least_mean_, mean_);
-  if (!saturated() && mean_ <= kToleratedDelay * least_mean_ + jitter_) {
-    if (loading >= patient_depth()) depth_ = std::min(depth_ + 0.25, kMaxDepth);
-    return;
+  const double step = std::min(depth_ / 4, kMaxDepthStep);
+  if (saturated() || mean_ > kToleratedDelay + jitter_) {
+    depth_ = std::max(depth_ - step, kLeastDepth);
+  } else if (loading >= depth_ / 2) {
+    depth_ = std::min(depth_ + std::min(step, kMaxDepthStep / 2), kMaxDepth);
   }
-  depth_ = std::max(depth_ - 0.5, 1.0);
-  if (depth_ == 1) of_size.Doubt();
+  // This one settles where half of all reads meet no queue.
+  const bool unqueued = delay <= kUnqueuedDelay + jitter_ / 4;
+  idle_depth_ *= unqueued ? kIdleDepthFactor : 1 / kIdleDepthFactor;
+  idle_depth_ = std::clamp(idle_depth_, kLeastDepth / 2, depth_);
+}
+
+int ArchiveGauge::UrgentDepth(std::int64_t bytes) const {
+  const auto burst =
+      static_cast<double>(std::clamp<std::int64_t>(kBurstBytes / bytes, 1, kMaxBurst));
+  return static_cast<int>(std::ceil(2 * depth_ + burst * std::min(slack_, 1.0)));
 }
 
 void ArchiveGauge::UpdateSlack(double delay, double latencies_since_last) {

@@ -9,6 +9,12 @@
 
 namespace upwell {
 
+// How much of a queue at the archive a load that could wait may add to.
+enum class Haste : std::uint8_t {
+  kPatient,  // A short one.
+  kIdle,     // Next to none.
+};
+
 // No node knows the archive's bandwidth, or what the others ask of it. But each sees its queue, as
 // delay above the least that a read of that size ever took.
 class ArchiveGauge {
@@ -17,9 +23,11 @@ class ArchiveGauge {
   void OnRead(std::int64_t bytes, Duration took, int loading, MonotonicTime now);
 
   // How many prefetches may be under way when one starts that could wait. As in LEDBAT, it grows
-  // while the mean delay stays low and shrinks when it does not, so these yield to all other reads.
-  int patient_depth() const { return static_cast<int>(depth_); }
-  int urgent_depth() const { return 2 * patient_depth() + 16; }
+  // while the delay stays low and shrinks when it does not, so these yield to all other reads.
+  // Below one, it is the share of the time for which one may be under way.
+  double Depth(Haste haste) const { return haste == Haste::kIdle ? idle_depth_ : depth_; }
+  // The same for one of so many bytes that a reader is about to wait for.
+  int UrgentDepth(std::int64_t bytes) const;
 
   // The chance of being wasted that a load may run: 1 or more while reads often get through without
   // queueing, and near 0 once none does, since a wasted load then takes the place of a needed one.
@@ -30,6 +38,7 @@ class ArchiveGauge {
  private:
   static constexpr double kSaturatedSlack = 0.3;
 
+  void UpdateDepths(double delay, int loading);
   void UpdateSlack(double delay, double latencies_since_last);
 
   std::array<LeastLatency, 64> least_;  // By the size's logarithm.
@@ -37,9 +46,9 @@ class ArchiveGauge {
   double long_mean_ = 1;
   double last_ = 1;
   double jitter_ = 0;
-  double least_mean_ = 1e9;
   int samples_ = 0;
-  double depth_ = 4;
+  double depth_ = 1;
+  double idle_depth_ = 0.5;
   MonotonicTime last_read_{};
   double slack_ = 1;
 };

@@ -58,11 +58,14 @@ MonotonicTime LoadQueue::StartTime(const Source& source) const {
   if (source.wanted.empty()) return kNever;
   const Wanted& first = source.wanted.top();
   if (!NeedsLoad(first)) return kAtOnce;
-  if (source.loading >= (&source == &disk_ ? kMaxDiskLoads : gauge_.urgent_depth())) return kNever;
+  if (source.loading >= (&source == &disk_
+                             ? kMaxDiskLoads
+                             : gauge_.UrgentDepth(first.chunk->layout()->chunk_bytes())))
+    return kNever;
   if (source.loading > 0 && loading_bytes_ >= max_loading_bytes_) return kNever;
   if (&source == &disk_) return HasRoom(Tier::kMemory, *first.chunk) ? kAtOnce : kNever;
-  if (first.to == Tier::kMemory || source.loading < gauge_.patient_depth()) return kAtOnce;
-  return first.due - source.Lead();
+  if (first.to == Tier::kMemory) return kAtOnce;
+  return std::min(NextSpacedStart(Haste::kPatient), first.due - source.Lead());
 }
 
 bool LoadQueue::NeedsLoad(const Wanted& wanted) const {
@@ -75,10 +78,19 @@ bool LoadQueue::HasRoom(Tier cache, const Chunk& chunk) const {
   return chunks_.held_bytes(cache) + chunk.layout()->chunk_bytes() <= max_held_bytes_[cache];
 }
 
-bool LoadQueue::ArchiveIsIdle(MonotonicTime now) const {
-  return archive_.wanted.empty() && !gauge_.saturated() &&
-         archive_.loading < gauge_.patient_depth() && loading_bytes_ < max_loading_bytes_ / 2 &&
-         now >= disk_refuses_until_;
+// Where even one load at a time is too much, or no queue at all is wanted, they are spaced evenly.
+MonotonicTime LoadQueue::NextSpacedStart(Haste haste) const {
+  if (archive_.loading >= gauge_.Depth(Haste::kPatient)) return kNever;
+  if (haste == Haste::kPatient && gauge_.Depth(haste) >= 1) return kAtOnce;
+  return last_archive_start_ +
+         std::chrono::duration_cast<Duration>(archive_.latency / gauge_.Depth(haste));
+}
+
+MonotonicTime LoadQueue::NextSpareStart(Haste haste) const {
+  if (!archive_.wanted.empty() || gauge_.saturated() || loading_bytes_ >= max_loading_bytes_ / 2) {
+    return kNever;
+  }
+  return std::max(NextSpacedStart(haste), disk_refuses_until_);
 }
 
 bool LoadQueue::StartSpare(const Ref<Chunk>& chunk, MonotonicTime now,
@@ -91,6 +103,7 @@ bool LoadQueue::StartSpare(const Ref<Chunk>& chunk, MonotonicTime now,
 void LoadQueue::Launch(Source& source, const Ref<Chunk>& chunk, Tier to, ReaderId reader,
                        MonotonicTime now, std::vector<Prefetch>& plan) {
   ++source.loading;
+  if (&source == &archive_) last_archive_start_ = now;
   loading_bytes_ += chunk->layout()->chunk_bytes();
   loads_[chunk->key()] = {chunk, &source, to, reader, now};
   plan.push_back({chunk->layout(), chunk->key(), to, reader});

@@ -23,13 +23,14 @@ class LoadQueue {
   void Start(MonotonicTime now, std::vector<Prefetch>& plan);
   MonotonicTime NextStart() const;
   void OnEnded(const ChunkKey& key, std::optional<Tier> from, MonotonicTime now);
+  bool IsLoading(const ChunkKey& key) const { return loads_.contains(key); }
 
   const ArchiveGauge& gauge() const { return gauge_; }
   void OnArchiveRead(std::int64_t bytes, Duration took, MonotonicTime now) {
     gauge_.OnRead(bytes, took, archive_.loading, now);
   }
-  // Whether the archive has bandwidth that nobody wants.
-  bool ArchiveIsIdle(MonotonicTime now) const;
+  // When the archive has bandwidth that nobody wants, unless some event comes sooner.
+  MonotonicTime NextSpareStart(Haste haste) const;
   // Starts a copy to disk that nobody waits for, unless the chunk is on its way.
   bool StartSpare(const Ref<Chunk>& chunk, MonotonicTime now, std::vector<Prefetch>& plan);
 
@@ -67,6 +68,7 @@ class LoadQueue {
     std::optional<MonotonicTime> due_in_memory = {};  // Wanted there while on its way to disk.
   };
 
+  MonotonicTime NextSpacedStart(Haste haste) const;
   bool NeedsLoad(const Wanted& wanted) const;
   bool HasRoom(Tier cache, const Chunk& chunk) const;
   MonotonicTime StartTime(const Source& source) const;
@@ -82,6 +84,7 @@ class LoadQueue {
   absl::flat_hash_map<ChunkKey, Load> loads_;
   std::int64_t loading_bytes_ = 0;
   std::uint64_t serial_ = 0;
+  MonotonicTime last_archive_start_{};
   MonotonicTime disk_refuses_until_ = MonotonicTime::min();
 };
 

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "forecast/backfill.h"
 #include "forecast/crowds.h"
 #include "forecast/neighbours.h"
 #include "forecast/speculation.h"
@@ -15,6 +16,8 @@ constexpr std::size_t kVictimSamples = 48;
 constexpr double kHeldShare = 1.0 / 3;
 // For a chunk just read by a reader whose plans are unknown, or just loaded for one that may leave.
 constexpr float kOddsOfReturn = 0.15;
+// A client's guess may be wrong as often as this, so it needs as much of the archive's slack.
+constexpr double kSlackForGuesses = 0.7;
 
 }  // namespace
 
@@ -27,6 +30,7 @@ struct Policy::State {
         streams(chunks, options.owns, options.memory_bytes, eager),
         crowds(options.owns),
         neighbours(chunks, options.owns),
+        backfill(chunks, options.owns, options.disk_bytes),
         speculation(chunks, popularity, options.owns, options.disk_bytes, options.seed),
         random(options.seed) {}
 
@@ -44,8 +48,11 @@ struct Policy::State {
     return std::max(unforeseen, ReaderStream::ReadsPerSecond(chunk, now, enough));
   }
 
-  bool CanSpeculate() const {
-    return (neighbours.ready() || speculation.ready()) && queue.ArchiveIsIdle(last_event);
+  // Copies for readers who are at work now pay back at once, so they may take more of the archive.
+  MonotonicTime NextSpeculation() const {
+    if (neighbours.ready() || (backfill.ready() && backfill.pressing()))
+      return queue.NextSpareStart(Haste::kPatient);
+    return backfill.ready() || speculation.ready() ? queue.NextSpareStart(Haste::kIdle) : kNever;
   }
 
   const bool off;
@@ -56,9 +63,9 @@ struct Policy::State {
   Streams streams;
   Crowds crowds;
   Neighbours neighbours;
+  Backfill backfill;
   Speculation speculation;
   std::mt19937_64 random;
-  MonotonicTime last_event{};
 };
 
 Policy::Policy(Options options) : state_(std::make_unique<State>(options)) {}
@@ -87,6 +94,7 @@ void Policy::OnRead(const std::shared_ptr<const Layout>& layout, const ChunkKey&
     if (std::exchange(chunk->fresh, false)) chunk->tile->unread_steps = 0;
     s.neighbours.OnRead(*chunk, foreseen, now);
     if (s.popularity.OnRead(*chunk, foreseen && stream->looping(), now)) {
+      s.backfill.OnVisit(*chunk, !foreseen && !chunk->claimed(), now);
       s.speculation.OnVisit(*chunk);
     }
     // The later requests of one large read would pass for a fast sweep, and overshoot its end.
@@ -143,19 +151,26 @@ std::optional<ChunkKey> Policy::Victim(Tier tier, MonotonicTime now) {
     const double worth = s.Worth(tier, *chunk, now, least);
     if (victim == nullptr || worth < least) std::tie(victim, least) = std::pair(chunk, worth);
   }
-  if (tier == Tier::kDisk) s.speculation.OnDiskVictim(*victim);
+  if (tier == Tier::kDisk) {
+    s.backfill.OnDiskFull();
+    s.speculation.OnDiskVictim(*victim);
+  }
   return victim->key();
 }
 
 std::vector<Prefetch> Policy::Plan(MonotonicTime now) {
   State& s = *state_;
-  s.last_event = now;
   std::vector<Prefetch> plan;
   s.streams.Advance(s.queue, now);
   s.queue.Start(now, plan);
-  while (s.CanSpeculate()) {
+  while (s.NextSpeculation() <= now) {
     if (s.neighbours.ready()) {
       if (const Ref<Chunk> guess = s.neighbours.Guess(now)) s.queue.StartSpare(guess, now, plan);
+      continue;
+    }
+    if (s.backfill.ready()) {
+      const Ref<Chunk> guess = s.backfill.Guess(now);
+      if (guess && s.queue.StartSpare(guess, now, plan)) s.backfill.OnStarted(*guess);
       continue;
     }
     const Ref<Chunk> guess = s.speculation.Guess();
@@ -166,8 +181,13 @@ std::vector<Prefetch> Policy::Plan(MonotonicTime now) {
 
 MonotonicTime Policy::NextPlan() const {
   const State& s = *state_;
-  if (s.CanSpeculate()) return MonotonicTime::min();
-  return std::min(s.streams.NextAdvance(), s.queue.NextStart());
+  return std::min({s.streams.NextAdvance(), s.queue.NextStart(), s.NextSpeculation()});
+}
+
+bool Policy::MayLoadForGuess(const ChunkKey& key) const {
+  const Chunk* chunk = state_->chunks.Find(key);
+  return (chunk != nullptr && chunk->cached()) || state_->queue.IsLoading(key) ||
+         state_->queue.gauge().slack() >= kSlackForGuesses;
 }
 
 void Policy::OnPrefetched(const ChunkKey& key, std::optional<Tier> from, MonotonicTime now) {

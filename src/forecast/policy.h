@@ -60,6 +60,9 @@ class Policy {
   // When to call `Plan` again. Any event may bring it forward.
   MonotonicTime NextPlan() const;
 
+  // Whether to load a chunk that a client asks for ahead of its reader, who may never come.
+  bool MayLoadForGuess(const ChunkKey& chunk) const;
+
   // Follows each planned prefetch. `from` is empty if it failed, or there was nothing to load.
   void OnPrefetched(const ChunkKey& chunk, std::optional<Tier> from, MonotonicTime now);
 

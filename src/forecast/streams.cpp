@@ -132,13 +132,14 @@ Reach Streams::ReachOf(const Forecast& forecast, const LoadQueue& queue) {
   const std::int64_t horizon = std::clamp(ahead / std::max<Duration>(forecast.pace.interval, 1us),
                                           kMinClaimedReads, kMaxClaimedReads);
   if (forecast.basis == Basis::kDeclared) {
-    // A promise is believed. But its pace is unknown at first, so it is acted on by degrees.
-    const std::int64_t load = 4 + 2 * evidence;
+    // A promise is believed. But until its pace shows, all of it would be due at once, and would
+    // queue ahead of other jobs' first reads. So it is acted on by degrees.
+    const std::int64_t load = forecast.pace.known() ? 2 + 2 * evidence : kReachWithoutPace;
     return {.claim = horizon,
             .even = kEndless,
             .load = load,
             .fetch = load,
-            .stage = 8 * load,
+            .stage = archive.saturated() || !forecast.pace.known() ? 0 : 8 * load,
             .memory_bytes = stream_bytes_};
   }
   const auto reach = [&](double chance) {
