@@ -12,8 +12,10 @@
 namespace upwell::bench {
 namespace {
 
-constexpr std::array<std::pair<Contender, const char*>, 4> kContenders{{
+constexpr std::array<std::pair<Contender, const char*>, 6> kContenders{{
     {Contender::kForecast, "forecast"},
+    {Contender::kForeseen, "+ in the client"},
+    {Contender::kDeclared, "declared"},
     {Contender::kLru, "lru"},
     {Contender::kLruWithReadahead, "lru+readahead"},
     {Contender::kS3Fifo, "s3-fifo"},
@@ -25,12 +27,15 @@ std::string Percent(double share) { return fmt::format("{:.2f}%", 100 * share); 
 nlohmann::ordered_json ToJson(const SimulatedWaits& waits) {
   return {{"reads", waits.reads},
           {"stall_share", waits.stall_share()},
-          {"ready_rate", waits.ready_rate()}};
+          {"ready_rate", waits.ready_rate()},
+          {"longest_wait_ms", 1000 * Seconds(waits.longest)}};
 }
 
 nlohmann::ordered_json ToJson(const SimulatedFigures& figures) {
   nlohmann::ordered_json json = ToJson(figures.all);
   json.update({{"slowdown_p99", figures.slowdown_p99},
+               {"first_reads_share_of_wait",
+                Seconds(figures.waited_by_first_reads) / Seconds(figures.all.waited + 1ns)},
                {"loaded_bytes", figures.loaded_bytes},
                {"loaded_over_belady", figures.loaded_over_belady},
                {"unused_prefetch", figures.unused_prefetch},

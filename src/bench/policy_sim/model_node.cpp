@@ -31,8 +31,7 @@ void ModelNode::Hint(ReaderId reader, std::string_view hint) {
 }
 
 Tier ModelNode::Read(const ChunkKey& chunk, ReaderId reader, const std::function<void()>& loaded) {
-  policy_.OnRead(layout_, chunk, reader, timeline_.now());
-  Poke();
+  Learn(chunk, reader);
   if (const auto cached = memory_.find(chunk); cached != memory_.end()) {
     cached->second = false;
     if (s3_fifo_) s3_fifo_->OnRead(chunk);
@@ -42,6 +41,22 @@ Tier ModelNode::Read(const ChunkKey& chunk, ReaderId reader, const std::function
   load.prefetch = false;
   load.waiting.push_back(loaded);
   return load.from;
+}
+
+void ModelNode::Learn(const ChunkKey& chunk, ReaderId reader) {
+  policy_.OnRead(layout_, chunk, reader, timeline_.now());
+  Poke();
+}
+
+void ModelNode::Guess(const ChunkKey& chunk, const std::function<void()>& sent) {
+  if (const auto cached = memory_.find(chunk); cached != memory_.end()) {
+    cached->second = false;
+    sent();
+  } else if (loads_.contains(chunk) || policy_.MayLoadForGuess(chunk)) {
+    Load& load = Fetch(chunk, Tier::kMemory);
+    load.prefetch = false;
+    load.waiting.push_back(sent);
+  }
 }
 
 // The journal and write-back are left out, but for the archive's bandwidth.

@@ -30,6 +30,10 @@ class ModelNode {
   void Hint(ReaderId reader, std::string_view hint);
   // Returns where the chunk was. Unless that is memory, calls `loaded` when it is there.
   Tier Read(const ChunkKey& chunk, ReaderId reader, const std::function<void()>& loaded);
+  // Hears of a read that was served earlier, as a guess.
+  void Learn(const ChunkKey& chunk, ReaderId reader);
+  // Serves a client that reads ahead. Calls `sent` unless it refuses.
+  void Guess(const ChunkKey& chunk, const std::function<void()>& sent);
   void Write(const ChunkKey& chunk);
   void PutOnDisk(const ChunkKey& chunk);
 

@@ -5,6 +5,7 @@
 
 #include "bench/belady.h"
 #include "bench/policy_sim/model_node.h"
+#include "forecast/forecast.h"
 #include "forecast/reader_model.h"
 #include "grid/cuts.h"
 #include "placement/lattice.h"
@@ -13,6 +14,9 @@ namespace upwell::bench {
 namespace {
 
 constexpr Duration kWarmRead = 250us;
+constexpr Duration kReadAlreadyThere = 10us;
+constexpr Duration kFetchLead = 200ms;     // How long before its read a client fetches a slice.
+constexpr std::int64_t kOpeningReads = 2;  // After so many, only a right guess earns another.
 constexpr Duration kWrite = 10ms;
 constexpr std::int64_t kShardsPerNode = 8;
 
@@ -32,13 +36,23 @@ class Simulation {
   SimulatedFigures Run();
 
  private:
+  // A slice that a client fetches before its reader asks.
+  struct Guess {
+    Box box;
+    std::int64_t missing = 0;
+    MonotonicTime arrived = kNever;
+  };
   struct Job {
     const Client& client;
     ReaderId id{};
     std::unique_ptr<ReaderModel> model = nullptr;
     std::size_t next_op = 0;
     SimulatedWaits waits = {};
+    std::int64_t reads_begun = 0;
+    std::optional<Forecast> forecast = {};
+    std::shared_ptr<Guess> guess = nullptr;
     // Of the read under way.
+    bool foreseen = false;
     MonotonicTime began{};
     Tier slowest = Tier::kMemory;
     std::int64_t missing = 0;
@@ -57,10 +71,13 @@ class Simulation {
   void Begin(Job& job, const Op& op);
   void Read(Job& job, const Op& op);
   void EndRead(Job& job, const Op& op);
+  void Declare(Job& job);
+  void FetchAhead(Job& job);
   void Write(Job& job, const Op& op);
   SimulatedFigures Figures() const;
 
   const Workload& workload_;
+  const Contender contender_;
   std::shared_ptr<const Layout> layout_;
   Timeline timeline_;
   Device archive_;
@@ -71,10 +88,12 @@ class Simulation {
   std::map<std::int64_t, Step> steps_;
   std::vector<Access> accesses_;
   std::int64_t hints_ = 0;
+  Duration waited_by_first_reads_{};
 };
 
 Simulation::Simulation(const Workload& workload, Contender contender, Duration archive_jitter)
     : workload_(workload),
+      contender_(contender),
       layout_(PlacedLayout(workload)),
       archive_(workload.cluster.archive_latency, workload.cluster.archive_rate_bytes_per_s,
                archive_jitter) {
@@ -82,7 +101,7 @@ Simulation::Simulation(const Workload& workload, Contender contender, Duration a
     const Policy::Options options{
         .memory_bytes = workload.cluster.memory_bytes,
         .disk_bytes = workload.cluster.disk_bytes,
-        .prefetch = contender == Contender::kForecast           ? "on"
+        .prefetch = contender <= Contender::kDeclared           ? "on"
                     : contender == Contender::kLruWithReadahead ? "eager"
                                                                 : "off",
         .seed = static_cast<std::uint64_t>(node),
@@ -156,26 +175,39 @@ void Simulation::Begin(Job& job, const Op& op) {
 }
 
 void Simulation::Read(Job& job, const Op& op) {
-  if (!job.model) job.model = std::make_unique<ReaderModel>(layout_);
+  if (!job.model) {
+    job.model = std::make_unique<ReaderModel>(layout_);
+    if (contender_ == Contender::kDeclared) Declare(job);
+  }
+  ++job.reads_begun;
+  job.foreseen = job.forecast && job.forecast->pattern.At(job.forecast->next) == op.box;
+  const std::shared_ptr<Guess> guess = std::exchange(job.guess, nullptr);
+  const bool there = guess && guess->box == op.box && guess->arrived <= timeline_.now();
   job.began = timeline_.now();
   job.slowest = Tier::kMemory;
   job.missing = 1;
   const Hint hint = job.model->BeforeRead(op.box, workload_.array.shape, job.began);
+  job.forecast = DecodeHint(hint.payload, layout_->rank);
   std::set<int> told;
   const auto tell = [&](ShardId shard) {
     if (!told.insert(OwnerOf(shard)).second) return false;
     nodes_[OwnerOf(shard)].Hint(job.id, hint.payload);
     return true;
   };
-  const auto arrived = [this, &job, &op] {
+  const auto arrived = [this, &job, &op, there] {
     if (--job.missing > 0) return;
-    timeline_.At(timeline_.now() + kWarmRead, [this, &job, &op] { EndRead(job, op); });
+    timeline_.At(timeline_.now() + (there ? kReadAlreadyThere : kWarmRead),
+                 [this, &job, &op] { EndRead(job, op); });
   };
   const Cuts cuts(*layout_, op.box);
   for (std::int64_t i = 0; i < cuts.size(); ++i) {
     const ChunkKey chunk = cuts.ChunkAt(i);
     accesses_.push_back({chunk, false, Timed(job.began)});
     tell(layout_->ShardOf(chunk));
+    if (there) {
+      OwnerOf(chunk).Learn(chunk, job.id);
+      continue;
+    }
     const Tier tier = OwnerOf(chunk).Read(chunk, job.id, arrived);
     job.slowest = std::max(job.slowest, tier);
     job.missing += tier == Tier::kMemory ? 0 : 1;
@@ -187,8 +219,43 @@ void Simulation::Read(Job& job, const Op& op) {
 void Simulation::EndRead(Job& job, const Op& op) {
   const Duration waited = timeline_.now() - job.began;
   job.model->AfterRead(job.slowest, waited, timeline_.now());
-  if (Timed(job.began)) job.waits += {1, job.slowest == Tier::kMemory ? 1 : 0, waited, op.think};
+  if (Timed(job.began))
+    job.waits += {1, job.slowest == Tier::kMemory ? 1 : 0, waited, op.think, waited};
+  if (Timed(job.began) && job.reads_begun == 1) waited_by_first_reads_ += waited;
+  FetchAhead(job);
   Continue(job, timeline_.now() + op.think);
+}
+
+void Simulation::Declare(Job& job) {
+  std::vector<Box> boxes;
+  for (const Op& op : job.client.ops) {
+    if (op.kind == Op::Kind::kRead) boxes.push_back(op.box);
+  }
+  const Hint hint = job.model->Declare(boxes, timeline_.now());
+  for (const ShardId shard : hint.also_tell) nodes_[OwnerOf(shard)].Hint(job.id, hint.payload);
+}
+
+// A real client also fetches further ahead for a fast reader, and keeps score of its guesses.
+void Simulation::FetchAhead(Job& job) {
+  const bool believed =
+      contender_ == Contender::kDeclared ||
+      (contender_ == Contender::kForeseen && (job.foreseen || job.reads_begun <= kOpeningReads));
+  if (!believed || !job.forecast || job.forecast->next >= job.forecast->end) return;
+  const Box box = ClipTo(job.forecast->pattern.At(job.forecast->next), workload_.array.shape);
+  if (box.cell_count() == 0) return;
+  job.guess = std::make_shared<Guess>(Guess{box});
+  const MonotonicTime start = timeline_.now() + job.forecast->pace.Earliest(1) - kFetchLead;
+  timeline_.At(start, [this, guess = job.guess] {
+    const auto arrived = [this, guess] {
+      if (--guess->missing == 0) guess->arrived = timeline_.now() + kWarmRead;
+    };
+    const Cuts cuts(*layout_, guess->box);
+    guess->missing = cuts.size();
+    for (std::int64_t i = 0; i < cuts.size(); ++i) {
+      const ChunkKey chunk = cuts.ChunkAt(i);
+      if (Exists(chunk)) OwnerOf(chunk).Guess(chunk, arrived);
+    }
+  });
 }
 
 void Simulation::Write(Job& job, const Op& op) {
@@ -224,6 +291,7 @@ SimulatedFigures Simulation::Figures() const {
   figures.loaded_bytes = traffic_.loaded * chunk_bytes;
   figures.archive_read_bytes = traffic_.from_archive * chunk_bytes;
   figures.distinct_bytes = BeladyLoads(accesses_, INT64_MAX) * chunk_bytes;
+  figures.waited_by_first_reads = waited_by_first_reads_;
   figures.hints_per_read = Share(hints_, figures.all.reads);
   return figures;
 }
@@ -235,6 +303,7 @@ SimulatedWaits& SimulatedWaits::operator+=(const SimulatedWaits& more) {
   ready += more.ready;
   waited += more.waited;
   thought += more.thought;
+  longest = std::max(longest, more.longest);
   return *this;
 }
 

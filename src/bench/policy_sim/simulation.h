@@ -9,7 +9,14 @@
 
 namespace upwell::bench {
 
-enum class Contender : std::uint8_t { kForecast, kLru, kLruWithReadahead, kS3Fifo };
+enum class Contender : std::uint8_t {
+  kForecast,  // The nodes' policy alone.
+  kForeseen,  // With it, each reader fetches the slice that its model foresees.
+  kDeclared,  // The same, for readers that declare all their reads.
+  kLru,
+  kLruWithReadahead,
+  kS3Fifo,
+};
 
 struct SimulatedWaits {
   SimulatedWaits& operator+=(const SimulatedWaits& more);
@@ -20,12 +27,14 @@ struct SimulatedWaits {
   std::int64_t ready = 0;
   Duration waited{};
   Duration thought{};
+  Duration longest{};
 };
 
 // As docs/workloads.md defines them, after the warm-up.
 struct SimulatedFigures {
   SimulatedWaits all;
   std::map<std::string, SimulatedWaits> by_kind;
+  Duration waited_by_first_reads{};
   double slowdown_p99 = 1;
   double loaded_over_belady = 0;
   double unused_prefetch = 0;
