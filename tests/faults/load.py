@@ -46,11 +46,13 @@ CAST = [
     [("still", "poller", 0.02)] * 24,
     [("lives", "visitor", 0.004)] * 6,
     [("resting", "streamer", 0.01), ("resting", "snapshotter", 0.1), ("bulky", "streamer", 0.05)],
+    [(name, "sweeper", 0.03) for name in ("resting", "bulky", "still", "deep")],
     [("resting", "forker", 0.1), ("bulky", "forker", 0.1)],
     [("hot", "reader", 0.07)] * CROWD,
     [("published", "follower", 0.02)] * CROWD,
 ]
 LONERS = "poller", "visitor"
+READING_AHEAD = "poller", "visitor", "sweeper", "streamer"
 WRITING_PROCESSES = 7  # The first ones, which may be killed.
 CLIENTS_IN_A_PROCESS = 100
 PATIENCE_S = 120
@@ -109,8 +111,16 @@ class Load:
             self.processes[victim] = self.start(CAST[victim])
 
     def pause_writers(self, seconds):
+        self.pause(self.processes[:WRITING_PROCESSES], seconds)
+
+    def pause_readers(self, seconds):
+        """Those that read ahead, and write nothing."""
+        casts = zip(self.processes, CAST, strict=True)
+        self.pause([process for process, cast in casts if cast[0][1] in READING_AHEAD], seconds)
+
+    def pause(self, processes, seconds):
         for number in signal.SIGSTOP, signal.SIGCONT:
-            for process in self.processes[:WRITING_PROCESSES]:
+            for process in processes:
                 os.kill(process.pid, number)
             time.sleep(seconds if number == signal.SIGSTOP else 0)
 

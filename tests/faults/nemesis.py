@@ -15,7 +15,7 @@ ETCD = ["etcd-1", "etcd-2", "etcd-3"]
 PROCESS_FAULTS = [
     *("kill_node", "kill_committer", "kill_two_nodes", "kill_etcd", "kill_two_etcd"),
     *("kill_everything", "kill_while_joining", "pause_node", "pause_committer", "pause_etcd"),
-    *("pause_writers", "storm"),
+    *("pause_writers", "pause_readers", "storm"),
 ]
 DISK_FAULTS = [
     *("wipe_disk", "restore_old_disk", "truncate_disk", "corrupt_disk", "corrupt_cache"),
@@ -154,6 +154,12 @@ class Nemesis:
         with self.paused(self.committer()):
             time.sleep(0.3)
             self.load.pause_writers(self.rng.choice([2, 6]))
+
+    def pause_readers(self):
+        """They hold leases, and wake before or after those run out."""
+        for seconds in 0.3, 1, 3:
+            self.load.pause_readers(seconds)
+            time.sleep(1)
 
     def storm(self):
         """Pauses, crashes and restarts overlap, with no time to recover between them."""

@@ -82,10 +82,23 @@ class RestingClient(Client):
                 box = Box(box.array, *(slice(start, start + 1) for start in starts), BOTH)
             yield from self.poll(box)
 
+    def sweeper(self):
+        """Goes round the steps with plain reads, so that its handle reads ahead."""
+        while True:
+            shape, steps = self.scene.draw(self.rng), self.scene.atoms[0]
+            for turn in range(40):
+                step = slice(turn % steps, turn % steps + 1)
+                self.read(Box(shape.array, step, shape.rows, shape.columns, shape.parity))
+                yield
+
     def forker(self):
-        """Its child polls through the same handles with no pause, and is frozen amid its reads."""
+        """Its child polls through the same handles with no pause, and is frozen amid its reads.
+        At the fork, the parent holds the child's first cells under a lease."""
         for number in itertools.count(next(self.record.ids) * CHILD_NUMBERS):
-            self.read(box := self.scene.draw(self.rng))
+            box = self.scene.draw(self.rng)
+            for _ in range(5):
+                self.read(box)
+                time.sleep(0.01)
             if not (child := os.fork()):
                 self.run_child(box, number)
             while not (ended := os.waitid(os.P_PID, child, os.WEXITED | os.WNOHANG)):
@@ -100,6 +113,7 @@ class RestingClient(Client):
         ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
         os.nice(10)
         self.record = Recorder(self.record.path.parent, self.scene.name, number)
+        time.sleep(self.rng.choice([0, 0.2]))
         for _ in self.poll(box):
             pass
         os._exit(0)

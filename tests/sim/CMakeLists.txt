@@ -29,12 +29,15 @@ if(UPWELL_SABOTAGE)
           ignore-intents
           ignore-lease-expiry
           keep-cache-of-another-life
+          keep-recalled-leases
+          lease-despite-intent
           leave-before-lease-ends
           read-freed-version
           release-before-archived
           reuse-tickets
           serve-revoked-user
           serve-stale-cache
+          skip-asking
           skip-barrier
           skip-missing-piece
           skip-second-round
@@ -42,7 +45,9 @@ if(UPWELL_SABOTAGE)
           skip-sync
           stale-helper
           trust-the-path
-          unknown-as-unavailable)
+          unknown-as-unavailable
+          use-expired-lease
+          write-under-lease)
     add_test(NAME Sabotage.${bug} COMMAND upwell_sim 0 5000 --catch ${bug})
     set_tests_properties(Sabotage.${bug} PROPERTIES LABELS sabotage)
   endforeach()

@@ -5,7 +5,6 @@
 #include "client/admin.h"
 #include "client/snapshots.h"
 #include "client/write.h"
-#include "sim/cluster/fetcher.h"
 
 namespace upwell::sim {
 namespace {
@@ -39,7 +38,7 @@ Workload::Workload(Testbed& testbed, Severity severity)
   actions_.insert(actions_.end(), dice_.OneOf({6, 20, 40}), &Workload::Write);
   actions_.insert(actions_.end(), dice_.OneOf({6, 20, 40}), &Workload::Read);
   for (const Action rare :
-       {&Workload::Sweep, &Workload::Hammer, &Workload::Append, &Workload::Follow, &Workload::Drop,
+       {&Workload::Sweep, &Workload::Poll, &Workload::Hammer, &Workload::Append, &Workload::Follow, &Workload::Drop,
         &Workload::UseSnapshot, &Workload::UseLastingSnapshot, &Workload::UseScratchArray}) {
     actions_.insert(actions_.end(), dice_.OneOf({0, 1, 3}), rare);
   }
@@ -74,16 +73,21 @@ Task<> Workload::RunClient() {
       {.timeout = severity_ == Severity::kMild ? 30s : dice_.OneOf<Duration>({300ms, 2s, 5s, 30s}),
        .message_bytes = dice_.OneOf<std::int64_t>({256, 4 * kKiB, 4 * kMiB})});
   client.Spawn(RenewSnapshots(client));
+  const auto process = std::make_shared<ProcessCommons>();
+  process->client = &client;
+  process->budget_bytes = dice_.OneOf<std::int64_t>({0, 2 * kKiB, kMiB, kMiB, kMiB});
   Scope workers;
-  for (auto count = dice_.Between(1, 2); count > 0; --count) workers.Spawn(RunWorker(client));
+  for (auto count = dice_.Between(1, 2); count > 0; --count) workers.Spawn(RunWorker(client, process));
   co_await workers.Join();
 }
 
-Task<> Workload::RunWorker(Client& client) {
+Task<> Workload::RunWorker(Client& client, std::shared_ptr<ProcessCommons> process) {
   Session session{client};
   while (session.handles.size() < witness_.arrays.size()) {
     auto handle = co_await witness_.Open(client, witness_.arrays[session.handles.size()]);
     if (handle.ok()) {
+      handle->ahead = std::make_shared<ReadAhead>(handle->reader, ReadAhead::Kind::kGuessed,
+                                                  std::make_unique<SimFetcher>(process));
       session.handles.push_back(*handle);
     } else {
       co_await burst_.Wait();
@@ -153,6 +157,17 @@ Task<> Workload::SweepThrough(Client& client, Handle handle) {
                                  : witness_.Read(client, handle, {box});
     if (!(co_await read).ok()) break;
     co_await Sleep(pace);
+  }
+}
+
+// The same box again and again, so that it is held early while others write.
+Task<> Workload::Poll(Session& session) {
+  const Handle& handle = dice_.Pick(session.handles);
+  const Box box = RandomBox(*handle.array);
+  const Duration pace = dice_.OneOf<Duration>({1ms, 30ms, 300ms});
+  for (auto left = dice_.Between(4, 20); left > 0; --left) {
+    if (!(co_await witness_.Read(session.client, handle, {box})).ok()) break;
+    co_await Sleep(dice_.Between({0s, pace}));
   }
 }
 

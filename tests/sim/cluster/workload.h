@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "sim/cluster/fetcher.h"
 #include "sim/cluster/setup.h"
 #include "sim/cluster/testbed.h"
 
@@ -36,12 +37,13 @@ class Workload {
   using Action = Task<> (Workload::*)(Session&);
 
   Task<> RunClient();
-  Task<> RunWorker(Client& client);
+  Task<> RunWorker(Client& client, std::shared_ptr<ProcessCommons> process);
   Task<> KeepBursting();
 
   Task<> Write(Session& session);
   Task<> Read(Session& session);
   Task<> Sweep(Session& session);
+  Task<> Poll(Session& session);
   Task<> Hammer(Session& session);
   Task<> Append(Session& session);
   Task<> Follow(Session& session);
