@@ -10,7 +10,10 @@ import pytest
 from history import OK
 
 CAMPAIGNS = {
-    "crashes": (["kill_committer", "pause_node", "pause_readers", "wipe_disk", "kill_everything"], {}),
+    "crashes": (
+        ["kill_committer", "pause_node", "pause_readers", "wipe_disk", "kill_everything"],
+        {},
+    ),
     "damage": (["corrupt_disk", "kill_while_draining"], {"lease": "0", "tls": "on"}),
 }
 

@@ -50,7 +50,8 @@ struct Stage {
   }
   Future<Status> StartNext() {
     Witness& witness = scenario.testbed.witness;
-    return Scenario::Start(*reader, witness.Next(*process->client, reader->handle, *ahead, declared));
+    return Scenario::Start(*reader,
+                           witness.Next(*process->client, reader->handle, *ahead, declared));
   }
   bool IsThere(FreshShape shape = FreshShape::kNone) {
     return ahead->TakeNextNow(shape, reader->process.Now()).has_value();
@@ -128,7 +129,9 @@ std::string ReaderIsPaused() {
 }
 
 std::string LeaseArrivesLate() {
-  Stage stage;
+  NodeOptions options = Scenario::Nodes(3);
+  options.lease = 200ms;
+  Stage stage(options);
   stage.Fetch(stage.chunk);
   EXPECT_TRUE(stage.IsThere());
   stage.scenario.Hold([](const Message& m) { return m.to == "reader"; });
@@ -255,7 +258,8 @@ std::string NewCellsMeetAPausedReader() {
   stage.world.RunFor(10ms);
   stage.scenario.array.NoteLength(3, stage.scenario.testbed.witness.Tick());
   stage.Write({{2, 3}, {0, 1}, {0, 2}});  // Half of one chunk.
-  EXPECT_TRUE(stage.scenario.Await(stage.scenario.Read(*stage.reader, {{2, 3}, {0, 1}, {0, 2}})).ok());
+  EXPECT_TRUE(
+      stage.scenario.Await(stage.scenario.Read(*stage.reader, {{2, 3}, {0, 1}, {0, 2}})).ok());
   stage.Fetch({{2, 3}, {0, 2}, {0, 4}});
   stage.reader->process.Pause();
   return stage.Write({{2, 3}, {1, 2}, {0, 4}}) > 100ms ? "the write waited" : "";
@@ -278,22 +282,22 @@ struct Story {
 };
 
 const std::vector<Story> kStories{
-        {"Overwrite", Overwrite, {"write-under-lease", "keep-recalled-leases"}},
-        {"OverwriteWithNoLeases", OverwriteWithNoLeases, {"skip-asking"}},
-        {"ReaderIsCutOff", ReaderIsCutOff, {"use-expired-lease"}},
-        {"ReaderIsPaused", ReaderIsPaused, {"use-expired-lease"}},
-        {"LeaseArrivesLate", LeaseArrivesLate, {"lease-from-arrival"}},
-        {"WriteIsStagedFirst", WriteIsStagedFirst, {"lease-despite-intent", "one-lease-for-all"}},
-        {"WriteOvertakesTheLoad", WriteOvertakesTheLoad, {"lease-overtaken-cells"}},
-        {"ShardIsHandedOff", ShardIsHandedOff, {"leave-under-lease"}},
-        {"OwnerDies", OwnerDies, {"lease-outlives-member"}},
-        {"StepIsDropped", StepIsDropped, {"edit-under-lease"}},
-        {"ArrayIsRemoved", ArrayIsRemoved, {"edit-under-lease"}},
-        {"ArrayIsWidened", ArrayIsWidened, {"lease-covers-shape"}},
-        {"UserIsRevoked", UserIsRevoked, {"edit-under-lease"}},
-        {"ReaderForks", ReaderForks, {"inherit-leases"}},
-        {"NewCellsMeetAPausedReader", NewCellsMeetAPausedReader, {"lease-unwritten-cells"}},
-        {"LoopOfOverwrites", LoopOfOverwrites, {"lease-contended-cells"}}};
+    {"Overwrite", Overwrite, {"write-under-lease", "keep-recalled-leases"}},
+    {"OverwriteWithNoLeases", OverwriteWithNoLeases, {"skip-asking"}},
+    {"ReaderIsCutOff", ReaderIsCutOff, {"use-expired-lease"}},
+    {"ReaderIsPaused", ReaderIsPaused, {"use-expired-lease"}},
+    {"LeaseArrivesLate", LeaseArrivesLate, {"lease-from-arrival"}},
+    {"WriteIsStagedFirst", WriteIsStagedFirst, {"lease-despite-intent", "one-lease-for-all"}},
+    {"WriteOvertakesTheLoad", WriteOvertakesTheLoad, {"lease-overtaken-cells"}},
+    {"ShardIsHandedOff", ShardIsHandedOff, {"leave-under-lease"}},
+    {"OwnerDies", OwnerDies, {"lease-outlives-member"}},
+    {"StepIsDropped", StepIsDropped, {"edit-under-lease"}},
+    {"ArrayIsRemoved", ArrayIsRemoved, {"edit-under-lease"}},
+    {"ArrayIsWidened", ArrayIsWidened, {"lease-covers-shape"}},
+    {"UserIsRevoked", UserIsRevoked, {"edit-under-lease"}},
+    {"ReaderForks", ReaderForks, {"inherit-leases"}},
+    {"NewCellsMeetAPausedReader", NewCellsMeetAPausedReader, {"lease-unwritten-cells"}},
+    {"LoopOfOverwrites", LoopOfOverwrites, {"lease-contended-cells"}}};
 
 class Stories : public testing::TestWithParam<Story> {};
 

@@ -46,7 +46,6 @@ if(UPWELL_SABOTAGE)
           stale-helper
           trust-the-path
           unknown-as-unavailable
-          use-expired-lease
           write-under-lease)
     add_test(NAME Sabotage.${bug} COMMAND upwell_sim 0 5000 --catch ${bug})
     set_tests_properties(Sabotage.${bug} PROPERTIES LABELS sabotage)

@@ -37,9 +37,9 @@ Workload::Workload(Testbed& testbed, Severity severity)
   hot_region_ = RandomBox(witness_.arrays.front());
   actions_.insert(actions_.end(), dice_.OneOf({6, 20, 40}), &Workload::Write);
   actions_.insert(actions_.end(), dice_.OneOf({6, 20, 40}), &Workload::Read);
-  for (const Action rare :
-       {&Workload::Sweep, &Workload::Poll, &Workload::Hammer, &Workload::Append, &Workload::Follow, &Workload::Drop,
-        &Workload::UseSnapshot, &Workload::UseLastingSnapshot, &Workload::UseScratchArray}) {
+  for (const Action rare : {&Workload::Sweep, &Workload::Poll, &Workload::Hammer, &Workload::Append,
+                            &Workload::Follow, &Workload::Drop, &Workload::UseSnapshot,
+                            &Workload::UseLastingSnapshot, &Workload::UseScratchArray}) {
     actions_.insert(actions_.end(), dice_.OneOf({0, 1, 3}), rare);
   }
   if (severity != Severity::kMild && dice_.Chance(0.4)) {
@@ -77,7 +77,8 @@ Task<> Workload::RunClient() {
   process->client = &client;
   process->budget_bytes = dice_.OneOf<std::int64_t>({0, 2 * kKiB, kMiB, kMiB, kMiB});
   Scope workers;
-  for (auto count = dice_.Between(1, 2); count > 0; --count) workers.Spawn(RunWorker(client, process));
+  for (auto count = dice_.Between(1, 2); count > 0; --count)
+    workers.Spawn(RunWorker(client, process));
   co_await workers.Join();
 }
 
