@@ -90,7 +90,8 @@ std::vector<LostPiece> Mender::Outstanding(ShardId shard) const {
 
 Task<Status> Mender::NoteMissing(std::optional<ShardId> at_once) {
   const MonotonicTime overdue = Now() - kTimeoutsBeforeListing * options_.failure_timeout;
-  std::vector<LostPiece> pieces = salvager_.TakeLostImages();
+  std::ranges::move(salvager_.TakeLostImages(), std::back_inserter(unlisted_images_));
+  std::vector<LostPiece> pieces = unlisted_images_;
   for (const auto& [key, need] : pieces_.missing()) {
     if (!need.sought_since || !log_.Owns(need.shard)) continue;
     if (*need.sought_since > overdue && need.shard != at_once) continue;
@@ -106,7 +107,9 @@ Task<Status> Mender::NoteMissing(std::optional<ShardId> at_once) {
                         .number = key.part});
     }
   }
-  co_return co_await Log(pb::Losses::NOTE, std::move(pieces));
+  UPWELL_CO_TRY(co_await Log(pb::Losses::NOTE, std::move(pieces)));
+  unlisted_images_.clear();
+  co_return Status();
 }
 
 Task<Result<bool>> Mender::Mend(ShardId shard) {
