@@ -15,6 +15,8 @@ target_link_options(upwell_shared PRIVATE
   LINKER:--version-script=${exports} LINKER:--as-needed
   LINKER:-z,nodelete)  # Its threads and fork handlers outlive a dlclose.
 target_include_directories(upwell_shared INTERFACE $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
+# Under conda, a system compiler must find the newer libstdc++ that lies beside the library.
+target_link_directories(upwell_shared INTERFACE $<INSTALL_INTERFACE:${CMAKE_INSTALL_LIBDIR}>)
 target_compile_features(upwell_shared INTERFACE cxx_std_20)
 if(SKBUILD) # A wheel holds no symbolic links, so a linker script stands in for one.
   get_target_property(soversion upwell_shared SOVERSION)
