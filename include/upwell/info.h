@@ -13,6 +13,7 @@
 
 #include "upwell/array_spec.h"
 #include "upwell/box.h"
+#include "upwell/load.h"
 
 namespace upwell {
 
@@ -119,6 +120,7 @@ struct NodeStatus {
   std::map<std::string, std::int64_t> counters;
   std::vector<std::string> problems;
   std::vector<std::string> sweeps;
+  std::vector<ClientLoad> loads;  // Of its busiest users and clients.
 };
 
 struct ClusterStatus {

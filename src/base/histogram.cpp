@@ -8,10 +8,14 @@
 
 namespace upwell {
 
+std::string Histogram::Bucket(std::string_view name, std::string_view bound) {
+  return fmt::format("{}{}{}", name, kInfix, bound);
+}
+
 Histogram::Histogram(Counters& counters, const std::string& name)
     : sum_ns_(counters[name + "_ns"]) {
   for (std::size_t i = 0; i < kBounds.size(); ++i) {
-    buckets_[i] = &counters[fmt::format("{}{}{}", name, kInfix, kBounds[i])];
+    buckets_[i] = &counters[Bucket(name, kBounds[i])];
   }
 }
 

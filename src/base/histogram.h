@@ -20,6 +20,9 @@ class Histogram {
       "0.0001", "0.00025", "0.0005", "0.001", "0.0025", "0.005", "0.01", "0.025", "0.05",
       "0.1",    "0.25",    "0.5",    "1",     "2.5",    "5",     "10",   "30",    "+Inf"};
 
+  // The name of a bucket's counter.
+  static std::string Bucket(std::string_view name, std::string_view bound);
+
   Histogram(Counters& counters, const std::string& name);
 
   void Add(Duration took);

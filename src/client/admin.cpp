@@ -48,6 +48,17 @@ Task<Status> AskStatus(Client& client, const ClusterMap::Node& node, NodeStatus&
   status.counters.insert(response.counters().begin(), response.counters().end());
   status.problems.assign(response.problems().begin(), response.problems().end());
   status.sweeps.assign(response.sweeps().begin(), response.sweeps().end());
+  for (const pb::ClientLoad& load : response.loads()) {
+    ClientLoad& out = status.loads.emplace_back(ClientLoad{
+        .user = load.user(),
+        .client = load.client(),
+        .priority =
+            static_cast<Priority>(std::min<std::uint32_t>(load.priority(), Raw(Priority::kHigh))),
+        .running = load.running()});
+    for (int i = 0; i < std::min<int>(load.rates_size(), ClientLoad::kRates.size()); ++i) {
+      out.*ClientLoad::kRates.at(i) = load.rates(i);
+    }
+  }
   co_return Status();
 }
 

@@ -46,8 +46,8 @@ void Staging::Resume(const pb::Change& staged) {
   }
 }
 
-Task<Status> Staging::Complete(bool may_give_way) {
-  may_give_way_ = may_give_way;
+Task<Status> Staging::Complete(Reservations* reservations) {
+  reservations_ = reservations;
   Scope following;
   following.Spawn(FollowMap());
   if (client_.view().map()->shard_count() == 0) {
@@ -162,6 +162,8 @@ Task<Status> Staging::Send(MemberId member, const Job& job, const PieceList& par
   });
   for (Backoff backoff(client_.runtime());; co_await backoff.Pause()) {
     const Semaphore::Permit room = co_await client_.staging_room().Acquire(parcel.bytes);
+    request.set_may_give_way(reservations_ != nullptr);
+    request.set_prepared(reservations_ != nullptr && reservations_->prepared());
     std::vector<Bytes> cells;
     if (!resumed_) cells.push_back(co_await Gather(parcel));
     const auto reply =
@@ -171,10 +173,11 @@ Task<Status> Staging::Send(MemberId member, const Job& job, const PieceList& par
       client_.NotePosition(Version{reply->message.staged_at()});
       client_.NoteMapVersion(reply->message.map_version());
       receipts += reply->message.receipt();
+      if (reply->message.watched() && reservations_ != nullptr) reservations_->KeepAt(job.address);
       retry_.NoteProgress();
       co_return Status();
     }
-    if (reply.code() == Code::kNoSpace ? may_give_way_ : !MayPass(reply.code()))
+    if (reply.code() == Code::kNoSpace ? reservations_ != nullptr : !MayPass(reply.code()))
       co_return reply.status();
     retry_.NoteObstacle(reply.status());
     hurry_.NotifyAll();

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "client/change.h"
-#include "client/retry.h"
+#include "client/reservations.h"
 
 namespace upwell {
 
@@ -18,9 +18,9 @@ class Staging {
   void Resume(const pb::Change& staged);
 
   // Stages what is missing, until the map says that the log would accept the change. Call it again
-  // once the map has changed. With `may_give_way`, it fails with kNoSpace when uncommitted writes
-  // fill a member's disk.
-  Task<Status> Complete(bool may_give_way);
+  // once the map has changed. If the write has `reservations`, it fails with kNoSpace when it must
+  // give way to others on a member's disk. With null, it waits there.
+  Task<Status> Complete(Reservations* reservations);
 
   // Whether any member may hold a piece.
   bool began_sending() const { return began_sending_; }
@@ -52,7 +52,7 @@ class Staging {
   std::set<std::pair<ShardId, MemberId>> acks_;
   std::string receipts_;  // For exactly the pieces of `acks_`.
   bool began_sending_ = false;
-  bool may_give_way_ = false;
+  Reservations* reservations_ = nullptr;
   bool resumed_ = false;
   Version began_ = kLatest;
   Status refusal_;  // A failure that no further try can mend.

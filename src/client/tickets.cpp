@@ -81,7 +81,7 @@ Task<Status> CopyToNewMembers(Client& client, pb::Change& part, Retry& retry) {
   UPWELL_CO_TRY(planned);
   Staging staging(client, *planned, IdOf(part), retry);
   staging.Resume(part);
-  const Status status = co_await staging.Complete(/*may_give_way=*/false);
+  const Status status = co_await staging.Complete(/*reservations=*/nullptr);
   if (status.ok()) staging.Attest(part);
   co_return status.code() == Code::kDataLoss ? StaleTicket() : status;
 }

@@ -26,19 +26,24 @@ constexpr Duration kLastTryMargin = 250ms;
 // One change under one id, from its first piece to the log's last word.
 class Attempt {
  public:
-  Attempt(Client& client, PlannedChange& change, bool& in_doubt)
+  Attempt(Client& client, PlannedChange& change, Goal goal, bool& in_doubt)
       : client_(client),
+        change_(change),
+        goal_(goal),
         message_(change.message),
         in_doubt_(in_doubt),
         id_{client.runtime().Random(), client.runtime().Random()},
         retry_(client),
+        reservations_(client, id_, goal == Goal::kPrepare),
         staging_(client, change, id_, retry_) {}
 
-  // Gives nothing if the change came too late, and may start again under a new id.
-  Task<std::optional<Result<Version>>> Run(Goal goal) {
+  // Gives nothing if the change came too late, and may start again under a new id. One that has
+  // had to give way `queues` for its room before it sends anything.
+  Task<std::optional<Result<Version>>> Run(bool queues) {
     SetId(id_, &message_);
+    if (queues) UPWELL_CO_TRY(co_await reservations_.Await(change_, retry_));
     std::optional<Result<Version>> outcome;
-    if (goal == Goal::kCommit) {
+    if (goal_ == Goal::kCommit) {
       outcome = co_await Commit();
     } else {
       const Status staged = co_await Stage();
@@ -57,6 +62,8 @@ class Attempt {
   Status Fail(const Status& cause) const;
 
   Client& client_;
+  const PlannedChange& change_;
+  const Goal goal_;
   pb::Change& message_;
   // Whether the log may have taken a request, or may yet. Only its verdict can end that.
   bool& in_doubt_;
@@ -65,6 +72,7 @@ class Attempt {
   MonotonicTime tried_at_;
   const WriteId id_;
   Retry retry_;
+  Reservations reservations_;
   Staging staging_;
 };
 
@@ -75,7 +83,7 @@ Status Refusal(const pb::CommitResponse& response) {
 
 Task<Status> Attempt::Stage() {
   if (!message_.parts().empty()) {
-    UPWELL_CO_TRY(co_await staging_.Complete(tries_ == 0));
+    UPWELL_CO_TRY(co_await staging_.Complete(tries_ == 0 ? &reservations_ : nullptr));
     staging_.Attest(message_);
   }
   if (!message_.prepared().empty()) co_return co_await CompletePrepared(client_, message_, retry_);
@@ -99,6 +107,12 @@ Task<std::optional<Result<Version>>> Attempt::Commit() {
       case pb::CommitResponse::VERDICT_COMMITTED:
         co_return Version{response->version()};
       case pb::CommitResponse::VERDICT_REFUSED:
+        if (Refusal(*response).code() == Code::kCancelled && !change_.parts.empty()) {
+          // A member gave it up, perhaps after the log had forgotten an earlier try's verdict.
+          in_doubt_ = doubted_before_try_;
+          co_return Fail(
+              {Code::kNoSpace, "the write fell silent while others waited for its room"});
+        }
         in_doubt_ = false;
         co_return Refusal(*response);
       case pb::CommitResponse::VERDICT_TURNED_AWAY:
@@ -170,18 +184,20 @@ Status Attempt::Fail(const Status& cause) const {
 Task<Result<Version>> RunAttempts(Client& client, PlannedChange& change, Goal goal,
                                   bool* in_doubt) {
   bool unwatched = false;
+  int gave_way = 0;
   std::optional<Retry> giving_way;
   Duration longest_pause = kFirstGiveWayPause;
   for (int overtaken = 0; overtaken < kMaxIds;) {
-    Attempt attempt(client, change, in_doubt != nullptr ? *in_doubt : unwatched);
-    auto outcome = co_await attempt.Run(goal);
+    Attempt attempt(client, change, goal, in_doubt != nullptr ? *in_doubt : unwatched);
+    auto outcome = co_await attempt.Run(gave_way > 0);
     if (!outcome) {
       ++overtaken;
       continue;
     }
     if (outcome->code() != Code::kNoSpace) co_return *std::move(outcome);
-    // Writes that each hold part of the room would wait for each other for ever. They all let go,
-    // and come back at different times.
+    if (++gave_way == 1) continue;
+    // Even with its room reserved, a write may meet a full disk. Those that do come back at
+    // different times.
     if (!giving_way) giving_way.emplace(client);
     giving_way->NoteObstacle(outcome->status());
     if (giving_way->expired()) co_return giving_way->GiveUp("write");

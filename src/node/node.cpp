@@ -160,6 +160,7 @@ class Node {
     Route<EvictMethod>(inspector_, &Inspector::Evict);
     Route<LossesMethod>(losses_, &LossService::Serve);
     Route<StatusMethod>(status_, &StatusService::Report);
+    Route<ReserveMethod>(write_room_, &WriteRoom::Reserve);
     Route<StageMethod>(stages_, &StageService::Stage);
   }
 
@@ -224,8 +225,8 @@ class Node {
   PulseKeeper pulse_{log_, archive_, appender_};
   Checkpointer checkpointer_{log_,   options_,   world_.runtime, archive_,
                              pulse_, world_.log, appender_};
-  CommitService commits_{log_,   options_,  world_.runtime, pacer_, barriers_,
-                         relay_, appender_, checkpointer_,  leases_};
+  CommitService commits_{log_,   options_,  world_.runtime, pacer_,  barriers_,
+                         relay_, appender_, checkpointer_,  leases_, counters_};
   AdminService admin_{log_, barriers_, appender_, mover_, checkpointer_};
   SnapshotExpiry snapshot_expiry_{log_, options_, world_.runtime, appender_};
   MemberService members_{log_, barriers_, appender_, election_, mover_, checkpointer_};
@@ -246,13 +247,15 @@ class Node {
                      counters_};
   PieceStore pieces_{log_, options_, world_.runtime, world_.disk, pacer_, counters_, tiers_};
   PeerPieces peers_{log_, options_, caller_, pieces_, tiers_.memory()};
-  StageService stages_{log_,    options_, counters_, barriers_, tiers_.memory(),
-                       pieces_, peers_,   leases_};
+  WriteRoom write_room_{log_, counters_, appender_, pieces_};
+  StageService stages_{log_,    options_, counters_,   barriers_, tiers_.memory(),
+                       pieces_, peers_,   write_room_, leases_};
   DirtyChunks dirty_{log_, pieces_, tiers_.memory(), std::bind_front(&Node::OnWritten, this)};
   Images images_{log_,   options_, world_.runtime, archive_, counters_, barriers_,
                  tiers_, pieces_,  peers_,         dirty_,   *usage_};
   ReadAdmission admission_{counters_, tiers_, images_};
-  Prefetcher prefetcher_{tiers_.policy(), std::bind_front(&Images::Prefetch, &images_)};
+  Prefetcher prefetcher_{tiers_.policy(), std::bind_front(&Images::Prefetch, &images_),
+                         std::bind_front(&Usage::HasLeft, usage_)};
   Merger merger_{log_, images_, pieces_, dirty_};
   ImageService image_service_{log_, barriers_, tiers_, pieces_, images_, prefetcher_, admission_};
   HotImages hot_images_{log_, options_, world_.runtime, caller_, tiers_.memory(), image_service_};

@@ -4,8 +4,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <span>
 
+#include "base/histogram.h"
 #include "config/quantity.h"
+#include "report/loads.h"
 
 namespace upwell {
 namespace {
@@ -32,6 +35,21 @@ class Reading {
   std::string Wait() const {
     if ((*this)["reads"] == 0) return "-";
     return fmt::format("{:.2f} ms", (*this)["read_wait_ns"] / (*this)["reads"] / 1e6);
+  }
+  std::string P99(const std::string& histogram) const {
+    const auto count = [&](std::string_view bound) {
+      return (*this)[Histogram::Bucket(histogram, bound)];
+    };
+    double above = 0;
+    for (const std::string_view bound : Histogram::kBounds) above += count(bound);
+    if (above == 0) return "-";
+    const double allowed = above / 100;
+    for (const std::string_view bound :
+         std::span(Histogram::kBounds).first(Histogram::kBounds.size() - 1)) {
+      above -= count(bound);
+      if (above <= allowed) return fmt::format("under {} s", bound);
+    }
+    return "longer";
   }
   std::string Use(const std::string& tier) const {
     return fmt::format("{} of {}", Share(tier + "_used_bytes_now", tier + "_cap_bytes_now"),
@@ -100,6 +118,7 @@ Dashboard DashboardMaker::Next(const ClusterStatus& status,
           seconds > 0 ? fmt::format("over the last {:.1f} s", seconds) : "since the nodes started",
       .nodes = {{"NODE", "ADDRESS", "RACK", "STATE", "OWNS/HOLDS", "READS", "READY", "WAIT", "SENT",
                  "MEMORY", "PEAK RSS", "DISK", "BACKLOG"}}};
+  dashboard.loads = LoadTable(status);
   ClusterStatus changes = status;
   for (NodeStatus& node : changes.nodes) {
     Counters change = ChangeOf(node);
@@ -124,6 +143,8 @@ Dashboard DashboardMaker::Next(const ClusterStatus& status,
       {"Waited for archive", total.Share("reads_archive", "reads")},
       {"Mean wait", total.Wait()},
       {"Skew", Skew(changes, total)},
+      {"Read wait, p99", total.P99("read_wait")},
+      {"Commit, p99", total.P99("commit")},
       {"Memory", total.Use("memory")},
       {"Disk", total.Use("disk")},
       {"Loaded from disk", total.Flow("disk_read_bytes")},
@@ -136,7 +157,7 @@ Dashboard DashboardMaker::Next(const ClusterStatus& status,
   return dashboard;
 }
 
-std::string FormatDashboard(const Dashboard& dashboard, bool with_sweeps) {
+std::string FormatDashboard(const Dashboard& dashboard, bool in_full) {
   std::string text;
   for (const std::string& sentence : dashboard.health.sentences) text += Printable(sentence) + "\n";
   Table figures;
@@ -147,7 +168,8 @@ std::string FormatDashboard(const Dashboard& dashboard, bool with_sweeps) {
   }
   text += fmt::format("\nFigures {}:\n{}\n{}", dashboard.period, FormatTable(figures),
                       FormatTable(dashboard.nodes));
-  if (with_sweeps && !dashboard.sweeps.empty()) {
+  if (in_full && !dashboard.loads.empty()) text += "\n" + FormatTable(dashboard.loads);
+  if (in_full && !dashboard.sweeps.empty()) {
     text += "\nSweeps being followed:\n";
     for (const std::string& sweep : dashboard.sweeps) text += "  " + Printable(sweep) + "\n";
   }

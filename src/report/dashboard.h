@@ -16,6 +16,7 @@ struct Dashboard {
   std::string period;  // What the figures cover, as in "over the last 2.0 s".
   std::vector<std::pair<std::string, std::string>> figures;
   Table nodes;
+  Table loads;  // By user and client, over the last few seconds.
   std::vector<std::string> sweeps;
 };
 
@@ -36,6 +37,7 @@ class DashboardMaker {
   std::optional<std::chrono::steady_clock::time_point> last_at_;
 };
 
-std::string FormatDashboard(const Dashboard& dashboard, bool with_sweeps);
+// `in_full` adds the loads and the sweeps.
+std::string FormatDashboard(const Dashboard& dashboard, bool in_full);
 
 }  // namespace upwell

@@ -7,6 +7,7 @@
 
 #include "config/quantity.h"
 #include "report/json.h"
+#include "report/loads.h"
 
 namespace upwell {
 namespace {
@@ -114,6 +115,18 @@ std::string StatusJson(const ClusterStatus& status) {
     for (const auto& [name, total] : totals) entry.emplace(name, CounterOf(node.counters, name));
     nodes.push_back(std::move(entry));
   }
+  Json loads = Json::array();
+  for (const ClientLoad& load : SumLoads(status)) {
+    loads.push_back({{"user", load.user},
+                     {"client", load.client},
+                     {"priority", PriorityName(load.priority)},
+                     {"running", load.running},
+                     {"requests_per_s", load.requests_per_s},
+                     {"read_bytes_per_s", load.read_bytes_per_s},
+                     {"written_bytes_per_s", load.written_bytes_per_s},
+                     {"archive_bytes_per_s", load.archive_bytes_per_s},
+                     {"waited_s_per_s", load.waited_s_per_s}});
+  }
   const Health health = Judge(status);
   return Dump({{"safe", health.safe},
                {"healthy", health.healthy},
@@ -123,6 +136,7 @@ std::string StatusJson(const ClusterStatus& status) {
                {"shards_with_no_copy", status.shards_with_no_copy},
                {"shards_moving", status.shards_moving},
                {"totals", totals},
+               {"loads", std::move(loads)},
                {"nodes", std::move(nodes)}});
 }
 

@@ -46,6 +46,11 @@ std::shared_ptr<Usage::Meter> Usage::MeterOf(const Origin& origin) {
   return meter;
 }
 
+bool Usage::HasLeft(const Requester& requester) const {
+  const auto meter = meters_.find({requester.user, requester.rank, requester.client});
+  return meter == meters_.end() || meter->second.use_count() == 1;
+}
+
 void Usage::NoteArchiveRead(std::int64_t bytes) {
   const Requester from = CurrentRequester();
   // An overdue request names no client, and counts for the user's first.

@@ -33,6 +33,9 @@ class Usage {
   // All connections of one client share it. It is not forgotten while anyone holds it.
   std::shared_ptr<Meter> MeterOf(const Origin& origin);
 
+  // Whether the client has no connection left.
+  bool HasLeft(const Requester& requester) const;
+
   // Counts a load from the archive for the running task's requester.
   void NoteArchiveRead(std::int64_t bytes);
 

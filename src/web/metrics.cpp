@@ -10,15 +10,11 @@
 namespace upwell {
 namespace {
 
-std::string BucketName(std::string_view histogram, std::string_view bound) {
-  return fmt::format("{}{}{}", histogram, Histogram::kInfix, bound);
-}
-
 std::string FormatHistogram(const Counters& counters, const std::string& name) {
   std::string text = fmt::format("# TYPE upwell_{}_seconds histogram\n", name);
   std::int64_t count = 0;
   for (const std::string_view bound : Histogram::kBounds) {
-    count += CounterOf(counters, BucketName(name, bound));
+    count += CounterOf(counters, Histogram::Bucket(name, bound));
     text += fmt::format("upwell_{}_seconds_bucket{{le=\"{}\"}} {}\n", name, bound, count);
   }
   return text + fmt::format("upwell_{0}_seconds_sum {1}\nupwell_{0}_seconds_count {2}\n", name,
@@ -32,7 +28,8 @@ std::string FormatMetrics(const Counters& counters) {
   for (const auto& [counter, count] : counters) {
     if (counter.find(Histogram::kInfix) != std::string::npos) continue;
     if (std::string stem = counter;
-        CutSuffix(stem, "_ns") && counters.contains(BucketName(stem, Histogram::kBounds.back()))) {
+        CutSuffix(stem, "_ns") &&
+        counters.contains(Histogram::Bucket(stem, Histogram::kBounds.back()))) {
       text += FormatHistogram(counters, stem);
       continue;
     }

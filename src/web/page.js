@@ -33,8 +33,9 @@ async function ask(path) {
   return response.json();
 }
 
-function showDashboard({ safe, healthy, summary, period, figures, nodes, sweeps }) {
+function showDashboard({ safe, healthy, summary, period, figures, nodes, loads, sweeps }) {
   const row = (tag, cells) => element("tr", ...cells.map((cell) => element(tag, cell)));
+  const rows = (table) => table.map((cells, i) => row(i === 0 ? "th" : "td", cells));
   const items = (texts) => texts.map((text) => element("li", text));
   byId("summary").className = healthy ? "good" : safe ? "warn" : "bad";
   byId("summary").replaceChildren(...items(summary));
@@ -42,7 +43,8 @@ function showDashboard({ safe, healthy, summary, period, figures, nodes, sweeps 
   byId("figures").replaceChildren(
     ...figures.map(([label, value]) => element("div", element("dt", label), element("dd", value))),
   );
-  byId("nodes").replaceChildren(...nodes.map((cells, i) => row(i === 0 ? "th" : "td", cells)));
+  byId("nodes").replaceChildren(...rows(nodes));
+  byId("loads").replaceChildren(...rows(loads.length > 0 ? loads : [["Nobody at the moment."]]));
   byId("sweeps").replaceChildren(...items(sweeps.length > 0 ? sweeps : ["None at the moment."]));
 }
 

@@ -120,6 +120,7 @@ class Routes {
                        {"period", made.period},
                        {"figures", made.figures},
                        {"nodes", made.nodes},
+                       {"loads", made.loads},
                        {"sweeps", made.sweeps}});
     dashboard_stale_at_ = Now() + kDashboardLifetime;
     co_return Status();

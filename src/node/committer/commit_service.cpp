@@ -96,9 +96,11 @@ Task<> PlaceNewArrays(Runtime& runtime, const LogState& state, pb::Change& chang
 }  // namespace
 
 Answered<CommitMethod> CommitService::Commit(const pb::Change& change, const Call& call) {
+  const MonotonicTime began = Now();
   co_await pacer_.Turn();
   auto response = co_await Decide(change, *call.from);
   co_await pacer_.Turn();
+  times_.Add(Now() - began);
   UPWELL_CO_TRY(response);
   if (response->version() == 0) response->set_version(Raw(log_.state().version));
   response->set_map_version(Raw(log_.state().map_version));

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "base/histogram.h"
 #include "node/access/receipts.h"
 #include "node/committer/checkpointer.h"
 #include "node/committer/log_shares.h"
@@ -22,7 +23,7 @@ class CommitService {
  public:
   CommitService(const LogView& log, const NodeOptions& options, Runtime& runtime, Pacer& pacer,
                 Barriers& barriers, Relay& relay, Appender& appender, Checkpointer& checkpointer,
-                ReaderLeases& leases)
+                ReaderLeases& leases, Counters& counters)
       : log_(log),
         options_(options),
         runtime_(runtime),
@@ -31,7 +32,8 @@ class CommitService {
         relay_(relay),
         appender_(appender),
         checkpointer_(checkpointer),
-        leases_(leases) {}
+        leases_(leases),
+        times_(counters, "commit") {}
 
   Answered<CommitMethod> Commit(const pb::Change& change, const Call& call);
 
@@ -52,6 +54,7 @@ class CommitService {
   Appender& appender_;
   Checkpointer& checkpointer_;
   ReaderLeases& leases_;
+  Histogram times_;
   WriteChecker checker_;
   Receipts receipts_{options_.peer_token};
   LogShares shares_{options_.write_window + options_.checkpoint_interval};

@@ -272,6 +272,11 @@ Task<Status> PieceStore::AwaitRoom(WriteId id, std::int64_t bytes) {
   co_return Status();
 }
 
+Status PieceStore::NoteFull() {
+  last_full_ = Now();
+  return NoRoom();
+}
+
 Status PieceStore::NoRoom() const {
   if (intent_bytes_ > committed_bytes_) {
     return Error(Code::kNoSpace, "the disk of node {} is full of writes that have yet to commit",

@@ -57,6 +57,8 @@ class PieceStore {
 
   bool HasIntentOn(const ChunkKey& chunk) const { return intents_.contains(chunk); }
 
+  bool HasIntentsOf(WriteId id) const { return intents_of_write_.contains(id); }
+
   // Notes the piece as missing unless it is here.
   void Require(const PieceKey& key, const Need& need);
   void NoteSought(const PieceKey& key, bool found);
@@ -66,8 +68,13 @@ class PieceStore {
   bool WantsCheckpoint() const;
   // Why a writer has lately had to wait for room, if one has.
   Status Backpressure() const;
+  // Notes that a writer has found no room, and gives the reason.
+  Status NoteFull();
   const Journal& journal() const { return journal_; }
   std::int64_t capacity_bytes() const { return capacity_bytes_; }
+  // The journal never empties to its last byte.
+  std::int64_t most_bytes_per_write() const { return capacity_bytes_ / 4 * 3; }
+  std::int64_t held_bytes() const { return intent_bytes_ + committed_bytes_; }
 
  private:
   Task<Status> TakeBackAwaitedPieces();

@@ -77,8 +77,7 @@ Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const
                                           Bytes cells) {
   if (MemberId{request.member()} != log_.self())
     co_return Error(Code::kWrongNode, "this node has rejoined");
-  // The journal never empties to its last byte.
-  const std::int64_t most_bytes = pieces_.capacity_bytes() / 4 * 3;
+  const std::int64_t most_bytes = pieces_.most_bytes_per_write();
   if (std::max<std::int64_t>(request.total_bytes(), std::ssize(cells)) > most_bytes) {
     co_return Error(Code::kLimitExceeded,
                     "the write puts {} bytes on node {}, whose disk takes {} at once; split it",
@@ -95,6 +94,8 @@ Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const
     co_return Error(Code::kInvalidArgument,
                     "the pieces do not match the {} bytes of cells that came", cells.size());
   }
+  const auto entered = room_.Enter(request, named->bytes);
+  UPWELL_CO_TRY(entered);
   std::optional<Semaphore::Permit> room;
   if (copies) {
     room = co_await memory_.Reserve(MemoryUse::kInbound, 2 * named->bytes);
@@ -115,8 +116,9 @@ Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const
   // Before the receipt, and so before the commit: no reader may see the old cells after another has
   // seen the new.
   co_await leases_.EndOn(named->cuts);
-  counters_["staged_bytes"] += named->bytes;
+  staged_bytes_ += named->bytes;
   Answer<pb::StageResponse> answer;
+  answer.message.set_watched(*entered != nullptr);
   answer.message.set_staged_at(Raw(*staged_at));
   answer.message.set_receipt(receipts_.Issue(request, *staged_at, call.from->account));
   answer.message.set_map_version(Raw(log_.state().map_version));

@@ -9,6 +9,7 @@
 #include "node/replica/log_view.h"
 #include "node/write/peer_pieces.h"
 #include "node/write/piece_store.h"
+#include "node/write/write_room.h"
 #include "rpc/call.h"
 #include "rpc/reply.h"
 #include "wire/methods.h"
@@ -19,14 +20,15 @@ class StageService {
  public:
   StageService(const LogView& log, const NodeOptions& options, Counters& counters,
                Barriers& barriers, MemoryCache& memory, PieceStore& pieces, PeerPieces& peers,
-               ReaderLeases& leases)
+               WriteRoom& room, ReaderLeases& leases)
       : log_(log),
         options_(options),
-        counters_(counters),
+        staged_bytes_(counters["staged_bytes"]),
         barriers_(barriers),
         memory_(memory),
         pieces_(pieces),
         peers_(peers),
+        room_(room),
         leases_(leases) {}
 
   Answered<StageMethod> Stage(const pb::StageRequest& request, const Call& call, Bytes cells);
@@ -44,11 +46,12 @@ class StageService {
 
   const LogView& log_;
   const NodeOptions& options_;
-  Counters& counters_;
+  std::int64_t& staged_bytes_;
   Barriers& barriers_;
   MemoryCache& memory_;
   PieceStore& pieces_;
   PeerPieces& peers_;
+  WriteRoom& room_;
   ReaderLeases& leases_;
   Receipts receipts_{options_.peer_token};
 };

@@ -4,6 +4,7 @@ namespace upwell {
 namespace {
 
 constexpr std::size_t kMaxReaders = 16'384;
+constexpr Duration kDeparturePoll = 200ms;
 constexpr Duration kRankLingers = 5s;
 
 }  // namespace
@@ -50,8 +51,17 @@ Task<> Prefetcher::Carry(Prefetch prefetch) {
   Requester requester = RequesterOf(prefetch.reader);
   requester.guess = true;
   last_prefetch_[requester.rank] = Now();
-  const std::optional<Tier> from =
-      co_await OnBehalfOf(requester, loader_(prefetch, !IsOutranked(requester.rank)));
+  const auto abandoned = [&] {
+    return requester.client != Requester::kOverdue && has_left_(requester);
+  };
+  std::optional<Tier> from;
+  Scope load;
+  load.Spawn(Into(OnBehalfOf(requester, loader_(prefetch, !IsOutranked(requester.rank))), from));
+  while (load.size() > 0 && !abandoned()) co_await load.Join(Now() + kDeparturePoll);
+  if (load.size() > 0) {
+    load.Cancel();
+    policy_.OnHint(prefetch.layout, prefetch.reader, {}, Now());
+  }
   policy_.OnPrefetched(prefetch.chunk, from, Now());
   Poke();
 }

@@ -19,7 +19,11 @@ class Prefetcher {
   // Unless it `may_queue`, it fails if it would have to wait for a turn at the archive.
   using Loader = std::function<Task<std::optional<Tier>>(Prefetch, bool may_queue)>;
 
-  Prefetcher(Policy& policy, Loader loader) : policy_(policy), loader_(std::move(loader)) {}
+  using HasLeft = std::function<bool(const Requester&)>;
+
+  // The loads of a reader whose client `has_left` are dropped, with its forecast.
+  Prefetcher(Policy& policy, Loader loader, HasLeft has_left)
+      : policy_(policy), loader_(std::move(loader)), has_left_(std::move(has_left)) {}
 
   Task<> Run();
 
@@ -36,6 +40,7 @@ class Prefetcher {
 
   Policy& policy_;
   Loader loader_;
+  HasLeft has_left_;
   MonotonicTime asleep_until_ = MonotonicTime::min();
   Signal poked_;
   // When the first is full, it replaces the second.

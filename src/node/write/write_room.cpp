@@ -1,0 +1,128 @@
+#include "node/write/write_room.h"
+
+#include "log/encoding.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::int64_t kSmallWritesDivisor = 8;  // This part of the journal is theirs alone.
+// A write is small if it is under the first part of the journal, or is one message under the
+// second.
+constexpr std::int64_t kTinyDivisor = 1024;
+constexpr std::int64_t kOneMessageDivisor = 64;
+constexpr Duration kSilence = 4 * kWriterPulse;
+constexpr Duration kWatchPeriod = 25ms;
+constexpr std::size_t kMaxWrites = 65'536;
+
+}  // namespace
+
+WriteRoom::WriteRoom(const LogView& log, Counters& counters, Appender& appender, PieceStore& pieces)
+    : log_(log),
+      appender_(appender),
+      pieces_(pieces),
+      given_up_(counters["silent_writes"]),
+      never_empty_(room_.TryAcquire(1).value()) {}
+
+Result<std::shared_ptr<void>> WriteRoom::Enter(const pb::StageRequest& request,
+                                               std::int64_t bytes) {
+  std::shared_ptr<Write> write;
+  if (const auto known = writes_.find(IdOf(request)); known != writes_.end()) {
+    write = known->second;
+  } else {
+    const std::int64_t total = std::max(request.total_bytes(), bytes);
+    const std::int64_t divisor = total == bytes ? kOneMessageDivisor : kTinyDivisor;
+    if (!request.may_give_way() || total <= pieces_.capacity_bytes() / divisor) return {nullptr};
+    Measure();
+    auto room = room_.TryAcquire(total);
+    if (!room) return Status(Code::kNoSpace, pieces_.NoteFull().message());
+    write = Add(IdOf(request), request.prepared());
+    write->room = std::move(room);
+  }
+  ++write->calls;
+  return std::shared_ptr<void>(write.get(),
+                               [this, write, bytes, &clock = Scheduler::Current()](void*) {
+                                 --write->calls;
+                                 write->heard_at = clock.Now();
+                                 Measure();
+                                 if (write->room) write->room->GiveBack(bytes);
+                               });
+}
+
+Answered<ReserveMethod> WriteRoom::Reserve(const pb::ReserveRequest& request) {
+  Answer<pb::ReserveResponse> answer;
+  const auto known = writes_.find(IdOf(request));
+  std::shared_ptr<Write> write = known == writes_.end() ? nullptr : known->second;
+  if (write) write->heard_at = Now();
+  // What can never fit is refused when it is staged.
+  if (request.total_bytes() <= 0 || request.total_bytes() > pieces_.most_bytes_per_write() ||
+      writes_.size() >= kMaxWrites) {
+    co_return answer;
+  }
+  Measure();
+  if (!write) {
+    write = Add(IdOf(request), request.prepared());
+    write->queueing.Spawn(Queue(*write, request.total_bytes()));
+  }
+  const std::uint64_t gains = gains_;
+  if (!write->room) co_await write->granted.Wait(Now() + kReserveWait);
+  if (!write->room) answer.message.set_obstacle(pieces_.NoteFull().message());
+  answer.message.set_moved(gains_ != gains);
+  co_return answer;
+}
+
+std::shared_ptr<WriteRoom::Write> WriteRoom::Add(WriteId id, bool prepared) {
+  auto write = std::make_shared<Write>();
+  write->prepared = prepared;
+  write->heard_at = Now();
+  writes_.emplace(id, write);
+  if (watching_.size() == 0) watching_.Spawn(Watch());
+  return write;
+}
+
+Task<> WriteRoom::Queue(Write& write, std::int64_t bytes) {
+  write.room = co_await room_.Acquire(bytes);
+  write.granted.NotifyAll();
+}
+
+void WriteRoom::Measure() {
+  const std::int64_t kept = pieces_.capacity_bytes() / kSmallWritesDivisor;
+  // Part of the journal is always segments that are partly freed, and no wait would free those.
+  const std::int64_t used = std::max(pieces_.held_bytes(), pieces_.journal().used_bytes() - kept);
+  const std::int64_t free = pieces_.capacity_bytes() - kept - used;
+  if (free > room_.capacity()) ++gains_;
+  room_.SetCapacity(free);
+}
+
+Task<> WriteRoom::Watch() {
+  Scope giving_up;
+  while (!writes_.empty()) {
+    co_await Sleep(kWatchPeriod);
+    Measure();
+    std::erase_if(writes_, [this](const auto& entry) {
+      const auto& [id, write] = entry;
+      const bool silent = write->calls == 0 && Now() - write->heard_at > kSilence;
+      return log_.machine().Decided(id) ||
+             (silent && (write->prepared || !pieces_.HasIntentsOf(id)));
+    });
+    if (room_.contended()) std::ignore = pieces_.NoteFull();
+    if (!pieces_.Backpressure().ok() && giving_up.size() == 0) giving_up.Spawn(GiveUpSilent());
+  }
+}
+
+// The log takes whichever comes first, this or the commit. A writer that was only slow starts
+// again.
+Task<> WriteRoom::GiveUpSilent() {
+  std::vector<pb::Record> records;
+  for (const auto& [id, write] : writes_) {
+    if (write->calls > 0 || write->prepared || Now() - write->heard_at <= kSilence) continue;
+    pb::Change& change = *records.emplace_back().mutable_change();
+    SetId(id, &change);
+    change.set_give_up(true);
+    change.set_began(Raw(log_.state().version));
+    write->heard_at = Now();  // So that the log has time to answer.
+  }
+  given_up_ += std::ssize(records);
+  if (!records.empty()) std::ignore = co_await appender_.Propose(std::move(records));
+}
+
+}  // namespace upwell

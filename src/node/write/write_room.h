@@ -1,0 +1,57 @@
+// Keeps large writes from filling a disk with parts that wait for each other.
+#pragma once
+
+#include <map>
+
+#include "node/replica/appender.h"
+#include "node/write/piece_store.h"
+#include "rpc/reply.h"
+#include "wire/messages.pb.h"
+#include "wire/room_methods.h"
+
+namespace upwell {
+
+// A large write gets room for all its pieces on this node at once, or none. If there is none, its
+// client lets go of the other members, and then waits at each in the order of their ids, so no
+// two writes wait for each other. The last of the journal is left to small writes.
+//
+// While room is short, the write of a client that has fallen silent is given up in the log. Room
+// decides only who waits: no promise rests on it.
+class WriteRoom {
+ public:
+  WriteRoom(const LogView& log, Counters& counters, Appender& appender, PieceStore& pieces);
+
+  // Call before a message's pieces are stored, and keep what it gives until they are. That is null
+  // for a small write. Fails with kNoSpace if the write must give way.
+  Result<std::shared_ptr<void>> Enter(const pb::StageRequest& request, std::int64_t bytes);
+
+  Answered<ReserveMethod> Reserve(const pb::ReserveRequest& request);
+
+ private:
+  struct Write {
+    bool prepared = false;  // Its process may end before it commits.
+    MonotonicTime heard_at;
+    int calls = 0;                          // Under way here.
+    std::optional<Semaphore::Permit> room;  // For the pieces that have yet to come.
+    Signal granted;
+    Scope queueing;
+  };
+
+  std::shared_ptr<Write> Add(WriteId id, bool prepared);
+  Task<> Queue(Write& write, std::int64_t bytes);
+  void Measure();
+  Task<> Watch();
+  Task<> GiveUpSilent();
+
+  const LogView& log_;
+  Appender& appender_;
+  PieceStore& pieces_;
+  std::int64_t& given_up_;
+  Semaphore room_{1};
+  Semaphore::Permit never_empty_;  // An empty semaphore would grant more than there is.
+  std::uint64_t gains_ = 0;        // How often room has come free.
+  std::map<WriteId, std::shared_ptr<Write>> writes_;
+  Scope watching_;
+};
+
+}  // namespace upwell
