@@ -8,6 +8,9 @@
 #include <aws/http/request_response.h>
 #include <aws/io/retry_strategy.h>
 #include <aws/s3/s3_client.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
 
 #include "base/status.h"
 #include "base/units.h"
@@ -71,6 +74,15 @@ void ReportClosed(void* promise) {
   std::unique_ptr<std::promise<void>>(static_cast<std::promise<void>*>(promise))->set_value();
 }
 
+// The request itself fails only minutes later, since s2n holds each failed connection for up to 30
+// s.
+void ReportHandshake(aws_channel_handler*, aws_channel_slot*, int error, void*) {
+  static std::atomic<bool> failing = false;
+  if (failing.exchange(error != 0) || error == 0) return;
+  spdlog::warn("no TLS handshake with S3: {}; check the endpoint and AWS_CA_BUNDLE",
+               aws_error_str(error));
+}
+
 Status CannotUseEndpoint() {
   return Error(Code::kIoError, "cannot use the endpoint: {}", aws_error_str(aws_last_error()));
 }
@@ -87,6 +99,7 @@ Result<std::unique_ptr<AwsClient>> AwsClient::Open(HostRuntime& runtime,
     const auto context = MakeAwsTls(settings.ca_bundle);
     UPWELL_TRY(context);
     aws_tls_connection_options_init_from_ctx(&tls, context->get());
+    tls.on_negotiation_result = ReportHandshake;
   }
   const aws_exponential_backoff_retry_options backoff{
       .el_group = AwsThreads()->event_loop_group,
