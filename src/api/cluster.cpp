@@ -15,10 +15,19 @@ std::optional<SnapshotInfo> InfoOrNone(const Snapshot* snapshot) {
   return snapshot != nullptr ? std::optional(snapshot->info()) : std::nullopt;
 }
 
+Task<Result<std::shared_ptr<Reader>>> OpenAndGreet(Client& client,
+                                                   std::variant<std::string, ArrayId> array,
+                                                   const Snapshot* snapshot) {
+  Scope greeting;
+  greeting.Spawn(client.GreetNodes());
+  auto reader = co_await OpenArray(client, std::move(array), InfoOrNone(snapshot));
+  co_await greeting.Join();
+  co_return reader;
+}
+
 Result<Array> Open(const std::shared_ptr<Cluster::State>& cluster,
                    const std::variant<std::string, ArrayId>& array, const Snapshot* snapshot) {
-  auto reader =
-      cluster->Run([&](Client& client) { return OpenArray(client, array, InfoOrNone(snapshot)); });
+  auto reader = cluster->Run([&](Client& client) { return OpenAndGreet(client, array, snapshot); });
   UPWELL_TRY(reader);
   const auto held = snapshot != nullptr ? std::optional(*snapshot) : std::nullopt;
   return Array(std::make_shared<Array::State>(cluster, *std::move(reader), held));

@@ -15,7 +15,7 @@ Result<std::unique_ptr<Lane>> Lane::Create(const LaneRecipe& recipe) {
 }
 
 Lane::Lane(std::unique_ptr<HostRuntime> runtime, const LaneRecipe& recipe)
-    : runtime_(std::move(runtime)) {
+    : runtime_(std::move(runtime)), number_(recipe.number) {
   const Scheduler::Enter enter(*runtime_);
   client_ = std::make_unique<Client>(*runtime_, recipe.view, recipe.client);
 }

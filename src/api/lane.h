@@ -14,7 +14,8 @@ struct LaneRecipe {
   std::shared_ptr<ClusterView> view;
   ClientOptions client;
   NetworkOptions network;
-  std::string authority;  // See `Credentials`.
+  std::string authority;   // See `Credentials`.
+  std::size_t number = 0;  // Among the lanes that blocking calls borrow, from 1.
 };
 
 // One thread at a time drives it.
@@ -28,10 +29,12 @@ class Lane {
 
   HostRuntime& runtime() { return *runtime_; }
   Client& client() { return *client_; }
+  std::size_t number() const { return number_; }
 
  private:
   std::unique_ptr<HostRuntime> runtime_;
   std::unique_ptr<Client> client_;
+  const std::size_t number_;
 };
 
 // Thread-safe. Destroying it, which its own tasks may do, ends the thread without waiting for it.

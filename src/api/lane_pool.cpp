@@ -119,20 +119,23 @@ void LanePool::GiveBack::operator()(Lane* lane) const {
 }
 
 LanePool::Loan LanePool::Borrow() {
-  bool may_create = false;
+  std::size_t new_number = 0;
   Lane* lane = WithStock([&](Stock& stock) -> Lane* {
     if (stock.idle.empty()) {
-      may_create = stock.lanes < kMaxLanes;
-      stock.lanes += may_create ? 1 : 0;
+      if (stock.lanes < kMaxLanes) new_number = ++stock.lanes;
       return nullptr;
     }
-    // The one used last has the most connections, and is still in the processor's cache.
-    Lane* newest = stock.idle.back().release();
-    stock.idle.pop_back();
-    return newest;
+    // The oldest has the most connections. The one used last may only have met a burst of writes.
+    const auto oldest = std::ranges::min_element(stock.idle, {}, &Lane::number);
+    Lane* borrowed = oldest->release();
+    stock.idle.erase(oldest);
+    return borrowed;
   });
-  if (may_create) {
-    if (auto created = Lane::Create(RecipeHere()); created.ok()) {
+  if (new_number != 0) {
+    LaneRecipe recipe = RecipeHere();
+    recipe.number = new_number;
+    recipe.client.greets_nodes = new_number == 1;
+    if (auto created = Lane::Create(recipe); created.ok()) {
       lane = created->release();
     } else {
       WithStock([](Stock& stock) { --stock.lanes; });

@@ -76,6 +76,11 @@ Task<Result<Reply<std::string>>> Caller::CallRaw(std::string address, std::uint1
                                        sent);
 }
 
+Task<> Caller::Connect(std::string address, Channel channel, MonotonicTime deadline) {
+  const std::shared_ptr<Stream> stream = state_->StreamsTo(address, channel).front();
+  co_await stream->link.AwaitOpen(deadline);
+}
+
 void Caller::TellRaw(const std::string& address, std::uint16_t method, Channel channel,
                      std::string request) {
   state_->StreamsTo(address, channel).front()->link.Tell(method, std::move(request));

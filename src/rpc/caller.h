@@ -39,6 +39,9 @@ class Caller {
     co_return reply;
   }
 
+  // Connects before a call needs it. A failure is left for that call to meet.
+  Task<> Connect(std::string address, Channel channel, MonotonicTime deadline);
+
   // Sends without waiting, and gets no answer. Dropped if the connection is down or backed up.
   template <typename M>
   void Tell(const std::string& address, const typename M::Request& request) {

@@ -40,6 +40,10 @@ bool Link::Usable() const {
          (unanswered_since_ == kNever || runtime_.Now() < unanswered_since_ + kSilenceLimit);
 }
 
+Task<> Link::AwaitOpen(MonotonicTime deadline) {
+  if (!open_ && failure_.ok()) co_await opened_or_failed_.Wait(deadline);
+}
+
 Task<Result<Reply<std::string>>> Link::Call(std::uint16_t method, std::string request,
                                             std::vector<Bytes> cells, MonotonicTime deadline,
                                             bool* sent) {

@@ -29,6 +29,7 @@ class Link {
   bool Usable() const;
 
   // See `Caller`.
+  Task<> AwaitOpen(MonotonicTime deadline);
   Task<Result<Reply<std::string>>> Call(std::uint16_t method, std::string request,
                                         std::vector<Bytes> cells, MonotonicTime deadline,
                                         bool* sent);
