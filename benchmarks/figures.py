@@ -24,6 +24,8 @@ def read_figures(reads: list[Call], warmup_s: float) -> Json:
         waits[call.client] += call.end - call.begin
         thinks[call.client] += call.think
     wait, think = sum(waits.values()), sum(thinks.values())
+    firsts = {call.client: call for call in reversed(reads)}.values()
+    first_waits = [call.end - call.begin for call in firsts if call.begin >= warmup_s]
     slowdowns = [1 + waits[job] / thinks[job] for job in waits if thinks[job]]
     return {
         "stall_share": round(wait / (wait + think), 5) if think else None,
@@ -32,6 +34,8 @@ def read_figures(reads: list[Call], warmup_s: float) -> Json:
         "timed_reads": len(timed),
         "wrong_reads": sum(call.wrong for call in reads),
         "wait_ms": spread([call.end - call.begin for call in timed]),
+        "first_wait_ms": spread(first_waits),
+        "first_reads_share_of_wait": round(sum(first_waits) / wait, 3) if wait else None,
     }
 
 

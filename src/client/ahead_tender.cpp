@@ -380,6 +380,7 @@ Task<Status> AheadQueue::Tender::Fill(Kept& kept) {
     state.handle->CountAhead(buffer.received_bytes, 0);
   };
   UPWELL_CO_TRY(co_await Fetch(client, reader, buffer, {}, {}));
+  if (buffer.advised_spread != 0) state.reader->NoteAdvice(slice.box, buffer.advised_spread);
   for (const Share& share : buffer.shares) {
     kept.sources.push_back({share.node, RequestFor(client, reader, buffer, share),
                             share.history.held ? share.parcel.bytes : 0});

@@ -34,9 +34,17 @@ class KnownArray {
   std::uint64_t open_doubt() const { return doubts_ > cleared_ ? doubts_.load() : 0; }
   void ClearDoubt(std::uint64_t doubt) { cleared_ = doubt; }
 
+  // The latest step at which a node advised any of this process's readers to spread.
+  struct CrowdedStep {
+    std::int64_t step = 0;
+    std::uint32_t spread = 0;
+  };
+  const Guarded<CrowdedStep>& crowded_step() const { return crowded_step_; }
+
  private:
   const std::shared_ptr<const Layout> layout_;
   Guarded<std::shared_ptr<const Facts>> facts_;
+  Guarded<CrowdedStep> crowded_step_;
   std::atomic<std::uint64_t> doubts_ = 0;
   std::atomic<std::uint64_t> cleared_ = 0;
 };

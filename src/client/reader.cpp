@@ -26,14 +26,27 @@ std::vector<Box> Reader::Upcoming(std::size_t count, std::span<const std::int64_
 }
 
 std::uint32_t Reader::SpreadFor(const Box& box) const {
-  return advice_.With([&](Advice& advice) -> std::uint32_t {
-    advice.box[layout().order_dim] = box[layout().order_dim];
-    return advice.spread != 0 && advice.box == box ? advice.spread : 0;
+  const int order_dim = layout().order_dim;
+  const bool by_step = layout().shard_strides[order_dim] != 0;
+  const std::uint32_t own = advice_.With([&](const Advice& advice) -> std::uint32_t {
+    if (advice.spread == 0) return 0;
+    if (by_step && box[order_dim].start >= advice.box[order_dim].start) return advice.spread;
+    Box moved = advice.box;
+    moved[order_dim] = box[order_dim];
+    return moved == box ? advice.spread : 0;
+  });
+  if (own != 0 || !by_step) return own;
+  return array_->crowded_step().With([&](const KnownArray::CrowdedStep& crowded) {
+    return crowded.step == box[order_dim].start ? crowded.spread : 0;
   });
 }
 
 void Reader::NoteAdvice(const Box& box, std::uint32_t spread) {
   advice_.With([&](Advice& advice) { advice = {box, spread}; });
+  const std::int64_t step = box[layout().order_dim].start;
+  array_->crowded_step().With([&](KnownArray::CrowdedStep& crowded) {
+    if (spread != 0 || crowded.step == step) crowded = {step, spread};
+  });
 }
 
 std::string Reader::Pattern() const {

@@ -35,7 +35,9 @@ class Reader {
   std::vector<Box> Upcoming(std::size_t count, std::span<const std::int64_t> shape) const;
 
   // Over how many helpers to spread a read of `box`: what the answers to the last read advised, if
-  // that was of the same cells at other steps, and otherwise zero.
+  // that was of the same cells at other steps, and otherwise zero. Where steps have different
+  // owners, a crowd is a whole step's, so advice holds for other cells too, and for the process's
+  // other readers.
   std::uint32_t SpreadFor(const Box& box) const;
   void NoteAdvice(const Box& box, std::uint32_t spread);
 

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kPeriod = 100ms;
 constexpr std::uint32_t kMaxSpread = 1024;
 constexpr std::uint32_t kStepsRemembered = 4;
+constexpr Duration kLoadRemembered = 10min;  // Several of a slow model's steps.
 constexpr std::size_t kMaxSeen = 32'768;
 constexpr std::size_t kMaxTiles = 16'384;
 
@@ -45,6 +46,22 @@ CrowdWatch::Advice CrowdWatch::Note(const ChunkKey& chunk, ReaderId reader, std:
   return {std::max(Advise(chunk, chunk_is_hot ? HelpersFor(on_chunk.in_all, worth_a_copy) : 0, now),
                    Advise(WholeStep(chunk), step_is_hot ? 1 : 0, now)),
           chunk_is_hot || step_is_hot};
+}
+
+// The first readers of each step see no crowd yet, and the step may have a new owner. But that node
+// has helped with the step before, and so expects one.
+std::uint32_t CrowdWatch::NoteLoad(const ChunkKey& chunk, LoadWatch::Crowd crowd,
+                                   MonotonicTime now) {
+  if (crowd.readers >= least_) {
+    if (last_loads_.size() >= kMaxTiles) last_loads_.clear();
+    last_loads_[chunk.array] = {chunk.step, std::min(crowd.spread, kMaxSpread), now};
+    return std::min(crowd.spread, kMaxSpread);
+  }
+  const auto last = last_loads_.find(chunk.array);
+  if (crowd.readers == 0 || last == last_loads_.end() || now - last->second.when > kLoadRemembered)
+    return 0;
+  const std::uint32_t steps_since = chunk.step - last->second.step;
+  return steps_since > 0 && steps_since <= kStepsRemembered ? last->second.spread : 0;
 }
 
 CrowdWatch::Crowd CrowdWatch::Count(const ChunkKey& key, ReaderId reader, std::uint32_t weight) {

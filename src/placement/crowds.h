@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "grid/layout.h"
+#include "placement/load_watch.h"
 
 namespace upwell {
 
@@ -23,6 +24,8 @@ class CrowdWatch {
 
   // `spread` is what the reader was last advised: this node sees one in that many of its crowd.
   Advice Note(const ChunkKey& chunk, ReaderId reader, std::uint32_t spread, MonotonicTime now);
+  // The same for a crowd that the chunk's owner has found by its load, at any speed.
+  std::uint32_t NoteLoad(const ChunkKey& chunk, LoadWatch::Crowd crowd, MonotonicTime now);
 
  private:
   struct Memory {
@@ -45,6 +48,7 @@ class CrowdWatch {
   absl::flat_hash_set<std::pair<ChunkKey, ReaderId>> seen_;
   absl::flat_hash_map<ChunkKey, Crowd> counts_;
   absl::flat_hash_map<ChunkKey, Memory> last_crowds_;  // By tile.
+  absl::flat_hash_map<ArrayId, Memory> last_loads_;
 };
 
 }  // namespace upwell

@@ -93,7 +93,8 @@ Task<Result<HotImages::Checked>> HotImages::Ask(const Layout& layout, const Chun
     // For its readers, it was not yet in this node's memory.
     if (!fetched->local) tier = std::max(tier, Tier::kDisk);
   }
-  co_return Checked{*copy.image, Version{response.at()}, tier};
+  co_return Checked{
+      *copy.image, Version{response.at()}, tier, {response.crowd(), response.spread()}};
 }
 
 std::optional<Semaphore::Permit> HotImages::MakeRoom(std::int64_t bytes) {

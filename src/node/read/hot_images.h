@@ -19,6 +19,7 @@ class HotImages {
     Image image;
     Version at{};  // The image was the chunk's newest at this position.
     Tier tier = Tier::kMemory;
+    LoadWatch::Crowd crowd = {};
   };
   // One of the readers that wait, so that the owner's policy hears of the crowd.
   struct Asker {

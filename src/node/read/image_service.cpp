@@ -42,6 +42,12 @@ Task<> ImageService::LearnSoon(Images::LayoutPtr layout, std::vector<ChunkKey> c
   prefetcher_.Poke();
 }
 
+LoadWatch::Crowd ImageService::NoteLoad(const Layout& layout, const ChunkKey& chunk,
+                                        ReaderId reader) {
+  return loads_.Note(layout, chunk, reader, std::max<std::uint32_t>(log_.state().members.size(), 1),
+                     Now());
+}
+
 Answered<HintMethod> ImageService::Hint(const pb::HintRequest& request) {
   if (const auto array = log_.state().catalog->Find(ArrayId{request.array()})) {
     Learn(array->layout, {}, ReaderId{request.reader()}, request.hint());
@@ -111,8 +117,12 @@ Answered<FetchImagesMethod> ImageService::FetchImages(const pb::FetchImagesReque
   answer.message.set_last_freed(Raw(log_.state().last_freed));
   answer.keep = std::move(ticket);
   std::erase_if(answer.cells, std::mem_fn(&Bytes::empty));
-  if (request.reader() != 0)
-    Learn(array->layout, std::move(chunks), ReaderId{request.reader()}, request.hint());
+  if (const ReaderId reader{request.reader()}; reader != ReaderId{}) {
+    const LoadWatch::Crowd crowd = NoteLoad(*array->layout, chunks.front(), reader);
+    answer.message.set_crowd(crowd.readers);
+    answer.message.set_spread(crowd.spread);
+    Learn(array->layout, std::move(chunks), reader, request.hint());
+  }
   co_return answer;
 }
 

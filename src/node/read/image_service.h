@@ -4,6 +4,7 @@
 #include "node/image/images.h"
 #include "node/read/read_admission.h"
 #include "node/replica/log_view.h"
+#include "placement/load_watch.h"
 #include "rpc/call.h"
 #include "rpc/reply.h"
 #include "tiers/memory/prefetcher.h"
@@ -39,6 +40,9 @@ class ImageService {
   void Learn(Images::LayoutPtr layout, std::vector<ChunkKey> chunks, ReaderId reader,
              std::string hint);
 
+  // Counts a client's request for a chunk that this node serves.
+  LoadWatch::Crowd NoteLoad(const Layout& layout, const ChunkKey& chunk, ReaderId reader);
+
   Answered<HintMethod> Hint(const pb::HintRequest& request);
   Answered<FetchImagesMethod> FetchImages(const pb::FetchImagesRequest& request, const Call& call);
 
@@ -53,6 +57,7 @@ class ImageService {
   Images& images_;
   Prefetcher& prefetcher_;
   ReadAdmission& admission_;
+  LoadWatch loads_;
   Scope learning_;
 };
 

@@ -51,7 +51,14 @@ Answered<ReadMethod> ReadService::Respond(const pb::ReadRequest& request, const 
   UPWELL_CO_TRY(plan);
   ReadAnswer answer;
   answer.message.set_map_version(Raw(log_.state().map_version));
-  if (!request.guess()) AdviseSpread(request, *plan, answer.message);
+  if (MaySpread(*plan)) {
+    if (!request.guess()) AdviseByBurst(request, *plan, answer.message);
+    if (!helping) {
+      const ChunkKey& chunk = plan->selected.cuts.front().chunk;
+      AdviseByLoad(chunk, service_.NoteLoad(*plan->layout, chunk, ReaderId{request.reader()}),
+                   answer.message);
+    }
+  }
   if (answer.message.redirect()) co_return answer;
   const Version last_freed = log_.state().last_freed;
   UPWELL_CO_TRY(co_await (helping ? Help(request, *plan, answer)
@@ -184,6 +191,7 @@ Task<Status> ReadService::Help(const pb::ReadRequest& request, const ReadPlan& p
   if (at != Version{} && lo > at)
     co_return Error(Code::kVersionGone, "a helper has only the newest version");
   answer.message.set_hi(Raw(hi));
+  AdviseByLoad(cuts.front().chunk, checked.front()->crowd, answer.message);
   if (request.has_cells() && lo == Version{request.known_lo()}) {
     answer.message.set_unchanged(true);
     answer.message.set_lo(Raw(lo));
@@ -215,13 +223,22 @@ void ReadService::Finish(CellCutter cutter, Tier slowest, ReadAnswer& answer) {
   answer.cells = std::move(cutter).Finish();
 }
 
-void ReadService::AdviseSpread(const pb::ReadRequest& request, const ReadPlan& plan,
-                               pb::ReadResponse& response) {
+bool ReadService::MaySpread(const ReadPlan& plan) const {
   const auto& cuts = plan.selected.cuts;
-  if (!options_.helper_nodes || plan.moment.pinned || cuts.size() > kMaxCrowdedCuts ||
-      plan.layout->chunk_bytes() > memory_.share_bytes(MemoryUse::kHelping) / 2) {
-    return;
-  }
+  return options_.helper_nodes && !plan.moment.pinned && !cuts.empty() &&
+         cuts.size() <= kMaxCrowdedCuts &&
+         plan.layout->chunk_bytes() <= memory_.share_bytes(MemoryUse::kHelping) / 2;
+}
+
+void ReadService::AdviseByLoad(const ChunkKey& chunk, LoadWatch::Crowd crowd,
+                               pb::ReadResponse& response) {
+  const std::uint32_t spread = crowds_.NoteLoad(chunk, crowd, Now());
+  response.set_spread(std::max(response.spread(), spread));
+}
+
+void ReadService::AdviseByBurst(const pb::ReadRequest& request, const ReadPlan& plan,
+                                pb::ReadResponse& response) {
+  const auto& cuts = plan.selected.cuts;
   const MonotonicTime now = Now();
   std::uint32_t spread = 0;
   bool crowded = false;

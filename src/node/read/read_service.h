@@ -32,8 +32,10 @@ class ReadService {
   Task<Status> Help(const pb::ReadRequest& request, const ReadPlan& plan, ReadAnswer& answer);
   Task<bool> Unchanged(const ReadPlan& plan, Version known_lo);
   void Finish(CellCutter cutter, Tier slowest, ReadAnswer& answer);
-  void AdviseSpread(const pb::ReadRequest& request, const ReadPlan& plan,
-                    pb::ReadResponse& response);
+  bool MaySpread(const ReadPlan& plan) const;
+  void AdviseByLoad(const ChunkKey& chunk, LoadWatch::Crowd crowd, pb::ReadResponse& response);
+  void AdviseByBurst(const pb::ReadRequest& request, const ReadPlan& plan,
+                     pb::ReadResponse& response);
 
   const LogView& log_;
   const NodeOptions& options_;

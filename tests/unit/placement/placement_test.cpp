@@ -5,6 +5,7 @@
 #include "placement/failure_detector.h"
 #include "placement/homes.h"
 #include "placement/lattice.h"
+#include "placement/load_watch.h"
 #include "placement/moves.h"
 #include "unit/log/test_log.h"
 
@@ -154,6 +155,40 @@ TEST(CrowdsTest, ManyReadersMakeACrowdAndOneBusyReaderDoesNot) {
   EXPECT_EQ(crowds.Note(chunk, ReaderId{1}, 0, now).spread, 16) << "the next step's first reader";
   chunk.step = 2;
   EXPECT_EQ(crowds.Note(chunk, ReaderId{1}, 0, now).spread, 0) << "an old step of the same tile";
+}
+
+// 200 readers of step 7, a tenth of a second apart. A quarter want one tile, and the others one
+// each.
+LoadWatch::Crowd SlowCrowd(bool by_step, int other_reads_for_each) {
+  Layout layout;
+  layout.shard_strides[layout.order_dim] = by_step ? 1 : 0;
+  LoadWatch loads;
+  LoadWatch::Crowd crowd;
+  MonotonicTime now;
+  for (std::uint32_t reader = 1; reader <= 200; ++reader, now += 100ms) {
+    for (int i = 0; i < other_reads_for_each; ++i)
+      loads.Note(layout, {ArrayId{1}, 1000 + 10 * reader + i}, ReaderId{999}, 16, now);
+    ChunkKey chunk{ArrayId{1}, 7};
+    chunk.tile[0] = reader % 4 == 0 ? 0 : reader;
+    crowd = loads.Note(layout, chunk, ReaderId{reader}, 16, now);
+  }
+  return crowd;
+}
+
+TEST(CrowdsTest, ASlowCrowdIsSpreadOnlyIfItMakesMostOfTheLoad) {
+  EXPECT_EQ(SlowCrowd(true, 0).readers, 200);
+  EXPECT_EQ(SlowCrowd(true, 0).spread, 8);
+  EXPECT_EQ(SlowCrowd(true, 2).readers, 0);
+  EXPECT_EQ(SlowCrowd(false, 0).readers, 0) << "every node has such tiles";
+}
+
+TEST(CrowdsTest, ANodeThatHasSeenACrowdExpectsItAtTheNextFewSteps) {
+  CrowdWatch crowds(24);
+  EXPECT_EQ(crowds.NoteLoad({ArrayId{1}, 7}, {23, 5}, {}), 0);
+  EXPECT_EQ(crowds.NoteLoad({ArrayId{1}, 7}, {24, 5}, {}), 5);
+  EXPECT_EQ(crowds.NoteLoad({ArrayId{1}, 8}, {1, 1}, {}), 5);
+  EXPECT_EQ(crowds.NoteLoad({ArrayId{1}, 6}, {1, 1}, {}), 0);
+  EXPECT_EQ(crowds.NoteLoad({ArrayId{1}, 20}, {1, 1}, {}), 0);
 }
 
 TEST(CrowdsTest, ATileOfAHotStepGetsCopiesOnlyForMoreThanItsShareOfReaders) {
