@@ -9,6 +9,7 @@ namespace upwell {
 namespace {
 
 // Safety does not rest on listening: a node that is not heard waits the lease out.
+constexpr Duration kListenSpan = 4s;
 constexpr Duration kPollLimit = 7s;
 constexpr Duration kPauseAfterFailure = 200ms;
 
@@ -39,7 +40,8 @@ void LeaseHolder::Ask(const std::string& address, std::uint64_t slice, pb::ReadR
   lease.set_holder(id_);
   lease.set_epoch(*epoch_);
   lease.set_slice(slice);
-  (void)address;  // Seals are never recalled.
+  if (listen_until_.insert_or_assign(address, Now() + kListenSpan).second)
+    listening_.Spawn(Listen(address));
 }
 
 Task<> LeaseHolder::Listen(std::string address) {

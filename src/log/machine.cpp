@@ -128,21 +128,6 @@ Status LogMachine::ApplyRecord(const pb::Record& record, const CommittedWrite*& 
       return {};
     case pb::Record::kArchived:
       return AcceptRoot(record.archived());
-    case pb::Record::kSeal: {
-      const pb::Seal& asked = record.seal();
-      SealEntry seal = state_.SealOf(ArrayId{asked.array()});
-      if (asked.ends_unsealing() != 0) {
-        if (Version{asked.ends_unsealing()} != seal.since)
-          return {Code::kOutdated, "the seal has changed"};
-        seal.refused_below = seal.leased_below;
-      } else {
-        if (asked.below() > seal.leased_below && seal.leased_below < seal.refused_below)
-          return {Code::kOutdated, "the array is being unsealed"};
-        seal = {asked.below(), std::max(asked.below(), seal.refused_below), state_.version};
-      }
-      state_.seals[ArrayId{asked.array()}] = seal;
-      return {};
-    }
     case pb::Record::kPulse:
       state_.pulse = std::max(state_.pulse, Version{record.pulse()});
       return {};
@@ -187,11 +172,6 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
   }
   const auto checked = checker_.Check(state_, edited ? edited->catalog : *state_.catalog, change);
   UPWELL_TRY(checked);
-  for (const CommittedWrite::Part& part : (*checked)->parts) {
-    if (part.box[part.array->layout->order_dim].start <
-        state_.SealOf(part.array->id()).refused_below)
-      return {Code::kOutdated, "the steps are sealed"};
-  }
 
   if (edited) {
     state_.catalog = std::make_shared<const Catalog>(std::move(edited->catalog));

@@ -101,13 +101,6 @@ pb::State Encode(const LogState& state) {
   }
   for (const ShardEntry& shard : state.shards) EncodeShard(shard, out.add_shards());
   for (const auto& [key, piece] : state.lost) Encode(*piece, out.add_lost());
-  for (const auto& [array, seal] : state.seals) {
-    pb::Seal* encoded = out.add_seals();
-    encoded->set_array(Raw(array));
-    encoded->set_below(seal.leased_below);
-    encoded->set_refused_below(seal.refused_below);
-    encoded->set_ends_unsealing(Raw(seal.since));
-  }
   out.mutable_decided()->Assign(state.decided.begin(), state.decided.end());
   std::ranges::sort(*out.mutable_decided());
   return out;
@@ -132,10 +125,6 @@ Result<LogState> Decode(const pb::State& state) {
                .recoverable = Version{state.recoverable()},
                .pulse = Version{state.pulse()},
                .catalog = std::make_shared<const Catalog>(*std::move(catalog))};
-  for (const pb::Seal& seal : state.seals()) {
-    out.seals[ArrayId{seal.array()}] = {seal.below(), seal.refused_below(),
-                                        Version{seal.ends_unsealing()}};
-  }
   out.decided.assign(state.decided().begin(), state.decided().end());
   for (const pb::User& user : state.users()) UPWELL_TRY(out.users.Add(user, Version{user.grant()}));
   for (const pb::State::Node& node : state.nodes()) {

@@ -52,12 +52,6 @@ struct ShardEntry {
   MemberId Owner() const;
 };
 
-struct SealEntry {
-  std::int64_t leased_below = 0;
-  std::int64_t refused_below = 0;  // Higher while steps are being unsealed.
-  Version since{};
-};
-
 // Plain data, cheap to copy.
 struct LogState {
   pb::Found found;
@@ -80,14 +74,10 @@ struct LogState {
   std::map<MemberId, MemberEntry> members;  // Until they are gone.
   std::vector<ShardEntry> shards;
   LostPieces lost = {};
-  std::map<ArrayId, SealEntry> seals = {};
   // Only at a checkpoint: the low halves of the ids decided since the horizon. They let a recovery
   // tell which pieces on the nodes' disks it lacks. `Encode` sorts them.
   std::vector<std::uint64_t> decided;
 
-  SealEntry SealOf(ArrayId array) const {
-    return seals.contains(array) ? seals.at(array) : SealEntry{};
-  }
   bool founded() const { return !shards.empty(); }
   Duration lease() const { return Duration(found.lease_ns()); }
   const ShardEntry& shard(ShardId id) const { return shards[Raw(id)]; }

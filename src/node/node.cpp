@@ -63,7 +63,6 @@ class Node {
     dirty_.OnRecord(applied);
     mender_.OnRecord(applied);
     Audit(log_, applied);
-    if (applied.write) leases_.sealer().OnWrite(*applied.write);
     if (applied.write) hot_images_.OnCommit(*applied.write);
   }
 
@@ -73,7 +72,7 @@ class Node {
     tasks_.Spawn(bookmark_.Run());
     tasks_.Spawn(barriers_.Run());
     tasks_.Spawn(follower_.Run());
-    tasks_.Spawn(leases_.sealer().Run());
+    tasks_.Spawn(leases_.Run());
     tasks_.Spawn(election_.Run());
     tasks_.Spawn(mover_.Run());
     tasks_.Spawn(pulse_.Run());
@@ -214,10 +213,10 @@ class Node {
   Follower follower_{log_, options_, world_.log, caller_, exit_, replica_};
   Barriers barriers_{log_, options_, counters_, follower_};
   AccessControl access_{log_, barriers_};
+  ReaderLeases leases_{log_, barriers_, access_, caller_, counters_};
   Relay relay_{log_, options_, barriers_};
   Appender appender_{log_,    options_, world_.runtime, world_.log,
                      caller_, replica_, follower_,      barriers_};
-  ReaderLeases leases_{log_, barriers_, access_, caller_, appender_, counters_};
   Membership membership_{log_,       options_,  world_.runtime, world_.disk, archive_,
                          world_.log, exit_,     replica_,       bookmark_,   follower_,
                          barriers_,  appender_, leases_};

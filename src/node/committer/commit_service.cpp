@@ -121,7 +121,6 @@ Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& request
   // meanwhile.
   const std::optional<Outcome> decided = log_.machine().Decided(IdOf(change));
   const bool repeat = decided && !Sabotaged("forget-decided-ids");
-  if (!repeat && !log_.state().seals.empty()) co_await leases_.sealer().Unseal(request);
   if (!repeat) co_await PlaceNewArrays(runtime_, log_.state(), change);
   const auto before = repeat || !EditsCatalog(request) ? nullptr : log_.state().catalog;
   const Result<Outcome> outcome = repeat ? *decided : co_await appender_.Append(std::move(record));

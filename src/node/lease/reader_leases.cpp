@@ -9,6 +9,7 @@ namespace upwell {
 namespace {
 
 // Past these, no lease is granted, and readers ask instead.
+constexpr std::int64_t kMaxLeasedChunks = 32'768;
 constexpr std::size_t kMaxHolders = 16'384;
 // Once a write has met a lease, its chunk is not leased until writes have left it alone this long.
 // A holder that let a recall go unanswered gets no lease for as long. So a loop of overwrites waits
@@ -27,12 +28,11 @@ std::shared_ptr<const ArrayEntry> FindIn(const Catalog& catalog, ArrayId array,
 }
 
 ReaderLeases::ReaderLeases(const LogView& log, Barriers& barriers, const AccessControl& access,
-                           Caller& caller, Appender& appender, Counters& counters)
+                           Caller& caller, Counters& counters)
     : log_(log),
       barriers_(barriers),
       access_(access),
       caller_(caller),
-      sealer_(log, appender),
       granted_(counters["reader_leases"]),
       recalls_(counters["lease_recalls"]),
       unanswered_recalls_(counters["lease_recalls_unanswered"]) {}
@@ -50,12 +50,28 @@ Duration ReaderLeases::Grant(const pb::ReadRequest& request, const Account& acco
             .account = account,
             .snapshot = request.snapshot(),
             .breadth = array ? BreadthOf(*array) : 0});
+  if (terms->expiry <= now || held_count_ + std::ssize(cuts) > kMaxLeasedChunks) return {};
   const auto leasable = [&](const Cut& cut) {
     return IsFounded(*terms, cut.chunk, cut.box) &&
-           (!terms->snapshot.empty() || cut.box[array->layout->order_dim].stop <=
-                                            log_.state().SealOf(array->id()).leased_below);
+           (!terms->snapshot.empty() || !contended_until_.contains(cut.chunk));
   };
-  if (terms->expiry <= now || !std::ranges::all_of(cuts, leasable)) return {};
+  if (!std::ranges::all_of(cuts, leasable)) return {};
+  const Holder* holder = Touch(terms->holder);
+  if (holder == nullptr || now < holder->distrusted_until ||
+      terms->epoch < std::max(holder->epoch, holder->recalled_below)) {
+    return {};
+  }
+  for (const Cut& cut : cuts) {
+    std::vector<Held>& leases = held_[cut.chunk];
+    held_count_ -= std::ssize(leases);
+    // The client may go on relying on the old lease, so the new one must promise as much.
+    std::erase_if(leases, [&](const Held& old) {
+      return old.terms->holder == terms->holder && old.terms->slice == terms->slice &&
+             old.terms->epoch <= terms->epoch && old.terms->breadth == terms->breadth;
+    });
+    leases.push_back({terms, cut.box});
+    held_count_ += std::ssize(leases);
+  }
   ++granted_;
   return terms->expiry - now;
 }
@@ -110,8 +126,19 @@ Task<> ReaderLeases::AwaitEndedEverywhere(const pb::Change& change, Version vers
   const bool needed =
       state.last_freed >= version || std::ranges::any_of(change.edits(), may_end_leases);
   if (!needed || state.lease() == Duration{} || Sabotaged("edit-under-lease")) co_return;
-  // Nobody knows who holds one.
-  co_await Sleep(Lease::LongestLife(state.lease()));
+  const MonotonicTime leases_over = Now() + Lease::LongestLife(state.lease());
+  const auto ask = [&](MemberId member, std::string address) -> Task<> {
+    pb::EndLeasesRequest request;
+    request.set_member(Raw(member));
+    request.set_version(Raw(version));
+    const auto answer = co_await caller_.Call<EndLeasesMethod>(address, request, leases_over);
+    if (!answer.ok()) co_await SleepUntil(leases_over);
+  };
+  Scope asking;
+  for (const auto& [member, entry] : state.members) {
+    asking.Spawn(member == log_.self() ? EndUnfounded() : ask(member, log_.AddressOf(member)));
+  }
+  co_await asking.Join(leases_over);
 }
 
 Answered<RecallMethod> ReaderLeases::AwaitRecall(const pb::RecallRequest& request) {

@@ -10,7 +10,6 @@
 #include "base/counters.h"
 #include "grid/cuts.h"
 #include "node/access/access_control.h"
-#include "node/lease/sealer.h"
 #include "rpc/caller.h"
 #include "wire/ahead_methods.h"
 
@@ -26,7 +25,7 @@ std::shared_ptr<const ArrayEntry> FindIn(const Catalog& catalog, ArrayId array,
 class ReaderLeases {
  public:
   ReaderLeases(const LogView& log, Barriers& barriers, const AccessControl& access, Caller& caller,
-               Appender& appender, Counters& counters);
+               Counters& counters);
 
   // Gives the lease's length, or zero for none. Outside a snapshot, the cells must be written, be
   // the newest, and have no intent. Granting it again renews it.
@@ -44,8 +43,6 @@ class ReaderLeases {
 
   Answered<RecallMethod> AwaitRecall(const pb::RecallRequest& request);
   Answered<EndLeasesMethod> EndLeases(const pb::EndLeasesRequest& request);
-
-  Sealer& sealer() { return sealer_; }
 
   // Forgets what has run out.
   Task<> Run();
@@ -84,7 +81,6 @@ class ReaderLeases {
   Barriers& barriers_;
   const AccessControl& access_;
   Caller& caller_;
-  Sealer sealer_;
   absl::btree_map<ChunkKey, std::vector<Held>> held_;
   std::int64_t held_count_ = 0;
   std::map<std::uint64_t, Holder> holders_;

@@ -47,7 +47,7 @@ void GuessService::Vouch(const pb::ReadRequest& request, const Call& call, const
 
   const auto& cuts = plan.selected.cuts;
   const auto newest = [&](const Cut& cut) { return pinned || IsStillNewest(plan, cut.chunk); };
-  if (!request.has_lease() || response.written() == pb::WRITTEN_NONE ||
+  if (!request.has_lease() || response.written() != pb::WRITTEN_ALL ||
       !std::ranges::all_of(cuts, newest)) {
     return;
   }
