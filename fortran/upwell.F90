@@ -61,7 +61,7 @@ module upwell
     logical, private :: collects = .false.
     type(c_ptr), private :: transaction = c_null_ptr
   contains
-    procedure :: get_shape, resize
+    procedure :: get_shape, resize, reduce
     procedure, private :: write_float32, write_float64, write_int8, write_int16, &
       write_int32, write_int64, write_complex64, write_complex128
     generic :: write => write_float32, write_float64, write_int8, write_int16, &
@@ -279,6 +279,7 @@ contains
   end subroutine
 
 #include "attributes.inc"
+#include "reduce.inc"
 #include "steps.inc"
 #include "transactions.inc"
 

@@ -113,6 +113,16 @@ module upwell_c
   procedure(c_number_setter), bind(c, name="upwell_group_set_attribute") :: c_group_set_numbers
 
   interface
+    integer(c_int) function c_reduce(array, box, statistic, over, weights, weight_count, &
+                                     weight_dims, values, value_count) bind(c, name="upwell_reduce")
+      import
+      type(c_ptr), value :: array, weights, values
+      type(c_box), intent(in) :: box
+      character(kind=c_char), intent(in) :: statistic(*)
+      integer(c_int), value :: over, weight_dims
+      integer(c_size_t), value :: weight_count, value_count
+    end function
+
     type(c_ptr) function c_error() bind(c, name="upwell_error")
       import
     end function

@@ -16,6 +16,7 @@
 
 #include "upwell/group_steps.h"
 #include "upwell/info.h"
+#include "upwell/reduction.h"
 #include "upwell/result.h"
 #include "upwell/transaction.h"
 #include "upwell/user.h"
@@ -89,12 +90,16 @@ class Array {
   Result<ReadInfo> Read(const Box& box, std::span<std::byte> out, ReadOptions options = {}) const;
   // The same, if the cells were read ahead and need no round trip. Never waits, and never copies.
   std::optional<StreamBlock> TakeReady(const Box& box, ReadOptions options = {}) const;
-  // All at one version. `out` gets one box after another.
+  // All at one version. `out` gets one box after another. Boxes that differ only in single cells,
+  // as scattered points do, travel together and cost little more than their cells.
   Result<ReadInfo> Read(std::span<const Box> boxes, std::span<std::byte> out,
                         ReadOptions options = {}) const;
   void ReadAsync(const Box& box, std::span<std::byte> out, ReadOptions options,
                  std::function<void(Result<ReadInfo>)> done) const;
   Stream OpenStream() const;
+  // Worked out on the nodes, at one version and as fresh as a read.
+  Result<Reduced> Reduce(const Box& box, const Reduction& reduction,
+                         ReadOptions options = {}) const;
 
   // Atomic, and synced on two nodes on return.
   Status Write(const Box& box, std::span<const std::byte> cells) const;

@@ -105,6 +105,13 @@ upwell_code upwell_write(const upwell_array* array, const upwell_box* box, const
 upwell_code upwell_read(const upwell_array* array, const upwell_box* box, const char* dtype,
                         void* cells, size_t bytes);
 
+/* Has the nodes work out a statistic of the box, leaving out NaN and any fill value but zero. Bit d
+ * of `over` reduces dimension d, and `values` gets the box's cells along the others. `weights` may
+ * be null. Otherwise it has the box's cells along the dimensions in `weight_dims`. */
+upwell_code upwell_reduce(const upwell_array* array, const upwell_box* box, const char* statistic,
+                          int over, const double* weights, size_t weight_count, int weight_dims,
+                          double* values, size_t value_count);
+
 /* Shapes only grow. An extent of -1 stays as it is. */
 upwell_code upwell_resize(const upwell_array* array, const int64_t* shape);
 /* Frees steps start..stop-1 along the ordering dimension. */

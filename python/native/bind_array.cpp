@@ -60,6 +60,36 @@ void ReadBoxes(const Array& array, nb::handle boxes, nb::handle cells,
   Block([&] { return array.Read(wanted, out, {.shape_version = shape_version}); });
 }
 
+template <typename Value>
+nb::object ToNumPy(std::vector<Value> values, const char* dtype) {
+  const std::array shape{std::ssize(values)};
+  nb::object array = NewArray(nb::module_::import_("numpy").attr("dtype")(dtype), shape);
+  std::ranges::copy(std::as_bytes(std::span(values)), BytesOf(array).begin());
+  return array;
+}
+
+nb::tuple ReduceBox(const Array& array, nb::handle boxes, std::uint8_t statistic,
+                    std::vector<int> over, nb::handle weights, std::vector<int> weight_dims,
+                    std::uint64_t shape_version, std::string dtype,
+                    const std::vector<nb::bytes>& missing, double scale, double offset) {
+  const std::span<std::byte> bytes = BytesOf(weights);
+  Reduction reduction{
+      .statistic = static_cast<Statistic>(statistic),
+      .over = std::move(over),
+      .weights = {reinterpret_cast<const double*>(bytes.data()), bytes.size() / sizeof(double)},
+      .weight_dims = std::move(weight_dims),
+      .fill_is_missing = false,
+      .scale = scale,
+      .offset = offset,
+      .dtype = std::move(dtype)};
+  for (const nb::bytes& cell : missing) reduction.missing.emplace_back(cell.c_str(), cell.size());
+  const Box box = BoxesOf(boxes).front();
+  Reduced reduced =
+      Block([&] { return array.Reduce(box, reduction, {.shape_version = shape_version}); });
+  return nb::make_tuple(ToNumPy(std::move(reduced.values), "float64"),
+                        ToNumPy(std::move(reduced.integers), "int64"));
+}
+
 // Whether `key`, which gave `index`, selects the same cells at the newest shape seen.
 bool StillMeans(const Array& array, nb::handle key, const PlainIndex& index) {
   if (index.shape_version == 0 || index.shape_version == array.info()->shape_version) return true;
@@ -80,6 +110,9 @@ void BindArray(nb::module_& module) {
       .def("read_plain", ReadPlain, nb::arg().none(), nb::arg())
       .def("write_plain", WritePlain, nb::arg(), nb::arg().none(), nb::arg(), nb::arg().none())
       .def("read", ReadBoxes)
+      .def("reduce", ReduceBox, nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(),
+           nb::arg("shape_version"), nb::arg("dtype"), nb::arg("missing"), nb::arg("scale"),
+           nb::arg("offset"))
       .def(
           "wait",
           [](const Array& array, std::int64_t step,

@@ -12,6 +12,8 @@ from upwell._keys import Indices, ParsedKey, check_list, parse
 
 # Asking for one more box costs about as much as moving this many unwanted bytes.
 BOX_COST_BYTES = 1024
+# Single points travel together. Neighbours become one box only if runs are this long on average.
+MIN_RUN = 4
 
 
 @dataclass(frozen=True)
@@ -99,6 +101,8 @@ def _boxes(ranges: dict[int, range], points: dict[int, Indices]) -> Indices:
         starts_run[1:] = np.diff(points[last]) != 1
         for dim in leading:
             starts_run[1:] |= np.diff(points[dim]) != 0
+    if np.count_nonzero(starts_run) * MIN_RUN > count:
+        starts_run[:] = True
     first = np.flatnonzero(starts_run)
     boxes = boxes.repeat(len(first), axis=0)
     for dim, indices in points.items():

@@ -1,6 +1,7 @@
 """Reads by any index, at the array's newest shape."""
 
 import itertools
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -9,8 +10,14 @@ from numpy.typing import NDArray
 from upwell import _native
 from upwell._commit import CHECKED_ATTEMPTS
 from upwell._indexing import Grid, Planner
+from upwell._keys import ParsedKey
 from upwell._spec import shape_of
 from upwell.errors import Dropped, ShapeChanged
+
+
+def shape_check(info: _native.ArrayInfo, key: ParsedKey, attempt: int) -> int:
+    """The shape version that the nodes must still have, or zero if any will do."""
+    return info.shape_version if key.follows_shape and attempt < CHECKED_ATTEMPTS else 0
 
 
 def _read_at(
@@ -27,8 +34,7 @@ def _read_at(
     direct = out is not None and plan.fits(out, dtype)
     buffer = out if direct and out is not None else np.empty(plan.buffer_shape, dtype)
     if len(plan.boxes):
-        checked = plan.key.follows_shape and attempt < CHECKED_ATTEMPTS
-        array.read(plan.boxes, buffer, info.shape_version if checked else 0)
+        array.read(plan.boxes, buffer, shape_check(info, plan.key, attempt))
     elif not attempt:
         raise ShapeChanged  # No node is asked, so none would tell of growth.
     if direct:
@@ -47,12 +53,21 @@ def read(array: _native.Array, key: Any, planner: Planner, out: NDArray[Any] | N
         raise TypeError(f"out must be a NumPy array, not a {type(out).__name__}")
     if out is not None and not out.flags.writeable:
         raise ValueError("out is read-only")
-    attempts = itertools.count()
+    return at_newest_shape(
+        array, lambda info, attempt: _read_at(array, info, attempt, key, planner, out)
+    )
+
+
+def at_newest_shape(
+    array: _native.Array, use: Callable[[_native.ArrayInfo, int], Any], *, refresh: bool = False
+) -> Any:
+    """Calls `use(info, attempt)` until the shape holds. With `refresh`, the attributes are new too."""
+    attempts = itertools.count(int(refresh))
     while True:
         attempt = next(attempts)
         info = array.refresh() if attempt else array.info()
         try:
-            return _read_at(array, info, attempt, key, planner, out)
+            return use(info, attempt)
         except ShapeChanged:
             pass
         except (IndexError, ValueError, Dropped):

@@ -75,6 +75,12 @@ std::size_t TotalSize(std::span<const Bytes> parts) {
   return total;
 }
 
+std::string Digest(std::string_view data) {
+  XXH128_canonical_t digest;
+  XXH128_canonicalFromHash(&digest, XXH3_128bits(data.data(), data.size()));
+  return {std::begin(digest.digest), std::end(digest.digest)};
+}
+
 std::uint64_t Checksum(std::span<const std::byte> data, std::uint64_t seed) {
 #ifdef __x86_64__
   if (__builtin_cpu_supports("avx512f")) return xxh3_avx512f(data.data(), data.size(), seed);

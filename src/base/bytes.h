@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <string>
 #include <string_view>
 
 namespace upwell {
@@ -43,6 +44,9 @@ class Bytes {
 };
 
 std::size_t TotalSize(std::span<const Bytes> parts);
+
+// XXH3 in 16 bytes, which is enough to name the contents.
+std::string Digest(std::string_view data);
 
 // XXH3. The value is part of the stored formats.
 std::uint64_t Checksum(std::span<const std::byte> data, std::uint64_t seed = 0);

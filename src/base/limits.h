@@ -37,6 +37,10 @@ inline constexpr std::int64_t kMaxTicketBytes = 23 * kMiB;
 // A client keeps about a hundred bytes for each.
 inline constexpr std::int64_t kMaxChunksInOneRead = 10'000'000;
 
+// Of one reduction: its result, and the chunks that it touches.
+inline constexpr std::int64_t kMaxReducedCells = std::int64_t{1} << 25;
+inline constexpr std::int64_t kMaxReducedChunks = 1'000'000'000;
+
 // One message. Clients cut larger reads and writes into several.
 inline constexpr std::int64_t kMaxMessageHeadBytes = 24 * kMiB;
 inline constexpr std::int64_t kMaxMessageCellBytes = kMaxChunkBytes + kMiB;

@@ -117,8 +117,11 @@ std::optional<NodeId> Round::HelperFor(const PieceRef& piece, std::uint32_t spre
 
 Status Round::Route(const Share& share, std::vector<Share>& routed) {
   const std::int64_t max_bytes = client_.options().message_bytes;
-  const std::int64_t max_pieces = std::clamp(
-      max_bytes * kChunkDiscount / reader_.layout().chunk_bytes(), {1}, kMaxChunksPerMessage);
+  const std::int64_t chunk_cost =
+      std::max(buffer_.layout.chunk_bytes(),
+               buffer_.projection != nullptr ? buffer_.projection->ChunkCostBytes() : 0);
+  const std::int64_t max_pieces =
+      std::clamp(max_bytes * kChunkDiscount / chunk_cost, {1}, kMaxChunksPerMessage);
   const Share::History& history = share.history;
   std::map<std::pair<NodeId, bool>, std::size_t> filling;
   Share stranded{.history = history};
@@ -150,10 +153,9 @@ Status Round::Route(const Share& share, std::vector<Share>& routed) {
 }
 
 Task<Status> Round::Ask(Share& share) {
-  const std::int64_t touched = std::ssize(share.parcel.pieces) * reader_.layout().chunk_bytes();
-  const Semaphore::Permit room = co_await in_flight_.Acquire(
-      std::max({share.parcel.bytes, touched / kChunkDiscount,
-                std::ssize(share.parcel.pieces) * kLeastPieceCostBytes}));
+  const std::int64_t touched = share.parcel.chunks * reader_.layout().chunk_bytes();
+  const Semaphore::Permit room = co_await in_flight_.Acquire(std::max(
+      {share.parcel.bytes, touched / kChunkDiscount, share.parcel.chunks * kLeastPieceCostBytes}));
   // While it waited for its turn, its node may have turned out to be dead.
   if (client_.view().routes() != routes_ || retry_.expired()) {
     deferred_.push_back(std::move(share));
@@ -180,8 +182,9 @@ Task<Status> Round::Ask(Share& share) {
     deferred_.push_back(std::move(share));
     co_return Status();
   }
-  if (response.redirect()) {
+  if (response.redirect() || response.lacks_weights()) {
     share.history.spread = response.spread();
+    share.history.lacked_weights += response.lacks_weights() ? 1 : 0;
     deferred_.push_back(std::move(share));
     co_return Status();
   }
@@ -194,6 +197,8 @@ pb::ReadRequest Round::RequestTo(const ClusterMap::Node& node, const Share& shar
   if (!reader_.snapshot()) request.set_at(Raw(at_));
   request.set_shape_version(Raw(shape_version_));
   if (hint_ != nullptr && !hint_->payload.empty()) request.set_hint(hint_->payload);
+  if (buffer_.projection != nullptr)
+    buffer_.projection->Describe(share.parcel, share.node, share.history.lacked_weights, request);
   if (request.guess()) client_.leases().Ask(node.address(), buffer_.guess, request);
   return request;
 }

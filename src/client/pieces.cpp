@@ -16,7 +16,9 @@ void CutIntoPieces(const Layout& layout, const Box& box, std::uint32_t box_index
 void Encode(const Box& box, std::span<const PieceRef> pieces, pb::Selection* out) {
   Encode(box, out->mutable_box());
   out->mutable_ordinals()->Reserve(static_cast<int>(pieces.size()));
-  for (const PieceRef& piece : pieces) out->add_ordinals(piece.ordinal);
+  for (const PieceRef& piece : pieces) {
+    for (std::int64_t i = 0; i < piece.chunks; ++i) out->add_ordinals(piece.ordinal + i);
+  }
 }
 
 std::int64_t BytesOf(const Layout& layout, const Box& box) {

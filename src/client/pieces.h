@@ -17,6 +17,7 @@ struct PieceRef {
   ShardId shard{};
   std::int64_t ordinal = 0;  // Among the box's `Cuts`.
   std::int64_t bytes = 0;
+  std::int64_t chunks = 1;  // A reduction's piece may have several, from `ordinal` on.
 };
 
 // Appends the pieces of `box`, in order.
@@ -27,14 +28,17 @@ void CutIntoPieces(const Layout& layout, const Box& box, std::uint32_t box_index
 struct PieceList {
   std::vector<PieceRef> pieces;
   std::int64_t bytes = 0;
+  std::int64_t chunks = 0;
 
   // An empty parcel has room for any piece.
   bool HasRoom(const PieceRef& piece, std::int64_t max_bytes, std::int64_t max_pieces) const {
-    return pieces.empty() || (bytes + piece.bytes <= max_bytes && std::ssize(pieces) < max_pieces);
+    return pieces.empty() ||
+           (bytes + piece.bytes <= max_bytes && chunks + piece.chunks <= max_pieces);
   }
   void Add(const PieceRef& piece) {
     pieces.push_back(piece);
     bytes += piece.bytes;
+    chunks += piece.chunks;
   }
 
   // Calls `visit(box_index, pieces)` for each run of pieces from one box.

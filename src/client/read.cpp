@@ -2,27 +2,28 @@
 
 #include <algorithm>
 
-#include "base/limits.h"
 #include "client/change.h"
 #include "client/fetch.h"
+#include "client/gather.h"
 #include "client/metadata.h"
 
 namespace upwell {
 namespace {
 
-Status Check(const ArrayEntry& entry, std::span<const Box> boxes, Version shape_version) {
+Status Check(const ArrayEntry& entry, std::span<const Box> boxes, Version shape_version,
+             std::int64_t max_chunks) {
   if (shape_version != Version{} && shape_version != entry.shape_version) {
     return ShapeChanged(entry);
   }
   std::int64_t chunks = 0;
   for (const Box& box : boxes) {
     UPWELL_TRY(entry.Admits(box));
-    chunks += std::min(Cuts(*entry.layout, box).size(), kMaxChunksInOneRead + 1);
-    if (chunks <= kMaxChunksInOneRead) continue;
+    chunks += std::min(Cuts(*entry.layout, box).size(), max_chunks + 1);
+    if (chunks <= max_chunks) continue;
     return Error(Code::kLimitExceeded,
                  "one read may touch {} chunks; read array '{}' in parts, from a snapshot if they "
                  "must agree",
-                 kMaxChunksInOneRead, entry.spec.name);
+                 max_chunks, entry.spec.name);
   }
   return {};
 }
@@ -40,9 +41,10 @@ Status CheckRoom(const ArrayEntry& entry, std::span<const Box> boxes, std::int64
 
 Task<Result<std::shared_ptr<const KnownArray::Facts>>> Admit(Client& client, const Reader& reader,
                                                              std::span<const Box> boxes,
-                                                             Version shape_version) {
+                                                             Version shape_version,
+                                                             std::int64_t max_chunks) {
   auto facts = reader.array()->facts();
-  Status verdict = Check(facts->entry, boxes, shape_version);
+  Status verdict = Check(facts->entry, boxes, shape_version, max_chunks);
   // An empty read asks no node, so none would check the shape.
   const bool unchecked =
       shape_version != Version{} &&
@@ -53,7 +55,7 @@ Task<Result<std::shared_ptr<const KnownArray::Facts>>> Admit(Client& client, con
     UPWELL_CO_TRY(co_await RefreshArray(client, reader.array_id()));
     if (doubt != 0) reader.array()->ClearDoubt(doubt);
     facts = reader.array()->facts();
-    verdict = Check(facts->entry, boxes, shape_version);
+    verdict = Check(facts->entry, boxes, shape_version, max_chunks);
   }
   UPWELL_CO_TRY(verdict);
   co_return facts;
@@ -62,24 +64,32 @@ Task<Result<std::shared_ptr<const KnownArray::Facts>>> Admit(Client& client, con
 Task<Result<ReadInfo>> Read(Client& client, Reader& reader, std::span<const Box> boxes,
                             std::span<std::byte> out, Version shape_version) {
   const MonotonicTime began = Now();
-  const auto facts = co_await Admit(client, reader, boxes, shape_version);
+  // Points are checked, and count against the limit, as the bundles that are asked for.
+  const auto gather = boxes.size() > 1 ? Gather::Of(reader.layout(), boxes, out.data()) : nullptr;
+  const auto facts =
+      co_await Admit(client, reader, gather ? gather->boxes() : boxes, shape_version);
   UPWELL_CO_TRY(facts);
   const ArrayEntry& entry = (*facts)->entry;
   UPWELL_CO_TRY(CheckRoom(entry, boxes, std::ssize(out)));
   if (out.empty()) co_return ReadInfo{};
 
-  // The model follows sequences of single boxes.
-  const bool modelled = boxes.size() == 1;
-  const Hint hint = modelled ? reader.BeforeRead(boxes.front(), entry.spec.shape, began) : Hint{};
-  const bool helped = modelled && !reader.snapshot();
-  ReadBuffer buffer(reader.layout(), boxes, out.data(),
-                    helped ? std::optional(reader.SpreadFor(boxes.front())) : std::nullopt);
+  // The model follows sequences of single boxes. Owners find the sweeps of sparse points by
+  // themselves.
+  const std::optional<Box> modelled = boxes.size() == 1 ? boxes.front()
+                                      : gather          ? gather->DenseBounds()
+                                                        : std::nullopt;
+  const Hint hint = modelled ? reader.BeforeRead(*modelled, entry.spec.shape, began) : Hint{};
+  const bool helped = boxes.size() == 1 && !reader.snapshot();
+  ReadBuffer buffer =
+      gather ? ReadBuffer(reader.layout(), gather->boxes(), *gather, gather->Pieces())
+             : ReadBuffer(reader.layout(), boxes, out.data(),
+                          helped ? std::optional(reader.SpreadFor(boxes.front())) : std::nullopt);
   UPWELL_CO_TRY(
       co_await Fetch(client, reader, buffer, hint, reader.snapshot() ? Version{} : shape_version));
   const MonotonicTime ended = Now();
   if (modelled) {
     reader.AfterRead(buffer.slowest, ended - began, ended);
-    reader.NoteAdvice(boxes.front(), buffer.advised_spread);
+    reader.NoteAdvice(*modelled, buffer.advised_spread);
   }
   const ReadInfo info{.tier = Raw(buffer.slowest)};
   reader.Count(info, ended - began, std::ssize(out), buffer.retries);

@@ -4,15 +4,16 @@
 #include <cstddef>
 #include <span>
 
+#include "base/limits.h"
 #include "client/client.h"
 #include "client/reader.h"
 
 namespace upwell {
 
 // Gives facts by which the boxes may be read, asking for newer ones before it finds fault.
-Task<Result<std::shared_ptr<const KnownArray::Facts>>> Admit(Client& client, const Reader& reader,
-                                                             std::span<const Box> boxes,
-                                                             Version shape_version);
+Task<Result<std::shared_ptr<const KnownArray::Facts>>> Admit(
+    Client& client, const Reader& reader, std::span<const Box> boxes, Version shape_version,
+    std::int64_t max_chunks = kMaxChunksInOneRead);
 
 // Whether the boxes take exactly `room` bytes.
 Status CheckRoom(const ArrayEntry& entry, std::span<const Box> boxes, std::int64_t room);

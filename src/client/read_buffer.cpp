@@ -17,7 +17,22 @@ ReadBuffer::ReadBuffer(const Layout& of, std::span<const Box> wanted, std::byte*
   pieces = shares.front().parcel.pieces.size();
 }
 
+ReadBuffer::ReadBuffer(const Layout& of, std::span<const Box> wanted, Projection& through,
+                       std::vector<PieceRef> all)
+    : layout(of), boxes(wanted), projection(&through), pieces(all.size()), shares(1) {
+  for (const PieceRef& piece : all) bytes += piece.bytes;
+  shares.front().parcel.pieces = std::move(all);
+}
+
 void ReadBuffer::Place(const PieceList& parcel, const Bytes& cells) const {
+  if (projection != nullptr) {
+    std::size_t offset = 0;
+    for (const PieceRef& piece : parcel.pieces) {
+      projection->Place(piece, cells.Slice(offset, piece.bytes));
+      offset += piece.bytes;
+    }
+    return;
+  }
   const std::byte* next = cells.data();
   parcel.ForEachBox([&](std::uint32_t index, std::span<const PieceRef> of_box) {
     const Cuts cuts(layout, boxes[index]);

@@ -8,7 +8,7 @@
 
 #include "base/bytes.h"
 #include "client/lease_holder.h"
-#include "client/pieces.h"
+#include "client/projection.h"
 #include "forecast/tier.h"
 
 namespace upwell {
@@ -26,6 +26,7 @@ struct Share {
     bool may_redirect = false;  // Whether a crowded member may send it to the helpers, once.
     std::uint32_t spread = 0;   // If not zero, it is asked of one of this many helpers.
     int failures = 0;
+    int lacked_weights = 0;
     bool overdue = false;         // A node was too busy for it.
     std::vector<NodeId> shunned;  // They failed, so the other members come first.
     std::vector<NodeId> damaged;  // They have no good copy.
@@ -43,6 +44,9 @@ struct ReadBuffer {
   // as a crowded member asks for.
   ReadBuffer(const Layout& of, std::span<const Box> wanted, std::byte* out,
              std::optional<std::uint32_t> spread = {});
+  // The answers go to `through`, which must outlive this too.
+  ReadBuffer(const Layout& of, std::span<const Box> wanted, Projection& through,
+             std::vector<PieceRef> all);
 
   // Copies an answer's cells to their places. Different parcels may be placed at once.
   void Place(const PieceList& parcel, const Bytes& cells) const;
@@ -52,6 +56,7 @@ struct ReadBuffer {
   const Layout& layout;
   std::span<const Box> boxes;
   std::vector<std::byte*> outs;  // For each box.
+  Projection* projection = nullptr;
   std::int64_t bytes = 0;
   std::size_t pieces = 0;
   std::vector<Share> shares;

@@ -1,1 +1,3 @@
 upwell_layer(grid USES base)
+# A fused multiply and add rounds differently, and only some processors have one.
+set_source_files_properties(partials.cpp PROPERTIES COMPILE_OPTIONS -ffp-contract=off)

@@ -26,6 +26,7 @@ from upwell._fills import cf_attrs, has_time_units, with_bounds
 from upwell._group import Group
 from upwell._session import Session
 from upwell._spec import dims_of, shape_of
+from upwell._xarray import accessor
 from upwell._xarray.cells import KeptLabels, LazyCells
 from upwell._xarray.dates import as_dates
 from upwell.errors import NotFound
@@ -45,6 +46,8 @@ def _mtime(filename_or_obj: Any) -> Any:
 # xarray names dask's tasks after the path and its time of change, which it cannot tell for a URL.
 # Dask would then answer a new opening with the cells of an old one. A backend has no other say.
 api._get_mtime = _mtime
+
+accessor.register()
 
 
 def _withhold_urls(backend: Any) -> None:

@@ -52,6 +52,19 @@ Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request)
 CellCutter::CellCutter(Runtime& runtime, const ReadPlan& plan)
     : runtime_(runtime), plan_(plan), cuts_(plan.selected.cuts.size()) {
   const auto& cuts = plan.selected.cuts;
+  if (!plan.outputs.empty()) {
+    joined_ = Bytes::Allocate(plan.selected.bytes);
+    std::size_t cut = 0;
+    std::size_t offset = 0;
+    for (const Output& output : plan.outputs) {
+      making_.push_back({.first_cut = cut,
+                         .images = std::vector<Bytes>(output.cuts),
+                         .out = joined_.Slice(offset, output.bytes)});
+      cut += output.cuts;
+      offset += output.bytes;
+    }
+    return;
+  }
   if (std::ranges::all_of(cuts, [&](const Cut& cut) { return CanShare(*plan.layout, cut); }))
     return;
   joined_ = Bytes::Allocate(plan.selected.bytes);
@@ -66,6 +79,7 @@ void CellCutter::Take(std::size_t cut, const Image& image) {
   const std::int64_t cell_bytes = layout.cell_bytes();
   const std::int64_t bytes = box.cell_count() * cell_bytes;
   lo_ = std::max(lo_, image.version);
+  if (!making_.empty()) return TakeForOutput(cut, image);
   Bytes& out = cuts_[cut];
   if (out.empty() && !image.cells.empty()) {
     const std::int64_t first = ContiguousOffset(box, layout.BoxOf(chunk)).value_or(0);
@@ -77,8 +91,20 @@ void CellCutter::Take(std::size_t cut, const Image& image) {
   job_bytes_ += bytes;
 }
 
+void CellCutter::TakeForOutput(std::size_t cut, const Image& image) {
+  const auto making = std::prev(std::ranges::upper_bound(making_, cut, {}, &Making::first_cut));
+  making->images[cut - making->first_cut] = image.cells;
+  if (++making->taken < making->images.size()) return;
+  const Output& output = plan_.outputs[making - making_.begin()];
+  makes_.emplace_back([make = output.make, images = std::move(making->images),
+                       out = making->out]() mutable { make(images, Writable(out)); });
+  job_bytes_ += output.work_bytes;
+}
+
 Task<> CellCutter::Copy() {
-  auto copy = [layout = plan_.layout, jobs = std::exchange(jobs_, {})]() mutable {
+  auto copy = [layout = plan_.layout, jobs = std::exchange(jobs_, {}),
+               makes = std::exchange(makes_, {})]() mutable {
+    for (const auto& make : makes) make();
     for (auto& [cut, image, out] : jobs) {
       if (image.empty()) {
         FillCells(Writable(out), layout->fill_value);

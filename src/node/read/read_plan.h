@@ -1,15 +1,27 @@
 // Checks a read against the log's state, and cuts its cells out of images.
 #pragma once
 
+#include <functional>
+
 #include "node/common/selections.h"
 #include "node/image/images.h"
 
 namespace upwell {
 
+// A part of an answer that is worked out from the images of the next few cuts.
+struct Output {
+  std::size_t cuts = 1;
+  std::int64_t bytes = 0;
+  std::int64_t work_bytes = 0;  // It takes about as long as copying this much.
+  // Owns all that it touches. An empty image is all fill.
+  std::function<void(std::span<const Bytes> images, std::span<std::byte> out)> make;
+};
+
 struct ReadPlan {
   Images::LayoutPtr layout;
   Moment moment;
   Selected selected;
+  std::vector<Output> outputs = {};  // Empty if the cuts' cells are sent as they are.
 };
 
 Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request);
@@ -38,9 +50,21 @@ class CellCutter {
     Bytes out;
   };
 
+  // An output, with as many of its images as have come.
+  struct Making {
+    std::size_t first_cut = 0;
+    std::vector<Bytes> images;
+    std::size_t taken = 0;
+    Bytes out;
+  };
+
+  void TakeForOutput(std::size_t cut, const Image& image);
+
   Runtime& runtime_;
   const ReadPlan& plan_;
   std::vector<Job> jobs_;
+  std::vector<Making> making_;
+  std::vector<std::function<void()>> makes_;
   std::int64_t job_bytes_ = 0;
   Bytes joined_;  // Empty if the cuts are sent from the images themselves.
   std::vector<Bytes> cuts_;

@@ -12,6 +12,15 @@ constexpr std::uint32_t kBacklogDivisor = 3;
 // A larger request is a scan, which is spread over many nodes as it is.
 constexpr std::size_t kMaxCrowdedCuts = 64;
 
+// The images that have to be loaded, and may then wait for others of the same output.
+std::int64_t WaitingBytes(Images& images, const ReadPlan& plan) {
+  if (plan.outputs.empty() || plan.outputs.size() == plan.selected.cuts.size()) return 0;
+  return plan.layout->chunk_bytes() *
+         std::ranges::count_if(plan.selected.cuts, [&](const Cut& cut) {
+           return images.Peek(*plan.layout, cut.chunk, plan.moment.at) == nullptr;
+         });
+}
+
 }  // namespace
 
 ReadService::ReadService(const LogView& log, const NodeOptions& options, Runtime& runtime,
@@ -47,9 +56,13 @@ Answered<ReadMethod> ReadService::Respond(const pb::ReadRequest& request, const 
   ++requests_;
   const Semaphore::Permit planning = co_await admission_.AwaitPlanning(request);
   bool helping = false;
-  const auto plan = co_await PlanFreshly(request, helping);
+  auto plan = co_await PlanFreshly(request, helping);
   UPWELL_CO_TRY(plan);
+  const Result<bool> has_weights = projector_.Plan(request, *plan);
+  UPWELL_CO_TRY(has_weights);
   ReadAnswer answer;
+  answer.message.set_lacks_weights(!*has_weights);
+  if (!*has_weights) co_return answer;
   answer.message.set_map_version(Raw(log_.state().map_version));
   if (MaySpread(*plan)) {
     if (!request.guess()) AdviseByBurst(request, *plan, answer.message);
@@ -125,7 +138,8 @@ Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& 
   std::vector<ChunkKey> chunks(plan.selected.cuts.size());
   std::ranges::transform(plan.selected.cuts, chunks.begin(), &Cut::chunk);
   const auto ticket =
-      co_await admission_.Admit(plan.layout, chunks, plan.moment, plan.selected.bytes, deadline);
+      co_await admission_.Admit(plan.layout, chunks, plan.moment,
+                                plan.selected.bytes + WaitingBytes(images_, plan), deadline);
   if (!ticket) {
     answer.message.set_busy(true);
     co_return Status();

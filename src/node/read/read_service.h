@@ -5,7 +5,7 @@
 #include "node/common/options.h"
 #include "node/read/guess_service.h"
 #include "node/read/hot_images.h"
-#include "node/read/read_plan.h"
+#include "node/read/projector.h"
 #include "node/replica/log_view.h"
 #include "placement/crowds.h"
 #include "rpc/reply.h"
@@ -47,6 +47,7 @@ class ReadService {
   HotImages& hot_;
   ReadAdmission& admission_;
   GuessService& guesses_;
+  Projector projector_{options_.memory_bytes};
   CrowdWatch crowds_;
   std::int64_t& requests_;
   std::int64_t& reads_;

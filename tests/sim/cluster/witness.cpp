@@ -6,6 +6,7 @@
 
 #include "client/metadata.h"
 #include "client/read.h"
+#include "client/reduce.h"
 #include "client/snapshots.h"
 #include "client/write.h"
 #include "sim/cluster/fetcher.h"
@@ -21,6 +22,53 @@ std::string Label(std::string_view verb, const Handle& handle, const std::vector
   for (const Box& box : boxes) label += Describe(box);
   if (handle.snapshot) label += fmt::format(" in snapshot #{}", *handle.snapshot);
   return label;
+}
+
+// A maximum along dimensions of one cell is the cells themselves, so the history can judge it.
+Task<Result<ReadInfo>> ReadByReducing(Client& client, Reader& reader, const Box& box,
+                                      std::span<std::byte> cells) {
+  const std::int64_t size = reader.layout().cell_bytes();
+  const std::vector<double> weights(box[0].count(), 2);
+  Reduction reduction{.statistic = Statistic::kMax,
+                      .weights = weights,
+                      .weight_dims = {0},
+                      .fill_is_missing = false,
+                      .dtype = fmt::format("uint{}", 8 * size)};
+  for (int dim = 0; dim < box.rank(); ++dim) {
+    if (box[dim].count() == 1) reduction.over.push_back(dim);
+  }
+  const auto reduced = co_await Reduce(client, reader, box, reduction);
+  UPWELL_CO_TRY(reduced);
+  for (std::size_t i = 0; i < reduced->integers.size(); ++i)
+    std::memcpy(&cells[i * size], &reduced->integers[i], size);
+  co_return ReadInfo{};
+}
+
+Task<Result<ReadInfo>> ReadAsPoints(Client& client, Reader& reader, const Box& box,
+                                    std::span<std::byte> cells) {
+  std::vector<Box> points{box};
+  for (int dim = 0; dim < std::min(2, box.rank()); ++dim) {
+    for (Box point : std::exchange(points, {})) {
+      for (std::int64_t at = box[dim].start; at < box[dim].stop; at += box[dim].step) {
+        point[dim] = {at, at + 1};
+        points.push_back(point);
+      }
+    }
+  }
+  co_return co_await upwell::Read(client, reader, points, cells);
+}
+
+// Some reads go as reductions or as gathers, which keep the same promises.
+Task<Result<ReadInfo>> ReadSomehow(Client& client, Reader& reader, std::span<const Box> boxes,
+                                   std::span<std::byte> cells, std::size_t turn) {
+  if (boxes.size() == 1 && !cells.empty()) {
+    const auto size = static_cast<std::size_t>(reader.layout().cell_bytes());
+    if (turn % 8 == 0 && size <= 8 && std::has_single_bit(size))
+      return ReadByReducing(client, reader, boxes.front(), cells);
+    if (turn % 8 == 1 && boxes.front()[0].count() == 1)
+      return ReadAsPoints(client, reader, boxes.front(), cells);
+  }
+  return upwell::Read(client, reader, boxes, cells);
 }
 
 }  // namespace
@@ -216,7 +264,7 @@ Task<Status> Witness::Read(Client& client, Handle handle, std::vector<Box> boxes
   std::vector<std::byte> cells(cell_count * handle.array->cell_bytes);
   Task<Result<ReadInfo>> reading = handle.ahead && boxes.size() == 1
                                        ? ReadGuessing(client, *handle.ahead, boxes.front(), cells)
-                                       : upwell::Read(client, *handle.reader, boxes, cells);
+                                       : ReadSomehow(client, *handle.reader, boxes, cells, id);
   const Result<ReadInfo> read = co_await reading;
   if (read.ok() && read->already_there) ++outcomes["read: already there"];
   End(id, handle.snapshot ? "snapshot read" : "read", read.status());

@@ -1,0 +1,63 @@
+// Reductions in the C++ and C interfaces.
+#include "client/reduce.h"
+
+#include <fmt/ranges.h>
+
+#include "api/c_handles.h"
+#include "api/handles.h"
+#include "grid/partials.h"
+
+namespace upwell {
+namespace {
+
+std::vector<int> DimsOf(DimMask mask) {
+  std::vector<int> dims;
+  for (int dim = 0; mask != 0; ++dim, mask >>= 1U) {
+    if ((mask & 1U) != 0) dims.push_back(dim);
+  }
+  return dims;
+}
+
+}  // namespace
+
+Result<Reduced> Array::Reduce(const Box& box, const Reduction& reduction,
+                              ReadOptions options) const {
+  // The first I/O thread renews snapshots, and a large reduction takes one.
+  UPWELL_TRY(state_->cluster->pool->Io(0));
+  return state_->cluster->Run([&](Client& client) {
+    return upwell::Reduce(client, *state_->reader, box, reduction, Version{options.shape_version});
+  });
+}
+
+}  // namespace upwell
+
+upwell_code upwell_reduce(const upwell_array* array, const upwell_box* box, const char* statistic,
+                          int over, const double* weights, size_t weight_count, int weight_dims,
+                          double* values, size_t value_count) {
+  using namespace upwell;  // NOLINT: C's functions stand outside it.
+  return Report({array, box, statistic}, [&]() -> Status {
+    const auto where = BoxOf(*array, *box, array->opened->spec.dtype.c_str(), values, value_count);
+    UPWELL_TRY(where);
+    constexpr std::array<std::string_view, 6> kNames{"sum", "mean", "min", "max", "count", "std"};
+    const auto* name = std::ranges::find(kNames, statistic);
+    if (name == kNames.end()) {
+      return Error(Code::kInvalidArgument, "there is no statistic '{}'; choose from {}", statistic,
+                   fmt::join(kNames, ", "));
+    }
+    Reduction reduction{.statistic = static_cast<Statistic>(name - kNames.begin()),
+                        .over = DimsOf(over)};
+    if (weights != nullptr) {
+      reduction.weights = {weights, weight_count};
+      reduction.weight_dims = DimsOf(weight_dims);
+    }
+    const std::int64_t cells = Along(*where, ~static_cast<DimMask>(over)).cell_count();
+    if (std::cmp_not_equal(cells, value_count)) {
+      return Error(Code::kInvalidArgument, "the result has {} values, but there is room for {}",
+                   cells, value_count);
+    }
+    const auto reduced = array->array.Reduce(*where, reduction);
+    UPWELL_TRY(reduced);
+    std::ranges::copy(reduced->values, values);
+    return {};
+  });
+}

@@ -1,0 +1,168 @@
+#include "node/read/projector.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+
+#include "base/limits.h"
+#include "grid/copy.h"
+#include "grid/points.h"
+#include "log/encoding.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::int64_t kWeightsShareOfMemory = 16;
+constexpr std::int64_t kMostWeightBytes = kGiB;
+constexpr std::int64_t kEntryBytes = 256;
+
+Status Malformed() { return {Code::kInvalidArgument, "malformed points or reduction"}; }
+
+std::int64_t CostOf(const std::vector<double>& weights) {
+  return kEntryBytes + std::ssize(weights) * std::int64_t{sizeof(double)};
+}
+
+Status PlanPoints(const pb::ReadRequest& request, ReadPlan& plan) {
+  const Layout& layout = *plan.layout;
+  const DimMask dims = request.point_dims();
+  const std::int64_t chunk_cells = layout.chunk_bytes() / layout.cell_bytes();
+  std::size_t next = 0;
+  for (const pb::Selection& selection : request.selections()) {
+    const auto points = std::make_shared<const std::vector<std::int64_t>>(
+        selection.points().begin(), selection.points().end());
+    if (points->empty()) return Malformed();
+    const auto [least, most] = std::ranges::minmax(*points);
+    for (int i = 0; i < selection.ordinals_size(); ++i, ++next) {
+      const Cut& cut = plan.selected.cuts[next];
+      Box last_cell = cut.box;
+      for (int d = 0; d < last_cell.rank(); ++d)
+        last_cell[d].start += (last_cell[d].count() - 1) * last_cell[d].step;
+      if (least < 0 ||
+          most >= chunk_cells - OffsetsOf(last_cell, layout.BoxOf(cut.chunk), dims).front())
+        return Malformed();
+      const std::int64_t cells = std::ssize(*points) * Along(cut.box, ~dims).cell_count();
+      const auto make = [layout = plan.layout, cut, dims, points](std::span<const Bytes> images,
+                                                                  std::span<std::byte> out) {
+        if (images.front().empty()) return FillCells(out, layout->fill_value);
+        GatherCells(*points, OffsetsOf(cut.box, layout->BoxOf(cut.chunk), dims),
+                    images.front().data(), out.data(), layout->cell_bytes());
+      };
+      // Each cell may miss the processor's cache.
+      plan.outputs.push_back({.cuts = 1,
+                              .bytes = cells * layout.cell_bytes(),
+                              .work_bytes = cells * 64,
+                              .make = make});
+    }
+  }
+  return {};
+}
+
+void FoldBlock(const Layout& layout, const Folder& folder, const Box& block, const double* weights,
+               std::span<const Bytes> images, std::span<std::byte> out) {
+  const Cuts cuts(layout, block);
+  const Bytes partials = cuts.size() > 1 ? Bytes::Allocate(out.size()) : Bytes();
+  if (cuts.size() > 1) std::ranges::fill(out, std::byte{});
+  for (std::int64_t i = 0; i < cuts.size(); ++i) {
+    const Cut cut = cuts[i];
+    Dense<const std::byte> cells{layout.BoxOf(cut.chunk), images[i].data()};
+    Bytes fill;
+    if (images[i].empty()) {
+      fill = Bytes::Allocate(cut.box.cell_count() * layout.cell_bytes());
+      FillCells({fill.mutable_data(), fill.size()}, layout.fill_value);
+      cells = {cut.box, fill.data()};
+    }
+    folder.Fold(cut.box, cells, {block, weights},
+                cuts.size() > 1 ? partials.mutable_data() : out.data());
+    if (cuts.size() > 1) folder.Merge({cut.box, partials.data()}, {block, out.data()});
+  }
+}
+
+}  // namespace
+
+Projector::Projector(std::int64_t memory_bytes)
+    : max_bytes_(std::min(memory_bytes / kWeightsShareOfMemory, kMostWeightBytes)) {}
+
+Result<bool> Projector::Plan(const pb::ReadRequest& request, ReadPlan& plan) {
+  if (!request.has_reduction() && request.point_dims() == 0) return true;
+  if (request.guess()) return Malformed();
+  if (request.has_reduction()) {
+    auto planned = PlanReduction(request, plan);
+    Trim();
+    if (!planned.ok() || !*planned) return planned;
+  } else {
+    UPWELL_TRY(PlanPoints(request, plan));
+  }
+  plan.selected.bytes = 0;
+  for (const Output& output : plan.outputs) {
+    plan.selected.bytes += std::min(output.bytes, kMaxMessageCellBytes + 1);
+  }
+  if (plan.selected.bytes > kMaxMessageCellBytes) return Malformed();
+  return true;
+}
+
+Result<bool> Projector::PlanReduction(const pb::ReadRequest& request, ReadPlan& plan) {
+  const pb::Reduction& reduction = request.reduction();
+  auto made =
+      Folder::Of({.statistic = static_cast<Statistic>(std::min(reduction.statistic(), 255U)),
+                  .dtype = reduction.dtype(),
+                  .kept = reduction.kept(),
+                  .weighted = reduction.weighted(),
+                  .weight_dims = reduction.weight_dims(),
+                  .exact = reduction.exact(),
+                  .missing = {reduction.missing().begin(), reduction.missing().end()}},
+                 plan.layout->cell_bytes());
+  UPWELL_TRY(made);
+  const auto folder = std::make_shared<const Folder>(*std::move(made));
+  for (const std::string& bytes : reduction.weights()) Keep(bytes);
+  for (const pb::Selection& selection : request.selections()) {
+    const Box block = *DecodeBox(selection.box());  // The plan has checked it.
+    const std::int64_t cuts = selection.ordinals_size();
+    if (cuts == 0 || Cuts(*plan.layout, block).size() != cuts) return Malformed();
+    for (int i = 0; i < cuts; ++i) {
+      if (selection.ordinals(i) != i) return Malformed();
+    }
+    Weights weights;
+    if (reduction.weighted()) {
+      weights = Find(selection.weights_digest());
+      if (!weights) return false;
+      if (std::ssize(*weights) != Along(block, reduction.weight_dims()).cell_count())
+        return Malformed();
+    }
+    const auto make = [layout = plan.layout, folder, block, weights](std::span<const Bytes> images,
+                                                                     std::span<std::byte> out) {
+      FoldBlock(*layout, *folder, block, weights ? weights->data() : nullptr, images, out);
+    };
+    plan.outputs.push_back({.cuts = static_cast<std::size_t>(cuts),
+                            .bytes = folder->PartialBytes(block),
+                            .work_bytes = block.cell_count() * std::int64_t{sizeof(double)},
+                            .make = make});
+  }
+  return true;
+}
+
+Projector::Weights Projector::Find(const std::string& digest) {
+  const auto place = places_.find({CurrentRequester().user, digest});
+  if (place == places_.end()) return nullptr;
+  entries_.splice(entries_.begin(), entries_, place->second);
+  return place->second->second;
+}
+
+void Projector::Keep(const std::string& bytes) {
+  const Key key{CurrentRequester().user, Digest(bytes)};
+  if (places_.contains(key) || bytes.size() < sizeof(double)) return;
+  auto weights = std::make_shared<std::vector<double>>(bytes.size() / sizeof(double));
+  std::memcpy(weights->data(), bytes.data(), weights->size() * sizeof(double));
+  std::ranges::replace_if(*weights, [](double weight) { return !std::isfinite(weight); }, 0);
+  bytes_ += CostOf(*weights);
+  entries_.emplace_front(key, std::move(weights));
+  places_[key] = entries_.begin();
+}
+
+void Projector::Trim() {
+  for (; bytes_ > max_bytes_; entries_.pop_back()) {
+    bytes_ -= CostOf(*entries_.back().second);
+    places_.erase(entries_.back().first);
+  }
+}
+
+}  // namespace upwell

@@ -1,0 +1,203 @@
+"""Reductions and gathers, against NumPy and xarray."""
+
+import threading
+import warnings
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import upwell
+
+STATISTICS = ["sum", "mean", "min", "max", "count", "std"]
+DIMS = ("time", "lat", "lon")
+
+
+def written(store, name, cells, **options):
+    array = store.create_array(name, cells.shape, cells.dtype, dims=DIMS[: cells.ndim], **options)
+    array[...] = cells
+    return array
+
+
+def expected(statistic, cells, axes, weights=1.0):
+    weights = np.broadcast_to(weights, cells.shape) * ~np.isnan(cells)
+    cells = np.where(weights != 0, cells.astype(float), np.nan)
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")
+        total = np.nansum(cells * weights, axes, keepdims=True)
+        mean = total / weights.sum(axes, keepdims=True)
+        return {
+            "sum": lambda: total.squeeze(axes),
+            "mean": lambda: mean.squeeze(axes),
+            "min": lambda: np.nanmin(cells, axes),
+            "max": lambda: np.nanmax(cells, axes),
+            "count": lambda: np.count_nonzero(weights, axes),
+            "std": lambda: np.sqrt(
+                np.nansum(weights * (cells - mean) ** 2, axes) / weights.sum(axes)
+            ),
+        }[statistic]()
+
+
+def field(rng, shape, dtype="float32"):
+    cells = rng.normal(280, 5, shape).astype(dtype)
+    if cells.dtype.kind == "f":
+        cells[rng.random(shape) < 0.3] = np.nan
+    return cells
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_any_reduction_of_any_slice_equals_numpy(store, name, seed):
+    rng = np.random.default_rng(seed)
+    shape = tuple(rng.integers(1, [90, 30, 700]))
+    cells = field(
+        rng, shape, ["float32", "float64", "int16", "uint32", "float16", "int64"][seed % 6]
+    )
+    chunks = tuple(int(rng.integers(1 + n // 40, n + 3)) for n in shape)
+    array = written(store, name, cells, chunks=chunks, partition=[DIMS[seed % 3]])
+    for statistic in STATISTICS * 3:
+        index = tuple(
+            int(rng.integers(-n, n))
+            if rng.random() < 0.2
+            else slice(int(rng.integers(n)), None, int(rng.choice([1, 1, 3, -2])))
+            for n in shape
+        )
+        selected = np.asarray(cells[index])
+        axes = tuple(axis for axis in range(selected.ndim) if rng.random() < 0.6)
+        weights = None
+        if rng.random() < 0.5:
+            varying = [n if rng.random() < 0.6 else 1 for n in selected.shape]
+            weights = rng.random(varying) * (rng.random(varying) < 0.9)
+        got = array.reduce(statistic, axes, index=index, weights=weights)
+        want = expected(statistic, selected, axes, 1.0 if weights is None else weights)
+        assert np.shape(got) == np.shape(want)
+        np.testing.assert_allclose(got, want, rtol=1e-11, atol=1e-9, err_msg=f"{statistic} {index}")
+
+
+def test_the_bits_do_not_depend_on_where_chunks_lie(store, name):
+    rng = np.random.default_rng(1)
+    cells, area = field(rng, (150, 20, 30), "float64"), rng.random((20, 30))
+    arrays = [
+        written(store, f"{name}-{i}", cells, chunks=(1, 7, 16), partition=partition)
+        for i, partition in enumerate([["lat", "lon"], ["time"], ["lon"]])
+    ]
+    for statistic in ("mean", "std"):
+        for over in ("time", ("lat", "lon"), None):
+            assert len({a.reduce(statistic, over, weights=area).tobytes() for a in arrays}) == 1
+
+
+def test_missing_cells_are_left_out_and_packed_ones_unpacked(store, name):
+    attrs = {"scale_factor": -0.5, "add_offset": 10.0, "_FillValue": -999, "missing_value": -1}
+    packed = written(store, name, np.array([[2, -999, 6], [-1, -999, -999]], "i2"), attrs=attrs)
+    want = {"sum": 16, "mean": 8, "min": 7, "max": 9, "count": 2, "std": 1}
+    for statistic, value in want.items():
+        nothing = 0 if statistic in ("sum", "count") else np.nan
+        np.testing.assert_array_equal(packed.reduce(statistic, "lat"), [value, nothing])
+    for fill, mean in [(1e20, 10), (0, 2.5)]:
+        partly = store.create_array(f"{name}-{fill}", (4,), "f4", chunks=(2,), fill_value=fill)
+        partly[0] = 10
+        assert partly.reduce("mean") == mean
+
+
+def test_integers_and_dates_stay_exact(store, name):
+    large = written(store, name, np.array([2**62 + 1, 3, 2**60 + 1]), chunks=(2,))
+    assert large.reduce("sum") == 2**62 + 2**60 + 5
+    assert large.reduce("max") == 2**62 + 1
+    dates = np.array(["2027-01-05T00:00:00.000000001", "NaT", "1960"], "M8[ns]")
+    stored = written(store, f"{name}-dates", dates)
+    assert (stored.reduce("max"), stored.reduce("min")) == (dates[0], dates[2])
+
+
+def test_weights_may_be_whole_named_or_stored(store, name):
+    rng = np.random.default_rng(2)
+    cells, area = field(rng, (5, 12, 12)), rng.random((12, 12))
+    array = written(store, name, cells, chunks=(1, 5, 5))
+    stored = store.create_array(f"{name}-area", (12, 12), "f8", dims=("lon", "lat"))
+    stored[...] = area.T
+    want = expected("mean", cells[:, 2:9], (1, 2), area[2:9])
+    for weights in (area, area[2:9], stored, xr.DataArray(area.T, dims=("lon", "lat"))):
+        got = array.reduce("mean", ("lat", "lon"), index=np.s_[:, 2:9], weights=weights)
+        np.testing.assert_allclose(got, want, rtol=1e-12)
+    zonal = array.reduce("sum", "lat", weights=area[0])
+    np.testing.assert_allclose(zonal, expected("sum", cells, (1,), area[0][:, None]), rtol=1e-12)
+
+
+def test_what_cannot_be_reduced_is_refused(store, name):
+    huge = store.create_array(name, (10**4, 10**4, 10**4), "f4", dims=DIMS)
+    with pytest.raises(upwell.LimitExceeded, match="result may have"):
+        huge.reduce("mean", "time")
+    for arguments, message in [
+        ({"statistic": "median"}, "no statistic"),
+        ({"statistic": "sum", "over": "depth"}, "no dimension"),
+        ({"statistic": "sum", "over": ("lat", "lat")}, "repeated"),
+        ({"statistic": "sum", "weights": np.ones(7)}, "fit neither"),
+        ({"statistic": "std", "weights": -np.ones(3)}, "not negative"),
+    ]:
+        with pytest.raises(ValueError, match=message):
+            huge.reduce(index=np.s_[:3, :3, :3], **arguments)
+    with pytest.raises(ValueError, match="only integers"):
+        store.create_array(f"{name}-text", (3,), "U2").reduce("max")
+    assert huge.reduce("sum", "time", index=np.s_[:0, 0, :2]).tolist() == [0, 0]
+
+
+@pytest.mark.parametrize("shape", [(40, 8, 8), (130_000, 2, 1)], ids=["one read", "in a snapshot"])
+def test_a_reduction_sees_one_version(store, name, shape):
+    array = store.create_array(name, shape, "f4", dims=DIMS, chunks=(1, 1, 4))
+    ends = np.s_[:: shape[0] - 1]
+    array[ends] = 0
+    done = threading.Event()
+
+    def overwrite():
+        for value in range(1, 10**6):
+            array[ends] = value
+            if done.is_set():
+                return
+
+    writer = threading.Thread(target=overwrite)
+    writer.start()
+    try:
+        spreads = [array.reduce("std") for _ in range(max(2, 4000 // shape[0]))]
+    finally:
+        done.set()
+        writer.join()
+    assert set(spreads) == {0}
+
+
+def test_xarray_reduces_its_selection_on_the_nodes(store, name):
+    rng = np.random.default_rng(3)
+    coords = {"time": np.arange(20), "lat": np.linspace(-60, 60, 50), "lon": np.arange(60)}
+    source = xr.Dataset({"sst": (DIMS, field(rng, (20, 50, 60), "f8"))}, coords)
+    packing = {"dtype": "int16", "scale_factor": 0.01, "add_offset": 280.0, "_FillValue": -32768}
+    upwell.to_upwell(source, store.url(name), encoding={"sst": packing})
+    lazy, loaded = xr.open_dataset(store.url(name)), xr.load_dataset(store.url(name))
+    area = np.cos(np.deg2rad(lazy.lat))
+    for select in (
+        lambda ds: (
+            ds.sel(lat=slice(-30, 45)).isel(time=slice(None, None, -2)).isel(time=slice(1, 5))
+        ),
+        lambda ds: ds.isel(time=3),
+        lambda ds: ds.isel(lon=[4, 1, 9]),
+        lambda ds: ds.transpose("lon", "lat", "time"),
+    ):
+        got, want = select(lazy), select(loaded)
+        weighted = want.weighted(area).mean(["lat", "lon"])
+        xr.testing.assert_allclose(
+            got.upwell.mean(["lat", "lon"], weights=area), weighted, rtol=1e-12
+        )
+        xr.testing.assert_allclose(got.sst.upwell.std("lon"), want.sst.std("lon"), rtol=1e-9)
+    fresh = xr.open_dataset(store.url(name)).sst.sel(lat=slice(0, 60))
+    assert fresh.upwell.count() == loaded.sst.sel(lat=slice(0, 60)).count()
+    assert not fresh._in_memory
+
+
+@pytest.mark.parametrize("dtype", ["float32", "int8", "U3"])
+def test_scattered_points_come_right_and_alone(store, name, dtype):
+    rng = np.random.default_rng(4)
+    cells = rng.integers(0, 100, (9, 700, 900)).astype(dtype)
+    array = store.create_array(name, (12, 700, 900), dtype, dims=DIMS, chunks=(2, 128, 200))
+    array[:9] = cells
+    cells = np.concatenate([cells, np.full((3, 700, 900), array.fill_value, dtype)])
+    lat, lon = rng.integers(0, 700, 300), rng.integers(0, 900, 300)
+    for time in (3, slice(None), slice(1, None, 3)):
+        np.testing.assert_array_equal(array[time, lat, lon], cells[time, lat, lon])
+        outer = cells[time][..., lat[:9], :][..., lon[:7]]
+        np.testing.assert_array_equal(array.oindex[time, lat[:9], lon[:7]], outer)
