@@ -21,6 +21,9 @@ constexpr std::int64_t kBurstBytes = 2 * kMiB;
 constexpr std::int64_t kMaxBurst = 16;
 constexpr double kUnqueuedDelay = 1.1;
 constexpr double kToleratedDelay = 1.4;
+// A node whose every read has queued takes the queue for latency, and must not add 40% of that.
+constexpr Duration kToleratedQueue = 8ms;
+constexpr Duration kToleratedTimePerByte = 2ns;
 constexpr int kLongMemory = 32;
 // A read this quick came from a cache, or from an archive with no queue. It says nothing of how
 // long the others should take.
@@ -47,6 +50,9 @@ void ArchiveGauge::OnRead(std::int64_t bytes, Duration took, int loading, Monoto
   if (took > cached) of_size.Add(took);
   const Duration least = took > cached ? of_size.value() : cached;
   const double delay = std::max(Seconds(took) / Seconds(least), 1.0);
+  tolerated_ =
+      std::min(kToleratedDelay,
+               1 + Seconds(kToleratedQueue + bytes * kToleratedTimePerByte) / Seconds(least));
   UpdateSlack(delay, Seconds(now - std::exchange(last_read_, now)) / Seconds(least));
   UpdateDepths(delay, loading);
   if (samples_ == kMemory && depth_ < 1) of_size.Doubt();
@@ -56,7 +62,7 @@ void ArchiveGauge::UpdateDepths(double delay, int loading) {
   samples_ = std::min(samples_ + 1, kMemory);
   mean_ += (delay - mean_) / samples_;
   const double step = std::min(depth_ / 4, kMaxDepthStep);
-  if (saturated() || mean_ > kToleratedDelay + jitter_) {
+  if (saturated() || mean_ > tolerated_ + jitter_) {
     depth_ = std::max(depth_ - step, kLeastDepth);
   } else if (loading >= depth_ / 2) {
     depth_ = std::min(depth_ + std::min(step, kMaxDepthStep / 2), kMaxDepth);
@@ -79,7 +85,7 @@ void ArchiveGauge::UpdateSlack(double delay, double latencies_since_last) {
   const double step = std::min(latencies_since_last / kSlackLatencies, kMaxSlackStep);
   // After a burst reads may be few, so time makes it forget too.
   long_mean_ += (delay - long_mean_) * std::max(step, 1.0 / kLongMemory);
-  const bool prompt = delay <= kToleratedDelay + jitter_ / 4;
+  const bool prompt = delay <= tolerated_ + jitter_ / 4;
   const double queued = std::max(long_mean_ - kMeanNoiseOverJitter * jitter_, 1.0);
   const double shown = prompt ? kSlackOfPromptRead / std::pow(queued, kQueueExponent) : 0;
   slack_ = std::min(slack_ + step * (shown - slack_), kMaxSlack);

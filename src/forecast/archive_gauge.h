@@ -34,8 +34,11 @@ class ArchiveGauge {
   // It moves by degrees. With a switch, each prompt read let the guesses fill the queue again.
   double slack() const { return slack_; }
   bool saturated() const { return slack_ < kSaturatedSlack; }
+  // Whether there is enough for loads that no forecast asks for.
+  bool can_spare() const { return slack_ >= kSlackToSpare; }
 
  private:
+  static constexpr double kSlackToSpare = 0.6;
   static constexpr double kSaturatedSlack = 0.3;
 
   void UpdateDepths(double delay, int loading);
@@ -43,6 +46,7 @@ class ArchiveGauge {
 
   std::array<LeastLatency, 64> least_;  // By the size's logarithm.
   double mean_ = 1;                     // Of delays, as multiples of the least.
+  double tolerated_ = 1;                // The delay that counts as none, for the last read's size.
   double long_mean_ = 1;
   double last_ = 1;
   double jitter_ = 0;
@@ -50,7 +54,7 @@ class ArchiveGauge {
   double depth_ = 1;
   double idle_depth_ = 0.5;
   MonotonicTime last_read_{};
-  double slack_ = 1;
+  double slack_ = kSlackToSpare;  // Readers who come all at once must not find it eager.
 };
 
 }  // namespace upwell

@@ -16,6 +16,8 @@ constexpr std::int64_t kMaxCreditShareOfDisk = 8;
 
 constexpr std::int64_t kLeastSurprises = 4;  // On an array, or in a run, to show a range.
 constexpr Duration kMaxPauseInRun = 4s;
+// Runs that are larger together would only displace each other, and what other readers need.
+constexpr double kRunsShareOfCache = 0.75;
 constexpr std::int64_t kMaxTiles = 4096;  // Then all are dropped, and found again.
 
 // These bound the search through chunks that are there already.
@@ -44,10 +46,17 @@ std::optional<std::int64_t> Backfill::Cursor::Next(Steps wanted) const {
   return std::nullopt;
 }
 
-Backfill::Backfill(ChunkTable& chunks, ReaderStream::Owns owns, std::int64_t disk_bytes)
-    : chunks_(chunks),
-      owns_(std::move(owns)),
-      max_credit_bytes_(disk_bytes / kMaxCreditShareOfDisk) {}
+bool Backfill::Run::GoesOn(MonotonicTime now) const {
+  return length >= kLeastSurprises && now - last <= kMaxPauseInRun;
+}
+
+bool Backfill::Run::IsBrisk(MonotonicTime now) const {
+  return GoesOn(now) && (last - began) / length <= kRunHorizon / steps.count();
+}
+
+Backfill::Backfill(ChunkTable& chunks, ReaderStream::Owns owns,
+                   PerCache<std::int64_t> capacity_bytes)
+    : chunks_(chunks), owns_(std::move(owns)), capacity_bytes_(capacity_bytes) {}
 
 void Backfill::OnVisit(const Chunk& chunk, bool surprise, MonotonicTime now) {
   if (tile_count_ >= kMaxTiles) {
@@ -65,53 +74,52 @@ void Backfill::OnVisit(const Chunk& chunk, bool surprise, MonotonicTime now) {
 
 // The chunks of one request come with one `now`, and count as one surprise.
 void Backfill::OnSurprise(Array& array, Tile& tile, const Chunk& chunk, MonotonicTime now) {
-  const Duration pause = now - std::exchange(tile.last_surprise, now);
-  if (pause == Duration{}) return;
+  Run& run = tile.run;
+  if (run.length > 0 && run.last == now) return;
+  if (run.length == 0 || now - run.last > kMaxPauseInRun) run = {.began = now};
   const std::int64_t step = chunk.key().step;
-  if (pause > kMaxPauseInRun || tile.run_length == 0) {
-    tile.run_began = now;
-    tile.of_run = {};
-    tile.run_steps = {};
-    tile.run_length = 0;
-  }
-  ++tile.run_length;
-  tile.run_steps.Include(step);
+  ++run.length;
+  run.last = now;
+  run.steps.Include(step);
   array.steps.Include(step);
   if (std::exchange(array.last_surprise, now) != now) ++array.surprises;
-  pressing_ = pressing_ || tile.run_length >= kLeastSurprises;
+  if (run.IsBrisk(now) && !chunk.In(Tier::kMemory)) {
+    pressing_ = true;
+    Earn(kCreditPerSurprise, *array.layout);
+    return;
+  }
   if (chunk.cached()) return;
+  pressing_ = pressing_ || run.GoesOn(now);
 
   // What was copied has gone since, or was not in the archive then.
-  if (const Steps done = tile.of_array.done;
-      step >= done.low && step < done.high && !chunk.speculative) {
-    tile.of_array = {};
-  }
+  const Steps done = tile.cursor.done;
+  if (step >= done.low && step < done.high && !chunk.speculative) tile.cursor = {};
   const double density = static_cast<double>(array.visits) /
                          static_cast<double>(std::ssize(array.tiles) * array.steps.count());
-  const bool brisk_run =
-      tile.run_length >= kLeastSurprises &&
-      (now - tile.run_began) / tile.run_length <= kRunHorizon / tile.run_steps.count();
-  if (brisk_run || (density >= kLeastDensity && array.surprises >= kLeastSurprises)) {
+  if (density >= kLeastDensity && array.surprises >= kLeastSurprises) {
     Earn(kCreditPerSurprise, *array.layout);
   }
 }
 
 void Backfill::Earn(double chunks, const Layout& layout) {
   credit_bytes_ += static_cast<std::int64_t>(chunks * static_cast<double>(layout.chunk_bytes()));
-  credit_bytes_ = std::min(credit_bytes_, max_credit_bytes_);
+  credit_bytes_ = std::min(credit_bytes_, capacity_bytes_.disk / kMaxCreditShareOfDisk);
   tries_ = kTriesPerEvent;
 }
 
-bool Backfill::ready() const {
-  return credit_bytes_ > 0 && tries_ > 0 &&
-         std::ssize(chunks_.residents(Tier::kDisk)) <
-             full_at_chunks_ - full_at_chunks_ / kRoomShareOfDisk;
+bool Backfill::DiskHasRoom() const {
+  return std::ssize(chunks_.residents(Tier::kDisk)) <
+         full_at_chunks_ - full_at_chunks_ / kRoomShareOfDisk;
 }
 
-Ref<Chunk> Backfill::Guess(MonotonicTime now) {
+bool Backfill::ready() const {
+  return credit_bytes_ > 0 && tries_ > 0 && (pressing_ || DiskHasRoom());
+}
+
+std::optional<Backfill::Copy> Backfill::Guess(MonotonicTime now) {
   const std::optional<Column> column = NextColumn(now);
   // Its caller chose the moment for a pressing copy, which is too soon for any other.
-  if (std::exchange(pressing_, column && column->in_run) && !pressing_) return nullptr;
+  if (std::exchange(pressing_, column && column->in_run) && !pressing_) return std::nullopt;
   tries_ = column ? tries_ - 1 : 0;
   for (int i = 0; column && i < kStepsPerTry; ++i) {
     const std::optional<std::int64_t> step = column->cursor->Next(column->wanted);
@@ -119,38 +127,55 @@ Ref<Chunk> Backfill::Guess(MonotonicTime now) {
     column->cursor->done.Include(*step);
     ChunkKey key = column->tile;
     key.step = static_cast<std::uint32_t>(*step);
-    // A chunk that is known and not cached is on its way, unwritten, or not yet archived.
-    const Chunk* known = chunks_.Find(key);
-    if (known != nullptr && (known->cached() || known->fresh || known->speculative)) continue;
-    if (owns_(*column->array->layout, key)) return chunks_.Get(key, column->array->layout);
+    if (const Chunk* known = chunks_.Find(key)) {
+      // One that is not cached is on its way, unwritten, or not yet archived.
+      if (known->cached() ? known->In(Tier::kMemory) || known->In(column->to)
+                          : known->fresh || known->speculative)
+        continue;
+    }
+    const auto& layout = column->array->layout;
+    if (owns_(*layout, key)) return Copy{chunks_.Get(key, layout), column->to};
   }
-  return nullptr;
+  return std::nullopt;
 }
 
 // Of those in a run, or else of all, the one that has got least far.
 std::optional<Backfill::Column> Backfill::NextColumn(MonotonicTime now) {
-  std::optional<Column> best;
-  std::pair<bool, std::int64_t> best_rank{false, INT64_MIN};
-  const auto consider = [&](const Column& column) {
-    const std::optional<std::int64_t> step = column.cursor->Next(column.wanted);
-    if (!step) return;
-    const std::pair rank(column.in_run, *step - column.wanted.high);
-    if (rank > best_rank) std::tie(best, best_rank) = std::pair(column, rank);
+  std::optional<Column> of_runs;
+  std::optional<Column> of_arrays;
+  const auto consider = [](std::optional<Column>& best, const Column& column) {
+    const auto progress = [](const Column& c) { return c.wanted.high - *c.cursor->Next(c.wanted); };
+    if (column.cursor->Next(column.wanted) && (!best || progress(column) < progress(*best)))
+      best = column;
   };
+  const bool has_room = DiskHasRoom();
+  double run_bytes = 0;
   for (auto& [id, array] : arrays_) {
-    if (array.surprises < kLeastSurprises) continue;
-    const Steps of_array = array.steps.Widened(array.surprises);
     for (auto& [key, tile] : array.tiles) {
-      if (tile.run_length >= kLeastSurprises && now - tile.last_surprise <= kMaxPauseInRun) {
-        consider({&array, key, &tile.of_run, tile.run_steps.Widened(tile.run_length), true});
+      if (Run& run = tile.run; run.IsBrisk(now) || (has_room && run.GoesOn(now))) {
+        run_bytes += static_cast<double>(run.steps.count()) *
+                     static_cast<double>(array.layout->chunk_bytes());
+        consider(of_runs, {&array, key, &run.cursor, run.steps.Widened(run.length), true,
+                           run.IsBrisk(now) ? Tier::kMemory : Tier::kDisk});
       }
-      consider({&array, key, &tile.of_array, of_array, false});
+      if (array.surprises >= kLeastSurprises)
+        consider(of_arrays, {&array, key, &tile.cursor, array.steps.Widened(array.surprises)});
     }
   }
-  return best;
+  const auto runs_fit = [&](Tier cache) {
+    return run_bytes <= kRunsShareOfCache * static_cast<double>(capacity_bytes_[cache]);
+  };
+  if (of_runs && !runs_fit(Tier::kMemory)) of_runs->to = Tier::kDisk;
+  if (of_runs && (runs_fit(Tier::kDisk) || has_room)) return of_runs;
+  return has_room ? of_arrays : std::nullopt;
 }
 
-void Backfill::OnStarted(Chunk& chunk) {
+void Backfill::OnStarted(const Copy& copy, MonotonicTime now) {
+  Chunk& chunk = *copy.chunk;
+  if (copy.to == Tier::kMemory) {
+    chunk.odds = 1;
+    chunk.touched = now;
+  }
   chunk.speculative = true;
   chunks_.Remember(&chunk);
   credit_bytes_ -= chunk.layout()->chunk_bytes();

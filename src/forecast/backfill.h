@@ -1,4 +1,4 @@
-// Fills the free part of the disk, while the archive is idle, for reads that nothing foretells.
+// Fills the caches, while the archive is idle, for reads that nothing foretells.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -12,6 +12,8 @@ namespace upwell {
 // fall among earlier ones, so it copies the steps that lie between them: first on the tiles where
 // they come in quick succession, then on all tiles in use.
 //
+// If the steps of all those runs fit in memory, they go there, from the disk too.
+//
 // A read waits unless all its chunks are there, on several nodes. So each node goes from the latest
 // step down, in the same order as the others. Chunks drawn at random saved almost no read.
 //
@@ -20,19 +22,23 @@ namespace upwell {
 // who seldom meet, or whose reads are all foreseen.
 class Backfill {
  public:
-  Backfill(ChunkTable& chunks, ReaderStream::Owns owns, std::int64_t disk_bytes);
+  Backfill(ChunkTable& chunks, ReaderStream::Owns owns, PerCache<std::int64_t> capacity_bytes);
 
   // Call for each visit, before the chunk is loaded. It is a `surprise` if no forecast had it.
   void OnVisit(const Chunk& chunk, bool surprise, MonotonicTime now);
-  // It displaces nothing, so it rests until the disk has room again.
+  // From now until the disk has room again, it copies only for runs.
   void OnDiskFull() { full_at_chunks_ = std::ssize(chunks_.residents(Tier::kDisk)); }
 
   bool ready() const;
   // Whether surprises are coming in quick succession on some tile that it has yet to fill.
   bool pressing() const { return pressing_; }
-  // Null if this try found nothing. Requires `ready()`.
-  Ref<Chunk> Guess(MonotonicTime now);
-  void OnStarted(Chunk& chunk);
+  struct Copy {
+    Ref<Chunk> chunk;
+    Tier to = Tier::kDisk;
+  };
+  // Empty if this try found nothing. Requires `ready()`.
+  std::optional<Copy> Guess(MonotonicTime now);
+  void OnStarted(const Copy& copy, MonotonicTime now);
 
  private:
   // From `low` up to, but without, `high`.
@@ -50,14 +56,21 @@ class Backfill {
     std::optional<std::int64_t> Next(Steps wanted) const;
     Steps done;
   };
+  // A tile's latest surprises in quick succession.
+  struct Run {
+    bool GoesOn(MonotonicTime now) const;
+    // Whether it does so at a rate that would soon take it through all its steps.
+    bool IsBrisk(MonotonicTime now) const;
+
+    Cursor cursor;
+    Steps steps;
+    std::int64_t length = 0;
+    MonotonicTime began{};
+    MonotonicTime last{};
+  };
   struct Tile {
-    Cursor of_array;
-    // Of its latest run of surprises in quick succession.
-    Cursor of_run;
-    Steps run_steps;
-    std::int64_t run_length = 0;
-    MonotonicTime run_began{};
-    MonotonicTime last_surprise{};
+    Cursor cursor;  // Through the array's steps.
+    Run run;
   };
   struct Array {
     std::shared_ptr<const Layout> layout;
@@ -74,15 +87,17 @@ class Backfill {
     Cursor* cursor = nullptr;
     Steps wanted;
     bool in_run = false;
+    Tier to = Tier::kDisk;
   };
 
   void OnSurprise(Array& array, Tile& tile, const Chunk& chunk, MonotonicTime now);
   std::optional<Column> NextColumn(MonotonicTime now);
+  bool DiskHasRoom() const;
   void Earn(double chunks, const Layout& layout);
 
   ChunkTable& chunks_;
   ReaderStream::Owns owns_;
-  std::int64_t max_credit_bytes_;
+  PerCache<std::int64_t> capacity_bytes_;
   absl::btree_map<ArrayId, Array> arrays_;
   std::int64_t tile_count_ = 0;
   std::int64_t credit_bytes_ = 0;

@@ -86,17 +86,22 @@ MonotonicTime LoadQueue::NextSpacedStart(Haste haste) const {
          std::chrono::duration_cast<Duration>(archive_.latency / gauge_.Depth(haste));
 }
 
+// From the disk it loads one at a time, so that a reader waits behind no more than that.
 MonotonicTime LoadQueue::NextSpareStart(Haste haste) const {
-  if (!archive_.wanted.empty() || gauge_.saturated() || loading_bytes_ >= max_loading_bytes_ / 2) {
+  if (!archive_.wanted.empty() || spare_disk_loads_ > 0 || !gauge_.can_spare() ||
+      loading_bytes_ >= max_loading_bytes_ / 2) {
     return kNever;
   }
   return std::max(NextSpacedStart(haste), disk_refuses_until_);
 }
 
-bool LoadQueue::StartSpare(const Ref<Chunk>& chunk, MonotonicTime now,
+bool LoadQueue::StartSpare(const Ref<Chunk>& chunk, Tier to, MonotonicTime now,
                            std::vector<Prefetch>& plan) {
   if (loads_.contains(chunk->key())) return false;
-  Launch(archive_, chunk, Tier::kDisk, {}, now, plan);
+  const bool from_disk = chunk->In(Tier::kDisk);
+  Launch(from_disk ? disk_ : archive_, chunk, to, {}, now, plan);
+  loads_[chunk->key()].spare = true;
+  spare_disk_loads_ += from_disk ? 1 : 0;
   return true;
 }
 
@@ -121,6 +126,7 @@ void LoadQueue::OnEnded(const ChunkKey& key, std::optional<Tier> from, Monotonic
     source.latency += error / kLatencyMemory;
   }
   --source.loading;
+  spare_disk_loads_ -= load.spare && &source == &disk_ ? 1 : 0;
   loading_bytes_ -= chunk.layout()->chunk_bytes();
   if (!chunk.In(load.to)) chunks_.SetHeld(load.to, chunk, false);
   if (load.to == Tier::kDisk && from == Tier::kArchive && !chunk.cached() &&

@@ -31,8 +31,8 @@ class LoadQueue {
   }
   // When the archive has bandwidth that nobody wants, unless some event comes sooner.
   MonotonicTime NextSpareStart(Haste haste) const;
-  // Starts a copy to disk that nobody waits for, unless the chunk is on its way.
-  bool StartSpare(const Ref<Chunk>& chunk, MonotonicTime now, std::vector<Prefetch>& plan);
+  // Starts a copy that nobody waits for, unless the chunk is on its way.
+  bool StartSpare(const Ref<Chunk>& chunk, Tier to, MonotonicTime now, std::vector<Prefetch>& plan);
 
   // How long before its deadline a load should start.
   Duration Lead(Tier from) const { return (from == Tier::kDisk ? disk_ : archive_).Lead(); }
@@ -65,6 +65,7 @@ class LoadQueue {
     Tier to = Tier::kMemory;
     ReaderId reader{};
     MonotonicTime began{};
+    bool spare = false;
     std::optional<MonotonicTime> due_in_memory = {};  // Wanted there while on its way to disk.
   };
 
@@ -83,6 +84,7 @@ class LoadQueue {
   ArchiveGauge gauge_;
   absl::flat_hash_map<ChunkKey, Load> loads_;
   std::int64_t loading_bytes_ = 0;
+  int spare_disk_loads_ = 0;
   std::uint64_t serial_ = 0;
   MonotonicTime last_archive_start_{};
   MonotonicTime disk_refuses_until_ = MonotonicTime::min();

@@ -16,8 +16,6 @@ constexpr std::size_t kVictimSamples = 48;
 constexpr double kHeldShare = 1.0 / 3;
 // For a chunk just read by a reader whose plans are unknown, or just loaded for one that may leave.
 constexpr float kOddsOfReturn = 0.15;
-// A client's guess may be wrong as often as this, so it needs as much of the archive's slack.
-constexpr double kSlackForGuesses = 0.7;
 
 }  // namespace
 
@@ -30,7 +28,7 @@ struct Policy::State {
         streams(chunks, options.owns, options.memory_bytes, eager),
         crowds(options.owns),
         neighbours(chunks, options.owns),
-        backfill(chunks, options.owns, options.disk_bytes),
+        backfill(chunks, options.owns, {options.memory_bytes, options.disk_bytes}),
         speculation(chunks, popularity, options.owns, options.disk_bytes, options.seed),
         random(options.seed) {}
 
@@ -165,16 +163,18 @@ std::vector<Prefetch> Policy::Plan(MonotonicTime now) {
   s.queue.Start(now, plan);
   while (s.NextSpeculation() <= now) {
     if (s.neighbours.ready()) {
-      if (const Ref<Chunk> guess = s.neighbours.Guess(now)) s.queue.StartSpare(guess, now, plan);
+      if (const Ref<Chunk> guess = s.neighbours.Guess(now))
+        s.queue.StartSpare(guess, Tier::kDisk, now, plan);
       continue;
     }
     if (s.backfill.ready()) {
-      const Ref<Chunk> guess = s.backfill.Guess(now);
-      if (guess && s.queue.StartSpare(guess, now, plan)) s.backfill.OnStarted(*guess);
+      const auto copy = s.backfill.Guess(now);
+      if (copy && s.queue.StartSpare(copy->chunk, copy->to, now, plan))
+        s.backfill.OnStarted(*copy, now);
       continue;
     }
     const Ref<Chunk> guess = s.speculation.Guess();
-    if (guess && s.queue.StartSpare(guess, now, plan)) s.speculation.OnStarted(*guess);
+    if (guess && s.queue.StartSpare(guess, Tier::kDisk, now, plan)) s.speculation.OnStarted(*guess);
   }
   return plan;
 }
@@ -187,7 +187,7 @@ MonotonicTime Policy::NextPlan() const {
 bool Policy::MayLoadForGuess(const ChunkKey& key) const {
   const Chunk* chunk = state_->chunks.Find(key);
   return (chunk != nullptr && chunk->cached()) || state_->queue.IsLoading(key) ||
-         state_->queue.gauge().slack() >= kSlackForGuesses;
+         state_->queue.gauge().can_spare();
 }
 
 void Policy::OnPrefetched(const ChunkKey& key, std::optional<Tier> from, MonotonicTime now) {

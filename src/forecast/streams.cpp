@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "base/units.h"
@@ -22,6 +23,7 @@ constexpr double kClaimChance = 0.2;
 constexpr double kLoadChance = 0.4;
 constexpr double kStageChance = 0.95;
 constexpr double kSaturatedChance = 0.97;
+constexpr double kHurriedSlackExponent = 3;
 
 // A sweep's claims reach this far in time, or as far as its loads do, but at least and at most so
 // many reads. Four times as far saves 1% of the main job's loads, and takes a third more claims.
@@ -147,11 +149,16 @@ Reach Streams::ReachOf(const Forecast& forecast, const LoadQueue& queue) {
     return forecast.pace.known() ? reads : std::min(reads, kReachWithoutPace);
   };
   const std::int64_t bytes = forecast.pace.known() ? INT64_MAX : kBytesWithoutPace;
+  // A reader that hardly thinks takes whatever the archive can give, so its queue is no passing
+  // one.
+  const bool hurried =
+      forecast.pace.known() && forecast.pace.interval <= queue.Lead(Tier::kArchive) / 4;
+  const double slack = hurried ? std::pow(archive.slack(), kHurriedSlackExponent) : archive.slack();
   // It always claims as far as its reader takes for granted, so that its guesses are scored.
   return {.claim = std::min(std::max(reach(kClaimChance), evidence + 2), horizon),
           .even = reach(0.5),
           .load = reach(kLoadChance),
-          .fetch = reach(std::clamp(1 - archive.slack(), kLoadChance, kSaturatedChance)),
+          .fetch = reach(std::clamp(1 - slack, kLoadChance, kSaturatedChance)),
           .stage = archive.saturated() ? 0 : reach(kStageChance),
           .memory_bytes = std::min(bytes, stream_bytes_),
           .total_bytes = bytes};
