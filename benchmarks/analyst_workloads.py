@@ -87,7 +87,7 @@ def vast(b: Builder) -> None:
 def rush(b: Builder) -> None:
     """A batch of fast cold sweeps fills the archive every 10 s, beside short jobs."""
     large_chunks(b)
-    b.shape[1] = 640
+    b.shape[1] = 256
     b.jobs("short", 6, 400, lambda: b.sweep(b.place(32, 128), 5, 20))
     for start_ms, _ in itertools.product(range(1_000, END_MS, 10_000), range(12)):
         b.job("batch", start_ms + b.rng.uniform(0, 200), b.sweep(b.place(128, 384), 30, 50), 60)
@@ -115,7 +115,7 @@ def trickle(b: Builder) -> None:
 
 def composites(b: Builder) -> None:
     """Jobs average the days around each of a shared list of storms, over regions of their own."""
-    b.shape[1], b.warmup_ms = 768, 8_000
+    b.shape[1], b.warmup_ms = 512, 8_000
     storms = b.rng.sample(range(8, b.shape[1] - 8), 30)
 
     def draw() -> list[Box]:
@@ -189,7 +189,7 @@ def lagged(b: Builder) -> None:
 
 def backlog(b: Builder) -> None:
     """Reprocessing keeps the archive full throughout, while others look up a few steps each."""
-    b.shape[1] = 8192
+    b.shape[:2] = [2, 1024]
     b.jobs("reprocess", 10, 15, lambda: b.sweep(b.place(64, 128), 200, 400))
     b.jobs("lookup", 10, 200, lambda: b.sweep(b.place(8, 32), 2, 12))
 

@@ -54,7 +54,7 @@ class ArchiveGauge {
   double depth_ = 1;
   double idle_depth_ = 0.5;
   MonotonicTime last_read_{};
-  double slack_ = kSlackToSpare;  // Readers who come all at once must not find it eager.
+  double slack_ = 1;
 };
 
 }  // namespace upwell

@@ -16,6 +16,10 @@ constexpr std::int64_t kMaxCreditShareOfDisk = 8;
 
 constexpr std::int64_t kLeastSurprises = 4;  // On an array, or in a run, to show a range.
 constexpr Duration kMaxPauseInRun = 4s;
+constexpr std::int64_t kLeastRunSteps = 32;  // Surprises nearer together are the start of a sweep.
+// On a popular tile, jobs also begin in quick succession. But most of their reads are foreseen.
+constexpr std::int64_t kLeastBriskLength = 12;
+constexpr std::int64_t kMaxVisitsPerSurprise = 16;
 // Runs that are larger together would only displace each other, and what other readers need.
 constexpr double kRunsShareOfCache = 0.75;
 constexpr std::int64_t kMaxTiles = 4096;  // Then all are dropped, and found again.
@@ -24,7 +28,7 @@ constexpr std::int64_t kMaxTiles = 4096;  // Then all are dropped, and found aga
 constexpr int kTriesPerEvent = 64;
 constexpr int kStepsPerTry = 32;
 constexpr std::int64_t kRoomShareOfDisk =
-    16;  // A disk that was full has room once so much is free.
+    16;  // A disk has room once it is so far from its last limit.
 
 }  // namespace
 
@@ -47,11 +51,13 @@ std::optional<std::int64_t> Backfill::Cursor::Next(Steps wanted) const {
 }
 
 bool Backfill::Run::GoesOn(MonotonicTime now) const {
-  return length >= kLeastSurprises && now - last <= kMaxPauseInRun;
+  return length >= kLeastSurprises && steps.count() >= kLeastRunSteps &&
+         now - last <= kMaxPauseInRun;
 }
 
 bool Backfill::Run::IsBrisk(MonotonicTime now) const {
-  return GoesOn(now) && (last - began) / length <= kRunHorizon / steps.count();
+  return GoesOn(now) && length >= kLeastBriskLength && visits <= kMaxVisitsPerSurprise * length &&
+         (last - began) / length <= kRunHorizon / steps.count();
 }
 
 Backfill::Backfill(ChunkTable& chunks, ReaderStream::Owns owns,
@@ -63,12 +69,14 @@ void Backfill::OnVisit(const Chunk& chunk, bool surprise, MonotonicTime now) {
     arrays_.clear();
     tile_count_ = 0;
   }
+  if (DiskHasRoom()) full_at_chunks_.reset();
   Array& array = arrays_[chunk.key().array];
   if (!array.layout) array.layout = chunk.layout();
   ++array.visits;
   const auto [entry, is_new] = array.tiles.try_emplace(TileOf(chunk.key()));
   tile_count_ += is_new ? 1 : 0;
   if (chunk.speculative) Earn(kCreditPerRightGuess, *array.layout);
+  ++entry->second.run.visits;
   if (surprise) OnSurprise(array, entry->second, chunk, now);
 }
 
@@ -107,9 +115,10 @@ void Backfill::Earn(double chunks, const Layout& layout) {
   tries_ = kTriesPerEvent;
 }
 
+// The cache's part of the disk also grows and shrinks, with the journal.
 bool Backfill::DiskHasRoom() const {
-  return std::ssize(chunks_.residents(Tier::kDisk)) <
-         full_at_chunks_ - full_at_chunks_ / kRoomShareOfDisk;
+  return !full_at_chunks_ || std::abs(std::ssize(chunks_.residents(Tier::kDisk)) -
+                                      *full_at_chunks_) > *full_at_chunks_ / kRoomShareOfDisk;
 }
 
 bool Backfill::ready() const {
@@ -152,9 +161,11 @@ std::optional<Backfill::Column> Backfill::NextColumn(MonotonicTime now) {
   double run_bytes = 0;
   for (auto& [id, array] : arrays_) {
     for (auto& [key, tile] : array.tiles) {
-      if (Run& run = tile.run; run.IsBrisk(now) || (has_room && run.GoesOn(now))) {
+      Run& run = tile.run;
+      if (now - run.last <= kMaxPauseInRun)
         run_bytes += static_cast<double>(run.steps.count()) *
                      static_cast<double>(array.layout->chunk_bytes());
+      if (run.IsBrisk(now) || (has_room && run.GoesOn(now))) {
         consider(of_runs, {&array, key, &run.cursor, run.steps.Widened(run.length), true,
                            run.IsBrisk(now) ? Tier::kMemory : Tier::kDisk});
       }

@@ -65,6 +65,7 @@ class Backfill {
     Cursor cursor;
     Steps steps;
     std::int64_t length = 0;
+    std::int64_t visits = 0;  // Foreseen ones too.
     MonotonicTime began{};
     MonotonicTime last{};
   };
@@ -103,7 +104,7 @@ class Backfill {
   std::int64_t credit_bytes_ = 0;
   bool pressing_ = false;
   int tries_ = 0;
-  std::int64_t full_at_chunks_ = INT64_MAX;
+  std::optional<std::int64_t> full_at_chunks_;
 };
 
 }  // namespace upwell

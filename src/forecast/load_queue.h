@@ -34,6 +34,7 @@ class LoadQueue {
   // Starts a copy that nobody waits for, unless the chunk is on its way.
   bool StartSpare(const Ref<Chunk>& chunk, Tier to, MonotonicTime now, std::vector<Prefetch>& plan);
 
+  Duration archive_latency() const { return archive_.latency; }
   // How long before its deadline a load should start.
   Duration Lead(Tier from) const { return (from == Tier::kDisk ? disk_ : archive_).Lead(); }
   // Copies to disk start this much earlier, which rides out other nodes' bursts.

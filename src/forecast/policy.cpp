@@ -88,15 +88,15 @@ void Policy::OnRead(const std::shared_ptr<const Layout>& layout, const ChunkKey&
   if (!s.lru()) {
     const ReaderStream* stream = s.streams.Find({key.array, Raw(reader)});
     const bool foreseen = stream != nullptr && stream->foresaw();
+    // The later requests of one large read would pass for a fast sweep, and overshoot its end.
+    const bool later_request = stream != nullptr && stream->heard() < now;
     chunk->odds = foreseen ? 0 : kOddsOfReturn;
     if (std::exchange(chunk->fresh, false)) chunk->tile->unread_steps = 0;
     s.neighbours.OnRead(*chunk, foreseen, now);
     if (s.popularity.OnRead(*chunk, foreseen && stream->looping(), now)) {
-      s.backfill.OnVisit(*chunk, !foreseen && !chunk->claimed(), now);
+      s.backfill.OnVisit(*chunk, !foreseen && !later_request && !chunk->claimed(), now);
       s.speculation.OnVisit(*chunk);
     }
-    // The later requests of one large read would pass for a fast sweep, and overshoot its end.
-    const bool later_request = stream != nullptr && stream->heard() < now;
     if (auto sweep =
             later_request ? std::nullopt : s.crowds.OnRead(*layout, key, reader, foreseen, now)) {
       s.streams.Follow({key.array, sweep->number, true}, layout, std::move(sweep->forecast), now);

@@ -36,6 +36,8 @@ constexpr std::int64_t kStreamShareOfMemory = 4;
 // Without a pace, every read within reach is due at once. And a large read is often the only one.
 constexpr std::int64_t kReachWithoutPace = 2;
 constexpr std::int64_t kBytesWithoutPace = 4 * kMiB;
+// Chunks this large take long to transfer, so the guesses that follow a first read let it go ahead.
+constexpr std::int64_t kLargeChunkBytes = 512 * kKiB;
 
 constexpr std::int64_t kEagerReads = 32;
 constexpr std::size_t kMaxDescribed = 32;
@@ -115,8 +117,13 @@ void Streams::Advance(StreamId id, Followed& followed, LoadQueue& queue, Monoton
   if (stream.Expiry() <= now) return Forget(id);
   if (stream.claim_count() > 0) Bet(followed);
   if (eager_) stream.RequestEagerly(queue, now);
+  const bool yields =
+      !stream.forecast().pace.known() && stream.layout().chunk_bytes() >= kLargeChunkBytes;
+  const MonotonicTime start = stream.heard() + (yields ? queue.archive_latency() : Duration{});
   const MonotonicTime alarm =
-      std::min(stream.Expiry(), eager_ ? kNever : stream.RequestLoads(queue, now));
+      std::min(stream.Expiry(), eager_        ? kNever
+                                : now < start ? start
+                                              : stream.RequestLoads(queue, now));
   // An alarm that rings early does no harm, and costs less than putting it off at every read.
   if (alarm < followed.alarm || followed.alarm <= now) SetAlarm(id, followed, alarm);
 }
@@ -152,7 +159,7 @@ Reach Streams::ReachOf(const Forecast& forecast, const LoadQueue& queue) {
   // A reader that hardly thinks takes whatever the archive can give, so its queue is no passing
   // one.
   const bool hurried =
-      forecast.pace.known() && forecast.pace.interval <= queue.Lead(Tier::kArchive) / 4;
+      forecast.pace.known() && forecast.pace.interval <= queue.archive_latency() / 2;
   const double slack = hurried ? std::pow(archive.slack(), kHurriedSlackExponent) : archive.slack();
   // It always claims as far as its reader takes for granted, so that its guesses are scored.
   return {.claim = std::min(std::max(reach(kClaimChance), evidence + 2), horizon),
