@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "base/check.h"
@@ -11,7 +12,7 @@ namespace upwell {
 namespace {
 
 constexpr std::size_t kHugePageBytes = 2 * kMiB;
-constexpr std::size_t kMaxPooledBytes = ReadBuffers::kPoolBytes / 8;
+constexpr std::size_t kMaxPooledBytes = ReadBuffers::kPoolBytes / 4;
 
 }  // namespace
 
@@ -25,8 +26,10 @@ ReadBuffers::ReadBuffers()
 Bytes ReadBuffers::Take(std::size_t size) {
   if (size >= kUnitBytes && size <= kMaxPooledBytes) {
     const std::size_t count = (size + kUnitBytes - 1) / kUnitBytes;
+    const std::size_t end =
+        std::clamp(kBuffersOfOneSize * count, kLeastPartBytes / kUnitBytes, taken_.size());
     const std::lock_guard lock(mutex_);
-    for (std::size_t first = 0, unit = 0; unit < taken_.size(); ++unit) {
+    for (std::size_t first = 0, unit = 0; unit < end; ++unit) {
       if (taken_[unit]) first = unit + 1;
       if (unit + 1 - first < count) continue;
       Mark(first, count, true);

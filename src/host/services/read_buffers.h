@@ -1,4 +1,4 @@
-// Buffers for small direct reads, from a few huge pages that are used over and over.
+// Buffers for direct reads, from a few huge pages that are used over and over.
 #pragma once
 
 #include <bitset>
@@ -14,7 +14,11 @@ namespace upwell {
 // Thread-safe. A buffer may outlive every other owner of the pool.
 class ReadBuffers : public std::enable_shared_from_this<ReadBuffers> {
  public:
-  static constexpr std::size_t kPoolBytes = 4 << 20;
+  // What has been used stays resident. So a buffer comes only from the pool's first part, which
+  // has room for this many of its size, or else this many bytes.
+  static constexpr std::size_t kBuffersOfOneSize = 8;
+  static constexpr std::size_t kLeastPartBytes = 4 << 20;
+  static constexpr std::size_t kPoolBytes = 40 << 20;
 
   ReadBuffers();
 
