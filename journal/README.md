@@ -47,6 +47,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 
 ## Storage
 
+- [Reductions and gathers are projections of a read](reductions.md)
 - [The journal: frames in reused files](journal-segments.md)
 - [The archive's index: two trees for each shard](archive-index.md)
 - [A changed chunk is uploaded whole](long-chunks.md)

@@ -75,9 +75,14 @@ std::size_t TotalSize(std::span<const Bytes> parts) {
   return total;
 }
 
-std::string Digest(std::string_view data) {
+std::string Digest(std::span<const std::string_view> parts) {
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(),
+                                                                       XXH3_freeState);
+  XXH3_128bits_reset(state.get());
+  for (const std::string_view part : parts)
+    XXH3_128bits_update(state.get(), part.data(), part.size());
   XXH128_canonical_t digest;
-  XXH128_canonicalFromHash(&digest, XXH3_128bits(data.data(), data.size()));
+  XXH128_canonicalFromHash(&digest, XXH3_128bits_digest(state.get()));
   return {std::begin(digest.digest), std::end(digest.digest)};
 }
 

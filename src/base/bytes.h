@@ -45,8 +45,8 @@ class Bytes {
 
 std::size_t TotalSize(std::span<const Bytes> parts);
 
-// XXH3 in 16 bytes, which is enough to name the contents.
-std::string Digest(std::string_view data);
+// XXH3 in 16 bytes, which is enough to name the contents. The parts count as joined.
+std::string Digest(std::span<const std::string_view> parts);
 
 // XXH3. The value is part of the stored formats.
 std::uint64_t Checksum(std::span<const std::byte> data, std::uint64_t seed = 0);

@@ -3,7 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-#include <cmath>
+#include <cfloat>
 
 #include "base/limits.h"
 #include "client/change.h"
@@ -39,9 +39,9 @@ Status CheckWeights(const Reduction& reduction, std::int64_t cells) {
                  "{} weights are needed, along dimensions that ascend; there are {}", cells,
                  reduction.weights.size());
   }
-  const double least = reduction.statistic == Statistic::kStd ? 0 : -HUGE_VAL;
-  const auto is_bad = [least](double weight) { return std::isinf(weight) || weight < least; };
-  if (std::ranges::none_of(reduction.weights, is_bad)) return {};
+  const double least = reduction.statistic == Statistic::kStd ? 0 : -DBL_MAX;
+  const auto is_bad = [least](double weight) { return weight > DBL_MAX || weight < least; };
+  if (std::ranges::count_if(reduction.weights, is_bad) == 0) return {};
   return {Code::kInvalidArgument,
           "weights must be finite, and for a standard deviation not negative"};
 }

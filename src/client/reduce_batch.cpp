@@ -1,11 +1,12 @@
 #include "client/reduce_batch.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
-#include <cmath>
 #include <cstring>
 
 #include "base/units.h"
-#include "grid/copy.h"
+#include "grid/rows.h"
 
 namespace upwell {
 namespace {
@@ -47,7 +48,7 @@ void ReduceBatch::AddPiece(const Box& box, ShardId shard, std::int64_t chunks) {
   std::ranges::transform(tile, place.first.begin(), &Range::start);
   std::ranges::transform(tile, place.second.begin(), &Range::count);
   const auto [known, is_new] = tile_at_.try_emplace(place, tiles_.size());
-  if (is_new) tiles_.push_back({tile, Digest(WeightsOf(tile))});
+  if (is_new) tiles_.push_back({tile, Digest(RowsOf(tile))});
   tile_of_.push_back(known->second);
   chunk_cost_bytes_ = std::max(
       chunk_cost_bytes_, kWeightCost * tile.cell_count() * std::int64_t{sizeof(double)} / chunks);
@@ -65,11 +66,19 @@ std::vector<PieceRef> ReduceBatch::Pieces() const {
   return pieces;
 }
 
-std::string ReduceBatch::WeightsOf(const Box& tile) const {
-  std::string bytes(tile.cell_count() * sizeof(double), '\0');
-  CopyCells(tile, weights_.box, reinterpret_cast<const std::byte*>(weights_.values), tile,
-            reinterpret_cast<std::byte*>(bytes.data()), sizeof(double));
-  return bytes;
+std::vector<std::string_view> ReduceBatch::RowsOf(const Box& tile) const {
+  const Placement placement(tile, weights_.box);
+  const int dim = RowDim(tile);
+  const std::int64_t stride = placement.strides[dim];
+  const std::int64_t run = stride == 1 ? tile[dim].count() : 1;
+  std::vector<std::string_view> rows;
+  ForEachRow(tile, std::array{placement}, [&](const auto& starts) {
+    for (std::int64_t i = 0; i < tile[dim].count(); i += run) {
+      rows.emplace_back(reinterpret_cast<const char*>(weights_.values + starts[0] + i * stride),
+                        run * sizeof(double));
+    }
+  });
+  return rows;
 }
 
 void ReduceBatch::Describe(const PieceList& pieces, NodeId node, int lacked,
@@ -89,7 +98,7 @@ void ReduceBatch::Describe(const PieceList& pieces, NodeId node, int lacked,
     request.mutable_selections(i)->set_weights_digest(tiles_[tile].digest);
     if (lacked == 0 || !needed.insert(tile).second) continue;
     if (lacked > kSharedTries || sent_.emplace(node, tile, lacked).second)
-      reduction.add_weights(WeightsOf(tiles_[tile].box));
+      reduction.add_weights(fmt::to_string(fmt::join(RowsOf(tiles_[tile].box), "")));
   }
 }
 

@@ -44,7 +44,7 @@ class ReduceBatch final : public Projection {
   };
 
   void AddPiece(const Box& box, ShardId shard, std::int64_t chunks);
-  std::string WeightsOf(const Box& tile) const;
+  std::vector<std::string_view> RowsOf(const Box& tile) const;
 
   const Layout& layout_;
   const Folder& folder_;

@@ -8,6 +8,7 @@ program fortran_checks
   integer(int32) :: tile(4, 3), line(2), cell
   integer(int64), allocatable :: extents(:)
   integer(int64) :: latest
+  real(real64), allocatable :: means(:)
   character(300) :: message
   integer :: i, stat
 
@@ -21,6 +22,12 @@ program fortran_checks
   if (any(line /= [6, 8])) error stop "strided read"
   call grid%read(cell, start=[6, 5, 2])
   if (cell /= -1) error stop "fill value"
+  call grid%reduce("mean", means, start=[1, 3, 2], count=[6, 2, 1], over=[1, 3])
+  if (any(means /= [2.5, 6.5])) error stop "mean"
+  call grid%reduce("sum", means, [2, 3, 2], [2, 2, 1], over=[2], weights=[1d0, 10d0])
+  if (any(means /= [51, 62])) error stop "weighted sum"
+  call grid%reduce("median", means, [2, 3, 2], [2, 2, 1], over=[2], stat=stat)
+  if (stat /= upwell_invalid_argument) error stop "unknown statistic"
 
   call grid%resize([-1, -1, 4])
   call grid%get_shape(extents)

@@ -148,7 +148,7 @@ Projector::Weights Projector::Find(const std::string& digest) {
 }
 
 void Projector::Keep(const std::string& bytes) {
-  const Key key{CurrentRequester().user, Digest(bytes)};
+  const Key key{CurrentRequester().user, Digest(std::array{std::string_view(bytes)})};
   if (places_.contains(key) || bytes.size() < sizeof(double)) return;
   auto weights = std::make_shared<std::vector<double>>(bytes.size() / sizeof(double));
   std::memcpy(weights->data(), bytes.data(), weights->size() * sizeof(double));
