@@ -24,9 +24,9 @@ import upwell
 
 GIB = 2**30
 CALL_BYTES = 32 * MIB
-THREADS = 4
-OVERFILL = 1.2
-SETTLE_S = 3
+THREADS = 8
+OVERFILL = 1.15
+SETTLE_S = 2
 
 
 def run(cluster: upwell.Cluster, cap_bytes: int, chunk_bytes: int) -> None:
@@ -58,7 +58,7 @@ def run(cluster: upwell.Cluster, cap_bytes: int, chunk_bytes: int) -> None:
         )
 
     with ThreadPoolExecutor(THREADS) as pool:
-        order = np.random.default_rng(1).permutation(calls)[: calls // 2].tolist()
+        order = np.random.default_rng(1).permutation(calls).tolist()
         phase("idle", lambda: time.sleep(SETTLE_S))
         phase("write", lambda: list(pool.map(write, range(calls))))
         phase("read at random", lambda: list(pool.map(read, order)))

@@ -2,7 +2,9 @@
 
 #include <openssl/ssl.h>
 
+#include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
 
 #include "base/check.h"
@@ -24,6 +26,8 @@ namespace {
 constexpr std::size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 // Records are sent this many bytes at a time: a system call for each would cost more than AES.
 constexpr std::size_t kBatchBytes = 64 * kKiB;
+// A full socket leaves a batch waiting here, so a larger one is at most a quarter of what is to go.
+constexpr std::size_t kLargestBatchBytes = 256 * kKiB;
 // A node takes this only for large messages: it has thousands of writers that wait with a full one.
 constexpr std::size_t kReceiveBufferBytes = 64 * kKiB;
 
@@ -76,7 +80,9 @@ class TlsStream final : public ByteStream {
     if (!*ready) return 0;
     std::size_t offered = 0;
     for (const iovec& part : parts) offered += part.iov_len;
-    if (sealed_bytes_ == 0) UPWELL_TRY(SealBatch(parts, std::min(offered, kBatchBytes)));
+    const std::size_t batch_bytes =
+        std::clamp(std::bit_floor(offered / 4), kBatchBytes, kLargestBatchBytes);
+    if (sealed_bytes_ == 0) UPWELL_TRY(SealBatch(parts, std::min(offered, batch_bytes)));
     UPWELL_TRY(Drain(offered > sealed_bytes_));
     return outgoing_.empty() ? std::exchange(sealed_bytes_, 0) : 0;
   }
