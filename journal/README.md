@@ -34,6 +34,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 ## Moving bytes
 
 - [A call costs little more than its socket](transport.md)
+- [The loop decides, and other threads move the bytes](all-cores.md)
 - [A blocking call drives the event loop on its own thread](client-lanes.md)
 - [Large reads: recycle buffers, and place cells in parallel only when alone](client-large-reads.md)
 - [A step's burst, from 8 nodes to 512](step-bursts.md)

@@ -24,7 +24,7 @@ moves it itself. The simulator is untouched, because all of this lies below `Con
 | Reads of half chunks ran at half the speed | The loop cut the cells | Workers cut them | 3.6, 6.0 |
 | One call to one owner was no faster on four cores | One connection is one thread at each end | Large calls spread over up to eight | 1.5, 3.7 (the second is quiet) |
 | Reading the write path | The owner's loop copied every piece, and the caller's thread gathered every message | A large piece travels alone and is kept as it came. Workers do the other copies. | 1.2, 2.0 (quiet, with lending) |
-| Giving the whole heap huge pages made disk reads 60% faster | Each read of 4 MiB faulted in a fresh buffer before the disk could begin | [The pool of huge pages](cold-reads.md) takes buffers of up to 10 MiB | 2.1, 3.2 |
+| Giving the whole heap huge pages made disk reads 60% faster | Each read of 4 MiB faulted in a fresh buffer before the disk could begin | [The pool of huge pages](cold-reads.md) takes buffers of up to 10 MiB | 2.1, 3.1 |
 
 Huge pages for the whole heap were not kept: they cost up to 20 MiB more resident memory on a cap of 256, and the
 pool gains as much. I expected them to help writes too, and they did nothing there.
@@ -36,7 +36,7 @@ pool gains as much. I expected them to help writes too, and they did nothing the
   which tmpfs takes exclusively. The copy into aligned buffers is 3%, so frames were not realigned to save it.
   Several open segments would avoid the lock.
 - **Answers that must be cut** reach about 60% of the rate of whole chunks. They are copied into a buffer that has
-  left the processor's cache by the time that it is encrypted. Cutting within the turn would save that, but
+  probably left the processor's cache by the time that it is encrypted. Cutting within the turn would save that, but
   whole images would stay pinned, uncounted, behind a slow reader.
 - **Waking a thread** is 10 to 20% of every profile on these virtual machines.
 
