@@ -48,6 +48,16 @@ std::string Describe(const pb::Record& record) {
                          record.archived().through(), record.archived().builds_on());
     case pb::Record::kRecoverable:
       return fmt::format("recoverable {}", record.recoverable());
+    case pb::Record::kPulse:
+      return fmt::format("pulse {}", record.pulse());
+    case pb::Record::kLosses: {
+      std::string text = "losses: " + pb::Losses::Action_Name(record.losses().action());
+      for (const pb::LostPiece& piece : record.losses().pieces()) {
+        text += fmt::format("; step {} tile {} v{} part {} {}", piece.step(), piece.tile(),
+                            piece.version(), piece.part(), piece.object());
+      }
+      return text;
+    }
     default:
       return fmt::format("a record of kind {}", static_cast<int>(record.kind_case()));
   }
