@@ -6,6 +6,11 @@
 #include "log/encoding.h"
 
 namespace upwell {
+namespace {
+
+constexpr int kPiecesPerRecord = 1000;
+
+}  // namespace
 
 std::vector<LostPiece> LostIn(const LostPieces& lost, const ChunkKey& chunk) {
   std::vector<LostPiece> pieces;
@@ -57,6 +62,16 @@ Result<LostPiece> Decode(const pb::LostPiece& piece) {
   std::ranges::copy(piece.tile(), out.key.chunk.tile.begin());
   for (const std::uint32_t node : piece.holders()) out.holders.push_back(NodeId{node});
   return out;
+}
+
+std::vector<pb::Record> LossRecords(pb::Losses::Action action, std::span<const LostPiece> pieces) {
+  std::vector<pb::Record> records;
+  for (const LostPiece& piece : pieces) {
+    if (records.empty() || records.back().losses().pieces_size() == kPiecesPerRecord)
+      records.emplace_back().mutable_losses()->set_action(action);
+    Encode(piece, records.back().mutable_losses()->add_pieces());
+  }
+  return records;
 }
 
 Status ApplyLosses(const pb::Losses& record, std::size_t shard_count, LostPieces& lost) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -47,6 +48,9 @@ const LostPiece* FindLost(const LostPieces& lost, const ChunkKey& chunk, Version
 
 void Encode(const LostPiece& piece, pb::LostPiece* out);
 Result<LostPiece> Decode(const pb::LostPiece& piece);
+
+// As few records as hold the pieces, in their order.
+std::vector<pb::Record> LossRecords(pb::Losses::Action action, std::span<const LostPiece> pieces);
 
 // Changes nothing if it fails.
 Status ApplyLosses(const pb::Losses& record, std::size_t shard_count, LostPieces& lost);

@@ -161,6 +161,18 @@ TEST_F(LostCells, WriteBackPassesALostBaseAndRestoringItLaterMendsTheChunk) {
   EXPECT_FALSE(testbed_.witness.Verdict().has_value());
 }
 
+TEST_F(LostCells, ALostBaseIsListedThoughAllNodesCrashAsItsRemnantIsArchived) {
+  const std::string name = LoseBase().first;
+  ASSERT_TRUE(Write(kTopRow).ok());
+  scenario_.AwaitRecord([](const pb::Record& record) { return record.has_archived(); });
+  for (Machine& machine : scenario_.cluster.machines) scenario_.cluster.PowerOff(machine, 1ms);
+  world_.RunFor(10s);
+  const std::vector<Loss> losses = Losses();
+  ASSERT_EQ(losses.size(), 1U);
+  EXPECT_EQ(losses[0].cells, scenario_.one_chunk);
+  EXPECT_EQ(losses[0].detail, name);
+}
+
 TEST_F(LostCells, WritesThatCoverALostBaseBetweenThemMendTheChunk) {
   LoseBase();
   ASSERT_TRUE(Write(kTopRow).ok());

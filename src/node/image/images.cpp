@@ -144,14 +144,15 @@ Task<> Images::ReportUntilMended(LayoutPtr layout, ChunkKey chunk) {
   losses_.erase(chunk);
 }
 
-Task<Result<Bytes>> Images::EncodeRemnant(LayoutPtr layout, ChunkKey chunk, Version version) {
+Task<Result<Bytes>> Images::EncodeRemnant(LayoutPtr layout, ChunkKey chunk, Version version,
+                                          std::vector<LostPiece>& lost_bases) {
   const auto recipe = Choose(layout, chunk, {version});
   UPWELL_CO_TRY(recipe);
   auto salvage = co_await salvager_.Collect(*recipe);
   UPWELL_CO_TRY(salvage);
   if (salvage->version != version || salvage->remnant.whole())
     co_return Error(Code::kVersionGone, "chunk {} has been mended since", ToString(chunk));
-  co_return co_await salvager_.Pass(*recipe, *std::move(salvage));
+  co_return co_await salvager_.Pass(*recipe, *std::move(salvage), lost_bases);
 }
 
 Task<Result<Version>> Images::VersionOf(LayoutPtr layout, ChunkKey chunk, Moment moment) {

@@ -53,7 +53,8 @@ class Images {
   bool MayBeLost(const ChunkKey& chunk, Code code) const;
 
   // The block to archive in place of an unarchived image that may be lost. See `Salvager::Pass`.
-  Task<Result<Bytes>> EncodeRemnant(LayoutPtr layout, ChunkKey chunk, Version version);
+  Task<Result<Bytes>> EncodeRemnant(LayoutPtr layout, ChunkKey chunk, Version version,
+                                    std::vector<LostPiece>& lost_bases);
 
   // A few of the chunks that it could not build.
   struct Failure {

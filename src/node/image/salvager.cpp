@@ -160,7 +160,8 @@ Status Salvager::Explain(const Recipe& recipe, const Salvage& salvage) const {
                ObjectName(recipe.layout()->ShardOf(chunk), place.object), cells);
 }
 
-Task<Result<Bytes>> Salvager::Pass(const Recipe& recipe, Salvage salvage) {
+Task<Result<Bytes>> Salvager::Pass(const Recipe& recipe, Salvage salvage,
+                                   std::vector<LostPiece>& lost_bases) {
   const ShardId shard = recipe.layout()->ShardOf(recipe.chunk());
   const Status loss = Explain(recipe, salvage);
   if (salvage.unlisted) co_return loss;
@@ -168,10 +169,10 @@ Task<Result<Bytes>> Salvager::Pass(const Recipe& recipe, Salvage salvage) {
     const auto [version, place] = salvage.remnant.base();
     if (place != kNowhere)
       UPWELL_CO_TRY(co_await archive_.Put(HoldName(shard, HoldOn(place.object)), {}));
-    lost_images_.push_back({.key = {recipe.chunk(), version, LostPiece::kImage},
-                            .shard = shard,
-                            .box = recipe.layout()->BoxOf(recipe.chunk()),
-                            .object = salvage.remnant.MissingObject()});
+    lost_bases.push_back({.key = {recipe.chunk(), version, LostPiece::kImage},
+                          .shard = shard,
+                          .box = recipe.layout()->BoxOf(recipe.chunk()),
+                          .object = salvage.remnant.MissingObject()});
   }
   spdlog::warn("archiving what is left of a chunk: {}", loss.message());
   ++archived_remnants_;

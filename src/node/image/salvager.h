@@ -53,13 +53,11 @@ class Salvager {
 
   // The block with which write-back passes the loss. Fails, with the explanation, unless the log
   // lists every piece that is missing. A missing base is never collected after this, so restoring
-  // it still mends the chunk.
-  Task<Result<Bytes>> Pass(const Recipe& recipe, Salvage salvage);
+  // it still mends the chunk. It is added to `lost_bases`, which the caller logs with the root.
+  Task<Result<Bytes>> Pass(const Recipe& recipe, Salvage salvage,
+                           std::vector<LostPiece>& lost_bases);
   // An image's block if it is whole, and otherwise a remnant's.
   Task<Bytes> Encode(Salvage salvage);
-
-  // The missing bases that `Pass` has met, for the log's list.
-  std::vector<LostPiece> TakeLostImages() { return std::exchange(lost_images_, {}); }
 
  private:
   Task<Result<Salvage>> Recover(LayoutPtr layout, ArchivedImage where, Box written);
@@ -71,7 +69,6 @@ class Salvager {
   TierManager& tiers_;
   Assembler& assembler_;
   std::int64_t& archived_remnants_;
-  std::vector<LostPiece> lost_images_;
 };
 
 }  // namespace upwell

@@ -184,7 +184,7 @@ Task<Status> IndexDoctor::ReviewDoubt(ShardId shard) {
   Damage doubted;
   UPWELL_CO_TRY(co_await FindDoubted(root, *log_.state().catalog, doubted));
   if (doubted.empty()) UPWELL_CO_TRY(co_await FindDoubted(root, at_checkpoint, doubted));
-  // A remnant may wait for what is in doubt. It is listed a moment after it is archived.
+  // A remnant may wait for what is in doubt.
   const bool awaited = std::ranges::any_of(log_.state().lost, [shard](const auto& lost) {
     return lost.second->shard == shard && lost.first.version == kUnknownVersion;
   });

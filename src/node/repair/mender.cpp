@@ -11,7 +11,6 @@ constexpr Duration kRoundPause = 500ms;
 // A chunk is tried again at doubling intervals, up to the longer of these two.
 constexpr Duration kLongestPause = 4s;
 constexpr Duration kLongestPausePerPiece = 100ms;
-constexpr std::size_t kPiecesPerRecord = 1000;
 
 }  // namespace
 
@@ -90,8 +89,7 @@ std::vector<LostPiece> Mender::Outstanding(ShardId shard) const {
 
 Task<Status> Mender::NoteMissing(std::optional<ShardId> at_once) {
   const MonotonicTime overdue = Now() - kTimeoutsBeforeListing * options_.failure_timeout;
-  std::ranges::move(salvager_.TakeLostImages(), std::back_inserter(unlisted_images_));
-  std::vector<LostPiece> pieces = unlisted_images_;
+  std::vector<LostPiece> pieces;
   for (const auto& [key, need] : pieces_.missing()) {
     if (!need.sought_since || !log_.Owns(need.shard)) continue;
     if (*need.sought_since > overdue && need.shard != at_once) continue;
@@ -107,9 +105,7 @@ Task<Status> Mender::NoteMissing(std::optional<ShardId> at_once) {
                         .number = key.part});
     }
   }
-  UPWELL_CO_TRY(co_await Log(pb::Losses::NOTE, std::move(pieces)));
-  unlisted_images_.clear();
-  co_return Status();
+  co_return co_await Log(pb::Losses::NOTE, std::move(pieces));
 }
 
 Task<Result<bool>> Mender::Mend(ShardId shard) {
@@ -205,15 +201,8 @@ Task<Status> Mender::Examine(const ShardRoot& root, std::vector<LostPiece> lost,
 // In the order given. A chunk's oldest entry must be forgotten first, or it would seem to explain
 // the holes of newer ones.
 Task<Status> Mender::Log(pb::Losses::Action action, std::vector<LostPiece> pieces) {
-  for (std::span rest(pieces); !rest.empty();) {
-    pb::Record record;
-    record.mutable_losses()->set_action(action);
-    const std::size_t count = std::min(rest.size(), kPiecesPerRecord);
-    for (const LostPiece& piece : rest.first(count))
-      Encode(piece, record.mutable_losses()->add_pieces());
+  for (const pb::Record& record : LossRecords(action, pieces))
     UPWELL_CO_TRY(co_await appender_.Propose({record}));
-    rest = rest.subspan(count);
-  }
   co_return Status();
 }
 

@@ -64,7 +64,6 @@ class Mender {
   Salvager& salvager_;
   RootWriter& roots_;
   std::int64_t& mended_images_;
-  std::vector<LostPiece> unlisted_images_;  // Nothing would name them again if the log missed them.
   SeatHistory seats_{log_};
   std::map<ChunkKey, Visit> visits_;
   bool node_arrived_ = false;

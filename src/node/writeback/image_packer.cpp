@@ -47,18 +47,20 @@ std::vector<ImagePacker::Job> ImagePacker::JobsFor(ShardId shard,
   return jobs;
 }
 
-Task<Status> ImagePacker::AddImages(ShardUpdate& update, std::span<const Job> jobs, bool hurry) {
+Task<Result<std::vector<LostPiece>>> ImagePacker::AddImages(ShardUpdate& update,
+                                                            std::span<const Job> jobs, bool hurry) {
   if (hurry) {
     update.OverlapUploads([this](std::int64_t bytes) {
       return tiers_.memory().TryReserve(MemoryUse::kWriteBack, bytes);
     });
   }
+  std::vector<LostPiece> lost_bases;
   for (std::size_t count = 0; !jobs.empty(); jobs = jobs.subspan(count)) {
     std::vector<Task<Result<Bytes>>> encodings;
     std::int64_t room = pack_bytes_ / 2;
     for (count = 0; count < std::min(jobs.size(), kImagesAtOnce) && room >= 0; ++count) {
       room -= jobs[count].layout->chunk_bytes();
-      encodings.push_back(EncodeImage(jobs[count]));
+      encodings.push_back(EncodeImage(jobs[count], lost_bases));
     }
     std::vector<Result<Bytes>> blocks = co_await WhenAll(std::move(encodings));
     for (std::size_t i = 0; i < count; ++i) {
@@ -67,14 +69,14 @@ Task<Status> ImagePacker::AddImages(ShardUpdate& update, std::span<const Job> jo
     }
     co_await Yield();
   }
-  co_return Status();
+  co_return lost_bases;
 }
 
 // Also leaves the block in the disk cache, since the journal is about to free its pieces.
-Task<Result<Bytes>> ImagePacker::EncodeImage(const Job& job) {
+Task<Result<Bytes>> ImagePacker::EncodeImage(const Job& job, std::vector<LostPiece>& lost_bases) {
   const auto loaded = co_await images_.Load(job.layout, job.chunk, {job.version}, std::nullopt);
   if (images_.MayBeLost(job.chunk, loaded.code()))
-    co_return co_await images_.EncodeRemnant(job.layout, job.chunk, job.version);
+    co_return co_await images_.EncodeRemnant(job.layout, job.chunk, job.version, lost_bases);
   UPWELL_CO_TRY(loaded);
   if (loaded->image.version != job.version)
     co_return Error(Code::kOutdated, "another node archived the shard");

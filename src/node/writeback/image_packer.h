@@ -30,11 +30,12 @@ class ImagePacker {
   Task<Semaphore::Permit> Reserve(std::span<const Job> jobs);
 
   // Fails with kOutdated if another node has archived the shard meanwhile. With `hurry`, packs
-  // upload side by side as far as memory allows.
-  Task<Status> AddImages(ShardUpdate& update, std::span<const Job> jobs, bool hurry);
+  // upload side by side as far as memory allows. Gives the lost bases of the remnants among them.
+  Task<Result<std::vector<LostPiece>>> AddImages(ShardUpdate& update, std::span<const Job> jobs,
+                                                 bool hurry);
 
  private:
-  Task<Result<Bytes>> EncodeImage(const Job& job);
+  Task<Result<Bytes>> EncodeImage(const Job& job, std::vector<LostPiece>& lost_bases);
 
   Runtime& runtime_;
   TierManager& tiers_;

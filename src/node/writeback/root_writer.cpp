@@ -19,31 +19,40 @@ RootWriter::RootWriter(const LogView& log, const NodeOptions& options, Appender&
       tiers_(tiers),
       pack_bytes_(std::min(kMaxPackBytes, tiers.memory().share_bytes(MemoryUse::kWriteBack) / 8)) {}
 
-Task<Status> RootWriter::Advance(ShardRoot base, std::vector<ReadableView> views, Edit edit) {
+Task<Status> RootWriter::Advance(ShardRoot base, std::vector<ReadableView> views,
+                                 WriteBack write_back) {
   if (!pauses_[base.shard].expired())
     co_return Error(Code::kUnavailable, "the index of shard {} is being rebuilt", Raw(base.shard));
   ShardRoot root = base;
+  Result<std::vector<LostPiece>> lost_bases = std::vector<LostPiece>();
   for (int round = 0; round < kMaxTidyRounds; ++round) {
     ShardUpdate update(tiers_.index(), root, views, pack_bytes_);
-    if (round == 0) UPWELL_CO_TRY(co_await edit(update));
+    if (round == 0) lost_bases = co_await write_back(update);
+    UPWELL_CO_TRY(lost_bases);
     auto pointer = co_await update.Finish();
     UPWELL_CO_TRY(pointer);
     root.pointer = *std::move(pointer);
     if (!update.more_to_free()) break;
   }
-  co_return co_await LogRoot(base, views.back().version, std::move(root.pointer));
+  co_return co_await LogRoot(base, views.back().version, std::move(root.pointer),
+                             *std::move(lost_bases));
 }
 
-Task<Status> RootWriter::LogRoot(const ShardRoot& base, Version through, std::string pointer) {
-  pb::Record record;
-  pb::Archived* archived = record.mutable_archived();
+// Only the log's list leads to a remnant's lost base, so the root must not be there without it. The
+// last entries go with the root, since the mender forgets those that no image needs.
+Task<Status> RootWriter::LogRoot(const ShardRoot& base, Version through, std::string pointer,
+                                 std::vector<LostPiece> lost_bases) {
+  std::vector<pb::Record> records = LossRecords(pb::Losses::NOTE, lost_bases);
+  for (; records.size() > 1; records.pop_back())
+    UPWELL_CO_TRY(co_await appender_.Propose({records.back()}));
+  pb::Archived* archived = records.emplace_back().mutable_archived();
   archived->set_shard(Raw(base.shard));
   archived->set_builds_on(Raw(base.revision));
   archived->set_through(Raw(through));
   archived->set_root(std::move(pointer));
   // The upload is worth a few tries, for as long as an election takes.
   for (int tries = 0; tries < kMaxLogTries; ++tries) {
-    const Status proposed = co_await appender_.Propose({record});
+    const Status proposed = co_await appender_.Propose(records);
     if (proposed.ok() || log_.state().shard(base.shard).revision != base.revision)
       co_return Status();
     co_await Sleep(options_.failure_timeout / 2);

@@ -16,13 +16,15 @@ namespace upwell {
 class RootWriter {
  public:
   using Edit = std::function<Task<Status>(ShardUpdate&)>;
+  // Gives the lost bases of the remnants that it has added.
+  using WriteBack = std::function<Task<Result<std::vector<LostPiece>>>(ShardUpdate&)>;
 
   RootWriter(const LogView& log, const NodeOptions& options, Appender& appender,
              TierManager& tiers);
 
-  // Logs a root that has `base`, what `edit` adds, and no image that `views` cannot see. The
+  // Logs a root that has `base`, what `write_back` adds, and no image that `views` cannot see. The
   // shard then counts as archived through the last view.
-  Task<Status> Advance(ShardRoot base, std::vector<ReadableView> views, Edit edit);
+  Task<Status> Advance(ShardRoot base, std::vector<ReadableView> views, WriteBack write_back);
 
   // Logs a root that replaces what is damaged in `root` with what `mend` gives the update.
   Task<Status> Repair(ShardRoot root, Edit mend);
@@ -37,7 +39,8 @@ class RootWriter {
   std::int64_t pack_bytes() const { return pack_bytes_; }
 
  private:
-  Task<Status> LogRoot(const ShardRoot& base, Version through, std::string pointer);
+  Task<Status> LogRoot(const ShardRoot& base, Version through, std::string pointer,
+                       std::vector<LostPiece> lost_bases = {});
 
   const LogView& log_;
   const NodeOptions& options_;
