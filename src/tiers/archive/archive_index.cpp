@@ -16,9 +16,10 @@ Result<std::vector<ArchivedImage>> Describe(ShardId shard,
   UPWELL_TRY(rows);
   std::vector<ArchivedImage> images;
   images.reserve(rows->size());
-  for (const auto& [chunk, version, place] : *rows) {
-    images.push_back({.chunk = chunk,
-                      .version = version,
+  for (const ImageRow& row : *rows) {
+    const BlockPlace place = row.cells();
+    images.push_back({.chunk = row.key,
+                      .version = row.version,
                       .object = place.size_bytes == 0 ? "" : ObjectName(shard, place.object),
                       .offset = place.offset,
                       .size_bytes = place.size_bytes});

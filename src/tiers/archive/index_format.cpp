@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "base/status.h"
+#include "tiers/common/block.h"
 #include "tiers/common/stored.h"
 
 namespace upwell {
@@ -77,6 +78,10 @@ std::uint32_t Census::BucketOf(const ChunkKey& chunk) {
   return (Checksum(BytesOf(chunk.array)) + chunk.step) % kBuckets;
 }
 
+BlockPlace ImageRow::cells() const {
+  return place.size_bytes == kTombstoneBytes ? BlockPlace() : place;
+}
+
 void Census::Count(std::span<const ImageRow> rows, bool removed) {
   const auto term = [removed](const ImageRow& row) {
     const std::uint64_t checksum = Checksum(BytesOf(row.key), Raw(row.version));
@@ -87,10 +92,11 @@ void Census::Count(std::span<const ImageRow> rows, bool removed) {
     const ChunkKey chunk = rows.front().key;
     std::size_t count = 1;
     while (count < rows.size() && rows[count].key == chunk) ++count;
-    const std::span<const ImageRow> own = rows.first(count);
+    const std::span<const ImageRow> all = rows.first(count);
+    const std::span<const ImageRow> own(std::ranges::find_if(all, has_block), all.end());
     const std::uint32_t bucket = BucketOf(chunk);
-    if (std::ranges::any_of(own, has_block)) newest[bucket] += term(own.back());
-    if (count > 1) {
+    if (!own.empty()) newest[bucket] += term(own.back());
+    if (own.size() > 1) {
       for (const ImageRow& row : own) kept[bucket] += static_cast<std::uint32_t>(term(row));
     }
     last_array = std::max(last_array, chunk.array);

@@ -87,9 +87,14 @@ struct ImageRow {
     std::uint64_t swept_for = 0;  // See `Retention::Fingerprint`. Zero: it may hold garbage.
   };
 
+  // Where its cells are. All zero if every cell is fill.
+  BlockPlace cells() const;
+
   Key key;
   Version version{};
-  BlockPlace place;  // All zero if every cell is fill.
+  // An image of fill has no block, or a tombstone if the chunk has had cells. That keeps its name
+  // in some pack, so that a rebuild of the index does not take the older cells for the newest.
+  BlockPlace place;
 };
 
 struct ImageName {
@@ -125,7 +130,7 @@ struct Census {
   void Add(std::span<const ImageRow> rows) { Count(rows, false); }
   void Remove(std::span<const ImageRow> rows) { Count(rows, true); }
 
-  // Over each chunk's newest row, unless all of the chunk's are fill.
+  // Over each chunk's newest row. Neither sum has the rows before a chunk's first block.
   std::array<std::uint64_t, kBuckets> newest{};
   // Over all rows of the chunks that have several, as those in snapshots do.
   std::array<std::uint32_t, kBuckets> kept{};

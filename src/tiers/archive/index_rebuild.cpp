@@ -186,8 +186,8 @@ Doubt Rebuild::DoubtAbout(const RootPointer& old, Version through) const {
   return doubt;
 }
 
-// The damaged root's own rows need no proof. The census could not give one for images of fill,
-// which no pack lists, or for older images once the snapshots have changed.
+// The damaged root's own rows need no proof. The census could not give one for images of fill
+// without a tombstone, which 0.1.0 stored, or for older images once the snapshots have changed.
 Task<Result<bool>> Rebuild::AdoptReturnedPages(const Doubt& doubt) {
   if (doubt.images.count == 0) co_return false;
   Rows rows;
@@ -304,8 +304,8 @@ Task<Status> Rebuild::RebaseLaterImages(const Doubt& settled, const Rebase& reba
   for (auto& [name, place] : rows_) {
     const ImageRow row{name.chunk, name.version, place};
     if (row.key != base.key) base = {row.key};
-    if (row.version <= settled.through) base = row;
-    if (row.version <= settled.through || !settled.Covers(row.key) || place.size_bytes == 0)
+    if (row.version <= settled.through) base = {row.key, row.version, row.cells()};
+    if (row.version <= settled.through || !settled.Covers(row.key) || row.cells() == BlockPlace())
       continue;
     const Result<Bytes> block = co_await rebase(row, base);
     UPWELL_CO_TRY(block);

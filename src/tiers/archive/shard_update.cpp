@@ -5,6 +5,7 @@
 #include "tiers/archive/compaction.h"
 #include "tiers/archive/index_editors.h"
 #include "tiers/archive/tree_rewrite.h"
+#include "tiers/common/block.h"
 
 namespace upwell {
 namespace {
@@ -26,6 +27,7 @@ struct ShardUpdate::State {
         page_objects(pages, base.shard, base.revision) {}
 
   Task<Status> Add(ChunkKey chunk, Version version, Bytes block);
+  Task<Result<bool>> HasBlock(ChunkKey chunk);
   void ListPack();
   Task<Status> FlushPack();
   Task<> AwaitUpload(Task<Status> upload, Semaphore::Permit memory);
@@ -66,6 +68,20 @@ Task<Status> ShardUpdate::State::Add(ChunkKey chunk, Version version, Bytes bloc
   if (!memory) co_return co_await FlushPack();
   uploads.Spawn(AwaitUpload(FlushPack(), *std::move(memory)));
   co_return Status();
+}
+
+Task<Result<bool>> ShardUpdate::State::HasBlock(ChunkKey chunk) {
+  for (auto it = added.lower_bound({chunk}); it != added.end() && it->first.chunk == chunk; ++it) {
+    if (it->second.size_bytes > 0) co_return true;
+  }
+  const Result<RootPointer> root = DecodePointer(base.pointer);
+  UPWELL_CO_TRY(root);
+  if (root->doubt && root->doubt->Covers(chunk)) co_return true;
+  const IndexTree<ImageRow> tree(pages, base.shard, root->images);
+  const Result<std::vector<ImageRow>> rows = co_await tree.Find(chunk);
+  UPWELL_CO_TRY(rows);
+  co_return std::ranges::any_of(*rows,
+                                [](const ImageRow& row) { return row.place.size_bytes > 0; });
 }
 
 Task<> ShardUpdate::State::AwaitUpload(Task<Status> upload, Semaphore::Permit /*memory*/) {
@@ -125,7 +141,12 @@ ShardUpdate::ShardUpdate(ArchiveIndex& index, ShardRoot base, std::vector<Readab
 ShardUpdate::~ShardUpdate() = default;
 
 Task<Status> ShardUpdate::Add(ChunkKey chunk, Version version, Bytes block) {
-  return state_->Add(chunk, version, std::move(block));
+  if (block.empty()) {
+    const Result<bool> hides_cells = co_await state_->HasBlock(chunk);
+    UPWELL_CO_TRY(hides_cells);
+    if (*hides_cells) block = EncodeTombstone(chunk, version);
+  }
+  co_return co_await state_->Add(chunk, version, std::move(block));
 }
 
 void ShardUpdate::OverlapUploads(Reserve reserve) { state_->reserve = std::move(reserve); }

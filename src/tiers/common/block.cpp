@@ -84,6 +84,11 @@ Bytes EncodeImage(const Layout& layout, const ChunkKey& chunk, Version version,
   return EncodeBlock(cells, layout.codec, layout.cell_bytes(), ImageSeal(chunk, version));
 }
 
+Bytes EncodeTombstone(const ChunkKey& chunk, Version version) {
+  static_assert(sizeof(Header) == kTombstoneBytes);
+  return EncodeBlock({}, Codec::kNone, 1, ImageSeal(chunk, version));
+}
+
 std::optional<std::size_t> LengthOfBlock(std::span<const std::byte> bytes) {
   if (bytes.size() < sizeof(Header)) return std::nullopt;
   const auto header = RecordAt<Header>(bytes);

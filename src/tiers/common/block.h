@@ -19,6 +19,10 @@ Bytes EncodeBlock(const Bytes& cells, Codec codec, std::int64_t cell_bytes, std:
 // The block of a chunk's image. Empty if every cell is fill.
 Bytes EncodeImage(const Layout& layout, const ChunkKey& chunk, Version version, const Bytes& cells);
 
+// A tombstone is a block without cells, and smaller than any other. It stands for an image of fill.
+inline constexpr std::uint32_t kTombstoneBytes = 16;
+Bytes EncodeTombstone(const ChunkKey& chunk, Version version);
+
 // Gives `size_bytes` bytes in a buffer of just that size, or fails with kDataLoss.
 Result<Bytes> DecodeBlock(const Bytes& block, std::int64_t size_bytes, std::uint64_t seal);
 

@@ -458,6 +458,34 @@ TEST(Rebuild, RestoresEveryImageAfterTheLossOfTheTopPage) {
   }
 }
 
+// The pack of the older images lives on for its other chunks.
+TEST(Rebuild, RestoresChunksThatWereOverwrittenWithFill) {
+  for (const bool snapshot : {false, true}) {
+    Rig rig(1, 1024);
+    ASSERT_TRUE(rig.Update(Steps(0, 20, Version{10})));
+    if (snapshot) rig.views.push_back({Version{10}, {{ArrayId{1}, {}}}});
+    ASSERT_TRUE(rig.Update(Steps(3, 6, Version{20}, /*size=*/0)));
+    ASSERT_TRUE(rig.Update(Steps(5, 7, Version{30}, /*size=*/0)));
+    ASSERT_TRUE(rig.Update(Steps(20, 21, Version{40})));
+    rig.FreeAll();
+    rig.Lose(DecodePointer(rig.root.pointer)->images);
+    EXPECT_TRUE(rig.Rebuild());
+    rig.FreeAll();
+    EXPECT_EQ(rig.Held(rig.root), rig.Needed());
+  }
+}
+
+TEST(Rebuild, RestoresASnapshotOfFillThatWasOverwrittenSince) {
+  Rig rig(1, 1024);
+  ASSERT_TRUE(rig.Update(Steps(0, 3, Version{10}, /*size=*/0)));
+  rig.views.push_back({Version{10}, {{ArrayId{1}, {}}}});
+  ASSERT_TRUE(rig.Update(Steps(0, 3, Version{20})));
+  rig.FreeAll();
+  rig.Lose(DecodePointer(rig.root.pointer)->images);
+  EXPECT_TRUE(rig.Rebuild());
+  EXPECT_EQ(rig.Held(rig.root), Steps(0, 3, Version{20}));
+}
+
 TEST(Rebuild, NeverTakesAnOlderImageOrFillForALostOneAndARestoreSettlesIt) {
   Rig rig(1, 1024);
   ASSERT_TRUE(rig.Update(Steps(0, 10, Version{10})));
