@@ -16,6 +16,9 @@ constexpr std::int64_t kIndexCacheBytes = 16 * kMiB;
 constexpr std::size_t kShardsInFlight = 16;
 // Long enough for a running cluster to replace its committer and go on with its pulses.
 constexpr Duration kWatchTime = 3 * kPulsePeriod + 1s;
+// A stopped cluster's last requests may still be on their way to the archive. So a change within
+// this time only starts the recovery afresh.
+constexpr Duration kStragglerTime = 2 * kPulsePeriod;
 constexpr std::uint64_t kFirstArrayIds = std::uint64_t{1} << 40;
 constexpr std::size_t kMaxNamedDamage = 20;
 
@@ -87,6 +90,15 @@ Status StillInUse() {
           "restore beside it, point `archive` at a copy that `upwell backup` made"};
 }
 
+// What it means that the archive has changed. Another recovery's pulse is no straggler.
+Status Stirred(const Markers& before, const Markers& after) {
+  const auto is_of_new_life = [&](Pulse pulse) {
+    return std::ranges::count(before.pulses, pulse.life, &Pulse::life) == 0;
+  };
+  if (std::ranges::any_of(after.pulses, is_of_new_life)) return StillInUse();
+  return {Code::kOutdated, "the archive has changed"};
+}
+
 // A backup has no pulses, so nobody need wait for one.
 Task<Status> WatchForLife(Archive& archive, std::uint64_t cluster_id, const Markers& first) {
   for (const MonotonicTime end = Now() + kWatchTime; !first.pulses.empty() && Now() < end;) {
@@ -94,7 +106,7 @@ Task<Status> WatchForLife(Archive& archive, std::uint64_t cluster_id, const Mark
     const Result<Markers> later = co_await ReadMarkers(archive, cluster_id);
     UPWELL_CO_TRY(later);
     UPWELL_CO_TRY(later->owner);
-    if (!std::ranges::includes(first.pulses, later->pulses)) co_return StillInUse();
+    if (!std::ranges::includes(first.pulses, later->pulses)) co_return Stirred(first, *later);
   }
   co_return Status();
 }
@@ -111,22 +123,12 @@ Task<Status> Fence(Archive& archive, const pb::Found& found, Markers before, Ver
   UPWELL_CO_TRY(points);
   if (after->pulses == before.pulses && points->newest() == newest_point) co_return Status();
   UPWELL_CO_TRY(co_await archive.Remove(PulseName(found.cluster_id(), first)));
-  co_return StillInUse();
+  co_return Stirred(before, *after);
 }
 
-}  // namespace
-
-Status JudgeDamage(std::span<const std::string> damage, IfDamaged if_damaged) {
-  if (damage.empty() || if_damaged == IfDamaged::kGoOn) return {};
-  return Error(Code::kDataLoss,
-               "the archive is not whole, in {} place(s). Restore what is missing, or add "
-               "--allow-missing to go on without it:\n  {}",
-               damage.size(),
-               fmt::join(damage.first(std::min(damage.size(), kMaxNamedDamage)), "\n  "));
-}
-
-Task<Result<Recovery>> RecoverLog(Runtime& runtime, LogStore& log, Archive& store,
-                                  IfDamaged if_damaged) {
+// Fails with kOutdated if the life before has changed the archive meanwhile.
+Task<Result<Recovery>> TryRecovery(Runtime& runtime, LogStore& log, Archive& store,
+                                   IfDamaged if_damaged) {
   const Result<std::uint64_t> end = co_await log.Barrier();
   UPWELL_CO_TRY(end);
   if (*end != 0) co_return NotEmpty();
@@ -170,6 +172,27 @@ Task<Result<Recovery>> RecoverLog(Runtime& runtime, LogStore& log, Archive& stor
   UPWELL_CO_TRY(new_end);
   if (*new_end < seed.last_batch) co_return NotEmpty();
   co_return recovery;
+}
+
+}  // namespace
+
+Status JudgeDamage(std::span<const std::string> damage, IfDamaged if_damaged) {
+  if (damage.empty() || if_damaged == IfDamaged::kGoOn) return {};
+  return Error(Code::kDataLoss,
+               "the archive is not whole, in {} place(s). Restore what is missing, or add "
+               "--allow-missing to go on without it:\n  {}",
+               damage.size(),
+               fmt::join(damage.first(std::min(damage.size(), kMaxNamedDamage)), "\n  "));
+}
+
+Task<Result<Recovery>> RecoverLog(Runtime& runtime, LogStore& log, Archive& store,
+                                  IfDamaged if_damaged) {
+  for (const MonotonicTime calm = Now() + kStragglerTime;;) {
+    const bool last = Now() >= calm;
+    Result<Recovery> recovery = co_await TryRecovery(runtime, log, store, if_damaged);
+    if (recovery.code() != Code::kOutdated) co_return recovery;
+    if (last) co_return StillInUse();
+  }
 }
 
 std::string ToString(const Recovery& recovery) {

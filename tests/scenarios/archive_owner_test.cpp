@@ -114,6 +114,32 @@ TEST(Lives, RecoveryRefusesAClusterThatRunsThoughIdleOrLeaderless) {
   EXPECT_EQ(scenario.Finish(), "");
 }
 
+TEST(Lives, RecoveryIsNotPutOffByTheLastRequestsOfAStoppedCluster) {
+  for (const std::string late : {"pulse", "removal of a pulse", "recovery point"}) {
+    Scenario scenario(Scenario::Nodes(3));
+    World& world = scenario.world;
+    world.Run(scenario.testbed.Flush());
+    SimArchive stopped(world);
+    Objects& objects = stopped.objects = scenario.cluster.archive.objects;
+    ASSERT_TRUE(scenario.Await(scenario.Write(scenario.AddUser("user"), scenario.one_chunk)).ok());
+    world.Run(scenario.testbed.Flush());
+    Objects later = scenario.cluster.archive.objects;
+    const auto copy = [&](std::string_view folder) {
+      for (const auto& object : later) {
+        if (object.first.starts_with(folder)) objects.insert(object);
+      }
+    };
+    copy("shards/");
+    world.After(2s, [&] {
+      if (late == "pulse") copy(kMarkerFolder);
+      if (late == "removal of a pulse") objects.erase(std::next(objects.begin()));
+      if (late == "recovery point") copy("recovery/");
+    });
+    SimLogStore log(world);
+    EXPECT_EQ(world.Run(RecoverLog(world.runtime(), log, stopped)).status().message(), "") << late;
+  }
+}
+
 TEST(Lives, OneThatWakesAfterARecoveryStopsAndChangesNothing) {
   Scenario scenario(Scenario::Nodes(3));
   World& world = scenario.world;
