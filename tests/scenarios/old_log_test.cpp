@@ -62,6 +62,17 @@ TEST_F(OldLog, StopsTheNodesUntilTheNewerLogIsBack) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
+TEST_F(OldLog, IsNoticedThoughItLacksOnlyTheWriteJustBeforeAllNodesDied) {
+  cluster_.archive.conditions.away = true;  // So that it tells nothing.
+  ASSERT_TRUE(scenario_.Await(scenario_.Write(user_, scenario_.one_chunk)).ok());
+  const SimLogStore::Contents all_but_one = cluster_.log.Copy();
+  ASSERT_TRUE(scenario_.Await(scenario_.Write(user_, scenario_.one_chunk)).ok());
+  scenario_.world.RunFor(5ms);
+  for (Machine& machine : cluster_.machines) cluster_.Kill(machine, 1ms);
+  cluster_.log.Restore(all_but_one);
+  ExpectAllStop("it ends at batch");
+}
+
 TEST_F(OldLog, StopsNodesThatAreRunning) {
   cluster_.log.Restore(old_log_);
   scenario_.world.RunFor(5s);

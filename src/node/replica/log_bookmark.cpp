@@ -1,6 +1,7 @@
 #include "node/replica/log_bookmark.h"
 
 #include "base/sabotage.h"
+#include "base/scope.h"
 #include "base/status.h"
 #include "tiers/common/direct_io.h"
 #include "tiers/common/stored.h"
@@ -11,9 +12,13 @@ namespace {
 constexpr std::uint64_t kFormat = 1;
 constexpr const char* kFileName = "log-bookmark";
 // Written in turn, a sector each, so that a torn write leaves the place before it.
-constexpr std::int64_t kSlots = 2;
+constexpr std::int64_t kSyncedSlots = 2;
+// A third is written at once, and never waits for a sync, which would slow the journal's. It
+// outlives the process, and also the machine unless the drive loses its cache.
+constexpr std::int64_t kUnsyncedSlot = kSyncedSlots;
 // No commit waits for the bookmark, so after a crash it may lag by this much.
-constexpr Duration kGapBetweenSaves = 100ms;
+constexpr Duration kGapBetweenSyncs = 100ms;
+constexpr Duration kGapBetweenWrites = 2ms;
 
 struct StoredPlace {
   std::uint64_t checksum;
@@ -37,7 +42,7 @@ Task<Status> LogBookmark::Load() {
   if (std::ranges::count(*files, kFileName, &FileEntry::name) == 0) co_return Status();
   const auto file = co_await disk_.Open(kFileName);
   UPWELL_CO_TRY(file);
-  for (std::int64_t slot = 0; slot < kSlots; ++slot) {
+  for (std::int64_t slot = 0; slot <= kUnsyncedSlot; ++slot) {
     const auto bytes = co_await ReadExactly(*file, slot * kSectorBytes, sizeof(StoredPlace));
     if (bytes.code() != Code::kDataLoss) UPWELL_CO_TRY(bytes);
     if (!bytes.ok() || !IsSealed(bytes->span(), 0)) continue;
@@ -49,7 +54,7 @@ Task<Status> LogBookmark::Load() {
     }
     if (loaded_ && loaded_->batch >= stored.place.batch) continue;
     loaded_ = stored.place;
-    next_slot_ = (slot + 1) % kSlots;
+    if (slot != kUnsyncedSlot) next_slot_ = (slot + 1) % kSyncedSlots;
   }
   co_return Status();
 }
@@ -88,9 +93,15 @@ Status LogBookmark::Check() const {
 }
 
 Task<> LogBookmark::Run() {
+  Scope syncing;
+  syncing.Spawn(Follow(kGapBetweenSyncs, &LogBookmark::Save));
+  co_await Follow(kGapBetweenWrites, &LogBookmark::SaveUnsynced);
+}
+
+Task<> LogBookmark::Follow(Duration gap, Task<Status> (LogBookmark::*save)(Place)) {
   Place place = IsOfThisLog() ? *loaded_ : Place{};
   const LogState& state = log_.state();
-  for (std::uint64_t saved = place.batch;; co_await Sleep(kGapBetweenSaves)) {
+  for (std::uint64_t saved = place.batch;;) {
     while (state.last_batch == saved) co_await log_.NextBatch();
     place.cluster_id = state.found.cluster_id();
     place.life = state.found.life();
@@ -102,22 +113,29 @@ Task<> LogBookmark::Run() {
       place.member = Raw(self->first);
     }
     // The journal reports a disk that fails.
-    if ((co_await Save(place)).ok()) saved = place.batch;
+    if ((co_await (this->*save)(place)).ok()) saved = place.batch;
+    co_await Sleep(saved == place.batch ? gap : kGapBetweenSyncs);
   }
 }
 
 Task<Status> LogBookmark::Save(Place place) {
+  UPWELL_CO_TRY(co_await Write(next_slot_, place));
+  UPWELL_CO_TRY(co_await file_->Sync());
+  next_slot_ = (next_slot_ + 1) % kSyncedSlots;
+  co_return Status();
+}
+
+Task<Status> LogBookmark::SaveUnsynced(Place place) { return Write(kUnsyncedSlot, place); }
+
+Task<Status> LogBookmark::Write(std::int64_t slot, Place place) {
   if (!file_) {
     auto opened = co_await disk_.Open(kFileName);
     UPWELL_CO_TRY(opened);
-    file_ = *std::move(opened);
+    if (!file_) file_ = *std::move(opened);
   }
   const Bytes bytes = Bytes::Copy(BytesOf(StoredPlace{0, kFormat, place}));
   Seal(Writable(bytes), 0);
-  UPWELL_CO_TRY(co_await WriteJoined(runtime_, file_, next_slot_ * kSectorBytes, {bytes}));
-  UPWELL_CO_TRY(co_await file_->Sync());
-  next_slot_ = (next_slot_ + 1) % kSlots;
-  co_return Status();
+  co_return co_await WriteJoined(runtime_, file_, slot * kSectorBytes, {bytes});
 }
 
 }  // namespace upwell

@@ -41,7 +41,11 @@ class LogBookmark {
 
  private:
   bool IsOfThisLog() const;
+  // Calls `save` whenever the log has grown, but rests for `gap` after each call.
+  Task<> Follow(Duration gap, Task<Status> (LogBookmark::*save)(Place));
   Task<Status> Save(Place place);
+  Task<Status> SaveUnsynced(Place place);
+  Task<Status> Write(std::int64_t slot, Place place);
 
   const LogView& log_;
   Runtime& runtime_;
