@@ -137,9 +137,8 @@ std::optional<Backfill::Copy> Backfill::Guess(MonotonicTime now) {
     ChunkKey key = column->tile;
     key.step = static_cast<std::uint32_t>(*step);
     if (const Chunk* known = chunks_.Find(key)) {
-      // One that is not cached is on its way, unwritten, or not yet archived.
-      if (known->cached() ? known->In(Tier::kMemory) || known->In(column->to)
-                          : known->fresh || known->speculative)
+      // One that is not cached was tried before, and is on its way or not in the archive.
+      if (known->cached() ? known->In(Tier::kMemory) || known->In(column->to) : known->speculative)
         continue;
     }
     const auto& layout = column->array->layout;

@@ -56,9 +56,9 @@ Ref<Chunk> Speculation::Guess() {
   ChunkKey key = of_tile.key();
   key.step = of_step.key().step;
   if (key.array != of_step.key().array) return nullptr;
-  // A chunk that is known and not cached is on its way, unwritten, or not yet archived.
+  // One that was tried before and is not cached is on its way, or not in the archive.
   if (const Chunk* known = chunks_.Find(key);
-      known != nullptr && (known->cached() || known->fresh || known->speculative)) {
+      known != nullptr && (known->cached() || known->speculative)) {
     return nullptr;
   }
   if (!owns_(*of_tile.layout(), key)) return nullptr;

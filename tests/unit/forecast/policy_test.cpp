@@ -255,6 +255,46 @@ TEST(Policy, FillsAPeriodThatIsReadInShuffledRuns) {
   EXPECT_LE(owner.archive_reads, 300 + 2 * 64 + 30);
 }
 
+// Reads each of 600 steps once, in a random order. Gives how many were not in `tier` by then.
+int ShuffledMisses(Owner& owner, Tier tier) {
+  std::vector<std::uint32_t> steps(600);
+  std::iota(steps.begin(), steps.end(), 1000);
+  std::ranges::shuffle(steps, owner.random);
+  int misses = 0;
+  for (const std::uint32_t step : steps) {
+    misses += owner.cached[tier].contains(ChunkAt(step)) ? 0 : 1;
+    owner.Read(1, step, 0, 50ms);
+  }
+  return misses;
+}
+
+TEST(Policy, FillsTheRangeOfAShuffledQueueEvenIfItWasJustWritten) {
+  Owner owner;
+  for (int step = 1000; step < 1600; ++step)
+    owner.policy.OnWritten(owner.layout, ChunkAt(step), owner.now);
+  EXPECT_LE(ShuffledMisses(owner, Tier::kDisk), 40);
+  EXPECT_LE(owner.archive_reads, 600 * 3 / 2);
+}
+
+TEST(Policy, BringsAShuffledQueueIntoMemoryOnlyIfItFits) {
+  for (const int memory_chunks : {2000, 500}) {
+    Owner owner(memory_chunks);
+    for (int step = 0; step < 3000; ++step) owner.Store(Tier::kDisk, ChunkAt(step));
+    const int misses = ShuffledMisses(owner, Tier::kMemory);
+    EXPECT_LE(memory_chunks > 600 ? misses : owner.prefetches, 40) << memory_chunks;
+  }
+}
+
+TEST(Policy, RefusesAClientsColdGuessWhileTheArchiveIsFull) {
+  Owner owner;
+  owner.Store(Tier::kDisk, ChunkAt(1));
+  EXPECT_TRUE(owner.policy.MayLoadForGuess(ChunkAt(2)));
+  for (int i = 0; i < 300; ++i)
+    owner.policy.OnArchiveRead(kChunkBytes, i < 2 ? 20ms : 70ms, owner.now += 5ms);
+  EXPECT_FALSE(owner.policy.MayLoadForGuess(ChunkAt(2)));
+  EXPECT_TRUE(owner.policy.MayLoadForGuess(ChunkAt(1)));
+}
+
 TEST(Policy, DoesNotFetchTwiceWithoutADisk) {
   Owner owner(200, "on", 0);
   for (int step = 0; step < 1000; ++step) owner.Read(1, step);
