@@ -1,5 +1,6 @@
 #include "tiers/tier_manager.h"
 
+#include "base/requester.h"
 #include "tiers/common/block.h"
 #include "tiers/common/compute.h"
 #include "tiers/common/loss.h"
@@ -46,6 +47,12 @@ Task<Result<TierManager::Loaded>> TierManager::Load(std::shared_ptr<const Layout
     if (cells.ok()) co_return Loaded{{*std::move(cells), where.version}, Tier::kDisk};
     disk_.Drop(chunk);
   }
+  // A guess is often called off just before its reader asks, who would then fetch the block again.
+  if (CurrentRequester().guess) {
+    if (auto permit = memory_.TryReserve(MemoryUse::kPrefetch, where.size_bytes)) {
+      background_.Spawn(FetchToDiskRegardless(chunk, where, *std::move(permit)));
+    }
+  }
   auto block = co_await FetchShared(chunk, where);
   UPWELL_CO_TRY(block);
   // A reader must not wait for the disk. Without room for the block, the copy is skipped.
@@ -62,12 +69,24 @@ Task<Result<bool>> TierManager::CopyToDisk(ChunkKey chunk, ArchivedImage where) 
   if (where.size_bytes == 0 || disk_.VersionOf(chunk) == where.version) co_return false;
   last_load_ = Now();
   auto permit = co_await memory_.Reserve(MemoryUse::kPrefetch, where.size_bytes);
+  UPWELL_CO_TRY(co_await FetchToDisk(chunk, where, std::move(permit)));
+  co_return true;
+}
+
+// Those who wait for the block hear of any failure.
+Task<> TierManager::FetchToDiskRegardless(ChunkKey chunk, ArchivedImage where,
+                                          Semaphore::Permit permit) {
+  std::ignore = co_await FetchToDisk(chunk, where, std::move(permit));
+}
+
+Task<Status> TierManager::FetchToDisk(ChunkKey chunk, ArchivedImage where,
+                                      Semaphore::Permit permit) {
   const auto block = co_await FetchShared(chunk, where);
   UPWELL_CO_TRY(block);
   if (landing_.try_emplace({chunk, where.version}, *block).second) {
     co_await KeepOnDisk(chunk, where.version, *block, std::move(permit));
   }
-  co_return true;
+  co_return Status();
 }
 
 Task<Result<Bytes>> TierManager::FetchShared(ChunkKey chunk, ArchivedImage where) {

@@ -50,6 +50,8 @@ class TierManager {
  private:
   Task<Result<Bytes>> FetchShared(ChunkKey chunk, ArchivedImage where);
   Task<Result<Bytes>> FetchTimed(ChunkKey chunk, ArchivedImage where);
+  Task<Status> FetchToDisk(ChunkKey chunk, ArchivedImage where, Semaphore::Permit permit);
+  Task<> FetchToDiskRegardless(ChunkKey chunk, ArchivedImage where, Semaphore::Permit permit);
   Task<> KeepOnDisk(ChunkKey chunk, Version version, Bytes block, Semaphore::Permit permit);
 
   Runtime& runtime_;
