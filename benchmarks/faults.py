@@ -1,19 +1,36 @@
-"""Kills or pauses one node at the peak of `upwell bench`, and measures what the clients felt."""
+"""Disturbs `upwell bench` with a failing node or with rivals, and measures what its jobs felt."""
 
+import contextlib
 import json
 import os
 import signal
 import subprocess
 import time
+from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
+from typing import IO
 
 import command
 from command import Json
+from rivals import rivals
 
 # In forecast every job is running by then, and a step has just begun: its first writes are staged,
 # and most are yet to be.
 FAULT_AT_S = 60.005
 FAULT_LENGTH_S = 15  # A paused node resumes after this. The stall share covers this long.
+
+
+@dataclass
+class Bench:
+    address: str
+    header: Json  # Of its workload.
+    start: float
+    output: IO[str]
+
+    def figures(self) -> Json:
+        """Waits for the end."""
+        return dict(json.loads(self.output.readlines()[-1]))
 
 
 def inject(address: str, start: float, fault: str) -> float:
@@ -51,15 +68,35 @@ def fault_figures(run: Json, fault_s: float) -> Json:
     }
 
 
-def run_with_fault(workload: Path, directory: Path, fault: str) -> Json:
+@contextlib.contextmanager
+def running_bench(workload: Path, directory: Path, *bench_flags: str) -> Iterator[Bench]:
+    """Gives it once the workload's start is known."""
     with workload.open() as lines:
-        cluster = json.loads(next(lines))["cluster"]
+        header = json.loads(next(lines))
+    cluster = header["cluster"]
     rate, latency = f"{cluster['archive_mib_s']}MiB/s", f"{cluster['archive_latency_ms']}ms"
     flags = [*command.shape_flags(cluster), "--archive-rate", rate, "--archive-latency", latency]
     with command.running_cluster(directory, *flags) as address:
-        words = ["upwell", "bench", str(workload), "--json", "--cluster", address]
+        words = ["upwell", "bench", str(workload), "--json", "--cluster", address, *bench_flags]
         with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as bench:
             assert bench.stdout
-            began = inject(address, float(bench.stdout.readline().split()[-1]), fault)
-            run = json.loads(bench.stdout.readlines()[-1])
+            yield Bench(address, header, float(bench.stdout.readline().split()[-1]), bench.stdout)
+
+
+def run_overloaded(workload: Path, directory: Path, case: str) -> Json:
+    """The workload's jobs have high priority, so the stall share is theirs alone."""
+    with running_bench(workload, directory, "--priority=high") as bench:
+        if case == "alone":
+            return bench.figures()
+        with rivals(bench.address, bench.header) as theirs:
+            if case.endswith("kill"):
+                inject(bench.address, bench.start, "kill")
+            run = bench.figures()
+    return {**run, **theirs, "wrong_reads": run["wrong_reads"] + theirs["rival_wrong_reads"]}
+
+
+def run_with_fault(workload: Path, directory: Path, fault: str) -> Json:
+    with running_bench(workload, directory) as bench:
+        began = inject(bench.address, bench.start, fault)
+        run = bench.figures()
     return {**run, **fault_figures(run, began - run["start_unix_s"])}

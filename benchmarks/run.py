@@ -19,7 +19,7 @@ from pathlib import Path
 import plots
 import summary
 from command import Json
-from faults import run_with_fault
+from faults import run_overloaded, run_with_fault
 from suites import SUITES, UPWELL, Case
 from workloads import generate
 
@@ -46,6 +46,8 @@ def run_case(case: Case, seed: int, work: Path, programs: Path) -> Json:
         workload.write_text(generate(case.workload, case.size, seed, case.ratio))
         if case.driver == "fault":
             return run_with_fault(workload, cluster, *case.flags)
+        if case.driver == "overload":
+            return run_overloaded(workload, cluster, *case.flags)
         words: list[object] = ["upwell", "bench", workload, "--json", "--dir", cluster]
         if case.driver == "replay":
             words = [programs / "python", HERE / "replay.py", workload, "--work", work]

@@ -12,7 +12,8 @@ UPWELL = ("--store", "upwell")
 
 @dataclass(frozen=True)
 class Case:
-    """`driver` is "bench" for `upwell bench`, "replay" for replay.py, "fault", or a script.
+    """`driver` is "bench" for `upwell bench`, "replay" for replay.py, "fault", "overload", or
+    a script.
 
     A script makes its own load. It takes `--seed` and `--work`, and ends with a line of JSON.
     """
@@ -64,6 +65,11 @@ def faults() -> Iterator[Case]:
         yield Case(fault, "fault", (fault,))
 
 
+def overload() -> Iterator[Case]:
+    for name in ("alone", "rivals", "rivals-and-kill"):
+        yield Case(name, "overload", (name,))
+
+
 def capacity() -> Iterator[Case]:
     for readers in (192, 288, 384, 512, 768, 1024, 1536, 2048, 3072):
         size = replace(SIZES["small"].with_readers(readers), forecast_ms=60_000)
@@ -103,6 +109,7 @@ SUITES = {
         thrash,
         hot_step,
         faults,
+        overload,
         capacity,
         scale,
         paths,

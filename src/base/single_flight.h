@@ -7,7 +7,6 @@
 #include <memory>
 #include <optional>
 
-#include "base/sabotage.h"
 #include "base/scope.h"
 
 namespace upwell {
@@ -32,16 +31,13 @@ class SingleFlight {
     std::shared_ptr<Flight>& slot = flights_[key];
     if (!slot) slot = std::make_shared<Flight>();
     const std::shared_ptr<Flight> flight = slot;
-    bool leads = false;
     ++flight->waiters;
     const absl::Cleanup leave = [&] {
-      if (leads && Sabotaged("cancel-shared-work")) flight->work.Cancel();
       if (--flight->waiters == 0 && !flight->result) flights_.erase(key);
     };
     const auto queue_up = [&]() -> Task<> {
       auto admitted = co_await admit();
       if (std::exchange(flight->started, true)) co_return;
-      leads = true;
       flight->work.Spawn(Fly(key, *flight, std::move(start), std::move(admitted)));
       flight->changed.NotifyAll();
     };

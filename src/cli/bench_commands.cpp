@@ -54,6 +54,9 @@ Status Replay(const bench::Workload& workload, Target target, const Arguments& a
     if (!arguments.contains("json")) return;
     std::cout << fmt::format("starts at {:.6f}\n", Seconds(start.time_since_epoch())) << std::flush;
   };
+  const auto priority = ParsePriority(ValueOr(arguments, "priority", "normal"));
+  UPWELL_TRY(Blame("--priority", priority.status()));
+  target.options.priority = *priority;
   std::ostringstream figures;
   const auto right = bench::RunBench(workload, target.addresses,
                                      {.connect = std::move(target.options),
@@ -150,6 +153,7 @@ std::vector<Command> BenchCommands() {
       json,
       {"--report", "Draw the run's plots into this HTML file"},
       {"--declared", "Clients declare their reads ahead", Option::kFlag},
+      {"--priority", "Of its clients: low, normal or high (normal)"},
       {"--cluster", "HOST:PORT of a running cluster to use, whose caches are emptied first"},
       {"--credentials", "With --cluster: an `admin` directory from `upwell init`"},
       {"--replace", "With --cluster: delete an array that has the workload's name", Option::kFlag},

@@ -18,6 +18,8 @@ namespace {
 // A write that the horizon overtakes this often is too slow ever to commit.
 constexpr int kMaxIds = 3;
 constexpr std::size_t kShapesCheckedAtOnce = 32;
+// Waiting in line is no lack of progress, so the timeout runs only after this many turns in vain.
+constexpr int kFreeGiveWays = 4;
 constexpr Duration kFirstGiveWayPause = 250ms;
 constexpr Duration kLastGiveWayPause = 4s;
 constexpr Duration kGiveUpTimeout = 250ms;
@@ -198,7 +200,7 @@ Task<Result<Version>> RunAttempts(Client& client, PlannedChange& change, Goal go
     if (++gave_way == 1) continue;
     // Even with its room reserved, a write may meet a full disk. Those that do come back at
     // different times.
-    if (!giving_way) giving_way.emplace(client);
+    if (!giving_way || gave_way <= kFreeGiveWays) giving_way.emplace(client);
     giving_way->NoteObstacle(outcome->status());
     if (giving_way->expired()) co_return giving_way->GiveUp("write");
     const Duration pause(client.runtime().Random() % longest_pause.count());

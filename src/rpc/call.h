@@ -28,7 +28,7 @@ struct Origin {
   // the caller's own word, so it divides a user's share but never decides a right.
   std::string client;
   Priority priority = Priority::kNormal;  // What it asked for, capped by its account.
-  Requester requester;                    // Its handlers run on this one's behalf.
+  Requester requester;  // Its handlers run on this one's behalf, but for calls between nodes.
 };
 
 // Lasts until the handler ends. Work that outlives the handler keeps a copy.

@@ -54,7 +54,6 @@ std::string TidyClientName(const std::string& name) {
 }
 
 Requester RequesterOf(const Origin& origin) {
-  if (origin.account.access == Access::kNode) return {};
   constexpr std::array kRanks = {Rank::kLow, Rank::kNormal, Rank::kHigh};
   const auto hash = [](std::string_view name) {
     return static_cast<std::uint32_t>(Checksum(name));
@@ -273,6 +272,7 @@ Task<Result<Origin>> Server::State::Authenticate(Session& session, MessageHead h
 }
 
 Task<Result<Account>> Server::State::AccountOf(std::string token) const {
+  if (options.tokens.empty()) co_return Account{"local", Access::kNode, Priority::kHigh};
   if (const auto access = AccessOf(token, options.tokens)) co_return RoleAccount(*access);
   if (options.find_user && !token.empty()) {
     auto account = co_await options.find_user(token);
@@ -335,7 +335,9 @@ void Server::State::Start(const std::shared_ptr<Session>& session, Request reque
   Scope& owner = awaited && (*route)->if_abandoned == IfAbandoned::kCancel
                      ? session->cancellable[request.envelope.call]
                      : scope;
-  owner.Spawn(Run(std::move(running), **route, std::move(request)));
+  const bool of_cluster = request.envelope.method >= kFirstPeerMethod;
+  Task<> work = Run(std::move(running), **route, std::move(request));
+  owner.Spawn(of_cluster ? OnBehalfOf({}, std::move(work)) : std::move(work));
 }
 
 void Server::State::Cancel(Session& session, std::uint64_t call) {

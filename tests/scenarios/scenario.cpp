@@ -9,14 +9,6 @@ namespace {
 
 constexpr Duration kPatience = 120s;
 
-ArraySpec Tiles() {
-  return {.name = "ocean",
-          .shape = {2, 10, 16},
-          .chunks = {1, 2, 2},
-          .dims = {"time", "y", "x"},
-          .partition = {"y", "x"}};
-}
-
 Task<> Live(User& user, Testbed& testbed, ClientOptions options) {
   Client client(user.process, std::make_shared<ClusterView>(testbed.cluster.seeds()), options);
   UPWELL_CHECK((co_await client.Connect()).ok());
@@ -33,15 +25,23 @@ Task<> ReadForEver(Witness& witness, User& user, Box box, Duration pause) {
 
 }  // namespace
 
+ArraySpec Scenario::Tiles() {
+  return {.name = "ocean",
+          .shape = {2, 10, 16},
+          .chunks = {1, 2, 2},
+          .dims = {"time", "y", "x"},
+          .partition = {"y", "x"}};
+}
+
 NodeOptions Scenario::Nodes(int count) {
   return {.memory_bytes = kMiB, .disk_bytes = 4 * kMiB, .founders = count, .shards = count};
 }
 
-Scenario::Scenario(const NodeOptions& options, std::uint64_t seed)
+Scenario::Scenario(const NodeOptions& options, std::uint64_t seed, const ArraySpec& spec)
     : world(seed),
       testbed(world, {options}),
       cluster(testbed.cluster),
-      array(testbed.witness.AddArray(Tiles(), kValueBytes, 3)) {
+      array(testbed.witness.AddArray(spec, kValueBytes, 3)) {
   AwaitWhole();
   world.Run(testbed.OpenArrays());
   const Status wrote =

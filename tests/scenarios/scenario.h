@@ -31,14 +31,16 @@ struct Message {
   bool Answers() const { return envelope.kind == Envelope::Kind::kAnswer; }
 };
 
-// The array starts with two steps of 5 x 8 chunks, each of 2 x 2 cells. Calls that wait abort if
-// what they wait for never comes.
+// The usual array starts with two steps of 5 x 8 chunks, each of 2 x 2 cells. Calls that wait abort
+// if what they wait for never comes.
 class Scenario {
  public:
   static NodeOptions Nodes(int count);
+  static ArraySpec Tiles();
 
   // Returns once the cluster is whole and every cell has been written.
-  explicit Scenario(const NodeOptions& options, std::uint64_t seed = 1);
+  explicit Scenario(const NodeOptions& options, std::uint64_t seed = 1,
+                    const ArraySpec& spec = Tiles());
   Scenario(const Scenario&) = delete;
   Scenario& operator=(const Scenario&) = delete;
   ~Scenario();

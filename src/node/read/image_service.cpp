@@ -18,8 +18,9 @@ Status ImageService::CheckServing(const Layout& layout, const ChunkKey& chunk) c
 }
 
 Task<Result<Images::Loaded>> ImageService::Load(const Images::LayoutPtr& layout,
-                                                const ChunkKey& chunk, Moment moment) {
-  auto loaded = co_await images_.Load(layout, chunk, moment, MemoryUse::kLoads);
+                                                const ChunkKey& chunk, Moment moment,
+                                                std::optional<MemoryUse> use) {
+  auto loaded = co_await images_.Load(layout, chunk, moment, use);
   tiers_.memory().NoteRead(chunk);
   if (loaded.ok() || MovedOn(loaded.code()) || loaded.code() == Code::kDataLoss) co_return loaded;
   // A file's or an object's error must not pass for the array's.

@@ -34,7 +34,8 @@ class ImageService {
 
   // `Images::Load` for a waiting reader, with failures that a client can act on.
   Task<Result<Images::Loaded>> Load(const Images::LayoutPtr& layout, const ChunkKey& chunk,
-                                    Moment moment);
+                                    Moment moment,
+                                    std::optional<MemoryUse> use = MemoryUse::kLoads);
 
   // Tells the policy of a read, once its answer is on its way.
   void Learn(Images::LayoutPtr layout, std::vector<ChunkKey> chunks, ReaderId reader,

@@ -7,6 +7,7 @@ constexpr std::int64_t kManyChunks = 512;
 constexpr std::size_t kLookupsAtOnce = 32;
 // A user's begun reads keep the archive's window full while the next one begins.
 constexpr std::int64_t kWindowsBegun = 2;
+constexpr std::int64_t kLeastBegunBytes = 2 * kMiB;
 constexpr int kTimeMemory = 8;  // In reads.
 constexpr int kTimeMargin = 2;
 constexpr Duration kLeastTimeLeft = 100ms;
@@ -17,7 +18,7 @@ constexpr Duration kTroubleLasts = 5s;
 }  // namespace
 
 void ReadAdmission::Ticket::NoteLoaded(std::size_t chunk) {
-  if (archive_bytes_.empty() || archive_bytes_[chunk] == 0) return;
+  if (!IsCold(chunk)) return;
   turn_.GiveBack(archive_bytes_[chunk]);
   bytes_left_ -= std::exchange(archive_bytes_[chunk], 0);
   if (bytes_left_ > 0) return;
@@ -52,6 +53,9 @@ Task<std::shared_ptr<ReadAdmission::Ticket>> ReadAdmission::Admit(const Images::
     ticket->memory_ = *std::move(memory);
     co_return ticket;
   }
+  for (std::size_t i = 0; guess && i < chunks.size(); ++i) {
+    if (ticket->IsCold(i) && !tiers_.policy().MayLoadForGuess(chunks[i])) co_return nullptr;
+  }
   if (!guess && deadline != kNever) {
     // However slow the last reads were, some begin, or it would never learn better.
     begin_by -= std::min(kTimeMargin * usual_time_ + kLeastTimeLeft, (deadline - Now()) / 2);
@@ -85,8 +89,9 @@ Task<> ReadAdmission::FindCold(const Images::LayoutPtr& layout, std::span<const 
 
 Task<bool> ReadAdmission::BeginCold(std::int64_t answer_bytes, Ticket& ticket) {
   // No user may fill the share, or the next to come would wait for that user's loads.
-  begun_.SetCapacity(std::min(kWindowsBegun * tiers_.archive_queue().window_bytes(),
-                              tiers_.memory().share_bytes(MemoryUse::kColdReplies) / 3 * 2));
+  const std::int64_t most_bytes =
+      std::max(kLeastBegunBytes, tiers_.memory().share_bytes(MemoryUse::kColdReplies) / 3 * 2);
+  begun_.SetCapacity(std::min(kWindowsBegun * tiers_.archive_queue().window_bytes(), most_bytes));
   ticket.turn_ = co_await begun_.Acquire(ticket.bytes_left_);
   ticket.memory_ = co_await tiers_.memory().Reserve(MemoryUse::kColdReplies, answer_bytes);
   ticket.owner_ = this;

@@ -21,6 +21,9 @@ class ReadAdmission {
    public:
     // Call as each of the read's chunks has been loaded, with its place among them.
     void NoteLoaded(std::size_t chunk);
+    bool IsCold(std::size_t chunk) const {
+      return !archive_bytes_.empty() && archive_bytes_[chunk] > 0;
+    }
 
    private:
     friend class ReadAdmission;

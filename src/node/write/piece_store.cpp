@@ -216,11 +216,12 @@ Task<std::vector<std::unique_ptr<PieceStore::InMemory>>> PieceStore::Retain(
   co_return kept;
 }
 
-Task<Result<Version>> PieceStore::Store(
-    std::vector<Piece> pieces, const std::function<bool(const ChunkKey&)>& keep_in_memory) {
+Task<Result<Version>> PieceStore::Store(std::vector<Piece> pieces,
+                                        const std::function<bool(const ChunkKey&)>& keep_in_memory,
+                                        std::int64_t leave_bytes) {
   std::int64_t bytes = 0;
   for (const Piece& piece : pieces) bytes += std::ssize(piece.cells) + kFramingBytes;
-  UPWELL_CO_TRY(co_await AwaitRoom(pieces.front().key.write, bytes));
+  UPWELL_CO_TRY(co_await AwaitRoom(pieces.front().key.write, bytes, leave_bytes));
   Version least = log_.state().version;
   for (Piece& piece : pieces) {
     const auto needed = missing_.find(piece.key);
@@ -259,9 +260,9 @@ Task<Result<Version>> PieceStore::Store(
   co_return least;
 }
 
-Task<Status> PieceStore::AwaitRoom(WriteId id, std::int64_t bytes) {
+Task<Status> PieceStore::AwaitRoom(WriteId id, std::int64_t bytes, std::int64_t leave_bytes) {
   const MonotonicTime deadline = Now() + kRoomWait;
-  while (share_.journal_bytes() + bytes > capacity_bytes_ ||
+  while (share_.journal_bytes() + bytes + leave_bytes > capacity_bytes_ ||
          committed_pieces_ > max_committed_pieces_ ||
          std::ssize(held_) - committed_pieces_ > options_.limits.intents) {
     last_full_ = Now();

@@ -41,10 +41,12 @@ class PieceStore {
   // Gives the disk cache the room that the journal no longer needs.
   Task<> Run();
 
-  // Syncs the pieces, after waiting a while for room. Gives their least `staged_at`. Those for
-  // which `keep_in_memory` holds stay there too, if there is room, until `ForgetCells`.
+  // Syncs the pieces, after waiting a while for room and `leave_bytes` more. Gives their least
+  // `staged_at`. Those for which `keep_in_memory` holds stay there too, if there is room, until
+  // `ForgetCells`.
   Task<Result<Version>> Store(std::vector<Piece> pieces,
-                              const std::function<bool(const ChunkKey&)>& keep_in_memory);
+                              const std::function<bool(const ChunkKey&)>& keep_in_memory,
+                              std::int64_t leave_bytes = 0);
 
   // Fails with kNotFound if it lacks the piece. A damaged piece counts as missing, but is kept and
   // tried again until a sound copy replaces it.
@@ -92,7 +94,7 @@ class PieceStore {
   };
   using HeldMap = absl::btree_map<PieceKey, Held>;
 
-  Task<Status> AwaitRoom(WriteId id, std::int64_t bytes);
+  Task<Status> AwaitRoom(WriteId id, std::int64_t bytes, std::int64_t leave_bytes);
   Status NoRoom() const;
   HeldMap::iterator AddIntent(const PieceKey& key, JournalSlot slot, Version staged_at);
   void EndIntent(HeldMap::const_iterator piece);

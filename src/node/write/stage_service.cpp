@@ -108,10 +108,13 @@ Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const
          .cells = copies ? std::move(piece.cells) : cells.Slice(offset, piece.size_bytes)});
     offset += piece.size_bytes;
   }
-  const auto staged_at = co_await pieces_.Store(std::move(pieces), [this](const ChunkKey& chunk) {
-    const auto array = log_.state().catalog->Find(chunk.array);
-    return array && log_.Owns(array->layout->ShardOf(chunk));
-  });
+  const auto staged_at = co_await pieces_.Store(
+      std::move(pieces),
+      [this](const ChunkKey& chunk) {
+        const auto array = log_.state().catalog->Find(chunk.array);
+        return array && log_.Owns(array->layout->ShardOf(chunk));
+      },
+      *entered ? room_.untouchable_bytes() : 0);
   UPWELL_CO_TRY(staged_at);
   // Before the receipt, and so before the commit: no reader may see the old cells after another has
   // seen the new.

@@ -10,6 +10,7 @@ constexpr std::int64_t kSmallWritesDivisor = 8;  // This part of the journal is 
 // second.
 constexpr std::int64_t kTinyDivisor = 1024;
 constexpr std::int64_t kOneMessageDivisor = 64;
+constexpr double kMostBloat = 2;
 constexpr Duration kSilence = 4 * kWriterPulse;
 constexpr Duration kWatchPeriod = 25ms;
 constexpr std::size_t kMaxWrites = 65'536;
@@ -46,6 +47,10 @@ Result<std::shared_ptr<void>> WriteRoom::Enter(const pb::StageRequest& request,
                                  Measure();
                                  if (write->room) write->room->GiveBack(bytes);
                                });
+}
+
+std::int64_t WriteRoom::untouchable_bytes() const {
+  return pieces_.capacity_bytes() / kSmallWritesDivisor / 2;
 }
 
 Answered<ReserveMethod> WriteRoom::Reserve(const pb::ReserveRequest& request) {
@@ -86,11 +91,16 @@ Task<> WriteRoom::Queue(Write& write, std::int64_t bytes) {
 
 void WriteRoom::Measure() {
   const std::int64_t kept = pieces_.capacity_bytes() / kSmallWritesDivisor;
-  // Part of the journal is always segments that are partly freed, and no wait would free those.
-  const std::int64_t used = std::max(pieces_.held_bytes(), pieces_.journal().used_bytes() - kept);
+  // A journal that is nearly empty still has segments that are partly freed. No wait would free
+  // them.
+  const std::int64_t held = pieces_.held_bytes();
+  const std::int64_t used = held < kept / 2 ? held : pieces_.journal().used_bytes();
   const std::int64_t free = pieces_.capacity_bytes() - kept - used;
-  if (free > room_.capacity()) ++gains_;
-  room_.SetCapacity(free);
+  if (free > std::exchange(free_bytes_, free)) ++gains_;
+  // Pieces take more than their cells. The first write is spared the guess, or it might never fit.
+  if (held >= kept / 2) bloat_ = std::clamp(static_cast<double>(used) / held, 1.0, kMostBloat);
+  const bool first = held < kept / 2 && room_.held() == 1;
+  room_.SetCapacity(first ? free : static_cast<std::int64_t>(free / bloat_));
 }
 
 Task<> WriteRoom::Watch() {

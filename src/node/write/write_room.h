@@ -25,6 +25,9 @@ class WriteRoom {
   // for a small write. Fails with kNoSpace if the write must give way.
   Result<std::shared_ptr<void>> Enter(const pb::StageRequest& request, std::int64_t bytes);
 
+  // What a large write must leave free even with its room, which does not count padding.
+  std::int64_t untouchable_bytes() const;
+
   Answered<ReserveMethod> Reserve(const pb::ReserveRequest& request);
 
  private:
@@ -49,7 +52,9 @@ class WriteRoom {
   std::int64_t& given_up_;
   Semaphore room_{1};
   Semaphore::Permit never_empty_;  // An empty semaphore would grant more than there is.
-  std::uint64_t gains_ = 0;        // How often room has come free.
+  double bloat_ = 1;               // The journal's bytes for each byte of cells.
+  std::int64_t free_bytes_ = 0;
+  std::uint64_t gains_ = 0;  // How often room has come free.
   std::map<WriteId, std::shared_ptr<Write>> writes_;
   Scope watching_;
 };

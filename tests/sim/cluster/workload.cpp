@@ -71,7 +71,9 @@ Task<> Workload::RunClient() {
   Client client(
       Process::Current(), std::make_shared<ClusterView>(testbed_.cluster.seeds()),
       {.timeout = severity_ == Severity::kMild ? 30s : dice_.OneOf<Duration>({300ms, 2s, 5s, 30s}),
-       .message_bytes = dice_.OneOf<std::int64_t>({256, 4 * kKiB, 4 * kMiB})});
+       .message_bytes = dice_.OneOf<std::int64_t>({256, 4 * kKiB, 4 * kMiB}),
+       .name = Process::Current().host(),
+       .priority = dice_.OneOf({Priority::kLow, Priority::kNormal, Priority::kHigh})});
   client.Spawn(RenewSnapshots(client));
   const auto process = std::make_shared<ProcessCommons>();
   process->client = &client;
