@@ -45,12 +45,18 @@ void Semaphore::SetCapacity(std::int64_t capacity) {
   Grant();
 }
 
+void Semaphore::ServeDownTo(Rank rank) {
+  lowest_served_ = rank;
+  Grant();
+}
+
 std::uint64_t Semaphore::GroupOf(const Requester& requester) const {
   const std::uint64_t rank = static_cast<std::uint8_t>(requester.rank);
   return beside_ == Beside::kSameUser ? rank << 32 | requester.user : rank;
 }
 
 bool Semaphore::Fits(const Requester& requester, std::int64_t amount) const {
+  if (requester.rank > lowest_served_) return false;
   std::int64_t held = held_;
   if (beside_ == Beside::kSameUser) {
     const auto own = held_by_group_.find(GroupOf(requester));

@@ -60,6 +60,8 @@ class Semaphore {
   std::optional<Permit> TryAcquire(std::int64_t amount);
   // Permits that are held stay valid.
   void SetCapacity(std::int64_t capacity);
+  // Requests of a lower rank wait, whatever room there is.
+  void ServeDownTo(Rank rank);
 
   std::int64_t held() const { return held_; }
   std::int64_t capacity() const { return capacity_; }
@@ -84,6 +86,7 @@ class Semaphore {
 
   std::int64_t capacity_;
   Beside beside_;
+  Rank lowest_served_ = Rank::kLow;
   std::int64_t held_ = 0;
   std::map<std::uint64_t, std::int64_t> held_by_group_;  // Empty with `Beside::kAll`.
   FairQueue queue_;

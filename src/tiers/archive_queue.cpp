@@ -8,25 +8,46 @@ namespace {
 
 // A request costs an archive about as much as this many bytes.
 constexpr std::int64_t kLeastCostBytes = 64 * kKiB;
-// One read waits for its first byte while the other is transferred.
-constexpr std::int64_t kLeastReadsInWindow = 2;
 // A read is late once it has queued for as long as it takes unqueued, and at least this long.
 constexpr Duration kToleratedDelay = 50ms;
 // Of its own cost, a late read takes between these parts off the window.
 constexpr double kLeastShrink = 0.5;
 constexpr double kMostShrink = 2;
-constexpr int kReadsToBelieveQuicker = 4;
+constexpr int kReadsToBelieveQuicker = 2;
 constexpr int kReadsToBelieveSlower = 16;
+// The archive counts as full for a while after this share of its reads were late.
+constexpr double kFullLateShare = 0.3;
+constexpr int kLateMemory = 8;  // In reads.
+constexpr Duration kFullLasts = 10s;
+constexpr Duration kUrgencyLasts = 500ms;
+constexpr Duration kTricklePeriod = 2s;
 
 }  // namespace
 
 std::int64_t ArchiveQueue::CostOf(std::int64_t bytes) { return std::max(bytes, kLeastCostBytes); }
 
 Task<Semaphore::Permit> ArchiveQueue::Turn(std::int64_t bytes) {
+  const Requester requester = CurrentRequester();
+  if (requester.rank == Rank::kHigh && !requester.guess && Now() < full_until_) {
+    urgent_until_ = Now() + kUrgencyLasts;
+    if (holding_back_.size() == 0) holding_back_.Spawn(HoldOthersBack());
+  }
   return window_.Acquire(CostOf(bytes));
 }
 
+Task<> ArchiveQueue::HoldOthersBack() {
+  while (Now() < urgent_until_) {
+    window_.ServeDownTo(Rank::kHigh);
+    for (const MonotonicTime trickle = Now() + kTricklePeriod;
+         Now() < std::min(urgent_until_, trickle);) {
+      co_await SleepUntil(std::min(urgent_until_, trickle));
+    }
+    window_.ServeDownTo(Rank::kLow);
+  }
+}
+
 std::optional<Semaphore::Permit> ArchiveQueue::TryTurn(std::int64_t bytes) {
+  if (holding_back_.size() > 0) return std::nullopt;
   return window_.TryAcquire(CostOf(bytes));
 }
 
@@ -37,17 +58,19 @@ void ArchiveQueue::OnRead(std::int64_t bytes, Duration took) {
   if (took < unqueued) unqueued -= (unqueued - took) / kReadsToBelieveQuicker;
 
   const double lateness = Seconds(took) / Seconds(unqueued + std::max(unqueued, kToleratedDelay));
-  const std::int64_t least = kLeastReadsInWindow * cost;
+  late_share_ += ((lateness > 1 ? 1 : 0) - late_share_) / kLateMemory;
+  if (late_share_ > kFullLateShare) full_until_ = Now() + kFullLasts;
   std::int64_t window = window_.capacity();
   if (lateness <= 1) {
-    if (window_.held() > window / 2 || window_.contended()) window += cost;
-  } else if (window > least) {
+    if (window_.held() > window / 2 || window_.contended())
+      window += Now() < full_until_ ? cost / 4 : cost;
+  } else if (window > cost) {
     window -= static_cast<std::int64_t>(cost * std::clamp(lateness - 1, kLeastShrink, kMostShrink));
   } else {
     // The delay is not of this node's making.
     unqueued += (took - unqueued) / kReadsToBelieveSlower;
   }
-  window_.SetCapacity(std::max(window, least));
+  window_.SetCapacity(std::max(window, cost));
 }
 
 }  // namespace upwell

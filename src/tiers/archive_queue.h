@@ -4,6 +4,7 @@
 #include <array>
 #include <optional>
 
+#include "base/scope.h"
 #include "base/semaphore.h"
 #include "base/units.h"
 
@@ -13,6 +14,9 @@ namespace upwell {
 // bytes, just enough to keep it busy. Nobody knows the archive's rate, or what other nodes ask of
 // it, so the window follows the delay: it grows while reads are prompt, and shrinks when they
 // queue.
+//
+// A read that shares a full archive is slower, however early it was sent. So while a job of high
+// priority waits for such an archive, the others get only a trickle.
 class ArchiveQueue {
  public:
   // What a read counts for in the window.
@@ -28,10 +32,17 @@ class ArchiveQueue {
   std::int64_t window_bytes() const { return window_.capacity(); }
 
  private:
-  static constexpr std::int64_t kFirstWindowBytes = 16 * kMiB;
+  static constexpr std::int64_t kFirstWindowBytes = 512 * kKiB;
 
+  Task<> HoldOthersBack();
+
+  // It starts small, since only a read that has not queued shows what the others add.
   Semaphore window_{kFirstWindowBytes, Semaphore::Beside::kSameOrHigherRank};
   std::array<Duration, 64> unqueued_{};  // What a read takes, by the logarithm of its size.
+  double late_share_ = 0;                // Of recent reads.
+  MonotonicTime full_until_ = MonotonicTime::min();
+  MonotonicTime urgent_until_ = MonotonicTime::min();
+  Scope holding_back_;
 };
 
 }  // namespace upwell
