@@ -8,8 +8,11 @@ namespace {
 
 // A request costs an archive about as much as this many bytes.
 constexpr std::int64_t kLeastCostBytes = 64 * kKiB;
-// A read is late once it has queued for as long as it takes unqueued, and at least this long.
-constexpr Duration kToleratedDelay = 50ms;
+// Besides the archive's own noise, a read may queue for this part of its time, and at least this
+// long.
+constexpr int kToleratedDivisor = 3;
+constexpr Duration kToleratedDelay = 20ms;
+constexpr int kJitterMemory = 32;  // In reads.
 // Of its own cost, a late read takes between these parts off the window.
 constexpr double kLeastShrink = 0.5;
 constexpr double kMostShrink = 2;
@@ -19,7 +22,7 @@ constexpr int kReadsToBelieveSlower = 16;
 constexpr double kFullLateShare = 0.3;
 constexpr int kLateMemory = 8;  // In reads.
 constexpr Duration kFullLasts = 10s;
-constexpr Duration kUrgencyLasts = 500ms;
+constexpr Duration kUrgencyLasts = 2s;
 constexpr Duration kTricklePeriod = 2s;
 
 }  // namespace
@@ -27,16 +30,17 @@ constexpr Duration kTricklePeriod = 2s;
 std::int64_t ArchiveQueue::CostOf(std::int64_t bytes) { return std::max(bytes, kLeastCostBytes); }
 
 Task<Semaphore::Permit> ArchiveQueue::Turn(std::int64_t bytes) {
-  const Requester requester = CurrentRequester();
-  if (requester.rank == Rank::kHigh && !requester.guess && Now() < full_until_) {
-    urgent_until_ = Now() + kUrgencyLasts;
-    if (holding_back_.size() == 0) holding_back_.Spawn(HoldOthersBack());
-  }
   return window_.Acquire(CostOf(bytes));
 }
 
+void ArchiveQueue::NoteColdRead() {
+  if (CurrentRequester().rank != Rank::kHigh) return;
+  urgent_until_ = Now() + kUrgencyLasts;
+  if (Now() < full_until_ && holding_back_.size() == 0) holding_back_.Spawn(HoldOthersBack());
+}
+
 Task<> ArchiveQueue::HoldOthersBack() {
-  while (Now() < urgent_until_) {
+  while (Now() < std::min(urgent_until_, full_until_)) {
     window_.ServeDownTo(Rank::kHigh);
     for (const MonotonicTime trickle = Now() + kTricklePeriod;
          Now() < std::min(urgent_until_, trickle);) {
@@ -57,7 +61,12 @@ void ArchiveQueue::OnRead(std::int64_t bytes, Duration took) {
   if (unqueued == Duration{}) unqueued = took;
   if (took < unqueued) unqueued -= (unqueued - took) / kReadsToBelieveQuicker;
 
-  const double lateness = Seconds(took) / Seconds(unqueued + std::max(unqueued, kToleratedDelay));
+  // A queue changes slowly, so the change from one read to the next is noise.
+  const Duration delay = took - unqueued;
+  jitter_ +=
+      (std::chrono::abs(delay - std::exchange(last_delay_, delay)) - jitter_) / kJitterMemory;
+  const Duration tolerated = jitter_ + std::max(unqueued / kToleratedDivisor, kToleratedDelay);
+  const double lateness = Seconds(took) / Seconds(unqueued + tolerated);
   late_share_ += ((lateness > 1 ? 1 : 0) - late_share_) / kLateMemory;
   if (late_share_ > kFullLateShare) full_until_ = Now() + kFullLasts;
   std::int64_t window = window_.capacity();

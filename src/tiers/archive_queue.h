@@ -26,6 +26,9 @@ class ArchiveQueue {
   Task<Semaphore::Permit> Turn(std::int64_t bytes);
   std::optional<Semaphore::Permit> TryTurn(std::int64_t bytes);
 
+  // The running task's requester has asked for cells that no prefetch brought in time.
+  void NoteColdRead();
+
   // Follows each read that was answered, while its turn is still held.
   void OnRead(std::int64_t bytes, Duration took);
 
@@ -39,7 +42,9 @@ class ArchiveQueue {
   // It starts small, since only a read that has not queued shows what the others add.
   Semaphore window_{kFirstWindowBytes, Semaphore::Beside::kSameOrHigherRank};
   std::array<Duration, 64> unqueued_{};  // What a read takes, by the logarithm of its size.
-  double late_share_ = 0;                // Of recent reads.
+  Duration last_delay_{};
+  Duration jitter_{};
+  double late_share_ = 0;  // Of recent reads.
   MonotonicTime full_until_ = MonotonicTime::min();
   MonotonicTime urgent_until_ = MonotonicTime::min();
   Scope holding_back_;

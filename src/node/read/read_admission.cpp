@@ -53,6 +53,7 @@ Task<std::shared_ptr<ReadAdmission::Ticket>> ReadAdmission::Admit(const Images::
     ticket->memory_ = *std::move(memory);
     co_return ticket;
   }
+  tiers_.archive_queue().NoteColdRead();
   for (std::size_t i = 0; guess && i < chunks.size(); ++i) {
     if (ticket->IsCold(i) && !tiers_.policy().MayLoadForGuess(chunks[i])) co_return nullptr;
   }
