@@ -16,11 +16,12 @@ constexpr int kJitterMemory = 32;  // In reads.
 // Of its own cost, a late read takes between these parts off the window.
 constexpr double kLeastShrink = 0.5;
 constexpr double kMostShrink = 2;
+constexpr Duration kCareLasts = 1s;  // After a late read, the window grows slowly.
 constexpr int kReadsToBelieveQuicker = 2;
 constexpr int kReadsToBelieveSlower = 16;
-// The archive counts as full for a while after this share of its reads were late.
-constexpr double kFullLateShare = 0.3;
-constexpr int kLateMemory = 8;  // In reads.
+// The archive counts as full for a while after this share of its reads queued, here or there.
+constexpr double kFullShare = 0.3;
+constexpr int kQueuedMemory = 8;  // In reads.
 constexpr Duration kFullLasts = 10s;
 constexpr Duration kUrgencyLasts = 2s;
 constexpr Duration kTricklePeriod = 2s;
@@ -67,12 +68,14 @@ void ArchiveQueue::OnRead(std::int64_t bytes, Duration took) {
       (std::chrono::abs(delay - std::exchange(last_delay_, delay)) - jitter_) / kJitterMemory;
   const Duration tolerated = jitter_ + std::max(unqueued / kToleratedDivisor, kToleratedDelay);
   const double lateness = Seconds(took) / Seconds(unqueued + tolerated);
-  late_share_ += ((lateness > 1 ? 1 : 0) - late_share_) / kLateMemory;
-  if (late_share_ > kFullLateShare) full_until_ = Now() + kFullLasts;
+  if (lateness > 1) careful_until_ = Now() + kCareLasts;
+  const bool queued = lateness > 1 || (window_.contended() && holding_back_.size() == 0);
+  queued_share_ += ((queued ? 1 : 0) - queued_share_) / kQueuedMemory;
+  if (queued_share_ > kFullShare) full_until_ = Now() + kFullLasts;
   std::int64_t window = window_.capacity();
   if (lateness <= 1) {
     if (window_.held() > window / 2 || window_.contended())
-      window += Now() < full_until_ ? cost / 4 : cost;
+      window += Now() < careful_until_ ? cost / 4 : cost;
   } else if (window > cost) {
     window -= static_cast<std::int64_t>(cost * std::clamp(lateness - 1, kLeastShrink, kMostShrink));
   } else {

@@ -44,7 +44,8 @@ class ArchiveQueue {
   std::array<Duration, 64> unqueued_{};  // What a read takes, by the logarithm of its size.
   Duration last_delay_{};
   Duration jitter_{};
-  double late_share_ = 0;  // Of recent reads.
+  double queued_share_ = 0;  // Of recent reads.
+  MonotonicTime careful_until_ = MonotonicTime::min();
   MonotonicTime full_until_ = MonotonicTime::min();
   MonotonicTime urgent_until_ = MonotonicTime::min();
   Scope holding_back_;
