@@ -33,9 +33,7 @@ def main() -> None:
             if store == "Zarr":
                 dataset.to_zarr(path, **how)
             else:
-                upwell.to_upwell(
-                    dataset, url, **how, **({} if "region" in how else {"chunks": chunks})
-                )
+                upwell.to_upwell(dataset, url, chunks=None if "region" in how else chunks, **how)
             took = time.perf_counter() - began
             cluster.flush()
             return took

@@ -61,7 +61,7 @@ def read(array: _native.Array, key: Any, planner: Planner, out: NDArray[Any] | N
 def at_newest_shape(
     array: _native.Array, use: Callable[[_native.ArrayInfo, int], Any], *, refresh: bool = False
 ) -> Any:
-    """Calls `use(info, attempt)` until the shape holds. With `refresh`, the attributes are new too."""
+    """Calls `use(info, attempt)` until the shape holds. `refresh` also renews the attributes."""
     attempts = itertools.count(int(refresh))
     while True:
         attempt = next(attempts)

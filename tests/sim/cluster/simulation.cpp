@@ -13,6 +13,7 @@ void Announce(Testbed& testbed, const Setup& setup) {
   const NodeOptions& node = setup.cluster.node;
   const char* severity = std::array{"mild", "harsh", "reckless"}.at(Raw(setup.severity));
   const char* scale = std::array{"small", "many", "large"}.at(Raw(setup.scale));
+  testbed.witness.projects_reads = true;
   testbed.witness.outcomes[fmt::format("run: {}, {} chunks", severity, scale)] = 1;
   Trace("{}: {} nodes, {} shards, {} chunks, memory {}, disk {}, lease {} s, timeout {} s",
         severity, node.founders, node.shards, scale, node.memory_bytes, node.disk_bytes,

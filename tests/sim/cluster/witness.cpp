@@ -58,6 +58,25 @@ Task<Result<ReadInfo>> ReadAsPoints(Client& client, Reader& reader, const Box& b
   co_return co_await upwell::Read(client, reader, points, cells);
 }
 
+// Whether the nodes add up a snapshot's cells to what was read of them. They may also fail.
+Task<bool> SumAgrees(Client& client, Reader& reader, const Box& box,
+                     std::span<const std::byte> cells) {
+  const std::int64_t size = reader.layout().cell_bytes();
+  Reduction reduction{.statistic = Statistic::kSum,
+                      .fill_is_missing = false,
+                      .dtype = fmt::format("uint{}", 8 * size)};
+  for (int dim = 0; dim < box.rank(); ++dim) reduction.over.push_back(dim);
+  const auto reduced = co_await Reduce(client, reader, box, reduction);
+  if (!reduced.ok()) co_return true;
+  std::uint64_t sum = 0;
+  for (std::size_t at = 0; at < cells.size(); at += size) {
+    std::uint64_t cell = 0;
+    std::memcpy(&cell, &cells[at], size);
+    sum += cell;
+  }
+  co_return sum == static_cast<std::uint64_t>(reduced->integers.front());
+}
+
 // Some reads go as reductions or as gathers, which keep the same promises.
 Task<Result<ReadInfo>> ReadSomehow(Client& client, Reader& reader, std::span<const Box> boxes,
                                    std::span<std::byte> cells, std::size_t turn) {
@@ -262,14 +281,19 @@ Task<Status> Witness::Read(Client& client, Handle handle, std::vector<Box> boxes
   std::size_t cell_count = 0;
   for (const Box& box : boxes) cell_count += box.cell_count();
   std::vector<std::byte> cells(cell_count * handle.array->cell_bytes);
-  Task<Result<ReadInfo>> reading = handle.ahead && boxes.size() == 1
-                                       ? ReadGuessing(client, *handle.ahead, boxes.front(), cells)
-                                       : ReadSomehow(client, *handle.reader, boxes, cells, id);
+  Task<Result<ReadInfo>> reading =
+      handle.ahead && boxes.size() == 1 ? ReadGuessing(client, *handle.ahead, boxes.front(), cells)
+      : projects_reads                  ? ReadSomehow(client, *handle.reader, boxes, cells, id)
+                                        : upwell::Read(client, *handle.reader, boxes, cells);
   const Result<ReadInfo> read = co_await reading;
   if (read.ok() && read->already_there) ++outcomes["read: already there"];
   End(id, handle.snapshot ? "snapshot read" : "read", read.status());
   if (read.ok()) ++outcomes[fmt::format("reads from tier {}", read->tier)];
   JudgeRead(id, handle, boxes, read.status(), cells.data());
+  if (projects_reads && read.ok() && handle.snapshot && boxes.size() == 1 &&
+      !co_await SumAgrees(client, *handle.reader, boxes.front(), cells)) {
+    Report("wrong sum", fmt::format("#{}", id));
+  }
   co_return read.status();
 }
 
