@@ -69,7 +69,7 @@ Task<Status> PieceStore::Recover() {
 Task<Status> PieceStore::TakeBackAwaitedPieces() {
   std::set<PieceKey> wanted;
   for (const auto& [key, lost] : log_.state().lost) {
-    const PieceKey piece{lost->write, key.part, key.chunk};
+    const PieceKey piece{lost->write, lost->number, key.chunk};
     if (lost->awaited() && !held_.contains(piece)) wanted.insert(piece);
   }
   if (wanted.empty()) co_return Status();
