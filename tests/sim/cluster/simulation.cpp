@@ -13,7 +13,6 @@ void Announce(Testbed& testbed, const Setup& setup) {
   const NodeOptions& node = setup.cluster.node;
   const char* severity = std::array{"mild", "harsh", "reckless"}.at(Raw(setup.severity));
   const char* scale = std::array{"small", "many", "large"}.at(Raw(setup.scale));
-  testbed.witness.projects_reads = true;
   testbed.witness.outcomes[fmt::format("run: {}, {} chunks", severity, scale)] = 1;
   Trace("{}: {} nodes, {} shards, {} chunks, memory {}, disk {}, lease {} s, timeout {} s",
         severity, node.founders, node.shards, scale, node.memory_bytes, node.disk_bytes,
@@ -103,6 +102,7 @@ RunReport Simulate(std::uint64_t seed) {
   const Setup setup = ChooseSetup(world.dice());
   Testbed testbed(world, setup.cluster);
   Furnish(testbed, setup);
+  testbed.witness.projects_reads = true;
   Announce(testbed, setup);
   Play(testbed, setup);
 
