@@ -66,3 +66,17 @@ loading the disk, and no run in `/dev/shm` showed it.
 - On a free link helpers only draw level. By time, their median read is slower in most runs (28 to 38
   against 27 to 31 ms), since every cell makes two trips.
 - At the `full` size a third of each member's thread goes to waking a disk thread for each piece.
+
+## A crowd that arrives over seconds
+
+A crowd was 24 readers within 100 ms, so 400 who came over 4 s were none: `trickle` had a skew of 64 on 64
+nodes. A longer window alone would not do. Sweeps also bring many readers to each step, on every node alike, and
+a helper that sees a 64th of a crowd would call it off again.
+
+Since 249eb7f the owner judges, from its last 256 requests, whether they come directly or as a helper's check.
+One step must make half of them. No node knows the others' load, but its own other reads stand in for it. The
+skew is then 2.6 on 64 nodes and 1.9 on 32 (`upwell bench`, one run each).
+
+It has a price. That crowd was too slow to queue anywhere, and its mean wait rose from 0.25 to 1.06 ms, on 64
+nodes that shared 8 cores, since each read now takes a check with the owner. A helper that held a lease, as a
+client does, would save that. It was not built.

@@ -14,7 +14,7 @@ constexpr int kMemory = 8;  // In reads.
 constexpr double kLeastDepth = 1.0 / 8;
 constexpr double kMaxDepth = 256;
 constexpr double kMaxDepthStep = 0.5;
-constexpr double kIdleDepthFactor = 1.05;
+constexpr double kIdleDepthFactor = 1.035;
 // Loads that are due may exceed the depth by this much. All nodes may do so at once, and a job's
 // first read then waits behind them all.
 constexpr std::int64_t kBurstBytes = 2 * kMiB;
@@ -67,9 +67,9 @@ void ArchiveGauge::UpdateDepths(double delay, int loading) {
   } else if (loading >= depth_ / 2) {
     depth_ = std::min(depth_ + std::min(step, kMaxDepthStep / 2), kMaxDepth);
   }
-  // This one settles where half of all reads meet no queue.
+  // This one settles where two reads in three meet no queue.
   const bool unqueued = delay <= kUnqueuedDelay + jitter_ / 4;
-  idle_depth_ *= unqueued ? kIdleDepthFactor : 1 / kIdleDepthFactor;
+  idle_depth_ *= unqueued ? kIdleDepthFactor : 1 / (kIdleDepthFactor * kIdleDepthFactor);
   idle_depth_ = std::clamp(idle_depth_, kLeastDepth / 2, depth_);
 }
 

@@ -11,6 +11,8 @@ namespace {
 constexpr double kCreditPerSurprise = 64;
 constexpr double kLeastDensity = 0.1;
 constexpr Duration kRunHorizon = 1min;
+// Where surprises are rarer, the copies delay more first reads than they save, for a long while.
+constexpr std::int64_t kMaxVisitsPerPaidSurprise = 32;
 constexpr double kCreditPerRightGuess = 2;
 constexpr std::int64_t kMaxCreditShareOfDisk = 8;
 
@@ -90,6 +92,7 @@ void Backfill::OnSurprise(Array& array, Tile& tile, const Chunk& chunk, Monotoni
   run.last = now;
   run.steps.Include(step);
   array.steps.Include(step);
+  ++array.surprising_visits;
   if (std::exchange(array.last_surprise, now) != now) ++array.surprises;
   if (run.IsBrisk(now) && !chunk.In(Tier::kMemory)) {
     pressing_ = true;
@@ -104,7 +107,8 @@ void Backfill::OnSurprise(Array& array, Tile& tile, const Chunk& chunk, Monotoni
   if (step >= done.low && step < done.high && !chunk.speculative) tile.cursor = {};
   const double density = static_cast<double>(array.visits) /
                          static_cast<double>(std::ssize(array.tiles) * array.steps.count());
-  if (density >= kLeastDensity && array.surprises >= kLeastSurprises) {
+  if (density >= kLeastDensity && array.surprises >= kLeastSurprises &&
+      array.visits <= kMaxVisitsPerPaidSurprise * array.surprising_visits) {
     Earn(kCreditPerSurprise, *array.layout);
   }
 }

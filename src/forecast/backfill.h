@@ -75,9 +75,10 @@ class Backfill {
   };
   struct Array {
     std::shared_ptr<const Layout> layout;
-    Steps steps;  // Of its surprises.
-    std::int64_t surprises = 0;
-    std::int64_t visits = 0;
+    Steps steps;                 // Of its surprises.
+    std::int64_t surprises = 0;  // In requests.
+    std::int64_t visits = 0;     // These two in chunks.
+    std::int64_t surprising_visits = 0;
     MonotonicTime last_surprise{};
     absl::btree_map<ChunkKey, Tile> tiles;
   };

@@ -143,7 +143,7 @@ Reach Streams::ReachOf(const Forecast& forecast, const LoadQueue& queue) {
   if (forecast.basis == Basis::kDeclared) {
     // A promise is believed. But until its pace shows, all of it would be due at once, and would
     // queue ahead of other jobs' first reads. So it is acted on by degrees.
-    const std::int64_t load = forecast.pace.known() ? 2 + 2 * evidence : kReachWithoutPace;
+    const std::int64_t load = forecast.pace.known() ? 2 + 2 * evidence : 1;
     return {.claim = horizon,
             .even = kEndless,
             .load = load,
