@@ -56,7 +56,7 @@ Task<Status> AskSizes(Client& client, const pb::SizesRequest& request, Stored& s
       stored.bytes[request.arrays(i)] += reply->message.bytes(i);
     }
   }
-  stored.whole = shards >= map->shard_count();
+  stored.whole = std::cmp_greater_equal(shards, map->shard_count());
   co_return Status();
 }
 

@@ -23,7 +23,7 @@ constexpr std::int64_t kLogReserveDivisor = 4;
 // unarchived takes no more than this in memory. That is some 400,000 commits.
 constexpr std::int64_t kStuckTrimDivisor = 8;
 constexpr std::int64_t kMaxStoredBacklogBytes = 16 * kMiB;
-constexpr int kTicksPerTimeout = 40;
+constexpr int kTicksPerPeriod = 40;
 
 }  // namespace
 
@@ -96,7 +96,7 @@ Task<> Checkpointer::Run() {
   scope.Spawn(AdvanceHorizon());
   scope.Spawn(KeepRecoveryPoint());
   for (;;) {
-    co_await Sleep(options_.failure_timeout / (log_.IsCommitter() ? kTicksPerTimeout : 4));
+    co_await Sleep(options_.upkeep_period / (log_.IsCommitter() ? kTicksPerPeriod : 4));
     if (!log_.IsCommitter()) continue;
     if (std::exchange(noticed_change_, last_change_) != last_change_) last_change_at_ = Now();
     if (!CheckpointIsDue()) continue;
@@ -162,7 +162,7 @@ bool Checkpointer::CheckpointIsDue() const {
   // checkpoint that is nearly due starts once a burst, and the reads that wait for it, are over.
   const bool nearly_due = records > options_.limits.records_since_checkpoint / 2 ||
                           last_change_at_ - *dirty_since_ >= interval * 2 / 3;
-  return nearly_due && Now() - last_change_at_ >= options_.failure_timeout / 2;
+  return nearly_due && Now() - last_change_at_ >= options_.upkeep_period / 2;
 }
 
 Answered<HoldMethod> Checkpointer::Hold(const pb::HoldRequest& request) {
@@ -185,7 +185,7 @@ Duration Checkpointer::WriteWindow() {
 // The record is also the committer's sign of life, so it is logged even if nothing moves.
 Task<> Checkpointer::AdvanceHorizon() {
   for (;;) {
-    co_await Sleep(options_.failure_timeout);
+    co_await Sleep(options_.upkeep_period);
     const LogState& state = log_.state();
     Version horizon = state.horizon;
     positions_.emplace_back(Now(), state.version);
@@ -218,7 +218,7 @@ Task<> Checkpointer::KeepRecoveryPoint() {
       const bool archive_failed =
           stored.code() == Code::kIoError || stored.code() == Code::kNoSpace;
       trouble_ = archive_failed ? stored : Status();
-      if (!stored.ok()) co_await Sleep(options_.failure_timeout);
+      if (!stored.ok()) co_await Sleep(options_.upkeep_period);
     }
     co_await Trim();
   }

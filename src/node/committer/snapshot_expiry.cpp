@@ -19,7 +19,7 @@ Answered<RenewMethod> SnapshotExpiry::Renew(const pb::RenewRequest& request) {
 
 Task<> SnapshotExpiry::Run() {
   for (;;) {
-    const MonotonicTime due = Now() + options_.failure_timeout;
+    const MonotonicTime due = Now() + options_.upkeep_period;
     co_await SleepUntil(due);
     // Clients could not renew while this node was away.
     if (!log_.IsCommitter() || Now() - due > kSnapshotLife / 10) renewed_.clear();

@@ -43,6 +43,7 @@ struct NodeOptions {
   Duration lease = 800ms;  // Zero: every read takes a barrier, and safety rests on no clock.
 
   Duration failure_timeout = 1s;       // A node that is silent this long is replaced.
+  Duration upkeep_period = 1s;         // Paces housekeeping, and the tries after one that failed.
   Duration write_window = 60s;         // A write must commit this soon after its first piece.
   Duration checkpoint_interval = 20s;  // The longest that commits wait for write-back to start.
   Duration scrub_period = 24h;         // The scrub reads nothing twice in this time.

@@ -52,7 +52,7 @@ Task<> Joiner::ConfirmLeaving() {
     }
     if (!Sabotaged("leave-under-lease")) co_await leases_.EndUnfounded();
     if (!(co_await appender_.Propose(std::move(left))).ok()) {
-      co_await Sleep(options_.failure_timeout / 8);
+      co_await Sleep(options_.upkeep_period / 8);
     }
   }
 }
@@ -84,9 +84,9 @@ Task<> Joiner::Run() {
 
     if (!serving.empty() && (co_await appender_.Propose(std::move(serving))).ok()) continue;
     if (!complete.empty() || !incomplete.empty()) {
-      co_await Sleep(options_.failure_timeout / 4);
+      co_await Sleep(options_.upkeep_period / 4);
     } else if (MovesFrom(pb::ROLE_JOINING, pb::ROLE_SERVING).empty()) {
-      co_await seats_changed_.Wait(Now() + options_.failure_timeout);
+      co_await seats_changed_.Wait(Now() + options_.upkeep_period);
     }
   }
 }

@@ -7,7 +7,7 @@ namespace {
 
 constexpr int kMaxBuildTries = 4;
 constexpr std::size_t kMaxReportedLosses = 16;
-constexpr int kTimeoutsBetweenLossChecks = 5;
+constexpr int kPeriodsBetweenLossChecks = 5;
 
 }  // namespace
 
@@ -136,7 +136,7 @@ void Images::Report(const Recipe& recipe, Failure failure) {
 
 Task<> Images::ReportUntilMended(LayoutPtr layout, ChunkKey chunk) {
   for (Code code = Code::kDataLoss; code != Code::kOk && !MovedOn(code);) {
-    co_await Sleep(kTimeoutsBetweenLossChecks * options_.failure_timeout);
+    co_await Sleep(kPeriodsBetweenLossChecks * options_.upkeep_period);
     const auto array = log_.state().catalog->Find(chunk.array);
     if (!array || !array->HasCellsIn(chunk)) break;
     code = (co_await Load(layout, chunk, {log_.state().version}, MemoryUse::kPrefetch)).code();

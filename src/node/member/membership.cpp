@@ -68,7 +68,7 @@ Task<Status> Membership::Open() {
     if (std::exchange(last_message, status.message()) != status.message()) {
       spdlog::warn("waiting to start: {}", status.message());
     }
-    co_await Sleep(options_.failure_timeout / 10);
+    co_await Sleep(options_.upkeep_period / 10);
   }
 }
 
@@ -137,11 +137,11 @@ Task<Result<NodeExit>> Membership::Run(Future<bool> stop) {
   while (!stop.ready()) {
     const NodeEntry* own = id_ == NodeId{} ? nullptr : &log_.state().nodes.at(id_);
     if (own != nullptr && own->drained && own->member == log_.self()) {
-      co_await Sleep(options_.failure_timeout / 10);  // For the answer to the drain to leave.
+      co_await Sleep(options_.upkeep_period / 10);  // For the answer to the drain to leave.
       co_return NodeExit::kDrained;
     }
     if (!log_.InGoodStanding()) co_await Register();
-    co_await stop.Wait(Now() + options_.failure_timeout / 10);
+    co_await stop.Wait(Now() + options_.upkeep_period / 10);
   }
   stopping_ = true;
   co_await HandOver();

@@ -162,7 +162,7 @@ Answered<AwaitStepMethod> CatalogService::Await(std::int64_t wait_ms,
     UPWELL_CO_TRY(held);
     answer.message.set_published(*held);
     if (*held || Now() >= deadline) co_return answer;
-    co_await catalog_changed_.Wait(std::min(deadline, Now() + options_.failure_timeout));
+    co_await catalog_changed_.Wait(std::min(deadline, Now() + options_.upkeep_period));
   }
 }
 

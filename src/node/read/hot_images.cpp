@@ -8,7 +8,7 @@ namespace upwell {
 namespace {
 
 constexpr std::size_t kMaxTiles = 4096;
-constexpr int kIdleTimeouts = 10;
+constexpr int kIdlePeriods = 10;
 // A tile is followed while its readers are at most this many steps behind its writers.
 constexpr std::uint32_t kMaxStepsAhead = 2;
 
@@ -136,7 +136,7 @@ void HotImages::OnCommit(const CommittedWrite& write) {
 }
 
 Task<> HotImages::Run() {
-  const Duration idle = kIdleTimeouts * options_.failure_timeout;
+  const Duration idle = kIdlePeriods * options_.upkeep_period;
   for (;;) {
     co_await Sleep(idle);
     std::erase_if(copies_, [idle](const auto& entry) {

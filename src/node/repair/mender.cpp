@@ -36,7 +36,7 @@ void Mender::OnRecord(const AppliedRecord& applied) {
 
 Task<> Mender::Run() {
   for (;;) {
-    co_await news_.Wait(Now() + std::min(kRoundPause, options_.failure_timeout));
+    co_await news_.Wait(Now() + std::min(kRoundPause, options_.upkeep_period));
     const auto turn = co_await turn_.Acquire();
     (void)co_await NoteMissing(std::nullopt);
     if (std::exchange(node_arrived_, false) || log_.state().lost.empty()) visits_.clear();

@@ -293,7 +293,7 @@ Task<> PieceStore::Run() {
     co_await MoveStragglers();
     co_await share_.Adjust();
     tiers_.memory().SetBookkeeping(BookkeepingBytes());
-    co_await Sleep(options_.failure_timeout / 2);
+    co_await Sleep(options_.upkeep_period / 2);
   }
 }
 
@@ -301,7 +301,7 @@ Task<> PieceStore::Run() {
 // would keep the whole journal, and stop the writers of all other shards.
 Task<> PieceStore::MoveStragglers() {
   if (journal_.used_bytes() < capacity_bytes_ / 2 ||
-      Now() - last_checkpoint_ < options_.failure_timeout)
+      Now() - last_checkpoint_ < options_.upkeep_period)
     co_return;
   const Version checkpoint = log_.machine().checkpoint().version;
   struct Segment {
@@ -423,7 +423,7 @@ bool PieceStore::WantsCheckpoint() const {
 }
 
 Status PieceStore::Backpressure() const {
-  return last_full_ && Now() - *last_full_ < options_.failure_timeout ? NoRoom() : Status();
+  return last_full_ && Now() - *last_full_ < options_.upkeep_period ? NoRoom() : Status();
 }
 
 // Keeps the piece that is there, if there is a sound one.

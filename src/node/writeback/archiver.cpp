@@ -46,7 +46,7 @@ Task<> Archiver::Run() {
       if (!status.ok() && trouble_.ok()) spdlog::warn("write-back failed: {}", status.message());
       trouble_ = status;
     }
-    if (!status.ok()) co_await Sleep(options_.failure_timeout / 2);
+    if (!status.ok()) co_await Sleep(options_.upkeep_period / 2);
   }
 }
 

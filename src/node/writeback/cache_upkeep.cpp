@@ -4,7 +4,7 @@ namespace upwell {
 
 Task<> TidyCaches(const LogView& log, const NodeOptions& options, TierManager& tiers) {
   std::map<ShardId, Version> preloaded;
-  for (Version freed{};; co_await Sleep(options.failure_timeout / 2)) {
+  for (Version freed{};; co_await Sleep(options.upkeep_period / 2)) {
     if (std::exchange(freed, log.state().last_freed) != freed) {
       const auto unseen = [&log](const ChunkKey& chunk) {
         return !log.state().catalog->FindReadable(chunk);

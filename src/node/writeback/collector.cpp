@@ -5,7 +5,7 @@
 namespace upwell {
 namespace {
 
-constexpr int kRecollectTimeouts = 30;
+constexpr int kRecollectPeriods = 30;
 constexpr Duration kMaxRecollectPause = 24h;
 // A collection lists all of a shard's objects, so a large shard rests in proportion. Its load on
 // the archive then stays the same however much that holds.
@@ -51,7 +51,7 @@ Task<> Collector::Run() {
     MonotonicTime rested;
   };
   std::map<ShardId, Collected> collected;
-  const Duration least_pause = kRecollectTimeouts * options_.failure_timeout;
+  const Duration least_pause = kRecollectPeriods * options_.upkeep_period;
   for (;;) {
     co_await checkpoint_or_move_.Wait(Now() + least_pause);
     for (std::size_t i = 0; i < recoverable_roots_.size(); ++i) {

@@ -55,7 +55,7 @@ Task<Status> RootWriter::LogRoot(const ShardRoot& base, Version through, std::st
     const Status proposed = co_await appender_.Propose(records);
     if (proposed.ok() || log_.state().shard(base.shard).revision != base.revision)
       co_return Status();
-    co_await Sleep(options_.failure_timeout / 2);
+    co_await Sleep(options_.upkeep_period / 2);
   }
   co_return Error(Code::kUnavailable, "cannot log the new root of shard {}", Raw(base.shard));
 }

@@ -86,6 +86,8 @@ void Cluster::Start(Machine& machine) {
   options.listen = options.address = machine.address;
   options.dir = "/" + machine.host;
   options.pid = ++machine.runs;
+  options.upkeep_period =
+      options.failure_timeout;  // A run with short timeouts is quick throughout.
   machine.stop = {};
   machine.process = &StartProcess(machine.host);
   machine.process->Spawn(Supervise(machine, std::move(options)));
