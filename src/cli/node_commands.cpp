@@ -29,18 +29,28 @@ void AddResidentMemory(Counters& counters) {
   }
 }
 
+// A cluster on one machine is for trials, and may live in memory.
+bool RisksWrites(const NodeOptions& options) {
+  if (!IsInMemory(options.dir)) return false;
+  spdlog::warn("{} is in memory, so a reboot loses the writes that are not yet archived",
+               options.dir);
+  const Result<Address> address = ParseAddress(options.address);
+  return !address.ok() || !address->IsLoopback();
+}
+
 Task<Status> Serve(HostRuntime& runtime, const NodeSetup& setup, Future<bool> stop) {
   NodeOptions options = setup.settings.node;
   options.process_memory = OwnProcessMemory();
-  options.annotate = [&setup](Counters& counters) {
+  const auto disk = OpenDisk(runtime, options.dir);
+  UPWELL_CO_TRY(Blame("dir", disk.status()));
+  options.annotate = [&setup, at_risk = RisksWrites(options)](Counters& counters) {
+    counters["dir_in_memory_now"] = at_risk ? 1 : 0;
     AddResidentMemory(counters);
     counters["memory_cap_bytes_now"] = setup.settings.node.memory_bytes;
     counters["disk_cap_bytes_now"] = setup.settings.node.disk_bytes;
     if (const auto http = ParseAddress(setup.settings.http); http.ok())
       counters["http_port_now"] = http->port;
   };
-  const auto disk = OpenDisk(runtime, options.dir);
-  UPWELL_CO_TRY(Blame("dir", disk.status()));
   const auto stores = OpenSharedStores(runtime, setup);
   UPWELL_CO_TRY(stores);
   std::unique_ptr<Site> site;

@@ -27,6 +27,14 @@ std::int64_t PiecesWithOneCopy(const ClusterStatus& status) {
   return CounterOf(Totals(status), "uncopied_pieces_now");
 }
 
+std::vector<std::uint32_t> NodesInMemory(const ClusterStatus& status) {
+  std::vector<std::uint32_t> ids;
+  for (const NodeStatus& node : status.nodes) {
+    if (CounterOf(node.counters, "dir_in_memory_now") > 0) ids.push_back(node.id);
+  }
+  return ids;
+}
+
 std::string Verdict(const ClusterStatus& status) {
   if (status.shards == 0 || status.shards_with_no_copy > 0) {
     return fmt::format(
@@ -43,6 +51,12 @@ std::string Verdict(const ClusterStatus& status) {
   }
   if (PiecesWithOneCopy(status) > 0)
     return "AT RISK: some recent writes have one sound copy. A second is being fetched.";
+  if (const std::vector<std::uint32_t> ids = NodesInMemory(status); !ids.empty()) {
+    return fmt::format(
+        "AT RISK: {} would lose recent writes in a reboot, since `dir` is in memory. Put it on a "
+        "disk.",
+        NameNodes(ids));
+  }
   return fmt::format("The data is safe: each of the {} is served by two nodes.",
                      Count(status.shards, "shard"));
 }
@@ -60,7 +74,7 @@ Health Judge(const ClusterStatus& status) {
   Health health;
   health.safe = status.shards > 0 && status.shards_with_no_copy == 0 &&
                 status.shards_with_one_copy == 0 && !HasLosses(status) &&
-                PiecesWithOneCopy(status) == 0;
+                PiecesWithOneCopy(status) == 0 && NodesInMemory(status).empty();
   health.healthy = health.safe && by_problem.empty() && !by_state.contains("down") &&
                    !by_state.contains("unreachable");
   std::vector<std::string>& says = health.sentences;

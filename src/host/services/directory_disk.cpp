@@ -1,7 +1,9 @@
 #include "host/services/directory_disk.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -137,6 +139,12 @@ Result<std::unique_ptr<Disk>> OpenDisk(HostRuntime& runtime, const fs::path& dir
   }
   return {std::make_unique<DirectoryDisk>(
       std::make_shared<Directory>(runtime, directory, std::move(*lock)))};
+}
+
+bool IsInMemory(const fs::path& directory) {
+  struct statfs system{};
+  return statfs(directory.c_str(), &system) == 0 &&
+         (system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC);
 }
 
 }  // namespace upwell

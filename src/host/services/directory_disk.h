@@ -15,4 +15,7 @@ namespace upwell {
 Result<std::unique_ptr<Disk>> OpenDisk(HostRuntime& runtime,
                                        const std::filesystem::path& directory);
 
+// Whether its file system keeps files only in memory, so that a sync means nothing.
+bool IsInMemory(const std::filesystem::path& directory);
+
 }  // namespace upwell

@@ -84,6 +84,11 @@ TEST(DirectoryDisk, RefusesASecondNodeUntilTheFirstIsGone) {
   EXPECT_TRUE(OpenDisk(*on.loop, on.scratch / "deep/disk").ok());
 }
 
+TEST(DirectoryDisk, KnowsAFileSystemInMemory) {
+  EXPECT_TRUE(IsInMemory("/dev/shm"));
+  EXPECT_FALSE(IsInMemory("/proc"));
+}
+
 TEST(DirectoryDisk, IsPrivateToItsOwner) {
   namespace fs = std::filesystem;
   RealDisk on;

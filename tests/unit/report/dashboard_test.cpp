@@ -56,6 +56,14 @@ TEST(Health, IsNotSafeWhileANodeKnowsOfALoss) {
   EXPECT_THAT(health.sentences.front(), StartsWith("DAMAGED"));
 }
 
+TEST(Health, IsNotSafeWhileANodeKeepsItsJournalInMemory) {
+  ClusterStatus status = TwoNodes();
+  status.nodes[1].counters["dir_in_memory_now"] = 1;
+  const Health health = Judge(status);
+  EXPECT_FALSE(health.safe);
+  EXPECT_THAT(health.sentences.front(), StartsWith("AT RISK: Node 2 "));
+}
+
 TEST(Dashboard, GivesRatesAndCountsARestartedNodeFromZero) {
   DashboardMaker maker;
   const std::chrono::steady_clock::time_point start;
