@@ -47,9 +47,26 @@ The collector assumes that later roots need only the recovery point's objects an
 breaks that, since it takes up packs that the point had no use for. The first version missed this, and
 passed its tests by the luck of timing. A rebuild now first leaves a mark that stops collection by older roots.
 
-One weakness remains. An image of fill has no block, and its name goes when its pack is collected. If an
-older image of that chunk is still in some pack, the sum fails although nothing is missing, and its bucket
-reads as lost.
+An image of fill had no block, so its name went when its pack was collected. If an older image of that chunk
+was still in some pack, the sum failed although nothing was missing, and its bucket read as lost. Searching
+for the stale images is a subset sum, and compacting the older pack misses the ones before it. So fill that
+overwrites cells now gets a tombstone of 16 bytes, which packs and compaction treat as any block. Readers
+never fetch it. Fill that 0.1.0 stored over cells has none, and keeps the weakness.
+
+## What later seeds found
+
+| Story | Cause | Fix |
+| --- | --- | --- |
+| A hole in a recovery point was never mended, although a disk had the piece. | The piece was sought by its place in the commit. For a prepared part, its number on the disk differs. | Seek it by its number. |
+| `lost` omitted a chunk that could not be read. | The remnant's lost base was listed after its root, from memory, and the node exited between the two. | Both go in one proposal. Listing it well before the root would let the mender forget it. |
+| `recover` refused a stopped cluster. | One of its last requests reached the archive during the watch. | A change in the first 4 s starts the recovery afresh. |
+
+## The bookmark's lag
+
+A node synced its place in the log at most every 100 ms, so a rollback of just that much went unnoticed after
+a crash of all nodes. Closing the gap wholly takes a third sync before each commit is acknowledged, on every
+node that is to notice. Instead, a third slot is written at once and never waited for. That leaves a few
+milliseconds, unless a power cut also empties the drive's cache.
 
 ## What still pins
 
