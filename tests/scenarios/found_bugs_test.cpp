@@ -6,6 +6,7 @@
 #include "client/admin.h"
 #include "client/write.h"
 #include "scenarios/scenario.h"
+#include "wire/peer_methods.h"
 
 namespace upwell::sim {
 namespace {
@@ -211,6 +212,22 @@ TEST(FoundBugs, AHungDiskIsNoticedWhileNobodyWrites) {
   scenario.world.RunFor(3s);
   EXPECT_TRUE(read.ready());
   disk.conditions = {};
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
+TEST(FoundBugs, ACandidateThatWaitsForEtcdStillSendsHeartbeats) {
+  Scenario scenario(Scenario::Nodes(3));
+  scenario.cluster.log.conditions.away = true;
+  scenario.world.RunFor(8s);
+  std::set<std::string> heard;
+  scenario.Hold([&heard](const Message& message) {
+    if (message.Calls<HeartbeatMethod>()) heard.insert(message.from);
+    return false;
+  });
+  scenario.world.RunFor(500ms);
+  scenario.Release();
+  scenario.cluster.log.conditions.away = false;
+  EXPECT_EQ(heard.size(), 3U);
   EXPECT_EQ(scenario.Finish(), "");
 }
 

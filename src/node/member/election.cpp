@@ -54,6 +54,7 @@ Duration Election::Turn() const {
 Task<> Election::Run() {
   const Duration timeout = options_.failure_timeout;
   Scope heartbeats;
+  Scope candidacy;  // Apart, or a slow etcd would silence this member and have it expelled.
   for (;;) {
     const MonotonicTime due = Now() + timeout / kHeartbeatsPerTimeout;
     co_await SleepUntil(due);
@@ -61,20 +62,24 @@ Task<> Election::Run() {
     if (Now() - due > timeout / 4) last_answer_ = last_led_ = last_record_ = Now();
     if (!log_.InGoodStanding()) continue;
     heartbeats.Spawn(SendHeartbeat());
-    if (log_.IsCommitter() || report_().stopping()) continue;
+    if (log_.IsCommitter() || report_().stopping() || candidacy.size() > 0) continue;
 
-    const MemberId ousted = log_.state().committer;
-    const bool vacant = ousted == MemberId{};
+    const bool vacant = log_.state().committer == MemberId{};
     const Duration overdue = Now() - last_led_ - (vacant ? 0ns : timeout);
     if (overdue < 0ns || overdue < Turn()) continue;
     const bool abandoned = Now() - last_record_ > kPatienceAlone * timeout + Turn();
-    if (!vacant && !abandoned && !co_await HasMajority()) continue;
-    if (log_.state().committer != ousted) continue;
-    spdlog::info("member {} stands for committer", Raw(log_.self()));
-    pb::Record lead;
-    lead.set_lead(Raw(log_.self()));
-    (void)co_await appender_.Append(std::move(lead));
+    candidacy.Spawn(Stand(/*needs_majority=*/!vacant && !abandoned));
   }
+}
+
+Task<> Election::Stand(bool needs_majority) {
+  const MemberId ousted = log_.state().committer;
+  if (needs_majority && !co_await HasMajority()) co_return;
+  if (log_.state().committer != ousted) co_return;
+  spdlog::info("member {} stands for committer", Raw(log_.self()));
+  pb::Record lead;
+  lead.set_lead(Raw(log_.self()));
+  (void)co_await appender_.Append(std::move(lead));
 }
 
 Task<> Election::SendHeartbeat() {

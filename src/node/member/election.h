@@ -30,6 +30,7 @@ class Election {
   std::pair<MemberId, MonotonicTime> predecessor() const { return predecessor_; }
 
  private:
+  Task<> Stand(bool needs_majority);
   Task<> SendHeartbeat();
   Task<bool> HasMajority();
   Duration Turn() const;
