@@ -59,7 +59,7 @@ def milliseconds(cluster: upwell.Cluster, array: upwell.Array, action: str, read
 
 def main() -> None:
     with upwell.local_cluster(nodes=3) as cluster:
-        cases = {}
+        cases: dict[tuple[str, str], list[upwell.Array]] = {}
         for action in ACTIONS:
             for reader in "none", "live", "stopped":
                 names = [f"{len(cases)}-{n}/field" for n in range(TRIES)]
@@ -78,9 +78,8 @@ def main() -> None:
         time.sleep(QUIET_S)
         for (action, reader), arrays in cases.items():
             times = [milliseconds(cluster, array, action, reader) for array in arrays]
-            print(
-                f"{action:14} reader {reader:8} {statistics.median(times):7.1f} ms, at most {max(times):.1f}"
-            )
+            median, most = statistics.median(times), max(times)
+            print(f"{action:14} reader {reader:8} {median:7.1f} ms, at most {most:.1f}")
 
 
 if __name__ == "__main__":
