@@ -315,6 +315,16 @@ TEST(Policy, PromisesTakeAQuarterOfMemoryEachAndAThirdTogether) {
   }
 }
 
+TEST(Policy, APromiseLoadsOneReadUntilItsPaceShows) {
+  Owner owner(10'000);
+  std::vector<Box> boxes;
+  for (int step = 0; step < 1000; ++step) boxes.push_back(At(step));
+  const Hint hint = ReaderModel(owner.layout).Declare(boxes, owner.now);
+  owner.policy.OnHint(owner.layout, ReaderId{1}, hint.payload, owner.now);
+  owner.Wait(1s);
+  EXPECT_EQ(owner.archive_reads, 1);
+}
+
 TEST(Policy, OneLargeReadBringsLittleElse) {
   Owner owner(100'000);
   const Box period{{0, 1}, {1000, 9000}, {0, 9}, {0, 9}};
