@@ -17,6 +17,14 @@
 
 namespace upwell {
 
+// A copy of an array in other chunks. See `Array::AddLayout`.
+struct LayoutInfo {
+  std::vector<std::int64_t> chunks;
+  bool built = false;  // Whether it has had all the steps that were there when it was added.
+  std::int64_t steps_behind = 0;  // Reads take these from the array's own chunks.
+  std::string trouble;            // Why some steps cannot be copied, if that is so.
+};
+
 struct ArrayInfo {
   std::uint64_t id = 0;
   ArraySpec spec;
@@ -27,6 +35,7 @@ struct ArrayInfo {
   std::optional<std::int64_t> latest;  // The newest published step.
   std::vector<Range> published;
   std::optional<std::int64_t> retained_steps;  // See `edit::Retain`.
+  std::vector<LayoutInfo> layouts;
 };
 
 // Arrays and groups, as they all were at one version.
@@ -120,7 +129,8 @@ struct NodeStatus {
   std::map<std::string, std::int64_t> counters;
   std::vector<std::string> problems;
   std::vector<std::string> sweeps;
-  std::vector<ClientLoad> loads;  // Of its busiest users and clients.
+  std::vector<std::string> advice;  // What would make reads cheaper, in plain words.
+  std::vector<ClientLoad> loads;    // Of its busiest users and clients.
 };
 
 struct ClusterStatus {

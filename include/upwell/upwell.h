@@ -106,6 +106,12 @@ class Array {
   void WriteAsync(const Box& box, std::span<const std::byte> cells,
                   std::function<void(Status)> done) const;
 
+  // Has the nodes keep a copy of the array in chunks of that shape, which reads then use whenever
+  // it is cheaper. With `wait`, it returns once the present steps are copied. An array that has the
+  // layout already keeps it. If the wait is cut short, the building goes on.
+  Status AddLayout(const std::vector<std::int64_t>& chunks, bool wait = true) const;
+  Status RemoveLayout(const std::vector<std::int64_t>& chunks) const;
+
   // Blocks until the step is published. Fails with kTimedOut.
   Status Wait(std::int64_t step, std::optional<std::chrono::milliseconds> timeout) const;
 

@@ -120,6 +120,12 @@ void BindArray(nb::module_& module) {
             Block([&] { return array.Wait(step, timeout); });
           },
           nb::arg(), nb::arg().none())
+      .def("add_layout", [](const Array& array, const std::vector<std::int64_t>& chunks,
+                            bool wait) { Block([&] { return array.AddLayout(chunks, wait); }); })
+      .def("remove_layout",
+           [](const Array& array, const std::vector<std::int64_t>& chunks) {
+             Block([&] { return array.RemoveLayout(chunks); });
+           })
       .def("stats", &Array::stats);
 }
 

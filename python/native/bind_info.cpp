@@ -34,6 +34,12 @@ void BindInfo(nb::module_& module) {
 
   nb::class_<Range>(module, "Range").def_ro("start", &Range::start).def_ro("stop", &Range::stop);
 
+  nb::class_<LayoutInfo>(module, "LayoutInfo")
+      .def_ro("chunks", &LayoutInfo::chunks)
+      .def_ro("built", &LayoutInfo::built)
+      .def_ro("steps_behind", &LayoutInfo::steps_behind)
+      .def_ro("trouble", &LayoutInfo::trouble);
+
   nb::class_<ArrayInfo>(module, "ArrayInfo")
       .def_ro("id", &ArrayInfo::id)
       .def_ro("spec", &ArrayInfo::spec)
@@ -42,6 +48,7 @@ void BindInfo(nb::module_& module) {
       .def_ro("dropped", &ArrayInfo::dropped)
       .def_ro("published", &ArrayInfo::published)
       .def_ro("retained_steps", &ArrayInfo::retained_steps)
+      .def_ro("layouts", &ArrayInfo::layouts)
       .def_ro("latest", &ArrayInfo::latest);
 
   nb::class_<Listing>(module, "Listing")

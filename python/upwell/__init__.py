@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Any
 from upwell._array import Array
 from upwell._cluster import Cluster, connect
 from upwell._group import Group
+from upwell._layouts import Layout
 from upwell._local import local_cluster
 from upwell._stats import ReaderStats
 from upwell._transaction import Part, Transaction
@@ -54,6 +55,7 @@ __all__ = [
     "Error",
     "Group",
     "InvalidArgument",
+    "Layout",
     "LimitExceeded",
     "NoSpace",
     "NotFound",

@@ -20,8 +20,9 @@ from upwell._dates import DatesOrSteps, as_steps
 from upwell._fills import cf_attrs, fill_of
 from upwell._indexing import Planner, plan_numpy, plan_outer, plan_points
 from upwell._interrupts import threads
+from upwell._layouts import Layout, layout_chunks, layouts_of
 from upwell._session import Session
-from upwell._spec import dims_of, extents, shape_of
+from upwell._spec import Chunks, dims_of, extents, shape_of
 from upwell._stats import ReaderStats
 from upwell._steps import checked_step, checked_window, wait_limit
 from upwell.errors import NotFound
@@ -210,6 +211,20 @@ class Array:
         ((dim, taken),) = steps.items()
         taken = as_steps(self._session, self.name, dim, taken)
         commit(self._session, lambda draft: draft.drop(draft.info(self._native), dim, taken))
+
+    def add_layout(self, chunks: Chunks, *, wait: bool = True) -> None:
+        """Keeps a copy in other chunks, as in `{"time": 512, "lat": 16, "lon": 16}`, which reads
+        use whenever it is cheaper. Returns when it is built. It then keeps up by itself."""
+        self._session.writer()
+        self._native.add_layout(layout_chunks(chunks, self._native.refresh().spec), wait)
+
+    @property
+    def layouts(self) -> list[Layout]:
+        return layouts_of(self._native.refresh())
+
+    def remove_layout(self, chunks: Chunks | Layout) -> None:
+        self._session.writer()
+        self._native.remove_layout(layout_chunks(chunks, self._native.refresh().spec))
 
     def stats(self) -> ReaderStats:
         """How long this handle has waited, on which tier, and which pattern was learned."""

@@ -29,6 +29,12 @@ class Range:
     start: int
     stop: int
 
+class LayoutInfo:
+    chunks: list[int]
+    built: bool
+    steps_behind: int
+    trouble: str
+
 class ArrayInfo:
     id: int
     spec: ArraySpec
@@ -37,6 +43,7 @@ class ArrayInfo:
     dropped: list[Range]
     published: list[Range]
     retained_steps: int | None
+    layouts: list[LayoutInfo]
     latest: int | None
 
 class Listing:
@@ -121,6 +128,8 @@ class Array:
     ) -> tuple[NDArray[np.float64], NDArray[np.int64]]: ...
     def write_plain(self, via: Cluster, key: Any, dtype: np.dtype[Any], cells: Any, /) -> bool: ...
     def wait(self, step: int, timeout: timedelta | None, /) -> None: ...
+    def add_layout(self, chunks: list[int], wait: bool, /) -> None: ...
+    def remove_layout(self, chunks: list[int], /) -> None: ...
     def stats(self) -> ReaderStats: ...
 
 class Snapshot:

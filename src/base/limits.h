@@ -13,6 +13,8 @@ inline constexpr std::int64_t kMaxExtent = std::int64_t{1} << 48;
 inline constexpr std::int64_t kMaxChunksPerDim = INT32_MAX;
 inline constexpr std::int64_t kMaxChunkBytes = 64 * kMiB;
 inline constexpr std::int64_t kMaxCellBytes = 64 * kKiB;
+// Of one array, besides its own chunks.
+inline constexpr std::int64_t kMaxLayouts = 4;
 // Of one array or group.
 inline constexpr std::int64_t kMaxAttributeBytes = 512 * kKiB;
 // Names, shapes and attributes of all arrays, groups and named snapshots together.

@@ -1,1 +1,1 @@
-upwell_layer(client USES rpc forecast)
+upwell_layer(client USES rpc forecast placement)

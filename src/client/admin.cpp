@@ -48,6 +48,7 @@ Task<Status> AskStatus(Client& client, const ClusterMap::Node& node, NodeStatus&
   status.counters.insert(response.counters().begin(), response.counters().end());
   status.problems.assign(response.problems().begin(), response.problems().end());
   status.sweeps.assign(response.sweeps().begin(), response.sweeps().end());
+  status.advice.assign(response.advice().begin(), response.advice().end());
   for (const pb::ClientLoad& load : response.loads()) {
     ClientLoad& out = status.loads.emplace_back(ClientLoad{
         .user = load.user(),

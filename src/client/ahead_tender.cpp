@@ -6,6 +6,7 @@
 #include <list>
 
 #include "client/fetch.h"
+#include "client/layout_read.h"
 #include "client/metadata.h"
 #include "client/read.h"
 #include "client/routing.h"
@@ -371,6 +372,8 @@ Task<Status> AheadQueue::Tender::Fill(Kept& kept) {
   const Reader& reader = *state.reader;
   kept.sources.clear();
   UPWELL_CO_TRY(reader.array()->facts()->entry.Admits(slice.box));
+  if (SuitsSecondLayout(reader, slice.box))
+    co_return Status(Code::kCancelled, "its reader will take it from a second layout");
   if (!slice.buffer) UPWELL_CO_TRY(ResetBuffer(reader.layout(), slice));
   ReadBuffer& buffer = *slice.buffer;
   buffer.guess = kept.number;

@@ -53,7 +53,8 @@ class Round {
     at_ = at;
     std::vector<Share> behind;
     for (Share& share : std::exchange(buffer_.shares, {})) {
-      (share.history.hi < at ? behind : buffer_.shares).push_back(std::move(share));
+      const bool known = share.history.lo <= at && at <= share.history.hi;
+      (known ? buffer_.shares : behind).push_back(std::move(share));
     }
     return Run(std::move(behind));
   }
@@ -301,6 +302,14 @@ pb::ReadRequest RequestFor(const Client& client, const Reader& reader, const Rea
   request.set_guess(buffer.guess != 0);
   request.set_written(share.history.written);
   return request;
+}
+
+// A fresh read finds its way round failed nodes, and mostly gives that version anyway.
+Task<Status> FetchAt(Client& client, const Reader& reader, ReadBuffer& buffer, Version at) {
+  Retry retry(client);
+  UPWELL_CO_TRY(co_await Round(client, reader, buffer, retry).AskFresh({}, {}));
+  if (reader.snapshot() || Sabotaged("layout-at-any-version")) co_return Status();
+  co_return co_await Round(client, reader, buffer, retry).AskAt(at);
 }
 
 Task<Status> Fetch(Client& client, const Reader& reader, ReadBuffer& buffer, const Hint& hint,

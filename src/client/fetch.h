@@ -12,6 +12,10 @@ namespace upwell {
 Task<Status> Fetch(Client& client, const Reader& reader, ReadBuffer& buffer, const Hint& hint,
                    Version shape_version);
 
+// Fills an empty buffer with the cells of version `at`, which must be in the log already or be the
+// reader's snapshot's. Fails with kVersionGone if a node no longer has them.
+Task<Status> FetchAt(Client& client, const Reader& reader, ReadBuffer& buffer, Version at);
+
 // What asks a node whether the share's cells are still the newest, and for them if not.
 pb::ReadRequest RequestFor(const Client& client, const Reader& reader, const ReadBuffer& buffer,
                            const Share& share);

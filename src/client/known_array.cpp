@@ -13,6 +13,15 @@ ArrayInfo InfoOf(const ArrayEntry& entry) {
   for (const auto& [start, stop] : entry.published.runs()) info.published.push_back({start, stop});
   if (entry.retained_steps > 0) info.retained_steps = entry.retained_steps;
   if (!entry.published.runs().empty()) info.latest = entry.published.runs().rbegin()->second - 1;
+  for (const SecondLayout& second : entry.layouts) {
+    const Coords& chunks = second.layout->chunk_shape;
+    LayoutInfo& layout = info.layouts.emplace_back(
+        LayoutInfo{.chunks = {chunks.begin(), chunks.begin() + entry.layout->rank},
+                   .built = second.unbuilt.runs().empty(),
+                   .steps_behind = entry.spec.shape[info.order_dim],
+                   .trouble = second.trouble});
+    for (const auto& [start, stop] : second.covered.runs()) layout.steps_behind -= stop - start;
+  }
   return info;
 }
 
@@ -27,6 +36,11 @@ void KnownArray::Update(std::shared_ptr<const Facts> facts) {
   facts_.With([&](auto& known) {
     if (facts->as_of > known->as_of) known.swap(facts);
   });
+}
+
+bool KnownArray::TakeTurnToLook(MonotonicTime now, Duration period) {
+  MonotonicTime next = next_look_;
+  return now >= next && next_look_.compare_exchange_strong(next, now + period);
 }
 
 }  // namespace upwell

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <memory>
 
+#include "base/time.h"
 #include "client/guarded.h"
 #include "log/catalog.h"
 #include "upwell/info.h"
@@ -34,6 +35,9 @@ class KnownArray {
   std::uint64_t open_doubt() const { return doubts_ > cleared_ ? doubts_.load() : 0; }
   void ClearDoubt(std::uint64_t doubt) { cleared_ = doubt; }
 
+  // Whether the caller is to ask for new layouts. True at most once in each period.
+  bool TakeTurnToLook(MonotonicTime now, Duration period);
+
   // The latest step at which a node advised any of this process's readers to spread.
   struct CrowdedStep {
     std::int64_t step = 0;
@@ -47,6 +51,7 @@ class KnownArray {
   Guarded<CrowdedStep> crowded_step_;
   std::atomic<std::uint64_t> doubts_ = 0;
   std::atomic<std::uint64_t> cleared_ = 0;
+  std::atomic<MonotonicTime> next_look_ = MonotonicTime::min();
 };
 
 }  // namespace upwell

@@ -5,6 +5,7 @@
 #include "client/change.h"
 #include "client/fetch.h"
 #include "client/gather.h"
+#include "client/layout_read.h"
 #include "client/metadata.h"
 
 namespace upwell {
@@ -64,6 +65,12 @@ Task<Result<std::shared_ptr<const KnownArray::Facts>>> Admit(Client& client, con
 Task<Result<ReadInfo>> Read(Client& client, Reader& reader, std::span<const Box> boxes,
                             std::span<std::byte> out, Version shape_version) {
   const MonotonicTime began = Now();
+  if (MayGainFromLayout(reader, boxes)) {
+    if (auto read = co_await ReadSecondLayout(client, reader, boxes, out, shape_version)) {
+      if (read->ok()) reader.Count(**read, Now() - began, std::ssize(out), 0);
+      co_return *std::move(read);
+    }
+  }
   // Points are checked, and count against the limit, as the bundles that are asked for.
   const auto gather = boxes.size() > 1 ? Gather::Of(reader.layout(), boxes, out.data()) : nullptr;
   const auto facts =

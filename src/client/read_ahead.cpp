@@ -5,6 +5,7 @@
 #include "client/ahead_tender.h"
 #include "client/change.h"
 #include "client/fetch.h"
+#include "client/layout_read.h"
 #include "client/metadata.h"
 #include "client/read.h"
 #include "client/routing.h"
@@ -101,13 +102,16 @@ Status ReadAhead::Declare(std::span<const Box> boxes, MonotonicTime now) {
   // The array may yet grow to hold a box, so its range is checked when it is taken.
   const std::vector<std::int64_t> any_shape(state_->reader->layout().rank, kMaxExtent);
   for (const Box& box : boxes) UPWELL_TRY(CheckBox(box, any_shape));
+  std::vector<Box> announced;
+  std::ranges::copy_if(boxes, std::back_inserter(announced), [this](const Box& box) {
+    return box.cell_count() > 0 && !SuitsSecondLayout(*state_->reader, box);
+  });
   const bool fits = state_->With([&](AheadQueue& queue) {
     if (queue.slices.size() + queue.unstarted.size() + boxes.size() > kMaxDeclaredBoxes)
       return false;
     if (queue.slices.empty() && queue.unstarted.empty()) queue.last_active = now;
     queue.unstarted.insert(queue.unstarted.end(), boxes.begin(), boxes.end());
-    std::ranges::copy_if(boxes, std::back_inserter(queue.unannounced),
-                         [](const Box& box) { return box.cell_count() > 0; });
+    queue.unannounced.insert(queue.unannounced.end(), announced.begin(), announced.end());
     return true;
   });
   if (!fits) {
@@ -260,6 +264,14 @@ Task<Status> ReadAhead::Refresh(Client& client, Slice& slice, const Hint& hint, 
   if (!slice.buffer) UPWELL_CO_TRY(ResetBuffer(reader.layout(), slice));
   slice.buffer->guess = 0;
   slice.buffer->received_bytes = 0;
+  if (SuitsSecondLayout(reader, slice.box)) {
+    UPWELL_CO_TRY(ResetBuffer(reader.layout(), slice));
+    const std::span<std::byte> out(slice.cells.get(), slice.bytes);
+    if (const auto read = co_await ReadSecondLayout(client, reader, {&slice.box, 1}, out, {})) {
+      if (read->ok()) slice.buffer->slowest = static_cast<Tier>((*read)->tier);
+      co_return read->status();
+    }
+  }
   // Asking at the known shape makes a node say if there is a newer one.
   const bool checks_shape = shape != FreshShape::kNone && !reader.snapshot();
   const Status status = co_await Fetch(client, reader, *slice.buffer, hint,
@@ -293,7 +305,7 @@ Task<Result<ReadInfo>> ReadAhead::Read(Client& client, Ticket ticket, Box box,
 Task<Result<ReadInfo>> ReadAhead::ReadPlainly(Client& client, const Box& box,
                                               std::span<std::byte> out, Version shape_version) {
   Reader& reader = *state_->reader;
-  if (state_->fetcher->budget_bytes() == 0)
+  if (state_->fetcher->budget_bytes() == 0 || SuitsSecondLayout(reader, box))
     co_return co_await upwell::Read(client, reader, {&box, 1}, out, shape_version);
   const auto facts = reader.array()->facts();
   TellOwners(client, reader, state_->InformModel(Now()));

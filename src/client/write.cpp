@@ -261,6 +261,14 @@ Task<Result<std::string>> Prepare(Client& client, const Transaction& transaction
   co_return MakeTicket(client, change->message);
 }
 
+Task<Result<Version>> CommitUnderClaim(Client& client, const Transaction& transaction,
+                                       std::uint64_t key) {
+  auto change = co_await PlanChange(client, transaction, Goal::kCommit);
+  UPWELL_CO_TRY(change);
+  change->message.set_claim_key(key);
+  co_return co_await RunAttempts(client, *change, Goal::kCommit, nullptr);
+}
+
 Task<Result<Version>> CommitEdit(Client& client, pb::Edit edit, bool* in_doubt) {
   PlannedChange change;
   *change.message.add_edits() = std::move(edit);

@@ -15,6 +15,10 @@ Task<Result<Version>> Commit(Client& client, const Transaction& transaction,
 // The same for one edit that a `Transaction` cannot express.
 Task<Result<Version>> CommitEdit(Client& client, pb::Edit edit, bool* in_doubt = nullptr);
 
+// The same for cells of a second layout, while the claim of that key holds.
+Task<Result<Version>> CommitUnderClaim(Client& client, const Transaction& transaction,
+                                       std::uint64_t key);
+
 // Stages the transaction's cells, commits nothing, and gives a ticket. See `Cluster::Prepare`.
 Task<Result<std::string>> Prepare(Client& client, const Transaction& transaction);
 

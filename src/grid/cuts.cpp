@@ -11,15 +11,14 @@ namespace {
 // Requires a range that is not empty.
 std::int64_t LastOf(const Range& range) { return range.start + (range.count() - 1) * range.step; }
 
-// The indices of `range` from `low` up to, but without, `high`.
+}  // namespace
+
 Range Clip(const Range& range, std::int64_t low, std::int64_t high) {
   const std::int64_t stop = std::min(range.stop, high);
   const std::int64_t skipped = Range{range.start, low, range.step}.count();
   if (skipped >= Range{range.start, stop, range.step}.count()) return {low, low, range.step};
   return {range.start + skipped * range.step, stop, range.step};
 }
-
-}  // namespace
 
 // Along each dimension, a step longer than the chunk gives every index a chunk of its own, and any
 // other step skips no chunk.

@@ -43,6 +43,9 @@ class Cuts {
   std::int64_t size_ = 1;
 };
 
+// The indices of `range` from `low` up to, but without, `high`.
+Range Clip(const Range& range, std::int64_t low, std::int64_t high);
+
 // The cells of `box` that lie in the chunk. May be empty.
 Box CutOf(const Layout& layout, const Box& box, const ChunkKey& chunk);
 

@@ -152,6 +152,7 @@ void Catalog::Put(std::shared_ptr<const ArrayEntry> entry) {
   digest_ += DigestOf(*entry);
   CountDims(entry->spec, 1);
   names.Set(entry->spec.name, id);
+  if (!entry->layouts.empty()) with_layouts_.Set(id, true);
   arrays.Set(id, std::move(entry));
 }
 
@@ -162,6 +163,7 @@ void Catalog::Remove(ArrayId id) {
   digest_ -= DigestOf(*entry);
   CountDims(entry->spec, -1);
   names.Erase(entry->spec.name);
+  if (!entry->layouts.empty()) with_layouts_.Erase(id);
   arrays.Erase(id);
 }
 

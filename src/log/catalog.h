@@ -13,6 +13,7 @@
 #include "grid/layout.h"
 #include "log/catalog_history.h"
 #include "log/packed_attributes.h"
+#include "log/second_layout.h"
 #include "upwell/array_spec.h"
 #include "upwell/result.h"
 
@@ -40,6 +41,8 @@ struct ArrayEntry {
   // Set by a watch, and zero again after any write or edit. So only a watched array pays for it.
   std::uint64_t watch_key = 0;
   PackedAttributes attributes;
+  std::vector<SecondLayout> layouts = {};
+  ArrayId original{};  // If not zero, this is the hidden copy for one of that array's layouts.
 
   ArrayId id() const { return layout->array; }
   Geometry geometry() const;
@@ -100,6 +103,7 @@ class Catalog {
                     const std::function<bool(const NamedEntry&)>& visit) const;
 
   const CatalogHistory& history() const { return history_; }
+  const PersistentMap<ArrayId, bool>& with_layouts() const { return with_layouts_; }
   // Equal for equal catalogs. Takes constant time.
   std::uint64_t digest() const { return digest_ + history_.digest(); }
   std::int64_t UnnamedSnapshotsOf(const std::string& owner) const;
@@ -115,6 +119,7 @@ class Catalog {
   void CountDims(const ArraySpec& spec, std::int64_t change);
 
   CatalogHistory history_;
+  PersistentMap<ArrayId, bool> with_layouts_;
   std::uint64_t digest_ = 0;
   PersistentMap<std::string, std::int64_t> unnamed_snapshots_;  // How many, by owner.
   std::int64_t copies_ = 0;                                     // Snapshots that have one.

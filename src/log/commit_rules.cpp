@@ -8,6 +8,7 @@
 #include "grid/cuts.h"
 #include "log/edits.h"
 #include "log/encoding.h"
+#include "log/layout_rules.h"
 #include "log/prepared.h"
 
 namespace upwell {
@@ -93,6 +94,8 @@ Status WriteChecker::Add(const LogState& state, const Catalog& catalog, const Ri
     const auto box = DecodeBox(part.box());
     UPWELL_TRY(box);
     UPWELL_TRY(array->Admits(*box));
+    if (array->original != ArrayId{})
+      UPWELL_TRY(CheckClaimed(catalog, *array, *box, staged.claim_key()));
     const Cuts cuts(*array->layout, *box);
     if (cuts.size() > chunks_left_) return TooManyChunks();
     chunks_left_ -= cuts.size();

@@ -67,6 +67,10 @@ Status CheckRights(const Rights& rights, const Catalog& catalog, const pb::Edit&
       return CheckWrite(rights, catalog, edit.expect_unwritten().array());
     case pb::Edit::kRetain:
       return CheckWrite(rights, catalog, edit.retain().array());
+    case pb::Edit::kAddLayout:
+      return CheckWrite(rights, catalog, edit.add_layout().array());
+    case pb::Edit::kRemoveLayout:
+      return CheckWrite(rights, catalog, edit.remove_layout());
     case pb::Edit::kTakeSnapshot:
       return CheckTake(rights, catalog, edit.take_snapshot());
     case pb::Edit::kReleaseSnapshotByName:
@@ -76,6 +80,8 @@ Status CheckRights(const Rights& rights, const Catalog& catalog, const pb::Edit&
                           edit.release_snapshot().key());
     case pb::Edit::kExpectShape:
       return {};
+    case pb::Edit::kClaimSteps:
+    case pb::Edit::kEndClaim:
     case pb::Edit::kAddUser:
     case pb::Edit::kRevokeUser:
     case pb::Edit::KIND_NOT_SET:

@@ -9,6 +9,7 @@
 #include "log/catalog_rules.h"
 #include "log/edit_rights.h"
 #include "log/encoding.h"
+#include "log/layout_rules.h"
 
 namespace upwell {
 namespace {
@@ -57,7 +58,7 @@ class Editor {
       drops_ = true;
     } else if (!edit.has_remove() && !edit.has_release_snapshot() &&
                !edit.has_release_snapshot_by_name() && !edit.has_add_user() &&
-               !edit.has_revoke_user()) {
+               !edit.has_revoke_user() && !edit.has_remove_layout()) {
       may_grow_ = true;
     }
     if (edit.has_release_snapshot()) UPWELL_TRY(CheckStillThere(edit.release_snapshot()));
@@ -114,6 +115,16 @@ class Editor {
         return CheckUnwritten(edit.expect_unwritten());
       case pb::Edit::kRetain:
         return Retain(edit.retain());
+      case pb::Edit::kAddLayout:
+        return AddLayout(edit.add_layout());
+      case pb::Edit::kRemoveLayout:
+        return RemoveLayout(ArrayId{edit.remove_layout()});
+      case pb::Edit::kClaimSteps:
+        return Revise(edit.claim_steps().array(),
+                      [&](ArrayEntry& array) { return ClaimSteps(array, edit.claim_steps()); });
+      case pb::Edit::kEndClaim:
+        return Revise(edit.end_claim().array(),
+                      [&](ArrayEntry& array) { return EndClaim(array, edit.end_claim()); });
       case pb::Edit::kTakeSnapshot:
         return TakeSnapshot(edit.take_snapshot());
       case pb::Edit::kReleaseSnapshotByName:
@@ -163,6 +174,10 @@ class Editor {
     return {};
   }
 
+  std::int64_t ShardOffsetOf(std::uint64_t array) const {
+    return static_cast<std::int64_t>(array * kShardOffsetStep % state_.shards.size());
+  }
+
   Status CreateArray(const pb::Edit::CreateArray& create) {
     const std::uint64_t id = result_.next_array++;
     pb::ArrayEntry encoded;
@@ -170,8 +185,7 @@ class Editor {
     *encoded.mutable_spec() = create.spec();
     *encoded.mutable_shard_strides() = create.shard_strides();
     encoded.set_shard_count(std::ssize(state_.shards));
-    encoded.set_shard_offset(
-        static_cast<std::int64_t>(id * kShardOffsetStep % state_.shards.size()));
+    encoded.set_shard_offset(ShardOffsetOf(id));
     encoded.set_shape_version(Raw(state_.version));
     auto entry = Decode(encoded);
     UPWELL_TRY(entry);
@@ -180,10 +194,43 @@ class Editor {
     return {};
   }
 
+  Status AddLayout(const pb::Edit::AddLayout& edit) {
+    return Revise(edit.array(), [&](ArrayEntry& array) {
+      const std::uint64_t id = result_.next_array++;
+      auto copy = NewCopyOf(array, edit, ArrayId{id}, ShardOffsetOf(id));
+      UPWELL_TRY(copy);
+      if (catalog_.names.contains(copy->spec.name)) {
+        return Error(Code::kAlreadyExists, "array '{}' has that layout", array.spec.name);
+      }
+      if (std::ssize(array.layouts) >= kMaxLayouts) {
+        return Error(Code::kLimitExceeded, "array '{}' has {} second layouts already; remove one",
+                     array.spec.name, kMaxLayouts);
+      }
+      SecondLayout& layout = array.layouts.emplace_back(SecondLayout{.layout = copy->layout});
+      layout.unbuilt.Add(0, array.spec.shape[array.layout->order_dim]);
+      Put(std::make_shared<const ArrayEntry>(*std::move(copy)));
+      return Status();
+    });
+  }
+
+  Status RemoveLayout(ArrayId id) {
+    const auto copy = catalog_.Find(id);
+    if (!copy || copy->original == ArrayId{}) return {Code::kNotFound, "there is no such layout"};
+    result_.frees_data = true;
+    catalog_.Preserve(copy->spec.name, state_.version);
+    catalog_.Remove(id);
+    return Revise(Raw(copy->original), [id](ArrayEntry& array) {
+      std::erase_if(array.layouts, [id](const SecondLayout& layout) { return layout.id() == id; });
+      return Status();
+    });
+  }
+
   Result<Subtree> Extract(const std::string& name) {
     UPWELL_TRY(CheckName(name));
     Subtree part = Below(catalog_, name);
-    if (part.arrays.empty() && part.groups.empty()) return NoSuch("array or group", name);
+    const bool found = !part.groups.empty() ||
+                       (!part.arrays.empty() && part.arrays.front()->original == ArrayId{});
+    if (!found) return NoSuch("array or group", name);
     for (const auto& array : part.arrays) {
       catalog_.Preserve(array->spec.name, state_.version);
       catalog_.Remove(array->id());
@@ -205,7 +252,9 @@ class Editor {
       auto moved = std::make_shared<ArrayEntry>(*array);
       moved->watch_key = 0;
       moved->spec.name = to + array->spec.name.substr(from.size());
-      UPWELL_TRY(Claim(moved->spec.name));
+      // A copy's name lies below its array's, which has just been claimed.
+      UPWELL_TRY(moved->original == ArrayId{} ? Claim(moved->spec.name)
+                                              : CheckName(moved->spec.name));
       Put(std::move(moved));
     }
     return {};
@@ -213,11 +262,33 @@ class Editor {
 
   template <typename Change>
   Status Modify(std::uint64_t id, Change change) {
+    return Revise(id, [&](ArrayEntry& array) {
+      array.watch_key = 0;
+      return change(array);
+    });
+  }
+
+  // Leaves a watch in place. The copies for the array's layouts follow its shape and its drops.
+  template <typename Change>
+  Status Revise(std::uint64_t id, Change change) {
     const auto present = catalog_.Find(ArrayId{id});
     if (!present) return NoSuchArray(ArrayId{id});
+    if (present->original != ArrayId{}) return BelongsToLayout(*present);
     auto entry = std::make_shared<ArrayEntry>(*present);
-    entry->watch_key = 0;
     UPWELL_TRY(change(*entry));
+    TidyLayouts(*entry);
+    for (const SecondLayout& layout : entry->layouts) {
+      auto copy = std::make_shared<ArrayEntry>(*catalog_.Find(layout.id()));
+      if (copy->shape_version == entry->shape_version && copy->spec.shape == entry->spec.shape &&
+          copy->dropped.runs() == entry->dropped.runs()) {
+        continue;
+      }
+      copy->spec.shape = entry->spec.shape;
+      copy->shape_version = entry->shape_version;
+      copy->dropped = entry->dropped;
+      UPWELL_TRY(CheckSpec(copy->spec));
+      Put(std::move(copy));
+    }
     Put(std::move(entry));
     return {};
   }

@@ -20,6 +20,58 @@ RangeSet DecodeRuns(const Numbers& numbers) {
   return set;
 }
 
+void Encode(const SecondLayout& second, pb::SecondLayout* out) {
+  const Layout& layout = *second.layout;
+  out->set_id(Raw(layout.array));
+  for (int dim = 0; dim < layout.rank; ++dim) {
+    out->add_chunks(layout.chunk_shape[dim]);
+    out->add_shard_strides(layout.shard_strides[dim]);
+  }
+  out->set_shard_offset(layout.shard_offset);
+  EncodeRuns(second.covered, out->mutable_covered());
+  EncodeRuns(second.unbuilt, out->mutable_unbuilt());
+  out->set_trouble(second.trouble);
+  for (const auto& [place, claim] : second.claims) {
+    pb::SecondLayout::Claim* encoded = out->add_claims();
+    encoded->set_key(claim.key);
+    encoded->set_start(claim.steps.start);
+    encoded->set_stop(claim.steps.stop);
+    EncodeRuns(claim.unwritten, encoded->mutable_unwritten());
+  }
+}
+
+Result<std::shared_ptr<const Layout>> DecodeLayout(const ArraySpec& spec, const auto& placement,
+                                                   std::int64_t shard_count) {
+  UPWELL_TRY(CheckSpec(spec));
+  Layout layout = LayoutOf(spec, ArrayId{placement.id()});
+  const auto is_shard = [shard_count](std::int64_t n) { return n >= 0 && n < shard_count; };
+  if (placement.shard_strides_size() != layout.rank || shard_count > INT32_MAX ||
+      !is_shard(placement.shard_offset()) ||
+      !std::ranges::all_of(placement.shard_strides(), is_shard)) {
+    return Error(Code::kInvalidArgument, "array '{}' has a malformed placement", spec.name);
+  }
+  std::ranges::copy(placement.shard_strides(), layout.shard_strides.begin());
+  layout.shard_offset = placement.shard_offset();
+  layout.shard_count = shard_count;
+  return std::make_shared<const Layout>(std::move(layout));
+}
+
+Result<SecondLayout> Decode(const pb::SecondLayout& encoded, ArraySpec spec,
+                            std::int64_t shard_count) {
+  spec.chunks.assign(encoded.chunks().begin(), encoded.chunks().end());
+  const auto layout = DecodeLayout(spec, encoded, shard_count);
+  UPWELL_TRY(layout);
+  SecondLayout second{.layout = *layout,
+                      .covered = DecodeRuns(encoded.covered()),
+                      .unbuilt = DecodeRuns(encoded.unbuilt()),
+                      .trouble = encoded.trouble()};
+  for (const pb::SecondLayout::Claim& claim : encoded.claims()) {
+    second.claims[claim.start() / second.chunk_steps()] = {
+        claim.key(), {claim.start(), claim.stop()}, DecodeRuns(claim.unwritten())};
+  }
+  return second;
+}
+
 void EncodeWithoutAttributes(const ArrayEntry& entry, pb::ArrayEntry* out) {
   const Layout& layout = *entry.layout;
   out->set_id(Raw(entry.id()));
@@ -32,6 +84,8 @@ void EncodeWithoutAttributes(const ArrayEntry& entry, pb::ArrayEntry* out) {
   EncodeRuns(entry.published, out->mutable_published());
   out->set_watch_key(entry.watch_key);
   out->set_retained_steps(entry.retained_steps);
+  for (const SecondLayout& second : entry.layouts) Encode(second, out->add_layouts());
+  out->set_original(Raw(entry.original));
 }
 
 }  // namespace
@@ -101,25 +155,25 @@ ArraySpec Decode(const pb::Spec& spec) {
 
 Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
   ArraySpec spec = Decode(entry.spec());
-  UPWELL_TRY(CheckSpec(spec));
-  Layout layout = LayoutOf(spec, ArrayId{entry.id()});
-  const auto is_shard = [&entry](std::int64_t n) { return n >= 0 && n < entry.shard_count(); };
-  if (entry.shard_strides_size() != layout.rank || entry.shard_count() > INT32_MAX ||
-      !is_shard(entry.shard_offset()) || !std::ranges::all_of(entry.shard_strides(), is_shard)) {
-    return Error(Code::kInvalidArgument, "array '{}' has a malformed placement", spec.name);
-  }
-  std::ranges::copy(entry.shard_strides(), layout.shard_strides.begin());
-  layout.shard_offset = entry.shard_offset();
-  layout.shard_count = entry.shard_count();
+  const auto layout = DecodeLayout(spec, entry, entry.shard_count());
+  UPWELL_TRY(layout);
   const PackedAttributes attributes(std::exchange(spec.attributes, {}));
+  std::vector<SecondLayout> layouts;
+  for (const pb::SecondLayout& encoded : entry.layouts()) {
+    auto second = Decode(encoded, spec, entry.shard_count());
+    UPWELL_TRY(second);
+    layouts.push_back(*std::move(second));
+  }
   return ArrayEntry{.spec = std::move(spec),
-                    .layout = std::make_shared<const Layout>(std::move(layout)),
+                    .layout = *layout,
                     .shape_version = Version{entry.shape_version()},
                     .dropped = DecodeRuns(entry.dropped()),
                     .published = DecodeRuns(entry.published()),
                     .retained_steps = entry.retained_steps(),
                     .watch_key = entry.watch_key(),
-                    .attributes = attributes};
+                    .attributes = attributes,
+                    .layouts = std::move(layouts),
+                    .original = ArrayId{entry.original()}};
 }
 
 void Encode(const ArrayEntry& entry, pb::ArrayEntry* out) {

@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "log/edits.h"
 #include "log/encoding.h"
+#include "log/layout_rules.h"
 #include "log/level.h"
 #include "log/membership.h"
 #include "log/prepared.h"
@@ -182,6 +183,7 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
   if (!(*checked)->shards.empty()) {
     write = *checked;
     if (!checker_.watched().empty()) EndWatches(state_, checker_.watched());
+    if (!state_.catalog->with_layouts().empty()) UncoverWritten(state_, *write);
     for (const ShardId shard : write->shards)
       state_.shards[Raw(shard)].last_commit = write->version;
     unarchived_.Add(*write);

@@ -1,3 +1,3 @@
-upwell_layer(node USES rpc tiers placement
+upwell_layer(node USES client tiers placement
              FOLDERS common replica access lease archive member committer write image read
-                     handoff writeback repair operator)
+                     handoff writeback repair layout operator)

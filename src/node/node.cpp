@@ -11,6 +11,7 @@
 #include "node/committer/snapshot_expiry.h"
 #include "node/handoff/joiner.h"
 #include "node/image/merger.h"
+#include "node/layout/layout_builder.h"
 #include "node/member/disk_probe.h"
 #include "node/member/membership.h"
 #include "node/member/old_nodes.h"
@@ -64,6 +65,7 @@ class Node {
     mender_.OnRecord(applied);
     Audit(log_, applied);
     if (applied.write) hot_images_.OnCommit(*applied.write);
+    if (applied.write) layouts_.OnCommit(*applied.write);
   }
 
   Task<> Live(Future<bool> stop) {
@@ -88,6 +90,7 @@ class Node {
     tasks_.Spawn(scrubber_.Run());
     tasks_.Spawn(mender_.Run());
     tasks_.Spawn(doctor_.Run());
+    tasks_.Spawn(layouts_.Run());
     tasks_.Spawn(disk_probe_.Run(world_.disk, options_.failure_timeout / 4));
     if (options_.process_memory.resident_bytes) tasks_.Spawn(tiers_.memory().WatchProcess());
     tasks_.Spawn(TidyCaches(log_, options_, tiers_));
@@ -277,10 +280,11 @@ class Node {
                  pieces_, dirty_,   images_.salvager(), roots_};
   IndexDoctor doctor_{log_, counters_, archive_, tiers_.index(), roots_};
   LossService losses_{log_, barriers_, pieces_, images_, scrubber_, mender_, doctor_};
-  StatusService status_{log_,       options_, counters_,         barriers_, tiers_,
-                        pieces_,    dirty_,   images_,           archiver_, scrubber_,
-                        collector_, pulse_,   checkpointer_,     losses_,   archive_,
-                        admission_, *usage_,  world_.log_members};
+  LayoutBuilder layouts_{log_, options_, world_.runtime, counters_, tiers_.memory(), *usage_};
+  StatusService status_{log_,       options_, counters_,       barriers_,         tiers_,
+                        pieces_,    dirty_,   images_,         archiver_,         scrubber_,
+                        collector_, pulse_,   checkpointer_,   losses_,           archive_,
+                        admission_, *usage_,  reads_.advice(), world_.log_members};
 
   Server server_{world_.runtime,
                  {.tokens = options_.tokens,

@@ -125,6 +125,7 @@ Dashboard DashboardMaker::Next(const ClusterStatus& status,
     if (!change.empty()) last_[node.id] = {node.pid, std::move(node.counters)};
     node.counters = std::move(change);
     dashboard.nodes.push_back(NodeRow(node, seconds));
+    dashboard.advice.insert(node.advice.begin(), node.advice.end());
   }
   // Each node's first sweep, then each one's second, and so on.
   for (std::size_t rank = 0; rank < kMaxSweepsShown; ++rank) {
@@ -169,6 +170,7 @@ std::string FormatDashboard(const Dashboard& dashboard, bool in_full) {
   text += fmt::format("\nFigures {}:\n{}\n{}", dashboard.period, FormatTable(figures),
                       FormatTable(dashboard.nodes));
   if (in_full && !dashboard.loads.empty()) text += "\n" + FormatTable(dashboard.loads);
+  for (const std::string& advice : dashboard.advice) text += "\n" + Printable(advice) + "\n";
   if (in_full && !dashboard.sweeps.empty()) {
     text += "\nSweeps being followed:\n";
     for (const std::string& sweep : dashboard.sweeps) text += "  " + Printable(sweep) + "\n";

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,7 @@ struct Dashboard {
   Table nodes;
   Table loads;  // By user and client, over the last few seconds.
   std::vector<std::string> sweeps;
+  std::set<std::string> advice;
 };
 
 // Turns a series of samples into dashboards.

@@ -124,7 +124,8 @@ std::string StatusJson(const ClusterStatus& status) {
                   {"shards_owned", node.shards_owned},
                   {"shards_held", node.shards_held},
                   {"problems", node.problems},
-                  {"sweeps", node.sweeps}};
+                  {"sweeps", node.sweeps},
+                  {"advice", node.advice}};
     // A node that is down shows zeros, so that every entry has the same keys.
     for (const auto& [name, total] : totals) entry.emplace(name, CounterOf(node.counters, name));
     nodes.push_back(std::move(entry));

@@ -23,6 +23,7 @@ if(UPWELL_SABOTAGE)
     ITEMS acknowledge-one-copy
           cache-overtaken-image
           commit-first-ticket-only
+          cover-overwritten-steps
           forget-decided-ids
           forget-snapshots
           ignore-bookmark
@@ -30,6 +31,7 @@ if(UPWELL_SABOTAGE)
           ignore-lease-expiry
           keep-cache-of-another-life
           keep-recalled-leases
+          keep-written-steps-covered
           lease-despite-intent
           leave-before-lease-ends
           read-freed-version
@@ -44,6 +46,7 @@ if(UPWELL_SABOTAGE)
           skip-settle
           skip-sync
           stale-helper
+          trust-old-cover
           trust-the-path
           unknown-as-unavailable
           write-under-lease)

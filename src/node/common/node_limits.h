@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "base/limits.h"
+#include "base/time.h"
 #include "base/units.h"
 #include "tiers/archive/archive_index.h"
 
@@ -37,6 +38,8 @@ struct NodeLimits {
   std::size_t index_page_rows = ArchiveIndex::kPageRows;
   // The index's pages get a hundredth of the memory, and at least this.
   std::int64_t least_index_cache_bytes = 8 * kMiB;
+  // A step is copied into a second layout only once nobody has written it for this long.
+  Duration layout_quiet = 1s;
 };
 
 }  // namespace upwell

@@ -23,6 +23,8 @@ Answered<StatusMethod> StatusService::Report(const pb::Empty& /*request*/, const
     return array && rights->MayRead(array->spec.name) ? &array->spec : nullptr;
   };
   for (std::string& sweep : tiers_.policy().Sweeps(spec_of)) status.add_sweeps(std::move(sweep));
+  for (std::string& advice : advice_.Give(*log_.state().catalog, *rights, Now()))
+    status.add_advice(std::move(advice));
   for (const ClientLoad& load : usage_.Busiest()) {
     pb::ClientLoad& out = *status.add_loads();
     out.set_user(load.user);
@@ -73,6 +75,14 @@ void StatusService::AddProblems(pb::StatusResponse& status) const {
   if (!barriers_.ReachesLog()) status.add_problems("it cannot reach the log in etcd");
   for (std::string& warning : CatalogWarnings(*log_.state().catalog, options_.memory_bytes)) {
     status.add_problems(std::move(warning));
+  }
+  const Catalog& catalog = *log_.state().catalog;
+  for (const auto& [id, unused] : catalog.with_layouts()) {
+    const bool stuck = std::ranges::any_of(
+        catalog.arrays.at(id)->layouts, [](const auto& layout) { return !layout.trouble.empty(); });
+    if (!stuck || !log_.IsCommitter()) continue;
+    status.add_problems("a second layout cannot be kept up; see `upwell layout ls`");
+    break;
   }
   report("writers are being slowed", pieces_.Backpressure());
   if (const std::size_t missing = pieces_.missing().size(); missing > 0) {

@@ -4,6 +4,7 @@
 #include "base/counters.h"
 #include "node/committer/checkpointer.h"
 #include "node/common/options.h"
+#include "node/read/layout_advice.h"
 #include "node/read/read_admission.h"
 #include "node/repair/loss_service.h"
 #include "node/replica/log_view.h"
@@ -25,7 +26,7 @@ class StatusService {
                 const Scrubber& scrubber, const Collector& collector, const PulseKeeper& pulse,
                 const Checkpointer& checkpointer, const LossService& losses,
                 const GuardedArchive& archive, const ReadAdmission& admission, Usage& usage,
-                std::span<const LogMember> log_members)
+                const LayoutAdvice& advice, std::span<const LogMember> log_members)
       : log_(log),
         options_(options),
         counters_(counters),
@@ -43,6 +44,7 @@ class StatusService {
         archive_(archive),
         admission_(admission),
         usage_(usage),
+        advice_(advice),
         log_members_(log_members) {}
 
   Answered<StatusMethod> Report(const pb::Empty& request, const Call& call);
@@ -69,6 +71,7 @@ class StatusService {
   const GuardedArchive& archive_;
   const ReadAdmission& admission_;
   Usage& usage_;
+  const LayoutAdvice& advice_;
   std::span<const LogMember> log_members_;
 };
 

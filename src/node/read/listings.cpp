@@ -10,6 +10,7 @@ std::optional<pb::Catalog> ListingJob::Run(std::int64_t max_bytes) const {
   std::optional<CatalogWriter> writer(&listing);
   const bool whole =
       catalog->ForEachBelow(name, snapshot.get(), levels, [&](const NamedEntry& entry) {
+        if (entry.array && entry.array->original != ArrayId{}) return true;
         max_bytes -= entry.array ? ChargeFor(*entry.array) : ChargeFor(entry.name, *entry.group);
         if (entry.array) {
           // Rights go by the present name, if the array still has one.

@@ -73,6 +73,7 @@ Answered<ReadMethod> ReadService::Respond(const pb::ReadRequest& request, const 
     }
   }
   if (answer.message.redirect()) co_return answer;
+  advice_.Note(*plan->layout, plan->selected.cuts, Now());
   const Version last_freed = log_.state().last_freed;
   UPWELL_CO_TRY(co_await (helping ? Help(request, *plan, answer)
                                   : Serve(request, *plan, call.deadline, answer)));

@@ -5,6 +5,7 @@
 #include "node/common/options.h"
 #include "node/read/guess_service.h"
 #include "node/read/hot_images.h"
+#include "node/read/layout_advice.h"
 #include "node/read/projector.h"
 #include "node/replica/log_view.h"
 #include "placement/crowds.h"
@@ -21,6 +22,8 @@ class ReadService {
 
   Answered<ReadMethod> Read(const pb::ReadRequest& request, const Call& call);
   Answered<ConfirmMethod> Confirm(const pb::ReadRequest& request, const Call& call);
+
+  const LayoutAdvice& advice() const { return advice_; }
 
  private:
   using ReadAnswer = Answer<pb::ReadResponse>;
@@ -49,6 +52,7 @@ class ReadService {
   GuessService& guesses_;
   Projector projector_{options_.memory_bytes};
   CrowdWatch crowds_;
+  LayoutAdvice advice_;
   std::int64_t& requests_;
   std::int64_t& reads_;
   std::array<std::int64_t*, 3> reads_by_tier_;

@@ -35,6 +35,7 @@ enum class MemoryUse : std::uint8_t {
   kPieces,       // Fresh pieces, kept until they are merged.
   kHelping,      // Hot images that other nodes own.
   kPeers,        // Cells on their way to another node.
+  kLayouts,      // Cells on their way into a second layout.
 };
 
 // The images get whatever the buffers do not hold at the moment.
@@ -93,7 +94,7 @@ class MemoryCache {
 
   Footprint footprint_;
   Policy& policy_;
-  std::array<Semaphore, 10> shares_;
+  std::array<Semaphore, 11> shares_;
   const std::size_t visits_per_turn_;
   absl::btree_map<ChunkKey, Entry> entries_;  // A hash table would pause the node as it grew.
   std::deque<Filter> bans_;  // The last calls of `DropIf`, which the sweep has yet to finish.

@@ -97,6 +97,7 @@ Setup ChooseSetup(Dice& dice) {
   Setup setup{.fault_time = dice.Between({4s, 20s}),
               .cluster = {ChooseNodeOptions(dice), dice.OneOf({0.0, kMaxClockDrift})}};
   NodeOptions& node = setup.cluster.node;
+  node.limits.layout_quiet = dice.OneOf<Duration>({0s, 100ms});
   if (dice.Chance(0.375)) {
     setup.severity = dice.OneOf({Severity::kMild, Severity::kReckless, Severity::kReckless});
   }

@@ -3,6 +3,9 @@
 #include <algorithm>
 
 #include "client/admin.h"
+#include "client/layout_read.h"
+#include "client/layouts.h"
+#include "client/metadata.h"
 #include "client/snapshots.h"
 #include "client/write.h"
 
@@ -12,6 +15,7 @@ namespace {
 constexpr DurationRange kBurstGap{1ms, 1200ms};
 constexpr std::int64_t kMaxActionsPerBurst = 4;
 constexpr double kPartsChance = 0.15;
+constexpr double kLayoutsChance = 0.25;
 constexpr std::size_t kMaxLastingSnapshots = 2;
 
 Box AtStep(Box box, std::int64_t step) {
@@ -45,6 +49,10 @@ Workload::Workload(Testbed& testbed, Severity severity)
   if (severity != Severity::kMild && dice_.Chance(0.4)) {
     actions_.insert(actions_.end(), dice_.OneOf({2, 8}), &Workload::OvertakeLoads);
     testbed.cluster.archive.stall_chance = dice_.OneOf({0.05, 0.2});
+  }
+  if (dice_.Chance(kLayoutsChance)) {
+    actions_.insert(actions_.end(), 3, &Workload::ChangeLayouts);
+    actions_.insert(actions_.end(), dice_.OneOf({6, 30}), &Workload::ReadSeries);
   }
   processes_.resize(dice_.Between(2, 4));
   for (std::size_t i = 0; i < processes_.size(); ++i) Restart(i);
@@ -139,6 +147,32 @@ Task<> Workload::Read(Session& session) {
   std::vector<Box> boxes(dice_.OneOf({1, 1, 1, 2, 3}));
   for (Box& box : boxes) box = RandomBox(*handle.array);
   (void)co_await witness_.Read(session.client, handle, std::move(boxes));
+}
+
+// The layouts have few chunks, so that all reads that span several of the array's prefer them.
+Task<> Workload::ChangeLayouts(Session& session) {
+  const Handle& handle = dice_.Pick(session.handles);
+  const ArrayId array = handle.reader->array_id();
+  const std::vector<LayoutInfo> layouts = handle.reader->array()->facts()->info.layouts;
+  if (layouts.size() < 2 && dice_.Chance(layouts.empty() ? 1 : 0.1)) {
+    std::vector<std::int64_t> chunks = handle.array->spec.shape;
+    chunks.front() = dice_.OneOf({3, 4, 16});
+    if (dice_.Chance(0.3)) chunks.back() = (chunks.back() + 1) / 2;
+    (void)co_await AddLayout(session.client, array, chunks);
+  } else if (dice_.Chance(0.1)) {
+    (void)co_await RemoveLayout(session.client, array, dice_.Pick(layouts).chunks);
+  }
+  (void)co_await RefreshArray(session.client, array);
+}
+
+Task<> Workload::ReadSeries(Session& session) {
+  const Handle& handle = dice_.Pick(session.handles);
+  Box box = RandomBox(*handle.array);
+  box[0] = {dice_.Chance(0.7) ? 0 : box[0].start,
+            std::max(box[0].stop, handle.array->known_length())};
+  box[1] = {0, handle.array->spec.shape[1]};
+  if (SuitsSecondLayout(*handle.reader, box)) ++witness_.outcomes["read: suits a layout"];
+  (void)co_await witness_.Read(session.client, handle, {box});
 }
 
 Task<> Workload::Sweep(Session& session) {

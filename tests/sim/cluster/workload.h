@@ -51,6 +51,8 @@ class Workload {
   Task<> UseSnapshot(Session& session);
   Task<> UseLastingSnapshot(Session& session);
   Task<> UseScratchArray(Session& session);
+  Task<> ChangeLayouts(Session& session);
+  Task<> ReadSeries(Session& session);
   Task<> OvertakeLoads(Session& session);
 
   static Task<> FlushBriefly(Client& client);

@@ -68,11 +68,23 @@ class RecordMaker {
     steps.set_stop(Mostly(Below(9)));
   }
 
+  void MakeClaim(pb::Edit::LayoutClaim& claim) {
+    claim.set_layout(Array());
+    const auto copy = state_.catalog->Find(ArrayId{claim.layout()});
+    claim.set_array(copy ? Mostly(Raw(copy->original)) : 0);
+    claim.set_key(Mostly<std::uint64_t>(1));
+    claim.set_start(Mostly(Below(2)));
+    claim.set_stop(Mostly(Below(4)));
+  }
+
   void MakeEdit(pb::Edit& edit) {
-    // Field numbers have a gap, which the draw skips.
-    constexpr int kGap = pb::Edit::kUnpublish - pb::Edit::kRevokeUser - 1;
-    const auto kind = Below(pb::Edit::kExpectUnwritten + 1 - kGap);
-    switch (static_cast<pb::Edit::KindCase>(kind > pb::Edit::kRevokeUser ? kind + kGap : kind)) {
+    // Field numbers have gaps, which the draw skips.
+    std::int64_t kind = Below(pb::Edit::kEndClaim + 1);
+    while ((kind > pb::Edit::kRevokeUser && kind < pb::Edit::kUnpublish) ||
+           (kind > pb::Edit::kExpectUnwritten && kind < pb::Edit::kAddLayout)) {
+      kind = Below(pb::Edit::kEndClaim + 1);
+    }
+    switch (static_cast<pb::Edit::KindCase>(kind)) {
       case pb::Edit::KIND_NOT_SET:
       case pb::Edit::kCreateArray:
         return MakeArray(*edit.mutable_create_array());
@@ -106,6 +118,18 @@ class RecordMaker {
       case pb::Edit::kExpectUnwritten:
         edit.mutable_expect_unwritten()->set_key(Below(2));
         return edit.mutable_expect_unwritten()->set_array(Array());
+      case pb::Edit::kAddLayout:
+        for (int dim = 0; dim < 2; ++dim) {
+          edit.mutable_add_layout()->add_chunks(Mostly(1 + Below(8)));
+          edit.mutable_add_layout()->add_shard_strides(Mostly(Below(kShards)));
+        }
+        return edit.mutable_add_layout()->set_array(Array());
+      case pb::Edit::kRemoveLayout:
+        return edit.set_remove_layout(Array());
+      case pb::Edit::kClaimSteps:
+        return MakeClaim(*edit.mutable_claim_steps());
+      case pb::Edit::kEndClaim:
+        return MakeClaim(*edit.mutable_end_claim());
       case pb::Edit::kTakeSnapshot:
         edit.mutable_take_snapshot()->set_array(Below(2) * Array());
         edit.mutable_take_snapshot()->set_group(Name());

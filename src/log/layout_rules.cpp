@@ -1,0 +1,158 @@
+#include "log/layout_rules.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/limits.h"
+#include "base/sabotage.h"
+#include "base/status.h"
+#include "log/encoding.h"
+
+namespace upwell {
+namespace {
+
+// Every write that uncovers a step copies the runs, so past this many the shortest are forgotten.
+constexpr std::size_t kMaxRuns = 256;
+
+void ForgetShortestRuns(RangeSet& steps, std::size_t max_runs) {
+  while (steps.runs().size() > max_runs) {
+    const auto [start, stop] = *std::ranges::min_element(
+        steps.runs(), {}, [](const auto& run) { return run.second - run.first; });
+    steps.Remove(start, stop);
+  }
+}
+
+SecondLayout* LayoutIn(ArrayEntry& array, std::uint64_t id) {
+  const auto found = std::ranges::find(array.layouts, ArrayId{id}, &SecondLayout::id);
+  return found == array.layouts.end() ? nullptr : &*found;
+}
+
+Status ClaimLost() { return {Code::kShapeChanged, "another node is building those steps now"}; }
+
+bool Relies(const SecondLayout& layout, const Range& steps) {
+  return layout.covered.Touches(steps) ||
+         std::ranges::any_of(layout.claims, [&](const auto& claim) {
+           return claim.second.unwritten.Touches(steps);
+         });
+}
+
+}  // namespace
+
+Result<ArrayEntry> NewCopyOf(const ArrayEntry& array, const pb::Edit::AddLayout& edit, ArrayId id,
+                             std::int64_t shard_offset) {
+  if (array.spec.scalar || std::ranges::equal(edit.chunks(), array.spec.chunks)) {
+    return Error(Code::kInvalidArgument, "array '{}' is stored in those chunks already",
+                 array.spec.name);
+  }
+  ArraySpec spec = array.spec;
+  spec.chunks.assign(edit.chunks().begin(), edit.chunks().end());
+  spec.name += fmt::format("/.layout-{}", fmt::join(spec.chunks, "x"));
+  spec.partition = spec.dims;
+  pb::ArrayEntry encoded;
+  encoded.set_id(Raw(id));
+  encoded.set_original(Raw(array.id()));
+  Encode(spec, encoded.mutable_spec());
+  *encoded.mutable_shard_strides() = edit.shard_strides();
+  encoded.set_shard_count(array.layout->shard_count);
+  encoded.set_shard_offset(shard_offset);
+  return Decode(encoded);
+}
+
+Status ClaimSteps(ArrayEntry& array, const pb::Edit::LayoutClaim& edit) {
+  SecondLayout* layout = LayoutIn(array, edit.layout());
+  if (layout == nullptr) return NoSuchLayout(array);
+  const Range steps{edit.start(), edit.stop()};
+  const std::int64_t place = steps.start / layout->chunk_steps();
+  if (edit.key() == 0 || steps.start < 0 || steps.start >= steps.stop ||
+      steps.stop > array.spec.shape[array.layout->order_dim] ||
+      (steps.stop - 1) / layout->chunk_steps() != place) {
+    return Error(Code::kInvalidArgument, "steps {}:{} cannot be claimed", steps.start, steps.stop);
+  }
+  layout->covered.Remove(steps.start, steps.stop);
+  SecondLayout::Claim& claim = layout->claims[place] = {.key = edit.key(), .steps = steps};
+  claim.unwritten.Add(steps.start, steps.stop);
+  return {};
+}
+
+Status EndClaim(ArrayEntry& array, const pb::Edit::LayoutClaim& edit) {
+  SecondLayout* layout = LayoutIn(array, edit.layout());
+  if (layout == nullptr) return NoSuchLayout(array);
+  const auto found = layout->claims.find(edit.start() / layout->chunk_steps());
+  if (found == layout->claims.end() || found->second.key != edit.key()) return ClaimLost();
+  if (std::ssize(edit.trouble()) > 4 * kMaxNameBytes) return {Code::kLimitExceeded, "too long"};
+  const SecondLayout::Claim& claim = found->second;
+  layout->trouble = edit.trouble();
+  if (layout->trouble.empty()) {
+    for (const auto& [start, stop] : claim.unwritten.runs()) layout->covered.Add(start, stop);
+    if (Sabotaged("cover-overwritten-steps"))
+      layout->covered.Add(claim.steps.start, claim.steps.stop);
+    layout->unbuilt.Remove(claim.steps.start, claim.steps.stop);
+  }
+  layout->claims.erase(found);
+  return {};
+}
+
+void TidyLayouts(ArrayEntry& array) {
+  for (SecondLayout& layout : array.layouts) {
+    for (const auto& [start, stop] : array.dropped.runs()) {
+      layout.covered.Add(start, stop);
+      layout.unbuilt.Remove(start, stop);
+    }
+    ForgetShortestRuns(layout.covered, kMaxRuns + array.dropped.runs().size());
+    std::erase_if(layout.claims, [&](const auto& claim) {
+      return array.dropped.Covers(claim.second.steps.start, claim.second.steps.stop);
+    });
+    for (auto& [place, claim] : layout.claims) ForgetShortestRuns(claim.unwritten, kMaxRuns);
+  }
+}
+
+Status CheckClaimed(const Catalog& catalog, const ArrayEntry& copy, const Box& box,
+                    std::uint64_t key) {
+  if (key == 0) return BelongsToLayout(copy);
+  const auto original = catalog.Find(copy.original);
+  const SecondLayout& layout = *std::ranges::find(original->layouts, copy.id(), &SecondLayout::id);
+  const Range& steps = box[copy.layout->order_dim];
+  const auto found = layout.claims.find(steps.start / layout.chunk_steps());
+  const bool claimed = found != layout.claims.end() && found->second.key == key &&
+                       found->second.steps.start <= steps.start &&
+                       steps.stop <= found->second.steps.stop;
+  return claimed ? Status() : ClaimLost();
+}
+
+void UncoverWritten(LogState& state, const CommittedWrite& write) {
+  if (Sabotaged("keep-written-steps-covered")) return;
+  std::map<ArrayId, std::shared_ptr<ArrayEntry>> changed;
+  for (const CommittedWrite::Part& part : write.parts) {
+    const auto array = state.catalog->Find(part.array->id());
+    const Range& steps = part.box[array->layout->order_dim];
+    if (std::ranges::none_of(array->layouts, [&](auto& layout) { return Relies(layout, steps); }))
+      continue;
+    std::shared_ptr<ArrayEntry>& entry = changed[array->id()];
+    if (!entry) entry = std::make_shared<ArrayEntry>(*array);
+    for (SecondLayout& layout : entry->layouts) {
+      layout.covered.Remove(steps.start, steps.stop);
+      for (auto& [place, claim] : layout.claims) claim.unwritten.Remove(steps.start, steps.stop);
+    }
+  }
+  if (changed.empty()) return;
+  Catalog catalog = *state.catalog;
+  for (auto& [id, entry] : changed) {
+    TidyLayouts(*entry);
+    catalog.Preserve(entry->spec.name, state.version);
+    catalog.Put(std::move(entry));
+  }
+  state.catalog = std::make_shared<const Catalog>(std::move(catalog));
+}
+
+Status NoSuchLayout(const ArrayEntry& array) {
+  return Error(Code::kNotFound, "array '{}' has no such layout; see `upwell layout ls`",
+               array.spec.name);
+}
+
+Status BelongsToLayout(const ArrayEntry& copy) {
+  return Error(Code::kInvalidArgument, "'{}' is a layout, which follows its array by itself",
+               copy.spec.name);
+}
+
+}  // namespace upwell

@@ -1,0 +1,27 @@
+// The rules that keep a second layout true. See log/second_layout.h.
+#pragma once
+
+#include "log/commit_rules.h"
+
+namespace upwell {
+
+// The entry of a new copy of `array`.
+Result<ArrayEntry> NewCopyOf(const ArrayEntry& array, const pb::Edit::AddLayout& edit, ArrayId id,
+                             std::int64_t shard_offset);
+
+// Each changes one of the array's layouts. After a failure, the array is of no use.
+Status ClaimSteps(ArrayEntry& array, const pb::Edit::LayoutClaim& edit);
+Status EndClaim(ArrayEntry& array, const pb::Edit::LayoutClaim& edit);
+// Counts dropped steps as covered, and bounds what the layouts take to describe.
+void TidyLayouts(ArrayEntry& array);
+
+// Whether the claim of that key allows `box` of the copy to be written.
+Status CheckClaimed(const Catalog& catalog, const ArrayEntry& copy, const Box& box,
+                    std::uint64_t key);
+// Takes the steps that have just been written out of every cover and claim.
+void UncoverWritten(LogState& state, const CommittedWrite& write);
+
+Status NoSuchLayout(const ArrayEntry& array);
+Status BelongsToLayout(const ArrayEntry& copy);
+
+}  // namespace upwell

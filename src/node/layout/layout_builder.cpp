@@ -1,0 +1,149 @@
+#include "node/layout/layout_builder.h"
+
+#include <algorithm>
+
+#include "client/fetch.h"
+#include "client/metadata.h"
+#include "client/write.h"
+#include "grid/copy.h"
+#include "grid/slabs.h"
+
+namespace upwell {
+namespace {
+
+constexpr Duration kLookPeriod = 200ms;
+constexpr Duration kPauseAfterFailure = 1s;
+constexpr Duration kPauseAfterLoss = 10s;
+// A slab is one write, which must fit the journals and the write window with room to spare.
+constexpr std::int64_t kMaxSlabBytes = 256 * kMiB;
+constexpr std::int64_t kSlabsPerDisk = 16;
+// The node's own thread copies each message, and answers nobody meanwhile.
+constexpr std::int64_t kMessageBytes = 256 * kKiB;
+// While others read from this node, it rests this many times as long as it has worked.
+constexpr int kRestFactor = 4;
+constexpr Duration kLongestRest = 10s;
+constexpr double kLeastRequestsPerS = 2;
+
+bool IsLasting(const Status& failure) {
+  return failure.code() == Code::kDataLoss || failure.code() == Code::kLimitExceeded;
+}
+
+Task<Status> ReadInto(Client& client, const Reader& reader, const Box& box, Bytes& cells) {
+  ReadBuffer buffer(reader.layout(), {&box, 1}, cells.mutable_data());
+  co_return co_await Fetch(client, reader, buffer, {}, {});
+}
+
+}  // namespace
+
+LayoutBuilder::LayoutBuilder(const LogView& log, const NodeOptions& options, Runtime& runtime,
+                             Counters& counters, MemoryCache& memory, Usage& usage)
+    : log_(log),
+      options_(options),
+      runtime_(runtime),
+      memory_(memory),
+      usage_(usage),
+      schedule_(options.limits.layout_quiet),
+      built_bytes_(counters["layout_built_bytes"]) {}
+
+void LayoutBuilder::OnCommit(const CommittedWrite& write) {
+  const auto& with_layouts = log_.state().catalog->with_layouts();
+  for (const CommittedWrite::Part& part : write.parts) {
+    if (with_layouts.contains(part.array->id()))
+      schedule_.NoteWritten(part.array->id(), part.box[part.array->layout->order_dim]);
+  }
+}
+
+Task<> LayoutBuilder::Run() {
+  std::optional<Client> client;
+  for (;;) {
+    const auto work = schedule_.Next(
+        *log_.state().catalog, [this](ShardId shard) { return log_.Owns(shard); }, Now());
+    if (!work) {
+      co_await Sleep(kLookPeriod);
+      continue;
+    }
+    if (!client) {
+      client.emplace(runtime_, std::make_shared<ClusterView>(std::vector{options_.address}),
+                     ClientOptions{.token = options_.peer_token,
+                                   .message_bytes = kMessageBytes,
+                                   .name = "layout-builder",
+                                   .priority = Priority::kLow});
+    }
+    const Status built = co_await Build(*client, *work);
+    const Duration pause = IsLasting(built) ? kPauseAfterLoss : kPauseAfterFailure;
+    schedule_.PutOff(*work, built.ok() ? Now() : Now() + pause);
+  }
+}
+
+Task<Status> LayoutBuilder::Build(Client& client, const LayoutWork& work) {
+  pb::Edit::LayoutClaim claim;
+  claim.set_array(Raw(work.array));
+  claim.set_layout(Raw(work.layout->array));
+  claim.set_key(runtime_.Random() | 1U);
+  claim.set_start(work.steps.start);
+  claim.set_stop(work.steps.stop);
+  pb::Edit edit;
+  *edit.mutable_claim_steps() = claim;
+  UPWELL_CO_TRY(co_await CommitEdit(client, edit));
+  const Status copied = co_await CopySteps(client, work, claim.key());
+  if (IsLasting(copied)) {
+    claim.set_trouble(fmt::format("{:.{}}", copied.message(), kMaxNameBytes));
+  } else {
+    UPWELL_CO_TRY(copied);
+  }
+  *edit.mutable_end_claim() = claim;
+  const auto ended = co_await CommitEdit(client, edit);
+  UPWELL_CO_TRY(ended);
+  // The schedule must not see these steps as lacking again.
+  co_await log_.WaitApplied(*ended, Now() + options_.failure_timeout);
+  co_return copied;
+}
+
+// The shape is taken after the claim, so it holds every cell that was written before the claim.
+Task<Status> LayoutBuilder::CopySteps(Client& client, const LayoutWork& work, std::uint64_t key) {
+  const auto from = co_await OpenArray(client, work.array);
+  UPWELL_CO_TRY(from);
+  const auto to = co_await OpenArray(client, work.layout->array);
+  UPWELL_CO_TRY(to);
+  Box region;
+  const auto facts = (*from)->array()->facts();
+  for (const std::int64_t extent : facts->entry.spec.shape) region.push_back({0, extent});
+  region[work.layout->order_dim] = work.steps;
+  Slabs slabs((*from)->layout(), *work.layout, region,
+              std::min({kMaxSlabBytes, memory_.share_bytes(MemoryUse::kLayouts),
+                        options_.disk_bytes / kSlabsPerDisk}));
+  while (const std::optional<Box> slab = slabs.Next()) {
+    const MonotonicTime began = Now();
+    UPWELL_CO_TRY(co_await CopySlab(client, **from, **to, *slab, key));
+    if (OthersRead()) co_await Sleep(std::min(kRestFactor * (Now() - began), kLongestRest));
+  }
+  co_return Status();
+}
+
+Task<Status> LayoutBuilder::CopySlab(Client& client, const Reader& from, const Reader& to,
+                                     const Box& slab, std::uint64_t key) {
+  const std::string& fill = to.layout().fill_value;
+  const std::int64_t bytes = BytesOf(to.layout(), slab);
+  const Semaphore::Permit room = co_await memory_.Reserve(MemoryUse::kLayouts, bytes);
+  Bytes cells = Bytes::Allocate(bytes);
+  UPWELL_CO_TRY(co_await ReadInto(client, from, slab, cells));
+  // Steps that nobody has written yet need no room in the copy either.
+  if (AllCellsAre(cells.span(), fill)) {
+    if ((co_await ReadInto(client, to, slab, cells)).ok() && AllCellsAre(cells.span(), fill))
+      co_return Status();
+    FillCells({cells.mutable_data(), cells.size()}, fill);
+  }
+  const Transaction write{.writes = {{Raw(to.array_id()), slab, cells.span()}}};
+  UPWELL_CO_TRY(co_await CommitUnderClaim(client, write, key));
+  built_bytes_ += bytes;
+  co_return Status();
+}
+
+bool LayoutBuilder::OthersRead() const {
+  return std::ranges::any_of(usage_.Busiest(), [](const ClientLoad& load) {
+    return load.priority != Priority::kLow && load.requests_per_s >= kLeastRequestsPerS &&
+           load.read_bytes_per_s > 0;
+  });
+}
+
+}  // namespace upwell

@@ -1,0 +1,33 @@
+// Notices arrays whose readers want long series of a few cells, and suggests a second layout.
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "grid/cuts.h"
+#include "log/catalog.h"
+#include "log/users.h"
+
+namespace upwell {
+
+class LayoutAdvice {
+ public:
+  // Call with the cuts of one request, of which there must be some.
+  void Note(const Layout& layout, std::span<const Cut> cuts, MonotonicTime now);
+  // One sentence for each array, the same on every node.
+  std::vector<std::string> Give(const Catalog& catalog, const Rights& rights,
+                                MonotonicTime now) const;
+
+ private:
+  struct Waste {
+    std::int64_t bytes = 0;
+    MonotonicTime last;
+  };
+
+  std::map<ArrayId, Waste> wastes_;
+};
+
+}  // namespace upwell
