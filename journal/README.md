@@ -53,6 +53,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [The journal: frames in reused files](journal-segments.md)
 - [The archive's index: two trees for each shard](archive-index.md)
 - [A changed chunk is uploaded whole](long-chunks.md)
+- [A second layout is a hidden array](second-layout.md)
 - [S3 through AWS's libraries](s3-client.md)
 - [One owner for the archive](archive-owner.md)
 - [One commit for the parts of many processes](prepared-parts.md)

@@ -30,5 +30,8 @@ times. Cutting the steps too brings that to 6, for 6 pieces in each new chunk.
 **The tail.** Adding each step to the layout as it came would upload each of its chunks 512 times. Steps are added
 an eighth of a chunk at a time, which uploads it 4.5 times, or sooner where that averages under 1 MiB/s.
 
+**Losses.** The simulator found that a builder writes after the operator's last flush, so a restart on empty disks
+lost writes that nobody had made. A lost write to a copy now uncovers its steps, and the builder makes it again.
+
 The simulator catches three planted bugs: a write that leaves its steps covered, a claim that covers steps written
 under it, and a reader that trusts the cover that it last heard of.

@@ -37,6 +37,24 @@ bool Relies(const SecondLayout& layout, const Range& steps) {
          });
 }
 
+void Uncover(SecondLayout& layout, const Range& steps) {
+  layout.covered.Remove(steps.start, steps.stop);
+  for (auto& [place, claim] : layout.claims) claim.unwritten.Remove(steps.start, steps.stop);
+}
+
+using Revised = std::map<ArrayId, ArrayEntry>;
+
+void Install(Revised revised, LogState& state) {
+  if (revised.empty()) return;
+  Catalog catalog = *state.catalog;
+  for (auto& [id, array] : revised) {
+    TidyLayouts(array);
+    catalog.Preserve(array.spec.name, state.version);
+    catalog.Put(std::make_shared<const ArrayEntry>(std::move(array)));
+  }
+  state.catalog = std::make_shared<const Catalog>(std::move(catalog));
+}
+
 }  // namespace
 
 Result<ArrayEntry> NewCopyOf(const ArrayEntry& array, const pb::Edit::AddLayout& edit, ArrayId id,
@@ -122,27 +140,32 @@ Status CheckClaimed(const Catalog& catalog, const ArrayEntry& copy, const Box& b
 
 void UncoverWritten(LogState& state, const CommittedWrite& write) {
   if (Sabotaged("keep-written-steps-covered")) return;
-  std::map<ArrayId, std::shared_ptr<ArrayEntry>> changed;
+  Revised revised;
   for (const CommittedWrite::Part& part : write.parts) {
     const auto array = state.catalog->Find(part.array->id());
     const Range& steps = part.box[array->layout->order_dim];
     if (std::ranges::none_of(array->layouts, [&](auto& layout) { return Relies(layout, steps); }))
       continue;
-    std::shared_ptr<ArrayEntry>& entry = changed[array->id()];
-    if (!entry) entry = std::make_shared<ArrayEntry>(*array);
-    for (SecondLayout& layout : entry->layouts) {
-      layout.covered.Remove(steps.start, steps.stop);
-      for (auto& [place, claim] : layout.claims) claim.unwritten.Remove(steps.start, steps.stop);
-    }
+    for (SecondLayout& layout : revised.try_emplace(array->id(), *array).first->second.layouts)
+      Uncover(layout, steps);
   }
-  if (changed.empty()) return;
-  Catalog catalog = *state.catalog;
-  for (auto& [id, entry] : changed) {
-    TidyLayouts(*entry);
-    catalog.Preserve(entry->spec.name, state.version);
-    catalog.Put(std::move(entry));
+  Install(std::move(revised), state);
+}
+
+void UncoverLost(LogState& state, const pb::Losses& losses) {
+  if (losses.action() != pb::Losses::NOTE) return;
+  Revised revised;
+  for (const pb::LostPiece& piece : losses.pieces()) {
+    const auto copy = state.catalog->Find(ArrayId{piece.array()});
+    if (!copy || copy->original == ArrayId{}) continue;
+    const Range steps = copy->InsideOf({copy->id(), piece.step()})[copy->layout->order_dim];
+    ArrayEntry& array =
+        revised.try_emplace(copy->original, *state.catalog->Find(copy->original)).first->second;
+    SecondLayout& layout = *LayoutIn(array, piece.array());
+    Uncover(layout, steps);
+    layout.unbuilt.Add(steps.start, steps.stop);
   }
-  state.catalog = std::make_shared<const Catalog>(std::move(catalog));
+  Install(std::move(revised), state);
 }
 
 Status NoSuchLayout(const ArrayEntry& array) {

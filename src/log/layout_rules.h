@@ -20,6 +20,8 @@ Status CheckClaimed(const Catalog& catalog, const ArrayEntry& copy, const Box& b
                     std::uint64_t key);
 // Takes the steps that have just been written out of every cover and claim.
 void UncoverWritten(LogState& state, const CommittedWrite& write);
+// Has the steps of a copy that lost a write built again. No flush can wait for the builders.
+void UncoverLost(LogState& state, const pb::Losses& losses);
 
 Status NoSuchLayout(const ArrayEntry& array);
 Status BelongsToLayout(const ArrayEntry& copy);

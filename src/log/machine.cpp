@@ -133,7 +133,9 @@ Status LogMachine::ApplyRecord(const pb::Record& record, const CommittedWrite*& 
       state_.pulse = std::max(state_.pulse, Version{record.pulse()});
       return {};
     case pb::Record::kLosses:
-      return ApplyLosses(record.losses(), state_.shards.size(), state_.lost);
+      UPWELL_TRY(ApplyLosses(record.losses(), state_.shards.size(), state_.lost));
+      UncoverLost(state_, record.losses());
+      return {};
     case pb::Record::kRecoverable:
       return AcceptRecoveryPoint(Version{record.recoverable()});
     default:

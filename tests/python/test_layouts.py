@@ -51,7 +51,7 @@ def test_a_series_loads_little_through_every_interface(store, name, maps):
     array, cells = maps
     array.add_layout(chunks=SERIES)
     assert array.layouts == [upwell.Layout(SERIES, built=True, steps_behind=0, trouble="")]
-    assert store.list(name, hidden=True) == store.list(name)
+    assert not any("layout" in listed for listed in store.list(hidden=True))
     dataset = xr.open_dataset(store.url(name), engine="upwell")
     with array.snapshot() as snapshot:
         for read in (

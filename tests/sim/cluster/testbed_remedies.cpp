@@ -1,7 +1,10 @@
 // What the manual tells an operator to do after a loss, and the check that it costs nothing more.
+#include <fmt/ranges.h>
+
 #include <regex>
 
 #include "client/admin.h"
+#include "client/layouts.h"
 #include "client/losses.h"
 #include "client/metadata.h"
 #include "client/snapshots.h"
@@ -105,6 +108,12 @@ Task<bool> Testbed::RewriteLosses() {
     if (array == witness.arrays.end()) {
       status = (co_await Commit(client, {.edits = {edit::Remove{info.spec.name}}})).status();
       continue;
+    }
+    for (const LayoutInfo& layout : info.layouts) {
+      const std::string name =
+          fmt::format("{}/.layout-{}", info.spec.name, fmt::join(layout.chunks, "x"));
+      if (status.ok() && std::ranges::count(losses_, name, &Loss::array) > 0)
+        status = co_await RemoveLayout(client, ArrayId{info.id}, layout.chunks);
     }
     for (std::int64_t step = 0; step < info.spec.shape[0]; ++step) {
       for (const Box& tile : TilesOf(*array, step)) {
