@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "client/admin.h"
+#include "client/fetch.h"
 #include "scenarios/scenario.h"
 #include "wire/methods.h"
 
@@ -50,6 +51,31 @@ Duration TimeOf(Scenario& scenario, const Future<Status>& outcome) {
   const Duration began = scenario.world.now();
   EXPECT_EQ(scenario.Await(outcome).message(), "");
   return scenario.world.now() - began;
+}
+
+Task<> Guess(User& user, Box box) {
+  const Reader& reader = *user.handle.reader;
+  std::vector<std::byte> cells(box.cell_count() * reader.layout().cell_bytes());
+  ReadBuffer buffer(reader.layout(), std::span(&box, 1), cells.data());
+  buffer.guess = 1;
+  std::ignore = co_await Fetch(*user.client, reader, buffer, {}, {});
+}
+
+TEST(Overload, AGuessThatIsCalledOffLeavesItsChunkOnTheDisk) {
+  NodeOptions options = Scenario::Nodes(3);
+  options.prefetch = "off";
+  Scenario scenario(options);
+  User& guesser = scenario.AddUser("guesser");
+  User& reader = scenario.AddUser("reader");
+  GoCold(scenario, reader, 100ms);
+  guesser.process.Spawn(Guess(guesser, scenario.one_chunk));
+  scenario.world.RunFor(80ms);
+  guesser.process.Kill();
+  scenario.world.RunFor(1s);
+  EXPECT_EQ(Total(scenario, "cancelled_requests"), 1);
+  EXPECT_LT(TimeOf(scenario, scenario.Read(reader, scenario.one_chunk)), 100ms);
+  scenario.cluster.archive.conditions = {};
+  EXPECT_EQ(scenario.Finish(), "");
 }
 
 TEST(Overload, ASharedLoadOutlivesTheReaderThatBeganIt) {
