@@ -231,6 +231,33 @@ TEST(FoundBugs, ACandidateThatWaitsForEtcdStillSendsHeartbeats) {
   EXPECT_EQ(scenario.Finish(), "");
 }
 
+TEST(FoundBugs, AFetchOfPiecesDoesNotWaitForANodeThatWasExpelled) {
+  NodeOptions options = Scenario::Nodes(5);
+  options.shards = 1;
+  Scenario scenario(options);
+  scenario.cluster.archive.read_only = true;
+  ASSERT_TRUE(scenario.Await(scenario.Write(scenario.AddUser("user"), scenario.one_chunk)).ok());
+  std::vector<Machine*> keepers = scenario.Keepers();
+  std::ranges::sort(keepers, {}, &Machine::index);  // The order in which they are asked.
+  scenario.Hold([&](const Message& message) {
+    return message.Calls<FetchPiecesMethod>() && message.to == keepers[0]->host;
+  });
+  Scope draining;
+  scenario.world.Run(
+      [&]() -> Task<> { co_return draining.Spawn(scenario.testbed.Drain(*keepers[1])); }());
+  std::uint64_t joiner = 0;
+  scenario.AwaitRecord([&joiner](const pb::Record& record) {
+    if (record.has_move()) joiner = record.move().member();
+    return record.has_move();
+  });
+  scenario.AwaitHeld();
+  keepers[0]->process->Pause();
+  scenario.AwaitRecord(IsExpulsion);
+  EXPECT_TRUE(scenario.LogsWithin(1s, [joiner](const pb::Record& record) {
+    return record.move().member() == joiner && record.move().role() == pb::ROLE_SERVING;
+  }));
+}
+
 TEST(FoundBugs, ARecoveredClusterDoesNotWaitForItsFounders) {
   World world;
   Testbed testbed(world, {Scenario::Nodes(3)});

@@ -1,6 +1,7 @@
 #include "node/write/peer_pieces.h"
 
 #include "base/limits.h"
+#include "base/scope.h"
 #include "log/encoding.h"
 #include "wire/peer_names.h"
 
@@ -9,6 +10,7 @@ namespace {
 
 constexpr std::size_t kDiskReadsAtOnce = 8;
 constexpr int kFetchTimeouts = 3;
+constexpr int kLooksPerTimeout = 8;
 
 }  // namespace
 
@@ -34,7 +36,7 @@ Task<Status> PeerPieces::Fetch(ShardId shard, std::span<Wanted> wanted, bool* me
   if (members_lack != nullptr) *members_lack = true;
   for (const Source& source : sources) {
     if (std::ranges::none_of(wanted, &Wanted::lacking)) break;
-    if ((co_await FetchFrom(state.AddressOf(source.node), wanted)).ok()) continue;
+    if ((co_await FetchUntilExpelled(source.node, wanted)).ok()) continue;
     all_answered = false;
     if (source.rank == 0 && members_lack != nullptr) *members_lack = false;
   }
@@ -50,6 +52,19 @@ Task<Status> PeerPieces::Fetch(ShardId shard, std::span<Wanted> wanted, bool* me
       Code::kDataLoss,
       "both copies of a write to chunk {} are lost; write the whole chunk again, or drop it",
       chunk);
+}
+
+// A busy node is worth a long wait, but a dead one would hold up the commits that need the copy.
+Task<Status> PeerPieces::FetchUntilExpelled(NodeId node, std::span<Wanted> wanted) {
+  const MemberId member = log_.state().nodes.at(node).member;
+  Status fetched;
+  Scope call;
+  call.Spawn(Into(FetchFrom(log_.state().AddressOf(node), wanted), fetched));
+  while (!co_await call.Join(Now() + options_.failure_timeout / kLooksPerTimeout)) {
+    if (!log_.state().InGoodStanding(member))
+      co_return Error(Code::kUnavailable, "node {} is down", Raw(node));
+  }
+  co_return fetched;
 }
 
 Task<Status> PeerPieces::FetchFrom(std::string address, std::span<Wanted> wanted) {

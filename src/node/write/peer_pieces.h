@@ -32,6 +32,7 @@ class PeerPieces {
   Answered<FetchPiecesMethod> Serve(const pb::FetchPiecesRequest& request);
 
  private:
+  Task<Status> FetchUntilExpelled(NodeId node, std::span<Wanted> wanted);
   Task<Status> FetchFrom(std::string address, std::span<Wanted> wanted);
 
   const LogView& log_;
