@@ -24,6 +24,7 @@ constexpr std::int64_t kMessagesInFlight = 32;
 constexpr std::int64_t kChunkDiscount = 16;
 // And each piece as this many bytes, for what a node spends on finding it.
 constexpr std::int64_t kLeastPieceCostBytes = 2 * kKiB;
+constexpr std::size_t kLeastScanPieces = 65'536;
 constexpr std::int64_t kLargeReadMessages = 8;
 // Its reader may come to wait for a guess, and then tries for itself.
 constexpr Duration kGuessTimeout = 2s;
@@ -298,6 +299,7 @@ pb::ReadRequest RequestFor(const Client& client, const Reader& reader, const Rea
   request.set_may_redirect(share.history.may_redirect);
   request.set_spread(share.history.spread);
   request.set_reader(Raw(reader.id(client)));
+  request.set_scan(buffer.pieces >= kLeastScanPieces);
   request.set_overdue(share.history.overdue);
   request.set_guess(buffer.guess != 0);
   request.set_written(share.history.written);

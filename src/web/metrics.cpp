@@ -11,14 +11,15 @@ namespace upwell {
 namespace {
 
 std::string FormatHistogram(const Counters& counters, const std::string& name) {
-  std::string text = fmt::format("# TYPE upwell_{}_seconds histogram\n", name);
+  std::string text = fmt::format("# TYPE upwell_{}_duration_seconds histogram\n", name);
   std::int64_t count = 0;
   for (const std::string_view bound : Histogram::kBounds) {
     count += CounterOf(counters, Histogram::Bucket(name, bound));
-    text += fmt::format("upwell_{}_seconds_bucket{{le=\"{}\"}} {}\n", name, bound, count);
+    text += fmt::format("upwell_{}_duration_seconds_bucket{{le=\"{}\"}} {}\n", name, bound, count);
   }
-  return text + fmt::format("upwell_{0}_seconds_sum {1}\nupwell_{0}_seconds_count {2}\n", name,
-                            CounterOf(counters, name + "_ns") / 1e9, count);
+  return text +
+         fmt::format("upwell_{0}_duration_seconds_sum {1}\nupwell_{0}_duration_seconds_count {2}\n",
+                     name, CounterOf(counters, name + "_ns") / 1e9, count);
 }
 
 }  // namespace
@@ -31,7 +32,6 @@ std::string FormatMetrics(const Counters& counters) {
         CutSuffix(stem, "_ns") &&
         counters.contains(Histogram::Bucket(stem, Histogram::kBounds.back()))) {
       text += FormatHistogram(counters, stem);
-      continue;
     }
     std::string name = "upwell_" + counter;
     const bool level = CutSuffix(name, "_now");

@@ -178,3 +178,17 @@ def test_nodes_whose_directory_has_the_admins_token_still_keep_a_role_of_their_o
     sst = cluster.connect(credentials=credentials / "writer")["forecast/sst"]
     sst[:] = 6
     assert (cluster.connect(credentials=credentials / "reader")["forecast/sst"][:] == 6).all()
+
+
+def test_top_and_status_show_who_reads(cluster):
+    name = '<b>Zoë "Z"</b>'
+    credentials = add(cluster, name, "--priority", "high")
+    cluster.connect(credentials=credentials, priority="high")["forecast/sst"][:]
+    loads = json.loads(cluster.run("status", "--json").stdout)["loads"]
+    of_user, of_client = (load for load in loads if load["user"] == name)
+    assert (of_user["client"], of_user["priority"]) == ("", "high")
+    assert of_client["read_bytes_per_s"] == pytest.approx(of_user["read_bytes_per_s"])
+    assert of_client["read_bytes_per_s"] > 0
+    shown = cluster.run("top", "--count=1").stdout
+    assert name in shown
+    assert of_client["client"] in shown

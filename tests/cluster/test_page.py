@@ -12,6 +12,12 @@ from harness import ROOT, wait_until
 from playwright.sync_api import expect, sync_playwright
 
 expect.set_options(timeout=60_000)
+PLAIN_METRIC = r"# TYPE (?P<plain>\w+) (?:gauge|counter)\n(?P=plain) [-+.e\d]+\n"
+HISTOGRAM = (
+    r'# TYPE (?P<name>\w+) histogram\n(?:(?P=name)_bucket\{le="[.\d]+"\} \d+\n)+'
+    r'(?P=name)_bucket\{le="\+Inf"\} (?P<all>\d+)\n'
+    r"(?P=name)_sum [-+.e\d]+\n(?P=name)_count (?P=all)\n"
+)
 
 
 def token_of(cluster):
@@ -51,10 +57,11 @@ def test_metrics_need_a_token_and_have_all_that_the_alerts_use(make_cluster):
     for port in ports:
         status, text = get(port, "/metrics", token_of(cluster), tls=tls)
         assert status == 200
-        assert re.fullmatch(r"(# TYPE (\w+) (gauge|counter)\n\2 [-+.e\d]+\n)+", text)
+        assert re.fullmatch(f"(?:{PLAIN_METRIC}|{HISTOGRAM})+", text)
         for name, value in re.findall(r"^(\w+) (.*)", text, re.MULTILINE):
             totals[name] = totals.get(name, 0) + float(value)
-    assert totals["upwell_reads_total"] == 1
+    assert totals["upwell_reads_total"] == totals["upwell_read_wait_duration_seconds_count"] == 1
+    assert totals["upwell_commit_duration_seconds_count"] == 1
     assert totals["upwell_cluster_shards"] == 64  # From one node only.
     assert totals.keys() >= set(re.findall(r"upwell_\w+", (ROOT / "deploy/alerts.yml").read_text()))
 

@@ -11,6 +11,8 @@ constexpr std::int64_t kMinRedirectedBytes = 16 * kKiB;
 constexpr std::uint32_t kBacklogDivisor = 3;
 // A larger request is a scan, which is spread over many nodes as it is.
 constexpr std::size_t kMaxCrowdedCuts = 64;
+// Loads of chunks this small may go without a share of memory, since few requests have many.
+constexpr std::int64_t kMaxUncountedChunkBytes = 32 * kKiB;
 
 // The images that have to be loaded, and may then wait for others of the same output.
 std::int64_t WaitingBytes(Images& images, const ReadPlan& plan) {
@@ -156,15 +158,21 @@ Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& 
       misses.push_back(i);
     }
   }
-  if (!request.guess())
+  // Choosing a victim for each of a million small chunks would take far longer than reading them.
+  const bool passes_by = request.scan() && plan.layout->chunk_bytes() <= kMaxUncountedChunkBytes &&
+                         memory_.used_bytes() > options_.memory_bytes / 2;
+  if (!request.guess() && !passes_by)
     service_.Learn(plan.layout, std::move(chunks), ReaderId{request.reader()}, request.hint());
   co_await cutter.Copy();
   Tier slowest = Tier::kMemory;
   if (!misses.empty()) {
     UPWELL_CO_TRY(co_await ForEach(
         misses.size(), ImageService::kLoadsAtOnce, [&](std::size_t i) -> Task<Status> {
-          const auto loaded =
-              co_await service_.Load(plan.layout, plan.selected.cuts[misses[i]].chunk, plan.moment);
+          const auto use = passes_by && !ticket->IsCold(misses[i])
+                               ? std::nullopt
+                               : std::optional(MemoryUse::kLoads);
+          const auto loaded = co_await service_.Load(
+              plan.layout, plan.selected.cuts[misses[i]].chunk, plan.moment, use);
           UPWELL_CO_TRY(loaded);
           ticket->NoteLoaded(misses[i]);
           cutter.Take(misses[i], loaded->image);
