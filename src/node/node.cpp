@@ -159,6 +159,7 @@ class Node {
     Route<WarmMethod>(inspector_, &Inspector::Warm);
     Route<HeartbeatMethod>(members_, &MemberService::Heartbeat);
     Route<PollMethod>(members_, &MemberService::Poll);
+    Route<ProbeMethod>(observers_, &Observers::Probe);
     Route<ProposeMethod>(members_, &MemberService::Propose);
     Route<EvictMethod>(inspector_, &Inspector::Evict);
     Route<LossesMethod>(losses_, &LossService::Serve);
@@ -217,14 +218,15 @@ class Node {
   Barriers barriers_{log_, options_, counters_, follower_};
   AccessControl access_{log_, barriers_};
   ReaderLeases leases_{log_, barriers_, access_, caller_, counters_};
-  Relay relay_{log_, options_, barriers_};
+  Relay relay_{log_, options_, follower_, barriers_};
   Appender appender_{log_,    options_, world_.runtime, world_.log,
                      caller_, replica_, follower_,      barriers_};
   Membership membership_{log_,       options_,  world_.runtime, world_.disk, archive_,
                          world_.log, exit_,     replica_,       bookmark_,   follower_,
                          barriers_,  appender_, leases_};
   Election election_{log_, options_, caller_, counters_, appender_, [this] { return Vitals(); }};
-  ShardMover mover_{log_, options_, counters_, appender_, election_};
+  Observers observers_{log_, options_, caller_};
+  ShardMover mover_{log_, options_, counters_, appender_, election_, observers_};
   PulseKeeper pulse_{log_, archive_, appender_};
   Checkpointer checkpointer_{log_,   options_,   world_.runtime, archive_,
                              pulse_, world_.log, appender_};

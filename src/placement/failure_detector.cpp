@@ -4,15 +4,23 @@
 
 #include <algorithm>
 
+#include "base/sabotage.h"
+
 namespace upwell {
 namespace {
 
 // When half or more are silent, the fault is more likely the judge's. The others then have time to
 // replace it.
 constexpr int kPatienceWhenOutnumbered = 8;
+// A member that only others can reach still serves, but cannot join a shard or finish write-back.
+constexpr int kPatienceInDoubt = 4;
+constexpr std::size_t kObservers = 2;
 // A slow disk is a fault only if it is far slower than its peers; otherwise it is load.
 constexpr int kSlowDiskTimeouts = 2;
 constexpr int kSlowDiskFactor = 20;
+// Idle peers have no lag, so they say nothing of what a load does to a disk. Every write goes to
+// two nodes, so load shows in at least one more. Such disks get this many timeouts.
+constexpr int kSlowDiskTimeoutsInCompany = 10;
 // A node expelled for its disk gets no shards for this many timeouts, so that it cannot flap.
 constexpr int kShunTimeouts = 15;
 
@@ -28,6 +36,7 @@ std::set<MemberId> Seated(const LogState& state) {
 
 void FailureDetector::Heard(MemberId member, Vitals vitals, MonotonicTime now) {
   records_[member] = {now, true, vitals};
+  if (vitals.disk_lag > timeout_ / 2) lagged_at_[member] = now;
 }
 
 void FailureDetector::SilentSince(MemberId member, MonotonicTime since) {
@@ -35,13 +44,17 @@ void FailureDetector::SilentSince(MemberId member, MonotonicTime since) {
 }
 
 bool FailureDetector::DiskIsBad(const Record& record, Duration usual_lag) const {
+  const bool in_company = lagged_at_.size() > 1 && !Sabotaged("blame-loaded-disk");
+  const int timeouts = in_company ? kSlowDiskTimeoutsInCompany : kSlowDiskTimeouts;
   return record.vitals.disk_failed ||
-         record.vitals.disk_lag >
-             std::max(kSlowDiskTimeouts * timeout_, kSlowDiskFactor * usual_lag);
+         record.vitals.disk_lag > std::max(timeouts * timeout_, kSlowDiskFactor * usual_lag);
 }
 
 std::vector<MemberId> FailureDetector::ToExpel(const LogState& state, MonotonicTime now) {
   std::erase_if(records_, [&](const auto& record) { return !state.InGoodStanding(record.first); });
+  std::erase_if(lagged_at_, [&](const auto& lagged) {
+    return !records_.contains(lagged.first) || now - lagged.second > kSlowDiskTimeouts * timeout_;
+  });
   const Duration absence = now - std::exchange(last_tick_, now);
   if (absence > timeout_ / 4) {
     for (auto& [id, record] : records_)
@@ -64,7 +77,8 @@ std::vector<MemberId> FailureDetector::ToExpel(const LogState& state, MonotonicT
   std::vector<MemberId> expel;
   for (const auto& [id, record] : records_) {
     const NodeId node = state.members.at(id).node;
-    if (now - record.last_heard > patience) {
+    const Duration in_doubt = record.in_doubt ? kPatienceInDoubt * timeout_ : 0ns;
+    if (now - record.last_heard > std::max(patience, in_doubt)) {
       expel.push_back(id);
     } else if (DiskIsBad(record, usual_lag)) {
       // Also if it has no seat: an earlier committer may have expelled it.
@@ -78,10 +92,40 @@ std::vector<MemberId> FailureDetector::ToExpel(const LogState& state, MonotonicT
   return expel;
 }
 
+std::vector<FailureDetector::Inquiry> FailureDetector::ToAskAbout(MemberId judge,
+                                                                  MonotonicTime now) {
+  std::vector<Inquiry> inquiries;
+  if (records_.size() <= 2) return inquiries;
+  std::vector<MemberId> heard;
+  for (const auto& [id, record] : records_) {
+    if (id != judge && record.ever_heard && now - record.last_heard <= timeout_ / 2)
+      heard.push_back(id);
+  }
+  for (auto& [id, record] : records_) {
+    if (now - record.last_heard <= timeout_ / 2) continue;
+    if (record.asked_about && now - *record.asked_about <= timeout_ / 2) continue;
+    record.in_doubt |= !record.asked_about;
+    if (heard.empty()) continue;
+    record.asked_about = now;
+    Inquiry& inquiry = inquiries.emplace_back(Inquiry{id, {}});
+    while (inquiry.observers.size() < std::min(kObservers, heard.size()))
+      inquiry.observers.push_back(heard[next_observer_++ % heard.size()]);
+  }
+  return inquiries;
+}
+
+void FailureDetector::Observed(MemberId suspect, bool answers) {
+  const auto record = records_.find(suspect);
+  if (record != records_.end() && record->second.asked_about) record->second.in_doubt = answers;
+}
+
 std::string FailureDetector::Charge(MemberId member, MonotonicTime now) const {
   const Record& record = records_.at(member);
   if (now - record.last_heard > timeout_) {
-    return fmt::format("it has been silent for {} ms", (now - record.last_heard) / 1ms);
+    // After a restart this is the node's last run, and its new one may still be reading the log.
+    if (!record.ever_heard) return "it has not been heard since this node became the committer";
+    return fmt::format("it has been silent for {} ms{}", (now - record.last_heard) / 1ms,
+                       record.in_doubt ? ", though perhaps only to this node" : "");
   }
   if (record.vitals.disk_failed) return "its disk has failed";
   return fmt::format("its disk lags by {} ms", record.vitals.disk_lag / 1ms);

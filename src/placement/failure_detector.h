@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -20,6 +21,11 @@ struct Vitals {
 // One term of one committer. Reads no clock. A wrong verdict costs time, never data.
 class FailureDetector {
  public:
+  struct Inquiry {
+    MemberId suspect;
+    std::vector<MemberId> observers;
+  };
+
   FailureDetector(Duration timeout, MonotonicTime now) : timeout_(timeout), last_tick_(now) {}
 
   void Heard(MemberId member, Vitals vitals, MonotonicTime now);
@@ -28,6 +34,11 @@ class FailureDetector {
 
   // Call several times in each timeout. Time in which it was not called counts against nobody.
   std::vector<MemberId> ToExpel(const LogState& state, MonotonicTime now);
+
+  // Call after `ToExpel`. Gives the members that have been silent for half a timeout, and who
+  // should try to reach each. Until an observer has failed to, they get several timeouts.
+  std::vector<Inquiry> ToAskAbout(MemberId judge, MonotonicTime now);
+  void Observed(MemberId suspect, bool answers);
 
   // For a member that `ToExpel` has just given, in plain words.
   std::string Charge(MemberId member, MonotonicTime now) const;
@@ -40,13 +51,17 @@ class FailureDetector {
     MonotonicTime last_heard;
     bool ever_heard = false;
     Vitals vitals = {};
+    std::optional<MonotonicTime> asked_about = {};  // In the present silence.
+    bool in_doubt = false;
   };
 
   bool DiskIsBad(const Record& record, Duration usual_lag) const;
 
   Duration timeout_;
   MonotonicTime last_tick_;
+  std::size_t next_observer_ = 0;
   std::map<MemberId, Record> records_;
+  std::map<MemberId, MonotonicTime> lagged_at_;  // Those whose disks have lately been slow.
   std::map<NodeId, MonotonicTime> shunned_until_;
 };
 

@@ -35,6 +35,7 @@ if(UPWELL_SABOTAGE)
           lease-despite-intent
           leave-before-lease-ends
           read-freed-version
+          relay-skips-barrier
           release-before-archived
           reuse-tickets
           serve-revoked-user

@@ -29,12 +29,13 @@ pb::Record HomesRecord(const LogState& state, const std::set<NodeId>& nodes) {
 }  // namespace
 
 ShardMover::ShardMover(const LogView& log, const NodeOptions& options, Counters& counters,
-                       Appender& appender, const Election& election)
+                       Appender& appender, const Election& election, Observers& observers)
     : log_(log),
       options_(options),
       expulsions_(counters["expulsions"]),
       appender_(appender),
-      election_(election) {}
+      election_(election),
+      observers_(observers) {}
 
 void ShardMover::OnRecord(const AppliedRecord& applied) {
   const pb::Record& record = applied.record;
@@ -54,6 +55,7 @@ void ShardMover::OnHeartbeat(const pb::HeartbeatRequest& heartbeat) {
 }
 
 Task<> ShardMover::Run() {
+  Scope inquiries;
   for (;;) {
     co_await Sleep(options_.failure_timeout / kTicksPerTimeout);
     if (!log_.IsCommitter()) continue;
@@ -62,10 +64,18 @@ Task<> ShardMover::Run() {
       const auto [predecessor, last_answer] = election_.predecessor();
       detector_->SilentSince(predecessor, last_answer);
     }
-    if (!(co_await appender_.AppendAll(Plan())).ok()) {
-      planned_for_ = {};
+    std::vector<pb::Record> records = Plan();
+    if (!Sabotaged("expel-unobserved")) {
+      for (auto& inquiry : detector_->ToAskAbout(log_.self(), Now()))
+        inquiries.Spawn(Inquire(std::move(inquiry)));
     }
+    if (!(co_await appender_.AppendAll(std::move(records))).ok()) planned_for_ = {};
   }
+}
+
+Task<> ShardMover::Inquire(FailureDetector::Inquiry inquiry) {
+  const std::optional<bool> answers = co_await observers_.Hear(inquiry.suspect, inquiry.observers);
+  if (answers && detector_) detector_->Observed(inquiry.suspect, *answers);
 }
 
 std::vector<pb::Record> ShardMover::Plan() {

@@ -6,6 +6,7 @@
 #include "base/counters.h"
 #include "node/common/options.h"
 #include "node/member/election.h"
+#include "node/member/observers.h"
 #include "node/replica/log_view.h"
 #include "placement/failure_detector.h"
 
@@ -14,7 +15,7 @@ namespace upwell {
 class ShardMover {
  public:
   ShardMover(const LogView& log, const NodeOptions& options, Counters& counters, Appender& appender,
-             const Election& election);
+             const Election& election, Observers& observers);
 
   void OnRecord(const AppliedRecord& applied);
 
@@ -30,6 +31,7 @@ class ShardMover {
   std::int64_t ShardsMoving() const;
 
  private:
+  Task<> Inquire(FailureDetector::Inquiry inquiry);
   std::vector<pb::Record> Plan();
   // Leaves some joins for later, if there are very many unarchived commits.
   std::vector<pb::Move> PaceJoins(std::vector<pb::Move> moves);
@@ -40,6 +42,7 @@ class ShardMover {
   std::int64_t& expulsions_;
   Appender& appender_;
   const Election& election_;
+  Observers& observers_;
   std::optional<FailureDetector> detector_;
   // Every node notes this, so that a new committer has already been waiting.
   std::map<MemberId, MonotonicTime> seen_expelled_;

@@ -28,7 +28,10 @@ struct NodeLimits {
   std::int64_t looks_per_round_of_joins = 4'000'000;
   // Of pieces on this node whose writes have yet to commit. Past it, writers wait.
   std::int64_t intents = 2 * kMaxChunksPerWrite;
-  // The committer keeps these to relay. A member that lags further reads from etcd.
+  // With more members than this, they follow the committer through a relay in each group of nodes.
+  std::int64_t direct_followers = 96;
+  std::int64_t relay_group_nodes = 16;
+  // The committer and the relays keep these. A member that lags further reads from etcd.
   std::size_t relayed_batches = 4096;
   // That a joining member asks for in one request.
   std::size_t pieces_per_fetch = 1024;

@@ -43,9 +43,9 @@ Task<Status> Barriers::Join(bool lazy) {
 
 Task<> Barriers::Serve() {
   for (;;) {
-    // The committer's own steady barriers are the ones that all lease renewals share.
+    // The steady barriers of the committer and the relays are the ones that lease renewals share.
     if (!barrier_wanted_) co_await barrier_asked_.Wait(Now() + follower_.RenewalPeriod());
-    if (!barrier_wanted_ && !log_.IsCommitter()) continue;
+    if (!barrier_wanted_ && !follower_.HasFollowers()) continue;
     barrier_wanted_ = false;
     const Future<Status> barrier = std::exchange(next_barrier_, {});
     // One lost request to etcd must not hold up every read until it times out.
@@ -63,24 +63,26 @@ Task<> Barriers::Serve() {
 Task<> Barriers::RenewLease() {
   for (;;) {
     co_await Sleep(follower_.RenewalPeriod());
-    if (!log_.IsCommitter()) (void)co_await PassOne(pb::FollowRequest::WAIT_LAZY_BARRIER);
+    if (!follower_.HasFollowers()) (void)co_await PassOne(pb::FollowRequest::WAIT_LAZY_BARRIER);
   }
 }
 
 Task<Status> Barriers::PassOne(pb::FollowRequest::Wait wait) {
   const MonotonicTime began = Now();
-  const Duration timeout = options_.failure_timeout;
   Status status(Code::kUnavailable, "");
-  if (!log_.IsCommitter() && began >= shun_relay_until_) {
-    status = co_await follower_.Follow(wait, timeout / 3);
+  if (!log_.IsCommitter() && began >= shun_peers_until_) {
+    status = co_await follower_.Follow(wait);
     if (!status.ok()) {
-      shun_relay_until_ = Now() + timeout;
+      shun_peers_until_ = Now() + options_.failure_timeout;
       ++counters_["relay_failures"];
     }
   }
   if (!status.ok()) {
     while (!log_.IsCommitter() && Now() < next_direct_) co_await SleepUntil(next_direct_);
-    next_direct_ = Now() + kDirectGapPerMember * std::ssize(log_.state().members);
+    // A relay asks for its whole group.
+    const RelayTree::Place& place = follower_.place();
+    const std::int64_t askers = place.relays ? place.branches : std::ssize(log_.state().members);
+    if (!Sabotaged("flood-etcd")) next_direct_ = Now() + kDirectGapPerMember * askers;
     status = co_await follower_.DirectBarrier();
   }
   UPWELL_CO_TRY(status);

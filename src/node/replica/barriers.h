@@ -47,7 +47,7 @@ class Barriers {
   Lease lease_;
   bool gave_up_lease_ = false;
   std::optional<MonotonicTime> last_barrier_;
-  MonotonicTime shun_relay_until_ = MonotonicTime::min();
+  MonotonicTime shun_peers_until_ = MonotonicTime::min();
   MonotonicTime next_direct_ = MonotonicTime::min();
   Future<Status> next_barrier_;
   bool barrier_wanted_ = false;

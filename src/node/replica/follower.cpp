@@ -1,6 +1,5 @@
 #include "node/replica/follower.h"
 
-#include "node/replica/call_committer.h"
 #include "node/replica/log_bookmark.h"
 
 namespace upwell {
@@ -11,6 +10,8 @@ constexpr Duration kRetryDelay = 20ms;
 // it about 40 us, most of it to wake the member.
 constexpr Duration kPollGapPerMember = 300us;
 constexpr int kMaxEmptyReads = 100;
+// A node that is catching up still has heartbeats to send.
+constexpr Duration kLongestApplying = 5ms;
 
 }  // namespace
 
@@ -27,11 +28,11 @@ Task<> Follower::Run() {
       co_await log_.NextBatch();
       continue;
     }
+    const std::int64_t pollers =
+        place().relay == MemberId{} ? place().branches : options_.limits.direct_followers;
     const MonotonicTime next_poll =
-        Now() +
-        std::min<Duration>(kPollGapPerMember * std::ssize(log_.state().members), RenewalPeriod());
-    const Status status =
-        co_await Follow(pb::FollowRequest::WAIT_FOR_NEWS, options_.failure_timeout);
+        Now() + std::min<Duration>(kPollGapPerMember * pollers, RenewalPeriod());
+    const Status status = co_await Follow(pb::FollowRequest::WAIT_FOR_NEWS);
     if (log_.state().committer == committer)
       co_await SleepUntil(status.ok() ? next_poll : Now() + kRetryDelay);
   }
@@ -50,21 +51,39 @@ Task<Status> Follower::DirectBarrier() {
   co_return co_await ReadThrough(*end);
 }
 
-Task<Status> Follower::Follow(pb::FollowRequest::Wait wait, Duration timeout) {
+Task<Status> Follower::Follow(pb::FollowRequest::Wait wait) {
+  const Duration timeout = options_.failure_timeout;
+  const bool news = wait == pb::FollowRequest::WAIT_FOR_NEWS;
+  if (const MemberId relay = place().relay; relay != MemberId{} && Now() >= shun_relay_until_) {
+    // Long enough for the relay to give up on the committer and ask etcd. Otherwise a committer
+    // that is late would get every member's requests on top.
+    if ((co_await Ask(relay, wait, news ? timeout : timeout / 2)).ok()) co_return Status();
+    shun_relay_until_ = Now() + timeout;
+    // The lease has little time left, and `Run` may still be waiting for that relay.
+    if (!news) wait = pb::FollowRequest::WAIT_BARRIER;
+  }
+  co_return co_await Ask(log_.state().committer, wait, news ? timeout : timeout / 3);
+}
+
+Task<Status> Follower::Ask(MemberId source, pb::FollowRequest::Wait wait, Duration timeout) {
+  if (source == MemberId{} || source == log_.self()) {
+    co_return Error(Code::kUnavailable, "there is no committer to follow");
+  }
   pb::FollowRequest request;
+  request.mutable_followers()->swap(progress_);
   request.set_cluster_id(log_.state().found.cluster_id());
   request.set_member(Raw(log_.self()));
   request.set_last_batch(log_.state().last_batch);
   request.set_wait(wait);
   const MonotonicTime deadline = Now() + timeout;
-  const auto reply = co_await CallCommitter<FollowMethod>(caller_, log_, request, timeout);
+  const auto reply = co_await caller_.Call<FollowMethod>(log_.AddressOf(source), request, deadline);
   UPWELL_CO_TRY(reply);
   std::uint64_t number = request.last_batch();
   std::size_t offset = 0;
   for (const std::uint32_t size : reply->message.batch_bytes()) {
     if (size > reply->cells.size() - offset)
       co_return Error(Code::kUnavailable, "malformed batches");
-    replica_.Apply(++number, reply->cells.Slice(offset, size));
+    co_await Apply(++number, reply->cells.Slice(offset, size));
     offset += size;
   }
   // A lease renewal brings no batches. They are on their way to `Run`.
@@ -72,6 +91,15 @@ Task<Status> Follower::Follow(pb::FollowRequest::Wait wait, Duration timeout) {
          log_.state().last_batch < reply->message.end() && co_await log_.NextBatch(deadline)) {
   }
   co_return co_await ReadThrough(reply->message.end());
+}
+
+Task<> Follower::Apply(std::uint64_t number, Bytes batch) {
+  const MonotonicTime began = Now();
+  replica_.Apply(number, batch);
+  applied_without_pause_ += Now() - began;
+  if (applied_without_pause_ < kLongestApplying) co_return;
+  applied_without_pause_ = {};
+  co_await Yield();
 }
 
 Task<Status> Follower::ReadThrough(std::uint64_t end) {
@@ -84,7 +112,7 @@ Task<Status> Follower::ReadThrough(std::uint64_t end) {
     if (!batches.ok() || exit_.ready() || empty_reads > kMaxEmptyReads) {
       co_return Error(Code::kUnavailable, "cannot read the log: {}", batches.status().message());
     }
-    for (const std::string& batch : *batches) replica_.Apply(number++, Bytes::Copy(batch));
+    for (const std::string& batch : *batches) co_await Apply(number++, Bytes::Copy(batch));
     if (batches->empty()) {
       ++empty_reads;
       co_await Sleep(kRetryDelay / 4);

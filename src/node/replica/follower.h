@@ -1,9 +1,10 @@
-// Brings batches to a node's copy of the log: from the committer, or from etcd if that fails.
+// Brings batches to a node's copy of the log: from its relay, the committer, or else etcd.
 #pragma once
 
 #include "node/common/exit.h"
 #include "node/common/options.h"
 #include "node/replica/log_view.h"
+#include "node/replica/relay_tree.h"
 #include "node/replica/replica.h"
 #include "rpc/caller.h"
 #include "runtime/log_store.h"
@@ -25,15 +26,24 @@ class Follower {
 
   Task<> Run();
 
-  // Asks the committer once, and applies the log as far as its answer says.
-  Task<Status> Follow(pb::FollowRequest::Wait wait, Duration timeout);
+  // Asks its relay, or the committer if it has none that answers, and applies the log as far as
+  // the answer says.
+  Task<Status> Follow(pb::FollowRequest::Wait wait);
   // A barrier straight from etcd, shared with nobody.
   Task<Status> DirectBarrier();
 
   // How often a member renews its lease. It also polls the committer at least that often.
   Duration RenewalPeriod() const;
 
+  const RelayTree::Place& place() const { return tree_.place(); }
+  // Whether others take their barriers from this node.
+  bool HasFollowers() const { return log_.IsCommitter() || place().relays; }
+  // The next request tells the committer that a follower has applied this batch.
+  void PassOnProgress(MemberId follower, std::uint64_t batch) { progress_[Raw(follower)] = batch; }
+
  private:
+  Task<Status> Ask(MemberId source, pb::FollowRequest::Wait wait, Duration timeout);
+  Task<> Apply(std::uint64_t number, Bytes batch);
   Task<Status> ReadThrough(std::uint64_t end);
 
   const LogView& log_;
@@ -42,6 +52,10 @@ class Follower {
   Caller& caller_;
   ExitSignal& exit_;
   Replica& replica_;
+  RelayTree tree_{log_, options_.limits};
+  MonotonicTime shun_relay_until_ = MonotonicTime::min();
+  google::protobuf::Map<std::uint64_t, std::uint64_t> progress_;
+  Duration applied_without_pause_{};
 };
 
 }  // namespace upwell

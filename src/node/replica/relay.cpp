@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/sabotage.h"
+
 namespace upwell {
 namespace {
 
@@ -12,8 +14,7 @@ constexpr std::int64_t kMaxRecentBytes = 4 * kMiB;
 void Relay::OnBatch(const Bytes& batch) {
   recent_bytes_ += std::ssize(batch);
   recent_.push_back(batch);
-  // Only the committer relays.
-  while (recent_bytes_ > (log_.IsCommitter() ? kMaxRecentBytes : 0) ||
+  while (recent_bytes_ > (follower_.HasFollowers() ? kMaxRecentBytes : 0) ||
          recent_.size() > options_.limits.relayed_batches) {
     recent_bytes_ -= std::ssize(recent_.front());
     recent_.pop_front();
@@ -21,12 +22,15 @@ void Relay::OnBatch(const Bytes& batch) {
 }
 
 Answered<FollowMethod> Relay::Follow(const pb::FollowRequest& request) {
-  if (!log_.IsCommitter() || request.cluster_id() != log_.state().found.cluster_id()) {
-    co_return Error(Code::kWrongNode, "this node is not the committer");
+  if (!follower_.HasFollowers() || request.cluster_id() != log_.state().found.cluster_id()) {
+    co_return Error(Code::kWrongNode, "this node does not relay the log");
   }
+  for (const auto& [member, batch] : request.followers()) NoteProgress(MemberId{member}, batch);
   NoteProgress(MemberId{request.member()}, request.last_batch());
   if (request.wait() != pb::FollowRequest::WAIT_FOR_NEWS) {
-    UPWELL_CO_TRY(co_await barriers_.Join(request.wait() == pb::FollowRequest::WAIT_LAZY_BARRIER));
+    const bool lazy = request.wait() == pb::FollowRequest::WAIT_LAZY_BARRIER;
+    if (log_.IsCommitter() || !Sabotaged("relay-skips-barrier"))
+      UPWELL_CO_TRY(co_await barriers_.Join(lazy));
   } else if (log_.state().last_batch <= request.last_batch()) {
     co_await log_.NextBatch(Now() + options_.failure_timeout / 2);
   }
@@ -44,7 +48,10 @@ Answered<FollowMethod> Relay::Follow(const pb::FollowRequest& request) {
 
 void Relay::NoteProgress(MemberId member, std::uint64_t batch) {
   const auto& members = log_.state().members;
-  if (members.contains(member)) progress_[member] = std::max(progress_[member], batch);
+  if (members.contains(member)) {
+    if (!log_.IsCommitter()) follower_.PassOnProgress(member, batch);
+    progress_[member] = std::max(progress_[member], batch);
+  }
   if (progress_.size() > members.size()) {
     std::erase_if(progress_,
                   [&members](const auto& entry) { return !members.contains(entry.first); });

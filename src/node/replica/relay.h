@@ -1,4 +1,4 @@
-// The committer's side of following: it passes batches and barriers on to the other members.
+// Passes batches and barriers on to other members, as the committer or as a group's relay.
 #pragma once
 
 #include <deque>
@@ -13,11 +13,11 @@
 namespace upwell {
 
 // This leaves etcd one busy client, whatever the cluster's size. Safety does not rest on who
-// relays: a barrier is always a real one in etcd.
+// relays: a barrier is always a real one in etcd, which began after the request arrived.
 class Relay {
  public:
-  Relay(const LogView& log, const NodeOptions& options, Barriers& barriers)
-      : log_(log), options_(options), barriers_(barriers) {}
+  Relay(const LogView& log, const NodeOptions& options, Follower& follower, Barriers& barriers)
+      : log_(log), options_(options), follower_(follower), barriers_(barriers) {}
 
   void OnBatch(const Bytes& batch);
 
@@ -31,6 +31,7 @@ class Relay {
 
   const LogView& log_;
   const NodeOptions& options_;
+  Follower& follower_;
   Barriers& barriers_;
   std::deque<Bytes> recent_;  // The last batches.
   std::int64_t recent_bytes_ = 0;

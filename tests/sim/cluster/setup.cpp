@@ -38,6 +38,10 @@ void ShrinkLimits(NodeLimits& limits, Dice& dice) {
   shrink(limits.looks_per_round_of_joins, {1, 20});
   shrink(limits.intents, {8, 100});
   shrink(limits.relayed_batches, {0, 2});
+  if (dice.Chance(0.7)) {
+    limits.direct_followers = 0;
+    limits.relay_group_nodes = dice.OneOf({2, 3, 8});
+  }
   shrink(limits.pieces_per_fetch, {1, 3});
   shrink(limits.helped_chunks, {1, 3});
   shrink(limits.index_page_rows, {2, 8});

@@ -55,16 +55,17 @@ class SimDisk::OpenFile final : public File {
 
   Task<Status> Sync() override {
     Dice& dice = disk_.world_.dice();
-    return disk_.operations_.Do(dice.Between(disk_.conditions.latency),
-                                [&disk = disk_, &dice, image = image_, mark = image_->Mark()] {
-                                  ++disk.syncs;
-                                  if (dice.Chance(disk.conditions.sync_error_chance)) {
-                                    image->TearUnsynced(dice, disk.on_durable);
-                                    return IoError();
-                                  }
-                                  image->Sync(mark, disk.on_durable);
-                                  return Status();
-                                });
+    return disk_.operations_.Do(
+        dice.Between(disk_.conditions.latency) + disk_.conditions.sync_delay,
+        [&disk = disk_, &dice, image = image_, mark = image_->Mark()] {
+          ++disk.syncs;
+          if (dice.Chance(disk.conditions.sync_error_chance)) {
+            image->TearUnsynced(dice, disk.on_durable);
+            return IoError();
+          }
+          image->Sync(mark, disk.on_durable);
+          return Status();
+        });
   }
 
  private:

@@ -17,6 +17,7 @@ class SimDisk final : public Disk {
   // May change at any time. Chances are for each operation.
   struct Conditions {
     DurationRange latency{20us, 300us};
+    Duration sync_delay{};  // On top, as when its queue of writes is long.
     std::int64_t capacity_bytes = INT64_MAX;
     double read_error_chance = 0;
     double write_error_chance = 0;  // Also for Open, Resize, Rename and Remove.

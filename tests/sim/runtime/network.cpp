@@ -125,9 +125,10 @@ class SimNetwork::Endpoint final : public Connection {
                  TotalSize(cells) <= std::size_t{kMaxMessageCellBytes});
     Stream& out = link_->streams.at(side_);
     if (out.ended || !out.sender->alive()) return;
+    World& world = link_->world;
+    out.sender->Spend(world.network().conditions.cpu_cost);
     out.queued.push_back({std::move(head), std::move(cells), std::move(keep)});
     link_->Pump(side_);
-    World& world = link_->world;
     if (world.dice().Chance(world.network().conditions.reset_chance)) link_->Reset();
   }
 
@@ -138,7 +139,7 @@ class SimNetwork::Endpoint final : public Connection {
     World& world = link_->world;
     SimNetwork& network = world.network();
     Stream& in = link_->streams.at(1 - side_);
-    const Process& self = *link_->streams.at(side_).sender;
+    Process& self = *link_->streams.at(side_).sender;
     for (;;) {
       if (in.in_flight.empty()) {
         co_await in.changed.Wait();
@@ -158,6 +159,7 @@ class SimNetwork::Endpoint final : public Connection {
     if (in.in_flight.front().ends_stream) co_return Broken();
     std::move(fail).Cancel();
     failed_ = false;
+    self.Spend(network.conditions.cpu_cost);
 
     InFlight message = std::move(in.in_flight.front());
     in.in_flight.pop_front();

@@ -28,6 +28,7 @@ class SimNetwork {
     DurationRange delay{1ms, 2s};
     double repeat_chance = 0;  // A message from the side that connected comes again, after `delay`.
     double reset_chance = 0;
+    Duration cpu_cost = 10us;  // Of the sender's thread, and again of the receiver's.
   };
 
   struct Delivery {

@@ -36,6 +36,8 @@ void Process::End(State state) {
   tasks_.Cancel();
 }
 
+void Process::Spend(Duration time) { busy_until_ = std::max(busy_until_, world_.now()) + time; }
+
 MonotonicTime Process::ClockAt(Duration time) const {
   return MonotonicTime(clock_offset_ + time + Scaled(time, drift_));
 }
@@ -44,10 +46,10 @@ Duration Process::NextRun() const {
   const MonotonicTime wake = NextWake();
   if (state_ != State::kRunning || wake == kNever) return Duration::max();
   const MonotonicTime now = Now();
-  if (wake <= now) return world_.now();
-  if (drift_ == 0) return world_.now() + (wake - now);
+  Duration wait = wake <= now ? 0ns : wake - now;
   // Rounding may make this early, which costs an idle round.
-  return world_.now() + Scaled(wake - now, 1 / (1 + drift_)) + 2ns;
+  if (wait > 0ns && drift_ != 0) wait = Scaled(wait, 1 / (1 + drift_)) + 2ns;
+  return std::max(world_.now() + wait, busy_until_);
 }
 
 MonotonicTime Process::Now() const { return ClockAt(world_.now()); }

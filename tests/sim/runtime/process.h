@@ -31,6 +31,9 @@ class Process final : public Runtime, private Network {
   void Kill() { End(State::kKilled); }
   void PowerOff() { End(State::kPoweredOff); }
 
+  // Keeps its one thread busy. Its tasks next run once all such time has passed.
+  void Spend(Duration time);
+
   const std::string& host() const { return host_; }
   State state() const { return state_; }
   bool alive() const { return state_ == State::kRunning || state_ == State::kPaused; }
@@ -55,6 +58,7 @@ class Process final : public Runtime, private Network {
   std::string host_;
   double drift_;
   Duration clock_offset_;
+  Duration busy_until_{};
   State state_ = State::kRunning;
   Scope tasks_;
 };

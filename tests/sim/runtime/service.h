@@ -15,6 +15,7 @@ class Service {
   // May change at any time. Chances are for each call.
   struct Conditions {
     DurationRange latency{100us, 1ms};  // Each way.
+    Duration cpu_cost{};  // Calls take it in turn, whether or not their callers still wait.
     bool away = false;
     double lost_request_chance = 0;
     double lost_reply_chance = 0;
@@ -44,7 +45,9 @@ class Service {
         operations_.Begin(dice().Between(conditions.lateness), [effect] { (void)effect(); });
       }
     } else {
-      auto result = co_await operations_.Do(dice().Between(conditions.latency), std::move(effect));
+      busy_until_ = std::max(busy_until_, now()) + conditions.cpu_cost;
+      auto result = co_await operations_.Do(
+          busy_until_ - now() + dice().Between(conditions.latency), std::move(effect));
       co_await Sleep(dice().Between(conditions.latency));
       if (!world_.network().IsCut(host_, caller) && !dice().Chance(conditions.lost_reply_chance)) {
         co_return result;
@@ -64,6 +67,7 @@ class Service {
   std::string host_;
   Operations operations_;
   std::int64_t runs_ = 0;
+  Duration busy_until_{};
 };
 
 }  // namespace upwell::sim

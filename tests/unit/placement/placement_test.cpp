@@ -139,6 +139,19 @@ TEST_F(DetectorTest, DoubtsItselfWhenMostAreSilent) {
   EXPECT_EQ(Pass(5s, 2).size(), 3);
 }
 
+TEST_F(DetectorTest, WaitsForAnObserverToAgree) {
+  EXPECT_TRUE(Pass(600ms, 4).empty());
+  const auto inquiries = detector.ToAskAbout(members[0], now);
+  ASSERT_EQ(inquiries.size(), 1);
+  EXPECT_EQ(inquiries[0].suspect, members[4]);
+  EXPECT_EQ(inquiries[0].observers, (std::vector{members[1], members[2]}));
+  EXPECT_TRUE(Pass(1s, 4).empty());
+  detector.Observed(members[4], true);
+  EXPECT_TRUE(Pass(1s, 4).empty());
+  detector.Observed(members[4], false);
+  EXPECT_EQ(Pass(50ms, 4), std::vector{members[4]});
+}
+
 TEST(CrowdsTest, ManyReadersMakeACrowdAndOneBusyReaderDoesNot) {
   CrowdWatch crowds(24);
   ChunkKey chunk{ArrayId{1}, 7};

@@ -1,0 +1,174 @@
+// Clusters so large that the committer's thread and etcd have only just time for them.
+#include <absl/cleanup/cleanup.h>
+#include <gtest/gtest.h>
+
+#include "base/sabotage.h"
+#include "scenarios/scenario.h"
+
+namespace upwell::sim {
+namespace {
+
+constexpr int kNodes = 256;
+
+// Counts what the log gets from now on.
+class Tally {
+ public:
+  explicit Tally(SimLogStore& log) : log_(log), earlier_(log.on_append) {
+    log.on_append = [this](const std::string& bytes) {
+      earlier_(bytes);
+      pb::Batch batch;
+      batch.ParseFromString(bytes);
+      expulsions += std::ranges::count_if(batch.records(), &pb::Record::has_expel);
+      takeovers += std::ranges::count_if(batch.records(), &pb::Record::has_lead);
+    };
+  }
+  Tally(const Tally&) = delete;
+  Tally& operator=(const Tally&) = delete;
+  ~Tally() { log_.on_append = earlier_; }
+
+  std::int64_t expulsions = 0;
+  std::int64_t takeovers = 0;
+
+ private:
+  SimLogStore& log_;
+  std::function<void(const std::string&)> earlier_;
+};
+
+Duration TimeToWrite(Scenario& scenario, User& writer) {
+  const Duration began = scenario.world.now();
+  const Status wrote = scenario.Await(scenario.Write(writer, scenario.one_chunk));
+  return wrote.ok() ? scenario.world.now() - began : Duration::max();
+}
+
+// Once the committer was late, every node used to turn to etcd, which then had no time for any
+// committer. Gives what went wrong.
+std::string CommitterIsLateOnce(std::int64_t direct_followers, Duration etcd_cost) {
+  NodeOptions options = Scenario::Nodes(kNodes);
+  options.limits.direct_followers = direct_followers;
+  Scenario scenario(options);
+  User& writer = scenario.AddUser("writer");
+  scenario.world.network().conditions.cpu_cost = 20us;
+  scenario.cluster.log.conditions.cpu_cost = etcd_cost;
+  Machine& committer = scenario.Committer();
+  const Tally tally(scenario.cluster.log);
+  scenario.world.RunFor(500ms);
+  committer.process->Spend(700ms);
+  Duration slowest{};
+  const Duration calm = scenario.world.now() + 4s;
+  while (scenario.world.now() < calm + 2s || slowest == Duration{}) {
+    scenario.world.RunFor(50ms);
+    const Duration time = TimeToWrite(scenario, writer);
+    if (scenario.world.now() > calm) slowest = std::max(slowest, time);
+  }
+  if (tally.expulsions == 0 && tally.takeovers == 0 && slowest < 100ms) return "";
+  return fmt::format("{} expulsions, {} takeovers, and a write took {} ms", tally.expulsions,
+                     tally.takeovers, slowest / 1ms);
+}
+
+TEST(LargeCluster, DoesNotCollapseWhenTheCommitterIsLate) {
+  EXPECT_EQ(CommitterIsLateOnce(kNodes, 2ms), "");
+}
+
+TEST(LargeCluster, RelaysSpareAnEtcdThatIsSlowerStill) {
+  EXPECT_NE(CommitterIsLateOnce(kNodes, 4ms), "");
+  EXPECT_EQ(CommitterIsLateOnce(NodeLimits().direct_followers, 4ms), "");
+}
+
+Duration TimeForManyWrites(std::int64_t direct_followers) {
+  NodeOptions options = Scenario::Nodes(kNodes);
+  options.limits.direct_followers = direct_followers;
+  Scenario scenario(options);
+  User& writer = scenario.AddUser("writer");
+  scenario.world.network().conditions.cpu_cost = 100us;
+  const Tally tally(scenario.cluster.log);
+  const Duration began = scenario.world.now();
+  for (int i = 0; i < 100; ++i) EXPECT_NE(TimeToWrite(scenario, writer), Duration::max());
+  EXPECT_EQ(tally.expulsions + tally.takeovers, 0);
+  return scenario.world.now() - began;
+}
+
+TEST(LargeCluster, RelaysKeepASlowCommitterFreeForWrites) {
+  EXPECT_LT(5 * TimeForManyWrites(NodeLimits().direct_followers), TimeForManyWrites(kNodes));
+}
+
+TEST(LargeCluster, ARelayThatHangsIsExpelledAloneAndItsGroupReadsOn) {
+  NodeOptions options = Scenario::Nodes(16);
+  options.limits.direct_followers = 0;
+  Scenario scenario(options);
+  auto& machines = scenario.cluster.machines;
+  Machine& relay = machines[&scenario.Committer() == &machines[0] ? 1 : 0];
+  std::int64_t row = 0;
+  while (std::ranges::count(scenario.Keepers(row), &relay) > 0) ++row;
+  User& reader = scenario.AddUser("reader");
+  const Tally tally(scenario.cluster.log);
+  relay.process->Pause();
+  for (int i = 0; i < 60; ++i) {
+    const Duration began = scenario.world.now();
+    ASSERT_TRUE(
+        scenario.Await(scenario.Read(reader, {{0, 1}, {2 * row, 2 * row + 2}, {0, 2}})).ok());
+    ASSERT_LT(scenario.world.now() - began, 20ms) << "its node has lost its lease";
+    scenario.world.RunFor(50ms);
+  }
+  EXPECT_EQ(tally.expulsions, 1);
+  relay.process->Resume();
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
+// Gives how many were expelled.
+std::int64_t HeartbeatsAreHeldUp(Duration time) {
+  Scenario scenario(Scenario::Nodes(5));
+  const std::string committer = scenario.Committer().host;
+  auto& machines = scenario.cluster.machines;
+  const std::string other = machines[machines[0].host == committer ? 1 : 0].host;
+  const Tally tally(scenario.cluster.log);
+  scenario.world.network().Cut(other, committer);
+  scenario.world.RunFor(time);
+  scenario.world.network().HealAll();
+  scenario.world.RunFor(1s);
+  return tally.expulsions;
+}
+
+TEST(SecondObserver, AMemberThatOthersHearIsGivenTime) { EXPECT_EQ(HeartbeatsAreHeldUp(3s), 0); }
+
+TEST(SecondObserver, ButNotForEver) { EXPECT_EQ(HeartbeatsAreHeldUp(4500ms), 1); }
+
+// One write goes to two of many nodes. Gives how many were expelled.
+std::int64_t DisksAreSlow(bool all) {
+  Scenario scenario(Scenario::Nodes(12));
+  User& writer = scenario.AddUser("writer");
+  const Machine* keeper = scenario.Keepers().front();
+  const Tally tally(scenario.cluster.log);
+  for (Machine& machine : scenario.cluster.machines) {
+    if (all || &machine == keeper) machine.disk.conditions.sync_delay = 3s;
+  }
+  scenario.Write(writer, scenario.one_chunk);
+  scenario.world.RunFor(3s);
+  return tally.expulsions;
+}
+
+TEST(SlowDisks, ALoadOnAFewNodesIsNoFault) { EXPECT_EQ(DisksAreSlow(true), 0); }
+
+TEST(SlowDisks, OneThatIsSlowAloneIs) { EXPECT_EQ(DisksAreSlow(false), 1); }
+
+#ifdef UPWELL_SABOTAGE
+TEST(Sabotage, BlameLoadedDisk) {
+  active_sabotage = "blame-loaded-disk";
+  const absl::Cleanup repair = [] { active_sabotage.clear(); };
+  EXPECT_GT(DisksAreSlow(true), 0);
+}
+
+TEST(Sabotage, FloodEtcd) {
+  active_sabotage = "flood-etcd";
+  const absl::Cleanup repair = [] { active_sabotage.clear(); };
+  EXPECT_NE(CommitterIsLateOnce(kNodes, 2ms), "");
+}
+
+TEST(Sabotage, ExpelUnobserved) {
+  active_sabotage = "expel-unobserved";
+  const absl::Cleanup repair = [] { active_sabotage.clear(); };
+  EXPECT_GT(HeartbeatsAreHeldUp(3s), 0);
+}
+#endif
+
+}  // namespace
+}  // namespace upwell::sim
