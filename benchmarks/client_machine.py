@@ -3,7 +3,8 @@
 
 Give each machine its own --name and workload seed, so that the load grows with their number. Run
 `preload` on all, then `upwell flush` and `upwell evict --tier disk` once, then any other phase on
-all with one --start. UPWELL_CLUSTER names the cluster.
+all with one --start. Machines can also share one array and one workload: preload it once, and give
+each its own --part of the same --parts. UPWELL_CLUSTER names the cluster.
 """
 
 import argparse
@@ -55,6 +56,16 @@ def preload(store: Remote) -> Json:
     return {}
 
 
+def part_of(clients: list[Json], part: int, parts: int) -> list[Json]:
+    """The first machine gets the ranks and those who wait for them, and the others the rest."""
+    if parts == 1:
+        return clients
+    sweeps = [client for client in clients if all("read" in op for op in client["ops"])]
+    if part > 0:
+        return sweeps[part - 1 :: parts - 1]
+    return [client for client in clients if not all("read" in op for op in client["ops"])]
+
+
 def replay(store: Remote, clients: list[Json], start: float) -> Json:
     ops = [op for client in clients for op in client["ops"]]
     writes = collections.Counter(op["write"][store.order][0] for op in ops if "write" in op)
@@ -68,8 +79,14 @@ def replay(store: Remote, clients: list[Json], start: float) -> Json:
         pipe.send(list(steps)[index :: len(pipes)])
     figures = report(calls, steps, store.header["warmup_ms"] / 1000)
     del figures["kinds"]
-    write_ms = spread([call.end - call.begin for call in calls if call.step is not None])
-    return {**figures, "write_ms": write_ms, "lost_cells": sum(pipe.recv() for pipe in pipes)}
+    timed = [c for c in calls if c.step is None and c.begin >= store.header["warmup_ms"] / 1000]
+    return {
+        **figures,
+        "wait_s": sum(call.end - call.begin for call in timed),  # To add up over the machines.
+        "think_s": sum(call.think for call in timed),
+        "write_ms": spread([call.end - call.begin for call in calls if call.step is not None]),
+        "lost_cells": sum(pipe.recv() for pipe in pipes),
+    }
 
 
 def read_steps(store: Remote, start: float) -> tuple[int, int]:
@@ -99,13 +116,15 @@ def main() -> None:
     parser.add_argument("workload", type=Path)
     parser.add_argument("--name", required=True, help="of this machine's array")
     parser.add_argument("--start", type=float, default=time.time() + 10, help="as a Unix time")
+    parser.add_argument("--part", type=int, default=0, help="this machine's number, from 0")
+    parser.add_argument("--parts", type=int, default=1, help="how many share the workload")
     args = parser.parse_args()
     header, *clients = map(json.loads, args.workload.read_text().splitlines())
     store = Remote(header, args.name)
     if args.phase == "preload":
         figures = preload(store)
     elif args.phase == "replay":
-        figures = replay(store, clients, args.start)
+        figures = replay(store, part_of(clients, args.part, args.parts), args.start)
     else:
         figures = throughput(store, args.start)
     print(json.dumps(figures))
