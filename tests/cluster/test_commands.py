@@ -106,7 +106,7 @@ def test_arrays_are_listed_described_and_deleted(cluster):
     array.publish(3)
     connection.create_array("other", shape=(1,), dtype="bool")
 
-    assert re.search(rf"{re.escape(odd)} +int16 +10x4 +80 B +3\n", cluster.run("ls").stdout)
+    assert re.search(rf"{re.escape(odd)} +int16 +10x4 +80 B +0 B +3\n", cluster.run("ls").stdout)
     listed = json.loads(cluster.run("ls", "runs", "--json").stdout)
     assert [one["name"] for one in listed["arrays"]] == [odd]
     described = cluster.run("info", odd).stdout

@@ -28,7 +28,7 @@ class _Target:
     """Where one dask array goes. Dask would take a plain tuple for a task."""
 
     def __init__(self, array: Array, box: Box) -> None:
-        self._array, self._starts = array, [span.start for span in box]
+        self._array, self._starts = array, [span.start or 0 for span in box]
 
     def __dask_tokenize__(self) -> str:
         return uuid.uuid4().hex  # A ticket commits only once.
