@@ -1,6 +1,7 @@
 """Clients that compete with a benchmark's jobs: greedy scans, and readers that are stopped."""
 
 import contextlib
+import functools
 import itertools
 import multiprocessing
 import os
@@ -11,16 +12,33 @@ from collections.abc import Iterator
 from multiprocessing.sharedctypes import Synchronized
 
 import numpy as np
+from numpy.typing import NDArray
 
 import upwell
 from command import Json
-from values import count_wrong
+from values import Box
 
 SCANNERS = 4
 THREADS_PER_SCANNER = 8
 STOPPED_READERS = 24
 STEPS_PER_SCAN = 4
 STOP_AFTER_S = 10  # By then they are all in the middle of their reads.
+
+
+def extend(keys: NDArray[np.uint64], indices: slice) -> NDArray[np.uint64]:
+    counts = np.arange(indices.start + 1, indices.stop + 1, dtype=np.uint64)
+    bits = np.add.outer(keys, counts * 0x9E3779B97F4A7C15)
+    bits = (bits ^ (bits >> 30)) * 0xBF58476D1CE4E5B9
+    bits = (bits ^ (bits >> 27)) * 0x94D049BB133111EB
+    return np.asarray(bits ^ (bits >> 31))
+
+
+def bits_of(box: Box) -> NDArray[np.uint32]:
+    """What `upwell bench` writes to cells of four bytes. See src/bench/values.cpp."""
+    zero = np.zeros((), np.uint64)
+    rows, columns = functools.reduce(extend, box[:-1], zero), extend(zero, box[-1])
+    bits = np.add.outer(rows.astype(np.uint32), columns.astype(np.uint32))
+    return np.asarray((bits ^ (bits >> 15)) * 0x85EBCA6B & 0xBFFFFFFF)
 
 
 def scan(address: str, header: Json, first: int, counts: "dict[str, Synchronized[int]]") -> None:
@@ -34,7 +52,7 @@ def scan(address: str, header: Json, first: int, counts: "dict[str, Synchronized
         box[order] = slice(start, start + STEPS_PER_SCAN)
         with contextlib.suppress(upwell.Unavailable):
             cells = np.asarray(array[tuple(box)])
-            wrong = count_wrong(shape, tuple(box), cells) > 0
+            wrong = not np.array_equal(cells.view(np.uint32), bits_of(tuple(box)))
             for name, amount in (("rival_bytes", cells.nbytes), ("rival_wrong_reads", wrong)):
                 with counts[name].get_lock():
                     counts[name].value += amount

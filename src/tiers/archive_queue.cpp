@@ -23,7 +23,7 @@ constexpr int kReadsToBelieveSlower = 16;
 constexpr double kFullShare = 0.3;
 constexpr int kQueuedMemory = 8;  // In reads.
 constexpr Duration kFullLasts = 10s;
-constexpr Duration kUrgencyLasts = 2s;
+constexpr Duration kUrgencyLasts = 10s;
 constexpr Duration kTricklePeriod = 2s;
 
 }  // namespace
