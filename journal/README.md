@@ -28,6 +28,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [Eviction: by the expected time of next use](eviction.md)
 - [Declared reads: where the last tenth of a percent goes](declared-reads.md)
 - [A client on a node's machine reads its memory](direct-reads.md)
+- [One fair queue, and a short line at the archive](overload.md)
 - [Spreading the hot step over helper nodes](helper-nodes.md)
 - [Neighbouring chunks lie on different nodes](placement.md)
 - [Reading from the disk and the archive at their limits](cold-reads.md)
