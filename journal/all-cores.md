@@ -38,12 +38,17 @@ pool gains as much. I expected them to help writes too, and they did nothing the
 - **Answers that must be cut** reach about 60% of the rate of whole chunks. They are copied into a buffer that has
   probably left the processor's cache by the time that it is encrypted. Cutting within the turn would save that, but
   whole images would stay pinned, uncounted, behind a slow reader.
+- **Reads from the disk** reached 78 and 83% of fio with chunks of 1 and 4 MiB, up from 69 and 62%, in one run on a
+  machine whose host was short of processors.
+- **`forecast` with 3,072 readers** stalled 90% in one run on the shared machine, with 89% of its reads ready and no
+  node's loop saturated. It loaded 5.5 times Belady's bytes, and half of its prefetch went unused. The cause is not
+  known. The first suspect is that reads from memory wait for the share of replies behind reads that load.
 - **Waking a thread** is 10 to 20% of every profile on these virtual machines.
 
 ## A large cache
 
-Half a million images make any walk over them a pause. These were found by reading, and
-`benchmarks/paths/large_cache.py` checks the whole.
+Half a million images make any walk over them a pause. These were found by reading.
+`benchmarks/paths/large_cache.py` times the whole, and has yet to finish a run at 64 GB.
 
 | Work | Now |
 | --- | --- |

@@ -42,7 +42,8 @@ def run(cluster: upwell.Cluster, cap_bytes: int, chunk_bytes: int) -> None:
         assert (large[call * each : (call + 1) * each] == call + 1).all()
 
     def largest(counter: str) -> int:
-        command = [PROGRAM.with_name("upwell"), "status", "--json", "--cluster", cluster.address]
+        program = str(PROGRAM.with_name("upwell"))
+        command = [program, "status", "--json", "--cluster", cluster.address]
         nodes = json.loads(subprocess.run(command, capture_output=True, check=False).stdout)
         return int(max(node[counter] for node in nodes["nodes"]))
 

@@ -176,7 +176,7 @@ def one_node(cluster: upwell.Cluster, _directory: Path) -> None:
     whole = subject.fill(16).steps(1)
     rate = subject.flood_rate(max(cores // 4, 1), 4, whole)
     report_rate("one node, whole chunks", rate, limit, "bare TLS")
-    cut = [np.s_[t : t + 2, :, 100:612] for t in range(0, 256, 2)]
+    cut: list[Box] = [np.s_[t : t + 2, :, 100:612] for t in range(0, 256, 2)]
     rate = subject.flood_rate(max(cores // 4, 1), 4, cut)
     report_rate("one node, halves of two chunks", rate, limit, "bare TLS")
 
