@@ -275,7 +275,7 @@ class Node {
   Archiver archiver_{log_, options_, archive_, pieces_, packer_, roots_};
   Collector collector_{log_, options_, tiers_.index()};
   BackupService backups_{archive_, collector_};
-  Inspector inspector_{log_, tiers_, images_};
+  Inspector inspector_{log_, tiers_, images_, hot_images_};
   StoredSizes sizes_{log_, tiers_.index(), dirty_};
   Scrubber scrubber_{log_, options_, world_.runtime, archive_, counters_, tiers_, pieces_, roots_};
   Mender mender_{log_,    options_, counters_,          appender_, tiers_,

@@ -3,6 +3,7 @@
 
 #include "client/admin.h"
 #include "scenarios/scenario.h"
+#include "wire/methods.h"
 #include "wire/peer_methods.h"
 
 namespace upwell::sim {
@@ -10,10 +11,13 @@ namespace {
 
 class HelperNodes : public testing::Test {
  protected:
-  static NodeOptions EveryReaderIsACrowd() {
+  explicit HelperNodes(int shards = 5) : scenario_(EveryReaderIsACrowd(shards)) {}
+
+  static NodeOptions EveryReaderIsACrowd(int shards) {
     NodeOptions options = Scenario::Nodes(5);
     options.least_crowd = 1;
     options.prefetch = "off";
+    options.shards = shards;
     return options;
   }
 
@@ -41,7 +45,7 @@ class HelperNodes : public testing::Test {
   bool fetched_ = false;
   bool checked_ = false;
   bool gave_up_ = false;
-  Scenario scenario_{EveryReaderIsACrowd()};
+  Scenario scenario_;
   User& reader_ = scenario_.AddUser("reader");
 };
 
@@ -65,9 +69,28 @@ TEST_F(HelperNodes, SoonSendTheReaderBackIfTheyCannotReachTheOwner) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
-TEST_F(HelperNodes, HaveTheirCopiesCheckedWithoutTheOwnerLoadingThem) {
+TEST_F(HelperNodes, GiveUpTheirCopiesToAnEviction) {
   TimeARead();
   LeaveOnlyInTheArchive();
+  Watch([](const Message&) { return false; });
+  TimeARead();
+  EXPECT_TRUE(fetched_);
+  EXPECT_FALSE(checked_);
+}
+
+class HelpersOfOneOwner : public HelperNodes {
+ protected:
+  HelpersOfOneOwner() : HelperNodes(/*shards=*/1) {}
+};
+
+TEST_F(HelpersOfOneOwner, HaveTheirCopiesCheckedWithoutTheOwnerLoadingThem) {
+  TimeARead();
+  scenario_.world.Run(scenario_.testbed.Flush());
+  const Machine& owner = *scenario_.Keepers().front();
+  pb::EvictRequest evict;
+  evict.set_disk(true);
+  Caller& caller = scenario_.testbed.client.caller();
+  ASSERT_TRUE(scenario_.world.Run(caller.Call<EvictMethod>(owner.address, evict, kNever)).ok());
   Watch([](const Message&) { return false; });
   const auto loaded_bytes = [this] {
     const auto status = scenario_.world.Run(GetStatus(scenario_.testbed.client));

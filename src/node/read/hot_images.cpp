@@ -135,6 +135,10 @@ void HotImages::OnCommit(const CommittedWrite& write) {
   }
 }
 
+void HotImages::Evict() {
+  std::erase_if(copies_, [](const auto& entry) { return !entry.second.asking; });
+}
+
 Task<> HotImages::Run() {
   const Duration idle = kIdlePeriods * options_.upkeep_period;
   for (;;) {

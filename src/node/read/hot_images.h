@@ -42,6 +42,8 @@ class HotImages {
   void OnCommit(const CommittedWrite& write);
   // Lets go of the copies that nobody reads any more.
   Task<> Run();
+  // Lets go of all copies but those that a read is waiting for.
+  void Evict();
 
  private:
   struct Round {
