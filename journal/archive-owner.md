@@ -46,3 +46,9 @@ A copy made since the last pulse, so at most 2 s old, is the archive for all tha
 just started can tell. A cluster that is shown one goes on in it, and then refuses the original as the
 older one. Nothing is lost while the copy is kept. On S3, an upload that is under way at the instant of a
 swap can land in the other bucket. It is then repeated, and the stray object stays where it fell.
+
+In such a copy, the objects stored since it was made read as `DataLoss`, where `Unavailable` would be right. A
+pulse after each root would only narrow the window, since the swap can come between an upload and its pulse.
+Closing it takes evidence for each root: an empty object stored after the uploads, a check that all of them are
+beside it, and a check of the last root's before the next update. That is four more requests for each root, and
+a new kind of object for backups, recovery and the collector. It was not built.
