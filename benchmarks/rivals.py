@@ -12,11 +12,11 @@ from collections.abc import Iterator
 from multiprocessing.sharedctypes import Synchronized
 
 import numpy as np
+from command import Json
 from numpy.typing import NDArray
+from values import Box
 
 import upwell
-from command import Json
-from values import Box
 
 SCANNERS = 4
 THREADS_PER_SCANNER = 8
