@@ -138,7 +138,6 @@ Dashboard DashboardMaker::Next(const ClusterStatus& status,
   const Reading total(totals, seconds);
   dashboard.figures = {
       {"Reads", total.Events("reads")},
-      {"Already at the reader", total.Events("reads_already_there")},
       {"Ready in memory", total.Share("reads_ready", "reads")},
       {"Waited for disk", total.Share("reads_disk", "reads")},
       {"Waited for archive", total.Share("reads_archive", "reads")},
@@ -152,6 +151,8 @@ Dashboard DashboardMaker::Next(const ClusterStatus& status,
       {"Loaded from archive", total.Flow("archive_read_bytes")},
       {"Prefetched", total.Flow("prefetch_bytes")},
       {"Prefetched in vain", total.Flow("prefetch_unused_bytes")},
+      {"Already at the reader", total.Events("reads_already_there")},
+      {"Sent ahead in vain", FormatSize(total["read_ahead_vain_bytes_now"])},
       {"Written, all copies", total.Flow("staged_bytes")},
       {"Archived", total.Flow("archive_written_bytes")},
   };

@@ -24,7 +24,7 @@ GuessService::GuessService(const LogView& log, const NodeOptions& options, Count
       service_(service),
       leases_(leases),
       sent_bytes_(counters["read_ahead_bytes"]),
-      unused_bytes_(counters["read_ahead_vain_bytes"]),
+      unused_bytes_(counters["read_ahead_vain_bytes_now"]),
       already_there_(counters["reads_already_there"]),
       reads_(counters["reads"]),
       reads_ready_(counters["reads_ready"]) {}
