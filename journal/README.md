@@ -23,6 +23,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 
 ## Reading before the reader asks
 
+- [Reading ahead into the client: ask, recall or seal](read-ahead.md)
 - [Prefetch: learn in the handle, keep score on the owner](prefetch.md)
 - [Reads that nothing foretells, and guesses on a full archive](unforeseen-reads.md)
 - [Eviction: by the expected time of next use](eviction.md)
