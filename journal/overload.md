@@ -32,11 +32,14 @@ threads of random reads.
 The wrong guess was that the least delay would show itself. A window that starts large measures its own queue,
 takes that for the archive's latency, and never shrinks. A node that has never seen the archive quiet still
 overestimates it, which is why a user with one thread gets about a third and not a half. With four threads it
-gets half.
+gets nearly half.
 
 Serving the newest request first, as some servers do under overload, was rejected on paper. A read needs
 answers from several nodes, and each would pick a different newest read. Nodes keep the order instead, refuse
 what can no longer finish, and let a refused part jump the line if other parts of its read have been answered.
+
+Under ten times the load, 83 to 89% of the archive's rate ends in finished reads. The likely rest is parts that one
+node loads early for a read that another node then refuses.
 
 ## Large writes
 
