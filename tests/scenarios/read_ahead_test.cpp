@@ -318,6 +318,15 @@ TEST(Sabotage, ReadAhead) {
 }
 #endif
 
+TEST(ReadAhead, AnOverwriteWaitsUnderTwoSecondsAtAnyLease) {
+  NodeOptions options = Scenario::Nodes(3);
+  options.lease = 10s;
+  Stage stage(options);
+  stage.Fetch(stage.chunk);
+  stage.reader->process.Pause();
+  EXPECT_LT(stage.Write(stage.chunk), 2s);
+}
+
 TEST(ReadAhead, ALeaseIsKeptUpUntilItsRead) {
   Stage stage;
   stage.Fetch(stage.scenario.whole_step);

@@ -15,6 +15,8 @@ constexpr std::size_t kMaxHolders = 16'384;
 // A holder that let a recall go unanswered gets no lease for as long. So a loop of overwrites waits
 // only once.
 constexpr Duration kCoolingOff = 10s;
+// However long the cluster's lease is, a silent reader holds a writer up for no longer.
+constexpr Duration kLongestLease = 1500ms;
 constexpr Duration kRecallPollLimit = 5s;
 constexpr Duration kSweepPeriod = 500ms;
 
@@ -45,8 +47,9 @@ Duration ReaderLeases::Grant(const pb::ReadRequest& request, const Account& acco
       Terms{.holder = request.lease().holder(),
             .epoch = request.lease().epoch(),
             .slice = request.lease().slice(),
-            .expiry = Sabotaged("lease-outlives-member") ? now + 4 * log_.state().lease()
-                                                         : barriers_.LeaseExpiry(),
+            .expiry = Sabotaged("lease-outlives-member")
+                          ? now + 4 * log_.state().lease()
+                          : std::min(barriers_.LeaseExpiry(), now + kLongestLease),
             .account = account,
             .snapshot = request.snapshot(),
             .breadth = array ? BreadthOf(*array) : 0});
