@@ -19,7 +19,7 @@ sys.path.append(str(Path(__file__).parents[1] / "cluster"))
 import nemesis
 from harness import LocalCluster, upwell
 from history import Recorder
-from load import Load
+from load import PATIENCE_S, Load
 from verdict import judge
 
 PORTABLE_FAULTS = nemesis.PROCESS_FAULTS + nemesis.DISK_FAULTS + nemesis.MOVES
@@ -27,6 +27,7 @@ SETTINGS = {"nodes": 9, "memory": "8MiB", "disk": "256MiB", "checkpoint_interval
 WITNESSES = [
     *("helped_reads", "prefetch_bytes"),
     *("archive_read_bytes", "damaged_blocks", "archived_remnants"),
+    *("reads_already_there", "lease_recalls", "lease_recalls_unanswered"),
 ]
 
 
@@ -40,6 +41,19 @@ def restore_from_archive(cluster, load):
             upwell("recover", "--dir", cluster.dir)
         cluster.up()
         load.audit()
+
+
+def restore_backup(cluster, load):
+    """It was made and renewed amid the faults. All else is lost."""
+    cluster.down()
+    for path in [*cluster.dir.glob("[ne]*-*"), cluster.dir / "archive"]:
+        shutil.rmtree(path)
+    backup, between = load.backup()
+    backup.rename(cluster.dir / "archive")
+    upwell("recover", "--dir", cluster.dir)
+    cluster.up()
+    load.cluster = cluster.connect(timeout=PATIENCE_S + 1)  # Not the handle that knows later times.
+    load.audit(between)
 
 
 def campaign(
@@ -74,6 +88,7 @@ def campaign(
             load.finish()
         if restore:
             restore_from_archive(cluster, load)
+            restore_backup(cluster, load)
     finally:
         if load:
             load.abandon()

@@ -64,6 +64,19 @@ class Recorder:
             yield op
 
 
+class Backdated(Recorder):
+    """Reads of a restored backup count as reads of a snapshot taken while it was made."""
+
+    def __init__(self, directory, scene, client, start, end):
+        super().__init__(directory, scene, client)
+        self.moment = Op(next(self.ids), "snapshot", start, end, OK)
+        super().save(self.moment)
+
+    def save(self, op):
+        op.start, op.end, op.facts["at"] = self.moment.start, self.moment.end, self.moment.id
+        super().save(op)
+
+
 def read_history(directory, scene):
     ops = {}
     for path in directory.glob(f"{scene}.*.jsonl"):

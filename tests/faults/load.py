@@ -16,7 +16,9 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from history import OK, Recorder
+from analysts import Analyst
+from history import OK, Backdated, Recorder, read_history
+from operators import Operator, backup_path
 from resting import RestingClient
 from roles import Client, persist
 from scenes import SCENES
@@ -48,29 +50,49 @@ CAST = [
     [("resting", "streamer", 0.01), ("resting", "snapshotter", 0.1), ("bulky", "streamer", 0.05)],
     [(name, "sweeper", 0.03) for name in ("resting", "bulky", "still", "deep")],
     [("resting", "forker", 0.1), ("bulky", "forker", 0.1)],
+    # Cells are leased again only after a rest of 10 s, and each of these has 14.
+    [("calm", "rewriter", 0.7), ("guarded", "warden", 0.02), ("single", "archivist", 8)],
+    [("calm", "sitter", 0.03)] * 20,
+    [("calm", "sweeper", 0.02)] * 3 + [("calm", "streamer", 0.03), ("appended", "trailer", 0.02)],
+    [("calm", "forker", 0.1)],
+    [(name, role, 0.1) for name in ("wide", "deep") for role in ("reducer", "gatherer")],
+    [("laid", "designer", 5), ("laid", "rewriter", 0.5), ("laid", "chronicler", 0.03)],
     [("hot", "reader", 0.07)] * CROWD,
     [("published", "follower", 0.02)] * CROWD,
 ]
-LONERS = "poller", "visitor"
-READING_AHEAD = "poller", "visitor", "sweeper", "streamer"
+LONERS = "poller", "visitor", "sitter"
+READING_AHEAD = *LONERS, "sweeper", "streamer"
+READERS_GROUP = 49_999  # Under root they run in this group, by which a firewall can know them.
+PRIORITIES = "normal", "high", "normal", "low"
 WRITING_PROCESSES = 7  # The first ones, which may be killed.
 CLIENTS_IN_A_PROCESS = 100
 PATIENCE_S = 120
+
+
+class Actor(RestingClient, Analyst, Operator):
+    """Can play every role."""
+
+
+def reads_ahead(cast):
+    return cast[0][1] in READING_AHEAD
 
 
 def act(address, directory, seed, timeout, first_client, cast):
     """One process. It ends after SIGTERM, and at once if a client meets an unforeseen error."""
     stop = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
+    if reads_ahead(cast) and os.geteuid() == 0:
+        os.setgid(READERS_GROUP)
+    priority = random.Random(f"{seed}/{first_client}").choice(PRIORITIES)
 
     def play(number, scene, role, pause):
         rng = random.Random(f"{seed}/{number}")
         try:
             # Handles with equal options share what they know, which would hide a stale view.
             own = timeout + (number - first_client) / 100 * (role in LONERS)
-            cluster = persist(lambda: upwell.connect(address, timeout=own))
+            cluster = persist(lambda: upwell.connect(address, timeout=own, priority=priority))
             recorder = Recorder(directory, scene, number)
-            client = RestingClient(cluster, SCENES[scene], recorder, rng)
+            client = Actor(cluster, SCENES[scene], recorder, rng)
             for _ in getattr(client, role)():
                 if stop.wait(rng.uniform(0, 2 * pause)):
                     return
@@ -113,10 +135,13 @@ class Load:
     def pause_writers(self, seconds):
         self.pause(self.processes[:WRITING_PROCESSES], seconds)
 
-    def pause_readers(self, seconds):
+    def readers(self):
         """Those that read ahead, and write nothing."""
         casts = zip(self.processes, CAST, strict=True)
-        self.pause([process for process, cast in casts if cast[0][1] in READING_AHEAD], seconds)
+        return [process for process, cast in casts if reads_ahead(cast)]
+
+    def pause_readers(self, seconds):
+        self.pause(self.readers(), seconds)
 
     def pause(self, processes, seconds):
         for number in signal.SIGSTOP, signal.SIGCONT:
@@ -150,10 +175,18 @@ class Load:
         self.cluster.evict("disk")
         self.audit()
 
-    def audit(self):
+    def backup(self):
+        """Where the backup is, and the times between which its moment must lie."""
+        tries = [op for op in read_history(self.directory, "single") if op.kind == "backup"]
+        start = max(op.start for op in tries if op.outcome == OK)
+        return backup_path(self.directory), (start, max(op.end for op in tries))
+
+    def audit(self, between=None):
+        """With `between`, the cluster must show one moment between those times."""
         number = next(self.numbers)
         for scene in SCENES.values():
-            recorder = Recorder(self.directory, scene.name, number)
+            where = self.directory, scene.name, number
+            recorder = Backdated(*where, *between) if between else Recorder(*where)
             for op in Client(self.cluster, scene, recorder, None).audit():
                 assert op.outcome == OK, f"{scene.name} cannot be read: {op}"
 
@@ -170,6 +203,7 @@ def main():
     while time.monotonic() < end:
         time.sleep(rng.uniform(2, 6))
         load.kill_a_writer(rng)
+        load.pause_readers(rng.choice([0, 0, 0, 0.5, 3]))
     try:
         load.finish()
     finally:

@@ -9,7 +9,9 @@ import signal
 import subprocess
 import time
 
-from harness import BINARY, upwell, wait_until
+import harness
+from harness import LocalCluster, upwell, wait_until
+from load import READERS_GROUP
 
 ETCD = ["etcd-1", "etcd-2", "etcd-3"]
 PROCESS_FAULTS = [
@@ -21,9 +23,17 @@ DISK_FAULTS = [
     *("wipe_disk", "restore_old_disk", "truncate_disk", "corrupt_disk", "corrupt_cache"),
     *("wipe_etcd_disk", "restore_old_etcd_disk", "restore_old_etcd_disk_in_outage"),
     *("unmount_archive", "crash_without_archive", "corrupt_archive", "mislay_archive_objects"),
+    *("swap_in_old_archive", "swap_in_foreign_archive"),
 ]
-MOVES = ["add_and_drain", "kill_while_draining", "rolling_restart"]
-ISOLATED_FAULTS = ["cut_node", "cut_committer", "cut_from_etcd", "split", "read_only_archive"]
+MOVES = ["add_and_drain", "kill_while_draining", "rolling_restart", "rolling_upgrade"]
+ISOLATED_FAULTS = [
+    "cut_node",
+    "cut_committer",
+    "cut_from_etcd",
+    "split",
+    "read_only_archive",
+    "cut_readers",
+]
 # Beyond what Upwell survives. One may end a campaign: requests may then fail, but never lie.
 DISASTERS = ["wipe_most_disks", "roll_back_all_disks", "delete_from_archive", "rewind_everything"]
 # The errors that a fault may cause, beyond those that any may.
@@ -43,6 +53,10 @@ def flip_bytes(path, offsets):
         for offset in offsets:
             if byte := os.pread(file.fileno(), 1, offset):
                 os.pwrite(file.fileno(), bytes([byte[0] ^ 0x55]), offset)
+
+
+def files_in(directory):
+    return {path: path.stat().st_mtime_ns for path in directory.rglob("*") if path.is_file()}
 
 
 class Nemesis:
@@ -134,7 +148,7 @@ class Nemesis:
     def meanwhile(self, *words):
         """Runs a command during the block, and then interrupts it."""
         quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-        with subprocess.Popen([BINARY, *map(str, words)], **quiet) as command:
+        with subprocess.Popen([harness.BINARY, *map(str, words)], **quiet) as command:
             try:
                 yield
             finally:
@@ -272,6 +286,43 @@ class Nemesis:
         with self.unmounted():
             self.linger()
 
+    def swap_in(self, other):
+        """Nodes must change nothing there, even one that starts meanwhile."""
+        archive, away = self.cluster.dir / "archive", self.cluster.dir / "away"
+        before = files_in(other)
+        self.cluster.run("evict", "--tier=disk", "--timeout=2min")
+        archive.rename(away)
+        other.rename(archive)
+        self.cluster.kill(*self.pick())
+        with self.meanwhile("up", "--dir", self.cluster.dir):
+            time.sleep(6)
+            self.linger()
+        archive.rename(other)
+        away.rename(archive)
+        self.mend()
+        changed = files_in(other).items() ^ before.items()
+        assert not changed, f"nodes changed an archive that is not theirs: {changed}"
+        shutil.rmtree(other)
+
+    def swap_in_old_archive(self):
+        old = self.cluster.dir / "old-archive"
+        with self.paused(self.nodes()):
+            shutil.copytree(self.cluster.dir / "archive", old)
+        self.cluster.run("flush", "--timeout=2min")
+        time.sleep(5)
+        self.swap_in(old)
+
+    def swap_in_foreign_archive(self):
+        other = LocalCluster(self.cluster.dir.with_name("foreign"))
+        try:
+            other.up(nodes=2)
+            other.connect().create_array("a", (64, 64), "int64", chunks=(8, 8))[:] = 1
+            other.run("flush", "--timeout=2min")
+        finally:
+            other.down()
+        self.swap_in(other.dir / "archive")
+        shutil.rmtree(other.dir)
+
     def crash_without_archive(self):
         """Journals grow for a while, and with a small `disk` they fill. Then a disk is lost."""
         with self.unmounted():
@@ -348,6 +399,17 @@ class Nemesis:
             self.cluster.kill(name, number=signal.SIGTERM)
             self.mend()
 
+    def rolling_upgrade(self):
+        """To a build with one more level, which all later faults then meet."""
+        harness.BINARY = harness.BINARY.with_name("upwell_next")
+        self.rolling_restart()
+
+        def risen():
+            nodes = [node for node in self.status()["nodes"] if node["state"] == "up"]
+            return all(node["level_now"] == node["known_level_now"] for node in nodes)
+
+        wait_until(risen)
+
 
 class IsolatedNemesis(Nemesis):
     """Adds faults that need root, in network and mount namespaces of the run's own.
@@ -380,6 +442,9 @@ class IsolatedNemesis(Nemesis):
             ports = ",".join(row[3].rpartition(":")[2] for row in rows)
             groups = ",".join(str(self.group(name)) for name in callers)
             rules.append(f"meta skgid {{{groups}}} tcp dport {{{ports}}} counter drop;")
+        self.drop_packets(rules)
+
+    def drop_packets(self, rules):
         chain = "type filter hook output priority 0; " + " ".join(rules)
         subprocess.run(["nft", f"table ip cut {{ chain out {{ {chain} }}; }}"], check=True)
         time.sleep(2)
@@ -408,6 +473,15 @@ class IsolatedNemesis(Nemesis):
     def cut_from_etcd(self):
         self.separate_groups()
         self.sever((self.committer(), ETCD))
+
+    def cut_readers(self):
+        """They go on reading what they hold, and hear of no recall."""
+        pids = [f"pid={process.pid}," for process in self.load.readers()]
+        sockets = subprocess.check_output(["ss", "-Htnp"], text=True).splitlines()
+        rows = [row.split() for row in sockets if any(pid in row for pid in pids)]
+        ports = ",".join({row[3].rpartition(":")[2] for row in rows})
+        matches = f"meta skgid {READERS_GROUP}", f"tcp dport {{{ports}}}"
+        self.drop_packets([f"{match} counter drop;" for match in matches])
 
     def read_only_archive(self):
         archive = self.cluster.dir / "archive"

@@ -8,9 +8,9 @@ import signal
 import time
 
 import numpy as np
-from history import OK, Op, Recorder
+from history import IDS_OF_A_CLIENT, OK, Op, Recorder
 from lives import INDICES, STAGES, Life, digest
-from roles import Client, persist
+from roles import KEPT_STEPS, Client, persist
 from scenes import BOTH, Box
 
 import upwell
@@ -81,6 +81,24 @@ class RestingClient(Client):
                 starts = [self.rng.randrange(count) for count in self.scene.atoms]
                 box = Box(box.array, *(slice(start, start + 1) for start in starts), BOTH)
             yield from self.poll(box)
+
+    def sitter(self):
+        """Stays on one atom, so that it holds one node's lease when that is overwritten."""
+        step = next(self.record.ids) // IDS_OF_A_CLIENT % self.scene.atoms[0]
+        while True:
+            starts = [step, *(self.rng.randrange(count) for count in self.scene.atoms[1:])]
+            yield from self.poll(Box(0, *(slice(start, start + 1) for start in starts), BOTH))
+
+    def trailer(self):
+        """Stays on one of the oldest steps, or creeps on, until a drop takes what it holds."""
+        while True:
+            first = max(0, (count := self.ask_length(0) or 0) - KEPT_STEPS + 5)
+            repeats = self.rng.choice([1, 1000, 1000])
+            for step in np.repeat(np.arange(first, count), repeats).tolist():
+                yield
+                if self.read_steps(0, step, step + 1).outcome != OK:
+                    break
+            yield
 
     def sweeper(self):
         """Goes round the steps with plain reads, so that its handle reads ahead."""

@@ -24,6 +24,10 @@ def decode(cells, positions):
     return np.where(in_place | (cells == 0), cells >> POSITION_BITS, GARBAGE)
 
 
+def by_write(bits, ids):
+    return [(int(write), bits[ids == write].sum()) for write in np.unique(ids)]
+
+
 @dataclass(frozen=True)
 class Box:
     array: int
@@ -109,8 +113,7 @@ class Scene:
         ids = decode(cells, self.positions[box.array][self.index(box)])
         ids = ids.reshape(steps, rows, self.atom[0], columns, self.atom[1] // 2, parities)
         low, high = ids.min(axis=2).min(axis=3), ids.max(axis=2).max(axis=3)
-        ids = np.where(low == high, low, GARBAGE)
-        return [(int(write), bits[ids == write].sum()) for write in np.unique(ids)]
+        return by_write(bits, np.where(low == high, low, GARBAGE))
 
 
 @dataclass(frozen=True)
@@ -168,6 +171,9 @@ SCENES = {
         Scene("resting", ("zstd", "lz4"), atoms=(2, 4, 6), atom=(16, 16), chunk=(1, 32, 32)),
         Scene("still", ("none",), atoms=(1, 3, 4), atom=(8, 8), chunk=(1, 8, 8)),
         Scene("bulky", ("lz4",), atoms=(3, 2, 2), atom=(130, 190), chunk=(1, 256, 200)),
+        Scene("calm", ("lz4",), atoms=(20, 1, 3), atom=(16, 16), chunk=(1, 16, 16)),
+        Scene("guarded", ("none",), atoms=(8, 1, 2), atom=(8, 8), chunk=(1, 8, 8)),
+        Scene("laid", ("zstd",), atoms=(40, 2, 2), atom=(20, 20), chunk=(1, 32, 32)),
         Nursery("lives"),
         Series("appended", ("zstd", "none")),
         Series("published", ("lz4",)),

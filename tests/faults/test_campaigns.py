@@ -21,9 +21,11 @@ CAMPAIGNS = {
 @pytest.mark.parametrize("name", CAMPAIGNS)
 def test_the_promises_hold_under(name, tmp_path):
     faults, settings = CAMPAIGNS[name]
-    verdict, _ = campaign.campaign(tmp_path, faults, seed=1, nodes=4, **settings)
+    verdict, witnessed = campaign.campaign(tmp_path, faults, seed=1, nodes=4, **settings)
     assert not verdict.violations, str(verdict)
     assert all(verdict.counts[kind, OK] for kind in ("write", "read", "append", "snapshot", "wait"))
+    assert bool(witnessed["reads_already_there"]) == ("lease" not in settings)
+    assert bool(witnessed["lease_recalls"]) == ("lease" not in settings)
 
 
 def can_cut():

@@ -9,6 +9,7 @@ import pytest
 from box_check import check_boxes
 from history import OK, UNKNOWN, Op
 from lives import DROPPED, LENGTHENED, REMOVED, WIDENED, WRITTEN, Life, check_lives
+from operators import DENIED, check_users
 from scenes import FILL, GARBAGE, SCENES
 from step_check import check_steps
 from verdict import check_outcomes
@@ -155,6 +156,16 @@ def test_an_error_is_excused_only_during_its_fault():
     fault = Op(1, "corrupt_archive", 10, 20, OK, {"excuses": ["DataLoss"]})
     assert not list(check_outcomes([op("read", 15, "DataLoss")], [fault]))
     assert list(check_outcomes([op("read", 25, "DataLoss")], [fault]))
+
+
+def test_a_user_is_served_until_its_revocation_and_not_after():
+    def violations(start, outcome):
+        return list(check_users([op("revoke", 10, user="a"), op("read", start, outcome, user="a")]))
+
+    assert not violations(5, OK) + violations(10, OK) + violations(10, DENIED)
+    assert not violations(15, DENIED)
+    assert violations(15, OK)
+    assert violations(5, DENIED)
 
 
 @pytest.mark.parametrize("name", ["wide", "trio", "deep"])

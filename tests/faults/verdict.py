@@ -11,6 +11,7 @@ from pathlib import Path
 from box_check import check_boxes
 from history import OK, UNKNOWN, read_history
 from lives import check_lives
+from operators import DENIED, check_users
 from scenes import SCENES, Nursery, Scene, Series
 from step_check import check_steps
 
@@ -20,8 +21,10 @@ ALSO_ALLOWED = {
     "wait": {"TimedOut"},
     "steps": {"Dropped"},
     "look": {"Dropped", "NotFound"},
+    "backup": {"Error"},
+    "revoke": {"Error"},
     "stage": {"AlreadyExists", "NotFound"},
-} | {kind: {UNKNOWN} for kind in ("write", "append", "drop", "snapshot")}
+} | {kind: {UNKNOWN} for kind in ("write", "append", "drop", "snapshot", "layout")}
 
 
 @dataclass
@@ -29,29 +32,42 @@ class Verdict:
     violations: list = field(default_factory=list)
     counts: Counter = field(default_factory=Counter)  # By kind and outcome.
     repeats: int = 0  # Further reads, which gave the same as the recorded ones before and after.
+    slowest_overwrite: float = 0  # In seconds, while readers were stopped or cut off.
 
     def __str__(self):
         counts = [f"{kind} {outcome}: {n}" for (kind, outcome), n in sorted(self.counts.items())]
         total = f"{self.counts.total()} operations and {self.repeats} repeated reads"
         total += f", {len(self.violations)} violations"
+        total += f"; absent readers held an overwrite up to {self.slowest_overwrite:.2f} s"
         return "\n".join([*self.violations[:20], ", ".join(counts), total])
 
 
 def check_outcomes(ops, faults):
     for op in ops:
+        if op.outcome == DENIED and "user" in op.facts:
+            continue  # `check_users` judges it.
         if op.outcome not in ALWAYS_ALLOWED | ALSO_ALLOWED.get(op.kind, set()):
             during = [fault for fault in faults if fault.start < op.end and op.start < fault.end]
             if not any(op.outcome in fault.facts["excuses"] for fault in during):
                 yield f"an error that no fault excuses: {op}"
 
 
+def slowest_overwrite(ops, faults):
+    absences = [fault for fault in faults if fault.kind in ("pause_readers", "cut_readers")]
+    writes = [op for op in ops if op.kind == "write"]
+    held = [op for op in writes if any(fault.start < op.start < fault.end for fault in absences)]
+    return max((op.end - op.start for op in held), default=0) / 1e9
+
+
 def judge(directory):
     verdict, faults = Verdict(), read_history(directory, "faults")
     for name, scene in SCENES.items():
         ops = read_history(directory, name)
-        found = [*CHECKS[type(scene)](ops), *check_outcomes(ops, faults)]
+        found = [*check_users(ops), *CHECKS[type(scene)](ops), *check_outcomes(ops, faults)]
         verdict.violations += [f"{name}: {sentence}" for sentence in found]
         verdict.counts.update((op.kind, op.outcome) for op in ops)
+        if name == "calm":
+            verdict.slowest_overwrite = slowest_overwrite(ops, faults)
         verdict.repeats += sum(op.facts.get("between", 0) for op in ops)
     return verdict
 
