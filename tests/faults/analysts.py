@@ -5,6 +5,8 @@ from roles import Client, persist
 from scenes import BOTH, GARBAGE, Box, by_write, decode
 
 POINTS_IN_AN_ATOM = 2
+LASTING_LAYOUT = {"time": 16, "y": 16, "x": 16}
+PASSING_LAYOUT = {"time": 40, "y": 24, "x": 24}
 
 
 class Analyst(Client):
@@ -54,6 +56,13 @@ class Analyst(Client):
             yield
 
     def designer(self):
-        persist(self.arrays[0].publish, self.scene.atoms[0] - 1)
+        """Keeps one second layout, and adds and removes another again and again."""
+        array = self.arrays[0]
+        persist(lambda: array.add_layout(LASTING_LAYOUT, wait=False))
         while True:
+            with self.record.change("layout"):
+                if len(array.layouts) > 1:
+                    array.remove_layout(PASSING_LAYOUT)
+                else:
+                    array.add_layout(PASSING_LAYOUT)
             yield

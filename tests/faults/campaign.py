@@ -27,7 +27,7 @@ SETTINGS = {"nodes": 9, "memory": "8MiB", "disk": "256MiB", "checkpoint_interval
 WITNESSES = [
     *("helped_reads", "prefetch_bytes"),
     *("archive_read_bytes", "damaged_blocks", "archived_remnants"),
-    *("reads_already_there", "lease_recalls", "lease_recalls_unanswered"),
+    *("reads_already_there", "lease_recalls", "lease_recalls_unanswered", "layout_built_bytes"),
 ]
 
 

@@ -21,8 +21,8 @@ ALSO_ALLOWED = {
     "wait": {"TimedOut"},
     "steps": {"Dropped"},
     "look": {"Dropped", "NotFound"},
-    "backup": {"Error"},
-    "revoke": {"Error"},
+    "backup": {"Error", UNKNOWN},
+    "revoke": {"Error", UNKNOWN},
     "stage": {"AlreadyExists", "NotFound"},
 } | {kind: {UNKNOWN} for kind in ("write", "append", "drop", "snapshot", "layout")}
 

@@ -27,7 +27,8 @@ TEST(Scrub, StoresLostCopiesOfIndexPagesAndOfTheRecoveryPointAgain) {
   world.RunFor(40s);
   EXPECT_EQ(archive.objects[point.name], sound);
 
-  // Only now, since a repair of the index brings a new recovery point.
+  // Now both at once. A repair of the index brings a new recovery point, which must be whole too.
+  archive.objects.erase(point.name);
   std::size_t damaged = 0;
   for (std::size_t shard = 0; shard < point.state->shards.size(); ++shard) {
     const std::string& root = point.state->shards[shard].root;
@@ -38,6 +39,8 @@ TEST(Scrub, StoresLostCopiesOfIndexPagesAndOfTheRecoveryPointAgain) {
   }
   ASSERT_GT(damaged, 0U);
   world.RunFor(40s);
+  const RecoveryPoints points = *world.Run(RecoveryPoints::List(archive));
+  EXPECT_FALSE(*world.Run(points.MendNewest()));
   ASSERT_TRUE(scenario.Await(scenario.Write(scenario.AddUser("user"), scenario.one_chunk)).ok());
   world.Run(scenario.testbed.Flush());
   Counters counters;
