@@ -1,5 +1,7 @@
 #include "recovery/backup.h"
 
+#include <set>
+
 #include "node/archive/archive_names.h"
 #include "node/archive/markers.h"
 #include "node/archive/recovery_points.h"
@@ -93,12 +95,16 @@ Task<Result<Backup>> CopyNewest(Runtime& runtime, ClusterArchive& source, Archiv
   const Result<Archive::Pinned> pinned = co_await store.Pin();
   UPWELL_CO_TRY(pinned);
   ShardCopier copier(runtime, source, *pinned->archive, options);
-  for (int round = 1;; ++round) {
+  std::set<std::string> earlier_damage;
+  for (int round = 0; round < kMaxRounds; ++round) {
     co_await source.Spare(point->taken_at);
     const Result<Backup> backup = co_await CopyPoint(point->state, copier, options);
     UPWELL_CO_TRY(backup);
-    if (!backup->damage.empty() && round < kMaxRounds) {
-      // A node that restarted may have collected them. A newer point then does without.
+    // A node that restarted may have collected an object. A newer point then does without it, so
+    // only what that lacks too is damage.
+    const auto is_new = [&](const std::string& line) { return !earlier_damage.contains(line); };
+    if (std::ranges::any_of(backup->damage, is_new)) {
+      earlier_damage.insert(backup->damage.begin(), backup->damage.end());
       co_await source.Spare(kLatest);
       Result<Point> newer = co_await NewestPoint(source);
       UPWELL_CO_TRY(newer);
@@ -111,6 +117,9 @@ Task<Result<Backup>> CopyNewest(Runtime& runtime, ClusterArchive& source, Archiv
     UPWELL_CO_TRY(co_await Publish(*pinned->archive, *point, copier));
     co_return backup;
   }
+  co_return Error(Code::kUnavailable,
+                  "nodes kept deleting what the backup was copying, as they do when they restart; "
+                  "run it again");
 }
 
 }  // namespace

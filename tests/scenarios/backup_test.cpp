@@ -58,6 +58,19 @@ TEST_F(Backups, ASlowOneIsWholeThoughAllThatItCopiesIsRewritten) {
   EXPECT_EQ(scenario.Finish(), "");
 }
 
+// A node that restarts forgets to spare the backup's objects.
+TEST_F(Backups, OneThatRestartsKeepOvertakingDoesNotCallTheArchiveDamaged) {
+  destination.conditions.latency = {4s, 4s};
+  Backup backup;
+  const Future<Status> done = Scenario::Start(user, BackUpInto(*user.client, destination, backup));
+  for (; !done.ready(); world.RunFor(700ms)) {
+    for (Machine& machine : scenario.cluster.machines) scenario.cluster.Kill(machine, 1ms);
+    Rewrite();
+  }
+  EXPECT_EQ(done.value().code(), Code::kUnavailable) << done.value().message();
+  EXPECT_THAT(done.value().message(), testing::HasSubstr("run it again"));
+}
+
 TEST_F(Backups, ARepeatCopiesOnlyWhatIsNewOrDamagedAndDropsWhatIsOld) {
   const Backup first = *Run();
   EXPECT_EQ(first.copied_bytes, first.size_bytes);
