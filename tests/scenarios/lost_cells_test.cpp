@@ -7,6 +7,7 @@
 #include "node/archive/recovery_points.h"
 #include "scenarios/scenario.h"
 #include "tiers/archive/index_format.h"
+#include "tiers/common/stored.h"
 
 namespace upwell::sim {
 namespace {
@@ -171,6 +172,26 @@ TEST_F(LostCells, ALostBaseIsListedThoughAllNodesCrashAsItsRemnantIsArchived) {
   ASSERT_EQ(losses.size(), 1U);
   EXPECT_EQ(losses[0].cells, scenario_.one_chunk);
   EXPECT_EQ(losses[0].detail, name);
+}
+
+// The object is there, so only a read or the scrub can tell.
+TEST_F(LostCells, EveryDamagedBlockThatAReadHasMetIsListed) {
+  auto& objects = scenario_.cluster.archive.objects;
+  const auto sound = objects;
+  for (auto& [name, bytes] : objects) {
+    const auto object = ParseObjectName(ShardId{0}, name);
+    if (!object) continue;
+    const auto end = RecordAt<PageRef>(Bytes::Copy(bytes).span().last(sizeof(PageRef)));
+    if (end.place.object == *object && end.twin == BlockPlace())
+      std::fill_n(bytes.begin(), end.place.offset, 'x');
+  }
+  for (std::int64_t y = 0; y < 10; y += 2) {
+    for (std::int64_t x = 0; x < 16; x += 2)
+      ASSERT_EQ(ReadCold({{0, 1}, {y, y + 2}, {x, x + 2}}).code(), Code::kDataLoss);
+  }
+  EXPECT_GE(Losses().size(), 40U);
+  for (const auto& [name, bytes] : sound) objects[name] = bytes;
+  EXPECT_EQ(scenario_.Finish(), "");
 }
 
 TEST_F(LostCells, WritesThatCoverALostBaseBetweenThemMendTheChunk) {

@@ -7,6 +7,9 @@ namespace {
 
 constexpr int kMaxBuildTries = 4;
 constexpr std::size_t kMaxReportedLosses = 16;
+// Other losses are found again by looking, but a damaged block only by reading it.
+constexpr std::size_t kMaxReportedBlocks = 4096;
+constexpr std::int64_t kFailedRechecksPerPause = 16;
 constexpr int kPeriodsBetweenLossChecks = 5;
 
 }  // namespace
@@ -22,7 +25,8 @@ Images::Images(const LogView& log, const NodeOptions& options, Runtime& runtime,
       usage_(usage),
       assembler_(runtime, tiers, pieces, peers, counters),
       salvager_(log, runtime, archive, counters, tiers, assembler_),
-      prefetch_bytes_(counters["prefetch_bytes"]) {}
+      prefetch_bytes_(counters["prefetch_bytes"]),
+      rechecks_(kFailedRechecksPerPause) {}
 
 const Image* Images::Peek(const Layout& layout, const ChunkKey& chunk, Version at) const {
   const Image* image = tiers_.memory().Find(chunk);
@@ -128,18 +132,23 @@ Task<Result<Assembler::Built>> Images::BuildAroundLoss(const Recipe& recipe, std
 }
 
 void Images::Report(const Recipe& recipe, Failure failure) {
-  if (losses_.size() < kMaxReportedLosses &&
+  if (losses_.size() < (failure.object.empty() ? kMaxReportedLosses : kMaxReportedBlocks) &&
       losses_.insert_or_assign(recipe.chunk(), std::move(failure)).second) {
     reports_.Spawn(ReportUntilMended(recipe.layout(), recipe.chunk()));
   }
 }
 
 Task<> Images::ReportUntilMended(LayoutPtr layout, ChunkKey chunk) {
-  for (Code code = Code::kDataLoss; code != Code::kOk && !MovedOn(code);) {
-    co_await Sleep(kPeriodsBetweenLossChecks * options_.upkeep_period);
+  const Duration pause = kPeriodsBetweenLossChecks * options_.upkeep_period;
+  co_await Sleep(pause);
+  for (;;) {
+    const auto turn = co_await rechecks_.Acquire();
     const auto array = log_.state().catalog->Find(chunk.array);
     if (!array || !array->HasCellsIn(chunk)) break;
-    code = (co_await Load(layout, chunk, {log_.state().version}, MemoryUse::kPrefetch)).code();
+    const Code code =
+        (co_await Load(layout, chunk, {log_.state().version}, MemoryUse::kPrefetch)).code();
+    if (code == Code::kOk || MovedOn(code)) break;
+    co_await Sleep(pause);
   }
   losses_.erase(chunk);
 }

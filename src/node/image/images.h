@@ -56,7 +56,7 @@ class Images {
   Task<Result<Bytes>> EncodeRemnant(LayoutPtr layout, ChunkKey chunk, Version version,
                                     std::vector<LostPiece>& lost_bases);
 
-  // A few of the chunks that it could not build.
+  // The chunks that it could not build: the first few, and thousands whose object is damaged.
   struct Failure {
     Status why;
     std::string object;  // If one is missing.
@@ -93,6 +93,7 @@ class Images {
   Salvager salvager_;
   SingleFlight<std::pair<ChunkKey, Version>, Result<Loaded>> builds_;
   std::int64_t& prefetch_bytes_;
+  Semaphore rechecks_;
   Scope reports_;
   std::map<ChunkKey, Failure> losses_;
 };

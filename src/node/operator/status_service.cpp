@@ -7,6 +7,7 @@ namespace upwell {
 namespace {
 
 constexpr Duration kLogMemberWait = 1s;  // Within the time that a client waits for a status.
+constexpr std::size_t kMaxLossesNamed = 16;
 
 }  // namespace
 
@@ -99,7 +100,10 @@ void StatusService::AddProblems(pb::StatusResponse& status) const {
   report("it cannot delete from the archive",
          collecting.ok() ? pulse_.removal_trouble() : collecting);
   report("the archive is damaged", scrubber_.trouble());
-  for (const auto& [chunk, loss] : images_.losses()) report("a chunk cannot be read", loss.why);
+  std::size_t named = 0;
+  for (const auto& [chunk, loss] : images_.losses()) {
+    if (++named <= kMaxLossesNamed) report("a chunk cannot be read", loss.why);
+  }
   if (counters_["losses_now"] > 0) status.add_problems("its shards have losses; run `upwell lost`");
   if (log_.state().committer == MemberId{}) status.add_problems("it knows of no committer");
 }
