@@ -96,7 +96,7 @@ def tiers() -> Iterator[Case]:
             yield Case(f"{archive}-{kib}k", "tier_reads.py", flags)
     yield Case("million-chunks", "large_index.py", (str(10**6),))
     yield Case("billion-chunks", "large_index.py", (str(10**9),))
-    for length in (1, 8, 32):
+    for length in (1, 8, 32, 400):
         yield Case(f"chunks-of-{length}-steps", "long_chunks.py", (str(length),))
 
 

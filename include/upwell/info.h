@@ -36,6 +36,7 @@ struct ArrayInfo {
   std::vector<Range> published;
   std::optional<std::int64_t> retained_steps;  // See `edit::Retain`.
   std::vector<LayoutInfo> layouts;
+  std::int64_t stored_steps = 0;  // In a chunk as it is stored. Long chunks are stored in slices.
 };
 
 // Arrays and groups, as they all were at one version.

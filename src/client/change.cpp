@@ -8,6 +8,7 @@
 
 #include "base/limits.h"
 #include "client/metadata.h"
+#include "grid/defaults.h"
 #include "grid/spec.h"
 #include "log/encoding.h"
 
@@ -22,6 +23,7 @@ Status EncodeEdit(const edit::CreateArray& edit, pb::Edit& out) {
   const auto spec = CompleteSpec(edit.spec);
   UPWELL_TRY(spec);
   Encode(*spec, out.mutable_create_array()->mutable_spec());
+  out.mutable_create_array()->set_slice_steps(SliceSteps(*spec, std::ssize(spec->fill_value)));
   return {};
 }
 

@@ -9,6 +9,7 @@ ArrayInfo InfoOf(const ArrayEntry& entry) {
                  .order_dim = entry.layout->order_dim,
                  .shape_version = Raw(entry.shape_version)};
   info.spec.attributes = entry.attributes.Unpack();
+  info.stored_steps = entry.layout->chunk_shape[info.order_dim];
   for (const auto& [start, stop] : entry.dropped.runs()) info.dropped.push_back({start, stop});
   for (const auto& [start, stop] : entry.published.runs()) info.published.push_back({start, stop});
   if (entry.retained_steps > 0) info.retained_steps = entry.retained_steps;

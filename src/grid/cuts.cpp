@@ -50,8 +50,7 @@ void Cuts::AppendShards(std::vector<ShardId>& shards) const {
     const std::size_t sums = shards.size() - first;
     shards.resize(first + sums * counts_[dim]);
     for (std::int64_t index = counts_[dim] - 1; index >= 0; --index) {
-      const std::int64_t term =
-          CoordAt(dim, index) * layout_.shard_strides[dim] % layout_.shard_count;
+      const std::int64_t term = layout_.ShardTerm(dim, CoordAt(dim, index));
       for (std::size_t i = 0; i < sums; ++i) {
         const std::int64_t sum = Raw(shards[first + i]) + term;
         shards[first + index * sums + i] =

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <utility>
 
+#include "base/limits.h"
 #include "base/units.h"
 #include "upwell/box.h"
 
@@ -20,6 +21,11 @@ constexpr std::int64_t kSmallArrayChunkBytes = 64 * kKiB;
 constexpr std::int64_t kLengthOfEmptyDim = 1 << 20;
 // With fewer chunks in a step than this, the steps must be spread too, or most nodes would idle.
 constexpr std::int64_t kTilesToFillCluster = 64;
+// A smaller slice would cost more to find and request than to load.
+constexpr std::int64_t kLeastSliceBytes = 32 * kKiB;
+// Chunks that are thinner than this are made for series, which slices would only slow down.
+constexpr std::int64_t kMostStepsInSlice = 4;
+constexpr std::int64_t kLeastSlicedSteps = 8;
 
 std::int64_t CeilDiv(std::int64_t a, std::int64_t b) { return (a + b - 1) / b; }
 
@@ -95,6 +101,19 @@ std::vector<std::string> DefaultPartition(const ArraySpec& spec) {
   std::vector<std::string> partition = spec.dims;
   if (CellCount(tiles) >= kTilesToFillCluster) partition.erase(partition.begin() + order_dim);
   return partition;
+}
+
+std::int64_t SliceSteps(const ArraySpec& spec, std::int64_t cell_bytes) {
+  const int order_dim = OrderDimOf(spec);
+  const std::int64_t steps = spec.chunks[order_dim];
+  const std::int64_t slice = CeilDiv(kLeastSliceBytes, CellCount(spec.chunks) / steps * cell_bytes);
+  // The first dimension is the ordering one by default, though it may be a map's rows.
+  const bool may_be_time = boost::icontains(spec.order, "time") || boost::iequals(spec.order, "t");
+  const bool worthwhile =
+      steps >= kLeastSlicedSteps && slice <= (may_be_time ? kMostStepsInSlice : 1) &&
+      (may_be_time || spec.shape.size() > 2) && spec.shape[order_dim] <= kMaxChunksPerDim &&
+      spec.chunks != DefaultChunks(spec, cell_bytes);
+  return worthwhile ? slice : steps;
 }
 
 }  // namespace upwell

@@ -23,4 +23,8 @@ std::vector<std::int64_t> DefaultChunks(const ArraySpec& spec, std::int64_t cell
 
 std::vector<std::string> DefaultPartition(const ArraySpec& spec);
 
+// How many steps of a chunk are stored together. A stored chunk is uploaded and loaded whole, so
+// one that is filled a step at a time must be short. Requires a whole, valid spec.
+std::int64_t SliceSteps(const ArraySpec& spec, std::int64_t cell_bytes);
+
 }  // namespace upwell

@@ -59,10 +59,8 @@ Box Layout::BoxOf(const ChunkKey& key) const {
 
 ShardId Layout::ShardOf(const ChunkKey& key) const {
   const Coords coords = CoordsOf(key);
-  __int128 sum = shard_offset;
-  for (int dim = 0; dim < rank; ++dim) {
-    sum += static_cast<__int128>(coords[dim]) * shard_strides[dim];
-  }
+  std::int64_t sum = shard_offset;
+  for (int dim = 0; dim < rank; ++dim) sum += ShardTerm(dim, coords[dim]);
   return static_cast<ShardId>(sum % shard_count);
 }
 

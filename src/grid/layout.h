@@ -50,6 +50,9 @@ struct Layout {
   Coords shard_strides{};
   std::int64_t shard_offset = 0;
   std::int64_t shard_count = 1;
+  // A user's chunk that is long in time is stored as this many of these, which share its shard. So
+  // the coordinate along the ordering dimension is divided by it first.
+  std::int64_t slices = 1;
 
   std::int64_t cell_bytes() const { return static_cast<std::int64_t>(fill_value.size()); }
   std::int64_t chunk_bytes() const;
@@ -59,6 +62,10 @@ struct Layout {
   // The cells of the chunk's image, which may reach past the array's edge.
   Box BoxOf(const ChunkKey& key) const;
   ShardId ShardOf(const ChunkKey& key) const;
+  // What a coordinate adds to the shard.
+  std::int64_t ShardTerm(int dim, std::int64_t coord) const {
+    return (dim == order_dim ? coord / slices : coord) * shard_strides[dim] % shard_count;
+  }
 };
 
 }  // namespace upwell

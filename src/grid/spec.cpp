@@ -226,6 +226,12 @@ Status CheckBox(const Box& box, std::span<const std::int64_t> shape) {
   return {};
 }
 
+Status CheckLength(const ArraySpec& spec, const Layout& layout) {
+  const std::int64_t most_steps = layout.chunk_shape[layout.order_dim] * kMaxChunksPerDim;
+  if (spec.shape[layout.order_dim] <= most_steps) return {};
+  return Error(Code::kLimitExceeded, "array '{}' may have {} steps", spec.name, most_steps);
+}
+
 Status CheckWithinLargestShape(const Layout& layout, const Box& box) {
   Coords largest{};
   for (int dim = 0; dim < layout.rank; ++dim) {

@@ -39,4 +39,7 @@ Status CheckBox(const Box& box, std::span<const std::int64_t> shape);
 // The same, for the largest shape that such an array could grow to.
 Status CheckWithinLargestShape(const Layout& layout, const Box& box);
 
+// Whether the steps can be numbered in the layout's chunks, which may be slices of the spec's.
+Status CheckLength(const ArraySpec& spec, const Layout& layout);
+
 }  // namespace upwell

@@ -18,6 +18,7 @@ void EncodeGeometry(const Geometry& array, pb::Backlog::Geometry* out) {
   out->set_codec(Raw(layout.codec));
   out->set_shard_offset(layout.shard_offset);
   out->set_shard_count(layout.shard_count);
+  out->set_slices(layout.slices);
   for (int dim = 0; dim < layout.rank; ++dim) {
     out->add_chunk_shape(layout.chunk_shape[dim]);
     out->add_shard_strides(layout.shard_strides[dim]);
@@ -32,16 +33,18 @@ Coords CoordsOf(const Numbers& numbers) {
 }
 
 Geometry DecodeGeometry(const pb::Backlog::Geometry& array) {
-  return {std::make_shared<const Layout>(Layout{.array = ArrayId{array.array()},
-                                                .rank = array.shape_size(),
-                                                .order_dim = array.order_dim(),
-                                                .chunk_shape = CoordsOf(array.chunk_shape()),
-                                                .fill_value = array.fill_value(),
-                                                .codec = static_cast<Codec>(array.codec()),
-                                                .shard_strides = CoordsOf(array.shard_strides()),
-                                                .shard_offset = array.shard_offset(),
-                                                .shard_count = array.shard_count()}),
-          CoordsOf(array.shape())};
+  return {
+      std::make_shared<const Layout>(Layout{.array = ArrayId{array.array()},
+                                            .rank = array.shape_size(),
+                                            .order_dim = array.order_dim(),
+                                            .chunk_shape = CoordsOf(array.chunk_shape()),
+                                            .fill_value = array.fill_value(),
+                                            .codec = static_cast<Codec>(array.codec()),
+                                            .shard_strides = CoordsOf(array.shard_strides()),
+                                            .shard_offset = array.shard_offset(),
+                                            .shard_count = array.shard_count(),
+                                            .slices = std::max<std::int64_t>(array.slices(), 1)}),
+      CoordsOf(array.shape())};
 }
 
 Status Damaged() {

@@ -186,6 +186,7 @@ class Editor {
     *encoded.mutable_shard_strides() = create.shard_strides();
     encoded.set_shard_count(std::ssize(state_.shards));
     encoded.set_shard_offset(ShardOffsetOf(id));
+    if (state_.level >= Level::kRelease02) encoded.set_slice_steps(create.slice_steps());
     encoded.set_shape_version(Raw(state_.version));
     auto entry = Decode(encoded);
     UPWELL_TRY(entry);
@@ -334,7 +335,8 @@ class Editor {
         spec.shape[dim] = extent;
         array.shape_version = state_.version;
       }
-      return CheckSpec(spec);
+      UPWELL_TRY(CheckSpec(spec));
+      return CheckLength(spec, *array.layout);
     });
   }
 

@@ -41,9 +41,16 @@ void Encode(const SecondLayout& second, pb::SecondLayout* out) {
 }
 
 Result<std::shared_ptr<const Layout>> DecodeLayout(const ArraySpec& spec, const auto& placement,
-                                                   std::int64_t shard_count) {
+                                                   std::int64_t shard_count,
+                                                   std::int64_t slice_steps = 0) {
   UPWELL_TRY(CheckSpec(spec));
   Layout layout = LayoutOf(spec, ArrayId{placement.id()});
+  std::int64_t& steps = layout.chunk_shape[layout.order_dim];
+  if (slice_steps > 0 && slice_steps < steps) {
+    layout.slices = Range{0, steps, slice_steps}.count();
+    steps = slice_steps;
+    UPWELL_TRY(CheckLength(spec, layout));
+  }
   const auto is_shard = [shard_count](std::int64_t n) { return n >= 0 && n < shard_count; };
   if (placement.shard_strides_size() != layout.rank || shard_count > INT32_MAX ||
       !is_shard(placement.shard_offset()) ||
@@ -86,6 +93,7 @@ void EncodeWithoutAttributes(const ArrayEntry& entry, pb::ArrayEntry* out) {
   out->set_retained_steps(entry.retained_steps);
   for (const SecondLayout& second : entry.layouts) Encode(second, out->add_layouts());
   out->set_original(Raw(entry.original));
+  if (layout.slices > 1) out->set_slice_steps(layout.chunk_shape[layout.order_dim]);
 }
 
 }  // namespace
@@ -155,7 +163,7 @@ ArraySpec Decode(const pb::Spec& spec) {
 
 Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
   ArraySpec spec = Decode(entry.spec());
-  const auto layout = DecodeLayout(spec, entry, entry.shard_count());
+  const auto layout = DecodeLayout(spec, entry, entry.shard_count(), entry.slice_steps());
   UPWELL_TRY(layout);
   const PackedAttributes attributes(std::exchange(spec.attributes, {}));
   std::vector<SecondLayout> layouts;

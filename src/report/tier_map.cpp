@@ -19,7 +19,7 @@ std::vector<TierMap::Bin> EmptyBins(const ArrayInfo& array, std::int64_t bin_wid
     if (dim != array.order_dim) tiles *= CeilDiv(spec.shape[dim], spec.chunks[dim]);
   }
   const std::int64_t extent = spec.shape[array.order_dim];
-  const std::int64_t depth = spec.chunks[array.order_dim];
+  const std::int64_t depth = array.stored_steps;
   std::vector<TierMap::Bin> bins;
   for (std::int64_t start = 0; start < extent; start += bin_width * depth) {
     const std::int64_t stop = std::min(extent, start + bin_width * depth);
@@ -35,8 +35,7 @@ std::vector<TierMap::Bin> EmptyBins(const ArrayInfo& array, std::int64_t bin_wid
 }  // namespace
 
 Task<Result<TierMap>> MapTiers(Client& client, const ArrayInfo& array, int max_bins) {
-  const std::int64_t steps =
-      CeilDiv(array.spec.shape[array.order_dim], array.spec.chunks[array.order_dim]);
+  const std::int64_t steps = CeilDiv(array.spec.shape[array.order_dim], array.stored_steps);
   pb::SurveyRequest request;
   request.set_array(array.id);
   request.set_bin_width(std::max<std::int64_t>(1, CeilDiv(steps, max_bins)));

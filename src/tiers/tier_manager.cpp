@@ -16,6 +16,7 @@ TierManager::TierManager(Runtime& runtime, Disk& disk, Archive& archive, Process
                          const Policy::Options& options, IndexSizes index, Counters& counters)
     : runtime_(runtime),
       archive_(archive),
+      merged_reads_(archive, kArchiveReadTimeout),
       policy_(options),
       memory_(options.memory_bytes, std::move(process), policy_, counters),
       disk_(runtime, disk, options.disk_bytes,
@@ -53,7 +54,7 @@ Task<Result<TierManager::Loaded>> TierManager::Load(std::shared_ptr<const Layout
       background_.Spawn(FetchToDiskRegardless(chunk, where, *std::move(permit)));
     }
   }
-  auto block = co_await FetchShared(chunk, where);
+  auto block = co_await FetchShared(chunk, where, layout->slices > 1);
   UPWELL_CO_TRY(block);
   // A reader must not wait for the disk. Without room for the block, the copy is skipped.
   if (auto permit = memory_.TryReserve(MemoryUse::kPrefetch, where.size_bytes);
@@ -89,26 +90,28 @@ Task<Status> TierManager::FetchToDisk(ChunkKey chunk, ArchivedImage where,
   co_return Status();
 }
 
-Task<Result<Bytes>> TierManager::FetchShared(ChunkKey chunk, ArchivedImage where) {
+Task<Result<Bytes>> TierManager::FetchShared(ChunkKey chunk, ArchivedImage where, bool merge) {
   const std::pair key(chunk, where.version);
   if (const auto landing = landing_.find(key); landing != landing_.end()) co_return landing->second;
-  co_return co_await fetches_.Run(key, [=, this] { return FetchTimed(chunk, where); });
+  co_return co_await fetches_.Run(key, [=, this] { return FetchTimed(chunk, where, merge); });
 }
 
 // The scrubber's lone reads are left out: a quick one would make all the others seem queued.
-Task<Result<Bytes>> TierManager::FetchTimed(ChunkKey chunk, ArchivedImage where) {
+Task<Result<Bytes>> TierManager::FetchTimed(ChunkKey chunk, ArchivedImage where, bool merge) {
   const MonotonicTime began = Now();
-  auto block = co_await FetchBlock(chunk, where);
+  auto block = co_await FetchBlock(chunk, where, merge);
   UPWELL_CO_TRY(block);
   policy_.OnArchiveRead(std::ssize(*block), Now() - began, Now());
   archive_queue_.OnRead(std::ssize(*block), Now() - began);
   co_return block;
 }
 
-Task<Result<Bytes>> TierManager::FetchBlock(ChunkKey chunk, ArchivedImage where) {
+Task<Result<Bytes>> TierManager::FetchBlock(ChunkKey chunk, ArchivedImage where, bool merge) {
   auto fetched = co_await ReadTwiceIfDamaged([&]() -> Task<Result<Bytes>> {
-    auto block = co_await Within(Now() + kArchiveReadTimeout,
-                                 archive_.Get(where.object, where.offset, where.size_bytes));
+    auto block =
+        co_await Within(Now() + kArchiveReadTimeout,
+                        merge ? merged_reads_.Get(where.object, where.offset, where.size_bytes)
+                              : archive_.Get(where.object, where.offset, where.size_bytes));
     if (!block) co_return Error(Code::kUnavailable, "the archive does not answer");
     UPWELL_CO_TRY(*block);
     archive_read_bytes_ += std::ssize(**block);

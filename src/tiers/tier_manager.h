@@ -5,6 +5,7 @@
 #include "base/single_flight.h"
 #include "forecast/policy.h"
 #include "tiers/archive/archive_index.h"
+#include "tiers/archive/merged_reads.h"
 #include "tiers/archive_queue.h"
 #include "tiers/disk_cache/disk_cache.h"
 #include "tiers/memory/memory_cache.h"
@@ -41,21 +42,23 @@ class TierManager {
   // Gives whether it had to ask the archive.
   Task<Result<bool>> CopyToDisk(ChunkKey chunk, ArchivedImage where);
 
-  // The image's block as the archive has it, verified.
-  Task<Result<Bytes>> FetchBlock(ChunkKey chunk, ArchivedImage where);
+  // The image's block as the archive has it, verified. With `merge`, its neighbours may be wanted
+  // too.
+  Task<Result<Bytes>> FetchBlock(ChunkKey chunk, ArchivedImage where, bool merge = false);
 
   // When an image was last wanted from the disk or the archive.
   MonotonicTime last_load() const { return last_load_; }
 
  private:
-  Task<Result<Bytes>> FetchShared(ChunkKey chunk, ArchivedImage where);
-  Task<Result<Bytes>> FetchTimed(ChunkKey chunk, ArchivedImage where);
+  Task<Result<Bytes>> FetchShared(ChunkKey chunk, ArchivedImage where, bool merge = false);
+  Task<Result<Bytes>> FetchTimed(ChunkKey chunk, ArchivedImage where, bool merge);
   Task<Status> FetchToDisk(ChunkKey chunk, ArchivedImage where, Semaphore::Permit permit);
   Task<> FetchToDiskRegardless(ChunkKey chunk, ArchivedImage where, Semaphore::Permit permit);
   Task<> KeepOnDisk(ChunkKey chunk, Version version, Bytes block, Semaphore::Permit permit);
 
   Runtime& runtime_;
   Archive& archive_;
+  MergedReads merged_reads_;
   Policy policy_;
   MemoryCache memory_;
   DiskCache disk_;

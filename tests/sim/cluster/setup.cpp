@@ -64,7 +64,7 @@ void AddArrays(Witness& witness, Dice& dice, Scale scale) {
     cell_bytes = kValueBytes;
   } else if (scale == Scale::kLargeChunks) {
     ocean.shape = {steps, 3, 4};
-    ocean.chunks = {1, 3, 3};
+    ocean.chunks = {dice.OneOf({1, 8}), 3, 3};  // Long ones are stored in slices.
     cell_bytes = 32 * kKiB;
   }
   witness.AddArray(ocean, cell_bytes, ocean.shape[0] + 5);
