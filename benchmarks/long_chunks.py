@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Write an array a step at a time, in chunks as many steps long as the argument says.
 
-It prints the bytes archived for each byte written, with a checkpoint after each step, and the median
-time to read each step just after it was written. The cells do not compress.
+It prints the bytes archived for each byte written, with a checkpoint after each step, and the
+median time to read each step just after it was written. The cells do not compress.
 """
 
 import argparse

@@ -65,7 +65,7 @@ def main() -> None:
         archive = stack.enter_context(contextlib.closing(Archive(options.dir, run, flags)))
         settings = {"memory": f"{MEMORY_MIB}MiB", "disk": "4GiB", "archive": archive.mount / "u"}
         cluster = stack.enter_context(
-            upwell.local_cluster(NODES, directory=run / "c", scrub_rate="1KiB/s", **settings)
+            upwell.local_cluster(NODES, directory=run / "c", scrub_rate="10KiB/s", **settings)
         )
         dataset = field(options.days, options.side).compute()
         for name, chunks in {"maps": maps, "series": series}.items():
