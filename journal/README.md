@@ -54,7 +54,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [Reductions and gathers are projections of a read](reductions.md)
 - [The journal: frames in reused files](journal-segments.md)
 - [The archive's index: two trees for each shard](archive-index.md)
-- [A changed chunk is uploaded whole](long-chunks.md)
+- [A long chunk is stored in short slices](long-chunks.md)
 - [A second layout is a hidden array](second-layout.md)
 - [S3 through AWS's libraries](s3-client.md)
 - [One owner for the archive](archive-owner.md)

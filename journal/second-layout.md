@@ -33,5 +33,5 @@ an eighth of a chunk at a time, which uploads it 4.5 times, or sooner where that
 **Losses.** The simulator found that a builder writes after the operator's last flush, so a restart on empty disks
 lost writes that nobody had made. A lost write to a copy now uncovers its steps, and the builder makes it again.
 
-The simulator catches three planted bugs: a write that leaves its steps covered, a claim that covers steps written
-under it, and a reader that trusts the cover that it last heard of.
+The simulator catches four planted bugs: a write that leaves its steps covered, a claim that covers steps written
+under it, a reader that trusts the cover that it last heard of, and one that takes the cells at another version.

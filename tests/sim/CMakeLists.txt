@@ -32,6 +32,7 @@ if(UPWELL_SABOTAGE)
           keep-cache-of-another-life
           keep-recalled-leases
           keep-written-steps-covered
+          layout-at-any-version
           lease-despite-intent
           leave-before-lease-ends
           read-freed-version
