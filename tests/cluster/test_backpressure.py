@@ -39,3 +39,19 @@ def test_writes_that_together_exceed_the_disks_all_finish(make_cluster):
         list(pool.map(array.__setitem__, range(writers), range(writers)))
     for step in range(writers):
         np.testing.assert_array_equal(array[step], step)
+
+
+def test_tiny_parts_that_wait_for_their_commit_stop_no_writer(make_cluster):
+    cluster = make_cluster(nodes=2, disk="32MiB", checkpoint_interval="1s", write_window="10min")
+    db, parts, rng = cluster.connect(), 100, np.random.default_rng(1)
+    bulk = db.create_array("bulk", (1 << 16,), "int64", codec="none")
+    small, tickets = db.create_array("small", (parts,), "int64"), []
+    for number in range(parts):  # Each lands in another segment of the journals.
+        with db.prepare() as part:
+            part.write(small, number, number + 1)
+        tickets.append(part.ticket)
+        bulk[:] = rng.integers(2**62, size=bulk.shape)
+    db.commit(tickets)
+    cluster.down()
+    cluster.up()
+    np.testing.assert_array_equal(cluster.connect()["small"][:], np.arange(parts) + 1)

@@ -42,7 +42,8 @@ TEST(PreparedParts, AreCopiedToAMemberThatCameLater) {
 }
 
 TEST(PreparedParts, DoNotCommitOnceBothOfTheirNodesAreGone) {
-  EXPECT_FALSE(CommitAfterDraining(2).ok());
+  const Status status = CommitAfterDraining(2);
+  EXPECT_NE(status.message().find("a ticket is stale"), std::string::npos) << status.message();
 }
 
 TEST(PreparedParts, AreRefusedOnceTheHorizonHasPassedThem) {

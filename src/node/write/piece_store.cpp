@@ -297,8 +297,9 @@ Task<> PieceStore::Run() {
   }
 }
 
-// A segment is freed only with its last piece. So the few pieces of a shard that cannot be archived
-// would keep the whole journal, and stop the writers of all other shards.
+// A segment is freed only with its last piece. So a few pieces that stay would keep the whole
+// journal, and stop all writers: those of a shard that cannot be archived, of prepared parts, or of
+// writers that have died.
 Task<> PieceStore::MoveStragglers() {
   if (journal_.used_bytes() < capacity_bytes_ / 2 ||
       Now() - last_checkpoint_ < options_.upkeep_period)
@@ -312,7 +313,8 @@ Task<> PieceStore::MoveStragglers() {
   std::map<std::uint32_t, Segment> segments;
   for (const auto& [key, held] : held_) {
     Segment& segment = segments[held.slot.segment];
-    segment.movable &= held.committed != Version{} && held.committed <= checkpoint && !held.damaged;
+    const Version since = held.committed == Version{} ? held.staged_at : held.committed;
+    segment.movable &= since <= checkpoint && !held.damaged;
     if (!segment.movable) continue;
     segment.keys.push_back(key);
     segment.bytes += held.slot.size_bytes + kFramingBytes;
@@ -326,10 +328,12 @@ Task<> PieceStore::MoveStragglers() {
   std::int64_t bytes = 0;
   for (const auto& [number, segment] : segments) {
     for (const PieceKey& key : segment.keys) {
-      const Result<Bytes> cells = co_await Read(key);
       const auto piece = held_.find(key);
-      if (!cells.ok() || piece == held_.end()) continue;
-      pieces.push_back({key, piece->second.staged_at, *cells});
+      if (piece == held_.end()) continue;
+      const Version staged_at = piece->second.staged_at;
+      const Result<Bytes> cells = co_await Read(key);
+      if (!cells.ok()) continue;
+      pieces.push_back({key, staged_at, *cells});
       bytes += std::ssize(*cells) + kFramingBytes;
       if (bytes < std::min(kMaxMovedBytes, journal_.segment_bytes())) continue;
       if (!(co_await Move(std::exchange(pieces, {}), std::exchange(bytes, 0))).ok()) co_return;
@@ -345,7 +349,9 @@ Task<Status> PieceStore::Move(std::vector<Piece> pieces, std::int64_t bytes) {
   for (std::size_t i = 0; i < pieces.size(); ++i) {
     const auto piece = held_.find(pieces[i].key);
     const JournalSlot slot = (*slots)[i];
-    journal_.Release(piece == held_.end() ? slot : std::exchange(piece->second.slot, slot));
+    // An intent may have expired meanwhile, and been staged again.
+    const bool same = piece != held_.end() && piece->second.staged_at == pieces[i].staged_at;
+    journal_.Release(same ? std::exchange(piece->second.slot, slot) : slot);
   }
   co_return Status();
 }
