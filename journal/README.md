@@ -70,4 +70,5 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [The independent check](independent-check.md)
 - [A newcomer's review](new-user.md)
 - [The baseline](baseline.md)
+- [The figures of 0.1.0](figures-0.1.0.md)
 - [A short study: array formats, sharding and prefetch](study.md)
