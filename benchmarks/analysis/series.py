@@ -91,7 +91,7 @@ def main() -> None:
 
         def on_zarr(task: str, store: str, threads: int) -> tuple[list[float], float]:
             with dask.config.set(num_workers=threads or None):
-                chunks = {} if threads else None
+                chunks: dict[str, int] | None = {} if threads else None
                 return measure(task, partial(xr.open_zarr, archive.mount / store, chunks=chunks))
 
         ours = partial(xr.open_dataset, cluster.url("sst"), engine="upwell")
