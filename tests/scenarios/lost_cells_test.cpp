@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "client/admin.h"
+#include "client/layouts.h"
 #include "client/losses.h"
 #include "node/archive/recovery_points.h"
 #include "scenarios/scenario.h"
@@ -74,6 +75,17 @@ class LostCells : public testing::Test {
     }
     ADD_FAILURE() << "no pack holds the chunk";
     return {};
+  }
+
+  // Spoils the images in the packs, and leaves their listings and the index.
+  void SpoilBlocks(const std::map<std::string, std::string>& spared) {
+    for (auto& [name, bytes] : scenario_.cluster.archive.objects) {
+      const auto object = ParseObjectName(ShardId{0}, name);
+      if (!object || spared.contains(name)) continue;
+      const auto end = RecordAt<PageRef>(Bytes::Copy(bytes).span().last(sizeof(PageRef)));
+      if (end.place.object == *object && end.twin == BlockPlace())
+        std::fill_n(bytes.begin(), end.place.offset, 'x');
+    }
   }
 
   void LosePiece(const Box& box, Duration after = {}) {
@@ -178,19 +190,32 @@ TEST_F(LostCells, ALostBaseIsListedThoughAllNodesCrashAsItsRemnantIsArchived) {
 TEST_F(LostCells, EveryDamagedBlockThatAReadHasMetIsListed) {
   auto& objects = scenario_.cluster.archive.objects;
   const auto sound = objects;
-  for (auto& [name, bytes] : objects) {
-    const auto object = ParseObjectName(ShardId{0}, name);
-    if (!object) continue;
-    const auto end = RecordAt<PageRef>(Bytes::Copy(bytes).span().last(sizeof(PageRef)));
-    if (end.place.object == *object && end.twin == BlockPlace())
-      std::fill_n(bytes.begin(), end.place.offset, 'x');
-  }
+  SpoilBlocks(/*spared=*/{});
   for (std::int64_t y = 0; y < 10; y += 2) {
     for (std::int64_t x = 0; x < 16; x += 2)
       ASSERT_EQ(ReadCold({{0, 1}, {y, y + 2}, {x, x + 2}}).code(), Code::kDataLoss);
   }
   EXPECT_GE(Losses().size(), 40U);
   for (const auto& [name, bytes] : sound) objects[name] = bytes;
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
+TEST_F(LostCells, ALayoutThatTheScrubFindsDamagedIsBuiltAgain) {
+  const auto of_the_array = scenario_.cluster.archive.objects;
+  const ArrayId array{scenario_.array.id};
+  ASSERT_TRUE(world_.Run(AddLayout(testbed_.client, array, {2, 2, 16})).ok());
+  ASSERT_TRUE(scenario_.LogsWithin(1min, [](const pb::Record& record) {
+    return std::ranges::any_of(record.change().edits(), &pb::Edit::has_end_claim);
+  }));
+  Flush();
+  SpoilBlocks(/*spared=*/of_the_array);
+  LoseDisks();  // With their caches. The scrub starts afresh.
+  world_.RunFor(2min);
+  EXPECT_THAT(Problems(), IsEmpty());
+  std::int64_t built_bytes = 0;
+  const ClusterStatus status = *world_.Run(GetStatus(testbed_.client));
+  for (const NodeStatus& node : status.nodes) built_bytes += node.counters.at("layout_built_bytes");
+  EXPECT_GT(built_bytes, 0);
   EXPECT_EQ(scenario_.Finish(), "");
 }
 

@@ -158,12 +158,25 @@ Task<Status> Scrubber::ScrubImage(const ShardRoot& root, const ArchivedImage& im
   const auto stored = co_await tiers_.FetchBlock(image.chunk, image);
   scrubbed_bytes_ += image.size_bytes;
   if (!IsLoss(stored.code())) co_return stored.status();
-  if (!cached.ok()) co_return Error(Code::kDataLoss, "{}", stored.status().message());
+  if (!cached.ok()) {
+    (void)co_await RebuildIfLayout(root.shard, image);  // The next recheck tries again.
+    co_return Error(Code::kDataLoss, "{}", stored.status().message());
+  }
   spdlog::warn("{}; uploading it again from the disk cache", stored.status().message());
   UPWELL_CO_TRY(co_await roots_.Repair(
       root, [&](ShardUpdate& update) { return update.Add(image.chunk, image.version, *cached); }));
   ++repaired_images_;
   co_return Status();
+}
+
+// The log marks the steps of a layout as unbuilt when it lists one of their chunks as lost.
+Task<Status> Scrubber::RebuildIfLayout(ShardId shard, const ArchivedImage& image) {
+  const auto array = log_.state().catalog->Find(image.chunk.array);
+  const LostPiece::Key key{image.chunk, image.version, LostPiece::kImage};
+  if (!array || array->original == ArrayId{} || log_.state().lost.contains(key)) co_return Status();
+  const LostPiece lost{
+      .key = key, .shard = shard, .box = array->layout->BoxOf(image.chunk), .object = image.object};
+  co_return co_await appender_.Propose(LossRecords(pb::Losses::NOTE, {&lost, 1}));
 }
 
 // One loss that remains is enough for the report, so a round mostly costs one request.

@@ -15,13 +15,14 @@
 namespace upwell {
 
 // A damaged piece is fetched from a peer. A damaged image in the archive is uploaded again from the
-// disk cache, if it is there. An index page or a recovery point is stored again from its twin.
-// It passes over each shard at most once in `scrub_period`, and gives way to all other transfers.
+// disk cache, if it is there, or built again if it is a second layout's. An index page or a
+// recovery point is stored again from its twin. It passes over each shard at most once in
+// `scrub_period`, and gives way to all other transfers.
 class Scrubber {
  public:
   Scrubber(const LogView& log, const NodeOptions& options, Runtime& runtime,
            GuardedArchive& archive, Counters& counters, TierManager& tiers, PieceStore& pieces,
-           RootWriter& roots)
+           RootWriter& roots, Appender& appender)
       : log_(log),
         options_(options),
         runtime_(runtime),
@@ -32,7 +33,8 @@ class Scrubber {
         repaired_images_(counters["repaired_images"]),
         tiers_(tiers),
         pieces_(pieces),
-        roots_(roots) {}
+        roots_(roots),
+        appender_(appender) {}
 
   Task<> Run();
 
@@ -53,6 +55,7 @@ class Scrubber {
   Task<Status> RenewPages(ShardId shard, IndexScrub& scrub);
   Task<> ScrubImages(ShardId shard);
   Task<Status> ScrubImage(const ShardRoot& root, const ArchivedImage& image);
+  Task<Status> RebuildIfLayout(ShardId shard, const ArchivedImage& image);
   Task<> RecheckLosses();
   Task<Status> RecheckIndex(ShardId shard, IndexScrub& from);
 
@@ -69,6 +72,7 @@ class Scrubber {
   TierManager& tiers_;
   PieceStore& pieces_;
   RootWriter& roots_;
+  Appender& appender_;
   std::map<ShardId, IndexScrub> lost_pages_;  // Where a scrub meets the shard's first.
   std::set<std::pair<ShardId, ChunkKey>> lost_chunks_;
   Status trouble_;
