@@ -1,13 +1,15 @@
 #!/usr/bin/env bash
 # Builds AWS's C libraries, which Debian lacks, into this user's cache, and prints their prefix.
-# AWS publishes a matching set of their sources on PyPI, inside `awscrt`.
+# AWS publishes a matching set of their sources on PyPI, inside `awscrt`. With the argument
+# `thread`, they are built for ThreadSanitizer, which otherwise cannot see their atomics.
 set -euo pipefail
 VERSION=0.38.3
 SHA256=0c9ba8bcd504aec7a7fd1dadd7055e832ef5d9306896954c14ed36814a4a4e91
 PARTS=(s2n aws-c-common aws-c-sdkutils aws-c-cal aws-c-io aws-checksums aws-c-compression
   aws-c-http aws-c-auth aws-c-s3)
 
-prefix=${XDG_CACHE_HOME:-$HOME/.cache}/upwell/awscrt-$VERSION
+prefix=${XDG_CACHE_HOME:-$HOME/.cache}/upwell/awscrt-$VERSION${1:+-$1}
+[[ -z ${1:-} ]] || export CC=clang-19 CFLAGS="-fsanitize=$1 -gline-tables-only"
 mkdir -p "$prefix"
 echo "$prefix"
 exec 9>"$prefix/lock"

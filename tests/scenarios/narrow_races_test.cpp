@@ -79,6 +79,33 @@ std::string StepIsDroppedAndItsPastIsRead() {
   return scenario.Finish();
 }
 
+// Two lives that begin from one backup may give the same version to different cells.
+std::string BackupIsRestoredTwice() {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    Scenario scenario(Scenario::Nodes(2), seed);
+    World& world = scenario.world;
+    Testbed& testbed = scenario.testbed;
+    world.Run(testbed.Flush());
+    EXPECT_EQ(world.Run(testbed.BackUp()).message(), "");
+    for (const char* life : {"first", "second"}) {
+      if (!world.Run(testbed.RestoreBackup())) break;
+      User& user = scenario.AddUser(life);
+      EXPECT_TRUE(scenario.Await(scenario.Write(user, scenario.whole_step)).ok());
+      world.Run(testbed.Flush());
+      EXPECT_TRUE(world.Run(Evict(testbed.client, false)).ok());
+      EXPECT_TRUE(scenario.Await(scenario.Read(user, scenario.whole_step)).ok());
+      world.RunFor(30s);  // For the caches to save their listings.
+      user.process.Kill();
+    }
+    if (const auto violation = testbed.witness.Verdict()) return violation->kind;
+  }
+  return "";
+}
+
+TEST(NarrowRaces, ARestoredClusterUsesNoBlockOfAnEarlierRestore) {
+  EXPECT_EQ(BackupIsRestoredTwice(), "");
+}
+
 TEST(NarrowRaces, AStepThatIsDroppedWhileItLoadsDoesNotTurnToItsPast) {
   EXPECT_EQ(StepIsDroppedAndItsPastIsRead(), "");
 }
@@ -131,6 +158,10 @@ TEST(Sabotage, CommitWithoutAllAcks) {
 
 TEST(Sabotage, CacheForgottenState) {
   EXPECT_TRUE(With("cache-forgotten-state", StepIsDroppedAndItsPastIsRead).starts_with("stale"));
+}
+
+TEST(Sabotage, KeepCacheOfAnotherLife) {
+  EXPECT_NE(With("keep-cache-of-another-life", BackupIsRestoredTwice), "");
 }
 
 TEST(Sabotage, SkipRecheck) {

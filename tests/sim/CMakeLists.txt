@@ -29,7 +29,6 @@ if(UPWELL_SABOTAGE)
           ignore-bookmark
           ignore-intents
           ignore-lease-expiry
-          keep-cache-of-another-life
           keep-recalled-leases
           keep-written-steps-covered
           layout-at-any-version

@@ -1,7 +1,8 @@
 find_package(aws-c-s3 QUIET GLOBAL)
 if(NOT aws-c-s3_FOUND)
-  execute_process(COMMAND ${PROJECT_SOURCE_DIR}/packaging/build_aws.sh OUTPUT_VARIABLE aws_prefix
-                  OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
+  string(REGEX MATCH thread aws_sanitizer "${UPWELL_SANITIZE}")
+  execute_process(COMMAND ${PROJECT_SOURCE_DIR}/packaging/build_aws.sh ${aws_sanitizer}
+                  OUTPUT_VARIABLE aws_prefix OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
   list(APPEND CMAKE_PREFIX_PATH ${aws_prefix})
   find_package(aws-c-s3 REQUIRED GLOBAL)
 endif()

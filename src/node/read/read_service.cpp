@@ -81,7 +81,10 @@ Answered<ReadMethod> ReadService::Respond(const pb::ReadRequest& request, const 
                                   : Serve(request, *plan, call.deadline, answer)));
   if (answer.message.busy()) co_return answer;
   // An image that was built after a drop may have anything in the cells that were dropped.
-  if (log_.state().last_freed != last_freed) UPWELL_CO_TRY(PlanRead(log_.state(), request));
+  if (log_.state().last_freed != last_freed && !Sabotaged("skip-recheck") &&
+      !Sabotaged("cache-forgotten-state")) {
+    UPWELL_CO_TRY(PlanRead(log_.state(), request));
+  }
   if (request.guess()) {
     guesses_.Vouch(request, call, *plan, answer);
   } else if (!answer.message.unchanged()) {
