@@ -88,10 +88,12 @@ Result<std::string> LocalNodes::Awaited(const ClusterStatus& status) {
     const Daemon& daemon = daemons_[node.id - 1];
     const auto seen = std::ranges::find(status.nodes, node.id, &NodeStatus::id);
     const bool known = seen != status.nodes.end();
+    // A drain that was interrupted leaves its node running, until someone asks for it again.
+    const bool runs = known && (seen->state == "up" || seen->state == "draining");
     if (known && seen->state == "drained") {
       node.drained = true;
       UPWELL_TRY(Kill({daemon}));
-    } else if (!node.drained && !(known && seen->state == "up" && seen->pid == daemon.pid())) {
+    } else if (!node.drained && !(runs && seen->pid == daemon.pid())) {
       late.push_back(daemon.name());
     }
   }
