@@ -32,7 +32,7 @@ def tasks_of(side: int, days: int) -> dict[str, Analysis]:
     lat, lon = np.random.default_rng(0).integers(side, size=(2, 200))
     stations = {"lat": xr.DataArray(lat, dims="at"), "lon": xr.DataArray(lon, dims="at")}
     return {
-        "point": lambda sst: sst.isel(lat=side // 2, lon=side // 50),
+        "point": lambda sst: sst.isel(lat=side // 2, lon=side // 3),
         "stations": lambda sst: sst.isel(stations),
         "maps": lambda sst: sst.isel(time=slice(None, None, days // 50)),
     }

@@ -17,6 +17,7 @@ from upwell._spec import make_spec
 MIN_TEXT_WIDTH = 64
 # One block of a copy must cover whole chunks on both sides.
 MAX_ALIGNED_BYTES = 64 << 20
+MAX_LABEL_CHUNKS = 64
 KEPT_CHUNK_BYTES = 2 << 20
 
 
@@ -107,6 +108,14 @@ def _chunks(variable: Variable, default: list[int]) -> list[int]:
     return grown(theirs, variable.shape, cell_bytes, KEPT_CHUNK_BYTES)
 
 
+def _shatters_labels(path: str, variable: Variable, chunks: Mapping[str, int]) -> bool:
+    """Every open reads a dimension's labels whole, so they must not lie in many tiny chunks."""
+    name = path.rpartition("/")[2]
+    if variable.dims != (name,) or (length := chunks.get(name, -1)) < 1:
+        return False
+    return length == 1 or variable.shape[0] > MAX_LABEL_CHUNKS * length
+
+
 def array_specs(
     schema: Schema, chunks: Mapping[str, int] | None, order: str | None
 ) -> dict[str, _native.ArraySpec]:
@@ -125,7 +134,8 @@ def array_specs(
             fill_value=variable.fill_value, attrs=variable.attrs,
         )  # fmt: skip
         default = _chunks(variable, _native.complete_spec(describe()).chunks)
-        lengths = variable.asked_chunks or map((chunks or {}).get, dims, default)
+        shared = {} if _shatters_labels(path, variable, chunks or {}) else chunks or {}
+        lengths = variable.asked_chunks or map(shared.get, dims, default)
         specs[path] = _native.complete_spec(describe(chunks=lengths))
     known = {dim for group in sizes.values() for dim in group}
     if unknown := {*(chunks or {}), *([order] if order else [])} - known:

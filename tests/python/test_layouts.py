@@ -108,6 +108,13 @@ def test_the_steps_may_lie_along_any_dimension(store, name):
     np.testing.assert_array_equal(array[:, :, 3:9, 5], cells[:, :, 3:9, 5])
 
 
+def test_chunks_for_maps_leave_the_time_coordinate_in_one_piece(store, name, url):
+    dataset = xr.Dataset({"v": (("time", "x"), np.ones((20, 3)))}, {"time": np.arange(20)})
+    upwell.to_upwell(dataset, url, chunks={"time": 1})
+    assert store[name]["v"].chunks[0] == 1
+    assert store[name]["time"].chunks[0] >= 20
+
+
 def test_bad_layouts_are_refused(store, maps):
     array, _ = maps
     with pytest.raises(ValueError, match="no dimension 'depth'"):
