@@ -21,7 +21,7 @@ Range Within(const Range& range, std::int64_t start, std::int64_t stop) {
 template <typename Word>
 bool NoWordIs(std::span<const std::byte> cells, std::string_view value) {
   Word wanted = 0;
-  std::memcpy(&wanted, value.data(), sizeof wanted);
+  std::memcpy(&wanted, value.data(), std::min(value.size(), sizeof wanted));
   Word found = 0;
   for (std::size_t i = 0; i < cells.size() / sizeof(Word); ++i) {
     Word cell = 0;
