@@ -134,9 +134,13 @@ Status AddTickets(Client& client, std::span<const std::string> tickets, pb::Chan
   }
   change.mutable_edits()->MergeFrom(own);
   // Conditions speak of the shapes before the commit, which a ticket may have grown.
-  std::stable_partition(change.mutable_edits()->pointer_begin(),
-                        change.mutable_edits()->pointer_end(),
-                        std::mem_fn(&pb::Edit::has_expect_shape));
+  google::protobuf::RepeatedPtrField<pb::Edit> all;
+  all.Swap(change.mutable_edits());
+  for (const bool conditions : {true, false}) {
+    for (const pb::Edit& edit : all) {
+      if (edit.has_expect_shape() == conditions) *change.add_edits() = edit;
+    }
+  }
   if (change.ByteSizeLong() <= kMaxTicketBytes) return {};
   return Error(Code::kLimitExceeded, "the tickets of one commit may take {} MiB; split it",
                kMaxTicketBytes / kMiB);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <tuple>
 
 #include "config/quantity.h"
 
@@ -29,6 +30,11 @@ std::vector<std::string> Row(const ClientLoad& load) {
           flow(load.written_bytes_per_s)};
 }
 
+bool IsListedBefore(const ClientLoad& a, const ClientLoad& b) {
+  if (a.bytes_per_s() != b.bytes_per_s()) return a.bytes_per_s() > b.bytes_per_s();
+  return std::tie(a.user, a.priority, a.client) < std::tie(b.user, b.priority, b.client);
+}
+
 }  // namespace
 
 std::vector<ClientLoad> SumLoads(const ClusterStatus& status) {
@@ -45,11 +51,9 @@ std::vector<ClientLoad> SumLoads(const ClusterStatus& status) {
   for (const auto& [user, clients] : sums) {
     std::vector<ClientLoad>& rows = users.emplace_back();
     for (const auto& [client, load] : clients) rows.push_back(load);
-    std::ranges::stable_sort(rows.begin() + 1, rows.end(), std::greater(),
-                             &ClientLoad::bytes_per_s);
+    std::ranges::sort(rows.begin() + 1, rows.end(), IsListedBefore);
   }
-  std::ranges::stable_sort(users, std::greater(),
-                           [](const auto& rows) { return rows.front().bytes_per_s(); });
+  std::ranges::sort(users, IsListedBefore, [](const auto& rows) -> auto& { return rows.front(); });
   std::vector<ClientLoad> loads;
   for (const auto& rows : users) loads.insert(loads.end(), rows.begin(), rows.end());
   return loads;

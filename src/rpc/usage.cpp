@@ -1,6 +1,5 @@
 #include "rpc/usage.h"
 
-#include <algorithm>
 #include <cmath>
 
 #include "base/scheduler.h"
@@ -13,8 +12,12 @@ constexpr double kLeastRequestsPerS = 0.01;
 constexpr std::size_t kMaxRows = 64;  // Of users, and as many of clients.
 
 void KeepBusiest(std::vector<ClientLoad>& rows) {
-  std::ranges::stable_sort(rows, std::greater(), &ClientLoad::bytes_per_s);
-  rows.resize(std::min(rows.size(), kMaxRows));
+  std::multimap<double, ClientLoad, std::greater<>> ranked;  // Equals keep their order.
+  for (const ClientLoad& row : rows) ranked.emplace(row.bytes_per_s(), row);
+  rows.clear();
+  for (auto& [rate, row] : ranked) {
+    if (rows.size() < kMaxRows) rows.push_back(std::move(row));
+  }
 }
 
 bool IsIdle(const ClientLoad& load) {
