@@ -17,11 +17,11 @@ Range Within(const Range& range, std::int64_t start, std::int64_t stop) {
   return {range.start + skipped * range.step, std::min(range.stop, stop), range.step};
 }
 
-// Has no early exit, so that the compiler compares many cells at once.
+// `value` has the size of a Word. Has no early exit, so the compiler compares many cells at once.
 template <typename Word>
 bool NoWordIs(std::span<const std::byte> cells, std::string_view value) {
   Word wanted = 0;
-  std::memcpy(&wanted, value.data(), std::min(value.size(), sizeof wanted));
+  std::memcpy(&wanted, value.data(), value.size());
   Word found = 0;
   for (std::size_t i = 0; i < cells.size() / sizeof(Word); ++i) {
     Word cell = 0;
