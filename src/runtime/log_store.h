@@ -34,7 +34,8 @@ class LogStore {
   virtual Task<Result<std::vector<std::string>>> Read(std::uint64_t first) = 0;
 
   // Stores the snapshot, of any size, unless a later one is there; then frees the batches that it
-  // stands for. On an empty log, it also makes the log end at `last_batch`.
+  // stands for. On an empty log, it also makes the log end at `last_batch`. A log that has gone
+  // back to before `last_batch` is left as it is.
   virtual Task<Status> Trim(LogSnapshot snapshot) = 0;
   virtual Task<Result<LogSnapshot>> ReadSnapshot() = 0;
 };

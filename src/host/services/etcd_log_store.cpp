@@ -150,12 +150,16 @@ class EtcdLogStore final : public LogStore {
     }
 
     etcd::Txn txn = unless_overtaken;
-    SetPut(txn.add_otherwise(), snapshot_, label);
-    SetRange(txn.add_otherwise()->mutable_erase(), Key("part/", 0), Key("part/", last));
+    // No condition on a value holds for a missing key, so an empty log does not count as short.
+    etcd::Txn& unless_short = *txn.add_otherwise()->mutable_txn();
+    RequireValue(unless_short, head_, etcd::Condition::LESS, Digits(last));
+    SetPut(unless_short.add_otherwise(), snapshot_, label);
+    SetRange(unless_short.add_otherwise()->mutable_erase(), Key("part/", 0), Key("part/", last));
     for (const char* family : kFamilies) {
-      SetRange(txn.add_otherwise()->mutable_erase(), Key(family, 0), Key(family, last + 1));
+      SetRange(unless_short.add_otherwise()->mutable_erase(), Key(family, 0),
+               Key(family, last + 1));
     }
-    etcd::Txn& if_empty = *txn.add_otherwise()->mutable_txn();
+    etcd::Txn& if_empty = *unless_short.add_otherwise()->mutable_txn();
     RequireMissing(if_empty, head_);
     SetPut(if_empty.add_then(), head_, Digits(last));
     const auto response = co_await client_.Run(txn);

@@ -40,7 +40,9 @@ Task<Status> SimLogStore::Trim(LogSnapshot snapshot) {
   return Call([this, snapshot]() -> Status {
     if (snapshot.last_batch <= last_trimmed()) return {};
     if (last_batch() > 0) {
-      UPWELL_CHECK(snapshot.last_batch <= last_batch(), "a trim past the log's end");
+      UPWELL_CHECK(snapshot.last_batch <= std::max(last_batch(), end_before_restore_),
+                   "a trim past the log's end");
+      if (snapshot.last_batch > last_batch()) return {};
       const auto freed = static_cast<std::ptrdiff_t>(snapshot.last_batch - last_trimmed());
       batches_.erase(batches_.begin(), batches_.begin() + freed);
     }
@@ -55,6 +57,7 @@ Task<Result<LogSnapshot>> SimLogStore::ReadSnapshot() {
 
 SimLogStore::Contents SimLogStore::Restore(Contents contents) {
   Restart();
+  end_before_restore_ = last_batch();
   std::swap(snapshot_, contents.snapshot);
   std::swap(batches_, contents.batches);
   return contents;

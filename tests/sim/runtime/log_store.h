@@ -44,6 +44,7 @@ class SimLogStore final : public LogStore, public Service {
   std::function<void(const std::string& batch)> on_append;  // Called from outside every task.
 
  private:
+  std::uint64_t end_before_restore_ = 0;  // A node may have read that far.
   LogSnapshot snapshot_;
   std::deque<Batch> batches_;  // Those after the snapshot.
 };

@@ -98,6 +98,16 @@ TYPED_TEST(LogStoreContract, ASnapshotRestoresAnEmptyLog) {
   EXPECT_TRUE(this->Do(log.Append(71, "next")));
 }
 
+TEST(EtcdLogStore, ATrimLeavesALogThatHasGoneBackAlone) {
+  const TestLoop loop;
+  EtcdCluster cluster(*loop, 1, true);
+  const auto log = Must(OpenEtcdLogStore(*loop, cluster.options()));
+  Must(Persist(*loop, [&] { return log->Append(1, "first"); }));
+  Must(Persist(*loop, [&] { return log->Trim({2, "later"}); }));
+  EXPECT_EQ(Must(Persist(*loop, [&] { return log->ReadSnapshot(); })).last_batch, 0);
+  EXPECT_THAT(Must(Persist(*loop, [&] { return log->Read(1); })), ElementsAre("first"));
+}
+
 TEST(EtcdLogStore, LosesNothingAsEachMemberIsPausedAndKilled) {
   const TestLoop loop;
   EtcdCluster cluster(*loop, 3, true);
