@@ -139,7 +139,8 @@ def test_a_snapshot_lasts_until_it_is_released(cluster):
 
 def test_warm_puts_just_the_chosen_chunks_in_the_chosen_tier(make_cluster):
     cluster = make_cluster(prefetch="off")
-    array = fill_ocean(cluster)
+    fill_ocean(cluster)
+    array = cluster.connect(read_ahead=0)["ocean"]  # So that only `warm` moves chunks.
 
     def tier_of(*index):
         before = cluster.status()["totals"]

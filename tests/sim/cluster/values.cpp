@@ -1,6 +1,6 @@
 #include "sim/cluster/values.h"
 
-#include <bit>
+#include <algorithm>
 #include <cstring>
 
 namespace upwell::sim {
@@ -53,13 +53,15 @@ void DurableCopies::Scan(std::size_t disk, std::span<const std::byte> synced) {
   for (std::size_t at = text.find(first_byte); at != text.npos && at + kValueBytes <= text.size();
        at = text.find(first_byte, at + 1)) {
     const std::uint64_t word = Load(&text[at]);
-    if ((word & 0xFFFF) == kMark) disks_by_value_[word] |= std::uint64_t{1} << disk;
+    if ((word & 0xFFFF) != kMark) continue;
+    auto& disks = disks_by_value_[word];
+    if (std::ranges::count(disks, disk) == 0) disks.push_back(disk);
   }
 }
 
 int DurableCopies::Count(Sighting value) const {
   const auto disks = disks_by_value_.find(Pack(value));
-  return disks == disks_by_value_.end() ? 0 : std::popcount(disks->second);
+  return disks == disks_by_value_.end() ? 0 : static_cast<int>(disks->second.size());
 }
 
 }  // namespace upwell::sim

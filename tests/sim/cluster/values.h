@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <cstddef>
 #include <optional>
@@ -28,7 +29,7 @@ class DurableCopies {
   int Count(Sighting value) const;
 
  private:
-  absl::flat_hash_map<std::uint64_t, std::uint64_t> disks_by_value_;
+  absl::flat_hash_map<std::uint64_t, absl::InlinedVector<std::size_t, 2>> disks_by_value_;
 };
 
 }  // namespace upwell::sim
