@@ -16,7 +16,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   Counters counters;
   ArchiveIndex index(world.runtime(), archive, /*cache_bytes=*/0, counters, kPageRows);
 
-  ShardUpdate update(index, {}, {{kLatest, {{ArrayId{1}, {}}}}}, kMiB);
+  ShardUpdate update(index, {}, {{kLatest, [](const ChunkKey&) { return true; }}}, kMiB);
   for (std::uint32_t step = 0; step < kSteps; ++step) {
     UPWELL_CHECK(world.Run(update.Add({ArrayId{1}, step}, Version{step}, Bytes::Copy("x"))).ok());
   }
