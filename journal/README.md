@@ -41,6 +41,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [A blocking call drives the event loop on its own thread](client-lanes.md)
 - [Large reads: recycle buffers, and place cells in parallel only when alone](client-large-reads.md)
 - [A step's burst, from 8 nodes to 512](step-bursts.md)
+- [Past 256 nodes: relays, and who is expelled](relay-tree.md)
 - [Where the main job's time goes](bottlenecks.md)
 - [Talking to etcd without gRPC's library](etcd-client.md)
 - [Python indexing: two paths, and shapes that grow](python-indexing.md)

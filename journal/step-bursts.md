@@ -46,7 +46,7 @@ late candidates stand eight at a time. The same run has no failover and no faile
 **Now it is the committer's one thread**, which sends every batch to every member. With the load of
 `huge`, 384 nodes took 1.45 s a step and stalled 3%. At 512, before the driver had its own arenas, the
 committer missed 4,037 barriers, and those nodes read the log from etcd: 7 s a step, a stall share of
-69%, and 141 MiB on one node, though nothing failed. Relaying through a tree would be the next design.
+69%, and 141 MiB on one node, though nothing failed. [Relaying through a tree](relay-tree.md) came next.
 
 ## What did not improve
 
