@@ -379,6 +379,19 @@ TEST_F(LostCells, WriteBackPassesALostIndexAndRestoringTheObjectsLaterMendsIt) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
+TEST_F(LostCells, APieceIsStillAwaitedWhileItsRemnantIsInDoubt) {
+  LosePiece(kTopRow);
+  world_.RunFor(1min);
+  const auto lost = LoseIndex(/*packs_too=*/true);
+  Losses(LossAction::kRepair);
+  world_.RunFor(20s);
+  scenario_.cluster.archive.objects.insert(lost.begin(), lost.end());
+  world_.RunFor(20s);
+  EXPECT_EQ(Losses().size(), 1U);
+  ReturnDisk(old_disks_.front());
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
 TEST_F(LostCells, ARepairStoresALostPackAgainFromTheDiskCache) {
   world_.RunFor(5s);
   std::erase_if(scenario_.cluster.archive.objects,

@@ -147,6 +147,8 @@ Task<Status> Mender::Examine(const ShardRoot& root, std::vector<LostPiece> lost,
     UPWELL_CO_TRY(found);
     images = *std::move(found);
   }
+  // The remnant that needs the entries may return with the index's pages.
+  const bool in_doubt = images.size() == 1 && images.front().version == kUnknownVersion;
   std::erase_if(images, [&](const auto& image) { return image.version < lost[0].key.version; });
   // A doubt's stand-in stays for as long as the doubt, which in turn waits for this entry.
   if (images.size() > 1 && images.front().version == kUnknownVersion) images.erase(images.begin());
@@ -193,7 +195,7 @@ Task<Status> Mender::Examine(const ShardRoot& root, std::vector<LostPiece> lost,
   }
   visits_[chunk].hopeless = !gained;
   for (LostPiece& piece : lost) {
-    if (!needed.contains(piece.key)) findings.unneeded.push_back(std::move(piece));
+    if (!in_doubt && !needed.contains(piece.key)) findings.unneeded.push_back(std::move(piece));
   }
   co_return Status();
 }
