@@ -190,14 +190,19 @@ Doubt Rebuild::DoubtAbout(const RootPointer& old, Version through) const {
 // without a tombstone, which 0.1.0 stored, or for older images once the snapshots have changed.
 Task<Result<bool>> Rebuild::AdoptReturnedPages(const Doubt& doubt) {
   if (doubt.images.count == 0) co_return false;
+  // Where only a chunk's newest image was proved, a stand-in has the place of the older ones.
+  const auto is_wanted = [&](const ChunkKey& chunk) {
+    return doubt.Covers(chunk) || rows_.contains({chunk, kUnknownVersion});
+  };
   Rows rows;
   const IndexTree<ImageRow> tree(pages_, root_.shard, doubt.images);
   const Status walked = co_await tree.Walk([](const PageLink<ImageRow>&) { return true; },
                                            [&](const ImageRow& row) {
-                                             if (doubt.Covers(row.key)) rows.push_back(row);
+                                             if (is_wanted(row.key)) rows.push_back(row);
                                            });
   if (walked.code() == Code::kDataLoss) co_return false;
   UPWELL_CO_TRY(walked);
+  for (const ImageRow& row : rows) rows_.erase({row.key, kUnknownVersion});
   for (const auto& [chunk, version, place] : rows) {
     BlockPlace& known = rows_.try_emplace({chunk, version}, place).first->second;
     if (known == kNowhere) known = place;

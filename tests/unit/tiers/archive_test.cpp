@@ -539,6 +539,24 @@ TEST(Rebuild, PagesThatReturnSettleWhatTheCensusCannot) {
   EXPECT_EQ(rig.Held(rig.root), rig.Needed());
 }
 
+// The newest images of steps 0 to 2 are proved, but not those that the snapshot needs.
+TEST(Rebuild, PagesThatReturnBringBackTheImagesOfASnapshot) {
+  Rig rig(1, 1024);
+  ASSERT_TRUE(rig.Update(Steps(0, 5, Version{10})));
+  rig.views.push_back({Version{10}, {{ArrayId{1}, {}}}});
+  ASSERT_TRUE(rig.Update(Steps(0, 3, Version{20})));
+  const auto whole = rig.archive.objects;
+  rig.archive.objects.erase(rig.Find(rig.root, Chunk(1, 4))->back().object);
+  rig.Lose(DecodePointer(rig.root.pointer)->images);
+  EXPECT_FALSE(rig.Rebuild());
+
+  rig.archive.objects.insert(whole.begin(), whole.end());
+  EXPECT_TRUE(rig.Rebuild());
+  rig.FreeAll();
+  EXPECT_EQ(rig.Find(rig.root, Chunk(1, 0))->front().version, Version{10});
+  if (!HasFailure()) EXPECT_EQ(rig.Held(rig.root), rig.Needed());
+}
+
 TEST(Rebuild, GivesTheRightImageOrNoneWhateverIsLostAndHowOften) {
   for (std::uint64_t seed = 1; seed <= 60; ++seed) {
     SCOPED_TRACE(seed);
