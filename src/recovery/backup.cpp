@@ -84,6 +84,19 @@ Task<Result<Backup>> CopyPoint(const LogState& point, ShardCopier& copier,
   co_return backup;
 }
 
+// The cluster mends such holes from its disks, which a backup must be able to do without.
+Status CheckNoWriteIsAwaited(const LogState& point) {
+  for (const auto& [key, piece] : point.lost) {
+    const auto array = point.catalog->FindReadable(key.chunk);
+    if (!piece->awaited() || array == nullptr) continue;
+    return Error(Code::kUnavailable,
+                 "the archive lacks a write to '{}' that is only on nodes that were down; start "
+                 "them and flush, or add --allow-missing to go on without it",
+                 array->spec.name);
+  }
+  return {};
+}
+
 // A collection that began before the nodes were asked to spare works from a point no newer than
 // the one that is read afterwards, so it deletes nothing that this one needs.
 Task<Result<Backup>> CopyNewest(Runtime& runtime, ClusterArchive& source, Archive& store,
@@ -98,7 +111,7 @@ Task<Result<Backup>> CopyNewest(Runtime& runtime, ClusterArchive& source, Archiv
   std::set<std::string> earlier_damage;
   for (int round = 0; round < kMaxRounds; ++round) {
     co_await source.Spare(point->taken_at);
-    const Result<Backup> backup = co_await CopyPoint(point->state, copier, options);
+    Result<Backup> backup = co_await CopyPoint(point->state, copier, options);
     UPWELL_CO_TRY(backup);
     // A node that restarted may have collected an object. A newer point then does without it, so
     // only what that lacks too is damage.
@@ -114,6 +127,10 @@ Task<Result<Backup>> CopyNewest(Runtime& runtime, ClusterArchive& source, Archiv
       }
     }
     UPWELL_CO_TRY(JudgeDamage(backup->damage, options.if_damaged));
+    if (const Status whole = CheckNoWriteIsAwaited(point->state); !whole.ok()) {
+      if (options.if_damaged != IfDamaged::kGoOn) co_return whole;
+      backup->damage.emplace_back("Some writes were only on nodes that were down");
+    }
     UPWELL_CO_TRY(co_await Publish(*pinned->archive, *point, copier));
     co_return backup;
   }

@@ -100,6 +100,27 @@ TEST_F(Backups, DamageInTheArchiveFailsItAndLeavesTheLastOneWhole) {
               testing::ElementsAre(testing::HasSubstr("is damaged")));
 }
 
+TEST(BackupOfHoles, WaitsForTheDisksThatHaveTheWrite) {
+  Scenario scenario(Scenario::Nodes(5));
+  World& world = scenario.world;
+  world.Run(scenario.testbed.Flush());
+  ASSERT_TRUE(scenario.Await(scenario.Write(scenario.AddUser("user"), scenario.one_chunk)).ok());
+  for (Machine* keeper : scenario.Keepers()) scenario.cluster.PowerOff(*keeper, 1h);
+  scenario.AwaitRecord([](const pb::Record& record) { return record.has_losses(); });
+  scenario.AwaitRecord([](const pb::Record& record) { return record.has_recoverable(); });
+  SimArchive destination(world);
+  const auto back_up = [&](IfDamaged if_damaged) {
+    return world.Run(BackUp(scenario.testbed.client, destination, {.if_damaged = if_damaged}));
+  };
+  EXPECT_EQ(back_up(BackupOptions().if_damaged).code(), Code::kUnavailable);
+  EXPECT_EQ(back_up(IfDamaged::kGoOn)->damage.size(), 1U);
+
+  scenario.cluster.StartAll();
+  world.Run(scenario.testbed.Flush());
+  world.RunFor(1min);
+  EXPECT_EQ(back_up(BackupOptions().if_damaged).status().message(), "");
+}
+
 TEST_F(Backups, NeverGoIntoAClustersArchiveOrAnotherClustersBackup) {
   for (const auto& objects :
        {scenario.cluster.archive.objects,
