@@ -191,6 +191,45 @@ TEST(Garbage, ThatCannotBeDeletedShowsInStatusUntilItIs) {
   EXPECT_EQ(Problems(scenario), "");
 }
 
+// A repeat that strayed into an older copy would give that the log's pulse.
+TEST(Pulses, AreNeverStoredTwice) {
+  Scenario scenario(Scenario::Nodes(3));
+  scenario.world.Run(scenario.testbed.Flush());
+  scenario.cluster.log.conditions.away = true;
+  scenario.world.RunFor(30s);
+  const std::int64_t puts = scenario.cluster.archive.puts;
+  scenario.world.RunFor(30s);
+  EXPECT_EQ(scenario.cluster.archive.puts, puts);
+  scenario.cluster.log.conditions.away = false;
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
+TEST(RecoveryPoint, AnOldOneThatCouldNotBeDeletedIsTriedAgainWhileIdle) {
+  Scenario scenario(Scenario::Nodes(3));
+  scenario.world.Run(scenario.testbed.Flush());
+  scenario.cluster.archive.undeletable = "recovery/";
+  ASSERT_TRUE(scenario.Await(scenario.Write(scenario.AddUser("user"), scenario.one_chunk)).ok());
+  scenario.world.Run(scenario.testbed.Flush());
+  scenario.world.RunFor(5s);
+  EXPECT_THAT(Problems(scenario), HasSubstr("recovery points cannot"));
+  scenario.cluster.archive.undeletable.reset();
+  scenario.world.RunFor(5s);
+  EXPECT_EQ(Problems(scenario), "");
+}
+
+TEST(RecoveryPoint, ThatHasLostBothCopiesIsReplacedWhileIdle) {
+  NodeOptions options = Scenario::Nodes(3);
+  options.scrub_period = 1s;
+  Scenario scenario(options);
+  scenario.world.Run(scenario.testbed.Flush());
+  for (auto& [name, bytes] : scenario.cluster.archive.objects) {
+    if (name.starts_with("recovery/")) bytes.back() ^= 1;
+  }
+  scenario.world.RunFor(1min);
+  EXPECT_EQ(Problems(scenario), "");
+  EXPECT_TRUE(scenario.world.Run(scenario.testbed.RecoverFromLossOfLog()));
+}
+
 TEST(Scrub, PassesOnceAPeriodAtItsRate) {
   NodeOptions options = Scenario::Nodes(3);
   options.scrub_period = 10min;

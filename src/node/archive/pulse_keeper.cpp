@@ -38,6 +38,12 @@ Task<> PulseKeeper::Run() {
 Task<Status> PulseKeeper::Beat() {
   UPWELL_CO_TRY(co_await archive_.MarkIfNew());
   const LogState& state = log_.state();
+  // A name is put only once. If a repeat strayed into an older copy, that would have the log's
+  // pulse.
+  for (const MonotonicTime end = Now() + kPulsePeriod; state.version == last_tried_;) {
+    if (!co_await log_.NextBatch(end)) co_return co_await archive_.Check();
+  }
+  last_tried_ = state.version;
   const Pulse pulse{state.version, state.found.life()};
   UPWELL_CO_TRY(co_await archive_.Put(PulseName(state.found.cluster_id(), pulse), {}));
   pb::Record record;

@@ -29,6 +29,7 @@ class PulseKeeper {
   const LogView& log_;
   GuardedArchive& archive_;
   Appender& appender_;
+  std::optional<Version> last_tried_;
   Status trouble_;
   Status removal_trouble_;
 };

@@ -219,6 +219,10 @@ Task<> Checkpointer::KeepRecoveryPoint() {
           stored.code() == Code::kIoError || stored.code() == Code::kNoSpace;
       trouble_ = archive_failed ? stored : Status();
       if (!stored.ok()) co_await Sleep(options_.upkeep_period);
+    } else if (!trouble_.ok() && log_.state().recoverable >= log_.machine().checkpoint().version) {
+      const Version first = FirstVersionOfEra(log_.state().found.era());
+      if ((co_await RemoveRecoveryPoints(archive_, first, log_.state().recoverable)).ok())
+        trouble_ = {};
     }
     co_await Trim();
   }

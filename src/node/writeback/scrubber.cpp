@@ -58,6 +58,11 @@ Task<> Scrubber::ScrubRecoveryPoint() {
     if (mended.ok() && *mended) ++repaired_recovery_points_;
     const bool lost = mended.code() == Code::kDataLoss && log_.state().recoverable == recoverable;
     point_trouble_ = lost ? mended.status() : Status();
+    if (lost && recoverable >= log_.machine().checkpoint().version) {
+      pb::Record record;
+      record.set_checkpoint(true);  // It leads to a new point, although nothing has changed.
+      (void)co_await appender_.Append(std::move(record));
+    }
     if (mended.ok()) co_await Sleep(options_.scrub_period);
   }
 }
