@@ -156,6 +156,8 @@ def test_an_error_is_excused_only_during_its_fault():
     fault = Op(1, "corrupt_archive", 10, 20, OK, {"excuses": ["DataLoss"]})
     assert not list(check_outcomes([op("read", 15, "DataLoss")], [fault]))
     assert list(check_outcomes([op("read", 25, "DataLoss")], [fault]))
+    assert list(check_outcomes([op("stage", 25, UNKNOWN)], []))
+    assert not list(check_outcomes([Op(1, "stage", 25)], []))  # Its client was killed.
 
 
 def test_a_user_is_served_until_its_revocation_and_not_after():

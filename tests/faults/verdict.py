@@ -3,6 +3,7 @@
 python tests/faults/verdict.py DIRECTORY
 """
 
+import math
 import sys
 from collections import Counter
 from dataclasses import dataclass, field
@@ -21,8 +22,8 @@ ALSO_ALLOWED = {
     "wait": {"TimedOut"},
     "steps": {"Dropped"},
     "look": {"Dropped", "NotFound"},
-    "backup": {"Error", UNKNOWN},
-    "revoke": {"Error", UNKNOWN},
+    "backup": {"Error"},
+    "revoke": {"Error"},
     "stage": {"AlreadyExists", "NotFound"},
 } | {kind: {UNKNOWN} for kind in ("write", "append", "drop", "snapshot", "layout")}
 
@@ -44,6 +45,8 @@ class Verdict:
 
 def check_outcomes(ops, faults):
     for op in ops:
+        if op.end == math.inf:
+            continue  # Its client was killed, and got no answer. `Load.finish` notices a hang.
         if op.outcome == DENIED and "user" in op.facts:
             continue  # `check_users` judges it.
         if op.outcome not in ALWAYS_ALLOWED | ALSO_ALLOWED.get(op.kind, set()):
