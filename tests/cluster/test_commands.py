@@ -95,7 +95,7 @@ def test_top_shows_rates_and_the_sweeps_being_followed(cluster):
         shown = cluster.run("top", "--count=2", "--interval=100ms").stdout
         return "Sweeps being followed" in shown and shown
 
-    assert re.search(r"Figures over the last .*\n  Reads +\d+/s .*\n  Ready", wait_until(frames))
+    assert re.search(r"Figures over the last .*\n  Reads +\d+/s +Ready", wait_until(frames))
 
 
 def test_arrays_are_listed_described_and_deleted(cluster):
