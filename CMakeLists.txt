@@ -30,6 +30,8 @@ endif()
 set(UPWELL_BUNDLE "" CACHE PATH "For python/build_wheel.sh: what else the wheel carries")
 if(UPWELL_BUNDLE)
   add_link_options(-static-libstdc++ LINKER:--exclude-libs,ALL LINKER:--as-needed)
+  # An old libgcc_s cannot convert 16-bit floats. The static libgcc can, and has no second unwinder.
+  string(APPEND CMAKE_CXX_STANDARD_LIBRARIES " -lgcc")
 endif()
 
 include(cmake/Layers.cmake)
