@@ -47,8 +47,10 @@ Task<Status> PieceStore::Recover() {
   const auto found = co_await journal_.Recover();
   UPWELL_CO_TRY(found);
   for (const Journal::Found& piece : *found) {
-    const auto held = AddIntent(piece.key, piece.slot, piece.staged_at);
-    held->second.staged_at = std::max(held->second.staged_at, piece.staged_at);
+    // With a damaged identity, the journal may be of another life, whose log was longer.
+    const Version staged_at = std::min(piece.staged_at, log_.state().version);
+    const auto held = AddIntent(piece.key, piece.slot, staged_at);
+    held->second.staged_at = std::max(held->second.staged_at, staged_at);
   }
   UPWELL_CO_TRY(co_await TakeBackAwaitedPieces());
   for (const auto& [key, lost] : log_.state().lost) {
