@@ -22,6 +22,10 @@ constexpr int kReadsToBelieveSlower = 16;
 // The archive counts as full for a while after this share of its reads queued, here or there.
 constexpr double kFullShare = 0.3;
 constexpr int kQueuedMemory = 8;  // In reads.
+// It must go on for this long, with no pause, since a burst queues on an archive with room to
+// spare.
+constexpr Duration kTimeToBelieveFull = 1s;
+constexpr Duration kLeastPause = 100ms;
 constexpr Duration kFullLasts = 10s;
 constexpr Duration kUrgencyLasts = 10s;
 constexpr Duration kTricklePeriod = 2s;
@@ -71,7 +75,11 @@ void ArchiveQueue::OnRead(std::int64_t bytes, Duration took) {
   if (lateness > 1) careful_until_ = Now() + kCareLasts;
   const bool queued = lateness > 1 || (window_.contended() && holding_back_.size() == 0);
   queued_share_ += ((queued ? 1 : 0) - queued_share_) / kQueuedMemory;
-  if (queued_share_ > kFullShare) full_until_ = Now() + kFullLasts;
+  const bool paused = Now() - took > std::exchange(last_read_, Now()) + kLeastPause;
+  if (paused || queued_share_ <= kFullShare) queued_since_ = Now();
+  if (queued_share_ > kFullShare &&
+      (Now() < full_until_ || Now() - queued_since_ >= kTimeToBelieveFull))
+    full_until_ = Now() + kFullLasts;
   std::int64_t window = window_.capacity();
   if (lateness <= 1) {
     if (window_.held() > window / 2 || window_.contended())

@@ -45,6 +45,8 @@ class ArchiveQueue {
   Duration last_delay_{};
   Duration jitter_{};
   double queued_share_ = 0;  // Of recent reads.
+  MonotonicTime last_read_ = MonotonicTime::min();
+  MonotonicTime queued_since_;
   MonotonicTime careful_until_ = MonotonicTime::min();
   MonotonicTime full_until_ = MonotonicTime::min();
   MonotonicTime urgent_until_ = MonotonicTime::min();

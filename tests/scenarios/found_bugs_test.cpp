@@ -258,6 +258,48 @@ TEST(FoundBugs, AFetchOfPiecesDoesNotWaitForANodeThatWasExpelled) {
   }));
 }
 
+TEST(FoundBugs, OneBurstOfColdReadsDoesNotLetAHighReadStarveTheOthers) {
+  NodeOptions options = Scenario::Nodes(2);
+  options.shards = 1;
+  options.prefetch = "off";
+  Scenario scenario(options);
+  User& normal = scenario.AddUser("normal");
+  User& high = scenario.AddUser("high", {.priority = Priority::kHigh});
+  scenario.world.Run(scenario.testbed.Flush());
+  scenario.cluster.archive.conditions.latency = {5ms, 5ms};
+  const auto time_cold_read = [&](User& user) {
+    EXPECT_TRUE(scenario.world.Run(Evict(scenario.testbed.client, true)).ok());
+    const Duration began = scenario.world.now();
+    EXPECT_TRUE(scenario.Await(scenario.Read(user, scenario.whole_step)).ok());
+    return scenario.world.now() - began;
+  };
+  time_cold_read(normal);
+  time_cold_read(high);
+  EXPECT_LT(time_cold_read(normal), 500ms);
+}
+
+// Without its identity, a node cannot tell that its journal is of another life.
+TEST(FoundBugs, PiecesOfALongerLifeDoNotFillTheDiskForGood) {
+  NodeOptions options = Scenario::Nodes(3);
+  options.disk_bytes = 640 * kKiB;
+  options.write_window = 2s;
+  Scenario scenario(options);
+  World& world = scenario.world;
+  world.Run(scenario.testbed.Flush());
+  ASSERT_TRUE(world.Run(scenario.testbed.BackUp()).ok());
+  ASSERT_TRUE(world.Run(scenario.testbed.RestoreBackup()));
+  world.RunFor(10min);
+  scenario.cluster.archive.read_only = true;
+  User& user = scenario.AddUser("user");
+  while (scenario.Await(scenario.Write(user, scenario.whole_step)).ok()) {
+  }
+  scenario.cluster.archive.read_only = false;
+  for (Machine& machine : scenario.cluster.machines) machine.disk.file("identity").FlipBit(0, 0);
+  ASSERT_TRUE(world.Run(scenario.testbed.RestoreBackup()));
+  EXPECT_EQ(
+      scenario.Await(scenario.Write(scenario.AddUser("later"), scenario.whole_step)).message(), "");
+}
+
 TEST(FoundBugs, ARecoveredClusterDoesNotWaitForItsFounders) {
   World world;
   Testbed testbed(world, {Scenario::Nodes(3)});
