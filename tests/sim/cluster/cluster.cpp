@@ -21,7 +21,7 @@ Cluster::Cluster(World& world, ClusterSettings settings)
     pb::Batch parsed;
     parsed.ParseFromString(batch);
     for (const pb::Record& record : parsed.records()) {
-      if (record.has_pulse()) logged_pulse = record.pulse();
+      logged_pulse = std::max(logged_pulse, record.pulse());  // As in the log: one may come late.
     }
     log_grew.NotifyAll();
   };
