@@ -60,6 +60,11 @@ never fetch it. Fill that 0.1.0 stored over cells has none, and keeps the weakne
 | A hole in a recovery point was never mended, although a disk had the piece. | The piece was sought by its place in the commit. For a prepared part, its number on the disk differs. | Seek it by its number. |
 | `lost` omitted a chunk that could not be read. | The remnant's lost base was listed after its root, from memory, and the node exited between the two. | Both go in one proposal. Listing it well before the root would let the mender forget it. |
 | `recover` refused a stopped cluster. | One of its last requests reached the archive during the watch. | A change in the first 4 s starts the recovery afresh. |
+| A disk that returned mended nothing. | While the index was in doubt, no image seemed to need the lost piece, so it was forgotten. | Entries stay while a chunk has only the doubt's stand-in. |
+| A snapshot stayed lost although the index's pages came back. | Only chunks in doubt took rows from those pages. | So do chunks with a stand-in for their older images. |
+| A restored backup lacked a write for good. | Its recovery point had a hole that waited for a disk. | Such a backup fails. |
+| A copy of the archive, five seconds old, passed for it. | A pulse was put twice, and the repeat landed in the copy. | No name is put twice. |
+| `lost` omitted a damaged block that a read had met. | A node remembered 16 losses of all kinds. | It remembers 4,096 damaged blocks. |
 
 ## The bookmark's lag
 
