@@ -53,7 +53,7 @@ before, and none was expelled.
 client machine of 8 cores, behind a tunnel. That machine is the suspect, and the run was not profiled.
 On the crowded machines, steps at 128 nodes took 13 to 38 s with relays, and 3 to 21 s before. Relays make more
 polls in all, which costs where all nodes share the cores. Other changes lie between those builds too.
-With 64 nodes on a busy 32-core machine and no readers, relays made no difference that showed through the noise.
+It did not come back with 64 nodes held to 4 cores: steps took 2.1 to 2.3 s before, after, and with relays forced on.
 
 ## What breaks next
 
