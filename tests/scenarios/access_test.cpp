@@ -125,6 +125,19 @@ TEST_F(Tokens, AWriterCannotForgeAnAcknowledgement) {
   EXPECT_EQ(Send("writer", change).verdict(), Response::VERDICT_COMMITTED);
 }
 
+TEST_F(Tokens, AWriteThatMetTooManyHandoffsIsNotCalledForged) {
+  pb::Change change = NewWrite();
+  change.clear_ack_shards();
+  change.clear_ack_members();
+  for (int ack = 0; ack < 65 * map.shards_size(); ++ack) {
+    change.add_ack_shards(ack / 65);
+    change.add_ack_members(ack % 65 + 1);
+  }
+  const Response response = Send("writer", change);
+  EXPECT_EQ(response.verdict(), Response::VERDICT_TURNED_AWAY);
+  EXPECT_EQ(response.code(), Raw(Code::kUnavailable));
+}
+
 TEST_F(Tokens, APreparedPartCommitsOnlyForItsUserAndWithItsReceipts) {
   Enrol(scenario, {.name = "ana", .write = {""}});
   pb::Change part = NewWrite();

@@ -101,7 +101,8 @@ Status Receipts::CheckOne(const Catalog& catalog, const pb::Change& change, std:
     for (std::int64_t ordinal = 0; ordinal < cuts.size(); ++ordinal) {
       const auto acks = std::ranges::equal_range(
           change.ack_shards(), Raw(array->layout->ShardOf(cuts.ChunkAt(ordinal))));
-      if (std::ssize(acks) > kMaxAcksPerShard) return Forged();
+      if (std::ssize(acks) > kMaxAcksPerShard)
+        return {Code::kUnavailable, "its shards changed hands too often meanwhile; write again"};
       const auto first =
           change.ack_members().begin() + (acks.begin() - change.ack_shards().begin());
       for (auto member = first; member != first + std::ssize(acks); ++member) {
