@@ -84,11 +84,13 @@ def run_until_crash(cluster):
             cluster.run("evict", "--tier=memory", *admin)
             cluster.run("warm", array.name, "--time=2:", "--tier=disk", *admin)
         time.sleep(5)  # The disk caches save their listings every two seconds.
-        archived = set((cluster.dir / "archive").rglob("*"))
+        archived = set((cluster.dir / "archive/shards").rglob("*"))
         for array in arrays:
             array[3:5, 14:18, 30:34] = cells_at("crash")[3:5, 14:18, 30:34]
         time.sleep(1)
-        assert set((cluster.dir / "archive").rglob("*")) <= archived, "not only in the journals"
+        assert set((cluster.dir / "archive/shards").rglob("*")) <= archived, (
+            "not only in the journals"
+        )
     finally:
         for node in nodes:
             node.kill()
