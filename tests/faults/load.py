@@ -136,7 +136,7 @@ class Load:
         self.pause(self.processes[:WRITING_PROCESSES], seconds)
 
     def readers(self):
-        """Those that read ahead, and write nothing."""
+        """The processes that read ahead. One of them also writes `hot`."""
         casts = zip(self.processes, CAST, strict=True)
         return [process for process, cast in casts if reads_ahead(cast)]
 

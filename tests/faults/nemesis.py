@@ -479,8 +479,9 @@ class IsolatedNemesis(Nemesis):
         pids = [f"pid={process.pid}," for process in self.load.readers()]
         sockets = subprocess.check_output(["ss", "-Htnp"], text=True).splitlines()
         rows = [row.split() for row in sockets if any(pid in row for pid in pids)]
-        ports = ",".join({row[3].rpartition(":")[2] for row in rows})
-        matches = f"meta skgid {READERS_GROUP}", f"tcp dport {{{ports}}}"
+        # By both ends, since others' connections to other nodes may have the same local port.
+        ends = {" . ".join(end.rpartition(":")[2] for end in row[3:5]) for row in rows}
+        matches = f"meta skgid {READERS_GROUP}", f"tcp dport . tcp sport {{{','.join(ends)}}}"
         self.drop_packets([f"{match} counter drop;" for match in matches])
 
     def read_only_archive(self):
