@@ -21,6 +21,7 @@ NETCDF_SAMPLES = sorted(SAMPLES.glob("netcdf/*.nc"))
 ZARR_SAMPLES = sorted(SAMPLES.glob("zarr/**/*.zarr"))
 
 pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")
+needs_samples = pytest.mark.skipif(not NETCDF_SAMPLES, reason="the public samples are absent")
 
 
 @pytest.fixture
@@ -53,6 +54,7 @@ def save(folder, datasets, **options):
     return sorted(folder.glob("*.nc"))
 
 
+@needs_samples
 @pytest.mark.parametrize("path", NETCDF_SAMPLES, ids=lambda path: path.name)
 def test_public_netcdf_files_round_trip_bit_for_bit(load, path, tmp_path):
     group = load(path)
@@ -63,6 +65,7 @@ def test_public_netcdf_files_round_trip_bit_for_bit(load, path, tmp_path):
     assert_equal(xr.open_zarr(tmp_path / "out.zarr", consolidated=False), xr.open_dataset(path))
 
 
+@needs_samples
 @pytest.mark.parametrize("path", ZARR_SAMPLES, ids=lambda path: f"{path.parent.name}/{path.name}")
 def test_public_zarr_stores_round_trip_bit_for_bit(load, path, tmp_path):
     upwell.export_files(load(path), tmp_path / "out.zarr")
@@ -72,7 +75,7 @@ def test_public_zarr_stores_round_trip_bit_for_bit(load, path, tmp_path):
     assert copy.metadata.zarr_format == 3
 
 
-@pytest.mark.skipif(not NETCDF_SAMPLES, reason="the public samples are absent")
+@needs_samples
 def test_the_nemo_series_is_sorted_by_its_real_times(load):
     files = [path for path in NETCDF_SAMPLES if "nemo" in path.name]
     result = xr.open_dataset(load(files[::-1]))
