@@ -1,9 +1,11 @@
 # The independent check
 
 The simulator runs the shipped logic, but was written by those who know the protocol, and has no
-real disk, etcd or socket. So a second check was written from the promises and the manual alone,
-without reading `src/`, the simulator or the Python package. It is in `tests/faults`. The list of
-promises and the labels on findings are model-labelled.
+real disk, etcd or socket. So a second check judges real processes by what their clients sent and got
+back. It is in `tests/faults`, and its rules come from the promises and the manual. For 0.2.0 it was
+audited and extended by someone who had written none of the code. That checker read the source to explain
+failures and to plant bugs, and fixed one finding. The list of promises and the labels on findings are
+model-labelled.
 
 ## Promises, and what tests each
 
@@ -13,31 +15,36 @@ Those marked † were tested by scripts that are not kept.
 | --- | --- |
 | An acknowledged write survives any one crash, pause or restart, and a loss of all power | Reads during the faults, and of everything at the end |
 | A write is all or nothing, and overlapping writes have one order | Linearizability of boxes: 40 chunks, one chunk, 15 MB, strided, three arrays in a commit |
+| One commit shows all prepared parts or none | The same, with faults between the parts and their commit |
 | A read gives what was acknowledged before it, or newer; so does each block of a stream | The same |
-| A direct read is as fresh and whole as any other, in a forked child too | Cells that rest under polling and are then overwritten; children frozen amid their reads; a reader on each node's machine † |
-| With `lease` 0 nothing rests on a clock | Such runs make no direct read |
+| So does a read whose cells came early, in a stopped, forked or cut-off client too | Sweepers, streams and pollers on cells that rest long enough to be leased and are then overwritten or dropped |
+| An overwrite waits at most 2 s for such a client | Timed while readers are stopped or cut off; 16 kinds of change against stopped holders † |
+| With `lease` 0 nothing rests on a clock | Such runs find no read already there, and recall nothing |
+| A reduction, or a read of scattered points, sees one fresh version | `min`, `max` and points count as reads of boxes |
+| A read through a second layout is as fresh and whole as any other | Series under overwrites, with one layout kept and another added and removed in turn |
+| Priorities change no answer | Each process draws `low`, `normal` or `high` |
+| Once `user revoke` returns, that user is not served and cannot commit | Users hold a lease and a prepared part when they are revoked |
 | Tier moves, prefetch, compression and helper nodes change no answer | Evictions and flushes under load; three codecs; two crowds of 48 handles |
 | A failover or a cut-off node may refuse, but never lies | Cuts that clients can cross |
-| A node with an empty, old or damaged disk catches up first | Those disks, under load |
-| So does an etcd member, even when its only companion lags | Empty and old disks, with `up`, and with `upwell etcd` † |
+| A node or etcd member with an empty, old or damaged disk catches up first | Those disks, under load |
 | After any error but `OutcomeUnknown` nothing changed | Such a write's value may never be seen |
 | `OutcomeUnknown` and a killed client leave all or nothing, once | Such a write may take effect at any one time after its start, or never |
 | A snapshot is one version, and a named one lasts over restarts | All its reads count as one read, made while it was taken |
-| Appends from many clients get their own steps, in order; `shape`, `latest` and `wait` are fresh; a published step is whole | `step_check.py` |
-| `drop` frees those steps and no others | The same |
-| Open handles meet every acknowledged resize, drop and removal, and no client goes back to before one | `lives.py`; streams under way † |
+| Appends from many clients get their own steps, in order; `shape`, `latest` and `wait` are fresh; a published step is whole; `drop` frees those steps and no others | `step_check.py` |
+| Open handles meet every acknowledged resize, drop and removal | `lives.py` |
 | Lost data gives an error, never fill or old cells | Disasters: most disks wiped, all rolled back, archive objects deleted |
-| A loss costs only its chunks; restoring the object or writing the cells mends them; write-back gives up a lost write in the end | Objects mislaid under load; the rest † |
-| Indexing is NumPy's, on the direct path too | 30,000 random indices, on 9 types † |
 | After `flush` the archive is enough | All node disks are deleted; then etcd's too, and `recover` runs |
-| A rolling restart fails no request | Counted on separate machines |
+| A backup has every earlier write and shows one moment, also if a later try fails | It is renewed throughout the faults, then restored, and each group is judged as a snapshot |
+| Nodes neither believe nor change an archive that is not theirs | An older copy and another cluster's take its place while a node restarts; their files must not change |
+| A cluster serves on while it is upgraded across a level | Every node restarts as `upwell_next`, and later faults meet that |
+| What 0.1.0 stored opens whole, and its manual's examples run unchanged | [Below](#from-010) † |
 | The cluster recovers by itself | After each fault on one machine, it must be healthy and take appends within two minutes |
 
-Not tested here: attributes and renames under faults, xarray, the C and Fortran interfaces, import and
-export, permissions, limits and memory caps; how long a failover takes; the report of `recover`;
-`--trust-disk`; systemd itself; clocks that run at a wrong rate; sectors torn by a power cut; power loss
-of the archive; an S3 other than SeaweedFS; writers on more than one machine; clusters of more than
-about ten nodes.
+Not tested here: attributes and renames under faults; xarray, C and Fortran under faults; sums, means and
+weights; rights other than revocation; how well priorities share the cluster; `lost --accept` and `repair`;
+limits and memory caps; how long a failover takes; systemd itself; clocks that run at a wrong rate; sectors
+torn by a power cut; power loss of the archive; an S3 other than SeaweedFS; clients on more than one machine;
+clusters of more than about ten nodes. Attached files were not built.
 
 ## The checker
 
@@ -49,102 +56,142 @@ Linearizability is hard to decide in general. But values are unique, so a read n
 and the state is implied by which running writes have taken effect. The checker keeps those few
 sets while it walks through time, so it is exact and takes linear time for a fixed number of writers.
 
-It is itself tested in three ways. It catches 37 planted violations. It agrees with trying every
+It is itself tested in three ways. It catches planted violations. It agrees with trying every
 order, on 1,500 random histories. And it fails a real cluster whose nodes, etcd and archive were all
 rolled back. [Testing](../docs/testing.md#long-fault-campaigns) has the command for a long run.
 
+### What the audit found
+
+The authors of 0.2.0 had added roles, and had changed no rule of the checker. But the short campaigns no
+longer asserted that any read skipped the nodes; they do again. And the cells that readers held were
+rewritten every few seconds, while a chunk whose lease met a write is not leased again for 10 s. A new
+array now rests for about 14 s between writes. No client was ever cut off; `cut_readers` does that.
+
 ### Reaching a path is not testing it
 
-A high `direct_reads` counter did not show that the load would notice a stale one. So readers were given
-a `CLOCK_BOOTTIME` that was 1,000 s behind, which makes them trust a lease that has run out.
+A high counter does not show that the load would notice a stale read. So the simulator's planted bugs were
+switched on in real nodes and clients, one at a time, for runs of under a minute.
 
-| Load | Direct reads | Caught |
-| --- | --- | --- |
-| One machine, pollers of random boxes | 35,320 | No |
-| With 24 more pollers, of 12 small chunks that are rarely written (kept) | 102,451 | Yes |
-| Separate machines, readers of random boxes | 5,337 | No |
-| The same, with a reader that stays on each chunk | 5,618 | No |
-| And a writer that rests for 3 s and then covers them all | 5,658 | Yes |
-
-A reader must need the failed node alone, on a chunk that has rested, while a write covers it. Of the
-runs on separate machines below, only the last had that load.
+| Bug | Caught |
+| --- | --- |
+| `write-under-lease` | Yes, in five groups of arrays |
+| `use-expired-lease` | Yes, in three, and as a dropped step that was read |
+| `edit-under-lease` | Not in two runs of about 15 s, which had four drops between them. Yes in a longer one, as a stale shape. |
+| `inherit-leases` | Yes, as a forked reader that hung |
+| `trust-old-cover`, `cover-overwritten-steps` | Yes, as stale and as torn series |
+| `commit-first-ticket-only` | Yes |
+| `serve-revoked-user` | No, in five cuts of a node. So this check says little about a revocation that races a cut. |
 
 ## Results
 
-No run showed a lost, stale or torn cell, in 3,836,208 operations under 456 faults. Writing processes
-were killed throughout. Each run was made once. Nodes' counters restart with them, so the direct reads
-are lower bounds.
+No run showed a lost, stale or torn cell, in 4,474,369 operations under 334 faults. Of those, 2,470,207
+operations and 175 faults came at or after `09750b2`, where the code was frozen but for fixes. Writing processes
+were killed throughout. Each run was made once. Nodes' counters restart with them, so the reads that were
+already there are lower bounds.
 
-On one machine of 8 cores, two runs at a time:
+On one machine of 32 cores, which was mostly overloaded several times over by other work. Each run without a
+disaster ended by restoring the archive, and then the backup.
 
-| Code | Nodes and settings | Seed | Faults | Operations | Direct reads |
+| Code | Nodes and settings | Seed | Faults | Operations | Already there |
 | --- | --- | --- | --- | --- | --- |
-| `34a9c43` | 9 | 401 | 64, of 32 kinds | 590,909 | 440,701 |
-| | 4, no leases, TLS | 402 | 32, of 32 kinds | 219,878 | 0 |
-| | 4 | 403 to 405 | A pause, then one of the 3 disasters: 776 reads gave `DataLoss` | 63,858 | 55,151 |
-| | 6 in three racks, TLS | 406 | 32, of 32 kinds | 254,970 | 265,294 |
-| | 3 | 407 | 32 pauses, crashes and cuts | 156,290 | 135,277 |
-| | 4, `disk` 64 MiB, `write_window` 3 s | 408 | 6 storms and losses of the archive | 104,024 | 47,020 |
-| | 4, `memory` 4 MiB, TLS | 409 | 32, of 32 kinds | 250,627 | 23,165 |
-| | 4, `lease` 3 s | 410 | 25 pauses, storms and moves. No final read: [see below](#faults-of-the-check-itself) | 177,298 | |
-| | 3, with `upwell etcd` | | 14 crashes of etcd, most with an empty or old disk | 77,464 | |
-| | 4, `failure_timeout` 200 ms | | A pause; then three disks wiped, and load until their writes were given up | 169,668 | |
-| `068a8ee` | 9 | 501 | 32, of 32 kinds | 271,967 | 132,170 |
-| | 4, `memory` 4 MiB, TLS | 502 | 32, of 32 kinds | 232,084 | 16,049 |
-| | 4 | 503 | A pause, then most disks wiped | 20,390 | 35,186 |
-| | 4, `lease` 3 s | 410 | The same 25 | 174,833 | 140,440 |
+| `d167325` | 4 | 601 | 5 of the new kinds | 71,552 | 10,525 |
+| | 6 in three racks, TLS | 602 | 37, of 37 kinds | 546,136 | 66,228 |
+| `858eed0` | 4, `memory` 4 MiB | 603 | 37 | 424,998 | 32,958 |
+| `a7a17f1` | 4 | 604 to 606 | A pause, then one of the 3 disasters | 72,557 | |
+| `49ca241` | 9, and from here on with layouts | 607 | 37 | 544,819 | 62,268 |
+| `2505b8e` | 4, `lease` 0, TLS, `disk` 128 MiB | 608 | 37 | 344,100 | 0 |
+| `09750b2` | 6 in three racks, TLS | 701 | 37 | 427,753 | 61,396 |
+| | 4, `memory` 4 MiB | 702 | 37 | 367,768 | 45,838 |
+| | 4 | 704 to 706 | A pause, then one of the 3 disasters | 74,936 | |
+| `0bca059` | 4 | 703 | 37 | 399,156 | 40,411 |
+| `9f01859` | 6 in three racks, TLS | 707 | 20 stops and cuts of readers | 240,247 | 42,043 |
+| `09c9e84` | The same | 708 | 5: an upgrade, a rolling restart, two crashes, stopped readers | 61,510 | 15,693 |
 
-On 14 virtual machines (nine nodes in three racks, TLS, SeaweedFS as S3), set up by
-[operations](../docs/operations.md), but with the units' commands run by a script. A loss of power
-discards unsynced writes. Each node's machine also ran readers, as the node's user. Their times were
-mapped to the writers' clock and rounded outwards, by 2 ms as a rule and under 5 ms where it was looked at.
+On 11 virtual machines: six nodes in three racks with TLS, three etcd members, SeaweedFS as S3, and the clients.
+A loss of power discards unsynced writes. Readers were also stopped at random, for up to 3 s. Backups were made
+there, but not restored.
 
-| Code | Faults | Operations | Direct reads |
+| Code | Faults | Operations | Already there |
 | --- | --- | --- | --- |
-| `34a9c43` | 34 at random: power of a node, an etcd member, or all of either; pauses; partitions, also one-way; clocks off by an hour | 188,430 | 18,251 |
-| | 15: all power, also with old disks; S3 cut off and paused; full, slow and wiped disks; a lossy network; clocks a day behind | 182,121 | 18,198 |
-| | 9: nodes and racks cut off, paused or killed, some while their clocks went back; a node and an etcd member destroyed and replaced | 211,845 | 17,354 |
-| | A rolling restart of all nine. No request failed. | 59,329 | 3,884 |
-| | No leases, etcd on the nodes' machines. 24 at random, 4 of them the power of all at once | 115,627 | 0 |
-| `068a8ee` | 14: most of the kinds above | 158,541 | 15,238 |
-| | 15 pauses, crashes and cuts, most of a whole rack, some with jumps of the clocks | 156,055 | 16,844 |
+| `09750b2` | 24: power of one node, all nodes, all of etcd, and all of both; wiped disks; partitions, also one-way and from S3; a lossy network; clocks of nodes and clients off by up to an hour; clients paused and cut off; a rolling upgrade | 585,985 | 52,150 |
+| `9f01859` | 9, of most of those kinds | 312,852 | 34,461 |
+
+Stopped or cut-off readers held an overwrite for at most 0.79 s, apart from
+[one run whose cut was too wide](#faults-of-the-check-itself).
+
+### From 0.1.0
+
+The load of 0.1.0's own check ran against 0.1.0, through a node's crash, and then every process was killed amid
+its writes. That left 230 MB unarchived, named snapshots and dropped steps. `09750b2` opened the directory. Every
+array and four snapshots fitted the record of 21,825 operations: at once, from the archive after a flush, and
+from a restored backup.
+
+These examples of 0.1.0 ran unchanged against `9f01859`: those of the README, the Python page and the guide, and
+the C, C++, Fortran and Python programs in `examples/`. Its commands for import, export, metrics, `add-node`,
+`recover` and `bench` worked too, with other file names and sizes.
 
 ## Findings
 
-All were fixed before `068a8ee`, and seen to be.
-
-1. **A dropped step came back.** While a drop or removal was committed but not yet acknowledged, and one
-   node was paused, a handle got `Dropped` from the other nodes and then the old cells from that one, for
-   up to a lease. No acknowledged change was missed. Now a client that was refused asks the log first.
-   Different clients may still meet an unacknowledged edit in different orders, as
-   [the protocol](../docs/protocol.md#write) says. The check first demanded one order of all clients,
-   which was never promised; it now demands one of each.
-2. Seven documented counters were absent from `status --json` until they first counted.
-3. `status` began with "The data is safe" while it listed lost chunks. It now says `DAMAGED`.
+1. **A few bytes of prepared parts stopped all writers.** A piece that waited for its commit kept its whole
+   segment of the journal. So 47 parts of 64 bytes, beside a writer of 1 MiB, filled a `disk` of 64 MiB until the
+   write window ended. That is the likely reason why one node refused writes for 35 s in seed 602. Fixed in `2505b8e`, and guarded by
+   `tests/cluster/test_backpressure.py`.
+2. **With `lease` at 5 s, a stopped reader held an overwrite for 5 s.** Fixed in `226f78b`; it now takes 1.5 s.
+3. **One slow reader of high priority stalled the others' cold reads** for 2 s at a time on an idle archive,
+   after one burst had made that look full. The simulator found this too. Fixed in `87c3520`: the worst read of the
+   reproduction fell from 2.00 s to 0.02 s.
+4. **Some requests fail during a rolling upgrade under heavy load**, and this is not fully explained. The
+   clients' timeout was 3 s, a tenth of the default. On separate machines 39 of 103,687 failed before `87c3520`, some
+   of them waiting for the archive. After it 20 of 113,401 failed, in four bursts that look like the load's own
+   stops of readers; the records were not kept to prove that. On one machine with little else to do, none failed at
+   `09c9e84`. The check of 0.1.0, with a lighter load, saw none.
+5. Once the level has risen, `upwell backup` of the older release refuses, and says to upgrade. So upgrade the
+   machine that makes backups along with the nodes. In each run the backup therefore ended at the upgrade.
 
 ### Faults of the check itself
 
-Seed 410 first failed, for two reasons that lay in the check.
+- A call whose client was killed before its answer counted as an error that no fault excused. That failed seeds
+  604 and 605, whose records passed once it was allowed. It also flagged three calls to 0.1.0 in the run above.
+  Such a call may still take effect, and is judged as one that did or did not.
+- In seed 701, writes took 3 s and failed while readers were cut off, even writes of cells that nobody held. The cut
+  went by the readers' local ports, which other connections can share. It now goes by both ends. Seed 707 then
+  repeated the cut ten times on the same settings.
 
-- An append of three steps, of unknown outcome, was held to be torn because nobody had read its middle
-  step. The rule now asks that the append has room between its neighbours, and that no other lies inside it.
-- New writers were given the addresses of the first four nodes, after all four had been drained. They
-  never connected, and the run ended before its final read.
+## Tests that their authors changed
 
-The changes were reviewed apart, against trying every placement on 5,808 histories, and found sound and
-stricter. The demand for room came from that review. The steps of every run above were then judged again,
-and passed.
+Every test of 0.1.0 that was changed or removed by `6554252` was compared with what it had been, as were the later
+changes that their authors reported.
 
-## Earlier rounds
+| Test | Is it as strict? |
+| --- | --- |
+| The short campaigns | No: they had lost their witness. They now demand reads that were already there, and recalls. |
+| `Scrub.StoresLostCopies...` | No: it no longer did both damages at once. It does again. |
+| Prepared parts after two drains | No: it had demanded success, and then took any failure. The manual promises only one drain, so it now demands a stale ticket. |
+| `ALostPieceDoesNotBlockWritersForGood`, `AReaderCannotRelease...`, `FullLog.HoldsBack...`, the three of recovery, `StepIsDroppedAndItsPastIsRead`, the message about calendars, the rolling restart | As strict or stricter, for the new behaviour |
+| `OneThatHasGone...`, `ReadersSnapshotsCannotCrowdOutAWriter`, S3's settings | Yes, together with the tests of swaps, of the catalog's history and of settings that replace them |
+| Counts of objects, `CommitsOfManyEmptyBoxes...`, `ScrubReport`, `test_warm_puts_just...`, the rows of `top` and `ls`, parts that outlive a node | Yes. They follow a changed format or set-up. |
+| The simulator's backup destination may replace objects | Yes. The archive itself still may not. |
+| The planted bugs `skip-recheck`, `cache-forgotten-state` and `keep-cache-of-another-life` | Yes. But the first two now switch off a second check as well, so no test shows that either check is needed alone. |
+| Those of direct reads, and of appends that waited in a file | Removed with their features |
 
-Two rounds, at `d351821` to `d9f5e3e` and at `5632ee8`, recorded about 4.1 million operations without a
-violation. They came before direct reads. They found:
+## The rounds of 0.1.0
 
-1. **Writes stayed refused after the cause had gone.** With small disks, short timeouts and an outage of
-   the archive, abandoned writes kept their room. Fixed in `b300c69`, and guarded by
-   `tests/cluster/test_backpressure.py`.
-2. A node whose disk was full did not say so in its log. It now does, as this round saw.
-3. The steps for deploying left out the bucket and its keys.
+The last round, at `34a9c43` and `068a8ee`, recorded 3,836,208 operations under 456 faults, on one machine and on
+14, without a lost, stale or torn cell. It also tested direct reads, which have since been removed. A deliberately
+stale direct read was caught only once readers stayed on rested chunks that a write then covered, which is why the
+load has such readers. The two rounds before it recorded about 4.1 million operations. Together they found these,
+all of which were fixed:
+
+1. **A dropped step came back.** While a drop was committed but not yet acknowledged, and one node was paused, a
+   handle got `Dropped` from the other nodes and then the old cells from that one. Different clients may still meet
+   an unacknowledged edit in different orders, so the check demands one order of each client, not of all.
+2. **Writes stayed refused after the cause had gone**, since abandoned writes kept their room.
+3. `status` began with "The data is safe" while it listed lost chunks, and lacked seven documented counters.
+4. A node whose disk was full did not say so, and the steps for deploying left out the bucket and its keys.
+
+The check itself once held an append of unknown outcome to be torn because nobody had read its middle step. The
+rule now asks that the append has room between its neighbours, and that no other lies inside it. That was reviewed
+apart, against trying every placement on 5,808 histories.
 
 ### Checks that were narrowed
 
