@@ -66,6 +66,14 @@ never fetch it. Fill that 0.1.0 stored over cells has none, and keeps the weakne
 | A copy of the archive, five seconds old, passed for it. | A pulse was put twice, and the repeat landed in the copy. | No name is put twice. |
 | `lost` omitted a damaged block that a read had met. | A node remembered 16 losses of all kinds. | It remembers 4,096 damaged blocks. |
 
+Of 102,400 fresh seeds at 458c1c2, three failed. Their causes are read from the traces, and not proved.
+
+| Seed | Failure | Likely cause |
+| --- | --- | --- |
+| 2089173 | An image stayed lost, although no object was destroyed. | The index was rebuilt while a fresh copy passed for the archive. If every newest image is proved, no doubt is kept, so a snapshot's stand-ins stay when the real archive returns. |
+| 2050032 | `lost` omitted a damaged block that a read had met 5 s before. | The recheck loads only the chunk's newest image, and so forgets damage to a snapshot's. |
+| 2095333 | One object stayed in the archive after everything was removed. | Unknown. Its shard's index had been rebuilt. |
+
 ## The bookmark's lag
 
 A node synced its place in the log at most every 100 ms, so a rollback of just that much went unnoticed after
