@@ -10,8 +10,8 @@ The rows on curl and on etcd's flags describe 0.1.0. [S3 through AWS's libraries
 ## etcd
 
 Read: the server's request checks, quota and apply code, its error table and its issues; nghttp2's
-session code. The log's contract tests ran on 3.4.16 and 3.4.23. **3.5 and 3.6 were read, not run:** neither
-Debian 12 nor conda-forge has them.
+session code. The log's contract tests ran on 3.4.16 and 3.4.23, and later on Debian 13's 3.5.16.
+**3.6 was read, not run:** neither Debian 12 nor conda-forge has it.
 
 | Compared | Found |
 | --- | --- |
