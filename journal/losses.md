@@ -86,3 +86,13 @@ milliseconds, unless a power cut also empties the drive's cache.
 A shard whose folder in the archive refuses writes keeps the log from being trimmed, because its commits
 are known only from the log. Its pieces are moved together, so that they do not keep the journal's
 segments, and drops and deletes have a reserve in the log.
+
+## Seeds that still fail
+
+At `458c1c2`, 3 of 102,400 fresh seeds failed (2,000,000 to 2,102,399). The causes are read from traces, and not proved.
+
+| Seed | Failure |
+| --- | --- |
+| 2089173 | Probably a real loss. Index pages were damaged, an earlier copy then stood in for the archive, and `repair` ran meanwhile. One image stays unreadable. |
+| 2050032 | `lost` forgets a damaged block of a snapshot 5 s after a read met it. |
+| 2095333 | One object is never collected after a rebuild. |
