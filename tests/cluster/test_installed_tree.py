@@ -1,9 +1,11 @@
 """C, C++, Fortran and MPI programs build against an installed tree, and work."""
 
+import contextlib
 import os
 import shlex
 import subprocess
 import sys
+import time
 
 import numpy as np
 import pytest
@@ -104,6 +106,68 @@ def test_fortran_runs_a_group_through_its_steps(cluster, prefix):
     for key, value in (stored.attrs | stored.sst.attrs).items():
         np.testing.assert_array_equal(value, wanted.pop(key), strict=True)
     assert not wanted
+
+
+STEPS = 400
+
+
+@pytest.fixture(params=["c", "f90"])
+def step_reader(request, cluster, prefix):
+    """Starts the C or the Fortran program, and gives a function that has it read a step."""
+    compiler, package = {"c": ("gcc", "upwell"), "f90": ("gfortran", "upwell-fortran")}[
+        request.param
+    ]
+    source = ROOT / "tests" / "cluster" / f"step_reader.{request.param}"
+    program = compile_with_pkg_config(compiler, source, package, prefix)
+    steps = cluster.connect().create_array("steps", (STEPS, 2), "int32", chunks=(1, 1))
+    steps[...] = np.arange(1, STEPS + 1).reshape(-1, 1)
+    environment = {**os.environ, "UPWELL_CLUSTER": cluster.address}
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+
+    @contextlib.contextmanager
+    def start(*words):
+        def read(step):
+            print(step, file=job.stdin, flush=True)
+            cells = [int(word) for word in job.stdout.readline().split()]
+            time.sleep(0.05)
+            return cells
+
+        with subprocess.Popen([program, *words], env=environment, **pipes) as job:
+            yield read
+        assert job.returncode == 0
+
+    return start
+
+
+def test_c_and_fortran_read_ahead_unless_told_not_to(cluster, step_reader):
+    with step_reader("0") as read:
+        for step in range(10):
+            assert read(step) == [step + 1] * 2
+    totals = cluster.status()["totals"]
+    assert (totals["read_ahead_bytes"], totals["reads_already_there"]) == (0, 0)
+
+    for words in [(), ("1MiB",)]:
+        before = cluster.status()["totals"]["reads_already_there"]
+        with step_reader(*words) as read:
+            for step in range(STEPS):
+                assert read(step) == [step + 1] * 2
+                if cluster.status()["totals"]["reads_already_there"] >= before + 3:
+                    break
+            else:
+                pytest.fail(f"too few reads were already there with {words}")
+
+
+def test_c_and_fortran_see_an_overwrite_of_cells_that_they_hold(cluster, step_reader):
+    steps = cluster.connect()["steps"]
+    with step_reader() as read:
+        for step in range(STEPS):
+            overwritten = step % 5 == 4
+            if overwritten:
+                steps[step] = -1
+            assert read(step) == [-1 if overwritten else step + 1] * 2
+            if overwritten and cluster.status()["totals"]["lease_recalls"] > 0:
+                return
+    pytest.fail("the program never held the cells that were overwritten")
 
 
 def waves(steps):
