@@ -13,11 +13,11 @@ from typing import Any, Self
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from upwell import _native, _reading, _reducing, _streams
+from upwell import _native, _reading, _reducing, _streams, _weighing
 from upwell._attributes import Attributes
 from upwell._commit import commit
 from upwell._dates import DatesOrSteps, as_steps
-from upwell._fills import cf_attrs, fill_of
+from upwell._fills import fill_of
 from upwell._indexing import Planner, plan_numpy, plan_outer, plan_points
 from upwell._interrupts import threads
 from upwell._layouts import Layout, layout_chunks, layouts_of
@@ -122,15 +122,17 @@ class Array:
     ) -> Any:
         """The sum, mean, min, max, count or std of `self[index]`, worked out on the nodes.
 
-        It sees one version, leaves out missing cells and unpacks packed ones. `weights` have the
-        dimensions in `over` or the selection's last ones, unless they name their own.
+        It leaves out missing cells and unpacks packed ones. `weights` have the dimensions in `over`
+        or the selection's last ones, unless they name their own. It sees one version, of stored
+        weights too.
         """
         if isinstance(weights, Array):
-            attrs = cf_attrs(weights._native.refresh().spec)
-            weights = _reducing.NamedWeights(_reducing.decoded(weights[...], attrs), weights.dims)
+            weights = _weighing.StoredWeights(weights._session, weights._native, weights.dims)
         elif hasattr(weights, "dims"):
-            weights = _reducing.NamedWeights(weights.values, weights.dims)
-        return _reducing.reduce(self._native, statistic, over, index, weights)
+            from upwell._xarray.accessor import named_weights
+
+            weights = named_weights(weights, weights.dims)
+        return _weighing.reduce(self._session, self._native, statistic, over, index, weights)
 
     async def read_async(self, key: Any = ..., *, out: NDArray[Any] | None = None) -> Any:
         return await asyncio.to_thread(self.read, key, out=out)

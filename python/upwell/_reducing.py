@@ -80,15 +80,20 @@ def _weights(
     return np.ascontiguousarray(values.transpose(np.argsort(axes))), varying
 
 
+def _counted_as(dtype: np.dtype[Any], attrs: Mapping[str, Any]) -> np.dtype[Any]:
+    if dtype.kind not in "iu" or "_Unsigned" not in attrs:
+        return dtype
+    kind = "u" if str(attrs["_Unsigned"]).lower() == "true" else "i"
+    return np.dtype(f"{kind}{dtype.itemsize}")
+
+
 def _coding(spec: _native.ArraySpec, attrs: Mapping[str, Any], statistic: str) -> dict[str, Any]:
     """How the cells stand for values, as xarray decodes them."""
     dtype = np.dtype(spec.dtype)
     missing = [cell.tobytes() for cell in markers(attrs, dtype) if cell == cell]
     if dtype.kind in "mM" and statistic in ("min", "max", "count"):
         dtype, missing = np.dtype(np.int64), [NOT_A_TIME.tobytes()]
-    elif dtype.kind in "iu" and "_Unsigned" in attrs:
-        kind = "u" if str(attrs["_Unsigned"]).lower() == "true" else "i"
-        dtype = np.dtype(f"{kind}{dtype.itemsize}")
+    dtype = _counted_as(dtype, attrs)
     return {
         "dtype": dtype.name if dtype.kind in "biuf" else spec.dtype,
         "missing": missing,
@@ -99,7 +104,8 @@ def _coding(spec: _native.ArraySpec, attrs: Mapping[str, Any], statistic: str) -
 
 def decoded(cells: NDArray[Any], attrs: Mapping[str, Any]) -> NDArray[Any]:
     """Stored weights as numbers. Missing ones count for nothing."""
-    values = cells * np.float64(attrs.get("scale_factor", 1)) + attrs.get("add_offset", 0)
+    counts = cells.view(_counted_as(cells.dtype, attrs))
+    values = counts * np.float64(attrs.get("scale_factor", 1)) + attrs.get("add_offset", 0)
     return np.where(np.isin(cells, markers(attrs, cells.dtype)), 0, values)
 
 

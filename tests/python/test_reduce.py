@@ -121,6 +121,36 @@ def test_weights_may_be_whole_named_or_stored(store, name):
     np.testing.assert_allclose(zonal, expected("sum", cells, (1,), area[0][:, None]), rtol=1e-12)
 
 
+@pytest.mark.parametrize("through", ["handles", "xarray", "both"])
+def test_stored_weights_are_of_the_same_version_as_the_cells(store, name, monkeypatch, through):
+    group = store.create_group(name)
+    cells, area = (group.create_array(n, (4,), "f8", dims="x") for n in ("cells", "area"))
+    cells[...], area[...] = 2, 3
+    reduce = upwell._reducing.reduce
+
+    def overtaken(*arguments):
+        with store.transaction() as both:
+            both.write(cells, ..., 5)
+            both.write(area, ..., 7)
+        return reduce(*arguments)
+
+    monkeypatch.setattr(upwell._reducing, "reduce", overtaken)
+    ds = xr.open_dataset(store.url(name))
+    for want in (4 * 2 * 3, 4 * 5 * 7):
+        if through == "xarray":
+            assert ds.cells.upwell.sum(weights=ds.area) == want
+        else:
+            assert cells.reduce("sum", weights=area if through == "handles" else ds.area) == want
+
+
+def test_stored_weights_may_be_unsigned(store, name):
+    cells = store.create_array(name, (2,), "f8", dims="x")
+    area = store.create_array(f"{name}-area", (2,), "i1", dims="x", attrs={"_Unsigned": "true"})
+    area[...] = [1, -1]
+    cells[...] = 2
+    assert cells.reduce("sum", weights=area) == 2 * (1 + 255)
+
+
 def test_what_cannot_be_reduced_is_refused(store, name):
     huge = store.create_array(name, (10**4, 10**4, 10**4), "f4", dims=DIMS)
     with pytest.raises(upwell.LimitExceeded, match="result may have"):

@@ -1,14 +1,14 @@
 """Lets xarray's users reduce on the nodes: `ds.sst.upwell.mean(["lat", "lon"], weights=area)`."""
 
 import functools
-from collections.abc import Hashable, Iterable
+from collections.abc import Hashable, Iterable, Sequence
 from typing import Any
 
 import numpy as np
 import xarray as xr
 from xarray.core import indexing
 
-from upwell import _reducing
+from upwell import _reducing, _weighing
 from upwell._fills import MARKER_KEYS
 from upwell._xarray.cells import LazyCells
 
@@ -48,6 +48,19 @@ def _as_index(cells: range | int) -> slice | int:
     )
 
 
+def _coding(variable: xr.Variable) -> dict[str, Any]:
+    return {k: variable.encoding[k] for k in _CODING_KEYS if variable.encoding.get(k) is not None}
+
+
+def named_weights(weights: xr.DataArray | xr.Variable, dims: Sequence[str]) -> Any:
+    """Weights that are still in the cluster stay there, to be read at the reduction's version."""
+    variable = weights.variable if isinstance(weights, xr.DataArray) else weights
+    if variable.dtype.kind not in "biuf" or (selection := _selection(variable)) is None:
+        return _reducing.NamedWeights(variable.values, dims)
+    array, index = selection[0].array, tuple(map(_as_index, selection[1]))
+    return _weighing.StoredWeights(array._session, array._native, dims, index, _coding(variable))
+
+
 def _in_xarray(
     array: xr.DataArray, statistic: str, dims: list[Hashable], weights: xr.DataArray | None
 ) -> Any:
@@ -73,15 +86,14 @@ def _reduce(
     names = dict(zip(array.dims, stored, strict=True))
     if weights is not None and any(array.sizes[dim] != n for dim, n in weights.sizes.items()):
         raise ValueError(f"weights of sizes {dict(weights.sizes)} do not fit {dict(array.sizes)}")
-    values = _reducing.reduce(
+    values = _weighing.reduce(
+        cells.array._session,
         cells.array._native,
         statistic,
         [names[dim] for dim in dims],
         tuple(map(_as_index, taken)),
-        None
-        if weights is None
-        else _reducing.NamedWeights(weights.values, [names[dim] for dim in weights.dims]),
-        {key: array.encoding[key] for key in _CODING_KEYS if array.encoding.get(key) is not None},
+        None if weights is None else named_weights(weights, [names[dim] for dim in weights.dims]),
+        _coding(array.variable),
     )
     coords = {
         name: coord for name, coord in array.coords.items() if not set(coord.dims) & set(dims)
