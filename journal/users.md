@@ -42,3 +42,14 @@ each client would either slow a large import or let fifty clients fill the log. 
 buffers in switches: a client may hold no more than is still free. It goes by client first and by user only
 in part, because the model and a flooder may share a token. A slowed client is told when to come back, since
 holding its large requests would use up the room that the node keeps for running ones.
+
+## Revocations and recovery
+
+`recover` first brought the users back as they were at its point, and so undid later revocations.
+
+| Option | Why not |
+| --- | --- |
+| A revocation waits until the archive has it | It could not finish during an outage of the archive, and an earlier backup still lacks it. |
+| Nodes note revocations on their disks | A backup is restored when those may be gone too. |
+| A recovery removes all users | Everyone would need new credentials, on the day of a disaster. |
+| A recovery suspends all users, until an admin resumes them | Chosen. It needs nothing but the point itself. |

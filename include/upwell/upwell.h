@@ -186,10 +186,12 @@ class Cluster {
   // Gives what cannot be read after the action. It takes as long as it needs.
   Result<std::vector<Loss>> FindLosses(LossAction action = LossAction::kList) const;
 
-  // These three need the admin's token. The user's credentials go into the new `directory`.
+  // These four need the admin's token. The user's credentials go into the new `directory`.
   Status AddUser(const User& user, const std::string& directory) const;
   // On success, no node serves that user any more, even on a connection that is open.
   Status RevokeUser(const std::string& name) const;
+  // Lets the token of a user that a recovery suspended work again.
+  Status ResumeUser(const std::string& name) const;
   Result<std::vector<User>> ListUsers() const;
 
   struct State;

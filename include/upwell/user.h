@@ -24,6 +24,7 @@ struct User {
   std::vector<std::string> read;
   std::vector<std::string> write;
   Priority priority = Priority::kNormal;  // The highest that its connections get.
+  bool suspended = false;  // By `upwell recover`. Its token works again only once it is resumed.
 };
 
 }  // namespace upwell

@@ -24,6 +24,11 @@ Status Cluster::RevokeUser(const std::string& name) const {
       [&](Client& client, bool* in_doubt) { return upwell::RevokeUser(client, name, in_doubt); });
 }
 
+Status Cluster::ResumeUser(const std::string& name) const {
+  return state_->RunChange(
+      [&](Client& client, bool* in_doubt) { return upwell::ResumeUser(client, name, in_doubt); });
+}
+
 Result<std::vector<User>> Cluster::ListUsers() const {
   return state_->Run([](Client& client) { return upwell::ListUsers(client); });
 }

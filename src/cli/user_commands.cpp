@@ -1,4 +1,4 @@
-// user add, user ls and user revoke.
+// user add, user ls, user revoke and user resume.
 #include <absl/strings/str_join.h>
 #include <absl/strings/strip.h>
 
@@ -46,14 +46,16 @@ Status List(const Cluster& cluster, const Arguments& arguments) {
   const auto users = cluster.ListUsers();
   UPWELL_TRY(users);
   Json json = Json::array();
-  Table table = {{"NAME", "READS", "WRITES", "PRIORITY"}};
+  Table table = {{"NAME", "READS", "WRITES", "PRIORITY", "STATE"}};
   for (const User& user : *users) {
     const std::string priority(PriorityName(user.priority));
     const std::vector<std::string> read = AsTyped(user.read);
     const std::vector<std::string> write = AsTyped(user.write);
     json.push_back({{"name", user.name}, {"read", read}, {"write", write}, {"priority", priority}});
+    if (user.suspended) json.back()["suspended"] = true;
     table.push_back({user.name, absl::StrJoin(read, ", "),
-                     write.empty() ? "-" : absl::StrJoin(write, ", "), priority});
+                     write.empty() ? "-" : absl::StrJoin(write, ", "), priority,
+                     user.suspended ? "suspended" : "active"});
   }
   fmt::print("{}", arguments.contains("json") ? Dump(json) + "\n" : FormatTable(table));
   return {};
@@ -63,12 +65,17 @@ Status Revoke(const Cluster& cluster, const Arguments& arguments) {
   return cluster.RevokeUser(arguments.at("name"));
 }
 
+Status Resume(const Cluster& cluster, const Arguments& arguments) {
+  return cluster.ResumeUser(arguments.at("name"));
+}
+
 }  // namespace
 
 std::vector<Command> UserCommands() {
   const Option name = {"NAME", "The user's name", Option::kRequired};
   return {
-      {"user", "Add, list and revoke users", "upwell user add ana --out ana --write scratch/ana"},
+      {"user", "Add, list, revoke and resume users",
+       "upwell user add ana --out ana --write scratch/ana"},
       ClusterCommand(
           "user add", "Add a user, and write its credentials",
           "upwell user add ana --out ana --read forecast --write scratch/ana",
@@ -83,6 +90,8 @@ std::vector<Command> UserCommands() {
                      {{"--json", "Print one line of JSON", Option::kFlag}}, List),
       ClusterCommand("user revoke", "End a user's access, on open connections too",
                      "upwell user revoke ana", {name}, Revoke),
+      ClusterCommand("user resume", "Let a user that `recover` suspended use its token again",
+                     "upwell user resume ana", {name}, Resume),
   };
 }
 

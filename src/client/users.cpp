@@ -24,6 +24,13 @@ Task<Status> RevokeUser(Client& client, std::string name, bool* in_doubt) {
   co_return (co_await CommitEdit(client, std::move(edit), in_doubt)).status();
 }
 
+Task<Status> ResumeUser(Client& client, std::string name, bool* in_doubt) {
+  UPWELL_CO_TRY(CheckLabel("user's name", name));
+  pb::Edit edit;
+  edit.set_resume_user(std::move(name));
+  co_return (co_await CommitEdit(client, std::move(edit), in_doubt)).status();
+}
+
 Task<Result<std::vector<User>>> ListUsers(Client& client) {
   const pb::Empty request;
   const auto response = co_await AskAnyNode<UsersMethod>(client, request, "list the users");

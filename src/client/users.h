@@ -1,4 +1,4 @@
-// Adds, lists and revokes users. All need the admin's token.
+// Adds, lists, revokes and resumes users. All need the admin's token.
 #pragma once
 
 #include <string>
@@ -13,6 +13,7 @@ namespace upwell {
 Task<Status> AddUser(Client& client, User user, std::string token, bool* in_doubt = nullptr);
 // On success, no node serves that user any more.
 Task<Status> RevokeUser(Client& client, std::string name, bool* in_doubt = nullptr);
+Task<Status> ResumeUser(Client& client, std::string name, bool* in_doubt = nullptr);
 Task<Result<std::vector<User>>> ListUsers(Client& client);
 
 }  // namespace upwell

@@ -228,6 +228,12 @@ bool Catalog::ForEachBelow(const std::string& name, const SnapshotEntry* snapsho
          (!looks_back || Walk(history_.by_name(), top, levels, former));
 }
 
+std::size_t Catalog::CountVisibleArrays() const {
+  std::size_t count = arrays.size();
+  for (const auto& [id, unused] : with_layouts_) count -= arrays.at(id)->layouts.size();
+  return count;
+}
+
 std::int64_t Catalog::UnnamedSnapshotsOf(const std::string& owner) const {
   const std::int64_t* count = unnamed_snapshots_.Get(owner);
   return count == nullptr ? 0 : *count;

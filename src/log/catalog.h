@@ -104,6 +104,8 @@ class Catalog {
 
   const CatalogHistory& history() const { return history_; }
   const PersistentMap<ArrayId, bool>& with_layouts() const { return with_layouts_; }
+  // Leaves out the hidden copies that hold second layouts.
+  std::size_t CountVisibleArrays() const;
   // Equal for equal catalogs. Takes constant time.
   std::uint64_t digest() const { return digest_ + history_.digest(); }
   std::int64_t UnnamedSnapshotsOf(const std::string& owner) const;

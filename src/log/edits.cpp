@@ -58,7 +58,7 @@ class Editor {
       drops_ = true;
     } else if (!edit.has_remove() && !edit.has_release_snapshot() &&
                !edit.has_release_snapshot_by_name() && !edit.has_add_user() &&
-               !edit.has_revoke_user() && !edit.has_remove_layout()) {
+               !edit.has_revoke_user() && !edit.has_resume_user() && !edit.has_remove_layout()) {
       may_grow_ = true;
     }
     if (edit.has_release_snapshot()) UPWELL_TRY(CheckStillThere(edit.release_snapshot()));
@@ -135,6 +135,8 @@ class Editor {
         return result_.users.Add(edit.add_user(), state_.version);
       case pb::Edit::kRevokeUser:
         return result_.users.Revoke(edit.revoke_user());
+      case pb::Edit::kResumeUser:
+        return result_.users.Resume(edit.resume_user());
       case pb::Edit::kExpectShape:
         return CheckShape(catalog_, edit.expect_shape());
       case pb::Edit::KIND_NOT_SET:

@@ -73,13 +73,15 @@ void Encode(const User& user, pb::User* out) {
   out->mutable_read()->Assign(user.read.begin(), user.read.end());
   out->mutable_write()->Assign(user.write.begin(), user.write.end());
   out->set_priority(Raw(user.priority));
+  out->set_suspended(user.suspended);
 }
 
 User Decode(const pb::User& user) {
   return {.name = user.name(),
           .read = {user.read().begin(), user.read().end()},
           .write = {user.write().begin(), user.write().end()},
-          .priority = static_cast<Priority>(std::min<std::uint32_t>(user.priority(), UINT8_MAX))};
+          .priority = static_cast<Priority>(std::min<std::uint32_t>(user.priority(), UINT8_MAX)),
+          .suspended = user.suspended()};
 }
 
 const UserEntry* Users::Find(Version grant) const { return EntryIn(by_grant_, grant); }
@@ -104,21 +106,46 @@ Status Users::Add(const pb::User& user, Version grant) {
   if (std::ssize(by_name_) >= kMaxUsers) {
     return Error(Code::kLimitExceeded, "a cluster may have {} users; revoke some", kMaxUsers);
   }
-  by_name_.Set(user.name(), entry);
-  by_grant_.Set(grant, entry);
-  by_digest_.Set(user.token_digest(), entry);
+  Put(entry);
   return {};
 }
 
-Status Users::Revoke(const std::string& name) {
+void Users::Put(const Entry& entry) {
+  by_name_.Set(entry->user.name, entry);
+  by_grant_.Set(entry->grant, entry);
+  by_digest_.Set(entry->token_digest, entry);
+}
+
+Result<Users::Entry> Users::Named(const std::string& name) const {
   if (!by_name_.contains(name)) {
     return Error(Code::kNotFound, "there is no user '{:.{}}'; see `upwell user ls`", name,
                  kMaxUserNameBytes);
   }
-  const Entry entry = by_name_.at(name);
-  by_name_.Erase(entry->user.name);
-  by_grant_.Erase(entry->grant);
-  by_digest_.Erase(entry->token_digest);
+  return by_name_.at(name);
+}
+
+Status Users::Revoke(const std::string& name) {
+  const Result<Entry> entry = Named(name);
+  UPWELL_TRY(entry);
+  by_name_.Erase(name);
+  by_grant_.Erase((*entry)->grant);
+  by_digest_.Erase((*entry)->token_digest);
+  return {};
+}
+
+void Users::SetSuspended(UserEntry entry, bool suspended) {
+  entry.user.suspended = suspended;
+  Put(std::make_shared<const UserEntry>(std::move(entry)));
+}
+
+void Users::SuspendAll() {
+  for (const auto before = by_name_; const auto& [name, entry] : before) SetSuspended(*entry, true);
+}
+
+Status Users::Resume(const std::string& name) {
+  const Result<Entry> entry = Named(name);
+  UPWELL_TRY(entry);
+  SetSuspended(**entry, false);
   return {};
 }
 
@@ -137,9 +164,18 @@ bool IsWithin(std::string_view name, std::string_view group) {
 }
 
 Result<Rights> Rights::OfUser(const Users& users, Version grant) {
-  if (const UserEntry* user = users.Find(grant)) return Rights(user, false, false);
-  return Status(Code::kPermissionDenied,
-                "these credentials have been revoked; ask an admin for new ones");
+  const UserEntry* entry = users.Find(grant);
+  if (entry == nullptr) {
+    return Status(Code::kPermissionDenied,
+                  "these credentials have been revoked; ask an admin for new ones");
+  }
+  if (entry->user.suspended) {
+    return Error(Code::kPermissionDenied,
+                 "user '{}' has been suspended since the cluster was recovered; ask an admin to "
+                 "run `upwell user resume`",
+                 entry->user.name);
+  }
+  return Rights(entry, false, false);
 }
 
 Result<Rights> Rights::OfAuthor(const Users& users, const pb::Change& change) {

@@ -35,10 +35,16 @@ class Users {
 
   Status Add(const pb::User& user, Version grant);
   Status Revoke(const std::string& name);
+  void SuspendAll();
+  Status Resume(const std::string& name);
 
   void Encode(google::protobuf::RepeatedPtrField<pb::User>* out) const;
 
  private:
+  Result<Entry> Named(const std::string& name) const;
+  void Put(const Entry& entry);
+  void SetSuspended(UserEntry entry, bool suspended);
+
   PersistentMap<std::string, Entry> by_name_;
   PersistentMap<Version, Entry> by_grant_;
   PersistentMap<std::string, Entry> by_digest_;
@@ -54,7 +60,7 @@ class Rights {
   static Rights ToRead() { return {nullptr, false, false}; }
   static Rights ToWrite() { return {nullptr, true, false}; }
   static Rights ToAdminister() { return {nullptr, true, true}; }
-  // Fails if the user has been revoked.
+  // Fails if the user has been revoked, or is suspended.
   static Result<Rights> OfUser(const Users& users, Version grant);
   // A change without an author was checked by the committer, or is a node's own.
   static Result<Rights> OfAuthor(const Users& users, const pb::Change& change);

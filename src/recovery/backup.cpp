@@ -72,7 +72,7 @@ Task<Status> Publish(Archive& destination, const Point& point, ShardCopier& copi
 
 Task<Result<Backup>> CopyPoint(const LogState& point, ShardCopier& copier,
                                const BackupOptions& options) {
-  Backup backup{.version = point.version, .array_count = point.catalog->arrays.size()};
+  Backup backup{.version = point.version, .array_count = point.catalog->CountVisibleArrays()};
   std::int64_t done = 0;
   UPWELL_CO_TRY(
       co_await ForEach(point.shards.size(), kShardsAtOnce, [&](std::size_t i) -> Task<Status> {

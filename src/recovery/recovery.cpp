@@ -36,6 +36,8 @@ LogState BeginEra(LogState state, std::uint32_t era, std::uint64_t life) {
   state.committer = {};
   state.members.clear();
   state.decided.clear();
+  // Any of them may have been revoked since, and a copy of the archive cannot tell which.
+  state.users.SuspendAll();
   for (auto& [id, node] : state.nodes) node.member = {};
   for (ShardEntry& shard : state.shards) {
     shard.write_set.clear();
@@ -155,7 +157,8 @@ Task<Result<Recovery>> TryRecovery(Runtime& runtime, LogStore& log, Archive& sto
   Recovery recovery{.era = EraOf(std::max(points->newest(), last_pulse)) + 1,
                     .point = found->name,
                     .version = point.version,
-                    .array_count = point.catalog->arrays.size()};
+                    .array_count = point.catalog->CountVisibleArrays(),
+                    .suspended_user_count = point.users.by_name().size()};
   for (const std::string& name : found->damaged) {
     recovery.damage.push_back(fmt::format("The newer recovery point {} is damaged", name));
   }
@@ -200,6 +203,12 @@ std::string ToString(const Recovery& recovery) {
       "Recovered {} array(s) as of version {}, from {}. Era {} begins.\n"
       "Later writes, and later changes to arrays, attributes and snapshots, are not restored.\n",
       recovery.array_count, Raw(recovery.version), recovery.point, recovery.era);
+  if (recovery.suspended_user_count > 0) {
+    text += fmt::format(
+        "{} user(s) are suspended, since they may have been revoked later. See `upwell user ls`, "
+        "and run `upwell user resume NAME` for each that should still have access.\n",
+        recovery.suspended_user_count);
+  }
   for (const std::string& line : recovery.damage) text += line + ".\n";
   return text;
 }

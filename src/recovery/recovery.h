@@ -18,6 +18,7 @@ struct Recovery {
   std::string point;      // The archive object that it began from.
   Version version{};      // All commits up to this one are restored, and no later one.
   std::size_t array_count = 0;
+  std::size_t suspended_user_count = 0;
   // In plain words: newer recovery points that are damaged, and objects that the archive lacks.
   std::vector<std::string> damage;
 };
@@ -27,8 +28,9 @@ enum class IfDamaged : std::uint8_t { kFail, kGoOn };
 Status JudgeDamage(std::span<const std::string> damage, IfDamaged if_damaged);
 
 // Seeds an empty log from the newest sound recovery point, as a new life of the cluster, and fences
-// the earlier ones. Deletes nothing. Fails with kAlreadyExists if the log is not empty or the
-// cluster still runs, and with kDataLoss if there is `damage`. It may be run again after a failure.
+// the earlier ones. Suspends all users, and deletes nothing. Fails with kAlreadyExists if the log
+// is not empty or the cluster still runs, and with kDataLoss if there is `damage`. It may be run
+// again after a failure.
 Task<Result<Recovery>> RecoverLog(Runtime& runtime, LogStore& log, Archive& store,
                                   IfDamaged if_damaged = IfDamaged::kFail);
 

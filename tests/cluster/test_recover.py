@@ -1,11 +1,14 @@
 """`upwell recover`, after etcd's data is lost for good."""
 
+import json
 import re
 import shutil
 
 import numpy as np
 import pytest
 from harness import upwell
+
+from upwell import PermissionDenied
 
 ETCD = ("etcd-1", "etcd-2", "etcd-3")
 
@@ -75,3 +78,50 @@ def test_refuses_while_the_log_is_there(cluster):
     assert upwell("recover", "--dir", cluster.dir, check=False).returncode != 0
     cluster.up()
     np.testing.assert_array_equal(cluster.connect().open("sea")[0], 5)
+
+
+@pytest.mark.parametrize("source", ["archive", "backup"])
+def test_a_token_revoked_after_the_recovery_point_does_not_work_again(cluster, tmp_path, source):
+    create(cluster.connect(), "sea")[:] = 5
+    for name in "ana", "bo":
+        cluster.run("user", "add", name, "--out", tmp_path / name, "--write", "sea")
+    cluster.run("backup", tmp_path / "backup")
+    marker = cluster.dir / "archive" / "cluster"
+    away = marker.rename(marker.with_name("away"))
+    cluster.run("user", "revoke", "bo")
+    lose_etcd(cluster)
+    away.rename(marker)
+    if source == "backup":
+        shutil.rmtree(cluster.dir / "archive")
+        shutil.copytree(tmp_path / "backup", cluster.dir / "archive")
+    assert "2 user(s) are suspended" in upwell("recover", "--dir", cluster.dir).stdout
+    cluster.up()
+
+    def read_as(name):
+        return cluster.connect(credentials=tmp_path / name)["sea"][0, 0]
+
+    for name in "ana", "bo":
+        with pytest.raises(PermissionDenied, match="suspended"):
+            read_as(name)
+    for caller in tmp_path / "bo", cluster.dir / "credentials/writer":
+        assert cluster.run("user", "resume", "bo", "--credentials", caller, check=False).returncode
+    cluster.run("user", "resume", "ana")
+    assert read_as("ana") == 5
+    users = json.loads(cluster.run("user", "ls", "--json").stdout)
+    assert [user["name"] for user in users if "suspended" in user] == ["bo"]
+
+    cluster.run("flush")
+    cluster.down()
+    cluster.up()
+    assert read_as("ana") == 5
+    with pytest.raises(PermissionDenied, match="suspended"):
+        read_as("bo")
+
+
+def test_the_reports_do_not_count_a_second_layout_as_an_array(cluster, tmp_path):
+    sea = create(cluster.connect(), "sea")
+    sea[:] = 5
+    sea.add_layout(chunks={"time": 8, "x": 2})
+    assert "Backed up 1 array(s)" in cluster.run("backup", tmp_path / "backup").stdout
+    lose_etcd(cluster)
+    assert "Recovered 1 array(s)" in upwell("recover", "--dir", cluster.dir).stdout

@@ -13,11 +13,13 @@ Result<Rights> RightsOf(const LogState& state, const Account& account) {
 
 Task<Result<Account>> AccessControl::FindUser(std::string token) {
   const std::string digest = Sha256(token);
-  if (log_.state().users.FindByDigest(digest) == nullptr) {
-    UPWELL_CO_TRY(co_await barriers_.FreshenCatalog());
-  }
   const UserEntry* entry = log_.state().users.FindByDigest(digest);
+  if (entry == nullptr || entry->user.suspended) {
+    UPWELL_CO_TRY(co_await barriers_.FreshenCatalog());
+    entry = log_.state().users.FindByDigest(digest);
+  }
   if (entry == nullptr) co_return Status(Code::kNotFound, "no user has that token");
+  UPWELL_CO_TRY(Rights::OfUser(log_.state().users, entry->grant));
   co_return Account{.user = entry->user.name,
                     .access = entry->user.write.empty() ? Access::kRead : Access::kWrite,
                     .priority = entry->user.priority,

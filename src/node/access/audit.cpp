@@ -58,6 +58,8 @@ std::vector<std::string> AuditedDeeds(const pb::Change& change, const Catalog& c
       deeds.push_back(Adding(edit.add_user()));
     } else if (edit.has_revoke_user()) {
       deeds.push_back(fmt::format("revoked user {:?}", edit.revoke_user()));
+    } else if (edit.has_resume_user()) {
+      deeds.push_back(fmt::format("resumed user {:?}", edit.resume_user()));
     }
   }
   return deeds;

@@ -80,7 +80,7 @@ class RecordMaker {
   void MakeEdit(pb::Edit& edit) {
     // Field numbers have gaps, which the draw skips.
     std::int64_t kind = Below(pb::Edit::kEndClaim + 1);
-    while ((kind > pb::Edit::kRevokeUser && kind < pb::Edit::kUnpublish) ||
+    while ((kind > pb::Edit::kResumeUser && kind < pb::Edit::kUnpublish) ||
            (kind > pb::Edit::kExpectUnwritten && kind < pb::Edit::kAddLayout)) {
       kind = Below(pb::Edit::kEndClaim + 1);
     }
@@ -146,6 +146,8 @@ class RecordMaker {
         return edit.mutable_add_user()->set_name(Name());
       case pb::Edit::kRevokeUser:
         return edit.set_revoke_user(Name());
+      case pb::Edit::kResumeUser:
+        return edit.set_resume_user(Name());
       case pb::Edit::kExpectShape:
         return edit.mutable_expect_shape()->set_array(Array());
     }
