@@ -140,11 +140,14 @@ the C, C++, Fortran and Python programs in `examples/`. Its commands for import,
 3. **One slow reader of high priority stalled the others' cold reads** for 2 s at a time on an idle archive,
    after one burst had made that look full. The simulator found this too. Fixed in `87c3520`: the worst read of the
    reproduction fell from 2.00 s to 0.02 s.
-4. **Some requests fail during a rolling upgrade under heavy load**, and this is not fully explained. The
+4. **Some requests fail during a rolling upgrade under heavy load**. The
    clients' timeout was 3 s, a tenth of the default. On separate machines 39 of 103,687 failed before `87c3520`, some
    of them waiting for the archive. After it 20 of 113,401 failed, in four bursts that look like the load's own
    stops of readers; the records were not kept to prove that. On one machine with little else to do, none failed at
    `09c9e84`. The check of 0.1.0, with a lighter load, saw none.
+   A later run that kept its records told the two apart. Twelve planned stops failed nothing, while three stops of the
+   readers for 3 s failed three calls: a call's timeout ran on while its own process was stopped. That time no longer
+   counts, and the same run fails nothing. A stopping committer now also names its successor.
 5. Once the level has risen, `upwell backup` of the older release refuses, and says to upgrade. So upgrade the
    machine that makes backups along with the nodes. In each run the backup therefore ended at the upgrade.
 

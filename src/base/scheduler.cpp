@@ -1,5 +1,6 @@
 #include "base/scheduler.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
@@ -8,6 +9,7 @@ namespace upwell {
 namespace {
 
 constexpr int kMaxResumesPerRound = 256;
+constexpr Duration kShortestAbsence = 250ms;
 
 thread_local Scheduler* current = nullptr;
 
@@ -39,10 +41,9 @@ Scheduler& Scheduler::Current() {
 
 void Scheduler::RunReady() {
   const Enter enter(*this);
-  if (!timers_.empty()) {
-    const MonotonicTime now = Now();
-    while (!timers_.empty() && timers_.begin()->deadline_ <= now) timers_.begin()->MakeReady(false);
-  }
+  due_ = timers_.empty() ? kNever : std::max(due_, timers_.begin()->deadline_);
+  Absence();
+  while (!timers_.empty() && timers_.begin()->deadline_ <= due_) timers_.begin()->MakeReady(false);
   for (int resumed = 0; resumed < kMaxResumesPerRound && !ready_.empty(); ++resumed) {
     const std::coroutine_handle<> coroutine = ready_.front().coroutine_;
     requester_ = ready_.front().requester_;
@@ -50,6 +51,14 @@ void Scheduler::RunReady() {
     coroutine.resume();
   }
   requester_ = {};
+  Absence();
+}
+
+Duration Scheduler::Absence() {
+  const MonotonicTime now = Now();
+  if (now > due_ && now - due_ >= kShortestAbsence) absence_ += now - due_;
+  due_ = now;
+  return absence_;
 }
 
 MonotonicTime Scheduler::NextWake() const {

@@ -91,12 +91,18 @@ class Scheduler {
   // When `RunReady` next has work: `MonotonicTime::min()` if now, `kNever` if none is in sight.
   MonotonicTime NextWake() const;
 
+  // The time so far in which this thread had work but was not running, as in a job that was
+  // suspended. Only gaps of a quarter of a second or more count. Call it from a task.
+  Duration Absence();
+
  private:
   friend class Waiter;
 
   Waiter::Queue ready_;
   Waiter::Timers timers_;
   Requester requester_;
+  MonotonicTime due_ = kNever;  // Since when it should have been running.
+  Duration absence_{};
 };
 
 inline MonotonicTime Now() { return Scheduler::Current().Now(); }

@@ -16,8 +16,9 @@ bool MayPass(Code code) {
          code == Code::kNoSpace || code == Code::kTimedOut || code == Code::kCancelled;
 }
 
-Retry::Retry(Client& client, Duration timeout)
-    : backoff_(client.runtime()), timeout_(timeout), deadline_(Now() + timeout) {}
+Retry::Retry(Client& client, Duration timeout) : runtime_(client.runtime()), timeout_(timeout) {
+  NoteProgress();
+}
 
 void Retry::NoteSilence(std::string_view description) {
   if (obstacle_.empty()) obstacle_ = description;

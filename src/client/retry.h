@@ -22,30 +22,37 @@ class Backoff {
   Duration next_{};
 };
 
+// Time in which the client's own process was suspended or starved does not count against the
+// cluster, so a job that is resumed carries on with the calls that it had under way.
 class Retry {
  public:
   explicit Retry(Client& client) : Retry(client, client.options().timeout) {}
   Retry(Client& client, Duration timeout);
 
-  MonotonicTime deadline() const { return deadline_; }
-  bool expired() const { return Now() >= deadline_; }
+  // It may move later while the caller waits for it.
+  MonotonicTime deadline() const { return deadline_ + runtime_.Absence(); }
+  bool expired() const {
+    const MonotonicTime now = Now();  // First, so that any absence before it is counted.
+    return now >= deadline();
+  }
 
   // Part of the work is done, so the timeout starts again.
-  void NoteProgress() { deadline_ = Now() + timeout_; }
+  void NoteProgress() { deadline_ = Now() + timeout_ - runtime_.Absence(); }
   void NoteObstacle(const Status& failure) { obstacle_ = failure.message(); }
   // The same for silence, which says less than any failure that was noted before.
   void NoteSilence(std::string_view description);
   const std::string& obstacle() const { return obstacle_; }
 
-  Waiter Pause() { return backoff_.Pause(deadline_); }
+  Waiter Pause() { return backoff_.Pause(deadline()); }
 
   // kUnavailable, with the last obstacle. `work` completes "could not ...".
   Status GiveUp(std::string_view work) const;
 
  private:
-  Backoff backoff_;
+  Runtime& runtime_;
+  Backoff backoff_{runtime_};
   Duration timeout_;
-  MonotonicTime deadline_;
+  MonotonicTime deadline_;  // Less the runtime's absence.
   std::string obstacle_;
 };
 

@@ -77,6 +77,7 @@ class Node {
     tasks_.Spawn(leases_.Run());
     tasks_.Spawn(election_.Run());
     tasks_.Spawn(mover_.Run());
+    tasks_.Spawn(admin_.Run());
     tasks_.Spawn(pulse_.Run());
     tasks_.Spawn(checkpointer_.Run());
     tasks_.Spawn(snapshot_expiry_.Run());
@@ -232,7 +233,7 @@ class Node {
                              pulse_, world_.log, appender_};
   CommitService commits_{log_,   options_,  world_.runtime, pacer_,  barriers_,
                          relay_, appender_, checkpointer_,  leases_, counters_};
-  AdminService admin_{log_, barriers_, appender_, mover_, checkpointer_};
+  AdminService admin_{log_, options_, barriers_, appender_, mover_, checkpointer_};
   SnapshotExpiry snapshot_expiry_{log_, options_, world_.runtime, appender_};
   MemberService members_{log_, barriers_, appender_, election_, mover_, checkpointer_};
   CatalogService catalog_{log_, options_, world_.runtime, barriers_};

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/sabotage.h"
 
@@ -158,6 +159,20 @@ std::set<NodeId> FailureDetector::Usable(const LogState& state, MonotonicTime no
     if (usable.size() < 2 && !awaited) usable.insert(node);
   }
   return usable;
+}
+
+std::optional<MemberId> FailureDetector::Successor(const LogState& state, MemberId judge,
+                                                   MonotonicTime now) const {
+  const auto leaves = [&](MemberId member) {
+    return records_.at(member).vitals.stopping ||
+           state.nodes.at(state.members.at(member).node).draining;
+  };
+  if (!leaves(judge)) return std::nullopt;
+  // The newest, since a rolling restart is done with it.
+  for (const auto& [id, record] : records_ | std::views::reverse) {
+    if (record.ever_heard && now - record.last_heard <= timeout_ / 4 && !leaves(id)) return id;
+  }
+  return std::nullopt;
 }
 
 }  // namespace upwell

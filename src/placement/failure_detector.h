@@ -46,6 +46,9 @@ class FailureDetector {
   // Call after `ToExpel`.
   std::set<NodeId> Usable(const LogState& state, MonotonicTime now) const;
 
+  // Who should take over from a judge that is stopping or being drained, if anybody can.
+  std::optional<MemberId> Successor(const LogState& state, MemberId judge, MonotonicTime now) const;
+
  private:
   struct Record {
     MonotonicTime last_heard;

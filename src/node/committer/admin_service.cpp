@@ -47,6 +47,19 @@ Answered<AdminMethod> AdminService::Admin(const pb::AdminRequest& request) {
   }
 }
 
+Task<> AdminService::Run() {
+  for (;;) {
+    co_await Sleep(options_.upkeep_period);
+    std::vector<NodeId> draining;
+    for (const auto& [id, node] : log_.state().nodes) {
+      if (node.draining && !node.drained) draining.push_back(id);
+    }
+    for (const NodeId node : draining) {
+      if (log_.IsCommitter()) std::ignore = co_await AdvanceDrain(node);
+    }
+  }
+}
+
 Task<Status> AdminService::Start(const pb::AdminRequest& request) {
   if (request.has_rebalance()) co_return co_await mover_.Rebalance();
   if (request.has_drain()) {

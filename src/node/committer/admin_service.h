@@ -11,15 +11,20 @@ namespace upwell {
 
 class AdminService {
  public:
-  AdminService(const LogView& log, Barriers& barriers, Appender& appender, ShardMover& mover,
-               Checkpointer& checkpointer)
+  AdminService(const LogView& log, const NodeOptions& options, Barriers& barriers,
+               Appender& appender, ShardMover& mover, Checkpointer& checkpointer)
       : log_(log),
+        options_(options),
         barriers_(barriers),
         appender_(appender),
         mover_(mover),
         checkpointer_(checkpointer) {}
 
   Answered<AdminMethod> Admin(const pb::AdminRequest& request);
+
+  // Finishes the drains that the log lists, whether or not anybody waits for them. Idle while
+  // another node is the committer.
+  Task<> Run();
 
  private:
   Task<Status> Start(const pb::AdminRequest& request);
@@ -28,6 +33,7 @@ class AdminService {
   Task<Status> LogDrain(NodeId node, bool done);
 
   const LogView& log_;
+  const NodeOptions& options_;
   Barriers& barriers_;
   Appender& appender_;
   ShardMover& mover_;

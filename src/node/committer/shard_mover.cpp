@@ -94,6 +94,11 @@ std::vector<pb::Record> ShardMover::Plan() {
     }
   }
   if (!records.empty()) return records;
+  // Otherwise commits would wait for an election.
+  if (const std::optional<MemberId> successor = detector_->Successor(state, log_.self(), Now())) {
+    records.emplace_back().set_lead(Raw(*successor));
+    return records;
+  }
 
   std::set<NodeId> usable = detector_->Usable(state, Now());
   if (planned_for_ == state.map_version && usable == usable_) return {};

@@ -135,7 +135,9 @@ Task<> ReaderLeases::AwaitEndedEverywhere(const pb::Change& change, Version vers
     request.set_member(Raw(member));
     request.set_version(Raw(version));
     const auto answer = co_await caller_.Call<EndLeasesMethod>(address, request, leases_over);
-    if (!answer.ok()) co_await SleepUntil(leases_over);
+    // A member is logged as gone only once its leases have ended.
+    while (!answer.ok() && state.members.contains(member) && co_await log_.NextBatch(leases_over)) {
+    }
   };
   Scope asking;
   for (const auto& [member, entry] : state.members) {
