@@ -51,7 +51,8 @@ An image of fill had no block, so its name went when its pack was collected. If 
 was still in some pack, the sum failed although nothing was missing, and its bucket read as lost. Searching
 for the stale images is a subset sum, and compacting the older pack misses the ones before it. So fill that
 overwrites cells now gets a tombstone of 16 bytes, which packs and compaction treat as any block. Readers
-never fetch it. Fill that 0.1.0 stored over cells has none, and keeps the weakness.
+never fetch it. Fill that 0.1.0 stored has none, and its index cannot tell which fill hides cells, so
+every such image gets one when the shard's sums are first taken.
 
 ## What later seeds found
 
@@ -66,13 +67,30 @@ never fetch it. Fill that 0.1.0 stored over cells has none, and keeps the weakne
 | A copy of the archive, five seconds old, passed for it. | A pulse was put twice, and the repeat landed in the copy. | No name is put twice. |
 | `lost` omitted a damaged block that a read had met. | A node remembered 16 losses of all kinds. | It remembers 4,096 damaged blocks. |
 
-Of 102,400 fresh seeds at 458c1c2, three failed. Their causes are read from the traces, and not proved.
+Of 102,400 fresh seeds at 458c1c2, three failed. Each now has a scripted test.
 
-| Seed | Failure | Likely cause |
+| Seed | Story | Cause | Fix |
+| --- | --- | --- | --- |
+| 2089173 | A snapshot's image stayed lost, although no object was destroyed. | The index was rebuilt while a copy passed for the archive. Every newest image was proved, so no doubt was kept. | See the next section. |
+| 2050032 | `lost` omitted a damaged block that a read had met 5 s before. | The recheck loaded only the chunk's newest image. | It loads each image that a snapshot needs too. |
+| 2095333 | An object stayed after everything was removed. | An abandoned rebuild had left its mark, which stops collection until the shard's next root, and none came. | The collector logs the root again, which also fences a rebuild that is still running elsewhere. |
+
+## A rebuild gives nothing up
+
+Seed 2089173 was one of five ways in which a rebuild let go of the old index while it might still be of use.
+
+| What the rebuild met | What it did | Now |
 | --- | --- | --- |
-| 2089173 | An image stayed lost, although no object was destroyed. | The index was rebuilt while a fresh copy passed for the archive. If every newest image is proved, no doubt is kept, so a snapshot's stand-ins stay when the real archive returns. |
-| 2050032 | `lost` omitted a damaged block that a read had met 5 s before. | The recheck loads only the chunk's newest image, and so forgets damage to a snapshot's. |
-| 2095333 | One object stayed in the archive after everything was removed. | Unknown. Its shard's index had been rebuilt. |
+| Newest images proved, a snapshot's not | Kept no doubt. | A doubt stays while any row has no place, even if it covers no chunk. |
+| An image named by a pack, but damaged there | The same, although a later pack may have a sound copy. | The same. |
+| A remnant made over such an image | Never named its base. | It is named once the image has a place. |
+| A remnant, where the pack that mended it is missing | Took the remnant, since both have one version. | A remnant for which the log lists no loss counts as not found. |
+| More lost pages while a doubt was open | Merged the two doubts, and so could settle neither. | The root has a list of them. |
+
+Refusing to rebuild was the other option, but then a second loss would stop write-back for good. Doubts are
+settled newest first, since an image from an older index would otherwise pass for a later one that is still
+hidden. One case is left: a remnant that was mended only in part cannot be told from its earlier self. That
+would take a sum over the blocks' sizes in the log.
 
 ## The bookmark's lag
 
@@ -86,13 +104,3 @@ milliseconds, unless a power cut also empties the drive's cache.
 A shard whose folder in the archive refuses writes keeps the log from being trimmed, because its commits
 are known only from the log. Its pieces are moved together, so that they do not keep the journal's
 segments, and drops and deletes have a reserve in the log.
-
-## Seeds that still fail
-
-At `458c1c2`, 3 of 102,400 fresh seeds failed (2,000,000 to 2,102,399). The causes are read from traces, and not proved.
-
-| Seed | Failure |
-| --- | --- |
-| 2089173 | Probably a real loss. Index pages were damaged, an earlier copy then stood in for the archive, and `repair` ran meanwhile. One image stays unreadable. |
-| 2050032 | `lost` forgets a damaged block of a snapshot 5 s after a read met it. |
-| 2095333 | One object is never collected after a rebuild. |

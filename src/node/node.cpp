@@ -274,7 +274,7 @@ class Node {
   RootWriter roots_{log_, options_, appender_, tiers_};
   ImagePacker packer_{world_.runtime, tiers_, dirty_, images_, roots_.pack_bytes()};
   Archiver archiver_{log_, options_, archive_, pieces_, packer_, roots_};
-  Collector collector_{log_, options_, tiers_.index()};
+  Collector collector_{log_, options_, tiers_.index(), roots_};
   BackupService backups_{archive_, collector_};
   Inspector inspector_{log_, tiers_, images_, hot_images_};
   StoredSizes sizes_{log_, tiers_.index(), dirty_};

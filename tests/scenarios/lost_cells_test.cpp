@@ -42,6 +42,14 @@ class LostCells : public testing::Test {
     EXPECT_TRUE(world_.Run(Evict(testbed_.client, true)).ok());
     return scenario_.Await(scenario_.Read(user_, box));
   }
+  Handle Snapshot() {
+    const TakenSnapshot taken = *world_.Run(testbed_.witness.Snapshot(testbed_.client, "kept"));
+    return *world_.Run(testbed_.witness.Open(testbed_.client, scenario_.array, taken));
+  }
+  Status ReadCold(const Handle& snapshot) {
+    EXPECT_TRUE(world_.Run(Evict(testbed_.client, true)).ok());
+    return world_.Run(testbed_.witness.Read(testbed_.client, snapshot, {scenario_.one_chunk}));
+  }
   bool FlushesWithin(Duration limit) {
     const auto flush = [&]() -> Task<bool> {
       Scope scope;
@@ -197,6 +205,25 @@ TEST_F(LostCells, EveryDamagedBlockThatAReadHasMetIsListed) {
   }
   EXPECT_GE(Losses().size(), 40U);
   for (const auto& [name, bytes] : sound) objects[name] = bytes;
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
+TEST_F(LostCells, ADamagedBlockThatOnlyASnapshotNeedsIsListedUntilItIsRestored) {
+  world_.RunFor(1min);  // The scrub has then made its pass.
+  auto& objects = scenario_.cluster.archive.objects;
+  const Handle snapshot = Snapshot();
+  const auto sound = objects;
+  SpoilBlocks(/*spared=*/{});
+  ASSERT_TRUE(Write(scenario_.one_chunk).ok());
+  Flush();
+  EXPECT_EQ(ReadCold(snapshot).code(), Code::kDataLoss);
+  world_.RunFor(20s);
+  EXPECT_THAT(Losses(), Contains(testing::Truly([](const Loss& loss) {
+                return ToString(loss.cells) == "[0:1, 0:2, 0:2]";
+              })));
+  for (const auto& [name, bytes] : sound) objects[name] = bytes;
+  world_.RunFor(20s);
+  EXPECT_THAT(Losses(), IsEmpty());
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
@@ -376,6 +403,72 @@ TEST_F(LostCells, WriteBackPassesALostIndexAndRestoringTheObjectsLaterMendsIt) {
   scenario_.cluster.archive.objects.insert(lost.begin(), lost.end());
   world_.RunFor(20s);
   EXPECT_THAT(Losses(), IsEmpty());
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
+TEST_F(LostCells, ASnapshotsImageReturnsLongAfterARepairThatCouldProveOnlyTheNewest) {
+  auto& objects = scenario_.cluster.archive.objects;
+  const Handle snapshot = Snapshot();
+  const auto before = objects;
+  ASSERT_TRUE(Write(scenario_.array.Slab(0, 2)).ok());
+  Flush();
+  auto lost = LoseIndex(/*packs_too=*/false);
+  for (const auto& [name, bytes] : before) {
+    if (name.starts_with("shards/")) lost.insert(objects.extract(name));
+  }
+  Losses(LossAction::kRepair);
+  EXPECT_TRUE(ReadCold(scenario_.one_chunk).ok());
+  EXPECT_EQ(ReadCold(snapshot).code(), Code::kDataLoss);
+  for (Machine& machine : scenario_.cluster.machines) scenario_.cluster.PowerOff(machine, 1ms);
+  world_.RunFor(1min);
+  EXPECT_THAT(Problems(), Contains("not safe"));
+
+  objects.merge(lost);
+  world_.RunFor(20s);
+  EXPECT_EQ(ReadCold(snapshot).message(), "");
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
+TEST_F(LostCells, ASecondLossOfPagesGivesUpNothingOfTheFirst) {
+  auto lost = LoseIndex(/*packs_too=*/true);
+  ASSERT_TRUE(Write(kTopRow).ok());
+  Flush();
+  lost.merge(LoseIndex(/*packs_too=*/true));
+  Losses(LossAction::kRepair);
+  ASSERT_TRUE(Write({{0, 1}, {1, 2}, {0, 1}}).ok());
+  Flush();
+  scenario_.cluster.archive.objects.merge(lost);
+  world_.RunFor(30s);
+  EXPECT_THAT(Losses(), IsEmpty());
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
+TEST_F(LostCells, ARepairDoesNotTakeARemnantForTheImageThatMendedIt) {
+  auto& objects = scenario_.cluster.archive.objects;
+  LosePiece(kTopRow);
+  world_.RunFor(1min);
+  const auto with_remnant = objects;
+  ReturnDisk(old_disks_.front());
+  auto lost = LoseIndex(/*packs_too=*/true);
+  for (const auto& object : with_remnant) {
+    if (object.first.starts_with("shards/")) objects.insert(object);
+  }
+  EXPECT_EQ(Losses(LossAction::kRepair).size(), 1U);
+  objects.merge(lost);
+  world_.RunFor(20s);
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
+TEST_F(LostCells, ARebuildThatWasAbandonedDoesNotKeepGarbageForEver) {
+  auto& objects = scenario_.cluster.archive.objects;
+  world_.RunFor(5s);
+  const RecoveryPoints points = *world_.Run(RecoveryPoints::List(scenario_.cluster.archive));
+  const Version revision = world_.Run(points.NewestSound(0))->state->shards[0].revision;
+  const std::string garbage = ObjectName(ShardId{0}, {Version{}, 1});
+  objects[RebuildMarkName(ShardId{0}, revision)];
+  objects[garbage] = "garbage";
+  world_.RunFor(3min);
+  EXPECT_FALSE(objects.contains(garbage));
   EXPECT_EQ(scenario_.Finish(), "");
 }
 

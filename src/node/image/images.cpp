@@ -138,16 +138,33 @@ void Images::Report(const Recipe& recipe, Failure failure) {
   }
 }
 
+// By the present and by every snapshot, as far as they still have the chunk. Loads each image once.
+Task<bool> Images::IsReadable(LayoutPtr layout, ChunkKey chunk) {
+  std::vector<Moment> moments;
+  const Catalog& catalog = *log_.state().catalog;
+  const auto has_cells = [&](const auto& array) { return array && array->HasCellsIn(chunk); };
+  for (const auto& [name, snapshot] : catalog.snapshots) {
+    if (has_cells(catalog.Find(chunk.array, *snapshot)))
+      moments.push_back({snapshot->version, /*pinned=*/true});
+  }
+  if (has_cells(catalog.Find(chunk.array))) moments.push_back({log_.state().version});
+  std::ranges::sort(moments, std::greater(), &Moment::at);
+  Version sound_from = kLatest;
+  for (const Moment& moment : moments) {
+    if (moment.at >= sound_from) continue;
+    const auto loaded = co_await Load(layout, chunk, moment, MemoryUse::kPrefetch);
+    if (!loaded.ok() && !MovedOn(loaded.code())) co_return false;
+    if (loaded.ok()) sound_from = loaded->image.version;
+  }
+  co_return true;
+}
+
 Task<> Images::ReportUntilMended(LayoutPtr layout, ChunkKey chunk) {
   const Duration pause = kPeriodsBetweenLossChecks * options_.upkeep_period;
   co_await Sleep(pause);
   for (;;) {
     const auto turn = co_await rechecks_.Acquire();
-    const auto array = log_.state().catalog->Find(chunk.array);
-    if (!array || !array->HasCellsIn(chunk)) break;
-    const Code code =
-        (co_await Load(layout, chunk, {log_.state().version}, MemoryUse::kPrefetch)).code();
-    if (code == Code::kOk || MovedOn(code)) break;
+    if (co_await IsReadable(layout, chunk)) break;
     co_await Sleep(pause);
   }
   losses_.erase(chunk);

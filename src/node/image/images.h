@@ -81,6 +81,7 @@ class Images {
   Task<Result<Assembler::Built>> BuildAroundLoss(const Recipe& recipe, std::string& object);
   void Report(const Recipe& recipe, Failure failure);
   Task<bool> RootMovedOn(ShardId shard, Version revision);
+  Task<bool> IsReadable(LayoutPtr layout, ChunkKey chunk);
   Task<> ReportUntilMended(LayoutPtr layout, ChunkKey chunk);
 
   const LogView& log_;

@@ -3,10 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "grid/cuts.h"
-#include "node/image/remnant.h"
 #include "node/writeback/views.h"
 #include "tiers/archive/index_rebuild.h"
+#include "tiers/common/block.h"
 #include "tiers/common/loss.h"
+#include "tiers/common/stored.h"
 
 namespace upwell {
 namespace {
@@ -17,10 +18,13 @@ constexpr Duration kLeastRest = 3s;
 constexpr int kRestFactor = 10;
 constexpr std::size_t kMaxChunksListed = 4096;
 constexpr std::int64_t kChunksBetweenYields = 4096;
+// Each adds 500 bytes to the shard's root in the log, so an archive that keeps losing pages must
+// not add them without end. Past this, a rebuild takes `Repair`.
+constexpr std::size_t kMaxDoubtsUnasked = 4;
 
-std::optional<Doubt> DoubtOf(const std::string& pointer) {
+std::vector<Doubt> DoubtsOf(const std::string& pointer) {
   const Result<RootPointer> root = DecodePointer(pointer);
-  return root.ok() ? root->doubt : std::nullopt;
+  return root.ok() ? root->doubts : std::vector<Doubt>();
 }
 
 }  // namespace
@@ -43,10 +47,11 @@ Task<> IndexDoctor::Run() {
       const MonotonicTime began = Now();
       const bool suspect = index_.pages().shards_with_lost_pages().erase(shard) > 0;
       if (!IsDue(shard, suspect)) continue;
-      const Status attended = co_await Attend(shard, suspect || DamageIn(shard) != nullptr);
+      const auto in_doubt = [&] { return !DoubtsOf(log_.state().shard(shard).root).empty(); };
+      const Status attended =
+          co_await Attend(shard, suspect || DamageIn(shard) != nullptr || in_doubt());
       Patient& patient = patients_[shard];
-      const bool well =
-          attended.ok() && patient.damage.empty() && !DoubtOf(log_.state().shard(shard).root);
+      const bool well = attended.ok() && patient.damage.empty() && !in_doubt();
       patient.again = well ? kNever : Now() + kLeastRest + kRestFactor * (Now() - began);
     }
   }
@@ -66,14 +71,24 @@ Task<Status> IndexDoctor::Attend(ShardId shard, bool whole_index) {
   UPWELL_CO_TRY(damage);
   const ShardRoot root = log_.RootOf(shard);
   if (!damage->index.ok()) {
-    if (!log_.machine().BehindCheckpoint(shard) || DoubtOf(root.pointer)) co_return Status();
+    if (!log_.machine().BehindCheckpoint(shard) ||
+        DoubtsOf(root.pointer).size() >= kMaxDoubtsUnasked)
+      co_return Status();
     UPWELL_CO_TRY(co_await Rebuild(shard));
     co_return (co_await Look(shard, true)).status();
   }
   const Result<RootPointer> pointer = DecodePointer(root.pointer);
   UPWELL_CO_TRY(pointer);
-  if (pointer->doubt) co_return co_await ReviewDoubt(shard);
-  if (pointer->census) co_return Status();
+  if (!pointer->doubts.empty()) co_return co_await ReviewDoubts(shard);
+  if (!pointer->census) co_return co_await TakeCensus(shard);
+  co_return Status();
+}
+
+Task<Status> IndexDoctor::TakeCensus(ShardId shard) {
+  ShardRoot root = log_.RootOf(shard);
+  UPWELL_CO_TRY(co_await roots_.Repair(
+      root, [&](ShardUpdate& update) { return AddTombstones(index_, root, update); }));
+  root = log_.RootOf(shard);
   Result<std::string> counted = co_await WithCensus(index_, root);
   UPWELL_CO_TRY(counted);
   co_return co_await roots_.Replace(root, *std::move(counted));
@@ -121,25 +136,26 @@ Task<Status> IndexDoctor::FindMissing(const ShardRoot& root, bool whole_index, D
 }
 
 Task<Status> IndexDoctor::FindDoubted(const ShardRoot& root, Catalog catalog, Damage& damage) {
-  if (!DoubtOf(root.pointer)) co_return Status();
-  for (const auto& [id, array] : catalog.arrays)
-    UPWELL_CO_TRY(co_await FindDoubtedIn(root, *array, kLatest, damage));
-  for (const auto& [name, snapshot] : catalog.snapshots) {
-    std::vector<std::shared_ptr<const ArrayEntry>> arrays;
-    catalog.ForEachBelow("", snapshot.get(), std::nullopt, [&arrays](const NamedEntry& entry) {
-      if (entry.array) arrays.push_back(entry.array);
-      return true;
-    });
-    for (const auto& array : arrays)
-      UPWELL_CO_TRY(co_await FindDoubtedIn(root, *array, snapshot->version, damage));
+  for (const Doubt& doubt : DoubtsOf(root.pointer)) {
+    if (doubt.buckets == 0) continue;
+    for (const auto& [id, array] : catalog.arrays)
+      UPWELL_CO_TRY(co_await FindDoubtedIn(root, doubt, *array, kLatest, damage));
+    for (const auto& [name, snapshot] : catalog.snapshots) {
+      std::vector<std::shared_ptr<const ArrayEntry>> arrays;
+      catalog.ForEachBelow("", snapshot.get(), std::nullopt, [&arrays](const NamedEntry& entry) {
+        if (entry.array) arrays.push_back(entry.array);
+        return true;
+      });
+      for (const auto& array : arrays)
+        UPWELL_CO_TRY(co_await FindDoubtedIn(root, doubt, *array, snapshot->version, damage));
+    }
   }
   co_return Status();
 }
 
-// The array's chunks that the root's doubt covers, and that have had no image by `version` since.
-Task<Status> IndexDoctor::FindDoubtedIn(const ShardRoot& root, const ArrayEntry& array,
-                                        Version version, Damage& damage) {
-  const Doubt doubt = DoubtOf(root.pointer).value();
+// The array's chunks that the doubt covers, and that have had no image by `version` since.
+Task<Status> IndexDoctor::FindDoubtedIn(const ShardRoot& root, const Doubt& doubt,
+                                        const ArrayEntry& array, Version version, Damage& damage) {
   if (array.id() < doubt.first.array ||
       array.id() > std::min(doubt.last.array, doubt.census.last_array)) {
     co_return Status();
@@ -172,38 +188,33 @@ Task<Status> IndexDoctor::FindDoubtedIn(const ShardRoot& root, const ArrayEntry&
   co_return Status();
 }
 
-// Ends a doubt that no longer covers anything, and tries to settle one whose objects have changed.
-Task<Status> IndexDoctor::ReviewDoubt(ShardId shard) {
+// Ends the doubts once nothing is amiss, and tries to settle them when their objects have changed.
+// Call it after a look at the whole index.
+Task<Status> IndexDoctor::ReviewDoubts(ShardId shard) {
   const ShardRoot root = log_.RootOf(shard);
   Result<RootPointer> pointer = DecodePointer(root.pointer);
   UPWELL_CO_TRY(pointer);
-  if (!pointer->doubt) co_return Status();
   // The root must serve what was readable at its checkpoint, as well as the present.
   const bool current = !log_.machine().BehindCheckpoint(shard);
-  const Catalog at_checkpoint = *log_.machine().checkpoint().catalog;
-  Damage doubted;
-  UPWELL_CO_TRY(co_await FindDoubted(root, *log_.state().catalog, doubted));
-  if (doubted.empty()) UPWELL_CO_TRY(co_await FindDoubted(root, at_checkpoint, doubted));
-  // A remnant may wait for what is in doubt.
-  const bool awaited = std::ranges::any_of(log_.state().lost, [shard](const auto& lost) {
-    return lost.second->shard == shard && lost.first.version == kUnknownVersion;
-  });
-  MonotonicTime& mattered = patients_[shard].doubt_mattered;
-  if (!doubted.empty() || awaited || !current) mattered = Now();
-  if (Now() - mattered > 2 * kLeastRest) {
-    pointer->doubt.reset();
+  Damage doubted = patients_[shard].damage;
+  if (doubted.empty())
+    UPWELL_CO_TRY(co_await FindDoubted(root, *log_.machine().checkpoint().catalog, doubted));
+  Patient& patient = patients_[shard];
+  if (!doubted.empty() || !Baseless(shard).empty() || !current) patient.doubt_mattered = Now();
+  if (Now() - patient.doubt_mattered > 2 * kLeastRest && patient.revision == root.revision) {
+    pointer->doubts.clear();
     co_return co_await roots_.Replace(root, EncodePointer(*pointer));
   }
 
   const auto objects = co_await archive_.List(ShardFolder(shard));
   UPWELL_CO_TRY(objects);
-  const Version revision = pointer->doubt->revision;
-  const std::size_t count = std::ranges::count_if(*objects, [&](const ObjectEntry& entry) {
+  const Version revision = pointer->doubts.back().revision;
+  std::uint64_t held = Raw(revision);
+  for (const ObjectEntry& entry : *objects) {
     const std::optional<ObjectId> object = ParseObjectName(shard, entry.name);
-    return object && object->revision < revision;
-  });
-  const std::pair held(revision, count);
-  if (held <= patients_[shard].held) co_return Status();
+    if (object && object->revision < revision) held += Checksum(BytesOf(*object), entry.size_bytes);
+  }
+  if (held == patients_[shard].held) co_return Status();
   UPWELL_CO_TRY(co_await CheckIndex(index_, root));
   UPWELL_CO_TRY(co_await Rebuild(shard));
   patients_[shard].held = held;
@@ -212,7 +223,7 @@ Task<Status> IndexDoctor::ReviewDoubt(ShardId shard) {
 
 Task<Status> IndexDoctor::Repair(ShardId shard) {
   const ShardRoot root = log_.RootOf(shard);
-  bool sound = !DoubtOf(root.pointer);
+  bool sound = DoubtsOf(root.pointer).empty();
   for (IndexScrub scrub; sound && !scrub.done();) {
     const Status checked = (co_await index_.ScrubNext(root, scrub)).status();
     if (checked.code() != Code::kDataLoss) UPWELL_CO_TRY(checked);
@@ -229,29 +240,72 @@ Task<Status> IndexDoctor::Rebuild(ShardId shard) {
   spdlog::warn("rebuilding the archive's index of shard {} from its packs", Raw(shard));
   Result<std::string> pointer = co_await RebuildIndex(
       index_, root, log_.state().shard(shard).archived_through, ViewsOf(log_.state()),
-      std::bind_front(&IndexDoctor::RebaseRemnant, this, shard));
+      {.baseless = Baseless(shard),
+       .rebase = std::bind_front(&IndexDoctor::RebaseRemnant, this, shard),
+       .is_outdated = std::bind_front(&IndexDoctor::IsMendedRemnant, this)});
   UPWELL_CO_TRY(pointer);
   UPWELL_CO_TRY(co_await roots_.Replace(root, *std::move(pointer)));
   ++rebuilt_indexes_;
   co_return Status();
 }
 
-// Only names the base. The mender then fills the remnant from it, as from any restored object.
-Task<Result<Bytes>> IndexDoctor::RebaseRemnant(ShardId shard, ImageRow later, ImageRow base) {
-  const auto array = log_.state().catalog->FindReadable(later.key);
-  if (array == nullptr) co_return Bytes();
-  const Result<Remnant> read = co_await ReadTwiceIfDamaged([&]() -> Task<Result<Remnant>> {
-    const Result<Bytes> block = co_await archive_.Get(ObjectName(shard, later.place.object),
-                                                      later.place.offset, later.place.size_bytes);
-    UPWELL_CO_TRY(block);
-    co_return Remnant::Decode(array->layout, later.key, later.version, *block);
+std::set<ChunkKey> IndexDoctor::Baseless(ShardId shard) const {
+  std::set<ChunkKey> chunks;
+  for (const auto& [key, piece] : log_.state().lost) {
+    if (piece->shard == shard && piece->is_image() && piece->object.empty())
+      chunks.insert(key.chunk);
+  }
+  return chunks;
+}
+
+// The log lists what a remnant lacks until it is mended.
+bool IndexDoctor::IsMendedRemnant(const ImageName& name, std::int64_t decoded_bytes) const {
+  const auto array = log_.state().catalog->FindReadable(name.chunk);
+  if (array == nullptr || decoded_bytes <= array->layout->chunk_bytes()) return false;
+  const std::vector<LostPiece> lost = LostIn(log_.state().lost, name.chunk);
+  return lost.empty() || lost.front().key.version > name.version;
+}
+
+// Gives nothing unless the image is a remnant that does not know where its base is.
+Task<Result<std::optional<Remnant>>> IndexDoctor::ReadIfBaseless(ShardId shard, ImageRow image) {
+  const auto array = log_.state().catalog->FindReadable(image.key);
+  if (array == nullptr || image.place.size_bytes == 0) co_return std::optional<Remnant>();
+  const Result<Bytes> block = co_await ReadTwiceIfDamaged([&]() -> Task<Result<Bytes>> {
+    Result<Bytes> read = co_await archive_.Get(ObjectName(shard, image.place.object),
+                                               image.place.offset, image.place.size_bytes);
+    if (read.ok()) UPWELL_CO_TRY(VerifyBlock(*read, ImageSeal(image.key, image.version)));
+    co_return read;
   });
-  if (IsLoss(read.code())) co_return Bytes();  // Mostly an ordinary image.
+  UPWELL_CO_TRY(block);
+  if (DecodedSizeOf(*block) <= array->layout->chunk_bytes()) co_return std::optional<Remnant>();
+  const Result<Remnant> remnant = Remnant::Decode(array->layout, image.key, image.version, *block);
+  UPWELL_CO_TRY(remnant);
+  const bool baseless = remnant->Has(Remnant::Cell::kInBase) && remnant->base().place == kNowhere;
+  co_return baseless ? std::optional(*remnant) : std::nullopt;
+}
+
+// Only names the base. The mender then fills the remnant from it, as from any restored object.
+Task<Result<Bytes>> IndexDoctor::RebaseRemnant(ShardId shard, ImageRow later,
+                                               std::span<const ImageRow> older) {
+  auto read = co_await ReadIfBaseless(shard, later);
   UPWELL_CO_TRY(read);
-  Remnant remnant = *read;
-  if (!remnant.Has(Remnant::Cell::kInBase) || remnant.base().version != kUnknownVersion)
-    co_return Bytes();
-  if (base.place.size_bytes > 0)
+  if (!*read) co_return Bytes();
+  Remnant remnant = read->value();
+  ImageRow base = older.empty() ? ImageRow() : older.back();
+  if (remnant.base().version != kUnknownVersion) {
+    const auto named = std::ranges::find(older, remnant.base().version, &ImageRow::version);
+    if (named == older.end() || named->place == kNowhere) co_return Bytes();
+    base = *named;
+  }
+  // A base that waits for an earlier doubt will be replaced when that is settled, so it cannot be
+  // referred to.
+  const auto below = co_await ReadIfBaseless(shard, base);
+  if (!IsLoss(below.code())) UPWELL_CO_TRY(below);
+  if (below.ok() && *below) {
+    remnant.Take(Remnant::Cell::kInBase, below->value());
+    co_return remnant.Encode(later.version);
+  }
+  if (base.place.size_bytes > 0 && base.place != kNowhere)
     UPWELL_CO_TRY(co_await archive_.Put(HoldName(shard, HoldOn(base.place.object)), {}));
   remnant.set_base({base.version, base.place});
   co_return remnant.Encode(later.version);

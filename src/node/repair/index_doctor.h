@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/counters.h"
+#include "node/image/remnant.h"
 #include "node/replica/log_view.h"
 #include "node/writeback/root_writer.h"
 #include "runtime/archive.h"
@@ -11,8 +12,7 @@
 namespace upwell {
 
 // By itself, it looks at a shard when this node becomes its owner and while anything is wrong with
-// it, and rebuilds only an index that stops write-back. A rebuild gives nothing up, unless pages
-// are lost while an earlier doubt is open: that could never be settled then, so it takes `Repair`.
+// it, and rebuilds only an index that stops write-back. A rebuild gives nothing up.
 class IndexDoctor {
  public:
   struct Damage {
@@ -41,9 +41,9 @@ class IndexDoctor {
     Damage damage;
     Version revision{};  // Of the root that was looked at.
     MonotonicTime again = MonotonicTime::min();
-    // The revision of the root that left a doubt, and how many objects were older at the last
-    // rebuild. More means that some were restored.
-    std::pair<Version, std::size_t> held;
+    // A digest of the objects that were older than the last doubt at the last rebuild. Another
+    // means that some were restored.
+    std::uint64_t held = 0;
     MonotonicTime doubt_mattered = Now();
   };
 
@@ -52,11 +52,15 @@ class IndexDoctor {
   Task<Result<Damage>> Look(ShardId shard, bool whole_index);
   Task<Status> FindMissing(const ShardRoot& root, bool whole_index, Damage& damage);
   Task<Status> FindDoubted(const ShardRoot& root, Catalog catalog, Damage& damage);
-  Task<Status> FindDoubtedIn(const ShardRoot& root, const ArrayEntry& array, Version version,
-                             Damage& damage);
-  Task<Status> ReviewDoubt(ShardId shard);
+  Task<Status> FindDoubtedIn(const ShardRoot& root, const Doubt& doubt, const ArrayEntry& array,
+                             Version version, Damage& damage);
+  Task<Status> TakeCensus(ShardId shard);
+  Task<Status> ReviewDoubts(ShardId shard);
+  std::set<ChunkKey> Baseless(ShardId shard) const;
+  bool IsMendedRemnant(const ImageName& name, std::int64_t decoded_bytes) const;
   Task<Status> Rebuild(ShardId shard);
-  Task<Result<Bytes>> RebaseRemnant(ShardId shard, ImageRow later, ImageRow base);
+  Task<Result<std::optional<Remnant>>> ReadIfBaseless(ShardId shard, ImageRow image);
+  Task<Result<Bytes>> RebaseRemnant(ShardId shard, ImageRow later, std::span<const ImageRow> older);
 
   const LogView& log_;
   Archive& archive_;

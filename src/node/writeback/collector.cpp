@@ -64,15 +64,18 @@ Task<> Collector::Run() {
       UPWELL_CHECK(revision <= log_.RootOf(shard).revision, "collecting for root {}, after {}",
                    Raw(revision), Raw(log_.RootOf(shard).revision));
       const Version spared = SparedBefore();
-      const auto objects = co_await index_.CollectGarbage(recoverable_roots_[i], spared);
+      const ShardRoot root = recoverable_roots_[i];
+      const Result<Collection> done = co_await index_.CollectGarbage(root, spared);
       troubles_.erase(shard);
       // An archive that is away, and a lost index, are reported as such.
-      if (objects.code() == Code::kIoError || objects.code() == Code::kNoSpace) {
-        troubles_[shard] = objects.status();
+      if (done.code() == Code::kIoError || done.code() == Code::kNoSpace) {
+        troubles_[shard] = done.status();
       }
-      if (!objects.ok()) continue;
+      if (!done.ok()) continue;
+      // A shard that takes no writes would keep the root of an abandoned rebuild for ever.
+      if (done->met_rebuild) (void)co_await roots_.FenceRebuilds(root);
       if (spared != Version{}) last.first = Now();
-      last.rested = Now() + ((*objects - kObjectsWithoutRest) * kRestPerObject);
+      last.rested = Now() + ((done->objects_left - kObjectsWithoutRest) * kRestPerObject);
       last.again = Now() + std::min(least_pause + (Now() - last.first), kMaxRecollectPause);
     }
   }

@@ -6,14 +6,15 @@
 
 #include "node/common/options.h"
 #include "node/replica/log_view.h"
+#include "node/writeback/root_writer.h"
 #include "tiers/archive/archive_index.h"
 
 namespace upwell {
 
 class Collector {
  public:
-  Collector(const LogView& log, const NodeOptions& options, ArchiveIndex& index)
-      : log_(log), options_(options), index_(index) {}
+  Collector(const LogView& log, const NodeOptions& options, ArchiveIndex& index, RootWriter& roots)
+      : log_(log), options_(options), index_(index), roots_(roots) {}
 
   void OnRecord(const AppliedRecord& applied);
 
@@ -37,6 +38,7 @@ class Collector {
   const LogView& log_;
   const NodeOptions& options_;
   ArchiveIndex& index_;
+  RootWriter& roots_;
   std::vector<ShardRoot> recoverable_roots_;
   std::map<std::uint64_t, Spared> spared_;
   std::map<ShardId, Status> troubles_;

@@ -69,6 +69,11 @@ Task<Status> RootWriter::Replace(ShardRoot root, std::string pointer) {
   co_return Error(Code::kOutdated, "shard {} is being archived", Raw(root.shard));
 }
 
+Task<Status> RootWriter::FenceRebuilds(ShardRoot root) {
+  if (!pauses_[root.shard].expired()) co_return Status();
+  co_return co_await Replace(root, root.pointer);
+}
+
 RootWriter::Pause RootWriter::PauseWriteBack(ShardId shard) {
   Pause pause = std::make_shared<ShardId>(shard);
   pauses_[shard] = pause;

@@ -32,6 +32,10 @@ class RootWriter {
   // Logs a root with the same contents as `root`. Fails with kOutdated if that is not the shard's.
   Task<Status> Replace(ShardRoot root, std::string pointer);
 
+  // Logs the shard's root again, unless this node is rebuilding it. A rebuild that was begun
+  // elsewhere, or abandoned, can then never be logged.
+  Task<Status> FenceRebuilds(ShardRoot root);
+
   // While it is kept, `Advance` fails for the shard, so that a long rebuild is not overtaken.
   using Pause = std::shared_ptr<void>;
   Pause PauseWriteBack(ShardId shard);

@@ -77,7 +77,7 @@ Task<Result<std::vector<ArchivedImage>>> ArchiveIndex::Find(ShardRoot root, Chun
   UPWELL_CO_TRY(pointer);
   const IndexTree<ImageRow> tree(pages_, root.shard, pointer->images);
   Result<std::vector<ImageRow>> rows = co_await tree.Find(chunk);
-  if (rows.ok() && pointer->doubt && pointer->doubt->Covers(chunk))
+  if (rows.ok() && pointer->Doubts(chunk))
     rows->insert(rows->begin(), {chunk, kUnknownVersion, kNowhere});
   co_return Describe(root.shard, rows);
 }
@@ -151,7 +151,7 @@ Task<Result<std::vector<ImageName>>> ArchiveIndex::UploadedFor(ShardId shard, Re
   co_return images;
 }
 
-Task<Result<std::int64_t>> ArchiveIndex::CollectGarbage(ShardRoot root, Version spare_before) {
+Task<Result<Collection>> ArchiveIndex::CollectGarbage(ShardRoot root, Version spare_before) {
   const Result<Needs> needed = co_await NeededObjects(pages_, root);
   UPWELL_CO_TRY(needed);
   Result<std::vector<ObjectEntry>> garbage =
@@ -164,9 +164,11 @@ Task<Result<std::int64_t>> ArchiveIndex::CollectGarbage(ShardRoot root, Version 
            Raw(hold.stop) == Raw(hold.first) + 1;
   };
   std::vector<Revisions> holds{{root.revision, kLatest}, {Version{}, spare_before}};
-  if (const auto doubt = DecodePointer(root.pointer)->doubt) holds.push_back({{}, doubt->revision});
+  const Result<RootPointer> pointer = DecodePointer(root.pointer);
+  for (const Doubt& doubt : pointer->doubts) holds.push_back({{}, doubt.revision});
   for (const ObjectEntry& entry : *garbage) {
-    if (ParseRebuildMarkName(root.shard, entry.name) >= root.revision) co_return listed;
+    if (ParseRebuildMarkName(root.shard, entry.name) >= root.revision)
+      co_return Collection{.objects_left = listed, .met_rebuild = true};
     const auto hold = ParseHoldName(root.shard, entry.name);
     if (hold && !is_spent(*hold)) holds.push_back(*hold);
   }
@@ -185,7 +187,7 @@ Task<Result<std::int64_t>> ArchiveIndex::CollectGarbage(ShardRoot root, Version 
     co_return Status();
   };
   UPWELL_CO_TRY(co_await ForEach(garbage->size(), kRemovalsInFlight, remove));
-  co_return listed - std::ssize(*garbage);
+  co_return Collection{.objects_left = listed - std::ssize(*garbage)};
 }
 
 }  // namespace upwell

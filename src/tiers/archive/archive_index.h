@@ -36,6 +36,11 @@ struct IndexScrub {
   TreeScrub<ObjectId> packs;
 };
 
+struct Collection {
+  std::int64_t objects_left = 0;  // What the next will cost.
+  bool met_rebuild = false;       // So nothing was deleted: see `RebuildMarkName`.
+};
+
 // Caches pages within `cache_bytes`; concurrent misses share a load. Each page is checksummed, and
 // stored in two objects. The loss of both copies is a failure, never "no image".
 class ArchiveIndex {
@@ -71,9 +76,8 @@ class ArchiveIndex {
 
   // Deletes the shard's objects that were uploaded for a revision before `root.revision` and that
   // `root` does not need. The log can never name those again. Spares those under a
-  // hold: see `HoldName`, `Doubt` and `RebuildMarkName`. Gives how many objects are left, which is
-  // what the next call will cost.
-  Task<Result<std::int64_t>> CollectGarbage(ShardRoot root, Version spare_before = {});
+  // hold: see `HoldName` and `Doubt`.
+  Task<Result<Collection>> CollectGarbage(ShardRoot root, Version spare_before = {});
 
   // For those who write the index.
   PageStore& pages() { return pages_; }

@@ -105,19 +105,27 @@ void Census::Count(std::span<const ImageRow> rows, bool removed) {
   }
 }
 
-bool Doubt::Covers(const ChunkKey& chunk) const {
+bool Doubt::Spans(const ChunkKey& chunk) const {
   return first <= chunk && chunk <= last && chunk.array <= census.last_array &&
-         chunk.step <= census.last_step && (buckets >> Census::BucketOf(chunk) & 1U) != 0;
+         chunk.step <= census.last_step;
+}
+
+bool Doubt::Covers(const ChunkKey& chunk) const {
+  return Spans(chunk) && (buckets >> Census::BucketOf(chunk) & 1U) != 0;
+}
+
+bool RootPointer::Doubts(const ChunkKey& chunk) const {
+  return std::ranges::any_of(doubts, [&](const Doubt& doubt) { return doubt.Covers(chunk); });
 }
 
 std::string EncodePointer(const RootPointer& root) {
-  if (root.images.count == 0 && !root.doubt) return {};
-  UPWELL_CHECK(root.census || !root.doubt);
+  if (root.images.count == 0 && root.doubts.empty()) return {};
+  UPWELL_CHECK(root.census || root.doubts.empty());
   std::string pointer(1, root.census ? kFormat : kUncountedFormat);
   Append(root.images, pointer);
   Append(root.packs, pointer);
   if (root.census) Append(*root.census, pointer);
-  if (root.doubt) Append(*root.doubt, pointer);
+  for (const Doubt& doubt : root.doubts) Append(doubt, pointer);
   return pointer;
 }
 
@@ -127,13 +135,14 @@ Result<RootPointer> DecodePointer(std::string_view pointer) {
   const auto images = Take<PageRef>(rest);
   const auto packs = Take<PageRef>(rest);
   const auto census = Take<Census>(rest);
-  const auto doubt = Take<Doubt>(rest);
+  std::vector<Doubt> doubts;
+  while (const auto doubt = Take<Doubt>(rest)) doubts.push_back(*doubt);
   if (!images || !packs || !rest.empty() ||
       pointer.front() != (census ? kFormat : kUncountedFormat)) {
     return Error(Code::kDataLoss, "a shard's root has format {} and {} bytes; use a newer Upwell",
                  int{pointer.front()}, pointer.size());
   }
-  return RootPointer{*images, *packs, census, doubt};
+  return RootPointer{*images, *packs, census, std::move(doubts)};
 }
 
 }  // namespace upwell

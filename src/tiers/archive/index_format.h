@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "grid/layout.h"
 #include "upwell/result.h"
@@ -142,9 +143,12 @@ struct Census {
   void Count(std::span<const ImageRow> rows, bool removed);
 };
 
-// The chunks for which a rebuild could not prove what the lost pages had said. Each reads as lost
-// until it is written again.
+// What a rebuild could not recover of a damaged root, and the way back to it. The chunks that it
+// covers read as lost until they are written again. It may cover none, and be kept for the rows
+// whose place is `kNowhere`.
 struct Doubt {
+  // Whether the lost pages may have had the chunk.
+  bool Spans(const ChunkKey& chunk) const;
   bool Covers(const ChunkKey& chunk) const;
 
   Census census;  // Of the rows from `first` to `last` in the damaged root.
@@ -153,16 +157,17 @@ struct Doubt {
   Version through{};          // That root held every commit up to here.
   Version revision{};         // Its own. No older object is collected while the doubt lasts.
   std::uint64_t buckets = 0;  // A bit for each that is in doubt.
-  PageRef
-      images;  // The damaged root's, since its pages may return. Empty if it had a doubt itself.
+  PageRef images;             // The damaged root's, since its pages may return.
 };
 
 // What the log holds for a shard.
 struct RootPointer {
+  bool Doubts(const ChunkKey& chunk) const;
+
   PageRef images;
   PageRef packs;
   std::optional<Census> census = Census();  // Format 1 has none.
-  std::optional<Doubt> doubt = std::nullopt;
+  std::vector<Doubt> doubts = {};  // Oldest first. Each is of a root that had those before it.
 };
 
 std::string EncodePointer(const RootPointer& root);

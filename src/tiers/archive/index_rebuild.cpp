@@ -1,10 +1,13 @@
 #include "tiers/archive/index_rebuild.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "tiers/archive/index_editors.h"
 #include "tiers/archive/pack_reader.h"
 #include "tiers/archive/tree_rewrite.h"
+#include "tiers/common/block.h"
+#include "tiers/common/loss.h"
 
 namespace upwell {
 namespace {
@@ -14,6 +17,9 @@ constexpr std::size_t kMaxDroppedStepsTried = 10;
 
 using Rows = std::vector<ImageRow>;  // In order of chunk and version.
 using Places = std::map<ImageName, BlockPlace>;
+using Buckets = std::uint64_t;  // A bit for each of a census.
+
+Buckets BitOf(const ChunkKey& chunk) { return Buckets{1} << Census::BucketOf(chunk); }
 
 ChunkKey LastKey() {
   ChunkKey key{ArrayId{UINT64_MAX}, UINT32_MAX};
@@ -54,36 +60,50 @@ struct PlainEditor {
 
 class Rebuild {
  public:
-  Rebuild(ArchiveIndex& index, ShardRoot root, std::vector<ReadableView> views)
+  Rebuild(ArchiveIndex& index, ShardRoot root, std::vector<ReadableView> views, Remnants remnants)
       : pages_(index.pages()),
         page_rows_(index.page_rows()),
         root_(std::move(root)),
-        views_(std::move(views)) {}
+        views_(std::move(views)),
+        remnants_(std::move(remnants)) {}
 
-  Task<Result<std::string>> Run(Version through, const Rebase& rebase);
+  Task<Result<std::string>> Run(Version through);
 
  private:
   Task<Status> Gather(PageLink<ImageRow> link);
   Doubt DoubtAbout(const RootPointer& old, Version through) const;
-  Task<Result<bool>> AdoptReturnedPages(const Doubt& doubt);
-  Task<Result<Places>> Candidates(const Doubt& doubt);
+  std::set<ChunkKey> Unplaced(const Doubt& doubt) const;
+  Task<Status> Settle(Doubt& doubt);
+  Task<Result<bool>> AdoptReturnedPages(const Doubt& doubt, const std::set<ChunkKey>& unplaced);
+  Task<Result<Buckets>> AdoptProved(const Doubt& doubt, Buckets wanted);
+  Task<Result<Places>> Candidates(const Doubt& doubt, Buckets wanted);
   void KeepNeeded(Places& places) const;
   bool Prove(const Doubt& doubt, std::uint32_t bucket, const Rows& candidates);
-  void Adopt(const Rows& rows, bool snapshots_are_whole);
+  void Adopt(const Doubt& doubt, const Rows& rows, bool snapshots_are_whole);
+  bool IsWholeFrom(Version revision, const ChunkKey& chunk) const;
   bool IsSeen(const ChunkKey& chunk, Version before = kLatest) const;
-  Task<Status> RebaseLaterImages(const Doubt& settled, const Rebase& rebase);
+  bool WasHiddenEarlier(const Doubt& doubt, const ImageName& name) const;
+  Task<Result<Buckets>> RebaseLaterImages(const Doubt& doubt, Buckets settled);
   Task<Result<RootPointer>> Store();
 
   PageStore& pages_;
   const std::size_t page_rows_;
   const ShardRoot root_;
   const std::vector<ReadableView> views_;
+  const Remnants remnants_;
   Places rows_;
   std::optional<std::pair<ChunkKey, ChunkKey>> lost_;  // Spans all the pages that are lost.
   std::vector<ListedPack> packs_;
+  std::vector<Doubt> doubts_;
+
+  // Doubts are settled newest first, because what an older one gives back must not pass for the
+  // images that a later one hides. These are the buckets that those later ones still cover.
+  Buckets later_buckets_ = 0;
+  // For each doubt so far, by revision: the buckets in which the older images are known too.
+  std::map<Version, Buckets> whole_;
 };
 
-Task<Result<std::string>> Rebuild::Run(Version through, const Rebase& rebase) {
+Task<Result<std::string>> Rebuild::Run(Version through) {
   const Result<RootPointer> old = DecodePointer(root_.pointer);
   UPWELL_CO_TRY(old);
   UPWELL_CO_TRY(co_await pages_.archive().Put(RebuildMarkName(root_.shard, root_.revision), {}));
@@ -92,34 +112,16 @@ Task<Result<std::string>> Rebuild::Run(Version through, const Rebase& rebase) {
   UPWELL_CO_TRY(packs);
   packs_ = *std::move(packs);
 
-  std::optional<Doubt> doubt = lost_ ? DoubtAbout(*old, through) : old->doubt;
-  if (doubt && !lost_) {
-    const Result<bool> returned = co_await AdoptReturnedPages(*doubt);
-    UPWELL_CO_TRY(returned);
-    if (*returned) {
-      UPWELL_CO_TRY(co_await RebaseLaterImages(*doubt, rebase));
-      doubt.reset();
-    }
-  }
-  if (doubt) {
-    const Result<Places> candidates = co_await Candidates(*doubt);
-    UPWELL_CO_TRY(candidates);
-    Doubt settled = *doubt;
-    std::array<Rows, Census::kBuckets> buckets;
-    for (const ImageRow& row : RowsOf(*candidates))
-      buckets[Census::BucketOf(row.key)].push_back(row);
-    for (std::uint32_t bucket = 0; bucket < Census::kBuckets; ++bucket) {
-      const std::uint64_t bit = std::uint64_t{1} << bucket;
-      if ((doubt->buckets & bit) != 0 && Prove(*doubt, bucket, buckets[bucket]))
-        doubt->buckets &= ~bit;
-      co_await Yield();
-    }
-    settled.buckets &= ~doubt->buckets;
-    UPWELL_CO_TRY(co_await RebaseLaterImages(settled, rebase));
-  }
+  doubts_ = old->doubts;
+  if (lost_) doubts_.push_back(DoubtAbout(*old, through));
+  for (auto doubt = doubts_.rbegin(); doubt != doubts_.rend(); ++doubt)
+    UPWELL_CO_TRY(co_await Settle(*doubt));
+  while (!doubts_.empty() && doubts_.back().buckets == 0 && Unplaced(doubts_.back()).empty())
+    doubts_.pop_back();
+
   Result<RootPointer> next = co_await Store();
   UPWELL_CO_TRY(next);
-  if (doubt && doubt->buckets != 0) next->doubt = doubt;
+  next->doubts = doubts_;
   co_return EncodePointer(*next);
 }
 
@@ -159,69 +161,106 @@ Doubt Rebuild::DoubtAbout(const RootPointer& old, Version through) const {
               .last = lost_->second,
               .through = through,
               .revision = root_.revision,
-              .buckets = (std::uint64_t{1} << Census::kBuckets) - 1,
-              .images = old.doubt ? PageRef() : old.images};
-  // The census says nothing of a root that has none, or of what an earlier loss left in doubt.
-  std::uint64_t unprovable = 0;
-  if (!old.census) {
-    unprovable = doubt.buckets;
-    doubt.census.last_step = UINT32_MAX;
-    doubt.census.last_array =
-        std::max(doubt.census.last_array, LastArrayIn(views_, ArrayId{}, ArrayId{UINT64_MAX}));
-  } else if (old.doubt) {
-    unprovable = old.doubt->buckets;
-    doubt.first = std::min(doubt.first, old.doubt->first);
-    doubt.last = std::max(doubt.last, old.doubt->last);
-    doubt.census.last_array = std::max(doubt.census.last_array, old.doubt->census.last_array);
-    doubt.census.last_step = std::max(doubt.census.last_step, old.doubt->census.last_step);
-  }
+              .buckets = (Buckets{1} << Census::kBuckets) - 1,
+              .images = old.images};
   Rows outside = RowsOf(rows_);
   std::erase_if(outside, [&](const ImageRow& row) {
     return doubt.first <= row.key && row.key <= doubt.last;
   });
   doubt.census.Remove(outside);
-  for (std::uint32_t bucket = 0; bucket < Census::kBuckets; ++bucket) {
-    if ((unprovable >> bucket & 1U) != 0) doubt.census.newest[bucket] = pages_.runtime().Random();
-  }
+  if (old.census) return doubt;
+  // Nothing can be proved of a root without a census.
+  for (std::uint64_t& sum : doubt.census.newest) sum = pages_.runtime().Random();
+  doubt.census.last_step = UINT32_MAX;
+  doubt.census.last_array =
+      std::max(doubt.census.last_array, LastArrayIn(views_, ArrayId{}, ArrayId{UINT64_MAX}));
   return doubt;
 }
 
-// The damaged root's own rows need no proof. The census could not give one for images of fill
-// without a tombstone, which 0.1.0 stored, or for older images once the snapshots have changed.
-Task<Result<bool>> Rebuild::AdoptReturnedPages(const Doubt& doubt) {
-  if (doubt.images.count == 0) co_return false;
-  // Where only a chunk's newest image was proved, a stand-in has the place of the older ones.
-  const auto is_wanted = [&](const ChunkKey& chunk) {
-    return doubt.Covers(chunk) || rows_.contains({chunk, kUnknownVersion});
+// The chunks that lack an image which the damaged root may have, whether or not they are covered.
+std::set<ChunkKey> Rebuild::Unplaced(const Doubt& doubt) const {
+  std::set<ChunkKey> chunks = remnants_.baseless;
+  for (const auto& [name, place] : rows_) {
+    if (place == kNowhere && name.version <= doubt.through) chunks.insert(name.chunk);
+  }
+  std::erase_if(chunks, [&](const ChunkKey& chunk) { return !doubt.Spans(chunk); });
+  return chunks;
+}
+
+Task<Status> Rebuild::Settle(Doubt& doubt) {
+  const std::set<ChunkKey> unplaced = Unplaced(doubt);
+  Buckets wanted = doubt.buckets;
+  for (const ChunkKey& chunk : unplaced) wanted |= BitOf(chunk);
+  whole_[doubt.revision] = ~wanted;
+  wanted &= ~later_buckets_;
+  const Result<bool> returned = co_await AdoptReturnedPages(doubt, unplaced);
+  UPWELL_CO_TRY(returned);
+  Result<Buckets> settled = wanted;
+  if (*returned) whole_[doubt.revision] |= wanted;
+  if (!*returned) settled = co_await AdoptProved(doubt, wanted);
+  UPWELL_CO_TRY(settled);
+  // A stand-in does not say which doubt left it.
+  for (const ChunkKey& chunk : unplaced) {
+    if (IsWholeFrom(Version{}, chunk)) rows_.erase({chunk, kUnknownVersion});
+  }
+  settled = co_await RebaseLaterImages(doubt, *settled);
+  UPWELL_CO_TRY(settled);
+  doubt.buckets &= ~*settled;
+  later_buckets_ |= doubt.buckets;
+  co_return Status();
+}
+
+// The damaged root's own rows need no proof. The census could not give one for older images once
+// the snapshots have changed.
+Task<Result<bool>> Rebuild::AdoptReturnedPages(const Doubt& doubt,
+                                               const std::set<ChunkKey>& unplaced) {
+  Places places;
+  const auto note = [&](const ImageRow& row) {
+    if ((later_buckets_ & BitOf(row.key)) == 0 &&
+        (doubt.Covers(row.key) || unplaced.contains(row.key))) {
+      places[{row.key, row.version}] = row.place;
+    }
   };
-  Rows rows;
   const IndexTree<ImageRow> tree(pages_, root_.shard, doubt.images);
-  const Status walked = co_await tree.Walk([](const PageLink<ImageRow>&) { return true; },
-                                           [&](const ImageRow& row) {
-                                             if (is_wanted(row.key)) rows.push_back(row);
-                                           });
+  // Only the pages that were lost are of use, and others may have been lost since.
+  const auto is_wanted = [&](const PageLink<ImageRow>& link) {
+    return link.first <= doubt.last && doubt.first <= link.last;
+  };
+  const Status walked = co_await tree.Walk(is_wanted, note);
   if (walked.code() == Code::kDataLoss) co_return false;
   UPWELL_CO_TRY(walked);
-  for (const ImageRow& row : rows) rows_.erase({row.key, kUnknownVersion});
-  for (const auto& [chunk, version, place] : rows) {
-    BlockPlace& known = rows_.try_emplace({chunk, version}, place).first->second;
-    if (known == kNowhere) known = place;
-  }
+  Adopt(doubt, RowsOf(places), /*snapshots_are_whole=*/true);
   co_return true;
 }
 
-// What the lost root would have had for the chunks in doubt, if no pack is missing.
-Task<Result<Places>> Rebuild::Candidates(const Doubt& doubt) {
-  const auto wanted = [&doubt](const ImageName& name) {
-    return doubt.Covers(name.chunk) && name.version <= doubt.through;
+// Gives those of the buckets that the census proves.
+Task<Result<Buckets>> Rebuild::AdoptProved(const Doubt& doubt, Buckets wanted) {
+  const Result<Places> candidates = co_await Candidates(doubt, wanted);
+  UPWELL_CO_TRY(candidates);
+  std::array<Rows, Census::kBuckets> buckets;
+  for (const ImageRow& row : RowsOf(*candidates)) buckets[Census::BucketOf(row.key)].push_back(row);
+  Buckets proved = 0;
+  for (std::uint32_t bucket = 0; bucket < Census::kBuckets; ++bucket) {
+    const Buckets bit = Buckets{1} << bucket;
+    if ((wanted & bit) != 0 && Prove(doubt, bucket, buckets[bucket])) proved |= bit;
+    co_await Yield();
+  }
+  co_return proved;
+}
+
+// What the damaged root would have had in those buckets, if no pack is missing.
+Task<Result<Places>> Rebuild::Candidates(const Doubt& doubt, Buckets wanted) {
+  const auto is_wanted = [&](const ImageName& name) {
+    return (wanted & BitOf(name.chunk)) != 0 && doubt.Spans(name.chunk) &&
+           name.version != kUnknownVersion && name.version <= doubt.through;
   };
   Places places;
   for (const auto& [name, place] : rows_) {
-    if (wanted(name)) places.emplace(name, place);
+    if (is_wanted(name)) places.emplace(name, place);
   }
   for (const ListedPack& pack : packs_) {
     for (const ImageName& name : pack.images) {
-      if (wanted(name)) places.try_emplace(name, kNowhere);
+      if (is_wanted(name) && !WasHiddenEarlier(doubt, name)) places.try_emplace(name, kNowhere);
     }
     co_await Yield();
   }
@@ -233,13 +272,22 @@ Task<Result<Places>> Rebuild::Candidates(const Doubt& doubt) {
   // Newest first, since an image that was mended keeps its version.
   for (const ListedPack& pack : packs_) {
     if (std::ranges::none_of(pack.images, is_unplaced)) continue;
-    const Result<Places> located = co_await LocateImages(pages_, root_.shard, pack);
+    const auto located = co_await LocateImages(pages_, root_.shard, pack);
     UPWELL_CO_TRY(located);
-    for (const auto& [name, place] : *located) {
-      if (is_unplaced(name)) places[name] = place;
+    for (const auto& [name, image] : *located) {
+      if (is_unplaced(name) && !remnants_.is_outdated(name, image.decoded_bytes))
+        places[name] = image.place;
     }
   }
   co_return places;
+}
+
+// Whether an earlier doubt had kept the image out of this one's root.
+bool Rebuild::WasHiddenEarlier(const Doubt& doubt, const ImageName& name) const {
+  return std::ranges::any_of(doubts_, [&](const Doubt& earlier) {
+    return earlier.revision < doubt.revision && earlier.Covers(name.chunk) &&
+           name.version <= earlier.through;
+  });
 }
 
 // Each chunk's newest image, and the older ones that a snapshot needs.
@@ -281,21 +329,44 @@ bool Rebuild::Prove(const Doubt& doubt, std::uint32_t bucket, const Rows& candid
     }
     Census census;
     census.Add(seen);
-    Adopt(seen, census.kept[bucket] == doubt.census.kept[bucket]);
+    const bool whole = census.kept[bucket] == doubt.census.kept[bucket];
+    if (whole) whole_[doubt.revision] |= Buckets{1} << bucket;
+    Adopt(doubt, seen, whole);
     return true;
   }
   return false;
 }
 
-// Unless the older rows are proved too, a snapshot from before a chunk's newest finds it lost.
-void Rebuild::Adopt(const Rows& rows, bool snapshots_are_whole) {
-  for (std::size_t i = 0; i < rows.size(); ++i) {
-    const auto& [chunk, version, place] = rows[i];
-    const bool newest = i + 1 == rows.size() || rows[i + 1].key != chunk;
-    if (newest || snapshots_are_whole) rows_[{chunk, version}] = place;
-    if (newest && !snapshots_are_whole && IsSeen(chunk, version))
-      rows_[{chunk, kUnknownVersion}] = kNowhere;
+// Unless the older rows are proved too, a snapshot from before a chunk's newest finds a stand-in.
+// Each chunk's rows are together, and in order.
+void Rebuild::Adopt(const Doubt& doubt, const Rows& rows, bool snapshots_are_whole) {
+  for (auto first = rows.begin(), end = first; first != rows.end(); first = end) {
+    const ChunkKey chunk = first->key;
+    end = std::find_if(first, rows.end(), [&](const ImageRow& row) { return row.key != chunk; });
+    const ImageName stand_in{chunk, kUnknownVersion};
+    if (rows_.contains(stand_in) && !IsWholeFrom(Version{Raw(doubt.revision) + 1}, chunk)) {
+      const auto next = rows_.upper_bound(stand_in);
+      // It may stand for an image that came after this doubt's root.
+      if (next == rows_.end() || next->first > ImageName{chunk, doubt.through}) continue;
+    }
+    if (!snapshots_are_whole) {
+      first = std::prev(end);
+      if (doubt.Covers(chunk) && IsSeen(chunk, first->version)) rows_[stand_in] = kNowhere;
+    }
+    for (const ImageRow& row : std::ranges::subrange(first, end)) {
+      BlockPlace& known = rows_.try_emplace({chunk, row.version}, row.place).first->second;
+      if (known == kNowhere) known = row.place;
+    }
   }
+}
+
+// Whether the doubts of that revision and later have given back all images of the chunk.
+bool Rebuild::IsWholeFrom(Version revision, const ChunkKey& chunk) const {
+  return std::ranges::all_of(doubts_, [&](const Doubt& doubt) {
+    const auto whole = whole_.find(doubt.revision);
+    return doubt.revision < revision || !doubt.Spans(chunk) ||
+           (whole != whole_.end() && (whole->second & BitOf(chunk)) != 0);
+  });
 }
 
 bool Rebuild::IsSeen(const ChunkKey& chunk, Version before) const {
@@ -304,15 +375,30 @@ bool Rebuild::IsSeen(const ChunkKey& chunk, Version before) const {
   });
 }
 
-Task<Status> Rebuild::RebaseLaterImages(const Doubt& settled, const Rebase& rebase) {
-  ImageRow base;
+// Gives `settled`, less the buckets in which an image that may need its base is unreadable.
+Task<Result<Buckets>> Rebuild::RebaseLaterImages(const Doubt& doubt, Buckets settled) {
+  Buckets unreadable = 0;
+  Rows older;
   for (auto& [name, place] : rows_) {
     const ImageRow row{name.chunk, name.version, place};
-    if (row.key != base.key) base = {row.key};
-    if (row.version <= settled.through) base = {row.key, row.version, row.cells()};
-    if (row.version <= settled.through || !settled.Covers(row.key) || row.cells() == BlockPlace())
+    if (!older.empty() && older.back().key != row.key) older.clear();
+    if (row.version <= doubt.through) {
+      older.push_back({row.key, row.version, row.cells()});
       continue;
-    const Result<Bytes> block = co_await rebase(row, base);
+    }
+    const bool has_news =
+        doubt.Covers(row.key) || (doubt.Spans(row.key) && remnants_.baseless.contains(row.key));
+    const bool base_is_known = older.empty() ? !WasHiddenEarlier(doubt, {row.key})
+                                             : older.back().version != kUnknownVersion;
+    if ((settled & BitOf(row.key)) == 0 || !has_news || !base_is_known ||
+        row.cells() == BlockPlace()) {
+      continue;
+    }
+    const Result<Bytes> block = co_await remnants_.rebase(row, older);
+    if (IsLoss(block.code())) {
+      unreadable |= BitOf(row.key);
+      continue;
+    }
     UPWELL_CO_TRY(block);
     if (block->empty()) continue;
     ObjectWriter pack(pages_, root_.shard, root_.revision);
@@ -322,7 +408,7 @@ Task<Status> Rebuild::RebaseLaterImages(const Doubt& settled, const Rebase& reba
     packs_.push_back({listing, {name}});
     UPWELL_CO_TRY(co_await pack.Flush());
   }
-  co_return Status();
+  co_return settled & ~unreadable;
 }
 
 Task<Result<RootPointer>> Rebuild::Store() {
@@ -355,6 +441,19 @@ Task<Result<RootPointer>> Rebuild::Store() {
   co_return next;
 }
 
+Task<Status> ForEachLeaf(ArchiveIndex& index, const ShardRoot& root,
+                         std::function<Task<Status>(const Rows&)> visit) {
+  const Result<RootPointer> pointer = DecodePointer(root.pointer);
+  UPWELL_CO_TRY(pointer);
+  const IndexTree<ImageRow> tree(index.pages(), root.shard, pointer->images);
+  for (ChunkKey after;;) {
+    const Result<Rows> rows = co_await tree.After(after);
+    if (!rows.ok() || rows->empty()) co_return rows.status();
+    UPWELL_CO_TRY(co_await visit(*rows));
+    after = rows->back().key;
+  }
+}
+
 template <typename Row>
 Task<Status> ReadAll(PageStore& pages, ShardId shard, PageRef top) {
   const IndexTree<Row> tree(pages, shard, top);
@@ -364,23 +463,29 @@ Task<Status> ReadAll(PageStore& pages, ShardId shard, PageRef top) {
 }  // namespace
 
 Task<Result<std::string>> RebuildIndex(ArchiveIndex& index, ShardRoot root, Version through,
-                                       std::vector<ReadableView> views, Rebase rebase) {
-  Rebuild rebuild(index, std::move(root), std::move(views));
-  co_return co_await rebuild.Run(through, rebase);
+                                       std::vector<ReadableView> views, Remnants remnants) {
+  Rebuild rebuild(index, std::move(root), std::move(views), std::move(remnants));
+  co_return co_await rebuild.Run(through);
+}
+
+Task<Status> AddTombstones(ArchiveIndex& index, ShardRoot root, ShardUpdate& update) {
+  co_return co_await ForEachLeaf(index, root, [&](const Rows& rows) -> Task<Status> {
+    for (const auto& [chunk, version, place] : rows) {
+      if (place.size_bytes == 0)
+        UPWELL_CO_TRY(co_await update.Add(chunk, version, EncodeTombstone(chunk, version)));
+    }
+    co_return Status();
+  });
 }
 
 Task<Result<std::string>> WithCensus(ArchiveIndex& index, ShardRoot root) {
   Result<RootPointer> pointer = DecodePointer(root.pointer);
   UPWELL_CO_TRY(pointer);
-  const IndexTree<ImageRow> tree(index.pages(), root.shard, pointer->images);
   Census census;
-  for (ChunkKey after;;) {
-    const Result<Rows> rows = co_await tree.After(after);
-    UPWELL_CO_TRY(rows);
-    if (rows->empty()) break;
-    census.Add(*rows);
-    after = rows->back().key;
-  }
+  UPWELL_CO_TRY(co_await ForEachLeaf(index, root, [&](const Rows& rows) -> Task<Status> {
+    census.Add(rows);
+    co_return Status();
+  }));
   pointer->census = census;
   co_return EncodePointer(*pointer);
 }

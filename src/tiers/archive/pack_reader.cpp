@@ -31,7 +31,7 @@ Task<Result<ListedPack>> ReadListing(PageStore& pages, ShardId shard, ObjectId o
 }
 
 struct Located {
-  std::map<ImageName, BlockPlace> places;
+  std::map<ImageName, LocatedImage> places;
   bool sound = true;
 };
 
@@ -51,15 +51,16 @@ Located MatchBlocks(ListedPack pack, const Bytes& blocks) {
       const ImageName& name = names[next++ % names.size()];
       matched = VerifyBlock(block, ImageSeal(name.chunk, name.version)).ok();
       if (!matched) continue;
-      located.places[name] = {pack.id(), static_cast<std::uint32_t>(offset),
-                              static_cast<std::uint32_t>(*length)};
+      located.places[name] = {
+          {pack.id(), static_cast<std::uint32_t>(offset), static_cast<std::uint32_t>(*length)},
+          DecodedSizeOf(block)};
     }
     located.sound &= matched;
     offset += *length;
   }
   located.sound &= offset == pack.listing.place.offset;
   for (const ImageName& name : names) {
-    located.places.try_emplace(name, located.sound ? BlockPlace() : kNowhere);
+    located.places.try_emplace(name, LocatedImage{located.sound ? BlockPlace() : kNowhere});
   }
   return located;
 }
@@ -85,8 +86,8 @@ Task<Result<std::vector<ListedPack>>> ListPacks(PageStore& pages, ShardId shard,
   co_return packs;
 }
 
-Task<Result<std::map<ImageName, BlockPlace>>> LocateImages(PageStore& pages, ShardId shard,
-                                                           const ListedPack& pack) {
+Task<Result<std::map<ImageName, LocatedImage>>> LocateImages(PageStore& pages, ShardId shard,
+                                                             const ListedPack& pack) {
   const std::int64_t size_bytes = pack.listing.place.offset;
   Located located;
   const Status read = co_await ReadTwiceIfDamaged([&]() -> Task<Status> {

@@ -8,6 +8,11 @@
 
 namespace upwell {
 
+struct LocatedImage {
+  BlockPlace place;
+  std::int64_t decoded_bytes = 0;
+};
+
 struct ListedPack {
   PageRef listing;
   std::vector<ImageName> images;
@@ -21,7 +26,7 @@ Task<Result<std::vector<ListedPack>>> ListPacks(PageStore& pages, ShardId shard,
 
 // Reads the whole pack, and gives the place of each image: zero for fill, and `kNowhere` for those
 // that damage may have hit.
-Task<Result<std::map<ImageName, BlockPlace>>> LocateImages(PageStore& pages, ShardId shard,
-                                                           const ListedPack& pack);
+Task<Result<std::map<ImageName, LocatedImage>>> LocateImages(PageStore& pages, ShardId shard,
+                                                             const ListedPack& pack);
 
 }  // namespace upwell

@@ -76,7 +76,7 @@ Task<Result<bool>> ShardUpdate::State::HasBlock(ChunkKey chunk) {
   }
   const Result<RootPointer> root = DecodePointer(base.pointer);
   UPWELL_CO_TRY(root);
-  if (root->doubt && root->doubt->Covers(chunk)) co_return true;
+  if (root->Doubts(chunk)) co_return true;
   const IndexTree<ImageRow> tree(pages, base.shard, root->images);
   const Result<std::vector<ImageRow>> rows = co_await tree.Find(chunk);
   UPWELL_CO_TRY(rows);

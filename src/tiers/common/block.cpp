@@ -103,6 +103,8 @@ std::optional<std::size_t> LengthOfBlock(std::span<const std::byte> bytes) {
   return sizeof(Header) + payload_bytes;
 }
 
+std::int64_t DecodedSizeOf(const Bytes& block) { return RecordAt<Header>(block.span()).size_bytes; }
+
 Status VerifyBlock(const Bytes& block, std::uint64_t seal) {
   if (block.size() >= sizeof(Header) && IsSealed(block.span(), seal)) return {};
   return Error(Code::kDataLoss, "a block of {} bytes fails its checksum", block.size());

@@ -29,6 +29,9 @@ Result<Bytes> DecodeBlock(const Bytes& block, std::int64_t size_bytes, std::uint
 // The length of the block that `bytes` start with, by its header. Nothing if it cannot be one.
 std::optional<std::size_t> LengthOfBlock(std::span<const std::byte> bytes);
 
+// How many bytes a block that has passed its checksum decodes to.
+std::int64_t DecodedSizeOf(const Bytes& block);
+
 // Checks the checksum alone.
 Status VerifyBlock(const Bytes& block, std::uint64_t seal);
 

@@ -1,4 +1,5 @@
 // Tests of a shard in the archive: updates, lookups and garbage collection, against a plain map.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -148,12 +149,18 @@ class Rig {
 
   // Gives whether no chunk is left in doubt.
   bool Rebuild() {
-    const auto unchanged = [](ImageRow, ImageRow) -> Task<Result<Bytes>> { co_return Bytes(); };
+    const Remnants none{.rebase = [](ImageRow, std::span<const ImageRow>) -> Task<Result<Bytes>> {
+                          co_return Bytes();
+                        },
+                        .is_outdated = [](const ImageName&, std::int64_t) { return false; }};
+    Version through{};
+    for (const auto& [image, size] : written) through = std::max(through, image.second);
     const auto pointer =
-        world.Run(RebuildIndex(*index, root, kLatest, {views.begin(), views.end()}, unchanged));
+        world.Run(RebuildIndex(*index, root, through, {views.begin(), views.end()}, none));
     UPWELL_CHECK(pointer.ok(), "{}", pointer.status().message());
     root = {root.shard, Version{Raw(root.revision) + 1}, *pointer};
-    return !DecodePointer(root.pointer)->doubt;
+    return std::ranges::all_of(DecodePointer(root.pointer)->doubts,
+                               [](const Doubt& doubt) { return doubt.buckets == 0; });
   }
 
   // Checks that each view finds of each chunk the right image, or one that cannot be read. Gives
@@ -555,6 +562,118 @@ TEST(Rebuild, PagesThatReturnBringBackTheImagesOfASnapshot) {
   rig.FreeAll();
   EXPECT_EQ(rig.Find(rig.root, Chunk(1, 0))->front().version, Version{10});
   if (!HasFailure()) EXPECT_EQ(rig.Held(rig.root), rig.Needed());
+}
+
+TEST(Rebuild, KeepsTheWayBackToASnapshotThoughEveryNewestImageIsProved) {
+  for (const bool pages_return : {false, true}) {
+    Rig rig(1, 1024);
+    ASSERT_TRUE(rig.Update(Steps(0, 3, Version{10})));
+    rig.views.push_back({Version{10}, {{ArrayId{1}, {}}}});
+    ASSERT_TRUE(rig.Update(Steps(0, 3, Version{20})));
+    const auto whole = rig.archive.objects;
+    const std::string pack = rig.Find(rig.root, Chunk(1, 0))->front().object;
+    rig.archive.objects.erase(pack);
+    rig.Lose(DecodePointer(rig.root.pointer)->images);
+    EXPECT_TRUE(rig.Rebuild());
+
+    rig.archive.objects[pack] = whole.at(pack);
+    if (pages_return) rig.archive.objects.insert(whole.begin(), whole.end());
+    rig.FreeAll();
+    EXPECT_TRUE(rig.Rebuild());
+    rig.FreeAll();
+    EXPECT_THAT(DecodePointer(rig.root.pointer)->doubts, testing::IsEmpty());
+    EXPECT_EQ(rig.Held(rig.root), rig.Needed());
+  }
+}
+
+// The archive has only the damaged copy of an image that the scrub has stored again.
+TEST(Rebuild, KeepsTheWayBackToAnImageThatItCanNameButNotFind) {
+  Rig rig(1, 1024);
+  ASSERT_TRUE(rig.Update(Steps(0, 3, Version{10})));
+  const ArchivedImage damaged = rig.Find(rig.root, Chunk(1, 1))->back();
+  rig.archive.objects.at(damaged.object)[damaged.offset + 20] ^= 1;
+  const auto earlier = rig.archive.objects;
+  ASSERT_TRUE(rig.Update(Steps(1, 2, Version{10})));
+  const auto whole = std::exchange(rig.archive.objects, earlier);
+  rig.Restart();
+  EXPECT_TRUE(rig.Rebuild());
+  EXPECT_EQ(rig.Unreadable(), std::set{Chunk(1, 1)});
+
+  rig.archive.objects.insert(whole.begin(), whole.end());
+  rig.FreeAll();
+  EXPECT_TRUE(rig.Rebuild());
+  EXPECT_EQ(rig.Held(rig.root), rig.Needed());
+}
+
+TEST(Rebuild, GivesNothingUpHoweverManyLossesComeBeforeTheRestore) {
+  for (std::uint64_t seed = 1; seed <= 1300 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Rig rig(seed, seed % 2 == 0 ? 4 : 1024);
+    sim::Dice& dice = rig.world.dice();
+    std::map<std::string, std::string> away;
+    std::uint64_t last_array = 1;
+    for (std::uint64_t round = 1; round <= 16; ++round) {
+      const Version now{10 * round};
+      Images images;
+      for (std::int64_t i = dice.Between(1, 6); i > 0; --i) {
+        const ChunkKey chunk =
+            Chunk(Raw(dice.Pick(rig.present().dropped_steps).first), dice.Between(0, 8));
+        if (rig.present().Sees(chunk)) images[{chunk, now}] = dice.Chance(0.2) ? 0 : 100;
+      }
+      ASSERT_TRUE(rig.Update(images));
+      rig.FreeAll();
+      EditViews(rig, now, last_array);
+      if (dice.Chance(0.6)) continue;
+      for (const auto& [name, bytes] : std::map(away)) {
+        if (dice.Chance(0.3)) rig.archive.objects.insert(away.extract(name));
+      }
+      for (const auto& [name, bytes] : std::map(rig.archive.objects)) {
+        if (dice.Chance(0.4)) away.insert(rig.archive.objects.extract(name));
+      }
+      rig.Restart();
+      rig.Rebuild();
+      rig.Unreadable();
+    }
+    rig.archive.objects.merge(away);
+    EXPECT_TRUE(rig.Rebuild());
+    rig.FreeAll();
+    // Nobody can tell an image of fill before a chunk's first cells from no image.
+    const auto with_cells = [](Images images) {
+      std::erase_if(images, [](const auto& image) { return image.second == 0; });
+      return images;
+    };
+    EXPECT_THAT(rig.Unreadable(), testing::IsEmpty());
+    for (const ArchivedImage& image : rig.Listed(rig.root))
+      ASSERT_NE(image.object, ObjectName(rig.root.shard, kNowhere.object));
+    EXPECT_EQ(with_cells(rig.Held(rig.root)), with_cells(rig.Needed()));
+  }
+}
+
+TEST(Rebuild, RestoresFillThatFormatOneStoredOverCells) {
+  Rig rig(1, 1024);
+  ASSERT_TRUE(rig.Update(Steps(0, 20, Version{10})));
+  const auto older_packs = rig.archive.objects;
+  // An index that has never heard of the cells stores fill as format 1 did, with no tombstone.
+  rig.root.pointer.clear();
+  rig.written.clear();
+  ASSERT_TRUE(rig.Update(Steps(3, 6, Version{20}, /*size=*/0)));
+  ASSERT_TRUE(rig.Update(Steps(20, 21, Version{30})));
+  rig.FreeAll();
+  RootPointer old = *DecodePointer(rig.root.pointer);
+  old.census.reset();
+  rig.root.pointer = EncodePointer(old);
+  for (const auto& images : {Steps(0, 3, Version{10}), Steps(6, 20, Version{10})})
+    ASSERT_TRUE(rig.Update(images));
+
+  ShardUpdate update(*rig.index, rig.root, {rig.present()}, rig.pack_bytes);
+  ASSERT_TRUE(rig.world.Run(AddTombstones(*rig.index, rig.root, update)).ok());
+  rig.root.pointer = *rig.world.Run(update.Finish());
+  rig.root.pointer = *rig.world.Run(WithCensus(*rig.index, rig.root));
+  rig.FreeAll();
+  rig.archive.objects.insert(older_packs.begin(), older_packs.end());
+  rig.Lose(DecodePointer(rig.root.pointer)->images);
+  EXPECT_TRUE(rig.Rebuild());
+  EXPECT_EQ(rig.Held(rig.root), rig.Needed());
 }
 
 TEST(Rebuild, GivesTheRightImageOrNoneWhateverIsLostAndHowOften) {
