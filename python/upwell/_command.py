@@ -1,4 +1,4 @@
-"""The `upwell` command: `import` and `export` run here, and the rest in the native program."""
+"""The `upwell` command: `import`, `export` and `serve` run here, the rest in the native one."""
 
 import os
 import signal
@@ -14,6 +14,10 @@ def main() -> NoReturn:
         from upwell._files import command
 
         sys.exit(command.main(sys.argv[1:]))
+    if sys.argv[1:2] == ["serve"]:
+        from upwell._serving.command import main as serve
+
+        sys.exit(serve(sys.argv[2:]))
     for ignored_by_python in (signal.SIGPIPE, signal.SIGXFSZ):
         signal.signal(ignored_by_python, signal.SIG_DFL)
     os.execv(NATIVE_COMMAND, [str(NATIVE_COMMAND), *sys.argv[1:]])

@@ -26,10 +26,11 @@ class Endpoint:
     # Tells this connection from an earlier one, to a cluster that had the same address.
     token: str = field(default_factory=lambda: uuid.uuid4().hex)
 
-    def connect(self) -> _native.Cluster:
+    def connect(self, secret: str | None = None) -> _native.Cluster:
+        """`secret` is a token to show in place of the directory's."""
         timeout = timedelta(seconds=self.timeout_s)
         return _native.Cluster.connect(
-            self.address, timeout, self.credentials, self.priority, self.read_ahead
+            self.address, timeout, self.credentials, self.priority, self.read_ahead, secret
         )
 
 

@@ -68,8 +68,9 @@ Result<std::shared_ptr<LanePool>> LanePool::Open(const std::string& addresses,
   }
   const auto seeds = ParseSeeds(addresses);
   UPWELL_TRY(seeds);
-  const auto credentials = FindCredentials(options.credentials, *seeds);
+  auto credentials = FindCredentials(options.credentials, *seeds);
   UPWELL_TRY(credentials);
+  if (options.token) credentials->token = *options.token;
   const Duration timeout =
       std::min(options.timeout, std::chrono::floor<std::chrono::milliseconds>(kMaxTimeout));
   const auto fresh = std::make_shared<LanePool>(

@@ -254,9 +254,9 @@ def test_a_failed_netcdf_export_writes_only_what_is_missing_or_changed(
     ocean, tmp_path, monkeypatch
 ):
     monkeypatch.setattr(outgoing, "BLOCK_BYTES", 2 * 63 * 4)
-    read, storable, target = outgoing.Outgoing.read, netcdf_target._storable, tmp_path / "out.nc"
+    read, storable, target = outgoing.Outgoing.read, netcdf_target.storable, tmp_path / "out.nc"
     stored = []
-    monkeypatch.setattr(netcdf_target, "_storable", lambda c: stored.append(c) or storable(c))
+    monkeypatch.setattr(netcdf_target, "storable", lambda c: stored.append(c) or storable(c))
     upwell.export_files(ocean, tmp_path / "whole.nc")
     blocks = sum(cells.ndim == ocean.ndim for cells in stored)
     with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):

@@ -46,9 +46,9 @@ def _coordinates(root: Contents, above: Contents) -> dict[str, _native.ArrayInfo
     return {name: found[name] for name in above.ordered_arrays() if name in found}
 
 
-def _gather(session: Session, name: str) -> tuple[Contents, str]:
+def gather(session: Session, name: str, levels: int | None = None) -> tuple[Contents, str]:
     """What to export, and the name of the highest group that it draws on."""
-    root, top, parent = Contents.fetch(session, name), name, name
+    root, top, parent = Contents.fetch(session, name, levels), name, name
     while parent := parent.rpartition("/")[0]:
         try:
             above = Contents.fetch(session, parent, levels=1)
@@ -67,6 +67,6 @@ def _gather(session: Session, name: str) -> tuple[Contents, str]:
 @contextlib.contextmanager
 def gathered(source: Array | Group) -> Iterator[tuple[Session, Contents]]:
     """One version of it all, which lasts as long as the block. Coordinates stand in its root."""
-    _, top = _gather(source._session, source.name)
+    _, top = gather(source._session, source.name)
     with (source if top == source.name else Group(source._session, top)).snapshot() as frozen:
-        yield frozen._session, _gather(frozen._session, source.name)[0]
+        yield frozen._session, gather(frozen._session, source.name)[0]

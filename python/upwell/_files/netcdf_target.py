@@ -45,12 +45,12 @@ def _set_attr(holder: Any, key: str, value: Any) -> None:
     elif cells.dtype.kind in "SU" and cells.ndim == 1:
         holder.setncattr_string(key, cells.tolist())
     elif cells.dtype.kind in "biuf":
-        holder.setncattr(key, _storable(cells))
+        holder.setncattr(key, storable(cells))
     else:
         holder.setncattr(key, json.dumps(plain(value)))
 
 
-def _set_attrs(holder: Any, attrs: Mapping[str, Any], stored: Mapping[str, str]) -> None:
+def set_attrs(holder: Any, attrs: Mapping[str, Any], stored: Mapping[str, str]) -> None:
     """A name that netCDF-4 reserves or forbids, such as NAME or a/b, is changed, with a warning."""
     latin = _attributes.note(stored, "latin1", [])
     for key, value in attrs.items():
@@ -75,7 +75,7 @@ def _time_dtype(dtype: np.dtype[Any]) -> tuple[np.dtype[Any], str]:
     return np.dtype(f"{dtype.kind}8[{unit}]"), _TIME_UNITS[unit]
 
 
-def _storable(cells: NDArray[Any]) -> NDArray[Any]:
+def storable(cells: NDArray[Any]) -> NDArray[Any]:
     """The nearest that netCDF can hold without loss."""
     match cells.dtype.kind:
         case "b":
@@ -93,8 +93,8 @@ def _storable(cells: NDArray[Any]) -> NDArray[Any]:
     return cells
 
 
-def _type_attrs(dtype: np.dtype[Any]) -> dict[str, Any]:
-    """Lets xarray undo `_storable`."""
+def type_attrs(dtype: np.dtype[Any]) -> dict[str, Any]:
+    """Lets xarray undo `storable`."""
     if dtype.kind not in "Mm":
         return {"dtype": "bool"} if dtype.kind == "b" else {}
     units = _time_dtype(dtype)[1]
@@ -117,7 +117,7 @@ class _Layout:
 
     def add_group(self, path: str, stored: dict[str, str], sizes: Mapping[str, int]) -> None:
         group = self._group(path)
-        _set_attrs(group, _attributes.decode(stored), stored)
+        set_attrs(group, _attributes.decode(stored), stored)
         for name, length, unlimited in _attributes.note(stored, "dimensions", []):
             self._lengths[path, name] = sizes.get(name, length)
             group.createDimension(name, None if unlimited else sizes.get(name, length))
@@ -138,13 +138,13 @@ class _Layout:
     def add_variable(self, path: str, source: Outgoing) -> None:
         parent, _, name = path.rpartition("/")
         group, array = self._group(parent), source.array
-        sample = _storable(np.zeros(1, array.dtype))
+        sample = storable(np.zeros(1, array.dtype))
         dims = [
             own or dim for own, dim in zip(source.note("dims", array.dims), array.dims, strict=True)
         ]
         dims += [f"string{width}" for width in sample.shape[1:]]
         lengths = zip(dims, source.shape + sample.shape[1:], strict=True)
-        attrs = source.attrs | _type_attrs(array.dtype)
+        attrs = source.attrs | type_attrs(array.dtype)
         kind: Any = str if sample.dtype == object else np.dtype(sample.dtype.str).newbyteorder("=")
         fill = attrs.pop("_FillValue", None)
         if (
@@ -161,7 +161,7 @@ class _Layout:
             fill_value=fill, zlib=deflate, complevel=1, shuffle=deflate,
             chunksizes=source.chunks + sample.shape[1:] if source.shape else None,
         )  # fmt: skip
-        _set_attrs(
+        set_attrs(
             variable, {k: v for k, v in attrs.items() if not _rounds_writes(k)}, source.stored
         )
 
@@ -209,7 +209,7 @@ def _put(variable: Any, box: Box, cells: NDArray[Any]) -> None:
     if names := getattr(variable.datatype, "enum_dict", None):
         # netCDF4 refuses values that have no name, such as the fill of cells never written.
         names.update({value: value for value in np.unique(cells).tolist()})
-    variable[box or ...] = _storable(cells)
+    variable[box or ...] = storable(cells)
 
 
 def _fetch(
@@ -277,7 +277,7 @@ def write(
         between_writes = False
         for path, source in variables.items():
             late = {key: value for key, value in source.attrs.items() if _rounds_writes(key)}
-            _set_attrs(file[path], late, source.stored)
+            set_attrs(file[path], late, source.stored)
     finally:
         file.close()
         if between_writes:

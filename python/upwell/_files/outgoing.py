@@ -19,9 +19,38 @@ from upwell.errors import Dropped
 
 
 @dataclass(frozen=True)
-class Outgoing:
-    array: Array
+class Described:
+    """What other tools are told of an array."""
+
     spec: _native.ArraySpec
+
+    @property
+    def dtype(self) -> np.dtype[Any]:
+        return np.dtype(self.spec.dtype)
+
+    @property
+    def stored(self) -> dict[str, str]:
+        return self.spec.attributes
+
+    @property
+    def attrs(self) -> dict[str, Any]:
+        """Without a _FillValue that no cell can equal. Cast, it would hide a real value."""
+        attrs, dtype = cf_attrs(self.spec), self.dtype
+        if dtype.kind in "iu" and "_FillValue" in attrs:
+            declared = {k: v for k, v in attrs.items() if k != "missing_value"}
+            if (cells := markers(declared, dtype)).size:
+                attrs["_FillValue"] = cells[0]
+            else:
+                del attrs["_FillValue"]
+        return attrs
+
+    def note(self, key: str, default: Any = None) -> Any:
+        return _attributes.note(self.stored, key, default)
+
+
+@dataclass(frozen=True)
+class Outgoing(Described):
+    array: Array
     taken: tuple[range, ...]
     deflate: bool  # In a netCDF file.
 
@@ -47,11 +76,7 @@ class Outgoing:
                     f"export others, as with --select {spec.order}={run.stop}:"
                 )
         usual = _attributes.note(spec.attributes, "deflate", spec.codec != "none")
-        return cls(array, spec, taken, usual if compress is None else compress)
-
-    @property
-    def stored(self) -> dict[str, str]:
-        return self.spec.attributes
+        return cls(spec, array, taken, usual if compress is None else compress)
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -64,21 +89,6 @@ class Outgoing:
     @property
     def nbytes(self) -> int:
         return math.prod(self.shape) * self.array.dtype.itemsize
-
-    @property
-    def attrs(self) -> dict[str, Any]:
-        """Without a _FillValue that no cell can equal. Cast, it would hide a real value."""
-        attrs, dtype = cf_attrs(self.spec), self.array.dtype
-        if dtype.kind in "iu" and "_FillValue" in attrs:
-            declared = {k: v for k, v in attrs.items() if k != "missing_value"}
-            if (cells := markers(declared, dtype)).size:
-                attrs["_FillValue"] = cells[0]
-            else:
-                del attrs["_FillValue"]
-        return attrs
-
-    def note(self, key: str, default: Any = None) -> Any:
-        return _attributes.note(self.stored, key, default)
 
     def blocks(self) -> Iterator[Box]:
         """Each covers whole chunks of the file."""

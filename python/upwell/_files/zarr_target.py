@@ -18,10 +18,11 @@ from zarr.errors import UnstableSpecificationWarning
 from upwell import _attributes
 from upwell._blocks import Box, all_fill, in_order
 from upwell._catalog import Contents
-from upwell._files.outgoing import Outgoing, digest_of, plain
+from upwell._files.outgoing import Described, Outgoing, digest_of, plain
 from upwell._files.placing import sync_tree
 from upwell._files.recoding import unpacked
-from upwell._fills import has_time_units
+from upwell._fills import fill_of, has_time_units
+from upwell._spec import dims_of
 
 _SCALING = {"scale_factor", "add_offset"}
 
@@ -35,14 +36,14 @@ def _missing_value(value: Any, dtype: np.dtype[Any]) -> Any:
     return plain(value)
 
 
-def _unpacks_to_float32(source: Outgoing) -> bool:
+def unpacks_to_float32(source: Described) -> bool:
     attrs = source.attrs
     is_scaled = bool(attrs.keys() & _SCALING) and not has_time_units(attrs)
-    is_real = source.array.dtype.kind in "iuf"
-    return is_scaled and is_real and unpacked(attrs, np.empty(0, source.array.dtype)).dtype == "f4"
+    is_real = source.dtype.kind in "iuf"
+    return is_scaled and is_real and unpacked(attrs, np.empty(0, source.dtype)).dtype == "f4"
 
 
-def _float_counts(attrs: Mapping[str, Any], cells: NDArray[Any]) -> NDArray[Any]:
+def float_counts(attrs: Mapping[str, Any], cells: NDArray[Any]) -> NDArray[Any]:
     """Packed cells as float32, with NaN for the missing ones.
 
     JSON has no float32, so xarray would unpack integers to float64, and to slightly other values.
@@ -52,11 +53,11 @@ def _float_counts(attrs: Mapping[str, Any], cells: NDArray[Any]) -> NDArray[Any]
     return counts.astype(np.float32)
 
 
-def _float_count_attrs(source: Outgoing) -> dict[str, Any]:
+def _float_count_attrs(source: Described) -> dict[str, Any]:
     attrs = source.attrs
     sign = {key: attrs[key] for key in ("_Unsigned",) if key in attrs}
     for key in ("valid_min", "valid_max", "valid_range") if sign else ():
-        if key in attrs and (limits := np.asarray(attrs[key])).dtype == source.array.dtype:
+        if key in attrs and (limits := np.asarray(attrs[key])).dtype == source.dtype:
             attrs[key] = unpacked(sign, limits)
     kept = {k: v for k, v in attrs.items() if k not in ("missing_value", "_Unsigned")}
     return kept | {"_FillValue": np.nan}
@@ -84,16 +85,14 @@ def _attrs(attrs: dict[str, Any], dtype: np.dtype[Any]) -> dict[str, Any]:
     return result
 
 
-def _settings(source: Outgoing) -> dict[str, Any]:
-    array, attrs = source.array, source.attrs
-    dtype, fill = array.dtype, array.fill_value
-    if _unpacks_to_float32(source):
-        dtype, fill = np.dtype(np.float32), _float_counts(attrs, np.asarray(fill))[()]
+def array_settings(source: Described) -> dict[str, Any]:
+    """What `zarr.create_array` takes, except for the shape and the chunks."""
+    attrs, dtype, fill = source.attrs, source.dtype, fill_of(source.spec)
+    if unpacks_to_float32(source):
+        dtype, fill = np.dtype(np.float32), float_counts(attrs, np.asarray(fill))[()]
         attrs = _float_count_attrs(source)
-    dims = source.note("dims", array.dims)
+    dims = source.note("dims", dims_of(source.spec))
     return {
-        "shape": source.shape,
-        "chunks": source.chunks,
         "dtype": str if source.note("text") and dtype.kind == "U" else dtype,
         "fill_value": fill,
         "dimension_names": dims if any(dims) else None,
@@ -101,10 +100,14 @@ def _settings(source: Outgoing) -> dict[str, Any]:
     }
 
 
+def check_name(path: str) -> None:
+    if "\\" in path or path.rpartition("/")[2] == "zarr.json":
+        raise ValueError(f"Zarr cannot hold the name {path!r}; rename it, or export to netCDF")
+
+
 def _create(store: Path, groups: Mapping[str, Any], arrays: Mapping[str, Any]) -> None:
     for path in [*groups, *arrays]:
-        if "\\" in path or path.rpartition("/")[2] == "zarr.json":
-            raise ValueError(f"Zarr cannot hold the name {path!r}; rename it, or export to netCDF")
+        check_name(path)
     for path, attrs in groups.items():
         zarr.create_group(store, path=path, attributes=attrs, zarr_format=3)
     for path, settings in arrays.items():
@@ -120,7 +123,7 @@ def _holds(target: Any, box: Box, cells: NDArray[Any]) -> bool:
 
 def _copy(source: Outgoing, box: Box, target: Any, as_floats: bool, resumed: bool) -> int:
     stored = source.read(box)
-    cells = _float_counts(source.attrs, stored) if as_floats else stored
+    cells = float_counts(source.attrs, stored) if as_floats else stored
     if not (resumed and _holds(target, box, cells)):
         # zarr would leave out a chunk that equals the fill, even if its NaNs have other bits.
         is_fill = all_fill(cells, target.fill_value)
@@ -138,7 +141,7 @@ def write(
     """
     groups = {} if root.lone else dict(root.walk())
     group_attrs = {path: plain(_attributes.decode(g.attributes)) for path, g in groups.items()}
-    settings = {path: _settings(source) for path, source in arrays.items()}
+    settings = {path: {"shape": source.shape, "chunks": source.chunks} | array_settings(source) for path, source in arrays.items()}
     layout = hashlib.sha256(repr((group_attrs, settings)).encode()).hexdigest()
     store, created = work / "data", work / f"{layout}.created"
     with warnings.catch_warnings(action="ignore", category=UnstableSpecificationWarning):
@@ -156,7 +159,7 @@ def write(
             (source, box, target, as_floats, resumed)
             for path, source in arrays.items()
             for target in [zarr.open_array(store, path=path, mode="r+")]
-            for as_floats in [_unpacks_to_float32(source)]
+            for as_floats in [unpacks_to_float32(source)]
             for box in source.blocks()
         )
         yield from in_order(pool, _copy, tasks, window)

@@ -1,0 +1,1 @@
+"""`upwell serve`: datasets as Zarr and as OPeNDAP, over HTTP."""

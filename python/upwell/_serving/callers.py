@@ -1,0 +1,60 @@
+"""Connections to the cluster and open arrays, kept apart for each token that callers have shown.
+
+Nothing here remembers rights or cells, so the nodes judge every request. All is thread-safe.
+"""
+
+import functools
+import re
+from collections.abc import Callable
+from typing import TypeVar
+
+from upwell._array import Array
+from upwell._session import Endpoint, Session
+from upwell.errors import NotFound, PermissionDenied
+
+T = TypeVar("T")
+
+# Past these, the least recently used is closed, and opened again when it is needed.
+MAX_CALLERS = 64
+MAX_SNAPSHOTS = 64
+MAX_OPEN_ARRAYS = 1024
+
+
+class UnknownCaller(PermissionDenied):
+    """The token is not one of the cluster's."""
+
+
+@functools.lru_cache(MAX_CALLERS)
+def session_for(endpoint: Endpoint, token: str) -> Session:
+    if not re.fullmatch(r"[ -~]{1,1024}", token):
+        raise UnknownCaller("that is not a token; send the text of your file `token`")
+    try:
+        return Session(endpoint, endpoint.connect(token), read_only=True)
+    except PermissionDenied as error:
+        raise UnknownCaller("the cluster does not know this token, or it was revoked") from error
+
+
+@functools.lru_cache(MAX_SNAPSHOTS)
+def _last_known(live: Session, snapshot: str) -> list[Session]:
+    """Holds at most one. Finding a snapshot by its name lists all of them, which is slow."""
+    return []
+
+
+def in_snapshot(live: Session, snapshot: str, use: Callable[[Session], T]) -> T:
+    known = _last_known(live, snapshot)
+    for session in known[:]:
+        try:
+            return use(session)
+        except NotFound:  # Its name may have passed to another.
+            known.clear()
+    session = live.at(snapshot)
+    if not (session.snapshot and session.snapshot.info.lasting):
+        raise NotFound(f"{snapshot!r} is not a named snapshot")
+    known[:] = [session]
+    return use(session)
+
+
+@functools.lru_cache(MAX_OPEN_ARRAYS)
+def shared_handle(session: Session, array: int) -> Array:
+    """One caller's requests share it, so that the prefetcher sees their sweep."""
+    return Array(session, session.open_array(array))

@@ -1,0 +1,195 @@
+"""Answers the three requests of OPeNDAP (DAP2): NAME.dds, NAME.das and NAME.dods."""
+
+import contextlib
+import math
+import re
+from collections.abc import Callable, Generator, Iterator
+from dataclasses import dataclass
+from typing import Any
+from urllib.parse import unquote
+
+import numpy as np
+
+from upwell import _attributes
+from upwell._array import Array
+from upwell._blocks import boxes, grown
+from upwell._files.gathering import gather
+from upwell._serving.callers import shared_handle
+from upwell._serving.dap_types import (
+    MAX_CELLS,
+    TYPE_NAMES,
+    Variable,
+    attribute_lines,
+    escaped,
+    exported,
+    quoted,
+)
+from upwell._serving.views import Query, Reply, Steps, index_of
+from upwell._session import Session
+from upwell.errors import InvalidArgument, LimitExceeded, NotFound, OutOfRange
+
+BLOCK_BYTES = 16 << 20  # A reply of this size is made whole before it is sent.
+MAX_REPLY_BYTES = 64 << 30
+_PROJECTION = re.compile(r"([^\[\]&]+)((?:\[[0-9]{1,18}(?::[0-9]{1,18}){0,2}\])*)")
+
+
+@dataclass(frozen=True)
+class _Selected:
+    name: str
+    variable: Variable
+    taken: list[range]
+
+    @property
+    def cells(self) -> int:
+        return math.prod(map(len, self.taken))
+
+
+class _Dataset:
+    """A group's own arrays, or one array, with their coordinates from the groups above."""
+
+    def __init__(self, session: Session, name: str, published: bool) -> None:
+        self.root, self.top = gather(session, name, levels=1)
+        self.steps = Steps.of(self.root) if published else Steps()
+        self.variables = {
+            last: Variable(info, self.steps.shape(info))
+            for last, info in self.root.ordered_arrays().items()
+        }
+
+    def select(self, constraint: str) -> list[_Selected]:
+        """In the dataset's order. Without a constraint, that is all that can be served."""
+        if not (text := unquote(constraint).strip()):
+            return [
+                _Selected(name, variable, [*map(range, variable.shape)])
+                for name, variable in self.variables.items()
+                if not variable.refusal
+            ]
+        chosen: dict[str, _Selected] = {}
+        for one in map(self._project, text.split(",")):
+            if chosen.setdefault(one.name, one).taken != one.taken:
+                raise InvalidArgument(f"the constraint selects {one.name!r} in two ways")
+        return [chosen[name] for name in self.variables if name in chosen]
+
+    def _project(self, text: str) -> _Selected:
+        if (match := _PROJECTION.fullmatch(text.strip())) is None:
+            raise InvalidArgument(f"expected a constraint like sst[0:9][0:2:99], but got {text!r}")
+        name = match[1] if match[1] in self.variables else unquote(match[1])
+        if (variable := self.variables.get(name)) is None:
+            raise InvalidArgument(f"{self.root.name!r} has no variable {name!r}")
+        if variable.refusal:
+            raise InvalidArgument(f"{name!r} cannot be served: {variable.refusal}; read it as Zarr")
+        taken = [*map(range, variable.shape)]
+        cuts = [[*map(int, cut.split(":"))] for cut in re.findall(r"[0-9:]+", match[2])]
+        for axis, cut in enumerate(cuts):
+            first, last, stride = cut[0], cut[-1], cut[1] if len(cut) == 3 else 1
+            if axis >= len(taken) or not (stride and first <= last < len(taken[axis])):
+                raise OutOfRange(f"{text} is not within the shape {variable.shape}")
+            taken[axis] = range(first, last + 1, stride)
+        return _Selected(name, variable, taken)
+
+    def structure(self, selection: list[_Selected]) -> bytes:
+        lines = []
+        for one in selection:
+            variable = one.variable
+            kind = "String" if variable.is_text else TYPE_NAMES[variable.wire.str[1:]]
+            lengths = zip(variable.stored_dims, map(len, one.taken), strict=False)
+            dims = "".join(f"[{escaped(dim)} = {length}]" for dim, length in lengths)
+            lines.append(f"    {kind} {escaped(one.name)}{dims};\n")
+        title = escaped(self.root.name.rpartition("/")[2])
+        return f"Dataset {{\n{''.join(lines)}}} {title};\n".encode()
+
+    def _unlimited(self) -> Iterator[str]:
+        """netCDF's client hides a variable that has the unlimited dimension anywhere but first."""
+        later = {dim for variable in self.variables.values() for dim in variable.stored_dims[1:]}
+        declared = _attributes.note(self.root.attributes, "dimensions", [])
+        return (dim for dim, _, unlimited in declared if unlimited and dim not in later)
+
+    def attributes(self) -> bytes:
+        stored = self.root.attributes
+        own = exported(_attributes.decode(stored), stored)
+        left_out = [f"{name}: {v.refusal}" for name, v in self.variables.items() if v.refusal]
+        left_out += [f"{name}: a group, which has its own address" for name in self.root.groups]
+        if left_out:
+            own["upwell_not_served"] = "; ".join(left_out)
+        tables = [(name, v.attributes()) for name, v in self.variables.items() if not v.refusal]
+        tables.append(("NC_GLOBAL", attribute_lines(own)))
+        if dim := next(self._unlimited(), None):
+            tables.append(("DODS_EXTRA", attribute_lines({"Unlimited_Dimension": escaped(dim)})))
+        return b"Attributes {\n%b}\n" % b"".join(
+            b"    %b {\n%b    }\n" % (escaped(name).encode(), b"".join(lines))
+            for name, lines in tables
+        )
+
+    def check(self, selection: list[_Selected]) -> int:
+        """Gives the reply's size, or a little more."""
+        size = sum(one.cells * one.variable.cell_bytes for one in selection)
+        if size > MAX_REPLY_BYTES or any(one.cells > MAX_CELLS for one in selection):
+            raise LimitExceeded(
+                f"one reply may have {MAX_REPLY_BYTES >> 30} GiB, and {MAX_CELLS} cells of a "
+                f"variable; ask for less of {self.root.name!r}"
+            )
+        for one in selection:
+            self.steps.check(one.variable.info, one.variable.whole(one.taken))
+        return size
+
+    def data(self, selection: list[_Selected], open_array: Callable[[int], Array]) -> Iterator[Any]:
+        yield self.structure(selection) + b"Data:\n"
+        for one in selection:
+            variable, shape = one.variable, [*map(len, one.taken)]
+            if shape:
+                yield one.cells.to_bytes(4) * (1 if variable.is_text else 2)
+            array = open_array(variable.info.id)
+            for box in boxes(shape, grown([1] * len(shape), shape, variable.cell_bytes, BLOCK_BYTES)):
+                part = [taken[span] for taken, span in zip(one.taken, box, strict=True)]
+                yield variable.encode(np.asarray(array[index_of(variable.whole(part))]))
+
+
+def _in_one_read(session: Session, dataset: _Dataset, only: _Selected) -> list[Any] | None:
+    """Clients mostly ask for a little of one variable. One read is atomic without a snapshot, which
+    would cost two commits. Gives None if the array was not as described throughout."""
+    parts = list(dataset.data([only], lambda array: shared_handle(session, array)))
+    before = only.variable.info
+    after = shared_handle(session, before.id)._native.refresh()
+    return parts if after.shape_version == before.shape_version else None
+
+
+def _in_snapshot(query: Query, name: str, live: _Dataset) -> Generator[Any, None, None]:
+    top = live.root.arrays[name.rpartition("/")[2]].id if live.root.lone else 0
+    session = query.session.frozen(top, "" if top else live.top, None)
+    try:
+        dataset = _Dataset(session, name, query.published)
+        selection = dataset.select(query.constraint)
+        dataset.check(selection)
+        yield from dataset.data(selection, lambda array: Array(session, session.open_array(array)))
+    finally:
+        with contextlib.suppress(Exception):  # It then ends for want of renewal.
+            session.leave()
+
+
+def _data(query: Query, name: str, dataset: _Dataset) -> Reply:
+    selection = dataset.select(query.constraint)
+    is_small = dataset.check(selection) <= BLOCK_BYTES
+    if is_small and len(selection) == 1 and not query.published:
+        if parts := _in_one_read(query.session, dataset, selection[0]):
+            return Reply("application/octet-stream", parts)
+    rest, start, size = _in_snapshot(query, name, dataset), [], 0
+    for part in rest:
+        start.append(part)
+        if (size := size + len(part)) > BLOCK_BYTES:
+            return Reply("application/octet-stream", start, rest)
+    return Reply("application/octet-stream", start)
+
+
+def answer(query: Query) -> Reply:
+    name, _, request = query.path.rpartition(".")
+    if not name or request not in ("dds", "das", "dods"):
+        raise NotFound("give /dap/NAME to an OPeNDAP client, or add .dds, .das or .dods to it")
+    dataset = _Dataset(query.session, name, query.published)
+    if request == "dods":
+        return _data(query, name, dataset)
+    if request == "das":
+        return Reply("text/plain; charset=utf-8", [dataset.attributes()])
+    return Reply("text/plain; charset=utf-8", [dataset.structure(dataset.select(query.constraint))])
+
+
+def error_body(status: int, message: str) -> bytes:
+    return b"Error {\n    code = %d;\n    message = %b;\n};\n" % (status, quoted(message))

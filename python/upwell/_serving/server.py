@@ -1,0 +1,175 @@
+"""One worker of `upwell serve`: addresses, tokens, and how replies and failures go over HTTP."""
+
+import asyncio
+import contextlib
+import logging
+import multiprocessing
+import re
+import socket
+import ssl
+import struct
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import Any
+from urllib.parse import unquote
+
+from aiohttp import BasicAuth, web
+
+from upwell import errors
+from upwell._serving import callers, dap, zarr_store
+from upwell._serving.views import Query, Reply
+from upwell._session import Endpoint, Session
+
+MAX_REPLIES = 32  # Being made or sent at once. Further requests wait.
+SEND_BYTES = 1 << 20
+SEND_TIMEOUT_S = 60  # A client that takes less than SEND_BYTES in this time is cut off.
+MAX_REQUEST_LINE_BYTES = 64 << 10
+
+_ADDRESS = re.compile(r"(/published)?(?:/snapshots/(.+?))??/(zarr|dap)/(.*)")
+_STATUSES: list[tuple[Any, int]] = [
+    (callers.UnknownCaller, 401),
+    (errors.PermissionDenied, 403),
+    (errors.NotFound, 404),
+    (errors.Dropped, 410),
+    ((ValueError, IndexError), 400),
+    ((errors.Unavailable, errors.OutcomeUnknown, errors.TimedOut), 503),
+]
+_HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
+_log = logging.getLogger("upwell serve")
+
+
+@dataclass(frozen=True)
+class _Target:
+    published: bool
+    snapshot: str | None
+    protocol: str
+    path: str
+
+    @classmethod
+    def of(cls, raw_path: str) -> "_Target | None":
+        if (match := _ADDRESS.fullmatch(raw_path)) is None:
+            return None
+        path = re.sub("/+", "/", unquote(match[4])).lstrip("/")  # No name has an empty part.
+        return cls(bool(match[1]), match[2] and unquote(match[2]), match[3], path)
+
+
+def _token(request: web.BaseRequest) -> str:
+    header = request.headers.get("Authorization", "")
+    scheme, _, value = header.partition(" ")
+    if scheme.lower() == "bearer":
+        return value.strip()
+    try:
+        basic = BasicAuth.decode(header)
+    except ValueError:
+        raise callers.UnknownCaller(
+            "send your token, as a Bearer header or as the password of Basic authentication"
+        ) from None
+    return (basic.password or basic.login).strip()
+
+
+def _answer(endpoint: Endpoint, token: str, target: _Target, constraint: str) -> Reply:
+    def use(session: Session) -> Reply:
+        protocol = zarr_store.answer if target.protocol == "zarr" else dap.answer
+        return protocol(Query(session, target.path, constraint, target.published))
+
+    live = callers.session_for(endpoint, token)
+    return use(live) if target.snapshot is None else callers.in_snapshot(live, target.snapshot, use)
+
+
+def _failure(request: web.BaseRequest, target: _Target, error: Exception) -> web.Response:
+    status = next((status for kinds, status in _STATUSES if isinstance(error, kinds)), 500)
+    if status >= 500:
+        _log.error("%r: %s", target.path, error, exc_info=not isinstance(error, errors.Error))
+    headers = _HEADERS | {"Content-Type": "text/plain; charset=utf-8"}
+    if status == 401:
+        headers["WWW-Authenticate"] = 'Basic realm="upwell"'
+    body = f"{error}\n".encode(errors="backslashreplace")
+    if target.protocol == "dap":
+        body = dap.error_body(status, str(error))
+    elif zarr_store.is_chunk(target.path):
+        status = 410 if status == 404 else status
+    return web.Response(status=status, body=body, headers=headers)
+
+
+class _Server:
+    def __init__(self, endpoint: Endpoint) -> None:
+        self._endpoint = endpoint
+        self._turns = asyncio.Semaphore(MAX_REPLIES)
+
+    async def handle(self, request: web.BaseRequest) -> web.StreamResponse:
+        if request.method not in ("GET", "HEAD"):
+            raise web.HTTPMethodNotAllowed(request.method, ["GET", "HEAD"], text="It is read-only.\n")
+        raw_path, _, constraint = request.raw_path.partition("?")
+        if (target := _Target.of(raw_path)) is None:
+            raise web.HTTPNotFound(text="Datasets are at /zarr/NAME and /dap/NAME.\n")
+        async with self._turns:
+            try:
+                token = _token(request)
+                reply = await asyncio.to_thread(_answer, self._endpoint, token, target, constraint)
+            except Exception as error:
+                return _failure(request, target, error)
+            return await _send(request, target, reply)
+
+
+async def _send(request: web.BaseRequest, target: _Target, reply: Reply) -> web.StreamResponse:
+    response = web.StreamResponse(headers=_HEADERS | {"Content-Type": reply.content_type})
+    parts, rest = [memoryview(part) for part in reply.start], reply.rest
+    if rest is None:
+        response.content_length = sum(map(len, parts))
+    try:
+        await response.prepare(request)
+        if request.method == "GET":
+            await _write_all(response, parts, rest)
+        await response.write_eof()
+    except Exception as error:
+        if not isinstance(error, ConnectionError):
+            _log.error("%r was cut short: %r", target.path, error)
+        _reset(request)
+    finally:
+        if rest is not None:
+            await asyncio.to_thread(rest.close)
+    return response
+
+
+async def _write_all(response: web.StreamResponse, parts: list[memoryview], rest: Any) -> None:
+    """Makes each part of `rest` while the one before it is sent."""
+    while parts:
+        coming = rest and asyncio.create_task(asyncio.to_thread(next, rest, None))
+        try:
+            for part in parts:
+                for start in range(0, len(part), SEND_BYTES):
+                    async with asyncio.timeout(SEND_TIMEOUT_S):
+                        await response.write(part[start : start + SEND_BYTES])
+        finally:
+            made = await coming if coming else None
+        parts = [] if made is None else [memoryview(made)]
+
+
+def _reset(request: web.BaseRequest) -> None:
+    """netCDF's client takes a connection that was closed in order for the end of the reply."""
+    if (transport := request.transport) is not None:
+        with contextlib.suppress(OSError):
+            at_once = struct.pack("ii", 1, 0)
+            transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, at_once)
+        transport.abort()
+
+
+async def _serve(endpoint: Endpoint, listener: socket.socket, tls: ssl.SSLContext | None) -> None:
+    loop, orphaned = asyncio.get_running_loop(), asyncio.Event()
+    loop.set_default_executor(ThreadPoolExecutor(MAX_REPLIES))
+    handler = web.Server(
+        _Server(endpoint).handle, access_log=None, max_line_size=MAX_REQUEST_LINE_BYTES
+    )
+    await loop.create_server(handler, sock=listener, ssl=tls, backlog=socket.SOMAXCONN)
+    if parent := multiprocessing.parent_process():
+        loop.add_reader(parent.sentinel, orphaned.set)
+    await orphaned.wait()
+
+
+def run(endpoint: Endpoint, listener: socket.socket, tls: ssl.SSLContext | None) -> None:
+    """Serves until it is killed, or the process that started it ends."""
+    logging.basicConfig(format="%(asctime)s %(name)s: %(message)s")
+    # Its reports of malformed requests would repeat their headers, and so a token.
+    logging.getLogger("aiohttp.server").disabled = True
+    with contextlib.suppress(KeyboardInterrupt):
+        asyncio.run(_serve(endpoint, listener, tls))

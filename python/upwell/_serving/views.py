@@ -1,0 +1,83 @@
+"""What both protocols share: a request, its reply, and the steps that an address shows."""
+
+from collections.abc import Generator, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from upwell import _native
+from upwell._catalog import Contents
+from upwell._session import Session
+from upwell._spec import dims_of, shape_of
+from upwell.errors import Dropped, NotFound, OutOfRange
+
+
+@dataclass(frozen=True)
+class Query:
+    session: Session  # The caller's own.
+    path: str  # What follows /zarr/ or /dap/, decoded.
+    constraint: str  # What follows the "?", as it was sent.
+    published: bool
+
+
+@dataclass(frozen=True)
+class Reply:
+    """Its receiver must close `rest`. Either is made of objects with the buffer protocol."""
+
+    content_type: str
+    start: Sequence[Any]
+    rest: Generator[Any, None, None] | None = None
+
+
+@dataclass(frozen=True)
+class Steps:
+    """The published steps of a group. They keep their indices, or a client that had read the times
+    would get other steps' cells once some were dropped. The default shows everything."""
+
+    dim: str | None = None
+    published: tuple[range, ...] = ()
+    labels: frozenset[int] = frozenset()  # Arrays that show all steps, since clients load them.
+
+    @classmethod
+    def of(cls, group: Contents) -> "Steps":
+        """Goes by the arrays directly in `group`."""
+        listing = _native.Listing()
+        listing.arrays = list(group.arrays.values())
+        listing.groups = {group.name: group.attributes}
+        try:
+            steps = _native.GroupSteps.of(listing, "")
+        except NotFound:
+            return cls()
+        runs = tuple(range(run.start, run.stop) for run in steps.published)
+        return cls(steps.dim, runs, frozenset(_native.labels_of(listing, steps.dim)))
+
+    def shape(self, info: _native.ArrayInfo) -> tuple[int, ...]:
+        end = self.published[-1].stop if self.published else 0
+        lengths = zip(dims_of(info.spec), shape_of(info.spec), strict=True)
+        return tuple(min(n, end) if dim == self.dim else n for dim, n in lengths)
+
+    def axis(self, info: _native.ArrayInfo) -> int | None:
+        """Along which only published steps may be read."""
+        dims = dims_of(info.spec)
+        return dims.index(self.dim) if self.dim in dims and info.id not in self.labels else None
+
+    def check(self, info: _native.ArrayInfo, taken: Sequence[range]) -> None:
+        """Raises if a step is dropped or not shown, so that a reply fails before it has begun."""
+        for run in info.dropped:
+            if _count_in(taken[info.order_dim], range(run.start, run.stop)):
+                raise Dropped(f"steps {run.start}:{run.stop} of {info.spec.name!r} were dropped")
+        axis = self.axis(info)
+        if axis is not None and len(taken[axis]) > sum(
+            _count_in(taken[axis], run) for run in self.published
+        ):
+            raise OutOfRange(f"some of those steps of {info.spec.name!r} are not published")
+
+
+def _count_in(steps: range, run: range) -> int:
+    def before(end: int) -> int:
+        return len(range(steps.start, min(end, steps.stop), steps.step))
+
+    return before(run.stop) - before(run.start)
+
+
+def index_of(taken: Sequence[range]) -> tuple[Any, ...]:
+    return (*(slice(span.start, span.stop, span.step) for span in taken), ...)

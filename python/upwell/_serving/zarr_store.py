@@ -1,0 +1,222 @@
+"""Shows the catalog as a Zarr store, of versions 2 and 3 at once, with what an export would hold.
+
+Chunks are not compressed. Every chunk exists: "not found" would tell a client to use the fill.
+"""
+
+import functools
+import json
+import re
+import warnings
+from dataclasses import dataclass
+from typing import Any
+
+import numcodecs
+import numpy as np
+import zarr
+from zarr.errors import UnstableSpecificationWarning
+from zarr.storage import MemoryStore
+
+from upwell import _attributes, _native
+from upwell._catalog import Contents, join
+from upwell._files import zarr_target
+from upwell._files.outgoing import Described, plain
+from upwell._serving.callers import shared_handle
+from upwell._serving.views import Query, Reply, Steps, index_of
+from upwell._spec import shape_of
+from upwell.errors import InvalidArgument, LimitExceeded, NotFound, OutOfRange, PermissionDenied
+
+MAX_CONSOLIDATED_ARRAYS = 5_000
+MAX_REMEMBERED_CODINGS = 256
+_DOCUMENTS = ("zarr.json", ".zarray", ".zattrs", ".zgroup", ".zmetadata")
+_NUMBER = "[0-9]{1,18}"
+_CHUNK_KEYS = (
+    re.compile(rf"(.+)/c((?:/{_NUMBER})*)", re.DOTALL),
+    re.compile(rf"(.+)/({_NUMBER}(?:\.{_NUMBER})*)", re.DOTALL),
+)
+
+warnings.filterwarnings("ignore", category=UnstableSpecificationWarning)
+
+
+class _Coding(Described):
+    """Equal for arrays that differ only in their names, shapes and chunks."""
+
+    @functools.cached_property
+    def _key(self) -> tuple[Any, ...]:
+        spec = self.spec
+        return spec.dtype, spec.fill_value, spec.scalar, *spec.dims, *spec.attributes.items()
+
+    def __hash__(self) -> int:
+        return hash(self._key)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, _Coding) and self._key == other._key
+
+
+@dataclass(frozen=True)
+class _Form:
+    """How an array is shown, apart from its shape and chunks."""
+
+    source: Described
+    settings: dict[str, Any]
+    as_floats: bool
+
+    def _written_by_zarr(self, name: str, **settings: Any) -> Any:
+        files: dict[str, Any] = {}
+        ones = (1,) * len(shape_of(self.source.spec))
+        zarr.create_array(MemoryStore(files), shape=ones, chunks=ones, compressors=None, **settings)
+        return json.loads(files[name].to_bytes())
+
+    @functools.cached_property
+    def version_3(self) -> Any:
+        return self._written_by_zarr("zarr.json", zarr_format=3, **self.settings)
+
+    @functools.cached_property
+    def version_2(self) -> tuple[Any, Any]:
+        """Here xarray masks the cells that equal the fill, so that is the _FillValue or nothing."""
+        attrs, dtype = dict(self.settings["attributes"]), self.settings["dtype"]
+        fill = self.settings["fill_value"]
+        if attrs.pop("_FillValue", None) is not None and not self.as_floats:
+            marks = self.source.attrs
+            fill = np.ravel(marks.get("_FillValue", marks.get("missing_value")))[0]
+        elif self.as_floats:
+            fill = np.nan
+        elif fill == fill:
+            fill = None
+        if (dims := self.settings["dimension_names"]) or not shape_of(self.source.spec):
+            attrs["_ARRAY_DIMENSIONS"] = list(dims or ())
+        return self._written_by_zarr(".zarray", zarr_format=2, dtype=dtype, fill_value=fill), attrs
+
+
+@functools.lru_cache(MAX_REMEMBERED_CODINGS)
+def _form(coding: _Coding) -> _Form:
+    try:
+        settings = zarr_target.array_settings(coding)
+    except ValueError as error:
+        raise InvalidArgument(f"{coding.spec.name!r} cannot be served: {error}") from error
+    return _Form(coding, settings, zarr_target.unpacks_to_float32(coding))
+
+
+def _chunks(info: _native.ArrayInfo, steps: Steps) -> list[int]:
+    """The array's own, even where it is shorter, so that growth moves no cell. Where only published
+    steps are shown, a chunk has one step, or a withdrawn step could only be padded with fill."""
+    chunks = info.spec.chunks[: len(shape_of(info.spec))]
+    if (axis := steps.axis(info)) is not None:
+        chunks[axis] = 1
+    return chunks
+
+
+def _array_documents(info: _native.ArrayInfo, steps: Steps, version: int) -> dict[str, Any]:
+    form, shape, chunks = _form(_Coding(info.spec)), steps.shape(info), _chunks(info, steps)
+    if version == 3:
+        grid = {"name": "regular", "configuration": {"chunk_shape": chunks}}
+        return {"zarr.json": form.version_3 | {"shape": shape, "chunk_grid": grid}}
+    array, attrs = form.version_2
+    return {".zarray": array | {"shape": shape, "chunks": chunks}, ".zattrs": attrs}
+
+
+def _group_documents(group: Contents, version: int) -> dict[str, Any]:
+    attrs = plain(_attributes.decode(group.attributes))
+    if version == 3:
+        return {"zarr.json": {"zarr_format": 3, "node_type": "group", "attributes": attrs}}
+    return {".zgroup": {"zarr_format": 2}, ".zattrs": attrs}
+
+
+def _tree_documents(query: Query, name: str, version: int) -> dict[str, dict[str, Any]]:
+    """Those of a group and all below it, at one version, by their relative paths."""
+    groups = dict(Contents.fetch(query.session, name).walk())
+    if sum(len(group.arrays) for group in groups.values()) > MAX_CONSOLIDATED_ARRAYS:
+        raise LimitExceeded(
+            f"{name!r} holds more than {MAX_CONSOLIDATED_ARRAYS} arrays; open a group within it"
+        )
+    found = {}
+    for path, group in groups.items():
+        found[path] = _group_documents(group, version)
+        steps = Steps.of(group) if query.published else Steps()
+        for last, info in group.ordered_arrays().items():
+            found[join(path, last)] = _array_documents(info, steps, version)
+    for path in found:
+        zarr_target.check_name(path)
+        if path.rpartition("/")[2] in _DOCUMENTS:
+            raise InvalidArgument(f"Zarr cannot hold the name {path!r}; rename it")
+    return found
+
+
+def _steps_beside(query: Query, array: Contents) -> Steps:
+    """An array shows the steps of its group, as it does in that group's metadata."""
+    if not query.published:
+        return Steps()
+    if parent := array.name.rpartition("/")[0]:
+        try:
+            return Steps.of(Contents.fetch(query.session, parent, levels=1))
+        except (NotFound, PermissionDenied):  # It is outside the snapshot, or the user's groups.
+            pass
+    return Steps.of(array)
+
+
+def _document(query: Query, name: str, wanted: str) -> Any:
+    node, version = Contents.fetch(query.session, name, levels=0), 3 if wanted == "zarr.json" else 2
+    if node.lone:
+        (info,) = node.arrays.values()
+        return _array_documents(info, _steps_beside(query, node), version).get(wanted)
+    if wanted == "zarr.json":
+        tree = {path: own[wanted] for path, own in _tree_documents(query, name, 3).items()}
+        root = tree.pop("")
+        inline = {"kind": "inline", "must_understand": False, "metadata": tree}
+        return root | {"consolidated_metadata": inline}
+    if wanted == ".zmetadata":
+        tree = _tree_documents(query, name, 2)
+        files = {join(path, key): text for path, own in tree.items() for key, text in own.items()}
+        return {"zarr_consolidated_format": 1, "metadata": files}
+    return _group_documents(node, 2).get(wanted)
+
+
+def is_chunk(path: str) -> bool:
+    return any(key.fullmatch(path) for key in _CHUNK_KEYS)
+
+
+def _find_chunk(query: Query) -> tuple[Contents, list[int]]:
+    """g/c/0 is a chunk of the array g in version 3, and of the array g/c in version 2."""
+    failure: Exception = NotFound(f"{query.path!r} is not a chunk of any array")
+    for match in filter(None, (key.fullmatch(query.path) for key in _CHUNK_KEYS)):
+        try:
+            if (node := Contents.fetch(query.session, match[1], levels=0)).lone:
+                return node, [int(number) for number in re.findall(_NUMBER, match[2])]
+        except (NotFound, PermissionDenied) as error:
+            failure = error
+    raise failure
+
+
+def _chunk(query: Query) -> Any:
+    node, position = _find_chunk(query)
+    (info,) = node.arrays.values()
+    steps = _steps_beside(query, node)
+    shape, chunks = steps.shape(info), _chunks(info, steps)
+    position = [] if not shape and position == [0] else position  # A scalar, in version 2.
+    spans = zip(position, chunks, shape, strict=False)
+    taken = [range(at * length, min((at + 1) * length, end)) for at, length, end in spans]
+    if len(position) != len(shape) or not all(taken):
+        raise OutOfRange(f"{node.name!r} has the shape {shape}, and so no chunk {position}")
+    steps.check(info, taken)
+    array = shared_handle(query.session, info.id)
+    cells = np.asarray(array[index_of(taken)])
+    if query.published:  # It may have been withdrawn and written again meanwhile.
+        _steps_beside(query, Contents.fetch(query.session, node.name, levels=0)).check(info, taken)
+    if cells.shape != tuple(chunks):
+        inside, cells = cells, np.full(chunks, array.fill_value, array.dtype)
+        cells[tuple(map(slice, inside.shape))] = inside
+    form = _form(_Coding(info.spec))
+    if form.as_floats:
+        cells = zarr_target.float_counts(form.source.attrs, cells)
+    if form.settings["dtype"] is str:
+        return numcodecs.VLenUTF8().encode(cells.astype(object).reshape(-1))
+    return cells.reshape(-1).view(np.uint8).data
+
+
+def answer(query: Query) -> Reply:
+    if is_chunk(query.path):
+        return Reply("application/octet-stream", [_chunk(query)])
+    name, _, wanted = query.path.rpartition("/")
+    document = _document(query, name, wanted) if name and wanted in _DOCUMENTS else None
+    if document is None:
+        raise NotFound(f"there is no key {query.path!r}; give /zarr/NAME to a Zarr client")
+    return Reply("application/json", [json.dumps(document).encode()])
