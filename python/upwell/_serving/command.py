@@ -17,7 +17,6 @@ from upwell.errors import Error
 
 DEFAULT_ADDRESS = "127.0.0.1:8390"
 MAX_DEFAULT_WORKERS = 4
-BACKLOG = 1024
 
 _HELP = """\
 Serves datasets read-only, as Zarr at /zarr/NAME and as OPeNDAP at /dap/NAME. Each caller sends its
@@ -46,6 +45,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--listen", type=address, default=DEFAULT_ADDRESS, metavar="HOST:PORT", help="default: %(default)s")
     add("--tls-cert", metavar="FILE", help="this server's certificate chain; needed off loopback")
     add("--tls-key", metavar="FILE", help="its private key, unless that is in the same file")
+    add("--timeout", type=float, default=30, metavar="SECONDS", help="to wait for the cluster")
     workers = min(len(os.sched_getaffinity(0)), MAX_DEFAULT_WORKERS)
     add("--workers", type=count, default=workers, help="processes; default: %(default)s")
     return parser
@@ -75,7 +75,7 @@ def _listen(host: str, port: int, has_tls: bool) -> socket.socket:
                 f"{host} is not a loopback address, so callers' tokens would cross the network; "
                 "give --tls-cert and --tls-key"
             )
-        return socket.create_server(where, family=family, backlog=BACKLOG)
+        return socket.create_server(where, family=family, backlog=socket.SOMAXCONN)
     except OSError as error:
         raise OSError(f"cannot listen on {host}:{port}: {error.strerror}") from error
 
@@ -86,7 +86,9 @@ def _serve(options: argparse.Namespace) -> int:
     tls = _tls(options.tls_cert, options.tls_key)
     listener = _listen(*options.listen, has_tls=tls is not None)
     # Read-ahead would keep cells for every caller, whose requests are spread over the workers.
-    endpoint = connect(options.cluster, credentials=options.credentials, read_ahead=0)._session.endpoint
+    endpoint = connect(
+        options.cluster, timeout=options.timeout, credentials=options.credentials, read_ahead=0
+    )._session.endpoint
     fork = multiprocessing.get_context("fork")
     workers = [
         fork.Process(target=server.run, args=(endpoint, listener, tls), daemon=True)

@@ -1,0 +1,117 @@
+"""`upwell serve`: who may read through it, and that no failure passes for fill."""
+
+import shutil
+import ssl
+import sys
+import urllib.request
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from served import COMMAND, needs, serving, tool
+
+CELLS = np.arange(1, 4 * 6000 + 1, dtype="f4").reshape(4, 6000)
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    cluster = make_cluster(nodes=2, tls="on")
+    for name in ("public/sst", "secret/sst"):
+        array = cluster.connect().create_array(
+            name, CELLS.shape, "f4", dims=("time", "x"), chunks=(1, 6000)
+        )
+        array[...] = CELLS
+    cluster.run("user", "add", "ana", "--out", cluster.dir.parent / "ana", "--read", "public")
+    return cluster
+
+
+@pytest.fixture
+def server(cluster):
+    """It has the admin's credentials, and its caller Ana's."""
+    with serving(cluster.address, cluster.dir.parent / "ana", "--timeout=3") as server:
+        yield server
+
+
+def test_each_caller_has_its_own_rights_until_it_is_revoked(cluster, server):
+    cluster.connect()["public"].snapshot("kept")
+    keys = ["/zarr/{}/zarr.json", "/zarr/{}/sst/c/0/0", "/dap/{}.das", "/dap/{}.dods?sst[0][0]"]
+    keys += [f"/snapshots/kept{key}" for key in keys]
+    admin = replace(server, token=(cluster.dir / "credentials/admin/token").read_text().strip())
+    assert all(admin.get(key.format("secret"))[0] == 200 for key in keys[:4])
+    for key in keys:
+        assert server.get(key.format("public"))[0] == 200
+        assert server.get(key.format("secret"))[0] == 403
+        for token in ("", " ", "x" * 64, "é"):
+            assert replace(server, token=token).get(key.format("public"))[0] == 401
+    with server.netcdf("/dap/public") as file:
+        assert (file["sst"][0] == CELLS[0]).all()
+        cluster.run("user", "revoke", "ana")
+        with pytest.raises(RuntimeError):
+            file["sst"][1]
+    for key in keys:
+        assert server.get(key.format("public"))[0] in (401, 403)
+
+
+def drop(cluster):
+    cluster.connect()["public/sst"].drop(time=slice(0, 1))
+
+
+def lose(cluster):
+    cluster.run("flush")
+    cluster.run("evict", "--tier", "disk")
+    shutil.rmtree(cluster.dir / "archive/shards")
+
+
+def cut_off(cluster):
+    cluster.kill("node-1", "node-2")
+
+
+@pytest.mark.parametrize("fault", [drop, lose, cut_off])
+def test_a_failed_chunk_is_an_error_in_every_client(cluster, server, fault):
+    path = "/zarr/public/sst"
+    arrays = [server.zarr(path, version) for version in (2, 3)]
+    stores = [server.tensorstore(path, version) for version in (2, 3)]
+    with server.netcdf("/dap/public") as file:
+        fault(cluster)
+        with pytest.raises(RuntimeError):
+            file["sst"][0]
+    for array in arrays:
+        with pytest.raises(Exception, match=r"410|50[03]"):
+            array[0]
+    for store in stores:
+        with pytest.raises(ValueError):
+            store[0].read().result()
+
+
+@needs("gdal_translate")
+@pytest.mark.parametrize("fault", [drop, lose])
+def test_a_failed_chunk_is_an_error_in_gdal(cluster, server, fault, tmp_path):
+    assert server.gdal("/zarr/public/sst", tmp_path / "raw").returncode == 0
+    assert (tmp_path / "raw").read_bytes() == CELLS.tobytes()
+    fault(cluster)
+    for settings in ({}, {"GDAL_HTTP_USERAGENT": "other"}, {"CPL_VSIL_CURL_USE_HEAD": "NO"}):
+        assert server.gdal("/zarr/public/sst", tmp_path / "raw", **settings).returncode != 0
+
+
+def test_it_speaks_tls_with_a_certificate(cluster):
+    files = cluster.dir / "credentials/etcd"  # Its certificate is for loopback.
+    flags = ["--tls-cert", files / "cert.pem", "--tls-key", files / "key.pem"]
+    with serving(cluster.address, cluster.dir.parent / "ana", *flags) as server:
+        assert server.url.startswith("https://127.0.0.1:")
+        request = urllib.request.Request(f"{server.url}/zarr/public/sst/c/1/0", None, server.headers)
+        trust = ssl.create_default_context(cafile=files / "ca.pem")
+        with urllib.request.urlopen(request, context=trust) as reply:
+            assert reply.read() == CELLS[1].tobytes()
+
+
+def test_it_says_why_it_cannot_start(tmp_path):
+    for flags, message in [
+        (["--listen=0.0.0.0:0"], "--tls-cert"),
+        (["--listen=[::]:0"], "--tls-cert"),
+        (["--tls-cert", tmp_path / "none.pem"], "none.pem"),
+        (["--listen=nonsense"], "--listen"),
+    ]:
+        done = tool(*COMMAND, *flags, check=False, UPWELL_CLUSTER="")
+        assert done.returncode != 0 and message in done.stderr
+    without = "import sys, upwell._command as c; sys.modules['aiohttp'] = None; c.main()"
+    assert "upwell[serve]" in tool(sys.executable, "-c", without, "serve", check=False).stderr

@@ -1,0 +1,91 @@
+"""Runs `upwell serve`, and the clients that read from it."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+import sys
+import urllib.error
+import urllib.request
+from dataclasses import dataclass
+from pathlib import Path
+
+import netCDF4
+import pytest
+import zarr
+
+COMMAND = [Path(sys.executable).with_name("upwell"), "serve"]
+
+
+def needs(*programs):
+    lacking = [program for program in programs if not shutil.which(program)]
+    return pytest.mark.skipif(bool(lacking), reason=f"{lacking} would come from micromamba")
+
+
+def tool(*words, check=True, **variables):
+    done = subprocess.run(
+        [*map(str, words)], capture_output=True, text=True, timeout=120, env=os.environ | variables
+    )
+    assert not check or done.returncode == 0, done.stderr
+    return done
+
+
+@dataclass(frozen=True)
+class Server:
+    url: str
+    token: str
+
+    @property
+    def headers(self):
+        return {"Authorization": f"Bearer {self.token}"} if self.token else {}
+
+    def get(self, path, method="GET"):
+        request = urllib.request.Request(self.url + path, headers=self.headers, method=method)
+        try:
+            with urllib.request.urlopen(request, timeout=120) as reply:
+                return reply.status, reply.read()
+        except urllib.error.HTTPError as error:
+            return error.code, error.read()
+
+    def with_password(self, path):
+        return self.url.replace("://", f"://me:{self.token}@") + path
+
+    def netcdf(self, path):
+        return netCDF4.Dataset(self.with_password(path))
+
+    def store(self, path):
+        options = {"headers": self.headers}
+        return zarr.storage.FsspecStore.from_url(self.url + path, options, read_only=True)
+
+    def zarr(self, path, version=3):
+        return zarr.open(self.store(path), mode="r", zarr_format=version)
+
+    def tensorstore(self, path, version=3):
+        import tensorstore
+
+        headers = [f"{key}: {value}" for key, value in self.headers.items()]
+        place = {"driver": "http", "base_url": f"{self.url}{path}/", "headers": headers}
+        once = {"http_request_retries": {"max_retries": 0}}
+        driver = "zarr3" if version == 3 else "zarr"
+        return tensorstore.open({"driver": driver, "kvstore": place, "context": once}).result()
+
+    def gdal(self, path, target, **variables):
+        """Copies a 2-d array to a file of raw cells."""
+        source = f'ZARR:"/vsicurl/{self.url}{path}"'
+        header = f"Authorization: Bearer {self.token}"
+        words = ["gdal_translate", "-q", "-of", "ENVI", source, target]
+        return tool(*words, check=False, GDAL_HTTP_HEADERS=header, **variables)
+
+
+@contextlib.contextmanager
+def serving(address, credentials, *flags):
+    """The server has its usual credentials, and the `Server` shows the token of `credentials`."""
+    words = [*COMMAND, "--cluster", address, "--listen=127.0.0.1:0", "--workers=1", *flags]
+    with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            url = process.stdout.readline().strip()
+            assert url, "the server did not start"
+            yield Server(url, (credentials / "token").read_text().strip())
+        finally:
+            process.terminate()
+    assert process.returncode == 0
