@@ -89,8 +89,9 @@ def test_a_failed_chunk_is_an_error_in_gdal(cluster, server, fault, tmp_path):
     assert server.gdal("/zarr/public/sst", tmp_path / "raw").returncode == 0
     assert (tmp_path / "raw").read_bytes() == CELLS.tobytes()
     fault(cluster)
-    for settings in ({}, {"GDAL_HTTP_USERAGENT": "other"}, {"CPL_VSIL_CURL_USE_HEAD": "NO"}):
-        assert server.gdal("/zarr/public/sst", tmp_path / "raw", **settings).returncode != 0
+    for settings in ({}, {"GDAL_HTTP_USERAGENT": "QGIS/3"}):
+        failed = server.gdal("/zarr/public/sst", tmp_path / "raw", **settings)
+        assert failed.returncode != 0 and "public/sst/0.0" in failed.stderr
 
 
 def test_it_speaks_tls_with_a_certificate(cluster):

@@ -93,6 +93,7 @@ def all_types(store, name):
         "bytes": np.array([b"a", b"", b"\xff" * 70]),
         "wave": np.array([1j, 2, 3], "c8"),
     }
+    group.create_array("tiny", (), "i1")[...] = 33
     for key, cells in values.items():
         group.create_array(key, 3, cells.dtype, dims="n", chunks=(2,))[...] = cells
     return group
@@ -110,6 +111,7 @@ def assert_served_as_exported(server, group, folder):
 
     exported = xr.load_dataset(folder / "out.nc", auto_complex=True)
     exported = exported.drop_vars([n for n, v in exported.items() if v.dtype.kind == "c"])
+    exported = exported.rename({n: f"{n}_" for n in exported if n.endswith("global")})
     got = xr.load_dataset(server.with_password(f"/dap/{group.name}"))
     assert_equal(got, exported)
     for ours, theirs in [(got, exported), *((got[n], exported[n]) for n in exported.variables)]:
@@ -273,7 +275,7 @@ def test_published_steps_keep_their_indices(server, forecast):
     for ds in both():
         assert ds.sizes["time"] == 3
         assert (ds.wind[2].fillna(1e20) == wind[2]).all()
-        with pytest.raises(Exception, match=r"400|DAP"):
+        with pytest.raises(Exception, match=r"400|NetCDF"):
             ds.wind[1].load()
     opened = server.zarr(f"/published/zarr/{name}/wind")
     forecast.unpublish(2)

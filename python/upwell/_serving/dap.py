@@ -23,6 +23,7 @@ from upwell._serving.dap_types import (
     escaped,
     exported,
     quoted,
+    variable_names,
 )
 from upwell._serving.views import Query, Reply, Steps, index_of
 from upwell._session import Session
@@ -50,9 +51,10 @@ class _Dataset:
     def __init__(self, session: Session, name: str, published: bool) -> None:
         self.root, self.top = gather(session, name, levels=1)
         self.steps = Steps.of(self.root) if published else Steps()
+        arrays = self.root.ordered_arrays()
         self.variables = {
-            last: Variable(info, self.steps.shape(info))
-            for last, info in self.root.ordered_arrays().items()
+            spelled: Variable(arrays[last], self.steps.shape(arrays[last]))
+            for spelled, last in variable_names(arrays).items()
         }
 
     def select(self, constraint: str) -> list[_Selected]:
@@ -72,9 +74,9 @@ class _Dataset:
     def _project(self, text: str) -> _Selected:
         if (match := _PROJECTION.fullmatch(text.strip())) is None:
             raise InvalidArgument(f"expected a constraint like sst[0:9][0:2:99], but got {text!r}")
-        name = match[1] if match[1] in self.variables else unquote(match[1])
+        name = match[1] if match[1] in self.variables else escaped(unquote(match[1]))
         if (variable := self.variables.get(name)) is None:
-            raise InvalidArgument(f"{self.root.name!r} has no variable {name!r}")
+            raise InvalidArgument(f"{self.root.name!r} has no variable {name!r}; its .dds lists them")
         if variable.refusal:
             raise InvalidArgument(f"{name!r} cannot be served: {variable.refusal}; read it as Zarr")
         taken = [*map(range, variable.shape)]
@@ -93,7 +95,7 @@ class _Dataset:
             kind = "String" if variable.is_text else TYPE_NAMES[variable.wire.str[1:]]
             lengths = zip(variable.stored_dims, map(len, one.taken), strict=False)
             dims = "".join(f"[{escaped(dim)} = {length}]" for dim, length in lengths)
-            lines.append(f"    {kind} {escaped(one.name)}{dims};\n")
+            lines.append(f"    {kind} {one.name}{dims};\n")
         title = escaped(self.root.name.rpartition("/")[2])
         return f"Dataset {{\n{''.join(lines)}}} {title};\n".encode()
 
@@ -115,7 +117,7 @@ class _Dataset:
         if dim := next(self._unlimited(), None):
             tables.append(("DODS_EXTRA", attribute_lines({"Unlimited_Dimension": escaped(dim)})))
         return b"Attributes {\n%b}\n" % b"".join(
-            b"    %b {\n%b    }\n" % (escaped(name).encode(), b"".join(lines))
+            b"    %b {\n%b    }\n" % (name.encode(), b"".join(lines))
             for name, lines in tables
         )
 

@@ -6,7 +6,7 @@ netCDF's client reads DAP2's unsigned types as signed ones, so they are never us
 import functools
 import json
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -28,10 +28,23 @@ _CELL_KEYS = (*MARKER_KEYS, "valid_min", "valid_max", "valid_range", "flag_value
 
 
 def escaped(name: str) -> str:
-    """A name as DAP2 spells it."""
-    return re.sub(
-        r"[^A-Za-z0-9_+-]", lambda other: "".join(f"%{b:02X}" for b in other[0].encode()), name
-    )
+    """A name as DAP2 spells it. netCDF's client opens nothing if one starts with a sign."""
+    spelled = re.sub(r"[^A-Za-z0-9_+-]", lambda odd: f"%{odd[0].encode().hex('%').upper()}", name)
+    return spelled if re.match(r"\w", spelled) else f"_{spelled}"
+
+
+def variable_names(names: Collection[str]) -> dict[str, str]:
+    """Stored names by their spellings. netCDF's client would take the attributes of tas_global or
+    DODS1 for the dataset's, and so lose their packing. Such names get an underscore."""
+    found = {*map(escaped, names)}
+    spellings: dict[str, str] = {}
+    for name in names:
+        plain = escaped(name)
+        spelled = re.sub(r"^DODS", r"_\g<0>", re.sub(r"(?i)global$", r"\g<0>_", plain))
+        while spelled in spellings or (spelled != plain and spelled in found):
+            spelled += "_"
+        spellings[spelled] = name
+    return spellings
 
 
 def quoted(text: str | bytes) -> bytes:

@@ -11,7 +11,7 @@ import struct
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
-from urllib.parse import unquote
+from urllib.parse import quote, unquote
 
 from aiohttp import BasicAuth, web
 
@@ -26,6 +26,9 @@ SEND_TIMEOUT_S = 60  # A client that takes less than SEND_BYTES in this time is 
 MAX_REQUEST_LINE_BYTES = 64 << 10
 
 _ADDRESS = re.compile(r"(/published)?(?:/snapshots/(.+?))??/(zarr|dap)/(.*)")
+_HEEDFUL_CLIENTS = re.compile(
+    r"Python/\S+ aiohttp/|python-(httpx|requests)/|tensorstore/|object_store/|curl/|Wget/"
+)
 _STATUSES: list[tuple[Any, int]] = [
     (callers.UnknownCaller, 401),
     (errors.PermissionDenied, 403),
@@ -76,6 +79,13 @@ def _answer(endpoint: Endpoint, token: str, target: _Target, constraint: str) ->
     return use(live) if target.snapshot is None else callers.in_snapshot(live, target.snapshot, use)
 
 
+def _heeds_statuses(request: web.BaseRequest) -> bool:
+    """GDAL shows fill for a chunk with any status but 200. Programs that embed it give it other
+    names, or none, so the clients that are known to differ are listed. It always sends Accept."""
+    agent = request.headers.get("User-Agent", "")
+    return "Accept" not in request.headers or bool(_HEEDFUL_CLIENTS.match(agent))
+
+
 def _failure(request: web.BaseRequest, target: _Target, error: Exception) -> web.Response:
     status = next((status for kinds, status in _STATUSES if isinstance(error, kinds)), 500)
     if status >= 500:
@@ -88,6 +98,9 @@ def _failure(request: web.BaseRequest, target: _Target, error: Exception) -> web
         body = dap.error_body(status, str(error))
     elif zarr_store.is_chunk(target.path):
         status = 410 if status == 404 else status
+        if "Authorization" in request.headers and not _heeds_statuses(request):
+            headers["Upwell-Error"] = f"{status} {quote(body[:1000], ' ,:/')}"
+            status, body = 200, zarr_store.NOT_A_CHUNK
     return web.Response(status=status, body=body, headers=headers)
 
 
@@ -116,6 +129,11 @@ async def _send(request: web.BaseRequest, target: _Target, reply: Reply) -> web.
     parts, rest = [memoryview(part) for part in reply.start], reply.rest
     if rest is None:
         response.content_length = sum(map(len, parts))
+    if target.path.endswith(".dods") and _is_netcdf(request):
+        # After a 200, netCDF's client takes a reply that was cut short for a whole one, and returns
+        # cells that it never got. It fails only on a reset, and only after another status.
+        response.set_status(203)
+        _reset_on_close(request)
     try:
         await response.prepare(request)
         if request.method == "GET":
@@ -124,7 +142,9 @@ async def _send(request: web.BaseRequest, target: _Target, reply: Reply) -> web.
     except Exception as error:
         if not isinstance(error, ConnectionError):
             _log.error("%r was cut short: %r", target.path, error)
-        _reset(request)
+        _reset_on_close(request)
+        if request.transport is not None:
+            request.transport.abort()
     finally:
         if rest is not None:
             await asyncio.to_thread(rest.close)
@@ -145,13 +165,15 @@ async def _write_all(response: web.StreamResponse, parts: list[memoryview], rest
         parts = [] if made is None else [memoryview(made)]
 
 
-def _reset(request: web.BaseRequest) -> None:
-    """netCDF's client takes a connection that was closed in order for the end of the reply."""
-    if (transport := request.transport) is not None:
+def _is_netcdf(request: web.BaseRequest) -> bool:
+    return request.keep_alive and request.headers.get("User-Agent", "").startswith("oc")
+
+
+def _reset_on_close(request: web.BaseRequest) -> None:
+    """It also holds if this process is killed."""
+    if (connection := request.get_extra_info("socket")) is not None:
         with contextlib.suppress(OSError):
-            at_once = struct.pack("ii", 1, 0)
-            transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, at_once)
-        transport.abort()
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 
 
 async def _serve(endpoint: Endpoint, listener: socket.socket, tls: ssl.SSLContext | None) -> None:

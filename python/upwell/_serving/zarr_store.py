@@ -4,7 +4,9 @@ Chunks are not compressed. Every chunk exists: "not found" would tell a client t
 """
 
 import functools
+import gzip
 import json
+import math
 import re
 import warnings
 from dataclasses import dataclass
@@ -27,6 +29,9 @@ from upwell.errors import InvalidArgument, LimitExceeded, NotFound, OutOfRange, 
 
 MAX_CONSOLIDATED_ARRAYS = 5_000
 MAX_REMEMBERED_CODINGS = 256
+# No client can decode this. GDAL takes an empty body for fill, and the start of a long one for cells.
+NOT_A_CHUNK = b"!"
+_GZIP = {"level": 1}
 _DOCUMENTS = ("zarr.json", ".zarray", ".zattrs", ".zgroup", ".zmetadata")
 _NUMBER = "[0-9]{1,18}"
 _CHUNK_KEYS = (
@@ -80,7 +85,7 @@ class _Form:
             fill = np.ravel(marks.get("_FillValue", marks.get("missing_value")))[0]
         elif self.as_floats:
             fill = np.nan
-        elif fill == fill:
+        elif self.source.dtype.kind != "f" or fill == fill:
             fill = None
         if (dims := self.settings["dimension_names"]) or not shape_of(self.source.spec):
             attrs["_ARRAY_DIMENSIONS"] = list(dims or ())
@@ -105,13 +110,24 @@ def _chunks(info: _native.ArrayInfo, steps: Steps) -> list[int]:
     return chunks
 
 
+def _is_gzipped(info: _native.ArrayInfo, chunks: list[int]) -> bool:
+    """A chunk of one byte is, or NOT_A_CHUNK would be a valid one."""
+    return math.prod(chunks) * np.dtype(info.spec.dtype).itemsize == len(NOT_A_CHUNK)
+
+
 def _array_documents(info: _native.ArrayInfo, steps: Steps, version: int) -> dict[str, Any]:
     form, shape, chunks = _form(_Coding(info.spec)), steps.shape(info), _chunks(info, steps)
     if version == 3:
         grid = {"name": "regular", "configuration": {"chunk_shape": chunks}}
-        return {"zarr.json": form.version_3 | {"shape": shape, "chunk_grid": grid}}
+        array = form.version_3 | {"shape": shape, "chunk_grid": grid}
+        if _is_gzipped(info, chunks):
+            array["codecs"] = [*array["codecs"], {"name": "gzip", "configuration": _GZIP}]
+        return {"zarr.json": array}
     array, attrs = form.version_2
-    return {".zarray": array | {"shape": shape, "chunks": chunks}, ".zattrs": attrs}
+    array = array | {"shape": shape, "chunks": chunks}
+    if _is_gzipped(info, chunks):
+        array["compressor"] = {"id": "gzip", **_GZIP}
+    return {".zarray": array, ".zattrs": attrs}
 
 
 def _group_documents(group: Contents, version: int) -> dict[str, Any]:
@@ -209,7 +225,8 @@ def _chunk(query: Query) -> Any:
         cells = zarr_target.float_counts(form.source.attrs, cells)
     if form.settings["dtype"] is str:
         return numcodecs.VLenUTF8().encode(cells.astype(object).reshape(-1))
-    return cells.reshape(-1).view(np.uint8).data
+    data = cells.reshape(-1).view(np.uint8).data
+    return gzip.compress(data, mtime=0) if _is_gzipped(info, chunks) else data
 
 
 def answer(query: Query) -> Reply:
