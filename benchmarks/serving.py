@@ -48,7 +48,9 @@ def running(*words: object) -> Iterator[subprocess.Popen[str]]:
 def nginx(folder: Path, workers: int) -> Iterator[str]:
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = probe.getsockname()[1]
-    (folder / "nginx.conf").write_text(NGINX.format(port=port, workers=workers, user=folder.owner()))
+    (folder / "nginx.conf").write_text(
+        NGINX.format(port=port, workers=workers, user=folder.owner())
+    )
     with running("nginx", "-p", folder, "-c", "nginx.conf", "-e", "stderr"):
         time.sleep(1)
         yield f"http://127.0.0.1:{port}"

@@ -35,6 +35,8 @@ struct ConnectOptions {
   // Nothing is fetched ahead, for guesses or streams, while the process holds this much. Zero turns
   // read-ahead off.
   std::int64_t read_ahead_bytes = std::int64_t{256} << 20;
+  // Shown in place of the credentials' own token, by a service that acts for its callers.
+  std::optional<std::string> token;
 };
 
 // Keeps arrays readable as they were at one version. One without a name ends with the last handle

@@ -29,7 +29,8 @@ Cluster Connect(const std::string& addresses, std::chrono::milliseconds timeout,
                                         .credentials = credentials,
                                         .interrupted = SignalRaised,
                                         .priority = *parsed,
-                                        .read_ahead_bytes = *read_ahead_bytes, .token = token});
+                                        .read_ahead_bytes = *read_ahead_bytes,
+                                        .token = token});
   });
 }
 
@@ -45,7 +46,8 @@ void BindCluster(nb::module_& module) {
   const auto open_by_id =
       nb::overload_cast<std::uint64_t, const Snapshot*>(&Cluster::OpenArray, nb::const_);
   nb::class_<Cluster>(module, "Cluster")
-      .def_static("connect", Connect, nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg().none())
+      .def_static("connect", Connect, nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(),
+                  nb::arg().none())
       .def("create_array", Blocking(&Cluster::CreateArray))
       .def("open_array", Blocking(open_by_name), nb::arg(), nb::arg().none())
       .def("open_array", Blocking(open_by_id), nb::arg(), nb::arg().none())

@@ -140,7 +140,13 @@ class Snapshot:
 class Cluster:
     @staticmethod
     def connect(
-        addresses: str, timeout: timedelta, credentials: str, priority: str, read_ahead: str, token: str | None, /
+        addresses: str,
+        timeout: timedelta,
+        credentials: str,
+        priority: str,
+        read_ahead: str,
+        token: str | None,
+        /,
     ) -> Cluster: ...
     def create_array(self, spec: ArraySpec, /) -> Array: ...
     def open_array(self, name_or_id: str | int, snapshot: Snapshot | None, /) -> Array: ...

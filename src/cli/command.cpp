@@ -65,7 +65,8 @@ int RunCommandLine(const std::vector<Command>& commands, int argc, char** argv) 
   app.footer(
       "The Python package's `upwell` also has `import`, `export` and `serve`.\n\n"
       "Example:\n  export UPWELL_CLUSTER=$(upwell up --dir ~/cluster)\n  upwell status");
-  if (argc > 1 && (argv[1] == std::string("import") || argv[1] == std::string("export") || argv[1] == std::string("serve"))) {
+  if (argc > 1 && (argv[1] == std::string("import") || argv[1] == std::string("export") ||
+                   argv[1] == std::string("serve"))) {
     fmt::print(stderr, "`{}` comes with the Python package's `upwell`, as in .venv/bin/upwell\n",
                argv[1]);
     return kExitBadUsage;

@@ -99,7 +99,9 @@ def test_it_speaks_tls_with_a_certificate(cluster):
     flags = ["--tls-cert", files / "cert.pem", "--tls-key", files / "key.pem"]
     with serving(cluster.address, cluster.dir.parent / "ana", *flags) as server:
         assert server.url.startswith("https://127.0.0.1:")
-        request = urllib.request.Request(f"{server.url}/zarr/public/sst/c/1/0", None, server.headers)
+        request = urllib.request.Request(
+            f"{server.url}/zarr/public/sst/c/1/0", None, server.headers
+        )
         trust = ssl.create_default_context(cafile=files / "ca.pem")
         with urllib.request.urlopen(request, context=trust) as reply:
             assert reply.read() == CELLS[1].tobytes()

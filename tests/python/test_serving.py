@@ -155,7 +155,9 @@ def test_the_netcdf_tools_read_a_forecast(server, forecast, tmp_path):
     assert alike("ncdump", "-t", "-v", "time,wind", cut=lambda text: text.split("data:")[1])
     assert alike("cdo", "-s", "outputtab,date,time,lat,lon,value", "-selname,sst,wind")
     for source, target in ((url, "got.nc"), (file, "want.nc")):
-        tool("ncks", "-v", "sst,wind", "-d", "time,1,3,2", "-d", "lon,2,5", source, tmp_path / target)
+        tool(
+            "ncks", "-v", "sst,wind", "-d", "time,1,3,2", "-d", "lon,2,5", source, tmp_path / target
+        )
     got, want = (of_netcdf(tmp_path / target)["variables"] for target in ("got.nc", "want.nc"))
     assert all(got[variable] == want[variable] for variable in ("sst", "wind", "lat", "lon"))
 
@@ -203,7 +205,10 @@ def test_names_stay_text(server, store, name, odd):
     path = quote(group.name)
     for version in (2, 3):
         assert server.tensorstore(f"/zarr/{path}/{quote(odd)}", version)[7].read().result() == 7
-    assert odd in json.loads(server.get(f"/zarr/{path}/zarr.json")[1])["consolidated_metadata"]["metadata"]
+    assert (
+        odd
+        in json.loads(server.get(f"/zarr/{path}/zarr.json")[1])["consolidated_metadata"]["metadata"]
+    )
     store.rename(group.name, f"{name}/plain")
     with server.netcdf(f"/dap/{name}/plain") as file:
         (variable,) = file.variables.values()
@@ -302,7 +307,17 @@ def test_a_reply_that_fails_halfway_is_an_error(server, store, name):
 
 def test_bad_requests_get_messages(server, ocean):
     name = ocean.name
-    for constraint in ("[6]", "[2:1]", "[0:0:1]", "[0][0][0][0]", "[-1]", "&x>1", "[", "x", f"[0],{name}[1]"):
+    for constraint in (
+        "[6]",
+        "[2:1]",
+        "[0:0:1]",
+        "[0][0][0][0]",
+        "[-1]",
+        "&x>1",
+        "[",
+        "x",
+        f"[0],{name}[1]",
+    ):
         status, body = server.get(f"/dap/{name}.dods?{name}{constraint}")
         assert status == 400 and body.startswith(b"Error {")
     for key in ("c/3/0/0", "c/0/0", "0.0.0.0", "c"):

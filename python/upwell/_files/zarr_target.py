@@ -141,7 +141,10 @@ def write(
     """
     groups = {} if root.lone else dict(root.walk())
     group_attrs = {path: plain(_attributes.decode(g.attributes)) for path, g in groups.items()}
-    settings = {path: {"shape": source.shape, "chunks": source.chunks} | array_settings(source) for path, source in arrays.items()}
+    settings = {
+        path: {"shape": source.shape, "chunks": source.chunks} | array_settings(source)
+        for path, source in arrays.items()
+    }
     layout = hashlib.sha256(repr((group_attrs, settings)).encode()).hexdigest()
     store, created = work / "data", work / f"{layout}.created"
     with warnings.catch_warnings(action="ignore", category=UnstableSpecificationWarning):

@@ -42,7 +42,13 @@ def _parser() -> argparse.ArgumentParser:
     add = parser.add_argument
     add("--cluster", metavar="HOST:PORT", help="default: UPWELL_CLUSTER")
     add("--credentials", metavar="DIR", help="to check the cluster; callers never get its rights")
-    add("--listen", type=address, default=DEFAULT_ADDRESS, metavar="HOST:PORT", help="default: %(default)s")
+    add(
+        "--listen",
+        type=address,
+        default=DEFAULT_ADDRESS,
+        metavar="HOST:PORT",
+        help="default: %(default)s",
+    )
     add("--tls-cert", metavar="FILE", help="this server's certificate chain; needed off loopback")
     add("--tls-key", metavar="FILE", help="its private key, unless that is in the same file")
     add("--timeout", type=float, default=30, metavar="SECONDS", help="to wait for the cluster")
@@ -84,7 +90,8 @@ def _serve(options: argparse.Namespace) -> int:
     from upwell._serving import server
 
     tls = _tls(options.tls_cert, options.tls_key)
-    listener = _listen(*options.listen, has_tls=tls is not None)
+    host, port = options.listen
+    listener = _listen(host, port, has_tls=tls is not None)
     # Read-ahead would keep cells for every caller, whose requests are spread over the workers.
     endpoint = connect(
         options.cluster, timeout=options.timeout, credentials=options.credentials, read_ahead=0

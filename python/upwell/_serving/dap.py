@@ -4,7 +4,7 @@ import contextlib
 import math
 import re
 from collections.abc import Callable, Generator, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 from urllib.parse import unquote
 
@@ -48,12 +48,12 @@ class _Selected:
 class _Dataset:
     """A group's own arrays, or one array, with their coordinates from the groups above."""
 
-    def __init__(self, session: Session, name: str, published: bool) -> None:
-        self.root, self.top = gather(session, name, levels=1)
-        self.steps = Steps.of(self.root) if published else Steps()
+    def __init__(self, query: Query, name: str) -> None:
+        self.root, self.top = gather(query.session, name, levels=1)
+        self.steps = Steps.of(self.root) if query.published else Steps()
         arrays = self.root.ordered_arrays()
         self.variables = {
-            spelled: Variable(arrays[last], self.steps.shape(arrays[last]))
+            spelled: Variable(arrays[last], self.steps.shape(arrays[last]), query.from_netcdf)
             for spelled, last in variable_names(arrays).items()
         }
 
@@ -76,7 +76,9 @@ class _Dataset:
             raise InvalidArgument(f"expected a constraint like sst[0:9][0:2:99], but got {text!r}")
         name = match[1] if match[1] in self.variables else escaped(unquote(match[1]))
         if (variable := self.variables.get(name)) is None:
-            raise InvalidArgument(f"{self.root.name!r} has no variable {name!r}; its .dds lists them")
+            raise InvalidArgument(
+                f"{self.root.name!r} has no variable {name!r}; its .dds lists them"
+            )
         if variable.refusal:
             raise InvalidArgument(f"{name!r} cannot be served: {variable.refusal}; read it as Zarr")
         taken = [*map(range, variable.shape)]
@@ -117,8 +119,7 @@ class _Dataset:
         if dim := next(self._unlimited(), None):
             tables.append(("DODS_EXTRA", attribute_lines({"Unlimited_Dimension": escaped(dim)})))
         return b"Attributes {\n%b}\n" % b"".join(
-            b"    %b {\n%b    }\n" % (name.encode(), b"".join(lines))
-            for name, lines in tables
+            b"    %b {\n%b    }\n" % (name.encode(), b"".join(lines)) for name, lines in tables
         )
 
     def check(self, selection: list[_Selected]) -> int:
@@ -140,7 +141,9 @@ class _Dataset:
             if shape:
                 yield one.cells.to_bytes(4) * (1 if variable.is_text else 2)
             array = open_array(variable.info.id)
-            for box in boxes(shape, grown([1] * len(shape), shape, variable.cell_bytes, BLOCK_BYTES)):
+            for box in boxes(
+                shape, grown([1] * len(shape), shape, variable.cell_bytes, BLOCK_BYTES)
+            ):
                 part = [taken[span] for taken, span in zip(one.taken, box, strict=True)]
                 yield variable.encode(np.asarray(array[index_of(variable.whole(part))]))
 
@@ -158,7 +161,7 @@ def _in_snapshot(query: Query, name: str, live: _Dataset) -> Generator[Any, None
     top = live.root.arrays[name.rpartition("/")[2]].id if live.root.lone else 0
     session = query.session.frozen(top, "" if top else live.top, None)
     try:
-        dataset = _Dataset(session, name, query.published)
+        dataset = _Dataset(replace(query, session=session), name)
         selection = dataset.select(query.constraint)
         dataset.check(selection)
         yield from dataset.data(selection, lambda array: Array(session, session.open_array(array)))
@@ -170,9 +173,9 @@ def _in_snapshot(query: Query, name: str, live: _Dataset) -> Generator[Any, None
 def _data(query: Query, name: str, dataset: _Dataset) -> Reply:
     selection = dataset.select(query.constraint)
     is_small = dataset.check(selection) <= BLOCK_BYTES
-    if is_small and len(selection) == 1 and not query.published:
-        if parts := _in_one_read(query.session, dataset, selection[0]):
-            return Reply("application/octet-stream", parts)
+    is_simple = is_small and len(selection) == 1 and not query.published
+    if is_simple and (parts := _in_one_read(query.session, dataset, selection[0])):
+        return Reply("application/octet-stream", parts)
     rest, start, size = _in_snapshot(query, name, dataset), [], 0
     for part in rest:
         start.append(part)
@@ -185,7 +188,7 @@ def answer(query: Query) -> Reply:
     name, _, request = query.path.rpartition(".")
     if not name or request not in ("dds", "das", "dods"):
         raise NotFound("give /dap/NAME to an OPeNDAP client, or add .dds, .das or .dods to it")
-    dataset = _Dataset(query.session, name, query.published)
+    dataset = _Dataset(query, name)
     if request == "dods":
         return _data(query, name, dataset)
     if request == "das":

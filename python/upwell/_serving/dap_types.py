@@ -60,7 +60,9 @@ def _inexact(cells: NDArray[Any]) -> NDArray[np.bool_]:
     """Which 64-bit integers no float64 equals."""
     floats = cells.astype(np.float64)
     with np.errstate(invalid="ignore"):
-        return np.asarray((floats.astype(cells.dtype) != cells) | (floats >= np.iinfo(cells.dtype).max))
+        return np.asarray(
+            (floats.astype(cells.dtype) != cells) | (floats >= np.iinfo(cells.dtype).max)
+        )
 
 
 class _Recorder(dict[str, Any]):
@@ -90,7 +92,11 @@ def attribute_lines(attrs: Mapping[str, Any]) -> Iterator[bytes]:
         else:
             items = [value] if isinstance(value, str | bytes) else list(value) or [""]
             kind, text = "String", b", ".join(map(quoted, items))
-        yield b"        %b %b %b;\n" % (kind.encode(), escaped(key).encode(), text)
+        yield b"        %b %b %b;\n" % (
+            kind.encode(),
+            escaped(key).replace("%2E", ".").encode(),
+            text,
+        )
 
 
 @dataclass(frozen=True)
@@ -99,6 +105,7 @@ class Variable:
 
     info: _native.ArrayInfo
     stored_shape: tuple[int, ...]
+    for_netcdf: bool  # Its client alone takes a backslash in a value for an escape.
 
     @functools.cached_property
     def source(self) -> Described:
@@ -169,9 +176,6 @@ class Variable:
             value = np.asarray(attrs[key])
             if value.dtype == self._exported_as:
                 attrs[key] = value.view(self._counted_as).astype(self.wire)
-            elif key in MARKER_KEYS and (cells := markers({key: value}, self._exported_as)).size:
-                if key == "_FillValue" or self.wire.kind == "f" != self._exported_as.kind:
-                    attrs[key] = cells.view(self._counted_as).astype(self.wire)
         yield from attribute_lines(attrs)
 
     def _text_attributes(self, attrs: dict[str, Any]) -> Iterator[bytes]:
@@ -183,10 +187,9 @@ class Variable:
             attrs["_Encoding"] = "utf-8"
             if "_FillValue" in attrs:  # That of characters can only be one character.
                 attrs.setdefault("missing_value", attrs.pop("_FillValue"))
-        yield from attribute_lines(attrs)
-        yield b"        DODS {\n"
-        yield from attribute_lines({"strlen": np.array(width), "dimName": escaped(dim)})
-        yield b"        }\n"
+        yield from attribute_lines(
+            attrs | {"DODS.strlen": np.array(width), "DODS.dimName": escaped(dim)}
+        )
 
     def whole(self, taken: list[range]) -> list[range]:
         """The stored cells behind those of the variable."""
@@ -214,6 +217,8 @@ class Variable:
         texts = [t.encode() if isinstance(t, str) else t for t in cells.ravel().tolist()]
         if any(b"\0" in text for text in texts):
             raise self._cannot_hold("text with a NUL inside, where DAP2's clients would cut it")
+        if self.for_netcdf:
+            texts = [text.replace(b"\\", b"\\\\") for text in texts]
         return b"".join(len(t).to_bytes(4) + t + bytes(-len(t) % 4) for t in texts)
 
     def _cannot_hold(self, what: str) -> InvalidArgument:

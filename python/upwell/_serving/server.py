@@ -47,13 +47,17 @@ class _Target:
     snapshot: str | None
     protocol: str
     path: str
+    constraint: str
+    from_netcdf: bool
 
     @classmethod
-    def of(cls, raw_path: str) -> "_Target | None":
+    def of(cls, request: web.BaseRequest) -> "_Target | None":
+        raw_path, _, constraint = request.raw_path.partition("?")
         if (match := _ADDRESS.fullmatch(raw_path)) is None:
             return None
         path = re.sub("/+", "/", unquote(match[4])).lstrip("/")  # No name has an empty part.
-        return cls(bool(match[1]), match[2] and unquote(match[2]), match[3], path)
+        snapshot, agent = match[2] and unquote(match[2]), request.headers.get("User-Agent", "")
+        return cls(bool(match[1]), snapshot, match[3], path, constraint, agent.startswith("oc"))
 
 
 def _token(request: web.BaseRequest) -> str:
@@ -67,13 +71,15 @@ def _token(request: web.BaseRequest) -> str:
         raise callers.UnknownCaller(
             "send your token, as a Bearer header or as the password of Basic authentication"
         ) from None
-    return (basic.password or basic.login).strip()
+    return str(basic.password or basic.login).strip()
 
 
-def _answer(endpoint: Endpoint, token: str, target: _Target, constraint: str) -> Reply:
+def _answer(endpoint: Endpoint, token: str, target: _Target) -> Reply:
     def use(session: Session) -> Reply:
         protocol = zarr_store.answer if target.protocol == "zarr" else dap.answer
-        return protocol(Query(session, target.path, constraint, target.published))
+        return protocol(
+            Query(session, target.path, target.constraint, target.published, target.from_netcdf)
+        )
 
     live = callers.session_for(endpoint, token)
     return use(live) if target.snapshot is None else callers.in_snapshot(live, target.snapshot, use)
@@ -111,14 +117,15 @@ class _Server:
 
     async def handle(self, request: web.BaseRequest) -> web.StreamResponse:
         if request.method not in ("GET", "HEAD"):
-            raise web.HTTPMethodNotAllowed(request.method, ["GET", "HEAD"], text="It is read-only.\n")
-        raw_path, _, constraint = request.raw_path.partition("?")
-        if (target := _Target.of(raw_path)) is None:
+            raise web.HTTPMethodNotAllowed(
+                request.method, ["GET", "HEAD"], text="It is read-only.\n"
+            )
+        if (target := _Target.of(request)) is None:
             raise web.HTTPNotFound(text="Datasets are at /zarr/NAME and /dap/NAME.\n")
         async with self._turns:
             try:
                 token = _token(request)
-                reply = await asyncio.to_thread(_answer, self._endpoint, token, target, constraint)
+                reply = await asyncio.to_thread(_answer, self._endpoint, token, target)
             except Exception as error:
                 return _failure(request, target, error)
             return await _send(request, target, reply)
@@ -129,7 +136,7 @@ async def _send(request: web.BaseRequest, target: _Target, reply: Reply) -> web.
     parts, rest = [memoryview(part) for part in reply.start], reply.rest
     if rest is None:
         response.content_length = sum(map(len, parts))
-    if target.path.endswith(".dods") and _is_netcdf(request):
+    if target.path.endswith(".dods") and target.from_netcdf and request.keep_alive:
         # After a 200, netCDF's client takes a reply that was cut short for a whole one, and returns
         # cells that it never got. It fails only on a reset, and only after another status.
         response.set_status(203)
@@ -163,10 +170,6 @@ async def _write_all(response: web.StreamResponse, parts: list[memoryview], rest
         finally:
             made = await coming if coming else None
         parts = [] if made is None else [memoryview(made)]
-
-
-def _is_netcdf(request: web.BaseRequest) -> bool:
-    return request.keep_alive and request.headers.get("User-Agent", "").startswith("oc")
 
 
 def _reset_on_close(request: web.BaseRequest) -> None:

@@ -17,6 +17,7 @@ class Query:
     path: str  # What follows /zarr/ or /dap/, decoded.
     constraint: str  # What follows the "?", as it was sent.
     published: bool
+    from_netcdf: bool  # Whether the client is the netCDF library.
 
 
 @dataclass(frozen=True)

@@ -3,6 +3,7 @@
 Chunks are not compressed. Every chunk exists: "not found" would tell a client to use the fill.
 """
 
+import base64
 import functools
 import gzip
 import json
@@ -29,7 +30,7 @@ from upwell.errors import InvalidArgument, LimitExceeded, NotFound, OutOfRange, 
 
 MAX_CONSOLIDATED_ARRAYS = 5_000
 MAX_REMEMBERED_CODINGS = 256
-# No client can decode this. GDAL takes an empty body for fill, and the start of a long one for cells.
+# No client can decode this. GDAL takes an empty body for fill, and a long one for cells.
 NOT_A_CHUNK = b"!"
 _GZIP = {"level": 1}
 _DOCUMENTS = ("zarr.json", ".zarray", ".zattrs", ".zgroup", ".zmetadata")
@@ -57,6 +58,13 @@ class _Coding(Described):
         return isinstance(other, _Coding) and self._key == other._key
 
 
+def _from_json(fill: Any) -> Any:
+    """Undoes how an export writes a _FillValue."""
+    if isinstance(fill, list):
+        return complex(*map(_from_json, fill))
+    return np.frombuffer(base64.b64decode(fill), "<f8")[0] if isinstance(fill, str) else fill
+
+
 @dataclass(frozen=True)
 class _Form:
     """How an array is shown, apart from its shape and chunks."""
@@ -80,11 +88,8 @@ class _Form:
         """Here xarray masks the cells that equal the fill, so that is the _FillValue or nothing."""
         attrs, dtype = dict(self.settings["attributes"]), self.settings["dtype"]
         fill = self.settings["fill_value"]
-        if attrs.pop("_FillValue", None) is not None and not self.as_floats:
-            marks = self.source.attrs
-            fill = np.ravel(marks.get("_FillValue", marks.get("missing_value")))[0]
-        elif self.as_floats:
-            fill = np.nan
+        if "_FillValue" in attrs:
+            fill = _from_json(attrs.pop("_FillValue"))
         elif self.source.dtype.kind != "f" or fill == fill:
             fill = None
         if (dims := self.settings["dimension_names"]) or not shape_of(self.source.spec):
