@@ -12,10 +12,28 @@ reads the log afresh at every start.
 | --- | --- |
 | Compare with the positions in the journal's frames | It needs no new file. But pieces leave the journal once they are archived, so an idle cluster would have no evidence, and edits of the catalog leave none at all. |
 | Sync the position before a commit is acknowledged | It leaves no gap, but adds a third sync to the two that every write waits for in turn. |
-| **Sync the position soon after each batch** | Chosen. Nothing waits for it. It misses only a rollback of the last 100 ms before every node crashed. |
+| Sync the position soon after each batch | The first choice. Nothing waits for it, but it missed a rollback of the last 100 ms before every node crashed. An unsynced slot cut that to a few milliseconds. |
+| **That, and the committer writes its position, unsynced, before it answers** | Chosen. A write to one sector waits for no flush. It closes the gap for every crash that leaves the drive's cache, and so for power cuts too on drives with a protected cache. Edits of the catalog are rare, and wait for a sync. |
+| Sync "about to append batch N" beside the append | It adds no wait. But a committer that dies in an append, and finds another's batch N when it returns, cannot tell that ordinary event from a rollback. |
+| Notice that etcd has restarted, by its term | A copy of its directories is just what a power cut at that instant would have left. Both start a new term. |
 | Have the node that notices poison the log, so that all stop | One forgotten machine with a newer disk would then take down a cluster that was restored on purpose, disks and all. |
 
 These were reasoned about, not built and timed.
+
+## What remains, and why
+
+Take two histories. In the first, a write is staged, and all machines lose power just before its commit
+reaches etcd. In the second, the commit is logged and acknowledged, the power fails, and etcd is put back to
+just before the commit. Unless something durable was written outside etcd between the append and the answer,
+every disk is the same in both. The first is an ordinary power cut, after which the cluster must start. So
+only a third sync, after the other two, can make a node stop in the second.
+
+What the disks do show in both is a piece with no verdict. A node reports those that it found at its start,
+when they expire, so the loss is not silent. It does not keep them: a piece names its chunk, but its box and
+its place in the order were only in the lost record, so nothing could put its cells back. A node that stays
+down until they have expired cannot tell them from archived pieces, and says nothing.
+
+The committer waits at most a quarter of a timeout for its own disk. One sick disk must not stop all commits.
 
 ## Length is not enough
 

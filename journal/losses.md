@@ -92,13 +92,6 @@ settled newest first, since an image from an older index would otherwise pass fo
 hidden. One case is left: a remnant that was mended only in part cannot be told from its earlier self. That
 would take a sum over the blocks' sizes in the log.
 
-## The bookmark's lag
-
-A node synced its place in the log at most every 100 ms, so a rollback of just that much went unnoticed after
-a crash of all nodes. Closing the gap wholly takes a third sync before each commit is acknowledged, on every
-node that is to notice. Instead, a third slot is written at once and never waited for. That leaves a few
-milliseconds, unless a power cut also empties the drive's cache.
-
 ## What still pins
 
 A shard whose folder in the archive refuses writes keeps the log from being trimmed, because its commits

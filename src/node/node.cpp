@@ -231,8 +231,8 @@ class Node {
   PulseKeeper pulse_{log_, archive_, appender_};
   Checkpointer checkpointer_{log_,   options_,   world_.runtime, archive_,
                              pulse_, world_.log, appender_};
-  CommitService commits_{log_,   options_,  world_.runtime, pacer_,  barriers_,
-                         relay_, appender_, checkpointer_,  leases_, counters_};
+  CommitService commits_{log_,      options_,  world_.runtime, pacer_,  barriers_, relay_,
+                         appender_, bookmark_, checkpointer_,  leases_, counters_};
   AdminService admin_{log_, options_, barriers_, appender_, mover_, checkpointer_};
   SnapshotExpiry snapshot_expiry_{log_, options_, world_.runtime, appender_};
   MemberService members_{log_, barriers_, appender_, election_, mover_, checkpointer_};

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "client/write.h"
 #include "scenarios/scenario.h"
 
 namespace upwell::sim {
@@ -28,6 +29,25 @@ class OldLog : public testing::Test {
       EXPECT_THAT(machine.last_exit.message(), HasSubstr("has gone backwards"));
       EXPECT_THAT(machine.last_exit.message(), HasSubstr(evidence));
     }
+  }
+
+  // Runs `commit` twice. At the instant of the second answer all nodes die, and etcd forgets it.
+  // Gives the committer's machine.
+  Machine& ForgetLastCommit(const std::function<Future<Status>()>& commit, bool power_cut) {
+    cluster_.archive.conditions.away = true;  // So that it tells nothing.
+    Machine& committer = scenario_.Committer();
+    for (Machine& machine : cluster_.machines) machine.disk.conditions.latency = {20ms, 20ms};
+    EXPECT_TRUE(scenario_.Await(commit()).ok());
+    const SimLogStore::Contents all_but_one = cluster_.log.Copy();
+    EXPECT_TRUE(scenario_.Await(commit()).ok());
+    for (Machine& machine : cluster_.machines) {
+      cluster_.Kill(machine, 1ms);
+      if (power_cut) machine.disk.LoseUnsynced();
+      machine.disk.conditions = {};
+    }
+    cluster_.log.Restore(all_but_one);
+    scenario_.world.RunFor(5s);
+    return committer;
   }
 
   // The others, with disks as old as the log, go on for that long. Then the first node returns.
@@ -71,6 +91,48 @@ TEST_F(OldLog, IsNoticedThoughItLacksOnlyTheWriteJustBeforeAllNodesDied) {
   for (Machine& machine : cluster_.machines) cluster_.Kill(machine, 1ms);
   cluster_.log.Restore(all_but_one);
   ExpectAllStop("it ends at batch");
+}
+
+TEST_F(OldLog, IsNoticedThoughAllNodesDiedAsTheWriteWasAcknowledged) {
+  const auto write = [this] { return scenario_.Write(user_, scenario_.one_chunk); };
+  EXPECT_THAT(ForgetLastCommit(write, /*power_cut=*/false).last_exit.message(),
+              HasSubstr("has gone backwards"));
+}
+
+TEST_F(OldLog, IsNoticedThoughThePowerFailedAsAnEditWasAcknowledged) {
+  const Transaction edit{
+      .edits = {edit::SetAttributes{.array = scenario_.array.id, .set = {{"title", "1"}}}}};
+  const auto commit = [&]() -> Task<Status> {
+    co_return (co_await Commit(*user_.client, edit)).status();
+  };
+  const auto start = [&] { return Scenario::Start(user_, commit()); };
+  EXPECT_THAT(ForgetLastCommit(start, /*power_cut=*/true).last_exit.message(),
+              HasSubstr("has gone backwards"));
+}
+
+TEST_F(OldLog, AWriteThatNoBookmarkKeptThroughAPowerCutIsReportedByBothOfItsNodes) {
+  cluster_.archive.conditions.away = true;
+  const SimLogStore::Contents before = cluster_.log.Copy();
+  std::vector<FileImage> bookmarks;
+  for (Machine& machine : cluster_.machines) bookmarks.push_back(machine.disk.file("log-bookmark"));
+  ASSERT_TRUE(scenario_.Await(scenario_.Write(user_, scenario_.one_chunk)).ok());
+  PowerOffAll(1ms);
+  for (Machine& machine : cluster_.machines) {
+    machine.disk.file("log-bookmark") = bookmarks[machine.index];
+  }
+  cluster_.log.Restore(before);
+  cluster_.archive.conditions.away = false;
+  scenario_.world.RunFor(2 * NodeOptions().write_window);
+  scenario_.AwaitWhole();
+  EXPECT_EQ(scenario_.testbed.node_counters["unfinished_chunks"], 2);
+}
+
+TEST_F(OldLog, APowerCutAloneReportsNoAcknowledgedWrite) {
+  ASSERT_TRUE(scenario_.Await(scenario_.Write(user_, scenario_.one_chunk)).ok());
+  PowerOffAll(1ms);
+  scenario_.world.RunFor(2 * NodeOptions().write_window);
+  scenario_.AwaitWhole();
+  EXPECT_EQ(scenario_.testbed.node_counters["unfinished_chunks"], 0);
 }
 
 TEST_F(OldLog, StopsNodesThatAreRunning) {

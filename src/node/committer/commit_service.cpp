@@ -135,8 +135,14 @@ Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& request
   }
   if (!outcome->status.ok())
     co_return Verdict(pb::CommitResponse::VERDICT_REFUSED, outcome->status);
-  if (EditsCatalog(request) && !Sabotaged("skip-settle")) {
+  // Should etcd be put back, this disk must know better. An edit leaves no piece that could tell of
+  // it after a power cut, so it is worth a sync.
+  const Duration patience = options_.failure_timeout / 4;
+  if (!EditsCatalog(request)) {
+    co_await bookmark_.AwaitWritten(patience);
+  } else if (!Sabotaged("skip-settle")) {
     Scope settling;
+    settling.Spawn(bookmark_.AwaitSynced(patience));
     settling.Spawn(leases_.AwaitEndedEverywhere(request, outcome->version, before.get()));
     co_await relay_.AwaitAllMembers(log_.state().last_batch);
     co_await settling.Join();

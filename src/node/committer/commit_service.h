@@ -10,6 +10,7 @@
 #include "node/common/options.h"
 #include "node/common/pacer.h"
 #include "node/lease/reader_leases.h"
+#include "node/replica/log_bookmark.h"
 #include "node/replica/log_view.h"
 #include "node/replica/relay.h"
 #include "rpc/call.h"
@@ -22,8 +23,8 @@ namespace upwell {
 class CommitService {
  public:
   CommitService(const LogView& log, const NodeOptions& options, Runtime& runtime, Pacer& pacer,
-                Barriers& barriers, Relay& relay, Appender& appender, Checkpointer& checkpointer,
-                ReaderLeases& leases, Counters& counters)
+                Barriers& barriers, Relay& relay, Appender& appender, LogBookmark& bookmark,
+                Checkpointer& checkpointer, ReaderLeases& leases, Counters& counters)
       : log_(log),
         options_(options),
         runtime_(runtime),
@@ -31,6 +32,7 @@ class CommitService {
         barriers_(barriers),
         relay_(relay),
         appender_(appender),
+        bookmark_(bookmark),
         checkpointer_(checkpointer),
         leases_(leases),
         times_(counters, "commit") {}
@@ -52,6 +54,7 @@ class CommitService {
   Barriers& barriers_;
   Relay& relay_;
   Appender& appender_;
+  LogBookmark& bookmark_;
   Checkpointer& checkpointer_;
   ReaderLeases& leases_;
   Histogram times_;

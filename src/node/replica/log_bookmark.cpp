@@ -16,7 +16,7 @@ constexpr std::int64_t kSyncedSlots = 2;
 // A third is written at once, and never waits for a sync, which would slow the journal's. It
 // outlives the process, and also the machine unless the drive loses its cache.
 constexpr std::int64_t kUnsyncedSlot = kSyncedSlots;
-// No commit waits for the bookmark, so after a crash it may lag by this much.
+// Unless a commit waits for it, the bookmark may lag by this much.
 constexpr Duration kGapBetweenSyncs = 100ms;
 constexpr Duration kGapBetweenWrites = 2ms;
 
@@ -35,6 +35,13 @@ Status LogWentBackwards(std::string_view evidence) {
                "discard etcd's data and run `upwell recover`",
                evidence);
 }
+
+LogBookmark::LogBookmark(const LogView& log, Runtime& runtime, Disk& disk)
+    : log_(log),
+      runtime_(runtime),
+      disk_(disk),
+      written_{&LogBookmark::SaveUnsynced, kGapBetweenWrites},
+      synced_{&LogBookmark::Save, kGapBetweenSyncs} {}
 
 Task<Status> LogBookmark::Load() {
   const auto files = co_await disk_.List();
@@ -94,15 +101,15 @@ Status LogBookmark::Check() const {
 
 Task<> LogBookmark::Run() {
   Scope syncing;
-  syncing.Spawn(Follow(kGapBetweenSyncs, &LogBookmark::Save));
-  co_await Follow(kGapBetweenWrites, &LogBookmark::SaveUnsynced);
+  syncing.Spawn(Follow(synced_));
+  co_await Follow(written_);
 }
 
-Task<> LogBookmark::Follow(Duration gap, Task<Status> (LogBookmark::*save)(Place)) {
+Task<> LogBookmark::Follow(Track& track) {
   Place place = IsOfThisLog() ? *loaded_ : Place{};
   const LogState& state = log_.state();
-  for (std::uint64_t saved = place.batch;;) {
-    while (state.last_batch == saved) co_await log_.NextBatch();
+  for (;;) {
+    while (state.last_batch == track.saved_batch) co_await log_.NextBatch();
     place.cluster_id = state.found.cluster_id();
     place.life = state.found.life();
     place.era = state.found.era();
@@ -112,9 +119,25 @@ Task<> LogBookmark::Follow(Duration gap, Task<Status> (LogBookmark::*save)(Place
       place.node = Raw(self->second.node);
       place.member = Raw(self->first);
     }
+    track.saving_since = Now();
     // The journal reports a disk that fails.
-    if ((co_await (this->*save)(place)).ok()) saved = place.batch;
-    co_await Sleep(saved == place.batch ? gap : kGapBetweenSyncs);
+    track.failing = !(co_await (this->*track.save)(place)).ok();
+    track.saving_since.reset();
+    if (!track.failing) track.saved_batch = place.batch;
+    track.tried.NotifyAll();
+    if (track.failing) {
+      co_await Sleep(kGapBetweenSyncs);
+    } else if (track.awaited_batch <= track.saved_batch) {
+      co_await track.awaited.Wait(Now() + track.gap);
+    }
+  }
+}
+
+Task<> LogBookmark::Await(Track& track, Duration patience) {
+  const std::uint64_t batch = track.awaited_batch = log_.state().last_batch;
+  if (track.saved_batch < batch) track.awaited.NotifyAll();
+  while (track.saved_batch < batch && !track.failing &&
+         co_await track.tried.Wait(track.saving_since.value_or(Now()) + patience)) {
   }
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/signal.h"
 #include "node/replica/log_view.h"
 #include "runtime/disk.h"
 #include "runtime/runtime.h"
@@ -26,8 +27,7 @@ class LogBookmark {
     std::uint64_t batch_checksum = 0;
   };
 
-  LogBookmark(const LogView& log, Runtime& runtime, Disk& disk)
-      : log_(log), runtime_(runtime), disk_(disk) {}
+  LogBookmark(const LogView& log, Runtime& runtime, Disk& disk);
 
   // Call before the log is read. Fails on a format that it does not know.
   Task<Status> Load();
@@ -39,10 +39,28 @@ class LogBookmark {
   // Moves the bookmark along with the log. Requires that `Check` passed.
   Task<> Run();
 
+  // These wait until the bookmark has reached the log's present end. What is written outlives
+  // anything but the loss of the drive's cache, and what is synced outlives that too. They do not
+  // wait for a disk that is failing, or has kept a save waiting for `patience`.
+  Task<> AwaitWritten(Duration patience) { return Await(written_, patience); }
+  Task<> AwaitSynced(Duration patience) { return Await(synced_, patience); }
+
  private:
+  // One way of saving the place, and how far it has come.
+  struct Track {
+    Task<Status> (LogBookmark::*save)(Place);
+    Duration gap;  // Between saves that nobody waits for.
+    std::uint64_t saved_batch = 0;
+    std::uint64_t awaited_batch = 0;
+    std::optional<MonotonicTime> saving_since = std::nullopt;
+    bool failing = false;
+    Signal awaited = {};
+    Signal tried = {};
+  };
+
   bool IsOfThisLog() const;
-  // Calls `save` whenever the log has grown, but rests for `gap` after each call.
-  Task<> Follow(Duration gap, Task<Status> (LogBookmark::*save)(Place));
+  Task<> Follow(Track& track);
+  Task<> Await(Track& track, Duration patience);
   Task<Status> Save(Place place);
   Task<Status> SaveUnsynced(Place place);
   Task<Status> Write(std::int64_t slot, Place place);
@@ -54,6 +72,8 @@ class LogBookmark {
   std::optional<Place> loaded_;
   bool batch_differs_ = false;
   std::int64_t next_slot_ = 0;  // Never the one that holds the newest place.
+  Track written_;
+  Track synced_;
 };
 
 // What a node says as it stops. `evidence` says how it knows.

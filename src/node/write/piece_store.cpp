@@ -64,6 +64,7 @@ Task<Status> PieceStore::Recover() {
     piece = over ? Release(piece) : std::next(piece);
   }
   ReleaseExpiredIntents();
+  for (auto& [key, held] : held_) held.from_earlier_run = true;
   co_return Status();
 }
 
@@ -180,13 +181,40 @@ void PieceStore::ReleaseExpiredIntents() {
   std::vector<WriteId> writes;
   for (const auto& [id, count] : intents_of_write_) writes.push_back(id);
   std::ranges::sort(writes);
+  std::set<ChunkKey> unfinished;
   for (const WriteId id : writes) {
     for (auto piece = held_.lower_bound({.write = id});
          piece != held_.end() && piece->first.write == id;) {
       const Held& held = piece->second;
       const bool expired = held.committed == Version{} && held.staged_at < log_.state().horizon;
+      if (expired && held.from_earlier_run) unfinished.insert(piece->first.chunk);
       piece = expired ? Release(piece) : std::next(piece);
     }
+  }
+  ReportUnfinished(unfinished);
+}
+
+// Their writer has most likely died with this node. But no disk can tell that from a commit that
+// etcd lost just before a power cut.
+void PieceStore::ReportUnfinished(const std::set<ChunkKey>& chunks) {
+  std::map<ArrayId, std::vector<ChunkKey>> by_array;
+  for (const ChunkKey& chunk : chunks) by_array[chunk.array].push_back(chunk);
+  for (const auto& [id, keys] : by_array) {
+    const auto array = log_.state().catalog->Find(id);
+    if (array == nullptr) continue;
+    Box hull = array->layout->BoxOf(keys.front());
+    for (const ChunkKey& key : keys) {
+      const Box box = array->layout->BoxOf(key);
+      for (int dim = 0; dim < box.rank(); ++dim) {
+        hull[dim] = {std::min(hull[dim].start, box[dim].start),
+                     std::max(hull[dim].stop, box[dim].stop)};
+      }
+    }
+    counters_["unfinished_chunks"] += std::ssize(keys);
+    spdlog::warn(
+        "writes to {} chunk(s) of {:?} within {} were under way when this node last stopped, and "
+        "the log does not have them. If etcd was put back to an earlier copy, write them again",
+        keys.size(), array->spec.name, ToString(hull));
   }
 }
 

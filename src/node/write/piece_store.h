@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "base/counters.h"
 #include "node/common/options.h"
@@ -90,6 +91,7 @@ class PieceStore {
     Version committed{};  // Zero for an intent.
     ShardId shard{};      // Known once it is committed.
     bool damaged = false;
+    bool from_earlier_run = false;
     std::unique_ptr<InMemory> in_memory = nullptr;
   };
   using HeldMap = absl::btree_map<PieceKey, Held>;
@@ -105,6 +107,7 @@ class PieceStore {
   HeldMap::iterator Release(HeldMap::iterator piece);
   void ReleaseIf(const std::function<bool(const HeldMap::value_type&)>& unneeded);
   void ReleaseExpiredIntents();
+  void ReportUnfinished(const std::set<ChunkKey>& chunks);
   std::int64_t BookkeepingBytes() const;
   bool IsDone(const HeldMap::value_type& piece) const;
   void ReleaseDone();
