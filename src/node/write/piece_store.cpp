@@ -35,6 +35,7 @@ PieceStore::PieceStore(const LogView& log, const NodeOptions& options, Runtime& 
       disk_(disk),
       pacer_(pacer),
       counters_(counters),
+      unfinished_chunks_(counters["unfinished_chunks"]),
       tiers_(tiers),
       capacity_bytes_(options.disk_bytes / 4 * 3),
       max_committed_pieces_(
@@ -210,7 +211,7 @@ void PieceStore::ReportUnfinished(const std::set<ChunkKey>& chunks) {
                      std::max(hull[dim].stop, box[dim].stop)};
       }
     }
-    counters_["unfinished_chunks"] += std::ssize(keys);
+    unfinished_chunks_ += std::ssize(keys);
     spdlog::warn(
         "writes to {} chunk(s) of {:?} within {} were under way when this node last stopped, and "
         "the log does not have them. If etcd was put back to an earlier copy, write them again",

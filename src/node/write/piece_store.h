@@ -125,6 +125,7 @@ class PieceStore {
   Disk& disk_;
   Pacer& pacer_;
   Counters& counters_;
+  std::int64_t& unfinished_chunks_;
   TierManager& tiers_;
   std::int64_t capacity_bytes_;
   std::int64_t max_committed_pieces_;
