@@ -40,15 +40,32 @@ The slower puts also exposed an older fault. A new checkpoint began once the las
 three intervals, so steady writes could overtake a slow write-back for ever, and no flush ended. The wait
 now counts from the last root, and doubles when a root comes too late.
 
+## Checks in a row prove nothing
+
+The design above passed its S3 test for hours, and then lost an index page in it. The test's endpoint flips between two
+buckets every 50 ms. The check before a put reached the real bucket, the put reached the other, the check after it
+reached the real one, and the read-back reached the other again. All four succeeded. We had believed that the
+read-back closed the window, but no number of separate requests does. The simulator missed it because it swapped
+the archive for whole stretches, and it now also swaps it request by request.
+
+A second gap was known. A copy made since the last pulse passes for the archive, so a root could be logged whose objects
+were only in the copy, and the original then passed again. Reads gave `DataLoss`, and deleting the copy lost the cells.
+
+| Option, weighed on paper | Verdict |
+| --- | --- |
+| More checks, or a pause between them | Less likely, never impossible. |
+| Copy the pulse to the object's name, then upload with `If-Match` | It would also keep strays out of the other bucket. But a server that ignores the condition gives no sign of it. |
+| List the new objects beside the shard's last root | One request, but a shard's first root has nothing before it. |
+| Copy the pulse to a name next to the object's, and list the two | Chosen. A copy is made within one bucket, and so is a listing. |
+| Let each root leave its own mark, which all checks then need | Two nodes could leave theirs in two places, and neither place would pass. |
+| Confirm a root's objects beside a pulse that was stored after them | Chosen. Whatever has that pulse has the objects. |
+
+The log accepts a pulse only if one listing showed it beside the last, so the pulses form one chain. A node asks for a pulse with a
+record, so that a root does not wait 2 s, and one pulse serves all who asked. A put is now two requests. Its confirmation is three more
+on S3 and two in a directory, and runs after the shard has given up its turn and its memory.
+
 ## What is left
 
-A copy made since the last pulse, so at most 2 s old, is the archive for all that S3 or a node that has
-just started can tell. A cluster that is shown one goes on in it, and then refuses the original as the
-older one. Nothing is lost while the copy is kept. On S3, an upload that is under way at the instant of a
-swap can land in the other bucket. It is then repeated, and the stray object stays where it fell.
-
-In such a copy, the objects stored since it was made read as `DataLoss`, where `Unavailable` would be right. A
-pulse after each root would only narrow the window, since the swap can come between an upload and its pulse.
-Closing it takes evidence for each root: an empty object stored after the uploads, a check that all of them are
-beside it, and a check of the last root's before the next update. That is four more requests for each root, and
-a new kind of object for backups, recovery and the collector. It was not built.
+A cluster that is shown a fresh copy on S3, or just as it starts, may move to it for good, and then refuses the original as the older one. The
+copy then has everything. On S3, a request that is under way at the instant of a swap can reach the other bucket. An upload is then
+repeated, and the stray object stays where it fell. A removal can take from a copy an object that the archive itself no longer needs.

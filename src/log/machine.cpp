@@ -34,6 +34,19 @@ Status Damaged(std::uint64_t batch) {
   return Error(Code::kDataLoss, "batch {} of the log is damaged", batch);
 }
 
+// Two committers may each have found the last pulse in a place of their own. Only one goes on.
+Status ApplyPulse(LogState& state, const pb::Pulse& pulse) {
+  const Version position{pulse.position()};
+  if (position == Version{}) {
+    state.pulse_wanted = state.version;
+  } else if (Version{pulse.follows()} == state.pulse && position > state.pulse) {
+    state.pulse = position;
+  } else {
+    return {Code::kOutdated, "another pulse came first"};
+  }
+  return {};
+}
+
 }  // namespace
 
 // Messages are written with any text and to any depth, but parsed only within limits. A change that
@@ -130,8 +143,7 @@ Status LogMachine::ApplyRecord(const pb::Record& record, const CommittedWrite*& 
     case pb::Record::kArchived:
       return AcceptRoot(record.archived());
     case pb::Record::kPulse:
-      state_.pulse = std::max(state_.pulse, Version{record.pulse()});
-      return {};
+      return ApplyPulse(state_, record.pulse());
     case pb::Record::kLosses:
       UPWELL_TRY(ApplyLosses(record.losses(), state_.shards.size(), state_.lost));
       UncoverLost(state_, record.losses());

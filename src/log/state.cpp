@@ -84,6 +84,7 @@ pb::State Encode(const LogState& state) {
   out.set_last_freed(Raw(state.last_freed));
   out.set_recoverable(Raw(state.recoverable));
   out.set_pulse(Raw(state.pulse));
+  out.set_pulse_wanted(Raw(state.pulse_wanted));
   Encode(*state.catalog, out.mutable_catalog());
   state.users.Encode(out.mutable_users());
   for (const auto& [id, node] : state.nodes) {
@@ -124,6 +125,7 @@ Result<LogState> Decode(const pb::State& state) {
                .last_freed = Version{state.last_freed()},
                .recoverable = Version{state.recoverable()},
                .pulse = Version{state.pulse()},
+               .pulse_wanted = Version{state.pulse_wanted()},
                .catalog = std::make_shared<const Catalog>(*std::move(catalog))};
   out.decided.assign(state.decided().begin(), state.decided().end());
   for (const pb::User& user : state.users()) UPWELL_TRY(out.users.Add(user, Version{user.grant()}));

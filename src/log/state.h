@@ -68,6 +68,7 @@ struct LogState {
   Version last_freed{};  // The last record after which the archive may hold less.
   Version recoverable{};
   Version pulse{};  // The newest that the archive is known to hold. See node/archive/markers.h.
+  Version pulse_wanted{};  // Where a node last asked for one.
   std::shared_ptr<const Catalog> catalog = std::make_shared<const Catalog>();
   Users users;
   std::map<NodeId, NodeEntry> nodes;

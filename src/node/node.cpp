@@ -271,7 +271,7 @@ class Node {
                      hot_images_, admission_,      guesses_};
   Warmer warmer_{log_, options_, caller_, counters_, tiers_.memory(), images_};
   Joiner joiner_{log_, options_, appender_, tiers_.memory(), pieces_, peers_, warmer_, leases_};
-  RootWriter roots_{log_, options_, appender_, tiers_};
+  RootWriter roots_{log_, options_, appender_, archive_, pulse_, tiers_};
   ImagePacker packer_{world_.runtime, tiers_, dirty_, images_, roots_.pack_bytes()};
   Archiver archiver_{log_, options_, archive_, pieces_, packer_, roots_};
   Collector collector_{log_, options_, tiers_.index(), roots_};

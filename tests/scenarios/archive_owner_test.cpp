@@ -37,6 +37,13 @@ Objects ArchiveOfAnotherCluster() {
   return other.cluster.archive.objects;
 }
 
+std::string WhatIsMissing(World& world, const Objects& objects) {
+  SimArchive copy(world);
+  copy.objects = objects;
+  SimLogStore log(world);
+  return world.Run(RecoverLog(world.runtime(), log, copy)).status().message();
+}
+
 enum class StandIn : std::uint8_t { kBareMountPoint, kAnotherCluster, kOlderCopy };
 
 class Swap : public testing::TestWithParam<StandIn> {
@@ -87,12 +94,59 @@ TEST_P(Swap, AtAnyInstantOfWriteBackLosesNothing) {
     ASSERT_TRUE(std::ranges::includes(*archive.stand_in, stand_in));
     archive.stand_in.reset();
     ASSERT_TRUE(scenario.Await(flush).ok());
-    SimArchive copy(scenario.world);
-    copy.objects = archive.objects;
-    SimLogStore log(scenario.world);
-    const auto recovery = scenario.world.Run(RecoverLog(scenario.world.runtime(), log, copy));
-    ASSERT_TRUE(recovery.ok()) << recovery.status().message();
+    ASSERT_EQ(WhatIsMissing(scenario.world, archive.objects), "");
   }
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
+// Checks before and after an upload then prove nothing, and nor does reading it back.
+TEST_P(Swap, ForSomeOfTheRequestsLosesNothing) {
+  const Objects stand_in = Prepare();
+  archive.stand_in_share = 0.2;
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_TRUE(scenario.Await(scenario.Write(user, scenario.whole_step)).ok());
+    archive.stand_in = stand_in;
+    const Future<Status> flush = Scenario::Start(user, Flush(*user.client));
+    scenario.world.RunFor(20s);
+    archive.stand_in.reset();
+    ASSERT_TRUE(scenario.Await(flush).ok());
+    ASSERT_EQ(WhatIsMissing(scenario.world, archive.objects), "");
+  }
+  ASSERT_TRUE(scenario.world.Run(Evict(scenario.testbed.client, /*disk=*/true)).ok());
+  archive.stand_in = stand_in;
+  archive.stand_in_share = 0.5;
+  for (int round = 0; round < 20; ++round) {
+    EXPECT_NE(scenario.Await(scenario.Read(user, scenario.whole_step)).code(), Code::kDataLoss);
+    ASSERT_TRUE(scenario.world.Run(Evict(scenario.testbed.client, /*disk=*/true)).ok());
+  }
+  archive.stand_in.reset();
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
+// Such a copy is as good as the original. The cluster must keep to one of them.
+TEST(Copy, ThatIsFreshAndShownForAMomentLeavesOnePlaceWithEverything) {
+  Scenario scenario(Scenario::Nodes(3));
+  World& world = scenario.world;
+  SimArchive& archive = scenario.cluster.archive;
+  User& user = scenario.AddUser("user");
+  world.Run(scenario.testbed.Flush());
+  archive.conditions.latency = {1ms, 3ms};
+  int moves = 0;
+  for (Duration shown = 2ms; shown < 150ms; shown += 2ms) {
+    ASSERT_TRUE(scenario.Await(scenario.Write(user, scenario.whole_step)).ok());
+    archive.stand_in = archive.objects;
+    const Future<Status> flush = Scenario::Start(user, Flush(*user.client));
+    world.RunFor(shown);
+    const Objects copy = *std::exchange(archive.stand_in, std::nullopt);
+    world.RunFor(15s);
+    if (Problems(scenario).find("older copy") != std::string::npos) {
+      archive.objects = copy;
+      ++moves;
+    }
+    ASSERT_TRUE(scenario.Await(flush).ok());
+    ASSERT_EQ(WhatIsMissing(world, archive.objects), "") << shown.count();
+  }
+  EXPECT_GT(moves, 0);
   EXPECT_EQ(scenario.Finish(), "");
 }
 

@@ -23,6 +23,7 @@ if(UPWELL_SABOTAGE)
     ITEMS acknowledge-one-copy
           cache-overtaken-image
           commit-first-ticket-only
+          confirm-by-old-pulse
           cover-overwritten-steps
           forget-decided-ids
           forget-snapshots

@@ -45,8 +45,9 @@ Status Judge(const S3Request& request, const AwsResponse& response) {
   // of a PUT, so it takes S3's receipt, not just a 200 from whatever answered.
   const pugi::xml_document document = Xml(response.body);
   const pugi::xml_node error = document.child("Error");
-  const bool receipt = method == "DELETE" || (method == "PUT" && !response.etag.empty()) ||
-                       document.first_child().child(request.body.empty() ? "UploadId" : "ETag");
+  const bool receipt =
+      method == "DELETE" || (method == "PUT" && !response.etag.empty()) ||
+      document.first_child().child(request.query.contains("uploads") ? "UploadId" : "ETag");
   if (succeeded && !error && receipt) return {};
   if (succeeded && !error) {
     return Error(Code::kUnavailable, "HTTP {} without S3's receipt; check the endpoint", status);
@@ -146,6 +147,7 @@ class S3Archive final : public Archive {
     co_return response->body.Slice(skip, std::min(size, received - skip));
   }
 
+  // It also takes the start of a name, and then gives the objects that begin so.
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override {
     std::vector<ObjectEntry> objects;
     S3Request request{
@@ -175,6 +177,21 @@ class S3Archive final : public Archive {
   Task<Status> Remove(std::string name) override {
     const auto response = co_await Send({"DELETE", prefix_ + name});
     co_return response.code() == Code::kNotFound ? Status() : response.status();
+  }
+
+  // Only one request can vouch for one bucket. A copy of the anchor comes to be only where that is,
+  // and a listing then shows the copy and the object together.
+  Task<Result<bool>> HoldsBeside(std::string anchor, std::string name) override {
+    const std::string probe = fmt::format("{}{}{:016x}", name, kProbeMark, runtime_.Random());
+    UPWELL_CO_TRY(
+        co_await Send({.method = "PUT", .key = prefix_ + probe, .copy_of = prefix_ + anchor}));
+    const auto listed = co_await List(name);
+    std::ignore = co_await Remove(probe);
+    UPWELL_CO_TRY(listed);
+    if (std::ranges::count(*listed, probe, &ObjectEntry::name) == 0) {
+      co_return Error(Code::kNotFound, "s3://{} showed another bucket", bucket_->name());
+    }
+    co_return std::ranges::count(*listed, name, &ObjectEntry::name) > 0;
   }
 
  private:

@@ -38,6 +38,10 @@ AwsRequest WithBody(const std::vector<Bytes>& parts) {
   return {.body = body, .body_sha256 = fmt::format("{:02x}", fmt::join(digest, ""))};
 }
 
+std::string EscapeKey(const std::string& key) {
+  return absl::StrReplaceAll(UrlEscape(key), {{"%2F", "/"}});
+}
+
 }  // namespace
 
 std::string S3Url(const AwsSettings& settings, const std::string& bucket,
@@ -49,7 +53,7 @@ std::string S3Url(const AwsSettings& settings, const std::string& bucket,
   } else {
     url += "/" + bucket;
   }
-  url += "/" + absl::StrReplaceAll(UrlEscape(request.key), {{"%2F", "/"}});
+  url += "/" + EscapeKey(request.key);
   char separator = '?';
   for (const auto& [name, value] : request.query) {
     url += fmt::format("{}{}={}", std::exchange(separator, '&'), name, UrlEscape(value));
@@ -95,6 +99,9 @@ Task<Result<AwsResponse>> S3Bucket::Send(S3Request request) {
   http.method = request.method;
   http.url = S3Url(settings_, name_, request);
   if (!request.range.empty()) http.headers.emplace_back("Range", "bytes=" + request.range);
+  if (!request.copy_of.empty()) {
+    http.headers.emplace_back("x-amz-copy-source", EscapeKey(name_ + "/" + request.copy_of));
+  }
 
   for (bool repeated = false;; repeated = true) {
     const auto key = co_await keys_.Get();

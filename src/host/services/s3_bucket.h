@@ -15,7 +15,8 @@ struct S3Request {
   std::string key;  // Empty for the bucket itself.
   std::map<std::string, std::string> query;
   std::vector<Bytes> body;
-  std::string range;  // "FIRST-LAST", or empty.
+  std::string range;    // "FIRST-LAST", or empty.
+  std::string copy_of;  // A key whose object a PUT copies, or empty.
 };
 
 std::string S3Url(const AwsSettings& settings, const std::string& bucket, const S3Request& request);

@@ -77,6 +77,11 @@ class ThrottledArchive final : public Archive {
     co_return co_await archive_->Remove(std::move(name));
   }
 
+  Task<Result<bool>> HoldsBeside(std::string anchor, std::string name) override {
+    co_await Sleep(latency_);
+    co_return co_await archive_->HoldsBeside(std::move(anchor), std::move(name));
+  }
+
  private:
   Task<> Transfer(std::int64_t bytes) {
     while (throttle_ && bytes > 0) {

@@ -12,6 +12,8 @@ namespace {
 
 // Calls share a check, so one that hung would hang them all for good.
 constexpr Duration kCheckTimeout = 30s;
+constexpr Duration kCatchUpTime = 2s;
+constexpr std::size_t kProbesAtOnce = 16;
 
 Status Away(const Status& cause) { return {Code::kUnavailable, cause.message()}; }
 
@@ -40,12 +42,56 @@ Task<Status> GuardedArchive::Put(std::string name, std::vector<Bytes> parts) {
   const MonotonicTime began = Now();
   UPWELL_CO_TRY(co_await pinned->archive->Put(name, std::move(parts)));
   puts_.Add(Now() - began);
-  UPWELL_CO_TRY(co_await CheckAfter());
-  if (pinned->place != 0 || Sabotaged("trust-the-path")) co_return Status();
-  // Without a pin, something else may have come and gone between the two checks.
-  const Result<Bytes> stored = co_await store_.Get(name, 0, 1);
-  if (stored.code() != Code::kNotFound) co_return stored.status();
-  co_return Error(Code::kUnavailable, "{} did not reach the archive", name);
+  bool noted = false;
+  for (const std::weak_ptr<Uploads>& begun : uploads_) {
+    const std::shared_ptr<Uploads> uploads = begun.lock();
+    if (!uploads || !name.starts_with(uploads->folder)) continue;
+    uploads->names.push_back(name);
+    noted = true;
+  }
+  if (noted) co_return Status();
+  const Result<bool> held = co_await Holds({name});
+  UPWELL_CO_TRY(held);
+  co_return *held ? Status() : Error(Code::kUnavailable, "{} did not reach the archive", name);
+}
+
+std::shared_ptr<const GuardedArchive::Uploads> GuardedArchive::BeginUploads(std::string folder) {
+  auto uploads = std::make_shared<Uploads>(Uploads{std::move(folder)});
+  std::erase_if(uploads_, [](const auto& ended) { return ended.expired(); });
+  uploads_.push_back(uploads);
+  return uploads;
+}
+
+Task<Result<bool>> GuardedArchive::Holds(std::vector<std::string> names) {
+  if (Sabotaged("trust-the-path")) co_return true;
+  const Result<Pinned> pinned = co_await CheckBefore();
+  UPWELL_CO_TRY(pinned);
+  bool all = true;
+  UPWELL_CO_TRY(co_await ForEach(names.size(), kProbesAtOnce, [&](std::size_t i) -> Task<Status> {
+    const LogState& state = log_.state();
+    const std::uint64_t id = state.found.cluster_id();
+    const Result<bool> held = co_await pinned->archive->HoldsBeside(
+        state.pulse == Version{} ? MarkerName(id)
+                                 : PulseName(id, {state.pulse, state.found.life()}),
+        names[i]);
+    if (!held.ok()) co_return Away(held.status());
+    all &= *held;
+    co_return Status();
+  }));
+  co_return all;
+}
+
+// One listing shows both pulses, so the log's pulses form a chain that only one place follows.
+Task<Result<Version>> GuardedArchive::PutPulse(Version position) {
+  const Result<Pinned> pinned = co_await CheckBefore();
+  UPWELL_CO_TRY(pinned);
+  const pb::Found found = log_.state().found;
+  const Pulse pulse{position, found.life()};
+  UPWELL_CO_TRY(co_await pinned->archive->Put(PulseName(found.cluster_id(), pulse), {}));
+  const Result<Sight> sight = co_await Inspect();
+  if (!sight.ok()) co_return Away(sight.status());
+  if (sight->markers.Has(pulse)) co_return sight->pulse;
+  co_return Error(Code::kUnavailable, "a pulse did not reach the archive");
 }
 
 // Blocks are sealed, so a whole answer needs no check, wherever it came from.
@@ -56,7 +102,13 @@ Task<Result<Bytes>> GuardedArchive::Get(std::string name, std::int64_t offset, s
   const Result<Pinned> pinned = co_await CheckBefore();
   UPWELL_CO_TRY(pinned);
   data = co_await pinned->archive->Get(name, offset, size);
-  UPWELL_CO_TRY(co_await CheckAfter());
+  if (data.code() != Code::kNotFound || Sabotaged("trust-the-path")) {
+    UPWELL_CO_TRY(co_await CheckAfter());
+    co_return data;
+  }
+  const Result<bool> held = co_await Holds({name});
+  UPWELL_CO_TRY(held);
+  if (*held) co_return Error(Code::kUnavailable, "the archive was away for a moment");
   co_return data;
 }
 
@@ -147,7 +199,8 @@ Task<Result<Archive::Pinned>> GuardedArchive::CheckBefore() {
   const Result<Pinned> pinned = co_await checks_.Run(true, [this]() -> Task<Result<Pinned>> {
     auto inspected = co_await Within(Now() + kCheckTimeout, Inspect());
     if (!inspected) co_return Error(Code::kUnavailable, "the archive does not answer");
-    co_return *std::move(inspected);
+    UPWELL_CO_TRY(*inspected);
+    co_return (*inspected)->pinned;
   });
   if (!pinned.ok()) co_return Away(pinned.status());
   co_return pinned;
@@ -160,35 +213,47 @@ Task<Status> GuardedArchive::CheckAfter() {
   co_return status.ok() ? status : Away(status);
 }
 
-Task<Result<Archive::Pinned>> GuardedArchive::Inspect() {
+Task<Result<GuardedArchive::Sight>> GuardedArchive::Inspect() {
   const Version earlier_pulse = log_.state().pulse;
   const Result<Pinned> pinned = co_await store_.Pin();
   UPWELL_CO_TRY(pinned);
   const auto markers = co_await ReadMarkers(*pinned->archive, log_.state().found.cluster_id());
   UPWELL_CO_TRY(markers);
-  UPWELL_CO_TRY(Judge(*markers, earlier_pulse, pinned->place));
+  UPWELL_CO_TRY(markers->owner);
+  const Result<Version> pulse = co_await LoggedPulseIn(*markers, earlier_pulse);
+  UPWELL_CO_TRY(pulse);
+  UPWELL_CO_TRY(Judge(*markers, pinned->place));
   place_ = pinned->place;
-  co_return pinned;
+  co_return Sight{*pinned, *markers, *pulse};
 }
 
-// A later pulse than the log's proves nothing: it may have gone astray into a copy.
-Status GuardedArchive::Judge(const Markers& markers, Version earlier_pulse, std::uint64_t place) {
-  UPWELL_TRY(markers.owner);
-  const pb::Found& found = log_.state().found;
-  const Pulse logged{log_.state().pulse, found.life()};
-  if (earlier_pulse != Version{} && !markers.Has({earlier_pulse, found.life()}) &&
-      !markers.Has(logged)) {
-    return Error(Code::kUnavailable,
-                 "the archive lacks {}, so it is an older copy or a backup; bring the real one "
-                 "back, or see \"A lost archive\" in recovery.md",
-                 PulseName(found.cluster_id(), logged));
+// A later pulse than the log's proves nothing: it may have gone astray into a copy. But if all are
+// later, this node's log lags.
+Task<Result<Version>> GuardedArchive::LoggedPulseIn(const Markers& markers, Version earlier_pulse) {
+  for (const MonotonicTime end = Now() + kCatchUpTime;;) {
+    const pb::Found& found = log_.state().found;
+    const Pulse logged{log_.state().pulse, found.life()};
+    if (markers.Has(logged)) co_return logged.position;
+    if (earlier_pulse == Version{} || markers.Has({earlier_pulse, logged.life}))
+      co_return earlier_pulse;
+    const auto oldest = std::ranges::find(markers.pulses, logged.life, &Pulse::life);
+    const bool lags = oldest != markers.pulses.end() && *oldest > logged;
+    const std::string name = PulseName(found.cluster_id(), logged);
+    if (lags && co_await log_.NextBatch(end)) continue;
+    co_return Error(Code::kUnavailable,
+                    "the archive lacks {}, so it is an older copy or a backup; bring the real one "
+                    "back, or see \"A lost archive\" in recovery.md",
+                    name);
   }
+}
+
+Status GuardedArchive::Judge(const Markers& markers, std::uint64_t place) {
   if (place_.value_or(place) != place) {
     return {Code::kUnavailable,
             "the archive's directory has been replaced by a copy; bring the real one back, or if "
             "it was moved for good, restart the nodes"};
   }
-  if (!markers.Outlive(found)) return {};
+  if (!markers.Outlive(log_.state().found)) return {};
   const Status fenced(Code::kPermissionDenied,
                       "`upwell recover` has given the archive to another life of this cluster; "
                       "point this node at the etcd that was recovered, or recover again");

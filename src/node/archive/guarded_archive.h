@@ -12,9 +12,10 @@
 namespace upwell {
 
 // The archive's path may show a mount point, another cluster's archive or a copy of this one, at
-// any instant. Calls then fail with kUnavailable. So a put that succeeds is in the real archive,
-// and an object that is not found is really missing. Once a recovery has given the archive to
-// another life of the cluster, it ends the node.
+// any instant. Calls then fail with kUnavailable. The real archive is the place that has the log's
+// pulse. A put that succeeds is in it, unless it is one of some `Uploads`, and an object that is
+// not found is really missing. Once a recovery has given the archive to another life of the
+// cluster, it ends the node.
 class GuardedArchive final : public Archive {
  public:
   GuardedArchive(const LogView& log, Archive& store, ExitSignal& exit, Counters& counters);
@@ -23,6 +24,19 @@ class GuardedArchive final : public Archive {
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override;
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override;
   Task<Status> Remove(std::string name) override;
+
+  // The puts into a folder while this is kept. They count only once `PulseKeeper` confirms them.
+  struct Uploads {
+    std::string folder;
+    std::vector<std::string> names;
+  };
+  std::shared_ptr<const Uploads> BeginUploads(std::string folder);
+
+  // Whether all of the objects are in a place that has the log's pulse.
+  Task<Result<bool>> Holds(std::vector<std::string> names);
+
+  // Stores a pulse, and gives the logged one that it was then seen beside.
+  Task<Result<Version>> PutPulse(Version position);
 
   // Whether the real archive is there now. Fails with kPermissionDenied if it is another cluster's
   // or another life's, and with kNotFound if there is no marker.
@@ -43,9 +57,16 @@ class GuardedArchive final : public Archive {
   Task<> AwaitIdle(MonotonicTime deadline);
 
  private:
+  struct Sight {
+    Pinned pinned;
+    Markers markers;
+    Version pulse;  // A logged one that is among them.
+  };
+
   Task<Result<Bytes>> TimedGet(std::string name, std::int64_t offset, std::int64_t size);
-  Task<Result<Pinned>> Inspect();
-  Status Judge(const Markers& markers, Version earlier_pulse, std::uint64_t place);
+  Task<Result<Sight>> Inspect();
+  Task<Result<Version>> LoggedPulseIn(const Markers& markers, Version earlier_pulse);
+  Status Judge(const Markers& markers, std::uint64_t place);
   Task<Result<Pinned>> CheckBefore();
   Task<Status> CheckAfter();
   void AssertUnneeded(const std::string& name) const;
@@ -60,6 +81,7 @@ class GuardedArchive final : public Archive {
   SilenceWatch silence_;
   std::optional<std::uint64_t> place_;  // Where it first found the real archive.
   SingleFlight<bool, Result<Pinned>> checks_;
+  std::vector<std::weak_ptr<Uploads>> uploads_;
   int transfers_ = 0;
   Signal idle_;
 };

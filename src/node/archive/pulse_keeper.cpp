@@ -1,5 +1,6 @@
 #include "node/archive/pulse_keeper.h"
 
+#include "base/sabotage.h"
 #include "base/scope.h"
 
 namespace upwell {
@@ -7,7 +8,9 @@ namespace {
 
 constexpr Duration kLookPeriod = 10s;
 constexpr Duration kPatience = 30s;
-// A node whose copy of the log lags by more pulses than this cannot use the archive.
+// Pulses that are asked for come no closer than this, and each serves all who have asked.
+constexpr Duration kLeastGap = 50ms;
+// A node whose copy of the log lags by more pulses than this must catch up to use the archive.
 constexpr std::size_t kKeptPulses = 8;
 constexpr int kBeatsPerRemoval = 4;
 
@@ -29,10 +32,32 @@ Task<> PulseKeeper::Run() {
     const MonotonicTime next = began + (committer || !trouble_.ok() ? kPulsePeriod : kLookPeriod);
     // Another's pulse shows that the archive is back.
     while (Now() < next && log_.IsCommitter() == committer &&
-           (trouble_.ok() || log_.state().pulse == pulse)) {
+           (trouble_.ok() ? !Wanted() : log_.state().pulse == pulse)) {
       co_await log_.NextBatch(next);
     }
+    co_await SleepUntil(began + kLeastGap);
   }
+}
+
+bool PulseKeeper::Wanted() const {
+  return log_.IsCommitter() && log_.state().pulse < log_.state().pulse_wanted;
+}
+
+Task<Result<bool>> PulseKeeper::Confirm(const GuardedArchive::Uploads& uploads) {
+  std::vector<std::string> names = uploads.names;
+  if (names.empty()) co_return true;
+  // The log has no pulses until the last node of 0.1.0 is upgraded.
+  if (log_.state().level > Level::kRelease01 && !Sabotaged("confirm-by-old-pulse")) {
+    pb::Record request;
+    request.mutable_pulse();
+    UPWELL_CO_TRY(co_await appender_.Propose({request}));
+    const Version wanted = log_.state().pulse_wanted;
+    for (const MonotonicTime end = Now() + kPatience; log_.state().pulse < wanted;) {
+      if (!co_await log_.NextBatch(end))
+        co_return Error(Code::kUnavailable, "the committer stores no pulse in the archive");
+    }
+  }
+  co_return co_await archive_.Holds(std::move(names));
 }
 
 Task<Status> PulseKeeper::Beat() {
@@ -43,11 +68,12 @@ Task<Status> PulseKeeper::Beat() {
   for (const MonotonicTime end = Now() + kPulsePeriod; state.version == last_tried_;) {
     if (!co_await log_.NextBatch(end)) co_return co_await archive_.Check();
   }
-  last_tried_ = state.version;
-  const Pulse pulse{state.version, state.found.life()};
-  UPWELL_CO_TRY(co_await archive_.Put(PulseName(state.found.cluster_id(), pulse), {}));
+  const Version position = last_tried_.emplace(state.version);
+  const Result<Version> beside = co_await archive_.PutPulse(position);
+  UPWELL_CO_TRY(beside);
   pb::Record record;
-  record.set_pulse(Raw(pulse.position));
+  record.mutable_pulse()->set_position(Raw(position));
+  record.mutable_pulse()->set_follows(Raw(*beside));
   (void)co_await appender_.Append(std::move(record));  // The log's trouble is reported elsewhere.
   co_return Status();
 }

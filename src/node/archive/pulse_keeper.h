@@ -15,8 +15,9 @@ class PulseKeeper {
   // The committer stores pulses. Other nodes only look at the archive now and then.
   Task<> Run();
 
-  // Stores a pulse and logs it. No copy made before the call can then pass for the archive.
-  Task<Status> Beat();
+  // Whether the uploads are in the archive for good: it waits for a pulse that is stored after
+  // them, and finds them beside it. No copy that lacks them can then pass for the archive.
+  Task<Result<bool>> Confirm(const GuardedArchive::Uploads& uploads);
 
   // Why the archive could not be used when it last tried.
   const Status& trouble() const { return trouble_; }
@@ -24,6 +25,8 @@ class PulseKeeper {
   const Status& removal_trouble() const { return removal_trouble_; }
 
  private:
+  Task<Status> Beat();
+  bool Wanted() const;
   Task<Status> RemoveOldPulses();
 
   const LogView& log_;

@@ -243,8 +243,11 @@ Task<Status> Checkpointer::StoreRecoveryPoint() {
   }
   // A large catalog takes most of a second to encode.
   Bytes object = co_await runtime_.Offload([point] { return EncodeRecoveryPoint(point); });
+  const auto uploads = archive_.BeginUploads(std::string(kRecoveryFolder));
   UPWELL_CO_TRY(co_await PutRecoveryPoint(archive_, taken_at, std::move(object)));
-  UPWELL_CO_TRY(co_await pulse_.Beat());
+  const Result<bool> stored = co_await pulse_.Confirm(*uploads);
+  UPWELL_CO_TRY(stored);
+  if (!*stored) co_return Error(Code::kUnavailable, "the recovery point did not reach the archive");
   pb::Record record;
   record.set_recoverable(Raw(taken_at));
   const auto outcome = co_await appender_.Append(std::move(record));

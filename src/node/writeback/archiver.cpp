@@ -61,11 +61,13 @@ Task<Status> Archiver::ArchiveShard(ShardId shard) {
   // filling. With no such readers, or with writers waiting, only memory limits the uploads.
   const bool hurry = packer_.TiersAreIdle() || !pieces_.Backpressure().ok();
   const bool alone = bytes >= kSmallShardBytes && !pieces_.WantsCheckpoint();
-  const auto turn =
-      co_await turns_.Acquire(hurry ? 1 : turns_.capacity() / (alone ? 1 : kShardsBesideReaders));
-  const auto permit = co_await packer_.Reserve(jobs);
+  std::vector<Semaphore::Permit> permits;
+  permits.push_back(
+      co_await turns_.Acquire(hurry ? 1 : turns_.capacity() / (alone ? 1 : kShardsBesideReaders)));
+  permits.push_back(co_await packer_.Reserve(jobs));
   co_return co_await roots_.Advance(
-      base, views, [&](ShardUpdate& update) { return packer_.AddImages(update, jobs, hurry); });
+      base, views, [&](ShardUpdate& update) { return packer_.AddImages(update, jobs, hurry); },
+      std::move(permits));
 }
 
 }  // namespace upwell

@@ -7,22 +7,26 @@ namespace {
 
 constexpr std::int64_t kMaxPackBytes = 64 * kMiB;
 constexpr int kMaxTidyRounds = 16;
+// An upload is worth a few tries at what follows it, for as long as an election takes.
 constexpr int kMaxLogTries = 5;
 
 }  // namespace
 
 RootWriter::RootWriter(const LogView& log, const NodeOptions& options, Appender& appender,
-                       TierManager& tiers)
+                       GuardedArchive& archive, PulseKeeper& pulse, TierManager& tiers)
     : log_(log),
       options_(options),
       appender_(appender),
+      archive_(archive),
+      pulse_(pulse),
       tiers_(tiers),
       pack_bytes_(std::min(kMaxPackBytes, tiers.memory().share_bytes(MemoryUse::kWriteBack) / 8)) {}
 
 Task<Status> RootWriter::Advance(ShardRoot base, std::vector<ReadableView> views,
-                                 WriteBack write_back) {
+                                 WriteBack write_back, std::vector<Semaphore::Permit> permits) {
   if (!pauses_[base.shard].expired())
     co_return Error(Code::kUnavailable, "the index of shard {} is being rebuilt", Raw(base.shard));
+  const auto uploads = archive_.BeginUploads(ShardFolder(base.shard));
   ShardRoot root = base;
   Result<std::vector<LostPiece>> lost_bases = std::vector<LostPiece>();
   for (int round = 0; round < kMaxTidyRounds; ++round) {
@@ -34,8 +38,22 @@ Task<Status> RootWriter::Advance(ShardRoot base, std::vector<ReadableView> views
     root.pointer = *std::move(pointer);
     if (!update.more_to_free()) break;
   }
+  permits.clear();
+  UPWELL_CO_TRY(co_await Confirm(*uploads));
   co_return co_await LogRoot(base, views.back().version, std::move(root.pointer),
                              *std::move(lost_bases));
+}
+
+// Pieces are released on a root's word, so all that it names must be in the archive for good.
+Task<Status> RootWriter::Confirm(const GuardedArchive::Uploads& uploads) {
+  for (int tries = 1;; ++tries) {
+    const Result<bool> stored = co_await pulse_.Confirm(uploads);
+    if (stored.ok())
+      co_return *stored ? Status()
+                        : Error(Code::kUnavailable, "an upload did not reach the archive");
+    if (tries == kMaxLogTries) co_return Status(Code::kUnavailable, stored.status().message());
+    co_await Sleep(options_.upkeep_period / 2);
+  }
 }
 
 // Only the log's list leads to a remnant's lost base, so the root must not be there without it. The
@@ -50,7 +68,6 @@ Task<Status> RootWriter::LogRoot(const ShardRoot& base, Version through, std::st
   archived->set_builds_on(Raw(base.revision));
   archived->set_through(Raw(through));
   archived->set_root(std::move(pointer));
-  // The upload is worth a few tries, for as long as an election takes.
   for (int tries = 0; tries < kMaxLogTries; ++tries) {
     const Status proposed = co_await appender_.Propose(records);
     if (proposed.ok() || log_.state().shard(base.shard).revision != base.revision)
@@ -61,6 +78,7 @@ Task<Status> RootWriter::LogRoot(const ShardRoot& base, Version through, std::st
 }
 
 Task<Status> RootWriter::Replace(ShardRoot root, std::string pointer) {
+  if (const Pause uploads = pauses_[root.shard].lock()) UPWELL_CO_TRY(co_await Confirm(*uploads));
   const ShardEntry& shard = log_.state().shard(root.shard);
   if (shard.revision == root.revision) {
     UPWELL_CO_TRY(co_await LogRoot(root, shard.archived_through, pointer));
@@ -75,7 +93,7 @@ Task<Status> RootWriter::FenceRebuilds(ShardRoot root) {
 }
 
 RootWriter::Pause RootWriter::PauseWriteBack(ShardId shard) {
-  Pause pause = std::make_shared<ShardId>(shard);
+  Pause pause = archive_.BeginUploads(ShardFolder(shard));
   pauses_[shard] = pause;
   return pause;
 }
@@ -87,10 +105,12 @@ Task<Status> RootWriter::Repair(ShardRoot root, Edit mend) {
     co_return Error(Code::kOutdated, "the shard is being archived");
   }
   const Version through = log_.machine().checkpoint().version;
+  const auto uploads = archive_.BeginUploads(ShardFolder(root.shard));
   ShardUpdate update(tiers_.index(), root, ViewsOf(log_.machine().checkpoint()), pack_bytes_);
   UPWELL_CO_TRY(co_await mend(update));
   auto pointer = co_await update.Finish();
   UPWELL_CO_TRY(pointer);
+  UPWELL_CO_TRY(co_await Confirm(*uploads));
   co_return co_await LogRoot(root, through, *std::move(pointer));
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "node/archive/pulse_keeper.h"
 #include "node/common/options.h"
 #include "node/replica/appender.h"
 #include "node/replica/log_view.h"
@@ -20,11 +21,12 @@ class RootWriter {
   using WriteBack = std::function<Task<Result<std::vector<LostPiece>>>(ShardUpdate&)>;
 
   RootWriter(const LogView& log, const NodeOptions& options, Appender& appender,
-             TierManager& tiers);
+             GuardedArchive& archive, PulseKeeper& pulse, TierManager& tiers);
 
   // Logs a root that has `base`, what `write_back` adds, and no image that `views` cannot see. The
-  // shard then counts as archived through the last view.
-  Task<Status> Advance(ShardRoot base, std::vector<ReadableView> views, WriteBack write_back);
+  // shard then counts as archived through the last view. The permits end with the uploads.
+  Task<Status> Advance(ShardRoot base, std::vector<ReadableView> views, WriteBack write_back,
+                       std::vector<Semaphore::Permit> permits);
 
   // Logs a root that replaces what is damaged in `root` with what `mend` gives the update.
   Task<Status> Repair(ShardRoot root, Edit mend);
@@ -37,21 +39,25 @@ class RootWriter {
   Task<Status> FenceRebuilds(ShardRoot root);
 
   // While it is kept, `Advance` fails for the shard, so that a long rebuild is not overtaken.
-  using Pause = std::shared_ptr<void>;
+  // `Replace` confirms what is uploaded meanwhile.
+  using Pause = std::shared_ptr<const GuardedArchive::Uploads>;
   Pause PauseWriteBack(ShardId shard);
 
   std::int64_t pack_bytes() const { return pack_bytes_; }
 
  private:
+  Task<Status> Confirm(const GuardedArchive::Uploads& uploads);
   Task<Status> LogRoot(const ShardRoot& base, Version through, std::string pointer,
                        std::vector<LostPiece> lost_bases = {});
 
   const LogView& log_;
   const NodeOptions& options_;
   Appender& appender_;
+  GuardedArchive& archive_;
+  PulseKeeper& pulse_;
   TierManager& tiers_;
   std::int64_t pack_bytes_;
-  std::map<ShardId, std::weak_ptr<void>> pauses_;
+  std::map<ShardId, Pause::weak_type> pauses_;
 };
 
 }  // namespace upwell

@@ -20,9 +20,7 @@ Cluster::Cluster(World& world, ClusterSettings settings)
     TraceBatch(log.last_batch(), batch);
     pb::Batch parsed;
     parsed.ParseFromString(batch);
-    for (const pb::Record& record : parsed.records()) {
-      logged_pulse = std::max(logged_pulse, record.pulse());  // As in the log: one may come late.
-    }
+    for (const pb::Record& record : parsed.records()) has_pulsed |= record.pulse().position() != 0;
     log_grew.NotifyAll();
   };
   for (int i = 0; i < settings_.node.founders; ++i) AddMachine();

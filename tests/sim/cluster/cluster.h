@@ -61,7 +61,7 @@ class Cluster {
   SimArchive archive;
   std::deque<Machine> machines;
   Signal log_grew;
-  std::uint64_t logged_pulse = 0;  // The last one that was appended.
+  bool has_pulsed = false;
   std::function<void(const Machine&, std::span<const std::byte>)> on_durable;
 
  private:

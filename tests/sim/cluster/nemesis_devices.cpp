@@ -9,6 +9,8 @@
 namespace upwell::sim {
 namespace {
 
+constexpr DurationRange kMoment{1ms, 100ms};
+
 using Objects = std::map<std::string, std::string>;
 using Links = std::vector<std::pair<std::string, std::string>>;
 
@@ -190,37 +192,39 @@ Task<> Nemesis::UpsetArchive(Machine& /*victim*/) {
   }
 }
 
-// The path shows a bare mount point, an earlier copy, or another cluster's archive.
+// The path shows a bare mount point, an earlier copy, or another cluster's archive: for a while, or
+// for some of the requests.
 Task<> Nemesis::SwapArchive(Machine& /*victim*/) {
   SimArchive& archive = cluster_.archive;
   // A cluster that has stored nothing takes whatever it finds for its archive.
-  if (cluster_.logged_pulse == 0) co_return;
+  if (!cluster_.has_pulsed) co_return;
   const std::size_t kind = dice_.Below(3);
   Objects shown;
   if (kind == 1) {
     shown = archive.objects;
-    co_await Sleep(FaultLength());
+    co_await Sleep(dice_.Chance(0.5) ? FaultLength() : dice_.Between(kMoment));
   } else if (kind == 2) {
     shown = OfAnotherCluster(archive.objects);
   }
   if (archive.stand_in) co_return;
   Trace("the archive is {}", std::array{"unmounted", "an earlier copy", "another's"}.at(kind));
   archive.stand_in = shown;
-  // Nothing tells a copy with the log's pulse from the archive itself, so the cluster may go on in
-  // it. The operator then copies into the archive what that lacks.
-  const std::string pulse = fmt::format("-{:016x}-", cluster_.logged_pulse);
-  const bool passes_for_real = std::ranges::any_of(shown, [&](const auto& object) {
-    return object.first.starts_with(kMarkerFolder) && object.first.find(pulse) != std::string::npos;
-  });
-  if (passes_for_real) testbed_.witness.data_may_seem_lost = true;
+  archive.stand_in_share = dice_.Chance(0.5) ? 1 : 0.3;
   const absl::Cleanup mount = [&] {
     if (kind == 2 && !std::ranges::includes(*archive.stand_in, shown)) {
       testbed_.witness.Report("harms another archive", "one of its objects is gone or changed");
     }
-    if (passes_for_real) archive.objects.merge(*archive.stand_in);
+    // Nothing tells a copy with the log's pulse from the archive itself, so the pulses may have
+    // gone on in it. The operator then copies into the archive what that lacks. Any other copy is
+    // deleted.
+    const bool went_on =
+        kind == 1 && std::ranges::any_of(*archive.stand_in, [&](const auto& object) {
+          return object.first.starts_with(kMarkerFolder) && !shown.contains(object.first);
+        });
+    if (went_on) archive.objects.merge(*archive.stand_in);
     archive.stand_in.reset();
   };
-  co_await Sleep(FaultLength());
+  co_await Sleep(dice_.Chance(0.5) ? FaultLength() : dice_.Between(kMoment));
 }
 
 Task<> Nemesis::DamageArchive(Machine& /*victim*/) { (void)co_await DamageObjects(); }

@@ -294,7 +294,7 @@ Task<bool> Testbed::Recover(OperationId point) {
   cluster.StartAll();
   for (Machine& machine : cluster.machines) cluster.PowerOff(machine, kStragglerTime);
   cluster.log.Restore({});
-  cluster.logged_pulse = 0;
+  cluster.has_pulsed = false;
   lost_log_ = true;
   Trace("the log is lost");
   const Result<Recovery> recovery =

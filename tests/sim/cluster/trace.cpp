@@ -49,7 +49,7 @@ std::string Describe(const pb::Record& record) {
     case pb::Record::kRecoverable:
       return fmt::format("recoverable {}", record.recoverable());
     case pb::Record::kPulse:
-      return fmt::format("pulse {}", record.pulse());
+      return fmt::format("pulse {} after {}", record.pulse().position(), record.pulse().follows());
     case pb::Record::kLosses: {
       std::string text = "losses: " + pb::Losses::Action_Name(record.losses().action());
       for (const pb::LostPiece& piece : record.losses().pieces()) {

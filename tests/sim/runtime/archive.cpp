@@ -30,8 +30,9 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
 Task<Result<Bytes>> SimArchive::Get(std::string name, std::int64_t offset, std::int64_t size) {
   if (dice().Chance(stall_chance)) co_await Sleep(dice().Between(kStall));
   co_return co_await Call([this, name, offset, size]() -> Result<Bytes> {
-    const auto object = shown().find(name);
-    if (object == shown().end()) return Error(Code::kNotFound, "the archive has no {}", name);
+    const auto& place = shown();
+    const auto object = place.find(name);
+    if (object == place.end()) return Error(Code::kNotFound, "the archive has no {}", name);
     const std::string_view whole = object->second;
     const Bytes part = Bytes::Copy(whole.substr(std::min(offset, std::ssize(whole)), size));
     if (!part.empty() && dice().Chance(garble_chance)) {
@@ -46,8 +47,9 @@ Task<Result<Bytes>> SimArchive::Get(std::string name, std::int64_t offset, std::
 Task<Result<std::vector<ObjectEntry>>> SimArchive::List(std::string folder) {
   return Call([this, folder]() -> Result<std::vector<ObjectEntry>> {
     std::vector<ObjectEntry> entries;
-    for (auto object = shown().lower_bound(folder);
-         object != shown().end() && object->first.starts_with(folder); ++object) {
+    const auto& place = shown();
+    for (auto object = place.lower_bound(folder);
+         object != place.end() && object->first.starts_with(folder); ++object) {
       if (object->first.find('/', folder.size()) != std::string::npos) continue;
       entries.push_back({object->first, std::ssize(object->second)});
     }
@@ -60,6 +62,14 @@ Task<Status> SimArchive::Remove(std::string name) {
     if (read_only || (undeletable && name.starts_with(*undeletable))) return ReadOnly();
     removals += static_cast<std::int64_t>(shown().erase(name));
     return {};
+  });
+}
+
+Task<Result<bool>> SimArchive::HoldsBeside(std::string anchor, std::string name) {
+  return Call([this, anchor, name]() -> Result<bool> {
+    const auto& place = shown();
+    if (!place.contains(anchor)) return Error(Code::kNotFound, "the archive has no {}", anchor);
+    return place.contains(name);
   });
 }
 

@@ -21,6 +21,7 @@ class SimArchive final : public Archive, public Service {
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override;
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override;
   Task<Status> Remove(std::string name) override;
+  Task<Result<bool>> HoldsBeside(std::string anchor, std::string name) override;
 
   // Starts afresh from a copy, whose names may then get other contents than they had here.
   void RestoreFrom(std::map<std::string, std::string> copy) {
@@ -33,6 +34,7 @@ class SimArchive final : public Archive, public Service {
   std::map<std::string, std::string> objects;
   // While it is set, the path shows this, and calls act on it instead.
   std::optional<std::map<std::string, std::string>> stand_in;
+  double stand_in_share = 1;               // Of the calls.
   std::optional<std::string> undeletable;  // Names that begin so cannot be removed.
   bool is_backup = false;                  // A sound copy may then replace one with damage.
   bool full = false;
@@ -47,7 +49,9 @@ class SimArchive final : public Archive, public Service {
   std::int64_t bytes_read = 0;
 
  private:
-  std::map<std::string, std::string>& shown() { return stand_in ? *stand_in : objects; }
+  std::map<std::string, std::string>& shown() {
+    return stand_in && dice().Chance(stand_in_share) ? *stand_in : objects;
+  }
 
   std::map<std::string, std::uint64_t> checksums_;  // Of every object that there ever was.
 };

@@ -83,6 +83,15 @@ class ArchiveContract : public Contract<Implementation> {
     EXPECT_THAT(this->Do(archive().List("nowhere/")), ElementsAre());
   }
 
+  void FindsAnObjectBesideAnotherAndLeavesNothing() {
+    this->Do(archive().Put("anchors/1", {}));
+    this->Do(archive().Put("beside/ab", {Bytes::Copy("x")}));
+    EXPECT_TRUE(this->Do(archive().HoldsBeside("anchors/1", "beside/ab")));
+    EXPECT_FALSE(this->Do(archive().HoldsBeside("anchors/1", "beside/a")));
+    EXPECT_FALSE(this->Await(archive().HoldsBeside("anchors/2", "beside/ab")).ok());
+    EXPECT_THAT(this->Do(archive().List("beside/")), ElementsAre(FieldsAre("beside/ab", 1)));
+  }
+
   void ListsMoreThanAPage() {
     constexpr std::size_t kCount = 1010;
     auto name = [](std::size_t i) { return fmt::format("many/{:04}", i); };
@@ -101,6 +110,7 @@ TYPED_TEST(ArchiveContract, Holds) {
   this->ReadsAnyRange();
   this->StoresALargeObjectAgainAndAgain();
   this->ListsOneFolderAndRemoves();
+  this->FindsAnObjectBesideAnotherAndLeavesNothing();
   this->ListsMoreThanAPage();
 }
 

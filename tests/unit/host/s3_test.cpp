@@ -55,6 +55,16 @@ TEST_F(ScriptedS3, ADeniedKeyIsMissingOnlyIfAListingLacksIt) {
   }
 }
 
+TEST_F(ScriptedS3, AnObjectInAnotherBucketThanTheProbeCountsForNothing) {
+  scope.Spawn(
+      Serve({{200, "<CopyObjectResult><ETag>e</ETag></CopyObjectResult>", ""},
+             {200, "<ListBucketResult><Contents><Key>a</Key></Contents></ListBucketResult>"},
+             {204, ""}}));
+  EXPECT_THAT(loop->Run(archive->HoldsBeside("anchor", "a")).status().message(),
+              HasSubstr("another bucket"));
+  EXPECT_THAT(heard[0], HasSubstr("x-amz-copy-source: bucket/anchor\r\n"));
+}
+
 TEST_F(ScriptedS3, TheWrongRegionIsNamed) {
   scope.Spawn(Serve({{301, S3Error("PermanentRedirect")}}));
   EXPECT_THAT(loop->Run(archive->List("f/")).status().message(), HasSubstr("AWS_REGION"));

@@ -85,7 +85,7 @@ TEST_F(Levels, AKindOfRecordIsRefusedBelowTheLevelThatAddedIt) {
   pb::Record record;
   record.set_recoverable(1);
   EXPECT_TRUE(CheckKindExists(record, Level::kRelease01).ok());
-  record.set_pulse(1);
+  record.mutable_pulse()->set_position(1);
   EXPECT_TRUE(CheckKindExists(record, Level::kRelease02).ok());
 
   LogState first = state();
