@@ -135,6 +135,11 @@ Task<Status> GuardedArchive::Remove(std::string name) {
   AssertUnneeded(name);
   const Result<Pinned> pinned = co_await CheckBefore();
   UPWELL_CO_TRY(pinned);
+  // Without a pin, the name may be from a listing of someone else's bucket.
+  if (pinned->place == 0 && !name.starts_with(MarkerName(log_.state().found.cluster_id()))) {
+    const Result<bool> held = co_await Holds({name});
+    if (!held.ok() || !*held) co_return held.status();
+  }
   const Status removed = co_await pinned->archive->Remove(std::move(name));
   if (!removed.ok()) ++failed_removals_;
   co_return removed;
