@@ -64,6 +64,9 @@ The log accepts a pulse only if one listing showed it beside the last, so the pu
 record, so that a root does not wait 2 s, and one pulse serves all who asked. A put is now two requests. Its confirmation is three more
 on S3 and two in a directory, and runs after the shard has given up its turn and its memory.
 
+The simulator's new fault found one more hole at once. A listing from another cluster's bucket, between two good checks, gave the
+collector names to remove, and a removal then reached that bucket. On S3 an object is now removed only after it is seen beside the pulse.
+
 ## What is left
 
 A cluster that is shown a fresh copy on S3, or just as it starts, may move to it for good, and then refuses the original as the older one. The

@@ -58,14 +58,20 @@ TEST_F(Backups, ASlowOneIsWholeThoughAllThatItCopiesIsRewritten) {
   EXPECT_EQ(scenario.Finish(), "");
 }
 
-// A node that restarts forgets to spare the backup's objects.
+// A node that restarts forgets to spare the backup's objects. The backup is paused meanwhile, or it
+// might tell the node again in time.
 TEST_F(Backups, OneThatRestartsKeepOvertakingDoesNotCallTheArchiveDamaged) {
   destination.conditions.latency = {4s, 4s};
   Backup backup;
-  const Future<Status> done = Scenario::Start(user, BackUpInto(*user.client, destination, backup));
+  User& admin = scenario.AddUser("admin");
+  const Future<Status> done =
+      Scenario::Start(admin, BackUpInto(*admin.client, destination, backup));
   for (; !done.ready(); world.RunFor(700ms)) {
+    admin.process.Pause();
     for (Machine& machine : scenario.cluster.machines) scenario.cluster.Kill(machine, 1ms);
     Rewrite();
+    world.RunFor(100ms);
+    admin.process.Resume();
   }
   EXPECT_EQ(done.value().code(), Code::kUnavailable) << done.value().message();
   EXPECT_THAT(done.value().message(), testing::HasSubstr("run it again"));
