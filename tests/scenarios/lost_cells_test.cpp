@@ -136,6 +136,7 @@ class LostCells : public testing::Test {
     auto& objects = scenario_.cluster.archive.objects;
     world_.RunFor(5s);
     EXPECT_TRUE(world_.Run(Evict(testbed_.client, true)).ok());
+    world_.RunFor(5s);  // Until the caches are saved, a restart brings their blocks back.
     const RecoveryPoints points = *world_.Run(RecoveryPoints::List(scenario_.cluster.archive));
     const PageRef top =
         DecodePointer(world_.Run(points.NewestSound(0))->state->shards[0].root)->images;
