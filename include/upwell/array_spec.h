@@ -26,6 +26,8 @@ struct ArraySpec {
   std::string codec = {};                   // On disk and in the archive: zstd, lz4 or none.
   bool scalar = false;                      // Stored with shape {1}, shown with no dimensions.
   Attributes attributes = {};
+  // Only for creation: its cells will come from other files. See upwell/source.h.
+  bool attached = false;
 };
 
 }  // namespace upwell

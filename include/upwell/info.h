@@ -14,6 +14,7 @@
 #include "upwell/array_spec.h"
 #include "upwell/box.h"
 #include "upwell/load.h"
+#include "upwell/source.h"
 
 namespace upwell {
 
@@ -37,6 +38,7 @@ struct ArrayInfo {
   std::optional<std::int64_t> retained_steps;  // See `edit::Retain`.
   std::vector<LayoutInfo> layouts;
   std::int64_t stored_steps = 0;  // In a chunk as it is stored. Long chunks are stored in slices.
+  std::optional<SourceInfo> source;  // If files are attached to it.
 };
 
 // Arrays and groups, as they all were at one version.

@@ -83,13 +83,19 @@ struct ExpectShape {
   std::uint64_t array = 0;
   std::uint64_t shape_version = 0;
 };
+// Made by `Cluster::PrepareSource`. It attaches the indices from `start` to `stop` along the axis.
+struct Attach {
+  std::int64_t start = 0;
+  std::int64_t stop = 0;
+  std::string encoded;
+};
 
 }  // namespace edit
 
 using Edit =
     std::variant<edit::CreateArray, edit::CreateGroup, edit::Remove, edit::Rename,
                  edit::SetAttributes, edit::Resize, edit::Drop, edit::Publish, edit::Unpublish,
-                 edit::Retain, edit::Watch, edit::ExpectUnwritten, edit::ExpectShape>;
+                 edit::Retain, edit::Watch, edit::ExpectUnwritten, edit::ExpectShape, edit::Attach>;
 
 struct BoxWrite {
   std::uint64_t array = 0;

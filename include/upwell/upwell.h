@@ -169,6 +169,20 @@ class Cluster {
   Status Commit(const Transaction& transaction) const;
   void CommitAsync(Transaction transaction, std::function<void(Status)> done) const;
 
+  // These three show the nodes' view of the places that their setting `sources` lists, and need a
+  // right to write. Other paths fail with kPermissionDenied. A read gives fewer bytes only where
+  // the file ends, and with a `pin`, fails with kDataLoss if the file has another.
+  Result<std::vector<SourceEntry>> StatSources(const std::vector<std::string>& paths) const;
+  Result<std::vector<SourceEntry>> ListSource(const std::string& folder) const;
+  Result<std::string> ReadSource(const std::string& path, std::int64_t offset,
+                                 std::int64_t size_bytes, const std::string& pin = "") const;
+  // Gives the edit that attaches the parts, which lie end to end along `axis`. They go on from the
+  // array's end, or from `SourceInfo::stop` while its source is not complete. Parts that lengthen
+  // the array count only from its next whole chunk on, which is the edit's `start`. So the same
+  // transaction must resize the array, and write any cells between its old end and there.
+  Result<edit::Attach> PrepareSource(std::uint64_t array, int axis,
+                                     const std::vector<SourcePart>& parts) const;
+
   // Of the array `array`, or if that is zero, of `group` with all below it. With a `name`, the
   // snapshot lasts until it is released.
   Result<Snapshot> TakeSnapshot(std::uint64_t array, const std::string& group = "",

@@ -34,6 +34,12 @@ Cluster Connect(const std::string& addresses, std::chrono::milliseconds timeout,
   });
 }
 
+nb::bytes ReadSource(const Cluster& cluster, const std::string& path, std::int64_t offset,
+                     std::int64_t size_bytes, const std::string& pin) {
+  const std::string data = Block([&] { return cluster.ReadSource(path, offset, size_bytes, pin); });
+  return nb::bytes(data.data(), data.size());
+}
+
 }  // namespace
 
 void BindCluster(nb::module_& module) {
@@ -68,6 +74,10 @@ void BindCluster(nb::module_& module) {
            nb::arg())
       .def("find_dates", Blocking(&Cluster::FindDates), nb::arg(), nb::arg(), nb::arg(), nb::arg(),
            nb::arg().none())
+      .def("stat_sources", Blocking(&Cluster::StatSources))
+      .def("list_source", Blocking(&Cluster::ListSource))
+      .def("read_source", ReadSource, nb::arg(), nb::arg(), nb::arg(), nb::arg("pin") = "")
+      .def("prepare_source", Blocking(&Cluster::PrepareSource))
       .def("take_snapshot", Blocking(&Cluster::TakeSnapshot))
       .def("open_snapshot", Blocking(&Cluster::OpenSnapshot))
       .def("list_snapshots", Blocking(&Cluster::ListSnapshots))

@@ -28,6 +28,7 @@ void BindInfo(nb::module_& module) {
           })
       .def_rw("codec", &ArraySpec::codec)
       .def_rw("scalar", &ArraySpec::scalar)
+      .def_rw("attached", &ArraySpec::attached)
       .def_rw("attributes", &ArraySpec::attributes);
 
   module.def("complete_spec", [](const ArraySpec& spec) { return Check(CompleteSpec(spec)); });
@@ -49,6 +50,7 @@ void BindInfo(nb::module_& module) {
       .def_ro("published", &ArrayInfo::published)
       .def_ro("retained_steps", &ArrayInfo::retained_steps)
       .def_ro("layouts", &ArrayInfo::layouts)
+      .def_ro("source", &ArrayInfo::source)
       .def_ro("latest", &ArrayInfo::latest);
 
   nb::class_<Listing>(module, "Listing")

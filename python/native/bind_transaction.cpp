@@ -65,6 +65,7 @@ void BindTransaction(nb::module_& module) {
              self.transaction.tickets.emplace_back(ticket.c_str(), ticket.size());
            })
       .def("expect_shape", AddEdit<edit::ExpectShape, Id, std::uint64_t>)
+      .def("attach", AddEdit<edit::Attach, edit::Attach>)
       .def("write", AddWrites)
       .def("__bool__", [](const OwningTransaction& self) {
         return !self.transaction.edits.empty() || !self.transaction.writes.empty() ||

@@ -25,6 +25,7 @@ struct OwningTransaction {
 };
 
 void BindInfo(nanobind::module_& module);
+void BindSource(nanobind::module_& module);
 void BindTransaction(nanobind::module_& module);
 void BindArray(nanobind::module_& module);
 void BindStream(nanobind::module_& module);

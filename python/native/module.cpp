@@ -7,6 +7,7 @@ NB_MODULE(_native, module) {
   nanobind::set_leak_warnings(false);
   upwell::python::ImportNumPy();
   upwell::python::BindInfo(module);
+  upwell::python::BindSource(module);
   upwell::python::BindTransaction(module);
   upwell::python::BindArray(module);
   upwell::python::BindStream(module);

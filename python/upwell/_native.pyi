@@ -21,6 +21,7 @@ class ArraySpec:
     fill_value: bytes
     codec: str
     scalar: bool
+    attached: bool
     attributes: dict[str, str]
 
 def complete_spec(spec: ArraySpec, /) -> ArraySpec: ...
@@ -35,6 +36,68 @@ class LayoutInfo:
     steps_behind: int
     trouble: str
 
+class SourceEntry:
+    name: str
+    kind: str
+    size_bytes: int
+    pin: str
+
+class SourceCodec:
+    name: str
+    element_bytes: int
+
+class Unpacking:
+    missing: list[bytes]
+    valid_min: bytes
+    valid_max: bytes
+    via: str
+    scale: float | None
+    offset: float | None
+    wide_scale: bool
+    wide_offset: bool
+
+class SourceEncoding:
+    dtype: str
+    big_endian: bool
+    chunks: list[int]
+    order: list[int]
+    codecs: list[SourceCodec]
+    fill_value: bytes
+    unpacking: Unpacking | None
+
+class PlainCells:
+    offset: int
+    stride_bytes: list[int]
+
+class ZarrCells:
+    metadata: str
+    key_prefix: str
+    separator: str
+    key_dims: list[int]
+    shards: list[int]
+    index_at_start: bool
+    index_has_crc32c: bool
+
+class SourcePart:
+    path: str
+    pin: str
+    start: int
+    shape: list[int]
+    encoding: SourceEncoding
+    chunks: NDArray[Any]
+    plain: PlainCells | None
+    zarr: ZarrCells | None
+
+class SourceInfo:
+    path: str
+    axis: int
+    stop: int
+    complete: bool
+
+class Attach:
+    start: int
+    stop: int
+
 class ArrayInfo:
     id: int
     spec: ArraySpec
@@ -44,6 +107,7 @@ class ArrayInfo:
     published: list[Range]
     retained_steps: int | None
     layouts: list[LayoutInfo]
+    source: SourceInfo | None
     latest: int | None
 
 class Listing:
@@ -67,6 +131,7 @@ class ReaderStats:
 
 class Transaction:
     def create_array(self, spec: ArraySpec, /) -> None: ...
+    def attach(self, edit: Attach, /) -> None: ...
     def create_group(self, name: str, attributes: dict[str, str], /) -> None: ...
     def remove(self, name: str, /) -> None: ...
     def rename(self, old: str, new: str, /) -> None: ...
@@ -162,6 +227,12 @@ class Cluster:
     def find_dates(
         self, name: str, dim: str, first: str, last: str, snapshot: Snapshot | None, /
     ) -> Range: ...
+    def stat_sources(self, paths: builtins.list[str], /) -> builtins.list[SourceEntry]: ...
+    def list_source(self, folder: str, /) -> builtins.list[SourceEntry]: ...
+    def read_source(self, path: str, offset: int, size_bytes: int, /, pin: str = "") -> bytes: ...
+    def prepare_source(
+        self, array: int, axis: int, parts: builtins.list[SourcePart], /
+    ) -> Attach: ...
     def take_snapshot(self, array: int, group: str, name: str, /) -> Snapshot: ...
     def open_snapshot(self, name: str, /) -> Snapshot: ...
     def list_snapshots(self) -> builtins.list[SnapshotInfo]: ...

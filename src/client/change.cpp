@@ -23,6 +23,9 @@ Status EncodeEdit(const edit::CreateArray& edit, pb::Edit& out) {
   const auto spec = CompleteSpec(edit.spec);
   UPWELL_TRY(spec);
   Encode(*spec, out.mutable_create_array()->mutable_spec());
+  out.mutable_create_array()->set_attached(spec->attached);
+  // Each slice of an attached chunk would load all of it.
+  if (spec->attached) return {};
   out.mutable_create_array()->set_slice_steps(SliceSteps(*spec, std::ssize(spec->fill_value)));
   return {};
 }
@@ -116,6 +119,11 @@ Status EncodeEdit(const edit::ExpectShape& edit, pb::Edit& out) {
   out.mutable_expect_shape()->set_array(edit.array);
   out.mutable_expect_shape()->set_shape_version(edit.shape_version);
   return {};
+}
+
+Status EncodeEdit(const edit::Attach& edit, pb::Edit& out) {
+  if (out.mutable_attach()->ParseFromString(edit.encoded)) return {};
+  return {Code::kInvalidArgument, "an edit that attaches files must come from PrepareSource"};
 }
 
 // What the log will say about the writes to one array, as far as `entry` can tell. It has the last

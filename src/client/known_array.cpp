@@ -14,6 +14,8 @@ ArrayInfo InfoOf(const ArrayEntry& entry) {
   for (const auto& [start, stop] : entry.published.runs()) info.published.push_back({start, stop});
   if (entry.retained_steps > 0) info.retained_steps = entry.retained_steps;
   if (!entry.published.runs().empty()) info.latest = entry.published.runs().rbegin()->second - 1;
+  if (const pb::Source* source = entry.source.get())
+    info.source = {source->path(), source->axis(), source->stop(), source->complete()};
   for (const SecondLayout& second : entry.layouts) {
     const Coords& chunks = second.layout->chunk_shape;
     LayoutInfo& layout = info.layouts.emplace_back(

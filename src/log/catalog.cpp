@@ -98,6 +98,9 @@ Status ArrayEntry::Admits(const Box& box) const {
   if (const Status status = CheckBox(box, spec.shape); !status.ok()) {
     return Error(status.code(), "array '{}': {}", spec.name, status.message());
   }
+  if (AwaitsSource()) {
+    return Error(Code::kInvalidArgument, "array '{}' is still being attached", spec.name);
+  }
   if (dropped.Touches(box[layout->order_dim])) {
     return Error(Code::kDropped, "array '{}': {} includes steps of '{}' that were dropped",
                  spec.name, ToString(box), spec.order);

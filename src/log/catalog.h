@@ -14,6 +14,7 @@
 #include "log/catalog_history.h"
 #include "log/packed_attributes.h"
 #include "log/second_layout.h"
+#include "log/source.pb.h"
 #include "upwell/array_spec.h"
 #include "upwell/result.h"
 
@@ -43,9 +44,11 @@ struct ArrayEntry {
   PackedAttributes attributes;
   std::vector<SecondLayout> layouts = {};
   ArrayId original{};  // If not zero, this is the hidden copy for one of that array's layouts.
+  std::shared_ptr<const pb::Source> source = {};  // Null unless files are attached to it.
 
   ArrayId id() const { return layout->array; }
   Geometry geometry() const;
+  bool AwaitsSource() const { return source && !source->complete(); }
 
   // The chunk's cells that lie within the shape.
   Box InsideOf(const ChunkKey& chunk) const;
@@ -57,7 +60,8 @@ struct ArrayEntry {
   bool IsFreed(const ChunkKey& chunk) const;
   RangeSet FreedChunkSteps() const;
 
-  // Whether `box` may be read or written: inside the shape, and clear of dropped steps.
+  // Whether `box` may be read or written: inside the shape, clear of dropped steps, and with no
+  // source awaited.
   Status Admits(const Box& box) const;
 };
 

@@ -28,6 +28,7 @@ std::int64_t ChargeFor(const ArrayEntry& array) {
                        array.attributes.charge_bytes() +
                        16 * (std::ssize(array.dropped.runs()) + std::ssize(array.published.runs()));
   for (const std::string& dim : spec.dims) bytes += 2 * std::ssize(dim);
+  if (array.source) bytes += static_cast<std::int64_t>(array.source->ByteSizeLong());
   for (const SecondLayout& layout : array.layouts) {
     bytes += kEntryOverheadBytes + 16 * std::ssize(layout.covered.runs());
   }

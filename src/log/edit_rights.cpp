@@ -67,6 +67,8 @@ Status CheckRights(const Rights& rights, const Catalog& catalog, const pb::Edit&
       return CheckWrite(rights, catalog, edit.expect_unwritten().array());
     case pb::Edit::kRetain:
       return CheckWrite(rights, catalog, edit.retain().array());
+    case pb::Edit::kAttach:
+      return CheckWrite(rights, catalog, edit.attach().array());
     case pb::Edit::kAddLayout:
       return CheckWrite(rights, catalog, edit.add_layout().array());
     case pb::Edit::kRemoveLayout:

@@ -10,6 +10,7 @@
 #include "log/edit_rights.h"
 #include "log/encoding.h"
 #include "log/layout_rules.h"
+#include "log/source_rules.h"
 
 namespace upwell {
 namespace {
@@ -78,7 +79,10 @@ class Editor {
     if (may_grow_ || drops_)
       UPWELL_TRY(CheckLastingSize(catalog_, state_.level, may_grow_ ? 0 : kDropGraceBytes));
     for (const ArrayId id : edited_arrays_) {
-      if (const auto array = catalog_.Find(id)) UPWELL_TRY(CheckSharedDims(catalog_, array->spec));
+      const auto array = catalog_.Find(id);
+      if (!array) continue;
+      UPWELL_TRY(CheckSharedDims(catalog_, array->spec));
+      UPWELL_TRY(CheckHoldsSource(*array));
     }
     return std::move(result_);
   }
@@ -115,6 +119,9 @@ class Editor {
         return CheckUnwritten(edit.expect_unwritten());
       case pb::Edit::kRetain:
         return Retain(edit.retain());
+      case pb::Edit::kAttach:
+        return Modify(edit.attach().array(),
+                      [&](ArrayEntry& array) { return Attach(array, edit.attach()); });
       case pb::Edit::kAddLayout:
         return AddLayout(edit.add_layout());
       case pb::Edit::kRemoveLayout:
@@ -189,6 +196,7 @@ class Editor {
     encoded.set_shard_count(std::ssize(state_.shards));
     encoded.set_shard_offset(ShardOffsetOf(id));
     if (state_.level >= Level::kRelease02) encoded.set_slice_steps(create.slice_steps());
+    if (state_.level >= Level::kRelease02 && create.attached()) encoded.mutable_source();
     encoded.set_shape_version(Raw(state_.version));
     auto entry = Decode(encoded);
     UPWELL_TRY(entry);

@@ -93,6 +93,7 @@ void EncodeWithoutAttributes(const ArrayEntry& entry, pb::ArrayEntry* out) {
   out->set_retained_steps(entry.retained_steps);
   for (const SecondLayout& second : entry.layouts) Encode(second, out->add_layouts());
   out->set_original(Raw(entry.original));
+  if (entry.source) *out->mutable_source() = *entry.source;
   if (layout.slices > 1) out->set_slice_steps(layout.chunk_shape[layout.order_dim]);
 }
 
@@ -172,6 +173,9 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
     UPWELL_TRY(second);
     layouts.push_back(*std::move(second));
   }
+  const pb::Source& source = entry.source();
+  if (source.axis() < 0 || source.axis() >= (*layout)->rank)
+    return Error(Code::kInvalidArgument, "array '{}' has a malformed source", spec.name);
   return ArrayEntry{.spec = std::move(spec),
                     .layout = *layout,
                     .shape_version = Version{entry.shape_version()},
@@ -181,7 +185,8 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
                     .watch_key = entry.watch_key(),
                     .attributes = attributes,
                     .layouts = std::move(layouts),
-                    .original = ArrayId{entry.original()}};
+                    .original = ArrayId{entry.original()},
+                    .source = entry.has_source() ? std::make_shared<pb::Source>(source) : nullptr};
 }
 
 void Encode(const ArrayEntry& entry, pb::ArrayEntry* out) {

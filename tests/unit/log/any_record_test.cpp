@@ -4,6 +4,7 @@
 #include "base/limits.h"
 #include "log/catalog_writer.h"
 #include "log/prepared.h"
+#include "log/source_rules.h"
 #include "unit/log/test_log.h"
 
 namespace upwell {
@@ -55,6 +56,7 @@ class RecordMaker {
     Encode(*CompleteSpec({.name = "a", .shape = {8, 8}, .dtype = "int8", .dims = {"time", "x"}}),
            &spec);
     spec.set_name(Name());
+    create.set_attached(Below(8) == 0);
     for (int dim = 0; dim < 2; ++dim) {
       spec.set_shape(dim, Mostly<std::int64_t>(8));
       spec.set_chunks(dim, Mostly(1 + Below(4)));
@@ -77,12 +79,22 @@ class RecordMaker {
     claim.set_stop(Mostly(Below(4)));
   }
 
+  void MakeAttach(pb::Attach& attach) {
+    attach.set_array(Array());
+    const auto array = state_.catalog->Find(ArrayId{attach.array()});
+    attach.set_builds_on(Mostly(array ? DigestOf(array->source.get()) : 0));
+    attach.set_start(Mostly(array ? NextAttachedIndex(*array, 0) : 0));
+    attach.mutable_source()->set_axis(Mostly(0));
+    attach.mutable_source()->set_stop(Mostly(4 * Below(4)));
+  }
+
   void MakeEdit(pb::Edit& edit) {
     // Field numbers have gaps, which the draw skips.
-    std::int64_t kind = Below(pb::Edit::kEndClaim + 1);
+    std::int64_t kind = Below(pb::Edit::kAttach + 1);
     while ((kind > pb::Edit::kResumeUser && kind < pb::Edit::kUnpublish) ||
-           (kind > pb::Edit::kExpectUnwritten && kind < pb::Edit::kAddLayout)) {
-      kind = Below(pb::Edit::kEndClaim + 1);
+           (kind > pb::Edit::kExpectUnwritten && kind < pb::Edit::kAddLayout) ||
+           (kind > pb::Edit::kEndClaim && kind < pb::Edit::kAttach)) {
+      kind = Below(pb::Edit::kAttach + 1);
     }
     switch (static_cast<pb::Edit::KindCase>(kind)) {
       case pb::Edit::KIND_NOT_SET:
@@ -118,6 +130,8 @@ class RecordMaker {
       case pb::Edit::kExpectUnwritten:
         edit.mutable_expect_unwritten()->set_key(Below(2));
         return edit.mutable_expect_unwritten()->set_array(Array());
+      case pb::Edit::kAttach:
+        return MakeAttach(*edit.mutable_attach());
       case pb::Edit::kAddLayout:
         for (int dim = 0; dim < 2; ++dim) {
           edit.mutable_add_layout()->add_chunks(Mostly(1 + Below(8)));

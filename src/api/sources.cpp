@@ -1,0 +1,28 @@
+// The public calls for attached files.
+#include "client/sources.h"
+
+#include "api/handles.h"
+
+namespace upwell {
+
+Result<std::vector<SourceEntry>> Cluster::StatSources(const std::vector<std::string>& paths) const {
+  return state_->Run([&](Client& client) { return upwell::StatSources(client, paths); });
+}
+
+Result<std::vector<SourceEntry>> Cluster::ListSource(const std::string& folder) const {
+  return state_->Run([&](Client& client) { return upwell::ListSource(client, folder); });
+}
+
+Result<std::string> Cluster::ReadSource(const std::string& path, std::int64_t offset,
+                                        std::int64_t size_bytes, const std::string& pin) const {
+  return state_->Run(
+      [&](Client& client) { return upwell::ReadSource(client, path, offset, size_bytes, pin); });
+}
+
+Result<edit::Attach> Cluster::PrepareSource(std::uint64_t array, int axis,
+                                            const std::vector<SourcePart>& parts) const {
+  return state_->Run(
+      [&](Client& client) { return upwell::PrepareSource(client, ArrayId{array}, axis, parts); });
+}
+
+}  // namespace upwell

@@ -1,0 +1,19 @@
+// The calls behind `upwell attach`.
+#pragma once
+
+#include "base/units.h"
+#include "wire/method.h"
+#include "wire/source_messages.pb.h"
+
+namespace upwell {
+
+using BrowseMethod = Method<90, pb::BrowseRequest, pb::BrowseResponse, Access::kWrite,
+                            Channel::kBulk, IfAbandoned::kCancel>;
+using ExtendManifestMethod = Method<91, pb::ExtendManifestRequest, pb::ExtendManifestResponse,
+                                    Access::kWrite, Channel::kBulk>;
+
+// Of one `BrowseRequest`.
+inline constexpr std::int64_t kMaxBrowsedPaths = 1024;
+inline constexpr std::int64_t kMaxBrowsedBytes = 4 * kMiB;
+
+}  // namespace upwell
