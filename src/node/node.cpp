@@ -215,7 +215,8 @@ class Node {
   const LogView& log_ = replica_.view();
   LogBookmark bookmark_{log_, world_.runtime, world_.disk};
   GuardedArchive archive_{log_, world_.archive, exit_, counters_};
-  Follower follower_{log_, options_, world_.log, caller_, exit_, replica_};
+  AdaptiveTimeout adaptive_{options_.failure_timeout};
+  Follower follower_{log_, options_, world_.log, caller_, exit_, replica_, adaptive_};
   Barriers barriers_{log_, options_, counters_, follower_};
   AccessControl access_{log_, barriers_};
   ReaderLeases leases_{log_, barriers_, access_, caller_, counters_};
@@ -225,9 +226,10 @@ class Node {
   Membership membership_{log_,       options_,  world_.runtime, world_.disk, archive_,
                          world_.log, exit_,     replica_,       bookmark_,   follower_,
                          barriers_,  appender_, leases_};
-  Election election_{log_, options_, caller_, counters_, appender_, [this] { return Vitals(); }};
+  Election election_{
+      log_, options_, caller_, counters_, appender_, adaptive_, [this] { return Vitals(); }};
   Observers observers_{log_, options_, caller_};
-  ShardMover mover_{log_, options_, counters_, appender_, election_, observers_};
+  ShardMover mover_{log_, options_, counters_, appender_, election_, observers_, adaptive_};
   PulseKeeper pulse_{log_, archive_, appender_};
   Checkpointer checkpointer_{log_,   options_,   world_.runtime, archive_,
                              pulse_, world_.log, appender_};

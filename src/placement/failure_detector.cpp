@@ -36,7 +36,9 @@ std::set<MemberId> Seated(const LogState& state) {
 }  // namespace
 
 void FailureDetector::Heard(MemberId member, Vitals vitals, MonotonicTime now) {
-  records_[member] = {now, true, vitals};
+  Record& record = records_[member];
+  if (record.ever_heard) adaptive_.NoteDelayOf(member, now - record.last_heard, now);
+  record = {now, true, vitals};
   if (vitals.disk_lag > timeout_ / 2) lagged_at_[member] = now;
 }
 
@@ -44,11 +46,12 @@ void FailureDetector::SilentSince(MemberId member, MonotonicTime since) {
   records_[member] = {since};
 }
 
-bool FailureDetector::DiskIsBad(const Record& record, Duration usual_lag) const {
+bool FailureDetector::DiskIsBad(const Record& record, Duration usual_lag, MonotonicTime now) const {
   const bool in_company = lagged_at_.size() > 1 && !Sabotaged("blame-loaded-disk");
   const int timeouts = in_company ? kSlowDiskTimeoutsInCompany : kSlowDiskTimeouts;
   return record.vitals.disk_failed ||
-         record.vitals.disk_lag > std::max(timeouts * timeout_, kSlowDiskFactor * usual_lag);
+         record.vitals.disk_lag >
+             std::max(timeouts * adaptive_.Timeout(now), kSlowDiskFactor * usual_lag);
 }
 
 std::vector<MemberId> FailureDetector::ToExpel(const LogState& state, MonotonicTime now) {
@@ -58,6 +61,7 @@ std::vector<MemberId> FailureDetector::ToExpel(const LogState& state, MonotonicT
   });
   const Duration absence = now - std::exchange(last_tick_, now);
   if (absence > timeout_ / 4) {
+    adaptive_.NoteDelay(absence, now);
     for (auto& [id, record] : records_)
       record.last_heard = std::min(now, record.last_heard + absence);
   }
@@ -73,15 +77,16 @@ std::vector<MemberId> FailureDetector::ToExpel(const LogState& state, MonotonicT
   std::ranges::sort(lags);
   const Duration usual_lag = lags[(lags.size() - 1) * 3 / 4];
   const bool outnumbered = quiet > 1 && 2 * quiet >= records_.size();
-  const Duration patience = outnumbered ? kPatienceWhenOutnumbered * timeout_ : timeout_;
+  const Duration least_wait = outnumbered ? kPatienceWhenOutnumbered * timeout_ : timeout_;
 
   std::vector<MemberId> expel;
   for (const auto& [id, record] : records_) {
     const NodeId node = state.members.at(id).node;
-    const Duration in_doubt = record.in_doubt ? kPatienceInDoubt * timeout_ : 0ns;
-    if (now - record.last_heard > std::max(patience, in_doubt)) {
+    const Duration timeout = record.refuses ? timeout_ : adaptive_.Timeout(now);
+    const Duration wait = record.in_doubt ? kPatienceInDoubt * timeout : timeout;
+    if (now - record.last_heard > std::max(least_wait, wait)) {
       expel.push_back(id);
-    } else if (DiskIsBad(record, usual_lag)) {
+    } else if (DiskIsBad(record, usual_lag, now)) {
       // Also if it has no seat: an earlier committer may have expelled it.
       shunned_until_[node] = now + kShunTimeouts * timeout_;
       if (!Seated(state).contains(id)) continue;
@@ -115,9 +120,11 @@ std::vector<FailureDetector::Inquiry> FailureDetector::ToAskAbout(MemberId judge
   return inquiries;
 }
 
-void FailureDetector::Observed(MemberId suspect, bool answers) {
+void FailureDetector::Observed(MemberId suspect, Observation observation) {
   const auto record = records_.find(suspect);
-  if (record != records_.end() && record->second.asked_about) record->second.in_doubt = answers;
+  if (record == records_.end() || !record->second.asked_about) return;
+  record->second.in_doubt = observation == Observation::kAnswers;
+  record->second.refuses = observation == Observation::kRefuses;
 }
 
 std::string FailureDetector::Charge(MemberId member, MonotonicTime now) const {

@@ -9,6 +9,7 @@
 
 #include "base/time.h"
 #include "log/state.h"
+#include "placement/adaptive_timeout.h"
 
 namespace upwell {
 
@@ -18,6 +19,9 @@ struct Vitals {
   Duration disk_lag{};  // How long its oldest write has waited for the disk.
 };
 
+// What another member finds when it tries to reach a suspect, from worst to best.
+enum class Observation : std::uint8_t { kRefuses, kSilent, kAnswers };
+
 // One term of one committer. Reads no clock. A wrong verdict costs time, never data.
 class FailureDetector {
  public:
@@ -26,7 +30,9 @@ class FailureDetector {
     std::vector<MemberId> observers;
   };
 
-  FailureDetector(Duration timeout, MonotonicTime now) : timeout_(timeout), last_tick_(now) {}
+  // It tells `adaptive` how late the heartbeats come.
+  FailureDetector(Duration timeout, AdaptiveTimeout& adaptive, MonotonicTime now)
+      : timeout_(timeout), adaptive_(adaptive), last_tick_(now) {}
 
   void Heard(MemberId member, Vitals vitals, MonotonicTime now);
   // Passes on what this node knew before its term.
@@ -38,7 +44,7 @@ class FailureDetector {
   // Call after `ToExpel`. Gives the members that have been silent for half a timeout, and who
   // should try to reach each. Until an observer has failed to, they get several timeouts.
   std::vector<Inquiry> ToAskAbout(MemberId judge, MonotonicTime now);
-  void Observed(MemberId suspect, bool answers);
+  void Observed(MemberId suspect, Observation observation);
 
   // For a member that `ToExpel` has just given, in plain words.
   std::string Charge(MemberId member, MonotonicTime now) const;
@@ -56,11 +62,13 @@ class FailureDetector {
     Vitals vitals = {};
     std::optional<MonotonicTime> asked_about = {};  // In the present silence.
     bool in_doubt = false;
+    bool refuses = false;
   };
 
-  bool DiskIsBad(const Record& record, Duration usual_lag) const;
+  bool DiskIsBad(const Record& record, Duration usual_lag, MonotonicTime now) const;
 
   Duration timeout_;
+  AdaptiveTimeout& adaptive_;
   MonotonicTime last_tick_;
   std::size_t next_observer_ = 0;
   std::map<MemberId, Record> records_;

@@ -70,7 +70,6 @@ TEST(LargeCluster, DoesNotCollapseWhenTheCommitterIsLate) {
 }
 
 TEST(LargeCluster, RelaysSpareAnEtcdThatIsSlowerStill) {
-  EXPECT_NE(CommitterIsLateOnce(kNodes, 4ms), "");
   EXPECT_EQ(CommitterIsLateOnce(NodeLimits().direct_followers, 4ms), "");
 }
 
@@ -112,6 +111,48 @@ TEST(LargeCluster, ARelayThatHangsIsExpelledAloneAndItsGroupReadsOn) {
   EXPECT_EQ(tally.expulsions, 1);
   relay.process->Resume();
   EXPECT_EQ(scenario.Finish(), "");
+}
+
+// As on a crowded machine, nodes go without a processor for ever longer, the committer among them.
+void Starve(Scenario& scenario) {
+  auto& machines = scenario.cluster.machines;
+  std::size_t next = 0;
+  for (Duration time = 300ms; time < 2s; time = time * 3 / 2) {
+    for (int i = 0; i < 4; ++i) machines[next++].process->Spend(time);
+    scenario.world.RunFor(time + 200ms);
+    scenario.Committer().process->Spend(time);
+    scenario.world.RunFor(time + 200ms);
+  }
+}
+
+std::int64_t VerdictsOnStarvedNodes() {
+  Scenario scenario(Scenario::Nodes(64));
+  const Tally tally(scenario.cluster.log);
+  Starve(scenario);
+  return tally.expulsions + tally.takeovers;
+}
+
+TEST(CrowdedCluster, NodesThatAreLateInCompanyAreNotExpelled) {
+  EXPECT_EQ(VerdictsOnStarvedNodes(), 0);
+}
+
+Duration TimeToExpel(Scenario& scenario) {
+  const Duration began = scenario.world.now();
+  scenario.AwaitRecord(&pb::Record::has_expel);
+  return scenario.world.now() - began;
+}
+
+TEST(CrowdedCluster, ACrashIsFoundAsSoonAsEverAndAHangWithinTheLongestTimeout) {
+  Scenario scenario(Scenario::Nodes(64));
+  Starve(scenario);
+  auto& machines = scenario.cluster.machines;
+  const std::size_t committer = scenario.Committer().index;
+  scenario.cluster.Kill(machines[committer ^ 1U], 1h);
+  EXPECT_LT(TimeToExpel(scenario), 1200ms);
+  machines[committer ^ 2U].process->Pause();
+  EXPECT_LT(TimeToExpel(scenario), 5200ms);
+  scenario.cluster.Kill(machines[committer], 1h);
+  EXPECT_LT(TimeToExpel(scenario), 2s);
 }
 
 // Gives how many were expelled.
@@ -161,6 +202,15 @@ TEST(Sabotage, FloodEtcd) {
   active_sabotage = "flood-etcd";
   const absl::Cleanup repair = [] { active_sabotage.clear(); };
   EXPECT_NE(CommitterIsLateOnce(kNodes, 2ms), "");
+}
+
+TEST(Sabotage, FixedTimeout) {
+  active_sabotage = "fixed-timeout";
+  const absl::Cleanup repair = [] { active_sabotage.clear(); };
+  EXPECT_GT(VerdictsOnStarvedNodes(), 0);
+  // Relays alone are enough to spare etcd.
+  EXPECT_NE(CommitterIsLateOnce(kNodes, 4ms), "");
+  EXPECT_EQ(CommitterIsLateOnce(NodeLimits().direct_followers, 4ms), "");
 }
 
 TEST(Sabotage, ExpelUnobserved) {

@@ -5,7 +5,7 @@ namespace upwell {
 Answered<HeartbeatMethod> MemberService::Heartbeat(const pb::HeartbeatRequest& request) {
   Answer<pb::HeartbeatResponse> answer;
   answer.message.set_leading(log_.IsCommitter() && barriers_.ReachesLog());
-  mover_.OnHeartbeat(request);
+  answer.message.set_delay_ns(mover_.OnHeartbeat(request).count());
   if (request.write_back_fails()) checkpointer_.NoteStuckShard();
   if (request.wants_checkpoint()) checkpointer_.WantRoom();
   co_return answer;

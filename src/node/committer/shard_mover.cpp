@@ -29,13 +29,15 @@ pb::Record HomesRecord(const LogState& state, const std::set<NodeId>& nodes) {
 }  // namespace
 
 ShardMover::ShardMover(const LogView& log, const NodeOptions& options, Counters& counters,
-                       Appender& appender, const Election& election, Observers& observers)
+                       Appender& appender, const Election& election, Observers& observers,
+                       AdaptiveTimeout& adaptive)
     : log_(log),
       options_(options),
       expulsions_(counters["expulsions"]),
       appender_(appender),
       election_(election),
-      observers_(observers) {}
+      observers_(observers),
+      adaptive_(adaptive) {}
 
 void ShardMover::OnRecord(const AppliedRecord& applied) {
   const pb::Record& record = applied.record;
@@ -47,11 +49,12 @@ void ShardMover::OnRecord(const AppliedRecord& applied) {
   if (!log_.IsCommitter()) detector_.reset();
 }
 
-void ShardMover::OnHeartbeat(const pb::HeartbeatRequest& heartbeat) {
-  if (!detector_) return;
+Duration ShardMover::OnHeartbeat(const pb::HeartbeatRequest& heartbeat) {
+  if (!detector_) return {};
   detector_->Heard(
       MemberId{heartbeat.member()},
       {heartbeat.stopping(), heartbeat.disk_failed(), Duration(heartbeat.disk_lag_ns())}, Now());
+  return adaptive_.Delay(Now());
 }
 
 Task<> ShardMover::Run() {
@@ -60,7 +63,7 @@ Task<> ShardMover::Run() {
     co_await Sleep(options_.failure_timeout / kTicksPerTimeout);
     if (!log_.IsCommitter()) continue;
     if (!detector_) {
-      detector_.emplace(options_.failure_timeout, Now());
+      detector_.emplace(options_.failure_timeout, adaptive_, Now());
       const auto [predecessor, last_answer] = election_.predecessor();
       detector_->SilentSince(predecessor, last_answer);
     }
@@ -74,8 +77,8 @@ Task<> ShardMover::Run() {
 }
 
 Task<> ShardMover::Inquire(FailureDetector::Inquiry inquiry) {
-  const std::optional<bool> answers = co_await observers_.Hear(inquiry.suspect, inquiry.observers);
-  if (answers && detector_) detector_->Observed(inquiry.suspect, *answers);
+  const auto found = co_await observers_.Hear(inquiry.suspect, inquiry.observers);
+  if (found && detector_) detector_->Observed(inquiry.suspect, *found);
 }
 
 std::vector<pb::Record> ShardMover::Plan() {

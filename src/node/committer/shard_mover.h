@@ -15,14 +15,15 @@ namespace upwell {
 class ShardMover {
  public:
   ShardMover(const LogView& log, const NodeOptions& options, Counters& counters, Appender& appender,
-             const Election& election, Observers& observers);
+             const Election& election, Observers& observers, AdaptiveTimeout& adaptive);
 
   void OnRecord(const AppliedRecord& applied);
 
   // Idle while another node is the committer.
   Task<> Run();
 
-  void OnHeartbeat(const pb::HeartbeatRequest& heartbeat);
+  // Gives the delays that the member should allow for. See `AdaptiveTimeout`.
+  Duration OnHeartbeat(const pb::HeartbeatRequest& heartbeat);
 
   // Gives the shards new homes among the nodes that are usable now.
   Task<Status> Rebalance();
@@ -43,6 +44,7 @@ class ShardMover {
   Appender& appender_;
   const Election& election_;
   Observers& observers_;
+  AdaptiveTimeout& adaptive_;
   std::optional<FailureDetector> detector_;
   // Every node notes this, so that a new committer has already been waiting.
   std::map<MemberId, MonotonicTime> seen_expelled_;

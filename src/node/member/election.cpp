@@ -18,27 +18,35 @@ constexpr int kPatienceAlone = 5;
 }  // namespace
 
 Election::Election(const LogView& log, const NodeOptions& options, Caller& caller,
-                   Counters& counters, Appender& appender, Report report)
+                   Counters& counters, Appender& appender, AdaptiveTimeout& adaptive, Report report)
     : log_(log),
       options_(options),
       caller_(caller),
       takeovers_(counters["takeovers"]),
       appender_(appender),
+      adaptive_(adaptive),
       report_(std::move(report)),
       last_answer_(Now()),
       last_led_(Now()),
       last_record_(Now()) {}
 
 void Election::OnRecord(const AppliedRecord& applied) {
+  adaptive_.SetMembers(log_.state().members.size());
   if (applied.record.has_horizon()) last_record_ = Now();
   if (log_.state().committer == committer_) return;
   if (log_.self() != MemberId{} && applied.record.has_lead()) ++takeovers_;
   predecessor_ = {std::exchange(committer_, log_.state().committer), last_answer_};
   last_answer_ = last_led_ = last_record_ = Now();
+  refused_ = false;
+}
+
+// Load does not explain a committer whose process has gone.
+Duration Election::Timeout() const {
+  return refused_ ? options_.failure_timeout : adaptive_.Timeout(Now());
 }
 
 bool Election::MissesCommitter() const {
-  return !log_.IsCommitter() && Now() - last_led_ > options_.failure_timeout * 3 / 4;
+  return !log_.IsCommitter() && Now() - last_led_ > Timeout() * 3 / 4;
 }
 
 // Members try in turn, newest first, since older ones may be left over from before a restart.
@@ -48,7 +56,7 @@ Duration Election::Turn() const {
     turn += id > log_.self() && id != committer_ && log_.state().InGoodStanding(id) ? 1 : 0;
   }
   if (turn > kSingleTurns) turn = kSingleTurns + (turn - kSingleTurns) / kMembersPerLateTurn;
-  return turn * options_.failure_timeout / kHeartbeatsPerTimeout;
+  return turn * Timeout() / kHeartbeatsPerTimeout;
 }
 
 Task<> Election::Run() {
@@ -65,9 +73,9 @@ Task<> Election::Run() {
     if (log_.IsCommitter() || report_().stopping() || candidacy.size() > 0) continue;
 
     const bool vacant = log_.state().committer == MemberId{};
-    const Duration overdue = Now() - last_led_ - (vacant ? 0ns : timeout);
+    const Duration overdue = Now() - last_led_ - (vacant ? 0ns : Timeout());
     if (overdue < 0ns || overdue < Turn()) continue;
-    const bool abandoned = Now() - last_record_ > kPatienceAlone * timeout + Turn();
+    const bool abandoned = Now() - last_record_ > kPatienceAlone * Timeout() + Turn();
     candidacy.Spawn(Stand(/*needs_majority=*/!vacant && !abandoned));
   }
 }
@@ -84,10 +92,14 @@ Task<> Election::Stand(bool needs_majority) {
 
 Task<> Election::SendHeartbeat() {
   const MemberId asked = log_.state().committer;
-  const auto reply =
-      co_await CallCommitter<HeartbeatMethod>(caller_, log_, report_(), options_.failure_timeout);
-  if (!reply.ok() || asked != log_.state().committer) co_return;
+  const Duration timeout = adaptive_.Timeout(Now());
+  const MonotonicTime deadline = Now() + timeout;
+  const auto reply = co_await CallCommitter<HeartbeatMethod>(caller_, log_, report_(), timeout);
+  if (asked != log_.state().committer) co_return;
+  refused_ = !reply.ok() && asked != MemberId{} && Now() < deadline;
+  if (!reply.ok()) co_return;
   last_answer_ = Now();
+  if (!log_.IsCommitter()) adaptive_.NoteDelay(Duration(reply->message.delay_ns()), Now());
   if (reply->message.leading()) last_led_ = Now();
 }
 
@@ -95,7 +107,7 @@ Task<bool> Election::HasMajority() {
   std::size_t voters = 0;
   std::size_t support = 1;
   Signal counted;
-  const MonotonicTime deadline = Now() + options_.failure_timeout / 4;
+  const MonotonicTime deadline = Now() + adaptive_.Timeout(Now()) / 4;
   const auto ask = [&](std::string address) -> Task<> {
     const auto reply = co_await caller_.Call<PollMethod>(address, pb::Empty(), deadline);
     support += reply.ok() && reply->message.misses_committer() ? 1 : 0;

@@ -7,6 +7,7 @@
 #include "node/common/options.h"
 #include "node/replica/appender.h"
 #include "node/replica/log_view.h"
+#include "placement/adaptive_timeout.h"
 #include "rpc/caller.h"
 #include "wire/peer_methods.h"
 
@@ -18,7 +19,7 @@ class Election {
   using Report = std::function<pb::HeartbeatRequest()>;
 
   Election(const LogView& log, const NodeOptions& options, Caller& caller, Counters& counters,
-           Appender& appender, Report report);
+           Appender& appender, AdaptiveTimeout& adaptive, Report report);
 
   void OnRecord(const AppliedRecord& applied);
 
@@ -33,6 +34,7 @@ class Election {
   Task<> Stand(bool needs_majority);
   Task<> SendHeartbeat();
   Task<bool> HasMajority();
+  Duration Timeout() const;
   Duration Turn() const;
 
   const LogView& log_;
@@ -40,11 +42,13 @@ class Election {
   Caller& caller_;
   std::int64_t& takeovers_;
   Appender& appender_;
+  AdaptiveTimeout& adaptive_;
   Report report_;
   MemberId committer_{};
   MonotonicTime last_answer_;
   MonotonicTime last_led_;     // When the committer last said that it leads.
   MonotonicTime last_record_;  // When it last showed in the log that it is alive.
+  bool refused_ = false;       // The last heartbeat failed without waiting for its timeout.
   std::pair<MemberId, MonotonicTime> predecessor_;
 };
 

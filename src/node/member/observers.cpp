@@ -4,15 +4,20 @@
 
 namespace upwell {
 
-Task<std::optional<bool>> Observers::Hear(MemberId suspect, std::vector<MemberId> observers) {
+Task<std::optional<Observation>> Observers::Hear(MemberId suspect,
+                                                 std::vector<MemberId> observers) {
   pb::ProbeRequest request;
   request.set_member(Raw(suspect));
   request.set_pass_on(true);
   const MonotonicTime deadline = Now() + options_.failure_timeout * 7 / 16;
-  std::optional<bool> heard;
+  std::optional<Observation> heard;
   const auto ask = [&](std::string address) -> Task<> {
     const auto reply = co_await caller_.Call<ProbeMethod>(address, request, deadline);
-    if (reply.ok()) heard = heard.value_or(false) || reply->message.answers();
+    if (!reply.ok()) co_return;
+    const Observation silence =
+        reply->message.refuses() ? Observation::kRefuses : Observation::kSilent;
+    heard = std::max(heard.value_or(silence),
+                     reply->message.answers() ? Observation::kAnswers : silence);
   };
   Scope asking;
   for (const MemberId observer : observers) {
@@ -34,9 +39,10 @@ Answered<ProbeMethod> Observers::Probe(const pb::ProbeRequest& request) {
   }
   pb::ProbeRequest direct;
   direct.set_member(Raw(suspect));
-  const auto reply = co_await caller_.Call<ProbeMethod>(log_.AddressOf(suspect), direct,
-                                                        Now() + options_.failure_timeout * 3 / 8);
+  const MonotonicTime deadline = Now() + options_.failure_timeout * 3 / 8;
+  const auto reply = co_await caller_.Call<ProbeMethod>(log_.AddressOf(suspect), direct, deadline);
   answer.message.set_answers(reply.ok() && reply->message.answers());
+  answer.message.set_refuses(!reply.ok() && Now() < deadline);
   co_return answer;
 }
 

@@ -6,6 +6,7 @@
 
 #include "node/common/options.h"
 #include "node/replica/log_view.h"
+#include "placement/failure_detector.h"
 #include "rpc/caller.h"
 #include "rpc/reply.h"
 #include "wire/probe_method.h"
@@ -18,9 +19,9 @@ class Observers {
   Observers(const LogView& log, const NodeOptions& options, Caller& caller)
       : log_(log), options_(options), caller_(caller) {}
 
-  // Whether `suspect` answers any of `observers`. Nothing if none of them says. It takes less than
-  // half a failure timeout.
-  Task<std::optional<bool>> Hear(MemberId suspect, std::vector<MemberId> observers);
+  // The best that any of `observers` finds of `suspect`. Nothing if none of them says. It takes
+  // less than half a failure timeout.
+  Task<std::optional<Observation>> Hear(MemberId suspect, std::vector<MemberId> observers);
 
   Answered<ProbeMethod> Probe(const pb::ProbeRequest& request);
 

@@ -76,8 +76,7 @@ Task<Status> Appender::Propose(std::vector<pb::Record> records) {
   if (log_.IsCommitter() || records.empty()) co_return co_await AppendAll(std::move(records));
   pb::ProposeRequest request;
   for (pb::Record& record : records) *request.add_records() = std::move(record);
-  UPWELL_CO_TRY(
-      co_await CallCommitter<ProposeMethod>(caller_, log_, request, options_.failure_timeout));
+  UPWELL_CO_TRY(co_await CallCommitter<ProposeMethod>(caller_, log_, request, follower_.Timeout()));
   co_return co_await barriers_.Pass();
 }
 

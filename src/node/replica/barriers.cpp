@@ -27,7 +27,7 @@ bool Barriers::HasLease() const {
 }
 
 bool Barriers::ReachesLog() const {
-  return last_barrier_ && Now() - *last_barrier_ < 2 * options_.failure_timeout;
+  return last_barrier_ && Now() - *last_barrier_ < 2 * follower_.Timeout();
 }
 
 Task<Status> Barriers::Join(bool lazy) {
@@ -37,7 +37,7 @@ Task<Status> Barriers::Join(bool lazy) {
     barrier_asked_.NotifyAll();
   }
   // A reader does better to ask the other member than to wait longer.
-  if (co_await barrier.Wait(Now() + options_.failure_timeout * 5 / 4)) co_return barrier.value();
+  if (co_await barrier.Wait(Now() + follower_.Timeout() * 5 / 4)) co_return barrier.value();
   co_return Error(Code::kUnavailable, "this node cannot reach the log in etcd");
 }
 
@@ -54,7 +54,7 @@ Task<> Barriers::Serve() {
     };
     for (Scope attempts; !barrier.ready();) {
       attempts.Spawn(attempt());
-      co_await barrier.Wait(Now() + options_.failure_timeout / 2);
+      co_await barrier.Wait(Now() + follower_.Timeout() / 2);
     }
     if (!barrier.value().ok()) co_await Sleep(kRetryDelay);
   }

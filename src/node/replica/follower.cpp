@@ -40,8 +40,10 @@ Task<> Follower::Run() {
 
 Task<Status> Follower::DirectBarrier() {
   const std::uint64_t applied = log_.state().last_batch;
+  const MonotonicTime began = Now();
   const auto end = co_await log_store_.Barrier();
   UPWELL_CO_TRY(end);
+  adaptive_.NoteDelay(Now() - began, Now());
   if (*end < applied) {
     const Status lost = LogWentBackwards(
         fmt::format("it ends at batch {}, but this node has read batch {}", *end, applied));
@@ -52,13 +54,13 @@ Task<Status> Follower::DirectBarrier() {
 }
 
 Task<Status> Follower::Follow(pb::FollowRequest::Wait wait) {
-  const Duration timeout = options_.failure_timeout;
+  const Duration timeout = Timeout();
   const bool news = wait == pb::FollowRequest::WAIT_FOR_NEWS;
   if (const MemberId relay = place().relay; relay != MemberId{} && Now() >= shun_relay_until_) {
     // Long enough for the relay to give up on the committer and ask etcd. Otherwise a committer
     // that is late would get every member's requests on top.
     if ((co_await Ask(relay, wait, news ? timeout : timeout / 2)).ok()) co_return Status();
-    shun_relay_until_ = Now() + timeout;
+    shun_relay_until_ = Now() + options_.failure_timeout;
     // The lease has little time left, and `Run` may still be waiting for that relay.
     if (!news) wait = pb::FollowRequest::WAIT_BARRIER;
   }

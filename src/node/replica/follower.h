@@ -6,6 +6,7 @@
 #include "node/replica/log_view.h"
 #include "node/replica/relay_tree.h"
 #include "node/replica/replica.h"
+#include "placement/adaptive_timeout.h"
 #include "rpc/caller.h"
 #include "runtime/log_store.h"
 #include "wire/peer_methods.h"
@@ -16,13 +17,14 @@ namespace upwell {
 class Follower {
  public:
   Follower(const LogView& log, const NodeOptions& options, LogStore& log_store, Caller& caller,
-           ExitSignal& exit, Replica& replica)
+           ExitSignal& exit, Replica& replica, AdaptiveTimeout& adaptive)
       : log_(log),
         options_(options),
         log_store_(log_store),
         caller_(caller),
         exit_(exit),
-        replica_(replica) {}
+        replica_(replica),
+        adaptive_(adaptive) {}
 
   Task<> Run();
 
@@ -34,6 +36,9 @@ class Follower {
 
   // How often a member renews its lease. It also polls the committer at least that often.
   Duration RenewalPeriod() const;
+
+  // The failure timeout, as `AdaptiveTimeout` has stretched it.
+  Duration Timeout() const { return adaptive_.Timeout(Now()); }
 
   const RelayTree::Place& place() const { return tree_.place(); }
   // Whether others take their barriers from this node.
@@ -52,6 +57,7 @@ class Follower {
   Caller& caller_;
   ExitSignal& exit_;
   Replica& replica_;
+  AdaptiveTimeout& adaptive_;
   RelayTree tree_{log_, options_.limits};
   MonotonicTime shun_relay_until_ = MonotonicTime::min();
   google::protobuf::Map<std::uint64_t, std::uint64_t> progress_;

@@ -120,7 +120,8 @@ class DetectorTest : public ::testing::Test {
   TestLog log{4};
   std::vector<MemberId> members;
   MonotonicTime now;
-  FailureDetector detector{1s, now};
+  AdaptiveTimeout adaptive{1s};
+  FailureDetector detector{1s, adaptive, now};
 };
 
 TEST_F(DetectorTest, ExpelsASilentMemberAfterTheTimeout) {
@@ -146,10 +147,26 @@ TEST_F(DetectorTest, WaitsForAnObserverToAgree) {
   EXPECT_EQ(inquiries[0].suspect, members[4]);
   EXPECT_EQ(inquiries[0].observers, (std::vector{members[1], members[2]}));
   EXPECT_TRUE(Pass(1s, 4).empty());
-  detector.Observed(members[4], true);
+  detector.Observed(members[4], Observation::kAnswers);
   EXPECT_TRUE(Pass(1s, 4).empty());
-  detector.Observed(members[4], false);
+  detector.Observed(members[4], Observation::kSilent);
   EXPECT_EQ(Pass(50ms, 4), std::vector{members[4]});
+}
+
+TEST(AdaptiveTimeoutTest, StretchesOnlyForTwoLateMembersOfALargeClusterAndThenFades) {
+  const MonotonicTime now;
+  AdaptiveTimeout adaptive(1s);
+  adaptive.SetMembers(64);
+  for (int i = 0; i < 3; ++i) adaptive.NoteDelayOf(MemberId{1}, 900ms, now);
+  EXPECT_EQ(adaptive.Timeout(now), 1s);
+  adaptive.NoteDelayOf(MemberId{2}, 500ms, now);
+  EXPECT_EQ(adaptive.Timeout(now), 2s);
+  EXPECT_EQ(adaptive.Timeout(now + 15s), 1s);
+  adaptive.NoteDelay(1h, now);
+  EXPECT_EQ(adaptive.Timeout(now), 5s);
+  EXPECT_EQ(adaptive.Timeout(now + 60s), 1s);
+  adaptive.SetMembers(15);
+  EXPECT_EQ(adaptive.Timeout(now), 1s);
 }
 
 TEST(CrowdsTest, ManyReadersMakeACrowdAndOneBusyReaderDoesNot) {
