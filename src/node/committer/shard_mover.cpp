@@ -60,6 +60,7 @@ Duration ShardMover::OnHeartbeat(const pb::HeartbeatRequest& heartbeat) {
 Task<> ShardMover::Run() {
   Scope inquiries;
   for (;;) {
+    while (!log_.IsCommitter()) co_await log_.NextBatch();
     co_await Sleep(options_.failure_timeout / kTicksPerTimeout);
     if (!log_.IsCommitter()) continue;
     if (!detector_) {

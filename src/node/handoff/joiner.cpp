@@ -33,10 +33,9 @@ void Joiner::OnRecord(const AppliedRecord& applied) {
 std::vector<pb::Record> Joiner::MovesFrom(pb::Role from, pb::Role to) const {
   std::vector<pb::Record> records;
   if (!log_.InGoodStanding()) return records;
-  for (const ShardId shard : log_.AllShards()) {
-    const Seat* seat = log_.SeatIn(shard);
-    if (seat != nullptr && seat->role == from)
-      *records.emplace_back().mutable_move() = MoveOf(shard, *seat, to);
+  for (const ShardId shard : log_.SeatedShards()) {
+    const Seat& seat = *log_.SeatIn(shard);
+    if (seat.role == from) *records.emplace_back().mutable_move() = MoveOf(shard, seat, to);
   }
   return records;
 }

@@ -183,9 +183,7 @@ Task<> Membership::HandOver() {
     const LogState& state = log_.state();
     const auto up = std::ranges::count_if(
         state.members, [&](auto& member) { return state.InGoodStanding(member.first); });
-    return up > 2 && log_.InGoodStanding() &&
-           std::ranges::any_of(log_.AllShards(),
-                               [this](ShardId shard) { return log_.SeatIn(shard) != nullptr; });
+    return up > 2 && log_.InGoodStanding() && !log_.SeatedShards().empty();
   };
   while (worth_waiting() && Now() < deadline) co_await Sleep(timeout / 20);
   if (!log_.state().members.contains(log_.self())) co_return;

@@ -39,11 +39,9 @@ IndexDoctor::IndexDoctor(const LogView& log, Counters& counters, Archive& archiv
 
 Task<> IndexDoctor::Run() {
   for (;; co_await Sleep(kRoundPause)) {
-    for (const ShardId shard : log_.AllShards()) {
-      if (!log_.Owns(shard)) {
-        patients_.erase(shard);
-        continue;
-      }
+    std::erase_if(patients_, [this](const auto& patient) { return !log_.Owns(patient.first); });
+    for (const ShardId shard : log_.SeatedShards()) {
+      if (!log_.Owns(shard)) continue;
       const MonotonicTime began = Now();
       const bool suspect = index_.pages().shards_with_lost_pages().erase(shard) > 0;
       if (!IsDue(shard, suspect)) continue;

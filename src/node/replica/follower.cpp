@@ -9,6 +9,7 @@ constexpr Duration kRetryDelay = 20ms;
 // Bounds the polls that the committer answers each second, whatever the cluster's size. Each costs
 // it about 40 us, most of it to wake the member.
 constexpr Duration kPollGapPerMember = 300us;
+constexpr std::uint64_t kBurstRecords = 16;
 constexpr int kMaxEmptyReads = 100;
 // A node that is catching up still has heartbeats to send.
 constexpr Duration kLongestApplying = 5ms;
@@ -21,6 +22,15 @@ Duration Follower::RenewalPeriod() const {
   return (lease > 0ns ? std::min(lease, timeout) : timeout) / 8;
 }
 
+// Amid a burst, a relay's followers take the log in a few large helpings, which cost far less than
+// many small ones. No commit waits for them, and a barrier still brings the log at once.
+Duration Follower::PollGap(std::uint64_t records_brought) const {
+  const bool relayed = place().relay != MemberId{};
+  if (relayed && records_brought >= kBurstRecords) return RenewalPeriod();
+  const std::int64_t pollers = relayed ? options_.limits.direct_followers : place().branches;
+  return std::min<Duration>(kPollGapPerMember * pollers, RenewalPeriod());
+}
+
 Task<> Follower::Run() {
   for (;;) {
     const MemberId committer = log_.state().committer;
@@ -28,11 +38,10 @@ Task<> Follower::Run() {
       co_await log_.NextBatch();
       continue;
     }
-    const std::int64_t pollers =
-        place().relay == MemberId{} ? place().branches : options_.limits.direct_followers;
-    const MonotonicTime next_poll =
-        Now() + std::min<Duration>(kPollGapPerMember * pollers, RenewalPeriod());
+    const MonotonicTime began = Now();
+    const Version known = log_.state().version;
     const Status status = co_await Follow(pb::FollowRequest::WAIT_FOR_NEWS);
+    const MonotonicTime next_poll = began + PollGap(Raw(log_.state().version) - Raw(known));
     if (log_.state().committer == committer)
       co_await SleepUntil(status.ok() ? next_poll : Now() + kRetryDelay);
   }

@@ -47,6 +47,7 @@ class Follower {
   void PassOnProgress(MemberId follower, std::uint64_t batch) { progress_[Raw(follower)] = batch; }
 
  private:
+  Duration PollGap(std::uint64_t records_brought) const;
   Task<Status> Ask(MemberId source, pb::FollowRequest::Wait wait, Duration timeout);
   Task<> Apply(std::uint64_t number, Bytes batch);
   Task<Status> ReadThrough(std::uint64_t end);

@@ -8,6 +8,15 @@ std::vector<ShardId> LogView::AllShards() const {
   return shards;
 }
 
+std::vector<ShardId> LogView::SeatedShards() const {
+  const std::pair key(state().map_version, self_);
+  if (std::exchange(seated_known_for_, key) != key) {
+    seated_ = AllShards();
+    std::erase_if(seated_, [this](ShardId shard) { return SeatIn(shard) == nullptr; });
+  }
+  return seated_;
+}
+
 Task<bool> LogView::WaitApplied(Version version, MonotonicTime deadline) const {
   while (state().version < version) {
     if (!co_await NextBatch(deadline)) co_return false;

@@ -36,6 +36,8 @@ class LogView {
     return {shard, state().shard(shard).revision, state().shard(shard).root};
   }
   std::vector<ShardId> AllShards() const;
+  // Those in which this member has a seat. Unlike a search of all, it is cheap in any cluster.
+  std::vector<ShardId> SeatedShards() const;
 
   // Both give false if the deadline came first.
   Task<bool> NextBatch(MonotonicTime deadline = kNever) const {
@@ -49,6 +51,8 @@ class LogView {
   LogMachine machine_;
   MemberId self_{};
   mutable Signal applied_;
+  mutable std::vector<ShardId> seated_;
+  mutable std::pair<Version, MemberId> seated_known_for_;
 };
 
 }  // namespace upwell

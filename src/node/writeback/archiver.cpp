@@ -25,7 +25,7 @@ void Archiver::OnRecord(const AppliedRecord& applied) {
 
 Task<> Archiver::Run() {
   for (;;) {
-    std::vector<ShardId> shards = log_.AllShards();
+    std::vector<ShardId> shards = log_.SeatedShards();
     std::erase_if(shards, [this](ShardId id) {
       return !log_.Owns(id) || !log_.machine().BehindCheckpoint(id);
     });

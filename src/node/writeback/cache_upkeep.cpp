@@ -12,7 +12,7 @@ Task<> TidyCaches(const LogView& log, const NodeOptions& options, TierManager& t
       tiers.memory().DropIf(unseen);
       co_await tiers.disk().DropIf(unseen);
     }
-    for (const ShardId shard : log.AllShards()) {
+    for (const ShardId shard : log.SeatedShards()) {
       if (!log.Owns(shard) || preloaded[shard] == log.state().shard(shard).revision) continue;
       const ShardRoot root = log.RootOf(shard);
       if ((co_await tiers.index().Preload(root)).ok()) preloaded[shard] = root.revision;

@@ -54,9 +54,9 @@ Task<> Collector::Run() {
   const Duration least_pause = kRecollectPeriods * options_.upkeep_period;
   for (;;) {
     co_await checkpoint_or_move_.Wait(Now() + least_pause);
-    for (std::size_t i = 0; i < recoverable_roots_.size(); ++i) {
-      const ShardId shard = recoverable_roots_[i].shard;
-      const Version revision = recoverable_roots_[i].revision;
+    if (recoverable_roots_.empty()) continue;
+    for (const ShardId shard : log_.SeatedShards()) {
+      const Version revision = recoverable_roots_[Raw(shard)].revision;
       if (!log_.Owns(shard) || revision == Version{}) continue;
       Collected& last = collected[shard];
       if (last.revision != revision) last = {revision, Now(), Now(), last.rested};
@@ -64,7 +64,7 @@ Task<> Collector::Run() {
       UPWELL_CHECK(revision <= log_.RootOf(shard).revision, "collecting for root {}, after {}",
                    Raw(revision), Raw(log_.RootOf(shard).revision));
       const Version spared = SparedBefore();
-      const ShardRoot root = recoverable_roots_[i];
+      const ShardRoot root = recoverable_roots_[Raw(shard)];
       const Result<Collection> done = co_await index_.CollectGarbage(root, spared);
       troubles_.erase(shard);
       // An archive that is away, and a lost index, are reported as such.

@@ -14,6 +14,7 @@ constexpr std::int64_t kRequestCostBytes = 64 * kKiB;  // So that tiny blocks ar
 constexpr Duration kRest = 10s;                        // Between looks at what is due.
 // An archive that is never idle is still scrubbed, at one request in this time.
 constexpr Duration kMaxYield = 10s;
+constexpr int kYoungCheckpoints = 3;
 constexpr std::size_t kPagesPerRepair = 64;
 // Those beyond it are found again by a later pass.
 constexpr std::size_t kMaxLostChunks = 32'768;
@@ -25,11 +26,20 @@ Duration TimeFor(std::int64_t bytes, double bytes_per_s) {
 
 }  // namespace
 
+// While write-back keeps up, a piece is gone within a minute, and is not worth a read.
 Task<> Scrubber::ScrubJournal() {
+  Version recoverable = log_.state().recoverable;
+  MonotonicTime young_until = MonotonicTime::min();
+  const auto pieces_are_young = [&] {
+    if (std::exchange(recoverable, log_.state().recoverable) != log_.state().recoverable)
+      young_until = Now() + kYoungCheckpoints * options_.checkpoint_interval;
+    return Now() < young_until && log_.state().lost.empty();
+  };
   for (std::map<PieceKey, MonotonicTime> due;;) {
     co_await Sleep(kRest);
     const auto last_due = std::exchange(due, {});
-    for (auto key = pieces_.KeyAfter({}); key; key = pieces_.KeyAfter(*key)) {
+    for (auto key = pieces_.KeyAfter({}); key && !pieces_are_young();
+         key = pieces_.KeyAfter(*key)) {
       if (const auto last = last_due.find(*key); last != last_due.end() && Now() < last->second) {
         due.insert(*last);
         continue;
