@@ -3,6 +3,7 @@
 
 nginx serves the Zarr export twice, as it is and without compression, and a plain netCDF-4 file,
 which netCDF4 reads by byte ranges. Every answer is checked. Times include opening the dataset.
+It needs the extra `dev`, and nginx on the path.
 """
 
 import argparse

@@ -58,3 +58,8 @@ def in_snapshot(live: Session, snapshot: str, use: Callable[[Session], T]) -> T:
 def shared_handle(session: Session, array: int) -> Array:
     """One caller's requests share it, so that the prefetcher sees their sweep."""
     return Array(session, session.open_array(array))
+
+
+def forget_all() -> None:
+    for cache in (session_for, _last_known, shared_handle):
+        cache.cache_clear()

@@ -9,9 +9,9 @@ from typing import Any
 from urllib.parse import unquote
 
 import numpy as np
+from numpy.typing import NDArray
 
-from upwell import _attributes
-from upwell._array import Array
+from upwell import _attributes, _native
 from upwell._blocks import boxes, grown
 from upwell._files.gathering import gather
 from upwell._serving.callers import shared_handle
@@ -25,9 +25,9 @@ from upwell._serving.dap_types import (
     quoted,
     variable_names,
 )
-from upwell._serving.views import Query, Reply, Steps, index_of
+from upwell._serving.views import Query, Reply, Steps, quickly
 from upwell._session import Session
-from upwell.errors import InvalidArgument, LimitExceeded, NotFound, OutOfRange
+from upwell.errors import InvalidArgument, LimitExceeded, NotFound, OutOfRange, ShapeChanged
 
 BLOCK_BYTES = 16 << 20  # A reply of this size is made whole before it is sent.
 MAX_REPLY_BYTES = 64 << 30
@@ -134,7 +134,9 @@ class _Dataset:
             self.steps.check(one.variable.info, one.variable.whole(one.taken))
         return size
 
-    def data(self, selection: list[_Selected], open_array: Callable[[int], Array]) -> Iterator[Any]:
+    def data(
+        self, selection: list[_Selected], open_array: Callable[[int], _native.Array]
+    ) -> Iterator[Any]:
         yield self.structure(selection) + b"Data:\n"
         for one in selection:
             variable, shape = one.variable, [*map(len, one.taken)]
@@ -145,16 +147,17 @@ class _Dataset:
                 shape, grown([1] * len(shape), shape, variable.cell_bytes, BLOCK_BYTES)
             ):
                 part = [taken[span] for taken, span in zip(one.taken, box, strict=True)]
-                yield variable.encode(np.asarray(array[index_of(variable.whole(part))]))
+                yield variable.encode(_read_as_listed(array, variable.info, variable.whole(part)))
 
 
-def _in_one_read(session: Session, dataset: _Dataset, only: _Selected) -> list[Any] | None:
-    """Clients mostly ask for a little of one variable. One read is atomic without a snapshot, which
-    would cost two commits. Gives None if the array was not as described throughout."""
-    parts = list(dataset.data([only], lambda array: shared_handle(session, array)))
-    before = only.variable.info
-    after = shared_handle(session, before.id)._native.refresh()
-    return parts if after.shape_version == before.shape_version else None
+def _read_as_listed(
+    array: _native.Array, info: _native.ArrayInfo, taken: list[range]
+) -> NDArray[Any]:
+    """Raises ShapeChanged if the array has grown since it was listed."""
+    cells = np.empty([*map(len, taken)], info.spec.dtype)
+    box = [(span.start, span.stop, span.step) for span in taken or [range(1)]]
+    array.read(np.array([box], np.int64), cells, info.shape_version)
+    return cells
 
 
 def _in_snapshot(query: Query, name: str, live: _Dataset) -> Generator[Any, None, None]:
@@ -164,18 +167,21 @@ def _in_snapshot(query: Query, name: str, live: _Dataset) -> Generator[Any, None
         dataset = _Dataset(replace(query, session=session), name)
         selection = dataset.select(query.constraint)
         dataset.check(selection)
-        yield from dataset.data(selection, lambda array: Array(session, session.open_array(array)))
+        yield from dataset.data(selection, session.open_array)
     finally:
         with contextlib.suppress(Exception):  # It then ends for want of renewal.
             session.leave()
 
 
-def _data(query: Query, name: str, dataset: _Dataset) -> Reply:
+def _data(query: Query, name: str) -> Reply:
+    dataset = _Dataset(query, name)
     selection = dataset.select(query.constraint)
     is_small = dataset.check(selection) <= BLOCK_BYTES
-    is_simple = is_small and len(selection) == 1 and not query.published
-    if is_simple and (parts := _in_one_read(query.session, dataset, selection[0])):
-        return Reply("application/octet-stream", parts)
+    if is_small and len(selection) == 1 and not query.published:
+        # Clients mostly ask for this. One read is atomic without a snapshot's two commits.
+        with contextlib.suppress(ShapeChanged):
+            parts = dataset.data(selection, lambda id_: shared_handle(query.session, id_)._native)
+            return Reply("application/octet-stream", [*parts])
     rest, start, size = _in_snapshot(query, name, dataset), [], 0
     for part in rest:
         start.append(part)
@@ -188,9 +194,9 @@ def answer(query: Query) -> Reply:
     name, _, request = query.path.rpartition(".")
     if not name or request not in ("dds", "das", "dods"):
         raise NotFound("give /dap/NAME to an OPeNDAP client, or add .dds, .das or .dods to it")
-    dataset = _Dataset(query, name)
     if request == "dods":
-        return _data(query, name, dataset)
+        return quickly(query, lambda asked: _data(asked, name))
+    dataset = _Dataset(query, name)
     if request == "das":
         return Reply("text/plain; charset=utf-8", [dataset.attributes()])
     return Reply("text/plain; charset=utf-8", [dataset.structure(dataset.select(query.constraint))])

@@ -82,7 +82,13 @@ def _answer(endpoint: Endpoint, token: str, target: _Target) -> Reply:
         )
 
     live = callers.session_for(endpoint, token)
-    return use(live) if target.snapshot is None else callers.in_snapshot(live, target.snapshot, use)
+    try:
+        if target.snapshot is None:
+            return use(live)
+        return callers.in_snapshot(live, target.snapshot, use)
+    except errors.Unavailable:  # After a restore, only a new connection works.
+        callers.forget_all()
+        raise
 
 
 def _heeds_statuses(request: web.BaseRequest) -> bool:
@@ -133,6 +139,9 @@ class _Server:
 
 async def _send(request: web.BaseRequest, target: _Target, reply: Reply) -> web.StreamResponse:
     response = web.StreamResponse(headers=_HEADERS | {"Content-Type": reply.content_type})
+    if target.protocol == "dap":  # By these, netCDF-Java and libdap know a DAP2 server.
+        kind = target.path.rpartition(".")[2].replace("dods", "data")
+        response.headers.update({"Content-Description": f"dods_{kind}", "XDODS-Server": "dods/3.2"})
     parts, rest = [memoryview(part) for part in reply.start], reply.rest
     if rest is None:
         response.content_length = sum(map(len, parts))
