@@ -154,6 +154,12 @@ def test_the_netcdf_tools_read_a_forecast(server, forecast, tmp_path):
 
     assert alike("ncdump", "-t", "-v", "time,wind", cut=lambda text: text.split("data:")[1])
     assert alike("cdo", "-s", "outputtab,date,time,lat,lon,value", "-selname,sst,wind")
+    (tmp_path / "netrc").write_text(f"machine 127.0.0.1 login me password {server.token}\n")
+    (tmp_path / ".ncrc").write_text(f"HTTP.NETRC={tmp_path / 'netrc'}\n")
+    assert (
+        "wind"
+        in tool("ncdump", "-h", f"{server.url}/dap/{forecast.name}", HOME=str(tmp_path)).stdout
+    )
     for source, target in ((url, "got.nc"), (file, "want.nc")):
         tool(
             "ncks", "-v", "sst,wind", "-d", "time,1,3,2", "-d", "lon,2,5", source, tmp_path / target
@@ -264,6 +270,17 @@ def test_zarr_is_fresh_and_a_snapshot_is_not(server, store, ocean):
     for path in (f"/zarr/{name}", f"{frozen}/zarr/{name}"):
         assert server.zarr(path)[...].tolist() == [9, 9]
     store.delete_snapshot(f"{name}/before")
+
+
+def test_a_name_that_passes_to_another_array_shows_that_one(server, store, name):
+    group = store.create_group(name)
+    for value in range(10):
+        group.create_array("next", 2, "i4")[...] = value
+        if value:
+            group.rename("now", f"old{value}")
+        group.rename("next", "now")
+        assert server.get(f"/zarr/{name}/now/c/0")[1] == np.int32([value] * 2).tobytes()
+        assert server.get(f"/dap/{name}.dods?now")[1].endswith(value.to_bytes(4))
 
 
 def test_published_steps_keep_their_indices(server, forecast):

@@ -26,7 +26,6 @@ from upwell._serving.dap_types import (
     variable_names,
 )
 from upwell._serving.views import Query, Reply, Steps, quickly
-from upwell._session import Session
 from upwell.errors import InvalidArgument, LimitExceeded, NotFound, OutOfRange, ShapeChanged
 
 BLOCK_BYTES = 16 << 20  # A reply of this size is made whole before it is sent.
