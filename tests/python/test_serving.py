@@ -275,7 +275,7 @@ def test_zarr_is_fresh_and_a_snapshot_is_not(server, store, ocean):
 def test_a_name_that_passes_to_another_array_shows_that_one(server, store, name):
     group = store.create_group(name)
     for value in range(10):
-        group.create_array("next", 2, "i4")[...] = value
+        group.create_array("next", 2, "i4", chunks=(2,))[...] = value
         if value:
             group.rename("now", f"old{value}")
         group.rename("next", "now")
@@ -286,19 +286,17 @@ def test_a_name_that_passes_to_another_array_shows_that_one(server, store, name)
 def test_published_steps_keep_their_indices(server, forecast):
     name, wind = forecast.name, forecast["wind"][...]
 
-    def both():
-        yield xr.open_zarr(server.store(f"/published/zarr/{name}"), zarr_format=3, chunks=None)
-        yield xr.open_dataset(server.with_password(f"/published/dap/{name}#noprefetch"))
-
     forecast.unpublish(0)
     assert server.zarr(f"/published/zarr/{name}/wind").shape == (0, 5, 7)
     for step in (0, 2):
         forecast.publish(step)
-    for ds in both():
-        assert ds.sizes["time"] == 3
-        assert (ds.wind[2].fillna(1e20) == wind[2]).all()
-        with pytest.raises(Exception, match=r"400|NetCDF"):
-            ds.wind[1].load()
+    assert xr.open_zarr(server.store(f"/published/zarr/{name}"), zarr_format=3).sizes["time"] == 3
+    with server.netcdf(f"/published/dap/{name}#noprefetch") as file:
+        for served in (file["wind"], server.zarr(f"/published/zarr/{name}/wind")):
+            assert served.shape == (3, 5, 7)
+            assert bits(served[2]) == bits(wind[2])
+            with pytest.raises(Exception, match=r"400|NetCDF"):
+                served[1]
     opened = server.zarr(f"/published/zarr/{name}/wind")
     forecast.unpublish(2)
     with pytest.raises(Exception, match="400"):
