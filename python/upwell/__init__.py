@@ -28,12 +28,14 @@ from upwell.errors import (
 )
 
 if TYPE_CHECKING:
+    from upwell._files.attaching import attach_files as attach_files
     from upwell._files.exporting import export_files as export_files
     from upwell._files.importing import import_files as import_files
     from upwell._xarray.writing import to_upwell as to_upwell
 
 # These bring in large libraries, so they load on first use.
 _LAZY = {
+    "attach_files": "upwell._files.attaching",
     "export_files": "upwell._files.exporting",
     "import_files": "upwell._files.importing",
     "to_upwell": "upwell._xarray.writing",

@@ -1,4 +1,4 @@
-"""The `upwell` command: `import`, `export` and `serve` run here, the rest in the native one."""
+"""The `upwell` command: verbs for files, and `serve`, run here, and the rest in the native one."""
 
 import os
 import signal
@@ -10,7 +10,7 @@ NATIVE_COMMAND = Path(__file__).with_name("bin") / "upwell"
 
 
 def main() -> NoReturn:
-    if sys.argv[1:2] in (["import"], ["export"]):
+    if sys.argv[1:2] in (["import"], ["attach"], ["export"]):
         from upwell._files import command
 
         sys.exit(command.main(sys.argv[1:]))

@@ -27,6 +27,10 @@ def stored_dtype(dtype: DTypeLike) -> np.dtype[Any]:
     return np.dtype(result.newbyteorder("<").str)
 
 
+def dtype_name(cell: np.dtype[Any]) -> str:
+    return cell.str[1:] if cell.kind in "SU" else cell.name
+
+
 def shape_of(spec: _native.ArraySpec) -> tuple[int, ...]:
     return () if spec.scalar else tuple(spec.shape)
 
@@ -88,7 +92,7 @@ def make_spec(
     spec.name = name
     spec.scalar = not lengths
     spec.shape = lengths or [1]
-    spec.dtype = cell.str[1:] if cell.kind in "SU" else cell.name
+    spec.dtype = dtype_name(cell)
     spec.dims = _names(dims)
     spec.order = order or ""
     spec.partition = _names(partition)

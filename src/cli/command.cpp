@@ -63,12 +63,12 @@ int RunCommandLine(const std::vector<Command>& commands, int argc, char** argv) 
   std::map<std::string, const CLI::App*> declared;
   for (const Command& command : commands) declared[command.name] = Declare(app, command, arguments);
   app.footer(
-      "The Python package's `upwell` also has `import`, `export` and `serve`.\n\n"
+      "The Python package's `upwell` also has `import`, `attach`, `export` and `serve`.\n\n"
       "Example:\n  export UPWELL_CLUSTER=$(upwell up --dir ~/cluster)\n  upwell status");
-  if (argc > 1 && (argv[1] == std::string("import") || argv[1] == std::string("export") ||
-                   argv[1] == std::string("serve"))) {
+  const std::string_view verb = argc > 1 ? argv[1] : "";
+  if (verb == "import" || verb == "attach" || verb == "export" || verb == "serve") {
     fmt::print(stderr, "`{}` comes with the Python package's `upwell`, as in .venv/bin/upwell\n",
-               argv[1]);
+               verb);
     return kExitBadUsage;
   }
   try {

@@ -1,8 +1,18 @@
 """Everything in a netCDF file or a Zarr store, as its own library reads it, ready to compare."""
 
+import os
+from pathlib import Path
+
 import netCDF4
 import numpy as np
+import pytest
 import zarr
+
+SHARED = Path(os.environ.get("UPWELL_SHARED", Path(__file__).resolve().parents[3] / "shared"))
+NETCDF_SAMPLES = sorted(SHARED.glob("data/netcdf/*.nc"))
+ZARR_SAMPLES = sorted(SHARED.glob("data/zarr/**/*.zarr"))
+
+needs_samples = pytest.mark.skipif(not NETCDF_SAMPLES, reason="the public samples are absent")
 
 
 def bits(value):
@@ -33,6 +43,20 @@ def of_netcdf(path):
         file.set_auto_maskandscale(False)
         file.set_auto_chartostring(False)
         return _netcdf_group(file)
+
+
+def of_upwell(cluster, name):
+    """All of an array or a group but its chunks, by relative name."""
+    listing = cluster._session.list(name)
+    arrays = {
+        spec.name.removeprefix(name): (
+            *(spec.dims, spec.order, spec.attributes, spec.fill_value, info.latest),
+            bits(cluster[spec.name][...]),
+        )
+        for info in listing.arrays
+        for spec in [info.spec]
+    }
+    return arrays | {path.removeprefix(name): attrs for path, attrs in listing.groups.items()}
 
 
 def of_zarr(node):

@@ -10,18 +10,13 @@ import numpy as np
 import pytest
 import xarray as xr
 import zarr
-from file_contents import of_netcdf, of_zarr
+from file_contents import NETCDF_SAMPLES, ZARR_SAMPLES, needs_samples, of_netcdf, of_zarr
 from xarray.testing import assert_equal, assert_identical
 
 import upwell
 from upwell._files import importing, netcdf_target, outgoing
 
-SAMPLES = Path(__file__).resolve().parents[3] / "shared" / "data"
-NETCDF_SAMPLES = sorted(SAMPLES.glob("netcdf/*.nc"))
-ZARR_SAMPLES = sorted(SAMPLES.glob("zarr/**/*.zarr"))
-
 pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.ZarrUserWarning")
-needs_samples = pytest.mark.skipif(not NETCDF_SAMPLES, reason="the public samples are absent")
 
 
 @pytest.fixture

@@ -6,30 +6,13 @@ import numpy as np
 import pytest
 import xarray as xr
 import zarr
+from random_files import random_series
 from xarray.testing import assert_equal, assert_identical
 
 import upwell
 from upwell._files import appending
 
 pytestmark = pytest.mark.filterwarnings("ignore")
-
-CALENDARS = [
-    ["standard", "gregorian", "proleptic_gregorian"],
-    ["noleap", "365_day"],
-    ["360_day"],
-    ["julian"],
-    ["all_leap", "366_day"],
-]
-PACKINGS = [
-    {},
-    {"dtype": "f4"},
-    {"dtype": "f4", "_FillValue": np.float32(1e20)},
-    {"dtype": "f8", "missing_value": -999.0, "_FillValue": None},
-    {"dtype": "i2", "scale_factor": 0.01, "add_offset": 3.0, "_FillValue": -32768},
-    {"dtype": "i2", "scale_factor": np.float32(0.01), "add_offset": np.float32(3), "_FillValue": 7},
-    {"dtype": "i4", "scale_factor": np.float32(0.001), "_FillValue": -1},
-    {"dtype": "i1", "_Unsigned": "true", "scale_factor": 0.25, "_FillValue": -1},
-]
 
 
 @pytest.fixture
@@ -40,50 +23,6 @@ def load(store, name):
 def joined(files, dim="time"):
     parts = [xr.load_dataset(file) for file in files]
     return xr.concat(parts, dim, data_vars="different", coords="different", compat="equals")
-
-
-def random_series(rng, folder):
-    """Files in the order of their times, of which each has its own name, format and encoding."""
-
-    def pick(choices):
-        return choices[rng.integers(len(choices))]
-
-    calendars, year = pick(CALENDARS), pick([1850, 2020, 2200])
-    pace = np.timedelta64(pick([250, 3600_000, 21600_000, 86400_000]), "ms").item()
-    start = cftime.datetime(year, 2, 27, calendar=calendars[0])
-    files, taken = [], 0
-    for number in rng.permutation(rng.integers(2, 5)):
-        steps = pick([1, 1, 2, 3])
-        time = np.array([start + pace * step for step in range(taken, taken + steps + 1)])
-        taken += steps
-        sst = np.where(rng.random((steps, 3)) < 0.2, np.nan, rng.uniform(0, 50, (steps, 3)))
-        leads = np.array(rng.integers(0, 99, steps), pick(["m8[D]", "m8[h]", "m8[ms]"]))
-        seen = np.datetime64(f"{year}-01-01", "ns") + leads
-        seen[1:2] = leads[2:] = "NaT"
-        width = pick(["i1", "i2", "i4"])
-        dataset = xr.Dataset(
-            {
-                "sst": (("time", "x"), sst, {"units": "K"}),
-                "count": ("time", np.full(steps, np.iinfo(width).max, width)),
-                "wet": ("time", rng.random(steps) < 0.5),
-                "lead": ("time", leads.astype(pick(["m8[ms]", "m8[ns]"]))),
-                "seen": ("time", seen),
-                "ship": ("time", ["é" * rng.integers(1, 80) for _ in range(steps)]),
-                "edges": (("time", "nv"), np.stack([time[:-1], time[1:]], 1)),
-                "run": ((), pick([1.0, 2.0])),
-            },
-            {"time": ("time", time[:-1], {"bounds": "edges"}), "x": np.arange(3, dtype=width)},
-        )
-        dataset["sst"] = dataset.sst.T if rng.random() < 0.2 else dataset.sst
-        dataset.sst.encoding = dict(pick(PACKINGS))
-        units = f"{pick(['days', 'hours', 'seconds'])} since {year - pick([0, 1, 50])}-02-27"
-        dataset.time.encoding = {"units": units, "calendar": pick(calendars), "dtype": "f8"}
-        dataset.edges.encoding = {"dtype": "f8"}
-        files.append(folder / f"{number}.nc")
-        if classic := rng.random() < 0.4:
-            dataset.lead.encoding = dataset.seen.encoding = {"dtype": "f8"}
-        dataset.to_netcdf(files[-1], format="NETCDF3_64BIT" if classic else "NETCDF4")
-    return files
 
 
 @pytest.mark.parametrize("seed", range(30))

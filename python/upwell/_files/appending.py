@@ -2,7 +2,7 @@
 
 import itertools
 import uuid
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, replace
 from typing import Any
@@ -23,7 +23,7 @@ from upwell._schema import GroupSchema, Schema, Variable, array_specs
 from upwell._session import Session
 from upwell._spec import dims_of, shape_of
 from upwell._staging import Staging
-from upwell.errors import Unavailable
+from upwell.errors import ShapeChanged, Unavailable
 
 # Each attempt is lost to another client's append.
 MAX_ATTEMPTS = 20
@@ -58,16 +58,6 @@ def _as_source(session: Session, name: str, infos: dict[str, _native.ArrayInfo])
     return source
 
 
-def _filled(pool: Executor, window: int, share: Share, done: Callable[[int], Any]) -> NDArray[Any]:
-    cells = spool(share.variable.shape, share.variable.dtype)
-    blocks = list(share.cells.blocks(cells.shape))
-    tasks = ((share.cells.within(box), box) for box in blocks)
-    for box, block in zip(blocks, in_order(pool, Cells.read, tasks, window), strict=True):
-        cells[box] = block
-        done(block.size * cells.itemsize)
-    return cells
-
-
 def _copy_block(cells: Cells, array: Array, box: Box) -> None:
     array[box] = cells.read(box)
 
@@ -90,7 +80,7 @@ def _copy_steps(old: _native.ArrayInfo, new: _native.ArrayInfo, draft: Draft) ->
         draft.edits.publish(new.id, 0, new.spec.shape[new.order_dim])
 
 
-def _along(variable: Variable, axis: int, parts: Sequence[Part]) -> Share:
+def along(variable: Variable, axis: int, parts: Sequence[Part]) -> Share:
     """The steps that `parts` hold, counted from zero."""
     start = parts[0].start
     moved = [replace(part, start=part.start - start, stop=part.stop - start) for part in parts]
@@ -99,7 +89,7 @@ def _along(variable: Variable, axis: int, parts: Sequence[Part]) -> Share:
 
 
 @dataclass
-class _Append:
+class Append:
     """One attempt. It holds the dataset as it was when the attempt began."""
 
     session: Session
@@ -120,6 +110,16 @@ class _Append:
         if any(now.get(path) != (i.id, i.spec.shape) for path, i in self._infos.items()):
             raise _Overtaken
         return contents
+
+    def _filled(self, share: Share) -> NDArray[Any]:
+        cells = spool(share.variable.shape, share.variable.dtype)
+        blocks = list(share.cells.blocks(cells.shape))
+        tasks = ((share.cells.within(box), box) for box in blocks)
+        read = in_order(self.pool, Cells.read, tasks, self.window)
+        for box, block in zip(blocks, read, strict=True):
+            cells[box] = block
+            self.done(block.size * cells.itemsize)
+        return cells
 
     def _in_stored_encoding(self, files: Sequence[Source], path: str, dim: str) -> Share | None:
         """The files' steps as the stored array would hold them, if it can hold them at all."""
@@ -146,11 +146,11 @@ class _Append:
         if head.recoded or head.stacked:
             try:
                 if share := self._in_stored_encoding(files, path, dim):
-                    return _filled(self.pool, self.window, share, self.done)
+                    return self._filled(share)
             except ValueError:
                 pass  # It does not hold them exactly.
-            self._recoded[path] = _along(variable, cells.axis, [head])
-        return _filled(self.pool, self.window, _along(variable, cells.axis, tail), self.done)
+            self._recoded[path] = along(variable, cells.axis, [head])
+        return self._filled(along(variable, cells.axis, tail))
 
     def _recode(self, dim: str) -> None:
         """Replaces arrays by others with the same values, in one commit."""
@@ -224,8 +224,8 @@ class _Append:
                 known = steps.setdefault(path, cells)
                 if known is not cells and known.tobytes() != cells.tobytes():
                     raise ValueError(f"files of different variables differ in {path!r}")
-        along = {path for path, v in self._stored.schema.variables.items() if dim in v.dims}
-        if lacking := along - steps.keys():
+        growing = {path for path, v in self._stored.schema.variables.items() if dim in v.dims}
+        if lacking := growing - steps.keys():
             raise ValueError(f"the files lack {sorted(lacking)}, which {self._stored.file} has")
         check_write_size(sum(cells.nbytes for cells in steps.values()), "append fewer files")
         self.check_files()
@@ -239,12 +239,15 @@ class _Append:
             if p.rpartition("/")[2] == dim
         )
 
-        def build(draft: Draft) -> None:
+        def grow(draft: Draft) -> None:
             now = self._check_unchanged()
             values = {path or next(iter(now.arrays)): cells for path, cells in steps.items()}
             append_to_all(self.session, draft, now, str(dim), values, may_repeat)
 
-        commit(self.session, build)
+        self._commit(steps, grow)
+
+    def _commit(self, steps: Mapping[str, Any], grow: Callable[[Draft], None]) -> None:
+        commit(self.session, grow)
 
 
 def append(
@@ -256,13 +259,14 @@ def append(
     workers: tuple[Executor, int],
     done: Callable[[int], Any],
     check_files: Callable[[], None],
+    attempt: type[Append] = Append,
 ) -> None:
     """Adds all steps in one commit, or none. `workers` are a pool and how many tasks to give it at
     once, and `done` is told the size of each block that has been read. `check_files` raises if
     they have changed since they were scanned."""
     for _ in range(MAX_ATTEMPTS):
         try:
-            return _Append(session, name, *workers, done, check_files).run(files, dim, sort)
-        except _Overtaken:
+            return attempt(session, name, *workers, done, check_files).run(files, dim, sort)
+        except (_Overtaken, ShapeChanged):
             continue
     raise Unavailable(f"other clients kept changing {name!r}; nothing was appended, so try again")

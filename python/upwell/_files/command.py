@@ -1,4 +1,4 @@
-"""`upwell import` and `upwell export`."""
+"""`upwell import`, `upwell attach` and `upwell export`."""
 
 import argparse
 import re
@@ -14,6 +14,16 @@ NAME appears only once it is whole. Run the same command again to resume.
 Example:
   upwell import run/*.nc --name ocean --chunks time=1,lat=256,lon=256
   upwell import run/tomorrow.nc --name ocean --append
+"""
+_ATTACH_HELP = """\
+Makes a dataset of netCDF files or Zarr stores, which the nodes then read where they are.
+They must lie in a directory or bucket that the setting `sources` lists, and must not change.
+NAME appears only once it is whole. Run the same command again to resume.
+
+Example:
+  upwell attach s3://archive/reanalysis.zarr --name reanalysis
+  upwell attach /archive/run --name ocean
+  upwell attach /archive/run/tomorrow.nc --name ocean --append
 """
 _EXPORT_HELP = """\
 Copies one version of an array or a group to a Zarr v3 store (.zarr) or a netCDF file (.nc).
@@ -60,20 +70,21 @@ def _parser() -> argparse.ArgumentParser:
     add("--cluster", metavar="HOST:PORT", help="default: UPWELL_CLUSTER")
     add("--credentials", metavar="DIR", help="if they are not in the usual places")
     add("--replace", "--overwrite", action="store_true", help="replace what has that name")
-    add("--workers", type=count, default=argparse.SUPPRESS, help="blocks to copy at once")
+    add("--workers", type=count, default=argparse.SUPPRESS, help="blocks or files at once")
     add("--progress", action=argparse.BooleanOptionalAction, help="default: on a terminal")
     style: dict[str, Any] = {
         "parents": [shared],
         "formatter_class": argparse.RawDescriptionHelpFormatter,
     }
 
-    add = verbs.add_parser("import", description=_IMPORT_HELP, **style).add_argument
-    add("sources", nargs="+", metavar="SOURCE")
-    add("--name", required=True)
-    add("--append", action="store_true", help="add the files' steps to NAME, if it exists")
-    add("--dim", help="the dimension to join files along (default: their time)")
-    add("--keep-order", action="store_true", help="join files as given, not by their times")
-    add("--skip", action="append", default=[], metavar="VARIABLE", help="leave it out")
+    for verb, description in (("attach", _ATTACH_HELP), ("import", _IMPORT_HELP)):
+        add = verbs.add_parser(verb, description=description, **style).add_argument
+        add("sources", nargs="+", metavar="SOURCE")
+        add("--name", required=True)
+        add("--append", action="store_true", help="add the files' steps to NAME, if it exists")
+        add("--dim", help="the dimension to join files along (default: their time)")
+        add("--keep-order", action="store_true", help="join files as given, not by their times")
+        add("--skip", action="append", default=[], metavar="VARIABLE", help="leave it out")
     add("--chunks", type=lengths, metavar="DIM=N,...", help="chunk lengths; -1 is the whole")
 
     add = verbs.add_parser("export", description=_EXPORT_HELP, **style).add_argument
@@ -97,7 +108,7 @@ def main(words: list[str]) -> int:
     try:
         run = getattr(upwell, f"{verb}_files")
         cluster = upwell.connect(options.pop("cluster"), credentials=options.pop("credentials"))
-        if verb == "import":
+        if verb != "export":
             run(cluster=cluster, **options)
         else:
             run(cluster.open(options.pop("name"), snapshot=options.pop("snapshot")), **options)

@@ -8,7 +8,8 @@ from pathlib import Path
 from upwell._array import Array
 from upwell._catalog import join
 from upwell._dates import as_steps
-from upwell._files import netcdf_target, placing, zarr_source, zarr_target
+from upwell._files import netcdf_target, placing, zarr_target
+from upwell._files.finding import has_metadata
 from upwell._files.gathering import gathered
 from upwell._files.outgoing import Outgoing
 from upwell._files.progress import progress_bar
@@ -24,7 +25,7 @@ def _check_target(target: Path, replace: bool) -> None:
         return
     if not replace:
         raise FileExistsError(f"{target} exists already; pick another name, or pass --replace")
-    if target.is_dir() and not zarr_source.has_metadata(target) and any(target.iterdir()):
+    if target.is_dir() and not has_metadata(target) and any(target.iterdir()):
         raise FileExistsError(f"{target} is a directory, but no Zarr store; move it away first")
 
 

@@ -1,58 +1,114 @@
 """Turns the paths and patterns that a user names into a list of netCDF files and Zarr stores."""
 
+import contextlib
 import glob
+import itertools
 import os
 from collections.abc import Iterable
 from pathlib import Path
 
-from upwell._files import netcdf_source, zarr_source
+from upwell._files import classic
+from upwell._files.remote import BUCKET_SCHEME, AnyPath, RemotePath
+from upwell._session import Session
+from upwell.errors import PermissionDenied
 
 StrPath = str | os.PathLike[str]
 
 _NETCDF_SUFFIXES = {".nc", ".nc3", ".nc4", ".cdf", ".netcdf"}
 _COMPRESSED_SUFFIXES = {".gz", ".bz2", ".xz", ".zst", ".z"}
+_SIGNATURES = (*classic.SIGNATURES, b"\x89HDF")
 
 
-def _is_netcdf(file: Path) -> bool:
+def _has_signature(file: AnyPath) -> bool:
+    if not file.is_file():
+        return False
+    if isinstance(file, RemotePath):
+        return file.read(0, 4) in _SIGNATURES
+    with file.open("rb") as raw:
+        return raw.read(4) in _SIGNATURES
+
+
+def has_metadata(folder: AnyPath) -> bool:
+    """Whether it is a Zarr array or group."""
+    return any((folder / name).is_file() for name in ("zarr.json", ".zgroup", ".zarray"))
+
+
+def is_store(path: AnyPath) -> bool:
+    return path.is_dir() or path.name.lower().endswith(".zip")
+
+
+def _is_netcdf(file: AnyPath) -> bool:
     """By its name too, so that a damaged or compressed file is refused rather than passed over."""
     name = Path(file.name.lower())
     name = Path(name.stem) if name.suffix in _COMPRESSED_SUFFIXES else name
     is_named = name.suffix in _NETCDF_SUFFIXES
     if file.name.startswith("."):  # Such as macOS's ._a.nc, or a copy that rsync has under way.
-        return is_named and file.is_file() and netcdf_source.has_signature(file)
-    return is_named or (file.is_file() and netcdf_source.has_signature(file))
+        return is_named and _has_signature(file)
+    return is_named or _has_signature(file)
 
 
-def _inside(folder: Path) -> list[Path]:
+def _inside(folder: AnyPath) -> list[AnyPath]:
     """The netCDF files and Zarr stores in a directory or, if it has no files, further down."""
-    if zarr_source.has_metadata(folder):
+    if has_metadata(folder):
         return [folder]
-    entries = sorted(folder.iterdir())
+    entries: list[AnyPath] = sorted(folder.iterdir(), key=lambda entry: entry.name)
     files = [entry for entry in entries if not entry.is_dir() and _is_netcdf(entry)]
     folders = (entry for entry in entries if entry.is_dir() and not entry.name.startswith("."))
     deeper = [found for entry in folders for found in _inside(entry)]
     if files and deeper:
+        other = str(deeper[0]).removeprefix(f"{folder}/")
         raise ValueError(
-            f"{folder} holds both {files[0].name} and {deeper[0].relative_to(folder)}, which may "
+            f"{folder} holds both {files[0].name} and {other}, which may "
             f"not belong together; name the files, as in {folder}/*{files[0].suffix}"
         )
     return files or deeper
 
 
-def _sources_in(path: Path) -> list[Path]:
+def _sources_in(path: AnyPath) -> list[AnyPath]:
     found = _inside(path) if path.is_dir() else []
     # Some writers leave out a Zarr group's own metadata, so a folder of stores is one store.
     return [path] if all(entry.is_dir() for entry in found) else found
 
 
-def expand(sources: StrPath | Iterable[StrPath]) -> list[str]:
-    """Absolute paths. Raises FileNotFoundError for a source that matches nothing."""
-    files: list[str] = []
+def _absolute(path: str) -> str:
+    """Links keep their names, which may order a series, unless ".." leads back out of them."""
+    above, dots, below = f"/{path}/".rpartition("/../")
+    if dots:
+        path = os.path.join(os.path.realpath(f"{above}/.."[1:]), below.lstrip("/"))
+    return os.path.abspath(path)
+
+
+def _remote_matches(session: Session, source: str) -> list[AnyPath]:
+    if (path := RemotePath(session, source.rstrip("/"))).exists():
+        return [path]
+    names = path.path.split("/")
+    fixed = list(itertools.takewhile(lambda name: not glob.has_magic(name), names))
+    found = RemotePath(session, "/".join(fixed)).glob(names[len(fixed) :])
+    return [match for _, match in sorted({str(match): match for match in found}.items())]
+
+
+def _matches(source: str, session: Session | None) -> list[AnyPath]:
+    if source.startswith(BUCKET_SCHEME):
+        if session is None:
+            raise ValueError(f"{source} is in S3; attach it, or download it and import that")
+        return _remote_matches(session, source)
+    local = [source] if os.path.exists(source) else sorted(glob.glob(source, recursive=True))
+    if not local and session and os.path.isabs(source):
+        with contextlib.suppress(PermissionDenied):
+            return _remote_matches(session, _absolute(source))
+    return [Path(_absolute(match)) for match in local]
+
+
+def expand(sources: StrPath | Iterable[StrPath], session: Session | None = None) -> list[AnyPath]:
+    """Absolute paths. With `session`, its nodes look for what this machine does not have.
+
+    Raises FileNotFoundError for a source that matches nothing.
+    """
+    files: list[AnyPath] = []
     for source in map(str, [sources] if isinstance(sources, str | os.PathLike) else sources):
-        matches = [source] if os.path.exists(source) else sorted(glob.glob(source, recursive=True))
-        if not matches:
+        if not (matches := _matches(source, session)):
             raise FileNotFoundError(f"there is no file or directory {source}")
-        files += (os.path.abspath(file) for match in matches for file in _sources_in(Path(match)))
+        files += (file for match in matches for file in _sources_in(match))
     if not files:
-        raise ValueError("there is nothing to import; name at least one file")
+        raise ValueError("there are no sources; name at least one file")
     return files

@@ -1,16 +1,12 @@
 """`import_files`: copies netCDF files or Zarr stores into a cluster."""
 
-import contextlib
 import hashlib
 import itertools
 import math
-import multiprocessing
 import os
-import signal
-import threading
 import time
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -22,40 +18,16 @@ from upwell._array import Array
 from upwell._blocks import BLOCK_BYTES, Box, all_fill, boxes, grown, in_order, shape_of_box
 from upwell._cluster import Cluster
 from upwell._files import appending, netcdf_source, series, zarr_source
-from upwell._files.finding import StrPath, expand
+from upwell._files.finding import StrPath, expand, is_store
 from upwell._files.progress import progress_bar
 from upwell._files.source import Cells, Source
+from upwell._files.workers import processes
 from upwell._schema import MAX_ALIGNED_BYTES, aligned_block, array_specs, group_attributes
 from upwell._staging import Staging
 
 SAVE_EVERY_S = 1.0
 BLOCKS_PER_TASK = 3
 DEFAULT_WORKERS = min(8, 2 * len(os.sched_getaffinity(0)))
-
-
-def _start_worker() -> None:
-    def end_with_parent() -> None:
-        parent = multiprocessing.parent_process()
-        assert parent is not None
-        parent.join()
-        os._exit(1)
-
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent decides what Ctrl-C means.
-    threading.Thread(target=end_with_parent, daemon=True).start()
-
-
-@contextlib.contextmanager
-def _workers(count: int) -> Iterator[Executor]:
-    """Processes, since netCDF is not thread-safe. Forked, so that a script needs no main guard."""
-    pool = ProcessPoolExecutor(count, multiprocessing.get_context("fork"), _start_worker)
-    try:
-        yield pool
-    except BaseException:
-        for worker in list(pool._processes.values()):  # They may be waiting for the cluster.
-            worker.kill()
-        raise
-    finally:
-        pool.shutdown(cancel_futures=True)
 
 
 def _fingerprint(files: list[str], settings: object) -> str:
@@ -69,7 +41,7 @@ def _fingerprint(files: list[str], settings: object) -> str:
 
 
 def _scan(file: str, skip: Collection[str]) -> Source:
-    scan = zarr_source.scan if zarr_source.is_store(file) else netcdf_source.scan
+    scan = zarr_source.scan if is_store(Path(file)) else netcdf_source.scan
     return scan(file, skip)
 
 
@@ -124,7 +96,7 @@ def import_files(
 
     With `append`, the files' steps are added to `name` in one commit, if it exists.
     """
-    files = expand(sources)
+    files = list(map(str, expand(sources)))
     skip = [skip] if isinstance(skip, str) else sorted(skip)
     if append and replace:
         raise ValueError("an import either appends or replaces; pass only one of them")
@@ -137,7 +109,7 @@ def import_files(
 
     if append and name in cluster:
         cluster._session.writer()
-        with _workers(workers) as pool, progress_bar(name, None, progress) as bar:
+        with processes(workers) as pool, progress_bar(name, None, progress) as bar:
             scanned = list(pool.map(_scan, files, itertools.repeat(skip)))
             appending.append(
                 cluster._session, name, scanned, dim, not keep_order, (pool, 2 * workers),
@@ -145,7 +117,7 @@ def import_files(
             )  # fmt: skip
         return cluster[name]
     staging = Staging(cluster._session, name, replace=replace, remedy="pass --replace or --append")
-    with _workers(workers) as pool:
+    with processes(workers) as pool:
         scanned = list(pool.map(_scan, files, itertools.repeat(skip)))
         source = series.combine(pool, scanned, dim, sort=not keep_order)
         specs = array_specs(source.schema, chunks, dim if len(files) > 1 else None)

@@ -1,9 +1,9 @@
 """Reads one netCDF file, with nothing unpacked or masked."""
 
+import contextlib
 import functools
-import mmap
 import os
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from typing import Any
 
 import netCDF4
@@ -12,25 +12,16 @@ from numpy.typing import NDArray
 
 from upwell._blocks import Box, shape_of_box
 from upwell._catalog import join
+from upwell._files import classic
 from upwell._files.source import Cells, Part, Source
 from upwell._schema import GroupSchema, Variable, text_dtype
 
 MAX_OPEN_FILES = 4
-# The library reads a header in pages, and so past the end of a file that has few cells.
-MAX_PADDED_FILE_BYTES = 16 << 20
-PADDING = b"\xff" * (64 << 10)
-
-_SIGNATURES = (b"CDF\x01", b"CDF\x02", b"CDF\x05", b"\x89HDF")
 
 
-def has_signature(file: str | os.PathLike[str]) -> bool:
-    with open(file, "rb") as raw:
-        return raw.read(4) in _SIGNATURES
-
-
-def _open(file: str, image: Any = None) -> netCDF4.Dataset:
+def _open(file: str) -> netCDF4.Dataset:
     netCDF4.set_chunk_cache(1)  # Blocks cover whole chunks, and each variable would keep a cache.
-    dataset = netCDF4.Dataset(file, memory=image)
+    dataset = netCDF4.Dataset(file)
     dataset.set_auto_maskandscale(False)
     dataset.set_auto_chartostring(False)
     return dataset
@@ -58,16 +49,16 @@ def _cells(variable: Any, box: Box) -> NDArray[Any]:
     return numbers
 
 
-def _written_shape(file: str, variable: Any) -> tuple[int, ...]:
+def _written_shape(variable: Any) -> tuple[int, ...]:
     """How far a variable reaches. It may be shorter than its unlimited dimensions, and if one of
     those is not its first, the library shifts the cells of a read that goes past its end."""
-    if not any(dim.isunlimited() for dim in variable.get_dims()[1:]):
+    is_classic = variable.group().data_model.startswith("NETCDF3")
+    if is_classic or not any(dim.isunlimited() for dim in variable.get_dims()[1:]):
         return tuple(variable.shape)
-    import h5py  # It brings a second HDF5 library, which few files need.
+    from upwell._files import hdf5  # It brings a second HDF5 library, which few files need.
 
-    with h5py.File(file, "r", locking=False) as raw:
-        group = raw[variable.group().path]
-        return tuple(group.get(f"_nc4_non_coord_{variable.name}", group.get(variable.name)).shape)
+    with hdf5.opened(variable.group().filepath()) as raw:
+        return tuple(hdf5.dataset_of(raw, variable).shape)
 
 
 def _read_within(variable: Any, written: tuple[int, ...], box: Box) -> NDArray[Any]:
@@ -83,8 +74,22 @@ def _read_within(variable: Any, written: tuple[int, ...], box: Box) -> NDArray[A
     return cells
 
 
+def last_cell(variable: Any) -> Any:
+    return _cells(variable, tuple(slice(n - 1, n) for n in variable.shape)).flat[0]
+
+
+def read_whole(variable: Any) -> NDArray[Any]:
+    whole = tuple(slice(0, n) for n in variable.shape)
+    return _read_within(variable, _written_shape(variable), whole)
+
+
 def _read(file: str, path: str, written: tuple[int, ...], box: Box) -> NDArray[Any]:
     return _read_within(_open_shared(file)[path], written, box)
+
+
+def read_once(file: str, path: str, box: Box) -> NDArray[Any]:
+    with _open(file) as dataset:
+        return _read_within(dataset[path], _written_shape(dataset[path]), box)
 
 
 def _attrs(holder: Any) -> tuple[dict[str, Any], dict[str, Any]]:
@@ -100,13 +105,12 @@ def _attrs(holder: Any) -> tuple[dict[str, Any], dict[str, Any]]:
     return attrs | latin, {"latin1": list(latin)} if latin else {}
 
 
-def _describe(variable: Any, path: str, written: tuple[int, ...]) -> Variable:
+def _describe(variable: Any, path: str) -> Variable:
     dtype, kind = variable.dtype, variable.datatype
     attrs, notes = _attrs(variable)
     notes["deflate"] = bool((variable.filters() or {}).get("zlib"))
     if dtype is str:
-        texts = _read_within(variable, written, tuple(slice(0, n) for n in variable.shape))
-        dtype, notes["text"] = text_dtype(texts.flat, path), True
+        dtype, notes["text"] = text_dtype(read_whole(variable).flat, path), True
     elif isinstance(kind, netCDF4.EnumType):
         notes["enum"] = [kind.name, kind.enum_dict]
     elif (numbers := _complex_dtype(dtype)) is not None:
@@ -139,9 +143,8 @@ def _add_group(source: Source, group: Any, path: str, skip: Collection[str]) -> 
     source.schema.unlimited += [name for name, _, unlimited in dims if unlimited]
     for name, variable in group.variables.items():
         if (inner := join(path, name)) not in skip:
-            written = _written_shape(source.file, variable)
-            own = source.schema.variables[inner] = _describe(variable, inner, written)
-            reader = functools.partial(_read, source.file, inner, written)
+            own = source.schema.variables[inner] = _describe(variable, inner)
+            reader = functools.partial(_read, source.file, inner, _written_shape(variable))
             part = Part(reader, source.file, inner, default_fill=default_fill(own.dtype, own.attrs))
             source.cells[inner] = Cells([part])
     for name, child in group.groups.items():
@@ -149,40 +152,35 @@ def _add_group(source: Source, group: Any, path: str, skip: Collection[str]) -> 
             _add_group(source, child, join(path, name), skip)
 
 
-def _last_cells(dataset: netCDF4.Dataset) -> dict[str, bytes]:
-    return {
-        name: _cells(variable, tuple(slice(n - 1, n) for n in variable.shape)).tobytes()
-        for name, variable in dataset.variables.items()
-        if all(variable.shape)
-    }
-
-
-def _check_complete(file: str, dataset: netCDF4.Dataset) -> None:
-    """The library reads zeros past the end of a classic file. From an image in memory, it reads
-    the padding instead, or fails. HDF5 checks the length itself."""
+def _checked_header(file: str, local: str, dataset: netCDF4.Dataset) -> classic.Header | None:
+    """The library reads zeros past the end of a classic file. HDF5 checks the length itself."""
     if not dataset.data_model.startswith("NETCDF3"):
-        return
+        return None
     if not dataset.variables:  # As when the zeros begin within the header.
         raise ValueError(f"{file} holds no variables; if it is cut short, copy it again")
-    with open(file, "rb") as raw:
-        image = mmap.mmap(raw.fileno(), 0, prot=mmap.PROT_READ)
-    cut_short = ValueError(f"{file} is cut short at {len(image)} bytes; copy it again")
-    try:
-        padded = image[:] + PADDING if len(image) <= MAX_PADDED_FILE_BYTES else image
-        with _open(file, padded) as whole:
-            if _last_cells(whole) != _last_cells(dataset):
-                raise cut_short
-    except (OSError, RuntimeError, IndexError) as error:
-        raise cut_short from error
+    with open(local, "rb") as raw:
+        header, size_bytes = classic.read_header(raw), os.fstat(raw.fileno()).st_size
+    if header and header.file_bytes > size_bytes:
+        raise ValueError(f"{file} is cut short at {size_bytes} bytes; copy it again")
+    return header
 
 
-def scan(file: str, skip: Collection[str]) -> Source:
+@contextlib.contextmanager
+def scanning(
+    file: str, local: str, skip: Collection[str]
+) -> Iterator[tuple[Source, netCDF4.Dataset, classic.Header | None]]:
+    """What a file holds, while it is still open. `local` is its path, or that of a copy."""
     source = Source(file)
     try:
-        with _open(file) as dataset:
-            _check_complete(file, dataset)
+        with _open(local) as dataset:
+            header = _checked_header(file, local, dataset)
             _add_group(source, dataset, "", skip)
+            yield source, dataset, header
     except (OSError, RuntimeError, UnicodeError) as error:
         cause = getattr(error, "strerror", None) or error
         raise ValueError(f"{file} is not a whole netCDF file: {cause}") from error
-    return source
+
+
+def scan(file: str, skip: Collection[str]) -> Source:
+    with scanning(file, file, skip) as (source, _, _):
+        return source

@@ -12,13 +12,13 @@ from typing import Any
 
 import netCDF4
 import numpy as np
-import xarray as xr
 from numpy.typing import NDArray
 
 from upwell._blocks import Box, shape_of_box
 from upwell._casting import cast_exactly
 from upwell._files import times
 from upwell._files.source import Cells, Part, Source
+from upwell._files.stored import Stored, Unpacking, cell_bytes, in_byte_order
 from upwell._fills import NOT_A_TIME, counts_time, has_time_units, markers
 from upwell._schema import Variable, text_dtype
 
@@ -39,11 +39,19 @@ class Share:
     def file(self) -> str:
         return self.cells.parts[0].file
 
-    def recoded(self, read: Callable[["Share", Box], Any], **changes: Any) -> "Share":
-        """With `changes` to the variable, whose cells `read` makes from the present ones."""
-        part = Part(
-            functools.partial(read, self), self.file, self.cells.parts[0].path, recoded=True
-        )
+    @property
+    def stored(self) -> Stored | None:
+        return self.cells.parts[0].stored if len(self.cells.parts) == 1 else None
+
+    def recoded(
+        self, read: Callable[["Share", Box], Any], stored: Stored | None = None, **changes: Any
+    ) -> "Share":
+        """With `changes` to the variable, whose cells `read` makes from the present ones. `stored`
+        tells the nodes how to make the same cells."""
+        own = self.cells.parts[0]
+        obstacle = own.obstacle or "is stored in a way that the nodes cannot join with the others"
+        reader = functools.partial(read, self)
+        part = Part(reader, own.file, own.path, recoded=True, stored=stored, obstacle=obstacle)
         return Share(replace(self.variable, **changes), Cells([part]))
 
 
@@ -53,6 +61,8 @@ def coding(source: Source, path: str) -> dict[str, Any]:
     group, _, name = path.rpartition("/")
     own = variables[path].attrs
     for at, other in variables.items():
+        if "bounds" not in other.attrs and "climatology" not in other.attrs:
+            continue
         is_bounded = name in (str(other.attrs.get("bounds")), str(other.attrs.get("climatology")))
         if is_bounded and at.rpartition("/")[0] == group and has_time_units(other.attrs):
             return {k: other.attrs[k] for k in ("units", "calendar") if k in other.attrs} | own
@@ -66,31 +76,54 @@ def _in_counts(attrs: Mapping[str, Any], key: str, dtype: np.dtype[Any]) -> bool
     return np.asarray(attrs.get(key, "")).dtype.kind in ("iu" if is_packed else "iuf")
 
 
-def _invalid(attrs: Mapping[str, Any], default_fill: Any, cells: NDArray[Any]) -> Any:
-    """What netCDF4 masks, but xarray does not: the default fill, and cells outside the valid
-    range. Once cells are unpacked, neither could be told any more."""
-    is_unsigned = cells.dtype.kind == "i" and str(attrs.get("_Unsigned")).lower() == "true"
-    counts = cells.view(cells.dtype.str.replace("i", "u")) if is_unsigned else cells
+@dataclass(frozen=True)
+class _Mask:
+    """What netCDF4 masks, which is more than xarray does: the default fill too, and cells outside
+    the valid range. Once cells are unpacked, neither could be told any more."""
 
-    def limits(key: str) -> list[Any]:
-        declared = np.ravel(attrs[key] if _in_counts(attrs, key, cells.dtype) else [])
-        stored = declared.astype(cells.dtype)
-        return list(stored.view(counts.dtype)) if (stored == declared).all() else []
+    counts: np.dtype[Any]  # The cells' type, with the sign that it is meant to have.
+    missing: list[Any]
+    low: list[Any]  # Each has one value or none.
+    high: list[Any]
 
-    invalid = np.zeros(cells.shape, bool) if default_fill is None else counts == default_fill
-    if cells.dtype.kind in "iuf":
-        invalid |= np.isin(cells, markers(attrs, cells.dtype))  # They may have the other sign.
+    @classmethod
+    def of(cls, share: Share, dtype: np.dtype[Any]) -> "_Mask":
+        attrs, default_fill = share.variable.attrs, share.cells.parts[0].default_fill
+        is_unsigned = dtype.kind == "i" and str(attrs.get("_Unsigned")).lower() == "true"
+        counts = np.dtype(dtype.str.replace("i", "u")) if is_unsigned else dtype
+        if dtype.kind not in "iuf":
+            return cls(counts, [], [], [])
+
+        def limits(key: str) -> list[Any]:
+            declared = np.ravel(attrs[key] if _in_counts(attrs, key, dtype) else [])
+            stored = declared.astype(dtype)
+            return list(stored.view(counts)) if (stored == declared).all() else []
+
+        missing = list(markers(attrs, dtype).view(counts))  # They may have the other sign.
+        missing += [] if default_fill is None or is_unsigned else [default_fill]
         both = limits("valid_range")
-        for low in both[:1] or limits("valid_min")[:1]:
+        low, high = both[:1] or limits("valid_min")[:1], both[1:2] or limits("valid_max")[:1]
+        return cls(counts, missing, low, high)
+
+    def apply(self, cells: NDArray[Any]) -> Any:
+        counts = cells.view(self.counts)
+        invalid = np.isin(counts, self.missing) if self.missing else np.zeros(cells.shape, bool)
+        for low in self.low:
             invalid |= counts < low
-        for high in both[1:2] or limits("valid_max")[:1]:
+        for high in self.high:
             invalid |= counts > high
-    return invalid
+        return invalid
 
 
 def unpacked(attrs: Mapping[str, Any], cells: NDArray[Any]) -> NDArray[Any]:
     """Physical values, with NaN for the missing ones, in the type that xarray gives them."""
-    packed = xr.Variable("cell", cells.ravel(), {k: attrs[k] for k in _PACKING if k in attrs})
+    packing = {key: attrs[key] for key in _PACKING if key in attrs}
+    is_nan = cells.dtype.kind == "f" and all(str(value) == "nan" for value in packing.values())
+    if not packing or (is_nan and not packing.keys() & set(_SCALING)):
+        return cells.astype(cells.dtype.newbyteorder("="), copy=False)
+    import xarray as xr  # It takes over a second to load, and most series do not need it.
+
+    packed = xr.Variable("cell", cells.ravel(), packing)
     with warnings.catch_warnings(action="ignore"):
         decoded = xr.conventions.decode_cf_variable("", packed, decode_times=False)
         return np.asarray(decoded.values).reshape(cells.shape)
@@ -101,7 +134,7 @@ def _with_gaps(share: Share, box: Box) -> tuple[NDArray[Any], NDArray[np.bool_]]
     attrs, cells = share.variable.attrs, share.cells.read(box)
     with np.errstate(all="ignore"):
         values = unpacked(attrs, cells)
-        missing = (values != values) | _invalid(attrs, share.cells.parts[0].default_fill, cells)
+        missing = (values != values) | _Mask.of(share, cells.dtype).apply(cells)
     if cells.dtype == np.int64 and (has_time_units(attrs) or times.duration_units(attrs)):
         missing |= cells == NOT_A_TIME  # xarray writes it without declaring it.
     if cells.dtype.kind in "iu" and not attrs.keys() & {"scale_factor", "add_offset"}:
@@ -118,6 +151,41 @@ def _read_numbers(dtype: np.dtype[Any], share: Share, box: Box) -> NDArray[Any]:
     result = np.full(values.shape, np.nan, dtype)
     result[~missing] = cast_exactly(values[~missing], dtype, "the joined variable")
     return result
+
+
+def _stored_numbers(dtype: np.dtype[Any], share: Share, via: np.dtype[Any]) -> Stored | None:
+    """The steps of `_read_numbers`, for the nodes. `via` is the type that xarray unpacks to."""
+    attrs, own = share.variable.attrs, share.variable.dtype.newbyteorder("=")
+    if not (stored := share.stored) or not all(
+        t.kind in "iu" or t.char in "fd" for t in (own, dtype)
+    ):
+        return None
+    with np.errstate(all="ignore"):
+        mask = _Mask.of(share, own)
+    if own.kind == "u" and str(attrs.get("_Unsigned")).lower() == "false":
+        return None
+    stored = replace(stored, dtype=in_byte_order(mask.counts, stored.dtype))
+    if dtype.kind != "f":
+        return None if via.kind == "f" else stored
+    via = via if via.kind == "f" else dtype
+    # xarray compares after it has made floats, so it would mask the markers' neighbours too.
+    exact = 2 ** (np.finfo(via).nmant + 1)
+    is_rounded = own.kind != "f" and any(abs(int(m)) >= exact for m in markers(attrs, own))
+    factors: list[Any] = [attrs.get(key) for key in ("scale_factor", "add_offset")]
+    scale, offset = (np.asarray(f).item() if np.ndim(f) else f for f in factors)
+    if is_rounded or (own.kind != "f" and own.itemsize == 8) or isinstance(scale or offset, str):
+        return None
+    unpacking = Unpacking(
+        missing=tuple(cell_bytes(cell, mask.counts) for cell in mask.missing),
+        valid_min=cell_bytes(mask.low, mask.counts),
+        valid_max=cell_bytes(mask.high, mask.counts),
+        via=via.name,
+        scale=None if scale is None else float(scale),
+        offset=None if offset is None else float(offset),
+        wide_scale=scale is not None and np.result_type(via, scale) != via,
+        wide_offset=offset is not None and np.result_type(via, offset) != via,
+    )
+    return replace(stored, unpacking=unpacking)
 
 
 def _differ(shares: Sequence[Share], keys: Iterable[str]) -> bool:
@@ -150,13 +218,32 @@ def _counted_anew(shares: Sequence[Share]) -> dict[str, Any]:
     return {k: v for k, v in _plain_attrs(shares).items() if k not in (*_LIMITS, "actual_range")}
 
 
+def _unpacked_types(variables: Sequence[Variable]) -> list[np.dtype[Any]]:
+    """Asks xarray once for each kind of packing."""
+
+    def kind(variable: Variable) -> str:
+        attrs = variable.attrs
+        factors = [(type(f), getattr(f, "dtype", 0)) for f in map(attrs.get, _SCALING[:2])]
+        marks = [attrs.get(key) for key in _PACKING if key not in _SCALING[:2]]
+        return repr((variable.dtype.str, factors, marks))
+
+    kinds = list(map(kind, variables))
+    some = dict(zip(kinds, variables, strict=True))
+    types = {key: unpacked(v.attrs, np.empty(0, v.dtype)).dtype for key, v in some.items()}
+    return [types[key] for key in kinds]
+
+
 def _as_numbers(shares: Sequence[Share]) -> list[Share]:
-    empty = [unpacked(s.variable.attrs, np.empty(0, s.variable.dtype)) for s in shares]
-    dtype = np.result_type(*empty, *[np.float32] * _differ(shares, _LIMITS))
+    types = _unpacked_types([share.variable for share in shares])
+    dtype = np.result_type(*set(types), *[np.float32] * _differ(shares, _LIMITS))
     read, attrs = functools.partial(_read_numbers, dtype), _plain_attrs(shares)
     if _differ(shares, ["dtype"]):  # Only some of them are bool.
         attrs.pop("dtype", None)
-    return [share.recoded(read, dtype=dtype, attrs=attrs, fill_value=None) for share in shares]
+    changes = {"dtype": dtype, "attrs": attrs, "fill_value": None}
+    return [
+        share.recoded(read, _stored_numbers(dtype, share, via), **changes)
+        for share, via in zip(shares, types, strict=True)
+    ]
 
 
 def _read_durations(units: str, share: Share, box: Box) -> NDArray[Any]:
@@ -260,7 +347,8 @@ def _transposed(share: Share, dims: tuple[str | None, ...]) -> Share:
         return share
     axes = [own.dims.index(dim) for dim in dims]
     read = functools.partial(_read_transposed, axes)
-    return share.recoded(read, dims=dims, shape=tuple(own.shape[axis] for axis in axes))
+    stored = share.stored and share.stored.transposed(axes)
+    return share.recoded(read, stored, dims=dims, shape=tuple(own.shape[axis] for axis in axes))
 
 
 def _read_cast(dtype: np.dtype[Any], share: Share, box: Box) -> NDArray[Any]:
@@ -287,6 +375,8 @@ def _decoded(share: Share, box: Box) -> tuple[NDArray[Any], NDArray[np.bool_]]:
 
 
 def _read_encoded(like: Variable, default_fill: Any, share: Share, box: Box) -> NDArray[Any]:
+    import xarray as xr
+
     from upwell._xarray.coding import encode  # It brings in dask, which only this needs.
 
     known, missing = _decoded(share, box)
@@ -319,6 +409,11 @@ def unify(pool: Executor, files: Sequence[Source], path: str, dim: str | None) -
     ValueError if no encoding can hold them all.
     """
     given = [Share(file.schema.variables[path], file.cells[path]) for file in files]
+    if len(kinds := {id(file.schema.variables): file for file in files}) < len(files):
+        few = list(kinds.values())
+        pairs = zip(unify(pool, few, path, dim), few, strict=True)
+        if all(share.cells is file.cells[path] for share, file in pairs):
+            return given
     dims = (widened := _with_one_width(given, dim))[0].variable.dims
     given = [_transposed(share, dims) for share in widened]
     _require_same(path, "dimensions", given, [share.variable.dims for share in given])

@@ -7,19 +7,28 @@ from concurrent.futures import Executor
 from dataclasses import replace
 from typing import Any
 
-from upwell._catalog import join
+import numpy as np
+
+from upwell._files.labels import grid_variables
 from upwell._files.recoding import Share, coding, unify, unpacked
 from upwell._files.source import Cells, Source
 from upwell._fills import has_time_units
-from upwell._schema import Schema, Variable
+from upwell._schema import Variable
 
 
 def _first_to_differ(pool: Executor, files: Sequence[Source], path: str) -> Source | None:
     """The first file in which the variable has other values than in the first, however coded."""
     shares = unify(pool, files, path, None)
-    cells, shapes = [share.cells for share in shares], [share.variable.shape for share in shares]
-    digests = list(pool.map(Cells.digest, cells, shapes))
-    return next((f for f, digest in zip(files, digests, strict=True) if digest != digests[0]), None)
+    distinct: dict[object, tuple[Source, Share]] = {}
+    for file, share in zip(files, shares, strict=True):
+        signatures = tuple(part.signature for part in share.cells.parts)
+        distinct.setdefault(object() if None in signatures else signatures, (file, share))
+    if len(distinct) == 1:
+        return None
+    files, own = zip(*distinct.values(), strict=True)
+    digests = pool.map(Cells.digest, [s.cells for s in own], [s.variable.shape for s in own])
+    first = next(digests)
+    return next((f for f, digest in zip(files[1:], digests, strict=True) if digest != first), None)
 
 
 def _is_time(source: Source, path: str) -> bool:
@@ -46,8 +55,9 @@ def _labels(pool: Executor, files: Sequence[Source], path: str, dim: str) -> lis
     """Each file's known values of one variable, comparable with the others'."""
     shares = unify(pool, [with_dim(file, path, dim) for file in files], path, dim)
     wholes = [tuple(slice(0, length) for length in share.variable.shape) for share in shares]
-    cells = pool.map(Cells.read, [share.cells for share in shares], wholes)
-    labels = (unpacked(shares[0].variable.attrs, raw.ravel()) for raw in cells)
+    cells = [raw.ravel() for raw in pool.map(Cells.read, [s.cells for s in shares], wholes)]
+    joined = unpacked(shares[0].variable.attrs, np.concatenate(cells))
+    labels = np.split(joined, np.cumsum([raw.size for raw in cells[:-1]], dtype=int))
     known = (values[values == values] for values in labels)
     # Python's integers can be negated, whatever their type was.
     return [(at.view("i8") if at.dtype.kind in "Mm" else at).tolist() for at in known]
@@ -89,16 +99,6 @@ def _natural(name: str) -> list[int | str]:
     return [int(part) if part.isdecimal() else part for part in re.split(r"(\d+)", name)]
 
 
-def _grid(schema: Schema) -> set[str]:
-    """The variables that say where cells lie."""
-    names = {path for path, v in schema.variables.items() if v.dims == (path.rpartition("/")[2],)}
-    for path, variable in schema.variables.items():
-        for key in ("coordinates", "bounds", "grid_mapping"):
-            for name in str(variable.attrs.get(key, "")).split():
-                names |= {name.lstrip("/"), join(path.rpartition("/")[0], name)}
-    return names
-
-
 def _steps(file: Source, dim: str) -> int:
     variables = file.schema.variables.values()
     return next((v.shape[v.dims.index(dim)] for v in variables if dim in v.dims), 1)
@@ -116,8 +116,10 @@ def with_dim(file: Source, path: str, dim: str) -> Source:
         source_chunks=variable.source_chunks and (1, *variable.source_chunks),
     )
     (part,) = file.cells[path].parts
+    stored = part.stored and part.stored.stacked(stacked.shape[0])
+    part = replace(part, stacked=True, stored=stored, signature=None)
     schema = replace(file.schema, variables=file.schema.variables | {path: stacked})
-    return Source(file.file, schema, file.cells | {path: Cells([replace(part, stacked=True)])})
+    return Source(file.file, schema, file.cells | {path: Cells([part])})
 
 
 def end_to_end(shares: Sequence[Share], path: str, dim: str) -> tuple[Variable, Cells]:
@@ -153,7 +155,7 @@ def _concatenate(pool: Executor, files: Sequence[Source], dim: str) -> Source:
     first = files[0]
     variables = first.schema.variables
     is_new = all(dim not in variable.dims for variable in variables.values())
-    grid = _grid(first.schema)
+    grid = grid_variables(first.schema)
     result = Source(first.file, replace(first.schema, variables={}))
     for path, variable in variables.items():
         is_along = any(dim in file.schema.variables[path].dims for file in files)

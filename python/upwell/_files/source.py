@@ -2,7 +2,7 @@
 
 import bisect
 import hashlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
 
@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from upwell._blocks import BLOCK_BYTES, Box, boxes, grown, shape_of_box
+from upwell._files.stored import Stored, Unattachable
 from upwell._schema import Schema
 
 
@@ -25,6 +26,15 @@ class Part:
     stacked: bool = False  # Whether the file lacks that axis, so that its cells hold for each step.
     recoded: bool = False  # Whether `reader` gives other cells than the file holds.
     default_fill: Any = None  # What the format takes for missing, though no attribute says so.
+    stored: Stored | None = None  # Where the nodes can read the cells.
+    obstacle: str = ""  # Why they cannot.
+    signature: Hashable = None  # Parts that have the same one, other than None, have equal cells.
+
+    def located(self, locate: Callable[..., Stored], *arguments: Any) -> "Part":
+        try:
+            return replace(self, stored=locate(*arguments))
+        except Unattachable as error:
+            return replace(self, obstacle=str(error))
 
     def read(self, box: Box) -> NDArray[Any]:
         try:

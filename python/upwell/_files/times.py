@@ -8,7 +8,6 @@ from typing import Any
 import cftime
 import numpy as np
 from numpy.typing import NDArray
-from xarray.coding.times import decode_cf_datetime, decode_cf_timedelta
 
 from upwell._fills import NOT_A_TIME, has_time_units
 
@@ -43,6 +42,8 @@ def ratio(longer: str, shorter: str) -> int:
 
 
 def decode(attrs: Attrs, counts: NDArray[Any], use_cftime: bool) -> NDArray[Any]:
+    from xarray.coding.times import decode_cf_datetime, decode_cf_timedelta  # It is slow to load.
+
     with warnings.catch_warnings(action="ignore"):
         if not has_time_units(attrs):
             return decode_cf_timedelta(counts, str(duration_units(attrs)))

@@ -4,16 +4,20 @@ import base64
 import functools
 import struct
 from collections.abc import Collection
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import zarr
+from zarr.abc.store import Store
 from zarr.errors import GroupNotFoundError
 from zarr.storage import LocalStore, ZipStore
 
 from upwell._blocks import Box
 from upwell._catalog import join
+from upwell._files.finding import has_metadata
+from upwell._files.remote import AnyPath
 from upwell._files.source import Cells, Part, Source
 from upwell._schema import GroupSchema, Variable, text_dtype
 
@@ -22,31 +26,35 @@ MAX_OPEN_ARRAYS = 16
 _RANGES = ("valid_min", "valid_max", "valid_range", "actual_range")
 
 
-def is_store(file: str) -> bool:
-    return Path(file).is_dir() or file.lower().endswith(".zip")
-
-
 def is_bookkeeping(attribute: str) -> bool:
     return attribute.lower().startswith(("_nczarr_", "_ncproperties"))
 
 
-def has_metadata(folder: str | Path) -> bool:
-    return any(Path(folder, name).exists() for name in ("zarr.json", ".zgroup", ".zarray"))
+def _store(file: str) -> Store:
+    return LocalStore(file, read_only=True) if Path(file).is_dir() else ZipStore(file, mode="r")
+
+
+def open_node(store: Store, path: str) -> Any:
+    """The array or the group, or None, since some writers leave a group's own metadata out."""
+    try:
+        # Consolidated metadata goes stale when a store is changed without it.
+        return zarr.open(store, path=path, mode="r", use_consolidated=False)
+    except GroupNotFoundError:
+        return None
 
 
 @functools.lru_cache(MAX_OPEN_ARRAYS)
-def _open(file: str, path: str) -> Any:
-    store = LocalStore(file, read_only=True) if Path(file).is_dir() else ZipStore(file, mode="r")
-    # Consolidated metadata goes stale when a store is changed without it.
-    node = zarr.open(store, path=path, mode="r")
-    if isinstance(node, zarr.Group):
-        return zarr.open_group(store, path=path, mode="r", use_consolidated=False)
-    return node
+def _open_shared(file: str, path: str) -> Any:
+    return open_node(_store(file), path)
+
+
+def read(array: Any, box: Box) -> Any:
+    cells = np.asarray(array[box])
+    return cells.astype(object) if cells.dtype.kind == "T" else cells
 
 
 def _read(file: str, path: str, box: Box) -> Any:
-    cells = np.asarray(_open(file, path)[box])
-    return cells.astype(object) if cells.dtype.kind == "T" else cells
+    return read(_open_shared(file, path), box)
 
 
 def _missing_value(text: Any, dtype: np.dtype[Any]) -> Any:
@@ -98,35 +106,40 @@ def _describe(array: Any, path: str) -> Variable:
     return Variable(array.shape, dtype, dims, attrs, fill, array.chunks or None, notes)
 
 
-def _add(source: Source, path: str, skip: Collection[str]) -> None:
-    if path in skip:
-        return
-    try:
-        node = _open(source.file, path)
-    except GroupNotFoundError:  # Some writers leave a group's own metadata out.
-        node = None
-    if isinstance(node, zarr.Array):
-        source.schema.variables[path] = _describe(node, path)
-        source.cells[path] = Cells(
-            [Part(functools.partial(_read, source.file, path), source.file, path)]
-        )
-        return
-    folder = Path(source.file, path)
-    if folder.is_dir():
-        folders = (child for child in folder.iterdir() if child.is_dir())
-        names = [c.name for c in folders if has_metadata(c) or not c.name.startswith(".")]
-    else:
-        names = list(node or ())
-    known = len(source.schema.groups), len(source.cells)
-    for name in sorted(names):
-        _add(source, join(path, name), skip)
-    if node is not None or known != (len(source.schema.groups), len(source.cells)):
-        source.schema.groups[path] = GroupSchema({} if node is None else _attrs(node))
+def _children(folder: AnyPath, group: Any) -> list[str]:
+    if not folder.is_dir():  # It is in a zip file.
+        return sorted(group or ())
+    folders = (child for child in folder.iterdir() if child.is_dir())
+    return sorted(c.name for c in folders if not c.name.startswith(".") or has_metadata(c))
+
+
+def describe(root: AnyPath, store: Store, skip: Collection[str]) -> tuple[Source, dict[str, Any]]:
+    """The store's schema, and its arrays by path."""
+    source, arrays = Source(str(root)), {}
+    groups = source.schema.groups
+
+    def add(path: str, node: Any) -> None:
+        if isinstance(node, zarr.Array):
+            source.schema.variables[path], arrays[path] = _describe(node, path), node
+            return
+        known = len(groups), len(arrays)
+        paths = [p for name in _children(root / path, node) if (p := join(path, name)) not in skip]
+        for inner, child in zip(
+            paths, pool.map(open_node, [store] * len(paths), paths), strict=True
+        ):
+            add(inner, child)
+        if node is not None or known != (len(groups), len(arrays)):
+            groups[path] = GroupSchema({} if node is None else _attrs(node))
+
+    with ThreadPoolExecutor(MAX_OPEN_ARRAYS) as pool:  # A store may be far away.
+        add("", open_node(store, ""))
+    if not groups and not arrays:
+        raise ValueError(f"{root} is no Zarr store, and holds no netCDF files")
+    return source, arrays
 
 
 def scan(file: str, skip: Collection[str]) -> Source:
-    source = Source(file)
-    _add(source, "", skip)
-    if not source.schema.groups and not source.cells:
-        raise ValueError(f"{file} is no Zarr store, and holds no netCDF files")
+    source, arrays = describe(Path(file), _store(file), skip)
+    for path in arrays:
+        source.cells[path] = Cells([Part(functools.partial(_read, file, path), file, path)])
     return source

@@ -1,0 +1,96 @@
+"""Adds files to an attached dataset. Their steps stay where they are."""
+
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import Executor
+from dataclasses import replace
+from typing import Any
+
+from upwell._commit import Draft, Promised
+from upwell._files import appending, in_place
+from upwell._files.labels import label_variables
+from upwell._files.recoding import Share
+from upwell._files.source import Source
+from upwell._schema import Variable
+from upwell._session import Session
+
+
+class _Steps(Promised):
+    """Stands for the cells of `share`."""
+
+    nbytes = 0
+
+    def __init__(self, share: Share) -> None:
+        super().__init__(share.variable.shape)
+        self.share = share
+
+    def tobytes(self) -> bytes:
+        return self.share.cells.digest(self.shape).encode()
+
+
+def _is_coded_alike(stored: Variable, joined: Variable) -> bool:
+    return stored.dtype == joined.dtype and repr(stored.attrs) == repr(joined.attrs)
+
+
+class _Append(appending.Append):
+    def _steps(self, files: Sequence[Source], joined: Source, path: str, dim: str) -> Any:
+        variable, cells = joined.schema.variables[path], joined.cells[path]
+        head, *tail = cells.parts
+        is_label = path in label_variables(self._stored.schema)
+        if cells.axis is None or path.rpartition("/")[2] == dim:
+            return super()._steps(files, joined, path, dim)
+        share = appending.along(variable, cells.axis, tail)
+        if head.stacked:
+            obstacle = f"differs from that of {self._stored.file}, where it lacks {dim!r}"
+        elif head.recoded and not _is_coded_alike(self._stored.schema.variables[path], variable):
+            obstacle = (
+                f"has another type or packing than in {self._stored.file}, so it can be attached "
+                "only together with the old files, with --replace"
+            )
+        elif in_place.is_attachable(path, share.variable, share.cells, is_label):
+            return _Steps(share)
+        else:
+            obstacle = ""
+        if obstacle and not is_label:
+            raise in_place.refusal(files[0].file, path, obstacle)
+        return super()._steps(files, joined, path, dim)
+
+    def _prepared(self, path: str, share: Share) -> tuple[Any, ...]:
+        """The array, its edit, and a write. Attached steps begin with a chunk, so those that
+        complete the last one are copied."""
+        info, axis = self._infos[path], share.cells.axis
+        assert axis is not None
+        old, shape = info.spec.shape[axis], list(share.variable.shape)
+        parts = in_place.native_parts(share.variable, share.cells, old)
+        edit = self.session.writer().prepare_source(info.id, axis, parts)
+        shape[axis] = min(shape[axis], edit.start - old)
+        first = replace(share, variable=replace(share.variable, shape=tuple(shape)))
+        box = (*[slice(None)] * axis, slice(old, old + shape[axis]))
+        return info, edit, box, self._filled(first)
+
+    def _commit(self, steps: Mapping[str, Any], grow: Callable[[Draft], None]) -> None:
+        shares = {path: own.share for path, own in steps.items() if isinstance(own, _Steps)}
+        prepared = list(map(self._prepared, shares, shares.values()))
+
+        def build(draft: Draft) -> None:
+            for info, edit, _, _ in prepared:
+                draft.expect_shape(info)
+                draft.edits.attach(edit)
+            grow(draft)
+            for info, _, box, cells in prepared:
+                if cells.size:
+                    draft.write(info, box, cells)
+
+        super()._commit(steps, build)
+
+
+def append(
+    session: Session,
+    name: str,
+    files: Sequence[Source],
+    dim: str | None,
+    sort: bool,
+    workers: tuple[Executor, int],
+    check_files: Callable[[], None],
+) -> None:
+    """As `appending.append`."""
+    appending.append(session, name, files, dim, sort, workers, lambda _: None, check_files, _Append)

@@ -1,0 +1,158 @@
+"""`attach_files`: makes a dataset of netCDF files or Zarr stores, which stay where they are."""
+
+import contextlib
+import os
+from collections.abc import Collection, Iterable, Sequence
+from concurrent.futures import Executor, ThreadPoolExecutor
+from dataclasses import replace as replaced
+from typing import Any
+
+import numpy as np
+
+from upwell._array import Array
+from upwell._cluster import Cluster
+from upwell._commit import commit
+from upwell._files import in_place, remote
+from upwell._files.finding import StrPath, expand
+from upwell._files.labels import label_variables
+from upwell._files.progress import progress_bar
+from upwell._files.remote import RemotePath
+from upwell._files.scans import SavedScans, scan_all
+from upwell._files.source import Cells, Source
+from upwell._files.workers import processes
+from upwell._schema import Variable, array_specs, group_attributes
+from upwell._session import Session
+from upwell._staging import Staging
+
+DEFAULT_WORKERS = min(32, 2 * len(os.sched_getaffinity(0)))
+MAX_ARRAYS_AT_ONCE = 32
+
+
+def _pinned(session: Session, paths: Sequence[str]) -> list[RemotePath]:
+    files = [
+        RemotePath(session, *pair)
+        for pair in zip(paths, remote.entries(session, paths), strict=True)
+    ]
+    for file in files:
+        if not file.exists():
+            raise FileNotFoundError(f"the nodes see no {file}; mount it on them, or import it")
+        if file.is_file() and file.suffix.lower() == ".zip":
+            raise in_place.refusal(file.path, "", "is a zip file, which the nodes cannot read")
+    return files
+
+
+def _check_unchanged(session: Session, files: Sequence[RemotePath]) -> None:
+    """The nodes would notice later, but not in the labels that were copied."""
+    for file, now in zip(files, remote.entries(session, list(map(str, files))), strict=True):
+        if file.is_file() and now != file.entry:
+            raise OSError(f"{file} changed while it was scanned; attach it again")
+
+
+def _pool(files: Sequence[RemotePath], count: int) -> contextlib.AbstractContextManager[Executor]:
+    if all(file.is_dir() for file in files):
+        return ThreadPoolExecutor(count)
+    from upwell._files import netcdf_stored  # noqa: F401  So that it loads once, before the fork.
+
+    return processes(count)
+
+
+def _read_whole(pool: Executor, variable: Variable, cells: Cells) -> Any:
+    whole = tuple(slice(0, length) for length in variable.shape)
+    if (axis := cells.axis) is None:
+        return pool.submit(cells.read, whole).result()
+    parts = [part for part in cells.parts if part.stop > part.start]
+    boxes = [(*whole[:axis], slice(p.start, p.stop), *whole[axis + 1 :]) for p in parts]
+    return np.concatenate(
+        list(pool.map(Cells.read, [Cells([p], axis) for p in parts], boxes)), axis
+    )
+
+
+def _attach(session: Session, array: Array, axis: int, variable: Variable, cells: Cells) -> None:
+    parts = in_place.native_parts(variable, cells)
+    edit = session.writer().prepare_source(array._native.info().id, axis, parts)
+    commit(session, lambda draft: draft.edits.attach(edit))
+
+
+def _create(
+    session: Session,
+    staging: Staging,
+    pool: Executor,
+    source: Source,
+    order: str | None,
+    dim: str | None,
+) -> None:
+    schema, labels = source.schema, label_variables(source.schema)
+    time_dims = schema.time_dims()
+    attached = {
+        path: in_place.in_own_chunks(variable, source.cells[path], time_dims)
+        for path, variable in schema.variables.items()
+        if in_place.is_attachable(path, variable, source.cells[path], path in labels)
+    }
+    specs = array_specs(replaced(schema, variables=schema.variables | attached), None, order)
+    for path in attached:
+        specs[path].attached = True
+    staging.create(group_attributes(schema), specs)
+
+    def fill(path: str, array: Array) -> None:
+        variable, cells, spec = schema.variables[path], source.cells[path], specs[path]
+        if path in attached:  # Later steps can be attached only along the same axis.
+            axis = spec.dims.index(dim if dim in spec.dims else spec.order)
+            _attach(session, array, axis if cells.axis is None else cells.axis, variable, cells)
+        elif all(variable.shape):
+            array[...] = np.asarray(_read_whole(pool, variable, cells), array.dtype)
+
+    with ThreadPoolExecutor(MAX_ARRAYS_AT_ONCE) as threads:
+        arrays = staging.arrays(specs)
+        list(threads.map(fill, arrays, arrays.values()))
+
+
+def attach_files(
+    sources: StrPath | Iterable[StrPath],
+    cluster: Cluster,
+    name: str,
+    *,
+    replace: bool = False,
+    append: bool = False,
+    dim: str | None = None,
+    keep_order: bool = False,
+    skip: Collection[str] = (),
+    workers: int = DEFAULT_WORKERS,
+    progress: bool | None = None,
+) -> Any:
+    """Gives the group or array that `import_files` would, but the nodes read its cells from the
+    sources, which must lie in a place that their setting `sources` lists, and must not change.
+
+    The options are those of `import_files`. Raises ValueError, and changes nothing, for what the
+    nodes cannot read exactly. After a failure, the same call scans only the files that are left.
+    """
+    if append and replace:
+        raise ValueError("an attach either appends or replaces; pass only one of them")
+    session, skip = cluster._session, [skip] if isinstance(skip, str) else sorted(skip)
+    session.writer()
+    files = _pinned(session, list(map(str, expand(sources, session))))
+    staging = None
+    if not (append and name in cluster):
+        staging = Staging(session, name, replace=replace, remedy="pass --replace or --append")
+    workers = min(workers, len(files))
+    identity = session.endpoint.address, session.endpoint.credentials, name, skip, dim
+    with SavedScans(*identity) as saved, _pool(files, workers) as pool:
+        with progress_bar(name, len(files), progress, "file") as bar:
+            scanned = scan_all((pool, workers), files, skip, dim, saved, bar)
+        if staging is None:
+            from upwell._files import appending_in_place
+
+            appending_in_place.append(
+                session, name, scanned, dim, not keep_order, (pool, 2 * workers),
+                lambda: _check_unchanged(session, files),
+            )  # fmt: skip
+            return cluster[name]
+        source, order = scanned[0], None
+        if len(scanned) > 1:
+            from upwell._files import series  # One Zarr store needs none of its libraries.
+
+            source, order = series.combine(pool, scanned, dim, sort=not keep_order), dim
+        with staging.attempt(resumable=False):
+            _create(session, staging, pool, source, order, dim)
+            _check_unchanged(session, files)
+            staging.finish()
+    return cluster[name]

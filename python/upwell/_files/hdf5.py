@@ -1,0 +1,40 @@
+"""Asks HDF5 what the netCDF library does not tell. It keeps to h5py's low level, since the upper
+one takes longer than all the rest of a scan."""
+
+import contextlib
+import os
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+from h5py import h5d, h5f, h5p
+from numpy.typing import NDArray
+
+# Begins the name of a variable that is named after a dimension which it does not label.
+RENAMED = "_nc4_non_coord_"
+
+
+@contextlib.contextmanager
+def opened(file: str) -> Iterator[Any]:
+    access = h5p.create(h5p.FILE_ACCESS)
+    access.set_file_locking(False, ignore_when_disabled=True)
+    access.set_fclose_degree(h5f.CLOSE_STRONG)
+    with contextlib.closing(h5f.open(os.fsencode(file), h5f.ACC_RDONLY, access)) as raw:
+        yield raw
+
+
+def dataset_of(raw: Any, variable: Any) -> Any:
+    """What holds a variable of netCDF4's."""
+    group = variable.group().path.rstrip("/")
+    renamed = f"{group}/{RENAMED}{variable.name}".encode()
+    is_renamed = raw.links.exists(renamed)
+    return h5d.open(raw, renamed if is_renamed else f"{group}/{variable.name}".encode())
+
+
+def chunks_of(dataset: Any) -> NDArray[np.int64]:
+    """A row for each chunk that is stored: its offset, size, skipped filters and first cell."""
+    rows: list[int] = []
+    dataset.chunk_iter(
+        lambda c: rows.extend((c.byte_offset, c.size, c.filter_mask, *c.chunk_offset))
+    )
+    return np.array(rows, np.int64).reshape(-1, 3 + dataset.rank)

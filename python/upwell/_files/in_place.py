@@ -1,0 +1,113 @@
+"""Decides whether the nodes can read a variable where it lies, and describes it to them."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import Any, TypeVar
+
+import numpy as np
+
+from upwell import _native
+from upwell._blocks import grown
+from upwell._files.source import Cells, Part
+from upwell._files.stored import MAX_CHUNK_BYTES, Keys, Plain, Stored
+from upwell._schema import KEPT_CHUNK_BYTES, Variable
+from upwell._spec import dtype_name, stored_dtype
+
+T = TypeVar("T")
+
+# Labels that the nodes cannot read are copied instead, up to this size.
+MAX_COPIED_BYTES = 256 << 20
+# A netCDF file's chunks are grouped if it has many, and they are tiny.
+TINY_CHUNK_BYTES = 16 << 10
+GROUPED_CHUNK_BYTES = 64 << 10
+MAX_TINY_CHUNKS_IN_FILE = 256
+
+
+def refusal(file: str, path: str, obstacle: str) -> ValueError:
+    if not path:
+        return ValueError(f"cannot attach {file}: it {obstacle}; import it instead")
+    return ValueError(
+        f"cannot attach {file}: {path!r} {obstacle}; import it instead, or leave that variable "
+        f"out with --skip {path}"
+    )
+
+
+def _filled_parts(cells: Cells) -> Sequence[Part]:
+    return [part for part in cells.parts if cells.axis is None or part.stop > part.start]
+
+
+def is_attachable(path: str, variable: Variable, cells: Cells, is_label: bool) -> bool:
+    """False if it is to be copied. Raises ValueError if it can be neither."""
+    size_bytes = math.prod(variable.shape) * variable.dtype.itemsize
+    blocked = [part for part in _filled_parts(cells) if not part.stored]
+    if not blocked or not size_bytes:
+        return size_bytes > 0
+    if not (part := next((part for part in blocked if part.obstacle), None)):
+        return False
+    if is_label and size_bytes <= MAX_COPIED_BYTES:
+        return False
+    raise refusal(part.file, path, part.obstacle)
+
+
+def _shape(variable: Variable, cells: Cells, part: Part) -> list[int]:
+    return [part.stop - part.start if d == cells.axis else n for d, n in enumerate(variable.shape)]
+
+
+def in_own_chunks(variable: Variable, cells: Cells, time_dims: Sequence[str]) -> Variable:
+    """Asks for the chunks of the first file, so that one read of the source fills one chunk."""
+    first = _filled_parts(cells)[0]
+    assert first.stored is not None
+    shape, cell_bytes = _shape(variable, cells, first), variable.dtype.itemsize
+    if first.stored.chunks:
+        chunks = [*map(min, first.stored.chunks, shape)]
+    else:
+        is_stepped = cells.axis == 0 or variable.dims[0] in time_dims
+        step = [1, *shape[1:]] if is_stepped else shape
+        chunks = grown([1] * len(shape), step, cell_bytes, KEPT_CHUNK_BYTES)
+    is_zarr = isinstance(first.stored.where, Keys)
+    is_many = math.prod(shape) > MAX_TINY_CHUNKS_IN_FILE * math.prod(chunks)
+    if is_many and math.prod(chunks) * cell_bytes < TINY_CHUNK_BYTES and not is_zarr:
+        chunks = grown(chunks, shape, cell_bytes, GROUPED_CHUNK_BYTES)
+    while math.prod(chunks) * cell_bytes > MAX_CHUNK_BYTES:  # Unpacking has widened its cells.
+        longest = chunks.index(max(chunks))
+        chunks[longest] = -(-chunks[longest] // 2)
+    return replace(variable, asked_chunks=tuple(chunks))
+
+
+def _copied(fields: Any, native: T) -> T:
+    for name, value in vars(fields).items():
+        if value is not None:
+            setattr(native, name, value)
+    return native
+
+
+def _encoding(stored: Stored) -> _native.SourceEncoding:
+    encoding, cell = _native.SourceEncoding(), stored_dtype(stored.dtype)
+    encoding.dtype, encoding.big_endian = dtype_name(cell), stored.dtype.str[0] == ">"
+    encoding.chunks, encoding.order = list(stored.chunks), list(stored.order)
+    encoding.fill_value = stored.fill_value or bytes(cell.itemsize)
+    encoding.codecs = [_copied(codec, _native.SourceCodec()) for codec in stored.codecs]
+    if stored.unpacking:
+        encoding.unpacking = _copied(stored.unpacking, _native.Unpacking())
+    return encoding
+
+
+def native_parts(variable: Variable, cells: Cells, start: int = 0) -> list[_native.SourcePart]:
+    """As the nodes take them, if the first begins at `start`."""
+    parts, encodings = [], {}
+    for own in _filled_parts(cells):
+        stored, part = own.stored, _native.SourcePart()
+        assert stored is not None
+        if (coding := stored.coding) not in encodings:
+            encodings[coding] = _encoding(stored)
+        part.path, part.pin, part.encoding = stored.path, stored.pin, encodings[coding]
+        part.start, part.shape = start + own.start, _shape(variable, cells, own)
+        if isinstance(stored.where, Plain):
+            part.plain = _copied(stored.where, _native.PlainCells())
+        elif isinstance(stored.where, Keys):
+            part.zarr = _copied(stored.where, _native.ZarrCells())
+        else:
+            part.chunks = np.array(stored.where.reshape(-1, 3), order="C")
+        parts.append(part)
+    return parts
