@@ -65,6 +65,7 @@ class Zarr(FileStore):
         import zarr
 
         options: dict[str, Any] = {"dtype": "float32", "fill_value": np.nan, "compressors": None}
+        options["dimension_names"] = self.array["dims"]
         array = zarr.create_array(path, shape=self.shape, chunks=self.chunks, **options)
         self.preload(array.__setitem__)
 

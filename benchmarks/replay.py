@@ -24,7 +24,7 @@ from clients import Plan, Steps, serve
 from command import Json
 from figures import report, whole_steps
 from store import Store
-from upwell_store import Upwell, UpwellOverTls
+from upwell_store import Upwell, UpwellAttached, UpwellOverTls
 
 STOP_FACTOR = 3
 CORES = os.sched_getaffinity(0)
@@ -34,6 +34,7 @@ STORES: dict[str, type[Store]] = {
     "tensorstore": peers.TensorStore,
     "tiledb": peers.TileDB,
     "upwell": Upwell,
+    "upwell-attached": UpwellAttached,
     "upwell-tls": UpwellOverTls,
     "zarr": peers.Zarr,
 }

@@ -26,12 +26,14 @@ PORTS = [
 ]
 
 
-def make_bucket(url: str) -> None:
-    """Waits for the server to start."""
+def send(method: str, url: str, body: Path | None = None) -> None:
+    """Asks the running server about s3://BUCKET/KEY. It waits for the server to start."""
     patience = f"--retry {PATIENCE_S} --retry-delay 1 --retry-all-errors"
     signing = f"--aws-sigv4 aws:amz:us-east-1:s3 --user {KEY}:{SECRET}"
-    words = f"curl -sf -X PUT {patience} {signing} -H x-amz-content-sha256:UNSIGNED-PAYLOAD {url}"
-    subprocess.run(words.split(), check=True, stdout=subprocess.DEVNULL)
+    words = f"curl -sf -X {method} {patience} {signing} -H x-amz-content-sha256:UNSIGNED-PAYLOAD"
+    address = url.replace("s3:/", os.environ["AWS_ENDPOINT_URL_S3"])
+    upload = ["-T", str(body)] if body else []
+    subprocess.run([*words.split(), *upload, address], check=True, stdout=subprocess.DEVNULL)
 
 
 @contextlib.contextmanager
@@ -55,7 +57,7 @@ def running_s3(directory: Path) -> Iterator[str]:
                 AWS_EC2_METADATA_DISABLED="true",
                 no_proxy="*",
             )
-            make_bucket(f"{endpoint}/archive")
+            send("PUT", "s3://archive")
             yield "s3://archive/cluster"
         finally:
             server.kill()

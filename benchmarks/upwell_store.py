@@ -1,10 +1,13 @@
 """Upwell, as replay.py drives it: through the `upwell` command and the Python package."""
 
 import threading
+from pathlib import Path
 from typing import Any
 
 import command
 import numpy as np
+import peers
+from archive import Archive
 from command import Json
 from store import Handle, Store
 from values import Box
@@ -13,13 +16,19 @@ from values import Box
 class Upwell(Store):
     settings: tuple[str, ...] = ()
 
+    def start(self, *flags: object) -> None:
+        flags += (*command.shape_flags(self.cluster), *self.settings)
+        self.address = command.upwell("up", "--dir", self.run / "cluster", *flags).splitlines()[-1]
+
     def prepare(self) -> None:
         import upwell
 
-        flags = ["--archive", self.mount, *command.shape_flags(self.cluster), *self.settings]
-        self.address = command.upwell("up", "--dir", self.run / "cluster", *flags).splitlines()[-1]
+        self.start("--archive", self.mount)
         cluster = upwell.connect(self.address)
         self.preload(cluster.create_array("array", **self.array, fill_value=np.nan).__setitem__)
+        self.move_to_start_tier()
+
+    def move_to_start_tier(self) -> None:
         command.upwell("flush", "--cluster", self.address)
         tier = {"archive": "disk", "disk": "memory"}[self.header["start_tier"]]
         command.upwell("evict", "--tier", tier, "--cluster", self.address)
@@ -60,3 +69,17 @@ class Upwell(Store):
 
 class UpwellOverTls(Upwell):
     settings = ("--tls", "on")
+
+
+class UpwellAttached(UpwellOverTls):
+    """Over the very store that Zarr and TensorStore read, on the same throttled file system."""
+
+    def __init__(self, header: Json, work: Path, run: Path, archive: Archive) -> None:
+        super().__init__(header, work, run, archive)
+        self.zarr = peers.Zarr(header, work, run, archive)
+
+    def prepare(self) -> None:
+        self.zarr.prepare()
+        self.start("--archive", self.mount / "own", "--sources", self.zarr.path)
+        command.upwell("attach", self.zarr.path, "--name=array", "--cluster", self.address)
+        self.move_to_start_tier()
