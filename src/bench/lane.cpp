@@ -120,14 +120,14 @@ class Lane::Performance {
     co_await WaitUntil(due_ - kLeastWriteLead);
     const std::span<std::byte> buffer = BufferFor(box);
     if (!co_await WaitUntil(due_)) co_return;
-    std::shared_ptr<std::byte> streamed;
-    const Result<ReadInfo> read =
-        co_await (IsStreamed(*call.op) ? ReadStreamed(call, streamed) : ReadPlain(call, buffer));
+    std::shared_ptr<std::byte> handed;
+    const Result<ReadInfo> read = co_await (IsStreamed(*call.op) ? ReadStreamed(call, handed)
+                                                                 : ReadPlain(call, buffer, handed));
     if (call.awaited) CountAnswer(*call.awaited);
     if (read.ok()) {
       call.ready = read->tier == 0;
-      const std::span<std::byte> cells(streamed ? streamed.get() : buffer.data(), buffer.size());
-      call.wrong = co_await lane_.runtime_->Offload([&] {
+      const std::span<std::byte> cells(handed ? handed.get() : buffer.data(), buffer.size());
+      call.wrong = co_await lane_.runtime_->OffloadInBatch(std::ssize(cells), [&] {
         const bool wrong = stage_.ledger.CountWrong(box, cells, call.begin) > 0;
         std::ranges::fill(cells, std::byte{});  // Or a repeated read could pass by doing nothing.
         return wrong;
@@ -136,9 +136,14 @@ class Lane::Performance {
     lane_.calls_.push_back(call);
   }
 
-  Task<Result<ReadInfo>> ReadPlain(Call& call, std::span<std::byte> out) {
-    return Time<Result<ReadInfo>>(call, [this, &call, out](auto done) {
-      player_.array->ReadAsync(call.op->box, out, {}, std::move(done));
+  // Like a job that blocks, it takes cells that are already there on its own thread.
+  Task<Result<ReadInfo>> ReadPlain(Call& call, std::span<std::byte> out,
+                                   std::shared_ptr<std::byte>& cells) {
+    return Time<Result<ReadInfo>>(call, [this, &call, out, &cells](auto done) {
+      std::optional<StreamBlock> block = player_.array->TakeReady(call.op->box);
+      if (!block) return player_.array->ReadAsync(call.op->box, out, {}, std::move(done));
+      cells = std::move(block->cells);
+      done(block->info);
     });
   }
 
@@ -153,6 +158,7 @@ class Lane::Performance {
     const auto block = co_await Time<Result<Stream::Block>>(call, [&](auto done) {
       if (const Status declared = DeclareAhead(); !declared.ok()) return done(declared);
       --declared_ahead_;
+      if (auto ready = player_.stream->TakeReady()) return done(*std::move(ready));
       player_.stream->NextAsync(std::move(done));
     });
     UPWELL_CO_TRY(block);

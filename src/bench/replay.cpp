@@ -143,7 +143,9 @@ Result<Trace> Replay(const Workload& workload, const std::string& addresses,
       std::clamp(std::thread::hardware_concurrency() / kCoresPerLane, 1U, kMaxLanes);
   // Jobs and ranks are separate programs, so a read must not queue behind writes in the client.
   // Connections with equal settings would share their threads, hence the unequal counts.
-  const Result<Cluster> readers = Connect(addresses, options.connect, lanes + 1);
+  ConnectOptions of_jobs = options.connect;
+  of_jobs.read_ahead_bytes *= std::ssize(workload.clients);  // Each program would have its own.
+  const Result<Cluster> readers = Connect(addresses, of_jobs, 2 * lanes);
   UPWELL_TRY(readers);
   const Result<Cluster> writers = Connect(addresses, options.connect, lanes);
   UPWELL_TRY(writers);

@@ -41,26 +41,26 @@ class Rows {
     row_.resize(column_keys_.size());
   }
 
-  // Returns where its output ends.
-  std::byte* Make(std::byte* out, int dim = 0, std::uint64_t key = 0) {
+  // Gives `take` all the bytes in order, a run at a time.
+  template <typename Take>
+  void ForEach(Take&& take, int dim = 0, std::uint64_t key = 0) {
     const Range& range = box_[dim];
-    if (dim + 1 == box_.rank()) return MakeRow(out, range.count(), key);
+    if (dim + 1 == box_.rank()) return MakeRow(take, range.count(), key);
     for (std::int64_t i = 0, count = range.count(); i < count; ++i) {
-      out = Make(out, dim + 1, Extend(key, range.start + i * range.step));
+      ForEach(take, dim + 1, Extend(key, range.start + i * range.step));
     }
-    return out;
   }
 
  private:
-  std::byte* MakeRow(std::byte* out, std::int64_t cells, std::uint32_t key) {
+  template <typename Take>
+  void MakeRow(Take& take, std::int64_t cells, std::uint32_t key) {
     std::ranges::transform(column_keys_, row_.begin(),
                            [key](std::uint32_t column) { return WordOf(key, column); });
     const auto* made = reinterpret_cast<const std::byte*>(row_.data());
-    if (cell_bytes_ % 4 == 0) return std::copy_n(made, cells * cell_bytes_, out);
+    if (cell_bytes_ % 4 == 0) return take(std::span(made, cells * cell_bytes_));
     for (std::int64_t cell = 0; cell < cells; ++cell) {
-      out = std::copy_n(made + cell * ((cell_bytes_ + 3) / 4 * 4), cell_bytes_, out);
+      take(std::span(made + cell * ((cell_bytes_ + 3) / 4 * 4), cell_bytes_));
     }
-    return out;
   }
 
   const Box& box_;
@@ -88,16 +88,25 @@ Range Common(const Range& a, const Range& b) {
 }  // namespace
 
 void MakeValues(const Box& box, std::int64_t cell_bytes, std::span<std::byte> out) {
-  if (!out.empty()) Rows(box, cell_bytes).Make(out.data());
+  if (out.empty()) return;
+  Rows(box, cell_bytes).ForEach([at = out.data()](std::span<const std::byte> run) mutable {
+    at = std::ranges::copy(run, at).out;
+  });
 }
 
 std::int64_t CountWrongCells(const Layout& layout, const Box& box, std::span<const std::byte> cells,
                              const std::function<std::vector<Box>()>& written) {
   const std::int64_t size = layout.cell_bytes();
+  if (cells.empty()) return 0;
+  bool same = true;
+  Rows(box, size).ForEach([&, at = cells.data()](std::span<const std::byte> run) mutable {
+    same = same && std::memcmp(at, run.data(), run.size()) == 0;
+    at += run.size();
+  });
+  if (same) return 0;
+
   const Bytes values = Bytes::Allocate(cells.size());
   MakeValues(box, size, {values.mutable_data(), values.size()});
-  if (cells.empty() || std::memcmp(cells.data(), values.data(), cells.size()) == 0) return 0;
-
   std::vector<std::byte> oldest(cells.size());
   FillCells(oldest, layout.fill_value);
   for (Box part : written()) {

@@ -13,25 +13,32 @@ constexpr float kMemory = 15.0F / 16;
 
 }  // namespace
 
+void AheadBudget::State::Forget(const void* asker) {
+  if (const auto wish = wish_of.extract(asker)) wishes.erase(wish.mapped());
+}
+
 bool AheadBudget::Take(const void* asker, std::int64_t bytes, MonotonicTime needed,
                        std::int64_t limit_bytes) {
   return state_.With([&](State& state) {
-    state.wishes.erase(asker);
-    std::int64_t spoken_for = state.held_bytes;
-    for (const auto& [other, wish] : state.wishes)
-      spoken_for += wish.needed < needed ? wish.bytes : 0;
-    const bool fits = bytes <= limit_bytes - spoken_for;
+    state.Forget(asker);
+    // Thousands may wait, but then the room runs out after a few.
+    std::int64_t room_bytes = limit_bytes - state.held_bytes;
+    for (const auto& [when, wished_bytes] : state.wishes) {
+      if (when >= needed || room_bytes < bytes) break;
+      room_bytes -= wished_bytes;
+    }
+    const bool fits = bytes <= room_bytes;
     if (fits) {
       state.held_bytes += bytes;
     } else {
-      state.wishes[asker] = {bytes, needed};
+      state.wish_of[asker] = state.wishes.emplace(needed, bytes);
     }
     return fits;
   });
 }
 
 void AheadBudget::StopWaiting(const void* asker) {
-  state_.With([&](State& state) { state.wishes.erase(asker); });
+  state_.With([&](State& state) { state.Forget(asker); });
 }
 
 void AheadBudget::GiveBack(std::int64_t bytes) {

@@ -21,13 +21,13 @@ class AheadBudget {
   void GiveBack(std::int64_t bytes);
 
  private:
-  struct Wish {
-    std::int64_t bytes = 0;
-    MonotonicTime needed;
-  };
+  using Wishes = std::multimap<MonotonicTime, std::int64_t>;  // Bytes, by when they are needed.
   struct State {
+    void Forget(const void* asker);
+
     std::int64_t held_bytes = 0;
-    std::map<const void*, Wish> wishes;
+    Wishes wishes;
+    std::map<const void*, Wishes::iterator> wish_of;
   };
   Guarded<State> state_;
 };

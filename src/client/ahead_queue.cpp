@@ -11,6 +11,8 @@ namespace {
 // that costs nothing, since that slice would be fetched anyway.
 constexpr Duration kSlack = 200ms;
 constexpr Duration kDeclaredSlack = 50ms;  // For the slices behind it, if none can be in vain.
+constexpr Duration kLongestLead = 50ms;
+constexpr Duration kLeadPerByte = 100ns;
 // A sweep's last guesses are in vain, so it earns each further one with this many right ones.
 constexpr std::int64_t kHitsPerSlice = 8;
 constexpr Duration kLeastPatience = 2s;
@@ -70,6 +72,11 @@ void AheadQueue::EndRead(MonotonicTime now) {
   last_active = now;
 }
 
+void AheadQueue::Rest(std::int64_t most_reads) {
+  rest_until_read = reads + rest_reads - 1;
+  rest_reads = std::min(2 * rest_reads, most_reads);
+}
+
 void AheadQueue::NoteFetch(Duration took) {
   usual_fetch = slow_fetch == Duration{} ? took : usual_fetch + (took - usual_fetch) / 8;
   slow_fetch = std::max({took, slow_fetch - slow_fetch / 4, Duration(1)});
@@ -96,8 +103,11 @@ MonotonicTime AheadQueue::NeededAt(std::size_t place) const {
 }
 
 MonotonicTime AheadQueue::FetchAt(std::size_t place) const {
-  const Duration slack = place == 0 ? kSlack : declared ? kDeclaredSlack : Duration{};
-  return NeededAt(place) - 2 * slow_fetch - slack;
+  if (place == 0) return NeededAt(0) - 2 * slow_fetch - kSlack;
+  // Fetches that take longer than their size explains are queuing, and more would only add to that.
+  const Duration longest_lead = kLongestLead + slices.front()->bytes * kLeadPerByte;
+  return NeededAt(place) - std::min(2 * slow_fetch, longest_lead) -
+         (declared ? kDeclaredSlack : Duration{});
 }
 
 MonotonicTime AheadQueue::PatientUntil() const {

@@ -78,6 +78,8 @@ struct AheadQueue {
   void BeginRead(MonotonicTime now);
   void EndRead(MonotonicTime now);
   void NoteFetch(Duration took);
+  // Follows a guess that was of no use. Each in a row doubles the pause in guessing.
+  void Rest(std::int64_t most_reads);
   // Whether the caller must wake the tender, which would otherwise look too late.
   bool MustWake(MonotonicTime now);
 
@@ -108,7 +110,7 @@ struct AheadQueue {
   bool guessing = false;
   std::int64_t misses = 0;           // Tells the tender that its plan is out of date.
   std::int64_t rest_until_read = 0;  // No guess is made before this many reads.
-  std::int64_t rest_reads = 1;       // Doubles while guesses are overwritten before their reads.
+  std::int64_t rest_reads = 1;       // The length of the next such pause.
   MonotonicTime alone_from = MonotonicTime::min();  // Until then, other readers compete with it.
 
   int reads_under_way = 0;

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <bit>
 #include <cstdlib>
 #include <list>
 
@@ -53,6 +54,7 @@ struct AheadQueue::Tender {
   void Report(const Hint& hint);
   std::vector<Box> Foresee(std::size_t count, std::int64_t hits_in_a_row);
   MonotonicTime StartDue(std::span<const Box> guesses, std::int64_t reads, std::int64_t misses);
+  MonotonicTime NextBeat(MonotonicTime after, Duration longest) const;
   Task<> AwaitGrowth(std::int64_t step);
 
   Task<> Keep(Kept& kept);
@@ -96,7 +98,8 @@ void WakeTender(const std::shared_ptr<AheadState>& state) {
       return queue.tender;
     });
     tender->woken.NotifyAll();
-    if (!std::exchange(tender->running, true)) client.Spawn(AheadQueue::Tender::Run(tender, state));
+    if (std::exchange(tender->running, true)) return;
+    client.Spawn(OnBehalfOf({.guess = true}, AheadQueue::Tender::Run(tender, state)));
   });
 }
 
@@ -222,6 +225,14 @@ std::vector<Box> AheadQueue::Tender::Foresee(std::size_t count, std::int64_t hit
   return boxes;
 }
 
+// All tenders of a thread look on the same beats, so that their messages share system calls and
+// packets. Each thread has a phase of its own, or a node would get all its requests at once.
+MonotonicTime AheadQueue::Tender::NextBeat(MonotonicTime after, Duration longest) const {
+  const std::uint64_t beat_ns = std::bit_floor(static_cast<std::uint64_t>(longest.count()));
+  return after +
+         Duration(beat_ns - (after.time_since_epoch().count() + client.leases().id()) % beat_ns);
+}
+
 // For a reader that follows an array as it grows.
 Task<> AheadQueue::Tender::AwaitGrowth(std::int64_t step) {
   const ArrayId array = state.reader->array_id();
@@ -280,10 +291,11 @@ MonotonicTime AheadQueue::Tender::StartDue(std::span<const Box> guesses, std::in
     });
     if (!due) break;
     if (!budget.Take(this, slice->bytes, needed, limit_bytes)) {
-      const bool patient =
-          state.With([&](AheadQueue& queue) { return now < queue.PatientUntil(); });
-      if (patient) next = now + kBudgetPoll;
-      if (!patient) budget.StopWaiting(this);
+      next = state.With([&](AheadQueue& queue) {
+        return now < queue.PatientUntil() ? NextBeat(now, std::max(kBudgetPoll, queue.LookPeriod()))
+                                          : kNever;
+      });
+      if (next == kNever) budget.StopWaiting(this);
       break;
     }
     const bool added = state.With([&](AheadQueue& queue) {
@@ -314,7 +326,7 @@ MonotonicTime AheadQueue::Tender::StartDue(std::span<const Box> guesses, std::in
     // It looks often while a read is due, which spares the reader from waking it.
     if (const Duration period = queue.LookPeriod();
         period > Duration{} && !queue.slices.empty() && now < queue.NeededAt(3)) {
-      next = std::min(next, std::max(now + period, queue.NeededAt(0)));
+      next = std::min(next, NextBeat(std::max(now, queue.NeededAt(0)), period));
     }
     // A stream that has paused keeps its slices, and wakes the tender when it goes on.
     queue.tender_looks_at = std::min(queue.tender_looks_at, next);

@@ -22,6 +22,7 @@ using Footing = GuessRecord::Footing;
 constexpr std::size_t kMaxDeclaredBoxes = 250'000;
 constexpr Duration kCompetitionMemory = 100ms;
 constexpr std::int64_t kMaxRestReads = 1024;
+constexpr std::int64_t kMaxOverloadedRestReads = 16;
 
 std::shared_ptr<AheadState> NewState(std::shared_ptr<Reader> handle, ReadAhead::Kind kind,
                                      std::unique_ptr<Fetcher> fetcher) {
@@ -236,16 +237,18 @@ Task<Result<ReadAhead::Block>> ReadAhead::Take(Client& client, Ticket ticket, Fr
     const bool had_cells =
         slice.buffer &&
         std::ranges::all_of(slice.buffer->shares, [](auto& share) { return share.history.held; });
+    // A guess that was refused, or that arrived after its lease, has only doubled the nodes' work.
+    const bool overloaded =
+        ticket.started && (!slice.buffer || (ticket.needs_fetcher && slice.lease.epoch != 0));
     const Hint hint = slice.buffer ? Hint{} : state_->InformModel(Now());
     if (!ticket.started) slice.pattern = state_->reader->Pattern();
     UPWELL_CO_TRY(co_await Refresh(client, slice, hint, shape));
     waiting.fetched = !ticket.started;
     if (had_cells && slice.buffer->received_bytes > 0) {
       fate = Fate::kChanged;
-      state_->With([](AheadQueue& queue) {
-        queue.rest_until_read = queue.reads + queue.rest_reads - 1;
-        queue.rest_reads = std::min(2 * queue.rest_reads, kMaxRestReads);
-      });
+      state_->With([](AheadQueue& queue) { queue.Rest(kMaxRestReads); });
+    } else if (overloaded) {
+      state_->With([](AheadQueue& queue) { queue.Rest(kMaxOverloadedRestReads); });
     }
   }
   waiting.spent.fate = fate;

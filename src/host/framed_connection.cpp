@@ -26,6 +26,8 @@ constexpr std::size_t kLargeHeadBytes = 16 * kKiB;
 // The most that moves before other tasks get a turn.
 constexpr std::size_t kBytesPerTurn = kMiB;
 constexpr std::size_t kMaxPartsPerWrite = 256;
+// Several messages of this size may make up a transfer that another thread can take over.
+constexpr std::size_t kLeastGatheredBytes = 16 * kKiB;
 // The rest of a large message stays with the loop once it is this small.
 constexpr std::size_t kTailBytes = 64 * kKiB;
 // The most of a message that TLS may have taken from the socket and not yet handed on.
@@ -182,7 +184,8 @@ Task<Result<std::size_t>> FramedConnection::Lend(BulkMover::Step step) {
 }
 
 // The first message of a round leaves at once. Those that follow it leave together, when the
-// sending task gets its turn.
+// sending task gets its turn. While other tasks are ready to add to them, a guess or a message
+// with many cells waits for that too.
 void FramedConnection::Send(std::string head, std::vector<Bytes> cells,
                             std::shared_ptr<void> keep) {
   if (!failure_.ok()) return;
@@ -193,7 +196,10 @@ void FramedConnection::Send(std::string head, std::vector<Bytes> cells,
       {prefix, std::move(head), std::move(cells), std::move(keep), CurrentRequester()});
   queued_bytes_ += queue_.back().size();
   if (std::exchange(sending_, true)) return;
-  if (options_.capped_link == nullptr && !IsBulk(queued_bytes_)) WriteSome(kBytesPerTurn);
+  const bool may_wait = CurrentRequester().guess || queued_bytes_ >= kLeastGatheredBytes;
+  const bool gathers = may_wait && Scheduler::Current().NextWake() == MonotonicTime::min();
+  if (options_.capped_link == nullptr && !IsBulk(queued_bytes_) && !gathers)
+    WriteSome(kBytesPerTurn);
   queue_filled_.NotifyAll();
 }
 

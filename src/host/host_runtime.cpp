@@ -17,11 +17,23 @@ namespace {
 // After this long without a driver, connections may have closed, or answers arrived, unseen.
 constexpr Duration kCatchUpAfter = 50ms;
 
+// Less work than this is done sooner than it is queued.
+constexpr std::int64_t kLeastBatchedBytes = 8 * kKiB;
+// All of a batch's work waits for its last.
+constexpr std::int64_t kFullBatchBytes = kMiB;
+
 std::atomic<std::uint64_t> fork_depth = 0;
 
 [[maybe_unused]] const int kForkHandler = pthread_atfork(nullptr, nullptr, [] { ++fork_depth; });
 
 }  // namespace
+
+struct HostRuntime::Batch {
+  std::vector<std::function<void()>> works;
+  std::int64_t bytes = 0;
+  bool submitted = false;
+  Future<bool> done;
+};
 
 Result<std::unique_ptr<HostRuntime>> HostRuntime::Create(NetworkOptions options) {
   auto poller = Poller::Create();
@@ -102,6 +114,30 @@ Task<> HostRuntime::RunOn(ThreadPool& pool, std::function<void()> work) {
 
 Task<> HostRuntime::RunElsewhere(std::function<void()> work) {
   return RunOn(WorkThreads(), std::move(work));
+}
+
+// Any member may be cancelled, so whichever goes on first closes the batch.
+Task<> HostRuntime::RunInBatch(std::int64_t bytes, std::function<void()> work) {
+  const bool alone = !open_batch_ && NextWake() != MonotonicTime::min();
+  if (alone || bytes < kLeastBatchedBytes || bytes > kMaxInlineWorkBytes) {
+    co_return co_await Runtime::RunInBatch(bytes, std::move(work));
+  }
+  if (!open_batch_ || open_batch_->bytes >= kFullBatchBytes)
+    open_batch_ = std::make_shared<Batch>();
+  const std::shared_ptr<Batch> batch = open_batch_;
+  const std::size_t place = batch->works.size();
+  batch->works.push_back(std::move(work));
+  batch->bytes += bytes;
+  co_await Yield();
+  if (open_batch_ == batch) open_batch_.reset();
+  if (batch->bytes <= kMaxInlineWorkBytes) co_return std::exchange(batch->works[place], nullptr)();
+  if (!std::exchange(batch->submitted, true)) {
+    WorkThreads().Submit([batch = batch, mailbox = poller_->mailbox()]() mutable {
+      for (auto& each : batch->works) std::exchange(each, nullptr)();
+      mailbox->Post([batch = std::move(batch)] { batch->done.Set(true); });
+    });
+  }
+  co_await batch->done.Wait();
 }
 
 }  // namespace upwell

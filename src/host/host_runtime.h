@@ -72,17 +72,21 @@ class HostRuntime final : public Runtime {
   std::uint64_t Random() override;
 
  private:
+  struct Batch;
+
   HostRuntime(std::unique_ptr<Poller> poller, NetworkOptions options);
 
   void Drive(Task<> task, const std::function<bool()>& interrupted);
   Task<> RunOn(ThreadPool& pool, std::function<void()> work);
   Task<> RunElsewhere(std::function<void()> work) override;
+  Task<> RunInBatch(std::int64_t bytes, std::function<void()> work) override;
 
   std::unique_ptr<Poller> poller_;
   std::unique_ptr<Network> network_;
   std::uint64_t fork_depth_;
   MonotonicTime last_driven_;
   PollGauge poll_gauge_;
+  std::shared_ptr<Batch> open_batch_;
   bool stopped_ = false;
 };
 

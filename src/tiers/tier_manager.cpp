@@ -37,10 +37,10 @@ Task<Result<TierManager::Loaded>> TierManager::Load(std::shared_ptr<const Layout
   last_load_ = Now();
   const std::int64_t size = layout->chunk_bytes();
   const auto decode = [&](Bytes block) {
-    return Compute(runtime_, size,
-                   [block = std::move(block), size, seal = ImageSeal(chunk, where.version)] {
-                     return DecodeBlock(block, size, seal);
-                   });
+    return runtime_.OffloadInBatch(
+        size, [block = std::move(block), size, seal = ImageSeal(chunk, where.version)] {
+          return DecodeBlock(block, size, seal);
+        });
   };
   if (auto block = co_await disk_.Get(chunk, where.version); block.ok()) {
     disk_read_bytes_ += std::ssize(*block);

@@ -2,7 +2,6 @@
 
 #include "grid/copy.h"
 #include "log/edits.h"
-#include "tiers/common/compute.h"
 #include "tiers/common/stored.h"
 
 namespace upwell {
@@ -115,7 +114,7 @@ Task<> CellCutter::Copy() {
     }
     return true;
   };
-  co_await Compute(runtime_, std::exchange(job_bytes_, 0), std::move(copy));
+  co_await runtime_.OffloadInBatch(std::exchange(job_bytes_, 0), std::move(copy));
 }
 
 std::vector<Bytes> CellCutter::Finish() && {
