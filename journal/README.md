@@ -58,6 +58,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [A long chunk is stored in short slices](long-chunks.md)
 - [A second layout is a hidden array](second-layout.md)
 - [S3 through AWS's libraries](s3-client.md)
+- [Attaching is an import that stops short of the cells](attach-scan.md)
 - [One owner for the archive](archive-owner.md)
 - [One commit for the parts of many processes](prepared-parts.md)
 

@@ -26,6 +26,7 @@ reanalysis for good. A test compares the two on every type.
   because it set each variable's chunk cache, which it no longer does.
 - A classic file is checked for its length by reading it from a padded image. With the header itself cut
   short, the padding was read as counts, and one test took 48 s. Such files are now refused beforehand.
+  Later, attaching needed the header's offsets anyway, and they replaced the padded image.
 
 ## Float32 packing in Zarr
 
