@@ -38,16 +38,19 @@ requirements:
     - cli11
     - libabseil
     - libboost-headers
+    - libdeflate
     - fmt
     - jemalloc
     - libnghttp2
     - libprotobuf
+    - lz4-c
     - nlohmann_json
     - openssl
     - pugixml
     - spdlog >=1.15
     - tomlplusplus
     - xxhash
+    - zstd
     # Theirs, which Upwell also links.
     - aws-c-cal
     - aws-c-common

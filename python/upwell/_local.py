@@ -12,8 +12,12 @@ from upwell._command import NATIVE_COMMAND
 from upwell.errors import Error
 
 
+def _text(value: object) -> str:
+    return ",".join(map(str, value)) if isinstance(value, list | tuple) else str(value)
+
+
 def _run(verb: str, **flags: object) -> str:
-    words = [f"--{flag.replace('_', '-')}={value}" for flag, value in flags.items()]
+    words = [f"--{flag.replace('_', '-')}={_text(value)}" for flag, value in flags.items()]
     done = subprocess.run([NATIVE_COMMAND, verb, *words], capture_output=True, text=True)
     if done.returncode:
         raise Error(f"upwell {verb} failed: {done.stderr.strip()}")
@@ -27,7 +31,7 @@ def local_cluster(
     """Starts etcd and the nodes as processes, and stops them when the `with` block ends.
 
     The data is deleted then too, unless it is kept in `directory`. `flags` go to `upwell up`, as
-    in `memory="1GiB"` or `archive_rate="200MiB/s"`.
+    in `memory="1GiB"`, `archive_rate="200MiB/s"` or `sources=["/data", "s3://bucket"]`.
     """
     owner = os.getpid()
     with contextlib.ExitStack() as stack:

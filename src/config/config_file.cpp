@@ -32,7 +32,8 @@ std::optional<std::string> TextOf(const toml::node& value) {
 
 Status Add(const std::string& key, const toml::node& value, Arguments& settings) {
   std::optional<std::string> text = TextOf(value);
-  if (key == "etcd" && value.is_array() && value.is_homogeneous(toml::node_type::string)) {
+  if ((key == "etcd" || key == "sources") && value.is_array() &&
+      (value.as_array()->empty() || value.is_homogeneous(toml::node_type::string))) {
     std::vector<std::string> members;
     for (const toml::node& member : *value.as_array()) members.push_back(*TextOf(member));
     text = fmt::to_string(fmt::join(members, ","));

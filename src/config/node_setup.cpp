@@ -7,6 +7,7 @@
 #include "config/config_file.h"
 #include "host/services/etcd_log_store.h"
 #include "host/services/open_archive.h"
+#include "host/services/source_places.h"
 #include "os/machine.h"
 
 namespace upwell {
@@ -59,6 +60,17 @@ Result<Credentials> CredentialsFor(const Settings& settings) {
   return credentials;
 }
 
+// Attaching these would show a user the tokens, or other users' cells.
+std::vector<std::string> PrivatePlaces(const Settings& settings) {
+  std::vector<std::string> places{settings.node.dir, settings.credentials};
+  if (!settings.etcd_dir.empty()) places.push_back(settings.etcd_dir);
+  for (const char* role : {"admin", "authority", "etcd", "reader", "writer"})
+    places.push_back(std::filesystem::path(settings.credentials).parent_path() / role);
+  for (const char* folder : {"manifests", "recovery", "shards"})
+    places.push_back(std::filesystem::path(settings.archive) / folder);
+  return places;
+}
+
 }  // namespace
 
 std::vector<Option> NodeSetupOptions() {
@@ -95,6 +107,8 @@ Result<SharedStores> OpenSharedStores(HostRuntime& runtime, const NodeSetup& set
   auto archive = OpenArchive(runtime, settings.archive, settings.archive_rate_bytes_per_s,
                              settings.archive_latency);
   UPWELL_TRY(Blame("archive", archive.status()));
+  auto sources = OpenSources(runtime, settings.sources, PrivatePlaces(settings));
+  UPWELL_TRY(Blame("sources", sources.status()));
   const auto open_log = [&](std::vector<std::string> endpoints) {
     return OpenEtcdLogStore(runtime, {.endpoints = std::move(endpoints),
                                       .prefix = settings.etcd_prefix,
@@ -108,7 +122,8 @@ Result<SharedStores> OpenSharedStores(HostRuntime& runtime, const NodeSetup& set
     UPWELL_TRY(member);
     members.push_back({endpoint, *std::move(member)});
   }
-  return SharedStores{*std::move(archive), *std::move(log), std::move(members)};
+  return SharedStores{*std::move(archive), *std::move(sources), *std::move(log),
+                      std::move(members)};
 }
 
 }  // namespace upwell

@@ -8,6 +8,7 @@
 #include "host/host_runtime.h"
 #include "runtime/archive.h"
 #include "runtime/log_store.h"
+#include "runtime/source_store.h"
 
 namespace upwell {
 
@@ -28,6 +29,7 @@ Result<NodeSetup> ReadNodeSetup(const Arguments& arguments);
 // What all nodes share.
 struct SharedStores {
   std::unique_ptr<Archive> archive;
+  std::unique_ptr<SourceStore> sources;
   std::unique_ptr<LogStore> log;
   std::vector<LogMember> log_members;
 };

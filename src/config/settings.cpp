@@ -32,6 +32,21 @@ Result<std::string> Text(const std::string& text) {
   return Error(Code::kInvalidArgument, "{:?} is empty or holds a control character", text);
 }
 
+// Commas part them, and so does repeating the flag.
+std::vector<std::string> SplitPlaces(const std::string& text) {
+  return absl::StrSplit(text, absl::ByAnyChar(std::string(",\0", 2)), absl::SkipEmpty());
+}
+
+Result<std::vector<std::string>> Places(const std::string& text) {
+  std::vector<std::string> places = SplitPlaces(text);
+  for (const std::string& place : places) {
+    UPWELL_TRY(Text(place));
+    if (place.find("://") != std::string::npos && !place.starts_with("s3://"))
+      return Error(Code::kInvalidArgument, "each must be a directory or s3://BUCKET/PREFIX");
+  }
+  return places;
+}
+
 Result<std::string> HostAndPort(const std::string& text) {
   UPWELL_TRY(ParseAddress(text));
   return text;
@@ -119,6 +134,8 @@ std::span<const Setting> AllSettings() {
        UPWELL_PARSE(node.memory_bytes, Size(text, kLeastMemoryBytes))},
       {"disk", kTunable, "Local disk space, on each node (2GiB)",
        UPWELL_PARSE(node.disk_bytes, Size(text, kLeastDiskBytes))},
+      {"sources", kTunable, "Directories and s3://BUCKET/PREFIX that may be attached, with commas",
+       UPWELL_PARSE(sources, Places(text))},
       {"prefetch", kTunable, "on, off, or eager for plain readahead (on)",
        UPWELL_PARSE(node.prefetch, PrefetchMode(text))},
       {"helper_nodes", kTunable, "Whether other nodes help to serve hot chunks (on)",
@@ -161,7 +178,7 @@ Result<std::vector<std::string>> ParseAddresses(const std::string& text) {
 Option Setting::option() const {
   std::string flag = "--" + key;
   std::ranges::replace(flag, '_', '-');
-  return {flag, help};
+  return {flag, help, key == "sources" ? Option::kRepeated : Option::kOptional};
 }
 
 const Setting* FindSetting(std::string_view key) {
@@ -186,11 +203,17 @@ Result<Settings> ParseSettings(const Arguments& texts) {
 }
 
 void AnchorPaths(Arguments& texts, const std::string& base) {
+  const auto anchor = [&base](std::string& path) {
+    if (path.empty() || path.find("://") != std::string::npos) return;
+    path = (std::filesystem::path(base) / path / "").lexically_normal().parent_path();
+  };
   for (const char* key : {"dir", "etcd_dir", "credentials", "archive"}) {
-    const std::string path = ValueOr(texts, key);
-    if (path.empty() || path.find("://") != std::string::npos) continue;
-    texts[key] = (std::filesystem::path(base) / path / "").lexically_normal().parent_path();
+    if (texts.contains(key)) anchor(texts[key]);
   }
+  if (!texts.contains("sources")) return;
+  std::vector<std::string> places = SplitPlaces(texts["sources"]);
+  std::ranges::for_each(places, anchor);
+  texts["sources"] = fmt::to_string(fmt::join(places, ","));
 }
 
 }  // namespace upwell

@@ -20,6 +20,7 @@ struct Settings {
   std::string etcd_dir;
   std::string etcd_prefix = "upwell/";
   std::string archive;
+  std::vector<std::string> sources;
   std::int64_t archive_rate_bytes_per_s = 0;
   Duration archive_latency{};
   std::int64_t link_rate_bytes_per_s = 0;

@@ -19,6 +19,7 @@ void EncodeGeometry(const Geometry& array, pb::Backlog::Geometry* out) {
   out->set_shard_offset(layout.shard_offset);
   out->set_shard_count(layout.shard_count);
   out->set_slices(layout.slices);
+  if (array.source) *out->mutable_source() = *array.source;
   for (int dim = 0; dim < layout.rank; ++dim) {
     out->add_chunk_shape(layout.chunk_shape[dim]);
     out->add_shard_strides(layout.shard_strides[dim]);
@@ -44,7 +45,8 @@ Geometry DecodeGeometry(const pb::Backlog::Geometry& array) {
                                             .shard_offset = array.shard_offset(),
                                             .shard_count = array.shard_count(),
                                             .slices = std::max<std::int64_t>(array.slices(), 1)}),
-      CoordsOf(array.shape())};
+      CoordsOf(array.shape()),
+      array.has_source() ? std::make_shared<pb::Source>(array.source()) : nullptr};
 }
 
 Status Damaged() {

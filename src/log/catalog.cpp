@@ -68,7 +68,7 @@ bool Walk(const Map& entries, const std::string& top, std::optional<int> levels,
 Box Geometry::InsideOf(const ChunkKey& chunk) const { return Inside(*layout, shape, chunk); }
 
 Geometry ArrayEntry::geometry() const {
-  Geometry geometry{layout};
+  Geometry geometry{.layout = layout, .source = source};
   std::ranges::copy(spec.shape, geometry.shape.begin());
   return geometry;
 }

@@ -24,6 +24,7 @@ namespace upwell {
 struct Geometry {
   std::shared_ptr<const Layout> layout;
   Coords shape{};
+  std::shared_ptr<const pb::Source> source = {};  // As in `ArrayEntry`.
 
   ArrayId id() const { return layout->array; }
   // The chunk's cells that lie within the shape.

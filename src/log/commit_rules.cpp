@@ -77,7 +77,8 @@ Result<const CommittedWrite*> WriteChecker::Check(const LogState& state, const C
 std::shared_ptr<const Geometry> WriteChecker::GeometryOf(const ArrayEntry& array) {
   const Geometry geometry = array.geometry();
   auto& recent = geometries_[Raw(array.id()) % geometries_.size()];
-  if (!recent || recent->layout != geometry.layout || recent->shape != geometry.shape) {
+  if (!recent || recent->layout != geometry.layout || recent->shape != geometry.shape ||
+      recent->source != geometry.source) {
     recent = std::make_shared<const Geometry>(geometry);
   }
   return recent;

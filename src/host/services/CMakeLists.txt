@@ -10,4 +10,4 @@ find_package(pugixml REQUIRED GLOBAL)
 pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET GLOBAL libnghttp2)
 
 upwell_layer(host_services USES host
-             LINKS absl::strings AWS::aws-c-s3 pugixml::pugixml PkgConfig::nghttp2)
+             LINKS absl::strings absl::time AWS::aws-c-s3 pugixml::pugixml PkgConfig::nghttp2)

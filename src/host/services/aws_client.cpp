@@ -43,9 +43,15 @@ struct Exchange {
 Bytes CopyOf(aws_byte_cursor cursor) { return Bytes::Copy(FromCursor(cursor)); }
 
 int TakeHeaders(aws_s3_meta_request*, const aws_http_headers* headers, int, void* exchange) {
-  if (aws_byte_cursor etag; aws_http_headers_get(headers, ToCursor("ETag"), &etag) == 0) {
-    static_cast<Exchange*>(exchange)->response.etag = FromCursor(etag);
-  }
+  AwsResponse& response = static_cast<Exchange*>(exchange)->response;
+  const auto take = [headers](const char* name, std::string& field) {
+    if (aws_byte_cursor value; aws_http_headers_get(headers, ToCursor(name), &value) == 0)
+      field = FromCursor(value);
+  };
+  take("ETag", response.etag);
+  take("Last-Modified", response.last_modified);
+  take("Content-Range", response.content_range);
+  take("Date", response.date);
   return AWS_OP_SUCCESS;
 }
 

@@ -29,7 +29,10 @@ struct AwsRequest {
 
 struct AwsResponse {
   long status = 0;
-  std::string etag;
+  std::string etag;  // These four are headers.
+  std::string last_modified;
+  std::string content_range;
+  std::string date;
   Bytes body;
 };
 

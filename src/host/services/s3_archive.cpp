@@ -1,78 +1,20 @@
 #include "host/services/s3_archive.h"
 
 #include <algorithm>
-#include <array>
-#include <cctype>
 #include <pugixml.hpp>
 #include <sstream>
 
 #include "base/status.h"
 #include "base/units.h"
-#include "host/services/s3_bucket.h"
+#include "host/services/s3_requests.h"
 
 namespace upwell {
 namespace {
 
-// For answers that ask for another try. The client has its own, for when there is no answer.
-constexpr int kMaxTries = 6;
-constexpr Duration kFirstRetryDelay = 50ms;
 // Larger objects go in parts of this size, so that a failure repeats little.
 constexpr std::size_t kPartBytes = 16 * kMiB;
 constexpr std::size_t kMaxParts = 10'000;
 constexpr std::size_t kPartsAtOnce = 4;
-
-// These come with a status that otherwise blames the request. The last two mean damage on the way.
-constexpr std::array<std::string_view, 4> kPassingErrors = {
-    "RequestTimeout", "OperationAborted", "IncompleteBody", "XAmzContentSHA256Mismatch"};
-
-constexpr long kHttpOk = 200;
-constexpr long kHttpRangePastEnd = 416;
-
-pugi::xml_document Xml(const Bytes& text) {
-  pugi::xml_document document;
-  if (!document.load_buffer(text.data(), text.size())) document.reset();
-  return document;
-}
-
-Status Judge(const S3Request& request, const AwsResponse& response) {
-  const long status = response.status;
-  const bool succeeded = status / 100 == 2;
-  const std::string_view method = request.method;
-  if (method == "GET" && (succeeded || (status == kHttpRangePastEnd && !request.range.empty()))) {
-    return {};
-  }
-  // A change may report its failure in the body of a success. And journals are freed on the word
-  // of a PUT, so it takes S3's receipt, not just a 200 from whatever answered.
-  const pugi::xml_document document = Xml(response.body);
-  const pugi::xml_node error = document.child("Error");
-  const bool receipt =
-      method == "DELETE" || (method == "PUT" && !response.etag.empty()) ||
-      document.first_child().child(request.query.contains("uploads") ? "UploadId" : "ETag");
-  if (succeeded && !error && receipt) return {};
-  if (succeeded && !error) {
-    return Error(Code::kUnavailable, "HTTP {} without S3's receipt; check the endpoint", status);
-  }
-  if (status / 100 == 3) {
-    return Error(Code::kIoError, "HTTP {}: the bucket is elsewhere; set AWS_REGION to its region",
-                 status);
-  }
-
-  // Only S3 itself may say that an object is missing: any proxy can answer 404.
-  const std::string_view name = error.child_value("Code");
-  Code code = Code::kIoError;
-  if (name == "NoSuchKey" || name == "NoSuchUpload") {
-    code = Code::kNotFound;
-  } else if (status == 507 || name == "QuotaExceeded") {
-    code = Code::kNoSpace;
-  } else if (name == "AccessDenied") {
-    code = Code::kPermissionDenied;
-  } else if (succeeded || status >= 500 || status == 429 || status == 408 ||
-             std::ranges::count(kPassingErrors, name) > 0) {
-    code = Code::kUnavailable;
-  }
-  // The rest of the body may repeat the request's session token.
-  return Error(code, "HTTP {} {}: {}", status, name, error.child_value("Message"));
-}
 
 // Cuts the joined `parts` into runs of `run_bytes`, without copying.
 std::vector<std::vector<Bytes>> CutIntoRuns(const std::vector<Bytes>& parts,
@@ -121,8 +63,8 @@ class S3Archive final : public Archive {
 
     const auto begun = co_await Send({"POST", key, {{"uploads", ""}}});
     UPWELL_CO_TRY(begun);
-    const std::string upload = Xml(begun->body).first_child().child_value("UploadId");
-    if (upload.empty()) co_return Malformed();
+    const std::string upload = FieldOf(*begun, "UploadId");
+    if (upload.empty()) co_return MalformedAnswer(*bucket_);
     const Status status = co_await Upload(
         key, upload, CutIntoRuns(parts, std::max(kPartBytes, size / kMaxParts + 1)));
     if (status.ok()) co_return status;
@@ -150,25 +92,12 @@ class S3Archive final : public Archive {
   // It also takes the start of a name, and then gives the objects that begin so.
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override {
     std::vector<ObjectEntry> objects;
-    S3Request request{
-        .query = {{"list-type", "2"}, {"delimiter", "/"}, {"prefix", prefix_ + folder}}};
-    while (true) {
-      const auto response = co_await Send(request);
-      UPWELL_CO_TRY(response);
-      const pugi::xml_document document = Xml(response->body);
-      const pugi::xml_node page = document.child("ListBucketResult");
-      if (!page) co_return Malformed();
-      for (const pugi::xml_node object : page.children("Contents")) {
-        const std::string key = object.child_value("Key");
-        if (!key.starts_with(prefix_ + folder)) co_return Malformed();
-        if (key.ends_with('/')) continue;  // Some tools mark folders so.
-        objects.push_back({key.substr(prefix_.size()), object.child("Size").text().as_llong()});
-      }
-      if (!page.child("IsTruncated").text().as_bool()) break;
-      const std::string next = page.child_value("NextContinuationToken");
-      if (next.empty() || std::exchange(request.query["continuation-token"], next) == next) {
-        co_return Malformed();
-      }
+    for (S3Listing listing(runtime_, *bucket_, {{"delimiter", "/"}, {"prefix", prefix_ + folder}});
+         !listing.done();) {
+      const auto page = co_await listing.Next();
+      UPWELL_CO_TRY(page);
+      for (const S3Listing::Object& object : page->objects)
+        objects.push_back({object.key.substr(prefix_.size()), object.size_bytes});
     }
     std::ranges::sort(objects, {}, &ObjectEntry::name);
     co_return objects;
@@ -209,39 +138,7 @@ class S3Archive final : public Archive {
   }
 
   Task<Result<AwsResponse>> Send(S3Request request) {
-    Duration delay = kFirstRetryDelay;
-    for (int tries = 1;; ++tries, delay *= 2) {
-      auto response = co_await bucket_->Send(request);
-      const Status status = response.ok() ? Judge(request, *response) : response.status();
-      if (status.ok()) co_return response;
-      if (!response.ok() || status.code() != Code::kUnavailable || tries == kMaxTries) {
-        Code code = status.code();
-        if (code == Code::kPermissionDenied) {
-          const bool missing = !request.range.empty() && co_await ListingLacks(request.key);
-          code = missing ? Code::kNotFound : Code::kIoError;
-        }
-        co_return Error(code, "{} s3://{}/{} failed: {}", request.method, bucket_->name(),
-                        request.key, status.message());
-      }
-      co_await Sleep(delay / 2 + Duration(runtime_.Random() % delay.count()));
-    }
-  }
-
-  // To a key that may list only some prefixes of the bucket, S3 denies that an object is missing.
-  Task<bool> ListingLacks(std::string key) {
-    const auto response =
-        co_await Send({.query = {{"list-type", "2"}, {"max-keys", "1"}, {"prefix", key}}});
-    if (!response.ok()) co_return false;
-    const pugi::xml_document document = Xml(response->body);
-    const pugi::xml_node page = document.child("ListBucketResult");
-    const pugi::xml_node first = page.child("Contents");
-    co_return first ? first.child_value("Key") != key
-                    : page && !page.child("IsTruncated").text().as_bool();
-  }
-
-  Status Malformed() const {
-    return Error(Code::kIoError, "s3://{} sent a malformed answer; check the endpoint",
-                 bucket_->name());
+    return AskS3(runtime_, *bucket_, std::move(request));
   }
 
   HostRuntime& runtime_;
@@ -255,14 +152,7 @@ Result<std::unique_ptr<Archive>> OpenS3Archive(HostRuntime& runtime, std::string
   const std::string bucket(path.substr(0, path.find('/')));
   std::string prefix(path.substr(std::min(path.size(), bucket.size() + 1)));
   if (!prefix.empty() && !prefix.ends_with('/')) prefix += '/';
-  auto fits = [](unsigned char c) { return std::isalnum(c) || c == '.' || c == '-' || c == '_'; };
-  // The text is not repeated, since someone may have put a key in it.
-  if (bucket.empty() || !std::ranges::all_of(bucket, fits)) {
-    return Error(Code::kInvalidArgument,
-                 "the archive's bucket is not valid; write s3://BUCKET/PREFIX, and give keys and "
-                 "the endpoint in AWS's usual settings");
-  }
-  auto opened = S3Bucket::Open(runtime, bucket);
+  auto opened = OpenNamedBucket(runtime, bucket);
   UPWELL_TRY(opened);
   return {std::make_unique<S3Archive>(runtime, *std::move(opened), std::move(prefix))};
 }

@@ -1,0 +1,212 @@
+#include "host/services/directory_source.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/scope.h"
+#include "host/services/files.h"
+#include "host/thread_pool.h"
+
+namespace upwell {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A slow tier takes many requests at once to keep it busy.
+constexpr std::size_t kMaxThreads = 32;
+constexpr std::size_t kStatsPerTask = 32;
+
+std::int64_t Nanoseconds(const timespec& time) {
+  return time.tv_sec * std::int64_t{1'000'000'000} + time.tv_nsec;
+}
+
+std::string PathOf(const Fd& file) { return fmt::format("/proc/self/fd/{}", file.get()); }
+
+// A file that has been found, but not opened, so it may be of any kind.
+struct Found {
+  Fd file;  // Not valid if it is missing.
+  bool through_link = false;
+};
+
+Status Failure(std::string_view action, const std::string& path) {
+  const bool lasting = errno == EACCES || errno == EPERM;
+  return SystemError(lasting ? Code::kPermissionDenied : Code::kIoError, action, path);
+}
+
+// The kernel says where the open file lies, so no link that changes meanwhile can mislead it.
+Result<Found> Find(const SourcePlaces& places, const std::string& path) {
+  if (!path.starts_with('/') || path.find('\0') != std::string::npos) return NotInSources(path);
+  Status failure;
+  fs::path rest;
+  for (fs::path known = path;; known = known.parent_path()) {
+    Fd file(open(known.c_str(), O_PATH | O_CLOEXEC));
+    if (file.valid()) {
+      std::error_code error;
+      const fs::path real = fs::read_symlink(PathOf(file), error);
+      if (error || !places.Allow((rest.empty() ? real : real / rest).lexically_normal().native()))
+        return NotInSources(path);
+      UPWELL_TRY(failure);
+      return rest.empty() ? Found{std::move(file), real != known} : Found();
+    }
+    if (errno != ENOENT && errno != ENOTDIR && failure.ok()) failure = Failure("look at", path);
+    struct stat link{};
+    const bool leads_nowhere = lstat(known.c_str(), &link) == 0 && S_ISLNK(link.st_mode);
+    if (leads_nowhere || !known.has_relative_path()) return NotInSources(path);
+    rest = rest.empty() ? known.filename() : known.filename() / rest;
+  }
+}
+
+Result<SourceStat> Inspect(const Found& found, const std::string& path) {
+  SourceStat stat{.entry = {.name = path}};
+  if (!found.file.valid()) return stat;
+  struct stat info{};
+  if (fstat(found.file.get(), &info) != 0) return Failure("look at", path);
+  stat.changed_ns = Nanoseconds(info.st_ctim);
+  if (S_ISDIR(info.st_mode)) {
+    stat.entry.kind = SourceEntry::Kind::kFolder;
+    stat.entry.pin = fmt::to_string(info.st_ino);
+    stat.moved = stat.changed_ns != Nanoseconds(info.st_mtim);
+  } else if (S_ISREG(info.st_mode)) {
+    stat.entry.kind = SourceEntry::Kind::kFile;
+    stat.entry.size_bytes = info.st_size;
+    stat.entry.pin =
+        fmt::format("{}-{}-{}", info.st_size, Nanoseconds(info.st_mtim), stat.changed_ns);
+  } else {
+    return Error(Code::kPermissionDenied, "{} is neither a file nor a folder", path);
+  }
+  if (found.through_link && lstat(path.c_str(), &info) == 0 && S_ISLNK(info.st_mode) &&
+      Nanoseconds(info.st_ctim) > stat.changed_ns) {
+    stat.changed_ns = Nanoseconds(info.st_ctim);
+    stat.moved = true;
+  }
+  return stat;
+}
+
+Result<SourceStat> StatPath(const SourcePlaces& places, const std::string& path) {
+  const auto found = Find(places, path);
+  UPWELL_TRY(found);
+  auto stat = Inspect(*found, path);
+  timespec now{};
+  clock_gettime(CLOCK_REALTIME, &now);
+  if (stat.ok()) stat->seen_ns = Nanoseconds(now);
+  return stat;
+}
+
+Result<SourceBytes> ReadPath(const SourcePlaces& places, const std::string& path,
+                             std::int64_t offset, std::int64_t size) {
+  auto found = Find(places, path);
+  UPWELL_TRY(found);
+  auto stat = Inspect(*found, path);
+  UPWELL_TRY(stat);
+  if (stat->missing()) return SourceBytes{*stat};
+  if (stat->entry.kind != SourceEntry::Kind::kFile)
+    return Error(Code::kPermissionDenied, "{} is a folder, not a file", path);
+  Fd file(open(PathOf(found->file).c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.valid()) return Failure("open", path);
+  fcntl(file.get(), F_SETFL, O_DIRECT);  // Refused where there is no direct I/O.
+  found->file = std::move(file);
+  const std::int64_t end = stat->entry.size_bytes;
+  if (offset < 0) offset = std::max<std::int64_t>(end - size, 0);
+  Result<Bytes> bytes = Bytes();
+  if (offset < end && size > 0)
+    bytes = ReadDirect(found->file, offset, std::min(size, end - offset), path);
+  if (!bytes.ok()) return Status(Code::kIoError, bytes.status().message());
+  // A writer stamps the file before it changes any bytes.
+  stat = Inspect(*found, path);
+  UPWELL_TRY(stat);
+  return SourceBytes{*stat, *std::move(bytes)};
+}
+
+// An entry that may not be read is listed all the same, so that reading it says why.
+Result<std::vector<SourceEntry>> ListPath(const SourcePlaces& places, const std::string& folder,
+                                          std::size_t limit) {
+  const auto found = Find(places, folder);
+  UPWELL_TRY(found);
+  std::vector<SourceEntry> entries;
+  if (!found->file.valid()) return entries;
+  std::error_code error;
+  for (fs::directory_iterator next(PathOf(found->file), error); next != fs::end(next);
+       next.increment(error)) {
+    if (entries.size() == limit)
+      return Error(Code::kLimitExceeded, "{} has over {} entries", folder, limit);
+    const auto stat = StatPath(places, fs::path(folder) / next->path().filename());
+    SourceEntry& entry = entries.emplace_back(stat.ok() ? stat->entry : SourceEntry());
+    entry.name = next->path().filename();
+    if (std::error_code ignored; !stat.ok()) {
+      entry.kind =
+          next->is_directory(ignored) ? SourceEntry::Kind::kFolder : SourceEntry::Kind::kFile;
+    }
+  }
+  if (error && error != std::errc::not_a_directory) {
+    errno = error.value();
+    return Failure("list", folder);
+  }
+  std::ranges::sort(entries, {}, &SourceEntry::name);
+  return entries;
+}
+
+class DirectorySource final : public SourceStore {
+ public:
+  DirectorySource(HostRuntime& runtime, SourcePlaces places)
+      : runtime_(runtime), places_(std::move(places)) {}
+
+  Task<Result<std::vector<SourceStat>>> Stat(std::vector<std::string> paths) override {
+    std::vector<SourceStat> stats(paths.size());
+    const std::size_t tasks = (paths.size() + kStatsPerTask - 1) / kStatsPerTask;
+    UPWELL_CO_TRY(co_await ForEach(tasks, kMaxThreads / 2, [&](std::size_t i) -> Task<Status> {
+      const std::span rest = std::span(paths).subspan(i * kStatsPerTask);
+      const std::span some = rest.first(std::min(rest.size(), kStatsPerTask));
+      const auto look = [this, own = std::vector(some.begin(), some.end())] {
+        std::vector<Result<SourceStat>> results;
+        results.reserve(own.size());
+        for (const std::string& path : own) results.push_back(StatPath(places_, path));
+        return results;
+      };
+      auto results = co_await runtime_.OffloadTo(threads_, look);
+      for (std::size_t n = 0; n < results.size(); ++n) {
+        UPWELL_CO_TRY(results[n]);
+        stats[i * kStatsPerTask + n] = *std::move(results[n]);
+      }
+      co_return Status();
+    }));
+    co_return stats;
+  }
+
+  Task<Result<SourceBytes>> Read(std::string path, std::int64_t offset,
+                                 std::int64_t size) override {
+    return runtime_.OffloadTo(threads_,
+                              [=, this] { return ReadPath(places_, path, offset, size); });
+  }
+
+  Task<Result<std::vector<SourceEntry>>> List(std::string folder, std::size_t limit) override {
+    return runtime_.OffloadTo(threads_, [=, this] { return ListPath(places_, folder, limit); });
+  }
+
+  bool IsBucket(const std::string& /*path*/) const override { return false; }
+  Task<Status> Walk(std::string folder, std::vector<std::string> /*samples*/,
+                    VisitFile /*visit*/) override {
+    co_return Error(Code::kInvalidArgument, "{} is in no bucket", folder);
+  }
+
+ private:
+  HostRuntime& runtime_;
+  const SourcePlaces places_;
+  ThreadPool threads_{"upwell-source", kMaxThreads};  // It waits for work that uses the places.
+};
+
+}  // namespace
+
+std::unique_ptr<SourceStore> OpenDirectorySource(HostRuntime& runtime, SourcePlaces places) {
+  for (auto* list : {&places.listed, &places.barred}) {
+    for (std::string& place : *list) {
+      std::error_code error;
+      const fs::path real = fs::weakly_canonical(place, error);
+      place = ((error ? fs::path(place) : real) / "").parent_path();
+    }
+  }
+  return std::make_unique<DirectorySource>(runtime, std::move(places));
+}
+
+}  // namespace upwell

@@ -1,0 +1,154 @@
+#include "host/services/s3_requests.h"
+
+#include <algorithm>
+#include <array>
+#include <cctype>
+#include <pugixml.hpp>
+
+#include "base/status.h"
+
+namespace upwell {
+namespace {
+
+// For answers that ask for another try. The client has its own, for when there is no answer.
+constexpr int kMaxTries = 6;
+constexpr Duration kFirstRetryDelay = 50ms;
+
+// These come with a status that otherwise blames the request. The last two mean damage on the way.
+constexpr std::array<std::string_view, 4> kPassingErrors = {
+    "RequestTimeout", "OperationAborted", "IncompleteBody", "XAmzContentSHA256Mismatch"};
+
+pugi::xml_document Xml(const Bytes& text) {
+  pugi::xml_document document;
+  if (!document.load_buffer(text.data(), text.size())) document.reset();
+  return document;
+}
+
+Status Judge(const S3Request& request, const AwsResponse& response) {
+  const long status = response.status;
+  const bool succeeded = status / 100 == 2;
+  const std::string_view method = request.method;
+  if (method == "GET" && (succeeded || (status == kHttpRangePastEnd && !request.range.empty()))) {
+    return {};
+  }
+  // A change may report its failure in the body of a success. And journals are freed on the word
+  // of a PUT, so it takes S3's receipt, not just a 200 from whatever answered.
+  const pugi::xml_document document = Xml(response.body);
+  const pugi::xml_node error = document.child("Error");
+  const bool receipt =
+      method == "DELETE" || (method == "PUT" && !response.etag.empty()) ||
+      document.first_child().child(request.query.contains("uploads") ? "UploadId" : "ETag");
+  if (succeeded && !error && receipt) return {};
+  if (succeeded && !error) {
+    return Error(Code::kUnavailable, "HTTP {} without S3's receipt; check the endpoint", status);
+  }
+  if (status / 100 == 3) {
+    return Error(Code::kIoError, "HTTP {}: the bucket is elsewhere; set AWS_REGION to its region",
+                 status);
+  }
+
+  // Only S3 itself may say that an object is missing: any proxy can answer 404.
+  const std::string_view name = error.child_value("Code");
+  Code code = Code::kIoError;
+  if (name == "NoSuchKey" || name == "NoSuchUpload") {
+    code = Code::kNotFound;
+  } else if (status == 507 || name == "QuotaExceeded") {
+    code = Code::kNoSpace;
+  } else if (name == "AccessDenied") {
+    code = Code::kPermissionDenied;
+  } else if (succeeded || status >= 500 || status == 429 || status == 408 ||
+             std::ranges::count(kPassingErrors, name) > 0) {
+    code = Code::kUnavailable;
+  }
+  // The rest of the body may repeat the request's session token.
+  return Error(code, "HTTP {} {}: {}", status, name, error.child_value("Message"));
+}
+
+// To a key that may list only some prefixes of the bucket, S3 denies that an object is missing.
+// NOLINTNEXTLINE(misc-no-recursion): a listing has no range.
+Task<bool> ListingLacks(HostRuntime& runtime, S3Bucket& bucket, std::string key) {
+  const auto response = co_await AskS3(
+      runtime, bucket, {.query = {{"list-type", "2"}, {"max-keys", "1"}, {"prefix", key}}});
+  if (!response.ok()) co_return false;
+  const pugi::xml_document document = Xml(response->body);
+  const pugi::xml_node page = document.child("ListBucketResult");
+  const pugi::xml_node first = page.child("Contents");
+  co_return first ? first.child_value("Key") != key
+                  : page && !page.child("IsTruncated").text().as_bool();
+}
+
+}  // namespace
+
+Result<std::unique_ptr<S3Bucket>> OpenNamedBucket(HostRuntime& runtime, const std::string& name) {
+  auto fits = [](unsigned char c) { return std::isalnum(c) || c == '.' || c == '-' || c == '_'; };
+  if (!name.empty() && std::ranges::all_of(name, fits)) return S3Bucket::Open(runtime, name);
+  // The text is not repeated, since someone may have put a key in it.
+  return Error(Code::kInvalidArgument,
+               "the bucket is not valid; write s3://BUCKET/PREFIX, and give keys and the endpoint "
+               "in AWS's usual settings");
+}
+
+// NOLINTNEXTLINE(misc-no-recursion)
+Task<Result<AwsResponse>> AskS3(HostRuntime& runtime, S3Bucket& bucket, S3Request request) {
+  Duration delay = kFirstRetryDelay;
+  for (int tries = 1;; ++tries, delay *= 2) {
+    auto response = co_await bucket.Send(request);
+    const Status status = response.ok() ? Judge(request, *response) : response.status();
+    if (status.ok()) co_return response;
+    if (!response.ok() || status.code() != Code::kUnavailable || tries == kMaxTries) {
+      Code code = status.code();
+      if (code == Code::kPermissionDenied) {
+        const bool missing =
+            !request.range.empty() && co_await ListingLacks(runtime, bucket, request.key);
+        code = missing ? Code::kNotFound : Code::kIoError;
+      }
+      co_return Error(code, "{} s3://{}/{} failed: {}", request.method, bucket.name(), request.key,
+                      status.message());
+    }
+    co_await Sleep(delay / 2 + Duration(runtime.Random() % delay.count()));
+  }
+}
+
+Status MalformedAnswer(const S3Bucket& bucket) {
+  return Error(Code::kIoError, "s3://{} sent a malformed answer; check the endpoint",
+               bucket.name());
+}
+
+std::string FieldOf(const AwsResponse& response, const char* name) {
+  return Xml(response.body).first_child().child_value(name);
+}
+
+S3Listing::S3Listing(HostRuntime& runtime, S3Bucket& bucket,
+                     std::map<std::string, std::string> query)
+    : runtime_(runtime), bucket_(bucket), request_{.query = std::move(query)} {
+  request_.query["list-type"] = "2";
+}
+
+Task<Result<S3Listing::Page>> S3Listing::Next() {
+  const auto response = co_await AskS3(runtime_, bucket_, request_);
+  UPWELL_CO_TRY(response);
+  const pugi::xml_document document = Xml(response->body);
+  const pugi::xml_node result = document.child("ListBucketResult");
+  if (!result) co_return MalformedAnswer(bucket_);
+  const std::string& prefix = request_.query.at("prefix");
+  Page page{.date = response->date};
+  for (const pugi::xml_node object : result.children("Contents")) {
+    std::string key = object.child_value("Key");
+    if (!key.starts_with(prefix)) co_return MalformedAnswer(bucket_);
+    if (key.ends_with('/')) continue;  // Some tools mark folders so.
+    page.objects.push_back({std::move(key), object.child("Size").text().as_llong(),
+                            object.child_value("ETag"), object.child_value("LastModified")});
+  }
+  for (const pugi::xml_node folder : result.children("CommonPrefixes")) {
+    const std::string& name = page.folders.emplace_back(folder.child_value("Prefix"));
+    if (!name.starts_with(prefix)) co_return MalformedAnswer(bucket_);
+  }
+  done_ = !result.child("IsTruncated").text().as_bool();
+  if (done_) co_return page;
+  const std::string next = result.child_value("NextContinuationToken");
+  if (next.empty() || std::exchange(request_.query["continuation-token"], next) == next)
+    co_return MalformedAnswer(bucket_);
+  co_return page;
+}
+
+}  // namespace upwell

@@ -1,0 +1,89 @@
+#include "host/services/source_places.h"
+
+#include <map>
+
+#include "base/scope.h"
+#include "host/services/directory_source.h"
+#include "host/services/s3_requests.h"
+#include "host/services/s3_source.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::size_t kMaxPathBytes = 4096;
+
+// Passes each call to the kind of store that its path names.
+class Places final : public SourceStore {
+ public:
+  Places(std::unique_ptr<SourceStore> directories, std::unique_ptr<SourceStore> buckets)
+      : directories_(std::move(directories)), buckets_(std::move(buckets)) {}
+
+  Task<Result<std::vector<SourceStat>>> Stat(std::vector<std::string> paths) override {
+    std::vector<SourceStat> stats;
+    for (auto first = paths.begin(), last = first; first != paths.end(); first = last) {
+      last = std::find_if(first, paths.end(),
+                          [&](const auto& path) { return IsBucket(path) != IsBucket(*first); });
+      auto run = co_await StoreOf(*first).Stat({first, last});
+      UPWELL_CO_TRY(run);
+      std::ranges::move(*run, std::back_inserter(stats));
+    }
+    co_return stats;
+  }
+
+  Task<Result<SourceBytes>> Read(std::string path, std::int64_t offset,
+                                 std::int64_t size) override {
+    return StoreOf(path).Read(path, offset, size);
+  }
+
+  Task<Result<std::vector<SourceEntry>>> List(std::string folder, std::size_t limit) override {
+    return StoreOf(folder).List(folder, limit);
+  }
+
+  bool IsBucket(const std::string& path) const override { return path.starts_with(kS3Scheme); }
+
+  Task<Status> Walk(std::string folder, std::vector<std::string> samples,
+                    VisitFile visit) override {
+    return buckets_->Walk(std::move(folder), std::move(samples), std::move(visit));
+  }
+
+ private:
+  SourceStore& StoreOf(const std::string& path) {
+    return *(IsBucket(path) ? buckets_ : directories_);
+  }
+
+  const std::unique_ptr<SourceStore> directories_;
+  const std::unique_ptr<SourceStore> buckets_;
+};
+
+}  // namespace
+
+bool SourcePlaces::Allow(std::string_view path) const {
+  const auto holds = [path](const std::string& place) {
+    return path.starts_with(place) &&
+           (path.size() == place.size() || place == "/" || path[place.size()] == '/');
+  };
+  return std::ranges::any_of(listed, holds) && std::ranges::none_of(barred, holds);
+}
+
+Status NotInSources(const std::string& path) {
+  return Error(Code::kPermissionDenied,
+               "{:.{}} does not lead to a place that may be attached; an operator lists those in "
+               "the nodes' setting `sources`",
+               path, kMaxPathBytes);
+}
+
+Result<std::unique_ptr<SourceStore>> OpenSources(HostRuntime& runtime,
+                                                 const std::vector<std::string>& places,
+                                                 const std::vector<std::string>& barred) {
+  std::map<bool, SourcePlaces> by_kind;
+  for (const std::string& place : places)
+    by_kind[place.starts_with(kS3Scheme)].listed.push_back(place);
+  for (const std::string& place : barred)
+    by_kind[place.starts_with(kS3Scheme)].barred.push_back(place);
+  auto buckets = OpenS3Source(runtime, by_kind[true]);
+  UPWELL_TRY(buckets);
+  return {
+      std::make_unique<Places>(OpenDirectorySource(runtime, by_kind[false]), *std::move(buckets))};
+}
+
+}  // namespace upwell

@@ -1,0 +1,36 @@
+// Answers clients that attach files: shows them the sources, and stores their manifests.
+#pragma once
+
+#include "base/semaphore.h"
+#include "node/replica/barriers.h"
+#include "node/replica/log_view.h"
+#include "rpc/call.h"
+#include "rpc/reply.h"
+#include "runtime/source_store.h"
+#include "tiers/source/manifests.h"
+#include "wire/source_methods.h"
+
+namespace upwell {
+
+class SourceService {
+ public:
+  SourceService(const LogView& log, Barriers& barriers, SourceStore& store, Manifests& manifests)
+      : log_(log), barriers_(barriers), store_(store), manifests_(manifests) {}
+
+  Answered<BrowseMethod> Browse(const pb::BrowseRequest& request);
+  Answered<ExtendManifestMethod> Extend(const pb::ExtendManifestRequest& request, const Call& call);
+
+ private:
+  static constexpr std::int64_t kMaxReadingBytes = 4 * kMaxBrowsedBytes;
+
+  Task<Status> Stat(std::vector<std::string> paths, pb::BrowseResponse& out);
+  Task<Status> Read(const pb::BrowseRequest::Read& request, pb::BrowseResponse& out);
+
+  const LogView& log_;
+  Barriers& barriers_;
+  SourceStore& store_;
+  Manifests& manifests_;
+  Semaphore reading_{kMaxReadingBytes};
+};
+
+}  // namespace upwell

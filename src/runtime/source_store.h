@@ -1,0 +1,57 @@
+// Other people's files, which attached arrays are read from. Nothing here can change them.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/task.h"
+#include "upwell/result.h"
+#include "upwell/source.h"
+
+namespace upwell {
+
+// Times count from 1970, on the source's own clock.
+struct SourceStat {
+  bool missing() const { return entry.kind == SourceEntry::Kind::kMissing; }
+
+  SourceEntry entry;            // A folder's pin is its identity, whatever it holds.
+  std::int64_t changed_ns = 0;  // When it was last written or moved. Nobody can set this back.
+  // A folder's last change was more than gaining or losing entries, so it may have been moved here.
+  bool moved = false;
+  std::int64_t seen_ns = 0;  // When this was looked at. Only `Stat` sets it.
+};
+
+struct SourceBytes {
+  SourceStat stat;  // No older than the bytes.
+  Bytes bytes;
+};
+
+// Paths are absolute, or "s3://bucket/key". Each call fails with kPermissionDenied unless the path,
+// with its links followed, lies in a place that the operator has listed. A path that does not exist
+// is no failure: its `SourceStat` says so. Others are kIoError or kUnavailable.
+class SourceStore {
+ public:
+  // Gets each file's path below the folder, and when it changed.
+  using VisitFile = std::function<void(std::string_view name, std::int64_t changed_ns)>;
+
+  virtual ~SourceStore() = default;
+
+  virtual Task<Result<std::vector<SourceStat>>> Stat(std::vector<std::string> paths) = 0;
+  // Gives fewer bytes only where the file ends. A negative `offset` means the last `size` bytes.
+  virtual Task<Result<SourceBytes>> Read(std::string path, std::int64_t offset,
+                                         std::int64_t size) = 0;
+  // What lies directly in the folder, sorted. Fails with kLimitExceeded past `limit` entries.
+  virtual Task<Result<std::vector<SourceEntry>>> List(std::string folder, std::size_t limit) = 0;
+
+  // Whether there are no real folders at the path, so that nothing shows that a file was deleted.
+  virtual bool IsBucket(const std::string& path) const = 0;
+  // Requires a bucket. Visits all files below the folder. `samples` are names that are spread
+  // evenly among theirs, by which a long listing is shared out.
+  virtual Task<Status> Walk(std::string folder, std::vector<std::string> samples,
+                            VisitFile visit) = 0;
+};
+
+}  // namespace upwell

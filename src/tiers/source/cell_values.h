@@ -1,0 +1,27 @@
+// Brings a source's cells into the array's order, byte order and type. Pure and thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "base/bytes.h"
+#include "log/source_parts.h"
+
+namespace upwell {
+
+// Copies the cells of a box whose first cell is at `first`, and whose others lie `stride_bytes`
+// apart, into C order.
+Bytes GatherCells(const std::byte* first, const Box& box, const Coords& stride_bytes,
+                  std::int64_t cell_bytes);
+
+void SwapBytes(std::span<std::byte> cells, std::int64_t word_bytes);
+
+// Replaces each number with the sum up to it. Integers wrap around.
+void SumCells(std::span<std::byte> cells, const CellType& type);
+
+// Little-endian cells of the encoding's type, as `dtype`. Gives `cells` if there is nothing to do.
+// Requires an encoding that has passed `CheckPart`, and cells that are aligned for their type.
+Bytes ConvertCells(const Bytes& cells, const pb::SourceEncoding& encoding,
+                   const std::string& dtype);
+
+}  // namespace upwell

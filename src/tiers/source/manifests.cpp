@@ -1,0 +1,222 @@
+#include "tiers/source/manifests.h"
+
+#include <charconv>
+
+#include "base/scope.h"
+#include "base/units.h"
+#include "log/source_parts.h"
+#include "tiers/common/block.h"
+#include "tiers/common/compute.h"
+#include "tiers/common/loss.h"
+#include "tiers/common/stored.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::uint64_t kFormat = 1;
+constexpr std::uint32_t kMaxPageBytes = 32 * kMiB;
+constexpr std::uint32_t kMaxHeight = 32;
+// Of the one part that the top page may hold itself.
+constexpr std::size_t kMaxInlineBytes = 4 * kKiB;
+// Numbers take this many times as much once they are parsed.
+constexpr std::int64_t kParsedGrowth = 4;
+constexpr int kArrayDigits = 16;
+
+std::array<std::string, 2> CopiesOf(ArrayId array, std::uint64_t object) {
+  const std::string name = fmt::format("{}{:016x}-{:016x}", kManifestFolder, Raw(array), object);
+  return {name, name + ".copy"};
+}
+
+std::uint64_t SealOf(ArrayId array, const pb::Manifest::Link& link) {
+  const std::array words{Raw(array), link.object(), std::uint64_t{link.offset()}};
+  return Checksum(BytesOf(words), kFormat);
+}
+
+Range IndicesOf(const pb::SourcePart& part, int axis) {
+  return {part.first(), part.start() + (axis < part.shape_size() ? part.shape(axis) : 0)};
+}
+Range IndicesOf(const pb::Manifest::Link& link) { return {link.start(), link.stop()}; }
+
+bool Overlap(const Range& a, const Range& b) { return a.start < b.stop && b.start < a.stop; }
+
+Status CheckParts(const pb::Manifest& page, const AttachedArray& array) {
+  for (const pb::SourcePart& part : page.parts()) {
+    const Status status =
+        CheckPart(part, *array.layout, array.source->dtype(), array.source->axis());
+    if (!status.ok()) return {Code::kDataLoss, status.message()};
+  }
+  return {};
+}
+
+// Gathers the new pages of one call into one object.
+class PageWriter {
+ public:
+  PageWriter(ArrayId array, int axis, std::uint64_t object, int page_links, pb::Manifest top)
+      : array_(array),
+        axis_(axis),
+        object_(object),
+        page_links_(page_links),
+        top_(std::move(top)) {}
+
+  void AddLeaf(const pb::Manifest& page) {
+    Add(page,
+        {IndicesOf(page.parts(0), axis_).start, IndicesOf(*page.parts().rbegin(), axis_).stop}, 0);
+    auto& links = *top_.mutable_links();
+    while (links.size() >= page_links_ &&
+           links[links.size() - page_links_].height() == links.rbegin()->height()) {
+      pb::Manifest above;
+      above.mutable_links()->Add(links.end() - page_links_, links.end());
+      links.DeleteSubrange(links.size() - page_links_, page_links_);
+      Add(above, {above.links(0).start(), above.links().rbegin()->stop()},
+          above.links(0).height() + 1);
+    }
+  }
+
+  std::pair<pb::Manifest, Bytes> Finish() {
+    blocks_.push_back(Bytes::Copy(BytesOf(Checksum(Bytes::Join(blocks_).span(), kFormat))));
+    return {std::move(top_), Bytes::Join(blocks_)};
+  }
+
+ private:
+  void Add(const pb::Manifest& page, Range indices, std::uint32_t height) {
+    const Bytes text = Bytes::Copy(page.SerializeAsString());
+    pb::Manifest::Link& link = *top_.add_links();
+    link.set_start(indices.start);
+    link.set_stop(indices.stop);
+    link.set_height(height);
+    link.set_object(object_);
+    link.set_offset(offset_);
+    link.set_page_bytes(text.size());
+    const Bytes& block =
+        blocks_.emplace_back(EncodeBlock(text, Codec::kZstd, 1, SealOf(array_, link)));
+    link.set_block_bytes(block.size());
+    offset_ += block.size();
+  }
+
+  const ArrayId array_;
+  const int axis_;
+  const std::uint64_t object_;
+  const int page_links_;
+  pb::Manifest top_;
+  std::vector<Bytes> blocks_;
+  std::uint32_t offset_ = 0;
+};
+
+}  // namespace
+
+std::optional<ArrayId> ArrayOfManifest(std::string_view object) {
+  if (!object.starts_with(kManifestFolder)) return {};
+  const std::string_view digits = object.substr(kManifestFolder.size(), kArrayDigits);
+  std::uint64_t array = 0;
+  const char* end = std::from_chars(digits.begin(), digits.end(), array, 16).ptr;
+  return end - digits.begin() == kArrayDigits ? std::optional(ArrayId{array}) : std::nullopt;
+}
+
+bool IsSoundManifest(const Bytes& object) {
+  constexpr std::size_t kChecksumBytes = sizeof(std::uint64_t);
+  return object.size() >= kChecksumBytes &&
+         RecordAt<std::uint64_t>(object.span().last(kChecksumBytes)) ==
+             Checksum(object.span().first(object.size() - kChecksumBytes), kFormat);
+}
+
+bool AttachedArray::Covers(const ChunkKey& chunk) const {
+  if (!source) return false;
+  const Range indices = layout->BoxOf(chunk)[source->axis()];
+  return indices.start < source->stop() &&
+         (!source->top().parts().empty() ||
+          std::ranges::any_of(
+              source->top().links(),
+              [&](const pb::Manifest::Link& link) { return Overlap(IndicesOf(link), indices); }));
+}
+
+Task<Result<std::vector<Manifests::Part>>> Manifests::Find(AttachedArray array, Range indices) {
+  UPWELL_CO_TRY(CheckParts(array.source->top(), array));
+  std::vector<Part> parts;
+  UPWELL_CO_TRY(
+      co_await Collect(array, {array.source, &array.source->top()}, kMaxHeight, indices, parts));
+  co_return parts;
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): each page is lower than the one above.
+Task<Status> Manifests::Collect(const AttachedArray& array,
+                                std::shared_ptr<const pb::Manifest> page, std::uint32_t above,
+                                Range indices, std::vector<Part>& parts) {
+  for (const pb::SourcePart& part : page->parts()) {
+    if (Overlap(IndicesOf(part, array.source->axis()), indices)) parts.emplace_back(page, &part);
+  }
+  for (const pb::Manifest::Link& link : page->links()) {
+    if (!Overlap(IndicesOf(link), indices)) continue;
+    if (link.height() >= above || link.page_bytes() > kMaxPageBytes ||
+        link.block_bytes() > kMaxPageBytes) {
+      co_return Status(Code::kDataLoss, "the list of its files is malformed; attach them again");
+    }
+    const auto load = [this, array, link] { return Load(array, link); };
+    const auto below = co_await pages_.Get(
+        fmt::format("{} {} {}", Raw(array.layout->array), link.object(), link.offset()), load);
+    UPWELL_CO_TRY(below);
+    UPWELL_CO_TRY(
+        co_await Collect(array, {*below, &(*below)->manifest}, link.height(), indices, parts));
+  }
+  co_return Status();
+}
+
+Task<Result<Manifests::PagePointer>> Manifests::Load(AttachedArray array, pb::Manifest::Link link) {
+  const auto names = CopiesOf(array.layout->array, link.object());
+  Status out_of_reach;
+  for (const std::string& name : names) {
+    auto page = co_await ReadTwiceIfDamaged([&]() -> Task<Result<PagePointer>> {
+      const auto block = co_await archive_.Get(name, link.offset(), link.block_bytes());
+      UPWELL_CO_TRY(block);
+      const auto parse = [array, link, block = *block]() -> Result<PagePointer> {
+        const auto text = DecodeBlock(block, link.page_bytes(), SealOf(array.layout->array, link));
+        UPWELL_TRY(text);
+        auto parsed = std::make_shared<Page>(Page{.charge_bytes = kParsedGrowth * SizeOf(*text)});
+        if (!parsed->manifest.ParseFromArray(text->data(), static_cast<int>(text->size())))
+          return Status(Code::kDataLoss, "a page does not parse");
+        UPWELL_TRY(CheckParts(parsed->manifest, array));
+        return PagePointer(std::move(parsed));
+      };
+      co_return co_await Compute(runtime_, kParsedGrowth * link.page_bytes(), parse);
+    });
+    if (page.ok()) co_return page;
+    if (!IsLoss(page.code())) out_of_reach = page.status();
+  }
+  UPWELL_CO_TRY(out_of_reach);
+  co_return Error(Code::kDataLoss,
+                  "archive object {} and its copy, which list attached files, are damaged or "
+                  "missing; restore one, or attach the files again",
+                  names.front());
+}
+
+Task<Result<pb::Manifest>> Manifests::Extend(ArrayId array, int axis, pb::Manifest top,
+                                             std::vector<pb::SourcePart> parts) {
+  parts.insert(parts.begin(), top.parts().begin(), top.parts().end());
+  top.clear_parts();
+  if (top.links().empty() && parts.size() == 1 && parts.front().has_zarr() &&
+      parts.front().ByteSizeLong() <= kMaxInlineBytes) {
+    *top.add_parts() = std::move(parts.front());
+    co_return top;
+  }
+  const std::uint64_t object = runtime_.Random();
+  auto [extended, bytes] =
+      co_await runtime_.Offload([=, sizes = sizes_, parts = std::move(parts)]() mutable {
+        PageWriter writer(array, axis, object, sizes.page_links, std::move(top));
+        pb::Manifest page;
+        std::size_t page_bytes = 0;
+        for (pb::SourcePart& part : parts) {
+          page_bytes += part.ByteSizeLong();
+          *page.add_parts() = std::move(part);
+          if (page_bytes < sizes.page_bytes && &part != &parts.back()) continue;
+          writer.AddLeaf(std::exchange(page, {}));
+          page_bytes = 0;
+        }
+        return writer.Finish();
+      });
+  const auto names = CopiesOf(array, object);
+  const std::vector<Bytes> contents{bytes};
+  UPWELL_CO_TRY(co_await ForEach(names.size(), names.size(),
+                                 [&](std::size_t i) { return archive_.Put(names[i], contents); }));
+  co_return extended;
+}
+
+}  // namespace upwell

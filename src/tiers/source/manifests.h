@@ -1,0 +1,76 @@
+// Stores and finds the parts of attached arrays, in pages in the archive.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "grid/layout.h"
+#include "log/source.pb.h"
+#include "runtime/archive.h"
+#include "runtime/runtime.h"
+#include "tiers/source/load_cache.h"
+
+namespace upwell {
+
+inline constexpr std::string_view kManifestFolder = "manifests/";
+// Nothing if it is not the name of a manifest's object.
+std::optional<ArrayId> ArrayOfManifest(std::string_view object);
+// Checks a whole object, which ends in its checksum.
+bool IsSoundManifest(const Bytes& object);
+
+// An array that files are attached to. It outlives the array's entry in the catalog.
+struct AttachedArray {
+  explicit operator bool() const { return source != nullptr; }
+  // Whether any of the chunk's cells may come from the source.
+  bool Covers(const ChunkKey& chunk) const;
+
+  std::shared_ptr<const Layout> layout;
+  std::shared_ptr<const pb::Source> source;
+};
+
+// A manifest is a tree that only grows at its end. Its top page is in the catalog, and links to
+// whole subtrees, tallest first. So adding parts reads nothing, and leaves no page unused. Each
+// object is stored twice.
+class Manifests {
+ public:
+  using Part = std::shared_ptr<const pb::SourcePart>;
+
+  struct Sizes {
+    std::int64_t cache_bytes = 0;
+    std::size_t page_bytes = 0;  // A page of parts ends with the part that takes it past this.
+    int page_links = 0;
+  };
+
+  Manifests(Runtime& runtime, Archive& archive, Sizes sizes)
+      : runtime_(runtime), archive_(archive), sizes_(sizes), pages_(sizes.cache_bytes) {}
+
+  // The parts that overlap those indices along the axis, in order. Each has passed `CheckPart`.
+  // Fails with kDataLoss if both copies of a page are missing or damaged.
+  Task<Result<std::vector<Part>>> Find(AttachedArray array, Range indices);
+
+  // Gives the top page of a manifest with `parts` after those of `top`. The other pages are
+  // durable on return. A lone Zarr array needs none.
+  Task<Result<pb::Manifest>> Extend(ArrayId array, int axis, pb::Manifest top,
+                                    std::vector<pb::SourcePart> parts);
+
+ private:
+  struct Page {
+    pb::Manifest manifest;
+    std::int64_t charge_bytes = 0;
+  };
+  using PagePointer = std::shared_ptr<const Page>;
+
+  Task<Status> Collect(const AttachedArray& array, std::shared_ptr<const pb::Manifest> page,
+                       std::uint32_t above, Range indices, std::vector<Part>& parts);
+  Task<Result<PagePointer>> Load(AttachedArray array, pb::Manifest::Link link);
+
+  Runtime& runtime_;
+  Archive& archive_;
+  const Sizes sizes_;
+  LoadCache<Page> pages_;
+};
+
+}  // namespace upwell

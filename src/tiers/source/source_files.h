@@ -1,0 +1,41 @@
+// Reads sources with a deadline, and counts what that takes.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/counters.h"
+#include "base/time.h"
+#include "runtime/source_store.h"
+
+namespace upwell {
+
+// These are kDataLoss, since trying again at once will not help.
+Status SourceChanged(const std::string& path);
+Status SourceGone(const std::string& path);
+Status SourceDamaged(const std::string& path, std::string_view why);
+Status SourceOversized(const std::string& path, std::uint64_t size_bytes, std::int64_t most_bytes);
+
+// As `SourceStore`, but a path that may not be read fails with kDataLoss too, so that it cannot
+// pass for a lack of the reader's own rights.
+class SourceFiles {
+ public:
+  // Called after each read.
+  using OnRead = std::function<void(std::int64_t bytes, Duration took)>;
+
+  SourceFiles(SourceStore& store, Counters& counters, OnRead on_read)
+      : store_(store), read_bytes_(counters["source_read_bytes"]), on_read_(std::move(on_read)) {}
+
+  Task<Result<SourceBytes>> Read(std::string path, std::int64_t offset, std::int64_t size);
+  Task<Result<std::vector<SourceStat>>> Stat(std::vector<std::string> paths);
+  // Gives just `size` bytes, of a file that still has that pin.
+  Task<Result<Bytes>> ReadPinned(std::string path, std::string pin, std::int64_t offset,
+                                 std::int64_t size);
+
+ private:
+  SourceStore& store_;
+  std::int64_t& read_bytes_;
+  const OnRead on_read_;
+};
+
+}  // namespace upwell

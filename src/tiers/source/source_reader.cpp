@@ -1,0 +1,263 @@
+#include "tiers/source/source_reader.h"
+
+#include <cmath>
+
+#include "base/scope.h"
+#include "base/units.h"
+#include "grid/copy.h"
+#include "log/source_parts.h"
+#include "tiers/common/compute.h"
+#include "tiers/common/stored.h"
+#include "tiers/source/cell_values.h"
+#include "tiers/source/codecs.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::int64_t kMaxReadsAtOnce = 32;
+// Reading past a gap of this size costs less than another request.
+constexpr std::int64_t kHarmlessGapBytes = 256 * kKiB;
+// A chunk is held as it was read, and before and after a step of its decoding.
+constexpr std::int64_t kCopiesWhileDecoding = 3;
+// Decompressing takes about this many times as long as copying.
+constexpr std::int64_t kDecodingEffort = 8;
+constexpr double kLoadsRemembered = 64;
+
+std::int64_t CellBytesIn(const pb::SourcePart& part) {
+  return CellType::Named(part.encoding().dtype())->bytes;
+}
+
+Coords StridesOf(const pb::SourcePart& part) {
+  Coords strides{};
+  const pb::SourceEncoding& encoding = part.encoding();
+  if (part.has_plain()) {
+    std::ranges::copy(part.plain().stride_bytes(), strides.begin());
+    return strides;
+  }
+  std::int64_t bytes = CellBytesIn(part);
+  for (int i = encoding.chunks_size() - 1; i >= 0; --i) {
+    const int dim = encoding.order().empty() ? i : encoding.order(i);
+    strides[dim] = bytes;
+    bytes *= encoding.chunks(dim);
+  }
+  return strides;
+}
+
+// From the box's first cell to the end of its last.
+std::int64_t SpanBytes(const pb::SourcePart& part, const Box& box) {
+  const Coords strides = StridesOf(part);
+  std::int64_t bytes = CellBytesIn(part);
+  for (int dim = 0; dim < box.rank(); ++dim) bytes += (box[dim].count() - 1) * strides[dim];
+  return bytes;
+}
+
+// What has to be read or decoded for the box.
+std::int64_t BytesBehind(const pb::SourcePart& part, const Box& box) {
+  if (part.has_plain()) return SpanBytes(part, box);
+  std::int64_t bytes = CellBytesIn(part);
+  for (const std::int64_t length : part.encoding().chunks()) bytes *= length;
+  return bytes;
+}
+
+// Halves the box along its slowest dimension, until each piece is mostly wanted cells.
+std::vector<Box> DenseRuns(const pb::SourcePart& part, const Box& whole) {
+  const Coords strides = StridesOf(part);
+  std::vector<Box> runs;
+  for (std::vector left(1, whole); !left.empty();) {
+    Box box = left.back();
+    left.pop_back();
+    if (SpanBytes(part, box) <= 2 * box.cell_count() * CellBytesIn(part) + kHarmlessGapBytes) {
+      runs.push_back(box);
+      continue;
+    }
+    const auto reach = [&](int dim) { return box[dim].count() > 1 ? strides[dim] : -1; };
+    int slowest = 0;
+    for (int dim = 1; dim < box.rank(); ++dim)
+      slowest = reach(dim) > reach(slowest) ? dim : slowest;
+    const std::int64_t middle = box[slowest].start + box[slowest].count() / 2;
+    left.emplace_back(box)[slowest].start = middle;
+    left.emplace_back(box)[slowest].stop = middle;
+  }
+  return runs;
+}
+
+// `bytes` start with the box's first cell. `exclusive` says that they may be changed and kept.
+Bytes ToArrayCells(const pb::SourcePart& part, const std::string& dtype, const Box& box,
+                   const Bytes& bytes, bool exclusive) {
+  const pb::SourceEncoding& encoding = part.encoding();
+  const CellType type = *CellType::Named(encoding.dtype());
+  const bool in_place = exclusive && std::ranges::is_sorted(encoding.order()) &&
+                        SizeOf(bytes) == box.cell_count() * type.bytes;
+  const Bytes cells =
+      in_place ? bytes : GatherCells(bytes.data(), box, StridesOf(part), type.bytes);
+  if (encoding.big_endian()) SwapBytes(Writable(cells), type.word_bytes);
+  return ConvertCells(cells, encoding, dtype);
+}
+
+Bytes Repeated(std::string_view cell, std::int64_t count) {
+  Bytes cells = Bytes::Allocate(count * cell.size());
+  FillCells(Writable(cells), cell);
+  return cells;
+}
+
+}  // namespace
+
+SourceReader::SourceReader(Runtime& runtime, Archive& archive, SourceStore& store, Sizes sizes,
+                           Counters& counters, SourceFiles::OnRead on_read)
+    : runtime_(runtime),
+      manifests_(runtime, archive, sizes.manifests),
+      files_(store, counters,
+             [this, on_read = std::move(on_read)](std::int64_t bytes, Duration took) {
+               read_bytes_ += static_cast<double>(bytes);
+               on_read(bytes, took);
+             }),
+      zarr_(files_, sizes.manifests.cache_bytes),
+      decoding_(sizes.decoding_bytes),
+      failures_(counters["source_failures"]) {}
+
+std::int64_t SourceReader::LikelyBytes(const Layout& layout) const {
+  const double share = std::min(read_bytes_ / loaded_bytes_, 1.0);
+  return std::llround(std::ceil(share * static_cast<double>(layout.chunk_bytes())));
+}
+
+std::vector<SourceReader::Cut> SourceReader::CutsOf(const AttachedArray& array,
+                                                    const ChunkKey& chunk,
+                                                    std::span<const Manifests::Part> parts) {
+  const int axis = array.source->axis();
+  std::vector<Cut> cuts;
+  Box rest = array.layout->BoxOf(chunk);
+  for (const Manifests::Part& part : parts) {
+    Box box = rest;
+    box[axis] = {std::max({rest[axis].start, part->first(), part->start()}) - part->start(),
+                 rest[axis].stop - part->start()};
+    for (int dim = 0; dim < box.rank(); ++dim)
+      box[dim].stop = std::min(box[dim].stop, part->shape(dim));
+    if (box.cell_count() == 0) continue;
+    rest[axis].start = part->start() + box[axis].stop;  // So no two cuts overlap.
+    if (part->has_plain()) {
+      for (const Box& run : DenseRuns(*part, box)) cuts.push_back({part, run});
+      continue;
+    }
+    const std::size_t first = cuts.size();
+    cuts.push_back({part, box});
+    for (int dim = 0; dim < box.rank(); ++dim) {
+      const std::int64_t length = part->encoding().chunks(dim);
+      for (std::size_t i = first; i < cuts.size(); ++i) {
+        Cut tail = cuts[i];
+        cuts[i].place[dim] = tail.box[dim].start / length;
+        tail.box[dim].start = (cuts[i].place[dim] + 1) * length;
+        if (tail.box[dim].count() == 0) continue;
+        cuts[i].box[dim].stop = tail.box[dim].start;
+        cuts.push_back(std::move(tail));
+      }
+    }
+  }
+  return cuts;
+}
+
+Task<Result<Bytes>> SourceReader::Load(AttachedArray array, ChunkKey chunk) {
+  const auto layout = array.layout;
+  const int axis = array.source->axis();
+  const Box whole = layout->BoxOf(chunk);
+  const auto parts = co_await manifests_.Find(array, whole[axis]);
+  UPWELL_CO_TRY(parts);
+  const std::vector<Cut> cuts = CutsOf(array, chunk, *parts);
+  std::int64_t largest_bytes = 1;
+  for (const Cut& cut : cuts)
+    largest_bytes = std::max(largest_bytes, BytesBehind(*cut.part, cut.box));
+  const std::int64_t reserved_bytes = std::max(2 * layout->chunk_bytes(), kMiB);
+  Semaphore::Permit memory;
+  if (largest_bytes > reserved_bytes)
+    memory = co_await decoding_.Acquire(kCopiesWhileDecoding * largest_bytes);
+
+  std::vector<std::pair<Box, Bytes>> layers;
+  const auto width = std::clamp<std::int64_t>(reserved_bytes / largest_bytes, 1, kMaxReadsAtOnce);
+  const Status status = co_await ForEach(cuts.size(), width, [&](std::size_t i) -> Task<Status> {
+    auto cells =
+        co_await (cuts[i].part->has_plain() ? ReadPlain(array, cuts[i]) : Read(array, cuts[i]));
+    UPWELL_CO_TRY(cells);
+    if (cells->empty()) co_return Status();
+    Range& indices = layers.emplace_back(cuts[i].box, *std::move(cells)).first[axis];
+    indices = {indices.start + cuts[i].part->start(), indices.stop + cuts[i].part->start()};
+    co_return Status();
+  });
+  if (!status.ok()) ++failures_;
+  UPWELL_CO_TRY(status);
+  if (layers.empty()) co_return Bytes();
+  loaded_bytes_ += static_cast<double>(layout->chunk_bytes()) - loaded_bytes_ / kLoadsRemembered;
+  read_bytes_ -= read_bytes_ / kLoadsRemembered;
+  if (layers.front().first == whole) co_return layers.front().second;
+  co_return co_await Compute(runtime_, layout->chunk_bytes(), [=, layers = std::move(layers)] {
+    Bytes image = Repeated(layout->fill_value, whole.cell_count());
+    for (const auto& [box, cells] : layers)
+      CopyCells(box, box, cells.data(), whole, image.mutable_data(), layout->cell_bytes());
+    return image;
+  });
+}
+
+Task<Result<Bytes>> SourceReader::ReadPlain(const AttachedArray& array, const Cut& cut) {
+  const pb::SourcePart& part = *cut.part;
+  std::int64_t offset = part.plain().offset();
+  for (int dim = 0; dim < cut.box.rank(); ++dim)
+    offset += cut.box[dim].start * part.plain().stride_bytes(dim);
+  const auto bytes =
+      co_await files_.ReadPinned(part.path(), part.pin(), offset, SpanBytes(part, cut.box));
+  UPWELL_CO_TRY(bytes);
+  co_return co_await Compute(
+      runtime_, cut.box.cell_count() * array.layout->cell_bytes(), [array, cut, bytes = *bytes] {
+        return ToArrayCells(*cut.part, array.source->dtype(), cut.box, bytes, /*exclusive=*/false);
+      });
+}
+
+Task<Result<Bytes>> SourceReader::Read(const AttachedArray& array, const Cut& cut) {
+  const pb::SourceEncoding& encoding = cut.part->encoding();
+  const std::int64_t size_bytes = BytesBehind(*cut.part, cut.box);
+  std::int64_t skipped_codecs = 0;
+  auto fetched = co_await Fetch(cut, size_bytes, skipped_codecs);
+  UPWELL_CO_TRY(fetched);
+  if (!fetched->bytes) {
+    if (encoding.fill_value().empty()) co_return Bytes();
+    const Bytes cell =
+        ConvertCells(Bytes::Copy(encoding.fill_value()), encoding, array.source->dtype());
+    if (cell.text() == array.layout->fill_value) co_return Bytes();
+    co_return co_await Compute(runtime_, size_bytes, [cell, count = cut.box.cell_count()] {
+      return Repeated(cell.text(), count);
+    });
+  }
+  const auto decode = [=, chunk = *std::move(fetched)]() -> Result<Bytes> {
+    const pb::SourcePart& part = *cut.part;
+    const auto bytes = UndoCodecs(part.encoding(), skipped_codecs, *chunk.bytes, size_bytes);
+    if (!bytes.ok()) return SourceDamaged(chunk.path, bytes.status().message());
+    const Coords strides = StridesOf(part);
+    std::int64_t offset = 0;
+    for (int dim = 0; dim < cut.box.rank(); ++dim)
+      offset += cut.box[dim].start % part.encoding().chunks(dim) * strides[dim];
+    // Neither a buffer for reading, of which there are few, nor the rest of a chunk may be kept.
+    const bool exclusive = offset == 0 && bytes->data() != chunk.bytes->data();
+    return ToArrayCells(part, array.source->dtype(), cut.box,
+                        bytes->Slice(offset, size_bytes - offset), exclusive);
+  };
+  co_return co_await Compute(runtime_, kDecodingEffort * size_bytes, decode);
+}
+
+Task<Result<ZarrReader::Chunk>> SourceReader::Fetch(const Cut& cut, std::int64_t size_bytes,
+                                                    std::int64_t& skipped_codecs) {
+  const pb::SourcePart& part = *cut.part;
+  const std::int64_t most_bytes = MostEncodedBytes(size_bytes);
+  if (part.has_zarr()) co_return co_await zarr_.Fetch(cut.part, cut.place, most_bytes);
+  const Coords grid = GridOf(part.shape(), part.encoding().chunks());
+  std::int64_t number = 0;
+  for (int dim = 0; dim < part.shape_size(); ++dim) number = number * grid[dim] + cut.place[dim];
+  const pb::SourcePart::Listed& listed = part.listed();
+  const int row = static_cast<int>(number);
+  if (listed.sizes(row) == 0) co_return ZarrReader::Chunk{part.path()};
+  if (listed.sizes(row) > most_bytes)
+    co_return SourceOversized(part.path(), listed.sizes(row), most_bytes);
+  if (!listed.skipped_codecs().empty()) skipped_codecs = listed.skipped_codecs(row);
+  auto bytes =
+      co_await files_.ReadPinned(part.path(), part.pin(), listed.offsets(row), listed.sizes(row));
+  UPWELL_CO_TRY(bytes);
+  co_return ZarrReader::Chunk{part.path(), *std::move(bytes)};
+}
+
+}  // namespace upwell

@@ -1,0 +1,59 @@
+// Builds a chunk's image from the source's own chunks that overlap it.
+#pragma once
+
+#include "base/semaphore.h"
+#include "tiers/source/manifests.h"
+#include "tiers/source/zarr_reader.h"
+
+namespace upwell {
+
+class SourceReader {
+ public:
+  struct Sizes {
+    Manifests::Sizes manifests;
+    // For decoding source chunks that are larger than the array's, which no load has reserved.
+    std::int64_t decoding_bytes = 0;
+  };
+
+  SourceReader(Runtime& runtime, Archive& archive, SourceStore& store, Sizes sizes,
+               Counters& counters, SourceFiles::OnRead on_read);
+
+  // The cells as they were when they were attached, or else a failure: kDataLoss if a file has
+  // changed, has gone or is damaged. Empty if the chunk is all fill.
+  Task<Result<Bytes>> Load(AttachedArray array, ChunkKey chunk);
+
+  // About how much a `Load` reads, by what recent ones have.
+  std::int64_t LikelyBytes(const Layout& layout) const;
+
+  Manifests& manifests() { return manifests_; }
+  // What it remembers of the source, so that the next loads look at the files again.
+  void DropCaches() { zarr_.DropIndexes(); }
+
+ private:
+  // The cells of one part that one read gives.
+  struct Cut {
+    Manifests::Part part;
+    Box box;         // In the part's own indices.
+    Coords place{};  // Of its chunk, unless the cells are plain.
+  };
+
+  static std::vector<Cut> CutsOf(const AttachedArray& array, const ChunkKey& chunk,
+                                 std::span<const Manifests::Part> parts);
+  // The cut's cells, in the array's type and C order. Empty if they are the array's fill.
+  Task<Result<Bytes>> Read(const AttachedArray& array, const Cut& cut);
+  Task<Result<Bytes>> ReadPlain(const AttachedArray& array, const Cut& cut);
+  Task<Result<ZarrReader::Chunk>> Fetch(const Cut& cut, std::int64_t size_bytes,
+                                        std::int64_t& skipped_codecs);
+
+  Runtime& runtime_;
+  Manifests manifests_;
+  SourceFiles files_;
+  ZarrReader zarr_;
+  Semaphore decoding_;
+  // Recent loads, in bytes of the source and of images.
+  double read_bytes_ = 1;
+  double loaded_bytes_ = 1;
+  std::int64_t& failures_;
+};
+
+}  // namespace upwell

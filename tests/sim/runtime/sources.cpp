@@ -1,0 +1,84 @@
+#include "sim/runtime/sources.h"
+
+#include <algorithm>
+
+namespace upwell::sim {
+
+// A file system's stamps are odd, so that none passes for a whole second.
+std::int64_t SimSources::Stamp(const std::string& path) const {
+  return IsBucket(path) ? Duration(std::chrono::floor<std::chrono::seconds>(now())).count()
+                        : now().count() | 1;
+}
+
+void SimSources::TouchFolderOf(const std::string& path) {
+  bool is_new = !IsBucket(path);
+  for (std::string folder = path; is_new && folder.rfind('/') != 0;) {
+    folder.resize(folder.rfind('/'));
+    is_new = !files_.contains(folder);
+    SourceStat& stat = files_[folder].stat;
+    if (is_new) stat.entry = {folder, SourceEntry::Kind::kFolder, 0, fmt::to_string(++pins_made_)};
+    stat.changed_ns = Stamp(folder);
+  }
+}
+
+void SimSources::Put(const std::string& path, std::string bytes) {
+  if (!files_.contains(path)) TouchFolderOf(path);
+  const SourceEntry entry{path, SourceEntry::Kind::kFile, std::ssize(bytes),
+                          fmt::to_string(++pins_made_)};
+  files_[path] = {{entry, Stamp(path)}, std::move(bytes)};
+}
+
+void SimSources::Remove(const std::string& path) {
+  if (files_.erase(path) > 0) TouchFolderOf(path);
+}
+
+SimSources::File SimSources::Find(const std::string& path) const {
+  const auto found = files_.find(path);
+  File file = mounted && found != files_.end() ? found->second : File{{{path}}};
+  file.stat.seen_ns = Stamp(path);
+  return file;
+}
+
+Task<Result<std::vector<SourceStat>>> SimSources::Stat(std::vector<std::string> paths) {
+  return Call([this, paths]() -> Result<std::vector<SourceStat>> {
+    std::vector<SourceStat> stats;
+    stats.reserve(paths.size());
+    for (const std::string& path : paths) stats.push_back(Find(path).stat);
+    return stats;
+  });
+}
+
+Task<Result<SourceBytes>> SimSources::Read(std::string path, std::int64_t offset,
+                                           std::int64_t size) {
+  return Call([this, path, offset, size]() -> Result<SourceBytes> {
+    const File file = Find(path);
+    const std::int64_t end = std::ssize(file.bytes);
+    const auto start = std::clamp<std::int64_t>(offset < 0 ? end - size : offset, 0, end);
+    ++reads;
+    return SourceBytes{file.stat, Bytes::Copy(std::string_view(file.bytes).substr(start, size))};
+  });
+}
+
+// Only the Python package lists folders.
+Task<Result<std::vector<SourceEntry>>> SimSources::List(std::string folder, std::size_t /*limit*/) {
+  co_return Error(Code::kIoError, "cannot list {}", folder);
+}
+
+Task<Status> SimSources::Walk(std::string folder, std::vector<std::string> /*samples*/,
+                              VisitFile visit) {
+  const std::string prefix = folder + "/";
+  const auto files = co_await Call([this, prefix]() -> Result<std::vector<SourceStat>> {
+    std::vector<SourceStat> stats;
+    for (auto file = files_.lower_bound(prefix);
+         mounted && file != files_.end() && file->first.starts_with(prefix); ++file) {
+      stats.push_back(file->second.stat);
+    }
+    return stats;
+  });
+  UPWELL_CO_TRY(files);
+  for (const SourceStat& file : *files)
+    visit(file.entry.name.substr(prefix.size()), file.changed_ns);
+  co_return Status();
+}
+
+}  // namespace upwell::sim

@@ -1,0 +1,45 @@
+// Other people's files, in a simulated file system and a simulated bucket.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "runtime/source_store.h"
+#include "sim/runtime/service.h"
+
+namespace upwell::sim {
+
+// Every path is allowed. Those that start with "s3://" have no folders, and stamps of whole
+// seconds.
+class SimSources final : public SourceStore, public Service {
+ public:
+  explicit SimSources(World& world) : Service(world, "sources") {}
+
+  // These two are what the files' owner does.
+  void Put(const std::string& path, std::string bytes);
+  void Remove(const std::string& path);
+
+  Task<Result<std::vector<SourceStat>>> Stat(std::vector<std::string> paths) override;
+  Task<Result<SourceBytes>> Read(std::string path, std::int64_t offset, std::int64_t size) override;
+  Task<Result<std::vector<SourceEntry>>> List(std::string folder, std::size_t limit) override;
+  bool IsBucket(const std::string& path) const override { return path.starts_with("s3://"); }
+  Task<Status> Walk(std::string folder, std::vector<std::string> samples, VisitFile visit) override;
+
+  bool mounted = true;  // Otherwise every path is missing.
+  std::int64_t reads = 0;
+
+ private:
+  struct File {
+    SourceStat stat;
+    std::string bytes;
+  };
+
+  std::int64_t Stamp(const std::string& path) const;
+  void TouchFolderOf(const std::string& path);
+  File Find(const std::string& path) const;
+
+  std::map<std::string, File> files_;  // With the folders.
+  std::int64_t pins_made_ = 0;
+};
+
+}  // namespace upwell::sim
