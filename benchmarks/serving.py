@@ -28,7 +28,7 @@ import upwell
 
 SIZES = {  # Shape and chunks, of float32.
     "small": ((64, 180, 360), (1, 90, 90)),
-    "large": ((64, 2048, 2048), (1, 1024, 1024)),
+    "large": ((16, 2048, 2048), (1, 1024, 1024)),
 }
 NGINX = """daemon off; worker_processes {workers}; pid nginx.pid; user {user}; events {{}}
 http {{ access_log off; sendfile on; keepalive_requests 1000000;
