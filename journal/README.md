@@ -47,6 +47,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [Python indexing: two paths, and shapes that grow](python-indexing.md)
 - [Values through xarray: one encoder, and what counts as missing](xarray-values.md)
 - [Joining files without changing a value](file-series.md)
+- [Serving other tools: the libraries, and clients that hide failures](serving.md)
 - [Which allocator the node uses](allocator.md)
 - [Holding resident memory to the cap](resident-memory.md)
 

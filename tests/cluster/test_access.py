@@ -78,6 +78,14 @@ def test_rights_go_by_group(cluster):
             handle[:]
 
 
+def test_weights_that_cannot_be_read_at_the_same_version_are_refused(cluster):
+    bo = cluster.connect(credentials=add(cluster, "bo", "--read=forecast", "--read=scratch"))
+    cells, weights = bo["forecast/sst"], bo["scratch/bo/notes"]
+    with pytest.raises(upwell.PermissionDenied, match="a group that holds both"):
+        cells.reduce("sum", weights=weights)
+    assert cells.reduce("sum", weights=weights[...]) == cells.reduce("sum", weights=cells) == 800
+
+
 def test_a_revocation_holds_on_open_connections_and_after_a_restart(cluster):
     directory = add(cluster, "ana", "--write", "forecast", "--priority", "high")
     other = add(cluster, "bo")

@@ -72,9 +72,16 @@ class Server:
     def gdal(self, path, target, **variables):
         """Copies a 2-d array to a file of raw cells."""
         source = f'ZARR:"/vsicurl/{self.url}{path}"'
-        header = f"Authorization: Bearer {self.token}"
+        netrc = target.with_name("netrc")
+        netrc.write_text(f"machine 127.0.0.1 login me password {self.token}\n")
         words = ["gdal_translate", "-q", "-of", "ENVI", source, target]
-        return tool(*words, check=False, GDAL_HTTP_HEADERS=header, **variables)
+        # It looks for a coordinate x as far up as http://x/. As its proxy, the server gets those.
+        variables |= {
+            "GDAL_HTTP_PROXY": self.url,
+            "no_proxy": "127.0.0.1",
+            "GDAL_HTTP_NETRC_FILE": str(netrc),
+        }
+        return tool(*words, check=False, **variables)
 
 
 @contextlib.contextmanager
