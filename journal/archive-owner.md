@@ -62,10 +62,11 @@ were only in the copy, and the original then passed again. Reads gave `DataLoss`
 
 The log accepts a pulse only if one listing showed it beside the last, so the pulses form one chain. A node asks for a pulse with a
 record, so that a root does not wait 2 s, and one pulse serves all who asked. A put is now two requests. Its confirmation is three more
-on S3 and two in a directory, and runs after the shard has given up its turn and its memory.
+on S3 and one in a directory, and runs after the shard has given up its turn and its memory.
 
 The simulator's new fault found one more hole at once. A listing from another cluster's bucket, between two good checks, gave the
 collector names to remove, and a removal then reached that bucket. On S3 an object is now removed only after it is seen beside the pulse.
+Three seeds in 6,000 then had a backup call the archive damaged on the word of such a listing, so every listing now has its probe.
 
 ## What is left
 

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/status.h"
 #include "base/task.h"
 #include "upwell/result.h"
 
@@ -19,9 +18,8 @@ struct ObjectEntry {
   std::int64_t size_bytes = 0;
 };
 
-// `HoldsBeside` may briefly store a probe, named for the object with this and more after it. Anyone
-// may remove one that is left over.
-inline constexpr std::string_view kProbeMark = ".probe-";
+// `ListBeside` briefly stores a probe, whose name has this in it. Anyone may remove one.
+inline constexpr std::string_view kProbeMark = "probe-";
 
 // Names are made by Upwell, from [a-z0-9./-], and one name is never given two contents. Calls may
 // overlap, may take any time, and may still happen when cancelled. Failures are kNotFound,
@@ -50,14 +48,12 @@ class Archive {
   // Succeeds if the object is missing.
   virtual Task<Status> Remove(std::string name) = 0;
 
-  // Whether one and the same place holds both objects. Fails if the place that it
-  // sees lacks `anchor`, which must be empty. An archive that cannot be pinned must override this,
-  // since each of its requests may reach another place.
-  virtual Task<Result<bool>> HoldsBeside(std::string anchor, std::string name) {
-    UPWELL_CO_TRY(co_await Get(std::move(anchor), 0, 1));
-    const Result<Bytes> start = co_await Get(std::move(name), 0, 1);
-    if (start.ok() || start.code() == Code::kNotFound) co_return start.ok();
-    co_return start.status();
+  // For an archive that cannot be pinned, whose every request may reach another place. Lists the
+  // objects whose names begin with `start`, in a place that holds `anchor`, which must be empty.
+  // Only the end of a listing of over a thousand objects is sure to come from there.
+  virtual Task<Result<std::vector<ObjectEntry>>> ListBeside(std::string /*anchor*/,
+                                                            std::string /*start*/) {
+    co_return Status(Code::kIoError, "this archive is to be pinned instead");
   }
 };
 

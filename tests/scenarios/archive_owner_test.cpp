@@ -4,6 +4,7 @@
 
 #include "client/admin.h"
 #include "node/archive/markers.h"
+#include "recovery/backup.h"
 #include "recovery/recovery.h"
 #include "scenarios/scenario.h"
 
@@ -121,6 +122,16 @@ TEST_P(Swap, ForSomeOfTheRequestsLosesNothing) {
   }
   archive.stand_in.reset();
   EXPECT_EQ(scenario.Finish(), "");
+}
+
+TEST_P(Swap, ForSomeOfTheRequestsDoesNotMakeABackupCallTheArchiveDamaged) {
+  archive.stand_in = Prepare();
+  archive.stand_in_share = 0.2;
+  for (int round = 0; round < 20; ++round) {
+    SimArchive destination(scenario.world);
+    EXPECT_NE(scenario.world.Run(BackUp(scenario.testbed.client, destination)).code(),
+              Code::kDataLoss);
+  }
 }
 
 // Such a copy is as good as the original. The cluster must keep to one of them.

@@ -109,18 +109,20 @@ class S3Archive final : public Archive {
   }
 
   // Only one request can vouch for one bucket. A copy of the anchor comes to be only where that is,
-  // and a listing then shows the copy and the object together.
-  Task<Result<bool>> HoldsBeside(std::string anchor, std::string name) override {
-    const std::string probe = fmt::format("{}{}{:016x}", name, kProbeMark, runtime_.Random());
+  // and a listing then shows it with the objects. Its name sorts among the last, beside the holds.
+  Task<Result<std::vector<ObjectEntry>>> ListBeside(std::string anchor,
+                                                    std::string start) override {
+    const std::string probe = fmt::format("{}{}{:016x}", start, kProbeMark, runtime_.Random());
     UPWELL_CO_TRY(
         co_await Send({.method = "PUT", .key = prefix_ + probe, .copy_of = prefix_ + anchor}));
-    const auto listed = co_await List(name);
+    auto listed = co_await List(start);
     std::ignore = co_await Remove(probe);
     UPWELL_CO_TRY(listed);
-    if (std::ranges::count(*listed, probe, &ObjectEntry::name) == 0) {
+    if (std::erase_if(*listed, [&](const ObjectEntry& entry) { return entry.name == probe; }) ==
+        0) {
       co_return Error(Code::kNotFound, "s3://{} showed another bucket", bucket_->name());
     }
-    co_return std::ranges::count(*listed, name, &ObjectEntry::name) > 0;
+    co_return listed;
   }
 
  private:

@@ -77,9 +77,10 @@ class ThrottledArchive final : public Archive {
     co_return co_await archive_->Remove(std::move(name));
   }
 
-  Task<Result<bool>> HoldsBeside(std::string anchor, std::string name) override {
+  Task<Result<std::vector<ObjectEntry>>> ListBeside(std::string anchor,
+                                                    std::string start) override {
     co_await Sleep(latency_);
-    co_return co_await archive_->HoldsBeside(std::move(anchor), std::move(name));
+    co_return co_await archive_->ListBeside(std::move(anchor), std::move(start));
   }
 
  private:

@@ -64,21 +64,36 @@ std::shared_ptr<const GuardedArchive::Uploads> GuardedArchive::BeginUploads(std:
 
 Task<Result<bool>> GuardedArchive::Holds(std::vector<std::string> names) {
   if (Sabotaged("trust-the-path")) co_return true;
-  const Result<Pinned> pinned = co_await CheckBefore();
-  UPWELL_CO_TRY(pinned);
+  const Result<Sight> sight = co_await Inspect();
+  if (!sight.ok()) co_return Away(sight.status());
   bool all = true;
   UPWELL_CO_TRY(co_await ForEach(names.size(), kProbesAtOnce, [&](std::size_t i) -> Task<Status> {
-    const LogState& state = log_.state();
-    const std::uint64_t id = state.found.cluster_id();
-    const Result<bool> held = co_await pinned->archive->HoldsBeside(
-        state.pulse == Version{} ? MarkerName(id)
-                                 : PulseName(id, {state.pulse, state.found.life()}),
-        names[i]);
-    if (!held.ok()) co_return Away(held.status());
-    all &= *held;
-    co_return Status();
+    const Result<bool> held = co_await IsIn(sight->pinned, names[i]);
+    all &= held.ok() && *held;
+    co_return held.status();
   }));
   co_return all;
+}
+
+Task<Result<bool>> GuardedArchive::IsIn(Pinned pinned, std::string name) {
+  if (pinned.place == 0) {
+    const auto entries = co_await ListBesidePulse(name);
+    UPWELL_CO_TRY(entries);
+    co_return std::ranges::count(*entries, name, &ObjectEntry::name) > 0;
+  }
+  const Result<Bytes> start = co_await pinned.archive->Get(name, 0, 1);
+  if (start.ok() || start.code() == Code::kNotFound) co_return start.ok();
+  co_return Away(start.status());
+}
+
+Task<Result<std::vector<ObjectEntry>>> GuardedArchive::ListBesidePulse(std::string start) {
+  const LogState& state = log_.state();
+  const std::uint64_t id = state.found.cluster_id();
+  auto entries = co_await store_.ListBeside(
+      state.pulse == Version{} ? MarkerName(id) : PulseName(id, {state.pulse, state.found.life()}),
+      std::move(start));
+  if (!entries.ok()) co_return Away(entries.status());
+  co_return entries;
 }
 
 // One listing shows both pulses, so the log's pulses form a chain that only one place follows.
@@ -126,6 +141,8 @@ Task<Result<Bytes>> GuardedArchive::TimedGet(std::string name, std::int64_t offs
 Task<Result<std::vector<ObjectEntry>>> GuardedArchive::List(std::string folder) {
   const Result<Pinned> pinned = co_await CheckBefore();
   UPWELL_CO_TRY(pinned);
+  if (pinned->place == 0 && !Sabotaged("trust-the-path"))
+    co_return co_await ListBesidePulse(std::move(folder));
   auto entries = co_await pinned->archive->List(std::move(folder));
   UPWELL_CO_TRY(co_await CheckAfter());
   co_return entries;
@@ -135,9 +152,9 @@ Task<Status> GuardedArchive::Remove(std::string name) {
   AssertUnneeded(name);
   const Result<Pinned> pinned = co_await CheckBefore();
   UPWELL_CO_TRY(pinned);
-  // Without a pin, the name may be from a listing of someone else's bucket.
-  if (pinned->place == 0 && !name.starts_with(MarkerName(log_.state().found.cluster_id()))) {
-    const Result<bool> held = co_await Holds({name});
+  // Without a pin, part of a long listing may have come from someone else's bucket.
+  if (pinned->place == 0 && !name.starts_with(kMarkerFolder) && !Sabotaged("trust-the-path")) {
+    const Result<bool> held = co_await IsIn(*pinned, name);
     if (!held.ok() || !*held) co_return held.status();
   }
   const Status removed = co_await pinned->archive->Remove(std::move(name));

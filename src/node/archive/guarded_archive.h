@@ -64,6 +64,8 @@ class GuardedArchive final : public Archive {
   };
 
   Task<Result<Bytes>> TimedGet(std::string name, std::int64_t offset, std::int64_t size);
+  Task<Result<bool>> IsIn(Pinned pinned, std::string name);
+  Task<Result<std::vector<ObjectEntry>>> ListBesidePulse(std::string start);
   Task<Result<Sight>> Inspect();
   Task<Result<Version>> LoggedPulseIn(const Markers& markers, Version earlier_pulse);
   Status Judge(const Markers& markers, std::uint64_t place);

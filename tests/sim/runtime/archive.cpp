@@ -9,6 +9,17 @@ constexpr DurationRange kStall{50ms, 1500ms};
 
 Status ReadOnly() { return Error(Code::kIoError, "the simulated archive is read-only"); }
 
+std::vector<ObjectEntry> Listing(const std::map<std::string, std::string>& place,
+                                 const std::string& start) {
+  std::vector<ObjectEntry> entries;
+  for (auto object = place.lower_bound(start);
+       object != place.end() && object->first.starts_with(start); ++object) {
+    if (object->first.find('/', start.size()) != std::string::npos) continue;
+    entries.push_back({object->first, std::ssize(object->second)});
+  }
+  return entries;
+}
+
 }  // namespace
 
 Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
@@ -45,16 +56,8 @@ Task<Result<Bytes>> SimArchive::Get(std::string name, std::int64_t offset, std::
 }
 
 Task<Result<std::vector<ObjectEntry>>> SimArchive::List(std::string folder) {
-  return Call([this, folder]() -> Result<std::vector<ObjectEntry>> {
-    std::vector<ObjectEntry> entries;
-    const auto& place = shown();
-    for (auto object = place.lower_bound(folder);
-         object != place.end() && object->first.starts_with(folder); ++object) {
-      if (object->first.find('/', folder.size()) != std::string::npos) continue;
-      entries.push_back({object->first, std::ssize(object->second)});
-    }
-    return entries;
-  });
+  return Call(
+      [this, folder]() -> Result<std::vector<ObjectEntry>> { return Listing(shown(), folder); });
 }
 
 Task<Status> SimArchive::Remove(std::string name) {
@@ -65,11 +68,12 @@ Task<Status> SimArchive::Remove(std::string name) {
   });
 }
 
-Task<Result<bool>> SimArchive::HoldsBeside(std::string anchor, std::string name) {
-  return Call([this, anchor, name]() -> Result<bool> {
+Task<Result<std::vector<ObjectEntry>>> SimArchive::ListBeside(std::string anchor,
+                                                              std::string start) {
+  return Call([this, anchor, start]() -> Result<std::vector<ObjectEntry>> {
     const auto& place = shown();
     if (!place.contains(anchor)) return Error(Code::kNotFound, "the archive has no {}", anchor);
-    return place.contains(name);
+    return Listing(place, start);
   });
 }
 

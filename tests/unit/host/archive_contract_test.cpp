@@ -83,12 +83,16 @@ class ArchiveContract : public Contract<Implementation> {
     EXPECT_THAT(this->Do(archive().List("nowhere/")), ElementsAre());
   }
 
-  void FindsAnObjectBesideAnotherAndLeavesNothing() {
+  void ListsBesideAnAnchorUnlessItCanBePinned() {
     this->Do(archive().Put("anchors/1", {}));
+    if (this->Do(archive().Pin()).place != 0) return;
     this->Do(archive().Put("beside/ab", {Bytes::Copy("x")}));
-    EXPECT_TRUE(this->Do(archive().HoldsBeside("anchors/1", "beside/ab")));
-    EXPECT_FALSE(this->Do(archive().HoldsBeside("anchors/1", "beside/a")));
-    EXPECT_FALSE(this->Await(archive().HoldsBeside("anchors/2", "beside/ab")).ok());
+    for (const char* start : {"beside/", "beside/ab"}) {
+      EXPECT_THAT(this->Do(archive().ListBeside("anchors/1", start)),
+                  ElementsAre(FieldsAre("beside/ab", 1)));
+    }
+    EXPECT_THAT(this->Do(archive().ListBeside("anchors/1", "beside/b")), ElementsAre());
+    EXPECT_FALSE(this->Await(archive().ListBeside("anchors/2", "beside/ab")).ok());
     EXPECT_THAT(this->Do(archive().List("beside/")), ElementsAre(FieldsAre("beside/ab", 1)));
   }
 
@@ -110,7 +114,7 @@ TYPED_TEST(ArchiveContract, Holds) {
   this->ReadsAnyRange();
   this->StoresALargeObjectAgainAndAgain();
   this->ListsOneFolderAndRemoves();
-  this->FindsAnObjectBesideAnotherAndLeavesNothing();
+  this->ListsBesideAnAnchorUnlessItCanBePinned();
   this->ListsMoreThanAPage();
 }
 

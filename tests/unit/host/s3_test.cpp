@@ -60,7 +60,7 @@ TEST_F(ScriptedS3, AnObjectInAnotherBucketThanTheProbeCountsForNothing) {
       Serve({{200, "<CopyObjectResult><ETag>e</ETag></CopyObjectResult>", ""},
              {200, "<ListBucketResult><Contents><Key>a</Key></Contents></ListBucketResult>"},
              {204, ""}}));
-  EXPECT_THAT(loop->Run(archive->HoldsBeside("anchor", "a")).status().message(),
+  EXPECT_THAT(loop->Run(archive->ListBeside("anchor", "a")).status().message(),
               HasSubstr("another bucket"));
   EXPECT_THAT(heard[0], HasSubstr("x-amz-copy-source: bucket/anchor\r\n"));
 }
