@@ -19,10 +19,10 @@ LoadQueue::LoadQueue(ChunkTable& chunks, PerCache<std::int64_t> capacity_bytes, 
                       static_cast<std::int64_t>(capacity_bytes.disk * held_share)},
       max_loading_bytes_(capacity_bytes.memory / kLoadingShareOfMemory) {}
 
-void LoadQueue::Want(const Ref<Chunk>& chunk, Tier to, MonotonicTime due, ReaderId reader) {
+void LoadQueue::Want(const Ref<Chunk>& chunk, Tier to, MonotonicTime due, Wanter wanter) {
   if (chunk->In(Tier::kMemory) || chunk->In(to)) return;
   Source& source = chunk->In(Tier::kDisk) ? disk_ : archive_;
-  if (source.wanted.size() < kMaxWanted) source.wanted.push({due, ++serial_, chunk, to, reader});
+  if (source.wanted.size() < kMaxWanted) source.wanted.push({due, ++serial_, chunk, to, wanter});
 }
 
 void LoadQueue::Start(MonotonicTime now, std::vector<Prefetch>& plan) {
@@ -36,12 +36,12 @@ void LoadQueue::Start(MonotonicTime now, std::vector<Prefetch>& plan) {
       } else if (!NeedsLoad(wanted)) {
         continue;
       } else if (chunk.In(Tier::kDisk) != (source == &disk_)) {
-        Want(wanted.chunk, wanted.to, wanted.due, wanted.reader);
+        Want(wanted.chunk, wanted.to, wanted.due, wanted.wanter);
       } else if (wanted.to == Tier::kMemory && HasRoom(Tier::kMemory, chunk)) {
-        Launch(*source, wanted.chunk, Tier::kMemory, wanted.reader, now, plan);
+        Launch(*source, wanted.chunk, Tier::kMemory, wanted.wanter, now, plan);
         chunks_.SetHeld(Tier::kMemory, *wanted.chunk, true);
       } else if (now >= disk_refuses_until_ && HasRoom(Tier::kDisk, chunk)) {
-        Launch(*source, wanted.chunk, Tier::kDisk, wanted.reader, now, plan);
+        Launch(*source, wanted.chunk, Tier::kDisk, wanted.wanter, now, plan);
         chunks_.SetHeld(Tier::kDisk, *wanted.chunk, true);
         if (wanted.to == Tier::kMemory) loads_[chunk.key()].due_in_memory = wanted.due;
       }
@@ -105,13 +105,13 @@ bool LoadQueue::StartSpare(const Ref<Chunk>& chunk, Tier to, MonotonicTime now,
   return true;
 }
 
-void LoadQueue::Launch(Source& source, const Ref<Chunk>& chunk, Tier to, ReaderId reader,
+void LoadQueue::Launch(Source& source, const Ref<Chunk>& chunk, Tier to, Wanter wanter,
                        MonotonicTime now, std::vector<Prefetch>& plan) {
   ++source.loading;
   if (&source == &archive_) last_archive_start_ = now;
   loading_bytes_ += chunk->layout()->chunk_bytes();
-  loads_[chunk->key()] = {chunk, &source, to, reader, now};
-  plan.push_back({chunk->layout(), chunk->key(), to, reader});
+  loads_[chunk->key()] = {chunk, &source, to, wanter, now};
+  plan.push_back({chunk->layout(), chunk->key(), to, wanter});
 }
 
 void LoadQueue::OnEnded(const ChunkKey& key, std::optional<Tier> from, MonotonicTime now) {
@@ -133,7 +133,7 @@ void LoadQueue::OnEnded(const ChunkKey& key, std::optional<Tier> from, Monotonic
       chunk.touched < load.began) {
     disk_refuses_until_ = now + kDiskRefusal;
   }
-  if (load.due_in_memory && from) Want(load.chunk, Tier::kMemory, *load.due_in_memory, load.reader);
+  if (load.due_in_memory && from) Want(load.chunk, Tier::kMemory, *load.due_in_memory, load.wanter);
 }
 
 }  // namespace upwell

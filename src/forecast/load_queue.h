@@ -18,7 +18,7 @@ class LoadQueue {
   LoadQueue(ChunkTable& chunks, PerCache<std::int64_t> capacity_bytes, double held_share);
 
   // Dropped if the queue is full, or if the chunk loses its claims before the load starts.
-  void Want(const Ref<Chunk>& chunk, Tier to, MonotonicTime due, ReaderId reader);
+  void Want(const Ref<Chunk>& chunk, Tier to, MonotonicTime due, Wanter wanter);
 
   void Start(MonotonicTime now, std::vector<Prefetch>& plan);
   MonotonicTime NextStart() const;
@@ -46,7 +46,7 @@ class LoadQueue {
     std::uint64_t serial = 0;
     Ref<Chunk> chunk;
     Tier to = Tier::kMemory;
-    ReaderId reader{};
+    Wanter wanter{};
     bool operator<(const Wanted& other) const {
       return std::tie(to, due, serial) > std::tie(other.to, other.due, other.serial);
     }
@@ -64,7 +64,7 @@ class LoadQueue {
     Ref<Chunk> chunk;
     Source* source = nullptr;
     Tier to = Tier::kMemory;
-    ReaderId reader{};
+    Wanter wanter{};
     MonotonicTime began{};
     bool spare = false;
     std::optional<MonotonicTime> due_in_memory = {};  // Wanted there while on its way to disk.
@@ -74,7 +74,7 @@ class LoadQueue {
   bool NeedsLoad(const Wanted& wanted) const;
   bool HasRoom(Tier cache, const Chunk& chunk) const;
   MonotonicTime StartTime(const Source& source) const;
-  void Launch(Source& source, const Ref<Chunk>& chunk, Tier to, ReaderId reader, MonotonicTime now,
+  void Launch(Source& source, const Ref<Chunk>& chunk, Tier to, Wanter wanter, MonotonicTime now,
               std::vector<Prefetch>& plan);
 
   ChunkTable& chunks_;

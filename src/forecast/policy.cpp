@@ -75,7 +75,7 @@ void Policy::OnHint(const std::shared_ptr<const Layout>& layout, ReaderId reader
   if (s.off) return;
   const StreamId id{layout->array, Raw(reader)};
   if (std::optional<Forecast> forecast = DecodeHint(hint, layout->rank)) {
-    s.streams.Follow(id, layout, std::move(*forecast), now);
+    s.streams.Follow(id, layout, std::move(*forecast), reader, now);
   } else {
     s.streams.Forget(id);
   }
@@ -99,7 +99,8 @@ void Policy::OnRead(const std::shared_ptr<const Layout>& layout, const ChunkKey&
     }
     if (auto sweep =
             later_request ? std::nullopt : s.crowds.OnRead(*layout, key, reader, foreseen, now)) {
-      s.streams.Follow({key.array, sweep->number, true}, layout, std::move(sweep->forecast), now);
+      s.streams.Follow({key.array, sweep->number, true}, layout, std::move(sweep->forecast), reader,
+                       now);
     }
   }
   chunk->touched = now;

@@ -15,11 +15,17 @@
 
 namespace upwell {
 
+// Whose work a prefetch is.
+struct Wanter {
+  ReaderId reader{};   // Zero for a copy that only uses spare bandwidth.
+  bool crowd = false;  // Then `reader` is the one that last moved the crowd on, and may have left.
+};
+
 struct Prefetch {
   std::shared_ptr<const Layout> layout;
   ChunkKey chunk;
   Tier to = Tier::kMemory;  // Memory or disk.
-  ReaderId reader{};        // Whose forecast wanted it. Zero if it is for no reader in particular.
+  Wanter wanter = {};
 };
 
 // Reads no clock and does no I/O, so that a simulator can run it. Its memory is bounded, whatever

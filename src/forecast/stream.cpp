@@ -23,7 +23,7 @@ constexpr Duration kGraceWithoutPace = 10s;
 
 }  // namespace
 
-void ReaderStream::Hear(Forecast forecast, MonotonicTime now) {
+void ReaderStream::Hear(Forecast forecast, Wanter wanter, MonotonicTime now) {
   if (forecast.pattern != forecast_.pattern || forecast.next < forecast_.next ||
       forecast.end < claimed_until_) {
     ReleaseAll();
@@ -31,6 +31,7 @@ void ReaderStream::Hear(Forecast forecast, MonotonicTime now) {
   }
   foresaw_ = forecast.evidence > forecast_.evidence || forecast.basis == Basis::kDeclared;
   forecast_ = std::move(forecast);
+  wanter_ = wanter;
   heard_ = contact_ = now;
   const std::int64_t oldest = std::max<std::int64_t>(forecast_.next - forecast_.stragglers, 0);
   while (!claims_.empty() && claims_.front().last < oldest) ReleaseFirst();
@@ -91,7 +92,7 @@ MonotonicTime ReaderStream::RequestLoads(LoadQueue& queue, MonotonicTime now) {
     const Claim& claim = claims_[requested_.memory];
     const std::int64_t reach = claim.chunk->cached() ? reach_.load : reach_.fetch;
     if (ReadsUntil(claim) > reach || !is_time(claim, queue.Lead(Tier::kDisk))) break;
-    queue.Want(claim.chunk, Tier::kMemory, Expected(claim), reader_);
+    queue.Want(claim.chunk, Tier::kMemory, Expected(claim), wanter_);
   }
   requested_.disk = std::max(requested_.disk, requested_.memory);
   for (; requested_.disk < claims_within(reach_.total_bytes); ++requested_.disk) {
@@ -100,7 +101,7 @@ MonotonicTime ReaderStream::RequestLoads(LoadQueue& queue, MonotonicTime now) {
     const bool urgent = reads <= reach_.fetch && is_time(claim, archive_lead);
     if (!urgent && !(reads <= reach_.stage && is_time(claim, queue.StagingLead()))) break;
     const Tier to = urgent && requested_.disk < for_memory ? Tier::kMemory : Tier::kDisk;
-    if (!claim.chunk->cached()) queue.Want(claim.chunk, to, Expected(claim), reader_);
+    if (!claim.chunk->cached()) queue.Want(claim.chunk, to, Expected(claim), wanter_);
   }
   return wake;
 }
@@ -109,7 +110,7 @@ void ReaderStream::RequestEagerly(LoadQueue& queue, MonotonicTime now) {
   for (; requested_.memory < claims_.size(); ++requested_.memory) {
     const Claim& claim = claims_[requested_.memory];
     if (ReadsUntil(claim) > reach_.load) break;
-    queue.Want(claim.chunk, Tier::kMemory, now, reader_);
+    queue.Want(claim.chunk, Tier::kMemory, now, wanter_);
   }
 }
 

@@ -26,15 +26,14 @@ class ReaderStream {
  public:
   using Owns = std::function<bool(const Layout&, const ChunkKey&)>;
 
-  // `reader` is zero for a crowd's sweep.
-  ReaderStream(ChunkTable& chunks, std::shared_ptr<const Layout> layout, ReaderId reader)
-      : chunks_(chunks), layout_(std::move(layout)), reader_(reader) {}
+  ReaderStream(ChunkTable& chunks, std::shared_ptr<const Layout> layout)
+      : chunks_(chunks), layout_(std::move(layout)) {}
   ReaderStream(const ReaderStream&) = delete;
   ReaderStream& operator=(const ReaderStream&) = delete;
   ~ReaderStream() { ReleaseAll(); }
 
   // Takes the latest forecast, and gives up the claims that are past or no longer part of it.
-  void Hear(Forecast forecast, MonotonicTime now);
+  void Hear(Forecast forecast, Wanter wanter, MonotonicTime now);
   // Claims the owned chunks of further reads, up to `max_claims` in all. Its work is bounded.
   void Extend(Reach reach, const Owns& owns, std::int64_t max_claims);
   // Asks for the loads that cannot wait until the reader is next heard. Returns when to call again.
@@ -75,7 +74,7 @@ class ReaderStream {
 
   ChunkTable& chunks_;
   std::shared_ptr<const Layout> layout_;
-  ReaderId reader_;
+  Wanter wanter_;
   Forecast forecast_;
   bool foresaw_ = false;
   std::int64_t period_ = 0;

@@ -57,12 +57,11 @@ Streams::Streams(ChunkTable& chunks, ReaderStream::Owns owns, std::int64_t memor
       spare_claims_(max_streams_ * kClaimsPerStream) {}
 
 void Streams::Follow(StreamId id, const std::shared_ptr<const Layout>& layout, Forecast forecast,
-                     MonotonicTime now) {
+                     ReaderId from, MonotonicTime now) {
   if (std::ssize(streams_) >= max_streams_ && !streams_.contains(id)) {
     Forget(alarms_.begin()->second);
   }
-  const auto [entry, is_new] =
-      streams_.try_emplace(id, chunks_, layout, ReaderId{id.crowd ? 0 : id.number});
+  const auto [entry, is_new] = streams_.try_emplace(id, chunks_, layout);
   Followed& followed = entry->second;
   if (is_new) SetAlarm(id, followed, now);
   ReaderStream& stream = followed.stream;
@@ -76,7 +75,7 @@ void Streams::Follow(StreamId id, const std::shared_ptr<const Layout>& layout, F
     Score(followed, old.evidence + 1);
   }
   spare_claims_ += stream.claim_count();
-  stream.Hear(std::move(forecast), now);
+  stream.Hear(std::move(forecast), {from, id.crowd}, now);
   spare_claims_ -= stream.claim_count();
   if (!std::exchange(followed.heard, true)) heard_.push_back(id);
 }

@@ -31,7 +31,7 @@ class Streams {
 
   // Does the least that it can, since a reader is waiting. `Advance` does the rest.
   void Follow(StreamId id, const std::shared_ptr<const Layout>& layout, Forecast forecast,
-              MonotonicTime now);
+              ReaderId from, MonotonicTime now);
   void Forget(StreamId id);
   const ReaderStream* Find(StreamId id) const;
 
@@ -43,8 +43,8 @@ class Streams {
 
  private:
   struct Followed {
-    Followed(ChunkTable& chunks, const std::shared_ptr<const Layout>& layout, ReaderId reader)
-        : stream(chunks, layout, reader) {}
+    Followed(ChunkTable& chunks, const std::shared_ptr<const Layout>& layout)
+        : stream(chunks, layout) {}
     ReaderStream stream;
     MonotonicTime alarm{};
     bool heard = false;    // Since it was last advanced.

@@ -48,19 +48,22 @@ bool Prefetcher::IsOutranked(Rank rank) const {
 // The policy has only so many loads under way, so one that queued would keep a more urgent
 // reader's from starting.
 Task<> Prefetcher::Carry(Prefetch prefetch) {
-  Requester requester = RequesterOf(prefetch.reader);
+  Requester requester = RequesterOf(prefetch.wanter.reader);
   requester.guess = true;
   last_prefetch_[requester.rank] = Now();
   const auto abandoned = [&] {
-    return requester.client != Requester::kOverdue && has_left_(requester);
+    return !prefetch.wanter.crowd && requester.client != Requester::kOverdue &&
+           has_left_(requester);
   };
+  // Nobody asks again for a spare copy that failed, and they leave the policy room for other loads.
+  const Rank claim = prefetch.wanter.reader == ReaderId{} ? Rank::kNormal : requester.rank;
   std::optional<Tier> from;
   Scope load;
-  load.Spawn(Into(OnBehalfOf(requester, loader_(prefetch, !IsOutranked(requester.rank))), from));
+  load.Spawn(Into(OnBehalfOf(requester, loader_(prefetch, !IsOutranked(claim))), from));
   while (load.size() > 0 && !abandoned()) co_await load.Join(Now() + kDeparturePoll);
   if (load.size() > 0) {
     load.Cancel();
-    policy_.OnHint(prefetch.layout, prefetch.reader, {}, Now());
+    policy_.OnHint(prefetch.layout, prefetch.wanter.reader, {}, Now());
   }
   policy_.OnPrefetched(prefetch.chunk, from, Now());
   Poke();
