@@ -10,21 +10,22 @@
 namespace upwell {
 namespace {
 
-constexpr int kMemory = 8;  // In reads.
 constexpr double kLeastDepth = 1.0 / 8;
 constexpr double kMaxDepth = 256;
-constexpr double kMaxDepthStep = 0.5;
-constexpr double kIdleDepthFactor = 1.035;
+// The depth grows by this share in each latency without a queue, and shrinks up to twice as fast.
+constexpr double kDepthGain = 0.15;
+constexpr double kLeastRoom = -2;
+constexpr double kAimedShareOfTolerated = 0.3;
+constexpr double kAimOverJitter = 1.2;
 // Loads that are due may exceed the depth by this much. All nodes may do so at once, and a job's
 // first read then waits behind them all.
 constexpr std::int64_t kBurstBytes = 2 * kMiB;
 constexpr std::int64_t kMaxBurst = 16;
-constexpr double kUnqueuedDelay = 1.1;
 constexpr double kToleratedDelay = 1.4;
 // A node whose every read has queued takes the queue for latency, and must not add 40% of that.
 constexpr Duration kToleratedQueue = 8ms;
 constexpr Duration kToleratedTimePerByte = 2ns;
-constexpr int kLongMemory = 32;
+constexpr int kMemory = 32;  // In reads.
 // A read this quick came from a cache, or from an archive with no queue. It says nothing of how
 // long the others should take.
 constexpr Duration kCachedLatency = 2ms;
@@ -54,23 +55,16 @@ void ArchiveGauge::OnRead(std::int64_t bytes, Duration took, int loading, Monoto
       std::min(kToleratedDelay,
                1 + Seconds(kToleratedQueue + bytes * kToleratedTimePerByte) / Seconds(least));
   UpdateSlack(delay, Seconds(now - std::exchange(last_read_, now)) / Seconds(least));
-  UpdateDepths(delay, loading);
-  if (samples_ == kMemory && depth_ < 1) of_size.Doubt();
+  UpdateDepth(delay, loading);
+  if (depth_ < 1) of_size.Doubt();
 }
 
-void ArchiveGauge::UpdateDepths(double delay, int loading) {
-  samples_ = std::min(samples_ + 1, kMemory);
-  mean_ += (delay - mean_) / samples_;
-  const double step = std::min(depth_ / 4, kMaxDepthStep);
-  if (saturated() || mean_ > tolerated_ + jitter_) {
-    depth_ = std::max(depth_ - step, kLeastDepth);
-  } else if (loading >= depth_ / 2) {
-    depth_ = std::min(depth_ + std::min(step, kMaxDepthStep / 2), kMaxDepth);
-  }
-  // This one settles where two reads in three meet no queue.
-  const bool unqueued = delay <= kUnqueuedDelay + jitter_ / 4;
-  idle_depth_ *= unqueued ? kIdleDepthFactor : 1 / (kIdleDepthFactor * kIdleDepthFactor);
-  idle_depth_ = std::clamp(idle_depth_, kLeastDepth / 2, depth_);
+// Steps of a fixed size overshot, and the queue that they made then stopped all spare copies.
+void ArchiveGauge::UpdateDepth(double delay, int loading) {
+  const double aim = kAimedShareOfTolerated * (tolerated_ - 1) + kAimOverJitter * jitter_;
+  const double room = saturated() ? kLeastRoom : std::max(1 - (delay - 1) / aim, kLeastRoom);
+  if (room > 0 && loading < depth_ / 2) return;
+  depth_ = std::clamp(depth_ + room * kDepthGain * std::min(depth_, 1.0), kLeastDepth, kMaxDepth);
 }
 
 int ArchiveGauge::UrgentDepth(std::int64_t bytes) const {
@@ -81,12 +75,12 @@ int ArchiveGauge::UrgentDepth(std::int64_t bytes) const {
 
 void ArchiveGauge::UpdateSlack(double delay, double latencies_since_last) {
   // A queue changes slowly, so the change from one read to the next is the archive's own noise.
-  jitter_ += (std::abs(delay - std::exchange(last_, delay)) - jitter_) / kLongMemory;
+  jitter_ += (std::abs(delay - std::exchange(last_, delay)) - jitter_) / kMemory;
   const double step = std::min(latencies_since_last / kSlackLatencies, kMaxSlackStep);
   // After a burst reads may be few, so time makes it forget too.
-  long_mean_ += (delay - long_mean_) * std::max(step, 1.0 / kLongMemory);
+  mean_ += (delay - mean_) * std::max(step, 1.0 / kMemory);
   const bool prompt = delay <= tolerated_ + jitter_ / 4;
-  const double queued = std::max(long_mean_ - kMeanNoiseOverJitter * jitter_, 1.0);
+  const double queued = std::max(mean_ - kMeanNoiseOverJitter * jitter_, 1.0);
   const double shown = prompt ? kSlackOfPromptRead / std::pow(queued, kQueueExponent) : 0;
   slack_ = std::min(slack_ + step * (shown - slack_), kMaxSlack);
 }

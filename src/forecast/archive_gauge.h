@@ -9,12 +9,6 @@
 
 namespace upwell {
 
-// How much of a queue at the archive a load that could wait may add to.
-enum class Haste : std::uint8_t {
-  kPatient,  // A short one.
-  kIdle,     // Next to none.
-};
-
 // No node knows the archive's bandwidth, or what the others ask of it. But each sees its queue, as
 // delay above the least that a read of that size ever took.
 class ArchiveGauge {
@@ -22,10 +16,10 @@ class ArchiveGauge {
   // `loading` prefetches were under way.
   void OnRead(std::int64_t bytes, Duration took, int loading, MonotonicTime now);
 
-  // How many prefetches may be under way when one starts that could wait. As in LEDBAT, it grows
-  // while the delay stays low and shrinks when it does not, so these yield to all other reads.
+  // How many prefetches may be under way when one starts that could wait. As in LEDBAT, it moves
+  // by how far the delay is from a short one, so these yield to all other reads.
   // Below one, it is the share of the time for which one may be under way.
-  double Depth(Haste haste) const { return haste == Haste::kIdle ? idle_depth_ : depth_; }
+  double depth() const { return depth_; }
   // The same for one of so many bytes that a reader is about to wait for.
   int UrgentDepth(std::int64_t bytes) const;
 
@@ -41,18 +35,16 @@ class ArchiveGauge {
   static constexpr double kSlackToSpare = 0.6;
   static constexpr double kSaturatedSlack = 0.3;
 
-  void UpdateDepths(double delay, int loading);
+  void UpdateDepth(double delay, int loading);
   void UpdateSlack(double delay, double latencies_since_last);
 
   std::array<LeastLatency, 64> least_;  // By the size's logarithm.
-  double mean_ = 1;                     // Of delays, as multiples of the least.
-  double tolerated_ = 1;                // The delay that counts as none, for the last read's size.
-  double long_mean_ = 1;
+  // Delays are multiples of the least.
+  double tolerated_ = 1;  // The one that counts as none, for the last read's size.
+  double mean_ = 1;
   double last_ = 1;
   double jitter_ = 0;
-  int samples_ = 0;
   double depth_ = 1;
-  double idle_depth_ = 0.5;
   MonotonicTime last_read_{};
   double slack_ = 1;
 };

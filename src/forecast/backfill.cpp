@@ -16,7 +16,7 @@ constexpr std::int64_t kMaxVisitsPerPaidSurprise = 32;
 constexpr double kCreditPerRightGuess = 2;
 constexpr std::int64_t kMaxCreditShareOfDisk = 8;
 
-constexpr std::int64_t kLeastSurprises = 4;  // On an array, or in a run, to show a range.
+constexpr std::int64_t kLeastSurprises = 4;  // On an array, to show a range.
 constexpr Duration kMaxPauseInRun = 4s;
 constexpr std::int64_t kLeastRunSteps = 32;  // Surprises nearer together are the start of a sweep.
 // On a popular tile, jobs also begin in quick succession. But most of their reads are foreseen.
@@ -52,13 +52,9 @@ std::optional<std::int64_t> Backfill::Cursor::Next(Steps wanted) const {
   return std::nullopt;
 }
 
-bool Backfill::Run::GoesOn(MonotonicTime now) const {
-  return length >= kLeastSurprises && steps.count() >= kLeastRunSteps &&
-         now - last <= kMaxPauseInRun;
-}
-
 bool Backfill::Run::IsBrisk(MonotonicTime now) const {
-  return GoesOn(now) && length >= kLeastBriskLength && visits <= kMaxVisitsPerSurprise * length &&
+  return now - last <= kMaxPauseInRun && steps.count() >= kLeastRunSteps &&
+         length >= kLeastBriskLength && visits <= kMaxVisitsPerSurprise * length &&
          (last - began) / length <= kRunHorizon / steps.count();
 }
 
@@ -100,7 +96,6 @@ void Backfill::OnSurprise(Array& array, Tile& tile, const Chunk& chunk, Monotoni
     return;
   }
   if (chunk.cached()) return;
-  pressing_ = pressing_ || run.GoesOn(now);
 
   // What was copied has gone since, or was not in the archive then.
   const Steps done = tile.cursor.done;
@@ -129,10 +124,9 @@ bool Backfill::ready() const {
   return credit_bytes_ > 0 && tries_ > 0 && (pressing_ || DiskHasRoom());
 }
 
-std::optional<Backfill::Copy> Backfill::Guess(MonotonicTime now) {
+std::optional<SpareCopy> Backfill::Guess(MonotonicTime now) {
   const std::optional<Column> column = NextColumn(now);
-  // Its caller chose the moment for a pressing copy, which is too soon for any other.
-  if (std::exchange(pressing_, column && column->in_run) && !pressing_) return std::nullopt;
+  pressing_ = column && column->in_run;
   tries_ = column ? tries_ - 1 : 0;
   for (int i = 0; column && i < kStepsPerTry; ++i) {
     const std::optional<std::int64_t> step = column->cursor->Next(column->wanted);
@@ -140,13 +134,12 @@ std::optional<Backfill::Copy> Backfill::Guess(MonotonicTime now) {
     column->cursor->done.Include(*step);
     ChunkKey key = column->tile;
     key.step = static_cast<std::uint32_t>(*step);
-    if (const Chunk* known = chunks_.Find(key)) {
-      // One that is not cached was tried before, and is on its way or not in the archive.
-      if (known->cached() ? known->In(Tier::kMemory) || known->In(column->to) : known->speculative)
-        continue;
-    }
+    const Chunk* known = chunks_.Find(key);
+    if (known != nullptr && known->NeedsNoCopy(column->to)) continue;
     const auto& layout = column->array->layout;
-    if (owns_(*layout, key)) return Copy{chunks_.Get(key, layout), column->to};
+    if (owns_(*layout, key))
+      return SpareCopy{chunks_.Get(key, layout), column->to,
+                       column->to == Tier::kMemory ? 1.0 : 0.0};
   }
   return std::nullopt;
 }
@@ -168,9 +161,9 @@ std::optional<Backfill::Column> Backfill::NextColumn(MonotonicTime now) {
       if (now - run.last <= kMaxPauseInRun)
         run_bytes += static_cast<double>(run.steps.count()) *
                      static_cast<double>(array.layout->chunk_bytes());
-      if (run.IsBrisk(now) || (has_room && run.GoesOn(now))) {
-        consider(of_runs, {&array, key, &run.cursor, run.steps.Widened(run.length), true,
-                           run.IsBrisk(now) ? Tier::kMemory : Tier::kDisk});
+      if (run.IsBrisk(now)) {
+        consider(of_runs,
+                 {&array, key, &run.cursor, run.steps.Widened(run.length), true, Tier::kMemory});
       }
       if (array.surprises >= kLeastSurprises)
         consider(of_arrays, {&array, key, &tile.cursor, array.steps.Widened(array.surprises)});
@@ -184,14 +177,7 @@ std::optional<Backfill::Column> Backfill::NextColumn(MonotonicTime now) {
   return has_room ? of_arrays : std::nullopt;
 }
 
-void Backfill::OnStarted(const Copy& copy, MonotonicTime now) {
-  Chunk& chunk = *copy.chunk;
-  if (copy.to == Tier::kMemory) {
-    chunk.odds = 1;
-    chunk.touched = now;
-  }
-  chunk.speculative = true;
-  chunks_.Remember(&chunk);
+void Backfill::OnStarted(const Chunk& chunk) {
   credit_bytes_ -= chunk.layout()->chunk_bytes();
   tries_ = kTriesPerEvent;
 }

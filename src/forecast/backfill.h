@@ -30,15 +30,9 @@ class Backfill {
   void OnDiskFull() { full_at_chunks_ = std::ssize(chunks_.residents(Tier::kDisk)); }
 
   bool ready() const;
-  // Whether surprises are coming in quick succession on some tile that it has yet to fill.
-  bool pressing() const { return pressing_; }
-  struct Copy {
-    Ref<Chunk> chunk;
-    Tier to = Tier::kDisk;
-  };
   // Empty if this try found nothing. Requires `ready()`.
-  std::optional<Copy> Guess(MonotonicTime now);
-  void OnStarted(const Copy& copy, MonotonicTime now);
+  std::optional<SpareCopy> Guess(MonotonicTime now);
+  void OnStarted(const Chunk& chunk);
 
  private:
   // From `low` up to, but without, `high`.
@@ -58,8 +52,7 @@ class Backfill {
   };
   // A tile's latest surprises in quick succession.
   struct Run {
-    bool GoesOn(MonotonicTime now) const;
-    // Whether it does so at a rate that would soon take it through all its steps.
+    // Whether it goes on at a rate that would soon take it through all its steps.
     bool IsBrisk(MonotonicTime now) const;
 
     Cursor cursor;
@@ -103,7 +96,7 @@ class Backfill {
   absl::btree_map<ArrayId, Array> arrays_;
   std::int64_t tile_count_ = 0;
   std::int64_t credit_bytes_ = 0;
-  bool pressing_ = false;
+  bool pressing_ = false;  // Some run has steps left to fill.
   int tries_ = 0;
   std::optional<std::int64_t> full_at_chunks_;
 };

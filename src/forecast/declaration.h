@@ -20,8 +20,10 @@ class Declaration {
   bool OnReadBegan(const Box& box);
   void OnReadEnded();
 
-  // Null if no read is promised. Has no pace.
-  const Forecast* forecast() const { return promised_.empty() ? nullptr : &forecast_; }
+  // Whether any read is promised.
+  bool open() const { return !promised_.empty(); }
+  // Has no pace. Requires a promise that is open, or whose last read has just begun.
+  const Forecast& forecast() const { return forecast_; }
 
  private:
   void Cover();

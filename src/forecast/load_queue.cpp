@@ -65,7 +65,7 @@ MonotonicTime LoadQueue::StartTime(const Source& source) const {
   if (source.loading > 0 && loading_bytes_ >= max_loading_bytes_) return kNever;
   if (&source == &disk_) return HasRoom(Tier::kMemory, *first.chunk) ? kAtOnce : kNever;
   if (first.to == Tier::kMemory) return kAtOnce;
-  return std::min(NextSpacedStart(Haste::kPatient), first.due - source.Lead());
+  return std::min(NextSpacedStart(), first.due - source.Lead());
 }
 
 bool LoadQueue::NeedsLoad(const Wanted& wanted) const {
@@ -78,21 +78,21 @@ bool LoadQueue::HasRoom(Tier cache, const Chunk& chunk) const {
   return chunks_.held_bytes(cache) + chunk.layout()->chunk_bytes() <= max_held_bytes_[cache];
 }
 
-// Where even one load at a time is too much, or no queue at all is wanted, they are spaced evenly.
-MonotonicTime LoadQueue::NextSpacedStart(Haste haste) const {
-  if (archive_.loading >= gauge_.Depth(Haste::kPatient)) return kNever;
-  if (haste == Haste::kPatient && gauge_.Depth(haste) >= 1) return kAtOnce;
+// Where even one load at a time is too much, they are spaced evenly.
+MonotonicTime LoadQueue::NextSpacedStart() const {
+  if (archive_.loading >= gauge_.depth()) return kNever;
+  if (gauge_.depth() >= 1) return kAtOnce;
   return last_archive_start_ +
-         std::chrono::duration_cast<Duration>(archive_.latency / gauge_.Depth(haste));
+         std::chrono::duration_cast<Duration>(archive_.latency / gauge_.depth());
 }
 
 // From the disk it loads one at a time, so that a reader waits behind no more than that.
-MonotonicTime LoadQueue::NextSpareStart(Haste haste) const {
+MonotonicTime LoadQueue::NextSpareStart() const {
   if (!archive_.wanted.empty() || spare_disk_loads_ > 0 || !gauge_.can_spare() ||
       loading_bytes_ >= max_loading_bytes_ / 2) {
     return kNever;
   }
-  return std::max(NextSpacedStart(haste), disk_refuses_until_);
+  return std::max(NextSpacedStart(), disk_refuses_until_);
 }
 
 bool LoadQueue::StartSpare(const Ref<Chunk>& chunk, Tier to, MonotonicTime now,

@@ -30,7 +30,7 @@ class LoadQueue {
     gauge_.OnRead(bytes, took, archive_.loading, now);
   }
   // When the archive has bandwidth that nobody wants, unless some event comes sooner.
-  MonotonicTime NextSpareStart(Haste haste) const;
+  MonotonicTime NextSpareStart() const;
   // Starts a copy that nobody waits for, unless the chunk is on its way.
   bool StartSpare(const Ref<Chunk>& chunk, Tier to, MonotonicTime now, std::vector<Prefetch>& plan);
 
@@ -70,7 +70,7 @@ class LoadQueue {
     std::optional<MonotonicTime> due_in_memory = {};  // Wanted there while on its way to disk.
   };
 
-  MonotonicTime NextSpacedStart(Haste haste) const;
+  MonotonicTime NextSpacedStart() const;
   bool NeedsLoad(const Wanted& wanted) const;
   bool HasRoom(Tier cache, const Chunk& chunk) const;
   MonotonicTime StartTime(const Source& source) const;

@@ -4,7 +4,7 @@
 
 #include "forecast/backfill.h"
 #include "forecast/crowds.h"
-#include "forecast/neighbours.h"
+#include "forecast/jumps.h"
 #include "forecast/speculation.h"
 #include "forecast/streams.h"
 
@@ -13,6 +13,7 @@ namespace {
 
 // With 16, a loop over 1.2 times memory loads 1.31 times the least possible; with 48, 1.17 times.
 constexpr std::size_t kVictimSamples = 48;
+constexpr int kVictimMemory = 16;
 constexpr double kHeldShare = 1.0 / 3;
 // For a chunk just read by a reader whose plans are unknown, or just loaded for one that may leave.
 constexpr float kOddsOfReturn = 0.15;
@@ -27,7 +28,7 @@ struct Policy::State {
         queue(chunks, {options.memory_bytes, options.disk_bytes}, eager ? 1 : kHeldShare),
         streams(chunks, options.owns, options.memory_bytes, eager),
         crowds(options.owns),
-        neighbours(chunks, options.owns),
+        jumps(chunks, options.owns),
         backfill(chunks, options.owns, {options.memory_bytes, options.disk_bytes}),
         speculation(chunks, popularity, options.owns, options.disk_bytes, options.seed),
         random(options.seed) {}
@@ -46,11 +47,28 @@ struct Policy::State {
     return std::max(unforeseen, ReaderStream::ReadsPerSecond(chunk, now, enough));
   }
 
-  // Copies for readers who are at work now pay back at once, so they may take more of the archive.
-  MonotonicTime NextSpeculation() const {
-    if (neighbours.ready() || (backfill.ready() && backfill.pressing()))
-      return queue.NextSpareStart(Haste::kPatient);
-    return backfill.ready() || speculation.ready() ? queue.NextSpareStart(Haste::kIdle) : kNever;
+  MonotonicTime NextSpareCopy() const {
+    return jumps.ready() || backfill.ready() || speculation.ready() ? queue.NextSpareStart()
+                                                                    : kNever;
+  }
+
+  // Copies for readers who are at work now go first, since they pay back at once.
+  void TrySpareCopy(MonotonicTime now, std::vector<Prefetch>& plan) {
+    const auto start = [&](const std::optional<SpareCopy>& copy) {
+      if (!copy || !queue.StartSpare(copy->chunk, copy->to, now, plan)) return false;
+      Chunk& chunk = *copy->chunk;
+      if (copy->chance > 0) std::tie(chunk.odds, chunk.touched) = std::pair(copy->chance, now);
+      chunk.speculative = true;
+      chunks.Remember(copy->chunk);
+      return true;
+    };
+    if (jumps.ready()) {
+      start(jumps.Guess(victims_worth, now));
+    } else if (backfill.ready()) {
+      if (const auto copy = backfill.Guess(now); start(copy)) backfill.OnStarted(*copy->chunk);
+    } else if (const Ref<Chunk> chunk = speculation.Guess(); chunk && start(SpareCopy{chunk})) {
+      speculation.OnStarted(*chunk);
+    }
   }
 
   const bool off;
@@ -60,10 +78,11 @@ struct Policy::State {
   LoadQueue queue;
   Streams streams;
   Crowds crowds;
-  Neighbours neighbours;
+  Jumps jumps;
   Backfill backfill;
   Speculation speculation;
   std::mt19937_64 random;
+  PerCache<double> victims_worth;  // The mean of late.
 };
 
 Policy::Policy(Options options) : state_(std::make_unique<State>(options)) {}
@@ -92,9 +111,11 @@ void Policy::OnRead(const std::shared_ptr<const Layout>& layout, const ChunkKey&
     const bool later_request = stream != nullptr && stream->heard() < now;
     chunk->odds = foreseen ? 0 : kOddsOfReturn;
     if (std::exchange(chunk->fresh, false)) chunk->tile->unread_steps = 0;
-    s.neighbours.OnRead(*chunk, foreseen, now);
     if (s.popularity.OnRead(*chunk, foreseen && stream->looping(), now)) {
-      s.backfill.OnVisit(*chunk, !foreseen && !later_request && !chunk->claimed(), now);
+      const bool surprise = !foreseen && !later_request;
+      const bool promised = stream != nullptr && stream->forecast().basis == Basis::kDeclared;
+      if (surprise) s.jumps.OnSurprise(*chunk, now);
+      s.backfill.OnVisit(*chunk, surprise && (promised || !chunk->claimed()), now);
       s.speculation.OnVisit(*chunk);
     }
     if (auto sweep =
@@ -150,6 +171,7 @@ std::optional<ChunkKey> Policy::Victim(Tier tier, MonotonicTime now) {
     const double worth = s.Worth(tier, *chunk, now, least);
     if (victim == nullptr || worth < least) std::tie(victim, least) = std::pair(chunk, worth);
   }
+  s.victims_worth[tier] += (least - s.victims_worth[tier]) / kVictimMemory;
   if (tier == Tier::kDisk) {
     s.backfill.OnDiskFull();
     s.speculation.OnDiskVictim(*victim);
@@ -162,27 +184,13 @@ std::vector<Prefetch> Policy::Plan(MonotonicTime now) {
   std::vector<Prefetch> plan;
   s.streams.Advance(s.queue, now);
   s.queue.Start(now, plan);
-  while (s.NextSpeculation() <= now) {
-    if (s.neighbours.ready()) {
-      if (const Ref<Chunk> guess = s.neighbours.Guess(now))
-        s.queue.StartSpare(guess, Tier::kDisk, now, plan);
-      continue;
-    }
-    if (s.backfill.ready()) {
-      const auto copy = s.backfill.Guess(now);
-      if (copy && s.queue.StartSpare(copy->chunk, copy->to, now, plan))
-        s.backfill.OnStarted(*copy, now);
-      continue;
-    }
-    const Ref<Chunk> guess = s.speculation.Guess();
-    if (guess && s.queue.StartSpare(guess, Tier::kDisk, now, plan)) s.speculation.OnStarted(*guess);
-  }
+  while (s.NextSpareCopy() <= now) s.TrySpareCopy(now, plan);
   return plan;
 }
 
 MonotonicTime Policy::NextPlan() const {
   const State& s = *state_;
-  return std::min({s.streams.NextAdvance(), s.queue.NextStart(), s.NextSpeculation()});
+  return std::min({s.streams.NextAdvance(), s.queue.NextStart(), s.NextSpareCopy()});
 }
 
 bool Policy::MayLoadForGuess(const ChunkKey& key) const {

@@ -13,7 +13,7 @@ struct ReaderModel::State {
   explicit State(std::shared_ptr<const Layout> array_layout) : layout(std::move(array_layout)) {}
 
   const Forecast* Best() const {
-    return declaration.forecast() ? declaration.forecast() : learner.forecast();
+    return declaration.open() ? &declaration.forecast() : learner.forecast();
   }
 
   Hint Tell(const Forecast* best, const Box* reading, std::span<const std::int64_t> shape) {
@@ -43,7 +43,7 @@ Hint ReaderModel::BeforeRead(const Box& box, std::span<const std::int64_t> shape
   if (s.last_began) s.pace.Add(now - *s.last_began - s.stalled);
   s.last_began = now;
   s.stalled = {};
-  if (s.declaration.OnReadBegan(box)) return s.Tell(s.declaration.forecast(), &box, shape);
+  if (s.declaration.OnReadBegan(box)) return s.Tell(&s.declaration.forecast(), &box, shape);
   s.learner.Observe(box, shape);
   return s.Tell(s.Best(), &box, shape);
 }
@@ -62,7 +62,7 @@ Hint ReaderModel::Declare(std::span<const Box> boxes, MonotonicTime /*now*/) {
   s.declaration.Add(boxes);
   Coords unbounded;
   unbounded.fill(kMaxExtent);
-  return s.Tell(s.declaration.forecast(), nullptr, unbounded);
+  return s.Tell(s.declaration.open() ? &s.declaration.forecast() : nullptr, nullptr, unbounded);
 }
 
 std::vector<Box> ReaderModel::Upcoming(std::size_t count,

@@ -56,21 +56,16 @@ Ref<Chunk> Speculation::Guess() {
   ChunkKey key = of_tile.key();
   key.step = of_step.key().step;
   if (key.array != of_step.key().array) return nullptr;
-  // One that was tried before and is not cached is on its way, or not in the archive.
-  if (const Chunk* known = chunks_.Find(key);
-      known != nullptr && (known->cached() || known->speculative)) {
-    return nullptr;
-  }
+  const Chunk* known = chunks_.Find(key);
+  if (known != nullptr && known->NeedsNoCopy(Tier::kDisk)) return nullptr;
   if (!owns_(*of_tile.layout(), key)) return nullptr;
   Ref<Chunk> chunk = chunks_.Get(key);
   const double bar = kMarginOverVictims * popularity_.Faded(Tier::kDisk, bar_) + kMinExpectedVisits;
   return popularity_.ExpectedVisits(Tier::kDisk, *chunk) > bar ? chunk : nullptr;
 }
 
-void Speculation::OnStarted(Chunk& chunk) {
+void Speculation::OnStarted(const Chunk& chunk) {
   failures_ = 0;
-  chunk.speculative = true;
-  chunks_.Remember(&chunk);
   credit_bytes_ -= chunk.layout()->chunk_bytes();
   tries_ = std::min(tries_ + kTriesPerFind, kMaxTries);
 }

@@ -27,7 +27,7 @@ class Speculation {
   bool ready() const { return tries_ > 0 && credit_bytes_ > 0; }
   // Null if this try found nothing. Requires `ready()`.
   Ref<Chunk> Guess();
-  void OnStarted(Chunk& chunk);
+  void OnStarted(const Chunk& chunk);
 
  private:
   static constexpr std::size_t kRecentVisits = 16'384;

@@ -21,6 +21,13 @@ constexpr Duration kMaxEarliness = 200ms;
 constexpr Duration kGrace = 2s;
 constexpr Duration kGraceWithoutPace = 10s;
 
+// A promise is no warning of the read that comes with it. Nor is a list of boxes that its reader
+// outruns in one burst. Such a reader must get all the help that it would without a promise.
+bool GivesNotice(const Forecast& promise) {
+  return promise.evidence > 0 && (std::ssize(promise.pattern.lanes) < kMaxLanes ||
+                                  promise.pace.burst <= promise.pace.Expected(kMaxLanes / 2));
+}
+
 }  // namespace
 
 void ReaderStream::Hear(Forecast forecast, Wanter wanter, MonotonicTime now) {
@@ -29,7 +36,8 @@ void ReaderStream::Hear(Forecast forecast, Wanter wanter, MonotonicTime now) {
     ReleaseAll();
     period_ = forecast.pattern.Period();
   }
-  foresaw_ = forecast.evidence > forecast_.evidence || forecast.basis == Basis::kDeclared;
+  foresaw_ = forecast.basis == Basis::kDeclared ? GivesNotice(forecast)
+                                                : forecast.evidence > forecast_.evidence;
   forecast_ = std::move(forecast);
   wanter_ = wanter;
   heard_ = contact_ = now;

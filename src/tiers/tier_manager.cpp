@@ -101,7 +101,8 @@ Task<Result<Bytes>> TierManager::FetchTimed(ChunkKey chunk, ArchivedImage where,
   const MonotonicTime began = Now();
   auto block = co_await FetchBlock(chunk, where, merge);
   UPWELL_CO_TRY(block);
-  policy_.OnArchiveRead(std::ssize(*block), Now() - began, Now());
+  if (!sequels_.Note(where.object, where.offset, where.size_bytes, began, Now()))
+    policy_.OnArchiveRead(std::ssize(*block), Now() - began, Now());
   archive_queue_.OnRead(std::ssize(*block), Now() - began);
   co_return block;
 }

@@ -6,6 +6,7 @@
 #include "forecast/policy.h"
 #include "tiers/archive/archive_index.h"
 #include "tiers/archive/merged_reads.h"
+#include "tiers/archive/sequels.h"
 #include "tiers/archive_queue.h"
 #include "tiers/disk_cache/disk_cache.h"
 #include "tiers/memory/memory_cache.h"
@@ -64,6 +65,7 @@ class TierManager {
   DiskCache disk_;
   ArchiveIndex index_;
   ArchiveQueue archive_queue_;
+  Sequels sequels_;
   SingleFlight<std::pair<ChunkKey, Version>, Result<Bytes>> fetches_;
   std::map<std::pair<ChunkKey, Version>, Bytes> landing_;  // Blocks on their way to the disk.
   std::int64_t& disk_read_bytes_;

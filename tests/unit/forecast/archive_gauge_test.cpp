@@ -26,6 +26,18 @@ TEST_F(ArchiveGaugeTest, AStandingQueueTakesTheSlackAndItsEndGivesItBack) {
   EXPECT_GE(gauge_.slack(), 1);
 }
 
+TEST_F(ArchiveGaugeTest, TheDepthSettlesWhereTheArchiveIsBusyAndItsQueueShort) {
+  constexpr double kDepthThatFillsIt = 32;
+  for (int read = 0; read < 3000; ++read) {
+    const double depth = gauge_.depth();
+    const auto took = 20'000us * std::max(depth / kDepthThatFillsIt, 1.0);
+    gauge_.OnRead(128 * kKiB, std::chrono::duration_cast<Duration>(took),
+                  static_cast<int>(depth) + 1, now_ += 1ms);
+    if (read > 1000) ASSERT_NEAR(depth / kDepthThatFillsIt, 1.1, 0.1);
+  }
+  EXPECT_TRUE(gauge_.can_spare());
+}
+
 TEST_F(ArchiveGaugeTest, OnePromptReadDoesNotEndSaturation) {
   Read(2, 20ms);
   Read(300, 70ms);

@@ -255,6 +255,28 @@ TEST(Policy, FillsAPeriodThatIsReadInShuffledRuns) {
   EXPECT_LE(owner.archive_reads, 300 + 2 * 64 + 30);
 }
 
+TEST(Policy, CopiesAheadOfAReaderThatSkipsStepsAtRandom) {
+  Owner owner;
+  int step = 1000, cold = 0;
+  for (int read = 0; read < 200; ++read) {
+    step += 5 + static_cast<int>(owner.random() % 25);
+    cold += owner.cached.disk.contains(ChunkAt(step)) ? 0 : 1;
+    owner.Read(1, step, 0, 100ms);
+  }
+  EXPECT_LE(cold, 20);
+  EXPECT_LE(owner.archive_reads, step + 128);
+}
+
+TEST(Policy, ACrowdsLoadsAreTheWorkOfItsLatestReader) {
+  Owner owner;
+  for (int step = 0; step < 20; ++step) owner.Read(0, step, 0, step < 19 ? 10ms : 0ms);
+  owner.policy.OnRead(owner.layout, ChunkAt(30), ReaderId{7}, owner.now += 10ms);
+  const std::vector<Prefetch> plan = owner.policy.Plan(owner.now);
+  ASSERT_FALSE(plan.empty());
+  EXPECT_EQ(plan.front().wanter.reader, ReaderId{7});
+  EXPECT_TRUE(plan.front().wanter.crowd);
+}
+
 // Reads each of 600 steps once, in a random order. Gives how many were not in `tier` by then.
 int ShuffledMisses(Owner& owner, Tier tier) {
   std::vector<std::uint32_t> steps(600);
