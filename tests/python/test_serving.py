@@ -132,6 +132,33 @@ def test_every_type_is_served_as_it_is_exported(server, all_types, tmp_path):
     assert_served_as_exported(server, all_types, tmp_path)
 
 
+def test_characters_and_repeated_dimensions_are_served_as_exported(server, store, name, tmp_path):
+    with netCDF4.Dataset(tmp_path / "in.nc", "w") as file:
+        for dim, length in {"n": 2, "width": 70}.items():
+            file.createDimension(dim, length)
+        names = np.array([b"Brest", b"x" * 70]).view("S1").reshape(2, 70)
+        file.createVariable("station", "S1", ["n", "width"])[:] = names
+        file.createVariable("notes", str, ["n"])[:] = np.array(["a", TEXT], object)
+        file.createVariable("crs", "S1").grid_mapping_name = "latitude_longitude"
+        file.createVariable("count", "u4", ["n"], fill_value=2**32 - 1)[0] = 2**31
+        file.createVariable("twice", "f4", ["n", "n"])[:] = [[1, 2], [3, 4]]
+    upwell.import_files([tmp_path / "in.nc"], store, name)
+    with pytest.warns(UserWarning, match="Duplicate dimension"):
+        assert_served_as_exported(server, store[name], tmp_path)
+
+
+def test_a_dataset_without_steps_opens_and_grows(server, store, name):
+    array = store.create_group(name).create_array("a", (0, 2), "f4", dims=("time", "x"))
+    store[name].create_array("x", 2, "f4", dims="x")[...] = [5, 6]
+    assert server.get(f"/dap/{name}.dods?a")[1].endswith(b"Data:\n" + bytes(8))
+    assert server.zarr(f"/zarr/{name}")["a"].shape == (0, 2)
+    with server.netcdf(f"/dap/{name}") as file:
+        assert file["x"][:].tolist() == [5, 6]
+    array.append(np.float32([1, 2]))
+    with server.netcdf(f"/dap/{name}") as file:
+        assert file["a"][:].tolist() == server.zarr(f"/zarr/{name}/a")[:].tolist() == [[1, 2]]
+
+
 @pytest.mark.skipif(not SAMPLES, reason="the public samples are absent")
 @pytest.mark.parametrize("sample", SAMPLES[-2:], ids=lambda path: path.name)
 def test_public_samples_are_served_as_they_are_exported(server, store, name, sample, tmp_path):

@@ -51,10 +51,12 @@ class _Dataset:
         self.root, self.top = gather(query.session, name, levels=1)
         self.steps = Steps.of(self.root) if query.published else Steps()
         arrays = self.root.ordered_arrays()
-        self.variables = {
+        variables = {
             spelled: Variable(arrays[last], self.steps.shape(arrays[last]), query.from_netcdf)
             for spelled, last in variable_names(arrays).items()
         }
+        # netCDF's client hides empty variables, and mistakes one for a variable that follows it.
+        self.variables = dict(sorted(variables.items(), key=lambda item: 0 in item[1].shape))
 
     def select(self, constraint: str) -> list[_Selected]:
         """In the dataset's order. Without a constraint, that is all that can be served."""
