@@ -103,6 +103,7 @@ struct Loss {
     kIndex,       // Not a chunk, but a page of the archive's index. `detail` says which.
     kUnproved,    // A rebuild of the index could not tell what it held.
     kUnchecked,   // Not a chunk: the archive is out of reach, so more may be lost than is listed.
+    kSource,      // Its attached files have changed, have gone or are damaged.
   };
 
   Cause cause{};

@@ -60,7 +60,8 @@ Task<Status> Serve(HostRuntime& runtime, const NodeSetup& setup, Future<bool> st
     site = *std::move(started);
   }
   const auto exit = co_await RunNode(
-      {runtime, **disk, *stores->archive, *stores->log, stores->log_members}, options, stop);
+      {runtime, **disk, *stores->archive, *stores->sources, *stores->log, stores->log_members},
+      options, stop);
   UPWELL_CO_TRY(exit);
   spdlog::info(*exit == NodeExit::kDrained ? "this node has been drained" : "stopped");
   co_return Status();

@@ -22,6 +22,8 @@
 #include "node/read/catalog_service.h"
 #include "node/read/read_service.h"
 #include "node/repair/loss_service.h"
+#include "node/source/manifest_keeper.h"
+#include "node/source/source_service.h"
 #include "node/write/stage_service.h"
 #include "node/writeback/cache_upkeep.h"
 #include "node/writeback/collector.h"
@@ -60,6 +62,7 @@ class Node {
     joiner_.OnRecord(applied);
     archiver_.OnRecord(applied);
     collector_.OnRecord(applied);
+    manifests_.OnRecord(applied);
     pieces_.OnRecord(applied);
     dirty_.OnRecord(applied);
     mender_.OnRecord(applied);
@@ -88,6 +91,7 @@ class Node {
     tasks_.Spawn(joiner_.Run());
     tasks_.Spawn(archiver_.Run());
     tasks_.Spawn(collector_.Run());
+    tasks_.Spawn(manifests_.Run());
     tasks_.Spawn(scrubber_.Run());
     tasks_.Spawn(mender_.Run());
     tasks_.Spawn(doctor_.Run());
@@ -164,6 +168,8 @@ class Node {
     Route<ProposeMethod>(members_, &MemberService::Propose);
     Route<EvictMethod>(inspector_, &Inspector::Evict);
     Route<LossesMethod>(losses_, &LossService::Serve);
+    Route<BrowseMethod>(sources_, &SourceService::Browse);
+    Route<ExtendManifestMethod>(sources_, &SourceService::Extend);
     Route<StatusMethod>(status_, &StatusService::Report);
     Route<ReserveMethod>(write_room_, &WriteRoom::Reserve);
     Route<StageMethod>(stages_, &StageService::Stage);
@@ -253,14 +259,25 @@ class Node {
                                               options_.memory_bytes / 100),
                       .page_rows = options_.limits.index_page_rows},
                      counters_};
+  SourceTier source_tier_{
+      world_.runtime,
+      archive_,
+      world_.sources,
+      tiers_,
+      {.manifests = {.cache_bytes = std::max(options_.limits.least_index_cache_bytes / 2,
+                                             options_.memory_bytes / 100),
+                     .page_bytes = options_.limits.manifest_page_bytes,
+                     .page_links = options_.limits.manifest_page_links},
+       .decoding_bytes = options_.memory_bytes / 8},
+      counters_};
   PieceStore pieces_{log_, options_, world_.runtime, world_.disk, pacer_, counters_, tiers_};
   PeerPieces peers_{log_, options_, caller_, pieces_, tiers_.memory()};
   WriteRoom write_room_{log_, counters_, appender_, pieces_};
   StageService stages_{log_,    options_, counters_,   barriers_, tiers_.memory(),
                        pieces_, peers_,   write_room_, leases_};
   DirtyChunks dirty_{log_, pieces_, tiers_.memory(), std::bind_front(&Node::OnWritten, this)};
-  Images images_{log_,   options_, world_.runtime, archive_, counters_, barriers_,
-                 tiers_, pieces_,  peers_,         dirty_,   *usage_};
+  Images images_{log_,   options_,     world_.runtime, archive_, counters_, barriers_,
+                 tiers_, source_tier_, pieces_,        peers_,   dirty_,    *usage_};
   ReadAdmission admission_{counters_, tiers_, images_};
   Prefetcher prefetcher_{tiers_.policy(), std::bind_front(&Images::Prefetch, &images_),
                          std::bind_front(&Usage::HasLeft, usage_)};
@@ -287,6 +304,8 @@ class Node {
   IndexDoctor doctor_{log_, counters_, archive_, tiers_.index(), roots_};
   LossService losses_{log_, barriers_, pieces_, images_, scrubber_, mender_, doctor_};
   LayoutBuilder layouts_{log_, options_, world_.runtime, counters_, tiers_.memory(), *usage_};
+  ManifestKeeper manifests_{log_, options_, archive_, collector_};
+  SourceService sources_{log_, barriers_, world_.sources, source_tier_.reader().manifests()};
   StatusService status_{log_,       options_, counters_,       barriers_,         tiers_,
                         pieces_,    dirty_,   images_,         archiver_,         scrubber_,
                         collector_, pulse_,   checkpointer_,   losses_,           archive_,

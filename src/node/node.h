@@ -10,6 +10,7 @@
 #include "runtime/disk.h"
 #include "runtime/log_store.h"
 #include "runtime/runtime.h"
+#include "runtime/source_store.h"
 
 namespace upwell {
 
@@ -18,6 +19,7 @@ struct NodeWorld {
   Runtime& runtime;
   Disk& disk;
   Archive& archive;
+  SourceStore& sources;
   LogStore& log;
   std::span<const LogMember> log_members = {};
 };

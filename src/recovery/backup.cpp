@@ -5,6 +5,7 @@
 #include "node/archive/archive_names.h"
 #include "node/archive/markers.h"
 #include "node/archive/recovery_points.h"
+#include "recovery/attached_arrays.h"
 #include "recovery/cluster_archive.h"
 #include "recovery/shard_copier.h"
 
@@ -81,6 +82,7 @@ Task<Result<Backup>> CopyPoint(const LogState& point, ShardCopier& copier,
         co_return Status();
       }));
   backup.copied_bytes = copier.copied_bytes();
+  backup.attached = ListAttached(*point.catalog);
   co_return backup;
 }
 
@@ -113,6 +115,9 @@ Task<Result<Backup>> CopyNewest(Runtime& runtime, ClusterArchive& source, Archiv
     co_await source.Spare(point->taken_at);
     Result<Backup> backup = co_await CopyPoint(point->state, copier, options);
     UPWELL_CO_TRY(backup);
+    const auto manifests = co_await CopyManifests(runtime, source, *pinned->archive,
+                                                  *point->state.catalog, options, *backup);
+    UPWELL_CO_TRY(manifests);
     // A node that restarted may have collected an object. A newer point then does without it, so
     // only what that lacks too is damage.
     const auto is_new = [&](const std::string& line) { return !earlier_damage.contains(line); };
@@ -132,6 +137,7 @@ Task<Result<Backup>> CopyNewest(Runtime& runtime, ClusterArchive& source, Archiv
       backup->damage.emplace_back("Some writes were only on nodes that were down");
     }
     UPWELL_CO_TRY(co_await Publish(*pinned->archive, *point, copier));
+    UPWELL_CO_TRY(co_await PruneManifests(*pinned->archive, *manifests));
     co_return backup;
   }
   co_return Error(Code::kUnavailable,
@@ -155,6 +161,7 @@ std::string ToString(const Backup& backup) {
       "copied.\n",
       backup.array_count, Raw(backup.version), backup.object_count,
       static_cast<double>(backup.size_bytes) / kMB, static_cast<double>(backup.copied_bytes) / kMB);
+  text += DescribeAttached("The backup does not hold", backup.attached);
   for (const std::string& line : backup.damage) text += line + ".\n";
   return text;
 }

@@ -23,7 +23,8 @@ struct Backup {
   std::int64_t object_count = 0;
   std::int64_t size_bytes = 0;
   std::int64_t copied_bytes = 0;
-  std::vector<std::string> damage;  // What neither the archive nor the destination has whole.
+  std::vector<std::string> damage;    // What neither the archive nor the destination has whole.
+  std::vector<std::string> attached;  // The arrays whose source files it does not hold.
 };
 
 // `destination` must be unused, or hold a backup of the same life of this cluster, which it

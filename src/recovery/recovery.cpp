@@ -7,6 +7,7 @@
 #include "node/archive/archive_names.h"
 #include "node/archive/markers.h"
 #include "node/archive/recovery_points.h"
+#include "recovery/attached_arrays.h"
 #include "tiers/archive/archive_index.h"
 
 namespace upwell {
@@ -163,6 +164,8 @@ Task<Result<Recovery>> TryRecovery(Runtime& runtime, LogStore& log, Archive& sto
     recovery.damage.push_back(fmt::format("The newer recovery point {} is damaged", name));
   }
   UPWELL_CO_TRY(co_await NoteMissingObjects(runtime, archive, point, recovery.damage));
+  UPWELL_CO_TRY(co_await NoteMissingManifests(runtime, archive, *point.catalog, recovery.damage));
+  recovery.attached = ListAttached(*point.catalog);
   UPWELL_CO_TRY(JudgeDamage(recovery.damage, if_damaged));
 
   // The archive learns of the era first, so that no later recovery can begin the same one.
@@ -209,6 +212,7 @@ std::string ToString(const Recovery& recovery) {
         "and run `upwell user resume NAME` for each that should still have access.\n",
         recovery.suspended_user_count);
   }
+  text += DescribeAttached("The archive does not hold", recovery.attached);
   for (const std::string& line : recovery.damage) text += line + ".\n";
   return text;
 }

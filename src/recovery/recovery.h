@@ -21,6 +21,7 @@ struct Recovery {
   std::size_t suspended_user_count = 0;
   // In plain words: newer recovery points that are damaged, and objects that the archive lacks.
   std::vector<std::string> damage;
+  std::vector<std::string> attached;  // The arrays that need their source files too.
 };
 
 enum class IfDamaged : std::uint8_t { kFail, kGoOn };

@@ -25,6 +25,8 @@ const char* NameOf(Loss::Cause cause) {
       return "object";
     case Loss::Cause::kIndex:
       return "index";
+    case Loss::Cause::kSource:
+      return "source";
     case Loss::Cause::kUnchecked:
       return "unchecked";
     default:
@@ -53,6 +55,9 @@ std::string Remedy(const Loss& loss) {
     case Loss::Cause::kIndex:
       return fmt::format("Part of the archive's index is lost. Run `upwell repair`: {}.",
                          loss.detail);
+    case Loss::Cause::kSource:
+      return "Their attached files have changed, have gone or are damaged, and a read says which. "
+             "Bring the files back, attach them again, write these cells again, or drop them.";
     case Loss::Cause::kUnchecked:
       return "The archive is out of reach, so more may be lost than is listed. See `upwell "
              "status`.";

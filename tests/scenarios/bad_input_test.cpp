@@ -45,7 +45,7 @@ TEST(BadInput, ANodeWhoseDirectoryIsNotUtf8SaysSoAndHarmsNobody) {
   options.listen = options.address = stray.address;
   options.dir = "/data/caf\xe9";
   const NodeWorld world{scenario.testbed.client.runtime(), stray.disk, scenario.cluster.archive,
-                        scenario.cluster.log};
+                        scenario.cluster.sources, scenario.cluster.log};
   const Result<NodeExit> exit = scenario.world.Run(RunNode(world, options, {}));
   EXPECT_THAT(exit.status().message(), testing::HasSubstr("must be UTF-8"));
   EXPECT_EQ(scenario.Finish(), "");

@@ -39,6 +39,9 @@ struct NodeLimits {
   std::size_t helped_chunks = 4096;
   // In each page of the archive's index that this node writes.
   std::size_t index_page_rows = ArchiveIndex::kPageRows;
+  // In each page of parts, and of links, in a manifest that this node writes.
+  std::size_t manifest_page_bytes = 64 * kKiB;
+  int manifest_page_links = 32;
   // The index's pages get a hundredth of the memory, and at least this.
   std::int64_t least_index_cache_bytes = 8 * kMiB;
   // A step is copied into a second layout only once nobody has written it for this long.

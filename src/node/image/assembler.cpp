@@ -31,10 +31,11 @@ std::size_t PiecesThatFit(const ChunkKey& chunk, std::span<const DirtyPiece> pie
 
 }  // namespace
 
-Assembler::Assembler(Runtime& runtime, TierManager& tiers, PieceStore& pieces, PeerPieces& peers,
-                     Counters& counters)
+Assembler::Assembler(Runtime& runtime, TierManager& tiers, SourceTier& sources, PieceStore& pieces,
+                     PeerPieces& peers, Counters& counters)
     : runtime_(runtime),
       tiers_(tiers),
+      sources_(sources),
       pieces_(pieces),
       peers_(peers),
       loaded_bytes_(counters["loaded_bytes"]),
@@ -52,7 +53,9 @@ Task<Result<Assembler::Built>> Assembler::Build(const Recipe& recipe) {
     const auto base = co_await FindBase(recipe);
     watch.Cancel();
     UPWELL_CO_TRY(base);
-    auto loaded = co_await tiers_.Load(recipe.layout(), recipe.chunk(), base->where);
+    auto loaded =
+        co_await (base->in_source ? sources_.Load(recipe.attached(), recipe.chunk())
+                                  : tiers_.Load(recipe.layout(), recipe.chunk(), base->where));
     UPWELL_CO_TRY(loaded);
     built = {{std::move(loaded->image), slow ? Tier::kArchive : loaded->from}, base->newest_until};
     loaded_bytes_ += std::ssize(built.loaded.image.cells);

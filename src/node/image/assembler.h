@@ -3,6 +3,7 @@
 
 #include "node/image/recipe.h"
 #include "node/write/peer_pieces.h"
+#include "tiers/source_tier.h"
 
 namespace upwell {
 
@@ -14,8 +15,8 @@ class Assembler {
     Version newest_until{};  // No commit after the image's own touches the chunk up to here.
   };
 
-  Assembler(Runtime& runtime, TierManager& tiers, PieceStore& pieces, PeerPieces& peers,
-            Counters& counters);
+  Assembler(Runtime& runtime, TierManager& tiers, SourceTier& sources, PieceStore& pieces,
+            PeerPieces& peers, Counters& counters);
 
   Task<Result<Built>> Build(const Recipe& recipe);
 
@@ -29,11 +30,14 @@ class Assembler {
   Task<Result<std::vector<PeerPieces::Wanted>>> Gather(ShardId shard,
                                                        std::vector<PeerPieces::Wanted> wanted);
 
+  SourceTier& sources() { return sources_; }
+
  private:
   Task<Status> Overlay(const Recipe& recipe, TierManager::Loaded& loaded);
 
   Runtime& runtime_;
   TierManager& tiers_;
+  SourceTier& sources_;
   PieceStore& pieces_;
   PeerPieces& peers_;
   std::int64_t& loaded_bytes_;

@@ -15,15 +15,16 @@ constexpr int kPeriodsBetweenLossChecks = 5;
 }  // namespace
 
 Images::Images(const LogView& log, const NodeOptions& options, Runtime& runtime, Archive& archive,
-               Counters& counters, Barriers& barriers, TierManager& tiers, PieceStore& pieces,
-               PeerPieces& peers, DirtyChunks& dirty, Usage& usage)
+               Counters& counters, Barriers& barriers, TierManager& tiers, SourceTier& sources,
+               PieceStore& pieces, PeerPieces& peers, DirtyChunks& dirty, Usage& usage)
     : log_(log),
       options_(options),
       barriers_(barriers),
       tiers_(tiers),
+      sources_(sources),
       dirty_(dirty),
       usage_(usage),
-      assembler_(runtime, tiers, pieces, peers, counters),
+      assembler_(runtime, tiers, sources, pieces, peers, counters),
       salvager_(log, runtime, archive, counters, tiers, assembler_),
       prefetch_bytes_(counters["prefetch_bytes"]),
       rechecks_(kFailedRechecksPerPause) {}
@@ -96,10 +97,11 @@ Task<Result<Images::Loaded>> Images::Build(LayoutPtr layout, ChunkKey chunk, Mom
     if (!built.ok() && built.code() != Code::kVersionGone) {
       // A new root frees the pieces and the objects that it replaces.
       if (co_await RootMovedOn(shard, revision)) continue;
-      std::string object;
-      if (MayBeLost(chunk, built.code())) built = co_await BuildAroundLoss(*recipe, object);
+      Failure failure;
+      if (MayBeLost(chunk, built.code())) built = co_await BuildAroundLoss(*recipe, failure);
       if (!built.ok() && co_await RootMovedOn(shard, revision)) continue;
-      if (IsLoss(built.code())) Report(*recipe, {built.status(), std::move(object)});
+      failure.why = built.status();
+      if (IsLoss(built.code())) Report(*recipe, std::move(failure));
     }
     UPWELL_CO_TRY(built);
     room = {};
@@ -119,7 +121,7 @@ bool Images::MayBeLost(const ChunkKey& chunk, Code code) const {
   return IsLoss(code) || (code == Code::kUnavailable && !LostIn(log_.state().lost, chunk).empty());
 }
 
-Task<Result<Assembler::Built>> Images::BuildAroundLoss(const Recipe& recipe, std::string& object) {
+Task<Result<Assembler::Built>> Images::BuildAroundLoss(const Recipe& recipe, Failure& failure) {
   const auto salvage = co_await salvager_.Collect(recipe);
   UPWELL_CO_TRY(salvage);
   if (salvage->remnant.whole()) {
@@ -127,7 +129,8 @@ Task<Result<Assembler::Built>> Images::BuildAroundLoss(const Recipe& recipe, std
         {{Bytes::Copy(salvage->remnant.cells().span()), salvage->version}, Tier::kArchive},
         recipe.at()};
   }
-  object = salvage->remnant.MissingObject();
+  failure.object = salvage->remnant.MissingObject();
+  failure.in_source = !salvage->source_failure.ok();
   co_return salvager_.Explain(recipe, *salvage);
 }
 
@@ -199,7 +202,8 @@ Task<Result<std::int64_t>> Images::BytesInArchive(LayoutPtr layout, ChunkKey chu
   if (recipe->base_root() == nullptr) co_return 0;
   const auto base = co_await assembler_.FindBase(*recipe);
   UPWELL_CO_TRY(base);
-  co_return tiers_.disk().VersionOf(chunk) == base->where.version ? 0 : base->where.size_bytes;
+  if (tiers_.disk().VersionOf(chunk) == base->where.version) co_return 0;
+  co_return base->in_source ? sources_.reader().LikelyBytes(*layout) : base->where.size_bytes;
 }
 
 Task<bool> Images::IsNear(LayoutPtr layout, ChunkKey chunk) {
@@ -227,13 +231,16 @@ Task<std::optional<Tier>> Images::Prefetch(upwell::Prefetch prefetch, bool may_q
                                                            : std::nullopt;
   }
   const auto images = co_await tiers_.index().Find(log_.RootOf(layout->ShardOf(chunk)), chunk);
-  if (!images.ok() || images->empty()) co_return std::nullopt;
-  const ArchivedImage& where = images->back();
-  if (!room.archive_turn)
-    room.archive_turn = co_await tiers_.archive_queue().Turn(where.size_bytes);
-  const auto copied = co_await tiers_.CopyToDisk(chunk, where);
+  const auto array = log_.state().catalog->Find(chunk.array);
+  const AttachedArray attached{layout, array && !array->AwaitsSource() ? array->source : nullptr};
+  if (!images.ok() || (images->empty() && !attached.Covers(chunk))) co_return std::nullopt;
+  const std::int64_t bytes =
+      images->empty() ? sources_.reader().LikelyBytes(*layout) : images->back().size_bytes;
+  if (!room.archive_turn) room.archive_turn = co_await tiers_.archive_queue().Turn(bytes);
+  const auto copied = co_await (images->empty() ? sources_.CopyToDisk(attached, chunk)
+                                                : tiers_.CopyToDisk(chunk, images->back()));
   if (!copied.ok() || !*copied) co_return std::nullopt;
-  usage_.NoteArchiveRead(where.size_bytes);
+  usage_.NoteArchiveRead(bytes);
   co_return Tier::kArchive;
 }
 

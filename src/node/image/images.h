@@ -24,8 +24,8 @@ class Images {
   using LayoutPtr = std::shared_ptr<const Layout>;
 
   Images(const LogView& log, const NodeOptions& options, Runtime& runtime, Archive& archive,
-         Counters& counters, Barriers& barriers, TierManager& tiers, PieceStore& pieces,
-         PeerPieces& peers, DirtyChunks& dirty, Usage& usage);
+         Counters& counters, Barriers& barriers, TierManager& tiers, SourceTier& sources,
+         PieceStore& pieces, PeerPieces& peers, DirtyChunks& dirty, Usage& usage);
 
   // The image, if it is in memory. Valid until the next suspension.
   const Image* Peek(const Layout& layout, const ChunkKey& chunk, Version at) const;
@@ -59,11 +59,13 @@ class Images {
   // The chunks that it could not build: the first few, and thousands whose object is damaged.
   struct Failure {
     Status why;
-    std::string object;  // If one is missing.
+    std::string object;      // If one is missing.
+    bool in_source = false;  // Whether it lacks cells of attached files.
   };
   const std::map<ChunkKey, Failure>& losses() const { return losses_; }
 
   Salvager& salvager() { return salvager_; }
+  SourceTier& sources() { return sources_; }
 
  private:
   // What a load holds while it runs.
@@ -78,7 +80,7 @@ class Images {
   Result<Recipe> Choose(const LayoutPtr& layout, const ChunkKey& chunk, Moment moment) const;
   Task<Result<Loaded>> Build(LayoutPtr layout, ChunkKey chunk, Moment moment,
                              std::optional<MemoryUse> use, Room room);
-  Task<Result<Assembler::Built>> BuildAroundLoss(const Recipe& recipe, std::string& object);
+  Task<Result<Assembler::Built>> BuildAroundLoss(const Recipe& recipe, Failure& failure);
   void Report(const Recipe& recipe, Failure failure);
   Task<bool> RootMovedOn(ShardId shard, Version revision);
   Task<bool> IsReadable(LayoutPtr layout, ChunkKey chunk);
@@ -88,6 +90,7 @@ class Images {
   const NodeOptions& options_;
   Barriers& barriers_;
   TierManager& tiers_;
+  SourceTier& sources_;
   DirtyChunks& dirty_;
   Usage& usage_;
   Assembler assembler_;

@@ -50,6 +50,11 @@ Result<Recipe> Recipe::Choose(const LogView& log, const DirtyChunks& dirty,
   Recipe recipe(std::move(layout), chunk, moment);
   recipe.readers_ = Readers(log.machine());
   recipe.lost_ = LostIn(log.state().lost, chunk);
+  const Catalog& catalog = *log.state().catalog;
+  const auto present = catalog.Find(chunk.array);
+  // What a chunk takes from a source is settled only once it can be read.
+  if (present && (present->AwaitsSource() || present->InsideOf(chunk).cell_count() == 0))
+    return Error(Code::kVersionGone, "chunk {} cannot be read yet", ToString(chunk));
   const Image* cached = memory.Find(chunk);
   if (cached != nullptr && cached->version > moment.at) cached = nullptr;
   const auto pieces =
@@ -65,13 +70,17 @@ Result<Recipe> Recipe::Choose(const LogView& log, const DirtyChunks& dirty,
   }
 
   // A chunk that took a write after the root's position had not been dropped by then.
-  const Catalog& catalog = *log.state().catalog;
-  const bool has_last_state = !pieces.empty() || Keeps(catalog.Find(chunk.array), chunk);
+  const bool has_last_state = !pieces.empty() || Keeps(present, chunk);
   const bool has_moment =
       moment.pinned && pieces.empty() ? SnapshotKeeps(catalog, moment.at, chunk) : has_last_state;
   if (!has_moment && !Sabotaged("skip-recheck"))
     return Error(Code::kVersionGone, "chunk {} has been dropped or released since",
                  ToString(chunk));
+  if (!pieces.empty()) {
+    recipe.attached_ = {recipe.layout_, pieces.front().array().source};
+  } else if (const auto array = present ? present : catalog.FindReadable(chunk)) {
+    recipe.attached_ = {recipe.layout_, array->source};
+  }
   recipe.base_ = log.RootOf(shard);
   if (has_last_state || Sabotaged("cache-forgotten-state"))
     recipe.root_is_newest_until_ = log.state().shard(shard).archived_through;
@@ -84,8 +93,9 @@ Result<Recipe::Base> Recipe::PickBase(std::vector<ArchivedImage> images) const {
                            }) > 0;
   if (overwritten && !moment_.pinned && !Sabotaged("read-freed-version"))
     return Error(Code::kVersionGone, "chunk {} has been overwritten since", ToString(chunk_));
+  const bool in_source = images.empty() && attached_.Covers(chunk_);
   return Base{images.empty() ? ArchivedImage{} : std::move(images.back()),
-              overwritten ? at() : std::max(at(), root_is_newest_until_)};
+              overwritten ? at() : std::max(at(), root_is_newest_until_), in_source};
 }
 
 }  // namespace upwell

@@ -6,6 +6,7 @@
 
 #include "node/image/readers.h"
 #include "node/write/dirty_chunks.h"
+#include "tiers/source/manifests.h"
 
 namespace upwell {
 
@@ -26,6 +27,7 @@ class Recipe {
     ArchivedImage where;
     // The image that is built on it is the chunk's newest until here at least.
     Version newest_until{};
+    bool in_source = false;  // The root has no image, and the cells are in attached files.
   };
 
   // Fails with kWrongNode if this node has no seat in the shard, and with kVersionGone if the
@@ -48,6 +50,8 @@ class Recipe {
   const std::vector<LostPiece>& lost() const { return lost_; }
 
   const Readers& readers() const { return readers_; }
+  // False unless files are attached to the array.
+  const AttachedArray& attached() const { return attached_; }
 
   // Picks from the chunk's images in `base_root`. Fails with kVersionGone if it has only a newer
   // state.
@@ -65,6 +69,7 @@ class Recipe {
   std::vector<DirtyPiece> pieces_;
   std::vector<LostPiece> lost_;
   Readers readers_;
+  AttachedArray attached_;
 };
 
 }  // namespace upwell

@@ -94,7 +94,7 @@ bool Remnant::Lacks(const Box& box) const {
 }
 
 std::string Remnant::MissingObject() const {
-  if (!Has(Cell::kInBase) || base_.place == kNowhere) return "";
+  if (!Has(Cell::kInBase) || base_.place == kNowhere || base_.version == Version{}) return "";
   return ObjectName(layout_->ShardOf(chunk_), base_.place.object);
 }
 

@@ -13,7 +13,8 @@ class Remnant {
  public:
   enum class Cell : std::uint8_t { kKnown = 0, kInBase = 1, kLost = 2 };
 
-  // An older image or remnant that could not be read. It may yet be restored.
+  // An older image or remnant that could not be read. It may yet be restored. Version zero
+  // stands for the array's attached files.
   struct Base {
     Version version{};
     BlockPlace place;

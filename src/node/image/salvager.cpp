@@ -19,7 +19,8 @@ Task<Result<Salvager::Salvage>> Salvager::Collect(const Recipe& recipe) {
     // Beyond the array's edge the base held fill, which nobody could write again.
     const Box written =
         pieces.empty() ? recipe.layout()->BoxOf(chunk) : pieces.front().array().InsideOf(chunk);
-    auto reopened = co_await Reopen(recipe.layout(), base->where, written, recipe.lost());
+    auto reopened = co_await Reopen({recipe.layout(), recipe.attached().source}, base->where,
+                                    written, recipe.lost());
     UPWELL_CO_TRY(reopened);
     salvage = *std::move(reopened);
   }
@@ -48,9 +49,10 @@ Task<Result<Salvager::Salvage>> Salvager::Collect(const Recipe& recipe) {
 
 // A cell that is marked lost was last written by the newest listed piece that covers it. So the
 // listed pieces, laid over each other in order, give what belongs in every hole.
-Task<Result<Salvager::Salvage>> Salvager::Reopen(LayoutPtr layout, ArchivedImage where, Box written,
-                                                 std::span<const LostPiece> lost) {
-  auto salvage = co_await Recover(layout, where, written);
+Task<Result<Salvager::Salvage>> Salvager::Reopen(AttachedArray array, ArchivedImage where,
+                                                 Box written, std::span<const LostPiece> lost) {
+  const LayoutPtr layout = array.layout;
+  auto salvage = co_await Recover(array, where, written);
   if (!salvage.ok() || !salvage->remnant.Has(Remnant::Cell::kLost)) co_return salvage;
   Remnant found(layout, where.chunk, {});
   found.Lose(layout->BoxOf(where.chunk));
@@ -88,10 +90,13 @@ Task<bool> Salvager::CanFetch(const LostPiece& piece) {
 
 // The block is an image, a remnant, or unreadable.
 // NOLINTNEXTLINE(misc-no-recursion): a remnant's base is older than itself.
-Task<Result<Salvager::Salvage>> Salvager::Recover(LayoutPtr layout, ArchivedImage where,
+Task<Result<Salvager::Salvage>> Salvager::Recover(AttachedArray array, ArchivedImage where,
                                                   Box written) {
   const ChunkKey chunk = where.chunk;
+  const LayoutPtr layout = array.layout;
   const ShardId shard = layout->ShardOf(chunk);
+  if (where.version == Version{} && array.Covers(chunk))
+    co_return co_await RecoverSource(array, chunk, written);
   if (where.size_bytes == 0) co_return Salvage{Remnant(layout, chunk, {}), where.version};
   const auto block = co_await tiers_.FetchBlock(chunk, where);
   if (!IsLoss(block.code())) UPWELL_CO_TRY(block);
@@ -123,12 +128,22 @@ Task<Result<Salvager::Salvage>> Salvager::Recover(LayoutPtr layout, ArchivedImag
   const auto [version, place] = salvage.remnant.base();
   const ArchivedImage below{chunk, version, ObjectName(shard, place.object), place.offset,
                             place.size_bytes};
-  const auto base = co_await Recover(layout, below, written);
+  const auto base = co_await Recover(array, below, written);
   UPWELL_CO_TRY(base);
+  salvage.source_failure = base->source_failure;
   co_return co_await Compute(runtime_, layout->chunk_bytes(), [=]() mutable {
     salvage.gained = salvage.remnant.Take(Remnant::Cell::kInBase, base->remnant);
     return salvage;
   });
+}
+
+// Any failure counts, since write-back must not wait for files that are other people's.
+Task<Salvager::Salvage> Salvager::RecoverSource(AttachedArray array, ChunkKey chunk, Box written) {
+  const auto loaded = co_await assembler_.sources().Load(array, chunk);
+  Salvage salvage{.remnant = {array.layout, chunk, loaded.ok() ? loaded->image.cells : Bytes()},
+                  .source_failure = loaded.status()};
+  if (!loaded.ok()) salvage.remnant.LeaveIn({}, written);
+  co_return salvage;
 }
 
 Status Salvager::Explain(const Recipe& recipe, const Salvage& salvage) const {
@@ -146,6 +161,10 @@ Status Salvager::Explain(const Recipe& recipe, const Salvage& salvage) const {
                  "both copies of a write to {} are lost; write those cells again, drop them, or "
                  "see `upwell lost`",
                  cells);
+  }
+  if (const Status& failure = salvage.source_failure; !failure.ok()) {
+    return Error(IsLoss(failure.code()) ? Code::kDataLoss : Code::kUnavailable,
+                 "cannot read {}: {}", cells, failure.message());
   }
   const BlockPlace& place = salvage.remnant.base().place;
   if (place == kNowhere) {
@@ -167,7 +186,7 @@ Task<Result<Bytes>> Salvager::Pass(const Recipe& recipe, Salvage salvage,
   if (salvage.unlisted) co_return loss;
   if (salvage.remnant.Has(Remnant::Cell::kInBase)) {
     const auto [version, place] = salvage.remnant.base();
-    if (place != kNowhere)
+    if (!salvage.remnant.MissingObject().empty())
       UPWELL_CO_TRY(co_await archive_.Put(HoldName(shard, HoldOn(place.object)), {}));
     lost_bases.push_back({.key = {recipe.chunk(), version, LostPiece::kImage},
                           .shard = shard,

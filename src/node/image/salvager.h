@@ -25,6 +25,7 @@ class Salvager {
     bool out_of_reach = false;               // A node that is down may have a piece that it lacks.
     bool unlisted = false;                   // It lacks a piece that the log does not list as lost.
     std::vector<LostPiece::Key> found = {};  // The listed pieces that it could fetch.
+    Status source_failure = {};              // Why it lacks cells of attached files, if it does.
   };
 
   Salvager(const LogView& log, Runtime& runtime, Archive& archive, Counters& counters,
@@ -41,8 +42,8 @@ class Salvager {
 
   // Reads an archived image or remnant, and fills its holes with the pieces that can be found.
   // `lost` is the log's list for the chunk, of the same instant as the root that has `where`. Only
-  // `written` can differ from fill.
-  Task<Result<Salvage>> Reopen(LayoutPtr layout, ArchivedImage where, Box written,
+  // `written` can differ from fill. The array need have no source.
+  Task<Result<Salvage>> Reopen(AttachedArray array, ArchivedImage where, Box written,
                                std::span<const LostPiece> lost);
 
   // Whether some running node has the piece.
@@ -60,7 +61,8 @@ class Salvager {
   Task<Bytes> Encode(Salvage salvage);
 
  private:
-  Task<Result<Salvage>> Recover(LayoutPtr layout, ArchivedImage where, Box written);
+  Task<Result<Salvage>> Recover(AttachedArray array, ArchivedImage where, Box written);
+  Task<Salvage> RecoverSource(AttachedArray array, ChunkKey chunk, Box written);
   Task<Result<Bytes>> Fetch(const Layout& layout, const LostPiece& piece);
 
   const LogView& log_;

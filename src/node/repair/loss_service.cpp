@@ -106,8 +106,9 @@ std::vector<Loss> LossService::KnownIn(ShardId shard) const {
     std::ranges::sort(loss->nodes);
   }
   for (const LostPiece& piece : pieces) {
-    const Loss::Cause of_image =
-        piece.object.empty() ? Loss::Cause::kUnproved : Loss::Cause::kObject;
+    const Loss::Cause of_image = piece.key.version == Version{} ? Loss::Cause::kSource
+                                 : piece.object.empty()         ? Loss::Cause::kUnproved
+                                                                : Loss::Cause::kObject;
     add(piece.key.chunk, piece.is_image() ? of_image : Loss::Cause::kGivenUp, piece.object);
   }
   for (const auto& [key, need] : pieces_.missing()) {
@@ -122,6 +123,7 @@ std::vector<Loss> LossService::KnownIn(ShardId shard) const {
   }
   for (const auto& [chunk, met] : images_.losses()) {
     if (!met.object.empty()) add(chunk, Loss::Cause::kObject, met.object);
+    if (met.in_source) add(chunk, Loss::Cause::kSource, "");
   }
   for (const auto& [in_shard, chunk] : scrubber_.lost_chunks())
     add(chunk, Loss::Cause::kObject, "");

@@ -170,8 +170,8 @@ Task<Status> Mender::Examine(const ShardRoot& root, std::vector<LostPiece> lost,
   for (const ArchivedImage& image : images) {
     const auto permit =
         co_await tiers_.memory().Reserve(MemoryUse::kPrefetch, 3 * array->layout->chunk_bytes());
-    auto salvage =
-        co_await salvager_.Reopen(array->layout, image, array->layout->BoxOf(chunk), lost);
+    auto salvage = co_await salvager_.Reopen({array->layout, array->source}, image,
+                                             array->layout->BoxOf(chunk), lost);
     UPWELL_CO_TRY(salvage);
     Remnant& remnant = salvage->remnant;
     // An image that cannot be read may yet be restored, and must not be replaced by nothing.

@@ -24,6 +24,9 @@ class Collector {
   // backup asked for earlier.
   void Spare(std::uint64_t backup, Version revision, MonotonicTime expiry);
 
+  // Zero unless a backup is under way.
+  Version SparedBefore();
+
   // Why one of its shards could not be collected when it last tried.
   Status trouble() const;
 
@@ -32,8 +35,6 @@ class Collector {
     Version revision{};
     MonotonicTime expiry;
   };
-
-  Version SparedBefore();
 
   const LogView& log_;
   const NodeOptions& options_;

@@ -38,7 +38,8 @@ std::vector<ImagePacker::Job> ImagePacker::JobsFor(ShardId shard,
       if (after == all.begin() || std::prev(after)->version() == last || !view.Sees(chunk))
         continue;
       last = std::prev(after)->version();
-      jobs.push_back({std::prev(after)->array().layout, chunk, last});
+      jobs.push_back({std::prev(after)->array().layout, chunk, last,
+                      std::prev(after)->array().source != nullptr});
     }
   }
   std::ranges::sort(jobs, {}, [](const Job& job) {
@@ -75,7 +76,8 @@ Task<Result<std::vector<LostPiece>>> ImagePacker::AddImages(ShardUpdate& update,
 // Also leaves the block in the disk cache, since the journal is about to free its pieces.
 Task<Result<Bytes>> ImagePacker::EncodeImage(const Job& job, std::vector<LostPiece>& lost_bases) {
   const auto loaded = co_await images_.Load(job.layout, job.chunk, {job.version}, std::nullopt);
-  if (images_.MayBeLost(job.chunk, loaded.code()))
+  const bool may_lack_source = job.attached && !loaded.ok() && !MovedOn(loaded.code());
+  if (may_lack_source || images_.MayBeLost(job.chunk, loaded.code()))
     co_return co_await images_.EncodeRemnant(job.layout, job.chunk, job.version, lost_bases);
   UPWELL_CO_TRY(loaded);
   if (loaded->image.version != job.version)
@@ -85,6 +87,8 @@ Task<Result<Bytes>> ImagePacker::EncodeImage(const Job& job, std::vector<LostPie
         return upwell::EncodeImage(*job.layout, job.chunk, job.version, cells);
       });
   if (!block.empty()) co_await tiers_.disk().Put(job.chunk, job.version, block);
+  // The source's cells must stay hidden, even after a rebuild of the index.
+  if (block.empty() && job.attached) co_return EncodeTombstone(job.chunk, job.version);
   co_return block;
 }
 

@@ -14,6 +14,7 @@ class ImagePacker {
     Images::LayoutPtr layout;
     ChunkKey chunk;
     Version version{};
+    bool attached = false;  // Whether files are attached to its array.
   };
 
   ImagePacker(Runtime& runtime, TierManager& tiers, const DirtyChunks& dirty, Images& images,

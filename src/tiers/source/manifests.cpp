@@ -21,10 +21,12 @@ constexpr std::size_t kMaxInlineBytes = 4 * kKiB;
 // Numbers take this many times as much once they are parsed.
 constexpr std::int64_t kParsedGrowth = 4;
 constexpr int kArrayDigits = 16;
+constexpr std::string_view kTwinSuffix = ".copy";
+constexpr std::int64_t kMaxObjectBytes = kMaxPageBytes;
 
 std::array<std::string, 2> CopiesOf(ArrayId array, std::uint64_t object) {
   const std::string name = fmt::format("{}{:016x}-{:016x}", kManifestFolder, Raw(array), object);
-  return {name, name + ".copy"};
+  return {name, TwinOfManifest(name)};
 }
 
 std::uint64_t SealOf(ArrayId array, const pb::Manifest::Link& link) {
@@ -112,11 +114,22 @@ std::optional<ArrayId> ArrayOfManifest(std::string_view object) {
   return end - digits.begin() == kArrayDigits ? std::optional(ArrayId{array}) : std::nullopt;
 }
 
-bool IsSoundManifest(const Bytes& object) {
-  constexpr std::size_t kChecksumBytes = sizeof(std::uint64_t);
-  return object.size() >= kChecksumBytes &&
-         RecordAt<std::uint64_t>(object.span().last(kChecksumBytes)) ==
-             Checksum(object.span().first(object.size() - kChecksumBytes), kFormat);
+std::string TwinOfManifest(const std::string& object) {
+  return object.ends_with(kTwinSuffix) ? object.substr(0, object.size() - kTwinSuffix.size())
+                                       : object + std::string(kTwinSuffix);
+}
+
+Task<Result<Bytes>> ReadManifestObject(Archive& archive, std::string object) {
+  co_return co_await ReadTwiceIfDamaged([&]() -> Task<Result<Bytes>> {
+    auto bytes = co_await archive.Get(object, 0, kMaxObjectBytes);
+    UPWELL_CO_TRY(bytes);
+    const std::size_t size = bytes->size() - sizeof(std::uint64_t);
+    if (size < bytes->size() && RecordAt<std::uint64_t>(bytes->span().subspan(size)) ==
+                                    Checksum(bytes->span().first(size), kFormat)) {
+      co_return bytes;
+    }
+    co_return Error(Code::kDataLoss, "archive object {} is damaged", object);
+  });
 }
 
 bool AttachedArray::Covers(const ChunkKey& chunk) const {
@@ -146,18 +159,38 @@ Task<Status> Manifests::Collect(const AttachedArray& array,
   }
   for (const pb::Manifest::Link& link : page->links()) {
     if (!Overlap(IndicesOf(link), indices)) continue;
-    if (link.height() >= above || link.page_bytes() > kMaxPageBytes ||
-        link.block_bytes() > kMaxPageBytes) {
-      co_return Status(Code::kDataLoss, "the list of its files is malformed; attach them again");
-    }
-    const auto load = [this, array, link] { return Load(array, link); };
-    const auto below = co_await pages_.Get(
-        fmt::format("{} {} {}", Raw(array.layout->array), link.object(), link.offset()), load);
+    const auto below = co_await Follow(array, link, above);
     UPWELL_CO_TRY(below);
     UPWELL_CO_TRY(
         co_await Collect(array, {*below, &(*below)->manifest}, link.height(), indices, parts));
   }
   co_return Status();
+}
+
+Task<Status> Manifests::ListObjects(AttachedArray array, std::set<std::string>& objects) {
+  std::vector<std::pair<pb::Manifest::Link, std::uint32_t>> left;
+  for (const pb::Manifest::Link& link : array.source->top().links())
+    left.emplace_back(link, kMaxHeight);
+  while (!left.empty()) {
+    const auto [link, above] = left.back();
+    left.pop_back();
+    objects.insert(CopiesOf(array.layout->array, link.object()).front());
+    if (link.height() == 0) continue;
+    const auto page = co_await Follow(array, link, above);
+    UPWELL_CO_TRY(page);
+    for (const pb::Manifest::Link& below : (*page)->manifest.links())
+      left.emplace_back(below, link.height());
+  }
+  co_return Status();
+}
+
+Task<Result<Manifests::PagePointer>> Manifests::Follow(AttachedArray array, pb::Manifest::Link link,
+                                                       std::uint32_t above) {
+  if (link.height() >= above || std::max(link.page_bytes(), link.block_bytes()) > kMaxPageBytes)
+    co_return Status(Code::kDataLoss, "the list of its files is malformed; attach them again");
+  const auto load = [this, array, link] { return Load(array, link); };
+  co_return co_await pages_.Get(
+      fmt::format("{} {} {}", Raw(array.layout->array), link.object(), link.offset()), load);
 }
 
 Task<Result<Manifests::PagePointer>> Manifests::Load(AttachedArray array, pb::Manifest::Link link) {
@@ -212,6 +245,9 @@ Task<Result<pb::Manifest>> Manifests::Extend(ArrayId array, int axis, pb::Manife
         }
         return writer.Finish();
       });
+  if (SizeOf(bytes) > kMaxObjectBytes)
+    co_return Status(Code::kLimitExceeded,
+                     "these files have too many chunks; attach fewer at once");
   const auto names = CopiesOf(array, object);
   const std::vector<Bytes> contents{bytes};
   UPWELL_CO_TRY(co_await ForEach(names.size(), names.size(),

@@ -1,9 +1,9 @@
 // Stores and finds the parts of attached arrays, in pages in the archive.
 #pragma once
 
-#include <array>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,8 +18,10 @@ namespace upwell {
 inline constexpr std::string_view kManifestFolder = "manifests/";
 // Nothing if it is not the name of a manifest's object.
 std::optional<ArrayId> ArrayOfManifest(std::string_view object);
-// Checks a whole object, which ends in its checksum.
-bool IsSoundManifest(const Bytes& object);
+// The name of the object's other copy.
+std::string TwinOfManifest(const std::string& object);
+// Gives the whole object. Fails with kNotFound or kDataLoss if it is missing or damaged.
+Task<Result<Bytes>> ReadManifestObject(Archive& archive, std::string object);
 
 // An array that files are attached to. It outlives the array's entry in the catalog.
 struct AttachedArray {
@@ -51,6 +53,9 @@ class Manifests {
   // Fails with kDataLoss if both copies of a page are missing or damaged.
   Task<Result<std::vector<Part>>> Find(AttachedArray array, Range indices);
 
+  // Adds the first copy of each object that the array needs. Reads no page of parts.
+  Task<Status> ListObjects(AttachedArray array, std::set<std::string>& objects);
+
   // Gives the top page of a manifest with `parts` after those of `top`. The other pages are
   // durable on return. A lone Zarr array needs none.
   Task<Result<pb::Manifest>> Extend(ArrayId array, int axis, pb::Manifest top,
@@ -65,6 +70,8 @@ class Manifests {
 
   Task<Status> Collect(const AttachedArray& array, std::shared_ptr<const pb::Manifest> page,
                        std::uint32_t above, Range indices, std::vector<Part>& parts);
+  Task<Result<PagePointer>> Follow(AttachedArray array, pb::Manifest::Link link,
+                                   std::uint32_t above);
   Task<Result<PagePointer>> Load(AttachedArray array, pb::Manifest::Link link);
 
   Runtime& runtime_;

@@ -20,7 +20,7 @@ constexpr std::int64_t kHarmlessGapBytes = 256 * kKiB;
 // A chunk is held as it was read, and before and after a step of its decoding.
 constexpr std::int64_t kCopiesWhileDecoding = 3;
 // Decompressing takes about this many times as long as copying.
-constexpr std::int64_t kDecodingEffort = 8;
+constexpr std::int64_t kDecodingEffort = 4;
 constexpr double kLoadsRemembered = 64;
 
 std::int64_t CellBytesIn(const pb::SourcePart& part) {
@@ -237,7 +237,7 @@ Task<Result<Bytes>> SourceReader::Read(const AttachedArray& array, const Cut& cu
     return ToArrayCells(part, array.source->dtype(), cut.box,
                         bytes->Slice(offset, size_bytes - offset), exclusive);
   };
-  co_return co_await Compute(runtime_, kDecodingEffort * size_bytes, decode);
+  co_return co_await runtime_.OffloadInBatch(kDecodingEffort * size_bytes, decode);
 }
 
 Task<Result<ZarrReader::Chunk>> SourceReader::Fetch(const Cut& cut, std::int64_t size_bytes,

@@ -14,7 +14,7 @@ Machine::Machine(World& world, std::size_t place)
     : index(place), host(fmt::format("n{}", place + 1)), address(host + ":7000"), disk(world) {}
 
 Cluster::Cluster(World& world, ClusterSettings settings)
-    : log(world), archive(world), world_(world), settings_(std::move(settings)) {
+    : log(world), archive(world), sources(world), world_(world), settings_(std::move(settings)) {
   settings_.node.release = {};  // The one that ships. See next_release.cpp.
   log.on_append = [this](const std::string& batch) {
     TraceBatch(log.last_batch(), batch);
@@ -94,8 +94,8 @@ void Cluster::Start(Machine& machine) {
 Task<> Cluster::Supervise(Machine& machine, NodeOptions options) {
   Process& process = *machine.process;
   Trace("starts");
-  const Result<NodeExit> exit =
-      co_await RunNode({process, machine.disk, archive, log}, std::move(options), machine.stop);
+  const Result<NodeExit> exit = co_await RunNode({process, machine.disk, archive, sources, log},
+                                                 std::move(options), machine.stop);
   machine.last_exit = exit.status();
   machine.drained = exit.ok() && *exit == NodeExit::kDrained;
   Trace("exits{} {}", machine.drained ? ", drained" : "", exit.status().message());

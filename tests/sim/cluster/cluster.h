@@ -10,6 +10,7 @@
 #include "sim/runtime/archive.h"
 #include "sim/runtime/disk.h"
 #include "sim/runtime/log_store.h"
+#include "sim/runtime/sources.h"
 #include "sim/runtime/world.h"
 
 namespace upwell::sim {
@@ -59,6 +60,7 @@ class Cluster {
 
   SimLogStore log;
   SimArchive archive;
+  SimSources sources;
   std::deque<Machine> machines;
   Signal log_grew;
   bool has_pulsed = false;

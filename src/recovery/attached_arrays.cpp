@@ -1,0 +1,135 @@
+#include "recovery/attached_arrays.h"
+
+#include <map>
+
+#include "base/scope.h"
+#include "tiers/common/loss.h"
+#include "tiers/source/manifests.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::size_t kMaxNamedArrays = 20;
+constexpr std::size_t kObjectsAtOnce = 8;
+
+// A source only grows, so an array's newest entry has all that its older ones do.
+std::map<ArrayId, std::shared_ptr<const ArrayEntry>> AttachedIn(const Catalog& catalog) {
+  std::map<ArrayId, std::shared_ptr<const ArrayEntry>> arrays;
+  for (const auto& [key, former] : catalog.history().by_id()) {
+    if (former->array->source) arrays[key.first] = former->array;
+  }
+  for (const auto& [id, array] : catalog.arrays) {
+    if (array->source) arrays[id] = array;
+  }
+  return arrays;
+}
+
+// The first copy of each.
+Task<Result<std::vector<std::string>>> ObjectsNeeded(Runtime& runtime, Archive& archive,
+                                                     const Catalog& catalog,
+                                                     std::vector<std::string>& damage) {
+  Manifests manifests(runtime, archive, {});
+  std::set<std::string> objects;
+  for (const auto& [id, array] : AttachedIn(catalog)) {
+    const Status listed = co_await manifests.ListObjects({array->layout, array->source}, objects);
+    if (listed.code() != Code::kDataLoss) UPWELL_CO_TRY(listed);
+    if (!listed.ok()) damage.push_back(fmt::format("'{}': {}", array->spec.name, listed.message()));
+  }
+  co_return std::vector(objects.begin(), objects.end());
+}
+
+Task<Result<std::map<std::string, std::int64_t>>> SizesIn(Archive& archive) {
+  const auto entries = co_await archive.List(std::string(kManifestFolder));
+  UPWELL_CO_TRY(entries);
+  std::map<std::string, std::int64_t> sizes;
+  for (const ObjectEntry& entry : *entries) sizes[entry.name] = entry.size_bytes;
+  co_return sizes;
+}
+
+std::string Lacks(const std::string& name) {
+  return fmt::format("The archive has no sound copy of {}, which lists attached files", name);
+}
+
+}  // namespace
+
+std::vector<std::string> ListAttached(const Catalog& catalog) {
+  std::vector<std::string> lines;
+  for (const auto& [id, array] : AttachedIn(catalog))
+    lines.push_back(fmt::format("{}, from {:?}", array->spec.name, array->source->path()));
+  std::ranges::sort(lines);
+  return lines;
+}
+
+std::string DescribeAttached(std::string_view lead, std::span<const std::string> attached) {
+  if (attached.empty()) return "";
+  std::string text = fmt::format(
+      "{} the source files of {} attached array(s), only what was written on top of them. Those "
+      "files must stay as and where they are:\n",
+      lead, attached.size());
+  for (const std::string& line : attached.first(std::min(attached.size(), kMaxNamedArrays)))
+    text += fmt::format("  {}\n", line);
+  if (attached.size() > kMaxNamedArrays)
+    text += fmt::format("  and {} more\n", attached.size() - kMaxNamedArrays);
+  return text;
+}
+
+Task<Result<std::set<std::string>>> CopyManifests(Runtime& runtime, Archive& source,
+                                                  Archive& destination, const Catalog& catalog,
+                                                  const BackupOptions& options, Backup& backup) {
+  const auto objects = co_await ObjectsNeeded(runtime, source, catalog, backup.damage);
+  UPWELL_CO_TRY(objects);
+  std::set<std::string> names;
+  if (objects->empty()) co_return names;
+  const auto copies = co_await SizesIn(destination);
+  UPWELL_CO_TRY(copies);
+  const auto copy = [&](const std::string& name) -> Task<Status> {
+    names.insert(name);
+    ++backup.object_count;
+    if (copies->contains(name) &&
+        (options.quick || (co_await ReadManifestObject(destination, name)).ok())) {
+      backup.size_bytes += copies->at(name);
+      co_return Status();
+    }
+    auto object = co_await ReadManifestObject(source, name);
+    if (IsLoss(object.code())) object = co_await ReadManifestObject(source, TwinOfManifest(name));
+    if (IsLoss(object.code())) {
+      backup.damage.push_back(Lacks(name));
+      co_return Status();
+    }
+    UPWELL_CO_TRY(object);
+    backup.size_bytes += std::ssize(*object);
+    backup.copied_bytes += std::ssize(*object);
+    const std::vector<Bytes> contents{*object};
+    co_return co_await destination.Put(name, contents);
+  };
+  UPWELL_CO_TRY(
+      co_await ForEach(objects->size(), kObjectsAtOnce, [&](std::size_t i) -> Task<Status> {
+        UPWELL_CO_TRY(co_await copy((*objects)[i]));
+        co_return co_await copy(TwinOfManifest((*objects)[i]));
+      }));
+  co_return names;
+}
+
+Task<Status> PruneManifests(Archive& archive, const std::set<std::string>& needed) {
+  const auto sizes = co_await SizesIn(archive);
+  UPWELL_CO_TRY(sizes);
+  for (const auto& [name, size_bytes] : *sizes) {
+    if (!needed.contains(name)) UPWELL_CO_TRY(co_await archive.Remove(name));
+  }
+  co_return Status();
+}
+
+Task<Status> NoteMissingManifests(Runtime& runtime, Archive& archive, const Catalog& catalog,
+                                  std::vector<std::string>& damage) {
+  const auto objects = co_await ObjectsNeeded(runtime, archive, catalog, damage);
+  if (!objects.ok() || objects->empty()) co_return objects.status();
+  const auto sizes = co_await SizesIn(archive);
+  UPWELL_CO_TRY(sizes);
+  for (const std::string& name : *objects) {
+    if (!sizes->contains(name) && !sizes->contains(TwinOfManifest(name)))
+      damage.push_back(Lacks(name));
+  }
+  co_return Status();
+}
+
+}  // namespace upwell

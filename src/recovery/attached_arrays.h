@@ -1,0 +1,28 @@
+// What a backup and a recovery have to do, and to say, about attached arrays.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "log/catalog.h"
+#include "recovery/backup.h"
+
+namespace upwell {
+
+// "NAME, from PATH" for each, in the present or in a snapshot.
+std::vector<std::string> ListAttached(const Catalog& catalog);
+// Lines for the operator, after "It does not hold" or the like. Empty if there are none.
+std::string DescribeAttached(std::string_view lead, std::span<const std::string> attached);
+
+// Copies the manifests that the catalog needs, and gives the names of their objects. Adds them, and
+// any damage, to `backup`.
+Task<Result<std::set<std::string>>> CopyManifests(Runtime& runtime, Archive& source,
+                                                  Archive& destination, const Catalog& catalog,
+                                                  const BackupOptions& options, Backup& backup);
+Task<Status> PruneManifests(Archive& archive, const std::set<std::string>& needed);
+
+Task<Status> NoteMissingManifests(Runtime& runtime, Archive& archive, const Catalog& catalog,
+                                  std::vector<std::string>& damage);
+
+}  // namespace upwell
