@@ -25,11 +25,13 @@ if(UPWELL_SABOTAGE)
           commit-first-ticket-only
           confirm-by-old-pulse
           cover-overwritten-steps
+          fill-deleted-chunk
           forget-decided-ids
           forget-snapshots
           ignore-bookmark
           ignore-intents
           ignore-lease-expiry
+          ignore-source-pin
           keep-recalled-leases
           keep-written-steps-covered
           layout-at-any-version

@@ -9,6 +9,7 @@
 #include "upwell/box.h"
 #include "upwell/info.h"
 #include "upwell/result.h"
+#include "upwell/source.h"
 
 namespace upwell::sim {
 
@@ -45,7 +46,9 @@ struct ArrayModel {
   Cell first_cell;
   std::int64_t step_cells;
   std::vector<Step> steps;
-  std::uint64_t id = 0;  // Zero until someone has opened it.
+  std::uint64_t id = 0;           // Zero until someone has opened it.
+  std::vector<SourcePart> parts;  // If it is created by attaching files.
+  bool takes_files = false;       // Whether steps may be appended by attaching them.
 };
 
 std::string Describe(const Box& box);

@@ -13,8 +13,8 @@ constexpr DurationRange kRestartDelay{10ms, 2s};
 Machine::Machine(World& world, std::size_t place)
     : index(place), host(fmt::format("n{}", place + 1)), address(host + ":7000"), disk(world) {}
 
-Cluster::Cluster(World& world, ClusterSettings settings)
-    : log(world), archive(world), sources(world), world_(world), settings_(std::move(settings)) {
+Cluster::Cluster(World& world, SimSources& files, ClusterSettings settings)
+    : log(world), archive(world), sources(files), world_(world), settings_(std::move(settings)) {
   settings_.node.release = {};  // The one that ships. See next_release.cpp.
   log.on_append = [this](const std::string& batch) {
     TraceBatch(log.last_batch(), batch);

@@ -40,7 +40,7 @@ struct Machine {
 // Like a service manager, it starts a node again whenever it ends, unless it is drained or dead.
 class Cluster {
  public:
-  Cluster(World& world, ClusterSettings settings);
+  Cluster(World& world, SimSources& files, ClusterSettings settings);
   Cluster(const Cluster&) = delete;
   Cluster& operator=(const Cluster&) = delete;
   ~Cluster();
@@ -60,7 +60,7 @@ class Cluster {
 
   SimLogStore log;
   SimArchive archive;
-  SimSources sources;
+  SimSources& sources;
   std::deque<Machine> machines;
   Signal log_grew;
   bool has_pulsed = false;

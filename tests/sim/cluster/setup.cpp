@@ -6,6 +6,7 @@ namespace upwell::sim {
 namespace {
 
 constexpr LongestWaits kFailoverTimes{.read = 2s, .change = 3s};
+constexpr double kAttachChance = 0.2;
 // The fastest clock gains 9.9% on the slowest, just within what leases assume.
 constexpr double kMaxClockDrift = 0.047;
 
@@ -45,6 +46,8 @@ void ShrinkLimits(NodeLimits& limits, Dice& dice) {
   shrink(limits.pieces_per_fetch, {1, 3});
   shrink(limits.helped_chunks, {1, 3});
   shrink(limits.index_page_rows, {2, 8});
+  shrink(limits.manifest_page_bytes, {1});
+  shrink(limits.manifest_page_links, {2});
   shrink(limits.least_index_cache_bytes, {0});
 }
 
@@ -138,6 +141,10 @@ Setup ChooseSetup(Dice& dice) {
 
 void Furnish(Testbed& testbed, const Setup& setup) {
   AddArrays(testbed.witness, testbed.world.dice(), setup.scale);
+  for (ArrayModel& array : testbed.witness.arrays) {
+    array.takes_files = testbed.world.dice().Chance(kAttachChance);
+    if (array.takes_files && testbed.world.dice().Chance(0.8)) testbed.witness.MakeFiles(array);
+  }
   if (setup.severity == Severity::kMild) {
     testbed.witness.longest_waits = kFailoverTimes;
   } else if (setup.scale == Scale::kSmall) {

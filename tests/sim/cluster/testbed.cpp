@@ -35,8 +35,9 @@ const auto* NewestAt(const Nodes& nodes, const std::string& address, AddressOf a
 Testbed::Testbed(World& simulated, ClusterSettings settings)
     : world(simulated),
       tracing(world),
-      witness(world),
-      cluster(world, std::move(settings)),
+      sources(world),
+      witness(world, sources),
+      cluster(world, sources, std::move(settings)),
       client(world.runtime(), std::make_shared<ClusterView>(cluster.seeds())) {
   backup_.is_backup = true;
   cluster.on_durable = [this](const Machine& machine, std::span<const std::byte> synced) {
@@ -206,7 +207,9 @@ Task<> Testbed::RemoveEverything() {
     removal.edits.emplace_back(edit::Remove{array.spec.name});
   (void)co_await Commit(client, removal);
   co_await Flush();
-  const auto holds_cells = [](const auto& object) { return object.first.starts_with("shards/"); };
+  const auto holds_cells = [](const auto& object) {
+    return object.first.starts_with("shards/") || object.first.starts_with("manifests/");
+  };
   for (;; co_await Sleep(kPollInterval)) {
     const auto left = std::ranges::find_if(cluster.archive.objects, holds_cells);
     if (left == cluster.archive.objects.end() || lost_log_) co_return;

@@ -53,6 +53,7 @@ class Testbed {
 
   World& world;
   Tracing tracing;
+  SimSources sources;
   Witness witness;
   Cluster cluster;
   Client client;

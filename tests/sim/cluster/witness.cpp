@@ -8,8 +8,10 @@
 #include "client/read.h"
 #include "client/reduce.h"
 #include "client/snapshots.h"
+#include "client/sources.h"
 #include "client/write.h"
 #include "sim/cluster/fetcher.h"
+#include "sim/cluster/source_maker.h"
 #include "sim/cluster/trace.h"
 
 namespace upwell::sim {
@@ -104,6 +106,64 @@ ArrayModel& Witness::AddScratchArray(ArraySpec spec, std::size_t cell_bytes) {
   return scratch_arrays_.back();
 }
 
+std::vector<std::byte> Witness::MakeValues(OperationId id, const Target& target) {
+  const std::size_t size = target.array->cell_bytes;
+  std::vector<std::byte> values(target.box.cell_count() * size);
+  std::size_t at = 0;
+  for (const Cell cell : target.array->CellsOf(target.box)) {
+    EncodeCell({cell, id}, std::span(values).subspan(at++ * size, size));
+    history_[id].written.push_back(cell);
+  }
+  return values;
+}
+
+void Witness::MakeFiles(ArrayModel& array) {
+  Dice& dice = world_.dice();
+  const OperationId id = Begin("the files of " + array.spec.name);
+  for (Range steps; steps.stop < array.spec.shape[0];) {
+    steps = {steps.stop, dice.Between(steps.stop + 1, array.spec.shape[0])};
+    const auto values = MakeValues(id, {&array, array.Slab(steps.start, steps.stop)});
+    const MadeSource made = MakeSource(sources_, dice, fmt::format("{}-{}", id, steps.start), array,
+                                       steps, values, /*absent_chance=*/0.15);
+    array.parts.push_back(made.part);
+    for (const Box& box : made.absent) {
+      for (const Cell cell : array.CellsOf(box)) std::erase(history_[id].written, cell);
+    }
+  }
+  history_[id].ended = ++clock_;
+  array.spec.attached = true;
+}
+
+// A file at a time, in a race with the other clients.
+Task<Status> Witness::AttachFiles(Client& client, const ArrayModel& array, Reader& reader) {
+  for (;;) {
+    const SourceInfo source = reader.array()->facts()->info.source.value();
+    if (source.complete) break;
+    const std::span next(std::ranges::find(array.parts, source.stop, &SourcePart::start), 1);
+    const auto edit = co_await PrepareSource(client, reader.array_id(), 0, next);
+    Status status = edit.status();
+    if (edit.ok()) status = (co_await Commit(client, {.edits = {*edit}})).status();
+    if (status.code() != Code::kShapeChanged) UPWELL_CO_TRY(status);
+    UPWELL_CO_TRY(co_await RefreshArray(client, reader.array_id()));
+  }
+  for (const SourcePart& part : array.parts) sources_.attached.insert(part.path);
+  co_return Status();
+}
+
+Task<Status> Witness::AttachStep(Client& client, OperationId id, const Target& target,
+                                 Transaction& transaction) {
+  const MadeSource made = MakeSource(sources_, world_.dice(), fmt::to_string(id), *target.array,
+                                     target.box[0], transaction.writes.front().cells, 0);
+  const MonotonicTime began = Now();
+  const auto edit = co_await PrepareSource(client, ArrayId{target.array->id}, 0, {&made.part, 1});
+  start_times_[id] += Now() - began;  // It may wait for the source's clock.
+  UPWELL_CO_TRY(edit);
+  sources_.attached.insert(made.part.path);
+  transaction.edits.insert(transaction.edits.begin() + 1, *edit);
+  if (edit->start == made.part.start) transaction.writes.clear();
+  co_return Status();
+}
+
 Task<Result<Handle>> Witness::Open(Client& client, ArrayModel& array,
                                    std::optional<TakenSnapshot> snapshot) {
   Handle handle{&array};
@@ -124,31 +184,34 @@ Task<Result<Handle>> Witness::Open(Client& client, ArrayModel& array,
   const std::uint64_t id = Raw(handle.reader->array_id());
   if (array.id != 0 && array.id != id) Report("lost array", array.spec.name + " changed its id");
   array.id = id;
+  if (array.spec.attached && !snapshot)
+    UPWELL_CO_TRY(co_await AttachFiles(client, array, **reader));
   co_return handle;
 }
 
 Task<Status> Witness::Write(Client& client, std::vector<Target> targets, std::vector<Edit> edits,
-                            std::optional<InParts> parts) {
+                            std::optional<InParts> parts, bool from_file) {
   std::string label = edits.empty() ? "write" : "append";
   for (const auto& [array, box] : targets) label += " " + array->spec.name + Describe(box);
   if (parts) label += kInParts;
+  if (from_file) label += " from a file";
   const OperationId id = Begin(std::move(label));
 
   Transaction transaction{.edits = std::move(edits)};
   std::deque<std::vector<std::byte>> buffers;
-  for (const auto& [array, box] : targets) {
-    const std::span<std::byte> buffer = buffers.emplace_back(box.cell_count() * array->cell_bytes);
-    std::size_t at = 0;
-    for (const Cell cell : array->CellsOf(box)) {
-      EncodeCell({cell, id}, buffer.subspan(at++ * array->cell_bytes, array->cell_bytes));
-      history_[id].written.push_back(cell);
-    }
-    transaction.writes.push_back({array->id, box, buffer});
+  for (const Target& target : targets) {
+    transaction.writes.push_back(
+        {target.array->id, target.box, buffers.emplace_back(MakeValues(id, target))});
   }
 
   bool in_doubt = false;
   absl::Cleanup if_cancelled = [&] { history_[id].refused = !in_doubt; };
   Result<Version> version = Version{};
+  if (from_file) {
+    const Status attached = co_await AttachStep(client, id, targets.front(), transaction);
+    if (!attached.ok()) version = attached;
+  }
+  const bool staged = !transaction.writes.empty();
   if (parts) {
     const Status prepared = co_await PrepareParts(client, transaction, parts->pause);
     if (!prepared.ok()) version = prepared;
@@ -161,7 +224,7 @@ Task<Status> Witness::Write(Client& client, std::vector<Target> targets, std::ve
     Trace("#{} is v{}", id, Raw(*version));
     Announce(targets.front());
   }
-  JudgeWrite(id, targets, version.status());
+  JudgeWrite(id, targets, version.status(), staged);
   if (version.ok() && parts && parts->try_again && !transaction.tickets.empty()) {
     co_await CommitAgain(client, id, transaction.tickets.back(), parts->pause);
   }
@@ -189,7 +252,8 @@ Task<> Witness::CommitAgain(Client& client, OperationId id, std::string ticket, 
   if (version.ok()) Report("double commit", fmt::format("a ticket of #{} committed twice", id));
 }
 
-void Witness::JudgeWrite(OperationId id, const std::vector<Target>& targets, const Status& status) {
+void Witness::JudgeWrite(OperationId id, const std::vector<Target>& targets, const Status& status,
+                         bool staged) {
   Operation& write = history_[id];
   const auto allows = [&](const Target& target) {
     return target.array->Allows(status.code(), write, {target.box});
@@ -199,7 +263,7 @@ void Witness::JudgeWrite(OperationId id, const std::vector<Target>& targets, con
     case Code::kOk:
       allowed = std::ranges::all_of(targets, allows);
       for (const Cell cell : write.written) {
-        if (const int count = copies.Count({cell, id}); count < 2) {
+        if (const int count = copies.Count({cell, id}); staged && count < 2) {
           Report("not durable", fmt::format("#{} ({}) was acknowledged with cell {} on {} disks",
                                             id, write.label, cell, count));
         }
@@ -245,7 +309,8 @@ Task<Status> Witness::Append(Client& client, ArrayModel& array, std::optional<In
   std::vector<Edit> edits{edit::ExpectShape{array.id, info.shape_version},
                           edit::Resize{array.id, shape}, edit::Publish{array.id, step}};
   std::vector<Target> targets{{&array, array.Slab(step, step + 1)}};
-  UPWELL_CO_TRY(co_await Write(client, std::move(targets), std::move(edits), parts));
+  const bool from_file = array.takes_files && !parts && world_.dice().Chance(0.7);
+  UPWELL_CO_TRY(co_await Write(client, std::move(targets), std::move(edits), parts, from_file));
   if (std::exchange(array.steps[step].append_acknowledged, true)) {
     Report("double append", fmt::format("step {} of {}", step, array.spec.name));
   }
@@ -315,6 +380,7 @@ void Witness::JudgeRead(OperationId id, const Handle& handle, const std::vector<
   const bool is_answer = status.ok() || code == Code::kDropped || code == Code::kOutOfRange;
   const bool is_refusal = code == Code::kUnavailable ||
                           (code == Code::kDataLoss && data_may_seem_lost) ||
+                          (code == Code::kDataLoss && array.takes_files && sources_.ever_spoiled) ||
                           (code == Code::kNotFound && handle.snapshot);
   if (is_answer ? !array.Allows(code, moment, boxes) : !is_refusal) {
     Report("wrong outcome", fmt::format("{}: {} {}", name, CodeName(code), status.message()));

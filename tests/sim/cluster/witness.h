@@ -12,6 +12,7 @@
 #include "client/reader.h"
 #include "sim/cluster/array_model.h"
 #include "sim/cluster/values.h"
+#include "sim/runtime/sources.h"
 #include "sim/runtime/world.h"
 #include "upwell/transaction.h"
 
@@ -49,19 +50,22 @@ struct LongestWaits {
 // One for all clients of a run. Any operation may be cancelled, as when its process dies.
 class Witness {
  public:
-  explicit Witness(const World& world) : world_(world) {}
+  Witness(World& world, SimSources& sources) : world_(world), sources_(sources) {}
 
   // One of `arrays`, which stay to the end of the run.
   ArrayModel& AddArray(ArraySpec spec, std::size_t cell_bytes, std::int64_t max_steps);
   ArrayModel& AddScratchArray(ArraySpec spec, std::size_t cell_bytes);
+  // Puts the cells that the array starts with into files, as one write that precedes all others.
+  void MakeFiles(ArrayModel& array);
 
   // Outside a snapshot, it creates the array if that has yet to be done.
   Task<Result<Handle>> Open(Client& client, ArrayModel& array,
                             std::optional<TakenSnapshot> snapshot = {});
 
-  // One transaction, with values of its own.
+  // One transaction, with values of its own. With `from_file`, its one target is a new step, which
+  // it attaches.
   Task<Status> Write(Client& client, std::vector<Target> targets, std::vector<Edit> edits = {},
-                     std::optional<InParts> parts = {});
+                     std::optional<InParts> parts = {}, bool from_file = false);
   // Adds and publishes a step, unless another client gets there first.
   Task<Status> Append(Client& client, ArrayModel& array, std::optional<InParts> parts = {});
   Task<Status> Drop(Client& client, ArrayModel& array, std::int64_t step);
@@ -98,14 +102,20 @@ class Witness {
  private:
   OperationId Begin(std::string label);
   void End(OperationId id, std::string_view kind, const Status& status);
+  std::vector<std::byte> MakeValues(OperationId id, const Target& target);
+  Task<Status> AttachFiles(Client& client, const ArrayModel& array, Reader& reader);
+  Task<Status> AttachStep(Client& client, OperationId id, const Target& target,
+                          Transaction& transaction);
   Task<Status> PrepareParts(Client& client, Transaction& transaction, Duration pause);
   Task<> CommitAgain(Client& client, OperationId id, std::string ticket, Duration pause);
   void Announce(const Target& change);
-  void JudgeWrite(OperationId id, const std::vector<Target>& targets, const Status& status);
+  void JudgeWrite(OperationId id, const std::vector<Target>& targets, const Status& status,
+                  bool staged);
   void JudgeRead(OperationId id, const Handle& handle, const std::vector<Box>& boxes,
                  const Status& status, const std::byte* cells);
 
-  const World& world_;
+  World& world_;
+  SimSources& sources_;
   std::deque<ArrayModel> scratch_arrays_;
   Cell next_cell_ = 0;
   std::int64_t clock_ = 0;

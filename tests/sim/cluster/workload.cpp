@@ -50,6 +50,11 @@ Workload::Workload(Testbed& testbed, Severity severity)
     actions_.insert(actions_.end(), dice_.OneOf({2, 8}), &Workload::OvertakeLoads);
     testbed.cluster.archive.stall_chance = dice_.OneOf({0.05, 0.2});
   }
+  if (severity != Severity::kMild &&
+      std::ranges::any_of(witness_.arrays, &ArrayModel::takes_files)) {
+    actions_.insert(actions_.end(), dice_.OneOf({0, 1, 3}), &Workload::SpoilSources);
+    testbed.sources.conditions.lost_reply_chance = dice_.OneOf({0.0, 0.05});
+  }
   if (dice_.Chance(kLayoutsChance)) {
     actions_.insert(actions_.end(), 3, &Workload::ChangeLayouts);
     actions_.insert(actions_.end(), dice_.OneOf({6, 30}), &Workload::ReadSeries);
@@ -62,6 +67,8 @@ Workload::Workload(Testbed& testbed, Severity severity)
 Workload::~Workload() {
   for (Process* process : processes_) process->Kill();
   testbed_.cluster.archive.stall_chance = 0;
+  testbed_.sources.conditions = {};
+  testbed_.sources.Restore();
 }
 
 void Workload::Restart(std::size_t index) {
@@ -317,6 +324,15 @@ Task<> Workload::OvertakeLoads(Session& session) {
   for (const Handle& handle : handles) (void)co_await witness_.Read(client, handle, {cell});
   for (const SnapshotInfo& snapshot : snapshots) (void)co_await ReleaseSnapshot(client, snapshot);
   (void)co_await Commit(client, remove);
+}
+
+// Reads may fail meanwhile, but must not lie, and writes on top must outlast it.
+Task<> Workload::SpoilSources(Session& session) {
+  SimSources& sources = testbed_.sources;
+  sources.Spoil();
+  testbed_.world.After(dice_.Between({10ms, 3s}), [&sources] { sources.Restore(); });
+  (void)co_await Evict(session.client, dice_.Chance(0.7));
+  for (auto left = dice_.Between(1, 4); left > 0; --left) co_await Read(session);
 }
 
 Task<> Workload::FlushBriefly(Client& client) {

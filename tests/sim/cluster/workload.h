@@ -54,6 +54,7 @@ class Workload {
   Task<> ChangeLayouts(Session& session);
   Task<> ReadSeries(Session& session);
   Task<> OvertakeLoads(Session& session);
+  Task<> SpoilSources(Session& session);
 
   static Task<> FlushBriefly(Client& client);
   ArrayModel& NewScratchArray(Session& session);

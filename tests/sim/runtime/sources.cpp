@@ -21,15 +21,39 @@ void SimSources::TouchFolderOf(const std::string& path) {
   }
 }
 
-void SimSources::Put(const std::string& path, std::string bytes) {
+std::string SimSources::Put(const std::string& path, std::string bytes) {
   if (!files_.contains(path)) TouchFolderOf(path);
   const SourceEntry entry{path, SourceEntry::Kind::kFile, std::ssize(bytes),
                           fmt::to_string(++pins_made_)};
   files_[path] = {{entry, Stamp(path)}, std::move(bytes)};
+  return entry.pin;
 }
 
 void SimSources::Remove(const std::string& path) {
   if (files_.erase(path) > 0) TouchFolderOf(path);
+}
+
+void SimSources::Spoil() {
+  if (!originals_.empty()) return;
+  ever_spoiled = true;
+  originals_ = files_;
+  for (const auto& [path, file] : originals_) {
+    const auto is_attached = [&path](const std::string& part) {
+      return path == part || path.starts_with(part + "/");
+    };
+    if (file.stat.entry.kind != SourceEntry::Kind::kFile ||
+        std::ranges::none_of(attached, is_attached) || dice().Chance(0.6)) {
+      continue;
+    }
+    std::string bytes = file.bytes;
+    std::ranges::reverse(bytes);
+    if (dice().Chance(0.5)) Remove(path);
+    if (dice().Chance(0.5)) Put(path, bytes);
+  }
+}
+
+void SimSources::Restore() {
+  for (auto& [path, file] : std::exchange(originals_, {})) files_[path] = std::move(file);
 }
 
 SimSources::File SimSources::Find(const std::string& path) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "runtime/source_store.h"
@@ -15,9 +16,13 @@ class SimSources final : public SourceStore, public Service {
  public:
   explicit SimSources(World& world) : Service(world, "sources") {}
 
-  // These two are what the files' owner does.
-  void Put(const std::string& path, std::string bytes);
+  // These two are what the files' owner does. The first gives the file's pin.
+  std::string Put(const std::string& path, std::string bytes);
   void Remove(const std::string& path);
+
+  // Until `Restore`, the paths show a copy in which some files are gone or have other bytes.
+  void Spoil();
+  void Restore();
 
   Task<Result<std::vector<SourceStat>>> Stat(std::vector<std::string> paths) override;
   Task<Result<SourceBytes>> Read(std::string path, std::int64_t offset, std::int64_t size) override;
@@ -25,8 +30,10 @@ class SimSources final : public SourceStore, public Service {
   bool IsBucket(const std::string& path) const override { return path.starts_with("s3://"); }
   Task<Status> Walk(std::string folder, std::vector<std::string> samples, VisitFile visit) override;
 
-  bool mounted = true;  // Otherwise every path is missing.
+  std::set<std::string> attached;  // The files and folders that `Spoil` may touch.
+  bool mounted = true;             // Otherwise every path is missing.
   std::int64_t reads = 0;
+  bool ever_spoiled = false;
 
  private:
   struct File {
@@ -39,6 +46,7 @@ class SimSources final : public SourceStore, public Service {
   File Find(const std::string& path) const;
 
   std::map<std::string, File> files_;  // With the folders.
+  std::map<std::string, File> originals_;
   std::int64_t pins_made_ = 0;
 };
 

@@ -1,0 +1,185 @@
+// Sources in a real directory and a real bucket: what may be read, and what a Zarr pin notices.
+#include <sys/stat.h>
+
+#include <fstream>
+
+#include "host/services/open_archive.h"
+#include "host/services/source_places.h"
+#include "tiers/source/zarr_reader.h"
+#include "unit/host/contract.h"
+#include "unit/host/s3_server.h"
+
+namespace upwell {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+void WriteFile(const fs::path& path, std::string_view text) {
+  fs::create_directories(path.parent_path());
+  std::ofstream(path) << text;
+}
+
+class Sources : public Contract<Real> {
+ protected:
+  std::string Read(const std::string& path, std::int64_t offset = 0, std::int64_t size = 100) {
+    const auto read = Await(store->Read(path, offset, size));
+    if (!read.ok()) return read.code() == Code::kPermissionDenied ? "denied" : "failed";
+    return read->stat.missing() ? "missing" : std::string(read->bytes.text());
+  }
+
+  // An array of chunks of one cell.
+  void Pin(const std::string& folder, std::int64_t rows = 2) {
+    part->set_path(folder);
+    part->set_pin(Do(store->Stat({folder + "/zarr.json"})).front().entry.pin);
+    for (const int dim : {0, 1}) {
+      part->add_shape(dim == 0 ? rows : 2);
+      part->mutable_encoding()->add_chunks(1);
+      part->mutable_zarr()->add_key_dims(dim);
+    }
+    part->mutable_zarr()->set_metadata("zarr.json");
+    part->mutable_zarr()->set_key_prefix("c/");
+    part->mutable_zarr()->set_separator("/");
+    Do(PinZarr(*store, *part));
+  }
+
+  std::string Fetch(std::int64_t row, std::int64_t column) {
+    Counters counters;
+    SourceFiles files(*store, counters, [](std::int64_t, Duration) {});
+    const auto chunk = Await(ZarrReader(files, 0).Fetch(part, {row, column}, 10));
+    if (chunk.ok()) return chunk->bytes ? std::string(chunk->bytes->text()) : "fill";
+    EXPECT_EQ(chunk.code(), Code::kDataLoss);
+    return chunk.status().message();
+  }
+
+  const fs::path place = on.scratch / "place";
+  std::unique_ptr<SourceStore> store =
+      Must(OpenSources(*on.loop, {place, on.scratch / "second"}, {place / "keys"}));
+  std::shared_ptr<pb::SourcePart> part = std::make_shared<pb::SourcePart>();
+};
+
+TEST_F(Sources, OnlyListedPlacesCanBeRead) {
+  for (const char* name : {"place/a", "second/a", "place-2/a", "place/keys/a"})
+    WriteFile(on.scratch / name, "abcd");
+  fs::create_symlink("../second/a", place / "to-second");
+  fs::create_symlink("../place-2/a", place / "out");
+  fs::create_symlink("../place-2", place / "out-folder");
+  fs::create_symlink("nothing", place / "dangling");
+  ASSERT_EQ(mkfifo((place / "pipe").c_str(), 0600), 0);
+
+  EXPECT_EQ(Read(place / "a", 1, 2), "bc");
+  EXPECT_EQ(Read(place / "a", -1, 3), "bcd");
+  EXPECT_EQ(Read(place / "to-second"), "abcd");
+  EXPECT_EQ(Read(place / "b/c"), "missing");
+  for (const char* name :
+       {"../place-2/a", "../place-2/b", "b/../../place-2/a", "out", "out-folder/a", "out-folder/b",
+        "dangling", "dangling/a", "keys/a", "pipe", "."}) {
+    EXPECT_EQ(Read(place / name), "denied") << name;
+  }
+  EXPECT_EQ(Read("place/a"), "denied");
+  EXPECT_EQ(Read("s3://bucket/a"), "denied");
+  EXPECT_EQ(Await(store->List(place / "out-folder", 10)).code(), Code::kPermissionDenied);
+  EXPECT_EQ(Await(store->List(place, 2)).code(), Code::kLimitExceeded);
+  EXPECT_EQ(Do(store->List(place, 10)).size(), 7);
+}
+
+class PinnedZarr : public Sources {
+ protected:
+  PinnedZarr() {
+    for (const auto& [folder, text] : {std::pair(older, "older"), std::pair(zarr, "old")}) {
+      for (const char* key : {"zarr.json", "c/0/0", "c/1/0", "c/1/1"})
+        WriteFile(folder / key, text);
+    }
+    Pin(zarr);
+  }
+
+  const fs::path zarr = place / "a.zarr";
+  const fs::path older = place / "older.zarr";
+};
+
+TEST_F(PinnedZarr, OutlastsGrowth) {
+  WriteFile(zarr / "c/2/0", "new");
+  WriteFile(zarr / "next.json", "new");
+  fs::rename(zarr / "next.json", zarr / "zarr.json");
+  EXPECT_EQ(Fetch(0, 0), "old");
+  EXPECT_EQ(Fetch(0, 1), "fill");
+}
+
+TEST_F(PinnedZarr, NoticesARewriteThatKeepsSizeAndTime) {
+  const auto time = fs::last_write_time(zarr / "c/0/0");
+  WriteFile(zarr / "c/0/0", "new");
+  fs::last_write_time(zarr / "c/0/0", time);
+  EXPECT_THAT(Fetch(0, 0), HasSubstr("c/0/0 has changed"));
+  EXPECT_EQ(Fetch(1, 0), "old");
+}
+
+TEST_F(PinnedZarr, NoticesOlderChunksMovedOrLinkedIn) {
+  fs::rename(older / "c/0/0", zarr / "c/0/0");
+  fs::create_symlink(older / "zarr.json", zarr / "c/0/1");
+  fs::remove_all(zarr / "c/1");
+  fs::rename(older / "c/1", zarr / "c/1");
+  EXPECT_THAT(Fetch(0, 0), HasSubstr("has changed"));
+  EXPECT_THAT(Fetch(1, 0), HasSubstr("has changed"));
+  EXPECT_THAT(Fetch(0, 1), HasSubstr("has changed"));
+}
+
+TEST_F(PinnedZarr, NoticesAnOlderStoreInItsPlace) {
+  fs::rename(zarr, place / "away");
+  EXPECT_THAT(Fetch(0, 1), HasSubstr("has gone"));
+  fs::create_symlink(older, zarr);
+  EXPECT_THAT(Fetch(0, 0), HasSubstr("has changed"));
+  fs::remove(zarr);
+  fs::rename(place / "away", zarr);
+  EXPECT_EQ(Fetch(0, 0), "old");
+}
+
+TEST_F(PinnedZarr, NeverTakesADeletedChunkForFill) {
+  fs::remove(zarr / "c/0/0");
+  fs::remove_all(zarr / "c/1");
+  EXPECT_THAT(Fetch(0, 0), HasSubstr("c/0/0 is missing"));
+  EXPECT_THAT(Fetch(1, 1), HasSubstr("c/1/1 is missing"));
+}
+
+TEST_F(Sources, AnOversizedChunkIsNotRead) {
+  WriteFile(place / "zarr.json", "{}");
+  WriteFile(place / "c/0/0", "");
+  fs::resize_file(place / "c/0/0", std::uintmax_t{1} << 40);
+  Pin(place);
+  EXPECT_THAT(Fetch(0, 0), HasSubstr("takes 1099511627776 bytes"));
+}
+
+// These are the steps of one test, because an S3 server takes seconds to start.
+TEST_F(Sources, ABucketIsListedOnceAndPinned) {
+  if (!S3Server::Installed()) GTEST_SKIP() << "SeaweedFS's `weed` is not on the PATH";
+  const S3Server server("bucket");
+  const auto owner = Must(OpenArchive(*on.loop, "s3://bucket"));
+  const auto put = [&](const std::string& name, const char* text) {
+    return owner->Put(name, std::vector(1, Bytes::Copy(text)));
+  };
+  constexpr std::int64_t kRows = 1200;  // More than one page of a listing.
+  Do(put("secret", "abcd"));
+  Do(put("data/zarr.json", "abcd"));
+  Do(ForEach(kRows, 16,
+             [&](std::size_t row) { return put(fmt::format("data/c/{}/0", row), "old"); }));
+  store = Must(OpenSources(*on.loop, {"s3://bucket/data/"}));
+  EXPECT_EQ(Read("s3://bucket/data/zarr.json", -1, 3), "bcd");
+  EXPECT_EQ(Read("s3://bucket/data/zarr.json", 9, 3), "");
+  EXPECT_EQ(Read("s3://bucket/data/other"), "missing");
+  for (const char* path : {"s3://bucket/secret", "s3://bucket/data/../secret", "s3://bucket/data2"})
+    EXPECT_EQ(Read(path), "denied") << path;
+  EXPECT_EQ(Do(store->Stat({"s3://bucket/data/c"})).front().entry.kind, SourceEntry::Kind::kFolder);
+  EXPECT_EQ(Do(store->List("s3://bucket/data", 10)).size(), 2);
+
+  Pin("s3://bucket/data", kRows);
+  EXPECT_EQ(part->zarr().present_size(), 2 * kRows);
+  Do(put("data/c/0/0", "new"));
+  Do(put("data/c/0/1", "new"));
+  Do(owner->Remove("data/c/1/0"));
+  EXPECT_THAT(Fetch(0, 0), HasSubstr("has changed"));
+  EXPECT_EQ(Fetch(0, 1), "fill");
+  EXPECT_THAT(Fetch(1, 0), HasSubstr("has gone"));
+  EXPECT_EQ(Fetch(999, 0), "old");
+}
+
+}  // namespace
+}  // namespace upwell
