@@ -3,7 +3,7 @@
 
     .venv/bin/python benchmarks/paths/large_cache.py --work /dev/shm --gib 68 --chunk-kib 128
 
-One thread reads a few cells from each node, over and over. Its longest read in each phase bounds
+One thread reads a few cells from the node, over and over. Its longest read in each phase bounds
 the node's pauses from above; the first phase shows what the machine alone adds. The cells compress
 to almost nothing, so WORK needs only 8 GiB.
 """
@@ -23,15 +23,15 @@ from measure import MIB, PROGRAM, Subject, figures, report
 import upwell
 
 GIB = 2**30
-CALL_BYTES = 32 * MIB
+CHUNKS_PER_CALL = 256
 THREADS = 8
 OVERFILL = 1.15
 SETTLE_S = 2
 
 
 def run(cluster: upwell.Cluster, cap_bytes: int, chunk_bytes: int) -> None:
-    each, width = CALL_BYTES // chunk_bytes, chunk_bytes // 4
-    calls = int(OVERFILL * cap_bytes / CALL_BYTES)
+    each, width = CHUNKS_PER_CALL, chunk_bytes // 4
+    calls = int(OVERFILL * cap_bytes / (each * chunk_bytes))
     probe = Subject(cluster, (1, 8, 8), chunks=(1, 1, 8)).fill(1)
     large = cluster.create_array("large", (calls * each, width), "uint32", chunks=(1, width))
 
@@ -75,12 +75,20 @@ def main() -> None:
     )
     parser.add_argument("--gib", type=int, required=True, help="the node's memory")
     parser.add_argument("--chunk-kib", type=int, default=128)
+    parser.add_argument(
+        "--shards", type=int, default=1, help="with more, two nodes share the cells"
+    )
     parser.add_argument("--work", type=Path, required=True)
     arguments = parser.parse_args()
     with (
         tempfile.TemporaryDirectory(dir=arguments.work) as scratch,
         upwell.local_cluster(
-            2, directory=scratch, memory=f"{arguments.gib}GiB", disk="3GiB", tls="on"
+            2,
+            shards=arguments.shards,
+            directory=scratch,
+            memory=f"{arguments.gib}GiB",
+            disk="3GiB",
+            tls="on",
         ) as cluster,
     ):
         run(cluster, arguments.gib * GIB, arguments.chunk_kib * 1024)

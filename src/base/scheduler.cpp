@@ -41,6 +41,7 @@ Scheduler& Scheduler::Current() {
 
 void Scheduler::RunReady() {
   const Enter enter(*this);
+  round_work_bytes_ = 0;
   due_ = timers_.empty() ? kNever : std::max(due_, timers_.begin()->deadline_);
   Absence();
   while (!timers_.empty() && timers_.begin()->deadline_ <= due_) timers_.begin()->MakeReady(false);

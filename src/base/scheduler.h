@@ -88,6 +88,10 @@ class Scheduler {
   // bounded number, so that the driver can poll for I/O.
   void RunReady();
 
+  // Adds to a count that each call of `RunReady` starts anew, and gives it. Tasks use it to see how
+  // much they have done between them since the driver last polled.
+  std::int64_t CountWork(std::int64_t bytes) { return round_work_bytes_ += bytes; }
+
   // When `RunReady` next has work: `MonotonicTime::min()` if now, `kNever` if none is in sight.
   MonotonicTime NextWake() const;
 
@@ -103,6 +107,7 @@ class Scheduler {
   Requester requester_;
   MonotonicTime due_ = kNever;  // Since when it should have been running.
   Duration absence_{};
+  std::int64_t round_work_bytes_ = 0;
 };
 
 inline MonotonicTime Now() { return Scheduler::Current().Now(); }

@@ -1,6 +1,7 @@
 #include "host/thread_pool.h"
 
 #include <pthread.h>
+#include <sched.h>
 
 #include <csignal>
 
@@ -31,6 +32,9 @@ void ThreadPool::Work() {
   sigfillset(&all);
   pthread_sigmask(SIG_BLOCK, &all, nullptr);
   pthread_setname_np(pthread_self(), name_);
+  // Otherwise, on a busy machine, each thread that the loop wakes takes the loop's core at once.
+  const sched_param no_priority{};
+  pthread_setschedparam(pthread_self(), SCHED_BATCH, &no_priority);
 
   std::unique_lock lock(mutex_);
   while (true) {

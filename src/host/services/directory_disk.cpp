@@ -53,6 +53,11 @@ class DirectFile final : public File {
   DirectFile(std::shared_ptr<Directory> directory, Handle handle)
       : directory_(std::move(directory)), handle_(std::make_shared<Handle>(std::move(handle))) {}
 
+  // Closing a file that was removed frees its blocks, which can take tens of milliseconds.
+  ~DirectFile() override {
+    directory_->writers.Submit([file = std::move(handle_)] {});
+  }
+
   Task<Result<Bytes>> Read(std::int64_t offset, std::int64_t size) override {
     return directory_->runtime.OffloadTo(directory_->readers, [file = handle_, offset, size] {
       return ReadDirect(file->fd, offset, size, file->path);

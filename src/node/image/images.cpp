@@ -30,10 +30,11 @@ Images::Images(const LogView& log, const NodeOptions& options, Runtime& runtime,
       rechecks_(kFailedRechecksPerPause) {}
 
 const Image* Images::Peek(const Layout& layout, const ChunkKey& chunk, Version at) const {
-  const Image* image = tiers_.memory().Find(chunk);
+  const ShardId shard = layout.ShardOf(chunk);
+  const Image* image = dirty_.CachedImage(shard, chunk);
   if (image == nullptr || image->version > at) return nullptr;
   if (Sabotaged("serve-stale-cache")) return image;
-  return dirty_.Between(layout.ShardOf(chunk), chunk, image->version, at).empty() ? image : nullptr;
+  return dirty_.Between(shard, chunk, image->version, at).empty() ? image : nullptr;
 }
 
 void Images::Keep(const Layout& layout, const ChunkKey& chunk, Image image, Version at,
@@ -47,7 +48,7 @@ void Images::Keep(const Layout& layout, const ChunkKey& chunk, Image image, Vers
 }
 
 Result<Recipe> Images::Choose(const LayoutPtr& layout, const ChunkKey& chunk, Moment moment) const {
-  return Recipe::Choose(log_, dirty_, tiers_.memory(), layout, chunk, moment);
+  return Recipe::Choose(log_, dirty_, layout, chunk, moment);
 }
 
 Task<Result<Images::Loaded>> Images::Load(LayoutPtr layout, ChunkKey chunk, Moment moment,

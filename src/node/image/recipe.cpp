@@ -42,8 +42,8 @@ bool SnapshotKeeps(const Catalog& catalog, Version version, const ChunkKey& chun
 }  // namespace
 
 Result<Recipe> Recipe::Choose(const LogView& log, const DirtyChunks& dirty,
-                              const MemoryCache& memory, std::shared_ptr<const Layout> layout,
-                              const ChunkKey& chunk, Moment moment) {
+                              std::shared_ptr<const Layout> layout, const ChunkKey& chunk,
+                              Moment moment) {
   const ShardId shard = layout->ShardOf(chunk);
   if (log.SeatIn(shard) == nullptr)
     return Error(Code::kWrongNode, "this node does not hold shard {}", Raw(shard));
@@ -55,7 +55,7 @@ Result<Recipe> Recipe::Choose(const LogView& log, const DirtyChunks& dirty,
   // What a chunk takes from a source is settled only once it can be read.
   if (present && (present->AwaitsSource() || present->InsideOf(chunk).cell_count() == 0))
     return Error(Code::kVersionGone, "chunk {} cannot be read yet", ToString(chunk));
-  const Image* cached = memory.Find(chunk);
+  const Image* cached = dirty.CachedImage(shard, chunk);
   if (cached != nullptr && cached->version > moment.at) cached = nullptr;
   const auto pieces =
       dirty.Between(shard, chunk, cached != nullptr ? cached->version : Version{}, moment.at);

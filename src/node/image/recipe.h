@@ -34,8 +34,8 @@ class Recipe {
   // archive may have forgotten the chunk: a root does not tell "never written" from "dropped" or
   // "no longer in a snapshot".
   static Result<Recipe> Choose(const LogView& log, const DirtyChunks& dirty,
-                               const MemoryCache& memory, std::shared_ptr<const Layout> layout,
-                               const ChunkKey& chunk, Moment moment);
+                               std::shared_ptr<const Layout> layout, const ChunkKey& chunk,
+                               Moment moment);
 
   const std::shared_ptr<const Layout>& layout() const { return layout_; }
   const ChunkKey& chunk() const { return chunk_; }

@@ -43,11 +43,12 @@ Answered<SizesMethod> StoredSizes::Measure(const pb::SizesRequest& request, cons
 Task<Status> StoredSizes::AddShard(ShardId shard, Sizes& sizes, MonotonicTime deadline) {
   co_await Yield();
   if (!log_.Owns(shard)) co_return Status(Code::kWrongNode, "the shard has moved");
-  for (const auto& [chunk, pieces] : dirty_.TableOf(shard)) {
-    const auto size = sizes.find(chunk.array);
-    if (size == sizes.end()) continue;
-    for (const DirtyPiece& piece : pieces) size->second += piece.BytesIn(chunk);
-  }
+  UPWELL_CO_TRY(co_await dirty_.ForEachIn(
+      shard, [&](const ChunkKey& chunk, std::span<const DirtyPiece> pieces) {
+        const auto size = sizes.find(chunk.array);
+        if (size == sizes.end()) return;
+        for (const DirtyPiece& piece : pieces) size->second += piece.BytesIn(chunk);
+      }));
   const ShardRoot root = log_.RootOf(shard);
   for (ChunkKey after;;) {
     const auto next = sizes.lower_bound(after.array);

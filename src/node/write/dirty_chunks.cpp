@@ -9,6 +9,13 @@ namespace {
 
 constexpr std::size_t kMaxVarintBytes = 10;
 
+// Whether one of the pieces up to `through` is newer than the image.
+bool IsOvertaken(const Image* image, std::span<const DirtyPiece> pieces, Version through) {
+  const auto later = std::ranges::upper_bound(pieces, through, {}, &DirtyPiece::version);
+  return image != nullptr && later != pieces.begin() &&
+         image->version < std::prev(later)->version();
+}
+
 }  // namespace
 
 DirtyPiece::DirtyPiece(Version version, const CommittedWrite::Part& part, std::uint32_t place) {
@@ -57,7 +64,10 @@ void DirtyChunks::OnRecord(const AppliedRecord& applied) {
     if (std::ranges::any_of(applied.write->shards, ours)) Add(*applied.write, std::nullopt);
   } else if (record.has_archived()) {
     const auto shard = shards_.find(ShardId{record.archived().shard()});
-    if (shard != shards_.end()) Clean(shard->second, Version{record.archived().through()});
+    if (shard == shards_.end()) return;
+    shard->second.archived_through = Version{record.archived().through()};
+    shard->second.unswept_from = ChunkKey{};
+    if (sweeping_.size() == 0) sweeping_.Spawn(Sweep());
   } else if (record.has_move()) {
     FollowSeat(ShardId{record.move().shard()});
   } else if (record.has_gone() || record.has_register_member()) {
@@ -105,25 +115,67 @@ void DirtyChunks::FollowSeat(ShardId shard) {
   });
 }
 
-void DirtyChunks::Clean(Shard& shard, Version through) {
-  for (auto entry = shard.table.begin(); entry != shard.table.end();) {
+Task<> DirtyChunks::Sweep() {
+  for (;;) {
+    co_await Yield();
+    const auto shard = std::ranges::find_if(
+        shards_, [](const auto& held) { return held.second.unswept_from.has_value(); });
+    if (shard == shards_.end()) co_return;
+    SweepSome(shard->second);
+  }
+}
+
+void DirtyChunks::SweepSome(Shard& shard) {
+  auto entry = shard.table.lower_bound(shard.unswept_from.value());
+  for (std::size_t visits = 0; entry != shard.table.end() && visits < memory_.visits_per_turn();
+       ++visits) {
     auto& [chunk, pieces] = *entry;
-    const auto kept = std::ranges::upper_bound(pieces, through, {}, &DirtyPiece::version);
-    const Image* cached = memory_.Find(chunk);
-    if (kept != pieces.begin() && cached != nullptr &&
-        cached->version < std::prev(kept)->version()) {
-      memory_.Drop(chunk);
-    }
+    if (IsOvertaken(memory_.Find(chunk), pieces, shard.archived_through)) memory_.Drop(chunk);
+    const auto kept =
+        std::ranges::upper_bound(pieces, shard.archived_through, {}, &DirtyPiece::version);
     for (auto piece = pieces.begin(); piece != kept; ++piece) shard.bytes -= piece->BytesIn(chunk);
     pieces.erase(pieces.begin(), kept);
     entry = pieces.empty() ? shard.table.erase(entry) : std::next(entry);
+  }
+  shard.unswept_from = entry == shard.table.end() ? std::nullopt : std::optional(entry->first);
+}
+
+const Image* DirtyChunks::CachedImage(ShardId shard, const ChunkKey& chunk) const {
+  const Image* image = memory_.Find(chunk);
+  if (image == nullptr || sweeping_.size() == 0) return image;
+  const auto held = shards_.find(shard);
+  if (held == shards_.end()) return image;
+  const auto entry = held->second.table.find(chunk);
+  const bool overtaken = entry != held->second.table.end() &&
+                         IsOvertaken(image, entry->second, held->second.archived_through);
+  return overtaken ? nullptr : image;
+}
+
+Task<Status> DirtyChunks::ForEachIn(ShardId shard, Visit visit) const {
+  for (ChunkKey from;; co_await Yield()) {
+    const auto held = shards_.find(shard);
+    if (held == shards_.end())
+      co_return Error(Code::kWrongNode, "this node does not hold shard {}", Raw(shard));
+    const auto& table = held->second.table;
+    auto entry = table.lower_bound(from);
+    for (std::size_t visits = 0; entry != table.end() && visits < memory_.visits_per_turn();
+         ++visits, ++entry) {
+      const auto& [chunk, pieces] = *entry;
+      visit(chunk, {std::ranges::upper_bound(pieces, held->second.archived_through, {},
+                                             &DirtyPiece::version),
+                    pieces.end()});
+    }
+    if (entry == table.end()) co_return Status();
+    from = entry->first;
   }
 }
 
 std::span<const DirtyPiece> DirtyChunks::Between(ShardId shard, const ChunkKey& chunk,
                                                  Version after, Version through) const {
   const auto held = shards_.find(shard);
-  if (held == shards_.end() || after >= through) return {};
+  if (held == shards_.end()) return {};
+  after = std::max(after, held->second.archived_through);
+  if (after >= through) return {};
   const auto entry = held->second.table.find(chunk);
   if (entry == held->second.table.end()) return {};
   return {std::ranges::upper_bound(entry->second, after, {}, &DirtyPiece::version),

@@ -41,10 +41,9 @@ class DirtyPiece {
 // Built from the log alone, so it is whole from the moment that this node has a seat.
 //
 // It also keeps the memory cache honest: every commit to a chunk that is newer than the chunk's
-// cached image is listed here.
+// image from `CachedImage` is listed here.
 class DirtyChunks {
  public:
-  using Table = absl::btree_map<ChunkKey, std::vector<DirtyPiece>>;
   using OnWritten = std::function<void(const ChunkKey&, const DirtyPiece&)>;
 
   // `on_written` hears of each new piece in a shard that this node owns.
@@ -57,27 +56,36 @@ class DirtyChunks {
   // record.
   std::span<const DirtyPiece> Between(ShardId shard, const ChunkKey& chunk, Version after,
                                       Version through) const;
-  // Requires a seat in the shard.
-  const Table& TableOf(ShardId shard) const { return shards_.at(shard).table; }
+  // The chunk's image in memory, unless it lacks a commit that `Between` no longer gives.
+  const Image* CachedImage(ShardId shard, const ChunkKey& chunk) const;
+  // Visits the shard's chunks in order, and lets other tasks run in between. Fails with kWrongNode
+  // if it finds this node without a seat there.
+  using Visit = std::function<void(const ChunkKey&, std::span<const DirtyPiece>)>;
+  Task<Status> ForEachIn(ShardId shard, Visit visit) const;
 
   // Of the shards that this node owns.
   std::int64_t BacklogBytes() const;
 
  private:
   struct Shard {
-    Table table;
+    absl::btree_map<ChunkKey, std::vector<DirtyPiece>> table;
     std::int64_t bytes = 0;
+    // A root may cover millions of pieces. They vanish at once, and are freed a few at a time.
+    Version archived_through{};
+    std::optional<ChunkKey> unswept_from;
   };
 
   void Add(const CommittedWrite& write, std::optional<ShardId> only);
   void FollowSeat(ShardId shard);
-  void Clean(Shard& shard, Version through);
+  Task<> Sweep();
+  void SweepSome(Shard& shard);
 
   const LogView& log_;
   PieceStore& pieces_;
   MemoryCache& memory_;
   OnWritten on_written_;
   absl::btree_map<ShardId, Shard> shards_;
+  Scope sweeping_;
 };
 
 }  // namespace upwell

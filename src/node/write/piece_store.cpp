@@ -20,7 +20,7 @@ constexpr std::int64_t kMinCommittedPieces = 20'000;
 constexpr Duration kRoomWait = 250ms;
 constexpr Duration kRoomPoll = 5ms;
 // Releasing this many takes about a millisecond.
-constexpr int kReleasesPerTurn = 2048;
+constexpr int kVisitsPerTurn = 2048;
 // Stragglers are moved out of a segment if they fill less than this part of it.
 constexpr std::int64_t kSparseSegmentDivisor = 4;
 constexpr std::int64_t kMaxMovedBytes = 4 * kMiB;
@@ -139,7 +139,7 @@ Task<> PieceStore::ReleaseDoneFrom(PieceKey first) {
 
 std::optional<PieceKey> PieceStore::ReleaseSomeDone(const PieceKey& first) {
   auto piece = held_.lower_bound(first);
-  for (int visits = 0; piece != held_.end() && visits < kReleasesPerTurn; ++visits) {
+  for (int visits = 0; piece != held_.end() && visits < kVisitsPerTurn; ++visits) {
     piece = IsDone(*piece) ? Release(piece) : std::next(piece);
   }
   return piece == held_.end() ? std::nullopt : std::optional(piece->first);
@@ -342,18 +342,25 @@ Task<> PieceStore::MoveStragglers() {
     bool movable = true;
   };
   std::map<std::uint32_t, Segment> segments;
-  for (const auto& [key, held] : held_) {
+  int visits = 0;
+  for (auto piece = held_.begin(); piece != held_.end();) {
+    const PieceKey key = piece->first;
+    const Held& held = piece->second;
     Segment& segment = segments[held.slot.segment];
     const Version since = held.committed == Version{} ? held.staged_at : held.committed;
-    segment.movable &= since <= checkpoint && !held.damaged;
-    if (!segment.movable) continue;
-    segment.keys.push_back(key);
     segment.bytes += held.slot.size_bytes + kFramingBytes;
+    segment.movable &= since <= checkpoint && !held.damaged &&
+                       segment.bytes <= journal_.segment_bytes() / kSparseSegmentDivisor;
+    if (segment.movable) segment.keys.push_back(key);
+    if (!segment.movable) segment.keys = std::vector<PieceKey>();
+    if (++visits % kVisitsPerTurn != 0) {
+      ++piece;
+      continue;
+    }
+    co_await Yield();
+    piece = held_.upper_bound(key);
   }
-  std::erase_if(segments, [this](const auto& segment) {
-    return !segment.second.movable ||
-           segment.second.bytes > journal_.segment_bytes() / kSparseSegmentDivisor;
-  });
+  std::erase_if(segments, [](const auto& segment) { return !segment.second.movable; });
   if (segments.size() < 2) co_return;  // They would only go from one to another.
   std::vector<Piece> pieces;
   std::int64_t bytes = 0;

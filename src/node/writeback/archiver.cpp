@@ -54,7 +54,9 @@ Task<Status> Archiver::ArchiveShard(ShardId shard) {
   if (!log_.Owns(shard) || !log_.machine().BehindCheckpoint(shard)) co_return Status();
   const ShardRoot base = log_.RootOf(shard);
   const std::vector<ReadableView> views = ViewsOf(log_.machine().checkpoint());
-  const auto jobs = packer_.JobsFor(shard, views);
+  const auto listed = co_await packer_.JobsFor(shard, views);
+  UPWELL_CO_TRY(listed);
+  const std::vector<ImagePacker::Job>& jobs = *listed;
   std::int64_t bytes = 0;
   for (const ImagePacker::Job& job : jobs) bytes += job.layout->chunk_bytes();
   // Readers share the archive and the memory, so large shards go one at a time unless the disk is

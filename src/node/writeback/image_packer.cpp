@@ -10,6 +10,8 @@ namespace {
 
 constexpr std::size_t kImagesAtOnce = 16;
 constexpr Duration kIdleAfter = 5s;
+// Sorting a job takes as long as a pass over this many.
+constexpr std::int64_t kSortBytesPerJob = kKiB;
 
 }  // namespace
 
@@ -27,10 +29,10 @@ Task<Semaphore::Permit> ImagePacker::Reserve(std::span<const Job> jobs) {
                                              2 * (std::min(bytes, pack_bytes_) + largest));
 }
 
-std::vector<ImagePacker::Job> ImagePacker::JobsFor(ShardId shard,
-                                                   const std::vector<ReadableView>& views) const {
+Task<Result<std::vector<ImagePacker::Job>>> ImagePacker::JobsFor(
+    ShardId shard, const std::vector<ReadableView>& views) const {
   std::vector<Job> jobs;
-  for (const auto& [chunk, all] : dirty_.TableOf(shard)) {
+  const auto add = [&](const ChunkKey& chunk, std::span<const DirtyPiece> all) {
     Version last{};
     for (const ReadableView& view : views) {
       if (&view != &views.back() && Sabotaged("forget-snapshots")) continue;
@@ -41,11 +43,15 @@ std::vector<ImagePacker::Job> ImagePacker::JobsFor(ShardId shard,
       jobs.push_back({std::prev(after)->array().layout, chunk, last,
                       std::prev(after)->array().source != nullptr});
     }
-  }
-  std::ranges::sort(jobs, {}, [](const Job& job) {
-    return std::tie(job.chunk.array, job.chunk.tile, job.chunk.step, job.version);
+  };
+  UPWELL_CO_TRY(co_await dirty_.ForEachIn(shard, add));
+  const std::int64_t work_bytes = std::ssize(jobs) * kSortBytesPerJob;
+  co_return co_await Compute(runtime_, work_bytes, [jobs = std::move(jobs)]() mutable {
+    std::ranges::sort(jobs, {}, [](const Job& job) {
+      return std::tie(job.chunk.array, job.chunk.tile, job.chunk.step, job.version);
+    });
+    return std::move(jobs);
   });
-  return jobs;
 }
 
 Task<Result<std::vector<LostPiece>>> ImagePacker::AddImages(ShardUpdate& update,

@@ -22,7 +22,8 @@ class ImagePacker {
       : runtime_(runtime), tiers_(tiers), dirty_(dirty), images_(images), pack_bytes_(pack_bytes) {}
 
   // Each version of a dirty chunk that some view sees, with a tile's steps together.
-  std::vector<Job> JobsFor(ShardId shard, const std::vector<ReadableView>& views) const;
+  Task<Result<std::vector<Job>>> JobsFor(ShardId shard,
+                                         const std::vector<ReadableView>& views) const;
 
   // Whether no reader has lately needed the slower tiers, which write-back would take from it.
   bool TiersAreIdle() const;

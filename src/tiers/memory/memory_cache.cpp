@@ -1,6 +1,7 @@
 #include "tiers/memory/memory_cache.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/check.h"
 
@@ -14,7 +15,8 @@ constexpr std::int64_t kEntryBytes = 320;
 constexpr std::int64_t kMaxVisitsPerTurn = 256;
 constexpr std::int64_t kCapPerVisit = 256 * kKiB;
 // Of the cap, for each `MemoryUse`.
-constexpr std::array kThirtySeconds = {4, 4, 3, 2, 3, 4, 4, 4, 2, 2, 2};
+constexpr std::array kThirtySeconds = {4, 4, 3, 2, 3, 4, 4, 4, 2, 1, 1};
+static_assert(std::accumulate(kThirtySeconds.begin(), kThirtySeconds.end(), 0) == 32);
 constexpr Duration kWatchInterval = 50ms;
 
 std::int64_t CostOf(const Image& image) { return std::ssize(image.cells) + kEntryBytes; }

@@ -67,6 +67,7 @@ class MemoryCache {
   void Drop(const ChunkKey& chunk);
 
   // A large cache has millions of images, so these visit a few at a time and let other tasks run.
+  std::size_t visits_per_turn() const { return visits_per_turn_; }
   using Filter = std::function<bool(const ChunkKey&)>;
   // Those that it has now and that are `unwanted` are never found again. It keeps `unwanted` until
   // it has freed them.
