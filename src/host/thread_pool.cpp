@@ -1,19 +1,24 @@
 #include "host/thread_pool.h"
 
 #include <pthread.h>
-#include <sched.h>
 
 #include <csignal>
 
 namespace upwell {
+
+ThreadPool::ThreadPool(const char* name, std::size_t max_threads)
+    : name_(name), max_threads_(max_threads) {
+  sem_init(&waiting_work_, /*pshared=*/0, /*value=*/0);
+}
 
 ThreadPool::~ThreadPool() {
   {
     const std::lock_guard lock(mutex_);
     stopping_ = true;
   }
-  changed_.notify_all();
+  for (std::size_t i = 0; i < threads_.size(); ++i) sem_post(&waiting_work_);
   for (std::thread& thread : threads_) thread.join();
+  sem_destroy(&waiting_work_);
 }
 
 void ThreadPool::Submit(std::function<void()> work) {
@@ -24,7 +29,7 @@ void ThreadPool::Submit(std::function<void()> work) {
       threads_.emplace_back([this] { Work(); });
     }
   }
-  changed_.notify_one();
+  sem_post(&waiting_work_);
 }
 
 void ThreadPool::Work() {
@@ -32,14 +37,13 @@ void ThreadPool::Work() {
   sigfillset(&all);
   pthread_sigmask(SIG_BLOCK, &all, nullptr);
   pthread_setname_np(pthread_self(), name_);
-  // Otherwise, on a busy machine, each thread that the loop wakes takes the loop's core at once.
-  const sched_param no_priority{};
-  pthread_setschedparam(pthread_self(), SCHED_BATCH, &no_priority);
 
   std::unique_lock lock(mutex_);
   while (true) {
     ++idle_;
-    changed_.wait(lock, [&] { return stopping_ || !queue_.empty(); });
+    lock.unlock();
+    while (sem_wait(&waiting_work_) != 0) continue;  // Interrupted, as by a debugger.
+    lock.lock();
     --idle_;
     if (stopping_) return;
     std::function<void()> work = std::move(queue_.front());

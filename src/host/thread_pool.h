@@ -1,7 +1,8 @@
 // Threads for work that would hold up an event loop.
 #pragma once
 
-#include <condition_variable>
+#include <semaphore.h>
+
 #include <cstddef>
 #include <deque>
 #include <functional>
@@ -16,7 +17,7 @@ namespace upwell {
 class ThreadPool {
  public:
   // `name` shows in `top`, and has at most 15 characters.
-  ThreadPool(const char* name, std::size_t max_threads) : name_(name), max_threads_(max_threads) {}
+  ThreadPool(const char* name, std::size_t max_threads);
   // Waits for the work that is running, and drops the rest.
   ~ThreadPool();
 
@@ -28,7 +29,9 @@ class ThreadPool {
   const char* name_;
   const std::size_t max_threads_;
   std::mutex mutex_;
-  std::condition_variable changed_;
+  // Counts the queue. Signalling glibc's condition variable can block until the threads that it
+  // woke earlier have run, which held the loop for tens of milliseconds.
+  sem_t waiting_work_{};
   std::deque<std::function<void()>> queue_;
   std::list<std::thread> threads_;
   std::size_t idle_ = 0;

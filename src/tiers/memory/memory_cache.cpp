@@ -14,6 +14,11 @@ constexpr std::int64_t kEntryBytes = 320;
 // turns.
 constexpr std::int64_t kMaxVisitsPerTurn = 256;
 constexpr std::int64_t kCapPerVisit = 256 * kKiB;
+// A burst of large requests would evict thousands of images in one round. So a large cache keeps
+// this part of its cap free, less those bytes, and evicts for that a few at a time.
+constexpr std::int64_t kSlackDivisor = 128;
+constexpr std::int64_t kLeastSlackBytes = 32 * kMiB;
+constexpr int kEvictionsPerTurn = 64;
 // Of the cap, for each `MemoryUse`.
 constexpr std::array kThirtySeconds = {4, 4, 3, 2, 3, 4, 4, 4, 2, 1, 1};
 static_assert(std::accumulate(kThirtySeconds.begin(), kThirtySeconds.end(), 0) == 32);
@@ -31,6 +36,7 @@ MemoryCache::MemoryCache(std::int64_t cap_bytes, ProcessMemory process, Policy& 
           [&](auto... parts) { return std::array{Semaphore(cap_bytes / 32 * parts)...}; },
           kThirtySeconds)),
       visits_per_turn_(std::clamp<std::int64_t>(cap_bytes / kCapPerVisit, 1, kMaxVisitsPerTurn)),
+      slack_from_bytes_(cap_bytes - cap_bytes / kSlackDivisor + kLeastSlackBytes),
       image_bytes_(counters["memory_image_bytes_now"] = 0),
       prefetch_unused_bytes_(counters["prefetch_unused_bytes"]) {}
 
@@ -165,12 +171,24 @@ void MemoryCache::MakeRoomFor(std::int64_t reserved_bytes) {
 }
 
 void MemoryCache::Trim(std::int64_t incoming_bytes) {
-  while (used_bytes() + incoming_bytes > footprint_.limit_bytes() && !entries_.empty()) {
-    const std::optional<ChunkKey> victim = policy_.Victim(Tier::kMemory, Now());
-    UPWELL_CHECK(victim && entries_.contains(*victim), "the policy lost track of {} images",
-                 entries_.size());
-    Drop(*victim);
+  while (used_bytes() + incoming_bytes > footprint_.limit_bytes() && !entries_.empty()) EvictOne();
+  if (used_bytes() > slack_from_bytes_ && !entries_.empty() && evicting_.size() == 0)
+    evicting_.Spawn(KeepSlack());
+}
+
+Task<> MemoryCache::KeepSlack() {
+  for (int evicted = 0;; ++evicted) {
+    if (evicted % kEvictionsPerTurn == 0) co_await Yield();
+    if (used_bytes() <= slack_from_bytes_ || entries_.empty()) co_return;
+    EvictOne();
   }
+}
+
+void MemoryCache::EvictOne() {
+  const std::optional<ChunkKey> victim = policy_.Victim(Tier::kMemory, Now());
+  UPWELL_CHECK(victim && entries_.contains(*victim), "the policy lost track of {} images",
+               entries_.size());
+  Drop(*victim);
 }
 
 }  // namespace upwell

@@ -92,11 +92,14 @@ class MemoryCache {
 
   void MakeRoomFor(std::int64_t reserved_bytes);
   void Trim(std::int64_t incoming_bytes = 0);
+  Task<> KeepSlack();
+  void EvictOne();
 
   Footprint footprint_;
   Policy& policy_;
   std::array<Semaphore, 11> shares_;
   const std::size_t visits_per_turn_;
+  const std::int64_t slack_from_bytes_;
   absl::btree_map<ChunkKey, Entry> entries_;  // A hash table would pause the node as it grew.
   std::deque<Filter> bans_;  // The last calls of `DropIf`, which the sweep has yet to finish.
   std::uint64_t bans_made_ = 0;
@@ -105,6 +108,7 @@ class MemoryCache {
   std::int64_t& image_bytes_;
   std::int64_t& prefetch_unused_bytes_;
   Scope sweeping_;
+  Scope evicting_;
 };
 
 }  // namespace upwell
