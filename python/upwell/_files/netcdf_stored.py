@@ -168,11 +168,13 @@ def _compared(schema: Schema, dim: str | None) -> Collection[str]:
 
 
 def _is_at_hand(file: RemotePath) -> bool:
-    """Whether this machine has the file too."""
+    """Whether this machine has the very file that the nodes have, whose pin begins like this."""
     try:
-        return os.stat(file.path).st_size == file.entry.size_bytes and os.access(file.path, os.R_OK)
+        stat = os.stat(file.path)
     except OSError:
         return False
+    is_same = file.entry.pin.startswith(f"{stat.st_size}-{stat.st_mtime_ns}-")
+    return is_same and os.access(file.path, os.R_OK)
 
 
 @contextlib.contextmanager
