@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
-from h5py import h5d, h5f, h5p
+from h5py import h5d, h5f, h5p, h5s
 from numpy.typing import NDArray
 
 # Begins the name of a variable that is named after a dimension which it does not label.
@@ -31,10 +31,29 @@ def dataset_of(raw: Any, variable: Any) -> Any:
     return h5d.open(raw, renamed if is_renamed else f"{group}/{variable.name}".encode())
 
 
+def _mend_places(dataset: Any, places: NDArray[np.int64]) -> None:
+    """Since 1.10, a dataset with one unlimited dimension has an index that runs along it first. If
+    that is not its first dimension, HDF5 2.0 reports the earlier ones as part of it."""
+    limits = dataset.get_space().get_simple_extent_dims(True)
+    if limits.count(h5s.UNLIMITED) != 1 or not (axis := limits.index(h5s.UNLIMITED)):
+        return
+    if places[:, :axis].any() or not places.size:
+        return
+    with contextlib.suppress(OSError, RuntimeError, ValueError):
+        dataset.read_direct_chunk(places[places[:, axis].argmax()].tolist())
+        return  # A mistaken place would lie past all that are stored.
+    chunks = np.array(dataset.get_create_plist().get_chunk()[: axis + 1])
+    earlier = -(-np.array(limits[:axis]) // chunks[:axis])
+    along, rest = np.divmod(places[:, axis] // chunks[axis], earlier.prod())
+    places[:, : axis + 1] = np.stack([*np.unravel_index(rest, earlier), along], 1) * chunks
+
+
 def chunks_of(dataset: Any) -> NDArray[np.int64]:
     """A row for each chunk that is stored: its offset, size, skipped filters and first cell."""
     rows: list[int] = []
     dataset.chunk_iter(
         lambda c: rows.extend((c.byte_offset, c.size, c.filter_mask, *c.chunk_offset))
     )
-    return np.array(rows, np.int64).reshape(-1, 3 + dataset.rank)
+    found = np.array(rows, np.int64).reshape(-1, 3 + dataset.rank)
+    _mend_places(dataset, found[:, 3:])
+    return found

@@ -3,7 +3,7 @@
 import base64
 import functools
 import struct
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -113,7 +113,12 @@ def _children(folder: AnyPath, group: Any) -> list[str]:
     return sorted(c.name for c in folders if not c.name.startswith(".") or has_metadata(c))
 
 
-def describe(root: AnyPath, store: Store, skip: Collection[str]) -> tuple[Source, dict[str, Any]]:
+def describe(
+    root: AnyPath,
+    store: Store,
+    skip: Collection[str],
+    opener: Callable[[Store, str], Any] = open_node,
+) -> tuple[Source, dict[str, Any]]:
     """The store's schema, and its arrays by path."""
     source, arrays = Source(str(root)), {}
     groups = source.schema.groups
@@ -124,15 +129,13 @@ def describe(root: AnyPath, store: Store, skip: Collection[str]) -> tuple[Source
             return
         known = len(groups), len(arrays)
         paths = [p for name in _children(root / path, node) if (p := join(path, name)) not in skip]
-        for inner, child in zip(
-            paths, pool.map(open_node, [store] * len(paths), paths), strict=True
-        ):
+        for inner, child in zip(paths, pool.map(opener, [store] * len(paths), paths), strict=True):
             add(inner, child)
         if node is not None or known != (len(groups), len(arrays)):
             groups[path] = GroupSchema({} if node is None else _attrs(node))
 
     with ThreadPoolExecutor(MAX_OPEN_ARRAYS) as pool:  # A store may be far away.
-        add("", open_node(store, ""))
+        add("", opener(store, ""))
     if not groups and not arrays:
         raise ValueError(f"{root} is no Zarr store, and holds no netCDF files")
     return source, arrays

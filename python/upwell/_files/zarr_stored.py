@@ -11,9 +11,11 @@ import numpy as np
 from zarr.abc.store import OffsetByteRequest, RangeByteRequest, Store, SuffixByteRequest
 
 from upwell._files import zarr_source
+from upwell._files.in_place import refusal
 from upwell._files.remote import RemotePath
 from upwell._files.source import Cells, Part, Source
 from upwell._files.stored import MAX_CHUNK_BYTES, Codec, Keys, Stored, Unattachable, cell_bytes
+from upwell.errors import Error
 
 _ON_BYTES = ("blosc", "zstd", "gzip", "zlib", "lz4", "fletcher32", "crc32c")
 _LOSSY = ("bitround", "quantize")  # They round when writing, and leave nothing to undo.
@@ -133,8 +135,17 @@ def _read(root: RemotePath, path: str, box: Any) -> Any:
     return zarr_source.read(zarr_source.open_node(RemoteStore(root), path), box)
 
 
+def _open(store: Store, path: str) -> Any:
+    try:
+        return zarr_source.open_node(store, path)
+    except Error:
+        raise
+    except (ValueError, TypeError, LookupError) as error:
+        raise refusal(str(store), path, f"has metadata that cannot be read ({error})") from error
+
+
 def scan(root: RemotePath, skip: Collection[str]) -> Source:
-    source, arrays = zarr_source.describe(root, RemoteStore(root), skip)
+    source, arrays = zarr_source.describe(root, RemoteStore(root), skip, _open)
     for path, array in arrays.items():
         part = Part(functools.partial(_read, root, path), source.file, path)
         source.cells[path] = Cells([part.located(_stored, array, str(root / path))])
