@@ -1,0 +1,389 @@
+"""Attached files on a running cluster: what works on top of them, and what happens when they
+change, vanish or lie where they may not."""
+
+import functools
+import hashlib
+import os
+import shutil
+import sys
+import time
+import zlib
+from pathlib import Path
+from unittest import mock
+
+import h5py
+import numcodecs
+import numpy as np
+import pytest
+import xarray as xr
+from harness import ROOT, LocalCluster, wait_until
+from harness import upwell as command
+
+import upwell
+
+sys.path.insert(0, str(ROOT / "benchmarks"))
+from s3_server import WEED, running_s3, send
+
+CELLS = np.random.default_rng(0).integers(1, 99, (24, 40, 60)).astype("f4")
+CHUNKS = (2, 20, 30)
+KINDS = ["zarr2", "zarr3", "sharded", "netcdf3", "netcdf4"]
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+def dataset(cells=CELLS):
+    time = "time", np.arange(len(cells), dtype="f8"), {"units": "days since 2000-01-01"}
+    return xr.Dataset({"v": (("time", "y", "x"), cells)}, {"time": time})
+
+
+def save(kind, folder, cells=CELLS):
+    """Gives a file that holds step 9, and not step 23."""
+    if kind.startswith("netcdf"):
+        folder.mkdir(exist_ok=True)
+        deflated = {"encoding": {"v": {"zlib": True, "chunksizes": CHUNKS}}}
+        for start in range(0, len(cells), 8):
+            options = deflated if kind == "netcdf4" else {"format": "NETCDF3_64BIT"}
+            part = dataset(cells).isel(time=slice(start, start + 8))
+            part.to_netcdf(folder / f"{start}.nc", **options)
+        return folder / "8.nc"
+    encoding = {"chunks": CHUNKS} | ({"shards": (8, 40, 60)} if kind == "sharded" else {})
+    version = 2 if kind == "zarr2" else 3
+    dataset(cells).to_zarr(folder, mode="w", zarr_format=version, encoding={"v": encoding})
+    return folder / {"zarr2": "v/4.0.0", "zarr3": "v/c/4/0/0", "sharded": "v/c/1/0/0"}[kind]
+
+
+def contents(folder):
+    return {
+        path: (path.stat().st_mtime_ns, path.is_file() and hashlib.md5(path.read_bytes()).digest())
+        for path in folder.rglob("*")
+    }
+
+
+def archive_bytes(cluster):
+    return sum(p.stat().st_size for p in (cluster.dir / "archive").rglob("*") if p.is_file())
+
+
+def attach(db, source, name, **options):
+    return upwell.attach_files(source, db, name, workers=2, **options)
+
+
+@pytest.fixture(scope="module")
+def allowed(tmp_path_factory):
+    return tmp_path_factory.mktemp("allowed")
+
+
+@pytest.fixture(scope="module")
+def shared(tmp_path_factory, allowed):
+    cluster = LocalCluster(tmp_path_factory.mktemp("cluster"))
+    try:
+        cluster.up(nodes=3, memory="128MiB", disk="512MiB", sources=allowed)
+        yield cluster
+    finally:
+        cluster.destroy()
+
+
+@pytest.fixture
+def db(shared):
+    db = shared.connect(read_ahead=0)
+    yield db
+    for name in db:
+        db.delete(name)
+
+
+@pytest.fixture
+def folder(allowed, tmp_path):
+    (folder := allowed / tmp_path.name).mkdir()
+    return folder
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_writes_go_on_top_and_outlive_restarts_and_the_source_is_untouched(
+    make_cluster, folder, kind
+):
+    cluster = make_cluster(sources=folder)
+    save(kind, folder / "in")
+    before, db, want = contents(folder), cluster.connect(), CELLS.copy()
+    group = attach(db, folder / "in", "d")
+    group.snapshot("before")
+    np.testing.assert_array_equal(group["v"][:], CELLS)
+    db.flush()
+    assert archive_bytes(cluster) < CELLS.size // 2  # Copied cells would need about a byte each.
+
+    for box, value in [(np.s_[3:11, 5:25, 7], -1), (np.s_[12:14], np.nan), (np.s_[9, 6, 7], -2)]:
+        group["v"][box] = want[box] = value
+    group.append({"time": [24.0], "v": CELLS[0]})
+    want = np.concatenate([want, CELLS[:1]])
+    np.testing.assert_array_equal(group["v"][:], want)
+    cluster.kill("node-1")
+    np.testing.assert_array_equal(group["v"][:], want)
+    cluster.up()
+    db.flush()
+    group["v"][20, 0, 0] = want[20, 0, 0] = -3
+    cluster.down()
+    cluster.up()
+    db = cluster.connect()
+    db.evict("disk")
+    np.testing.assert_array_equal(db["d/v"][:], want)
+    np.testing.assert_array_equal(db.open("d/v", snapshot="before")[:], CELLS)
+
+    db["d"].drop(time=slice(0, 4))
+    with pytest.raises(upwell.Dropped):
+        db["d/v"][0]
+    db.delete_snapshot("before")
+    db.delete("d")
+    db.flush()
+    assert contents(folder) == before
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_layouts_reductions_and_xarray(db, folder, kind):
+    save(kind, folder / "in")
+    group, want = attach(db, folder / "in", "d"), CELLS.copy()
+    xr.testing.assert_identical(xr.load_dataset(group), xr.decode_cf(dataset()))
+    array = group["v"]
+    array[5, 3, 4] = want[5, 3, 4] = 500
+    np.testing.assert_array_equal(array.reduce("max", over=("y", "x")), want.max((1, 2)))
+    np.testing.assert_array_equal(array.reduce("sum", over="time"), want.sum(0))
+    array.add_layout(chunks={"time": 24, "y": 4, "x": 4})
+    db.flush()
+    shutil.rmtree(folder / "in")  # So that only the layout can answer.
+    db.evict("disk")
+    np.testing.assert_array_equal(array[:, 3, 4], want[:, 3, 4])
+
+
+@pytest.mark.parametrize("kind", ["zarr3", "netcdf4"])
+def test_tiers_prefetch_and_read_ahead(shared, db, folder, kind):
+    save(kind, folder / "in", cells := np.tile(CELLS, (4, 1, 1)))
+    array = attach(db, folder / "in", "d")["v"]
+
+    def reads_in_a_sweep(array):
+        for step, want in enumerate(cells):
+            np.testing.assert_array_equal(array[step], want)
+            time.sleep(0.01)
+        return array.stats()
+
+    def most_were_prefetched():
+        db.evict("disk")
+        return reads_in_a_sweep(db["d/v"]).reads["archive"] < len(cells) / CHUNKS[0] / 2
+
+    wait_until(most_were_prefetched)
+    wait_until(lambda: reads_in_a_sweep(shared.connect()["d/v"]).already_there)
+    db.evict("disk")
+    shared.run("warm", "d/v", "--time=:", "--tier=disk")
+    db.evict("memory")
+    (folder / "in").rename(folder / "away")
+    np.testing.assert_array_equal(array[:], cells)
+
+
+def remove(kind, folder, file):
+    file.unlink()
+
+
+def remove_all(kind, folder, file):
+    shutil.rmtree(folder)
+
+
+def leave_a_bare_mount_point(kind, folder, file):
+    shutil.rmtree(folder)
+    folder.mkdir()
+
+
+def write_again(kind, folder, file):
+    save(kind, folder, CELLS + 1)
+
+
+def replace_by_an_older_file(kind, folder, file):
+    other = save(kind, folder.with_name("other"), CELLS + 1)
+    os.utime(other, (1e9, 1e9))
+    other.replace(file)
+
+
+def overwrite_and_keep_the_time(kind, folder, file):
+    old = file.stat()
+    file.write_bytes(save(kind, folder.with_name("other"), CELLS[:, ::-1]).read_bytes())
+    os.utime(file, ns=(old.st_atime_ns, old.st_mtime_ns))
+
+
+def cut_short(kind, folder, file):
+    os.truncate(file, file.stat().st_size // 2)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize(
+    "change",
+    [
+        remove,
+        remove_all,
+        leave_a_bare_mount_point,
+        write_again,
+        replace_by_an_older_file,
+        overwrite_and_keep_the_time,
+        cut_short,
+    ],
+)
+def test_a_source_that_has_changed_or_gone_gives_an_error(db, folder, kind, change):
+    file = save(kind, source := folder / "in")
+    array = attach(db, source, "d")["v"]
+    np.testing.assert_array_equal(array[:2], CELLS[:2])
+    change(kind, source, file)
+    db.evict("disk")
+    for read in (lambda: array[9], lambda: array[:], lambda: array.reduce("max", over="time")):
+        with pytest.raises(upwell.DataLoss, match=str(source)):
+            read()
+    save(kind, source, CELLS + 2)
+    np.testing.assert_array_equal(attach(db, source, "d", replace=True)["v"][:], CELLS + 2)
+
+
+@pytest.mark.parametrize("kind", ["zarr3", "netcdf4"])
+def test_a_write_over_a_source_that_has_gone_holds_nothing_else_up(db, folder, kind):
+    file = save(kind, folder / "in")
+    array = attach(db, folder / "in", "d")["v"]
+    file.unlink()
+    array[9, 0, 0] = -1
+    array[10:12] = -2
+    db.create_array("other", 4, "i4")[:] = 7
+    db.flush()
+    db.evict("disk")
+    with pytest.raises(upwell.DataLoss):
+        array[9]
+    assert (array[10:12] == -2).all() and (db["other"][:] == 7).all()
+    np.testing.assert_array_equal(array[23], CELLS[23])
+
+
+def test_a_chunk_that_a_store_never_had_is_fill_until_one_appears(db, folder):
+    file = save("zarr3", folder / "in")
+    file.rename(folder / "kept")
+    array = attach(db, folder / "in", "d")["v"]
+    assert np.isnan(array[9, :20, :30]).all()
+    shutil.copy(folder / "kept", file)
+    db.evict("disk")
+    with pytest.raises(upwell.DataLoss):
+        array[9]
+
+
+def peak_bytes(cluster):
+    statuses = (Path(f"/proc/{cluster.pid(f'node-{n}')}/status").read_text() for n in (1, 2, 3))
+    return max(int(status.partition("VmHWM:")[2].split()[0]) << 10 for status in statuses)
+
+
+@functools.cache
+def zeros_deflated():
+    """512 MiB of them."""
+    packer = zlib.compressobj(1)
+    return b"".join(packer.compress(bytes(1 << 20)) for _ in range(512)) + packer.flush()
+
+
+@pytest.mark.parametrize("kind", ["zarr", "netcdf"])
+@pytest.mark.parametrize("damage", ["noise", "cut", "too few cells", "too many cells", "huge file"])
+def test_a_damaged_chunk_gives_an_error_in_bounded_memory(shared, db, folder, kind, damage):
+    chunk = {
+        "noise": lambda: np.random.default_rng(0).bytes(999),
+        "cut": lambda: zlib.compress(CELLS[0].tobytes())[:-99],
+        "too few cells": lambda: zlib.compress(CELLS[0, 1:].tobytes()),
+        "too many cells": zeros_deflated,
+        "huge file": lambda: bytes(1 << 20),
+    }[damage]()
+    source = folder / "in"
+    if kind == "zarr":
+        encoding = {"v": {"chunks": (1, 40, 60), "compressors": numcodecs.Zlib()}}
+        dataset().to_zarr(source, zarr_format=2, encoding=encoding)
+        (source / "v/9.0.0").write_bytes(chunk)
+        os.truncate(source / "v/9.0.0", 8 << 30 if damage == "huge file" else len(chunk))
+    else:
+        dataset().to_netcdf(source, encoding={"v": {"zlib": True, "chunksizes": (1, 40, 60)}})
+        with h5py.File(source, "a") as file:
+            file["v"].id.write_direct_chunk((9, 0, 0), chunk)
+    array, before = attach(db, source, "d")["v"], peak_bytes(shared)
+    with pytest.raises(upwell.DataLoss, match=str(source)):
+        array[9]
+    assert peak_bytes(shared) < before + (128 << 20)
+    np.testing.assert_array_equal(array[10:], CELLS[10:])
+
+
+@pytest.mark.parametrize("kind", ["zarr3", "netcdf4"])
+def test_only_listed_places_can_be_attached(db, allowed, folder, tmp_path, kind):
+    outside, lookalike = tmp_path / "in", allowed.with_name(f"{allowed.name}-{kind}")
+    save(kind, outside)
+    save(kind, lookalike)
+    (folder / "link").symlink_to(outside)
+    (folder / "up").symlink_to(tmp_path / "in")
+    climbing = f"{folder}/{os.path.relpath(outside, folder)}"
+    for source in (outside, lookalike, folder / "link", climbing, f"{folder}/up/../in"):
+        with pytest.raises(upwell.PermissionDenied, match="sources"):
+            attach(db, source, "d")
+    assert db.list(hidden=True) == []
+
+    save(kind, folder / "in")
+    (folder / "alias").symlink_to("in")
+    for source in (folder / "alias", f"{folder}/in/../in/"):
+        np.testing.assert_array_equal(attach(db, source, "d", replace=True)["v"][:], CELLS)
+
+
+@pytest.mark.parametrize("kind", ["zarr3", "netcdf4"])
+@pytest.mark.parametrize("when", ["before", "after"])
+def test_a_link_that_leads_out_of_a_source_is_not_followed(db, folder, tmp_path, kind, when):
+    file, outside = save(kind, folder / "in"), save(kind, tmp_path / "in")
+    if when == "after":
+        attach(db, folder / "in", "d")
+    file.unlink()
+    file.symlink_to(outside)
+    with pytest.raises((upwell.PermissionDenied, upwell.DataLoss), match=str(file)):
+        (attach(db, folder / "in", "d") if when == "before" else db["d"])["v"][9]
+
+
+def test_nothing_can_be_attached_unless_the_operator_lists_a_place(cluster, folder):
+    save("zarr3", folder / "in")
+    with pytest.raises(upwell.PermissionDenied, match="sources"):
+        attach(cluster.connect(), folder / "in", "d")
+
+
+def test_a_backup_says_what_it_does_not_hold(shared, db, folder, tmp_path):
+    save("netcdf4", folder / "in")
+    attach(db, folder / "in", "ocean")
+    done = shared.run("backup", tmp_path / "backup")
+    assert "ocean/v" in done.stdout + done.stderr and str(folder) in done.stdout + done.stderr
+
+
+def test_a_restored_backup_reads_the_sources_again(make_cluster, folder, tmp_path):
+    cluster, want = make_cluster(sources=folder), CELLS.copy()
+    save("netcdf4", folder / "in")
+    attach(cluster.connect(), folder / "in", "d")["v"][9, 1] = want[9, 1] = -1
+    cluster.run("backup", tmp_path / "backup")
+    cluster.down()
+    for path in [cluster.dir / "archive", *cluster.dir.glob("node-*"), *cluster.dir.glob("etcd-*")]:
+        shutil.rmtree(path)
+    (tmp_path / "backup").rename(cluster.dir / "archive")
+    command("recover", "--dir", cluster.dir)
+    cluster.up()
+    np.testing.assert_array_equal(cluster.connect()["d/v"][:], want)
+
+
+def test_sources_in_s3(make_cluster, tmp_path):
+    if not WEED.exists():
+        pytest.skip("needs weed")
+    with mock.patch.dict(os.environ), running_s3(tmp_path / "s3"):
+        root, local = "s3://archive/in", tmp_path / "in"
+        local.mkdir()
+        big = np.random.default_rng(0).random((24, 200, 300), "f4")  # Not fetched whole to scan it.
+        files = {kind: save(kind, local / kind, big) for kind in KINDS}
+        for path in filter(Path.is_file, local.rglob("*")):
+            send("PUT", f"{root}/{path.relative_to(local)}", path)
+        db = make_cluster(sources=root).connect(read_ahead=0)
+        with pytest.raises(upwell.PermissionDenied):
+            attach(db, f"{root}side/zarr3", "d")
+        with pytest.raises(FileNotFoundError):
+            attach(db, f"{root}/nothing", "d")
+        attach(db, f"{root}/netcdf4/[08].nc", "grown")
+        attach(db, f"{root}/netcdf4/16.nc", "grown", append=True)
+        np.testing.assert_array_equal(db["grown/v"][:], big)
+        for kind in KINDS:
+            group = attach(db, f"{root}/{kind}/", kind)
+            xr.testing.assert_identical(xr.load_dataset(group), xr.decode_cf(dataset(big)))
+        for kind, file in files.items():
+            url = f"{root}/{file.relative_to(local)}"
+            save(kind, local / kind, big + 1)
+            for request in [("PUT", url, file), ("DELETE", url)]:
+                send(*request)
+                db.evict("disk")
+                with pytest.raises(upwell.DataLoss, match=f"{root}/{kind}"):
+                    db[kind]["v"][9]
