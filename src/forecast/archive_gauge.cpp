@@ -45,10 +45,12 @@ constexpr double kQueueExponent = 4;
 
 }  // namespace
 
-void ArchiveGauge::OnRead(std::int64_t bytes, Duration took, int loading, MonotonicTime now) {
+void ArchiveGauge::OnRead(std::int64_t bytes, Duration took, int loading, MonotonicTime now,
+                          bool sequel) {
   LeastLatency& of_size = least_[std::bit_width(static_cast<std::uint64_t>(bytes))];
   const Duration cached = kCachedLatency + bytes * kCachedTimePerByte;
-  if (took > cached) of_size.Add(took);
+  if (sequel && !of_size.known()) return;
+  if (took > cached && !sequel) of_size.Add(took);
   const Duration least = took > cached ? of_size.value() : cached;
   const double delay = std::max(Seconds(took) / Seconds(least), 1.0);
   tolerated_ =

@@ -13,8 +13,9 @@ namespace upwell {
 // delay above the least that a read of that size ever took.
 class ArchiveGauge {
  public:
-  // `loading` prefetches were under way.
-  void OnRead(std::int64_t bytes, Duration took, int loading, MonotonicTime now);
+  // `loading` prefetches were under way. For `sequel`, see `Policy::OnArchiveRead`.
+  void OnRead(std::int64_t bytes, Duration took, int loading, MonotonicTime now,
+              bool sequel = false);
 
   // How many prefetches may be under way when one starts that could wait. As in LEDBAT, it moves
   // by how far the delay is from a short one, so these yield to all other reads.

@@ -20,7 +20,8 @@ class LeastLatency {
     quickest_.insert(std::ranges::upper_bound(quickest_, took), took);
   }
 
-  // Requires a read.
+  bool known() const { return !quickest_.empty(); }
+  // Requires `known()`.
   Duration value() const {
     return *std::ranges::lower_bound(quickest_, quickest_.back() / kOutlierRatio);
   }

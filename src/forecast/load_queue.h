@@ -26,8 +26,8 @@ class LoadQueue {
   bool IsLoading(const ChunkKey& key) const { return loads_.contains(key); }
 
   const ArchiveGauge& gauge() const { return gauge_; }
-  void OnArchiveRead(std::int64_t bytes, Duration took, MonotonicTime now) {
-    gauge_.OnRead(bytes, took, archive_.loading, now);
+  void OnArchiveRead(std::int64_t bytes, Duration took, MonotonicTime now, bool sequel) {
+    gauge_.OnRead(bytes, took, archive_.loading, now, sequel);
   }
   // When the archive has bandwidth that nobody wants, unless some event comes sooner.
   MonotonicTime NextSpareStart() const;

@@ -203,8 +203,8 @@ void Policy::OnPrefetched(const ChunkKey& key, std::optional<Tier> from, Monoton
   state_->queue.OnEnded(key, from, now);
 }
 
-void Policy::OnArchiveRead(std::int64_t bytes, Duration took, MonotonicTime now) {
-  state_->queue.OnArchiveRead(bytes, took, now);
+void Policy::OnArchiveRead(std::int64_t bytes, Duration took, MonotonicTime now, bool sequel) {
+  state_->queue.OnArchiveRead(bytes, took, now, sequel);
 }
 
 std::vector<std::string> Policy::Sweeps(const SpecOf& spec_of) const {

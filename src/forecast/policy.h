@@ -72,8 +72,9 @@ class Policy {
   // Follows each planned prefetch. `from` is empty if it failed, or there was nothing to load.
   void OnPrefetched(const ChunkKey& chunk, std::optional<Tier> from, MonotonicTime now);
 
-  // Follows each block that the archive delivered, for whatever purpose.
-  void OnArchiveRead(std::int64_t bytes, Duration took, MonotonicTime now);
+  // Follows each block that the archive delivered, for whatever purpose. A `sequel` continued
+  // another read, and so may have been spared the archive's latency.
+  void OnArchiveRead(std::int64_t bytes, Duration took, MonotonicTime now, bool sequel = false);
 
   // The patterns that it follows, in plain words. A few dozen at most.
   using SpecOf = std::function<const ArraySpec*(ArrayId)>;  // Null if the array is gone.

@@ -99,10 +99,10 @@ Task<Result<Bytes>> TierManager::FetchShared(ChunkKey chunk, ArchivedImage where
 // The scrubber's lone reads are left out: a quick one would make all the others seem queued.
 Task<Result<Bytes>> TierManager::FetchTimed(ChunkKey chunk, ArchivedImage where, bool merge) {
   const MonotonicTime began = Now();
+  const bool sequel = sequels_.Note(where.object, where.offset, where.size_bytes, began);
   auto block = co_await FetchBlock(chunk, where, merge);
   UPWELL_CO_TRY(block);
-  if (!sequels_.Note(where.object, where.offset, where.size_bytes, began, Now()))
-    policy_.OnArchiveRead(std::ssize(*block), Now() - began, Now());
+  policy_.OnArchiveRead(std::ssize(*block), Now() - began, Now(), sequel);
   archive_queue_.OnRead(std::ssize(*block), Now() - began);
   co_return block;
 }

@@ -1,4 +1,4 @@
-// Recognises a read of the archive that takes up where one of the same object has just ended.
+// Recognises a read of the archive that takes up an object where a recent one leaves off.
 #pragma once
 
 #include <algorithm>
@@ -13,27 +13,26 @@ namespace upwell {
 // usual latency. Taken as the archive's true speed, that makes every other read seem to queue.
 class Sequels {
  public:
-  // Call as each read ends. Gives whether it was a sequel.
+  // Call as each read begins. Gives whether it is a sequel.
   bool Note(const std::string& object, std::int64_t offset, std::int64_t size_bytes,
-            MonotonicTime began, MonotonicTime now) {
-    const bool sequel = std::ranges::any_of(ends_, [&](const End& end) {
-      return end.offset == offset && end.object == object && end.at > began - kLongestPause &&
-             end.at < began + (now - began) / 2;
+            MonotonicTime now) {
+    const bool sequel = std::ranges::any_of(reads_, [&](const Read& read) {
+      return read.stop == offset && now - read.began < kRecent && read.object == object;
     });
-    ends_.push_back({object, offset + size_bytes, now});
+    reads_.push_back({object, offset + size_bytes, now});
     return sequel;
   }
 
  private:
-  static constexpr std::size_t kRemembered = 128;
-  static constexpr Duration kLongestPause = 50ms;
+  static constexpr std::size_t kRemembered = 256;
+  static constexpr Duration kRecent = 100ms;
 
-  struct End {
+  struct Read {
     std::string object;
-    std::int64_t offset = 0;
-    MonotonicTime at;
+    std::int64_t stop = 0;
+    MonotonicTime began;
   };
-  boost::circular_buffer_space_optimized<End> ends_{kRemembered};
+  boost::circular_buffer_space_optimized<Read> reads_{kRemembered};
 };
 
 }  // namespace upwell

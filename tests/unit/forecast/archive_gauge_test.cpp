@@ -51,6 +51,14 @@ TEST_F(ArchiveGaugeTest, AFewVeryQuickReadsDoNotMakeTheRestSeemQueued) {
   EXPECT_GE(gauge_.slack(), 1);
 }
 
+TEST_F(ArchiveGaugeTest, NorDoReadsThatContinueOthers) {
+  for (int round = 0; round < 30; ++round) {
+    gauge_.OnRead(128 * kKiB, 9ms, 0, now_, true);
+    Read(20, 20ms);
+  }
+  EXPECT_GE(gauge_.slack(), 1);
+}
+
 TEST_F(ArchiveGaugeTest, NorDoManyThatACacheAnswered) {
   for (int round = 0; round < 30; ++round) {
     Read(2, 300us);
