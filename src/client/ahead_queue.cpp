@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/sabotage.h"
+#include "grid/copy.h"
 
 namespace upwell {
 namespace {
@@ -40,16 +41,25 @@ std::shared_ptr<Slice> AheadQueue::Find(const Box* box) const {
   return found == slices.end() ? nullptr : *found;
 }
 
+std::shared_ptr<Slice> AheadQueue::FindHolder(const Box& box) const {
+  const auto found =
+      std::ranges::find_if(slices, [&](const auto& slice) { return IsPartOf(box, slice->box); });
+  return found == slices.end() ? nullptr : *found;
+}
+
 bool AheadQueue::IsCurrent(const Slice& slice, MonotonicTime now) const {
   if (slice.fetching || slice.lease.epoch == 0) return false;
   return (now < slice.lease.expiry || Sabotaged("use-expired-lease")) &&
          slice.lease.epoch == *epoch;
 }
 
-void AheadQueue::Claim(const std::shared_ptr<Slice>& slice, MonotonicTime now) {
+void AheadQueue::Claim(const std::shared_ptr<Slice>& slice, const Box& box, MonotonicTime now) {
   std::erase(slices, slice);
   slice->claimed = true;
-  if (slice->bytes > 0) unheard.push_back({slice->box, now});
+  if (slice->bytes > 0) {
+    slice->read_bytes = slice->bytes / slice->box.cell_count() * box.cell_count();
+    unheard.push_back({box, now});
+  }
   ++hits_in_a_row;
   BeginRead(now);
 }
@@ -95,7 +105,12 @@ std::size_t AheadQueue::Depth() const {
   if (!guessing || reads < rest_until_read) return 0;
   // Readers that never think are bound by their own threads, and would share the fetcher's one.
   if (IsHurried() && last_active < alone_from) return 0;
-  return std::min<std::size_t>(kMaxSlices, 1 + hits_in_a_row / kHitsPerSlice);
+  // Reads that come in a burst leave no time to fetch between them.
+  const Pace& pace = think.pace();
+  const std::int64_t in_burst =
+      pace.known() ? (pace.burst * 2 + pace.interval / 2) / (pace.interval * 3 / 2) : 0;
+  return std::min<std::size_t>(
+      kMaxSlices, 1 + std::min(in_burst, hits_in_a_row) + hits_in_a_row / kHitsPerSlice);
 }
 
 MonotonicTime AheadQueue::NeededAt(std::size_t place) const {

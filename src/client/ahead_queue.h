@@ -37,6 +37,7 @@ struct Slice {
   // Under the queue's lock.
   bool fetching = false;
   bool claimed = false;
+  std::int64_t read_bytes = 0;  // Once it is claimed. Fewer than `bytes` if only a part was read.
   CellLease lease;
 
   // The fetcher's until `fetching` is false and `claimed` true, and then the reader's.
@@ -70,9 +71,12 @@ struct AheadQueue {
 
   // The next slice of a stream, or the guess at `box`. Null if there is none.
   std::shared_ptr<Slice> Find(const Box* box) const;
+  // A guess that has all the cells of `box`, and perhaps more.
+  std::shared_ptr<Slice> FindHolder(const Box& box) const;
   // Whether the slice has arrived, and is known to be the newest at `now`.
   bool IsCurrent(const Slice& slice, MonotonicTime now) const;
-  void Claim(const std::shared_ptr<Slice>& slice, MonotonicTime now);
+  // For a read of `box`, which is the slice's own or a part of it.
+  void Claim(const std::shared_ptr<Slice>& slice, const Box& box, MonotonicTime now);
   void Drop(std::size_t index);
 
   void BeginRead(MonotonicTime now);

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <bit>
+#include <cmath>
 #include <cstdlib>
 #include <list>
 
@@ -174,12 +175,15 @@ void AheadQueue::Tender::Report(const Hint& hint) {
     const auto kept = std::ranges::find(held, slice, &Kept::slice);
     if (kept == held.end()) continue;
     const bool used = fate == Fate::kAlreadyThere || fate == Fate::kAwaited;
+    const double used_share = used && slice->bytes > 0 ? static_cast<double>(slice->read_bytes) /
+                                                             static_cast<double>(slice->bytes)
+                                                       : 0;
     std::int64_t vain_bytes = kept->received_bytes;
     for (const Source& source : kept->sources) {
       pb::SpentRequest::Slice& report = *reports[source.node].add_slices();
       report.set_number(kept->number);
       *report.mutable_selections() = source.request.selections();
-      report.set_used_bytes(used ? source.bytes : 0);
+      report.set_used_bytes(std::llround(used_share * static_cast<double>(source.bytes)));
       report.set_read(used && source.bytes > 0);
       report.set_already_there(fate == Fate::kAlreadyThere && &source == kept->sources.data());
       vain_bytes -= report.used_bytes();

@@ -9,6 +9,7 @@
 #include "client/metadata.h"
 #include "client/read.h"
 #include "client/routing.h"
+#include "grid/copy.h"
 #include "grid/spec.h"
 #include "log/breadth.h"
 
@@ -21,6 +22,8 @@ using Footing = GuessRecord::Footing;
 // Declaring more is refused.
 constexpr std::size_t kMaxDeclaredBoxes = 250'000;
 constexpr Duration kCompetitionMemory = 100ms;
+// A part of a slice is copied out by the thread that asks, which may hold Python's lock.
+constexpr std::int64_t kMaxPartBytes = 2 * kMiB;
 constexpr std::int64_t kMaxRestReads = 1024;
 constexpr std::int64_t kMaxOverloadedRestReads = 16;
 
@@ -37,6 +40,15 @@ std::shared_ptr<AheadState> NewState(std::shared_ptr<Reader> handle, ReadAhead::
 FreshShape NeededBy(const ReadOptions& options) {
   if (options.shape_version == 0) return FreshShape::kNone;
   return options.any_steps ? FreshShape::kAllButSteps : FreshShape::kAll;
+}
+
+std::shared_ptr<std::byte> CopyOfPart(const Box& part, const Box& whole, const std::byte* cells,
+                                      const Layout& layout) {
+  const auto copy = std::make_shared_for_overwrite<std::max_align_t[]>(
+      BytesOf(layout, part) / sizeof(std::max_align_t) + 1);
+  const std::shared_ptr<std::byte> bytes(copy, reinterpret_cast<std::byte*>(copy.get()));
+  CopyCells(part, whole, cells, part, bytes.get(), layout.cell_bytes());
+  return bytes;
 }
 
 // After a hit, the guesses go on. Gives the footing of the one that it has proved right.
@@ -142,26 +154,34 @@ std::optional<ReadAhead::Block> ReadAhead::TakeIf(const Box* box, FreshShape sha
   Block block;
   std::string pattern;
   std::int64_t bytes = 0;
+  std::optional<Box> whole;  // If the read is of a part of the slice.
+  const Layout& layout = state_->reader->layout();
   bool wake = false;
   const bool taken = state_->With([&](AheadQueue& queue) {
     slice = queue.Find(box);
-    if (!slice || !queue.IsCurrent(*slice, now) || !IsCurrent(*slice, *facts, shape) ||
-        !fits(*slice, *facts)) {
+    if (!slice && box != nullptr) {
+      slice = queue.FindHolder(*box);
+      if (slice) whole = slice->box;
+    }
+    if (!slice) return false;
+    bytes = whole ? BytesOf(layout, *box) : slice->bytes;
+    if ((whole && bytes > kMaxPartBytes) || !queue.IsCurrent(*slice, now) ||
+        !IsCurrent(*slice, *facts, shape) || !fits(bytes, *facts)) {
       return false;
     }
-    queue.Claim(slice, now);
+    queue.Claim(slice, whole ? *box : slice->box, now);
     queue.EndRead(now);
     proved = NoteHit(queue);
     queue.rest_reads = 1;
     block.cells = std::move(slice->cells);
     pattern = std::move(slice->pattern);
-    bytes = slice->bytes;
     // The tender frees the rest of it.
     queue.spent.push_back({std::move(slice), Fate::kAlreadyThere});
     wake = queue.MustWake(now);
     return true;
   });
   if (!taken) return std::nullopt;
+  if (whole) block.cells = CopyOfPart(*box, *whole, block.cells.get(), layout);
   Score(proved, true);
   block.info.already_there = true;
   state_->handle->Count(block.info, {}, bytes, 0, std::move(pattern));
@@ -173,16 +193,16 @@ std::optional<ReadAhead::Block> ReadAhead::TakeNow(const Box& box,
                                                    std::optional<std::int64_t> room_bytes,
                                                    const ReadOptions& options, MonotonicTime now) {
   return TakeIf(
-      &box, NeededBy(options), now, [&](const Slice& slice, const KnownArray::Facts& facts) {
-        return room_bytes.value_or(slice.bytes) == slice.bytes &&
+      &box, NeededBy(options), now, [&](std::int64_t bytes, const KnownArray::Facts& facts) {
+        return room_bytes.value_or(bytes) == bytes &&
                (options.shape_version == 0 || options.shape_version == facts.info.shape_version);
       });
 }
 
 std::optional<ReadAhead::Block> ReadAhead::TakeNextNow(FreshShape shape, MonotonicTime now,
                                                        std::int64_t* room_bytes) {
-  return TakeIf(nullptr, shape, now, [&](const Slice& slice, const KnownArray::Facts& /*facts*/) {
-    return room_bytes == nullptr || (*room_bytes -= slice.bytes) >= 0;
+  return TakeIf(nullptr, shape, now, [&](std::int64_t bytes, const KnownArray::Facts& /*facts*/) {
+    return room_bytes == nullptr || (*room_bytes -= bytes) >= 0;
   });
 }
 
@@ -191,7 +211,7 @@ ReadAhead::Ticket ReadAhead::Claim(const Box& box, MonotonicTime now) {
   Ticket ticket = state_->With([&](AheadQueue& queue) {
     const std::shared_ptr<Slice> slice = queue.Find(&box);
     if (!slice) return Ticket{};
-    queue.Claim(slice, now);
+    queue.Claim(slice, box, now);
     proved = NoteHit(queue);
     return Ticket{slice, slice->fetching, true};
   });
@@ -211,7 +231,7 @@ Result<ReadAhead::Ticket> ReadAhead::ClaimNext(MonotonicTime now) {
       slice->bytes = BytesOf(state_->reader->layout(), slice->box);
       queue.unstarted.pop_front();
     }
-    queue.Claim(slice, now);
+    queue.Claim(slice, slice->box, now);
     return Ticket{slice, slice->fetching, started};
   });
 }
@@ -313,7 +333,9 @@ Task<Result<ReadInfo>> ReadAhead::ReadPlainly(Client& client, const Box& box,
   const auto facts = reader.array()->facts();
   TellOwners(client, reader, state_->InformModel(Now()));
   const std::vector<Box> foreseen = reader.Upcoming(1, facts->entry.spec.shape);
-  const bool right = !foreseen.empty() && foreseen.front() == box;
+  const bool right = !foreseen.empty() &&
+                     (foreseen.front() == box || (IsPartOf(box, foreseen.front()) &&
+                                                  BytesOf(reader.layout(), box) <= kMaxPartBytes));
   Waiting waiting(state_);
   std::optional<Footing> proved;
   const Footing footing = state_->With([&](AheadQueue& queue) {

@@ -27,9 +27,11 @@ bool Advance(Forecast& forecast, const Box& box, std::span<const std::int64_t> s
 void PatternLearner::Observe(const Box& box, std::span<const std::int64_t> shape) {
   reads_.push_front(box);
   if (Advance(current_, box, shape)) {
+    ++exact_reads_;
     doubt_ /= 2;
     return;
   }
+  exact_reads_ = 0;
   if (drifting_) {
     if (auto drift = FitDrift(reads_, layout_, static_cast<int>(current_.pattern.lanes.size()))) {
       drift->evidence = current_.evidence + 1;

@@ -20,6 +20,9 @@ class PatternLearner {
 
   // Null before the first read, and while its guesses keep failing. Has no pace.
   const Forecast* forecast() const;
+  // How many of the latest reads it foresaw to the cell.
+  std::int64_t exact_reads() const { return exact_reads_; }
+  const History& reads() const { return reads_; }
 
  private:
   // A loop that stopped after `turns` turns, and then started again elsewhere.
@@ -42,6 +45,7 @@ class PatternLearner {
   bool drifting_ = false;
   Forecast interrupted_;  // The last pattern that was doing well when the reader left it.
   Break last_break_;
+  std::int64_t exact_reads_ = 0;
   int doubt_ = 0;  // Rises with each wrong guess, and halves with each right one.
 };
 

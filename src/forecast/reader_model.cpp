@@ -4,10 +4,17 @@
 
 #include "base/limits.h"
 #include "forecast/declaration.h"
+#include "forecast/envelope.h"
 #include "forecast/owners_ahead.h"
 #include "forecast/pattern_learner.h"
 
 namespace upwell {
+namespace {
+
+// A reader that wanders may follow its pattern for fewer reads than this by luck.
+constexpr std::int64_t kReadsToTrustPattern = 4;
+
+}  // namespace
 
 struct ReaderModel::State {
   explicit State(std::shared_ptr<const Layout> array_layout) : layout(std::move(array_layout)) {}
@@ -67,12 +74,17 @@ Hint ReaderModel::Declare(std::span<const Box> boxes, MonotonicTime /*now*/) {
 
 std::vector<Box> ReaderModel::Upcoming(std::size_t count,
                                        std::span<const std::int64_t> shape) const {
+  const State& s = *state_;
+  std::vector<Box> wanted;
+  if (!s.declaration.open() && s.learner.exact_reads() < kReadsToTrustPattern)
+    wanted = Envelopes(s.learner.reads(), *s.layout, s.pace.pace().interval);
+  if (const Forecast* forecast = s.Best(); wanted.empty() && forecast != nullptr) {
+    for (std::int64_t i = forecast->next; i < forecast->end && wanted.size() < count; ++i)
+      wanted.push_back(forecast->pattern.At(i));
+  }
   std::vector<Box> boxes;
-  const Forecast* forecast = state_->Best();
-  if (forecast == nullptr) return boxes;
-  const int order_dim = state_->layout->order_dim;
-  for (std::int64_t i = forecast->next; i < forecast->end && boxes.size() < count; ++i) {
-    const Box whole = forecast->pattern.At(i);
+  const int order_dim = s.layout->order_dim;
+  for (const Box& whole : std::span(wanted).first(std::min(count, wanted.size()))) {
     Coords limits{};
     std::ranges::copy(shape, limits.begin());
     if (whole[order_dim].start >= limits[order_dim]) limits[order_dim] = kMaxExtent;

@@ -34,7 +34,8 @@ class ReaderModel {
   Hint Declare(std::span<const Box> boxes, MonotonicTime now);
 
   // Up to `count` boxes that it expects next, in order. They are cut to `shape` as the reader would
-  // cut them, but those that begin past the last step are not: the array may yet grow.
+  // cut them, but those that begin past the last step are not: the array may yet grow. If its reads
+  // keep missing their pattern by a little, these boxes are larger, and are expected to hold them.
   std::vector<Box> Upcoming(std::size_t count, std::span<const std::int64_t> shape) const;
 
   // What it has learned, in plain words. `dims` are the dimensions' names.

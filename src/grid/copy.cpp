@@ -174,6 +174,15 @@ void ExecuteForRunSize(const Plan& plan, const std::byte* from, std::byte* to) {
 
 }  // namespace
 
+bool IsPartOf(const Box& part, const Box& whole) {
+  return std::ranges::equal(part, whole, [](const Range& inner, const Range& outer) {
+    if (inner.start < outer.start || inner.step <= 0 || inner.count() == 0) return false;
+    const std::int64_t step = inner.count() > 1 ? inner.step : 0;
+    return inner.start + (inner.count() - 1) * step < outer.stop &&
+           (inner.start - outer.start) % outer.step == 0 && step % outer.step == 0;
+  });
+}
+
 void CopyCells(const Box& part, const Box& from_box, const std::byte* from, const Box& to_box,
                std::byte* to, std::int64_t cell_bytes) {
   if (part.cell_count() == 0) return;

@@ -11,6 +11,9 @@
 
 namespace upwell {
 
+// Whether every cell of `part`, which is not empty, is a cell of `whole`.
+bool IsPartOf(const Box& part, const Box& whole);
+
 // Copies the cells of `part` from a buffer that holds `from_box` to one that holds `to_box`.
 // Every cell of `part` must be a cell of both boxes. The buffers must not overlap.
 void CopyCells(const Box& part, const Box& from_box, const std::byte* from, const Box& to_box,

@@ -41,6 +41,23 @@ def test_a_sweep_finds_its_cells_and_may_change_them(steps):
     assert "already there" in str(steps.stats())
 
 
+def test_a_box_that_wanders_is_cut_from_a_larger_guess(store, name):
+    cells = np.arange(400 * 64 * 8, dtype="int32").reshape(400, 64, 8)
+    array = store.create_array(name, cells.shape, "int32", chunks=(4, 16, 8))
+    array[...] = cells
+    writer, random = store[name], np.random.default_rng(1)
+    for step in range(400):
+        y = int(random.integers(10, 20))
+        key = np.s_[step, y : y + int(random.integers(3, 9)), 1::2]
+        if step % 7 == 6:
+            cells[step, y] = writer[step, y] = -step
+        np.testing.assert_array_equal(array[key], cells[key], strict=True)
+        time.sleep(0.02)
+        if step > 30 and array.stats().already_there > step // 4 and array.stats().vain_bytes > 0:
+            return
+    pytest.fail(f"few reads were already there: {array.stats()}")
+
+
 def test_xarray_reads_ahead(steps, url):
     field = next(iter(xr.open_dataset(url, engine="upwell", chunks=None).values()))
     for step in range(STEPS):

@@ -204,13 +204,18 @@ Task<> Workload::SweepThrough(Client& client, Handle handle) {
   }
 }
 
-// The same box again and again, so that it is held early while others write.
+// The same box again and again, or uneven parts of it, so that it is held early while others write.
 Task<> Workload::Poll(Session& session) {
   const Handle& handle = dice_.Pick(session.handles);
   const Box box = RandomBox(*handle.array);
   const Duration pace = dice_.OneOf<Duration>({1ms, 30ms, 300ms});
-  for (auto left = dice_.Between(4, 20); left > 0; --left) {
-    if (!(co_await witness_.Read(session.client, handle, {box})).ok()) break;
+  const std::int64_t reads = dice_.Between(4, 20);
+  for (auto left = reads; left > 0; --left) {
+    Box part = box;
+    Range& range = part[box.rank() - 1];
+    if (reads % 3 == 0)
+      range.start += left * left % 7 % std::max<std::int64_t>(range.count(), 1) * range.step;
+    if (!(co_await witness_.Read(session.client, handle, {part})).ok()) break;
     co_await Sleep(dice_.Between({0s, pace}));
   }
 }

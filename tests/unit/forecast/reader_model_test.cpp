@@ -9,6 +9,7 @@
 #include <set>
 
 #include "forecast/forecast.h"
+#include "grid/copy.h"
 #include "grid/cuts.h"
 #include "ocean.h"
 
@@ -181,6 +182,33 @@ TEST(ReaderModel, FollowsADriftingBox) {
   EXPECT_LE(handle.surprises, 45);
   EXPECT_LE(handle.unwarned, 4);
   EXPECT_LE(handle.messages, 100);
+}
+
+// How many of the reads lay inside the box that was expected just before.
+int Enclosed(const Boxes& boxes) {
+  Handle handle;
+  int enclosed = 0;
+  for (const Box& box : boxes) {
+    const Boxes next = handle.model.Upcoming(1, kShape);
+    enclosed += !next.empty() && IsPartOf(box, next.front()) ? 1 : 0;
+    handle.Read(box);
+  }
+  return enclosed;
+}
+
+TEST(ReaderModel, EnclosesReadsThatMissTheirPatternByALittle) {
+  std::mt19937 random(1);
+  const auto draw = [&](int count) { return static_cast<int>(random() % count); };
+  int y = 100;
+  const auto two_variables = [&](int i) {
+    if (i % 2 == 0) y += draw(5) - 2;
+    return At(i / 2, i % 2, {y, y + 20}, {50, 80});
+  };
+  EXPECT_GE(Enclosed(Each(300, two_variables)), 250);
+  int step = 0;
+  EXPECT_GE(Enclosed(Each(300, [&](int) { return At(step += 3 + draw(3), 0, {0, 30}, {0, 30}); })),
+            270);
+  EXPECT_LE(Enclosed(Each(300, [&](int) { return At(draw(9000), 0, {0, 30}, {0, 30}); })), 3);
 }
 
 TEST(ReaderModel, FollowsSeriesFromPointToPoint) {

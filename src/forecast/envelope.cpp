@@ -1,0 +1,68 @@
+#include "forecast/envelope.h"
+
+#include <algorithm>
+
+#include "base/limits.h"
+#include "base/units.h"
+
+namespace upwell {
+namespace {
+
+constexpr int kMaxBoxesInTurn = 6;
+constexpr int kLeastMoves = 4;
+constexpr int kMaxMoves = 16;
+// Sending this much costs about as much time as the round trip that it saves.
+constexpr std::int64_t kMaxWasteBytes = 512 * kKiB;
+constexpr Duration kLeastTimePerWastedByte = 100ns;
+constexpr Duration kLeastInterval = 2ms;  // A quicker reader would ask before they had arrived.
+
+// `at(0)` is a box's newest range along one dimension, and `at(moves)` its oldest.
+std::optional<Range> Enclose(auto at, int moves) {
+  const Range last = at(0);
+  Range home = last;  // Where it has been.
+  std::int64_t least = INT64_MAX;
+  std::int64_t most = INT64_MIN;
+  for (int age = 0; age < moves; ++age) {
+    const Range to = at(age);
+    const Range from = at(age + 1);
+    if (from.step != last.step) return std::nullopt;
+    home = {std::min(home.start, from.start), std::max(home.stop, from.stop), last.step};
+    least = std::min(least, to.start - from.start);
+    most = std::max(most, to.stop - from.stop);
+  }
+  // The next move may well be a little beyond the others.
+  const std::int64_t margin = (std::abs(most - least) + 1) / 4 * last.step;
+  const Range walk{last.start + least - margin, last.stop + most + margin, last.step};
+  return walk.count() > 0 && walk.count() < home.count() ? walk : home;
+}
+
+}  // namespace
+
+std::vector<Box> Envelopes(const History& reads, const Layout& layout, Duration interval) {
+  if (interval < kLeastInterval) return {};
+  std::vector<Box> best;
+  // In cells, for each read.
+  std::int64_t least_waste =
+      std::min(kMaxWasteBytes, interval / kLeastTimePerWastedByte) / layout.cell_bytes();
+  for (int turn = 1; turn <= kMaxBoxesInTurn; ++turn) {
+    const int moves = std::min(static_cast<int>(reads.size()) / turn - 1, kMaxMoves);
+    if (moves < kLeastMoves) break;
+    std::vector<Box> boxes;
+    std::int64_t waste = 0;
+    for (int age = turn - 1; age >= 0 && waste <= least_waste; --age) {
+      Box& box = boxes.emplace_back();
+      for (int dim = 0; dim < layout.rank; ++dim) {
+        const auto at = [&](int round) { return reads[age + round * turn][dim]; };
+        box.push_back(Enclose(at, moves).value_or(Range{0, kMaxExtent}));
+      }
+      waste = std::max(waste, box.cell_count() - reads[age].cell_count());
+    }
+    if (waste > least_waste) continue;
+    best = std::move(boxes);
+    // A longer round rests on fewer moves, so it has to be clearly better.
+    least_waste = waste / 2 - 1;
+  }
+  return best;
+}
+
+}  // namespace upwell
