@@ -194,9 +194,96 @@ def backlog(b: Builder) -> None:
     b.jobs("lookup", 10, 200, lambda: b.sweep(b.place(8, 32), 2, 12))
 
 
+def seasons(b: Builder) -> None:
+    """Chunks of 512 KiB. A pool takes a month of one basin at a time from a shuffled queue."""
+    b.shape, b.chunks = [2, 360, 8, 384, 768], [1, 1, 8, 128, 128]
+    b.archive_mib_s, b.warmup_ms = 300, 6_000
+
+    def start(now: float) -> float:
+        basins = [b.place(64, 160) for _ in range(5)]
+        work = [
+            [b.box(basin, t) for t in range(first, first + b.rng.randint(6, 15))]
+            for basin in basins
+            for first in range(120, 345, 15)
+        ]
+        b.rng.shuffle(work)
+        return tasks(b, "basin-months", now, work, 8)
+
+    b.keep_busy(1, start)
+    b.jobs("sweep", 6, 140, lambda: b.sweep(b.place(64, 160), 30, 90))
+
+
+def lookups(b: Builder) -> None:
+    """Chunks of four steps. Jobs of 4 to 16 reads, at popular places and at any time."""
+    b.shape[1], b.chunks, b.warmup_ms = 256, [1, 4, 8, 32, 64], 10_000
+    places = popular(b, 40, 16, 64)
+    b.jobs("lookup", 40, 200, lambda: b.sweep(next(places), 4, 16)[:: b.rng.choice([1, 1, 2, -1])])
+
+
+def latecomers(b: Builder) -> None:
+    """Partitioned by time. Each new step brings jobs, over seconds, that read the last twelve."""
+    b.shape, b.partition, b.preloaded_steps = [2, 80, 8, 256, 512], ["time"], 72
+    whole = [[0, extent] for extent in b.shape]
+    steps = {t: 4_000 * (t - 72) for t in range(72, 79)}
+    writes = [{"write": [whole[0], [t, t + 1], *whole[2:]], "at_ms": at} for t, at in steps.items()]
+    b.clients.append({"client": "model", "kind": "rank", "start_ms": 0, "ops": writes})
+    places = popular(b, 30)
+    for (newest, at_ms), _ in itertools.product(steps.items(), range(60)):
+        place = next(places)
+        boxes = [b.box(place, t) for t in range(newest - 11, newest + 1)]
+        b.job("late", at_ms + b.rng.uniform(0, 3_000), boxes[:: b.rng.choice([1, -1])], 80)
+        b.clients[-1]["ops"].insert(0, {"await_step": newest})
+
+
+def eddies(b: Builder) -> None:
+    """Each job follows an eddy with a window that is centred on it, beside plain sweeps."""
+    b.warmup_ms = 5_000
+
+    def follow() -> Iterator[Box]:
+        variable, (south, north), (west, east) = b.place(24, 72)
+        for t in range(*b.span("time", 40, 140)):
+            up = min(max(b.rng.randint(-3, 3), -south), b.shape[3] - north)
+            right = min(max(b.rng.randint(-4, 1), -west), b.shape[4] - east)
+            south, north, west, east = south + up, north + up, west + right, east + right
+            yield b.box((variable, [south, north], [west, east]), t)
+
+    b.jobs("eddy", 12, 70, follow)
+    b.jobs("sweep", 6, 70, lambda: b.sweep(b.place(), 40, 140))
+
+
+def budgets(b: Builder) -> None:
+    """Chunks of 2 MiB, from cold. Each job reads two variables at once, and then computes."""
+    large_chunks(b)
+
+    def start(now: float) -> float:
+        _, lat, lon = b.place(96, 256)
+        reads = (
+            b.read(b.box((variable, lat, lon), t), 500 * variable)
+            for t in range(*b.span("time", 15, 45))
+            for variable in range(2)
+        )
+        return b.add("budget", now, reads)
+
+    b.keep_busy(8, start)
+
+
+def batches(b: Builder) -> None:
+    """Pools of 3 to 8 workers take single steps from a queue that is shuffled 24 at a time."""
+    b.warmup_ms = 5_000
+
+    def start(now: float) -> float:
+        boxes = b.sweep(b.place(), 150, 300)
+        starts = range(0, len(boxes), 24)
+        work = [box for i in starts for box in b.rng.sample(boxes[i : i + 24], len(boxes[i:][:24]))]
+        return b.pool("worker", now, work, b.rng.randint(3, 8), 150)
+
+    b.keep_busy(4, start)
+
+
 TUNED_ON = (queue, training, shorts, vast, rush, trickle)
+TUNED_LATER_ON = (composites, floats, mosaic, viewers, lagged, backlog)
 # Never used to choose a design or a constant, so that they show how well those carry over.
-HELD_BACK = (composites, floats, mosaic, viewers, lagged, backlog)
+HELD_BACK = (seasons, lookups, latecomers, eddies, budgets, batches)
 
 if __name__ == "__main__":
-    main(__doc__, (*TUNED_ON, *HELD_BACK))
+    main(__doc__, (*TUNED_ON, *TUNED_LATER_ON, *HELD_BACK))
