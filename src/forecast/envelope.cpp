@@ -11,6 +11,7 @@ namespace {
 constexpr int kMaxBoxesInTurn = 6;
 constexpr int kLeastMoves = 4;
 constexpr int kMaxMoves = 16;
+constexpr std::int64_t kWidthPerMarginCell = 5;
 // Sending this much costs about as much time as the round trip that it saves.
 constexpr std::int64_t kMaxWasteBytes = 512 * kKiB;
 constexpr Duration kLeastTimePerWastedByte = 100ns;
@@ -30,10 +31,15 @@ std::optional<Range> Enclose(auto at, int moves) {
     least = std::min(least, to.start - from.start);
     most = std::max(most, to.stop - from.stop);
   }
-  // The next move may well be a little beyond the others.
-  const std::int64_t margin = (std::abs(most - least) + 1) / 4 * last.step;
-  const Range walk{last.start + least - margin, last.stop + most + margin, last.step};
-  return walk.count() > 0 && walk.count() < home.count() ? walk : home;
+  const Range walk{last.start + least, last.stop + most, last.step};
+  Range range = walk.count() > 0 && walk.count() <= home.count() ? walk : home;
+  // The next move may well go beyond the others. Cells cost little beside a wide box.
+  const std::int64_t spread = std::abs(most - least) / last.step;
+  const std::int64_t margin =
+      spread == 0 ? 0 : (spread + 1) / 4 + std::min(last.count() / kWidthPerMarginCell, spread + 1);
+  range.start -= margin * last.step;
+  range.stop += margin * last.step;
+  return range;
 }
 
 }  // namespace
