@@ -19,7 +19,6 @@ from upwell._files.progress import progress_bar
 from upwell._files.remote import RemotePath
 from upwell._files.scans import SavedScans, scan_all
 from upwell._files.source import Cells, Source
-from upwell._files.workers import processes
 from upwell._schema import Variable, array_specs, group_attributes
 from upwell._session import Session
 from upwell._staging import Staging
@@ -51,9 +50,9 @@ def _check_unchanged(session: Session, files: Sequence[RemotePath]) -> None:
 def _pool(files: Sequence[RemotePath], count: int) -> contextlib.AbstractContextManager[Executor]:
     if all(file.is_dir() for file in files):
         return ThreadPoolExecutor(count)
-    from upwell._files import netcdf_stored  # noqa: F401  So that it loads once, before the fork.
+    from upwell._files import netcdf_stored, workers  # noqa: F401  It loads once, before the fork.
 
-    return processes(count)
+    return workers.processes(count)
 
 
 def _read_whole(pool: Executor, variable: Variable, cells: Cells) -> Any:

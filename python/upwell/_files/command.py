@@ -1,11 +1,15 @@
 """`upwell import`, `upwell attach` and `upwell export`."""
 
 import argparse
+import atexit
+import gc
 import re
 import sys
 from typing import Any
 
 import upwell
+
+GC_THRESHOLD = 100_000
 
 _IMPORT_HELP = """\
 Copies netCDF files or Zarr stores into the cluster. Several files are joined along time.
@@ -105,6 +109,9 @@ def main(words: list[str]) -> int:
     """Returns the exit code."""
     options = vars(_parser().parse_args(words))
     verb = options.pop("verb")
+    # A long series is millions of objects that all stay, and collecting would visit them often.
+    gc.set_threshold(GC_THRESHOLD)
+    atexit.register(gc.freeze)
     try:
         run = getattr(upwell, f"{verb}_files")
         cluster = upwell.connect(options.pop("cluster"), credentials=options.pop("credentials"))

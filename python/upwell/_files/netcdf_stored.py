@@ -30,6 +30,7 @@ from upwell._files.stored import (
 from upwell._schema import Schema, Variable
 
 MAX_CHUNKS_IN_VARIABLE = 1 << 25
+MAX_SHARED_LABELS = 64
 
 _FILTERS = {1: "zlib", 2: "shuffle", 3: "fletcher32", 32001: "blosc", 32015: "zstd"}
 
@@ -70,6 +71,8 @@ def _table(dataset: Any, shape: tuple[int, ...], chunks: tuple[int, ...]) -> NDA
         raise Unattachable(f"has more than {MAX_CHUNKS_IN_VARIABLE:,} chunks")
     table = np.zeros((*grid, 3), np.int64)
     if dataset.get_storage_size() and (found := hdf5.chunks_of(dataset)).size:
+        if (found[:, 3:] >= shape).any() or (found < 0).any():
+            raise Unattachable("has chunks that lie outside it")
         table[tuple((found[:, 3:] // chunks).T)] = found[:, :3]
     return table
 
@@ -148,8 +151,14 @@ def _read_held(cells: bytes, dtype: str, shape: tuple[int, ...], box: Box) -> An
     return np.frombuffer(cells, dtype).reshape(shape)[box]
 
 
+@functools.lru_cache(MAX_SHARED_LABELS)
+def _shared(cells: bytes) -> bytes:
+    """One copy of the coordinates that file after file repeats."""
+    return cells
+
+
 def _held(part: Part, own: Variable, cells: NDArray[Any]) -> Part:
-    whole = np.asarray(cells, own.dtype).tobytes(), own.dtype.str, own.shape
+    whole = _shared(np.asarray(cells, own.dtype).tobytes()), own.dtype.str, own.shape
     return replace(part, reader=functools.partial(_read_held, *whole), signature=whole)
 
 

@@ -4,8 +4,7 @@ xarray decodes each file's cells as if that file stood alone.
 """
 
 import functools
-import warnings
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, replace
 from typing import Any
@@ -17,15 +16,13 @@ from numpy.typing import NDArray
 from upwell._blocks import Box, shape_of_box
 from upwell._casting import cast_exactly
 from upwell._files import times
+from upwell._files.packing import LIMITS, PACKING, SCALING, Mask, Packing, in_counts, unpacked
 from upwell._files.source import Cells, Part, Source
-from upwell._files.stored import Stored, Unpacking, cell_bytes, in_byte_order
+from upwell._files.stored import Stored
 from upwell._fills import NOT_A_TIME, counts_time, has_time_units, markers
 from upwell._schema import Variable, text_dtype
 
-_SCALING = ("scale_factor", "add_offset", "_Unsigned")
-_PACKING = ("_FillValue", "missing_value", *_SCALING)
-_LIMITS = ("valid_min", "valid_max", "valid_range")
-_CODING = (*_PACKING, *_LIMITS, "units", "calendar", "dtype", "_Encoding")
+_CODING = (*PACKING, *LIMITS, "units", "calendar", "dtype", "_Encoding")
 
 
 @dataclass(frozen=True)
@@ -69,76 +66,17 @@ def coding(source: Source, path: str) -> dict[str, Any]:
     return own
 
 
-def _in_counts(attrs: Mapping[str, Any], key: str, dtype: np.dtype[Any]) -> bool:
-    """Whether a limit applies before unpacking, as CF has it. Reanalyses often give the limits of
-    packed integers as floats, in physical units."""
-    is_packed = dtype.kind in "iu" and bool(attrs.keys() & {"scale_factor", "add_offset"})
-    return np.asarray(attrs.get(key, "")).dtype.kind in ("iu" if is_packed else "iuf")
-
-
-@dataclass(frozen=True)
-class _Mask:
-    """What netCDF4 masks, which is more than xarray does: the default fill too, and cells outside
-    the valid range. Once cells are unpacked, neither could be told any more."""
-
-    counts: np.dtype[Any]  # The cells' type, with the sign that it is meant to have.
-    missing: list[Any]
-    low: list[Any]  # Each has one value or none.
-    high: list[Any]
-
-    @classmethod
-    def of(cls, share: Share, dtype: np.dtype[Any]) -> "_Mask":
-        attrs, default_fill = share.variable.attrs, share.cells.parts[0].default_fill
-        is_unsigned = dtype.kind == "i" and str(attrs.get("_Unsigned")).lower() == "true"
-        counts = np.dtype(dtype.str.replace("i", "u")) if is_unsigned else dtype
-        if dtype.kind not in "iuf":
-            return cls(counts, [], [], [])
-
-        def limits(key: str) -> list[Any]:
-            declared = np.ravel(attrs[key] if _in_counts(attrs, key, dtype) else [])
-            stored = declared.astype(dtype)
-            return list(stored.view(counts)) if (stored == declared).all() else []
-
-        missing = list(markers(attrs, dtype).view(counts))  # They may have the other sign.
-        missing += [] if default_fill is None or is_unsigned else [default_fill]
-        both = limits("valid_range")
-        low, high = both[:1] or limits("valid_min")[:1], both[1:2] or limits("valid_max")[:1]
-        return cls(counts, missing, low, high)
-
-    def apply(self, cells: NDArray[Any]) -> Any:
-        counts = cells.view(self.counts)
-        invalid = np.isin(counts, self.missing) if self.missing else np.zeros(cells.shape, bool)
-        for low in self.low:
-            invalid |= counts < low
-        for high in self.high:
-            invalid |= counts > high
-        return invalid
-
-
-def unpacked(attrs: Mapping[str, Any], cells: NDArray[Any]) -> NDArray[Any]:
-    """Physical values, with NaN for the missing ones, in the type that xarray gives them."""
-    packing = {key: attrs[key] for key in _PACKING if key in attrs}
-    is_nan = cells.dtype.kind == "f" and all(str(value) == "nan" for value in packing.values())
-    if not packing or (is_nan and not packing.keys() & set(_SCALING)):
-        return cells.astype(cells.dtype.newbyteorder("="), copy=False)
-    import xarray as xr  # It takes over a second to load, and most series do not need it.
-
-    packed = xr.Variable("cell", cells.ravel(), packing)
-    with warnings.catch_warnings(action="ignore"):
-        decoded = xr.conventions.decode_cf_variable("", packed, decode_times=False)
-        return np.asarray(decoded.values).reshape(cells.shape)
-
-
 def _with_gaps(share: Share, box: Box) -> tuple[NDArray[Any], NDArray[np.bool_]]:
     """Physical values, and which of them are missing. Integers that are not scaled stay whole."""
     attrs, cells = share.variable.attrs, share.cells.read(box)
     with np.errstate(all="ignore"):
         values = unpacked(attrs, cells)
-        missing = (values != values) | _Mask.of(share, cells.dtype).apply(cells)
+        mask = Mask.of(attrs, share.cells.parts[0].default_fill, cells.dtype)
+        missing = (values != values) | mask.apply(cells)
     if cells.dtype == np.int64 and (has_time_units(attrs) or times.duration_units(attrs)):
         missing |= cells == NOT_A_TIME  # xarray writes it without declaring it.
     if cells.dtype.kind in "iu" and not attrs.keys() & {"scale_factor", "add_offset"}:
-        values = unpacked({key: attrs[key] for key in _SCALING if key in attrs}, cells)
+        values = unpacked({key: attrs[key] for key in SCALING if key in attrs}, cells)
     return values, missing
 
 
@@ -153,44 +91,10 @@ def _read_numbers(dtype: np.dtype[Any], share: Share, box: Box) -> NDArray[Any]:
     return result
 
 
-def _stored_numbers(dtype: np.dtype[Any], share: Share, via: np.dtype[Any]) -> Stored | None:
-    """The steps of `_read_numbers`, for the nodes. `via` is the type that xarray unpacks to."""
-    attrs, own = share.variable.attrs, share.variable.dtype.newbyteorder("=")
-    if not (stored := share.stored) or not all(
-        t.kind in "iu" or t.char in "fd" for t in (own, dtype)
-    ):
-        return None
-    with np.errstate(all="ignore"):
-        mask = _Mask.of(share, own)
-    if own.kind == "u" and str(attrs.get("_Unsigned")).lower() == "false":
-        return None
-    stored = replace(stored, dtype=in_byte_order(mask.counts, stored.dtype))
-    if dtype.kind != "f":
-        return None if via.kind == "f" else stored
-    via = via if via.kind == "f" else dtype
-    # xarray compares after it has made floats, so it would mask the markers' neighbours too.
-    exact = 2 ** (np.finfo(via).nmant + 1)
-    is_rounded = own.kind != "f" and any(abs(int(m)) >= exact for m in markers(attrs, own))
-    factors: list[Any] = [attrs.get(key) for key in ("scale_factor", "add_offset")]
-    scale, offset = (np.asarray(f).item() if np.ndim(f) else f for f in factors)
-    if is_rounded or (own.kind != "f" and own.itemsize == 8) or isinstance(scale or offset, str):
-        return None
-    unpacking = Unpacking(
-        missing=tuple(cell_bytes(cell, mask.counts) for cell in mask.missing),
-        valid_min=cell_bytes(mask.low, mask.counts),
-        valid_max=cell_bytes(mask.high, mask.counts),
-        via=via.name,
-        scale=None if scale is None else float(scale),
-        offset=None if offset is None else float(offset),
-        wide_scale=scale is not None and np.result_type(via, scale) != via,
-        wide_offset=offset is not None and np.result_type(via, offset) != via,
-    )
-    return replace(stored, unpacking=unpacking)
-
-
 def _differ(shares: Sequence[Share], keys: Iterable[str]) -> bool:
     """By type too, since float32 and float64 scales of one value unpack differently."""
-    return any(len({repr(share.variable.attrs.get(key)) for share in shares}) > 1 for key in keys)
+    columns = ([share.variable.attrs.get(key) for share in shares] for key in keys)
+    return any(v is not c[0] and repr(v) != repr(c[0]) for c in columns for v in c)
 
 
 def _require_same(path: str, what: str, shares: Sequence[Share], values: Sequence[Any]) -> None:
@@ -205,44 +109,33 @@ def _require_same(path: str, what: str, shares: Sequence[Share], values: Sequenc
 def _plain_attrs(shares: Sequence[Share]) -> dict[str, Any]:
     """The first file's attributes, less those that would be false of unpacked cells."""
     first = shares[0].variable
-    is_scaled = any(share.variable.attrs.keys() & set(_SCALING) for share in shares)
+    is_scaled = any(share.variable.attrs.keys() & set(SCALING) for share in shares)
     stale = [
         key
-        for key in _LIMITS
-        if _differ(shares, [key]) or (is_scaled and _in_counts(first.attrs, key, first.dtype))
+        for key in LIMITS
+        if _differ(shares, [key]) or (is_scaled and in_counts(first.attrs, key, first.dtype))
     ]
-    return {key: value for key, value in first.attrs.items() if key not in (*_PACKING, *stale)}
+    return {key: value for key, value in first.attrs.items() if key not in (*PACKING, *stale)}
 
 
 def _counted_anew(shares: Sequence[Share]) -> dict[str, Any]:
-    return {k: v for k, v in _plain_attrs(shares).items() if k not in (*_LIMITS, "actual_range")}
-
-
-def _unpacked_types(variables: Sequence[Variable]) -> list[np.dtype[Any]]:
-    """Asks xarray once for each kind of packing."""
-
-    def kind(variable: Variable) -> str:
-        attrs = variable.attrs
-        factors = [(type(f), getattr(f, "dtype", 0)) for f in map(attrs.get, _SCALING[:2])]
-        marks = [attrs.get(key) for key in _PACKING if key not in _SCALING[:2]]
-        return repr((variable.dtype.str, factors, marks))
-
-    kinds = list(map(kind, variables))
-    some = dict(zip(kinds, variables, strict=True))
-    types = {key: unpacked(v.attrs, np.empty(0, v.dtype)).dtype for key, v in some.items()}
-    return [types[key] for key in kinds]
+    return {k: v for k, v in _plain_attrs(shares).items() if k not in (*LIMITS, "actual_range")}
 
 
 def _as_numbers(shares: Sequence[Share]) -> list[Share]:
-    types = _unpacked_types([share.variable for share in shares])
-    dtype = np.result_type(*set(types), *[np.float32] * _differ(shares, _LIMITS))
+    given = [(share.variable, share.cells.parts[0].default_fill) for share in shares]
+    keys = [Packing.key(*own) for own in given]
+    packings = {key: Packing(*own) for key, own in dict(zip(keys, given, strict=True)).items()}
+    types = [packing.unpacked_dtype for packing in packings.values()]
+    dtype = np.result_type(*types, *[np.float32] * _differ(shares, LIMITS))
     read, attrs = functools.partial(_read_numbers, dtype), _plain_attrs(shares)
     if _differ(shares, ["dtype"]):  # Only some of them are bool.
         attrs.pop("dtype", None)
-    changes = {"dtype": dtype, "attrs": attrs, "fill_value": None}
+    on_nodes = {key: packing.on_nodes(dtype) for key, packing in packings.items()}
     return [
-        share.recoded(read, _stored_numbers(dtype, share, via), **changes)
-        for share, via in zip(shares, types, strict=True)
+        share.recoded(read, stored, dtype=dtype, attrs=attrs, fill_value=None)
+        for share, unpack in zip(shares, map(on_nodes.get, keys), strict=True)
+        for stored in [unpack(share.stored, share.variable) if unpack and share.stored else None]
     ]
 
 
@@ -310,7 +203,7 @@ def _as_strings(share: Share) -> Share:
     return share.recoded(
         _read_spelled, shape=variable.shape[:-1], dims=variable.dims[:-1], source_chunks=None,
         dtype=text_dtype([" " * variable.shape[-1]], ""), notes={"text": True}, fill_value=None,
-        attrs={k: v for k, v in variable.attrs.items() if k not in ("_Encoding", *_PACKING)},
+        attrs={k: v for k, v in variable.attrs.items() if k not in ("_Encoding", *PACKING)},
     )  # fmt: skip
 
 

@@ -10,7 +10,8 @@ from typing import Any
 import numpy as np
 
 from upwell._files.labels import grid_variables
-from upwell._files.recoding import Share, coding, unify, unpacked
+from upwell._files.packing import unpacked
+from upwell._files.recoding import Share, coding, unify
 from upwell._files.source import Cells, Source
 from upwell._fills import has_time_units
 from upwell._schema import Variable

@@ -1,6 +1,7 @@
 """The processes that read files."""
 
 import contextlib
+import gc
 import multiprocessing
 import os
 import signal
@@ -12,6 +13,7 @@ from typing import Any, TypeVar
 T = TypeVar("T")
 
 MAX_CALLS_PER_TASK = 64
+GC_THRESHOLD = 700  # Python's own. An open file holds its memory until it is collected.
 
 
 def _start_worker() -> None:
@@ -21,6 +23,8 @@ def _start_worker() -> None:
         parent.join()
         os._exit(1)
 
+    gc.freeze()  # Or else collecting would touch, and so copy, the pages shared with the parent.
+    gc.set_threshold(GC_THRESHOLD)
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent decides what Ctrl-C means.
     threading.Thread(target=end_with_parent, daemon=True).start()
 

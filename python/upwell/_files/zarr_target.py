@@ -19,8 +19,8 @@ from upwell import _attributes
 from upwell._blocks import Box, all_fill, in_order
 from upwell._catalog import Contents
 from upwell._files.outgoing import Described, Outgoing, digest_of, plain
+from upwell._files.packing import unpacked
 from upwell._files.placing import sync_tree
-from upwell._files.recoding import unpacked
 from upwell._fills import fill_of, has_time_units
 from upwell._spec import dims_of
 
