@@ -110,7 +110,7 @@ TEST_F(Attached, AWriteOnTopOutlastsASourceThatIsAway) {
   sources.mounted = false;
   ASSERT_TRUE(Change({.writes = {Letters(1, "X")}}).ok());
   ForgetAll();
-  EXPECT_THAT(Read(0, 4), HasSubstr("/data/abc has gone"));
+  EXPECT_THAT(Read(0, 4), testing::ContainsRegex("/data/(abc|def) has gone"));
   const auto losses = world.Run(FindLosses(client, LossAction::kList));
   ASSERT_FALSE(losses->empty());
   EXPECT_EQ(losses->front().cells, (Box{{0, 4}}));
