@@ -67,6 +67,7 @@ on S3 and one in a directory, and runs after the shard has given up its turn and
 The simulator's new fault found one more hole at once. A listing from another cluster's bucket, between two good checks, gave the
 collector names to remove, and a removal then reached that bucket. On S3 an object is now removed only after it is seen beside the pulse.
 Three seeds in 6,000 then had a backup call the archive damaged on the word of such a listing, so every listing now has its probe.
+A review found that the S3 client repeats a request whose answer is lost, which could put one pulse in two buckets. Such a pulse is never logged.
 
 ## What is left
 

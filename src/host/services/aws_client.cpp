@@ -60,6 +60,10 @@ int TakeBody(aws_s3_meta_request*, const aws_byte_cursor* body, std::uint64_t, v
   return AWS_OP_SUCCESS;
 }
 
+void CountTry(aws_s3_meta_request*, aws_s3_request_metrics*, void* exchange) {
+  ++static_cast<Exchange*>(exchange)->response.tries;
+}
+
 void Finish(aws_s3_meta_request*, const aws_s3_meta_request_result* result, void* pointer) {
   Exchange& exchange = *static_cast<Exchange*>(pointer);
   exchange.response.status = result->response_status;
@@ -186,6 +190,7 @@ Task<Result<AwsResponse>> AwsClient::Send(AwsRequest request) {
       .body_callback = TakeBody,
       .finish_callback = Finish,
       .shutdown_callback = Forget,
+      .telemetry_callback = CountTry,
       .endpoint = &url};
   const Owned<aws_s3_meta_request, aws_s3_meta_request_release> running(
       aws_s3_client_make_meta_request(client_, &options));

@@ -34,6 +34,7 @@ struct AwsResponse {
   std::string content_range;
   std::string date;
   Bytes body;
+  int tries = 0;  // How often the request was sent.
 };
 
 // Keeps connections open, and uses the web proxy that the environment names. Not thread-safe.

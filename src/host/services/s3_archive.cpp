@@ -77,6 +77,12 @@ class S3Archive final : public Archive {
     co_return Status(Code::kUnavailable, status.message());
   }
 
+  Task<Status> PutOnce(std::string name) override {
+    const auto response = co_await Send({"PUT", prefix_ + name});
+    UPWELL_CO_TRY(response);
+    co_return response->tries > 1 ? Error(Code::kOutdated, "{} was sent twice", name) : Status();
+  }
+
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override {
     const std::int64_t last = offset + std::clamp<std::int64_t>(size, 1, INT64_MAX - offset) - 1;
     const auto response =

@@ -94,7 +94,10 @@ Task<Result<AwsResponse>> AskS3(HostRuntime& runtime, S3Bucket& bucket, S3Reques
   for (int tries = 1;; ++tries, delay *= 2) {
     auto response = co_await bucket.Send(request);
     const Status status = response.ok() ? Judge(request, *response) : response.status();
-    if (status.ok()) co_return response;
+    if (status.ok()) {
+      response->tries += tries - 1;
+      co_return response;
+    }
     if (!response.ok() || status.code() != Code::kUnavailable || tries == kMaxTries) {
       Code code = status.code();
       if (code == Code::kPermissionDenied) {

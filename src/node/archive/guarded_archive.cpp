@@ -102,7 +102,7 @@ Task<Result<Version>> GuardedArchive::PutPulse(Version position) {
   UPWELL_CO_TRY(pinned);
   const pb::Found found = log_.state().found;
   const Pulse pulse{position, found.life()};
-  UPWELL_CO_TRY(co_await pinned->archive->Put(PulseName(found.cluster_id(), pulse), {}));
+  UPWELL_CO_TRY(co_await pinned->archive->PutOnce(PulseName(found.cluster_id(), pulse)));
   const Result<Sight> sight = co_await Inspect();
   if (!sight.ok()) co_return Away(sight.status());
   if (sight->markers.Has(pulse)) co_return sight->pulse;

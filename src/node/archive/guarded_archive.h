@@ -35,7 +35,7 @@ class GuardedArchive final : public Archive {
   // Whether all of the objects are in a place that has the log's pulse.
   Task<Result<bool>> Holds(std::vector<std::string> names);
 
-  // Stores a pulse, and gives the logged one that it was then seen beside.
+  // Stores a pulse, and gives the logged one that it was then seen beside. Fails as `PutOnce`.
   Task<Result<Version>> PutPulse(Version position);
 
   // Whether the real archive is there now. Fails with kPermissionDenied if it is another cluster's

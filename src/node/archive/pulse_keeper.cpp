@@ -70,7 +70,7 @@ Task<Status> PulseKeeper::Beat() {
   }
   const Version position = last_tried_.emplace(state.version);
   const Result<Version> beside = co_await archive_.PutPulse(position);
-  UPWELL_CO_TRY(beside);
+  if (!beside.ok()) co_return beside.code() == Code::kOutdated ? Status() : beside.status();
   pb::Record record;
   record.mutable_pulse()->set_position(Raw(position));
   record.mutable_pulse()->set_follows(Raw(*beside));

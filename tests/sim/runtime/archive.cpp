@@ -38,6 +38,14 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
   });
 }
 
+// A swap cuts connections, so a request is then often sent again.
+Task<Status> SimArchive::PutOnce(std::string name) {
+  UPWELL_CO_TRY(co_await Put(name, {}));
+  if (!stand_in || !dice().Chance(0.3)) co_return Status();
+  UPWELL_CO_TRY(co_await Put(name, {}));
+  co_return Error(Code::kOutdated, "{} was sent twice", name);
+}
+
 Task<Result<Bytes>> SimArchive::Get(std::string name, std::int64_t offset, std::int64_t size) {
   if (dice().Chance(stall_chance)) co_await Sleep(dice().Between(kStall));
   co_return co_await Call([this, name, offset, size]() -> Result<Bytes> {

@@ -18,6 +18,7 @@ class SimArchive final : public Archive, public Service {
   explicit SimArchive(World& world) : Service(world, kHost) {}
 
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override;
+  Task<Status> PutOnce(std::string name) override;
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override;
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override;
   Task<Status> Remove(std::string name) override;

@@ -65,6 +65,20 @@ TEST_F(ScriptedS3, AnObjectInAnotherBucketThanTheProbeCountsForNothing) {
   EXPECT_THAT(heard[0], HasSubstr("x-amz-copy-source: bucket/anchor\r\n"));
 }
 
+TEST_F(ScriptedS3, APutThatMustHappenOnceOwnsUpToARepeat) {
+  const Scripted stored{200, ""};
+  scope.Spawn(Serve({stored,
+                     {0, ""},
+                     stored,
+                     {500, S3Error("InternalError")},
+                     stored,
+                     {200, "no receipt", ""},
+                     stored}));
+  for (const Code code : {Code::kOk, Code::kOutdated, Code::kOutdated, Code::kOutdated}) {
+    EXPECT_EQ(loop->Run(archive->PutOnce("a")).code(), code);
+  }
+}
+
 TEST_F(ScriptedS3, TheWrongRegionIsNamed) {
   scope.Spawn(Serve({{301, S3Error("PermanentRedirect")}}));
   EXPECT_THAT(loop->Run(archive->List("f/")).status().message(), HasSubstr("AWS_REGION"));
