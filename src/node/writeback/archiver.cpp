@@ -9,6 +9,8 @@ namespace {
 
 // With less to write than this, a shard waits on round trips, and takes little from the readers.
 constexpr std::int64_t kSmallShardBytes = kMiB;
+// The time of a smaller one is mostly that of logging its root, and says little of the archive.
+constexpr std::int64_t kMeasuredShardBytes = 16 * kMiB;
 constexpr std::int64_t kShardsBesideReaders = 4;
 
 // The log has moved on meanwhile. That is no trouble: the next round starts from its new state.
@@ -59,17 +61,24 @@ Task<Status> Archiver::ArchiveShard(ShardId shard) {
   const std::vector<ImagePacker::Job>& jobs = *listed;
   std::int64_t bytes = 0;
   for (const ImagePacker::Job& job : jobs) bytes += job.layout->chunk_bytes();
-  // Readers share the archive and the memory, so large shards go one at a time unless the disk is
-  // filling. With no such readers, or with writers waiting, only memory limits the uploads.
+  // Readers share the archive and the memory, so large shards go as `width_` allows, and more
+  // if the disk is filling. With no such readers, or with writers waiting, only memory limits the
+  // uploads.
   const bool hurry = packer_.TiersAreIdle() || !pieces_.Backpressure().ok();
   const bool alone = bytes >= kSmallShardBytes && !pieces_.WantsCheckpoint();
   std::vector<Semaphore::Permit> permits;
   permits.push_back(
-      co_await turns_.Acquire(hurry ? 1 : turns_.capacity() / (alone ? 1 : kShardsBesideReaders)));
+      co_await turns_.Acquire(hurry ? 1 : kShardsAtOnce / (alone ? 1 : kShardsBesideReaders)));
   permits.push_back(co_await packer_.Reserve(jobs));
-  co_return co_await roots_.Advance(
+  const MonotonicTime began = Now();
+  UPWELL_CO_TRY(co_await roots_.Advance(
       base, views, [&](ShardUpdate& update) { return packer_.AddImages(update, jobs, hurry); },
-      std::move(permits));
+      std::move(permits)));
+  if (!hurry && bytes >= kMeasuredShardBytes) {
+    width_.OnUploaded(bytes, began, Now());
+    turns_.SetCapacity(kShardsAtOnce * width_.shards());
+  }
+  co_return Status();
 }
 
 }  // namespace upwell

@@ -6,6 +6,7 @@
 #include "node/replica/log_view.h"
 #include "node/writeback/image_packer.h"
 #include "node/writeback/root_writer.h"
+#include "node/writeback/upload_width.h"
 
 namespace upwell {
 
@@ -38,7 +39,8 @@ class Archiver {
   PieceStore& pieces_;
   ImagePacker& packer_;
   RootWriter& roots_;
-  Semaphore turns_{kShardsAtOnce};
+  UploadWidth width_{kShardsAtOnce};
+  Semaphore turns_{kShardsAtOnce};  // So many for each of `width_`.
   Status trouble_;
   Signal checkpoint_or_move_;
 };

@@ -67,7 +67,7 @@ Task<Result<std::vector<LostPiece>>> ImagePacker::AddImages(ShardUpdate& update,
     std::int64_t room = pack_bytes_ / 2;
     for (count = 0; count < std::min(jobs.size(), kImagesAtOnce) && room >= 0; ++count) {
       room -= jobs[count].layout->chunk_bytes();
-      encodings.push_back(EncodeImage(jobs[count], lost_bases));
+      encodings.push_back(EncodeImage(update, jobs[count], lost_bases));
     }
     std::vector<Result<Bytes>> blocks = co_await WhenAll(std::move(encodings));
     for (std::size_t i = 0; i < count; ++i) {
@@ -79,8 +79,13 @@ Task<Result<std::vector<LostPiece>>> ImagePacker::AddImages(ShardUpdate& update,
   co_return lost_bases;
 }
 
+Task<> ImagePacker::KeepOnDisk(Job job, Bytes block) {
+  co_await tiers_.disk().Put(job.chunk, job.version, std::move(block));
+}
+
 // Also leaves the block in the disk cache, since the journal is about to free its pieces.
-Task<Result<Bytes>> ImagePacker::EncodeImage(const Job& job, std::vector<LostPiece>& lost_bases) {
+Task<Result<Bytes>> ImagePacker::EncodeImage(ShardUpdate& update, const Job& job,
+                                             std::vector<LostPiece>& lost_bases) {
   const auto loaded = co_await images_.Load(job.layout, job.chunk, {job.version}, std::nullopt);
   const bool may_lack_source = job.attached && !loaded.ok() && !MovedOn(loaded.code());
   if (may_lack_source || images_.MayBeLost(job.chunk, loaded.code()))
@@ -92,7 +97,7 @@ Task<Result<Bytes>> ImagePacker::EncodeImage(const Job& job, std::vector<LostPie
       co_await Compute(runtime_, 8 * job.layout->chunk_bytes(), [job, cells = loaded->image.cells] {
         return upwell::EncodeImage(*job.layout, job.chunk, job.version, cells);
       });
-  if (!block.empty()) co_await tiers_.disk().Put(job.chunk, job.version, block);
+  if (!block.empty()) co_await update.RunBeside(KeepOnDisk(job, block), std::ssize(block));
   // The source's cells must stay hidden, even after a rebuild of the index.
   if (block.empty() && job.attached) co_return EncodeTombstone(job.chunk, job.version);
   co_return block;

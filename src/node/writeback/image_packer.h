@@ -37,7 +37,9 @@ class ImagePacker {
                                                  bool hurry);
 
  private:
-  Task<Result<Bytes>> EncodeImage(const Job& job, std::vector<LostPiece>& lost_bases);
+  Task<> KeepOnDisk(Job job, Bytes block);
+  Task<Result<Bytes>> EncodeImage(ShardUpdate& update, const Job& job,
+                                  std::vector<LostPiece>& lost_bases);
 
   Runtime& runtime_;
   TierManager& tiers_;

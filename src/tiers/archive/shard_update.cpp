@@ -14,6 +14,8 @@ constexpr std::int64_t kMaxPackBytes = kGiB;
 constexpr std::size_t kMaxImagesPerPack = 16'384;
 constexpr std::size_t kCompactionsInFlight = 4;
 
+Task<> RunHolding(Task<> task, Semaphore::Permit /*permit*/) { co_await task; }
+
 }  // namespace
 
 struct ShardUpdate::State {
@@ -52,6 +54,7 @@ struct ShardUpdate::State {
   bool more_to_free = false;
   Reserve reserve;
   Status failed_upload;
+  Semaphore held_beside{pack_bytes};
   Scope uploads;
 };
 
@@ -150,6 +153,11 @@ Task<Status> ShardUpdate::Add(ChunkKey chunk, Version version, Bytes block) {
 }
 
 void ShardUpdate::OverlapUploads(Reserve reserve) { state_->reserve = std::move(reserve); }
+
+Task<> ShardUpdate::RunBeside(Task<> task, std::int64_t block_bytes) {
+  Semaphore::Permit permit = co_await state_->held_beside.Acquire(block_bytes);
+  state_->uploads.Spawn(RunHolding(std::move(task), std::move(permit)));
+}
 
 void ShardUpdate::Renew(const IndexScrub& scrub) { state_->renewed = scrub; }
 

@@ -30,6 +30,10 @@ class ShardUpdate {
   using Reserve = std::function<std::optional<Semaphore::Permit>(std::int64_t)>;
   void OverlapUploads(Reserve reserve);
 
+  // Starts a task that holds on to a block, and that `Finish` waits for. It first waits while such
+  // tasks hold a pack's worth.
+  Task<> RunBeside(Task<> task, std::int64_t block_bytes);
+
   // Makes `Finish` store new copies of the pages that the scrub found damaged.
   void Renew(const IndexScrub& scrub);
 
