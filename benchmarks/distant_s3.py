@@ -2,8 +2,10 @@
 """Write-back to, and cold reads from, an S3 server that takes 50 ms to begin each answer.
 
 Each round writes a new array that does not compress, times a flush, empties the caches, times a
-read of all of it, and checks every cell. With `--probe`, it also times bare puts and gets to the
-same server. The last line is JSON, in MB/s: for each node, and for the bare client.
+read of all of it, and checks every cell. With `--readers`, a job reads from the archive during the
+flush. With `--probe`, it also times bare puts and gets to the same server, before and after. The
+first of those also warms the server up. The last line is JSON, in MB/s: for each node, and for the
+bare client.
 """
 
 import argparse
@@ -30,6 +32,7 @@ import upwell
 
 MIB = 2**20
 NODES, READERS, RELAYS = 2, 16, 4
+IDLE_AFTER_S = 5  # Until then, write-back still leaves room for the last round's readers.
 
 
 def relay(source: socket.socket, target: socket.socket, before: Callable[[], None]) -> None:
@@ -87,17 +90,47 @@ def distance(latency_s: float) -> Iterator[None]:
                 process.kill()
 
 
-def one_round(address: str, mib: int, chunk_kib: int, seed: int) -> tuple[float, float]:
+@contextlib.contextmanager
+def reading_cold(array: upwell.Array) -> Iterator[None]:
+    """Reads a chunk that is only in the archive, ten times a second."""
+    done = threading.Event()
+
+    def read() -> None:
+        for step in np.random.default_rng(0).permutation(array.shape[0]).tolist():
+            array[step]
+            if done.wait(0.1):
+                return
+
+    with ThreadPoolExecutor(1) as pool:
+        reader = pool.submit(read)
+        time.sleep(1)
+        yield
+        done.set()
+        reader.result()
+
+
+def one_round(
+    address: str, mib: int, chunk_kib: int, readers: bool, seed: int
+) -> tuple[float, float]:
     """Gives the seconds of the flush and of the read."""
     shape = (mib // 16, 16, 512, 512)
     cells = np.random.default_rng(seed).integers(2**32, size=shape, dtype="uint32")
     cluster = upwell.connect(address)
+    beside: contextlib.AbstractContextManager[None] = contextlib.nullcontext()
+    if readers:
+        old = cluster.create_array(f"old{seed}", (1024, 4096), "uint32", chunks=(1, 4096))
+        old[:] = 1
+        cluster.flush()
+        command.upwell("evict", "--tier", "disk", "--cluster", address)
+        beside = reading_cold(old)
     array = cluster.create_array(f"a{seed}", shape, "uint32", chunks=(1, 16, chunk_kib // 32, 512))
     for step in range(0, shape[0], 4):
         array[step : step + 4] = cells[step : step + 4]
-    began = time.monotonic()
-    cluster.flush()
-    flush_s = time.monotonic() - began
+    time.sleep(0 if readers else IDLE_AFTER_S)
+    with beside:
+        began = time.monotonic()
+        cluster.flush()
+        flush_s = time.monotonic() - began
 
     command.upwell("evict", "--tier", "disk", "--cluster", address)
     out = np.ones_like(cells)
@@ -119,15 +152,21 @@ def measure(args: argparse.Namespace, scratch: Path) -> Json:
     flags = [f"--nodes={NODES}", f"--memory={args.memory}", f"--disk={8 * args.mib}MiB"]
     flags.append("--checkpoint-interval=1h")
     with running_s3(scratch / "s3") as location, distance(args.latency_ms / 1000):
+
+        def probe(name: str) -> list[Json]:
+            words = [args.probe, "bulk", f"{location}-{name}"]
+            return [json.loads(subprocess.check_output(words))] if args.probe else []
+
+        bare = probe("before")
         with command.running_cluster(scratch / "c", *flags, "--archive", location) as address:
             seeds = range(args.seed, args.seed + args.rounds)
-            times = np.array([one_round(address, args.mib, args.chunk_kib, s) for s in seeds])
+            times = np.array(
+                [one_round(address, args.mib, args.chunk_kib, args.readers, s) for s in seeds]
+            )
             resident = command.peak_resident_bytes(address)
         rates = np.round(args.mib * MIB / 1e6 / NODES / times.T).tolist()
         figures = {"write_back": rates[0], "cold_reads": rates[1], "peak_resident_bytes": resident}
-        if args.probe:
-            words = [args.probe, "bulk", f"{location}-probe"]
-            figures["bare"] = json.loads(subprocess.check_output(words))
+        figures["bare"] = bare + probe("after")
     return figures
 
 
@@ -138,6 +177,7 @@ def main() -> None:
     parser.add_argument("--memory", default="16GiB", help="each node's")
     parser.add_argument("--mib", type=int, default=4096, help="the array's size")
     parser.add_argument("--probe", type=Path, help="the program host_probe")
+    parser.add_argument("--readers", action="store_true")
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--work", type=Path, help="a directory for the nodes and the server")

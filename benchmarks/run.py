@@ -36,14 +36,25 @@ def last_json(words: list[object], path: Path) -> Json:
     return json.loads(last) if last.startswith("{") else {"crashed": True}
 
 
+def workload_of(case: Case, seed: int) -> str:
+    if case.generator is None:
+        return generate(case.workload, case.size, seed, case.ratio)
+    words = [sys.executable, str(HERE / case.generator), case.workload, f"--seed={seed}"]
+    return subprocess.check_output(words, text=True)
+
+
 def run_case(case: Case, seed: int, work: Path, programs: Path) -> Json:
     """`programs` holds the `python` and `upwell` to run."""
     if case.driver.endswith(".py"):
         script = [programs / "python", HERE / case.driver, *case.flags]
         return last_json([*script, "--seed", seed, "--work", work], programs)
     with tempfile.TemporaryDirectory(dir=work) as scratch:
+        if case.driver == "table":
+            flags = [flag.format(work=scratch) for flag in case.flags]
+            done = subprocess.run([programs / "python", "-m", *flags], cwd=HERE, check=False)
+            return {"crashed": done.returncode != 0}
         workload, cluster = Path(scratch, "workload.jsonl"), Path(scratch, "cluster")
-        workload.write_text(generate(case.workload, case.size, seed, case.ratio))
+        workload.write_text(workload_of(case, seed))
         if case.driver == "fault":
             return run_with_fault(workload, cluster, *case.flags)
         if case.driver == "overload":

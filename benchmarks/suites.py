@@ -3,6 +3,8 @@
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
+from analyst_workloads import HELD_BACK, TUNED_ON
+from more_workloads import PATTERNS, PRESSURES
 from sizes import SIZES, Size
 from workloads import WORKLOADS
 
@@ -12,10 +14,12 @@ UPWELL = ("--store", "upwell")
 
 @dataclass(frozen=True)
 class Case:
-    """`driver` is "bench" for `upwell bench`, "replay" for replay.py, "fault", "overload", or
-    a script.
+    """`driver` is "bench" for `upwell bench`, "replay" for replay.py, "fault", "overload",
+    "table", or a script.
 
-    A script makes its own load. It takes `--seed` and `--work`, and ends with a line of JSON.
+    A script makes its own load. It takes `--seed` and `--work`, and ends with a line of JSON. For
+    "table", the flags name a module that prints its own table, and "{work}" in them stands for a
+    scratch directory. `generator` is the script that makes the workload, if it is not workloads.py.
     """
 
     name: str
@@ -24,6 +28,7 @@ class Case:
     workload: str = "forecast"
     size: Size = SIZES["small"]
     ratio: float = 1.2
+    generator: str | None = None
 
 
 def main_job() -> Iterator[Case]:
@@ -43,6 +48,15 @@ def prefetch() -> Iterator[Case]:
         for setting in ("on", "off"):
             yield Case(f"{name}-{setting}", "bench", ("--prefetch", setting), name)
     yield Case("full-archive", "full_archive.py")
+
+
+def other_readers() -> Iterator[Case]:
+    for generator, makers in (
+        ("more_workloads.py", (*PATTERNS, *PRESSURES)),
+        ("analyst_workloads.py", (*TUNED_ON, *HELD_BACK)),
+    ):
+        for name in (maker.__name__ for maker in makers):
+            yield Case(name, "replay", ("--store", "upwell-tls"), name, generator=generator)
 
 
 def thrash() -> Iterator[Case]:
@@ -85,6 +99,16 @@ def scale() -> Iterator[Case]:
 
 def paths() -> Iterator[Case]:
     yield Case("paths", "paths/measure.py")
+    yield Case("paths-tls", "paths/measure.py", ("--tls", "one_node", "one_client"))
+    yield Case("overwrites", "table", ("overwrites",))
+    yield Case("one-commit", "table", ("one_commit", "--work={work}"))
+
+
+def analysis() -> Iterator[Case]:
+    for name in ("analyses", "series", "writes", "imports", "attaching"):
+        yield Case(name, "table", (f"analysis.{name}", "--dir={work}"))
+    for size in ("small", "large"):
+        yield Case(f"serving-{size}", "table", ("serving", size, "--work={work}"))
 
 
 def tiers() -> Iterator[Case]:
@@ -94,6 +118,9 @@ def tiers() -> Iterator[Case]:
         for kib in (128, 4096):
             flags = (archive, f"--chunk-kib={kib}", "--rounds=1")
             yield Case(f"{archive}-{kib}k", "tier_reads.py", flags)
+    yield Case("distant-s3", "distant_s3.py")
+    yield Case("distant-s3-beside-readers", "distant_s3.py", ("--readers",))
+    yield Case("large-cache", "paths/large_cache.py", ("--gib=68",))
     yield Case("million-chunks", "large_index.py", (str(10**6),))
     yield Case("billion-chunks", "large_index.py", (str(10**9),))
     for length in (1, 8, 32, 400):
@@ -106,6 +133,7 @@ SUITES = {
         main_job,
         declared,
         prefetch,
+        other_readers,
         thrash,
         hot_step,
         faults,
@@ -113,6 +141,7 @@ SUITES = {
         capacity,
         scale,
         paths,
+        analysis,
         tiers,
     )
 }

@@ -35,6 +35,8 @@ COLUMNS: list[tuple[str, str, float]] = [
     ("% of limit", "share_of_limit.p50", 100),
     ("worst %", "share_of_limit.min", 100),
     ("best MiB/s", "read_mib_s", 1),
+    ("write-back MB/s", "write_back", 1),
+    ("cold reads MB/s", "cold_reads", 1),
     ("start s", "start_s", 1),
     ("first read", "first_read_ms", 1),
     ("flush s", "flush_s", 1),

@@ -3,6 +3,7 @@
 
     .venv/bin/python benchmarks/paths/large_cache.py --work /dev/shm --gib 68 --chunk-kib 128
 
+It starts two nodes and gives all of the cells to one, so the machine needs that much memory once.
 One thread reads a few cells from the node, over and over. Its longest read in each phase bounds
 the node's pauses from above; the first phase shows what the machine alone adds. The cells compress
 to almost nothing, so WORK needs only 8 GiB.
@@ -29,7 +30,7 @@ OVERFILL = 1.15
 SETTLE_S = 2
 
 
-def run(cluster: upwell.Cluster, cap_bytes: int, chunk_bytes: int) -> None:
+def run(cluster: upwell.Cluster, cap_bytes: int, chunk_bytes: int, seed: int) -> None:
     each, width = CHUNKS_PER_CALL, chunk_bytes // 4
     calls = int(OVERFILL * cap_bytes / (each * chunk_bytes))
     probe = Subject(cluster, (1, 8, 8), chunks=(1, 1, 8)).fill(1)
@@ -54,12 +55,13 @@ def run(cluster: upwell.Cluster, cap_bytes: int, chunk_bytes: int) -> None:
             seconds = time.monotonic() - began
             time.sleep(SETTLE_S)
         held = largest("memory_image_bytes_now") / GIB
-        report(
-            f"{name} ({seconds:.0f} s, {held:.1f} GiB left), ms", results[0]["read"]["max"] * 1e3
-        )
+        print(f"{name} took {seconds:.0f} s")
+        report(f"{name}: GiB cached", held)
+        report(f"{name}: p99 read, ms", results[0]["read"]["p99"] * 1e3)
+        report(f"{name}: longest read, ms", results[0]["read"]["max"] * 1e3)
 
     with ThreadPoolExecutor(THREADS) as pool:
-        order = np.random.default_rng(1).permutation(calls).tolist()
+        order = np.random.default_rng(seed).permutation(calls).tolist()
         phase("idle", lambda: time.sleep(SETTLE_S))
         phase("write", lambda: list(pool.map(write, range(calls))))
         phase("read at random", lambda: list(pool.map(read, order)))
@@ -78,6 +80,7 @@ def main() -> None:
     parser.add_argument(
         "--shards", type=int, default=1, help="with more, two nodes share the cells"
     )
+    parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--work", type=Path, required=True)
     arguments = parser.parse_args()
     with (
@@ -91,7 +94,7 @@ def main() -> None:
             tls="on",
         ) as cluster,
     ):
-        run(cluster, arguments.gib * GIB, arguments.chunk_kib * 1024)
+        run(cluster, arguments.gib * GIB, arguments.chunk_kib * 1024, arguments.seed)
     print(json.dumps({"figures": figures}))
 
 
