@@ -76,7 +76,7 @@ def fio_mib_s(file: Path, chunk_kib: int, mib: int) -> float:
 def measure(args: argparse.Namespace, scratch: Path) -> Json:
     on_disk = args.tier == "disk"
     mib = args.mib or (1536 if on_disk else 4 * args.cap_mib_s // 32 * 32)
-    flags = [f"--nodes={NODES}", f"--disk={3 * mib}MiB"]
+    flags = [f"--nodes={NODES}", f"--memory={args.memory}", f"--disk={3 * mib}MiB"]
     if not on_disk:
         flags += [f"--archive-rate={args.cap_mib_s}MiB/s", "--archive-latency=20ms"]
     with contextlib.ExitStack() as stack:
@@ -105,6 +105,7 @@ def main() -> None:
     parser.add_argument("tier", choices=("disk", "directory", "s3"), help="or a kind of archive")
     parser.add_argument("--chunk-kib", type=int, choices=CHUNKS, default=1024)
     parser.add_argument("--cap-mib-s", type=int, default=200, help="the archive's cap")
+    parser.add_argument("--memory", default="256MiB", help="each node's")
     parser.add_argument("--mib", type=int, help="the array's size (1536, or 4 s of the archive)")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seed", type=int, default=1)
