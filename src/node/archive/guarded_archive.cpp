@@ -141,7 +141,8 @@ Task<Result<Bytes>> GuardedArchive::TimedGet(std::string name, std::int64_t offs
 Task<Result<std::vector<ObjectEntry>>> GuardedArchive::List(std::string folder) {
   const Result<Pinned> pinned = co_await CheckBefore();
   UPWELL_CO_TRY(pinned);
-  if (pinned->place == 0 && !Sabotaged("trust-the-path"))
+  // A probe among the markers would pass for another cluster's, and their names say whose they are.
+  if (pinned->place == 0 && folder != kMarkerFolder && !Sabotaged("trust-the-path"))
     co_return co_await ListBesidePulse(std::move(folder));
   auto entries = co_await pinned->archive->List(std::move(folder));
   UPWELL_CO_TRY(co_await CheckAfter());
