@@ -50,40 +50,40 @@ void Semaphore::ServeDownTo(Rank rank) {
   Grant();
 }
 
-std::uint64_t Semaphore::GroupOf(const Requester& requester) const {
-  const std::uint64_t rank = static_cast<std::uint8_t>(requester.rank);
-  return beside_ == Beside::kSameUser ? rank << 32 | requester.user : rank;
+void Semaphore::LimitUsers(std::function<std::int64_t(const Requester&)> limit_of) {
+  limit_of_ = std::move(limit_of);
+}
+
+bool Semaphore::IsWithinOwnLimit(const Requester& requester, std::int64_t amount) const {
+  const auto own = held_by_group_.find(requester.UserKey());
+  if (own == held_by_group_.end()) return !limit_of_ || limit_of_(requester) > 0;
+  if (beside_ == Beside::kSameUser && own->second + amount > capacity_) return false;
+  return !limit_of_ || own->second + amount <= limit_of_(requester);
 }
 
 bool Semaphore::Fits(const Requester& requester, std::int64_t amount) const {
-  if (requester.rank > lowest_served_) return false;
+  if (requester.rank > lowest_served_ || !IsWithinOwnLimit(requester, amount)) return false;
+  if (beside_ == Beside::kSameUser) return true;
   std::int64_t held = held_;
-  if (beside_ == Beside::kSameUser) {
-    const auto own = held_by_group_.find(GroupOf(requester));
-    held = own == held_by_group_.end() ? 0 : own->second;
-  } else {
-    for (const auto& [rank, of_rank] : held_by_group_) {
-      if (rank > GroupOf(requester)) held -= of_rank;
-    }
+  for (const auto& [user, of_user] : held_by_group_) {
+    if (Requester::RankOf(user) > requester.rank) held -= of_user;
   }
   return held == 0 || held + amount <= capacity_;
 }
 
 Semaphore::Permit Semaphore::Take(const Requester& requester, std::int64_t amount) {
   held_ += amount;
-  if (beside_ != Beside::kAll && amount != 0) held_by_group_[GroupOf(requester)] += amount;
-  return {this, GroupOf(requester), amount};
+  if (beside_ != Beside::kAll && amount != 0) held_by_group_[requester.UserKey()] += amount;
+  return {this, requester.UserKey(), amount};
 }
 
 // Where the room is shared, nobody passes the first in line, or a large request would never fit.
 void Semaphore::Grant() {
-  const auto fits = [this](const FairQueue::Entry& next) {
-    return Fits(next.requester, next.amount);
+  const auto eligible = [this](const FairQueue::Entry& first) {
+    return IsWithinOwnLimit(first.requester, first.amount);
   };
-  while (FairQueue::Entry* next = queue_.Next([&](const FairQueue::Entry& first) {
-    return beside_ != Beside::kSameUser || fits(first);
-  })) {
-    if (!fits(*next)) return;
+  while (FairQueue::Entry* next = queue_.Next(eligible)) {
+    if (!Fits(next->requester, next->amount)) return;
     auto& request = static_cast<Request&>(*next);
     queue_.Remove(request, true);
     request.permit = Take(request.requester, request.amount);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <utility>
@@ -62,6 +63,10 @@ class Semaphore {
   void SetCapacity(std::int64_t capacity);
   // Requests of a lower rank wait, whatever room there is.
   void ServeDownTo(Rank rank);
+  // A user who would hold more than `limit_of` gives is passed over, but any limit above zero
+  // allows one permit. The limits are looked at anew at each change of permits or capacity. Not for
+  // `Beside::kAll`.
+  void LimitUsers(std::function<std::int64_t(const Requester&)> limit_of);
 
   std::int64_t held() const { return held_; }
   std::int64_t capacity() const { return capacity_; }
@@ -79,16 +84,17 @@ class Semaphore {
     Signal granted;
   };
 
-  std::uint64_t GroupOf(const Requester& requester) const;
+  bool IsWithinOwnLimit(const Requester& requester, std::int64_t amount) const;
   bool Fits(const Requester& requester, std::int64_t amount) const;
   Permit Take(const Requester& requester, std::int64_t amount);
   void Grant();
 
   std::int64_t capacity_;
   Beside beside_;
+  std::function<std::int64_t(const Requester&)> limit_of_;
   Rank lowest_served_ = Rank::kLow;
   std::int64_t held_ = 0;
-  std::map<std::uint64_t, std::int64_t> held_by_group_;  // Empty with `Beside::kAll`.
+  std::map<std::uint64_t, std::int64_t> held_by_group_;  // By `UserKey`. Empty with `kAll`.
   FairQueue queue_;
 };
 

@@ -12,13 +12,16 @@ constexpr std::int64_t kLeastCostBytes = 64 * kKiB;
 // long.
 constexpr int kToleratedDivisor = 3;
 constexpr Duration kToleratedDelay = 20ms;
-constexpr int kJitterMemory = 32;  // In reads.
+constexpr int kUnfairDelayDivisor = 5;  // The same for a user who gets less than its share.
+constexpr int kJitterMemory = 32;       // In reads.
 // Of its own cost, a late read takes between these parts off the window.
 constexpr double kLeastShrink = 0.5;
 constexpr double kMostShrink = 2;
 constexpr Duration kCareLasts = 1s;  // After a late read, the window grows slowly.
 constexpr int kReadsToBelieveQuicker = 2;
 constexpr int kReadsToBelieveSlower = 16;
+constexpr int kPausedReadsToBelieveSlower = 128;
+constexpr Duration kSharesPeriod = 50ms;
 // The archive counts as full for a while after this share of its reads queued, here or there.
 constexpr double kFullShare = 0.3;
 constexpr int kQueuedMemory = 8;  // In reads.
@@ -31,6 +34,12 @@ constexpr Duration kUrgencyLasts = 10s;
 constexpr Duration kTricklePeriod = 2s;
 
 }  // namespace
+
+ArchiveQueue::ArchiveQueue() {
+  window_.LimitUsers([this](const Requester& requester) {
+    return shares_.LimitOf(requester, window_.capacity());
+  });
+}
 
 std::int64_t ArchiveQueue::CostOf(std::int64_t bytes) { return std::max(bytes, kLeastCostBytes); }
 
@@ -51,8 +60,21 @@ Task<> ArchiveQueue::HoldOthersBack() {
          Now() < std::min(urgent_until_, trickle);) {
       co_await SleepUntil(std::min(urgent_until_, trickle));
     }
+    // One read gets through. A whole window of them would make the urgent job late again.
+    const std::int64_t window = window_.capacity();
+    window_.SetCapacity(std::min(window, window_.held() + last_cost_bytes_));
     window_.ServeDownTo(Rank::kLow);
+    window_.ServeDownTo(Rank::kHigh);
+    window_.SetCapacity(window);
   }
+  window_.ServeDownTo(Rank::kLow);
+}
+
+Task<> ArchiveQueue::EvenOut() {
+  do {
+    window_.SetCapacity(window_.capacity());  // So that it looks at the users' limits again.
+    co_await Sleep(kSharesPeriod);
+  } while (shares_.Update(kSharesPeriod));
 }
 
 std::optional<Semaphore::Permit> ArchiveQueue::TryTurn(std::int64_t bytes) {
@@ -62,15 +84,25 @@ std::optional<Semaphore::Permit> ArchiveQueue::TryTurn(std::int64_t bytes) {
 
 void ArchiveQueue::OnRead(std::int64_t bytes, Duration took) {
   const std::int64_t cost = CostOf(bytes);
-  Duration& unqueued = unqueued_[std::bit_width(static_cast<std::uint64_t>(cost))];
-  if (unqueued == Duration{}) unqueued = took;
+  last_cost_bytes_ = cost;
+  auto& [unqueued, least] = latencies_[std::bit_width(static_cast<std::uint64_t>(cost))];
+  if (unqueued == Duration{}) unqueued = least = took;
   if (took < unqueued) unqueued -= (unqueued - took) / kReadsToBelieveQuicker;
 
   // A queue changes slowly, so the change from one read to the next is noise.
   const Duration delay = took - unqueued;
   jitter_ +=
       (std::chrono::abs(delay - std::exchange(last_delay_, delay)) - jitter_) / kJitterMemory;
-  const Duration tolerated = jitter_ + std::max(unqueued / kToleratedDivisor, kToleratedDelay);
+  const Duration noise = jitter_ * 3 / 2;  // What it adds on average.
+
+  // A pause that never brings a quick read shows that the archive itself has become slower.
+  if (took < least) least -= (least - took) / kReadsToBelieveQuicker;
+  if (shares_.pausing()) least += (took - least) / kPausedReadsToBelieveSlower;
+  shares_.OnRead(CurrentRequester(), cost, took,
+                 took > least + least / kUnfairDelayDivisor + noise);
+  if (evening_out_.size() == 0) evening_out_.Spawn(EvenOut());
+
+  const Duration tolerated = noise + std::max(unqueued / kToleratedDivisor, kToleratedDelay);
   const double lateness = Seconds(took) / Seconds(unqueued + tolerated);
   if (lateness > 1) careful_until_ = Now() + kCareLasts;
   const bool queued = lateness > 1 || (window_.contended() && holding_back_.size() == 0);

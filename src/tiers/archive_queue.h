@@ -7,6 +7,7 @@
 #include "base/scope.h"
 #include "base/semaphore.h"
 #include "base/units.h"
+#include "tiers/archive_shares.h"
 
 namespace upwell {
 
@@ -19,6 +20,8 @@ namespace upwell {
 // priority waits for such an archive, the others get only a trickle.
 class ArchiveQueue {
  public:
+  ArchiveQueue();
+
   // What a read counts for in the window.
   static std::int64_t CostOf(std::int64_t bytes);
 
@@ -37,11 +40,20 @@ class ArchiveQueue {
  private:
   static constexpr std::int64_t kFirstWindowBytes = 512 * kKiB;
 
-  Task<> HoldOthersBack();
+  // What a read takes.
+  struct Latency {
+    Duration unqueued{};  // Behind none of this node's other reads.
+    Duration least{};     // Behind nobody's.
+  };
 
+  Task<> HoldOthersBack();
+  Task<> EvenOut();
+
+  ArchiveShares shares_;
+  std::int64_t last_cost_bytes_ = 0;
   // It starts small, since only a read that has not queued shows what the others add.
   Semaphore window_{kFirstWindowBytes, Semaphore::Beside::kSameOrHigherRank};
-  std::array<Duration, 64> unqueued_{};  // What a read takes, by the logarithm of its size.
+  std::array<Latency, 64> latencies_{};  // By the logarithm of a read's size.
   Duration last_delay_{};
   Duration jitter_{};
   double queued_share_ = 0;  // Of recent reads.
@@ -51,6 +63,7 @@ class ArchiveQueue {
   MonotonicTime full_until_ = MonotonicTime::min();
   MonotonicTime urgent_until_ = MonotonicTime::min();
   Scope holding_back_;
+  Scope evening_out_;
 };
 
 }  // namespace upwell
