@@ -53,8 +53,9 @@ class Semaphore {
     std::int64_t amount_ = 0;
   };
 
-  explicit Semaphore(std::int64_t capacity, Beside beside = Beside::kAll)
-      : capacity_(capacity), beside_(beside) {}
+  // A user who was away may catch up by the capacity, or by `credit` if that is more.
+  explicit Semaphore(std::int64_t capacity, Beside beside = Beside::kAll, std::int64_t credit = 0)
+      : capacity_(capacity), credit_(credit), beside_(beside) {}
 
   Task<Permit> Acquire(std::int64_t amount = 1);
   // Gives nothing instead of waiting, and never goes over the capacity.
@@ -90,6 +91,7 @@ class Semaphore {
   void Grant();
 
   std::int64_t capacity_;
+  std::int64_t credit_;
   Beside beside_;
   std::function<std::int64_t(const Requester&)> limit_of_;
   Rank lowest_served_ = Rank::kLow;

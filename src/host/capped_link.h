@@ -1,6 +1,9 @@
 // A cap on what all of one event loop's connections send.
 #pragma once
 
+#include <optional>
+
+#include "base/scope.h"
 #include "base/semaphore.h"
 #include "base/units.h"
 #include "host/throttle.h"
@@ -12,7 +15,7 @@ class CappedLink {
  public:
   explicit CappedLink(std::int64_t rate_bytes_per_s)
       : throttle_(booked_until_ns_, rate_bytes_per_s),
-        booked_(kBookedSlices * slice_bytes(), Semaphore::Beside::kSameOrHigherRank) {}
+        turn_(slice_bytes(), Semaphore::Beside::kAll, kCreditSlices * slice_bytes()) {}
 
   std::int64_t slice_bytes() const { return throttle_.slice_bytes(); }
 
@@ -22,31 +25,40 @@ class CappedLink {
       throttle_.Book(Now(), bytes);
       co_return;
     }
-    const Rank rank = CurrentRequester().rank;
-    const Semaphore::Permit turn = co_await booked_.Acquire(bytes);
-    while (rank > holder_ && Now() < held_until_) co_await SleepUntil(held_until_);
-    const MonotonicTime passed = throttle_.Book(Now(), bytes);
-    if (bytes == slice_bytes()) {
-      holder_ = rank;
-      held_until_ = std::max(passed, Now()) + kHold;
+    const std::uint64_t user = CurrentRequester().UserKey();
+    if (awaited_ == user) {
+      awaited_.reset();
+      returned_.NotifyAll();
     }
-    co_await SleepUntil(passed);
+    Semaphore::Permit turn = co_await turn_.Acquire(bytes);
+    if (const MonotonicTime passed = throttle_.Book(Now(), bytes); passed > Now())
+      co_await SleepUntil(passed);
+    if (bytes < slice_bytes()) co_return;
+    awaited_ = user;
+    holding_.Spawn(Hold(std::move(turn)));
   }
 
  private:
   // Smaller messages are counted but not held up, or heartbeats would starve.
   static constexpr std::int64_t kUnthrottledBytes = kKiB;
-  // What is booked passes in order of booking, so it is only enough to keep the link busy.
-  static constexpr std::int64_t kBookedSlices = 2;
-  // A lone sender is not in the queue while it writes, and would lose every other slice to a lower
-  // rank. So a whole slice keeps those off for this long, which the throttle's slack makes up for.
+  // A user who reads one thing at a time leaves this link idle while it waits for other nodes, and
+  // may make up for about a quarter of a second of that.
+  static constexpr std::int64_t kCreditSlices = 1024;
   static constexpr Duration kHold = Throttle::kSlack / 4;
+
+  // A lone sender is not in the queue while it writes, and would lose every other slice. So the
+  // turn passes on only once its user is back, or after a time that the throttle's slack makes up.
+  Task<> Hold(Semaphore::Permit turn) {
+    if (awaited_) co_await returned_.Wait(Now() + kHold);
+    turn.GiveBack(slice_bytes());
+  }
 
   std::atomic<std::int64_t> booked_until_ns_ = 0;
   Throttle throttle_;
-  Semaphore booked_;
-  Rank holder_ = Rank::kLow;
-  MonotonicTime held_until_ = MonotonicTime::min();
+  Semaphore turn_;
+  std::optional<std::uint64_t> awaited_;
+  Signal returned_;
+  Scope holding_;
 };
 
 }  // namespace upwell

@@ -101,6 +101,25 @@ TEST(CappedLink, ServesRanksInOrderAndUsersEvenlyHoweverManyConnectionsTheyHave)
   EXPECT_EQ(slices[2], 0);
 }
 
+TEST(CappedLink, AUserWhoPausesBetweenReadsStillGetsHalf) {
+  sim::World world;
+  CappedLink link(256 * kMiB);
+  int greedy_slices = 0;
+  const auto send_greedily = [&]() -> Task<> {
+    for (;; ++greedy_slices) co_await link.Pass(link.slice_bytes());
+  };
+  const auto send_with_pauses = [&]() -> Task<> {
+    Scope others;
+    for (int i = 0; i < 8; ++i) others.Spawn(OnBehalfOf({.user = 1}, send_greedily()));
+    for (int i = 0; i < 4000; ++i) {
+      co_await link.Pass(link.slice_bytes());
+      co_await Sleep(i % 100 == 0 ? 15ms : 50us);
+    }
+  };
+  world.Run(send_with_pauses());
+  EXPECT_NEAR(greedy_slices, 4000, 600);
+}
+
 TEST(CappedLink, OneSenderOfAHigherRankHasItAll) {
   sim::World world;
   CappedLink link(256 * kMiB);
