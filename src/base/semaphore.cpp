@@ -79,8 +79,12 @@ Semaphore::Permit Semaphore::Take(const Requester& requester, std::int64_t amoun
 
 // Where the room is shared, nobody passes the first in line, or a large request would never fit.
 void Semaphore::Grant() {
-  const auto eligible = [this](const FairQueue::Entry& first) {
-    return IsWithinOwnLimit(first.requester, first.amount);
+  Rank passed_over = Rank::kLow;  // What a user may not take is not left to a lower rank.
+  const auto eligible = [&](const FairQueue::Entry& first) {
+    if (first.requester.rank > passed_over) return false;
+    if (IsWithinOwnLimit(first.requester, first.amount)) return true;
+    if (beside_ != Beside::kSameUser) passed_over = first.requester.rank;
+    return false;
   };
   while (FairQueue::Entry* next = queue_.Next(eligible)) {
     if (!Fits(next->requester, next->amount)) return;

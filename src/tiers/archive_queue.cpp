@@ -21,7 +21,11 @@ constexpr Duration kCareLasts = 1s;  // After a late read, the window grows slow
 constexpr int kReadsToBelieveQuicker = 2;
 constexpr int kReadsToBelieveSlower = 16;
 constexpr int kPausedReadsToBelieveSlower = 128;
-constexpr Duration kSharesPeriod = 50ms;
+constexpr Duration kWatchPeriod = 25ms;
+// On a busy node a read waits about this often for the node's own thread, which is not the
+// archive's doing. Holding loads back for that would starve the cold reads.
+constexpr int kLagsPerRead = 4;
+constexpr int kLagMemory = 8;  // In periods.
 // The archive counts as full for a while after this share of its reads queued, here or there.
 constexpr double kFullShare = 0.3;
 constexpr int kQueuedMemory = 8;  // In reads.
@@ -70,11 +74,13 @@ Task<> ArchiveQueue::HoldOthersBack() {
   window_.ServeDownTo(Rank::kLow);
 }
 
-Task<> ArchiveQueue::EvenOut() {
+Task<> ArchiveQueue::Watch() {
   do {
     window_.SetCapacity(window_.capacity());  // So that it looks at the users' limits again.
-    co_await Sleep(kSharesPeriod);
-  } while (shares_.Update(kSharesPeriod));
+    const MonotonicTime due = Now() + kWatchPeriod;
+    co_await SleepUntil(due);
+    own_lag_ = std::max(Now() - due, own_lag_ - own_lag_ / kLagMemory);
+  } while (shares_.Update(kWatchPeriod));
 }
 
 std::optional<Semaphore::Permit> ArchiveQueue::TryTurn(std::int64_t bytes) {
@@ -93,14 +99,14 @@ void ArchiveQueue::OnRead(std::int64_t bytes, Duration took) {
   const Duration delay = took - unqueued;
   jitter_ +=
       (std::chrono::abs(delay - std::exchange(last_delay_, delay)) - jitter_) / kJitterMemory;
-  const Duration noise = jitter_ * 3 / 2;  // What it adds on average.
+  const Duration noise = jitter_ * 3 / 2 + kLagsPerRead * own_lag_;  // On average.
 
   // A pause that never brings a quick read shows that the archive itself has become slower.
   if (took < least) least -= (least - took) / kReadsToBelieveQuicker;
   if (shares_.pausing()) least += (took - least) / kPausedReadsToBelieveSlower;
   shares_.OnRead(CurrentRequester(), cost, took,
                  took > least + least / kUnfairDelayDivisor + noise);
-  if (evening_out_.size() == 0) evening_out_.Spawn(EvenOut());
+  if (watching_.size() == 0) watching_.Spawn(Watch());
 
   const Duration tolerated = noise + std::max(unqueued / kToleratedDivisor, kToleratedDelay);
   const double lateness = Seconds(took) / Seconds(unqueued + tolerated);

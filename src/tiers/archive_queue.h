@@ -47,7 +47,7 @@ class ArchiveQueue {
   };
 
   Task<> HoldOthersBack();
-  Task<> EvenOut();
+  Task<> Watch();
 
   ArchiveShares shares_;
   std::int64_t last_cost_bytes_ = 0;
@@ -56,6 +56,7 @@ class ArchiveQueue {
   std::array<Latency, 64> latencies_{};  // By the logarithm of a read's size.
   Duration last_delay_{};
   Duration jitter_{};
+  Duration own_lag_{};       // How late this thread has lately woken.
   double queued_share_ = 0;  // Of recent reads.
   MonotonicTime last_read_ = MonotonicTime::min();
   MonotonicTime queued_since_;
@@ -63,7 +64,7 @@ class ArchiveQueue {
   MonotonicTime full_until_ = MonotonicTime::min();
   MonotonicTime urgent_until_ = MonotonicTime::min();
   Scope holding_back_;
-  Scope evening_out_;
+  Scope watching_;
 };
 
 }  // namespace upwell
