@@ -1,6 +1,11 @@
 #include "client/reader.h"
 
 namespace upwell {
+namespace {
+
+constexpr Duration kLongestStayOfSweep = 500ms;
+
+}  // namespace
 
 Reader::Reader(std::shared_ptr<KnownArray> array, std::optional<SnapshotInfo> snapshot, ReaderId id)
     : array_(std::move(array)), snapshot_(std::move(snapshot)), id_(id), model_(array_->layout()) {}
@@ -10,6 +15,11 @@ std::shared_ptr<Reader> Reader::Sibling() const {
 }
 
 Hint Reader::BeforeRead(const Box& box, std::span<const std::int64_t> shape, MonotonicTime now) {
+  const int order_dim = layout().order_dim;
+  const std::int64_t step = box[order_dim].start / layout().chunk_shape[order_dim];
+  stay_.With([&](Stay& stay) {
+    if (step != stay.step) stay = {step, now, stay.since > now - kLongestStayOfSweep};
+  });
   return model_.With([&](ReaderModel& model) { return model.BeforeRead(box, shape, now); });
 }
 
@@ -28,6 +38,8 @@ std::vector<Box> Reader::Upcoming(std::size_t count, std::span<const std::int64_
 std::uint32_t Reader::SpreadFor(const Box& box) const {
   const int order_dim = layout().order_dim;
   const bool by_step = layout().shard_strides[order_dim] != 0;
+  // Sweeps pass over all owners in turn, and so level the load better than helpers would.
+  if (by_step && stay_.With([](const Stay& stay) { return stay.sweeping; })) return 0;
   const std::uint32_t own = advice_.With([&](const Advice& advice) -> std::uint32_t {
     if (advice.spread == 0) return 0;
     if (by_step && box[order_dim].start >= advice.box[order_dim].start) return advice.spread;

@@ -54,6 +54,11 @@ class Reader {
     Box box;
     std::uint32_t spread = 0;
   };
+  struct Stay {
+    std::int64_t step = -1;  // Of the last read, in chunks.
+    MonotonicTime since = MonotonicTime::min();
+    bool sweeping = false;  // Its stay on the step before was short.
+  };
 
   const std::shared_ptr<KnownArray> array_;
   const std::optional<SnapshotInfo> snapshot_;
@@ -61,6 +66,7 @@ class Reader {
   mutable std::atomic<std::uint64_t> siblings_ = 0;
   Guarded<ReaderModel> model_;
   Guarded<Advice> advice_;
+  Guarded<Stay> stay_;
   Guarded<ReaderStats> stats_;
 };
 

@@ -127,5 +127,22 @@ TEST(HotStep, AnOwnerThatKeepsUpAnswersAFirstCrowdAndSpreadsItsNextReads) {
   EXPECT_EQ(scenario.Finish(), "");
 }
 
+TEST(HotStep, ASweepOverStepsOnDifferentNodesNeedsNoHelpers) {
+  Scenario scenario(Scenario::Nodes(3), 1,
+                    {.name = "ocean",
+                     .shape = {2, 10, 16},
+                     .chunks = {1, 5, 8},
+                     .dims = {"time", "y", "x"},
+                     .partition = {"time"}});
+  for (const Duration stay : {80ms, 3000ms}) {
+    const auto reader = scenario.AddUser(fmt::format("r{}", stay.count())).handle.reader->Sibling();
+    const std::vector<std::int64_t> shape{9, 10, 16};
+    reader->BeforeRead(scenario.array.Slab(0, 1), shape, MonotonicTime(1min));
+    reader->NoteAdvice(scenario.array.Slab(0, 1), 2);
+    reader->BeforeRead(scenario.array.Slab(1, 2), shape, MonotonicTime(1min + stay));
+    EXPECT_EQ(reader->SpreadFor(scenario.array.Slab(1, 2)), stay < 1s ? 0 : 2);
+  }
+}
+
 }  // namespace
 }  // namespace upwell::sim
