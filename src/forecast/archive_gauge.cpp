@@ -14,6 +14,10 @@ constexpr double kLeastDepth = 1.0 / 8;
 constexpr double kMaxDepth = 256;
 // The depth grows by this share in each latency without a queue, and shrinks up to twice as fast.
 constexpr double kDepthGain = 0.15;
+// So much may be under way unless the queue is a lasting one. From less, a node took a second to
+// recover from a burst, which is just when a new pool needs its copies.
+constexpr double kHarmlessBytes = 256 * kKiB;
+constexpr double kMaxHarmlessDepth = 4;
 constexpr double kLeastRoom = -2;
 constexpr double kAimedShareOfTolerated = 0.3;
 constexpr double kAimOverJitter = 1.2;
@@ -58,6 +62,9 @@ void ArchiveGauge::OnRead(std::int64_t bytes, Duration took, int loading, Monoto
                1 + Seconds(kToleratedQueue + bytes * kToleratedTimePerByte) / Seconds(least));
   UpdateSlack(delay, Seconds(now - std::exchange(last_read_, now)) / Seconds(least));
   UpdateDepth(delay, loading);
+  if (can_spare())
+    depth_ = std::max(depth_,
+                      std::min(kHarmlessBytes / static_cast<double>(bytes + 1), kMaxHarmlessDepth));
   if (depth_ < 1) of_size.Doubt();
 }
 

@@ -19,14 +19,21 @@ constexpr PerCache<double> kLeastChance{.memory = 1.0 / 8, .disk = 1.0 / 256};
 // busy tile, so the share rises with the kind.
 constexpr double kLeastFollowers = 2;
 constexpr std::array kLeastFollowersPerSurprise{1.0 / 16, 1.0 / 8, 1.0 / 4, 1.0 / 3};
-constexpr double kPriorSurprises = 4;  // As if so many had come that nothing followed.
+constexpr double kPriorSurprises = 4;  // The weight of what it believes before it has counted.
 
 }  // namespace
 
-double Jumps::Record::Chance(int band) const {
-  const int power = band % kBandsEachWay;
-  const double width = std::max((1 << power) / 2, 1);
-  return followers[band] / width / (surprises + kPriorSurprises);
+// A kind that has few surprises of its own is taken to be like the others.
+Jumps::Record Jumps::Estimate(int kind) const {
+  double all = kPriorSurprises;
+  for (const Record& record : records_) all += record.surprises;
+  Record estimate = records_.at(kind);
+  estimate.surprises += kPriorSurprises;
+  for (const Record& record : records_) {
+    for (int band = 0; band < 2 * kBandsEachWay; ++band)
+      estimate.followers[band] += record.followers[band] * kPriorSurprises / all;
+  }
+  return estimate;
 }
 
 void Jumps::OnSurprise(const Chunk& chunk, MonotonicTime now) {
@@ -66,21 +73,22 @@ void Jumps::Learn(std::span<const Surprise> earlier, std::int64_t step, Monotoni
 }
 
 void Jumps::OfferAround(const Chunk& chunk, int kind, MonotonicTime now) {
-  const Record& record = records_[kind];
+  const Record record = Estimate(kind);
   const double followers = std::reduce(record.followers.begin(), record.followers.end());
   if (followers < std::max(kLeastFollowers, kLeastFollowersPerSurprise.at(kind) * record.surprises))
     return;
   for (int band = 0; band < 2 * kBandsEachWay; ++band) {
-    const double chance = record.Chance(band);
-    if (chance < kLeastChance.disk) continue;
     const std::int64_t farthest = 1 << (band % kBandsEachWay);
+    const std::int64_t count = farthest - farthest / 2;
+    const double chance = record.followers[band] / record.surprises / static_cast<double>(count);
+    if (chance < kLeastChance.disk) continue;
     const std::int64_t direction = band < kBandsEachWay ? 1 : -1;
     offers_.insert({.chance = chance,
                     .serial = ++serial_,
                     .tile = chunk.tile,
                     .next = chunk.key().step + direction * (farthest / 2 + 1),
                     .direction = direction,
-                    .count = farthest - farthest / 2,
+                    .count = count,
                     .expiry = now + kHorizon});
     if (offers_.size() > kMaxOffers) offers_.erase(std::prev(offers_.end()));
   }

@@ -41,8 +41,6 @@ class Jumps {
     int kind = 0;
   };
   struct Record {
-    double Chance(int band) const;
-
     double surprises = 0;
     std::array<double, 2 * kBandsEachWay> followers{};
   };
@@ -61,6 +59,7 @@ class Jumps {
     MonotonicTime expiry{};
   };
 
+  Record Estimate(int kind) const;
   void Learn(std::span<const Surprise> earlier, std::int64_t step, MonotonicTime now);
   void OfferAround(const Chunk& chunk, int kind, MonotonicTime now);
 

@@ -38,6 +38,14 @@ TEST_F(ArchiveGaugeTest, TheDepthSettlesWhereTheArchiveIsBusyAndItsQueueShort) {
   EXPECT_TRUE(gauge_.can_spare());
 }
 
+TEST_F(ArchiveGaugeTest, ABurstLeavesRoomForSmallCopiesAndAStandingQueueDoesNot) {
+  Read(50, 20ms);
+  Read(20, 35ms);
+  EXPECT_GT(gauge_.depth(), 1);
+  Read(300, 70ms);
+  EXPECT_LT(gauge_.depth(), 0.2);
+}
+
 TEST_F(ArchiveGaugeTest, OnePromptReadDoesNotEndSaturation) {
   Read(2, 20ms);
   Read(300, 70ms);
