@@ -281,7 +281,8 @@ class Node {
   ReadAdmission admission_{counters_, tiers_, images_};
   Prefetcher prefetcher_{tiers_.policy(), std::bind_front(&Images::Prefetch, &images_),
                          std::bind_front(&Usage::HasLeft, usage_)};
-  Merger merger_{log_, images_, pieces_, dirty_};
+  Merger merger_{log_, images_, pieces_, dirty_,
+                 tiers_.memory().share_bytes(MemoryUse::kPieces) / 4 * 3};
   ImageService image_service_{log_, barriers_, tiers_, pieces_, images_, prefetcher_, admission_};
   HotImages hot_images_{log_, options_, world_.runtime, caller_, tiers_.memory(), image_service_};
   GuessService guesses_{log_, options_, counters_, dirty_, image_service_, leases_};

@@ -4,6 +4,7 @@ namespace upwell {
 namespace {
 
 constexpr Duration kMergeDelay = 200ms;
+constexpr Duration kLongestMergeDelay = 10s;
 constexpr int kMergesAtOnce = 4;
 
 }  // namespace
@@ -12,11 +13,21 @@ void Merger::OnWritten(const ChunkKey& chunk, const DirtyPiece& piece) {
   const auto& layout = piece.array().layout;
   const auto [entry, added] =
       fresh_.try_emplace(chunk, Fresh{layout, Version{Raw(piece.version()) - 1}});
-  if (added) waiting_.emplace_back(Now() + kMergeDelay, chunk);
-  const bool was_full = entry->second.bytes >= layout->chunk_bytes();
-  entry->second.bytes += piece.Covers(chunk) ? layout->chunk_bytes() : piece.BytesIn(chunk);
-  if (!was_full && entry->second.bytes >= layout->chunk_bytes()) full_.push_back(chunk);
-  if (added || !full_.empty()) changed_.NotifyAll();
+  if (added) waiting_.emplace_back(Now(), chunk);
+  const std::int64_t whole = piece.array().InsideOf(chunk).cell_count() * layout->cell_bytes();
+  const std::int64_t bytes = piece.BytesIn(chunk);
+  const std::int64_t before = std::exchange(entry->second.bytes, entry->second.bytes + bytes);
+  if (before < whole && before + bytes >= whole) full_.push_back(chunk);
+  waiting_bytes_ += bytes;
+  last_written_ = Now();
+  if (added || !full_.empty() || waiting_bytes_ > most_waiting_bytes_) changed_.NotifyAll();
+}
+
+MonotonicTime Merger::NextDue() const {
+  if (waiting_.empty()) return kNever;
+  const MonotonicTime first = waiting_.front().first;
+  if (waiting_bytes_ > most_waiting_bytes_) return first + kMergeDelay;
+  return std::min(last_written_ + kMergeDelay, first + kLongestMergeDelay);
 }
 
 Task<> Merger::Run() {
@@ -31,14 +42,15 @@ Task<> Merger::Work() {
     if (!full_.empty()) {
       chunk = full_.front();
       full_.pop_front();
-    } else if (!waiting_.empty() && waiting_.front().first <= Now()) {
+    } else if (NextDue() <= Now()) {
       chunk = waiting_.front().second;
       waiting_.pop_front();
     } else {
-      co_await changed_.Wait(waiting_.empty() ? kNever : waiting_.front().first);
+      co_await changed_.Wait(NextDue());
       continue;
     }
     if (auto fresh = fresh_.extract(chunk)) {
+      waiting_bytes_ -= fresh.mapped().bytes;
       co_await Merge(chunk, std::move(fresh.mapped()));
       co_await Yield();
     }

@@ -10,12 +10,18 @@
 
 namespace upwell {
 
-// A chunk is merged as soon as a chunk's worth of cells has come, or else after a short while. It
-// never fetches a base from the archive for that.
+// A chunk is merged as soon as a chunk's worth of cells has come. Each merge copies the whole
+// image, so one that is partly written waits for a pause in the node's writes, unless the pieces
+// that wait take more than `most_waiting_bytes`. It never fetches a base from the archive for that.
 class Merger {
  public:
-  Merger(const LogView& log, Images& images, PieceStore& pieces, const DirtyChunks& dirty)
-      : log_(log), images_(images), pieces_(pieces), dirty_(dirty) {}
+  Merger(const LogView& log, Images& images, PieceStore& pieces, const DirtyChunks& dirty,
+         std::int64_t most_waiting_bytes)
+      : log_(log),
+        images_(images),
+        pieces_(pieces),
+        dirty_(dirty),
+        most_waiting_bytes_(most_waiting_bytes) {}
 
   void OnWritten(const ChunkKey& chunk, const DirtyPiece& piece);
   Task<> Run();
@@ -27,6 +33,7 @@ class Merger {
     std::int64_t bytes = 0;
   };
 
+  MonotonicTime NextDue() const;
   Task<> Work();
   Task<> Merge(ChunkKey chunk, Fresh fresh);
 
@@ -34,9 +41,12 @@ class Merger {
   Images& images_;
   PieceStore& pieces_;
   const DirtyChunks& dirty_;
+  std::int64_t most_waiting_bytes_;
+  std::int64_t waiting_bytes_ = 0;
+  MonotonicTime last_written_;
   absl::btree_map<ChunkKey, Fresh> fresh_;
   std::deque<ChunkKey> full_;
-  std::deque<std::pair<MonotonicTime, ChunkKey>> waiting_;
+  std::deque<std::pair<MonotonicTime, ChunkKey>> waiting_;  // Each with its first piece's time.
   Signal changed_;
 };
 
