@@ -54,7 +54,7 @@ def write(model: Model, steps: list[list[Box]], starts: list[float]) -> list[flo
     array = connect()[model.name]
 
     def rank(box: Box, cells: Any, start: float) -> float:
-        time.sleep(start - time.time())  # Raises if the cells were not ready in time.
+        time.sleep(max(0, start - time.time()))  # A late start counts against the step.
         array[box] = cells
         return time.time() - start
 
