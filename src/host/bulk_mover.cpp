@@ -13,6 +13,7 @@ namespace {
 
 // A thread that ends a turn finds the next one queued, and need not wait for the loop.
 constexpr std::int64_t kTurnsPerCore = 2;
+constexpr std::int64_t kReceivesPerSend = 4;
 
 struct Loan {
   void Run(const BulkMover::Step& step) {
@@ -37,7 +38,16 @@ struct Loan {
 BulkMover::BulkMover(std::shared_ptr<Mailbox> mailbox, std::size_t cores)
     : mailbox_(std::move(mailbox)),
       cores_(cores),
-      turns_(kTurnsPerCore * static_cast<std::int64_t>(cores)) {}
+      send_turns_(kTurnsPerCore * static_cast<std::int64_t>(cores)),
+      receive_turns_(send_turns_.capacity()) {}
+
+// A turn sends all that the socket takes, but receives only what has arrived, which is several
+// times less. With equal turns, a node's readers would leave its writers a tenth of its bytes.
+Task<Semaphore::Permit> BulkMover::AwaitTurn(Direction direction) {
+  const std::int64_t all = receive_turns_.capacity();
+  send_turns_.SetCapacity(receive_turns_.contended() ? all / kReceivesPerSend : all);
+  return (direction == Direction::kSend ? send_turns_ : receive_turns_).Acquire();
+}
 
 Task<Result<std::size_t>> BulkMover::Lend(Socket& socket, Step step) {
   const auto loan = std::make_shared<Loan>();

@@ -45,7 +45,8 @@ class BulkMover {
   bool Pays() const { return cores_ > 1 && (serving_ || transfers_ > 1); }
 
   // Hold the permit during `Lend`. When threads are short, turns go by the tasks' requesters.
-  Task<Semaphore::Permit> AwaitTurn() { return turns_.Acquire(); }
+  enum class Direction : std::uint8_t { kSend, kReceive };
+  Task<Semaphore::Permit> AwaitTurn(Direction direction);
 
   // Repeats `step` on another thread, and gives the bytes that it moved. Meanwhile the loop may
   // only shut the socket down. `step` may refer to what the caller owns: cancelling blocks until
@@ -55,7 +56,8 @@ class BulkMover {
  private:
   const std::shared_ptr<Mailbox> mailbox_;
   const std::size_t cores_;
-  Semaphore turns_;
+  Semaphore send_turns_;
+  Semaphore receive_turns_;
   int transfers_ = 0;
   bool serving_ = false;
 };

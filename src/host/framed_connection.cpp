@@ -116,7 +116,7 @@ class FramedConnection final : public Connection {
   bool IsBulk(std::size_t bytes) const {
     return options_.mover != nullptr && bytes >= BulkMover::kLeastBytes;
   }
-  Task<Result<std::size_t>> Lend(BulkMover::Step step);
+  Task<Result<std::size_t>> Lend(BulkMover::Direction direction, BulkMover::Step step);
 
   Task<> SendQueued();
   Task<std::size_t> WriteElsewhere(std::size_t limit);
@@ -171,8 +171,9 @@ Status FramedConnection::Fail(const Status& cause) {
   return failure_;
 }
 
-Task<Result<std::size_t>> FramedConnection::Lend(BulkMover::Step step) {
-  const Semaphore::Permit turn = co_await options_.mover->AwaitTurn();
+Task<Result<std::size_t>> FramedConnection::Lend(BulkMover::Direction direction,
+                                                 BulkMover::Step step) {
+  const Semaphore::Permit turn = co_await options_.mover->AwaitTurn(direction);
   while (lent_ && failure_.ok()) co_await stream_->changed().Wait();
   UPWELL_CO_TRY(failure_);
   lent_ = true;
@@ -247,7 +248,8 @@ Task<> FramedConnection::SendQueued() {
 Task<std::size_t> FramedConnection::WriteElsewhere(std::size_t limit) {
   Parts parts = Unwritten(limit);
   std::span<iovec> rest(parts);
-  co_return NoteWritten(co_await Lend([&](std::size_t) { return WriteFront(*stream_, rest); }));
+  co_return NoteWritten(co_await Lend(BulkMover::Direction::kSend,
+                                      [&](std::size_t) { return WriteFront(*stream_, rest); }));
 }
 
 std::size_t FramedConnection::WriteSome(std::size_t limit) {
@@ -363,10 +365,11 @@ void FramedConnection::WakeAt(std::size_t bytes) {
 }
 
 Task<Result<std::size_t>> FramedConnection::ReadElsewhere(std::span<std::byte> target) {
-  return Lend([this, target](std::size_t done) -> Result<std::size_t> {
-    if (done == target.size()) return 0;
-    return stream_->Read(target.subspan(done));
-  });
+  return Lend(BulkMover::Direction::kReceive,
+              [this, target](std::size_t done) -> Result<std::size_t> {
+                if (done == target.size()) return 0;
+                return stream_->Read(target.subspan(done));
+              });
 }
 
 Result<std::size_t> FramedConnection::ReadSome(std::span<std::byte> target) {
