@@ -216,6 +216,7 @@ class Node {
       exit_,
       {.on_record = std::bind_front(&Node::OnRecord, this), .on_batch = [this](const Bytes& batch) {
          relay_.OnBatch(batch);
+         pacer_.SetMembersLed(log_.IsCommitter() ? std::ssize(log_.state().members) : 0);
          bookmark_.OnBatch();
        }}};
   const LogView& log_ = replica_.view();
@@ -226,14 +227,15 @@ class Node {
   Barriers barriers_{log_, options_, counters_, follower_};
   AccessControl access_{log_, barriers_};
   ReaderLeases leases_{log_, barriers_, access_, caller_, counters_};
-  Relay relay_{log_, options_, follower_, barriers_};
+  Relay relay_{log_, options_, follower_, barriers_,
+               [this](MemberId member) { mover_.OnVouched(member); }};
   Appender appender_{log_,    options_, world_.runtime, world_.log,
                      caller_, replica_, follower_,      barriers_};
   Membership membership_{log_,       options_,  world_.runtime, world_.disk, archive_,
                          world_.log, exit_,     replica_,       bookmark_,   follower_,
                          barriers_,  appender_, leases_};
-  Election election_{
-      log_, options_, caller_, counters_, appender_, adaptive_, [this] { return Vitals(); }};
+  Election election_{log_,      options_,  caller_,   counters_,
+                     follower_, appender_, adaptive_, [this] { return Vitals(); }};
   Observers observers_{log_, options_, caller_};
   ShardMover mover_{log_, options_, counters_, appender_, election_, observers_, adaptive_};
   PulseKeeper pulse_{log_, archive_, appender_};

@@ -42,6 +42,18 @@ void FailureDetector::Heard(MemberId member, Vitals vitals, MonotonicTime now) {
   if (vitals.disk_lag > timeout_ / 2) lagged_at_[member] = now;
 }
 
+void FailureDetector::Vouched(MemberId member, MonotonicTime now) {
+  const auto found = records_.find(member);
+  if (found == records_.end() || !found->second.ever_heard) return;
+  Record& record = found->second;
+  if (now - record.last_heartbeat > (kPatienceInDoubt - 1) * adaptive_.Timeout(now)) return;
+  adaptive_.NoteDelayOf(member, (now - record.last_heard) / 2, now);  // It came two hops.
+  record = {.last_heard = now,
+            .ever_heard = true,
+            .vitals = record.vitals,
+            .last_heartbeat = record.last_heartbeat};
+}
+
 void FailureDetector::SilentSince(MemberId member, MonotonicTime since) {
   records_[member] = {since};
 }
@@ -140,7 +152,9 @@ std::string FailureDetector::Charge(MemberId member, MonotonicTime now) const {
 }
 
 std::set<NodeId> FailureDetector::Usable(const LogState& state, MonotonicTime now) const {
-  const std::set<MemberId> seated = Seated(state);
+  const auto unheard = [](const auto& record) { return !record.second.ever_heard; };
+  // Listing them takes milliseconds in a large cluster, and matters only for those.
+  const auto seated = std::ranges::any_of(records_, unheard) ? Seated(state) : std::set<MemberId>();
   std::set<NodeId> usable;
   std::multimap<MonotonicTime, NodeId> shunned;
   bool awaited = false;  // Someone better may soon be heard from.

@@ -35,6 +35,8 @@ class FailureDetector {
       : timeout_(timeout), adaptive_(adaptive), last_tick_(now) {}
 
   void Heard(MemberId member, Vitals vitals, MonotonicTime now);
+  // The member's relay has heard it. That stands in for heartbeats, but for a few timeouts at most.
+  void Vouched(MemberId member, MonotonicTime now);
   // Passes on what this node knew before its term.
   void SilentSince(MemberId member, MonotonicTime since);
 
@@ -63,6 +65,7 @@ class FailureDetector {
     std::optional<MonotonicTime> asked_about = {};  // In the present silence.
     bool in_doubt = false;
     bool refuses = false;
+    MonotonicTime last_heartbeat = last_heard;
   };
 
   bool DiskIsBad(const Record& record, Duration usual_lag, MonotonicTime now) const;

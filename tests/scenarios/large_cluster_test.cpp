@@ -4,6 +4,7 @@
 
 #include "base/sabotage.h"
 #include "scenarios/scenario.h"
+#include "wire/peer_methods.h"
 
 namespace upwell::sim {
 namespace {
@@ -111,6 +112,45 @@ TEST(LargeCluster, ARelayThatHangsIsExpelledAloneAndItsGroupReadsOn) {
   EXPECT_EQ(tally.expulsions, 1);
   relay.process->Resume();
   EXPECT_EQ(scenario.Finish(), "");
+}
+
+TEST(LargeCluster, RelaysSpareTheCommitterMostHeartbeats) {
+  Scenario scenario(Scenario::Nodes(128));
+  scenario.world.RunFor(2s);
+  std::int64_t heartbeats = 0;
+  scenario.Hold([&](const Message& message) {
+    heartbeats += message.Calls<HeartbeatMethod>() ? 1 : 0;
+    return false;
+  });
+  scenario.world.RunFor(2s);
+  scenario.Release();
+  EXPECT_GT(heartbeats, 128);
+  EXPECT_LT(heartbeats, 4 * 128);
+}
+
+// Gives how long it takes to expel somebody after `fault` has met a relay's follower.
+Duration TimeToExpelAfter(const std::function<void(Scenario&, Machine& follower)>& fault) {
+  NodeOptions options = Scenario::Nodes(12);
+  options.limits.direct_followers = 0;
+  Scenario scenario(options);
+  auto& machines = scenario.cluster.machines;
+  scenario.world.RunFor(2s);
+  const Duration began = scenario.world.now();
+  fault(scenario, machines[scenario.Committer().index == 11 ? 10 : 11]);
+  scenario.AwaitRecord(&pb::Record::has_expel);
+  return scenario.world.now() - began;
+}
+
+TEST(LargeCluster, RelaysHideNoFailure) {
+  EXPECT_LT(TimeToExpelAfter([](Scenario&, Machine& follower) { follower.process->Pause(); }),
+            1400ms);
+  EXPECT_LT(
+      TimeToExpelAfter([](Scenario& scenario, Machine&) { scenario.Committer().process->Pause(); }),
+      2200ms);
+  EXPECT_LT(TimeToExpelAfter([](Scenario& scenario, Machine& follower) {
+              scenario.world.network().Cut(follower.host, scenario.Committer().host);
+            }),
+            7200ms);
 }
 
 // As on a crowded machine, nodes go without a processor for ever longer, the committer among them.

@@ -57,6 +57,10 @@ Duration ShardMover::OnHeartbeat(const pb::HeartbeatRequest& heartbeat) {
   return adaptive_.Delay(Now());
 }
 
+void ShardMover::OnVouched(MemberId member) {
+  if (detector_) detector_->Vouched(member, Now());
+}
+
 Task<> ShardMover::Run() {
   Scope inquiries;
   for (;;) {

@@ -25,6 +25,8 @@ class ShardMover {
   // Gives the delays that the member should allow for. See `AdaptiveTimeout`.
   Duration OnHeartbeat(const pb::HeartbeatRequest& heartbeat);
 
+  void OnVouched(MemberId member);
+
   // Gives the shards new homes among the nodes that are usable now.
   Task<Status> Rebalance();
 

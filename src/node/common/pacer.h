@@ -1,6 +1,8 @@
 // Keeps a burst of writes from standing between a read and its answer.
 #pragma once
 
+#include <algorithm>
+
 #include "base/scheduler.h"
 #include "base/semaphore.h"
 
@@ -15,6 +17,12 @@ class Pacer {
   Task<> Turn() {
     const Semaphore::Permit turn = co_await turns_.Acquire();
     co_await Yield();
+  }
+
+  // Each look at the sockets finds requests from some of the members that this node leads. Writes
+  // would get ever less of its time as the cluster grew, unless their turns grew too.
+  void SetMembersLed(std::int64_t members) {
+    turns_.SetCapacity(std::max(kTurnsPerRound, members / 2));
   }
 
  private:

@@ -18,11 +18,13 @@ constexpr int kPatienceAlone = 5;
 }  // namespace
 
 Election::Election(const LogView& log, const NodeOptions& options, Caller& caller,
-                   Counters& counters, Appender& appender, AdaptiveTimeout& adaptive, Report report)
+                   Counters& counters, const Follower& follower, Appender& appender,
+                   AdaptiveTimeout& adaptive, Report report)
     : log_(log),
       options_(options),
       caller_(caller),
       takeovers_(counters["takeovers"]),
+      follower_(follower),
       appender_(appender),
       adaptive_(adaptive),
       report_(std::move(report)),
@@ -37,6 +39,7 @@ void Election::OnRecord(const AppliedRecord& applied) {
   if (log_.self() != MemberId{} && applied.record.has_lead()) ++takeovers_;
   predecessor_ = {std::exchange(committer_, log_.state().committer), last_answer_};
   last_answer_ = last_led_ = last_record_ = Now();
+  last_heartbeat_ = MonotonicTime::min();
   refused_ = false;
 }
 
@@ -69,6 +72,10 @@ Task<> Election::Run() {
     // This node was paused or starved, so the silence proves nothing.
     if (Now() - due > timeout / 4) last_answer_ = last_led_ = last_record_ = Now();
     if (!log_.InGoodStanding()) continue;
+    if (RelayWillDo(report_())) {
+      last_answer_ = last_led_ = Now();
+      continue;
+    }
     heartbeats.Spawn(SendHeartbeat());
     if (log_.IsCommitter() || report_().stopping() || candidacy.size() > 0) continue;
 
@@ -78,6 +85,16 @@ Task<> Election::Run() {
     const bool abandoned = Now() - last_record_ > kPatienceAlone * Timeout() + Turn();
     candidacy.Spawn(Stand(/*needs_majority=*/!vacant && !abandoned));
   }
+}
+
+// Heartbeats from hundreds of members would fill the committer's thread. So one that has no news,
+// and whose relay is in touch with the committer, sends just one in each timeout.
+bool Election::RelayWillDo(const pb::HeartbeatRequest& vitals) const {
+  const Duration timeout = options_.failure_timeout;
+  const bool news = vitals.stopping() || vitals.disk_failed() || vitals.wants_checkpoint() ||
+                    vitals.write_back_fails() || Duration(vitals.disk_lag_ns()) > timeout / 4;
+  return !news && follower_.place().relay != MemberId{} && follower_.IsInTouch() &&
+         Now() - timeout < last_heartbeat_;
 }
 
 Task<> Election::Stand(bool needs_majority) {
@@ -98,7 +115,7 @@ Task<> Election::SendHeartbeat() {
   if (asked != log_.state().committer) co_return;
   refused_ = !reply.ok() && asked != MemberId{} && Now() < deadline;
   if (!reply.ok()) co_return;
-  last_answer_ = Now();
+  last_answer_ = last_heartbeat_ = Now();
   if (!log_.IsCommitter()) adaptive_.NoteDelay(Duration(reply->message.delay_ns()), Now());
   if (reply->message.leading()) last_led_ = Now();
 }

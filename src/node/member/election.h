@@ -19,7 +19,7 @@ class Election {
   using Report = std::function<pb::HeartbeatRequest()>;
 
   Election(const LogView& log, const NodeOptions& options, Caller& caller, Counters& counters,
-           Appender& appender, AdaptiveTimeout& adaptive, Report report);
+           const Follower& follower, Appender& appender, AdaptiveTimeout& adaptive, Report report);
 
   void OnRecord(const AppliedRecord& applied);
 
@@ -32,6 +32,7 @@ class Election {
 
  private:
   Task<> Stand(bool needs_majority);
+  bool RelayWillDo(const pb::HeartbeatRequest& vitals) const;
   Task<> SendHeartbeat();
   Task<bool> HasMajority();
   Duration Timeout() const;
@@ -41,10 +42,12 @@ class Election {
   const NodeOptions& options_;
   Caller& caller_;
   std::int64_t& takeovers_;
+  const Follower& follower_;
   Appender& appender_;
   AdaptiveTimeout& adaptive_;
   Report report_;
   MemberId committer_{};
+  MonotonicTime last_heartbeat_ = MonotonicTime::min();  // When one was last answered.
   MonotonicTime last_answer_;
   MonotonicTime last_led_;     // When the committer last said that it leads.
   MonotonicTime last_record_;  // When it last showed in the log that it is alive.

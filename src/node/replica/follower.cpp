@@ -89,6 +89,11 @@ Task<Status> Follower::Ask(MemberId source, pb::FollowRequest::Wait wait, Durati
   const MonotonicTime deadline = Now() + timeout;
   const auto reply = co_await caller_.Call<FollowMethod>(log_.AddressOf(source), request, deadline);
   UPWELL_CO_TRY(reply);
+  if (wait != pb::FollowRequest::WAIT_FOR_NEWS &&
+      (source == place().relay ? reply->message.committer_answers()
+                               : place().relay == MemberId{})) {
+    in_touch_until_ = Now() + Timeout() * 3 / 8;
+  }
   std::uint64_t number = request.last_batch();
   std::size_t offset = 0;
   for (const std::uint32_t size : reply->message.batch_bytes()) {

@@ -43,6 +43,9 @@ class Follower {
   const RelayTree::Place& place() const { return tree_.place(); }
   // Whether others take their barriers from this node.
   bool HasFollowers() const { return log_.IsCommitter() || place().relays; }
+  // Whether the committer has just answered this node, or else the relay that has just answered it.
+  // A relay's requests name those who ask it, so the committer hears of this node too.
+  bool IsInTouch() const { return Now() < in_touch_until_; }
   // The next request tells the committer that a follower has applied this batch.
   void PassOnProgress(MemberId follower, std::uint64_t batch) { progress_[Raw(follower)] = batch; }
 
@@ -60,6 +63,7 @@ class Follower {
   Replica& replica_;
   AdaptiveTimeout& adaptive_;
   RelayTree tree_{log_, options_.limits};
+  MonotonicTime in_touch_until_ = MonotonicTime::min();
   MonotonicTime shun_relay_until_ = MonotonicTime::min();
   google::protobuf::Map<std::uint64_t, std::uint64_t> progress_;
   Duration applied_without_pause_{};

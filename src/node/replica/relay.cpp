@@ -25,7 +25,10 @@ Answered<FollowMethod> Relay::Follow(const pb::FollowRequest& request) {
   if (!follower_.HasFollowers() || request.cluster_id() != log_.state().found.cluster_id()) {
     co_return Error(Code::kWrongNode, "this node does not relay the log");
   }
-  for (const auto& [member, batch] : request.followers()) NoteProgress(MemberId{member}, batch);
+  for (const auto& [member, batch] : request.followers()) {
+    NoteProgress(MemberId{member}, batch);
+    vouch_(MemberId{member});
+  }
   NoteProgress(MemberId{request.member()}, request.last_batch());
   if (request.wait() != pb::FollowRequest::WAIT_FOR_NEWS) {
     const bool lazy = request.wait() == pb::FollowRequest::WAIT_LAZY_BARRIER;
@@ -37,6 +40,7 @@ Answered<FollowMethod> Relay::Follow(const pb::FollowRequest& request) {
   Answer<pb::FollowResponse> answer;
   const std::uint64_t end = log_.state().last_batch;
   answer.message.set_end(end);
+  answer.message.set_committer_answers(follower_.IsInTouch());
   if (request.wait() != pb::FollowRequest::WAIT_LAZY_BARRIER && request.last_batch() < end &&
       end - request.last_batch() <= recent_.size()) {
     answer.cells.assign(recent_.end() - static_cast<std::ptrdiff_t>(end - request.last_batch()),

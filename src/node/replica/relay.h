@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 
 #include "node/common/options.h"
@@ -16,8 +17,14 @@ namespace upwell {
 // relays: a barrier is always a real one in etcd, which began after the request arrived.
 class Relay {
  public:
-  Relay(const LogView& log, const NodeOptions& options, Follower& follower, Barriers& barriers)
-      : log_(log), options_(options), follower_(follower), barriers_(barriers) {}
+  // On the committer, `vouch` gets each member that a relay has just heard.
+  Relay(const LogView& log, const NodeOptions& options, Follower& follower, Barriers& barriers,
+        std::function<void(MemberId)> vouch)
+      : log_(log),
+        options_(options),
+        follower_(follower),
+        barriers_(barriers),
+        vouch_(std::move(vouch)) {}
 
   void OnBatch(const Bytes& batch);
 
@@ -33,6 +40,7 @@ class Relay {
   const NodeOptions& options_;
   Follower& follower_;
   Barriers& barriers_;
+  std::function<void(MemberId)> vouch_;
   std::deque<Bytes> recent_;  // The last batches.
   std::int64_t recent_bytes_ = 0;
   std::map<MemberId, std::uint64_t> progress_;
