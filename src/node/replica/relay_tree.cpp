@@ -1,6 +1,12 @@
 #include "node/replica/relay_tree.h"
 
 namespace upwell {
+namespace {
+
+// Commits wait while the committer sends the log, but not while the relays do.
+constexpr std::int64_t kMostGroups = 16;
+
+}  // namespace
 
 const RelayTree::Place& RelayTree::place() const {
   const std::tuple key(log_.state().map_version, log_.state().committer, log_.self());
@@ -14,10 +20,12 @@ RelayTree::Place RelayTree::WorkOut() const {
   if (std::ssize(state.members) <= limits_.direct_followers) {
     return {.branches = std::ssize(state.members)};
   }
+  const std::int64_t group_nodes = std::max(
+      limits_.relay_group_nodes, (std::ssize(state.nodes) + kMostGroups - 1) / kMostGroups);
   Place place;
   MemberId relay{};
   for (std::int64_t index = 0; const auto& [id, node] : state.nodes) {
-    if (index++ % limits_.relay_group_nodes == 0) relay = {};
+    if (index++ % group_nodes == 0) relay = {};
     if (node.member == state.committer || !state.InGoodStanding(node.member)) continue;
     if (relay == MemberId{}) {
       relay = node.member;
