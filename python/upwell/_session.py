@@ -51,7 +51,6 @@ class Session:
     read_only: bool = False
     snapshot: _native.Snapshot | None = None
     temporary: bool = False  # Whether leaving a `with` block releases the snapshot.
-    acknowledged_only: bool = False  # Listings are quicker, but may lack an unacknowledged edit.
 
     def open_array(self, name_or_id: str | int) -> _native.Array:
         return self.client.open_array(name_or_id, self.snapshot)
@@ -59,7 +58,7 @@ class Session:
     def list(self, name: str, levels: int | None = None) -> _native.Listing:
         """The array or group of that name with all below it, or `levels` of it, or nothing."""
         try:
-            return self.client.list(name, self.snapshot, levels, self.acknowledged_only)
+            return self.client.list(name, self.snapshot, levels)
         except NotFound:
             if self.snapshot is not None:  # One that has ended must not pass for an empty one.
                 self._again(_Identity.of(self.snapshot))

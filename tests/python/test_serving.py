@@ -347,6 +347,13 @@ def test_a_reply_that_fails_halfway_is_an_error(server, store, name):
         file[name][:]
 
 
+def test_a_stride_may_end_on_the_last_cell(server, store, name):
+    cells = np.arange(48.0)
+    store.create_array(name, cells.shape, "f8")[...] = cells
+    _, body = server.get(f"/dap/{name}.dods?{name}[1:2:47]")
+    assert body.endswith(cells[1::2].astype(">f8").tobytes())
+
+
 def test_bad_requests_get_messages(server, ocean):
     name = ocean.name
     for constraint in (

@@ -25,7 +25,7 @@ from upwell._serving.dap_types import (
     quoted,
     variable_names,
 )
-from upwell._serving.views import Query, Reply, Steps, quickly
+from upwell._serving.views import Query, Reply, Steps
 from upwell.errors import InvalidArgument, LimitExceeded, NotFound, OutOfRange, ShapeChanged
 
 BLOCK_BYTES = 16 << 20  # A reply of this size is made whole before it is sent.
@@ -156,7 +156,7 @@ def _read_as_listed(
 ) -> NDArray[Any]:
     """Raises ShapeChanged if the array has grown since it was listed."""
     cells = np.empty([*map(len, taken)], info.spec.dtype)
-    box = [(span.start, span.stop, span.step) for span in taken or [range(1)]]
+    box = [(r.start, r[-1] + 1 if r else r.stop, r.step) for r in taken or [range(1)]]
     array.read(np.array([box], np.int64), cells, info.shape_version)
     return cells
 
@@ -196,7 +196,7 @@ def answer(query: Query) -> Reply:
     if not name or request not in ("dds", "das", "dods"):
         raise NotFound("give /dap/NAME to an OPeNDAP client, or add .dds, .das or .dods to it")
     if request == "dods":
-        return quickly(query, lambda asked: _data(asked, name))
+        return _data(query, name)
     dataset = _Dataset(query, name)
     if request == "das":
         return Reply("text/plain; charset=utf-8", [dataset.attributes()])

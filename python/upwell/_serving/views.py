@@ -1,15 +1,14 @@
 """What both protocols share: a request, its reply, and the steps that an address shows."""
 
-import contextlib
-from collections.abc import Callable, Generator, Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Generator, Sequence
+from dataclasses import dataclass
 from typing import Any
 
 from upwell import _native
 from upwell._catalog import Contents
 from upwell._session import Session
 from upwell._spec import dims_of, shape_of
-from upwell.errors import Dropped, InvalidArgument, NotFound, OutOfRange
+from upwell.errors import Dropped, NotFound, OutOfRange
 
 
 @dataclass(frozen=True)
@@ -72,16 +71,6 @@ class Steps:
             _count_in(taken[axis], run) for run in self.published
         ):
             raise OutOfRange(f"some of those steps of {info.spec.name!r} are not published")
-
-
-def quickly(query: Query, answer: Callable[[Query], Reply]) -> Reply:
-    """For requests of cells. A listing that asks the log takes many times as long as a read, so the
-    first try rests on a node's lease, as the read does. But the caller may know of an edit that is
-    not yet acknowledged, such as a step that it has waited for, so a refusal is checked."""
-    if not query.published:
-        with contextlib.suppress(NotFound, OutOfRange, InvalidArgument):
-            return answer(replace(query, session=replace(query.session, acknowledged_only=True)))
-    return answer(query)
 
 
 def _count_in(steps: range, run: range) -> int:

@@ -24,7 +24,7 @@ from upwell._catalog import Contents, join
 from upwell._files import zarr_target
 from upwell._files.outgoing import Described, plain
 from upwell._serving.callers import shared_handle
-from upwell._serving.views import Query, Reply, Steps, index_of, quickly
+from upwell._serving.views import Query, Reply, Steps, index_of
 from upwell._spec import shape_of
 from upwell.errors import InvalidArgument, LimitExceeded, NotFound, OutOfRange, PermissionDenied
 
@@ -236,7 +236,7 @@ def _chunk(query: Query) -> Any:
 
 def answer(query: Query) -> Reply:
     if is_chunk(query.path):
-        return quickly(query, lambda asked: Reply("application/octet-stream", [_chunk(asked)]))
+        return Reply("application/octet-stream", [_chunk(query)])
     name, _, wanted = query.path.rpartition("/")
     document = _document(query, name, wanted) if name and wanted in _DOCUMENTS else None
     if document is None:
