@@ -68,6 +68,8 @@ The simulator's new fault found one more hole at once. A listing from another cl
 collector names to remove, and a removal then reached that bucket. On S3 an object is now removed only after it is seen beside the pulse.
 Three seeds in 6,000 then had a backup call the archive damaged on the word of such a listing, so every listing now has its probe.
 A review found that the S3 client repeats a request whose answer is lost, which could put one pulse in two buckets. Such a pulse is never logged.
+At first the probe lived inside the S3 client, and the simulator had one atomic call in its place. So it missed that a probe in `cluster/` passed for another
+cluster's marker, which the independent check met on real S3. The probe is now the guard's, and the simulator runs it.
 
 ## What is left
 

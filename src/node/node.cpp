@@ -221,7 +221,7 @@ class Node {
        }}};
   const LogView& log_ = replica_.view();
   LogBookmark bookmark_{log_, world_.runtime, world_.disk};
-  GuardedArchive archive_{log_, world_.archive, exit_, counters_};
+  GuardedArchive archive_{log_, world_.runtime, world_.archive, exit_, counters_};
   AdaptiveTimeout adaptive_{options_.failure_timeout};
   Follower follower_{log_, options_, world_.log, caller_, exit_, replica_, adaptive_};
   Barriers barriers_{log_, options_, counters_, follower_};

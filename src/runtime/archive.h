@@ -18,7 +18,7 @@ struct ObjectEntry {
   std::int64_t size_bytes = 0;
 };
 
-// `ListBeside` briefly stores a probe, whose name has this in it. Anyone may remove one.
+// A node may briefly store a probe, whose name has this in it. Anyone may remove one.
 inline constexpr std::string_view kProbeMark = "probe-";
 
 // Names are made by Upwell, from [a-z0-9./-], and one name is never given two contents. Calls may
@@ -51,11 +51,9 @@ class Archive {
   // Succeeds if the object is missing.
   virtual Task<Status> Remove(std::string name) = 0;
 
-  // For an archive that cannot be pinned, whose every request may reach another place. Lists the
-  // objects whose names begin with `start`, in a place that holds `anchor`, which must be empty.
-  // Only the end of a listing of over a thousand objects is sure to come from there.
-  virtual Task<Result<std::vector<ObjectEntry>>> ListBeside(std::string /*anchor*/,
-                                                            std::string /*start*/) {
+  // Only for an archive that cannot be pinned, whose every request may reach another place. Copies
+  // an empty object within one place. Such an archive's `List` also takes the start of a name.
+  virtual Task<Status> Copy(std::string /*from*/, std::string /*to*/) {
     co_return Status(Code::kIoError, "this archive is to be pinned instead");
   }
 };

@@ -95,7 +95,6 @@ class S3Archive final : public Archive {
     co_return response->body.Slice(skip, std::min(size, received - skip));
   }
 
-  // It also takes the start of a name, and then gives the objects that begin so.
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override {
     std::vector<ObjectEntry> objects;
     for (S3Listing listing(runtime_, *bucket_, {{"delimiter", "/"}, {"prefix", prefix_ + folder}});
@@ -114,21 +113,9 @@ class S3Archive final : public Archive {
     co_return response.code() == Code::kNotFound ? Status() : response.status();
   }
 
-  // Only one request can vouch for one bucket. A copy of the anchor comes to be only where that is,
-  // and a listing then shows it with the objects. Its name sorts among the last, beside the holds.
-  Task<Result<std::vector<ObjectEntry>>> ListBeside(std::string anchor,
-                                                    std::string start) override {
-    const std::string probe = fmt::format("{}{}{:016x}", start, kProbeMark, runtime_.Random());
-    UPWELL_CO_TRY(
-        co_await Send({.method = "PUT", .key = prefix_ + probe, .copy_of = prefix_ + anchor}));
-    auto listed = co_await List(start);
-    std::ignore = co_await Remove(probe);
-    UPWELL_CO_TRY(listed);
-    if (std::erase_if(*listed, [&](const ObjectEntry& entry) { return entry.name == probe; }) ==
-        0) {
-      co_return Error(Code::kNotFound, "s3://{} showed another bucket", bucket_->name());
-    }
-    co_return listed;
+  Task<Status> Copy(std::string from, std::string to) override {
+    co_return (co_await Send({.method = "PUT", .key = prefix_ + to, .copy_of = prefix_ + from}))
+        .status();
   }
 
  private:

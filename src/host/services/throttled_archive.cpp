@@ -82,10 +82,9 @@ class ThrottledArchive final : public Archive {
     co_return co_await archive_->Remove(std::move(name));
   }
 
-  Task<Result<std::vector<ObjectEntry>>> ListBeside(std::string anchor,
-                                                    std::string start) override {
+  Task<Status> Copy(std::string from, std::string to) override {
     co_await Sleep(latency_);
-    co_return co_await archive_->ListBeside(std::move(anchor), std::move(start));
+    co_return co_await archive_->Copy(std::move(from), std::move(to));
   }
 
  private:

@@ -19,9 +19,10 @@ Status Away(const Status& cause) { return {Code::kUnavailable, cause.message()};
 
 }  // namespace
 
-GuardedArchive::GuardedArchive(const LogView& log, Archive& store, ExitSignal& exit,
-                               Counters& counters)
+GuardedArchive::GuardedArchive(const LogView& log, Runtime& runtime, Archive& store,
+                               ExitSignal& exit, Counters& counters)
     : log_(log),
+      runtime_(runtime),
       store_(store),
       exit_(exit),
       failed_removals_(counters["archive_failed_removals"]),
@@ -86,13 +87,30 @@ Task<Result<bool>> GuardedArchive::IsIn(Pinned pinned, std::string name) {
   co_return Away(start.status());
 }
 
+// Only one request can vouch for one place. A copy of the pulse comes to be only where that is, and
+// a listing then shows it with the objects. Of a listing in pages, that vouches for the last, which
+// has the holds.
 Task<Result<std::vector<ObjectEntry>>> GuardedArchive::ListBesidePulse(std::string start) {
   const LogState& state = log_.state();
   const std::uint64_t id = state.found.cluster_id();
-  auto entries = co_await store_.ListBeside(
+  const std::string probe = fmt::format("{}{}{:016x}", start, kProbeMark, runtime_.Random());
+  const Status copied = co_await store_.Copy(
       state.pulse == Version{} ? MarkerName(id) : PulseName(id, {state.pulse, state.found.life()}),
-      std::move(start));
+      probe);
+  if (!copied.ok()) co_return Away(copied);
+  auto entries = co_await store_.List(std::move(start));
+  std::ignore = co_await store_.Remove(probe);
   if (!entries.ok()) co_return Away(entries.status());
+  if (std::ranges::count(*entries, probe, &ObjectEntry::name) == 0)
+    co_return Error(Code::kUnavailable, "the archive was away for a moment");
+  // Others were left by a node that crashed, or else their listing is tried again.
+  const auto is_probe = [](const ObjectEntry& entry) {
+    return entry.name.find(kProbeMark) != std::string::npos;
+  };
+  for (const ObjectEntry& entry : *entries) {
+    if (is_probe(entry) && entry.name != probe) std::ignore = co_await store_.Remove(entry.name);
+  }
+  std::erase_if(*entries, is_probe);
   co_return entries;
 }
 

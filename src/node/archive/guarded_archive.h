@@ -8,6 +8,7 @@
 #include "node/common/exit.h"
 #include "node/replica/log_view.h"
 #include "runtime/archive.h"
+#include "runtime/runtime.h"
 
 namespace upwell {
 
@@ -18,7 +19,8 @@ namespace upwell {
 // cluster, it ends the node.
 class GuardedArchive final : public Archive {
  public:
-  GuardedArchive(const LogView& log, Archive& store, ExitSignal& exit, Counters& counters);
+  GuardedArchive(const LogView& log, Runtime& runtime, Archive& store, ExitSignal& exit,
+                 Counters& counters);
 
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override;
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override;
@@ -75,6 +77,7 @@ class GuardedArchive final : public Archive {
   auto Busy();
 
   const LogView& log_;
+  Runtime& runtime_;
   Archive& store_;
   ExitSignal& exit_;
   std::int64_t& failed_removals_;

@@ -173,7 +173,6 @@ Task<Result<Collection>> ArchiveIndex::CollectGarbage(ShardRoot root, Version sp
     if (hold && !is_spent(*hold)) holds.push_back(*hold);
   }
   std::erase_if(*garbage, [&](const ObjectEntry& entry) {
-    if (entry.name.find(kProbeMark) != std::string::npos) return false;
     // A deposed owner may yet collect by an old root, so a mark stays while it can protect
     // anything.
     if (ParseRebuildMarkName(root.shard, entry.name)) return !root.pointer.empty();

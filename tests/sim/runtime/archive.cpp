@@ -70,18 +70,23 @@ Task<Result<std::vector<ObjectEntry>>> SimArchive::List(std::string folder) {
 
 Task<Status> SimArchive::Remove(std::string name) {
   return Call([this, name]() -> Status {
+    if (name.find(kProbeMark) != name.npos) {
+      shown().erase(name);
+      return {};
+    }
     if (read_only || (undeletable && name.starts_with(*undeletable))) return ReadOnly();
     removals += static_cast<std::int64_t>(shown().erase(name));
     return {};
   });
 }
 
-Task<Result<std::vector<ObjectEntry>>> SimArchive::ListBeside(std::string anchor,
-                                                              std::string start) {
-  return Call([this, anchor, start]() -> Result<std::vector<ObjectEntry>> {
-    const auto& place = shown();
-    if (!place.contains(anchor)) return Error(Code::kNotFound, "the archive has no {}", anchor);
-    return Listing(place, start);
+// It stands for a directory too, which needs no copy. So being full or read-only does not stop it.
+Task<Status> SimArchive::Copy(std::string from, std::string to) {
+  return Call([this, from, to]() -> Status {
+    auto& place = shown();
+    if (!place.contains(from)) return Error(Code::kNotFound, "the archive has no {}", from);
+    place[to] = place[from];
+    return {};
   });
 }
 

@@ -22,7 +22,7 @@ class SimArchive final : public Archive, public Service {
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override;
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override;
   Task<Status> Remove(std::string name) override;
-  Task<Result<std::vector<ObjectEntry>>> ListBeside(std::string anchor, std::string start) override;
+  Task<Status> Copy(std::string from, std::string to) override;
 
   // Starts afresh from a copy, whose names may then get other contents than they had here.
   void RestoreFrom(std::map<std::string, std::string> copy) {

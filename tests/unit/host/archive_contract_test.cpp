@@ -83,17 +83,13 @@ class ArchiveContract : public Contract<Implementation> {
     EXPECT_THAT(this->Do(archive().List("nowhere/")), ElementsAre());
   }
 
-  void ListsBesideAnAnchorUnlessItCanBePinned() {
-    this->Do(archive().Put("anchors/1", {}));
+  void CopiesAndListsByStartUnlessItCanBePinned() {
+    this->Do(archive().PutOnce("anchors/1"));
     if (this->Do(archive().Pin()).place != 0) return;
-    this->Do(archive().Put("beside/ab", {Bytes::Copy("x")}));
-    for (const char* start : {"beside/", "beside/ab"}) {
-      EXPECT_THAT(this->Do(archive().ListBeside("anchors/1", start)),
-                  ElementsAre(FieldsAre("beside/ab", 1)));
-    }
-    EXPECT_THAT(this->Do(archive().ListBeside("anchors/1", "beside/b")), ElementsAre());
-    EXPECT_FALSE(this->Await(archive().ListBeside("anchors/2", "beside/ab")).ok());
-    EXPECT_THAT(this->Do(archive().List("beside/")), ElementsAre(FieldsAre("beside/ab", 1)));
+    this->Do(archive().Put("beside/b", {}));
+    this->Do(archive().Copy("anchors/1", "beside/ab"));
+    EXPECT_FALSE(this->Await(archive().Copy("anchors/2", "beside/ac")).ok());
+    EXPECT_THAT(this->Do(archive().List("beside/a")), ElementsAre(FieldsAre("beside/ab", 0)));
   }
 
   void ListsMoreThanAPage() {
@@ -114,7 +110,7 @@ TYPED_TEST(ArchiveContract, Holds) {
   this->ReadsAnyRange();
   this->StoresALargeObjectAgainAndAgain();
   this->ListsOneFolderAndRemoves();
-  this->ListsBesideAnAnchorUnlessItCanBePinned();
+  this->CopiesAndListsByStartUnlessItCanBePinned();
   this->ListsMoreThanAPage();
 }
 

@@ -55,14 +55,10 @@ TEST_F(ScriptedS3, ADeniedKeyIsMissingOnlyIfAListingLacksIt) {
   }
 }
 
-TEST_F(ScriptedS3, AnObjectInAnotherBucketThanTheProbeCountsForNothing) {
-  scope.Spawn(
-      Serve({{200, "<CopyObjectResult><ETag>e</ETag></CopyObjectResult>", ""},
-             {200, "<ListBucketResult><Contents><Key>a</Key></Contents></ListBucketResult>"},
-             {204, ""}}));
-  EXPECT_THAT(loop->Run(archive->ListBeside("anchor", "a")).status().message(),
-              HasSubstr("another bucket"));
-  EXPECT_THAT(heard[0], HasSubstr("x-amz-copy-source: bucket/anchor\r\n"));
+TEST_F(ScriptedS3, ACopyNamesItsSourceAndHasItsReceiptInTheBody) {
+  scope.Spawn(Serve({{200, "<CopyObjectResult><ETag>e</ETag></CopyObjectResult>", ""}}));
+  Must(loop->Run(archive->Copy("from", "to")));
+  EXPECT_THAT(heard[0], HasSubstr("x-amz-copy-source: bucket/from\r\n"));
 }
 
 TEST_F(ScriptedS3, APutThatMustHappenOnceOwnsUpToARepeat) {
