@@ -308,7 +308,8 @@ class Node {
   LossService losses_{log_, barriers_, pieces_, images_, scrubber_, mender_, doctor_};
   LayoutBuilder layouts_{log_, options_, world_.runtime, counters_, tiers_.memory(), *usage_};
   ManifestKeeper manifests_{log_, options_, archive_, collector_};
-  SourceService sources_{log_, barriers_, world_.sources, source_tier_.reader().manifests()};
+  SourceService sources_{log_,     barriers_, world_.sources, source_tier_.reader().manifests(),
+                         archive_, pulse_};
   StatusService status_{log_,       options_, counters_,       barriers_,         tiers_,
                         pieces_,    dirty_,   images_,         archiver_,         scrubber_,
                         collector_, pulse_,   checkpointer_,   losses_,           archive_,

@@ -26,8 +26,8 @@ std::string PathOf(const Fd& file) { return fmt::format("/proc/self/fd/{}", file
 
 // A file that has been found, but not opened, so it may be of any kind.
 struct Found {
-  Fd file;  // Not valid if it is missing.
-  bool through_link = false;
+  Fd file;                           // Not valid if it is missing.
+  std::int64_t link_changed_ns = 0;  // If its own name is a link.
 };
 
 Status Failure(std::string_view action, const std::string& path) {
@@ -36,24 +36,28 @@ Status Failure(std::string_view action, const std::string& path) {
 }
 
 // The kernel says where the open file lies, so no link that changes meanwhile can mislead it.
-Result<Found> Find(const SourcePlaces& places, const std::string& path) {
-  if (!path.starts_with('/') || path.find('\0') != std::string::npos) return NotInSources(path);
+// `way` leads to it, and `path` is for messages.
+Result<Found> Find(const SourcePlaces& places, const std::string& path, const std::string& way) {
+  if (!way.starts_with('/') || way.find('\0') != std::string::npos) return NotInSources(path);
   Status failure;
   fs::path rest;
-  for (fs::path known = path;; known = known.parent_path()) {
+  for (fs::path known = way;; known = known.parent_path()) {
     Fd file(open(known.c_str(), O_PATH | O_CLOEXEC));
+    const int cause = errno;
+    struct stat link{};
+    const bool is_link = lstat(known.c_str(), &link) == 0 && S_ISLNK(link.st_mode);
     if (file.valid()) {
       std::error_code error;
       const fs::path real = fs::read_symlink(PathOf(file), error);
       if (error || !places.Allow((rest.empty() ? real : real / rest).lexically_normal().native()))
         return NotInSources(path);
       UPWELL_TRY(failure);
-      return rest.empty() ? Found{std::move(file), real != known} : Found();
+      return rest.empty() ? Found{std::move(file), is_link ? Nanoseconds(link.st_ctim) : 0}
+                          : Found();
     }
+    errno = cause;
     if (errno != ENOENT && errno != ENOTDIR && failure.ok()) failure = Failure("look at", path);
-    struct stat link{};
-    const bool leads_nowhere = lstat(known.c_str(), &link) == 0 && S_ISLNK(link.st_mode);
-    if (leads_nowhere || !known.has_relative_path()) return NotInSources(path);
+    if (is_link || !known.has_relative_path()) return NotInSources(path);
     rest = rest.empty() ? known.filename() : known.filename() / rest;
   }
 }
@@ -76,16 +80,15 @@ Result<SourceStat> Inspect(const Found& found, const std::string& path) {
   } else {
     return Error(Code::kPermissionDenied, "{} is neither a file nor a folder", path);
   }
-  if (found.through_link && lstat(path.c_str(), &info) == 0 && S_ISLNK(info.st_mode) &&
-      Nanoseconds(info.st_ctim) > stat.changed_ns) {
-    stat.changed_ns = Nanoseconds(info.st_ctim);
+  if (found.link_changed_ns > stat.changed_ns) {
+    stat.changed_ns = found.link_changed_ns;
     stat.moved = true;
   }
   return stat;
 }
 
 Result<SourceStat> StatPath(const SourcePlaces& places, const std::string& path) {
-  const auto found = Find(places, path);
+  const auto found = Find(places, path, path);
   UPWELL_TRY(found);
   auto stat = Inspect(*found, path);
   timespec now{};
@@ -94,9 +97,8 @@ Result<SourceStat> StatPath(const SourcePlaces& places, const std::string& path)
   return stat;
 }
 
-Result<SourceBytes> ReadPath(const SourcePlaces& places, const std::string& path,
-                             std::int64_t offset, std::int64_t size) {
-  auto found = Find(places, path);
+Result<SourceBytes> ReadFound(Result<Found> found, const std::string& path, std::int64_t offset,
+                              std::int64_t size) {
   UPWELL_TRY(found);
   auto stat = Inspect(*found, path);
   UPWELL_TRY(stat);
@@ -119,10 +121,31 @@ Result<SourceBytes> ReadPath(const SourcePlaces& places, const std::string& path
   return SourceBytes{*stat, *std::move(bytes)};
 }
 
+// Each name is looked up in the open folder above it, so a mount or a rename cannot come between.
+Result<SourceBytes> ReadPathBelow(const SourcePlaces& places, std::string path,
+                                  const fs::path& name, std::int64_t offset, std::int64_t size) {
+  std::vector<std::pair<Found, std::string>> folders;
+  Result<Found> found = Find(places, path, path);
+  for (const fs::path& next : name) {
+    if (!found.ok() || !found->file.valid()) break;
+    const Fd& folder = folders.emplace_back(*std::move(found), path).first.file;
+    path += "/" + next.native();
+    found = Find(places, path, PathOf(folder) + "/" + next.native());
+  }
+  auto read = ReadFound(std::move(found), path, offset, size);
+  UPWELL_TRY(read);
+  for (const auto& [folder, its_path] : folders) {
+    const auto stat = Inspect(folder, its_path);
+    UPWELL_TRY(stat);
+    read->folders.push_back(*stat);
+  }
+  return read;
+}
+
 // An entry that may not be read is listed all the same, so that reading it says why.
 Result<std::vector<SourceEntry>> ListPath(const SourcePlaces& places, const std::string& folder,
                                           std::size_t limit) {
-  const auto found = Find(places, folder);
+  const auto found = Find(places, folder, folder);
   UPWELL_TRY(found);
   std::vector<SourceEntry> entries;
   if (!found->file.valid()) return entries;
@@ -176,8 +199,14 @@ class DirectorySource final : public SourceStore {
 
   Task<Result<SourceBytes>> Read(std::string path, std::int64_t offset,
                                  std::int64_t size) override {
-    return runtime_.OffloadTo(threads_,
-                              [=, this] { return ReadPath(places_, path, offset, size); });
+    return runtime_.OffloadTo(
+        threads_, [=, this] { return ReadFound(Find(places_, path, path), path, offset, size); });
+  }
+
+  Task<Result<SourceBytes>> ReadBelow(std::string folder, std::string name, std::int64_t offset,
+                                      std::int64_t size) override {
+    return runtime_.OffloadTo(
+        threads_, [=, this] { return ReadPathBelow(places_, folder, name, offset, size); });
   }
 
   Task<Result<std::vector<SourceEntry>>> List(std::string folder, std::size_t limit) override {

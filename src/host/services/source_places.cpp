@@ -35,6 +35,11 @@ class Places final : public SourceStore {
     return StoreOf(path).Read(path, offset, size);
   }
 
+  Task<Result<SourceBytes>> ReadBelow(std::string folder, std::string name, std::int64_t offset,
+                                      std::int64_t size) override {
+    return StoreOf(folder).ReadBelow(folder, name, offset, size);
+  }
+
   Task<Result<std::vector<SourceEntry>>> List(std::string folder, std::size_t limit) override {
     return StoreOf(folder).List(folder, limit);
   }

@@ -7,7 +7,7 @@ namespace {
 
 constexpr int kMaxBuildTries = 4;
 constexpr std::size_t kMaxReportedLosses = 16;
-// Other losses are found again by looking, but a damaged block only by reading it.
+// Other losses are found again by looking, but a damaged block or source only by reading it.
 constexpr std::size_t kMaxReportedBlocks = 4096;
 constexpr std::int64_t kFailedRechecksPerPause = 16;
 constexpr int kPeriodsBetweenLossChecks = 5;
@@ -136,7 +136,8 @@ Task<Result<Assembler::Built>> Images::BuildAroundLoss(const Recipe& recipe, Fai
 }
 
 void Images::Report(const Recipe& recipe, Failure failure) {
-  if (losses_.size() < (failure.object.empty() ? kMaxReportedLosses : kMaxReportedBlocks) &&
+  const bool found_by_reading = !failure.object.empty() || failure.in_source;
+  if (losses_.size() < (found_by_reading ? kMaxReportedBlocks : kMaxReportedLosses) &&
       losses_.insert_or_assign(recipe.chunk(), std::move(failure)).second) {
     reports_.Spawn(ReportUntilMended(recipe.layout(), recipe.chunk()));
   }

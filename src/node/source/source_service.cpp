@@ -92,8 +92,12 @@ Answered<ExtendManifestMethod> SourceService::Extend(const pb::ExtendManifestReq
     if (parts[i].has_zarr()) co_return co_await PinZarr(store_, parts[i]);
     co_return Status();
   }));
+  const auto uploads = archive_.BeginUploads(ManifestPrefix(id));
   auto top = co_await manifests_.Extend(id, request.axis(), request.top(), std::move(parts));
   UPWELL_CO_TRY(top);
+  const Result<bool> stored = co_await pulse_.Confirm(*uploads);
+  UPWELL_CO_TRY(stored);
+  if (!*stored) co_return Status(Code::kUnavailable, "a manifest did not reach the archive");
   Answer<pb::ExtendManifestResponse> answer;
   *answer.message.mutable_top() = *std::move(top);
   co_return answer;

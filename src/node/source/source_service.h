@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/semaphore.h"
+#include "node/archive/pulse_keeper.h"
 #include "node/replica/barriers.h"
 #include "node/replica/log_view.h"
 #include "rpc/call.h"
@@ -14,8 +15,14 @@ namespace upwell {
 
 class SourceService {
  public:
-  SourceService(const LogView& log, Barriers& barriers, SourceStore& store, Manifests& manifests)
-      : log_(log), barriers_(barriers), store_(store), manifests_(manifests) {}
+  SourceService(const LogView& log, Barriers& barriers, SourceStore& store, Manifests& manifests,
+                GuardedArchive& archive, PulseKeeper& pulse)
+      : log_(log),
+        barriers_(barriers),
+        store_(store),
+        manifests_(manifests),
+        archive_(archive),
+        pulse_(pulse) {}
 
   Answered<BrowseMethod> Browse(const pb::BrowseRequest& request);
   Answered<ExtendManifestMethod> Extend(const pb::ExtendManifestRequest& request, const Call& call);
@@ -30,6 +37,8 @@ class SourceService {
   Barriers& barriers_;
   SourceStore& store_;
   Manifests& manifests_;
+  GuardedArchive& archive_;
+  PulseKeeper& pulse_;
   Semaphore reading_{kMaxReadingBytes};
 };
 

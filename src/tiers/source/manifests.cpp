@@ -25,7 +25,7 @@ constexpr std::string_view kTwinSuffix = ".copy";
 constexpr std::int64_t kMaxObjectBytes = kMaxPageBytes;
 
 std::array<std::string, 2> CopiesOf(ArrayId array, std::uint64_t object) {
-  const std::string name = fmt::format("{}{:016x}-{:016x}", kManifestFolder, Raw(array), object);
+  const std::string name = fmt::format("{}{:016x}", ManifestPrefix(array), object);
   return {name, TwinOfManifest(name)};
 }
 
@@ -105,6 +105,10 @@ class PageWriter {
 };
 
 }  // namespace
+
+std::string ManifestPrefix(ArrayId array) {
+  return fmt::format("{}{:016x}-", kManifestFolder, Raw(array));
+}
 
 std::optional<ArrayId> ArrayOfManifest(std::string_view object) {
   if (!object.starts_with(kManifestFolder)) return {};

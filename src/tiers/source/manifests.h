@@ -16,6 +16,8 @@
 namespace upwell {
 
 inline constexpr std::string_view kManifestFolder = "manifests/";
+// How the names of all the array's objects begin.
+std::string ManifestPrefix(ArrayId array);
 // Nothing if it is not the name of a manifest's object.
 std::optional<ArrayId> ArrayOfManifest(std::string_view object);
 // The name of the object's other copy.

@@ -40,10 +40,14 @@ Status SourceOversized(const std::string& path, std::uint64_t size_bytes, std::i
                                          size_bytes, most_bytes));
 }
 
-Task<Result<SourceBytes>> SourceFiles::Read(std::string path, std::int64_t offset,
-                                            std::int64_t size) {
+Task<Result<SourceBytes>> SourceFiles::ReadBelow(std::string folder, std::string name,
+                                                 std::int64_t offset, std::int64_t size) {
+  return Count(folder + "/" + name, store_.ReadBelow(folder, name, offset, size));
+}
+
+Task<Result<SourceBytes>> SourceFiles::Count(std::string path, Task<Result<SourceBytes>> reading) {
   const MonotonicTime began = Now();
-  auto read = co_await Await(path, store_.Read(path, offset, size));
+  auto read = co_await Await(path, std::move(reading));
   UPWELL_CO_TRY(read);
   read_bytes_ += std::ssize(read->bytes);
   if (!read->bytes.empty()) on_read_(std::ssize(read->bytes), Now() - began);
@@ -56,7 +60,7 @@ Task<Result<std::vector<SourceStat>>> SourceFiles::Stat(std::vector<std::string>
 
 Task<Result<Bytes>> SourceFiles::ReadPinned(std::string path, std::string pin, std::int64_t offset,
                                             std::int64_t size) {
-  auto read = co_await Read(path, offset, size);
+  auto read = co_await Count(path, store_.Read(path, offset, size));
   UPWELL_CO_TRY(read);
   if (read->stat.missing()) co_return SourceGone(path);
   if (read->stat.entry.pin != pin && !Sabotaged("ignore-source-pin")) co_return SourceChanged(path);

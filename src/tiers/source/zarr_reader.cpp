@@ -243,43 +243,35 @@ Task<Result<SourceBytes>> ZarrReader::ReadKey(const pb::SourcePart& part, const 
   const pb::SourcePart::Zarr& zarr = part.zarr();
   if (zarr.has_listing() && !WasListed(part, place)) co_return SourceBytes();
   const std::string path = PathOf(part, place);
-  auto read = co_await files_.Read(path, offset, size);
+  auto read = co_await files_.ReadBelow(part.path(), Keys(part).NameOf(place), offset, size);
   UPWELL_CO_TRY(read);
   const bool missing = read->stat.missing();
   if (!missing && read->stat.changed_ns >= zarr.pinned_at_ns()) co_return SourceChanged(path);
   if (missing && zarr.has_listing()) co_return SourceGone(path);
-  if (!zarr.has_listing()) UPWELL_CO_TRY(co_await CheckFolders(part, path, missing));
+  if (!zarr.has_listing()) UPWELL_CO_TRY(co_await CheckFolders(part, path, *read));
   co_return read;
 }
 
-// This follows the read, so a folder that is replaced in between fails it too.
 Task<Status> ZarrReader::CheckFolders(const pb::SourcePart& part, const std::string& path,
-                                      bool missing) {
+                                      const SourceBytes& read) {
   const pb::SourcePart::Zarr& zarr = part.zarr();
-  std::vector<std::string> paths;
-  for (std::size_t slash = part.path().size(); slash != std::string::npos;
-       slash = path.find('/', slash + 1)) {
-    paths.push_back(path.substr(0, slash));
-  }
-  auto folders = co_await files_.Stat(std::move(paths));
-  UPWELL_CO_TRY(folders);
-  if (folders->front().missing()) co_return SourceGone(part.path());
-  // Some file systems number a folder anew on each machine.
-  if (folders->front().entry.pin != zarr.folder_pin()) {
-    const auto metadata = co_await files_.Stat(std::vector(1, MetadataOf(part)));
+  if (read.folders.empty()) co_return SourceGone(part.path());
+  // Some file systems number a folder anew on each machine. Its metadata then has to vouch for it.
+  if (const std::string& pin = read.folders.front().entry.pin; pin != zarr.folder_pin()) {
+    const auto metadata = co_await files_.ReadBelow(part.path(), zarr.metadata(), 0, 0);
     UPWELL_CO_TRY(metadata);
-    if (metadata->front().missing()) co_return SourceGone(MetadataOf(part));
-    if (metadata->front().entry.pin != part.pin()) co_return SourceChanged(part.path());
+    if (metadata->stat.missing()) co_return SourceGone(MetadataOf(part));
+    if (metadata->stat.entry.pin != part.pin() || metadata->folders.front().entry.pin != pin)
+      co_return SourceChanged(part.path());
   }
   const auto changed = [&](const SourceStat& folder) {
     return folder.changed_ns >= zarr.pinned_at_ns();
   };
-  const auto gap = std::ranges::find_if(*folders, &SourceStat::missing);
-  if (gap != folders->end() && !missing) co_return SourceChanged(gap->entry.name);
-  for (auto folder = folders->begin() + 1; folder < gap; ++folder) {
-    if (changed(*folder) && folder->moved) co_return SourceChanged(folder->entry.name);
+  for (const SourceStat& folder : std::span(read.folders).subspan(1)) {
+    if (changed(folder) && folder.moved) co_return SourceChanged(folder.entry.name);
   }
-  if (!missing || !changed(*std::prev(gap)) || Sabotaged("fill-deleted-chunk")) co_return Status();
+  if (!read.stat.missing() || !changed(read.folders.back()) || Sabotaged("fill-deleted-chunk"))
+    co_return Status();
   co_return Error(Code::kDataLoss,
                   "the attached file {} is missing, and may have been deleted, since its folder "
                   "has changed; attach the store again",

@@ -50,7 +50,8 @@ class ZarrReader {
   // Gives a missing file only if it was missing at the pin.
   Task<Result<SourceBytes>> ReadKey(const pb::SourcePart& part, const Coords& place,
                                     std::int64_t offset, std::int64_t size);
-  Task<Status> CheckFolders(const pb::SourcePart& part, const std::string& path, bool missing);
+  Task<Status> CheckFolders(const pb::SourcePart& part, const std::string& path,
+                            const SourceBytes& read);
 
   SourceFiles& files_;
   LoadCache<ShardIndex> indexes_;

@@ -72,14 +72,28 @@ Task<Result<std::vector<SourceStat>>> SimSources::Stat(std::vector<std::string> 
   });
 }
 
+SourceBytes SimSources::Slice(const std::string& path, std::int64_t offset, std::int64_t size) {
+  const File file = Find(path);
+  const std::int64_t end = std::ssize(file.bytes);
+  const auto start = std::clamp<std::int64_t>(offset < 0 ? end - size : offset, 0, end);
+  ++reads;
+  return {file.stat, Bytes::Copy(std::string_view(file.bytes).substr(start, size))};
+}
+
 Task<Result<SourceBytes>> SimSources::Read(std::string path, std::int64_t offset,
                                            std::int64_t size) {
-  return Call([this, path, offset, size]() -> Result<SourceBytes> {
-    const File file = Find(path);
-    const std::int64_t end = std::ssize(file.bytes);
-    const auto start = std::clamp<std::int64_t>(offset < 0 ? end - size : offset, 0, end);
-    ++reads;
-    return SourceBytes{file.stat, Bytes::Copy(std::string_view(file.bytes).substr(start, size))};
+  return Call([=, this]() -> Result<SourceBytes> { return Slice(path, offset, size); });
+}
+
+Task<Result<SourceBytes>> SimSources::ReadBelow(std::string folder, std::string name,
+                                                std::int64_t offset, std::int64_t size) {
+  return Call([=, this, path = folder + "/" + name]() -> Result<SourceBytes> {
+    SourceBytes read = Slice(path, offset, size);
+    for (std::size_t end = folder.size(); end != std::string::npos; end = path.find('/', end + 1)) {
+      const SourceStat stat = Find(path.substr(0, end)).stat;
+      if (!stat.missing()) read.folders.push_back(stat);
+    }
+    return read;
   });
 }
 

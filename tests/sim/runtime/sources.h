@@ -26,6 +26,8 @@ class SimSources final : public SourceStore, public Service {
 
   Task<Result<std::vector<SourceStat>>> Stat(std::vector<std::string> paths) override;
   Task<Result<SourceBytes>> Read(std::string path, std::int64_t offset, std::int64_t size) override;
+  Task<Result<SourceBytes>> ReadBelow(std::string folder, std::string name, std::int64_t offset,
+                                      std::int64_t size) override;
   Task<Result<std::vector<SourceEntry>>> List(std::string folder, std::size_t limit) override;
   bool IsBucket(const std::string& path) const override { return path.starts_with("s3://"); }
   Task<Status> Walk(std::string folder, std::vector<std::string> samples, VisitFile visit) override;
@@ -44,6 +46,7 @@ class SimSources final : public SourceStore, public Service {
   std::int64_t Stamp(const std::string& path) const;
   void TouchFolderOf(const std::string& path);
   File Find(const std::string& path) const;
+  SourceBytes Slice(const std::string& path, std::int64_t offset, std::int64_t size);
 
   std::map<std::string, File> files_;  // With the folders.
   std::map<std::string, File> originals_;
