@@ -119,4 +119,20 @@ Task<Result<edit::Attach>> PrepareSource(Client& client, ArrayId array, int axis
   co_return edit::Attach{attach.start(), source.stop(), attach.SerializeAsString()};
 }
 
+Task<Result<edit::Attach>> PrepareRefresh(Client& client, ArrayId array) {
+  const auto known = co_await RefreshArray(client, array);
+  UPWELL_CO_TRY(known);
+  const auto facts = (*known)->facts();
+  const pb::Source* source = facts->entry.source.get();
+  if (source == nullptr || source->path().empty()) co_return NothingAttached(facts->entry);
+  pb::BrowseRequest request;
+  request.add_stat(source->path());
+  const auto response = co_await Browse(client, request);
+  UPWELL_CO_TRY(response);
+  pb::Attach attach;
+  attach.set_array(Raw(array));
+  attach.set_vouched_at_ns(response->seen_ns());
+  co_return edit::Attach{source->stop(), source->stop(), attach.SerializeAsString()};
+}
+
 }  // namespace upwell

@@ -19,5 +19,6 @@ Task<Result<std::string>> ReadSource(Client& client, std::string path, std::int6
                                      std::int64_t size_bytes, std::string pin);
 Task<Result<edit::Attach>> PrepareSource(Client& client, ArrayId array, int axis,
                                          std::span<const SourcePart> parts);
+Task<Result<edit::Attach>> PrepareRefresh(Client& client, ArrayId array);
 
 }  // namespace upwell

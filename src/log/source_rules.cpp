@@ -10,10 +10,22 @@ namespace {
 // The manifest's top page is most of it, and grows only with the logarithm of the files' number.
 constexpr std::int64_t kMaxSourceBytes = 64 * kKiB;
 
+Status Vouch(ArrayEntry& array, std::int64_t at_ns) {
+  if (!array.source) return NothingAttached(array);
+  auto next = std::make_shared<pb::Source>(*array.source);
+  next->set_vouched_at_ns(at_ns);
+  array.source = std::move(next);
+  return {};
+}
+
 }  // namespace
 
 std::uint64_t DigestOf(const pb::Source* source) {
   return source == nullptr ? 0 : Checksum(source->SerializeAsString());
+}
+
+Status NothingAttached(const ArrayEntry& array) {
+  return Error(Code::kInvalidArgument, "no files are attached to array '{}'", array.spec.name);
 }
 
 std::int64_t NextAttachedIndex(const ArrayEntry& array, int axis) {
@@ -24,6 +36,7 @@ std::int64_t NextAttachedIndex(const ArrayEntry& array, int axis) {
 }
 
 Status Attach(ArrayEntry& array, const pb::Attach& edit) {
+  if (edit.vouched_at_ns() != 0) return Vouch(array, edit.vouched_at_ns());
   const pb::Source& source = edit.source();
   const int axis = source.axis();
   if (axis < 0 || axis >= array.layout->rank || source.stop() < edit.start() ||

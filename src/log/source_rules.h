@@ -18,6 +18,7 @@ std::uint64_t DigestOf(const pb::Source* source);
 std::int64_t NextAttachedIndex(const ArrayEntry& array, int axis);
 
 Status Attach(ArrayEntry& array, const pb::Attach& edit);
+Status NothingAttached(const ArrayEntry& array);
 
 // After a change's last edit: the array must have grown to hold what was attached.
 Status CheckHoldsSource(const ArrayEntry& array);

@@ -17,11 +17,11 @@ namespace upwell {
 struct SourceStat {
   bool missing() const { return entry.kind == SourceEntry::Kind::kMissing; }
 
-  SourceEntry entry;            // A folder's pin is its identity, whatever it holds.
-  std::int64_t changed_ns = 0;  // When it was last written or moved. Nobody can set this back.
-  // A folder's last change was more than gaining or losing entries, so it may have been moved here.
-  bool moved = false;
-  std::int64_t seen_ns = 0;  // When this was looked at. Only `Stat` sets it.
+  // A folder's pin is its identity, whatever it holds. A file's may end in "@" and `changed_ns`.
+  SourceEntry entry;
+  std::int64_t changed_ns = 0;   // When it was last written or moved. Nobody can set this back.
+  std::int64_t modified_ns = 0;  // When its contents last changed, unless somebody has set it.
+  std::int64_t seen_ns = 0;      // When this was looked at. Only `Stat` sets it.
 };
 
 struct SourceBytes {

@@ -140,6 +140,14 @@ TEST_F(Attached, AChangedFileFailsOnlyItsOwnChunks) {
   EXPECT_EQ(Read(0, 6), "ABCDef");
 }
 
+TEST_F(Attached, ARefreshAcceptsANewModeAndKeepsTheWritesOnTop) {
+  sources.ChangeMode("/data/abc");
+  ASSERT_TRUE(Change({.writes = {Letters(1, "X")}}).ok());
+  EXPECT_THAT(Read(0, 4), HasSubstr("--refresh"));
+  ASSERT_TRUE(Change({.edits = {*world.Run(PrepareRefresh(client, reader->array_id()))}}).ok());
+  EXPECT_EQ(Read(0, 6), "aXcdef");
+}
+
 TEST_F(Attached, ABackupHoldsTheManifestsAndSaysWhatItLacks) {
   world.Run(scenario.testbed.Flush());
   const std::vector<std::string> names = Manifests(archive);

@@ -68,22 +68,18 @@ Result<SourceStat> Inspect(const Found& found, const std::string& path) {
   struct stat info{};
   if (fstat(found.file.get(), &info) != 0) return Failure("look at", path);
   stat.changed_ns = Nanoseconds(info.st_ctim);
+  stat.modified_ns = Nanoseconds(info.st_mtim);
   if (S_ISDIR(info.st_mode)) {
     stat.entry.kind = SourceEntry::Kind::kFolder;
     stat.entry.pin = fmt::to_string(info.st_ino);
-    stat.moved = stat.changed_ns != Nanoseconds(info.st_mtim);
   } else if (S_ISREG(info.st_mode)) {
     stat.entry.kind = SourceEntry::Kind::kFile;
     stat.entry.size_bytes = info.st_size;
-    stat.entry.pin =
-        fmt::format("{}-{}-{}", info.st_size, Nanoseconds(info.st_mtim), stat.changed_ns);
+    stat.entry.pin = fmt::format("{}-{}@{}", info.st_size, stat.modified_ns, stat.changed_ns);
   } else {
     return Error(Code::kPermissionDenied, "{} is neither a file nor a folder", path);
   }
-  if (found.link_changed_ns > stat.changed_ns) {
-    stat.changed_ns = found.link_changed_ns;
-    stat.moved = true;
-  }
+  stat.changed_ns = std::max(stat.changed_ns, found.link_changed_ns);
   return stat;
 }
 

@@ -28,6 +28,7 @@ SourceStat StatOfFile(std::string name, std::int64_t size_bytes, std::string eta
   std::erase(etag, '"');
   return {{std::move(name), SourceEntry::Kind::kFile, size_bytes,
            fmt::format("{}-{}", size_bytes, etag)},
+          changed_ns,
           changed_ns};
 }
 

@@ -76,9 +76,10 @@ Result<Recipe> Recipe::Choose(const LogView& log, const DirtyChunks& dirty,
   if (!has_moment && !Sabotaged("skip-recheck"))
     return Error(Code::kVersionGone, "chunk {} has been dropped or released since",
                  ToString(chunk));
-  if (!pieces.empty()) {
-    recipe.attached_ = {recipe.layout_, pieces.front().array().source};
-  } else if (const auto array = present ? present : catalog.FindReadable(chunk)) {
+  // A source only grows. Write-back may need one whose array has gone.
+  if (present || !pieces.empty()) {
+    recipe.attached_ = {recipe.layout_, present ? present->source : pieces.front().array().source};
+  } else if (const auto array = catalog.FindReadable(chunk)) {
     recipe.attached_ = {recipe.layout_, array->source};
   }
   recipe.base_ = log.RootOf(shard);

@@ -46,6 +46,7 @@ Task<Status> SourceService::Stat(std::vector<std::string> paths, pb::BrowseRespo
   const SourceStat* newest = nullptr;
   for (const SourceStat& stat : *stats) {
     Add(stat.entry, out);
+    out.set_seen_ns(stat.seen_ns);
     if (stat.entry.kind == SourceEntry::Kind::kFile && !store_.IsBucket(stat.entry.name) &&
         (newest == nullptr || stat.changed_ns > newest->changed_ns)) {
       newest = &stat;

@@ -8,24 +8,20 @@ namespace {
 
 constexpr Duration kSourceTimeout = 60s;
 
-template <typename T>
-Task<Result<T>> Await(const std::string& path, Task<Result<T>> call) {
-  auto result = co_await Within(Now() + kSourceTimeout, std::move(call));
-  if (!result) co_return Error(Code::kUnavailable, "the attached file {} does not answer", path);
-  if (result->code() == Code::kPermissionDenied)
-    co_return Status(Code::kDataLoss, result->status().message());
-  co_return *std::move(result);
-}
-
 }  // namespace
 
 Status SourceChanged(const std::string& path) {
-  return Error(Code::kDataLoss, "{} has changed since it was attached; attach it again", path);
+  return Error(Code::kDataLoss,
+               "{} has changed since it was attached; attach it again or, if it was only moved, "
+               "copied back or "
+               "given another owner or mode, run `upwell attach --refresh`",
+               path);
 }
 
 Status SourceGone(const std::string& path) {
   return Error(Code::kDataLoss,
-               "the attached file {} has gone; mount it or put it back, or attach the rest again",
+               "the attached file {} has gone; mount it, or put it back and run `upwell attach "
+               "--refresh`",
                path);
 }
 
@@ -40,6 +36,18 @@ Status SourceOversized(const std::string& path, std::uint64_t size_bytes, std::i
                                          size_bytes, most_bytes));
 }
 
+bool PinnedPart::Pins(const SourceStat& file) const {
+  const auto kept = [&](std::string_view pin) {
+    return file.changed_ns < vouched_at_ns ? pin.substr(0, pin.find('@')) : pin;
+  };
+  return kept(file.entry.pin) == kept(part->pin());
+}
+
+std::int64_t PinnedPart::ChangedNs(const SourceStat& stat) const {
+  return stat.changed_ns < vouched_at_ns ? std::min(stat.modified_ns, stat.changed_ns)
+                                         : stat.changed_ns;
+}
+
 Task<Result<SourceBytes>> SourceFiles::ReadBelow(std::string folder, std::string name,
                                                  std::int64_t offset, std::int64_t size) {
   return Count(folder + "/" + name, store_.ReadBelow(folder, name, offset, size));
@@ -47,23 +55,24 @@ Task<Result<SourceBytes>> SourceFiles::ReadBelow(std::string folder, std::string
 
 Task<Result<SourceBytes>> SourceFiles::Count(std::string path, Task<Result<SourceBytes>> reading) {
   const MonotonicTime began = Now();
-  auto read = co_await Await(path, std::move(reading));
+  auto answer = co_await Within(began + kSourceTimeout, std::move(reading));
+  if (!answer) co_return Error(Code::kUnavailable, "the attached file {} does not answer", path);
+  Result<SourceBytes> read = *std::move(answer);
+  if (read.code() == Code::kPermissionDenied)
+    co_return Status(Code::kDataLoss, read.status().message());
   UPWELL_CO_TRY(read);
   read_bytes_ += std::ssize(read->bytes);
   if (!read->bytes.empty()) on_read_(std::ssize(read->bytes), Now() - began);
   co_return read;
 }
 
-Task<Result<std::vector<SourceStat>>> SourceFiles::Stat(std::vector<std::string> paths) {
-  co_return co_await Await(paths.front(), store_.Stat(paths));
-}
-
-Task<Result<Bytes>> SourceFiles::ReadPinned(std::string path, std::string pin, std::int64_t offset,
+Task<Result<Bytes>> SourceFiles::ReadPinned(PinnedPart part, std::int64_t offset,
                                             std::int64_t size) {
+  const std::string& path = part->path();
   auto read = co_await Count(path, store_.Read(path, offset, size));
   UPWELL_CO_TRY(read);
   if (read->stat.missing()) co_return SourceGone(path);
-  if (read->stat.entry.pin != pin && !Sabotaged("ignore-source-pin")) co_return SourceChanged(path);
+  if (!part.Pins(read->stat) && !Sabotaged("ignore-source-pin")) co_return SourceChanged(path);
   if (std::ssize(read->bytes) != size) co_return SourceDamaged(path, "the file ends within it");
   co_return std::move(read->bytes);
 }

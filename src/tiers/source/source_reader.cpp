@@ -126,7 +126,8 @@ std::vector<SourceReader::Cut> SourceReader::CutsOf(const AttachedArray& array,
   const int axis = array.source->axis();
   std::vector<Cut> cuts;
   Box rest = array.layout->BoxOf(chunk);
-  for (const Manifests::Part& part : parts) {
+  for (const Manifests::Part& found : parts) {
+    const PinnedPart part{found, array.source->vouched_at_ns()};
     Box box = rest;
     box[axis] = {std::max({rest[axis].start, part->first(), part->start()}) - part->start(),
                  rest[axis].stop - part->start()};
@@ -200,8 +201,7 @@ Task<Result<Bytes>> SourceReader::ReadPlain(const AttachedArray& array, const Cu
   std::int64_t offset = part.plain().offset();
   for (int dim = 0; dim < cut.box.rank(); ++dim)
     offset += cut.box[dim].start * part.plain().stride_bytes(dim);
-  const auto bytes =
-      co_await files_.ReadPinned(part.path(), part.pin(), offset, SpanBytes(part, cut.box));
+  const auto bytes = co_await files_.ReadPinned(cut.part, offset, SpanBytes(part, cut.box));
   UPWELL_CO_TRY(bytes);
   co_return co_await Compute(
       runtime_, cut.box.cell_count() * array.layout->cell_bytes(), [array, cut, bytes = *bytes] {
@@ -254,8 +254,7 @@ Task<Result<ZarrReader::Chunk>> SourceReader::Fetch(const Cut& cut, std::int64_t
   if (listed.sizes(row) > most_bytes)
     co_return SourceOversized(part.path(), listed.sizes(row), most_bytes);
   if (!listed.skipped_codecs().empty()) skipped_codecs = listed.skipped_codecs(row);
-  auto bytes =
-      co_await files_.ReadPinned(part.path(), part.pin(), listed.offsets(row), listed.sizes(row));
+  auto bytes = co_await files_.ReadPinned(cut.part, listed.offsets(row), listed.sizes(row));
   UPWELL_CO_TRY(bytes);
   co_return ZarrReader::Chunk{part.path(), *std::move(bytes)};
 }

@@ -32,7 +32,7 @@ class SourceReader {
  private:
   // The cells of one part that one read gives.
   struct Cut {
-    Manifests::Part part;
+    PinnedPart part;
     Box box;         // In the part's own indices.
     Coords place{};  // Of its chunk, unless the cells are plain.
   };

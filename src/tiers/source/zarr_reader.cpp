@@ -179,12 +179,12 @@ Task<Status> PinZarr(SourceStore& store, pb::SourcePart& part) {
   co_return Status();
 }
 
-Task<Result<ZarrReader::Chunk>> ZarrReader::Fetch(Part part, Coords place,
+Task<Result<ZarrReader::Chunk>> ZarrReader::Fetch(PinnedPart part, Coords place,
                                                   std::int64_t most_bytes) {
   const pb::SourcePart::Zarr& zarr = part->zarr();
   if (zarr.shards().empty()) {
     Chunk chunk{PathOf(*part, place)};
-    const auto read = co_await ReadKey(*part, place, 0, most_bytes);
+    const auto read = co_await ReadKey(part, place, 0, most_bytes);
     UPWELL_CO_TRY(read);
     if (read->stat.entry.size_bytes > most_bytes)
       co_return SourceOversized(chunk.path, read->stat.entry.size_bytes, most_bytes);
@@ -213,7 +213,7 @@ Task<Result<ZarrReader::Chunk>> ZarrReader::Fetch(Part part, Coords place,
     co_return SourceOversized(chunk.path, row.size_bytes, most_bytes);
   const Status outside = SourceDamaged(chunk.path, "its shard's index points past the shard's end");
   if (row.offset > INT64_MAX / 2) co_return outside;
-  const auto read = co_await ReadKey(*part, shard, static_cast<std::int64_t>(row.offset),
+  const auto read = co_await ReadKey(part, shard, static_cast<std::int64_t>(row.offset),
                                      static_cast<std::int64_t>(row.size_bytes));
   UPWELL_CO_TRY(read);
   if (read->bytes.size() != row.size_bytes) co_return outside;
@@ -221,14 +221,14 @@ Task<Result<ZarrReader::Chunk>> ZarrReader::Fetch(Part part, Coords place,
   co_return chunk;
 }
 
-Task<Result<std::shared_ptr<const ZarrReader::ShardIndex>>> ZarrReader::LoadIndex(Part part,
+Task<Result<std::shared_ptr<const ZarrReader::ShardIndex>>> ZarrReader::LoadIndex(PinnedPart part,
                                                                                   Coords shard) {
   const pb::SourcePart::Zarr& zarr = part->zarr();
   const Coords inner = GridOf(zarr.shards(), part->encoding().chunks());
   std::int64_t size_bytes = sizeof(IndexRow);
   for (const int dim : zarr.key_dims()) size_bytes *= inner[dim];
   if (zarr.index_has_crc32c()) size_bytes += kIndexChecksumBytes;
-  const auto read = co_await ReadKey(*part, shard, zarr.index_at_start() ? 0 : -1, size_bytes);
+  const auto read = co_await ReadKey(part, shard, zarr.index_at_start() ? 0 : -1, size_bytes);
   UPWELL_CO_TRY(read);
   if (read->stat.missing()) co_return std::make_shared<const ShardIndex>();
   const auto rows = zarr.index_has_crc32c() ? UndoCrc32c(read->bytes) : read->bytes;
@@ -238,37 +238,39 @@ Task<Result<std::shared_ptr<const ZarrReader::ShardIndex>>> ZarrReader::LoadInde
   co_return std::make_shared<const ShardIndex>(ShardIndex{Bytes::Copy(rows->span()), size_bytes});
 }
 
-Task<Result<SourceBytes>> ZarrReader::ReadKey(const pb::SourcePart& part, const Coords& place,
+Task<Result<SourceBytes>> ZarrReader::ReadKey(const PinnedPart& part, const Coords& place,
                                               std::int64_t offset, std::int64_t size) {
-  const pb::SourcePart::Zarr& zarr = part.zarr();
-  if (zarr.has_listing() && !WasListed(part, place)) co_return SourceBytes();
-  const std::string path = PathOf(part, place);
-  auto read = co_await files_.ReadBelow(part.path(), Keys(part).NameOf(place), offset, size);
+  const pb::SourcePart::Zarr& zarr = part->zarr();
+  if (zarr.has_listing() && !WasListed(*part, place)) co_return SourceBytes();
+  const std::string path = PathOf(*part, place);
+  auto read = co_await files_.ReadBelow(part->path(), Keys(*part).NameOf(place), offset, size);
   UPWELL_CO_TRY(read);
   const bool missing = read->stat.missing();
-  if (!missing && read->stat.changed_ns >= zarr.pinned_at_ns()) co_return SourceChanged(path);
+  if (!missing && part.ChangedNs(read->stat) >= zarr.pinned_at_ns()) co_return SourceChanged(path);
   if (missing && zarr.has_listing()) co_return SourceGone(path);
   if (!zarr.has_listing()) UPWELL_CO_TRY(co_await CheckFolders(part, path, *read));
   co_return read;
 }
 
-Task<Status> ZarrReader::CheckFolders(const pb::SourcePart& part, const std::string& path,
+Task<Status> ZarrReader::CheckFolders(const PinnedPart& part, const std::string& path,
                                       const SourceBytes& read) {
-  const pb::SourcePart::Zarr& zarr = part.zarr();
-  if (read.folders.empty()) co_return SourceGone(part.path());
+  const pb::SourcePart::Zarr& zarr = part->zarr();
+  if (read.folders.empty()) co_return SourceGone(part->path());
   // Some file systems number a folder anew on each machine. Its metadata then has to vouch for it.
   if (const std::string& pin = read.folders.front().entry.pin; pin != zarr.folder_pin()) {
-    const auto metadata = co_await files_.ReadBelow(part.path(), zarr.metadata(), 0, 0);
+    const auto metadata = co_await files_.ReadBelow(part->path(), zarr.metadata(), 0, 0);
     UPWELL_CO_TRY(metadata);
-    if (metadata->stat.missing()) co_return SourceGone(MetadataOf(part));
-    if (metadata->stat.entry.pin != part.pin() || metadata->folders.front().entry.pin != pin)
-      co_return SourceChanged(part.path());
+    if (metadata->stat.missing()) co_return SourceGone(MetadataOf(*part));
+    if (!part.Pins(metadata->stat) || metadata->folders.front().entry.pin != pin)
+      co_return SourceChanged(part->path());
   }
   const auto changed = [&](const SourceStat& folder) {
-    return folder.changed_ns >= zarr.pinned_at_ns();
+    return part.ChangedNs(folder) >= zarr.pinned_at_ns();
   };
   for (const SourceStat& folder : std::span(read.folders).subspan(1)) {
-    if (changed(folder) && folder.moved) co_return SourceChanged(folder.entry.name);
+    // Gaining or losing an entry sets both times, and a move only one.
+    if (changed(folder) && part.ChangedNs(folder) != folder.modified_ns)
+      co_return SourceChanged(folder.entry.name);
   }
   if (!read.stat.missing() || !changed(read.folders.back()) || Sabotaged("fill-deleted-chunk"))
     co_return Status();

@@ -26,8 +26,6 @@ Task<Result<std::int64_t>> OutwaitStamp(SourceStore& store, SourceStat seen,
 
 class ZarrReader {
  public:
-  using Part = std::shared_ptr<const pb::SourcePart>;
-
   struct Chunk {
     std::string path;
     std::optional<Bytes> bytes;  // Nothing if it is absent.
@@ -36,7 +34,7 @@ class ZarrReader {
   ZarrReader(SourceFiles& files, std::int64_t cache_bytes) : files_(files), indexes_(cache_bytes) {}
 
   // `place` is on the grid of the part's chunks. Fails if the chunk takes over `most_bytes`.
-  Task<Result<Chunk>> Fetch(Part part, Coords place, std::int64_t most_bytes);
+  Task<Result<Chunk>> Fetch(PinnedPart part, Coords place, std::int64_t most_bytes);
 
   void DropIndexes() { indexes_.Clear(); }
 
@@ -46,11 +44,11 @@ class ZarrReader {
     std::int64_t charge_bytes = 0;
   };
 
-  Task<Result<std::shared_ptr<const ShardIndex>>> LoadIndex(Part part, Coords shard);
+  Task<Result<std::shared_ptr<const ShardIndex>>> LoadIndex(PinnedPart part, Coords shard);
   // Gives a missing file only if it was missing at the pin.
-  Task<Result<SourceBytes>> ReadKey(const pb::SourcePart& part, const Coords& place,
+  Task<Result<SourceBytes>> ReadKey(const PinnedPart& part, const Coords& place,
                                     std::int64_t offset, std::int64_t size);
-  Task<Status> CheckFolders(const pb::SourcePart& part, const std::string& path,
+  Task<Status> CheckFolders(const PinnedPart& part, const std::string& path,
                             const SourceBytes& read);
 
   SourceFiles& files_;

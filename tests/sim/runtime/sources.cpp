@@ -17,7 +17,7 @@ void SimSources::TouchFolderOf(const std::string& path) {
     is_new = !files_.contains(folder);
     SourceStat& stat = files_[folder].stat;
     if (is_new) stat.entry = {folder, SourceEntry::Kind::kFolder, 0, fmt::to_string(++pins_made_)};
-    stat.changed_ns = Stamp(folder);
+    stat.changed_ns = stat.modified_ns = Stamp(folder);
   }
 }
 
@@ -25,8 +25,14 @@ std::string SimSources::Put(const std::string& path, std::string bytes) {
   if (!files_.contains(path)) TouchFolderOf(path);
   const SourceEntry entry{path, SourceEntry::Kind::kFile, std::ssize(bytes),
                           fmt::to_string(++pins_made_)};
-  files_[path] = {{entry, Stamp(path)}, std::move(bytes)};
+  files_[path] = {{entry, Stamp(path), Stamp(path)}, std::move(bytes)};
   return entry.pin;
+}
+
+void SimSources::ChangeMode(const std::string& path) {
+  SourceStat& stat = files_.at(path).stat;
+  stat.changed_ns = Stamp(path);
+  stat.entry.pin += fmt::format("@{}", stat.changed_ns);
 }
 
 void SimSources::Remove(const std::string& path) {

@@ -16,8 +16,9 @@ class SimSources final : public SourceStore, public Service {
  public:
   explicit SimSources(World& world) : Service(world, "sources") {}
 
-  // These two are what the files' owner does. The first gives the file's pin.
+  // These three are what the files' owner does. The first gives the file's pin.
   std::string Put(const std::string& path, std::string bytes);
+  void ChangeMode(const std::string& path);
   void Remove(const std::string& path);
 
   // Until `Restore`, the paths show a copy in which some files are gone or have other bytes.

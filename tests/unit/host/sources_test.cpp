@@ -46,7 +46,7 @@ class Sources : public Contract<Real> {
   std::string Fetch(std::int64_t row, std::int64_t column) {
     Counters counters;
     SourceFiles files(*store, counters, [](std::int64_t, Duration) {});
-    const auto chunk = Await(ZarrReader(files, 0).Fetch(part, {row, column}, 10));
+    const auto chunk = Await(ZarrReader(files, 0).Fetch({part, vouched_at_ns}, {row, column}, 10));
     if (chunk.ok()) return chunk->bytes ? std::string(chunk->bytes->text()) : "fill";
     EXPECT_EQ(chunk.code(), Code::kDataLoss);
     return chunk.status().message();
@@ -56,6 +56,7 @@ class Sources : public Contract<Real> {
   std::unique_ptr<SourceStore> store =
       Must(OpenSources(*on.loop, {place, on.scratch / "second"}, {place / "keys"}));
   std::shared_ptr<pb::SourcePart> part = std::make_shared<pb::SourcePart>();
+  std::int64_t vouched_at_ns = 0;
 };
 
 TEST_F(Sources, OnlyListedPlacesCanBeRead) {
@@ -131,6 +132,24 @@ TEST_F(PinnedZarr, NoticesAnOlderStoreInItsPlace) {
   fs::remove(zarr);
   fs::rename(place / "away", zarr);
   EXPECT_EQ(Fetch(0, 0), "old");
+}
+
+TEST_F(PinnedZarr, AcceptsACopyOnceItIsVouchedForButNoRewrite) {
+  fs::rename(zarr, place / "away");
+  fs::copy(place / "away", zarr, fs::copy_options::recursive);
+  for (const auto& file : fs::recursive_directory_iterator(place / "away")) {
+    fs::last_write_time(zarr / file.path().lexically_relative(place / "away"),
+                        file.last_write_time());
+  }
+  WriteFile(zarr / "c/1/0", "new");
+  EXPECT_THAT(Fetch(0, 0), HasSubstr("has changed"));
+  const SourceStat last = Do(store->Stat({zarr / "c/1/0"})).front();
+  vouched_at_ns = Do(OutwaitStamp(*store, last, last.changed_ns));
+  EXPECT_EQ(Fetch(0, 0), "old");
+  EXPECT_EQ(Fetch(0, 1), "fill");
+  EXPECT_THAT(Fetch(1, 0), HasSubstr("has changed"));
+  fs::permissions(zarr / "c/0/0", fs::perms::owner_read);
+  EXPECT_THAT(Fetch(0, 0), HasSubstr("has changed"));
 }
 
 TEST_F(PinnedZarr, NeverTakesADeletedChunkForFill) {
