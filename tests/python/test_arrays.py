@@ -27,6 +27,26 @@ def test_every_type_keeps_its_values(store, name, dtype):
     assert type(array[1, 2]) is type(values[1, 2])
 
 
+@pytest.mark.parametrize(
+    "key",
+    [
+        np.s_[:, :, :, 100:612],
+        np.s_[:, :, 3:, 1:],
+        np.s_[:, ::2],
+        np.s_[:, :, ::2],
+        np.s_[:, :, 20:100],
+        np.s_[:, :, :, ::2],
+    ],
+    ids=str,
+)
+def test_most_of_a_large_chunk_is_read_as_numpy_would(store, name, key):
+    values = np.arange(3 * 4 * 128 * 1024, dtype="uint32").reshape(3, 4, 128, 1024)
+    values[1] = 0
+    array = store.create_array(name, values.shape, "uint32", chunks=(1, -1, -1, -1), fill_value=0)
+    array[::2] = values[::2]
+    assert_array_equal(array[key], values[key])
+
+
 def test_only_name_shape_and_type_are_needed(store, name):
     array = store.create_array(name, (100, 3000, 4000), "float32")
     assert 1 << 20 <= np.prod(array.chunks) * 4 <= 4 << 20

@@ -1,6 +1,7 @@
 #include "node/read/read_plan.h"
 
 #include "grid/copy.h"
+#include "grid/points.h"
 #include "log/edits.h"
 #include "tiers/common/stored.h"
 
@@ -8,13 +9,41 @@ namespace upwell {
 namespace {
 
 constexpr std::int64_t kMinSharedBytes = 16 * kKiB;
+// Each run costs the loop about as much as copying this much would cost another thread.
+constexpr std::int64_t kMinRunBytes = kKiB;
+constexpr std::int64_t kMinBytesInRuns = 256 * kKiB;
 
-// A cut that is one long run of its image is sent from the image itself. It must be most of it,
-// since the whole image stays in memory until it has left.
-bool CanShare(const Layout& layout, const Cut& cut) {
+// The dimensions along which the cut is one unbroken run of its image, and the run's length.
+std::pair<DimMask, std::int64_t> RunOf(const Box& cut, const Box& chunk) {
+  DimMask dims = 0;
+  std::int64_t cells = 1;
+  for (int dim = cut.rank() - 1; dim >= 0 && (cut[dim].step == 1 || cut[dim].count() == 1); --dim) {
+    dims |= 1U << dim;
+    cells *= cut[dim].count();
+    if (cut[dim].count() != chunk[dim].count()) break;
+  }
+  return {dims, cells};
+}
+
+// A cut is sent from the image itself if it is one long run of it or, given `in_runs`, several. It
+// must be most of the image, since all of that stays in memory until it has left.
+bool CanShare(const Layout& layout, const Cut& cut, bool in_runs) {
   const std::int64_t bytes = cut.box.cell_count() * layout.cell_bytes();
-  return bytes >= std::max(kMinSharedBytes, layout.chunk_bytes() / 2) &&
-         ContiguousOffset(cut.box, layout.BoxOf(cut.chunk));
+  if (bytes < std::max(kMinSharedBytes, layout.chunk_bytes() / 2)) return false;
+  const std::int64_t run = RunOf(cut.box, layout.BoxOf(cut.chunk)).second * layout.cell_bytes();
+  return run == bytes || (in_runs && run >= kMinRunBytes && bytes >= kMinBytesInRuns);
+}
+
+void AppendRuns(const Layout& layout, const Cut& cut, const Bytes& image, std::vector<Bytes>& out) {
+  const Box chunk = layout.BoxOf(cut.chunk);
+  const auto [dims, cells] = RunOf(cut.box, chunk);
+  Box starts = cut.box;
+  for (int dim = 0; dim < starts.rank(); ++dim) {
+    if ((dims >> dim & 1U) != 0) starts[dim].stop = starts[dim].start + 1;
+  }
+  for (const std::int64_t offset : OffsetsOf(starts, chunk, 0)) {
+    out.push_back(image.Slice(offset * layout.cell_bytes(), cells * layout.cell_bytes()));
+  }
 }
 
 }  // namespace
@@ -41,6 +70,7 @@ Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request)
     return Error(Code::kShapeChanged, "array '{}' has grown meanwhile", array->spec.name);
   }
   plan.layout = array->layout;
+  plan.in_runs = !request.guess();
   auto selected = SelectCuts(*array, request.selections());
   UPWELL_TRY(selected);
   plan.selected = *std::move(selected);
@@ -64,8 +94,11 @@ CellCutter::CellCutter(Runtime& runtime, const ReadPlan& plan)
     }
     return;
   }
-  if (std::ranges::all_of(cuts, [&](const Cut& cut) { return CanShare(*plan.layout, cut); }))
+  const auto shared = [&](const Cut& cut) { return CanShare(*plan.layout, cut, plan.in_runs); };
+  if (std::ranges::all_of(cuts, shared)) {
+    shared_.resize(cuts.size());
     return;
+  }
   joined_ = Bytes::Allocate(plan.selected.bytes);
   for (std::size_t i = 0, offset = 0; i < cuts.size(); offset += cuts_[i++].size()) {
     cuts_[i] = joined_.Slice(offset, cuts[i].box.cell_count() * plan.layout->cell_bytes());
@@ -74,15 +107,12 @@ CellCutter::CellCutter(Runtime& runtime, const ReadPlan& plan)
 
 void CellCutter::Take(std::size_t cut, const Image& image) {
   const Layout& layout = *plan_.layout;
-  const auto& [chunk, box] = plan_.selected.cuts[cut];
-  const std::int64_t cell_bytes = layout.cell_bytes();
-  const std::int64_t bytes = box.cell_count() * cell_bytes;
+  const std::int64_t bytes = plan_.selected.cuts[cut].box.cell_count() * layout.cell_bytes();
   lo_ = std::max(lo_, image.version);
   if (!making_.empty()) return TakeForOutput(cut, image);
   Bytes& out = cuts_[cut];
   if (out.empty() && !image.cells.empty()) {
-    const std::int64_t first = ContiguousOffset(box, layout.BoxOf(chunk)).value_or(0);
-    out = image.cells.Slice(first * cell_bytes, bytes);
+    shared_[cut] = image.cells;
     return;
   }
   if (out.empty()) out = Bytes::Allocate(bytes);
@@ -118,7 +148,16 @@ Task<> CellCutter::Copy() {
 }
 
 std::vector<Bytes> CellCutter::Finish() && {
-  return joined_.empty() ? std::move(cuts_) : std::vector{std::move(joined_)};
+  if (shared_.empty()) return {std::move(joined_)};
+  std::vector<Bytes> parts;
+  for (std::size_t i = 0; i < shared_.size(); ++i) {
+    if (shared_[i].empty()) {
+      parts.push_back(std::move(cuts_[i]));
+    } else {
+      AppendRuns(*plan_.layout, plan_.selected.cuts[i], shared_[i], parts);
+    }
+  }
+  return parts;
 }
 
 }  // namespace upwell

@@ -22,6 +22,7 @@ struct ReadPlan {
   Moment moment;
   Selected selected;
   std::vector<Output> outputs = {};  // Empty if the cuts' cells are sent as they are.
+  bool in_runs = false;              // Whether the answer may have more parts than cuts.
 };
 
 Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request);
@@ -68,6 +69,7 @@ class CellCutter {
   std::int64_t job_bytes_ = 0;
   Bytes joined_;  // Empty if the cuts are sent from the images themselves.
   std::vector<Bytes> cuts_;
+  std::vector<Bytes> shared_;  // Those images, but for the ones that are all fill.
   Version lo_{};
 };
 
