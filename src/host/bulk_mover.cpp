@@ -3,7 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <atomic>
+#include <deque>
 #include <mutex>
+#include <thread>
 
 #include "base/status.h"
 #include "host/shared_pools.h"
@@ -15,8 +17,27 @@ namespace {
 constexpr std::int64_t kTurnsPerCore = 2;
 constexpr std::int64_t kReceivesPerSend = 4;
 
-struct Loan {
-  void Run(const BulkMover::Step& step) {
+// On fewer, the other threads would only take the loop's own processor.
+constexpr std::size_t kLeastCoresForBursts = 4;
+constexpr int kSmallCallsPerRound = 3;
+// A burst gets one more thread for this many steps that wait.
+constexpr std::size_t kWaitingPerThread = 8;
+constexpr std::size_t kCoresPerBurstThread = 4;
+constexpr std::size_t kMaxBurstThreads = 4;
+// Waking a thread costs the loop as much as the call that it saves, so one stays awake this long.
+constexpr Duration kLinger = 300us;
+
+}  // namespace
+
+struct BulkMover::Loan {
+  explicit Loan(const Step& lent) : step(lent) {}
+
+  static void RunAndReturn(std::shared_ptr<Loan> loan, Mailbox& mailbox) {
+    loan->Run();
+    mailbox.Post([loan = std::move(loan)] { loan->returned.NotifyAll(); });
+  }
+
+  void Run() {
     const std::scoped_lock lock(in_use);
     while (!recalled) {
       const Result<std::size_t> moved = step(done);
@@ -26,6 +47,7 @@ struct Loan {
     }
   }
 
+  const Step& step;  // Gone once it is recalled.
   std::mutex in_use;
   std::atomic<bool> recalled = false;
   std::size_t done = 0;
@@ -33,11 +55,45 @@ struct Loan {
   Signal returned;
 };
 
-}  // namespace
+struct BulkMover::Burst {
+  // Gives whether another thread is to call `Work`.
+  bool Add(std::shared_ptr<Loan> loan, std::size_t max_threads) {
+    const std::scoped_lock lock(mutex);
+    waiting.push_back(std::move(loan));
+    any_waiting = true;
+    if (threads == max_threads || waiting.size() <= threads * kWaitingPerThread) return false;
+    ++threads;
+    return true;
+  }
+
+  void Work(Mailbox& mailbox) {
+    for (;;) {
+      const MonotonicTime until = BootTime() + kLinger;
+      while (!any_waiting && threads == 1 && BootTime() < until) std::this_thread::yield();
+      std::unique_lock lock(mutex);
+      if (waiting.empty()) {
+        --threads;
+        return;
+      }
+      std::shared_ptr<Loan> loan = std::move(waiting.front());
+      waiting.pop_front();
+      any_waiting = !waiting.empty();
+      lock.unlock();
+      Loan::RunAndReturn(std::move(loan), mailbox);
+    }
+  }
+
+  std::mutex mutex;  // Held to change any of these.
+  std::deque<std::shared_ptr<Loan>> waiting;
+  std::atomic<bool> any_waiting = false;
+  std::atomic<std::size_t> threads = 0;
+};
 
 BulkMover::BulkMover(std::shared_ptr<Mailbox> mailbox, std::size_t cores)
     : mailbox_(std::move(mailbox)),
       cores_(cores),
+      burst_(std::make_shared<Burst>()),
+      burst_threads_("upwell-burst", kMaxBurstThreads),
       send_turns_(kTurnsPerCore * static_cast<std::int64_t>(cores)),
       receive_turns_(send_turns_.capacity()) {}
 
@@ -49,19 +105,46 @@ Task<Semaphore::Permit> BulkMover::AwaitTurn(Direction direction) {
   return (direction == Direction::kSend ? send_turns_ : receive_turns_).Acquire();
 }
 
+void BulkMover::StartServing() {
+  if (!std::exchange(serving_, true)) scope_.Spawn(CountRounds());
+}
+
 Task<Result<std::size_t>> BulkMover::Lend(Socket& socket, Step step) {
-  const auto loan = std::make_shared<Loan>();
+  const auto loan = std::make_shared<Loan>(step);
+  socket.LeaveLoop();
+  TransferThreads().Submit([loan = loan, mailbox = mailbox_]() mutable {
+    Loan::RunAndReturn(std::move(loan), *mailbox);
+  });
+  Result<std::size_t> moved = co_await AwaitReturn(loan);
+  UPWELL_CO_TRY(socket.RejoinLoop());
+  co_return moved;
+}
+
+bool BulkMover::NoteSmallCall() {
+  if (cores_ < kLeastCoresForBursts) return false;
+  round_began_.NotifyAll();
+  return ++small_calls_ > kSmallCallsPerRound;
+}
+
+// A task that is woken runs after all those that were ready.
+Task<> BulkMover::CountRounds() {
+  for (;; small_calls_ = 0) co_await round_began_.Wait();
+}
+
+Task<Result<std::size_t>> BulkMover::LendInBurst(Step step) {
+  const auto loan = std::make_shared<Loan>(step);
+  if (burst_->Add(loan, std::min(cores_ / kCoresPerBurstThread, kMaxBurstThreads))) {
+    burst_threads_.Submit([burst = burst_, mailbox = mailbox_] { burst->Work(*mailbox); });
+  }
+  co_return co_await AwaitReturn(loan);
+}
+
+Task<Result<std::size_t>> BulkMover::AwaitReturn(std::shared_ptr<Loan> loan) {
   const absl::Cleanup recall = [&] {
     loan->recalled = true;
     const std::scoped_lock lock(loan->in_use);
   };
-  socket.LeaveLoop();
-  TransferThreads().Submit([loan = loan, &step, mailbox = mailbox_]() mutable {
-    loan->Run(step);
-    mailbox->Post([loan = std::move(loan)] { loan->returned.NotifyAll(); });
-  });
   co_await loan->returned.Wait();
-  UPWELL_CO_TRY(socket.RejoinLoop());
   UPWELL_CO_TRY(loan->failure);
   co_return loan->done;
 }

@@ -1,12 +1,14 @@
-// Moves the bytes of one event loop's large messages on other threads.
+// Moves the bytes of one event loop's large messages, and of its bursts, on other threads.
 #pragma once
 
 #include <functional>
 #include <memory>
 
+#include "base/scope.h"
 #include "base/semaphore.h"
 #include "base/units.h"
 #include "host/socket.h"
+#include "host/thread_pool.h"
 
 namespace upwell {
 
@@ -40,7 +42,7 @@ class BulkMover {
   BulkMover(std::shared_ptr<Mailbox> mailbox, std::size_t cores);
 
   // From now on the loop has others to answer, and moves no large message itself.
-  void StartServing() { serving_ = true; }
+  void StartServing();
   // Whether to lend. A caller with one transfer has nothing better to do than to move it.
   bool Pays() const { return cores_ > 1 && (serving_ || transfers_ > 1); }
 
@@ -53,13 +55,31 @@ class BulkMover {
   // the step under way has ended.
   Task<Result<std::size_t>> Lend(Socket& socket, Step step);
 
+  // Call before a small read or write. True if the loop has made several already since it was last
+  // through its ready tasks. Such calls are then half of its work, and worth lending too.
+  bool NoteSmallCall();
+  // Like `Lend`, for a step that moves little. It needs no turn, the socket stays with the poller,
+  // and the steps of one burst share a few threads.
+  Task<Result<std::size_t>> LendInBurst(Step step);
+
  private:
+  struct Loan;
+  struct Burst;
+
+  static Task<Result<std::size_t>> AwaitReturn(std::shared_ptr<Loan> loan);
+  Task<> CountRounds();
+
   const std::shared_ptr<Mailbox> mailbox_;
   const std::size_t cores_;
+  const std::shared_ptr<Burst> burst_;
+  ThreadPool burst_threads_;  // Its own, so that small calls never wait behind large turns.
   Semaphore send_turns_;
   Semaphore receive_turns_;
   int transfers_ = 0;
   bool serving_ = false;
+  int small_calls_ = 0;  // In this round of the ready tasks.
+  Signal round_began_;
+  Scope scope_;
 };
 
 }  // namespace upwell

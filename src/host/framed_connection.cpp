@@ -25,7 +25,9 @@ constexpr std::size_t kOutgoingReadAheadBytes = 64 * kKiB;
 constexpr std::size_t kLargeHeadBytes = 16 * kKiB;
 // The most that moves before other tasks get a turn.
 constexpr std::size_t kBytesPerTurn = kMiB;
-constexpr std::size_t kMaxPartsPerWrite = 256;
+// Enough for a whole turn of a chunk's rows.
+constexpr std::size_t kMaxPartsPerWrite = 4096;
+constexpr std::size_t kUsualParts = 16;
 // Several messages of this size may make up a transfer that another thread can take over.
 constexpr std::size_t kLeastGatheredBytes = 16 * kKiB;
 // The rest of a large message stays with the loop once it is this small.
@@ -66,7 +68,7 @@ class Patience {
   Duration left_;
 };
 
-using Parts = absl::InlinedVector<iovec, kMaxPartsPerWrite>;
+using Parts = absl::InlinedVector<iovec, kUsualParts>;
 
 // Writes what the stream takes, and leaves the rest in `parts`.
 Result<std::size_t> WriteFront(ByteStream& stream, std::span<iovec>& parts) {
@@ -116,17 +118,21 @@ class FramedConnection final : public Connection {
   bool IsBulk(std::size_t bytes) const {
     return options_.mover != nullptr && bytes >= BulkMover::kLeastBytes;
   }
-  Task<Result<std::size_t>> Lend(BulkMover::Direction direction, BulkMover::Step step);
+  bool IsInBurst() const {
+    return accepted() && options_.mover != nullptr && options_.mover->NoteSmallCall();
+  }
+  Task<Result<std::size_t>> Lend(BulkMover::Direction direction, bool in_burst,
+                                 BulkMover::Step step);
 
   Task<> SendQueued();
-  Task<std::size_t> WriteElsewhere(std::size_t limit);
+  Task<std::size_t> WriteElsewhere(std::size_t limit, bool in_burst);
   std::size_t WriteSome(std::size_t limit);
   Parts Unwritten(std::size_t limit) const;
   std::size_t NoteWritten(const Result<std::size_t>& written);
 
   Task<Status> Fill(std::span<std::byte> target, bool starts_message);
   void WakeAt(std::size_t bytes);
-  Task<Result<std::size_t>> ReadElsewhere(std::span<std::byte> target);
+  Task<Result<std::size_t>> ReadElsewhere(std::span<std::byte> target, bool in_burst);
   Result<std::size_t> ReadSome(std::span<std::byte> target);
 
   std::unique_ptr<ByteStream> stream_;
@@ -134,11 +140,13 @@ class FramedConnection final : public Connection {
   std::function<bool()> others_wait_;
   Status failure_;
   bool lent_ = false;  // Another thread has the stream, and may be reading the queue's cells.
+  bool wanted_back_ = false;  // The other direction waits for it.
 
   std::list<Outgoing> queue_;
   std::size_t queued_bytes_ = 0;  // Not yet written.
   std::size_t front_written_ = 0;
   bool sending_ = false;
+  bool in_burst_ = false;  // The next write is to be lent.
   Signal queue_filled_;
 
   Bytes read_ahead_;  // Holds no memory while it is empty.
@@ -171,16 +179,22 @@ Status FramedConnection::Fail(const Status& cause) {
   return failure_;
 }
 
-Task<Result<std::size_t>> FramedConnection::Lend(BulkMover::Direction direction,
+Task<Result<std::size_t>> FramedConnection::Lend(BulkMover::Direction direction, bool in_burst,
                                                  BulkMover::Step step) {
-  const Semaphore::Permit turn = co_await options_.mover->AwaitTurn(direction);
-  while (lent_ && failure_.ok()) co_await stream_->changed().Wait();
+  Semaphore::Permit turn;
+  if (!in_burst) turn = co_await options_.mover->AwaitTurn(direction);
+  while (lent_ && failure_.ok()) {
+    wanted_back_ = true;
+    co_await stream_->changed().Wait();
+  }
   UPWELL_CO_TRY(failure_);
   lent_ = true;
   const absl::Cleanup returned = [&] {
     lent_ = false;
     if (!failure_.ok()) queue_.clear();
+    if (std::exchange(wanted_back_, false)) stream_->changed().NotifyAll();
   };
+  if (in_burst) co_return co_await options_.mover->LendInBurst(std::move(step));
   co_return co_await options_.mover->Lend(*stream_->socket(), std::move(step));
 }
 
@@ -199,8 +213,10 @@ void FramedConnection::Send(std::string head, std::vector<Bytes> cells,
   if (std::exchange(sending_, true)) return;
   const bool may_wait = CurrentRequester().guess || queued_bytes_ >= kLeastGatheredBytes;
   const bool gathers = may_wait && Scheduler::Current().NextWake() == MonotonicTime::min();
-  if (options_.capped_link == nullptr && !IsBulk(queued_bytes_) && !gathers)
-    WriteSome(kBytesPerTurn);
+  if (options_.capped_link == nullptr && !IsBulk(queued_bytes_)) {
+    in_burst_ = IsInBurst();
+    if (!in_burst_ && !gathers) WriteSome(kBytesPerTurn);
+  }
   queue_filled_.NotifyAll();
 }
 
@@ -224,10 +240,14 @@ Task<> FramedConnection::SendQueued() {
         continue;
       }
       std::size_t written = 0;
-      if (!elsewhere || granted <= kTailBytes) {
+      if (std::exchange(in_burst_, false) && !bulk && !lent_) {
+        written = co_await WriteElsewhere(granted, /*in_burst=*/true);
+        if (written == 0) continue;
+      } else if (!elsewhere || granted <= kTailBytes) {
         written = WriteSome(granted);
       } else if (!lent_ && stream_->socket()->writable()) {
-        written = co_await OnBehalfOf(queue_.front().requester, WriteElsewhere(granted));
+        written = co_await OnBehalfOf(queue_.front().requester,
+                                      WriteElsewhere(granted, /*in_burst=*/false));
         if (written == 0) continue;  // News may have come while it was away.
       }
       if (written != 0) {
@@ -235,6 +255,7 @@ Task<> FramedConnection::SendQueued() {
         patience.Earn(written);
         if (!queue_.empty()) co_await Yield();
       } else if (failure_.ok()) {
+        wanted_back_ = wanted_back_ || lent_;
         const Status waited = co_await AwaitPeer(patience);
         if (!waited.ok()) std::ignore = Fail(waited);
       }
@@ -245,10 +266,10 @@ Task<> FramedConnection::SendQueued() {
   }
 }
 
-Task<std::size_t> FramedConnection::WriteElsewhere(std::size_t limit) {
+Task<std::size_t> FramedConnection::WriteElsewhere(std::size_t limit, bool in_burst) {
   Parts parts = Unwritten(limit);
   std::span<iovec> rest(parts);
-  co_return NoteWritten(co_await Lend(BulkMover::Direction::kSend,
+  co_return NoteWritten(co_await Lend(BulkMover::Direction::kSend, in_burst,
                                       [&](std::size_t) { return WriteFront(*stream_, rest); }));
 }
 
@@ -327,17 +348,23 @@ Task<Status> FramedConnection::Fill(std::span<std::byte> target, bool starts_mes
   std::size_t this_turn = 0;
   while (!target.empty() && failure_.ok()) {
     const bool far_to_go = bulk && target.size() > kTailBytes;
-    const bool elsewhere = far_to_go && !lent_ && read_ahead_.empty() &&
-                           stream_->socket()->readable() && options_.mover->Pays();
+    const bool may_lend =
+        options_.mover != nullptr && !lent_ && read_ahead_.empty() && stream_->socket()->readable();
+    // In a burst, one small read after another would keep the stream from its answers.
+    const bool elsewhere =
+        may_lend && (far_to_go ? options_.mover->Pays() : !sending_ && IsInBurst());
     Result<std::size_t> got = 0;
     if (elsewhere) {
-      got = co_await ReadElsewhere(target.first(std::min(target.size(), BulkMover::kTurnBytes)));
+      got = co_await ReadElsewhere(target.first(std::min(target.size(), BulkMover::kTurnBytes)),
+                                   !far_to_go);
     } else if (!lent_) {
       got = ReadSome(target.first(std::min(target.size(), kBytesPerTurn)));
+    } else {
+      wanted_back_ = true;
     }
     if (!got.ok()) co_return Fail(got.status());
     if (*got != 0 || elsewhere) {
-      starts_message = false;
+      starts_message = starts_message && *got == 0;
       target = target.subspan(*got);
       patience.Earn(*got);
       this_turn += *got;
@@ -364,11 +391,12 @@ void FramedConnection::WakeAt(std::size_t bytes) {
   if (const Status set = stream_->socket()->WakeAt(bytes); !set.ok()) std::ignore = Fail(set);
 }
 
-Task<Result<std::size_t>> FramedConnection::ReadElsewhere(std::span<std::byte> target) {
-  return Lend(BulkMover::Direction::kReceive,
+Task<Result<std::size_t>> FramedConnection::ReadElsewhere(std::span<std::byte> target,
+                                                          bool in_burst) {
+  return Lend(BulkMover::Direction::kReceive, in_burst,
               [this, target](std::size_t done) -> Result<std::size_t> {
                 if (done == target.size()) return 0;
-                return stream_->Read(target.subspan(done));
+                return ReadSome(target.subspan(done));
               });
 }
 

@@ -73,13 +73,13 @@ void Poller::Poll(MonotonicTime wake) {
 
   for (const epoll_event& event : std::span(events).first(count)) {
     auto& readiness = *static_cast<Readiness*>(event.data.ptr);
-    readiness.hung_up |= (event.events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
-    readiness.readable |= (event.events & EPOLLIN) != 0;
-    readiness.writable |= (event.events & EPOLLOUT) != 0;
+    if ((event.events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) readiness.hung_up = true;
+    if ((event.events & EPOLLIN) != 0) readiness.readable = true;
+    if ((event.events & EPOLLOUT) != 0) readiness.writable = true;
     readiness.changed.NotifyAll();
   }
-  if (std::exchange(timer_readiness_.readable, false)) timer_rings_ = kNever;
-  if (std::exchange(mailbox_readiness_.readable, false)) mailbox_->RunPosted();
+  if (timer_readiness_.readable.exchange(false)) timer_rings_ = kNever;
+  if (mailbox_readiness_.readable.exchange(false)) mailbox_->RunPosted();
 }
 
 // The timer only ever moves earlier. Most deadlines are cancelled, and each is later than the one

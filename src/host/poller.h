@@ -1,6 +1,7 @@
 // Puts an event loop's thread to sleep until a socket, a timer or another thread has news.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -25,11 +26,12 @@ class Mailbox {
   std::vector<std::function<void()>> posted_;
 };
 
-// What a poller has learned about one descriptor.
+// What a poller has learned about one descriptor. Another thread may be using it, and so clears a
+// flag before its system call, or it could undo the poller's news.
 struct Readiness {
-  bool readable = false;  // Whoever drains the descriptor clears it.
-  bool writable = true;   // Whoever fills it clears it.
-  bool hung_up = false;
+  std::atomic<bool> readable = false;  // Whoever drains the descriptor clears it.
+  std::atomic<bool> writable = true;   // Whoever fills it clears it.
+  std::atomic<bool> hung_up = false;
   Signal changed;
 };
 

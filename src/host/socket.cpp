@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cerrno>
+#include <climits>
 
 #include "base/status.h"
 
@@ -25,21 +26,24 @@ Socket::~Socket() {
 
 Result<std::size_t> Socket::Read(std::span<std::byte> buffer) {
   if (!readable()) return 0;
+  readiness_.readable = false;
   const ssize_t got = recv(fd(), buffer.data(), buffer.size(), 0);
   if (got == 0) return Error(Code::kUnavailable, "the other side closed it");
   if (got < 0 && errno != EAGAIN) return SystemError(Code::kUnavailable, "receive");
   // A short read has emptied the socket, which saves the call that would only say so.
-  if (got < std::ssize(buffer)) readiness_.readable = false;
+  if (got == std::ssize(buffer)) readiness_.readable = true;
   return std::max<ssize_t>(got, 0);
 }
 
 Result<std::size_t> Socket::Write(std::span<const iovec> parts) {
+  parts = parts.first(std::min<std::size_t>(parts.size(), IOV_MAX));
   const msghdr message{.msg_iov = const_cast<iovec*>(parts.data()), .msg_iovlen = parts.size()};
+  readiness_.writable = false;
   const ssize_t put = sendmsg(fd(), &message, MSG_NOSIGNAL);
   if (put < 0 && errno != EAGAIN) return SystemError(Code::kUnavailable, "send");
   ssize_t offered = 0;
   for (const iovec& part : parts) offered += static_cast<ssize_t>(part.iov_len);
-  readiness_.writable = put == offered;
+  if (put == offered) readiness_.writable = true;
   return std::max<ssize_t>(put, 0);
 }
 

@@ -119,6 +119,52 @@ TYPED_TEST(NetworkContract, LargeAndSmallMessagesCrossInBothDirectionsAtOnce) {
   this->Await(this->scope.Join());
 }
 
+// So many are ready at once that other threads read and write them. Some are dropped meanwhile.
+TYPED_TEST(NetworkContract, ABurstOnManyConnectionsIsAnsweredInOrder) {
+  static constexpr std::size_t kConnections = 48;
+  static constexpr std::size_t kMessages = 30;
+  const Bytes pattern = Pattern(kMiB, 3);
+  const auto cells = [&](std::size_t i) { return pattern.Slice(i, 1 + i * i * i * 13 % 300'000); };
+  const auto echo = [](std::unique_ptr<Connection> connection) -> Task<> {
+    for (;;) {
+      const auto message = co_await connection->ReceiveHead();
+      if (!message.ok()) co_return;
+      const auto received = co_await connection->ReceiveCells();
+      if (!received.ok()) co_return;
+      connection->Send(message->head, {*received}, nullptr);
+    }
+  };
+  const auto call = [&](std::unique_ptr<Connection> connection) -> Task<> {
+    for (std::size_t i = 0; i < kMessages; ++i) {
+      if (i % 3 == 0) {
+        for (std::size_t j = i; j < i + 3; ++j)
+          connection->Send(std::to_string(j), {cells(j)}, nullptr);
+      }
+      EXPECT_EQ(Must(co_await connection->ReceiveHead()).head, std::to_string(i));
+      EXPECT_TRUE(Must(co_await connection->ReceiveCells()).text() == cells(i).text()) << i;
+    }
+  };
+  std::vector<std::unique_ptr<Connection>> nears;
+  std::vector<std::unique_ptr<Connection>> fars;
+  for (std::size_t i = 0; i < kConnections; ++i) {
+    this->Connect();
+    nears.push_back(std::move(this->near));
+    fars.push_back(std::move(this->far));
+  }
+  const auto run = [&]() -> Task<> {
+    Scope dropped;
+    for (std::size_t i = 0; i < kConnections; ++i) {
+      Scope& scope = i % 4 == 0 ? dropped : this->scope;
+      scope.Spawn(echo(std::move(fars[i])));
+      scope.Spawn(call(std::move(nears[i])));
+    }
+    co_await Sleep(2ms);
+    dropped.Cancel();
+    co_await this->scope.Join();
+  };
+  this->Await(run());
+}
+
 TYPED_TEST(NetworkContract, ALargeMessageMayBeAbandonedAtAnyMoment) {
   for (int round = 0; round < 20; ++round) {
     auto keep = std::make_shared<int>();
