@@ -2,7 +2,7 @@
 
 import numpy as np
 from roles import Client, persist
-from scenes import BOTH, GARBAGE, Box, by_write, decode
+from scenes import BOTH, GARBAGE, Box, by_write
 
 POINTS_IN_AN_ATOM = 2
 LASTING_LAYOUT = {"time": 16, "y": 16, "x": 16}
@@ -32,7 +32,7 @@ class Analyst(Client):
         columns = columns * width + 2 * draw(width // 2, size=rows.shape) + parities
         with self.record.observe("read", by="points") as op:
             cells = self.arrays[box.array][steps, rows, columns]
-            ids = decode(cells, scene.positions[box.array][steps, rows, columns])
+            ids = scene.decode(cells, scene.positions[box.array][steps, rows, columns])
             op.facts["seen"] = by_write(bits, np.where(np.ptp(ids, axis=-1), GARBAGE, ids[..., 0]))
 
     def reducer(self):
@@ -43,6 +43,21 @@ class Analyst(Client):
     def gatherer(self):
         while True:
             self.gather(self.scene.draw(self.rng))
+            yield
+
+    def balancer(self):
+        """Writes cells and their weights in one commit."""
+        while True:
+            with self.record.change("write", mask=1) as op, self.cluster.transaction() as change:
+                for number, array in enumerate(self.arrays):
+                    change.write(array, ..., self.scene.cells(self.scene.whole(number), op.id))
+            yield
+
+    def weigher(self):
+        cells, weights = self.arrays
+        while True:
+            with self.record.observe("read", by="weights") as op:
+                op.facts["seen"] = self.scene.weighed(cells.reduce("sum", weights=weights))
             yield
 
     def chronicler(self):

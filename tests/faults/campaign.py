@@ -17,9 +17,11 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).parents[1] / "cluster"))
 
 import nemesis
+from buckets import Endpoint
 from harness import LocalCluster, upwell
 from history import Recorder
 from load import PATIENCE_S, Load
+from swaps import BUCKET_SWAPS
 from verdict import judge
 
 PORTABLE_FAULTS = nemesis.PROCESS_FAULTS + nemesis.DISK_FAULTS + nemesis.MOVES
@@ -57,15 +59,31 @@ def restore_backup(cluster, load):
 
 
 def campaign(
-    directory, faults, seed, kind=nemesis.Nemesis, disaster=None, restore=False, **settings
+    directory,
+    faults,
+    seed,
+    kind=nemesis.Nemesis,
+    disaster=None,
+    restore=False,
+    wide=False,
+    timeout=3,
+    **settings,
 ):
     """Gives the verdict, and the highest totals of the counters that show which paths ran."""
     cluster, rng, witnessed = LocalCluster(directory / "cluster"), random.Random(seed), Counter()
-    load = None
+    load, sources = None, directory.resolve() / "sources"
+    if wide:
+        sources.mkdir(parents=True)
+        settings["sources"] = sources
+    if bucket := set(faults) & set(BUCKET_SWAPS) and Endpoint():
+        settings["archive"], restore = bucket.location, False
     try:
         cluster.up(**SETTINGS | settings)
-        load = Load(cluster.address, directory / "records", seed)
+        token = (cluster.dir / "credentials/reader/token").read_text().strip()
+        place = str(sources) if wide else ""
+        load = Load(cluster.address, directory / "records", seed, timeout, place, token)
         recorder, culprit = Recorder(load.directory, "faults", 0), kind(cluster, load, rng)
+        culprit.bucket = bucket
         load.await_progress()
         for fault in faults:
             load.address = cluster.address  # The first nodes may all have been drained.
@@ -104,7 +122,9 @@ def main():
     parser.add_argument("directory", type=Path, help="a new one, for the cluster and the records")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=2, help="each has every fault once")
-    parser.add_argument("--faults", nargs="+", choices=PORTABLE_FAULTS + nemesis.ISOLATED_FAULTS)
+    kinds = PORTABLE_FAULTS + nemesis.ISOLATED_FAULTS + BUCKET_SWAPS
+    parser.add_argument("--faults", nargs="+", choices=kinds, help="those of buckets only by name")
+    parser.add_argument("--timeout", type=float, default=3, help="of the clients, in seconds")
     parser.add_argument("--disaster", choices=nemesis.DISASTERS, help="comes last")
     parser.add_argument("--settings", type=json.loads, default={}, help='as {"lease": "0"}')
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
@@ -116,9 +136,8 @@ def main():
         os.execlp("unshare", "unshare", "--net", "--mount", sys.executable, *sys.argv, "--inside")
     faults = [fault for _ in range(args.rounds) for fault in rng.sample(choice, len(choice))]
     kind = nemesis.IsolatedNemesis if args.inside else nemesis.Nemesis
-    verdict, witnessed = campaign(
-        args.directory, faults, args.seed, kind, args.disaster, not args.disaster, **args.settings
-    )
+    options = {"restore": not args.disaster, "wide": True, "timeout": args.timeout} | args.settings
+    verdict, witnessed = campaign(args.directory, faults, args.seed, kind, args.disaster, **options)
     print(f"{len(faults)} faults; {dict(witnessed)}\n{verdict}")
     sys.exit(bool(verdict.violations))
 

@@ -34,9 +34,9 @@ class Life:
         cells[written] = encode(self.number, POSITIONS[written])
         return cells[: 3 if stage >= LENGTHENED else 2, :, : 48 if stage >= WIDENED else 40]
 
-    def advance(self, group, stage):
+    def advance(self, client, stage):
         """No stage undoes another, so each is safe to repeat."""
-        name = str(self.number)
+        group, name = client.group, str(self.number)
         time, _, x = dims = [f"{dim}{name}" for dim in "tyx"]  # Or the group's others must agree.
         if stage == CREATED:
             shape = self.cells(stage).shape
@@ -62,14 +62,14 @@ class Life:
         return digest(self.cells(stage)[INDICES[index]])
 
 
-def check_lives(ops):
+def check_lives(ops, kind=Life):
     """Yields a sentence for each violation."""
     lives = defaultdict(list)
     for op in ops:
         if op.kind == "stage" or (op.kind == "look" and op.outcome in (OK, "NotFound", "Dropped")):
             lives[op.facts["life"]].append(op)
     for number, own in lives.items():
-        yield from check_life(Life(number), own)
+        yield from check_life(kind(number), own)
 
 
 def check_life(life, ops):

@@ -9,6 +9,7 @@ import multiprocessing
 import os
 import random
 import signal
+import subprocess
 import sys
 import threading
 import time
@@ -17,11 +18,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from analysts import Analyst
+from attached import Attacher
 from history import OK, Backdated, Recorder, read_history
-from operators import Operator, backup_path
-from resting import RestingClient
-from roles import Client, persist
-from scenes import SCENES
+from operators import FROZEN, Operator, backup_path, try_revoked_users
+from roles import Client, Site, persist
+from scenes import SCENES, Scales
 from verdict import judge
 
 import upwell
@@ -60,6 +61,27 @@ CAST = [
     [("hot", "reader", 0.07)] * CROWD,
     [("published", "follower", 0.02)] * CROWD,
 ]
+# These join when there is a place for sources.
+WIDER_CAST = [
+    [("attached", "attacher", 1)],
+    [("attached", "attacher", 1)],
+    [("attached", "visitor", 0.01)] * 4 + [("overlaid", "sweeper", 0.03)] * 2,
+    [("overlaid", "overlayer", 0.3)] * 2
+    + [("overlaid", "reader", 0.03), ("overlaid", "gatherer", 0.1)],
+    [("served", "transactor", 0.05), ("tailed", "appender", 0.1), ("tailed", "dropper", 0.3)],
+    [
+        ("served", "dap_reader", 0.03),
+        ("served", "zarr_reader", 0.03),
+        ("calm", "zarr_reader", 0.02),
+    ],
+    [
+        ("tailed", "served_historian", 0.05),
+        ("renamed", "usurper", 0.3),
+        ("renamed", "name_reader", 0.02),
+    ],
+    [("weighed", "balancer", 0.02), ("weighed", "weigher", 0.05)],
+    [("guarded", "warden", 0.01)] * 4,
+]
 LONERS = "poller", "visitor", "sitter"
 READING_AHEAD = *LONERS, "sweeper", "streamer"
 READERS_GROUP = 49_999  # Under root they run in this group, by which a firewall can know them.
@@ -69,7 +91,7 @@ CLIENTS_IN_A_PROCESS = 100
 PATIENCE_S = 120
 
 
-class Actor(RestingClient, Analyst, Operator):
+class Actor(Attacher, Analyst, Operator):
     """Can play every role."""
 
 
@@ -77,7 +99,7 @@ def reads_ahead(cast):
     return cast[0][1] in READING_AHEAD
 
 
-def act(address, directory, seed, timeout, first_client, cast):
+def act(address, directory, seed, timeout, site, first_client, cast):
     """One process. It ends after SIGTERM, and at once if a client meets an unforeseen error."""
     stop = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
@@ -92,7 +114,7 @@ def act(address, directory, seed, timeout, first_client, cast):
             own = timeout + (number - first_client) / 100 * (role in LONERS)
             cluster = persist(lambda: upwell.connect(address, timeout=own, priority=priority))
             recorder = Recorder(directory, scene, number)
-            client = Actor(cluster, SCENES[scene], recorder, rng)
+            client = Actor(cluster, SCENES[scene], recorder, rng, site)
             for _ in getattr(client, role)():
                 if stop.wait(rng.uniform(0, 2 * pause)):
                     return
@@ -108,19 +130,42 @@ def act(address, directory, seed, timeout, first_client, cast):
 
 
 class Load:
-    def __init__(self, address, directory, seed, timeout=3):
+    def __init__(self, address, directory, seed, timeout=3, sources="", token=""):
         self.address, self.directory, self.seed, self.timeout = address, directory, seed, timeout
         self.numbers = itertools.count(CLIENTS_IN_A_PROCESS, CLIENTS_IN_A_PROCESS)
         self.cluster = upwell.connect(address, timeout=PATIENCE_S)
         directory.mkdir(parents=True)
-        for scene in SCENES.values():
-            scene.create(self.cluster)
-        self.processes = [self.start(cast) for cast in CAST]
+        self.server, self.site = None, Site(sources)
+        self.cast = CAST + WIDER_CAST if sources else CAST
+        used = {client[0] for cast in self.cast for client in cast}
+        self.scenes = [scene for scene in SCENES.values() if scene.name in used]
+        for scene in self.scenes:
+            scene.create(self.cluster, self.site)
+        self.cluster["guarded"].snapshot(FROZEN)
+        if sources:
+            self.site = Site(sources, self.start_server(), token)
+        self.processes = [self.start(cast) for cast in self.cast]
+
+    def start_server(self):
+        words = [sys.executable, "-c", "from upwell._command import main; main()", "serve"]
+        words += [f"--cluster={self.address}", f"--timeout={self.timeout}"]
+        words += ["--listen=127.0.0.1:0", "--workers=2"]
+        with (self.directory / "serve.log").open("w") as log:
+            self.server = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=log, text=True)
+        return self.server.stdout.readline().strip()
 
     def start(self, cast):
-        args = self.address, self.directory, self.seed, self.timeout, next(self.numbers), cast
+        args = (
+            self.address,
+            self.directory,
+            self.seed,
+            self.timeout,
+            self.site,
+            next(self.numbers),
+            cast,
+        )
         context = multiprocessing.get_context("spawn")
-        process = context.Process(target=act, args=args, daemon=True)
+        process = context.Process(target=act, args=args)  # An attach has children, unlike a daemon.
         process.start()
         return process
 
@@ -137,7 +182,7 @@ class Load:
 
     def readers(self):
         """The processes that read ahead. One of them also writes `hot`."""
-        casts = zip(self.processes, CAST, strict=True)
+        casts = zip(self.processes, self.cast, strict=True)
         return [process for process, cast in casts if reads_ahead(cast)]
 
     def pause_readers(self, seconds):
@@ -159,6 +204,10 @@ class Load:
         for process in self.processes:
             process.kill()
             process.join()
+        if self.server:
+            self.server.terminate()
+            self.server.communicate()
+            self.server = None
 
     def finish(self):
         """Ends the clients, then reads everything from the nodes and again from the archive."""
@@ -184,7 +233,10 @@ class Load:
     def audit(self, between=None):
         """With `between`, the cluster must show one moment between those times."""
         number = next(self.numbers)
-        for scene in SCENES.values():
+        try_revoked_users(self.cluster.address, Recorder(self.directory, "guarded", number + 1))
+        for scene in self.scenes:
+            if isinstance(scene, Scales):
+                continue
             where = self.directory, scene.name, number
             recorder = Backdated(*where, *between) if between else Recorder(*where)
             for op in Client(self.cluster, scene, recorder, None).audit():
@@ -197,16 +249,21 @@ def main():
     parser.add_argument("--cluster", required=True)
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--sources", default="", help="adds attached files and `upwell serve`")
     args = parser.parse_args()
-    load, rng = Load(args.cluster, args.directory, args.seed), random.Random(args.seed)
-    end = time.monotonic() + args.seconds
-    while time.monotonic() < end:
-        time.sleep(rng.uniform(2, 6))
-        load.kill_a_writer(rng)
-        load.pause_readers(rng.choice([0, 0, 0, 0.5, 3]))
+    token = (
+        Path(os.environ["UPWELL_CREDENTIALS"], "token").read_text().strip() if args.sources else ""
+    )
+    load = Load(args.cluster, args.directory, args.seed, sources=args.sources, token=token)
+    rng, end = random.Random(args.seed), time.monotonic() + args.seconds
     try:
+        while time.monotonic() < end:
+            time.sleep(rng.uniform(2, 6))
+            load.kill_a_writer(rng)
+            load.pause_readers(rng.choice([0, 0, 0, 0.5, 3]))
         load.finish()
     finally:
+        load.abandon()
         verdict = judge(args.directory)
         print(verdict)
     sys.exit(bool(verdict.violations))

@@ -12,6 +12,7 @@ import time
 import harness
 from harness import LocalCluster, upwell, wait_until
 from load import READERS_GROUP
+from swaps import DIRECTORY_SWAPS, Swaps
 
 ETCD = ["etcd-1", "etcd-2", "etcd-3"]
 PROCESS_FAULTS = [
@@ -23,9 +24,15 @@ DISK_FAULTS = [
     *("wipe_disk", "restore_old_disk", "truncate_disk", "corrupt_disk", "corrupt_cache"),
     *("wipe_etcd_disk", "restore_old_etcd_disk", "restore_old_etcd_disk_in_outage"),
     *("unmount_archive", "crash_without_archive", "corrupt_archive", "mislay_archive_objects"),
-    *("swap_in_old_archive", "swap_in_foreign_archive"),
+    *("swap_in_old_archive", "swap_in_foreign_archive", "hide_sources", *DIRECTORY_SWAPS),
 ]
-MOVES = ["add_and_drain", "kill_while_draining", "rolling_restart", "rolling_upgrade"]
+MOVES = [
+    "add_and_drain",
+    "kill_while_draining",
+    "abandon_drain",
+    "rolling_restart",
+    "rolling_upgrade",
+]
 ISOLATED_FAULTS = [
     "cut_node",
     "cut_committer",
@@ -41,6 +48,7 @@ EXCUSES = {
     **{name: ["DataLoss", "StorageError"] for name in DISASTERS},
     "corrupt_archive": ["DataLoss", "StorageError"],
     "mislay_archive_objects": ["DataLoss", "StorageError"],
+    "hide_sources": ["DataLoss"],
     "unmount_archive": ["StorageError"],
     "crash_without_archive": ["StorageError"],
     "read_only_archive": ["StorageError"],
@@ -59,7 +67,7 @@ def files_in(directory):
     return {path: path.stat().st_mtime_ns for path in directory.rglob("*") if path.is_file()}
 
 
-class Nemesis:
+class Nemesis(Swaps):
     def __init__(self, cluster, load, rng):
         self.cluster, self.load, self.rng = cluster, load, rng
         self.victims = []
@@ -332,6 +340,16 @@ class Nemesis:
             self.linger()
         self.mend()
 
+    def hide_sources(self):
+        """Writes on top of them go on, and are archived."""
+        if not (path := self.cluster.dir.with_name("sources") / "lasting").exists():
+            return
+        hidden = path.rename(path.with_name("hidden"))
+        self.cluster.run("evict", "--tier=disk", check=False)
+        with self.flushing():
+            time.sleep(6)
+        hidden.rename(path)
+
     def struggle(self):
         with self.meanwhile("up", "--dir", self.cluster.dir):
             time.sleep(15)
@@ -389,6 +407,23 @@ class Nemesis:
             self.linger()
         self.drain(leaver)
         self.mend()
+
+    def abandon_drain(self):
+        """Its command is killed, and then the committer. The drain must finish all the same."""
+        self.cluster.add_node()
+        (committer,) = self.committer()
+        (leaver,) = self.pick(among=[name for name in self.nodes() if name != committer])
+        number = leaver.removeprefix("node-")
+
+        def state():
+            return next((n["state"] for n in self.status()["nodes"] if str(n["id"]) == number), "")
+
+        with self.meanwhile("drain", number, "--cluster", self.cluster.address):
+            wait_until(lambda: state() != "up")
+        self.cluster.kill(committer)
+        wait_until(lambda: not self.cluster.pid(leaver), timeout=120)
+        self.mend()
+        assert not self.cluster.pid(leaver), f"the drained node is {state()} again"
 
     def drain(self, name):
         self.cluster.run("drain", name.removeprefix("node-"), "--timeout=2min")

@@ -4,22 +4,26 @@ import contextlib
 import math
 import os
 import subprocess
+import time
 from pathlib import Path
 
-from history import OK
-from roles import Client
+from browsers import Browser
+from history import OK, read_history
+from scenes import BOTH, Box
 
 import upwell
 
 BINARY = os.environ.get("UPWELL_BINARY", Path(__file__).resolve().parents[2] / "build" / "upwell")
 DENIED = "PermissionDenied"
+USERS_TO_TRY = 40
+FROZEN = "guarded-at-first"  # A snapshot.
 
 
 def backup_path(records):
     return records / "backup"
 
 
-class Operator(Client):
+class Operator(Browser):
     def command(self, *words):
         words = [BINARY, *map(str, words), "--cluster", self.cluster.address]
         if (done := subprocess.run(words, capture_output=True, text=True)).returncode:
@@ -43,28 +47,55 @@ class Operator(Client):
                 with self.record.observe("open", user=user) as opening:
                     array = cluster[f"{self.scene.name}/a0"]
                 if opening.outcome == OK:
-                    yield from self.outstay(user, cluster, array)
+                    yield from self.outstay(user, cluster, array, secrets)
             yield
 
-    def outstay(self, user, cluster, array):
-        scene = self.scene
+    def outstay(self, user, cluster, array, secrets):
+        scene, token = self.scene, (secrets / "token").read_text().strip()
         held, box = scene.draw(self.rng), scene.draw(self.rng)
         with self.record.change("write", mask=scene.mask(box), user=user) as op:
             array[scene.index(box)] = scene.cells(box, op.id)
-        for _ in range(100):
+        for _ in range(50):
             self.read(held, [array], user=user)
             yield
         # Its cells are on the nodes before the revocation, and its commit comes after.
         with cluster.prepare() as part:
             part.write(array, scene.index(box), scene.cells(box, next(self.record.ids)))
+        frozen = cluster.open(f"{scene.name}/a0", snapshot=FROZEN)
+        self.probe(user, frozen, token)
         self.read(held, [array], user=user)
+        # An idle handle does not hear of a failover, and so goes on to ask a node that is cut off.
+        time.sleep(self.rng.choice([0, 1, 2]))
         with self.record.change("revoke", user=user) as revocation:
             self.command("user", "revoke", user)
+        if self.rng.random() < 0.5:
+            self.read(held, [array], user=user)
+        self.probe(user, frozen, token)
         for cells in held, held, scene.draw(self.rng):
             self.read(cells, [array], user=user)
         if revocation.outcome == OK:
             with self.record.change("write", mask=scene.mask(box), user=user):
                 cluster.commit([part.ticket])
+
+    def probe(self, user, frozen, token):
+        """A snapshot's cells need no lease, so only the check of the user can hold them back."""
+        for column in range(self.scene.atoms[2]):
+            box = Box(0, slice(0, 1), slice(0, 1), slice(column, column + 1), BOTH)
+            with self.record.observe("probe", user=user):
+                frozen[self.scene.index(box)]
+        if self.site.server:
+            self.read_chunk(token, user=user)
+
+
+def try_revoked_users(address, recorder):
+    """The latest ones, since a recovery point or a backup may be older than their revocation."""
+    ops = read_history(recorder.path.parent, "guarded")
+    revoked = sorted(
+        (op.end, op.facts["user"]) for op in ops if op.kind == "revoke" and op.outcome == OK
+    )
+    for _, user in revoked[-USERS_TO_TRY:]:
+        with recorder.observe("open", user=user):
+            upwell.connect(address, credentials=recorder.path.with_name(user))["guarded/a0"]
 
 
 def check_users(ops):

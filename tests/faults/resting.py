@@ -10,7 +10,7 @@ import time
 import numpy as np
 from history import IDS_OF_A_CLIENT, OK, Op, Recorder
 from lives import INDICES, STAGES, Life, digest
-from roles import KEPT_STEPS, Client, persist
+from roles import Client, persist
 from scenes import BOTH, Box
 
 import upwell
@@ -92,7 +92,7 @@ class RestingClient(Client):
     def trailer(self):
         """Stays on one of the oldest steps, or creeps on, until a drop takes what it holds."""
         while True:
-            first = max(0, (count := self.ask_length(0) or 0) - KEPT_STEPS + 5)
+            first = max(0, (count := self.ask_length(0) or 0) - self.scene.kept + 5)
             repeats = self.rng.choice([1, 1000, 1000])
             for step in np.repeat(np.arange(first, count), repeats).tolist():
                 yield
@@ -137,20 +137,23 @@ class RestingClient(Client):
         os._exit(0)
 
     def keeper(self):
+        return self.keep(Life)
+
+    def keep(self, kind):
         """Takes one array after another through its life."""
         while True:
-            life = Life(next(self.record.ids))
+            life = kind(next(self.record.ids))
             for stage in STAGES:
                 with self.record.change("stage", life=life.number, stage=stage):
-                    persist(life.advance, self.group, stage)
+                    persist(life.advance, self, stage)
                 yield
 
     def visitor(self):
         while True:
             with contextlib.suppress(upwell.Unavailable, upwell.NotFound):
-                if names := self.group.list():
+                if names := [name for name in self.group.list() if not name.endswith("time")]:
                     name = self.rng.choice(names)
-                    yield from self.visit(self.group[name], int(name))
+                    yield from self.visit(self.group[name], int(name.partition("/")[0]))
             yield
 
     def visit(self, array, life):

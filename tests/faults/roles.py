@@ -2,6 +2,7 @@
 
 import contextlib
 import time
+from dataclasses import dataclass
 
 import numpy as np
 from history import OK
@@ -9,7 +10,14 @@ from scenes import Box, encode
 
 import upwell
 
-KEPT_STEPS = 200  # The dropper leaves this many.
+
+@dataclass(frozen=True)
+class Site:
+    """What there is beside the cluster."""
+
+    sources: str = ""  # A directory or an S3 prefix that the nodes may attach.
+    server: str = ""  # The address of `upwell serve`.
+    token: str = ""
 
 
 def persist(call, *args):
@@ -21,7 +29,8 @@ def persist(call, *args):
 
 
 class Client:
-    def __init__(self, cluster, scene, recorder, rng):
+    def __init__(self, cluster, scene, recorder, rng, site=None):
+        self.site = site
         self.cluster, self.scene, self.record, self.rng = cluster, scene, recorder, rng
         self.group = persist(cluster.open, scene.name)
         self.arrays = persist(scene.open, self.group)
@@ -126,6 +135,7 @@ class Client:
             count = self.rng.randint(1, 3)
             with self.record.change("append", count=count) as op:
                 cells = np.stack([encode(op.id, self.scene.positions)] * count)
+                cells = cells.view(self.scene.dtype)
                 steps = self.group.append({f"a{n}": cells for n in range(len(self.arrays))})
                 op.facts["first"] = steps.start
             yield
@@ -166,13 +176,13 @@ class Client:
             with self.record.observe("shape") as op:
                 op.facts["count"] = self.arrays[array].shape[0]
             if count := self.ask_length(array):
-                first = self.rng.randrange(max(0, count - 2 * KEPT_STEPS), count)
+                first = self.rng.randrange(max(0, count - 2 * self.scene.kept), count)
                 self.read_steps(array, first, min(count, first + 8))
             yield
 
     def dropper(self):
         while True:
-            if (stop := (self.ask_length(0) or 0) - KEPT_STEPS) > 0:
+            if (stop := (self.ask_length(0) or 0) - self.scene.kept) > 0:
                 with self.record.change("drop", stop=stop):
                     self.group.drop(time=slice(0, stop))
                 self.read_steps(0, stop - 1, stop)

@@ -9,9 +9,13 @@ from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
+import sources
+
+import upwell
 
 POSITION_BITS = 22
 FILL, GARBAGE = 0, -1  # In place of a write's id.
+ORIGINAL = 1  # The same, in an attached file.
 
 
 def encode(write, positions):
@@ -20,6 +24,7 @@ def encode(write, positions):
 
 def decode(cells, positions):
     """The id of the write that each cell came from."""
+    cells = cells.view(np.int64)
     in_place = (cells & ((1 << POSITION_BITS) - 1)) == positions
     return np.where(in_place | (cells == 0), cells >> POSITION_BITS, GARBAGE)
 
@@ -49,6 +54,7 @@ class Scene:
     atoms: tuple  # Steps, rows and columns.
     atom: tuple  # Cells in a row of atoms, and in a column: an even number.
     chunk: tuple
+    dtype: str = "int64"  # Floats hold the same bits, and OPeNDAP can carry them.
 
     @cached_property
     def shape(self):
@@ -64,10 +70,10 @@ class Scene:
         shape = len(self.codecs), *self.atoms, 2
         return np.array([1 << n for n in range(math.prod(shape))], object).reshape(shape)
 
-    def create(self, cluster):
+    def create(self, cluster, _):
         group = cluster.create_group(self.name)
         for number, codec in enumerate(self.codecs):
-            create_array(group, number, self.shape, self.chunk, codec)
+            create_array(group, number, self.shape, self.chunk, codec, self.dtype)
 
     def open(self, group):
         return [group[f"a{number}"] for number in range(len(self.codecs))]
@@ -104,16 +110,49 @@ class Scene:
         return self.bits_of(box).sum()
 
     def cells(self, box, write):
-        return encode(write, self.positions[box.array][self.index(box)])
+        return encode(write, self.positions[box.array][self.index(box)]).view(self.dtype)
+
+    decode = staticmethod(decode)
 
     def seen(self, box, cells):
         """Pairs of a write and the atoms that hold it. An atom with a mixture holds GARBAGE."""
         bits = self.bits_of(box)
         steps, rows, columns, parities = bits.shape
-        ids = decode(cells, self.positions[box.array][self.index(box)])
+        ids = self.decode(cells, self.positions[box.array][self.index(box)])
         ids = ids.reshape(steps, rows, self.atom[0], columns, self.atom[1] // 2, parities)
         low, high = ids.min(axis=2).min(axis=3), ids.max(axis=2).max(axis=3)
         return by_write(bits, np.where(low == high, low, GARBAGE))
+
+
+@dataclass(frozen=True)
+class Overlay(Scene):
+    """It is attached, so the source's cells stand where fill would, and fill is wrong."""
+
+    def create(self, cluster, site):
+        cells, half = encode(ORIGINAL, self.positions[0]), self.atoms[0] // 2
+        for first, name in (0, "early.nc"), (half, "late.zarr"):
+            path = sources.put(
+                f"{site.sources}/lasting", name, cells[first : first + half], self.chunk, first
+            )
+            upwell.attach_files(path, cluster, self.name, append=True, workers=1)
+
+    @staticmethod
+    def decode(cells, positions):
+        ids = decode(cells, positions)
+        return np.select([ids == ORIGINAL, ids == FILL], [FILL, GARBAGE], ids)
+
+
+@dataclass(frozen=True)
+class Scales(Scene):
+    """Cells, and weights that pick one of them. Which one depends on the write."""
+
+    def cells(self, box, write):
+        places = self.positions[0]
+        return places == write % places.size if box.array else write * places.size + places
+
+    def weighed(self, total):
+        write, place = divmod(int(total), self.positions[0].size)
+        return [(write if place == write % self.positions[0].size else GARBAGE, 1)]
 
 
 @dataclass(frozen=True)
@@ -122,13 +161,15 @@ class Series:
 
     name: str
     codecs: tuple
+    dtype: str = "int64"
+    kept: int = 200  # The dropper leaves this many steps.
     step = 48, 48
     positions = np.arange(math.prod(step)).reshape(step)
 
-    def create(self, cluster):
+    def create(self, cluster, _):
         group = cluster.create_group(self.name)
         for number, codec in enumerate(self.codecs):
-            create_array(group, number, (0, *self.step), (2, 32, 32), codec)
+            create_array(group, number, (0, *self.step), (2, 32, 32), codec, self.dtype)
 
     open = Scene.open
 
@@ -141,22 +182,20 @@ class Series:
 
 @dataclass(frozen=True)
 class Nursery:
-    """A group whose arrays come and go, as lives.py describes."""
+    """A group whose arrays come and go, as in lives.py."""
 
     name: str
 
-    def create(self, cluster):
+    def create(self, cluster, _):
         cluster.create_group(self.name)
 
     def open(self, _):
         return []
 
 
-def create_array(group, number, shape, chunks, codec):
-    dims = "time", "y", "x"
-    group.create_array(
-        f"a{number}", shape, "int64", dims=dims, chunks=chunks, partition=dims[1:], codec=codec
-    )
+def create_array(group, number, shape, chunks, codec, dtype):
+    layout = {"dims": sources.DIMS, "chunks": chunks, "partition": sources.DIMS[1:]}
+    group.create_array(f"a{number}", shape, dtype, codec=codec, fill_value=0, **layout)
 
 
 SCENES = {
@@ -172,10 +211,16 @@ SCENES = {
         Scene("still", ("none",), atoms=(1, 3, 4), atom=(8, 8), chunk=(1, 8, 8)),
         Scene("bulky", ("lz4",), atoms=(3, 2, 2), atom=(130, 190), chunk=(1, 256, 200)),
         Scene("calm", ("lz4",), atoms=(20, 1, 3), atom=(16, 16), chunk=(1, 16, 16)),
-        Scene("guarded", ("none",), atoms=(8, 1, 2), atom=(8, 8), chunk=(1, 8, 8)),
+        Scene("guarded", ("none",), atoms=(3, 1, 8), atom=(8, 8), chunk=(1, 8, 8)),
         Scene("laid", ("zstd",), atoms=(40, 2, 2), atom=(20, 20), chunk=(1, 32, 32)),
         Nursery("lives"),
         Series("appended", ("zstd", "none")),
         Series("published", ("lz4",)),
+        Overlay("overlaid", ("source",), atoms=(36, 2, 3), atom=(24, 24), chunk=(1, 32, 32)),
+        Nursery("attached"),
+        Scene("served", ("lz4",) * 3, (2, 4, 4), atom=(12, 12), chunk=(1, 24, 24), dtype="f8"),
+        Series("tailed", ("zstd",), dtype="f8", kept=30),
+        Nursery("renamed"),
+        Scales("weighed", ("none",) * 2, (1, 1, 1), atom=(8, 8), chunk=(1, 4, 4), dtype="f8"),
     ]
 }

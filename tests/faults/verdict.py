@@ -9,19 +9,23 @@ from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from attached import check_attached, spoiled_looks
 from box_check import check_boxes
+from browsers import check_holders
 from history import OK, UNKNOWN, read_history
 from lives import check_lives
 from operators import DENIED, check_users
-from scenes import SCENES, Nursery, Scene, Series
+from scenes import SCENES, Series
 from step_check import check_steps
 
-CHECKS = {Scene: check_boxes, Series: check_steps, Nursery: check_lives}
+CHECKS = {"lives": check_lives, "attached": check_attached, "renamed": check_holders}
+PLANNED_STOPS = "rolling_restart", "rolling_upgrade"
 ALWAYS_ALLOWED = {OK, "Unavailable"}
 ALSO_ALLOWED = {
     "wait": {"TimedOut"},
     "steps": {"Dropped"},
     "look": {"Dropped", "NotFound"},
+    "holder": {"Dropped", "NotFound"},
     "backup": {"Error"},
     "revoke": {"Error"},
     "stage": {"AlreadyExists", "NotFound"},
@@ -34,17 +38,22 @@ class Verdict:
     counts: Counter = field(default_factory=Counter)  # By kind and outcome.
     repeats: int = 0  # Further reads, which gave the same as the recorded ones before and after.
     slowest_overwrite: float = 0  # In seconds, while readers were stopped or cut off.
+    failed_in_planned_stops: int = 0
 
     def __str__(self):
         counts = [f"{kind} {outcome}: {n}" for (kind, outcome), n in sorted(self.counts.items())]
         total = f"{self.counts.total()} operations and {self.repeats} repeated reads"
         total += f", {len(self.violations)} violations"
         total += f"; absent readers held an overwrite up to {self.slowest_overwrite:.2f} s"
+        total += f"; {self.failed_in_planned_stops} failed during planned stops"
         return "\n".join([*self.violations[:20], ", ".join(counts), total])
 
 
 def check_outcomes(ops, faults):
+    spoiled = {op.id for op in spoiled_looks(ops)}
     for op in ops:
+        if op.id in spoiled:
+            continue
         if op.end == math.inf:
             continue  # Its client was killed, and got no answer. `Load.finish` notices a hang.
         if op.outcome == DENIED and "user" in op.facts:
@@ -62,11 +71,19 @@ def slowest_overwrite(ops, faults):
     return max((op.end - op.start for op in held), default=0) / 1e9
 
 
+def failed_in_planned_stops(ops, faults):
+    stops = [fault for fault in faults if fault.kind in PLANNED_STOPS]
+    failed = [op for op in ops if op.outcome in ("Unavailable", UNKNOWN) and op.end < math.inf]
+    return [op for op in failed if any(stop.start < op.start < stop.end for stop in stops)]
+
+
 def judge(directory):
     verdict, faults = Verdict(), read_history(directory, "faults")
     for name, scene in SCENES.items():
         ops = read_history(directory, name)
-        found = [*check_users(ops), *CHECKS[type(scene)](ops), *check_outcomes(ops, faults)]
+        check = CHECKS.get(name, check_steps if isinstance(scene, Series) else check_boxes)
+        verdict.failed_in_planned_stops += len(failed_in_planned_stops(ops, faults))
+        found = [*check_users(ops), *check(ops), *check_outcomes(ops, faults)]
         verdict.violations += [f"{name}: {sentence}" for sentence in found]
         verdict.counts.update((op.kind, op.outcome) for op in ops)
         if name == "calm":
