@@ -1,6 +1,5 @@
 """Attached datasets: one that is written over for a whole run, and others that come and go."""
 
-import contextlib
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -13,6 +12,7 @@ import upwell
 
 SPOILED = WIDENED  # The source changes or goes.
 POSITIONS = np.arange(5 * 48 * 48).reshape(5, 48, 48)
+PASSING = {upwell.Unavailable, upwell.OutcomeUnknown}
 STEPS = 3  # Of the first file.
 
 
@@ -41,8 +41,11 @@ class AttachedLife(Life):
         cells = encode(ORIGINAL, POSITIONS[steps])
         path = sources.put(self.place, self.file(part), cells, self.chunks, steps.start)
         while name not in cluster or cluster[f"{name}/a0"].shape[0] < steps.stop:
-            with contextlib.suppress(upwell.Unavailable, upwell.OutcomeUnknown):
+            try:
                 upwell.attach_files(path, cluster, name, append=bool(part), workers=1)
+            except (upwell.Error, OSError) as error:
+                if not {type(error), type(error.__cause__)} & PASSING:
+                    raise
 
     def advance(self, client, stage):
         group, name = client.group, str(self.number)
