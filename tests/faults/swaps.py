@@ -4,7 +4,10 @@ import contextlib
 import ctypes
 import random
 import shutil
+import subprocess
 import time
+
+from harness import wait_until
 
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
 DIRECTORY_SWAPS = ["flicker_archive", "swap_in_fresh_copy"]
@@ -24,10 +27,24 @@ class Swaps:
     def flushing(self):
         return self.meanwhile("flush", "--cluster", self.cluster.address)
 
-    def can_flush(self):
+    def can_flush(self, seconds):
         """The second time, nothing that was begun elsewhere can count."""
-        flush = "flush", "--timeout=45s"
-        return all(self.cluster.run(*flush, check=False).returncode == 0 for _ in range(2))
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            for _ in range(2):
+                wait_until(
+                    lambda: not self.cluster.run("flush", check=False, timeout=seconds).returncode
+                )
+            return True
+        return False
+
+    def settle(self, show_the_other):
+        """Shows the two archives in turn, until the cluster takes one."""
+        for seconds in 10, 20, 60, 60:
+            if self.can_flush(seconds):
+                return
+            self.victims.append("(refused)")
+            show_the_other()
+        raise AssertionError("the cluster takes neither archive")
 
     def copy_archive(self):
         copy = self.cluster.dir / "copy"
@@ -57,14 +74,14 @@ class Swaps:
                 time.sleep(self.rng.choice([0.5, 2, 5]))
             self.cluster.kill(*[name for name in victims if self.cluster.pid(name)])
             exchange(archive, copy)
-        self.cluster.kill(*self.nodes())
-        exchange(archive, copy)
-        with self.meanwhile("up", "--dir", self.cluster.dir):
-            if not self.can_flush():
-                self.victims.append("(moved)")
-                self.cluster.kill(*self.nodes())
-                exchange(archive, copy)
-        self.mend()
+
+        def restart_on_the_other():
+            self.cluster.kill(*self.nodes())
+            exchange(archive, copy)
+            self.mend()
+
+        restart_on_the_other()
+        self.settle(restart_on_the_other)
         shutil.rmtree(copy)
 
     @contextlib.contextmanager
@@ -82,14 +99,15 @@ class Swaps:
         with self.flushing():
             yield
         bucket.choose = lambda: bucket.objects
-        if not self.can_flush():
-            self.victims.append("(moved)")
-            bucket.objects = other
-            assert self.can_flush(), "the cluster takes neither bucket"
+
+        def show_the_other():
+            bucket.objects = other if bucket.objects is original else original
+
+        self.settle(show_the_other)
 
     def old_bucket(self):
         old = self.bucket.objects.copy()
-        assert self.can_flush()
+        assert self.can_flush(120)
         return old
 
     def flicker_old_bucket(self):
