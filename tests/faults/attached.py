@@ -85,7 +85,7 @@ class Attacher(RestingClient):
 
 def spoiled_looks(ops):
     """Those that failed as they should: after the source was spoiled, and naming it."""
-    stages = [op for op in ops if op.kind == "stage" and op.facts["stage"] == SPOILED]
+    stages = [op for op in ops if op.kind == "stage" and op.facts.get("stage") == SPOILED]
     spoiled = {op.facts["life"]: op.start for op in stages}
     for op in ops:
         if op.kind == "look" and op.outcome == "DataLoss":

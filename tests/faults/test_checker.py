@@ -6,11 +6,13 @@ import random
 
 import numpy as np
 import pytest
+from attached import SPOILED, AttachedLife, check_attached
 from box_check import check_boxes
+from browsers import check_holders
 from history import OK, UNKNOWN, Op
 from lives import DROPPED, LENGTHENED, REMOVED, WIDENED, WRITTEN, Life, check_lives
 from operators import DENIED, check_users
-from scenes import FILL, GARBAGE, SCENES
+from scenes import FILL, GARBAGE, ORIGINAL, SCENES
 from step_check import check_steps
 from verdict import check_outcomes
 
@@ -168,6 +170,47 @@ def test_a_user_is_served_until_its_revocation_and_not_after():
     assert not violations(15, DENIED)
     assert violations(15, OK)
     assert violations(5, DENIED)
+
+
+def test_a_name_gives_its_holder_and_is_free_only_while_it_changes_hands():
+    def violations(start, outcome=OK, numbers=()):
+        changes = [op("usurp", 10, number=1), op("usurp", 20, number=2)]
+        return list(check_holders([*changes, op("holder", start, outcome, numbers=numbers)]))
+
+    assert not violations(15, OK, [1]) + violations(25, OK, [2]) + violations(20, "NotFound")
+    assert violations(25, OK, [1])
+    assert violations(15, OK, [2])
+    assert violations(20, OK, [1, 2])
+    assert violations(25, "NotFound")
+
+
+def test_a_spoiled_source_may_give_an_error_that_names_it_but_no_other_cells():
+    life = AttachedLife(7)
+    stages = [op("stage", 10 * (stage + 1), life=7, stage=stage) for stage in range(SPOILED + 1)]
+
+    def violations(start, outcome, **facts):
+        ops = [*stages, op("look", start, outcome, life=7, index="first", **facts)]
+        return [*check_attached(ops), *check_outcomes(ops, [])]
+
+    assert not violations(55, OK, seen=life.answer(SPOILED, "first"))
+    assert not violations(55, "DataLoss", error=f"{life.file(0)} has gone")
+    assert violations(55, OK, seen=life.answer(0, "first"))
+    assert violations(55, "DataLoss", error="something has gone")
+    assert violations(45, "DataLoss", error=f"{life.file(0)} has gone")
+
+
+def test_fill_in_an_attached_array_shows_in_the_record():
+    scene = SCENES["overlaid"]
+    box = scene.whole(0)
+    assert scene.seen(box, scene.cells(box, ORIGINAL)) == [(FILL, scene.mask(box))]
+    assert scene.seen(box, 0 * scene.cells(box, ORIGINAL)) == [(GARBAGE, scene.mask(box))]
+
+
+def test_weights_of_another_write_show_in_the_record():
+    scene = SCENES["weighed"]
+    cells = scene.cells(scene.whole(0), 5)
+    for write, seen in (5, 5), (6, GARBAGE):
+        assert scene.weighed((cells * scene.cells(scene.whole(1), write)).sum()) == [(seen, 1)]
 
 
 @pytest.mark.parametrize("name", ["wide", "trio", "deep"])
