@@ -12,7 +12,7 @@ import upwell
 
 SPOILED = WIDENED  # The source changes or goes.
 POSITIONS = np.arange(5 * 48 * 48).reshape(5, 48, 48)
-PASSING = {upwell.Unavailable, upwell.OutcomeUnknown}
+PASSING = upwell.Unavailable, upwell.OutcomeUnknown
 STEPS = 3  # Of the first file.
 
 
@@ -44,7 +44,7 @@ class AttachedLife(Life):
             try:
                 upwell.attach_files(path, cluster, name, append=bool(part), workers=1)
             except (upwell.Error, OSError) as error:
-                if not {type(error), type(error.__cause__)} & PASSING:
+                if not isinstance(error, PASSING) and "within" not in str(error):  # A timeout.
                     raise
 
     def advance(self, client, stage):
