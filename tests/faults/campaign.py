@@ -127,6 +127,7 @@ def main():
     parser.add_argument("--timeout", type=float, default=3, help="of the clients, in seconds")
     parser.add_argument("--disaster", choices=nemesis.DISASTERS, help="comes last")
     parser.add_argument("--settings", type=json.loads, default={}, help='as {"lease": "0"}')
+    parser.add_argument("--narrow", action="store_true", help="no attached files, and no server")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
     choice, rng = args.faults or PORTABLE_FAULTS + nemesis.ISOLATED_FAULTS, random.Random(args.seed)
@@ -136,7 +137,11 @@ def main():
         os.execlp("unshare", "unshare", "--net", "--mount", sys.executable, *sys.argv, "--inside")
     faults = [fault for _ in range(args.rounds) for fault in rng.sample(choice, len(choice))]
     kind = nemesis.IsolatedNemesis if args.inside else nemesis.Nemesis
-    options = {"restore": not args.disaster, "wide": True, "timeout": args.timeout} | args.settings
+    options = {
+        "restore": not args.disaster,
+        "wide": not args.narrow,
+        "timeout": args.timeout,
+    } | args.settings
     verdict, witnessed = campaign(args.directory, faults, args.seed, kind, args.disaster, **options)
     print(f"{len(faults)} faults; {dict(witnessed)}\n{verdict}")
     sys.exit(bool(verdict.violations))

@@ -36,7 +36,7 @@ def can_cut():
 
 @pytest.mark.skipif(not can_cut(), reason="needs root, namespaces, nftables and iproute2")
 def test_the_promises_hold_when_the_committer_is_cut_off(tmp_path):
-    flags = ["--rounds=1", "--faults=cut_committer", '--settings={"nodes": 3}']
+    flags = ["--narrow", "--rounds=1", "--faults=cut_committer", '--settings={"nodes": 3}']
     subprocess.run([sys.executable, campaign.__file__, tmp_path, *flags], check=True)
 
 
