@@ -26,6 +26,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [Reading ahead into the client: ask, recall or seal](read-ahead.md)
 - [Prefetch: learn in the handle, keep score on the owner](prefetch.md)
 - [Reads that nothing foretells, and guesses on a full archive](unforeseen-reads.md)
+- [Where the unforeseen waits went: dropped loads, a misled gauge, jumps and envelopes](jumps-and-envelopes.md)
 - [Eviction: by the expected time of next use](eviction.md)
 - [Declared reads: where the last tenth of a percent goes](declared-reads.md)
 - [A client on a node's machine reads its memory](direct-reads.md)
