@@ -137,10 +137,8 @@ class Cluster {
   Result<Array> OpenArray(std::uint64_t id, const Snapshot* snapshot = nullptr) const;
   // The array or group of that name with all below it. "" lists everything. With `levels`, it goes
   // no further down than that: 1 gives what is directly in the group, and 0 nothing below it.
-  // `acknowledged_only` is much quicker, but may lack an edit that is still being acknowledged,
-  // even one that a wait or an earlier listing has shown.
   Result<Listing> List(const std::string& name = "", const Snapshot* snapshot = nullptr,
-                       std::optional<int> levels = {}, bool acknowledged_only = false) const;
+                       std::optional<int> levels = {}) const;
 
   // Blocks until an array or a group has the name. Fails with kTimedOut.
   Status Wait(const std::string& name, std::optional<std::chrono::milliseconds> timeout) const;

@@ -57,8 +57,7 @@ void BindCluster(nb::module_& module) {
       .def("create_array", Blocking(&Cluster::CreateArray))
       .def("open_array", Blocking(open_by_name), nb::arg(), nb::arg().none())
       .def("open_array", Blocking(open_by_id), nb::arg(), nb::arg().none())
-      .def("list", Blocking(&Cluster::List), nb::arg(), nb::arg().none(), nb::arg().none(),
-           nb::arg() = false)
+      .def("list", Blocking(&Cluster::List), nb::arg(), nb::arg().none(), nb::arg().none())
       .def("commit",
            [](const Cluster& cluster, const OwningTransaction& owning) {
              Block([&] { return cluster.Commit(owning.transaction); });

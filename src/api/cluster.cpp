@@ -98,10 +98,9 @@ Result<Array> Cluster::OpenArray(std::uint64_t id, const Snapshot* snapshot) con
 }
 
 Result<Listing> Cluster::List(const std::string& name, const Snapshot* snapshot,
-                              std::optional<int> levels, bool acknowledged_only) const {
-  return state_->Run([&](Client& client) {
-    return upwell::List(client, name, InfoOrNone(snapshot), levels, acknowledged_only);
-  });
+                              std::optional<int> levels) const {
+  return state_->Run(
+      [&](Client& client) { return upwell::List(client, name, InfoOrNone(snapshot), levels); });
 }
 
 Result<std::string> Cluster::Prepare(const Transaction& transaction) const {

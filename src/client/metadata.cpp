@@ -52,7 +52,7 @@ Task<Result<Description>> Describe(Client& client, pb::DescribeRequest request) 
   const Version known = client.view().catalog_position();
   const auto response = co_await AskAnyNode<DescribeMethod>(client, request, "read the catalog");
   UPWELL_CO_TRY(response);
-  if (request.snapshot().empty() && !request.acknowledged_only()) {
+  if (request.snapshot().empty()) {
     UPWELL_CO_TRY(client.view().NoteCatalog(Version{response->position()}, known));
   }
   auto catalog = Decode(response->catalog());
@@ -103,9 +103,8 @@ Task<Result<std::shared_ptr<KnownArray>>> RefreshArray(Client& client, ArrayId a
 }
 
 Task<Result<Listing>> List(Client& client, std::string name, std::optional<SnapshotInfo> snapshot,
-                           std::optional<int> levels, bool acknowledged_only) {
+                           std::optional<int> levels) {
   pb::DescribeRequest request;
-  request.set_acknowledged_only(acknowledged_only);
   if (levels) request.set_levels(std::max(*levels, 0));
   request.set_name(std::move(name));
   const auto found = co_await DescribeIn(client, std::move(request), snapshot);

@@ -30,7 +30,7 @@ Task<Result<std::shared_ptr<KnownArray>>> RefreshArray(Client& client, ArrayId a
 
 Task<Result<Listing>> List(Client& client, std::string name,
                            std::optional<SnapshotInfo> snapshot = {},
-                           std::optional<int> levels = {}, bool acknowledged_only = false);
+                           std::optional<int> levels = {});
 
 // Of one request to wait. Short enough that a reader soon leaves a node that has paused.
 inline constexpr Duration kLongestPoll = 1s;

@@ -70,10 +70,9 @@ Answered<MapMethod> CatalogService::Map(const pb::MapRequest& request) {
 
 Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& request,
                                                   const Call& call) {
-  // A lease is seldom enough. The client may have learned of an edit that is not yet acknowledged:
+  // A lease is not enough. The client may have learned of an edit that is not yet acknowledged:
   // from a wait for a step, or from being told that a name exists.
-  UPWELL_CO_TRY(
-      co_await (request.acknowledged_only() ? barriers_.FreshenCatalog() : barriers_.Pass()));
+  UPWELL_CO_TRY(co_await barriers_.Pass());
   const auto rights = RightsOf(log_.state(), call.from->account);
   UPWELL_CO_TRY(rights);
   if (!request.name().empty() && !rights->MaySee(request.name()))
