@@ -107,6 +107,9 @@ def campaign(
         if restore:
             restore_from_archive(cluster, load)
             restore_backup(cluster, load)
+    except AssertionError:
+        print(cluster.run("status", check=False).stdout)
+        raise
     finally:
         if load:
             load.abandon()

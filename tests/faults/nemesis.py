@@ -419,7 +419,7 @@ class Nemesis(Swaps):
             return next((n["state"] for n in self.status()["nodes"] if str(n["id"]) == number), "")
 
         with self.meanwhile("drain", number, "--cluster", self.cluster.address):
-            wait_until(lambda: state() != "up")
+            wait_until(lambda: state().startswith("drain"))
         self.cluster.kill(committer)
         wait_until(lambda: not self.cluster.pid(leaver), timeout=120)
         self.mend()

@@ -39,7 +39,7 @@ class Swaps:
 
     def settle(self, show_the_other):
         """Shows the two archives in turn, until the cluster takes one."""
-        for seconds in 10, 20, 60, 60:
+        for seconds in 15, 30, 120, 120:
             if self.can_flush(seconds):
                 return
             self.victims.append("(refused)")
