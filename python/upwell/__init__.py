@@ -29,6 +29,7 @@ from upwell.errors import (
 
 if TYPE_CHECKING:
     from upwell._files.attaching import attach_files as attach_files
+    from upwell._files.attaching import refresh_files as refresh_files
     from upwell._files.exporting import export_files as export_files
     from upwell._files.importing import import_files as import_files
     from upwell._xarray.writing import to_upwell as to_upwell
@@ -38,6 +39,7 @@ _LAZY = {
     "attach_files": "upwell._files.attaching",
     "export_files": "upwell._files.exporting",
     "import_files": "upwell._files.importing",
+    "refresh_files": "upwell._files.attaching",
     "to_upwell": "upwell._xarray.writing",
 }
 

@@ -5,6 +5,7 @@ import functools
 import hashlib
 import os
 import shutil
+import subprocess
 import sys
 import time
 import zlib
@@ -248,6 +249,28 @@ def test_a_write_over_a_source_that_has_gone_holds_nothing_else_up(db, folder, k
         array[9]
     assert (array[10:12] == -2).all() and (db["other"][:] == 7).all()
     np.testing.assert_array_equal(array[23], CELLS[23])
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_refresh_accepts_copies_but_not_rewritten_files(shared, db, folder, kind):
+    def refresh():
+        words = ["attach", "--name=d", "--refresh", "--cluster", shared.address]
+        subprocess.run([Path(sys.executable).with_name("upwell"), *words], check=True)
+        db.evict("disk")
+
+    file, want = save(kind, source := folder / "in"), CELLS.copy()
+    array = attach(db, source, "d")["v"]
+    array[0, 0, 0] = want[0, 0, 0] = -1
+    shutil.copytree(source.rename(folder / "old"), source)
+    db.evict("disk")
+    with pytest.raises(upwell.DataLoss, match="--refresh"):
+        array[9]
+    refresh()
+    np.testing.assert_array_equal(array[:], want)
+    file.write_bytes(save(kind, folder / "other", CELLS + 1).read_bytes())
+    refresh()
+    with pytest.raises(upwell.DataLoss):
+        array[9]
 
 
 def test_a_chunk_that_a_store_never_had_is_fill_until_one_appears(db, folder):

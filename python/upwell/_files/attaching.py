@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from upwell import _native
 from upwell._array import Array
 from upwell._cluster import Cluster
 from upwell._commit import commit
@@ -19,6 +20,7 @@ from upwell._files.progress import progress_bar
 from upwell._files.remote import RemotePath
 from upwell._files.scans import SavedScans, scan_all
 from upwell._files.source import Cells, Source
+from upwell._group import Group
 from upwell._schema import Variable, array_specs, group_attributes
 from upwell._session import Session
 from upwell._staging import Staging
@@ -155,3 +157,19 @@ def attach_files(
             _check_unchanged(session, files)
             staging.finish()
     return cluster[name]
+
+
+def refresh_files(attached: Array | Group) -> None:
+    """Accepts attached files again after they were moved, copied or given another owner or mode.
+
+    It vouches that those which still have their size and modification time still have their cells.
+    Writes on top of them stay.
+    """
+    session, name = attached._session, attached.name
+    client = session.writer()
+    if not (ids := [info.id for info in session.list(name).arrays if info.source]):
+        raise ValueError(f"no files are attached to {name!r}")
+    edits = _native.Transaction()
+    for array in ids:
+        edits.attach(client.prepare_refresh(array))
+    client.commit(edits)

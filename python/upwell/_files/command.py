@@ -81,15 +81,21 @@ def _parser() -> argparse.ArgumentParser:
         "formatter_class": argparse.RawDescriptionHelpFormatter,
     }
 
-    for verb, description in (("attach", _ATTACH_HELP), ("import", _IMPORT_HELP)):
-        add = verbs.add_parser(verb, description=description, **style).add_argument
-        add("sources", nargs="+", metavar="SOURCE")
+    adds = {}
+    for verb, description, many in (("attach", _ATTACH_HELP, "*"), ("import", _IMPORT_HELP, "+")):
+        add = adds[verb] = verbs.add_parser(verb, description=description, **style).add_argument
+        add("sources", nargs=many, metavar="SOURCE")
         add("--name", required=True)
         add("--append", action="store_true", help="add the files' steps to NAME, if it exists")
         add("--dim", help="the dimension to join files along (default: their time)")
         add("--keep-order", action="store_true", help="join files as given, not by their times")
         add("--skip", action="append", default=[], metavar="VARIABLE", help="leave it out")
-    add("--chunks", type=lengths, metavar="DIM=N,...", help="chunk lengths; -1 is the whole")
+    adds["attach"](
+        "--refresh", action="store_true", help="accept NAME's files after a move, chmod or chown"
+    )
+    adds["import"](
+        "--chunks", type=lengths, metavar="DIM=N,...", help="chunk lengths; -1 is the whole"
+    )
 
     add = verbs.add_parser("export", description=_EXPORT_HELP, **style).add_argument
     add("name", metavar="NAME")
@@ -107,15 +113,19 @@ def _parser() -> argparse.ArgumentParser:
 
 def main(words: list[str]) -> int:
     """Returns the exit code."""
-    options = vars(_parser().parse_args(words))
-    verb = options.pop("verb")
+    options = vars((parser := _parser()).parse_args(words))
+    verb, refresh = options.pop("verb"), options.pop("refresh", False)
+    if verb == "attach" and refresh == bool(options["sources"]):
+        parser.error("attach takes either SOURCE or --refresh")
     # A long series is millions of objects that all stay, and collecting would visit them often.
     gc.set_threshold(GC_THRESHOLD)
     atexit.register(gc.freeze)
     try:
         run = getattr(upwell, f"{verb}_files")
         cluster = upwell.connect(options.pop("cluster"), credentials=options.pop("credentials"))
-        if verb != "export":
+        if refresh:
+            upwell.refresh_files(cluster.open(options["name"]))
+        elif verb != "export":
             run(cluster=cluster, **options)
         else:
             run(cluster.open(options.pop("name"), snapshot=options.pop("snapshot")), **options)
