@@ -19,7 +19,7 @@ from upwell._files.labels import label_variables
 from upwell._files.progress import progress_bar
 from upwell._files.remote import RemotePath
 from upwell._files.scans import SavedScans, scan_all
-from upwell._files.source import Cells, Source
+from upwell._files.source import Cells, Source, read_each
 from upwell._group import Group
 from upwell._schema import Variable, array_specs, group_attributes
 from upwell._session import Session
@@ -60,12 +60,10 @@ def _pool(files: Sequence[RemotePath], count: int) -> contextlib.AbstractContext
 def _read_whole(pool: Executor, variable: Variable, cells: Cells) -> Any:
     whole = tuple(slice(0, length) for length in variable.shape)
     if (axis := cells.axis) is None:
-        return pool.submit(cells.read, whole).result()
+        return read_each(pool, [cells], [whole])[0]
     parts = [part for part in cells.parts if part.stop > part.start]
     boxes = [(*whole[:axis], slice(p.start, p.stop), *whole[axis + 1 :]) for p in parts]
-    return np.concatenate(
-        list(pool.map(Cells.read, [Cells([p], axis) for p in parts], boxes)), axis
-    )
+    return np.concatenate(read_each(pool, [Cells([p], axis) for p in parts], boxes), axis)
 
 
 def _attach(session: Session, array: Array, axis: int, variable: Variable, cells: Cells) -> None:

@@ -46,10 +46,10 @@ class _Fields:
     def __init__(self, raw: Any, version: int) -> None:
         self._raw, self._count_bytes = raw, 8 if version == 5 else 4
 
-    def _take(self, size_bytes: int) -> bytes:
+    def _take(self, size_bytes: int) -> Any:
         if len(field := self._raw.read(size_bytes)) < size_bytes:
             raise OSError("its header is cut short")
-        return bytes(field)
+        return field
 
     def number(self, size_bytes: int) -> int:
         return int.from_bytes(self._take(size_bytes))
@@ -57,7 +57,7 @@ class _Fields:
     def name(self) -> str:
         if (size_bytes := self.count()) > MAX_NAME_BYTES:
             raise OSError("its header is damaged")
-        return self._take(_padded(size_bytes))[:size_bytes].decode(errors="replace")
+        return str(self._take(_padded(size_bytes))[:size_bytes], errors="replace")
 
     def count(self) -> int:
         return self.number(self._count_bytes)

@@ -39,9 +39,9 @@ def is_store(path: AnyPath) -> bool:
 
 def _is_netcdf(file: AnyPath) -> bool:
     """By its name too, so that a damaged or compressed file is refused rather than passed over."""
-    name = Path(file.name.lower())
-    name = Path(name.stem) if name.suffix in _COMPRESSED_SUFFIXES else name
-    is_named = name.suffix in _NETCDF_SUFFIXES
+    stem, suffix = os.path.splitext(file.name.lower())
+    suffix = os.path.splitext(stem)[1] if suffix in _COMPRESSED_SUFFIXES else suffix
+    is_named = suffix in _NETCDF_SUFFIXES
     if file.name.startswith("."):  # Such as macOS's ._a.nc, or a copy that rsync has under way.
         return is_named and _has_signature(file)
     return is_named or _has_signature(file)
@@ -52,8 +52,9 @@ def _inside(folder: AnyPath) -> list[AnyPath]:
     if has_metadata(folder):
         return [folder]
     entries: list[AnyPath] = sorted(folder.iterdir(), key=lambda entry: entry.name)
-    files = [entry for entry in entries if not entry.is_dir() and _is_netcdf(entry)]
-    folders = (entry for entry in entries if entry.is_dir() and not entry.name.startswith("."))
+    kinds = [(entry, entry.is_dir()) for entry in entries]
+    files = [entry for entry, is_dir in kinds if not is_dir and _is_netcdf(entry)]
+    folders = (entry for entry, is_dir in kinds if is_dir and not entry.name.startswith("."))
     deeper = [found for entry in folders for found in _inside(entry)]
     if files and deeper:
         other = str(deeper[0]).removeprefix(f"{folder}/")

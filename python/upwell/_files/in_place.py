@@ -51,7 +51,10 @@ def is_attachable(path: str, variable: Variable, cells: Cells, is_label: bool) -
 
 
 def _shape(variable: Variable, cells: Cells, part: Part) -> list[int]:
-    return [part.stop - part.start if d == cells.axis else n for d, n in enumerate(variable.shape)]
+    shape = list(variable.shape)
+    if cells.axis is not None:
+        shape[cells.axis] = part.stop - part.start
+    return shape
 
 
 def in_own_chunks(variable: Variable, cells: Cells, time_dims: Sequence[str]) -> Variable:
@@ -95,13 +98,13 @@ def _encoding(stored: Stored) -> _native.SourceEncoding:
 
 def native_parts(variable: Variable, cells: Cells, start: int = 0) -> list[_native.SourcePart]:
     """As the nodes take them, if the first begins at `start`."""
-    parts, encodings = [], {}
+    parts, coding = [], tuple[object, ...]()
     for own in _filled_parts(cells):
         stored, part = own.stored, _native.SourcePart()
         assert stored is not None
-        if (coding := stored.coding) not in encodings:
-            encodings[coding] = _encoding(stored)
-        part.path, part.pin, part.encoding = stored.path, stored.pin, encodings[coding]
+        if coding != (coding := stored.coding):  # Neighbours mostly share it.
+            encoding = _encoding(stored)
+        part.path, part.pin, part.encoding = stored.path, stored.pin, encoding
         part.start, part.shape = start + own.start, _shape(variable, cells, own)
         if isinstance(stored.where, Plain):
             part.plain = _copied(stored.where, _native.PlainCells())

@@ -12,7 +12,7 @@ import numpy as np
 from upwell._files.labels import grid_variables
 from upwell._files.packing import unpacked
 from upwell._files.recoding import Share, coding, unify
-from upwell._files.source import Cells, Source
+from upwell._files.source import Cells, Source, read_each
 from upwell._fills import has_time_units
 from upwell._schema import Variable
 
@@ -56,7 +56,7 @@ def _labels(pool: Executor, files: Sequence[Source], path: str, dim: str) -> lis
     """Each file's known values of one variable, comparable with the others'."""
     shares = unify(pool, [with_dim(file, path, dim) for file in files], path, dim)
     wholes = [tuple(slice(0, length) for length in share.variable.shape) for share in shares]
-    cells = [raw.ravel() for raw in pool.map(Cells.read, [s.cells for s in shares], wholes)]
+    cells = [raw.ravel() for raw in read_each(pool, [s.cells for s in shares], wholes)]
     joined = unpacked(shares[0].variable.attrs, np.concatenate(cells))
     labels = np.split(joined, np.cumsum([raw.size for raw in cells[:-1]], dtype=int))
     known = (values[values == values] for values in labels)
@@ -118,7 +118,7 @@ def with_dim(file: Source, path: str, dim: str) -> Source:
     )
     (part,) = file.cells[path].parts
     stored = part.stored and part.stored.stacked(stacked.shape[0])
-    part = replace(part, stacked=True, stored=stored, signature=None)
+    part = part.but(stacked=True, stored=stored, signature=None)
     schema = replace(file.schema, variables=file.schema.variables | {path: stacked})
     return Source(file.file, schema, file.cells | {path: Cells([part])})
 
@@ -134,7 +134,7 @@ def end_to_end(shares: Sequence[Share], path: str, dim: str) -> tuple[Variable, 
             raise ValueError(f"{path!r} has another shape in {share.file} than in {shares[0].file}")
         start, stop = stop, stop + shape[axis]
         (part,) = share.cells.parts
-        parts.append(replace(part, start=start, stop=stop))
+        parts.append(part.but(start=start, stop=stop))
     return replace(first, shape=(*before, stop, *after)), Cells(parts, axis)
 
 

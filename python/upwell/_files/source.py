@@ -3,6 +3,7 @@
 import bisect
 import hashlib
 from collections.abc import Callable, Hashable, Iterator, Sequence
+from concurrent.futures import Executor
 from dataclasses import dataclass, field, replace
 from typing import Any
 
@@ -29,12 +30,19 @@ class Part:
     stored: Stored | None = None  # Where the nodes can read the cells.
     obstacle: str = ""  # Why they cannot.
     signature: Hashable = None  # Parts that have the same one, other than None, have equal cells.
+    held: bool = False  # Whether `reader` has the cells in memory.
+
+    def but(self, **changes: Any) -> "Part":
+        """As `dataclasses.replace`, in a tenth of the time. A series has parts by the 100,000."""
+        other = object.__new__(Part)
+        vars(other).update(vars(self), **changes)
+        return other
 
     def located(self, locate: Callable[..., Stored], *arguments: Any) -> "Part":
         try:
-            return replace(self, stored=locate(*arguments))
+            return self.but(stored=locate(*arguments))
         except Unattachable as error:
-            return replace(self, obstacle=str(error))
+            return self.but(obstacle=str(error))
 
     def read(self, box: Box) -> NDArray[Any]:
         try:
@@ -87,6 +95,12 @@ class Cells:
             native = cells.astype(cells.dtype.newbyteorder("=")) if not is_text else cells
             hashed.update(repr(cells.tolist()).encode() if is_text else native.tobytes())
         return hashed.hexdigest()
+
+
+def read_each(pool: Executor, cells: Sequence[Cells], boxes: Sequence[Box]) -> list[NDArray[Any]]:
+    """In the pool, unless they are in memory already."""
+    is_held = all(part.held for own in cells for part in own.parts)
+    return list((map if is_held else pool.map)(Cells.read, cells, boxes))
 
 
 @dataclass
