@@ -38,8 +38,7 @@ pool gains as much. I expected them to help writes too, and they did nothing the
 - **Answers that must be cut** reach about 60% of the rate of whole chunks. They are copied into a buffer that has
   probably left the processor's cache by the time that it is encrypted. Cutting within the turn would save that, but
   whole images would stay pinned, uncounted, behind a slow reader.
-- **Reads from the disk** reached 78 and 83% of fio with chunks of 1 and 4 MiB, up from 69 and 62%, in one run on a
-  machine whose host was short of processors.
+- **Reads from the disk** stay [below fio's rate](cold-reads.md#left).
 - **`forecast` with 3,072 readers** stalled 90% in one run on the shared machine, with 89% of its reads ready and no
   node's loop saturated. It loaded 5.5 times Belady's bytes, and half of its prefetch went unused. The cause is not
   known. The first suspect is that reads from memory wait for the share of replies behind reads that load.
@@ -47,8 +46,9 @@ pool gains as much. I expected them to help writes too, and they did nothing the
 
 ## A large cache
 
-Half a million images make any walk over them a pause. These were found by reading.
-`benchmarks/paths/large_cache.py` times the whole, and has yet to finish a run at 64 GB.
+Half a million images make any walk over them a pause. `benchmarks/paths/large_cache.py` times the whole. The
+first five below were found by reading. The others were found by sampling the loop's stack whenever one round
+had lasted 2 ms, and comparing each such round's time with its time on the processor.
 
 | Work | Now |
 | --- | --- |
@@ -57,3 +57,19 @@ Half a million images make any walk over them a pause. These were found by readi
 | Surveys, lists of hot chunks, and walks over the disk cache | They yield as they go. |
 | Each `archived` record scanned every piece | One sweep, in turns, serves all the records that arrive meanwhile. |
 | Freed pages went back to the kernel on the loop, 2% of the cap at a time | Another thread begins when half of the allowance is left. |
+| Waking a worker blocked the loop for up to 60 ms | Workers wait on a semaphore. See below. |
+| The policy's 127 hash tables filled in step, and all rehashed in one commit | One B-tree. |
+| Listing a shard's dirty chunks, forgetting them, and seeking stragglers in the journal took 35 to 55 ms with 8 KiB chunks | They yield. Archived pieces vanish at once, and are freed in turns. |
+| Closing a removed segment of the journal freed its pages | Another thread closes it. |
+| Hundreds of small blocks were compressed in one round | After 1 MiB in a round, such work goes to other threads. |
+| A burst of requests evicted thousands of images at once | A cache above 4 GiB keeps up to a 128th free. |
+| Thousands of loads woke together, and a read from memory queued behind them | They start 16 to a round. |
+
+Most long rounds had used almost no processor time, and stood in `pthread_cond_signal`. The guess was that each woken
+worker took the loop's core, but `SCHED_BATCH`, a nice value of 10 and `SCHED_IDLE` changed nothing, and two thirds of
+the cores were idle. So the loop was asleep, which fits glibc's condition variable: a signal can wait until the threads
+that it woke earlier have run. With a semaphore, and the free 128th, a run with 10 GiB had 105 rounds over 8 ms and took
+21 s. Before, it had 957 over 6 ms and took 32 s.
+
+The pauses that remain in such a run are of three kinds. The kernel runs another thread on the loop's core, the
+allocator returns or locks pages, or freed pages outrun the thread that returns them and the loop must do it.

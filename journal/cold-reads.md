@@ -30,3 +30,9 @@ The last cause was isolated with bare `pread` calls of 128 KiB from 24 threads. 
 
 Several huge reads at once on one handle look like a very fast sweep to that handle's own learner, and loaded
 about 1.5 times their bytes.
+
+With chunks of 1 and 4 MiB, reads reach 84 and 79% of fio, about 2.4 GiB/s. These were tried on an 8-core machine,
+with five rounds each, and none moved the rate beyond its noise: twice the memory, and so twice the loads at once;
+huge pages for the whole heap; and keeping the allocator from returning large buffers at once. The same four readers
+get 5.8 GiB/s from memory, and no thread is saturated. Eight readers got 2.9 GiB/s from the disk where four got 2.5,
+so the next suspect is that four reads do not keep all nodes' disks busy all the time.

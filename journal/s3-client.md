@@ -28,6 +28,16 @@ The new client alone did nothing for write-back: 54 MB/s on a busy machine. A sh
 round trips, and large shards went one at a time, for the readers' sake. Now up to 32 go at once, and a shard's
 packs overlap, when no reader has needed the disk or the archive for five seconds or when writers are waiting.
 
-Write-back still reaches only about half of the server's limit, and the cause is not established. The bare
-client sends single objects of 16 MiB, whereas packs go in parts. All shards also begin together, so the first
-pack ends only after about three seconds, a third to a half of a flush.
+## Where write-back's time went
+
+Counters sampled during a flush showed four things.
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| The first 448 MiB took 4 s, and the next 1,600 took 3 | The server was cold. The bare client gets 250 MB/s from a fresh one, and 1,124 from a warm one, but only ever ran second. | The benchmark warms the server. This was a fault of the measurement. |
+| Nothing was sent while the packs were built | Each block went to the disk cache before it joined its pack. | That write runs beside the upload. |
+| Within 5 s of any cold read, a node sent 58 MB/s | Shards went one at a time, however idle the archive. | `UploadWidth` adds a shard for as long as each goes about as fast as before, and halves their number when they slow down. |
+| A flush ends with 1.4 s in which nothing moves | Uploads and the recovery point are each confirmed beside a new pulse, which takes some twenty round trips. | None. It is the price of [safety](archive-owner.md), and is paid once for each checkpoint. |
+
+[Performance](../docs/performance.md) has the figures. The server spends about 11 s of processor time on each GiB, so
+whether a node can send 1 GB/s could not be shown with it.

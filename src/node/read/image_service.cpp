@@ -20,6 +20,9 @@ Status ImageService::CheckServing(const Layout& layout, const ChunkKey& chunk) c
 Task<Result<Images::Loaded>> ImageService::Load(const Images::LayoutPtr& layout,
                                                 const ChunkKey& chunk, Moment moment,
                                                 std::optional<MemoryUse> use) {
+  // A large memory lets thousands of loads start together, and reads from memory would queue behind
+  // them all.
+  if (use && images_.Peek(*layout, chunk, moment.at) == nullptr) co_await load_pacer_.Turn();
   auto loaded = co_await images_.Load(layout, chunk, moment, use);
   tiers_.memory().NoteRead(chunk);
   if (loaded.ok() || MovedOn(loaded.code()) || loaded.code() == Code::kDataLoss) co_return loaded;

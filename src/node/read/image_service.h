@@ -1,6 +1,7 @@
 // A serving member's duties to readers, near or far: freshness, loads, and telling the policy.
 #pragma once
 
+#include "node/common/pacer.h"
 #include "node/image/images.h"
 #include "node/read/read_admission.h"
 #include "node/replica/log_view.h"
@@ -59,6 +60,7 @@ class ImageService {
   Prefetcher& prefetcher_;
   ReadAdmission& admission_;
   LoadWatch loads_;
+  Pacer load_pacer_;
   Scope learning_;
 };
 
