@@ -42,6 +42,15 @@ std::optional<Range> Enclose(auto at, int moves) {
   return range;
 }
 
+// Most readers without a pattern jump far, and two moves show that at a tenth of the cost.
+bool JumpsTooFar(const History& reads, int turn, int order_dim, std::int64_t most_waste) {
+  const auto start = [&](int round) { return reads[round * turn][order_dim].start; };
+  const std::int64_t move = start(0) - start(1);
+  const std::int64_t spread = std::min(std::abs(move), std::abs(move - (start(1) - start(2))));
+  const Range& steps = reads[0][order_dim];
+  return spread / steps.step > most_waste / (reads[0].cell_count() / steps.count());
+}
+
 }  // namespace
 
 std::vector<Box> Envelopes(const History& reads, const Layout& layout, Duration interval) {
@@ -53,6 +62,7 @@ std::vector<Box> Envelopes(const History& reads, const Layout& layout, Duration 
   for (int turn = 1; turn <= kMaxBoxesInTurn; ++turn) {
     const int moves = std::min(static_cast<int>(reads.size()) / turn - 1, kMaxMoves);
     if (moves < kLeastMoves) break;
+    if (JumpsTooFar(reads, turn, layout.order_dim, least_waste)) continue;
     std::vector<Box> boxes;
     std::int64_t waste = 0;
     for (int age = turn - 1; age >= 0 && waste <= least_waste; --age) {
