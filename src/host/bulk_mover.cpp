@@ -17,12 +17,14 @@ namespace {
 constexpr std::int64_t kTurnsPerCore = 2;
 constexpr std::int64_t kReceivesPerSend = 4;
 
-// On fewer, the other threads would only take the loop's own processor.
-constexpr std::size_t kLeastCoresForBursts = 4;
+// Lending a small call costs more processor time than it saves, so it pays only with idle cores.
+// A step that waits this long for its thread shows that there are none.
+constexpr std::size_t kLeastCoresForBursts = 16;
+constexpr Duration kCrowdedWait = 5ms;
+constexpr Duration kCrowdedPause = 500ms;
 constexpr int kSmallCallsPerRound = 3;
 // A burst gets one more thread for this many steps that wait.
 constexpr std::size_t kWaitingPerThread = 8;
-constexpr std::size_t kCoresPerBurstThread = 4;
 constexpr std::size_t kMaxBurstThreads = 4;
 // Waking a thread costs the loop as much as the call that it saves, so one stays awake this long.
 constexpr Duration kLinger = 300us;
@@ -48,6 +50,7 @@ struct BulkMover::Loan {
   }
 
   const Step& step;  // Gone once it is recalled.
+  const MonotonicTime made = BootTime();
   std::mutex in_use;
   std::atomic<bool> recalled = false;
   std::size_t done = 0;
@@ -57,11 +60,11 @@ struct BulkMover::Loan {
 
 struct BulkMover::Burst {
   // Gives whether another thread is to call `Work`.
-  bool Add(std::shared_ptr<Loan> loan, std::size_t max_threads) {
+  bool Add(std::shared_ptr<Loan> loan) {
     const std::scoped_lock lock(mutex);
     waiting.push_back(std::move(loan));
     any_waiting = true;
-    if (threads == max_threads || waiting.size() <= threads * kWaitingPerThread) return false;
+    if (threads == kMaxBurstThreads || waiting.size() <= threads * kWaitingPerThread) return false;
     ++threads;
     return true;
   }
@@ -79,11 +82,15 @@ struct BulkMover::Burst {
       waiting.pop_front();
       any_waiting = !waiting.empty();
       lock.unlock();
+      if (const MonotonicTime now = BootTime(); now - loan->made > kCrowdedWait) {
+        paused_until = now + kCrowdedPause;
+      }
       Loan::RunAndReturn(std::move(loan), mailbox);
     }
   }
 
-  std::mutex mutex;  // Held to change any of these.
+  std::atomic<MonotonicTime> paused_until = MonotonicTime::min();
+  std::mutex mutex;  // Held to change any of the rest.
   std::deque<std::shared_ptr<Loan>> waiting;
   std::atomic<bool> any_waiting = false;
   std::atomic<std::size_t> threads = 0;
@@ -123,7 +130,7 @@ Task<Result<std::size_t>> BulkMover::Lend(Socket& socket, Step step) {
 bool BulkMover::NoteSmallCall() {
   if (cores_ < kLeastCoresForBursts) return false;
   round_began_.NotifyAll();
-  return ++small_calls_ > kSmallCallsPerRound;
+  return ++small_calls_ > kSmallCallsPerRound && BootTime() >= burst_->paused_until.load();
 }
 
 // A task that is woken runs after all those that were ready.
@@ -133,7 +140,7 @@ Task<> BulkMover::CountRounds() {
 
 Task<Result<std::size_t>> BulkMover::LendInBurst(Step step) {
   const auto loan = std::make_shared<Loan>(step);
-  if (burst_->Add(loan, std::min(cores_ / kCoresPerBurstThread, kMaxBurstThreads))) {
+  if (burst_->Add(loan)) {
     burst_threads_.Submit([burst = burst_, mailbox = mailbox_] { burst->Work(*mailbox); });
   }
   co_return co_await AwaitReturn(loan);

@@ -90,6 +90,9 @@ TYPED_TEST(NetworkContract, CarriesTheLargestMessage) {
   const std::weak_ptr<int> kept = keep;
   this->near->Send(std::string(head), {cells}, std::move(keep));
   this->ExpectMessage(*this->far, head, cells);
+  // The thread that sent it may have yet to report back, but the next message waits for that.
+  this->near->Send("next", {}, nullptr);
+  this->ExpectMessage(*this->far, "next", {});
   EXPECT_TRUE(kept.expired());
 }
 
