@@ -48,6 +48,32 @@ late candidates stand eight at a time. The same run has no failover and no faile
 committer missed 4,037 barriers, and those nodes read the log from etcd: 7 s a step, a stall share of
 69%, and 141 MiB on one node, though nothing failed. [Relaying through a tree](relay-tree.md) came next.
 
+## Why steps had become slower than in 0.1.0
+
+At 8 nodes on 32 cores, a `small` step took 128 ms against 0.1.0's 87. Profiles of just the steps showed the
+committer's loop busy from the first write to the last answer, in both releases. So whatever else a loop does in
+that time lengthens the step, and 0.2.0 gave it more: twice the requests, since a slice that is read ahead is also
+reported, and four times the page faults once the cache is full. Why there are more faults was not proved. Freed
+pages are returned during a step, so the process is probably nearer its bound.
+
+Half of the loop's time was system calls, TLS and the faults of inbound buffers, which need none of its state.
+So in a burst it now lends the sockets of small messages, as it does those of large ones. Median steps in ms, with a
+step each second or two and all cells in memory, one run each:
+
+| Lent in a burst | `small`, 32 cores | `small`, another 32 | `real`, 32 cores | `small`, 12 cores, no sweeps |
+| --- | --- | --- | --- | --- |
+| 0.1.0 | 73 and 84 | | | 84 and 92 |
+| Nothing | 93 | | | 102 |
+| Answers without cells, eight to a trip | 76 | | | 97 |
+| All small writes, to threads that linger | | 82 | 130 | 89 |
+| **Small reads too** | | 68 | 115 | 101 |
+
+Lending costs more processor time than it saves. On 12 cores with sweeps, a step took 178 ms against 0.1.0's 136,
+and reads waited for the threads. So it needs 16 cores, and pauses when a call has waited 5 ms for its thread.
+
+Keeping freed pages for 10 s was tried only together with lent reads. It did not reduce the time spent returning
+pages, and was left out.
+
 ## What did not improve
 
 - **Reads during a step at 8 nodes.** The pacer left their p99 near 10 ms over TCP, 7 times the quiet
