@@ -22,8 +22,27 @@ replayed the record of its election. The message now says so. The run was not re
 
 **What is left.** With these changes, three runs at 256 nodes on 8 cores expelled 0, 5 and 0, and eight at 128
 expelled 3 in all, in one preload. The old code expelled none in ten runs at 128. The five had not been
-heard by a new committer. Observers could not reach the three either, so they had probably had no CPU for a second. From outside, that is a hang. Waiting longer
-whenever several members have lately been late might help, and was not tried.
+heard by a new committer. Observers could not reach the three either, so they had probably had no CPU for a second. From outside, that is a hang.
+
+## The cure: a timeout that adapts
+
+That was no cure. Run again on two such machines, the same load brought the cluster down for good: one run was stopped after five minutes, and
+the other had 14 expulsions, 2,733 candidacies and 115,430 failed operations. The profile showed etcd with up to 28% of the
+machine. Every timeout was a fixed part of one second, so once the committer was a third of a second late, members turned to
+etcd, which made the committer later still. Each earlier fix had patched one of those timeouts.
+
+Now all of them stretch together, by the delays that healthy peers have lately shown (`placement/adaptive_timeout.h`). With
+that alone, 256 nodes on 8 cores were given up to three times the load that they could carry. Steps queued for up to
+66 s, but three runs had no expulsion, no takeover and no failed operation.
+
+- A longer fixed timeout was not tried. It would slow every failover, and some load would still exceed it.
+- A hang in a large, overloaded cluster now takes up to 16 s to be noticed. A crash does not, since a refused connection
+  is no sign of load. Under 16 members nothing stretches, so the main job's failover is as it was.
+- The adaptive timeout also prevents the collapse of the next section. The planted bug `fixed-timeout` brings it back, and
+  the table's cases run under that.
+
+One verdict is still in doubt. In the run of the real step below, one of 64 nodes was expelled because its disk lagged by 2.1 s
+while no other's did. Whether that virtual disk really stalled is not known.
 
 ## The collapse, in the simulator
 
@@ -49,17 +68,43 @@ In the simulator, with 256 nodes and 100 µs a message, 100 writes in a row take
 without. On 64 machines of 2 cores, 512 nodes with TLS missed no barrier, where 4,037 were missed on one machine
 before, and none was expelled.
 
-**But a step there still took 6.1 s**, against a target of 2. All 12,000 ranks and 1,500 readers were on one
-client machine of 8 cores, behind a tunnel. That machine is the suspect, and the run was not profiled.
-On the crowded machines, steps at 128 nodes took 13 to 38 s with relays, and 3 to 21 s before. Relays make more
-polls in all, which costs where all nodes share the cores. Other changes lie between those builds too.
-It did not come back with 64 nodes held to 4 cores: steps took 2.1 to 2.3 s before, after, and with relays forced on.
+But a step there still took 6.1 s, with all ranks on one client machine. That machine was the suspect, wrongly.
+
+## Where a step's time went
+
+**128 crowded nodes had regressed.** On one 8-core machine, the same load took 1.8 s a step in 0.1.0, 2.0 s before the relays
+and 3.6 s after. Relays polled the committer and were polled in turn, so nodes woke for many small batches, and wrote a bookmark
+for each. The scrub also read every fresh piece, and several loops looked through all shards at every batch. Amid a burst,
+followers now poll ten times a second. The scrub leaves fresh pieces alone, and the loops know their node's own shards. That gave
+2.2 s. Near the machine's limit small costs add up, because steps then overlap. That is why the earlier figures ranged so widely.
+
+**512 nodes on 64 machines of 2 cores**, with 12,000 ranks on 16 others (`real_step.py --model huge`) and 1,500 sweepers:
+
+| Code | Steps after the first, s | Stall share |
+| --- | --- | --- |
+| Before | About 5 to 16, so that they fell behind a period of 10 | 27% |
+| Relays vouch for followers, and the pacer's turns grow with the cluster | About 4 to 9, with a period of 8 | 5% |
+| The same, with the committer's seven neighbours stopped | 2.6 to 2.8 | 1.3% |
+
+The other machines were half idle throughout. Between steps, heartbeats alone kept the committer's machine 60% busy. During a
+step its thread spent much of its time on them too, and the pacer let 8 commits through for each round of its sockets,
+however long that round was. The mean commit waited 5.8 s inside the committer.
+
+**Must every node apply every commit?** It costs each node 1 to 3 µs a commit, or 15 to 35 ms a step, and no write waits for
+it. In the profile of an ordinary machine, with its eight nodes, it was under 2% of the time. So neither filtering nor summarising
+the log was built: they would save nothing on the path that matters, and need a second way to reach the log's state. What does
+not scale is that every rank calls one thread. A model avoids that with [prepared parts](../docs/cycles.md), which make a step one commit.
 
 ## What breaks next
 
-This is arithmetic. Heartbeats still go to the committer, eight a second from each member. At 40 µs each they take
-a third of its thread at 1,000 nodes, and all of it at 3,000. Every node also gets every commit. The run above sent
-1 GB between nodes for each step, and that grows with nodes times ranks, so a relay sends its group about 30 MB a step.
+The committer's thread, by the number of ranks and not of nodes. In the last run above it was busy for about 1.8 s a step,
+or 150 µs a commit, a fifth of that in sending. 256 nodes took as long as 512. So on such cores, 2 s allows about
+9,000 ranks that commit by themselves. Taking commits in through the relays would be the next design.
+
+The rest is arithmetic. Each relay sends its group the whole log, about 1 MB a step for each follower, and there are at most 16
+relays. With the 10 lease renewals a second of each follower, and its polls, a relay's thread is full at about 500 followers, or 8,000 nodes.
+The committer's one heartbeat a second from each member fills its thread at about the same size. Before that comes the state
+that every node copies and hashes at each checkpoint, which grows with the shards, and the limit of 65,536 shards, at 8,192 nodes.
 
 ## Brinewater's real step
 
@@ -67,3 +112,18 @@ a third of its thread at 1,000 nodes, and all of it at 3,000. Every node also ge
 moves the two copies in 4.5 s there, and the slowest disk syncs its share in 1.7 s. Alone, the step took 8.8 s, with
 the nodes' cores 60 to 95% busy, mostly in the kernel. With 384 jobs sweeping it took 24 to 40 s, and they stalled 11
 to 28%. That was not profiled. The S3 server was overloaded by then, and later ran out of memory and disk.
+
+A second cluster of that shape had enough disk for S3. There bare TCP took 5.9 s on the slowest client, and 2.7 to 4.6 s on the
+others. Writes failed on 15 of the 16 clients, and all named one node. The jobs' array has only 32 tiles, and that node owned
+the most popular. Its two cores were full before the step began, and during it the node sent 250 MB/s and received 20.
+
+- **Turns at the transfer threads were counted, not weighed.** A turn sends a whole chunk, but receives only what has arrived. Receiving
+  now has its own turns, and sending gets fewer while those are short. The same tile's owner then received 80 MB/s.
+- **Chunks were merged again and again.** Some twenty ranks write each chunk over several seconds, and each merge copied the
+  image into fresh pages. That was over a fifth of a node's busy time. A partly written chunk now waits for a pause.
+
+After that no call failed and no cell was wrong, but the steps took 18.9 and 25.9 s. In the first, 13 of the 16 clients were done
+in 12.7 s. Alone, 11 clients took 7.2 to 8.6 s and the other five 11 to 20 s. Three of those five were also the slowest with bare TCP; the rest is
+not explained. The jobs waited longer than they computed, because they
+ask more of the hot node than it has, and start on time however far behind the others are. Reading a hot tile from both of its
+members is the next thing to try. This build also had a fault, since fixed, that made write-back fail now and then.
