@@ -161,12 +161,28 @@ def test_any_cells_of_any_packing_are_unpacked_to_the_same_bits(both, seed, tmp_
     assert in_place(both(tmp_path)) == set("abcdef")
 
 
-@pytest.mark.parametrize("seed", SEEDS[::4])
-def test_files_that_only_the_nodes_can_reach(both, seed, tmp_path, monkeypatch):
+@pytest.fixture
+def out_of_reach(monkeypatch):
+    """Files are scanned through the nodes, and even small ones are fetched only in part."""
     monkeypatch.setattr(netcdf_stored, "_is_at_hand", lambda file: False)
     for limit in ("PAGE_BYTES", "HEAD_BYTES", "MAX_HELD_BYTES"):
         monkeypatch.setattr(sparse_copy, limit, 128)
     monkeypatch.setattr(netcdf_stored, "MAX_HELD_BYTES", 128)
+
+
+@pytest.mark.parametrize("format", ["NETCDF4", "NETCDF3_CLASSIC"])
+def test_steps_that_complete_a_chunk_are_copied_through_the_nodes(
+    both, out_of_reach, format, tmp_path
+):
+    cells = np.random.default_rng(0).random((15, 9, 40))
+    both(day(tmp_path / "1.nc", 1, cells[:4], {"chunksizes": (3, 4, 9)}))
+    both(day(tmp_path / "2.nc", 2, cells[4:9], format=format), append=True)
+    both(day(tmp_path / "3.nc", 3, cells[9:13], format=format, unlimited_dims="time"), append=True)
+    both(day(tmp_path / "4.nc", 4, cells[13:], {"chunksizes": (1, 4, 9)}), append=True)
+
+
+@pytest.mark.parametrize("seed", SEEDS[::4])
+def test_files_that_only_the_nodes_can_reach(both, out_of_reach, seed, tmp_path):
     random_netcdf_series(np.random.default_rng([seed, 2]), tmp_path)
     both(tmp_path)
 

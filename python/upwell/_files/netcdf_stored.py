@@ -127,17 +127,19 @@ def _in_hdf5(file: RemotePath, own: Variable, raw: Any, variable: Any) -> Stored
     return base(table, chunks, tuple(range(len(chunks))), _codecs(creation), fill)
 
 
-def _extents(stored: Stored, shape: tuple[int, ...]) -> list[list[int]]:
-    """The offset and size of each run of bytes that holds cells, and the codecs that it skips."""
+def _extents(stored: Stored, shape: tuple[int, ...], box: Box) -> list[list[int]]:
+    """The offset and size of each run of bytes that holds cells of `box`, and the codecs that it
+    skips."""
     if isinstance(where := stored.where, np.ndarray):
-        return list(where.reshape(-1, 3).tolist())
+        spans = zip(box, stored.chunks, strict=True)
+        touched = where[tuple(slice(s.start // n, -(-s.stop // n)) for s, n in spans)]
+        return list(touched.reshape(-1, 3).tolist())
     assert isinstance(where, Plain)
-    step_bytes = math.prod(shape[1:]) * stored.dtype.itemsize
-    if where.stride_bytes[0] == step_bytes:
-        return [[where.offset, shape[0] * step_bytes, 0]]
-    return [
-        [where.offset + step * where.stride_bytes[0], step_bytes, 0] for step in range(shape[0])
-    ]
+    step_bytes, stride = math.prod(shape[1:]) * stored.dtype.itemsize, where.stride_bytes[0]
+    steps = range(shape[0])[box[0]]
+    if stride == step_bytes:
+        return [[where.offset + steps.start * stride, len(steps) * stride, 0]]
+    return [[where.offset + step * stride, step_bytes, 0] for step in steps]
 
 
 def _signed(part: Part, shape: tuple[int, ...], read: Callable[[int, int], bytes]) -> Part:
@@ -145,7 +147,7 @@ def _signed(part: Part, shape: tuple[int, ...], read: Callable[[int, int], bytes
     if not (stored := part.stored):
         return part
     hashed = hashlib.sha256(repr((shape, stored.coding)).encode())
-    for offset, size_bytes, skipped in _extents(stored, shape):
+    for offset, size_bytes, skipped in _extents(stored, shape, tuple(slice(0, n) for n in shape)):
         hashed.update(repr((size_bytes, skipped)).encode())
         for at in range(offset, offset + size_bytes, BLOCK_BYTES):
             hashed.update(read(at, min(at + BLOCK_BYTES, offset + size_bytes)))
@@ -203,9 +205,13 @@ def _local(file: RemotePath) -> Iterator[tuple[str, Callable[[int, int], bytes]]
             yield copy.name, copy.read_range
 
 
-def _read_remote(file: RemotePath, path: str, box: Box) -> NDArray[Any]:
+def _read_remote(
+    file: RemotePath, path: str, stored: Stored | None, shape: tuple[int, ...], box: Box
+) -> NDArray[Any]:
     with sparse_copy.SparseCopy(file) as copy:
-        copy.fetch_metadata(with_cells_of=path)
+        copy.fetch_metadata(with_cells_of="" if stored else path)
+        if stored:
+            copy.fetch((at, at + size) for at, size, _ in _extents(stored, shape, box))
         return netcdf_source.read_once(copy.name, path, box)
 
 
@@ -220,8 +226,6 @@ def scan(file: RemotePath, skip: Collection[str], dim: str | None, in_series: bo
         compared = _compared(source.schema, dim) if in_series else ()
         for path, own in source.schema.variables.items():
             (part,), variable = source.cells[path].parts, dataset[path]
-            if local != file.path:
-                part = part.but(reader=functools.partial(_read_remote, file, path))
             if path in labels and _is_light(own):
                 slabs = header and header.variables[path]
                 cells = (
@@ -234,6 +238,9 @@ def scan(file: RemotePath, skip: Collection[str], dim: str | None, in_series: bo
                 part = part.located(_in_classic, file, own, header.variables[path])
             else:
                 part = part.located(_in_hdf5, file, own, raw, variable)
+            if local != file.path and not part.held:
+                reader = functools.partial(_read_remote, file, path, part.stored, own.shape)
+                part = part.but(reader=reader)
             if path in compared:
                 part = _signed(part, own.shape, read)
             source.cells[path] = Cells([part])

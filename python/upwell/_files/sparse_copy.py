@@ -41,7 +41,7 @@ class SparseCopy(io.RawIOBase):
             raise OSError(f"there is no room in {tempfile.gettempdir()} for {self._file}")
         self._has_page[pages.start : pages.stop] = True
 
-    def _fetch(self, spans: Iterable[tuple[int, int]]) -> None:
+    def fetch(self, spans: Iterable[tuple[int, int]]) -> None:
         wanted = np.zeros_like(self._has_page)
         for start, stop in spans:
             wanted[start // PAGE_BYTES : -(-stop // PAGE_BYTES)] |= start < stop
@@ -57,7 +57,7 @@ class SparseCopy(io.RawIOBase):
 
     def read_range(self, start: int, stop: int) -> bytes:
         if not self._has_page[start // PAGE_BYTES : -(-stop // PAGE_BYTES)].all():
-            self._fetch([(start, stop)])
+            self.fetch([(start, stop)])
         return os.pread(self._copy.fileno(), stop - start, start)
 
     def readinto(self, buffer: Any) -> int:
@@ -100,7 +100,7 @@ class SparseCopy(io.RawIOBase):
 
     def fetch_metadata(self, with_cells_of: str = "") -> None:
         """Fetches all but the cells of large variables."""
-        self._fetch([(0, HEAD_BYTES)])
+        self.fetch([(0, HEAD_BYTES)])
         if self._has_page.all():
             return
         try:
@@ -112,4 +112,4 @@ class SparseCopy(io.RawIOBase):
             )
         except (OSError, RuntimeError, LookupError, OverflowError) as error:
             raise ValueError(f"{self._file} is not a whole netCDF file: {error}") from error
-        self._fetch(spans)
+        self.fetch(spans)
