@@ -26,7 +26,7 @@ sys.path.insert(0, str(ROOT / "benchmarks"))
 from s3_server import WEED, running_s3, send
 
 CELLS = np.random.default_rng(0).integers(1, 99, (24, 40, 60)).astype("f4")
-CHUNKS = (2, 20, 30)
+STEPS_IN_CHUNK = 2
 KINDS = ["zarr2", "zarr3", "sharded", "netcdf3", "netcdf4"]
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -39,15 +39,16 @@ def dataset(cells=CELLS):
 
 def save(kind, folder, cells=CELLS):
     """Gives a file that holds step 9, and not step 23."""
+    chunks = (STEPS_IN_CHUNK, *(length // 2 for length in cells.shape[1:]))
     if kind.startswith("netcdf"):
         folder.mkdir(exist_ok=True)
-        deflated = {"encoding": {"v": {"zlib": True, "chunksizes": CHUNKS}}}
+        deflated = {"encoding": {"v": {"zlib": True, "chunksizes": chunks}}}
         for start in range(0, len(cells), 8):
             options = deflated if kind == "netcdf4" else {"format": "NETCDF3_64BIT"}
             part = dataset(cells).isel(time=slice(start, start + 8))
             part.to_netcdf(folder / f"{start}.nc", **options)
         return folder / "8.nc"
-    encoding = {"chunks": CHUNKS} | ({"shards": (8, 40, 60)} if kind == "sharded" else {})
+    encoding = {"chunks": chunks} | ({"shards": (8, *cells.shape[1:])} if kind == "sharded" else {})
     version = 2 if kind == "zarr2" else 3
     dataset(cells).to_zarr(folder, mode="w", zarr_format=version, encoding={"v": encoding})
     return folder / {"zarr2": "v/4.0.0", "zarr3": "v/c/4/0/0", "sharded": "v/c/1/0/0"}[kind]
@@ -165,7 +166,7 @@ def test_tiers_prefetch_and_read_ahead(shared, db, folder, kind):
 
     def most_were_prefetched():
         db.evict("disk")
-        return reads_in_a_sweep(db["d/v"]).reads["archive"] < len(cells) / CHUNKS[0] / 2
+        return reads_in_a_sweep(db["d/v"]).reads["archive"] < len(cells) / STEPS_IN_CHUNK / 2
 
     wait_until(most_were_prefetched)
     wait_until(lambda: reads_in_a_sweep(shared.connect()["d/v"]).already_there)
