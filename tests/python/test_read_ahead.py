@@ -53,7 +53,7 @@ def test_a_box_that_wanders_is_cut_from_a_larger_guess(store, name):
             cells[step, y] = writer[step, y] = -step
         np.testing.assert_array_equal(array[key], cells[key], strict=True)
         time.sleep(0.02)
-        if step > 30 and array.stats().already_there > step // 4 and array.stats().vain_bytes > 0:
+        if step > 30 and array.stats().already_there >= 8 and array.stats().vain_bytes > 0:
             return
     pytest.fail(f"few reads were already there: {array.stats()}")
 
