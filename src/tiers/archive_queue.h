@@ -7,7 +7,7 @@
 #include "base/scope.h"
 #include "base/semaphore.h"
 #include "base/units.h"
-#include "tiers/archive_shares.h"
+#include "tiers/user_shares.h"
 
 namespace upwell {
 
@@ -49,7 +49,7 @@ class ArchiveQueue {
   Task<> HoldOthersBack();
   Task<> Watch();
 
-  ArchiveShares shares_;
+  UserShares shares_;
   std::int64_t last_cost_bytes_ = 0;
   // It starts small, since only a read that has not queued shows what the others add.
   Semaphore window_{kFirstWindowBytes, Semaphore::Beside::kSameOrHigherRank};

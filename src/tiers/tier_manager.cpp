@@ -42,7 +42,9 @@ Task<Result<TierManager::Loaded>> TierManager::Load(std::shared_ptr<const Layout
           return DecodeBlock(block, size, seal);
         });
   };
+  const MonotonicTime began = Now();
   if (auto block = co_await disk_.Get(chunk, where.version); block.ok()) {
+    disk_queue_.OnRead(std::ssize(*block), Now() - began);
     disk_read_bytes_ += std::ssize(*block);
     auto cells = co_await decode(*std::move(block));
     if (cells.ok()) co_return Loaded{{*std::move(cells), where.version}, Tier::kDisk};

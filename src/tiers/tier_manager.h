@@ -9,6 +9,7 @@
 #include "tiers/archive/sequels.h"
 #include "tiers/archive_queue.h"
 #include "tiers/disk_cache/disk_cache.h"
+#include "tiers/disk_queue.h"
 #include "tiers/memory/memory_cache.h"
 
 namespace upwell {
@@ -34,6 +35,7 @@ class TierManager {
   ArchiveIndex& index() { return index_; }
   // Take a turn in it before a `Load` or `CopyToDisk` that needs the archive.
   ArchiveQueue& archive_queue() { return archive_queue_; }
+  DiskQueue& disk_queue() { return disk_queue_; }
 
   // From the disk if a sound copy is there, or else from the archive, leaving one on the disk.
   // Concurrent calls share the request.
@@ -65,6 +67,7 @@ class TierManager {
   DiskCache disk_;
   ArchiveIndex index_;
   ArchiveQueue archive_queue_;
+  DiskQueue disk_queue_;
   Sequels sequels_;
   SingleFlight<std::pair<ChunkKey, Version>, Result<Bytes>> fetches_;
   std::map<std::pair<ChunkKey, Version>, Bytes> landing_;  // Blocks on their way to the disk.

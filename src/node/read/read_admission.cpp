@@ -9,7 +9,7 @@ constexpr std::size_t kLookupsAtOnce = 32;
 constexpr std::int64_t kWindowsBegun = 2;
 constexpr std::int64_t kLeastBegunBytes = 2 * kMiB;
 constexpr int kTimeMemory = 8;  // In reads.
-constexpr int kTimeMargin = 2;
+constexpr int kTimeMargin = 4;  // A read that is begun and then times out has loaded in vain.
 constexpr Duration kLeastTimeLeft = 100ms;
 // Its reader may come to wait for a guess, and does better then to ask for real.
 constexpr Duration kLongestGuessWait = 100ms;
@@ -18,6 +18,7 @@ constexpr Duration kTroubleLasts = 5s;
 }  // namespace
 
 void ReadAdmission::Ticket::NoteLoaded(std::size_t chunk) {
+  if (archive_bytes_.empty()) turn_.GiveBack(chunk_bytes_);
   if (!IsCold(chunk)) return;
   turn_.GiveBack(archive_bytes_[chunk]);
   bytes_left_ -= std::exchange(archive_bytes_[chunk], 0);
@@ -44,14 +45,15 @@ Task<std::shared_ptr<ReadAdmission::Ticket>> ReadAdmission::Admit(const Images::
   const bool guess = CurrentRequester().guess;
   MonotonicTime begin_by = guess ? Now() + kLongestGuessWait : deadline;
   if (ticket->bytes_left_ == 0) {
-    auto memory = tiers_.memory().TryReserve(MemoryUse::kReplies, answer_bytes);
-    if (!memory) {
-      memory = co_await Within(guess ? begin_by : kNever,
-                               tiers_.memory().Reserve(MemoryUse::kReplies, answer_bytes));
+    if (ticket->missing_chunks_ == 0) {
+      if (auto memory = tiers_.memory().TryReserve(MemoryUse::kReplies, answer_bytes)) {
+        ticket->memory_ = *std::move(memory);
+        co_return ticket;
+      }
     }
-    if (!memory) co_return nullptr;
-    ticket->memory_ = *std::move(memory);
-    co_return ticket;
+    co_return co_await Within(guess ? begin_by : kNever, BeginWarm(answer_bytes, *ticket))
+        ? ticket
+        : nullptr;
   }
   tiers_.archive_queue().NoteColdRead();
   for (std::size_t i = 0; guess && i < chunks.size(); ++i) {
@@ -76,6 +78,8 @@ Task<> ReadAdmission::FindCold(const Images::LayoutPtr& layout, std::span<const 
     if (images_.Peek(*layout, chunks[i], moment.at) == nullptr) misses.push_back(i);
   }
   if (misses.empty()) co_return;
+  ticket.chunk_bytes_ = layout->chunk_bytes();
+  ticket.missing_chunks_ = std::ssize(misses);
   std::ignore = co_await ForEach(misses.size(), kLookupsAtOnce, [&](std::size_t i) -> Task<Status> {
     // What has failed here fails again in the load, which says why.
     const auto bytes = co_await images_.BytesInArchive(layout, chunks[misses[i]], moment);
@@ -86,6 +90,13 @@ Task<> ReadAdmission::FindCold(const Images::LayoutPtr& layout, std::span<const 
     ticket.bytes_left_ += ArchiveQueue::CostOf(*bytes);
     co_return Status();
   });
+}
+
+Task<bool> ReadAdmission::BeginWarm(std::int64_t answer_bytes, Ticket& ticket) {
+  if (ticket.missing_chunks_ > 0)
+    ticket.turn_ = co_await tiers_.disk_queue().Turn(ticket.missing_chunks_ * ticket.chunk_bytes_);
+  ticket.memory_ = co_await tiers_.memory().Reserve(MemoryUse::kReplies, answer_bytes);
+  co_return true;
 }
 
 Task<bool> ReadAdmission::BeginCold(std::int64_t answer_bytes, Ticket& ticket) {

@@ -32,7 +32,9 @@ class ReadAdmission {
     MonotonicTime began_;
     std::vector<std::int64_t> archive_bytes_;  // For each chunk. Empty unless the read is cold.
     std::int64_t bytes_left_ = 0;
-    Semaphore::Permit turn_;
+    std::int64_t chunk_bytes_ = 0;
+    std::int64_t missing_chunks_ = 0;  // From memory, when it was admitted.
+    Semaphore::Permit turn_;           // At the archive if it is cold, and otherwise at the disk.
     Semaphore::Permit memory_;
   };
 
@@ -55,6 +57,7 @@ class ReadAdmission {
  private:
   Task<> FindCold(const Images::LayoutPtr& layout, std::span<const ChunkKey> chunks, Moment moment,
                   Ticket& ticket);
+  Task<bool> BeginWarm(std::int64_t answer_bytes, Ticket& ticket);
   Task<bool> BeginCold(std::int64_t answer_bytes, Ticket& ticket);
 
   TierManager& tiers_;

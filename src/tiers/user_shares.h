@@ -1,4 +1,4 @@
-// Tells which users must send the archive less, so that another gets its share.
+// Tells which users must ask less of a disk or the archive, so that another gets its share.
 #pragma once
 
 #include <cstdint>
@@ -12,8 +12,8 @@ namespace upwell {
 // Turns in a queue are fair only among users who always have a request in it. One who asks for a
 // single thing at a time gets its share only if its reads are quick. So a user who has lately had
 // more than the mean of those who keep waiting gets only its part of the window. If their reads
-// still queue at the archive, it pauses. Reads no clock. Not thread-safe.
-class ArchiveShares {
+// still queue, it pauses. Reads no clock. Not thread-safe.
+class UserShares {
  public:
   // `queued` says that other reads made this one much slower.
   void OnRead(const Requester& requester, std::int64_t bytes, Duration took, bool queued);

@@ -1,4 +1,4 @@
-#include "tiers/archive_shares.h"
+#include "tiers/user_shares.h"
 
 #include <cmath>
 
@@ -15,15 +15,15 @@ constexpr double kForgottenBelowBytes = 1024;
 
 }  // namespace
 
-void ArchiveShares::OnRead(const Requester& requester, std::int64_t bytes, Duration took,
-                           bool queued) {
+void UserShares::OnRead(const Requester& requester, std::int64_t bytes, Duration took,
+                        bool queued) {
   Account& account = accounts_[requester.UserKey()];
   account.bytes += static_cast<double>(bytes);
   account.waited_s += Seconds(took);
   account.queued_share += ((queued ? 1 : 0) - account.queued_share) / kQueuedMemory;
 }
 
-bool ArchiveShares::Update(Duration passed) {
+bool UserShares::Update(Duration passed) {
   struct Waiting {
     double users = 0;
     double bytes = 0;
@@ -53,7 +53,7 @@ bool ArchiveShares::Update(Duration passed) {
   return !accounts_.empty();
 }
 
-std::int64_t ArchiveShares::LimitOf(const Requester& requester, std::int64_t window_bytes) const {
+std::int64_t UserShares::LimitOf(const Requester& requester, std::int64_t window_bytes) const {
   const auto account = accounts_.find(requester.UserKey());
   if (account == accounts_.end()) return window_bytes;
   return static_cast<std::int64_t>(account->second.part * static_cast<double>(window_bytes));
