@@ -68,8 +68,10 @@ step each second or two and all cells in memory, one run each:
 | All small writes, to threads that linger | | 82 | 130 | 89 |
 | **Small reads too** | | 68 | 115 | 101 |
 
-Lending costs more processor time than it saves. On 12 cores with sweeps, a step took 178 ms against 0.1.0's 136,
-and reads waited for the threads. So it needs 16 cores, and pauses when a call has waited 5 ms for its thread.
+Lending costs more processor time than it saves, and gained nothing on 12 cores, so it needs 16. With sweeps on
+12 cores of a busy machine, a step took 178 ms against 0.1.0's 136. I blamed lending, and made it pause when a call
+had waited for its thread. But with no lending at all it took 192 against 164, so the pause was removed. Where the
+whole cluster and its clients are short of processors, steps are still slower than in 0.1.0.
 
 Keeping freed pages for 10 s was tried only together with lent reads. It did not reduce the time spent returning
 pages, and was left out.

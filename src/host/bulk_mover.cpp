@@ -18,10 +18,7 @@ constexpr std::int64_t kTurnsPerCore = 2;
 constexpr std::int64_t kReceivesPerSend = 4;
 
 // Lending a small call costs more processor time than it saves, so it pays only with idle cores.
-// A step that waits this long for its thread shows that there are none.
 constexpr std::size_t kLeastCoresForBursts = 16;
-constexpr Duration kCrowdedWait = 5ms;
-constexpr Duration kCrowdedPause = 500ms;
 constexpr int kSmallCallsPerRound = 3;
 // A burst gets one more thread for this many steps that wait.
 constexpr std::size_t kWaitingPerThread = 8;
@@ -50,7 +47,6 @@ struct BulkMover::Loan {
   }
 
   const Step& step;  // Gone once it is recalled.
-  const MonotonicTime made = BootTime();
   std::mutex in_use;
   std::atomic<bool> recalled = false;
   std::size_t done = 0;
@@ -82,15 +78,11 @@ struct BulkMover::Burst {
       waiting.pop_front();
       any_waiting = !waiting.empty();
       lock.unlock();
-      if (const MonotonicTime now = BootTime(); now - loan->made > kCrowdedWait) {
-        paused_until = now + kCrowdedPause;
-      }
       Loan::RunAndReturn(std::move(loan), mailbox);
     }
   }
 
-  std::atomic<MonotonicTime> paused_until = MonotonicTime::min();
-  std::mutex mutex;  // Held to change any of the rest.
+  std::mutex mutex;  // Held to change any of these.
   std::deque<std::shared_ptr<Loan>> waiting;
   std::atomic<bool> any_waiting = false;
   std::atomic<std::size_t> threads = 0;
@@ -130,7 +122,7 @@ Task<Result<std::size_t>> BulkMover::Lend(Socket& socket, Step step) {
 bool BulkMover::NoteSmallCall() {
   if (cores_ < kLeastCoresForBursts) return false;
   round_began_.NotifyAll();
-  return ++small_calls_ > kSmallCallsPerRound && BootTime() >= burst_->paused_until.load();
+  return ++small_calls_ > kSmallCallsPerRound;
 }
 
 // A task that is woken runs after all those that were ready.
