@@ -34,10 +34,12 @@ pool gains as much. I expected them to help writes too, and they did nothing the
 - **Writes into files in memory** reach 53 to 59% of their limit. `perf` puts 41% of the nodes' time in the threads
   that write the journal, and the largest part of that in waiting for the lock of the one file that they all write,
   which tmpfs takes exclusively. The copy into aligned buffers is 3%, so frames were not realigned to save it.
-  Several open segments would avoid the lock.
-- **Answers that must be cut** reach about 60% of the rate of whole chunks. They are copied into a buffer that has
-  probably left the processor's cache by the time that it is encrypted. Cutting within the turn would save that, but
-  whole images would stay pinned, uncounted, behind a slow reader.
+  Several open segments would avoid the lock, but were not built. A later profile, on 12 cores, showed a nearer limit:
+  the client spends 2.5 core-seconds on each GiB, so its four cores could reach only about 64%.
+- **Answers that must be cut** reached 60% of the rate of whole chunks, since they were copied into a fresh buffer.
+  A cut of at least half a chunk, with rows of a KiB or more, is now sent from the image, and reaches about 90%.
+  Smaller cuts are still copied, or whole images would stay pinned, uncounted, behind a slow reader. So are
+  slices that are read ahead, whose cells the node inspects.
 - **Reads from the disk** stay [below fio's rate](cold-reads.md#left).
 - **`forecast` with 3,072 readers** stalled 90% in one run on the shared machine, with 89% of its reads ready and no
   node's loop saturated. It loaded 5.5 times Belady's bytes, and half of its prefetch went unused. The cause is not

@@ -53,8 +53,8 @@ committer missed 4,037 barriers, and those nodes read the log from etcd: 7 s a s
 At 8 nodes on 32 cores, a `small` step took 128 ms against 0.1.0's 87. Profiles of just the steps showed the
 committer's loop busy from the first write to the last answer, in both releases. So whatever else a loop does in
 that time lengthens the step, and 0.2.0 gave it more: twice the requests, since a slice that is read ahead is also
-reported, and four times the page faults once the cache is full. Why there are more faults was not proved. Freed
-pages are returned during a step, so the process is probably nearer its bound.
+reported, and four times as long in page faults once the cache is full. Why the faults cost more was not
+found. On another machine, both releases took about the same number of them.
 
 Half of the loop's time was system calls, TLS and the faults of inbound buffers, which need none of its state.
 So in a burst it now lends the sockets of small messages, as it does those of large ones. Median steps in ms, with a
@@ -74,7 +74,7 @@ had waited for its thread. But with no lending at all it took 192 against 164, s
 whole cluster and its clients are short of processors, steps are still slower than in 0.1.0.
 
 Keeping freed pages for 10 s was tried only together with lent reads. It did not reduce the time spent returning
-pages, and was left out.
+pages, saved 18% of the faults, and was left out.
 
 ## What did not improve
 
