@@ -95,6 +95,7 @@ Json ToJson(const ArrayInfo& array, const Stored& stored) {
           {"codec", spec.codec},
           {"fill_value", FormatFill(spec)},
           {"stored_bytes", stored.whole ? Json(stored.bytes.at(array.id)) : Json()},
+          {"source", array.source ? Json(array.source->path) : Json()},
           {"retained_steps", array.retained_steps ? Json(*array.retained_steps) : Json()},
           {"latest", array.latest ? Json(*array.latest) : Json()},
           {"dropped", dropped},
@@ -103,20 +104,23 @@ Json ToJson(const ArrayInfo& array, const Stored& stored) {
 
 Table Describe(const ArrayInfo& array, const Stored& stored) {
   const ArraySpec& spec = array.spec;
-  return {{"Array", spec.name},
-          {"Type", spec.dtype},
-          {"Dimensions", Joined(spec.dims, ", ")},
-          {"Shape", Joined(spec.shape, " x ") + ", " + SizeOf(spec.shape, array.cell_bytes)},
-          {"Chunks", Joined(spec.chunks, " x ") + ", " + SizeOf(spec.chunks, array.cell_bytes)},
-          {"Ordered by", spec.order},
-          {"Partitioned by", Joined(spec.partition, ", ")},
-          {"Codec", spec.codec},
-          {"Fill value", FormatFill(spec)},
-          {"Stored", stored.Text(stored.bytes.at(array.id))},
-          {"Published steps", RunsOf(array.published)},
-          {"Latest step", LatestOf(array)},
-          {"Dropped steps", RunsOf(array.dropped)},
-          {"Retains", array.retained_steps ? Count(*array.retained_steps, "step") : "all steps"}};
+  Table table{
+      {"Array", spec.name},
+      {"Type", spec.dtype},
+      {"Dimensions", Joined(spec.dims, ", ")},
+      {"Shape", Joined(spec.shape, " x ") + ", " + SizeOf(spec.shape, array.cell_bytes)},
+      {"Chunks", Joined(spec.chunks, " x ") + ", " + SizeOf(spec.chunks, array.cell_bytes)},
+      {"Ordered by", spec.order},
+      {"Partitioned by", Joined(spec.partition, ", ")},
+      {"Codec", spec.codec},
+      {"Fill value", FormatFill(spec)},
+      {"Stored", stored.Text(stored.bytes.at(array.id))},
+      {"Published steps", RunsOf(array.published)},
+      {"Latest step", LatestOf(array)},
+      {"Dropped steps", RunsOf(array.dropped)},
+      {"Retains", array.retained_steps ? Count(*array.retained_steps, "step") : "all steps"}};
+  if (array.source) table.push_back({"Attached from", array.source->path});
+  return table;
 }
 
 Status List(const Cluster& cluster, const Arguments& arguments) {

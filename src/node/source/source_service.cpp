@@ -1,6 +1,7 @@
 #include "node/source/source_service.h"
 
 #include "log/edits.h"
+#include "log/level.h"
 #include "log/source_parts.h"
 #include "node/access/access_control.h"
 #include "tiers/source/zarr_reader.h"
@@ -24,6 +25,11 @@ void Add(const SourceEntry& entry, pb::BrowseResponse& out) {
 }  // namespace
 
 Answered<BrowseMethod> SourceService::Browse(const pb::BrowseRequest& request) {
+  // Said here, a client hears of it before it has scanned any file.
+  pb::Edit attach;
+  attach.mutable_attach();
+  if (!CheckKindExists(attach, log_.state().level).ok()) UPWELL_CO_TRY(co_await barriers_.Pass());
+  UPWELL_CO_TRY(CheckKindExists(attach, log_.state().level));
   Answer<pb::BrowseResponse> answer;
   if (request.has_read()) {
     UPWELL_CO_TRY(co_await Read(request.read(), answer.message));

@@ -242,8 +242,9 @@ Task<Result<pb::Manifest>> Manifests::Extend(ArrayId array, int axis, pb::Manife
         std::size_t page_bytes = 0;
         for (pb::SourcePart& part : parts) {
           page_bytes += part.ByteSizeLong();
+          const bool last = &part == &parts.back();
           *page.add_parts() = std::move(part);
-          if (page_bytes < sizes.page_bytes && &part != &parts.back()) continue;
+          if (page_bytes < sizes.page_bytes && !last) continue;
           writer.AddLeaf(std::exchange(page, {}));
           page_bytes = 0;
         }
