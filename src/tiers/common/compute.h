@@ -9,8 +9,6 @@
 
 namespace upwell {
 
-// Copying or checksumming this much takes about as long as a trip to another thread.
-inline constexpr std::int64_t kMaxInlineWorkBytes = 256 * kKiB;
 // Many small pieces of work would keep the loop from its sockets as long as one large one. So once
 // a round has done this much, only the tiniest stay on the loop.
 inline constexpr std::int64_t kMaxRoundWorkBytes = kMiB;
@@ -20,7 +18,8 @@ inline constexpr std::int64_t kTinyWorkBytes = 32 * kKiB;
 template <typename Work>
 Task<std::invoke_result_t<Work>> Compute(Runtime& runtime, std::int64_t bytes, Work work) {
   if (bytes <= kTinyWorkBytes) co_return work();
-  if (bytes <= kMaxInlineWorkBytes && Scheduler::Current().CountWork(bytes) <= kMaxRoundWorkBytes)
+  if (bytes <= Runtime::kMaxInlineWorkBytes &&
+      Scheduler::Current().CountWork(bytes) <= kMaxRoundWorkBytes)
     co_return work();
   co_return co_await runtime.Offload(std::move(work));
 }
