@@ -45,7 +45,8 @@ ISOLATED_FAULTS = [
 DISASTERS = ["wipe_most_disks", "roll_back_all_disks", "delete_from_archive", "rewind_everything"]
 # The errors that a fault may cause, beyond those that any may.
 EXCUSES = {
-    **{name: ["DataLoss", "StorageError"] for name in DISASTERS},
+    # A prepared part whose copies are all lost is refused with TimedOut, as a stale ticket.
+    **{name: ["DataLoss", "StorageError", "TimedOut"] for name in DISASTERS},
     "corrupt_archive": ["DataLoss", "StorageError"],
     "mislay_archive_objects": ["DataLoss", "StorageError"],
     "hide_sources": ["DataLoss"],
