@@ -35,6 +35,10 @@ Now all of them stretch together, by the delays that healthy peers have lately s
 that alone, 256 nodes on 8 cores were given up to three times the load that they could carry. Steps queued for up to
 66 s, but three runs had no expulsion, no takeover and no failed operation.
 
+Two machines then ran 256 nodes for an hour each, with a step of 12,000 commits every 20 s and 300 jobs. Steps took 4 to 18 s. No
+node logged so much as a warning. That build did not yet have relays vouch for their followers. The one that does was given the overload
+twice more, and expelled nobody, but 45 calls failed in one run.
+
 - A longer fixed timeout was not tried. It would slow every failover, and some load would still exceed it.
 - A hang in a large, overloaded cluster now takes up to 16 s to be noticed. A crash does not, since a refused connection
   is no sign of load. Under 16 members nothing stretches, so the main job's failover is as it was.
@@ -77,6 +81,8 @@ and 3.6 s after. Relays polled the committer and were polled in turn, so nodes w
 for each. The scrub also read every fresh piece, and several loops looked through all shards at every batch. Amid a burst,
 followers now poll ten times a second. The scrub leaves fresh pieces alone, and the loops know their node's own shards. That gave
 2.2 s. Near the machine's limit small costs add up, because steps then overlap. That is why the earlier figures ranged so widely.
+The gap is not closed, though. An hour later, with other changes in between and a busier host, three runs of each in turn gave
+4.0, 21.8 and 4.4 s, against 2.8, 2.1 and 2.4 s for 0.1.0. Those runs were not profiled.
 
 **512 nodes on 64 machines of 2 cores**, with 12,000 ranks on 16 others (`real_step.py --model huge`) and 1,500 sweepers:
 
