@@ -134,14 +134,17 @@ TEST_F(ReadTest, TakesTheNextStepFromAHelperForAsLongAsThatIsAdvised) {
   node(1).spread = 1;
   node(4).value = 4;  // The first helper of array 7's only tile.
   EXPECT_THAT(*ReadCells({0, 1}), Each(0));
+  world_.RunFor(1s);  // A quicker reader is a sweep, which needs no helpers.
   EXPECT_THAT(*ReadCells({8, 9}), Each(4));
   EXPECT_EQ(node(4).reads.at(0).spread(), 1);
+  world_.RunFor(1s);
   EXPECT_THAT(*ReadCells({16, 17}), Each(0));
 }
 
 TEST_F(ReadTest, GoesStraightToTheOwnerIfAHelperCannotHelp) {
   node(1).spread = 1;
   ASSERT_TRUE(ReadCells({0, 1}).ok());
+  world_.RunFor(1s);
   for (const Code code : {Code::kWrongNode, Code::kNotFound, Code::kDataLoss}) {
     node(4).failure = {code, "cannot help"};
     const Duration began = world_.now();
