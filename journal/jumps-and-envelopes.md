@@ -57,7 +57,8 @@ more while the handle regained trust. A margin of up to a fifth of the box made 
 
 Six new workloads were written before they were first run. Four met the target at once. `latecomers` stalled 3.2%
 against 1.7% with 0.1.0, because every owner took sweeps for a crowd and sent them to helpers. `batches` stalled 1.7%
-against 1.3%, for want of the floor above. So those two are no longer held back, though their later seeds are.
+against 1.3%, for want of the floor above. So those two are no longer held back. `seasons` and `budgets` were
+also in the simulator's runs that chose that floor.
 
 ## The floor
 
@@ -68,7 +69,8 @@ for `mosaic`. Their pools also start on cold steps. They cannot reach 0.8% unles
 
 ## Left alone
 
-- With etcd on the same disk as everything else, about one run in five had a pause of 0.3 to 1 s in which the members'
-  leases ran out and every read waited. It adds up to 2.5 points to a run of 30 s, and 0.1.0 shows such pauses too.
+- With etcd on the same disk as everything else, many runs had a pause of 0.3 to 1 s in which the members'
+  leases ran out and every read waited. It adds up to 2.5 points to a run of 30 s. One run of 0.1.0 paused too. With
+  `sync` after the array was loaded, none of six did.
 - Connecting to all of 64 nodes when an array is opened would take handshakes out of timed first reads, but only by
   making the open slower by more than that.
