@@ -37,7 +37,7 @@ that alone, 256 nodes on 8 cores were given up to three times the load that they
 
 Two machines then ran 256 nodes for an hour each, with a step of 12,000 commits every 20 s and 300 jobs. Steps took 4 to 18 s. No
 node logged so much as a warning. That build did not yet have relays vouch for their followers. The one that does was given the overload
-twice more, and expelled nobody, but 45 calls failed in one run.
+three times more. It expelled nobody, but 0, 45 and 1,950 calls failed. The 45 were writes that timed out after nodes had closed their connections.
 
 - A longer fixed timeout was not tried. It would slow every failover, and some load would still exceed it.
 - A hang in a large, overloaded cluster now takes up to 16 s to be noticed. A crash does not, since a refused connection
@@ -90,7 +90,7 @@ The gap is not closed, though. An hour later, with other changes in between and 
 | --- | --- | --- |
 | Before | About 5 to 16, so that they fell behind a period of 10 | 27% |
 | Relays vouch for followers, and the pacer's turns grow with the cluster | About 4 to 9, with a period of 8 | 5% |
-| The same, with the committer's seven neighbours stopped | 2.6 to 2.8 | 1.3% |
+| The same, with the committer's seven neighbours stopped | 2.7 to 2.9 | 1.3% |
 
 The other machines were half idle throughout. Between steps, heartbeats alone kept the committer's machine 60% busy. During a
 step its thread spent much of its time on them too, and the pacer let 8 commits through for each round of its sockets,
