@@ -1,5 +1,6 @@
 """Single files, directories and exports whose values are easily changed on the way."""
 
+import gc
 import json
 import os
 from pathlib import Path
@@ -14,6 +15,7 @@ from xarray.testing import assert_equal, assert_identical
 
 import upwell
 from upwell._files import netcdf_source, outgoing, placing
+from upwell._files.outgoing import Outgoing
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -320,6 +322,15 @@ def test_a_replacement_that_fails_halfway_leaves_the_old_store(ocean, monkeypatc
     assert (zarr.open("out.zarr")[...] == old).all()
     upwell.export_files(ocean, "out.zarr", replace=True)
     assert (os.listdir(), zarr.open("out.zarr")[...].mean()) == (["out.zarr"], 1)
+
+
+def test_no_other_thread_collects_garbage_during_a_netcdf_export(ocean, monkeypatch):
+    """It could close a forgotten netCDF file beside the write, which crashes HDF5."""
+    enabled, read = [], Outgoing.read
+    monkeypatch.setattr(Outgoing, "read", lambda *a: enabled.append(gc.isenabled()) or read(*a))
+    upwell.export_files(ocean, "out.nc")
+    assert enabled and not any(enabled)
+    assert gc.isenabled()
 
 
 def random_variable(rng, sizes):

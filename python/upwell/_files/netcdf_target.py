@@ -1,6 +1,7 @@
 """Writes a netCDF-4 file, and resumes one that was closed unfinished."""
 
 import contextlib
+import gc
 import hashlib
 import json
 import re
@@ -205,6 +206,19 @@ def _without_chunk_caches() -> Iterator[None]:
         netCDF4.set_chunk_cache(*before)
 
 
+@contextlib.contextmanager
+def _without_automatic_collection() -> Iterator[None]:
+    """HDF5 is not thread-safe, and a collection in one of the pool's threads would close any netCDF
+    file that the program has left open while this thread writes."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
+
+
 def _put(variable: Any, box: Box, cells: NDArray[Any]) -> None:
     if names := getattr(variable.datatype, "enum_dict", None):
         # netCDF4 refuses values that have no name, such as the fill of cells never written.
@@ -229,6 +243,13 @@ def write(
     An HDF5 file can be trusted only if it was closed between two writes. A run that fails in that
     way lists its blocks' digests, and the next one writes only those that differ.
     """
+    with _without_automatic_collection():
+        yield from _write(work, root, arrays, pool, window)
+
+
+def _write(
+    work: Path, root: Contents, arrays: Mapping[str, Outgoing], pool: Executor, window: int
+) -> Generator[int, None, None]:
     variables = {path or root.name.rpartition("/")[2]: source for path, source in arrays.items()}
     facts = (
         [(path, group.attributes) for path, group in root.walk()],
@@ -273,6 +294,7 @@ def write(
                 between_writes = False
                 _put(variable, box, cells)
                 written[key], between_writes = digest, True
+            gc.collect(1)
             yield cells.nbytes
         between_writes = False
         for path, source in variables.items():
