@@ -12,7 +12,7 @@ from upwell import _native, _reading, _reducing
 from upwell._fills import cf_attrs
 from upwell._indexing import plan_numpy
 from upwell._session import Session
-from upwell.errors import PermissionDenied
+from upwell.errors import OutcomeUnknown, PermissionDenied, Unavailable
 
 
 @dataclass(frozen=True)
@@ -45,6 +45,8 @@ def _at_one_version(
             f"to see {names[0]!r} and {names[1]!r} at one version, you must be allowed to read a "
             "group that holds both; otherwise read the weights first, and pass their values"
         ) from error
+    except OutcomeUnknown as error:  # Only the snapshot is in doubt, and it ends by itself.
+        raise Unavailable(f"could not take a snapshot of {names[0]!r} and its weights") from error
     try:
         yield [frozen.open_array(info.id) for info in infos]
     finally:

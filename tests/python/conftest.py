@@ -1,5 +1,6 @@
 """One cluster serves the tests of a process. Each test works under a name of its own."""
 
+import gc
 import time
 import uuid
 
@@ -23,6 +24,13 @@ hypothesis.settings.load_profile("upwell")
 def store():
     with upwell.local_cluster(nodes=3, memory="128MiB", disk="1GiB") as cluster:
         yield cluster
+
+
+@pytest.fixture(autouse=True)
+def _close_forgotten_files():
+    """Or any thread of a later test may close one while another is inside HDF5."""
+    yield
+    gc.collect()
 
 
 @pytest.fixture

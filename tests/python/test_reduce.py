@@ -143,6 +143,17 @@ def test_stored_weights_are_of_the_same_version_as_the_cells(store, name, monkey
             assert cells.reduce("sum", weights=area if through == "handles" else ds.area) == want
 
 
+def test_a_reduction_whose_snapshot_is_in_doubt_says_to_try_again(store, name, monkeypatch):
+    cells, area = (store.create_array(f"{name}/{n}", (4,), "f8", dims="x") for n in "ab")
+
+    def in_doubt(*arguments):
+        raise upwell.OutcomeUnknown("the change may or may not have committed")
+
+    monkeypatch.setattr(upwell._session.Session, "frozen", in_doubt)
+    with pytest.raises(upwell.Unavailable):
+        cells.reduce("sum", weights=area)
+
+
 def test_stored_weights_may_be_unsigned(store, name):
     cells = store.create_array(name, (2,), "f8", dims="x")
     area = store.create_array(f"{name}-area", (2,), "i1", dims="x", attrs={"_Unsigned": "true"})
