@@ -89,8 +89,12 @@ Seed 2089173 was one of five ways in which a rebuild let go of the old index whi
 
 Refusing to rebuild was the other option, but then a second loss would stop write-back for good. Doubts are
 settled newest first, since an image from an older index would otherwise pass for a later one that is still
-hidden. One case is left: a remnant that was mended only in part cannot be told from its earlier self. That
-would take a sum over the blocks' sizes in the log.
+hidden.
+
+A remnant that was mended only in part cannot be told from its earlier self. We first took that for a theoretical
+case, but a scripted test got stale cells from it. The piece that had mended it was no longer listed, so an older
+write filled its hole. Telling the two apart would take a sum over the blocks' sizes in the log. Instead, such a piece
+stays listed, as given up, for as long as an older one is. The hole then reads as lost.
 
 ## What still pins
 

@@ -460,6 +460,27 @@ TEST_F(LostCells, ARepairDoesNotTakeARemnantForTheImageThatMendedIt) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
+TEST_F(LostCells, ARemnantThatComesBackUnmendedIsNotFilledFromAnOlderWrite) {
+  auto& objects = scenario_.cluster.archive.objects;
+  LosePiece(scenario_.one_chunk);
+  world_.RunFor(1min);
+  const SimDisk::Contents with_older = old_disks_.front();
+  LosePiece(kTopRow);
+  world_.RunFor(1min);
+  const auto unmended = objects;
+  ReturnDisk(old_disks_.front());
+  LoseIndex(/*packs_too=*/true);
+  for (const auto& object : unmended) {
+    if (object.first.starts_with("shards/")) objects.insert(object);
+  }
+  Losses(LossAction::kRepair);
+  ReturnDisk(with_older, 1);
+  EXPECT_EQ(ReadCold(kTopRow).code(), Code::kDataLoss);  // Its only image was in the lost pack.
+  EXPECT_EQ(Losses().size(), 1U);
+  ASSERT_TRUE(Write(kTopRow).ok());
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
 TEST_F(LostCells, ARebuildThatWasAbandonedDoesNotKeepGarbageForEver) {
   auto& objects = scenario_.cluster.archive.objects;
   world_.RunFor(5s);

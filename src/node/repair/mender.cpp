@@ -125,6 +125,7 @@ Task<Result<bool>> Mender::Mend(ShardId shard) {
     co_await Yield();
   }
   UPWELL_CO_TRY(co_await Log(pb::Losses::FORGET, std::move(findings.unneeded)));
+  UPWELL_CO_TRY(co_await Log(pb::Losses::GIVE_UP, std::move(findings.spent)));
   if (findings.mended.empty()) co_return false;
   for (const Mended& image : findings.mended) visits_.erase(image.chunk);
   UPWELL_CO_TRY(co_await roots_.Repair(root, [&](ShardUpdate& update) -> Task<Status> {
@@ -194,8 +195,18 @@ Task<Status> Mender::Examine(const ShardRoot& root, std::vector<LostPiece> lost,
     findings.mended.push_back({chunk, image.version, block});
   }
   visits_[chunk].hopeless = !gained;
+  if (in_doubt) co_return Status();
+  // A rebuild may bring back the remnant as it was before a piece mended it. So that piece stays
+  // listed for as long as an older one is, which would otherwise fill its hole with stale cells.
+  bool older_stays = false;
   for (LostPiece& piece : lost) {
-    if (!in_doubt && !needed.contains(piece.key)) findings.unneeded.push_back(std::move(piece));
+    if (needed.contains(piece.key)) {
+      older_stays |= !piece.is_image();
+    } else if (!older_stays || piece.is_image()) {
+      findings.unneeded.push_back(std::move(piece));
+    } else if (piece.awaited()) {
+      findings.spent.push_back(std::move(piece));
+    }
   }
   co_return Status();
 }

@@ -47,6 +47,7 @@ class Mender {
     std::vector<Mended> mended;
     std::int64_t mended_bytes = 0;
     std::vector<LostPiece> unneeded;
+    std::vector<LostPiece> spent;  // Not needed either, but they must stay listed.
   };
 
   Task<Status> NoteMissing(std::optional<ShardId> at_once);
