@@ -50,7 +50,8 @@ def _at_one_version(
     try:
         yield [frozen.open_array(info.id) for info in infos]
     finally:
-        frozen.leave()
+        with contextlib.suppress(OutcomeUnknown, Unavailable):  # It then ends for want of renewal.
+            frozen.leave()
 
 
 def reduce(
