@@ -96,6 +96,20 @@ case, but a scripted test got stale cells from it. The piece that had mended it 
 write filled its hole. Telling the two apart would take a sum over the blocks' sizes in the log. Instead, such a piece
 stays listed, as given up, for as long as an older one is. The hole then reads as lost.
 
+## Seeds that still fail
+
+At `5a0f095`, 12 of 100,000 fresh seeds failed (8,000,000 to 8,099,999). None read a wrong cell. The 100,000 from 7,000,000
+had 11 failures just before, mostly of the same kinds.
+
+| Seeds | Failure |
+| --- | --- |
+| 8002963, 8013051, 8030783, 8037083, 8046444, 8076776, 8088616 | Both copies of a manifest are unreadable. In each of the ten earlier traces that were read, the run had damaged manifests. `lost` lists only the chunks that reads have met, and the scrub says nothing, so rewriting the listed chunks leaves others lost. |
+| 8016598 | `lost` never answers. In the like seed 7071947, the mender waits for prefetch memory that is never freed. Both have 16 KiB of memory and an attached array. |
+| 8077350 | A write outlasts the run's write window of a few seconds after the faults are over. |
+| 8083458 | New recovery points keep overtaking a backup, which then calls the point damaged. |
+| 8022174 | A drain is refused for good, because it would leave one node. |
+| 8043155 | A disk with a cap of 256 KiB goes 56 KiB over it. |
+
 ## What still pins
 
 A shard whose folder in the archive refuses writes keeps the log from being trimmed, because its commits

@@ -12,7 +12,8 @@
 namespace upwell {
 
 // Write-back leaves a hole only for a piece that is listed, and every disk keeps a listed piece. So
-// a loss holds nothing up, and nothing is given up. An entry goes once no image has its hole.
+// a loss holds nothing up, and nothing is given up. An entry goes once no image has its hole,
+// unless an older one remains: it is then marked as given up, and only keeps that one out.
 class Mender {
  public:
   Mender(const LogView& log, const NodeOptions& options, Counters& counters, Appender& appender,
@@ -24,7 +25,7 @@ class Mender {
 
   // Lists what the shard is missing and mends what it can, without the usual patience.
   Task<Status> Refresh(ShardId shard);
-  // The only way in which a write is ever given up. Call `Refresh` first.
+  // The only way in which cells are ever given up. Call `Refresh` first.
   Task<Status> GiveUp(ShardId shard);
 
   // The entries that keep a chunk from being read, by the present or by a snapshot.
