@@ -104,7 +104,7 @@ had 11 failures just before, mostly of the same kinds.
 | Seeds | Failure |
 | --- | --- |
 | 8002963, 8013051, 8030783, 8037083, 8046444, 8076776, 8088616 | Both copies of a manifest are unreadable. In each of the ten earlier traces that were read, the run had damaged manifests. `lost` lists only the chunks that reads have met, and the scrub says nothing, so rewriting the listed chunks leaves others lost. |
-| 8016598 | `lost` never answers. In the like seed 7071947, the mender waits for prefetch memory that is never freed. Both have 16 KiB of memory and an attached array. |
+| 8016598 | `lost` never answers. In the like seed 7071947, the mender never gets prefetch memory, while other loads keep taking it. Both have 16 KiB of memory and an attached array. |
 | 8077350 | A write outlasts the run's write window of a few seconds after the faults are over. |
 | 8083458 | New recovery points keep overtaking a backup, which then calls the point damaged. |
 | 8022174 | A drain is refused for good, because it would leave one node. |
