@@ -4,7 +4,8 @@ The simulator runs the shipped logic, but was written by those who know the prot
 real disk, etcd or socket. So a second check judges real processes by what their clients sent and got
 back. It is in `tests/faults`, and its rules come from the promises and the manual. For 0.2.0 it was
 audited and extended by someone who had written none of the code. That checker read the source to explain
-failures and to plant bugs, and fixed one finding. The list of promises and the labels on findings are
+failures and to plant bugs, and fixed one finding. Another such checker then repeated it on
+[the final code](#the-final-code-of-020), and changed none of that. The list of promises and the labels on findings are
 model-labelled.
 
 ## Promises, and what tests each
@@ -23,7 +24,14 @@ Those marked † were tested by scripts that are not kept.
 | A reduction, or a read of scattered points, sees one fresh version | `min`, `max` and points count as reads of boxes |
 | A read through a second layout is as fresh and whole as any other | Series under overwrites, with one layout kept and another added and removed in turn |
 | Priorities change no answer | Each process draws `low`, `normal` or `high` |
-| Once `user revoke` returns, that user is not served and cannot commit | Users hold a lease and a prepared part when they are revoked |
+| Once `user revoke` returns, that user is not served and cannot commit | Users hold a lease, a snapshot's handle and a prepared part when they are revoked, and also ask `upwell serve` |
+| `recover` undoes no revocation | The 40 users revoked last try again after each restore |
+| Stored weights are of the cells' version | One commit writes both, and the weights pick a cell that depends on the write |
+| An attached array shows its source's cells or the writes on top, never fill | Linearizability of boxes, over a netCDF file and an appended Zarr store, which are also hidden for a while |
+| An append of files is whole and fresh; a source that changes or goes gives the old cells, or `DataLoss` with its name | Datasets are attached, written, extended, spoiled, dropped and deleted under open handles |
+| `--refresh` accepts only an unchanged source | Nine kinds of change, to each format † |
+| A served request is as fresh as a read, and one of OPeNDAP is atomic over its variables | Plain HTTP requests count as reads of boxes |
+| A served chunk that is lost or dropped is an error, and a name gives its present array | Requests at the edge of a drop, amid damage, and while one name passes from array to array |
 | Tier moves, prefetch, compression and helper nodes change no answer | Evictions and flushes under load; three codecs; two crowds of 48 handles |
 | A failover or a cut-off node may refuse, but never lies | Cuts that clients can cross |
 | A node or etcd member with an empty, old or damaged disk catches up first | Those disks, under load |
@@ -36,15 +44,17 @@ Those marked † were tested by scripts that are not kept.
 | After `flush` the archive is enough | All node disks are deleted; then etcd's too, and `recover` runs |
 | A backup has every earlier write and shows one moment, also if a later try fails | It is renewed throughout the faults, then restored, and each group is judged as a snapshot |
 | Nodes neither believe nor change an archive that is not theirs | An older copy and another cluster's take its place while a node restarts; their files must not change |
-| A cluster serves on while it is upgraded across a level | Every node restarts as `upwell_next`, and later faults meet that |
+| An archive that is swapped request by request, or for a fresh copy, loses nothing | A directory changes places with its copy; an S3 endpoint shows an empty, old or fresh bucket, and fails uploads that it stored. The archive that the cluster does not take is deleted. |
+| A drain outlives its command | The command is killed, and then the committer |
+| A cluster serves on while it is upgraded across a level | Every node restarts as `upwell_next`, and later faults meet that. Requests that fail meanwhile are counted. |
 | What 0.1.0 stored opens whole, and its manual's examples run unchanged | [Below](#from-010) † |
 | The cluster recovers by itself | After each fault on one machine, it must be healthy and take appends within two minutes |
 
-Not tested here: attributes and renames under faults; xarray, C and Fortran under faults; sums, means and
-weights; rights other than revocation; how well priorities share the cluster; `lost --accept` and `repair`;
+Not tested here: attributes under faults; xarray, C, Fortran and the server's real clients under faults; served
+replies of more than one block; means; rights other than revocation; how well priorities share the cluster; `lost --accept` and `repair`;
 limits and memory caps; how long a failover takes; systemd itself; clocks that run at a wrong rate; sectors
 torn by a power cut; power loss of the archive; an S3 other than SeaweedFS; clients on more than one machine;
-clusters of more than about ten nodes. Attached files were not built.
+clusters of more than about ten nodes.
 
 ## The checker
 
@@ -80,9 +90,61 @@ switched on in real nodes and clients, one at a time, for runs of under a minute
 | `inherit-leases` | Yes, as a forked reader that hung |
 | `trust-old-cover`, `cover-overwritten-steps` | Yes, as stale and as torn series |
 | `commit-first-ticket-only` | Yes |
-| `serve-revoked-user` | No, in five cuts of a node. So this check says little about a revocation that races a cut. |
+| `serve-revoked-user` | Not at first, in five cuts of a node: a plain read needs a lease anyway, which hid the bug. Users now also read a snapshot, through a handle too idle to hear of the failover. Five cuts then showed it seven times. |
 
-## Results
+## The final code of 0.2.0
+
+RESULTS
+
+### What it found
+
+All were found before the code was frozen, and none by the simulator.
+
+| | Finding | How | State |
+| --- | --- | --- | --- |
+| 1 | An attach whose manifest went to a fresh copy of the archive was acknowledged, and its array was then lost. Manifests were not confirmed by a later pulse. | Review, then 5 of 5 tries | Fixed; the same script passes |
+| 2 | A pulse's upload could be repeated after an error, and so reach an older copy too, which would then pass for the archive. | Review | Fixed in `cb6721f`; `flicker_faltering_bucket` passes |
+| 3 | An OPeNDAP request whose stride ended on the last cell was refused. | The load | Fixed in `6ef7aba` |
+| 4 | Moving an attached file away and back, as the error advised, made it unreadable for good. So did `chmod`. The only remedy discarded the writes on top. | The load | `attach --refresh` mends it |
+| 5 | `upwell serve` gave fill for a published step. It cut the chunk to a shape that a lagging node had listed under its lease, and padded the rest. | Review of `acknowledged_only`, then 7 of 96 requests while a node was cut off | Fixed in `6ef7aba`, and such listings were removed; 0 of 96 |
+| 6 | An append of files turned `Unavailable` into a plain `OSError`. | The load | STATE6 |
+| 7 | On S3, a probe among the markers passed for another cluster's. Write-back failed at random with no fault, and one probe that was left behind would have shut the archive for good. | A flush that hung | Fixed in `65fad42` |
+| 8 | After `--refresh`, a Zarr directory that was restored without one chunk reads as fill there, and one with an older chunk gives that chunk's cells. The other 16 cases were right. | The script for `--refresh` | **Not fixed.** The manual now says that a refresh vouches for this. |
+| 9 | In an outage, a reduction with stored weights can raise `OutcomeUnknown`, from its own snapshot, though it changes nothing. | The load | STATE9 |
+
+Two remarks from the review of uploads stand. The holds that keep a restored object are checked against the
+present pulse, not a later one, so a hold that strays into a fresh copy is lost. And a copy of the archive is
+trusted for its pulse, so it must be whole.
+
+**One drain is unexplained.** At `0d7231c` an abandoned drain did not finish in two minutes. The fault then killed
+the command as soon as the node was anything but `up`, so the drain may never have begun. It now waits for
+`draining`. DRAINS
+
+The check had faults of its own. It took a flush that met a starting cluster for a refusal of the archive, and so
+deleted the wrong one. It did not excuse a stale ticket after three of four disks were wiped. Its attaching client
+ended at errors that it should have repeated. And its S3 endpoint was too slow for 64 shards. Five runs that
+those cut short, or that stopped at a finding or at the drain, are not counted above.
+
+### The arguments, and the tests that were changed
+
+The protocol's five arguments were read against the code for leases, edits, drains, pulses and uploads. The page
+had lacked attached files, and two things that the archive's guarantee rests on, which were added. The argument
+for listings under a lease was wrong, as finding 5 shows.
+
+Every line that was removed from a test between `4a3a05f` and `5c7c8b4` was read, whether or not its author had
+reported it.
+
+| Test | Is it as strict? |
+| --- | --- |
+| `OneThatRestartsKeepOvertaking...`, `LoseIndex`, `CarriesTheLargestMessage`, the two of helpers in `read_test.cpp`, `Rig::Rebuild` | Yes. Their set-up changed, and their assertions did not. |
+| `RelaysSpareAnEtcdThatIsSlowerStill` | Yes, with `Sabotage.FixedTimeout`, which has its control. |
+| The simulator's swaps | Stricter, since they excuse no `DataLoss`. But it merges a copy into the archive once any pulse has reached it, which is kinder than the manual's advice to keep one of them. |
+| The two of `ListBeside` | They went with that call. The simulator now runs the probes themselves. |
+| The simulator's count of copies, and its losses | They excuse only appends that stage nothing, and sources that were spoiled. |
+| `AWriteOnTopOutlastsASourceThatIsAway` | Yes. Both files are away, so either may be named. |
+| `test_a_box_that_wanders...` | Less so: it demands 8 reads that were already there, where it demanded a quarter. Every cell is still compared. |
+
+## Results before that
 
 No run showed a lost, stale or torn cell, in 4,474,369 operations under 334 faults. Of those, 2,470,207
 operations and 175 faults came at or after `09750b2`, where the code was frozen but for fixes. Writing processes
