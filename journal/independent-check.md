@@ -94,44 +94,81 @@ switched on in real nodes and clients, one at a time, for runs of under a minute
 
 ## The final code of 0.2.0
 
-RESULTS
+No run showed a lost, stale or torn cell, in 3,982,211 operations under 275 faults. Of those, 1,988,770
+operations and 124 faults came at or after `5c7c8b4`, where the code was frozen but for fixes. Each run was made
+once, with the wider load: attached files, `upwell serve`, stored weights and more users. Clients gave up after 3 s
+unless the table says otherwise. The only violations were errors of the wrong kind.
+
+On one machine, mostly a virtual one of 8 cores that the load saturated. Runs with a directory as their archive and
+no disaster ended by restoring the archive, and then the backup.
+
+| Code | Nodes and settings | Seed | Faults | Operations | Violations |
+| --- | --- | --- | --- | --- | --- |
+| `9e271c7` | 4 | 802 | 6 abandoned drains and hidden sources | 78,166 | |
+| | 4, timeout 10 s | 803 | 41, of 41 kinds | 543,178 | |
+| `29baab7` | 3, 4 shards, timeout 10 s | 3 | 6 swaps of buckets | 203,713 | |
+| | 4, TLS, timeout 30 s | 804 | 12 drains, rolling restarts and pauses | 129,587 | |
+| | 4, TLS | 805 | 24 drains and pauses | 222,384 | |
+| | 4, TLS; no final reads or restores, as a client had ended | 801 | 41 | 420,595 | 3 of finding 9 |
+| `29baab7`, `0a90515` | 4 | 811, 812 | A pause, then one of the 3 disasters | 84,770 | A stale ticket, since excused |
+| `5c7c8b4` | 6, TLS | 821 | 41 | 589,369 | 3 of finding 9 |
+| | 3, 4 shards, timeout 10 s | 822 | 3 swaps of buckets | 184,812 | |
+| `5a0f095` | 4 | 823 | 41 | 559,813 | 1 of finding 9 |
+| The same, with the Python of `63b98c6` | 3, `lease` 0 | 824 | 12 crashes of everything, or of two etcd members | 67,004 | |
+
+On 10 virtual machines: five nodes of one core in three racks with TLS, three etcd members, SeaweedFS for the archive
+and the sources, and the clients. Backups were made there, but not restored.
+
+| Code | Faults | Operations | Violations |
+| --- | --- | --- | --- |
+| `9e271c7` | 15: power of one node, all nodes, all of etcd, and all of both; a wiped disk; partitions, also one-way and from S3; clocks off by up to an hour; clients paused and cut off; a rolling upgrade | 311,048 | |
+| `5c7c8b4` | 17: those, and a lossy network | 283,689 | 1 of finding 9 |
+| `5c7c8b4`, timeout 30 s | A rolling upgrade | 111,766 | |
+| `5a0f095` | 9, with two nodes off for 20 s | 192,317 | |
+
+The runs at `9e271c7` had finding 3 patched in a copy of the package.
+
+**Planned stops.** With the default timeout of 30 s, no request failed in a rolling upgrade on separate machines, or
+in four rolling restarts on one. With 3 s, none failed in the first upgrade on separate machines. But 143 reads
+failed around the second, from 10 s before its first stop to 40 s after its last. All but five came from clients of
+low priority, so the likely cause is that the nodes' single cores were saturated. The run with 30 s then repeated that
+seed, and its slowest read took 5.8 s. On one saturated machine, 1, 0 and 3 requests failed in the planned stops of
+seeds 801, 821 and 823.
+
+**From 0.1.0.** At `5c7c8b4` the stored fixtures open. So did three clusters that 0.1.0 had just written, with
+unarchived writes, snapshots and drops. The examples of 0.1.0's manual ran unchanged, [as before](#from-010).
 
 ### What it found
 
-All were found before the code was frozen, and none by the simulator.
-
 | | Finding | How | State |
 | --- | --- | --- | --- |
-| 1 | An attach whose manifest went to a fresh copy of the archive was acknowledged, and its array was then lost. Manifests were not confirmed by a later pulse. | Review, then 5 of 5 tries | Fixed; the same script passes |
+| 1 | An attach whose manifest went to a fresh copy of the archive was acknowledged, and its array was then lost. Manifests were not confirmed by a later pulse. | Review, then 5 of 5 tries | Fixed in `f265db8`; the same script passes |
 | 2 | A pulse's upload could be repeated after an error, and so reach an older copy too, which would then pass for the archive. | Review | Fixed in `cb6721f`; `flicker_faltering_bucket` passes |
 | 3 | An OPeNDAP request whose stride ended on the last cell was refused. | The load | Fixed in `6ef7aba` |
 | 4 | Moving an attached file away and back, as the error advised, made it unreadable for good. So did `chmod`. The only remedy discarded the writes on top. | The load | `attach --refresh` mends it |
 | 5 | `upwell serve` gave fill for a published step. It cut the chunk to a shape that a lagging node had listed under its lease, and padded the rest. | Review of `acknowledged_only`, then 7 of 96 requests while a node was cut off | Fixed in `6ef7aba`, and such listings were removed; 0 of 96 |
-| 6 | An append of files turned `Unavailable` into a plain `OSError`. | The load | STATE6 |
+| 6 | An append of files turned `Unavailable` into a plain `OSError`. | The load | **Not fixed.** The message still names the cause. |
 | 7 | On S3, a probe among the markers passed for another cluster's. Write-back failed at random with no fault, and one probe that was left behind would have shut the archive for good. | A flush that hung | Fixed in `65fad42` |
 | 8 | After `--refresh`, a Zarr directory that was restored without one chunk reads as fill there, and one with an older chunk gives that chunk's cells. The other 16 cases were right. | The script for `--refresh` | **Not fixed.** The manual now says that a refresh vouches for this. |
-| 9 | In an outage, a reduction with stored weights can raise `OutcomeUnknown`, from its own snapshot, though it changes nothing. | The load | STATE9 |
-
-Two remarks from the review of uploads stand. The holds that keep a restored object are checked against the
-present pulse, not a later one, so a hold that strays into a fresh copy is lost. And a copy of the archive is
-trusted for its pulse, so it must be whole.
+| 9 | In an outage, a reduction with stored weights can raise `OutcomeUnknown`, from its own snapshot, though it changes nothing. | The load | Fixed in `a50c2d3` and `63b98c6`. One short campaign since was clean, but may not have met the race. |
 
 **One drain is unexplained.** At `0d7231c` an abandoned drain did not finish in two minutes. The fault then killed
 the command as soon as the node was anything but `up`, so the drain may never have begun. It now waits for
-`draining`. DRAINS
+`draining`. The 23 abandoned drains since then all finished, one of them with the same seed.
 
 The check had faults of its own. It took a flush that met a starting cluster for a refusal of the archive, and so
 deleted the wrong one. It did not excuse a stale ticket after three of four disks were wiped. Its attaching client
-ended at errors that it should have repeated. And its S3 endpoint was too slow for 64 shards. Five runs that
+ended at errors that it should have repeated. And its S3 endpoint was too slow for 64 shards. Runs that
 those cut short, or that stopped at a finding or at the drain, are not counted above.
 
 ### The arguments, and the tests that were changed
 
 The protocol's five arguments were read against the code for leases, edits, drains, pulses and uploads. The page
 had lacked attached files, and two things that the archive's guarantee rests on, which were added. The argument
-for listings under a lease was wrong, as finding 5 shows.
+for listings under a lease was wrong, as finding 5 shows. The one change to the nodes after the freeze,
+`5a0f095`, was read too: it marks as given up only pieces that were forgotten before.
 
-Every line that was removed from a test between `4a3a05f` and `5c7c8b4` was read, whether or not its author had
+Every line that was removed from a test between `4a3a05f` and `63b98c6` was read, whether or not its author had
 reported it.
 
 | Test | Is it as strict? |
@@ -139,7 +176,7 @@ reported it.
 | `OneThatRestartsKeepOvertaking...`, `LoseIndex`, `CarriesTheLargestMessage`, the two of helpers in `read_test.cpp`, `Rig::Rebuild` | Yes. Their set-up changed, and their assertions did not. |
 | `RelaysSpareAnEtcdThatIsSlowerStill` | Yes, with `Sabotage.FixedTimeout`, which has its control. |
 | The simulator's swaps | Stricter, since they excuse no `DataLoss`. But it merges a copy into the archive once any pulse has reached it, which is kinder than the manual's advice to keep one of them. |
-| The two of `ListBeside` | They went with that call. The simulator now runs the probes themselves. |
+| The two of `ListBeside` | They went with that call, and tests of `Copy` replace them. The simulator now runs the probes themselves. |
 | The simulator's count of copies, and its losses | They excuse only appends that stage nothing, and sources that were spoiled. |
 | `AWriteOnTopOutlastsASourceThatIsAway` | Yes. Both files are away, so either may be named. |
 | `test_a_box_that_wanders...` | Less so: it demands 8 reads that were already there, where it demanded a quarter. Every cell is still compared. |
