@@ -26,6 +26,7 @@ from random_files import (
 
 import upwell
 from upwell._files import netcdf_stored, scans, sparse_copy
+from upwell._files.source import Part
 
 SEEDS = range(int(os.environ.get("UPWELL_ATTACH_SEEDS", "20")))
 
@@ -409,3 +410,11 @@ import sys, upwell
 upwell.attach_files({str(tmp_path / "in.zarr")!r}, upwell.connect({store.address!r}), {name!r})
 print(sys.modules.keys() & {{"xarray", "pandas", "dask", "netCDF4", "h5py"}})"""
     assert subprocess.check_output([sys.executable, "-c", program], text=True) == "set()\n"
+
+
+def test_a_cluster_that_is_away_is_not_blamed_on_the_file():
+    def away(box):
+        raise upwell.Unavailable("no node answers")
+
+    with pytest.raises(upwell.Unavailable):
+        Part(away, "a.nc", "sst").read((slice(0, 1),))
