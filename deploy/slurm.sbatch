@@ -78,7 +78,7 @@ run_on() {
 }
 
 nodes_that_are() {
-  upwell status 2>/dev/null | awk -v state="$1" '$1 ~ /^[0-9]+\*?$/ && $4 == state { print $1 + 0 }'
+  awk -v state="$1" '$1 ~ /^[0-9]+\*?$/ && $4 == state { print $1 + 0 }' <<<"$status"
 }
 
 mkdir -p "$shared"
@@ -113,7 +113,12 @@ export UPWELL_CLUSTER=${UPWELL_CLUSTER%,} UPWELL_CREDENTIALS=$job/credentials/ad
 run_on "$SLURM_JOB_NODELIST" "keep_running node" &
 run_on "$deputy" stand_by &
 deadline=$((SECONDS + 300))
-until (($(nodes_that_are up | wc -l) >= ${#hosts[@]} || SECONDS > deadline)); do sleep 1; done
+# One report decides both. While the cluster forms, a second might show a node that was up as down.
+status=
+until (($(nodes_that_are up | wc -l) >= ${#hosts[@]} || SECONDS > deadline)); do
+  sleep 1
+  status=$(upwell status 2>/dev/null) || true
+done
 # The archive also remembers the machines of earlier jobs.
 ((SECONDS > deadline)) || nodes_that_are down | xargs -r -n 1 upwell drain
 upwell status --wait 1min

@@ -147,7 +147,7 @@ unarchived writes, snapshots and drops. The examples of 0.1.0's manual ran uncha
 | 3 | An OPeNDAP request whose stride ended on the last cell was refused. | The load | Fixed in `6ef7aba` |
 | 4 | Moving an attached file away and back, as the error advised, made it unreadable for good. So did `chmod`. The only remedy discarded the writes on top. | The load | `attach --refresh` mends it |
 | 5 | `upwell serve` gave fill for a published step. It cut the chunk to a shape that a lagging node had listed under its lease, and padded the rest. | Review of `acknowledged_only`, then 7 of 96 requests while a node was cut off | Fixed in `6ef7aba`, and such listings were removed; 0 of 96 |
-| 6 | An append of files turned `Unavailable` into a plain `OSError`. | The load | **Not fixed.** The message still names the cause. |
+| 6 | An append of files turned `Unavailable` into a plain `OSError`. | The load | Fixed after the last campaign, with a unit test. |
 | 7 | On S3, a probe among the markers passed for another cluster's. Write-back failed at random with no fault, and one probe that was left behind would have shut the archive for good. | A flush that hung | Fixed in `65fad42` |
 | 8 | After `--refresh`, a Zarr directory that was restored without one chunk reads as fill there, and one with an older chunk gives that chunk's cells. The other 16 cases were right. | The script for `--refresh` | **Not fixed.** The manual now says that a refresh vouches for this. |
 | 9 | In an outage, a reduction with stored weights can raise `OutcomeUnknown`, from its own snapshot, though it changes nothing. | The load | Fixed in `a50c2d3` and `63b98c6`. One short campaign since was clean, but may not have met the race. |

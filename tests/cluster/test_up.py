@@ -1,5 +1,6 @@
 """`upwell up`, `add-node` and `down`."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -180,7 +181,12 @@ def test_up_refuses_to_change_what_is_fixed(cluster, tmp_path):
 def test_up_names_a_port_that_is_taken_and_works_once_it_is_free(cluster):
     cluster.kill("node-1")
     address = cluster.address.split(",")[0]
-    with socket.create_server(("127.0.0.1", int(address.split(":")[1]))):
+
+    def take_port():  # A dying process lets go of its lock before its sockets.
+        with contextlib.suppress(OSError):
+            return socket.create_server(("127.0.0.1", int(address.split(":")[1])))
+
+    with wait_until(take_port):
         refused = upwell("up", "--dir", cluster.dir, check=False)
     assert refused.returncode == 1
     assert address in refused.stderr
