@@ -1,8 +1,8 @@
 // The public `Array`.
 #include "api/handles.h"
 #include "api/pool_fetcher.h"
-#include "client/metadata.h"
-#include "client/read.h"
+#include "client/cluster/metadata.h"
+#include "client/read/read.h"
 #include "host/posix.h"
 
 namespace upwell {

@@ -4,7 +4,7 @@
 #include <limits>
 
 #include "api/c_handles.h"
-#include "client/tickets.h"
+#include "client/write/tickets.h"
 
 // NOLINTBEGIN(readability-identifier-naming): the names are C's.
 struct upwell_transaction {

@@ -1,10 +1,10 @@
 // The public `Cluster`.
 #include "api/handles.h"
-#include "client/admin.h"
-#include "client/losses.h"
-#include "client/metadata.h"
-#include "client/tickets.h"
-#include "client/write.h"
+#include "client/catalog/admin.h"
+#include "client/catalog/losses.h"
+#include "client/cluster/metadata.h"
+#include "client/write/tickets.h"
+#include "client/write/write.h"
 
 namespace upwell {
 namespace {

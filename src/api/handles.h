@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "api/cluster_state.h"
-#include "client/read_ahead.h"
+#include "client/ahead/read_ahead.h"
 
 namespace upwell {
 

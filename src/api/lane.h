@@ -4,7 +4,7 @@
 #include <functional>
 #include <memory>
 
-#include "client/client.h"
+#include "client/cluster/client.h"
 #include "host/host_runtime.h"
 
 namespace upwell {

@@ -10,8 +10,8 @@
 #include <sstream>
 #include <tuple>
 
-#include "client/message_buffers.h"
-#include "client/snapshots.h"
+#include "client/catalog/snapshots.h"
+#include "client/write/message_buffers.h"
 #include "host/address.h"
 #include "host/credentials.h"
 #include "host/shared_pools.h"

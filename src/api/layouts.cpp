@@ -1,5 +1,5 @@
 // The public calls for second layouts.
-#include "client/layouts.h"
+#include "client/catalog/layouts.h"
 
 #include "api/handles.h"
 

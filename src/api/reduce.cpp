@@ -1,5 +1,5 @@
 // Reductions in the C++ and C interfaces.
-#include "client/reduce.h"
+#include "client/read/reduce.h"
 
 #include <fmt/ranges.h>
 

@@ -1,6 +1,6 @@
 // The public `Snapshot`, and the calls of `Cluster` that give one.
 #include "api/handles.h"
-#include "client/snapshots.h"
+#include "client/catalog/snapshots.h"
 
 namespace upwell {
 namespace {

@@ -1,5 +1,5 @@
 // The public calls for attached files.
-#include "client/sources.h"
+#include "client/catalog/sources.h"
 
 #include "api/handles.h"
 

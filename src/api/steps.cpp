@@ -1,6 +1,6 @@
 // The calls of the public `Cluster` that wait for names and for groups' steps.
 #include "api/handles.h"
-#include "client/metadata.h"
+#include "client/cluster/metadata.h"
 
 namespace upwell {
 namespace {

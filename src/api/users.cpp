@@ -1,5 +1,5 @@
 // The calls of `Cluster` that manage users.
-#include "client/users.h"
+#include "client/catalog/users.h"
 
 #include "api/cluster_state.h"
 #include "host/credentials.h"

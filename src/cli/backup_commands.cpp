@@ -1,7 +1,7 @@
 // backup.
 #include "cli/commands.h"
 #include "cli/target.h"
-#include "client/admin.h"
+#include "client/catalog/admin.h"
 #include "config/quantity.h"
 #include "host/services/open_archive.h"
 #include "recovery/backup.h"

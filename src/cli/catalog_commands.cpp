@@ -4,7 +4,7 @@
 #include "cli/step_ranges.h"
 #include "cli/target.h"
 #include "cli/value_text.h"
-#include "client/admin.h"
+#include "client/catalog/admin.h"
 #include "config/quantity.h"
 #include "log/catalog_rules.h"
 #include "node/operator/inspect_methods.h"

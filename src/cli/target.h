@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "cli/command.h"
-#include "client/client.h"
+#include "client/cluster/client.h"
 #include "host/host_runtime.h"
 #include "upwell/upwell.h"
 

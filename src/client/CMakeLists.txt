@@ -1,1 +1,1 @@
-upwell_layer(client USES rpc forecast placement)
+upwell_layer(client USES rpc forecast placement FOLDERS cluster write catalog read ahead)

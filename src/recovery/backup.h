@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "client/client.h"
+#include "client/cluster/client.h"
 #include "recovery/recovery.h"
 
 namespace upwell {

@@ -1,6 +1,6 @@
 #include "recovery/cluster_archive.h"
 
-#include "client/calls.h"
+#include "client/cluster/calls.h"
 #include "node/operator/backup_methods.h"
 
 namespace upwell {

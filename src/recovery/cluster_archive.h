@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/scope.h"
-#include "client/client.h"
+#include "client/cluster/client.h"
 #include "runtime/archive.h"
 
 namespace upwell {

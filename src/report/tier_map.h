@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "client/client.h"
+#include "client/cluster/client.h"
 #include "upwell/info.h"
 
 namespace upwell {

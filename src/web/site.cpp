@@ -3,8 +3,8 @@
 
 #include <absl/strings/numbers.h>
 
-#include "client/admin.h"
-#include "client/metadata.h"
+#include "client/catalog/admin.h"
+#include "client/cluster/metadata.h"
 #include "os/http_server.h"
 #include "report/dashboard.h"
 #include "report/json.h"

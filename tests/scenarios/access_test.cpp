@@ -2,9 +2,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "client/snapshots.h"
-#include "client/users.h"
-#include "client/write.h"
+#include "client/catalog/snapshots.h"
+#include "client/catalog/users.h"
+#include "client/write/write.h"
 #include "log/encoding.h"
 #include "scenarios/scenario.h"
 #include "sim/cluster/values.h"

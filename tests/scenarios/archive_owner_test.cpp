@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "client/admin.h"
+#include "client/catalog/admin.h"
 #include "node/archive/markers.h"
 #include "recovery/backup.h"
 #include "recovery/recovery.h"

@@ -2,13 +2,13 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "client/admin.h"
-#include "client/losses.h"
-#include "client/metadata.h"
-#include "client/read.h"
-#include "client/snapshots.h"
-#include "client/sources.h"
-#include "client/write.h"
+#include "client/catalog/admin.h"
+#include "client/catalog/losses.h"
+#include "client/catalog/snapshots.h"
+#include "client/catalog/sources.h"
+#include "client/cluster/metadata.h"
+#include "client/read/read.h"
+#include "client/write/write.h"
 #include "recovery/backup.h"
 #include "scenarios/scenario.h"
 

@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
-#include "client/admin.h"
-#include "client/write.h"
+#include "client/catalog/admin.h"
+#include "client/write/write.h"
 #include "scenarios/scenario.h"
 #include "wire/peer_methods.h"
 

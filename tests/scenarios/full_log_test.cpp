@@ -1,8 +1,8 @@
 // A flood of large changes must not fill etcd, which would then stay shut.
 #include <gtest/gtest.h>
 
-#include "client/admin.h"
-#include "client/write.h"
+#include "client/catalog/admin.h"
+#include "client/write/write.h"
 #include "scenarios/scenario.h"
 
 namespace upwell::sim {

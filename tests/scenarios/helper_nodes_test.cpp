@@ -1,7 +1,7 @@
 // What helper nodes ask of the members that serve a hot step, when those are busy or silent.
 #include <gtest/gtest.h>
 
-#include "client/admin.h"
+#include "client/catalog/admin.h"
 #include "scenarios/scenario.h"
 #include "wire/methods.h"
 #include "wire/peer_methods.h"

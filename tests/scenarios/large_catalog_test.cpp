@@ -1,7 +1,7 @@
 // An edit of a group may visit the whole catalog, and a node does nothing else within one batch.
 #include <gtest/gtest.h>
 
-#include "client/write.h"
+#include "client/write/write.h"
 #include "scenarios/scenario.h"
 
 namespace upwell::sim {

@@ -2,9 +2,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "client/admin.h"
-#include "client/layouts.h"
-#include "client/losses.h"
+#include "client/catalog/admin.h"
+#include "client/catalog/layouts.h"
+#include "client/catalog/losses.h"
 #include "node/archive/recovery_points.h"
 #include "scenarios/scenario.h"
 #include "tiers/archive/index_format.h"

@@ -1,7 +1,7 @@
 // When an owner merges fresh pieces into images.
 #include <gtest/gtest.h>
 
-#include "client/admin.h"
+#include "client/catalog/admin.h"
 #include "scenarios/scenario.h"
 
 namespace upwell::sim {

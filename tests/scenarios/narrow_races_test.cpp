@@ -4,8 +4,8 @@
 #include <gtest/gtest.h>
 
 #include "base/sabotage.h"
-#include "client/admin.h"
-#include "client/snapshots.h"
+#include "client/catalog/admin.h"
+#include "client/catalog/snapshots.h"
 #include "scenarios/scenario.h"
 #include "wire/methods.h"
 

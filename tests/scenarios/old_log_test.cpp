@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "client/write.h"
+#include "client/write/write.h"
 #include "scenarios/scenario.h"
 
 namespace upwell::sim {

@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "client/admin.h"
-#include "client/fetch.h"
+#include "client/catalog/admin.h"
+#include "client/read/fetch.h"
 #include "scenarios/scenario.h"
 #include "wire/methods.h"
 

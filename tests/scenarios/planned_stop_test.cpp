@@ -1,7 +1,7 @@
 // Stops that somebody meant: of a node, of a drain's command, and of a client's process.
 #include <gtest/gtest.h>
 
-#include "client/admin.h"
+#include "client/catalog/admin.h"
 #include "scenarios/scenario.h"
 
 namespace upwell::sim {

@@ -4,10 +4,10 @@
 #include <gtest/gtest.h>
 
 #include "base/sabotage.h"
-#include "client/admin.h"
-#include "client/snapshots.h"
-#include "client/users.h"
-#include "client/write.h"
+#include "client/catalog/admin.h"
+#include "client/catalog/snapshots.h"
+#include "client/catalog/users.h"
+#include "client/write/write.h"
 #include "scenarios/scenario.h"
 #include "sim/cluster/fetcher.h"
 #include "wire/ahead_methods.h"

@@ -2,7 +2,7 @@
 // no writes.
 #include <gtest/gtest.h>
 
-#include "client/admin.h"
+#include "client/catalog/admin.h"
 #include "node/archive/archive_names.h"
 #include "node/archive/recovery_points.h"
 #include "scenarios/scenario.h"

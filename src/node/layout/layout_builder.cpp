@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "client/fetch.h"
-#include "client/metadata.h"
-#include "client/write.h"
+#include "client/cluster/metadata.h"
+#include "client/read/fetch.h"
+#include "client/write/write.h"
 #include "grid/copy.h"
 #include "grid/slabs.h"
 

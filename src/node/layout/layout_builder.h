@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "base/counters.h"
-#include "client/client.h"
-#include "client/reader.h"
+#include "client/cluster/client.h"
+#include "client/cluster/reader.h"
 #include "node/common/options.h"
 #include "node/layout/layout_schedule.h"
 #include "node/replica/log_view.h"

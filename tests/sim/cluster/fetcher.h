@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "client/read_ahead.h"
+#include "client/ahead/read_ahead.h"
 
 namespace upwell::sim {
 

@@ -1,7 +1,7 @@
 // Faults of the network, the disks, the log and the archive.
 #include <fmt/ranges.h>
 
-#include "client/admin.h"
+#include "client/catalog/admin.h"
 #include "node/archive/archive_names.h"
 #include "node/archive/markers.h"
 #include "sim/cluster/nemesis.h"

@@ -1,6 +1,6 @@
 // Faults of whole processes, and the operator's commands.
-#include "client/admin.h"
-#include "client/losses.h"
+#include "client/catalog/admin.h"
+#include "client/catalog/losses.h"
 #include "sim/cluster/nemesis.h"
 
 namespace upwell::sim {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/users.h"
+#include "client/catalog/users.h"
 #include "wire/methods.h"
 
 namespace upwell::sim {

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
-#include "client/admin.h"
-#include "client/metadata.h"
-#include "client/snapshots.h"
-#include "client/write.h"
+#include "client/catalog/admin.h"
+#include "client/catalog/snapshots.h"
+#include "client/cluster/metadata.h"
+#include "client/write/write.h"
 #include "recovery/backup.h"
 #include "recovery/recovery.h"
 

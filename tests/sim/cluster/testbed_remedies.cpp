@@ -3,12 +3,12 @@
 
 #include <regex>
 
-#include "client/admin.h"
-#include "client/layouts.h"
-#include "client/losses.h"
-#include "client/metadata.h"
-#include "client/snapshots.h"
-#include "client/write.h"
+#include "client/catalog/admin.h"
+#include "client/catalog/layouts.h"
+#include "client/catalog/losses.h"
+#include "client/catalog/snapshots.h"
+#include "client/cluster/metadata.h"
+#include "client/write/write.h"
 #include "node/archive/markers.h"
 #include "sim/cluster/testbed.h"
 

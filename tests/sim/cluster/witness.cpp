@@ -4,12 +4,12 @@
 
 #include <algorithm>
 
-#include "client/metadata.h"
-#include "client/read.h"
-#include "client/reduce.h"
-#include "client/snapshots.h"
-#include "client/sources.h"
-#include "client/write.h"
+#include "client/catalog/snapshots.h"
+#include "client/catalog/sources.h"
+#include "client/cluster/metadata.h"
+#include "client/read/read.h"
+#include "client/read/reduce.h"
+#include "client/write/write.h"
 #include "sim/cluster/fetcher.h"
 #include "sim/cluster/source_maker.h"
 #include "sim/cluster/trace.h"

@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "base/counters.h"
-#include "client/client.h"
-#include "client/read_ahead.h"
-#include "client/reader.h"
+#include "client/ahead/read_ahead.h"
+#include "client/cluster/client.h"
+#include "client/cluster/reader.h"
 #include "sim/cluster/array_model.h"
 #include "sim/cluster/values.h"
 #include "sim/runtime/sources.h"

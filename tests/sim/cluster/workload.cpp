@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
-#include "client/admin.h"
-#include "client/layout_read.h"
-#include "client/layouts.h"
-#include "client/metadata.h"
-#include "client/snapshots.h"
-#include "client/write.h"
+#include "client/catalog/admin.h"
+#include "client/catalog/layouts.h"
+#include "client/catalog/snapshots.h"
+#include "client/cluster/metadata.h"
+#include "client/read/layout_read.h"
+#include "client/write/write.h"
 
 namespace upwell::sim {
 namespace {

@@ -1,8 +1,8 @@
 #include "unit/client/scripted_cluster.h"
 
-#include "client/metadata.h"
-#include "client/read.h"
-#include "client/write.h"
+#include "client/cluster/metadata.h"
+#include "client/read/read.h"
+#include "client/write/write.h"
 #include "grid/cuts.h"
 #include "grid/spec.h"
 #include "log/catalog_writer.h"

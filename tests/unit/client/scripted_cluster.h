@@ -7,8 +7,8 @@
 #include <functional>
 #include <vector>
 
-#include "client/client.h"
-#include "client/reader.h"
+#include "client/cluster/client.h"
+#include "client/cluster/reader.h"
 #include "sim/runtime/world.h"
 #include "upwell/transaction.h"
 

@@ -1,5 +1,5 @@
 // How a write stages, commits and reports, whatever the nodes answer.
-#include "client/write.h"
+#include "client/write/write.h"
 
 #include <gmock/gmock.h>
 

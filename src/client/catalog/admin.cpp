@@ -1,0 +1,148 @@
+#include "client/catalog/admin.h"
+
+#include <map>
+
+#include "client/cluster/calls.h"
+#include "wire/methods.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::size_t kNodesAtOnce = 64;
+constexpr Duration kStatusLimit = 2s;
+
+// One round may reach only a node that is behind, so the committer is asked as well.
+Task<Result<std::shared_ptr<const ClusterMap>>> PresentMap(Client& client) {
+  const Status reached = co_await client.Connect();
+  if (reached.code() == Code::kOtherCluster)
+    co_return Status(Code::kUnavailable, reached.message());
+  UPWELL_CO_TRY(reached);
+  const auto map = client.view().map();
+  if (map->committer() != nullptr) co_await client.Probe(NodeId{map->committer()->id()}, kSilence);
+  co_return client.view().map();
+}
+
+std::string StateName(pb::ClusterMap::NodeState state) {
+  switch (state) {
+    case pb::ClusterMap::NODE_UP:
+      return "up";
+    case pb::ClusterMap::NODE_DRAINING:
+      return "draining";
+    case pb::ClusterMap::NODE_DRAINED:
+      return "drained";
+    default:
+      return "down";
+  }
+}
+
+Task<Status> AskStatus(Client& client, const ClusterMap::Node& node, NodeStatus& status) {
+  if (!IsRunning(node)) co_return Status();
+  const auto reply =
+      co_await client.caller().Call<StatusMethod>(node.address(), {}, Now() + kStatusLimit);
+  if (!reply.ok()) {
+    status.state = "unreachable";
+    status.problems.push_back(reply.status().message());
+    co_return Status();
+  }
+  const pb::StatusResponse& response = reply->message;
+  status.counters.insert(response.counters().begin(), response.counters().end());
+  status.problems.assign(response.problems().begin(), response.problems().end());
+  status.sweeps.assign(response.sweeps().begin(), response.sweeps().end());
+  status.advice.assign(response.advice().begin(), response.advice().end());
+  for (const pb::ClientLoad& load : response.loads()) {
+    ClientLoad& out = status.loads.emplace_back(ClientLoad{
+        .user = load.user(),
+        .client = load.client(),
+        .priority =
+            static_cast<Priority>(std::min<std::uint32_t>(load.priority(), Raw(Priority::kHigh))),
+        .running = load.running()});
+    for (int i = 0; i < std::min<int>(load.rates_size(), ClientLoad::kRates.size()); ++i) {
+      out.*ClientLoad::kRates.at(i) = load.rates(i);
+    }
+  }
+  co_return Status();
+}
+
+// A copy on a node that does not answer is not counted, even before the cluster has noticed.
+void CountShards(const ClusterMap& map, ClusterStatus& cluster) {
+  std::map<NodeId, NodeStatus*> nodes;
+  for (NodeStatus& node : cluster.nodes) nodes[NodeId{node.id}] = &node;
+  cluster.shards = static_cast<int>(map.shard_count());
+  for (std::uint32_t shard = 0; shard < map.shard_count(); ++shard) {
+    int serving = 0;
+    int copies = 0;
+    bool moving = false;
+    for (const ClusterMap::Member& member : map.WriteSet(ShardId{shard})) {
+      NodeStatus& node = *nodes.at(member.node);
+      if (member.role != pb::ROLE_SERVING) {
+        moving = true;
+        if (member.role == pb::ROLE_JOINING && node.state == "up") node.state = "joining";
+        continue;
+      }
+      ++node.shards_held;
+      if (serving++ == 0) ++node.shards_owned;
+      if (node.state != "unreachable") ++copies;
+    }
+    cluster.shards_with_no_copy += copies == 0 ? 1 : 0;
+    cluster.shards_with_one_copy += copies == 1 ? 1 : 0;
+    cluster.shards_moving += moving ? 1 : 0;
+  }
+}
+
+Task<Status> EvictNode(Client& client, NodeId id, const pb::EvictRequest& request) {
+  Retry retry(client);
+  for (int tries = 0; !retry.expired(); ++tries) {
+    const auto map = client.view().map();
+    const ClusterMap::Node* node = map->Find(id);
+    if (node == nullptr || !IsRunning(*node)) co_return Status();
+    const auto reply =
+        co_await Unless(client.caller().Call<EvictMethod>(node->address(), request, kNever), retry,
+                        kSilence, [&] { return IsLost(client, *node, tries); });
+    if (reply && !MayPass(reply->code())) co_return reply->status();
+    retry.NoteObstacle(reply ? reply->status() : Silence(*node));
+    co_await retry.Pause();
+    UPWELL_CO_TRY(co_await RefreshWithin(client, retry));
+  }
+  co_return retry.GiveUp("evict");
+}
+
+}  // namespace
+
+Task<Result<AdminProgress>> Administer(Client& client, pb::AdminRequest& request) {
+  const auto response = co_await AskCommitter<AdminMethod>(client, request, "reach the committer");
+  UPWELL_CO_TRY(response);
+  if (request.ticket() == 0) request.set_ticket(response->ticket());
+  co_return AdminProgress{response->done(), response->shards_left()};
+}
+
+Task<Status> Evict(Client& client, bool disk) {
+  UPWELL_CO_TRY(co_await PresentMap(client));
+  const std::vector<NodeId> nodes = client.Contacts();
+  pb::EvictRequest request;
+  request.set_disk(disk);
+  co_return co_await ForEach(nodes.size(), kNodesAtOnce,
+                             [&](std::size_t i) { return EvictNode(client, nodes[i], request); });
+}
+
+Task<Result<ClusterStatus>> GetStatus(Client& client) {
+  const auto present = co_await PresentMap(client);
+  UPWELL_CO_TRY(present);
+  const ClusterMap& map = **present;
+  ClusterStatus cluster;
+  for (const ClusterMap::Node& node : map.nodes()) {
+    cluster.nodes.push_back({.id = node.id(),
+                             .pid = node.pid(),
+                             .address = node.address(),
+                             .dir = node.dir(),
+                             .rack = node.rack(),
+                             .state = StateName(node.state()),
+                             .committer = &node == map.committer()});
+  }
+  UPWELL_CO_TRY(co_await ForEach(cluster.nodes.size(), kNodesAtOnce, [&](std::size_t i) {
+    return AskStatus(client, map.nodes()[static_cast<int>(i)], cluster.nodes[i]);
+  }));
+  CountShards(map, cluster);
+  co_return cluster;
+}
+
+}  // namespace upwell

@@ -1,0 +1,82 @@
+#include "client/catalog/losses.h"
+
+#include "client/cluster/calls.h"
+#include "log/encoding.h"
+#include "wire/loss_methods.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::size_t kShardsAtOnce = 16;
+
+const ClusterMap::Node* OwnerOf(const ClusterMap& map, ShardId shard) {
+  const auto members = map.WriteSet(shard);
+  const auto owner = std::ranges::find(members, pb::ROLE_SERVING, &ClusterMap::Member::role);
+  return owner == members.end() ? nullptr : map.Find(owner->node);
+}
+
+Task<Result<pb::LossesResponse>> AskOwner(Client& client, pb::LossesRequest request) {
+  Retry retry(client);
+  for (int tries = 0; !retry.expired();) {
+    const auto map = client.view().map();
+    if (const ClusterMap::Node* owner = OwnerOf(*map, ShardId{request.shard()})) {
+      auto reply =
+          co_await Unless(client.caller().Call<LossesMethod>(owner->address(), request, kNever),
+                          retry, kSilence, [&] { return IsLost(client, *owner, tries); });
+      if (reply && reply->ok()) {
+        if ((*reply)->message.done()) co_return std::move((*reply)->message);
+        retry.NoteProgress();
+        continue;
+      }
+      if (reply && !MayPass(reply->code())) co_return reply->status();
+      retry.NoteObstacle(reply ? reply->status() : Silence(*owner));
+      ++tries;
+    } else {
+      retry.NoteSilence("no node serves it");
+    }
+    co_await retry.Pause();
+    UPWELL_CO_TRY(co_await RefreshWithin(client, retry));
+  }
+  co_return retry.GiveUp(fmt::format("examine shard {}", request.shard()));
+}
+
+bool InOrder(const Loss& a, const Loss& b) {
+  if (a.array != b.array) return a.array < b.array;
+  return std::ranges::lexicographical_compare(a.cells, b.cells, {}, &Range::start, &Range::start);
+}
+
+}  // namespace
+
+Task<Result<std::vector<Loss>>> FindLosses(Client& client, LossAction action) {
+  Retry retry(client);
+  UPWELL_CO_TRY(co_await RefreshWithin(client, retry));
+  const std::size_t shards = client.view().map()->shard_count();
+  if (shards == 0) co_return retry.GiveUp("reach the cluster");
+  std::vector<Loss> losses;
+  Status failure;
+  UPWELL_CO_TRY(co_await ForEach(shards, kShardsAtOnce, [&](std::size_t shard) -> Task<Status> {
+    pb::LossesRequest request;
+    request.set_shard(shard);
+    request.set_action(static_cast<pb::LossesRequest::Action>(action));
+    request.set_job(client.runtime().Random());
+    const auto response = co_await AskOwner(client, request);
+    if (failure.ok()) failure = response.status();
+    if (!response.ok()) co_return Status();
+    for (const pb::LossesResponse::Loss& loss : response->losses()) {
+      const Result<Box> cells = loss.box().empty() ? Box() : DecodeBox(loss.box());
+      UPWELL_CO_TRY(cells);
+      losses.push_back({static_cast<Loss::Cause>(loss.cause()),
+                        loss.array_id(),
+                        loss.array(),
+                        *cells,
+                        {loss.nodes().begin(), loss.nodes().end()},
+                        loss.detail()});
+    }
+    co_return Status();
+  }));
+  UPWELL_CO_TRY(failure);
+  std::ranges::sort(losses, InOrder);
+  co_return losses;
+}
+
+}  // namespace upwell

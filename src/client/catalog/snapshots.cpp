@@ -1,0 +1,80 @@
+#include "client/catalog/snapshots.h"
+
+#include "client/cluster/calls.h"
+#include "client/cluster/metadata.h"
+#include "client/write/write.h"
+#include "grid/spec.h"
+#include "log/edit_rights.h"
+#include "wire/methods.h"
+
+namespace upwell {
+namespace {
+
+constexpr Duration kRenewalPeriod = 5s;
+
+}  // namespace
+
+Task<Result<SnapshotInfo>> TakeSnapshot(Client& client, ArrayId array, std::string group,
+                                        std::string name, bool* in_doubt) {
+  const bool lasting = !name.empty();
+  if (!lasting) name = fmt::format("{}{:016x}", kTemporaryPrefix, client.runtime().Random());
+  UPWELL_CO_TRY(CheckName(name));
+  if (!group.empty()) UPWELL_CO_TRY(CheckName(group));
+  const std::uint64_t key = lasting ? 0 : client.runtime().Random() | 1U;
+  pb::Edit edit;
+  pb::Edit::TakeSnapshot& take = *edit.mutable_take_snapshot();
+  take.set_name(name);
+  take.set_array(Raw(array));
+  take.set_group(std::move(group));
+  take.set_lasting(lasting);
+  take.set_release_key(key);
+  const auto version = co_await CommitEdit(client, std::move(edit), in_doubt);
+  UPWELL_CO_TRY(version);
+  co_return SnapshotInfo{std::move(name), Raw(*version), lasting, key};
+}
+
+Task<Status> ReleaseSnapshot(Client& client, SnapshotInfo snapshot, bool* in_doubt) {
+  pb::Edit edit;
+  pb::Edit::ReleaseSnapshot& release = *edit.mutable_release_snapshot();
+  release.set_name(snapshot.name);
+  release.set_version(snapshot.version);
+  release.set_key(snapshot.release_key);
+  co_return (co_await CommitEdit(client, std::move(edit), in_doubt)).status();
+}
+
+Task<Result<std::vector<SnapshotInfo>>> ListSnapshots(Client& client) {
+  pb::DescribeRequest request;
+  request.set_list_snapshots(true);
+  const auto found = co_await Describe(client, std::move(request));
+  UPWELL_CO_TRY(found);
+  std::vector<SnapshotInfo> snapshots;
+  for (const auto& [name, snapshot] : found->catalog.snapshots) {
+    snapshots.push_back({name, Raw(snapshot->version), snapshot->lasting});
+  }
+  co_return snapshots;
+}
+
+Task<Result<SnapshotInfo>> FindSnapshot(Client& client, std::string name) {
+  UPWELL_CO_TRY(CheckName(name));
+  const auto snapshots = co_await ListSnapshots(client);
+  UPWELL_CO_TRY(snapshots);
+  const auto found = std::ranges::find(*snapshots, name, &SnapshotInfo::name);
+  if (found == snapshots->end()) {
+    co_return Error(Code::kNotFound, "there is no snapshot named '{}'", name);
+  }
+  co_return *found;
+}
+
+Task<> RenewSnapshots(Client& client) {
+  while (true) {
+    pb::RenewRequest request;
+    for (std::string& name : client.view().held_snapshots()) request.add_snapshots(std::move(name));
+    // A snapshot outlives many missed renewals, and its reader hears if it does not.
+    if (!request.snapshots().empty()) {
+      std::ignore = co_await AskCommitter<RenewMethod>(client, request, "renew snapshots");
+    }
+    co_await Sleep(kRenewalPeriod);
+  }
+}
+
+}  // namespace upwell

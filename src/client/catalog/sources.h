@@ -1,0 +1,24 @@
+// Looks at source files through the nodes, and prepares the edits that attach them.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "client/cluster/client.h"
+#include "upwell/source.h"
+#include "upwell/transaction.h"
+
+namespace upwell {
+
+// See the methods of `Cluster` that have these names.
+Task<Result<std::vector<SourceEntry>>> StatSources(Client& client,
+                                                   std::span<const std::string> paths);
+Task<Result<std::vector<SourceEntry>>> ListSource(Client& client, std::string folder);
+Task<Result<std::string>> ReadSource(Client& client, std::string path, std::int64_t offset,
+                                     std::int64_t size_bytes, std::string pin);
+Task<Result<edit::Attach>> PrepareSource(Client& client, ArrayId array, int axis,
+                                         std::span<const SourcePart> parts);
+Task<Result<edit::Attach>> PrepareRefresh(Client& client, ArrayId array);
+
+}  // namespace upwell

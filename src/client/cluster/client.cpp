@@ -1,0 +1,224 @@
+#include "client/cluster/client.h"
+
+#include <algorithm>
+#include <bit>
+#include <tuple>
+
+#include "client/cluster/retry.h"
+#include "wire/methods.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::int64_t kStagingMessages = 64;
+
+constexpr Duration kConnectLimit = 4s;
+// Nodes that refuse outright may be restarting, but more likely the address is wrong.
+constexpr Duration kRefusalLimit = 1s;
+
+constexpr Duration kRefreshLimit = 1s;
+constexpr Duration kRefreshSpacing = 10ms;
+// How long one node may be silent before the next is asked too.
+constexpr Duration kAskStagger = 100ms;
+
+// Long, because a runtime that nobody drives may leave a probe half done.
+constexpr Duration kProbeLimit = 10s;
+constexpr Duration kRecheckPeriod = 500ms;
+
+// In a larger cluster, a job meets too few of the nodes.
+constexpr std::size_t kMaxGreetedNodes = 16;
+constexpr Duration kGreetingLimit = 30ms;
+
+constexpr Duration kPositionLife = 500ms;
+
+}  // namespace
+
+Client::Client(Runtime& runtime, std::shared_ptr<ClusterView> view, ClientOptions options)
+    : runtime_(runtime),
+      view_(std::move(view)),
+      options_(std::move(options)),
+      order_seed_(runtime.Random()),
+      caller_(runtime, {.token = options_.token,
+                        .client = options_.name,
+                        .priority = options_.priority,
+                        .patience = options_.timeout,
+                        .max_streams = options_.max_streams,
+                        .large_call_bytes = options_.large_call_bytes()}),
+      staging_room_(kStagingMessages * options_.message_bytes) {}
+
+Task<Status> Client::Connect() {
+  const MonotonicTime deadline = Now() + std::min(options_.timeout, kConnectLimit);
+  std::vector<std::string> seeds = view_->seeds();
+  std::ranges::sort(seeds, {},
+                    [&](const std::string& seed) { return Checksum(seed, order_seed_); });
+  // However many there are, each gets its turn in the first half of the time.
+  const Duration stagger = std::min(kAskStagger, (deadline - Now()) / (2 * std::ssize(seeds) + 1));
+  for (Retry retry(*this, std::min(options_.timeout, kRefusalLimit));; co_await retry.Pause()) {
+    const Status status = co_await AskInTurn(seeds, 0, stagger, deadline);
+    if (status.code() != Code::kUnavailable) co_return status;
+    if (retry.expired()) {
+      co_return Error(Code::kUnavailable,
+                      "cannot reach the cluster: {}; check the address, and that it is running",
+                      status.message());
+    }
+  }
+}
+
+Task<> Client::GreetNodes() {
+  const auto map = view_->map();
+  if (!options_.greets_nodes || std::exchange(greeted_, true) ||
+      map->up_nodes().size() > kMaxGreetedNodes) {
+    co_return;
+  }
+  Scope greeting;
+  for (const NodeId node : map->up_nodes()) {
+    greeting.Spawn(
+        caller_.Connect(map->Find(node)->address(), Channel::kRead, Now() + kGreetingLimit));
+  }
+  co_await greeting.Join();
+}
+
+Task<Status> Client::RefreshMap() {
+  StartRefresh();
+  const Future<Status> round = refresh_.value();
+  co_await round.Wait();
+  co_return round.value();
+}
+
+void Client::StartRefresh() {
+  if (!refresh_) Spawn(RunRefresh(refresh_.emplace()));
+}
+
+void Client::NoteMapVersion(std::uint64_t version) {
+  if (!refresh_ && version > view_->map()->version()) StartRefresh();
+}
+
+void Client::NotePosition(Version position) {
+  if (position < position_) return;
+  position_ = position;
+  position_stale_at_ = Now() + kPositionLife;
+}
+
+Task<Version> Client::RecentPosition() {
+  // If no node answers, the commit that wants the position will find that out for itself.
+  if (Now() >= position_stale_at_) std::ignore = co_await RefreshMap();
+  co_return position_;
+}
+
+std::vector<NodeId> Client::Contacts() const { return ContactsIn(*view_->routes()); }
+
+std::vector<NodeId> Client::ContactsIn(const ClusterView::Routes& routes) const {
+  std::vector<std::tuple<bool, std::uint64_t, NodeId>> ranked;
+  for (const ClusterMap::Node& node : routes.map->nodes()) {
+    if (!IsRunning(node)) continue;
+    const NodeId id{node.id()};
+    ranked.emplace_back(routes.suspects.contains(id), Checksum(node.address(), order_seed_), id);
+  }
+  std::ranges::sort(ranked);
+  std::vector<NodeId> nodes;
+  for (const auto& [suspect, rank, id] : ranked) nodes.push_back(id);
+  return nodes;
+}
+
+Task<bool> Client::Probe(NodeId node, Duration patience) {
+  const Future<bool> probe = StartProbe(node);
+  const bool alive = co_await probe.Wait(Now() + patience) && probe.value();
+  if (!alive) view_->SetSuspect(node, true);
+  co_return alive;
+}
+
+void Client::RecheckSuspects(const ClusterView::Routes& routes) {
+  if (routes.suspects.empty() || Now() < next_recheck_) return;
+  next_recheck_ = Now() + kRecheckPeriod;
+  for (const NodeId suspect : routes.suspects) {
+    const ClusterMap::Node* node = routes.map->Find(suspect);
+    if (node != nullptr && IsRunning(*node)) StartProbe(suspect);
+  }
+}
+
+Task<Status> Client::AskForMap(std::string address, std::uint64_t known_version,
+                               MonotonicTime deadline) {
+  pb::MapRequest request;
+  request.set_known_version(known_version);
+  auto reply = co_await caller_.Call<MapMethod>(address, request, deadline);
+  UPWELL_CO_TRY(reply);
+  if (reply->message.has_map()) {
+    auto map = ClusterMap::Decode(std::move(*reply->message.mutable_map()));
+    UPWELL_CO_TRY(map);
+    UPWELL_CO_TRY(view_->Offer(*std::move(map)));
+  }
+  NotePosition(Version{reply->message.position()});
+  co_return Status();
+}
+
+Task<Status> Client::AskInTurn(std::vector<std::string> addresses, std::uint64_t known_version,
+                               Duration stagger, MonotonicTime deadline) {
+  Status outcome(Code::kUnavailable, "no node answered");
+  std::size_t pending = 0;
+  Signal ended;
+  const auto ask = [&](std::string address) -> Task<> {
+    Status status = co_await AskForMap(std::move(address), known_version, deadline);
+    // An answer, even a refusal, says more than another node's silence.
+    if (status.ok() || outcome.code() == Code::kUnavailable) outcome = std::move(status);
+    --pending;
+    ended.NotifyAll();
+  };
+  Scope asking;
+  for (std::string& address : addresses) {
+    ++pending;
+    asking.Spawn(ask(std::move(address)));
+    co_await ended.Wait(Now() + stagger);
+    if (outcome.ok() || Now() >= deadline) break;
+  }
+  while (!outcome.ok() && pending > 0) co_await ended.Wait();
+  co_return outcome;
+}
+
+// A node that is cut off from the others answers with an old map, so rounds start at different
+// nodes. Each new node costs a connection, so they start at contact 0, 1, 0, 2, 0, 1, 0, 3...
+std::vector<std::string> Client::MapSources() {
+  const auto routes = view_->routes();
+  std::vector<std::string> sources;
+  for (const NodeId node : ContactsIn(*routes))
+    sources.push_back(routes->map->Find(node)->address());
+  if (!sources.empty()) {
+    const std::ptrdiff_t first = std::countr_zero(++rounds_) % std::ssize(sources);
+    std::ranges::rotate(sources, sources.begin() + first);
+  }
+  for (const ClusterMap::Node& node : routes->map->nodes()) {
+    if (!IsRunning(node)) sources.push_back(node.address());
+  }
+  for (const std::string& seed : view_->seeds()) {
+    if (std::ranges::find(sources, seed) == sources.end()) sources.push_back(seed);
+  }
+  return sources;
+}
+
+Task<> Client::RunRefresh(Future<Status> outcome) {
+  // Even when this is in the past, it lets the operation that wanted the map go first.
+  co_await SleepUntil(std::max(next_refresh_, Now()));
+  next_refresh_ = Now() + kRefreshSpacing;
+  outcome.Set(co_await AskInTurn(MapSources(), view_->map()->version(), kAskStagger,
+                                 Now() + kRefreshLimit));
+  refresh_.reset();
+}
+
+Future<bool> Client::StartProbe(NodeId node) {
+  const auto [probe, is_new] = probes_.try_emplace(node);
+  if (is_new) Spawn(RunProbe(node, probe->second));
+  return probe->second;
+}
+
+Task<> Client::RunProbe(NodeId node, Future<bool> outcome) {
+  const auto map = view_->map();
+  const ClusterMap::Node* listed = map->Find(node);
+  bool alive = false;
+  if (listed != nullptr) {
+    alive = (co_await AskForMap(listed->address(), map->version(), Now() + kProbeLimit)).ok();
+  }
+  if (alive) view_->SetSuspect(node, false);
+  outcome.Set(alive);
+  probes_.erase(node);
+}
+
+}  // namespace upwell

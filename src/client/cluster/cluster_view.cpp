@@ -1,0 +1,104 @@
+#include "client/cluster/cluster_view.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "base/status.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::string_view kWentBack =
+    "the cluster has been restored to an earlier time; connect again";
+
+}  // namespace
+
+std::shared_ptr<const ClusterView::Routes> ClusterView::routes() const {
+  return state_.With([](State& state) { return state.routes; });
+}
+
+Status ClusterView::Offer(ClusterMap map) {
+  auto offered = std::make_shared<const ClusterMap>(std::move(map));
+  return state_.With([&](State& state) -> Status {
+    const ClusterMap& known = *state.routes->map;
+    if (known.cluster_id() != 0 && offered->cluster_id() != known.cluster_id()) {
+      return {Code::kOtherCluster, "another cluster now answers at this address; connect again"};
+    }
+    // Versions grow with the era, but a restored backup may use the same ones again.
+    if (known.cluster_id() != 0 && offered->life() != known.life() &&
+        offered->era() <= known.era()) {
+      return {Code::kOtherCluster, std::string(kWentBack)};
+    }
+    if (offered->version() > known.version()) {
+      state.routes = std::make_shared<Routes>(Routes{offered, state.routes->suspects});
+    }
+    return {};
+  });
+}
+
+Version ClusterView::catalog_position() const {
+  return state_.With([](State& state) { return state.catalog_position; });
+}
+
+Status ClusterView::NoteCatalog(Version position, Version position_when_asked) {
+  if (position < position_when_asked) return {Code::kUnavailable, std::string(kWentBack)};
+  state_.With(
+      [&](State& state) { state.catalog_position = std::max(state.catalog_position, position); });
+  return {};
+}
+
+void ClusterView::SetSuspect(NodeId node, bool suspect) {
+  state_.With([&](State& state) {
+    if (state.routes->suspects.contains(node) == suspect) return;
+    auto changed = std::make_shared<Routes>(*state.routes);
+    if (suspect) {
+      changed->suspects.insert(node);
+    } else {
+      changed->suspects.erase(node);
+    }
+    state.routes = std::move(changed);
+  });
+}
+
+std::shared_ptr<KnownArray> ClusterView::FindArray(ArrayId id) const {
+  return state_.With([&](State& state) {
+    const auto found = state.arrays.find(id);
+    return found == state.arrays.end() ? nullptr : found->second.lock();
+  });
+}
+
+std::shared_ptr<KnownArray> ClusterView::NoteArray(const ArrayEntry& entry, Version as_of) {
+  const auto fresh = std::make_shared<KnownArray>(entry, as_of);
+  auto known = state_.With([&](State& state) {
+    if (state.arrays.size() >= state.sweep_arrays_at) {
+      std::erase_if(state.arrays, [](const auto& array) { return array.second.expired(); });
+      state.sweep_arrays_at = 2 * (state.arrays.size() + 1);
+    }
+    std::weak_ptr<KnownArray>& slot = state.arrays[entry.id()];
+    if (auto held = slot.lock()) return held;
+    slot = fresh;
+    return fresh;
+  });
+  known->Update(fresh->facts());
+  return known;
+}
+
+void ClusterView::Hold(const std::string& snapshot) {
+  state_.With([&](State& state) { state.snapshots.insert(snapshot); });
+}
+
+bool ClusterView::Unhold(const std::string& snapshot) {
+  return state_.With([&](State& state) {
+    state.snapshots.erase(state.snapshots.find(snapshot));
+    return !state.snapshots.contains(snapshot);
+  });
+}
+
+std::vector<std::string> ClusterView::held_snapshots() const {
+  std::vector<std::string> names;
+  state_.With(
+      [&](State& state) { std::ranges::unique_copy(state.snapshots, std::back_inserter(names)); });
+  return names;
+}
+
+}  // namespace upwell

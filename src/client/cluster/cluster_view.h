@@ -1,0 +1,71 @@
+// What one process knows about a cluster.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "client/cluster/cluster_map.h"
+#include "client/cluster/guarded.h"
+#include "client/cluster/known_array.h"
+
+namespace upwell {
+
+// Shared by all of the process's clients of that cluster. Thread-safe. Does no I/O.
+class ClusterView {
+ public:
+  // A constant.
+  struct Routes {
+    std::shared_ptr<const ClusterMap> map = std::make_shared<ClusterMap>();
+    std::set<NodeId> suspects;  // Those that left their last probe unanswered.
+  };
+
+  // Any one of `seeds` that answers is enough to find the rest.
+  explicit ClusterView(std::vector<std::string> seeds) : seeds_(std::move(seeds)) {}
+
+  const std::vector<std::string>& seeds() const { return seeds_; }
+
+  std::shared_ptr<const Routes> routes() const;
+  std::shared_ptr<const ClusterMap> map() const { return routes()->map; }
+  // Keeps the newer map. Fails if this one belongs to another cluster, or to an earlier time.
+  Status Offer(ClusterMap map);
+  void SetSuspect(NodeId node, bool suspect);
+
+  // Of the newest answer about the present catalog. A later request never gets an older one, unless
+  // a backup has been restored. `NoteCatalog` then fails, since the known shapes may be wrong.
+  Version catalog_position() const;
+  Status NoteCatalog(Version position, Version position_when_asked);
+
+  // Null unless someone still holds it.
+  std::shared_ptr<KnownArray> FindArray(ArrayId id) const;
+  // Gives the process's one record of that array, brought up to `entry`.
+  std::shared_ptr<KnownArray> NoteArray(const ArrayEntry& entry, Version as_of);
+
+  // The snapshots that this process renews. Each `Hold` needs one `Unhold`, which gives
+  // whether it was the last.
+  void Hold(const std::string& snapshot);
+  bool Unhold(const std::string& snapshot);
+  std::vector<std::string> held_snapshots() const;
+
+  // How many are under way.
+  std::atomic<int>& large_reads() { return large_reads_; }
+
+ private:
+  struct State {
+    std::shared_ptr<const Routes> routes = std::make_shared<Routes>();
+    std::map<ArrayId, std::weak_ptr<KnownArray>> arrays;
+    Version catalog_position{};
+    std::size_t sweep_arrays_at = 1;
+    std::multiset<std::string> snapshots;
+  };
+
+  const std::vector<std::string> seeds_;
+  Guarded<State> state_;
+  std::atomic<int> large_reads_ = 0;
+};
+
+}  // namespace upwell

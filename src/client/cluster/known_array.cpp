@@ -1,0 +1,49 @@
+#include "client/cluster/known_array.h"
+
+namespace upwell {
+
+ArrayInfo InfoOf(const ArrayEntry& entry) {
+  ArrayInfo info{.id = Raw(entry.id()),
+                 .spec = entry.spec,
+                 .cell_bytes = entry.layout->cell_bytes(),
+                 .order_dim = entry.layout->order_dim,
+                 .shape_version = Raw(entry.shape_version)};
+  info.spec.attributes = entry.attributes.Unpack();
+  info.stored_steps = entry.layout->chunk_shape[info.order_dim];
+  for (const auto& [start, stop] : entry.dropped.runs()) info.dropped.push_back({start, stop});
+  for (const auto& [start, stop] : entry.published.runs()) info.published.push_back({start, stop});
+  if (entry.retained_steps > 0) info.retained_steps = entry.retained_steps;
+  if (!entry.published.runs().empty()) info.latest = entry.published.runs().rbegin()->second - 1;
+  if (const pb::Source* source = entry.source.get())
+    info.source = {source->path(), source->axis(), source->stop(), source->complete()};
+  for (const SecondLayout& second : entry.layouts) {
+    const Coords& chunks = second.layout->chunk_shape;
+    LayoutInfo& layout = info.layouts.emplace_back(
+        LayoutInfo{.chunks = {chunks.begin(), chunks.begin() + entry.layout->rank},
+                   .built = second.unbuilt.runs().empty(),
+                   .steps_behind = entry.spec.shape[info.order_dim],
+                   .trouble = second.trouble});
+    for (const auto& [start, stop] : second.covered.runs()) layout.steps_behind -= stop - start;
+  }
+  return info;
+}
+
+KnownArray::KnownArray(const ArrayEntry& entry, Version as_of)
+    : layout_(entry.layout), facts_(std::make_shared<Facts>(Facts{entry, InfoOf(entry), as_of})) {}
+
+std::shared_ptr<const KnownArray::Facts> KnownArray::facts() const {
+  return facts_.With([](const auto& known) { return known; });
+}
+
+void KnownArray::Update(std::shared_ptr<const Facts> facts) {
+  facts_.With([&](auto& known) {
+    if (facts->as_of > known->as_of) known.swap(facts);
+  });
+}
+
+bool KnownArray::TakeTurnToLook(MonotonicTime now, Duration period) {
+  MonotonicTime next = next_look_;
+  return now >= next && next_look_.compare_exchange_strong(next, now + period);
+}
+
+}  // namespace upwell

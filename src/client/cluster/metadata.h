@@ -1,0 +1,43 @@
+// Asks what arrays exist and what they are like. Answers include every acknowledged edit.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "client/cluster/client.h"
+#include "client/cluster/reader.h"
+#include "upwell/info.h"
+
+namespace upwell {
+
+// kNotFound, for a snapshot whose name now means nothing, or another version.
+Status Released(const SnapshotInfo& snapshot);
+
+struct Description {
+  Catalog catalog;
+  Version as_of{};
+};
+Task<Result<Description>> Describe(Client& client, pb::DescribeRequest request);
+
+Task<Result<std::shared_ptr<Reader>>> OpenArray(Client& client,
+                                                std::variant<std::string, ArrayId> array,
+                                                std::optional<SnapshotInfo> snapshot = {});
+
+// Brings the process's record of the array up to date, and gives it.
+Task<Result<std::shared_ptr<KnownArray>>> RefreshArray(Client& client, ArrayId array);
+
+Task<Result<Listing>> List(Client& client, std::string name,
+                           std::optional<SnapshotInfo> snapshot = {},
+                           std::optional<int> levels = {});
+
+// Of one request to wait. Short enough that a reader soon leaves a node that has paused.
+inline constexpr Duration kLongestPoll = 1s;
+
+// Returns once the step is published. Fails with kTimedOut at `until`.
+Task<Status> AwaitStep(Client& client, ArrayId array, std::int64_t step, MonotonicTime until);
+// The same, once an array or a group has the name.
+Task<Status> AwaitName(Client& client, std::string name, MonotonicTime until);
+
+}  // namespace upwell

@@ -1,0 +1,73 @@
+// One array handle: who it is to the prefetcher, what it has learned, and how long it has waited.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "client/cluster/client.h"
+#include "client/cluster/known_array.h"
+#include "forecast/reader_model.h"
+#include "upwell/info.h"
+
+namespace upwell {
+
+// Thread-safe, so it may be used with any of the process's clients.
+class Reader {
+ public:
+  Reader(std::shared_ptr<KnownArray> array, std::optional<SnapshotInfo> snapshot, ReaderId id);
+
+  const std::shared_ptr<KnownArray>& array() const { return array_; }
+  const Layout& layout() const { return *array_->layout(); }
+  ArrayId array_id() const { return layout().array; }
+  const std::optional<SnapshotInfo>& snapshot() const { return snapshot_; }
+  ReaderId id(const Client& client) const { return ReaderId{Raw(id_) ^ client.options().process}; }
+
+  // Another reader of the same array, which has learned nothing.
+  std::shared_ptr<Reader> Sibling() const;
+
+  // These four pass on to its `ReaderModel`.
+  Hint BeforeRead(const Box& box, std::span<const std::int64_t> shape, MonotonicTime now);
+  void AfterRead(Tier slowest, Duration waited, MonotonicTime now);
+  Hint Declare(std::span<const Box> boxes, MonotonicTime now);
+  std::vector<Box> Upcoming(std::size_t count, std::span<const std::int64_t> shape) const;
+
+  // Over how many helpers to spread a read of `box`: what the answers to the last read advised, if
+  // that was of the same cells at other steps, and otherwise zero. Where steps have different
+  // owners, a crowd is a whole step's, so advice holds for other cells too, and for the process's
+  // other readers.
+  std::uint32_t SpreadFor(const Box& box) const;
+  void NoteAdvice(const Box& box, std::uint32_t spread);
+
+  // What its model has learned, in plain words.
+  std::string Pattern() const;
+  // For a stream's block, `pattern` is the stream's. `stats` shows that of the last read counted.
+  void Count(const ReadInfo& read, Duration waited, std::int64_t bytes, std::int64_t retries,
+             std::string pattern = {});
+  void CountAhead(std::int64_t bytes, std::int64_t vain_bytes);
+  ReaderStats stats() const;
+
+ private:
+  struct Advice {
+    Box box;
+    std::uint32_t spread = 0;
+  };
+  struct Stay {
+    std::int64_t step = -1;  // Of the last read, in chunks.
+    MonotonicTime since = MonotonicTime::min();
+    bool sweeping = false;  // Its stay on the step before was short.
+  };
+
+  const std::shared_ptr<KnownArray> array_;
+  const std::optional<SnapshotInfo> snapshot_;
+  const ReaderId id_;
+  mutable std::atomic<std::uint64_t> siblings_ = 0;
+  Guarded<ReaderModel> model_;
+  Guarded<Advice> advice_;
+  Guarded<Stay> stay_;
+  Guarded<ReaderStats> stats_;
+};
+
+}  // namespace upwell

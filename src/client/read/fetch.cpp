@@ -1,0 +1,348 @@
+#include "client/read/fetch.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/limits.h"
+#include "base/sabotage.h"
+#include "client/cluster/borrowing.h"
+#include "client/cluster/calls.h"
+#include "client/cluster/metadata.h"
+#include "client/read/routing.h"
+#include "wire/methods.h"
+
+namespace upwell {
+namespace {
+
+// One read's requests that are under way, and their cells in whole messages.
+constexpr std::size_t kMaxRequests = 128;
+constexpr std::int64_t kMessagesInFlight = 32;
+// A node may have to load a whole chunk for each cell. So that answers keep coming even then, a
+// request also counts as this fraction of the chunks that it touches.
+constexpr std::int64_t kChunkDiscount = 16;
+// And each piece as this many bytes, for what a node spends on finding it.
+constexpr std::int64_t kLeastPieceCostBytes = 2 * kKiB;
+constexpr std::size_t kLeastScanPieces = 65'536;
+constexpr std::int64_t kLargeReadMessages = 8;
+// Its reader may come to wait for a guess, and then tries for itself.
+constexpr Duration kGuessTimeout = 2s;
+
+bool IsLarge(const Client& client, const ReadBuffer& buffer) {
+  return buffer.bytes >= kLargeReadMessages * client.options().message_bytes;
+}
+
+// Asks for some shares until each has an answer: a fresh one, or one at a given version.
+class Round {
+ public:
+  Round(Client& client, const Reader& reader, ReadBuffer& buffer, Retry& retry)
+      : client_(client),
+        reader_(reader),
+        buffer_(buffer),
+        retry_(retry),
+        in_flight_(kMessagesInFlight * client.options().message_bytes) {}
+
+  Task<Status> AskFresh(const Hint& hint, Version shape_version) {
+    hint_ = &hint;
+    shape_version_ = shape_version;
+    return Run(std::exchange(buffer_.shares, {}));
+  }
+
+  // Fails with kVersionGone if a node cannot answer at that version.
+  Task<Status> AskAt(Version at) {
+    at_ = at;
+    std::vector<Share> behind;
+    for (Share& share : std::exchange(buffer_.shares, {})) {
+      const bool known = share.history.lo <= at && at <= share.history.hi;
+      (known ? buffer_.shares : behind).push_back(std::move(share));
+    }
+    return Run(std::move(behind));
+  }
+
+ private:
+  Task<Status> Run(std::vector<Share> shares);
+  std::optional<NodeId> HelperFor(const PieceRef& piece, std::uint32_t spread) const;
+  Status Route(const Share& share, std::vector<Share>& routed);
+  Task<Status> Ask(Share& share);
+  pb::ReadRequest RequestTo(const ClusterMap::Node& node, const Share& share);
+  Task<Status> Accept(Share& share, const Reply<pb::ReadResponse>& reply);
+  Task<Status> Defer(Share& share, Status failure);
+
+  Client& client_;
+  const Reader& reader_;
+  ReadBuffer& buffer_;
+  Retry& retry_;
+  const Hint* hint_ = nullptr;
+  Version shape_version_{};
+  Version at_{};
+  Semaphore in_flight_;
+  std::shared_ptr<const ClusterView::Routes> routes_;
+  std::vector<Share> deferred_;
+  bool troubled_ = false;  // Some of those need time to pass, or a newer map.
+  // Somewhat more than was left when a node said that it was too little. Only if other answers
+  // have put the deadline off that far is it worth asking again.
+  Duration least_time_left_{};
+  Status damage_;
+  Status version_gone_;
+};
+
+Task<Status> Round::Run(std::vector<Share> shares) {
+  for (bool first = true;; first = false) {
+    routes_ = client_.view().routes();
+    client_.RecheckSuspects(*routes_);
+    std::vector<Share> routed;
+    for (const Share& share : shares) UPWELL_CO_TRY(Route(share, routed));
+    if (first && hint_ != nullptr && !hint_->also_tell.empty()) {
+      std::vector<NodeId> asked(routed.size());
+      std::ranges::transform(routed, asked.begin(), &Share::node);
+      TellOwners(client_, reader_, *hint_, std::move(asked));
+    }
+    UPWELL_CO_TRY(co_await ForEach(routed.size(), kMaxRequests,
+                                   [&](std::size_t i) { return Ask(routed[i]); }));
+    shares = std::exchange(deferred_, {});
+    if (shares.empty()) co_return version_gone_;
+    if (retry_.expired() || retry_.deadline() - Now() < std::exchange(least_time_left_, {})) {
+      co_return retry_.GiveUp(fmt::format("read '{}'", reader_.array()->facts()->info.spec.name));
+    }
+    if (!std::exchange(troubled_, false)) continue;
+    co_await retry_.Pause();
+    if (client_.view().routes() == routes_) UPWELL_CO_TRY(co_await RefreshWithin(client_, retry_));
+  }
+}
+
+std::optional<NodeId> Round::HelperFor(const PieceRef& piece, std::uint32_t spread) const {
+  if (spread == 0) return std::nullopt;
+  const ChunkKey chunk = Cuts(buffer_.layout, buffer_.boxes[piece.box]).ChunkAt(piece.ordinal);
+  return ChooseHelper(*routes_, chunk, reader_.id(client_), spread);
+}
+
+Status Round::Route(const Share& share, std::vector<Share>& routed) {
+  const std::int64_t max_bytes = client_.options().message_bytes;
+  const std::int64_t chunk_cost =
+      std::max(buffer_.layout.chunk_bytes(),
+               buffer_.projection != nullptr ? buffer_.projection->ChunkCostBytes() : 0);
+  const std::int64_t max_pieces =
+      std::clamp(max_bytes * kChunkDiscount / chunk_cost, {1}, kMaxChunksPerMessage);
+  const Share::History& history = share.history;
+  std::map<std::pair<NodeId, bool>, std::size_t> filling;
+  Share stranded{.history = history};
+  for (const PieceRef& piece : share.parcel.pieces) {
+    std::optional<NodeId> node = HelperFor(piece, history.spread);
+    const bool helper = node.has_value();
+    if (!node) node = ChooseNode(*routes_, piece.shard, history.shunned);
+    if (!node) node = ChooseNode(*routes_, piece.shard, history.damaged);
+    if (!node) {
+      if (!damage_.ok() && ChooseNode(*routes_, piece.shard)) return damage_;
+      stranded.parcel.Add(piece);
+      continue;
+    }
+    const auto [slot, is_new] = filling.try_emplace({*node, helper});
+    if (is_new || !routed[slot->second].parcel.HasRoom(piece, max_bytes, max_pieces)) {
+      slot->second = routed.size();
+      routed.push_back({.node = *node, .history = history});
+      if (!helper) routed.back().history.spread = 0;
+    }
+    routed[slot->second].parcel.Add(piece);
+  }
+  if (!stranded.parcel.pieces.empty()) {
+    retry_.NoteSilence(
+        fmt::format("no node serves shard {}", Raw(stranded.parcel.pieces.front().shard)));
+    deferred_.push_back(std::move(stranded));
+    troubled_ = true;
+  }
+  return {};
+}
+
+Task<Status> Round::Ask(Share& share) {
+  const std::int64_t touched = share.parcel.chunks * reader_.layout().chunk_bytes();
+  const Semaphore::Permit room = co_await in_flight_.Acquire(std::max(
+      {share.parcel.bytes, touched / kChunkDiscount, share.parcel.chunks * kLeastPieceCostBytes}));
+  // While it waited for its turn, its node may have turned out to be dead.
+  if (client_.view().routes() != routes_ || retry_.expired()) {
+    deferred_.push_back(std::move(share));
+    co_return Status();
+  }
+  const ClusterMap::Node& node = *routes_->map->Find(share.node);
+  const pb::ReadRequest request = RequestTo(node, share);
+  const MonotonicTime sent = Now();
+  share.history.may_redirect = false;
+  const auto reply = co_await Unless(
+      client_.caller().Call<ReadMethod>(node.address(), request, kNever, {}, nullptr,
+                                        share.parcel.bytes),
+      retry_, kSilence, [&] { return IsLost(client_, node, share.history.failures); });
+  if (!reply) co_return co_await Defer(share, Silence(node));
+  if (!reply->ok()) co_return co_await Defer(share, reply->status());
+  const pb::ReadResponse& response = (*reply)->message;
+  buffer_.advised_spread = std::max(buffer_.advised_spread, response.spread());
+  if (response.busy()) {
+    retry_.NoteObstacle(Error(Code::kUnavailable,
+                              "node {} cannot get the cells from the archive in time", node.id()));
+    if (request.guess()) co_return retry_.GiveUp("read ahead");
+    least_time_left_ = (sent + client_.options().timeout - Now()) * 3 / 2;
+    share.history.overdue = true;
+    deferred_.push_back(std::move(share));
+    co_return Status();
+  }
+  if (response.redirect() || response.lacks_weights()) {
+    share.history.spread = response.spread();
+    share.history.lacked_weights += response.lacks_weights() ? 1 : 0;
+    deferred_.push_back(std::move(share));
+    co_return Status();
+  }
+  share.history.lease = CellLease::Of(request, sent, response);
+  co_return co_await Accept(share, **reply);
+}
+
+pb::ReadRequest Round::RequestTo(const ClusterMap::Node& node, const Share& share) {
+  pb::ReadRequest request = RequestFor(client_, reader_, buffer_, share);
+  if (!reader_.snapshot()) request.set_at(Raw(at_));
+  request.set_shape_version(Raw(shape_version_));
+  if (hint_ != nullptr && !hint_->payload.empty()) request.set_hint(hint_->payload);
+  if (buffer_.projection != nullptr)
+    buffer_.projection->Describe(share.parcel, share.node, share.history.lacked_weights, request);
+  if (request.guess()) client_.leases().Ask(node.address(), buffer_.guess, request);
+  return request;
+}
+
+Task<Status> Round::Accept(Share& share, const Reply<pb::ReadResponse>& reply) {
+  const pb::ReadResponse& response = reply.message;
+  const bool blank = buffer_.guess != 0 && response.written() == pb::WRITTEN_NONE;
+  if (response.unchanged()
+          ? !share.history.held
+          : std::cmp_not_equal(reply.cells.size(), blank ? 0 : share.parcel.bytes)) {
+    co_return Error(Code::kUnavailable, "node {} sent {} bytes of cells instead of {}",
+                    Raw(share.node), reply.cells.size(), share.parcel.bytes);
+  }
+  buffer_.received_bytes += std::ssize(reply.cells);
+  if (!reply.cells.empty()) {
+    const auto place = [&] { buffer_.Place(share.parcel, reply.cells); };
+    // A lone large read is bound by this thread, so others put its cells in place. Several at once
+    // use several cores already, and would only pay for the hand-offs.
+    if (IsLarge(client_, buffer_) && client_.view().large_reads() == 1) {
+      co_await OffloadBorrowing(client_.runtime(), place);
+    } else {
+      place();
+    }
+  }
+  const auto tier =
+      static_cast<Tier>(std::min<std::uint32_t>(response.tier(), Raw(Tier::kArchive)));
+  buffer_.slowest = std::max(buffer_.slowest, tier);
+  share.history.held = !blank;
+  share.history.written = response.written();
+  share.history.lo = Version{response.lo()};
+  share.history.hi = Version{response.hi()};
+  buffer_.shares.push_back(std::move(share));
+  client_.NoteMapVersion(response.map_version());
+  retry_.NoteProgress();
+  co_return Status();
+}
+
+Task<Status> Round::Defer(Share& share, Status failure) {
+  // A helper's failure says nothing about the cells, or about the members that serve them.
+  if (std::exchange(share.history.spread, 0) != 0) {
+    deferred_.push_back(std::move(share));
+    co_return Status();
+  }
+  const Code code = failure.code();
+  if (code == Code::kNotFound && reader_.snapshot()) co_return Released(*reader_.snapshot());
+  if (code == Code::kDataLoss && share.parcel.pieces.size() > 1) {
+    // The node may have the only good copy of the other pieces, so each is asked for alone.
+    for (const PieceRef& piece : share.parcel.pieces) {
+      deferred_.emplace_back(Share{.history = share.history}).parcel.Add(piece);
+    }
+    co_return Status();
+  }
+  if (code == Code::kDataLoss) {
+    share.history.damaged.push_back(share.node);
+    damage_ = failure;
+  } else if ((code == Code::kVersionGone || code == Code::kWrongNode) && at_ != Version{}) {
+    version_gone_ = {Code::kVersionGone, failure.message()};
+    buffer_.shares.push_back(std::move(share));
+    co_return Status();
+  } else if (!MayPass(code)) {
+    if (code == Code::kDropped || code == Code::kNotFound) reader_.array()->Doubt();
+    co_return failure;
+  }
+  // One broken connection says little: the node may have restarted long ago. The other member's
+  // memory is cold, so it is worth one more try here, unless the node is dead.
+  const bool forgiven = code == Code::kUnavailable && share.history.failures == 0;
+  if (forgiven && !retry_.expired() && !client_.view().routes()->suspects.contains(share.node)) {
+    co_await client_.Probe(share.node, kSilence);
+  }
+  if (!forgiven) {
+    // Once every member has failed, the one that failed longest ago gets its turn again.
+    share.history.shunned = share.history.damaged;
+    share.history.shunned.push_back(share.node);
+  }
+  ++share.history.failures;
+  ++buffer_.retries;
+  retry_.NoteObstacle(failure);
+  troubled_ = true;
+  deferred_.push_back(std::move(share));
+  co_return Status();
+}
+
+}  // namespace
+
+pb::ReadRequest RequestFor(const Client& client, const Reader& reader, const ReadBuffer& buffer,
+                           const Share& share) {
+  pb::ReadRequest request;
+  request.set_array(Raw(reader.array_id()));
+  share.parcel.ForEachBox([&](std::uint32_t box, std::span<const PieceRef> pieces) {
+    Encode(buffer.boxes[box], pieces, request.add_selections());
+  });
+  if (reader.snapshot()) request.set_snapshot(reader.snapshot()->name);
+  request.set_at(reader.snapshot() ? reader.snapshot()->version : 0);
+  request.set_has_cells(share.history.held);
+  request.set_known_lo(Raw(share.history.lo));
+  request.set_may_redirect(share.history.may_redirect);
+  request.set_spread(share.history.spread);
+  request.set_reader(Raw(reader.id(client)));
+  request.set_scan(buffer.pieces >= kLeastScanPieces);
+  request.set_overdue(share.history.overdue);
+  request.set_guess(buffer.guess != 0);
+  request.set_written(share.history.written);
+  return request;
+}
+
+// A fresh read finds its way round failed nodes, and mostly gives that version anyway.
+Task<Status> FetchAt(Client& client, const Reader& reader, ReadBuffer& buffer, Version at) {
+  Retry retry(client);
+  UPWELL_CO_TRY(co_await Round(client, reader, buffer, retry).AskFresh({}, {}));
+  if (reader.snapshot() || Sabotaged("layout-at-any-version")) co_return Status();
+  co_return co_await Round(client, reader, buffer, retry).AskAt(at);
+}
+
+Task<Status> Fetch(Client& client, const Reader& reader, ReadBuffer& buffer, const Hint& hint,
+                   Version shape_version) {
+  const bool large = IsLarge(client, buffer);
+  if (large) ++client.view().large_reads();
+  const absl::Cleanup ended = [&] {
+    if (large) --client.view().large_reads();
+  };
+  const Duration timeout = client.options().timeout;
+  Retry retry(client, buffer.guess != 0 ? std::min(timeout, kGuessTimeout) : timeout);
+  UPWELL_CO_TRY(co_await Round(client, reader, buffer, retry).AskFresh(hint, shape_version));
+  if (reader.snapshot() || buffer.shares.size() < 2 || Sabotaged("skip-second-round")) {
+    co_return Status();
+  }
+  // Starting again is no progress, so these tries have a deadline of their own.
+  for (Retry restarts(client);; co_await restarts.Pause()) {
+    Version newest{};
+    Version known_until = kLatest;
+    for (const Share& share : buffer.shares) {
+      newest = std::max(newest, share.history.lo);
+      known_until = std::min(known_until, share.history.hi);
+    }
+    if (known_until >= newest) co_return Status();
+    const Status status = co_await Round(client, reader, buffer, retry).AskAt(newest);
+    if (status.code() != Code::kVersionGone) co_return status;
+    restarts.NoteObstacle(status);
+    if (restarts.expired()) co_return restarts.GiveUp("read cells that keep changing");
+    ++buffer.retries;
+    UPWELL_CO_TRY(co_await Round(client, reader, buffer, retry).AskFresh({}, shape_version));
+  }
+}
+
+}  // namespace upwell

@@ -1,0 +1,23 @@
+// The read protocol: fills a buffer from many nodes, with the cells of one version.
+#pragma once
+
+#include "client/cluster/client.h"
+#include "client/cluster/reader.h"
+#include "client/read/read_buffer.h"
+
+namespace upwell {
+
+// Makes the buffer as fresh as a read that begins now, or as the reader's snapshot. Cells that it
+// already holds travel only if they have changed. After a failure, the buffer is of no use.
+Task<Status> Fetch(Client& client, const Reader& reader, ReadBuffer& buffer, const Hint& hint,
+                   Version shape_version);
+
+// Fills an empty buffer with the cells of version `at`, which must be in the log already or be the
+// reader's snapshot's. Fails with kVersionGone if a node no longer has them.
+Task<Status> FetchAt(Client& client, const Reader& reader, ReadBuffer& buffer, Version at);
+
+// What asks a node whether the share's cells are still the newest, and for them if not.
+pb::ReadRequest RequestFor(const Client& client, const Reader& reader, const ReadBuffer& buffer,
+                           const Share& share);
+
+}  // namespace upwell

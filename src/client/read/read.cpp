@@ -1,0 +1,106 @@
+#include "client/read/read.h"
+
+#include <algorithm>
+
+#include "client/cluster/metadata.h"
+#include "client/read/fetch.h"
+#include "client/read/gather.h"
+#include "client/read/layout_read.h"
+#include "client/write/change.h"
+
+namespace upwell {
+namespace {
+
+Status Check(const ArrayEntry& entry, std::span<const Box> boxes, Version shape_version,
+             std::int64_t max_chunks) {
+  if (shape_version != Version{} && shape_version != entry.shape_version) {
+    return ShapeChanged(entry);
+  }
+  std::int64_t chunks = 0;
+  for (const Box& box : boxes) {
+    UPWELL_TRY(entry.Admits(box));
+    chunks += std::min(Cuts(*entry.layout, box).size(), max_chunks + 1);
+    if (chunks <= max_chunks) continue;
+    return Error(Code::kLimitExceeded,
+                 "one read may touch {} chunks; read array '{}' in parts, from a snapshot if they "
+                 "must agree",
+                 max_chunks, entry.spec.name);
+  }
+  return {};
+}
+
+}  // namespace
+
+Status CheckRoom(const ArrayEntry& entry, std::span<const Box> boxes, std::int64_t room) {
+  std::int64_t bytes = 0;
+  for (const Box& box : boxes) bytes += std::min(BytesOf(*entry.layout, box), INT64_MAX - bytes);
+  if (bytes == room) return {};
+  return Error(Code::kInvalidArgument,
+               "this read of array '{}' gives {} bytes, but its buffer has {}", entry.spec.name,
+               bytes, room);
+}
+
+Task<Result<std::shared_ptr<const KnownArray::Facts>>> Admit(Client& client, const Reader& reader,
+                                                             std::span<const Box> boxes,
+                                                             Version shape_version,
+                                                             std::int64_t max_chunks) {
+  auto facts = reader.array()->facts();
+  Status verdict = Check(facts->entry, boxes, shape_version, max_chunks);
+  // An empty read asks no node, so none would check the shape.
+  const bool unchecked =
+      shape_version != Version{} &&
+      std::ranges::all_of(boxes, [](const Box& box) { return box.cell_count() == 0; });
+  // Until a drop is acknowledged, a node that lags may still serve what another has refused.
+  const std::uint64_t doubt = reader.array()->open_doubt();
+  if ((!verdict.ok() || unchecked || doubt != 0) && !reader.snapshot()) {
+    UPWELL_CO_TRY(co_await RefreshArray(client, reader.array_id()));
+    if (doubt != 0) reader.array()->ClearDoubt(doubt);
+    facts = reader.array()->facts();
+    verdict = Check(facts->entry, boxes, shape_version, max_chunks);
+  }
+  UPWELL_CO_TRY(verdict);
+  co_return facts;
+}
+
+Task<Result<ReadInfo>> Read(Client& client, Reader& reader, std::span<const Box> boxes,
+                            std::span<std::byte> out, Version shape_version) {
+  const MonotonicTime began = Now();
+  if (MayGainFromLayout(reader, boxes)) {
+    if (auto read = co_await ReadSecondLayout(client, reader, boxes, out, shape_version)) {
+      if (read->ok()) reader.Count(**read, Now() - began, std::ssize(out), 0);
+      co_return *std::move(read);
+    }
+  }
+  // Points are checked, and count against the limit, as the bundles that are asked for.
+  const auto gather = boxes.size() > 1 ? Gather::Of(reader.layout(), boxes, out.data()) : nullptr;
+  const auto facts =
+      co_await Admit(client, reader, gather ? gather->boxes() : boxes, shape_version);
+  UPWELL_CO_TRY(facts);
+  const ArrayEntry& entry = (*facts)->entry;
+  UPWELL_CO_TRY(CheckRoom(entry, boxes, std::ssize(out)));
+  if (out.empty()) co_return ReadInfo{};
+
+  // The model follows sequences of single boxes. Owners find the sweeps of sparse points by
+  // themselves.
+  const std::optional<Box> modelled = boxes.size() == 1 ? boxes.front()
+                                      : gather          ? gather->DenseBounds()
+                                                        : std::nullopt;
+  const Hint hint = modelled ? reader.BeforeRead(*modelled, entry.spec.shape, began) : Hint{};
+  const bool helped = boxes.size() == 1 && !reader.snapshot();
+  ReadBuffer buffer =
+      gather ? ReadBuffer(reader.layout(), gather->boxes(), *gather, gather->Pieces())
+             : ReadBuffer(reader.layout(), boxes, out.data(),
+                          helped ? std::optional(reader.SpreadFor(boxes.front())) : std::nullopt);
+  UPWELL_CO_TRY(
+      co_await Fetch(client, reader, buffer, hint, reader.snapshot() ? Version{} : shape_version));
+  const MonotonicTime ended = Now();
+  if (modelled) {
+    reader.AfterRead(buffer.slowest, ended - began, ended);
+    reader.NoteAdvice(*modelled, buffer.advised_spread);
+  }
+  const ReadInfo info{.tier = Raw(buffer.slowest)};
+  reader.Count(info, ended - began, std::ssize(out), buffer.retries);
+  co_return info;
+}
+
+}  // namespace upwell

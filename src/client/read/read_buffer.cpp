@@ -1,0 +1,53 @@
+#include "client/read/read_buffer.h"
+
+#include "grid/copy.h"
+
+namespace upwell {
+
+ReadBuffer::ReadBuffer(const Layout& of, std::span<const Box> wanted, std::byte* out,
+                       std::optional<std::uint32_t> spread)
+    : layout(of), boxes(wanted), shares(1) {
+  shares.front().history.spread = spread.value_or(0);
+  shares.front().history.may_redirect = spread == 0U;
+  for (std::uint32_t i = 0; i < boxes.size(); ++i) {
+    outs.push_back(out + bytes);
+    bytes += BytesOf(layout, boxes[i]);
+    CutIntoPieces(layout, boxes[i], i, shares.front().parcel.pieces);
+  }
+  pieces = shares.front().parcel.pieces.size();
+}
+
+ReadBuffer::ReadBuffer(const Layout& of, std::span<const Box> wanted, Projection& through,
+                       std::vector<PieceRef> all)
+    : layout(of), boxes(wanted), projection(&through), pieces(all.size()), shares(1) {
+  for (const PieceRef& piece : all) bytes += piece.bytes;
+  shares.front().parcel.pieces = std::move(all);
+}
+
+void ReadBuffer::Place(const PieceList& parcel, const Bytes& cells) const {
+  if (projection != nullptr) {
+    std::size_t offset = 0;
+    for (const PieceRef& piece : parcel.pieces) {
+      projection->Place(piece, cells.Slice(offset, piece.bytes));
+      offset += piece.bytes;
+    }
+    return;
+  }
+  const std::byte* next = cells.data();
+  parcel.ForEachBox([&](std::uint32_t index, std::span<const PieceRef> of_box) {
+    const Cuts cuts(layout, boxes[index]);
+    for (const PieceRef& piece : of_box) {
+      const Box cut = cuts[piece.ordinal].box;
+      CopyCells(cut, cut, next, boxes[index], outs[index], layout.cell_bytes());
+      next += piece.bytes;
+    }
+  });
+}
+
+CellLease ReadBuffer::Lease() const {
+  std::vector<CellLease> leases;
+  for (const Share& share : shares) leases.push_back(share.history.lease);
+  return CellLease::OfAll(leases);
+}
+
+}  // namespace upwell

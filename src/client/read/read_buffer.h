@@ -1,0 +1,72 @@
+// A read's buffer, and what is known about the cells in it.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "client/cluster/lease_holder.h"
+#include "client/read/projection.h"
+#include "forecast/tier.h"
+
+namespace upwell {
+
+// Some pieces that one node sent in one answer, or is to be asked for.
+struct Share {
+  // What is true of a share is true of any of its pieces, so this passes to each part of it.
+  struct History {
+    // Whether the buffer holds its cells. They were the same at every version from `lo` to `hi`.
+    bool held = false;
+    Version lo{};
+    Version hi{};
+    CellLease lease;
+    pb::Written written = pb::WRITTEN_UNKNOWN;
+    bool may_redirect = false;  // Whether a crowded member may send it to the helpers, once.
+    std::uint32_t spread = 0;   // If not zero, it is asked of one of this many helpers.
+    int failures = 0;
+    int lacked_weights = 0;
+    bool overdue = false;         // A node was too busy for it.
+    std::vector<NodeId> shunned;  // They failed, so the other members come first.
+    std::vector<NodeId> damaged;  // They have no good copy.
+  };
+
+  PieceList parcel;
+  NodeId node{};
+  History history;
+};
+
+// Belongs to no runtime, so one client may fill it and another bring it up to date.
+struct ReadBuffer {
+  // Requires boxes that fit the array, and room for one after another at `out`. The arguments must
+  // outlive this. Helpers are used only if `spread` is given: that many, or if it is zero, as many
+  // as a crowded member asks for.
+  ReadBuffer(const Layout& of, std::span<const Box> wanted, std::byte* out,
+             std::optional<std::uint32_t> spread = {});
+  // The answers go to `through`, which must outlive this too.
+  ReadBuffer(const Layout& of, std::span<const Box> wanted, Projection& through,
+             std::vector<PieceRef> all);
+
+  // Copies an answer's cells to their places. Different parcels may be placed at once.
+  void Place(const PieceList& parcel, const Bytes& cells) const;
+  // On all of its cells.
+  CellLease Lease() const;
+
+  const Layout& layout;
+  std::span<const Box> boxes;
+  std::vector<std::byte*> outs;  // For each box.
+  Projection* projection = nullptr;
+  std::int64_t bytes = 0;
+  std::size_t pieces = 0;
+  std::vector<Share> shares;
+  // If not zero, no reader waits for these cells yet, and this is their slice's number.
+  std::uint64_t guess = 0;
+
+  std::int64_t received_bytes = 0;
+  Tier slowest = Tier::kMemory;
+  std::uint32_t advised_spread = 0;
+  std::int64_t retries = 0;
+};
+
+}  // namespace upwell

@@ -1,0 +1,60 @@
+#include "client/read/routing.h"
+
+#include <algorithm>
+
+#include "wire/methods.h"
+
+namespace upwell {
+namespace {
+
+bool Contains(std::span<const NodeId> nodes, NodeId node) {
+  return std::ranges::find(nodes, node) != nodes.end();
+}
+
+Task<> Tell(Client& client, pb::HintRequest request, std::vector<ShardId> shards,
+            std::vector<NodeId> told) {
+  co_await Yield();
+  const auto routes = client.view().routes();
+  for (const ShardId shard : shards) {
+    const std::optional<NodeId> node = ChooseNode(*routes, shard);
+    if (!node || Contains(told, *node)) continue;
+    told.push_back(*node);
+    client.caller().Tell<HintMethod>(routes->map->Find(*node)->address(), request);
+  }
+}
+
+}  // namespace
+
+std::optional<NodeId> ChooseNode(const ClusterView::Routes& routes, ShardId shard,
+                                 std::span<const NodeId> shunned) {
+  std::optional<NodeId> suspect;
+  for (const ClusterMap::Member& member : routes.map->WriteSet(shard)) {
+    if (member.role != pb::ROLE_SERVING || Contains(shunned, member.node)) continue;
+    if (!routes.suspects.contains(member.node)) return member.node;
+    if (!suspect) suspect = member.node;
+  }
+  return suspect;
+}
+
+std::optional<NodeId> ChooseHelper(const ClusterView::Routes& routes, const ChunkKey& chunk,
+                                   ReaderId reader, std::uint32_t spread) {
+  const std::span<const NodeId> up = routes.map->up_nodes();
+  if (up.empty()) return std::nullopt;
+  // Odd multipliers give neighbouring tiles different helpers. The step is left out, so that a
+  // helper can fetch its tile's next step early.
+  std::uint64_t place = Raw(chunk.array) + Raw(reader) % spread;
+  for (std::size_t i = 0; i < chunk.tile.size(); ++i) place += (2 * i + 1) * chunk.tile.at(i);
+  const NodeId helper = up[place % up.size()];
+  return routes.suspects.contains(helper) ? std::nullopt : std::optional(helper);
+}
+
+void TellOwners(Client& client, const Reader& reader, const Hint& hint, std::vector<NodeId> told) {
+  if (hint.also_tell.empty()) return;
+  pb::HintRequest request;
+  request.set_array(Raw(reader.array_id()));
+  request.set_reader(Raw(reader.id(client)));
+  request.set_hint(hint.payload);
+  client.Spawn(Tell(client, std::move(request), hint.also_tell, std::move(told)));
+}
+
+}  // namespace upwell

@@ -1,0 +1,35 @@
+// Tickets stand for parts that are staged, and that a later commit will show.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/cluster/client.h"
+#include "client/cluster/retry.h"
+
+namespace upwell {
+
+// Requires a change that is staged and attested, unless it has no cells.
+std::string MakeTicket(Client& client, const pb::Change& staged);
+
+// Cuts apart tickets that lie end to end. Damage shows when they are added to a change.
+std::vector<std::string> SplitTickets(std::string_view bytes);
+
+// Adds the tickets' parts to `change`, and puts their edits, each once, before its own. Refuses a
+// ticket that is damaged, or from another cluster or user.
+Status AddTickets(Client& client, std::span<const std::string> tickets, pb::Change& change);
+
+// Has the members that joined a write set since a part was staged copy its pieces from the others,
+// until the map says that the log would accept them all. Lowers the change's `began` to theirs.
+Task<Status> CompletePrepared(Client& client, pb::Change& change, Retry& retry);
+
+// kTimedOut, for a part that the horizon has passed.
+Status StaleTicket();
+
+// Asks the nodes to keep, for another write window, the parts that were staged up to `age` ago.
+// Gives how soon to ask again.
+Task<Result<Duration>> HoldParts(Client& client, Duration age);
+
+}  // namespace upwell

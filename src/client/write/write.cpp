@@ -1,0 +1,278 @@
+#include "client/write/write.h"
+
+#include <optional>
+
+#include "base/sabotage.h"
+#include "client/cluster/calls.h"
+#include "client/cluster/metadata.h"
+#include "client/write/change.h"
+#include "client/write/staging.h"
+#include "client/write/tickets.h"
+#include "log/encoding.h"
+#include "log/prepared.h"
+#include "wire/methods.h"
+
+namespace upwell {
+namespace {
+
+// A write that the horizon overtakes this often is too slow ever to commit.
+constexpr int kMaxIds = 3;
+constexpr std::size_t kShapesCheckedAtOnce = 32;
+// Waiting in line is no lack of progress, so the timeout runs only after this many turns in vain.
+constexpr int kFreeGiveWays = 4;
+constexpr Duration kFirstGiveWayPause = 250ms;
+constexpr Duration kLastGiveWayPause = 4s;
+constexpr Duration kGiveUpTimeout = 250ms;
+constexpr Duration kLastTryMargin = 250ms;
+
+// One change under one id, from its first piece to the log's last word.
+class Attempt {
+ public:
+  Attempt(Client& client, PlannedChange& change, Goal goal, bool& in_doubt)
+      : client_(client),
+        change_(change),
+        goal_(goal),
+        message_(change.message),
+        in_doubt_(in_doubt),
+        id_{client.runtime().Random(), client.runtime().Random()},
+        retry_(client),
+        reservations_(client, id_, goal == Goal::kPrepare),
+        staging_(client, change, id_, retry_) {}
+
+  // Gives nothing if the change came too late, and may start again under a new id. One that has
+  // had to give way `queues` for its room before it sends anything.
+  Task<std::optional<Result<Version>>> Run(bool queues) {
+    SetId(id_, &message_);
+    if (queues) UPWELL_CO_TRY(co_await reservations_.Await(change_, retry_));
+    std::optional<Result<Version>> outcome;
+    if (goal_ == Goal::kCommit) {
+      outcome = co_await Commit();
+    } else {
+      const Status staged = co_await Stage();
+      outcome = staged.ok() ? Result<Version>(Version{}) : staged;
+    }
+    if (!in_doubt_ && !(outcome && outcome->ok()) && staging_.began_sending()) co_await GiveUp();
+    co_return outcome;
+  }
+
+ private:
+  Task<Status> Stage();
+  Task<std::optional<Result<Version>>> Commit();
+  Task<Result<pb::CommitResponse>> Propose();
+  Task<> GiveUp();
+  Task<Status> AwaitMap(std::uint64_t version);
+  Status Fail(const Status& cause) const;
+
+  Client& client_;
+  const PlannedChange& change_;
+  const Goal goal_;
+  pb::Change& message_;
+  // Whether the log may have taken a request, or may yet. Only its verdict can end that.
+  bool& in_doubt_;
+  bool doubted_before_try_ = false;
+  int tries_ = 0;
+  MonotonicTime tried_at_;
+  const WriteId id_;
+  Retry retry_;
+  Reservations reservations_;
+  Staging staging_;
+};
+
+Status Refusal(const pb::CommitResponse& response) {
+  const bool known = response.code() > 0 && response.code() < Raw(Code::kWrongNode);
+  return {known ? static_cast<Code>(response.code()) : Code::kInvalidArgument, response.message()};
+}
+
+Task<Status> Attempt::Stage() {
+  if (!message_.parts().empty()) {
+    UPWELL_CO_TRY(co_await staging_.Complete(tries_ == 0 ? &reservations_ : nullptr));
+    staging_.Attest(message_);
+  }
+  if (!message_.prepared().empty()) co_return co_await CompletePrepared(client_, message_, retry_);
+  co_return Status();
+}
+
+Task<std::optional<Result<Version>>> Attempt::Commit() {
+  if (message_.parts().empty()) message_.set_began(Raw(co_await client_.RecentPosition()));
+  while (true) {
+    if (const Status staged = co_await Stage(); !staged.ok()) co_return Fail(staged);
+    const auto response = co_await Propose();
+    if (!response.ok()) {
+      // A request that was turned away at the door never reached the log.
+      if (response.code() == Code::kPermissionDenied) in_doubt_ = doubted_before_try_;
+      co_return Fail(response.status());
+    }
+    const Duration round_trip = Now() - tried_at_;
+    client_.NotePosition(Version{response->version()});
+    client_.NoteMapVersion(response->map_version());
+    switch (response->verdict()) {
+      case pb::CommitResponse::VERDICT_COMMITTED:
+        co_return Version{response->version()};
+      case pb::CommitResponse::VERDICT_REFUSED:
+        if (Refusal(*response).code() == Code::kCancelled && !change_.parts.empty()) {
+          // A member gave it up, perhaps after the log had forgotten an earlier try's verdict.
+          in_doubt_ = doubted_before_try_;
+          co_return Fail(
+              {Code::kNoSpace, "the write fell silent while others waited for its room"});
+        }
+        in_doubt_ = false;
+        co_return Refusal(*response);
+      case pb::CommitResponse::VERDICT_TURNED_AWAY:
+        in_doubt_ = doubted_before_try_;
+        co_return Fail(Refusal(*response));
+      case pb::CommitResponse::VERDICT_TOO_OLD:
+        in_doubt_ = doubted_before_try_;
+        if (!message_.prepared().empty()) co_return Fail(StaleTicket());
+        if (!in_doubt_) co_return std::nullopt;
+        co_return Fail({Code::kUnavailable, "the commit was delayed past the write window"});
+      case pb::CommitResponse::VERDICT_NOT_NOW:
+        in_doubt_ = doubted_before_try_;
+        retry_.NoteObstacle({Code::kUnavailable, response->message()});
+        client_.StartRefresh();
+        co_await SleepUntil(std::min(Now() + response->retry_after_ms() * 1ms, retry_.deadline()));
+        // A try that the deadline cut short would turn this plain failure into a doubt.
+        if (!in_doubt_ && retry_.deadline() - Now() < kLastTryMargin + 2 * round_trip) {
+          co_return retry_.GiveUp("commit");
+        }
+        break;
+      default:
+        // The doubt stays: a copy of the request could arrive again, under another write set.
+        retry_.NoteObstacle({Code::kUnavailable, "its shards kept changing hands"});
+        break;
+    }
+    co_await retry_.Pause();
+    if (const Status map = co_await AwaitMap(response->map_version()); !map.ok()) {
+      co_return Fail(map);
+    }
+  }
+}
+
+// After a lost answer it sends the same request again, whatever the map says by then: that is the
+// only way to learn whether the first one committed.
+Task<Result<pb::CommitResponse>> Attempt::Propose() {
+  const auto before_try = [this] {
+    ++tries_;
+    tried_at_ = Now();
+    doubted_before_try_ = in_doubt_;
+  };
+  return AskCommitter<CommitMethod>(client_, message_, retry_, "commit", &in_doubt_, before_try);
+}
+
+// Members free the pieces only on the log's word, or their receipts would stop being true. If this
+// fails, the horizon frees them.
+Task<> Attempt::GiveUp() {
+  pb::Change request;
+  SetId(id_, &request);
+  request.set_give_up(true);
+  Retry brief(client_, kGiveUpTimeout);
+  std::ignore =
+      co_await AskCommitter<CommitMethod>(client_, request, brief, "give up", nullptr, [] {});
+}
+
+Task<Status> Attempt::AwaitMap(std::uint64_t version) {
+  while (client_.view().map()->version() < version && !retry_.expired()) {
+    UPWELL_CO_TRY(co_await RefreshWithin(client_, retry_));
+    if (client_.view().map()->version() < version) co_await retry_.Pause();
+  }
+  co_return Status();
+}
+
+Status Attempt::Fail(const Status& cause) const {
+  if (!in_doubt_ || Sabotaged("unknown-as-unavailable")) return cause;
+  return Error(Code::kOutcomeUnknown, "the change may or may not have committed ({}); read to see",
+               cause.message());
+}
+
+Task<Result<Version>> RunAttempts(Client& client, PlannedChange& change, Goal goal,
+                                  bool* in_doubt) {
+  bool unwatched = false;
+  int gave_way = 0;
+  std::optional<Retry> giving_way;
+  Duration longest_pause = kFirstGiveWayPause;
+  for (int overtaken = 0; overtaken < kMaxIds;) {
+    Attempt attempt(client, change, goal, in_doubt != nullptr ? *in_doubt : unwatched);
+    auto outcome = co_await attempt.Run(gave_way > 0);
+    if (!outcome) {
+      ++overtaken;
+      continue;
+    }
+    if (outcome->code() != Code::kNoSpace) co_return *std::move(outcome);
+    if (++gave_way == 1) continue;
+    // Even with its room reserved, a write may meet a full disk. Those that do come back at
+    // different times.
+    if (!giving_way || gave_way <= kFreeGiveWays) giving_way.emplace(client);
+    giving_way->NoteObstacle(outcome->status());
+    if (giving_way->expired()) co_return giving_way->GiveUp("write");
+    const Duration pause(client.runtime().Random() % longest_pause.count());
+    co_await SleepUntil(std::min(Now() + pause, giving_way->deadline()));
+    longest_pause = std::min(2 * longest_pause, kLastGiveWayPause);
+  }
+  co_return Status(Code::kUnavailable,
+                   "the write took longer than the cluster's write window each time; split it");
+}
+
+Task<Status> KnowCluster(Client& client) {
+  for (Retry retry(client); client.view().map()->shard_count() == 0; co_await retry.Pause()) {
+    if (retry.expired()) co_return retry.GiveUp("reach the cluster");
+    UPWELL_CO_TRY(co_await RefreshWithin(client, retry));
+  }
+  co_return Status();
+}
+
+// A part's conditions are checked when it is prepared, while it can still be built again.
+Task<Status> CheckShapesNow(Client& client, const Transaction& transaction) {
+  std::vector<edit::ExpectShape> expected;
+  for (const Edit& edit : transaction.edits) {
+    if (const auto* expect = std::get_if<edit::ExpectShape>(&edit)) expected.push_back(*expect);
+  }
+  co_return co_await ForEach(
+      expected.size(), kShapesCheckedAtOnce, [&](std::size_t i) -> Task<Status> {
+        const auto known = co_await RefreshArray(client, ArrayId{expected[i].array});
+        UPWELL_CO_TRY(known);
+        const auto facts = (*known)->facts();
+        const bool same = facts->entry.shape_version == Version{expected[i].shape_version};
+        co_return same ? Status() : ShapeChanged(facts->entry);
+      });
+}
+
+}  // namespace
+
+Task<Result<Version>> Commit(Client& client, const Transaction& transaction, bool* in_doubt) {
+  auto change = co_await PlanChange(client, transaction, Goal::kCommit);
+  UPWELL_CO_TRY(change);
+  if (!transaction.tickets.empty()) UPWELL_CO_TRY(co_await KnowCluster(client));
+  UPWELL_CO_TRY(AddTickets(client, transaction.tickets, change->message));
+  if (change->message.edits().empty() && !WritesCells(change->message)) co_return Version{};
+  co_return co_await RunAttempts(client, *change, Goal::kCommit, in_doubt);
+}
+
+Task<Result<std::string>> Prepare(Client& client, const Transaction& transaction) {
+  if (!transaction.tickets.empty()) {
+    co_return Error(Code::kInvalidArgument, "tickets can be committed, but not prepared again");
+  }
+  UPWELL_CO_TRY(co_await KnowCluster(client));
+  UPWELL_CO_TRY(co_await CheckShapesNow(client, transaction));
+  auto change = co_await PlanChange(client, transaction, Goal::kPrepare);
+  UPWELL_CO_TRY(change);
+  auto& edits = *change->message.mutable_edits();
+  edits.erase(std::remove_if(edits.begin(), edits.end(), std::mem_fn(&pb::Edit::has_expect_shape)),
+              edits.end());
+  UPWELL_CO_TRY(co_await RunAttempts(client, *change, Goal::kPrepare, nullptr));
+  co_return MakeTicket(client, change->message);
+}
+
+Task<Result<Version>> CommitUnderClaim(Client& client, const Transaction& transaction,
+                                       std::uint64_t key) {
+  auto change = co_await PlanChange(client, transaction, Goal::kCommit);
+  UPWELL_CO_TRY(change);
+  change->message.set_claim_key(key);
+  co_return co_await RunAttempts(client, *change, Goal::kCommit, nullptr);
+}
+
+Task<Result<Version>> CommitEdit(Client& client, pb::Edit edit, bool* in_doubt) {
+  PlannedChange change;
+  *change.message.add_edits() = std::move(edit);
+  co_return co_await RunAttempts(client, change, Goal::kCommit, in_doubt);
+}
+
+}  // namespace upwell
