@@ -14,9 +14,10 @@ namespace upwell {
 enum class Level : std::uint32_t {
   kRelease01 = 1,
   kRelease02 = 2,
+  kRelease03 = 3,
 };
 
-inline constexpr Level kNewestLevel = Level::kRelease02;
+inline constexpr Level kNewestLevel = Level::kRelease03;
 // A release replays every level, but appends none below this. So it cannot run beside a release
 // that does not know this one.
 inline constexpr Level kOldestAppendedLevel = Level::kRelease02;

@@ -16,7 +16,8 @@ struct LastKinds {
 };
 
 // The highest field numbers of each level but the newest, which has all the higher ones.
-constexpr std::array kLastKinds{LastKinds{pb::Record::kRecoverable, pb::Edit::kExpectShape}};
+constexpr std::array kLastKinds{LastKinds{pb::Record::kRecoverable, pb::Edit::kExpectShape},
+                                LastKinds{pb::Record::kPulse, pb::Edit::kAttach}};
 static_assert(kLastKinds.size() + 1 == Raw(kNewestLevel), "add a row for the level before");
 
 Status CheckKind(int kind, int LastKinds::* last, Level level) {
