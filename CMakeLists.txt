@@ -34,7 +34,12 @@ if(UPWELL_BUNDLE)
   string(APPEND CMAKE_CXX_STANDARD_LIBRARIES " -lgcc")
 endif()
 
+option(CMAKE_UNITY_BUILD "Compile neighbouring files together" ON)
+# Keeps the checkout's path out of the programs, so that checkouts share their compiled objects.
+add_compile_options($<$<COMPILE_LANGUAGE:CXX>:-fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=>)
+
 include(cmake/Layers.cmake)
+include(cmake/Unity.cmake)
 
 # Each layer may use only those before it.
 set(UPWELL_LAYERS base grid log placement forecast wire runtime rpc tiers client node recovery
@@ -64,3 +69,5 @@ if(UPWELL_TESTS)
     add_subdirectory(benchmarks/storage)
   endif()
 endif()
+
+upwell_group_sources(${PROJECT_SOURCE_DIR})

@@ -8,7 +8,7 @@ namespace {
 // Never destroyed, since I/O threads run on while the process exits. A forked child starts over.
 AheadCommons* commons_here = new AheadCommons();
 
-[[maybe_unused]] const int kRegistered =
+[[maybe_unused]] const int kForkHandler =
     pthread_atfork(nullptr, nullptr, [] { commons_here = new AheadCommons(); });
 
 class PoolFetcher final : public Fetcher {

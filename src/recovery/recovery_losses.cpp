@@ -13,7 +13,7 @@
 namespace upwell {
 namespace {
 
-constexpr std::size_t kShardsInFlight = 16;
+constexpr std::size_t kShardsCheckedAtOnce = 16;
 
 using Chunks = std::set<ChunkKey>;
 
@@ -28,7 +28,7 @@ bool IsCovered(const Journal::Found& piece, const LogState& point) {
 Task<Status> AddArchivedLater(ArchiveIndex& index, std::uint32_t era, const LogState& point,
                               std::map<ArrayId, Chunks>& lost) {
   co_return co_await ForEach(
-      point.shards.size(), kShardsInFlight, [&](std::size_t i) -> Task<Status> {
+      point.shards.size(), kShardsCheckedAtOnce, [&](std::size_t i) -> Task<Status> {
         const auto images = co_await index.UploadedFor(
             static_cast<ShardId>(i), {point.shards[i].revision, FirstVersionOfEra(era + 1)});
         UPWELL_CO_TRY(images);

@@ -7,8 +7,8 @@ namespace upwell {
 namespace {
 
 constexpr std::int64_t kMaxHeldBytes = 256 * kMiB;
-constexpr std::size_t kObjectsAtOnce = 4;  // Of each shard.
-constexpr int kReadAttempts = 3;           // A bad transfer must not be taken for damage.
+constexpr std::size_t kObjectsCopiedAtOnce = 4;  // Of each shard.
+constexpr int kReadAttempts = 3;                 // A bad transfer must not be taken for damage.
 
 Task<Result<std::map<std::string, std::int64_t>>> SizesIn(Archive& archive, ShardId shard) {
   const auto entries = co_await archive.List(ShardFolder(shard));
@@ -60,11 +60,12 @@ Task<Status> ShardCopier::Copy(ShardRoot root, Backup& backup) {
     }
   }
   auto next = inventory->begin();
-  co_return co_await ForEach(inventory->size(), kObjectsAtOnce, [&](std::size_t) -> Task<Status> {
-    const auto& [object, blocks] = *next++;
-    const std::string name = ObjectName(root.shard, object);
-    co_return co_await CopyObject(name, blocks, *originals, *copies, backup);
-  });
+  co_return co_await ForEach(
+      inventory->size(), kObjectsCopiedAtOnce, [&](std::size_t) -> Task<Status> {
+        const auto& [object, blocks] = *next++;
+        const std::string name = ObjectName(root.shard, object);
+        co_return co_await CopyObject(name, blocks, *originals, *copies, backup);
+      });
 }
 
 Task<Status> ShardCopier::CopyObject(const std::string& name,

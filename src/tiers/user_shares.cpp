@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kMemory = 3s;
 // A user keeps waiting if it has had a read under way here for this share of the time.
 constexpr double kWaitingShare = 0.15;
-constexpr int kQueuedMemory = 4;  // In reads.
+constexpr int kUserQueuedMemory = 4;  // In reads.
 constexpr double kLeadToPause = 1.05;
 constexpr double kQueuedShareToPause = 0.5;
 constexpr double kForgottenBelowBytes = 1024;
@@ -20,7 +20,7 @@ void UserShares::OnRead(const Requester& requester, std::int64_t bytes, Duration
   Account& account = accounts_[requester.UserKey()];
   account.bytes += static_cast<double>(bytes);
   account.waited_s += Seconds(took);
-  account.queued_share += ((queued ? 1 : 0) - account.queued_share) / kQueuedMemory;
+  account.queued_share += ((queued ? 1 : 0) - account.queued_share) / kUserQueuedMemory;
 }
 
 bool UserShares::Update(Duration passed) {

@@ -20,8 +20,8 @@ namespace {
 namespace fs = std::filesystem;
 
 // A shared file system is slow to answer, so it takes many requests at once to keep it busy.
-constexpr std::size_t kMaxReadThreads = 32;
-constexpr std::size_t kMaxWriteThreads = 8;
+constexpr std::size_t kMaxGetThreads = 32;
+constexpr std::size_t kMaxPutThreads = 8;
 // Small parts are joined up to this, since a network file system may charge for each write.
 constexpr std::size_t kWriteBytes = kMiB;
 // Objects are written here first. No object's name has an underscore.
@@ -98,8 +98,8 @@ struct Shared {
   const fs::path path;
   std::set<std::pair<std::uint64_t, fs::path>> durable_folders;  // Each with its place.
   MonotonicTime next_sweep = MonotonicTime::min();
-  ThreadPool readers{"upwell-get", kMaxReadThreads};
-  ThreadPool writers{"upwell-put", kMaxWriteThreads};
+  ThreadPool readers{"upwell-get", kMaxGetThreads};
+  ThreadPool writers{"upwell-put", kMaxPutThreads};
 };
 
 struct OpenRoot {

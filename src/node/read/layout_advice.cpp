@@ -13,7 +13,7 @@ namespace {
 constexpr std::int64_t kLeastWaste = 32;
 constexpr std::int64_t kLeastWastedBytes = 4 * kMiB;
 constexpr Duration kMemory = 1h;
-constexpr std::size_t kMaxArrays = 64;
+constexpr std::size_t kMaxAdvisedArrays = 64;
 // Of four-byte cells, these make chunks of 512 KiB.
 constexpr std::int64_t kSuggestedSteps = 512;
 constexpr std::int64_t kSuggestedSide = 16;
@@ -41,7 +41,7 @@ void LayoutAdvice::Note(const Layout& layout, std::span<const Cut> cuts, Monoton
   for (const Cut& cut : cuts) wanted_bytes += cut.box.cell_count() * layout.cell_bytes();
   const std::int64_t touched_bytes = std::ssize(cuts) * layout.chunk_bytes();
   if (touched_bytes < kLeastWaste * wanted_bytes) return;
-  if (wastes_.size() >= kMaxArrays && !wastes_.contains(layout.array)) {
+  if (wastes_.size() >= kMaxAdvisedArrays && !wastes_.contains(layout.array)) {
     wastes_.erase(std::ranges::min_element(wastes_, {}, [](auto& one) { return one.second.last; }));
   }
   Waste& waste = wastes_.try_emplace(layout.array, Waste{0, now}).first->second;

@@ -7,7 +7,7 @@ namespace {
 
 // Time enough for a holder that is only restarting, so that most failures leave no remnant.
 constexpr int kTimeoutsBeforeListing = 5;
-constexpr Duration kRoundPause = 500ms;
+constexpr Duration kMendPause = 500ms;
 // A chunk is tried again at doubling intervals, up to the longer of these two.
 constexpr Duration kLongestPause = 4s;
 constexpr Duration kLongestPausePerPiece = 100ms;
@@ -36,7 +36,7 @@ void Mender::OnRecord(const AppliedRecord& applied) {
 
 Task<> Mender::Run() {
   for (;;) {
-    co_await news_.Wait(Now() + std::min(kRoundPause, options_.upkeep_period));
+    co_await news_.Wait(Now() + std::min(kMendPause, options_.upkeep_period));
     const auto turn = co_await turn_.Acquire();
     (void)co_await NoteMissing(std::nullopt);
     if (std::exchange(node_arrived_, false) || log_.state().lost.empty()) visits_.clear();
@@ -159,7 +159,7 @@ Task<Status> Mender::Examine(const ShardRoot& root, std::vector<LostPiece> lost,
   for (const ArchivedImage& image : images) visit.images.emplace_back(image.object, image.version);
   if (visit.images == before && Now() < visit.again) co_return Status();
   const auto listed = static_cast<std::int64_t>(log_.state().lost.size());
-  visit.pause = std::min(std::max(kRoundPause, 2 * visit.pause),
+  visit.pause = std::min(std::max(kMendPause, 2 * visit.pause),
                          std::max(kLongestPause, listed * kLongestPausePerPiece));
   visit.again = Now() + visit.pause;
   visit.hopeless = false;

@@ -6,7 +6,7 @@
 namespace upwell {
 namespace {
 
-constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kBarrierRetryDelay = 20ms;
 // Bounds the barriers that etcd passes while the committer is silent. If that is from load,
 // more would overload etcd too, and then no committer could come back.
 constexpr Duration kDirectGapPerMember = 1ms;
@@ -56,7 +56,7 @@ Task<> Barriers::Serve() {
       attempts.Spawn(attempt());
       co_await barrier.Wait(Now() + follower_.Timeout() / 2);
     }
-    if (!barrier.value().ok()) co_await Sleep(kRetryDelay);
+    if (!barrier.value().ok()) co_await Sleep(kBarrierRetryDelay);
   }
 }
 

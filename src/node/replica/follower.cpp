@@ -5,7 +5,7 @@
 namespace upwell {
 namespace {
 
-constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kFollowRetryDelay = 20ms;
 // Bounds the polls that the committer answers each second, whatever the cluster's size. Each costs
 // it about 40 us, most of it to wake the member.
 constexpr Duration kPollGapPerMember = 300us;
@@ -43,7 +43,7 @@ Task<> Follower::Run() {
     const Status status = co_await Follow(pb::FollowRequest::WAIT_FOR_NEWS);
     const MonotonicTime next_poll = began + PollGap(Raw(log_.state().version) - Raw(known));
     if (log_.state().committer == committer)
-      co_await SleepUntil(status.ok() ? next_poll : Now() + kRetryDelay);
+      co_await SleepUntil(status.ok() ? next_poll : Now() + kFollowRetryDelay);
   }
 }
 
@@ -131,7 +131,7 @@ Task<Status> Follower::ReadThrough(std::uint64_t end) {
     for (const std::string& batch : *batches) co_await Apply(number++, Bytes::Copy(batch));
     if (batches->empty()) {
       ++empty_reads;
-      co_await Sleep(kRetryDelay / 4);
+      co_await Sleep(kFollowRetryDelay / 4);
     }
   }
   co_return Status();

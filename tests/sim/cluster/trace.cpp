@@ -12,7 +12,7 @@
 namespace upwell::sim {
 namespace {
 
-std::string Describe(const pb::Record& record) {
+std::string DescribeRecord(const pb::Record& record) {
   switch (record.kind_case()) {
     case pb::Record::kChange: {
       const pb::Change& change = record.change();
@@ -97,7 +97,7 @@ void TraceBatch(std::uint64_t number, const std::string& bytes) {
   // In a new log, and in a recovered one, batches and versions start from the same number.
   if (std::exchange(previous, number) != number - 1) version = number - 1;
   for (const pb::Record& record : batch.records()) {
-    Trace("log {} v{}: {}", number, ++version, Describe(record));
+    Trace("log {} v{}: {}", number, ++version, DescribeRecord(record));
   }
 }
 

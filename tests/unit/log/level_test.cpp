@@ -53,7 +53,7 @@ TEST_F(Levels, WaitForAllFoundersUnlessTheClusterFormedWithout) {
   RegisterAt(1, kNext);
   LogState early = state();
   early.found.set_founders(2);
-  EXPECT_EQ(NextLevel(early), kOldestAppendedLevel);
+  EXPECT_EQ(NextLevel(early), early.level);
   early.shards[0].home_owner = NodeId{1};
   EXPECT_EQ(NextLevel(early), kNext);
 }

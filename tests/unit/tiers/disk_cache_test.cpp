@@ -14,9 +14,11 @@ namespace upwell {
 namespace {
 
 // Plays the policy: the first block in is the first out.
-class Rig {
+class CacheRig {
  public:
-  Rig(std::uint64_t seed, std::int64_t capacity_bytes) : world(seed) { Restart(capacity_bytes); }
+  CacheRig(std::uint64_t seed, std::int64_t capacity_bytes) : world(seed) {
+    Restart(capacity_bytes);
+  }
 
   void Restart(std::int64_t capacity_bytes) {
     order.clear();
@@ -74,7 +76,7 @@ class Rig {
 TEST(DiskCache, GivesTheRightBytesOrNoneWhileEverythingRaces) {
   for (std::uint64_t seed = 1; seed <= 40; ++seed) {
     SCOPED_TRACE(seed);
-    Rig rig(seed, kMiB);
+    CacheRig rig(seed, kMiB);
     sim::Dice& dice = rig.world.dice();
     rig.disk.conditions.read_error_chance = rig.disk.conditions.write_error_chance =
         dice.OneOf({0.0, 0.03});
@@ -106,7 +108,7 @@ TEST(DiskCache, GivesTheRightBytesOrNoneWhileEverythingRaces) {
 }
 
 TEST(DiskCache, EvictsLittleMoreThanItMustForMixedSizes) {
-  Rig rig(1, 16 * kMiB);
+  CacheRig rig(1, 16 * kMiB);
   std::map<ChunkKey, std::int64_t> sizes;
   for (int step = 0; step < 1500; ++step) {
     sizes[Chunk(1, step)] = rig.world.dice().Between(30 * kKiB, 130 * kKiB);
@@ -121,7 +123,7 @@ TEST(DiskCache, EvictsLittleMoreThanItMustForMixedSizes) {
 }
 
 TEST(DiskCache, ShrinkingKeepsTheBlocksThatThePolicyPrefers) {
-  Rig rig(1, 4 * kMiB);
+  CacheRig rig(1, 4 * kMiB);
   for (int step = 0; step < 60; ++step) ASSERT_TRUE(rig.Put(step, 64 * kKiB));
   rig.world.Run(rig.cache->SetCapacity(2 * kMiB));
   EXPECT_LE(rig.disk.used_bytes(), 2 * kMiB);
@@ -131,7 +133,7 @@ TEST(DiskCache, ShrinkingKeepsTheBlocksThatThePolicyPrefers) {
 }
 
 TEST(DiskCache, KeepsTheNewerVersion) {
-  Rig rig(1, kMiB);
+  CacheRig rig(1, kMiB);
   EXPECT_TRUE(rig.Put(0, 100, Version{5}));
   EXPECT_FALSE(rig.Put(0, 100, Version{4}));
   EXPECT_TRUE(rig.Put(0, 100, Version{6}));
@@ -141,7 +143,7 @@ TEST(DiskCache, KeepsTheNewerVersion) {
 }
 
 TEST(DiskCache, FindsItsBlocksAfterARestart) {
-  Rig rig(1, 8 * kMiB);
+  CacheRig rig(1, 8 * kMiB);
   for (int step = 0; step < 400; ++step) rig.Put(step, rig.world.dice().Between(1, 60'000));
   rig.world.Run(rig.cache->DropIf([](const ChunkKey& chunk) { return chunk.step % 7 == 0; }));
   const std::vector<ChunkKey> before = rig.cache->KeysAfter({}, SIZE_MAX);
@@ -156,7 +158,7 @@ TEST(DiskCache, FindsItsBlocksAfterARestart) {
 TEST(DiskCache, OpensByItselfOnceTheDiskWorksAgain) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     SCOPED_TRACE(seed);
-    Rig rig(seed, 2 * kMiB);
+    CacheRig rig(seed, 2 * kMiB);
     for (int step = 0; step < 30; ++step) ASSERT_TRUE(rig.Put(step, 60'000));
     rig.world.RunFor(5s);
     rig.Stop();
@@ -180,7 +182,7 @@ TEST(DiskCache, OpensByItselfOnceTheDiskWorksAgain) {
 TEST(DiskCache, WorksOnAfterPowerLossDamageAndASmallerCapacity) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     SCOPED_TRACE(seed);
-    Rig rig(seed, 2 * kMiB);
+    CacheRig rig(seed, 2 * kMiB);
     for (int step = 0; step < 200; ++step) {
       rig.Put(step, rig.world.dice().Between(1, 30'000));
       rig.world.RunFor(100ms);

@@ -17,9 +17,9 @@ namespace upwell {
 namespace {
 
 // Keeps what was acknowledged and not released, and holds the journal to it.
-class Rig {
+class JournalRig {
  public:
-  Rig(std::uint64_t seed, std::int64_t capacity) : world(seed), capacity_bytes(capacity) {
+  JournalRig(std::uint64_t seed, std::int64_t capacity) : world(seed), capacity_bytes(capacity) {
     Restart();
   }
 
@@ -88,7 +88,7 @@ class Rig {
   std::uint64_t next_ = 1;
 };
 
-void TakeRandomStep(Rig& rig) {
+void TakeRandomStep(JournalRig& rig) {
   sim::Dice& dice = rig.world.dice();
   if (dice.Chance(0.6)) {
     std::vector<std::int64_t> sizes(dice.Between(1, 5));
@@ -124,7 +124,7 @@ class GarblingFile final : public File {
 };
 
 TEST(Journal, OneGarbledReadCondemnsNothing) {
-  Rig rig(1, 16 * kMiB);
+  JournalRig rig(1, 16 * kMiB);
   for (int frame = 0; frame < 3; ++frame) rig.world.Run(rig.Append({5000, 5000}));
   rig.Stop();
   std::size_t found = 0;
@@ -143,7 +143,7 @@ TEST(Journal, OneGarbledReadCondemnsNothing) {
 TEST(Journal, KeepsWhatItAcknowledgedThroughErrorsAndPowerLoss) {
   for (std::uint64_t seed = 1; seed <= 60; ++seed) {
     SCOPED_TRACE(seed);
-    Rig rig(seed, sim::Dice(seed).OneOf({256 * kKiB, 4 * kMiB, 64 * kMiB}));
+    JournalRig rig(seed, sim::Dice(seed).OneOf({256 * kKiB, 4 * kMiB, 64 * kMiB}));
     sim::Dice& dice = rig.world.dice();
     for (int life = 0; life < 4; ++life) {
       rig.disk.conditions.write_error_chance = dice.OneOf({0.0, 0.02});
@@ -171,7 +171,7 @@ TEST(Journal, KeepsWhatItAcknowledgedThroughErrorsAndPowerLoss) {
 TEST(Journal, AFlippedBitCostsOneFrameAtMost) {
   for (std::uint64_t seed = 1; seed <= 40; ++seed) {
     SCOPED_TRACE(seed);
-    Rig rig(seed, 64 * kMiB);
+    JournalRig rig(seed, 64 * kMiB);
     for (int i = 0; i < 20; ++i) rig.world.Run(rig.Append({4000, 3900}));
     rig.Stop();
     for (const FileEntry& entry : rig.disk.entries()) {
@@ -186,7 +186,7 @@ TEST(Journal, AFlippedBitCostsOneFrameAtMost) {
 }
 
 TEST(Journal, OmitsThePiecesThatATruncatedFileLacks) {
-  Rig rig(1, 64 * kMiB);
+  JournalRig rig(1, 64 * kMiB);
   for (int i = 0; i < 10; ++i) rig.world.Run(rig.Append({8000}));
   rig.Stop();
   for (const FileEntry& entry : rig.disk.entries()) rig.disk.file(entry.name).Resize(7 * 4096);
@@ -195,7 +195,7 @@ TEST(Journal, OmitsThePiecesThatATruncatedFileLacks) {
 }
 
 TEST(Journal, ABurstOfTinyPiecesSharesSectorsAndSyncs) {
-  Rig rig(1, kGiB);
+  JournalRig rig(1, kGiB);
   for (int i = 0; i < 2000; ++i) rig.appends.Spawn(rig.Append({20}));
   rig.world.Run(rig.appends.Join());
   EXPECT_EQ(rig.kept.size(), 2000U);
@@ -204,7 +204,7 @@ TEST(Journal, ABurstOfTinyPiecesSharesSectorsAndSyncs) {
 }
 
 TEST(Journal, TakesTheLargestPieceOnASmallDisk) {
-  Rig rig(1, kMiB);
+  JournalRig rig(1, kMiB);
   rig.world.Run(rig.Append({10, kMaxChunkBytes, 10}));
   rig.Stop();
   rig.disk.LoseUnsynced();
@@ -214,7 +214,7 @@ TEST(Journal, TakesTheLargestPieceOnASmallDisk) {
 }
 
 TEST(Journal, AReusedFileShowsNoneOfItsOldPieces) {
-  Rig rig(1, kMiB);
+  JournalRig rig(1, kMiB);
   for (int i = 0; i < 4; ++i) rig.world.Run(rig.Append({3000}));
   const JournalSlot slot = rig.kept.at(1);
   rig.ReleaseAll();
@@ -227,7 +227,7 @@ TEST(Journal, AReusedFileShowsNoneOfItsOldPieces) {
 }
 
 TEST(Journal, RefusesAppendsAfterAFailedSyncUntilTheDiskIsWell) {
-  Rig rig(1, kMiB);
+  JournalRig rig(1, kMiB);
   rig.disk.conditions.sync_error_chance = 1;
   rig.world.Run(rig.Append({100}));
   rig.world.RunFor(10s);
@@ -240,7 +240,7 @@ TEST(Journal, RefusesAppendsAfterAFailedSyncUntilTheDiskIsWell) {
 }
 
 TEST(Journal, WhatIsSetAsideIsLeftAloneAndCanBeInspected) {
-  Rig rig(1, kMiB);
+  JournalRig rig(1, kMiB);
   rig.world.Run(rig.Append({100, 200}));
   rig.Stop();
   ASSERT_TRUE(rig.world.Run(SetJournalAside(rig.disk)).ok());
@@ -251,7 +251,7 @@ TEST(Journal, WhatIsSetAsideIsLeftAloneAndCanBeInspected) {
 }
 
 TEST(Journal, ReportsHowLongAnAppendHasWaited) {
-  Rig rig(1, kMiB);
+  JournalRig rig(1, kMiB);
   rig.disk.conditions.latency = {10s, 10s};
   rig.appends.Spawn(rig.Append({100}));
   rig.world.RunFor(3s);
@@ -261,7 +261,7 @@ TEST(Journal, ReportsHowLongAnAppendHasWaited) {
 }
 
 TEST(Journal, RefusesToStartOnAnUnknownFormatOrAnUnreadableDisk) {
-  Rig rig(1, kMiB);
+  JournalRig rig(1, kMiB);
   rig.world.Run(rig.Append({100}));
   rig.Stop();
   auto recover = [&] {
