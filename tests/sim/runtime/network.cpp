@@ -16,6 +16,11 @@ namespace {
 
 constexpr DurationRange kTimeToNoticePowerLoss{1s, 15s};
 constexpr DurationRange kRetransmissionDelay{0s, 400ms};
+constexpr DurationRange kRetransmissionTimeout{200ms, 400ms};
+// Connections share a link packet by packet, so a message of one packet waits only for the switch's
+// buffer, and not for the whole of the large messages before it.
+constexpr std::int64_t kPacketBytes = 1500;
+constexpr Duration kSwitchBuffer = 50ms;
 
 struct Queued {
   std::string head;
@@ -67,6 +72,9 @@ struct SimNetwork::Link : std::enable_shared_from_this<Link> {
       InFlight message{std::move(next.head), Bytes::Copy(Bytes::Join(next.cells).span()),
                        world.now() + world.dice().Between(now.latency)};
       if (world.dice().Chance(now.delay_chance)) message.arrives += world.dice().Between(now.delay);
+      message.arrives +=
+          world.network().Cross(stream.sender->host(), true, message.size_bytes()) +
+          world.network().Cross(streams.at(1 - side).sender->host(), false, message.size_bytes());
       if (side == 0 && world.dice().Chance(now.repeat_chance)) {
         world.After(world.dice().Between(now.delay), [link = shared_from_this(), message] {
           if (!link->streams[0].ended) link->streams[0].Launch(message);
@@ -241,6 +249,31 @@ Result<std::unique_ptr<Listener>> SimNetwork::Listen(Process& process, const std
     if (const std::shared_ptr<Link> link = weak.lock()) link->NoteReturnOf(process.host());
   }
   return std::unique_ptr<Listener>(std::make_unique<Port>(*this, process, address));
+}
+
+Duration SimNetwork::Cross(const std::string& host, bool outward, std::int64_t bytes) {
+  const auto found = host_links.find(host);
+  if (found == host_links.end()) return {};
+  const HostLink& link = found->second;
+  Duration lost = link.latency;
+  if (world_.dice().Chance(link.loss_chance)) lost += world_.dice().Between(kRetransmissionTimeout);
+  if (link.bytes_per_s == 0) return lost;
+  Duration& busy_until = link_busy_until_[{host, outward}];
+  const std::chrono::duration<double> sending(static_cast<double>(bytes) / link.bytes_per_s);
+  busy_until = std::max(busy_until, world_.now()) + std::chrono::duration_cast<Duration>(sending);
+  const Duration queued = busy_until - world_.now();
+  return lost + (bytes <= kPacketBytes ? std::min(queued, kSwitchBuffer) : queued);
+}
+
+void SimNetwork::NoteClockChangeOf(const Process& process) {
+  for (const std::weak_ptr<Link>& weak : links_) {
+    const std::shared_ptr<Link> link = weak.lock();
+    for (const int side : {0, 1}) {
+      if (link && link->streams.at(side).sender == &process) {
+        link->streams.at(1 - side).changed.NotifyAll();
+      }
+    }
+  }
 }
 
 void SimNetwork::Cut(const std::string& from, const std::string& to) { ++cuts_[{from, to}]; }

@@ -31,6 +31,13 @@ class SimNetwork {
     Duration cpu_cost = 10us;  // Of the sender's thread, and again of the receiver's.
   };
 
+  // One host's link to all the others. May change at any time.
+  struct HostLink {
+    double bytes_per_s = 0;  // Each way, shared by all of its connections. 0 is no limit.
+    Duration latency{};      // Added each way.
+    double loss_chance = 0;  // That a message comes only with TCP's retransmission.
+  };
+
   struct Delivery {
     const Process& from;
     const Process& to;
@@ -50,8 +57,11 @@ class SimNetwork {
   bool IsCut(const std::string& from, const std::string& to) const;
   // Fails every connection that the host has.
   void Reset(const std::string& host);
+  // Its receivers wait for messages by its own clock, so they must look again.
+  void NoteClockChangeOf(const Process& process);
 
   Conditions conditions;
+  std::map<std::string, HostLink> host_links;
   // Asked before each delivery, from the receiver's task. A message for which it gives true waits
   // until `Reconsider` is called.
   std::function<bool(const Delivery&)> hold;
@@ -63,7 +73,11 @@ class SimNetwork {
   class Endpoint;
   class Port;
 
+  // The time that a message loses on the link of `host`, whose queue it joins.
+  Duration Cross(const std::string& host, bool outward, std::int64_t bytes);
+
   World& world_;
+  std::map<std::pair<std::string, bool>, Duration> link_busy_until_;
   std::map<std::string, Port*> ports_;
   std::map<std::pair<std::string, std::string>, int> cuts_;
   std::vector<std::weak_ptr<Link>> links_;

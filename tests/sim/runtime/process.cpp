@@ -25,8 +25,18 @@ void Process::Pause() {
   if (state_ == State::kRunning) state_ = State::kPaused;
 }
 
+void Process::Freeze() {
+  Pause();
+  if (state_ == State::kPaused) frozen_at_ = Now();
+}
+
 void Process::Resume() {
-  if (state_ == State::kPaused) state_ = State::kRunning;
+  if (state_ != State::kPaused) return;
+  state_ = State::kRunning;
+  if (const std::optional<MonotonicTime> shown = std::exchange(frozen_at_, std::nullopt)) {
+    clock_offset_ -= Now() - *shown;
+    world_.network().NoteClockChangeOf(*this);
+  }
 }
 
 void Process::End(State state) {
@@ -36,7 +46,9 @@ void Process::End(State state) {
   tasks_.Cancel();
 }
 
-void Process::Spend(Duration time) { busy_until_ = std::max(busy_until_, world_.now()) + time; }
+void Process::Spend(Duration time) {
+  busy_until_ = std::max(busy_until_, world_.now()) + Scaled(time, slowdown_);
+}
 
 MonotonicTime Process::ClockAt(Duration time) const {
   return MonotonicTime(clock_offset_ + time + Scaled(time, drift_));
@@ -52,12 +64,12 @@ Duration Process::NextRun() const {
   return std::max(world_.now() + wait, busy_until_);
 }
 
-MonotonicTime Process::Now() const { return ClockAt(world_.now()); }
+MonotonicTime Process::Now() const { return frozen_at_.value_or(ClockAt(world_.now())); }
 
 std::uint64_t Process::Random() { return world_.dice().Bits(); }
 
 Task<> Process::RunElsewhere(std::function<void()> work) {
-  co_await Sleep(world_.dice().Between(kOffloadTime));
+  co_await Sleep(Scaled(world_.dice().Between(kOffloadTime), slowdown_));
   work();
 }
 

@@ -1,6 +1,7 @@
 // One simulated process: a runtime with its own clock, which can pause and crash.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/scope.h"
@@ -25,6 +26,9 @@ class Process final : public Runtime, private Network {
 
   // Its clock runs on.
   void Pause();
+  // Its clock stops too, as in a virtual machine that is paused or migrated. What is sent to it
+  // meanwhile waits in its sockets.
+  void Freeze();
   void Resume();
   // Both destroy the spawned tasks, so call them from another process. Peers hear of a kill at
   // once, and of a power loss only seconds later, or when the host is back.
@@ -33,6 +37,8 @@ class Process final : public Runtime, private Network {
 
   // Keeps its one thread busy. Its tasks next run once all such time has passed.
   void Spend(Duration time);
+  // From now on, all of its work takes `factor` times as long as on a healthy processor.
+  void SlowDown(double factor) { slowdown_ = factor; }
 
   const std::string& host() const { return host_; }
   State state() const { return state_; }
@@ -58,6 +64,8 @@ class Process final : public Runtime, private Network {
   std::string host_;
   double drift_;
   Duration clock_offset_;
+  std::optional<MonotonicTime> frozen_at_;
+  double slowdown_ = 1;
   Duration busy_until_{};
   State state_ = State::kRunning;
   Scope tasks_;

@@ -41,6 +41,49 @@ TEST(World, ClocksDriftAndPausedOrKilledProcessesDoNotRun) {
   EXPECT_EQ(ticks, 106);
 }
 
+TEST(World, AFrozenProcessLosesTheTimeAndFindsItsMessagesWaiting) {
+  World world;
+  world.network().conditions.latency = {1s, 1s};
+  Process& guest = world.Start("guest");
+  const auto listener = *guest.network().Listen("guest:1");
+  const auto near = *world.Run(world.runtime().network().Connect("guest:1"));
+  const auto far = *world.Run(listener->Accept());
+  MonotonicTime heard = kNever;
+  const auto hear = [&]() -> Task<> {
+    EXPECT_TRUE((co_await far->ReceiveHead()).ok());
+    heard = Now();
+  };
+  guest.Spawn(hear());
+  near->Send("recall", {}, nullptr);
+  world.RunFor(1ms);
+
+  const MonotonicTime before = guest.Now();
+  guest.Freeze();
+  world.RunFor(100s);
+  guest.Resume();
+  world.RunFor(1ms);
+  EXPECT_EQ(heard, before);
+  EXPECT_EQ(guest.Now(), before + 1ms);
+}
+
+TEST(SimNetwork, AThinLinkIsSharedAndSmallMessagesPassLargeOnes) {
+  World world;
+  Process& server = world.Start("server");
+  const auto listener = *server.network().Listen("server:1");
+  world.network().host_links["server"].bytes_per_s = kMiB;
+  std::vector<std::unique_ptr<Connection>> near;
+  std::vector<std::unique_ptr<Connection>> far;
+  for (const std::int64_t bytes : {kMiB, kMiB, std::int64_t{1}}) {
+    near.push_back(*world.Run(world.runtime().network().Connect("server:1")));
+    far.push_back(*world.Run(listener->Accept()));
+    far.back()->Send("", {Bytes::Copy(std::string(bytes, 'x'))}, nullptr);
+  }
+  ASSERT_TRUE(world.Run(near[2]->ReceiveHead()).ok());
+  EXPECT_LT(world.now(), 100ms);
+  ASSERT_TRUE(world.Run(near[1]->ReceiveHead()).ok());
+  EXPECT_NEAR(Seconds(world.now()), 2, 0.01);
+}
+
 TEST(SimDisk, PowerLossKeepsSyncedBytesAndLosesOrTearsTheRest) {
   std::set<std::string> fates;
   for (std::uint64_t seed = 0; seed < 50; ++seed) {
