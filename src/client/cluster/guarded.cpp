@@ -5,6 +5,8 @@
 #include <array>
 #include <atomic>
 
+#include "base/check.h"
+
 namespace upwell {
 namespace {
 
@@ -17,6 +19,7 @@ struct alignas(64) PaddedLock {
 
 constinit std::array<PaddedLock, kLockCount> locks;
 constinit std::atomic<std::size_t> locks_handed_out = 0;
+constinit thread_local bool holds_lock = false;
 
 void LockAll() {
   for (PaddedLock& padded : locks) padded.lock.lock();
@@ -31,5 +34,15 @@ void UnlockAll() {
 }  // namespace
 
 std::mutex& NextForkSafeLock() { return locks.at(locks_handed_out++ % kLockCount).lock; }
+
+ForkSafeHold::ForkSafeHold(std::mutex& lock) : lock_(lock) {
+  UPWELL_CHECK(!std::exchange(holds_lock, true), "one `Guarded` was entered within another");
+  lock_.lock();
+}
+
+ForkSafeHold::~ForkSafeHold() {
+  lock_.unlock();
+  holds_lock = false;
+}
 
 }  // namespace upwell

@@ -9,6 +9,19 @@ namespace upwell {
 // One of a fixed set of locks, all of which `fork` takes first and frees on both sides.
 std::mutex& NextForkSafeLock();
 
+// Holds one of them. A thread that took a second would deadlock now and then, so that fails a
+// check.
+class ForkSafeHold {
+ public:
+  explicit ForkSafeHold(std::mutex& lock);
+  ForkSafeHold(const ForkSafeHold&) = delete;
+  ForkSafeHold& operator=(const ForkSafeHold&) = delete;
+  ~ForkSafeHold();
+
+ private:
+  std::mutex& lock_;
+};
+
 // Unrelated values share locks, so `use` must be brief, and must not enter another `Guarded`,
 // not even through a destructor.
 template <typename T>
@@ -19,7 +32,7 @@ class Guarded {
 
   template <typename Use>
   auto With(Use use) const {
-    const std::scoped_lock hold(lock_);
+    const ForkSafeHold hold(lock_);
     return use(value_);
   }
 
