@@ -4,8 +4,10 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/scope.h"
+#include "base/semaphore.h"
 #include "host/services/files.h"
 #include "host/thread_pool.h"
 
@@ -14,8 +16,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A slow tier takes many requests at once to keep it busy.
-constexpr std::size_t kMaxThreads = 32;
+// A slow tier takes many requests at once to keep it busy. But a call that waits for a tape or a
+// stalled mount keeps its thread, so no folder may take them all.
+constexpr std::int64_t kThreadsPerFolder = 32;
+constexpr std::size_t kMaxThreads = 1024;
 constexpr std::size_t kStatsPerTask = 32;
 
 std::int64_t Nanoseconds(const timespec& time) {
@@ -174,39 +178,40 @@ class DirectorySource final : public SourceStore {
   Task<Result<std::vector<SourceStat>>> Stat(std::vector<std::string> paths) override {
     std::vector<SourceStat> stats(paths.size());
     const std::size_t tasks = (paths.size() + kStatsPerTask - 1) / kStatsPerTask;
-    UPWELL_CO_TRY(co_await ForEach(tasks, kMaxThreads / 2, [&](std::size_t i) -> Task<Status> {
-      const std::span rest = std::span(paths).subspan(i * kStatsPerTask);
-      const std::span some = rest.first(std::min(rest.size(), kStatsPerTask));
-      const auto look = [this, own = std::vector(some.begin(), some.end())] {
-        std::vector<Result<SourceStat>> results;
-        results.reserve(own.size());
-        for (const std::string& path : own) results.push_back(StatPath(places_, path));
-        return results;
-      };
-      auto results = co_await runtime_.OffloadTo(threads_, look);
-      for (std::size_t n = 0; n < results.size(); ++n) {
-        UPWELL_CO_TRY(results[n]);
-        stats[i * kStatsPerTask + n] = *std::move(results[n]);
-      }
-      co_return Status();
-    }));
+    UPWELL_CO_TRY(
+        co_await ForEach(tasks, kThreadsPerFolder / 2, [&](std::size_t i) -> Task<Status> {
+          const std::span rest = std::span(paths).subspan(i * kStatsPerTask);
+          const std::span some = rest.first(std::min(rest.size(), kStatsPerTask));
+          const auto look = [this, own = std::vector(some.begin(), some.end())] {
+            std::vector<Result<SourceStat>> results;
+            results.reserve(own.size());
+            for (const std::string& path : own) results.push_back(StatPath(places_, path));
+            return results;
+          };
+          auto results = co_await Offload(FolderOf(some.front()), look);
+          for (std::size_t n = 0; n < results.size(); ++n) {
+            UPWELL_CO_TRY(results[n]);
+            stats[i * kStatsPerTask + n] = *std::move(results[n]);
+          }
+          co_return Status();
+        }));
     co_return stats;
   }
 
   Task<Result<SourceBytes>> Read(std::string path, std::int64_t offset,
                                  std::int64_t size) override {
-    return runtime_.OffloadTo(
-        threads_, [=, this] { return ReadFound(Find(places_, path, path), path, offset, size); });
+    return Offload(FolderOf(path),
+                   [=, this] { return ReadFound(Find(places_, path, path), path, offset, size); });
   }
 
   Task<Result<SourceBytes>> ReadBelow(std::string folder, std::string name, std::int64_t offset,
                                       std::int64_t size) override {
-    return runtime_.OffloadTo(
-        threads_, [=, this] { return ReadPathBelow(places_, folder, name, offset, size); });
+    return Offload(folder,
+                   [=, this] { return ReadPathBelow(places_, folder, name, offset, size); });
   }
 
   Task<Result<std::vector<SourceEntry>>> List(std::string folder, std::size_t limit) override {
-    return runtime_.OffloadTo(threads_, [=, this] { return ListPath(places_, folder, limit); });
+    return Offload(folder, [=, this] { return ListPath(places_, folder, limit); });
   }
 
   bool IsBucket(const std::string& /*path*/) const override { return false; }
@@ -216,8 +221,28 @@ class DirectorySource final : public SourceStore {
   }
 
  private:
+  static std::string FolderOf(const std::string& path) { return fs::path(path).parent_path(); }
+
+  // The turn lasts as long as the work, even if the caller gives up.
+  template <typename Work>
+  Task<std::invoke_result_t<Work>> Offload(std::string folder, Work work) {
+    std::erase_if(turns_, [](const auto& entry) { return entry.second.held() == 0; });
+    auto turn = co_await turns_.try_emplace(folder, kThreadsPerFolder).first->second.Acquire();
+    const Future<std::invoke_result_t<Work>> result;
+    running_.Spawn(Finish(runtime_.OffloadTo(threads_, std::move(work)), result, std::move(turn)));
+    co_await result.Wait();
+    co_return std::move(result.value());
+  }
+
+  template <typename T>
+  static Task<> Finish(Task<T> work, Future<T> result, Semaphore::Permit /*turn*/) {
+    result.Set(co_await work);
+  }
+
   HostRuntime& runtime_;
   const SourcePlaces places_;
+  std::map<std::string, Semaphore> turns_;  // For the folders in use.
+  Scope running_;
   ThreadPool threads_{"upwell-source", kMaxThreads};  // It waits for work that uses the places.
 };
 

@@ -1,8 +1,12 @@
 // Sources in a real directory and a real bucket: what may be read, and what a Zarr pin notices.
+#include <fcntl.h>
 #include <sys/stat.h>
 
+#include <csignal>
 #include <fstream>
 
+#include "base/scope.h"
+#include "host/posix.h"
 #include "host/services/open_archive.h"
 #include "host/services/source_places.h"
 #include "tiers/source/zarr_reader.h"
@@ -157,6 +161,22 @@ TEST_F(PinnedZarr, NeverTakesADeletedChunkForFill) {
   fs::remove_all(zarr / "c/1");
   EXPECT_THAT(Fetch(0, 0), HasSubstr("c/0/0 is missing"));
   EXPECT_THAT(Fetch(1, 1), HasSubstr("c/1/1 is missing"));
+}
+
+// While the file's lease is held, opening it waits, as it does for a file on tape.
+TEST_F(Sources, AStalledFolderHoldsUpNoOther) {
+  WriteFile(place / "tape/a", "old");
+  WriteFile(place / "disk/a", "new");
+  std::signal(SIGIO, SIG_IGN);
+  const Fd leased(open((place / "tape/a").c_str(), O_RDWR | O_CLOEXEC));
+  ASSERT_EQ(fcntl(leased.get(), F_SETLEASE, F_WRLCK), 0);
+  const auto read = [&](const char* name, Duration patience) -> Task<bool> {
+    co_return (co_await Within(Now() + patience, store->Read(place / name, 0, 3))).has_value();
+  };
+  for (int i = 0; i < 100; ++i) EXPECT_FALSE(Await(read("tape/a", 1ms)));
+  EXPECT_TRUE(Await(read("disk/a", 20s)));
+  ASSERT_EQ(fcntl(leased.get(), F_SETLEASE, F_UNLCK), 0);
+  EXPECT_EQ(Read(place / "tape/a"), "old");
 }
 
 TEST_F(Sources, AnOversizedChunkIsNotRead) {
