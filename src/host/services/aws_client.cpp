@@ -52,6 +52,7 @@ int TakeHeaders(aws_s3_meta_request*, const aws_http_headers* headers, int, void
   take("Last-Modified", response.last_modified);
   take("Content-Range", response.content_range);
   take("Date", response.date);
+  take("x-amz-bucket-region", response.bucket_region);
   return AWS_OP_SUCCESS;
 }
 
@@ -66,6 +67,8 @@ void CountTry(aws_s3_meta_request*, aws_s3_request_metrics*, void* exchange) {
 
 void Finish(aws_s3_meta_request*, const aws_s3_meta_request_result* result, void* pointer) {
   Exchange& exchange = *static_cast<Exchange*>(pointer);
+  if (result->error_response_headers != nullptr)
+    TakeHeaders(nullptr, result->error_response_headers, 0, pointer);
   exchange.response.status = result->response_status;
   exchange.response.body = result->error_response_body == nullptr
                                ? Bytes::Join(std::exchange(exchange.received, {}))
@@ -174,6 +177,7 @@ Task<Result<AwsResponse>> AwsClient::Send(AwsRequest request) {
   }
   aws_signing_config_aws signing{};
   signing.credentials = request.key.get();
+  signing.region = ToCursor(request.region);
   signing.signed_body_value = ToCursor(request.body_sha256);
 
   const Outcome outcome;

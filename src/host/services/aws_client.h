@@ -24,15 +24,17 @@ struct AwsRequest {
   std::vector<std::pair<std::string, std::string>> headers;
   Bytes body;
   AwsKey key;               // Null: it is not signed.
+  std::string region;       // That it is signed for. Empty: the settings' one.
   std::string body_sha256;  // In hex. It is signed, so S3 refuses a body damaged on its way.
 };
 
 struct AwsResponse {
   long status = 0;
-  std::string etag;  // These four are headers.
+  std::string etag;  // These five are headers.
   std::string last_modified;
   std::string content_range;
   std::string date;
+  std::string bucket_region;
   Bytes body;
   int tries = 0;  // How often the request was sent.
 };
@@ -43,7 +45,7 @@ class AwsClient {
   // Further requests wait their turn.
   static constexpr int kMaxConnections = 128;
 
-  // Every request must have the scheme, host and port of `url`. Sends nothing yet.
+  // Every request must have the scheme of `url`. Sends nothing yet.
   static Result<std::unique_ptr<AwsClient>> Open(HostRuntime& runtime, const AwsSettings& settings,
                                                  const std::string& url);
   // Blocks briefly, while its connections close.

@@ -7,6 +7,7 @@
 #include <aws/common/string.h>
 #include <aws/sdkutils/aws_profile.h>
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "base/status.h"
@@ -128,6 +129,14 @@ std::string FirstVariable(std::initializer_list<const char*> names, const std::s
 
 std::string AwsSettings::Property(const std::string& key) const {
   return Value(OwnProfile(*this), key);
+}
+
+bool AwsSettings::MoveToRegion(const std::string& name) {
+  const auto fits = [](char c) { return absl::ascii_isalnum(c) || c == '-'; };
+  if (name.empty() || name == region || !std::ranges::all_of(name, fits)) return false;
+  region = name;
+  if (s3_is_aws) s3_url = AwsUrl("s3", region);
+  return true;
 }
 
 Result<AwsSettings> ReadAwsSettings() {

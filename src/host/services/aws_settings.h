@@ -14,6 +14,9 @@ namespace upwell {
 struct AwsSettings {
   // Empty if the profile lacks it.
   std::string Property(const std::string& key) const;
+  // Sends S3's requests to that region. Gives false, and changes nothing, if they go there already
+  // or it is no region's name. An endpoint that a setting named stays.
+  bool MoveToRegion(const std::string& name);
 
   std::string profile;
   std::shared_ptr<aws_profile_collection> profiles;  // Both files, merged.

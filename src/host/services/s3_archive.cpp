@@ -49,6 +49,12 @@ Bytes CompletionOf(const std::vector<std::string>& etags) {
   return Bytes::Copy(text.view());
 }
 
+// A refusal of the nodes' key must not pass for a lack of the user's rights.
+Status AsArchiveFailure(const Status& status) {
+  return status.code() == Code::kPermissionDenied ? Status(Code::kIoError, status.message())
+                                                  : status;
+}
+
 class S3Archive final : public Archive {
  public:
   S3Archive(HostRuntime& runtime, std::unique_ptr<S3Bucket> bucket, std::string prefix)
@@ -100,7 +106,7 @@ class S3Archive final : public Archive {
     for (S3Listing listing(runtime_, *bucket_, {{"delimiter", "/"}, {"prefix", prefix_ + folder}});
          !listing.done();) {
       const auto page = co_await listing.Next();
-      UPWELL_CO_TRY(page);
+      UPWELL_CO_TRY(AsArchiveFailure(page.status()));
       for (const S3Listing::Object& object : page->objects)
         objects.push_back({object.key.substr(prefix_.size()), object.size_bytes});
     }
@@ -133,7 +139,9 @@ class S3Archive final : public Archive {
   }
 
   Task<Result<AwsResponse>> Send(S3Request request) {
-    return AskS3(runtime_, *bucket_, std::move(request));
+    auto response = co_await AskS3(runtime_, *bucket_, std::move(request));
+    UPWELL_CO_TRY(AsArchiveFailure(response.status()));
+    co_return response;
   }
 
   HostRuntime& runtime_;

@@ -97,20 +97,23 @@ Task<Result<AwsResponse>> S3Bucket::Send(S3Request request) {
     http = co_await runtime_.Offload([parts = request.body] { return WithBody(parts); });
   }
   http.method = request.method;
-  http.url = S3Url(settings_, name_, request);
   if (!request.range.empty()) http.headers.emplace_back("Range", "bytes=" + request.range);
   if (!request.copy_of.empty()) {
     http.headers.emplace_back("x-amz-copy-source", EscapeKey(name_ + "/" + request.copy_of));
   }
 
-  for (bool repeated = false;; repeated = true) {
+  for (bool moved = false, rotated = false;;) {
     const auto key = co_await keys_.Get();
     UPWELL_CO_TRY(key);
     http.key = *key;
+    http.url = S3Url(settings_, name_, request);
+    http.region = settings_.region;
     auto response = co_await client_->Send(http);
-    if (repeated || !response.ok() || !RefusesKey(*response) || !co_await keys_.Replace(*key)) {
+    if (!response.ok() || response->status / 100 == 2) co_return response;
+    if (!moved) settings_.MoveToRegion(response->bucket_region);
+    if (settings_.region != http.region && !std::exchange(moved, true)) continue;
+    if (!RefusesKey(*response) || std::exchange(rotated, true) || !co_await keys_.Replace(*key))
       co_return response;
-    }
   }
 }
 

@@ -31,12 +31,13 @@ class S3Bucket {
 
   const std::string& name() const { return name_; }
 
-  // As `AwsClient::Send`. A request whose key has been rotated is sent again with the new one.
+  // As `AwsClient::Send`. A request whose key has been rotated is sent again with the new one, and
+  // one that went to the wrong region is sent to the bucket's own, as all later ones are.
   Task<Result<AwsResponse>> Send(S3Request request);
 
  private:
   HostRuntime& runtime_;
-  const AwsSettings settings_;
+  AwsSettings settings_;
   const std::string name_;
   const std::unique_ptr<AwsClient> client_;
   AwsKeys keys_;

@@ -54,6 +54,9 @@ Status Judge(const S3Request& request, const AwsResponse& response) {
     code = Code::kNotFound;
   } else if (status == 507 || name == "QuotaExceeded") {
     code = Code::kNoSpace;
+  } else if (name == "InvalidObjectState") {
+    return Error(Code::kPermissionDenied,
+                 "the object is in Glacier or another cold class; restore it there first");
   } else if (name == "AccessDenied") {
     code = Code::kPermissionDenied;
   } else if (succeeded || status >= 500 || status == 429 || status == 408 ||
@@ -100,10 +103,9 @@ Task<Result<AwsResponse>> AskS3(HostRuntime& runtime, S3Bucket& bucket, S3Reques
     }
     if (!response.ok() || status.code() != Code::kUnavailable || tries == kMaxTries) {
       Code code = status.code();
-      if (code == Code::kPermissionDenied) {
-        const bool missing =
-            !request.range.empty() && co_await ListingLacks(runtime, bucket, request.key);
-        code = missing ? Code::kNotFound : Code::kIoError;
+      if (code == Code::kPermissionDenied && !request.range.empty() &&
+          co_await ListingLacks(runtime, bucket, request.key)) {
+        code = Code::kNotFound;
       }
       co_return Error(code, "{} s3://{}/{} failed: {}", request.method, bucket.name(), request.key,
                       status.message());

@@ -18,7 +18,8 @@ inline constexpr long kHttpRangePastEnd = 416;
 Result<std::unique_ptr<S3Bucket>> OpenNamedBucket(HostRuntime& runtime, const std::string& name);
 
 // Gives only a success, or `kHttpRangePastEnd`. Fails with kNotFound only if S3 itself says that
-// the object is missing, and otherwise with kNoSpace, kIoError or kUnavailable.
+// the object is missing, with kPermissionDenied if it will go on refusing until someone acts, and
+// otherwise with kNoSpace, kIoError or kUnavailable.
 Task<Result<AwsResponse>> AskS3(HostRuntime& runtime, S3Bucket& bucket, S3Request request);
 
 Status MalformedAnswer(const S3Bucket& bucket);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "host/services/source_places.h"
 #include "unit/host/scripted_s3.h"
 
 namespace upwell {
@@ -78,6 +79,28 @@ TEST_F(ScriptedS3, APutThatMustHappenOnceOwnsUpToARepeat) {
 TEST_F(ScriptedS3, TheWrongRegionIsNamed) {
   scope.Spawn(Serve({{301, S3Error("PermanentRedirect")}}));
   EXPECT_THAT(loop->Run(archive->List("f/")).status().message(), HasSubstr("AWS_REGION"));
+}
+
+TEST_F(ScriptedS3, ABucketInAnotherRegionIsFollowedThere) {
+  scope.Spawn(Serve({{301, S3Error("PermanentRedirect"), "x-amz-bucket-region: us-west-2\r\n"},
+                     {200, "one"},
+                     {200, "two"},
+                     {301, S3Error("PermanentRedirect"), "x-amz-bucket-region: no.where/\r\n"}}));
+  EXPECT_EQ(Must(loop->Run(archive->Get("a", 0, 3))).text(), "one");
+  EXPECT_EQ(Must(loop->Run(archive->Get("a", 0, 3))).text(), "two");
+  EXPECT_EQ(loop->Run(archive->Get("a", 0, 3)).code(), Code::kIoError);
+  const auto there = HasSubstr("/us-west-2/s3/");
+  EXPECT_THAT(heard, ElementsAre(Not(there), there, there, there));
+}
+
+TEST_F(ScriptedS3, ASourceInGlacierFailsForGoodAndSaysSo) {
+  scope.Spawn(
+      Serve({{403, S3Error("InvalidObjectState")},
+             {200, "<ListBucketResult><Contents><Key>a</Key></Contents></ListBucketResult>"}}));
+  const auto sources = Must(OpenSources(*loop, {"s3://bucket"}));
+  const Status status = loop->Run(sources->Read("s3://bucket/a", 0, 1)).status();
+  EXPECT_EQ(status.code(), Code::kPermissionDenied);
+  EXPECT_THAT(status.message(), HasSubstr("Glacier"));
 }
 
 TEST_F(ScriptedS3, APageWithNoWayOnIsAnError) {
