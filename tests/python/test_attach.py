@@ -1,5 +1,6 @@
 """Attaching gives what importing gives, bit for bit, or is refused and changes nothing."""
 
+import ctypes
 import os
 import re
 import shutil
@@ -279,6 +280,33 @@ def hdf5_with(**options):
     return make
 
 
+def hdf5_of(cell=h5py.h5t.STD_I32LE, retype=None, lay_out=None):
+    def make(path):
+        own, creation = cell.copy(), h5py.h5p.create(h5py.h5p.DATASET_CREATE)
+        retype and retype(own)
+        lay_out and lay_out(creation, path)
+        with h5py.File(path, "w", libver="v110") as file:
+            v = h5py.h5d.create(file.id, b"v", own, h5py.h5s.create_simple((7,)), creation)
+            h5py.Dataset(v)[:] = np.arange(-3, 4)
+        return path
+
+    return make
+
+
+def unfiltered_edges(creation, path):
+    creation.set_chunk((5,))
+    creation.set_shuffle()
+    assert ctypes.PyDLL(h5py.h5p.__file__).H5Pset_chunk_opts(ctypes.c_int64(creation.id), 2) == 0
+
+
+def virtual(path):
+    with h5py.File(path, "w") as file:
+        layout = h5py.VirtualLayout((64, 64), "i4")
+        layout[:] = h5py.VirtualSource(hdf5_with()(f"{path}.h5"), "v", (64, 64))
+        file.create_virtual_dataset("v", layout)
+    return path
+
+
 def huge_chunks(path):
     zarr.create_array(path, shape=(9000, 9000), chunks=(9000, 9000), dtype="u1")
     return path
@@ -292,6 +320,15 @@ def huge_chunks(path):
         (unknown_to_zarr, "homemade"),
         (hdf5_with(compression="szip"), "'szip'"),
         (hdf5_with(scaleoffset=0), "'scaleoffset'"),
+        (hdf5_with(compression="lzf"), "'lzf'"),
+        (hdf5_of(retype=lambda cell: cell.set_precision(12)), "rare design"),
+        (hdf5_of(retype=lambda cell: (cell.set_precision(24), cell.set_offset(8))), "rare design"),
+        (hdf5_of(h5py.h5t.IEEE_F32LE, lambda cell: cell.set_ebias(120)), "rare design"),
+        (hdf5_of(h5py.h5t.IEEE_F32BE, lambda cell: cell.set_fields(0, 1, 8, 9, 23)), "rare design"),
+        (hdf5_of(lay_out=unfiltered_edges), "edges unfiltered"),
+        (hdf5_of(lay_out=lambda how, _: how.set_layout(h5py.h5d.COMPACT)), "metadata"),
+        (hdf5_of(lay_out=lambda how, path: how.set_external(bytes(path) + b"0", 0, 28)), "other"),
+        (virtual, "other files"),
         (huge_chunks, "64 MiB"),
         (lambda path: shutil.make_archive(path, "zip", zarr_with()(path)), "zip"),
     ],

@@ -2,16 +2,23 @@
 one takes longer than all the rest of a scan."""
 
 import contextlib
+import ctypes
 import os
 from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
-from h5py import h5d, h5f, h5p, h5s
+from h5py import h5d, h5f, h5p, h5s, h5t
 from numpy.typing import NDArray
 
 # Begins the name of a variable that is named after a dimension which it does not label.
 RENAMED = "_nc4_non_coord_"
+
+_NUMBERS = [
+    h5t.py_create(np.dtype(order + kind))
+    for order in "<>"
+    for kind in ("i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "f2", "f4", "f8")
+]
 
 
 @contextlib.contextmanager
@@ -29,6 +36,29 @@ def dataset_of(raw: Any, variable: Any) -> Any:
     renamed = f"{group}/{RENAMED}{variable.name}".encode()
     is_renamed = raw.links.exists(renamed)
     return h5d.open(raw, renamed if is_renamed else f"{group}/{variable.name}".encode())
+
+
+def is_plain(cell: Any) -> bool:
+    """Whether the bytes of this type are numpy's as they lie. HDF5 converts all others as it reads:
+    integers with spare bits, floats of any design, and padded text."""
+    if isinstance(cell, h5t.TypeStringID):
+        return bool(cell.get_size() == 1 and cell.get_strpad() != h5t.STR_SPACEPAD)
+    if isinstance(cell, h5t.TypeEnumID):
+        return is_plain(cell.get_super())
+    if isinstance(cell, h5t.TypeCompoundID) and cell.get_nmembers() == 2:  # A complex number.
+        real, imaginary = map(cell.get_member_type, (0, 1))
+        places = (*map(cell.get_member_offset, (0, 1)), cell.get_size())
+        is_packed = places == (0, real.get_size(), 2 * real.get_size())
+        return is_packed and real.equal(imaginary) and is_plain(real)
+    return any(map(cell.equal, _NUMBERS))
+
+
+def has_chunk_options(creation: Any) -> bool:
+    """The only one so far leaves the chunks at the edges unfiltered, which their masks do not say.
+    h5py lacks the call, but its modules are linked to the library that has it."""
+    options, library = ctypes.c_uint(), ctypes.PyDLL(h5p.__file__)
+    failed = library.H5Pget_chunk_opts(ctypes.c_int64(creation.id), ctypes.byref(options)) < 0
+    return bool(failed or options.value)
 
 
 def _mend_places(dataset: Any, places: NDArray[np.int64]) -> None:

@@ -64,9 +64,8 @@ def _codecs(creation: Any) -> tuple[Codec, ...]:
 
 def _cell_type(dataset: Any, own: Variable) -> np.dtype[Any]:
     held = dataset.dtype
-    is_packed = not held.names or held.fields[held.names[0]][1] == 0
-    if held.itemsize != own.dtype.itemsize or not is_packed:
-        raise Unattachable("has padding in its cells")
+    if not hdf5.is_plain(dataset.get_type()) or held.itemsize != own.dtype.itemsize:
+        raise Unattachable("has cells with padding, or numbers of a rare design")
     return in_byte_order(own.dtype, held[0] if held.names else held)
 
 
@@ -114,7 +113,11 @@ def _in_hdf5(file: RemotePath, own: Variable, raw: Any, variable: Any) -> Stored
         raise Unattachable("lies in a file that begins with a user block")
     base = functools.partial(Stored, file.path, file.entry.pin, _cell_type(dataset, own))
     if layout == h5d.CHUNKED:
+        if creation.get_nfilters() and hdf5.has_chunk_options(creation):
+            raise Unattachable("leaves the chunks at its edges unfiltered")
         chunks = creation.get_chunk()
+    elif dataset.shape != own.shape:
+        raise Unattachable("has another shape than its dimensions")
     elif dataset.get_storage_size():
         return base(Plain(dataset.get_offset(), _strides(own.shape, own.dtype)))
     else:
