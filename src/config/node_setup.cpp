@@ -29,6 +29,7 @@ Result<Arguments> MergeFileAndFlags(const Arguments& arguments) {
 Status WorkOutAddresses(Settings& settings) {
   NodeOptions& node = settings.node;
   const Address listen = *ParseAddress(node.listen);
+  if (node.machine.empty()) node.machine = HostName();
   if (node.address.empty()) {
     node.address = IsWildcard(listen) ? fmt::format("{}:{}", HostName(), listen.port) : node.listen;
   }

@@ -53,8 +53,8 @@ Result<Found> Find(const SourcePlaces& places, const std::string& path, const st
     if (file.valid()) {
       std::error_code error;
       const fs::path real = fs::read_symlink(PathOf(file), error);
-      if (error || !places.Allow((rest.empty() ? real : real / rest).lexically_normal().native()))
-        return NotInSources(path);
+      const std::string whole = (rest.empty() ? real : real / rest).lexically_normal();
+      if (error || !places.Allow(whole) || !StaysConfined(whole, path)) return NotInSources(path);
       UPWELL_TRY(failure);
       return rest.empty() ? Found{std::move(file), is_link ? Nanoseconds(link.st_ctim) : 0}
                           : Found();

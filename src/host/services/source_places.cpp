@@ -1,5 +1,6 @@
 #include "host/services/source_places.h"
 
+#include <filesystem>
 #include <map>
 
 #include "base/scope.h"
@@ -70,10 +71,18 @@ bool SourcePlaces::Allow(std::string_view path) const {
   return std::ranges::any_of(listed, holds) && std::ranges::none_of(barred, holds);
 }
 
+bool StaysConfined(const std::string& real, const std::string& path) {
+  const std::size_t end = path.find("/./");
+  if (end == std::string::npos) return true;
+  std::error_code error;
+  const std::filesystem::path place = std::filesystem::canonical(path.substr(0, end + 1), error);
+  return !error && SourcePlaces{{place}, {}}.Allow(real);
+}
+
 Status NotInSources(const std::string& path) {
   return Error(Code::kPermissionDenied,
                "{:.{}} does not lead to a place that may be attached; an operator lists those in "
-               "the nodes' setting `sources`",
+               "the nodes' setting `sources`, and in a user's `--attach`",
                path, kMaxPathBytes);
 }
 

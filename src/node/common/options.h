@@ -21,6 +21,7 @@ struct NodeOptions {
   NodeId id{};          // Zero: the log assigns one, and knows the node by its address.
   std::string listen;   // host:port
   std::string address;  // Where others reach it.
+  std::string machine;  // Nodes that name the same one fail together. Empty: it has its own.
   std::string rack;
   std::int64_t pid = 0;  // These two are only reported.
   std::string dir;

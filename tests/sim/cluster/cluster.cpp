@@ -32,6 +32,7 @@ Cluster::~Cluster() {
 
 Machine& Cluster::AddMachine() {
   Machine& machine = machines.emplace_back(world_, machines.size());
+  if (settings_.nodes_in_pairs) machine.shared_name = fmt::format("m{}", (machine.index + 1) / 2);
   machine.disk.on_durable = [this, &machine](std::span<const std::byte> written) {
     if (on_durable) on_durable(machine, written);
   };
@@ -82,6 +83,7 @@ void Cluster::Start(Machine& machine) {
     options.id = NodeId{static_cast<std::uint32_t>(machine.index + 1)};
   }
   options.listen = options.address = machine.address;
+  options.machine = machine.shared_name;
   options.dir = "/" + machine.host;
   options.pid = ++machine.runs;
   options.upkeep_period =

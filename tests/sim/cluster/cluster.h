@@ -18,6 +18,8 @@ namespace upwell::sim {
 struct ClusterSettings {
   NodeOptions node;        // Of every node. The cluster starts with `founders` of them.
   double clock_drift = 0;  // Each clock's rate is within this of the world's.
+  // After the first, which is never drained, each two nodes say that they share a machine.
+  bool nodes_in_pairs = false;
 };
 
 struct Machine {
@@ -28,6 +30,7 @@ struct Machine {
   std::size_t index;
   std::string host;
   std::string address;
+  std::string shared_name;  // Its node's setting `machine`.
   SimDisk disk;
   Process* process = nullptr;
   std::int64_t runs = 0;  // The present run reports this as its pid.
