@@ -18,13 +18,14 @@ import time
 from multiprocessing.connection import Connection
 from pathlib import Path
 
-import peers
-from archive import Archive
-from clients import Plan, Steps, serve
-from command import Json
-from figures import report, whole_steps
-from store import Store
-from upwell_store import Upwell, UpwellAttached, UpwellOverTls
+from driver import peers
+from driver.clients import Plan, Steps, serve
+from driver.figures import report, whole_steps
+from driver.store import Store
+from driver.upwell_store import Upwell, UpwellAttached, UpwellOverTls
+from support.archive import Archive
+from support.command import Json
+from support.values import LAND
 
 STOP_FACTOR = 3
 CORES = os.sched_getaffinity(0)
@@ -139,6 +140,7 @@ def main() -> None:
     parser.add_argument("--store", choices=STORES, required=True)
     parser.add_argument("--work", type=Path, required=True, help="scratch; keeps preloaded arrays")
     parser.add_argument("--processes", type=int, help="client processes (default: the store's)")
+    parser.add_argument("--land", type=float, default=LAND, help="the share of cells that are NaN")
     parser.add_argument("--declared", action="store_true", help="tell the store of coming reads")
     parser.add_argument("--ideal-disk-cache", action="store_true", help="see slowdir.cpp")
     parser.add_argument("--write-back", action="store_true", help="see slowdir.cpp")
@@ -148,6 +150,7 @@ def main() -> None:
         parser.error("--declared needs --store upwell or tensorstore")
     processes = args.processes or kind.processes or len(CORES)
     header, *clients = map(json.loads, args.workload.read_text().splitlines())
+    header["land"] = args.land
 
     work = args.work.resolve()
     work.mkdir(parents=True, exist_ok=True)
@@ -159,7 +162,10 @@ def main() -> None:
         store.prepare()
         result = replay(store, archive, clients, processes, declared=args.declared)
         settings = {"workload": header["name"], "store": args.store, "processes": processes}
-        print(json.dumps({**settings, "declared": args.declared, **result}), flush=True)
+        print(
+            json.dumps({**settings, "land": args.land, "declared": args.declared, **result}),
+            flush=True,
+        )
     if result["stopped"]:
         print(f"stopped at {STOP_FACTOR} times its length: times are lower bounds", file=sys.stderr)
     sys.exit(any(result[name] for name in ("stopped", "errors", "wrong_reads", "lost_cells")))

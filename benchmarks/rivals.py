@@ -12,9 +12,9 @@ from collections.abc import Iterator
 from multiprocessing.sharedctypes import Synchronized
 
 import numpy as np
-from command import Json
 from numpy.typing import NDArray
-from values import Box
+from support.command import Json
+from support.values import Box
 
 import upwell
 

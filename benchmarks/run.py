@@ -16,11 +16,10 @@ import sys
 import tempfile
 from pathlib import Path
 
-import plots
-import summary
-from command import Json
-from faults import run_overloaded, run_with_fault
-from suites import SUITES, UPWELL, Case
+from suites import plots, summary
+from suites.cases import SUITES, UPWELL, Case
+from suites.faults import run_overloaded, run_with_fault
+from support.command import Json
 from workloads import generate
 
 HERE = Path(__file__).resolve().parent
@@ -31,30 +30,26 @@ CAPACITY_STALL = 0.05
 def last_json(words: list[object], path: Path) -> Json:
     """A run with failures still prints its figures."""
     environment = {**os.environ, "PATH": f"{path}{os.pathsep}{os.environ['PATH']}"}
-    done = subprocess.run(list(map(str, words)), stdout=subprocess.PIPE, text=True, env=environment)
+    done = subprocess.run(
+        list(map(str, words)), stdout=subprocess.PIPE, text=True, env=environment, cwd=HERE
+    )
     last = done.stdout.rstrip().rpartition("\n")[2]
     return json.loads(last) if last.startswith("{") else {"crashed": True}
 
 
-def workload_of(case: Case, seed: int) -> str:
-    if case.generator is None:
-        return generate(case.workload, case.size, seed, case.ratio)
-    words = [sys.executable, str(HERE / case.generator), case.workload, f"--seed={seed}"]
-    return subprocess.check_output(words, text=True)
-
-
 def run_case(case: Case, seed: int, work: Path, programs: Path) -> Json:
     """`programs` holds the `python` and `upwell` to run."""
-    if case.driver.endswith(".py"):
-        script = [programs / "python", HERE / case.driver, *case.flags]
-        return last_json([*script, "--seed", seed, "--work", work], programs)
+    if "." in case.driver:
+        script = [case.driver] if case.driver.endswith(".py") else ["-m", case.driver]
+        flags = [*case.flags, f"--seed={seed}", f"--work={work}"]
+        return last_json([programs / "python", *script, *flags], programs)
     with tempfile.TemporaryDirectory(dir=work) as scratch:
         if case.driver == "table":
             flags = [flag.format(work=scratch) for flag in case.flags]
             done = subprocess.run([programs / "python", "-m", *flags], cwd=HERE, check=False)
             return {"crashed": done.returncode != 0}
         workload, cluster = Path(scratch, "workload.jsonl"), Path(scratch, "cluster")
-        workload.write_text(workload_of(case, seed))
+        workload.write_text(generate(case.workload, case.size, seed, case.ratio))
         if case.driver == "fault":
             return run_with_fault(workload, cluster, *case.flags)
         if case.driver == "overload":

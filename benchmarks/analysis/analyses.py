@@ -21,7 +21,7 @@ import dask.config
 import numpy as np
 import xarray as xr
 import zarr
-from archive import Archive
+from support.archive import Archive
 from zarr.experimental.cache_store import CacheStore
 from zarr.storage import LocalStore, MemoryStore
 

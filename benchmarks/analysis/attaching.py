@@ -18,11 +18,11 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-import command
 import netCDF4
 import numpy as np
 import zarr
-from archive import Archive
+from support import command
+from support.archive import Archive
 
 import upwell
 

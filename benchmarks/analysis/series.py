@@ -16,12 +16,12 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-import command
 import dask.config
 import numpy as np
 import xarray as xr
 import zarr
-from archive import Archive
+from support import command
+from support.archive import Archive
 
 import upwell
 from analysis.analyses import MEMORY_MIB, NODES, Analysis, spread, timed

@@ -67,7 +67,7 @@ Result<Array> Preload(const Cluster& cluster, const Workload& workload,
     UPWELL_TRY(RunInParallel(options, "preloading", count, [&](std::int64_t i) {
       const Box box = slabs[first + i].box;
       std::vector<std::byte> cells(box.cell_count() * layout.cell_bytes());
-      MakeValues(box, layout.cell_bytes(), cells);
+      MakeValues(layout, workload.land, box, cells);
       return array->Write(box, cells);
     }));
     UPWELL_TRY(

@@ -93,7 +93,7 @@ class Lane::Performance {
     co_await WaitUntil(due_ - lead);
     const std::span<std::byte> cells = BufferFor(box);
     co_await lane_.runtime_->Offload([&] {
-      MakeValues(box, stage_.workload.layout.cell_bytes(), cells);
+      MakeValues(stage_.workload.layout, stage_.workload.land, box, cells);
       return true;
     });
     if (co_await WaitUntil(due_)) {

@@ -22,7 +22,7 @@ std::vector<Ledger::Entry> Ledger::Entries() const {
 
 std::int64_t Ledger::CountWrong(const Box& box, std::span<const std::byte> cells,
                                 Duration begin) const {
-  return CountWrongCells(workload_.layout, box, cells, [&] {
+  return CountWrongCells(workload_.layout, workload_.land, box, cells, [&] {
     std::vector<Box> written = {workload_.PreloadedBox()};
     for (const Entry& entry : Entries()) {
       if (entry.when <= begin && MayOverlap(*entry.box, box)) written.push_back(*entry.box);

@@ -9,6 +9,8 @@
 namespace upwell::bench {
 namespace {
 
+constexpr std::int64_t kLandSide = 16;
+
 // SplitMix64's finalizer.
 std::uint64_t Mix(std::uint64_t bits) {
   bits = (bits ^ (bits >> 30)) * 0xbf58476d1ce4e5b9;
@@ -29,13 +31,17 @@ std::uint64_t Extend(std::uint64_t key, std::int64_t index) {
 // Makes the values of a box, one row along its last dimension at a time.
 class Rows {
  public:
-  Rows(const Box& box, std::int64_t cell_bytes) : box_(box), cell_bytes_(cell_bytes) {
+  Rows(const Layout& layout, double land, const Box& box)
+      : box_(box), cell_bytes_(layout.cell_bytes()), land_below_(land * UINT32_MAX) {
     const Range& last = box[box.rank() - 1];
-    const std::int64_t words = (cell_bytes + 3) / 4;
-    column_keys_.reserve(last.count() * words);
+    const std::int64_t words = (cell_bytes_ + 3) / 4;
+    std::vector<std::uint32_t> fill(words);
+    std::memcpy(fill.data(), layout.fill_value.data(), cell_bytes_);
     for (std::int64_t i = 0; i < last.count(); ++i) {
       for (std::int64_t word = 0; word < words; ++word) {
         column_keys_.push_back(Extend(word, last.start + i * last.step));
+        land_keys_.push_back(Extend(0, (last.start + i * last.step) / kLandSide));
+        land_row_.push_back(fill[word]);
       }
     }
     row_.resize(column_keys_.size());
@@ -47,6 +53,7 @@ class Rows {
     const Range& range = box_[dim];
     if (dim + 1 == box_.rank()) return MakeRow(take, range.count(), key);
     for (std::int64_t i = 0, count = range.count(); i < count; ++i) {
+      row_land_key_ = Extend(1, (range.start + i * range.step) / kLandSide);
       ForEach(take, dim + 1, Extend(key, range.start + i * range.step));
     }
   }
@@ -54,8 +61,13 @@ class Rows {
  private:
   template <typename Take>
   void MakeRow(Take& take, std::int64_t cells, std::uint32_t key) {
-    std::ranges::transform(column_keys_, row_.begin(),
-                           [key](std::uint32_t column) { return WordOf(key, column); });
+    const std::uint32_t land_key = row_land_key_;
+    const std::uint32_t land_below = land_below_;
+    for (std::size_t i = 0; i < row_.size(); ++i) {
+      const std::uint32_t sea = WordOf(key, column_keys_[i]);
+      const std::uint32_t land = land_row_[i];
+      row_[i] = (land_key ^ land_keys_[i]) < land_below ? land : sea;
+    }
     const auto* made = reinterpret_cast<const std::byte*>(row_.data());
     if (cell_bytes_ % 4 == 0) return take(std::span(made, cells * cell_bytes_));
     for (std::int64_t cell = 0; cell < cells; ++cell) {
@@ -65,7 +77,11 @@ class Rows {
 
   const Box& box_;
   std::int64_t cell_bytes_;
+  std::uint32_t land_below_;
+  std::uint32_t row_land_key_ = 0;
   std::vector<std::uint32_t> column_keys_;
+  std::vector<std::uint32_t> land_keys_;
+  std::vector<std::uint32_t> land_row_;
   std::vector<std::uint32_t> row_;
 };
 
@@ -87,26 +103,27 @@ Range Common(const Range& a, const Range& b) {
 
 }  // namespace
 
-void MakeValues(const Box& box, std::int64_t cell_bytes, std::span<std::byte> out) {
+void MakeValues(const Layout& layout, double land, const Box& box, std::span<std::byte> out) {
   if (out.empty()) return;
-  Rows(box, cell_bytes).ForEach([at = out.data()](std::span<const std::byte> run) mutable {
+  Rows(layout, land, box).ForEach([at = out.data()](std::span<const std::byte> run) mutable {
     at = std::ranges::copy(run, at).out;
   });
 }
 
-std::int64_t CountWrongCells(const Layout& layout, const Box& box, std::span<const std::byte> cells,
+std::int64_t CountWrongCells(const Layout& layout, double land, const Box& box,
+                             std::span<const std::byte> cells,
                              const std::function<std::vector<Box>()>& written) {
   const std::int64_t size = layout.cell_bytes();
   if (cells.empty()) return 0;
   bool same = true;
-  Rows(box, size).ForEach([&, at = cells.data()](std::span<const std::byte> run) mutable {
+  Rows(layout, land, box).ForEach([&, at = cells.data()](std::span<const std::byte> run) mutable {
     same = same && std::memcmp(at, run.data(), run.size()) == 0;
     at += run.size();
   });
   if (same) return 0;
 
   const Bytes values = Bytes::Allocate(cells.size());
-  MakeValues(box, size, {values.mutable_data(), values.size()});
+  MakeValues(layout, land, box, {values.mutable_data(), values.size()});
   std::vector<std::byte> oldest(cells.size());
   FillCells(oldest, layout.fill_value);
   for (Box part : written()) {

@@ -1,4 +1,5 @@
-// The value that every cell must hold: a fixed function of its coordinates that does not compress.
+// The value that every cell must hold: a fixed function of its coordinates, which does not compress
+// except on land.
 #pragma once
 
 #include <cstddef>
@@ -12,13 +13,15 @@
 
 namespace upwell::bench {
 
-// Fills `out`, which has room for exactly the cells of `box`. As float32 they are finite.
-void MakeValues(const Box& box, std::int64_t cell_bytes, std::span<std::byte> out);
+// Fills `out`, which has room for exactly the cells of `box`. The share `land` of the last two
+// dimensions holds the fill value, in squares. As float32 the other cells are finite.
+void MakeValues(const Layout& layout, double land, const Box& box, std::span<std::byte> out);
 
 // Counts the cells that a read of `box` should not have returned. A cell may hold its value. It may
 // hold the fill value instead unless it is in one of the `written` boxes, which are asked for only
 // if that matters.
-std::int64_t CountWrongCells(const Layout& layout, const Box& box, std::span<const std::byte> cells,
+std::int64_t CountWrongCells(const Layout& layout, double land, const Box& box,
+                             std::span<const std::byte> cells,
                              const std::function<std::vector<Box>()>& written);
 
 }  // namespace upwell::bench

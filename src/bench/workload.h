@@ -49,6 +49,7 @@ struct Workload {
   std::int64_t preloaded_steps = 0;
   bool starts_on_disk = false;  // Or else in the archive alone.
   Duration warmup{};
+  double land = 0;  // The share of cells that hold the fill value. It is not in the file.
   std::vector<Client> clients;
 
   Box PreloadedBox() const;

@@ -1,5 +1,7 @@
 // bench and simulate.
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <atomic>
 #include <cstdlib>
@@ -124,6 +126,9 @@ Status ReplayOnRunningCluster(bench::Workload& workload, Arguments arguments) {
 Status Bench(const Arguments& arguments) {
   auto workload = bench::LoadWorkload(arguments.at("workload"));
   UPWELL_TRY(workload);
+  double& land = workload->land;
+  if (!absl::SimpleAtod(ValueOr(arguments, "land", "0.3"), &land) || !(land >= 0 && land <= 1))
+    return Error(Code::kInvalidArgument, "--land must be a number from 0 to 1");
   return arguments.contains("cluster") ? ReplayOnRunningCluster(*workload, arguments)
                                        : ReplayOnOwnCluster(*workload, arguments);
 }
@@ -153,6 +158,7 @@ std::vector<Command> BenchCommands() {
       json,
       {"--report", "Draw the run's plots into this HTML file"},
       {"--declared", "Clients declare their reads ahead", Option::kFlag},
+      {"--land", "The share of cells that are land, and hold the fill value (0.3)"},
       {"--priority", "Of its clients: low, normal or high (normal)"},
       {"--cluster", "HOST:PORT of a running cluster to use, whose caches are emptied first"},
       {"--credentials", "With --cluster: an `admin` directory from `upwell init`"},

@@ -11,9 +11,11 @@
 namespace upwell::bench {
 namespace {
 
-std::vector<std::byte> ValuesOf(const Box& box, std::int64_t cell_bytes = 4) {
+std::vector<std::byte> ValuesOf(const Box& box, std::int64_t cell_bytes = 4, double land = 0) {
+  Layout layout;
+  layout.fill_value.assign(cell_bytes, '\xff');
   std::vector<std::byte> cells(box.cell_count() * cell_bytes);
-  MakeValues(box, cell_bytes, cells);
+  MakeValues(layout, land, box, cells);
   return cells;
 }
 
@@ -22,9 +24,15 @@ TEST(Values, DependOnTheCellAndNotOnTheBox) {
   const Box part{{1, 6, 2}, {3, 33, 5}};
   for (const std::int64_t size : {1, 2, 4, 7, 16}) {
     std::vector<std::byte> cut(part.cell_count() * size);
-    CopyCells(part, whole, ValuesOf(whole, size).data(), part, cut.data(), size);
-    EXPECT_EQ(cut, ValuesOf(part, size));
+    CopyCells(part, whole, ValuesOf(whole, size, 0.5).data(), part, cut.data(), size);
+    EXPECT_EQ(cut, ValuesOf(part, size, 0.5));
   }
+}
+
+TEST(Values, HoldTheFillValueOnTheShareThatIsLand) {
+  const std::vector<std::byte> cells = ValuesOf({{0, 1024}, {0, 1024}}, 4, 0.3);
+  const std::span words(reinterpret_cast<const std::uint32_t*>(cells.data()), cells.size() / 4);
+  EXPECT_NEAR(std::ranges::count(words, UINT32_MAX), 0.3 * words.size(), 0.05 * words.size());
 }
 
 class Checking : public testing::Test {

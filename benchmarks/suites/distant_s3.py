@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Write-back to, and cold reads from, an S3 server that takes 50 ms to begin each answer.
 
 Each round writes a new array that does not compress, times a flush, empties the caches, times a
@@ -23,10 +22,10 @@ from concurrent.futures import ThreadPoolExecutor
 from fcntl import F_SETPIPE_SZ, fcntl
 from pathlib import Path
 
-import command
 import numpy as np
-from command import Json
 from s3_server import running_s3
+from support import command
+from support.command import Json
 
 import upwell
 

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Time a step from 3,000 ranks both ways: each rank commits, or all prepare and one commits.
 
 A step's time runs from the moment that the ranks start until it is published, and includes passing
@@ -15,9 +14,9 @@ from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.connection import Connection
 from pathlib import Path
 
-import command
 import numpy as np
 from numpy.typing import NDArray
+from support import command
 
 import upwell
 

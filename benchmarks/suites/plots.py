@@ -4,9 +4,10 @@ import statistics
 from pathlib import Path
 
 import matplotlib.pyplot as plt
-from command import Json
 from matplotlib.axes import Axes
-from summary import by_case, figure
+from support.command import Json
+
+from suites.summary import by_case, figure
 
 LABELS = {
     "peer": "TensorStore",

@@ -3,8 +3,9 @@
 import collections
 
 import numpy as np
-from clients import Call
-from command import Json
+from support.command import Json
+
+from driver.clients import Call
 
 
 def spread(seconds: list[float]) -> Json | None:

@@ -1,10 +1,9 @@
-#!/usr/bin/env python3
-"""Write a workload of short jobs, shuffled queues or slow crowds to standard output."""
+"""Workloads of short jobs, shuffled queues and slow crowds."""
 
 import itertools
 from collections.abc import Iterator
 
-from more_workloads import END_MS, Box, Builder, Line, Place, main
+from generators.tools import END_MS, Box, Builder, Line, Place
 
 
 def popular(b: Builder, count: int, low: int = 32, high: int = 96) -> Iterator[Place]:
@@ -280,10 +279,7 @@ def batches(b: Builder) -> None:
     b.keep_busy(4, start)
 
 
-TUNED_ON = (queue, training, shorts, vast, rush, trickle)
-TUNED_LATER_ON = (composites, floats, mosaic, viewers, lagged, backlog)
-# Never used to choose a design or a constant, so that they show how well those carry over.
-HELD_BACK = (seasons, lookups, latecomers, eddies, budgets, batches)
-
-if __name__ == "__main__":
-    main(__doc__, (*TUNED_ON, *TUNED_LATER_ON, *HELD_BACK))
+ANALYSES = (
+    queue, training, shorts, vast, rush, trickle, composites, floats, mosaic, viewers, lagged,
+    backlog, seasons, lookups, latecomers, eddies, budgets, batches,
+)  # fmt: skip

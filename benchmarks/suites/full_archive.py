@@ -1,14 +1,13 @@
-#!/usr/bin/env python3
 """Simulate short sweeps that fill the archive. Gives their wait over that with prefetch off."""
 
 import argparse
 import json
-import subprocess
-import sys
 import tempfile
 from pathlib import Path
 
-import command
+from generators.sizes import SIZES
+from support import command
+from workloads import generate
 
 CASES = {
     "steady": (),
@@ -25,14 +24,11 @@ def wait_over_off(workload: Path, *flags: object) -> float:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seed", default="1")
+    parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--work", type=Path, help="where the workload file goes")
     args = parser.parse_args()
-    generator = Path(__file__).with_name("more_workloads.py")
-    with tempfile.NamedTemporaryFile(dir=args.work) as file:
-        subprocess.check_call(
-            [sys.executable, generator, "skims", "--seed", args.seed], stdout=file
-        )
+    with tempfile.NamedTemporaryFile("w", dir=args.work) as file:
+        print(generate("skims", SIZES["small"], args.seed), end="", file=file, flush=True)
         figures = {name: wait_over_off(Path(file.name), *flags) for name, flags in CASES.items()}
     print(json.dumps({"figures": figures}))
 

@@ -21,6 +21,7 @@ class Size:
     think_ms: int
     tile: int = 64  # A chunk's side. Regions grow with it.
     forecast_ms: int = 90_000
+    on_disk: bool = False  # Whether the disks hold the whole array, as Brinewater's do.
 
     @property
     def chunks(self) -> list[int]:
@@ -58,4 +59,7 @@ SIZES = {
     # Chunks of 2 MiB, as Brinewater's are.
     "real": Size(8, 512, 400, 512, 1024, 192, 96, (16, 24), 320, tile=256),
     "huge": Size(256, 64, 800, 512, 1024, 192, 6000, (100, 120), 1000),
+    # For separate machines: Brinewater's counts and its chunks together, and an eighth of that.
+    "brinewater": Size(64, 512, 1600, 2048, 2048, 192, 1500, (50, 60), 2000, 256, 150_000, True),
+    "eighth": Size(8, 512, 200, 512, 1024, 192, 188, (15, 25), 1000, 256, 150_000, True),
 }

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """One client machine's ranks of Brinewater's real step: 23 GB from 3,000. Prints one line of JSON.
 
 Run `create` once. Then run `write` on every machine, with one --start and each with its own --part,
@@ -17,7 +16,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 from replay import CORES, SPAWN
-from values import Box, count_wrong, values
+from support.values import Box, count_wrong, values
 
 import upwell
 

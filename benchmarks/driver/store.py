@@ -5,9 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from archive import Archive
-from command import Json
-from values import Box, Cells, values
+from support.archive import Archive
+from support.command import Json
+from support.values import Box, Cells, values
 
 
 @dataclass
@@ -30,6 +30,7 @@ class Store:
         self.header, self.array, self.cluster = header, header["array"], header["cluster"]
         self.shape, self.chunks = tuple(self.array["shape"]), tuple(self.array["chunks"])
         self.order: int = self.array["dims"].index(self.array["order"])
+        self.land: float = header["land"]
         self.memory_bytes = self.cluster["nodes"] * self.cluster["memory_mib"] << 20
         self.work, self.run, self.backing, self.mount = work, run, archive.backing, archive.mount
 
@@ -63,4 +64,4 @@ class Store:
         steps, stride = self.header["preloaded_steps"], steps_at_once * self.chunks[self.order]
         boxes = [self.steps_box(t, min(t + stride, steps)) for t in range(0, steps, stride)]
         with ThreadPoolExecutor(4) as pool:
-            list(pool.map(lambda box: write(box, values(self.shape, box)), boxes))
+            list(pool.map(lambda box: write(box, values(self.shape, box, self.land)), boxes))

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Read through a whole cluster from its disks, in turn with fio, or from its capped archive.
 
 Each round empties the faster tiers, reads the whole array once, and checks every cell. The cells
@@ -14,10 +13,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import command
 import numpy as np
-from command import Json
 from s3_server import running_s3
+from support import command
+from support.command import Json
 
 import upwell
 

@@ -14,8 +14,9 @@ import threading
 from typing import Any
 
 import numpy as np
-from store import Handle, Store
-from values import Box, Cells
+from support.values import Box, Cells
+
+from driver.store import Handle, Store
 
 READS_AHEAD = 8
 
@@ -46,7 +47,9 @@ class FileStore(Store):
         raise NotImplementedError
 
     def prepare(self) -> None:
-        key = json.dumps([self.shape, self.chunks, self.order, self.header["preloaded_steps"]])
+        key = json.dumps(
+            [self.shape, self.chunks, self.order, self.header["preloaded_steps"], self.land]
+        )
         original = self.work / f"{self.format}-{hashlib.sha256(key.encode()).hexdigest()[:8]}"
         if not original.exists():
             self.create(str(self.run / "new"))

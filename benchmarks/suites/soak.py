@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Append, overwrite, drop and read for a long time, and print what the cluster holds as it goes.
 
 The live data stays the same size, so nothing in the output should grow. Every read is checked.
@@ -16,11 +15,11 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from pathlib import Path
 
-import command
 import numpy as np
-from command import Json
-from figures import spread
-from values import values
+from driver.figures import spread
+from support import command
+from support.command import Json
+from support.values import values
 
 import upwell
 
@@ -37,7 +36,7 @@ class Load:
     """Each method is one client's round of work. They run side by side."""
 
     def __init__(self, cluster: upwell.Cluster) -> None:
-        self.noise = values(STEP_SHAPE, (slice(None),) * 3).view("uint32")
+        self.noise = values(STEP_SHAPE, (slice(None),) * 3, land=0).view("uint32")
         self.rolling = cluster.create_array("rolling", (0, *STEP_SHAPE), "uint32", chunks=CHUNKS)
         self.revised = cluster.create_array("revised", (8, *STEP_SHAPE), "uint32", chunks=CHUNKS)
         self.waits: dict[str, list[float]] = {"append": [], "overwrite": [], "read": []}

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Start a cluster over a generated archive of many chunks, and print what that costs it.
 
 The shipped code writes the index, with an entry for every chunk. To save room, one chunk in 997
@@ -17,13 +16,13 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import command
 import numpy as np
-from command import Json
+from support import command
+from support.command import Json
 
 import upwell
 
-STORAGE_BENCH = Path(__file__).resolve().parents[1] / "build/storage_bench"
+STORAGE_BENCH = Path(__file__).resolve().parents[2] / "build/storage_bench"
 TILES, CELLS, STORED_EVERY = 10_000, 16, 997
 READS, READERS = 4000, 16
 

@@ -4,13 +4,14 @@ import threading
 from pathlib import Path
 from typing import Any
 
-import command
 import numpy as np
-import peers
-from archive import Archive
-from command import Json
-from store import Handle, Store
-from values import Box
+from support import command
+from support.archive import Archive
+from support.command import Json
+from support.values import Box
+
+from driver import peers
+from driver.store import Handle, Store
 
 
 class Upwell(Store):

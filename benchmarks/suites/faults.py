@@ -11,9 +11,9 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import IO
 
-import command
-from command import Json
 from rivals import rivals
+from support import command
+from support.command import Json
 
 # In forecast every job is running by then, and a step has just begun: its first writes are staged,
 # and most are yet to be.

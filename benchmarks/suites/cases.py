@@ -3,10 +3,9 @@
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
-from analyst_workloads import HELD_BACK, TUNED_ON
-from more_workloads import PATTERNS, PRESSURES
-from sizes import SIZES, Size
-from workloads import WORKLOADS
+from generators.reference import WORKLOADS
+from generators.sizes import SIZES, Size
+from workloads import OTHERS
 
 PEER = ("--store", "tensorstore", "--ideal-disk-cache", "--write-back")
 UPWELL = ("--store", "upwell")
@@ -15,11 +14,11 @@ UPWELL = ("--store", "upwell")
 @dataclass(frozen=True)
 class Case:
     """`driver` is "bench" for `upwell bench`, "replay" for replay.py, "fault", "overload",
-    "table", or a script.
+    "table", a script, or a module of this folder.
 
-    A script makes its own load. It takes `--seed` and `--work`, and ends with a line of JSON. For
-    "table", the flags name a module that prints its own table, and "{work}" in them stands for a
-    scratch directory. `generator` is the script that makes the workload, if it is not workloads.py.
+    A script or module makes its own load. It takes `--seed` and `--work`, and ends with a line of
+    JSON. For "table", the flags name a module that prints its own table, and "{work}" in them
+    stands for a scratch directory.
     """
 
     name: str
@@ -28,7 +27,6 @@ class Case:
     workload: str = "forecast"
     size: Size = SIZES["small"]
     ratio: float = 1.2
-    generator: str | None = None
 
 
 def main_job() -> Iterator[Case]:
@@ -47,16 +45,12 @@ def prefetch() -> Iterator[Case]:
     for name in WORKLOADS:
         for setting in ("on", "off"):
             yield Case(f"{name}-{setting}", "bench", ("--prefetch", setting), name)
-    yield Case("full-archive", "full_archive.py")
+    yield Case("full-archive", "suites.full_archive")
 
 
 def other_readers() -> Iterator[Case]:
-    for generator, makers in (
-        ("more_workloads.py", (*PATTERNS, *PRESSURES)),
-        ("analyst_workloads.py", (*TUNED_ON, *HELD_BACK)),
-    ):
-        for name in (maker.__name__ for maker in makers):
-            yield Case(name, "replay", ("--store", "upwell-tls"), name, generator=generator)
+    for name in OTHERS:
+        yield Case(name, "replay", ("--store", "upwell-tls"), name)
 
 
 def thrash() -> Iterator[Case]:
@@ -100,31 +94,31 @@ def scale() -> Iterator[Case]:
 def paths() -> Iterator[Case]:
     yield Case("paths", "paths/measure.py")
     yield Case("paths-tls", "paths/measure.py", ("--tls", "one_node", "one_client"))
-    yield Case("overwrites", "table", ("overwrites",))
-    yield Case("one-commit", "table", ("one_commit", "--work={work}"))
+    yield Case("overwrites", "table", ("suites.overwrites",))
+    yield Case("one-commit", "table", ("suites.one_commit", "--work={work}"))
 
 
 def analysis() -> Iterator[Case]:
     for name in ("analyses", "series", "writes", "imports", "attaching"):
         yield Case(name, "table", (f"analysis.{name}", "--dir={work}"))
     for size in ("small", "large"):
-        yield Case(f"serving-{size}", "table", ("serving", size, "--work={work}"))
+        yield Case(f"serving-{size}", "table", ("suites.serving", size, "--work={work}"))
 
 
 def tiers() -> Iterator[Case]:
     for kib in (128, 1024, 4096):
-        yield Case(f"disk-{kib}k", "tier_reads.py", ("disk", f"--chunk-kib={kib}"))
+        yield Case(f"disk-{kib}k", "suites.tier_reads", ("disk", f"--chunk-kib={kib}"))
     for archive in ("directory", "s3"):
         for kib in (128, 4096):
             flags = (archive, f"--chunk-kib={kib}", "--rounds=1")
-            yield Case(f"{archive}-{kib}k", "tier_reads.py", flags)
-    yield Case("distant-s3", "distant_s3.py")
-    yield Case("distant-s3-beside-readers", "distant_s3.py", ("--readers",))
+            yield Case(f"{archive}-{kib}k", "suites.tier_reads", flags)
+    yield Case("distant-s3", "suites.distant_s3")
+    yield Case("distant-s3-beside-readers", "suites.distant_s3", ("--readers",))
     yield Case("large-cache", "paths/large_cache.py", ("--gib=68",))
-    yield Case("million-chunks", "large_index.py", (str(10**6),))
-    yield Case("billion-chunks", "large_index.py", (str(10**9),))
+    yield Case("million-chunks", "suites.large_index", (str(10**6),))
+    yield Case("billion-chunks", "suites.large_index", (str(10**9),))
     for length in (1, 8, 32, 400):
-        yield Case(f"chunks-of-{length}-steps", "long_chunks.py", (str(length),))
+        yield Case(f"chunks-of-{length}-steps", "suites.long_chunks", (str(length),))
 
 
 SUITES = {

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Replay a workload, and have the nodes build a second layout of its array meanwhile.
 
 Compare the stall share with that of a run with --no-layout.
@@ -11,7 +10,7 @@ import tempfile
 import time
 from pathlib import Path
 
-import command
+from support import command
 
 
 def main() -> None:

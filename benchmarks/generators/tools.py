@@ -1,13 +1,9 @@
-#!/usr/bin/env python3
-"""Write a workload modelled on xarray, dask or a particle tracker to standard output."""
+"""Workloads that are modelled on xarray, dask and particle trackers."""
 
-import argparse
 import datetime
 import heapq
 import itertools
-import json
 import random
-import sys
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Any
@@ -307,23 +303,3 @@ def epochs(b: Builder) -> None:
 
 PATTERNS = (pool, threads, calendar, particles, series, maps, stations)
 PRESSURES = (hurried, glances, extracts, swamped, skims, scan, epochs)
-
-
-def main(description: str | None, makers: Iterable[Callable[[Builder], None]]) -> None:
-    workloads = {maker.__name__: maker for maker in makers}
-    parser = argparse.ArgumentParser(
-        description=description,
-        epilog="\n".join(f"{name:10} {f.__doc__}" for name, f in workloads.items()),
-        formatter_class=argparse.RawDescriptionHelpFormatter,
-    )
-    parser.add_argument("workload", choices=workloads)
-    parser.add_argument("--seed", type=int, default=1)
-    args = parser.parse_args()
-    builder = Builder(random.Random(args.seed))
-    workloads[args.workload](builder)
-    for line in (builder.header(args.workload), *builder.clients):
-        sys.stdout.write(json.dumps(line, separators=(",", ":")) + "\n")
-
-
-if __name__ == "__main__":
-    main(__doc__, (*PATTERNS, *PRESSURES))

@@ -3,7 +3,7 @@
 import collections
 import statistics
 
-from command import Json
+from support.command import Json
 
 # A heading, the path to its figure, and a scale.
 COLUMNS: list[tuple[str, str, float]] = [

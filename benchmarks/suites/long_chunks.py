@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Write an array a step at a time, in chunks as many steps long as the argument says.
 
 It prints the bytes archived for each byte written, with a checkpoint after each step, and the
@@ -12,8 +11,8 @@ import tempfile
 import time
 from pathlib import Path
 
-import command
 import numpy as np
+from support import command
 
 import upwell
 

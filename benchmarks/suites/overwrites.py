@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Times what read-ahead costs a writer, with no reader, a live one and a stopped one."""
 
 import multiprocessing

@@ -12,9 +12,10 @@ from multiprocessing.connection import Connection
 from multiprocessing.context import SpawnContext
 from typing import Any
 
-from command import Json
-from store import Handle, Store
-from values import Box, Cells, count_wrong, values
+from support.command import Json
+from support.values import Box, Cells, count_wrong, values
+
+from driver.store import Handle, Store
 
 GRACE_S = 10  # How long operations under way may still take once the run is stopped.
 CHECK_LAG_S = 0.25  # Keeps checking out of the burst of reads that follows a new step.
@@ -99,7 +100,7 @@ class Worker:
         while item := self.unchecked.get():
             call, box, data = item
             self.sleep_until(call.end + CHECK_LAG_S)
-            call.wrong = count_wrong(self.store.shape, box, data) > 0
+            call.wrong = count_wrong(self.store.shape, box, data, self.store.land) > 0
 
     def timed(
         self, client: Json, step: int | None, function: Callable[..., Any], *args: object
@@ -132,7 +133,7 @@ class Worker:
             if "write" in op:  # Ranks make their data early, and not all at once.
                 self.sleep_until(ready - random.uniform(0.2, 1.5))
                 box = box_of(op["write"])
-                data = values(self.store.shape, box)
+                data = values(self.store.shape, box, self.store.land)
             self.sleep_until(ready)
             if self.now() >= self.plan.stop_s:
                 return
@@ -170,5 +171,5 @@ def serve(pipe: Connection, plan: Plan, clients: list[Json]) -> None:
     pipe.send(Worker(plan, origin=pipe.recv()).run(clients))
     boxes = [store.steps_box(step, step + 1) for step in pipe.recv()]
     handle = store.open()
-    pipe.send(sum(count_wrong(store.shape, box, handle.read(box)) for box in boxes))
+    pipe.send(sum(count_wrong(store.shape, box, handle.read(box), store.land) for box in boxes))
     os._exit(0)  # A stopped run may have left threads inside the store.

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Time real clients on `upwell serve`, and on nginx with an export of the same array.
 
 nginx serves the Zarr export twice, as it is and without compression, and a plain netCDF-4 file,
@@ -18,11 +17,11 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-import command
 import netCDF4
 import numpy as np
 import tensorstore
 import zarr
+from support import command
 
 import upwell
 

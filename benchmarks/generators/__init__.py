@@ -1,0 +1,1 @@
+"""Makes workload files. workloads.py is their command."""

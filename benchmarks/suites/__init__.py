@@ -1,0 +1,1 @@
+"""The measurements that run.py runs. Each also runs alone, as `python -m suites.NAME`."""

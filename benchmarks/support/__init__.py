@@ -1,0 +1,1 @@
+"""What the drivers and the suites share."""
