@@ -94,6 +94,7 @@ class FramedConnection final : public Connection {
   void Send(std::string head, std::vector<Bytes> cells, std::shared_ptr<void> keep) override;
   Task<Result<MessageHead>> ReceiveHead() override;
   Task<Result<Bytes>> ReceiveCells() override;
+  Tripwire SetTripwire() override { return stream_->socket()->SetTripwire(); }
   std::string PeerAddress() const override { return stream_->PeerAddress(); }
   void HurryWhile(const std::function<bool()>& others_wait) override { others_wait_ = others_wait; }
 

@@ -3,6 +3,7 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -20,6 +21,7 @@ Result<std::unique_ptr<Socket>> Socket::Watch(Poller& poller, Fd fd) {
 }
 
 Socket::~Socket() {
+  if (reads_) ++*reads_;
   poller_.Forget(fd_);
   Shutdown();  // A forked child may hold a copy of the descriptor.
 }
@@ -27,7 +29,9 @@ Socket::~Socket() {
 Result<std::size_t> Socket::Read(std::span<std::byte> buffer) {
   if (!readable()) return 0;
   readiness_.readable = false;
+  if (reads_) ++*reads_;
   const ssize_t got = recv(fd(), buffer.data(), buffer.size(), 0);
+  if (reads_ && got < 0 && errno == EAGAIN) --*reads_;
   if (got == 0) return Error(Code::kUnavailable, "the other side closed it");
   if (got < 0 && errno != EAGAIN) return SystemError(Code::kUnavailable, "receive");
   // A short read has emptied the socket, which saves the call that would only say so.
@@ -52,6 +56,16 @@ Duration Socket::QuietFor() const {
   socklen_t size = sizeof info;
   if (getsockopt(fd(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
   return std::min(info.tcpi_last_data_sent, info.tcpi_last_data_recv) * 1ms;
+}
+
+// What has arrived is in the socket, or else its read has been counted, so it looks in that order.
+// Closing is counted too, so it does not matter whose the descriptor has become.
+Tripwire Socket::SetTripwire() {
+  if (!reads_) reads_ = std::make_shared<std::atomic<std::uint64_t>>();
+  return [fd = fd(), reads = reads_, before = reads_->load()] {
+    pollfd socket{.fd = fd, .events = POLLIN};
+    return poll(&socket, 1, 0) != 0 || *reads != before;
+  };
 }
 
 Status Socket::WakeAt(std::size_t bytes) {

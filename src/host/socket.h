@@ -8,6 +8,7 @@
 #include <string>
 
 #include "host/poller.h"
+#include "runtime/network.h"
 
 namespace upwell {
 
@@ -54,6 +55,8 @@ class Socket final : public ByteStream {
   // slowly, that is much more recent than the last `changed`.
   Duration QuietFor() const;
 
+  Tripwire SetTripwire();
+
   // Has `changed` report incoming bytes only once about this many are there. They must be due.
   Status WakeAt(std::size_t bytes);
 
@@ -66,6 +69,8 @@ class Socket final : public ByteStream {
   Fd fd_;
   Readiness readiness_;
   int wake_at_bytes_ = 1;
+  // Counts the reads that got something, each from before it began. Null until a tripwire is set.
+  std::shared_ptr<std::atomic<std::uint64_t>> reads_;
 };
 
 }  // namespace upwell

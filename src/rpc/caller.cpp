@@ -81,6 +81,10 @@ Task<> Caller::Connect(std::string address, Channel channel, MonotonicTime deadl
   co_await stream->link.AwaitOpen(deadline);
 }
 
+Tripwire Caller::SetTripwire(const std::string& address, Channel channel) {
+  return state_->StreamsTo(address, channel).front()->link.SetTripwire();
+}
+
 void Caller::TellRaw(const std::string& address, std::uint16_t method, Channel channel,
                      std::string request) {
   state_->StreamsTo(address, channel).front()->link.Tell(method, std::move(request));

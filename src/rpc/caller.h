@@ -42,6 +42,9 @@ class Caller {
   // Connects before a call needs it. A failure is left for that call to meet.
   Task<> Connect(std::string address, Channel channel, MonotonicTime deadline);
 
+  // On the connection that the next small call would use. Empty if that is not open.
+  Tripwire SetTripwire(const std::string& address, Channel channel);
+
   // Sends without waiting, and gets no answer. Dropped if the connection is down or backed up.
   template <typename M>
   void Tell(const std::string& address, const typename M::Request& request) {

@@ -69,6 +69,7 @@ struct Session {
   std::shared_ptr<const Origin> origin;  // Null until the hello is accepted.
   std::shared_ptr<Usage::Meter> meter;   // The same.
   std::uint64_t last_call = 0;
+  std::uint64_t standing_call = 0;
   std::int64_t running = 0;
   std::int64_t running_bytes = 0;
   std::int64_t queued_bytes = 0;
@@ -329,7 +330,10 @@ void Server::State::Start(const std::shared_ptr<Session>& session, Request reque
     return;
   }
   const bool awaited = request.envelope.kind == Kind::kCall;
-  const bool metered = awaited && (*route)->channel != Channel::kControl &&
+  // A call that stands waiting for a recall is no work, done or given up.
+  const bool stands = (*route)->channel == Channel::kRecall;
+  if (stands) session->standing_call = request.envelope.call;
+  const bool metered = awaited && !stands && (*route)->channel != Channel::kControl &&
                        request.envelope.method < kFirstPeerMethod;
   auto running = std::make_unique<Running>(*this, session, request, metered);
   Scope& owner = awaited && (*route)->if_abandoned == IfAbandoned::kCancel
@@ -341,7 +345,7 @@ void Server::State::Start(const std::shared_ptr<Session>& session, Request reque
 }
 
 void Server::State::Cancel(Session& session, std::uint64_t call) {
-  if (const auto work = session.cancellable.extract(call))
+  if (const auto work = session.cancellable.extract(call); work && call != session.standing_call)
     cancelled_requests += work.mapped().size();
 }
 

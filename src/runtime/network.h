@@ -21,6 +21,10 @@ struct MessageHead {
   std::size_t cell_bytes = 0;
 };
 
+// Gives whether anything has reached a connection since the wire was set, read or not, or the
+// connection has ended. Any thread may call it, also once the connection is gone. It never waits.
+using Tripwire = std::function<bool()>;
+
 // A message is a small head and any amount of cell data, within base/limits.h. Messages arrive
 // whole and in order, or the connection fails with kUnavailable and stays failed. Destroying it
 // closes it. One task at a time may receive; cancelling a receive fails the connection.
@@ -46,6 +50,8 @@ class Connection {
   // While `others_wait()`, for memory that this connection's messages may hold, its peer may stall
   // for only a fraction of a second. A network whose peers cannot stall ignores it.
   virtual void HurryWhile(const std::function<bool()>& /*others_wait*/) {}
+
+  virtual Tripwire SetTripwire() = 0;
 
   // Where the other side is, for people to read.
   virtual std::string PeerAddress() const = 0;

@@ -128,6 +128,54 @@ std::string ReaderIsPaused() {
   return stage.Finish();
 }
 
+// The read comes before the reader's I/O thread has run again.
+std::string ClockStopsUntil(const std::function<void(Stage&)>& outdated) {
+  NodeOptions options = Scenario::Nodes(4);
+  options.failure_timeout = 400ms;
+  Stage stage(options);
+  stage.Fetch(stage.chunk);
+  stage.reader->process.Freeze();
+  outdated(stage);
+  stage.reader->process.Resume();
+  return stage.IsThere() ? "stale after the pause" : "";
+}
+
+std::string ClockStopsForAWrite() {
+  return ClockStopsUntil([](Stage& stage) { stage.Write(stage.chunk); });
+}
+
+std::string ClockStopsLongBeforeAWrite() {
+  return ClockStopsUntil([](Stage& stage) {
+    stage.world.RunFor(60s);
+    EXPECT_LT(stage.Write(stage.chunk), 100ms);
+  });
+}
+
+std::string ClockStopsAndOwnerDies() {
+  return ClockStopsUntil([](Stage& stage) {
+    stage.scenario.Keepers().front()->process->Kill();
+    stage.Write(stage.chunk);
+  });
+}
+
+std::string ClockStopsAndOwnerIsExpelled() {
+  return ClockStopsUntil([](Stage& stage) {
+    Process& owner = *stage.scenario.Keepers().front()->process;
+    owner.Pause();
+    stage.world.RunFor(5s);
+    owner.Resume();
+    stage.world.RunFor(5s);
+    stage.Write(stage.chunk);
+  });
+}
+
+std::string ClockStopsForARemoval() {
+  return ClockStopsUntil([](Stage& stage) {
+    stage.world.RunFor(5s);
+    stage.Edit(edit::Remove{"ocean"});
+  });
+}
+
 std::string LeaseArrivesLate() {
   NodeOptions options = Scenario::Nodes(3);
   options.lease = 200ms;
@@ -195,7 +243,7 @@ std::string OwnerDies() {
   Stage stage(options);
   Machine& owner = *stage.scenario.Keepers().front();
   stage.Fetch(stage.chunk);
-  owner.process->Kill();
+  owner.process->PowerOff();
   stage.Write(stage.chunk);
   return stage.ReadAndFinish();
 }
@@ -244,7 +292,7 @@ std::string ReaderForks() {
   const LeaseHolder& parent = stage.reader->client->leases();
   pb::RecallRequest give_back;
   give_back.set_holder(parent.id());
-  give_back.set_epoch(*parent.epoch() + 1);
+  give_back.set_epoch(parent.epoch()->epoch + 1);
   stage.scenario.testbed.client.caller().Tell<RecallMethod>(
       stage.scenario.Keepers().front()->address, give_back);
   ++stage.process->forks;
@@ -286,6 +334,11 @@ const std::vector<Story> kStories{
     {"OverwriteWithNoLeases", OverwriteWithNoLeases, {"skip-asking"}},
     {"ReaderIsCutOff", ReaderIsCutOff, {"use-expired-lease"}},
     {"ReaderIsPaused", ReaderIsPaused, {"use-expired-lease"}},
+    {"ClockStopsForAWrite", ClockStopsForAWrite, {"ignore-unread-recall"}},
+    {"ClockStopsLongBeforeAWrite", ClockStopsLongBeforeAWrite, {"forget-expired-lease"}},
+    {"ClockStopsAndOwnerDies", ClockStopsAndOwnerDies, {"ignore-unread-recall"}},
+    {"ClockStopsAndOwnerIsExpelled", ClockStopsAndOwnerIsExpelled, {"forget-expired-lease"}},
+    {"ClockStopsForARemoval", ClockStopsForARemoval, {"forget-expired-lease"}},
     {"LeaseArrivesLate", LeaseArrivesLate, {"lease-from-arrival"}},
     {"WriteIsStagedFirst", WriteIsStagedFirst, {"lease-despite-intent", "one-lease-for-all"}},
     {"WriteOvertakesTheLoad", WriteOvertakesTheLoad, {"lease-overtaken-cells"}},

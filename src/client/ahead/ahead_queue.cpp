@@ -50,7 +50,7 @@ std::shared_ptr<Slice> AheadQueue::FindHolder(const Box& box) const {
 bool AheadQueue::IsCurrent(const Slice& slice, MonotonicTime now) const {
   if (slice.fetching || slice.lease.epoch == 0) return false;
   return (now < slice.lease.expiry || Sabotaged("use-expired-lease")) &&
-         slice.lease.epoch == *epoch;
+         slice.lease.epoch == epoch->SureEpoch();
 }
 
 void AheadQueue::Claim(const std::shared_ptr<Slice>& slice, const Box& box, MonotonicTime now) {

@@ -6,14 +6,6 @@
 #include "wire/ahead_methods.h"
 
 namespace upwell {
-namespace {
-
-// Safety does not rest on listening: a node that is not heard waits the lease out.
-constexpr Duration kListenSpan = 4s;
-constexpr Duration kPollLimit = 7s;
-constexpr Duration kPauseAfterFailure = 200ms;
-
-}  // namespace
 
 CellLease CellLease::Of(const pb::ReadRequest& request, MonotonicTime sent,
                         const pb::ReadResponse& response) {
@@ -40,22 +32,33 @@ void LeaseHolder::Ask(const std::string& address, std::uint64_t slice, pb::ReadR
   lease.set_holder(id_);
   lease.set_epoch(*epoch_);
   lease.set_slice(slice);
-  if (listen_until_.insert_or_assign(address, Now() + kListenSpan).second)
-    listening_.Spawn(Listen(address));
+  const std::scoped_lock hold(shared_->lock);
+  if (shared_->wires.try_emplace(address).second) listening_.Spawn(Listen(address));
+}
+
+std::uint64_t LeaseHolder::Shared::SureEpoch() const {
+  const std::scoped_lock hold(lock);
+  const bool quiet =
+      std::ranges::all_of(wires, [](const auto& wire) { return wire.second && !wire.second(); });
+  return quiet || Sabotaged("ignore-unread-recall") ? epoch.load() : 0;
 }
 
 Task<> LeaseHolder::Listen(std::string address) {
   pb::RecallRequest request;
   request.set_holder(id_);
-  for (bool recalled = false; recalled || Now() < listen_until_.at(address);) {
+  co_await caller_.Connect(address, Channel::kRecall, kNever);
+  for (bool recalled = false;; recalled = true) {
+    {
+      const std::scoped_lock hold(shared_->lock);
+      shared_->wires[address] = caller_.SetTripwire(address, Channel::kRecall);
+    }
     request.set_epoch(*epoch_ + (recalled && Sabotaged("keep-recalled-leases") ? 1 : 0));
-    const auto reply = co_await caller_.Call<RecallMethod>(address, request, Now() + kPollLimit);
-    recalled = reply.ok() && reply->message.recalled();
-    // Another node's recall may have started a new epoch meanwhile.
-    if (recalled && *epoch_ == request.epoch() && !Sabotaged("keep-recalled-leases")) ++*epoch_;
-    if (!reply.ok()) co_await Sleep(kPauseAfterFailure);
+    const auto reply = co_await caller_.Call<RecallMethod>(address, request, kNever);
+    if (!Sabotaged("keep-recalled-leases")) ++*epoch_;
+    if (!reply.ok()) break;
   }
-  listen_until_.erase(address);
+  const std::scoped_lock hold(shared_->lock);
+  shared_->wires.erase(address);
 }
 
 }  // namespace upwell

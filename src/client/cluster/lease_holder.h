@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <string>
 
@@ -31,17 +32,26 @@ struct CellLease {
 // a lease that is still on its way is void on arrival. Belongs to one runtime.
 class LeaseHolder {
  public:
-  // Any thread may read it.
-  using Epoch = std::shared_ptr<const std::atomic<std::uint64_t>>;
+  // What any thread may look at.
+  struct Shared {
+    // Zero while a recall may have come that has not been acted on. A pause may have stopped the
+    // clock, so a lease that has time left proves nothing by itself.
+    std::uint64_t SureEpoch() const;
+
+    std::atomic<std::uint64_t> epoch = 1;
+    mutable std::mutex lock;  // For the wires. A forked child never takes its parent's.
+    std::map<std::string, Tripwire> wires;  // Empty until the node can recall.
+  };
+  using Epoch = std::shared_ptr<const Shared>;
 
   LeaseHolder(Caller& caller, std::uint64_t id) : caller_(caller), id_(id) {}
 
   std::uint64_t id() const { return id_; }
-  Epoch epoch() const { return epoch_; }
+  Epoch epoch() const { return shared_; }
   // Never the same twice, and never zero.
   std::uint64_t NumberSlice() { return ++slices_; }
 
-  // Makes `request` ask that node for a lease, and listens for its recalls for some seconds.
+  // Makes `request` ask that node for a lease, and listens for its recalls.
   void Ask(const std::string& address, std::uint64_t slice, pb::ReadRequest& request);
 
  private:
@@ -49,10 +59,9 @@ class LeaseHolder {
 
   Caller& caller_;
   const std::uint64_t id_;
-  const std::shared_ptr<std::atomic<std::uint64_t>> epoch_ =
-      std::make_shared<std::atomic<std::uint64_t>>(1);
+  const std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
+  std::atomic<std::uint64_t>* const epoch_ = &shared_->epoch;
   std::uint64_t slices_ = 0;
-  std::map<std::string, MonotonicTime> listen_until_;
   Scope listening_;
 };
 

@@ -17,7 +17,6 @@ constexpr std::size_t kMaxHolders = 16'384;
 constexpr Duration kCoolingOff = 10s;
 // However long the cluster's lease is, a silent reader holds a writer up for no longer.
 constexpr Duration kLongestLease = 1500ms;
-constexpr Duration kRecallPollLimit = 5s;
 constexpr Duration kSweepPeriod = 500ms;
 
 }  // namespace
@@ -96,7 +95,7 @@ Task<> ReaderLeases::EndOn(std::span<const Cut> cuts) {
     const std::size_t before = recalled.size();
     if (const auto leases = held_.find(cut.chunk); leases != held_.end()) {
       for (const Held& lease : leases->second) {
-        if (lease.terms->snapshot.empty() && MayOverlap(lease.box, cut.box) && IsLive(*lease.terms))
+        if (lease.terms->snapshot.empty() && MayOverlap(lease.box, cut.box) && IsKept(*lease.terms))
           recalled.push_back(lease.terms);
       }
     }
@@ -111,7 +110,7 @@ Task<> ReaderLeases::EndUnfounded() {
   Recalled recalled;
   for (const auto& [chunk, leases] : held_) {
     for (const auto& [terms, box] : leases) {
-      if (IsLive(*terms) && !IsFounded(*terms, chunk, box)) recalled.push_back(terms);
+      if (IsKept(*terms) && !IsFounded(*terms, chunk, box)) recalled.push_back(terms);
     }
   }
   co_await Recall(std::move(recalled));
@@ -153,9 +152,7 @@ Answered<RecallMethod> ReaderLeases::AwaitRecall(const pb::RecallRequest& reques
   holder->changed.NotifyAll();
   ++holder->waiters;
   const absl::Cleanup done = [holder] { --holder->waiters; };
-  const MonotonicTime deadline = Now() + kRecallPollLimit;
-  while (holder->recalled_below <= request.epoch() && co_await holder->changed.Wait(deadline)) {
-  }
+  while (holder->recalled_below <= request.epoch()) co_await holder->changed.Wait();
   Answer<pb::RecallResponse> answer;
   answer.message.set_recalled(holder->recalled_below > request.epoch());
   co_return answer;
@@ -175,6 +172,9 @@ Task<> ReaderLeases::Run() {
     co_await Sleep(kSweepPeriod);
     const MonotonicTime now = Now();
     for (auto& [chunk, leases] : held_) {
+      for (const Held& lease : leases) {
+        if (IsKept(*lease.terms) && !IsLive(*lease.terms)) AskBack(*lease.terms);
+      }
       held_count_ -= static_cast<std::int64_t>(
           std::erase_if(leases, [this](const Held& lease) { return !IsLive(*lease.terms); }));
     }
@@ -199,6 +199,20 @@ bool ReaderLeases::IsLive(const Terms& terms) const {
   return Now() < terms.expiry && terms.epoch >= holders_.at(terms.holder).epoch;
 }
 
+// A holder whose clock was stopped may still trust a lease that has run out here.
+bool ReaderLeases::IsKept(const Terms& terms) const {
+  if (Sabotaged("forget-expired-lease")) return IsLive(terms);
+  return terms.epoch >= holders_.at(terms.holder).epoch;
+}
+
+void ReaderLeases::AskBack(const Terms& terms) {
+  Holder& holder = holders_.at(terms.holder);
+  if (holder.recalled_below > terms.epoch) return;
+  holder.recalled_below = terms.epoch + 1;
+  holder.changed.NotifyAll();
+  ++recalls_;
+}
+
 bool ReaderLeases::IsFounded(const Terms& terms, const ChunkKey& chunk, const Box& box) const {
   const auto array = FindIn(*log_.state().catalog, chunk.array, terms.snapshot);
   return array && barriers_.HasLease() && log_.Serves(array->layout->ShardOf(chunk)) &&
@@ -212,10 +226,7 @@ Task<> ReaderLeases::Recall(Recalled leases) {
   for (const auto& terms : leases) {
     Holder& holder = *holders.emplace_back(&holders_.at(terms->holder));
     ++holder.waiters;
-    if (holder.recalled_below > terms->epoch) continue;
-    holder.recalled_below = terms->epoch + 1;
-    holder.changed.NotifyAll();
-    ++recalls_;
+    AskBack(*terms);
   }
   const absl::Cleanup done = [&] {
     for (Holder* holder : holders) --holder->waiters;

@@ -74,6 +74,8 @@ class ReaderLeases {
 
   Holder* Touch(std::uint64_t holder);
   bool IsLive(const Terms& terms) const;
+  bool IsKept(const Terms& terms) const;
+  void AskBack(const Terms& terms);
   bool IsFounded(const Terms& terms, const ChunkKey& chunk, const Box& box) const;
   Task<> Recall(Recalled leases);
 

@@ -47,6 +47,7 @@ struct SimNetwork::Stream {
   std::deque<Queued> queued;
   std::deque<InFlight> in_flight;
   std::int64_t unread_bytes = 0;
+  std::int64_t received = 0;
   bool ended = false;  // The sender has closed, or knows that the connection failed.
   Signal changed;
 
@@ -106,6 +107,17 @@ struct SimNetwork::Link : std::enable_shared_from_this<Link> {
     }
   }
 
+  // Requires a message in flight from that side.
+  bool IsHeldUp(int side) const {
+    const SimNetwork& network = world.network();
+    const Process& from = *streams.at(side).sender;
+    const Process& to = *streams.at(1 - side).sender;
+    const InFlight& next = streams.at(side).in_flight.front();
+    return network.IsCut(from.host(), to.host()) ||
+           (network.hold && !next.ends_stream &&
+            network.hold({from, to, next.head, next.cells.size()}));
+  }
+
   void Reset() {
     for (const int side : {0, 1}) {
       Stream& stream = streams.at(side);
@@ -125,6 +137,17 @@ class SimNetwork::Endpoint final : public Connection {
   Endpoint(const Endpoint&) = delete;
   Endpoint& operator=(const Endpoint&) = delete;
   ~Endpoint() override { link_->End(side_); }
+
+  // It sees what a socket would hold: a message that is due, and that nothing holds back.
+  Tripwire SetTripwire() override {
+    return [link = link_, side = side_, before = link_->streams.at(1 - side_).received] {
+      const Stream& in = link->streams.at(1 - side);
+      const Stream& out = link->streams.at(side);
+      if (out.ended || in.received != before) return true;
+      return !in.in_flight.empty() && in.in_flight.front().arrives <= link->world.now() &&
+             !link->IsHeldUp(1 - side);
+    };
+  }
 
   std::string PeerAddress() const override { return link_->streams.at(1 - side_).sender->host(); }
 
@@ -156,9 +179,7 @@ class SimNetwork::Endpoint final : public Connection {
       const InFlight& next = in.in_flight.front();
       if (next.arrives > world.now()) {
         co_await in.changed.Wait(self.ClockAt(next.arrives) + 1ns);
-      } else if (network.IsCut(in.sender->host(), self.host()) ||
-                 (network.hold && !next.ends_stream &&
-                  network.hold({*in.sender, self, next.head, next.cells.size()}))) {
+      } else if (link_->IsHeldUp(1 - side_)) {
         co_await network.changed_.Wait();
       } else {
         break;
@@ -171,6 +192,7 @@ class SimNetwork::Endpoint final : public Connection {
 
     InFlight message = std::move(in.in_flight.front());
     in.in_flight.pop_front();
+    ++in.received;
     in.unread_bytes -= message.size_bytes();
     link_->Pump(1 - side_);
     // Not the head's bytes in order, since Protocol Buffers shuffles the entries of a map.
