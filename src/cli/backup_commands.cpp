@@ -37,9 +37,9 @@ Task<Status> BackUpWith(HostRuntime& runtime, Client& client, const Arguments& a
   BackupOptions options{
       .quick = arguments.contains("quick"),
       .if_damaged = arguments.contains("allow_missing") ? IfDamaged::kGoOn : IfDamaged::kFail,
-      .on_progress = [&](std::int64_t done, std::int64_t all) {
-        progress.Show("copying", done, all);
-      }};
+      .on_progress = [&](std::int64_t done,
+                         std::int64_t all) { progress.Show("copying", done, all); },
+      .on_wait = [&] { progress.Show("waiting for the lock of an earlier backup"); }};
   const Result<Backup> backup = co_await BackUp(client, **destination, std::move(options));
   UPWELL_CO_TRY(backup);
   progress.Clear();

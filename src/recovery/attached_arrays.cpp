@@ -12,18 +12,6 @@ namespace {
 constexpr std::size_t kMaxNamedArrays = 20;
 constexpr std::size_t kObjectsAtOnce = 8;
 
-// A source only grows, so an array's newest entry has all that its older ones do.
-std::map<ArrayId, std::shared_ptr<const ArrayEntry>> AttachedIn(const Catalog& catalog) {
-  std::map<ArrayId, std::shared_ptr<const ArrayEntry>> arrays;
-  for (const auto& [key, former] : catalog.history().by_id()) {
-    if (former->array->source) arrays[key.first] = former->array;
-  }
-  for (const auto& [id, array] : catalog.arrays) {
-    if (array->source) arrays[id] = array;
-  }
-  return arrays;
-}
-
 // The first copy of each.
 Task<Result<std::vector<std::string>>> ObjectsNeeded(Runtime& runtime, Archive& archive,
                                                      const Catalog& catalog,
@@ -73,17 +61,13 @@ std::string DescribeAttached(std::string_view lead, std::span<const std::string>
   return text;
 }
 
-Task<Result<std::set<std::string>>> CopyManifests(Runtime& runtime, Archive& source,
-                                                  Archive& destination, const Catalog& catalog,
-                                                  const BackupOptions& options, Backup& backup) {
+Task<Status> CopyManifests(Runtime& runtime, Archive& source, Archive& destination,
+                           const Catalog& catalog, const BackupOptions& options, Backup& backup) {
   const auto objects = co_await ObjectsNeeded(runtime, source, catalog, backup.damage);
-  UPWELL_CO_TRY(objects);
-  std::set<std::string> names;
-  if (objects->empty()) co_return names;
+  if (!objects.ok() || objects->empty()) co_return objects.status();
   const auto copies = co_await SizesIn(destination);
   UPWELL_CO_TRY(copies);
   const auto copy = [&](const std::string& name) -> Task<Status> {
-    names.insert(name);
     ++backup.object_count;
     if (copies->contains(name) &&
         (options.quick || (co_await ReadManifestObject(destination, name)).ok())) {
@@ -102,19 +86,18 @@ Task<Result<std::set<std::string>>> CopyManifests(Runtime& runtime, Archive& sou
     const std::vector<Bytes> contents{*object};
     co_return co_await destination.Put(name, contents);
   };
-  UPWELL_CO_TRY(
-      co_await ForEach(objects->size(), kObjectsAtOnce, [&](std::size_t i) -> Task<Status> {
-        UPWELL_CO_TRY(co_await copy((*objects)[i]));
-        co_return co_await copy(TwinOfManifest((*objects)[i]));
-      }));
-  co_return names;
+  co_return co_await ForEach(objects->size(), kObjectsAtOnce, [&](std::size_t i) -> Task<Status> {
+    UPWELL_CO_TRY(co_await copy((*objects)[i]));
+    co_return co_await copy(TwinOfManifest((*objects)[i]));
+  });
 }
 
-Task<Status> PruneManifests(Archive& archive, const std::set<std::string>& needed) {
+Task<Status> PruneManifests(Archive& archive, const LogState& point) {
   const auto sizes = co_await SizesIn(archive);
   UPWELL_CO_TRY(sizes);
   for (const auto& [name, size_bytes] : *sizes) {
-    if (!needed.contains(name)) UPWELL_CO_TRY(co_await archive.Remove(name));
+    if (IsManifestOfGoneArray(name, *point.catalog, point.next_array))
+      UPWELL_CO_TRY(co_await archive.Remove(name));
   }
   co_return Status();
 }

@@ -6,6 +6,7 @@
 #include "node/archive/markers.h"
 #include "node/archive/recovery_points.h"
 #include "recovery/attached_arrays.h"
+#include "recovery/backup_lock.h"
 #include "recovery/cluster_archive.h"
 #include "recovery/shard_copier.h"
 
@@ -21,8 +22,9 @@ struct Point {
   LogState state;
 };
 
+// A point that seems damaged may just have been replaced, as often as checkpoints come.
 Task<Result<Point>> NewestPoint(Archive& archive) {
-  for (int round = 0; round < kMaxRounds; ++round) {
+  for (Version suspect{};;) {
     const Result<RecoveryPoints> points = co_await RecoveryPoints::List(archive);
     if (points.code() == Code::kNotFound) {
       co_return Error(Code::kNotFound, "the cluster has archived nothing yet");
@@ -30,30 +32,41 @@ Task<Result<Point>> NewestPoint(Archive& archive) {
     UPWELL_CO_TRY(points);
     const auto found = co_await points->NewestSound(points->newest_era());
     UPWELL_CO_TRY(found);
-    // A point that seems damaged may just have been replaced.
     if (found->state && found->damaged.empty()) co_return Point{points->newest(), *found->state};
+    if (std::exchange(suspect, points->newest()) == points->newest()) break;
   }
   co_return Error(Code::kDataLoss,
                   "the cluster's recovery point is damaged; the next write and flush replace it");
 }
 
-// A backup deletes what its predecessor no longer needs, which would ruin any other archive.
-Task<Status> ClaimDestination(Archive& destination, const pb::Found& found) {
-  const std::string label =
-      fmt::format("{}{:016x}-{:016x}", kBackupFolder, found.cluster_id(), found.life());
-  const auto labels = co_await destination.List(std::string(kBackupFolder));
-  UPWELL_CO_TRY(labels);
+std::string LabelOf(const pb::Found& found) {
+  return fmt::format("{}{:016x}-{:016x}", kBackupFolder, found.cluster_id(), found.life());
+}
+
+// A backup deletes what its predecessor no longer needs, which would ruin any other archive. Gives
+// whether the destination is unused.
+Task<Result<bool>> CheckDestination(Archive& destination, const pb::Found& found) {
   const Result<Markers> markers = co_await ReadMarkers(destination, found.cluster_id());
   UPWELL_CO_TRY(markers);
-  const bool labelled = std::ranges::count(*labels, label, &ObjectEntry::name) > 0;
-  const bool unused = markers->owner.code() == Code::kNotFound;
-  if (!markers->pulses.empty() || !(unused || (labelled && markers->owner.ok()))) {
-    co_return Error(Code::kAlreadyExists,
-                    "the destination is a cluster's archive, or a backup of another cluster or "
-                    "from before a recovery; choose a new one");
+  const Result<RecoveryPoints> points = co_await RecoveryPoints::List(destination);
+  if (points.code() != Code::kNotFound) UPWELL_CO_TRY(points);
+  const auto labels = co_await destination.List(std::string(kBackupFolder));
+  UPWELL_CO_TRY(labels);
+  const bool labelled = std::ranges::count(*labels, LabelOf(found), &ObjectEntry::name) > 0;
+  const bool unmarked = markers->owner.code() == Code::kNotFound;
+  if (markers->pulses.empty() &&
+      (labelled ? unmarked || markers->owner.ok() : unmarked && !points.ok())) {
+    co_return unmarked;
   }
-  if (!unused) co_return Status();
-  UPWELL_CO_TRY(co_await destination.Put(label, {}));
+  co_return Error(Code::kAlreadyExists,
+                  "the destination is a cluster's archive, or a backup of another cluster or from "
+                  "before a recovery; choose a new one");
+}
+
+Task<Status> ClaimDestination(Archive& destination, const pb::Found& found) {
+  const Result<bool> unused = co_await CheckDestination(destination, found);
+  if (!unused.ok() || !*unused) co_return unused.status();
+  UPWELL_CO_TRY(co_await destination.Put(LabelOf(found), {}));
   co_return co_await destination.Put(MarkerName(found.cluster_id()), {});
 }
 
@@ -61,12 +74,14 @@ ShardRoot RootIn(const LogState& point, std::size_t shard) {
   return {static_cast<ShardId>(shard), point.shards[shard].revision, point.shards[shard].root};
 }
 
-// The new point goes in last, and only then may what the old one needs go.
+// The new point goes in last, and only then may what the old one needs go. Nothing is deleted that
+// a later point could need, so a backup that pauses here cannot harm one that breaks its lock.
 Task<Status> Publish(Archive& destination, const Point& point, ShardCopier& copier) {
-  UPWELL_CO_TRY(co_await ClaimDestination(destination, point.state.found));
+  UPWELL_CO_TRY(co_await CheckDestination(destination, point.state.found));
   UPWELL_CO_TRY(
       co_await PutRecoveryPoint(destination, point.taken_at, EncodeRecoveryPoint(point.state)));
   UPWELL_CO_TRY(co_await RemoveRecoveryPoints(destination, Version{}, point.taken_at));
+  UPWELL_CO_TRY(co_await PruneManifests(destination, point.state));
   co_return co_await ForEach(point.state.shards.size(), kShardsAtOnce,
                              [&](std::size_t i) { return copier.Prune(RootIn(point.state, i)); });
 }
@@ -102,22 +117,30 @@ Status CheckNoWriteIsAwaited(const LogState& point) {
 // A collection that began before the nodes were asked to spare works from a point no newer than
 // the one that is read afterwards, so it deletes nothing that this one needs.
 Task<Result<Backup>> CopyNewest(Runtime& runtime, ClusterArchive& source, Archive& store,
-                                const BackupOptions& options) {
+                                BackupLock& lock, const BackupOptions& options) {
   co_await source.Spare(kLatest);
   Result<Point> point = co_await NewestPoint(source);
   UPWELL_CO_TRY(point);
+  UPWELL_CO_TRY(co_await CheckDestination(store, point->state.found));
+  UPWELL_CO_TRY(co_await lock.Acquire(options.on_wait));
   UPWELL_CO_TRY(co_await ClaimDestination(store, point->state.found));
   const Result<Archive::Pinned> pinned = co_await store.Pin();
   UPWELL_CO_TRY(pinned);
+  // Another backup may have ended meanwhile, and pruned what only this point needs.
+  if (const auto stored = co_await RecoveryPoints::List(store);
+      stored.ok() && stored->newest() > point->taken_at) {
+    point = co_await NewestPoint(source);
+    UPWELL_CO_TRY(point);
+  }
   ShardCopier copier(runtime, source, *pinned->archive, options);
   std::set<std::string> earlier_damage;
   for (int round = 0; round < kMaxRounds; ++round) {
     co_await source.Spare(point->taken_at);
     Result<Backup> backup = co_await CopyPoint(point->state, copier, options);
     UPWELL_CO_TRY(backup);
-    const auto manifests = co_await CopyManifests(runtime, source, *pinned->archive,
-                                                  *point->state.catalog, options, *backup);
-    UPWELL_CO_TRY(manifests);
+    UPWELL_CO_TRY(co_await CopyManifests(runtime, source, *pinned->archive, *point->state.catalog,
+                                         options, *backup));
+    UPWELL_CO_TRY(co_await lock.Check());
     // A node that restarted may have collected an object. A newer point then does without it, so
     // only what that lacks too is damage.
     const auto is_new = [&](const std::string& line) { return !earlier_damage.contains(line); };
@@ -137,7 +160,6 @@ Task<Result<Backup>> CopyNewest(Runtime& runtime, ClusterArchive& source, Archiv
       backup->damage.emplace_back("Some writes were only on nodes that were down");
     }
     UPWELL_CO_TRY(co_await Publish(*pinned->archive, *point, copier));
-    UPWELL_CO_TRY(co_await PruneManifests(*pinned->archive, *manifests));
     co_return backup;
   }
   co_return Error(Code::kUnavailable,
@@ -149,7 +171,9 @@ Task<Result<Backup>> CopyNewest(Runtime& runtime, ClusterArchive& source, Archiv
 
 Task<Result<Backup>> BackUp(Client& client, Archive& destination, BackupOptions options) {
   ClusterArchive source(client);
-  Result<Backup> backup = co_await CopyNewest(client.runtime(), source, destination, options);
+  BackupLock lock(client.runtime(), destination);
+  Result<Backup> backup = co_await CopyNewest(client.runtime(), source, destination, lock, options);
+  co_await lock.Release();
   co_await source.Spare(Version{});
   co_return backup;
 }

@@ -15,6 +15,7 @@ struct BackupOptions {
   bool quick = false;
   IfDamaged if_damaged = IfDamaged::kFail;
   std::function<void(std::int64_t shards_done, std::int64_t shards)> on_progress = {};
+  std::function<void()> on_wait = {};  // For the lock of a backup that gives no sign of life.
 };
 
 struct Backup {
@@ -28,7 +29,8 @@ struct Backup {
 };
 
 // `destination` must be unused, or hold a backup of the same life of this cluster, which it
-// replaces. Until it succeeds, that one stays whole. Fails with kDataLoss if there is `damage`.
+// replaces. Until it succeeds, that one stays whole. Fails with kDataLoss if there is `damage`, and
+// with kAlreadyExists while another backup writes there. It leaves all other files alone.
 Task<Result<Backup>> BackUp(Client& client, Archive& destination, BackupOptions options = {});
 
 // Lines for the operator.

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "client/write/write.h"
 #include "scenarios/scenario.h"
 
 namespace upwell::sim {
@@ -106,6 +107,71 @@ TEST_F(Backups, DamageInTheArchiveFailsItAndLeavesTheLastOneWhole) {
               testing::ElementsAre(testing::HasSubstr("is damaged")));
 }
 
+TEST_F(Backups, LeaveAllOtherFilesAlone) {
+  const std::map<std::string, std::string> others{{"backup/notes", "a"},
+                                                  {"manifests/0000000000000001-deploy.yaml", "b"},
+                                                  {"manifests/tape.sha256", "c"},
+                                                  {"recovery/00000000000000000001-plan.txt", "d"},
+                                                  {"shards/00000/readme", "e"}};
+  destination.objects = others;
+  ASSERT_TRUE(Run().ok());
+  Rewrite();
+  ASSERT_TRUE(Run().ok());
+  EXPECT_THAT(destination.objects, testing::IsSupersetOf(others));
+}
+
+TEST_F(Backups, OfTwoAtOnceOneIsRefused) {
+  destination.conditions.latency = {1s, 2s};
+  for (const Duration lead : std::array<Duration, 3>{0s, 1s, 20s}) {
+    Backup backup;
+    destination.objects.clear();
+    const auto first = Scenario::Start(user, BackUpInto(*user.client, destination, backup));
+    world.RunFor(lead);
+    const Status second = Run().status();
+    const std::array codes{scenario.Await(first).code(), second.code()};
+    EXPECT_THAT(codes, testing::UnorderedElementsAre(Code::kOk, Code::kAlreadyExists));
+    EXPECT_TRUE(Restore().ok());
+  }
+}
+
+TEST_F(Backups, OneThatPausesAnywhereCannotHarmTheOneThatTakesOver) {
+  destination.conditions.latency = {100ms, 100ms};
+  ASSERT_TRUE(Run().ok());
+  for (Duration pause_after = 0s;; pause_after += 300ms) {
+    Rewrite();
+    Backup slow;
+    User& admin = scenario.AddUser(fmt::format("admin-{}", pause_after / 1ms));
+    const auto done = Scenario::Start(admin, BackUpInto(*admin.client, destination, slow));
+    world.RunFor(pause_after);
+    if (done.ready()) break;
+    admin.process.Pause();
+    Rewrite();
+    const Result<Backup> quick = Run();
+    ASSERT_TRUE(quick.ok()) << quick.status().message();
+    admin.process.Resume();
+    std::ignore = scenario.Await(done);
+    const Result<Recovery> restored = Restore();
+    ASSERT_TRUE(restored.ok()) << restored.status().message();
+    EXPECT_EQ(restored->version, quick->version);
+  }
+}
+
+TEST_F(Backups, OneThatCheckpointsKeepOvertakingDoesNotCallThePointDamaged) {
+  scenario.cluster.archive.stall_chance = 0.9;  // Only reads stall.
+  for (int i = 0; i < 5; ++i) {
+    Backup backup;
+    const auto done = Scenario::Start(user, BackUpInto(*user.client, destination, backup));
+    for (int rewrites = 0; rewrites < 40 && !done.ready(); ++rewrites) {
+      const Transaction edit{
+          .edits = {edit::SetAttributes{.array = scenario.array.id,
+                                        .set = {{"n", std::to_string(rewrites)}}}}};
+      ASSERT_TRUE(world.Run(Commit(scenario.testbed.client, edit)).ok());
+      world.Run(scenario.testbed.Flush());
+    }
+    EXPECT_EQ(scenario.Await(done).message(), "");
+  }
+}
+
 TEST(BackupOfHoles, WaitsForTheDisksThatHaveTheWrite) {
   Scenario scenario(Scenario::Nodes(5));
   World& world = scenario.world;
@@ -130,7 +196,8 @@ TEST(BackupOfHoles, WaitsForTheDisksThatHaveTheWrite) {
 TEST_F(Backups, NeverGoIntoAClustersArchiveOrAnotherClustersBackup) {
   for (const auto& objects :
        {scenario.cluster.archive.objects,
-        {{"backup/0000000000000005-0000000000000000", ""}, {"cluster/0000000000000005", ""}}}) {
+        {{"backup/0000000000000005-0000000000000000", ""}, {"cluster/0000000000000005", ""}},
+        {{"recovery/00000000000000000007", "of an archive that lost its marker"}}}) {
     destination.objects = objects;
     EXPECT_EQ(Run().code(), Code::kAlreadyExists);
     EXPECT_EQ(destination.objects, objects);

@@ -26,6 +26,7 @@ constexpr std::size_t kMaxPutThreads = 8;
 constexpr std::size_t kWriteBytes = kMiB;
 // Objects are written here first. No object's name has an underscore.
 constexpr const char* kDraftFolder = "_drafts";
+constexpr std::string_view kDraftPrefix = "upwell-";  // The folder may hold a user's files too.
 // No writer that is alive leaves its draft untouched for so long.
 constexpr auto kAbandonedAfter = 1h;
 
@@ -82,6 +83,7 @@ void RemoveAbandonedDrafts(const fs::path& folder) {
   const auto drafts = ListFiles(folder);
   if (!drafts.ok()) return;
   for (const FileEntry& draft : *drafts) {
+    if (!draft.name.starts_with(kDraftPrefix)) continue;
     std::error_code error;
     const auto touched = fs::last_write_time(folder / draft.name, error);
     if (!error && touched < fs::file_time_type::clock::now() - kAbandonedAfter) {
@@ -136,7 +138,8 @@ class DirectoryArchive final : public Archive {
   }
 
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override {
-    const fs::path draft = root_ / kDraftFolder / fmt::format("{:016x}", shared_->runtime.Random());
+    const fs::path draft =
+        root_ / kDraftFolder / fmt::format("{}{:016x}", kDraftPrefix, shared_->runtime.Random());
     const bool sweep = pin_ && Now() >= shared_->next_sweep;
     if (sweep) shared_->next_sweep = Now() + kAbandonedAfter;
     auto put = [draft, sweep, path = root_ / name, parts = std::move(parts)] {

@@ -1,6 +1,7 @@
 #include "node/archive/archive_names.h"
 
 #include <boost/endian/conversion.hpp>
+#include <charconv>
 
 #include "base/scope.h"
 #include "base/status.h"
@@ -20,6 +21,13 @@ std::array<std::string, 2> RecoveryPointCopies(Version taken_at) {
   return {RecoveryPointName(taken_at), RecoveryPointName(taken_at) + ".copy"};
 }
 
+std::optional<Version> ParseRecoveryPointName(const std::string& name) {
+  std::uint64_t number = 0;
+  std::from_chars(name.data() + kRecoveryFolder.size(), name.data() + name.size(), number);
+  if (std::ranges::count(RecoveryPointCopies(Version{number}), name) == 0) return std::nullopt;
+  return Version{number};
+}
+
 Task<Status> PutRecoveryPoint(Archive& archive, Version taken_at, Bytes object) {
   const auto names = RecoveryPointCopies(taken_at);
   co_return co_await ForEach(names.size(), names.size(),
@@ -30,7 +38,8 @@ Task<Status> RemoveRecoveryPoints(Archive& archive, Version first, Version stop)
   const auto points = co_await archive.List(std::string(kRecoveryFolder));
   UPWELL_CO_TRY(points);
   for (const ObjectEntry& point : *points) {
-    if (point.name < RecoveryPointName(first) || point.name >= RecoveryPointName(stop)) continue;
+    const std::optional<Version> taken_at = ParseRecoveryPointName(point.name);
+    if (!taken_at || *taken_at < first || *taken_at >= stop) continue;
     UPWELL_CO_TRY(co_await archive.Remove(point.name));
   }
   co_return Status();

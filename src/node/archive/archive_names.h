@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -13,6 +14,9 @@ namespace upwell {
 // Holds recovery points. Their names sort by age.
 inline constexpr std::string_view kRecoveryFolder = "recovery/";
 std::string RecoveryPointName(Version taken_at);
+
+// Nothing unless it is the name of either copy of a point.
+std::optional<Version> ParseRecoveryPointName(const std::string& name);
 
 // Each is stored twice. The second name sorts right after the first.
 std::array<std::string, 2> RecoveryPointCopies(Version taken_at);

@@ -1,8 +1,5 @@
 #include "node/archive/recovery_points.h"
 
-#include <algorithm>
-#include <charconv>
-
 #include "base/status.h"
 #include "node/archive/archive_names.h"
 
@@ -31,12 +28,7 @@ Task<Result<RecoveryPoints>> RecoveryPoints::List(Archive& archive) {
   UPWELL_CO_TRY(entries);
   RecoveryPoints listed(archive);
   for (const ObjectEntry& entry : *entries) {
-    std::uint64_t number = 0;
-    const std::string& name = entry.name;
-    std::from_chars(name.data() + kRecoveryFolder.size(), name.data() + name.size(), number);
-    if (std::ranges::count(RecoveryPointCopies(Version{number}), name) > 0) {
-      listed.points_.insert(Version{number});
-    }
+    if (const auto taken_at = ParseRecoveryPointName(entry.name)) listed.points_.insert(*taken_at);
   }
   if (listed.points_.empty()) {
     co_return Error(Code::kNotFound,

@@ -20,7 +20,8 @@ constexpr std::uint32_t kMaxHeight = 32;
 constexpr std::size_t kMaxInlineBytes = 4 * kKiB;
 // Numbers take this many times as much once they are parsed.
 constexpr std::int64_t kParsedGrowth = 4;
-constexpr int kArrayDigits = 16;
+constexpr int kIdDigits = 16;
+constexpr std::size_t kPagesAtOnce = 8;
 constexpr std::string_view kTwinSuffix = ".copy";
 constexpr std::int64_t kMaxObjectBytes = kMaxPageBytes;
 
@@ -111,11 +112,22 @@ std::string ManifestPrefix(ArrayId array) {
 }
 
 std::optional<ArrayId> ArrayOfManifest(std::string_view object) {
-  if (!object.starts_with(kManifestFolder)) return {};
-  const std::string_view digits = object.substr(kManifestFolder.size(), kArrayDigits);
-  std::uint64_t array = 0;
-  const char* end = std::from_chars(digits.begin(), digits.end(), array, 16).ptr;
-  return end - digits.begin() == kArrayDigits ? std::optional(ArrayId{array}) : std::nullopt;
+  const auto number_at = [object](std::size_t start) {
+    const std::string_view digits = object.substr(std::min(start, object.size()), kIdDigits);
+    std::uint64_t number = 0;
+    std::from_chars(digits.begin(), digits.end(), number, 16);
+    return number;
+  };
+  const ArrayId array{number_at(kManifestFolder.size())};
+  const auto names = CopiesOf(array, number_at(kManifestFolder.size() + kIdDigits + 1));
+  return std::ranges::count(names, object) > 0 ? std::optional(array) : std::nullopt;
+}
+
+bool IsManifestOfGoneArray(std::string_view object, const Catalog& catalog,
+                           std::uint64_t next_array) {
+  const std::optional<ArrayId> array = ArrayOfManifest(object);
+  return array && Raw(*array) < next_array && !catalog.Find(*array) &&
+         catalog.history().At(*array, {}) == nullptr;
 }
 
 std::string TwinOfManifest(const std::string& object) {
@@ -134,6 +146,17 @@ Task<Result<Bytes>> ReadManifestObject(Archive& archive, std::string object) {
     }
     co_return Error(Code::kDataLoss, "archive object {} is damaged", object);
   });
+}
+
+std::map<ArrayId, std::shared_ptr<const ArrayEntry>> AttachedIn(const Catalog& catalog) {
+  std::map<ArrayId, std::shared_ptr<const ArrayEntry>> arrays;
+  for (const auto& [key, former] : catalog.history().by_id()) {
+    if (former->array->source) arrays[key.first] = former->array;
+  }
+  for (const auto& [id, array] : catalog.arrays) {
+    if (array->source) arrays[id] = array;
+  }
+  return arrays;
 }
 
 bool AttachedArray::Covers(const ChunkKey& chunk) const {
@@ -186,6 +209,30 @@ Task<Status> Manifests::ListObjects(AttachedArray array, std::set<std::string>& 
       left.emplace_back(below, link.height());
   }
   co_return Status();
+}
+
+Task<Result<std::vector<std::pair<std::string, Range>>>> Manifests::FindLostPages(
+    AttachedArray array) {
+  std::vector<std::pair<std::string, Range>> lost;
+  std::vector<std::pair<pb::Manifest::Link, std::uint32_t>> next;
+  for (const pb::Manifest::Link& link : array.source->top().links())
+    next.emplace_back(link, kMaxHeight);
+  while (!next.empty()) {
+    const auto links = std::exchange(next, {});
+    UPWELL_CO_TRY(co_await ForEach(links.size(), kPagesAtOnce, [&](std::size_t i) -> Task<Status> {
+      const auto& [link, above] = links[i];
+      const auto page = co_await Follow(array, link, above);
+      if (page.code() == Code::kDataLoss) {
+        lost.emplace_back(CopiesOf(array.layout->array, link.object()).front(), IndicesOf(link));
+        co_return Status();
+      }
+      UPWELL_CO_TRY(page);
+      for (const pb::Manifest::Link& below : (*page)->manifest.links())
+        next.emplace_back(below, link.height());
+      co_return Status();
+    }));
+  }
+  co_return lost;
 }
 
 Task<Result<Manifests::PagePointer>> Manifests::Follow(AttachedArray array, pb::Manifest::Link link,

@@ -1,6 +1,7 @@
 // Stores and finds the parts of attached arrays, in pages in the archive.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "grid/layout.h"
+#include "log/catalog.h"
 #include "log/source.pb.h"
 #include "runtime/archive.h"
 #include "runtime/runtime.h"
@@ -20,10 +22,18 @@ inline constexpr std::string_view kManifestFolder = "manifests/";
 std::string ManifestPrefix(ArrayId array);
 // Nothing if it is not the name of a manifest's object.
 std::optional<ArrayId> ArrayOfManifest(std::string_view object);
+// An array's id is never used again, so once a catalog has forgotten an array that was made before
+// `next_array`, no later one needs its manifest.
+bool IsManifestOfGoneArray(std::string_view object, const Catalog& catalog,
+                           std::uint64_t next_array);
 // The name of the object's other copy.
 std::string TwinOfManifest(const std::string& object);
 // Gives the whole object. Fails with kNotFound or kDataLoss if it is missing or damaged.
 Task<Result<Bytes>> ReadManifestObject(Archive& archive, std::string object);
+
+// The attached arrays of the present and of all snapshots. A source only grows, so an array's
+// newest entry has all that its older ones do.
+std::map<ArrayId, std::shared_ptr<const ArrayEntry>> AttachedIn(const Catalog& catalog);
 
 // An array that files are attached to. It outlives the array's entry in the catalog.
 struct AttachedArray {
@@ -57,6 +67,10 @@ class Manifests {
 
   // Adds the first copy of each object that the array needs. Reads no page of parts.
   Task<Status> ListObjects(AttachedArray array, std::set<std::string>& objects);
+
+  // Reads every page. For each that has no sound copy, gives its object and the indices that it
+  // covers along the axis.
+  Task<Result<std::vector<std::pair<std::string, Range>>>> FindLostPages(AttachedArray array);
 
   // Gives the top page of a manifest with `parts` after those of `top`. The other pages are
   // durable on return. A lone Zarr array needs none.
