@@ -99,6 +99,12 @@ TEST_F(OldLog, IsNoticedThoughAllNodesDiedAsTheWriteWasAcknowledged) {
               HasSubstr("has gone backwards"));
 }
 
+TEST_F(OldLog, IsNoticedThoughThePowerFailedAsTheWriteWasAcknowledged) {
+  const auto write = [this] { return scenario_.Write(user_, scenario_.one_chunk); };
+  EXPECT_THAT(ForgetLastCommit(write, /*power_cut=*/true).last_exit.message(),
+              HasSubstr("has gone backwards"));
+}
+
 TEST_F(OldLog, IsNoticedThoughThePowerFailedAsAnEditWasAcknowledged) {
   const Transaction edit{
       .edits = {edit::SetAttributes{.array = scenario_.array.id, .set = {{"title", "1"}}}}};

@@ -135,11 +135,10 @@ Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& request
   }
   if (!outcome->status.ok())
     co_return Verdict(pb::CommitResponse::VERDICT_REFUSED, outcome->status);
-  // Should etcd be put back, this disk must know better. An edit leaves no piece that could tell of
-  // it after a power cut, so it is worth a sync.
+  // Should etcd be put back, this disk must know better, even after a power cut.
   const Duration patience = options_.failure_timeout / 4;
   if (!EditsCatalog(request)) {
-    co_await bookmark_.AwaitWritten(patience);
+    co_await bookmark_.AwaitSynced(patience);
   } else if (!Sabotaged("skip-settle")) {
     Scope settling;
     settling.Spawn(bookmark_.AwaitSynced(patience));

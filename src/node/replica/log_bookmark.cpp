@@ -133,7 +133,8 @@ Task<> LogBookmark::Follow(Track& track) {
   }
 }
 
-Task<> LogBookmark::Await(Track& track, Duration patience) {
+Task<> LogBookmark::AwaitSynced(Duration patience) {
+  Track& track = synced_;
   const std::uint64_t batch = track.awaited_batch = log_.state().last_batch;
   if (track.saved_batch < batch) track.awaited.NotifyAll();
   while (track.saved_batch < batch && !track.failing &&

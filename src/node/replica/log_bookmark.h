@@ -39,11 +39,9 @@ class LogBookmark {
   // Moves the bookmark along with the log. Requires that `Check` passed.
   Task<> Run();
 
-  // These wait until the bookmark has reached the log's present end. What is written outlives
-  // anything but the loss of the drive's cache, and what is synced outlives that too. They do not
-  // wait for a disk that is failing, or has kept a save waiting for `patience`.
-  Task<> AwaitWritten(Duration patience) { return Await(written_, patience); }
-  Task<> AwaitSynced(Duration patience) { return Await(synced_, patience); }
+  // Waits until the bookmark has reached the log's present end, and is synced. It does not wait for
+  // a disk that is failing, or has kept a save waiting for `patience`.
+  Task<> AwaitSynced(Duration patience);
 
  private:
   // One way of saving the place, and how far it has come.
@@ -60,7 +58,6 @@ class LogBookmark {
 
   bool IsOfThisLog() const;
   Task<> Follow(Track& track);
-  Task<> Await(Track& track, Duration patience);
   Task<Status> Save(Place place);
   Task<Status> SaveUnsynced(Place place);
   Task<Status> Write(std::int64_t slot, Place place);
