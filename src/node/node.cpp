@@ -305,9 +305,9 @@ class Node {
   Mender mender_{log_,    options_, counters_,          appender_, tiers_,
                  pieces_, dirty_,   images_.salvager(), roots_};
   IndexDoctor doctor_{log_, counters_, archive_, tiers_.index(), roots_};
-  LossService losses_{log_, barriers_, pieces_, images_, scrubber_, mender_, doctor_};
+  ManifestKeeper manifests_{log_, options_, world_.runtime, archive_, tiers_.index(), collector_};
+  LossService losses_{log_, barriers_, pieces_, images_, scrubber_, mender_, doctor_, manifests_};
   LayoutBuilder layouts_{log_, options_, world_.runtime, counters_, tiers_.memory(), *usage_};
-  ManifestKeeper manifests_{log_, options_, archive_, collector_};
   SourceService sources_{log_,     barriers_, world_.sources, source_tier_.reader().manifests(),
                          archive_, pulse_};
   StatusService status_{log_,       options_, counters_,       barriers_,         tiers_,

@@ -42,6 +42,7 @@ Task<Result<pb::LossesResponse>> AskOwner(Client& client, pb::LossesRequest requ
 
 bool InOrder(const Loss& a, const Loss& b) {
   if (a.array != b.array) return a.array < b.array;
+  if (a.cells == b.cells) return a.cause < b.cause;
   return std::ranges::lexicographical_compare(a.cells, b.cells, {}, &Range::start, &Range::start);
 }
 
@@ -76,6 +77,11 @@ Task<Result<std::vector<Loss>>> FindLosses(Client& client, LossAction action) {
   }));
   UPWELL_CO_TRY(failure);
   std::ranges::sort(losses, InOrder);
+  // The first shard's owner reports lost manifests, whose chunks their own owners may report too.
+  const auto repeats = std::ranges::unique(losses, [](const Loss& a, const Loss& b) {
+    return a.array_id != 0 && a.array_id == b.array_id && a.cells == b.cells;
+  });
+  losses.erase(repeats.begin(), repeats.end());
   co_return losses;
 }
 

@@ -18,7 +18,8 @@ Answered<LossesMethod> LossService::Serve(const pb::LossesRequest& request) {
   const auto [job, added] = jobs_.try_emplace(request.job());
   job->second.asked = Now();
   const Future<Result<pb::LossesResponse>> outcome = job->second.outcome;
-  if (added) work_.Spawn(Work(request, outcome));
+  // As the cluster's own work, or that would go first for ever while this holds the mender's turn.
+  if (added) work_.Spawn(OnBehalfOf(Requester(), Work(request, outcome)));
   if (!co_await outcome.Wait(Now() + kAnswerWait)) co_return Answer<pb::LossesResponse>{};
   jobs_.erase(request.job());
   UPWELL_CO_TRY(outcome.value());
@@ -36,7 +37,8 @@ Task<Result<pb::LossesResponse>> LossService::Act(ShardId shard, pb::LossesReque
   if (action == pb::LossesRequest::REPAIR) UPWELL_CO_TRY(co_await Repair(shard));
   UPWELL_CO_TRY(co_await mender_.Refresh(shard));
   if (action == pb::LossesRequest::ACCEPT) UPWELL_CO_TRY(co_await mender_.GiveUp(shard));
-  const Status examined = (co_await doctor_.Examine(shard)).status();
+  Status examined = (co_await doctor_.Examine(shard)).status();
+  if (examined.ok() && shard == ShardId{}) examined = co_await manifests_.Examine();
   if (examined.code() == Code::kOutdated) co_return examined;
   if (!log_.Owns(shard)) co_return deposed;
 
@@ -81,9 +83,11 @@ std::vector<Loss> LossService::Known() const {
 std::vector<Loss> LossService::KnownIn(ShardId shard) const {
   std::vector<Loss> losses;
   std::map<ChunkKey, std::size_t> listed;  // Each chunk once, under the first cause that is found.
-  const auto add = [&](const ChunkKey& chunk, Loss::Cause cause, std::string detail) -> Loss* {
+  const auto add = [&](const ChunkKey& chunk, Loss::Cause cause, std::string detail,
+                       bool of_any_shard = false) -> Loss* {
     const auto array = log_.state().catalog->FindReadable(chunk);
-    if (array == nullptr || array->layout->ShardOf(chunk) != shard) return nullptr;
+    if (array == nullptr || (!of_any_shard && array->layout->ShardOf(chunk) != shard))
+      return nullptr;
     const auto [place, added] = listed.try_emplace(chunk, losses.size());
     if (added) {
       losses.push_back({cause,
@@ -120,6 +124,10 @@ std::vector<Loss> LossService::KnownIn(ShardId shard) const {
       add(chunk, object.empty() ? Loss::Cause::kUnproved : Loss::Cause::kObject, object);
     if (!damage->index.ok())
       losses.push_back({.cause = Loss::Cause::kIndex, .detail = damage->index.message()});
+  }
+  if (shard == ShardId{}) {
+    for (const auto& [chunk, object] : manifests_.lost_chunks())
+      add(chunk, Loss::Cause::kObject, object, /*of_any_shard=*/true);
   }
   for (const auto& [chunk, met] : images_.losses()) {
     if (!met.object.empty()) add(chunk, Loss::Cause::kObject, met.object);

@@ -5,6 +5,7 @@
 
 #include "node/repair/index_doctor.h"
 #include "node/repair/mender.h"
+#include "node/source/manifest_keeper.h"
 #include "node/writeback/scrubber.h"
 #include "rpc/reply.h"
 #include "upwell/info.h"
@@ -15,14 +16,16 @@ namespace upwell {
 class LossService {
  public:
   LossService(const LogView& log, Barriers& barriers, const PieceStore& pieces,
-              const Images& images, Scrubber& scrubber, Mender& mender, IndexDoctor& doctor)
+              const Images& images, Scrubber& scrubber, Mender& mender, IndexDoctor& doctor,
+              ManifestKeeper& manifests)
       : log_(log),
         barriers_(barriers),
         pieces_(pieces),
         images_(images),
         scrubber_(scrubber),
         mender_(mender),
-        doctor_(doctor) {}
+        doctor_(doctor),
+        manifests_(manifests) {}
 
   Answered<LossesMethod> Serve(const pb::LossesRequest& request);
 
@@ -47,6 +50,7 @@ class LossService {
   Scrubber& scrubber_;
   Mender& mender_;
   IndexDoctor& doctor_;
+  ManifestKeeper& manifests_;
   std::map<std::uint64_t, Job> jobs_;
   Scope work_;
 };

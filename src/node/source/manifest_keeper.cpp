@@ -1,5 +1,6 @@
 #include "node/source/manifest_keeper.h"
 
+#include "grid/cuts.h"
 #include "tiers/common/loss.h"
 #include "tiers/source/manifests.h"
 
@@ -7,6 +8,10 @@ namespace upwell {
 namespace {
 
 constexpr int kRecollectPeriods = 30;
+constexpr std::size_t kMaxChunksListed = 4096;
+// Between looks at a loss: this long, and so many times as long as the look took.
+constexpr Duration kLeastRest = 3s;
+constexpr int kRestFactor = 10;
 
 }  // namespace
 
@@ -18,6 +23,8 @@ void ManifestKeeper::OnRecord(const AppliedRecord& applied) {
 
 // An upload may land after its array has gone, so a collection is repeated, ever more rarely.
 Task<> ManifestKeeper::Run() {
+  Scope rechecking;
+  rechecking.Spawn(RecheckLosses());
   Version collected{};
   Duration pause{};
   MonotonicTime collect_at = kNever;
@@ -42,15 +49,65 @@ Task<Status> ManifestKeeper::Tend(Point point, bool scrub) {
   const auto objects = co_await archive_.List(std::string(kManifestFolder));
   UPWELL_CO_TRY(objects);
   for (const ObjectEntry& object : *objects) {
-    const std::optional<ArrayId> array = ArrayOfManifest(object.name);
-    if (!array || Raw(*array) >= point.next_array) continue;
-    if (!point.catalog->Find(*array) && point.catalog->history().At(*array, {}) == nullptr) {
+    if (IsManifestOfGoneArray(object.name, *point.catalog, point.next_array)) {
       UPWELL_CO_TRY(co_await archive_.Remove(object.name));
-    } else if (scrub) {
+    } else if (scrub && ArrayOfManifest(object.name)) {
       UPWELL_CO_TRY(co_await Scrub(object));
     }
   }
+  co_return scrub ? co_await Examine() : Status();
+}
+
+Task<Status> ManifestKeeper::Examine() {
+  const std::shared_ptr<const Catalog> catalog = log_.state().catalog;
+  Manifests uncached(runtime_, archive_, {});
+  LostChunks lost;
+  for (const auto& [id, newest] : AttachedIn(*catalog)) {
+    const auto pages = co_await uncached.FindLostPages({newest->layout, newest->source});
+    UPWELL_CO_TRY(pages);
+    for (const auto& [object, indices] : *pages) {
+      if (const auto array = catalog->Find(id))
+        UPWELL_CO_TRY(co_await FindChunksThatNeed(object, indices, *array, kLatest, lost));
+      for (const auto& [name, snapshot] : catalog->snapshots) {
+        if (const auto array = catalog->Find(id, *snapshot))
+          UPWELL_CO_TRY(
+              co_await FindChunksThatNeed(object, indices, *array, snapshot->version, lost));
+      }
+    }
+  }
+  lost_chunks_ = std::move(lost);
   co_return Status();
+}
+
+// Those with no image by `version`. The log lists a chunk that was only partly written.
+Task<Status> ManifestKeeper::FindChunksThatNeed(const std::string& object, Range indices,
+                                                const ArrayEntry& array, Version version,
+                                                LostChunks& lost) {
+  Box box;
+  for (const std::int64_t length : array.spec.shape) box.push_back({0, length});
+  box[array.source->axis()] = Clip(box[array.source->axis()], indices.start, indices.stop);
+  const Cuts cuts(*array.layout, box);
+  for (std::int64_t i = 0; i < cuts.size() && lost.size() < kMaxChunksListed; ++i) {
+    co_await Yield();
+    const ChunkKey chunk = cuts.ChunkAt(i);
+    if (!array.HasCellsIn(chunk)) continue;
+    const auto images = co_await index_.Find(log_.RootOf(array.layout->ShardOf(chunk)), chunk);
+    if (images.code() == Code::kDataLoss) continue;  // The shard's owner reports its index.
+    UPWELL_CO_TRY(images);
+    if (std::ranges::none_of(*images, [&](const auto& image) { return image.version <= version; }))
+      lost.try_emplace(chunk, object);
+  }
+  co_return Status();
+}
+
+Task<> ManifestKeeper::RecheckLosses() {
+  for (Duration took{};;) {
+    co_await Sleep(kLeastRest + kRestFactor * took);
+    const MonotonicTime began = Now();
+    if (!log_.Owns(ShardId{})) lost_chunks_.clear();
+    if (!lost_chunks_.empty()) std::ignore = co_await Examine();
+    took = Now() - began;
+  }
 }
 
 Task<Status> ManifestKeeper::Scrub(const ObjectEntry& object) {

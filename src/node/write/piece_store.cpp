@@ -321,8 +321,8 @@ Status PieceStore::NoRoom() const {
 
 Task<> PieceStore::Run() {
   for (;;) {
+    co_await share_.Adjust();  // First, since a new cache knows nothing of an old journal.
     co_await MoveStragglers();
-    co_await share_.Adjust();
     tiers_.memory().SetBookkeeping(BookkeepingBytes());
     co_await Sleep(options_.upkeep_period / 2);
   }

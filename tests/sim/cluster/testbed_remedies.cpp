@@ -48,11 +48,6 @@ bool NamesObjectIn(const SimArchive& archive, const Status& status) {
   });
 }
 
-// Manifests are no shard's, so the losses that are listed include only those that reads have met.
-bool NamesManifest(const Status& status) {
-  return status.message().find("manifests/") != std::string::npos;
-}
-
 }  // namespace
 
 Task<> Testbed::ActOnLosses(LossAction action) {
@@ -87,7 +82,7 @@ Task<bool> Testbed::DemandAllButLosses(Handle handle) {
       if (status.ok() || status.code() == Code::kDropped) continue;
       // Only a read or the scrub can tell that an object which is there is damaged.
       if (status.code() == Code::kDataLoss && !IsAmong(losses_, array, tile) &&
-          (NamesObjectIn(cluster.archive, status) || NamesManifest(status))) {
+          NamesObjectIn(cluster.archive, status)) {
         if (!co_await Demand("list the losses", ActOnLosses(LossAction::kList))) co_return false;
       }
       if (status.code() == Code::kDataLoss && IsAmong(losses_, array, tile)) continue;
