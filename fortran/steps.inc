@@ -17,14 +17,35 @@ subroutine unpublish(item, step, stat, errmsg)
   call edit_steps(item, c_unpublish, c_group_unpublish, step - 1_c_int64_t, stat, errmsg)
 end subroutine
 
-! Keeps `steps` steps, up to the newest published one. 0 keeps all from now on.
-subroutine retain(item, steps, stat, errmsg)
+! Keeps `steps` steps, up to the newest published one. 0 keeps all from now on. Here and in `drop`,
+! `dim` confirms an ordering dimension that does not look like time.
+subroutine retain(item, steps, stat, errmsg, dim)
   class(upwell_item), intent(in) :: item
   integer, intent(in) :: steps
   integer, intent(out), optional :: stat
   character(*), intent(inout), optional :: errmsg
-  call edit_steps(item, c_retain, c_group_retain, int(steps, c_int64_t), stat, errmsg)
+  character(*), intent(in), optional :: dim
+  procedure(c_retainer), pointer :: c_call
+  c_call => c_retain
+  if (is_group(item)) c_call => c_group_retain
+  call check(c_call(item%handle, dim_to_c(dim), int(steps, c_int64_t)), stat, errmsg)
 end subroutine
+
+! Keeps the group's newest children, now and whenever a new one publishes a step. 0 keeps all.
+subroutine retain_cycles(group, cycles, stat, errmsg)
+  class(upwell_group), intent(in) :: group
+  integer, intent(in) :: cycles
+  integer, intent(out), optional :: stat
+  character(*), intent(inout), optional :: errmsg
+  call check(c_retain_cycles(group%handle, int(cycles, c_int64_t)), stat, errmsg)
+end subroutine
+
+function dim_to_c(dim) result(text)
+  character(*), intent(in), optional :: dim
+  character(:, kind=c_char), allocatable :: text
+  text = to_c("")
+  if (present(dim)) text = to_c(dim)
+end function
 
 subroutine edit_steps(item, of_array, of_group, number, stat, errmsg)
   class(upwell_item), intent(in) :: item
@@ -40,15 +61,17 @@ subroutine edit_steps(item, of_array, of_group, number, stat, errmsg)
 end subroutine
 
 ! Frees the steps `first` to `last`. The others keep their indices.
-subroutine drop(item, first, last, stat, errmsg)
+subroutine drop(item, first, last, stat, errmsg, dim)
   class(upwell_item), intent(in) :: item
   integer, intent(in) :: first, last
   integer, intent(out), optional :: stat
   character(*), intent(inout), optional :: errmsg
+  character(*), intent(in), optional :: dim
   procedure(c_dropper), pointer :: c_call
   c_call => c_drop
   if (is_group(item)) c_call => c_group_drop
-  call check(c_call(item%handle, first - 1_c_int64_t, int(last, c_int64_t)), stat, errmsg)
+  call check(c_call(item%handle, dim_to_c(dim), first - 1_c_int64_t, int(last, c_int64_t)), &
+             stat, errmsg)
 end subroutine
 
 subroutine wait_for_step(item, step, timeout, stat, errmsg)

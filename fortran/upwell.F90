@@ -40,7 +40,7 @@ module upwell
 
   type, public, extends(upwell_item) :: upwell_group
   contains
-    procedure :: get_length
+    procedure :: get_length, retain_cycles
   end type
 
   type, public :: upwell_transaction

@@ -50,9 +50,17 @@ module upwell_c
       integer(c_int64_t), value :: number
     end function
 
-    integer(c_int) function c_dropper(item, start, stop) bind(c)
+    integer(c_int) function c_retainer(item, dim, steps) bind(c)
       import
       type(c_ptr), value :: item
+      character(kind=c_char), intent(in) :: dim(*)
+      integer(c_int64_t), value :: steps
+    end function
+
+    integer(c_int) function c_dropper(item, dim, start, stop) bind(c)
+      import
+      type(c_ptr), value :: item
+      character(kind=c_char), intent(in) :: dim(*)
       integer(c_int64_t), value :: start, stop
     end function
 
@@ -101,10 +109,11 @@ module upwell_c
   procedure(c_step_edit), bind(c, name="upwell_group_publish") :: c_group_publish
   procedure(c_step_edit), bind(c, name="upwell_unpublish") :: c_unpublish
   procedure(c_step_edit), bind(c, name="upwell_group_unpublish") :: c_group_unpublish
-  procedure(c_step_edit), bind(c, name="upwell_retain") :: c_retain
-  procedure(c_step_edit), bind(c, name="upwell_group_retain") :: c_group_retain
-  procedure(c_dropper), bind(c, name="upwell_drop") :: c_drop
-  procedure(c_dropper), bind(c, name="upwell_group_drop") :: c_group_drop
+  procedure(c_step_edit), bind(c, name="upwell_group_retain_cycles") :: c_retain_cycles
+  procedure(c_retainer), bind(c, name="upwell_retain_along") :: c_retain
+  procedure(c_retainer), bind(c, name="upwell_group_retain_along") :: c_group_retain
+  procedure(c_dropper), bind(c, name="upwell_drop_along") :: c_drop
+  procedure(c_dropper), bind(c, name="upwell_group_drop_along") :: c_group_drop
   procedure(c_waiter), bind(c, name="upwell_wait") :: c_wait
   procedure(c_waiter), bind(c, name="upwell_group_wait") :: c_group_wait
   procedure(c_text_setter), bind(c, name="upwell_set_text") :: c_set_text

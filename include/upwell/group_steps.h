@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <set>
 #include <string>
@@ -13,7 +14,7 @@
 
 namespace upwell {
 
-// Plain data, from one listing. Its methods add edits to a transaction, so each takes effect for
+// What one listing showed. Its methods add edits to a transaction, so each takes effect for
 // all the arrays at once.
 class GroupSteps {
  public:
@@ -42,11 +43,20 @@ class GroupSteps {
   void Publish(std::int64_t step, Transaction& transaction) const;
   void Unpublish(std::int64_t step, Transaction& transaction) const;
   // These two spare the labels, without which the dataset would not open. `Drop` fails if an array
-  // has the dimension but is ordered by another.
+  // has the dimension but is ordered by another. The group's arrays share one window, which follows
+  // the newest step that all of them have published. Both fail where `CheckUnambiguous` does.
   Status Drop(std::int64_t start, std::int64_t stop, Transaction& transaction) const;
-  void Retain(std::int64_t steps, Transaction& transaction) const;
+  Status Retain(std::int64_t steps, Transaction& transaction) const;
+  // For steps from `Cluster::StepsOf`: fails if nobody named the dimension and it is not plainly
+  // time, or if an index may stand for different dates in different inner groups.
+  Status CheckUnambiguous() const { return check_ ? check_(*this) : Status(); }
+
+  // The arrays that `Drop` and `Retain` free, by the group that gives their steps' dates.
+  std::map<std::string, std::vector<const ArrayInfo*>> Series() const;
 
  private:
+  friend class Cluster;
+
   // The arrays that decide whether a step is published.
   std::vector<const ArrayInfo*> Deciding() const;
 
@@ -54,6 +64,8 @@ class GroupSteps {
   std::vector<ArrayInfo> ordered_;  // By `dim_`. Never empty.
   std::vector<ArrayInfo> others_;   // They have `dim_`, and are ordered by another.
   std::set<std::uint64_t> labels_;
+  std::vector<std::string> groups_;  // It, and inner ones that have a window. None for an array.
+  std::function<Status(const GroupSteps&)> check_;
 };
 
 // The arrays that label a dimension: its coordinate, times along it, and their bounds.

@@ -39,6 +39,8 @@ struct ArrayInfo {
   std::vector<LayoutInfo> layouts;
   std::int64_t stored_steps = 0;  // In a chunk as it is stored. Long chunks are stored in slices.
   std::optional<SourceInfo> source;  // If files are attached to it.
+  // The first step that was withdrawn and has yet to be published again. Appends go on from there.
+  std::optional<std::int64_t> withdrawn_from;
 };
 
 // Arrays and groups, as they all were at one version.

@@ -157,6 +157,17 @@ class Cluster {
   Result<Range> FindDates(const std::string& name, const std::string& dim, const std::string& first,
                           const std::string& last, const Snapshot* snapshot = nullptr) const;
 
+  // The dates of those steps, as `FindDates` takes them. A time that is missing gives "".
+  Result<std::vector<std::string>> DatesOf(const std::string& name, const std::string& dim,
+                                           const Range& steps) const;
+
+  // These two give a transaction, which frees nothing until it is committed. The first drops the
+  // steps that `FindDates` finds, by its own dates in each inner group. The second makes a group
+  // keep its newest cycles, now and whenever a new one publishes a step. Zero keeps all.
+  Result<Transaction> PlanDropDates(const std::string& name, const std::string& dim,
+                                    const std::string& first, const std::string& last) const;
+  Result<Transaction> PlanRetainCycles(const std::string& group, std::int64_t cycles) const;
+
   // Syncs the transaction's cells on the nodes, shows nothing, and gives a ticket. Any process with
   // the same credentials can commit it, once, within the cluster's `write_window`. Otherwise the
   // cells are freed. Boxes may reach into steps that the commit will add.

@@ -156,6 +156,17 @@ upwell_code upwell_group_wait(const upwell_group* group, int64_t step, double ti
 upwell_code upwell_group_latest(const upwell_group* group, int64_t* step);
 upwell_code upwell_group_drop(const upwell_group* group, int64_t start, int64_t stop);
 upwell_code upwell_group_retain(const upwell_group* group, int64_t steps);
+/* Keeps the group's newest children, now and whenever a new one publishes a step. 0 keeps all. */
+upwell_code upwell_group_retain_cycles(const upwell_group* group, int64_t cycles);
+
+/* Dropping and retaining are refused if the ordering dimension does not look like time. These name
+ * it, to say that it is meant all the same. NULL names none. */
+upwell_code upwell_drop_along(const upwell_array* array, const char* dim, int64_t start,
+                              int64_t stop);
+upwell_code upwell_retain_along(const upwell_array* array, const char* dim, int64_t steps);
+upwell_code upwell_group_drop_along(const upwell_group* group, const char* dim, int64_t start,
+                                    int64_t stop);
+upwell_code upwell_group_retain_along(const upwell_group* group, const char* dim, int64_t steps);
 
 /* A transaction collects changes to arrays of one cluster, which then commit all or not at all.
  * Committing or preparing empties it, whatever the outcome, and it can be used again. Once adding

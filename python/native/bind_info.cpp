@@ -49,6 +49,7 @@ void BindInfo(nb::module_& module) {
       .def_ro("dropped", &ArrayInfo::dropped)
       .def_ro("published", &ArrayInfo::published)
       .def_ro("retained_steps", &ArrayInfo::retained_steps)
+      .def_ro("withdrawn_from", &ArrayInfo::withdrawn_from)
       .def_ro("layouts", &ArrayInfo::layouts)
       .def_ro("source", &ArrayInfo::source)
       .def_ro("latest", &ArrayInfo::latest);

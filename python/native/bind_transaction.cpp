@@ -5,7 +5,7 @@
 #include "bindings.h"
 #include "blocking.h"
 #include "cells.h"
-#include "upwell/group_steps.h"
+#include "upwell/upwell.h"
 
 namespace upwell::python {
 namespace {
@@ -22,6 +22,12 @@ auto AddEdits(void (GroupSteps::*method)(std::int64_t, Transaction&) const) {
   return [method](const GroupSteps& steps, std::int64_t number, OwningTransaction& owning) {
     (steps.*method)(number, owning.transaction);
   };
+}
+
+// Gives whether the plan does anything.
+bool AddPlan(OwningTransaction& self, const Transaction& plan) {
+  std::ranges::copy(plan.edits, std::back_inserter(self.transaction.edits));
+  return !plan.edits.empty();
 }
 
 void AddWrites(OwningTransaction& self, std::uint64_t array, nb::handle boxes, nb::object cells) {
@@ -67,6 +73,16 @@ void BindTransaction(nb::module_& module) {
       .def("expect_shape", AddEdit<edit::ExpectShape, Id, std::uint64_t>)
       .def("attach", AddEdit<edit::Attach, edit::Attach>)
       .def("write", AddWrites)
+      .def("drop_dates",
+           [](OwningTransaction& self, const Cluster& cluster, const Name& name, const Name& dim,
+              const Name& first, const Name& last) {
+             return AddPlan(self,
+                            Block([&] { return cluster.PlanDropDates(name, dim, first, last); }));
+           })
+      .def("retain_cycles",
+           [](OwningTransaction& self, const Cluster& cluster, const Name& group, Step cycles) {
+             AddPlan(self, Block([&] { return cluster.PlanRetainCycles(group, cycles); }));
+           })
       .def("__bool__", [](const OwningTransaction& self) {
         return !self.transaction.edits.empty() || !self.transaction.writes.empty() ||
                !self.transaction.tickets.empty();
@@ -76,12 +92,21 @@ void BindTransaction(nb::module_& module) {
       .def_static("of", [](const Listing& listing,
                            const Name& dim) { return Check(GroupSteps::Of(listing, dim)); })
       .def_prop_ro("dim", &GroupSteps::dim)
+      .def_prop_ro("length", &GroupSteps::length)
       .def_prop_ro("readable", &GroupSteps::readable)
       .def_prop_ro("published", &GroupSteps::published)
       .def_prop_ro("latest", &GroupSteps::latest)
       .def("publish", AddEdits(&GroupSteps::Publish))
       .def("unpublish", AddEdits(&GroupSteps::Unpublish))
-      .def("retain", AddEdits(&GroupSteps::Retain));
+      .def("check_unambiguous",
+           [](const GroupSteps& steps) { Block([&] { return steps.CheckUnambiguous(); }); })
+      .def("drop",
+           [](const GroupSteps& steps, Step start, Step stop, OwningTransaction& to) {
+             Block([&] { return steps.Drop(start, stop, to.transaction); });
+           })
+      .def("retain", [](const GroupSteps& steps, Step count, OwningTransaction& to) {
+        Block([&] { return steps.Retain(count, to.transaction); });
+      });
 
   module.def("labels_of", [](const Listing& listing, const Name& dim) {
     const std::set<Id> labels = LabelsOf(listing, dim);

@@ -15,7 +15,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from upwell import _native, _reading, _reducing, _streams, _weighing
 from upwell._attributes import Attributes
-from upwell._commit import commit
+from upwell._commit import Draft, commit
 from upwell._dates import DatesOrSteps, as_steps
 from upwell._fills import fill_of
 from upwell._indexing import Planner, plan_numpy, plan_outer, plan_points
@@ -24,7 +24,7 @@ from upwell._layouts import Layout, layout_chunks, layouts_of
 from upwell._session import Session
 from upwell._spec import Chunks, dims_of, extents, shape_of
 from upwell._stats import ReaderStats
-from upwell._steps import checked_step, checked_window, wait_limit
+from upwell._steps import checked_step, checked_window, steps_to_drop, wait_limit
 from upwell.errors import NotFound
 
 # Copies of one pickled handle are one reader in each process, so the prefetcher sees their sweep.
@@ -169,11 +169,14 @@ class Array:
         array, step = self._native.info().id, checked_step(step)
         commit(self._session, lambda draft: draft.edits.unpublish(array, step))
 
-    def retain(self, steps: int | None) -> None:
+    def retain(self, steps: int | None, *, dim: str | None = None) -> None:
         """Keeps this many steps, up to the newest published one. Older ones are dropped, now and
-        whenever a step is published. None keeps all from now on."""
-        array, window = self._native.info().id, checked_window(steps)
-        commit(self._session, lambda draft: draft.edits.retain(array, window))
+        whenever a step is published. None keeps all from now on. `dim` confirms an ordering
+        dimension that does not look like time."""
+        info, window = self._native.refresh(), checked_window(steps)
+        if window:
+            self._session.writer().steps_of(info.spec.name, dim or "", None).check_unambiguous()
+        commit(self._session, lambda draft: draft.edits.retain(info.id, window))
 
     @property
     def retained_steps(self) -> int | None:
@@ -196,12 +199,16 @@ class Array:
         commit(self._session, lambda draft: draft.resize(draft.info(self._native), lengths))
 
     def append(self, value: Any) -> range:
-        """Adds and publishes one or more steps, atomically, and returns their indices."""
+        """Adds and publishes one or more steps, atomically, and returns their indices. After
+        `unpublish`, they take the place of the withdrawn ones."""
         if (order := self.order) is None:
             raise TypeError("cannot append to a scalar")
-        return commit(
-            self._session, lambda draft: draft.append(self._native.refresh(), order, value)
-        )
+
+        def build(draft: Draft) -> range:
+            info = self._native.refresh()
+            return draft.append(info, order, value, info.withdrawn_from)
+
+        return commit(self._session, build)
 
     def drop(self, /, **steps: DatesOrSteps) -> None:
         """Frees steps, as in `drop(time=slice(0, 512))`. The others keep their indices.
@@ -211,8 +218,15 @@ class Array:
         if len(steps) != 1:
             raise TypeError(f"name the steps to drop, as in drop({self.order}=slice(0, 10))")
         ((dim, taken),) = steps.items()
+        info = self._native.refresh()
+        if dim != self.order:
+            raise ValueError(
+                f"{self.name!r} drops steps along its ordering dimension {self.order!r}, "
+                f"not along {dim!r}"
+            )
         taken = as_steps(self._session, self.name, dim, taken)
-        commit(self._session, lambda draft: draft.drop(draft.info(self._native), dim, taken))
+        start, stop = steps_to_drop(taken, info.spec.shape[info.order_dim])
+        commit(self._session, lambda d: d.edits.drop(info.id, start, stop) if stop else None)
 
     def add_layout(self, chunks: Chunks, *, wait: bool = True) -> None:
         """Keeps a copy in other chunks, as in `{"time": 512, "lat": 16, "lon": 16}`, which reads

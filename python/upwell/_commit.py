@@ -2,7 +2,6 @@
 
 import itertools
 import math
-import operator
 import random
 import time
 from collections.abc import Callable, Mapping
@@ -20,7 +19,6 @@ from upwell.errors import LimitExceeded, ShapeChanged, Unavailable
 
 T = TypeVar("T")
 U = TypeVar("U")
-Steps = slice | range | int
 
 # An index such as `:` or -1 is checked against the shape this often. Then it takes the shape as
 # of its last try, so that steady appends cannot starve it.
@@ -97,8 +95,9 @@ class Draft:
         self._resized[info.id] = tuple(map(wanted.get, dims, self.shape(info)))
         self.edits.resize(info.id, [wanted.get(dim, -1) for dim in dims])
 
-    def append(self, info: _native.ArrayInfo, dim: str, value: Any) -> range:
-        """`value` is one step, or several along `dim`. Publishes them, and gives their indices."""
+    def append(self, info: _native.ArrayInfo, dim: str, value: Any, start: int | None) -> range:
+        """`value` is one step, or several along `dim`. Publishes them, and gives their indices.
+        They go to the end, unless `start` names a withdrawn step."""
         shape, axis = self.shape(info), info.spec.dims.index(dim)
         is_promised = isinstance(value, Promised)
         cells = value if is_promised else plain_cells(value, info.spec, exact=True)
@@ -110,10 +109,11 @@ class Draft:
                 f"a step of {info.spec.name!r} along {dim!r} has shape {step_shape}, "
                 f"so values of shape {np.shape(value)} cannot be appended"
             )
-        steps = range(shape[axis], shape[axis] + cells.shape[axis])
+        start = shape[axis] if start is None else start
+        steps = range(start, start + cells.shape[axis])
         self.expect_shape(info)
         if steps:
-            self.resize(info, {dim: steps.stop})
+            self.resize(info, {dim: max(steps.stop, shape[axis])})
             key = (*[slice(None)] * axis, slice(steps.start, steps.stop))
             if is_promised:
                 value.box = (*key, *(slice(0, length) for length in shape[axis + 1 :]))
@@ -122,30 +122,6 @@ class Draft:
             if axis == info.order_dim:
                 self.edits.publish(info.id, steps.start, len(steps))
         return steps
-
-    def drop(self, info: _native.ArrayInfo, dim: str, steps: Steps) -> None:
-        if info.spec.scalar or dim != info.spec.order:
-            raise ValueError(
-                f"{info.spec.name!r} drops steps along its ordering dimension "
-                f"{info.spec.order!r}, not along {dim!r}"
-            )
-        if isinstance(steps, range):
-            if steps and min(steps[0], steps[-1]) < 0:
-                raise IndexError(f"steps are counted from 0, so {steps} cannot be dropped")
-            ends = sorted((steps[0], steps[-1])) if steps else (0, -1)
-            steps = slice(ends[0], ends[1] + 1, abs(steps.step))
-        elif isinstance(steps, bool):
-            raise TypeError(f"{steps} names no step to drop; give a slice, a range or one step")
-        elif not isinstance(steps, slice):
-            steps = operator.index(steps)
-        key = plan_numpy(steps, Grid((self.shape(info)[info.order_dim],), 1)).key
-        taken = key.ranges[0]
-        if len(taken) > 1 and taken.step != 1:
-            raise ValueError(f"only consecutive steps can be dropped, not {steps}")
-        if key.follows_shape:
-            self._follow_shape(info)
-        if taken:
-            self.edits.drop(info.id, taken[0], taken[-1] + 1)
 
 
 def plain_cells(value: Any, spec: _native.ArraySpec, *, exact: bool = False) -> Any:

@@ -23,16 +23,22 @@ def _text(bound: Any) -> str:
     return "" if bound is None else bound if isinstance(bound, str) else bound.isoformat()
 
 
-def as_steps(session: Session, name: str, dim: str, given: DatesOrSteps) -> Any:
-    """Indices stay as they are. Dates include both ends, and "2027-01" is that whole month."""
+def as_dates(given: DatesOrSteps) -> tuple[str, str] | None:
+    """The first date and the last, where "" is an open end. None for indices."""
     span = given if isinstance(given, slice) else slice(given, given)
     bounds = [bound for bound in (span.start, span.stop) if bound is not None]
     if not any(map(_is_date, bounds)):
-        return given
+        return None
     if not all(map(_is_date, bounds)) or span.step is not None:
         raise TypeError(f"a slice of dates takes no indices and no step, but got {given}")
-    first, last = _text(span.start), _text(span.stop)
-    found = session.client.find_dates(name, dim, first, last, session.snapshot)
-    if span is not given and found.start == found.stop:
-        raise ValueError(f"{name!r} has no step at {first}")
+    return _text(span.start), _text(span.stop)
+
+
+def as_steps(session: Session, name: str, dim: str, given: DatesOrSteps) -> Any:
+    """Indices stay as they are. Dates include both ends, and "2027-01" is that whole month."""
+    if (dates := as_dates(given)) is None:
+        return given
+    found = session.client.find_dates(name, dim, *dates, session.snapshot)
+    if not isinstance(given, slice) and found.start == found.stop:
+        raise ValueError(f"{name!r} has no step at {given}")
     return slice(found.start, found.stop)

@@ -13,11 +13,11 @@ from upwell._array import Array
 from upwell._attributes import Attributes
 from upwell._catalog import Contents, exists, join
 from upwell._commit import Draft, commit
-from upwell._dates import DatesOrSteps, as_steps
+from upwell._dates import DatesOrSteps, as_dates
 from upwell._growing import append_to_all, grow
 from upwell._session import Session
 from upwell._spec import Chunks, make_spec
-from upwell._steps import checked_step, checked_window, wait_limit
+from upwell._steps import checked_step, checked_window, steps_to_drop, wait_limit
 from upwell._transaction import Transaction
 from upwell.errors import NotFound, TimedOut
 
@@ -141,7 +141,8 @@ class Group(Namespace):
 
         `values` are stored as they are, by array name. `dim` is the arrays' ordering dimension
         unless given. Safe from many clients at once. Labels that are unique stay so, unless
-        `repeat_labels` is set.
+        `repeat_labels` is set. After `unpublish`, the steps take the place of the withdrawn ones,
+        unless their labels come after all of those.
         """
 
         def build(draft: Draft) -> range:
@@ -183,9 +184,18 @@ class Group(Namespace):
         commit(self._session, lambda draft: self._steps(dim).unpublish(step, draft.edits))
 
     def retain(self, steps: int | None, *, dim: str | None = None) -> None:
-        """`Array.retain`, for each array that the group has now, except those that label steps."""
+        """`Array.retain`, for each array that the group has now, except those that label steps.
+
+        The window follows the newest step that all of them have published.
+        """
         window = checked_window(steps)
         commit(self._session, lambda draft: self._steps(dim).retain(window, draft.edits))
+
+    def retain_cycles(self, cycles: int | None) -> None:
+        """Keeps this many children, whose names differ only in a date or a number. Older ones are
+        deleted, now and whenever a new one publishes a step. None keeps all from now on."""
+        client, count = self._session.client, checked_window(cycles)
+        commit(self._session, lambda draft: draft.edits.retain_cycles(client, self._name, count))
 
     def latest(self, *, dim: str | None = None) -> int | None:
         """The newest step that all arrays have published."""
@@ -208,16 +218,16 @@ class Group(Namespace):
 
         Takes indices or dates, as `Array.drop` does.
         """
-        indices = {dim: as_steps(self._session, self._name, dim, s) for dim, s in steps.items()}
 
         def build(draft: Draft) -> None:
-            contents = self._contents()
-            for dim, taken in indices.items():
-                groups = [(path, group) for path, group in contents.walk() if dim in group.sizes()]
-                labels = {join(path, name) for path, group in groups for name in group.labels(dim)}
-                for name, info in contents.sharing(dim).items():
-                    if name not in labels:
-                        draft.drop(info, dim, taken)
+            for dim, given in steps.items():
+                if dates := as_dates(given):
+                    found = draft.edits.drop_dates(self._session.client, self._name, dim, *dates)
+                    if not found and not isinstance(given, slice):
+                        raise ValueError(f"{self._name!r} has no step at {given}")
+                else:
+                    series = self._steps(dim)
+                    series.drop(*steps_to_drop(given, series.length), draft.edits)
 
         commit(self._session, build)
 

@@ -42,21 +42,46 @@ def kept_runs(info: _native.ArrayInfo) -> list[slice]:
     return list(map(slice, edges[::2], [*edges[1::2], info.spec.shape[info.order_dim]]))
 
 
-def _check_new_labels(session: Session, info: _native.ArrayInfo, dim: str, value: Any) -> None:
+def _is_coordinate(spec: _native.ArraySpec, dim: str) -> bool:
+    is_text = spec.dtype == "S1" and len(spec.dims) == 2 and spec.dims[0] == dim and spec.shape[1]
+    return spec.name.rpartition("/")[2] == dim and bool(spec.dims == [dim] or is_text)
+
+
+def _restart_step(
+    session: Session, along: Mapping[str, _native.ArrayInfo], dim: str, values: Mapping[str, Any]
+) -> int | None:
+    """The withdrawn step that an append replaces: the one with its label, or else the first."""
+    starts = {info.withdrawn_from for info in along.values() if info.spec.order == dim}
+    if len(starts) != 1 or (start := starts.pop()) is None:
+        return None
+    for name, info in along.items():
+        if name in values and _is_coordinate(info.spec, dim) and len(info.spec.dims) == 1:
+            withdrawn = Array(session, session.open_array(info.id))[start:]
+            first = np.ravel(plain_cells(values[name], info.spec, exact=True))[:1]
+            if first.size and (same := np.flatnonzero(withdrawn == first[0])).size:
+                return start + int(same[0])
+            if first.size and (labels := _labels(withdrawn, info.spec)).size:
+                return None if (labels < first[0]).all() else start
+    return start
+
+
+def _check_new_labels(
+    session: Session, info: _native.ArrayInfo, dim: str, value: Any, start: int
+) -> None:
     """The append is bound to the shape in `info`, so no label can slip in before its commit."""
     spec = info.spec
-    is_text = spec.dtype == "S1" and len(spec.dims) == 2 and spec.dims[0] == dim and spec.shape[1]
-    if spec.name.rpartition("/")[2] != dim or not (spec.dims == [dim] or is_text):
+    if not _is_coordinate(spec, dim):
         return
     array = Array(session, session.open_array(info.id))
-    stored = _labels(np.concatenate([array[run] for run in kept_runs(info)]), spec)
+    before = [array[min(run.start, start) : min(run.stop, start)] for run in kept_runs(info)]
+    stored = _labels(np.concatenate(before), spec)
     given = _labels(plain_cells(value, spec, exact=True), spec)
     labels, counts = np.unique(np.concatenate([stored, given]), return_counts=True)
     if stored.size and (counts > 1).any() and np.unique(stored).size == stored.size:
         raise ValueError(
             f"{spec.name!r} would have the label {labels[counts > 1][0]} twice (as it is stored); "
-            "if this append is a retry, the first one succeeded. Overwrite steps with region=, "
-            "or pass repeat_labels=True"
+            "if this append is a retry, the first one succeeded. To write steps again, unpublish "
+            "them first or use region=. If the label is meant to repeat, pass repeat_labels=True"
         )
 
 
@@ -90,12 +115,13 @@ def append_to_all(
             f"but got {sorted(values)}"
         )
     _check_not_inherited(session, holders[0][1], dim)
-    steps = {name: draft.append(info, dim, values[name]) for name, info in along.items()}
+    start = _restart_step(session, along, dim, values)
+    steps = {name: draft.append(info, dim, values[name], start) for name, info in along.items()}
     if len(set(map(len, steps.values()))) > 1:
         counts = {name: len(taken) for name, taken in steps.items()}
         raise ValueError(f"every array must get as many steps along {dim!r}, but got {counts}")
     for name, info in {} if repeat_labels else along.items():
-        _check_new_labels(session, info, dim, values[name])
+        _check_new_labels(session, info, dim, values[name], steps[name].start)
     return next(iter(steps.values()))
 
 
@@ -115,12 +141,14 @@ def grow(
     if unknown := labels.keys() - along.keys():
         raise ValueError(f"{contents.name!r} has no arrays {sorted(unknown)} along {dim!r}")
     if isinstance(length, Mapping):
-        ends = {draft.append(along[name], dim, cells).stop for name, cells in labels.items()}
-        if len(ends) != 1:
+        start = _restart_step(session, along, dim, labels)
+        steps = {draft.append(along[name], dim, cells, start) for name, cells in labels.items()}
+        if len(steps) != 1:
             raise ValueError(f"give the same number of labels along {dim!r} for each array")
-        length = ends.pop()
+        labelled = steps.pop()
+        length = max(labelled.stop, contents.sizes()[dim])
         for name, cells in labels.items():
-            _check_new_labels(session, along[name], dim, cells)
+            _check_new_labels(session, along[name], dim, cells, labelled.start)
     if length > contents.sizes()[dim]:
         _check_not_inherited(session, contents, dim)
         groups = [(path, group) for path, group in contents.walk() if dim in group.sizes()]

@@ -11,6 +11,28 @@ def checked_step(step: int) -> int:
     return operator.index(step)
 
 
+def steps_to_drop(given: slice | range | int, length: int) -> tuple[int, int]:
+    """Start and stop. Unlike in a read, a bound past the end is refused: it may be a year."""
+    if isinstance(given, range):
+        if given and min(given[0], given[-1]) < 0:
+            raise IndexError(f"steps are counted from 0, so {given} cannot be dropped")
+        ends = sorted((given[0], given[-1])) if given else (0, -1)
+        given = slice(ends[0], ends[1] + 1, abs(given.step))
+    if isinstance(given, bool) or given is None or given == slice(None):
+        raise TypeError(f"{given} names no step to drop; give a slice, a range or one step")
+    if not isinstance(given, slice):
+        given = slice(step := range(length)[operator.index(given)], step + 1)
+    if given.stop is not None and operator.index(given.stop) > length:
+        raise IndexError(
+            f"there are {length} steps, so {given} would free all the newest; "
+            "give a date as text, as in '2016'"
+        )
+    taken = range(length)[given]
+    if len(taken) > 1 and taken.step != 1:
+        raise ValueError(f"only consecutive steps can be dropped, not {given}")
+    return (taken[0], taken[-1] + 1) if taken else (0, 0)
+
+
 def checked_window(steps: int | None) -> int:
     """As the client takes it: zero keeps all."""
     if steps is not None and (isinstance(steps, bool) or not 0 < operator.index(steps) < 2**63):

@@ -62,6 +62,15 @@ Status Apply(const upwell_array& array, Edit edit) {
   return array.cluster.Commit({.edits = {std::move(edit)}});
 }
 
+Status Free(const upwell_array& array, const char* dim, Edit edit) {
+  const auto info = array.array.Refresh();  // It may have been renamed.
+  UPWELL_TRY(info);
+  const auto steps = array.cluster.StepsOf((*info)->spec.name, dim != nullptr ? dim : "");
+  UPWELL_TRY(steps);
+  UPWELL_TRY(steps->CheckUnambiguous());
+  return Apply(array, std::move(edit));
+}
+
 }  // namespace
 
 upwell_code CodeOf(const Status& status) {
@@ -219,7 +228,13 @@ upwell_code upwell_resize(const upwell_array* array, const int64_t* shape) {
 }
 
 upwell_code upwell_drop(const upwell_array* array, int64_t start, int64_t stop) {
-  return Report({array}, [&] { return Apply(*array, edit::Drop{array->opened->id, start, stop}); });
+  return upwell_drop_along(array, nullptr, start, stop);
+}
+
+upwell_code upwell_drop_along(const upwell_array* array, const char* dim, int64_t start,
+                              int64_t stop) {
+  return Report({array},
+                [&] { return Free(*array, dim, edit::Drop{array->opened->id, start, stop}); });
 }
 
 upwell_code upwell_unpublish(const upwell_array* array, int64_t step) {
@@ -227,7 +242,14 @@ upwell_code upwell_unpublish(const upwell_array* array, int64_t step) {
 }
 
 upwell_code upwell_retain(const upwell_array* array, int64_t steps) {
-  return Report({array}, [&] { return Apply(*array, edit::Retain{array->opened->id, steps}); });
+  return upwell_retain_along(array, nullptr, steps);
+}
+
+upwell_code upwell_retain_along(const upwell_array* array, const char* dim, int64_t steps) {
+  return Report({array}, [&] {
+    const edit::Retain retain{array->opened->id, steps};
+    return steps == 0 ? Apply(*array, retain) : Free(*array, dim, retain);
+  });
 }
 
 upwell_code upwell_publish(const upwell_array* array, int64_t step) {

@@ -7,9 +7,9 @@ namespace {
 
 // Commits what `add(steps, transaction)` adds.
 template <typename Add>
-upwell_code EditSteps(const upwell_group* group, Add add) {
+upwell_code EditSteps(const upwell_group* group, Add add, const char* dim = nullptr) {
   return Report({group}, [&]() -> Status {
-    const auto steps = group->cluster.StepsOf(group->name);
+    const auto steps = group->cluster.StepsOf(group->name, dim != nullptr ? dim : "");
     UPWELL_TRY(steps);
     Transaction transaction;
     if constexpr (std::is_void_v<decltype(add(*steps, transaction))>) {
@@ -78,12 +78,31 @@ upwell_code upwell_group_unpublish(const upwell_group* group, int64_t step) {
 }
 
 upwell_code upwell_group_drop(const upwell_group* group, int64_t start, int64_t stop) {
+  return upwell_group_drop_along(group, nullptr, start, stop);
+}
+
+upwell_code upwell_group_drop_along(const upwell_group* group, const char* dim, int64_t start,
+                                    int64_t stop) {
   return EditSteps(
-      group, [&](const GroupSteps& all, Transaction& to) { return all.Drop(start, stop, to); });
+      group, [&](const GroupSteps& all, Transaction& to) { return all.Drop(start, stop, to); },
+      dim);
 }
 
 upwell_code upwell_group_retain(const upwell_group* group, int64_t steps) {
-  return EditSteps(group, [&](const GroupSteps& all, Transaction& to) { all.Retain(steps, to); });
+  return upwell_group_retain_along(group, nullptr, steps);
+}
+
+upwell_code upwell_group_retain_along(const upwell_group* group, const char* dim, int64_t steps) {
+  return EditSteps(
+      group, [&](const GroupSteps& all, Transaction& to) { return all.Retain(steps, to); }, dim);
+}
+
+upwell_code upwell_group_retain_cycles(const upwell_group* group, int64_t cycles) {
+  return Report({group}, [&]() -> Status {
+    const auto transaction = group->cluster.PlanRetainCycles(group->name, cycles);
+    UPWELL_TRY(transaction);
+    return group->cluster.Commit(*transaction);
+  });
 }
 
 upwell_code upwell_group_wait(const upwell_group* group, int64_t step, double timeout_s) {

@@ -82,6 +82,25 @@ Result<Calendar::Period> Calendar::Parse(const std::string& date) const {
   return Period{start, Instant{DayNumber(year, match[2].matched ? month + 1 : 13, 1)} * kDay};
 }
 
+std::string Calendar::Format(Instant instant) const {
+  const auto within_day = static_cast<std::int64_t>((instant % kDay + kDay) % kDay);
+  const auto number = static_cast<std::int64_t>((instant - within_day) / kDay);
+  constexpr std::int64_t kMostYears = std::int64_t{1} << 40;
+  std::int64_t year = -kMostYears;
+  for (std::int64_t stride = kMostYears; stride > 0; stride /= 2) {
+    if (DayNumber(year + stride, 1, 1) <= number) year += stride;
+  }
+  int month = 12;
+  while (month > 1 && DayNumber(year, month, 1) > number) --month;
+  int day = 31;
+  while (day > 1 && DayNumber(year, month, day) != number) --day;
+  std::string text = fmt::format("{:04}-{:02}-{:02}", year, month, day);
+  if (within_day < kSecond) return text;
+  text += fmt::format("T{:02}:{:02}", within_day / kHour, within_day % kHour / kMinute);
+  const std::int64_t seconds = within_day % kMinute / kSecond;
+  return seconds == 0 ? text : fmt::format("{}:{:02}", text, seconds);
+}
+
 Result<Calendar::Units> Calendar::ParseUnits(const std::string& units) const {
   static const std::map<std::string, std::int64_t> kLengths{{"week", 7 * kDay},
                                                             {"day", kDay},

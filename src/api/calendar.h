@@ -27,6 +27,8 @@ class Calendar {
 
   // Takes "2027-01-06T18:00:00.5+01:00", or any start of it. "2027-01" is that whole month.
   Result<Period> Parse(const std::string& date) const;
+  // The inverse, to the second, and without a time of day at midnight.
+  std::string Format(Instant instant) const;
   // Takes text such as "hours since 2027-01-01 00:00".
   Result<Units> ParseUnits(const std::string& units) const;
 

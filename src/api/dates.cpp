@@ -1,4 +1,4 @@
-// Finds the steps that lie between two dates.
+// Finds the steps that lie between two dates, and the dates of steps.
 #include <cmath>
 #include <cstring>
 
@@ -106,6 +106,23 @@ Status ForEachCell(const Array& array, const ArrayInfo& info, Visit visit) {
 }
 
 }  // namespace
+
+Result<std::vector<std::string>> Cluster::DatesOf(const std::string& name, const std::string& dim,
+                                                  const Range& steps) const {
+  const auto coordinate = OpenCoordinate(*this, name, dim, nullptr);
+  UPWELL_TRY(coordinate);
+  const auto info = coordinate->info();
+  const auto axis = AxisOf(info->spec);
+  UPWELL_TRY(axis);
+  std::vector<std::byte> cells(steps.count() * info->cell_bytes);
+  if (!cells.empty()) UPWELL_TRY(coordinate->Read(Box{steps}, cells));
+  std::vector<std::string> dates;
+  for (std::size_t at = 0; at < cells.size(); at += info->cell_bytes) {
+    const std::optional<Instant> time = axis->At(&cells[at]);
+    dates.push_back(time ? axis->calendar.Format(*time) : "");
+  }
+  return dates;
+}
 
 Result<Range> Cluster::FindDates(const std::string& name, const std::string& dim,
                                  const std::string& first, const std::string& last,

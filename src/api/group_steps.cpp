@@ -10,6 +10,7 @@
 #include "base/range_set.h"
 #include "base/status.h"
 #include "log/catalog_rules.h"
+#include "log/windows.h"
 
 namespace upwell {
 namespace {
@@ -125,6 +126,10 @@ Result<GroupSteps> GroupSteps::Of(const Listing& listing, const std::string& dim
     return Error(Code::kNotFound, "none of the group's arrays is ordered by '{}'", *chosen);
   }
   steps.labels_ = LabelsOf(listing, *chosen);
+  for (const auto& [group, attributes] : listing.groups) {
+    if (steps.groups_.empty() || attributes.contains(kSharedWindowKey))
+      steps.groups_.push_back(group);
+  }
   return steps;
 }
 
@@ -214,7 +219,28 @@ void GroupSteps::Unpublish(std::int64_t step, Transaction& transaction) const {
   }
 }
 
+std::map<std::string, std::vector<const ArrayInfo*>> GroupSteps::Series() const {
+  std::set<std::string> with_steps;
+  std::set<std::string> with_coordinate;
+  for (const ArrayInfo& array : ordered_) {
+    with_steps.insert(ParentOf(array.spec.name));
+    if (IsNamedAfter(array, dim_)) with_coordinate.insert(ParentOf(array.spec.name));
+  }
+  std::map<std::string, std::vector<const ArrayInfo*>> series;
+  for (const ArrayInfo& array : ordered_) {
+    if (labels_.contains(array.id)) continue;
+    std::string owner = ParentOf(array.spec.name);
+    for (std::string group = owner; !group.empty() && !with_coordinate.contains(owner);) {
+      group = ParentOf(group);
+      if (with_steps.contains(group)) owner = group;
+    }
+    series[groups_.empty() ? array.spec.name : owner].push_back(&array);
+  }
+  return series;
+}
+
 Status GroupSteps::Drop(std::int64_t start, std::int64_t stop, Transaction& transaction) const {
+  UPWELL_TRY(CheckUnambiguous());
   for (const ArrayInfo& array : others_) {
     if (labels_.contains(array.id)) continue;
     return Error(Code::kInvalidArgument,
@@ -222,16 +248,23 @@ Status GroupSteps::Drop(std::int64_t start, std::int64_t stop, Transaction& tran
                  array.spec.name, array.spec.order, dim_);
   }
   for (const ArrayInfo& array : ordered_) {
-    if (!labels_.contains(array.id))
+    if (!labels_.contains(array.id) && start != stop)
       transaction.edits.emplace_back(edit::Drop{array.id, start, stop});
   }
   return {};
 }
 
-void GroupSteps::Retain(std::int64_t steps, Transaction& transaction) const {
+Status GroupSteps::Retain(std::int64_t steps, Transaction& transaction) const {
+  if (steps != 0) UPWELL_TRY(CheckUnambiguous());
+  for (const std::string& group : groups_) {
+    edit::SetAttributes mark{.group = group, .erase = {kSharedWindowKey}};
+    if (steps != 0 && group == groups_.front()) mark.set[kSharedWindowKey] = "true";
+    if (!group.empty()) transaction.edits.emplace_back(std::move(mark));
+  }
   for (const ArrayInfo& array : ordered_) {
     if (!labels_.contains(array.id)) transaction.edits.emplace_back(edit::Retain{array.id, steps});
   }
+  return {};
 }
 
 }  // namespace upwell

@@ -44,15 +44,6 @@ Task<Status> AwaitNameFor(Client& client, const std::string& name, Duration time
 
 }  // namespace
 
-Result<GroupSteps> Cluster::StepsOf(const std::string& group, const std::string& dim,
-                                    const Snapshot* snapshot) const {
-  const auto listing = List(group, snapshot);
-  UPWELL_TRY(listing);
-  auto steps = GroupSteps::Of(*listing, dim);
-  if (steps.ok()) return steps;
-  return Error(Code::kInvalidArgument, "'{}': {}", group, steps.status().message());
-}
-
 // A wait may be long, and must not keep a lane from reads.
 Status Cluster::Wait(const std::string& name, Timeout timeout) const {
   return state_->RunOnIoThread(state_->pool->NextIoNumber(), [&](Client& client) {

@@ -1,12 +1,12 @@
-// ls, info, delete, drop, retain and snapshots.
+// ls, info and snapshots.
 #include "base/status.h"
 #include "cli/commands.h"
-#include "cli/step_ranges.h"
 #include "cli/target.h"
 #include "cli/value_text.h"
 #include "client/catalog/admin.h"
 #include "config/quantity.h"
 #include "log/catalog_rules.h"
+#include "log/windows.h"
 #include "node/operator/inspect_methods.h"
 #include "report/json.h"
 #include "report/table.h"
@@ -172,6 +172,9 @@ Status Info(const Cluster& cluster, const Arguments& arguments) {
     for (const auto& [id, size] : stored.bytes) bytes += size;
     json["stored_bytes"] = stored.whole ? Json(bytes) : Json();
     table.push_back({"Stored", stored.Text(bytes)});
+    if (attributes.contains(kRetainedCyclesKey)) {
+      table.push_back({"Retains", attributes.at(kRetainedCyclesKey) + " cycles"});
+    }
     if (const auto steps = GroupSteps::Of(*listing); steps.ok()) {
       json["latest"] = steps->latest() ? Json(*steps->latest()) : Json();
       table.push_back({"Steps", fmt::format("{} along {}", steps->length(), steps->dim())});
@@ -192,53 +195,6 @@ Status Info(const Cluster& cluster, const Arguments& arguments) {
   return {};
 }
 
-Status Delete(const Cluster& cluster, const Arguments& arguments) {
-  const std::string& name = arguments.at("name");
-  if (name.empty()) return Error(Code::kInvalidArgument, "NAME is empty");
-  const auto listing = cluster.List(name);
-  UPWELL_TRY(listing);
-  if (listing->groups.contains(name) && !listing->arrays.empty() &&
-      !arguments.contains("recursive")) {
-    return Error(Code::kInvalidArgument, "{:?} is a group of {}; add --recursive to delete them",
-                 name, Count(listing->arrays.size(), "array"));
-  }
-  return cluster.Commit({.edits = {edit::Remove{name}}});
-}
-
-Result<GroupSteps> StepsOf(const Cluster& cluster, const Arguments& arguments) {
-  if (arguments.at("name").empty()) return Error(Code::kInvalidArgument, "NAME is empty");
-  return cluster.StepsOf(arguments.at("name"), ValueOr(arguments, "dim"));
-}
-
-Status Drop(const Cluster& cluster, const Arguments& arguments) {
-  const std::string& name = arguments.at("name");
-  const auto steps = StepsOf(cluster, arguments);
-  UPWELL_TRY(steps);
-  const auto range = ParseSteps(cluster, name, steps->dim(), steps->length(), arguments.at("time"));
-  UPWELL_TRY(Blame("--time", range.status()));
-  if (range->count() == 0) {
-    fmt::print("No step of {:?} has those dates.\n", name);
-    return {};
-  }
-  Transaction transaction;
-  UPWELL_TRY(steps->Drop(range->start, range->stop, transaction));
-  UPWELL_TRY(cluster.Commit(transaction));
-  fmt::print("Dropped steps {}:{} of {}.\n", range->start, range->stop,
-             Count(transaction.edits.size(), "array"));
-  return {};
-}
-
-Status Retain(const Cluster& cluster, const Arguments& arguments) {
-  const std::string& given = arguments.at("steps");
-  const auto count = given == "all" ? Result<std::int64_t>(0) : ParseInteger(given, 1, INT64_MAX);
-  UPWELL_TRY(Blame("--steps", count.status()));
-  const auto steps = StepsOf(cluster, arguments);
-  UPWELL_TRY(steps);
-  Transaction transaction;
-  steps->Retain(*count, transaction);
-  return cluster.Commit(transaction);
-}
-
 Status Take(const Cluster& cluster, const std::string& name, const std::string& subject) {
   if (name.empty()) return Error(Code::kInvalidArgument, "--take: the name is empty");
   const auto listing = cluster.List(subject);
@@ -252,13 +208,18 @@ Status Snapshots(const Cluster& cluster, const Arguments& arguments) {
   if (arguments.contains("of") && !arguments.contains("take")) {
     return Error(Code::kInvalidArgument, "--of goes with --take");
   }
-  if (arguments.contains("take")) {
+  if (arguments.contains("take") && !arguments.contains("dry_run")) {
     UPWELL_TRY(Take(cluster, arguments.at("take"), ValueOr(arguments, "of")));
   }
   if (arguments.contains("release")) {
     const auto snapshot = cluster.OpenSnapshot(arguments.at("release"));
     UPWELL_TRY(snapshot);
-    UPWELL_TRY(snapshot->Release());
+    const auto held = cluster.List("", &*snapshot);
+    UPWELL_TRY(held);
+    if (!arguments.contains("dry_run")) UPWELL_TRY(snapshot->Release());
+    fmt::print(stderr, "{} {:?}, and free{} what only it held of {}.\n",
+               arguments.contains("dry_run") ? "Would release" : "Released", snapshot->name(),
+               arguments.contains("dry_run") ? "" : "d", Count(held->arrays.size(), "array"));
   }
   const auto snapshots = cluster.ListSnapshots();
   UPWELL_TRY(snapshots);
@@ -278,7 +239,6 @@ Status Snapshots(const Cluster& cluster, const Arguments& arguments) {
 
 std::vector<Command> CatalogCommands() {
   const Option name = {"NAME", "An array or a group", Option::kRequired};
-  const Option dim = {"--dim", "The dimension of the steps (the ordering dimension)"};
   const Option json = {"--json", "Print one line of JSON", Option::kFlag};
   return {
       ClusterCommand("ls", "List arrays and groups", "upwell ls forecasts",
@@ -289,24 +249,12 @@ std::vector<Command> CatalogCommands() {
                      List),
       ClusterCommand("info", "Describe an array or a group", "upwell info ocean", {name, json},
                      Info),
-      ClusterCommand("delete", "Delete an array or a group. Snapshots keep what they hold",
-                     "upwell delete scratch/run-7",
-                     {name, {"--recursive", "Delete a group with its arrays", Option::kFlag}},
-                     Delete),
-      ClusterCommand(
-          "drop", "Free some steps of an array or a group. The others keep their indices",
-          "upwell drop forecast --time :2027-01-06",
-          {name, {"--time", "A:B, for indices A to B-1 or dates A to B", Option::kRequired}, dim},
-          Drop),
-      ClusterCommand(
-          "retain", "Keep only the newest steps, and drop older ones as more are published",
-          "upwell retain forecast --steps 960",
-          {name, {"--steps", "How many to keep, or all", Option::kRequired}, dim}, Retain),
       ClusterCommand("snapshots", "List snapshots, after taking or releasing one if asked",
                      "upwell snapshots --take before-rerun --of ocean",
                      {{"--take", "Take a lasting snapshot under this name"},
                       {"--of", "The array or group that it holds (everything)"},
                       {"--release", "Release this snapshot, and free what only it holds"},
+                      DryRunOption(),
                       json},
                      Snapshots),
   };

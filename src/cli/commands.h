@@ -12,6 +12,7 @@ std::vector<Command> DeployCommands();   // Set a real cluster up.
 std::vector<Command> NodeCommands();     // For one machine of a real cluster.
 std::vector<Command> WatchCommands();    // Show how a cluster is doing.
 std::vector<Command> CatalogCommands();  // For arrays, groups and snapshots.
+std::vector<Command> ExpiryCommands();   // Free steps, cycles and arrays.
 std::vector<Command> LayoutCommands();   // For second layouts.
 std::vector<Command> AdminCommands();    // Move a cluster's data.
 std::vector<Command> UserCommands();     // Say who may use it.
@@ -19,5 +20,9 @@ std::vector<Command> WarmCommands();     // Fill its caches.
 std::vector<Command> RecoverCommands();  // Reopen its archive.
 std::vector<Command> BackupCommands();   // Copy its archive.
 std::vector<Command> BenchCommands();    // Replay workloads.
+
+inline Option DryRunOption() {
+  return {"--dry-run", "Only say what would be freed", Option::kFlag};
+}
 
 }  // namespace upwell

@@ -45,7 +45,13 @@ Status Add(const Cluster& cluster, const Arguments& arguments) {
 }
 
 Status Remove(const Cluster& cluster, const Arguments& arguments) {
-  return WithChunks(cluster, arguments, std::mem_fn(&Array::RemoveLayout));
+  return WithChunks(cluster, arguments, [&](const Array& array, const auto& chunks) -> Status {
+    const bool dry = arguments.contains("dry_run");
+    if (!dry) UPWELL_TRY(array.RemoveLayout(chunks));
+    fmt::print("{} copy of {:?} in chunks of {}. The array keeps all of its cells.\n",
+               dry ? "Would free any" : "Freed the", arguments.at("name"), chunks);
+    return {};
+  });
 }
 
 Status List(const Cluster& cluster, const Arguments& arguments) {
@@ -91,8 +97,8 @@ std::vector<Command> LayoutCommands() {
                       {"--json", "Print one line of JSON", Option::kFlag}},
                      List),
       ClusterCommand("layout remove", "Remove a layout, and free its room",
-                     "upwell layout remove ocean --chunks time=512,lat=16,lon=16", {name, chunks},
-                     Remove),
+                     "upwell layout remove ocean --chunks time=512,lat=16,lon=16",
+                     {name, chunks, DryRunOption()}, Remove),
   };
 }
 

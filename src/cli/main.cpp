@@ -22,9 +22,10 @@ int main(int argc, char** argv) {
     setrlimit(RLIMIT_NOFILE, &files);
   }
   std::vector<Command> commands;
-  for (const auto family : {LocalCommands, DeployCommands, NodeCommands, WatchCommands,
-                            CatalogCommands, LayoutCommands, AdminCommands, UserCommands,
-                            WarmCommands, RecoverCommands, BackupCommands, BenchCommands}) {
+  for (const auto family :
+       {LocalCommands, DeployCommands, NodeCommands, WatchCommands, CatalogCommands, ExpiryCommands,
+        LayoutCommands, AdminCommands, UserCommands, WarmCommands, RecoverCommands, BackupCommands,
+        BenchCommands}) {
     std::ranges::move(family(), std::back_inserter(commands));
   }
   return RunCommandLine(commands, argc, argv);

@@ -12,31 +12,35 @@ namespace {
 
 constexpr std::size_t kMaxTextBytes = 200;  // std::regex recurses for each letter.
 
+}  // namespace
+
 Result<Range> ParseIndices(const std::string& text, std::int64_t extent) {
   const std::vector<std::string> ends = absl::StrSplit(text, absl::MaxSplits(':', 1));
   const bool single = ends.size() == 1;
   const auto start = ParseInteger(ends[0].empty() && !single ? "0" : ends[0], 0, extent - 1);
   UPWELL_TRY(start);
   if (single) return Range{*start, *start + 1};
-  if (ends[1].empty()) return Range{*start, extent};
+  if (ends[1].empty() || ends[1] == "end") return Range{*start, extent};
   const auto stop = ParseInteger(ends[1], *start + 1, extent);
   UPWELL_TRY(stop);
   return Range{*start, *stop};
 }
 
-}  // namespace
+std::optional<std::pair<std::string, std::string>> SplitDates(const std::string& text) {
+  // A time of day has colons too, but only a date begins with a year and a dash.
+  static const std::regex kTwoDates(R"((|\d{4}-.*?):(?:end|(|\d{4}-.*)))");
+  static const std::regex kOneDate(R"(\d{4}-.*)");
+  if (text.size() > kMaxTextBytes || text == ":" || text == ":end") return {};
+  if (std::smatch ends; std::regex_match(text, ends, kTwoDates)) return {{ends[1], ends[2]}};
+  if (std::regex_match(text, kOneDate)) return {{text, text}};
+  return {};
+}
 
 Result<Range> ParseSteps(const Cluster& cluster, const std::string& name, const std::string& dim,
                          std::int64_t extent, const std::string& text) {
-  // A time of day has colons too, but only a date begins with a year and a dash.
-  static const std::regex kTwoDates(R"((|\d{4}-.*?):(|\d{4}-.*))");
-  static const std::regex kOneDate(R"(\d{4}-.*)");
-  if (text.size() > kMaxTextBytes || text == ":") return ParseIndices(text, extent);
-  if (std::smatch ends; std::regex_match(text, ends, kTwoDates)) {
-    return cluster.FindDates(name, dim, ends[1], ends[2]);
-  }
-  if (std::regex_match(text, kOneDate)) return cluster.FindDates(name, dim, text, text);
-  return ParseIndices(text, extent);
+  const auto dates = SplitDates(text);
+  if (!dates) return ParseIndices(text, extent);
+  return cluster.FindDates(name, dim, dates->first, dates->second);
 }
 
 }  // namespace upwell

@@ -45,7 +45,8 @@ struct ArrayEntry {
   PackedAttributes attributes;
   std::vector<SecondLayout> layouts = {};
   ArrayId original{};  // If not zero, this is the hidden copy for one of that array's layouts.
-  std::shared_ptr<const pb::Source> source = {};  // Null unless files are attached to it.
+  std::shared_ptr<const pb::Source> source = {};    // Null unless files are attached to it.
+  std::optional<std::int64_t> withdrawn_from = {};  // As in `ArrayInfo`.
 
   ArrayId id() const { return layout->array; }
   Geometry geometry() const;

@@ -11,6 +11,7 @@
 #include "log/encoding.h"
 #include "log/layout_rules.h"
 #include "log/source_rules.h"
+#include "log/windows.h"
 
 namespace upwell {
 namespace {
@@ -84,10 +85,27 @@ class Editor {
       UPWELL_TRY(CheckSharedDims(catalog_, array->spec));
       UPWELL_TRY(CheckHoldsSource(*array));
     }
+    if (state_.level >= Level::kRelease03) UPWELL_TRY(Expire());
     return std::move(result_);
   }
 
  private:
+  Status Expire() {
+    const auto first_kept = FirstKeptSteps(catalog_, published_);
+    const std::set<std::string> cycles = ExpiredCycles(catalog_, begun_);
+    if (first_kept.empty() && cycles.empty()) return {};
+    result_.before_expiry = catalog_;
+    result_.frees_data = true;
+    for (const auto& [id, first] : first_kept) {
+      UPWELL_TRY(Modify(Raw(id), [first](ArrayEntry& array) {
+        array.dropped.Add(0, first);
+        return Status();
+      }));
+    }
+    for (const std::string& cycle : cycles) std::ignore = Extract(cycle);  // It may lie in another.
+    return {};
+  }
+
   Status Dispatch(const pb::Edit& edit) {
     switch (edit.kind_case()) {
       case pb::Edit::kCreateArray:
@@ -262,6 +280,7 @@ class Editor {
     for (const auto& array : part->arrays) {
       auto moved = std::make_shared<ArrayEntry>(*array);
       moved->watch_key = 0;
+      if (!moved->published.runs().empty()) begun_.insert(to);
       moved->spec.name = to + array->spec.name.substr(from.size());
       // A copy's name lies below its array's, which has just been claimed.
       UPWELL_TRY(moved->original == ArrayId{} ? Claim(moved->spec.name)
@@ -357,6 +376,10 @@ class Editor {
         return Error(Code::kOutOfRange, "array '{}': steps {}:{} are outside '{}', which has {}",
                      array.spec.name, steps.start(), steps.stop(), array.spec.order, length);
       }
+      if (set == &ArrayEntry::published && steps.start() < steps.stop()) {
+        if (array.published.runs().empty()) begun_.insert(array.spec.name);
+        if (array.withdrawn_from) Withdraw(array, std::max(*array.withdrawn_from, steps.stop()));
+      }
       (array.*set).Add(steps.start(), steps.stop());
       DropUnretained(array);
       return Status();
@@ -374,8 +397,17 @@ class Editor {
     if (steps.start() < 0) return Error(Code::kOutOfRange, "no array has a step {}", steps.start());
     return Modify(steps.array(), [&](ArrayEntry& array) {
       array.published.Remove(steps.start(), kMaxExtent);
+      Withdraw(array, std::min(steps.start(), array.withdrawn_from.value_or(kMaxExtent)));
       return Status();
     });
+  }
+
+  // An append goes there, so one that was planned before must be refused, as after a resize.
+  void Withdraw(ArrayEntry& array, std::int64_t from) const {
+    if (state_.level < Level::kRelease03) return;
+    const bool any = from < array.spec.shape[array.layout->order_dim];
+    const auto old = std::exchange(array.withdrawn_from, any ? std::optional(from) : std::nullopt);
+    if (old != array.withdrawn_from) array.shape_version = state_.version;
   }
 
   Status Retain(const pb::Edit::Retain& edit) {
@@ -388,8 +420,11 @@ class Editor {
     });
   }
 
+  // From level 3 on, windows move once all the edits are made.
   void DropUnretained(ArrayEntry& array) {
     if (array.retained_steps == 0 || array.published.runs().empty()) return;
+    published_.insert(array.id());
+    if (state_.level >= Level::kRelease03) return;
     const std::int64_t first_kept = array.published.runs().rbegin()->second - array.retained_steps;
     if (first_kept <= 0 || array.dropped.Covers(0, first_kept)) return;
     array.dropped.Add(0, first_kept);
@@ -457,6 +492,8 @@ class Editor {
   EditedCatalog result_;
   Catalog& catalog_;
   std::set<ArrayId> edited_arrays_;
+  std::set<ArrayId> published_;
+  std::set<std::string> begun_;  // As `ExpiredCycles` takes them.
   std::int64_t copied_bytes_ = 0;
   bool may_grow_ = false;
   bool drops_ = false;
@@ -476,6 +513,7 @@ Result<EditedCatalog> ApplyEdits(const LogState& state, const pb::Change& change
 void EndWatches(LogState& state, std::span<const ArrayId> written) {
   Catalog catalog = *state.catalog;
   for (const ArrayId id : written) {
+    if (!catalog.Find(id)) continue;  // The same change has expired it.
     auto entry = std::make_shared<ArrayEntry>(*catalog.Find(id));
     entry->watch_key = 0;
     catalog.Put(std::move(entry));

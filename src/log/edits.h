@@ -13,13 +13,14 @@ struct EditedCatalog {
   std::uint64_t next_array = 0;
   Users users;
   bool frees_data = false;
+  // If the edits moved a window. The change's own writes may reach into what that freed.
+  std::optional<Catalog> before_expiry = {};
 };
 
 // `state.version` is the change's own. Fails if any edit does or is beyond its author's rights, or
 // if the result is inconsistent.
 Result<EditedCatalog> ApplyEdits(const LogState& state, const pb::Change& change);
 
-// Requires arrays of the catalog.
 void EndWatches(LogState& state, std::span<const ArrayId> written);
 
 // False if its edits are only conditions.

@@ -91,6 +91,7 @@ void EncodeWithoutAttributes(const ArrayEntry& entry, pb::ArrayEntry* out) {
   EncodeRuns(entry.published, out->mutable_published());
   out->set_watch_key(entry.watch_key);
   out->set_retained_steps(entry.retained_steps);
+  if (entry.withdrawn_from) out->set_withdrawn_from(*entry.withdrawn_from);
   for (const SecondLayout& second : entry.layouts) Encode(second, out->add_layouts());
   out->set_original(Raw(entry.original));
   if (entry.source) *out->mutable_source() = *entry.source;
@@ -186,7 +187,10 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
                     .attributes = attributes,
                     .layouts = std::move(layouts),
                     .original = ArrayId{entry.original()},
-                    .source = entry.has_source() ? std::make_shared<pb::Source>(source) : nullptr};
+                    .source = entry.has_source() ? std::make_shared<pb::Source>(source) : nullptr,
+                    .withdrawn_from = entry.has_withdrawn_from()
+                                          ? std::optional(entry.withdrawn_from())
+                                          : std::nullopt};
 }
 
 void Encode(const ArrayEntry& entry, pb::ArrayEntry* out) {

@@ -143,6 +143,7 @@ void UncoverWritten(LogState& state, const CommittedWrite& write) {
   Revised revised;
   for (const CommittedWrite::Part& part : write.parts) {
     const auto array = state.catalog->Find(part.array->id());
+    if (!array) continue;  // The same change has expired it.
     const Range& steps = part.box[array->layout->order_dim];
     if (std::ranges::none_of(array->layouts, [&](auto& layout) { return Relies(layout, steps); }))
       continue;

@@ -185,7 +185,9 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
     UPWELL_TRY(result);
     edited = *std::move(result);
   }
-  const auto checked = checker_.Check(state_, edited ? edited->catalog : *state_.catalog, change);
+  const Catalog* written = edited ? &edited->catalog : state_.catalog.get();
+  if (edited && edited->before_expiry) written = &*edited->before_expiry;
+  const auto checked = checker_.Check(state_, *written, change);
   UPWELL_TRY(checked);
 
   if (edited) {

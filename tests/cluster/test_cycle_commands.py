@@ -122,3 +122,42 @@ def test_parts_whose_commit_never_comes_are_freed(make_cluster):
         assert journal_bytes() >= 8 * array.nbytes
     wait_until(lambda: journal_bytes() < 2 * array.nbytes)
     assert not array[...].any()
+
+
+def daily(start, days):
+    times = {"time": xr.date_range(start, periods=days)}
+    return xr.Dataset({"v": (("time", "x"), np.ones((days, 2), "f4"))}, times)
+
+
+def test_bounds_that_may_mean_something_else_free_nothing(cluster):
+    store = cluster.connect()
+    upwell.to_upwell(daily("2015-01-01", 3653), store.url("days"))
+    for slip in (":2016", "2016", "2010:2011", ":", "2016-01:", "5:", ":201601"):
+        assert cluster.run("drop", "days", "--time", slip, check=False).returncode == 2, slip
+    assert store["days/v"].dropped == []
+    assert "2015-01-01 to 2020-07-08" in cluster.run("drop", "days", "--steps", ":2016").stdout
+    assert "2024-12-01 to 2024-12-31" in cluster.run("drop", "days", "--time", "2024-12:end").stdout
+    assert store["days/v"].dropped == [range(2016), range(3622, 3653)]
+
+
+@pytest.mark.parametrize(
+    ("words", "dates"),
+    [
+        (("drop", "all", "--time", ":2027-01-06"), "2027-01-05 to 2027-01-06"),
+        (("retain", "all/2027-01-05", "--steps", "1"), "2027-01-05 to 2027-01-07"),
+        (("retain", "all", "--cycles", "1"), "2027-01-05 to 2027-01-08"),
+        (("delete", "all", "--recursive"), "2027-01-06 to 2027-01-09"),
+    ],
+)
+def test_a_dry_run_says_what_the_command_then_frees(cluster, words, dates):
+    store = cluster.connect()
+    for day in ("2027-01-05", "2027-01-06"):
+        upwell.to_upwell(daily(day, 4), store.url(f"all/{day}"))
+
+    def state():
+        return {name: store[name].dropped for name in store.list()}
+
+    before, dry = state(), cluster.run(*words, "--dry-run").stdout
+    assert dates in dry and state() == before
+    assert cluster.run(*words).stdout == dry.replace("Would free", "Freed")
+    assert state() != before

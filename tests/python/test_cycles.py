@@ -2,6 +2,7 @@
 
 import datetime
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import cftime
 import numpy as np
@@ -151,3 +152,120 @@ def test_dates_that_are_wrong_or_unclear_drop_nothing(run):
     with pytest.raises(ValueError, match="out of order"):
         run.drop(time=slice(None, "2027-01-01"))
     assert run["sst"].dropped == []
+
+
+def empty_run(parent, name, origin="2027-01-06"):
+    run = parent.create_group(name)
+    run.create_array("time", 0, "i8", dims="time", attrs={"units": f"hours since {origin}"})
+    run.create_array("sst", (0, 2), "f4", dims=("time", "x"))
+    return run
+
+
+def add(run, *hours):
+    return run.append({"time": list(hours), "sst": np.outer(hours, [1, 1])})
+
+
+def test_indices_that_would_free_everything_by_a_slip_are_refused(run):
+    for target in (run, run["sst"]):
+        for slip in (slice(None), None, slice(None, 2016), 8):
+            with pytest.raises((TypeError, IndexError)):
+                target.drop(time=slip)
+    assert run["sst"].dropped == []
+
+
+def test_a_window_along_members_must_be_asked_for_by_name(store, name):
+    group = store.create_group(name)
+    array = group.create_array("v", (0, 3), "f4", dims=("member", "step"))
+    array.append(np.ones((5, 3)))
+    for target in (group, array):
+        with pytest.raises(ValueError, match="'member'"):
+            target.retain(2)
+    assert array.dropped == []
+    group.retain(2, dim="member")
+    assert array.dropped == [range(3)]
+
+
+def test_inner_groups_are_dropped_by_their_own_dates(store, name):
+    outer = empty_run(store, name)
+    inner = empty_run(outer, "later", origin="2027-01-07")
+    outer.append({key: cells for path in ("", "later/") for key, cells in (
+        (path + "time", [0, 24, 48]), (path + "sst", np.ones((3, 2))))})  # fmt: skip
+    for by_index in (lambda: outer.drop(time=0), lambda: outer.retain(1)):
+        with pytest.raises(ValueError, match="dates of their own"):
+            by_index()
+    outer.drop(time=slice(None, "2027-01-07"))
+    assert (outer["sst"].dropped, inner["sst"].dropped) == ([range(2)], [range(1)])
+
+
+def test_an_ensembles_window_follows_its_slowest_member(store, name):
+    fast, slow = (empty_run(store, f"{name}/m{number}") for number in range(2))
+    store[name].retain(2)
+    add(fast, *range(6))
+    add(slow, 0)
+    assert fast["sst"].dropped == []
+    add(slow, 1, 2, 3)
+    assert fast["sst"].dropped == slow["sst"].dropped == [range(2)]
+    assert slow["sst"][2:, 0].tolist() == [2, 3]
+
+
+def test_more_steps_than_the_window_can_be_appended_at_once(store, name):
+    array = store.create_array(name, (0, 2), "i4", dims=("time", "x"), chunks=(1, 2))
+    array.retain(2)
+    assert array.append(np.arange(10).reshape(5, 2)) == range(5)
+    store.flush()
+    assert (array.dropped, array[3:, 0].tolist()) == ([range(3)], [6, 8])
+
+
+def test_a_group_keeps_its_newest_cycles(store, name):
+    cycles = store.create_group(name)
+    for child in ("static", "run8", "run9", "run10"):
+        add(empty_run(cycles, child), 0)
+    cycles.retain_cycles(2)
+    assert set(cycles) == {"static", "run9", "run10"}
+    newest = empty_run(cycles, "run11")
+    assert "run9" in cycles
+    add(newest, 0)
+    add(empty_run(cycles, ".run12"), 0)
+    assert set(cycles) == {"static", "run10", "run11"}
+    cycles.rename(".run12", "run12")
+    add(empty_run(cycles, "run1"), 0)
+    assert set(cycles) == {"static", "run1", "run11", "run12"}
+    cycles.retain_cycles(None)
+    add(empty_run(cycles, "run13"), 0)
+    assert len(set(cycles)) == 5
+
+
+@pytest.mark.parametrize(
+    "children", [("31-01-2027", "01-02-2027"), ("gfs1", "ifs2"), ("mon", "tue"), ("1", "01")]
+)
+def test_cycles_whose_order_is_unclear_are_all_kept(store, name, children):
+    for child in children:
+        add(empty_run(store, f"{name}/{child}"), 0)
+    with pytest.raises(ValueError, match="cycles"):
+        store[name].retain_cycles(1)
+    assert set(store[name]) == set(children)
+
+
+def test_a_restarted_model_appends_over_the_withdrawn_steps(store, name):
+    run = empty_run(store, name)
+    add(run, *range(6))
+    run.unpublish(2)
+    assert (add(run, 2), run.latest()) == (range(2, 3), 2)
+    with pytest.raises(ValueError, match="twice"):
+        add(run, 2)
+    run.resize(time={"time": [3]})
+    run.publish(3)
+    assert (add(run, 4, 5, 6), add(run, 7)) == (range(4, 7), range(7, 8))
+    run.unpublish(7)
+    assert add(run, 8) == range(8, 9)  # A later label overwrites nothing.
+    assert run["time"][:].tolist() == run["sst"][:, 0].tolist() == list(range(9))
+
+
+def test_racing_appends_each_take_one_withdrawn_step(store, name):
+    array = store.create_array(name, 0, "i4", dims="time")
+    array.append(np.zeros(8))
+    array.unpublish(2)
+    with ThreadPoolExecutor(4) as pool:
+        taken = [steps.start for steps in pool.map(array.append, range(1, 9))]
+    assert array.oindex[taken].tolist() == list(range(1, 9))
+    assert sorted(taken) == list(range(2, 10))

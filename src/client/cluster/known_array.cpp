@@ -12,6 +12,7 @@ ArrayInfo InfoOf(const ArrayEntry& entry) {
   info.stored_steps = entry.layout->chunk_shape[info.order_dim];
   for (const auto& [start, stop] : entry.dropped.runs()) info.dropped.push_back({start, stop});
   for (const auto& [start, stop] : entry.published.runs()) info.published.push_back({start, stop});
+  info.withdrawn_from = entry.withdrawn_from;
   if (entry.retained_steps > 0) info.retained_steps = entry.retained_steps;
   if (!entry.published.runs().empty()) info.latest = entry.published.runs().rbegin()->second - 1;
   if (const pb::Source* source = entry.source.get())

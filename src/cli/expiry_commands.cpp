@@ -1,0 +1,205 @@
+// delete, drop and retain. Each says what it frees, in dates.
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "base/range_set.h"
+#include "base/status.h"
+#include "cli/commands.h"
+#include "cli/step_ranges.h"
+#include "cli/target.h"
+#include "config/quantity.h"
+#include "log/catalog_rules.h"
+
+namespace upwell {
+namespace {
+
+// The first date and the last. None if the steps have no dates.
+std::vector<std::string> EndDates(const Cluster& cluster, const std::string& name,
+                                  const std::string& dim, const Range& steps) {
+  const auto dates =
+      cluster.DatesOf(name, dim, {steps.start, steps.stop, std::max(steps.count() - 1, 1L)});
+  const bool known = dates.ok() && std::ranges::count(*dates, "") == 0;
+  return known ? *dates : std::vector<std::string>();
+}
+
+std::string InWords(const Cluster& cluster, const std::string& name, const std::string& dim,
+                    const Range& steps) {
+  const std::string indices = fmt::format("{}:{} along {:?}", steps.start, steps.stop, dim);
+  const std::vector<std::string> dates = EndDates(cluster, name, dim, steps);
+  if (dates.empty()) return "steps " + indices;
+  return fmt::format("{} to {} (steps {})", dates.front(), dates.back(), indices);
+}
+
+// A line for each name that the edits remove, and for each run of steps that they newly drop.
+std::vector<std::string> FreedBy(const Cluster& cluster, const Transaction& transaction,
+                                 const GroupSteps* steps) {
+  std::vector<std::string> lines;
+  std::map<std::uint64_t, RangeSet> freed;
+  for (const Edit& edit : transaction.edits) {
+    if (const auto* drop = std::get_if<edit::Drop>(&edit)) {
+      freed[drop->array].Add(drop->start, drop->stop);
+    } else if (const auto* keep = std::get_if<edit::Retain>(&edit); keep && keep->steps > 0) {
+      freed[keep->array].Add(0, std::max(steps->latest().value_or(-1) + 1 - keep->steps, 0L));
+    } else if (const auto* remove = std::get_if<edit::Remove>(&edit)) {
+      lines.push_back(fmt::format("all of {:?}", remove->name));
+      const auto held = cluster.StepsOf(remove->name);
+      if (!held.ok()) continue;
+      for (const auto& [group, arrays] : held->Series()) {
+        const std::int64_t length = arrays[0]->spec.shape[arrays[0]->order_dim];
+        lines.back() +=
+            fmt::format("\n  {} of {} in {:?}", InWords(cluster, group, held->dim(), {0, length}),
+                        Count(arrays.size(), "array"), group);
+      }
+    }
+  }
+  if (steps == nullptr) return lines;
+  for (const auto& [group, arrays] : steps->Series()) {
+    std::map<std::pair<std::int64_t, std::int64_t>, int> runs;
+    for (const ArrayInfo* array : arrays) {
+      for (const Range& run : array->dropped) freed[array->id].Remove(run.start, run.stop);
+      for (const auto& run : freed[array->id].runs()) ++runs[run];
+    }
+    for (const auto& [run, count] : runs) {
+      lines.push_back(fmt::format("{} of {} in {:?}",
+                                  InWords(cluster, group, steps->dim(), {run.first, run.second}),
+                                  Count(count, "array"), group));
+    }
+  }
+  return lines;
+}
+
+Status CommitAndTell(const Cluster& cluster, const Arguments& arguments,
+                     const Result<Transaction>& transaction, const GroupSteps* steps = nullptr) {
+  UPWELL_TRY(transaction);
+  const bool dry = arguments.contains("dry_run");
+  const std::vector<std::string> lines = FreedBy(cluster, *transaction, steps);
+  if (!dry) UPWELL_TRY(cluster.Commit(*transaction));
+  for (const std::string& line : lines) fmt::print("{} {}\n", dry ? "Would free" : "Freed", line);
+  if (lines.empty())
+    fmt::print("No step of {:?} {} freed.\n", arguments.at("name"), dry ? "would be" : "was");
+  return {};
+}
+
+Status Delete(const Cluster& cluster, const Arguments& arguments) {
+  const std::string& name = arguments.at("name");
+  if (name.empty()) return Error(Code::kInvalidArgument, "NAME is empty");
+  const auto listing = cluster.List(name);
+  UPWELL_TRY(listing);
+  if (listing->arrays.empty() && !listing->groups.contains(name)) {
+    return Error(Code::kNotFound, "there is no array or group '{}'", name);
+  }
+  if (listing->groups.contains(name) && !listing->arrays.empty() &&
+      !arguments.contains("recursive")) {
+    return Error(Code::kInvalidArgument, "{:?} is a group of {}; add --recursive to delete them",
+                 name, Count(listing->arrays.size(), "array"));
+  }
+  return CommitAndTell(cluster, arguments, Transaction{.edits = {edit::Remove{name}}});
+}
+
+Result<GroupSteps> StepsOf(const Cluster& cluster, const Arguments& arguments) {
+  if (arguments.at("name").empty()) return Error(Code::kInvalidArgument, "NAME is empty");
+  return cluster.StepsOf(arguments.at("name"), ValueOr(arguments, "dim"));
+}
+
+// On an axis of dates, 2016, 201601 and 20160106 may each be a date or an index.
+Status CheckNoYear(const Cluster& cluster, const GroupSteps& steps, const std::string& text) {
+  constexpr int kYearsAround = 200;
+  for (const auto& [group, arrays] : steps.Series()) {
+    const auto dates = EndDates(cluster, group, steps.dim(), {0, steps.length()});
+    if (dates.empty()) continue;
+    const int first = std::stoi(dates.front());
+    const int last = std::stoi(dates.back());
+    for (const std::string& bound : std::vector<std::string>(absl::StrSplit(text, ':'))) {
+      int year = 0;
+      if (!absl::SimpleAtoi(bound.size() % 2 == 0 ? bound.substr(0, 4) : bound, &year)) continue;
+      const int around = bound.size() >= 4 ? kYearsAround : 0;
+      if (year < std::min(first, last) - around || year > std::max(first, last) + around) continue;
+      return Error(
+          Code::kInvalidArgument,
+          "{} could be a date or an index, so nothing was freed; write a date as {:04}-12, "
+          "or give indices with --steps",
+          bound, year);
+    }
+  }
+  return {};
+}
+
+Status Drop(const Cluster& cluster, const Arguments& arguments) {
+  if (arguments.contains("time") == arguments.contains("steps")) {
+    return Error(Code::kInvalidArgument, "give either --time or --steps");
+  }
+  const std::string flag = arguments.contains("time") ? "time" : "steps";
+  const std::string& text = arguments.at(flag);
+  if (text.ends_with(':')) {  // As an unset variable leaves it.
+    return Error(
+        Code::kInvalidArgument,
+        "--{} {:?} has no end, so nothing was freed; for the newest steps too, write {}end", flag,
+        text, text);
+  }
+  const auto steps = StepsOf(cluster, arguments);
+  UPWELL_TRY(steps);
+  if (const auto dates = SplitDates(text); dates && flag == "time") {
+    const auto plan =
+        cluster.PlanDropDates(arguments.at("name"), steps->dim(), dates->first, dates->second);
+    return CommitAndTell(cluster, arguments, plan, &*steps);
+  }
+  if (flag == "time") UPWELL_TRY(Blame("--time", CheckNoYear(cluster, *steps, text)));
+  const auto range = ParseIndices(text, steps->length());
+  UPWELL_TRY(Blame("--" + flag, range.status()));
+  Transaction transaction;
+  UPWELL_TRY(steps->Drop(range->start, range->stop, transaction));
+  return CommitAndTell(cluster, arguments, transaction, &*steps);
+}
+
+Status Retain(const Cluster& cluster, const Arguments& arguments) {
+  if (arguments.contains("steps") == arguments.contains("cycles")) {
+    return Error(Code::kInvalidArgument, "give either --steps or --cycles");
+  }
+  const std::string flag = arguments.contains("steps") ? "steps" : "cycles";
+  const std::string& given = arguments.at(flag);
+  const auto count = given == "all" ? Result<std::int64_t>(0) : ParseInteger(given, 1, INT64_MAX);
+  UPWELL_TRY(Blame("--" + flag, count.status()));
+  if (flag == "cycles") {
+    return CommitAndTell(cluster, arguments,
+                         cluster.PlanRetainCycles(arguments.at("name"), *count));
+  }
+  const auto steps = StepsOf(cluster, arguments);
+  UPWELL_TRY(steps);
+  Transaction transaction;
+  UPWELL_TRY(steps->Retain(*count, transaction));
+  return CommitAndTell(cluster, arguments, transaction, &*steps);
+}
+
+}  // namespace
+
+std::vector<Command> ExpiryCommands() {
+  const Option name = {"NAME", "An array or a group", Option::kRequired};
+  const Option dim = {"--dim", "The dimension of the steps, if it does not look like time"};
+  return {
+      ClusterCommand(
+          "delete", "Delete an array or a group. Snapshots keep what they hold",
+          "upwell delete scratch/run-7",
+          {name, {"--recursive", "Delete a group with its arrays", Option::kFlag}, DryRunOption()},
+          Delete),
+      ClusterCommand("drop",
+                     "Free some steps of an array or a group. The others keep their indices",
+                     "upwell drop forecast --time :2027-01-06",
+                     {name,
+                      {"--time", "A:B, for dates A to B or indices A to B-1. B may be `end`"},
+                      {"--steps", "The same, but always indices"},
+                      dim,
+                      DryRunOption()},
+                     Drop),
+      ClusterCommand("retain",
+                     "Keep only the newest steps or cycles, now and as more are published",
+                     "upwell retain forecast --cycles 10",
+                     {name,
+                      {"--steps", "How many steps to keep, or all"},
+                      {"--cycles", "How many of the group's children to keep, or all"},
+                      dim,
+                      DryRunOption()},
+                     Retain),
+  };
+}
+
+}  // namespace upwell
