@@ -13,7 +13,7 @@ reads the log afresh at every start.
 | Compare with the positions in the journal's frames | It needs no new file. But pieces leave the journal once they are archived, so an idle cluster would have no evidence, and edits of the catalog leave none at all. |
 | Sync the position before a commit is acknowledged | It leaves no gap, but adds a third sync to the two that every write waits for in turn. |
 | Sync the position soon after each batch | The first choice. Nothing waits for it, but it missed a rollback of the last 100 ms before every node crashed. An unsynced slot cut that to a few milliseconds. |
-| **That, and the committer writes its position, unsynced, before it answers** | Chosen. A write to one sector waits for no flush. It closes the gap for every crash that leaves the drive's cache, and so for power cuts too on drives with a protected cache. Edits of the catalog are rare, and wait for a sync. |
+| **That, and the committer writes its position, unsynced, before it answers** | Chosen for 0.2.0. A write to one sector waits for no flush. It closes the gap for every crash that leaves the drive's cache, and so for power cuts too on drives with a protected cache. Edits of the catalog are rare, and wait for a sync. |
 | Sync "about to append batch N" beside the append | It adds no wait. But a committer that dies in an append, and finds another's batch N when it returns, cannot tell that ordinary event from a rollback. |
 | Notice that etcd has restarted, by its term | A copy of its directories is just what a power cut at that instant would have left. Both start a new term. |
 | Have the node that notices poison the log, so that all stop | One forgotten machine with a newer disk would then take down a cluster that was restored on purpose, disks and all. |
@@ -34,6 +34,20 @@ its place in the order were only in the lost record, so nothing could put its ce
 down until they have expired cannot tell them from archived pieces, and says nothing.
 
 The committer waits at most a quarter of a timeout for its own disk. One sick disk must not stop all commits.
+
+## The third sync, after all
+
+For 0.3.0 we paid for it: the committer syncs its note before every acknowledgement, and all commits that wait share
+the sync. With a power cut at the instant of the answer, `old_log_test.cpp` failed before and passes now.
+
+| Option for the rest | Why not |
+| --- | --- |
+| Put the note in the journal | A test that puts `log-bookmark` back but keeps the journals would pass. But a drive that ignores syncs loses the journal's last frame just as well, and the note would queue behind a step's pieces. |
+| Refuse reads of cells that have a piece with no verdict | Every ordinary power cut under load leaves such pieces, and must lose nothing. |
+| Commit such pieces after the restart | It is the only defence against a drive that ignores syncs. Each piece would have to carry its whole change, and the order of the lost commits. |
+| Have the committer stop the others through the log | Once the newest etcd is put back, the nodes that went on with the old one would stop the right log in the same way. |
+
+So the committer always stops, but nodes that knew no better may go on.
 
 ## Length is not enough
 

@@ -96,7 +96,7 @@ case, but a scripted test got stale cells from it. The piece that had mended it 
 write filled its hole. Telling the two apart would take a sum over the blocks' sizes in the log. Instead, such a piece
 stays listed, as given up, for as long as an older one is. The hole then reads as lost.
 
-## Seeds that still fail
+## The seeds that 0.2.0 left
 
 At `5a0f095`, 12 of 100,000 fresh seeds failed (8,000,000 to 8,099,999). None read a wrong cell. The 100,000 from 7,000,000
 had 11 failures just before, mostly of the same kinds.
@@ -109,6 +109,28 @@ had 11 failures just before, mostly of the same kinds.
 | 8083458 | New recovery points keep overtaking a backup, which then calls the point damaged. |
 | 8022174 | A drain is refused for good, because it would leave one node. |
 | 8043155 | A disk with a cap of 256 KiB goes 56 KiB over it. |
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| The seven with manifests | Manifests belong to no shard, so nobody looked at them. | The first shard's owner reads them for `lost` and the scrub, and lists each chunk with no image of its own. Asking every owner would read them once for each node. |
+| 8016598 | We had guessed at unfair memory. The job ran at its caller's rank, below the node's own rechecks, which never rested, and it held the mender's turn meanwhile. | It runs as the cluster's own work. |
+| 8083458 | The backup gave up after four points. | A point is damaged only if it is still the newest at the second look. |
+| 8043155 | A restarted node moved stragglers before it told the cache how much the old journal holds. | It tells the cache first. |
+| 8022174 | A founder that started late took its id from an added machine, and with it a drain. The refusal was right. | The simulated operator adds a machine, as the message says. |
+| 8077350 | Dead writers' pieces filled a limit of 8 until the horizon. A write that had been told to stage again waited for that room, and expired with them. | It belongs to the write path: such a write should give its id up and start anew. |
+
+## Backups that meet
+
+A backup pruned `manifests/` of all that it did not need, which took users' files and a newer backup's objects.
+
+| Option | Verdict |
+| --- | --- |
+| `flock` | S3 has none, and a suspended holder would block backups for good. |
+| A lock in the cluster | Two clusters may race for one empty destination. |
+| An object in the destination, with a beat | Chosen. A holder that stands still for 20 s loses it. |
+
+A holder may wake between its last look at the lock and a deletion. So the lock only saves work and confusion: each
+deletion is of something that no later point can need.
 
 ## What still pins
 
