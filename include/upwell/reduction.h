@@ -27,6 +27,11 @@ struct Reduction {
   std::span<const double> weights = {};
   std::vector<int> weight_dims = {};
 
+  // Whether to do as xarray does with the array's fill value and attributes: to leave out the cells
+  // that they call missing, and to unpack the others. The fields below then add to or overrule
+  // them.
+  bool decode = true;
+
   // These cells are left out, as NaN is. Each is the bytes of one cell.
   std::vector<std::string> missing = {};
   bool fill_is_missing = true;  // A fill value of zero never is.
@@ -42,8 +47,12 @@ struct Reduced {
   // Where every cell was left out, a sum or count is zero, and the others are NaN.
   std::vector<double> values;
   // The same exactly, for a count, and for the minimum, maximum or unweighted sum of integers that
-  // are not scaled. Otherwise empty. Unsigned cells give the bits of a uint64, and sums wrap.
-  std::vector<std::int64_t> integers;
+  // are not scaled. Otherwise empty. Unsigned cells give the bits of a uint64. It is also empty if
+  // a sum does not fit in 64 bits.
+  std::vector<std::int64_t> integers = {};
+  // The type that the cells were read as, or empty if they were unpacked.
+  std::string dtype;
+  bool may_be_missing = false;  // Whether any cell but NaN would have been left out.
 };
 
 }  // namespace upwell

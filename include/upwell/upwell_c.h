@@ -105,7 +105,7 @@ upwell_code upwell_write(const upwell_array* array, const upwell_box* box, const
 upwell_code upwell_read(const upwell_array* array, const upwell_box* box, const char* dtype,
                         void* cells, size_t bytes);
 
-/* Has the nodes work out a statistic of the box, leaving out NaN and any fill value but zero. Bit d
+/* Has the nodes work out a statistic of the box, with cells masked and unpacked as in xarray. Bit d
  * of `over` reduces dimension d, and `values` gets the box's cells along the others. `weights` may
  * be null. Otherwise it has the box's cells along the dimensions in `weight_dims`. */
 upwell_code upwell_reduce(const upwell_array* array, const upwell_box* box, const char* statistic,

@@ -70,7 +70,7 @@ nb::object ToNumPy(std::vector<Value> values, const char* dtype) {
 
 nb::tuple ReduceBox(const Array& array, nb::handle boxes, std::uint8_t statistic,
                     std::vector<int> over, nb::handle weights, std::vector<int> weight_dims,
-                    std::uint64_t shape_version, std::string dtype,
+                    std::uint64_t shape_version, bool decode, std::string dtype,
                     const std::vector<nb::bytes>& missing, double scale, double offset) {
   const std::span<std::byte> bytes = BytesOf(weights);
   Reduction reduction{
@@ -78,7 +78,7 @@ nb::tuple ReduceBox(const Array& array, nb::handle boxes, std::uint8_t statistic
       .over = std::move(over),
       .weights = {reinterpret_cast<const double*>(bytes.data()), bytes.size() / sizeof(double)},
       .weight_dims = std::move(weight_dims),
-      .fill_is_missing = false,
+      .decode = decode,
       .scale = scale,
       .offset = offset,
       .dtype = std::move(dtype)};
@@ -87,7 +87,8 @@ nb::tuple ReduceBox(const Array& array, nb::handle boxes, std::uint8_t statistic
   Reduced reduced =
       Block([&] { return array.Reduce(box, reduction, {.shape_version = shape_version}); });
   return nb::make_tuple(ToNumPy(std::move(reduced.values), "float64"),
-                        ToNumPy(std::move(reduced.integers), "int64"));
+                        ToNumPy(std::move(reduced.integers), "int64"), reduced.dtype,
+                        reduced.may_be_missing);
 }
 
 // Whether `key`, which gave `index`, selects the same cells at the newest shape seen.
@@ -111,8 +112,9 @@ void BindArray(nb::module_& module) {
       .def("write_plain", WritePlain, nb::arg(), nb::arg().none(), nb::arg(), nb::arg().none())
       .def("read", ReadBoxes)
       .def("reduce", ReduceBox, nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(),
-           nb::arg("shape_version"), nb::arg("dtype"), nb::arg("missing"), nb::arg("scale"),
-           nb::arg("offset"))
+           nb::arg("shape_version"), nb::arg("decode") = true, nb::arg("dtype") = "",
+           nb::arg("missing") = std::vector<nb::bytes>(), nb::arg("scale") = 1.0,
+           nb::arg("offset") = 0.0)
       .def(
           "wait",
           [](const Array& array, std::int64_t step,

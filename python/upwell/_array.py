@@ -126,13 +126,9 @@ class Array:
         or the selection's last ones, unless they name their own. It sees one version, of stored
         weights too.
         """
-        if isinstance(weights, Array):
-            weights = _weighing.StoredWeights(weights._session, weights._native, weights.dims)
-        elif hasattr(weights, "dims"):
-            from upwell._xarray.accessor import named_weights
-
-            weights = named_weights(weights, weights.dims)
-        return _weighing.reduce(self._session, self._native, statistic, over, index, weights)
+        if hasattr(weights, "dims"):
+            weights = _weighing.matched(self, weights)
+        return _weighing.reduce(self._session, self._native, statistic, over, index, weights, {})
 
     async def read_async(self, key: Any = ..., *, out: NDArray[Any] | None = None) -> Any:
         return await asyncio.to_thread(self.read, key, out=out)

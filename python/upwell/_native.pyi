@@ -192,11 +192,12 @@ class Array:
         weight_dims: list[int],
         /,
         shape_version: int,
-        dtype: str,
-        missing: list[bytes],
-        scale: float,
-        offset: float,
-    ) -> tuple[NDArray[np.float64], NDArray[np.int64]]: ...
+        decode: bool = True,
+        dtype: str = "",
+        missing: list[bytes] = ...,
+        scale: float = 1,
+        offset: float = 0,
+    ) -> tuple[NDArray[np.float64], NDArray[np.int64], str, bool]: ...
     def write_plain(self, via: Cluster, key: Any, dtype: np.dtype[Any], cells: Any, /) -> bool: ...
     def wait(self, step: int, timeout: timedelta | None, /) -> None: ...
     def add_layout(self, chunks: list[int], wait: bool, /) -> None: ...

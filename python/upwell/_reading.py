@@ -58,11 +58,9 @@ def read(array: _native.Array, key: Any, planner: Planner, out: NDArray[Any] | N
     )
 
 
-def at_newest_shape(
-    array: _native.Array, use: Callable[[_native.ArrayInfo, int], Any], *, refresh: bool = False
-) -> Any:
-    """Calls `use(info, attempt)` until the shape holds. `refresh` also renews the attributes."""
-    attempts = itertools.count(int(refresh))
+def at_newest_shape(array: _native.Array, use: Callable[[_native.ArrayInfo, int], Any]) -> Any:
+    """Calls `use(info, attempt)` until the shape holds."""
+    attempts = itertools.count()
     while True:
         attempt = next(attempts)
         info = array.refresh() if attempt else array.info()

@@ -2,14 +2,14 @@
 
 import operator
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from upwell import _native, _reading
-from upwell._fills import NOT_A_TIME, cf_attrs, markers
+from upwell._fills import NOT_A_TIME
 from upwell._keys import parse
 from upwell._spec import dims_of, shape_of
 
@@ -20,10 +20,12 @@ Dims = str | int | Iterable[str | int] | None
 
 @dataclass(frozen=True)
 class NamedWeights:
-    """`values` have these dimensions, each as long as the selection or as the whole array."""
+    """`values` have these dimensions, each as long as the selection or as the whole array. Where
+    `places` has a dimension, it gives the place in `values` of each index of the array, or -1."""
 
     values: Any
     dims: Sequence[str]
+    places: Mapping[str, NDArray[np.intp]] = field(default_factory=dict)
 
 
 def _axes(over: Dims, dims: Sequence[str], sliced: Sequence[int]) -> list[int]:
@@ -54,6 +56,11 @@ def _weights(
     dims, shape = dims_of(spec), shape_of(spec)
     named = isinstance(weights, NamedWeights)
     values = np.ma.filled(np.ma.asarray(weights.values if named else weights, np.float64), 0)
+    for dim, places in weights.places.items() if named else ():
+        steps = taken[_axes(dim, dims, sliced)[0]]
+        if max(steps, default=-1) >= len(places) or (places[steps] < 0).any():
+            raise ValueError(f"the weights lack some of the selected labels of {dim!r}")
+        values = values.take(places[steps], weights.dims.index(dim))
 
     def fits(axes: Sequence[int]) -> bool:
         lengths = zip(values.shape, axes, strict=False)
@@ -80,56 +87,24 @@ def _weights(
     return np.ascontiguousarray(values.transpose(np.argsort(axes))), varying
 
 
-def _counted_as(dtype: np.dtype[Any], attrs: Mapping[str, Any]) -> np.dtype[Any]:
-    if dtype.kind not in "iu" or "_Unsigned" not in attrs:
-        return dtype
-    kind = "u" if str(attrs["_Unsigned"]).lower() == "true" else "i"
-    return np.dtype(f"{kind}{dtype.itemsize}")
-
-
-def _coding(spec: _native.ArraySpec, attrs: Mapping[str, Any], statistic: str) -> dict[str, Any]:
-    """How the cells stand for values, as xarray decodes them."""
-    dtype = np.dtype(spec.dtype)
-    missing = [cell.tobytes() for cell in markers(attrs, dtype) if cell == cell]
-    if dtype.kind in "mM" and statistic in ("min", "max", "count"):
-        dtype, missing = np.dtype(np.int64), [NOT_A_TIME.tobytes()]
-    dtype = _counted_as(dtype, attrs)
-    return {
-        "dtype": dtype.name if dtype.kind in "biuf" else spec.dtype,
-        "missing": missing,
-        "scale": float(np.ravel(attrs.get("scale_factor", 1))[0]),
-        "offset": float(np.ravel(attrs.get("add_offset", 0))[0]),
-    }
-
-
-def decoded(cells: NDArray[Any], attrs: Mapping[str, Any]) -> NDArray[Any]:
-    """Stored weights as numbers. Missing ones count for nothing."""
-    counts = cells.view(_counted_as(cells.dtype, attrs))
-    values = counts * np.float64(attrs.get("scale_factor", 1)) + attrs.get("add_offset", 0)
-    return np.where(np.isin(cells, markers(attrs, cells.dtype)), 0, values)
-
-
-def _typed(
-    values: NDArray[np.float64],
-    integers: NDArray[np.int64],
-    statistic: str,
-    stored: np.dtype[Any],
-    coding: Mapping[str, Any],
-    weighted: bool,
-) -> NDArray[Any]:
+def _typed(reduced: Any, statistic: str, stored: np.dtype[Any], weighted: bool) -> Any:
     """The type never depends on the cells: it is a float wherever a result could be missing."""
-    dtype = np.dtype(coding["dtype"])
+    values, integers, counted_as, may_be_missing = reduced
     if statistic == "count":
         return integers
     if stored.kind in "mM":
         return np.where(np.isnan(values), NOT_A_TIME, integers).view(stored)
-    if statistic in ("mean", "std") or (coding["scale"], coding["offset"]) != (1, 0):
+    if statistic in ("mean", "std") or not counted_as:
         return values
+    dtype = np.dtype(counted_as)
     if dtype.kind == "f":
         return values if statistic == "sum" else values.astype(dtype)
-    if statistic == "sum":
-        return values if weighted else integers.view(np.uint64 if dtype.kind == "u" else np.int64)
-    return values if weighted or coding["missing"] else integers.astype(dtype)
+    if weighted or (may_be_missing and statistic != "sum"):
+        return values
+    if integers.size != values.size:
+        raise OverflowError("a sum does not fit in 64 bits; with weights=1 it is made in floats")
+    whole = np.uint64 if dtype.kind == "u" else np.int64
+    return integers.astype(whole if statistic == "sum" else dtype)
 
 
 def reduce(
@@ -138,9 +113,9 @@ def reduce(
     over: Dims,
     index: Any,
     weights: Any,
-    attrs: Mapping[str, Any] | None = None,
+    coding: Mapping[str, Any],
 ) -> Any:
-    """`attrs` say how the cells are packed and which are missing, if not the array's own."""
+    """`coding` has options of upwell/reduction.h. Without any, the array's attributes decide."""
     if statistic not in STATISTICS:
         raise ValueError(
             f"there is no statistic {statistic!r}; choose from {', '.join(STATISTICS)}"
@@ -164,11 +139,10 @@ def reduce(
         given, weight_dims = (
             (np.empty(0), []) if weights is None else _weights(weights, spec, taken, sliced, axes)
         )
-        coding = _coding(spec, cf_attrs(spec) if attrs is None else attrs, statistic)
         box = [
             (r[0], r[-1] + 1, r.step if len(r) > 1 else 1) if r else (0, 0, 1) for r in ranges
         ] or [(0, 1, 1)]
-        values, integers = array.reduce(
+        reduced = array.reduce(
             np.array([box], np.int64),
             STATISTICS.index(statistic),
             axes,
@@ -177,10 +151,8 @@ def reduce(
             shape_version=_reading.shape_check(info, key, number),
             **coding,
         )
-        result = _typed(
-            values, integers, statistic, np.dtype(spec.dtype), coding, weights is not None
-        )
+        result = _typed(reduced, statistic, np.dtype(spec.dtype), weights is not None)
         kept = [dim for dim in sliced if dim not in axes]
         return result.reshape([len(ranges[dim]) for dim in kept])[tuple(items[dim] for dim in kept)]
 
-    return _reading.at_newest_shape(array, attempt, refresh=True)
+    return _reading.at_newest_shape(array, attempt)

@@ -3,27 +3,26 @@
 import contextlib
 import posixpath
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
 
-from upwell import _native, _reading, _reducing
-from upwell._fills import cf_attrs
-from upwell._indexing import plan_numpy
+from upwell import _native, _reducing
 from upwell._session import Session
-from upwell.errors import OutcomeUnknown, PermissionDenied, Unavailable
+from upwell.errors import NotFound, OutcomeUnknown, PermissionDenied, Unavailable
 
 
 @dataclass(frozen=True)
 class StoredWeights:
-    """`array[index]`, which has `dims`. `attrs` say how it is coded, if not the array's own."""
+    """`array[index]`, which has `dims`. The other fields are those of `_reducing`."""
 
     session: Session
     array: _native.Array
     dims: Sequence[str]
     index: Any = ...
-    attrs: Mapping[str, Any] | None = None
+    coding: Mapping[str, Any] = field(default_factory=dict)
+    places: Mapping[str, Any] = field(default_factory=dict)
 
 
 @contextlib.contextmanager
@@ -61,13 +60,49 @@ def reduce(
     over: _reducing.Dims,
     index: Any,
     weights: Any,
-    attrs: Mapping[str, Any] | None = None,
+    coding: Mapping[str, Any],
 ) -> Any:
     """As `_reducing.reduce`, but `weights` may be `StoredWeights`."""
     if not isinstance(weights, StoredWeights):
-        return _reducing.reduce(array, statistic, over, index, weights, attrs)
+        return _reducing.reduce(array, statistic, over, index, weights, coding)
     with _at_one_version(session, array, weights) as (cells, stored):
-        coding = cf_attrs(stored.refresh().spec) if weights.attrs is None else weights.attrs
-        values = np.asarray(_reading.read(stored, weights.index, plan_numpy))
-        named = _reducing.NamedWeights(_reducing.decoded(values, coding), weights.dims)
-        return _reducing.reduce(cells, statistic, over, index, named, attrs)
+        # A sum over no dimension gives each cell's value, and zero for a missing one.
+        values = _reducing.reduce(stored, "sum", (), weights.index, None, weights.coding)
+        named = _reducing.NamedWeights(values, weights.dims, weights.places)
+        return _reducing.reduce(cells, statistic, over, index, named, coding)
+
+
+def _labels(array: Any, dim: str) -> Any:
+    """Those of a handle's dimension, or None. As in netCDF, they are in its group or one above."""
+    session, group = array._session, array.name
+    while group:
+        group = posixpath.dirname(group)
+        with contextlib.suppress(NotFound, PermissionDenied):
+            coordinate = type(array)(session, session.open_array(posixpath.join(group, dim)))
+            if coordinate.dims == (dim,):
+                import xarray as xr  # It takes over a second to load.
+
+                return xr.open_dataset(coordinate, engine="upwell").indexes[dim]
+    return None
+
+
+def matched(array: Any, weights: Any) -> Any:
+    """Weights that name their dimensions, with each tied to the cell of `array` that it is for: by
+    its label if both have labels, and by its index if it is a handle of the array's length."""
+    labels, places = dict(getattr(weights, "indexes", {})), dict[str, Any]()
+    named: Any
+    if isinstance(weights, type(array)):
+        named = StoredWeights(weights._session, weights._native, weights.dims)
+        sizes = dict(zip(array.dims, array.shape, strict=True))
+        for dim, length in zip(weights.dims, weights.shape, strict=True):
+            places |= {dim: np.arange(length)} if sizes.get(dim) == length else {}
+        if posixpath.dirname(weights.name) != posixpath.dirname(array.name):
+            labels = {dim: _labels(weights, dim) for dim in weights.dims}
+    elif hasattr(weights, "upwell"):
+        named = weights.upwell._as_weights(weights.dims)
+    else:
+        named = _reducing.NamedWeights(weights.values, weights.dims)
+    for dim in weights.dims:
+        if (theirs := labels.get(dim)) is not None and (ours := _labels(array, dim)) is not None:
+            places[dim] = np.arange(len(ours)) if ours.equals(theirs) else theirs.get_indexer(ours)
+    return replace(named, places=places)

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "api/c_handles.h"
+#include "api/coding.h"
 #include "api/handles.h"
 #include "grid/partials.h"
 
@@ -24,8 +25,15 @@ Result<Reduced> Array::Reduce(const Box& box, const Reduction& reduction,
                               ReadOptions options) const {
   // The first I/O thread renews snapshots, and a large reduction takes one.
   UPWELL_TRY(state_->cluster->pool->Io(0));
+  Result<Reduction> rule = reduction;
+  if (reduction.decode) {
+    const auto newest = Refresh();  // A writer may just have set the attributes.
+    UPWELL_TRY(newest);
+    rule = WithCoding(reduction, (*newest)->spec);
+    UPWELL_TRY(rule);
+  }
   return state_->cluster->Run([&](Client& client) {
-    return upwell::Reduce(client, *state_->reader, box, reduction, Version{options.shape_version});
+    return upwell::Reduce(client, *state_->reader, box, *rule, Version{options.shape_version});
   });
 }
 

@@ -7,6 +7,7 @@
 #include <type_traits>
 
 #include "base/status.h"
+#include "grid/cell_types.h"
 #include "grid/rows.h"
 
 namespace upwell {
@@ -17,20 +18,7 @@ constexpr std::int64_t kStripCells = 512;
 // A strip is summed in this many interleaved parts, which the processor adds side by side.
 constexpr std::int64_t kLanes = 8;
 
-// Calls `use` with a value of the C++ type that the cells have. False if they have none.
-template <typename Use>
-bool WithType(std::string_view dtype, Use use) {
-  const auto is = [&](std::string_view name, auto value) {
-    return dtype == name && (use(value), true);
-  };
-  return is("float32", float{}) || is("float64", double{}) || is("float16", _Float16{}) ||
-         is("int8", std::int8_t{}) || is("int16", std::int16_t{}) || is("int32", std::int32_t{}) ||
-         is("int64", std::int64_t{}) || is("uint8", std::uint8_t{}) || is("bool", std::uint8_t{}) ||
-         is("uint16", std::uint16_t{}) || is("uint32", std::uint32_t{}) ||
-         is("uint64", std::uint64_t{});
-}
-
-// The same for the type that is added and compared.
+// Calls `use` with a value of the type that is added and compared.
 template <typename Use>
 void WithNumber(const Folder::Rule& rule, Use use) {
   if (!rule.exact) return use(double{});
@@ -38,7 +26,8 @@ void WithNumber(const Folder::Rule& rule, Use use) {
 }
 
 // Partials are up to three planes: how much was counted, its sum or extreme, and the sum of its
-// squared distances from its own mean.
+// squared distances from its own mean. An exact sum needs no count, and keeps in its place the
+// same sum in floating point, which shows whether it has wrapped.
 std::int64_t PlanesOf(Statistic statistic) {
   if (statistic == Statistic::kCount) return 1;
   return statistic == Statistic::kStd ? 3 : 2;
@@ -151,7 +140,9 @@ void FoldStrip(Statistic statistic, const Strip<Number>& strip, const Planes<Num
   } else if (statistic == Statistic::kCount) {
     AddTerms(out.weight + at, stride, count, [&](auto i) { return weights[i] != 0 ? 1.0 : 0.0; });
   } else {
-    AddTerms(out.weight + at, stride, count, [&](auto i) { return weights[i]; });
+    AddTerms(out.weight + at, stride, count, [&](auto i) {
+      return std::is_integral_v<Number> ? static_cast<double>(values[i]) : weights[i];
+    });
     AddTerms(out.value + at, stride, count, [&](auto i) {
       return std::is_integral_v<Number> ? values[i] : static_cast<Number>(weights[i] * values[i]);
     });
@@ -256,13 +247,13 @@ Box Along(const Box& box, DimMask dims) {
 
 bool Folder::IsInteger(std::string_view dtype) {
   bool integer = false;
-  WithType(dtype, [&]<typename Cell>(Cell) { integer = std::is_integral_v<Cell>; });
+  WithCellType(dtype, [&]<typename Cell>(Cell) { integer = std::is_integral_v<Cell>; });
   return integer;
 }
 
 Result<Folder> Folder::Of(Rule rule, std::int64_t cell_bytes) {
   std::int64_t size = 0;
-  WithType(rule.dtype, [&](auto cell) { size = sizeof(cell); });
+  WithCellType(rule.dtype, [&](auto cell) { size = sizeof(cell); });
   if (size != cell_bytes) {
     return Error(
         Code::kInvalidArgument,
@@ -290,7 +281,7 @@ std::int64_t Folder::PartialBytes(const Box& box) const {
 void Folder::Fold(const Box& part, Dense<const std::byte> cells, Dense<const double> weights,
                   std::byte* out) const {
   std::memset(out, 0, PartialBytes(part));
-  WithType(rule_.dtype, [&]<typename Cell>(Cell) {
+  WithCellType(rule_.dtype, [&]<typename Cell>(Cell) {
     if constexpr (std::is_integral_v<Cell>) {
       using Whole = std::conditional_t<std::is_signed_v<Cell>, std::int64_t, std::uint64_t>;
       if (rule_.exact) return FoldAs<Cell, Whole>(rule_, part, cells, weights, out);
@@ -318,7 +309,9 @@ Reduced Folder::Finish(std::span<const std::byte> partials, double scale, double
   const Statistic statistic = rule_.statistic;
   const std::int64_t cells =
       std::ssize(partials) / PlanesOf(statistic) / std::int64_t{sizeof(double)};
-  Reduced reduced{std::vector<double>(cells)};
+  Reduced reduced{.values = std::vector<double>(cells),
+                  .dtype = scale == 1 && offset == 0 ? rule_.dtype : "",
+                  .may_be_missing = !rule_.missing.empty()};
   WithNumber(rule_, [&]<typename Number>(Number) {
     const Planes<Number> planes(partials.data(), cells, statistic);
     for (std::int64_t i = 0; i < cells; ++i) {
@@ -329,6 +322,11 @@ Reduced Folder::Finish(std::span<const std::byte> partials, double scale, double
       reduced.integers.assign(planes.weight, planes.weight + cells);
     } else if (rule_.exact) {
       reduced.integers.assign(planes.value, planes.value + cells);
+    }
+    for (std::int64_t i = 0; rule_.exact && statistic == Statistic::kSum && i < cells; ++i) {
+      if (std::abs(planes.weight[i] - reduced.values[i]) < 0x1.fp63) continue;
+      reduced.values[i] = planes.weight[i];
+      reduced.integers.clear();
     }
   });
   return reduced;

@@ -185,3 +185,17 @@ def test_a_huge_attribute_is_refused_before_it_is_packed(make, monkeypatch):
     monkeypatch.setattr(upwell._attributes, "_pack", None)
     with pytest.raises(upwell.LimitExceeded, match="store large values as arrays"):
         upwell._attributes.encode({"history": make()})
+
+
+@pytest.mark.parametrize("calendar", ["360_day", "noleap", "julian", "standard"])
+def test_an_empty_time_axis_takes_the_calendar_of_its_first_dates(store, name, calendar):
+    edges = xr.date_range("2000-02-27", periods=5, calendar=calendar, use_cftime=True)
+    bounds = np.stack([edges[:-1], edges[1:]], axis=1)
+    time = xr.Variable("time", edges[:-1], {"bounds": "spans"})
+    data = xr.Dataset({"spans": (("time", "end"), bounds)}, {"time": time})
+    upwell.to_upwell(data.isel(time=slice(0, 0)), store.url(name))
+    assert xr.open_dataset(store.url(name)).sizes["time"] == 0
+    for steps in (slice(0, 1), slice(1, None)):
+        upwell.to_upwell(data.isel(time=steps), store.url(name), append_dim="time")
+    coder = xr.coders.CFDatetimeCoder(use_cftime=True)
+    xr.testing.assert_identical(xr.load_dataset(store.url(name), decode_times=coder), data)

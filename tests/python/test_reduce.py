@@ -242,3 +242,150 @@ def test_scattered_points_come_right_and_alone(store, name, dtype):
         np.testing.assert_array_equal(array[time, lat, lon], cells[time, lat, lon])
         outer = cells[time][..., lat[:9], :][..., lon[:7]]
         np.testing.assert_array_equal(array.oindex[time, lat[:9], lon[:7]], outer)
+
+
+ENCODINGS = [
+    ("f4", {}),
+    ("f4", {"_FillValue": np.float32(1e20)}),
+    ("f4", {"missing_value": np.float32([3, np.inf])}),
+    ("f4", {"missing_value": 0.1}),  # No float32 equals it.
+    ("f8", {"_FillValue": -999.0, "missing_value": 7.0}),
+    ("i2", {}),
+    ("i2", {"_FillValue": np.int16(-32767), "scale_factor": 0.01, "add_offset": 273.15}),
+    ("i2", {"scale_factor": np.float32(-0.5), "add_offset": np.float32(3)}),
+    ("i1", {"_Unsigned": "true", "_FillValue": np.int8(-1)}),
+    ("u1", {"_Unsigned": "false", "missing_value": np.int8(-3)}),
+    ("u2", {"_FillValue": np.uint16(0)}),
+    ("i4", {"missing_value": np.int32(5), "scale_factor": np.float64(2)}),
+    ("i8", {"_FillValue": -1}),
+    ("i8", {"units": "days since 2000-01-01", "_FillValue": -1}),
+    ("u8", {}),
+    ("?", {}),
+]
+
+
+def random_variable(rng, dims, sizes, dtype, attrs):
+    cells = rng.integers(-9, 120, [sizes[dim] for dim in dims])
+    cells = (abs(cells) if dtype == "u8" else cells).astype(dtype)
+    marks = [m for key in ("_FillValue", "missing_value") for m in np.ravel(attrs.get(key, []))]
+    for mark in marks + [np.nan] * (cells.dtype.kind == "f"):
+        cells[rng.random(cells.shape) < 0.15] = np.array(mark).astype(dtype)
+    return xr.Variable(dims, cells, attrs | {"long_name": "a field"})
+
+
+def random_selection(rng, sizes):
+    def one(n):
+        start, step = int(rng.integers(n)), int(rng.choice([1, 2, -1, -3]))
+        kinds = [slice(None), slice(None, None, -1), slice(start, None, step), start, [start, 0]]
+        return kinds[rng.choice(5, p=[0.35, 0.2, 0.3, 0.1, 0.05])]
+
+    return {dim: one(n) for dim, n in sizes.items()}
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("seed", range(len(ENCODINGS)))
+def test_the_accessor_equals_xarray_on_the_same_object(store, name, seed):
+    rng = np.random.default_rng(seed)
+    sizes = dict(zip(DIMS, map(int, rng.integers(2, 9, 3)), strict=True))
+    other = ENCODINGS[rng.integers(len(ENCODINGS))]
+    raw = xr.Dataset(
+        {
+            "text": ("lat", np.array(["a", "bc"] * 5)[: sizes["lat"]]),
+            "field": random_variable(rng, DIMS, sizes, *ENCODINGS[seed]),
+            "series": random_variable(rng, DIMS[:1], sizes, *other),
+            "area": random_variable(rng, DIMS[1:], sizes, *ENCODINGS[6]),
+        },
+        {dim: np.arange(n)[:: rng.choice([1, -1])] for dim, n in sizes.items()},
+        {"title": "a dataset"},
+    )
+    upwell.to_upwell(raw, store.url(name), chunks={"time": 2, "lat": 3})
+    changes = [
+        lambda ds: ds,
+        lambda ds: ds.drop_encoding(),
+        lambda ds: xr.decode_cf(ds.assign(field=ds.field.assign_attrs(add_offset=100.0))),
+        lambda ds: ds.rename(lat="lon", lon="lat"),
+    ]
+    for _ in range(25):
+        statistic, change = rng.choice(STATISTICS), rng.integers(len(changes))
+        decoded, selection = change != 2 and rng.random() < 0.8, random_selection(rng, sizes)
+        part, weighing, flip = rng.integers(3), rng.integers(5), rng.choice([1, -1])
+        dims = [dim for dim in DIMS if not isinstance(selection[dim], int) and rng.random() < 0.6]
+        dims = None if change == 3 or not dims else dims
+        results = []
+        for on_nodes in (False, True):
+            whole = changes[change](xr.open_dataset(store.url(name), mask_and_scale=decoded))
+            ds = whole.isel({dim: selection[dim] for dim in DIMS} if change != 3 else {})
+            data = [ds, ds[["field", "area"]], ds.field][part]
+            zonal = (whole.lat % 3 / 2)[::flip]
+            weights = [None, None, ds.area, zonal, zonal[1:]][weighing]
+            try:
+                if on_nodes:
+                    results.append(data.upwell.reduce(statistic, dims, weights=weights))
+                elif weights is None:
+                    results.append(getattr(data, statistic)(dims))
+                elif statistic in ("sum", "mean", "std"):
+                    results.append(getattr(data.weighted(weights.fillna(0)), statistic)(dims))
+                else:
+                    results.append(getattr(data.where(weights.fillna(0) != 0), statistic)(dims))
+            except (TypeError, ValueError) as error:
+                results.append(type(error))
+        want, got = results
+        if isinstance(want, type):
+            assert got is want
+            continue
+        xr.testing.assert_allclose(got, want, rtol=1e-4, atol=1e-3)
+        for ours, theirs in [(got, want)] if part == 2 else [(got[n], want[n]) for n in want]:
+            assert (ours.dtype, ours.dims, ours.name) == (theirs.dtype, theirs.dims, theirs.name)
+            assert ours.attrs.keys() == theirs.attrs.keys()
+        assert got.attrs.keys() == want.attrs.keys()
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("hand_made", [False, True])
+@pytest.mark.parametrize(("dtype", "attrs"), ENCODINGS)
+def test_every_language_decodes_as_xarray_does(store, name, dtype, attrs, hand_made):
+    raw = random_variable(np.random.default_rng(0), DIMS[:1], {"time": 60}, dtype, attrs)
+    if hand_made:
+        array = store.create_array(name, 70, dtype, dims="time", attrs=attrs, fill_value=1)
+        array[:60] = raw.values
+    else:
+        upwell.to_upwell(xr.Dataset({"v": raw}), store.url(name))
+        array = store[f"{name}/v"]
+    (want,) = xr.load_dataset(array, decode_times=False).values()
+    (lazy,) = xr.open_dataset(array, decode_times=False).values()
+    for statistic in STATISTICS:
+        value = getattr(want, statistic)()
+        np.testing.assert_allclose(array.reduce(statistic), value, rtol=1e-5)
+        np.testing.assert_allclose(lazy.upwell.reduce(statistic), value, rtol=1e-5)
+    assert not lazy._in_memory or dtype in ("i8", "u8", "?")
+
+
+def test_missing_times_are_not_counted(store, name):
+    times = np.array(["2027", "NaT", "2028"], "M8[ns]")
+    upwell.to_upwell(xr.Dataset({"seen": ("x", times)}), store.url(name))
+    assert store[f"{name}/seen"].reduce("count") == 2
+    assert xr.open_dataset(store.url(name)).seen.upwell.count() == 2
+
+
+@pytest.mark.parametrize(("dtype", "cell"), [("i8", 2**62), ("i8", -(2**62)), ("u8", 2**63)])
+def test_a_sum_that_does_not_fit_is_refused(store, name, dtype, cell):
+    array = written(store, name, np.full(8, cell, dtype), chunks=(3,))
+    with pytest.raises(OverflowError):
+        array.reduce("sum")
+    assert array.reduce("sum", weights=1) == 8.0 * cell
+    assert array.reduce("sum", index=np.s_[:1]) == cell
+
+
+def test_weights_stay_with_their_cells(store, name):
+    lat, cells = np.array([85.0, 60, 30, 0]), np.array([240.0, 270, 290, 300])
+    area = xr.DataArray(np.cos(np.deg2rad(lat)), {"lat": lat}, name="area")
+    upwell.to_upwell(area.to_dataset().assign(t=("lat", cells)), store.url(f"{name}/a"))
+    upwell.to_upwell(area[::-1], store.url(f"{name}/b"))
+    array, lazy = store[f"{name}/a/t"], xr.open_dataset(store.url(f"{name}/b")).area
+    for index in np.s_[:, ::-1, 3:0:-1, 1::2]:
+        want = np.average(cells[index], weights=area[index])
+        for weights in (store[f"{name}/a/area"], store[f"{name}/b/area"], area, area[::-1], lazy):
+            assert np.isclose(array.reduce("mean", index=index, weights=weights), want)
+        assert np.isclose(array.reduce("mean", index=index, weights=area[index][::-1]), want)
+    with pytest.raises(ValueError, match="lack some of the selected labels"):
+        array.reduce("mean", index=np.s_[:3], weights=area[1:])

@@ -103,8 +103,9 @@ def assert_served_as_exported(server, group, folder):
     for target in ("out.zarr", "out.nc"):
         upwell.export_files(group, folder / target)
     path = f"/zarr/{group.name}"
-    assert of_zarr(server.zarr(path)) == of_zarr(zarr.open(folder / "out.zarr", mode="r"))
     exported = xr.open_zarr(folder / "out.zarr", consolidated=False).load()
+    if not any("scale_factor" in variable.encoding for variable in exported.values()):
+        assert of_zarr(server.zarr(path)) == of_zarr(zarr.open(folder / "out.zarr", mode="r"))
     for version in (2, 3):
         got = xr.open_zarr(server.store(path), zarr_format=version, consolidated=True)
         assert_identical(got.load(), exported)
@@ -180,7 +181,9 @@ def test_the_netcdf_tools_read_a_forecast(server, forecast, tmp_path):
         return cut(tool(*words, url).stdout) == cut(tool(*words, file).stdout) != ""
 
     assert alike("ncdump", "-t", "-v", "time,wind", cut=lambda text: text.split("data:")[1])
-    assert alike("cdo", "-s", "outputtab,date,time,lat,lon,value", "-selname,sst,wind")
+    table = "cdo", "-s", "outputtab,date,time,lat,lon,value", "-setmisstoc,-1"
+    assert alike(*table, "-selname,wind")
+    assert alike(*table, "-nint", "-mulc,100", "-selname,sst")  # CDO itself unpacks to float64.
     (tmp_path / "netrc").write_text(f"machine 127.0.0.1 login me password {server.token}\n")
     (tmp_path / ".ncrc").write_text(f"HTTP.NETRC={tmp_path / 'netrc'}\n")
     assert (
@@ -192,7 +195,8 @@ def test_the_netcdf_tools_read_a_forecast(server, forecast, tmp_path):
             "ncks", "-v", "sst,wind", "-d", "time,1,3,2", "-d", "lon,2,5", source, tmp_path / target
         )
     got, want = (of_netcdf(tmp_path / target)["variables"] for target in ("got.nc", "want.nc"))
-    assert all(got[variable] == want[variable] for variable in ("sst", "wind", "lat", "lon"))
+    assert all(got[variable] == want[variable] for variable in ("wind", "lat", "lon"))
+    assert_equal(*(xr.load_dataset(tmp_path / target).sst for target in ("got.nc", "want.nc")))
 
 
 @needs("gdal_translate")
@@ -308,6 +312,60 @@ def test_a_name_that_passes_to_another_array_shows_that_one(server, store, name)
         group.rename("next", "now")
         assert server.get(f"/zarr/{name}/now/c/0")[1] == np.int32([value] * 2).tobytes()
         assert server.get(f"/dap/{name}.dods?now")[1].endswith(value.to_bytes(4))
+
+
+def open_in_each_client(server, name):
+    url = server.with_password(f"/dap/{name}")
+    return [
+        *(xr.open_dataset(url, engine=engine, cache=False) for engine in ("netcdf4", "pydap")),
+        xr.open_zarr(server.store(f"/zarr/{name}"), zarr_format=3, chunks=None),
+    ]
+
+
+@pytest.mark.filterwarnings("ignore:PyDAP was unable")
+@pytest.mark.parametrize(
+    "coding",
+    [
+        {"dtype": "i2", "scale_factor": 0.5, "add_offset": 271.0, "_FillValue": 9},
+        {"dtype": "f8", "_FillValue": -999.0},
+        {"dtype": "i8", "_FillValue": -999},
+    ],
+)
+def test_an_open_client_never_decodes_another_arrays_cells(server, store, name, coding):
+    def replace_with(value, **coding):
+        cells = np.where(np.eye(100), np.nan, value)
+        data = xr.Dataset({"t": (("y", "x"), cells)})
+        upwell.to_upwell(data, store.url(name), mode="w", encoding={"t": coding})
+
+    replace_with(280, dtype="i2", scale_factor=0.25, add_offset=275.0, _FillValue=-32767)
+    opened = open_in_each_client(server, name)
+    replace_with(281, **coding)
+    for old in opened:
+        with pytest.raises(Exception, match=r"410|NetCDF"):
+            old.t[0, :2].load()
+    # The server now cannot tell the old clients from the new ones.
+    for client in open_in_each_client(server, name) + opened * ("scale_factor" in coding):
+        np.testing.assert_array_equal(client.t[0, :2], [np.nan, 281])
+
+
+@pytest.mark.parametrize("kind", ["i2", "u2", "u4", "i8", "u8", "f4"])
+def test_the_default_fill_stays_masked(server, store, name, tmp_path, kind):
+    with netCDF4.Dataset(tmp_path / "in.nc", "w") as file:
+        file.createDimension("n", 2)
+        file.createVariable("plain", kind, ["n"])[0] = 4
+        file.createVariable("packed", kind, ["n"]).scale_factor = 2.0
+        file["packed"][0] = 4
+    upwell.import_files([tmp_path / "in.nc"], store, name)
+    with server.netcdf(f"/dap/{name}") as file:
+        assert file["plain"][:].tolist() == file["packed"][:].tolist() == [4, None]
+
+
+@pytest.mark.filterwarnings("ignore:PyDAP was unable")
+def test_pydap_reads_accented_text(server, store, name):
+    data = xr.Dataset({"note": ("city", ["a", TEXT])}, {"city": ["Bergen", "Tromsø"]})
+    upwell.to_upwell(data.assign_attrs(title="é"), store.url(name))
+    for client in open_in_each_client(server, name):
+        assert_equal(client.load(), data)
 
 
 def test_published_steps_keep_their_indices(server, forecast):

@@ -48,11 +48,12 @@ class _Dataset:
     """A group's own arrays, or one array, with their coordinates from the groups above."""
 
     def __init__(self, query: Query, name: str) -> None:
+        self.told = query.told
         self.root, self.top = gather(query.session, name, levels=1)
         self.steps = Steps.of(self.root) if query.published else Steps()
         arrays = self.root.ordered_arrays()
         variables = {
-            spelled: Variable(arrays[last], self.steps.shape(arrays[last]), query.from_netcdf)
+            spelled: Variable(arrays[last], self.steps.shape(arrays[last]), query.agent)
             for spelled, last in variable_names(arrays).items()
         }
         # netCDF's client hides empty variables, and mistakes one for a variable that follows it.
@@ -109,6 +110,8 @@ class _Dataset:
         return (dim for dim, _, unlimited in declared if unlimited and dim not in later)
 
     def attributes(self) -> bytes:
+        for variable in self.variables.values():
+            self.told.note(variable.info)
         stored = self.root.attributes
         own = exported(_attributes.decode(stored), stored)
         left_out = [f"{name}: {v.refusal}" for name, v in self.variables.items() if v.refusal]
@@ -132,6 +135,7 @@ class _Dataset:
                 f"variable; ask for less of {self.root.name!r}"
             )
         for one in selection:
+            self.told.check(one.variable.info)
             self.steps.check(one.variable.info, one.variable.whole(one.taken))
         return size
 

@@ -10,13 +10,14 @@ from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any
 
+import netCDF4
 import numpy as np
 from numpy.typing import NDArray
 
 from upwell import _native
 from upwell._files import netcdf_target
-from upwell._files.outgoing import Described
 from upwell._fills import MARKER_KEYS, markers
+from upwell._serving.unpacking import Unpacked
 from upwell._spec import dims_of
 from upwell.errors import InvalidArgument
 
@@ -25,6 +26,10 @@ TYPE_NAMES = {"i2": "Int16", "i4": "Int32", "f4": "Float32", "f8": "Float64"}
 _WIDENED = {"i1": "i2", "u1": "i2", "u2": "i4", "u4": "f8", "i8": "f8", "u8": "f8"}
 # By the CF conventions, these have the type of their variable.
 _CELL_KEYS = (*MARKER_KEYS, "valid_min", "valid_max", "valid_range", "flag_values", "flag_masks")
+
+
+def is_netcdf(agent: str) -> bool:
+    return agent.startswith("oc")
 
 
 def escaped(name: str) -> str:
@@ -105,11 +110,23 @@ class Variable:
 
     info: _native.ArrayInfo
     stored_shape: tuple[int, ...]
-    for_netcdf: bool  # Its client alone takes a backslash in a value for an escape.
+    agent: str
 
     @functools.cached_property
-    def source(self) -> Described:
-        return Described(self.info.spec)
+    def source(self) -> Unpacked:
+        return Unpacked(
+            self.info.spec, float(netCDF4.default_fillvals["f8"])
+        )  # NCO cannot skip NaN.
+
+    @property
+    def _is_escaped(self) -> bool:
+        """pydap takes only ASCII. xarray undoes the escapes, which `_Encoding` announces."""
+        is_unicode = self.source.dtype.kind == "U" or "_Encoding" in self._attrs
+        return is_unicode and self._takes_only_ascii
+
+    @property
+    def _takes_only_ascii(self) -> bool:
+        return self.agent.startswith(("pydap", "python-requests"))
 
     @functools.cached_property
     def _attrs(self) -> dict[str, Any]:
@@ -161,9 +178,13 @@ class Variable:
     @functools.cached_property
     def wire(self) -> np.dtype[Any]:
         """The type of its numbers."""
-        if self._counted_as == np.uint16 and self._attrs.keys() & {"scale_factor", "add_offset"}:
-            return np.dtype(np.float32)  # Clients would unpack an int32 to other values.
         return _widened(self._counted_as)
+
+    @property
+    def _default_fill(self) -> Any:
+        is_plain = self._counted_as == self.info.spec.dtype and not self.source.is_packed
+        is_axis = self.stored_dims == [self.info.spec.name.rpartition("/")[2]]  # CF allows no gaps.
+        return self.source.default_fill if is_plain and not is_axis else None
 
     def attributes(self) -> Iterator[bytes]:
         attrs = exported(self._attrs, self.source.stored)
@@ -172,6 +193,8 @@ class Variable:
             return
         if self._exported_as.kind in "iu":
             attrs.pop("_Unsigned", None)
+        if self.wire != self.source.dtype and self._default_fill is not None:
+            attrs["_FillValue"] = self._default_fill  # The wider type has another default.
         for key in attrs.keys() & _CELL_KEYS:
             value = np.asarray(attrs[key])
             if value.dtype == self._exported_as:
@@ -187,6 +210,8 @@ class Variable:
             attrs["_Encoding"] = "utf-8"
             if "_FillValue" in attrs:  # That of characters can only be one character.
                 attrs.setdefault("missing_value", attrs.pop("_FillValue"))
+        if self._is_escaped:
+            attrs["_Encoding"] = "unicode_escape"
         yield from attribute_lines(
             attrs | {"DODS.strlen": np.array(width), "DODS.dimName": escaped(dim)}
         )
@@ -199,11 +224,12 @@ class Variable:
         """Stored cells in XDR. Raises InvalidArgument rather than change one."""
         if self.is_text:
             return self._encode_text(cells)
-        stored = netcdf_target.storable(cells)
+        stored = netcdf_target.storable(self.source.values(cells))
         counts = stored.view(self._counted_as)
         if counts.dtype.kind in "iu" and counts.itemsize == 8:
             # A marker may be rounded, as its attribute is, if no value is then mistaken for it.
-            marks = markers(self._attrs, stored.dtype).view(counts.dtype)
+            implied = {} if self._default_fill is None else {"_FillValue": self._default_fill}
+            marks = markers(self._attrs | implied, stored.dtype).view(counts.dtype)
             looks_marked = np.isin(counts.astype(self.wire), marks.astype(self.wire))
             if (bad := (_inexact(counts) | looks_marked) & ~np.isin(counts, marks)).any():
                 raise self._cannot_hold(f"{counts[bad][0]}, which no type of DAP2 can hold")
@@ -217,8 +243,14 @@ class Variable:
         texts = [t.encode() if isinstance(t, str) else t for t in cells.ravel().tolist()]
         if any(b"\0" in text for text in texts):
             raise self._cannot_hold("text with a NUL inside, where DAP2's clients would cut it")
-        if self.for_netcdf:
+        if is_netcdf(self.agent) or self._is_escaped:  # Both take a backslash for an escape.
             texts = [text.replace(b"\\", b"\\\\") for text in texts]
+        if self._takes_only_ascii:
+            own = "utf-8" if self.source.dtype.kind == "U" else self._attrs.get("_Encoding")
+            texts = [
+                text.decode(own or "ascii", "backslashreplace").encode("ascii", "backslashreplace")
+                for text in texts
+            ]
         return b"".join(len(t).to_bytes(4) + t + bytes(-len(t) % 4) for t in texts)
 
     def _cannot_hold(self, what: str) -> InvalidArgument:

@@ -9,7 +9,7 @@ import socket
 import ssl
 import struct
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 from urllib.parse import quote, unquote
 
@@ -17,6 +17,8 @@ from aiohttp import BasicAuth, web
 
 from upwell import errors
 from upwell._serving import callers, dap, zarr_store
+from upwell._serving.dap_types import is_netcdf
+from upwell._serving.told import Told
 from upwell._serving.views import Query, Reply
 from upwell._session import Endpoint, Session
 
@@ -48,7 +50,8 @@ class _Target:
     protocol: str
     path: str
     constraint: str
-    from_netcdf: bool
+    agent: str
+    machine: str | None
 
     @classmethod
     def of(cls, request: web.BaseRequest) -> "_Target | None":
@@ -57,7 +60,7 @@ class _Target:
             return None
         path = re.sub("/+", "/", unquote(match[4])).lstrip("/")  # No name has an empty part.
         snapshot, agent = match[2] and unquote(match[2]), request.headers.get("User-Agent", "")
-        return cls(bool(match[1]), snapshot, match[3], path, constraint, agent.startswith("oc"))
+        return cls(bool(match[1]), snapshot, match[3], path, constraint, agent, request.remote)
 
 
 def _token(request: web.BaseRequest) -> str:
@@ -77,8 +80,9 @@ def _token(request: web.BaseRequest) -> str:
 def _answer(endpoint: Endpoint, token: str, target: _Target) -> Reply:
     def use(session: Session) -> Reply:
         protocol = zarr_store.answer if target.protocol == "zarr" else dap.answer
+        told = Told((token, replace(target, path="", constraint="")))
         return protocol(
-            Query(session, target.path, target.constraint, target.published, target.from_netcdf)
+            Query(session, target.path, target.constraint, target.published, target.agent, told)
         )
 
     live = callers.session_for(endpoint, token)
@@ -145,7 +149,7 @@ async def _send(request: web.BaseRequest, target: _Target, reply: Reply) -> web.
     parts, rest = [memoryview(part) for part in reply.start], reply.rest
     if rest is None:
         response.content_length = sum(map(len, parts))
-    if target.path.endswith(".dods") and target.from_netcdf and request.keep_alive:
+    if target.path.endswith(".dods") and is_netcdf(target.agent) and request.keep_alive:
         # After a 200, netCDF's client takes a reply that was cut short for a whole one, and returns
         # cells that it never got. It fails only on a reset, and only after another status.
         response.set_status(203)

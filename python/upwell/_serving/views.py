@@ -6,6 +6,7 @@ from typing import Any
 
 from upwell import _native
 from upwell._catalog import Contents
+from upwell._serving.told import Told
 from upwell._session import Session
 from upwell._spec import dims_of, shape_of
 from upwell.errors import Dropped, NotFound, OutOfRange
@@ -17,7 +18,8 @@ class Query:
     path: str  # What follows /zarr/ or /dap/, decoded.
     constraint: str  # What follows the "?", as it was sent.
     published: bool
-    from_netcdf: bool  # Whether the client is the netCDF library.
+    agent: str  # What the client calls itself.
+    told: Told
 
 
 @dataclass(frozen=True)

@@ -22,8 +22,9 @@ from zarr.storage import MemoryStore
 from upwell import _attributes, _native
 from upwell._catalog import Contents, join
 from upwell._files import zarr_target
-from upwell._files.outgoing import Described, plain
+from upwell._files.outgoing import plain
 from upwell._serving.callers import shared_handle
+from upwell._serving.unpacking import Unpacked
 from upwell._serving.views import Query, Reply, Steps, index_of
 from upwell._spec import shape_of
 from upwell.errors import InvalidArgument, LimitExceeded, NotFound, OutOfRange, PermissionDenied
@@ -43,7 +44,7 @@ _CHUNK_KEYS = (
 warnings.filterwarnings("ignore", category=UnstableSpecificationWarning)
 
 
-class _Coding(Described):
+class _Coding(Unpacked):
     """Equal for arrays that differ only in their names, shapes and chunks."""
 
     @functools.cached_property
@@ -69,9 +70,8 @@ def _from_json(fill: Any) -> Any:
 class _Form:
     """How an array is shown, apart from its shape and chunks."""
 
-    source: Described
+    source: Unpacked
     settings: dict[str, Any]
-    as_floats: bool
 
     def _written_by_zarr(self, name: str, **settings: Any) -> Any:
         files: dict[str, Any] = {}
@@ -103,7 +103,7 @@ def _form(coding: _Coding) -> _Form:
         settings = zarr_target.array_settings(coding)
     except ValueError as error:
         raise InvalidArgument(f"{coding.spec.name!r} cannot be served: {error}") from error
-    return _Form(coding, settings, zarr_target.unpacks_to_float32(coding))
+    return _Form(coding, settings | {"fill_value": coding.fill})
 
 
 def _chunks(info: _native.ArrayInfo, steps: Steps) -> list[int]:
@@ -115,22 +115,25 @@ def _chunks(info: _native.ArrayInfo, steps: Steps) -> list[int]:
     return chunks
 
 
-def _is_gzipped(info: _native.ArrayInfo, chunks: list[int]) -> bool:
+def _is_gzipped(form: _Form, chunks: list[int]) -> bool:
     """A chunk of one byte is, or NOT_A_CHUNK would be a valid one."""
-    return math.prod(chunks) * np.dtype(info.spec.dtype).itemsize == len(NOT_A_CHUNK)
+    return math.prod(chunks) * form.source.dtype.itemsize == len(NOT_A_CHUNK)
 
 
-def _array_documents(info: _native.ArrayInfo, steps: Steps, version: int) -> dict[str, Any]:
+def _array_documents(
+    query: Query, info: _native.ArrayInfo, steps: Steps, version: int
+) -> dict[str, Any]:
+    query.told.note(info)
     form, shape, chunks = _form(_Coding(info.spec)), steps.shape(info), _chunks(info, steps)
     if version == 3:
         grid = {"name": "regular", "configuration": {"chunk_shape": chunks}}
         array = form.version_3 | {"shape": shape, "chunk_grid": grid}
-        if _is_gzipped(info, chunks):
+        if _is_gzipped(form, chunks):
             array["codecs"] = [*array["codecs"], {"name": "gzip", "configuration": _GZIP}]
         return {"zarr.json": array}
     array, attrs = form.version_2
     array = array | {"shape": shape, "chunks": chunks}
-    if _is_gzipped(info, chunks):
+    if _is_gzipped(form, chunks):
         array["compressor"] = {"id": "gzip", **_GZIP}
     return {".zarray": array, ".zattrs": attrs}
 
@@ -154,7 +157,7 @@ def _tree_documents(query: Query, name: str, version: int) -> dict[str, dict[str
         found[path] = _group_documents(group, version)
         steps = Steps.of(group) if query.published else Steps()
         for last, info in group.ordered_arrays().items():
-            found[join(path, last)] = _array_documents(info, steps, version)
+            found[join(path, last)] = _array_documents(query, info, steps, version)
     for path in found:
         zarr_target.check_name(path)
         if path.rpartition("/")[2] in _DOCUMENTS:
@@ -178,7 +181,7 @@ def _document(query: Query, name: str, wanted: str) -> Any:
     node, version = Contents.fetch(query.session, name, levels=0), 3 if wanted == "zarr.json" else 2
     if node.lone:
         (info,) = node.arrays.values()
-        return _array_documents(info, _steps_beside(query, node), version).get(wanted)
+        return _array_documents(query, info, _steps_beside(query, node), version).get(wanted)
     if wanted == "zarr.json":
         tree = {path: own[wanted] for path, own in _tree_documents(query, name, 3).items()}
         root = tree.pop("")
@@ -210,6 +213,7 @@ def _find_chunk(query: Query) -> tuple[Contents, list[int]]:
 def _chunk(query: Query) -> Any:
     node, position = _find_chunk(query)
     (info,) = node.arrays.values()
+    query.told.check(info)
     steps = _steps_beside(query, node)
     shape, chunks = steps.shape(info), _chunks(info, steps)
     position = [] if not shape and position == [0] else position  # A scalar, in version 2.
@@ -226,12 +230,11 @@ def _chunk(query: Query) -> Any:
         inside, cells = cells, np.full(chunks, array.fill_value, array.dtype)
         cells[tuple(map(slice, inside.shape))] = inside
     form = _form(_Coding(info.spec))
-    if form.as_floats:
-        cells = zarr_target.float_counts(form.source.attrs, cells)
+    cells = form.source.values(cells)
     if form.settings["dtype"] is str:
         return numcodecs.VLenUTF8().encode(cells.astype(object).reshape(-1))
     data = cells.reshape(-1).view(np.uint8).data
-    return gzip.compress(data, mtime=0) if _is_gzipped(info, chunks) else data
+    return gzip.compress(data, mtime=0) if _is_gzipped(form, chunks) else data
 
 
 def answer(query: Query) -> Reply:

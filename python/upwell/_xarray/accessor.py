@@ -1,138 +1,113 @@
-"""Lets xarray's users reduce on the nodes: `ds.sst.upwell.mean(["lat", "lon"], weights=area)`."""
+"""What Upwell adds to xarray's objects, as in `ds.sst.upwell.mean("lat", weights=area)`."""
 
+import contextlib
 import functools
 from collections.abc import Hashable, Iterable, Sequence
 from typing import Any
 
 import numpy as np
 import xarray as xr
-from xarray.core import indexing
 
 from upwell import _reducing, _weighing
-from upwell._fills import MARKER_KEYS
-from upwell._xarray.cells import LazyCells
-
-_CODING_KEYS = (*MARKER_KEYS, "scale_factor", "add_offset", "_Unsigned")
+from upwell._xarray.layers import Layers
 
 Dims = Hashable | Iterable[Hashable] | None
 
 
-def _selection(variable: xr.Variable) -> tuple[LazyCells, list[range | int]] | None:
-    """The stored cells behind a variable that is not loaded, if they are a box of them."""
-    layer: Any = variable._data
-    keys = []
-    while type(layer) is not LazyCells:
-        if isinstance(layer, indexing.LazilyIndexedArray):
-            keys.append(layer.key.tuple)
-        elif isinstance(layer, indexing.LazilyVectorizedIndexedArray) or not isinstance(
-            layer, indexing.ExplicitlyIndexed
-        ):
-            return None
-        layer = getattr(layer, "array", None)
-    taken: list[Any] = [range(length) for length in layer.shape]
-    for key in reversed(keys):
-        if any(isinstance(item, np.ndarray) for item in key):
-            return None
-        items = iter(key)
-        taken = [cells[next(items)] if isinstance(cells, range) else cells for cells in taken]
-    return layer, taken
-
-
-def _as_index(cells: range | int) -> slice | int:
-    if isinstance(cells, int):
-        return cells
-    return (
-        slice(cells.start, cells.stop if cells.stop >= 0 else None, cells.step)
-        if cells
-        else slice(0, 0)
+def _stored(array: xr.DataArray, dims: Sequence[Any]) -> _weighing.StoredWeights | None:
+    """The array as a box of stored numbers, if it is one that the nodes can decode."""
+    layers = Layers.of(array.variable._data)
+    if not layers or any(isinstance(item, np.ndarray) for item in layers.key):
+        return None
+    handle, coding = layers.cells.array, layers.coding()
+    return coding and _weighing.StoredWeights(  # type: ignore[return-value]
+        handle._session, handle._native, dims, layers.key, coding
     )
 
 
-def _coding(variable: xr.Variable) -> dict[str, Any]:
-    return {k: variable.encoding[k] for k in _CODING_KEYS if variable.encoding.get(k) is not None}
+def _in_xarray(data: Any, statistic: str, dims: Any, weights: Any, **options: Any) -> Any:
+    if weights is not None and statistic in ("sum", "mean", "std"):
+        data = data.weighted(weights.fillna(0))
+    elif weights is not None:
+        data = data.where(weights.fillna(0) != 0)
+    return getattr(data, statistic)(dims, **options)
 
 
-def named_weights(weights: xr.DataArray | xr.Variable, dims: Sequence[str]) -> Any:
-    """Weights that are still in the cluster stay there, to be read at the reduction's version."""
-    variable = weights.variable if isinstance(weights, xr.DataArray) else weights
-    if variable.dtype.kind not in "biuf" or (selection := _selection(variable)) is None:
-        return _reducing.NamedWeights(variable.values, dims)
-    array, index = selection[0].array, tuple(map(_as_index, selection[1]))
-    return _weighing.StoredWeights(array._session, array._native, dims, index, _coding(variable))
-
-
-def _in_xarray(
-    array: xr.DataArray, statistic: str, dims: list[Hashable], weights: xr.DataArray | None
-) -> Any:
-    if weights is None:
-        return getattr(array, statistic)(dims)
-    if statistic in ("sum", "mean", "std"):
-        return getattr(array.weighted(weights.fillna(0)), statistic)(dims)
-    return getattr(array.where(weights.fillna(0) != 0), statistic)(dims)
-
-
-def _reduce(
-    array: xr.DataArray, statistic: str, dims: list[Hashable], weights: xr.DataArray | None
-) -> Any:
+def _on_nodes(array: xr.DataArray, statistic: str, dims: set[Hashable], weights: Any) -> Any:
+    """The values of the result, or None if xarray must work them out."""
     if weights is not None:
-        weights = weights.reindex_like(array) if weights.indexes else weights
-    selection = _selection(array.variable) if array.dtype.kind in "biuf" else None
-    if selection is None or (weights is not None and set(weights.dims) - set(array.dims)):
-        return _in_xarray(array, statistic, dims, weights)
-    cells, taken = selection
-    stored = [
-        dim for dim, item in zip(cells.array.dims, taken, strict=True) if isinstance(item, range)
-    ]
-    names = dict(zip(array.dims, stored, strict=True))
-    if weights is not None and any(array.sizes[dim] != n for dim, n in weights.sizes.items()):
-        raise ValueError(f"weights of sizes {dict(weights.sizes)} do not fit {dict(array.sizes)}")
-    values = _weighing.reduce(
-        cells.array._session,
-        cells.array._native,
-        statistic,
-        [names[dim] for dim in dims],
-        tuple(map(_as_index, taken)),
-        None if weights is None else named_weights(weights, [names[dim] for dim in weights.dims]),
-        _coding(array.variable),
-    )
-    coords = {
-        name: coord for name, coord in array.coords.items() if not set(coord.dims) & set(dims)
-    }
-    return xr.DataArray(values, coords, [dim for dim in array.dims if dim not in dims], array.name)
+        array, weights = xr.align(array, weights, copy=False)
+        if not dims | set(weights.dims) <= set(array.dims):
+            return None
+    if not dims & set(array.dims) or not array.size or not (box := _stored(array, array.dims)):
+        return None
+    stored = zip(box.array.info().spec.dims, box.index, strict=True)
+    names = dict(zip(array.dims, (dim for dim, i in stored if isinstance(i, slice)), strict=True))
+    over = [names[dim] for dim in array.dims if dim in dims]
+    if weights is not None:
+        weights = Accessor(weights)._as_weights([names[dim] for dim in weights.dims])
+    with contextlib.suppress(ValueError, OverflowError):  # The nodes refuse what is past a limit.
+        return _weighing.reduce(
+            box.session, box.array, statistic, over, box.index, weights, box.coding
+        )
+    return None
 
 
-class Reductions:
-    """What is still in the cluster, and selected by integers and slices, is reduced on the nodes.
-    Anything else is left to xarray. A dataset's variables are reduced one after another."""
+def _stand_in(data: Any, dims: set[Hashable]) -> Any:
+    """Reduces to the same labels, attributes and types as `data`, and reads none of its cells."""
+    first = data.isel(dict.fromkeys(dims, slice(1)), missing_dims="ignore")
+    if isinstance(first, xr.DataArray):
+        return first.copy(deep=False, data=np.ones(first.shape, first.dtype))
+    return first.copy(data={name: np.ones(v.shape, v.dtype) for name, v in first.items()})
+
+
+class Accessor:
+    """Each reduction gives what xarray's own would. The nodes work it out for numbers that are
+    still in the cluster and selected by integers and slices, and xarray does for all else."""
 
     def __init__(self, data: xr.DataArray | xr.Dataset) -> None:
-        self._data = data
+        self._data: Any = data
+
+    def _as_weights(self, dims: Sequence[Any]) -> Any:
+        """Weights that are still in the cluster stay there, to be read at the cells' version."""
+        return _stored(self._data, dims) or _reducing.NamedWeights(self._data.values, dims)
 
     def reduce(
-        self, statistic: str, dim: Dims = None, *, weights: xr.DataArray | None = None
+        self, statistic: str, dim: Dims = None, *, weights: xr.DataArray | None = None, **more: Any
     ) -> Any:
-        data = self._data
+        """`more` are other options of xarray's reduction, such as `skipna`."""
+        data, is_array = self._data, isinstance(self._data, xr.DataArray)
         if weights is not None and not isinstance(weights, xr.DataArray):
             raise TypeError("weights must be a DataArray")
-        dims = list(
-            data.dims
-            if dim is None
-            else [dim]
-            if isinstance(dim, str) or not isinstance(dim, Iterable)
-            else dim
+        is_one = isinstance(dim, str) or not isinstance(dim, Iterable)
+        asked: Any = dim if is_one else list(dim)  # type: ignore[arg-type]
+        dims = set[Any](data.dims if dim is None or dim is ... else [dim] if is_one else asked)
+        arrays = {None: data} if is_array else dict(data)
+        if more.keys() - {"keep_attrs"} or not dims <= set(data.dims):
+            arrays = {}
+        found = {name: _on_nodes(array, statistic, dims, weights) for name, array in arrays.items()}
+        found = {name: values for name, values in found.items() if values is not None}
+        if not found:
+            return _in_xarray(data, statistic, asked, weights, **more)
+        done = data if is_array else data.drop_vars(arrays.keys() - found.keys())
+        light = weights
+        if weights is not None:
+            done, light = xr.align(done, weights, copy=False)
+            light = _stand_in(light, dims)
+        own = asked if dim is None or dim is ... else dims & set(done.dims)
+        result = _in_xarray(_stand_in(done, dims), statistic, own, light, **more)
+        if is_array:
+            return result.copy(data=np.asarray(found[None], result.dtype))
+        result = result.copy(data={n: np.asarray(v, result[n].dtype) for n, v in found.items()})
+        if len(found) == len(arrays):
+            return result
+        # These keep the dimensions, so that xarray treats the other variables as it would have.
+        spans = {f"upwell:{dim}": (dim, np.zeros(data.sizes[dim], bool)) for dim in dims}
+        rest = _in_xarray(
+            data.drop_vars(found).assign_coords(spans), statistic, asked, weights, **more
         )
-        if unknown := set(dims) - set(data.dims):
-            raise ValueError(
-                f"there is no dimension {unknown.pop()!r}; there are {tuple(data.dims)}"
-            )
-        if isinstance(data, xr.DataArray):
-            return _reduce(data, statistic, dims, weights)
-
-        def each(array: xr.DataArray) -> Any:
-            own = [name for name in dims if name in array.dims]
-            return _reduce(array, statistic, own, weights) if own else array
-
-        return data.map(each)
+        result = result.assign(rest.drop_vars(spans, errors="ignore"))
+        return result[[name for name in data if name in result] + list(result.coords)]
 
     sum = functools.partialmethod(reduce, "sum")
     mean = functools.partialmethod(reduce, "mean")
@@ -143,5 +118,5 @@ class Reductions:
 
 
 def register() -> None:
-    xr.register_dataarray_accessor("upwell")(Reductions)
-    xr.register_dataset_accessor("upwell")(Reductions)
+    xr.register_dataarray_accessor("upwell")(Accessor)
+    xr.register_dataset_accessor("upwell")(Accessor)

@@ -67,8 +67,11 @@ class LazyCells(BackendArray):
     def __init__(self, array: Array, shape: tuple[int, ...], dtype: np.dtype[Any]) -> None:
         self.array, self.shape, self.dtype = array, shape, dtype
 
+    def pinned(self, items: tuple[Any, ...]) -> tuple[Any, ...]:
+        return tuple(map(_pinned, items, self.shape))
+
     def __getitem__(self, key: indexing.ExplicitIndexer) -> NDArray[Any]:
-        items = tuple(map(_pinned, key.tuple, self.shape))
+        items = self.pinned(key.tuple)
         try:
             if isinstance(key, indexing.VectorizedIndexer):
                 cells = _read_points(self.array, items)

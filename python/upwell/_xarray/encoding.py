@@ -183,6 +183,24 @@ def _pin_plain_bounds(variables: Mapping[str, xr.Variable], stored: Collection[s
     return pinned
 
 
+def _blank_dates(dataset: xr.Dataset, variables: dict[str, xr.Variable]) -> set[str]:
+    """Gives a type to empty axes of cftime's dates and to their bounds. Returns those that cannot
+    tell their calendar, as only a date can."""
+    undecided = set()
+    for name, index in dataset.indexes.items():
+        if isinstance(index, xr.CFTimeIndex) and not index.size:
+            time = variables[str(name)]
+            family = {str(name), str((time.attrs | time.encoding).get("bounds"))} & set(variables)
+            undecided |= set() if "calendar" in time.encoding else family
+            for one in family:
+                variables[one] = (
+                    variables[one]
+                    .to_base_variable()
+                    .copy(data=np.empty(variables[one].shape, "M8[us]"))
+                )
+    return undecided
+
+
 def encode_new(
     dataset: xr.Dataset,
     encoding: Mapping[str, Mapping[str, Any]],
@@ -195,6 +213,7 @@ def encode_new(
     if kept := sorted(encoding.keys() & stored):
         raise ValueError(f"{kept} are stored already, and keep their encoding")
     originals, attrs = _with_encoding(dataset, encoding)
+    undecided = _blank_dates(dataset, originals)
     pinned = _pin_plain_bounds(originals, stored)
     given = {
         name: prepared(name, v, v.encoding) for name, v in originals.items() if name not in stored
@@ -227,6 +246,7 @@ def encode_new(
             # The values have outgrown the packing of the file that they came from.
             described, cells = _describe(name, variable, _unpacked(own), False)
         described.notes |= {"text": True} if is_text else {}
+        described.notes |= {"any_calendar": True} if name in undecided - bounded.keys() else {}
         described.asked_chunks = _asked_chunks(name, variable, asked)
         result[name] = Encoded(described, cells, is_lazy)
     for bounds, time in bounded.items():  # CF would have bounds inherit these.

@@ -9,6 +9,7 @@ import xarray as xr
 from dask.delayed import delayed
 from numpy.typing import NDArray
 
+from upwell import _attributes
 from upwell._array import open_arrays
 from upwell._blocks import Box, shape_of_box
 from upwell._catalog import Contents, join
@@ -132,6 +133,25 @@ def updates(
     return {path: Update(session, groups[path], dataset) for path, dataset in tree.items()}
 
 
+def _adopt_calendars(contents: Contents, tree: Mapping[str, xr.Dataset]) -> dict[int, str]:
+    """An axis that was made empty takes the calendar of its first dates. Changes `contents`, and
+    returns the attribute that each such array needs."""
+    adopted = {}
+    for path, group in contents.walk():
+        for name, index in tree.get(path, xr.Dataset()).indexes.items():
+            info = group.arrays.get(str(name))
+            if (
+                info
+                and index.size
+                and not info.spec.shape[0]
+                and _attributes.note(info.spec.attributes, "any_calendar")
+            ):
+                calendar = getattr(index, "calendar", "proleptic_gregorian")
+                adopted[info.id] = _attributes.encode({"calendar": calendar})["calendar"]
+                info.spec.attributes |= {"calendar": adopted[info.id]}
+    return adopted
+
+
 def append(
     session: Session,
     contents: Contents,
@@ -139,6 +159,7 @@ def append(
     dim: str,
     repeat_labels: bool,
 ) -> range:
+    calendars = _adopt_calendars(contents, tree)
     cells = {
         join(path, name): along
         for path, update in updates(session, contents, tree).items()
@@ -155,6 +176,16 @@ def append(
         infos = {join(path, n): i for path, group in now.walk() for n, i in group.arrays.items()}
         if any(info.id != ids.get(info.spec.name, info.id) for info in infos.values()):
             raise NotFound(f"{now.name!r} was replaced meanwhile; nothing was appended")
+        for info in (info for info in infos.values() if info.id in calendars):
+            if _attributes.note(info.spec.attributes, "any_calendar"):
+                settled = _attributes.encode({}, {"any_calendar": False})
+                draft.edits.set_attributes(
+                    info.id, "", settled | {"calendar": calendars[info.id]}, []
+                )
+            elif info.spec.attributes["calendar"] != calendars[info.id]:
+                raise ValueError(
+                    f"{info.spec.name!r} has just been given dates of another calendar"
+                )
         promised = {name: Promised(array.shape) for name, array in lazy.items()}
         steps = append_to_all(session, draft, now, dim, cells | promised, repeat_labels)
         arrays = open_arrays(session, {name: infos[name].id for name in lazy})

@@ -65,10 +65,6 @@ Result<Folder> FolderFor(const ArrayEntry& array, const Box& box, const Reductio
                  "dimensions",
                  kMaxReducedCells, array.spec.name);
   }
-  if (reduction.fill_is_missing && layout.fill_value.find_first_not_of('\0') != std::string::npos &&
-      std::ranges::count(rule.missing, layout.fill_value) == 0) {
-    rule.missing.push_back(layout.fill_value);
-  }
   const bool extreme = rule.statistic == Statistic::kMin || rule.statistic == Statistic::kMax;
   rule.exact = Folder::IsInteger(rule.dtype) && reduction.scale == 1 && reduction.offset == 0 &&
                (extreme || (rule.statistic == Statistic::kSum && !rule.weighted));

@@ -1,0 +1,64 @@
+"""Serves packed arrays as plain floats.
+
+A client reads an array's attributes once, and its cells later. A name may pass to an array with
+another packing in between, and no request says which one the client knows.
+"""
+
+import functools
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from upwell._files import netcdf_source, packing
+from upwell._files.outgoing import Described
+from upwell._fills import fill_of
+
+
+@dataclass(frozen=True)
+class Unpacked(Described):
+    """An array as it is served. Once unpacked, its missing cells are `marker`."""
+
+    marker: float = np.nan
+
+    @functools.cached_property
+    def _packed(self) -> dict[str, Any]:
+        return Described(self.spec).attrs
+
+    @functools.cached_property
+    def default_fill(self) -> Any:
+        """What netCDF masked in the file that it came from, though no attribute says so."""
+        was_netcdf = self.note("deflate") is not None
+        return netcdf_source.default_fill(super().dtype, self._packed) if was_netcdf else None
+
+    @functools.cached_property
+    def is_packed(self) -> bool:
+        stored = super().dtype
+        is_scaled = stored.kind in "iuf" and bool(self._packed.keys() & packing.FACTORS)
+        return is_scaled and packing.unpacked(self._packed, np.empty(0, stored)).dtype.kind == "f"
+
+    @functools.cached_property
+    def dtype(self) -> np.dtype[Any]:
+        return self.values(np.empty(0, super().dtype)).dtype
+
+    @property
+    def attrs(self) -> dict[str, Any]:
+        attrs, stored = dict(self._packed), super().dtype
+        if not self.is_packed:
+            return attrs
+        applied = [key for key in packing.LIMITS if packing.in_counts(attrs, key, stored)]
+        kept = {k: v for k, v in attrs.items() if k not in (*packing.PACKING, *applied)}
+        return kept | {"_FillValue": self.dtype.type(self.marker)}
+
+    @property
+    def fill(self) -> Any:
+        return self.values(np.asarray(fill_of(self.spec)))[()]
+
+    def values(self, cells: NDArray[Any]) -> NDArray[Any]:
+        if not self.is_packed:
+            return cells
+        with np.errstate(all="ignore"):
+            missing = packing.Mask.of(self._packed, self.default_fill, cells.dtype).apply(cells)
+        values = packing.unpacked(self._packed, cells)
+        return np.where(missing | np.isnan(values), values.dtype.type(self.marker), values)

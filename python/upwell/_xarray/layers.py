@@ -1,0 +1,68 @@
+"""Sees through the layers that xarray puts around cells which it has not loaded."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from xarray.coding.variables import _apply_mask, _scale_offset_decoding
+from xarray.core import indexing
+
+from upwell._xarray.cells import LazyCells
+
+_WRAPPERS = (
+    indexing.CopyOnWriteArray,
+    indexing.MemoryCachedArray,
+    indexing.ImplicitToExplicitIndexingAdapter,
+)
+
+
+@dataclass(frozen=True)
+class Layers:
+    cells: LazyCells
+    key: tuple[Any, ...]  # What is selected along each stored dimension: an int, a slice or a list.
+    decoders: Sequence[Any]  # What is done to each cell, in order. None is a layer unknown to us.
+
+    @classmethod
+    def of(cls, data: Any) -> "Layers | None":
+        """None unless `data` is still in a cluster, and is selected along each dimension alone."""
+        selections, decoders = [], list[Any]()
+        while type(data) is not LazyCells:
+            if isinstance(data, indexing.LazilyIndexedArray):
+                selections.append(data.key)
+            elif isinstance(data, indexing.LazilyVectorizedIndexedArray):
+                return None
+            elif not isinstance(data, _WRAPPERS):
+                if not isinstance(data, indexing.ExplicitlyIndexed):
+                    return None
+                decoders.insert(0, getattr(data, "func", None))
+            outer, data = data, getattr(data, "array", None)
+            if getattr(data, "ndim", None) != outer.ndim and not hasattr(outer, "key"):
+                return None  # Characters that are joined into text.
+        selected = indexing.LazilyIndexedArray(data)
+        for key in reversed(selections):
+            selected = indexing.LazilyIndexedArray(data, selected._updated_key(key))
+        return cls(data, data.pinned(selected.key.tuple), decoders)
+
+    def coding(self) -> dict[str, Any] | None:
+        """The options that make a reduction decode as these very layers do, or None if none can.
+        A variable's `encoding` cannot say, since anyone may change it."""
+        counted, coding = self.cells.dtype, dict[str, Any](decode=False)
+        for decoder in self.decoders:
+            step, given = getattr(decoder, "func", None), getattr(decoder, "keywords", {})
+            dtype = np.dtype(given.get("dtype"))
+            is_exact = dtype.kind == "f" and dtype.itemsize >= counted.itemsize * (
+                1 if counted.kind == "f" else 2
+            )
+            if step is np.asarray and len(coding) == 1:
+                counted = dtype
+            elif step is _apply_mask and is_exact and len(coding) == 1:
+                with np.errstate(all="ignore"):
+                    cells = [np.array(m).astype(counted) for m in given["encoded_fill_values"]]
+                coding["missing"] = [c.tobytes() for c in cells if np.isnan(decoder(c[None]))]
+            elif step is _scale_offset_decoding and dtype.kind == "f" and "scale" not in coding:
+                scale, offset = given["scale_factor"], given["add_offset"]
+                coding |= {"scale": 1 if scale is None else scale, "offset": offset or 0}
+            else:
+                return None
+        return coding | {"dtype": counted.name} if counted.kind in "biuf" else None
