@@ -128,7 +128,7 @@ struct NodeStatus {
   std::string address;
   std::string dir;
   std::string rack;
-  std::string state;  // up, joining, draining, drained, down, or unreachable.
+  std::string state;  // up, joining, draining, drained, down, quarantined, or unreachable.
   bool committer = false;
   int shards_owned = 0;
   int shards_held = 0;
@@ -137,6 +137,7 @@ struct NodeStatus {
   std::vector<std::string> sweeps;
   std::vector<std::string> advice;  // What would make reads cheaper, in plain words.
   std::vector<ClientLoad> loads;    // Of its busiest users and clients.
+  std::string machine = {};
 };
 
 struct ClusterStatus {
@@ -145,6 +146,7 @@ struct ClusterStatus {
   int shards_with_one_copy = 0;  // Counting serving members.
   int shards_with_no_copy = 0;
   int shards_moving = 0;
+  int shards_on_one_machine = 0;  // Although the cluster has two.
 };
 
 }  // namespace upwell

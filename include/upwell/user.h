@@ -25,6 +25,8 @@ struct User {
   std::vector<std::string> write;
   Priority priority = Priority::kNormal;  // The highest that its connections get.
   bool suspended = false;  // By `upwell recover`. Its token works again only once it is resumed.
+  // The folders, or "s3://bucket/prefix", whose files it may list, scan and attach.
+  std::vector<std::string> attach = {};
 };
 
 }  // namespace upwell

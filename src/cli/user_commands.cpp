@@ -30,10 +30,15 @@ Status Add(const Cluster& cluster, const Arguments& arguments) {
   UPWELL_TRY(write);
   const auto priority = ParsePriority(ValueOr(arguments, "priority", "normal"));
   UPWELL_TRY(Blame("--priority", priority.status()));
+  std::vector<std::string> places = ValuesOf(arguments, "attach");
+  for (std::string& place : places) {
+    if (place.size() > 1 && place.ends_with('/')) place.pop_back();
+  }
   return cluster.AddUser({.name = arguments.at("name"),
                           .read = read->empty() ? std::vector<std::string>{""} : *read,
                           .write = *write,
-                          .priority = *priority},
+                          .priority = *priority,
+                          .attach = places},
                          arguments.at("out"));
 }
 
@@ -46,15 +51,17 @@ Status List(const Cluster& cluster, const Arguments& arguments) {
   const auto users = cluster.ListUsers();
   UPWELL_TRY(users);
   Json json = Json::array();
-  Table table = {{"NAME", "READS", "WRITES", "PRIORITY", "STATE"}};
+  Table table = {{"NAME", "READS", "WRITES", "ATTACHES FROM", "PRIORITY", "STATE"}};
   for (const User& user : *users) {
     const std::string priority(PriorityName(user.priority));
     const std::vector<std::string> read = AsTyped(user.read);
     const std::vector<std::string> write = AsTyped(user.write);
     json.push_back({{"name", user.name}, {"read", read}, {"write", write}, {"priority", priority}});
     if (user.suspended) json.back()["suspended"] = true;
+    if (!user.attach.empty()) json.back()["attach"] = user.attach;
     table.push_back({user.name, absl::StrJoin(read, ", "),
-                     write.empty() ? "-" : absl::StrJoin(write, ", "), priority,
+                     write.empty() ? "-" : absl::StrJoin(write, ", "),
+                     user.attach.empty() ? "-" : absl::StrJoin(user.attach, ", "), priority,
                      user.suspended ? "suspended" : "active"});
   }
   fmt::print("{}", arguments.contains("json") ? Dump(json) + "\n" : FormatTable(table));
@@ -83,6 +90,9 @@ std::vector<Command> UserCommands() {
            {"--out", "A new directory for the credentials", Option::kRequired},
            {"--read", "A group that it may read. Repeat for more (everything)", Option::kRepeated},
            {"--write", "A group that it may read and write. Repeat for more; / is everything",
+            Option::kRepeated},
+           {"--attach",
+            "A folder or s3:// prefix whose files it may attach. Repeat for more (none)",
             Option::kRepeated},
            {"--priority", "The highest that it may ask for: low, normal or high (normal)"}},
           Add),

@@ -37,6 +37,8 @@ Status CheckAcks(const LogState& state, const std::vector<ShardId>& shards,
       copies += seat.role != pb::ROLE_LEAVING ? 1 : 0;
     }
     if (copies < 2) return Error(Code::kOutdated, "shard {} has fewer than two nodes", Raw(shard));
+    if (state.LacksSecondMachine(state.shard(shard)))
+      return Error(Code::kOutdated, "shard {} has nodes on only one machine", Raw(shard));
   }
   return {};
 }

@@ -13,4 +13,8 @@ inline constexpr std::string_view kTemporaryPrefix = "temporary-";
 // it fails anyway.
 Status CheckRights(const Rights& rights, const Catalog& catalog, const pb::Edit& edit);
 
+// The parts that the edit itself holds must be as a node confines them for its author. Those in
+// the manifest's other pages were stored by a node.
+Status CheckPlaces(const Rights& rights, const pb::Attach& attach);
+
 }  // namespace upwell

@@ -65,6 +65,7 @@ class Editor {
     }
     if (edit.has_release_snapshot()) UPWELL_TRY(CheckStillThere(edit.release_snapshot()));
     UPWELL_TRY(CheckRights(rights_, catalog_, edit));
+    if (state_.level >= Level::kRelease03) UPWELL_TRY(CheckPlaces(rights_, edit.attach()));
     UPWELL_TRY(Dispatch(edit));
     if (copied_bytes_ <= kMaxCopiedBytes) return {};
     return Error(Code::kLimitExceeded,
@@ -156,8 +157,11 @@ class Editor {
         return ReleaseSnapshot(edit.release_snapshot_by_name());
       case pb::Edit::kReleaseSnapshot:
         return ReleaseSnapshot(edit.release_snapshot().name());
-      case pb::Edit::kAddUser:
-        return result_.users.Add(edit.add_user(), state_.version);
+      case pb::Edit::kAddUser: {
+        pb::User user = edit.add_user();
+        if (state_.level < Level::kRelease03) user.clear_attach();
+        return result_.users.Add(user, state_.version);
+      }
       case pb::Edit::kRevokeUser:
         return result_.users.Revoke(edit.revoke_user());
       case pb::Edit::kResumeUser:

@@ -57,6 +57,7 @@ Status Register(LogState& state, const pb::Register& request) {
   if (node.drained) return Error(Code::kPermissionDenied, "node {} was drained", Raw(id));
   if (node.member != MemberId{} && node.registration.nonce() == request.nonce()) return Outdated();
   (void)Expel(state, node.member);
+  node.quarantine.clear();
   node.registration = request;
   node.registration.set_node(Raw(id));
   node.member = MemberId{Raw(state.version)};
@@ -127,6 +128,15 @@ Status Drain(LogState& state, const pb::Drain& drain) {
   return {};
 }
 
+Status SetQuarantine(LogState& state, const pb::Quarantine& quarantine) {
+  const auto node = state.nodes.find(NodeId{quarantine.node()});
+  if (node == state.nodes.end() || node->second.member != MemberId{quarantine.member()})
+    return Outdated();
+  node->second.quarantine = quarantine.reason();
+  if (!quarantine.reason().empty()) (void)Expel(state, node->second.member);
+  return {};
+}
+
 Status Dispatch(LogState& state, const pb::Record& record) {
   switch (record.kind_case()) {
     case pb::Record::kRegisterMember:
@@ -145,6 +155,8 @@ Status Dispatch(LogState& state, const pb::Record& record) {
       return SetHomes(state, record.homes());
     case pb::Record::kDrain:
       return Drain(state, record.drain());
+    case pb::Record::kQuarantine:
+      return SetQuarantine(state, record.quarantine());
     default:
       return {Code::kInvalidArgument, "unknown record"};
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "base/sabotage.h"
 #include "base/status.h"
 #include "log/catalog_writer.h"
 #include "log/encoding.h"
@@ -69,6 +70,25 @@ bool LogState::InGoodStanding(MemberId member) const {
   return entry != members.end() && entry->second.expelled_at == Version{};
 }
 
+bool LogState::ShareMachine(NodeId a, NodeId b) const {
+  const auto one = nodes.find(a);
+  const auto other = nodes.find(b);
+  if (level < Level::kRelease03 || one == nodes.end() || other == nodes.end()) return false;
+  const std::string& machine = one->second.registration.machine();
+  return !machine.empty() && machine == other->second.registration.machine();
+}
+
+bool LogState::LacksSecondMachine(const ShardEntry& shard) const {
+  const Seat* first = nullptr;
+  for (const Seat& seat : shard.write_set) {
+    if (seat.role == pb::ROLE_LEAVING) continue;
+    if (first == nullptr) first = &seat;
+    if (&seat != first && !ShareMachine(first->node, seat.node)) return false;
+  }
+  return !ShareMachine(shard.home_owner, shard.home_second) &&
+         !Sabotaged("two-copies-on-one-machine");
+}
+
 pb::State Encode(const LogState& state) {
   pb::State out;
   out.set_format(Raw(state.level));
@@ -93,6 +113,7 @@ pb::State Encode(const LogState& state) {
     encoded->set_member(Raw(node.member));
     encoded->set_draining(node.draining);
     encoded->set_drained(node.drained);
+    encoded->set_quarantine(node.quarantine);
   }
   for (const auto& [id, member] : state.members) {
     pb::State::Member* encoded = out.add_members();
@@ -131,7 +152,8 @@ Result<LogState> Decode(const pb::State& state) {
   for (const pb::User& user : state.users()) UPWELL_TRY(out.users.Add(user, Version{user.grant()}));
   for (const pb::State::Node& node : state.nodes()) {
     out.nodes[NodeId{node.registration().node()}] = {node.registration(), MemberId{node.member()},
-                                                     node.draining(), node.drained()};
+                                                     node.draining(), node.drained(),
+                                                     node.quarantine()};
   }
   for (const pb::State::Member& member : state.members()) {
     out.members[MemberId{member.id()}] = {NodeId{member.node()}, Version{member.expelled_at()}};

@@ -20,6 +20,7 @@ struct NodeEntry {
   MemberId member{};  // Its newest, which may be gone.
   bool draining = false;
   bool drained = false;
+  std::string quarantine = {};  // Why it is kept out of the cluster, if it is.
 };
 
 struct MemberEntry {
@@ -84,6 +85,11 @@ struct LogState {
   const ShardEntry& shard(ShardId id) const { return shards[Raw(id)]; }
   // Whether the member is registered and not expelled.
   bool InGoodStanding(MemberId member) const;
+  // Whether both nodes have named the same machine. The log knows that from level 3 on.
+  bool ShareMachine(NodeId a, NodeId b) const;
+  // Whether the members that are not leaving share one machine, although the shard's homes do not.
+  // The homes are on two machines wherever the cluster has two.
+  bool LacksSecondMachine(const ShardEntry& shard) const;
   const std::string& AddressOf(NodeId node) const { return nodes.at(node).registration.address(); }
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "base/crypto.h"
 #include "base/limits.h"
@@ -40,6 +41,13 @@ bool IsWithinAny(std::string_view name, const std::vector<std::string>& groups) 
   return std::ranges::any_of(groups, [&](const auto& group) { return IsWithin(target, group); });
 }
 
+bool IsPlace(const std::string& place) {
+  const std::string folder = place + "/";
+  return (place.starts_with('/') || place.starts_with("s3://")) &&
+         std::ssize(place) <= kMaxNameBytes && (place == "/" || !place.ends_with('/')) &&
+         folder.find("/./") == folder.npos && folder.find("/../") == folder.npos;
+}
+
 Status Denied(const UserEntry& entry, std::string_view verb, std::string_view name) {
   const std::string what =
       name.empty() ? "the whole cluster" : fmt::format("'{:.{}}'", TargetOf(name), kMaxNameBytes);
@@ -51,7 +59,8 @@ Status Denied(const UserEntry& entry, std::string_view verb, std::string_view na
 
 Status CheckUser(const User& user) {
   if (std::ssize(user.name) > kMaxUserNameBytes ||
-      std::ssize(user.read) + std::ssize(user.write) > kMaxRightsPerUser) {
+      std::ssize(user.read) + std::ssize(user.write) + std::ssize(user.attach) >
+          kMaxRightsPerUser) {
     return Error(Code::kLimitExceeded, "a user may have a name of {} bytes, and {} rights",
                  kMaxUserNameBytes, kMaxRightsPerUser);
   }
@@ -65,6 +74,13 @@ Status CheckUser(const User& user) {
       if (!group.empty()) UPWELL_TRY(CheckName(group));
     }
   }
+  for (const std::string& place : user.attach) {
+    if (IsPlace(place)) continue;
+    return Error(
+        Code::kInvalidArgument,
+        "{:?} is no place to attach from; give a folder's whole path, or s3://BUCKET/PREFIX",
+        place.substr(0, kMaxNameBytes));
+  }
   return {};
 }
 
@@ -74,6 +90,7 @@ void Encode(const User& user, pb::User* out) {
   out->mutable_write()->Assign(user.write.begin(), user.write.end());
   out->set_priority(Raw(user.priority));
   out->set_suspended(user.suspended);
+  out->mutable_attach()->Assign(user.attach.begin(), user.attach.end());
 }
 
 User Decode(const pb::User& user) {
@@ -81,7 +98,8 @@ User Decode(const pb::User& user) {
           .read = {user.read().begin(), user.read().end()},
           .write = {user.write().begin(), user.write().end()},
           .priority = static_cast<Priority>(std::min<std::uint32_t>(user.priority(), UINT8_MAX)),
-          .suspended = user.suspended()};
+          .suspended = user.suspended(),
+          .attach = {user.attach().begin(), user.attach().end()}};
 }
 
 const UserEntry* Users::Find(Version grant) const { return EntryIn(by_grant_, grant); }
@@ -208,6 +226,23 @@ Status Rights::CheckWrite(std::string_view name) const {
   if (MayWrite(name)) return {};
   if (user_ != nullptr) return Denied(*user_, "write", name);
   return {Code::kPermissionDenied, "this change needs a token that may write"};
+}
+
+Result<std::string> Rights::Confine(const std::string& path) const {
+  if (user_ == nullptr) return path;
+  // Of nested places the outermost comes first, since it lets links lead furthest.
+  for (const std::string& place : std::set(user_->user.attach.begin(), user_->user.attach.end())) {
+    if (place == "/") return path;
+    if (!IsWithin(path, place)) continue;
+    const std::string rest = path.substr(place.size());
+    // A bucket has no links, and takes no ".." in a key.
+    return !place.starts_with('/') || rest.starts_with("/./")
+               ? path
+               : place + "/./" + rest.substr(rest.empty() ? 0 : 1);
+  }
+  return Error(Code::kPermissionDenied,
+               "user '{}' may not attach from {:.{}}; ask an admin for that right (`--attach`)",
+               user_->user.name, path, kMaxNameBytes);
 }
 
 Status Rights::CheckAdminister() const {

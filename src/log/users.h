@@ -73,6 +73,9 @@ class Rights {
   Status CheckRead(std::string_view name) const;
   Status CheckWrite(std::string_view name) const;
   Status CheckAdminister() const;
+  // Gives the path of a source as nodes are to open it for this user, if it may attach from there.
+  // For a user's folder, that is "PLACE/./REST": links are then followed only within the place.
+  Result<std::string> Confine(const std::string& path) const;
 
   // Null for the token of a role, which many people share.
   const UserEntry* user() const { return user_; }

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/sabotage.h"
+#include "placement/homes.h"
 
 namespace upwell {
 namespace {
@@ -104,7 +105,7 @@ std::vector<MemberId> FailureDetector::ToExpel(const LogState& state, MonotonicT
       if (!Seated(state).contains(id)) continue;
       // Without two others to take its place, it is better kept for reads.
       const std::set<NodeId> usable = Usable(state, now);
-      if (usable.size() >= 2 && !usable.contains(node)) expel.push_back(id);
+      if (CanTakeWrites(state, usable) && !usable.contains(node)) expel.push_back(id);
     }
   }
   return expel;
@@ -175,9 +176,9 @@ std::set<NodeId> FailureDetector::Usable(const LogState& state, MonotonicTime no
       usable.insert(node);
     }
   }
-  // Short of two, it takes those whose disks were bad longest ago.
+  // Short of two machines, it takes those whose disks were bad longest ago.
   for (const auto& [until, node] : shunned) {
-    if (usable.size() < 2 && !awaited) usable.insert(node);
+    if (!awaited && !CanTakeWrites(state, usable)) usable.insert(node);
   }
   return usable;
 }

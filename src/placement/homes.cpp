@@ -17,7 +17,10 @@ struct Pair {
 class Dealer {
  public:
   Dealer(const LogState& state, const std::vector<NodeId>& nodes, std::vector<Pair>& homes)
-      : state_(state), nodes_(nodes), homes_(homes) {}
+      : state_(state),
+        nodes_(nodes),
+        homes_(homes),
+        spans_machines_(SpanMachines(state, {nodes.begin(), nodes.end()})) {}
 
   void Deal(NodeId Pair::* place, NodeId Pair::* partner) {
     load_.clear();
@@ -39,12 +42,16 @@ class Dealer {
     }
     while (LevelOnce(place, partner)) {
     }
+    // Owners bear the reads, so they are levelled even where that displaces a second.
+    while (place == &Pair::owner && spans_machines_ && LevelOnce(place, nullptr)) {
+    }
   }
 
  private:
   int Clash(NodeId a, NodeId b) const {
     if (b == NodeId{} || !load_.contains(a) || !load_.contains(b)) return 0;
-    if (a == b) return 2;
+    if (a == b) return 3;
+    if (spans_machines_ && state_.ShareMachine(a, b)) return 2;
     return ShareRack(state_, a, b) ? 1 : 0;
   }
 
@@ -76,7 +83,8 @@ class Dealer {
       const std::size_t shard = i * kPrime % homes_.size();
       Pair& pair = homes_[shard];
       if (load_[pair.*place] < most) continue;
-      const NodeId to = Lightest(shard, pair.*partner, place == &Pair::second);
+      const NodeId to =
+          Lightest(shard, partner != nullptr ? pair.*partner : NodeId{}, place == &Pair::second);
       if (load_[to] + 1 >= most) continue;
       --load_[pair.*place];
       ++load_[to];
@@ -89,10 +97,25 @@ class Dealer {
   const LogState& state_;
   const std::vector<NodeId>& nodes_;
   std::vector<Pair>& homes_;
+  const bool spans_machines_;
   absl::flat_hash_map<NodeId, int> load_;
 };
 
 }  // namespace
+
+bool SpanMachines(const LogState& state, const std::set<NodeId>& nodes) {
+  return std::ranges::any_of(nodes, [&](NodeId node) {
+    return node != *nodes.begin() && !state.ShareMachine(node, *nodes.begin());
+  });
+}
+
+bool CanTakeWrites(const LogState& state, const std::set<NodeId>& nodes) {
+  const auto beside_them = [&](const auto& node) {
+    return node.second.draining || state.ShareMachine(node.first, *nodes.begin());
+  };
+  return nodes.size() >= 2 &&
+         (SpanMachines(state, nodes) || std::ranges::all_of(state.nodes, beside_them));
+}
 
 bool ShareRack(const LogState& state, NodeId a, NodeId b) {
   const std::string& rack = state.nodes.at(a).registration.rack();

@@ -9,11 +9,15 @@
 namespace upwell {
 namespace {
 
-// Up to two nodes: the homes, then those that already have the shard, then the least busy.
-std::vector<NodeId> Wanted(const LogState& state, const ShardEntry& shard,
+// Up to two nodes: the homes, then those that already have the shard, then the least busy. With
+// `apart`, they are on two machines.
+std::vector<NodeId> Wanted(const LogState& state, const ShardEntry& shard, bool apart,
                            std::map<NodeId, int>& seats_of_usable) {
   std::vector<NodeId> wanted;
-  const auto free = [&wanted](NodeId node) { return std::ranges::count(wanted, node) == 0; };
+  const auto free = [&](NodeId node) {
+    return wanted.empty() ||
+           (node != wanted.front() && !(apart && state.ShareMachine(node, wanted.front())));
+  };
   const auto consider = [&](NodeId node) {
     if (wanted.size() < 2 && seats_of_usable.contains(node) && free(node)) wanted.push_back(node);
   };
@@ -54,11 +58,12 @@ std::vector<pb::Move> PlanMoves(const LogState& state, const std::set<NodeId>& u
       if (usable.contains(seat.node) && seat.role != pb::ROLE_LEAVING) ++seats[seat.node];
     }
   }
+  const bool apart = SpanMachines(state, usable);
   std::vector<pb::Move> moves;
   for (std::uint32_t id = 0; id < state.shards.size(); ++id) {
     const ShardEntry& shard = state.shards[id];
     if (shard.home_owner == NodeId{}) continue;
-    const std::vector<NodeId> wanted = Wanted(state, shard, seats);
+    const std::vector<NodeId> wanted = Wanted(state, shard, apart, seats);
     int serving = 0;
     for (const NodeId node : wanted) {
       const MemberId member = state.nodes.at(node).member;

@@ -49,6 +49,12 @@ std::string Verdict(const ClusterStatus& status) {
         "joined them.",
         status.shards_with_one_copy, Count(status.shards, "shard"));
   }
+  if (status.shards_on_one_machine > 0) {
+    return fmt::format(
+        "AT RISK: {} of {} have both copies on one machine. They take no writes until a node of "
+        "another has joined them. If the others are gone for good, drain their nodes.",
+        status.shards_on_one_machine, Count(status.shards, "shard"));
+  }
   if (PiecesWithOneCopy(status) > 0)
     return "AT RISK: some recent writes have one sound copy. A second is being fetched.";
   if (const std::vector<std::uint32_t> ids = NodesInMemory(status); !ids.empty()) {
@@ -73,8 +79,9 @@ Health Judge(const ClusterStatus& status) {
   }
   Health health;
   health.safe = status.shards > 0 && status.shards_with_no_copy == 0 &&
-                status.shards_with_one_copy == 0 && !HasLosses(status) &&
-                PiecesWithOneCopy(status) == 0 && NodesInMemory(status).empty();
+                status.shards_with_one_copy == 0 && status.shards_on_one_machine == 0 &&
+                !HasLosses(status) && PiecesWithOneCopy(status) == 0 &&
+                NodesInMemory(status).empty();
   health.healthy = health.safe && by_problem.empty() && !by_state.contains("down") &&
                    !by_state.contains("unreachable");
   std::vector<std::string>& says = health.sentences;
@@ -118,6 +125,7 @@ std::string StatusJson(const ClusterStatus& status) {
                   {"address", node.address},
                   {"http_port", CounterOf(node.counters, "http_port_now")},
                   {"dir", node.dir},
+                  {"machine", node.machine},
                   {"rack", node.rack},
                   {"state", node.state},
                   {"committer", node.committer},
@@ -148,6 +156,7 @@ std::string StatusJson(const ClusterStatus& status) {
                {"summary", health.sentences},
                {"shards", status.shards},
                {"shards_with_one_copy", status.shards_with_one_copy},
+               {"shards_on_one_machine", status.shards_on_one_machine},
                {"shards_with_no_copy", status.shards_with_no_copy},
                {"shards_moving", status.shards_moving},
                {"totals", totals},

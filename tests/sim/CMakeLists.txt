@@ -52,6 +52,7 @@ if(UPWELL_SABOTAGE)
           stale-helper
           trust-old-cover
           trust-the-path
+          two-copies-on-one-machine
           unknown-as-unavailable
           write-under-lease)
     add_test(NAME Sabotage.${bug} COMMAND upwell_sim 0 5000 --catch ${bug})

@@ -67,10 +67,17 @@ Task<Status> AskStatus(Client& client, const ClusterMap::Node& node, NodeStatus&
 void CountShards(const ClusterMap& map, ClusterStatus& cluster) {
   std::map<NodeId, NodeStatus*> nodes;
   for (NodeStatus& node : cluster.nodes) nodes[NodeId{node.id}] = &node;
+  std::set<std::string> machines;
+  for (const ClusterMap::Node& node : map.nodes()) {
+    if (node.state() != pb::ClusterMap::NODE_DRAINING &&
+        node.state() != pb::ClusterMap::NODE_DRAINED)
+      machines.insert(node.machine());
+  }
+  machines.erase("");  // Nodes of 0.2.0 name none.
   cluster.shards = static_cast<int>(map.shard_count());
   for (std::uint32_t shard = 0; shard < map.shard_count(); ++shard) {
     int serving = 0;
-    int copies = 0;
+    std::vector<std::string> copies;  // Their machines.
     bool moving = false;
     for (const ClusterMap::Member& member : map.WriteSet(ShardId{shard})) {
       NodeStatus& node = *nodes.at(member.node);
@@ -81,10 +88,14 @@ void CountShards(const ClusterMap& map, ClusterStatus& cluster) {
       }
       ++node.shards_held;
       if (serving++ == 0) ++node.shards_owned;
-      if (node.state != "unreachable") ++copies;
+      if (node.state != "unreachable") copies.push_back(node.machine);
     }
-    cluster.shards_with_no_copy += copies == 0 ? 1 : 0;
-    cluster.shards_with_one_copy += copies == 1 ? 1 : 0;
+    cluster.shards_with_no_copy += copies.empty() ? 1 : 0;
+    cluster.shards_with_one_copy += copies.size() == 1 ? 1 : 0;
+    if (machines.size() > 1 && copies.size() > 1 && !copies.front().empty() &&
+        std::ranges::count(copies, copies.front()) == std::ssize(copies)) {
+      ++cluster.shards_on_one_machine;
+    }
     cluster.shards_moving += moving ? 1 : 0;
   }
 }
@@ -136,7 +147,8 @@ Task<Result<ClusterStatus>> GetStatus(Client& client) {
                              .dir = node.dir(),
                              .rack = node.rack(),
                              .state = StateName(node.state()),
-                             .committer = &node == map.committer()});
+                             .committer = &node == map.committer(),
+                             .machine = node.machine()});
   }
   UPWELL_CO_TRY(co_await ForEach(cluster.nodes.size(), kNodesAtOnce, [&](std::size_t i) {
     return AskStatus(client, map.nodes()[static_cast<int>(i)], cluster.nodes[i]);

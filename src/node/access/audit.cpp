@@ -28,8 +28,10 @@ std::string Dropping(const pb::Edit::Steps& steps, const Catalog& catalog) {
 
 std::string Adding(const pb::User& user) {
   const User decoded = Decode(user);
-  return fmt::format("added user {:?}, who reads {} and writes {} at priority {}", decoded.name,
-                     decoded.read, decoded.write, PriorityName(decoded.priority));
+  return fmt::format(
+      "added user {:?}, who reads {} and writes {} at priority {}{}", decoded.name, decoded.read,
+      decoded.write, PriorityName(decoded.priority),
+      decoded.attach.empty() ? "" : fmt::format(", and attaches from {}", decoded.attach));
 }
 
 }  // namespace

@@ -109,8 +109,8 @@ std::vector<pb::Record> ShardMover::Plan() {
   }
 
   std::set<NodeId> usable = detector_->Usable(state, Now());
-  if (planned_for_ == state.map_version && usable == usable_) return {};
-  planned_for_ = state.map_version;
+  if (planned_for_ == std::pair(state.map_version, state.level) && usable == usable_) return {};
+  planned_for_ = {state.map_version, state.level};
   usable_ = std::move(usable);
   if (std::optional<pb::Record> homes = PlanNewHomes(usable_)) return {*std::move(homes)};
   for (pb::Move& move : PaceJoins(PlanMoves(state, usable_))) {
@@ -136,7 +136,8 @@ std::vector<pb::Move> ShardMover::PaceJoins(std::vector<pb::Move> moves) {
   return moves;
 }
 
-// Homes change when a node arrives or is drained, never merely because one is down.
+// Homes change when a node arrives, is drained or turns out to share its partner's machine, never
+// merely because one is down.
 std::optional<pb::Record> ShardMover::PlanNewHomes(const std::set<NodeId>& usable) const {
   const LogState& state = log_.state();
   std::set<NodeId> nodes = NodesWithHomes(state);
@@ -145,7 +146,13 @@ std::optional<pb::Record> ShardMover::PlanNewHomes(const std::set<NodeId>& usabl
       std::erase_if(nodes, [&state](NodeId node) { return state.nodes.at(node).draining; });
   const std::size_t stayers = nodes.size();
   nodes.insert(usable.begin(), usable.end());
-  if (leavers == 0 && nodes.size() == stayers) return std::nullopt;
+  const auto on_one_machine = [&state](const ShardEntry& shard) {
+    return state.ShareMachine(shard.home_owner, shard.home_second);
+  };
+  if (leavers == 0 && nodes.size() == stayers &&
+      !(SpanMachines(state, nodes) && std::ranges::any_of(state.shards, on_one_machine))) {
+    return std::nullopt;
+  }
   // A founder that is drained before there are homes must not be waited for.
   const std::size_t drained =
       std::ranges::count(state.nodes, true, [](const auto& node) { return node.second.draining; });
@@ -168,8 +175,9 @@ Task<Status> ShardMover::Rebalance() {
        Now() < deadline && std::ranges::any_of(log_.state().nodes, newcomer);) {
     co_await Sleep(timeout / kTicksPerTimeout);
   }
-  if (!detector_ || usable_.size() < 2) {
-    co_return Error(Code::kUnavailable, "rebalancing needs two nodes that are up");
+  if (!detector_ || !CanTakeWrites(log_.state(), usable_)) {
+    co_return Error(Code::kUnavailable,
+                    "rebalancing needs two nodes that are up, on two machines if there are two");
   }
   co_return (co_await appender_.Append(HomesRecord(log_.state(), usable_))).status();
 }

@@ -51,7 +51,7 @@ class ShardMover {
   // Every node notes this, so that a new committer has already been waiting.
   std::map<MemberId, MonotonicTime> seen_expelled_;
   MonotonicTime next_joins_at_ = MonotonicTime::min();
-  Version planned_for_{};
+  std::pair<Version, Level> planned_for_{};
   std::set<NodeId> usable_;
 };
 

@@ -58,9 +58,10 @@ void Membership::OnRecord(const AppliedRecord& applied) {
 
 Task<Status> Membership::Open() {
   if (!CheckLoggable(Registration()).ok()) {
-    co_return Error(Code::kInvalidArgument,
-                    "the node's address {:?}, rack {:?} and directory {:?} must be UTF-8",
-                    options_.address, options_.rack, options_.dir);
+    co_return Error(
+        Code::kInvalidArgument,
+        "the node's address {:?}, machine {:?}, rack {:?} and directory {:?} must be UTF-8",
+        options_.address, options_.machine, options_.rack, options_.dir);
   }
   for (std::string last_message;;) {
     const Status status = co_await TryOpen();
@@ -168,6 +169,7 @@ pb::Record Membership::Registration() const {
   request->set_node(Raw(options_.id));
   request->set_address(options_.address);
   request->set_rack(options_.rack);
+  request->set_machine(options_.machine);
   request->set_empty_disk(empty_disk_ && log_.self() == MemberId{});
   request->set_pid(options_.pid);
   request->set_dir(options_.dir);

@@ -41,7 +41,8 @@ Testbed::Testbed(World& simulated, ClusterSettings settings)
       client(world.runtime(), std::make_shared<ClusterView>(cluster.seeds())) {
   backup_.is_backup = true;
   cluster.on_durable = [this](const Machine& machine, std::span<const std::byte> synced) {
-    witness.copies.Scan(machine.index, synced);
+    const bool in_pairs = cluster.settings().nodes_in_pairs;
+    witness.copies.Scan(in_pairs ? (machine.index + 1) / 2 : machine.index, synced);
     CheckCap(machine);
   };
 }
@@ -112,7 +113,8 @@ bool Testbed::IsWhole(const ClusterStatus& status) {
       fmt::format("of {} shards, {} have one copy, {} none, and {} are moving", status.shards,
                   status.shards_with_one_copy, status.shards_with_no_copy, status.shards_moving);
   bool whole = status.shards > 0 && status.shards_with_one_copy == 0 &&
-               status.shards_with_no_copy == 0 && status.shards_moving == 0;
+               status.shards_on_one_machine == 0 && status.shards_with_no_copy == 0 &&
+               status.shards_moving == 0;
   for (const Machine& machine : cluster.machines) {
     if (machine.drained) continue;
     const NodeStatus* node = NewestAt(status.nodes, machine.address, &NodeStatus::address);

@@ -41,6 +41,9 @@ std::string DescribeRecord(const pb::Record& record) {
                          record.homes().seconds());
     case pb::Record::kDrain:
       return fmt::format("drain node {}, done {}", record.drain().node(), record.drain().done());
+    case pb::Record::kQuarantine:
+      return fmt::format("quarantine of node {}: {:?}", record.quarantine().node(),
+                         record.quarantine().reason());
     case pb::Record::kCheckpoint:
       return "checkpoint";
     case pb::Record::kArchived:

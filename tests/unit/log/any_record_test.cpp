@@ -221,6 +221,7 @@ class RecordMaker {
       case pb::Record::kRegisterMember:
         record.mutable_register_member()->set_node(Node());
         record.mutable_register_member()->set_nonce(Below(4));
+        record.mutable_register_member()->set_machine(std::string(Below(8), 'm'));
         break;
       case pb::Record::kLead:
         record.set_lead(KeyOf(state_.members));
@@ -242,6 +243,11 @@ class RecordMaker {
       case pb::Record::kDrain:
         record.mutable_drain()->set_node(Node());
         record.mutable_drain()->set_done(Below(2) == 0);
+        break;
+      case pb::Record::kPulse:  // Stands in for a number that the draw does not reach.
+        record.mutable_quarantine()->set_node(Node());
+        record.mutable_quarantine()->set_member(KeyOf(state_.members));
+        record.mutable_quarantine()->set_reason(std::string(Below(2), 'r'));
         break;
       case pb::Record::kCheckpoint:
         record.set_checkpoint(true);

@@ -81,6 +81,28 @@ TEST(HomesTest, ANewNodeTakesOnlyItsShareAndADrainedOneGivesOnlyItsOwn) {
   for (const ShardEntry& shard : log.state().shards) EXPECT_NE(shard.home_owner, shard.home_second);
 }
 
+TEST(HomesTest, HomesLieOnTwoMachinesAndANewNodeStillGetsItsShare) {
+  TestLog log(72);
+  for (int node = 1; node <= 9; ++node) {
+    pb::Record record;
+    record.mutable_register_member()->set_node(node);
+    record.mutable_register_member()->set_level(Raw(kNewestLevel));
+    record.mutable_register_member()->set_machine(node <= 4 ? "a" : "b");
+    log.Accept(record);
+  }
+  Rehome(log, Nodes(4));
+  EXPECT_EQ(PlanHomes(log.state(), Nodes(4)).shards_size(), 0);
+  for (const int count : {8, 9}) {
+    Rehome(log, Nodes(count));
+    std::map<NodeId, int> owned;
+    for (const ShardEntry& shard : log.state().shards) {
+      EXPECT_NE(Raw(shard.home_owner) <= 4, Raw(shard.home_second) <= 4);
+      ++owned[shard.home_owner];
+    }
+    for (const NodeId node : Nodes(count)) EXPECT_EQ(owned[node], 72 / count);
+  }
+}
+
 TEST(HomesTest, CopiesLieInDifferentRacksAlsoAfterAFailure) {
   TestLog log(64);
   for (int node = 1; node <= 7; ++node) log.Register(node, node <= 3 ? "east" : "west");
