@@ -69,7 +69,7 @@ struct PlainCells {
   std::vector<std::int64_t> stride_bytes = {};  // Zero repeats the cells along that dimension.
 };
 
-// A Zarr array, whose chunks are found by their names. The nodes pin it themselves.
+// A Zarr array, whose chunks are found by their names. The nodes list them themselves.
 struct ZarrCells {
   std::string metadata;         // "zarr.json" or ".zarray".
   std::string key_prefix = {};  // "c/" or "c.", or empty.
@@ -79,6 +79,8 @@ struct ZarrCells {
   std::vector<std::int64_t> shards = {};  // A shard's shape in cells, if it is sharded.
   bool index_at_start = false;
   bool index_has_crc32c = true;
+  // Whether an append to the store writes all of it again, as xarray does with what lacks time.
+  bool rewritten_whole = false;
 };
 
 // The share of an array that one file or one Zarr array holds. Parts lie end to end along an axis.
@@ -93,6 +95,8 @@ struct SourcePart {
   std::vector<SourceChunk> chunks = {};
   std::optional<PlainCells> plain = {};
   std::optional<ZarrCells> zarr = {};
+  // Of a Zarr array that has grown: how many steps lie in it before those of `start` and `shape`.
+  std::int64_t skipped_steps = 0;
 };
 
 // What an array knows of its source.
@@ -102,6 +106,8 @@ struct SourceInfo {
   std::int64_t stop = 0;  // Parts are attached up to this index.
   // Whether they fill the shape that the array was created with. Until then it cannot be used.
   bool complete = false;
+  std::string last_path = {};   // Of its last part.
+  std::int64_t last_start = 0;  // Where that begins, with any skipped steps.
 };
 
 }  // namespace upwell

@@ -88,6 +88,7 @@ void BindSource(nb::module_& module) {
       .def_rw("key_dims", &ZarrCells::key_dims)
       .def_rw("shards", &ZarrCells::shards)
       .def_rw("index_at_start", &ZarrCells::index_at_start)
+      .def_rw("rewritten_whole", &ZarrCells::rewritten_whole)
       .def_rw("index_has_crc32c", &ZarrCells::index_has_crc32c);
 
   nb::class_<SourcePart>(module, "SourcePart")
@@ -96,6 +97,7 @@ void BindSource(nb::module_& module) {
       .def_rw("pin", &SourcePart::pin)
       .def_rw("start", &SourcePart::start)
       .def_rw("shape", &SourcePart::shape)
+      .def_rw("skipped_steps", &SourcePart::skipped_steps)
       .def_rw("encoding", &SourcePart::encoding)
       .def_prop_rw("chunks", nullptr, SetChunks)
       .def_rw("plain", &SourcePart::plain, nb::for_setter(nb::arg().none()))
@@ -103,6 +105,8 @@ void BindSource(nb::module_& module) {
 
   nb::class_<SourceInfo>(module, "SourceInfo")
       .def_ro("path", &SourceInfo::path)
+      .def_ro("last_path", &SourceInfo::last_path)
+      .def_ro("last_start", &SourceInfo::last_start)
       .def_ro("axis", &SourceInfo::axis)
       .def_ro("stop", &SourceInfo::stop)
       .def_ro("complete", &SourceInfo::complete);

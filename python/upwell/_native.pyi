@@ -77,6 +77,7 @@ class ZarrCells:
     shards: list[int]
     index_at_start: bool
     index_has_crc32c: bool
+    rewritten_whole: bool
 
 class SourcePart:
     path: str
@@ -87,12 +88,15 @@ class SourcePart:
     chunks: NDArray[Any]
     plain: PlainCells | None
     zarr: ZarrCells | None
+    skipped_steps: int
 
 class SourceInfo:
     path: str
     axis: int
     stop: int
     complete: bool
+    last_path: str
+    last_start: int
 
 class Attach:
     start: int

@@ -21,6 +21,8 @@ MAX_BATCH_BYTES = 256 << 10
 # The failure may be Ctrl-C, pressed because the cluster does not answer.
 CLEANUP_WAIT_S = 2.0
 
+Hook = Callable[[Draft], None]
+
 
 class Staging:
     """One attempt at making `target`. Its group keeps notes, and holds the dataset as "data"."""
@@ -44,6 +46,10 @@ class Staging:
         return AlreadyExists(
             f"{self._target!r} exists already; pick another name, or {self._remedy}"
         )
+
+    @property
+    def hidden_name(self) -> str:
+        return self._name("")
 
     def _name(self, path: str) -> str:
         return f"{self._group}/data/{path}".removesuffix("/")
@@ -97,7 +103,7 @@ class Staging:
             if steps := info.spec.shape[info.order_dim]:
                 draft.edits.publish(info.id, 0, steps)
 
-    def merge(self, paths: Iterable[str], first: Callable[[Draft], None], *, publish: bool) -> None:
+    def merge(self, paths: Iterable[str], first: Hook, *, publish: bool) -> None:
         """Moves these arrays into the target, which exists, in one commit with `first`."""
 
         def build(draft: Draft) -> None:
@@ -110,14 +116,20 @@ class Staging:
 
         commit(self._session, build)
 
-    def finish(self, *, publish: bool = True) -> None:
+    def finish(
+        self, *, publish: bool = True, first: Hook = lambda _: None, last: Hook = lambda _: None
+    ) -> None:
+        """The hooks add to the commit that gives the dataset its name."""
+
         def build(draft: Draft) -> None:
+            first(draft)
             if publish:
                 self._publish(draft)
             if self._replace and exists(self._session, self._target):
                 draft.edits.remove(self._target)
             draft.edits.rename(self._name(""), self._target)
             draft.edits.remove(self._group)
+            last(draft)
 
         commit(self._session, build)
         with contextlib.suppress(Error):  # The dataset stands, whatever becomes of these.

@@ -48,7 +48,9 @@ Status CheckKindExists(const pb::Record& record, Level level) {
 }
 
 Status CheckKindExists(const pb::Edit& edit, Level level) {
-  return CheckKind(edit.kind_case(), &LastKinds::edit, level);
+  const int kind =
+      edit.attach().renews() ? int{pb::Attach::kRenewsFieldNumber} : int{edit.kind_case()};
+  return CheckKind(kind, &LastKinds::edit, level);
 }
 
 Result<Level> LevelOfFormat(std::uint32_t format, Level known) {

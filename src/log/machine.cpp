@@ -1,6 +1,7 @@
 #include "log/machine.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/bytes.h"
@@ -45,6 +46,16 @@ Status ApplyPulse(LogState& state, const pb::Pulse& pulse) {
     return {Code::kOutdated, "another pulse came first"};
   }
   return {};
+}
+
+// A watch that a change sets begins after that change's own writes.
+std::vector<ArrayId> WatchedBefore(const pb::Change& change, Level level,
+                                   std::span<const ArrayId> watched) {
+  std::set<ArrayId> arrays(watched.begin(), watched.end());
+  for (const pb::Edit& edit : change.edits()) {
+    if (edit.has_watch() && level >= Level::kRelease03) arrays.erase(ArrayId{edit.watch().array()});
+  }
+  return {arrays.begin(), arrays.end()};
 }
 
 }  // namespace
@@ -198,7 +209,8 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
   }
   if (!(*checked)->shards.empty()) {
     write = *checked;
-    if (!checker_.watched().empty()) EndWatches(state_, checker_.watched());
+    if (!checker_.watched().empty())
+      EndWatches(state_, WatchedBefore(change, state_.level, checker_.watched()));
     if (!state_.catalog->with_layouts().empty()) UncoverWritten(state_, *write);
     for (const ShardId shard : write->shards)
       state_.shards[Raw(shard)].last_commit = write->version;

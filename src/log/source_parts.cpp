@@ -132,6 +132,16 @@ Status CheckZarr(const pb::SourcePart& part) {
       !AreDistinctDims(zarr.key_dims(), rank) || zarr.present_size() % 2 != 0) {
     return Invalid("its keys are malformed");
   }
+  std::int64_t listed = 0;
+  for (int i = 0; i < zarr.present_size(); i += 2) {
+    if (zarr.present(i) < 0 || zarr.present(i + 1) < zarr.present(i) ||
+        (i > 0 && zarr.present(i) < zarr.present(i - 1))) {
+      return Invalid("its listing is out of order");
+    }
+    listed += zarr.present(i + 1) - zarr.present(i);
+  }
+  if (!zarr.stamps().empty() && zarr.stamps_size() != listed)
+    return Invalid("its listing is malformed");
   const Coords keys = GridOf(part.shape(), part.encoding().chunks());
   if (ProductOf(Lengths(keys).first(rank)) == kMaxFileBytes)
     return Error(Code::kLimitExceeded, "it has too many chunks");
@@ -154,6 +164,7 @@ Status CheckOutline(const pb::SourcePart& part, const Layout& layout, const std:
       part.start() > kMaxExtent || part.first() < 0 || part.first() > kMaxExtent) {
     return Invalid("its path or shape is malformed");
   }
+  if (part.checksums_size() % 2 != 0) return Invalid("its checksums are malformed");
   if (part.pin().empty()) return Invalid("it has no pin");
   const auto type = CellType::Named(part.encoding().dtype());
   UPWELL_TRY(type);
@@ -215,6 +226,7 @@ pb::SourcePart EncodeOutline(const SourcePart& part) {
       zarr.add_key_dims(dim);
     Assign(part.zarr->shards, zarr.mutable_shards());
     zarr.set_index_at_start(part.zarr->index_at_start);
+    zarr.set_rewritten_whole(part.zarr->rewritten_whole);
     zarr.set_index_has_crc32c(part.zarr->index_has_crc32c);
   } else {
     out.mutable_listed();
@@ -273,6 +285,12 @@ Result<std::vector<pb::SourcePart>> EncodeInSlabs(const SourcePart& part, const 
   const std::int64_t stop = part.start + part.shape[axis];
   outline.set_first(std::max(first, part.start));
   if (outline.first() >= stop) return slabs;
+  if (part.skipped_steps != 0) {
+    if (!outline.has_zarr() || part.skipped_steps < 0 || part.skipped_steps > part.start)
+      return About(outline, Invalid("it cannot skip {} steps", part.skipped_steps));
+    outline.set_start(part.start - part.skipped_steps);
+    outline.set_shape(axis, stop - outline.start());
+  }
   if (!outline.has_listed()) return std::vector{std::move(outline)};
 
   const Coords grid = GridOf(part.shape, part.encoding.chunks);

@@ -18,6 +18,16 @@ Status Vouch(ArrayEntry& array, std::int64_t at_ns) {
   return {};
 }
 
+Status Renew(ArrayEntry& array, const pb::Attach& edit) {
+  if (!array.source) return NothingAttached(array);
+  if (edit.builds_on() != DigestOf(array.source.get()))
+    return Error(Code::kShapeChanged, "array '{}' has grown meanwhile", array.spec.name);
+  auto next = std::make_shared<pb::Source>(*array.source);
+  *next->mutable_top() = edit.source().top();
+  array.source = std::move(next);
+  return {};
+}
+
 }  // namespace
 
 std::uint64_t DigestOf(const pb::Source* source) {
@@ -44,6 +54,7 @@ Status Attach(ArrayEntry& array, const pb::Attach& edit) {
       static_cast<std::int64_t>(source.ByteSizeLong()) > kMaxSourceBytes) {
     return Error(Code::kInvalidArgument, "array '{}': its source is malformed", array.spec.name);
   }
+  if (edit.renews()) return Renew(array, edit);
   if (edit.builds_on() != DigestOf(array.source.get()) ||
       edit.start() != NextAttachedIndex(array, axis)) {
     return Error(Code::kShapeChanged, "array '{}' has grown meanwhile", array.spec.name);

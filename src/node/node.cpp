@@ -170,6 +170,7 @@ class Node {
     Route<LossesMethod>(losses_, &LossService::Serve);
     Route<BrowseMethod>(sources_, &SourceService::Browse);
     Route<ExtendManifestMethod>(sources_, &SourceService::Extend);
+    Route<CompareSourceMethod>(sources_, &SourceService::Compare);
     Route<StatusMethod>(status_, &StatusService::Report);
     Route<ReserveMethod>(write_room_, &WriteRoom::Reserve);
     Route<StageMethod>(stages_, &StageService::Stage);
@@ -308,8 +309,7 @@ class Node {
   ManifestKeeper manifests_{log_, options_, world_.runtime, archive_, tiers_.index(), collector_};
   LossService losses_{log_, barriers_, pieces_, images_, scrubber_, mender_, doctor_, manifests_};
   LayoutBuilder layouts_{log_, options_, world_.runtime, counters_, tiers_.memory(), *usage_};
-  SourceService sources_{log_,     barriers_, world_.sources, source_tier_.reader().manifests(),
-                         archive_, pulse_};
+  SourceService sources_{log_, barriers_, world_.sources, source_tier_.reader(), archive_, pulse_};
   StatusService status_{log_,       options_, counters_,       barriers_,         tiers_,
                         pieces_,    dirty_,   images_,         archiver_,         scrubber_,
                         collector_, pulse_,   checkpointer_,   losses_,           archive_,

@@ -18,7 +18,13 @@ Task<Result<std::vector<std::string>>> ObjectsNeeded(Runtime& runtime, Archive& 
                                                      std::vector<std::string>& damage) {
   Manifests manifests(runtime, archive, {});
   std::set<std::string> objects;
-  for (const auto& [id, array] : AttachedIn(catalog)) {
+  std::vector<std::shared_ptr<const ArrayEntry>> arrays;
+  for (const auto& [id, array] : AttachedIn(catalog)) arrays.push_back(array);
+  // A snapshot may still have the manifest that a refresh has replaced.
+  for (const auto& [key, former] : catalog.history().by_id()) {
+    if (former->array->source) arrays.push_back(former->array);
+  }
+  for (const auto& array : arrays) {
     const Status listed = co_await manifests.ListObjects({array->layout, array->source}, objects);
     if (listed.code() != Code::kDataLoss) UPWELL_CO_TRY(listed);
     if (!listed.ok()) damage.push_back(fmt::format("'{}': {}", array->spec.name, listed.message()));

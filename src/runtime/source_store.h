@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/task.h"
+#include "base/time.h"
 #include "upwell/result.h"
 #include "upwell/source.h"
 
@@ -16,12 +17,15 @@ namespace upwell {
 // Times count from 1970, on the source's own clock.
 struct SourceStat {
   bool missing() const { return entry.kind == SourceEntry::Kind::kMissing; }
+  // Whether a writer may still be at work on it, even if the clocks are some minutes apart.
+  bool is_recent() const { return Duration(seen_ns - changed_ns) < std::chrono::minutes(10); }
 
-  // A folder's pin is its identity, whatever it holds. A file's may end in "@" and `changed_ns`.
+  // A folder's pin is its identity, whatever it holds. A file's is "SIZE-ETAG" in a bucket, and
+  // elsewhere "SIZE-MODIFIED@CHANGED".
   SourceEntry entry;
   std::int64_t changed_ns = 0;   // When it was last written or moved. Nobody can set this back.
   std::int64_t modified_ns = 0;  // When its contents last changed, unless somebody has set it.
-  std::int64_t seen_ns = 0;      // When this was looked at. Only `Stat` sets it.
+  std::int64_t seen_ns = 0;      // When this was looked at. A bucket's reads do not set it.
 };
 
 struct SourceBytes {
@@ -35,8 +39,8 @@ struct SourceBytes {
 // is no failure: its `SourceStat` says so. Others are kIoError or kUnavailable.
 class SourceStore {
  public:
-  // Gets each file's path below the folder, and when it changed.
-  using VisitFile = std::function<void(std::string_view name, std::int64_t changed_ns)>;
+  // The entry's name is the file's path below the folder.
+  using VisitFile = std::function<void(const SourceStat& file)>;
 
   virtual ~SourceStore() = default;
 
@@ -53,11 +57,10 @@ class SourceStore {
   // What lies directly in the folder, sorted. Fails with kLimitExceeded past `limit` entries.
   virtual Task<Result<std::vector<SourceEntry>>> List(std::string folder, std::size_t limit) = 0;
 
-  // Whether there are no real folders at the path, so that nothing shows that a file was deleted.
   virtual bool IsBucket(const std::string& path) const = 0;
-  // Requires a bucket. Visits all files below the folder. `samples` are names that are spread
-  // evenly among theirs, by which a long listing is shared out.
-  virtual Task<Status> Walk(std::string folder, std::vector<std::string> samples,
+  // Visits the files below the folder, at least down to `depth` folders, in no order. `samples` are
+  // names that are spread evenly among theirs, by which a long listing is shared out.
+  virtual Task<Status> Walk(std::string folder, int depth, std::vector<std::string> samples,
                             VisitFile visit) = 0;
 };
 

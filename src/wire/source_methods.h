@@ -1,6 +1,7 @@
 // The calls behind `upwell attach`.
 #pragma once
 
+#include "base/time.h"
 #include "base/units.h"
 #include "wire/method.h"
 #include "wire/source_messages.pb.h"
@@ -11,6 +12,11 @@ using BrowseMethod = Method<90, pb::BrowseRequest, pb::BrowseResponse, Access::k
                             Channel::kBulk, IfAbandoned::kCancel>;
 using ExtendManifestMethod = Method<91, pb::ExtendManifestRequest, pb::ExtendManifestResponse,
                                     Access::kWrite, Channel::kBulk>;
+using CompareSourceMethod = Method<210, pb::CompareSourceRequest, pb::CompareSourceResponse,
+                                   Access::kWrite, Channel::kBulk, IfAbandoned::kCancel>;
+
+// The longest that a node reads cells for the checksums of one `ExtendManifestRequest`.
+inline constexpr Duration kLongestChecksumming = 30s;
 
 // Of one `BrowseRequest`.
 inline constexpr std::int64_t kMaxBrowsedPaths = 1024;

@@ -17,6 +17,7 @@ import numcodecs
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 from harness import ROOT, LocalCluster, wait_until
 from harness import upwell as command
 
@@ -207,7 +208,7 @@ def overwrite_and_keep_the_time(kind, folder, file):
 
 
 def cut_short(kind, folder, file):
-    os.truncate(file, file.stat().st_size // 2)
+    os.truncate(file, file.stat().st_size // 8)
 
 
 @pytest.mark.parametrize("kind", KINDS)
@@ -252,26 +253,141 @@ def test_a_write_over_a_source_that_has_gone_holds_nothing_else_up(db, folder, k
     np.testing.assert_array_equal(array[23], CELLS[23])
 
 
-@pytest.mark.parametrize("kind", KINDS)
-def test_a_refresh_accepts_copies_but_not_rewritten_files(shared, db, folder, kind):
-    def refresh():
-        words = ["attach", "--name=d", "--refresh", "--cluster", shared.address]
-        subprocess.run([Path(sys.executable).with_name("upwell"), *words], check=True)
-        db.evict("disk")
+def run_attach(cluster, *words):
+    program = [Path(sys.executable).with_name("upwell"), "attach", "--cluster", cluster.address]
+    return subprocess.run([*program, "--name=d", *words], capture_output=True, text=True)
 
-    file, want = save(kind, source := folder / "in"), CELLS.copy()
-    array = attach(db, source, "d")["v"]
-    array[0, 0, 0] = want[0, 0, 0] = -1
-    shutil.copytree(source.rename(folder / "old"), source)
-    db.evict("disk")
-    with pytest.raises(upwell.DataLoss, match="--refresh"):
-        array[9]
-    refresh()
-    np.testing.assert_array_equal(array[:], want)
-    file.write_bytes(save(kind, folder / "other", CELLS + 1).read_bytes())
-    refresh()
-    with pytest.raises(upwell.DataLoss):
-        array[9]
+
+def too_large_to_checksum(store):
+    """Only its last three steps are, since they do not fill a chunk."""
+    cells = np.random.default_rng(0).random((47, 10, 10), "f4")
+    whole = dataset(cells).assign(mask=(("y", "x"), cells[0]))
+    chunks = {"v": {"chunks": (4, 1, 1)}, "mask": {"chunks": (1, 1)}}
+    whole.isel(time=slice(43)).to_zarr(store, encoding=chunks)
+    return whole
+
+
+HARMLESS = {
+    "chmod": "chmod -R go-rwx in",
+    "links": "cp -al in backup",
+    "cp -a": "mv in old && cp -a old in",
+    "tar": "tar cf in.tar in && rm -r in && tar xf in.tar",
+    "strays": "find in -type d -exec touch {}/.DS_Store {}/0.0.0.partial ';'",
+}
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_change_that_leaves_the_cells_alone_is_no_error(db, folder, kind):
+    save(kind, folder / "in")
+    array = attach(db, folder / "in", "d")["v"]
+    for change in [*HARMLESS.values(), "rm -r old && mv in old && cp -r old in"]:
+        subprocess.run(change, shell=True, cwd=folder, check=True)
+        upwell.refresh_files(array)
+        db.evict("disk")
+        np.testing.assert_array_equal(array[:], CELLS, change)
+
+
+def test_a_large_store_goes_by_each_chunks_size_and_time(shared, db, folder):
+    want = too_large_to_checksum(folder / "in")["v"].values[:43]
+    array = attach(db, folder / "in", "d")["v"]
+    for row, change in enumerate(HARMLESS.values()):
+        subprocess.run(change, shell=True, cwd=folder, check=True)
+        np.testing.assert_array_equal(array[:, row], want[:, row], change)
+    assert run_attach(shared, "--refresh").returncode == 0
+    (folder / "in/v/c/0/9/9").unlink()
+    shutil.copy(folder / "in/v/c/2/9/9", folder / "in/v/c/1/9/9")
+    os.utime(folder / "in/v/c/1/9/9", (1e9, 1e9))
+    refreshed = run_attach(shared, "--refresh")
+    assert refreshed.returncode == 1 and "/9/9 has" in refreshed.stderr
+    for step, complaint in [(0, "c/0/9/9 has gone"), (4, "c/1/9/9 has changed")]:
+        with pytest.raises(upwell.DataLoss, match=complaint):
+            array[step, 9, 9]
+
+
+@pytest.mark.parametrize("steps", [2, 80])
+def test_a_writer_that_has_the_file_mapped_is_noticed(db, folder, steps):
+    dataset(np.zeros((steps, 512, 512), "f4")).drop_vars("time").to_netcdf(
+        file := folder / "in.nc", format="NETCDF3_64BIT"
+    )
+    last_cell = np.memmap(file, ">f4", "r+", offset=file.stat().st_size - 4)
+    last_cell[0] = 1
+    array = attach(db, file, "d")["v"]
+    last_cell[0] = 2
+    with pytest.raises(upwell.DataLoss, match="has changed"):
+        array[-1]
+
+
+def test_a_large_store_outlasts_an_append_and_is_followed(shared, db, folder):
+    whole = too_large_to_checksum(folder / "in")
+    group = attach(db, folder / "in", "d")
+    whole.isel(time=slice(43, None)).to_zarr(folder / "in", append_dim="time")
+    xr.testing.assert_equal(xr.load_dataset(group), xr.decode_cf(whole.isel(time=slice(43))))
+    assert run_attach(shared, "--append").returncode == 0
+    xr.testing.assert_equal(xr.load_dataset(group), xr.decode_cf(whole))
+
+
+@pytest.mark.parametrize("kind", KINDS[:3])
+@pytest.mark.parametrize("first", [0, 3])
+def test_a_store_that_grows_is_followed_with_writes_and_open_handles_intact(
+    db, folder, kind, first
+):
+    """With `first`, it is the second of a series."""
+    whole, want, stop = dataset(), CELLS.copy(), 7
+    encoding = {"chunks": (2, 20, 30)} | ({"shards": (8, 40, 60)} if kind == "sharded" else {})
+    options = {"zarr_format": 2 if kind == "zarr2" else 3, "encoding": {"v": encoding}}
+    for store, steps in [("0.zarr", slice(first)), ("1.zarr", slice(first, stop))][not first :]:
+        whole.isel(time=steps).to_zarr(folder / store, **options)
+    array = attach(db, f"{folder}/*.zarr", "d")["v"]
+    array[6, 0, 0] = want[6, 0, 0] = -1
+    for more in (1, 0, 1, 5, 2, 8):
+        if more:
+            whole.isel(time=slice(stop, stop + more)).to_zarr(folder / "1.zarr", append_dim="time")
+        db.evict("disk")
+        np.testing.assert_array_equal(array[:], want[:stop])
+        attach(db, folder / "1.zarr" if more == 5 else [], "d", append=True)
+        np.testing.assert_array_equal(array[:], want[: (stop := stop + more)])
+    assert array.latest() == 23 and db["d/time"][:].tolist() == list(range(24))
+
+
+def test_an_array_without_names_for_its_dimensions_is_followed(db, folder):
+    store = zarr.create_array(folder / "in", data=CELLS[:5], chunks=(2, 40, 60))
+    array = attach(db, folder / "in", "d")
+    store.append(CELLS[5:])
+    attach(db, [], "d", append=True)
+    np.testing.assert_array_equal(array[:], CELLS)
+
+
+@pytest.mark.parametrize("steps", [slice(1, 9), slice(0, 3)])
+def test_a_store_that_was_written_anew_is_not_followed(db, folder, steps):
+    dataset().isel(time=slice(4)).to_zarr(folder / "in")
+    attach(db, folder / "in", "d")["time"][:]
+    dataset().isel(time=steps).to_zarr(folder / "in", mode="w")
+    with pytest.raises(ValueError, match="no longer how"):
+        attach(db, [], "d", append=True)
+    assert db["d/v"].shape[0] == 4
+
+
+@pytest.mark.parametrize(
+    "edit",
+    [
+        lambda group: group["v"].__setitem__((0, 0, 0), -1),
+        lambda group: group["v"].attrs.update(note="mine"),
+        lambda group: group.attrs.update(note="mine"),
+        lambda group: group["v"].add_layout(chunks={"time": 24, "y": 4, "x": 4}),
+        lambda group: group.retain(99),
+        lambda group: group.create_array("mine", 4, "i4", dims=["other"]),
+    ],
+)
+def test_replacing_discards_nothing_unless_it_is_told_to(db, folder, edit):
+    save("netcdf4", folder / "in")
+    attach(db, folder / "in/0.nc", "d")
+    edit(attach(db, folder / "in/0.nc", "d", replace=True))
+    attach(db, folder / "in/8.nc", "d", append=True)
+    with pytest.raises(ValueError, match="--discard-writes"):
+        attach(db, folder / "in", "d", replace=True)
+    assert db["d/v"].shape[0] == 16
+    group = attach(db, folder / "in", "d", replace=True, discard_writes=True)
+    np.testing.assert_array_equal(group["v"][:], CELLS)
 
 
 def test_a_chunk_that_a_store_never_had_is_fill_until_one_appears(db, folder):

@@ -1,9 +1,11 @@
 """Opens the clusters that earlier releases stored. See stored_cluster.py."""
 
 import shutil
+import subprocess
 
 import numpy as np
 import pytest
+import stored_attached
 from harness import ROOT, upwell
 from stored_cluster import ATTRIBUTES, CODECS, DROPPED, NODES, SETTINGS, cells_at, unpack
 
@@ -12,7 +14,7 @@ import upwell as package
 KEPT = slice(DROPPED.stop, None)
 
 
-@pytest.fixture(params=sorted(path.name for path in (ROOT / "tests/stored").iterdir()))
+@pytest.fixture(params=sorted(path.name for path in (ROOT / "tests/stored").glob("*[0-9].tar.xz")))
 def stored(request, make_cluster):
     cluster = make_cluster(**SETTINGS)
     unpack(ROOT / "tests/stored" / request.param, cluster)
@@ -53,3 +55,43 @@ def test_its_archive_alone_recovers_all_that_was_flushed(stored):
     upwell("recover", "--dir", stored.dir)
     stored.up()
     assert_holds(stored, "flush")
+
+
+@pytest.fixture
+def sources(tmp_path):
+    bundle = ROOT / "tests/stored/0.2.0-attached.tar.xz"
+    subprocess.run(["tar", "-xf", bundle, "--no-same-owner", "-C", tmp_path], check=True)
+    with stored_attached.sources_in(tmp_path / "sources") as folder:
+        yield folder
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_what_an_earlier_release_attached_gives_its_cells_or_an_error(make_cluster, sources):
+    cluster = make_cluster(**stored_attached.SETTINGS, sources=sources)
+    cluster.down()
+    for name in ["archive", *NODES, "etcd-1", "etcd-2", "etcd-3"]:
+        shutil.rmtree(cluster.dir / name)
+    shutil.move(sources.parent / "archive", cluster.dir)
+    upwell("recover", "--dir", cluster.dir)
+    cluster.up()
+    db, whole, steps = cluster.connect(), stored_attached.dataset(), stored_attached.STORED_STEPS
+    want = whole["v"].values.copy()
+    want[stored_attached.WRITTEN] = -1
+    for name in ["netcdf3", "netcdf4", *stored_attached.REFRESHED]:
+        np.testing.assert_array_equal(db[name]["v"][:], want[:steps], name)
+        package.refresh_files(db[name])
+    # Nothing says which chunks this store had before it was copied.
+    for call in (lambda: db["copied/v"][:], lambda: package.refresh_files(db["copied"])):
+        with pytest.raises(package.DataLoss, match="sources/copied"):
+            call()
+    with pytest.raises(ValueError, match="--discard-writes"):
+        package.attach_files(f"{stored_attached.SOURCES}/copied", db, "copied", replace=True)
+
+    for name in stored_attached.REFRESHED:
+        whole.isel(time=slice(steps, None)).to_zarr(sources / name, append_dim="time")
+        package.attach_files([], db, name, append=True)
+    cluster.down()
+    cluster.up()
+    (db := cluster.connect()).evict("disk")
+    for name in stored_attached.REFRESHED:
+        np.testing.assert_array_equal(db[name]["v"][:], want, name)

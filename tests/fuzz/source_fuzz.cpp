@@ -8,6 +8,7 @@
 #include "sim/runtime/world.h"
 #include "tiers/common/stored.h"
 #include "tiers/source/source_reader.h"
+#include "tiers/source/zarr_listing.h"
 #include "tiers/source/zarr_reader.h"
 
 namespace upwell {
@@ -99,7 +100,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (!CheckPart(part, *layout, source->dtype(), 0).ok()) return 0;
   if (part.has_zarr()) {
     for (const char* key : {"/a/0", "/a/0.0", "/a/0.0.0"}) files.Put(key, file);
-    UPWELL_CHECK(world.Run(PinZarr(files, part)).ok());
+    part = world.Run(ListZarr(files, part, 0))->front();
   }
   Counters counters;
   SourceReader reader(world.runtime(), archive, files, {}, counters, [](std::int64_t, Duration) {});

@@ -140,12 +140,19 @@ TEST_F(Attached, AChangedFileFailsOnlyItsOwnChunks) {
   EXPECT_EQ(Read(0, 6), "ABCDef");
 }
 
-TEST_F(Attached, ARefreshAcceptsANewModeAndKeepsTheWritesOnTop) {
+TEST_F(Attached, TheSameCellsAreAcceptedUnderAnyModeOrTime) {
   sources.ChangeMode("/data/abc");
+  sources.Put("/data/def", "def");
   ASSERT_TRUE(Change({.writes = {Letters(1, "X")}}).ok());
-  EXPECT_THAT(Read(0, 4), HasSubstr("--refresh"));
-  ASSERT_TRUE(Change({.edits = {*world.Run(PrepareRefresh(client, reader->array_id()))}}).ok());
   EXPECT_EQ(Read(0, 6), "aXcdef");
+  EXPECT_TRUE(world.Run(PrepareRefresh(client, reader->array_id())).ok());
+}
+
+TEST_F(Attached, ARefreshNamesAChangeAndDoesNotAcceptIt) {
+  sources.PutUnseen("/data/def", "dxf");
+  EXPECT_THAT(world.Run(PrepareRefresh(client, reader->array_id())).status().message(),
+              HasSubstr("/data/def has changed"));
+  EXPECT_THAT(Read(4, 6), HasSubstr("/data/def has changed"));
 }
 
 TEST_F(Attached, ABackupHoldsTheManifestsAndSaysWhatItLacks) {

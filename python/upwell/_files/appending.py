@@ -35,7 +35,7 @@ class _Overtaken(Exception):
     """The dataset has changed since the append was planned."""
 
 
-def _infos(contents: Contents) -> dict[str, _native.ArrayInfo]:
+def infos_by_path(contents: Contents) -> dict[str, _native.ArrayInfo]:
     return {
         "" if contents.lone else join(at, name): info
         for at, group in contents.walk()
@@ -100,13 +100,13 @@ class Append:
     check_files: Callable[[], None]
 
     def __post_init__(self) -> None:
-        self._infos = _infos(Contents.fetch(self.session, self.name))
+        self._infos = infos_by_path(Contents.fetch(self.session, self.name))
         self._stored = _as_source(self.session, self.name, self._infos)
         self._recoded: dict[str, Share] = {}
 
     def _check_unchanged(self) -> Contents:
         contents = Contents.fetch(self.session, self.name)
-        now = {path: (info.id, info.spec.shape) for path, info in _infos(contents).items()}
+        now = {path: (info.id, info.spec.shape) for path, info in infos_by_path(contents).items()}
         if any(now.get(path) != (i.id, i.spec.shape) for path, i in self._infos.items()):
             raise _Overtaken
         return contents
@@ -166,7 +166,7 @@ class Append:
         for info in old.values():
             watch.watch(info.id, key)
         self.session.writer().commit(watch)
-        watched = _infos(self._check_unchanged())
+        watched = infos_by_path(self._check_unchanged())
         for path, info in old.items():
             if watched[path].dropped or watched[path].spec.attributes != info.spec.attributes:
                 raise _Overtaken
@@ -190,7 +190,7 @@ class Append:
             for path, array in (arrays := staging.arrays(specs)).items():
                 _copy_cells(self.pool, self.window, self._recoded[path], array)
             staging.merge(specs, swap, publish=False)
-        now = _infos(Contents.fetch(self.session, self.name))
+        now = infos_by_path(Contents.fetch(self.session, self.name))
         self._infos |= {
             path: now[path] for path in specs if now[path].spec.shape == specs[path].shape
         }

@@ -6,7 +6,7 @@ from dataclasses import replace
 from typing import Any
 
 from upwell._commit import Draft, Promised
-from upwell._files import appending, in_place
+from upwell._files import appending, following, in_place, overwrites
 from upwell._files.labels import label_variables
 from upwell._files.recoding import Share
 from upwell._files.source import Source
@@ -32,6 +32,17 @@ def _is_coded_alike(stored: Variable, joined: Variable) -> bool:
 
 
 class _Append(appending.Append):
+    def run(self, files: Sequence[Source], dim: str | None, sort: bool) -> None:
+        last = following.last_stores(self._infos)
+        stores = [file for file in files if file.file in last and file.is_store]
+        new = [file for file in files if not any(file is store for store in stores)]
+        for store in stores:
+            if gained := following.new_steps(self.pool, self._stored, self._infos, store):
+                new.append(gained[0])
+                dim, sort = gained[1], sort and len(files) > len(stores)
+        if new:
+            super().run(new, dim, sort)
+
     def _steps(self, files: Sequence[Source], joined: Source, path: str, dim: str) -> Any:
         variable, cells = joined.schema.variables[path], joined.cells[path]
         head, *tail = cells.parts
@@ -72,6 +83,7 @@ class _Append(appending.Append):
         prepared = list(map(self._prepared, shares, shares.values()))
 
         def build(draft: Draft) -> None:
+            is_untouched = overwrites.expect_untouched(self.session, self.name, draft)
             for info, edit, _, _ in prepared:
                 draft.expect_shape(info)
                 draft.edits.attach(edit)
@@ -79,6 +91,8 @@ class _Append(appending.Append):
             for info, _, box, cells in prepared:
                 if cells.size:
                     draft.write(info, box, cells)
+            if is_untouched:
+                overwrites.watch(self.session, self.name, draft)
 
         super()._commit(steps, build)
 

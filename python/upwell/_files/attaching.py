@@ -1,6 +1,7 @@
 """`attach_files`: makes a dataset of netCDF files or Zarr stores, which stay where they are."""
 
 import contextlib
+import functools
 import os
 from collections.abc import Collection, Iterable, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
@@ -11,9 +12,10 @@ import numpy as np
 
 from upwell import _native
 from upwell._array import Array
+from upwell._catalog import Contents
 from upwell._cluster import Cluster
-from upwell._commit import commit
-from upwell._files import in_place, remote
+from upwell._commit import Draft, commit
+from upwell._files import in_place, overwrites, remote
 from upwell._files.finding import StrPath, expand
 from upwell._files.labels import label_variables
 from upwell._files.progress import progress_bar
@@ -42,10 +44,20 @@ def _pinned(session: Session, paths: Sequence[str]) -> list[RemotePath]:
     return files
 
 
+def _stores_to_follow(session: Session, name: str) -> list[RemotePath]:
+    from upwell._files import appending, following
+
+    infos = appending.infos_by_path(Contents.fetch(session, name))
+    stores = _pinned(session, sorted(following.last_stores(infos)))
+    if not stores or not all(store.is_dir() for store in stores):
+        raise ValueError(f"{name!r} does not end with a Zarr store; name the files to append")
+    return stores
+
+
 def _check_unchanged(session: Session, files: Sequence[RemotePath]) -> None:
     """The nodes would notice later, but not in the labels that were copied."""
     for file, now in zip(files, remote.entries(session, list(map(str, files))), strict=True):
-        if file.is_file() and now != file.entry:
+        if file.is_file() and now.stamp != file.entry.stamp:
             raise OSError(f"{file} changed while it was scanned; attach it again")
 
 
@@ -66,8 +78,7 @@ def _read_whole(pool: Executor, variable: Variable, cells: Cells) -> Any:
     return np.concatenate(read_each(pool, [Cells([p], axis) for p in parts], boxes), axis)
 
 
-def _attach(session: Session, array: Array, axis: int, variable: Variable, cells: Cells) -> None:
-    parts = in_place.native_parts(variable, cells)
+def _attach(session: Session, array: Array, axis: int, parts: list[_native.SourcePart]) -> None:
     edit = session.writer().prepare_source(array._native.info().id, axis, parts)
     commit(session, lambda draft: draft.edits.attach(edit))
 
@@ -96,7 +107,9 @@ def _create(
         variable, cells, spec = schema.variables[path], source.cells[path], specs[path]
         if path in attached:  # Later steps can be attached only along the same axis.
             axis = spec.dims.index(dim if dim in spec.dims else spec.order)
-            _attach(session, array, axis if cells.axis is None else cells.axis, variable, cells)
+            is_static = bool(time_dims) and not {*time_dims, dim} & {*spec.dims}
+            parts = in_place.native_parts(variable, cells, is_static=is_static)
+            _attach(session, array, axis if cells.axis is None else cells.axis, parts)
         elif all(variable.shape):
             array[...] = np.asarray(_read_whole(pool, variable, cells), array.dtype)
 
@@ -111,6 +124,7 @@ def attach_files(
     name: str,
     *,
     replace: bool = False,
+    discard_writes: bool = False,
     append: bool = False,
     dim: str | None = None,
     keep_order: bool = False,
@@ -123,15 +137,27 @@ def attach_files(
 
     The options are those of `import_files`. Raises ValueError, and changes nothing, for what the
     nodes cannot read exactly. After a failure, the same call scans only the files that are left.
+
+    `append` with no sources, as in `[]`, adds the steps that the dataset's Zarr store has gained.
+    `replace` refuses an attached dataset that has been written or edited, unless `discard_writes`.
     """
     if append and replace:
         raise ValueError("an attach either appends or replaces; pass only one of them")
     session, skip = cluster._session, [skip] if isinstance(skip, str) else sorted(skip)
     session.writer()
-    files = _pinned(session, list(map(str, expand(sources, session))))
+    if append and not sources:
+        files = _stores_to_follow(session, name)
+    else:
+        files = _pinned(session, list(map(str, expand(sources, session))))
     staging = None
     if not (append and name in cluster):
         staging = Staging(session, name, replace=replace, remedy="pass --replace or --append")
+
+    def check_replaceable(draft: Draft) -> None:
+        if replace and not discard_writes:
+            overwrites.check_replaceable(session, name, draft)
+
+    check_replaceable(Draft(0))
     workers = min(workers, len(files))
     identity = session.endpoint.address, session.endpoint.credentials, name, skip, dim
     with SavedScans(*identity) as saved, _pool(files, workers) as pool:
@@ -153,21 +179,22 @@ def attach_files(
         with staging.attempt(resumable=False):
             _create(session, staging, pool, source, order, dim)
             _check_unchanged(session, files)
-            staging.finish()
+            watch = functools.partial(overwrites.watch, session, staging.hidden_name)
+            staging.finish(first=check_replaceable, last=watch)
     return cluster[name]
 
 
 def refresh_files(attached: Array | Group) -> None:
-    """Accepts attached files again after they were moved, copied or given another owner or mode.
+    """Compares the attached files with how they were when they were attached.
 
-    It vouches that those which still have their size and modification time still have their cells.
-    Writes on top of them stay.
+    Raises DataLoss, which names a file, if a read would. Of a Zarr store that 0.2.0 attached, it
+    also records each chunk.
     """
     session, name = attached._session, attached.name
-    client = session.writer()
     if not (ids := [info.id for info in session.list(name).arrays if info.source]):
         raise ValueError(f"no files are attached to {name!r}")
-    edits = _native.Transaction()
-    for array in ids:
-        edits.attach(client.prepare_refresh(array))
-    client.commit(edits)
+    with ThreadPoolExecutor(MAX_ARRAYS_AT_ONCE) as threads:
+        edits = list(threads.map(session.writer().prepare_refresh, ids))
+    for edit in (edit for edit in edits if edit.start < edit.stop):
+        (renewal := _native.Transaction()).attach(edit)
+        session.writer().commit(renewal)

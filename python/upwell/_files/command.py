@@ -21,13 +21,14 @@ Example:
 """
 _ATTACH_HELP = """\
 Makes a dataset of netCDF files or Zarr stores, which the nodes then read where they are.
-They must lie in a directory or bucket that the setting `sources` lists, and must not change.
+They must lie in a directory or bucket that the setting `sources` lists, and may only grow.
 NAME appears only once it is whole. Run the same command again to resume.
 
 Example:
   upwell attach s3://archive/reanalysis.zarr --name reanalysis
   upwell attach /archive/run --name ocean
   upwell attach /archive/run/tomorrow.nc --name ocean --append
+  upwell attach --name reanalysis --append    # the steps that its Zarr store has gained
 """
 _EXPORT_HELP = """\
 Copies one version of an array or a group to a Zarr v3 store (.zarr) or a netCDF file (.nc).
@@ -91,7 +92,10 @@ def _parser() -> argparse.ArgumentParser:
         add("--keep-order", action="store_true", help="join files as given, not by their times")
         add("--skip", action="append", default=[], metavar="VARIABLE", help="leave it out")
     adds["attach"](
-        "--refresh", action="store_true", help="accept NAME's files after a move, chmod or chown"
+        "--refresh", action="store_true", help="compare NAME's files with how they were attached"
+    )
+    adds["attach"](
+        "--discard-writes", action="store_true", help="let --replace discard writes to NAME"
     )
     adds["import"](
         "--chunks", type=lengths, metavar="DIM=N,...", help="chunk lengths; -1 is the whole"
@@ -115,8 +119,8 @@ def main(words: list[str]) -> int:
     """Returns the exit code."""
     options = vars((parser := _parser()).parse_args(words))
     verb, refresh = options.pop("verb"), options.pop("refresh", False)
-    if verb == "attach" and refresh == bool(options["sources"]):
-        parser.error("attach takes either SOURCE or --refresh")
+    if verb == "attach" and refresh == bool(options["sources"] or options["append"]):
+        parser.error("attach takes either SOURCE, --append or --refresh")
     # A long series is millions of objects that all stay, and collecting would visit them often.
     gc.set_threshold(GC_THRESHOLD)
     atexit.register(gc.freeze)

@@ -96,8 +96,10 @@ def _encoding(stored: Stored) -> _native.SourceEncoding:
     return encoding
 
 
-def native_parts(variable: Variable, cells: Cells, start: int = 0) -> list[_native.SourcePart]:
-    """As the nodes take them, if the first begins at `start`."""
+def native_parts(
+    variable: Variable, cells: Cells, start: int = 0, is_static: bool = False
+) -> list[_native.SourcePart]:
+    """As the nodes take them, if the first begins at `start`. A static variable lacks time."""
     parts, coding = [], tuple[object, ...]()
     for own in _filled_parts(cells):
         stored, part = own.stored, _native.SourcePart()
@@ -106,10 +108,13 @@ def native_parts(variable: Variable, cells: Cells, start: int = 0) -> list[_nati
             encoding = _encoding(stored)
         part.path, part.pin, part.encoding = stored.path, stored.pin, encoding
         part.start, part.shape = start + own.start, _shape(variable, cells, own)
+        part.skipped_steps = stored.skipped_steps
         if isinstance(stored.where, Plain):
             part.plain = _copied(stored.where, _native.PlainCells())
         elif isinstance(stored.where, Keys):
-            part.zarr = _copied(stored.where, _native.ZarrCells())
+            part.zarr = _copied(
+                replace(stored.where, rewritten_whole=is_static), _native.ZarrCells()
+            )
         else:
             part.chunks = np.array(stored.where.reshape(-1, 3), order="C")
         parts.append(part)

@@ -113,7 +113,8 @@ def scan_all(
 ) -> list[Source]:
     """`workers` are a pool and its size."""
     found = saved.load()
-    waiting = [file for file in files if _key(file) not in found]
+    # A store's folder does not show whether the store has changed.
+    waiting = [file for file in files if file.is_dir() or _key(file) not in found]
     bar.update(len(files) - len(waiting))
     pool, count = workers
     size = min(MAX_FILES_PER_TASK, 1 + len(waiting) // (8 * count))

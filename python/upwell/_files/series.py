@@ -17,7 +17,7 @@ from upwell._fills import has_time_units
 from upwell._schema import Variable
 
 
-def _first_to_differ(pool: Executor, files: Sequence[Source], path: str) -> Source | None:
+def first_to_differ(pool: Executor, files: Sequence[Source], path: str) -> Source | None:
     """The first file in which the variable has other values than in the first, however coded."""
     shares = unify(pool, files, path, None)
     distinct: dict[object, tuple[Source, Share]] = {}
@@ -47,7 +47,7 @@ def series_dim(pool: Executor, files: Sequence[Source]) -> str:
     first = files[0]
     scalars = sorted(_clocks(first, ()), key=lambda path: path != "time")
     for path in [*first.schema.time_dims(), *scalars]:
-        if path not in scalars or _first_to_differ(pool, files, path):
+        if path not in scalars or first_to_differ(pool, files, path):
             return path.rpartition("/")[2]
     raise ValueError(f"{first.file} has no time to join the files along; name one with --dim")
 
@@ -162,7 +162,7 @@ def _concatenate(pool: Executor, files: Sequence[Source], dim: str) -> Source:
         is_along = any(dim in file.schema.variables[path].dims for file in files)
         if is_along or (is_new and (path == dim or path not in grid)):
             _join(pool, files, path, dim, result)
-        elif (other := _first_to_differ(pool, files, path)) is None:
+        elif (other := first_to_differ(pool, files, path)) is None:
             _keep(pool, files, path, result)
         elif path not in grid or not variable.dims or (is_new and _is_time(first, path)):
             _join(pool, files, path, dim, result)
@@ -223,7 +223,7 @@ def _merge(pool: Executor, result: Source, other: Source) -> None:
                 raise refuse(f"the length of {dim!r}")
         if path not in result.cells:
             result.schema.variables[path], result.cells[path] = variable, other.cells[path]
-        elif _first_to_differ(pool, [result, other], path):
+        elif first_to_differ(pool, [result, other], path):
             raise refuse(repr(path))
     result.schema.groups = other.schema.groups | result.schema.groups
 

@@ -111,3 +111,4 @@ class Source:
     file: str  # For messages.
     schema: Schema = field(default_factory=lambda: Schema({}, {}))
     cells: dict[str, Cells] = field(default_factory=dict)
+    is_store: bool = False  # Whether it is one Zarr store, which may grow.

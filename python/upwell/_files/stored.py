@@ -43,6 +43,7 @@ class Keys:
     shards: tuple[int, ...] = ()
     index_at_start: bool = False
     index_has_crc32c: bool = True
+    rewritten_whole: bool = False
 
 
 @dataclass(frozen=True)
@@ -81,6 +82,7 @@ class Stored:
     codecs: tuple[Codec, ...] = ()
     fill_value: bytes = b""
     unpacking: Unpacking | None = None
+    skipped_steps: int = 0  # Along the axis of the series, since the dataset has them already.
 
     @property
     def coding(self) -> tuple[object, ...]:

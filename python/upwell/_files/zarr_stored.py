@@ -149,4 +149,4 @@ def scan(root: RemotePath, skip: Collection[str]) -> Source:
     for path, array in arrays.items():
         part = Part(functools.partial(_read, root, path), source.file, path)
         source.cells[path] = Cells([part.located(_stored, array, str(root / path))])
-    return source
+    return replace(source, is_store=True)

@@ -1,5 +1,7 @@
 #include "client/catalog/sources.h"
 
+#include <cmath>
+
 #include "client/cluster/calls.h"
 #include "client/cluster/metadata.h"
 #include "log/source_parts.h"
@@ -10,6 +12,9 @@ namespace upwell {
 namespace {
 
 constexpr std::size_t kRequestBytes = 8 * kMiB;
+// A node lists a store of millions of chunks in one call.
+constexpr Duration kListingPerChunk = 1ms;
+constexpr Duration kLongestListing = 1h;
 
 Task<Result<pb::BrowseResponse>> Browse(Client& client, const pb::BrowseRequest& request) {
   co_return co_await AskAnyNode<BrowseMethod>(client, request, "look at the source");
@@ -20,6 +25,29 @@ void AddEntries(const pb::BrowseResponse& response, std::vector<SourceEntry>& en
     entries.push_back({entry.name(), static_cast<SourceEntry::Kind>(entry.kind()),
                        entry.size_bytes(), entry.pin()});
   }
+}
+
+Task<Result<pb::ExtendManifestResponse>> Extend(Client& client, const ArrayEntry& array,
+                                                const pb::ExtendManifestRequest& request) {
+  double chunks = 1;
+  for (int dim = 0; dim < array.layout->rank; ++dim)
+    chunks *= static_cast<double>(
+        Range{0, array.spec.shape[dim], array.layout->chunk_shape[dim]}.count());
+  const auto listing = std::llround(std::min<double>(chunks, kLongestListing / kListingPerChunk));
+  co_return co_await AskAnyNode<ExtendManifestMethod>(
+      client, request, "attach the source", kLongestChecksumming + listing * kListingPerChunk);
+}
+
+Task<Status> Compare(Client& client, ArrayId array) {
+  pb::CompareSourceRequest request;
+  request.set_array(Raw(array));
+  do {
+    const auto response =
+        co_await AskAnyNode<CompareSourceMethod>(client, request, "compare the attached files");
+    UPWELL_CO_TRY(response);
+    request.set_first_chunk(response->next_chunk());
+  } while (request.first_chunk() != 0);
+  co_return Status();
 }
 
 }  // namespace
@@ -92,7 +120,7 @@ Task<Result<edit::Attach>> PrepareSource(Client& client, ArrayId array, int axis
   std::size_t request_bytes = 0;
   const auto send = [&]() -> Task<Status> {
     *request.mutable_top() = source.top();
-    auto response = co_await AskAnyNode<ExtendManifestMethod>(client, request, "attach the source");
+    auto response = co_await Extend(client, entry, request);
     UPWELL_CO_TRY(response);
     *source.mutable_top() = std::move(*response->mutable_top());
     request.clear_parts();
@@ -108,6 +136,8 @@ Task<Result<edit::Attach>> PrepareSource(Client& client, ArrayId array, int axis
     auto slabs = EncodeInSlabs(part, entry, axis, attach.start());
     UPWELL_CO_TRY(slabs);
     next += part.shape[axis];
+    source.set_last_path(part.path == source.path() ? "" : part.path);
+    source.set_last_start(part.start - part.skipped_steps);
     for (pb::SourcePart& slab : *slabs) {
       request_bytes += slab.ByteSizeLong();
       *request.add_parts() = std::move(slab);
@@ -119,20 +149,29 @@ Task<Result<edit::Attach>> PrepareSource(Client& client, ArrayId array, int axis
   co_return edit::Attach{attach.start(), source.stop(), attach.SerializeAsString()};
 }
 
+// A new listing is made first, so that the comparison proves it too.
 Task<Result<edit::Attach>> PrepareRefresh(Client& client, ArrayId array) {
   const auto known = co_await RefreshArray(client, array);
   UPWELL_CO_TRY(known);
   const auto facts = (*known)->facts();
   const pb::Source* source = facts->entry.source.get();
-  if (source == nullptr || source->path().empty()) co_return NothingAttached(facts->entry);
-  pb::BrowseRequest request;
-  request.add_stat(source->path());
-  const auto response = co_await Browse(client, request);
-  UPWELL_CO_TRY(response);
+  if (source == nullptr) co_return NothingAttached(facts->entry);
+  pb::ExtendManifestRequest request;
+  request.set_array(Raw(array));
+  request.set_axis(source->axis());
+  *request.mutable_top() = source->top();
+  request.set_renew(true);
+  const auto renewed = co_await Extend(client, facts->entry, request);
+  UPWELL_CO_TRY(renewed);
+  UPWELL_CO_TRY(co_await Compare(client, array));
+  if (renewed->top().SerializeAsString() == source->top().SerializeAsString())
+    co_return co_await PrepareSource(client, array, source->axis(), {});
   pb::Attach attach;
   attach.set_array(Raw(array));
-  attach.set_vouched_at_ns(response->seen_ns());
-  co_return edit::Attach{source->stop(), source->stop(), attach.SerializeAsString()};
+  attach.set_builds_on(DigestOf(source));
+  attach.set_renews(true);
+  *attach.mutable_source()->mutable_top() = renewed->top();
+  co_return edit::Attach{0, source->stop(), attach.SerializeAsString()};
 }
 
 }  // namespace upwell

@@ -15,8 +15,11 @@ ArrayInfo InfoOf(const ArrayEntry& entry) {
   info.withdrawn_from = entry.withdrawn_from;
   if (entry.retained_steps > 0) info.retained_steps = entry.retained_steps;
   if (!entry.published.runs().empty()) info.latest = entry.published.runs().rbegin()->second - 1;
-  if (const pb::Source* source = entry.source.get())
-    info.source = {source->path(), source->axis(), source->stop(), source->complete()};
+  if (const pb::Source* source = entry.source.get()) {
+    const std::string& last = source->last_path().empty() ? source->path() : source->last_path();
+    info.source = {source->path(),     source->axis(), source->stop(),
+                   source->complete(), last,           source->last_start()};
+  }
   for (const SecondLayout& second : entry.layouts) {
     const Coords& chunks = second.layout->chunk_shape;
     LayoutInfo& layout = info.layouts.emplace_back(

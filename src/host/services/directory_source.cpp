@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <map>
@@ -21,6 +22,8 @@ namespace fs = std::filesystem;
 constexpr std::int64_t kThreadsPerFolder = 32;
 constexpr std::size_t kMaxThreads = 1024;
 constexpr std::size_t kStatsPerTask = 32;
+// NFS remembers this long that a name was missing, unless its folder is opened.
+constexpr Duration kLongestCachedMiss = 60s;
 
 std::int64_t Nanoseconds(const timespec& time) {
   return time.tv_sec * std::int64_t{1'000'000'000} + time.tv_nsec;
@@ -47,6 +50,10 @@ Result<Found> Find(const SourcePlaces& places, const std::string& path, const st
   fs::path rest;
   for (fs::path known = way;; known = known.parent_path()) {
     Fd file(open(known.c_str(), O_PATH | O_CLOEXEC));
+    if (!file.valid() && errno == ENOENT) {
+      const Fd forgets_misses(open(known.parent_path().c_str(), O_DIRECTORY | O_CLOEXEC));
+      file = Fd(open(known.c_str(), O_PATH | O_CLOEXEC));
+    }
     const int cause = errno;
     struct stat link{};
     const bool is_link = lstat(known.c_str(), &link) == 0 && S_ISLNK(link.st_mode);
@@ -66,13 +73,12 @@ Result<Found> Find(const SourcePlaces& places, const std::string& path, const st
   }
 }
 
-Result<SourceStat> Inspect(const Found& found, const std::string& path) {
-  SourceStat stat{.entry = {.name = path}};
-  if (!found.file.valid()) return stat;
-  struct stat info{};
-  if (fstat(found.file.get(), &info) != 0) return Failure("look at", path);
-  stat.changed_ns = Nanoseconds(info.st_ctim);
-  stat.modified_ns = Nanoseconds(info.st_mtim);
+std::int64_t NowNs() {
+  return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+Result<SourceStat> Describe(const struct stat& info, const std::string& path) {
+  SourceStat stat{{path}, Nanoseconds(info.st_ctim), Nanoseconds(info.st_mtim), NowNs()};
   if (S_ISDIR(info.st_mode)) {
     stat.entry.kind = SourceEntry::Kind::kFolder;
     stat.entry.pin = fmt::to_string(info.st_ino);
@@ -83,18 +89,28 @@ Result<SourceStat> Inspect(const Found& found, const std::string& path) {
   } else {
     return Error(Code::kPermissionDenied, "{} is neither a file nor a folder", path);
   }
-  stat.changed_ns = std::max(stat.changed_ns, found.link_changed_ns);
   return stat;
 }
 
+Result<SourceStat> Inspect(const Found& found, const std::string& path) {
+  if (!found.file.valid()) return SourceStat{.entry = {.name = path}, .seen_ns = NowNs()};
+  struct stat info{};
+  if (fstat(found.file.get(), &info) != 0) return Failure("look at", path);
+  auto stat = Describe(info, path);
+  if (stat.ok()) stat->changed_ns = std::max(stat->changed_ns, found.link_changed_ns);
+  return stat;
+}
+
+// A store to a mapped page sets the file's time only if the page was clean, so a file that may have
+// dirty ones is written out first. Opening it also makes NFS ask its server.
 Result<SourceStat> StatPath(const SourcePlaces& places, const std::string& path) {
   const auto found = Find(places, path, path);
   UPWELL_TRY(found);
   auto stat = Inspect(*found, path);
-  timespec now{};
-  clock_gettime(CLOCK_REALTIME, &now);
-  if (stat.ok()) stat->seen_ns = Nanoseconds(now);
-  return stat;
+  if (!stat.ok() || stat->entry.kind != SourceEntry::Kind::kFile || !stat->is_recent()) return stat;
+  const Fd file(open(PathOf(found->file).c_str(), O_RDONLY | O_CLOEXEC));
+  fdatasync(file.get());
+  return Inspect(*found, path);
 }
 
 Result<SourceBytes> ReadFound(Result<Found> found, const std::string& path, std::int64_t offset,
@@ -142,21 +158,31 @@ Result<SourceBytes> ReadPathBelow(const SourcePlaces& places, std::string path,
   return read;
 }
 
-// An entry that may not be read is listed all the same, so that reading it says why.
-Result<std::vector<SourceEntry>> ListPath(const SourcePlaces& places, const std::string& folder,
-                                          std::size_t limit) {
+// An entry that may not be read is listed all the same, with no pin, so that reading it says why.
+// Opening the folder makes NFS forget what it has cached of it.
+Result<std::vector<SourceStat>> ListPath(const SourcePlaces& places, const std::string& folder,
+                                         std::size_t limit) {
   const auto found = Find(places, folder, folder);
   UPWELL_TRY(found);
-  std::vector<SourceEntry> entries;
+  std::vector<SourceStat> entries;
   if (!found->file.valid()) return entries;
   std::error_code error;
   for (fs::directory_iterator next(PathOf(found->file), error); next != fs::end(next);
        next.increment(error)) {
     if (entries.size() == limit)
       return Error(Code::kLimitExceeded, "{} has over {} entries", folder, limit);
-    const auto stat = StatPath(places, fs::path(folder) / next->path().filename());
-    SourceEntry& entry = entries.emplace_back(stat.ok() ? stat->entry : SourceEntry());
-    entry.name = next->path().filename();
+    const std::string name = next->path().filename();
+    const std::string path = fs::path(folder) / name;
+    struct stat info{};
+    if (fstatat(found->file.get(), name.c_str(), &info, AT_SYMLINK_NOFOLLOW) != 0) {
+      if (errno != ENOENT) return Failure("look at", path);
+      // It has just gone, or the mount remembers that it was missing.
+      return Error(Code::kUnavailable, "{} is listed in its folder, but cannot be found yet", path);
+    }
+    const auto stat = S_ISREG(info.st_mode) ? Describe(info, path) : StatPath(places, path);
+    if (stat.code() != Code::kPermissionDenied) UPWELL_TRY(stat);
+    SourceEntry& entry = entries.emplace_back(stat.ok() ? *stat : SourceStat()).entry;
+    entry.name = name;
     if (std::error_code ignored; !stat.ok()) {
       entry.kind =
           next->is_directory(ignored) ? SourceEntry::Kind::kFolder : SourceEntry::Kind::kFile;
@@ -166,7 +192,6 @@ Result<std::vector<SourceEntry>> ListPath(const SourcePlaces& places, const std:
     errno = error.value();
     return Failure("list", folder);
   }
-  std::ranges::sort(entries, {}, &SourceEntry::name);
   return entries;
 }
 
@@ -211,17 +236,46 @@ class DirectorySource final : public SourceStore {
   }
 
   Task<Result<std::vector<SourceEntry>>> List(std::string folder, std::size_t limit) override {
-    return Offload(folder, [=, this] { return ListPath(places_, folder, limit); });
+    auto stats = co_await ListOnceSettled(folder, folder, limit);
+    UPWELL_CO_TRY(stats);
+    std::vector<SourceEntry> entries;
+    for (SourceStat& stat : *stats) entries.push_back(std::move(stat.entry));
+    std::ranges::sort(entries, {}, &SourceEntry::name);
+    co_return entries;
   }
 
   bool IsBucket(const std::string& /*path*/) const override { return false; }
-  Task<Status> Walk(std::string folder, std::vector<std::string> /*samples*/,
-                    VisitFile /*visit*/) override {
-    co_return Error(Code::kInvalidArgument, "{} is in no bucket", folder);
+
+  Task<Status> Walk(std::string folder, int depth, std::vector<std::string> /*samples*/,
+                    VisitFile visit) override {
+    std::vector<std::string> below{""};
+    for (; depth >= 0; --depth) {
+      const std::vector<std::string> level = std::exchange(below, {});
+      const auto list = [&](std::size_t i) -> Task<Status> {
+        auto stats = co_await ListOnceSettled(folder, folder + "/" + level[i]);
+        UPWELL_CO_TRY(stats);
+        for (SourceStat& stat : *stats) {
+          stat.entry.name.insert(0, level[i]);
+          if (stat.entry.kind == SourceEntry::Kind::kFolder) below.push_back(stat.entry.name + "/");
+          if (stat.entry.kind == SourceEntry::Kind::kFile) visit(stat);
+        }
+        co_return Status();
+      };
+      UPWELL_CO_TRY(co_await ForEach(level.size(), kThreadsPerFolder / 2, list));
+    }
+    co_return Status();
   }
 
  private:
   static std::string FolderOf(const std::string& path) { return fs::path(path).parent_path(); }
+
+  Task<Result<std::vector<SourceStat>>> ListOnceSettled(std::string turn, std::string folder,
+                                                        std::size_t limit = SIZE_MAX) {
+    for (const MonotonicTime began = Now();; co_await Sleep((Now() - began) / 2)) {
+      auto stats = co_await Offload(turn, [=, this] { return ListPath(places_, folder, limit); });
+      if (stats.code() != Code::kUnavailable || Now() - began > kLongestCachedMiss) co_return stats;
+    }
+  }
 
   // The turn lasts as long as the work, even if the caller gives up.
   template <typename Work>

@@ -103,27 +103,30 @@ class S3Source final : public SourceStore {
 
   bool IsBucket(const std::string& /*path*/) const override { return true; }
 
-  Task<Status> Walk(std::string folder, std::vector<std::string> samples,
+  Task<Status> Walk(std::string folder, int /*depth*/, std::vector<std::string> samples,
                     VisitFile visit) override {
     const auto object = Locate(folder);
     UPWELL_CO_TRY(object);
     const std::string prefix = object->prefix();
+    bool in_order = true;  // Not every server keeps to it, and then one listing must do it all.
     // Visits the names after `after`, up to and with `last`. Gives the last if there are more.
     const auto walk = [&](std::string after, std::optional<std::string> last,
                           bool one_page) -> Task<Result<std::optional<std::string>>> {
-      S3Listing listing(runtime_, *object->bucket,
-                        {{"prefix", prefix}, {"start-after", prefix + after}});
-      while (!listing.done()) {
+      std::map<std::string, std::string> query{{"prefix", prefix}};
+      if (!after.empty()) query["start-after"] = prefix + after;
+      for (S3Listing listing(runtime_, *object->bucket, query); !listing.done();) {
         const auto page = co_await listing.Next();
         UPWELL_CO_TRY(page);
         for (const S3Listing::Object& file : page->objects) {
-          after = file.key.substr(prefix.size());
-          if (last && after > *last) co_return std::optional<std::string>();
+          const std::string before = std::exchange(after, file.key.substr(prefix.size()));
+          in_order &= before < after;
           const auto changed_ns = ParseTime(absl::RFC3339_full, file.last_modified);
           if (!changed_ns) co_return MalformedAnswer(*object->bucket);
-          visit(after, *changed_ns);
+          if (!last || after <= *last)
+            visit(StatOfFile(after, file.size_bytes, file.etag, *changed_ns));
         }
-        if (one_page && !listing.done()) co_return std::optional(after);
+        if (last && after > *last) break;
+        if (one_page && in_order && !listing.done()) co_return std::optional(after);
       }
       co_return std::optional<std::string>();
     };
@@ -132,10 +135,13 @@ class S3Source final : public SourceStore {
     std::erase_if(samples, [&](const std::string& name) { return name <= **first; });
     samples.push_back(**first);
     std::ranges::sort(samples);
-    co_return co_await ForEach(samples.size(), samples.size(), [&](std::size_t i) -> Task<Status> {
+    const auto walk_range = [&](std::size_t i) -> Task<Status> {
       const auto last = i + 1 < samples.size() ? std::optional(samples[i + 1]) : std::nullopt;
       co_return (co_await walk(samples[i], last, /*one_page=*/false)).status();
-    });
+    };
+    UPWELL_CO_TRY(co_await ForEach(samples.size(), samples.size(), walk_range));
+    if (in_order) co_return Status();
+    co_return (co_await walk("", std::nullopt, /*one_page=*/false)).status();
   }
 
  private:
@@ -160,27 +166,25 @@ class S3Source final : public SourceStore {
                   std::string(rest.substr(std::min(rest.size(), bucket.size() + 1)))};
   }
 
-  // A key sorts before all that start with it, so a listing of one finds it.
+  // One listing shows both a file and a folder of that name, in whatever order it comes.
   Task<Status> StatOne(std::string path, SourceStat& stat) {
     const auto object = Locate(path);
     UPWELL_CO_TRY(object);
     stat = {{path}};
-    for (const std::string& prefix : {object->key, object->prefix()}) {
-      S3Listing listing(runtime_, *object->bucket, {{"prefix", prefix}, {"max-keys", "1"}});
+    S3Listing listing(runtime_, *object->bucket, {{"prefix", object->key}, {"delimiter", "/"}});
+    while (stat.missing() && !listing.done()) {
       const auto page = co_await listing.Next();
       UPWELL_CO_TRY(page);
       const auto seen_ns = ParseTime(kHttpTime, page->date);
       if (!seen_ns) co_return MalformedAnswer(*object->bucket);
-      const bool is_file = !page->objects.empty() && page->objects.front().key == object->key;
-      if (is_file) {
-        const S3Listing::Object& file = page->objects.front();
-        stat = StatOfFile(path, file.size_bytes, file.etag,
-                          ParseTime(absl::RFC3339_full, file.last_modified).value_or(0));
-      } else if (prefix == object->prefix() && (!page->objects.empty() || !listing.done())) {
+      const auto file = std::ranges::find(page->objects, object->key, &S3Listing::Object::key);
+      if (file != page->objects.end()) {
+        stat = StatOfFile(path, file->size_bytes, file->etag,
+                          ParseTime(absl::RFC3339_full, file->last_modified).value_or(0));
+      } else if (object->key.empty() || std::ranges::count(page->folders, object->prefix()) > 0) {
         stat.entry.kind = SourceEntry::Kind::kFolder;
       }
       stat.seen_ns = *seen_ns;
-      if (is_file) break;
     }
     co_return Status();
   }

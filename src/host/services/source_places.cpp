@@ -47,9 +47,9 @@ class Places final : public SourceStore {
 
   bool IsBucket(const std::string& path) const override { return path.starts_with(kS3Scheme); }
 
-  Task<Status> Walk(std::string folder, std::vector<std::string> samples,
+  Task<Status> Walk(std::string folder, int depth, std::vector<std::string> samples,
                     VisitFile visit) override {
-    return buckets_->Walk(std::move(folder), std::move(samples), std::move(visit));
+    return StoreOf(folder).Walk(folder, depth, std::move(samples), std::move(visit));
   }
 
  private:

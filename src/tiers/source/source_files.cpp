@@ -7,21 +7,23 @@ namespace upwell {
 namespace {
 
 constexpr Duration kSourceTimeout = 60s;
+// Linux stamps files from a clock that lags by up to 10 ms.
+constexpr Duration kStampLag = 20ms;
+constexpr std::size_t kFractionDigits = 9;
+constexpr int kHalfStampBits = 32;
 
 }  // namespace
 
 Status SourceChanged(const std::string& path) {
   return Error(Code::kDataLoss,
-               "{} has changed since it was attached; attach it again or, if it was only moved, "
-               "copied back or "
-               "given another owner or mode, run `upwell attach --refresh`",
+               "{} has changed since it was attached; put it back with its modification time, or "
+               "attach it again with --replace",
                path);
 }
 
 Status SourceGone(const std::string& path) {
   return Error(Code::kDataLoss,
-               "the attached file {} has gone; mount it, or put it back and run `upwell attach "
-               "--refresh`",
+               "the attached file {} has gone; mount it, or put it back with its modification time",
                path);
 }
 
@@ -36,16 +38,24 @@ Status SourceOversized(const std::string& path, std::uint64_t size_bytes, std::i
                                          size_bytes, most_bytes));
 }
 
-bool PinnedPart::Pins(const SourceStat& file) const {
-  const auto kept = [&](std::string_view pin) {
-    return file.changed_ns < vouched_at_ns ? pin.substr(0, pin.find('@')) : pin;
-  };
-  return kept(file.entry.pin) == kept(part->pin());
+// Its upper half leaves out the fraction of a second.
+Stamp StampOf(std::string_view pin) {
+  if (pin.empty()) return 0;
+  const std::string_view exact = pin.substr(0, pin.find('@'));
+  const bool has_time = exact.size() < pin.size() && exact.size() > kFractionDigits;
+  const std::string_view coarse = exact.substr(0, exact.size() - (has_time ? kFractionDigits : 0));
+  return Checksum(coarse) << kHalfStampBits | Checksum(exact) >> kHalfStampBits;
 }
 
-std::int64_t PinnedPart::ChangedNs(const SourceStat& stat) const {
-  return stat.changed_ns < vouched_at_ns ? std::min(stat.modified_ns, stat.changed_ns)
-                                         : stat.changed_ns;
+bool HasStamp(const SourceStat& file, Stamp stamp) {
+  const bool is_cut =
+      Duration(file.modified_ns) % 1s == 0s && file.entry.pin.find('@') != std::string::npos;
+  return (StampOf(file.entry.pin) ^ stamp) >> (is_cut ? kHalfStampBits : 0) == 0;
+}
+
+Task<> OutwaitStamp(SourceStat file) {
+  if (file.missing() || !file.is_recent()) co_return;
+  co_await Sleep(kStampLag + (Duration(file.changed_ns) % 1s == 0s ? 1s : 0s));
 }
 
 Task<Result<SourceBytes>> SourceFiles::ReadBelow(std::string folder, std::string name,
@@ -72,7 +82,10 @@ Task<Result<Bytes>> SourceFiles::ReadPinned(PinnedPart part, std::int64_t offset
   auto read = co_await Count(path, store_.Read(path, offset, size));
   UPWELL_CO_TRY(read);
   if (read->stat.missing()) co_return SourceGone(path);
-  if (!part.Pins(read->stat) && !Sabotaged("ignore-source-pin")) co_return SourceChanged(path);
+  if (!part.any_stamp && !HasStamp(read->stat, StampOf(part->pin())) &&
+      !Sabotaged("ignore-source-pin")) {
+    co_return SourceChanged(path);
+  }
   if (std::ssize(read->bytes) != size) co_return SourceDamaged(path, "the file ends within it");
   co_return std::move(read->bytes);
 }

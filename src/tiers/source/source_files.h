@@ -17,17 +17,25 @@ Status SourceGone(const std::string& path);
 Status SourceDamaged(const std::string& path, std::string_view why);
 Status SourceOversized(const std::string& path, std::uint64_t size_bytes, std::int64_t most_bytes);
 
-// A part, and `pb::Source::vouched_at_ns`.
+// A digest of a file's size and modification time, or in a bucket of its size and ETag. So another
+// owner, mode or count of links leaves it as it is. Zero for a file that is missing.
+using Stamp = std::uint64_t;
+Stamp StampOf(std::string_view pin);
+// Also if the file's time has been cut to whole seconds since, as tar does.
+bool HasStamp(const SourceStat& file, Stamp stamp);
+
+// A change within one tick of a file system's clock leaves a stamp as it is. This waits until the
+// next change of the file would show. It assumes only that the clocks agree within minutes.
+Task<> OutwaitStamp(SourceStat file);
+
+// A part, and how to check its files.
 struct PinnedPart {
   const pb::SourcePart* operator->() const { return part.get(); }
   const pb::SourcePart& operator*() const { return *part; }
-  // Whether it is the file that the part's pin names.
-  bool Pins(const SourceStat& file) const;
-  // When it last changed, but for changes that have been vouched for.
-  std::int64_t ChangedNs(const SourceStat& stat) const;
 
   std::shared_ptr<const pb::SourcePart> part;
-  std::int64_t vouched_at_ns = 0;
+  std::int64_t vouched_at_ns = 0;  // As in `pb::Source`.
+  bool any_stamp = false;          // The caller will check the cells instead.
 };
 
 // As `SourceStore`, but a path that may not be read fails with kDataLoss too, so that it cannot

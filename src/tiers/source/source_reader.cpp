@@ -2,14 +2,17 @@
 
 #include <cmath>
 
+#include "base/sabotage.h"
 #include "base/scope.h"
 #include "base/units.h"
 #include "grid/copy.h"
+#include "grid/cuts.h"
 #include "log/source_parts.h"
 #include "tiers/common/compute.h"
 #include "tiers/common/stored.h"
 #include "tiers/source/cell_values.h"
 #include "tiers/source/codecs.h"
+#include "tiers/source/zarr_keys.h"
 
 namespace upwell {
 namespace {
@@ -112,6 +115,7 @@ SourceReader::SourceReader(Runtime& runtime, Archive& archive, SourceStore& stor
                on_read(bytes, took);
              }),
       zarr_(files_, sizes.manifests.cache_bytes),
+      first_checksums_(sizes.manifests.cache_bytes),
       decoding_(sizes.decoding_bytes),
       failures_(counters["source_failures"]) {}
 
@@ -174,8 +178,7 @@ Task<Result<Bytes>> SourceReader::Load(AttachedArray array, ChunkKey chunk) {
   std::vector<std::pair<Box, Bytes>> layers;
   const auto width = std::clamp<std::int64_t>(reserved_bytes / largest_bytes, 1, kMaxReadsAtOnce);
   const Status status = co_await ForEach(cuts.size(), width, [&](std::size_t i) -> Task<Status> {
-    auto cells =
-        co_await (cuts[i].part->has_plain() ? ReadPlain(array, cuts[i]) : Read(array, cuts[i]));
+    auto cells = co_await ReadChecked(array, cuts[i]);
     UPWELL_CO_TRY(cells);
     if (cells->empty()) co_return Status();
     Range& indices = layers.emplace_back(cuts[i].box, *std::move(cells)).first[axis];
@@ -196,6 +199,73 @@ Task<Result<Bytes>> SourceReader::Load(AttachedArray array, ChunkKey chunk) {
   });
 }
 
+Task<Status> SourceReader::Compare(AttachedArray array, ChunkKey chunk) {
+  const auto parts =
+      co_await manifests_.Find(array, array.layout->BoxOf(chunk)[array.source->axis()]);
+  UPWELL_CO_TRY(parts);
+  for (const Cut& cut : CutsOf(array, chunk, *parts)) {
+    if (!RecordedChecksum(*cut.part, cut.box)) {
+      Status found;
+      if (cut.part->has_zarr()) {
+        const Coords file = ZarrKeys(*cut.part).FileOf(cut.place);
+        found = (co_await zarr_.ReadKey(cut.part, file, 0, 0)).status();
+      } else {
+        found = (co_await files_.ReadPinned(cut.part, 0, 0)).status();
+      }
+      UPWELL_CO_TRY(found);
+      if (!first_checksums_.Find(array.layout->array, *cut.part, cut.box)) continue;
+    }
+    const auto memory =
+        co_await decoding_.Acquire(kCopiesWhileDecoding * BytesBehind(*cut.part, cut.box));
+    UPWELL_CO_TRY(co_await ReadChecked(array, cut));
+  }
+  co_return Status();
+}
+
+Task<> SourceReader::AddChecksums(AttachedArray array, pb::SourcePart& part, std::int64_t first,
+                                  MonotonicTime deadline) {
+  Box box;
+  for (const std::int64_t length : part.shape()) box.push_back({0, length});
+  Range& steps = box[array.source->axis()];
+  steps = {std::max(first, part.first()), part.start() + steps.stop};
+  if (steps.start >= steps.stop || !part.checksums().empty()) co_return;
+  const std::array parts{std::make_shared<const pb::SourcePart>(part)};
+  const Cuts chunks(*array.layout, box);
+  const auto add = [&](std::size_t i) -> Task<Status> {
+    for (const Cut& cut : CutsOf(array, chunks.ChunkAt(static_cast<std::int64_t>(i)), parts)) {
+      const auto memory =
+          co_await decoding_.Acquire(kCopiesWhileDecoding * BytesBehind(part, cut.box));
+      if (const auto cells = co_await Read(array, cut); cells.ok())
+        RecordChecksum(part, cut.box, co_await ChecksumOf(array, *cells));
+    }
+    co_return Status();
+  };
+  std::ignore = co_await Within(deadline, ForEach(chunks.size(), kMaxReadsAtOnce, add));
+}
+
+Task<std::uint64_t> SourceReader::ChecksumOf(const AttachedArray& array, Bytes cells) {
+  return Compute(runtime_, SizeOf(cells), [cells, layout = array.layout] {
+    return ChecksumOfCells(cells, layout->fill_value);
+  });
+}
+
+Task<Result<Bytes>> SourceReader::ReadChecked(const AttachedArray& array, Cut cut) {
+  std::optional<std::uint64_t> known = RecordedChecksum(*cut.part, cut.box);
+  if (!known) known = first_checksums_.Find(array.layout->array, *cut.part, cut.box);
+  auto cells = co_await Read(array, cut);
+  const Status refusal = cells.status();
+  if (refusal.code() == Code::kDataLoss && known) {
+    cut.part.any_stamp = true;
+    cells = co_await Read(array, cut);
+  }
+  if (!cells.ok()) co_return cells.code() == Code::kDataLoss ? refusal : cells.status();
+  const std::uint64_t checksum = co_await ChecksumOf(array, *cells);
+  if (known && *known != checksum && !Sabotaged("ignore-source-checksum"))
+    co_return refusal.ok() ? SourceChanged(cut.part->path()) : refusal;
+  if (!known) first_checksums_.Add(array.layout->array, *cut.part, cut.box, checksum);
+  co_return cells;
+}
+
 Task<Result<Bytes>> SourceReader::ReadPlain(const AttachedArray& array, const Cut& cut) {
   const pb::SourcePart& part = *cut.part;
   std::int64_t offset = part.plain().offset();
@@ -209,7 +279,7 @@ Task<Result<Bytes>> SourceReader::ReadPlain(const AttachedArray& array, const Cu
       });
 }
 
-Task<Result<Bytes>> SourceReader::Read(const AttachedArray& array, const Cut& cut) {
+Task<Result<Bytes>> SourceReader::ReadChunked(const AttachedArray& array, const Cut& cut) {
   const pb::SourceEncoding& encoding = cut.part->encoding();
   const std::int64_t size_bytes = BytesBehind(*cut.part, cut.box);
   std::int64_t skipped_codecs = 0;

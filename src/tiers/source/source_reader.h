@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/semaphore.h"
+#include "tiers/source/cell_checksums.h"
 #include "tiers/source/manifests.h"
 #include "tiers/source/zarr_reader.h"
 
@@ -22,6 +23,14 @@ class SourceReader {
   // changed, has gone or is damaged. Empty if the chunk is all fill.
   Task<Result<Bytes>> Load(AttachedArray array, ChunkKey chunk);
 
+  // Succeeds if a `Load` would find its files unchanged. Reads cells only to compare a checksum.
+  Task<Status> Compare(AttachedArray array, ChunkKey chunk);
+
+  // Records the checksums of the part's cells, from index `first` along the array's axis.
+  // Leaves out those that cannot be read, or not before the deadline.
+  Task<> AddChecksums(AttachedArray array, pb::SourcePart& part, std::int64_t first,
+                      MonotonicTime deadline);
+
   // About how much a `Load` reads, by what recent ones have.
   std::int64_t LikelyBytes(const Layout& layout) const;
 
@@ -40,7 +49,13 @@ class SourceReader {
   static std::vector<Cut> CutsOf(const AttachedArray& array, const ChunkKey& chunk,
                                  std::span<const Manifests::Part> parts);
   // The cut's cells, in the array's type and C order. Empty if they are the array's fill.
-  Task<Result<Bytes>> Read(const AttachedArray& array, const Cut& cut);
+  Task<Result<Bytes>> ReadChecked(const AttachedArray& array, Cut cut);
+  Task<std::uint64_t> ChecksumOf(const AttachedArray& array, Bytes cells);
+  // These go by the file's stamp alone.
+  Task<Result<Bytes>> Read(const AttachedArray& array, const Cut& cut) {
+    return cut.part->has_plain() ? ReadPlain(array, cut) : ReadChunked(array, cut);
+  }
+  Task<Result<Bytes>> ReadChunked(const AttachedArray& array, const Cut& cut);
   Task<Result<Bytes>> ReadPlain(const AttachedArray& array, const Cut& cut);
   Task<Result<ZarrReader::Chunk>> Fetch(const Cut& cut, std::int64_t size_bytes,
                                         std::int64_t& skipped_codecs);
@@ -49,6 +64,7 @@ class SourceReader {
   Manifests manifests_;
   SourceFiles files_;
   ZarrReader zarr_;
+  FirstChecksums first_checksums_;
   Semaphore decoding_;
   // Recent loads, in bytes of the source and of images.
   double read_bytes_ = 1;

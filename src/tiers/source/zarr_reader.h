@@ -1,9 +1,4 @@
-// Pins a Zarr array without visiting its chunks, and fetches those that have not changed since.
-//
-// The pin is a time on the source's own clock. A chunk counts only if its file last changed before
-// then, by a stamp that nobody can set back, and if no folder above it has been replaced. A chunk
-// that is missing reads as fill only if it was missing then too. In a directory, the nearest folder
-// above it proves that by not having changed. A bucket has no such folders, so it is listed once.
+// Fetches the chunks of a Zarr array, if their files are as they were listed.
 #pragma once
 
 #include <optional>
@@ -14,15 +9,6 @@
 #include "tiers/source/source_files.h"
 
 namespace upwell {
-
-// Sets the part's pin, and waits until any later change would show. Requires a part that has
-// passed `CheckPart`. Fails with kShapeChanged if the metadata is no longer what the client read.
-Task<Status> PinZarr(SourceStore& store, pb::SourcePart& part);
-
-// Waits until the source's clock has left the tick that holds `changed_ns`, so that the next
-// change gets another stamp. Gives the start of the next tick.
-Task<Result<std::int64_t>> OutwaitStamp(SourceStore& store, SourceStat seen,
-                                        std::int64_t changed_ns);
 
 class ZarrReader {
  public:
@@ -36,6 +22,10 @@ class ZarrReader {
   // `place` is on the grid of the part's chunks. Fails if the chunk takes over `most_bytes`.
   Task<Result<Chunk>> Fetch(PinnedPart part, Coords place, std::int64_t most_bytes);
 
+  // Reads the file at `place` on the grid of keys. Gives a missing one only if it was never there.
+  Task<Result<SourceBytes>> ReadKey(const PinnedPart& part, const Coords& place,
+                                    std::int64_t offset, std::int64_t size);
+
   void DropIndexes() { indexes_.Clear(); }
 
  private:
@@ -45,9 +35,8 @@ class ZarrReader {
   };
 
   Task<Result<std::shared_ptr<const ShardIndex>>> LoadIndex(PinnedPart part, Coords shard);
-  // Gives a missing file only if it was missing at the pin.
-  Task<Result<SourceBytes>> ReadKey(const PinnedPart& part, const Coords& place,
-                                    std::int64_t offset, std::int64_t size);
+  // For a directory that `IsPinnedByTime`. No folder above the file may have been replaced. A file
+  // that is missing was so at the pin too if its nearest folder has not changed since.
   Task<Status> CheckFolders(const PinnedPart& part, const std::string& path,
                             const SourceBytes& read);
 

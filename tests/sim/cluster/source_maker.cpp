@@ -156,6 +156,7 @@ MadeSource MakeSource(SimSources& sources, Dice& dice, const std::string& name,
   Maker maker(dice, array, steps, cells, absent_chance);
   SourcePart& part = maker.part();
   part.path = dice.OneOf({"/data/", "/data/", "s3://data/"}) + name;
+  if (dice.Chance(0.6)) sources.on_tape.insert(part.path);
   if (dice.Chance(0.5)) {
     maker.Zarr(sources);
     part.pin = sources.Put(part.path + "/zarr.json", "{}");

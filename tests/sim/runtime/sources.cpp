@@ -3,6 +3,14 @@
 #include <algorithm>
 
 namespace upwell::sim {
+namespace {
+
+bool IsIn(const std::set<std::string>& parts, const std::string& path) {
+  return std::ranges::any_of(
+      parts, [&](const std::string& part) { return path == part || path.starts_with(part + "/"); });
+}
+
+}  // namespace
 
 // A file system's stamps are odd, so that none passes for a whole second.
 std::int64_t SimSources::Stamp(const std::string& path) const {
@@ -23,8 +31,9 @@ void SimSources::TouchFolderOf(const std::string& path) {
 
 std::string SimSources::Put(const std::string& path, std::string bytes) {
   if (!files_.contains(path)) TouchFolderOf(path);
-  const SourceEntry entry{path, SourceEntry::Kind::kFile, std::ssize(bytes),
-                          fmt::to_string(++pins_made_)};
+  const SourceEntry entry{
+      path, SourceEntry::Kind::kFile, std::ssize(bytes),
+      fmt::format("{}-{}{}", ++pins_made_, Stamp(path), IsBucket(path) ? "" : "@0")};
   files_[path] = {{entry, Stamp(path), Stamp(path)}, std::move(bytes)};
   return entry.pin;
 }
@@ -32,7 +41,11 @@ std::string SimSources::Put(const std::string& path, std::string bytes) {
 void SimSources::ChangeMode(const std::string& path) {
   SourceStat& stat = files_.at(path).stat;
   stat.changed_ns = Stamp(path);
-  stat.entry.pin += fmt::format("@{}", stat.changed_ns);
+  if (!IsBucket(path)) stat.entry.pin += "1";
+}
+
+void SimSources::PutUnseen(const std::string& path, std::string bytes) {
+  files_.at(path).bytes = std::move(bytes);
 }
 
 void SimSources::Remove(const std::string& path) {
@@ -44,15 +57,16 @@ void SimSources::Spoil() {
   ever_spoiled = true;
   originals_ = files_;
   for (const auto& [path, file] : originals_) {
-    const auto is_attached = [&path](const std::string& part) {
-      return path == part || path.starts_with(part + "/");
-    };
-    if (file.stat.entry.kind != SourceEntry::Kind::kFile ||
-        std::ranges::none_of(attached, is_attached) || dice().Chance(0.6)) {
+    if (file.stat.entry.kind != SourceEntry::Kind::kFile || !IsIn(attached, path) ||
+        dice().Chance(0.6)) {
       continue;
     }
     std::string bytes = file.bytes;
     std::ranges::reverse(bytes);
+    const bool has_checksums = !IsIn(on_tape, path) && conditions.lost_reply_chance == 0;
+    if (has_checksums && dice().Chance(0.3)) PutUnseen(path, bytes);
+    if (dice().Chance(0.2)) ChangeMode(path);
+    if (dice().Chance(0.2)) Put(path, file.bytes);
     if (dice().Chance(0.5)) Remove(path);
     if (dice().Chance(0.5)) Put(path, bytes);
   }
@@ -78,12 +92,15 @@ Task<Result<std::vector<SourceStat>>> SimSources::Stat(std::vector<std::string> 
   });
 }
 
-SourceBytes SimSources::Slice(const std::string& path, std::int64_t offset, std::int64_t size) {
+Result<SourceBytes> SimSources::Slice(const std::string& path, std::int64_t offset,
+                                      std::int64_t size) {
+  if (IsIn(on_tape, path) && !IsIn(attached, path))
+    return Error(Code::kUnavailable, "{} is on tape", path);
   const File file = Find(path);
   const std::int64_t end = std::ssize(file.bytes);
   const auto start = std::clamp<std::int64_t>(offset < 0 ? end - size : offset, 0, end);
   ++reads;
-  return {file.stat, Bytes::Copy(std::string_view(file.bytes).substr(start, size))};
+  return SourceBytes{file.stat, Bytes::Copy(std::string_view(file.bytes).substr(start, size))};
 }
 
 Task<Result<SourceBytes>> SimSources::Read(std::string path, std::int64_t offset,
@@ -94,10 +111,11 @@ Task<Result<SourceBytes>> SimSources::Read(std::string path, std::int64_t offset
 Task<Result<SourceBytes>> SimSources::ReadBelow(std::string folder, std::string name,
                                                 std::int64_t offset, std::int64_t size) {
   return Call([=, this, path = folder + "/" + name]() -> Result<SourceBytes> {
-    SourceBytes read = Slice(path, offset, size);
+    Result<SourceBytes> read = Slice(path, offset, size);
+    UPWELL_TRY(read);
     for (std::size_t end = folder.size(); end != std::string::npos; end = path.find('/', end + 1)) {
       const SourceStat stat = Find(path.substr(0, end)).stat;
-      if (!stat.missing()) read.folders.push_back(stat);
+      if (!stat.missing()) read->folders.push_back(stat);
     }
     return read;
   });
@@ -108,20 +126,20 @@ Task<Result<std::vector<SourceEntry>>> SimSources::List(std::string folder, std:
   co_return Error(Code::kIoError, "cannot list {}", folder);
 }
 
-Task<Status> SimSources::Walk(std::string folder, std::vector<std::string> /*samples*/,
-                              VisitFile visit) {
+Task<Status> SimSources::Walk(std::string folder, int /*depth*/,
+                              std::vector<std::string> /*samples*/, VisitFile visit) {
   const std::string prefix = folder + "/";
   const auto files = co_await Call([this, prefix]() -> Result<std::vector<SourceStat>> {
     std::vector<SourceStat> stats;
     for (auto file = files_.lower_bound(prefix);
          mounted && file != files_.end() && file->first.starts_with(prefix); ++file) {
-      stats.push_back(file->second.stat);
+      if (file->second.stat.entry.kind != SourceEntry::Kind::kFile) continue;
+      stats.emplace_back(Find(file->first).stat).entry.name.erase(0, prefix.size());
     }
     return stats;
   });
   UPWELL_CO_TRY(files);
-  for (const SourceStat& file : *files)
-    visit(file.entry.name.substr(prefix.size()), file.changed_ns);
+  for (const SourceStat& file : *files) visit(file);
   co_return Status();
 }
 

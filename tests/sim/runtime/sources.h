@@ -16,12 +16,14 @@ class SimSources final : public SourceStore, public Service {
  public:
   explicit SimSources(World& world) : Service(world, "sources") {}
 
-  // These three are what the files' owner does. The first gives the file's pin.
+  // These are what the files' owner does. The first gives the file's pin.
   std::string Put(const std::string& path, std::string bytes);
   void ChangeMode(const std::string& path);
+  void PutUnseen(const std::string& path, std::string bytes);  // The stamp stays.
   void Remove(const std::string& path);
 
   // Until `Restore`, the paths show a copy in which some files are gone or have other bytes.
+  // Others only have another mode, or another time.
   void Spoil();
   void Restore();
 
@@ -31,10 +33,13 @@ class SimSources final : public SourceStore, public Service {
                                       std::int64_t size) override;
   Task<Result<std::vector<SourceEntry>>> List(std::string folder, std::size_t limit) override;
   bool IsBucket(const std::string& path) const override { return path.starts_with("s3://"); }
-  Task<Status> Walk(std::string folder, std::vector<std::string> samples, VisitFile visit) override;
+  Task<Status> Walk(std::string folder, int depth, std::vector<std::string> samples,
+                    VisitFile visit) override;
 
   std::set<std::string> attached;  // The files and folders that `Spoil` may touch.
-  bool mounted = true;             // Otherwise every path is missing.
+  // Reads of these fail until they are attached, so the nodes have no checksums of them.
+  std::set<std::string> on_tape;
+  bool mounted = true;  // Otherwise every path is missing.
   std::int64_t reads = 0;
   bool ever_spoiled = false;
 
@@ -47,7 +52,7 @@ class SimSources final : public SourceStore, public Service {
   std::int64_t Stamp(const std::string& path) const;
   void TouchFolderOf(const std::string& path);
   File Find(const std::string& path) const;
-  SourceBytes Slice(const std::string& path, std::int64_t offset, std::int64_t size);
+  Result<SourceBytes> Slice(const std::string& path, std::int64_t offset, std::int64_t size);
 
   std::map<std::string, File> files_;  // With the folders.
   std::map<std::string, File> originals_;

@@ -4,11 +4,13 @@
 
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "base/scope.h"
 #include "host/posix.h"
 #include "host/services/open_archive.h"
 #include "host/services/source_places.h"
+#include "tiers/source/zarr_listing.h"
 #include "tiers/source/zarr_reader.h"
 #include "unit/host/contract.h"
 #include "unit/host/s3_server.h"
@@ -44,7 +46,14 @@ class Sources : public Contract<Real> {
     part->mutable_zarr()->set_metadata("zarr.json");
     part->mutable_zarr()->set_key_prefix("c/");
     part->mutable_zarr()->set_separator("/");
-    Do(PinZarr(*store, *part));
+    *part = Do(ListZarr(*store, *part, 0)).front();
+  }
+
+  // A time that lies between the changes so far and the next.
+  std::int64_t TimeNs() {
+    const SourceStat metadata = Do(store->Stat({part->path() + "/zarr.json"})).front();
+    std::this_thread::sleep_for(20ms);
+    return metadata.seen_ns;
   }
 
   std::string Fetch(std::int64_t row, std::int64_t column) {
@@ -102,7 +111,71 @@ class PinnedZarr : public Sources {
   const fs::path older = place / "older.zarr";
 };
 
-TEST_F(PinnedZarr, OutlastsGrowth) {
+// As 0.2.0 attached it.
+class ZarrPinnedByTime : public PinnedZarr {
+ protected:
+  ZarrPinnedByTime() {
+    pb::SourcePart::Zarr& pin = *part->mutable_zarr();
+    pin.clear_has_listing();
+    pin.clear_present();
+    pin.clear_stamps();
+    pin.set_folder_pin(Do(store->Stat({zarr})).front().entry.pin);
+    pin.set_pinned_at_ns(TimeNs());
+  }
+};
+
+TEST_F(PinnedZarr, OutlastsANewModeALinkACopyAndTar) {
+  fs::permissions(zarr / "c/0/0", fs::perms::owner_read);
+  fs::create_hard_link(zarr / "c/0/0", place / "backup");
+  fs::rename(zarr / "c/1", place / "away");
+  fs::copy(place / "away", zarr / "c/1");
+  fs::last_write_time(zarr / "c/1/0", fs::last_write_time(place / "away/0"));
+  fs::last_write_time(zarr / "c/1/1", std::chrono::floor<std::chrono::seconds>(
+                                          fs::last_write_time(place / "away/1")));
+  WriteFile(zarr / "c/0/.stray", "new");
+  EXPECT_EQ(Fetch(0, 0) + Fetch(0, 1) + Fetch(1, 0) + Fetch(1, 1), "oldfilloldold");
+}
+
+TEST_F(PinnedZarr, NoticesAChunkThatIsGoneNewOrOlder) {
+  fs::remove(zarr / "c/0/0");
+  WriteFile(zarr / "c/0/1", "new");
+  fs::last_write_time(zarr / "c/1/0", fs::last_write_time(zarr / "c/1/0") - 1ms);
+  fs::rename(older / "c/1/1", zarr / "c/1/1");
+  EXPECT_THAT(Fetch(0, 0), HasSubstr("c/0/0 has gone"));
+  EXPECT_THAT(Fetch(0, 1), HasSubstr("c/0/1 has changed"));
+  EXPECT_THAT(Fetch(1, 0), HasSubstr("c/1/0 has changed"));
+  EXPECT_THAT(Fetch(1, 1), HasSubstr("c/1/1 has changed"));
+}
+
+TEST_F(Sources, ALongListingIsCutIntoSlabsAlongAnyAxis) {
+  constexpr std::int64_t kRows = 9000;
+  WriteFile(place / "zarr.json", "{}");
+  for (std::int64_t row = 0; row < kRows; ++row) {
+    for (const int column : {0, 1}) {
+      if ((row + column) % 97 != 0)
+        WriteFile(place / fmt::format("c/{}/{}", row, column), fmt::to_string(row));
+    }
+  }
+  Pin(place, kRows);
+  pb::SourcePart whole = *part;
+  whole.set_shape(0, kRows);
+  for (const int axis : {0, 1}) {
+    const auto slabs = Do(ListZarr(*store, whole, axis));
+    EXPECT_EQ(slabs.size(), 3 - axis);
+    std::int64_t next = 0;
+    for (const pb::SourcePart& slab : slabs) {
+      *part = slab;
+      EXPECT_EQ(slab.first(), std::exchange(next, slab.shape(axis)));
+      for (std::int64_t row = axis == 0 ? slab.first() : 0; row < slab.shape(0); row += 13) {
+        const std::int64_t column = slab.shape(1) - 1;
+        EXPECT_EQ(Fetch(row, column), (row + column) % 97 == 0 ? "fill" : fmt::to_string(row));
+      }
+    }
+    EXPECT_EQ(next, whole.shape(axis));
+  }
+}
+
+TEST_F(ZarrPinnedByTime, OutlastsGrowth) {
   WriteFile(zarr / "c/2/0", "new");
   WriteFile(zarr / "next.json", "new");
   fs::rename(zarr / "next.json", zarr / "zarr.json");
@@ -110,7 +183,7 @@ TEST_F(PinnedZarr, OutlastsGrowth) {
   EXPECT_EQ(Fetch(0, 1), "fill");
 }
 
-TEST_F(PinnedZarr, NoticesARewriteThatKeepsSizeAndTime) {
+TEST_F(ZarrPinnedByTime, NoticesARewriteThatKeepsSizeAndTime) {
   const auto time = fs::last_write_time(zarr / "c/0/0");
   WriteFile(zarr / "c/0/0", "new");
   fs::last_write_time(zarr / "c/0/0", time);
@@ -118,7 +191,7 @@ TEST_F(PinnedZarr, NoticesARewriteThatKeepsSizeAndTime) {
   EXPECT_EQ(Fetch(1, 0), "old");
 }
 
-TEST_F(PinnedZarr, NoticesOlderChunksMovedOrLinkedIn) {
+TEST_F(ZarrPinnedByTime, NoticesOlderChunksMovedOrLinkedIn) {
   fs::rename(older / "c/0/0", zarr / "c/0/0");
   fs::create_symlink(older / "zarr.json", zarr / "c/0/1");
   fs::remove_all(zarr / "c/1");
@@ -128,7 +201,7 @@ TEST_F(PinnedZarr, NoticesOlderChunksMovedOrLinkedIn) {
   EXPECT_THAT(Fetch(0, 1), HasSubstr("has changed"));
 }
 
-TEST_F(PinnedZarr, NoticesAnOlderStoreInItsPlace) {
+TEST_F(ZarrPinnedByTime, NoticesAnOlderStoreInItsPlace) {
   fs::rename(zarr, place / "away");
   EXPECT_THAT(Fetch(0, 1), HasSubstr("has gone"));
   fs::create_symlink(older, zarr);
@@ -138,7 +211,7 @@ TEST_F(PinnedZarr, NoticesAnOlderStoreInItsPlace) {
   EXPECT_EQ(Fetch(0, 0), "old");
 }
 
-TEST_F(PinnedZarr, AcceptsACopyOnceItIsVouchedForButNoRewrite) {
+TEST_F(ZarrPinnedByTime, AcceptsACopyOnceItIsVouchedForButNoRewrite) {
   fs::rename(zarr, place / "away");
   fs::copy(place / "away", zarr, fs::copy_options::recursive);
   for (const auto& file : fs::recursive_directory_iterator(place / "away")) {
@@ -147,8 +220,7 @@ TEST_F(PinnedZarr, AcceptsACopyOnceItIsVouchedForButNoRewrite) {
   }
   WriteFile(zarr / "c/1/0", "new");
   EXPECT_THAT(Fetch(0, 0), HasSubstr("has changed"));
-  const SourceStat last = Do(store->Stat({zarr / "c/1/0"})).front();
-  vouched_at_ns = Do(OutwaitStamp(*store, last, last.changed_ns));
+  vouched_at_ns = TimeNs();
   EXPECT_EQ(Fetch(0, 0), "old");
   EXPECT_EQ(Fetch(0, 1), "fill");
   EXPECT_THAT(Fetch(1, 0), HasSubstr("has changed"));
@@ -156,11 +228,11 @@ TEST_F(PinnedZarr, AcceptsACopyOnceItIsVouchedForButNoRewrite) {
   EXPECT_THAT(Fetch(0, 0), HasSubstr("has changed"));
 }
 
-TEST_F(PinnedZarr, NeverTakesADeletedChunkForFill) {
+TEST_F(ZarrPinnedByTime, NeverTakesADeletedChunkForFill) {
   fs::remove(zarr / "c/0/0");
   fs::remove_all(zarr / "c/1");
-  EXPECT_THAT(Fetch(0, 0), HasSubstr("c/0/0 is missing"));
-  EXPECT_THAT(Fetch(1, 1), HasSubstr("c/1/1 is missing"));
+  EXPECT_THAT(Fetch(0, 0), HasSubstr("c/0/0 has gone"));
+  EXPECT_THAT(Fetch(1, 1), HasSubstr("c/1/1 has gone"));
 }
 
 // While the file's lease is held, opening it waits, as it does for a file on tape.
@@ -215,7 +287,8 @@ TEST_F(Sources, ABucketIsListedOnceAndPinned) {
   Do(put("data/c/0/1", "new"));
   Do(owner->Remove("data/c/1/0"));
   EXPECT_THAT(Fetch(0, 0), HasSubstr("has changed"));
-  EXPECT_EQ(Fetch(0, 1), "fill");
+  EXPECT_THAT(Fetch(0, 1), HasSubstr("has changed"));
+  EXPECT_EQ(Fetch(1, 1), "fill");
   EXPECT_THAT(Fetch(1, 0), HasSubstr("has gone"));
   EXPECT_EQ(Fetch(999, 0), "old");
 }

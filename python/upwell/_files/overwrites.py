@@ -1,0 +1,49 @@
+"""Tells whether an attached dataset holds anything that attaching its files again would lose.
+
+Attaching leaves a watch on each array, which the cluster ends at any write or edit of it.
+"""
+
+import hashlib
+
+from upwell import _native
+from upwell._commit import Draft
+from upwell._session import Session
+from upwell.errors import ShapeChanged
+
+
+def _key(name: str, listing: _native.Listing) -> int:
+    """Groups have no watches, so their attributes go into the arrays'."""
+    groups = sorted((at.removeprefix(name), sorted(a.items())) for at, a in listing.groups.items())
+    return int.from_bytes(hashlib.sha256(repr(groups).encode()).digest()[:8], "little") | 1
+
+
+def watch(session: Session, name: str, draft: Draft) -> None:
+    """Marks the dataset as it will be after the draft, under whatever name, as its files'."""
+    key = _key(name, listing := session.list(name))
+    for info in listing.arrays:
+        draft.edits.watch(info.id, key)
+
+
+def expect_untouched(session: Session, name: str, draft: Draft) -> bool:
+    """Whether nobody has changed the dataset since. If so, the draft fails once somebody does."""
+    key, probe = _key(name, listing := session.list(name)), _native.Transaction()
+    for info in listing.arrays:
+        probe.expect_unwritten(info.id, key)
+    try:
+        session.writer().commit(probe)
+    except ShapeChanged:
+        return False
+    for info in listing.arrays:
+        draft.edits.expect_unwritten(info.id, key)
+    return True
+
+
+def check_replaceable(session: Session, name: str, draft: Draft) -> None:
+    arrays = session.list(name).arrays
+    if not any(info.source for info in arrays):
+        return
+    if any(info.layouts for info in arrays) or not expect_untouched(session, name, draft):
+        raise ValueError(
+            f"{name!r} may hold writes, attributes, layouts or retention that its files lack, and "
+            "--replace would discard them; use --append to add new steps, or --discard-writes"
+        )
