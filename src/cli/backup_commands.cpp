@@ -1,11 +1,15 @@
-// backup.
+// backup and restore.
+#include <fmt/ranges.h>
+
 #include "cli/commands.h"
 #include "cli/target.h"
 #include "client/catalog/admin.h"
 #include "config/quantity.h"
 #include "host/services/open_archive.h"
 #include "recovery/backup.h"
+#include "recovery/restore.h"
 #include "report/progress.h"
+#include "report/table.h"
 
 namespace upwell {
 namespace {
@@ -47,7 +51,56 @@ Task<Status> BackUpWith(HostRuntime& runtime, Client& client, const Arguments& a
   co_return Status();
 }
 
+Status ListBackup(const Arguments& arguments) {
+  const auto runtime = HostRuntime::Create();
+  UPWELL_TRY(runtime);
+  const auto backup = OpenArchive(**runtime, arguments.at("dest"));
+  UPWELL_TRY(Blame("DEST", backup.status()));
+  const Result<LogState> point = (*runtime)->Run(ReadBackup(**backup));
+  UPWELL_TRY(Blame("DEST", point.status()));
+  Table table = {{"NAME", "TYPE", "SHAPE", "LATEST", "ATTACHED"}};
+  point->catalog->ForEachBelow("", nullptr, std::nullopt, [&table](const NamedEntry& entry) {
+    if (entry.group) table.push_back({entry.name + "/", "group"});
+    if (!entry.array || entry.array->original != ArrayId{}) return true;
+    const ArrayEntry& array = *entry.array;
+    const auto& steps = array.published.runs();
+    table.push_back({entry.name, array.spec.dtype, fmt::to_string(fmt::join(array.spec.shape, "x")),
+                     steps.empty() ? "" : std::to_string(steps.rbegin()->second - 1),
+                     array.source ? array.source->path() : ""});
+    return true;
+  });
+  std::sort(table.begin() + 1, table.end());
+  fmt::print("{}As of version {}.\n", FormatTable(table), Raw(point->version));
+  return {};
+}
+
+Task<Status> RestoreWith(HostRuntime& runtime, Client& client, const Arguments& arguments) {
+  const auto backup = OpenArchive(runtime, arguments.at("dest"));
+  UPWELL_CO_TRY(Blame("DEST", backup.status()));
+  const Progress progress;
+  const auto summary = [](const Restored& restored) {
+    return fmt::format("{}, {}", Count(restored.array_count, "array"),
+                       FormatSize(restored.cell_bytes));
+  };
+  const std::string new_name = ValueOr(arguments, "as", arguments.at("name"));
+  const auto restored =
+      co_await Restore(client, **backup, arguments.at("name"), new_name,
+                       [&](const Restored& some) { progress.Show(summary(some)); });
+  UPWELL_CO_TRY(restored);
+  progress.Clear();
+  fmt::print("Restored '{}' as of the backup's version {}: {}.\n", Printable(new_name),
+             Raw(restored->version), summary(*restored));
+  co_return Status();
+}
+
+Status RunRestore(const Arguments& arguments) {
+  return WithClient(arguments, [&](HostRuntime& runtime, Client& client) {
+    return RestoreWith(runtime, client, arguments);
+  });
+}
+
 Status RunBackup(const Arguments& arguments) {
+  if (arguments.contains("list")) return ListBackup(arguments);
   return WithClient(arguments, [&](HostRuntime& runtime, Client& client) {
     return BackUpWith(runtime, client, arguments);
   });
@@ -61,10 +114,17 @@ std::vector<Command> BackupCommands() {
        "upwell backup /backups/upwell",
        WithTargetOptions(
            {{"DEST", "A directory on this machine, or s3://BUCKET/PREFIX", Option::kRequired},
+            {"--list", "Only show what DEST holds. It needs no cluster", Option::kFlag},
             {"--quick", "Do not read again what DEST has from earlier backups", Option::kFlag},
             {"--no-flush", "Copy what is archived already, without later writes", Option::kFlag},
             {"--allow-missing", "Go on although the archive has lost objects", Option::kFlag}}),
-       RunBackup}};
+       RunBackup},
+      {"restore", "Bring one array or group back from a backup, into a running cluster",
+       "upwell restore /backups/upwell forecast/2027010500 --as recovered/2027010500",
+       WithTargetOptions({{"DEST", "Where `upwell backup` wrote it", Option::kRequired},
+                          {"NAME", "The array or group, as the backup has it", Option::kRequired},
+                          {"--as", "Its name in the cluster, which must be free (NAME)"}}),
+       RunRestore}};
 }
 
 }  // namespace upwell

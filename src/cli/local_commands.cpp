@@ -1,6 +1,7 @@
 // up, add-node and down.
 #include "base/status.h"
 #include "cli/commands.h"
+#include "cli/seed_log.h"
 #include "local/local_cluster.h"
 
 namespace upwell {
@@ -13,7 +14,17 @@ Status Print(const Result<std::string>& addresses) {
 
 Status Up(Arguments arguments) {
   LocalCluster cluster(arguments.extract("dir").mapped());
-  return Print(cluster.Up(arguments));
+  const auto seed = [&]() -> Status {
+    const auto runtime = HostRuntime::Create();
+    UPWELL_TRY(runtime);
+    const auto setup = ReadNodeSetup({{"config", cluster.ConfigPath()}, {"dir", "."}});
+    UPWELL_TRY(setup);
+    const auto recovery =
+        (*runtime)->Run(SeedLog(**runtime, *setup, arguments, RecoveredNodes::kNew));
+    if (recovery.ok()) fmt::print(stderr, "{}", ToString(*recovery));
+    return recovery.status();
+  };
+  return Print(arguments.contains("from") ? cluster.Up(arguments, seed) : cluster.Up(arguments));
 }
 
 }  // namespace
@@ -21,7 +32,8 @@ Status Up(Arguments arguments) {
 std::vector<Command> LocalCommands() {
   const Option dir = {"--dir", "The directory that holds the whole cluster", Option::kRequired};
   std::vector<Option> up_options = UpOptions();
-  up_options.insert(up_options.begin(), dir);
+  up_options.insert(up_options.begin(),
+                    {dir, {"--from", "Start a new cluster with a copy of this backup"}});
   return {
       {"up", "Start a cluster on this machine, or what is missing from it, and print its addresses",
        "export UPWELL_CLUSTER=$(upwell up --dir ~/cluster --nodes 8 --memory 256MiB --disk 2GiB)",

@@ -1,33 +1,22 @@
 // recover.
 #include "base/status.h"
 #include "cli/commands.h"
+#include "cli/seed_log.h"
 #include "config/node_setup.h"
 #include "host/services/directory_disk.h"
 #include "local/local_cluster.h"
-#include "recovery/recovery.h"
 #include "recovery/recovery_losses.h"
 
 namespace upwell {
 namespace {
 
-constexpr Duration kEtcdPatience = 30s;
-
 using Paths = std::vector<std::filesystem::path>;
 
-Task<Status> SeedLog(HostRuntime& runtime, const NodeSetup& setup, const Arguments& arguments) {
-  const auto stores = OpenSharedStores(runtime, setup);
-  UPWELL_CO_TRY(stores);
-  // The new etcd may have been started a moment ago.
-  for (const MonotonicTime deadline = Now() + kEtcdPatience; Now() < deadline;
-       co_await Sleep(100ms)) {
-    if ((co_await stores->log->Barrier()).code() != Code::kUnavailable) break;
-  }
-  const auto recovery = co_await RecoverLog(
-      runtime, *stores->log, *stores->archive,
-      arguments.contains("allow_missing") ? IfDamaged::kGoOn : IfDamaged::kFail);
-  UPWELL_CO_TRY(recovery);
-  fmt::print("{}", ToString(*recovery));
-  co_return Status();
+Task<Status> SeedAndReport(HostRuntime& runtime, const NodeSetup& setup,
+                           const Arguments& arguments) {
+  const auto recovery = co_await SeedLog(runtime, setup, arguments, RecoveredNodes::kSame);
+  if (recovery.ok()) fmt::print("{}", ToString(*recovery));
+  co_return recovery.status();
 }
 
 Task<Status> ListLosses(HostRuntime& runtime, const NodeSetup& setup, Paths node_dirs) {
@@ -49,12 +38,18 @@ Task<Status> ListLosses(HostRuntime& runtime, const NodeSetup& setup, Paths node
 Status RecoverLocal(HostRuntime& runtime, const Arguments& arguments) {
   LocalCluster cluster(arguments.at("dir"));
   const auto node_dirs = cluster.NodeDirs();
+  if (node_dirs.code() == Code::kNotFound) {
+    return Error(Code::kNotFound,
+                 "{0} holds no cluster. To open a backup there, run `upwell up --dir {0} --from "
+                 "BACKUP`",
+                 arguments.at("dir"));
+  }
   UPWELL_TRY(node_dirs);
   const auto setup = ReadNodeSetup({{"config", cluster.ConfigPath()}, {"dir", node_dirs->front()}});
   UPWELL_TRY(setup);
   if (!arguments.contains("losses")) {
     UPWELL_TRY(cluster.RefoundEtcd(arguments.contains("discard_etcd"), [&] {
-      return runtime.Run(SeedLog(runtime, *setup, arguments));
+      return runtime.Run(SeedAndReport(runtime, *setup, arguments));
     }));
   }
   return runtime.Run(ListLosses(runtime, *setup, *node_dirs));
@@ -72,7 +67,7 @@ Status Recover(const Arguments& arguments) {
   UPWELL_TRY(setup);
   return runtime.Run(arguments.contains("losses")
                          ? ListLosses(runtime, *setup, {setup->settings.node.dir})
-                         : SeedLog(runtime, *setup, arguments));
+                         : SeedAndReport(runtime, *setup, arguments));
 }
 
 }  // namespace
@@ -85,6 +80,7 @@ std::vector<Command> RecoverCommands() {
             {"--discard-etcd", "With --dir: go on although two etcd members still have data",
              Option::kFlag},
             {"--config", "A real cluster's settings. Its nodes are stopped, and its etcd is new"},
+            {"--from", "First copy this backup into the archive, which must be empty"},
             {"--allow-missing", "Go on although the archive lacks objects; their chunks are lost",
              Option::kFlag},
             {"--losses", "Only list the writes on this machine that a recovery did not restore",

@@ -62,7 +62,8 @@ Result<std::int64_t> NodeCount(const Arguments& arguments) {
 LocalCluster::LocalCluster(const fs::path& dir, bool tied)
     : dir_(fs::weakly_canonical(fs::absolute(dir))), tied_(tied) {}
 
-Result<std::string> LocalCluster::Up(const Arguments& arguments) {
+Result<std::string> LocalCluster::Up(const Arguments& arguments,
+                                     const std::function<Status()>& seed) {
   UPWELL_TRY(CheckArguments(arguments));
   umask(077);  // Inherited by etcd and the nodes.
   fs::create_directories(dir_);
@@ -71,6 +72,12 @@ Result<std::string> LocalCluster::Up(const Arguments& arguments) {
   if (auto saved = LocalPlan::Load(dir_); saved.ok()) {
     plan_ = *std::move(saved);
     UPWELL_TRY(CheckLayout(arguments));
+    if (seed && plan_.etcd_founded) {
+      return Error(
+          Code::kAlreadyExists,
+          "{} holds a cluster already. Leave out --from to start it, or choose a new --dir",
+          dir_.string());
+    }
   } else {
     UPWELL_TRY(saved.code() == Code::kNotFound ? Create(arguments) : saved.status());
   }
@@ -79,6 +86,11 @@ Result<std::string> LocalCluster::Up(const Arguments& arguments) {
     UPWELL_TRY(GenerateCredentials(dir_ / "credentials", {.tls = plan_.tls}));
   }
   UPWELL_TRY(SaveSettings(OnlySettings(arguments)));
+  if (seed) {
+    UPWELL_TRY(LocalEtcd(dir_, plan_, /*tied=*/true).Refound(seed));
+    plan_.etcd_founded = true;
+    UPWELL_TRY(plan_.Save(dir_));
+  }
   auto addresses = StartMissing();
   if (!addresses.ok() && !plan_.formed) UPWELL_TRY(KillAll());
   return addresses;

@@ -24,7 +24,8 @@ class LocalCluster {
 
   // Makes the cluster, or starts what is missing from it, and gives its addresses once every shard
   // has two serving members. Settings among the `arguments` are saved, for nodes that start later.
-  Result<std::string> Up(const Arguments& arguments);
+  // With `seed`, it must be new, and that is called to fill etcd before any node starts.
+  Result<std::string> Up(const Arguments& arguments, const std::function<Status()>& seed = {});
   // Like `Up`, with one more node.
   Result<std::string> AddNode();
   // Kills every process. Nothing acknowledged is lost, so there is nothing to hand over.

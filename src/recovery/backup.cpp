@@ -17,6 +17,8 @@ constexpr std::string_view kBackupFolder = "backup/";
 constexpr std::size_t kShardsAtOnce = 8;
 constexpr int kMaxRounds = 4;
 
+using Spare = std::function<Task<>(Version)>;  // As `ClusterArchive::Spare`.
+
 struct Point {
   Version taken_at{};
   LogState state;
@@ -116,9 +118,9 @@ Status CheckNoWriteIsAwaited(const LogState& point) {
 
 // A collection that began before the nodes were asked to spare works from a point no newer than
 // the one that is read afterwards, so it deletes nothing that this one needs.
-Task<Result<Backup>> CopyNewest(Runtime& runtime, ClusterArchive& source, Archive& store,
-                                BackupLock& lock, const BackupOptions& options) {
-  co_await source.Spare(kLatest);
+Task<Result<Backup>> CopyNewest(Runtime& runtime, Archive& source, const Spare& spare,
+                                Archive& store, BackupLock& lock, const BackupOptions& options) {
+  co_await spare(kLatest);
   Result<Point> point = co_await NewestPoint(source);
   UPWELL_CO_TRY(point);
   UPWELL_CO_TRY(co_await CheckDestination(store, point->state.found));
@@ -135,7 +137,7 @@ Task<Result<Backup>> CopyNewest(Runtime& runtime, ClusterArchive& source, Archiv
   ShardCopier copier(runtime, source, *pinned->archive, options);
   std::set<std::string> earlier_damage;
   for (int round = 0; round < kMaxRounds; ++round) {
-    co_await source.Spare(point->taken_at);
+    co_await spare(point->taken_at);
     Result<Backup> backup = co_await CopyPoint(point->state, copier, options);
     UPWELL_CO_TRY(backup);
     UPWELL_CO_TRY(co_await CopyManifests(runtime, source, *pinned->archive, *point->state.catalog,
@@ -146,7 +148,7 @@ Task<Result<Backup>> CopyNewest(Runtime& runtime, ClusterArchive& source, Archiv
     const auto is_new = [&](const std::string& line) { return !earlier_damage.contains(line); };
     if (std::ranges::any_of(backup->damage, is_new)) {
       earlier_damage.insert(backup->damage.begin(), backup->damage.end());
-      co_await source.Spare(kLatest);
+      co_await spare(kLatest);
       Result<Point> newer = co_await NewestPoint(source);
       UPWELL_CO_TRY(newer);
       if (newer->taken_at != point->taken_at) {
@@ -167,15 +169,40 @@ Task<Result<Backup>> CopyNewest(Runtime& runtime, ClusterArchive& source, Archiv
                   "run it again");
 }
 
+Task<Result<Backup>> CopyUnderLock(Runtime& runtime, Archive& source, Spare spare,
+                                   Archive& destination, const BackupOptions& options) {
+  BackupLock lock(runtime, destination);
+  Result<Backup> backup = co_await CopyNewest(runtime, source, spare, destination, lock, options);
+  co_await lock.Release();
+  co_return backup;
+}
+
 }  // namespace
 
 Task<Result<Backup>> BackUp(Client& client, Archive& destination, BackupOptions options) {
   ClusterArchive source(client);
-  BackupLock lock(client.runtime(), destination);
-  Result<Backup> backup = co_await CopyNewest(client.runtime(), source, destination, lock, options);
-  co_await lock.Release();
+  Result<Backup> backup = co_await CopyUnderLock(client.runtime(), source,
+                                                 std::bind_front(&ClusterArchive::Spare, &source),
+                                                 destination, options);
   co_await source.Spare(Version{});
   co_return backup;
+}
+
+Task<Result<Backup>> CopyBackup(Runtime& runtime, Archive& backup, Archive& destination,
+                                BackupOptions options) {
+  UPWELL_CO_TRY(co_await ReadBackup(backup));
+  co_return co_await CopyUnderLock(
+      runtime, backup, [](Version) -> Task<> { co_return; }, destination, options);
+}
+
+Task<Result<LogState>> ReadBackup(Archive& backup) {
+  Result<Point> point = co_await NewestPoint(backup);
+  if (point.code() == Code::kNotFound)
+    co_return Error(Code::kNotFound, "there is no finished backup there; is it mounted?");
+  if (point.code() == Code::kDataLoss)
+    co_return Error(Code::kDataLoss, "both copies of the backup's recovery point are damaged");
+  UPWELL_CO_TRY(point);
+  co_return std::move(point->state);
 }
 
 std::string ToString(const Backup& backup) {

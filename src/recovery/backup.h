@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/cluster/client.h"
+#include "log/state.h"
 #include "recovery/recovery.h"
 
 namespace upwell {
@@ -32,6 +33,14 @@ struct Backup {
 // replaces. Until it succeeds, that one stays whole. Fails with kDataLoss if there is `damage`, and
 // with kAlreadyExists while another backup writes there. It leaves all other files alone.
 Task<Result<Backup>> BackUp(Client& client, Archive& destination, BackupOptions options = {});
+
+// The same from one backup to another place, such as the empty archive of a cluster to be
+// recovered.
+Task<Result<Backup>> CopyBackup(Runtime& runtime, Archive& backup, Archive& destination,
+                                BackupOptions options = {});
+
+// The cluster's state as the backup has it.
+Task<Result<LogState>> ReadBackup(Archive& backup);
 
 // Lines for the operator.
 std::string ToString(const Backup& backup);

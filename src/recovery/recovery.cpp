@@ -25,7 +25,7 @@ constexpr std::size_t kMaxNamedDamage = 20;
 
 // Versions, batches and array ids jump past all that the lost log can have given out. So nothing
 // that a disk, a client or a stray node remembers can pass for something new.
-LogState BeginEra(LogState state, std::uint32_t era, std::uint64_t life) {
+LogState BeginEra(LogState state, std::uint32_t era, std::uint64_t life, RecoveredNodes nodes) {
   const Version start = FirstVersionOfEra(era);
   state.found.set_era(era);
   state.found.set_life(life);
@@ -39,9 +39,11 @@ LogState BeginEra(LogState state, std::uint32_t era, std::uint64_t life) {
   state.decided.clear();
   // Any of them may have been revoked since, and a copy of the archive cannot tell which.
   state.users.SuspendAll();
+  if (nodes == RecoveredNodes::kNew) state.nodes.clear();
   for (auto& [id, node] : state.nodes) node.member = {};
   for (ShardEntry& shard : state.shards) {
     shard.write_set.clear();
+    if (nodes == RecoveredNodes::kNew) shard.home_owner = shard.home_second = {};
     shard.revision = shard.archived_through = start;
   }
   return state;
@@ -90,7 +92,7 @@ Status NotEmpty() {
 Status StillInUse() {
   return {Code::kAlreadyExists,
           "a cluster is running on this archive. To recover it, stop all its nodes first. To try a "
-          "restore beside it, point `archive` at a copy that `upwell backup` made"};
+          "restore beside it, run `upwell up --dir NEW --from BACKUP`"};
 }
 
 // What it means that the archive has changed. Another recovery's pulse is no straggler.
@@ -131,7 +133,7 @@ Task<Status> Fence(Archive& archive, const pb::Found& found, Markers before, Ver
 
 // Fails with kOutdated if the life before has changed the archive meanwhile.
 Task<Result<Recovery>> TryRecovery(Runtime& runtime, LogStore& log, Archive& store,
-                                   IfDamaged if_damaged) {
+                                   IfDamaged if_damaged, RecoveredNodes nodes) {
   const Result<std::uint64_t> end = co_await log.Barrier();
   UPWELL_CO_TRY(end);
   if (*end != 0) co_return NotEmpty();
@@ -169,7 +171,7 @@ Task<Result<Recovery>> TryRecovery(Runtime& runtime, LogStore& log, Archive& sto
   UPWELL_CO_TRY(JudgeDamage(recovery.damage, if_damaged));
 
   // The archive learns of the era first, so that no later recovery can begin the same one.
-  const LogState seed = BeginEra(point, recovery.era, runtime.Random() | 1U);
+  const LogState seed = BeginEra(point, recovery.era, runtime.Random() | 1U, nodes);
   UPWELL_CO_TRY(co_await Fence(archive, seed.found, *markers, points->newest()));
   UPWELL_CO_TRY(co_await HoldLaterObjects(archive, point, recovery.era));
   UPWELL_CO_TRY(co_await PutRecoveryPoint(archive, seed.version, EncodeRecoveryPoint(seed)));
@@ -192,10 +194,10 @@ Status JudgeDamage(std::span<const std::string> damage, IfDamaged if_damaged) {
 }
 
 Task<Result<Recovery>> RecoverLog(Runtime& runtime, LogStore& log, Archive& store,
-                                  IfDamaged if_damaged) {
+                                  IfDamaged if_damaged, RecoveredNodes nodes) {
   for (const MonotonicTime calm = Now() + kStragglerTime;;) {
     const bool last = Now() >= calm;
-    Result<Recovery> recovery = co_await TryRecovery(runtime, log, store, if_damaged);
+    Result<Recovery> recovery = co_await TryRecovery(runtime, log, store, if_damaged, nodes);
     if (recovery.code() != Code::kOutdated) co_return recovery;
     if (last) co_return StillInUse();
   }

@@ -28,12 +28,16 @@ enum class IfDamaged : std::uint8_t { kFail, kGoOn };
 // Fails with kDataLoss, and names the damage, if there is any and it is not to go on.
 Status JudgeDamage(std::span<const std::string> damage, IfDamaged if_damaged);
 
+// With `kNew`, the cluster forgets the nodes that it had, instead of waiting for them.
+enum class RecoveredNodes : std::uint8_t { kSame, kNew };
+
 // Seeds an empty log from the newest sound recovery point, as a new life of the cluster, and fences
 // the earlier ones. Suspends all users, and deletes nothing. Fails with kAlreadyExists if the log
 // is not empty or the cluster still runs, and with kDataLoss if there is `damage`. It may be run
 // again after a failure.
 Task<Result<Recovery>> RecoverLog(Runtime& runtime, LogStore& log, Archive& store,
-                                  IfDamaged if_damaged = IfDamaged::kFail);
+                                  IfDamaged if_damaged = IfDamaged::kFail,
+                                  RecoveredNodes nodes = RecoveredNodes::kSame);
 
 // Lines for the operator.
 std::string ToString(const Recovery& recovery);

@@ -1,0 +1,13 @@
+// What `recover` and `up --from` share: filling a new etcd from the archive or a backup.
+#pragma once
+
+#include "config/node_setup.h"
+#include "recovery/recovery.h"
+
+namespace upwell {
+
+// Heeds the arguments "from" and "allow_missing".
+Task<Result<Recovery>> SeedLog(HostRuntime& runtime, const NodeSetup& setup,
+                               const Arguments& arguments, RecoveredNodes nodes);
+
+}  // namespace upwell

@@ -1,0 +1,219 @@
+#include "recovery/restore.h"
+
+#include "client/catalog/layouts.h"
+#include "client/cluster/metadata.h"
+#include "client/write/write.h"
+#include "grid/copy.h"
+#include "grid/spec.h"
+#include "log/catalog_rules.h"
+#include "recovery/backup.h"
+#include "tiers/archive/archive_index.h"
+#include "tiers/common/block.h"
+#include "tiers/common/compute.h"
+#include "tiers/common/loss.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::size_t kShardsRestoredAtOnce = 16;
+constexpr std::size_t kImagesReadAtOnce = 8;
+constexpr std::int64_t kRestoreCacheBytes = 64 * kMiB;
+// A shard's chunks may all go to one node, and the smallest disk must take them.
+constexpr std::int64_t kBytesPerCommit = 4 * kMiB;
+
+using Entries = std::vector<std::shared_ptr<const ArrayEntry>>;
+
+// The rename at the end would say the same, but only after all the copying.
+Task<Status> CheckRoomFor(Client& client, const ArrayEntry* array, const std::string& new_name) {
+  pb::DescribeRequest request;
+  request.set_name(ParentOf(new_name));
+  request.set_levels(1);
+  auto siblings = co_await Describe(client, request);
+  if (!siblings.ok()) co_return siblings.code() == Code::kNotFound ? Status() : siblings.status();
+  Catalog& catalog = siblings->catalog;
+  if (catalog.names.contains(new_name) || catalog.groups.contains(new_name)) {
+    co_return Error(Code::kAlreadyExists,
+                    "'{}' already exists; restore under another name with --as, or delete it first",
+                    new_name);
+  }
+  if (array == nullptr) co_return Status();
+  auto moved = std::make_shared<ArrayEntry>(*array);
+  moved->spec.name = new_name;
+  catalog.Put(moved);
+  co_return CheckSharedDims(catalog, moved->spec);
+}
+
+class Restorer {
+ public:
+  Restorer(Client& client, Archive& backup, const LogState& point,
+           std::function<void(const Restored&)> on_progress)
+      : client_(client), backup_(backup), point_(point), on_progress_(std::move(on_progress)) {}
+
+  // Adds to `last` what must wait until all arrays are there.
+  Task<Status> CopyArray(const ArrayEntry& array, std::string name, Transaction& last) {
+    ArraySpec spec = array.spec;
+    spec.name = name;
+    spec.attributes = array.attributes.Unpack();
+    UPWELL_CO_TRY(co_await Commit(client_, {.edits = {edit::CreateArray{spec}}}));
+    const auto reader = co_await OpenArray(client_, name);
+    UPWELL_CO_TRY(reader);
+    const std::uint64_t id = Raw((*reader)->array_id());
+    UPWELL_CO_TRY(co_await ForEach(point_.shards.size(), kShardsRestoredAtOnce, [&](std::size_t i) {
+      const ShardEntry& shard = point_.shards[i];
+      return CopyShard({static_cast<ShardId>(i), shard.revision, shard.root}, array, id);
+    }));
+    Transaction marks;
+    for (const auto& [start, stop] : array.dropped.runs())
+      marks.edits.emplace_back(edit::Drop{id, start, stop});
+    for (const auto& [start, stop] : array.published.runs())
+      marks.edits.emplace_back(edit::Publish{id, start, stop - start});
+    if (array.withdrawn_from) marks.edits.emplace_back(edit::Unpublish{id, *array.withdrawn_from});
+    UPWELL_CO_TRY(co_await Commit(client_, marks));
+    if (array.retained_steps > 0) last.edits.emplace_back(edit::Retain{id, array.retained_steps});
+    for (const SecondLayout& second : array.layouts) {
+      const Coords& chunks = second.layout->chunk_shape;
+      UPWELL_CO_TRY(co_await AddLayout(client_, ArrayId{id},
+                                       {chunks.begin(), chunks.begin() + second.layout->rank}));
+    }
+    ++restored.array_count;
+    co_return Status();
+  }
+
+  Restored restored;
+
+ private:
+  Task<Status> CopyShard(ShardRoot root, const ArrayEntry& array, std::uint64_t to) {
+    const Result<RootPointer> pointer = DecodePointer(root.pointer);
+    UPWELL_CO_TRY(pointer);
+    for (const Doubt& doubt : pointer->doubts) {
+      if (doubt.buckets != 0 && doubt.first.array <= array.id() && array.id() <= doubt.last.array)
+        co_return Lacks(array, "part of the index was lost before the backup was made");
+    }
+    ChunkKey after{.array = ArrayId{Raw(array.id()) - 1}, .step = UINT32_MAX};
+    after.tile.fill(UINT32_MAX);
+    while (after.array <= array.id()) {
+      const auto images = co_await index_.ImagesAfter(root, after);
+      if (!images.ok() || images->empty()) co_return images.status();
+      after = images->back().chunk;
+      std::vector<ArchivedImage> batch;
+      for (auto image = images->begin(); image != images->end(); ++image) {
+        const bool newest = image + 1 == images->end() || image[1].chunk != image->chunk;
+        if (newest && image->size_bytes > 0 && image->chunk.array == array.id() &&
+            array.HasCellsIn(image->chunk)) {
+          batch.push_back(*image);
+        }
+        if (std::ssize(batch) * array.layout->chunk_bytes() >= kBytesPerCommit)
+          UPWELL_CO_TRY(co_await Write(std::exchange(batch, {}), array, to));
+      }
+      UPWELL_CO_TRY(co_await Write(batch, array, to));
+    }
+    co_return Status();
+  }
+
+  Task<Status> Write(std::vector<ArchivedImage> images, const ArrayEntry& array, std::uint64_t to) {
+    std::vector<Bytes> cells(images.size());
+    Transaction transaction{.writes = std::vector<BoxWrite>(images.size())};
+    UPWELL_CO_TRY(
+        co_await ForEach(images.size(), kImagesReadAtOnce, [&](std::size_t i) -> Task<Status> {
+          const auto read = co_await ReadTwiceIfDamaged([&] { return Read(images[i], array); });
+          if (IsLoss(read.code())) {
+            co_return Lacks(
+                array, fmt::format("{} was lost, or object {} is missing or damaged",
+                                   ToString(array.InsideOf(images[i].chunk)), images[i].object));
+          }
+          UPWELL_CO_TRY(read);
+          cells[i] = *read;
+          transaction.writes[i] = {to, array.InsideOf(images[i].chunk), cells[i].span()};
+          co_return Status();
+        }));
+    UPWELL_CO_TRY(co_await Commit(client_, transaction));
+    restored.cell_bytes += static_cast<std::int64_t>(TotalSize(cells));
+    if (on_progress_) on_progress_(restored);
+    co_return Status();
+  }
+
+  // The chunk's cells that lie within the array.
+  Task<Result<Bytes>> Read(ArchivedImage image, const ArrayEntry& array) {
+    const auto block = co_await backup_.Get(image.object, image.offset, image.size_bytes);
+    UPWELL_CO_TRY(block);
+    const auto decode = [image, block = *block, layout = array.layout,
+                         inside = array.InsideOf(image.chunk)]() -> Result<Bytes> {
+      auto whole = DecodeBlock(block, layout->chunk_bytes(), ImageSeal(image.chunk, image.version));
+      const std::int64_t size_bytes = inside.cell_count() * layout->cell_bytes();
+      if (!whole.ok() || size_bytes == layout->chunk_bytes()) return whole;
+      const Bytes cells = Bytes::Allocate(size_bytes);
+      CopyCells(inside, layout->BoxOf(image.chunk), whole->data(), inside, cells.mutable_data(),
+                layout->cell_bytes());
+      return cells;
+    };
+    co_return co_await Compute(client_.runtime(), array.layout->chunk_bytes(), decode);
+  }
+
+  static Status Lacks(const ArrayEntry& array, std::string_view why) {
+    return Error(Code::kDataLoss, "the backup lacks cells of '{}': {}", array.spec.name, why);
+  }
+
+  Client& client_;
+  Archive& backup_;
+  const LogState& point_;
+  std::function<void(const Restored&)> on_progress_;
+  Counters counters_;
+  ArchiveIndex index_{client_.runtime(), backup_, kRestoreCacheBytes, counters_};
+};
+
+}  // namespace
+
+Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name,
+                               std::string new_name,
+                               std::function<void(const Restored&)> on_progress) {
+  UPWELL_CO_TRY(CheckName(name));
+  UPWELL_CO_TRY(CheckName(new_name));
+  const Result<LogState> point = co_await ReadBackup(backup);
+  UPWELL_CO_TRY(point);
+  const std::string staging = fmt::format("restoring-{:08x}", client.runtime().Random() >> 32);
+  const auto staged = [&](const std::string& old) {
+    return staging + "/copy" + old.substr(name.size());
+  };
+  std::vector<edit::CreateGroup> groups;
+  Entries arrays;
+  point->catalog->ForEachBelow(name, nullptr, std::nullopt, [&](const NamedEntry& entry) {
+    if (entry.group) groups.push_back({staged(entry.name), *entry.group});
+    if (entry.array && entry.array->original == ArrayId{}) arrays.push_back(entry.array);
+    return true;
+  });
+  if (groups.empty() && arrays.empty()) {
+    co_return Error(Code::kNotFound,
+                    "the backup has no array or group '{}'; `upwell backup --list` names them",
+                    name);
+  }
+  for (const auto& array : arrays) {
+    if (!array->source) continue;
+    co_return Error(
+        Code::kInvalidArgument,
+        "'{}' is attached, so the backup has only what was written on top of its files. "
+        "Attach them again, or open the whole backup with `upwell up --from`",
+        array->spec.name);
+  }
+  UPWELL_CO_TRY(
+      co_await CheckRoomFor(client, groups.empty() ? arrays[0].get() : nullptr, new_name));
+
+  Restorer restorer(client, backup, *point, std::move(on_progress));
+  restorer.restored.version = point->version;
+  Transaction last;
+  Status status;
+  for (std::size_t i = 0; status.ok() && i < groups.size(); ++i)
+    status = (co_await Commit(client, {.edits = {groups[i]}})).status();
+  for (std::size_t i = 0; status.ok() && i < arrays.size(); ++i)
+    status = co_await restorer.CopyArray(*arrays[i], staged(arrays[i]->spec.name), last);
+  if (!status.ok()) {
+    std::ignore = co_await Commit(client, {.edits = {edit::Remove{staging}}});
+    co_return status;
+  }
+  last.edits.insert(last.edits.end(),
+                    {edit::Rename{staged(name), new_name}, edit::Remove{staging}});
+  status = (co_await Commit(client, last)).status();
+  if (status.ok()) co_return restorer.restored;
+  co_return Error(status.code(), "{}. The whole copy is in '{}'", status.message(), staged(name));
+}
+
+}  // namespace upwell

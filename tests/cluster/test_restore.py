@@ -1,0 +1,102 @@
+"""Getting data back from a backup: one name into a running cluster, or all of it elsewhere."""
+
+import json
+import shutil
+
+import numpy as np
+import pytest
+from harness import upwell
+
+from upwell import connect
+
+
+def fill(db):
+    """Returns the cells of run/v, which has ragged chunks, a gap and a snapshot's older cells."""
+    cells = np.random.default_rng(0).random((9, 21, 10), "f4")
+    db.create_group("run", attrs={"title": "a run"})
+    v = db.create_array(
+        "run/v",
+        cells.shape,
+        "f4",
+        chunks=(2, 8, 4),
+        dims=("time", "y", "x"),
+        fill_value=-1,
+        attrs={"units": "m"},
+    )
+    v[:] = 7
+    v.snapshot("before")
+    cells[4:6] = -1
+    v[:] = cells
+    v.drop(time=slice(0, 3))
+    v.publish(7)
+    v.add_layout(chunks={"time": 9, "y": 2})
+    db.create_array("run/inner/w", 3, "i2")[:] = [1, 2, 3]
+    db.create_array("other", 3, "i2")[:] = 5
+    return cells
+
+
+def check(db, name, cells):
+    v = db[f"{name}/v"]
+    np.testing.assert_array_equal(v[3:], cells[3:])
+    with pytest.raises(Exception, match="dropped"):
+        v[2]
+    assert (v.attrs["units"], v.latest(), v.chunks, len(v.layouts)) == ("m", 7, (2, 8, 4), 1)
+    assert db[name].attrs["title"] == "a run"
+    assert list(db[f"{name}/inner/w"][:]) == [1, 2, 3]
+
+
+def names(cluster):
+    listing = json.loads(cluster.run("ls", "--json", "--all").stdout)
+    return sorted([array["name"] for array in listing["arrays"]] + listing["groups"])
+
+
+def test_one_name_comes_back_whole_or_not_at_all(cluster, tmp_path):
+    db, backup = cluster.connect(), tmp_path / "backup"
+    cells = fill(db)
+    cluster.run("backup", backup)
+    rows = [line.split() for line in upwell("backup", backup, "--list").stdout.splitlines()]
+    assert [row[0] for row in rows[1:-1]] == ["other", "run/", "run/inner/", "run/inner/w", "run/v"]
+    assert rows[-2] == ["run/v", "float32", "9x21x10", "7"]
+
+    before = names(cluster)
+    db["run/v"][3:] = 0
+    for words, error in ((["run"], "already exists"), (["nothing"], "has no array or group")):
+        assert error in cluster.run("restore", backup, *words, check=False).stderr
+    cluster.run("restore", backup, "run", "--as", "old/run")
+    check(db, "old/run", cells)
+    db.delete("old")
+    db.delete("run/v")
+    cluster.run("restore", backup, "run/v")
+    check(db, "run", cells)
+    assert names(cluster) == before
+
+    for path in backup.glob("shards/*/*"):
+        path.write_bytes(path.read_bytes()[:8] + b"\xff" * 8 + path.read_bytes()[16:])
+    assert cluster.run("restore", backup, "run", "--as", "broken", check=False).returncode != 0
+    assert names(cluster) == before
+
+
+def test_a_backup_opens_in_a_new_directory_and_stays_as_it_was(make_cluster, tmp_path):
+    live, backup, drill = make_cluster(nodes=4), tmp_path / "backup", tmp_path / "drill"
+    cells = fill(live.connect())
+    live.run("backup", backup)
+    files = sorted(backup.rglob("*"))
+    assert "--from" in upwell("recover", "--dir", tmp_path, check=False).stderr
+    try:
+        assert upwell("up", "--dir", drill, "--from", tmp_path / "typo", check=False).returncode
+        address = upwell("up", "--dir", drill, "--from", backup).stdout.strip()
+        upwell("status", "--cluster", address, "--wait", "30s")
+        check(connect(address), "run", cells)
+        assert upwell("up", "--dir", drill, "--from", backup, check=False).returncode
+    finally:
+        upwell("down", "--dir", drill)
+    assert sorted(backup.rglob("*")) == files
+
+    live.connect()["other"][:] = 6
+    live.down()
+    recover = ("recover", "--dir", live.dir, "--discard-etcd", "--from", backup)
+    assert "empty archive" in upwell(*recover, check=False).stderr
+    shutil.rmtree(live.dir / "archive")
+    upwell(*recover)
+    live.up()
+    assert list(live.connect()["other"][:]) == [5, 5, 5]
