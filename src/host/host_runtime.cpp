@@ -96,6 +96,12 @@ bool HostRuntime::inherited() const { return fork_depth_ != fork_depth; }
 
 MonotonicTime HostRuntime::Now() const { return BootTime(); }
 
+Duration HostRuntime::ProcessorTime() const {
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return used.tv_sec * 1s + used.tv_nsec * 1ns;
+}
+
 std::uint64_t HostRuntime::Random() {
   std::uint64_t value = 0;
   UPWELL_CHECK(getentropy(&value, sizeof value) == 0, "the kernel gave no random bytes");

@@ -70,6 +70,7 @@ class HostRuntime final : public Runtime {
   MonotonicTime Now() const override;
   Network& network() override { return *network_; }
   std::uint64_t Random() override;
+  Duration ProcessorTime() const override;
 
  private:
   struct Batch;

@@ -11,6 +11,7 @@
 #include <climits>
 
 #include "base/status.h"
+#include "runtime/network.h"
 
 namespace upwell {
 
@@ -32,7 +33,7 @@ Result<std::size_t> Socket::Read(std::span<std::byte> buffer) {
   if (reads_) ++*reads_;
   const ssize_t got = recv(fd(), buffer.data(), buffer.size(), 0);
   if (reads_ && got < 0 && errno == EAGAIN) --*reads_;
-  if (got == 0) return Error(Code::kUnavailable, "the other side closed it");
+  if (got == 0) return Error(Code::kUnavailable, "{}", kClosedInOrder);
   if (got < 0 && errno != EAGAIN) return SystemError(Code::kUnavailable, "receive");
   // A short read has emptied the socket, which saves the call that would only say so.
   if (got == std::ssize(buffer)) readiness_.readable = true;

@@ -1,5 +1,6 @@
 #include "rpc/usage.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "base/scheduler.h"
@@ -32,6 +33,7 @@ Usage::Meter::Meter(const Origin& origin)
 
 void Usage::Meter::Add(const ClientLoad& amounts) {
   Fade();
+  used_at_ = faded_at_;
   for (const auto rate : ClientLoad::kRates) load_.*rate += amounts.*rate / Seconds(kMemory);
 }
 
@@ -52,6 +54,11 @@ std::shared_ptr<Usage::Meter> Usage::MeterOf(const Origin& origin) {
 bool Usage::HasLeft(const Requester& requester) const {
   const auto meter = meters_.find({requester.user, requester.rank, requester.client});
   return meter == meters_.end() || meter->second.use_count() == 1;
+}
+
+std::int64_t Usage::ClientsSince(MonotonicTime time) const {
+  return std::ranges::count_if(meters_,
+                               [&](auto& entry) { return entry.second->used_at_ >= time; });
 }
 
 void Usage::NoteArchiveRead(std::int64_t bytes) {

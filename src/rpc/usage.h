@@ -28,6 +28,7 @@ class Usage {
 
     ClientLoad load_;
     MonotonicTime faded_at_;
+    MonotonicTime used_at_ = MonotonicTime::min();
   };
 
   // All connections of one client share it. It is not forgotten while anyone holds it.
@@ -35,6 +36,9 @@ class Usage {
 
   // Whether the client has no connection left.
   bool HasLeft(const Requester& requester) const;
+
+  // How many have read or written since then.
+  std::int64_t ClientsSince(MonotonicTime time) const;
 
   // Counts a load from the archive for the running task's requester.
   void NoteArchiveRead(std::int64_t bytes);

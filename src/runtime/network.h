@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/bytes.h"
@@ -14,6 +15,11 @@
 namespace upwell {
 
 inline constexpr std::size_t kMaxFirstHeadBytes = 4096;
+
+// How a failure's message ends if the other side closed the connection in good order, as a kernel
+// does for a process that has ended and a firewall never does, and if nobody listens at an address.
+inline constexpr std::string_view kClosedInOrder = "the other side closed it";
+inline constexpr std::string_view kRefused = "Connection refused";
 
 // The start of an incoming message. Its cell data is still on its way.
 struct MessageHead {

@@ -25,6 +25,9 @@ class Runtime : public Scheduler {
   // Unpredictable on a real host, also after a fork. Seeded in the simulator.
   virtual std::uint64_t Random() = 0;
 
+  // That the calling thread has used so far.
+  virtual Duration ProcessorTime() const = 0;
+
   // Runs `work` on another thread, and gives its result. `work` must own all that it touches,
   // because it runs on if the caller is cancelled. It costs tens of microseconds.
   template <typename Work>

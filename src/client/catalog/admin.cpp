@@ -36,6 +36,12 @@ std::string StateName(pb::ClusterMap::NodeState state) {
 }
 
 Task<Status> AskStatus(Client& client, const ClusterMap::Node& node, NodeStatus& status) {
+  if (!node.quarantine().empty() && node.state() == pb::ClusterMap::NODE_DOWN) {
+    status.state = "quarantined";
+    status.problems.push_back(node.quarantine() +
+                              ". Other nodes have taken over its shards, and it will be tried "
+                              "again by itself. Check its processors and its network.");
+  }
   if (!IsRunning(node)) co_return Status();
   const auto reply =
       co_await client.caller().Call<StatusMethod>(node.address(), {}, Now() + kStatusLimit);

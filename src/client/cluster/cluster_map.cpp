@@ -19,6 +19,7 @@ Result<ClusterMap> ClusterMap::Decode(pb::ClusterMap message) {
   for (const pb::ClusterMap::Shard& shard : map.message_.shards()) {
     const int size = shard.members_size();
     if (shard.nodes_size() != size || shard.roles_size() != size) return malformed;
+    if (shard.lacks_second_machine()) map.on_one_machine_.insert(ShardId(map.write_sets_.size()));
     std::vector<Member>& members = map.write_sets_.emplace_back();
     for (int i = 0; i < size; ++i) {
       members.push_back({MemberId{shard.members(i)}, NodeId{shard.nodes(i)}, shard.roles(i)});

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -42,11 +43,14 @@ class ClusterMap {
 
   // Empty if the shard has no members yet.
   std::span<const Member> WriteSet(ShardId shard) const;
+  // See `LogState::LacksSecondMachine`.
+  bool LacksSecondMachine(ShardId shard) const { return on_one_machine_.contains(shard); }
 
  private:
   pb::ClusterMap message_;  // Nodes sorted by id, and no shards.
   std::vector<NodeId> up_nodes_;
   std::vector<std::vector<Member>> write_sets_;
+  std::set<ShardId> on_one_machine_;
 };
 
 inline bool IsRunning(const ClusterMap::Node& node) {

@@ -44,6 +44,8 @@ struct NodeLimits {
   int manifest_page_links = 32;
   // The index's pages get a hundredth of the memory, and at least this.
   std::int64_t least_index_cache_bytes = 8 * kMiB;
+  // Each way, in a probe that is to show how thin a link is.
+  std::size_t probe_padding_bytes = 512 * kKiB;
   // A step is copied into a second layout only once nobody has written it for this long.
   Duration layout_quiet = 1s;
 };

@@ -33,6 +33,7 @@ struct InFlight {
   Bytes cells;
   Duration arrives{};
   bool ends_stream = false;
+  bool in_order = false;  // The end is no reset.
 
   std::int64_t size_bytes() const { return static_cast<std::int64_t>(head.size() + cells.size()); }
 };
@@ -86,12 +87,14 @@ struct SimNetwork::Link : std::enable_shared_from_this<Link> {
   }
 
   // What is already in flight still arrives, and then the end.
-  void End(int side) {
+  void End(int side, bool in_order = false) {
     Stream& stream = streams.at(side);
     if (std::exchange(stream.ended, true)) return;
     const bool silent = stream.sender->state() == Process::State::kPoweredOff;
     const DurationRange wait = silent ? kTimeToNoticePowerLoss : world.network().conditions.latency;
-    stream.Launch({.arrives = world.now() + world.dice().Between(wait), .ends_stream = true});
+    stream.Launch({.arrives = world.now() + world.dice().Between(wait),
+                   .ends_stream = true,
+                   .in_order = in_order && !silent});
     const Scheduler::Enter enter(*stream.sender);
     std::exchange(stream.queued, {});
   }
@@ -136,7 +139,7 @@ class SimNetwork::Endpoint final : public Connection {
   Endpoint(std::shared_ptr<Link> link, int side) : link_(std::move(link)), side_(side) {}
   Endpoint(const Endpoint&) = delete;
   Endpoint& operator=(const Endpoint&) = delete;
-  ~Endpoint() override { link_->End(side_); }
+  ~Endpoint() override { link_->End(side_, /*in_order=*/true); }
 
   // It sees what a socket would hold: a message that is due, and that nothing holds back.
   Tripwire SetTripwire() override {
@@ -166,7 +169,7 @@ class SimNetwork::Endpoint final : public Connection {
   Task<Result<MessageHead>> ReceiveHead() override {
     UPWELL_CHECK(cells_.empty(), "the last message's cells were not received");
     if (std::exchange(failed_, true)) co_return Broken();
-    absl::Cleanup fail = [link = link_, side = side_] { link->End(side); };
+    absl::Cleanup fail = [link = link_, side = side_] { link->End(side, /*in_order=*/true); };
     World& world = link_->world;
     SimNetwork& network = world.network();
     Stream& in = link_->streams.at(1 - side_);
@@ -185,6 +188,7 @@ class SimNetwork::Endpoint final : public Connection {
         break;
       }
     }
+    if (in.in_flight.front().in_order) co_return Error(Code::kUnavailable, "{}", kClosedInOrder);
     if (in.in_flight.front().ends_stream) co_return Broken();
     std::move(fail).Cancel();
     failed_ = false;
@@ -255,7 +259,7 @@ Task<Result<std::unique_ptr<Connection>>> SimNetwork::Connect(Process& process,
   for (;;) {
     const auto port = ports_.find(address);
     if (port == ports_.end()) {
-      co_return Error(Code::kUnavailable, "{} refused the connection", address);
+      co_return Error(Code::kUnavailable, "cannot connect to {}: {}", address, kRefused);
     }
     const std::string& host = port->second->host();
     if (!IsCut(process.host(), host) && !IsCut(host, process.host())) {

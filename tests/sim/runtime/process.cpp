@@ -47,6 +47,7 @@ void Process::End(State state) {
 }
 
 void Process::Spend(Duration time) {
+  spent_ += time;
   busy_until_ = std::max(busy_until_, world_.now()) + Scaled(time, slowdown_);
 }
 

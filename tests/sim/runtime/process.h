@@ -52,6 +52,8 @@ class Process final : public Runtime, private Network {
   MonotonicTime Now() const override;
   Network& network() override { return *this; }
   std::uint64_t Random() override;
+  // Without the slowdown, as for a process that is starved or throttled.
+  Duration ProcessorTime() const override { return spent_; }
 
  private:
   Task<> RunElsewhere(std::function<void()> work) override;
@@ -67,6 +69,7 @@ class Process final : public Runtime, private Network {
   std::optional<MonotonicTime> frozen_at_;
   double slowdown_ = 1;
   Duration busy_until_{};
+  Duration spent_{};
   State state_ = State::kRunning;
   Scope tasks_;
 };
