@@ -58,6 +58,7 @@ class Node {
     election_.OnRecord(applied);
     mover_.OnRecord(applied);
     checkpointer_.OnRecord(applied);
+    second_clock_.OnRecord(applied);
     catalog_.OnRecord();
     joiner_.OnRecord(applied);
     archiver_.OnRecord(applied);
@@ -76,6 +77,7 @@ class Node {
     open_ = true;
     tasks_.Spawn(bookmark_.Run());
     tasks_.Spawn(barriers_.Run());
+    tasks_.Spawn(second_clock_.Run());
     tasks_.Spawn(follower_.Run());
     tasks_.Spawn(leases_.Run());
     tasks_.Spawn(election_.Run());
@@ -153,6 +155,7 @@ class Node {
     Route<AwaitNameMethod>(catalog_, &CatalogService::AwaitName);
     Route<RenewMethod>(snapshot_expiry_, &SnapshotExpiry::Renew);
     Route<AdminMethod>(admin_, &AdminService::Admin);
+    Route<LeaseLeftMethod>(second_clock_, &SecondClock::LeaseLeft);
     Route<FollowMethod>(relay_, &Relay::Follow);
     Route<FetchPiecesMethod>(peers_, &PeerPieces::Serve);
     Route<HotChunksMethod>(warmer_, &Warmer::HotChunks);
@@ -226,6 +229,7 @@ class Node {
   AdaptiveTimeout adaptive_{options_.failure_timeout};
   Follower follower_{log_, options_, world_.log, caller_, exit_, replica_, adaptive_};
   Barriers barriers_{log_, options_, counters_, follower_};
+  SecondClock second_clock_{log_, counters_, caller_, barriers_};
   AccessControl access_{log_, barriers_};
   ReaderLeases leases_{log_, barriers_, access_, caller_, counters_};
   Relay relay_{log_, options_, follower_, barriers_,
@@ -247,7 +251,7 @@ class Node {
   AdminService admin_{log_, options_, barriers_, appender_, mover_, checkpointer_};
   SnapshotExpiry snapshot_expiry_{log_, options_, world_.runtime, appender_};
   MemberService members_{log_, barriers_, appender_, election_, mover_, checkpointer_};
-  CatalogService catalog_{log_, options_, world_.runtime, barriers_};
+  CatalogService catalog_{log_, options_, world_.runtime, barriers_, second_clock_};
 
   TierManager tiers_{world_.runtime,
                      world_.disk,
@@ -286,12 +290,13 @@ class Node {
                          std::bind_front(&Usage::HasLeft, usage_)};
   Merger merger_{log_, images_, pieces_, dirty_,
                  tiers_.memory().share_bytes(MemoryUse::kPieces) / 4 * 3};
-  ImageService image_service_{log_, barriers_, tiers_, pieces_, images_, prefetcher_, admission_};
+  ImageService image_service_{log_,    barriers_, second_clock_, tiers_,
+                              pieces_, images_,   prefetcher_,   admission_};
   HotImages hot_images_{log_, options_, world_.runtime, caller_, tiers_.memory(), image_service_};
   GuessService guesses_{log_, options_, counters_, dirty_, image_service_, leases_};
-  ReadService reads_{log_,        options_,        world_.runtime, counters_,
-                     barriers_,   tiers_.memory(), images_,        image_service_,
-                     hot_images_, admission_,      guesses_};
+  ReadService reads_{log_,           options_,      world_.runtime,  counters_,
+                     barriers_,      second_clock_, tiers_.memory(), images_,
+                     image_service_, hot_images_,   admission_,      guesses_};
   Warmer warmer_{log_, options_, caller_, counters_, tiers_.memory(), images_};
   Joiner joiner_{log_, options_, appender_, tiers_.memory(), pieces_, peers_, warmer_, leases_};
   RootWriter roots_{log_, options_, appender_, archive_, pulse_, tiers_};

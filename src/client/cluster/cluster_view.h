@@ -12,6 +12,7 @@
 #include "client/cluster/cluster_map.h"
 #include "client/cluster/guarded.h"
 #include "client/cluster/known_array.h"
+#include "client/cluster/node_clocks.h"
 
 namespace upwell {
 
@@ -53,6 +54,7 @@ class ClusterView {
 
   // How many are under way.
   std::atomic<int>& large_reads() { return large_reads_; }
+  NodeClocks& clocks() { return clocks_; }
 
  private:
   struct State {
@@ -66,6 +68,7 @@ class ClusterView {
   const std::vector<std::string> seeds_;
   Guarded<State> state_;
   std::atomic<int> large_reads_ = 0;
+  NodeClocks clocks_;
 };
 
 }  // namespace upwell

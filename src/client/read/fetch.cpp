@@ -164,8 +164,9 @@ Task<Status> Round::Ask(Share& share) {
     co_return Status();
   }
   const ClusterMap::Node& node = *routes_->map->Find(share.node);
-  const pb::ReadRequest request = RequestTo(node, share);
+  pb::ReadRequest request = RequestTo(node, share);
   const MonotonicTime sent = Now();
+  client_.view().clocks().Lend(share.node, sent, request);
   share.history.may_redirect = false;
   const auto reply = co_await Unless(
       client_.caller().Call<ReadMethod>(node.address(), request, kNever, {}, nullptr,
@@ -174,6 +175,7 @@ Task<Status> Round::Ask(Share& share) {
   if (!reply) co_return co_await Defer(share, Silence(node));
   if (!reply->ok()) co_return co_await Defer(share, reply->status());
   const pb::ReadResponse& response = (*reply)->message;
+  client_.view().clocks().Note(share.node, sent, response);
   buffer_.advised_spread = std::max(buffer_.advised_spread, response.spread());
   if (response.busy()) {
     retry_.NoteObstacle(Error(Code::kUnavailable,

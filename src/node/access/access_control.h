@@ -49,8 +49,8 @@ class AccessControl {
     if constexpr (requires { request.snapshot(); }) subject.snapshot = request.snapshot();
     if (!Check(account, subject).ok()) UPWELL_CO_TRY(co_await CheckAfresh(account, subject));
     auto answer = co_await handler;
-    // The handler may have waited long, for the archive or for a step.
-    UPWELL_CO_TRY(RightsOf(log_.state(), account));
+    // The handler may have waited long, or have found that this node was behind.
+    UPWELL_CO_TRY(Check(account, subject));
     co_return answer;
   }
 

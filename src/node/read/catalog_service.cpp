@@ -47,8 +47,8 @@ void EncodeMap(const LogState& state, pb::ClusterMap& map) {
 }  // namespace
 
 CatalogService::CatalogService(const LogView& log, const NodeOptions& options, Runtime& runtime,
-                               Barriers& barriers)
-    : log_(log), options_(options), runtime_(runtime), barriers_(barriers) {}
+                               Barriers& barriers, SecondClock& clock)
+    : log_(log), options_(options), runtime_(runtime), barriers_(barriers), clock_(clock) {}
 
 void CatalogService::OnRecord() {
   if (seen_ == log_.state().catalog) return;
@@ -154,6 +154,7 @@ Answered<AwaitNameMethod> CatalogService::AwaitName(const pb::AwaitNameRequest& 
 Answered<AwaitStepMethod> CatalogService::Await(std::int64_t wait_ms,
                                                 std::function<Result<bool>(const Catalog&)> holds) {
   const MonotonicTime deadline = Now() + 1ms * std::clamp<std::int64_t>(wait_ms, 0, kMaxAwaitMs);
+  UPWELL_CO_TRY(co_await clock_.Check());
   Answer<pb::AwaitStepResponse> answer;
   for (;;) {
     // Also ends the wait on a node that is cut off, so that the client asks another.

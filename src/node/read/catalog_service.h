@@ -6,7 +6,7 @@
 #include "node/common/options.h"
 #include "node/read/listings.h"
 #include "node/replica/barriers.h"
-#include "node/replica/log_view.h"
+#include "node/replica/second_clock.h"
 #include "rpc/call.h"
 #include "rpc/reply.h"
 #include "runtime/runtime.h"
@@ -17,7 +17,7 @@ namespace upwell {
 class CatalogService {
  public:
   CatalogService(const LogView& log, const NodeOptions& options, Runtime& runtime,
-                 Barriers& barriers);
+                 Barriers& barriers, SecondClock& clock);
 
   void OnRecord();
 
@@ -39,6 +39,7 @@ class CatalogService {
   const NodeOptions& options_;
   Runtime& runtime_;
   Barriers& barriers_;
+  SecondClock& clock_;
   Semaphore large_listings_{kLargeListingsAtOnce};
   std::shared_ptr<const Catalog> seen_;
   Signal catalog_changed_;

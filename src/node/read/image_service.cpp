@@ -67,6 +67,7 @@ Answered<FetchImagesMethod> ImageService::FetchImages(const pb::FetchImagesReque
     co_return Error(Code::kInvalidArgument, "a request for {} images", chunks.size());
   }
   const Version not_before{request.not_before()};
+  if (barriers_.HasLease()) UPWELL_CO_TRY(co_await clock_.Check());
   if (!std::ranges::all_of(chunks, std::bind_front(&ImageService::HasFastPath, this)) ||
       log_.state().version < not_before) {
     UPWELL_CO_TRY(co_await barriers_.Pass());

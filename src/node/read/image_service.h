@@ -4,7 +4,7 @@
 #include "node/common/pacer.h"
 #include "node/image/images.h"
 #include "node/read/read_admission.h"
-#include "node/replica/log_view.h"
+#include "node/replica/second_clock.h"
 #include "placement/load_watch.h"
 #include "rpc/call.h"
 #include "rpc/reply.h"
@@ -19,10 +19,11 @@ class ImageService {
   // How many chunks one request loads side by side.
   static constexpr std::size_t kLoadsAtOnce = 128;
 
-  ImageService(const LogView& log, Barriers& barriers, TierManager& tiers, PieceStore& pieces,
-               Images& images, Prefetcher& prefetcher, ReadAdmission& admission)
+  ImageService(const LogView& log, Barriers& barriers, SecondClock& clock, TierManager& tiers,
+               PieceStore& pieces, Images& images, Prefetcher& prefetcher, ReadAdmission& admission)
       : log_(log),
         barriers_(barriers),
+        clock_(clock),
         tiers_(tiers),
         pieces_(pieces),
         images_(images),
@@ -54,6 +55,7 @@ class ImageService {
 
   const LogView& log_;
   Barriers& barriers_;
+  SecondClock& clock_;
   TierManager& tiers_;
   PieceStore& pieces_;
   Images& images_;

@@ -26,13 +26,14 @@ std::int64_t WaitingBytes(Images& images, const ReadPlan& plan) {
 }  // namespace
 
 ReadService::ReadService(const LogView& log, const NodeOptions& options, Runtime& runtime,
-                         Counters& counters, Barriers& barriers, MemoryCache& memory,
-                         Images& images, ImageService& service, HotImages& hot,
+                         Counters& counters, Barriers& barriers, SecondClock& clock,
+                         MemoryCache& memory, Images& images, ImageService& service, HotImages& hot,
                          ReadAdmission& admission, GuessService& guesses)
     : log_(log),
       options_(options),
       runtime_(runtime),
       barriers_(barriers),
+      clock_(clock),
       memory_(memory),
       images_(images),
       service_(service),
@@ -58,7 +59,8 @@ Answered<ReadMethod> ReadService::Respond(const pb::ReadRequest& request, const 
   ++requests_;
   const Semaphore::Permit planning = co_await admission_.AwaitPlanning(request);
   bool helping = false;
-  auto plan = co_await PlanFreshly(request, helping);
+  std::optional<MonotonicTime> reading;
+  auto plan = co_await PlanFreshly(request, call, helping, reading);
   UPWELL_CO_TRY(plan);
   const Result<bool> has_weights = projector_.Plan(request, *plan);
   UPWELL_CO_TRY(has_weights);
@@ -91,23 +93,42 @@ Answered<ReadMethod> ReadService::Respond(const pb::ReadRequest& request, const 
     ++reads_;
     ++*reads_by_tier_.at(answer.message.tier());
   }
+  Sign(request, reading, answer.message);
   co_return answer;
 }
 
 Answered<ConfirmMethod> ReadService::Confirm(const pb::ReadRequest& request, const Call& call) {
   if (request.await_writes()) UPWELL_CO_TRY(co_await guesses_.AwaitWrites(request));
   bool helping = false;
-  const auto plan = co_await PlanFreshly(request, helping);
+  std::optional<MonotonicTime> reading;
+  const auto plan = co_await PlanFreshly(request, call, helping, reading);
   UPWELL_CO_TRY(plan);
   ReadAnswer answer;
   answer.message.set_unchanged(!helping && co_await Unchanged(*plan, Version{request.known_lo()}));
   if (answer.message.unchanged()) guesses_.Vouch(request, call, *plan, answer);
+  Sign(request, reading, answer.message);
   co_return answer;
 }
 
+void ReadService::Sign(const pb::ReadRequest& request, std::optional<MonotonicTime> reading,
+                       pb::ReadResponse& response) const {
+  if (!reading) return;
+  if (response.lease_ns() > 0)
+    response.set_lease_ns(
+        std::min(response.lease_ns(), (barriers_.LeaseExpiry() - *reading).count()));
+  if (reading->time_since_epoch().count() == request.clock().reading_ns()) return;
+  response.mutable_clock()->set_member(Raw(log_.self()));
+  response.mutable_clock()->set_reading_ns(reading->time_since_epoch().count());
+}
+
 // A refusal also takes a barrier, since this node may only be behind.
-Task<Result<ReadPlan>> ReadService::PlanFreshly(const pb::ReadRequest& request, bool& helping) {
-  for (bool passed_barrier = Sabotaged("skip-barrier");; passed_barrier = true) {
+Task<Result<ReadPlan>> ReadService::PlanFreshly(const pb::ReadRequest& request, const Call& call,
+                                                bool& helping,
+                                                std::optional<MonotonicTime>& reading) {
+  // Old versions never change, but a user's rights do.
+  const bool timeless = request.at() != 0 && call.from->account.grant == Version{};
+  reading = clock_.ReadingIn(request);
+  for (bool passed_barrier = Sabotaged("skip-barrier");;) {
     auto plan = PlanRead(log_.state(), request);
     Status status = plan.status();
     bool fresh = plan.ok();
@@ -125,10 +146,18 @@ Task<Result<ReadPlan>> ReadService::PlanFreshly(const pb::ReadRequest& request, 
                 (request.at() != 0 || plan->moment.pinned || service_.HasFastPath(cuts[i].chunk));
       }
     }
-    if (status.ok() && (fresh || passed_barrier)) co_return plan;
+    if (status.ok() && (passed_barrier || (fresh && (reading || timeless)))) co_return plan;
     if (passed_barrier) co_return status;
+    if (status.ok() && fresh) {
+      const auto checked = co_await clock_.Check();
+      UPWELL_CO_TRY(checked);
+      reading = *checked;
+      continue;
+    }
     ++barrier_reads_;
+    reading = Now();
     UPWELL_CO_TRY(co_await barriers_.Pass());
+    passed_barrier = true;
   }
 }
 

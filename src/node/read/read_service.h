@@ -17,8 +17,9 @@ namespace upwell {
 class ReadService {
  public:
   ReadService(const LogView& log, const NodeOptions& options, Runtime& runtime, Counters& counters,
-              Barriers& barriers, MemoryCache& memory, Images& images, ImageService& service,
-              HotImages& hot, ReadAdmission& admission, GuessService& guesses);
+              Barriers& barriers, SecondClock& clock, MemoryCache& memory, Images& images,
+              ImageService& service, HotImages& hot, ReadAdmission& admission,
+              GuessService& guesses);
 
   Answered<ReadMethod> Read(const pb::ReadRequest& request, const Call& call);
   Answered<ConfirmMethod> Confirm(const pb::ReadRequest& request, const Call& call);
@@ -29,7 +30,11 @@ class ReadService {
   using ReadAnswer = Answer<pb::ReadResponse>;
 
   Answered<ReadMethod> Respond(const pb::ReadRequest& request, const Call& call);
-  Task<Result<ReadPlan>> PlanFreshly(const pb::ReadRequest& request, bool& helping);
+  // Sets `reading` unless the request needs no fresh answer. See `SecondClock`.
+  Task<Result<ReadPlan>> PlanFreshly(const pb::ReadRequest& request, const Call& call,
+                                     bool& helping, std::optional<MonotonicTime>& reading);
+  void Sign(const pb::ReadRequest& request, std::optional<MonotonicTime> reading,
+            pb::ReadResponse& response) const;
   Task<Status> Serve(const pb::ReadRequest& request, const ReadPlan& plan, MonotonicTime deadline,
                      ReadAnswer& answer);
   Task<Status> Help(const pb::ReadRequest& request, const ReadPlan& plan, ReadAnswer& answer);
@@ -44,6 +49,7 @@ class ReadService {
   const NodeOptions& options_;
   Runtime& runtime_;
   Barriers& barriers_;
+  SecondClock& clock_;
   MemoryCache& memory_;
   Images& images_;
   ImageService& service_;

@@ -1,0 +1,92 @@
+// A node wakes from a pause that stopped its clock, and hears of readers before it hears of the
+// log. Each story also runs with its rule sabotaged, to show that it bites.
+#include <absl/cleanup/cleanup.h>
+#include <gtest/gtest.h>
+
+#include "base/sabotage.h"
+#include "client/write/write.h"
+#include "scenarios/scenario.h"
+#include "wire/holder_methods.h"
+#include "wire/methods.h"
+
+namespace upwell::sim {
+namespace {
+
+struct Pause {
+  explicit Pause(bool of_committer) {
+    std::int64_t column = 0;
+    while ((scenario.Keepers(0, column).front() == &scenario.Committer()) != of_committer) ++column;
+    owner = scenario.Keepers(0, column).front();
+    chunk = {{0, 1}, {0, 2}, {2 * column, 2 * column + 2}};
+    EXPECT_TRUE(scenario.Await(scenario.Read(regular, chunk)).ok());
+  }
+
+  void WakeSlowly() {
+    scenario.Hold([this](const Message& m) {
+      pb::LeaseLeftResponse left;
+      const bool from_peer = m.Answers() && left.ParseFromString(m.envelope.body) &&
+                             left.left_ns() > Duration(100ms).count();
+      return m.to == owner->host && !m.from.starts_with("reader") && !from_peer;
+    });
+    owner->process->Resume();
+  }
+
+  // Whether the cells that `reader` gets are those of the last write.
+  bool ReadsFresh(User& reader) {
+    owner->process->Freeze();
+    EXPECT_TRUE(scenario.Await(scenario.Write(scenario.AddUser("writer"), chunk)).ok());
+    WakeSlowly();
+    EXPECT_TRUE(scenario.Await(scenario.Read(reader, chunk)).ok());
+    scenario.Release();
+    return scenario.Finish().empty();
+  }
+
+  Scenario scenario{Scenario::Nodes(4)};
+  User& regular = scenario.AddUser("reader1");
+  User& newcomer = scenario.AddUser("reader2");
+  Machine* owner = nullptr;
+  Box chunk;
+};
+
+class StoppedClock : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(OfTheCommitter, StoppedClock, testing::Bool());
+
+TEST_P(StoppedClock, NeitherANewReaderNorARegularOneGetsOldCells) {
+  for (const auto reader :
+       {+[](Pause& p) { return &p.newcomer; }, +[](Pause& p) { return &p.regular; }}) {
+    Pause pause(GetParam());
+    EXPECT_TRUE(pause.ReadsFresh(*reader(pause)));
+  }
+}
+
+TEST(SecondClock, ASteadyReaderCostsNoQuestionsAndADeadPeerNoWait) {
+  Pause pause(false);
+  Scenario& scenario = pause.scenario;
+  int questions = 0;
+  scenario.Hold([&](const Message& m) {
+    questions += m.Calls<LeaseLeftMethod>() ? 1 : 0;
+    return m.Calls<LeaseLeftMethod>();
+  });
+  for (int i = 0; i < 100; ++i)
+    EXPECT_TRUE(scenario.Await(scenario.Read(pause.regular, pause.chunk)).ok());
+  EXPECT_EQ(questions, 0);
+  const Duration began = scenario.world.now();
+  EXPECT_TRUE(scenario.Await(scenario.Read(pause.newcomer, pause.chunk)).ok());
+  EXPECT_GT(questions, 0);
+  EXPECT_LT(scenario.world.now() - began, 50ms);
+  scenario.Release();
+}
+
+#ifdef UPWELL_SABOTAGE
+TEST(Sabotage, StoppedClock) {
+  const absl::Cleanup mend = [] { active_sabotage.clear(); };
+  for (const char* bug : {"trust-own-clock", "lend-stopped-clock", "ignore-peer-position"}) {
+    active_sabotage = bug;
+    Pause pause(false);
+    EXPECT_FALSE(pause.ReadsFresh(pause.regular)) << bug;
+  }
+}
+#endif
+
+}  // namespace
+}  // namespace upwell::sim
