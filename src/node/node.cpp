@@ -22,6 +22,7 @@
 #include "node/read/catalog_service.h"
 #include "node/read/read_service.h"
 #include "node/repair/loss_service.h"
+#include "node/source/attach_guard.h"
 #include "node/source/manifest_keeper.h"
 #include "node/source/source_service.h"
 #include "node/write/stage_service.h"
@@ -171,8 +172,8 @@ class Node {
     Route<ProposeMethod>(members_, &MemberService::Propose);
     Route<EvictMethod>(inspector_, &Inspector::Evict);
     Route<LossesMethod>(losses_, &LossService::Serve);
-    Route<BrowseMethod>(sources_, &SourceService::Browse);
-    Route<ExtendManifestMethod>(sources_, &SourceService::Extend);
+    Route<BrowseMethod>(attach_guard_, &AttachGuard::Browse);
+    Route<ExtendManifestMethod>(attach_guard_, &AttachGuard::Extend);
     Route<CompareSourceMethod>(sources_, &SourceService::Compare);
     Route<StatusMethod>(status_, &StatusService::Report);
     Route<ReserveMethod>(write_room_, &WriteRoom::Reserve);
@@ -315,6 +316,7 @@ class Node {
   LossService losses_{log_, barriers_, pieces_, images_, scrubber_, mender_, doctor_, manifests_};
   LayoutBuilder layouts_{log_, options_, world_.runtime, counters_, tiers_.memory(), *usage_};
   SourceService sources_{log_, barriers_, world_.sources, source_tier_.reader(), archive_, pulse_};
+  AttachGuard attach_guard_{log_, sources_};
   StatusService status_{log_,       options_, counters_,       barriers_,         tiers_,
                         pieces_,    dirty_,   images_,         archiver_,         scrubber_,
                         collector_, pulse_,   checkpointer_,   losses_,           archive_,

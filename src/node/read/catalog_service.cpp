@@ -30,12 +30,15 @@ void EncodeMap(const LogState& state, pb::ClusterMap& map) {
     out->set_member(Raw(node.member));
     out->set_address(node.registration.address());
     out->set_state(StateOf(state, node));
+    out->set_machine(node.registration.machine());
+    out->set_quarantine(node.quarantine);
     out->set_rack(node.registration.rack());
     out->set_pid(node.registration.pid());
     out->set_dir(node.registration.dir());
   }
   for (const ShardEntry& shard : state.shards) {
     pb::ClusterMap::Shard* out = map.add_shards();
+    out->set_lacks_second_machine(state.LacksSecondMachine(shard));
     for (const Seat& seat : shard.write_set) {
       out->add_members(Raw(seat.member));
       out->add_nodes(Raw(seat.node));
