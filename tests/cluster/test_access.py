@@ -200,3 +200,35 @@ def test_top_and_status_show_who_reads(cluster):
     shown = cluster.run("top", "--count=1").stdout
     assert name in shown
     assert of_client["client"] in shown
+
+
+def test_attaching_from_a_place_is_a_right_of_its_own(make_cluster, tmp_path):
+    public, private = tmp_path / "files/public", tmp_path / "files/public-not"
+    for folder, value in ((public, 1), (private, 2)):
+        folder.mkdir(parents=True)
+        dataset = xr.Dataset({"v": ("x", np.full(4, value))})
+        dataset.to_netcdf(folder / "v.nc")
+        dataset.to_zarr(folder / "v.zarr", zarr_format=2)
+    (public / "link.nc").symlink_to(private / "v.nc")
+    shutil.copytree(public / "v.zarr", public / "linked.zarr")
+    (public / "linked.zarr/v/0").unlink()
+    (public / "linked.zarr/v/0").symlink_to(private / "v.zarr/v/0")
+    cluster = make_cluster(tls="on", sources=tmp_path / "files")
+    guest = cluster.connect(credentials=add(cluster, "guest", "--write", "guest"))
+    ana = cluster.connect(credentials=add(cluster, "ana", "--write", "ana", "--attach", public))
+
+    for name in ("v.nc", "v.zarr"):
+        assert (upwell.attach_files(public / name, ana, f"ana/{name}")["v"][:] == 1).all()
+        with pytest.raises(upwell.PermissionDenied, match="--attach"):
+            upwell.attach_files(public / name, guest, "guest/v")
+    for path in (
+        private / "v.nc",
+        private / "*.nc",
+        private / "v.zarr",
+        public / "../public-not/v.nc",
+        public / "link.nc",
+        public / "linked.zarr",
+    ):
+        with pytest.raises((upwell.PermissionDenied, upwell.DataLoss), match="--attach"):
+            upwell.attach_files(path, ana, "ana/leak")["v"][:]
+    assert str(public) in cluster.run("user", "ls").stdout

@@ -156,7 +156,8 @@ std::optional<pb::Record> ShardMover::PlanNewHomes(const std::set<NodeId>& usabl
   // A founder that is drained before there are homes must not be waited for.
   const std::size_t drained =
       std::ranges::count(state.nodes, true, [](const auto& node) { return node.second.draining; });
-  if (nodes.size() < 2 || (founding && nodes.size() + drained < state.found.founders())) {
+  if (!CanTakeWrites(state, nodes) ||
+      (founding && nodes.size() + drained < state.found.founders())) {
     return std::nullopt;
   }
   pb::Record record = HomesRecord(state, nodes);
