@@ -23,9 +23,9 @@ int main(int argc, char** argv) {
   }
   std::vector<Command> commands;
   for (const auto family :
-       {LocalCommands, DeployCommands, NodeCommands, WatchCommands, CatalogCommands, ExpiryCommands,
-        LayoutCommands, AdminCommands, UserCommands, WarmCommands, RecoverCommands, BackupCommands,
-        BenchCommands}) {
+       {LocalCommands, DeployCommands, NodeCommands, WatchCommands, CatalogCommands, CycleCommands,
+        ExpiryCommands, LayoutCommands, AdminCommands, UserCommands, WarmCommands, RecoverCommands,
+        BackupCommands, BenchCommands}) {
     std::ranges::move(family(), std::back_inserter(commands));
   }
   return RunCommandLine(commands, argc, argv);

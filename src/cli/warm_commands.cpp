@@ -2,7 +2,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
-#include <algorithm>
+#include <set>
 
 #include "cli/commands.h"
 #include "cli/step_ranges.h"
@@ -23,29 +23,43 @@ namespace {
 // One answer may wait for several loads from a slow archive.
 constexpr Duration kCallTimeout = 120s;
 
-Result<Box> ParseBox(const Cluster& cluster, const ArrayInfo& array, const Arguments& arguments) {
-  const ArraySpec& spec = array.spec;
-  Box box;
-  for (const std::int64_t extent : spec.shape) box.push_back({0, extent});
-  const auto steps =
-      ParseSteps(cluster, spec.name, spec.order, spec.shape[array.order_dim], arguments.at("time"));
-  UPWELL_TRY(Blame("--time", steps.status()));
-  box[array.order_dim] = *steps;
+using Boxes = std::vector<std::pair<ArrayId, Box>>;
+
+// The cells that the flags choose, in each array that has the steps.
+Result<Boxes> ParseBoxes(const Cluster& cluster, const Arguments& arguments) {
+  const auto steps = cluster.StepsOf(arguments.at("name"), ValueOr(arguments, "dim"));
+  UPWELL_TRY(steps);
+  std::map<std::string, std::string> limits = {{steps->dim(), arguments.at("time")}};
   const std::string region = ValueOr(arguments, "region");
   for (const auto part : absl::StrSplit(region, ',', absl::SkipWhitespace())) {
-    std::pair<std::string, std::string> limit = absl::StrSplit(part, absl::MaxSplits('=', 1));
-    absl::StripAsciiWhitespace(&limit.first);
-    const int dim = std::ranges::find(spec.dims, limit.first) - spec.dims.begin();
-    if (dim == box.rank()) {
-      return Error(Code::kInvalidArgument, "--region: {:?} is none of the dimensions {:?}",
-                   limit.first, fmt::join(spec.dims, ", "));
-    }
-    const auto range = ParseSteps(cluster, spec.name, limit.first, spec.shape[dim], limit.second);
-    UPWELL_TRY(Blame("--region", range.status()));
-    box[dim] = *range;
+    const std::pair<std::string, std::string> limit = absl::StrSplit(part, absl::MaxSplits('=', 1));
+    limits[std::string(absl::StripAsciiWhitespace(limit.first))] = limit.second;
   }
-  if (box.cell_count() == 0) return Error(Code::kInvalidArgument, "no step has those dates");
-  return box;
+  Boxes boxes;
+  std::set<std::string> dims;
+  for (const auto& [group, arrays] : steps->Series()) {
+    for (const ArrayInfo* array : arrays) {
+      const ArraySpec& spec = array->spec;
+      Box box;
+      for (const std::string& dim : spec.dims) {
+        const std::int64_t extent = spec.shape[box.rank()];
+        const auto range = limits.contains(dim)
+                               ? ParseSteps(cluster, spec.name, dim, extent, limits.at(dim))
+                               : Range{0, extent};
+        UPWELL_TRY(Blame(dim == steps->dim() ? "--time" : "--region", range.status()));
+        box.push_back(*range);
+        dims.insert(dim);
+      }
+      if (box.cell_count() > 0) boxes.emplace_back(ArrayId{array->id}, box);
+    }
+  }
+  for (const auto& [dim, text] : limits) {
+    if (dims.contains(dim)) continue;
+    return Error(Code::kInvalidArgument, "--region: {:?} is none of the dimensions {:?}", dim,
+                 fmt::join(dims, ", "));
+  }
+  if (boxes.empty()) return Error(Code::kInvalidArgument, "no step has those dates");
+  return boxes;
 }
 
 // Takes every node through all the chunks, and gives how many their owners found warm.
@@ -69,15 +83,23 @@ Task<Result<std::int64_t>> Pass(Client& client, const ClusterStatus& cluster,
   co_return warm;
 }
 
-Task<Status> WarmWith(Client& client, ArrayId id, Box box, Tier tier) {
+Task<Status> WarmWith(Client& client, const Boxes& boxes, Tier tier) {
   const auto cluster = co_await GetStatus(client);
   UPWELL_CO_TRY(cluster);
-  const auto array = co_await RefreshArray(client, id);
-  UPWELL_CO_TRY(array);
-  const Layout& layout = *(*array)->layout();
-
-  const std::int64_t chunks = Cuts(layout, box).size();
-  const double bytes = 1.0 * chunks * layout.chunk_bytes();
+  std::vector<std::pair<pb::WarmRequest, std::int64_t>> requests;  // With their chunks.
+  std::int64_t chunks = 0;
+  double bytes = 0;
+  for (const auto& [id, box] : boxes) {
+    const auto array = co_await RefreshArray(client, id);
+    UPWELL_CO_TRY(array);
+    const Layout& layout = *(*array)->layout();
+    auto& [request, count] = requests.emplace_back(pb::WarmRequest(), Cuts(layout, box).size());
+    request.set_array(Raw(id));
+    Encode(box, request.mutable_box());
+    request.set_to_memory(tier == Tier::kMemory);
+    chunks += count;
+    bytes += 1.0 * count * layout.chunk_bytes();
+  }
   const std::string place = tier == Tier::kMemory ? "memory" : "disk";
   const std::int64_t room_bytes = CounterOf(Totals(*cluster), place + "_cap_bytes_now");
   if (bytes > room_bytes) {
@@ -86,19 +108,20 @@ Task<Status> WarmWith(Client& client, ArrayId id, Box box, Tier tier) {
                     "--region",
                     FormatSize(bytes), FormatSize(room_bytes), place);
   }
-  pb::WarmRequest request;
-  request.set_array(Raw(id));
-  Encode(box, request.mutable_box());
-  request.set_to_memory(tier == Tier::kMemory);
-  UPWELL_CO_TRY(co_await Pass(client, *cluster, request, chunks));
-  request.set_only_count(true);  // Later chunks may have pushed earlier ones out.
-  const auto warm = co_await Pass(client, *cluster, request, chunks);
-  UPWELL_CO_TRY(warm);
-  if (*warm < chunks) {
+  for (const auto& [request, count] : requests)
+    UPWELL_CO_TRY(co_await Pass(client, *cluster, request, count));
+  std::int64_t warm = 0;
+  for (auto& [request, count] : requests) {
+    request.set_only_count(true);  // Later chunks may have pushed earlier ones out.
+    const auto stayed = co_await Pass(client, *cluster, request, count);
+    UPWELL_CO_TRY(stayed);
+    warm += *stayed;
+  }
+  if (warm < chunks) {
     co_return Error(Code::kNoSpace,
                     "only {} of {} stayed in {}: a node lacks room, or shards are moving; choose "
                     "fewer steps, or try again",
-                    *warm, Count(chunks, "chunk"), place);
+                    warm, Count(chunks, "chunk"), place);
   }
   fmt::print("Warmed {} ({}) to {}.\n", Count(chunks, "chunk"), FormatSize(bytes), place);
   co_return Status();
@@ -107,12 +130,10 @@ Task<Status> WarmWith(Client& client, ArrayId id, Box box, Tier tier) {
 Status Warm(const Cluster& cluster, const Arguments& arguments) {
   const auto tier = ParseCacheTier(arguments.at("tier"));
   UPWELL_TRY(Blame("--tier", tier.status()));
-  const auto array = cluster.OpenArray(arguments.at("name"));
-  UPWELL_TRY(array);
-  const auto box = ParseBox(cluster, *array->info(), arguments);
-  UPWELL_TRY(box);
+  const auto boxes = ParseBoxes(cluster, arguments);
+  UPWELL_TRY(boxes);
   return WithClient(arguments, [&](HostRuntime& /*runtime*/, Client& client) {
-    return WarmWith(client, ArrayId{array->info()->id}, *box, *tier);
+    return WarmWith(client, *boxes, *tier);
   });
 }
 
@@ -120,12 +141,13 @@ Status Warm(const Cluster& cluster, const Arguments& arguments) {
 
 std::vector<Command> WarmCommands() {
   return {ClusterCommand(
-      "warm", "Load some steps of an array ahead of a job",
+      "warm", "Load some steps of an array or a group ahead of a job",
       "upwell warm ocean --time 1200:1600 --region variable=0,lat=100:400 --tier disk",
-      {{"NAME", "The array", Option::kRequired},
+      {{"NAME", "An array or a group", Option::kRequired},
        {"--time", "A:B, for indices A to B-1 or dates A to B along its ordering dimension",
         Option::kRequired},
        {"--tier", "memory or disk", Option::kRequired},
+       {"--dim", "The dimension of the steps (the one that orders the variables)"},
        {"--region", "DIMENSION=A:B for other dimensions, with commas (all of each)"}},
       Warm)};
 }

@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import netCDF4
@@ -38,6 +39,33 @@ def test_drop_warm_and_retain_take_dates_or_indices(cluster, run):
     assert (run["sst"].dropped, run["time"].dropped) == ([range(4)], [])
     cluster.run("retain", "run", "--steps", "2")
     assert xr.open_dataset(run, published=True).sst.values[:, 0].tolist() == [6, 7]
+
+
+def test_warm_takes_a_group_whose_arrays_have_different_dimensions(cluster, run):
+    run.create_array("level", (8,), "f4", dims=["time"], chunks=(1,))[:] = 1
+    run.create_array("mask", (100_000,), "f4", dims=["x"])[:] = 1
+    warm = ("warm", "run", "--tier", "memory", "--time", "2027-03-01")
+    assert "4 chunks" in cluster.run(*warm, "--region", "x=0:10").stdout
+    assert "none of the dimensions" in cluster.run(*warm, "--region", "y=0", check=False).stderr
+
+
+def test_a_script_renames_a_cycle_and_publishes_the_step_that_another_waits_for(cluster, run):
+    run.unpublish(6)
+    wait = ("wait", "cycles/a", "--step", "6", "--at-most")
+    assert cluster.run(*wait, "50ms", check=False).returncode == 1
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(cluster.run, *wait, "1min")
+        cluster.run("rename", "run", "cycles/a")
+        cluster.run("wait", "cycles/a", "--step", "5")
+        assert cluster.run(*wait, "200ms", check=False).returncode == 1
+        assert not waiting.done()
+        cluster.run("publish", "cycles/a", "--step", "6")
+        waiting.result()
+    store = cluster.connect()
+    assert (store["cycles/a"].latest(), "run" in store) == (6, False)
+    assert cluster.run("publish", "cycles/a", "--step", "8", check=False).returncode != 0
+    assert cluster.run("rename", "cycles/a/sst", "cycles/a/time", check=False).returncode != 0
+    assert store["cycles/a/sst"][3, 0] == 3
 
 
 def test_ls_and_info_show_stored_sizes_and_plain_fills(cluster, run):
