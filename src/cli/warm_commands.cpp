@@ -27,6 +27,8 @@ using Boxes = std::vector<std::pair<ArrayId, Box>>;
 
 // The cells that the flags choose, in each array that has the steps.
 Result<Boxes> ParseBoxes(const Cluster& cluster, const Arguments& arguments) {
+  const auto listing = cluster.List(arguments.at("name"));
+  UPWELL_TRY(listing);
   const auto steps = cluster.StepsOf(arguments.at("name"), ValueOr(arguments, "dim"));
   UPWELL_TRY(steps);
   std::map<std::string, std::string> limits = {{steps->dim(), arguments.at("time")}};
@@ -37,21 +39,20 @@ Result<Boxes> ParseBoxes(const Cluster& cluster, const Arguments& arguments) {
   }
   Boxes boxes;
   std::set<std::string> dims;
-  for (const auto& [group, arrays] : steps->Series()) {
-    for (const ArrayInfo* array : arrays) {
-      const ArraySpec& spec = array->spec;
-      Box box;
-      for (const std::string& dim : spec.dims) {
-        const std::int64_t extent = spec.shape[box.rank()];
-        const auto range = limits.contains(dim)
-                               ? ParseSteps(cluster, spec.name, dim, extent, limits.at(dim))
-                               : Range{0, extent};
-        UPWELL_TRY(Blame(dim == steps->dim() ? "--time" : "--region", range.status()));
-        box.push_back(*range);
-        dims.insert(dim);
-      }
-      if (box.cell_count() > 0) boxes.emplace_back(ArrayId{array->id}, box);
+  for (const ArrayInfo& array : listing->arrays) {
+    const ArraySpec& spec = array.spec;
+    if (spec.order != steps->dim()) continue;
+    Box box;
+    for (const std::string& dim : spec.dims) {
+      const std::int64_t extent = spec.shape[box.rank()];
+      const auto range = limits.contains(dim)
+                             ? ParseSteps(cluster, spec.name, dim, extent, limits.at(dim))
+                             : Range{0, extent};
+      UPWELL_TRY(Blame(dim == steps->dim() ? "--time" : "--region", range.status()));
+      box.push_back(*range);
+      dims.insert(dim);
     }
+    if (box.cell_count() > 0) boxes.emplace_back(ArrayId{array.id}, box);
   }
   for (const auto& [dim, text] : limits) {
     if (dims.contains(dim)) continue;

@@ -45,7 +45,8 @@ def test_warm_takes_a_group_whose_arrays_have_different_dimensions(cluster, run)
     run.create_array("level", (8,), "f4", dims=["time"], chunks=(1,))[:] = 1
     run.create_array("mask", (100_000,), "f4", dims=["x"])[:] = 1
     warm = ("warm", "run", "--tier", "memory", "--time", "2027-03-01")
-    assert "4 chunks" in cluster.run(*warm, "--region", "x=0:10").stdout
+    assert "5 chunks" in cluster.run(*warm, "--region", "x=0:10").stdout
+    assert "1 chunk " in cluster.run("warm", "run/time", *warm[2:]).stdout
     assert "none of the dimensions" in cluster.run(*warm, "--region", "y=0", check=False).stderr
 
 
