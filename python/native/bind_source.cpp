@@ -1,6 +1,5 @@
 // Binds the records that describe attached files.
 #include <array>
-#include <cstring>
 
 #include "bindings.h"
 #include "cells.h"
@@ -11,29 +10,77 @@ namespace {
 
 namespace nb = nanobind;
 
-std::string StringOf(const nb::bytes& cell) { return {cell.c_str(), cell.size()}; }
-
-// A field that holds one cell, as bytes.
-template <typename Record>
-void BindCell(nb::class_<Record>& record, const char* name, std::string Record::* field) {
-  record.def_prop_rw(
-      name,
-      [field](const Record& self) { return nb::bytes((self.*field).data(), (self.*field).size()); },
-      [field](Record& self, const nb::bytes& cell) { self.*field = StringOf(cell); });
+// Copies the attribute of that name.
+template <typename Field>
+void Take(nb::handle record, const char* name, Field& field) {
+  field = nb::cast<Field>(record.attr(name));
 }
 
-void SetMissing(Unpacking& self, const std::vector<nb::bytes>& cells) {
-  self.missing.clear();
-  for (const nb::bytes& cell : cells) self.missing.push_back(StringOf(cell));
+std::string CellOf(nb::handle cell) {
+  const auto bytes = nb::cast<nb::bytes>(cell);
+  return {bytes.c_str(), bytes.size()};
 }
 
-void SetChunks(SourcePart& self, nb::handle rows) {
-  static_assert(sizeof(SourceChunk) == 3 * sizeof(std::int64_t));
-  const nb::module_ numpy = nb::module_::import_("numpy");
-  const nb::object dense = numpy.attr("ascontiguousarray")(rows, "int64").attr("reshape")(-1, 3);
-  const std::span<std::byte> bytes = BytesOf(dense);
-  self.chunks.resize(bytes.size() / sizeof(SourceChunk));
-  std::ranges::copy(bytes, std::as_writable_bytes(std::span(self.chunks)).begin());
+Unpacking UnpackingOf(nb::handle from) {
+  Unpacking to{.valid_min = CellOf(from.attr("valid_min")),
+               .valid_max = CellOf(from.attr("valid_max"))};
+  for (const nb::handle cell : from.attr("missing")) to.missing.push_back(CellOf(cell));
+  Take(from, "via", to.via);
+  Take(from, "scale", to.scale);
+  Take(from, "offset", to.offset);
+  Take(from, "wide_scale", to.wide_scale);
+  Take(from, "wide_offset", to.wide_offset);
+  return to;
+}
+
+SourceEncoding EncodingOf(nb::handle from) {
+  SourceEncoding to;
+  Take(from, "dtype_name", to.dtype);
+  Take(from, "big_endian", to.big_endian);
+  Take(from, "chunks", to.chunks);
+  Take(from, "order", to.order);
+  for (const nb::handle codec : from.attr("codecs")) {
+    Take(codec, "name", to.codecs.emplace_back().name);
+    Take(codec, "element_bytes", to.codecs.back().element_bytes);
+  }
+  to.fill_value = CellOf(from.attr("absent_cell"));
+  if (!from.attr("unpacking").is_none()) to.unpacking = UnpackingOf(from.attr("unpacking"));
+  return to;
+}
+
+ZarrCells ZarrCellsOf(nb::handle from) {
+  ZarrCells to;
+  Take(from, "metadata", to.metadata);
+  Take(from, "key_prefix", to.key_prefix);
+  Take(from, "separator", to.separator);
+  Take(from, "key_dims", to.key_dims);
+  Take(from, "shards", to.shards);
+  Take(from, "index_at_start", to.index_at_start);
+  Take(from, "index_has_crc32c", to.index_has_crc32c);
+  return to;
+}
+
+// `stored` is a `Stored` of upwell/_files/stored.py.
+SourcePart PartOf(nb::handle stored, std::int64_t start, std::vector<std::int64_t> shape,
+                  bool rewritten_whole) {
+  SourcePart part{.start = start, .shape = std::move(shape), .encoding = EncodingOf(stored)};
+  Take(stored, "path", part.path);
+  Take(stored, "pin", part.pin);
+  Take(stored, "skipped_steps", part.skipped_steps);
+  const nb::object where = stored.attr("where");
+  if (nb::hasattr(where, "stride_bytes")) {
+    Take(where, "offset", part.plain.emplace().offset);
+    Take(where, "stride_bytes", part.plain->stride_bytes);
+  } else if (nb::hasattr(where, "key_dims")) {
+    part.zarr.emplace(ZarrCellsOf(where)).rewritten_whole = rewritten_whole;
+  } else {
+    static_assert(sizeof(SourceChunk) == 3 * sizeof(std::int64_t));
+    const nb::object rows = where.attr("astype")("int64", "C");
+    const std::span<std::byte> bytes = BytesOf(rows);
+    part.chunks.resize(bytes.size() / sizeof(SourceChunk));
+    std::ranges::copy(bytes, std::as_writable_bytes(std::span(part.chunks)).begin());
+  }
+  return part;
 }
 
 }  // namespace
@@ -49,59 +96,7 @@ void BindSource(nb::module_& module) {
       .def_ro("size_bytes", &SourceEntry::size_bytes)
       .def_ro("pin", &SourceEntry::pin);
 
-  nb::class_<SourceCodec>(module, "SourceCodec")
-      .def(nb::init<>())
-      .def_rw("name", &SourceCodec::name)
-      .def_rw("element_bytes", &SourceCodec::element_bytes);
-
-  nb::class_<Unpacking> unpacking(module, "Unpacking");
-  unpacking.def(nb::init<>())
-      .def_prop_rw("missing", nullptr, SetMissing)
-      .def_rw("via", &Unpacking::via)
-      .def_rw("scale", &Unpacking::scale, nb::for_setter(nb::arg().none()))
-      .def_rw("offset", &Unpacking::offset, nb::for_setter(nb::arg().none()))
-      .def_rw("wide_scale", &Unpacking::wide_scale)
-      .def_rw("wide_offset", &Unpacking::wide_offset);
-  BindCell(unpacking, "valid_min", &Unpacking::valid_min);
-  BindCell(unpacking, "valid_max", &Unpacking::valid_max);
-
-  nb::class_<SourceEncoding> encoding(module, "SourceEncoding");
-  encoding.def(nb::init<>())
-      .def_rw("dtype", &SourceEncoding::dtype)
-      .def_rw("big_endian", &SourceEncoding::big_endian)
-      .def_rw("chunks", &SourceEncoding::chunks)
-      .def_rw("order", &SourceEncoding::order)
-      .def_rw("codecs", &SourceEncoding::codecs)
-      .def_rw("unpacking", &SourceEncoding::unpacking, nb::for_setter(nb::arg().none()));
-  BindCell(encoding, "fill_value", &SourceEncoding::fill_value);
-
-  nb::class_<PlainCells>(module, "PlainCells")
-      .def(nb::init<>())
-      .def_rw("offset", &PlainCells::offset)
-      .def_rw("stride_bytes", &PlainCells::stride_bytes);
-
-  nb::class_<ZarrCells>(module, "ZarrCells")
-      .def(nb::init<>())
-      .def_rw("metadata", &ZarrCells::metadata)
-      .def_rw("key_prefix", &ZarrCells::key_prefix)
-      .def_rw("separator", &ZarrCells::separator)
-      .def_rw("key_dims", &ZarrCells::key_dims)
-      .def_rw("shards", &ZarrCells::shards)
-      .def_rw("index_at_start", &ZarrCells::index_at_start)
-      .def_rw("rewritten_whole", &ZarrCells::rewritten_whole)
-      .def_rw("index_has_crc32c", &ZarrCells::index_has_crc32c);
-
-  nb::class_<SourcePart>(module, "SourcePart")
-      .def(nb::init<>())
-      .def_rw("path", &SourcePart::path)
-      .def_rw("pin", &SourcePart::pin)
-      .def_rw("start", &SourcePart::start)
-      .def_rw("shape", &SourcePart::shape)
-      .def_rw("skipped_steps", &SourcePart::skipped_steps)
-      .def_rw("encoding", &SourcePart::encoding)
-      .def_prop_rw("chunks", nullptr, SetChunks)
-      .def_rw("plain", &SourcePart::plain, nb::for_setter(nb::arg().none()))
-      .def_rw("zarr", &SourcePart::zarr, nb::for_setter(nb::arg().none()));
+  nb::class_<SourcePart>(module, "SourcePart").def_static("of", PartOf);
 
   nb::class_<SourceInfo>(module, "SourceInfo")
       .def_ro("path", &SourceInfo::path)

@@ -196,6 +196,15 @@ void CopyCells(const Box& part, const Box& from_box, const std::byte* from, cons
   ExecuteForRunSize(plan, from + source.first * cell_bytes, to + target.first * cell_bytes);
 }
 
+void GatherCells(const Box& box, const std::byte* first, std::span<const std::int64_t> stride_bytes,
+                 std::byte* to, std::int64_t cell_bytes) {
+  const Placement target = Place(box, box);
+  Plan plan{.run_bytes = cell_bytes};
+  for (int dim = box.rank() - 1; dim >= 0; --dim)
+    plan.Wrap({box[dim].count(), stride_bytes[dim], target.strides[dim] * cell_bytes});
+  ExecuteForRunSize(plan, first, to);
+}
+
 std::optional<std::int64_t> ContiguousOffset(const Box& part, const Box& whole) {
   if (part.cell_count() == 0) return 0;
   const Placement placement = Place(part, whole);

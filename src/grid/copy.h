@@ -19,6 +19,10 @@ bool IsPartOf(const Box& part, const Box& whole);
 void CopyCells(const Box& part, const Box& from_box, const std::byte* from, const Box& to_box,
                std::byte* to, std::int64_t cell_bytes);
 
+// Packs the box's cells, which lie `stride_bytes` apart from `first` on, into `to` in C order.
+void GatherCells(const Box& box, const std::byte* first, std::span<const std::int64_t> stride_bytes,
+                 std::byte* to, std::int64_t cell_bytes);
+
 // Where `part` begins in a buffer that holds `whole`, in cells, if it is one unbroken run there.
 std::optional<std::int64_t> ContiguousOffset(const Box& part, const Box& whole);
 

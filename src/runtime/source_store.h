@@ -31,7 +31,6 @@ struct SourceStat {
 struct SourceBytes {
   SourceStat stat;  // No older than the bytes.
   Bytes bytes;
-  std::vector<SourceStat> folders = {};  // See `ReadBelow`.
 };
 
 // Paths are absolute, or "s3://bucket/key". Each call fails with kPermissionDenied unless the path,
@@ -44,16 +43,10 @@ class SourceStore {
 
   virtual ~SourceStore() = default;
 
-  virtual Task<Result<std::vector<SourceStat>>> Stat(std::vector<std::string> paths) = 0;
+  virtual Task<Result<SourceStat>> Stat(std::string path) = 0;
   // Gives fewer bytes only where the file ends. A negative `offset` means the last `size` bytes.
   virtual Task<Result<SourceBytes>> Read(std::string path, std::int64_t offset,
                                          std::int64_t size) = 0;
-  // The same for a file somewhere below a folder. Outside buckets, it also gives the very folders
-  // through which it came, from that one down to the last that exists, as they were afterwards.
-  virtual Task<Result<SourceBytes>> ReadBelow(std::string folder, std::string name,
-                                              std::int64_t offset, std::int64_t size) {
-    return Read(folder + "/" + name, offset, size);
-  }
   // What lies directly in the folder, sorted. Fails with kLimitExceeded past `limit` entries.
   virtual Task<Result<std::vector<SourceEntry>>> List(std::string folder, std::size_t limit) = 0;
 

@@ -3,6 +3,7 @@
 import gc
 import json
 import os
+import signal
 from pathlib import Path
 
 import netCDF4
@@ -388,3 +389,31 @@ def test_any_tree_reads_as_its_source_does_after_import_and_export(load, seed):
         upwell.export_files(group, target)
         result = xr.open_datatree(target).load()
         assert_identical(result, expected)
+
+
+@pytest.mark.parametrize(
+    ("head", "format"),
+    [
+        (b"GRIB\0\0\0\x02", "GRIB"),
+        (b"\x01\r\r\n042\r\r\nHTXA85 EGRR 010000\r\r\nGRIB", "GRIB"),
+        (b"\x0e\x03\x13\x01", "HDF4"),
+        (b"\x1f\x8b\x08", "a compressed file"),
+    ],
+)
+def test_another_format_is_named(load, head, format):
+    Path("in.nc").write_bytes(head + bytes(999))
+    with pytest.raises(ValueError, match=rf"in\.nc is not netCDF but {format}"):
+        load("in.nc")
+
+
+def test_a_file_that_crashes_the_library_is_named(load, monkeypatch):
+    for number in range(1, 9):
+        day(number).to_netcdf(f"{number}.nc")
+    library = netcdf_source._open
+
+    def crash(file):
+        return os.kill(os.getpid(), signal.SIGKILL) if file.endswith("5.nc") else library(file)
+
+    monkeypatch.setattr(netcdf_source, "_open", crash)
+    with pytest.raises(OSError, match=r"worker died .*/5\.nc"):
+        load("*.nc")

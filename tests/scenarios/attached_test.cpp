@@ -155,6 +155,17 @@ TEST_F(Attached, ARefreshNamesAChangeAndDoesNotAcceptIt) {
   EXPECT_THAT(Read(4, 6), HasSubstr("/data/def has changed"));
 }
 
+TEST_F(Attached, AFileThatWasNotReadAtFirstIsHeldToItsFirstRead) {
+  sources.on_tape.insert("/data/ghij");
+  ASSERT_TRUE(Change({.edits = {Prepare(6, "ghij"), edit::Resize{id(), {10}}}}).ok());
+  sources.on_tape.clear();
+  sources.ChangeMode("/data/ghij");
+  EXPECT_EQ(Read(8, 10), "ij");
+  sources.PutUnseen("/data/ghij", "ghxx");
+  ForgetAll();
+  EXPECT_THAT(Read(8, 10), HasSubstr("/data/ghij has changed"));
+}
+
 TEST_F(Attached, ABackupHoldsTheManifestsAndSaysWhatItLacks) {
   world.Run(scenario.testbed.Flush());
   const std::vector<std::string> names = Manifests(archive);

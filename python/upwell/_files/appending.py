@@ -1,5 +1,6 @@
 """Adds files to a stored dataset, as if they had been imported together with its own."""
 
+import contextlib
 import itertools
 import uuid
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -90,19 +91,25 @@ def along(variable: Variable, axis: int, parts: Sequence[Part]) -> Share:
 
 @dataclass
 class Append:
-    """One attempt. It holds the dataset as it was when the attempt began."""
+    """The pool gets `window` tasks at once. `check_files` raises if they have changed
+    since they were scanned, and `done` is told the size of each block that has been read."""
 
     session: Session
     name: str
     pool: Executor
     window: int
-    done: Callable[[int], Any]
     check_files: Callable[[], None]
+    done: Callable[[int], Any] = lambda _: None
 
-    def __post_init__(self) -> None:
-        self._infos = infos_by_path(Contents.fetch(self.session, self.name))
-        self._stored = _as_source(self.session, self.name, self._infos)
-        self._recoded: dict[str, Share] = {}
+    def run(self, files: Sequence[Source], dim: str | None, sort: bool) -> None:
+        """Adds all steps in one commit, or none."""
+        for _ in range(MAX_ATTEMPTS):
+            self._infos = infos_by_path(Contents.fetch(self.session, self.name))
+            self._stored = _as_source(self.session, self.name, self._infos)
+            self._recoded: dict[str, Share] = {}
+            with contextlib.suppress(_Overtaken, ShapeChanged):
+                return self._attempt(files, dim, sort)
+        raise Unavailable(f"other clients kept changing {self.name!r}; try again")
 
     def _check_unchanged(self) -> Contents:
         contents = Contents.fetch(self.session, self.name)
@@ -213,7 +220,7 @@ class Append:
             variables = {path: self._stored.schema.variables[path] for path in first.cells}
             yield replace(self._stored, schema=replace(first.schema, variables=variables)), family
 
-    def run(self, files: Sequence[Source], dim: str | None, sort: bool) -> None:
+    def _attempt(self, files: Sequence[Source], dim: str | None, sort: bool) -> None:
         steps: dict[str, NDArray[Any]] = {}
         for stored, family in self._families(files):
             dim = dim or series.series_dim(self.pool, [stored, *family])
@@ -248,25 +255,3 @@ class Append:
 
     def _commit(self, steps: Mapping[str, Any], grow: Callable[[Draft], None]) -> None:
         commit(self.session, grow)
-
-
-def append(
-    session: Session,
-    name: str,
-    files: Sequence[Source],
-    dim: str | None,
-    sort: bool,
-    workers: tuple[Executor, int],
-    done: Callable[[int], Any],
-    check_files: Callable[[], None],
-    attempt: type[Append] = Append,
-) -> None:
-    """Adds all steps in one commit, or none. `workers` are a pool and how many tasks to give it at
-    once, and `done` is told the size of each block that has been read. `check_files` raises if
-    they have changed since they were scanned."""
-    for _ in range(MAX_ATTEMPTS):
-        try:
-            return attempt(session, name, *workers, done, check_files).run(files, dim, sort)
-        except (_Overtaken, ShapeChanged):
-            continue
-    raise Unavailable(f"other clients kept changing {name!r}; nothing was appended, so try again")

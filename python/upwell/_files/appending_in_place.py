@@ -1,7 +1,6 @@
 """Adds files to an attached dataset. Their steps stay where they are."""
 
 from collections.abc import Callable, Mapping, Sequence
-from concurrent.futures import Executor
 from dataclasses import replace
 from typing import Any
 
@@ -11,7 +10,6 @@ from upwell._files.labels import label_variables
 from upwell._files.recoding import Share
 from upwell._files.source import Source
 from upwell._schema import Variable
-from upwell._session import Session
 
 
 class _Steps(Promised):
@@ -31,8 +29,8 @@ def _is_coded_alike(stored: Variable, joined: Variable) -> bool:
     return stored.dtype == joined.dtype and repr(stored.attrs) == repr(joined.attrs)
 
 
-class _Append(appending.Append):
-    def run(self, files: Sequence[Source], dim: str | None, sort: bool) -> None:
+class AppendInPlace(appending.Append):
+    def _attempt(self, files: Sequence[Source], dim: str | None, sort: bool) -> None:
         last = following.last_stores(self._infos)
         stores = [file for file in files if file.file in last and file.is_store]
         new = [file for file in files if not any(file is store for store in stores)]
@@ -41,7 +39,7 @@ class _Append(appending.Append):
                 new.append(gained[0])
                 dim, sort = gained[1], sort and len(files) > len(stores)
         if new:
-            super().run(new, dim, sort)
+            super()._attempt(new, dim, sort)
 
     def _steps(self, files: Sequence[Source], joined: Source, path: str, dim: str) -> Any:
         variable, cells = joined.schema.variables[path], joined.cells[path]
@@ -95,16 +93,3 @@ class _Append(appending.Append):
                 overwrites.watch(self.session, self.name, draft)
 
         super()._commit(steps, build)
-
-
-def append(
-    session: Session,
-    name: str,
-    files: Sequence[Source],
-    dim: str | None,
-    sort: bool,
-    workers: tuple[Executor, int],
-    check_files: Callable[[], None],
-) -> None:
-    """As `appending.append`."""
-    appending.append(session, name, files, dim, sort, workers, lambda _: None, check_files, _Append)

@@ -158,18 +158,15 @@ def attach_files(
             overwrites.check_replaceable(session, name, draft)
 
     check_replaceable(Draft(0))
-    workers = min(workers, len(files))
+    workers, check = min(workers, len(files)), functools.partial(_check_unchanged, session, files)
     identity = session.endpoint.address, session.endpoint.credentials, name, skip, dim
     with SavedScans(*identity) as saved, _pool(files, workers) as pool:
         with progress_bar(name, len(files), progress, "file") as bar:
             scanned = scan_all((pool, workers), files, skip, dim, saved, bar)
         if staging is None:
-            from upwell._files import appending_in_place
+            from upwell._files.appending_in_place import AppendInPlace
 
-            appending_in_place.append(
-                session, name, scanned, dim, not keep_order, (pool, 2 * workers),
-                lambda: _check_unchanged(session, files),
-            )  # fmt: skip
+            AppendInPlace(session, name, pool, 2 * workers, check).run(scanned, dim, not keep_order)
             return cluster[name]
         source, order = scanned[0], None
         if len(scanned) > 1:
@@ -178,7 +175,7 @@ def attach_files(
             source, order = series.combine(pool, scanned, dim, sort=not keep_order), dim
         with staging.attempt(resumable=False):
             _create(session, staging, pool, source, order, dim)
-            _check_unchanged(session, files)
+            check()
             watch = functools.partial(overwrites.watch, session, staging.hidden_name)
             staging.finish(first=check_replaceable, last=watch)
     return cluster[name]

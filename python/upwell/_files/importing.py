@@ -107,18 +107,17 @@ def import_files(
         if _fingerprint(files, settings) != fingerprint:
             raise OSError("the files changed while they were read; import them again")
 
-    if append and name in cluster:
-        cluster._session.writer()
-        with processes(workers) as pool, progress_bar(name, None, progress) as bar:
-            scanned = list(pool.map(_scan, files, itertools.repeat(skip)))
-            appending.append(
-                cluster._session, name, scanned, dim, not keep_order, (pool, 2 * workers),
-                bar.update, check_files,
-            )  # fmt: skip
-        return cluster[name]
-    staging = Staging(cluster._session, name, replace=replace, remedy="pass --replace or --append")
+    session, staging = cluster._session, None
+    session.writer()
+    if not (append and name in cluster):
+        staging = Staging(session, name, replace=replace, remedy="pass --replace or --append")
     with processes(workers) as pool:
         scanned = list(pool.map(_scan, files, itertools.repeat(skip)))
+        if staging is None:
+            with progress_bar(name, None, progress) as bar:
+                steps = appending.Append(session, name, pool, 2 * workers, check_files, bar.update)
+                steps.run(scanned, dim, not keep_order)
+            return cluster[name]
         source = series.combine(pool, scanned, dim, sort=not keep_order)
         specs = array_specs(source.schema, chunks, dim if len(files) > 1 else None)
         sizes = (math.prod(v.shape) * v.dtype.itemsize for v in source.schema.variables.values())

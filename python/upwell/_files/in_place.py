@@ -3,18 +3,12 @@
 import math
 from collections.abc import Sequence
 from dataclasses import replace
-from typing import Any, TypeVar
-
-import numpy as np
 
 from upwell import _native
 from upwell._blocks import grown
 from upwell._files.source import Cells, Part
-from upwell._files.stored import MAX_CHUNK_BYTES, Keys, Plain, Stored
+from upwell._files.stored import MAX_CHUNK_BYTES, Keys
 from upwell._schema import KEPT_CHUNK_BYTES, Variable
-from upwell._spec import dtype_name, stored_dtype
-
-T = TypeVar("T")
 
 # Labels that the nodes cannot read are copied instead, up to this size.
 MAX_COPIED_BYTES = 256 << 20
@@ -78,44 +72,13 @@ def in_own_chunks(variable: Variable, cells: Cells, time_dims: Sequence[str]) ->
     return replace(variable, asked_chunks=tuple(chunks))
 
 
-def _copied(fields: Any, native: T) -> T:
-    for name, value in vars(fields).items():
-        if value is not None:
-            setattr(native, name, value)
-    return native
-
-
-def _encoding(stored: Stored) -> _native.SourceEncoding:
-    encoding, cell = _native.SourceEncoding(), stored_dtype(stored.dtype)
-    encoding.dtype, encoding.big_endian = dtype_name(cell), stored.dtype.str[0] == ">"
-    encoding.chunks, encoding.order = list(stored.chunks), list(stored.order)
-    encoding.fill_value = stored.fill_value or bytes(cell.itemsize)
-    encoding.codecs = [_copied(codec, _native.SourceCodec()) for codec in stored.codecs]
-    if stored.unpacking:
-        encoding.unpacking = _copied(stored.unpacking, _native.Unpacking())
-    return encoding
-
-
 def native_parts(
     variable: Variable, cells: Cells, start: int = 0, is_static: bool = False
 ) -> list[_native.SourcePart]:
     """As the nodes take them, if the first begins at `start`. A static variable lacks time."""
-    parts, coding = [], tuple[object, ...]()
-    for own in _filled_parts(cells):
-        stored, part = own.stored, _native.SourcePart()
-        assert stored is not None
-        if coding != (coding := stored.coding):  # Neighbours mostly share it.
-            encoding = _encoding(stored)
-        part.path, part.pin, part.encoding = stored.path, stored.pin, encoding
-        part.start, part.shape = start + own.start, _shape(variable, cells, own)
-        part.skipped_steps = stored.skipped_steps
-        if isinstance(stored.where, Plain):
-            part.plain = _copied(stored.where, _native.PlainCells())
-        elif isinstance(stored.where, Keys):
-            part.zarr = _copied(
-                replace(stored.where, rewritten_whole=is_static), _native.ZarrCells()
-            )
-        else:
-            part.chunks = np.array(stored.where.reshape(-1, 3), order="C")
-        parts.append(part)
-    return parts
+    return [
+        _native.SourcePart.of(
+            own.stored, start + own.start, _shape(variable, cells, own), is_static
+        )
+        for own in _filled_parts(cells)
+    ]

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import os
+import re
 from collections.abc import Collection, Iterator
 from typing import Any
 
@@ -12,11 +13,19 @@ from numpy.typing import NDArray
 
 from upwell._blocks import Box, shape_of_box
 from upwell._catalog import join
-from upwell._files import classic
+from upwell._files import classic, workers
 from upwell._files.source import Cells, Part, Source
 from upwell._schema import GroupSchema, Variable, text_dtype
 
 MAX_OPEN_FILES = 4
+# A bulletin's heading may come before a message of GRIB or BUFR.
+_OTHER_FORMATS = {
+    rb"(?!CDF|\x89HDF).*GRIB": "GRIB; convert it first, as with `cdo -f nc4 copy` or cfgrib",
+    rb"(?!CDF|\x89HDF).*BUFR": "BUFR; convert it first",
+    rb"\x0e\x03\x13\x01": "HDF4; convert it first, as with h4tonccf",
+    rb"II[*+]\0|MM\0[*+]": "TIFF; convert it first, as with gdal_translate",
+    rb"\x1f\x8b|BZh|\xfd7zXZ|\x28\xb5\x2f\xfd|PK\x03\x04": "a compressed file; unpack it first",
+}
 
 
 def _open(file: str) -> netCDF4.Dataset:
@@ -84,6 +93,7 @@ def read_whole(variable: Any) -> NDArray[Any]:
 
 
 def _read(file: str, path: str, written: tuple[int, ...], box: Box) -> NDArray[Any]:
+    workers.note_file(file)
     return _read_within(_open_shared(file)[path], written, box)
 
 
@@ -165,20 +175,31 @@ def _checked_header(file: str, local: str, dataset: netCDF4.Dataset) -> classic.
     return header
 
 
+def unreadable(file: str, local: str, error: Exception) -> ValueError:
+    """Names the file's format, if it is another. `local` is its path, or that of a copy."""
+    with contextlib.suppress(OSError), open(local, "rb") as raw:
+        head = raw.read(128)
+        for signature, advice in _OTHER_FORMATS.items():
+            if re.match(signature, head, re.DOTALL):
+                return ValueError(f"{file} is not netCDF but {advice}")
+    cause = getattr(error, "strerror", None) or error
+    return ValueError(f"{file} is not a whole netCDF file: {cause}")
+
+
 @contextlib.contextmanager
 def scanning(
     file: str, local: str, skip: Collection[str]
 ) -> Iterator[tuple[Source, netCDF4.Dataset, classic.Header | None]]:
     """What a file holds, while it is still open. `local` is its path, or that of a copy."""
     source = Source(file)
+    workers.note_file(file)
     try:
         with _open(local) as dataset:
             header = _checked_header(file, local, dataset)
             _add_group(source, dataset, "", skip)
             yield source, dataset, header
     except (OSError, RuntimeError, UnicodeError) as error:
-        cause = getattr(error, "strerror", None) or error
-        raise ValueError(f"{file} is not a whole netCDF file: {cause}") from error
+        raise unreadable(file, local, error) from error
 
 
 def scan(file: str, skip: Collection[str]) -> Source:

@@ -10,7 +10,6 @@ from typing import NamedTuple
 from upwell._session import Session
 
 BUCKET_SCHEME = "s3://"
-MAX_READ_BYTES = 4 << 20
 
 
 class Entry(NamedTuple):
@@ -71,11 +70,8 @@ class RemotePath:
 
     def read(self, start: int = 0, stop: int | None = None) -> bytes:
         """Takes the bounds of a slice. Raises DataLoss if the file has changed."""
-        span, read = range(self.entry.size_bytes)[start:stop], self.session.client.read_source
-        return b"".join(
-            read(self.path, at, min(MAX_READ_BYTES, span.stop - at), self.entry.pin)
-            for at in span[::MAX_READ_BYTES]
-        )
+        span = range(self.entry.size_bytes)[start:stop]
+        return self.session.client.read_source(self.path, span.start, len(span), self.entry.pin)
 
     def glob(self, pattern: list[str]) -> Iterator["RemotePath"]:
         """As `glob.glob` with `recursive`, for a pattern that is split at its slashes."""

@@ -10,13 +10,14 @@ from typing import Any
 import h5py
 import numpy as np
 
-from upwell._files import classic, hdf5
+from upwell._files import classic, hdf5, netcdf_source, workers
 from upwell._files.labels import MAX_HELD_BYTES
-from upwell._files.remote import MAX_READ_BYTES, RemotePath
+from upwell._files.remote import RemotePath
 
 PAGE_BYTES = 64 << 10
 HEAD_BYTES = 512 << 10  # Most files have all their metadata here.
 MAX_REQUESTS = 16
+MAX_READ_BYTES = 4 << 20
 
 
 class SparseCopy(io.RawIOBase):
@@ -100,6 +101,7 @@ class SparseCopy(io.RawIOBase):
 
     def fetch_metadata(self, with_cells_of: str = "") -> None:
         """Fetches all but the cells of large variables."""
+        workers.note_file(self._file.path)
         self.fetch([(0, HEAD_BYTES)])
         if self._has_page.all():
             return
@@ -111,5 +113,5 @@ class SparseCopy(io.RawIOBase):
                 else self._hdf5_spans(with_cells_of)
             )
         except (OSError, RuntimeError, LookupError, OverflowError) as error:
-            raise ValueError(f"{self._file} is not a whole netCDF file: {error}") from error
+            raise netcdf_source.unreadable(self._file.path, self.name, error) from error
         self.fetch(spans)

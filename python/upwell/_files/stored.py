@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from upwell._spec import stored_dtype
+from upwell._spec import dtype_name, stored_dtype
 
 MAX_CHUNK_BYTES = 64 << 20
 
@@ -43,7 +43,6 @@ class Keys:
     shards: tuple[int, ...] = ()
     index_at_start: bool = False
     index_has_crc32c: bool = True
-    rewritten_whole: bool = False
 
 
 @dataclass(frozen=True)
@@ -88,6 +87,18 @@ class Stored:
     def coding(self) -> tuple[object, ...]:
         """All that says how bytes become cells."""
         return self.dtype.str, self.chunks, self.order, self.codecs, self.fill_value, self.unpacking
+
+    @property
+    def dtype_name(self) -> str:
+        return dtype_name(stored_dtype(self.dtype))
+
+    @property
+    def big_endian(self) -> bool:
+        return self.dtype.str[0] == ">"
+
+    @property
+    def absent_cell(self) -> bytes:
+        return self.fill_value or bytes(self.dtype.itemsize)
 
     def stacked(self, steps: int) -> "Stored":
         """With a new first dimension, along which the cells repeat."""

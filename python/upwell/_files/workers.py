@@ -8,15 +8,29 @@ import signal
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Executor, ProcessPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
 from typing import Any, TypeVar
 
 T = TypeVar("T")
 
 MAX_CALLS_PER_TASK = 64
+NOTE_BYTES = 8192
 GC_THRESHOLD = 700  # Python's own. An open file holds its memory until it is collected.
 
 
-def _start_worker() -> None:
+_notes: int | None = None  # In a worker, a file that has a slot for each process.
+
+
+def note_file(path: str) -> None:
+    """Says what this process reads, in case a library crashes on it."""
+    if _notes is not None:
+        os.pwrite(_notes, os.fsencode(path) + b"\0", os.getpid() * NOTE_BYTES)
+
+
+def _start_worker(notes: int) -> None:
+    global _notes
+    _notes = notes
+
     def end_with_parent() -> None:
         parent = multiprocessing.parent_process()
         assert parent is not None
@@ -30,8 +44,8 @@ def _start_worker() -> None:
 
 
 class _Pool(ProcessPoolExecutor):
-    def __init__(self, count: int) -> None:
-        super().__init__(count, multiprocessing.get_context("fork"), _start_worker)
+    def __init__(self, count: int, notes: int) -> None:
+        super().__init__(count, multiprocessing.get_context("fork"), _start_worker, (notes,))
         self._count = count
 
     def map(self, fn: Callable[..., T], *iterables: Iterable[Any], **_: Any) -> Iterator[T]:
@@ -44,12 +58,22 @@ class _Pool(ProcessPoolExecutor):
 @contextlib.contextmanager
 def processes(count: int) -> Iterator[Executor]:
     """Processes, since netCDF is not thread-safe. Forked, so that a script needs no main guard."""
-    pool = _Pool(count)
+    pool = _Pool(count, notes := os.memfd_create("upwell-workers"))
     try:
         yield pool
+    except BrokenProcessPool as error:
+        workers = list(pool._processes.values())
+        pool.shutdown()  # It ends the others with SIGTERM.
+        dead = next((w for w in workers if w.exitcode != -signal.SIGTERM), workers[0])
+        file = os.pread(notes, NOTE_BYTES, (dead.pid or 0) * NOTE_BYTES).partition(b"\0")[0]
+        raise OSError(
+            f"a worker died with status {dead.exitcode} while it read "
+            f"{os.fsdecode(file) or 'the files'}; that is damaged, or memory ran out"
+        ) from error
     except BaseException:
         for worker in list(pool._processes.values()):  # They may be waiting for the cluster.
             worker.kill()
         raise
     finally:
         pool.shutdown(cancel_futures=True)
+        os.close(notes)

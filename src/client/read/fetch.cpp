@@ -11,6 +11,7 @@
 #include "client/cluster/calls.h"
 #include "client/cluster/metadata.h"
 #include "client/read/routing.h"
+#include "log/source_rules.h"
 #include "wire/methods.h"
 
 namespace upwell {
@@ -248,6 +249,7 @@ Task<Status> Round::Defer(Share& share, Status failure) {
   }
   const Code code = failure.code();
   if (code == Code::kNotFound && reader_.snapshot()) co_return Released(*reader_.snapshot());
+  if (failure.message().ends_with(kOtherCellsThanBefore)) co_return failure;
   if (code == Code::kDataLoss && share.parcel.pieces.size() > 1) {
     // The node may have the only good copy of the other pieces, so each is asked for alone.
     for (const PieceRef& piece : share.parcel.pieces) {

@@ -21,7 +21,6 @@ namespace fs = std::filesystem;
 // stalled mount keeps its thread, so no folder may take them all.
 constexpr std::int64_t kThreadsPerFolder = 32;
 constexpr std::size_t kMaxThreads = 1024;
-constexpr std::size_t kStatsPerTask = 32;
 // NFS remembers this long that a name was missing, unless its folder is opened.
 constexpr Duration kLongestCachedMiss = 60s;
 
@@ -43,12 +42,11 @@ Status Failure(std::string_view action, const std::string& path) {
 }
 
 // The kernel says where the open file lies, so no link that changes meanwhile can mislead it.
-// `way` leads to it, and `path` is for messages.
-Result<Found> Find(const SourcePlaces& places, const std::string& path, const std::string& way) {
-  if (!way.starts_with('/') || way.find('\0') != std::string::npos) return NotInSources(path);
+Result<Found> Find(const SourcePlaces& places, const std::string& path) {
+  if (!path.starts_with('/') || path.find('\0') != std::string::npos) return NotInSources(path);
   Status failure;
   fs::path rest;
-  for (fs::path known = way;; known = known.parent_path()) {
+  for (fs::path known = path;; known = known.parent_path()) {
     Fd file(open(known.c_str(), O_PATH | O_CLOEXEC));
     if (!file.valid() && errno == ENOENT) {
       const Fd forgets_misses(open(known.parent_path().c_str(), O_DIRECTORY | O_CLOEXEC));
@@ -104,7 +102,7 @@ Result<SourceStat> Inspect(const Found& found, const std::string& path) {
 // A store to a mapped page sets the file's time only if the page was clean, so a file that may have
 // dirty ones is written out first. Opening it also makes NFS ask its server.
 Result<SourceStat> StatPath(const SourcePlaces& places, const std::string& path) {
-  const auto found = Find(places, path, path);
+  const auto found = Find(places, path);
   UPWELL_TRY(found);
   auto stat = Inspect(*found, path);
   if (!stat.ok() || stat->entry.kind != SourceEntry::Kind::kFile || !stat->is_recent()) return stat;
@@ -113,8 +111,9 @@ Result<SourceStat> StatPath(const SourcePlaces& places, const std::string& path)
   return Inspect(*found, path);
 }
 
-Result<SourceBytes> ReadFound(Result<Found> found, const std::string& path, std::int64_t offset,
-                              std::int64_t size) {
+Result<SourceBytes> ReadPath(const SourcePlaces& places, const std::string& path,
+                             std::int64_t offset, std::int64_t size) {
+  auto found = Find(places, path);
   UPWELL_TRY(found);
   auto stat = Inspect(*found, path);
   UPWELL_TRY(stat);
@@ -137,32 +136,11 @@ Result<SourceBytes> ReadFound(Result<Found> found, const std::string& path, std:
   return SourceBytes{*stat, *std::move(bytes)};
 }
 
-// Each name is looked up in the open folder above it, so a mount or a rename cannot come between.
-Result<SourceBytes> ReadPathBelow(const SourcePlaces& places, std::string path,
-                                  const fs::path& name, std::int64_t offset, std::int64_t size) {
-  std::vector<std::pair<Found, std::string>> folders;
-  Result<Found> found = Find(places, path, path);
-  for (const fs::path& next : name) {
-    if (!found.ok() || !found->file.valid()) break;
-    const Fd& folder = folders.emplace_back(*std::move(found), path).first.file;
-    path += "/" + next.native();
-    found = Find(places, path, PathOf(folder) + "/" + next.native());
-  }
-  auto read = ReadFound(std::move(found), path, offset, size);
-  UPWELL_TRY(read);
-  for (const auto& [folder, its_path] : folders) {
-    const auto stat = Inspect(folder, its_path);
-    UPWELL_TRY(stat);
-    read->folders.push_back(*stat);
-  }
-  return read;
-}
-
 // An entry that may not be read is listed all the same, with no pin, so that reading it says why.
 // Opening the folder makes NFS forget what it has cached of it.
 Result<std::vector<SourceStat>> ListPath(const SourcePlaces& places, const std::string& folder,
                                          std::size_t limit) {
-  const auto found = Find(places, folder, folder);
+  const auto found = Find(places, folder);
   UPWELL_TRY(found);
   std::vector<SourceStat> entries;
   if (!found->file.valid()) return entries;
@@ -181,6 +159,11 @@ Result<std::vector<SourceStat>> ListPath(const SourcePlaces& places, const std::
     }
     const auto stat = S_ISREG(info.st_mode) ? Describe(info, path) : StatPath(places, path);
     if (stat.code() != Code::kPermissionDenied) UPWELL_TRY(stat);
+    if (stat.ok() && S_ISREG(info.st_mode) && stat->is_recent()) {
+      // As in `StatPath`, but a store has too many files to wait for each.
+      const Fd file(openat(found->file.get(), name.c_str(), O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+      sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE);
+    }
     SourceEntry& entry = entries.emplace_back(stat.ok() ? *stat : SourceStat()).entry;
     entry.name = name;
     if (std::error_code ignored; !stat.ok()) {
@@ -200,39 +183,13 @@ class DirectorySource final : public SourceStore {
   DirectorySource(HostRuntime& runtime, SourcePlaces places)
       : runtime_(runtime), places_(std::move(places)) {}
 
-  Task<Result<std::vector<SourceStat>>> Stat(std::vector<std::string> paths) override {
-    std::vector<SourceStat> stats(paths.size());
-    const std::size_t tasks = (paths.size() + kStatsPerTask - 1) / kStatsPerTask;
-    UPWELL_CO_TRY(
-        co_await ForEach(tasks, kThreadsPerFolder / 2, [&](std::size_t i) -> Task<Status> {
-          const std::span rest = std::span(paths).subspan(i * kStatsPerTask);
-          const std::span some = rest.first(std::min(rest.size(), kStatsPerTask));
-          const auto look = [this, own = std::vector(some.begin(), some.end())] {
-            std::vector<Result<SourceStat>> results;
-            results.reserve(own.size());
-            for (const std::string& path : own) results.push_back(StatPath(places_, path));
-            return results;
-          };
-          auto results = co_await Offload(FolderOf(some.front()), look);
-          for (std::size_t n = 0; n < results.size(); ++n) {
-            UPWELL_CO_TRY(results[n]);
-            stats[i * kStatsPerTask + n] = *std::move(results[n]);
-          }
-          co_return Status();
-        }));
-    co_return stats;
+  Task<Result<SourceStat>> Stat(std::string path) override {
+    return Offload(FolderOf(path), [=, this] { return StatPath(places_, path); });
   }
 
   Task<Result<SourceBytes>> Read(std::string path, std::int64_t offset,
                                  std::int64_t size) override {
-    return Offload(FolderOf(path),
-                   [=, this] { return ReadFound(Find(places_, path, path), path, offset, size); });
-  }
-
-  Task<Result<SourceBytes>> ReadBelow(std::string folder, std::string name, std::int64_t offset,
-                                      std::int64_t size) override {
-    return Offload(folder,
-                   [=, this] { return ReadPathBelow(places_, folder, name, offset, size); });
+    return Offload(FolderOf(path), [=, this] { return ReadPath(places_, path, offset, size); });
   }
 
   Task<Result<std::vector<SourceEntry>>> List(std::string folder, std::size_t limit) override {
@@ -267,7 +224,10 @@ class DirectorySource final : public SourceStore {
   }
 
  private:
-  static std::string FolderOf(const std::string& path) { return fs::path(path).parent_path(); }
+  // Numbered folders, such as a Zarr array's, count as the one above them.
+  static std::string FolderOf(const std::string& path) {
+    return path.substr(0, path.find_last_not_of("/0123456789", path.rfind('/')) + 1);
+  }
 
   Task<Result<std::vector<SourceStat>>> ListOnceSettled(std::string turn, std::string folder,
                                                         std::size_t limit = SIZE_MAX) {

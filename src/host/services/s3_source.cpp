@@ -13,7 +13,6 @@
 namespace upwell {
 namespace {
 
-constexpr std::size_t kStatsAtOnce = 64;
 constexpr const char* kHttpTime = "%a, %d %b %Y %H:%M:%S GMT";
 
 // Whole seconds, since headers have no more.
@@ -38,11 +37,27 @@ class S3Source final : public SourceStore {
            std::map<std::string, std::unique_ptr<S3Bucket>> buckets)
       : runtime_(runtime), places_(std::move(places)), buckets_(std::move(buckets)) {}
 
-  Task<Result<std::vector<SourceStat>>> Stat(std::vector<std::string> paths) override {
-    std::vector<SourceStat> stats(paths.size());
-    UPWELL_CO_TRY(co_await ForEach(paths.size(), kStatsAtOnce,
-                                   [&](std::size_t i) { return StatOne(paths[i], stats[i]); }));
-    co_return stats;
+  // One listing shows both a file and a folder of that name, in whatever order it comes.
+  Task<Result<SourceStat>> Stat(std::string path) override {
+    const auto object = Locate(path);
+    UPWELL_CO_TRY(object);
+    SourceStat stat{{path}};
+    S3Listing listing(runtime_, *object->bucket, {{"prefix", object->key}, {"delimiter", "/"}});
+    while (stat.missing() && !listing.done()) {
+      const auto page = co_await listing.Next();
+      UPWELL_CO_TRY(page);
+      const auto seen_ns = ParseTime(kHttpTime, page->date);
+      if (!seen_ns) co_return MalformedAnswer(*object->bucket);
+      const auto file = std::ranges::find(page->objects, object->key, &S3Listing::Object::key);
+      if (file != page->objects.end()) {
+        stat = StatOfFile(path, file->size_bytes, file->etag,
+                          ParseTime(absl::RFC3339_full, file->last_modified).value_or(0));
+      } else if (object->key.empty() || std::ranges::count(page->folders, object->prefix()) > 0) {
+        stat.entry.kind = SourceEntry::Kind::kFolder;
+      }
+      stat.seen_ns = *seen_ns;
+    }
+    co_return stat;
   }
 
   Task<Result<SourceBytes>> Read(std::string path, std::int64_t offset,
@@ -55,12 +70,12 @@ class S3Source final : public SourceStore {
                        {.key = object->key,
                         .range = offset < 0 ? fmt::format("-{}", asked)
                                             : fmt::format("{}-{}", offset, offset + asked - 1)});
-    SourceBytes read{{{path}}};
-    if (response.code() == Code::kNotFound) co_return read;
+    if (response.code() == Code::kNotFound) co_return SourceBytes{{{path}}};
     UPWELL_CO_TRY(response);
     if (response->status == kHttpRangePastEnd) {
-      UPWELL_CO_TRY(co_await StatOne(path, read.stat));
-      co_return read;
+      const auto stat = co_await Stat(path);
+      UPWELL_CO_TRY(stat);
+      co_return SourceBytes{*stat};
     }
     // A server may ignore the range, and send the whole object.
     const bool whole = response->status == kHttpOk;
@@ -164,29 +179,6 @@ class S3Source final : public SourceStore {
     const std::string bucket(rest.substr(0, rest.find('/')));
     return Object{buckets_.at(bucket).get(),
                   std::string(rest.substr(std::min(rest.size(), bucket.size() + 1)))};
-  }
-
-  // One listing shows both a file and a folder of that name, in whatever order it comes.
-  Task<Status> StatOne(std::string path, SourceStat& stat) {
-    const auto object = Locate(path);
-    UPWELL_CO_TRY(object);
-    stat = {{path}};
-    S3Listing listing(runtime_, *object->bucket, {{"prefix", object->key}, {"delimiter", "/"}});
-    while (stat.missing() && !listing.done()) {
-      const auto page = co_await listing.Next();
-      UPWELL_CO_TRY(page);
-      const auto seen_ns = ParseTime(kHttpTime, page->date);
-      if (!seen_ns) co_return MalformedAnswer(*object->bucket);
-      const auto file = std::ranges::find(page->objects, object->key, &S3Listing::Object::key);
-      if (file != page->objects.end()) {
-        stat = StatOfFile(path, file->size_bytes, file->etag,
-                          ParseTime(absl::RFC3339_full, file->last_modified).value_or(0));
-      } else if (object->key.empty() || std::ranges::count(page->folders, object->prefix()) > 0) {
-        stat.entry.kind = SourceEntry::Kind::kFolder;
-      }
-      stat.seen_ns = *seen_ns;
-    }
-    co_return Status();
   }
 
   HostRuntime& runtime_;

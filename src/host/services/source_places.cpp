@@ -3,7 +3,6 @@
 #include <filesystem>
 #include <map>
 
-#include "base/scope.h"
 #include "host/services/directory_source.h"
 #include "host/services/s3_requests.h"
 #include "host/services/s3_source.h"
@@ -19,26 +18,11 @@ class Places final : public SourceStore {
   Places(std::unique_ptr<SourceStore> directories, std::unique_ptr<SourceStore> buckets)
       : directories_(std::move(directories)), buckets_(std::move(buckets)) {}
 
-  Task<Result<std::vector<SourceStat>>> Stat(std::vector<std::string> paths) override {
-    std::vector<SourceStat> stats;
-    for (auto first = paths.begin(), last = first; first != paths.end(); first = last) {
-      last = std::find_if(first, paths.end(),
-                          [&](const auto& path) { return IsBucket(path) != IsBucket(*first); });
-      auto run = co_await StoreOf(*first).Stat({first, last});
-      UPWELL_CO_TRY(run);
-      std::ranges::move(*run, std::back_inserter(stats));
-    }
-    co_return stats;
-  }
+  Task<Result<SourceStat>> Stat(std::string path) override { return StoreOf(path).Stat(path); }
 
   Task<Result<SourceBytes>> Read(std::string path, std::int64_t offset,
                                  std::int64_t size) override {
     return StoreOf(path).Read(path, offset, size);
-  }
-
-  Task<Result<SourceBytes>> ReadBelow(std::string folder, std::string name, std::int64_t offset,
-                                      std::int64_t size) override {
-    return StoreOf(folder).ReadBelow(folder, name, offset, size);
   }
 
   Task<Result<std::vector<SourceEntry>>> List(std::string folder, std::size_t limit) override {

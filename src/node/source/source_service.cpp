@@ -51,18 +51,23 @@ Answered<BrowseMethod> SourceService::Browse(const pb::BrowseRequest& request) {
 Task<Status> SourceService::Stat(std::vector<std::string> paths, pb::BrowseResponse& out) {
   if (std::ssize(paths) > kMaxBrowsedPaths)
     co_return Error(Code::kLimitExceeded, "one request may name {} paths", kMaxBrowsedPaths);
-  const auto stats = co_await store_.Stat(std::move(paths));
-  UPWELL_CO_TRY(stats);
-  const SourceStat* newest = nullptr;
-  for (const SourceStat& stat : *stats) {
+  std::vector<SourceStat> stats(paths.size());
+  UPWELL_CO_TRY(
+      co_await ForEach(paths.size(), 2 * kFilesAtOnce, [&](std::size_t i) -> Task<Status> {
+        auto stat = co_await store_.Stat(paths[i]);
+        if (stat.ok()) stats[i] = *stat;
+        co_return stat.status();
+      }));
+  SourceStat newest;
+  for (const SourceStat& stat : stats) {
     Add(stat.entry, out);
     out.set_seen_ns(stat.seen_ns);
     if (stat.entry.kind == SourceEntry::Kind::kFile && !store_.IsBucket(stat.entry.name) &&
-        (newest == nullptr || stat.changed_ns > newest->changed_ns)) {
-      newest = &stat;
+        stat.changed_ns > newest.changed_ns) {
+      newest = stat;
     }
   }
-  if (newest != nullptr) co_await OutwaitStamp(*newest);
+  co_await OutwaitStamp(newest);
   co_return Status();
 }
 

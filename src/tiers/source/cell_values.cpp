@@ -96,47 +96,7 @@ Bytes Unpack(const Bytes& cells, const CellType& from, const Unpacking& unpackin
   return out;
 }
 
-template <typename Size>
-void GatherRow(const std::byte* from, std::int64_t stride_bytes, std::int64_t count, Size size,
-               std::byte* to) {
-  for (std::int64_t i = 0; i < count; ++i)
-    std::memcpy(to + i * size, from + i * stride_bytes, size);
-}
-
 }  // namespace
-
-Bytes GatherCells(const std::byte* first, const Box& box, const Coords& stride_bytes,
-                  std::int64_t cell_bytes) {
-  // The last dimensions make one run as far as they are dense.
-  std::int64_t run_bytes = cell_bytes;
-  int row = box.rank() - 1;
-  for (; row >= 0 && (stride_bytes[row] == run_bytes || box[row].count() == 1); --row)
-    run_bytes *= box[row].count();
-  if (row < 0) return Bytes::Copy({first, static_cast<std::size_t>(run_bytes)});
-
-  Bytes out = Bytes::Allocate(box.cell_count() * cell_bytes);
-  const std::int64_t count = box[row].count();
-  Coords place{};
-  std::int64_t offset = 0;
-  for (std::byte* to = out.mutable_data(); to != out.data() + out.size(); to += count * run_bytes) {
-    const auto gather = [&](auto size) {
-      GatherRow(first + offset, stride_bytes[row], count, size, to);
-    };
-    if (run_bytes == 4) {
-      gather(std::integral_constant<std::int64_t, 4>());
-    } else if (run_bytes == 8) {
-      gather(std::integral_constant<std::int64_t, 8>());
-    } else {
-      gather(run_bytes);
-    }
-    for (int dim = row - 1; dim >= 0; --dim) {
-      offset += stride_bytes[dim];
-      if (++place[dim] < box[dim].count()) break;
-      offset -= std::exchange(place[dim], 0) * stride_bytes[dim];
-    }
-  }
-  return out;
-}
 
 void SwapBytes(std::span<std::byte> cells, std::int64_t word_bytes) {
   const auto swap = [](auto words) {

@@ -1,4 +1,4 @@
-// Brings a source's cells into the array's order, byte order and type. Pure and thread-safe.
+// Brings a source's cells into the array's byte order and type. Pure and thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -8,11 +8,6 @@
 #include "log/source_parts.h"
 
 namespace upwell {
-
-// Copies the cells of a box whose first cell is at `first`, and whose others lie `stride_bytes`
-// apart, into C order.
-Bytes GatherCells(const std::byte* first, const Box& box, const Coords& stride_bytes,
-                  std::int64_t cell_bytes);
 
 void SwapBytes(std::span<std::byte> cells, std::int64_t word_bytes);
 

@@ -12,6 +12,14 @@ constexpr Duration kStampLag = 20ms;
 constexpr std::size_t kFractionDigits = 9;
 constexpr int kHalfStampBits = 32;
 
+template <typename T>
+Task<Result<T>> AskSource(std::string path, Task<Result<T>> call) {
+  auto answer = co_await Within(Now() + kSourceTimeout, std::move(call));
+  if (!answer) co_return Error(Code::kUnavailable, "the attached file {} does not answer", path);
+  if (answer->code() != Code::kPermissionDenied) co_return *std::move(answer);
+  co_return Status(Code::kDataLoss, answer->status().message());
+}
+
 }  // namespace
 
 Status SourceChanged(const std::string& path) {
@@ -58,18 +66,14 @@ Task<> OutwaitStamp(SourceStat file) {
   co_await Sleep(kStampLag + (Duration(file.changed_ns) % 1s == 0s ? 1s : 0s));
 }
 
-Task<Result<SourceBytes>> SourceFiles::ReadBelow(std::string folder, std::string name,
-                                                 std::int64_t offset, std::int64_t size) {
-  return Count(folder + "/" + name, store_.ReadBelow(folder, name, offset, size));
+Task<Result<SourceStat>> SourceFiles::Stat(std::string path) {
+  return AskSource(path, store_.Stat(path));
 }
 
-Task<Result<SourceBytes>> SourceFiles::Count(std::string path, Task<Result<SourceBytes>> reading) {
+Task<Result<SourceBytes>> SourceFiles::Read(std::string path, std::int64_t offset,
+                                            std::int64_t size) {
   const MonotonicTime began = Now();
-  auto answer = co_await Within(began + kSourceTimeout, std::move(reading));
-  if (!answer) co_return Error(Code::kUnavailable, "the attached file {} does not answer", path);
-  Result<SourceBytes> read = *std::move(answer);
-  if (read.code() == Code::kPermissionDenied)
-    co_return Status(Code::kDataLoss, read.status().message());
+  auto read = co_await AskSource(path, store_.Read(path, offset, size));
   UPWELL_CO_TRY(read);
   read_bytes_ += std::ssize(read->bytes);
   if (!read->bytes.empty()) on_read_(std::ssize(read->bytes), Now() - began);
@@ -79,7 +83,7 @@ Task<Result<SourceBytes>> SourceFiles::Count(std::string path, Task<Result<Sourc
 Task<Result<Bytes>> SourceFiles::ReadPinned(PinnedPart part, std::int64_t offset,
                                             std::int64_t size) {
   const std::string& path = part->path();
-  auto read = co_await Count(path, store_.Read(path, offset, size));
+  auto read = co_await Read(path, offset, size);
   UPWELL_CO_TRY(read);
   if (read->stat.missing()) co_return SourceGone(path);
   if (!part.any_stamp && !HasStamp(read->stat, StampOf(part->pin())) &&

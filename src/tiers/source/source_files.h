@@ -48,14 +48,12 @@ class SourceFiles {
   SourceFiles(SourceStore& store, Counters& counters, OnRead on_read)
       : store_(store), read_bytes_(counters["source_read_bytes"]), on_read_(std::move(on_read)) {}
 
-  Task<Result<SourceBytes>> ReadBelow(std::string folder, std::string name, std::int64_t offset,
-                                      std::int64_t size);
+  Task<Result<SourceStat>> Stat(std::string path);
+  Task<Result<SourceBytes>> Read(std::string path, std::int64_t offset, std::int64_t size);
   // Gives just `size` bytes, of the part's file, if it is unchanged.
   Task<Result<Bytes>> ReadPinned(PinnedPart part, std::int64_t offset, std::int64_t size);
 
  private:
-  Task<Result<SourceBytes>> Count(std::string path, Task<Result<SourceBytes>> reading);
-
   SourceStore& store_;
   std::int64_t& read_bytes_;
   const OnRead on_read_;

@@ -8,6 +8,7 @@
 #include "grid/copy.h"
 #include "grid/cuts.h"
 #include "log/source_parts.h"
+#include "log/source_rules.h"
 #include "tiers/common/compute.h"
 #include "tiers/common/stored.h"
 #include "tiers/source/cell_values.h"
@@ -91,8 +92,8 @@ Bytes ToArrayCells(const pb::SourcePart& part, const std::string& dtype, const B
   const CellType type = *CellType::Named(encoding.dtype());
   const bool in_place = exclusive && std::ranges::is_sorted(encoding.order()) &&
                         SizeOf(bytes) == box.cell_count() * type.bytes;
-  const Bytes cells =
-      in_place ? bytes : GatherCells(bytes.data(), box, StridesOf(part), type.bytes);
+  Bytes cells = in_place ? bytes : Bytes::Allocate(box.cell_count() * type.bytes);
+  if (!in_place) GatherCells(box, bytes.data(), StridesOf(part), cells.mutable_data(), type.bytes);
   if (encoding.big_endian()) SwapBytes(Writable(cells), type.word_bytes);
   return ConvertCells(cells, encoding, dtype);
 }
@@ -260,8 +261,11 @@ Task<Result<Bytes>> SourceReader::ReadChecked(const AttachedArray& array, Cut cu
   }
   if (!cells.ok()) co_return cells.code() == Code::kDataLoss ? refusal : cells.status();
   const std::uint64_t checksum = co_await ChecksumOf(array, *cells);
-  if (known && *known != checksum && !Sabotaged("ignore-source-checksum"))
-    co_return refusal.ok() ? SourceChanged(cut.part->path()) : refusal;
+  if (known && *known != checksum && !Sabotaged("ignore-source-checksum")) {
+    UPWELL_CO_TRY(refusal);
+    co_return Error(Code::kDataLoss, "{}{}", SourceChanged(cut.part->path()).message(),
+                    kOtherCellsThanBefore);
+  }
   if (!known) first_checksums_.Add(array.layout->array, *cut.part, cut.box, checksum);
   co_return cells;
 }

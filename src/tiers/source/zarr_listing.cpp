@@ -86,16 +86,15 @@ Task<Result<std::vector<pb::SourcePart>>> ListZarr(SourceStore& store, pb::Sourc
                     "{} cannot be attached: it has over {} chunks; import it instead", part.path(),
                     kMaxListedFiles);
   }
-  const bool bucket = store.IsBucket(part.path());
-  if (!bucket) co_await OutwaitStamp(newest);
-  const auto metadata = co_await store.Stat(std::vector(1, part.path() + "/" + zarr.metadata()));
+  if (!store.IsBucket(part.path())) co_await OutwaitStamp(newest);
+  const auto metadata = co_await store.Stat(part.path() + "/" + zarr.metadata());
   UPWELL_CO_TRY(metadata);
-  if (zarr.pinned_at_ns() == 0 && !HasStamp(metadata->front(), StampOf(part.pin()))) {
+  if (zarr.pinned_at_ns() == 0 && !HasStamp(*metadata, StampOf(part.pin()))) {
     co_return Error(Code::kShapeChanged, "{} changed while it was being attached; try again",
                     part.path());
   }
   // A node of 0.2.0 goes by this time and by the keys, and ignores the stamps.
-  zarr.set_pinned_at_ns(std::max(newest.changed_ns + 1, metadata->front().seen_ns));
+  zarr.set_pinned_at_ns(std::max(newest.changed_ns + 1, metadata->seen_ns));
   zarr.set_has_listing(true);
   zarr.clear_present();
   zarr.clear_stamps();

@@ -89,43 +89,52 @@ Task<Result<SourceBytes>> ZarrReader::ReadKey(const PinnedPart& part, const Coor
                                               std::int64_t offset, std::int64_t size) {
   const std::string path = PathOf(*part, place);
   // Even a file that was not listed is looked for, since a listing may be out of date.
-  auto read = co_await files_.ReadBelow(part->path(), ZarrKeys(*part).NameOf(place), offset, size);
+  auto read = co_await files_.Read(path, offset, size);
   if (!read.ok() || part.any_stamp) co_return read;
   const SourceStat& file = read->stat;
   const std::optional<int> row = RowInListing(*part, place);
   if (!IsPinnedByTime(*part)) {
     if (HasStamp(file, row ? part->zarr().stamps(*row) : 0)) co_return read;
   } else if (file.missing() || !IsNewer(file, part)) {
-    if (!part->zarr().has_listing()) UPWELL_CO_TRY(co_await CheckFolders(part, path, *read));
+    if (!part->zarr().has_listing()) UPWELL_CO_TRY(co_await CheckFolders(part, file));
     if (!part->zarr().has_listing() || file.missing() != row.has_value()) co_return read;
   }
   if (file.missing() && Sabotaged("fill-deleted-chunk")) co_return read;
   co_return file.missing() ? SourceGone(path) : SourceChanged(path);
 }
 
-Task<Status> ZarrReader::CheckFolders(const PinnedPart& part, const std::string& path,
-                                      const SourceBytes& read) {
+Task<Status> ZarrReader::CheckFolders(const PinnedPart& part, const SourceStat& file) {
   const pb::SourcePart::Zarr& zarr = part->zarr();
-  if (read.folders.empty()) co_return SourceGone(part->path());
+  const std::string& path = file.entry.name;
+  auto nearest = co_await files_.Stat(part->path());
+  UPWELL_CO_TRY(nearest);
   // Some file systems number a folder anew on each machine. Its metadata then has to vouch for it.
-  if (const std::string& pin = read.folders.front().entry.pin; pin != zarr.folder_pin()) {
-    const auto metadata = co_await files_.ReadBelow(part->path(), zarr.metadata(), 0, 0);
+  if (nearest->entry.pin != zarr.folder_pin()) {
+    const auto metadata = co_await files_.Stat(part->path() + "/" + zarr.metadata());
     UPWELL_CO_TRY(metadata);
-    const SourceStat& stat = metadata->stat;
-    if (stat.missing()) co_return SourceGone(part->path());
-    if (!HasStamp(stat, StampOf(part->pin())) || metadata->folders.front().entry.pin != pin ||
-        (stat.entry.pin != part->pin() && stat.changed_ns >= part.vouched_at_ns)) {
+    if (metadata->missing()) co_return SourceGone(part->path());
+    if (metadata->entry.pin != part->pin() && (metadata->changed_ns >= part.vouched_at_ns ||
+                                               !HasStamp(*metadata, StampOf(part->pin())))) {
       co_return SourceChanged(part->path());
     }
   }
-  for (const SourceStat& folder : std::span(read.folders).subspan(1)) {
+  for (std::size_t end = part->path().size();
+       (end = path.find('/', end + 1)) != std::string::npos;) {
+    const auto folder = co_await files_.Stat(path.substr(0, end));
+    UPWELL_CO_TRY(folder);
+    if (folder->missing()) break;
     // Gaining or losing an entry sets both times, and a move only one.
-    if (folder.changed_ns >= std::max(zarr.pinned_at_ns(), part.vouched_at_ns) &&
-        folder.changed_ns != folder.modified_ns) {
-      co_return SourceChanged(folder.entry.name);
+    if (folder->changed_ns >= std::max(zarr.pinned_at_ns(), part.vouched_at_ns) &&
+        folder->changed_ns != folder->modified_ns) {
+      co_return SourceChanged(folder->entry.name);
     }
+    nearest = folder;
   }
-  co_return read.stat.missing() && IsNewer(read.folders.back(), part) ? SourceGone(path) : Status();
+  // The folders may have been away, or others, during the read.
+  const auto again = co_await files_.Stat(path);
+  UPWELL_CO_TRY(again);
+  if (again->entry.pin != file.entry.pin) co_return SourceChanged(path);
+  co_return file.missing() && IsNewer(*nearest, part) ? SourceGone(path) : Status();
 }
 
 }  // namespace upwell

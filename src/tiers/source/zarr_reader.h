@@ -37,8 +37,7 @@ class ZarrReader {
   Task<Result<std::shared_ptr<const ShardIndex>>> LoadIndex(PinnedPart part, Coords shard);
   // For a directory that `IsPinnedByTime`. No folder above the file may have been replaced. A file
   // that is missing was so at the pin too if its nearest folder has not changed since.
-  Task<Status> CheckFolders(const PinnedPart& part, const std::string& path,
-                            const SourceBytes& read);
+  Task<Status> CheckFolders(const PinnedPart& part, const SourceStat& file);
 
   SourceFiles& files_;
   LoadCache<ShardIndex> indexes_;

@@ -83,13 +83,8 @@ SimSources::File SimSources::Find(const std::string& path) const {
   return file;
 }
 
-Task<Result<std::vector<SourceStat>>> SimSources::Stat(std::vector<std::string> paths) {
-  return Call([this, paths]() -> Result<std::vector<SourceStat>> {
-    std::vector<SourceStat> stats;
-    stats.reserve(paths.size());
-    for (const std::string& path : paths) stats.push_back(Find(path).stat);
-    return stats;
-  });
+Task<Result<SourceStat>> SimSources::Stat(std::string path) {
+  return Call([=, this]() -> Result<SourceStat> { return Find(path).stat; });
 }
 
 Result<SourceBytes> SimSources::Slice(const std::string& path, std::int64_t offset,
@@ -106,19 +101,6 @@ Result<SourceBytes> SimSources::Slice(const std::string& path, std::int64_t offs
 Task<Result<SourceBytes>> SimSources::Read(std::string path, std::int64_t offset,
                                            std::int64_t size) {
   return Call([=, this]() -> Result<SourceBytes> { return Slice(path, offset, size); });
-}
-
-Task<Result<SourceBytes>> SimSources::ReadBelow(std::string folder, std::string name,
-                                                std::int64_t offset, std::int64_t size) {
-  return Call([=, this, path = folder + "/" + name]() -> Result<SourceBytes> {
-    Result<SourceBytes> read = Slice(path, offset, size);
-    UPWELL_TRY(read);
-    for (std::size_t end = folder.size(); end != std::string::npos; end = path.find('/', end + 1)) {
-      const SourceStat stat = Find(path.substr(0, end)).stat;
-      if (!stat.missing()) read->folders.push_back(stat);
-    }
-    return read;
-  });
 }
 
 // Only the Python package lists folders.

@@ -27,10 +27,8 @@ class SimSources final : public SourceStore, public Service {
   void Spoil();
   void Restore();
 
-  Task<Result<std::vector<SourceStat>>> Stat(std::vector<std::string> paths) override;
+  Task<Result<SourceStat>> Stat(std::string path) override;
   Task<Result<SourceBytes>> Read(std::string path, std::int64_t offset, std::int64_t size) override;
-  Task<Result<SourceBytes>> ReadBelow(std::string folder, std::string name, std::int64_t offset,
-                                      std::int64_t size) override;
   Task<Result<std::vector<SourceEntry>>> List(std::string folder, std::size_t limit) override;
   bool IsBucket(const std::string& path) const override { return path.starts_with("s3://"); }
   Task<Status> Walk(std::string folder, int depth, std::vector<std::string> samples,

@@ -37,7 +37,7 @@ class Sources : public Contract<Real> {
   // An array of chunks of one cell.
   void Pin(const std::string& folder, std::int64_t rows = 2) {
     part->set_path(folder);
-    part->set_pin(Do(store->Stat({folder + "/zarr.json"})).front().entry.pin);
+    part->set_pin(Do(store->Stat(folder + "/zarr.json")).entry.pin);
     for (const int dim : {0, 1}) {
       part->add_shape(dim == 0 ? rows : 2);
       part->mutable_encoding()->add_chunks(1);
@@ -51,7 +51,7 @@ class Sources : public Contract<Real> {
 
   // A time that lies between the changes so far and the next.
   std::int64_t TimeNs() {
-    const SourceStat metadata = Do(store->Stat({part->path() + "/zarr.json"})).front();
+    const SourceStat metadata = Do(store->Stat(part->path() + "/zarr.json"));
     std::this_thread::sleep_for(20ms);
     return metadata.seen_ns;
   }
@@ -119,7 +119,7 @@ class ZarrPinnedByTime : public PinnedZarr {
     pin.clear_has_listing();
     pin.clear_present();
     pin.clear_stamps();
-    pin.set_folder_pin(Do(store->Stat({zarr})).front().entry.pin);
+    pin.set_folder_pin(Do(store->Stat(zarr)).entry.pin);
     pin.set_pinned_at_ns(TimeNs());
   }
 };
@@ -278,7 +278,7 @@ TEST_F(Sources, ABucketIsListedOnceAndPinned) {
   EXPECT_EQ(Read("s3://bucket/data/other"), "missing");
   for (const char* path : {"s3://bucket/secret", "s3://bucket/data/../secret", "s3://bucket/data2"})
     EXPECT_EQ(Read(path), "denied") << path;
-  EXPECT_EQ(Do(store->Stat({"s3://bucket/data/c"})).front().entry.kind, SourceEntry::Kind::kFolder);
+  EXPECT_EQ(Do(store->Stat("s3://bucket/data/c")).entry.kind, SourceEntry::Kind::kFolder);
   EXPECT_EQ(Do(store->List("s3://bucket/data", 10)).size(), 2);
 
   Pin("s3://bucket/data", kRows);

@@ -9,6 +9,7 @@
 #include <cmath>
 
 #include "base/units.h"
+#include "grid/copy.h"
 #include "tiers/source/cell_values.h"
 #include "tiers/source/codecs.h"
 #include "unit/tiers/test_data.h"
@@ -110,9 +111,13 @@ TEST(SourceCodecs, DeltasWrapAroundInTheirOwnByteOrder) {
 }
 
 TEST(SourceCells, AreGatheredFromAnyStrides) {
-  const Bytes cells = Bytes::Copy("abcdef");
-  EXPECT_EQ(GatherCells(cells.data(), {{0, 2}, {0, 3}}, {1, 2}, 1).text(), "acebdf");
-  EXPECT_EQ(GatherCells(cells.data(), {{0, 2}, {0, 2}, {0, 2}}, {0, 3, 1}, 1).text(), "abdeabde");
+  const auto gathered = [](const Box& box, const Coords& stride_bytes) {
+    Bytes out = Bytes::Allocate(box.cell_count());
+    GatherCells(box, Bytes::Copy("abcdef").data(), stride_bytes, out.mutable_data(), 1);
+    return std::string(out.text());
+  };
+  EXPECT_EQ(gathered({{0, 2}, {0, 3}}, {1, 2}), "acebdf");
+  EXPECT_EQ(gathered({{0, 2}, {0, 2}, {0, 2}}, {0, 3, 1}), "abdeabde");
 }
 
 TEST(SourceCells, AreUnpackedAndMasked) {
