@@ -389,6 +389,45 @@ def test_published_steps_keep_their_indices(server, forecast):
     assert server.zarr(f"/zarr/{name}/wind").shape == (4, 5, 7)
 
 
+@pytest.fixture
+def rolling(store, name):
+    group = store.create_group(name)
+    group.create_array("t", 0, "i4", dims="t", attrs={"units": "days since 2030-01-01"})
+    group.create_array("sst", (0, 3000), "f4", dims=("t", "x"))
+    group.retain(4)
+    for step in range(7):
+        group.append({"t": step, "sst": np.full(3000, step)})
+    return group
+
+
+def test_a_window_stays_where_its_client_opened_it(server, rolling):
+    with server.netcdf(f"/window/dap/{rolling.name}") as first:
+        rolling.append({"t": 7, "sst": np.full(3000, 7)})
+        with server.netcdf(f"/window/dap/{rolling.name}") as second:
+            assert second["t"][:].tolist() == second["sst"][:, 0].tolist() == [4, 5, 6, 7]
+        assert first["sst"][1:, 0].tolist() == [4, 5, 6]
+        with pytest.raises(RuntimeError):
+            first["sst"][0]
+    assert server.get(f"/window/dap/{rolling.name}.dods?sst")[0] == 400
+
+
+@needs("cdo", "ncra")
+def test_cdo_and_nco_average_a_models_output(server, rolling, tmp_path):
+    url = server.with_password(f"/window/dap/{rolling.name}")
+    upwell.export_files(rolling, tmp_path / "out.nc", select={"t": slice(3, None)})
+    commands = [("cdo", "-s", "timmean", url), ("ncra", url), ("ncra", tmp_path / "out.nc")]
+    for number, words in enumerate(commands):
+        tool(*words, tmp_path / f"{number}.nc")
+        assert (xr.load_dataset(tmp_path / f"{number}.nc").sst == 4.5).all()
+
+
+def test_a_time_that_grows_is_unlimited_and_listed(server, rolling):
+    with server.netcdf(f"/dap/{rolling.name}#noprefetch") as file:
+        assert [dim.isunlimited() for dim in file.dimensions.values()] == [True, False]
+    assert f"/index/{rolling.name}\n".encode() in server.get("/")[1]
+    assert f"/dap/{rolling.name}/sst ".encode() in server.get(f"/index/{rolling.name}")[1]
+
+
 def test_a_large_reply_is_streamed_and_a_huge_one_refused(server, store, name):
     huge = store.create_array(name, (10**5, 3000, 4000), "f4", chunks=(1, 1000, 1000))
     huge[7] = cells = np.arange(12e6, dtype="f4").reshape(3000, 4000)
@@ -429,6 +468,12 @@ def test_bad_requests_get_messages(server, ocean):
         assert status == 400 and body.startswith(b"Error {")
     for key in ("c/3/0/0", "c/0/0", "0.0.0.0", "c"):
         assert server.get(f"/zarr/{name}/{key}")[0] == 400
-    for path in ("/", "/zarr/", f"/zarr/{name}/.zgroup", "/zarr/none/zarr.json", "/dap/none.dds"):
+    for path in (
+        "/none",
+        "/zarr/",
+        f"/zarr/{name}/.zgroup",
+        "/zarr/none/zarr.json",
+        "/dap/none.dds",
+    ):
         assert server.get(path)[0] == 404
     assert server.get(f"/zarr/{name}/c/0/0/0", "PUT")[0] == 405

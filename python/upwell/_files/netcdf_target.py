@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 from upwell import _attributes
 from upwell._blocks import Box, in_order
 from upwell._catalog import Contents, join
-from upwell._files.outgoing import Outgoing, digest_of, plain
+from upwell._files.outgoing import Outgoing, digest_of, plain, unlimited_dims
 from upwell._files.placing import sync
 from upwell._files.zarr_source import is_bookkeeping
 from upwell._fills import NOT_A_TIME, markers
@@ -112,16 +112,22 @@ class _Layout:
     def __init__(self, file: netCDF4.Dataset) -> None:
         self._file = file
         self._lengths: dict[tuple[str, str], int] = {}
+        self._unlimited: dict[str, list[str]] = {}  # By group.
 
     def _group(self, path: str) -> Any:
         return self._file.createGroup(path) if path else self._file
 
-    def add_group(self, path: str, stored: dict[str, str], sizes: Mapping[str, int]) -> None:
-        group = self._group(path)
-        set_attrs(group, _attributes.decode(stored), stored)
-        for name, length, unlimited in _attributes.note(stored, "dimensions", []):
-            self._lengths[path, name] = sizes.get(name, length)
-            group.createDimension(name, None if unlimited else sizes.get(name, length))
+    def add_group(self, path: str, group: Contents, sizes: Mapping[str, int]) -> None:
+        stored, self._unlimited[path] = group.attributes, unlimited_dims(group)
+        set_attrs(self._group(path), _attributes.decode(stored), stored)
+        for name, length, _ in _attributes.note(stored, "dimensions", []):
+            self._add_dimension(path, name, sizes.get(name, length))
+
+    def _add_dimension(self, path: str, name: str, length: int) -> None:
+        self._lengths[path, name] = length
+        self._group(path).createDimension(
+            name, None if name in self._unlimited.get(path, ()) else length
+        )
 
     def _dimension(self, path: str, name: str, length: int) -> str:
         """The nearest dimension of that name and length, or a new one."""
@@ -132,8 +138,7 @@ class _Layout:
             return name
         if nearest == path:
             return self._dimension(path, f"{name}_{length}", length)
-        self._lengths[path, name] = length
-        self._group(path).createDimension(name, length)
+        self._add_dimension(path, name, length)
         return name
 
     def add_variable(self, path: str, source: Outgoing) -> None:
@@ -185,7 +190,7 @@ def _create(file: netCDF4.Dataset, root: Contents, variables: Mapping[str, Outgo
     path = ""
     try:
         for path, group in root.walk():
-            layout.add_group(path, group.attributes, _sizes(path, group, variables))
+            layout.add_group(path, group, _sizes(path, group, variables))
         for path, source in variables.items():
             layout.add_variable(path, source)
     except RuntimeError as error:

@@ -13,7 +13,8 @@ from numpy.typing import NDArray
 from upwell import _attributes, _native
 from upwell._array import Array
 from upwell._blocks import BLOCK_BYTES, Box, boxes, grown
-from upwell._fills import cf_attrs, markers
+from upwell._catalog import Contents
+from upwell._fills import cf_attrs, has_time_units, markers
 from upwell._spec import shape_of
 from upwell.errors import Dropped
 
@@ -98,6 +99,19 @@ class Outgoing(Described):
     def read(self, box: Box) -> NDArray[Any]:
         spans = (taken[span] for taken, span in zip(self.taken, box, strict=True))
         return np.asarray(self.array[(*(slice(span.start, span.stop) for span in spans), ...)])
+
+
+def unlimited_dims(group: Contents) -> list[str]:
+    """Those that were so in the group's file, and a time that can grow or has. NCO joins and
+    averages files only along these."""
+    declared, sizes = _attributes.note(group.attributes, "dimensions", []), group.sizes()
+    fixed = {dim for dim, length, _ in declared if sizes.get(dim) == length}
+    specs = {name: info.spec for name, info in group.arrays.items() if not info.spec.scalar}
+    times = {dim for dim in sizes if "time" in dim.lower()}
+    times |= {n for n, s in specs.items() if has_time_units(cf_attrs(s)) or "datetime" in s.dtype}
+    later = {dim for spec in specs.values() for dim in spec.dims[1:]}
+    growing = {spec.order for spec in specs.values()} & times - fixed - later
+    return [dim for dim, _, unlimited in declared if unlimited] + sorted(growing)
 
 
 def digest_of(cells: NDArray[Any]) -> str:

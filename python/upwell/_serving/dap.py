@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from upwell import _attributes, _native
 from upwell._blocks import boxes, grown
 from upwell._files.gathering import gather
+from upwell._files.outgoing import unlimited_dims
 from upwell._serving.callers import shared_handle
 from upwell._serving.dap_types import (
     MAX_CELLS,
@@ -51,6 +52,8 @@ class _Dataset:
         self.told = query.told
         self.root, self.top = gather(query.session, name, levels=1)
         self.steps = Steps.of(self.root) if query.published else Steps()
+        if query.window is not None:
+            self.steps = replace(self.steps, window=query.window or self.steps.kept)
         arrays = self.root.ordered_arrays()
         variables = {
             spelled: Variable(arrays[last], self.steps.shape(arrays[last]), query.agent)
@@ -106,8 +109,7 @@ class _Dataset:
     def _unlimited(self) -> Iterator[str]:
         """netCDF's client hides a variable that has the unlimited dimension anywhere but first."""
         later = {dim for variable in self.variables.values() for dim in variable.stored_dims[1:]}
-        declared = _attributes.note(self.root.attributes, "dimensions", [])
-        return (dim for dim, _, unlimited in declared if unlimited and dim not in later)
+        return (dim for dim in unlimited_dims(self.root) if dim not in later)
 
     def attributes(self) -> bytes:
         for variable in self.variables.values():
@@ -126,6 +128,9 @@ class _Dataset:
             b"    %b {\n%b    }\n" % (name.encode(), b"".join(lines)) for name, lines in tables
         )
 
+    def _stored(self, variable: Variable, taken: list[range]) -> list[range]:
+        return self.steps.stored(variable.info, variable.whole(taken))
+
     def check(self, selection: list[_Selected]) -> int:
         """Gives the reply's size, or a little more."""
         size = sum(one.cells * one.variable.cell_bytes for one in selection)
@@ -136,7 +141,7 @@ class _Dataset:
             )
         for one in selection:
             self.told.check(one.variable.info)
-            self.steps.check(one.variable.info, one.variable.whole(one.taken))
+            self.steps.check(one.variable.info, self._stored(one.variable, one.taken))
         return size
 
     def data(
@@ -152,7 +157,9 @@ class _Dataset:
                 shape, grown([1] * len(shape), shape, variable.cell_bytes, BLOCK_BYTES)
             ):
                 part = [taken[span] for taken, span in zip(one.taken, box, strict=True)]
-                yield variable.encode(_read_as_listed(array, variable.info, variable.whole(part)))
+                yield variable.encode(
+                    _read_as_listed(array, variable.info, self._stored(variable, part))
+                )
 
 
 def _read_as_listed(
@@ -200,11 +207,15 @@ def answer(query: Query) -> Reply:
     if not name or request not in ("dds", "das", "dods"):
         raise NotFound("give /dap/NAME to an OPeNDAP client, or add .dds, .das or .dods to it")
     if request == "dods":
+        if query.window is not None and not query.window:
+            raise InvalidArgument("a window needs a client that keeps cookies; use /published/dap")
         return _data(query, name)
     dataset = _Dataset(query, name)
     if request == "das":
-        return Reply("text/plain; charset=utf-8", [dataset.attributes()])
-    return Reply("text/plain; charset=utf-8", [dataset.structure(dataset.select(query.constraint))])
+        text = dataset.attributes()
+    else:
+        text = dataset.structure(dataset.select(query.constraint))
+    return Reply("text/plain; charset=utf-8", [text], window=dataset.steps.window)
 
 
 def error_body(status: int, message: str) -> bytes:

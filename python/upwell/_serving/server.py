@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import logging
 import multiprocessing
 import re
@@ -19,7 +20,7 @@ from upwell import errors
 from upwell._serving import callers, dap, zarr_store
 from upwell._serving.dap_types import is_netcdf
 from upwell._serving.told import Told
-from upwell._serving.views import Query, Reply
+from upwell._serving.views import Query, Reply, index
 from upwell._session import Endpoint, Session
 
 MAX_REPLIES = 32  # Being made or sent at once. Further requests wait.
@@ -27,7 +28,7 @@ SEND_BYTES = 1 << 20
 SEND_TIMEOUT_S = 60  # A client that takes less than SEND_BYTES in this time is cut off.
 MAX_REQUEST_LINE_BYTES = 64 << 10
 
-_ADDRESS = re.compile(r"(/published)?(?:/snapshots/(.+?))??/(zarr|dap)/(.*)")
+_ADDRESS = re.compile(r"(/published|/window(?=/dap/))?(?:/snapshots/(.+?))??/(zarr|dap|index)/(.*)")
 _HEEDFUL_CLIENTS = re.compile(
     r"Python/\S+ aiohttp/|python-(httpx|requests)/|tensorstore/|object_store/|curl/|Wget/"
 )
@@ -52,15 +53,27 @@ class _Target:
     constraint: str
     agent: str
     machine: str | None
+    window: range | None
 
     @classmethod
     def of(cls, request: web.BaseRequest) -> "_Target | None":
         raw_path, _, constraint = request.raw_path.partition("?")
-        if (match := _ADDRESS.fullmatch(raw_path)) is None:
+        if (match := _ADDRESS.fullmatch("/index/" if raw_path == "/" else raw_path)) is None:
             return None
         path = re.sub("/+", "/", unquote(match[4])).lstrip("/")  # No name has an empty part.
         snapshot, agent = match[2] and unquote(match[2]), request.headers.get("User-Agent", "")
-        return cls(bool(match[1]), snapshot, match[3], path, constraint, agent, request.remote)
+        shown = re.fullmatch(r"([0-9]{1,18})-([0-9]{1,18})", request.cookies.get(_cookie(path), ""))
+        window = (
+            range(*map(int, shown.groups() if shown else [0])) if match[1] == "/window" else None
+        )
+        return cls(
+            bool(match[1]), snapshot, match[3], path, constraint, agent, request.remote, window
+        )
+
+
+def _cookie(path: str) -> str:
+    """The name of the one that keeps a client's window in place while the array's moves on."""
+    return hashlib.sha256(ascii(path.rpartition(".")[0]).encode()).hexdigest()[:16]
 
 
 def _token(request: web.BaseRequest) -> str:
@@ -79,10 +92,20 @@ def _token(request: web.BaseRequest) -> str:
 
 def _answer(endpoint: Endpoint, token: str, target: _Target) -> Reply:
     def use(session: Session) -> Reply:
+        if target.protocol == "index":
+            return index(session, target.path.rstrip("/"))
         protocol = zarr_store.answer if target.protocol == "zarr" else dap.answer
-        told = Told((token, replace(target, path="", constraint="")))
+        told = Told((token, replace(target, path="", constraint="", window=None)))
         return protocol(
-            Query(session, target.path, target.constraint, target.published, target.agent, told)
+            Query(
+                session,
+                target.path,
+                target.constraint,
+                target.published,
+                target.agent,
+                told,
+                target.window,
+            )
         )
 
     live = callers.session_for(endpoint, token)
@@ -131,7 +154,9 @@ class _Server:
                 request.method, ["GET", "HEAD"], text="It is read-only.\n"
             )
         if (target := _Target.of(request)) is None:
-            raise web.HTTPNotFound(text="Datasets are at /zarr/NAME and /dap/NAME.\n")
+            raise web.HTTPNotFound(
+                text="Datasets are at /zarr/NAME and /dap/NAME, and / lists them.\n"
+            )
         async with self._turns:
             try:
                 token = _token(request)
@@ -146,6 +171,8 @@ async def _send(request: web.BaseRequest, target: _Target, reply: Reply) -> web.
     if target.protocol == "dap":  # By these, netCDF-Java and libdap know a DAP2 server.
         kind = target.path.rpartition(".")[2].replace("dods", "data")
         response.headers.update({"Content-Description": f"dods_{kind}", "XDODS-Server": "dods/3.2"})
+    if window := reply.window:
+        response.set_cookie(_cookie(target.path), f"{window.start}-{window.stop}")
     parts, rest = [memoryview(part) for part in reply.start], reply.rest
     if rest is None:
         response.content_length = sum(map(len, parts))

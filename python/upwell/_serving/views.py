@@ -3,9 +3,10 @@
 from collections.abc import Generator, Sequence
 from dataclasses import dataclass
 from typing import Any
+from urllib.parse import quote
 
 from upwell import _native
-from upwell._catalog import Contents
+from upwell._catalog import Contents, join
 from upwell._serving.told import Told
 from upwell._session import Session
 from upwell._spec import dims_of, shape_of
@@ -20,6 +21,7 @@ class Query:
     published: bool
     agent: str  # What the client calls itself.
     told: Told
+    window: range | None  # Under /window, the steps that the client was shown, or else empty.
 
 
 @dataclass(frozen=True)
@@ -29,6 +31,7 @@ class Reply:
     content_type: str
     start: Sequence[Any]
     rest: Generator[Any, None, None] | None = None
+    window: range | None = None  # For the client to keep, and to name in its later requests.
 
 
 @dataclass(frozen=True)
@@ -39,6 +42,8 @@ class Steps:
     dim: str | None = None
     published: tuple[range, ...] = ()
     labels: frozenset[int] = frozenset()  # Arrays that show all steps, since clients load them.
+    kept: range = range(0)  # The newest run of steps that are published and not dropped.
+    window: range | None = None  # Shows only these steps after all, counted from the first.
 
     @classmethod
     def of(cls, group: Contents) -> "Steps":
@@ -51,12 +56,21 @@ class Steps:
         except NotFound:
             return cls()
         runs = tuple(range(run.start, run.stop) for run in steps.published)
-        return cls(steps.dim, runs, frozenset(_native.labels_of(listing, steps.dim)))
+        kept = [range(0), *(range(run.start, run.stop) for run in steps.readable)][-1]
+        return cls(steps.dim, runs, frozenset(_native.labels_of(listing, steps.dim)), kept)
 
     def shape(self, info: _native.ArrayInfo) -> tuple[int, ...]:
         end = self.published[-1].stop if self.published else 0
+        end = end if self.window is None else len(self.window)
         lengths = zip(dims_of(info.spec), shape_of(info.spec), strict=True)
         return tuple(min(n, end) if dim == self.dim else n for dim, n in lengths)
+
+    def stored(self, info: _native.ArrayInfo, taken: list[range]) -> list[range]:
+        pairs, first = zip(dims_of(info.spec), taken, strict=True), (self.window or [0])[0]
+        return [
+            range(r.start + first, r.stop + first, r.step) if dim == self.dim else r
+            for dim, r in pairs
+        ]
 
     def axis(self, info: _native.ArrayInfo) -> int | None:
         """Along which only published steps may be read."""
@@ -84,3 +98,13 @@ def _count_in(steps: range, run: range) -> int:
 
 def index_of(taken: Sequence[range]) -> tuple[Any, ...]:
     return (*(slice(span.start, span.stop, span.step) for span in taken), ...)
+
+
+def index(session: Session, group: str) -> Reply:
+    """A line for each array and group directly in `group`, with its addresses."""
+    contents, lines = Contents.fetch(session, group, levels=1), []
+    for name in sorted([*contents.groups, *contents.arrays]):
+        path = quote(contents.name if contents.lone else join(group, name))
+        kinds = ["zarr", "dap", "window/dap", *["index"] * (name in contents.groups)]
+        lines.append("  ".join(f"/{kind}/{path}" for kind in kinds) + "\n")
+    return Reply("text/plain; charset=utf-8", ["".join(lines).encode()])
