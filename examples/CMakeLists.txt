@@ -12,5 +12,5 @@ target_link_libraries(tile Upwell::upwell)
 add_executable(sweep cpp/sweep.cpp)
 target_link_libraries(sweep Upwell::upwell)
 
-add_executable(model ocean_model/model.f90)
+add_executable(model ocean_model/model.f90 ${Upwell_MPI_FORTRAN_SOURCE})
 target_link_libraries(model Upwell::fortran MPI::MPI_Fortran)

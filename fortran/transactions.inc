@@ -1,4 +1,4 @@
-! Transactions, and the tickets that let one rank commit what all have prepared.
+! Transactions, collective writes, and the tickets that let one rank commit what all have prepared.
 
 subroutine begin(cluster, transaction, stat, errmsg)
   class(upwell_cluster), intent(in) :: cluster
@@ -8,7 +8,7 @@ subroutine begin(cluster, transaction, stat, errmsg)
   call check(c_begin(cluster%handle, transaction%handle), stat, errmsg)
 end subroutine
 
-! Commits nothing.
+! Commits nothing more, but waits for a commit that was started.
 subroutine close_transaction(transaction)
   class(upwell_transaction), intent(inout) :: transaction
   call c_transaction_close(transaction%handle)
@@ -97,6 +97,37 @@ subroutine commit(transaction, tickets, stat, errmsg)
     reported_by_commit = c_add_tickets(transaction%handle, tickets, size(tickets, kind=c_size_t))
   end if
   call check(c_commit(transaction%handle), stat, errmsg)
+end subroutine
+
+! Like `commit`, but it goes on behind the caller. It first waits for the last one.
+subroutine start_commit(transaction, stat, errmsg)
+  class(upwell_transaction), intent(in) :: transaction
+  integer, intent(out), optional :: stat
+  character(*), intent(inout), optional :: errmsg
+  call check(c_start(transaction%handle), stat, errmsg)
+end subroutine
+
+subroutine wait_for_commit(transaction, stat, errmsg)
+  class(upwell_transaction), intent(in) :: transaction
+  integer, intent(out), optional :: stat
+  character(*), intent(inout), optional :: errmsg
+  call check(c_finish(transaction%handle), stat, errmsg)
+end subroutine
+
+! Whether `wait` would block.
+logical function busy(transaction)
+  class(upwell_transaction), intent(in) :: transaction
+  busy = c_busy(transaction%handle) /= 0
+end function
+
+! Makes every later commit one rank's part of a collective write. Ranks count from 0, as in MPI.
+subroutine share(transaction, key, rank, ranks, stat, errmsg)
+  class(upwell_transaction), intent(in) :: transaction
+  integer(int8), intent(in) :: key(:)
+  integer, intent(in) :: rank, ranks
+  integer, intent(out), optional :: stat
+  character(*), intent(inout), optional :: errmsg
+  call check(c_share(transaction%handle, key, size(key, kind=c_size_t), rank, ranks), stat, errmsg)
 end subroutine
 
 ! A change that is refused here must fail the commit, as one that the C client refuses does.

@@ -8,6 +8,7 @@ module upwell
   use upwell_c
   implicit none
   private
+  public :: upwell_new_key, upwell_key_bytes
 
   ! The values of `stat`. upwell/result.h explains them.
   integer, parameter, public :: upwell_ok = 0, upwell_invalid_argument = 1, &
@@ -46,7 +47,9 @@ module upwell
   type, public :: upwell_transaction
     type(c_ptr), private :: handle = c_null_ptr
   contains
-    procedure :: append, prepare, commit
+    procedure :: append, prepare, commit, share, busy
+    procedure :: start => start_commit
+    procedure :: wait => wait_for_commit
     procedure :: resize => add_resize
     procedure :: publish => add_publish
     procedure :: close => close_transaction

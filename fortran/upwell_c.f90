@@ -3,6 +3,8 @@ module upwell_c
   use, intrinsic :: iso_c_binding
   implicit none
 
+  integer, parameter :: upwell_key_bytes = 16
+
   integer, parameter :: max_rank = 8
 
   type, bind(c) :: c_spec
@@ -42,6 +44,11 @@ module upwell_c
       type(c_ptr), value :: cluster
       character(kind=c_char), intent(in) :: name(*)
       type(c_ptr), intent(out) :: item
+    end function
+
+    integer(c_int) function c_committer(transaction) bind(c)
+      import
+      type(c_ptr), value :: transaction
     end function
 
     integer(c_int) function c_step_edit(item, number) bind(c)
@@ -110,6 +117,10 @@ module upwell_c
   procedure(c_step_edit), bind(c, name="upwell_unpublish") :: c_unpublish
   procedure(c_step_edit), bind(c, name="upwell_group_unpublish") :: c_group_unpublish
   procedure(c_step_edit), bind(c, name="upwell_group_retain_cycles") :: c_retain_cycles
+  procedure(c_committer), bind(c, name="upwell_transaction_commit") :: c_commit
+  procedure(c_committer), bind(c, name="upwell_transaction_start") :: c_start
+  procedure(c_committer), bind(c, name="upwell_transaction_wait") :: c_finish
+  procedure(c_committer), bind(c, name="upwell_transaction_busy") :: c_busy
   procedure(c_retainer), bind(c, name="upwell_retain_along") :: c_retain
   procedure(c_retainer), bind(c, name="upwell_group_retain_along") :: c_group_retain
   procedure(c_dropper), bind(c, name="upwell_drop_along") :: c_drop
@@ -229,10 +240,19 @@ module upwell_c
       integer(c_size_t), intent(inout) :: bytes
     end function
 
-    integer(c_int) function c_commit(transaction) bind(c, name="upwell_transaction_commit")
+    integer(c_int) function c_share(transaction, key, bytes, rank, ranks) &
+        bind(c, name="upwell_transaction_share")
       import
       type(c_ptr), value :: transaction
+      integer(c_int8_t), intent(in) :: key(*)
+      integer(c_size_t), value :: bytes
+      integer(c_int), value :: rank, ranks
     end function
+
+    subroutine upwell_new_key(key) bind(c)
+      import
+      integer(c_int8_t), intent(out) :: key(upwell_key_bytes)
+    end subroutine
 
     integer(c_size_t) function c_strlen(text) bind(c, name="strlen")
       import

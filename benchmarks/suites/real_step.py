@@ -1,21 +1,27 @@
-"""One client machine's ranks of Brinewater's real step: 23 GB from 3,000. Prints one line of JSON.
+"""One client machine's ranks of a model's step, such as Brinewater's real one of 23 GB from 3,000.
 
 Run `create` once. Then run `write` on every machine, with one --start and each with its own --part,
-and at last `check` in the same way. The step takes as long as the slowest machine says, so their
-clocks must agree. With `--model huge`, 12,000 ranks write the small tiles of `forecast`'s `huge`
-size instead, so that the commits take the time. UPWELL_CLUSTER names the cluster.
+and at last `check` in the same way. Each prints one line of JSON. The step takes as long as the
+slowest machine says, so their clocks must agree. UPWELL_CLUSTER names the cluster.
+
+With `--how tcp`, the ranks send two copies of their tiles over bare TCP instead, to `sink` on each
+of the nodes' machines. With `--model huge`, 12,000 ranks write small tiles, so that the commits
+take the time.
 """
 
 import argparse
 import itertools
 import json
+import multiprocessing
 import os
+import socket
+import socketserver
 import time
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple
 
 import numpy as np
-from replay import CORES, SPAWN
+from replay import CORES
 from support.values import Box, count_wrong, values
 
 import upwell
@@ -31,49 +37,95 @@ class Model(NamedTuple):
 MODELS = {
     # Five variables on the eORCA12 grid.
     "real": Model("ocean", (5, 64, 75, 3606, 4322), (1, 1, 8, 256, 256), (50, 60)),
+    "brinewater": Model("cycle", (4, 64, 8, 2048, 2048), (1, 1, 8, 256, 256), (50, 60)),
     "huge": Model("tiles", (4, 64, 8, 512, 1024), (1, 1, 8, 64, 64), (100, 120)),
 }
+
+SINK_PORT = 7398
+FORK = multiprocessing.get_context("fork")
+
+
+class Sink(socketserver.BaseRequestHandler):
+    """Reads messages that begin with their length, and acknowledges each."""
+
+    def handle(self) -> None:
+        buffer = bytearray(1 << 20)
+        while left := int.from_bytes(self.request.recv(8, socket.MSG_WAITALL), "little"):
+            while left:
+                left -= self.request.recv_into(buffer, min(left, len(buffer))) or left
+            self.request.sendall(b".")
 
 
 def connect() -> Any:
     return upwell.connect(os.environ["UPWELL_CLUSTER"])
 
 
-def rank_boxes(model: Model, step: int) -> list[Box]:
-    lats, lons = (
-        [slice(extent * i // count, extent * (i + 1) // count) for i in range(count)]
-        for extent, count in zip(model.shape[-2:], model.rank_grid, strict=True)
+def rank_box(model: Model, step: int, rank: int) -> Box:
+    place = divmod(rank, model.rank_grid[1])
+    tile = (
+        slice(extent * i // count, extent * (i + 1) // count)
+        for i, extent, count in zip(place, model.shape[-2:], model.rank_grid, strict=True)
     )
-    column = slice(0, model.shape[0]), slice(step, step + 1), slice(0, model.shape[2])
-    return [(*column, lat, lon) for lat, lon in itertools.product(lats, lons)]
+    return (slice(0, model.shape[0]), slice(step, step + 1), slice(0, model.shape[2]), *tile)
 
 
-def write(model: Model, steps: list[list[Box]], starts: list[float]) -> list[float]:
-    """Each rank is a thread. Gives the seconds from each start until the last has committed."""
-    array = connect()[model.name]
+class Rank:
+    def __init__(self, args: argparse.Namespace, cluster: Any, array: Any, rank: int) -> None:
+        self.args, self.array, self.rank = args, array, rank
+        self.steps = cluster.collective(key=str(args.start), rank=rank, ranks=args.ranks) if (
+            args.how == "collective") else None  # fmt: skip
+        sinks = [args.sinks[(2 * rank + i) % len(args.sinks)] for i in range(2) if args.sinks]
+        self.sockets = [socket.create_connection((sink, SINK_PORT)) for sink in sinks]
 
-    def rank(box: Box, cells: Any, start: float) -> float:
+    def write(self, box: Box, cells: Any, start: float) -> tuple[float, float]:
+        """Gives the seconds from the start until it is saved, and how long it was blocked."""
         time.sleep(max(0, start - time.time()))  # A late start counts against the step.
-        array[box] = cells
-        return time.time() - start
+        began = time.perf_counter()
+        if self.steps:
+            with self.steps.part() as part:
+                part.write(self.array, box, cells)
+        elif self.sockets:
+            for sink in self.sockets:
+                sink.sendall(cells.nbytes.to_bytes(8, "little"))
+                sink.sendall(cells)
+            assert all(sink.recv(1) for sink in self.sockets)
+        else:
+            self.array[box] = cells
+        blocked_s = time.perf_counter() - began
+        if self.steps:
+            self.steps.wait()
+        return time.time() - start, blocked_s
 
-    def step(boxes: list[Box], start: float) -> float:
-        cells = [values(model.shape, box) for box in boxes]
-        return max(ranks.map(rank, boxes, cells, itertools.repeat(start)))
 
-    with ThreadPoolExecutor(len(steps[0])) as ranks:
-        return list(map(step, steps, starts))
-
-
-def check(model: Model, steps: list[list[Box]]) -> int:
-    array = connect()[model.name]
-    return sum(count_wrong(model.shape, box, array[box]) for box in itertools.chain(*steps))
+def run_ranks(args: argparse.Namespace, numbers: range, out: Any) -> None:
+    """Each rank is a thread of this process."""
+    model, cluster, rows = MODELS[args.model], connect(), []
+    array = cluster[args.name]
+    ranks = [Rank(args, cluster, array, number) for number in numbers]
+    with ThreadPoolExecutor(len(ranks)) as threads:
+        for index, step in enumerate(args.steps):
+            start = args.start + index * args.period
+            time.sleep(max(0, start - args.period / 2 - time.time()) if index else 0)
+            boxes = [rank_box(model, step, number) for number in numbers]
+            if args.phase == "check":
+                rows.append([count_wrong(model.shape, box, array[box]) for box in boxes])
+                continue
+            cells, began = [values(model.shape, box) for box in boxes], time.process_time()
+            times = list(threads.map(Rank.write, ranks, boxes, cells, itertools.repeat(start)))
+            rows.append((*zip(*times, strict=True), time.process_time() - began))
+    time.sleep(max(0, start + args.period / 2 - time.time()))  # Ending would slow the others.
+    out.put(rows)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("phase", choices=["create", "write", "check"])
+    parser.add_argument("phase", choices=["create", "write", "check", "sink"])
     parser.add_argument("--model", choices=MODELS, default="real")
+    parser.add_argument("--name", help="the array's, if not the model's")
+    parser.add_argument("--how", choices=["plain", "collective", "tcp"], default="plain")
+    parser.add_argument("--sinks", nargs="+", default=[], help="the hosts that run `sink`")
+    parser.add_argument("--ranks", type=int, help="only so many, for a smaller cluster")
+    parser.add_argument("--processes", type=int, default=len(CORES), help="0: one for each rank")
     parser.add_argument("--steps", type=int, nargs="+", default=[0], help="their indices")
     parser.add_argument("--period", type=float, default=90, help="seconds from step to step")
     parser.add_argument("--part", type=int, default=0, help="this machine's number, from 0")
@@ -81,24 +133,33 @@ def main() -> None:
     parser.add_argument("--start", type=float, default=time.time() + 20, help="as a Unix time")
     args = parser.parse_args()
     model = MODELS[args.model]
+    args.name, args.ranks = args.name or model.name, args.ranks or int(np.prod(model.rank_grid))
+    if args.phase == "sink":
+        socketserver.ThreadingTCPServer.request_queue_size = socket.SOMAXCONN
+        socketserver.ThreadingTCPServer(("", SINK_PORT), Sink).serve_forever()
     if args.phase == "create":
         dims = ["variable", "time", "depth", "lat", "lon"]
         layout = {"dims": dims, "order": "time", "partition": ["variable", "lat", "lon"]}
         connect().create_array(
-            model.name, model.shape, "float32", chunks=model.chunks, fill_value=np.nan, **layout
+            args.name, model.shape, "float32", chunks=model.chunks, fill_value=np.nan, **layout
         )
         return
-    steps = [rank_boxes(model, step)[args.part :: args.parts] for step in args.steps]
-    processes = min(len(CORES), len(steps[0]))
-    shares = [[boxes[i::processes] for boxes in steps] for i in range(processes)]
-    starts = [args.start + i * args.period for i in range(len(steps))]
-    figures: dict[str, Any] = {"ranks": len(steps[0])}
-    with ProcessPoolExecutor(processes, SPAWN) as pool:
-        if args.phase == "write":
-            times = pool.map(write, [model] * processes, shares, [starts] * processes)
-            figures["step_s"] = [round(max(step), 3) for step in zip(*times, strict=True)]
-        else:
-            figures["wrong_cells"] = sum(pool.map(check, [model] * processes, shares))
+    if args.phase == "check":
+        args.start = args.period = 0
+    mine, out = range(args.ranks)[args.part :: args.parts], FORK.Queue()
+    count = min(args.processes or len(mine), len(mine))
+    for i in range(count):
+        FORK.Process(target=run_ranks, args=(args, mine[i::count], out), daemon=True).start()
+    patience_s = max(0, args.start - time.time()) + len(args.steps) * args.period + 90
+    steps = list(zip(*(out.get(timeout=patience_s) for _ in range(count)), strict=True))
+    figures: dict[str, Any] = {"ranks": len(mine)}
+    if args.phase == "check":
+        figures["wrong_cells"] = sum(sum(row) for step in steps for row in step)
+    else:
+        saved, blocked = ([np.concatenate([r[i] for r in step]) for step in steps] for i in (0, 1))
+        figures["step_s"] = [round(times.max(), 3) for times in saved]
+        figures["blocked_ms_p50"] = [round(1000 * np.median(times), 2) for times in blocked]
+        figures["core_s"] = [round(sum(row[2] for row in step), 2) for step in steps]
     print(json.dumps(figures))
 
 

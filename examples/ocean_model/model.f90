@@ -2,13 +2,14 @@
 !
 !   mpirun -n 6 model 2027-01-06 [STEP]
 !
-! Every rank prepares its own tile of each hour's fields, and rank 0 commits the whole step at once.
+! Every rank hands over its own tile of each hour's fields, and computes on while the step is saved.
 ! With STEP, a rank is killed there. Run it again, on any number of ranks, and it restarts.
 program model
   use, intrinsic :: iso_c_binding, only: c_int
   use, intrinsic :: iso_fortran_env, only: int8, int64, real64
   use mpi_f08
   use upwell
+  use upwell_mpi
   implicit none
 
   integer, parameter :: lons = 180, lats = 90, steps = 25, substeps = 4
@@ -42,6 +43,7 @@ program model
   call cluster%open(u_out, name//"/u")
   call cluster%open(v_out, name//"/v")
   call cluster%begin(part)
+  call upwell_share(part, grid)
   if (done > 0) then
     call load(height_out, height, wet)
     call load(u_out, u, wet_u)
@@ -53,6 +55,7 @@ program model
     call save_step()
   end do
 
+  call part%wait()
   call part%close()
   call height_out%close()
   call u_out%close()
@@ -64,22 +67,13 @@ program model
 contains
 
   subroutine save_step()
-    integer(int8), allocatable :: ticket(:), tickets(:)
-    integer :: sizes(ranks), offsets(ranks), k
     call part%write(height_out, merge(height(i0:i1, j0:j1), land, wet), start=[i0, j0, step])
     call part%write(u_out, merge(u(i0:i1, j0:j1), land, wet_u), start=[i0, j0, step])
     call part%write(v_out, merge(v(i0:i1, j0:j1), land, wet_v), start=[i0, j0, step])
-    call part%prepare(ticket)
+    if (rank == 0) call part%append(run, step, time=step - 1)
+    call part%wait()  ! Now the step before this one is saved, on all ranks.
     if (step == fatal_step .and. rank == ranks - 1) call die()
-
-    sizes = 0
-    call MPI_Gather(size(ticket), 1, MPI_INTEGER, sizes, 1, MPI_INTEGER, 0, grid)
-    offsets = [(sum(sizes(:k - 1)), k=1, ranks)]
-    allocate (tickets(sum(sizes)))
-    call MPI_Gatherv(ticket, size(ticket), MPI_BYTE, tickets, sizes, offsets, MPI_BYTE, 0, grid)
-    if (rank /= 0) return
-    call part%append(run, step, time=step - 1)
-    call part%commit(tickets)
+    call part%start()
   end subroutine
 
   ! Sets `done`, the last step that need not be computed again.

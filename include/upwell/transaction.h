@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <variant>
@@ -103,6 +104,17 @@ struct BoxWrite {
   std::span<const std::byte> cells;  // Must stay unchanged until the commit returns.
 };
 
+// Makes a transaction one rank's part of a collective write. Each rank commits its own, and each
+// call ends when the cluster has committed all the parts at once, or knows that it never will.
+// They count as the tickets of one commit do, in the order of the ranks.
+struct RankPart {
+  std::string key;           // The same on all ranks, and new for each run of the program.
+  std::uint64_t number = 0;  // Counts the run's collective writes.
+  int rank = 0;
+  int ranks = 1;
+  bool abandoned = false;  // This rank has no part to give, so the others fail without waiting.
+};
+
 // The edits apply in order, then the writes. It is refused whole if it would leave two arrays of
 // one group with different lengths for a dimension of the same name.
 struct Transaction {
@@ -111,6 +123,7 @@ struct Transaction {
   // From `Cluster::Prepare`. Their edits come before these edits, and their writes before these
   // writes, in order. An edit that several of them have is made once.
   std::vector<std::string> tickets = {};
+  std::optional<RankPart> share = {};
 };
 
 }  // namespace upwell

@@ -15,6 +15,7 @@ extern "C" {
 #endif
 
 #define UPWELL_MAX_RANK 8
+#define UPWELL_KEY_BYTES 16
 
 /* upwell/result.h explains them. */
 typedef enum upwell_code {
@@ -173,7 +174,7 @@ upwell_code upwell_group_retain_along(const upwell_group* group, const char* dim
  * to it has failed, so do those two, which keeps a step that lacks a variable from showing. */
 upwell_code upwell_transaction_begin(const upwell_cluster* cluster,
                                      upwell_transaction** transaction);
-/* Commits nothing. Takes NULL too. */
+/* Commits nothing more, but waits for a commit that was started. Takes NULL too. */
 void upwell_transaction_close(upwell_transaction* transaction);
 /* Copies the cells. The box may reach into a step that the commit adds. */
 upwell_code upwell_transaction_write(upwell_transaction* transaction, const upwell_array* array,
@@ -197,6 +198,21 @@ upwell_code upwell_transaction_prepare(upwell_transaction* transaction, const vo
 upwell_code upwell_transaction_add_tickets(upwell_transaction* transaction, const void* tickets,
                                            size_t bytes);
 upwell_code upwell_transaction_commit(upwell_transaction* transaction);
+
+/* Like a commit, but it goes on behind the caller, who may collect the next at once. Nothing is
+ * saved until `upwell_transaction_wait` says so. One is under way at a time: a start or a commit
+ * first waits for the last, and if that failed, gives its failure and commits nothing. */
+upwell_code upwell_transaction_start(upwell_transaction* transaction);
+/* Gives the outcome of the commit that was started, once. */
+upwell_code upwell_transaction_wait(upwell_transaction* transaction);
+/* Whether that wait would block. */
+int upwell_transaction_busy(const upwell_transaction* transaction);
+/* Makes every later commit or start one rank's part of a collective write, in which the parts of
+ * all the ranks commit at once or not at all. All give the same key, which must be new for each
+ * run, and commit equally often. upwell_mpi.h does this for a communicator. */
+upwell_code upwell_transaction_share(upwell_transaction* transaction, const void* key, size_t bytes,
+                                     int rank, int ranks);
+void upwell_new_key(unsigned char key[UPWELL_KEY_BYTES]);
 
 #ifdef __cplusplus
 }

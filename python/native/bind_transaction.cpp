@@ -73,6 +73,10 @@ void BindTransaction(nb::module_& module) {
       .def("expect_shape", AddEdit<edit::ExpectShape, Id, std::uint64_t>)
       .def("attach", AddEdit<edit::Attach, edit::Attach>)
       .def("write", AddWrites)
+      .def("share",
+           [](OwningTransaction& self, Name key, int rank, int ranks, Id number, bool abandoned) {
+             self.transaction.share = {std::move(key), number, rank, ranks, abandoned};
+           })
       .def("drop_dates",
            [](OwningTransaction& self, const Cluster& cluster, const Name& name, const Name& dim,
               const Name& first, const Name& last) {

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Any
 
 from upwell._array import Array
 from upwell._cluster import Cluster, connect
+from upwell._collective import Collective
 from upwell._group import Group
 from upwell._layouts import Layout
 from upwell._local import local_cluster
@@ -54,6 +55,7 @@ __all__ = [
     "AlreadyExists",
     "Array",
     "Cluster",
+    "Collective",
     "DataLoss",
     "Dropped",
     "Error",

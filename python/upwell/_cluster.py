@@ -1,12 +1,14 @@
 """A connection to a cluster."""
 
 import os
+import uuid
 from collections.abc import Iterable
 from contextlib import AbstractContextManager
 from typing import Any, Literal
 
 from upwell._array import Array
 from upwell._catalog import join
+from upwell._collective import Collective
 from upwell._group import Group, Namespace
 from upwell._session import Endpoint, Session
 from upwell._steps import wait_limit
@@ -34,6 +36,20 @@ class Cluster(Namespace):
         `timeout` seconds."""
         self._session.client.wait(join("", name), wait_limit(timeout))
         return self.open(name)
+
+    def collective(
+        self, comm: Any = None, *, key: str | None = None, rank: int = 0, ranks: int = 1
+    ) -> Collective:
+        """Writes that go on behind the caller, and commit for all ranks at once or not at all.
+
+        All ranks of mpi4py's `comm` call this together. Without MPI, each gives its `rank`, the
+        count of `ranks`, and one `key` that is new for each run. With neither, it writes alone.
+        """
+        if comm is not None:
+            key, rank, ranks = comm.bcast(uuid.uuid4().hex), comm.Get_rank(), comm.Get_size()
+        if not 0 <= rank < ranks or (key is None and ranks > 1):
+            raise ValueError(f"rank {rank} of {ranks} needs to be one of them, and needs their key")
+        return Collective(self._session, key or uuid.uuid4().hex, rank, ranks)
 
     def prepare(self) -> Part:
         """Like `transaction`, but its `with` block only stages the cells, and leaves a ticket."""

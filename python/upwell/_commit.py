@@ -144,15 +144,15 @@ def plain_cells(value: Any, spec: _native.ArraySpec, *, exact: bool = False) -> 
 def commit(session: Session, build: Callable[[Draft], T]) -> T:
     """Commits what `build` puts in a draft, and returns its result."""
     client = session.writer()
-    return _send(build, lambda edits: client.commit(edits) if edits else None)[0]
+    return send(build, lambda edits: client.commit(edits) if edits else None)[0]
 
 
 def prepare(session: Session, build: Callable[[Draft], object]) -> bytes:
     """Stages what `build` puts in a draft, and returns its ticket."""
-    return _send(build, session.writer().prepare)[1]
+    return send(build, session.writer().prepare)[1]
 
 
-def _send(build: Callable[[Draft], T], send: Callable[[_native.Transaction], U]) -> tuple[T, U]:
+def send(build: Callable[[Draft], T], deliver: Callable[[_native.Transaction], U]) -> tuple[T, U]:
     for attempt in itertools.count():
         draft, began = Draft(attempt), time.monotonic()
         try:
@@ -162,7 +162,7 @@ def _send(build: Callable[[Draft], T], send: Callable[[_native.Transaction], U])
                 raise
             continue  # It may suit a newer shape.
         try:
-            return result, send(draft.edits)
+            return result, deliver(draft.edits)
         except ShapeChanged:
             if attempt == MAX_APPEND_ATTEMPTS:
                 break

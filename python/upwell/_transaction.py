@@ -9,6 +9,7 @@ from datetime import timedelta
 from typing import TYPE_CHECKING, Any, Self
 
 import numpy as np
+from numpy.typing import NDArray
 
 from upwell import _attributes
 from upwell._array import Array
@@ -51,11 +52,14 @@ class Transaction:
     def _add(self, array: Array, step: Callable[[Draft, Any], object]) -> None:
         self._add_step(lambda draft: step(draft, draft.info(array._native)), array)
 
+    def _copy(self, value: Any) -> NDArray[Any]:
+        return np.array(value)
+
     def write(self, array: Array, key: Any, value: Any) -> None:
         """`array[key] = value`. Takes a copy, so the caller may reuse its buffer."""
         key = copy.deepcopy(key)
         value = plain_cells(value, array._native.info().spec)
-        value = np.array(value) if hasattr(value, "__array__") else copy.deepcopy(value)
+        value = self._copy(value) if hasattr(value, "__array__") else copy.deepcopy(value)
         self._add(array, lambda draft, info: draft.write(info, key, value))
 
     def resize(self, target: "Array | Group", /, **lengths: Any) -> None:

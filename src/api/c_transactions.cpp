@@ -1,23 +1,35 @@
-// The C client's transactions and tickets.
+// The C client's transactions, tickets and collective writes.
 #include <cmath>
-#include <deque>
+#include <future>
 #include <limits>
+#include <random>
 
 #include "api/c_handles.h"
+#include "base/bytes.h"
 #include "client/write/tickets.h"
 
 // NOLINTBEGIN(readability-identifier-naming): the names are C's.
 struct upwell_transaction {
   struct Collected {
     upwell::Transaction changes;
-    std::deque<std::string> cells;                      // What the writes refer to.
+    std::vector<upwell::Bytes> cells;                   // What the writes refer to.
     std::map<std::string, std::int64_t> group_lengths;  // After its appends.
+    // Appends ask the cluster, and must see what the commit before them did.
+    std::vector<std::function<upwell::Status(Collected&)>> later;
     upwell::Status failure;
   };
+
+  bool Busy() const {
+    return started.valid() &&
+           started.wait_for(std::chrono::seconds(0)) != std::future_status::ready;
+  }
 
   upwell::Cluster cluster;
   Collected collected;
   std::string ticket;
+  std::optional<upwell::RankPart> share;
+  std::vector<upwell::Bytes> last_cells;  // Fresh pages would cost several times the copy.
+  std::future<upwell::Status> started;
 };
 
 namespace upwell {
@@ -38,9 +50,8 @@ upwell_code Collect(upwell_transaction* transaction, std::initializer_list<const
   return code;
 }
 
-void AddWrite(Collected& to, std::uint64_t array, const Box& box, std::string cells) {
-  to.changes.writes.push_back(
-      {array, box, std::as_bytes(std::span(to.cells.emplace_back(std::move(cells))))});
+void AddWrite(Collected& to, std::uint64_t array, const Box& box, Bytes cells) {
+  to.changes.writes.push_back({array, box, to.cells.emplace_back(std::move(cells)).span()});
 }
 
 // Empty if the type cannot hold the number.
@@ -92,8 +103,36 @@ Status Append(Collected& to, const upwell_group& group, std::int64_t step, doubl
   steps->Publish(step, to.changes);
   Box box;
   box.push_back({step, step + 1});
-  AddWrite(to, coordinate->id, box, *std::move(cell));
+  AddWrite(to, coordinate->id, box, Bytes::Copy(*cell));
   return {};
+}
+
+Status Finish(Collected& collected) {
+  for (const auto& add : collected.later) {
+    if (collected.failure.ok()) collected.failure = add(collected);
+  }
+  return collected.failure;
+}
+
+// Empties the transaction, and gives the work of committing it, which may run on any thread. A
+// failure of the commit before it fails this one too, so that no step shows after a gap.
+auto TakeCommit(upwell_transaction& transaction, const Status& before) {
+  Collected collected = std::exchange(transaction.collected, {});
+  if (!before.ok()) collected.failure = before;
+  if (transaction.share) ++transaction.share->number;
+  collected.changes.share = transaction.share;
+  return [cluster = transaction.cluster, collected = std::move(collected)]() mutable {
+    if (Finish(collected).ok()) return cluster.Commit(collected.changes);
+    if (auto share = collected.changes.share) {
+      share->abandoned = true;
+      std::ignore = cluster.Commit({.share = share});
+    }
+    return collected.failure;
+  };
+}
+
+Status AwaitStarted(upwell_transaction& transaction) {
+  return transaction.started.valid() ? transaction.started.get() : Status();
 }
 
 }  // namespace
@@ -117,8 +156,12 @@ upwell_code upwell_transaction_write(upwell_transaction* transaction, const upwe
   return Collect(transaction, {array, box, dtype}, [&](Collected& to) -> Status {
     const auto where = BoxOf(*array, *box, dtype, cells, bytes);
     UPWELL_TRY(where);
-    const auto* first = static_cast<const char*>(cells);
-    AddWrite(to, array->opened->id, *where, {first, first + bytes});
+    const std::vector<Bytes>& last = transaction->last_cells;
+    const std::size_t index = to.cells.size();
+    const bool fits = index < last.size() && last[index].size() == bytes && !transaction->Busy();
+    const Bytes copy = fits ? last[index] : Bytes::Allocate(bytes);
+    std::copy_n(static_cast<const std::byte*>(cells), bytes, copy.mutable_data());
+    AddWrite(to, array->opened->id, *where, copy);
     return {};
   });
 }
@@ -142,8 +185,12 @@ upwell_code upwell_transaction_publish(upwell_transaction* transaction, const up
 
 upwell_code upwell_transaction_append(upwell_transaction* transaction, const upwell_group* group,
                                       int64_t step, double time) {
-  return Collect(transaction, {group},
-                 [&](Collected& to) { return Append(to, *group, step, time); });
+  return Collect(transaction, {group}, [&](Collected& to) {
+    if (!transaction->share && !transaction->started.valid()) return Append(to, *group, step, time);
+    to.later.emplace_back(
+        [=, named = *group](Collected& all) { return Append(all, named, step, time); });
+    return Status();
+  });
 }
 
 upwell_code upwell_transaction_add_tickets(upwell_transaction* transaction, const void* tickets,
@@ -162,8 +209,9 @@ upwell_code upwell_transaction_prepare(upwell_transaction* transaction, const vo
   return Report({transaction, ticket, bytes}, [&]() -> Status {
     *ticket = nullptr;
     *bytes = 0;
-    const Collected collected = std::exchange(transaction->collected, {});
-    UPWELL_TRY(collected.failure);
+    Collected collected = std::exchange(transaction->collected, {});
+    UPWELL_TRY(AwaitStarted(*transaction));
+    UPWELL_TRY(Finish(collected));
     auto made = transaction->cluster.Prepare(collected.changes);
     UPWELL_TRY(made);
     transaction->ticket = *std::move(made);
@@ -174,11 +222,42 @@ upwell_code upwell_transaction_prepare(upwell_transaction* transaction, const vo
 }
 
 upwell_code upwell_transaction_commit(upwell_transaction* transaction) {
-  return Report({transaction}, [&]() -> Status {
-    const Collected collected = std::exchange(transaction->collected, {});
-    UPWELL_TRY(collected.failure);
-    return transaction->cluster.Commit(collected.changes);
+  return Report({transaction},
+                [&] { return TakeCommit(*transaction, AwaitStarted(*transaction))(); });
+}
+
+upwell_code upwell_transaction_start(upwell_transaction* transaction) {
+  return Report({transaction}, [&] {
+    const Status before = AwaitStarted(*transaction);
+    const bool doomed = !before.ok() || !transaction->collected.failure.ok();
+    transaction->last_cells = transaction->collected.cells;
+    auto commit = TakeCommit(*transaction, before);
+    if (doomed) return commit();
+    transaction->started = std::async(std::launch::async, std::move(commit));
+    return Status();
   });
+}
+
+upwell_code upwell_transaction_wait(upwell_transaction* transaction) {
+  return Report({transaction}, [&] { return AwaitStarted(*transaction); });
+}
+
+int upwell_transaction_busy(const upwell_transaction* transaction) {
+  return transaction != nullptr && transaction->Busy() ? 1 : 0;
+}
+
+upwell_code upwell_transaction_share(upwell_transaction* transaction, const void* key, size_t bytes,
+                                     int rank, int ranks) {
+  return Report({transaction, key}, [&] {
+    transaction->share = {
+        .key = {static_cast<const char*>(key), bytes}, .rank = rank, .ranks = ranks};
+    return Status();
+  });
+}
+
+void upwell_new_key(unsigned char key[UPWELL_KEY_BYTES]) {
+  std::random_device random;
+  std::generate_n(key, UPWELL_KEY_BYTES, [&] { return random(); });
 }
 
 }  // extern "C"

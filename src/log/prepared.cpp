@@ -3,6 +3,7 @@
 #include <blosc.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/check.h"
 #include "base/limits.h"
@@ -18,6 +19,22 @@ constexpr std::size_t kBlockBytes = kMiB;
 Status Malformed() { return {Code::kInvalidArgument, "the prepared parts are malformed"}; }
 
 }  // namespace
+
+void AddParts(std::vector<pb::Change> parts, pb::Change& change) {
+  std::vector<pb::Edit> edits;
+  std::set<std::string> seen;
+  for (pb::Change& part : parts) {
+    for (pb::Edit& edit : *part.mutable_edits()) {
+      if (seen.insert(edit.SerializeAsString()).second) edits.push_back(std::move(edit));
+    }
+    part.clear_edits();
+    if (!part.parts().empty()) *change.add_prepared() = std::move(part);
+  }
+  edits.insert(edits.end(), change.edits().begin(), change.edits().end());
+  // Conditions speak of the shapes before the commit, which a part may have grown.
+  std::ranges::stable_partition(edits, &pb::Edit::has_expect_shape);
+  change.mutable_edits()->Assign(edits.begin(), edits.end());
+}
 
 void PackPrepared(pb::Change& change) {
   change.clear_prepared_ids();

@@ -178,11 +178,14 @@ class Node {
     Route<StatusMethod>(status_, &StatusService::Report);
     Route<ReserveMethod>(write_room_, &WriteRoom::Reserve);
     Route<StageMethod>(stages_, &StageService::Stage);
+    Route<ForwardedStageMethod>(stages_, &StageService::StageForwarded);
+    Route<ForwardedCommitMethod>(commits_, &CommitService::CommitForwarded);
   }
 
-  Task<Semaphore::Permit> AdmitCells(std::int64_t bytes) {
+  Task<Semaphore::Permit> AdmitCells(std::uint16_t method, const std::string& head,
+                                     std::int64_t bytes) {
     co_await pacer_.Turn();
-    co_return co_await tiers_.memory().Reserve(MemoryUse::kInbound, bytes);
+    co_return co_await stages_.Admit(method, head, bytes);
   }
 
   pb::HeartbeatRequest Vitals() const {
@@ -247,8 +250,9 @@ class Node {
   PulseKeeper pulse_{log_, archive_, appender_};
   Checkpointer checkpointer_{log_,   options_,   world_.runtime, archive_,
                              pulse_, world_.log, appender_};
-  CommitService commits_{log_,      options_,  world_.runtime, pacer_,  barriers_, relay_,
-                         appender_, bookmark_, checkpointer_,  leases_, counters_};
+  Forwarder forwarder_{log_, options_, caller_};
+  CommitService commits_{log_,      options_,  world_.runtime, pacer_,  barriers_,  relay_,
+                         appender_, bookmark_, checkpointer_,  leases_, forwarder_, counters_};
   AdminService admin_{log_, options_, barriers_, appender_, mover_, checkpointer_};
   SnapshotExpiry snapshot_expiry_{log_, options_, world_.runtime, appender_};
   MemberService members_{log_, barriers_, appender_, election_, mover_, checkpointer_};
@@ -281,8 +285,8 @@ class Node {
   PieceStore pieces_{log_, options_, world_.runtime, world_.disk, pacer_, counters_, tiers_};
   PeerPieces peers_{log_, options_, caller_, pieces_, tiers_.memory()};
   WriteRoom write_room_{log_, counters_, appender_, pieces_};
-  StageService stages_{log_,    options_, counters_,   barriers_, tiers_.memory(),
-                       pieces_, peers_,   write_room_, leases_};
+  StageService stages_{log_,    options_, world_.runtime, counters_, barriers_, tiers_.memory(),
+                       pieces_, peers_,   write_room_,    leases_,   forwarder_};
   DirtyChunks dirty_{log_, pieces_, tiers_.memory(), std::bind_front(&Node::OnWritten, this)};
   Images images_{log_,   options_,     world_.runtime, archive_, counters_, barriers_,
                  tiers_, source_tier_, pieces_,        peers_,   dirty_,    *usage_};

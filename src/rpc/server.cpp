@@ -303,7 +303,10 @@ Task<std::optional<Server::State::Request>> Server::State::Receive(Session& sess
     request.deadline = request.arrived + left_ms * 1ms;
   }
   if (cell_bytes != 0) {
-    if (options.admit_cells) request.cell_permit = co_await options.admit_cells(cell_bytes);
+    if (options.admit_cells) {
+      request.cell_permit =
+          co_await options.admit_cells(request.envelope.method, request.envelope.body, cell_bytes);
+    }
     auto cells = co_await session.connection->ReceiveCells();
     if (!cells.ok()) co_return std::nullopt;
     request.cells = std::move(*cells);

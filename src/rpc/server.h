@@ -29,7 +29,9 @@ class Server {
     // What each token allows. If there are none, everything is allowed.
     std::map<std::string, Access> tokens;
     // Awaited before a request's cells are received. The permit is held until it is answered.
-    std::function<Task<Semaphore::Permit>(std::int64_t bytes)> admit_cells;
+    std::function<Task<Semaphore::Permit>(std::uint16_t method, const std::string& head,
+                                          std::int64_t bytes)>
+        admit_cells;
     // Further ones are refused. A client process has up to three for each thread that calls.
     std::int64_t max_connections = 65'536;
     // Looks up a token that is not in `tokens`. Fails with kNotFound if it is nobody's. May be

@@ -184,13 +184,27 @@ def waves(steps):
             height = height - 0.5 * sum(f - np.roll(f, 1, axis) for axis, f in enumerate(flows))
 
 
+def mpirun(cluster, ranks, *words):
+    launch = ["mpirun", "--allow-run-as-root", "--oversubscribe", "-n", str(ranks)]
+    shared_memory_only = ["--mca", "pml", "ob1", "--mca", "btl", "self,vader"]
+    yielding = ["--mca", "mpi_yield_when_idle", "1"]
+    return run(*launch, *shared_memory_only, *yielding, *words, UPWELL_CLUSTER=cluster.address)
+
+
+def test_a_c_rank_that_is_killed_in_a_write_leaves_only_whole_steps(cluster, prefix):
+    field = cluster.connect().create_array("field", (6, 4, 1 << 20), "i4", dims=("time", "y", "x"))
+    program = compile_with_pkg_config("mpicc", ROOT / "tests/cluster/mpi_steps.c", "upwell", prefix)
+    with pytest.raises(AssertionError, match="Killed"):
+        mpirun(cluster, 4, program)
+    with field.snapshot() as left:
+        assert left.latest() in (3, 4)
+        for step in range(6):
+            assert (left[step] == (1 + step if step <= left.latest() else 0)).all()
+
+
 def test_an_xarray_job_follows_an_mpi_model_that_is_killed(cluster, examples, tmp_path):
     def model(ranks, *words):
-        mpirun = ["mpirun", "--allow-run-as-root", "--oversubscribe", "-n", str(ranks)]
-        shared_memory_only = ["--mca", "pml", "ob1", "--mca", "btl", "self,vader"]
-        yielding = ["--mca", "mpi_yield_when_idle", "1"]
-        command = [*mpirun, *shared_memory_only, *yielding, examples / "model", *words]
-        return run(*command, UPWELL_CLUSTER=cluster.address)
+        return mpirun(cluster, ranks, examples / "model", *words)
 
     days, store = ["2027-01-06", "2027-01-07"], cluster.connect()
     job = subprocess.Popen(
@@ -203,7 +217,7 @@ def test_an_xarray_job_follows_an_mpi_model_that_is_killed(cluster, examples, tm
         with pytest.raises(AssertionError, match="Killed"):
             model(6, days[0], "16")
         broken = xr.open_dataset(store[f"forecast/{days[0]}"])
-        assert 12 < broken.sizes["time"] < 16  # Rank 0 may not have committed step 15 yet.
+        assert broken.sizes["time"] == 15
         assert "restarting after step 12" in model(4, days[0])
         model(7, days[1])
         lines = job.communicate(timeout=120)[0].splitlines()

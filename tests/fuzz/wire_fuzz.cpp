@@ -60,9 +60,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   sim::World world;
   Counters counters;
   Semaphore memory(kKiB);
-  Server server(world.runtime(),
-                {.admit_cells = [&](std::int64_t bytes) { return memory.Acquire(bytes); }},
-                counters);
+  Server server(
+      world.runtime(),
+      {.admit_cells = [&](auto, auto&, std::int64_t bytes) { return memory.Acquire(bytes); }},
+      counters);
   server.Handle<StageMethod>([](const pb::StageRequest&, Bytes cells,
                                 const Call&) -> Task<Result<Answer<pb::StageResponse>>> {
     co_return Answer<pb::StageResponse>{{}, {cells}};

@@ -57,6 +57,11 @@ class Client {
   // Bounds the cells that all of this client's writes have copied out for sending.
   Semaphore& staging_room() { return staging_room_; }
 
+  // Whether the nodes last said that many clients write at once. A new client takes that for
+  // granted.
+  bool crowded() const { return crowded_; }
+  void NoteCrowded(bool crowded) { crowded_ = crowded; }
+
   // Runs `task` until it ends, or this client does.
   void Spawn(Task<> task) { background_.Spawn(std::move(task)); }
 
@@ -102,6 +107,7 @@ class Client {
   std::optional<Future<Status>> refresh_;  // The round that is under way.
   std::uint64_t rounds_ = 0;
   bool greeted_ = false;
+  bool crowded_ = true;
   MonotonicTime next_refresh_ = MonotonicTime::min();
   std::map<NodeId, Future<bool>> probes_;  // Those that are under way.
   MonotonicTime next_recheck_ = MonotonicTime::min();

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/release.h"
 #include "upwell/result.h"
 #include "wire/messages.pb.h"
 
@@ -32,6 +33,7 @@ class ClusterMap {
   std::uint64_t cluster_id() const { return message_.cluster_id(); }
   std::uint64_t life() const { return message_.life(); }
   std::uint32_t era() const { return message_.era(); }
+  Level level() const { return static_cast<Level>(message_.level()); }
   const auto& nodes() const { return message_.nodes(); }
   // Those that are neither down nor draining, by id.
   std::span<const NodeId> up_nodes() const { return up_nodes_; }

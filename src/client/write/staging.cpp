@@ -9,6 +9,7 @@
 #include "client/write/message_buffers.h"
 #include "grid/copy.h"
 #include "log/encoding.h"
+#include "wire/compression.h"
 #include "wire/methods.h"
 
 namespace upwell {
@@ -19,6 +20,7 @@ constexpr std::size_t kMessagesPerMember = 16;
 constexpr std::int64_t kLonePieceDivisor = 2;
 // A write with this many messages under way has other threads copy its cells.
 constexpr std::int64_t kLeastOffloadedMessages = 2;
+constexpr std::int64_t kLeastCompressedBytes = 16 * kKiB;
 
 bool HasTwoCopies(std::span<const ClusterMap::Member> write_set) {
   std::optional<NodeId> first;
@@ -49,12 +51,12 @@ void Staging::Resume(const pb::Change& staged) {
 Task<Status> Staging::Complete(Reservations* reservations) {
   reservations_ = reservations;
   Scope following;
-  following.Spawn(FollowMap());
+  following.Spawn(Watch());
   if (client_.view().map()->shard_count() == 0) {
     UPWELL_CO_TRY(co_await RefreshWithin(client_, retry_));
   }
   while (refusal_.ok()) {
-    const Status waiting = Plan(*client_.view().map());
+    const Status waiting = Plan(*client_.view().routes());
     if (waiting.ok()) co_return waiting;
     if (retry_.expired()) {
       retry_.NoteSilence(waiting.message());
@@ -76,54 +78,93 @@ void Staging::Attest(pb::Change& message) const {
   }
 }
 
-Status Staging::Plan(const ClusterMap& map) {
-  struct Debt {
-    NodeId node{};
-    std::set<ShardId> shards;
+// A small write in a crowd goes whole to one of its members. Neighbouring ranks choose among the
+// same few, whose messages to each other then travel together.
+NodeId Staging::ChooseGateway(const ClusterView::Routes& routes) const {
+  std::int64_t bytes = 0;
+  for (const PieceRef& piece : change_.pieces) bytes += piece.bytes;
+  if (!Knob("G") || goes_direct_ || resumed_ || !client_.crowded() ||
+      bytes > client_.options().large_call_bytes() ||
+      std::ssize(change_.pieces) > kMaxChunksPerMessage) {
+    return {};
+  }
+  for (const NodeId contact : client_.Contacts()) {
+    for (const ShardId shard : shards_) {
+      const auto write_set = routes.map->WriteSet(shard);
+      if (std::ranges::count(write_set, contact, &ClusterMap::Member::node) > 0) return contact;
+    }
+  }
+  return {};
+}
+
+Status Staging::Plan(const ClusterView::Routes& routes) {
+  const ClusterMap& map = *routes.map;
+  const bool may_forward = map.level() >= Level::kRelease03;
+  const auto out_of_reach = [&](NodeId node) {
+    return may_forward && routes.suspects.contains(node);
   };
-  std::map<MemberId, Debt> debts;
+  std::map<Copy, NodeId> owed;
   std::optional<ShardId> short_of_copies;
   for (const ShardId shard : shards_) {
     const auto write_set = map.WriteSet(shard);
-    if (!HasTwoCopies(write_set)) short_of_copies = shard;
+    if (!HasTwoCopies(write_set) || map.LacksSecondMachine(shard)) short_of_copies = shard;
     for (const ClusterMap::Member& member : write_set) {
-      if (acks_.contains({shard, member.id})) continue;
       if (Sabotaged("acknowledge-one-copy") && &member != write_set.data()) continue;
-      Debt& debt = debts[member.id];
-      debt.node = member.node;
-      debt.shards.insert(shard);
+      if (!acks_.contains({shard, member.id})) owed[{shard, member.id}] = member.node;
     }
   }
-  std::erase_if(jobs_, [&](const auto& entry) {
-    const auto& [member, job] = entry;
-    const auto debt = debts.find(member);
-    return debt == debts.end() || std::ranges::none_of(job.shards, [&](ShardId shard) {
-             return debt->second.shards.contains(shard);
-           });
+  const Status waiting = owed.empty() ? Status() : Silence(*map.Find(owed.begin()->second));
+  // The other member of the shard, or else any node.
+  const auto detour = [&](ShardId shard, NodeId node) {
+    for (const ClusterMap::Member& member : map.WriteSet(shard)) {
+      if (!out_of_reach(member.node) && IsRunning(*map.Find(member.node))) return member.node;
+    }
+    const std::vector<NodeId> contacts = client_.Contacts();
+    return contacts.empty() || out_of_reach(contacts.front()) ? node : contacts.front();
+  };
+  jobs_.remove_if([&](const Job& job) {
+    return job.running.size() == 0 ||
+           (out_of_reach(job.node) && detour(job.copies.begin()->first, job.node) != job.node) ||
+           std::ranges::none_of(job.copies, [&](const Copy& copy) { return owed.contains(copy); });
   });
-  for (auto& [member, debt] : debts) {
-    Job& job = jobs_[member];
-    if (job.running.size() > 0) continue;
-    job.address = map.Find(debt.node)->address();
-    began_sending_ = true;
-    job.shards = std::move(debt.shards);
-    job.running.Spawn(Run(member, job));
+  for (const Job& job : jobs_) {
+    for (const Copy& copy : job.copies) owed.erase(copy);
   }
-  if (short_of_copies) {
-    return Error(Code::kUnavailable, "shard {} does not have two working nodes",
-                 Raw(*short_of_copies));
+  const NodeId gateway = may_forward && !owed.empty() ? ChooseGateway(routes) : NodeId{};
+  // By the node that gets the messages, and the one that keeps the pieces. Zero: several.
+  std::map<std::pair<NodeId, MemberId>, Job*> new_jobs;
+  for (const auto& [copy, node] : owed) {
+    std::pair route(out_of_reach(node) ? detour(copy.first, node) : node, copy.second);
+    if (gateway != NodeId{} && !out_of_reach(gateway)) route = {gateway, {}};
+    if (const auto set = map.WriteSet(copy.first);
+        Knob("F") && may_forward && route.second != MemberId{} && !goes_direct_ && !resumed_ &&
+        set.size() == 2 && !out_of_reach(set[0].node))
+      route = {set[0].node, MemberId{Raw(set[1].id) + (1ULL << 60)}};
+    Job*& job = new_jobs[route];
+    if (job == nullptr) {
+      job = &jobs_.emplace_back(route.first);
+      job->running.Spawn(Run(*job, routes.map));
+      began_sending_ = true;
+    }
+    job->copies.insert(copy);
+    job->members[copy.second] = node;
   }
-  return debts.empty() ? Status() : Silence(*map.Find(debts.begin()->second.node));
+  if (!short_of_copies) return waiting;
+  return Error(Code::kUnavailable, "shard {} does not have two working nodes",
+               Raw(*short_of_copies));
 }
 
-Task<> Staging::Run(MemberId member, Job& job) {
+Task<> Staging::Run(Job& job, std::shared_ptr<const ClusterMap> map) {
+  std::map<MemberId, std::int64_t> total_bytes;
   std::vector<PieceList> parcels(1);
-  std::int64_t total_bytes = 0;
   bool after_lone = false;
   for (const PieceRef& piece : change_.pieces) {
-    if (acks_.contains({piece.shard, member})) total_bytes += piece.bytes;
-    if (!job.shards.contains(piece.shard)) continue;
-    total_bytes += piece.bytes;
+    bool carried = false;
+    for (const ClusterMap::Member& member : map->WriteSet(piece.shard)) {
+      total_bytes[member.id] += piece.bytes;
+      carried = carried || job.copies.contains({piece.shard, member.id});
+    }
+    if (!carried) continue;
     // A large piece travels alone, so that its message's buffer can become the chunk's image.
     const std::int64_t most_bytes = client_.options().message_bytes;
     const bool alone = piece.bytes >= most_bytes / kLonePieceDivisor;
@@ -133,27 +174,53 @@ Task<> Staging::Run(MemberId member, Job& job) {
     }
     parcels.back().Add(piece);
   }
+  pb::StageRequest request;
+  SetId(id_, &request);
+  if (resumed_) request.set_copy_began(Raw(began_));
+  for (const auto& [member, node] : job.members) {
+    if (!job.forwards()) {
+      request.set_member(Raw(member));
+      request.set_total_bytes(total_bytes[member]);
+      break;
+    }
+    pb::StageRequest::Copy& out = *request.add_copies();
+    out.set_member(Raw(member));
+    out.set_total_bytes(total_bytes[member]);
+    for (const Copy& copy : job.copies) {
+      if (copy.second == member) out.add_shards(Raw(copy.first));
+    }
+  }
   std::string receipts;
-  Status status = co_await ForEach(parcels.size(), kMessagesPerMember, [&](std::size_t i) {
-    return Send(member, job, parcels[i], total_bytes, receipts);
-  });
+  const auto send = [&](std::size_t i) -> Task<Status> {
+    bool watched = false;
+    UPWELL_CO_TRY(
+        co_await Send(request, map->Find(job.node)->address(), parcels[i], receipts, watched));
+    for (const auto& [member, node] : job.members) {
+      if (watched && reservations_ != nullptr) reservations_->KeepAt(map->Find(node)->address());
+    }
+    co_return Status();
+  };
+  Status status = co_await ForEach(parcels.size(), kMessagesPerMember, send);
   if (status.ok()) {
-    for (const ShardId shard : job.shards) acks_.insert({shard, member});
+    acks_.insert(job.copies.begin(), job.copies.end());
     receipts_ += receipts;
-  } else {
+  } else if (IsFinal(status)) {
     refusal_ = std::move(status);
+  } else {
+    goes_direct_ = true;
+    co_await retry_.Pause();
   }
   changed_.NotifyAll();
 }
 
-// Keeps trying until it is cancelled: the member has left, or the write's time is up.
-Task<Status> Staging::Send(MemberId member, const Job& job, const PieceList& parcel,
-                           std::int64_t total_bytes, std::string& receipts) {
-  pb::StageRequest request;
-  SetId(id_, &request);
-  request.set_member(Raw(member));
-  request.set_total_bytes(total_bytes);
-  if (resumed_) request.set_copy_began(Raw(began_));
+bool Staging::IsFinal(const Status& failure) const {
+  return failure.code() == Code::kNoSpace ? reservations_ != nullptr : !MayPass(failure.code());
+}
+
+// Unless it is forwarded, it keeps trying until it is cancelled: the member has left or is out of
+// reach, or the write's time is up.
+Task<Status> Staging::Send(pb::StageRequest request, const std::string& address,
+                           const PieceList& parcel, std::string& receipts, bool& watched) {
   parcel.ForEachBox([&](std::uint32_t index, std::span<const PieceRef> pieces) {
     pb::StageRequest::Pieces& out = *request.add_pieces();
     out.set_part(index);
@@ -165,27 +232,31 @@ Task<Status> Staging::Send(MemberId member, const Job& job, const PieceList& par
     request.set_may_give_way(reservations_ != nullptr);
     request.set_prepared(reservations_ != nullptr && reservations_->prepared());
     std::vector<Bytes> cells;
-    if (!resumed_) cells.push_back(co_await Gather(parcel));
+    if (!resumed_) cells.push_back(co_await Gather(parcel, request));
     const auto reply =
-        co_await client_.caller().Call<StageMethod>(job.address, request, kNever, std::move(cells));
+        co_await client_.caller().Call<StageMethod>(address, request, kNever, std::move(cells));
     if (reply.ok()) {
       began_ = std::min(began_, Version{reply->message.staged_at()});
       client_.NotePosition(Version{reply->message.staged_at()});
       client_.NoteMapVersion(reply->message.map_version());
+      client_.NoteCrowded(reply->message.crowded());
       receipts += reply->message.receipt();
-      if (reply->message.watched() && reservations_ != nullptr) reservations_->KeepAt(job.address);
+      watched = reply->message.watched();
       retry_.NoteProgress();
+      answered_at_ = Now();
       co_return Status();
     }
-    if (reply.code() == Code::kNoSpace ? reservations_ != nullptr : !MayPass(reply.code()))
-      co_return reply.status();
+    if (IsFinal(reply.status())) co_return reply.status();
     retry_.NoteObstacle(reply.status());
     hurry_.NotifyAll();
+    if (!request.copies().empty()) co_return reply.status();
   }
 }
 
-Task<Bytes> Staging::Gather(const PieceList& parcel) const {
-  const Bytes cells = AllocateMessageBuffer(parcel.bytes);
+Task<Bytes> Staging::Gather(const PieceList& parcel, pb::StageRequest& request) const {
+  Bytes cells = AllocateMessageBuffer(parcel.bytes);
+  const bool compresses = Knob("Z") && parcel.bytes >= kLeastCompressedBytes &&
+                          client_.view().map()->level() >= Level::kRelease03;
   const auto copy = [&] {
     std::byte* next = cells.mutable_data();
     parcel.ForEachBox([&](std::uint32_t index, std::span<const PieceRef> pieces) {
@@ -197,6 +268,10 @@ Task<Bytes> Staging::Gather(const PieceList& parcel) const {
         next += piece.bytes;
       }
     });
+    const Bytes fewer =
+        compresses ? CompressMessage(cells, AllocateMessageBuffer(parcel.bytes)) : Bytes();
+    request.set_plain_bytes(fewer.empty() ? 0 : parcel.bytes);
+    if (!fewer.empty()) cells = fewer;
   };
   const ClientOptions& options = client_.options();
   if (options.max_streams > 1 && parcel.bytes >= options.large_call_bytes() &&
@@ -208,11 +283,29 @@ Task<Bytes> Staging::Gather(const PieceList& parcel) const {
   co_return cells;
 }
 
-Task<> Staging::FollowMap() {
-  while (true) {
-    co_await hurry_.Wait(Now() + kMapPollPeriod);
-    const Status refreshed = co_await client_.RefreshMap();
-    if (!refreshed.ok() && !MayPass(refreshed.code())) refusal_ = refreshed;
+// Thousands of ranks wait at once, so their questions would slow a step that is merely long. While
+// the awaited nodes answer probes, which bring the map too, those become rarer.
+Task<> Staging::Watch() {
+  const MonotonicTime began = Now();
+  bool troubled = false;
+  for (std::ptrdiff_t round = 0;; ++round) {
+    const Duration pause = std::max(kWriterPatience, (Now() - began) / 2);
+    troubled = co_await hurry_.Wait(Now() + (troubled || jobs_.empty() ? kMapPollPeriod : pause)) ||
+               jobs_.empty();
+    const auto routes = client_.view().routes();
+    client_.RecheckSuspects(*routes);
+    for (const Job& job : jobs_) {
+      for (const auto& [member, node] : job.members) troubled |= routes->suspects.contains(node);
+    }
+    if (troubled) {
+      const Status refreshed = co_await client_.RefreshMap();
+      if (!refreshed.ok() && !MayPass(refreshed.code())) refusal_ = refreshed;
+      changed_.NotifyAll();
+    }
+    if (jobs_.empty() || Now() - std::max(began, answered_at_) < kWriterPatience) continue;
+    const NodeId node = std::next(jobs_.begin(), round % std::ssize(jobs_))->node;
+    if (routes->suspects.contains(node)) continue;
+    troubled = !co_await client_.Probe(node, kWriterPatience);
     changed_.NotifyAll();
   }
 }

@@ -1,6 +1,7 @@
 // Puts one write's pieces on every member of their shards' write sets, as those sets change.
 #pragma once
 
+#include <list>
 #include <map>
 #include <set>
 
@@ -8,6 +9,14 @@
 #include "client/write/reservations.h"
 
 namespace upwell {
+
+// A node that has been silent this long is probed, and gets as long again to answer that.
+inline constexpr Duration kWriterPatience = 400ms;
+
+inline bool Knob(const char* name) {
+  static const std::string on = getenv("UPWELL_KNOBS") ? getenv("UPWELL_KNOBS") : "GCZ";
+  return on.find(name) != std::string::npos;
+}
 
 // Its arguments must outlive it.
 class Staging {
@@ -29,36 +38,45 @@ class Staging {
   void Attest(pb::Change& message) const;
 
  private:
-  // Sends one member its pieces in some shards.
+  using Copy = std::pair<ShardId, MemberId>;  // A shard's pieces, on one member.
+
+  // Makes some copies with messages to one node, which forwards those that are not its own.
   struct Job {
-    std::string address;
-    std::set<ShardId> shards;
+    NodeId node{};
+    std::set<Copy> copies;
+    std::map<MemberId, NodeId> members;  // Those of the copies.
     Scope running;
+
+    bool forwards() const { return members.size() > 1 || members.begin()->second != node; }
   };
 
   // Starts and cancels jobs to suit the map. Gives what the commit is waiting for, if anything.
-  Status Plan(const ClusterMap& map);
-  Task<> Run(MemberId member, Job& job);
-  Task<Status> Send(MemberId member, const Job& job, const PieceList& parcel,
-                    std::int64_t total_bytes, std::string& receipts);
-  Task<Bytes> Gather(const PieceList& parcel) const;
-  Task<> FollowMap();
+  Status Plan(const ClusterView::Routes& routes);
+  NodeId ChooseGateway(const ClusterView::Routes& routes) const;
+  Task<> Run(Job& job, std::shared_ptr<const ClusterMap> map);
+  Task<Status> Send(pb::StageRequest request, const std::string& address, const PieceList& parcel,
+                    std::string& receipts, bool& watched);
+  Task<Bytes> Gather(const PieceList& parcel, pb::StageRequest& request) const;
+  bool IsFinal(const Status& failure) const;  // No further try can mend it.
+  Task<> Watch();
 
   Client& client_;
   const PlannedChange& change_;
   const WriteId id_;
   Retry& retry_;
   std::set<ShardId> shards_;
-  std::set<std::pair<ShardId, MemberId>> acks_;
+  std::set<Copy> acks_;
   std::string receipts_;  // For exactly the pieces of `acks_`.
   bool began_sending_ = false;
   Reservations* reservations_ = nullptr;
   bool resumed_ = false;
   Version began_ = kLatest;
-  Status refusal_;  // A failure that no further try can mend.
+  MonotonicTime answered_at_ = MonotonicTime::min();
+  Status refusal_;
   Signal changed_;
-  Signal hurry_;  // A member failed, so the map is wanted now.
-  std::map<MemberId, Job> jobs_;
+  Signal hurry_;              // A member failed, so the map is wanted now.
+  bool goes_direct_ = false;  // Forwarding has failed, so it is left for members out of reach.
+  std::list<Job> jobs_;
 };
 
 }  // namespace upwell

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <set>
 
 #include "base/crypto.h"
 #include "base/limits.h"
@@ -12,6 +11,7 @@
 #include "client/write/staging.h"
 #include "client/write/ticket.pb.h"
 #include "log/encoding.h"
+#include "log/prepared.h"
 #include "wire/methods.h"
 
 namespace upwell {
@@ -116,31 +116,16 @@ Status AddTickets(Client& client, std::span<const std::string> tickets, pb::Chan
     return Error(Code::kLimitExceeded, "a commit takes at most {} tickets, not {}", kMaxTickets,
                  tickets.size());
   }
-  google::protobuf::RepeatedPtrField<pb::Edit> own;
-  own.Swap(change.mutable_edits());
-  std::set<std::string> seen_edits;
+  std::vector<pb::Change> parts;
   for (std::size_t index = 0; index < tickets.size(); ++index) {
     auto part = Open(client, tickets[index], index);
     UPWELL_TRY(part);
     if (part->ack_shards_size() != part->ack_members_size()) {
       return Error(Code::kInvalidArgument, "ticket {} is malformed", index);
     }
-    for (pb::Edit& edit : *part->mutable_edits()) {
-      if (seen_edits.insert(edit.SerializeAsString()).second) *change.add_edits() = std::move(edit);
-    }
-    part->clear_edits();
-    if (Sabotaged("commit-first-ticket-only") && index > 0) continue;
-    if (!part->parts().empty()) *change.add_prepared() = *std::move(part);
+    if (!Sabotaged("commit-first-ticket-only") || index == 0) parts.push_back(*std::move(part));
   }
-  change.mutable_edits()->MergeFrom(own);
-  // Conditions speak of the shapes before the commit, which a ticket may have grown.
-  google::protobuf::RepeatedPtrField<pb::Edit> all;
-  all.Swap(change.mutable_edits());
-  for (const bool conditions : {true, false}) {
-    for (const pb::Edit& edit : all) {
-      if (edit.has_expect_shape() == conditions) *change.add_edits() = edit;
-    }
-  }
+  AddParts(std::move(parts), change);
   if (change.ByteSizeLong() <= kMaxTicketBytes) return {};
   return Error(Code::kLimitExceeded, "the tickets of one commit may take {} MiB; split it",
                kMaxTicketBytes / kMiB);

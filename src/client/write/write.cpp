@@ -25,6 +25,17 @@ constexpr Duration kLastGiveWayPause = 4s;
 constexpr Duration kGiveUpTimeout = 250ms;
 constexpr Duration kLastTryMargin = 250ms;
 
+// Members free the pieces only on the log's word, or their receipts would stop being true. If this
+// fails, the horizon frees them.
+Task<> GiveUp(Client& client, WriteId id) {
+  pb::Change request;
+  SetId(id, &request);
+  request.set_give_up(true);
+  Retry brief(client, kGiveUpTimeout);
+  std::ignore =
+      co_await AskCommitter<CommitMethod>(client, request, brief, "give up", nullptr, [] {});
+}
+
 // One change under one id, from its first piece to the log's last word.
 class Attempt {
  public:
@@ -36,7 +47,7 @@ class Attempt {
         in_doubt_(in_doubt),
         id_{client.runtime().Random(), client.runtime().Random()},
         retry_(client),
-        reservations_(client, id_, goal == Goal::kPrepare),
+        reservations_(client, id_, goal == Goal::kPrepare || change.message.has_share()),
         staging_(client, change, id_, retry_) {}
 
   // Gives nothing if the change came too late, and may start again under a new id. One that has
@@ -51,7 +62,8 @@ class Attempt {
       const Status staged = co_await Stage();
       outcome = staged.ok() ? Result<Version>(Version{}) : staged;
     }
-    if (!in_doubt_ && !(outcome && outcome->ok()) && staging_.began_sending()) co_await GiveUp();
+    if (!in_doubt_ && !(outcome && outcome->ok()) && staging_.began_sending())
+      co_await GiveUp(client_, id_);
     co_return outcome;
   }
 
@@ -59,7 +71,6 @@ class Attempt {
   Task<Status> Stage();
   Task<std::optional<Result<Version>>> Commit();
   Task<Result<pb::CommitResponse>> Propose();
-  Task<> GiveUp();
   Task<Status> AwaitMap(std::uint64_t version);
   Status Fail(const Status& cause) const;
 
@@ -71,6 +82,8 @@ class Attempt {
   bool& in_doubt_;
   bool doubted_before_try_ = false;
   int tries_ = 0;
+  std::uint32_t ranks_arrived_ = 0;
+  bool goes_direct_ = false;
   MonotonicTime tried_at_;
   const WriteId id_;
   Retry retry_;
@@ -102,13 +115,17 @@ Task<std::optional<Result<Version>>> Attempt::Commit() {
       if (response.code() == Code::kPermissionDenied) in_doubt_ = doubted_before_try_;
       co_return Fail(response.status());
     }
-    const Duration round_trip = Now() - tried_at_;
+    const Duration round_trip = response->ranks_arrived() > 0 ? Duration{} : Now() - tried_at_;
     client_.NotePosition(Version{response->version()});
     client_.NoteMapVersion(response->map_version());
     switch (response->verdict()) {
       case pb::CommitResponse::VERDICT_COMMITTED:
         co_return Version{response->version()};
       case pb::CommitResponse::VERDICT_REFUSED:
+        if (Refusal(*response).code() == Code::kCancelled && message_.has_share()) {
+          in_doubt_ = false;
+          co_return Status(Code::kUnavailable, "another rank gave the collective write up");
+        }
         if (Refusal(*response).code() == Code::kCancelled && !change_.parts.empty()) {
           // A member gave it up, perhaps after the log had forgotten an earlier try's verdict.
           in_doubt_ = doubted_before_try_;
@@ -128,7 +145,9 @@ Task<std::optional<Result<Version>>> Attempt::Commit() {
       case pb::CommitResponse::VERDICT_NOT_NOW:
         in_doubt_ = doubted_before_try_;
         retry_.NoteObstacle({Code::kUnavailable, response->message()});
-        client_.StartRefresh();
+        if (response->ranks_arrived() > ranks_arrived_) retry_.NoteProgress();
+        ranks_arrived_ = std::max(ranks_arrived_, response->ranks_arrived());
+        if (response->ranks_arrived() == 0) client_.StartRefresh();
         co_await SleepUntil(std::min(Now() + response->retry_after_ms() * 1ms, retry_.deadline()));
         // A try that the deadline cut short would turn this plain failure into a doubt.
         if (!in_doubt_ && retry_.deadline() - Now() < kLastTryMargin + 2 * round_trip) {
@@ -155,18 +174,48 @@ Task<Result<pb::CommitResponse>> Attempt::Propose() {
     tried_at_ = Now();
     doubted_before_try_ = in_doubt_;
   };
-  return AskCommitter<CommitMethod>(client_, message_, retry_, "commit", &in_doubt_, before_try);
-}
-
-// Members free the pieces only on the log's word, or their receipts would stop being true. If this
-// fails, the horizon frees them.
-Task<> Attempt::GiveUp() {
-  pb::Change request;
-  SetId(id_, &request);
-  request.set_give_up(true);
-  Retry brief(client_, kGiveUpTimeout);
-  std::ignore =
-      co_await AskCommitter<CommitMethod>(client_, request, brief, "give up", nullptr, [] {});
+  // A crowd goes by the connections that it has, which spares the committer a handshake and two
+  // system calls for each rank.
+  while (!retry_.expired()) {
+    const auto routes = client_.view().routes();
+    const ClusterMap& map = *routes->map;
+    const bool unreachable =
+        map.committer() != nullptr && routes->suspects.contains(NodeId{map.committer()->id()});
+    const bool spares = !goes_direct_ && client_.crowded() && Knob("C") &&
+                        !message_.parts().empty() && message_.edits().empty();
+    const ClusterMap::Node* node = map.committer();
+    if (map.level() >= Level::kRelease03 &&
+        (unreachable || spares || (message_.has_share() && !goes_direct_))) {
+      const std::vector<NodeId> contacts = client_.Contacts();
+      if (!contacts.empty()) node = map.Find(contacts.front());
+      client_.RecheckSuspects(*routes);
+    }
+    if (node != nullptr) {
+      before_try();
+      const MonotonicTime deadline = message_.has_share() ? retry_.deadline() : kNever;
+      const auto hopeless = [&]() -> Task<bool> {
+        if (node == map.committer() && co_await IsDeposed(client_, *node)) co_return true;
+        if (!co_await client_.Probe(NodeId{node->id()}, kWriterPatience))
+          co_return map.level() >= Level::kRelease03 && !unreachable;
+        co_await Sleep((Now() - tried_at_) / 2);  // It is only busy, or other ranks are late.
+        co_return false;
+      };
+      auto reply = co_await Unless(
+          client_.caller().Call<CommitMethod>(node->address(), message_, deadline, {}, &in_doubt_),
+          retry_, node == map.committer() ? kMapPollPeriod : kWriterPatience, hopeless);
+      if (reply && reply->ok()) co_return std::move((*reply)->message);
+      if (reply && !MayPass(reply->code())) co_return reply->status();
+      if (reply) retry_.NoteObstacle(reply->status());
+      retry_.NoteSilence(Silence(*node).message());
+      goes_direct_ = true;
+      if (reply) std::ignore = co_await client_.Probe(NodeId{node->id()}, {});
+    } else {
+      retry_.NoteSilence("the cluster has no committer");
+    }
+    co_await retry_.Pause();
+    if (client_.view().map() == routes->map) UPWELL_CO_TRY(co_await RefreshWithin(client_, retry_));
+  }
+  co_return retry_.GiveUp("commit");
 }
 
 Task<Status> Attempt::AwaitMap(std::uint64_t version) {
@@ -235,18 +284,7 @@ Task<Status> CheckShapesNow(Client& client, const Transaction& transaction) {
       });
 }
 
-}  // namespace
-
-Task<Result<Version>> Commit(Client& client, const Transaction& transaction, bool* in_doubt) {
-  auto change = co_await PlanChange(client, transaction, Goal::kCommit);
-  UPWELL_CO_TRY(change);
-  if (!transaction.tickets.empty()) UPWELL_CO_TRY(co_await KnowCluster(client));
-  UPWELL_CO_TRY(AddTickets(client, transaction.tickets, change->message));
-  if (change->message.edits().empty() && !WritesCells(change->message)) co_return Version{};
-  co_return co_await RunAttempts(client, *change, Goal::kCommit, in_doubt);
-}
-
-Task<Result<std::string>> Prepare(Client& client, const Transaction& transaction) {
+Task<Result<PlannedChange>> PlanPart(Client& client, const Transaction& transaction) {
   if (!transaction.tickets.empty()) {
     co_return Error(Code::kInvalidArgument, "tickets can be committed, but not prepared again");
   }
@@ -257,6 +295,49 @@ Task<Result<std::string>> Prepare(Client& client, const Transaction& transaction
   auto& edits = *change->message.mutable_edits();
   edits.erase(std::remove_if(edits.begin(), edits.end(), std::mem_fn(&pb::Edit::has_expect_shape)),
               edits.end());
+  co_return change;
+}
+
+Task<Result<Version>> CommitShare(Client& client, const Transaction& transaction, bool* in_doubt) {
+  const RankPart& share = *transaction.share;
+  const std::string name = fmt::format("{} {}", share.number, share.key);
+  const WriteId id{Checksum(name, 1), Checksum(name, 2)};
+  auto change = co_await PlanPart(client, transaction);
+  if (change.code() == Code::kShapeChanged) co_return change.status();  // The rank may try again.
+  if (client.view().map()->level() < Level::kRelease03) std::ignore = co_await client.RefreshMap();
+  Result<Version> outcome = Status(Code::kCancelled, "this rank gave the collective write up");
+  if (!change.ok()) {
+    outcome = change.status();
+  } else if (client.view().map()->level() < Level::kRelease03) {
+    outcome = Status(Code::kInvalidArgument, "a collective write needs all nodes to be upgraded");
+  } else if (!share.abandoned) {
+    pb::Change::Share& out = *change->message.mutable_share();
+    SetId(id, &out);
+    out.set_rank(share.rank);
+    out.set_ranks(share.ranks);
+    outcome = co_await RunAttempts(client, *change, Goal::kCommit, in_doubt);
+  }
+  if (!outcome.ok()) co_await GiveUp(client, id);
+  co_return outcome;
+}
+
+}  // namespace
+
+Task<Result<Version>> Commit(Client& client, const Transaction& transaction, bool* in_doubt) {
+  if (transaction.share) co_return co_await CommitShare(client, transaction, in_doubt);
+  auto change = co_await PlanChange(client, transaction, Goal::kCommit);
+  UPWELL_CO_TRY(change);
+  if (!transaction.tickets.empty()) UPWELL_CO_TRY(co_await KnowCluster(client));
+  UPWELL_CO_TRY(AddTickets(client, transaction.tickets, change->message));
+  if (change->message.edits().empty() && !WritesCells(change->message)) co_return Version{};
+  co_return co_await RunAttempts(client, *change, Goal::kCommit, in_doubt);
+}
+
+Task<Result<std::string>> Prepare(Client& client, const Transaction& transaction) {
+  if (transaction.share)
+    co_return Error(Code::kInvalidArgument, "a collective write needs no tickets");
+  auto change = co_await PlanPart(client, transaction);
+  UPWELL_CO_TRY(change);
   UPWELL_CO_TRY(co_await RunAttempts(client, *change, Goal::kPrepare, nullptr));
   co_return MakeTicket(client, change->message);
 }

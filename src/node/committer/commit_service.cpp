@@ -96,9 +96,42 @@ Task<> PlaceNewArrays(Runtime& runtime, const LogState& state, pb::Change& chang
 }  // namespace
 
 Answered<CommitMethod> CommitService::Commit(const pb::Change& change, const Call& call) {
+  const MemberId committer = log_.state().committer;
+  if (log_.IsCommitter() || !log_.state().members.contains(committer) ||
+      log_.state().level < Level::kRelease03) {
+    co_return co_await Serve(change, *call.from, /*vouched=*/false, call.deadline);
+  }
+  pb::ForwardedCommit forwarded;
+  Encode(*call.from, forwarded.mutable_sender());
+  *forwarded.mutable_change() = change;
+  // A failure may only mean that this node lags, so the committer has the last word.
+  if (Sabotaged("vouch-unchecked") ||
+      receipts_.Check(*log_.state().catalog, change, call.from->account).ok()) {
+    forwarded.set_vouched(true);
+    forwarded.mutable_change()->clear_receipts();
+  }
+  auto response = co_await forwarder_.Call<ForwardedCommitMethod>(
+      committer, forwarded, call.deadline, change.has_share() ? kLongestGathering : Duration{}, {},
+      [&] { return log_.state().committer == committer; });
+  UPWELL_CO_TRY(response);
+  co_return Answer<pb::CommitResponse>{*std::move(response)};
+}
+
+Answered<CommitMethod> CommitService::CommitForwarded(const pb::ForwardedCommit& forwarded,
+                                                      const Call& call) {
+  const Origin from = Decode(forwarded.sender());
+  co_return co_await OnBehalfOf(
+      from.requester, Serve(forwarded.change(), from, forwarded.vouched(), call.deadline));
+}
+
+Answered<CommitMethod> CommitService::Serve(const pb::Change& change, const Origin& from,
+                                            bool vouched, MonotonicTime deadline) {
   const MonotonicTime began = Now();
   co_await pacer_.Turn();
-  auto response = co_await Decide(change, *call.from);
+  auto deciding =
+      change.has_share() ? Gather(change, from, vouched, deadline) : Decide(change, from, vouched);
+  auto response = co_await deciding;
+  if (change.give_up()) collectives_.Dismiss(IdOf(change));
   co_await pacer_.Turn();
   times_.Add(Now() - began);
   UPWELL_CO_TRY(response);
@@ -107,8 +140,49 @@ Answered<CommitMethod> CommitService::Commit(const pb::Change& change, const Cal
   co_return Answer<pb::CommitResponse>{*std::move(response)};
 }
 
+Task<Result<pb::CommitResponse>> CommitService::Gather(const pb::Change& part, const Origin& from,
+                                                       bool vouched, MonotonicTime deadline) {
+  if (IsTooLarge(part)) co_return TooLarge();
+  if (!log_.IsCommitter()) co_return NotNow("the committer has changed");
+  const std::optional<Outcome> decided = log_.machine().Decided(IdOf(part.share()));
+  // The log may have forgotten a commit of this part, and have refused the id since.
+  if (Version{part.began()} < log_.state().horizon && !(decided && decided->status.ok())) {
+    co_return Verdict(pb::CommitResponse::VERDICT_TOO_OLD);
+  }
+  if (decided && !decided->status.ok())
+    co_return Verdict(pb::CommitResponse::VERDICT_REFUSED, decided->status);
+  if (const Status covered = vouched || decided
+                                 ? Status()
+                                 : receipts_.Check(*log_.state().catalog, part, from.account);
+      !covered.ok()) {
+    co_return Verdict(pb::CommitResponse::VERDICT_TURNED_AWAY, covered);
+  }
+  const Collectives::Decide decide = [&](pb::Change whole) -> Task<Result<pb::CommitResponse>> {
+    co_return co_await Decide(whole, from, /*vouched=*/true);
+  };
+  // Any rank may have edited the catalog, so a repeat waits as long as the dearest edit would.
+  pb::Change repeat;
+  SetId(IdOf(part.share()), &repeat);
+  if (decided) repeat.add_edits()->mutable_rename();
+  auto deciding =
+      decided ? decide(std::move(repeat)) : collectives_.Join(part, from.account, deadline, decide);
+  auto response = co_await deciding;
+  if (!response.ok() || response->verdict() != pb::CommitResponse::VERDICT_COMMITTED ||
+      part.parts().empty()) {
+    co_return response;
+  }
+  const std::optional<Outcome> own = log_.machine().Decided(IdOf(part));
+  if (own && own->status.ok()) co_return response;
+  if (Version{part.began()} < log_.state().horizon)
+    co_return Verdict(pb::CommitResponse::VERDICT_TOO_OLD);
+  co_return Verdict(
+      pb::CommitResponse::VERDICT_REFUSED,
+      Error(Code::kAlreadyExists, "another process wrote as rank {}; give each run a new key",
+            part.share().rank()));
+}
+
 Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& request,
-                                                       const Origin& from) {
+                                                       const Origin& from, bool vouched) {
   if (request.prepared().empty() && IsTooLarge(request)) co_return TooLarge();
   if (!log_.IsCommitter()) co_return NotNow("the committer has changed");
   pb::Record record;
@@ -116,7 +190,7 @@ Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& request
   change = request;
   Sign(change, from);
   if (change.give_up()) change.set_began(Raw(log_.state().version));
-  if (auto answer = co_await Screen(change, from)) co_return *std::move(answer);
+  if (auto answer = co_await Screen(change, from, vouched)) co_return *std::move(answer);
   // A repeat has not been screened, so it must not reach the log, which may forget its id
   // meanwhile.
   const std::optional<Outcome> decided = log_.machine().Decided(IdOf(change));
@@ -153,11 +227,11 @@ Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& request
 
 // Even a refused change takes room in the log, so one that is sure to be refused is kept out.
 Task<std::optional<pb::CommitResponse>> CommitService::Screen(pb::Change& change,
-                                                              const Origin& from) {
+                                                              const Origin& from, bool vouched) {
   for (bool passed_barrier = false;; passed_barrier = true) {
     if (log_.machine().Decided(IdOf(change))) co_return std::nullopt;
     const bool too_old = Version{change.began()} < log_.state().horizon;
-    const Status foreseen = too_old ? Status() : Foresee(change, from);
+    const Status foreseen = too_old ? Status() : Foresee(change, from, vouched);
     if (!too_old && foreseen.ok()) break;
     if (passed_barrier) {
       co_return Verdict(
@@ -187,7 +261,7 @@ void CommitService::CondenseAcks(pb::Change& change) {
   change.set_acks_checked_at(Raw(state.version));
 }
 
-Status CommitService::Foresee(const pb::Change& change, const Origin& from) {
+Status CommitService::Foresee(const pb::Change& change, const Origin& from, bool vouched) {
   const LogState& state = log_.state();
   const auto rights = RightsOf(state, from.account);
   UPWELL_TRY(rights);
@@ -207,7 +281,8 @@ Status CommitService::Foresee(const pb::Change& change, const Origin& from) {
                    kMaxReaderChangeBytes);
     }
   }
-  if (WritesCells(change)) UPWELL_TRY(receipts_.Check(*state.catalog, change, from.account));
+  if (WritesCells(change) && !vouched)
+    UPWELL_TRY(receipts_.Check(*state.catalog, change, from.account));
   // A trial doubles the edits' cost on this node, so those who may edit anything are spared it.
   if (rights->MayWrite("") || !EditsCatalog(change)) return {};
   pb::Change trial = change;

@@ -1,4 +1,4 @@
-// Answers clients' commits, on the committer.
+// Answers clients' commits. A node that is not the committer forwards them.
 #pragma once
 
 #include <optional>
@@ -6,6 +6,7 @@
 #include "base/histogram.h"
 #include "node/access/receipts.h"
 #include "node/committer/checkpointer.h"
+#include "node/committer/collectives.h"
 #include "node/committer/log_shares.h"
 #include "node/common/options.h"
 #include "node/common/pacer.h"
@@ -13,6 +14,7 @@
 #include "node/replica/log_bookmark.h"
 #include "node/replica/log_view.h"
 #include "node/replica/relay.h"
+#include "node/write/forwarder.h"
 #include "rpc/call.h"
 #include "rpc/reply.h"
 #include "runtime/runtime.h"
@@ -24,7 +26,8 @@ class CommitService {
  public:
   CommitService(const LogView& log, const NodeOptions& options, Runtime& runtime, Pacer& pacer,
                 Barriers& barriers, Relay& relay, Appender& appender, LogBookmark& bookmark,
-                Checkpointer& checkpointer, ReaderLeases& leases, Counters& counters)
+                Checkpointer& checkpointer, ReaderLeases& leases, Forwarder& forwarder,
+                Counters& counters)
       : log_(log),
         options_(options),
         runtime_(runtime),
@@ -35,16 +38,25 @@ class CommitService {
         bookmark_(bookmark),
         checkpointer_(checkpointer),
         leases_(leases),
+        forwarder_(forwarder),
         times_(counters, "commit") {}
 
   Answered<CommitMethod> Commit(const pb::Change& change, const Call& call);
+  Answered<CommitMethod> CommitForwarded(const pb::ForwardedCommit& forwarded, const Call& call);
 
  private:
-  Task<Result<pb::CommitResponse>> Decide(const pb::Change& request, const Origin& from);
+  // `vouched` says that the receipts have been checked.
+  Answered<CommitMethod> Serve(const pb::Change& change, const Origin& from, bool vouched,
+                               MonotonicTime deadline);
+  Task<Result<pb::CommitResponse>> Gather(const pb::Change& part, const Origin& from, bool vouched,
+                                          MonotonicTime deadline);
+  Task<Result<pb::CommitResponse>> Decide(const pb::Change& request, const Origin& from,
+                                          bool vouched);
   // Gives the answer if the change is not to be logged. Otherwise it has been charged for.
-  Task<std::optional<pb::CommitResponse>> Screen(pb::Change& change, const Origin& from);
+  Task<std::optional<pb::CommitResponse>> Screen(pb::Change& change, const Origin& from,
+                                                 bool vouched);
   void CondenseAcks(pb::Change& change);
-  Status Foresee(const pb::Change& change, const Origin& from);
+  Status Foresee(const pb::Change& change, const Origin& from, bool vouched);
   std::optional<pb::CommitResponse> HoldBack(const pb::Change& change, const Origin& from);
 
   const LogView& log_;
@@ -57,6 +69,8 @@ class CommitService {
   LogBookmark& bookmark_;
   Checkpointer& checkpointer_;
   ReaderLeases& leases_;
+  Forwarder& forwarder_;
+  Collectives collectives_;
   Histogram times_;
   WriteChecker checker_;
   Receipts receipts_{options_.peer_token};

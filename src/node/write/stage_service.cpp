@@ -9,11 +9,17 @@
 #include "log/prepared.h"
 #include "node/access/access_control.h"
 #include "node/common/selections.h"
+#include "tiers/common/compute.h"
+#include "wire/compression.h"
 
 namespace upwell {
 namespace {
 
 constexpr std::size_t kShardsCopiedAtOnce = 8;
+// This many writers within that time are a model's ranks, and not a program that waits for each
+// write.
+constexpr std::size_t kCrowdOfWriters = 8;
+constexpr Duration kCrowdPeriod = 1s;
 
 }  // namespace
 
@@ -73,39 +79,165 @@ Task<Status> StageService::Copy(Named& named, Version began) {
                                          : fetched;
 }
 
+// A forwarding node holds a message while it waits for another node. So what that one receives
+// has a share of its own, whose messages wait for nobody.
+Task<Semaphore::Permit> StageService::Admit(std::uint16_t method, const std::string& head,
+                                            std::int64_t bytes) {
+  const bool forwarded = method == ForwardedStageMethod::kId;
+  pb::ForwardedStage parsed;
+  std::ignore =
+      forwarded ? parsed.ParseFromString(head) : parsed.mutable_request()->ParseFromString(head);
+  bytes += std::clamp<std::int64_t>(parsed.request().plain_bytes(), 0, kMaxMessageCellBytes);
+  co_return co_await memory_.Reserve(forwarded ? MemoryUse::kPeers : MemoryUse::kInbound, bytes);
+}
+
 Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const Call& call,
                                           Bytes cells) {
+  auto response = co_await Take(request, *call.from, std::move(cells));
+  UPWELL_CO_TRY(response);
+  co_return Answer<pb::StageResponse>{*std::move(response)};
+}
+
+Answered<StageMethod> StageService::StageForwarded(const pb::ForwardedStage& forwarded,
+                                                   const Call& /*call*/, Bytes cells) {
+  const Origin from = Decode(forwarded.sender());
+  auto response =
+      co_await OnBehalfOf(from.requester, Take(forwarded.request(), from, std::move(cells)));
+  UPWELL_CO_TRY(response);
+  co_return Answer<pb::StageResponse>{*std::move(response)};
+}
+
+bool StageService::NoteWriter(const Origin& from) {
+  if (Now() - counting_since_ > kCrowdPeriod) {
+    counting_since_ = Now();
+    writers_.clear();
+  }
+  if (writers_.size() < kCrowdOfWriters) writers_.insert(from.requester.client);
+  if (writers_.size() == kCrowdOfWriters) crowded_until_ = Now() + kCrowdPeriod;
+  return Now() < crowded_until_;
+}
+
+Task<Result<pb::StageResponse>> StageService::Take(const pb::StageRequest& request,
+                                                   const Origin& from, Bytes cells) {
+  NoteWriter(from);
+  auto named = PiecesNamedBy(request, from.account);
+  if (named.code() == Code::kNotFound || named.code() == Code::kPermissionDenied) {
+    UPWELL_CO_TRY(co_await barriers_.Pass());
+    named = PiecesNamedBy(request, from.account);
+  }
+  UPWELL_CO_TRY(named);
+  Bytes plain = cells;
+  if (request.plain_bytes() == named->bytes) {
+    auto unpack = [cells, size = named->bytes] { return DecompressMessage(cells, size); };
+    plain = co_await Compute(runtime_, named->bytes, std::move(unpack));
+  }
+  if (std::ssize(plain) != (request.copy_began() != 0 ? 0 : named->bytes)) {
+    co_return Error(Code::kInvalidArgument,
+                    "the pieces do not match the {} bytes of cells that came", cells.size());
+  }
+  std::vector<Task<Result<pb::StageResponse>>> copies;
+  for (std::uint64_t last = 0; const pb::StageRequest::Copy& copy : request.copies()) {
+    if (copy.member() <= std::exchange(last, copy.member()) ||
+        !std::ranges::is_sorted(copy.shards())) {
+      co_return Error(Code::kInvalidArgument, "the copies are out of order");
+    }
+    copies.push_back(Forward(request, copy, from, *named, cells, plain));
+  }
+  if (copies.empty()) copies.push_back(Keep(request, from.account, *std::move(named), plain));
+  pb::StageResponse all;
+  all.set_staged_at(Raw(kLatest));
+  for (const auto& response : co_await WhenAll(std::move(copies))) {
+    UPWELL_CO_TRY(response);
+    all.set_staged_at(std::min(all.staged_at(), response->staged_at()));
+    all.set_watched(all.watched() || response->watched());
+    all.set_crowded(all.crowded() || response->crowded());
+    *all.mutable_receipt() += response->receipt();
+  }
+  all.set_crowded(NoteWriter(from) || all.crowded());
+  all.set_map_version(Raw(log_.state().map_version));
+  co_return all;
+}
+
+Task<Result<pb::StageResponse>> StageService::Forward(const pb::StageRequest& request,
+                                                      const pb::StageRequest::Copy& copy,
+                                                      const Origin& from, const Named& named,
+                                                      Bytes cells, Bytes plain) {
+  const MemberId member{copy.member()};
+  const auto seated = [&] {
+    return !copy.shards().empty() && std::ranges::all_of(copy.shards(), [&](std::uint32_t shard) {
+      return shard < log_.state().shards.size() &&
+             log_.state().shard(ShardId{shard}).SeatOf(member);
+    });
+  };
+  if (!seated()) co_return Error(Code::kUnavailable, "its shards have changed hands");
+  pb::ForwardedStage forwarded;
+  pb::StageRequest& part = *forwarded.mutable_request();
+  SetId(IdOf(request), &part);
+  part.set_member(copy.member());
+  part.set_total_bytes(copy.total_bytes());
+  part.set_may_give_way(request.may_give_way());
+  part.set_prepared(request.prepared());
+  part.set_copy_began(request.copy_began());
+  std::vector<Bytes> slices;
+  std::size_t index = 0;
+  std::size_t offset = 0;
+  for (const pb::StageRequest::Pieces& pieces : request.pieces()) {
+    pb::StageRequest::Pieces* taken = nullptr;
+    for (const std::int64_t ordinal : pieces.selection().ordinals()) {
+      const std::size_t size = plain.empty() ? 0 : named.pieces[index].size_bytes;
+      offset += size;
+      if (!std::ranges::binary_search(copy.shards(), Raw(named.shards[index++]))) continue;
+      if (taken == nullptr) {
+        taken = part.add_pieces();
+        taken->set_part(pieces.part());
+        taken->set_array(pieces.array());
+        *taken->mutable_selection()->mutable_box() = pieces.selection().box();
+      }
+      taken->mutable_selection()->add_ordinals(ordinal);
+      slices.push_back(plain.Slice(offset - size, size));
+    }
+  }
+  const bool whole = slices.size() == named.pieces.size();
+  if (member == log_.self()) {
+    auto own = PiecesNamedBy(part, from.account);
+    UPWELL_CO_TRY(own);
+    co_return co_await Keep(part, from.account, *std::move(own),
+                            whole ? plain : Bytes::Join(slices));
+  }
+  if (whole) {
+    part.set_plain_bytes(request.plain_bytes());
+    slices = {cells};
+  }
+  Encode(from, forwarded.mutable_sender());
+  forwarded_bytes_ += static_cast<std::int64_t>(TotalSize(slices));
+  co_return co_await forwarder_.Call<ForwardedStageMethod>(member, forwarded, kNever, {},
+                                                           std::move(slices), seated);
+}
+
+Task<Result<pb::StageResponse>> StageService::Keep(const pb::StageRequest& request,
+                                                   const Account& account, Named named,
+                                                   Bytes plain) {
   if (MemberId{request.member()} != log_.self())
     co_return Error(Code::kWrongNode, "this node has rejoined");
   const std::int64_t most_bytes = pieces_.most_bytes_per_write();
-  if (std::max<std::int64_t>(request.total_bytes(), std::ssize(cells)) > most_bytes) {
+  if (std::max(request.total_bytes(), named.bytes) > most_bytes) {
     co_return Error(Code::kLimitExceeded,
                     "the write puts {} bytes on node {}, whose disk takes {} at once; split it",
                     request.total_bytes(), options_.address, most_bytes);
   }
-  auto named = PiecesNamedBy(request, call.from->account);
-  if (named.code() == Code::kNotFound || named.code() == Code::kPermissionDenied) {
-    UPWELL_CO_TRY(co_await barriers_.Pass());
-    named = PiecesNamedBy(request, call.from->account);
-  }
-  UPWELL_CO_TRY(named);
   const bool copies = request.copy_began() != 0;
-  if (std::ssize(cells) != (copies ? 0 : named->bytes)) {
-    co_return Error(Code::kInvalidArgument,
-                    "the pieces do not match the {} bytes of cells that came", cells.size());
-  }
-  const auto entered = room_.Enter(request, named->bytes);
+  const auto entered = room_.Enter(request, named.bytes);
   UPWELL_CO_TRY(entered);
   std::optional<Semaphore::Permit> room;
   if (copies) {
-    room = co_await memory_.Reserve(MemoryUse::kInbound, 2 * named->bytes);
-    UPWELL_CO_TRY(co_await Copy(*named, Version{request.copy_began()}));
+    room = co_await memory_.Reserve(MemoryUse::kInbound, 2 * named.bytes);
+    UPWELL_CO_TRY(co_await Copy(named, Version{request.copy_began()}));
   }
   std::vector<Piece> pieces;
-  for (std::size_t offset = 0; PeerPieces::Wanted & piece : named->pieces) {
+  for (std::size_t offset = 0; PeerPieces::Wanted & piece : named.pieces) {
     pieces.push_back(
         {.key = piece.key,
-         .cells = copies ? std::move(piece.cells) : cells.Slice(offset, piece.size_bytes)});
+         .cells = copies ? std::move(piece.cells) : plain.Slice(offset, piece.size_bytes)});
     offset += piece.size_bytes;
   }
   const auto staged_at = co_await pieces_.Store(
@@ -118,14 +250,13 @@ Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const
   UPWELL_CO_TRY(staged_at);
   // Before the receipt, and so before the commit: no reader may see the old cells after another has
   // seen the new.
-  co_await leases_.EndOn(named->cuts);
-  staged_bytes_ += named->bytes;
-  Answer<pb::StageResponse> answer;
-  answer.message.set_watched(*entered != nullptr);
-  answer.message.set_staged_at(Raw(*staged_at));
-  answer.message.set_receipt(receipts_.Issue(request, *staged_at, call.from->account));
-  answer.message.set_map_version(Raw(log_.state().map_version));
-  co_return answer;
+  co_await leases_.EndOn(named.cuts);
+  staged_bytes_ += named.bytes;
+  pb::StageResponse response;
+  response.set_watched(*entered != nullptr);
+  response.set_staged_at(Raw(*staged_at));
+  response.set_receipt(receipts_.Issue(request, *staged_at, account));
+  co_return response;
 }
 
 }  // namespace upwell

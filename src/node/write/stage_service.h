@@ -1,12 +1,15 @@
 // Takes a write's pieces from its client or from other nodes, and gives receipts for them.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/counters.h"
 #include "node/access/receipts.h"
 #include "node/common/options.h"
 #include "node/lease/reader_leases.h"
 #include "node/replica/barriers.h"
 #include "node/replica/log_view.h"
+#include "node/write/forwarder.h"
 #include "node/write/peer_pieces.h"
 #include "node/write/piece_store.h"
 #include "node/write/write_room.h"
@@ -18,20 +21,28 @@ namespace upwell {
 
 class StageService {
  public:
-  StageService(const LogView& log, const NodeOptions& options, Counters& counters,
+  StageService(const LogView& log, const NodeOptions& options, Runtime& runtime, Counters& counters,
                Barriers& barriers, MemoryCache& memory, PieceStore& pieces, PeerPieces& peers,
-               WriteRoom& room, ReaderLeases& leases)
+               WriteRoom& room, ReaderLeases& leases, Forwarder& forwarder)
       : log_(log),
         options_(options),
+        runtime_(runtime),
         staged_bytes_(counters["staged_bytes"]),
+        forwarded_bytes_(counters["forwarded_bytes"]),
         barriers_(barriers),
         memory_(memory),
         pieces_(pieces),
         peers_(peers),
         room_(room),
-        leases_(leases) {}
+        leases_(leases),
+        forwarder_(forwarder) {}
 
   Answered<StageMethod> Stage(const pb::StageRequest& request, const Call& call, Bytes cells);
+  Answered<StageMethod> StageForwarded(const pb::ForwardedStage& forwarded, const Call& call,
+                                       Bytes cells);
+
+  // For `Server::Options`: the memory that such a message takes until it is answered.
+  Task<Semaphore::Permit> Admit(std::uint16_t method, const std::string& head, std::int64_t bytes);
 
  private:
   struct Named {
@@ -42,18 +53,33 @@ class StageService {
   };
 
   Result<Named> PiecesNamedBy(const pb::StageRequest& request, const Account& account) const;
+  // `cells` are as they came, and `plain` are not compressed.
+  Task<Result<pb::StageResponse>> Take(const pb::StageRequest& request, const Origin& from,
+                                       Bytes cells);
+  Task<Result<pb::StageResponse>> Keep(const pb::StageRequest& request, const Account& account,
+                                       Named named, Bytes plain);
+  Task<Result<pb::StageResponse>> Forward(const pb::StageRequest& request,
+                                          const pb::StageRequest::Copy& copy, const Origin& from,
+                                          const Named& named, Bytes cells, Bytes plain);
   Task<Status> Copy(Named& named, Version began);
+  bool NoteWriter(const Origin& from);
 
   const LogView& log_;
   const NodeOptions& options_;
+  Runtime& runtime_;
   std::int64_t& staged_bytes_;
+  std::int64_t& forwarded_bytes_;
   Barriers& barriers_;
   MemoryCache& memory_;
   PieceStore& pieces_;
   PeerPieces& peers_;
   WriteRoom& room_;
   ReaderLeases& leases_;
+  Forwarder& forwarder_;
   Receipts receipts_{options_.peer_token};
+  absl::flat_hash_set<std::uint32_t> writers_;  // Since `counting_since_`.
+  MonotonicTime counting_since_ = Now();
+  MonotonicTime crowded_until_ = MonotonicTime::min();
 };
 
 }  // namespace upwell

@@ -212,12 +212,18 @@ Task<Status> Witness::Write(Client& client, std::vector<Target> targets, std::ve
     if (!attached.ok()) version = attached;
   }
   const bool staged = !transaction.writes.empty();
-  if (parts) {
+  const bool collective = parts && parts->collective && transaction.edits.empty() &&
+                          client.view().map()->level() >= Level::kRelease03;
+  if (collective) {
+    in_doubt = true;
+    version = co_await CommitTogether(client, id, transaction, parts->pause);
+    start_times_[id] += parts->pause;
+  } else if (parts) {
     const Status prepared = co_await PrepareParts(client, transaction, parts->pause);
     if (!prepared.ok()) version = prepared;
     start_times_[id] += parts->pause;  // That wait was not the cluster's.
   }
-  if (version.ok()) version = co_await Commit(client, transaction, &in_doubt);
+  if (version.ok() && !collective) version = co_await Commit(client, transaction, &in_doubt);
   std::move(if_cancelled).Cancel();
   End(id, parts ? "parts" : transaction.edits.empty() ? "write" : "append", version.status());
   if (version.ok()) {
@@ -242,6 +248,32 @@ Task<Status> Witness::PrepareParts(Client& client, Transaction& transaction, Dur
   }
   co_await Sleep(pause);
   co_return Status();
+}
+
+// One rank's success speaks for all of them, and so does one rank's plain failure.
+Task<Result<Version>> Witness::CommitTogether(Client& client, OperationId id,
+                                              const Transaction& whole, Duration pause) {
+  const int ranks = static_cast<int>(whole.writes.size()) + 1;
+  const auto run = [&](int rank) -> Task<Result<Version>> {
+    Transaction part{.share = RankPart{.key = std::to_string(id), .rank = rank, .ranks = ranks}};
+    if (rank < ranks - 1) part.writes = {whole.writes[rank]};
+    if (rank == ranks - 2) co_await Sleep(pause);
+    co_return co_await Commit(client, part);
+  };
+  std::vector<Task<Result<Version>>> commits;
+  for (int rank = 0; rank < ranks; ++rank) commits.push_back(run(rank));
+  Result<Version> outcome = Status(Code::kOutcomeUnknown, "no rank knows");
+  for (const Result<Version>& own : co_await WhenAll(std::move(commits))) {
+    if (own.code() == Code::kOutcomeUnknown) continue;
+    if (outcome.code() != Code::kOutcomeUnknown && outcome.ok() != own.ok()) {
+      Report("ranks disagree",
+             fmt::format("#{}: {}{}", id, outcome.status().message(), own.status().message()));
+    }
+    // A rank that fails by itself has the cause, and the others only hear that it gave up.
+    if (outcome.code() == Code::kOutcomeUnknown || own.code() != Code::kUnavailable) outcome = own;
+  }
+  ++outcomes[fmt::format("collective {}", CodeName(outcome.code()))];
+  co_return outcome;
 }
 
 Task<> Witness::CommitAgain(Client& client, OperationId id, std::string ticket, Duration pause) {

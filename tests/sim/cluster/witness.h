@@ -40,6 +40,7 @@ struct InParts {
   Duration pause{};  // Before the commit.
   bool try_again =
       false;  // Afterwards, with a ticket that has committed. That must change nothing.
+  bool collective = false;  // Each target is a rank, and the last comes after the pause.
 };
 
 struct LongestWaits {
@@ -106,6 +107,8 @@ class Witness {
   Task<Status> AttachFiles(Client& client, const ArrayModel& array, Reader& reader);
   Task<Status> AttachStep(Client& client, OperationId id, const Target& target,
                           Transaction& transaction);
+  Task<Result<Version>> CommitTogether(Client& client, OperationId id, const Transaction& whole,
+                                       Duration pause);
   Task<Status> PrepareParts(Client& client, Transaction& transaction, Duration pause);
   Task<> CommitAgain(Client& client, OperationId id, std::string ticket, Duration pause);
   void Announce(const Target& change);

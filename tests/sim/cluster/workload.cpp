@@ -27,7 +27,7 @@ Box AtStep(Box box, std::int64_t step) {
 std::optional<InParts> DrawParts(Dice& dice) {
   if (!dice.Chance(kPartsChance)) return std::nullopt;
   const auto pause = dice.OneOf<Duration>({0s, 0s, 20ms, 300ms, 1500ms, 3s});
-  return InParts{pause, dice.Chance(0.3)};
+  return InParts{pause, dice.Chance(0.3), dice.Chance(0.4)};
 }
 
 }  // namespace
@@ -146,6 +146,7 @@ Task<> Workload::Write(Session& session) {
     ArrayModel* array = dice_.Pick(session.handles).array;
     targets.push_back({array, RandomBox(*array)});
   }
+  session.client.NoteCrowded(dice_.Chance(0.4));
   (void)co_await witness_.Write(session.client, std::move(targets), {}, DrawParts(dice_));
 }
 

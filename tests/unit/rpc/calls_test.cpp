@@ -40,7 +40,7 @@ class Calls : public testing::Test {
         node,
         Server::Options{
             {{"reader", Access::kRead}, {"writer", Access::kWrite}, {"boss", Access::kAdmin}},
-            [this](std::int64_t bytes) { return memory.Acquire(bytes); },
+            [this](auto, auto&, std::int64_t bytes) { return memory.Acquire(bytes); },
             max_connections},
         counters);
     auto echo = [this](const Text& request, Bytes cells,

@@ -1,0 +1,88 @@
+"""Writes that go on behind their rank, and commit for all ranks at once."""
+
+import contextlib
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from upwell._commit import Draft, send
+from upwell._session import Session
+from upwell._transaction import Transaction
+from upwell.errors import Error
+
+
+class _Share(Transaction):
+    """Copies into the buffers of the last step, since fresh pages cost several times the copy."""
+
+    def __init__(self, session: Session, spares: list[NDArray[Any]]) -> None:
+        super().__init__(session)
+        self._spares = iter(spares)
+        self.buffers: list[NDArray[Any]] = []
+
+    def _copy(self, value: Any) -> NDArray[Any]:
+        value, buffer = np.asarray(value), next(self._spares, None)
+        if buffer is None or (buffer.shape, buffer.dtype) != (value.shape, value.dtype):
+            buffer = np.empty(value.shape, value.dtype)
+        buffer[...] = value
+        self.buffers.append(buffer)
+        return buffer
+
+
+class Collective:
+    """One rank's side of a series of collective writes. See `Cluster.collective`."""
+
+    def __init__(self, session: Session, key: str, rank: int, ranks: int) -> None:
+        self._session, self._place, self._number = session, (key, rank, ranks), 0
+        self._thread = ThreadPoolExecutor(1, "upwell-collective")
+        self._started: Future[None] | None = None
+        self._spares: list[NDArray[Any]] = []
+
+    @contextlib.contextmanager
+    def part(self) -> Iterator[Transaction]:
+        """Collects this rank's changes, and starts to commit them when the `with` block ends.
+
+        One write is under way at a time, so that first waits for the last. If the last failed, or
+        the block raises, this write fails on all ranks.
+        """
+        share = _Share(self._session, [] if self.busy else self._spares)
+        self._number += 1
+        try:
+            yield share
+            self.wait()
+        except BaseException:
+            with contextlib.suppress(Error):
+                self._commit(self._number, None)
+            raise
+        finally:
+            steps, share._steps = share._steps, None
+        self._spares = share.buffers
+        self._started = self._thread.submit(self._commit, self._number, steps)
+
+    def _commit(self, number: int, steps: list[Callable[[Draft], object]] | None) -> None:
+        def build(draft: Draft) -> None:
+            draft.edits.share(*self._place, number, steps is None)
+            for step in steps or ():
+                step(draft)
+
+        try:
+            send(build, self._session.writer().commit)
+        except Exception:
+            if steps is not None:  # It may never have got as far as the cluster.
+                with contextlib.suppress(Error):
+                    self._commit(number, None)
+            raise
+
+    @property
+    def busy(self) -> bool:
+        """Whether `wait` would block."""
+        return self._started is not None and not self._started.done()
+
+    def wait(self) -> None:
+        """Returns once the last write is saved for all ranks, or raises its failure."""
+        if self._started is not None:
+            self._started.exception()  # An interrupt here leaves it to be waited for again.
+            started, self._started = self._started, None
+            started.result()

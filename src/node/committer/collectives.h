@@ -1,0 +1,45 @@
+// Gathers the parts of a collective write, one from each rank, into one change.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "base/signal.h"
+#include "rpc/call.h"
+#include "upwell/result.h"
+#include "wire/messages.pb.h"
+
+namespace upwell {
+
+// A part is here only while its rank's call waits. So nothing has to be stored or to expire, a new
+// committer needs nothing from the old, and a rank that is told "not now" knows that this try can
+// never commit.
+class Collectives {
+ public:
+  using Decide = std::function<Task<Result<pb::CommitResponse>>(pb::Change)>;
+
+  // Requires a part whose receipts were checked. The last rank to come has the whole change
+  // decided, and all get that answer. If ranks are still missing after a while, all get NOT_NOW.
+  Task<Result<pb::CommitResponse>> Join(const pb::Change& part, const Account& account,
+                                        MonotonicTime deadline, const Decide& decide);
+  // Sends the waiting ranks away, to ask again.
+  void Dismiss(WriteId id);
+
+ private:
+  struct Gathering {
+    std::uint32_t ranks = 0;
+    Account account;
+    MonotonicTime until = kNever;
+    std::map<std::uint32_t, const pb::Change*> parts;
+    Future<Result<pb::CommitResponse>> answer;
+
+    bool complete() const { return parts.size() == ranks; }
+  };
+
+  std::map<WriteId, std::shared_ptr<Gathering>> gatherings_;
+};
+
+// The longest that `Join` waits for other ranks.
+inline constexpr Duration kLongestGathering = 10s;
+
+}  // namespace upwell

@@ -1,0 +1,29 @@
+#include "node/write/forwarder.h"
+
+namespace upwell {
+
+void Encode(const Origin& origin, pb::Sender* sender) {
+  pb::Author& author = *sender->mutable_author();
+  author.set_grant(Raw(origin.account.grant));
+  author.set_user(origin.account.user);
+  author.set_address(origin.address);
+  author.set_client(origin.client);
+  sender->set_access(Raw(origin.account.access));
+  sender->set_user_key(origin.requester.user);
+  sender->set_client_key(origin.requester.client);
+  sender->set_rank(Raw(origin.requester.rank));
+}
+
+Origin Decode(const pb::Sender& sender) {
+  const pb::Author& author = sender.author();
+  return {.account = {.user = author.user(),
+                      .access = static_cast<Access>(sender.access()),
+                      .grant = Version{author.grant()}},
+          .address = author.address(),
+          .client = author.client(),
+          .requester = {.user = sender.user_key(),
+                        .client = sender.client_key(),
+                        .rank = static_cast<Rank>(sender.rank())}};
+}
+
+}  // namespace upwell
