@@ -44,6 +44,7 @@ TEST_P(OneNodeIsOutOfReach, AndWritesAreAtMostThreeSecondsLate) {
   scenario.world.network().Cut("rank", std::next(scenario.cluster.machines.begin(), node)->host);
   rank.client->NoteCrowded(crowded);
   EXPECT_LT(TimeWrite(scenario, rank, scenario.whole_step), 3s);
+  EXPECT_LT(TimeWrite(scenario, rank, scenario.whole_step), 3s);  // Now it goes direct.
   EXPECT_LT(TimeWrite(scenario, rank, scenario.whole_step), 200ms);
   scenario.world.network().HealAll();
   EXPECT_EQ(scenario.Finish(), "");

@@ -174,6 +174,13 @@ Task<Result<pb::CommitResponse>> Attempt::Propose() {
     tried_at_ = Now();
     doubted_before_try_ = in_doubt_;
   };
+  // A second try would leave it in doubt whether tickets are stale or used, so their commit looks
+  // before it goes, and then keeps to its way for longer.
+  MonotonicTime detour_from = Now();
+  if (const auto map = client_.view().map(); !message_.prepared().empty() && map->committer()) {
+    std::ignore = co_await client_.Probe(NodeId{map->committer()->id()}, kWriterPatience);
+    detour_from += client_.options().timeout / 2;
+  }
   // A crowd goes by the connections that it has, which spares the committer a handshake and two
   // system calls for each rank.
   while (!retry_.expired()) {
@@ -196,7 +203,7 @@ Task<Result<pb::CommitResponse>> Attempt::Propose() {
       const auto hopeless = [&]() -> Task<bool> {
         if (node == map.committer() && co_await IsDeposed(client_, *node)) co_return true;
         if (!co_await client_.Probe(NodeId{node->id()}, kWriterPatience))
-          co_return map.level() >= Level::kRelease03 && !unreachable;
+          co_return map.level() >= Level::kRelease03 && !unreachable && Now() >= detour_from;
         co_await Sleep((Now() - tried_at_) / 2);  // It is only busy, or other ranks are late.
         co_return false;
       };
