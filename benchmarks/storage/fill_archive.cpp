@@ -89,7 +89,7 @@ void FillArchive(const Options& options) {
   }
   threads.clear();
   Must(first.runtime->Run(
-      PutRecoveryPoint(*first.archive, point.version, EncodeRecoveryPoint(point))));
+      PutCopies(*first.archive, RecoveryPointCopies(point.version), EncodeRecoveryPoint(point))));
 }
 
 }  // namespace upwell::storage_bench

@@ -87,12 +87,53 @@ Result<Catalog> Decode(const pb::Catalog& catalog) {
   return decoded;
 }
 
-void Encode(const Catalog& catalog, pb::Catalog* out) {
+void Encode(const Catalog& catalog, pb::Catalog* out) { EncodeChanges({}, catalog, out); }
+
+// An edit makes a new entry, so one that is shared is the same.
+std::vector<std::uint64_t> EncodeChanges(const Catalog& base, const Catalog& catalog,
+                                         pb::Catalog* out) {
   CatalogWriter writer(out);
-  for (const auto& [id, array] : catalog.arrays) writer.Add(*array);
-  for (const auto& [name, attributes] : catalog.groups) writer.Add(name, *attributes);
-  for (const auto& [name, snapshot] : catalog.snapshots) writer.Add(name, *snapshot);
-  for (const auto& [key, former] : catalog.history().by_name()) writer.Add(*former);
+  std::vector<std::uint64_t> gone;
+  std::uint64_t place = 0;
+  const auto compare = [&](const auto& before, const auto& now, const auto& add) {
+    const auto has = [](const auto& map, const auto& entry) {
+      const auto* found = map.Get(entry.first);
+      return found != nullptr && *found == entry.second;
+    };
+    for (const auto& entry : before) {
+      if (!has(now, entry)) gone.push_back(place);
+      ++place;
+    }
+    for (const auto& entry : now) {
+      if (!has(before, entry)) add(entry.first, *entry.second);
+    }
+  };
+  const auto add_named = [&](const std::string& name, const auto& entry) {
+    writer.Add(name, entry);
+  };
+  const auto add = [&](const auto& /*key*/, const auto& entry) { writer.Add(entry); };
+  compare(base.arrays, catalog.arrays, add);
+  compare(base.groups, catalog.groups, add_named);
+  compare(base.snapshots, catalog.snapshots, add_named);
+  compare(base.history().by_name(), catalog.history().by_name(), add);
+  return gone;
+}
+
+void AddUnchanged(const Catalog& base, std::span<const std::uint64_t> gone, Catalog& changes) {
+  std::uint64_t place = 0;
+  const auto stays = [&] { return !std::ranges::binary_search(gone, place++); };
+  for (const auto& [id, array] : base.arrays) {
+    if (stays()) changes.Put(array);
+  }
+  for (const auto& [name, attributes] : base.groups) {
+    if (stays()) changes.PutGroup(name, attributes);
+  }
+  for (const auto& [name, snapshot] : base.snapshots) {
+    if (stays()) changes.PutSnapshot(name, snapshot);
+  }
+  for (const auto& [key, former] : base.history().by_name()) {
+    if (stays()) changes.PutFormer(*former);
+  }
 }
 
 void CatalogWriter::Add(const std::string& name, const SnapshotEntry& snapshot) {

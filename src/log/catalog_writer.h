@@ -1,6 +1,9 @@
 // Converts a catalog, or a part of one, to and from its message.
 #pragma once
 
+#include <span>
+#include <vector>
+
 #include "log/catalog.h"
 #include "log/records.pb.h"
 
@@ -33,5 +36,11 @@ class CatalogWriter {
 // Both take time in proportion to the catalog. Any thread may encode one that it keeps alive.
 void Encode(const Catalog& catalog, pb::Catalog* out);
 Result<Catalog> Decode(const pb::Catalog& catalog);
+
+// Encodes only the entries that `base` lacks, and gives the places of the base's that are gone.
+std::vector<std::uint64_t> EncodeChanges(const Catalog& base, const Catalog& catalog,
+                                         pb::Catalog* out);
+// Adds the base's other entries to those changes.
+void AddUnchanged(const Catalog& base, std::span<const std::uint64_t> gone, Catalog& changes);
 
 }  // namespace upwell

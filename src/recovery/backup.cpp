@@ -80,8 +80,8 @@ ShardRoot RootIn(const LogState& point, std::size_t shard) {
 // a later point could need, so a backup that pauses here cannot harm one that breaks its lock.
 Task<Status> Publish(Archive& destination, const Point& point, ShardCopier& copier) {
   UPWELL_CO_TRY(co_await CheckDestination(destination, point.state.found));
-  UPWELL_CO_TRY(
-      co_await PutRecoveryPoint(destination, point.taken_at, EncodeRecoveryPoint(point.state)));
+  UPWELL_CO_TRY(co_await PutCopies(destination, RecoveryPointCopies(point.taken_at),
+                                   EncodeRecoveryPoint(point.state)));
   UPWELL_CO_TRY(co_await RemoveRecoveryPoints(destination, Version{}, point.taken_at));
   UPWELL_CO_TRY(co_await PruneManifests(destination, point.state));
   co_return co_await ForEach(point.state.shards.size(), kShardsAtOnce,

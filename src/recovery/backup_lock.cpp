@@ -68,7 +68,7 @@ Task<Result<std::vector<std::string>>> BackupLock::ListLocks(bool own) {
   const auto entries = co_await destination_.List(std::string(kLockFolder));
   UPWELL_CO_TRY(entries);
   std::vector<std::string> names;
-  for (const auto& [name, size_bytes] : *entries) {
+  for (const auto& [name, size_bytes, page] : *entries) {
     if (!name.starts_with(kLockPrefix) || name.starts_with(name_) != own) continue;
     if (own || std::ranges::count(*entries, name.substr(0, name_.size()), &ObjectEntry::name) > 0) {
       names.push_back(name);

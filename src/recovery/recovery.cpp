@@ -174,7 +174,8 @@ Task<Result<Recovery>> TryRecovery(Runtime& runtime, LogStore& log, Archive& sto
   const LogState seed = BeginEra(point, recovery.era, runtime.Random() | 1U, nodes);
   UPWELL_CO_TRY(co_await Fence(archive, seed.found, *markers, points->newest()));
   UPWELL_CO_TRY(co_await HoldLaterObjects(archive, point, recovery.era));
-  UPWELL_CO_TRY(co_await PutRecoveryPoint(archive, seed.version, EncodeRecoveryPoint(seed)));
+  UPWELL_CO_TRY(
+      co_await PutCopies(archive, RecoveryPointCopies(seed.version), EncodeRecoveryPoint(seed)));
   UPWELL_CO_TRY(co_await log.Trim({seed.last_batch, Encode(seed).SerializeAsString()}));
   const Result<std::uint64_t> new_end = co_await log.Barrier();
   UPWELL_CO_TRY(new_end);

@@ -16,6 +16,7 @@ namespace upwell {
 struct ObjectEntry {
   std::string name;
   std::int64_t size_bytes = 0;
+  int page = 0;  // Which of the listing's requests gave it.
 };
 
 // A node may briefly store a probe, whose name has this in it. Anyone may remove one.
@@ -46,15 +47,18 @@ class Archive {
   virtual Task<Status> PutOnce(std::string name) { return Put(std::move(name), {}); }
   // Gives fewer bytes only where the object ends.
   virtual Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) = 0;
-  // The objects directly in `folder`, which ends in "/", under their whole names, sorted.
+  // The objects directly in `folder`, which ends in "/", under their whole names, sorted. An
+  // archive that cannot be pinned also takes the start of a name.
   virtual Task<Result<std::vector<ObjectEntry>>> List(std::string folder) = 0;
   // Succeeds if the object is missing.
   virtual Task<Status> Remove(std::string name) = 0;
 
-  // Only for an archive that cannot be pinned, whose every request may reach another place. Copies
-  // an empty object within one place. Such an archive's `List` also takes the start of a name.
-  virtual Task<Status> Copy(std::string /*from*/, std::string /*to*/) {
-    co_return Status(Code::kIoError, "this archive is to be pinned instead");
+  // Copies an empty object within one place, even if every request may reach another. Fails with
+  // kOutdated if the request was repeated, since it may then have reached two places.
+  virtual Task<Status> Copy(std::string from, std::string to) {
+    const Result<Bytes> original = co_await Get(std::move(from), 0, 1);
+    if (!original.ok()) co_return original.status();
+    co_return co_await Put(std::move(to), {});
   }
 };
 

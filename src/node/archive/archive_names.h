@@ -19,16 +19,31 @@ std::string RecoveryPointName(Version taken_at);
 std::optional<Version> ParseRecoveryPointName(const std::string& name);
 
 // Each is stored twice. The second name sorts right after the first.
-std::array<std::string, 2> RecoveryPointCopies(Version taken_at);
-Task<Status> PutRecoveryPoint(Archive& archive, Version taken_at, Bytes object);
-// Removes the points from `first` to just before `stop`.
-Task<Status> RemoveRecoveryPoints(Archive& archive, Version first, Version stop);
+using Copies = std::array<std::string, 2>;
+Copies RecoveryPointCopies(Version taken_at);
+Task<Status> PutCopies(Archive& archive, Copies names, Bytes object);
 
-// A `pb::State`, then its checksum as 8 little-endian bytes.
-Bytes EncodeRecoveryPoint(const LogState& state);
+// A large catalog is stored apart, as a point that holds nothing else. Later points then hold only
+// how theirs differs from this base.
+struct CatalogBase {
+  Version taken_at{};  // Zero if there is none.
+  std::shared_ptr<const Catalog> catalog = std::make_shared<const Catalog>();
+  // Its size, less that of all the differences since. Once that is spent, a new base is cheaper.
+  std::int64_t credit_bytes = 0;
+};
+Copies CatalogBaseCopies(Version taken_at);
+
+// Removes the points and bases from `first` to just before `stop`, but not `kept_base`.
+Task<Status> RemoveRecoveryPoints(Archive& archive, Version first, Version stop,
+                                  Version kept_base = {});
+
+// A `pb::State` and a `pb::CatalogPatch`, then their checksum as 8 little-endian bytes.
+Bytes EncodeRecoveryPoint(const LogState& state, CatalogBase* base = nullptr);
 // Checks the checksum alone, which is far quicker than decoding.
 bool IsSoundRecoveryPoint(const Bytes& object);
-Result<LogState> DecodeRecoveryPoint(const Bytes& object);
+// These require a sound object. The first gives zero for a point that needs no base.
+Version BaseOfRecoveryPoint(const Bytes& object);
+Result<LogState> DecodeRecoveryPoint(const Bytes& object, const Catalog& base = {});
 
 // Each era's versions start here, above all of the one before.
 inline Version FirstVersionOfEra(std::uint32_t era) { return Version{std::uint64_t{era} << 48}; }

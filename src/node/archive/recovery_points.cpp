@@ -21,6 +21,33 @@ Task<Result<Bytes>> ReadSoundCopy(Archive& archive, std::string name) {
   co_return Error(Code::kDataLoss, "the recovery point {} is missing or damaged", name);
 }
 
+// With `mended`, it reads both copies, and stores a bad one again.
+Task<Result<Bytes>> ReadEither(Archive& archive, Copies names, bool* mended = nullptr) {
+  const Result<Bytes> first = co_await ReadSoundCopy(archive, names[0]);
+  if (first.ok() && mended == nullptr) co_return first;
+  const Result<Bytes> second = co_await ReadSoundCopy(archive, names[1]);
+  // A copy that cannot be read now may still be sound.
+  if (!first.ok() && !second.ok()) co_return first.code() == Code::kDataLoss ? second : first;
+  const std::vector<Bytes> sound{first.ok() ? *first : *second};
+  if (mended != nullptr && first.ok() != second.ok()) {
+    UPWELL_CO_TRY(co_await archive.Put(names[first.ok() ? 1 : 0], sound));
+    *mended = true;
+  }
+  co_return sound.front();
+}
+
+Task<Result<LogState>> ReadState(Archive& archive, Copies names) {
+  const Result<Bytes> point = co_await ReadEither(archive, names);
+  UPWELL_CO_TRY(point);
+  if (BaseOfRecoveryPoint(*point) == Version{}) co_return DecodeRecoveryPoint(*point);
+  const Result<Bytes> object =
+      co_await ReadEither(archive, CatalogBaseCopies(BaseOfRecoveryPoint(*point)));
+  UPWELL_CO_TRY(object);
+  const Result<LogState> base = DecodeRecoveryPoint(*object);
+  UPWELL_CO_TRY(base);
+  co_return DecodeRecoveryPoint(*point, *base->catalog);
+}
+
 }  // namespace
 
 Task<Result<RecoveryPoints>> RecoveryPoints::List(Archive& archive) {
@@ -44,35 +71,27 @@ Task<Result<RecoveryPoints::Found>> RecoveryPoints::NewestSound(std::uint32_t er
   Found found;
   for (const Version taken_at : points_) {
     if (EraOf(taken_at) > era) continue;
-    Status doubt;  // A copy that cannot be read now may still be sound.
-    for (const std::string& name : RecoveryPointCopies(taken_at)) {
-      const Result<Bytes> object = co_await ReadSoundCopy(*archive_, name);
-      if (!object.ok() && object.code() != Code::kDataLoss) doubt = object.status();
-      if (!object.ok()) continue;
-      Result<LogState> state = DecodeRecoveryPoint(*object);
-      if (state.code() == Code::kDataLoss) continue;
-      UPWELL_CO_TRY(state);
-      found.name = name;
-      found.state = *std::move(state);
-      co_return found;
+    Result<LogState> state = co_await ReadState(*archive_, RecoveryPointCopies(taken_at));
+    if (state.code() == Code::kDataLoss) {
+      found.damaged.push_back(RecoveryPointName(taken_at));
+      continue;
     }
-    UPWELL_CO_TRY(doubt);
-    found.damaged.push_back(RecoveryPointName(taken_at));
+    UPWELL_CO_TRY(state);
+    found.name = RecoveryPointName(taken_at);
+    found.state = *std::move(state);
+    break;
   }
   co_return found;
 }
 
 Task<Result<bool>> RecoveryPoints::MendNewest() const {
-  const auto names = RecoveryPointCopies(*points_.begin());
-  const Result<Bytes> first = co_await ReadSoundCopy(*archive_, names[0]);
-  const Result<Bytes> second = co_await ReadSoundCopy(*archive_, names[1]);
-  if (first.ok() && second.ok()) co_return false;
-  if (!first.ok() && !second.ok()) {
-    co_return first.code() == Code::kDataLoss ? second.status() : first.status();
-  }
-  std::vector<Bytes> sound{first.ok() ? *first : *second};
-  UPWELL_CO_TRY(co_await archive_->Put(names[first.ok() ? 1 : 0], std::move(sound)));
-  co_return true;
+  bool mended = false;
+  const Result<Bytes> point =
+      co_await ReadEither(*archive_, RecoveryPointCopies(newest()), &mended);
+  UPWELL_CO_TRY(point);
+  if (const Version base = BaseOfRecoveryPoint(*point); base != Version{})
+    UPWELL_CO_TRY(co_await ReadEither(*archive_, CatalogBaseCopies(base), &mended));
+  co_return mended;
 }
 
 }  // namespace upwell

@@ -30,8 +30,8 @@ class RecoveryPoints {
   // The newest sound point of that era or an earlier one.
   Task<Result<Found>> NewestSound(std::uint32_t era) const;
 
-  // Gives whether a copy of the newest point was bad, and has been stored again from the other.
-  // Fails with kDataLoss if both are bad.
+  // Gives whether a copy of the newest point or its base was bad, and has been stored again from
+  // the other. Fails with kDataLoss if both are bad.
   Task<Result<bool>> MendNewest() const;
 
  private:

@@ -24,6 +24,9 @@ constexpr std::int64_t kLogReserveDivisor = 4;
 constexpr std::int64_t kStuckTrimDivisor = 8;
 constexpr std::int64_t kMaxStoredBacklogBytes = 16 * kMiB;
 constexpr int kTicksPerPeriod = 40;
+// A trim may write this many bytes of catalog for each that it frees. A record counts as so many.
+constexpr std::int64_t kTrimCostFactor = 8;
+constexpr std::int64_t kRecordBytes = 256;
 
 }  // namespace
 
@@ -43,6 +46,7 @@ Checkpointer::Checkpointer(const LogView& log, const NodeOptions& options, Runti
 void Checkpointer::OnRecord(const AppliedRecord& applied) {
   // The changes before the log's snapshot are not replayed, and the archive may still lack them.
   if (last_change_ == Version{}) last_change_ = log_.machine().checkpoint().version;
+  if (!log_.IsCommitter()) followed_until_ = log_.state().version;
   CountChange(applied.record.has_change() ? applied.size_bytes : 0);
   if (!applied.outcome.status.ok()) return;
   if (applied.record.has_archived()) {
@@ -61,6 +65,8 @@ void Checkpointer::OnRecord(const AppliedRecord& applied) {
   } else if (applied.record.has_checkpoint()) {
     last_checkpoint_ = last_progress_ = Now();
     dirty_since_.reset();
+    // The scrub logs one when the recovery point is damaged, so the next must stand alone.
+    if (!appending_checkpoint_) base_.credit_bytes = 0;
     if (std::exchange(overtook_, false)) patience_ = std::min(2 * patience_, kMaxPatience);
     if (!trim_point_ && ShouldTrimPastRecoveryPoint()) SetTrimPoint(log_.machine().unarchived());
     previous_checkpoint_ = applied.outcome.version;
@@ -102,7 +108,9 @@ Task<> Checkpointer::Run() {
     if (!CheckpointIsDue()) continue;
     pb::Record checkpoint;
     checkpoint.set_checkpoint(true);
+    appending_checkpoint_ = true;
     (void)co_await appender_.Append(std::move(checkpoint));
+    appending_checkpoint_ = false;
   }
 }
 
@@ -221,7 +229,8 @@ Task<> Checkpointer::KeepRecoveryPoint() {
       if (!stored.ok()) co_await Sleep(options_.upkeep_period);
     } else if (!trouble_.ok() && log_.state().recoverable >= log_.machine().checkpoint().version) {
       const Version first = FirstVersionOfEra(log_.state().found.era());
-      if ((co_await RemoveRecoveryPoints(archive_, first, log_.state().recoverable)).ok())
+      if ((co_await RemoveRecoveryPoints(archive_, first, log_.state().recoverable, base_.taken_at))
+              .ok())
         trouble_ = {};
     }
     co_await Trim();
@@ -241,10 +250,25 @@ Task<Status> Checkpointer::StoreRecoveryPoint() {
   for (const auto& [key, piece] : log_.state().lost) {
     if (key.version > point.version) point.lost.Erase(key);
   }
-  // A large catalog takes most of a second to encode.
-  Bytes object = co_await runtime_.Offload([point] { return EncodeRecoveryPoint(point); });
   const auto uploads = archive_.BeginUploads(std::string(kRecoveryFolder));
-  UPWELL_CO_TRY(co_await PutRecoveryPoint(archive_, taken_at, std::move(object)));
+  CatalogBase base = base_;
+  if (point.level < Level::kRelease03 ||
+      point.catalog->charge_bytes() < options_.limits.least_catalog_base_bytes) {
+    base = {};
+  } else if (base.credit_bytes <= 0 || base.taken_at <= followed_until_) {
+    // A large catalog takes most of a second to encode.
+    const Bytes whole = co_await runtime_.Offload([level = point.level, catalog = point.catalog] {
+      return EncodeRecoveryPoint({.level = level, .catalog = catalog});
+    });
+    base = {taken_at, point.catalog, std::ssize(whole)};
+    UPWELL_CO_TRY(co_await PutCopies(archive_, CatalogBaseCopies(taken_at), whole));
+  }
+  Bytes object;
+  std::tie(object, base) = co_await runtime_.Offload([point, base]() mutable {
+    const Bytes encoded = EncodeRecoveryPoint(point, &base);
+    return std::pair(encoded, base);
+  });
+  UPWELL_CO_TRY(co_await PutCopies(archive_, RecoveryPointCopies(taken_at), std::move(object)));
   const Result<bool> stored = co_await pulse_.Confirm(*uploads);
   UPWELL_CO_TRY(stored);
   if (!*stored) co_return Error(Code::kUnavailable, "the recovery point did not reach the archive");
@@ -254,19 +278,34 @@ Task<Status> Checkpointer::StoreRecoveryPoint() {
   UPWELL_CO_TRY(outcome);
   UPWELL_CO_TRY(outcome->status);
 
-  co_return co_await RemoveRecoveryPoints(archive_, FirstVersionOfEra(point.found.era()), taken_at);
+  base_ = base;
+  co_return co_await RemoveRecoveryPoints(archive_, FirstVersionOfEra(point.found.era()), taken_at,
+                                          base.taken_at);
+}
+
+// A trim sends the whole catalog through etcd, so beside a large one the log is left to grow first.
+bool Checkpointer::IsTrimWorthIt(const LogState& point) const {
+  const auto records = static_cast<std::int64_t>(Raw(point.version) - Raw(trimmed_through_));
+  const std::int64_t cost_bytes =
+      std::min(point.catalog->charge_bytes(), options_.limits.log_bytes);
+  return options_.ignore_hashes_through > 0 ||
+         records >= (cost_bytes / kTrimCostFactor - (change_bytes_ - change_bytes_at_trim_)) /
+                        kRecordBytes;
 }
 
 // A snapshot lists no decided changes, so it must wait until they are all behind the horizon.
 Task<> Checkpointer::Trim() {
   if (!trim_point_ || log_.state().horizon < trim_point_->version) co_return;
   const LogState point = *std::exchange(trim_point_, std::nullopt);
+  if (!IsTrimWorthIt(point)) co_return;
   std::string state =
       co_await runtime_.Offload([point, backlog = std::exchange(trim_backlog_, {})] {
         return Encode(point).SerializeAsString() + EncodeBacklog(backlog);
       });
   const Status trimmed = co_await log_store_.Trim({point.last_batch, std::move(state)});
-  if (trimmed.ok()) trimmed_through_ = point.version;
+  if (!trimmed.ok()) co_return;
+  trimmed_through_ = point.version;
+  change_bytes_at_trim_ = change_bytes_;
 }
 
 }  // namespace upwell

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "node/archive/archive_names.h"
 #include "node/archive/pulse_keeper.h"
 #include "node/common/options.h"
 #include "node/replica/appender.h"
@@ -61,6 +62,7 @@ class Checkpointer {
   Task<Status> StoreRecoveryPoint();
   void SetTrimPoint(Unarchived backlog);
   bool ShouldTrimPastRecoveryPoint() const;
+  bool IsTrimWorthIt(const LogState& point) const;
   Task<> Trim();
 
   const LogView& log_;
@@ -86,7 +88,11 @@ class Checkpointer {
   std::optional<LogState> trim_point_;            // A checkpoint that waits for the horizon.
   Unarchived trim_backlog_;                       // Its commits, if it is not recoverable.
   Version trimmed_through_{};
+  std::int64_t change_bytes_at_trim_ = 0;
+  CatalogBase base_;          // Of the last point that this node logged.
+  Version followed_until_{};  // Another committer may have deleted any base from before this.
   Version previous_checkpoint_{};
+  bool appending_checkpoint_ = false;
   bool archived_since_checkpoint_ = false;
   std::int64_t change_bytes_ = 0;                            // All that this node has seen logged.
   std::int64_t trimmable_bytes_ = 0;                         // Those of them that a trim may free.

@@ -17,6 +17,10 @@ struct NodeLimits {
   // Of changes that cannot be trimmed yet. Past it, writers wait. Trims lag, so etcd may hold three
   // times as much.
   std::int64_t log_bytes = 512 * kMiB;
+  // A catalog of this size is stored apart from the recovery points.
+  std::int64_t least_catalog_base_bytes = 256 * kKiB;
+  // Of a shard's chunks, in one slice of write-back. Time bounds a slice too.
+  std::int64_t most_slice_bytes = INT64_MAX;
   // Past it, a checkpoint is due.
   std::uint64_t records_since_checkpoint = 30'000;
   // Every node remembers each change since the horizon, so under a flood it advances sooner.

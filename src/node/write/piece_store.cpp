@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
+
 #include "base/sabotage.h"
 #include "log/encoding.h"
 #include "tiers/common/compute.h"
@@ -19,6 +21,11 @@ constexpr std::int64_t kMinCommittedPieces = 20'000;
 // Short, because a waiting message holds memory that smaller ones behind it could use.
 constexpr Duration kRoomWait = 250ms;
 constexpr Duration kRoomPoll = 5ms;
+// About half the time between two slices of write-back. What is withheld is at most the first part
+// of the journal, so that the archive never lacks work, and nothing below the second of a segment.
+constexpr Duration kWithheldHalfLife = 2s;
+constexpr double kMostWithheldDivisor = 8;
+constexpr double kLeastWithheldDivisor = 4;
 // Releasing this many takes about a millisecond.
 constexpr int kVisitsPerTurn = 2048;
 // Stragglers are moved out of a segment if they fill less than this part of it.
@@ -293,15 +300,32 @@ Task<Result<Version>> PieceStore::Store(std::vector<Piece> pieces,
 
 Task<Status> PieceStore::AwaitRoom(WriteId id, std::int64_t bytes, std::int64_t leave_bytes) {
   const MonotonicTime deadline = Now() + kRoomWait;
-  while (share_.journal_bytes() + bytes + leave_bytes > capacity_bytes_ ||
+  while (share_.journal_bytes() + WithheldBytes() + bytes + leave_bytes > capacity_bytes_ ||
          committed_pieces_ > max_committed_pieces_ ||
          std::ssize(held_) - committed_pieces_ > options_.limits.intents) {
     last_full_ = Now();
-    if (Now() >= deadline || log_.machine().Decided(id)) co_return NoRoom();
+    if (log_.machine().Decided(id)) co_return NoRoom();
+    if (Now() >= deadline)
+      co_return WithheldBytes() > 0 ? Status(Code::kTimedOut, NoRoom().message()) : NoRoom();
     co_await Sleep(kRoomPoll);
   }
   co_await share_.MakeRoom(bytes);
   co_return Status();
+}
+
+std::int64_t PieceStore::WithheldBytes() {
+  auto& [at, used_bytes, withheld_bytes] = last_look_;
+  const std::int64_t freed =
+      std::exchange(used_bytes, journal_.used_bytes()) - journal_.used_bytes();
+  if (freed > 0 && !Backpressure().ok()) {
+    withheld_bytes = std::min(withheld_bytes + static_cast<double>(freed),
+                              static_cast<double>(capacity_bytes_) / kMostWithheldDivisor);
+  }
+  withheld_bytes *=
+      std::exp2(-Seconds(Now() - std::exchange(at, Now())) / Seconds(kWithheldHalfLife));
+  if (withheld_bytes * kLeastWithheldDivisor < static_cast<double>(journal_.segment_bytes()))
+    withheld_bytes = 0;
+  return static_cast<std::int64_t>(withheld_bytes);
 }
 
 Status PieceStore::NoteFull() {

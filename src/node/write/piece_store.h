@@ -42,9 +42,10 @@ class PieceStore {
   // Gives the disk cache the room that the journal no longer needs.
   Task<> Run();
 
-  // Syncs the pieces, after waiting a while for room and `leave_bytes` more. Gives their least
-  // `staged_at`. Those for which `keep_in_memory` holds stay there too, if there is room, until
-  // `ForgetCells`.
+  // Syncs the pieces, after waiting a while for room and `leave_bytes` more. Fails with kTimedOut
+  // if there is none but some keeps coming free, so that the writer should wait on. Gives their
+  // least `staged_at`. Those for which `keep_in_memory` holds stay there too, if there is room,
+  // until `ForgetCells`.
   Task<Result<Version>> Store(std::vector<Piece> pieces,
                               const std::function<bool(const ChunkKey&)>& keep_in_memory,
                               std::int64_t leave_bytes = 0);
@@ -73,6 +74,9 @@ class PieceStore {
   Status Backpressure() const;
   // Notes that a writer has found no room, and gives the reason.
   Status NoteFull();
+  // Write-back frees room in bursts. While writers wait, this much is still held back from them, so
+  // that they go on evenly.
+  std::int64_t WithheldBytes();
   const Journal& journal() const { return journal_; }
   std::int64_t capacity_bytes() const { return capacity_bytes_; }
   // The journal never empties to its last byte.
@@ -140,6 +144,11 @@ class PieceStore {
   std::int64_t committed_bytes_ = 0;
   std::int64_t intent_bytes_ = 0;
   std::optional<MonotonicTime> last_full_;
+  struct {
+    MonotonicTime at = Now();
+    std::int64_t used_bytes = 0;
+    double withheld_bytes = 0;
+  } last_look_;
   MonotonicTime last_checkpoint_ = Now();
   bool release_again_ = false;  // More pieces became done while `releasing_` was on its way.
   Scope releasing_;

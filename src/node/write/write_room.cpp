@@ -95,7 +95,7 @@ void WriteRoom::Measure() {
   // them.
   const std::int64_t held = pieces_.held_bytes();
   const std::int64_t used = held < kept / 2 ? held : pieces_.journal().used_bytes();
-  const std::int64_t free = pieces_.capacity_bytes() - kept - used;
+  const std::int64_t free = pieces_.capacity_bytes() - kept - used - pieces_.WithheldBytes();
   if (free > std::exchange(free_bytes_, free)) ++gains_;
   // Pieces take more than their cells. The first write is spared the guess, or it might never fit.
   if (held >= kept / 2) bloat_ = std::clamp(static_cast<double>(used) / held, 1.0, kMostBloat);

@@ -33,6 +33,8 @@ void ShrinkLimits(NodeLimits& limits, Dice& dice) {
     if (dice.Chance(0.3)) limit = static_cast<T>(dice.OneOf(choices));
   };
   shrink(limits.log_bytes, {2 * kKiB, 16 * kKiB});
+  shrink(limits.least_catalog_base_bytes, {0});
+  shrink(limits.most_slice_bytes, {1, 300});
   shrink(limits.records_since_checkpoint, {10, 100});
   shrink(limits.records_since_horizon, {20, 200});
   shrink(limits.unarchived_commits, {1, 4, 30});

@@ -9,11 +9,14 @@ constexpr DurationRange kStall{50ms, 1500ms};
 
 Status ReadOnly() { return Error(Code::kIoError, "the simulated archive is read-only"); }
 
+// Those after `after`, and one more than `most` if there are more.
 std::vector<ObjectEntry> Listing(const std::map<std::string, std::string>& place,
-                                 const std::string& start) {
+                                 const std::string& start, const std::string& after,
+                                 std::size_t most) {
   std::vector<ObjectEntry> entries;
-  for (auto object = place.lower_bound(start);
-       object != place.end() && object->first.starts_with(start); ++object) {
+  for (auto object = after.empty() ? place.lower_bound(start) : place.upper_bound(after);
+       object != place.end() && object->first.starts_with(start) && entries.size() <= most;
+       ++object) {
     if (object->first.find('/', start.size()) != std::string::npos) continue;
     entries.push_back({object->first, std::ssize(object->second)});
   }
@@ -25,7 +28,14 @@ std::vector<ObjectEntry> Listing(const std::map<std::string, std::string>& place
 Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
   UPWELL_CHECK(name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789./-") == name.npos, "{}",
                name);
-  return Call([this, name, parts]() -> Status {
+  if (put_rate_bytes_per_s > 0) {
+    puts_booked_until_ =
+        std::max(puts_booked_until_, now()) +
+        Duration(1s) * static_cast<std::int64_t>(TotalSize(parts)) / put_rate_bytes_per_s;
+    co_await Sleep(puts_booked_until_ - now());
+  }
+  co_return co_await Call([this, name, parts]() -> Status {
+    ++billed_calls;
     if (read_only || (unwritable && name.starts_with(*unwritable))) return ReadOnly();
     if (full) return Error(Code::kNoSpace, "the simulated archive is full");
     const Bytes object = Bytes::Join(parts);
@@ -34,16 +44,9 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
                  "{} was given two contents", name);
     shown()[name] = object.text();
     ++puts;
+    bytes_written += std::ssize(object);
     return {};
   });
-}
-
-// A swap cuts connections, so a request is then often sent again.
-Task<Status> SimArchive::PutOnce(std::string name) {
-  UPWELL_CO_TRY(co_await Put(name, {}));
-  if (!stand_in || !dice().Chance(0.3)) co_return Status();
-  UPWELL_CO_TRY(co_await Put(name, {}));
-  co_return Error(Code::kOutdated, "{} was sent twice", name);
 }
 
 Task<Result<Bytes>> SimArchive::Get(std::string name, std::int64_t offset, std::int64_t size) {
@@ -64,8 +67,18 @@ Task<Result<Bytes>> SimArchive::Get(std::string name, std::int64_t offset, std::
 }
 
 Task<Result<std::vector<ObjectEntry>>> SimArchive::List(std::string folder) {
-  return Call(
-      [this, folder]() -> Result<std::vector<ObjectEntry>> { return Listing(shown(), folder); });
+  std::vector<ObjectEntry> entries;
+  for (int number = 0;; ++number) {
+    const std::string after = entries.empty() ? "" : entries.back().name;
+    auto page = co_await Call([this, folder, after]() -> Result<std::vector<ObjectEntry>> {
+      ++billed_calls;
+      return Listing(shown(), folder, after, page_entries);
+    });
+    UPWELL_CO_TRY(page);
+    for (const ObjectEntry& entry : std::span(*page).first(std::min(page->size(), page_entries)))
+      entries.push_back({entry.name, entry.size_bytes, number});
+    if (page->size() <= page_entries) co_return entries;
+  }
 }
 
 Task<Status> SimArchive::Remove(std::string name) {
@@ -80,14 +93,25 @@ Task<Status> SimArchive::Remove(std::string name) {
   });
 }
 
-// It stands for a directory too, which needs no copy. So being full or read-only does not stop it.
+// It stands for a directory too, which needs no probe. So being full or read-only does not stop
+// one.
 Task<Status> SimArchive::Copy(std::string from, std::string to) {
-  return Call([this, from, to]() -> Status {
+  const auto copy = [this, from, to]() -> Status {
+    ++billed_calls;
+    const bool probe = to.find(kProbeMark) != to.npos;
+    if (!probe && (read_only || (unwritable && to.starts_with(*unwritable)))) return ReadOnly();
+    if (!probe && full) return Error(Code::kNoSpace, "the simulated archive is full");
     auto& place = shown();
     if (!place.contains(from)) return Error(Code::kNotFound, "the archive has no {}", from);
     place[to] = place[from];
+    if (!probe) ++puts;
     return {};
-  });
+  };
+  UPWELL_CO_TRY(co_await Call(copy));
+  // A swap cuts connections, so a request is then often sent again.
+  if (to.find(kProbeMark) != to.npos || !stand_in || !dice().Chance(0.3)) co_return Status();
+  UPWELL_CO_TRY(co_await Call(copy));
+  co_return Error(Code::kOutdated, "{} was sent twice", to);
 }
 
 }  // namespace upwell::sim

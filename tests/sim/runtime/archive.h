@@ -18,7 +18,6 @@ class SimArchive final : public Archive, public Service {
   explicit SimArchive(World& world) : Service(world, kHost) {}
 
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override;
-  Task<Status> PutOnce(std::string name) override;
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override;
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override;
   Task<Status> Remove(std::string name) override;
@@ -43,7 +42,11 @@ class SimArchive final : public Archive, public Service {
   std::optional<std::string> unwritable;  // A folder that takes no objects.
   double garble_chance = 0;               // That one `Get` gives a flipped bit.
   double stall_chance = 0;                // That a read waits for long before it looks.
+  std::size_t page_entries = 1000;        // Each page of a listing is a call of its own.
+  std::int64_t put_rate_bytes_per_s = 0;  // Shared by all puts. Zero: no limit.
 
+  std::int64_t billed_calls = 0;  // Puts, copies and pages, as S3 counts them.
+  std::int64_t bytes_written = 0;
   std::int64_t puts = 0;
   std::int64_t gets = 0;
   std::int64_t removals = 0;
@@ -54,6 +57,7 @@ class SimArchive final : public Archive, public Service {
     return stand_in && dice().Chance(stand_in_share) ? *stand_in : objects;
   }
 
+  Duration puts_booked_until_{};
   std::map<std::string, std::uint64_t> checksums_;  // Of every object that there ever was.
 };
 

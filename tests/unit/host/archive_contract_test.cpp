@@ -74,22 +74,22 @@ class ArchiveContract : public Contract<Implementation> {
       this->Do(archive().Put(name, {Bytes::Copy(name)}));
     }
     EXPECT_THAT(this->Do(archive().List("f/")),
-                ElementsAre(FieldsAre("f/10", 4), FieldsAre("f/2", 3)));
+                ElementsAre(FieldsAre("f/10", 4, 0), FieldsAre("f/2", 3, 0)));
     for (const char* name : {"f/2", "f/2", "nowhere/2"}) {
       this->Do(archive().Remove(name));
       EXPECT_EQ(this->Await(archive().Get(name, 0, 1)).code(), Code::kNotFound);
     }
-    EXPECT_THAT(this->Do(archive().List("f/")), ElementsAre(FieldsAre("f/10", 4)));
+    EXPECT_THAT(this->Do(archive().List("f/")), ElementsAre(FieldsAre("f/10", 4, 0)));
     EXPECT_THAT(this->Do(archive().List("nowhere/")), ElementsAre());
   }
 
   void CopiesAndListsByStartUnlessItCanBePinned() {
-    this->Do(archive().PutOnce("anchors/1"));
-    if (this->Do(archive().Pin()).place != 0) return;
+    this->Do(archive().Put("anchors/1", {}));
     this->Do(archive().Put("beside/b", {}));
     this->Do(archive().Copy("anchors/1", "beside/ab"));
     EXPECT_FALSE(this->Await(archive().Copy("anchors/2", "beside/ac")).ok());
-    EXPECT_THAT(this->Do(archive().List("beside/a")), ElementsAre(FieldsAre("beside/ab", 0)));
+    if (this->Do(archive().Pin()).place != 0) return;
+    EXPECT_THAT(this->Do(archive().List("beside/a")), ElementsAre(FieldsAre("beside/ab", 0, 0)));
   }
 
   void ListsMoreThanAPage() {

@@ -133,7 +133,9 @@ TEST_F(RecoveryTest, NeverBeginsAnEraTwiceEvenIfItsPointIsDamaged) {
 
 TEST_F(RecoveryTest, EitherCopyOfAPointWillDoAndMendsTheOther) {
   ASSERT_TRUE(
-      world_.Run(PutRecoveryPoint(archive_, Version{102}, EncodeRecoveryPoint(point_))).ok());
+      world_
+          .Run(PutCopies(archive_, RecoveryPointCopies(Version{102}), EncodeRecoveryPoint(point_)))
+          .ok());
   const auto sound = archive_.objects;
   const auto mend = [&] {
     const RecoveryPoints points = *world_.Run(RecoveryPoints::List(archive_));

@@ -1,0 +1,111 @@
+// What write-back costs: writers' waits, stored bytes and billed requests.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "client/catalog/snapshots.h"
+#include "client/cluster/metadata.h"
+#include "client/write/write.h"
+#include "node/archive/recovery_points.h"
+#include "scenarios/scenario.h"
+
+namespace upwell::sim {
+namespace {
+
+std::string Noise(Dice& dice, std::int64_t size_bytes) {
+  std::string noise(size_bytes, 0);
+  for (char& letter : noise) letter = static_cast<char>('0' + dice.Below(40));
+  return noise;
+}
+
+class CatalogCosts : public testing::Test {
+ protected:
+  static NodeOptions Options() {
+    NodeOptions options = Scenario::Nodes(3);
+    options.memory_bytes = 64 * kMiB;
+    options.write_window = 2s;
+    options.scrub_period = 1min;
+    return options;
+  }
+
+  CatalogCosts() {
+    for (int i = 0; i < 10; ++i) Edit(edit::CreateGroup{fmt::format("old/{}", i), Large()});
+    world_.RunFor(1min);
+    world_.Run(scenario_.testbed.Flush());
+  }
+
+  Attributes Large() { return {{"history", '"' + Noise(world_.dice(), 100 * kKiB) + '"'}}; }
+  void Edit(upwell::Edit edit) {
+    ASSERT_EQ(world_.Run(Commit(client_, {.edits = {edit}})).status().message(), "");
+    world_.Run(scenario_.testbed.Flush());
+  }
+  void ExpectRecoverable() {
+    const auto points = world_.Run(RecoveryPoints::List(archive_));
+    const auto found = world_.Run(points->NewestSound(0));
+    ASSERT_TRUE(found->state && found->damaged.empty());
+    const Catalog present = world_.Run(Describe(client_, {}))->catalog;
+    ASSERT_EQ(found->state->catalog->groups.size(), present.groups.size());
+    for (const auto& [name, attributes] : present.groups)
+      EXPECT_TRUE(*found->state->catalog->groups.at(name) == *attributes) << name;
+  }
+  std::vector<std::string> Bases() const {
+    std::vector<std::string> names;
+    for (const auto& [name, object] : archive_.objects) {
+      if (name.starts_with("recovery/catalog-")) names.push_back(name);
+    }
+    return names;
+  }
+
+  Scenario scenario_{Options()};
+  World& world_ = scenario_.world;
+  Client& client_ = scenario_.testbed.client;
+  SimArchive& archive_ = scenario_.cluster.archive;
+};
+
+TEST_F(CatalogCosts, WhatIsUnchangedIsNotStoredAgain) {
+  Edit(edit::SetAttributes{.group = "old/0", .set = Large()});
+  scenario_.cluster.Kill(scenario_.Committer(), 1s);
+  scenario_.AwaitWhole();
+  Edit(edit::CreateGroup{"new"});
+  world_.RunFor(10s);
+  const std::int64_t written = archive_.bytes_written;
+  const std::uint64_t trimmed = scenario_.cluster.log.last_trimmed();
+  for (int i = 0; i < 10; ++i) {
+    Edit(edit::SetAttributes{.group = "new", .set = {{"step", std::to_string(i)}}});
+    world_.RunFor(5s);
+  }
+  EXPECT_LT(archive_.bytes_written - written, 100 * kKiB);
+  EXPECT_EQ(scenario_.cluster.log.last_trimmed(), trimmed);
+  ExpectRecoverable();
+
+  world_.RunFor(10min);
+  Edit(edit::Remove{"new"});
+  world_.RunFor(10s);
+  EXPECT_GT(scenario_.cluster.log.last_trimmed(), trimmed);
+}
+
+TEST_F(CatalogCosts, EveryKindOfEditIsRecoveredAndOldBasesGo) {
+  const std::vector<std::string> first = Bases();
+  ASSERT_TRUE(world_.Run(TakeSnapshot(client_, ArrayId{}, "old", "kept")).ok());
+  for (int i = 0; i < 9; ++i) {
+    const std::string name = fmt::format("old/{}", i);
+    Edit(edit::SetAttributes{.group = name, .set = Large()});
+    Edit(i % 2 == 0 ? upwell::Edit(edit::Remove{name}) : edit::Rename{name, name + "-moved"});
+    ExpectRecoverable();
+  }
+  world_.RunFor(1s);
+  EXPECT_THAT(Bases(), testing::AllOf(testing::SizeIs(2), testing::Ne(first)));
+  EXPECT_TRUE(world_.Run(scenario_.testbed.RecoverFromLossOfLog()));
+}
+
+TEST_F(CatalogCosts, ADamagedBaseIsMendedOrReplaced) {
+  const auto sound = archive_.objects.extract(Bases().front());
+  ExpectRecoverable();
+  world_.RunFor(2min);
+  EXPECT_EQ(archive_.objects.at(sound.key()), sound.mapped());
+  for (const std::string& name : Bases()) archive_.objects[name][9] ^= 1;
+  world_.RunFor(2min);
+  ExpectRecoverable();
+}
+
+}  // namespace
+}  // namespace upwell::sim
