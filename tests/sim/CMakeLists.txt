@@ -31,6 +31,7 @@ if(UPWELL_SABOTAGE)
           ignore-bookmark
           ignore-intents
           ignore-lease-expiry
+          ignore-source-checksum
           ignore-source-pin
           keep-recalled-leases
           keep-written-steps-covered
