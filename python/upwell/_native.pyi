@@ -42,53 +42,9 @@ class SourceEntry:
     size_bytes: int
     pin: str
 
-class SourceCodec:
-    name: str
-    element_bytes: int
-
-class Unpacking:
-    missing: list[bytes]
-    valid_min: bytes
-    valid_max: bytes
-    via: str
-    scale: float | None
-    offset: float | None
-    wide_scale: bool
-    wide_offset: bool
-
-class SourceEncoding:
-    dtype: str
-    big_endian: bool
-    chunks: list[int]
-    order: list[int]
-    codecs: list[SourceCodec]
-    fill_value: bytes
-    unpacking: Unpacking | None
-
-class PlainCells:
-    offset: int
-    stride_bytes: list[int]
-
-class ZarrCells:
-    metadata: str
-    key_prefix: str
-    separator: str
-    key_dims: list[int]
-    shards: list[int]
-    index_at_start: bool
-    index_has_crc32c: bool
-    rewritten_whole: bool
-
 class SourcePart:
-    path: str
-    pin: str
-    start: int
-    shape: list[int]
-    encoding: SourceEncoding
-    chunks: NDArray[Any]
-    plain: PlainCells | None
-    zarr: ZarrCells | None
-    skipped_steps: int
+    @staticmethod
+    def of(stored: Any, start: int, shape: list[int], rewritten_whole: bool, /) -> SourcePart: ...
 
 class SourceInfo:
     path: str

@@ -349,6 +349,19 @@ def test_a_store_that_grows_is_followed_with_writes_and_open_handles_intact(
     assert array.latest() == 23 and db["d/time"][:].tolist() == list(range(24))
 
 
+def test_a_store_is_followed_under_a_moving_window_but_not_in_the_middle_of_an_append(db, folder):
+    dataset().isel(time=slice(9)).to_zarr(store := folder / "in")
+    (group := attach(db, store, "d")).retain(4)
+    zarr.open_array(store / "v").resize((12, *CELLS.shape[1:]))
+    with pytest.raises(ValueError, match="under way"):
+        attach(db, [], "d", append=True)
+    dataset().isel(time=slice(9)).to_zarr(store, mode="w")
+    dataset().isel(time=slice(9, None)).to_zarr(store, append_dim="time")
+    attach(db, [], "d", append=True)
+    assert group["v"].dropped == [range(20)]
+    np.testing.assert_array_equal(group["v"][20:], CELLS[20:])
+
+
 def test_an_array_without_names_for_its_dimensions_is_followed(db, folder):
     store = zarr.create_array(folder / "in", data=CELLS[:5], chunks=(2, 40, 60))
     array = attach(db, folder / "in", "d")

@@ -54,7 +54,7 @@ def new_steps(
     held = dataset.schema.variables
     shared = {path: own for path, own in store.schema.variables.items() if path in held}
     store = replace(store, schema=replace(store.schema, variables=shared))
-    grown = set()
+    spans = set()  # A dimension, where the store begins in it, and its steps before and now.
     for path, own in shared.items():
         if None in own.dims and own.dims == held[path].dims:
             dims = tuple(infos[path].spec.dims)
@@ -62,16 +62,19 @@ def new_steps(
         lengths = dict(zip(held[path].dims, held[path].shape, strict=True))
         for dim, length in zip(shared[path].dims, own.shape, strict=True):
             start = first if dim == series_dim else 0
-            if length != (known := lengths.get(dim, 0) - start):
-                grown.add((str(dim), start, known, length))
-    if not grown:
+            spans.add((str(dim), start, lengths.get(dim, 0) - start, length))
+    if not (grown := {dim for dim, _, known, length in spans if length != known}):
         return None
-    (dim, start, known, length), *others = grown
+    (dim, start, known, length), *others = (span for span in spans if span[0] in grown)
     changed = f"{dataset.file} is no longer how {store.file} begins"
     if others or length < known:
         raise ValueError(f"{changed}, or an append to it is under way; try again, or use --replace")
-    old = [_steps_of(dataset, dim, start, start + known), _steps_of(store, dim, 0, known)]
-    for path in old[1].cells:
+    for path in (path for path, own in shared.items() if own.dims == (dim,)):
+        kept = max([0, *(run.stop - start for run in infos[path].dropped)])
+        old = (
+            _steps_of(dataset, dim, start + kept, start + known),
+            _steps_of(store, dim, kept, known),
+        )
         if path.rpartition("/")[2] == dim and series.first_to_differ(pool, old, path):
             raise ValueError(f"{changed}, since {path!r} differs; use --replace")
     return _steps_of(store, dim, known, length), dim

@@ -187,12 +187,12 @@ def _compared(schema: Schema, dim: str | None) -> Collection[str]:
 
 
 def _is_at_hand(file: RemotePath) -> bool:
-    """Whether this machine has the very file that the nodes have, whose pin begins like this."""
+    """Whether this machine has the very file that the nodes have."""
     try:
         stat = os.stat(file.path)
     except OSError:
         return False
-    is_same = file.entry.pin.startswith(f"{stat.st_size}-{stat.st_mtime_ns}-")
+    is_same = file.entry.stamp == f"{stat.st_size}-{stat.st_mtime_ns}"
     return is_same and os.access(file.path, os.R_OK)
 
 
