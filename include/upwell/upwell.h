@@ -60,11 +60,15 @@ class Stream {
  public:
   using Block = StreamBlock;
 
-  // Adds boxes to the end. Declare a few hundred ahead, so that owners can load them in time.
-  Status Declare(std::span<const Box> boxes) const;
+  // Adds boxes to the end. Declare a few hundred ahead, so that owners can load them in time. A
+  // block has the cells of `boxes_per_block` boxes, one after another and all at one version.
+  Status Declare(std::span<const Box> boxes, std::size_t boxes_per_block = 1) const;
   // The next declared box. Outside a snapshot, it is as fresh as a read that began now. A failure
   // uses up the box too.
-  Result<Block> Next(FreshShape shape = FreshShape::kNone) const;
+  Result<Block> Next(FreshShape shape = FreshShape::kNone) const { return Take({}, shape); }
+  // The same for the block of these boxes, for threads that keep only roughly to the order. One
+  // that was not declared is read too. One that is passed over some dozens of times is forgotten.
+  Result<Block> Take(std::span<const Box> boxes, FreshShape shape = FreshShape::kNone) const;
   void NextAsync(std::function<void(Result<Block>)> done) const;
   // The same, if the block is already there. Otherwise it changes nothing. Never waits.
   std::optional<Block> TakeReady(FreshShape shape = FreshShape::kNone) const;

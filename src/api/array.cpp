@@ -2,7 +2,6 @@
 #include "api/handles.h"
 #include "api/pool_fetcher.h"
 #include "client/cluster/metadata.h"
-#include "client/read/read.h"
 #include "host/posix.h"
 
 namespace upwell {
@@ -46,35 +45,32 @@ Result<std::shared_ptr<const ArrayInfo>> Array::Refresh() const {
 }
 
 Result<ReadInfo> Array::Read(const Box& box, std::span<std::byte> out, ReadOptions options) const {
-  if (auto block = state_->ahead.TakeNow(box, std::ssize(out), options, BootTime()))
+  return Read({&box, 1}, out, options);
+}
+
+std::optional<StreamBlock> Array::TakeReady(const Box& box, ReadOptions options) const {
+  return state_->ahead.TakeNow({&box, 1}, std::nullopt, options, BootTime());
+}
+
+Result<ReadInfo> Array::Read(std::span<const Box> boxes, std::span<std::byte> out,
+                             ReadOptions options) const {
+  if (auto block = state_->ahead.TakeNow(boxes, std::ssize(out), options, BootTime()))
     return Deliver(*std::move(block), out, options);
-  const ReadAhead::Ticket ticket = state_->ahead.Claim(box, BootTime());
+  const ReadAhead::Ticket ticket = state_->ahead.Claim(boxes, BootTime());
   const auto read = [&](Client& client) {
-    return state_->ahead.Read(client, ticket, box, out, options);
+    return state_->ahead.Read(client, ticket, boxes, out, options);
   };
   return ticket.needs_fetcher ? state_->cluster->RunOnIoThread(state_->fetcher, read)
                               : state_->cluster->Run(read);
 }
 
-std::optional<StreamBlock> Array::TakeReady(const Box& box, ReadOptions options) const {
-  return state_->ahead.TakeNow(box, std::nullopt, options, BootTime());
-}
-
-Result<ReadInfo> Array::Read(std::span<const Box> boxes, std::span<std::byte> out,
-                             ReadOptions options) const {
-  if (boxes.size() == 1) return Read(boxes.front(), out, options);
-  return state_->cluster->Run([&](Client& client) {
-    return upwell::Read(client, *state_->reader, boxes, out, Version{options.shape_version});
-  });
-}
-
 void Array::ReadAsync(const Box& box, std::span<std::byte> out, ReadOptions options,
                       std::function<void(Result<ReadInfo>)> done) const {
-  const ReadAhead::Ticket ticket = state_->ahead.Claim(box, BootTime());
+  const ReadAhead::Ticket ticket = state_->ahead.Claim({&box, 1}, BootTime());
   state_->cluster->RunAsync(
       ticket.needs_fetcher ? state_->fetcher : state_->cluster->pool->NextIoNumber(),
       [state = state_, ticket, box, out, options](Client& client) {
-        return state->ahead.Read(client, ticket, box, out, options);
+        return state->ahead.Read(client, ticket, {&box, 1}, out, options);
       },
       std::move(done));
 }

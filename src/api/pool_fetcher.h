@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "api/lane_pool.h"
-#include "client/ahead/ahead_queue.h"
+#include "client/ahead/fetch_loop.h"
 
 namespace upwell {
 

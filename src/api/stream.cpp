@@ -25,13 +25,13 @@ struct Stream::State {
 
 Stream Array::OpenStream() const { return Stream(std::make_shared<Stream::State>(state_)); }
 
-Status Stream::Declare(std::span<const Box> boxes) const {
-  return state_->ahead.Declare(boxes, BootTime());
+Status Stream::Declare(std::span<const Box> boxes, std::size_t boxes_per_block) const {
+  return state_->ahead.Declare(boxes, BootTime(), boxes_per_block);
 }
 
-Result<Stream::Block> Stream::Next(FreshShape shape) const {
-  if (std::optional<Block> block = TakeReady(shape)) return *std::move(block);
-  const auto ticket = state_->ahead.ClaimNext(BootTime());
+Result<Stream::Block> Stream::Take(std::span<const Box> boxes, FreshShape shape) const {
+  if (auto block = state_->ahead.TakeNextNow(shape, BootTime(), boxes)) return *std::move(block);
+  const auto ticket = state_->ahead.ClaimNext(BootTime(), boxes);
   UPWELL_TRY(ticket);
   const Cluster::State& cluster = *state_->array->cluster;
   const auto take = [&](Client& client) { return state_->ahead.Take(client, *ticket, shape); };
@@ -46,7 +46,8 @@ Result<std::vector<Stream::Block>> Stream::TakeArrived() const {
   std::vector<Block> blocks;
   for (std::int64_t room = kMaxBatchBytes;
        state_->array->snapshot && blocks.size() < kMaxBatchBlocks;) {
-    std::optional<Block> block = state_->ahead.TakeNextNow(FreshShape::kNone, BootTime(), &room);
+    std::optional<Block> block =
+        state_->ahead.TakeNextNow(FreshShape::kNone, BootTime(), {}, &room);
     if (!block) break;
     blocks.push_back(*std::move(block));
   }

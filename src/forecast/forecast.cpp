@@ -1,5 +1,6 @@
-// A hint is a list of zigzag varints: the format, the forecast's numbers, its lanes, its levels.
-// Boxes and shifts begin with a mask of the dimensions that they mention.
+// A hint is a list of zigzag varints: the format, the forecast's numbers, its lanes, its levels,
+// and its batch if it has one. Boxes and shifts begin with a mask of the dimensions that they
+// mention.
 #include "forecast/forecast.h"
 
 #include <algorithm>
@@ -10,6 +11,7 @@ namespace upwell {
 namespace {
 
 constexpr std::int64_t kFormat = 1;
+constexpr std::int64_t kMaxBatch = 1 << 20;
 constexpr std::int64_t kMaxCoordinate = 2 * kMaxExtent;
 constexpr Range kUnmentioned{0, 1, 1};  // The first lane differs from this; others from the last.
 
@@ -130,6 +132,7 @@ std::string EncodeHint(const Forecast& forecast) {
     out.Number(level.count);
     out.Shift(level.shift);
   }
+  if (forecast.batch > 1) out.Number(forecast.batch);
   return hint;
 }
 
@@ -151,6 +154,7 @@ std::optional<Forecast> DecodeHint(std::string_view hint, int rank) {
   for (std::int64_t levels = in.Number(0, kMaxLevels); levels > 0; --levels) {
     forecast.pattern.levels.push_back({in.Number(1, kEndless), in.Shift()});
   }
+  if (!in.finished_well()) forecast.batch = in.Number(2, kMaxBatch);
   if (!in.finished_well()) return {};
   return forecast;
 }

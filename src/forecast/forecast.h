@@ -21,12 +21,13 @@ enum class Basis : std::uint8_t {
 
 struct Forecast {
   Pattern pattern;
-  std::int64_t next = 0;        // The index of the first read that has not begun.
+  std::int64_t next = 0;        // The index of the first read that has not been asked for.
   std::int64_t end = kEndless;  // No read is expected from this index on.
   Basis basis = Basis::kOpening;
   std::int64_t evidence = 0;  // Grows by one with each right guess.
   Pace pace;
   std::int64_t stragglers = 0;  // So many reads before `next` may still come. Crowds only.
+  std::int64_t batch = 1;       // The reader asks for so many reads at once.
 };
 
 // Each hint is complete in itself, so any may be lost. A plain sweep takes about 30 bytes.

@@ -13,7 +13,8 @@ constexpr std::int64_t kMaxTilesPerBox = 1024;  // A box this wide asks about ev
 
 std::int64_t NoticeInReads(const Forecast& forecast) {
   const Pace& pace = forecast.pace;
-  const std::int64_t needed = (kNotice + pace.burst) / std::max<Duration>(pace.interval, 1us) + 1;
+  const std::int64_t needed =
+      (kNotice + pace.burst) / std::max<Duration>(pace.interval, 1us) + forecast.batch;
   const std::int64_t believed =
       forecast.evidence / 2 + (forecast.basis == Basis::kDeclared ? 16 : 1);
   // An owner can act only as far as the forecast goes, and must not need telling at every read.

@@ -24,6 +24,7 @@ class PaceMeter {
  public:
   // Slower readers count as this slow, so that millions of intervals fit in a `Duration`.
   static constexpr Duration kMaxInterval = 10min;
+  static constexpr int kMemory = 16;  // In reads.
 
   // `gap` is the time since the read before, less what the reader spent waiting for loads.
   void Add(Duration gap) {
@@ -37,8 +38,6 @@ class PaceMeter {
   const Pace& pace() const { return pace_; }
 
  private:
-  static constexpr int kMemory = 16;  // In reads.
-
   Pace pace_;
   Duration ahead_{};
   int samples_ = 0;

@@ -23,10 +23,25 @@ struct ReaderModel::State {
     return declaration.open() ? &declaration.forecast() : learner.forecast();
   }
 
-  Hint Tell(const Forecast* best, const Box* reading, std::span<const std::int64_t> shape) {
+  // Gives the forecast that the read belongs to.
+  const Forecast* Observe(const Box& box, std::span<const std::int64_t> shape, MonotonicTime now) {
+    if (last_began) pace.Add(now - *last_began - stalled);
+    last_began = now;
+    stalled = {};
+    promised_last = declaration.OnReadBegan(box);
+    if (promised_last) return &declaration.forecast();
+    learner.Observe(box, shape);
+    return Best();
+  }
+
+  Hint Tell(const Forecast* best, const Box* reading, const FetchProgress& progress,
+            std::span<const std::int64_t> shape) {
     if (best == nullptr) return {};
     Forecast forecast = *best;
-    forecast.pace = pace.pace();
+    forecast.next += progress.ahead;
+    forecast.evidence += progress.ahead;
+    forecast.batch = progress.batch;
+    forecast.pace = progress.pace;
     return {EncodeHint(forecast), ahead.ShardsToTell(forecast, reading, shape)};
   }
 
@@ -37,6 +52,7 @@ struct ReaderModel::State {
   PaceMeter pace;
   std::optional<MonotonicTime> last_began;
   Duration stalled{};  // Since then.
+  bool promised_last = false;
 };
 
 ReaderModel::ReaderModel(std::shared_ptr<const Layout> layout)
@@ -45,14 +61,21 @@ ReaderModel::~ReaderModel() = default;
 
 Hint ReaderModel::BeforeRead(const Box& box, std::span<const std::int64_t> shape,
                              MonotonicTime now) {
-  State& s = *state_;
   if (box.cell_count() == 0) return {};
-  if (s.last_began) s.pace.Add(now - *s.last_began - s.stalled);
-  s.last_began = now;
-  s.stalled = {};
-  if (s.declaration.OnReadBegan(box)) return s.Tell(&s.declaration.forecast(), &box, shape);
-  s.learner.Observe(box, shape);
-  return s.Tell(s.Best(), &box, shape);
+  State& s = *state_;
+  return s.Tell(s.Observe(box, shape, now), &box, {.pace = s.pace.pace()}, shape);
+}
+
+void ReaderModel::NoteRead(const Box& box, std::span<const std::int64_t> shape, MonotonicTime now) {
+  if (box.cell_count() == 0) return;
+  state_->Observe(box, shape, now);
+  state_->declaration.OnReadEnded();
+}
+
+Hint ReaderModel::BeforeFetch(const Box& last, const FetchProgress& progress,
+                              std::span<const std::int64_t> shape) {
+  State& s = *state_;
+  return s.Tell(s.promised_last ? &s.declaration.forecast() : s.Best(), &last, progress, shape);
 }
 
 void ReaderModel::AfterRead(Tier slowest, Duration waited, MonotonicTime now) {
@@ -66,10 +89,12 @@ void ReaderModel::AfterRead(Tier slowest, Duration waited, MonotonicTime now) {
 Hint ReaderModel::Declare(std::span<const Box> boxes, MonotonicTime /*now*/) {
   State& s = *state_;
   if (boxes.empty()) s.declaration.Withdraw();
+  s.promised_last = false;
   s.declaration.Add(boxes);
   Coords unbounded;
   unbounded.fill(kMaxExtent);
-  return s.Tell(s.declaration.open() ? &s.declaration.forecast() : nullptr, nullptr, unbounded);
+  return s.Tell(s.declaration.open() ? &s.declaration.forecast() : nullptr, nullptr,
+                {.pace = s.pace.pace()}, unbounded);
 }
 
 std::vector<Box> ReaderModel::Upcoming(std::size_t count,

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "forecast/pace.h"
 #include "forecast/tier.h"
 #include "grid/layout.h"
 
@@ -19,6 +20,13 @@ struct Hint {
   std::vector<ShardId> also_tell;
 };
 
+// How a reader that fetches ahead stands. All counts are of boxes.
+struct FetchProgress {
+  std::int64_t ahead = 0;  // Fetched beyond its last read, this fetch included.
+  std::int64_t batch = 1;  // In this fetch, and so presumably in the next.
+  Pace pace = {};
+};
+
 // Lives in an array handle. Reads no clock and does no I/O. Not thread-safe.
 class ReaderModel {
  public:
@@ -28,6 +36,12 @@ class ReaderModel {
   // Call as a read begins. It is on the reader's critical path.
   Hint BeforeRead(const Box& box, std::span<const std::int64_t> shape, MonotonicTime now);
   void AfterRead(Tier slowest, Duration waited, MonotonicTime now);
+
+  // For a read whose cells were fetched before. The owners have heard of it by that fetch.
+  void NoteRead(const Box& box, std::span<const std::int64_t> shape, MonotonicTime now);
+  // Call as a fetch begins that ends with the box `last`.
+  Hint BeforeFetch(const Box& last, const FetchProgress& progress,
+                   std::span<const std::int64_t> shape);
 
   // The reader promises to read these boxes, in order, after those that it declared before. Its
   // `BeforeRead` calls show its progress. Declaring none withdraws the promise.

@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <bit>
 #include <cstring>
 
 #include "base/check.h"
+#include "base/crypto.h"
 #include "base/status.h"
 #include "base/units.h"
 #include "host/openssl.h"
@@ -19,6 +21,9 @@ class TlsContext {
  public:
   Owned<SSL_CTX, SSL_CTX_free> settings;
   Owned<BIO_METHOD, BIO_meth_free> transport;
+  // The last ticket from a node. Every node of its cluster accepts it in place of a certificate's
+  // check, which is most of a handshake's cost.
+  mutable std::atomic<std::shared_ptr<SSL_SESSION>> ticket;
 };
 
 namespace {
@@ -174,6 +179,26 @@ class TlsStream final : public ByteStream {
   Owned<SSL, SSL_free> ssl_;
 };
 
+// A connection that ends without a goodbye spoils its session, so each has a copy of its own.
+int KeepTicket(SSL* ssl, SSL_SESSION* session) {
+  if (const auto* context = static_cast<const TlsContext*>(SSL_get_app_data(ssl)))
+    context->ticket = {SSL_SESSION_dup(session), SSL_SESSION_free};
+  return 0;
+}
+
+// Nodes share their private key, and so come to the same keys for tickets.
+void IssueTickets(SSL_CTX* settings) {
+  unsigned char* der = nullptr;
+  const int size = i2d_PrivateKey(SSL_CTX_get0_privatekey(settings), &der);
+  UPWELL_CHECK(size > 0, "{}", TakeOpenSslError());
+  std::string keys;
+  for (const char* use : {"ticket name", "ticket mac", "ticket cipher"})
+    keys += Sha256(use + std::string(reinterpret_cast<char*>(der), size));
+  OPENSSL_clear_free(der, size);
+  constexpr long kKeyBytes = 80;  // Of which the first 16 are the public name.
+  SSL_CTX_set_tlsext_ticket_keys(settings, keys.data() + (keys.size() - kKeyBytes), kKeyBytes);
+}
+
 }  // namespace
 
 Result<std::shared_ptr<const TlsContext>> LoadTlsContext(const TlsFiles& files) {
@@ -193,7 +218,9 @@ Result<std::shared_ptr<const TlsContext>> LoadTlsContext(const TlsFiles& files) 
   SSL_CTX_set_min_proto_version(settings, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(settings, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256");
   SSL_CTX_set1_groups_list(settings, "X25519:P-256");  // Larger curves take milliseconds.
-  SSL_CTX_set_num_tickets(settings, 0);
+  SSL_CTX_set_num_tickets(settings, 1);
+  SSL_CTX_set_session_cache_mode(settings, SSL_SESS_CACHE_CLIENT | SSL_SESS_CACHE_NO_INTERNAL);
+  SSL_CTX_sess_set_new_cb(settings, KeepTicket);
   SSL_CTX_set_mode(settings, SSL_MODE_RELEASE_BUFFERS);  // Idle connections hold no buffers.
   // Otherwise each handshake verifies our own certificate, and sends the authority's too.
   SSL_CTX_set_mode(settings, SSL_MODE_NO_AUTO_CHAIN);
@@ -212,6 +239,7 @@ Result<std::shared_ptr<const TlsContext>> LoadTlsContext(const TlsFiles& files) 
     if (SSL_CTX_use_PrivateKey_file(settings, files.key.c_str(), SSL_FILETYPE_PEM) != 1) {
       return unusable(files.key);
     }
+    IssueTickets(settings);
   }
   return {std::move(context)};
 }
@@ -235,7 +263,13 @@ Task<Result<std::unique_ptr<ByteStream>>> ConnectTls(const TlsContext& context,
     constexpr std::array<unsigned char, 3> kProtocols = {2, 'h', '2'};
     SSL_set_alpn_protos(stream->ssl(), kProtocols.data(), kProtocols.size());
   }
-  if (peer.kind != TlsPeer::Kind::kNode) {
+  if (peer.kind == TlsPeer::Kind::kNode) {
+    SSL_set_app_data(stream->ssl(), &context);
+    if (const auto ticket = context.ticket.load()) {
+      const Owned<SSL_SESSION, SSL_SESSION_free> own(SSL_SESSION_dup(ticket.get()));
+      SSL_set_session(stream->ssl(), own.get());
+    }
+  } else {
     SSL_set_min_proto_version(stream->ssl(), TLS1_2_VERSION);  // The newest that etcd 3.4 has.
   }
 

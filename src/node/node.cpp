@@ -144,8 +144,8 @@ class Node {
     Route<UsersMethod>(catalog_, &CatalogService::ListUsers);
     Route<AwaitStepMethod>(catalog_, &CatalogService::AwaitStep);
     Route<ReadMethod>(reads_, &ReadService::Read);
-    Route<ConfirmMethod>(reads_, &ReadService::Confirm);
-    Route<SpentMethod>(guesses_, &GuessService::Spent);
+    Route<RenewLeaseMethod>(guesses_, &GuessService::Renew);
+    Route<AwaitWritesMethod>(guesses_, &GuessService::AwaitWrites);
     Route<RecallMethod>(leases_, &ReaderLeases::AwaitRecall);
     Route<EndLeasesMethod>(leases_, &ReaderLeases::EndLeases);
     Route<HintMethod>(image_service_, &ImageService::Hint);
@@ -298,7 +298,7 @@ class Node {
   ImageService image_service_{log_,    barriers_, second_clock_, tiers_,
                               pieces_, images_,   prefetcher_,   admission_};
   HotImages hot_images_{log_, options_, world_.runtime, caller_, tiers_.memory(), image_service_};
-  GuessService guesses_{log_, options_, counters_, dirty_, image_service_, leases_};
+  GuessService guesses_{log_, counters_, second_clock_, dirty_, images_, image_service_, leases_};
   ReadService reads_{log_,           options_,      world_.runtime,  counters_,
                      barriers_,      second_clock_, tiers_.memory(), images_,
                      image_service_, hot_images_,   admission_,      guesses_};

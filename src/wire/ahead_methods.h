@@ -1,4 +1,4 @@
-// The calls behind read-ahead. None may queue behind cells, so none uses the channel for reads.
+// The calls behind read-ahead. A guess itself is a `ReadMethod`.
 #pragma once
 
 #include "wire/ahead_messages.pb.h"
@@ -6,13 +6,14 @@
 
 namespace upwell {
 
-// A guess that never brings cells: it says whether those held are unchanged, and renews their
-// lease.
-using ConfirmMethod =
-    Method<60, pb::ReadRequest, pb::ReadResponse, Access::kRead, Channel::kControl>;
-using RecallMethod = Method<61, pb::RecallRequest, pb::RecallResponse, Access::kRead,
-                            Channel::kRecall, IfAbandoned::kCancel>;
-using SpentMethod = Method<62, pb::SpentRequest, pb::Empty, Access::kRead, Channel::kControl>;
+using RecallMethod = Method<240, pb::RecallRequest, pb::Empty, Access::kRead, Channel::kRecall,
+                            IfAbandoned::kCancel>;
+// A guess at no cells. It only gives holds back and renews the session's lease.
+using RenewLeaseMethod =
+    Method<241, pb::ReadRequest, pb::ReadResponse, Access::kRead, Channel::kRead>;
+// Answers once a guess at these cells would get a hold. It sends none of them.
+using AwaitWritesMethod =
+    Method<242, pb::ReadRequest, pb::Empty, Access::kRead, Channel::kControl, IfAbandoned::kCancel>;
 using EndLeasesMethod = PeerMethod<160, pb::EndLeasesRequest, pb::Empty>;
 
 }  // namespace upwell

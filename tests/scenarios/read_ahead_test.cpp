@@ -17,11 +17,11 @@ namespace upwell::sim {
 namespace {
 
 bool IsRecall(const Message& message) {
-  pb::RecallResponse recall;
-  recall.set_recalled(true);
-  return message.to == "reader" && message.Answers() &&
-         message.envelope.body == recall.SerializeAsString();
+  return message.to == "reader" && message.Answers() && message.envelope.call != 0 &&
+         message.envelope.body.empty();
 }
+
+bool IsStandingCall(const Message& message) { return message.Calls<RecallMethod>(); }
 
 // A reader with a stream, and a writer. Stories give what went wrong, or "".
 struct Stage {
@@ -176,6 +176,44 @@ std::string ClockStopsForARemoval() {
   });
 }
 
+std::string ClockStopsBeforeTheStandingCall() {
+  Stage stage;
+  stage.scenario.Hold(IsStandingCall);
+  stage.Fetch(stage.chunk);
+  stage.reader->process.Freeze();
+  stage.Write(stage.chunk);
+  stage.reader->process.Resume();
+  return stage.IsThere() ? "stale after the pause" : "";
+}
+
+// The member gives up on the session, and then takes the late call for a new one.
+std::string SessionIsForgotten() {
+  Stage stage;
+  stage.scenario.Hold(IsStandingCall);
+  stage.Fetch(stage.chunk);
+  stage.world.RunFor(15s);
+  stage.Write(stage.chunk);
+  stage.scenario.Release();
+  stage.world.RunFor(10ms);
+  ReadAhead other(stage.reader->handle.reader, ReadAhead::Kind::kDeclared,
+                  std::make_unique<SimFetcher>(stage.process));
+  const Box next_step{{1, 2}, {0, 2}, {0, 2}};
+  EXPECT_TRUE(other.Declare({&next_step, 1}, stage.reader->process.Now()).ok());
+  stage.world.RunFor(20ms);
+  return stage.ReadAndFinish();
+}
+
+// The committer waits the leases out, so they must not be renewed meanwhile.
+std::string MemberMissesTheCallToEndLeases() {
+  Stage stage(Scenario::Nodes(4));
+  std::int64_t column = 0;
+  while (stage.scenario.Keepers(0, column).front() == &stage.scenario.Committer()) ++column;
+  stage.Fetch({{0, 1}, {0, 2}, {2 * column, 2 * column + 2}});
+  stage.scenario.Hold([](const Message& m) { return m.Calls<EndLeasesMethod>(); });
+  stage.Edit(edit::Remove{"ocean"});
+  return stage.IsThere() ? "read after removal" : "";
+}
+
 std::string LeaseArrivesLate() {
   NodeOptions options = Scenario::Nodes(3);
   options.lease = 200ms;
@@ -287,16 +325,18 @@ std::string UserIsRevoked() {
 // The parent gives the lease back, and its child never hears of that.
 std::string ReaderForks() {
   Stage stage;
-  stage.Fetch(stage.chunk);
-  stage.scenario.Hold(IsRecall);
-  const LeaseHolder& parent = stage.reader->client->leases();
   pb::RecallRequest give_back;
-  give_back.set_holder(parent.id());
-  give_back.set_epoch(parent.epoch()->epoch + 1);
+  stage.scenario.Hold([&](const Message& m) {
+    if (IsStandingCall(m)) give_back.ParseFromString(m.envelope.body);
+    return IsRecall(m);
+  });
+  stage.Fetch(stage.chunk);
+  give_back.set_ended(true);
   stage.scenario.testbed.client.caller().Tell<RecallMethod>(
       stage.scenario.Keepers().front()->address, give_back);
   ++stage.process->forks;
   EXPECT_LT(stage.Write(stage.chunk), 100ms);
+  stage.scenario.Hold(IsRecall);
   return stage.IsThere() ? "stale in the child" : "";
 }
 
@@ -339,6 +379,9 @@ const std::vector<Story> kStories{
     {"ClockStopsAndOwnerDies", ClockStopsAndOwnerDies, {"ignore-unread-recall"}},
     {"ClockStopsAndOwnerIsExpelled", ClockStopsAndOwnerIsExpelled, {"forget-expired-lease"}},
     {"ClockStopsForARemoval", ClockStopsForARemoval, {"forget-expired-lease"}},
+    {"ClockStopsBeforeTheStandingCall", ClockStopsBeforeTheStandingCall, {"lease-to-the-deaf"}},
+    {"SessionIsForgotten", SessionIsForgotten, {"renew-forgotten-holds"}},
+    {"MemberMissesTheCallToEndLeases", MemberMissesTheCallToEndLeases, {"renew-unfounded-holds"}},
     {"LeaseArrivesLate", LeaseArrivesLate, {"lease-from-arrival"}},
     {"WriteIsStagedFirst", WriteIsStagedFirst, {"lease-despite-intent", "one-lease-for-all"}},
     {"WriteOvertakesTheLoad", WriteOvertakesTheLoad, {"lease-overtaken-cells"}},
@@ -383,7 +426,7 @@ TEST(ReadAhead, AnOverwriteWaitsUnderTwoSecondsAtAnyLease) {
 TEST(ReadAhead, ALeaseIsKeptUpUntilItsRead) {
   Stage stage;
   stage.Fetch(stage.scenario.whole_step);
-  stage.world.RunFor(3s);
+  stage.world.RunFor(1500ms);
   EXPECT_FALSE(stage.IsThere(FreshShape::kAll));
   EXPECT_TRUE(stage.IsThere(FreshShape::kAllButSteps));
 }
@@ -396,12 +439,13 @@ TEST(ReadAhead, CellsAreFetchedAsSoonAsTheyAreWritten) {
   EXPECT_TRUE(stage.scenario.Await(stage.scenario.Read(*stage.reader, step)).ok());
   stage.Fetch(step);
   stage.world.RunFor(1s);
-  EXPECT_EQ(stage.Total("read_ahead_bytes"), 0);
+  const std::int64_t step_bytes = step.cell_count() * stage.scenario.array.cell_bytes;
+  EXPECT_EQ(stage.Total("read_ahead_bytes"), step_bytes);
   stage.Write({{2, 3}, {0, 5}, {0, 16}});
   stage.Write({{2, 3}, {5, 10}, {0, 16}});
   stage.world.RunFor(50ms);
   EXPECT_TRUE(stage.IsThere());
-  EXPECT_EQ(stage.Total("read_ahead_bytes"), step.cell_count() * stage.scenario.array.cell_bytes);
+  EXPECT_EQ(stage.Total("read_ahead_bytes"), 2 * step_bytes);
 }
 
 }  // namespace

@@ -2,9 +2,7 @@
 
 #include "base/limits.h"
 #include "base/sabotage.h"
-#include "client/ahead/ahead_tender.h"
 #include "client/cluster/metadata.h"
-#include "client/read/fetch.h"
 #include "client/read/layout_read.h"
 #include "client/read/read.h"
 #include "client/read/routing.h"
@@ -16,16 +14,12 @@
 namespace upwell {
 namespace {
 
-using Fate = AheadQueue::Spent::Fate;
-using Footing = GuessRecord::Footing;
+using Evidence = GuessRecord::Evidence;
 
 // Declaring more is refused.
-constexpr std::size_t kMaxDeclaredBoxes = 250'000;
-constexpr Duration kCompetitionMemory = 100ms;
+constexpr std::size_t kMaxDeclaredBlocks = 250'000;
 // A part of a slice is copied out by the thread that asks, which may hold Python's lock.
 constexpr std::int64_t kMaxPartBytes = 2 * kMiB;
-constexpr std::int64_t kMaxRestReads = 1024;
-constexpr std::int64_t kMaxOverloadedRestReads = 16;
 
 std::shared_ptr<AheadState> NewState(std::shared_ptr<Reader> handle, ReadAhead::Kind kind,
                                      std::unique_ptr<Fetcher> fetcher) {
@@ -33,7 +27,7 @@ std::shared_ptr<AheadState> NewState(std::shared_ptr<Reader> handle, ReadAhead::
   auto reader = declared ? handle->Sibling() : handle;
   auto state =
       std::make_shared<AheadState>(std::move(fetcher), std::move(handle), std::move(reader));
-  state->With([&](AheadQueue& queue) { queue.declared = declared; });
+  state->With([&](SliceQueue& queue) { queue.declared = declared; });
   return state;
 }
 
@@ -51,10 +45,11 @@ std::shared_ptr<std::byte> CopyOfPart(const Box& part, const Box& whole, const s
   return bytes;
 }
 
-// After a hit, the guesses go on. Gives the footing of the one that it has proved right.
-std::optional<Footing> NoteHit(AheadQueue& queue) {
+// After a hit, the guesses go on. Gives the evidence for the one that it has proved right.
+std::optional<Evidence> NoteHit(SliceQueue& queue) {
   if (queue.declared) return std::nullopt;
-  return std::exchange(queue.unscored, GuessRecord::FootingOf(queue.reads, queue.hits_in_a_row));
+  return std::exchange(queue.unscored,
+                       GuessRecord::EvidenceOf(queue.schedule.reads(), queue.hits_in_a_row));
 }
 
 }  // namespace
@@ -72,46 +67,52 @@ ReadInfo Deliver(StreamBlock block, std::span<std::byte> out, const ReadOptions&
 class ReadAhead::Waiting {
  public:
   explicit Waiting(std::shared_ptr<AheadState> state)
-      : state_(std::move(state)), commons_(state_->fetcher->commons()) {
-    if (commons_.waiting_readers++ == 0) return;
-    state_->With([this](AheadQueue& queue) { queue.alone_from = began + kCompetitionMemory; });
-  }
+      : state_(std::move(state)),
+        commons_(state_->fetcher->commons()),
+        competes_(commons_.waiting_readers++ > 0) {}
   Waiting(const Waiting&) = delete;
   Waiting& operator=(const Waiting&) = delete;
   ~Waiting() {
-    --commons_.waiting_readers;
+    const bool competes = --commons_.waiting_readers > 0 || competes_;
     const MonotonicTime now = Now();
-    const bool wake = state_->With([&](AheadQueue& queue) {
-      queue.EndRead(now);
-      if (fetched) queue.NoteFetch(now - began);
+    const bool wake = state_->With([&](SliceQueue& queue) {
+      queue.competes = competes;
+      queue.schedule.EndRead(now);
+      if (fetched) queue.schedule.NoteFetch(now - began);
       if (spent.slice) queue.spent.push_back(spent);
       const bool work = queue.Depth() > 0 || !queue.slices.empty() || !queue.spent.empty();
-      return work && queue.MustWake(now);
+      return work && queue.MustWake(now, /*as_planned=*/false);
     });
-    if (wake) WakeTender(state_);
+    if (wake) WakeFetchLoop(state_);
   }
 
   const MonotonicTime began = Now();
   bool fetched = false;  // Whether its time was that of a whole fetch.
-  AheadQueue::Spent spent;
+  SliceQueue::Spent spent;
 
  private:
   const std::shared_ptr<AheadState> state_;
   AheadCommons& commons_;
+  const bool competes_;
 };
 
 ReadAhead::ReadAhead(std::shared_ptr<Reader> handle, Kind kind, std::unique_ptr<Fetcher> fetcher)
     : state_(NewState(std::move(handle), kind, std::move(fetcher))) {}
 
 ReadAhead::~ReadAhead() {
-  const bool tended = state_->With([](AheadQueue& queue) {
+  const bool has_loop = state_->With([](SliceQueue& queue) {
     queue.closed = true;
-    return queue.tender != nullptr;
+    return queue.loop != nullptr;
   });
-  if (tended) WakeTender(state_);
+  if (has_loop) WakeFetchLoop(state_);
 }
 
-Status ReadAhead::Declare(std::span<const Box> boxes, MonotonicTime now) {
+Status ReadAhead::Declare(std::span<const Box> boxes, MonotonicTime now,
+                          std::size_t boxes_per_block) {
+  if (boxes_per_block == 0 || boxes.size() % boxes_per_block != 0) {
+    return Error(Code::kInvalidArgument, "{} boxes do not make whole blocks of {}", boxes.size(),
+                 boxes_per_block);
+  }
   // The array may yet grow to hold a box, so its range is checked when it is taken.
   const std::vector<std::int64_t> any_shape(state_->reader->layout().rank, kMaxExtent);
   for (const Box& box : boxes) UPWELL_TRY(CheckBox(box, any_shape));
@@ -119,99 +120,103 @@ Status ReadAhead::Declare(std::span<const Box> boxes, MonotonicTime now) {
   std::ranges::copy_if(boxes, std::back_inserter(announced), [this](const Box& box) {
     return box.cell_count() > 0 && !SuitsSecondLayout(*state_->reader, box);
   });
-  const bool fits = state_->With([&](AheadQueue& queue) {
-    if (queue.slices.size() + queue.unstarted.size() + boxes.size() > kMaxDeclaredBoxes)
-      return false;
-    if (queue.slices.empty() && queue.unstarted.empty()) queue.last_active = now;
-    queue.unstarted.insert(queue.unstarted.end(), boxes.begin(), boxes.end());
+  const bool fits = state_->With([&](SliceQueue& queue) {
+    const std::size_t blocks = queue.slices.size() + queue.unstarted.size();
+    if (blocks + boxes.size() / boxes_per_block > kMaxDeclaredBlocks) return false;
+    if (blocks == 0) queue.schedule.NoteActivity(now);
+    for (auto rest = boxes; !rest.empty(); rest = rest.subspan(boxes_per_block))
+      queue.unstarted.emplace_back(rest.data(), rest.data() + boxes_per_block);
     queue.unannounced.insert(queue.unannounced.end(), announced.begin(), announced.end());
     return true;
   });
   if (!fits) {
     return Error(Code::kLimitExceeded,
-                 "a stream holds at most {} boxes; declare more as it goes on", kMaxDeclaredBoxes);
+                 "a stream holds at most {} boxes; declare more as it goes on", kMaxDeclaredBlocks);
   }
-  WakeTender(state_);
+  WakeFetchLoop(state_);
   return {};
 }
 
-// What a lease leaves open: this process may know more than the lease's node did.
-bool ReadAhead::IsCurrent(const Slice& slice, const KnownArray::Facts& facts,
-                          FreshShape shape) const {
+// A lease leaves something open: this process may know more than the lease's node did.
+bool ReadAhead::IsCurrent(const Slice& slice, const KnownArray::Facts& facts, FreshShape shape,
+                          MonotonicTime now) const {
+  if (!IsLeased(slice, now)) return false;
   if (state_->reader->snapshot()) return true;
-  if (state_->reader->array()->open_doubt() != 0 || !facts.entry.Admits(slice.box).ok())
+  const auto admitted = [&](const Box& box) { return facts.entry.Admits(box).ok(); };
+  if (state_->reader->array()->open_doubt() != 0 || !std::ranges::all_of(slice.boxes, admitted))
     return false;
   return shape == FreshShape::kNone || Sabotaged("lease-covers-shape") ||
-         (shape == FreshShape::kAllButSteps && slice.lease.breadth == BreadthOf(facts.entry));
+         (shape == FreshShape::kAllButSteps && slice.breadth == BreadthOf(facts.entry));
 }
 
 template <typename Fits>
-std::optional<ReadAhead::Block> ReadAhead::TakeIf(const Box* box, FreshShape shape,
+std::optional<ReadAhead::Block> ReadAhead::TakeIf(std::span<const Box> boxes, FreshShape shape,
                                                   MonotonicTime now, Fits fits) {
   const auto facts = state_->reader->array()->facts();
-  std::shared_ptr<Slice> slice;
-  std::optional<Footing> proved;
+  std::optional<Evidence> proved;
   Block block;
   std::string pattern;
   std::int64_t bytes = 0;
   std::optional<Box> whole;  // If the read is of a part of the slice.
   const Layout& layout = state_->reader->layout();
   bool wake = false;
-  const bool taken = state_->With([&](AheadQueue& queue) {
-    slice = queue.Find(box);
-    if (!slice && box != nullptr) {
-      slice = queue.FindHolder(*box);
-      if (slice) whole = slice->box;
+  const bool taken = state_->With([&](SliceQueue& queue) {
+    std::shared_ptr<Slice> slice = queue.Find(boxes);
+    if (!slice && boxes.size() == 1 && !queue.declared) {
+      slice = queue.FindAround(boxes.front());
+      if (slice) whole = slice->boxes.front();
     }
     if (!slice) return false;
-    bytes = whole ? BytesOf(layout, *box) : slice->bytes;
-    if ((whole && bytes > kMaxPartBytes) || !queue.IsCurrent(*slice, now) ||
-        !IsCurrent(*slice, *facts, shape) || !fits(bytes, *facts)) {
+    bytes = whole ? BytesOf(layout, boxes) : slice->bytes;
+    if ((whole && bytes > kMaxPartBytes) || !IsCurrent(*slice, *facts, shape, now) ||
+        !fits(bytes, *facts)) {
       return false;
     }
-    queue.Claim(slice, whole ? *box : slice->box, now);
-    queue.EndRead(now);
+    queue.Claim(slice, whole ? boxes : slice->boxes, now);
+    queue.schedule.EndRead(now);
     proved = NoteHit(queue);
     queue.rest_reads = 1;
     block.cells = std::move(slice->cells);
     pattern = std::move(slice->pattern);
-    // The tender frees the rest of it.
-    queue.spent.push_back({std::move(slice), Fate::kAlreadyThere});
-    wake = queue.MustWake(now);
+    // The fetch loop frees the rest of it.
+    queue.spent.push_back({std::move(slice), SliceQueue::Spent::Fate::kAlreadyThere});
+    wake = queue.MustWake(now, /*as_planned=*/!whole);
     return true;
   });
   if (!taken) return std::nullopt;
-  if (whole) block.cells = CopyOfPart(*box, *whole, block.cells.get(), layout);
+  if (whole) block.cells = CopyOfPart(boxes.front(), *whole, block.cells.get(), layout);
   Score(proved, true);
   block.info.already_there = true;
   state_->handle->Count(block.info, {}, bytes, 0, std::move(pattern));
-  if (wake) WakeTender(state_);
+  if (wake) WakeFetchLoop(state_);
   return block;
 }
 
-std::optional<ReadAhead::Block> ReadAhead::TakeNow(const Box& box,
+std::optional<ReadAhead::Block> ReadAhead::TakeNow(std::span<const Box> boxes,
                                                    std::optional<std::int64_t> room_bytes,
                                                    const ReadOptions& options, MonotonicTime now) {
+  if (boxes.empty()) return std::nullopt;
   return TakeIf(
-      &box, NeededBy(options), now, [&](std::int64_t bytes, const KnownArray::Facts& facts) {
+      boxes, NeededBy(options), now, [&](std::int64_t bytes, const KnownArray::Facts& facts) {
         return room_bytes.value_or(bytes) == bytes &&
                (options.shape_version == 0 || options.shape_version == facts.info.shape_version);
       });
 }
 
 std::optional<ReadAhead::Block> ReadAhead::TakeNextNow(FreshShape shape, MonotonicTime now,
+                                                       std::span<const Box> boxes,
                                                        std::int64_t* room_bytes) {
-  return TakeIf(nullptr, shape, now, [&](std::int64_t bytes, const KnownArray::Facts& /*facts*/) {
+  return TakeIf(boxes, shape, now, [&](std::int64_t bytes, const KnownArray::Facts& /*facts*/) {
     return room_bytes == nullptr || (*room_bytes -= bytes) >= 0;
   });
 }
 
-ReadAhead::Ticket ReadAhead::Claim(const Box& box, MonotonicTime now) {
-  std::optional<Footing> proved;
-  Ticket ticket = state_->With([&](AheadQueue& queue) {
-    const std::shared_ptr<Slice> slice = queue.Find(&box);
-    if (!slice) return Ticket{};
-    queue.Claim(slice, box, now);
+ReadAhead::Ticket ReadAhead::Claim(std::span<const Box> boxes, MonotonicTime now) {
+  std::optional<Evidence> proved;
+  Ticket ticket = state_->With([&](SliceQueue& queue) {
+    const std::shared_ptr<Slice> slice = queue.Find(boxes);
+    if (!slice || boxes.empty()) return Ticket{};
+    queue.Claim(slice, boxes, now);
     proved = NoteHit(queue);
     return Ticket{slice, slice->fetching, true};
   });
@@ -219,98 +224,101 @@ ReadAhead::Ticket ReadAhead::Claim(const Box& box, MonotonicTime now) {
   return ticket;
 }
 
-Result<ReadAhead::Ticket> ReadAhead::ClaimNext(MonotonicTime now) {
-  return state_->With([&](AheadQueue& queue) -> Result<Ticket> {
-    std::shared_ptr<Slice> slice = queue.Find(nullptr);
+Result<ReadAhead::Ticket> ReadAhead::ClaimNext(MonotonicTime now, std::span<const Box> boxes) {
+  return state_->With([&](SliceQueue& queue) -> Result<Ticket> {
+    std::shared_ptr<Slice> slice = queue.Find(boxes);
     const bool started = slice != nullptr;
     if (!started) {
-      if (queue.unstarted.empty())
+      const auto declared = std::ranges::find_if(queue.unstarted, [&](const Boxes& block) {
+        return boxes.empty() || std::ranges::equal(block, boxes);
+      });
+      const bool found = declared != queue.unstarted.end();
+      if (!found && boxes.empty())
         return Status(Code::kInvalidArgument, "the stream has no box left; declare more first");
-      slice = std::make_shared<Slice>();
-      slice->box = queue.unstarted.front();
-      slice->bytes = BytesOf(state_->reader->layout(), slice->box);
-      queue.unstarted.pop_front();
+      slice = std::make_shared<Slice>(found ? *declared : Boxes(boxes.begin(), boxes.end()),
+                                      state_->reader->layout());
+      if (found) queue.unstarted.erase(declared);
     }
-    queue.Claim(slice, slice->box, now);
+    queue.Claim(slice, slice->boxes, now);
     return Ticket{slice, slice->fetching, started};
   });
 }
 
 Task<Result<ReadAhead::Block>> ReadAhead::Take(Client& client, Ticket ticket, FreshShape shape) {
   Slice& slice = *ticket.slice;
+  Reader& reader = *state_->reader;
   Waiting waiting(state_);
-  if (ticket.started) waiting.spent = {ticket.slice, Fate::kDropped};
+  if (ticket.started) waiting.spent.slice = ticket.slice;
   if (ticket.needs_fetcher) {
     // The reader has caught up, so the next fetches are overdue.
-    if (state_->With([&](AheadQueue& queue) { return queue.MustWake(waiting.began); }))
-      WakeTender(state_);
+    if (state_->With([&](SliceQueue& queue) { return queue.MustWake(waiting.began, false); }))
+      WakeFetchLoop(state_);
     while (slice.fetching) co_await slice.fetched.Wait();
-  } else if (slice.buffer) {
-    slice.buffer->slowest = Tier::kMemory;
+  } else {
+    slice.slowest = Tier::kMemory;
   }
-  const auto facts = state_->reader->array()->facts();
-  const bool current = state_->With([&](AheadQueue& queue) {
-    return queue.IsCurrent(slice, Now()) && IsCurrent(slice, *facts, shape);
+  const auto facts = reader.array()->facts();
+  // Cells that were the newest at any moment since the read began will do.
+  const auto [current, pace] = state_->With([&](SliceQueue& queue) {
+    return std::pair(IsCurrent(slice, *facts, shape, waiting.began), queue.schedule.pace());
   });
-  Fate fate = current && !ticket.needs_fetcher ? Fate::kAlreadyThere : Fate::kAwaited;
-  if (!current && !(slice.buffer && Sabotaged("skip-asking"))) {
-    const bool had_cells =
-        slice.buffer &&
-        std::ranges::all_of(slice.buffer->shares, [](auto& share) { return share.history.held; });
-    // A guess that was refused, or that arrived after its lease, has only doubled the nodes' work.
-    const bool overloaded =
-        ticket.started && (!slice.buffer || (ticket.needs_fetcher && slice.lease.epoch != 0));
-    const Hint hint = slice.buffer ? Hint{} : state_->InformModel(Now());
-    if (!ticket.started) slice.pattern = state_->reader->Pattern();
-    UPWELL_CO_TRY(co_await Refresh(client, slice, hint, shape));
-    waiting.fetched = !ticket.started;
-    if (had_cells && slice.buffer->received_bytes > 0) {
-      fate = Fate::kChanged;
-      state_->With([](AheadQueue& queue) { queue.Rest(kMaxRestReads); });
-    } else if (overloaded) {
-      state_->With([](AheadQueue& queue) { queue.Rest(kMaxOverloadedRestReads); });
+  bool changed = false;
+  if (!current && !(slice.version && Sabotaged("skip-asking"))) {
+    const bool had_cells = slice.version.has_value();
+    Hint hint;
+    if (!had_cells) {
+      TellOwners(client, reader, state_->InformModel(Now()));
+      if (!ticket.started) slice.pattern = reader.Pattern();
+      hint = reader.BeforeFetch(slice.boxes.back(), {.pace = pace}, facts->entry.spec.shape);
     }
+    const auto received_bytes = co_await Refresh(client, ticket.slice, hint, shape);
+    UPWELL_CO_TRY(received_bytes);
+    waiting.fetched = !had_cells;
+    changed = had_cells && *received_bytes > 0;
+    if (changed) state_->With([](SliceQueue& queue) { queue.Rest(); });
   }
-  waiting.spent.fate = fate;
-  const ReadInfo info{Raw(slice.buffer->slowest), fate == Fate::kAlreadyThere};
-  state_->handle->Count(info, Now() - waiting.began, slice.bytes, slice.buffer->retries,
-                        std::move(slice.pattern));
+  const ReadInfo info{Raw(slice.slowest), current && !ticket.needs_fetcher};
+  if (!changed) {
+    using enum SliceQueue::Spent::Fate;
+    waiting.spent.fate = info.already_there ? kAlreadyThere : kAwaited;
+  }
+  state_->handle->Count(info, Now() - waiting.began, slice.bytes, 0, std::move(slice.pattern));
   co_return Block{std::move(slice.cells), info};
 }
 
-// Asks every node, so that only the cells that have changed travel. What stood in an earlier
-// fetch's way may have passed.
-Task<Status> ReadAhead::Refresh(Client& client, Slice& slice, const Hint& hint, FreshShape shape) {
+// Asks every node, so that only the cells that have changed travel, and gives how many bytes did.
+// What stood in an earlier fetch's way may have passed.
+Task<Result<std::int64_t>> ReadAhead::Refresh(Client& client, const std::shared_ptr<Slice>& slice,
+                                              const Hint& hint, FreshShape shape) {
   const Reader& reader = *state_->reader;
-  const auto facts = co_await Admit(client, reader, {&slice.box, 1}, {});
+  const auto facts = co_await Admit(client, reader, slice->boxes, {});
   UPWELL_CO_TRY(facts);
-  if (!slice.buffer) UPWELL_CO_TRY(ResetBuffer(reader.layout(), slice));
-  slice.buffer->guess = 0;
-  slice.buffer->received_bytes = 0;
-  if (SuitsSecondLayout(reader, slice.box)) {
-    UPWELL_CO_TRY(ResetBuffer(reader.layout(), slice));
-    const std::span<std::byte> out(slice.cells.get(), slice.bytes);
-    if (const auto read = co_await ReadSecondLayout(client, reader, {&slice.box, 1}, out, {})) {
-      if (read->ok()) slice.buffer->slowest = static_cast<Tier>((*read)->tier);
-      co_return read->status();
+  if (slice->boxes.size() == 1 && SuitsSecondLayout(reader, slice->boxes.front())) {
+    UPWELL_CO_TRY(MakeRoom(*slice));
+    slice->version.reset();
+    const std::span<std::byte> out(slice->cells.get(), slice->bytes);
+    if (const auto read = co_await ReadSecondLayout(client, reader, slice->boxes, out, {})) {
+      UPWELL_CO_TRY(*read);
+      slice->slowest = static_cast<Tier>((*read)->tier);
+      co_return 0;
     }
   }
   // Asking at the known shape makes a node say if there is a newer one.
   const bool checks_shape = shape != FreshShape::kNone && !reader.snapshot();
-  const Status status = co_await Fetch(client, reader, *slice.buffer, hint,
-                                       checks_shape ? (*facts)->entry.shape_version : Version{});
+  SliceBuffer fetched(reader.layout(), {slice});
+  const Status status = co_await fetched.Fetch(
+      client, reader, hint, checks_shape ? (*facts)->entry.shape_version : Version{}, nullptr);
+  if (status.ok()) co_return fetched.buffer().received_bytes;
   if (status.code() != Code::kShapeChanged) co_return status;
   UPWELL_CO_TRY(co_await RefreshArray(client, reader.array_id()));
-  UPWELL_CO_TRY(ResetBuffer(reader.layout(), slice));
-  UPWELL_CO_TRY(co_await Fetch(client, reader, *slice.buffer, hint, {}));
-  slice.buffer->received_bytes = 0;
-  co_return Status();
+  UPWELL_CO_TRY(co_await fetched.Fetch(client, reader, hint, {}, nullptr));
+  co_return 0;
 }
 
-Task<Result<ReadInfo>> ReadAhead::Read(Client& client, Ticket ticket, Box box,
+Task<Result<ReadInfo>> ReadAhead::Read(Client& client, Ticket ticket, std::span<const Box> boxes,
                                        std::span<std::byte> out, ReadOptions options) {
   const Version shape_version{options.shape_version};
-  if (!ticket.slice) co_return co_await ReadPlainly(client, box, out, shape_version);
+  if (!ticket.slice) co_return co_await ReadPlainly(client, boxes, out, shape_version);
   const KnownArray& array = *state_->reader->array();
   const auto before = array.facts();
   const FreshShape shape = NeededBy(options);
@@ -321,41 +329,47 @@ Task<Result<ReadInfo>> ReadAhead::Read(Client& client, Ticket ticket, Box box,
                                BreadthOf(before->entry) == BreadthOf(after->entry);
   if (shape != FreshShape::kNone && after->entry.shape_version != shape_version && !only_steps_grew)
     co_return ShapeChanged(after->entry);
-  UPWELL_CO_TRY(CheckRoom(after->entry, {&box, 1}, std::ssize(out)));
+  UPWELL_CO_TRY(CheckRoom(after->entry, boxes, std::ssize(out)));
   co_return Deliver(*std::move(block), out, options);
 }
 
-Task<Result<ReadInfo>> ReadAhead::ReadPlainly(Client& client, const Box& box,
+Task<Result<ReadInfo>> ReadAhead::ReadPlainly(Client& client, std::span<const Box> boxes,
                                               std::span<std::byte> out, Version shape_version) {
   Reader& reader = *state_->reader;
-  if (state_->fetcher->budget_bytes() == 0 || SuitsSecondLayout(reader, box))
-    co_return co_await upwell::Read(client, reader, {&box, 1}, out, shape_version);
+  if (state_->fetcher->budget_bytes() == 0 || boxes.empty() || boxes.size() > kMaxModelledBoxes ||
+      (boxes.size() == 1 && SuitsSecondLayout(reader, boxes.front()))) {
+    co_return co_await upwell::Read(client, reader, boxes, out, shape_version);
+  }
   const auto facts = reader.array()->facts();
-  TellOwners(client, reader, state_->InformModel(Now()));
-  const std::vector<Box> foreseen = reader.Upcoming(1, facts->entry.spec.shape);
-  const bool right = !foreseen.empty() &&
-                     (foreseen.front() == box || (IsPartOf(box, foreseen.front()) &&
-                                                  BytesOf(reader.layout(), box) <= kMaxPartBytes));
+  std::ignore = state_->InformModel(Now());
+  const std::vector<Box> foreseen = reader.Upcoming(boxes.size(), facts->entry.spec.shape);
+  const bool right =
+      std::ranges::equal(foreseen, boxes) ||
+      (foreseen.size() == 1 && boxes.size() == 1 && IsPartOf(boxes.front(), foreseen.front()) &&
+       std::ssize(out) <= kMaxPartBytes);
   Waiting waiting(state_);
-  std::optional<Footing> proved;
-  const Footing footing = state_->With([&](AheadQueue& queue) {
-    queue.BeginRead(waiting.began);
+  std::optional<Evidence> proved;
+  const Evidence evidence = state_->With([&](SliceQueue& queue) {
+    queue.schedule.BeginRead(waiting.began);
+    queue.last_bytes = std::ssize(out);
+    queue.boxes_per_read = boxes.size();
     queue.hits_in_a_row = right ? queue.hits_in_a_row + 1 : 0;
     queue.guessing = false;
     ++queue.misses;
     proved = std::exchange(queue.unscored, std::nullopt);
-    return GuessRecord::FootingOf(queue.reads, queue.hits_in_a_row);
+    return GuessRecord::EvidenceOf(queue.schedule.reads(), queue.hits_in_a_row);
   });
   Score(proved, right);
-  const auto read = co_await upwell::Read(client, reader, {&box, 1}, out, shape_version);
+  const auto read = co_await upwell::Read(client, reader, boxes, out, shape_version);
   UPWELL_CO_TRY(read);
   waiting.fetched = true;
   const std::vector<Box> next = reader.Upcoming(1, facts->entry.spec.shape);
-  // Only a reader that has followed its model is expected to wait for the array to grow.
-  if (!next.empty() && (right || facts->entry.Admits(next.front()).ok())) {
-    const bool worthwhile = state_->fetcher->commons().record.WorthFetching(footing);
-    state_->With([&](AheadQueue& queue) {
-      queue.unscored = footing;
+  // Only a reader that has followed its model is expected to wait for the array to grow. And the
+  // boxes of one list look like a sweep, until the next list has come.
+  if (!next.empty() && (right || (boxes.size() == 1 && facts->entry.Admits(next.front()).ok()))) {
+    const bool worthwhile = state_->fetcher->commons().record.WorthFetching(evidence);
+    state_->With([&](SliceQueue& queue) {
+      queue.unscored = evidence;
       queue.guessing = worthwhile;
       ++queue.misses;
     });
@@ -363,9 +377,8 @@ Task<Result<ReadInfo>> ReadAhead::ReadPlainly(Client& client, const Box& box,
   co_return read;
 }
 
-void ReadAhead::Score(std::optional<Footing> footing, bool right) const {
-  if (footing && footing != Footing::kSure)
-    state_->fetcher->commons().record.Score(*footing, right);
+void ReadAhead::Score(std::optional<Evidence> evidence, bool right) const {
+  if (evidence) state_->fetcher->commons().record.Score(*evidence, right);
 }
 
 }  // namespace upwell

@@ -6,12 +6,10 @@
 #include <optional>
 #include <span>
 
-#include "client/ahead/ahead_queue.h"
+#include "client/ahead/fetch_loop.h"
 #include "upwell/info.h"
 
 namespace upwell {
-
-struct AheadState;
 
 // Ends a read with cells that came early. Requires an `out` of their size.
 ReadInfo Deliver(StreamBlock block, std::span<std::byte> out, const ReadOptions& options);
@@ -21,9 +19,9 @@ class ReadAhead {
  public:
   using Block = StreamBlock;
   enum class Kind : std::uint8_t { kGuessed, kDeclared };
-  // The right to read one box.
+  // The right to make one read.
   struct Ticket {
-    std::shared_ptr<Slice> slice;  // Null for a box that was not guessed.
+    std::shared_ptr<Slice> slice;  // Null for a read that was not guessed.
     bool needs_fetcher = false;    // Its cells are on their way, and only the fetcher can wait.
     bool started = false;
   };
@@ -38,30 +36,36 @@ class ReadAhead {
   // nothing, and so has changed nothing, it claims a ticket and goes on with that on some client.
 
   // These three are for guesses. `room_bytes` is the size of the caller's buffer, if it has one.
-  std::optional<Block> TakeNow(const Box& box, std::optional<std::int64_t> room_bytes,
+  std::optional<Block> TakeNow(std::span<const Box> boxes, std::optional<std::int64_t> room_bytes,
                                const ReadOptions& options, MonotonicTime now);
-  Ticket Claim(const Box& box, MonotonicTime now);
-  Task<Result<ReadInfo>> Read(Client& client, Ticket ticket, Box box, std::span<std::byte> out,
-                              ReadOptions options);
+  Ticket Claim(std::span<const Box> boxes, MonotonicTime now);
+  Task<Result<ReadInfo>> Read(Client& client, Ticket ticket, std::span<const Box> boxes,
+                              std::span<std::byte> out, ReadOptions options);
 
-  // These four are for a stream. The block must fit in `room_bytes`, if given, and takes from that.
-  Status Declare(std::span<const Box> boxes, MonotonicTime now);
+  // These four are for a stream. Each of its blocks is made of `boxes_per_block` boxes. A read
+  // takes the block with the given `boxes`, or with none the first. The block must fit in
+  // `room_bytes`, if given, and takes from that.
+  Status Declare(std::span<const Box> boxes, MonotonicTime now, std::size_t boxes_per_block = 1);
   std::optional<Block> TakeNextNow(FreshShape shape, MonotonicTime now,
+                                   std::span<const Box> boxes = {},
                                    std::int64_t* room_bytes = nullptr);
-  // Fails if no box is left.
-  Result<Ticket> ClaimNext(MonotonicTime now);
+  // Fails if no box is given and none is left.
+  Result<Ticket> ClaimNext(MonotonicTime now, std::span<const Box> boxes = {});
   Task<Result<Block>> Take(Client& client, Ticket ticket, FreshShape shape);
 
  private:
   class Waiting;
 
-  Task<Result<ReadInfo>> ReadPlainly(Client& client, const Box& box, std::span<std::byte> out,
-                                     Version shape_version);
+  Task<Result<ReadInfo>> ReadPlainly(Client& client, std::span<const Box> boxes,
+                                     std::span<std::byte> out, Version shape_version);
   template <typename Fits>
-  std::optional<Block> TakeIf(const Box* box, FreshShape shape, MonotonicTime now, Fits fits);
-  bool IsCurrent(const Slice& slice, const KnownArray::Facts& facts, FreshShape shape) const;
-  Task<Status> Refresh(Client& client, Slice& slice, const Hint& hint, FreshShape shape);
-  void Score(std::optional<GuessRecord::Footing> footing, bool right) const;
+  std::optional<Block> TakeIf(std::span<const Box> boxes, FreshShape shape, MonotonicTime now,
+                              Fits fits);
+  bool IsCurrent(const Slice& slice, const KnownArray::Facts& facts, FreshShape shape,
+                 MonotonicTime now) const;
+  Task<Result<std::int64_t>> Refresh(Client& client, const std::shared_ptr<Slice>& slice,
+                                     const Hint& hint, FreshShape shape);
+  void Score(std::optional<GuessRecord::Evidence> evidence, bool right) const;
 
   const std::shared_ptr<AheadState> state_;
 };

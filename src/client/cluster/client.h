@@ -13,7 +13,7 @@
 #include "base/semaphore.h"
 #include "base/units.h"
 #include "client/cluster/cluster_view.h"
-#include "client/cluster/lease_holder.h"
+#include "client/cluster/sessions.h"
 #include "rpc/caller.h"
 #include "runtime/runtime.h"
 
@@ -51,7 +51,7 @@ class Client {
 
   Runtime& runtime() { return runtime_; }
   Caller& caller() { return caller_; }
-  LeaseHolder& leases() { return leases_; }
+  Sessions& sessions() { return sessions_; }
   ClusterView& view() { return *view_; }
   const ClientOptions& options() const { return options_; }
   // Bounds the cells that all of this client's writes have copied out for sending.
@@ -102,7 +102,7 @@ class Client {
   const ClientOptions options_;
   const std::uint64_t order_seed_;
   Caller caller_;
-  LeaseHolder leases_{caller_, runtime_.Random()};
+  Sessions sessions_{runtime_, caller_, *view_};
   Semaphore staging_room_;
   std::optional<Future<Status>> refresh_;  // The round that is under way.
   std::uint64_t rounds_ = 0;

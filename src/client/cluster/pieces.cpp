@@ -26,4 +26,10 @@ std::int64_t BytesOf(const Layout& layout, const Box& box) {
   return __builtin_mul_overflow(box.cell_count(), layout.cell_bytes(), &bytes) ? INT64_MAX : bytes;
 }
 
+std::int64_t BytesOf(const Layout& layout, std::span<const Box> boxes) {
+  std::int64_t bytes = 0;
+  for (const Box& box : boxes) bytes += std::min(BytesOf(layout, box), INT64_MAX - bytes);
+  return bytes;
+}
+
 }  // namespace upwell

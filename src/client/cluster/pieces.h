@@ -55,5 +55,6 @@ void Encode(const Box& box, std::span<const PieceRef> pieces, pb::Selection* out
 
 // The size of the box's cells. Saturates at the largest int64.
 std::int64_t BytesOf(const Layout& layout, const Box& box);
+std::int64_t BytesOf(const Layout& layout, std::span<const Box> boxes);
 
 }  // namespace upwell

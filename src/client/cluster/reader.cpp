@@ -27,6 +27,15 @@ void Reader::AfterRead(Tier slowest, Duration waited, MonotonicTime now) {
   model_.With([&](ReaderModel& model) { model.AfterRead(slowest, waited, now); });
 }
 
+void Reader::NoteRead(const Box& box, std::span<const std::int64_t> shape, MonotonicTime now) {
+  model_.With([&](ReaderModel& model) { model.NoteRead(box, shape, now); });
+}
+
+Hint Reader::BeforeFetch(const Box& last, const FetchProgress& progress,
+                         std::span<const std::int64_t> shape) {
+  return model_.With([&](ReaderModel& model) { return model.BeforeFetch(last, progress, shape); });
+}
+
 Hint Reader::Declare(std::span<const Box> boxes, MonotonicTime now) {
   return model_.With([&](ReaderModel& model) { return model.Declare(boxes, now); });
 }

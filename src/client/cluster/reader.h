@@ -28,9 +28,12 @@ class Reader {
   // Another reader of the same array, which has learned nothing.
   std::shared_ptr<Reader> Sibling() const;
 
-  // These four pass on to its `ReaderModel`.
+  // These six pass on to its `ReaderModel`.
   Hint BeforeRead(const Box& box, std::span<const std::int64_t> shape, MonotonicTime now);
   void AfterRead(Tier slowest, Duration waited, MonotonicTime now);
+  void NoteRead(const Box& box, std::span<const std::int64_t> shape, MonotonicTime now);
+  Hint BeforeFetch(const Box& last, const FetchProgress& progress,
+                   std::span<const std::int64_t> shape);
   Hint Declare(std::span<const Box> boxes, MonotonicTime now);
   std::vector<Box> Upcoming(std::size_t count, std::span<const std::int64_t> shape) const;
 

@@ -66,7 +66,7 @@ class Round {
   std::optional<NodeId> HelperFor(const PieceRef& piece, std::uint32_t spread) const;
   Status Route(const Share& share, std::vector<Share>& routed);
   Task<Status> Ask(Share& share);
-  pb::ReadRequest RequestTo(const ClusterMap::Node& node, const Share& share);
+  pb::ReadRequest RequestTo(const Share& share);
   Task<Status> Accept(Share& share, const Reply<pb::ReadResponse>& reply);
   Task<Status> Defer(Share& share, Status failure);
 
@@ -165,9 +165,11 @@ Task<Status> Round::Ask(Share& share) {
     co_return Status();
   }
   const ClusterMap::Node& node = *routes_->map->Find(share.node);
-  pb::ReadRequest request = RequestTo(node, share);
+  pb::ReadRequest request = RequestTo(share);
   const MonotonicTime sent = Now();
   client_.view().clocks().Lend(share.node, sent, request);
+  auto session =
+      buffer_.holds != nullptr ? buffer_.holds->Ask(share.node, node.address(), request) : nullptr;
   share.history.may_redirect = false;
   const auto reply = co_await Unless(
       client_.caller().Call<ReadMethod>(node.address(), request, kNever, {}, nullptr,
@@ -193,27 +195,24 @@ Task<Status> Round::Ask(Share& share) {
     deferred_.push_back(std::move(share));
     co_return Status();
   }
-  share.history.lease = CellLease::Of(request, sent, response);
+  if (session) share.history.hold = buffer_.holds->Accept(std::move(session), sent, response);
   co_return co_await Accept(share, **reply);
 }
 
-pb::ReadRequest Round::RequestTo(const ClusterMap::Node& node, const Share& share) {
+pb::ReadRequest Round::RequestTo(const Share& share) {
   pb::ReadRequest request = RequestFor(client_, reader_, buffer_, share);
   if (!reader_.snapshot()) request.set_at(Raw(at_));
   request.set_shape_version(Raw(shape_version_));
   if (hint_ != nullptr && !hint_->payload.empty()) request.set_hint(hint_->payload);
   if (buffer_.projection != nullptr)
     buffer_.projection->Describe(share.parcel, share.node, share.history.lacked_weights, request);
-  if (request.guess()) client_.leases().Ask(node.address(), buffer_.guess, request);
   return request;
 }
 
 Task<Status> Round::Accept(Share& share, const Reply<pb::ReadResponse>& reply) {
   const pb::ReadResponse& response = reply.message;
-  const bool blank = buffer_.guess != 0 && response.written() == pb::WRITTEN_NONE;
-  if (response.unchanged()
-          ? !share.history.held
-          : std::cmp_not_equal(reply.cells.size(), blank ? 0 : share.parcel.bytes)) {
+  if (response.unchanged() ? !share.history.held
+                           : std::cmp_not_equal(reply.cells.size(), share.parcel.bytes)) {
     co_return Error(Code::kUnavailable, "node {} sent {} bytes of cells instead of {}",
                     Raw(share.node), reply.cells.size(), share.parcel.bytes);
   }
@@ -231,8 +230,7 @@ Task<Status> Round::Accept(Share& share, const Reply<pb::ReadResponse>& reply) {
   const auto tier =
       static_cast<Tier>(std::min<std::uint32_t>(response.tier(), Raw(Tier::kArchive)));
   buffer_.slowest = std::max(buffer_.slowest, tier);
-  share.history.held = !blank;
-  share.history.written = response.written();
+  share.history.held = true;
   share.history.lo = Version{response.lo()};
   share.history.hi = Version{response.hi()};
   buffer_.shares.push_back(std::move(share));
@@ -305,8 +303,7 @@ pb::ReadRequest RequestFor(const Client& client, const Reader& reader, const Rea
   request.set_reader(Raw(reader.id(client)));
   request.set_scan(buffer.pieces >= kLeastScanPieces);
   request.set_overdue(share.history.overdue);
-  request.set_guess(buffer.guess != 0);
-  request.set_written(share.history.written);
+  request.set_guess(buffer.guess);
   return request;
 }
 
@@ -326,7 +323,7 @@ Task<Status> Fetch(Client& client, const Reader& reader, ReadBuffer& buffer, con
     if (large) --client.view().large_reads();
   };
   const Duration timeout = client.options().timeout;
-  Retry retry(client, buffer.guess != 0 ? std::min(timeout, kGuessTimeout) : timeout);
+  Retry retry(client, buffer.guess ? std::min(timeout, kGuessTimeout) : timeout);
   UPWELL_CO_TRY(co_await Round(client, reader, buffer, retry).AskFresh(hint, shape_version));
   if (reader.snapshot() || buffer.shares.size() < 2 || Sabotaged("skip-second-round")) {
     co_return Status();

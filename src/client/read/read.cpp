@@ -32,8 +32,7 @@ Status Check(const ArrayEntry& entry, std::span<const Box> boxes, Version shape_
 }  // namespace
 
 Status CheckRoom(const ArrayEntry& entry, std::span<const Box> boxes, std::int64_t room) {
-  std::int64_t bytes = 0;
-  for (const Box& box : boxes) bytes += std::min(BytesOf(*entry.layout, box), INT64_MAX - bytes);
+  const std::int64_t bytes = BytesOf(*entry.layout, boxes);
   if (bytes == room) return {};
   return Error(Code::kInvalidArgument,
                "this read of array '{}' gives {} bytes, but its buffer has {}", entry.spec.name,
@@ -82,9 +81,12 @@ Task<Result<ReadInfo>> Read(Client& client, Reader& reader, std::span<const Box>
 
   // The model follows sequences of single boxes. Owners find the sweeps of sparse points by
   // themselves.
-  const std::optional<Box> modelled = boxes.size() == 1 ? boxes.front()
-                                      : gather          ? gather->DenseBounds()
-                                                        : std::nullopt;
+  const bool few = boxes.size() <= kMaxModelledBoxes;
+  for (const Box& box : boxes.first(few ? boxes.size() - 1 : 0))
+    reader.NoteRead(box, entry.spec.shape, began);
+  const std::optional<Box> modelled = few      ? boxes.back()
+                                      : gather ? gather->DenseBounds()
+                                               : std::nullopt;
   const Hint hint = modelled ? reader.BeforeRead(*modelled, entry.spec.shape, began) : Hint{};
   const bool helped = boxes.size() == 1 && !reader.snapshot();
   ReadBuffer buffer =

@@ -10,6 +10,9 @@
 
 namespace upwell {
 
+// A reader's model takes the boxes of a read for so many reads, if there are no more than this.
+inline constexpr std::size_t kMaxModelledBoxes = 16;
+
 // Gives facts by which the boxes may be read, asking for newer ones before it finds fault.
 Task<Result<std::shared_ptr<const KnownArray::Facts>>> Admit(
     Client& client, const Reader& reader, std::span<const Box> boxes, Version shape_version,

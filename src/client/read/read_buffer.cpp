@@ -6,14 +6,17 @@ namespace upwell {
 
 ReadBuffer::ReadBuffer(const Layout& of, std::span<const Box> wanted, std::byte* out,
                        std::optional<std::uint32_t> spread)
-    : layout(of), boxes(wanted), shares(1) {
+    : ReadBuffer(of, wanted, std::vector<std::byte*>()) {
   shares.front().history.spread = spread.value_or(0);
   shares.front().history.may_redirect = spread == 0U;
-  for (std::uint32_t i = 0; i < boxes.size(); ++i) {
-    outs.push_back(out + bytes);
-    bytes += BytesOf(layout, boxes[i]);
+  for (const Box& box : boxes) outs.push_back(std::exchange(out, out + BytesOf(layout, box)));
+}
+
+ReadBuffer::ReadBuffer(const Layout& of, std::span<const Box> wanted,
+                       std::vector<std::byte*> places)
+    : layout(of), boxes(wanted), outs(std::move(places)), bytes(BytesOf(of, wanted)), shares(1) {
+  for (std::uint32_t i = 0; i < boxes.size(); ++i)
     CutIntoPieces(layout, boxes[i], i, shares.front().parcel.pieces);
-  }
   pieces = shares.front().parcel.pieces.size();
 }
 
@@ -42,12 +45,6 @@ void ReadBuffer::Place(const PieceList& parcel, const Bytes& cells) const {
       next += piece.bytes;
     }
   });
-}
-
-CellLease ReadBuffer::Lease() const {
-  std::vector<CellLease> leases;
-  for (const Share& share : shares) leases.push_back(share.history.lease);
-  return CellLease::OfAll(leases);
 }
 
 }  // namespace upwell

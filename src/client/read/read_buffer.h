@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "client/cluster/lease_holder.h"
+#include "client/cluster/sessions.h"
 #include "client/read/projection.h"
 #include "forecast/tier.h"
 
@@ -21,15 +21,14 @@ struct Share {
     bool held = false;
     Version lo{};
     Version hi{};
-    CellLease lease;
-    pb::Written written = pb::WRITTEN_UNKNOWN;
+    GrantedHold hold = {};      // If it was fetched as a guess.
     bool may_redirect = false;  // Whether a crowded member may send it to the helpers, once.
     std::uint32_t spread = 0;   // If not zero, it is asked of one of this many helpers.
     int failures = 0;
     int lacked_weights = 0;
-    bool overdue = false;         // A node was too busy for it.
-    std::vector<NodeId> shunned;  // They failed, so the other members come first.
-    std::vector<NodeId> damaged;  // They have no good copy.
+    bool overdue = false;              // A node was too busy for it.
+    std::vector<NodeId> shunned = {};  // They failed, so the other members come first.
+    std::vector<NodeId> damaged = {};  // They have no good copy.
   };
 
   PieceList parcel;
@@ -44,14 +43,14 @@ struct ReadBuffer {
   // as a crowded member asks for.
   ReadBuffer(const Layout& of, std::span<const Box> wanted, std::byte* out,
              std::optional<std::uint32_t> spread = {});
+  // The same, with room for each box in a place of its own.
+  ReadBuffer(const Layout& of, std::span<const Box> wanted, std::vector<std::byte*> places);
   // The answers go to `through`, which must outlive this too.
   ReadBuffer(const Layout& of, std::span<const Box> wanted, Projection& through,
              std::vector<PieceRef> all);
 
   // Copies an answer's cells to their places. Different parcels may be placed at once.
   void Place(const PieceList& parcel, const Bytes& cells) const;
-  // On all of its cells.
-  CellLease Lease() const;
 
   const Layout& layout;
   std::span<const Box> boxes;
@@ -60,8 +59,8 @@ struct ReadBuffer {
   std::int64_t bytes = 0;
   std::size_t pieces = 0;
   std::vector<Share> shares;
-  // If not zero, no reader waits for these cells yet, and this is their slice's number.
-  std::uint64_t guess = 0;
+  bool guess = false;      // No reader waits for these cells yet.
+  Guess* holds = nullptr;  // If not null, the guess asks its nodes to hold them.
 
   std::int64_t received_bytes = 0;
   Tier slowest = Tier::kMemory;

@@ -2,31 +2,31 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/check.h"
 #include "base/sabotage.h"
 #include "log/breadth.h"
 
 namespace upwell {
 namespace {
 
-// Past these, no lease is granted, and readers ask instead.
-constexpr std::int64_t kMaxLeasedChunks = 32'768;
-constexpr std::size_t kMaxHolders = 16'384;
-// Once a write has met a lease, its chunk is not leased until writes have left it alone this long.
-// A holder that let a recall go unanswered gets no lease for as long. So a loop of overwrites waits
-// only once.
+// Past these, nothing more is held, and readers ask instead.
+constexpr std::int64_t kMaxHeldCuts = 262'144;
+constexpr std::size_t kMaxSessions = 32'768;
+// Once a write has met a lease, its chunk is not held until writes have left it alone this long. So
+// a loop of overwrites waits only once.
 constexpr Duration kCoolingOff = 10s;
 // However long the cluster's lease is, a silent reader holds a writer up for no longer.
 constexpr Duration kLongestLease = 1500ms;
-constexpr Duration kSweepPeriod = 500ms;
 
-}  // namespace
-
+// In the snapshot of that name, or with none in the present. Null if there is no such array.
 std::shared_ptr<const ArrayEntry> FindIn(const Catalog& catalog, ArrayId array,
                                          const std::string& snapshot) {
   if (snapshot.empty()) return catalog.Find(array);
   const auto* pinned = catalog.snapshots.Get(snapshot);
   return pinned != nullptr ? catalog.Find(array, **pinned) : nullptr;
 }
+
+}  // namespace
 
 ReaderLeases::ReaderLeases(const LogView& log, Barriers& barriers, const AccessControl& access,
                            Caller& caller, Counters& counters)
@@ -38,92 +38,109 @@ ReaderLeases::ReaderLeases(const LogView& log, Barriers& barriers, const AccessC
       recalls_(counters["lease_recalls"]),
       unanswered_recalls_(counters["lease_recalls_unanswered"]) {}
 
-Duration ReaderLeases::Grant(const pb::ReadRequest& request, const Account& account,
-                             std::span<const Cut> cuts) {
-  const MonotonicTime now = Now();
-  const auto array = log_.state().catalog->Find(ArrayId{request.array()});
-  const auto terms = std::make_shared<const Terms>(
-      Terms{.holder = request.lease().holder(),
-            .epoch = request.lease().epoch(),
-            .slice = request.lease().slice(),
-            .expiry = Sabotaged("lease-outlives-member")
-                          ? now + 4 * log_.state().lease()
-                          : std::min(barriers_.LeaseExpiry(), now + kLongestLease),
-            .account = account,
-            .snapshot = request.snapshot(),
-            .breadth = array ? BreadthOf(*array) : 0});
-  if (terms->expiry <= now || held_count_ + std::ssize(cuts) > kMaxLeasedChunks) return {};
-  const auto leasable = [&](const Cut& cut) {
-    return IsFounded(*terms, cut.chunk, cut.box) &&
-           (!terms->snapshot.empty() || !contended_until_.contains(cut.chunk));
-  };
-  if (!std::ranges::all_of(cuts, leasable)) return {};
-  const Holder* holder = Touch(terms->holder);
-  if (holder == nullptr || now < holder->distrusted_until ||
-      terms->epoch < std::max(holder->epoch, holder->recalled_below)) {
-    return {};
-  }
-  for (const Cut& cut : cuts) {
-    std::vector<Held>& leases = held_[cut.chunk];
-    held_count_ -= std::ssize(leases);
-    // The client may go on relying on the old lease, so the new one must promise as much.
-    std::erase_if(leases, [&](const Held& old) {
-      return old.terms->holder == terms->holder && old.terms->slice == terms->slice &&
-             old.terms->epoch <= terms->epoch && old.terms->breadth == terms->breadth;
-    });
-    leases.push_back({terms, cut.box});
-    held_count_ += std::ssize(leases);
-  }
-  ++granted_;
-  return terms->expiry - now;
+bool ReaderLeases::IsAheadOfWriters(const Layout& layout, const Cut& cut) const {
+  const auto last = last_staged_step_.find(layout.array);
+  return last != last_staged_step_.end() && cut.box[layout.order_dim].stop > last->second &&
+         cut.chunk.step == last->second / layout.chunk_shape[layout.order_dim];
 }
 
-void ReaderLeases::GiveBack(std::uint64_t holder, std::uint64_t slice, std::span<const Cut> cuts) {
-  for (const Cut& cut : cuts) {
-    const auto leases = held_.find(cut.chunk);
-    if (leases == held_.end()) continue;
-    held_count_ -= static_cast<std::int64_t>(std::erase_if(leases->second, [&](const Held& lease) {
-      return lease.terms->holder == holder && lease.terms->slice == slice;
-    }));
-    if (leases->second.empty()) held_.erase(leases);
+void ReaderLeases::Release(const pb::LeaseRequest& request) {
+  const auto session = sessions_.find(request.session());
+  if (session == sessions_.end()) return;
+  for (const std::uint64_t hold : request.released()) Drop(session->second, hold);
+}
+
+void ReaderLeases::Grant(const pb::ReadRequest& request, const Account& account,
+                         std::span<const Cut> cuts, std::int64_t until,
+                         pb::ReadResponse& response) {
+  Session* session = Open(request.lease().session());
+  if (session == nullptr) return;
+  response.set_term(session->term);
+  if (session->holds.empty()) session->account = account;
+  if (!IsFounded(*session)) Recall(*session);
+  if (session->recalled || !barriers_.HasLease() || account.grant != session->account.grant) return;
+
+  const auto array = FindIn(*log_.state().catalog, ArrayId{request.array()}, request.snapshot());
+  if (array && held_count_ + std::ssize(cuts) <= kMaxHeldCuts) {
+    Hold hold{request.snapshot(), BreadthOf(*array), log_.state().version};
+    hold.steps.reserve(cuts.size());
+    for (const Cut& cut : cuts) {
+      const Range& steps = cut.box[array->layout->order_dim];
+      if (steps.stop <= until) hold.steps.emplace_back(cut.chunk, steps);
+    }
+    if (!hold.steps.empty() && IsFounded(hold, account)) {
+      response.set_held_until(until);
+      response.set_breadth(hold.breadth);
+      Add(*session, request.lease().hold(), std::move(hold));
+    }
   }
+  // A recall must always have a way to the client, whose clock may stop.
+  if (session->holds.empty() || !(session->listening || Sabotaged("lease-to-the-deaf"))) return;
+  const MonotonicTime now = Now();
+  const MonotonicTime expiry = Sabotaged("lease-outlives-member")
+                                   ? now + 4 * log_.state().lease()
+                                   : std::min(barriers_.LeaseExpiry(), now + kLongestLease);
+  session->expiry = std::max(session->expiry, expiry);
+  response.set_lease_ns((expiry - now).count());
+  ++granted_;
+}
+
+Task<> ReaderLeases::AwaitListener(std::uint64_t id) {
+  Session* session = Open(id);
+  if (session == nullptr || session->listening || session->recalled) co_return;
+  ++session->waiters;
+  const absl::Cleanup done = [session] { --session->waiters; };
+  co_await session->changed.Wait(Now() + kLongestLease);
 }
 
 Task<> ReaderLeases::EndOn(std::span<const Cut> cuts) {
-  Recalled recalled;
+  std::vector<Session*> holders;
   for (const Cut& cut : cuts) {
-    const std::size_t before = recalled.size();
-    if (const auto leases = held_.find(cut.chunk); leases != held_.end()) {
-      for (const Held& lease : leases->second) {
-        if (lease.terms->snapshot.empty() && MayOverlap(lease.box, cut.box) && IsKept(*lease.terms))
-          recalled.push_back(lease.terms);
+    const auto array = log_.state().catalog->Find(cut.chunk.array);
+    if (!array) continue;
+    const int order_dim = array->layout->order_dim;
+    const Range& written = cut.box[order_dim];
+    if (array->layout->chunk_shape[order_dim] > 1) {
+      std::int64_t& last = last_staged_step_[cut.chunk.array];
+      last = std::max(last, written.stop - 1);
+    }
+    bool contended = IsContended(cut.chunk);
+    if (const auto held = held_.find(cut.chunk); held != held_.end()) {
+      for (const auto& [session, hold, steps] : held->second) {
+        if (steps.start >= written.stop || written.start >= steps.stop) continue;
+        holders.push_back(session);
+        contended = contended || Now() < session->expiry;
       }
     }
-    if (Sabotaged("lease-contended-cells")) continue;
-    if (recalled.size() > before || contended_until_.contains(cut.chunk))
+    if (contended && !Sabotaged("lease-contended-cells"))
       contended_until_[cut.chunk] = Now() + kCoolingOff;
   }
-  if (!Sabotaged("write-under-lease")) co_await Recall(std::move(recalled));
+  if (!holders.empty() && !Sabotaged("write-under-lease")) co_await End(std::move(holders));
 }
 
 Task<> ReaderLeases::EndUnfounded() {
-  Recalled recalled;
-  for (const auto& [chunk, leases] : held_) {
-    for (const auto& [terms, box] : leases) {
-      if (IsKept(*terms) && !IsFounded(*terms, chunk, box)) recalled.push_back(terms);
-    }
+  std::vector<Session*> unfounded;
+  for (auto& [id, session] : sessions_) {
+    session.founded_in = 0;
+    if (!barriers_.HasLease() || !IsFounded(session)) unfounded.push_back(&session);
   }
-  co_await Recall(std::move(recalled));
+  std::erase_if(unfounded, [](const Session* session) { return session->holds.empty(); });
+  co_await End(std::move(unfounded));
 }
 
 Task<> ReaderLeases::AwaitEndedEverywhere(const pb::Change& change, Version version,
                                           const Catalog* before) {
   const LogState& state = log_.state();
+  const auto narrows_leases = [&](std::uint64_t id) {
+    const auto array = state.catalog->Find(ArrayId{id});
+    const auto old = before != nullptr ? before->Find(ArrayId{id}) : nullptr;
+    return !array || !old || BreadthOf(*array) != BreadthOf(*old) ||
+           FirstUnleasedStep(*array) < FirstUnleasedStep(*old);
+  };
   const auto may_end_leases = [&](const pb::Edit& edit) {
-    if (!edit.has_resize()) return edit.has_rename() || edit.has_revoke_user();
-    const auto array = state.catalog->Find(ArrayId{edit.resize().array()});
-    const auto old = before != nullptr ? before->Find(ArrayId{edit.resize().array()}) : nullptr;
-    return !array || !old || BreadthOf(*array) != BreadthOf(*old);
+    if (edit.has_resize()) return narrows_leases(edit.resize().array());
+    if (edit.has_publish()) return narrows_leases(edit.publish().array());
+    return edit.has_rename() || edit.has_revoke_user() || edit.has_unpublish();
   };
   const bool needed =
       state.last_freed >= version || std::ranges::any_of(change.edits(), may_end_leases);
@@ -146,16 +163,24 @@ Task<> ReaderLeases::AwaitEndedEverywhere(const pb::Change& change, Version vers
 }
 
 Answered<RecallMethod> ReaderLeases::AwaitRecall(const pb::RecallRequest& request) {
-  Holder* holder = Touch(request.holder());
-  if (holder == nullptr) co_return Error(Code::kUnavailable, "this node has too many readers");
-  holder->epoch = std::max(holder->epoch, request.epoch());
-  holder->changed.NotifyAll();
-  ++holder->waiters;
-  const absl::Cleanup done = [holder] { --holder->waiters; };
-  while (holder->recalled_below <= request.epoch()) co_await holder->changed.Wait();
-  Answer<pb::RecallResponse> answer;
-  answer.message.set_recalled(holder->recalled_below > request.epoch());
-  co_return answer;
+  Session* session = Open(request.session());
+  if (session == nullptr) co_return Error(Code::kUnavailable, "this node has too many readers");
+  if (request.ended()) {
+    session->expiry = MonotonicTime::min();
+    session->recalled = true;
+    while (!session->holds.empty()) Drop(*session, session->holds.begin()->first);
+  }
+  session->listening = true;
+  session->changed.NotifyAll();
+  ++session->waiters;
+  // A broken connection does not show that the client knows, so the lease still has to run out.
+  const absl::Cleanup deaf = [session] {
+    --session->waiters;
+    session->recalled = true;
+    session->kept_until = Now() + kLongestLease;
+  };
+  while (!session->recalled) co_await session->changed.Wait();
+  co_return Answer<pb::Empty>{};
 }
 
 Answered<EndLeasesMethod> ReaderLeases::EndLeases(const pb::EndLeasesRequest& request) {
@@ -169,74 +194,115 @@ Answered<EndLeasesMethod> ReaderLeases::EndLeases(const pb::EndLeasesRequest& re
 
 Task<> ReaderLeases::Run() {
   for (;;) {
-    co_await Sleep(kSweepPeriod);
+    co_await Sleep(kLongestLease);
     const MonotonicTime now = Now();
-    for (auto& [chunk, leases] : held_) {
-      for (const Held& lease : leases) {
-        if (IsKept(*lease.terms) && !IsLive(*lease.terms)) AskBack(*lease.terms);
-      }
-      held_count_ -= static_cast<std::int64_t>(
-          std::erase_if(leases, [this](const Held& lease) { return !IsLive(*lease.terms); }));
-    }
-    absl::erase_if(held_, [](const auto& chunk) { return chunk.second.empty(); });
-    absl::erase_if(contended_until_, [now](const auto& chunk) { return now >= chunk.second; });
-    const Duration unneeded_after = 2 * kCoolingOff + log_.state().lease();
-    std::erase_if(holders_, [&](const auto& holder) {
-      return holder.second.waiters == 0 && now - holder.second.last_used > unneeded_after;
+    const bool crowded = held_count_ > kMaxHeldCuts / 2;
+    std::erase_if(sessions_, [&](const auto& entry) {
+      Session& session = sessions_.at(entry.first);
+      if (now < session.expiry) return false;
+      if (crowded && !session.holds.empty()) Recall(session);
+      if (session.waiters > 0 || now < session.kept_until) return false;
+      while (!session.holds.empty()) Drop(session, session.holds.begin()->first);
+      return true;
     });
+    absl::erase_if(contended_until_, [now](const auto& chunk) { return now >= chunk.second; });
+    std::erase_if(last_staged_step_,
+                  [this](const auto& array) { return !log_.state().catalog->Find(array.first); });
   }
 }
 
 // Null if there is no room for another.
-ReaderLeases::Holder* ReaderLeases::Touch(std::uint64_t holder) {
-  if (holders_.size() >= kMaxHolders && !holders_.contains(holder)) return nullptr;
-  Holder& found = holders_[holder];
-  found.last_used = Now();
-  return &found;
+ReaderLeases::Session* ReaderLeases::Open(std::uint64_t id) {
+  if (sessions_.size() >= kMaxSessions && !sessions_.contains(id)) return nullptr;
+  const auto [entry, is_new] = sessions_.try_emplace(id);
+  if (is_new) {
+    entry->second.term = Raw(log_.self()) << 32 | ++terms_;
+    entry->second.kept_until = Now() + kCoolingOff;
+  }
+  return &entry->second;
 }
 
-bool ReaderLeases::IsLive(const Terms& terms) const {
-  return Now() < terms.expiry && terms.epoch >= holders_.at(terms.holder).epoch;
+void ReaderLeases::Add(Session& session, std::uint64_t number, Hold hold) {
+  UPWELL_CHECK(!session.recalled, "a recalled session was given a hold");
+  for (const auto& [chunk, steps] : hold.steps) {
+    if (hold.snapshot.empty()) held_[chunk].push_back({&session, number, steps});
+  }
+  held_count_ += std::ssize(hold.steps);
+  session.holds.emplace(number, std::move(hold));
 }
 
-// A holder whose clock was stopped may still trust a lease that has run out here.
-bool ReaderLeases::IsKept(const Terms& terms) const {
-  if (Sabotaged("forget-expired-lease")) return IsLive(terms);
-  return terms.epoch >= holders_.at(terms.holder).epoch;
+void ReaderLeases::Drop(Session& session, std::uint64_t hold) {
+  while (const auto dropped = session.holds.extract(hold)) {
+    for (const auto& [chunk, steps] : dropped.mapped().steps) {
+      const auto held = held_.find(chunk);
+      if (held == held_.end()) continue;
+      const auto gone = std::ranges::remove_if(held->second, [&](const HeldSteps& of) {
+        return of.session == &session && of.hold == hold;
+      });
+      held->second.erase(gone.begin(), gone.end());
+      if (held->second.empty()) held_.erase(held);
+    }
+    held_count_ -= std::ssize(dropped.mapped().steps);
+  }
+  UPWELL_CHECK(held_count_ >= std::ssize(held_), "{} cuts are held in {} chunks", held_count_,
+               held_.size());
 }
 
-void ReaderLeases::AskBack(const Terms& terms) {
-  Holder& holder = holders_.at(terms.holder);
-  if (holder.recalled_below > terms.epoch) return;
-  holder.recalled_below = terms.epoch + 1;
-  holder.changed.NotifyAll();
+// Rises with each change to the catalog or to the shards' members.
+std::uint64_t ReaderLeases::Era() {
+  const LogState& state = log_.state();
+  if (era_of_.first != state.catalog || era_of_.second != state.map_version) {
+    era_of_ = {state.catalog, state.map_version};
+    ++era_;
+  }
+  return era_;
+}
+
+bool ReaderLeases::IsFounded(const Hold& hold, const Account& account) const {
+  const ArrayId id = hold.steps.front().first.array;
+  const auto array = FindIn(*log_.state().catalog, id, hold.snapshot);
+  if (!array || !access_.Check(account, {id, hold.snapshot}).ok()) return false;
+  const bool present = hold.snapshot.empty();
+  if (present && (BreadthOf(*array) != hold.breadth || array->AwaitsSource())) return false;
+  return std::ranges::all_of(hold.steps, [&](const auto& held) {
+    const auto& [chunk, steps] = held;
+    const auto* seat = log_.SeatIn(array->layout->ShardOf(chunk));
+    return seat != nullptr && seat->role == pb::ROLE_SERVING && seat->since <= hold.since &&
+           !array->dropped.Touches(steps) && (!present || steps.stop <= FirstUnleasedStep(*array));
+  });
+}
+
+// An edit's call to end leases may never have come, so each renewal looks for itself.
+bool ReaderLeases::IsFounded(Session& session) {
+  if (session.holds.empty()) return true;
+  if (!RightsOf(log_.state(), session.account).ok()) return false;
+  if (session.founded_in == Era()) return true;
+  if (session.founded_in != 0 && Sabotaged("renew-unfounded-holds")) return true;
+  const bool founded = std::ranges::all_of(
+      session.holds, [&](const auto& hold) { return IsFounded(hold.second, session.account); });
+  if (founded) session.founded_in = Era();
+  return founded;
+}
+
+void ReaderLeases::Recall(Session& session) {
+  if (std::exchange(session.recalled, true)) return;
+  session.changed.NotifyAll();
   ++recalls_;
 }
 
-bool ReaderLeases::IsFounded(const Terms& terms, const ChunkKey& chunk, const Box& box) const {
-  const auto array = FindIn(*log_.state().catalog, chunk.array, terms.snapshot);
-  return array && barriers_.HasLease() && log_.Serves(array->layout->ShardOf(chunk)) &&
-         array->Admits(box).ok() &&
-         (!terms.snapshot.empty() || BreadthOf(*array) == terms.breadth) &&
-         access_.Check(terms.account, {chunk.array, terms.snapshot}).ok();
-}
-
-Task<> ReaderLeases::Recall(Recalled leases) {
-  std::vector<Holder*> holders;
-  for (const auto& terms : leases) {
-    Holder& holder = *holders.emplace_back(&holders_.at(terms->holder));
-    ++holder.waiters;
-    AskBack(*terms);
+Task<> ReaderLeases::End(std::vector<Session*> sessions) {
+  for (Session* session : sessions) {
+    ++session->waiters;
+    if (Now() < session->expiry || !Sabotaged("forget-expired-lease")) Recall(*session);
   }
   const absl::Cleanup done = [&] {
-    for (Holder* holder : holders) --holder->waiters;
+    for (Session* session : sessions) --session->waiters;
   };
-  for (std::size_t i = 0; i < leases.size(); ++i) {
-    Holder& holder = *holders[i];
-    while (IsLive(*leases[i])) co_await holder.changed.Wait(leases[i]->expiry);
-    if (holder.epoch > leases[i]->epoch || Now() < holder.distrusted_until) continue;
-    holder.distrusted_until = Now() + kCoolingOff;
-    ++unanswered_recalls_;
+  co_await Yield();  // A recall that nobody waits for must still leave first.
+  for (Session* session : sessions) {
+    while (Now() < session->expiry) {
+      if (!co_await session->changed.Wait(session->expiry)) ++unanswered_recalls_;
+    }
   }
 }
 

@@ -1,7 +1,9 @@
-// The leases that this member has given to readers, and how it gets them back.
+// The sessions that readers have with this member: what each holds, and its one lease on all that.
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <map>
 #include <span>
@@ -15,27 +17,35 @@
 
 namespace upwell {
 
-// In the snapshot of that name, or with none in the present. Null if there is no such array.
-std::shared_ptr<const ArrayEntry> FindIn(const Catalog& catalog, ArrayId array,
-                                         const std::string& snapshot);
-
-// A reader's lease promises that some cells stay as they are, and stay readable. It ends no later
-// than this member's own, so whoever waits that out has waited for the readers too. Whatever would
-// break the promise sooner first recalls the lease, and waits until it is given back or runs out.
+// A session's lease promises that the cells of its holds stay as they are, and stay readable. It
+// ends no later than this member's own, so whoever waits that out has waited for the readers too.
+// Whatever would break the promise recalls the whole session, and waits until its client has ended
+// it or the lease has run out. Holds outlast the lease, so that one message can renew them all, and
+// so that a client whose clock has stopped is recalled too.
 class ReaderLeases {
  public:
   ReaderLeases(const LogView& log, Barriers& barriers, const AccessControl& access, Caller& caller,
                Counters& counters);
 
-  // Gives the lease's length, or zero for none. Outside a snapshot, the cells must be written, be
-  // the newest, and have no intent. Granting it again renews it.
-  Duration Grant(const pb::ReadRequest& request, const Account& account, std::span<const Cut> cuts);
-  void GiveBack(std::uint64_t holder, std::uint64_t slice, std::span<const Cut> cuts);
+  // Whether a write has lately had to wait for a lease on the chunk.
+  bool IsContended(const ChunkKey& chunk) const { return contended_until_.contains(chunk); }
+  // Whether writers are filling the cut's chunk step by step, and have not gone past the cut.
+  bool IsAheadOfWriters(const Layout& layout, const Cut& cut) const;
 
-  // Ends the leases on these cells. They must have intents, so that none is granted meanwhile.
+  void Release(const pb::LeaseRequest& request);
+  // Gives the session a hold on the cuts that lie before the step `until`, and renews
+  // its lease. Outside a snapshot, those must be the newest and have no intent.
+  void Grant(const pb::ReadRequest& request, const Account& account, std::span<const Cut> cuts,
+             std::int64_t until, pb::ReadResponse& response);
+  // Waits briefly for the session's standing call, which may have been overtaken.
+  Task<> AwaitListener(std::uint64_t session);
+
+  // Ends the sessions that hold these cells. They must have intents, so that none is held
+  // meanwhile.
   Task<> EndOn(std::span<const Cut> cuts);
-  // Ends the leases that could not be granted now: for a shard that this member no longer serves,
-  // a dropped step, a removed array or snapshot, a changed breadth, or a right that is gone.
+  // Ends those with a hold that could not be granted now: for a shard that this member no longer
+  // serves, a dropped step, a removed array or snapshot, a changed breadth, or a right that is
+  // gone.
   Task<> EndUnfounded();
   // On the committer, once it has applied `change`: waits until no lease contradicts its edits.
   // `before` is the catalog at some time before that, or null if it is not known.
@@ -44,49 +54,56 @@ class ReaderLeases {
   Answered<RecallMethod> AwaitRecall(const pb::RecallRequest& request);
   Answered<EndLeasesMethod> EndLeases(const pb::EndLeasesRequest& request);
 
-  // Forgets what has run out.
+  // Forgets what is over.
   Task<> Run();
 
  private:
-  // All that the chunks of one grant share.
-  struct Terms {
-    std::uint64_t holder = 0;
-    std::uint64_t epoch = 0;
-    std::uint64_t slice = 0;
-    MonotonicTime expiry;
-    Account account;
+  // The cells that one request brought.
+  struct Hold {
     std::string snapshot;
     std::int64_t breadth = 0;
+    Version since{};
+    std::vector<std::pair<ChunkKey, Range>> steps;  // Of one array. Never empty.
   };
-  struct Held {
-    std::shared_ptr<const Terms> terms;
-    Box box;
-  };
-  struct Holder {
-    std::uint64_t epoch = 0;           // It has given back the leases of all before this.
-    std::uint64_t recalled_below = 0;  // It is asked to reach this epoch.
-    MonotonicTime distrusted_until = MonotonicTime::min();
-    MonotonicTime last_used;
+  struct Session {
+    std::uint64_t term = 0;  // Tells it from an earlier one that the client knew by the same name.
+    Account account;
+    std::multimap<std::uint64_t, Hold> holds;  // By their guesses' numbers.
+    MonotonicTime expiry = MonotonicTime::min();
+    MonotonicTime kept_until;  // Unless its client listens.
+    bool listening = false;
+    bool recalled = false;         // It gets no hold and no lease again.
+    std::uint64_t founded_in = 0;  // The `Era` in which its holds were last checked.
     int waiters = 0;
     Signal changed;
   };
-  using Recalled = std::vector<std::shared_ptr<const Terms>>;
+  struct HeldSteps {
+    Session* session = nullptr;
+    std::uint64_t hold = 0;
+    Range steps;
+  };
 
-  Holder* Touch(std::uint64_t holder);
-  bool IsLive(const Terms& terms) const;
-  bool IsKept(const Terms& terms) const;
-  void AskBack(const Terms& terms);
-  bool IsFounded(const Terms& terms, const ChunkKey& chunk, const Box& box) const;
-  Task<> Recall(Recalled leases);
+  Session* Open(std::uint64_t id);
+  void Add(Session& session, std::uint64_t number, Hold hold);
+  void Drop(Session& session, std::uint64_t hold);
+  std::uint64_t Era();
+  bool IsFounded(const Hold& hold, const Account& account) const;
+  bool IsFounded(Session& session);
+  void Recall(Session& session);
+  Task<> End(std::vector<Session*> sessions);
 
   const LogView& log_;
   Barriers& barriers_;
   const AccessControl& access_;
   Caller& caller_;
-  absl::btree_map<ChunkKey, std::vector<Held>> held_;
+  std::map<std::uint64_t, Session> sessions_;
+  std::uint32_t terms_ = 0;
+  absl::flat_hash_map<ChunkKey, absl::InlinedVector<HeldSteps, 1>> held_;  // Outside snapshots.
   std::int64_t held_count_ = 0;
-  std::map<std::uint64_t, Holder> holders_;
   absl::btree_map<ChunkKey, MonotonicTime> contended_until_;
+  std::map<ArrayId, std::int64_t> last_staged_step_;  // Where chunks have several steps.
+  std::uint64_t era_ = 0;
+  std::pair<std::shared_ptr<const Catalog>, Version> era_of_;
   std::int64_t& granted_;
   std::int64_t& recalls_;
   std::int64_t& unanswered_recalls_;

@@ -57,6 +57,7 @@ Answered<ReadMethod> ReadService::Read(const pb::ReadRequest& request, const Cal
 
 Answered<ReadMethod> ReadService::Respond(const pb::ReadRequest& request, const Call& call) {
   ++requests_;
+  if (request.guess()) guesses_.Hear(request.lease());
   const Semaphore::Permit planning = co_await admission_.AwaitPlanning(request);
   bool helping = false;
   std::optional<MonotonicTime> reading;
@@ -88,45 +89,22 @@ Answered<ReadMethod> ReadService::Respond(const pb::ReadRequest& request, const 
     UPWELL_CO_TRY(PlanRead(log_.state(), request));
   }
   if (request.guess()) {
-    guesses_.Vouch(request, call, *plan, answer);
+    co_await guesses_.Vouch(request, call, *plan, answer);
   } else if (!answer.message.unchanged()) {
     ++reads_;
     ++*reads_by_tier_.at(answer.message.tier());
   }
-  Sign(request, reading, answer.message);
+  if (reading) clock_.Sign(request, *reading, answer.message);
   co_return answer;
-}
-
-Answered<ConfirmMethod> ReadService::Confirm(const pb::ReadRequest& request, const Call& call) {
-  if (request.await_writes()) UPWELL_CO_TRY(co_await guesses_.AwaitWrites(request));
-  bool helping = false;
-  std::optional<MonotonicTime> reading;
-  const auto plan = co_await PlanFreshly(request, call, helping, reading);
-  UPWELL_CO_TRY(plan);
-  ReadAnswer answer;
-  answer.message.set_unchanged(!helping && co_await Unchanged(*plan, Version{request.known_lo()}));
-  if (answer.message.unchanged()) guesses_.Vouch(request, call, *plan, answer);
-  Sign(request, reading, answer.message);
-  co_return answer;
-}
-
-void ReadService::Sign(const pb::ReadRequest& request, std::optional<MonotonicTime> reading,
-                       pb::ReadResponse& response) const {
-  if (!reading) return;
-  if (response.lease_ns() > 0)
-    response.set_lease_ns(
-        std::min(response.lease_ns(), (barriers_.LeaseExpiry() - *reading).count()));
-  if (reading->time_since_epoch().count() == request.clock().reading_ns()) return;
-  response.mutable_clock()->set_member(Raw(log_.self()));
-  response.mutable_clock()->set_reading_ns(reading->time_since_epoch().count());
 }
 
 // A refusal also takes a barrier, since this node may only be behind.
 Task<Result<ReadPlan>> ReadService::PlanFreshly(const pb::ReadRequest& request, const Call& call,
                                                 bool& helping,
                                                 std::optional<MonotonicTime>& reading) {
-  // Old versions never change, but a user's rights do.
-  const bool timeless = request.at() != 0 && call.from->account.grant == Version{};
+  // Old versions never change, but a user's rights do, and a guess renews a lease on other cells.
+  const bool timeless =
+      request.at() != 0 && !request.guess() && call.from->account.grant == Version{};
   reading = clock_.ReadingIn(request);
   for (bool passed_barrier = Sabotaged("skip-barrier");;) {
     auto plan = PlanRead(log_.state(), request);
@@ -193,7 +171,7 @@ Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& 
   // Choosing a victim for each of a million small chunks would take far longer than reading them.
   const bool passes_by = request.scan() && plan.layout->chunk_bytes() <= kMaxUncountedChunkBytes &&
                          memory_.used_bytes() > options_.memory_bytes / 2;
-  if (!request.guess() && !passes_by)
+  if (!passes_by)
     service_.Learn(plan.layout, std::move(chunks), ReaderId{request.reader()}, request.hint());
   co_await cutter.Copy();
   Tier slowest = Tier::kMemory;
@@ -269,7 +247,8 @@ Task<bool> ReadService::Unchanged(const ReadPlan& plan, Version known_lo) {
     if (!version.ok()) co_return false;
     lo = std::max(lo, *version);
   }
-  co_return lo == known_lo;
+  // The client may have had them with other chunks, which were newer.
+  co_return lo <= known_lo&& known_lo <= plan.moment.at;
 }
 
 void ReadService::Finish(CellCutter cutter, Tier slowest, ReadAnswer& answer) {

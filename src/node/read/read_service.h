@@ -22,7 +22,6 @@ class ReadService {
               GuessService& guesses);
 
   Answered<ReadMethod> Read(const pb::ReadRequest& request, const Call& call);
-  Answered<ConfirmMethod> Confirm(const pb::ReadRequest& request, const Call& call);
 
   const LayoutAdvice& advice() const { return advice_; }
 
@@ -33,8 +32,6 @@ class ReadService {
   // Sets `reading` unless the request needs no fresh answer. See `SecondClock`.
   Task<Result<ReadPlan>> PlanFreshly(const pb::ReadRequest& request, const Call& call,
                                      bool& helping, std::optional<MonotonicTime>& reading);
-  void Sign(const pb::ReadRequest& request, std::optional<MonotonicTime> reading,
-            pb::ReadResponse& response) const;
   Task<Status> Serve(const pb::ReadRequest& request, const ReadPlan& plan, MonotonicTime deadline,
                      ReadAnswer& answer);
   Task<Status> Help(const pb::ReadRequest& request, const ReadPlan& plan, ReadAnswer& answer);

@@ -12,8 +12,8 @@ void SecondClock::OnRecord(const AppliedRecord& applied) {
 std::optional<MonotonicTime> SecondClock::ReadingIn(const pb::ReadRequest& request) const {
   if (Sabotaged("trust-own-clock")) return Now();
   const MonotonicTime reading{Duration(request.clock().reading_ns())};
-  // A reader's lease that is nearly over would be of no use.
-  const Duration needed = request.guess() ? log_.state().lease() / 3 : Duration{};
+  // A reader plans its fetches by the length of its leases, so each must be nearly whole.
+  const Duration needed = request.has_lease() ? log_.state().lease() * 3 / 4 : Duration{};
   const bool holds = MemberId{request.clock().member()} == log_.self() && barriers_.HasLease() &&
                      reading < barriers_.LeaseExpiry() - needed;
   return holds ? std::optional(reading) : std::nullopt;
@@ -74,6 +74,16 @@ MemberId SecondClock::NextPeer() {
     if (seat.member != log_.self() && seat.role == pb::ROLE_SERVING) return seat.member;
   }
   return {};
+}
+
+void SecondClock::Sign(const pb::ReadRequest& request, MonotonicTime reading,
+                       pb::ReadResponse& response) const {
+  if (response.lease_ns() > 0)
+    response.set_lease_ns(
+        std::min(response.lease_ns(), (barriers_.LeaseExpiry() - reading).count()));
+  if (reading.time_since_epoch().count() == request.clock().reading_ns()) return;
+  response.mutable_clock()->set_member(Raw(log_.self()));
+  response.mutable_clock()->set_reading_ns(reading.time_since_epoch().count());
 }
 
 Answered<LeaseLeftMethod> SecondClock::LeaseLeft(const pb::Empty& /*request*/) {

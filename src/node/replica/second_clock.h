@@ -27,6 +27,10 @@ class SecondClock {
   // All who wait at one time share one question.
   Task<Result<MonotonicTime>> Check();
 
+  // Cuts the answer's lease to what is left at `reading`, and gives the client that reading.
+  void Sign(const pb::ReadRequest& request, MonotonicTime reading,
+            pb::ReadResponse& response) const;
+
   Answered<LeaseLeftMethod> LeaseLeft(const pb::Empty& request);
 
  private:

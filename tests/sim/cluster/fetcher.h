@@ -50,9 +50,9 @@ inline Task<Result<StreamBlock>> ReadNext(Client& client, ReadAhead& stream,
 
 inline Task<Result<ReadInfo>> ReadGuessing(Client& client, ReadAhead& ahead, Box box,
                                            std::span<std::byte> out, ReadOptions options = {}) {
-  if (auto block = ahead.TakeNow(box, std::ssize(out), options, Now()))
+  if (auto block = ahead.TakeNow({&box, 1}, std::ssize(out), options, Now()))
     co_return Deliver(*std::move(block), out, options);
-  co_return co_await ahead.Read(client, ahead.Claim(box, Now()), box, out, options);
+  co_return co_await ahead.Read(client, ahead.Claim({&box, 1}, Now()), {&box, 1}, out, options);
 }
 
 }  // namespace upwell::sim

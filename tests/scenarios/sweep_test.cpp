@@ -1,0 +1,190 @@
+// What read-ahead gains and costs for a job that sweeps, at any pace, on the simulator's clock.
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "client/catalog/admin.h"
+#include "client/cluster/metadata.h"
+#include "client/write/write.h"
+#include "scenarios/scenario.h"
+#include "sim/cluster/fetcher.h"
+
+namespace upwell::sim {
+namespace {
+
+constexpr std::int64_t kSteps = 100;
+constexpr std::int64_t kSide = 8;  // Of a step, which has four chunks on as many nodes.
+constexpr std::int64_t kStepBytes = kSide * kSide * sizeof(float);
+
+Box Steps(std::int64_t start, std::int64_t stop) { return {{start, stop}, {0, kSide}, {0, kSide}}; }
+
+// An archived array that nobody has published, and whose western half is land.
+class Sweep : public testing::Test {
+ protected:
+  explicit Sweep(std::int64_t chunk_steps = 1) {
+    const ArraySpec spec{.name = "sea",
+                         .shape = {kSteps + 20, kSide, kSide},
+                         .dtype = "float32",
+                         .chunks = {chunk_steps, kSide / 2, kSide / 2},
+                         .dims = {"t", "lat", "lon"},
+                         .order = "t",
+                         .partition = {"lat", "lon"}};
+    Client& client = scenario_.testbed.client;
+    UPWELL_CHECK(world_.Run(Commit(client, {.edits = {edit::CreateArray{spec}}})).ok());
+    id_ = Raw((*world_.Run(OpenArray(client, "sea")))->array_id());
+    Write(Steps(0, kSteps));
+    world_.Run(scenario_.testbed.Flush());
+    process_->client = user_.client;
+  }
+  ~Sweep() override { process_->client = nullptr; }
+
+  Duration Write(const Box& box) {
+    std::vector<float> cells(box.cell_count());
+    for (std::size_t i = 0; i < cells.size(); ++i) cells[i] = i % kSide < kSide / 2 ? NAN : 1;
+    const Transaction write{.writes = {{id_, box, std::as_bytes(std::span(cells))}}};
+    const Duration began = world_.now();
+    EXPECT_TRUE(world_.Run(Commit(scenario_.testbed.client, write)).ok());
+    return world_.now() - began;
+  }
+
+  struct Job {
+    std::shared_ptr<Reader> reader;
+    std::unique_ptr<ReadAhead> ahead;
+  };
+  Job Open(ReadAhead::Kind kind = ReadAhead::Kind::kGuessed) {
+    Job job;
+    Do([&]() -> Task<Status> {
+      job.reader = *co_await OpenArray(*user_.client, "sea");
+      co_return Status();
+    });
+    job.ahead =
+        std::make_unique<ReadAhead>(job.reader, kind, std::make_unique<SimFetcher>(process_));
+    return job;
+  }
+  void Do(const std::function<Task<Status>()>& work) {
+    ASSERT_TRUE(scenario_.Await(Scenario::Start(user_, work())).ok());
+  }
+  void Read(Job& job, const std::vector<Box>& boxes) {
+    std::vector<std::byte> cells(BytesOf(job.reader->layout(), boxes));
+    Do([&]() -> Task<Status> {
+      if (job.ahead->TakeNow(boxes, std::ssize(cells), {}, Now())) co_return Status();
+      const auto ticket = job.ahead->Claim(boxes, Now());
+      co_return (co_await job.ahead->Read(*user_.client, ticket, boxes, cells, {})).status();
+    });
+  }
+  // Each pause is within `jitter` of `think`, as a part of it.
+  ReaderStats ReadAll(Duration think, double jitter, std::int64_t steps = kSteps) {
+    Job job = Open();
+    const auto spread = std::chrono::duration_cast<Duration>(think * jitter);
+    for (std::int64_t step = 0; step < steps; ++step) {
+      Read(job, {Steps(step, step + 1)});
+      world_.RunFor(world_.dice().Between({think - spread, think + spread}));
+    }
+    return job.reader->stats();
+  }
+  std::int64_t Total(const std::string& counter) {
+    std::int64_t total = 0;
+    auto status = world_.Run(GetStatus(scenario_.testbed.client));
+    for (NodeStatus& node : status->nodes) total += node.counters[counter];
+    return total;
+  }
+
+  Scenario scenario_{Scenario::Nodes(4)};
+  World& world_ = scenario_.world;
+  User& user_ = scenario_.AddUser("reader");
+  std::shared_ptr<ProcessCommons> process_ = std::make_shared<ProcessCommons>();
+  std::uint64_t id_ = 0;
+};
+
+struct Job {
+  Duration think;
+  double jitter;
+  std::int64_t least_already_there;
+};
+
+class Paces : public Sweep, public testing::WithParamInterface<Job> {};
+
+TEST_P(Paces, AReadTakesAtMostFiveMessages) {
+  const auto [think, jitter, least_already_there] = GetParam();
+  const std::int64_t steps = think > 10s ? kSteps / 4 : kSteps;
+  const std::int64_t before = Total("requests");
+  const ReaderStats stats = ReadAll(think, jitter, steps);
+  const std::int64_t messages = Total("requests") - before;
+  EXPECT_LE(messages, 5 * steps + 20);  // Some open the sessions.
+  EXPECT_GE(stats.already_there * kSteps / steps, least_already_there);
+}
+
+// A slow job with an uneven pace fetches most of its reads itself, and does not notice.
+INSTANTIATE_TEST_SUITE_P(Sweep, Paces,
+                         testing::Values(Job{10ms, 0.3, 95}, Job{100ms, 0.3, 95},
+                                         Job{300ms, 0.3, 95}, Job{600ms, 0.3, 90}, Job{1s, 0.3, 50},
+                                         Job{2s, 0.3, 20}, Job{8s, 0.3, 0}, Job{60s, 0.3, 0},
+                                         Job{1s, 0.01, 95}, Job{8s, 0.001, 95},
+                                         Job{60s, 0.001, 85}));
+
+TEST_F(Sweep, ASlowJobKeepsItsLeasesWhereItWouldNoticeTheWait) {
+  world_.network().conditions.latency = {5ms, 5ms};
+  EXPECT_GE(ReadAll(2s, 0.3).already_there, 85);
+}
+
+TEST_F(Sweep, AListOfBoxesIsFetchedAheadAsOne) {
+  Job job = Open();
+  for (std::int64_t step = 0; step < 40; ++step, world_.RunFor(50ms)) {
+    std::vector<Box> rows(3, Steps(step, step + 1));
+    rows[0][1] = {0, 2};
+    rows[1][1] = {3, 4};
+    rows[2][1] = {5, 8};
+    Read(job, rows);
+  }
+  EXPECT_GE(job.reader->stats().already_there, 34);
+}
+
+TEST_F(Sweep, APausedStreamGivesUpItsMemory) {
+  process_->budget_bytes = 8 * kStepBytes;
+  std::vector<Box> boxes;
+  for (std::int64_t step = 0; step < 40; ++step) boxes.push_back(Steps(step, step + 1));
+  Job stream = Open(ReadAhead::Kind::kDeclared);
+  ASSERT_TRUE(stream.ahead->Declare(boxes, user_.process.Now()).ok());
+  world_.RunFor(5s);
+  EXPECT_EQ(stream.reader->stats().ahead_bytes, process_->budget_bytes);
+  EXPECT_GE(ReadAll(50ms, 0.3).already_there, 95);
+
+  for (std::size_t i = 0; i < boxes.size(); ++i, world_.RunFor(50ms))
+    Do([&]() -> Task<Status> {
+      co_return (co_await ReadNext(*user_.client, *stream.ahead)).status();
+    });
+  EXPECT_GE(stream.reader->stats().already_there, 35);
+}
+
+TEST_F(Sweep, AStreamMayBeReadOutOfOrder) {
+  std::vector<Box> boxes;
+  for (std::int64_t step = 0; step < kSteps; ++step) boxes.push_back(Steps(step, step + 1));
+  Job stream = Open(ReadAhead::Kind::kDeclared);
+  ASSERT_TRUE(stream.ahead->Declare(boxes, user_.process.Now()).ok());
+  std::int64_t there = 0;
+  for (std::int64_t step = 0; step < kSteps; ++step) {
+    world_.RunFor(20ms);
+    const std::span box(&boxes[step ^ 3], 1);
+    there += stream.ahead->TakeNextNow(FreshShape::kNone, user_.process.Now(), box) ? 1 : 0;
+  }
+  EXPECT_EQ(there, kSteps);
+}
+
+class LongChunks : public Sweep {
+ protected:
+  LongChunks() : Sweep(8) {}
+};
+
+TEST_F(LongChunks, TheirNextStepNeverWaitsForAReader) {
+  EXPECT_GE(ReadAll(50ms, 0.3).already_there, 90);
+  Job stream = Open(ReadAhead::Kind::kDeclared);
+  const Box next = Steps(kSteps, kSteps + 1);
+  ASSERT_TRUE(stream.ahead->Declare({&next, 1}, user_.process.Now()).ok());
+  world_.RunFor(50ms);
+  user_.process.Pause();
+  EXPECT_LT(Write(next), 50ms);
+  EXPECT_EQ(Total("lease_recalls"), 0);
+}
+
+}  // namespace
+}  // namespace upwell::sim
