@@ -70,7 +70,8 @@ void TimeOwner(std::int64_t disk_chunks) {
   const std::size_t heap_before = mallinfo2().uordblks + mallinfo2().hblkhd;
   Policy policy({.memory_bytes = capacity.memory * kLayout->chunk_bytes(),
                  .disk_bytes = capacity.disk * kLayout->chunk_bytes(),
-                 .owns = [](const Layout&, const ChunkKey&) { return true; }});
+                 .owns = [](const Layout&, const ChunkKey&) { return true; },
+                 .outlook = [](Tier, ArrayId, Rank) { return Outlook(); }});
   MonotonicTime now{};
   for (std::int64_t i = 0; i < disk_chunks; ++i) {
     const ChunkKey chunk = kLayout->KeyOf({i % 4, i / kTiles, 0, i / 4 % 4, i / 16 % 8});
@@ -88,15 +89,15 @@ void TimeOwner(std::int64_t disk_chunks) {
     const Box box = At(id % 4, 100'000 + id * 9000 + i / 1000, id / 4 % 4 * 64, id / 16 % 8 * 64);
     const Hint hint = readers[id]->BeforeRead(box, kShape, now += 200us);
     hearing.Of([&] {
-      policy.OnHint(kLayout, ReaderId(id), hint.payload, now);
-      policy.OnRead(kLayout, Cuts(*kLayout, box).ChunkAt(0), ReaderId(id), now);
+      policy.OnHint(kLayout, {ReaderId(id)}, hint.payload, now);
+      policy.OnRead(kLayout, Cuts(*kLayout, box).ChunkAt(0), {ReaderId(id)}, now);
     });
     std::vector<Prefetch> plan;
     planning.Of([&] { plan = policy.Plan(now); });
     for (const Prefetch& prefetch : plan) {
       evicting.Of([&] { policy.OnDropped(*policy.Victim(prefetch.to, now), prefetch.to); });
       policy.OnStored(prefetch.chunk, prefetch.to, now);
-      policy.OnPrefetched(prefetch.chunk, {}, now);
+      policy.OnPrefetched(prefetch.chunk, Tier::kArchive);
     }
   }
   filling.Print("  a new chunk");

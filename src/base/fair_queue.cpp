@@ -35,7 +35,15 @@ void FairQueue::Push(Entry& entry, std::int64_t credit) {
                      .Join(from.user, true, credit)
                      .Join(from.client, from.client != Requester::kOverdue, credit)
                      .Join(from.guess ? 1 : 0, false, 0);
-  entry.flow_->entries.push_back(entry);
+  auto& entries = entry.flow_->entries;
+  const auto before = std::find_if(entries.rbegin(), entries.rend(),
+                                   [&](const Entry& other) { return other.due <= entry.due; });
+  entries.insert(before.base(), entry);
+}
+
+bool FairQueue::Entry::owed() const {
+  const Flow& user = *flow_->parent->parent;
+  return user.start < user.parent->clock;
 }
 
 FairQueue::Entry* FairQueue::Next(absl::FunctionRef<bool(const Entry&)> eligible) {

@@ -9,12 +9,13 @@
 #include <map>
 
 #include "base/requester.h"
+#include "base/time.h"
 
 namespace upwell {
 
 // A higher rank goes first. Within a rank, users take turns, and within a user its clients do,
 // each by the amounts that it has been served. So more threads gain nobody a larger share. A
-// client's own requests keep their order, with guesses last. Not thread-safe.
+// client's own requests keep their order, with guesses last and by deadline. Not thread-safe.
 //
 // It is start-time fair queueing, on two levels. Each operation takes logarithmic time.
 class FairQueue {
@@ -23,10 +24,15 @@ class FairQueue {
  public:
   class Entry : public boost::intrusive::list_base_hook<> {
    public:
-    Entry(Requester from, std::int64_t wanted) : requester(from), amount(wanted) {}
+    Entry(Requester from, std::int64_t wanted, MonotonicTime deadline = MonotonicTime::min())
+        : requester(from), amount(wanted), due(deadline) {}
+
+    // Whether its user has had less than another of its rank that waits. Requires it to be queued.
+    bool owed() const;
 
     const Requester requester;
     const std::int64_t amount;
+    const MonotonicTime due;
 
    private:
     friend class FairQueue;

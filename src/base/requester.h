@@ -7,6 +7,7 @@ namespace upwell {
 
 // Those that come first are served first.
 enum class Rank : std::uint8_t { kCluster, kHigh, kNormal, kLow };
+inline constexpr int kRanks = 4;
 
 // A task passes its requester on to the tasks that it awaits or spawns. See `OnBehalfOf`.
 struct Requester {

@@ -1,22 +1,25 @@
 #include "base/semaphore.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace upwell {
+namespace {
+
+constexpr std::int64_t kRankHeadroomDivisor = 4;
+
+}  // namespace
 
 void Semaphore::Permit::GiveBack(std::int64_t amount) {
   amount = std::min(amount, amount_);
   if (owner_ == nullptr || amount == 0) return;
   amount_ -= amount;
-  owner_->held_ -= amount;
-  if (owner_->beside_ != Beside::kAll && (owner_->held_by_group_[group_] -= amount) == 0) {
-    owner_->held_by_group_.erase(group_);
-  }
+  owner_->Count(user_key_, -amount);
   owner_->Grant();
 }
 
-Semaphore::Request::Request(Semaphore& semaphore, std::int64_t wanted)
-    : Entry(CurrentRequester(), wanted), owner(semaphore) {
+Semaphore::Request::Request(Semaphore& semaphore, std::int64_t wanted, MonotonicTime deadline)
+    : Entry(CurrentRequester(), wanted, deadline), owner(semaphore) {
   owner.queue_.Push(*this, std::max(owner.capacity_, owner.credit_));
   owner.Grant();  // It may have overtaken one that does not fit.
 }
@@ -27,10 +30,10 @@ Semaphore::Request::~Request() {
   owner.Grant();  // Those behind a cancelled request may fit now.
 }
 
-Task<Semaphore::Permit> Semaphore::Acquire(std::int64_t amount) {
+Task<Semaphore::Permit> Semaphore::Acquire(std::int64_t amount, MonotonicTime due) {
   const Requester requester = CurrentRequester();
-  if (queue_.empty() && Fits(requester, amount)) co_return Take(requester, amount);
-  Request request(*this, amount);
+  if (queue_.empty() && Fits(requester, amount, false)) co_return Take(requester, amount);
+  Request request(*this, amount, due);
   if (request.is_linked()) co_await request.granted.Wait();
   co_return std::move(request.permit);
 }
@@ -45,49 +48,45 @@ void Semaphore::SetCapacity(std::int64_t capacity) {
   Grant();
 }
 
-void Semaphore::ServeDownTo(Rank rank) {
-  lowest_served_ = rank;
-  Grant();
+std::int64_t Semaphore::held_down_to(Rank rank) const {
+  return std::reduce(held_by_rank_.begin(), held_by_rank_.begin() + Raw(rank) + 1);
 }
 
-void Semaphore::LimitUsers(std::function<std::int64_t(const Requester&)> limit_of) {
-  limit_of_ = std::move(limit_of);
-}
-
-bool Semaphore::IsWithinOwnLimit(const Requester& requester, std::int64_t amount) const {
-  const auto own = held_by_group_.find(requester.UserKey());
-  if (own == held_by_group_.end()) return !limit_of_ || limit_of_(requester) > 0;
-  if (beside_ == Beside::kSameUser && own->second + amount > capacity_) return false;
-  return !limit_of_ || own->second + amount <= limit_of_(requester);
-}
-
-bool Semaphore::Fits(const Requester& requester, std::int64_t amount) const {
-  if (requester.rank > lowest_served_ || !IsWithinOwnLimit(requester, amount)) return false;
-  if (beside_ == Beside::kSameUser) return true;
-  std::int64_t held = held_;
-  for (const auto& [user, of_user] : held_by_group_) {
-    if (Requester::RankOf(user) > requester.rank) held -= of_user;
+bool Semaphore::Fits(const Requester& requester, std::int64_t amount, bool owed) const {
+  if (rule_) return rule_(requester, amount, owed);
+  const auto fits = [&](std::int64_t held, std::int64_t room) {
+    return held == 0 || held + amount <= room;
+  };
+  if (beside_ == Beside::kSameUser) {
+    const auto own = held_by_user_.find(requester.UserKey());
+    return own == held_by_user_.end() || fits(own->second, capacity_);
   }
-  return held == 0 || held + amount <= capacity_;
+  return fits(held_, capacity_) ||
+         (beside_ == Beside::kSameOrHigherRank &&
+          fits(held_down_to(requester.rank), capacity_ / kRankHeadroomDivisor));
 }
 
 Semaphore::Permit Semaphore::Take(const Requester& requester, std::int64_t amount) {
-  held_ += amount;
-  if (beside_ != Beside::kAll && amount != 0) held_by_group_[requester.UserKey()] += amount;
+  if (amount != 0) Count(requester.UserKey(), amount);
   return {this, requester.UserKey(), amount};
+}
+
+void Semaphore::Count(std::uint64_t user_key, std::int64_t amount) {
+  held_ += amount;
+  held_by_rank_[Raw(Requester::RankOf(user_key))] += amount;
+  if (beside_ == Beside::kSameUser && (held_by_user_[user_key] += amount) == 0)
+    held_by_user_.erase(user_key);
 }
 
 // Where the room is shared, nobody passes the first in line, or a large request would never fit.
 void Semaphore::Grant() {
-  Rank passed_over = Rank::kLow;  // What a user may not take is not left to a lower rank.
-  const auto eligible = [&](const FairQueue::Entry& first) {
-    if (first.requester.rank > passed_over) return false;
-    if (IsWithinOwnLimit(first.requester, first.amount)) return true;
-    if (beside_ != Beside::kSameUser) passed_over = first.requester.rank;
-    return false;
+  const auto fits = [this](const FairQueue::Entry& first) {
+    return Fits(first.requester, first.amount, first.owed());
   };
-  while (FairQueue::Entry* next = queue_.Next(eligible)) {
-    if (!Fits(next->requester, next->amount)) return;
+  const bool may_pass = rule_ || beside_ == Beside::kSameUser;
+  while (FairQueue::Entry* next =
+             queue_.Next([&](const auto& first) { return !may_pass || fits(first); })) {
+    if (!may_pass && !fits(*next)) return;
     auto& request = static_cast<Request&>(*next);
     queue_.Remove(request, true);
     request.permit = Take(request.requester, request.amount);

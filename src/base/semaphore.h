@@ -1,6 +1,7 @@
 // A bound on something that tasks share, such as bytes in flight.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -8,6 +9,7 @@
 #include <utility>
 
 #include "base/fair_queue.h"
+#include "base/ids.h"
 #include "base/signal.h"
 
 namespace upwell {
@@ -20,9 +22,12 @@ class Semaphore {
   // Whose permits a request must find room beside.
   enum class Beside : std::uint8_t {
     kAll,
-    kSameUser,          // Each user has the capacity to itself, in each rank.
-    kSameOrHigherRank,  // No request waits for the permits of a lower rank.
+    kSameUser,  // Each user has the capacity to itself, in each rank.
+    // Lower ranks cannot keep a rank from a quarter of the capacity, which then comes on top.
+    kSameOrHigherRank,
   };
+  // Whether a request may be granted now. See `FairQueue::Entry::owed`.
+  using Rule = std::function<bool(const Requester&, std::int64_t amount, bool owed)>;
 
   // Gives its amount back when it is destroyed.
   class Permit {
@@ -30,11 +35,11 @@ class Semaphore {
     Permit() = default;
     Permit(Permit&& other) noexcept
         : owner_(std::exchange(other.owner_, nullptr)),
-          group_(other.group_),
+          user_key_(other.user_key_),
           amount_(other.amount_) {}
     Permit& operator=(Permit&& other) noexcept {
       std::swap(owner_, other.owner_);
-      std::swap(group_, other.group_);
+      std::swap(user_key_, other.user_key_);
       std::swap(amount_, other.amount_);
       return *this;
     }
@@ -45,37 +50,37 @@ class Semaphore {
 
    private:
     friend class Semaphore;
-    Permit(Semaphore* owner, std::uint64_t group, std::int64_t amount)
-        : owner_(owner), group_(group), amount_(amount) {}
+    Permit(Semaphore* owner, std::uint64_t user_key, std::int64_t amount)
+        : owner_(owner), user_key_(user_key), amount_(amount) {}
 
     Semaphore* owner_ = nullptr;
-    std::uint64_t group_ = 0;
+    std::uint64_t user_key_ = 0;
     std::int64_t amount_ = 0;
   };
 
   // A user who was away may catch up by the capacity, or by `credit` if that is more.
   explicit Semaphore(std::int64_t capacity, Beside beside = Beside::kAll, std::int64_t credit = 0)
       : capacity_(capacity), credit_(credit), beside_(beside) {}
+  // The rule takes the capacity's place, and those whom it refuses are passed over. It is asked
+  // anew at each change of permits or capacity.
+  Semaphore(std::int64_t capacity, Rule rule) : capacity_(capacity), rule_(std::move(rule)) {}
 
-  Task<Permit> Acquire(std::int64_t amount = 1);
+  Task<Permit> Acquire(std::int64_t amount = 1, MonotonicTime due = MonotonicTime::min());
   // Gives nothing instead of waiting, and never goes over the capacity.
   std::optional<Permit> TryAcquire(std::int64_t amount);
   // Permits that are held stay valid.
   void SetCapacity(std::int64_t capacity);
-  // Requests of a lower rank wait, whatever room there is.
-  void ServeDownTo(Rank rank);
-  // A user who would hold more than `limit_of` gives is passed over, but any limit above zero
-  // allows one permit. The limits are looked at anew at each change of permits or capacity. Not for
-  // `Beside::kAll`.
-  void LimitUsers(std::function<std::int64_t(const Requester&)> limit_of);
 
   std::int64_t held() const { return held_; }
+  std::int64_t held_by(Rank rank) const { return held_by_rank_[Raw(rank)]; }
+  // By that rank and those above it.
+  std::int64_t held_down_to(Rank rank) const;
   std::int64_t capacity() const { return capacity_; }
   bool contended() const { return !queue_.empty(); }
 
  private:
   struct Request : FairQueue::Entry {
-    Request(Semaphore& semaphore, std::int64_t wanted);
+    Request(Semaphore& semaphore, std::int64_t wanted, MonotonicTime deadline);
     Request(const Request&) = delete;
     Request& operator=(const Request&) = delete;
     ~Request();
@@ -85,18 +90,18 @@ class Semaphore {
     Signal granted;
   };
 
-  bool IsWithinOwnLimit(const Requester& requester, std::int64_t amount) const;
-  bool Fits(const Requester& requester, std::int64_t amount) const;
+  bool Fits(const Requester& requester, std::int64_t amount, bool owed) const;
   Permit Take(const Requester& requester, std::int64_t amount);
+  void Count(std::uint64_t user_key, std::int64_t amount);
   void Grant();
 
   std::int64_t capacity_;
-  std::int64_t credit_;
-  Beside beside_;
-  std::function<std::int64_t(const Requester&)> limit_of_;
-  Rank lowest_served_ = Rank::kLow;
+  std::int64_t credit_ = 0;
+  Beside beside_ = Beside::kAll;
+  Rule rule_;
   std::int64_t held_ = 0;
-  std::map<std::uint64_t, std::int64_t> held_by_group_;  // By `UserKey`. Empty with `kAll`.
+  std::array<std::int64_t, kRanks> held_by_rank_{};
+  std::map<std::uint64_t, std::int64_t> held_by_user_;  // By `UserKey`. Only with `kSameUser`.
   FairQueue queue_;
 };
 

@@ -1,1 +1,1 @@
-upwell_layer(bench USES api forecast grid placement LINKS nlohmann_json::nlohmann_json)
+upwell_layer(bench USES api forecast grid placement tiers LINKS nlohmann_json::nlohmann_json)

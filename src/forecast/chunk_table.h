@@ -39,8 +39,6 @@ struct Chunk : Registry<Chunk>::Entry {
   bool In(Tier cache) const { return slot[cache] >= 0; }
   bool cached() const { return In(Tier::kMemory) || In(Tier::kDisk); }
   bool visited() const { return heat.as_of > 0; }
-  // One that is speculative and not cached is on its way, or is not in the archive.
-  bool NeedsNoCopy(Tier to) const { return cached() ? In(Tier::kMemory) || In(to) : speculative; }
   bool claimed() const { return !claims.empty(); }
   const std::shared_ptr<const Layout>& layout() const { return tile->array->layout; }
 
@@ -54,14 +52,9 @@ struct Chunk : Registry<Chunk>::Entry {
   PerCache<std::int8_t> visits_to_prove;  // Until one comes after the visit that it was loaded for.
   PerCache<bool> held;                    // Loaded there for a read that has yet to come.
   bool fresh = false;                     // Written, and not read since.
-  bool speculative = false;               // Copied for no reader, and not read since.
-};
-
-// A load that no forecast asks for, and that waits for spare bandwidth.
-struct SpareCopy {
-  Ref<Chunk> chunk;
-  Tier to = Tier::kDisk;
-  double chance = 0;  // That the chunk is read soon.
+  bool loading = false;
+  bool guessed = false;      // Asked of the archive on a guess, and not read since.
+  bool speculative = false;  // The same, for no reader.
 };
 
 ChunkKey TileOf(ChunkKey chunk);

@@ -2,9 +2,8 @@
 
 #include <random>
 
-#include "forecast/backfill.h"
+#include "forecast/announcement.h"
 #include "forecast/crowds.h"
-#include "forecast/jumps.h"
 #include "forecast/speculation.h"
 #include "forecast/streams.h"
 
@@ -13,7 +12,6 @@ namespace {
 
 // With 16, a loop over 1.2 times memory loads 1.31 times the least possible; with 48, 1.17 times.
 constexpr std::size_t kVictimSamples = 48;
-constexpr int kVictimMemory = 16;
 constexpr double kHeldShare = 1.0 / 3;
 // For a chunk just read by a reader whose plans are unknown, or just loaded for one that may leave.
 constexpr float kOddsOfReturn = 0.15;
@@ -25,11 +23,10 @@ struct Policy::State {
       : off(options.prefetch == "off"),
         eager(options.prefetch == "eager"),
         popularity({options.memory_bytes, options.disk_bytes}),
-        queue(chunks, {options.memory_bytes, options.disk_bytes}, eager ? 1 : kHeldShare),
-        streams(chunks, options.owns, options.memory_bytes, eager),
+        outlook(options.outlook),
+        loads(chunks, {options.memory_bytes, options.disk_bytes}, eager ? 1 : kHeldShare),
+        streams(chunks, loads, options),
         crowds(options.owns),
-        jumps(chunks, options.owns),
-        backfill(chunks, options.owns, {options.memory_bytes, options.disk_bytes}),
         speculation(chunks, popularity, options.owns, options.disk_bytes, options.seed),
         random(options.seed) {}
 
@@ -47,27 +44,14 @@ struct Policy::State {
     return std::max(unforeseen, ReaderStream::ReadsPerSecond(chunk, now, enough));
   }
 
-  MonotonicTime NextSpareCopy() const {
-    return jumps.ready() || backfill.ready() || speculation.ready() ? queue.NextSpareStart()
-                                                                    : kNever;
-  }
-
-  // Copies for readers who are at work now go first, since they pay back at once.
-  void TrySpareCopy(MonotonicTime now, std::vector<Prefetch>& plan) {
-    const auto start = [&](const std::optional<SpareCopy>& copy) {
-      if (!copy || !queue.StartSpare(copy->chunk, copy->to, now, plan)) return false;
-      Chunk& chunk = *copy->chunk;
-      if (copy->chance > 0) std::tie(chunk.odds, chunk.touched) = std::pair(copy->chance, now);
-      chunk.speculative = true;
-      chunks.Remember(copy->chunk);
-      return true;
-    };
-    if (jumps.ready()) {
-      start(jumps.Guess(victims_worth, now));
-    } else if (backfill.ready()) {
-      if (const auto copy = backfill.Guess(now); start(copy)) backfill.OnStarted(*copy->chunk);
-    } else if (const Ref<Chunk> chunk = speculation.Guess(); chunk && start(SpareCopy{chunk})) {
-      speculation.OnStarted(*chunk);
+  // One at a time, and only with bandwidth that nobody else wants.
+  void Speculate() {
+    while (speculation.ready() && loads.MaySpeculate()) {
+      const Ref<Chunk> chunk = speculation.Guess();
+      if (!chunk) continue;
+      if (outlook(Tier::kArchive, chunk->key().array, Rank::kNormal).busy > kMostBusyToWaste)
+        return speculation.Rest();
+      if (loads.Speculate(chunk)) speculation.OnStarted(*chunk);
     }
   }
 
@@ -75,53 +59,52 @@ struct Policy::State {
   const bool eager;
   ChunkTable chunks;
   Popularity popularity;
-  LoadQueue queue;
+  std::function<Outlook(Tier, ArrayId, Rank)> outlook;
+  Loads loads;
   Streams streams;
   Crowds crowds;
-  Jumps jumps;
-  Backfill backfill;
   Speculation speculation;
   std::mt19937_64 random;
-  PerCache<double> victims_worth;  // The mean of late.
 };
 
 Policy::Policy(Options options) : state_(std::make_unique<State>(options)) {}
 Policy::~Policy() = default;
 
-void Policy::OnHint(const std::shared_ptr<const Layout>& layout, ReaderId reader,
-                    std::string_view hint, MonotonicTime now) {
+void Policy::OnHint(const std::shared_ptr<const Layout>& layout, Asker asker, std::string_view hint,
+                    MonotonicTime now) {
   State& s = *state_;
   if (s.off) return;
-  const StreamId id{layout->array, Raw(reader)};
-  if (std::optional<Forecast> forecast = DecodeHint(hint, layout->rank)) {
-    s.streams.Follow(id, layout, std::move(*forecast), reader, now);
+  const StreamId id{layout->array, Raw(asker.reader)};
+  if (const auto chunks = DecodeAnnounced(*layout, hint)) {
+    s.streams.Announce(id, layout, *chunks, asker.requester, now);
+  } else if (std::optional<Forecast> forecast = DecodeHint(hint, layout->rank)) {
+    s.streams.Follow(id, layout, std::move(*forecast), asker.requester, now);
   } else {
     s.streams.Forget(id);
   }
 }
 
-void Policy::OnRead(const std::shared_ptr<const Layout>& layout, const ChunkKey& key,
-                    ReaderId reader, MonotonicTime now) {
+void Policy::OnRead(const std::shared_ptr<const Layout>& layout, const ChunkKey& key, Asker asker,
+                    MonotonicTime now) {
   State& s = *state_;
   const Ref<Chunk> chunk = s.chunks.Get(key, layout);
   if (!s.lru()) {
-    const ReaderStream* stream = s.streams.Find({key.array, Raw(reader)});
-    const bool foreseen = stream != nullptr && stream->foresaw();
+    const ReaderStream* stream = s.streams.Find({key.array, Raw(asker.reader)});
+    const bool announced = s.streams.TakeAnnounced(*chunk, now);
+    const bool foreseen = announced || (stream != nullptr && stream->foresaw());
     // The later requests of one large read would pass for a fast sweep, and overshoot its end.
     const bool later_request = stream != nullptr && stream->heard() < now;
     chunk->odds = foreseen ? 0 : kOddsOfReturn;
     if (std::exchange(chunk->fresh, false)) chunk->tile->unread_steps = 0;
-    if (s.popularity.OnRead(*chunk, foreseen && stream->looping(), now)) {
-      const bool surprise = !foreseen && !later_request;
-      const bool promised = stream != nullptr && stream->forecast().basis == Basis::kDeclared;
-      if (surprise) s.jumps.OnSurprise(*chunk, now);
-      s.backfill.OnVisit(*chunk, surprise && (promised || !chunk->claimed()), now);
+    if (s.popularity.OnRead(*chunk, foreseen && stream != nullptr && stream->looping(), now)) {
       s.speculation.OnVisit(*chunk);
+      s.loads.OnVisit(*chunk, s.outlook(Tier::kArchive, key.array, asker.requester.rank));
     }
-    if (auto sweep =
-            later_request ? std::nullopt : s.crowds.OnRead(*layout, key, reader, foreseen, now)) {
-      s.streams.Follow({key.array, sweep->number, true}, layout, std::move(sweep->forecast), reader,
-                       now);
+    if (auto sweep = later_request || announced
+                         ? std::nullopt
+                         : s.crowds.OnRead(*layout, key, asker.reader, foreseen, now)) {
+      s.streams.Follow({key.array, sweep->number, true}, layout, std::move(sweep->forecast),
+                       asker.requester, now);
     }
   }
   chunk->touched = now;
@@ -147,6 +130,7 @@ void Policy::OnStored(const ChunkKey& key, Tier tier, MonotonicTime now) {
   if (chunk->held[tier]) chunk->odds = std::max(chunk->odds, kOddsOfReturn);
   if (chunk->held[tier] || s.lru()) chunk->touched = now;
   s.chunks.Insert(tier, chunk);
+  if (tier == Tier::kDisk) s.loads.OnDiskStored();
 }
 
 void Policy::OnDropped(const ChunkKey& key, Tier tier) {
@@ -171,40 +155,33 @@ std::optional<ChunkKey> Policy::Victim(Tier tier, MonotonicTime now) {
     const double worth = s.Worth(tier, *chunk, now, least);
     if (victim == nullptr || worth < least) std::tie(victim, least) = std::pair(chunk, worth);
   }
-  s.victims_worth[tier] += (least - s.victims_worth[tier]) / kVictimMemory;
-  if (tier == Tier::kDisk) {
-    s.backfill.OnDiskFull();
-    s.speculation.OnDiskVictim(*victim);
-  }
+  if (tier == Tier::kDisk) s.speculation.OnDiskVictim(*victim);
   return victim->key();
 }
 
 std::vector<Prefetch> Policy::Plan(MonotonicTime now) {
   State& s = *state_;
-  std::vector<Prefetch> plan;
-  s.streams.Advance(s.queue, now);
-  s.queue.Start(now, plan);
-  while (s.NextSpareCopy() <= now) s.TrySpareCopy(now, plan);
-  return plan;
+  s.streams.Advance(now);
+  s.Speculate();
+  return s.loads.TakePlan();
 }
 
 MonotonicTime Policy::NextPlan() const {
   const State& s = *state_;
-  return std::min({s.streams.NextAdvance(), s.queue.NextStart(), s.NextSpareCopy()});
+  const bool at_once = s.loads.has_plan() || (s.speculation.ready() && s.loads.MaySpeculate());
+  return at_once ? MonotonicTime::min() : s.streams.NextAdvance();
 }
 
-bool Policy::MayLoadForGuess(const ChunkKey& key) const {
+bool Policy::Wants(const ChunkKey& key) const { return state_->loads.Wants(key); }
+
+void Policy::OnPrefetched(const ChunkKey& key, std::optional<Tier> from) {
+  state_->streams.OnLoadEnded(state_->loads.OnEnded(key, from));
+}
+
+bool Policy::MayLoadForGuess(const ChunkKey& key, Rank rank) const {
   const Chunk* chunk = state_->chunks.Find(key);
-  return (chunk != nullptr && chunk->cached()) || state_->queue.IsLoading(key) ||
-         state_->queue.gauge().can_spare();
-}
-
-void Policy::OnPrefetched(const ChunkKey& key, std::optional<Tier> from, MonotonicTime now) {
-  state_->queue.OnEnded(key, from, now);
-}
-
-void Policy::OnArchiveRead(std::int64_t bytes, Duration took, MonotonicTime now, bool sequel) {
-  state_->queue.OnArchiveRead(bytes, took, now, sequel);
+  return (chunk != nullptr && (chunk->cached() || chunk->loading)) ||
+         state_->outlook(Tier::kArchive, key.array, rank).busy < kFullFrom;
 }
 
 std::vector<std::string> Policy::Sweeps(const SpecOf& spec_of) const {

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/requester.h"
 #include "base/time.h"
 #include "forecast/tier.h"
 #include "grid/layout.h"
@@ -15,17 +16,13 @@
 
 namespace upwell {
 
-// Whose work a prefetch is.
-struct Wanter {
-  ReaderId reader{};   // Zero for a copy that only uses spare bandwidth.
-  bool crowd = false;  // Then `reader` is the one that last moved the crowd on, and may have left.
-};
-
 struct Prefetch {
   std::shared_ptr<const Layout> layout;
   ChunkKey chunk;
   Tier to = Tier::kMemory;  // Memory or disk.
-  Wanter wanter = {};
+  MonotonicTime due = MonotonicTime::min();
+  Requester requester = {};  // Whose work it is.
+  ReaderId reader{};         // Zero unless it is for one reader alone.
 };
 
 // Reads no clock and does no I/O, so that a simulator can run it. Its memory is bounded, whatever
@@ -39,16 +36,25 @@ class Policy {
     std::uint64_t seed = 0;
     // Whether this node owns the chunk, and the chunk lies inside its array.
     std::function<bool(const Layout&, const ChunkKey&)> owns;
+    // For that array's loads from the disk or the archive.
+    std::function<Outlook(Tier, ArrayId, Rank)> outlook;
   };
 
   explicit Policy(Options options);
   ~Policy();
 
-  // Comes before the reads that carried it. One that is empty or malformed ends the forecast.
-  void OnHint(const std::shared_ptr<const Layout>& layout, ReaderId reader, std::string_view hint,
+  // A reader, and the user and client that it reads for.
+  struct Asker {
+    ReaderId reader{};
+    Requester requester = {};
+  };
+
+  // Comes before the reads that carried it. One that is empty or malformed ends the forecast. See
+  // forecast.h and announcement.h for the two kinds.
+  void OnHint(const std::shared_ptr<const Layout>& layout, Asker asker, std::string_view hint,
               MonotonicTime now);
   // The chunks of one request come with the same `now`.
-  void OnRead(const std::shared_ptr<const Layout>& layout, const ChunkKey& chunk, ReaderId reader,
+  void OnRead(const std::shared_ptr<const Layout>& layout, const ChunkKey& chunk, Asker asker,
               MonotonicTime now);
   // A commit touched a chunk that this node owns.
   void OnWritten(const std::shared_ptr<const Layout>& layout, const ChunkKey& chunk,
@@ -61,20 +67,18 @@ class Policy {
   // The cached copy to drop next, if the tier has any.
   std::optional<ChunkKey> Victim(Tier tier, MonotonicTime now);
 
-  // The loads to start now. The policy itself bounds how many are under way.
+  // The loads to queue now. Only a bounded number are ever unfinished.
   std::vector<Prefetch> Plan(MonotonicTime now);
   // When to call `Plan` again. Any event may bring it forward.
   MonotonicTime NextPlan() const;
 
-  // Whether to load a chunk that a client asks for ahead of its reader, who may never come.
-  bool MayLoadForGuess(const ChunkKey& chunk) const;
-
+  // Whether a planned prefetch is still of use. Ask when its turn has come.
+  bool Wants(const ChunkKey& chunk) const;
   // Follows each planned prefetch. `from` is empty if it failed, or there was nothing to load.
-  void OnPrefetched(const ChunkKey& chunk, std::optional<Tier> from, MonotonicTime now);
+  void OnPrefetched(const ChunkKey& chunk, std::optional<Tier> from);
 
-  // Follows each block that the archive delivered, for whatever purpose. A `sequel` continued
-  // another read, and so may have been spared the archive's latency.
-  void OnArchiveRead(std::int64_t bytes, Duration took, MonotonicTime now, bool sequel = false);
+  // Whether to load a chunk that a client asks for ahead of its reader, who may never come.
+  bool MayLoadForGuess(const ChunkKey& chunk, Rank rank) const;
 
   // The patterns that it follows, in plain words. A few dozen at most.
   using SpecOf = std::function<const ArraySpec*(ArrayId)>;  // Null if the array is gone.

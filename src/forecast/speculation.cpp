@@ -9,7 +9,7 @@ constexpr double kCreditPerReturn = 0.1;  // In chunks.
 constexpr double kCreditPerRightGuess = 1.1;
 constexpr std::int64_t kMaxCreditShareOfDisk = 8;
 constexpr double kMarginOverVictims = 1.5;
-constexpr double kMinExpectedVisits = 0.05;
+constexpr double kMinExpectedVisits = 0.3;
 
 // It searches for as long as it keeps finding, and otherwise at a small cost for each visit.
 constexpr int kTriesPerVisit = 4;
@@ -57,7 +57,7 @@ Ref<Chunk> Speculation::Guess() {
   key.step = of_step.key().step;
   if (key.array != of_step.key().array) return nullptr;
   const Chunk* known = chunks_.Find(key);
-  if (known != nullptr && known->NeedsNoCopy(Tier::kDisk)) return nullptr;
+  if (known != nullptr && (known->cached() || known->speculative)) return nullptr;
   if (!owns_(*of_tile.layout(), key)) return nullptr;
   Ref<Chunk> chunk = chunks_.Get(key);
   const double bar = kMarginOverVictims * popularity_.Faded(Tier::kDisk, bar_) + kMinExpectedVisits;

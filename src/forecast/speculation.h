@@ -28,6 +28,8 @@ class Speculation {
   // Null if this try found nothing. Requires `ready()`.
   Ref<Chunk> Guess();
   void OnStarted(const Chunk& chunk);
+  // Until the next visit.
+  void Rest() { tries_ = 0; }
 
  private:
   static constexpr std::size_t kRecentVisits = 16'384;

@@ -8,18 +8,13 @@
 namespace upwell {
 namespace {
 
-// Of a read that is too large to claim whole, the first chunks still give it a start.
-constexpr std::int64_t kMaxChunksPerRead = 32'768;
-// Past these, further claims wait for the next hint, so that the node's thread is not held up.
-constexpr std::int64_t kMaxChunksPerExtension = 4096;
-constexpr std::int64_t kMaxReadsPerExtension = 1024;
+// Past this much work, further claims wait for the next hint, so that the node's thread is not held
+// up. Of a read that is too large to claim whole, the first chunks still give it a start.
+constexpr std::int64_t kMaxChunksPerExtension = 8192;
 constexpr std::int64_t kMaxLoopReads = 1 << 18;
 constexpr int kMaxClaimsWeighed = 8;  // A chunk with more is popular enough to stay.
-
-// Loading this early is cheaper than a timer for each read.
-constexpr Duration kMaxEarliness = 200ms;
-constexpr Duration kGrace = 2s;
-constexpr Duration kGraceWithoutPace = 10s;
+constexpr int kMaxLoadsPerStream = 256;
+constexpr int kGraceLeads = 32;  // Its reader may be waiting for other nodes' loads.
 
 // A promise is no warning of the read that comes with it. Nor is a list of boxes that its reader
 // outruns in one burst. Such a reader must get all the help that it would without a promise.
@@ -30,7 +25,7 @@ bool GivesNotice(const Forecast& promise) {
 
 }  // namespace
 
-void ReaderStream::Hear(Forecast forecast, Wanter wanter, MonotonicTime now) {
+void ReaderStream::Hear(Forecast forecast, Requester requester, MonotonicTime now) {
   if (forecast.pattern != forecast_.pattern || forecast.next < forecast_.next ||
       forecast.end < claimed_until_) {
     ReleaseAll();
@@ -39,30 +34,65 @@ void ReaderStream::Hear(Forecast forecast, Wanter wanter, MonotonicTime now) {
   foresaw_ = forecast.basis == Basis::kDeclared ? GivesNotice(forecast)
                                                 : forecast.evidence > forecast_.evidence;
   forecast_ = std::move(forecast);
-  wanter_ = wanter;
+  requester_ = requester;
   heard_ = contact_ = now;
   const std::int64_t oldest = std::max<std::int64_t>(forecast_.next - forecast_.stragglers, 0);
   while (!claims_.empty() && claims_.front().last < oldest) ReleaseFirst();
   claimed_until_ = std::max(claimed_until_, forecast_.next);
 }
 
+void ReaderStream::Announce(std::span<const ChunkKey> chunks, Requester requester,
+                            MonotonicTime now) {
+  if (!listed()) {
+    Hear({.basis = Basis::kDeclared}, requester, now);
+    list_ = std::make_unique<std::deque<ChunkKey>>();
+  }
+  list_->insert(list_->end(), chunks.begin(), chunks.end());
+  heard_ = now;
+}
+
+// A list's evidence counts the reads that came too soon, and so shows how far ahead to load. Chunks
+// that fall further than that behind are not going to be read.
+ReaderStream* ReaderStream::TakeAnnounced(Chunk& chunk, MonotonicTime now) {
+  for (ClaimLink& link : chunk.claims) {
+    ReaderStream& stream = *static_cast<Claim&>(link).stream;
+    if (!stream.listed()) continue;
+    link.unlink();
+    stream.heard_ = now;
+    stream.forecast_.evidence += chunk.In(Tier::kMemory) ? 0 : 1;
+    std::int64_t& next = ++stream.forecast_.next;
+    for (; !stream.claims_.empty(); stream.ReleaseFirst()) {
+      const Claim& first = stream.claims_.front();
+      if (first.is_linked() && first.first + stream.reach_.load >= next) break;
+      next += first.is_linked() ? 1 : 0;
+    }
+    return &stream;
+  }
+  return nullptr;
+}
+
 void ReaderStream::Extend(Reach reach, const Owns& owns, std::int64_t max_claims) {
   reach_ = reach;
   // A loop claims one whole lap, so that each of its chunks has a time for its next use.
   const std::int64_t reads = looping() ? std::min(period_, kMaxLoopReads) : reach.claim;
-  const std::int64_t until =
-      std::min({forecast_.next + reads, forecast_.end, claimed_until_ + kMaxReadsPerExtension});
+  const std::int64_t until = std::min(forecast_.next + reads, forecast_.end);
   Coords limits{};
   for (int dim = 0; dim < layout_->rank; ++dim) limits[dim] = kMaxExtent;
   std::int64_t work = kMaxChunksPerExtension;
-  for (; claimed_until_ < until && work > 0 && claim_count() < max_claims; ++claimed_until_) {
-    const Cuts cuts(*layout_, ClipTo(forecast_.pattern.At(claimed_until_), limits));
-    const std::int64_t count = std::min(cuts.size(), kMaxChunksPerRead);
-    work -= count;
-    for (std::int64_t i = 0; i < count && claim_count() < max_claims; ++i) {
-      const ChunkKey key = cuts.ChunkAt(i);
-      if (owns(*layout_, key)) Add(chunks_.Get(key, layout_), claimed_until_);
+  const auto add = [&](const ChunkKey& key) {
+    if (owns(*layout_, key)) Add(chunks_.Get(key, layout_), claimed_until_);
+  };
+  for (; claimed_until_ < until && work-- > 0 && claim_count() < max_claims; ++claimed_until_) {
+    if (listed()) {
+      if (list_->empty()) break;
+      add(list_->front());
+      list_->pop_front();
+      continue;
     }
+    const Cuts cuts(*layout_, ClipTo(forecast_.pattern.At(claimed_until_), limits));
+    const std::int64_t count = std::min(cuts.size(), kMaxChunksPerExtension);
+    work -= count;
+    for (std::int64_t i = 0; i < count && claim_count() < max_claims; ++i) add(cuts.ChunkAt(i));
   }
   const auto coming = std::ranges::find_if(
       claims_, [&](const Claim& claim) { return claim.last >= forecast_.next; });
@@ -70,7 +100,7 @@ void ReaderStream::Extend(Reach reach, const Owns& owns, std::int64_t max_claims
 }
 
 void ReaderStream::Add(const Ref<Chunk>& chunk, std::int64_t index) {
-  if (chunk->claimed()) {
+  if (chunk->claimed() && !listed()) {
     auto& latest = static_cast<Claim&>(chunk->claims.back());
     if (latest.stream == this && latest.last + 1 == index) {
       latest.last = index;
@@ -80,50 +110,49 @@ void ReaderStream::Add(const Ref<Chunk>& chunk, std::int64_t index) {
   chunk->claims.push_back(claims_.emplace_back(ClaimLink{}, chunk, this, index, index));
 }
 
-MonotonicTime ReaderStream::RequestLoads(LoadQueue& queue, MonotonicTime now) {
-  const MonotonicTime horizon = std::min(contact_, now + kMaxEarliness);
-  const Duration archive_lead = queue.Lead(Tier::kArchive);
+MonotonicTime ReaderStream::RequestLoads(Loads& loads, MonotonicTime now) {
+  // Loading a lead too early is cheaper than a timer for each read.
+  const MonotonicTime horizon = std::min(contact_, now + reach_.archive_lead);
   MonotonicTime wake = kNever;
   // Whether a load that takes `lead` should start now. If not yet, arranges to be called in time.
   const auto is_time = [&](const Claim& claim, Duration lead) {
     const MonotonicTime start = heard_ + forecast_.pace.Earliest(ReadsUntil(claim)) - lead;
-    if (start > horizon && start <= contact_) wake = std::min(wake, start - kMaxEarliness / 2);
+    if (start > horizon && start <= contact_) wake = std::min(wake, start);
     return start <= horizon;
   };
-
   const auto claims_within = [&](std::int64_t bytes) {
     return std::min<std::size_t>(claims_.size(), bytes / layout_->chunk_bytes());
   };
-  const std::size_t for_memory = claims_within(reach_.memory_bytes);
+  const bool declared = forecast_.basis == Basis::kDeclared;
+  const Loads::Wanter wanter{id_, requester_, !declared, declared || forecast_.pace.known()};
+  held_up_ = false;
+  const auto want = [&](const Claim& claim, Tier to) {
+    if (!claim.is_linked() || claim.chunk->In(Tier::kMemory)) return true;
+    held_up_ = loads.CountOf(id_) >= kMaxLoadsPerStream;
+    return !held_up_ && loads.Want(claim.chunk, to, Expected(claim), wanter);
+  };
 
+  const std::size_t for_memory = claims_within(std::min(reach_.memory_bytes, reach_.total_bytes));
   for (; requested_.memory < for_memory; ++requested_.memory) {
     const Claim& claim = claims_[requested_.memory];
-    const std::int64_t reach = claim.chunk->cached() ? reach_.load : reach_.fetch;
-    if (ReadsUntil(claim) > reach || !is_time(claim, queue.Lead(Tier::kDisk))) break;
-    queue.Want(claim.chunk, Tier::kMemory, Expected(claim), wanter_);
+    const std::int64_t reads = ReadsUntil(claim);
+    if (reads > reach_.load || (reads > reach_.fetch && !claim.chunk->cached()) ||
+        !is_time(claim, reach_.disk_lead) || !want(claim, Tier::kMemory)) {
+      break;
+    }
   }
   requested_.disk = std::max(requested_.disk, requested_.memory);
   for (; requested_.disk < claims_within(reach_.total_bytes); ++requested_.disk) {
     const Claim& claim = claims_[requested_.disk];
-    const std::int64_t reads = ReadsUntil(claim);
-    const bool urgent = reads <= reach_.fetch && is_time(claim, archive_lead);
-    if (!urgent && !(reads <= reach_.stage && is_time(claim, queue.StagingLead()))) break;
-    const Tier to = urgent && requested_.disk < for_memory ? Tier::kMemory : Tier::kDisk;
-    if (!claim.chunk->cached()) queue.Want(claim.chunk, to, Expected(claim), wanter_);
+    if (ReadsUntil(claim) > reach_.fetch || !is_time(claim, reach_.archive_lead)) break;
+    if (claim.chunk->cached()) continue;
+    const bool near = ReadsUntil(claim) <= reach_.load && requested_.disk < for_memory;
+    if (!(near && want(claim, Tier::kMemory)) && !want(claim, Tier::kDisk)) break;
   }
   return wake;
 }
 
-void ReaderStream::RequestEagerly(LoadQueue& queue, MonotonicTime now) {
-  for (; requested_.memory < claims_.size(); ++requested_.memory) {
-    const Claim& claim = claims_[requested_.memory];
-    if (ReadsUntil(claim) > reach_.load) break;
-    queue.Want(claim.chunk, Tier::kMemory, now, wanter_);
-  }
-}
-
 double ReaderStream::ReadsPerSecond(const Chunk& chunk, MonotonicTime now, double enough) {
-  constexpr double kSoonestSeconds = 1e-4;
   double best = 0;
   int weighed = 0;
   for (const ClaimLink& link : chunk.claims) {
@@ -134,16 +163,19 @@ double ReaderStream::ReadsPerSecond(const Chunk& chunk, MonotonicTime now, doubl
                           std::max(stream.Expected(claim) - stream.contact_, Duration{});
     const auto reads = static_cast<double>(stream.ReadsUntil(claim));
     const double even = static_cast<double>(stream.reach_.even) + 0.01;
-    best = std::max(best, even / (even + reads) / (Seconds(wait) + kSoonestSeconds * reads));
+    best = std::max(
+        best, even / (even + reads) /
+                  Seconds(wait + stream.reach_.disk_lead * stream.ReadsUntil(claim) / 8 + 1ns));
     if (best >= enough || ++weighed == kMaxClaimsWeighed) break;
   }
   return best;
 }
 
 MonotonicTime ReaderStream::Expiry() const {
-  if (!forecast_.pace.known()) return heard_ + kGraceWithoutPace;
-  return contact_ + (contact_ - heard_) + 2 * (forecast_.pace.interval + forecast_.pace.burst) +
-         kGrace;
+  const Pace& pace = forecast_.pace;
+  if (!pace.known()) return heard_ + PaceMeter::kMaxInterval;
+  return contact_ + (contact_ - heard_) + 2 * (pace.interval + pace.burst) +
+         kGraceLeads * reach_.archive_lead;
 }
 
 void ReaderStream::ReleaseFirst() {

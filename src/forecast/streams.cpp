@@ -6,67 +6,59 @@
 #include <cmath>
 #include <map>
 
+#include "base/check.h"
 #include "base/units.h"
 
 namespace upwell {
 namespace {
 
-// One stream and a few dozen claims take as much memory as 1% of this. At the limit of streams, the
-// one that would be looked at next is forgotten; at that of claims, forecasts reach less far.
+// One stream and its claims take as much memory as 1% of this. At the limit of streams, the one
+// that has been silent longest is forgotten; at that of claims, forecasts reach less far.
 constexpr std::int64_t kMemoryBytesPerStream = 512 * kKiB;
 constexpr std::int64_t kMinStreams = 8192;
-constexpr std::int64_t kClaimsPerStream = 16;
+constexpr std::int64_t kClaimsPerStream = 64;
 
-// The least chance of being read at which a chunk is kept, loaded when due, or fetched early. As
-// the archive loses its slack, the chance that a load from it needs rises to the last.
-constexpr double kClaimChance = 0.2;
+// The least chance of being read at which a chunk is loaded when it is due. It is kept at half
+// that.
 constexpr double kLoadChance = 0.4;
-constexpr double kStageChance = 0.95;
-constexpr double kSaturatedChance = 0.97;
-constexpr double kHurriedSlackExponent = 3;
+// As the archive fills, the least chance for a load from there rises to this.
+constexpr double kSureChance = 0.95;
 
-// A sweep's claims reach this far in time, or as far as its loads do, but at least and at most so
-// many reads. Four times as far saves 1% of the main job's loads, and takes a third more claims.
-constexpr Duration kClaimHorizon = 2s;
+// Claims reach so many of the archive's leads ahead, but at least and at most so many reads.
+constexpr int kClaimedLeads = 32;
 constexpr std::int64_t kMinClaimedReads = 16;
 constexpr std::int64_t kMaxClaimedReads = 4096;
-
-// No stream takes all the room that prefetches have in memory.
-constexpr std::int64_t kStreamShareOfMemory = 4;
-// Without a pace, every read within reach is due at once. And a large read is often the only one.
-constexpr std::int64_t kReachWithoutPace = 2;
-constexpr std::int64_t kBytesWithoutPace = 4 * kMiB;
-// Chunks this large take long to transfer, so the guesses that follow a first read let it go ahead.
-constexpr std::int64_t kLargeChunkBytes = 512 * kKiB;
 
 constexpr std::int64_t kEagerReads = 32;
 constexpr std::size_t kMaxDescribed = 32;
 
-std::int64_t MaxStreams(std::int64_t memory_bytes) {
-  return std::max(memory_bytes / kMemoryBytesPerStream, kMinStreams);
-}
-
 }  // namespace
 
-Streams::Streams(ChunkTable& chunks, ReaderStream::Owns owns, std::int64_t memory_bytes, bool eager)
+Streams::Streams(ChunkTable& chunks, Loads& loads, const Policy::Options& options)
     : chunks_(chunks),
-      owns_(std::move(owns)),
-      eager_(eager),
-      stream_bytes_(memory_bytes / kStreamShareOfMemory),
-      max_streams_(MaxStreams(memory_bytes)),
-      spare_claims_(max_streams_ * kClaimsPerStream) {}
+      loads_(loads),
+      options_(options),
+      eager_(options.prefetch == "eager"),
+      max_streams_(std::max(options.memory_bytes / kMemoryBytesPerStream, kMinStreams)) {}
+
+Streams::Followed& Streams::Admit(StreamId id, const std::shared_ptr<const Layout>& layout) {
+  if (std::ssize(streams_) >= max_streams_ && !streams_.contains(id))
+    Forget(by_silence_.front().stream.id());
+  return streams_.try_emplace(id, chunks_, layout, id).first->second;
+}
+
+void Streams::Stir(Followed& followed) {
+  followed.unlink();
+  by_silence_.push_back(followed);
+  if (!std::exchange(followed.stirred, true)) stirred_.push_back(followed.stream.id());
+}
 
 void Streams::Follow(StreamId id, const std::shared_ptr<const Layout>& layout, Forecast forecast,
-                     ReaderId from, MonotonicTime now) {
-  if (std::ssize(streams_) >= max_streams_ && !streams_.contains(id)) {
-    Forget(alarms_.begin()->second);
-  }
-  const auto [entry, is_new] = streams_.try_emplace(id, chunks_, layout);
-  Followed& followed = entry->second;
-  if (is_new) SetAlarm(id, followed, now);
-  ReaderStream& stream = followed.stream;
+                     Requester requester, MonotonicTime now) {
+  Followed& followed = Admit(id, layout);
+  if (followed.stream.listed()) return;
   // A large read, or one that is tried again, brings the same hint several times.
-  const Forecast& old = stream.forecast();
+  const Forecast& old = followed.stream.forecast();
   if (forecast.next != old.next || forecast.pattern != old.pattern) {
     Score(followed, forecast.evidence);
   } else if (forecast.end == old.end) {
@@ -74,19 +66,46 @@ void Streams::Follow(StreamId id, const std::shared_ptr<const Layout>& layout, F
   } else {
     Score(followed, old.evidence + 1);
   }
-  spare_claims_ += stream.claim_count();
-  stream.Hear(std::move(forecast), {from, id.crowd}, now);
-  spare_claims_ -= stream.claim_count();
-  if (!std::exchange(followed.heard, true)) heard_.push_back(id);
+  followed.stream.Hear(std::move(forecast), requester, now);
+  Stir(followed);
+}
+
+// Lists take at most half of the claims. Chunks past that are loaded when they are read.
+void Streams::Announce(StreamId id, const std::shared_ptr<const Layout>& layout,
+                       std::span<const ChunkKey> chunks, Requester requester, MonotonicTime now) {
+  Followed& followed = Admit(id, layout);
+  const std::int64_t room =
+      std::max<std::int64_t>(max_streams_ * kClaimsPerStream / 2 - claims_, 0);
+  chunks = chunks.first(std::min<std::size_t>(chunks.size(), room));
+  lists_ += followed.stream.listed() ? 0 : 1;
+  followed.stream.Announce(chunks, requester, now);
+  followed.counted += std::ssize(chunks);
+  claims_ += std::ssize(chunks);
+  Stir(followed);
+}
+
+bool Streams::TakeAnnounced(Chunk& chunk, MonotonicTime now) {
+  const ReaderStream* stream = lists_ > 0 ? ReaderStream::TakeAnnounced(chunk, now) : nullptr;
+  if (stream != nullptr) Stir(streams_.at(stream->id()));
+  return stream != nullptr;
+}
+
+void Streams::OnLoadEnded(StreamId id) {
+  const auto found = streams_.find(id);
+  if (found != streams_.end() && found->second.stream.held_up()) Stir(found->second);
 }
 
 void Streams::Forget(StreamId id) {
   const auto found = streams_.find(id);
   if (found == streams_.end()) return;
-  Score(found->second, 0);
-  spare_claims_ += found->second.stream.claim_count();
-  alarms_.erase({found->second.alarm, id});
+  Followed& followed = found->second;
+  Score(followed, 0);
+  claims_ -= followed.counted;
+  lists_ -= followed.stream.listed() ? 1 : 0;
+  alarms_.erase({followed.alarm, id});
   streams_.erase(found);
+  UPWELL_CHECK(!streams_.empty() || (claims_ == 0 && lists_ == 0 && alarms_.empty()),
+               "{} claims, {} lists and {} alarms have no stream", claims_, lists_, alarms_.size());
 }
 
 const ReaderStream* Streams::Find(StreamId id) const {
@@ -94,80 +113,90 @@ const ReaderStream* Streams::Find(StreamId id) const {
   return found == streams_.end() ? nullptr : &found->second.stream;
 }
 
-void Streams::Advance(LoadQueue& queue, MonotonicTime now) {
-  for (const StreamId id : heard_) {
+void Streams::Advance(MonotonicTime now) {
+  for (const StreamId id : stirred_) {
     const auto found = streams_.find(id);
-    if (found != streams_.end() && found->second.heard) Advance(id, found->second, queue, now);
+    if (found != streams_.end() && found->second.stirred) Advance(found->second, now);
   }
-  heard_.clear();
-  while (NextAdvance() <= now) {
-    const StreamId id = alarms_.begin()->second;
-    Advance(id, streams_.at(id), queue, now);
-  }
+  stirred_.clear();
+  while (NextAdvance() <= now) Advance(streams_.at(alarms_.begin()->second), now);
 }
 
-void Streams::Advance(StreamId id, Followed& followed, LoadQueue& queue, MonotonicTime now) {
-  followed.heard = false;
+void Streams::Advance(Followed& followed, MonotonicTime now) {
+  followed.stirred = false;
   ReaderStream& stream = followed.stream;
   // No stream takes more claims than it leaves for the others.
-  spare_claims_ += stream.claim_count();
-  stream.Extend(ReachOf(stream.forecast(), queue), owns_, spare_claims_ / 2);
-  spare_claims_ -= stream.claim_count();
-  if (stream.Expiry() <= now) return Forget(id);
+  claims_ -= followed.counted;
+  stream.Extend(ReachOf(stream), options_.owns, (max_streams_ * kClaimsPerStream - claims_) / 2);
+  claims_ += followed.counted = stream.claim_count() + stream.unclaimed_count();
+  if (stream.Expiry() <= now) return Forget(stream.id());
   if (stream.claim_count() > 0) Bet(followed);
-  if (eager_) stream.RequestEagerly(queue, now);
-  const bool yields =
-      !stream.forecast().pace.known() && stream.layout().chunk_bytes() >= kLargeChunkBytes;
-  const MonotonicTime start = stream.heard() + (yields ? queue.archive_latency() : Duration{});
-  const MonotonicTime alarm =
-      std::min(stream.Expiry(), eager_        ? kNever
-                                : now < start ? start
-                                              : stream.RequestLoads(queue, now));
+  const MonotonicTime alarm = std::min(stream.Expiry(), stream.RequestLoads(loads_, now));
+  UPWELL_CHECK(alarm > now, "a stream would be advanced for ever");
   // An alarm that rings early does no harm, and costs less than putting it off at every read.
-  if (alarm < followed.alarm || followed.alarm <= now) SetAlarm(id, followed, alarm);
+  if (alarm >= followed.alarm && followed.alarm > now) return;
+  alarms_.erase({followed.alarm, stream.id()});
+  alarms_.emplace(followed.alarm = alarm, stream.id());
 }
 
 MonotonicTime Streams::NextAdvance() const {
-  if (!heard_.empty()) return MonotonicTime::min();
+  if (!stirred_.empty()) return MonotonicTime::min();
   return alarms_.empty() ? kNever : alarms_.begin()->first;
 }
 
-Reach Streams::ReachOf(const Forecast& forecast, const LoadQueue& queue) {
-  const ArchiveGauge& archive = queue.gauge();
+Reach Streams::ReachOf(const ReaderStream& stream) {
+  const Forecast& forecast = stream.forecast();
   const std::int64_t evidence = std::min(forecast.evidence, kMaxClaimedReads);
-  if (eager_) return {.claim = kEagerReads, .load = evidence > 0 ? kEagerReads : 0};
-  const Duration ahead = std::max(kClaimHorizon, 2 * queue.StagingLead());
-  const std::int64_t horizon = std::clamp(ahead / std::max<Duration>(forecast.pace.interval, 1us),
-                                          kMinClaimedReads, kMaxClaimedReads);
-  if (forecast.basis == Basis::kDeclared) {
-    // A promise is believed. But until its pace shows, all of it would be due at once, and would
-    // queue ahead of other jobs' first reads. So it is acted on by degrees.
-    const std::int64_t load = forecast.pace.known() ? 2 + 2 * evidence : 1;
-    return {.claim = horizon,
-            .even = kEndless,
-            .load = load,
-            .fetch = load,
-            .stage = archive.saturated() || !forecast.pace.known() ? 0 : 8 * load,
-            .memory_bytes = stream_bytes_};
+  if (eager_) {
+    const std::int64_t reads = evidence > 0 ? kEagerReads : 0;
+    return {.claim = kEagerReads,
+            .load = reads,
+            .fetch = reads,
+            .disk_lead = kEagerReads * forecast.pace.interval};
   }
-  const auto reach = [&](double chance) {
-    const std::int64_t reads = ReadsWithChance(forecast, chance);
-    return forecast.pace.known() ? reads : std::min(reads, kReachWithoutPace);
+  const Outlook archive = options_.outlook(Tier::kArchive, stream.id().array, stream.rank());
+  const Pace& pace = forecast.pace;
+  // No stream takes all the room that prefetches have, and lists share theirs.
+  const auto room = [&](Tier cache) {
+    return loads_.max_held_bytes(cache) / 4 * 3 / (stream.listed() ? lists_ : 1);
   };
-  const std::int64_t bytes = forecast.pace.known() ? INT64_MAX : kBytesWithoutPace;
-  // A reader that hardly thinks takes whatever the archive can give, so its queue is no passing
-  // one.
-  const bool hurried =
-      forecast.pace.known() && forecast.pace.interval <= queue.archive_latency() / 2;
-  const double slack = hurried ? std::pow(archive.slack(), kHurriedSlackExponent) : archive.slack();
+  Reach reach{
+      .claim = std::clamp(kClaimedLeads * archive.lead / std::max<Duration>(pace.interval, 1ns),
+                          kMinClaimedReads, kMaxClaimedReads),
+      .memory_bytes = room(Tier::kMemory),
+      .total_bytes = room(Tier::kMemory) + room(Tier::kDisk),
+      .disk_lead = options_.outlook(Tier::kDisk, stream.id().array, stream.rank()).lead,
+      .archive_lead = archive.lead};
+  if (forecast.basis == Basis::kDeclared) {
+    // A promise is believed. But until its pace shows, all of it would be due at once. A list never
+    // has a pace, and goes to the disk as fast as the archive can give it.
+    reach.even = kEndless;
+    reach.load = stream.listed() ? kMinClaimedReads + evidence
+                 : pace.known()  ? 2 + 2 * evidence
+                                 : 1;
+    reach.fetch = stream.listed() ? kEndless : reach.load;
+    return reach;
+  }
+  // Without a pace every read would be due at once, so only the next two are.
+  const auto reads = [&](double chance) {
+    return std::min(ReadsWithChance(forecast, chance), pace.known() ? kEndless : 2);
+  };
   // It always claims as far as its reader takes for granted, so that its guesses are scored.
-  return {.claim = std::min(std::max(reach(kClaimChance), evidence + 2), horizon),
-          .even = reach(0.5),
-          .load = reach(kLoadChance),
-          .fetch = reach(std::clamp(1 - slack, kLoadChance, kSaturatedChance)),
-          .stage = archive.saturated() ? 0 : reach(kStageChance),
-          .memory_bytes = std::min(bytes, stream_bytes_),
-          .total_bytes = bytes};
+  reach.claim = std::min(std::max(reads(kLoadChance / 2), evidence + 2), reach.claim);
+  reach.even = reads(0.5);
+  reach.load = reads(kLoadChance);
+  reach.fetch = reads(LeastChanceToFetch(archive));
+  // A large read is often the only one.
+  const std::int64_t credit_bytes = std::max(loads_.credit_bytes(), stream.layout().chunk_bytes());
+  if (!pace.known()) reach.total_bytes = std::min(reach.total_bytes, credit_bytes);
+  return reach;
+}
+
+// On a full archive a wrong guess takes the place of a needed load.
+double Streams::LeastChanceToFetch(const Outlook& archive) const {
+  const double filled =
+      loads_.overdrawn() ? 1 : (archive.busy - kMostBusyToWaste) / (kFullFrom - kMostBusyToWaste);
+  return std::lerp(kLoadChance, kSureChance, std::clamp(filled, 0.0, 1.0));
 }
 
 // An opening guess that proves right goes on as a learned pattern.
@@ -177,26 +206,20 @@ std::int64_t Streams::ReadsWithChance(const Forecast& forecast, double chance) {
   return first < chance ? 0 : 1 + records_[Raw(Basis::kLearned)].Reach(1, chance / first);
 }
 
-Survival& Streams::RecordOf(const Forecast& forecast) { return records_[Raw(forecast.basis)]; }
-
-// A reader of unknown pace may take long to come back. Meanwhile thousands more could be wrong the
-// same way, so its guess counts as wrong until it proves right.
+// A reader of unknown pace may take any time to come back. Meanwhile thousands more could be wrong
+// the same way, so its guess counts as wrong until it proves right.
 void Streams::Bet(Followed& followed) {
-  if (std::exchange(followed.betting, true)) return;
   const Forecast& forecast = followed.stream.forecast();
-  if (!forecast.pace.known()) RecordOf(forecast).Doubt(forecast.evidence, 1);
+  if (!std::exchange(followed.betting, true) && !forecast.pace.known())
+    RecordOf(forecast).Miss(forecast.evidence, 1);
 }
 
 void Streams::Score(Followed& followed, std::int64_t evidence_now) {
   if (!std::exchange(followed.betting, false)) return;
   const Forecast& forecast = followed.stream.forecast();
-  if (!forecast.pace.known()) RecordOf(forecast).Doubt(forecast.evidence, -1);
-  RecordOf(forecast).Score(forecast.evidence, evidence_now);
-}
-
-void Streams::SetAlarm(StreamId id, Followed& followed, MonotonicTime alarm) {
-  alarms_.erase({followed.alarm, id});
-  alarms_.emplace(followed.alarm = alarm, id);
+  const bool held = evidence_now > forecast.evidence;
+  if (held) RecordOf(forecast).Hit(forecast.evidence, evidence_now);
+  if (held != forecast.pace.known()) RecordOf(forecast).Miss(forecast.evidence, held ? -1 : 1);
 }
 
 std::vector<std::string> Streams::Describe(const Policy::SpecOf& spec_of) const {
@@ -206,7 +229,9 @@ std::vector<std::string> Streams::Describe(const Policy::SpecOf& spec_of) const 
     if (forecast.evidence == 0 && forecast.basis != Basis::kDeclared) continue;
     const ArraySpec* spec = spec_of(id.array);
     if (spec == nullptr) continue;
-    ++counts[fmt::format("{}: {}{}", spec->name, upwell::Describe(forecast.pattern, spec->dims),
+    ++counts[fmt::format("{}: {}{}", spec->name,
+                         followed.stream.listed() ? "announced reads"
+                                                  : upwell::Describe(forecast.pattern, spec->dims),
                          id.crowd ? ", shared by a pool" : "")];
   }
   std::vector<std::pair<int, std::string>> kinds;

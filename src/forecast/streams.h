@@ -12,63 +12,61 @@
 
 namespace upwell {
 
-struct StreamId {
-  ArrayId array{};
-  std::uint64_t number = 0;  // A reader's id, or a crowd's.
-  bool crowd = false;
-
-  auto operator<=>(const StreamId&) const = default;
-  template <typename Hash>
-  friend Hash AbslHashValue(Hash hash, const StreamId& id) {
-    return Hash::combine(std::move(hash), id.array, id.number, id.crowd);
-  }
-};
-
 class Streams {
  public:
-  // If `eager`, every stream loads a fixed number of reads ahead, whatever its pace and record.
-  Streams(ChunkTable& chunks, ReaderStream::Owns owns, std::int64_t memory_bytes, bool eager);
+  Streams(ChunkTable& chunks, Loads& loads, const Policy::Options& options);
 
-  // Does the least that it can, since a reader is waiting. `Advance` does the rest.
+  // These do the least that they can, since a reader is waiting. `Advance` does the rest.
   void Follow(StreamId id, const std::shared_ptr<const Layout>& layout, Forecast forecast,
-              ReaderId from, MonotonicTime now);
+              Requester requester, MonotonicTime now);
+  void Announce(StreamId id, const std::shared_ptr<const Layout>& layout,
+                std::span<const ChunkKey> chunks, Requester requester, MonotonicTime now);
+  // Call for each read. Gives whether it had been announced.
+  bool TakeAnnounced(Chunk& chunk, MonotonicTime now);
+  void OnLoadEnded(StreamId id);
   void Forget(StreamId id);
   const ReaderStream* Find(StreamId id) const;
 
   // Makes new claims, asks for the loads that are due, and forgets readers that went silent.
-  void Advance(LoadQueue& queue, MonotonicTime now);
+  void Advance(MonotonicTime now);
   MonotonicTime NextAdvance() const;
 
   std::vector<std::string> Describe(const Policy::SpecOf& spec_of) const;
 
  private:
-  struct Followed {
-    Followed(ChunkTable& chunks, const std::shared_ptr<const Layout>& layout)
-        : stream(chunks, layout) {}
+  struct Followed : boost::intrusive::list_base_hook<
+                        boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    Followed(ChunkTable& chunks, const std::shared_ptr<const Layout>& layout, StreamId id)
+        : stream(chunks, layout, id) {}
     ReaderStream stream;
     MonotonicTime alarm{};
-    bool heard = false;    // Since it was last advanced.
-    bool betting = false;  // That its reader comes for what it claimed.
+    std::int64_t counted = 0;  // Its part of `claims_`.
+    bool stirred = false;      // Since it was last advanced.
+    bool betting = false;      // That its reader comes for what it claimed.
   };
 
-  void Advance(StreamId id, Followed& followed, LoadQueue& queue, MonotonicTime now);
-  Survival& RecordOf(const Forecast& forecast);
+  Followed& Admit(StreamId id, const std::shared_ptr<const Layout>& layout);
+  void Stir(Followed& followed);
+  void Advance(Followed& followed, MonotonicTime now);
+  Survival& RecordOf(const Forecast& forecast) { return records_[Raw(forecast.basis)]; }
   std::int64_t ReadsWithChance(const Forecast& forecast, double chance);
-  Reach ReachOf(const Forecast& forecast, const LoadQueue& queue);
+  Reach ReachOf(const ReaderStream& stream);
+  double LeastChanceToFetch(const Outlook& archive) const;
   void Bet(Followed& followed);
   void Score(Followed& followed, std::int64_t evidence_now);
-  void SetAlarm(StreamId id, Followed& followed, MonotonicTime alarm);
 
   ChunkTable& chunks_;
-  ReaderStream::Owns owns_;
-  bool eager_;
-  std::int64_t stream_bytes_;
-  std::int64_t max_streams_;
-  std::int64_t spare_claims_;
+  Loads& loads_;
+  const Policy::Options options_;
+  const bool eager_;
+  const std::int64_t max_streams_;
+  std::int64_t claims_ = 0;  // With the chunks that lists have yet to claim.
+  int lists_ = 0;
   absl::node_hash_map<StreamId, Followed> streams_;
-  absl::btree_set<std::pair<MonotonicTime, StreamId>> alarms_;  // One for each stream.
-  std::vector<StreamId> heard_;                                 // Since the last `Advance`.
-  std::array<Survival, 4> records_;                             // By basis.
+  boost::intrusive::list<Followed, boost::intrusive::constant_time_size<false>> by_silence_;
+  absl::btree_set<std::pair<MonotonicTime, StreamId>> alarms_;  // At most one for each stream.
+  std::vector<StreamId> stirred_;
+  std::array<Survival, 4> records_;  // By basis.
 };
 
 }  // namespace upwell

@@ -23,15 +23,14 @@ int Survival::BandOf(std::int64_t evidence) {
   return std::min<int>(std::bit_width(static_cast<std::uint64_t>(evidence)), kBands - 1);
 }
 
-void Survival::Doubt(std::int64_t evidence, int guesses) {
-  bands_[BandOf(evidence)].doubted += guesses;
+void Survival::Miss(std::int64_t evidence, int guesses) {
+  double& wrong = bands_[BandOf(evidence)].wrong;
+  wrong = std::max(wrong + guesses, 0.0);
   Update(BandOf(evidence));
 }
 
-void Survival::Score(std::int64_t evidence, std::int64_t evidence_now) {
-  const int first = BandOf(evidence);
-  if (evidence_now <= evidence) ++bands_[first].wrong;
-  for (int band = first; band <= std::max(first, BandOf(evidence_now)); ++band) {
+void Survival::Hit(std::int64_t evidence, std::int64_t evidence_now) {
+  for (int band = BandOf(evidence); band <= BandOf(evidence_now); ++band) {
     const std::int64_t right =
         std::min(evidence_now, EndOf(band)) - std::max(evidence, StartOf(band));
     bands_[band].right += static_cast<double>(std::max<std::int64_t>(right, 0));
@@ -63,7 +62,7 @@ void Survival::Update(int index) {
     band.wrong /= 2;
     band.right /= 2;
   }
-  const double wrong = band.wrong + band.doubted + kPriorPatterns;
+  const double wrong = band.wrong + kPriorPatterns;
   const double right = band.right + kPriorPatterns * (StartOf(index) + 2);
   band.risk = std::log1p(wrong / right);
 }

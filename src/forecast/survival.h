@@ -13,10 +13,10 @@ class Survival {
  public:
   Survival();
 
-  // `evidence_now` is above `evidence` if the pattern held.
-  void Score(std::int64_t evidence, std::int64_t evidence_now);
-  // Counts guesses as wrong for the time being, or takes that back.
-  void Doubt(std::int64_t evidence, int guesses);
+  // Counts so many guesses as wrong, or takes that back.
+  void Miss(std::int64_t evidence, int guesses);
+  // The pattern has held, and its evidence has grown.
+  void Hit(std::int64_t evidence, std::int64_t evidence_now);
 
   // That the next guess is right.
   double Chance(std::int64_t evidence) const;
@@ -28,7 +28,6 @@ class Survival {
   struct Band {
     double right = 0;
     double wrong = 0;
-    std::int64_t doubted = 0;
     double risk = 0;  // Of one guess, as -ln P(right).
   };
   static constexpr int kBands = 24;

@@ -4,6 +4,8 @@
 #include <array>
 #include <cstdint>
 
+#include "base/time.h"
+
 namespace upwell {
 
 enum class Tier : std::uint8_t { kMemory = 0, kDisk = 1, kArchive = 2 };
@@ -18,5 +20,14 @@ struct PerCache {
   T disk{};
 };
 inline constexpr std::array<Tier, 2> kCaches{Tier::kMemory, Tier::kDisk};
+
+// What a load from the archive, or from a source, can expect.
+struct Outlook {
+  Duration lead = 100ms;  // Long enough for nearly every load. The default is for an unknown store.
+  double busy = 0;  // The share of the time for which loads have lately queued, here or there.
+};
+// A store that is busier than the first has no bandwidth to spare, and from the second it is full.
+inline constexpr double kMostBusyToWaste = 0.6;
+inline constexpr double kFullFrom = 0.9;
 
 }  // namespace upwell

@@ -13,11 +13,7 @@ SourceTier::SourceTier(Runtime& runtime, Archive& archive, SourceStore& store, T
                        SourceReader::Sizes sizes, Counters& counters)
     : runtime_(runtime),
       tiers_(tiers),
-      reader_(runtime, archive, store, sizes, counters,
-              [&tiers](std::int64_t bytes, Duration took) {
-                tiers.policy().OnArchiveRead(bytes, took, Now());
-                tiers.archive_queue().OnRead(bytes, took);
-              }),
+      reader_(runtime, archive, store, sizes, counters, [](std::int64_t, Duration) {}),
       disk_read_bytes_(counters["disk_read_bytes"]) {}
 
 Task<Result<TierManager::Loaded>> SourceTier::Load(AttachedArray array, ChunkKey chunk) {
@@ -54,7 +50,15 @@ Task<> SourceTier::Forget() {
 
 Task<Result<Bytes>> SourceTier::FetchShared(AttachedArray array, ChunkKey chunk) {
   if (const auto found = landing_.find(chunk); found != landing_.end()) co_return found->second;
-  co_return co_await fetches_.Run(chunk, [=, this] { return reader_.Load(array, chunk); });
+  co_return co_await fetches_.Run(chunk, [=, this] { return FetchTimed(array, chunk); });
+}
+
+Task<Result<Bytes>> SourceTier::FetchTimed(AttachedArray array, ChunkKey chunk) {
+  const MonotonicTime began = Now();
+  auto cells = co_await reader_.Load(array, chunk);
+  if (cells.ok())
+    tiers_.SourceScheduler(chunk.array).OnAnswer(reader_.LikelyBytes(*array.layout), Now() - began);
+  co_return cells;
 }
 
 // Those who wait for the cells hear of any failure.

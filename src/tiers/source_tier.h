@@ -6,8 +6,8 @@
 
 namespace upwell {
 
-// It serves chunks that nobody has written, whose images have version zero. Its reads share the
-// archive's queue, so take a turn in that first.
+// It serves chunks that nobody has written, whose images have version zero. Take a turn in the
+// array's `TierManager::SourceScheduler` first.
 class SourceTier {
  public:
   SourceTier(Runtime& runtime, Archive& archive, SourceStore& store, TierManager& tiers,
@@ -26,6 +26,7 @@ class SourceTier {
 
  private:
   Task<Result<Bytes>> FetchShared(AttachedArray array, ChunkKey chunk);
+  Task<Result<Bytes>> FetchTimed(AttachedArray array, ChunkKey chunk);
   Task<> FetchToDiskRegardless(AttachedArray array, ChunkKey chunk, Semaphore::Permit permit);
   Task<Status> FetchToDisk(AttachedArray array, ChunkKey chunk, Semaphore::Permit permit);
 

@@ -9,15 +9,17 @@ namespace upwell {
 namespace {
 
 constexpr Duration kArchiveReadTimeout = 60s;
+constexpr std::uint64_t kMaxSourceSchedulers = 1024;  // Further arrays share them.
 
 }  // namespace
 
-TierManager::TierManager(Runtime& runtime, Disk& disk, Archive& archive, ProcessMemory process,
-                         const Policy::Options& options, IndexSizes index, Counters& counters)
+TierManager::TierManager(Runtime& runtime, Disk& disk, ScheduledArchive& archive,
+                         ProcessMemory process, Policy::Options options, IndexSizes index,
+                         Counters& counters)
     : runtime_(runtime),
       archive_(archive),
       merged_reads_(archive, kArchiveReadTimeout),
-      policy_(options),
+      policy_(WithOutlook(options)),
       memory_(options.memory_bytes, std::move(process), policy_, counters),
       disk_(runtime, disk, options.disk_bytes,
             {.stored = [this](
@@ -30,6 +32,20 @@ TierManager::TierManager(Runtime& runtime, Disk& disk, Archive& archive, Process
       disk_read_bytes_(counters["disk_read_bytes"]),
       archive_read_bytes_(counters["archive_read_bytes"]),
       damaged_blocks_(counters["damaged_blocks"]) {}
+
+Policy::Options TierManager::WithOutlook(Policy::Options options) {
+  options.outlook = [this](Tier from, ArrayId array, Rank rank) {
+    if (from == Tier::kDisk) return disk_scheduler_.outlook(rank);
+    const auto source = source_schedulers_.find(Raw(array) % kMaxSourceSchedulers);
+    return (source == source_schedulers_.end() ? archive_scheduler() : source->second)
+        .outlook(rank);
+  };
+  return options;
+}
+
+LoadScheduler& TierManager::SourceScheduler(ArrayId array) {
+  return source_schedulers_.try_emplace(Raw(array) % kMaxSourceSchedulers).first->second;
+}
 
 Task<Result<TierManager::Loaded>> TierManager::Load(std::shared_ptr<const Layout> layout,
                                                     ChunkKey chunk, ArchivedImage where) {
@@ -44,7 +60,7 @@ Task<Result<TierManager::Loaded>> TierManager::Load(std::shared_ptr<const Layout
   };
   const MonotonicTime began = Now();
   if (auto block = co_await disk_.Get(chunk, where.version); block.ok()) {
-    disk_queue_.OnRead(std::ssize(*block), Now() - began);
+    disk_scheduler_.OnAnswer(std::ssize(*block), Now() - began);
     disk_read_bytes_ += std::ssize(*block);
     auto cells = co_await decode(*std::move(block));
     if (cells.ok()) co_return Loaded{{*std::move(cells), where.version}, Tier::kDisk};
@@ -95,18 +111,7 @@ Task<Status> TierManager::FetchToDisk(ChunkKey chunk, ArchivedImage where,
 Task<Result<Bytes>> TierManager::FetchShared(ChunkKey chunk, ArchivedImage where, bool merge) {
   const std::pair key(chunk, where.version);
   if (const auto landing = landing_.find(key); landing != landing_.end()) co_return landing->second;
-  co_return co_await fetches_.Run(key, [=, this] { return FetchTimed(chunk, where, merge); });
-}
-
-// The scrubber's lone reads are left out: a quick one would make all the others seem queued.
-Task<Result<Bytes>> TierManager::FetchTimed(ChunkKey chunk, ArchivedImage where, bool merge) {
-  const MonotonicTime began = Now();
-  const bool sequel = sequels_.Note(where.object, where.offset, where.size_bytes, began);
-  auto block = co_await FetchBlock(chunk, where, merge);
-  UPWELL_CO_TRY(block);
-  policy_.OnArchiveRead(std::ssize(*block), Now() - began, Now(), sequel);
-  archive_queue_.OnRead(std::ssize(*block), Now() - began);
-  co_return block;
+  co_return co_await fetches_.Run(key, [=, this] { return FetchBlock(chunk, where, merge); });
 }
 
 Task<Result<Bytes>> TierManager::FetchBlock(ChunkKey chunk, ArchivedImage where, bool merge) {

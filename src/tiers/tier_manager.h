@@ -6,10 +6,8 @@
 #include "forecast/policy.h"
 #include "tiers/archive/archive_index.h"
 #include "tiers/archive/merged_reads.h"
-#include "tiers/archive/sequels.h"
-#include "tiers/archive_queue.h"
 #include "tiers/disk_cache/disk_cache.h"
-#include "tiers/disk_queue.h"
+#include "tiers/load_scheduler.h"
 #include "tiers/memory/memory_cache.h"
 
 namespace upwell {
@@ -26,16 +24,18 @@ class TierManager {
     std::size_t page_rows = 0;
   };
 
-  TierManager(Runtime& runtime, Disk& disk, Archive& archive, ProcessMemory process,
-              const Policy::Options& options, IndexSizes index, Counters& counters);
+  TierManager(Runtime& runtime, Disk& disk, ScheduledArchive& archive, ProcessMemory process,
+              Policy::Options options, IndexSizes index, Counters& counters);
 
   Policy& policy() { return policy_; }
   MemoryCache& memory() { return memory_; }
   DiskCache& disk() { return disk_; }
   ArchiveIndex& index() { return index_; }
   // Take a turn in it before a `Load` or `CopyToDisk` that needs the archive.
-  ArchiveQueue& archive_queue() { return archive_queue_; }
-  DiskQueue& disk_queue() { return disk_queue_; }
+  LoadScheduler& archive_scheduler() { return archive_.scheduler(); }
+  LoadScheduler& disk_scheduler() { return disk_scheduler_; }
+  // Each attached array has its own, so that a slow or stalled source holds up no other.
+  LoadScheduler& SourceScheduler(ArrayId array);
 
   // From the disk if a sound copy is there, or else from the archive, leaving one on the disk.
   // Concurrent calls share the request.
@@ -53,22 +53,21 @@ class TierManager {
   MonotonicTime last_load() const { return last_load_; }
 
  private:
+  Policy::Options WithOutlook(Policy::Options options);
   Task<Result<Bytes>> FetchShared(ChunkKey chunk, ArchivedImage where, bool merge = false);
-  Task<Result<Bytes>> FetchTimed(ChunkKey chunk, ArchivedImage where, bool merge);
   Task<Status> FetchToDisk(ChunkKey chunk, ArchivedImage where, Semaphore::Permit permit);
   Task<> FetchToDiskRegardless(ChunkKey chunk, ArchivedImage where, Semaphore::Permit permit);
   Task<> KeepOnDisk(ChunkKey chunk, Version version, Bytes block, Semaphore::Permit permit);
 
   Runtime& runtime_;
-  Archive& archive_;
+  ScheduledArchive& archive_;
+  LoadScheduler disk_scheduler_{LoadScheduler::Holds::kRivals};
+  std::map<std::uint64_t, LoadScheduler> source_schedulers_;
   MergedReads merged_reads_;
   Policy policy_;
   MemoryCache memory_;
   DiskCache disk_;
   ArchiveIndex index_;
-  ArchiveQueue archive_queue_;
-  DiskQueue disk_queue_;
-  Sequels sequels_;
   SingleFlight<std::pair<ChunkKey, Version>, Result<Bytes>> fetches_;
   std::map<std::pair<ChunkKey, Version>, Bytes> landing_;  // Blocks on their way to the disk.
   std::int64_t& disk_read_bytes_;

@@ -12,10 +12,11 @@
 namespace upwell::bench {
 namespace {
 
-constexpr std::array<std::pair<Contender, const char*>, 6> kContenders{{
+constexpr std::array<std::pair<Contender, const char*>, 7> kContenders{{
     {Contender::kForecast, "forecast"},
     {Contender::kForeseen, "+ in the client"},
     {Contender::kDeclared, "declared"},
+    {Contender::kAnnounced, "announced"},
     {Contender::kLru, "lru"},
     {Contender::kLruWithReadahead, "lru+readahead"},
     {Contender::kS3Fifo, "s3-fifo"},

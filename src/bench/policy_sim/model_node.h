@@ -1,15 +1,16 @@
-// A node's tiers, without their data, driven by the shipped policy.
+// A node's tiers, without their data, driven by the shipped policy and the archive's scheduler.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <optional>
-#include <vector>
 
+#include "base/single_flight.h"
 #include "bench/policy_sim/s3_fifo.h"
 #include "bench/policy_sim/timeline.h"
-#include "forecast/policy.h"
+#include "tiers/load_scheduler.h"
+#include "tiers/memory/prefetcher.h"
 
 namespace upwell::bench {
 
@@ -24,46 +25,36 @@ struct Traffic {
 class ModelNode {
  public:
   // With `s3_fifo`, that picks the victims in memory instead of the policy.
-  ModelNode(Timeline& timeline, Device& archive, Traffic& traffic,
-            std::shared_ptr<const Layout> layout, const Policy::Options& options, bool s3_fifo);
+  ModelNode(Device& archive, Traffic& traffic, std::shared_ptr<const Layout> layout,
+            Policy::Options options, bool s3_fifo);
 
-  void Hint(ReaderId reader, std::string_view hint);
-  // Returns where the chunk was. Unless that is memory, calls `loaded` when it is there.
-  Tier Read(const ChunkKey& chunk, ReaderId reader, const std::function<void()>& loaded);
-  // Hears of a read that was served earlier, as a guess.
-  void Learn(const ChunkKey& chunk, ReaderId reader);
-  // Serves a client that reads ahead. Calls `sent` unless it refuses.
-  void Guess(const ChunkKey& chunk, const std::function<void()>& sent);
+  Prefetcher& prefetcher() { return prefetcher_; }
+  // Brings the chunk into memory for a client. Gives where it was, or nothing if it refuses a
+  // guess.
+  Task<std::optional<Tier>> Read(ChunkKey chunk);
   void Write(const ChunkKey& chunk);
   void PutOnDisk(const ChunkKey& chunk);
 
  private:
-  struct Load {
-    Tier from = Tier::kArchive;
-    Tier to = Tier::kDisk;
-    MonotonicTime began{};
-    bool prefetch = true;
-    std::vector<std::function<void()>> waiting;
-  };
-
-  Load& Fetch(const ChunkKey& chunk, Tier to);
-  void Land(const ChunkKey& chunk);
+  Policy::Options WithOutlook(Policy::Options options);
+  Task<std::optional<Tier>> Carry(Prefetch prefetch, Prefetcher::Wanted wanted);
+  Task<Semaphore::Permit> AwaitTurn(ChunkKey chunk, MonotonicTime due);
+  Task<Tier> Load(ChunkKey chunk, Semaphore::Permit turn);
   void PutInMemory(const ChunkKey& chunk, bool prefetched);
-  void Carry(const Prefetch& prefetch);
-  void Poke();
 
-  Timeline& timeline_;
   Device& archive_;
   Device disk_device_;
   Traffic& traffic_;
   std::shared_ptr<const Layout> layout_;
   PerCache<std::int64_t> capacity_chunks_;
+  LoadScheduler scheduler_;
+  LoadScheduler disk_scheduler_;
   Policy policy_;
+  Prefetcher prefetcher_;
   std::optional<S3Fifo> s3_fifo_;
   absl::flat_hash_map<ChunkKey, bool> memory_;  // Whether each was prefetched and is unread.
   absl::flat_hash_set<ChunkKey> disk_;
-  absl::flat_hash_map<ChunkKey, Load> loads_;
-  MonotonicTime plans_at_ = kNever;
+  SingleFlight<ChunkKey, Tier> loads_;
 };
 
 }  // namespace upwell::bench

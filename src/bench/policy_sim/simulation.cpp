@@ -1,10 +1,11 @@
 #include "bench/policy_sim/simulation.h"
 
 #include <deque>
-#include <set>
+#include <map>
 
 #include "bench/belady.h"
 #include "bench/policy_sim/model_node.h"
+#include "forecast/announcement.h"
 #include "forecast/forecast.h"
 #include "forecast/reader_model.h"
 #include "grid/cuts.h"
@@ -36,30 +37,14 @@ class Simulation {
   SimulatedFigures Run();
 
  private:
-  // A slice that a client fetches before its reader asks.
-  struct Guess {
-    Box box;
-    std::int64_t missing = 0;
-    MonotonicTime arrived = kNever;
-  };
   struct Job {
     const Client& client;
     ReaderId id{};
     std::unique_ptr<ReaderModel> model = nullptr;
-    std::size_t next_op = 0;
     SimulatedWaits waits = {};
     std::int64_t reads_begun = 0;
     std::optional<Forecast> forecast = {};
-    std::shared_ptr<Guess> guess = nullptr;
-    // Of the read under way.
-    bool foreseen = false;
-    MonotonicTime began{};
-    Tier slowest = Tier::kMemory;
-    std::int64_t missing = 0;
-  };
-  struct Step {
-    std::int64_t writes_left = 0;
-    std::vector<Job*> awaiting;
+    std::optional<Box> fetched_ahead = {};  // The slice that its client has for the next read.
   };
 
   int OwnerOf(ShardId shard) const { return static_cast<int>(Raw(shard) % nodes_.size()); }
@@ -67,13 +52,13 @@ class Simulation {
   bool Exists(const ChunkKey& chunk) const;
   bool Timed(MonotonicTime time) const { return time.time_since_epoch() >= workload_.warmup; }
   void Preload();
-  void Continue(Job& job, MonotonicTime not_before);
-  void Begin(Job& job, const Op& op);
-  void Read(Job& job, const Op& op);
-  void EndRead(Job& job, const Op& op);
+  Task<> Measure();
+  Task<> Replay(Job& job);
+  Task<> Read(Job& job, const Op& op);
+  Task<std::optional<Tier>> Fetch(Box box);
   void Declare(Job& job);
-  void FetchAhead(Job& job);
-  void Write(Job& job, const Op& op);
+  Task<> FetchAhead(Job& job, std::int64_t for_read);
+  void Write(const Op& op);
   SimulatedFigures Figures() const;
 
   const Workload& workload_;
@@ -84,11 +69,13 @@ class Simulation {
   Traffic traffic_;
   std::deque<ModelNode> nodes_;
   std::deque<Job> jobs_;
-  std::size_t jobs_left_ = 0;
-  std::map<std::int64_t, Step> steps_;
+  std::map<std::int64_t, std::int64_t> writes_left_;  // By step.
+  Signal step_written_;
   std::vector<Access> accesses_;
   std::int64_t hints_ = 0;
   Duration waited_by_first_reads_{};
+  Scope background_;
+  Scope replays_;
 };
 
 Simulation::Simulation(const Workload& workload, Contender contender, Duration archive_jitter)
@@ -101,20 +88,19 @@ Simulation::Simulation(const Workload& workload, Contender contender, Duration a
     const Policy::Options options{
         .memory_bytes = workload.cluster.memory_bytes,
         .disk_bytes = workload.cluster.disk_bytes,
-        .prefetch = contender <= Contender::kDeclared           ? "on"
+        .prefetch = contender <= Contender::kAnnounced          ? "on"
                     : contender == Contender::kLruWithReadahead ? "eager"
                                                                 : "off",
         .seed = static_cast<std::uint64_t>(node),
         .owns = [this, node](const Layout& layout, const ChunkKey& chunk) {
           return OwnerOf(layout.ShardOf(chunk)) == node && Exists(chunk);
         }};
-    nodes_.emplace_back(timeline_, archive_, traffic_, layout_, options,
-                        contender == Contender::kS3Fifo);
+    nodes_.emplace_back(archive_, traffic_, layout_, options, contender == Contender::kS3Fifo);
   }
   for (const Client& client : workload.clients) {
     jobs_.push_back({client, ReaderId{jobs_.size() + 1}});
     for (const Op& op : client.ops) {
-      if (op.kind == Op::Kind::kWrite) ++steps_[op.step].writes_left;
+      if (op.kind == Op::Kind::kWrite) ++writes_left_[op.step];
     }
   }
 }
@@ -126,9 +112,8 @@ bool Simulation::Exists(const ChunkKey& chunk) const {
     if (box[dim].start >= workload_.array.shape[dim]) return false;
   }
   const std::int64_t first = box[layout_->order_dim].start;
-  const auto step = steps_.find(first);
-  return first < workload_.preloaded_steps ||
-         (step != steps_.end() && step->second.writes_left == 0);
+  const auto step = writes_left_.find(first);
+  return first < workload_.preloaded_steps || (step != writes_left_.end() && step->second == 0);
 }
 
 void Simulation::Preload() {
@@ -142,88 +127,91 @@ void Simulation::Preload() {
 }
 
 SimulatedFigures Simulation::Run() {
+  const Scheduler::Enter enter(timeline_);
   if (workload_.starts_on_disk) Preload();
-  timeline_.At(MonotonicTime(workload_.warmup), [this] { traffic_ = {}; });
-  jobs_left_ = jobs_.size();
-  for (Job& job : jobs_) Continue(job, MonotonicTime(job.client.start));
-  while (jobs_left_ > 0 && timeline_.RunNext()) {
+  background_.Spawn(Measure());
+  for (ModelNode& node : nodes_) background_.Spawn(node.prefetcher().Run());
+  for (Job& job : jobs_) {
+    const Requester requester{.client = static_cast<std::uint32_t>(job.id), .rank = Rank::kNormal};
+    replays_.Spawn(OnBehalfOf(requester, Replay(job)));
+  }
+  while (replays_.size() > 0 && timeline_.RunNext()) {
   }
   return Figures();
 }
 
-void Simulation::Continue(Job& job, MonotonicTime not_before) {
-  if (job.next_op == job.client.ops.size()) {
-    job.model.reset();
-    --jobs_left_;
-    return;
-  }
-  const Op& op = job.client.ops[job.next_op++];
-  timeline_.At(std::max(not_before, MonotonicTime(op.at)), [this, &job, &op] { Begin(job, op); });
+Task<> Simulation::Measure() {
+  co_await Sleep(workload_.warmup);
+  traffic_ = {};
 }
 
-void Simulation::Begin(Job& job, const Op& op) {
-  if (op.kind == Op::Kind::kRead) {
-    Read(job, op);
-  } else if (op.kind == Op::Kind::kWrite) {
-    Write(job, op);
-  } else if (const auto step = steps_.find(op.step);
-             step != steps_.end() && step->second.writes_left > 0) {
-    step->second.awaiting.push_back(&job);
-  } else {
-    Continue(job, timeline_.now());
+Task<> Simulation::Replay(Job& job) {
+  co_await Sleep(job.client.start);
+  for (const Op& op : job.client.ops) {
+    co_await SleepUntil(MonotonicTime(op.at));
+    if (op.kind == Op::Kind::kRead) {
+      co_await Read(job, op);
+    } else if (op.kind == Op::Kind::kWrite) {
+      Write(op);
+      co_await Sleep(kWrite);
+    } else if (const auto left = writes_left_.find(op.step);
+               left != writes_left_.end() && left->second > 0) {
+      while (left->second > 0) co_await step_written_.Wait();
+      co_await Sleep(kWrite);
+    }
+    co_await Sleep(op.think);
   }
+  job.model.reset();
 }
 
-void Simulation::Read(Job& job, const Op& op) {
+Task<> Simulation::Read(Job& job, const Op& op) {
   if (!job.model) {
     job.model = std::make_unique<ReaderModel>(layout_);
-    if (contender_ == Contender::kDeclared) Declare(job);
+    Declare(job);
   }
   ++job.reads_begun;
-  job.foreseen = job.forecast && job.forecast->pattern.At(job.forecast->next) == op.box;
-  const std::shared_ptr<Guess> guess = std::exchange(job.guess, nullptr);
-  const bool there = guess && guess->box == op.box && guess->arrived <= timeline_.now();
-  job.began = timeline_.now();
-  job.slowest = Tier::kMemory;
-  job.missing = 1;
-  const Hint hint = job.model->BeforeRead(op.box, workload_.array.shape, job.began);
+  const bool foreseen = job.forecast && job.forecast->pattern.At(job.forecast->next) == op.box;
+  const bool there = std::exchange(job.fetched_ahead, {}) == op.box;
+  const MonotonicTime began = Now();
+  const Hint hint = job.model->BeforeRead(op.box, workload_.array.shape, began);
   job.forecast = DecodeHint(hint.payload, layout_->rank);
-  std::set<int> told;
-  const auto tell = [&](ShardId shard) {
-    if (!told.insert(OwnerOf(shard)).second) return false;
-    nodes_[OwnerOf(shard)].Hint(job.id, hint.payload);
-    return true;
-  };
-  const auto arrived = [this, &job, &op, there] {
-    if (--job.missing > 0) return;
-    timeline_.At(timeline_.now() + (there ? kReadAlreadyThere : kWarmRead),
-                 [this, &job, &op] { EndRead(job, op); });
-  };
+  std::map<int, std::vector<ChunkKey>> requests;
   const Cuts cuts(*layout_, op.box);
   for (std::int64_t i = 0; i < cuts.size(); ++i) {
-    const ChunkKey chunk = cuts.ChunkAt(i);
-    accesses_.push_back({chunk, false, Timed(job.began)});
-    tell(layout_->ShardOf(chunk));
-    if (there) {
-      OwnerOf(chunk).Learn(chunk, job.id);
-      continue;
-    }
-    const Tier tier = OwnerOf(chunk).Read(chunk, job.id, arrived);
-    job.slowest = std::max(job.slowest, tier);
-    job.missing += tier == Tier::kMemory ? 0 : 1;
+    accesses_.push_back({cuts.ChunkAt(i), false, Timed(began)});
+    requests[OwnerOf(layout_->ShardOf(cuts.ChunkAt(i)))].push_back(cuts.ChunkAt(i));
   }
-  for (const ShardId shard : hint.also_tell) hints_ += tell(shard) && Timed(job.began) ? 1 : 0;
-  arrived();
+  for (const ShardId shard : hint.also_tell)
+    hints_ += requests.try_emplace(OwnerOf(shard)).second && Timed(began) ? 1 : 0;
+  for (const auto& [node, chunks] : requests)
+    nodes_[node].prefetcher().Learn(layout_, chunks, job.id, hint.payload);
+
+  const Tier slowest = there ? Tier::kMemory : (co_await Fetch(op.box)).value_or(Tier::kArchive);
+  if (there) co_await Sleep(kReadAlreadyThere);
+  const Duration waited = Now() - began;
+  job.model->AfterRead(slowest, waited, Now());
+  if (Timed(began)) job.waits += {1, slowest == Tier::kMemory ? 1 : 0, waited, op.think, waited};
+  if (Timed(began) && job.reads_begun == 1) waited_by_first_reads_ += waited;
+  if (contender_ == Contender::kDeclared ||
+      (contender_ == Contender::kForeseen && (foreseen || job.reads_begun <= kOpeningReads))) {
+    Requester guesser = CurrentRequester();
+    guesser.guess = true;
+    background_.Spawn(OnBehalfOf(guesser, FetchAhead(job, job.reads_begun)));
+  }
 }
 
-void Simulation::EndRead(Job& job, const Op& op) {
-  const Duration waited = timeline_.now() - job.began;
-  job.model->AfterRead(job.slowest, waited, timeline_.now());
-  if (Timed(job.began))
-    job.waits += {1, job.slowest == Tier::kMemory ? 1 : 0, waited, op.think, waited};
-  if (Timed(job.began) && job.reads_begun == 1) waited_by_first_reads_ += waited;
-  FetchAhead(job);
-  Continue(job, timeline_.now() + op.think);
+// Gives the slowest tier, or nothing if a part of a guess is refused or has yet to be written.
+Task<std::optional<Tier>> Simulation::Fetch(Box box) {
+  const Cuts cuts(*layout_, box);
+  std::vector<Task<std::optional<Tier>>> reads;
+  for (std::int64_t i = 0; i < cuts.size(); ++i) {
+    if (CurrentRequester().guess && !Exists(cuts.ChunkAt(i))) co_return std::nullopt;
+    reads.push_back(OwnerOf(cuts.ChunkAt(i)).Read(cuts.ChunkAt(i)));
+  }
+  const auto tiers = co_await WhenAll(std::move(reads));
+  co_await Sleep(kWarmRead);
+  if (tiers.empty() || !std::ranges::min(tiers)) co_return std::nullopt;
+  co_return std::ranges::max(tiers);
 }
 
 void Simulation::Declare(Job& job) {
@@ -231,44 +219,38 @@ void Simulation::Declare(Job& job) {
   for (const Op& op : job.client.ops) {
     if (op.kind == Op::Kind::kRead) boxes.push_back(op.box);
   }
-  const Hint hint = job.model->Declare(boxes, timeline_.now());
-  for (const ShardId shard : hint.also_tell) nodes_[OwnerOf(shard)].Hint(job.id, hint.payload);
+  if (contender_ == Contender::kDeclared) {
+    const Hint hint = job.model->Declare(boxes, Now());
+    for (const ShardId shard : hint.also_tell)
+      nodes_[OwnerOf(shard)].prefetcher().Learn(layout_, {}, job.id, hint.payload);
+  } else if (contender_ == Contender::kAnnounced) {
+    for (const Box& box : boxes) {
+      const Cuts cuts(*layout_, box);
+      for (std::int64_t i = 0; i < cuts.size(); ++i) {
+        const ChunkKey chunk = cuts.ChunkAt(i);
+        std::string hint;
+        AppendAnnounced(*layout_, chunk, hint);
+        OwnerOf(chunk).prefetcher().Learn(layout_, {}, ReaderId{~Raw(job.id)}, hint);
+      }
+    }
+  }
 }
 
 // A real client also fetches further ahead for a fast reader, and keeps score of its guesses.
-void Simulation::FetchAhead(Job& job) {
-  const bool believed =
-      contender_ == Contender::kDeclared ||
-      (contender_ == Contender::kForeseen && (job.foreseen || job.reads_begun <= kOpeningReads));
-  if (!believed || !job.forecast || job.forecast->next >= job.forecast->end) return;
+Task<> Simulation::FetchAhead(Job& job, std::int64_t for_read) {
+  if (!job.forecast || job.forecast->next >= job.forecast->end) co_return;
   const Box box = ClipTo(job.forecast->pattern.At(job.forecast->next), workload_.array.shape);
-  if (box.cell_count() == 0) return;
-  job.guess = std::make_shared<Guess>(Guess{box});
-  const MonotonicTime start = timeline_.now() + job.forecast->pace.Earliest(1) - kFetchLead;
-  timeline_.At(start, [this, guess = job.guess] {
-    const auto arrived = [this, guess] {
-      if (--guess->missing == 0) guess->arrived = timeline_.now() + kWarmRead;
-    };
-    const Cuts cuts(*layout_, guess->box);
-    guess->missing = cuts.size();
-    for (std::int64_t i = 0; i < cuts.size(); ++i) {
-      const ChunkKey chunk = cuts.ChunkAt(i);
-      if (Exists(chunk)) OwnerOf(chunk).Guess(chunk, arrived);
-    }
-  });
+  co_await Sleep(job.forecast->pace.Earliest(1) - kFetchLead);
+  if (co_await Fetch(box) && job.reads_begun == for_read) job.fetched_ahead = box;
 }
 
-void Simulation::Write(Job& job, const Op& op) {
+void Simulation::Write(const Op& op) {
   const Cuts cuts(*layout_, op.box);
   for (std::int64_t i = 0; i < cuts.size(); ++i) {
-    accesses_.push_back({cuts.ChunkAt(i), true, Timed(timeline_.now())});
+    accesses_.push_back({cuts.ChunkAt(i), true, Timed(Now())});
     OwnerOf(cuts.ChunkAt(i)).Write(cuts.ChunkAt(i));
   }
-  const MonotonicTime acknowledged = timeline_.now() + kWrite;
-  if (Step& step = steps_[op.step]; --step.writes_left == 0) {
-    for (Job* reader : std::exchange(step.awaiting, {})) Continue(*reader, acknowledged);
-  }
-  Continue(job, acknowledged + op.think);
+  if (--writes_left_[op.step] == 0) step_written_.NotifyAll();
 }
 
 SimulatedFigures Simulation::Figures() const {

@@ -10,9 +10,10 @@
 namespace upwell::bench {
 
 enum class Contender : std::uint8_t {
-  kForecast,  // The nodes' policy alone.
-  kForeseen,  // With it, each reader fetches the slice that its model foresees.
-  kDeclared,  // The same, for readers that declare all their reads.
+  kForecast,   // The nodes' policy alone.
+  kForeseen,   // With it, each reader fetches the slice that its model foresees.
+  kDeclared,   // The same, for readers that declare all their reads.
+  kAnnounced,  // The nodes alone, with each job's reads announced as a list.
   kLru,
   kLruWithReadahead,
   kS3Fifo,

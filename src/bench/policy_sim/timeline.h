@@ -4,35 +4,26 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdint>
-#include <functional>
-#include <map>
 #include <random>
 
-#include "base/time.h"
+#include "base/scheduler.h"
 
 namespace upwell::bench {
 
-class Timeline {
+class Timeline final : public Scheduler {
  public:
-  MonotonicTime now() const { return now_; }
+  MonotonicTime Now() const override { return now_; }
 
-  // Events with the same time run in the order in which they were added.
-  void At(MonotonicTime when, std::function<void()> event) {
-    events_.emplace(std::max(when, now_), std::move(event));
-  }
-
-  // Returns false if no event is left.
+  // Returns false if no task is left to run.
   bool RunNext() {
-    if (events_.empty()) return false;
-    const auto event = events_.extract(events_.begin());
-    now_ = event.key();
-    event.mapped()();
+    if (NextWake() == kNever) return false;
+    now_ = std::max(now_, NextWake());
+    RunReady();
     return true;
   }
 
  private:
   MonotonicTime now_{};
-  std::multimap<MonotonicTime, std::function<void()>> events_;
 };
 
 // Any number of requests wait out the latency together, and then share the bandwidth in turn.

@@ -147,13 +147,15 @@ Task<Result<Bytes>> GuardedArchive::Get(std::string name, std::int64_t offset, s
 
 Task<Result<Bytes>> GuardedArchive::TimedGet(std::string name, std::int64_t offset,
                                              std::int64_t size) {
-  const auto watch = silence_.Watch();
   const MonotonicTime began = Now();
-  Result<Bytes> data = co_await store_.Get(std::move(name), offset, size);
-  if (data.code() == Code::kUnavailable) co_return data;
-  gets_.Add(Now() - began);
-  silence_.NoteAnswer(Now() - began);
+  Result<Bytes> data = co_await scheduler().Watch(store_.Get(std::move(name), offset, size));
+  if (data.code() != Code::kUnavailable) gets_.Add(Now() - began);
   co_return data;
+}
+
+Status GuardedArchive::silence() const {
+  if (!scheduler().hangs()) return {};
+  return {Code::kUnavailable, "it answers no reads; cells in memory and on disk are still served"};
 }
 
 Task<Result<std::vector<ObjectEntry>>> GuardedArchive::List(std::string folder) {

@@ -4,11 +4,11 @@
 #include "base/histogram.h"
 #include "base/single_flight.h"
 #include "node/archive/markers.h"
-#include "node/archive/silence_watch.h"
 #include "node/common/exit.h"
 #include "node/replica/log_view.h"
 #include "runtime/archive.h"
 #include "runtime/runtime.h"
+#include "tiers/load_scheduler.h"
 
 namespace upwell {
 
@@ -17,7 +17,7 @@ namespace upwell {
 // pulse. A put that succeeds is in it, unless it is one of some `Uploads`, and an object that is
 // not found is really missing. Once a recovery has given the archive to another life of the
 // cluster, it ends the node.
-class GuardedArchive final : public Archive {
+class GuardedArchive final : public ScheduledArchive {
  public:
   GuardedArchive(const LogView& log, Runtime& runtime, Archive& store, ExitSignal& exit,
                  Counters& counters);
@@ -53,7 +53,7 @@ class GuardedArchive final : public Archive {
   Task<Status> MarkIfNew();
 
   // Why reads from the archive hang, if they do.
-  Status silence() const { return silence_.trouble(); }
+  Status silence() const;
 
   // Waits until this node has no read or upload under way, or until the deadline.
   Task<> AwaitIdle(MonotonicTime deadline);
@@ -83,7 +83,6 @@ class GuardedArchive final : public Archive {
   std::int64_t& failed_removals_;
   Histogram gets_;
   Histogram puts_;
-  SilenceWatch silence_;
   std::optional<std::uint64_t> place_;  // Where it first found the real archive.
   SingleFlight<bool, Result<Pinned>> checks_;
   std::vector<std::weak_ptr<Uploads>> uploads_;

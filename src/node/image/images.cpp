@@ -78,10 +78,11 @@ Task<Result<Images::Loaded>> Images::LoadShared(LayoutPtr layout, ChunkKey chunk
 // A load that waits for the archive holds no memory that one from the disk could use.
 Task<Images::Room> Images::AwaitRoom(LayoutPtr layout, ChunkKey chunk, Moment moment, MemoryUse use,
                                      Room room) {
-  if (const auto bytes = co_await BytesInArchive(layout, chunk, moment); bytes.ok() && *bytes > 0) {
-    if (!room.archive_turn) room.archive_turn = co_await tiers_.archive_queue().Turn(*bytes);
+  if (const auto remote = co_await FindRemote(layout, chunk, moment);
+      remote.ok() && remote->bytes > 0) {
+    if (!room.archive_turn) room.archive_turn = co_await remote->scheduler->Turn(remote->bytes);
     if (use == MemoryUse::kLoads) use = MemoryUse::kColdLoads;
-    usage_.NoteArchiveRead(*bytes);
+    usage_.NoteArchiveRead(remote->bytes);
   }
   room.memory = co_await tiers_.memory().Reserve(use, 2 * layout->chunk_bytes());
   co_return room;
@@ -198,32 +199,32 @@ Task<Result<Version>> Images::VersionOf(LayoutPtr layout, ChunkKey chunk, Moment
   co_return base->where.version;
 }
 
-Task<Result<std::int64_t>> Images::BytesInArchive(LayoutPtr layout, ChunkKey chunk, Moment moment) {
+Task<Result<Images::Remote>> Images::FindRemote(LayoutPtr layout, ChunkKey chunk, Moment moment) {
   const auto recipe = Choose(layout, chunk, moment);
   UPWELL_CO_TRY(recipe);
-  if (recipe->base_root() == nullptr) co_return 0;
+  if (recipe->base_root() == nullptr) co_return Remote();
   const auto base = co_await assembler_.FindBase(*recipe);
   UPWELL_CO_TRY(base);
-  if (tiers_.disk().VersionOf(chunk) == base->where.version) co_return 0;
-  co_return base->in_source ? sources_.reader().LikelyBytes(*layout) : base->where.size_bytes;
+  if (tiers_.disk().VersionOf(chunk) == base->where.version) co_return Remote();
+  if (base->in_source)
+    co_return Remote{sources_.reader().LikelyBytes(*layout), &tiers_.SourceScheduler(chunk.array)};
+  co_return Remote{base->where.size_bytes, &tiers_.archive_scheduler()};
 }
 
 Task<bool> Images::IsNear(LayoutPtr layout, ChunkKey chunk) {
-  const auto bytes = co_await BytesInArchive(layout, chunk, {log_.state().version});
-  co_return bytes.ok() && *bytes == 0;
+  const auto remote = co_await FindRemote(layout, chunk, {log_.state().version});
+  co_return remote.ok() && remote->bytes == 0;
 }
 
-Task<std::optional<Tier>> Images::Prefetch(upwell::Prefetch prefetch, bool may_queue) {
+Task<std::optional<Tier>> Images::Prefetch(upwell::Prefetch prefetch,
+                                           std::function<bool()> wanted) {
   const auto& layout = prefetch.layout;
   const ChunkKey& chunk = prefetch.chunk;
+  const auto remote = co_await FindRemote(layout, chunk, {log_.state().version});
   Room room;
-  if (!may_queue) {
-    const auto bytes = co_await BytesInArchive(layout, chunk, {log_.state().version});
-    if (bytes.ok() && *bytes > 0) {
-      room.archive_turn = tiers_.archive_queue().TryTurn(*bytes);
-      if (!room.archive_turn) co_return std::nullopt;
-    }
-  }
+  if (remote.ok() && remote->bytes > 0)
+    room.archive_turn = co_await remote->scheduler->Turn(remote->bytes, prefetch.due);
+  if (!wanted() || (prefetch.to == Tier::kDisk && !room.archive_turn)) co_return std::nullopt;
   if (prefetch.to == Tier::kMemory) {
     const Moment now{log_.state().version};
     if (Peek(*layout, chunk, now.at) != nullptr) co_return std::nullopt;
@@ -236,13 +237,10 @@ Task<std::optional<Tier>> Images::Prefetch(upwell::Prefetch prefetch, bool may_q
   const auto array = log_.state().catalog->Find(chunk.array);
   const AttachedArray attached{layout, array && !array->AwaitsSource() ? array->source : nullptr};
   if (!images.ok() || (images->empty() && !attached.Covers(chunk))) co_return std::nullopt;
-  const std::int64_t bytes =
-      images->empty() ? sources_.reader().LikelyBytes(*layout) : images->back().size_bytes;
-  if (!room.archive_turn) room.archive_turn = co_await tiers_.archive_queue().Turn(bytes);
   const auto copied = co_await (images->empty() ? sources_.CopyToDisk(attached, chunk)
                                                 : tiers_.CopyToDisk(chunk, images->back()));
   if (!copied.ok() || !*copied) co_return std::nullopt;
-  usage_.NoteArchiveRead(bytes);
+  usage_.NoteArchiveRead(remote->bytes);
   co_return Tier::kArchive;
 }
 

@@ -38,8 +38,12 @@ class Images {
   // The version that `Load` would give, without the cells.
   Task<Result<Version>> VersionOf(LayoutPtr layout, ChunkKey chunk, Moment moment);
 
-  // What `Load` would have to fetch from the archive.
-  Task<Result<std::int64_t>> BytesInArchive(LayoutPtr layout, ChunkKey chunk, Moment moment);
+  // What `Load` would have to fetch from the archive, or from a source.
+  struct Remote {
+    std::int64_t bytes = 0;
+    LoadScheduler* scheduler = nullptr;  // The archive's or the source's, if there are bytes.
+  };
+  Task<Result<Remote>> FindRemote(LayoutPtr layout, ChunkKey chunk, Moment moment);
   // Whether that is nothing, for the newest image.
   Task<bool> IsNear(LayoutPtr layout, ChunkKey chunk);
 
@@ -47,7 +51,8 @@ class Images {
   void Keep(const Layout& layout, const ChunkKey& chunk, Image image, Version at, bool prefetched);
 
   // See `Prefetcher::Loader`.
-  Task<std::optional<Tier>> Prefetch(upwell::Prefetch prefetch, bool may_queue = true);
+  Task<std::optional<Tier>> Prefetch(
+      upwell::Prefetch prefetch, std::function<bool()> wanted = [] { return true; });
 
   // Whether a `Load` that failed with `code` may have met a loss, and not a passing failure.
   bool MayBeLost(const ChunkKey& chunk, Code code) const;

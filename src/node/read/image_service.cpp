@@ -39,11 +39,7 @@ void ImageService::Learn(Images::LayoutPtr layout, std::vector<ChunkKey> chunks,
 Task<> ImageService::LearnSoon(Images::LayoutPtr layout, std::vector<ChunkKey> chunks,
                                ReaderId reader, std::string hint) {
   co_await Yield();
-  const MonotonicTime now = Now();
-  prefetcher_.NoteReader(reader);
-  tiers_.policy().OnHint(layout, reader, hint, now);
-  for (const ChunkKey& chunk : chunks) tiers_.policy().OnRead(layout, chunk, reader, now);
-  prefetcher_.Poke();
+  prefetcher_.Learn(layout, chunks, reader, hint);
 }
 
 LoadWatch::Crowd ImageService::NoteLoad(const Layout& layout, const ChunkKey& chunk,

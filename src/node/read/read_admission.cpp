@@ -5,8 +5,6 @@ namespace {
 
 constexpr std::int64_t kManyChunks = 512;
 constexpr std::size_t kLookupsAtOnce = 32;
-// A user's begun reads keep the archive's window full while the next one begins.
-constexpr std::int64_t kWindowsBegun = 2;
 constexpr std::int64_t kLeastBegunBytes = 2 * kMiB;
 constexpr int kTimeMemory = 8;  // In reads.
 constexpr int kTimeMargin = 4;  // A read that is begun and then times out has loaded in vain.
@@ -55,9 +53,9 @@ Task<std::shared_ptr<ReadAdmission::Ticket>> ReadAdmission::Admit(const Images::
         ? ticket
         : nullptr;
   }
-  tiers_.archive_queue().NoteColdRead();
   for (std::size_t i = 0; guess && i < chunks.size(); ++i) {
-    if (ticket->IsCold(i) && !tiers_.policy().MayLoadForGuess(chunks[i])) co_return nullptr;
+    if (ticket->IsCold(i) && !tiers_.policy().MayLoadForGuess(chunks[i], CurrentRequester().rank))
+      co_return nullptr;
   }
   if (!guess && deadline != kNever) {
     // However slow the last reads were, some begin, or it would never learn better.
@@ -82,19 +80,20 @@ Task<> ReadAdmission::FindCold(const Images::LayoutPtr& layout, std::span<const 
   ticket.missing_chunks_ = std::ssize(misses);
   std::ignore = co_await ForEach(misses.size(), kLookupsAtOnce, [&](std::size_t i) -> Task<Status> {
     // What has failed here fails again in the load, which says why.
-    const auto bytes = co_await images_.BytesInArchive(layout, chunks[misses[i]], moment);
-    UPWELL_CO_TRY(bytes);
-    if (*bytes == 0) co_return Status();
+    const auto remote = co_await images_.FindRemote(layout, chunks[misses[i]], moment);
+    UPWELL_CO_TRY(remote);
+    if (remote->bytes == 0) co_return Status();
+    ticket.scheduler_ = remote->scheduler;
     ticket.archive_bytes_.resize(chunks.size());
-    ticket.archive_bytes_[misses[i]] = ArchiveQueue::CostOf(*bytes);
-    ticket.bytes_left_ += ArchiveQueue::CostOf(*bytes);
+    ticket.bytes_left_ += ticket.archive_bytes_[misses[i]] = LoadScheduler::CostOf(remote->bytes);
     co_return Status();
   });
 }
 
 Task<bool> ReadAdmission::BeginWarm(std::int64_t answer_bytes, Ticket& ticket) {
   if (ticket.missing_chunks_ > 0)
-    ticket.turn_ = co_await tiers_.disk_queue().Turn(ticket.missing_chunks_ * ticket.chunk_bytes_);
+    ticket.turn_ =
+        co_await tiers_.disk_scheduler().Turn(ticket.missing_chunks_ * ticket.chunk_bytes_);
   ticket.memory_ = co_await tiers_.memory().Reserve(MemoryUse::kReplies, answer_bytes);
   co_return true;
 }
@@ -103,8 +102,7 @@ Task<bool> ReadAdmission::BeginCold(std::int64_t answer_bytes, Ticket& ticket) {
   // No user may fill the share, or the next to come would wait for that user's loads.
   const std::int64_t most_bytes =
       std::max(kLeastBegunBytes, tiers_.memory().share_bytes(MemoryUse::kColdReplies) / 3 * 2);
-  begun_.SetCapacity(std::min(kWindowsBegun * tiers_.archive_queue().window_bytes(), most_bytes));
-  ticket.turn_ = co_await begun_.Acquire(ticket.bytes_left_);
+  ticket.turn_ = co_await ticket.scheduler_->Begin(ticket.bytes_left_, most_bytes);
   ticket.memory_ = co_await tiers_.memory().Reserve(MemoryUse::kColdReplies, answer_bytes);
   ticket.owner_ = this;
   ticket.began_ = Now();

@@ -29,6 +29,7 @@ class ReadAdmission {
     friend class ReadAdmission;
 
     ReadAdmission* owner_ = nullptr;
+    LoadScheduler* scheduler_ = nullptr;  // Null unless the read is cold.
     MonotonicTime began_;
     std::vector<std::int64_t> archive_bytes_;  // For each chunk. Empty unless the read is cold.
     std::int64_t bytes_left_ = 0;
@@ -62,7 +63,6 @@ class ReadAdmission {
 
   TierManager& tiers_;
   Images& images_;
-  Semaphore begun_{0, Semaphore::Beside::kSameUser};
   Semaphore planned_chunks_{2 * kMaxChunksPerMessage, Semaphore::Beside::kSameUser};
   Duration usual_time_{};  // From a cold read's beginning to its last load.
   std::optional<MonotonicTime> last_refusal_;

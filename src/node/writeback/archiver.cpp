@@ -7,12 +7,6 @@
 namespace upwell {
 namespace {
 
-// With less to write than this, a shard waits on round trips, and takes little from the readers.
-constexpr std::int64_t kSmallShardBytes = kMiB;
-// The time of a smaller one is mostly that of logging its root, and says little of the archive.
-constexpr std::int64_t kMeasuredShardBytes = 16 * kMiB;
-constexpr std::int64_t kShardsBesideReaders = 4;
-
 // The log has moved on meanwhile. That is no trouble: the next round starts from its new state.
 bool Overtaken(const Status& status) {
   return status.code() == Code::kOutdated || MovedOn(status.code());
@@ -61,23 +55,19 @@ Task<Status> Archiver::ArchiveShard(ShardId shard) {
   const std::vector<ImagePacker::Job>& jobs = *listed;
   std::int64_t bytes = 0;
   for (const ImagePacker::Job& job : jobs) bytes += job.layout->chunk_bytes();
-  // Readers share the archive and the memory, so large shards go as `width_` allows, and more
-  // if the disk is filling. With no such readers, or with writers waiting, only memory limits the
-  // uploads.
+  // Readers share the archive and the memory, so just enough shards go at once to keep it busy, and
+  // more if the disk is filling. With no such readers, or with writers waiting, only memory limits
+  // the uploads.
   const bool hurry = packer_.TiersAreIdle() || !pieces_.Backpressure().ok();
-  const bool alone = bytes >= kSmallShardBytes && !pieces_.WantsCheckpoint();
+  const Requester urgency{.rank = pieces_.WantsCheckpoint() ? Rank::kHigh : Rank::kNormal};
   std::vector<Semaphore::Permit> permits;
-  permits.push_back(
-      co_await turns_.Acquire(hurry ? 1 : kShardsAtOnce / (alone ? 1 : kShardsBesideReaders)));
+  if (!hurry) permits.push_back(co_await OnBehalfOf(urgency, uploads_.Turn(bytes)));
   permits.push_back(co_await packer_.Reserve(jobs));
   const MonotonicTime began = Now();
   UPWELL_CO_TRY(co_await roots_.Advance(
       base, views, [&](ShardUpdate& update) { return packer_.AddImages(update, jobs, hurry); },
       std::move(permits)));
-  if (!hurry && bytes >= kMeasuredShardBytes) {
-    width_.OnUploaded(bytes, began, Now());
-    turns_.SetCapacity(kShardsAtOnce * width_.shards());
-  }
+  if (!hurry) uploads_.OnAnswer(bytes, Now() - began);
   co_return Status();
 }
 

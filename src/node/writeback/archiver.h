@@ -6,7 +6,7 @@
 #include "node/replica/log_view.h"
 #include "node/writeback/image_packer.h"
 #include "node/writeback/root_writer.h"
-#include "node/writeback/upload_width.h"
+#include "tiers/load_scheduler.h"
 
 namespace upwell {
 
@@ -39,8 +39,7 @@ class Archiver {
   PieceStore& pieces_;
   ImagePacker& packer_;
   RootWriter& roots_;
-  UploadWidth width_{kShardsAtOnce};
-  Semaphore turns_{kShardsAtOnce};  // So many for each of `width_`.
+  LoadScheduler uploads_;  // Its loads are whole shards.
   Status trouble_;
   Signal checkpoint_or_move_;
 };

@@ -26,15 +26,23 @@ constexpr Duration kWatchInterval = 50ms;
 
 std::int64_t CostOf(const Image& image) { return std::ssize(image.cells) + kEntryBytes; }
 
+// A read of a high rank must not wait for the memory of a low one, which waits for the archive.
+template <std::size_t... kUses>
+auto SharesOf(std::int64_t cap_bytes, std::index_sequence<kUses...> /*uses*/) {
+  const auto beside = [](MemoryUse use) {
+    const bool for_reads = use >= MemoryUse::kReplies && use <= MemoryUse::kPrefetch;
+    return for_reads ? Semaphore::Beside::kSameOrHigherRank : Semaphore::Beside::kAll;
+  };
+  return std::array{Semaphore(cap_bytes / 32 * kThirtySeconds[kUses], beside(MemoryUse{kUses}))...};
+}
+
 }  // namespace
 
 MemoryCache::MemoryCache(std::int64_t cap_bytes, ProcessMemory process, Policy& policy,
                          Counters& counters)
     : footprint_(cap_bytes, std::move(process), [this] { Trim(); }),
       policy_(policy),
-      shares_(std::apply(
-          [&](auto... parts) { return std::array{Semaphore(cap_bytes / 32 * parts)...}; },
-          kThirtySeconds)),
+      shares_(SharesOf(cap_bytes, std::make_index_sequence<kThirtySeconds.size()>())),
       visits_per_turn_(std::clamp<std::int64_t>(cap_bytes / kCapPerVisit, 1, kMaxVisitsPerTurn)),
       slack_from_bytes_(cap_bytes - cap_bytes / kSlackDivisor + kLeastSlackBytes),
       image_bytes_(counters["memory_image_bytes_now"] = 0),

@@ -3,9 +3,12 @@
 namespace upwell {
 namespace {
 
-constexpr std::size_t kMaxReaders = 16'384;
-constexpr Duration kDeparturePoll = 200ms;
-constexpr Duration kRankLingers = 5s;
+// A node that passes a read on has the cluster's rank, which no prefetch deserves.
+Policy::Asker AskerOf(ReaderId reader) {
+  Requester requester = CurrentRequester();
+  if (requester.rank == Rank::kCluster) requester = {.rank = Rank::kNormal};
+  return {reader, requester};
+}
 
 }  // namespace
 
@@ -20,52 +23,29 @@ Task<> Prefetcher::Run() {
   }
 }
 
+void Prefetcher::Learn(const std::shared_ptr<const Layout>& layout,
+                       std::span<const ChunkKey> chunks, ReaderId reader, std::string_view hint) {
+  const MonotonicTime now = Now();
+  const Policy::Asker asker = AskerOf(reader);
+  policy_.OnHint(layout, asker, hint, now);
+  for (const ChunkKey& chunk : chunks) policy_.OnRead(layout, chunk, asker, now);
+  Poke();
+}
+
 void Prefetcher::Poke() {
   if (policy_.NextPlan() < asleep_until_) poked_.NotifyAll();
 }
 
-void Prefetcher::NoteReader(ReaderId reader) {
-  const Requester requester = CurrentRequester();
-  if (requester.rank == Rank::kCluster || requester.client == Requester::kOverdue) return;
-  if (readers_[0].size() >= kMaxReaders) readers_[1] = std::exchange(readers_[0], {});
-  readers_[0][reader] = requester;
-}
-
-// A load that no known reader wants is only a use for spare bandwidth.
-Requester Prefetcher::RequesterOf(ReaderId reader) const {
-  for (const auto& generation : readers_) {
-    if (const auto found = generation.find(reader); found != generation.end()) return found->second;
-  }
-  return {.rank = Rank::kLow};
-}
-
-bool Prefetcher::IsOutranked(Rank rank) const {
-  return std::ranges::any_of(last_prefetch_, [rank](const auto& last) {
-    return last.first < rank && Now() - last.second < kRankLingers;
-  });
-}
-
-// The policy has only so many loads under way, so one that queued would keep a more urgent
-// reader's from starting.
 Task<> Prefetcher::Carry(Prefetch prefetch) {
-  Requester requester = RequesterOf(prefetch.wanter.reader);
-  requester.guess = true;
-  last_prefetch_[requester.rank] = Now();
-  const auto abandoned = [&] {
-    return !prefetch.wanter.crowd && requester.client != Requester::kOverdue &&
-           has_left_(requester);
+  const auto wanted = [&] {
+    if (prefetch.reader != ReaderId{} && prefetch.requester.client != Requester::kOverdue &&
+        has_left_(prefetch.requester)) {
+      policy_.OnHint(prefetch.layout, {prefetch.reader}, {}, Now());
+    }
+    return policy_.Wants(prefetch.chunk);
   };
-  // Nobody asks again for a spare copy that failed, and they leave the policy room for other loads.
-  const Rank claim = prefetch.wanter.reader == ReaderId{} ? Rank::kNormal : requester.rank;
-  std::optional<Tier> from;
-  Scope load;
-  load.Spawn(Into(OnBehalfOf(requester, loader_(prefetch, !IsOutranked(claim))), from));
-  while (load.size() > 0 && !abandoned()) co_await load.Join(Now() + kDeparturePoll);
-  if (load.size() > 0) {
-    load.Cancel();
-    policy_.OnHint(prefetch.layout, prefetch.wanter.reader, {}, Now());
-  }
-  policy_.OnPrefetched(prefetch.chunk, from, Now());
+  const auto from = co_await OnBehalfOf(prefetch.requester, loader_(prefetch, wanted));
+  policy_.OnPrefetched(prefetch.chunk, from);
   Poke();
 }
 

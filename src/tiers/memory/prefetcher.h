@@ -1,12 +1,9 @@
-// Carries out the policy's plans.
+// Tells the policy what readers do, and carries out its plans.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <array>
 #include <functional>
-#include <map>
 #include <optional>
+#include <span>
 
 #include "base/scope.h"
 #include "forecast/policy.h"
@@ -15,10 +12,10 @@ namespace upwell {
 
 class Prefetcher {
  public:
+  using Wanted = std::function<bool()>;
   // Gives the tier that the chunk came from, or nothing if it failed or there was nothing to load.
-  // Unless it `may_queue`, it fails if it would have to wait for a turn at the archive.
-  using Loader = std::function<Task<std::optional<Tier>>(Prefetch, bool may_queue)>;
-
+  // It gives up if the chunk is not `Wanted` any more when its turn at the archive comes.
+  using Loader = std::function<Task<std::optional<Tier>>(Prefetch, Wanted)>;
   using HasLeft = std::function<bool(const Requester&)>;
 
   // The loads of a reader whose client `has_left` are dropped, with its forecast.
@@ -27,25 +24,19 @@ class Prefetcher {
 
   Task<> Run();
 
-  // Call after telling the policy of an event.
-  void Poke();
-
-  // Has the reader's prefetches count as the work of the running task's requester.
-  void NoteReader(ReaderId reader);
+  // The prefetches that follow from it count as the work of the running task's requester.
+  void Learn(const std::shared_ptr<const Layout>& layout, std::span<const ChunkKey> chunks,
+             ReaderId reader, std::string_view hint);
 
  private:
+  void Poke();
   Task<> Carry(Prefetch prefetch);
-  Requester RequesterOf(ReaderId reader) const;
-  bool IsOutranked(Rank rank) const;
 
   Policy& policy_;
   Loader loader_;
   HasLeft has_left_;
   MonotonicTime asleep_until_ = MonotonicTime::min();
   Signal poked_;
-  // When the first is full, it replaces the second.
-  std::array<absl::flat_hash_map<ReaderId, Requester>, 2> readers_;
-  std::map<Rank, MonotonicTime> last_prefetch_;
 };
 
 }  // namespace upwell

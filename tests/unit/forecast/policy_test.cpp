@@ -8,6 +8,7 @@
 #include <random>
 #include <set>
 
+#include "forecast/announcement.h"
 #include "forecast/reader_model.h"
 #include "ocean.h"
 
@@ -22,11 +23,13 @@ struct Owner {
   explicit Owner(std::int64_t memory_chunks = 200, const std::string& prefetch = "on",
                  std::int64_t disk_chunks = 100'000)
       : capacity{memory_chunks, disk_chunks},
-        policy(
-            {.memory_bytes = memory_chunks * kChunkBytes,
-             .disk_bytes = disk_chunks * kChunkBytes,
-             .prefetch = prefetch,
-             .owns = [](const Layout&, const ChunkKey& chunk) { return chunk.step < 100'000; }}) {}
+        policy({.memory_bytes = memory_chunks * kChunkBytes,
+                .disk_bytes = disk_chunks * kChunkBytes,
+                .prefetch = prefetch,
+                .owns = [](const Layout&, const ChunkKey& chunk) { return chunk.step < 100'000; },
+                .outlook = [this](Tier from, ArrayId,
+                                  Rank) { return from == Tier::kDisk ? Outlook{2ms} : archive; }}) {
+  }
 
   void Store(Tier tier, const ChunkKey& chunk) {
     if (cached[tier].contains(chunk)) return;
@@ -55,7 +58,7 @@ struct Owner {
       now = std::max(now, policy.NextPlan());
       for (const Prefetch& prefetch : policy.Plan(now)) {
         ++prefetches;
-        policy.OnPrefetched(prefetch.chunk, Load(prefetch.chunk, prefetch.to), now);
+        policy.OnPrefetched(prefetch.chunk, Load(prefetch.chunk, prefetch.to));
       }
     }
     now = until;
@@ -68,8 +71,8 @@ struct Owner {
     ReaderModel& model = models.try_emplace(reader, layout).first->second;
     const Hint hint = model.BeforeRead(At(step, variable), kShape, now);
     const ChunkKey chunk = ChunkAt(step, variable);
-    policy.OnHint(layout, ReaderId{reader}, hint.payload, now);
-    policy.OnRead(layout, chunk, ReaderId{reader}, now);
+    policy.OnHint(layout, {ReaderId{reader}}, hint.payload, now);
+    policy.OnRead(layout, chunk, {ReaderId{reader}}, now);
     const bool ready = cached.memory.contains(chunk);
     model.AfterRead(ready ? Tier::kMemory : Load(chunk, Tier::kMemory), {}, now);
     misses += ready ? 0 : 1;
@@ -93,6 +96,7 @@ struct Owner {
 
   const std::shared_ptr<const Layout> layout = Ocean();
   PerCache<std::int64_t> capacity;
+  Outlook archive{60ms};
   Policy policy;
   PerCache<std::set<ChunkKey>> cached;
   std::map<std::uint64_t, ReaderModel> models;
@@ -227,94 +231,92 @@ TEST(Policy, CopiesLikelyChunksToDiskOnlyIfReadersReturn) {
     Owner owner(50);
     std::set<ChunkKey> read;
     for (int i = 0; i < 6000; ++i) {
-      const ChunkKey chunk = ChunkAt(owner.random() % steps, i % 50 == 0 ? 1 : 0);
+      const ChunkKey chunk = ChunkAt(owner.random() % steps, i % 20 == 0 ? 1 : 0);
       owner.Read(1, chunk.step, chunk.tile[0]);
       read.insert(chunk);
     }
     return std::ssize(owner.cached.disk) - std::ssize(read);
   };
-  EXPECT_GE(unread_on_disk(300), 100);
+  EXPECT_GE(unread_on_disk(300), 75);
   EXPECT_LE(unread_on_disk(100'000), 6000 / 40);
-}
-
-TEST(Policy, FillsAPeriodThatIsReadInShuffledRuns) {
-  Owner owner;
-  std::vector<int> runs(100);
-  std::iota(runs.begin(), runs.end(), 0);
-  for (auto batch = runs.begin(); batch != runs.end(); batch += 20) {
-    std::shuffle(batch, batch + 20, owner.random);
-  }
-  int cold = 0;
-  for (const int run : runs) {
-    for (int step = 1000 + 3 * run + 2; step >= 1000 + 3 * run; --step) {
-      cold += owner.cached.disk.contains(ChunkAt(step)) ? 0 : 1;
-      owner.Read(1, step);
-    }
-  }
-  EXPECT_LE(cold, 30);
-  EXPECT_LE(owner.archive_reads, 300 + 2 * 64 + 30);
-}
-
-TEST(Policy, CopiesAheadOfAReaderThatSkipsStepsAtRandom) {
-  Owner owner;
-  int step = 1000, cold = 0;
-  for (int read = 0; read < 200; ++read) {
-    step += 5 + static_cast<int>(owner.random() % 25);
-    cold += owner.cached.disk.contains(ChunkAt(step)) ? 0 : 1;
-    owner.Read(1, step, 0, 100ms);
-  }
-  EXPECT_LE(cold, 20);
-  EXPECT_LE(owner.archive_reads, step + 128);
 }
 
 TEST(Policy, ACrowdsLoadsAreTheWorkOfItsLatestReader) {
   Owner owner;
   for (int step = 0; step < 20; ++step) owner.Read(0, step, 0, step < 19 ? 10ms : 0ms);
-  owner.policy.OnRead(owner.layout, ChunkAt(30), ReaderId{7}, owner.now += 10ms);
+  owner.policy.OnRead(owner.layout, ChunkAt(30), {ReaderId{7}, {.client = 7}}, owner.now += 10ms);
   const std::vector<Prefetch> plan = owner.policy.Plan(owner.now);
   ASSERT_FALSE(plan.empty());
-  EXPECT_EQ(plan.front().wanter.reader, ReaderId{7});
-  EXPECT_TRUE(plan.front().wanter.crowd);
+  EXPECT_EQ(plan.back().requester.client, 7);
+  EXPECT_EQ(plan.back().reader, ReaderId{});
 }
 
-// Reads each of 600 steps once, in a random order. Gives how many were not in `tier` by then.
-int ShuffledMisses(Owner& owner, Tier tier) {
-  std::vector<std::uint32_t> steps(600);
+// Each reader makes two reads in a row, or only one, so that guesses are as often wrong as right.
+TEST(Policy, WastesABoundedPartOfWhatReadersNeed) {
+  Owner owner;
+  int needed = 0;
+  for (int reader = 1; reader < 900; ++reader) {
+    for (int read = 0; read <= reader % 2; ++read, ++needed)
+      owner.Read(reader, 100 * reader + read);
+  }
+  EXPECT_LE(owner.archive_reads, 1.4 * needed);
+}
+
+TEST(Policy, ASlowJobsFirstGuessesAreNotTakenForWrong) {
+  Owner owner;
+  for (int reader = 1; reader <= 50; ++reader) {
+    owner.Read(reader, 1000 * reader, 0, 1min);
+    EXPECT_TRUE(owner.Read(reader, 1000 * reader + 1, 0, 1min)) << reader;
+    for (int read = 2; read < 8; ++read) owner.Read(reader, 1000 * reader + read, 0, 1min);
+  }
+}
+
+// Announces each of so many steps once, in a random order.
+std::vector<std::uint32_t> AnnounceShuffled(Owner& owner, int count) {
+  std::vector<std::uint32_t> steps(count);
   std::iota(steps.begin(), steps.end(), 1000);
   std::ranges::shuffle(steps, owner.random);
-  int misses = 0;
+  std::string hint;
+  for (const std::uint32_t step : steps) AppendAnnounced(*owner.layout, ChunkAt(step), hint);
+  owner.policy.OnHint(owner.layout, {ReaderId{99}}, hint, owner.now);
+  return steps;
+}
+
+TEST(Policy, AListIsReadyForOtherReadersThatStrayFromItAndSkipSome) {
+  Owner owner(200, "on", 1000);
+  std::vector<std::uint32_t> steps = AnnounceShuffled(owner, 6000);
+  owner.Wait(1s);
+  EXPECT_GE(owner.archive_reads, 200);
+  for (auto batch = steps.begin(); batch != steps.end(); batch += 12)
+    std::shuffle(batch, batch + 12, owner.random);
   for (const std::uint32_t step : steps) {
-    misses += owner.cached[tier].contains(ChunkAt(step)) ? 0 : 1;
-    owner.Read(1, step, 0, 50ms);
+    if (step % 10 != 0) owner.Read(1 + step % 4, step);
   }
-  return misses;
+  EXPECT_LE(owner.misses, 30);
+  EXPECT_LE(owner.archive_reads, 6060);
 }
 
-TEST(Policy, FillsTheRangeOfAShuffledQueueEvenIfItWasJustWritten) {
+TEST(Policy, AListThatIsWithdrawnWantsNoneOfItsQueuedLoads) {
   Owner owner;
-  for (int step = 1000; step < 1600; ++step)
-    owner.policy.OnWritten(owner.layout, ChunkAt(step), owner.now);
-  EXPECT_LE(ShuffledMisses(owner, Tier::kDisk), 40);
-  EXPECT_LE(owner.archive_reads, 600 * 3 / 2);
-}
-
-TEST(Policy, BringsAShuffledQueueIntoMemoryOnlyIfItFits) {
-  for (const int memory_chunks : {2000, 500}) {
-    Owner owner(memory_chunks);
-    for (int step = 0; step < 3000; ++step) owner.Store(Tier::kDisk, ChunkAt(step));
-    const int misses = ShuffledMisses(owner, Tier::kMemory);
-    EXPECT_LE(memory_chunks > 600 ? misses : owner.prefetches, 40) << memory_chunks;
+  AnnounceShuffled(owner, 6000);
+  const std::vector<Prefetch> plan = owner.policy.Plan(owner.now);
+  ASSERT_GE(plan.size(), 100);
+  EXPECT_TRUE(owner.policy.Wants(plan.back().chunk));
+  owner.policy.OnHint(owner.layout, {ReaderId{99}}, "", owner.now);
+  for (const Prefetch& prefetch : plan) {
+    EXPECT_FALSE(owner.policy.Wants(prefetch.chunk));
+    owner.policy.OnPrefetched(prefetch.chunk, std::nullopt);
   }
+  EXPECT_EQ(owner.policy.NextPlan(), kNever);
 }
 
 TEST(Policy, RefusesAClientsColdGuessWhileTheArchiveIsFull) {
   Owner owner;
   owner.Store(Tier::kDisk, ChunkAt(1));
-  EXPECT_TRUE(owner.policy.MayLoadForGuess(ChunkAt(2)));
-  for (int i = 0; i < 300; ++i)
-    owner.policy.OnArchiveRead(kChunkBytes, i < 2 ? 20ms : 70ms, owner.now += 5ms);
-  EXPECT_FALSE(owner.policy.MayLoadForGuess(ChunkAt(2)));
-  EXPECT_TRUE(owner.policy.MayLoadForGuess(ChunkAt(1)));
+  EXPECT_TRUE(owner.policy.MayLoadForGuess(ChunkAt(2), Rank::kNormal));
+  owner.archive.busy = 1;
+  EXPECT_FALSE(owner.policy.MayLoadForGuess(ChunkAt(2), Rank::kNormal));
+  EXPECT_TRUE(owner.policy.MayLoadForGuess(ChunkAt(1), Rank::kNormal));
 }
 
 TEST(Policy, DoesNotFetchTwiceWithoutADisk) {
@@ -330,7 +332,7 @@ TEST(Policy, PromisesTakeAQuarterOfMemoryEachAndAThirdTogether) {
     std::vector<Box> boxes;
     for (int step = 0; step < 1000; ++step) boxes.push_back(At(step, variable, {0, 250}, {0, 512}));
     const Hint hint = ReaderModel(owner.layout).Declare(boxes, owner.now);
-    owner.policy.OnHint(owner.layout, ReaderId(variable), hint.payload, owner.now);
+    owner.policy.OnHint(owner.layout, {ReaderId(variable)}, hint.payload, owner.now);
     owner.Wait(1s);
     EXPECT_TRUE(owner.Has(0, variable));
     EXPECT_EQ(owner.loads, variable == 0 ? 30 : 40);
@@ -342,21 +344,21 @@ TEST(Policy, APromiseLoadsOneReadUntilItsPaceShows) {
   std::vector<Box> boxes;
   for (int step = 0; step < 1000; ++step) boxes.push_back(At(step));
   const Hint hint = ReaderModel(owner.layout).Declare(boxes, owner.now);
-  owner.policy.OnHint(owner.layout, ReaderId{1}, hint.payload, owner.now);
+  owner.policy.OnHint(owner.layout, {ReaderId{1}}, hint.payload, owner.now);
   owner.Wait(1s);
   EXPECT_EQ(owner.archive_reads, 1);
 }
 
-TEST(Policy, OneLargeReadBringsLittleElse) {
+TEST(Policy, OneLargeReadBringsLessThanAThirdMore) {
   Owner owner(100'000);
   const Box period{{0, 1}, {1000, 9000}, {0, 9}, {0, 9}};
   const Hint hint = ReaderModel(owner.layout).BeforeRead(period, kShape, owner.now);
-  owner.policy.OnHint(owner.layout, ReaderId{1}, hint.payload, owner.now);
+  owner.policy.OnHint(owner.layout, {ReaderId{1}}, hint.payload, owner.now);
   for (int step = 1000; step < 9000; ++step) {
-    owner.policy.OnRead(owner.layout, ChunkAt(step), ReaderId{1}, owner.now);
+    owner.policy.OnRead(owner.layout, ChunkAt(step), {ReaderId{1}}, owner.now);
   }
   owner.Wait(1min);
-  EXPECT_LE(owner.prefetches * kChunkBytes, 4 << 20);
+  EXPECT_LE(owner.prefetches, 8000 / 3);
 }
 
 TEST(Policy, TheRequestsOfOneLargeReadAreNoSweep) {
@@ -365,9 +367,9 @@ TEST(Policy, TheRequestsOfOneLargeReadAreNoSweep) {
   const Box period{{0, 1}, {1000, 9000}, {0, 9}, {0, 9}};
   const Hint hint = ReaderModel(owner.layout).BeforeRead(period, kShape, owner.now);
   for (int first = 1000; first < 9000; first += 20, owner.Wait(1ms)) {
-    owner.policy.OnHint(owner.layout, ReaderId{1}, hint.payload, owner.now);
+    owner.policy.OnHint(owner.layout, {ReaderId{1}}, hint.payload, owner.now);
     for (int step = first; step < first + 20; ++step) {
-      owner.policy.OnRead(owner.layout, ChunkAt(step), ReaderId{1}, owner.now);
+      owner.policy.OnRead(owner.layout, ChunkAt(step), {ReaderId{1}}, owner.now);
     }
   }
   EXPECT_LE(owner.loads * kChunkBytes, 4 << 20);

@@ -1,0 +1,108 @@
+// Makes loads wait for the archive, a source or a disk here, where they can be ordered and
+// cancelled.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/scope.h"
+#include "base/semaphore.h"
+#include "forecast/tier.h"
+#include "runtime/archive.h"
+
+namespace upwell {
+
+// A store serves whatever it is sent, in no useful order. So a node sends it only a window of
+// bytes. No node knows the store's rate or what the others ask of it, but all see its queue, as
+// delay. Each moves its window to keep that queue short, and so the store busy.
+//
+// Loads take their turns in the order of a `FairQueue`: by rank, by the shares of users and their
+// clients, and then by deadline. A load counts only those of its own rank and above against the
+// window. The `high` rank, and a user who has had less than its share, may go past the window. The
+// delay that they add shrinks the windows of all nodes, which is how they get their part of a store
+// that many nodes share.
+class LoadScheduler {
+ public:
+  // A disk is quicker than the threads that read it, so a window could only slow a lone user.
+  enum class Holds : std::uint8_t { kEveryone, kRivals };
+
+  explicit LoadScheduler(Holds holds = Holds::kEveryone);
+
+  // What a load counts for in the window.
+  static std::int64_t CostOf(std::int64_t bytes);
+
+  // Hold it while that many bytes are loaded. A prefetch is `due` when its reader is expected, and
+  // never if it has none.
+  Task<Semaphore::Permit> Turn(std::int64_t bytes, MonotonicTime due = MonotonicTime::min());
+  // Hold it while a read of several loads is under way. Each user has just enough of them begun to
+  // fill the window, and at most `most_bytes`, so what is begun ends soon.
+  Task<Semaphore::Permit> Begin(std::int64_t bytes, std::int64_t most_bytes);
+
+  // Every request to the store goes through one of these, with a turn or without.
+  Task<Result<Bytes>> Watch(Task<Result<Bytes>> request);
+  void OnAnswer(std::int64_t bytes, Duration took);
+
+  Outlook outlook(Rank rank) const;
+  // Whether requests have long gone unanswered, as on a hard mount, which never reports an error.
+  bool hangs() const;
+
+ private:
+  // What requests of about one size take, scaled to no bytes at all.
+  struct Latency {
+    void Add(double took_s);
+    double AtMost(double low_mean_s, int of_samples) const;
+    double unqueued_s() const { return AtMost(least_s, least_samples); }
+
+    int samples = 0;
+    double last_s = 0;
+    double mean_s = 0;
+    double noise_s = 0;
+    double least_s = 0;  // The least that the mean has been, and of how many requests.
+    int least_samples = 1;
+    double least_noise_s = 0;
+    int late_when_shut = 0;  // In a row.
+  };
+
+  // Whether several users or ranks have lately asked for turns.
+  bool has_rivals() const { return turns_ < rivals_until_turn_; }
+  bool Admits(const Requester& requester, std::int64_t cost, bool owed) const;
+  void MoveWindow(std::int64_t cost, double delay, Latency& latency);
+  void CountRequests(int change);
+  Task<> MeasureLag();
+
+  const Holds holds_;
+  Semaphore window_;
+  Semaphore begun_{0, Semaphore::Beside::kSameUser};
+  std::int64_t turns_ = 0;
+  std::array<std::int64_t, kRanks> last_turn_{};
+  std::optional<std::uint64_t> last_user_;
+  std::int64_t rivals_until_turn_ = 0;
+
+  std::array<Latency, 64> latencies_{};  // By the logarithm of the size.
+  double usual_s_ = 0;                   // Whatever the size.
+  double noise_share_ = 0;               // Of that.
+  double mean_delay_ = 1;                // A multiple of the unqueued time.
+  double late_share_ = 0;                // Of requests.
+  double prompt_share_ = 1;              // Of the time.
+  Duration own_lag_{};                   // How late this thread has lately woken.
+
+  const Scheduler* clock_ = nullptr;  // A request may be cancelled from outside any task.
+  int requests_ = 0;
+  MonotonicTime changed_at_{};
+  Duration silent_for_{};  // With requests under way, since the last answer.
+  MonotonicTime answered_at_{};
+  Scope measuring_;
+};
+
+// An archive that passes each of its reads through `LoadScheduler::Watch`.
+class ScheduledArchive : public Archive {
+ public:
+  LoadScheduler& scheduler() { return scheduler_; }
+  const LoadScheduler& scheduler() const { return scheduler_; }
+
+ private:
+  LoadScheduler scheduler_;
+};
+
+}  // namespace upwell
