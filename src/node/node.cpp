@@ -69,7 +69,6 @@ class Node {
     dirty_.OnRecord(applied);
     mender_.OnRecord(applied);
     Audit(log_, applied);
-    if (applied.write) hot_images_.OnCommit(*applied.write);
     if (applied.write) layouts_.OnCommit(*applied.write);
   }
 
@@ -90,7 +89,9 @@ class Node {
     tasks_.Spawn(pieces_.Run());
     tasks_.Spawn(prefetcher_.Run());
     tasks_.Spawn(merger_.Run());
-    tasks_.Spawn(hot_images_.Run());
+    tasks_.Spawn(spreader_.Run());
+    tasks_.Spawn(copier_.Run());
+    tasks_.Spawn(mirror_.Run());
     tasks_.Spawn(joiner_.Run());
     tasks_.Spawn(archiver_.Run());
     tasks_.Spawn(collector_.Run());
@@ -149,8 +150,9 @@ class Node {
     Route<RecallMethod>(leases_, &ReaderLeases::AwaitRecall);
     Route<EndLeasesMethod>(leases_, &ReaderLeases::EndLeases);
     Route<HintMethod>(image_service_, &ImageService::Hint);
-    Route<FetchImagesMethod>(image_service_, &ImageService::FetchImages);
-    Route<CheckImagesMethod>(image_service_, &ImageService::FetchImages);
+    Route<VouchMethod>(voucher_, &Voucher::Vouch);
+    Route<CopyImageMethod>(copier_, &Copier::Copy);
+    Route<ShareLoadMethod>(spreader_, &Spreader::Share);
     Route<CommitMethod>(commits_, &CommitService::Commit);
     Route<HoldMethod>(checkpointer_, &Checkpointer::Hold);
     Route<AwaitNameMethod>(catalog_, &CatalogService::AwaitName);
@@ -159,7 +161,8 @@ class Node {
     Route<LeaseLeftMethod>(second_clock_, &SecondClock::LeaseLeft);
     Route<FollowMethod>(relay_, &Relay::Follow);
     Route<FetchPiecesMethod>(peers_, &PeerPieces::Serve);
-    Route<HotChunksMethod>(warmer_, &Warmer::HotChunks);
+    Route<ListBlocksMethod>(mirror_, &Mirror::List);
+    Route<CopyBlockMethod>(mirror_, &Mirror::Copy);
     Route<ListObjectsMethod>(backups_, &BackupService::List);
     Route<ReadObjectMethod>(backups_, &BackupService::Read);
     Route<SpareMethod>(backups_, &BackupService::Spare);
@@ -295,21 +298,22 @@ class Node {
                          std::bind_front(&Usage::HasLeft, usage_)};
   Merger merger_{log_, images_, pieces_, dirty_,
                  tiers_.memory().share_bytes(MemoryUse::kPieces) / 4 * 3};
-  ImageService image_service_{log_,    barriers_, second_clock_, tiers_,
-                              pieces_, images_,   prefetcher_,   admission_};
-  HotImages hot_images_{log_, options_, world_.runtime, caller_, tiers_.memory(), image_service_};
+  ImageService image_service_{log_, barriers_, tiers_, pieces_, images_, prefetcher_};
+  Spreader spreader_{log_, options_, caller_, tiers_.memory()};
+  Voucher voucher_{log_, caller_, dirty_, image_service_};
+  Copier copier_{log_, options_, counters_, caller_, tiers_, dirty_, images_, image_service_};
   GuessService guesses_{log_, counters_, second_clock_, dirty_, images_, image_service_, leases_};
-  ReadService reads_{log_,           options_,      world_.runtime,  counters_,
-                     barriers_,      second_clock_, tiers_.memory(), images_,
-                     image_service_, hot_images_,   admission_,      guesses_};
-  Warmer warmer_{log_, options_, caller_, counters_, tiers_.memory(), images_};
-  Joiner joiner_{log_, options_, appender_, tiers_.memory(), pieces_, peers_, warmer_, leases_};
+  ReadService reads_{log_,          options_,        world_.runtime, counters_,      barriers_,
+                     second_clock_, tiers_.memory(), images_,        image_service_, spreader_,
+                     voucher_,      copier_,         admission_,     guesses_};
+  Mirror mirror_{log_, options_, caller_, counters_, tiers_};
+  Joiner joiner_{log_, options_, appender_, tiers_.memory(), pieces_, peers_, mirror_, leases_};
   RootWriter roots_{log_, options_, appender_, archive_, pulse_, tiers_};
   ImagePacker packer_{world_.runtime, tiers_, dirty_, images_, roots_.pack_bytes()};
   Archiver archiver_{log_, options_, archive_, pieces_, packer_, roots_};
   Collector collector_{log_, options_, tiers_.index(), roots_};
   BackupService backups_{archive_, collector_};
-  Inspector inspector_{log_, tiers_, images_, hot_images_};
+  Inspector inspector_{log_, tiers_, images_};
   StoredSizes sizes_{log_, tiers_.index(), dirty_};
   Scrubber scrubber_{log_,   options_, world_.runtime, archive_, counters_,
                      tiers_, pieces_,  roots_,         appender_};

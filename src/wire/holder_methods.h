@@ -7,5 +7,13 @@
 namespace upwell {
 
 using LeaseLeftMethod = PeerMethod<250, pb::Empty, pb::LeaseLeftResponse>;
+using VouchMethod = PeerMethod<251, pb::VouchRequest, pb::VouchResponse>;
+using CopyImageMethod = PeerMethod<252, pb::CopyImageRequest, pb::CopyImageResponse, Channel::kRead,
+                                   IfAbandoned::kCancel>;
+using ListBlocksMethod =
+    PeerMethod<253, pb::ListBlocksRequest, pb::ListBlocksResponse, Channel::kBulk>;
+using CopyBlockMethod =
+    PeerMethod<254, pb::BlockName, pb::Empty, Channel::kBulk, IfAbandoned::kCancel>;
+using ShareLoadMethod = PeerMethod<255, pb::Load, pb::Load>;
 
 }  // namespace upwell

@@ -17,11 +17,5 @@ using PollMethod = PeerMethod<102, pb::Empty, pb::PollResponse>;
 using ProposeMethod = PeerMethod<103, pb::ProposeRequest, pb::Empty>;
 using FetchPiecesMethod =
     PeerMethod<104, pb::FetchPiecesRequest, pb::FetchPiecesResponse, Channel::kBulk>;
-using HotChunksMethod = PeerMethod<105, pb::HotChunksRequest, pb::HotChunksResponse>;
-using FetchImagesMethod = PeerMethod<106, pb::FetchImagesRequest, pb::FetchImagesResponse,
-                                     Channel::kBulk, IfAbandoned::kCancel>;
-// The same, for images that the asker holds. Its short answers must not queue behind whole images.
-using CheckImagesMethod = PeerMethod<107, pb::FetchImagesRequest, pb::FetchImagesResponse,
-                                     Channel::kRead, IfAbandoned::kCancel>;
 
 }  // namespace upwell

@@ -11,6 +11,7 @@
 
 #include "client/cluster/cluster_map.h"
 #include "client/cluster/guarded.h"
+#include "client/cluster/holders.h"
 #include "client/cluster/known_array.h"
 #include "client/cluster/node_clocks.h"
 
@@ -55,6 +56,7 @@ class ClusterView {
   // How many are under way.
   std::atomic<int>& large_reads() { return large_reads_; }
   NodeClocks& clocks() { return clocks_; }
+  Holders& holders() { return holders_; }
 
  private:
   struct State {
@@ -69,6 +71,7 @@ class ClusterView {
   Guarded<State> state_;
   std::atomic<int> large_reads_ = 0;
   NodeClocks clocks_;
+  Holders holders_;
 };
 
 }  // namespace upwell

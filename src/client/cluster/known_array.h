@@ -38,17 +38,9 @@ class KnownArray {
   // Whether the caller is to ask for new layouts. True at most once in each period.
   bool TakeTurnToLook(MonotonicTime now, Duration period);
 
-  // The latest step at which a node advised any of this process's readers to spread.
-  struct CrowdedStep {
-    std::int64_t step = 0;
-    std::uint32_t spread = 0;
-  };
-  const Guarded<CrowdedStep>& crowded_step() const { return crowded_step_; }
-
  private:
   const std::shared_ptr<const Layout> layout_;
   Guarded<std::shared_ptr<const Facts>> facts_;
-  Guarded<CrowdedStep> crowded_step_;
   std::atomic<std::uint64_t> doubts_ = 0;
   std::atomic<std::uint64_t> cleared_ = 0;
   std::atomic<MonotonicTime> next_look_ = MonotonicTime::min();

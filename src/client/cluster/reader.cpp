@@ -1,11 +1,6 @@
 #include "client/cluster/reader.h"
 
 namespace upwell {
-namespace {
-
-constexpr Duration kLongestStayOfSweep = 500ms;
-
-}  // namespace
 
 Reader::Reader(std::shared_ptr<KnownArray> array, std::optional<SnapshotInfo> snapshot, ReaderId id)
     : array_(std::move(array)), snapshot_(std::move(snapshot)), id_(id), model_(array_->layout()) {}
@@ -15,11 +10,6 @@ std::shared_ptr<Reader> Reader::Sibling() const {
 }
 
 Hint Reader::BeforeRead(const Box& box, std::span<const std::int64_t> shape, MonotonicTime now) {
-  const int order_dim = layout().order_dim;
-  const std::int64_t step = box[order_dim].start / layout().chunk_shape[order_dim];
-  stay_.With([&](Stay& stay) {
-    if (step != stay.step) stay = {step, now, stay.since > now - kLongestStayOfSweep};
-  });
   return model_.With([&](ReaderModel& model) { return model.BeforeRead(box, shape, now); });
 }
 
@@ -42,32 +32,6 @@ Hint Reader::Declare(std::span<const Box> boxes, MonotonicTime now) {
 
 std::vector<Box> Reader::Upcoming(std::size_t count, std::span<const std::int64_t> shape) const {
   return model_.With([&](const ReaderModel& model) { return model.Upcoming(count, shape); });
-}
-
-std::uint32_t Reader::SpreadFor(const Box& box) const {
-  const int order_dim = layout().order_dim;
-  const bool by_step = layout().shard_strides[order_dim] != 0;
-  // Sweeps pass over all owners in turn, and so level the load better than helpers would.
-  if (by_step && stay_.With([](const Stay& stay) { return stay.sweeping; })) return 0;
-  const std::uint32_t own = advice_.With([&](const Advice& advice) -> std::uint32_t {
-    if (advice.spread == 0) return 0;
-    if (by_step && box[order_dim].start >= advice.box[order_dim].start) return advice.spread;
-    Box moved = advice.box;
-    moved[order_dim] = box[order_dim];
-    return moved == box ? advice.spread : 0;
-  });
-  if (own != 0 || !by_step) return own;
-  return array_->crowded_step().With([&](const KnownArray::CrowdedStep& crowded) {
-    return crowded.step == box[order_dim].start ? crowded.spread : 0;
-  });
-}
-
-void Reader::NoteAdvice(const Box& box, std::uint32_t spread) {
-  advice_.With([&](Advice& advice) { advice = {box, spread}; });
-  const std::int64_t step = box[layout().order_dim].start;
-  array_->crowded_step().With([&](KnownArray::CrowdedStep& crowded) {
-    if (spread != 0 || crowded.step == step) crowded = {step, spread};
-  });
 }
 
 std::string Reader::Pattern() const {

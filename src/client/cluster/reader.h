@@ -37,13 +37,6 @@ class Reader {
   Hint Declare(std::span<const Box> boxes, MonotonicTime now);
   std::vector<Box> Upcoming(std::size_t count, std::span<const std::int64_t> shape) const;
 
-  // Over how many helpers to spread a read of `box`: what the answers to the last read advised, if
-  // that was of the same cells at other steps, and otherwise zero. Where steps have different
-  // owners, a crowd is a whole step's, so advice holds for other cells too, and for the process's
-  // other readers.
-  std::uint32_t SpreadFor(const Box& box) const;
-  void NoteAdvice(const Box& box, std::uint32_t spread);
-
   // What its model has learned, in plain words.
   std::string Pattern() const;
   // For a stream's block, `pattern` is the stream's. `stats` shows that of the last read counted.
@@ -53,23 +46,11 @@ class Reader {
   ReaderStats stats() const;
 
  private:
-  struct Advice {
-    Box box;
-    std::uint32_t spread = 0;
-  };
-  struct Stay {
-    std::int64_t step = -1;  // Of the last read, in chunks.
-    MonotonicTime since = MonotonicTime::min();
-    bool sweeping = false;  // Its stay on the step before was short.
-  };
-
   const std::shared_ptr<KnownArray> array_;
   const std::optional<SnapshotInfo> snapshot_;
   const ReaderId id_;
   mutable std::atomic<std::uint64_t> siblings_ = 0;
   Guarded<ReaderModel> model_;
-  Guarded<Advice> advice_;
-  Guarded<Stay> stay_;
   Guarded<ReaderStats> stats_;
 };
 

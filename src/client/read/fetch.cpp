@@ -34,6 +34,10 @@ bool IsLarge(const Client& client, const ReadBuffer& buffer) {
   return buffer.bytes >= kLargeReadMessages * client.options().message_bytes;
 }
 
+bool HasCells(const pb::ReadResponse& response) {
+  return !response.busy() && !response.redirect() && !response.lacks_weights();
+}
+
 // Asks for some shares until each has an answer: a fresh one, or one at a given version.
 class Round {
  public:
@@ -62,10 +66,18 @@ class Round {
   }
 
  private:
+  struct Answered {
+    Share share;
+    Reply<pb::ReadResponse> reply = {};
+  };
+
   Task<Status> Run(std::vector<Share> shares);
-  std::optional<NodeId> HelperFor(const PieceRef& piece, std::uint32_t spread) const;
+  std::optional<ChunkKey> SpreadableChunk(const PieceRef& piece) const;
+  std::optional<Holders::Choice> Choose(const PieceRef& piece, const Share::History& history);
   Status Route(const Share& share, std::vector<Share>& routed);
   Task<Status> Ask(Share& share);
+  Task<Result<Reply<pb::ReadResponse>>> Send(Share& share);
+  Task<bool> Hedge(const Share& late, std::vector<Answered>& answers);
   pb::ReadRequest RequestTo(const Share& share);
   Task<Status> Accept(Share& share, const Reply<pb::ReadResponse>& reply);
   Task<Status> Defer(Share& share, Status failure);
@@ -112,12 +124,26 @@ Task<Status> Round::Run(std::vector<Share> shares) {
   }
 }
 
-std::optional<NodeId> Round::HelperFor(const PieceRef& piece, std::uint32_t spread) const {
-  if (spread == 0) return std::nullopt;
-  const ChunkKey chunk = Cuts(buffer_.layout, buffer_.boxes[piece.box]).ChunkAt(piece.ordinal);
-  return ChooseHelper(*routes_, chunk, reader_.id(client_), spread);
+std::optional<ChunkKey> Round::SpreadableChunk(const PieceRef& piece) const {
+  if (buffer_.projection != nullptr || reader_.snapshot()) return std::nullopt;
+  return Cuts(buffer_.layout, buffer_.boxes[piece.box]).ChunkAt(piece.ordinal);
 }
 
+// Only a member leases cells that a guess has already, or is sure to have them at an older version.
+std::optional<Holders::Choice> Round::Choose(const PieceRef& piece, const Share::History& history) {
+  if (!history.direct) {
+    const bool of_member = at_ != Version{} || (history.held && buffer_.holds != nullptr);
+    auto choice = client_.view().holders().Choose(
+        *routes_->map, routes_->suspects, buffer_.layout, piece.shard,
+        of_member ? std::nullopt : SpreadableChunk(piece), reader_.id(client_), Now());
+    if (choice) return choice;
+  }
+  std::optional<NodeId> node = ChooseNode(*routes_, piece.shard, history.shunned);
+  if (!node) node = ChooseNode(*routes_, piece.shard, history.damaged);
+  return node ? std::optional(Holders::Choice{*node}) : std::nullopt;
+}
+
+// All that is wanted of one shard goes to one holder, so spreading adds few requests.
 Status Round::Route(const Share& share, std::vector<Share>& routed) {
   const std::int64_t max_bytes = client_.options().message_bytes;
   const std::int64_t chunk_cost =
@@ -127,24 +153,28 @@ Status Round::Route(const Share& share, std::vector<Share>& routed) {
       std::clamp(max_bytes * kChunkDiscount / chunk_cost, {1}, kMaxChunksPerMessage);
   const Share::History& history = share.history;
   std::map<std::pair<NodeId, bool>, std::size_t> filling;
+  std::map<ShardId, std::optional<Holders::Choice>> choices;
   Share stranded{.history = history};
   for (const PieceRef& piece : share.parcel.pieces) {
-    std::optional<NodeId> node = HelperFor(piece, history.spread);
-    const bool helper = node.has_value();
-    if (!node) node = ChooseNode(*routes_, piece.shard, history.shunned);
-    if (!node) node = ChooseNode(*routes_, piece.shard, history.damaged);
-    if (!node) {
+    const auto [known, is_first] = choices.try_emplace(piece.shard);
+    if (is_first) known->second = Choose(piece, history);
+    const std::optional<Holders::Choice>& choice = known->second;
+    if (!choice) {
       if (!damage_.ok() && ChooseNode(*routes_, piece.shard)) return damage_;
       stranded.parcel.Add(piece);
       continue;
     }
-    const auto [slot, is_new] = filling.try_emplace({*node, helper});
+    const auto [slot, is_new] = filling.try_emplace({choice->node, choice->detour});
     if (is_new || !routed[slot->second].parcel.HasRoom(piece, max_bytes, max_pieces)) {
       slot->second = routed.size();
-      routed.push_back({.node = *node, .history = history});
-      if (!helper) routed.back().history.spread = 0;
+      routed.push_back({.node = choice->node, .detour = choice->detour, .history = history});
     }
-    routed[slot->second].parcel.Add(piece);
+    Share& part = routed[slot->second];
+    part.parcel.Add(piece);
+    if (choice->spread.width() != 0 &&
+        std::ranges::count(part.spreads, Raw(piece.shard), &pb::Spread::shard) == 0) {
+      part.spreads.push_back(choice->spread);
+    }
   }
   if (!stranded.parcel.pieces.empty()) {
     retry_.NoteSilence(
@@ -165,44 +195,101 @@ Task<Status> Round::Ask(Share& share) {
     co_return Status();
   }
   const ClusterMap::Node& node = *routes_->map->Find(share.node);
-  pb::ReadRequest request = RequestTo(share);
   const MonotonicTime sent = Now();
-  client_.view().clocks().Lend(share.node, sent, request);
-  auto session =
-      buffer_.holds != nullptr ? buffer_.holds->Ask(share.node, node.address(), request) : nullptr;
-  share.history.may_redirect = false;
-  const auto reply = co_await Unless(
-      client_.caller().Call<ReadMethod>(node.address(), request, kNever, {}, nullptr,
-                                        share.parcel.bytes),
-      retry_, kSilence, [&] { return IsLost(client_, node, share.history.failures); });
+  std::vector<Answered> hedges;
+  bool overtaken = false;
+  const auto hopeless = [&]() -> Task<bool> {
+    overtaken = hedges.empty() && co_await Hedge(share, hedges);
+    co_return overtaken ||
+        (Now() - sent >= kSilence && co_await IsLost(client_, node, share.history.failures));
+  };
+  Holders& holders = client_.view().holders();
+  const auto reply =
+      co_await Unless(Send(share), retry_, std::min(holders.Patience(), kSilence), hopeless);
+  if (!reply && overtaken) {
+    holders.NoteLate(share.node, Now());
+    for (Answered& hedge : hedges) UPWELL_CO_TRY(co_await Accept(hedge.share, hedge.reply));
+    co_return Status();
+  }
   if (!reply) co_return co_await Defer(share, Silence(node));
   if (!reply->ok()) co_return co_await Defer(share, reply->status());
   const pb::ReadResponse& response = (*reply)->message;
-  client_.view().clocks().Note(share.node, sent, response);
-  buffer_.advised_spread = std::max(buffer_.advised_spread, response.spread());
   if (response.busy()) {
     retry_.NoteObstacle(Error(Code::kUnavailable,
                               "node {} cannot get the cells from the archive in time", node.id()));
-    if (request.guess()) co_return retry_.GiveUp("read ahead");
+    if (buffer_.holds != nullptr) co_return retry_.GiveUp("read ahead");
     least_time_left_ = (sent + client_.options().timeout - Now()) * 3 / 2;
     share.history.overdue = true;
     deferred_.push_back(std::move(share));
     co_return Status();
   }
   if (response.redirect() || response.lacks_weights()) {
-    share.history.spread = response.spread();
+    share.history.redirected = share.history.redirected || response.redirect();
     share.history.lacked_weights += response.lacks_weights() ? 1 : 0;
     deferred_.push_back(std::move(share));
     co_return Status();
   }
-  if (session) share.history.hold = buffer_.holds->Accept(std::move(session), sent, response);
   co_return co_await Accept(share, **reply);
+}
+
+Task<Result<Reply<pb::ReadResponse>>> Round::Send(Share& share) {
+  const ClusterMap::Node& node = *routes_->map->Find(share.node);
+  pb::ReadRequest request = RequestTo(share);
+  const MonotonicTime sent = Now();
+  ClusterView& view = client_.view();
+  view.clocks().Lend(share.node, sent, request);
+  auto session =
+      request.guess() ? buffer_.holds->Ask(share.node, node.address(), request) : nullptr;
+  auto reply = co_await client_.caller().Call<ReadMethod>(node.address(), request, kNever, {},
+                                                          nullptr, share.parcel.bytes);
+  UPWELL_CO_TRY(reply);
+  const pb::ReadResponse& response = reply->message;
+  view.clocks().Note(share.node, sent, response);
+  view.holders().NoteAnswer(share.node, response.shed(), Now() - sent, Now());
+  for (const pb::Spread& advice : response.spreads()) {
+    const auto first =
+        std::ranges::find(share.parcel.pieces, ShardId{advice.shard()}, &PieceRef::shard);
+    if (const auto chunk =
+            first != share.parcel.pieces.end() ? SpreadableChunk(*first) : std::nullopt)
+      view.holders().NoteAdvice(buffer_.layout, *chunk, advice, Now());
+  }
+  if (session && HasCells(response))
+    share.history.hold = buffer_.holds->Accept(std::move(session), sent, response);
+  co_return reply;
+}
+
+// Asks other members for the same cells, if the budget allows. Gives whether all of them came.
+Task<bool> Round::Hedge(const Share& late, std::vector<Answered>& answers) {
+  if (late.history.failures > 0 || !client_.view().holders().TryHedge(Now())) co_return false;
+  for (const PieceRef& piece : late.parcel.pieces) {
+    const std::optional<NodeId> node = ChooseNode(*routes_, piece.shard, {&late.node, 1});
+    if (!node) co_return false;
+    auto part = std::ranges::find(answers, *node, [](const Answered& a) { return a.share.node; });
+    if (part == answers.end())
+      part = answers.insert(part, {{.node = *node, .detour = true, .history = late.history}});
+    part->share.parcel.Add(piece);
+  }
+  const auto ask = [&](std::size_t i) -> Task<Status> {
+    auto reply = co_await Send(answers[i].share);
+    UPWELL_CO_TRY(reply);
+    answers[i].reply = *std::move(reply);
+    co_return HasCells(answers[i].reply.message) ? Status() : Status(Code::kUnavailable, "");
+  };
+  // Meanwhile nobody looks whether the late node is lost.
+  const auto asked =
+      co_await Within(Now() + 2 * kSilence, ForEach(answers.size(), kMaxRequests, ask));
+  co_return asked && asked->ok();
 }
 
 pb::ReadRequest Round::RequestTo(const Share& share) {
   pb::ReadRequest request = RequestFor(client_, reader_, buffer_, share);
   if (!reader_.snapshot()) request.set_at(Raw(at_));
   request.set_shape_version(Raw(shape_version_));
+  request.set_detour(share.detour);
+  request.mutable_spreads()->Assign(share.spreads.begin(), share.spreads.end());
+  const Share::History& history = share.history;
+  request.set_may_redirect(!history.redirected && !history.direct && !history.held &&
+                           buffer_.projection == nullptr);
   if (hint_ != nullptr && !hint_->payload.empty()) request.set_hint(hint_->payload);
   if (buffer_.projection != nullptr)
     buffer_.projection->Describe(share.parcel, share.node, share.history.lacked_weights, request);
@@ -240,8 +327,9 @@ Task<Status> Round::Accept(Share& share, const Reply<pb::ReadResponse>& reply) {
 }
 
 Task<Status> Round::Defer(Share& share, Status failure) {
-  // A helper's failure says nothing about the cells, or about the members that serve them.
-  if (std::exchange(share.history.spread, 0) != 0) {
+  share.history.direct = true;
+  // A detour's failure says nothing about the cells, or about their owner.
+  if (share.detour) {
     deferred_.push_back(std::move(share));
     co_return Status();
   }
@@ -298,8 +386,6 @@ pb::ReadRequest RequestFor(const Client& client, const Reader& reader, const Rea
   request.set_at(reader.snapshot() ? reader.snapshot()->version : 0);
   request.set_has_cells(share.history.held);
   request.set_known_lo(Raw(share.history.lo));
-  request.set_may_redirect(share.history.may_redirect);
-  request.set_spread(share.history.spread);
   request.set_reader(Raw(reader.id(client)));
   request.set_scan(buffer.pieces >= kLeastScanPieces);
   request.set_overdue(share.history.overdue);

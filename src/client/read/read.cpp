@@ -88,17 +88,14 @@ Task<Result<ReadInfo>> Read(Client& client, Reader& reader, std::span<const Box>
                                       : gather ? gather->DenseBounds()
                                                : std::nullopt;
   const Hint hint = modelled ? reader.BeforeRead(*modelled, entry.spec.shape, began) : Hint{};
-  const bool helped = boxes.size() == 1 && !reader.snapshot();
-  ReadBuffer buffer =
-      gather ? ReadBuffer(reader.layout(), gather->boxes(), *gather, gather->Pieces())
-             : ReadBuffer(reader.layout(), boxes, out.data(),
-                          helped ? std::optional(reader.SpreadFor(boxes.front())) : std::nullopt);
+  ReadBuffer buffer = gather
+                          ? ReadBuffer(reader.layout(), gather->boxes(), *gather, gather->Pieces())
+                          : ReadBuffer(reader.layout(), boxes, out.data());
   UPWELL_CO_TRY(
       co_await Fetch(client, reader, buffer, hint, reader.snapshot() ? Version{} : shape_version));
   const MonotonicTime ended = Now();
   if (modelled) {
     reader.AfterRead(buffer.slowest, ended - began, ended);
-    reader.NoteAdvice(*modelled, buffer.advised_spread);
   }
   const ReadInfo info{.tier = Raw(buffer.slowest)};
   reader.Count(info, ended - began, std::ssize(out), buffer.retries);

@@ -4,11 +4,8 @@
 
 namespace upwell {
 
-ReadBuffer::ReadBuffer(const Layout& of, std::span<const Box> wanted, std::byte* out,
-                       std::optional<std::uint32_t> spread)
+ReadBuffer::ReadBuffer(const Layout& of, std::span<const Box> wanted, std::byte* out)
     : ReadBuffer(of, wanted, std::vector<std::byte*>()) {
-  shares.front().history.spread = spread.value_or(0);
-  shares.front().history.may_redirect = spread == 0U;
   for (const Box& box : boxes) outs.push_back(std::exchange(out, out + BytesOf(layout, box)));
 }
 

@@ -21,9 +21,9 @@ struct Share {
     bool held = false;
     Version lo{};
     Version hi{};
-    GrantedHold hold = {};      // If it was fetched as a guess.
-    bool may_redirect = false;  // Whether a crowded member may send it to the helpers, once.
-    std::uint32_t spread = 0;   // If not zero, it is asked of one of this many helpers.
+    GrantedHold hold = {};    // If it was fetched as a guess.
+    bool redirected = false;  // A crowded node has sent it away, which happens only once.
+    bool direct = false;      // Something has failed, so it goes to a member, and the owner first.
     int failures = 0;
     int lacked_weights = 0;
     bool overdue = false;              // A node was too busy for it.
@@ -33,16 +33,16 @@ struct Share {
 
   PieceList parcel;
   NodeId node{};
+  bool detour = false;  // These two are as in `ReadRequest`.
+  std::vector<pb::Spread> spreads = {};
   History history;
 };
 
 // Belongs to no runtime, so one client may fill it and another bring it up to date.
 struct ReadBuffer {
   // Requires boxes that fit the array, and room for one after another at `out`. The arguments must
-  // outlive this. Helpers are used only if `spread` is given: that many, or if it is zero, as many
-  // as a crowded member asks for.
-  ReadBuffer(const Layout& of, std::span<const Box> wanted, std::byte* out,
-             std::optional<std::uint32_t> spread = {});
+  // outlive this.
+  ReadBuffer(const Layout& of, std::span<const Box> wanted, std::byte* out);
   // The same, with room for each box in a place of its own.
   ReadBuffer(const Layout& of, std::span<const Box> wanted, std::vector<std::byte*> places);
   // The answers go to `through`, which must outlive this too.
@@ -64,7 +64,6 @@ struct ReadBuffer {
 
   std::int64_t received_bytes = 0;
   Tier slowest = Tier::kMemory;
-  std::uint32_t advised_spread = 0;
   std::int64_t retries = 0;
 };
 

@@ -36,18 +36,6 @@ std::optional<NodeId> ChooseNode(const ClusterView::Routes& routes, ShardId shar
   return suspect;
 }
 
-std::optional<NodeId> ChooseHelper(const ClusterView::Routes& routes, const ChunkKey& chunk,
-                                   ReaderId reader, std::uint32_t spread) {
-  const std::span<const NodeId> up = routes.map->up_nodes();
-  if (up.empty()) return std::nullopt;
-  // Odd multipliers give neighbouring tiles different helpers. The step is left out, so that a
-  // helper can fetch its tile's next step early.
-  std::uint64_t place = Raw(chunk.array) + Raw(reader) % spread;
-  for (std::size_t i = 0; i < chunk.tile.size(); ++i) place += (2 * i + 1) * chunk.tile.at(i);
-  const NodeId helper = up[place % up.size()];
-  return routes.suspects.contains(helper) ? std::nullopt : std::optional(helper);
-}
-
 void TellOwners(Client& client, const Reader& reader, const Hint& hint, std::vector<NodeId> told) {
   if (hint.also_tell.empty()) return;
   pb::HintRequest request;

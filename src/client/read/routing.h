@@ -14,11 +14,6 @@ namespace upwell {
 std::optional<NodeId> ChooseNode(const ClusterView::Routes& routes, ShardId shard,
                                  std::span<const NodeId> shunned = {});
 
-// The node that this reader asks for a hot chunk, of the `spread` that help with the chunk's tile.
-// All processes agree on those. Gives nothing if it is suspected.
-std::optional<NodeId> ChooseHelper(const ClusterView::Routes& routes, const ChunkKey& chunk,
-                                   ReaderId reader, std::uint32_t spread);
-
 // Sends the hint to the owners that it names, except those in `told`. It waits for nothing, and
 // lets the requests that are about to leave go first.
 void TellOwners(Client& client, const Reader& reader, const Hint& hint,

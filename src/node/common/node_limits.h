@@ -39,8 +39,8 @@ struct NodeLimits {
   std::size_t relayed_batches = 4096;
   // That a joining member asks for in one request.
   std::size_t pieces_per_fetch = 1024;
-  // That a helper node keeps copies of. Past it, readers go to the owner.
-  std::size_t helped_chunks = 4096;
+  // That a helper node follows. Past it, readers go to the owner.
+  std::size_t helped_shards = 256;
   // In each page of the archive's index that this node writes.
   std::size_t index_page_rows = ArchiveIndex::kPageRows;
   // In each page of parts, and of links, in a manifest that this node writes.

@@ -13,7 +13,7 @@ constexpr std::size_t kShardsAtOnce = 4;
 }  // namespace
 
 Joiner::Joiner(const LogView& log, const NodeOptions& options, Appender& appender,
-               MemoryCache& memory, PieceStore& pieces, PeerPieces& peers, Warmer& warmer,
+               MemoryCache& memory, PieceStore& pieces, PeerPieces& peers, Mirror& mirror,
                ReaderLeases& leases)
     : log_(log),
       options_(options),
@@ -21,7 +21,7 @@ Joiner::Joiner(const LogView& log, const NodeOptions& options, Appender& appende
       memory_(memory),
       pieces_(pieces),
       peers_(peers),
-      warmer_(warmer),
+      mirror_(mirror),
       leases_(leases) {}
 
 void Joiner::OnRecord(const AppliedRecord& applied) {
@@ -74,15 +74,15 @@ Task<> Joiner::Run() {
         incomplete.insert(work[i].first);
       co_return Status();
     });
-    std::vector<ShardId> complete;
-    std::erase_if(serving, [&](const pb::Record& report) {
-      return incomplete.contains(ShardId{report.move().shard()});
+    const auto waiting = std::erase_if(serving, [&](const pb::Record& report) {
+      const ShardId shard{report.move().shard()};
+      return incomplete.contains(shard) || mirror_.IsWarming(shard);
     });
-    for (const pb::Record& report : serving) complete.push_back(ShardId{report.move().shard()});
-    co_await warmer_.WarmFor(complete);
-
-    if (!serving.empty() && (co_await appender_.Propose(std::move(serving))).ok()) continue;
-    if (!complete.empty() || !incomplete.empty()) {
+    const bool reports = !serving.empty();
+    if (reports && (co_await appender_.Propose(std::move(serving))).ok()) continue;
+    if (!reports && incomplete.empty() && waiting > 0) {
+      co_await mirror_.AwaitPass(Now() + options_.upkeep_period / 4);
+    } else if (reports || !incomplete.empty()) {
       co_await Sleep(options_.upkeep_period / 4);
     } else if (MovesFrom(pb::ROLE_JOINING, pb::ROLE_SERVING).empty()) {
       co_await seats_changed_.Wait(Now() + options_.upkeep_period);

@@ -4,10 +4,11 @@
 #include <set>
 
 #include "node/common/options.h"
-#include "node/handoff/warmer.h"
+#include "node/handoff/mirror.h"
 #include "node/lease/reader_leases.h"
 #include "node/replica/appender.h"
 #include "node/replica/log_view.h"
+#include "node/write/peer_pieces.h"
 
 namespace upwell {
 
@@ -15,7 +16,7 @@ namespace upwell {
 class Joiner {
  public:
   Joiner(const LogView& log, const NodeOptions& options, Appender& appender, MemoryCache& memory,
-         PieceStore& pieces, PeerPieces& peers, Warmer& warmer, ReaderLeases& leases);
+         PieceStore& pieces, PeerPieces& peers, Mirror& mirror, ReaderLeases& leases);
 
   void OnRecord(const AppliedRecord& applied);
 
@@ -33,7 +34,7 @@ class Joiner {
   MemoryCache& memory_;
   PieceStore& pieces_;
   PeerPieces& peers_;
-  Warmer& warmer_;
+  Mirror& mirror_;
   ReaderLeases& leases_;
   Signal seats_changed_;
 };

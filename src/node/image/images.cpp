@@ -40,7 +40,7 @@ const Image* Images::Peek(const Layout& layout, const ChunkKey& chunk, Version a
 void Images::Keep(const Layout& layout, const ChunkKey& chunk, Image image, Version at,
                   bool prefetched) {
   const ShardId shard = layout.ShardOf(chunk);
-  if (log_.SeatIn(shard) == nullptr) return;
+  if (!dirty_.Follows(shard)) return;
   if (log_.state().shard(shard).archived_through > at && !Sabotaged("cache-overtaken-image"))
     return;
   if (prefetched) prefetch_bytes_ += std::ssize(image.cells);

@@ -79,7 +79,6 @@ Answered<WarmMethod> Inspector::Warm(const pb::WarmRequest& request) {
 Answered<EvictMethod> Inspector::Evict(const pb::EvictRequest& request) {
   const auto all = [](const ChunkKey& /*chunk*/) { return true; };
   if (request.disk()) co_await images_.sources().Forget();
-  hot_images_.Evict();
   tiers_.memory().DropIf(all);
   if (request.disk()) co_await tiers_.disk().DropIf(all);
   co_await tiers_.memory().AwaitDrops();

@@ -3,7 +3,6 @@
 
 #include "node/image/images.h"
 #include "node/operator/inspect_methods.h"
-#include "node/read/hot_images.h"
 #include "node/replica/log_view.h"
 #include "rpc/reply.h"
 #include "wire/methods.h"
@@ -12,8 +11,8 @@ namespace upwell {
 
 class Inspector {
  public:
-  Inspector(const LogView& log, TierManager& tiers, Images& images, HotImages& hot_images)
-      : log_(log), tiers_(tiers), images_(images), hot_images_(hot_images) {}
+  Inspector(const LogView& log, TierManager& tiers, Images& images)
+      : log_(log), tiers_(tiers), images_(images) {}
 
   Answered<SurveyMethod> Survey(const pb::SurveyRequest& request);
   Answered<WarmMethod> Warm(const pb::WarmRequest& request);
@@ -26,7 +25,6 @@ class Inspector {
   const LogView& log_;
   TierManager& tiers_;
   Images& images_;
-  HotImages& hot_images_;
 };
 
 }  // namespace upwell

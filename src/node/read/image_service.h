@@ -5,12 +5,10 @@
 #include "node/image/images.h"
 #include "node/read/read_admission.h"
 #include "node/replica/second_clock.h"
-#include "placement/load_watch.h"
 #include "rpc/call.h"
 #include "rpc/reply.h"
 #include "tiers/memory/prefetcher.h"
 #include "wire/methods.h"
-#include "wire/peer_methods.h"
 
 namespace upwell {
 
@@ -19,16 +17,14 @@ class ImageService {
   // How many chunks one request loads side by side.
   static constexpr std::size_t kLoadsAtOnce = 128;
 
-  ImageService(const LogView& log, Barriers& barriers, SecondClock& clock, TierManager& tiers,
-               PieceStore& pieces, Images& images, Prefetcher& prefetcher, ReadAdmission& admission)
+  ImageService(const LogView& log, Barriers& barriers, TierManager& tiers, PieceStore& pieces,
+               Images& images, Prefetcher& prefetcher)
       : log_(log),
         barriers_(barriers),
-        clock_(clock),
         tiers_(tiers),
         pieces_(pieces),
         images_(images),
-        prefetcher_(prefetcher),
-        admission_(admission) {}
+        prefetcher_(prefetcher) {}
 
   // Whether this node's state of the chunk is fresh without a barrier, if it serves the chunk.
   bool HasFastPath(const ChunkKey& chunk) const;
@@ -43,11 +39,7 @@ class ImageService {
   void Learn(Images::LayoutPtr layout, std::vector<ChunkKey> chunks, ReaderId reader,
              std::string hint);
 
-  // Counts a client's request for a chunk that this node serves.
-  LoadWatch::Crowd NoteLoad(const Layout& layout, const ChunkKey& chunk, ReaderId reader);
-
   Answered<HintMethod> Hint(const pb::HintRequest& request);
-  Answered<FetchImagesMethod> FetchImages(const pb::FetchImagesRequest& request, const Call& call);
 
  private:
   Task<> LearnSoon(Images::LayoutPtr layout, std::vector<ChunkKey> chunks, ReaderId reader,
@@ -55,13 +47,10 @@ class ImageService {
 
   const LogView& log_;
   Barriers& barriers_;
-  SecondClock& clock_;
   TierManager& tiers_;
   PieceStore& pieces_;
   Images& images_;
   Prefetcher& prefetcher_;
-  ReadAdmission& admission_;
-  LoadWatch loads_;
   Pacer load_pacer_;
   Scope learning_;
 };

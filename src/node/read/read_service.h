@@ -3,12 +3,13 @@
 
 #include "base/histogram.h"
 #include "node/common/options.h"
+#include "node/read/copier.h"
 #include "node/read/guess_service.h"
-#include "node/read/hot_images.h"
 #include "node/read/layout_advice.h"
 #include "node/read/projector.h"
+#include "node/read/spreader.h"
+#include "node/read/voucher.h"
 #include "node/replica/log_view.h"
-#include "placement/crowds.h"
 #include "rpc/reply.h"
 #include "wire/methods.h"
 
@@ -18,8 +19,8 @@ class ReadService {
  public:
   ReadService(const LogView& log, const NodeOptions& options, Runtime& runtime, Counters& counters,
               Barriers& barriers, SecondClock& clock, MemoryCache& memory, Images& images,
-              ImageService& service, HotImages& hot, ReadAdmission& admission,
-              GuessService& guesses);
+              ImageService& service, Spreader& spreader, Voucher& voucher, Copier& copier,
+              ReadAdmission& admission, GuessService& guesses);
 
   Answered<ReadMethod> Read(const pb::ReadRequest& request, const Call& call);
 
@@ -31,16 +32,10 @@ class ReadService {
   Answered<ReadMethod> Respond(const pb::ReadRequest& request, const Call& call);
   // Sets `reading` unless the request needs no fresh answer. See `SecondClock`.
   Task<Result<ReadPlan>> PlanFreshly(const pb::ReadRequest& request, const Call& call,
-                                     bool& helping, std::optional<MonotonicTime>& reading);
+                                     std::optional<MonotonicTime>& reading);
   Task<Status> Serve(const pb::ReadRequest& request, const ReadPlan& plan, MonotonicTime deadline,
                      ReadAnswer& answer);
-  Task<Status> Help(const pb::ReadRequest& request, const ReadPlan& plan, ReadAnswer& answer);
   Task<bool> Unchanged(const ReadPlan& plan, Version known_lo);
-  void Finish(CellCutter cutter, Tier slowest, ReadAnswer& answer);
-  bool MaySpread(const ReadPlan& plan) const;
-  void AdviseByLoad(const ChunkKey& chunk, LoadWatch::Crowd crowd, pb::ReadResponse& response);
-  void AdviseByBurst(const pb::ReadRequest& request, const ReadPlan& plan,
-                     pb::ReadResponse& response);
 
   const LogView& log_;
   const NodeOptions& options_;
@@ -50,11 +45,12 @@ class ReadService {
   MemoryCache& memory_;
   Images& images_;
   ImageService& service_;
-  HotImages& hot_;
+  Spreader& spreader_;
+  Voucher& voucher_;
+  Copier& copier_;
   ReadAdmission& admission_;
   GuessService& guesses_;
   Projector projector_{options_.memory_bytes};
-  CrowdWatch crowds_;
   LayoutAdvice advice_;
   std::int64_t& requests_;
   std::int64_t& reads_;

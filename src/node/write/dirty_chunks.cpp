@@ -2,6 +2,7 @@
 
 #include <google/protobuf/io/coded_stream.h>
 
+#include "base/sabotage.h"
 #include "grid/cuts.h"
 
 namespace upwell {
@@ -69,11 +70,14 @@ void DirtyChunks::OnRecord(const AppliedRecord& applied) {
     shard->second.unswept_from = ChunkKey{};
     if (sweeping_.size() == 0) sweeping_.Spawn(Sweep());
   } else if (record.has_move()) {
-    FollowSeat(ShardId{record.move().shard()});
+    const ShardId shard{record.move().shard()};
+    Follow(shard, Follows(shard) && !shards_[shard].seated);
   } else if (record.has_gone() || record.has_register_member()) {
     std::vector<ShardId> held;
-    for (const auto& [id, shard] : shards_) held.push_back(id);
-    for (const ShardId shard : held) FollowSeat(shard);
+    for (const auto& [id, shard] : shards_) {
+      if (shard.seated) held.push_back(id);
+    }
+    for (const ShardId shard : held) Follow(shard, false);
   }
 }
 
@@ -90,28 +94,29 @@ void DirtyChunks::Add(const CommittedWrite& write, std::optional<ShardId> only) 
       const std::int64_t bytes = piece.BytesIn(chunk);
       shard->second.table[chunk].push_back(piece);
       shard->second.bytes += bytes;
-      pieces_.Require(piece.KeyIn(chunk), {id, write.version, bytes});
+      if (shard->second.seated) pieces_.Require(piece.KeyIn(chunk), {id, write.version, bytes});
       if (log_.Owns(id)) on_written_(chunk, piece);
     }
   }
 }
 
-void DirtyChunks::FollowSeat(ShardId shard) {
+void DirtyChunks::Follow(ShardId shard, bool helps) {
   const bool seated = log_.SeatIn(shard) != nullptr;
-  if (seated == shards_.contains(shard)) return;
-  if (seated) {
-    shards_[shard] = {};
-    const Version through = log_.state().shard(shard).archived_through;
-    log_.machine().unarchived().ForEachIn(shard, [&](const CommittedWrite& write) {
-      if (write.version > through) Add(write, shard);
+  if (const auto held = shards_.find(shard); held != shards_.end()) {
+    if (held->second.seated == seated && (seated || helps)) return;
+    shards_.erase(held);
+    pieces_.ForgetNeeds(shard);
+    memory_.DropIf([this, shard](const ChunkKey& chunk) {
+      const auto array = log_.state().catalog->Find(chunk.array);
+      return !array || array->layout->ShardOf(chunk) == shard;
     });
-    return;
   }
-  shards_.erase(shard);
-  pieces_.ForgetNeeds(shard);
-  memory_.DropIf([this, shard](const ChunkKey& chunk) {
-    const auto array = log_.state().catalog->Find(chunk.array);
-    return !array || array->layout->ShardOf(chunk) == shard;
+  if (!seated && !helps) return;
+  shards_[shard].seated = seated;
+  if (!seated && Sabotaged("helper-skips-old-commits")) return;
+  const Version through = log_.state().shard(shard).archived_through;
+  log_.machine().unarchived().ForEachIn(shard, [&](const CommittedWrite& write) {
+    if (write.version > through) Add(write, shard);
   });
 }
 

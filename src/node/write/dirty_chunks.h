@@ -51,6 +51,9 @@ class DirtyChunks {
       : log_(log), pieces_(pieces), memory_(memory), on_written_(std::move(on_written)) {}
 
   void OnRecord(const AppliedRecord& applied);
+  // Starts or stops listing a shard in which this node has no seat, so that it can keep copies.
+  void Follow(ShardId shard, bool helps);
+  bool Follows(ShardId shard) const { return shards_.contains(shard); }
 
   // The chunk's pieces with `after < version <= through`, oldest first. Valid until the next
   // record.
@@ -70,13 +73,13 @@ class DirtyChunks {
   struct Shard {
     absl::btree_map<ChunkKey, std::vector<DirtyPiece>> table;
     std::int64_t bytes = 0;
+    bool seated = false;
     // A root may cover millions of pieces. They vanish at once, and are freed a few at a time.
     Version archived_through{};
     std::optional<ChunkKey> unswept_from;
   };
 
   void Add(const CommittedWrite& write, std::optional<ShardId> only);
-  void FollowSeat(ShardId shard);
   Task<> Sweep();
   void SweepSome(Shard& shard);
 

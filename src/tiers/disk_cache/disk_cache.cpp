@@ -1,6 +1,7 @@
 #include "tiers/disk_cache/disk_cache.h"
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <spdlog/spdlog.h>
 
 #include "base/scope.h"
@@ -19,6 +20,8 @@ constexpr std::int64_t kMaxWritingBytes = 16 * kMiB;
 constexpr std::size_t kFewExtents = 3;
 constexpr std::int64_t kLongExtentBytes = 256 * kKiB;
 constexpr std::int64_t kMaxSlackDivisor = 16;
+// Spare blocks leave this share free, for the writes that are under way.
+constexpr std::int64_t kSpareSlackDivisor = 64;
 
 // The journal may be waiting for the space, so a shrink drops the blocks that it cannot move soon.
 constexpr std::int64_t kMaxMovedBytes = 64 * kMiB;
@@ -99,6 +102,7 @@ struct DiskCache::State {
   bool open = false;
   ExtentAllocator space;
   absl::btree_map<ChunkKey, Entry> entries;
+  absl::btree_set<ChunkKey> spares;
   std::uint64_t changes = 0;
   Semaphore writing{kMaxWritingBytes};
   Semaphore resizing{1};
@@ -157,6 +161,7 @@ bool DiskCache::State::Drop(ChunkKey chunk) {
   if (found == entries.end()) return false;
   Free(found->second.block.extents);
   entries.erase(found);
+  spares.erase(chunk);
   ++changes;
   hooks.dropped(chunk);
   return true;
@@ -171,7 +176,7 @@ std::optional<Extents> DiskCache::State::MakeRoom(std::int64_t size_bytes) {
           space.free_bytes() < most_free ? kFewExtents + (size_bytes / kLongExtentBytes) : SIZE_MAX;
       if (auto extents = space.Allocate(size_bytes, max_extents)) return extents;
     }
-    const std::optional<ChunkKey> victim = hooks.victim();
+    const std::optional<ChunkKey> victim = spares.empty() ? hooks.victim() : *spares.begin();
     if (!victim || !Drop(*victim)) return std::nullopt;
     ++evictions;
   }
@@ -294,13 +299,17 @@ Task<> DiskCache::Recover() {
   state_->scope.Spawn(state_->KeepFiles());
 }
 
-std::optional<Version> DiskCache::VersionOf(const ChunkKey& chunk) const {
+std::uint64_t DiskCache::serial() const { return state_->changes; }
+
+std::optional<Version> DiskCache::VersionOf(const ChunkKey& chunk, std::uint64_t since) const {
   const State::Entry* entry = state_->Find(chunk);
-  return entry == nullptr ? std::nullopt : std::optional(entry->block.version);
+  return entry == nullptr || entry->serial <= since ? std::nullopt
+                                                    : std::optional(entry->block.version);
 }
 
 Task<Result<Bytes>> DiskCache::Get(ChunkKey chunk, Version version) {
   while (VersionOf(chunk) == version) {
+    state_->spares.erase(chunk);
     const State::Entry entry = *state_->Find(chunk);
     Result<Bytes> block = co_await state_->files.Read(entry.block);
     // If it was evicted or moved meanwhile, those may be another block's bytes.
@@ -314,11 +323,19 @@ Task<Result<Bytes>> DiskCache::Get(ChunkKey chunk, Version version) {
   co_return Error(Code::kNotFound, "chunk {} is not in the disk cache", ToString(chunk));
 }
 
-Task<bool> DiskCache::Put(ChunkKey chunk, Version version, Bytes block) {
+Task<bool> DiskCache::Put(ChunkKey chunk, Version version, Bytes block, bool spare) {
   if (block.empty() || !state_->open) co_return false;
   Semaphore::Permit permit = co_await state_->writing.Acquire(CeilToSector(SizeOf(block)));
-  co_return co_await state_->RunToEnd(
-      state_->Store(chunk, version, std::move(block), std::move(permit)));
+  const bool stored =
+      co_await state_->RunToEnd(state_->Store(chunk, version, std::move(block), std::move(permit)));
+  if (spare && VersionOf(chunk) == version) state_->spares.insert(chunk);
+  co_return stored;
+}
+
+bool DiskCache::HasRoomForSpare(std::int64_t size_bytes) const {
+  const State& s = *state_;
+  return s.open && std::ssize(s.entries) < s.limits.block_count &&
+         s.space.free_bytes() >= size_bytes + s.space.limit_bytes() / kSpareSlackDivisor;
 }
 
 void DiskCache::Drop(const ChunkKey& chunk) { state_->Drop(chunk); }

@@ -31,11 +31,17 @@ class DiskCache {
   // If they cannot be opened, it holds nothing and keeps trying.
   Task<> Recover();
 
-  std::optional<Version> VersionOf(const ChunkKey& chunk) const;
+  // Grows with every change.
+  std::uint64_t serial() const;
+  // Of the chunk's block, if that was stored after the serial `since`.
+  std::optional<Version> VersionOf(const ChunkKey& chunk, std::uint64_t since = 0) const;
   // Fails with kNotFound unless it has that version.
   Task<Result<Bytes>> Get(ChunkKey chunk, Version version);
   // Evicts to make room. Keeps a newer version that it has. Gives whether the block is there.
-  Task<bool> Put(ChunkKey chunk, Version version, Bytes block);
+  // A `spare` block is evicted before all others, unless it has been read.
+  Task<bool> Put(ChunkKey chunk, Version version, Bytes block, bool spare = false);
+  // Whether such a block would evict nothing, and leave some room for others.
+  bool HasRoomForSpare(std::int64_t size_bytes) const;
 
   void Drop(const ChunkKey& chunk);
   // Lets other tasks run as it goes.

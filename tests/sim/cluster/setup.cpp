@@ -46,7 +46,7 @@ void ShrinkLimits(NodeLimits& limits, Dice& dice) {
     limits.relay_group_nodes = dice.OneOf({2, 3, 8});
   }
   shrink(limits.pieces_per_fetch, {1, 3});
-  shrink(limits.helped_chunks, {1, 3});
+  shrink(limits.helped_shards, {1, 3});
   shrink(limits.index_page_rows, {2, 8});
   shrink(limits.manifest_page_bytes, {1});
   shrink(limits.manifest_page_links, {2});

@@ -73,11 +73,22 @@ TEST_F(ReadTest, ADeadOwnerCostsMilliseconds) {
   EXPECT_LT(world_.now() - began, 50ms);
 }
 
-TEST_F(ReadTest, ASlowOwnerThatIsAliveKeepsTheRead) {
+TEST_F(ReadTest, ASlowOwnerIsOvertakenAndThenPassedOver) {
   node(1).delay = 5s;
-  EXPECT_TRUE(ReadCells({0, 1}).ok());
+  node(2).value = 2;
+  for (int read = 0; read < 10; ++read) EXPECT_THAT(*ReadCells({0, 1}), Each(2));
+  EXPECT_LT(world_.now(), 100ms);
   EXPECT_EQ(node(1).reads.size(), 1);
-  EXPECT_TRUE(node(2).reads.empty());
+}
+
+TEST_F(ReadTest, HedgesThatDoNotHelpStayWithinTheirBudget) {
+  node(2).failure = {Code::kWrongNode, "only the owner asks the archive"};
+  for (int read = 0; read < 1000; ++read) {
+    node(1).delay = read % 8 == 7 ? 40ms : 0ms;
+    EXPECT_TRUE(ReadCells({0, 1}).ok());
+  }
+  EXPECT_EQ(node(1).reads.size(), 1000);
+  EXPECT_NEAR(node(2).reads.size(), 40, 5);
 }
 
 TEST_F(ReadTest, TriesTheOtherCopyBeforeItReportsDamage) {
@@ -130,37 +141,33 @@ TEST_F(ReadTest, RefreshesTheShapeBeforeItCallsABoxOutOfRange) {
   EXPECT_TRUE(ReadCells({64, 65}).ok());
 }
 
-TEST_F(ReadTest, TakesTheNextStepFromAHelperForAsLongAsThatIsAdvised) {
+TEST_F(ReadTest, TakesTheNextStepsFromAHelperUntilTheAdviceLapses) {
   node(1).spread = 1;
-  node(4).value = 4;  // The first helper of array 7's only tile.
+  node(3).value = node(4).value = 4;
   EXPECT_THAT(*ReadCells({0, 1}), Each(0));
-  world_.RunFor(1s);  // A quicker reader is a sweep, which needs no helpers.
   EXPECT_THAT(*ReadCells({8, 9}), Each(4));
-  EXPECT_EQ(node(4).reads.at(0).spread(), 1);
-  world_.RunFor(1s);
-  EXPECT_THAT(*ReadCells({16, 17}), Each(0));
+  EXPECT_THAT(*ReadCells({24, 25}), Each(0));
 }
 
 TEST_F(ReadTest, GoesStraightToTheOwnerIfAHelperCannotHelp) {
   node(1).spread = 1;
   ASSERT_TRUE(ReadCells({0, 1}).ok());
-  world_.RunFor(1s);
   for (const Code code : {Code::kWrongNode, Code::kNotFound, Code::kDataLoss}) {
-    node(4).failure = {code, "cannot help"};
+    node(3).failure = node(4).failure = {code, "cannot help"};
     const Duration began = world_.now();
     EXPECT_THAT(*ReadCells({8, 9}), Each(0));
     EXPECT_LT(world_.now() - began, 2ms);
-    EXPECT_EQ(node(1).reads.back().spread(), 0);
+    EXPECT_FALSE(node(1).reads.back().detour());
   }
-  EXPECT_EQ(node(4).reads.size(), 3);
+  EXPECT_EQ(node(3).reads.size() + node(4).reads.size(), 3);
 }
 
 TEST_F(ReadTest, ACrowdedOwnerRedirectsAReadOnlyOnce) {
   node(1).spread = 1;
   node(1).redirects = true;
-  node(4).value = 4;
+  node(3).value = node(4).value = 4;
   EXPECT_THAT(*ReadCells({0, 1}), Each(4));
-  node(4).failure = {Code::kWrongNode, "cannot help"};
+  node(3).failure = node(4).failure = {Code::kWrongNode, "cannot help"};
   EXPECT_THAT(*ReadCells({8, 9}), Each(0));
   EXPECT_THAT(*ReadCells({0, 1}), Each(0));
 }
@@ -197,7 +204,7 @@ TEST_F(StreamTest, FetchesABoundedNumberOfBlocksAhead) {
 }
 
 TEST_F(StreamTest, TheFirstBlockGoesAloneAndTheRestFollowUnasked) {
-  node(1).delay = 100ms;
+  node(1).delay = node(2).delay = 100ms;
   ASSERT_TRUE(world_.Run(Declare(std::vector<Box>(500, {{0, 1}}))).ok());
   world_.RunFor(50ms);
   EXPECT_EQ(node(1).reads.size(), 1);

@@ -138,7 +138,11 @@ Task<> ScriptedCluster::Serve(int id) {
     Answer<pb::ReadResponse> answer;
     answer.message.set_lo(self.lo);
     answer.message.set_hi(self.hi);
-    answer.message.set_spread(self.spread);
+    if (self.spread != 0) {
+      pb::Spread& advice = *answer.message.add_spreads();
+      advice.set_width(self.spread);
+      advice.set_crowded(true);
+    }
     answer.message.set_redirect(self.redirects && request.may_redirect());
     if (answer.message.redirect()) co_return answer;
     answer.message.set_map_version(map_.version());

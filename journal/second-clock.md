@@ -1,0 +1,32 @@
+# A second clock for a member's lease
+
+## The problem
+
+A hypervisor may stop a guest's clocks while it is paused. A node then wakes with a lease that seems valid,
+though the cluster has expelled it and gone on. With a library that hid a stop from `CLOCK_BOOTTIME`, 0.2.0
+gave cells from before an acknowledged write in 4 of 7 runs.
+
+## The options
+
+| Option | Cost for each read on the fast path | Verdict |
+| --- | --- | --- |
+| A barrier, as with `lease = 0` | A trip to the committer and to etcd | A busy committer would set every reader's pace. |
+| The shard's other member confirms | Two messages and a round trip, shared by those who wait | Safe, but it doubles the latency of small reads that nobody foresaw. |
+| The client's clock checks the lease | None | It needs a starting point that is known to be good. |
+
+The last two are used together. Only they were built.
+
+Any member with a lease can confirm, not only the other one of that shard: its lease says that nobody who
+is in good standing in its log has been left out yet. So one question serves all shards. The peer also gives
+its last edit, because an edit is acknowledged once a silent member's lease has run out, expelled or not.
+
+## What I got wrong
+
+I first meant each answer to carry the node's time. But a node that has just woken would hand out its
+stale time, and the next request would then agree with it. So a reading is given only after a peer's answer
+or a barrier. It then ages by the quarter that covers the drift of clocks, which makes it last about three
+seconds.
+
+## What is left
+
+A client on the node's own machine is paused with it, and is then no second clock.

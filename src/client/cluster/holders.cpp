@@ -1,0 +1,158 @@
+#include "client/cluster/holders.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "base/bytes.h"
+
+namespace upwell {
+namespace {
+
+// Holders repeat their advice for as long as it holds. A crowd at one step is expected again at the
+// next few, however slow the model is, since its first readers meet no load yet.
+constexpr Duration kAdviceLasts = 10s;
+constexpr Duration kCrowdReturnsWithin = 10min;
+constexpr std::uint32_t kStepsAdvised = 4;
+constexpr std::size_t kMaxAdvisedTiles = 16'384;
+constexpr int kHoldersTried = 4;
+
+constexpr int kLateWaits = 4;  // Times the usual.
+// Less than this is what any machine's scheduler, or a new connection, may cost.
+constexpr Duration kLeastPatience = 25ms;
+constexpr int kWaitMemory = 16;  // In answers.
+// Hedges may add this much to the requests. A reader that is stuck earns none, so time does too.
+constexpr double kHedgesPerAnswer = 0.03;
+constexpr double kMostSavedHedges = 16;
+constexpr Duration kFreeHedgePeriod = 500ms;
+constexpr Duration kFirstPenalty = 250ms;
+constexpr Duration kLongestPenalty = 4s;
+
+// Stands for all the tiles of the chunk's step.
+ChunkKey WholeStep(ChunkKey chunk) {
+  chunk.tile.fill(UINT32_MAX);
+  return chunk;
+}
+
+// The same in every process. The step is left out, so that a sweep keeps its holder.
+std::uint64_t HashOfTile(const ChunkKey& chunk, std::uint64_t seed) {
+  return Checksum(std::as_bytes(std::span(chunk.tile)), Raw(chunk.array) + seed);
+}
+
+NodeId HolderAt(const ClusterMap& map, std::span<const NodeId> members, const ChunkKey& chunk,
+                std::size_t place) {
+  if (place < members.size()) return members[place];
+  std::vector<NodeId> others(map.up_nodes().begin(), map.up_nodes().end());
+  std::erase_if(others, [&](NodeId node) { return std::ranges::count(members, node) != 0; });
+  if (others.empty()) return members[place % members.size()];
+  return others[(HashOfTile(chunk, 0) % others.size() + place) % others.size()];
+}
+
+}  // namespace
+
+std::uint32_t Holders::State::WidthFor(const Layout& layout, ChunkKey chunk,
+                                       MonotonicTime now) const {
+  const std::uint32_t step = std::exchange(chunk.step, 0);
+  const auto found = advice.find(chunk);
+  if (found == advice.end()) return 0;
+  const Advice& last = found->second;
+  const bool same_shard = step == last.step || layout.shard_strides[layout.order_dim] == 0;
+  const bool follows = step > last.step && step - last.step <= kStepsAdvised;
+  const bool holds = (same_shard && now - last.when < kAdviceLasts) ||
+                     (follows && now - last.when < kCrowdReturnsWithin);
+  return holds ? last.width : 0;
+}
+
+std::optional<Holders::Choice> Holders::Choose(const ClusterMap& map,
+                                               const std::set<NodeId>& avoided,
+                                               const Layout& layout, ShardId shard,
+                                               const std::optional<ChunkKey>& first,
+                                               ReaderId reader, MonotonicTime now) const {
+  const ChunkKey chunk = first.value_or(ChunkKey{});  // No array has the id zero.
+  absl::InlinedVector<NodeId, 4> members;
+  for (const ClusterMap::Member& member : map.WriteSet(shard)) {
+    if (member.role == pb::ROLE_SERVING) members.push_back(member.node);
+  }
+  if (members.empty()) return std::nullopt;
+  return state_.With([&](const State& state) -> std::optional<Choice> {
+    Choice choice;
+    const bool crowded = state.WidthFor(layout, WholeStep(chunk), now) != 0;
+    const std::uint32_t advised = std::max(state.WidthFor(layout, chunk, now), crowded ? 1U : 0U);
+    choice.spread.set_shard(Raw(shard));
+    choice.spread.set_width(advised);
+    choice.spread.set_crowded(crowded);
+    const std::uint32_t width = std::max(advised, 1U);
+    const auto lot = [&](std::uint64_t draw) {
+      return static_cast<double>(HashOfTile(chunk, Raw(reader) + draw) >> 11) * 0x1p-53;
+    };
+    const std::size_t place =
+        (crowded ? members.size() : 0) + (width > 1 ? static_cast<std::size_t>(lot(0) * width) : 0);
+    for (int tries = 0; tries < (advised == 0 ? std::ssize(members) : kHoldersTried); ++tries) {
+      choice.node = HolderAt(map, members, chunk, place + std::size_t{width} * tries);
+      choice.detour = choice.node != members.front();
+      if (avoided.contains(choice.node)) continue;
+      const auto known = state.nodes.find(choice.node);
+      if (known == state.nodes.end()) return choice;
+      const Node& node = known->second;
+      const bool shed = advised != 0 && now < node.shed_until && lot(~0U - tries) < node.shed;
+      if (now >= node.late_until && !shed) return choice;
+    }
+    return std::nullopt;
+  });
+}
+
+// Holders differ a little in their advice, and each change moves readers, so the widest lasts.
+void Holders::NoteAdvice(const Layout& layout, const ChunkKey& chunk, const pb::Spread& advice,
+                         MonotonicTime now) {
+  state_.With([&](State& state) {
+    if (state.advice.size() >= kMaxAdvisedTiles) state.advice.clear();
+    const auto note = [&](ChunkKey key, std::uint32_t width) {
+      const std::uint32_t old = state.WidthFor(layout, key, now);
+      const std::uint32_t step = std::exchange(key.step, 0);
+      if (width >= old - old / 4) state.advice[key] = {std::max(width, old), step, now};
+    };
+    note(chunk, advice.width());
+    if (advice.crowded()) note(WholeStep(chunk), 1);
+  });
+}
+
+void Holders::NoteAnswer(NodeId id, double shed, Duration waited, MonotonicTime now) {
+  state_.With([&](State& state) {
+    state.usual_wait += (waited - state.usual_wait) / kWaitMemory;
+    state.hedges = std::min(state.hedges + kHedgesPerAnswer, kMostSavedHedges);
+    Node& node = state.nodes[id];
+    node.shed = shed;
+    node.shed_until = now + kAdviceLasts;
+  });
+}
+
+Duration Holders::Patience() const {
+  return state_.With(
+      [](const State& state) { return std::max(kLeastPatience, kLateWaits * state.usual_wait); });
+}
+
+bool Holders::TryHedge(MonotonicTime now) {
+  return state_.With([&](State& state) {
+    if (state.hedges >= 1) {
+      --state.hedges;
+    } else if (now >= state.next_free_hedge) {
+      state.next_free_hedge = now + kFreeHedgePeriod;
+    } else {
+      return false;
+    }
+    return true;
+  });
+}
+
+void Holders::NoteLate(NodeId id, MonotonicTime now) {
+  state_.With([&](State& state) {
+    state.hedges = std::min(state.hedges + 2, kMostSavedHedges);
+    Node& node = state.nodes[id];
+    if (now < node.late_until) return;
+    const bool again = node.late_until > now - kLongestPenalty;
+    node.penalty = again ? std::min(2 * node.penalty, kLongestPenalty) : kFirstPenalty;
+    node.late_until = now + node.penalty;
+  });
+}
+
+}  // namespace upwell

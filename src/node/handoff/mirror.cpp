@@ -1,0 +1,141 @@
+#include "node/handoff/mirror.h"
+
+#include "wire/peer_names.h"
+
+namespace upwell {
+namespace {
+
+constexpr std::size_t kBlocksPerPage = 4096;
+// A pass looks through all of the owner's blocks, so a large disk gets fewer.
+constexpr Duration kPausePerPage = 100ms;
+// A spare copy rests this many times as long as it took, so it slows down when either node is busy.
+constexpr int kRestsPerCopy = 2;
+constexpr int kLongestWarmingTimeouts = 600;
+
+}  // namespace
+
+Task<> Mirror::Run() {
+  for (Version map{};; co_await log_.NextBatch()) {
+    if (std::exchange(map, log_.state().map_version) == log_.state().map_version) continue;
+    std::map<MemberId, std::set<ShardId>> wanted;
+    for (const ShardId shard : log_.SeatedShards()) {
+      const MemberId owner = log_.state().shard(shard).Owner();
+      if (owner != MemberId{} && owner != log_.self() &&
+          log_.SeatIn(shard)->role != pb::ROLE_LEAVING)
+        wanted[owner].insert(shard);
+    }
+    std::erase_if(feeds_, [&](const auto& feed) { return !wanted.contains(feed.first); });
+    for (const auto& [owner, shards] : wanted) {
+      Feed& feed = feeds_[owner];
+      if (std::ranges::includes(std::exchange(feed.shards, shards), shards)) continue;
+      feed.warm_by = Now() + kLongestWarmingTimeouts * options_.failure_timeout;
+      feed.task.Cancel();
+      feed.task.Spawn(Follow(owner, feed));
+    }
+  }
+}
+
+bool Mirror::WillOwn(ShardId shard) const {
+  const auto& write_set = log_.state().shard(shard).write_set;
+  return !write_set.empty() && write_set.front().member == log_.self();
+}
+
+bool Mirror::IsWarming(ShardId shard) const {
+  const ShardEntry& entry = log_.state().shard(shard);
+  if (!WillOwn(shard) || entry.ServingCount() < 2) return false;
+  const auto feed = feeds_.find(entry.Owner());
+  return feed == feeds_.end() || !feed->second.shards.contains(shard) ||
+         Now() < feed->second.warm_by;
+}
+
+std::optional<ShardId> Mirror::ShardOf(const ChunkKey& chunk) const {
+  const auto array = log_.state().catalog->Find(chunk.array);
+  return array ? std::optional(array->layout->ShardOf(chunk)) : std::nullopt;
+}
+
+Task<> Mirror::Follow(MemberId owner, Feed& feed) {
+  for (std::uint64_t since = 0; log_.state().InGoodStanding(owner);) {
+    const auto copied = co_await CopyNew(log_.AddressOf(owner), feed, since);
+    if (copied.ok()) since = *copied;
+    feed.warm_by = std::min(feed.warm_by, Now());
+    passed_.NotifyAll();
+    co_await Sleep(options_.upkeep_period * (copied.ok() ? 1 : 4));
+  }
+}
+
+// Gives the `since` of the next pass. Fails if it had to leave blocks out.
+Task<Result<std::uint64_t>> Mirror::CopyNew(std::string address, const Feed& feed,
+                                            std::uint64_t since) {
+  pb::ListBlocksRequest request;
+  for (const ShardId shard : feed.shards) request.add_shards(Raw(shard));
+  request.set_since(since);
+  const bool warms = std::ranges::any_of(feed.shards, std::bind_front(&Mirror::IsWarming, this));
+  Status left_out;
+  for (std::optional<std::uint64_t> serial;;) {
+    const auto page =
+        co_await caller_.Call<ListBlocksMethod>(address, request, Now() + options_.failure_timeout);
+    UPWELL_CO_TRY(page);
+    if (!serial) serial = page->message.serial();
+    for (const pb::BlockName& name : page->message.blocks()) {
+      const Status copied = co_await CopyBlock(address, name);
+      if (copied.code() == Code::kNoSpace) left_out = copied;
+      if (copied.code() == Code::kUnavailable || (!left_out.ok() && !warms)) co_return copied;
+    }
+    if (!page->message.has_last()) co_return left_out.ok() ? Result(*serial) : left_out;
+    *request.mutable_after() = page->message.last();
+    if (!warms) co_await Sleep(kPausePerPage);
+  }
+}
+
+// The next owner copies at full speed, and lets the blocks compete for space like any others.
+Task<Status> Mirror::CopyBlock(const std::string& address, const pb::BlockName& name) {
+  const ChunkKey chunk = Decode(name.chunk());
+  const Version version{name.version()};
+  const std::optional<ShardId> shard = ShardOf(chunk);
+  DiskCache& disk = tiers_.disk();
+  if (!shard || disk.VersionOf(chunk) >= version) co_return Status();
+  const std::int64_t most_bytes = log_.state().catalog->Find(chunk.array)->layout->chunk_bytes();
+  const bool spare = !WillOwn(*shard);
+  if (spare && !disk.HasRoomForSpare(most_bytes)) co_return Error(Code::kNoSpace, "no free space");
+  const MonotonicTime began = Now();
+  {
+    const auto room = co_await tiers_.memory().Reserve(MemoryUse::kPrefetch, most_bytes);
+    const auto block =
+        co_await caller_.Call<CopyBlockMethod>(address, name, Now() + options_.failure_timeout);
+    UPWELL_CO_TRY(block);
+    if (co_await disk.Put(chunk, version, block->cells, spare))
+      mirrored_bytes_ += std::ssize(block->cells);
+  }
+  if (spare) co_await Sleep(kRestsPerCopy * (Now() - began));
+  co_return Status();
+}
+
+Answered<ListBlocksMethod> Mirror::List(const pb::ListBlocksRequest& request) {
+  Answer<pb::ListBlocksResponse> answer;
+  const DiskCache& disk = tiers_.disk();
+  answer.message.set_serial(disk.serial());
+  if (request.since() == disk.serial()) co_return answer;
+  const std::vector<ChunkKey> chunks = disk.KeysAfter(Decode(request.after()), kBlocksPerPage);
+  if (chunks.size() == kBlocksPerPage) Encode(chunks.back(), answer.message.mutable_last());
+  for (const ChunkKey& chunk : chunks) {
+    const auto version = disk.VersionOf(chunk, request.since());
+    const auto shard = version ? ShardOf(chunk) : std::nullopt;
+    if (!shard || std::ranges::count(request.shards(), Raw(*shard)) == 0) continue;
+    pb::BlockName& name = *answer.message.add_blocks();
+    Encode(chunk, name.mutable_chunk());
+    name.set_version(Raw(*version));
+  }
+  co_return answer;
+}
+
+Answered<CopyBlockMethod> Mirror::Copy(const pb::BlockName& request) {
+  const auto block =
+      co_await tiers_.disk().Get(Decode(request.chunk()), Version{request.version()});
+  UPWELL_CO_TRY(block);
+  co_return Answer<pb::Empty>{
+      .cells = {*block},
+      .keep = std::make_shared<Semaphore::Permit>(
+          co_await tiers_.memory().Reserve(MemoryUse::kPeers, std::ssize(*block)))};
+}
+
+}  // namespace upwell

@@ -1,0 +1,116 @@
+#include "node/read/copier.h"
+
+#include "base/sabotage.h"
+#include "wire/peer_names.h"
+
+namespace upwell {
+namespace {
+
+constexpr int kIdlePeriods = 30;
+// A helper has no other way to the cells, and giving up on a busy member would send it the whole
+// crowd besides. A member turns to the archive.
+constexpr int kHelperWaitsTimeouts = 4;
+constexpr int kMemberWaitsPerTimeout = 10;
+
+}  // namespace
+
+Task<Result<bool>> Copier::Bring(const ReadPlan& plan) {
+  const Version at = plan.moment.at;
+  std::vector<std::pair<ChunkKey, Version>> lacking;  // With a version since which it is the same.
+  for (const Cut& cut : plan.selected.cuts) {
+    const ShardId shard = plan.layout->ShardOf(cut.chunk);
+    if (log_.Owns(shard)) continue;
+    const bool helps = log_.SeatIn(shard) == nullptr;
+    if (helps) {
+      if (last_helped_.size() >= options_.limits.helped_shards && !last_helped_.contains(shard))
+        co_return Error(Code::kWrongNode, "this node helps with too many shards");
+      last_helped_[shard] = Now();
+      dirty_.Follow(shard, true);
+    }
+    if (images_.Peek(*plan.layout, cut.chunk, at) != nullptr) continue;
+    const auto pieces = dirty_.Between(shard, cut.chunk, {}, at);
+    if (!helps && (!pieces.empty() || tiers_.disk().VersionOf(cut.chunk))) continue;
+    lacking.emplace_back(cut.chunk, pieces.empty() ? Version{} : pieces.back().version());
+  }
+  UPWELL_CO_TRY(co_await ForEach(lacking.size(), ImageService::kLoadsAtOnce, [&](std::size_t i) {
+    return fetches_.Run(lacking[i],
+                        std::bind_front(&Copier::Fetch, this, plan.layout, lacking[i].first, at));
+  }));
+  co_return !lacking.empty();
+}
+
+Task<Status> Copier::Fetch(Images::LayoutPtr layout, ChunkKey chunk, Version at) {
+  const auto room = co_await tiers_.memory().Reserve(MemoryUse::kHelping, layout->chunk_bytes());
+  const ShardId shard = layout->ShardOf(chunk);
+  const bool helps = log_.SeatIn(shard) == nullptr;
+  const Status without = helps ? Error(Code::kWrongNode, "this node got no copy") : Status();
+  // All helpers want a new step at once, and every member has it.
+  std::vector<MemberId> sources;
+  for (const Seat& seat : log_.state().shard(shard).write_set) {
+    if (seat.role == pb::ROLE_SERVING && seat.member != log_.self()) sources.push_back(seat.member);
+  }
+  if (sources.empty()) co_return without;
+  const bool is_new = !dirty_.Between(shard, chunk, {}, at).empty();
+  const MemberId source = sources[is_new ? Raw(log_.self()) % sources.size() : 0];
+  if (!helps && shunned_until_.contains(source) && Now() < shunned_until_[source])
+    co_return without;
+
+  pb::CopyImageRequest request;
+  Encode(chunk, request.mutable_chunk());
+  request.set_at(Raw(at));
+  const Duration timeout = options_.failure_timeout;
+  const MonotonicTime deadline = Now() + timeout * kHelperWaitsTimeouts;
+  Result<Reply<pb::CopyImageResponse>> reply = Status(Code::kUnavailable, "");
+  Scope call;
+  call.Spawn(Into(caller_.Call<CopyImageMethod>(log_.AddressOf(source), request, deadline), reply));
+  while (!co_await call.Join(Now() + timeout / kMemberWaitsPerTimeout) && helps &&
+         log_.state().InGoodStanding(source)) {
+  }
+  if (reply.code() == Code::kUnavailable) shunned_until_[source] = Now() + timeout;
+  if (!reply.ok()) co_return without;
+  const auto& [response, cells] = *reply;
+  if (response.cold()) co_return Error(Code::kWrongNode, "only the owner asks the archive");
+  if ((!cells.empty() && std::ssize(cells) != layout->chunk_bytes()) ||
+      !co_await log_.WaitApplied(Version{response.last_freed()}, deadline)) {
+    co_return without;
+  }
+  copied_bytes_ += std::ssize(cells);
+  images_.Keep(*layout, chunk, {cells, Version{response.version()}}, at, false);
+  co_return Status();
+}
+
+Answered<CopyImageMethod> Copier::Copy(const pb::CopyImageRequest& request, const Call& call) {
+  const ChunkKey chunk = Decode(request.chunk());
+  const bool applied = Sabotaged("copy-before-applied") ||
+                       co_await log_.WaitApplied(Version{request.at()}, call.deadline);
+  const auto array = log_.state().catalog->Find(chunk.array);
+  if (!applied || !array) co_return Error(Code::kWrongNode, "this node does not have that array");
+  UPWELL_CO_TRY(service_.CheckServing(*array->layout, chunk));
+  const Moment moment{Version{request.at()}};
+  Answer<pb::CopyImageResponse> answer;
+  answer.message.set_cold(images_.Peek(*array->layout, chunk, moment.at) == nullptr &&
+                          !co_await images_.IsNear(array->layout, chunk));
+  if (answer.message.cold()) co_return answer;
+  const auto loaded = co_await service_.Load(array->layout, chunk, moment);
+  UPWELL_CO_TRY(loaded);
+  answer.keep = std::make_shared<Semaphore::Permit>(
+      co_await tiers_.memory().Reserve(MemoryUse::kPeers, array->layout->chunk_bytes()));
+  answer.message.set_version(Raw(loaded->image.version));
+  answer.message.set_last_freed(Raw(log_.state().last_freed));
+  if (!loaded->image.cells.empty()) answer.cells = {loaded->image.cells};
+  co_return answer;
+}
+
+Task<> Copier::Run() {
+  for (const Duration idle = kIdlePeriods * options_.upkeep_period;;) {
+    co_await Sleep(idle);
+    shunned_until_.clear();
+    std::erase_if(last_helped_, [&](const auto& shard) {
+      const bool is_idle = Now() - shard.second > idle;
+      if (is_idle) dirty_.Follow(shard.first, false);
+      return is_idle;
+    });
+  }
+}
+
+}  // namespace upwell

@@ -1,0 +1,75 @@
+#include "node/read/spreader.h"
+
+#include "node/replica/call_committer.h"
+
+namespace upwell {
+namespace {
+
+// A node sends readers away once the answers for this part of a crowd have yet to leave.
+constexpr std::uint32_t kBacklogDivisor = 3;
+// Sending a few cells costs no more than sending the reader away.
+constexpr std::int64_t kLeastRedirectedBytes = 16 * kKiB;
+
+}  // namespace
+
+void Spreader::Advise(const pb::ReadRequest& request, const ReadPlan& plan,
+                      pb::ReadResponse& response) {
+  if (!options_.helper_nodes) return;
+  const Layout& layout = *plan.layout;
+  absl::btree_map<ShardId, std::pair<ChunkKey, std::int64_t>> wanted;
+  for (const Cut& cut : plan.selected.cuts) {
+    wanted.try_emplace(layout.ShardOf(cut.chunk), cut.chunk, 0).first->second.second +=
+        cut.box.cell_count() * layout.cell_bytes();
+  }
+  const bool copies_fit = layout.chunk_bytes() <= memory_.share_bytes(MemoryUse::kHelping) / 2;
+  bool widens = false;
+  for (const auto& [shard, part] : wanted) {
+    const auto found = std::ranges::find(request.spreads(), Raw(shard), &pb::Spread::shard);
+    const pb::Spread& chosen =
+        found == request.spreads().end() ? pb::Spread::default_instance() : *found;
+    const auto [width, crowded] =
+        meter_.Note(layout, part.first, ReaderId{request.reader()}, part.second,
+                    {chosen.width(), chosen.crowded()}, Now());
+    if (width == 0 || !copies_fit || plan.moment.pinned) continue;
+    pb::Spread& advice = *response.add_spreads();
+    advice.set_shard(Raw(shard));
+    advice.set_width(width);
+    advice.set_crowded(crowded);
+    widens = widens || (chosen.width() == 0 && (width > 1 || crowded));
+  }
+  response.set_shed(static_cast<float>(meter_.shed()));
+  // While answers leave as fast as they are made, a detour would only delay this one.
+  const std::int64_t bytes = plan.selected.bytes;
+  response.set_redirect(widens && request.may_redirect() && bytes >= kLeastRedirectedBytes &&
+                        memory_.held_bytes(MemoryUse::kReplies) >=
+                            std::min(bytes * (options_.least_crowd / kBacklogDivisor),
+                                     memory_.share_bytes(MemoryUse::kReplies) / 2));
+}
+
+Task<> Spreader::Run() {
+  for (pb::Load own; options_.helper_nodes; co_await Sleep(options_.upkeep_period / 2)) {
+    const bool was_idle = own.load() < 1;
+    own.set_member(Raw(log_.self()));
+    own.set_load(meter_.Load(Now()));
+    double mean = 0;
+    if (!was_idle || own.load() >= 1) {
+      const auto reply =
+          co_await CallCommitter<ShareLoadMethod>(caller_, log_, own, options_.failure_timeout);
+      // Without word of the others, this node takes itself for a typical one.
+      mean = reply.ok() ? reply->message.load() : own.load();
+    }
+    meter_.NoteMean(mean, own.load(), log_.state().members.size(), Now());
+  }
+}
+
+Answered<ShareLoadMethod> Spreader::Share(const pb::Load& request) {
+  loads_[MemberId{request.member()}] = request.load();
+  const auto& members = log_.state().members;
+  std::erase_if(loads_, [&](const auto& entry) { return !members.contains(entry.first); });
+  Answer<pb::Load> mean;
+  for (const auto& [member, load] : loads_)
+    mean.message.set_load(mean.message.load() + load / static_cast<double>(members.size()));
+  co_return mean;
+}
+
+}  // namespace upwell

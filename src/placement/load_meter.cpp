@@ -1,0 +1,87 @@
+#include "placement/load_meter.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/units.h"
+
+namespace upwell {
+namespace {
+
+// A request takes about as much of a node's thread as this many bytes do.
+constexpr double kRequestBytes = 64 * kKiB;
+// Long enough to count a hundred requests on a busy node.
+constexpr Duration kLoadMemory = 4s;
+constexpr int kMemoriesPerEpoch = 4;
+constexpr std::size_t kMaxTallies = 8192;
+// Holders are picked by hashing, so some node gets several tiles. Each must be a small part of the
+// mean.
+constexpr double kPartsOfMean = 2;
+constexpr double kCrowdedMeans = 2;
+// Past this multiple of the mean, a node sheds readers in proportion. One that would have twice the
+// mean settles at 1.35 times.
+constexpr double kShedFromMeans = 1.15;
+constexpr double kShedGain = 1.5;
+constexpr double kMostShed = 0.5;
+// A lighter tile is not shed, since its copies would seldom be read twice.
+constexpr double kLeastShedPart = 1.0 / 8;
+constexpr std::uint32_t kLeastHolders = 6;  // That the least crowd may be spread over.
+
+}  // namespace
+
+double LoadMeter::WeightAt(MonotonicTime now) {
+  const double memories = Seconds(now - epoch_) / Seconds(kLoadMemory);
+  if (memories < kMemoriesPerEpoch && tiles_.size() + steps_.size() < kMaxTallies)
+    return std::exp(memories);
+  const double fade = std::exp(-memories);
+  epoch_ = now;
+  load_ *= fade;
+  mean_ *= fade;
+  const auto is_slight = [&](auto& entry) {
+    entry.second = {.load = entry.second.load * fade};
+    return entry.second.load < std::max(kRequestBytes, load_ * 4 / kMaxTallies);
+  };
+  absl::erase_if(tiles_, is_slight);
+  absl::erase_if(steps_, is_slight);
+  return 1;
+}
+
+std::uint32_t LoadMeter::Count(Tally& tally, ReaderId reader, double load, std::uint32_t holders) {
+  tally.load += load * holders;
+  tally.readers.set(Raw(reader) % tally.readers.size());
+  return 1 + (tally.readers.count() - 1) * holders;
+}
+
+LoadMeter::Spread LoadMeter::Note(const Layout& layout, ChunkKey chunk, ReaderId reader,
+                                  std::int64_t bytes, Spread chosen, MonotonicTime now) {
+  const double load = (kRequestBytes + static_cast<double>(bytes)) * WeightAt(now);
+  load_ += load;
+  // The mean lags behind a burst. A crowd that has been spread loads the others as it does us.
+  const double mean = std::max(mean_, chosen.crowded ? load_ : load_ / nodes_);
+  Spread advice;
+  if (layout.shard_strides[layout.order_dim] == 0) {
+    chunk.step = 0;
+  } else {
+    Tally& step = steps_[{chunk.array, chunk.step}];
+    advice.crowded = Count(step, reader, load, chosen.crowded ? nodes_ : 1) >= least_readers_ &&
+                     step.load >= kCrowdedMeans * mean;
+  }
+  Tally& tile = tiles_[chunk];
+  const std::uint32_t holders = std::clamp(chosen.width, 1U, nodes_);
+  const std::uint32_t readers = Count(tile, reader, load, holders);
+  if (readers < least_readers_ && !advice.crowded) return {};
+  const double needed = std::min({std::ceil(kPartsOfMean * tile.load / mean), 1.0 * nodes_,
+                                  std::ceil(1.0 * kLeastHolders * readers / least_readers_)});
+  const bool sheds = shed_ > 0 && tile.load / holders >= kLeastShedPart * load_;
+  if (needed > 1 || advice.crowded || sheds) advice.width = static_cast<std::uint32_t>(needed);
+  return advice;
+}
+
+void LoadMeter::NoteMean(double mean, double own, std::uint32_t nodes, MonotonicTime now) {
+  nodes_ = std::max(nodes, 1U);
+  mean_ = mean * WeightAt(now);
+  const double excess = mean > 0 ? own / mean - kShedFromMeans : 0;
+  shed_ = std::clamp(kShedGain * excess, 0.0, kMostShed);
+}
+
+}  // namespace upwell
