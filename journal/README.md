@@ -32,6 +32,8 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [A client on a node's machine reads its memory](direct-reads.md)
 - [One fair queue, and a short line at the archive](overload.md)
 - [Spreading the hot step over helper nodes](helper-nodes.md)
+- [Any node can serve: one list of holders](holders.md)
+- [A second clock for a member's lease](second-clock.md)
 - [Neighbouring chunks lie on different nodes](placement.md)
 - [Reading from the disk and the archive at their limits](cold-reads.md)
 
