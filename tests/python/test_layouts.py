@@ -137,6 +137,14 @@ def test_bad_layouts_are_refused(store, maps):
         store.delete(f"{array.name}/.layout-8x90x100")
 
 
+def test_status_suggests_no_layout_for_sweeps_of_a_few_steps_at_a_time(store, maps):
+    array, _ = maps
+    for x in range(8):
+        for step in range(0, array.shape[0], 2):
+            array[step : step + 2, 0, x * x]
+    assert array.name not in command(store, "status").stdout
+
+
 def test_status_suggests_a_layout_that_the_command_adds(store, maps):
     array, _ = maps
     for x in range(8):

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "log/encoding.h"
 
 namespace upwell {
 namespace {
@@ -32,11 +33,15 @@ std::string SuggestedChunks(const ArrayEntry& array) {
 
 }  // namespace
 
-void LayoutAdvice::Note(const Layout& layout, std::span<const Cut> cuts, MonotonicTime now) {
+void LayoutAdvice::Note(const Layout& layout, const pb::ReadRequest& request,
+                        std::span<const Cut> cuts, MonotonicTime now) {
   if (cuts.front().chunk.step == cuts.back().chunk.step ||
       layout.chunk_shape[layout.order_dim] * kLeastWaste > kSuggestedSteps) {
     return;
   }
+  // A sweep that is read ahead also brings cuts of several steps, and one node's may be slivers.
+  const auto box = DecodeBox(request.selections(0).box());
+  if (!box.ok() || (*box)[layout.order_dim].count() < kLeastWaste) return;
   std::int64_t wanted_bytes = 0;
   for (const Cut& cut : cuts) wanted_bytes += cut.box.cell_count() * layout.cell_bytes();
   const std::int64_t touched_bytes = std::ssize(cuts) * layout.chunk_bytes();

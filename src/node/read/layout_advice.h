@@ -10,13 +10,15 @@
 #include "grid/cuts.h"
 #include "log/catalog.h"
 #include "log/users.h"
+#include "wire/messages.pb.h"
 
 namespace upwell {
 
 class LayoutAdvice {
  public:
-  // Call with the cuts of one request, of which there must be some.
-  void Note(const Layout& layout, std::span<const Cut> cuts, MonotonicTime now);
+  // Call with the cuts of the request, of which there must be some.
+  void Note(const Layout& layout, const pb::ReadRequest& request, std::span<const Cut> cuts,
+            MonotonicTime now);
   // One sentence for each array, the same on every node.
   std::vector<std::string> Give(const Catalog& catalog, const Rights& rights,
                                 MonotonicTime now) const;

@@ -66,7 +66,7 @@ Answered<ReadMethod> ReadService::Respond(const pb::ReadRequest& request, const 
   answer.message.set_map_version(Raw(log_.state().map_version));
   spreader_.Advise(request, *plan, answer.message);
   if (answer.message.redirect()) co_return answer;
-  advice_.Note(*plan->layout, plan->selected.cuts, Now());
+  advice_.Note(*plan->layout, request, plan->selected.cuts, Now());
   const Version last_freed = log_.state().last_freed;
   Result<bool> copied = false;
   if (request.detour() && !plan->moment.pinned) {
