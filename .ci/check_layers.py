@@ -1,5 +1,8 @@
-"""Checks that each layer of src/, and each folder of a layer, includes only those before it."""
+"""Checks that each layer of src/, and each folder of a layer, includes only those before it,
+and that the Python modules import in one direction."""
 
+import ast
+import graphlib
 import re
 import sys
 from collections.abc import Iterator
@@ -36,9 +39,23 @@ def violations(top: Path, order: dict[str, int]) -> Iterator[str]:
                 yield f"{path.relative_to(ROOT)}:{number}: may not depend on {match[1]}/"
 
 
+def python_circles() -> Iterator[str]:
+    imports: dict[str, set[str]] = {}
+    for path in sorted((ROOT / "python").rglob("*.py")):
+        own = imports[".".join(path.relative_to(ROOT / "python").with_suffix("").parts)] = set()
+        for node in ast.walk(ast.parse(path.read_text())):
+            if isinstance(node, ast.ImportFrom):
+                own |= {str(node.module), *(f"{node.module}.{one.name}" for one in node.names)}
+    try:
+        graphlib.TopologicalSorter(imports).prepare()
+    except graphlib.CycleError as error:
+        yield f"these modules import each other: {', '.join(error.args[1][1:])}"
+
+
 def main() -> int:
     order = ranks()
     found = [*violations(ROOT / "include", order), *violations(ROOT / "src", order)]
+    found += python_circles()
     print("\n".join(found) or "Every layer and folder depends only on earlier ones.")
     return 1 if found else 0
 

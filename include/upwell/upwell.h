@@ -71,12 +71,27 @@ class Stream {
   Result<Block> Take(std::span<const Box> boxes, FreshShape shape = FreshShape::kNone) const;
   void NextAsync(std::function<void(Result<Block>)> done) const;
   // The same, if the block is already there. Otherwise it changes nothing. Never waits.
-  std::optional<Block> TakeReady(FreshShape shape = FreshShape::kNone) const;
+  std::optional<Block> TakeReady(FreshShape shape = FreshShape::kNone,
+                                 std::span<const Box> boxes = {}) const;
   // The next few blocks, as far as they are small, are a snapshot's and have arrived. Never waits.
   Result<std::vector<Block>> TakeArrived() const;
 
   struct State;
   explicit Stream(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+ private:
+  std::shared_ptr<State> state_;
+};
+
+// Reads that any process is going to make, in about this order. The nodes load their chunks in good
+// time. Whatever is still unread when the last copy goes is withdrawn.
+class Announcement {
+ public:
+  // Adds boxes to the end, and never waits.
+  Status Add(std::span<const Box> boxes) const;
+
+  struct State;
+  explicit Announcement(std::shared_ptr<State> state) : state_(std::move(state)) {}
 
  private:
   std::shared_ptr<State> state_;
@@ -103,6 +118,7 @@ class Array {
   void ReadAsync(const Box& box, std::span<std::byte> out, ReadOptions options,
                  std::function<void(Result<ReadInfo>)> done) const;
   Stream OpenStream() const;
+  Announcement Announce() const;
   // Worked out on the nodes, at one version and as fresh as a read.
   Result<Reduced> Reduce(const Box& box, const Reduction& reduction,
                          ReadOptions options = {}) const;

@@ -53,11 +53,13 @@ bool WritePlain(const Array& array, const Cluster& cluster, nb::handle key, nb::
   return ShapeHeld(Unlocked([&] { return cluster.Commit(write); }));
 }
 
-void ReadBoxes(const Array& array, nb::handle boxes, nb::handle cells,
-               std::uint64_t shape_version) {
+void ReadBoxes(const Array& array, nb::handle boxes, nb::handle cells, std::uint64_t shape_version,
+               bool any_steps) {
   const std::vector<Box> wanted = BoxesOf(boxes);
   const std::span<std::byte> out = BytesOf(cells);
-  Block([&] { return array.Read(wanted, out, {.shape_version = shape_version}); });
+  Block([&] {
+    return array.Read(wanted, out, {.shape_version = shape_version, .any_steps = any_steps});
+  });
 }
 
 template <typename Value>
@@ -110,7 +112,7 @@ void BindArray(nb::module_& module) {
       .def("still_means", StillMeans)
       .def("read_plain", ReadPlain, nb::arg().none(), nb::arg())
       .def("write_plain", WritePlain, nb::arg(), nb::arg().none(), nb::arg(), nb::arg().none())
-      .def("read", ReadBoxes)
+      .def("read", ReadBoxes, nb::arg(), nb::arg(), nb::arg(), nb::arg("any_steps") = false)
       .def("reduce", ReduceBox, nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(),
            nb::arg("shape_version"), nb::arg("decode") = true, nb::arg("dtype") = "",
            nb::arg("missing") = std::vector<nb::bytes>(), nb::arg("scale") = 1.0,

@@ -13,7 +13,7 @@ namespace {
 
 namespace nb = nanobind;
 
-// For one thread at a time.
+// Its plain indices are for one thread at a time.
 class IndexStream {
  public:
   explicit IndexStream(const Array& array) : stream_(array.OpenStream()) {}
@@ -33,12 +33,28 @@ class IndexStream {
     const FreshShape shape = index.shape_version == 0 ? FreshShape::kNone
                              : index.any_steps        ? FreshShape::kAllButSteps
                                                       : FreshShape::kAll;
-    std::optional<Stream::Block> block = stream_.TakeReady(shape);
-    if (!block) block = Block([&] { return stream_.Next(shape); });
-    return AsIndexingResult(AdoptCells(dtype, index.result_shape(), std::move(block->cells)));
+    return AsIndexingResult(AdoptCells(dtype, index.result_shape(), CellsOf({}, shape)));
+  }
+
+  // These two are for a block of any boxes, and for any thread.
+  void DeclareBoxes(nb::handle boxes) const {
+    const std::vector<Box> block = BoxesOf(boxes);
+    Check(stream_.Declare(block, block.size()));
+  }
+
+  nb::object TakeBoxes(nb::handle boxes, nb::handle dtype, const std::vector<std::int64_t>& shape,
+                       FreshShape fresh) const {
+    return AdoptCells(dtype, shape, CellsOf(BoxesOf(boxes), fresh));
   }
 
  private:
+  // It keeps the GIL if the block is there: getting that back from a busy thread takes far longer.
+  std::shared_ptr<std::byte> CellsOf(std::span<const Box> boxes, FreshShape fresh) const {
+    std::optional<Stream::Block> block = stream_.TakeReady(fresh, boxes);
+    if (!block) block = Block([&] { return stream_.Take(boxes, fresh); });
+    return std::move(block->cells);
+  }
+
   Stream stream_;
   std::deque<PlainIndex> declared_;
 };
@@ -46,10 +62,22 @@ class IndexStream {
 }  // namespace
 
 void BindStream(nb::module_& module) {
+  nb::enum_<FreshShape>(module, "FreshShape")
+      .value("NONE", FreshShape::kNone)
+      .value("ALL_BUT_STEPS", FreshShape::kAllButSteps)
+      .value("ALL", FreshShape::kAll);
+
+  nb::class_<Announcement>(module, "Announcement")
+      .def(nb::new_([](const Array& array) { return array.Announce(); }))
+      .def("declare_boxes",
+           [](const Announcement& self, nb::handle boxes) { Check(self.Add(BoxesOf(boxes))); });
+
   nb::class_<IndexStream>(module, "Stream")
       .def(nb::init<const Array&>())
       .def("declare", &IndexStream::Declare)
-      .def("take", &IndexStream::Take);
+      .def("take", &IndexStream::Take)
+      .def("declare_boxes", &IndexStream::DeclareBoxes)
+      .def("take_boxes", &IndexStream::TakeBoxes);
 }
 
 }  // namespace upwell::python

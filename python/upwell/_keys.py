@@ -19,7 +19,8 @@ class ParsedKey:
     inner: list[Any] = field(default_factory=list)
     slots: dict[int, int] = field(default_factory=dict)  # Where each list stands in `inner`.
     flags: list[bool] = field(default_factory=list)  # True and False, which index no dimension.
-    follows_shape: bool = False  # Whether it could select other cells once the array has grown.
+    # The dimensions along which it could select other cells once the array has grown.
+    follows_shape: set[int] = field(default_factory=set)
     reverses: bool = False
 
 
@@ -64,8 +65,9 @@ def _dims_taken(item: Any) -> int:
 def _add_slice(parsed: ParsedKey, item: slice, dim: int, extent: int) -> slice:
     taken = range(*item.indices(extent))
     bounds = (0 if item.start is None and taken.step > 0 else item.start, item.stop)
-    parsed.follows_shape |= not all(n is not None and 0 <= n <= extent for n in bounds)
-    parsed.follows_shape |= taken.step < 0 and item.start == extent
+    is_fixed = all(n is not None and 0 <= n <= extent for n in bounds)
+    if not is_fixed or (taken.step < 0 and item.start == extent):
+        parsed.follows_shape.add(dim)
     parsed.reverses |= taken.step < 0
     parsed.ranges[dim] = taken if taken.step > 0 else taken[::-1]
     return slice(None, None, 1 if taken.step > 0 else -1)
@@ -79,11 +81,11 @@ def _add_array(parsed: ParsedKey, item: NDArray[Any], dim: int, shape: tuple[int
                     f"boolean index did not match indexed array along axis {axis}; size of axis "
                     f"is {extent} but size of corresponding boolean axis is {length}"
                 )
-        parsed.follows_shape = True
+        parsed.follows_shape.update(range(dim, dim + item.ndim))
         lists = item.nonzero()
     else:
         lists = (item.astype(np.int64, copy=False),)
-        parsed.follows_shape |= bool((lists[0] < 0).any())
+        parsed.follows_shape |= {dim} if (lists[0] < 0).any() else set()
     for axis, indices in enumerate(lists, dim):
         parsed.lists[axis], parsed.slots[axis] = indices, len(parsed.inner)
         parsed.inner.append(slice(None))
@@ -112,7 +114,7 @@ def parse(key: Any, shape: tuple[int, ...]) -> ParsedKey:
         elif isinstance(item, int):
             if not -shape[dim] <= item < shape[dim]:
                 raise _out_of_bounds(item, dim, shape[dim])
-            parsed.follows_shape |= item < 0
+            parsed.follows_shape |= {dim} if item < 0 else set()
             parsed.ranges[dim] = range(item % shape[dim], item % shape[dim] + 1)
             parsed.inner.append(0)
         else:

@@ -20,6 +20,13 @@ def shape_check(info: _native.ArrayInfo, key: ParsedKey, attempt: int) -> int:
     return info.shape_version if key.follows_shape and attempt < CHECKED_ATTEMPTS else 0
 
 
+def grid_of(info: _native.ArrayInfo) -> Grid:
+    spec = info.spec
+    return Grid(
+        shape_of(spec), np.dtype(spec.dtype).itemsize, None if info.dropped else spec.chunks
+    )
+
+
 def _read_at(
     array: _native.Array,
     info: _native.ArrayInfo,
@@ -28,13 +35,13 @@ def _read_at(
     planner: Planner,
     out: NDArray[Any] | None,
 ) -> Any:
-    spec = info.spec
-    dtype = np.dtype(spec.dtype)
-    plan = planner(key, Grid(shape_of(spec), dtype.itemsize, None if info.dropped else spec.chunks))
+    dtype = np.dtype(info.spec.dtype)
+    plan = planner(key, grid_of(info))
     direct = out is not None and plan.fits(out, dtype)
     buffer = out if direct and out is not None else np.empty(plan.buffer_shape, dtype)
     if len(plan.boxes):
-        array.read(plan.boxes, buffer, shape_check(info, plan.key, attempt))
+        any_steps = info.order_dim not in plan.key.follows_shape
+        array.read(plan.boxes, buffer, shape_check(info, plan.key, attempt), any_steps=any_steps)
     elif not attempt:
         raise ShapeChanged  # No node is asked, so none would tell of growth.
     if direct:

@@ -1,5 +1,6 @@
 """Answers "why was my job slow?" for one handle."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from upwell import _native
@@ -32,6 +33,16 @@ class ReaderStats:
             stats.already_there,
             stats.ahead_bytes,
             stats.vain_bytes,
+        )
+
+    @classmethod
+    def total(cls, parts: Sequence["ReaderStats"]) -> "ReaderStats":
+        counts = ("read_bytes", "retries", "already_there", "ahead_bytes", "vain_bytes")
+        return cls(
+            reads={tier: sum(part.reads[tier] for part in parts) for tier in _TIERS},
+            waited_s={tier: sum(part.waited_s[tier] for part in parts) for tier in _TIERS},
+            pattern="; ".join(sorted({part.pattern for part in parts} - {""})),
+            **{name: sum(getattr(part, name) for part in parts) for name in counts},
         )
 
     def __str__(self) -> str:

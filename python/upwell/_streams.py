@@ -1,5 +1,7 @@
 """Reads that are declared ahead."""
 
+import contextlib
+import functools
 import itertools
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -8,6 +10,9 @@ from typing import Any
 import numpy as np
 
 from upwell import _native
+from upwell._indexing import Plan, plan_numpy
+from upwell._native import FreshShape
+from upwell._reading import grid_of
 
 # Owners hear of this many blocks ahead. The client fetches only as many as its byte limit allows.
 MAX_DECLARED_BLOCKS = 512
@@ -22,29 +27,52 @@ def stream(
     *,
     frozen: bool,
 ) -> Iterator[Any]:
-    """Declares the first keys at once. Any but plain ones wait their turn, and go to `read`."""
+    """Declares the first keys at once. Any that cannot be declared go to `read` in their turn."""
     source, rest = _native.Stream(array), iter(keys)
-    waiting: deque[tuple[Any, _native.PlainIndex | None]] = deque()
+    others = functools.cache(lambda: _native.Stream(array))
+    waiting: deque[tuple[Any, _native.PlainIndex | Plan | None]] = deque()
+
+    def plan(key: Any) -> Plan | None:
+        with contextlib.suppress(IndexError, TypeError, ValueError):
+            if len((planned := plan_numpy(key, grid_of(array.info()))).boxes):
+                return planned
+        return None
 
     def declare(count: int) -> bool:
-        batch = [(key, array.resolve(key)) for key in itertools.islice(rest, count)]
-        if any(index is None for _, index in batch):  # It may lie in steps that are new.
+        given = list(itertools.islice(rest, count))
+        indices = [array.resolve(key) or plan(key) for key in given]
+        if None in indices:  # It may lie in steps that are new.
             array.refresh()
-            batch = [(key, array.resolve(key)) for key, _ in batch]
-        source.declare([index for _, index in batch if index is not None])
-        waiting.extend(batch)
-        return len(batch) == count
+            indices = [array.resolve(key) or plan(key) for key in given]
+        source.declare([index for index in indices if isinstance(index, _native.PlainIndex)])
+        for index in indices:
+            if isinstance(index, Plan):
+                others().declare_boxes(index.boxes)
+        waiting.extend(zip(given, indices, strict=True))
+        return len(given) == count
+
+    def take(key: Any, index: _native.PlainIndex | Plan | None) -> Any:
+        """None if the key now means other cells than were declared."""
+        if isinstance(index, _native.PlainIndex):
+            block = source.take(dtype)
+            return block if frozen or array.still_means(key, index) else None
+        if index is None:
+            return None
+        follows = index.key.follows_shape
+        fresh = FreshShape.ALL if array.info().order_dim in follows else FreshShape.ALL_BUT_STEPS
+        cells = others().take_boxes(
+            index.boxes, dtype, index.buffer_shape, fresh if follows else FreshShape.NONE
+        )
+        now = plan(key) if follows and not frozen else index
+        return now.result(cells) if now and np.array_equal(now.boxes, index.boxes) else None
 
     def blocks(more: bool) -> Iterator[Any]:
         while waiting:
             key, index = waiting.popleft()
             if more and len(waiting) <= MAX_DECLARED_BLOCKS - DECLARE_BATCH_BLOCKS:
                 more = declare(DECLARE_BATCH_BLOCKS)
-            if index is None:
-                yield read(key)
-                continue
-            block = source.take(dtype)
-            yield block if frozen or array.still_means(key, index) else read(key)
+            block = take(key, index)
+            yield read(key) if block is None else block
 
     # The first block is on its way while the other keys are resolved.
     return blocks(declare(1) and declare(MAX_DECLARED_BLOCKS - 1))

@@ -6,7 +6,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from datetime import timedelta
-from typing import TYPE_CHECKING, Any, Self
+from typing import Any, Protocol, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,11 +20,21 @@ from upwell._session import Session
 from upwell._steps import checked_step
 from upwell.errors import Error
 
-if TYPE_CHECKING:
-    from upwell._group import Group
-
 # Soon enough for the shortest write window, and late enough that small jobs never ask.
 FIRST_HOLD_AFTER_S = 0.25
+
+
+class _Group(Protocol):
+    """What is needed here of a `Group`, which itself makes transactions."""
+
+    _session: Session
+
+    @property
+    def name(self) -> str: ...
+    def _steps(self, dim: str | None) -> Any: ...
+
+
+Target = Array | _Group
 
 
 class Transaction:
@@ -38,7 +48,7 @@ class Transaction:
         self._session = session
         self._steps: list[Callable[[Draft], object]] | None = []
 
-    def _add_step(self, step: Callable[[Draft], object], *targets: "Array | Group") -> None:
+    def _add_step(self, step: Callable[[Draft], object], *targets: Target) -> None:
         if self._steps is None:
             raise RuntimeError("this transaction has ended; begin another")
         for target in targets:
@@ -62,7 +72,7 @@ class Transaction:
         value = self._copy(value) if hasattr(value, "__array__") else copy.deepcopy(value)
         self._add(array, lambda draft, info: draft.write(info, key, value))
 
-    def resize(self, target: "Array | Group", /, **lengths: Any) -> None:
+    def resize(self, target: Target, /, **lengths: Any) -> None:
         """As `Array.resize` or `Group.resize`."""
         if isinstance(target, Array):
             self._add(target, lambda draft, info: draft.resize(info, lengths))
@@ -76,7 +86,7 @@ class Transaction:
         lengths = copy.deepcopy(lengths)
         self._add_step(build, target)
 
-    def publish(self, target: "Array | Group", step: int) -> None:
+    def publish(self, target: Target, step: int) -> None:
         step = checked_step(step)
         if isinstance(target, Array):
             self._add(target, lambda draft, info: draft.edits.publish(info.id, step, 1))

@@ -30,7 +30,7 @@ Status Stream::Declare(std::span<const Box> boxes, std::size_t boxes_per_block) 
 }
 
 Result<Stream::Block> Stream::Take(std::span<const Box> boxes, FreshShape shape) const {
-  if (auto block = state_->ahead.TakeNextNow(shape, BootTime(), boxes)) return *std::move(block);
+  if (auto block = TakeReady(shape, boxes)) return *std::move(block);
   const auto ticket = state_->ahead.ClaimNext(BootTime(), boxes);
   UPWELL_TRY(ticket);
   const Cluster::State& cluster = *state_->array->cluster;
@@ -38,8 +38,8 @@ Result<Stream::Block> Stream::Take(std::span<const Box> boxes, FreshShape shape)
   return ticket->needs_fetcher ? cluster.RunOnIoThread(state_->fetcher, take) : cluster.Run(take);
 }
 
-std::optional<Stream::Block> Stream::TakeReady(FreshShape shape) const {
-  return state_->ahead.TakeNextNow(shape, BootTime());
+std::optional<Stream::Block> Stream::TakeReady(FreshShape shape, std::span<const Box> boxes) const {
+  return state_->ahead.TakeNextNow(shape, BootTime(), boxes);
 }
 
 Result<std::vector<Stream::Block>> Stream::TakeArrived() const {

@@ -281,3 +281,17 @@ def test_workers_in_other_processes_read_and_write(url):
         upwell.to_upwell(lazy, f"{url}/copy", mode="w", compute=False).compute()
         result = stored(f"{url}/copy", chunks={}).compute()
     assert_identical(result, xr.concat([sample(), LATER], "time"))
+
+
+def test_the_modes_and_errors_that_zarrs_users_know(store, name):
+    url = store.url(name)
+    with pytest.raises(FileNotFoundError):
+        xr.open_dataset(url)
+    data = xr.Dataset({"u": ("time", [1.0, 2.0]), "depth": 5.0}, {"time": [0, 1]})
+    upwell.to_upwell(data, url)
+    upwell.to_upwell((data * 2).assign_attrs(title="unused"), url, mode="r+")
+    with pytest.raises(ValueError, match="has no arrays"):
+        upwell.to_upwell(data.assign(v=data.u), url, mode="r+")
+    upwell.to_upwell(data.assign_coords(time=[2, 3]), url, mode="a-", append_dim="time")
+    want = xr.Dataset({"u": ("time", [2.0, 4, 1, 2]), "depth": 10.0}, {"time": range(4)})
+    xr.testing.assert_identical(xr.load_dataset(url), want)

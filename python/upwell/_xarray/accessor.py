@@ -2,13 +2,19 @@
 
 import contextlib
 import functools
-from collections.abc import Hashable, Iterable, Sequence
+import os
+import socket
+import sys
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
 import xarray as xr
 
 from upwell import _reducing, _weighing
+from upwell._array import Array
+from upwell._stats import ReaderStats
+from upwell._xarray import foresight
 from upwell._xarray.layers import Layers
 
 Dims = Hashable | Iterable[Hashable] | None
@@ -17,11 +23,11 @@ Dims = Hashable | Iterable[Hashable] | None
 def _stored(array: xr.DataArray, dims: Sequence[Any]) -> _weighing.StoredWeights | None:
     """The array as a box of stored numbers, if it is one that the nodes can decode."""
     layers = Layers.of(array.variable._data)
-    if not layers or any(isinstance(item, np.ndarray) for item in layers.key):
+    if not layers or any(isinstance(item, np.ndarray) for item in layers.key.tuple):
         return None
-    handle, coding = layers.cells.array, layers.coding()
+    handle, coding = layers.cells.handle, layers.coding()
     return coding and _weighing.StoredWeights(  # type: ignore[return-value]
-        handle._session, handle._native, dims, layers.key, coding
+        handle._session, handle._native, dims, layers.cells.pinned(layers.key.tuple), coding
     )
 
 
@@ -61,6 +67,26 @@ def _stand_in(data: Any, dims: set[Hashable]) -> Any:
     return first.copy(data={name: np.ones(v.shape, v.dtype) for name, v in first.items()})
 
 
+class Opened(list[Array]):
+    """Stands where xarray keeps what closes a dataset, so that its handles outlast its loading."""
+
+    def __call__(self) -> None:
+        """There is nothing to close."""
+
+
+def _handles(data: Any) -> list[Array]:
+    lazies = [variable._data for variable in foresight.variables_of(data)]
+    for name, layer in getattr(data.__dask_graph__(), "layers", {}).items():
+        lazies += layer.values() if name.startswith("original-") else []
+    found = [layers.cells.handle for layers in filter(None, map(Layers.of, lazies))]
+    return list({*found, *(data._close if isinstance(data._close, Opened) else ())})
+
+
+def _stats_here(tokens: list[str]) -> tuple[object, list[ReaderStats]]:
+    known = filter(None, map(foresight.handles.get, tokens))
+    return (socket.gethostname(), os.getpid()), [array.stats() for array in known]
+
+
 class Accessor:
     """Each reduction gives what xarray's own would. The nodes work it out for numbers that are
     still in the cluster and selected by integers and slices, and xarray does for all else."""
@@ -71,6 +97,31 @@ class Accessor:
     def _as_weights(self, dims: Sequence[Any]) -> Any:
         """Weights that are still in the cluster stay there, to be read at the cells' version."""
         return _stored(self._data, dims) or _reducing.NamedWeights(self._data.values, dims)
+
+    def stream(self, selections: Iterable[Mapping[Any, Any]]) -> Iterator[Any]:
+        """`isel(selection).load()` for each, fetched ahead. Takes `selections` ahead too."""
+        return foresight.stream(self._data, selections)
+
+    def sampler(
+        self,
+        sampler: Iterable[int],
+        select: Callable[[int], foresight.Selection],
+        *,
+        batch_size: int = 1,
+        num_workers: int = 0,
+    ) -> foresight.Sampler:
+        """Takes the place of `sampler` in a PyTorch loader with those settings, and has its samples
+        fetched ahead. `select(index)` gives what a sample passes to `isel`, or a list of such."""
+        return foresight.Sampler(self._data, sampler, select, batch_size, num_workers)
+
+    def stats(self) -> ReaderStats:
+        """As `Array.stats`, over all variables, and over the workers of dask's current client."""
+        handles = _handles(self._data)
+        found = {(socket.gethostname(), os.getpid()): [array.stats() for array in handles]}
+        with contextlib.suppress(KeyError, ValueError):  # There is no client.
+            client = sys.modules["distributed"].default_client()
+            found = dict(client.run(_stats_here, [a._token for a in handles]).values()) | found
+        return ReaderStats.total([stats for own in found.values() for stats in own])
 
     def reduce(
         self, statistic: str, dim: Dims = None, *, weights: xr.DataArray | None = None, **more: Any

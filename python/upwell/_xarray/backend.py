@@ -1,6 +1,7 @@
 """Lets `xarray.open_dataset` read an array or a group, lazily."""
 
 import os
+import sys
 import uuid
 from collections.abc import Iterable
 from typing import Any
@@ -26,7 +27,7 @@ from upwell._fills import cf_attrs, has_time_units, with_bounds
 from upwell._group import Group
 from upwell._session import Session
 from upwell._spec import dims_of, shape_of
-from upwell._xarray import accessor
+from upwell._xarray import accessor, foresight, graphs
 from upwell._xarray.cells import KeptLabels, LazyCells
 from upwell._xarray.dates import as_dates
 from upwell.errors import NotFound
@@ -58,6 +59,25 @@ def _withhold_urls(backend: Any) -> None:
 # xarray loads every backend before it guesses, but asks these first, and they claim any URL.
 for _backend in (NetCDF4BackendEntrypoint, H5netcdfBackendEntrypoint, ScipyBackendEntrypoint):
     _withhold_urls(_backend)
+
+
+class _Cells(LazyCells):
+    """Wherever these arrive, also in dask's scheduler and workers, reads are asked for ahead."""
+
+    def __init__(self, array: Array, shape: tuple[int, ...], dtype: np.dtype[Any]) -> None:
+        super().__init__(array, shape, dtype)
+        foresight.handles.setdefault(array._token, array)
+        graphs.install()
+        if "distributed" in sys.modules:
+            from upwell._xarray import dask_plugins
+
+            dask_plugins.install()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _Cells, (self.handle, self.shape, self.dtype)
+
+    def __deepcopy__(self, memo: Any) -> "_Cells":
+        return self
 
 
 class _Store(AbstractDataStore):
@@ -112,7 +132,7 @@ def _decode(
     for name, spec in specs.items():
         array, dims = arrays[name], _dims(name, spec, sizes)
         dtype = np.dtype(object) if _attributes.note(spec.attributes, "text") else array.dtype
-        cells = LazyCells(array, shape_of(spec), dtype)
+        cells: LazyCells = _Cells(array, shape_of(spec), dtype)
         if dims == [name] and contents.arrays[name].dropped:
             cells = KeptLabels(array, contents.arrays[name], dtype)
         encoding = {"preferred_chunks": dict(zip(dims, array.chunks, strict=True))}
@@ -122,8 +142,12 @@ def _decode(
         variables[name] = variable.isel(steps, missing_dims="ignore") if steps else variable
     store = _Store(variables, _attributes.decode(contents.attributes))
     dataset = StoreBackendEntrypoint().open_dataset(store, **options)
-    dataset.set_close(None)  # There is nothing to close, and the store would not pickle.
+    dataset.set_close(accessor.Opened(arrays.values()))
     return dataset
+
+
+class _NoSuchDataset(NotFound, FileNotFoundError):
+    """Programs that were written for xarray's other backends catch the second."""
 
 
 def _fetch(
@@ -133,7 +157,10 @@ def _fetch(
     if inner := (group or "").strip("/"):
         name = join(name, inner)
     session = session if snapshot is None else session.at(snapshot)
-    return session, Contents.fetch(session, name)
+    try:
+        return session, Contents.fetch(session, name)
+    except NotFound as error:
+        raise _NoSuchDataset(*error.args) from None
 
 
 class UpwellBackend(BackendEntrypoint):

@@ -1,18 +1,26 @@
 """Answers xarray's indexers from an array."""
 
-from typing import Any
+import asyncio
+import contextlib
+import functools
+import weakref
+from collections.abc import Callable
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
-from upwell import _native
+from upwell import _native, _reading
 from upwell._array import Array
 from upwell._casting import cast_exactly
 from upwell._fills import fill_means_missing
 from upwell._growing import kept_runs
-from upwell.errors import Dropped
+from upwell._indexing import Plan, Planner, plan_numpy, plan_outer, plan_points
+from upwell.errors import Dropped, LimitExceeded
+
+Arrange = Callable[[Any], NDArray[Any]]
 
 
 def _pinned(item: Any, extent: int) -> Any:
@@ -34,10 +42,11 @@ def _squeezed(indices: NDArray[Any]) -> NDArray[Any]:
     return indices
 
 
-def _read_points(array: Array, key: tuple[Any, ...]) -> NDArray[Any]:
-    """xarray spells out slices as lists, so a series at a few points would be a box a cell."""
+def _as_points(key: tuple[Any, ...]) -> tuple[tuple[Any, ...], Arrange]:
+    """xarray spells out slices as lists, so a series at a few points would be a box a cell. Gives
+    the key with slices again, and what makes xarray's result of its cells."""
     if any(isinstance(item, slice) or not item.size for item in key):
-        return np.asarray(array.vindex[key])
+        return key, np.asarray
     shape = np.broadcast_shapes(*(item.shape for item in key))
     lists = [_squeezed(item) for item in key]
     items: list[Any] = list(lists)
@@ -48,13 +57,60 @@ def _read_points(array: Array, key: tuple[Any, ...]) -> NDArray[Any]:
         if alone and indices.size == shape[axis] and len(steps) == 1 and steps[0] > 0:
             items[dim] = slice(indices.min(), indices.max() + 1, steps[0])
             sliced.append(axis)
-    cells = array.vindex[
-        tuple(i if isinstance(i, slice) else i.squeeze(tuple(sliced)) for i in items)
-    ]
-    if len(sliced) == len(key):
+    key = tuple(i if isinstance(i, slice) else i.squeeze(tuple(sliced)) for i in items)
+    return key, functools.partial(_arrange_points, shape, sliced, len(sliced) == len(key))
+
+
+def _arrange_points(
+    shape: tuple[int, ...], sliced: list[int], only_slices: bool, cells: Any
+) -> NDArray[Any]:
+    if only_slices:
         cells = cells.reshape((1,) * (len(shape) - len(sliced)) + cells.shape)
     cells = np.moveaxis(cells, range(-len(sliced), 0), sliced)
     return np.asarray(cells if cells.shape == shape else np.broadcast_to(cells, shape).copy())
+
+
+def _label(key: indexing.ExplicitIndexer) -> tuple[Any, ...]:
+    parts = ((i.shape, i.tobytes()) if isinstance(i, np.ndarray) else str(i) for i in key.tuple)
+    return isinstance(key, indexing.VectorizedIndexer), *parts
+
+
+class Read(NamedTuple):
+    """One that is worked out before it is made, perhaps by another process."""
+
+    token: str  # Of the handle.
+    label: tuple[Any, ...]  # Equal for xarray's keys that are equal.
+    plan: Plan
+    arrange: Arrange
+
+
+class Delivery:
+    """Fetches a handle's reads into this process, where they may be made in any order."""
+
+    def __init__(self, handle: Array) -> None:
+        self.handle, self._stream = handle, _native.Stream(handle._native)
+        self._waiting: dict[tuple[Any, ...], list[Read]] = {}
+        deliveries[id(self)] = self
+
+    def add(self, read: Read) -> None:
+        with contextlib.suppress(LimitExceeded):  # The earlier ones were never made.
+            self._stream.declare_boxes(read.plan.boxes)
+            self._waiting.setdefault(read.label, []).append(read)
+
+    def take(self, label: tuple[Any, ...]) -> NDArray[Any] | None:
+        """As fresh as any read. None if no such read was added."""
+        if not (reads := self._waiting.pop(label, None)):
+            return None
+        *_, plan, arrange = reads.pop()
+        if reads:
+            self._waiting[label] = reads
+        cells = self._stream.take_boxes(
+            plan.boxes, self.handle.dtype, plan.buffer_shape, _native.FreshShape.NONE
+        )
+        return arrange(plan.result(cells))
+
+
+deliveries = weakref.WeakValueDictionary[int, Delivery]()
 
 
 def is_probe(key: indexing.ExplicitIndexer, dtype: np.dtype[Any]) -> bool:
@@ -65,25 +121,44 @@ def is_probe(key: indexing.ExplicitIndexer, dtype: np.dtype[Any]) -> bool:
 
 class LazyCells(BackendArray):
     def __init__(self, array: Array, shape: tuple[int, ...], dtype: np.dtype[Any]) -> None:
-        self.array, self.shape, self.dtype = array, shape, dtype
+        self.handle, self.shape, self.dtype = array, shape, dtype
 
     def pinned(self, items: tuple[Any, ...]) -> tuple[Any, ...]:
         return tuple(map(_pinned, items, self.shape))
 
-    def __getitem__(self, key: indexing.ExplicitIndexer) -> NDArray[Any]:
+    def _request(self, key: indexing.ExplicitIndexer) -> tuple[Any, Planner, Arrange]:
         items = self.pinned(key.tuple)
+        if isinstance(key, indexing.VectorizedIndexer):
+            items, arrange = _as_points(items)
+            return items, plan_points, arrange
+        has_lists = any(isinstance(item, np.ndarray) for item in items)
+        return items, plan_outer if has_lists else plan_numpy, np.asarray
+
+    def plan(self, key: indexing.ExplicitIndexer) -> Read:
+        items, planner, arrange = self._request(key)
+        plan = planner(items, _reading.grid_of(self.handle._native.info()))
+        return Read(self.handle._token, _label(key), plan, arrange)
+
+    def _read(self, key: indexing.ExplicitIndexer) -> Any:
+        for delivery in filter(None, (ref() for ref in deliveries.valuerefs())):
+            if delivery.handle is self.handle and (cells := delivery.take(_label(key))) is not None:
+                return cells
+        items, planner, arrange = self._request(key)
+        if planner is plan_numpy:
+            return self.handle[items]
+        return arrange(_reading.read(self.handle._native, items, planner))
+
+    def __getitem__(self, key: indexing.ExplicitIndexer) -> NDArray[Any]:
         try:
-            if isinstance(key, indexing.VectorizedIndexer):
-                cells = _read_points(self.array, items)
-            elif any(isinstance(item, np.ndarray) for item in items):
-                cells = self.array.oindex[items]
-            else:
-                cells = self.array[items]
+            cells = self._read(key)
         except Dropped:
             if not is_probe(key, self.dtype):
                 raise
-            cells = self.array.fill_value
+            cells = self.handle.fill_value
         return np.asarray(cells, self.dtype)
+
+    async def async_getitem(self, key: indexing.ExplicitIndexer) -> NDArray[Any]:
+        return await asyncio.to_thread(self.__getitem__, key)
 
 
 class KeptLabels(LazyCells):

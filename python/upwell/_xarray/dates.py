@@ -51,6 +51,8 @@ class _LazyDates(BackendArray):
             cells[known] = dates
         return cells
 
+    async_getitem = LazyCells.async_getitem
+
 
 def as_dates(
     name: str,

@@ -8,41 +8,34 @@ import numpy as np
 from xarray.coding.variables import _apply_mask, _scale_offset_decoding
 from xarray.core import indexing
 
-from upwell._xarray.cells import LazyCells
+from upwell._xarray.cells import KeptLabels, LazyCells
 
-_WRAPPERS = (
-    indexing.CopyOnWriteArray,
-    indexing.MemoryCachedArray,
-    indexing.ImplicitToExplicitIndexingAdapter,
+_SELECTING = indexing.LazilyIndexedArray | indexing.LazilyVectorizedIndexedArray
+_WRAPPING = (
+    indexing.CopyOnWriteArray
+    | indexing.MemoryCachedArray
+    | indexing.ImplicitToExplicitIndexingAdapter
 )
 
 
 @dataclass(frozen=True)
 class Layers:
     cells: LazyCells
-    key: tuple[Any, ...]  # What is selected along each stored dimension: an int, a slice or a list.
+    key: indexing.ExplicitIndexer  # What loading would ask of the cells.
     decoders: Sequence[Any]  # What is done to each cell, in order. None is a layer unknown to us.
 
     @classmethod
     def of(cls, data: Any) -> "Layers | None":
-        """None unless `data` is still in a cluster, and is selected along each dimension alone."""
-        selections, decoders = [], list[Any]()
-        while type(data) is not LazyCells:
-            if isinstance(data, indexing.LazilyIndexedArray):
-                selections.append(data.key)
-            elif isinstance(data, indexing.LazilyVectorizedIndexedArray):
-                return None
-            elif not isinstance(data, _WRAPPERS):
-                if not isinstance(data, indexing.ExplicitlyIndexed):
+        """None unless `data` is still in a cluster."""
+        decoders = list[Any]()
+        while not isinstance(data, _SELECTING):
+            if not isinstance(data, _WRAPPING):
+                if not isinstance(data, indexing.ExplicitlyIndexedNDArrayMixin):
                     return None
                 decoders.insert(0, getattr(data, "func", None))
-            outer, data = data, getattr(data, "array", None)
-            if getattr(data, "ndim", None) != outer.ndim and not hasattr(outer, "key"):
-                return None  # Characters that are joined into text.
-        selected = indexing.LazilyIndexedArray(data)
-        for key in reversed(selections):
-            selected = indexing.LazilyIndexedArray(data, selected._updated_key(key))
-        return cls(data, data.pinned(selected.key.tuple), decoders)
+            data = getattr(data, "array", None)
+        is_stored = isinstance(data.array, LazyCells) and not isinstance(data.array, KeptLabels)
+        return cls(data.array, data.key, decoders) if is_stored else None
 
     def coding(self) -> dict[str, Any] | None:
         """The options that make a reduction decode as these very layers do, or None if none can.
@@ -66,3 +59,11 @@ class Layers:
             else:
                 return None
         return coding | {"dtype": counted.name} if counted.kind in "biuf" else None
+
+
+def source_of(data: Any) -> Any:
+    """What a dask array reads its blocks from, if that is a cluster and it does nothing else."""
+    layers = getattr(getattr(data, "dask", None), "layers", None)
+    layer = layers.get(f"original-{data.name}") if layers else None
+    source = None if layer is None else next(iter(layer.values()))
+    return source if Layers.of(source) else None

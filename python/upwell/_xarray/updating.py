@@ -203,6 +203,8 @@ def region_writes(
     tree: Mapping[str, xr.Dataset],
     region: str | Mapping[str, Any],
 ) -> list[Write]:
+    if not region:
+        return [w for own in updates(session, contents, tree).values() for w in own.overwrites()]
     spans: dict[str, dict[str, slice]] = {}
     writes = []
     for path, update in updates(session, contents, tree).items():

@@ -49,7 +49,7 @@ def to_upwell(
     A new dataset appears whole or not at all, and replaces another only with `mode="w"`. `chunks`
     (lengths by dimension), `order` and `encoding` (by variable, as in xarray) shape it. A tree's
     `encoding` is by group, then by variable. `mode="a"` adds variables and groups, and overwrites
-    those that exist, in one commit.
+    those that exist, in one commit. `mode="r+"` only overwrites cells.
 
     `append_dim` adds steps in one commit and returns their indices; the first append makes the
     dataset. `region` (slices by dimension, or "auto") overwrites cells in one commit, or with
@@ -60,6 +60,8 @@ def to_upwell(
     With `compute=False`, dask arrays are left to the returned `Delayed`. A new dataset then appears
     at once, with fill in their place, as a frame for regions.
     """
+    if mode == "r+" and append_dim is None and region is None:
+        region = {}
     updates = append_dim is not None or region is not None
     if append_dim is not None and (region is not None or not compute or not atomic):
         raise ValueError("append_dim= cannot be combined with region=, compute= or atomic=")
@@ -67,7 +69,7 @@ def to_upwell(
         raise ValueError(
             "a region keeps the stored layout; leave out chunks=, order= and encoding="
         )
-    if mode not in ((None, "a", "r+") if updates else (None, "w", "w-", "a")):
+    if mode not in ((None, "a", "a-", "r+") if updates else (None, "w", "w-", "a")):
         raise ValueError(
             f"mode={mode!r} does not apply: use 'w' to replace a dataset, 'a' to add to it, "
             "and no mode with append_dim= or region="
@@ -91,6 +93,13 @@ def to_upwell(
     if append_dim is not None:
         for path, own in encodings.items():  # Only a first append uses it, but any may misspell it.
             check_encoding(tree.get(path, xr.Dataset()), own)
+        if mode == "a-":  # Variables without the dimension are passed over, and not compared.
+            tree = {
+                path: own.drop_vars(
+                    [n for n, v in own.variables.items() if append_dim not in v.dims]
+                )
+                for path, own in tree.items()
+            }
         return append(session, contents, tree, append_dim, repeat_labels)
     if region is None:
         return add(session, contents, tree, layout, compute=compute)

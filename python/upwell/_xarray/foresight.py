@@ -1,0 +1,158 @@
+"""Announces the reads that a job is known to make, a window at a time."""
+
+import functools
+import itertools
+import weakref
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from typing import Any
+
+import xarray as xr
+
+from upwell import _native
+from upwell._array import Array
+from upwell._streams import MAX_DECLARED_BLOCKS
+from upwell._xarray.cells import Delivery, Read
+from upwell._xarray.layers import Layers, source_of
+
+# The window starts small, so that a job begins at once, and grows with each step that is done.
+FIRST_STEPS = 32
+GROWTH_STEPS = 2
+MAX_WINDOW_BOXES = 100_000  # Scattered points take a box each.
+
+Selection = Mapping[Any, Any] | Iterable[Mapping[Any, Any]]
+Reads = list[tuple[Array, Read]]
+
+# The handles of this process by their tokens, which their copies in other processes share.
+handles = weakref.WeakValueDictionary[str, Array]()
+
+
+def reads_of(lazies: Iterable[Any]) -> Reads:
+    """What loading these arrays of xarray's would read."""
+    found = filter(None, map(Layers.of, lazies))
+    reads = [(layers.cells.handle, layers.cells.plan(layers.key)) for layers in found]
+    return [(handle, read) for handle, read in reads if len(read.plan.boxes)]
+
+
+class Announcer:
+    """Has the nodes load what is announced. With `deliver`, it is fetched into this process too,
+    where ordinary reads find it. Whatever is unread when the announcer goes is withdrawn."""
+
+    def __init__(self, *, deliver: bool) -> None:
+        self._open = functools.cache(
+            lambda h: Delivery(h) if deliver else _native.Announcement(h._native)
+        )
+
+    def add(self, reads: Iterable[tuple[Array, Read]]) -> None:
+        for handle, read in reads:
+            if isinstance(opened := self._open(handle), Delivery):
+                opened.add(read)
+            else:
+                opened.declare_boxes(read.plan.boxes)
+
+
+class Window:
+    """Keeps the next steps of a job announced. Each step is a list of reads."""
+
+    def __init__(self, steps: Iterable[Reads], *, deliver: bool) -> None:
+        self._steps, self._announcer = iter(steps), Announcer(deliver=deliver)
+        self._costs, self._boxes = deque[int](), 0
+        self._extend(FIRST_STEPS)
+
+    def _extend(self, count: int) -> None:
+        for _ in range(min(count, MAX_DECLARED_BLOCKS - len(self._costs))):
+            if self._boxes > MAX_WINDOW_BOXES or (reads := next(self._steps, None)) is None:
+                return
+            self._announcer.add(reads)
+            self._costs.append(sum(len(read.plan.boxes) for _, read in reads))
+            self._boxes += self._costs[-1]
+
+    def advance(self) -> None:
+        """Says that one step is done."""
+        self._boxes -= self._costs.popleft() if self._costs else 0
+        self._extend(1 + GROWTH_STEPS)
+
+
+def _unchunked(data: Any) -> Any:
+    """A copy whose variables are read directly, if dask would do no more than read them."""
+    data = data.copy(deep=False)
+    for variable in variables_of(data):
+        if (source := source_of(variable._data)) is not None:
+            variable._data = source.array
+    return data
+
+
+def variables_of(data: xr.Dataset | xr.DataArray) -> list[xr.Variable]:
+    if isinstance(data, xr.Dataset):
+        return list(data.variables.values())
+    return [data.variable, *data.coords.variables.values()]
+
+
+def stream(data: Any, selections: Iterable[Mapping[Any, Any]]) -> Iterator[Any]:
+    samples, coming = itertools.tee(map(_unchunked(data).isel, selections))
+    window = Window((reads_of(v._data for v in variables_of(s)) for s in coming), deliver=True)
+
+    def loaded() -> Iterator[Any]:
+        for sample in samples:
+            yield sample.copy(deep=False).load()  # The buffer of `tee` must not keep the cells.
+            window.advance()
+
+    return loaded()
+
+
+# In a loader's worker, this brings the samples that it will be asked for next.
+_worker = Announcer(deliver=True)
+
+
+def _arrive(index: int, coming: list[Read]) -> int:
+    _worker.add((handles[read.token], read) for read in coming if read.token in handles)
+    return index
+
+
+class _Index(int):
+    """A sample's number. It is pickled on its way to a worker, and takes along reads to come."""
+
+    coming: list[Read]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _arrive, (int(self), self.coming)
+
+
+class Sampler:
+    """Gives the indices of another sampler, and announces what their samples will read."""
+
+    def __init__(
+        self,
+        data: Any,
+        sampler: Iterable[int],
+        select: Callable[[int], Selection],
+        batch_size: int,
+        num_workers: int,
+    ) -> None:
+        self.sampler, self._data, self._select = sampler, _unchunked(data), select
+        # A loader deals out batches in turn, so a worker's next sample is this many places on.
+        self._turn = batch_size * num_workers
+
+    def __len__(self) -> int:
+        return len(self.sampler)  # type: ignore[arg-type]
+
+    def set_epoch(self, epoch: int) -> None:
+        self.sampler.set_epoch(epoch)  # type: ignore[attr-defined]
+
+    def _reads(self, index: int) -> Reads:
+        selected = self._select(index)
+        parts = map(self._data.isel, [selected] if isinstance(selected, Mapping) else selected)
+        return reads_of(v._data for part in parts for v in variables_of(part))
+
+    def __iter__(self) -> Iterator[int]:
+        indices, planned = itertools.tee(self.sampler)
+        for_nodes, for_workers = itertools.tee(map(self._reads, planned))
+        window = Window(for_nodes, deliver=not self._turn)
+        first_turn = list(itertools.islice(for_workers, self._turn))
+        for place, index in enumerate(indices):
+            sent = _Index(index)
+            reads = [*first_turn[place : place + 1], next(for_workers, [])]
+            sent.coming = [read for part in reads for _, read in part]
+            yield sent
+            window.advance()
+        self._last = window  # The loader has yet to read its last batches.

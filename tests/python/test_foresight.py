@@ -1,0 +1,152 @@
+"""dask, samplers and `ds.upwell.stream` say what they will read, and get what they asked for."""
+
+import asyncio
+import gc
+import itertools
+import multiprocessing
+import time
+
+import dask
+import distributed
+import numpy as np
+import pytest
+import xarray as xr
+from loading import announced, pause, window, work
+from xarray.testing import assert_allclose, assert_identical
+
+import upwell
+from upwell._xarray.cells import deliveries
+
+STEPS = 48
+
+
+@pytest.fixture
+def url(store, name):
+    rng = np.random.default_rng(0)
+    dims, shape = ("time", "level", "y", "x"), (STEPS, 6, 30, 40)
+    data = xr.Dataset(
+        {key: (dims, rng.integers(0, 999, shape) / 2) for key in "tu"},
+        {"time": xr.date_range("2030", periods=STEPS, freq="5D"), "y": np.arange(30)},
+    )
+    packing = {"t": {"dtype": "i2", "scale_factor": 0.5, "_FillValue": -1}}
+    upwell.to_upwell(data, store.url(name), chunks={"time": 1, "y": 20}, encoding=packing)
+    return store.url(name)
+
+
+def slowed(array):
+    return array.copy(data=array.data.map_blocks(pause, meta=array.data._meta))
+
+
+def cells_read(data, job):
+    before = data.upwell.stats().read_bytes
+    return job(), data.upwell.stats().read_bytes - before
+
+
+POINTS = xr.DataArray([3, 29, 3, 17], dims="station")
+SELECTIONS = [
+    {"y": POINTS, "x": POINTS},
+    {"y": 25, "time": slice(None, None, -3)},
+    {"level": [5, 0], "y": [21], "x": slice(4, 6)},
+    {"time": 3, "level": 1, "y": 2, "x": 0},
+    {"time": POINTS, "y": POINTS.expand_dims(copy=2)},
+]
+
+
+@pytest.mark.parametrize("selection", SELECTIONS)
+def test_dask_reads_only_what_is_selected(url, selection):
+    chunked, plain = xr.open_dataset(url, chunks={}), xr.open_dataset(url)
+    got, size = cells_read(chunked, chunked.isel(x=slice(1, None)).isel(selection).compute)
+    want, least = cells_read(plain, plain.isel(x=slice(1, None)).isel(selection).compute)
+    assert_identical(got, want)
+    assert size <= 2 * least < xr.load_dataset(url).nbytes / 5
+
+
+JOBS = [
+    lambda t: t.groupby("time.month").mean(),
+    lambda t: (t.groupby("time.month") - t.groupby("time.month").mean()).std("time"),
+    lambda t: t.rolling(time=3).mean().max("time"),
+]
+
+
+@pytest.mark.parametrize("inline", [False, True])
+@pytest.mark.parametrize("job", JOBS)
+def test_dask_finds_its_blocks_there(url, job, inline):
+    ds = xr.open_dataset(url, chunks={}, inline_array=inline)
+    levels = {"level": [0, 1, 4], "y": slice(None, None, -1)}
+    with dask.config.set(scheduler="threads", num_workers=2):
+        got = job(slowed(ds.t.isel(levels))).compute()
+    assert_allclose(got, job(xr.load_dataset(url).t.isel(levels)))
+    assert ds.upwell.stats().already_there >= STEPS
+
+
+def test_a_computation_that_fails_withdraws_its_reads(url):
+    def fail(block):
+        assert deliveries
+        raise KeyboardInterrupt
+
+    cells = xr.open_dataset(url, chunks={}).u.data
+    with pytest.raises(KeyboardInterrupt):
+        cells.map_blocks(fail, meta=cells._meta).compute(scheduler="sync")
+    gc.collect()
+    assert not deliveries
+
+
+def test_distributed_announces_its_reads_until_they_are_cancelled(url):
+    with distributed.Client(n_workers=1, threads_per_worker=1, dashboard_address=None) as client:
+        ds = xr.open_dataset(url, chunks={})
+        assert_allclose(slowed(ds.u).mean("y").compute(), xr.load_dataset(url).u.mean("y"))
+        assert ds.upwell.stats().already_there >= STEPS / 2
+        assert client.run_on_scheduler(announced) == 0
+        future = client.compute(slowed(ds.t).data.sum())
+        while not client.run_on_scheduler(announced):
+            assert not future.done()
+        future.cancel()
+        while client.run_on_scheduler(lambda dask_scheduler: len(dask_scheduler.tasks)):
+            time.sleep(0.01)
+        assert client.run_on_scheduler(announced) == 0
+
+
+@pytest.mark.parametrize("chunks", [None, {}])
+def test_a_stream_gives_decoded_samples(url, chunks):
+    ds, want = xr.open_dataset(url, chunks=chunks), xr.load_dataset(url)
+    order = np.random.default_rng(1).permutation(STEPS).tolist() * 2
+    for step, sample in zip(order, ds.upwell.stream(map(window, order)), strict=True):
+        assert_identical(pause(sample), want.isel(window(step)))
+    assert ds.upwell.stats().already_there >= len(order)
+
+
+def test_a_stream_is_never_stale(store, name, url):
+    samples = xr.open_dataset(url).u.upwell.stream({"time": 0} for _ in itertools.count())
+    for value in range(5):
+        store[f"{name}/u"][0] = value
+        assert (pause(next(samples)) == value).all()
+
+
+@pytest.mark.parametrize("start", ["fork", "spawn"])
+def test_a_loaders_workers_find_their_samples_there(url, start):
+    """As in PyTorch, batches go to the workers in turn, two ahead for each."""
+    ds, want, context = (
+        xr.open_dataset(url),
+        xr.load_dataset(url),
+        multiprocessing.get_context(start),
+    )
+    order = np.random.default_rng(2).permutation(STEPS).tolist()
+    sampler = ds.upwell.sampler(order, window, batch_size=3, num_workers=2)
+    queues = [(context.Queue(), context.Queue()) for _ in range(2)]
+    for pair in queues:
+        context.Process(target=work, args=(ds, *pair), daemon=True).start()
+    indices, samples = iter(sampler), []
+    for turn in range(-4, len(sampler) // 3):
+        samples += queues[turn % 2][1].get(timeout=60) if turn >= 0 else []
+        queues[turn % 2][0].put(list(itertools.islice(indices, 3)) or None)
+    for step, sample in zip(order, samples, strict=True):
+        assert_identical(sample, want.isel(window(step)))
+    assert sum(done.get(timeout=60) for _, done in queues) >= STEPS
+
+
+@pytest.mark.skipif(not hasattr(xr.Dataset, "load_async"), reason="this xarray is too old")
+def test_a_dataset_loads_without_blocking_an_event_loop(url):
+    ds, want = xr.open_dataset(url, create_default_indexes=False), xr.load_dataset(url)
+    for selection in SELECTIONS:
+        got = asyncio.run(ds.isel(selection).load_async())
+        assert_allclose(got, want.isel(selection))
