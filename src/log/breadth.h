@@ -14,11 +14,13 @@ inline std::int64_t BreadthOf(const ArrayEntry& array) {
   return std::reduce(shape.begin(), shape.end()) - shape[array.layout->order_dim];
 }
 
-// No reader holds a step from this one on. In an array that publishes, those are the steps still to
-// be written, so the log alone shows that their writers have nobody to wait for.
+// No reader holds a step from this one on: the one that is being written, until it is whole or
+// published. It never falls, so the log alone shows that the writers of a new step have no reader
+// to wait for.
 inline std::int64_t FirstUnleasedStep(const ArrayEntry& array) {
+  if (!array.settled_steps || array.source) return INT64_MAX;
   const auto& published = array.published.runs();
-  return published.empty() ? INT64_MAX : published.rbegin()->second;
+  return std::max(*array.settled_steps, published.empty() ? 0 : published.rbegin()->second);
 }
 
 }  // namespace upwell

@@ -47,6 +47,8 @@ struct ArrayEntry {
   ArrayId original{};  // If not zero, this is the hidden copy for one of that array's layouts.
   std::shared_ptr<const pb::Source> source = {};    // Null unless files are attached to it.
   std::optional<std::int64_t> withdrawn_from = {};  // As in `ArrayInfo`.
+  // See `FirstUnleasedStep`. Not known for an array that was created below level 3.
+  std::optional<std::int64_t> settled_steps = {};
 
   ArrayId id() const { return layout->array; }
   Geometry geometry() const;

@@ -6,6 +6,7 @@
 #include "base/sabotage.h"
 #include "base/status.h"
 #include "grid/cuts.h"
+#include "log/breadth.h"
 #include "log/edits.h"
 #include "log/encoding.h"
 #include "log/layout_rules.h"
@@ -13,6 +14,17 @@
 
 namespace upwell {
 namespace {
+
+// A member that has crashed answers nobody, but its readers may still hold leases.
+bool IsExcused(const LogState& state, const Seat& seat, const pb::Change& change) {
+  const auto may_be_leased = [&](const pb::Part& part) {
+    const auto array = state.catalog->Find(ArrayId{part.array()});
+    return array &&
+           (*DecodeBox(part.box()))[array->layout->order_dim].start < FirstUnleasedStep(*array);
+  };
+  return state.members.at(seat.member).crashed &&
+         (std::ranges::none_of(change.parts(), may_be_leased) || Sabotaged("overwrite-past-crash"));
+}
 
 Status CheckAcks(const LogState& state, const std::vector<ShardId>& shards,
                  const pb::Change& change) {
@@ -29,7 +41,8 @@ Status CheckAcks(const LogState& state, const std::vector<ShardId>& shards,
     int copies = 0;
     for (const Seat& seat : state.shard(shard).write_set) {
       const bool acked = seat.since <= Version{change.acks_checked_at()} ||
-                         std::ranges::binary_search(acks, std::pair(shard, seat.member));
+                         std::ranges::binary_search(acks, std::pair(shard, seat.member)) ||
+                         IsExcused(state, seat, change);
       if (!acked && !Sabotaged("commit-without-all-acks") && !Sabotaged("acknowledge-one-copy")) {
         return Error(Code::kOutdated, "node {} has not acknowledged shard {}", Raw(seat.node),
                      Raw(shard));

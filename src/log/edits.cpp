@@ -6,6 +6,7 @@
 #include "base/limits.h"
 #include "base/status.h"
 #include "grid/spec.h"
+#include "log/breadth.h"
 #include "log/catalog_rules.h"
 #include "log/edit_rights.h"
 #include "log/encoding.h"
@@ -219,6 +220,7 @@ class Editor {
     encoded.set_shard_offset(ShardOffsetOf(id));
     if (state_.level >= Level::kRelease02) encoded.set_slice_steps(create.slice_steps());
     if (state_.level >= Level::kRelease02 && create.attached()) encoded.mutable_source();
+    if (state_.level >= Level::kRelease03) encoded.set_settled_steps(0);
     encoded.set_shape_version(Raw(state_.version));
     auto entry = Decode(encoded);
     UPWELL_TRY(entry);
@@ -400,6 +402,7 @@ class Editor {
   Status Unpublish(const pb::Edit::Steps& steps) {
     if (steps.start() < 0) return Error(Code::kOutOfRange, "no array has a step {}", steps.start());
     return Modify(steps.array(), [&](ArrayEntry& array) {
+      if (array.settled_steps) array.settled_steps = FirstUnleasedStep(array);
       array.published.Remove(steps.start(), kMaxExtent);
       Withdraw(array, std::min(steps.start(), array.withdrawn_from.value_or(kMaxExtent)));
       return Status();
@@ -522,6 +525,29 @@ void EndWatches(LogState& state, std::span<const ArrayId> written) {
     entry->watch_key = 0;
     catalog.Put(std::move(entry));
   }
+  state.catalog = std::make_shared<const Catalog>(std::move(catalog));
+}
+
+void SettleSteps(LogState& state, ArrayId id, const Box& box) {
+  const auto old = state.catalog->Find(id);
+  if (!old || !old->settled_steps || box.cell_count() == 0) return;
+  const int order = old->layout->order_dim;
+  std::int64_t steps = box[order].stop - 1;
+  if (steps < *old->settled_steps) return;
+  std::int64_t& written = state.unsettled_cells[id];
+  written = (steps == *old->settled_steps ? written : 0) + box.cell_count() / box[order].count();
+  std::int64_t steps_worth = written;  // Cells that are written twice only settle it early.
+  for (int dim = 0; dim < old->layout->rank; ++dim)
+    steps_worth /= dim == order ? 1 : old->spec.shape[dim];
+  if (steps_worth > 0) {
+    state.unsettled_cells.erase(id);
+    ++steps;
+  }
+  if (steps == *old->settled_steps) return;
+  auto entry = std::make_shared<ArrayEntry>(*old);
+  entry->settled_steps = steps;
+  Catalog catalog = *state.catalog;
+  catalog.Put(std::move(entry));
   state.catalog = std::make_shared<const Catalog>(std::move(catalog));
 }
 

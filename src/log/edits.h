@@ -22,6 +22,8 @@ struct EditedCatalog {
 Result<EditedCatalog> ApplyEdits(const LogState& state, const pb::Change& change);
 
 void EndWatches(LogState& state, std::span<const ArrayId> written);
+// Call when `box` has been written. See `FirstUnleasedStep`.
+void SettleSteps(LogState& state, ArrayId id, const Box& box);
 
 // False if its edits are only conditions.
 bool EditsCatalog(const pb::Change& change);

@@ -92,6 +92,7 @@ void EncodeWithoutAttributes(const ArrayEntry& entry, pb::ArrayEntry* out) {
   out->set_watch_key(entry.watch_key);
   out->set_retained_steps(entry.retained_steps);
   if (entry.withdrawn_from) out->set_withdrawn_from(*entry.withdrawn_from);
+  if (entry.settled_steps) out->set_settled_steps(*entry.settled_steps);
   for (const SecondLayout& second : entry.layouts) Encode(second, out->add_layouts());
   out->set_original(Raw(entry.original));
   if (entry.source) *out->mutable_source() = *entry.source;
@@ -177,20 +178,22 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
   const pb::Source& source = entry.source();
   if (source.axis() < 0 || source.axis() >= (*layout)->rank)
     return Error(Code::kInvalidArgument, "array '{}' has a malformed source", spec.name);
-  return ArrayEntry{.spec = std::move(spec),
-                    .layout = *layout,
-                    .shape_version = Version{entry.shape_version()},
-                    .dropped = DecodeRuns(entry.dropped()),
-                    .published = DecodeRuns(entry.published()),
-                    .retained_steps = entry.retained_steps(),
-                    .watch_key = entry.watch_key(),
-                    .attributes = attributes,
-                    .layouts = std::move(layouts),
-                    .original = ArrayId{entry.original()},
-                    .source = entry.has_source() ? std::make_shared<pb::Source>(source) : nullptr,
-                    .withdrawn_from = entry.has_withdrawn_from()
-                                          ? std::optional(entry.withdrawn_from())
-                                          : std::nullopt};
+  return ArrayEntry{
+      .spec = std::move(spec),
+      .layout = *layout,
+      .shape_version = Version{entry.shape_version()},
+      .dropped = DecodeRuns(entry.dropped()),
+      .published = DecodeRuns(entry.published()),
+      .retained_steps = entry.retained_steps(),
+      .watch_key = entry.watch_key(),
+      .attributes = attributes,
+      .layouts = std::move(layouts),
+      .original = ArrayId{entry.original()},
+      .source = entry.has_source() ? std::make_shared<pb::Source>(source) : nullptr,
+      .withdrawn_from =
+          entry.has_withdrawn_from() ? std::optional(entry.withdrawn_from()) : std::nullopt,
+      .settled_steps =
+          entry.has_settled_steps() ? std::optional(entry.settled_steps()) : std::nullopt};
 }
 
 void Encode(const ArrayEntry& entry, pb::ArrayEntry* out) {

@@ -144,6 +144,8 @@ Status LogMachine::ApplyRecord(const pb::Record& record, const CommittedWrite*& 
     case pb::Record::kHorizon:
       return AdvanceHorizon(Version{record.horizon()});
     case pb::Record::kCheckpoint:
+      std::erase_if(state_.unsettled_cells,
+                    [this](const auto& array) { return !state_.catalog->Find(array.first); });
       checkpoint_ = state_;
       checkpoint_.decided.reserve(decided_.size());
       for (const auto& [id, version] : decided_) {
@@ -214,6 +216,7 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
     if (!state_.catalog->with_layouts().empty()) UncoverWritten(state_, *write);
     for (const ShardId shard : write->shards)
       state_.shards[Raw(shard)].last_commit = write->version;
+    for (const auto& part : write->parts) SettleSteps(state_, part.array->id(), part.box);
     unarchived_.Add(*write);
   }
   return {};

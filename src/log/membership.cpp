@@ -28,6 +28,12 @@ Status Expel(LogState& state, MemberId member) {
   return {};
 }
 
+Status NoteCrash(LogState& state, MemberId member) {
+  if (!state.members.contains(member) || state.InGoodStanding(member)) return Outdated();
+  state.members[member].crashed = true;
+  return {};
+}
+
 Status Forget(LogState& state, MemberId member) {
   if (!state.members.contains(member) || state.InGoodStanding(member)) return Outdated();
   state.members.erase(member);
@@ -130,10 +136,10 @@ Status Drain(LogState& state, const pb::Drain& drain) {
 
 Status SetQuarantine(LogState& state, const pb::Quarantine& quarantine) {
   const auto node = state.nodes.find(NodeId{quarantine.node()});
-  if (node == state.nodes.end() || node->second.member != MemberId{quarantine.member()})
+  if (node == state.nodes.end() || node->second.member != MemberId{quarantine.member()} ||
+      state.InGoodStanding(node->second.member))
     return Outdated();
   node->second.quarantine = quarantine.reason();
-  if (!quarantine.reason().empty()) (void)Expel(state, node->second.member);
   return {};
 }
 
@@ -149,6 +155,8 @@ Status Dispatch(LogState& state, const pb::Record& record) {
       return Move(state, record.move());
     case pb::Record::kExpel:
       return Expel(state, MemberId{record.expel()});
+    case pb::Record::kCrashed:
+      return NoteCrash(state, MemberId{record.crashed()});
     case pb::Record::kGone:
       return Forget(state, MemberId{record.gone()});
     case pb::Record::kHomes:

@@ -120,9 +120,14 @@ pb::State Encode(const LogState& state) {
     encoded->set_id(Raw(id));
     encoded->set_node(Raw(member.node));
     encoded->set_expelled_at(Raw(member.expelled_at));
+    encoded->set_crashed(member.crashed);
   }
   for (const ShardEntry& shard : state.shards) EncodeShard(shard, out.add_shards());
   for (const auto& [key, piece] : state.lost) Encode(*piece, out.add_lost());
+  for (const auto& [array, cells] : state.unsettled_cells) {
+    out.add_unsettled_cells(Raw(array));
+    out.add_unsettled_cells(cells);
+  }
   out.mutable_decided()->Assign(state.decided.begin(), state.decided.end());
   std::ranges::sort(*out.mutable_decided());
   return out;
@@ -149,6 +154,9 @@ Result<LogState> Decode(const pb::State& state) {
                .pulse_wanted = Version{state.pulse_wanted()},
                .catalog = std::make_shared<const Catalog>(*std::move(catalog))};
   out.decided.assign(state.decided().begin(), state.decided().end());
+  for (int i = 0; i + 1 < state.unsettled_cells_size(); i += 2)
+    out.unsettled_cells[ArrayId{state.unsettled_cells(i)}] =
+        static_cast<std::int64_t>(state.unsettled_cells(i + 1));
   for (const pb::User& user : state.users()) UPWELL_TRY(out.users.Add(user, Version{user.grant()}));
   for (const pb::State::Node& node : state.nodes()) {
     out.nodes[NodeId{node.registration().node()}] = {node.registration(), MemberId{node.member()},
@@ -156,7 +164,8 @@ Result<LogState> Decode(const pb::State& state) {
                                                      node.quarantine()};
   }
   for (const pb::State::Member& member : state.members()) {
-    out.members[MemberId{member.id()}] = {NodeId{member.node()}, Version{member.expelled_at()}};
+    out.members[MemberId{member.id()}] = {NodeId{member.node()}, Version{member.expelled_at()},
+                                          member.crashed()};
   }
   for (const pb::LostPiece& encoded : state.lost()) {
     const Result<LostPiece> piece = Decode(encoded);

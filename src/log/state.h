@@ -26,6 +26,7 @@ struct NodeEntry {
 struct MemberEntry {
   NodeId node{};
   Version expelled_at{};  // Zero while it is in good standing.
+  bool crashed = false;   // Its process is known to have ended.
 };
 
 // A member's place in a write set.
@@ -76,6 +77,8 @@ struct LogState {
   std::map<MemberId, MemberEntry> members;  // Until they are gone.
   std::vector<ShardEntry> shards;
   LostPieces lost = {};
+  // How much has been written of each array's first step that is not settled.
+  std::map<ArrayId, std::int64_t> unsettled_cells = {};
   // Only at a checkpoint: the low halves of the ids decided since the horizon. They let a recovery
   // tell which pieces on the nodes' disks it lacks. `Encode` sorts them.
   std::vector<std::uint64_t> decided;

@@ -80,6 +80,7 @@ class Node {
     tasks_.Spawn(second_clock_.Run());
     tasks_.Spawn(follower_.Run());
     tasks_.Spawn(leases_.Run());
+    tasks_.Spawn(observer_.Run());
     tasks_.Spawn(election_.Run());
     tasks_.Spawn(mover_.Run());
     tasks_.Spawn(admin_.Run());
@@ -171,7 +172,9 @@ class Node {
     Route<WarmMethod>(inspector_, &Inspector::Warm);
     Route<HeartbeatMethod>(members_, &MemberService::Heartbeat);
     Route<PollMethod>(members_, &MemberService::Poll);
-    Route<ProbeMethod>(observers_, &Observers::Probe);
+    Route<ProbeMethod>(observer_, &Observer::Probe);
+    Route<PaddedProbeMethod>(observer_, &Observer::Probe);
+    Route<ComplainMethod>(observer_, &Observer::Complain);
     Route<ProposeMethod>(members_, &MemberService::Propose);
     Route<EvictMethod>(inspector_, &Inspector::Evict);
     Route<LossesMethod>(losses_, &LossService::Serve);
@@ -199,6 +202,8 @@ class Node {
     vitals.set_disk_lag_ns(std::max(pieces_.journal().lag(), disk_probe_.lag()).count());
     vitals.set_wants_checkpoint(pieces_.WantsCheckpoint());
     vitals.set_write_back_fails(!archiver_.trouble().ok());
+    vitals.set_lacks_pieces(std::ranges::any_of(
+        pieces_.missing(), [this](const auto& piece) { return log_.Serves(piece.second.shard); }));
     return vitals;
   }
 
@@ -243,13 +248,14 @@ class Node {
                [this](MemberId member) { mover_.OnVouched(member); }};
   Appender appender_{log_,    options_, world_.runtime, world_.log,
                      caller_, replica_, follower_,      barriers_};
+  Observer observer_{log_, options_, world_.runtime, caller_, counters_, *usage_, adaptive_};
+  Election election_{log_,      options_,  caller_,
+                     counters_, follower_, appender_,
+                     adaptive_, observer_, [this] { return Vitals(); }};
   Membership membership_{log_,       options_,  world_.runtime, world_.disk, archive_,
                          world_.log, exit_,     replica_,       bookmark_,   follower_,
-                         barriers_,  appender_, leases_};
-  Election election_{log_,      options_,  caller_,   counters_,
-                     follower_, appender_, adaptive_, [this] { return Vitals(); }};
-  Observers observers_{log_, options_, caller_};
-  ShardMover mover_{log_, options_, counters_, appender_, election_, observers_, adaptive_};
+                         barriers_,  appender_, leases_,        election_};
+  ShardMover mover_{log_, options_, counters_, appender_, election_, adaptive_};
   PulseKeeper pulse_{log_, archive_, appender_};
   Checkpointer checkpointer_{log_,   options_,   world_.runtime, archive_,
                              pulse_, world_.log, appender_};

@@ -16,7 +16,6 @@ namespace {
 constexpr int kPatienceWhenOutnumbered = 8;
 // A member that only others can reach still serves, but cannot join a shard or finish write-back.
 constexpr int kPatienceInDoubt = 4;
-constexpr std::size_t kObservers = 2;
 // A slow disk is a fault only if it is far slower than its peers; otherwise it is load.
 constexpr int kSlowDiskTimeouts = 2;
 constexpr int kSlowDiskFactor = 20;
@@ -36,11 +35,12 @@ std::set<MemberId> Seated(const LogState& state) {
 
 }  // namespace
 
-void FailureDetector::Heard(MemberId member, Vitals vitals, MonotonicTime now) {
+void FailureDetector::Heard(const pb::HeartbeatRequest& heartbeat, MonotonicTime now) {
+  const MemberId member{heartbeat.member()};
   Record& record = records_[member];
   if (record.ever_heard) adaptive_.NoteDelayOf(member, now - record.last_heard, now);
-  record = {now, true, vitals};
-  if (vitals.disk_lag > timeout_ / 2) lagged_at_[member] = now;
+  record = {now, true, heartbeat};
+  if (Duration(heartbeat.disk_lag_ns()) > timeout_ / 2) lagged_at_[member] = now;
 }
 
 void FailureDetector::Vouched(MemberId member, MonotonicTime now) {
@@ -49,10 +49,7 @@ void FailureDetector::Vouched(MemberId member, MonotonicTime now) {
   Record& record = found->second;
   if (now - record.last_heartbeat > (kPatienceInDoubt - 1) * adaptive_.Timeout(now)) return;
   adaptive_.NoteDelayOf(member, (now - record.last_heard) / 2, now);  // It came two hops.
-  record = {.last_heard = now,
-            .ever_heard = true,
-            .vitals = record.vitals,
-            .last_heartbeat = record.last_heartbeat};
+  record.last_heard = now;
 }
 
 void FailureDetector::SilentSince(MemberId member, MonotonicTime since) {
@@ -62,12 +59,21 @@ void FailureDetector::SilentSince(MemberId member, MonotonicTime since) {
 bool FailureDetector::DiskIsBad(const Record& record, Duration usual_lag, MonotonicTime now) const {
   const bool in_company = lagged_at_.size() > 1 && !Sabotaged("blame-loaded-disk");
   const int timeouts = in_company ? kSlowDiskTimeoutsInCompany : kSlowDiskTimeouts;
-  return record.vitals.disk_failed ||
-         record.vitals.disk_lag >
+  return record.vitals.disk_failed() ||
+         Duration(record.vitals.disk_lag_ns()) >
              std::max(timeouts * adaptive_.Timeout(now), kSlowDiskFactor * usual_lag);
 }
 
-std::vector<MemberId> FailureDetector::ToExpel(const LogState& state, MonotonicTime now) {
+Evidence FailureDetector::Gather(const LogState& state, MonotonicTime now) const {
+  Evidence evidence(state);
+  for (const auto& [id, record] : records_) {
+    if (record.ever_heard && now - record.last_heard <= timeout_ / 2 && state.InGoodStanding(id))
+      evidence.Add(id, record.vitals);
+  }
+  return evidence;
+}
+
+std::map<MemberId, std::string> FailureDetector::ToExpel(const LogState& state, MonotonicTime now) {
   std::erase_if(records_, [&](const auto& record) { return !state.InGoodStanding(record.first); });
   std::erase_if(lagged_at_, [&](const auto& lagged) {
     return !records_.contains(lagged.first) || now - lagged.second > kSlowDiskTimeouts * timeout_;
@@ -84,7 +90,7 @@ std::vector<MemberId> FailureDetector::ToExpel(const LogState& state, MonotonicT
     if (!state.InGoodStanding(id)) continue;
     const Record& record = records_.try_emplace(id, Record{now}).first->second;
     quiet += now - record.last_heard > timeout_ / 2 ? 1 : 0;
-    lags.push_back(record.vitals.disk_lag);
+    lags.emplace_back(record.vitals.disk_lag_ns());
   }
   if (lags.empty()) return {};
   std::ranges::sort(lags);
@@ -92,64 +98,39 @@ std::vector<MemberId> FailureDetector::ToExpel(const LogState& state, MonotonicT
   const bool outnumbered = quiet > 1 && 2 * quiet >= records_.size();
   const Duration least_wait = outnumbered ? kPatienceWhenOutnumbered * timeout_ : timeout_;
 
-  std::vector<MemberId> expel;
+  const Evidence evidence = Gather(state, now);
+  // Nodes of 0.2.0 observe nobody.
+  const bool has_observers = records_.size() > 2 && state.level >= Level::kRelease03;
+  std::map<MemberId, std::string> expel;
   for (const auto& [id, record] : records_) {
     const NodeId node = state.members.at(id).node;
-    const Duration timeout = record.refuses ? timeout_ : adaptive_.Timeout(now);
-    const Duration wait = record.in_doubt ? kPatienceInDoubt * timeout : timeout;
-    if (now - record.last_heard > std::max(least_wait, wait)) {
-      expel.push_back(id);
+    const bool refuses = evidence.Count(node, pb::Sighting::REFUSES) > 0;
+    // The silence may be the committer's own: its link, or a backlog on its sockets.
+    const bool in_doubt = has_observers && !Sabotaged("expel-unobserved") &&
+                          evidence.Count(node, pb::Sighting::SILENT, state.committer) == 0;
+    const Duration wait =
+        (refuses ? timeout_ : adaptive_.Timeout(now)) * (in_doubt ? kPatienceInDoubt : 1);
+    const Duration silence = now - record.last_heard;
+    if (silence > std::max(least_wait, wait)) {
+      // After a restart this is the node's last run, and its new one may still be reading the log.
+      expel[id] = !record.ever_heard
+                      ? "it has not been heard since this node became the committer"
+                      : fmt::format("it has been silent for {} ms{}", silence / 1ms,
+                                    in_doubt ? ", though perhaps only to this node" : "");
     } else if (DiskIsBad(record, usual_lag, now)) {
       // Also if it has no seat: an earlier committer may have expelled it.
       shunned_until_[node] = now + kShunTimeouts * timeout_;
       if (!Seated(state).contains(id)) continue;
       // Without two others to take its place, it is better kept for reads.
       const std::set<NodeId> usable = Usable(state, now);
-      if (CanTakeWrites(state, usable) && !usable.contains(node)) expel.push_back(id);
+      if (!CanTakeWrites(state, usable) || usable.contains(node)) continue;
+      expel[id] =
+          record.vitals.disk_failed()
+              ? "its disk has failed"
+              : fmt::format("its disk lags by {} ms", Duration(record.vitals.disk_lag_ns()) / 1ms);
     }
   }
   return expel;
-}
-
-std::vector<FailureDetector::Inquiry> FailureDetector::ToAskAbout(MemberId judge,
-                                                                  MonotonicTime now) {
-  std::vector<Inquiry> inquiries;
-  if (records_.size() <= 2) return inquiries;
-  std::vector<MemberId> heard;
-  for (const auto& [id, record] : records_) {
-    if (id != judge && record.ever_heard && now - record.last_heard <= timeout_ / 2)
-      heard.push_back(id);
-  }
-  for (auto& [id, record] : records_) {
-    if (now - record.last_heard <= timeout_ / 2) continue;
-    if (record.asked_about && now - *record.asked_about <= timeout_ / 2) continue;
-    record.in_doubt |= !record.asked_about;
-    if (heard.empty()) continue;
-    record.asked_about = now;
-    Inquiry& inquiry = inquiries.emplace_back(Inquiry{id, {}});
-    while (inquiry.observers.size() < std::min(kObservers, heard.size()))
-      inquiry.observers.push_back(heard[next_observer_++ % heard.size()]);
-  }
-  return inquiries;
-}
-
-void FailureDetector::Observed(MemberId suspect, Observation observation) {
-  const auto record = records_.find(suspect);
-  if (record == records_.end() || !record->second.asked_about) return;
-  record->second.in_doubt = observation == Observation::kAnswers;
-  record->second.refuses = observation == Observation::kRefuses;
-}
-
-std::string FailureDetector::Charge(MemberId member, MonotonicTime now) const {
-  const Record& record = records_.at(member);
-  if (now - record.last_heard > timeout_) {
-    // After a restart this is the node's last run, and its new one may still be reading the log.
-    if (!record.ever_heard) return "it has not been heard since this node became the committer";
-    return fmt::format("it has been silent for {} ms{}", (now - record.last_heard) / 1ms,
-                       record.in_doubt ? ", though perhaps only to this node" : "");
-  }
-  if (record.vitals.disk_failed) return "its disk has failed";
-  return fmt::format("its disk lags by {} ms", record.vitals.disk_lag / 1ms);
 }
 
 std::set<NodeId> FailureDetector::Usable(const LogState& state, MonotonicTime now) const {
@@ -167,8 +148,7 @@ std::set<NodeId> FailureDetector::Usable(const LogState& state, MonotonicTime no
       awaited = true;
       continue;
     }
-    if (record.vitals.stopping || record.vitals.disk_failed || state.nodes.at(node).draining)
-      continue;
+    if (Leaves(state, id) || record.vitals.disk_failed()) continue;
     const auto until = shunned_until_.find(node);
     if (until != shunned_until_.end() && now < until->second) {
       shunned.emplace(until->second, node);
@@ -183,16 +163,17 @@ std::set<NodeId> FailureDetector::Usable(const LogState& state, MonotonicTime no
   return usable;
 }
 
-std::optional<MemberId> FailureDetector::Successor(const LogState& state, MemberId judge,
-                                                   MonotonicTime now) const {
-  const auto leaves = [&](MemberId member) {
-    return records_.at(member).vitals.stopping ||
-           state.nodes.at(state.members.at(member).node).draining;
-  };
-  if (!leaves(judge)) return std::nullopt;
+bool FailureDetector::Leaves(const LogState& state, MemberId member) const {
+  return records_.at(member).vitals.stopping() ||
+         state.nodes.at(state.members.at(member).node).draining;
+}
+
+std::optional<MemberId> FailureDetector::Successor(const LogState& state, MonotonicTime now) const {
   // The newest, since a rolling restart is done with it.
   for (const auto& [id, record] : records_ | std::views::reverse) {
-    if (record.ever_heard && now - record.last_heard <= timeout_ / 4 && !leaves(id)) return id;
+    if (record.ever_heard && now - record.last_heard <= timeout_ / 4 && id != state.committer &&
+        !Leaves(state, id))
+      return id;
   }
   return std::nullopt;
 }

@@ -1,1 +1,1 @@
-upwell_layer(wire USES log)
+upwell_layer(wire USES placement)

@@ -1,4 +1,4 @@
-// The call by which the committer learns whether others still hear a silent member.
+// The calls by which a cluster learns that a node is slow or out of reach.
 #pragma once
 
 #include "wire/peer_methods.h"
@@ -6,5 +6,9 @@
 namespace upwell {
 
 using ProbeMethod = PeerMethod<170, pb::ProbeRequest, pb::ProbeResponse>;
+// The same with padding, which must not hold up heartbeats.
+using PaddedProbeMethod = PeerMethod<260, pb::ProbeRequest, pb::ProbeResponse, Channel::kBulk>;
+// A client tells any other node, and waits for no answer.
+using ComplainMethod = Method<261, pb::Complaint, pb::Empty, Access::kRead, Channel::kControl>;
 
 }  // namespace upwell

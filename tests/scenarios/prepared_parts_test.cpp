@@ -50,7 +50,11 @@ TEST(PreparedParts, AreRefusedOnceTheHorizonHasPassedThem) {
   NodeOptions options = Scenario::Nodes(3);
   options.write_window = 2s;
   Scenario scenario(options);
-  const Status status = CommitAfter(scenario, [&] { scenario.world.RunFor(8s); });
+  User& writer = scenario.AddUser("writer");
+  const Status status = scenario.Await(Scenario::Start(
+      writer,
+      scenario.testbed.witness.Write(*writer.client, {{&scenario.array, scenario.whole_step}}, {},
+                                     InParts{.pause = 8s})));
   EXPECT_EQ(status.code(), Code::kTimedOut) << status.message();
   EXPECT_EQ(scenario.Finish(), "");
 }

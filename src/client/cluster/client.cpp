@@ -6,6 +6,7 @@
 
 #include "client/cluster/retry.h"
 #include "wire/methods.h"
+#include "wire/probe_method.h"
 
 namespace upwell {
 namespace {
@@ -24,12 +25,23 @@ constexpr Duration kAskStagger = 100ms;
 // Long, because a runtime that nobody drives may leave a probe half done.
 constexpr Duration kProbeLimit = 10s;
 constexpr Duration kRecheckPeriod = 500ms;
+constexpr Duration kComplaintPeriod = 400ms;
 
 // In a larger cluster, a job meets too few of the nodes.
 constexpr std::size_t kMaxGreetedNodes = 16;
 constexpr Duration kGreetingLimit = 30ms;
 
 constexpr Duration kPositionLife = 500ms;
+
+// The committer takes a node out if enough of its clients keep saying that they cannot reach it.
+void Complain(Client& client, NodeId node) {
+  std::vector<NodeId> others = client.Contacts();
+  if (std::erase(others, node) == 0 || others.empty()) return;
+  pb::Complaint complaint;
+  complaint.set_node(Raw(node));
+  const auto map = client.view().map();
+  client.caller().Tell<ComplainMethod>(map->Find(others.front())->address(), complaint);
+}
 
 }  // namespace
 
@@ -214,7 +226,12 @@ Task<> Client::RunProbe(NodeId node, Future<bool> outcome) {
   const ClusterMap::Node* listed = map->Find(node);
   bool alive = false;
   if (listed != nullptr) {
-    alive = (co_await AskForMap(listed->address(), map->version(), Now() + kProbeLimit)).ok();
+    Status asked;
+    Scope asking;
+    asking.Spawn(Into(AskForMap(listed->address(), map->version(), Now() + kProbeLimit), asked));
+    while (!co_await asking.Join(Now() + kComplaintPeriod)) Complain(*this, node);
+    alive = asked.ok();
+    if (!alive) Complain(*this, node);
   }
   if (alive) view_->SetSuspect(node, false);
   outcome.Set(alive);

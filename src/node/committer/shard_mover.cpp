@@ -29,14 +29,12 @@ pb::Record HomesRecord(const LogState& state, const std::set<NodeId>& nodes) {
 }  // namespace
 
 ShardMover::ShardMover(const LogView& log, const NodeOptions& options, Counters& counters,
-                       Appender& appender, const Election& election, Observers& observers,
-                       AdaptiveTimeout& adaptive)
+                       Appender& appender, const Election& election, AdaptiveTimeout& adaptive)
     : log_(log),
       options_(options),
       expulsions_(counters["expulsions"]),
       appender_(appender),
       election_(election),
-      observers_(observers),
       adaptive_(adaptive) {}
 
 void ShardMover::OnRecord(const AppliedRecord& applied) {
@@ -51,9 +49,7 @@ void ShardMover::OnRecord(const AppliedRecord& applied) {
 
 Duration ShardMover::OnHeartbeat(const pb::HeartbeatRequest& heartbeat) {
   if (!detector_) return {};
-  detector_->Heard(
-      MemberId{heartbeat.member()},
-      {heartbeat.stopping(), heartbeat.disk_failed(), Duration(heartbeat.disk_lag_ns())}, Now());
+  detector_->Heard(heartbeat, Now());
   return adaptive_.Delay(Now());
 }
 
@@ -62,36 +58,34 @@ void ShardMover::OnVouched(MemberId member) {
 }
 
 Task<> ShardMover::Run() {
-  Scope inquiries;
   for (;;) {
     while (!log_.IsCommitter()) co_await log_.NextBatch();
     co_await Sleep(options_.failure_timeout / kTicksPerTimeout);
     if (!log_.IsCommitter()) continue;
     if (!detector_) {
       detector_.emplace(options_.failure_timeout, adaptive_, Now());
+      quarantine_.emplace(options_.failure_timeout, Now());
       const auto [predecessor, last_answer] = election_.predecessor();
       detector_->SilentSince(predecessor, last_answer);
     }
-    std::vector<pb::Record> records = Plan();
-    if (!Sabotaged("expel-unobserved")) {
-      for (auto& inquiry : detector_->ToAskAbout(log_.self(), Now()))
-        inquiries.Spawn(Inquire(std::move(inquiry)));
-    }
-    if (!(co_await appender_.AppendAll(std::move(records))).ok()) planned_for_ = {};
+    if (!(co_await appender_.AppendAll(Plan())).ok()) planned_for_ = {};
   }
-}
-
-Task<> ShardMover::Inquire(FailureDetector::Inquiry inquiry) {
-  const auto found = co_await observers_.Hear(inquiry.suspect, inquiry.observers);
-  if (found && detector_) detector_->Observed(inquiry.suspect, *found);
 }
 
 std::vector<pb::Record> ShardMover::Plan() {
   const LogState& state = log_.state();
   std::vector<pb::Record> records;
-  for (const MemberId member : detector_->ToExpel(state, Now())) {
-    spdlog::warn("expelling node {}: {}", Raw(state.members.at(member).node),
-                 detector_->Charge(member, Now()));
+  const Evidence evidence = detector_->Gather(state, Now());
+  for (const auto& [id, member] : state.members) {
+    if (!state.InGoodStanding(id) || state.level < Level::kRelease03 ||
+        !evidence.HasCrashed(member.node))
+      continue;
+    spdlog::warn("expelling node {}: its process has ended", Raw(member.node));
+    records.emplace_back().set_expel(Raw(id));
+    records.emplace_back().set_crashed(Raw(id));
+  }
+  for (const auto& [member, charge] : detector_->ToExpel(state, Now())) {
+    spdlog::warn("expelling node {}: {}", Raw(state.members.at(member).node), charge);
     records.emplace_back().set_expel(Raw(member));
   }
   for (const auto& [id, member] : state.members) {
@@ -103,18 +97,44 @@ std::vector<pb::Record> ShardMover::Plan() {
   }
   if (!records.empty()) return records;
   // Otherwise commits would wait for an election.
-  if (const std::optional<MemberId> successor = detector_->Successor(state, log_.self(), Now())) {
+  const std::optional<MemberId> successor = detector_->Successor(state, Now());
+  if (successor && detector_->Leaves(state, log_.self())) {
     records.emplace_back().set_lead(Raw(*successor));
     return records;
   }
 
   std::set<NodeId> usable = detector_->Usable(state, Now());
+  records = PlanQuarantines(evidence, usable);
+  if (!records.empty()) return records;
   if (planned_for_ == std::pair(state.map_version, state.level) && usable == usable_) return {};
   planned_for_ = {state.map_version, state.level};
   usable_ = std::move(usable);
   if (std::optional<pb::Record> homes = PlanNewHomes(usable_)) return {*std::move(homes)};
   for (pb::Move& move : PaceJoins(PlanMoves(state, usable_))) {
     *records.emplace_back().mutable_move() = std::move(move);
+  }
+  return records;
+}
+
+std::vector<pb::Record> ShardMover::PlanQuarantines(const Evidence& evidence,
+                                                    const std::set<NodeId>& usable) {
+  const LogState& state = log_.state();
+  std::vector<pb::Record> records;
+  if (state.level < Level::kRelease03) return records;
+  for (pb::Quarantine& verdict :
+       quarantine_->Review(state, evidence, usable, adaptive_.Timeout(Now()), Now())) {
+    if (MemberId{verdict.member()} == log_.self()) {
+      const std::optional<MemberId> successor = detector_->Successor(state, Now());
+      if (!successor) continue;
+      records.emplace_back().set_lead(Raw(*successor));
+    }
+    if (verdict.reason().empty()) {
+      spdlog::info("node {} may come back from quarantine", verdict.node());
+    } else {
+      spdlog::warn("putting node {} in quarantine: {}", verdict.node(), verdict.reason());
+      records.emplace_back().set_expel(verdict.member());
+    }
+    *records.emplace_back().mutable_quarantine() = std::move(verdict);
   }
   return records;
 }

@@ -1,4 +1,4 @@
-// The committer's care of membership: it expels the failed, and moves shards to where they belong.
+// The committer's care of membership: it expels the failed and the sick, and moves shards.
 #pragma once
 
 #include <optional>
@@ -6,16 +6,16 @@
 #include "base/counters.h"
 #include "node/common/options.h"
 #include "node/member/election.h"
-#include "node/member/observers.h"
 #include "node/replica/log_view.h"
 #include "placement/failure_detector.h"
+#include "placement/quarantine.h"
 
 namespace upwell {
 
 class ShardMover {
  public:
   ShardMover(const LogView& log, const NodeOptions& options, Counters& counters, Appender& appender,
-             const Election& election, Observers& observers, AdaptiveTimeout& adaptive);
+             const Election& election, AdaptiveTimeout& adaptive);
 
   void OnRecord(const AppliedRecord& applied);
 
@@ -34,7 +34,7 @@ class ShardMover {
   std::int64_t ShardsMoving() const;
 
  private:
-  Task<> Inquire(FailureDetector::Inquiry inquiry);
+  std::vector<pb::Record> PlanQuarantines(const Evidence& evidence, const std::set<NodeId>& usable);
   std::vector<pb::Record> Plan();
   // Leaves some joins for later, if there are very many unarchived commits.
   std::vector<pb::Move> PaceJoins(std::vector<pb::Move> moves);
@@ -45,9 +45,9 @@ class ShardMover {
   std::int64_t& expulsions_;
   Appender& appender_;
   const Election& election_;
-  Observers& observers_;
   AdaptiveTimeout& adaptive_;
   std::optional<FailureDetector> detector_;
+  std::optional<Quarantine> quarantine_;
   // Every node notes this, so that a new committer has already been waiting.
   std::map<MemberId, MonotonicTime> seen_expelled_;
   MonotonicTime next_joins_at_ = MonotonicTime::min();

@@ -23,6 +23,9 @@ struct NodeOptions {
   std::string address;  // Where others reach it.
   std::string machine;  // Nodes that name the same one fail together. Empty: it has its own.
   std::string rack;
+  // For all but a machine's first node. It registers only once the cluster has formed, and has
+  // reached the level that keeps a write's copies on two machines.
+  bool joins_later = false;
   std::int64_t pid = 0;  // These two are only reported.
   std::string dir;
   std::function<void(Counters&)> annotate;  // Adds the host's figures to a status. May be empty.

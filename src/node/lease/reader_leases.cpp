@@ -131,16 +131,11 @@ Task<> ReaderLeases::EndUnfounded() {
 Task<> ReaderLeases::AwaitEndedEverywhere(const pb::Change& change, Version version,
                                           const Catalog* before) {
   const LogState& state = log_.state();
-  const auto narrows_leases = [&](std::uint64_t id) {
-    const auto array = state.catalog->Find(ArrayId{id});
-    const auto old = before != nullptr ? before->Find(ArrayId{id}) : nullptr;
-    return !array || !old || BreadthOf(*array) != BreadthOf(*old) ||
-           FirstUnleasedStep(*array) < FirstUnleasedStep(*old);
-  };
   const auto may_end_leases = [&](const pb::Edit& edit) {
-    if (edit.has_resize()) return narrows_leases(edit.resize().array());
-    if (edit.has_publish()) return narrows_leases(edit.publish().array());
-    return edit.has_rename() || edit.has_revoke_user() || edit.has_unpublish();
+    if (!edit.has_resize()) return edit.has_rename() || edit.has_revoke_user();
+    const auto array = state.catalog->Find(ArrayId{edit.resize().array()});
+    const auto old = before != nullptr ? before->Find(ArrayId{edit.resize().array()}) : nullptr;
+    return !array || !old || BreadthOf(*array) != BreadthOf(*old);
   };
   const bool needed =
       state.last_freed >= version || std::ranges::any_of(change.edits(), may_end_leases);

@@ -19,7 +19,7 @@ constexpr int kPatienceAlone = 5;
 
 Election::Election(const LogView& log, const NodeOptions& options, Caller& caller,
                    Counters& counters, const Follower& follower, Appender& appender,
-                   AdaptiveTimeout& adaptive, Report report)
+                   AdaptiveTimeout& adaptive, Observer& observer, Report report)
     : log_(log),
       options_(options),
       caller_(caller),
@@ -27,6 +27,7 @@ Election::Election(const LogView& log, const NodeOptions& options, Caller& calle
       follower_(follower),
       appender_(appender),
       adaptive_(adaptive),
+      observer_(observer),
       report_(std::move(report)),
       last_answer_(Now()),
       last_led_(Now()),
@@ -48,8 +49,15 @@ Duration Election::Timeout() const {
   return refused_ ? options_.failure_timeout : adaptive_.Timeout(Now());
 }
 
+Duration Election::Patience() const { return refused_ ? Duration() : Timeout(); }
+
 bool Election::MissesCommitter() const {
-  return !log_.IsCommitter() && Now() - last_led_ > Timeout() * 3 / 4;
+  return !log_.IsCommitter() && Now() - last_led_ > Patience() * 3 / 4;
+}
+
+bool Election::IsAbandoned() const {
+  return log_.state().committer == MemberId{} ||
+         Now() - last_record_ > kPatienceAlone * Timeout() + Turn();
 }
 
 // Members try in turn, newest first, since older ones may be left over from before a restart.
@@ -68,11 +76,11 @@ Task<> Election::Run() {
   Scope candidacy;  // Apart, or a slow etcd would silence this member and have it expelled.
   for (;;) {
     const MonotonicTime due = Now() + timeout / kHeartbeatsPerTimeout;
-    co_await SleepUntil(due);
+    co_await observer_.AwaitFinding(due);
     // This node was paused or starved, so the silence proves nothing.
     if (Now() - due > timeout / 4) last_answer_ = last_led_ = last_record_ = Now();
     if (!log_.InGoodStanding()) continue;
-    if (RelayWillDo(report_())) {
+    if (!observer_.TakeNews() && RelayWillDo(report_())) {
       last_answer_ = last_led_ = Now();
       continue;
     }
@@ -80,10 +88,9 @@ Task<> Election::Run() {
     if (log_.IsCommitter() || report_().stopping() || candidacy.size() > 0) continue;
 
     const bool vacant = log_.state().committer == MemberId{};
-    const Duration overdue = Now() - last_led_ - (vacant ? 0ns : Timeout());
+    const Duration overdue = Now() - last_led_ - (vacant ? 0ns : Patience());
     if (overdue < 0ns || overdue < Turn()) continue;
-    const bool abandoned = Now() - last_record_ > kPatienceAlone * Timeout() + Turn();
-    candidacy.Spawn(Stand(/*needs_majority=*/!vacant && !abandoned));
+    candidacy.Spawn(Stand(/*needs_majority=*/!IsAbandoned()));
   }
 }
 
@@ -92,7 +99,8 @@ Task<> Election::Run() {
 bool Election::RelayWillDo(const pb::HeartbeatRequest& vitals) const {
   const Duration timeout = options_.failure_timeout;
   const bool news = vitals.stopping() || vitals.disk_failed() || vitals.wants_checkpoint() ||
-                    vitals.write_back_fails() || Duration(vitals.disk_lag_ns()) > timeout / 4;
+                    vitals.write_back_fails() || vitals.lacks_pieces() ||
+                    Duration(vitals.disk_lag_ns()) > timeout / 4;
   return !news && follower_.place().relay != MemberId{} && follower_.IsInTouch() &&
          Now() - timeout < last_heartbeat_;
 }
@@ -110,10 +118,11 @@ Task<> Election::Stand(bool needs_majority) {
 Task<> Election::SendHeartbeat() {
   const MemberId asked = log_.state().committer;
   const Duration timeout = adaptive_.Timeout(Now());
-  const MonotonicTime deadline = Now() + timeout;
-  const auto reply = co_await CallCommitter<HeartbeatMethod>(caller_, log_, report_(), timeout);
+  pb::HeartbeatRequest heartbeat = report_();
+  observer_.Report(heartbeat);
+  const auto reply = co_await CallCommitter<HeartbeatMethod>(caller_, log_, heartbeat, timeout);
   if (asked != log_.state().committer) co_return;
-  refused_ = !reply.ok() && asked != MemberId{} && Now() < deadline;
+  refused_ = !reply.ok() && reply.status().message().ends_with(kRefused);
   if (!reply.ok()) co_return;
   last_answer_ = last_heartbeat_ = Now();
   if (!log_.IsCommitter()) adaptive_.NoteDelay(Duration(reply->message.delay_ns()), Now());

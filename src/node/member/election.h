@@ -5,6 +5,7 @@
 
 #include "base/counters.h"
 #include "node/common/options.h"
+#include "node/member/observer.h"
 #include "node/replica/appender.h"
 #include "node/replica/log_view.h"
 #include "placement/adaptive_timeout.h"
@@ -19,13 +20,16 @@ class Election {
   using Report = std::function<pb::HeartbeatRequest()>;
 
   Election(const LogView& log, const NodeOptions& options, Caller& caller, Counters& counters,
-           const Follower& follower, Appender& appender, AdaptiveTimeout& adaptive, Report report);
+           const Follower& follower, Appender& appender, AdaptiveTimeout& adaptive,
+           Observer& observer, Report report);
 
   void OnRecord(const AppliedRecord& applied);
 
   Task<> Run();
 
   bool MissesCommitter() const;
+  // Whether the log has long shown no sign of a committer.
+  bool IsAbandoned() const;
 
   // The committer before this node's term, and when it last answered at all.
   std::pair<MemberId, MonotonicTime> predecessor() const { return predecessor_; }
@@ -36,6 +40,7 @@ class Election {
   Task<> SendHeartbeat();
   Task<bool> HasMajority();
   Duration Timeout() const;
+  Duration Patience() const;  // With the committer.
   Duration Turn() const;
 
   const LogView& log_;
@@ -45,13 +50,14 @@ class Election {
   const Follower& follower_;
   Appender& appender_;
   AdaptiveTimeout& adaptive_;
+  Observer& observer_;
   Report report_;
   MemberId committer_{};
   MonotonicTime last_heartbeat_ = MonotonicTime::min();  // When one was last answered.
   MonotonicTime last_answer_;
   MonotonicTime last_led_;     // When the committer last said that it leads.
   MonotonicTime last_record_;  // When it last showed in the log that it is alive.
-  bool refused_ = false;       // The last heartbeat failed without waiting for its timeout.
+  bool refused_ = false;       // The last heartbeat found nobody listening.
   std::pair<MemberId, MonotonicTime> predecessor_;
 };
 

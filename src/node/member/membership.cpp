@@ -21,10 +21,15 @@ bool MayPass(const Status& status) {
 
 }  // namespace
 
+int DefaultShardCount(std::int64_t nodes) {
+  return static_cast<int>(std::clamp<std::int64_t>(kShardsPerFounder * nodes, kMinShards, 65'536));
+}
+
 Membership::Membership(const LogView& log, const NodeOptions& options, Runtime& runtime, Disk& disk,
                        GuardedArchive& archive, LogStore& log_store, ExitSignal& exit,
                        Replica& replica, LogBookmark& bookmark, Follower& follower,
-                       Barriers& barriers, Appender& appender, ReaderLeases& leases)
+                       Barriers& barriers, Appender& appender, ReaderLeases& leases,
+                       const Election& election)
     : log_(log),
       options_(options),
       runtime_(runtime),
@@ -37,7 +42,8 @@ Membership::Membership(const LogView& log, const NodeOptions& options, Runtime& 
       follower_(follower),
       barriers_(barriers),
       appender_(appender),
-      leases_(leases) {}
+      leases_(leases),
+      election_(election) {}
 
 void Membership::OnRecord(const AppliedRecord& applied) {
   const pb::Record& record = applied.record;
@@ -124,9 +130,7 @@ Task<Status> Membership::Found(bool directory_is_used) {
   pb::Record record;
   pb::Found* found = record.mutable_found();
   found->set_cluster_id(runtime_.Random());
-  found->set_shard_count(options.shards > 0
-                             ? options.shards
-                             : std::max(kMinShards, kShardsPerFounder * options.founders));
+  found->set_shard_count(options.shards > 0 ? options.shards : DefaultShardCount(options.founders));
   found->set_lease_ns(options.lease.count());
   found->set_founders(options.founders);
   const auto outcome = co_await appender_.Append(std::move(record));
@@ -141,7 +145,10 @@ Task<Result<NodeExit>> Membership::Run(Future<bool> stop) {
       co_await Sleep(options_.upkeep_period / 10);  // For the answer to the drain to leave.
       co_return NodeExit::kDrained;
     }
-    if (!log_.InGoodStanding()) co_await Register();
+    const bool too_soon =
+        options_.joins_later && (log_.state().level < Level::kRelease03 ||
+                                 log_.state().shards.front().home_owner == NodeId{});
+    if (!log_.InGoodStanding() && !too_soon) co_await Register();
     co_await stop.Wait(Now() + options_.upkeep_period / 10);
   }
   stopping_ = true;
@@ -159,8 +166,12 @@ Task<> Membership::Register() {
   // It has applied its expulsion, so nobody need wait out its lease, once its readers' have ended.
   if (!Sabotaged("leave-under-lease")) co_await leases_.EndUnfounded();
   if (log_.state().members.contains(log_.self())) records.emplace_back().set_gone(Raw(log_.self()));
-  records.push_back(Registration());
-  co_await Log(std::move(records));
+  // A node that reaches etcd but not its peers would only be expelled again. Without a committer,
+  // nobody could end a quarantine.
+  const bool on_its_own = log_.self() == MemberId{} || election_.IsAbandoned();
+  if (on_its_own || log_.state().nodes.at(id_).quarantine.empty())
+    records.push_back(Registration());
+  co_await Log(std::move(records), on_its_own || Sabotaged("rejoin-past-committer"));
 }
 
 pb::Record Membership::Registration() const {
@@ -200,8 +211,8 @@ Task<> Membership::HandOver() {
   co_await Sleep(timeout / 10);  // For the answers under way to leave.
 }
 
-Task<> Membership::Log(std::vector<pb::Record> records) {
-  if ((co_await appender_.Propose(records)).ok()) co_return;
+Task<> Membership::Log(std::vector<pb::Record> records, bool may_bypass) {
+  if ((co_await appender_.Propose(records)).ok() || !may_bypass) co_return;
   (void)co_await follower_.DirectBarrier();
   (void)co_await appender_.AppendAll(std::move(records));
 }

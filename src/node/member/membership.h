@@ -5,6 +5,7 @@
 #include "node/common/exit.h"
 #include "node/common/options.h"
 #include "node/lease/reader_leases.h"
+#include "node/member/election.h"
 #include "node/replica/appender.h"
 #include "node/replica/log_bookmark.h"
 #include "node/replica/log_view.h"
@@ -14,12 +15,15 @@
 
 namespace upwell {
 
+// For a cluster that is founded with so many nodes.
+int DefaultShardCount(std::int64_t nodes);
+
 class Membership {
  public:
   Membership(const LogView& log, const NodeOptions& options, Runtime& runtime, Disk& disk,
              GuardedArchive& archive, LogStore& log_store, ExitSignal& exit, Replica& replica,
              LogBookmark& bookmark, Follower& follower, Barriers& barriers, Appender& appender,
-             ReaderLeases& leases);
+             ReaderLeases& leases, const Election& election);
 
   void OnRecord(const AppliedRecord& applied);
 
@@ -27,8 +31,8 @@ class Membership {
   // archive are this cluster's. Waits out faults that may pass.
   Task<Status> Open();
 
-  // Registers, and again whenever this member is expelled, until `stop` is set or the node is
-  // drained.
+  // Registers, and again whenever this member is expelled and not in quarantine, until `stop` is
+  // set or the node is drained.
   Task<Result<NodeExit>> Run(Future<bool> stop);
 
   bool stopping() const { return stopping_; }
@@ -40,8 +44,8 @@ class Membership {
   Task<> Register();
   pb::Record Registration() const;
   Task<> HandOver();
-  // Through the committer, or straight to the log if that fails.
-  Task<> Log(std::vector<pb::Record> records);
+  // Through the committer, or if that fails and it `may_bypass` it, straight to the log.
+  Task<> Log(std::vector<pb::Record> records, bool may_bypass = true);
 
   const LogView& log_;
   const NodeOptions& options_;
@@ -56,6 +60,7 @@ class Membership {
   Barriers& barriers_;
   Appender& appender_;
   ReaderLeases& leases_;
+  const Election& election_;
   bool snapshot_loaded_ = false;
   bool empty_disk_ = false;
   bool stopping_ = false;

@@ -41,7 +41,7 @@ class Nemesis {
   // Gives a setting another value for a while.
   template <typename T>
   Task<> Override(T& setting, T value, Duration at_least = {});
-  Task<> CutFor(std::vector<std::pair<std::string, std::string>> links);
+  Task<> CutFor(std::vector<std::pair<std::string, std::string>> links, Duration at_least = {});
 
   // In nemesis_processes.cpp.
   Task<> Crash(Machine& victim);
@@ -61,6 +61,15 @@ class Nemesis {
   Task<> Repair(Machine& victim);
   Task<> AcceptLosses(Machine& victim);
   Task<> Evict(Machine& victim);
+
+  // In nemesis_sickness.cpp.
+  Duration SicknessLength();
+  Task<> SlowProcessor(Machine& victim);
+  Task<> SlowLink(Machine& victim);
+  Task<> CutFromClients(Machine& victim);
+  Task<> CutFromPeers(Machine& victim);
+  Task<> BlockPort(Machine& victim);
+  Task<> Freeze(Machine& victim);
 
   // In nemesis_devices.cpp.
   Task<> Isolate(Machine& victim);

@@ -63,12 +63,12 @@ std::vector<std::string> Nemesis::Hosts() {
   return hosts;
 }
 
-Task<> Nemesis::CutFor(Links links) {
+Task<> Nemesis::CutFor(Links links, Duration at_least) {
   for (const auto& [from, to] : links) world_.network().Cut(from, to);
   const absl::Cleanup heal = [&] {
     for (const auto& [from, to] : links) world_.network().Heal(from, to);
   };
-  co_await Sleep(FaultLength());
+  co_await Sleep(std::max(at_least, FaultLength()));
 }
 
 Task<> Nemesis::Isolate(Machine& victim) {

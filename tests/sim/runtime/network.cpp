@@ -117,6 +117,7 @@ struct SimNetwork::Link : std::enable_shared_from_this<Link> {
     const Process& to = *streams.at(1 - side).sender;
     const InFlight& next = streams.at(side).in_flight.front();
     return network.IsCut(from.host(), to.host()) ||
+           network.FirewallOf(streams[1].sender->host()) == Firewall::kDrops ||
            (network.hold && !next.ends_stream &&
             network.hold({from, to, next.head, next.cells.size()}));
   }
@@ -258,11 +259,13 @@ Task<Result<std::unique_ptr<Connection>>> SimNetwork::Connect(Process& process,
   co_await Sleep(2 * world_.dice().Between(conditions.latency));
   for (;;) {
     const auto port = ports_.find(address);
-    if (port == ports_.end()) {
+    if (port == ports_.end() || (FirewallOf(port->second->host()) == Firewall::kRejects &&
+                                 port->second->host() != process.host())) {
       co_return Error(Code::kUnavailable, "cannot connect to {}: {}", address, kRefused);
     }
     const std::string& host = port->second->host();
-    if (!IsCut(process.host(), host) && !IsCut(host, process.host())) {
+    if (FirewallOf(host) != Firewall::kDrops && !IsCut(process.host(), host) &&
+        !IsCut(host, process.host())) {
       co_return port->second->Admit(process);
     }
     co_await changed_.Wait();
@@ -317,6 +320,22 @@ void SimNetwork::HealAll() {
 
 bool SimNetwork::IsCut(const std::string& from, const std::string& to) const {
   return !cuts_.empty() && cuts_.contains({from, to});
+}
+
+SimNetwork::Firewall SimNetwork::FirewallOf(const std::string& host) const {
+  const auto found = firewalls_.find(host);
+  return found == firewalls_.end() ? Firewall::kOpen : found->second;
+}
+
+void SimNetwork::SetFirewall(const std::string& host, Firewall firewall) {
+  firewalls_[host] = firewall;
+  changed_.NotifyAll();
+  for (const std::weak_ptr<Link>& weak : std::vector(links_)) {
+    const std::shared_ptr<Link> link = weak.lock();
+    if (link && firewall == Firewall::kRejects && link->streams[1].sender->host() == host &&
+        link->streams[0].sender->host() != host)
+      link->Reset();
+  }
 }
 
 void SimNetwork::Reset(const std::string& host) {

@@ -38,6 +38,9 @@ class SimNetwork {
     double loss_chance = 0;  // That a message comes only with TCP's retransmission.
   };
 
+  // What meets those who connect to a host. Its own connections to others work on.
+  enum class Firewall : std::uint8_t { kOpen, kDrops, kRejects };
+
   struct Delivery {
     const Process& from;
     const Process& to;
@@ -55,6 +58,7 @@ class SimNetwork {
   void Heal(const std::string& from, const std::string& to);
   void HealAll();
   bool IsCut(const std::string& from, const std::string& to) const;
+  void SetFirewall(const std::string& host, Firewall firewall);
   // Fails every connection that the host has.
   void Reset(const std::string& host);
   // Its receivers wait for messages by its own clock, so they must look again.
@@ -76,7 +80,10 @@ class SimNetwork {
   // The time that a message loses on the link of `host`, whose queue it joins.
   Duration Cross(const std::string& host, bool outward, std::int64_t bytes);
 
+  Firewall FirewallOf(const std::string& host) const;
+
   World& world_;
+  std::map<std::string, Firewall> firewalls_;
   std::map<std::pair<std::string, bool>, Duration> link_busy_until_;
   std::map<std::string, Port*> ports_;
   std::map<std::pair<std::string, std::string>, int> cuts_;

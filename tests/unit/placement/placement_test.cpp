@@ -1,11 +1,9 @@
 #include <numeric>
 
 #include "grid/cuts.h"
-#include "placement/crowds.h"
 #include "placement/failure_detector.h"
 #include "placement/homes.h"
 #include "placement/lattice.h"
-#include "placement/load_watch.h"
 #include "placement/moves.h"
 #include "unit/log/test_log.h"
 
@@ -133,14 +131,28 @@ class DetectorTest : public ::testing::Test {
   // The first `heard` members send heartbeats. Gives the first verdict.
   std::vector<MemberId> Pass(Duration time, int heard) {
     for (const MonotonicTime end = now + time; now < end; now += 50ms) {
-      for (int i = 0; i < heard; ++i) detector.Heard(members[i], {}, now);
-      if (auto expelled = detector.ToExpel(log.state(), now); !expelled.empty()) return expelled;
+      for (int i = 0; i < heard; ++i) {
+        pb::HeartbeatRequest heartbeat;
+        heartbeat.set_member(Raw(members[i]));
+        for (int silent = heard; silent < 5; ++silent) {
+          pb::Sighting& sighting = *heartbeat.add_sightings();
+          sighting.set_node(silent + 1);
+          sighting.set_member(Raw(members[silent]));
+          sighting.set_finding(finding);
+        }
+        detector.Heard(heartbeat, now);
+      }
+      std::vector<MemberId> expelled;
+      for (const auto& [member, charge] : detector.ToExpel(log.state(), now))
+        expelled.push_back(member);
+      if (!expelled.empty()) return expelled;
     }
     return {};
   }
 
   TestLog log{4};
   std::vector<MemberId> members;
+  pb::Sighting::Finding finding = pb::Sighting::SILENT;  // What the others say of the silent.
   MonotonicTime now;
   AdaptiveTimeout adaptive{1s};
   FailureDetector detector{1s, adaptive, now};
@@ -163,15 +175,9 @@ TEST_F(DetectorTest, DoubtsItselfWhenMostAreSilent) {
 }
 
 TEST_F(DetectorTest, WaitsForAnObserverToAgree) {
-  EXPECT_TRUE(Pass(600ms, 4).empty());
-  const auto inquiries = detector.ToAskAbout(members[0], now);
-  ASSERT_EQ(inquiries.size(), 1);
-  EXPECT_EQ(inquiries[0].suspect, members[4]);
-  EXPECT_EQ(inquiries[0].observers, (std::vector{members[1], members[2]}));
-  EXPECT_TRUE(Pass(1s, 4).empty());
-  detector.Observed(members[4], Observation::kAnswers);
-  EXPECT_TRUE(Pass(1s, 4).empty());
-  detector.Observed(members[4], Observation::kSilent);
+  finding = pb::Sighting::LATE;
+  EXPECT_TRUE(Pass(2600ms, 4).empty());
+  finding = pb::Sighting::SILENT;
   EXPECT_EQ(Pass(50ms, 4), std::vector{members[4]});
 }
 
@@ -189,76 +195,6 @@ TEST(AdaptiveTimeoutTest, StretchesOnlyForTwoLateMembersOfALargeClusterAndThenFa
   EXPECT_EQ(adaptive.Timeout(now + 60s), 1s);
   adaptive.SetMembers(15);
   EXPECT_EQ(adaptive.Timeout(now), 1s);
-}
-
-TEST(CrowdsTest, ManyReadersMakeACrowdAndOneBusyReaderDoesNot) {
-  CrowdWatch crowds(24);
-  ChunkKey chunk{ArrayId{1}, 7};
-  MonotonicTime now;
-  for (int read = 0; read < 500; ++read)
-    EXPECT_EQ(crowds.Note(chunk, ReaderId(read % 2), 0, now).spread, 0);
-  std::uint32_t advice = 0;
-  for (int reader = 0; reader < 200; ++reader)
-    advice = crowds.Note(chunk, ReaderId(reader), 0, now).spread;
-  EXPECT_EQ(advice, 16);
-
-  now += 90s;
-  ++chunk.step;
-  EXPECT_EQ(crowds.Note(chunk, ReaderId{1}, 0, now).spread, 16) << "the next step's first reader";
-  chunk.step = 2;
-  EXPECT_EQ(crowds.Note(chunk, ReaderId{1}, 0, now).spread, 0) << "an old step of the same tile";
-}
-
-// 200 readers of step 7, a tenth of a second apart. A quarter want one tile, and the others one
-// each.
-LoadWatch::Crowd SlowCrowd(bool by_step, int other_reads_for_each) {
-  Layout layout;
-  layout.shard_strides[layout.order_dim] = by_step ? 1 : 0;
-  LoadWatch loads;
-  LoadWatch::Crowd crowd;
-  MonotonicTime now;
-  for (std::uint32_t reader = 1; reader <= 200; ++reader, now += 100ms) {
-    for (int i = 0; i < other_reads_for_each; ++i)
-      loads.Note(layout, {ArrayId{1}, 1000 + 10 * reader + i}, ReaderId{999}, 16, now);
-    ChunkKey chunk{ArrayId{1}, 7};
-    chunk.tile[0] = reader % 4 == 0 ? 0 : reader;
-    crowd = loads.Note(layout, chunk, ReaderId{reader}, 16, now);
-  }
-  return crowd;
-}
-
-TEST(CrowdsTest, ASlowCrowdIsSpreadOnlyIfItMakesMostOfTheLoad) {
-  EXPECT_EQ(SlowCrowd(true, 0).readers, 200);
-  EXPECT_EQ(SlowCrowd(true, 0).spread, 8);
-  EXPECT_EQ(SlowCrowd(true, 2).readers, 0);
-  EXPECT_EQ(SlowCrowd(false, 0).readers, 0) << "every node has such tiles";
-}
-
-TEST(CrowdsTest, ANodeThatHasSeenACrowdExpectsItAtTheNextFewSteps) {
-  CrowdWatch crowds(24);
-  EXPECT_EQ(crowds.NoteLoad({ArrayId{1}, 7}, {23, 5}, {}), 0);
-  EXPECT_EQ(crowds.NoteLoad({ArrayId{1}, 7}, {24, 5}, {}), 5);
-  EXPECT_EQ(crowds.NoteLoad({ArrayId{1}, 8}, {1, 1}, {}), 5);
-  EXPECT_EQ(crowds.NoteLoad({ArrayId{1}, 6}, {1, 1}, {}), 0);
-  EXPECT_EQ(crowds.NoteLoad({ArrayId{1}, 20}, {1, 1}, {}), 0);
-}
-
-TEST(CrowdsTest, ATileOfAHotStepGetsCopiesOnlyForMoreThanItsShareOfReaders) {
-  const auto advice_with = [](int readers_of_the_tile) {
-    CrowdWatch crowds(24);
-    ChunkKey chunk{ArrayId{1}, 7};
-    for (int reader = 0; reader < 100; ++reader) {
-      chunk.tile[0] = 1 + reader;
-      crowds.Note(chunk, ReaderId(1000 + reader), 0, {});
-    }
-    chunk.tile[0] = 0;
-    std::uint32_t advice = 0;
-    for (int reader = 0; reader < readers_of_the_tile; ++reader)
-      advice = crowds.Note(chunk, ReaderId(reader), 0, {}).spread;
-    return advice;
-  };
-  EXPECT_EQ(advice_with(40), 1);
-  EXPECT_EQ(advice_with(200), 4);
 }
 
 }  // namespace

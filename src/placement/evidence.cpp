@@ -1,0 +1,82 @@
+#include "placement/evidence.h"
+
+#include <algorithm>
+#include <ranges>
+#include <vector>
+
+#include "base/sabotage.h"
+
+namespace upwell {
+namespace {
+
+// Nodes that share a job evenly differ by less than this.
+constexpr double kClearlyMore = 1.25;
+
+}  // namespace
+
+void Evidence::Add(MemberId member, const pb::HeartbeatRequest& heartbeat) {
+  heartbeats_[state_.members.at(member).node] = &heartbeat;
+  for (const pb::Sighting& sighting : heartbeat.sightings()) {
+    const auto node = state_.nodes.find(NodeId{sighting.node()});
+    if (node != state_.nodes.end() && node->second.member == MemberId{sighting.member()})
+      sightings_.emplace(node->first, std::pair(member, &sighting));
+  }
+}
+
+int Evidence::Count(NodeId node, pb::Sighting::Finding least, MemberId except) const {
+  const auto [first, last] = sightings_.equal_range(node);
+  return static_cast<int>(std::count_if(first, last, [&](const auto& entry) {
+    return entry.second.first != except && entry.second.second->finding() >= least;
+  }));
+}
+
+bool Evidence::HasCrashed(NodeId node) const {
+  // A firewall can refuse connections too, for a node that still answers its readers.
+  const auto proof =
+      Sabotaged("refusal-proves-crash") ? pb::Sighting::REFUSES : pb::Sighting::CRASHED;
+  return Count(node, proof) >= kObserversToAgree;
+}
+
+double Evidence::Complaints(NodeId node) const {
+  double sum = 0;
+  for (auto [next, last] = sightings_.equal_range(node); next != last; ++next)
+    sum += next->second.second->complaints();
+  return sum;
+}
+
+template <typename Measure>
+double Evidence::Median(Measure of_node) const {
+  std::vector<double> values;
+  for (const auto& [node, heartbeat] : heartbeats_) values.push_back(of_node(node));
+  const auto middle = values.begin() + std::ssize(values) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+bool Evidence::IsBusy(NodeId node) const {
+  if (Sabotaged("blame-busy-node")) return false;
+  using Beat = pb::HeartbeatRequest;
+  const auto above_most = [&](double (Beat::*rate)() const) {
+    const auto of = [&](NodeId any) { return (heartbeats_.at(any)->*rate)(); };
+    return of(node) > kClearlyMore * Median(of);
+  };
+  // What a loop that is nearly idle uses says nothing, and one that is mostly at work is busy
+  // whatever the others do.
+  const double loop_share = heartbeats_.at(node)->loop_share();
+  return above_most(&Beat::requests_per_s) || above_most(&Beat::bytes_per_s) || loop_share > 0.5 ||
+         (loop_share > 0.15 && above_most(&Beat::loop_share));
+}
+
+// Clients whose own machine is starved or cut off complain of every node.
+bool Evidence::IsOutOfReach(NodeId node) const {
+  const double complaints = Complaints(node);
+  if (complaints == 0 || Sabotaged("believe-any-client")) return complaints > 0;
+  return 4 * complaints >= heartbeats_.at(node)->clients() &&
+         complaints > 4 * Median([this](NodeId any) { return Complaints(any); });
+}
+
+bool Evidence::AnyLacksPieces() const {
+  return std::ranges::any_of(heartbeats_, [](auto& entry) { return entry.second->lacks_pieces(); });
+}
+
+}  // namespace upwell

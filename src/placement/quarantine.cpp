@@ -1,0 +1,97 @@
+#include "placement/quarantine.h"
+
+#include <algorithm>
+
+#include "base/sabotage.h"
+#include "placement/homes.h"
+
+namespace upwell {
+namespace {
+
+// A node that is taken out again soon stays out twice as long each time.
+constexpr int kFirstTermTimeouts = 15;
+constexpr int kLongestTermTimeouts = 16 * kFirstTermTimeouts;
+
+// Null if it seems well.
+const char* Symptom(const Evidence& evidence, NodeId node) {
+  const bool late = evidence.Count(node, pb::Sighting::LATE) >= kObserversToAgree;
+  // A node that sends nothing is the failure detector's case.
+  if (!evidence.IsHeard(node) || !(late || evidence.IsOutOfReach(node)) || evidence.IsBusy(node))
+    return nullptr;
+  if (!late) return "clients cannot reach it, although other nodes can";
+  return evidence.Count(node, pb::Sighting::SILENT) >= kObserversToAgree
+             ? "other nodes get no answer from it in time, although it still sends"
+             : "it answers far more slowly than other nodes that do as much work";
+}
+
+// Where more than a few seem sick, the fault is more likely in the verdicts.
+bool CanBeSpared(const LogState& state, NodeId node, std::set<NodeId> usable) {
+  if (Sabotaged("quarantine-without-limit")) return true;
+  const bool several_machines = SpanMachines(state, usable);
+  // The nodes of one machine fall sick together.
+  const auto out = std::ranges::count_if(state.nodes, [&](const auto& other) {
+    return !other.second.quarantine.empty() &&
+           !(several_machines && state.ShareMachine(node, other.first));
+  });
+  const auto has_other_server = [&](const ShardEntry& shard) {
+    return !shard.Seats(node) || std::ranges::any_of(shard.write_set, [&](const Seat& seat) {
+      return seat.node != node && seat.role == pb::ROLE_SERVING;
+    });
+  };
+  usable.erase(node);
+  return out <= std::min<std::int64_t>(std::ssize(state.nodes) / 8, 3) &&
+         CanTakeWrites(state, usable) && std::ranges::all_of(state.shards, has_other_server);
+}
+
+}  // namespace
+
+bool Quarantine::MayReturn(Case& record, bool late, MonotonicTime now) const {
+  if (!std::exchange(record.is_out, true)) {
+    const Duration longest = kLongestTermTimeouts * timeout_;
+    record.term = now < record.ends + longest ? std::min(2 * record.term, longest)
+                                              : kFirstTermTimeouts * timeout_;
+    record.ends = now + record.term;
+  }
+  if (late && !Sabotaged("release-sick-node"))
+    record.ends = std::max(record.ends, now + kFirstTermTimeouts * timeout_ / 3);
+  return now >= record.ends;
+}
+
+std::vector<pb::Quarantine> Quarantine::Review(const LogState& state, const Evidence& evidence,
+                                               const std::set<NodeId>& usable, Duration patience,
+                                               MonotonicTime now) {
+  // Time in which the committer itself stalled counts against nobody.
+  const Duration passed = std::min(now - std::exchange(last_review_, now), timeout_ / 4);
+  // A slow node is better than none, and may have the last copy of a write.
+  const bool all_needed = (evidence.AnyLacksPieces() || !CanTakeWrites(state, usable)) &&
+                          !Sabotaged("keep-needed-node-out");
+  std::vector<pb::Quarantine> verdicts;
+  const auto decide = [&](NodeId id, const char* reason) {
+    pb::Quarantine& verdict = verdicts.emplace_back();
+    verdict.set_node(Raw(id));
+    verdict.set_member(Raw(state.nodes.at(id).member));
+    verdict.set_reason(reason);
+  };
+  for (const auto& [id, node] : state.nodes) {
+    Case& record = cases_[id];
+    if (!node.quarantine.empty()) {
+      const bool late = evidence.Count(id, pb::Sighting::LATE) >= kObserversToAgree;
+      if (MayReturn(record, late, now) || all_needed || node.drained) decide(id, "");
+      record.sick_for = {};
+      continue;
+    }
+    record.is_out = false;
+    // Probes catch a node that runs in fits and starts only most of the time.
+    const char* symptom = Symptom(evidence, id);
+    record.sick_for += symptom != nullptr ? passed : -passed / 2;
+    record.sick_for = std::clamp(record.sick_for, 0ns, patience);
+    // One at a time, since each verdict changes who can be spared.
+    if (symptom != nullptr && record.sick_for == patience && verdicts.empty() && !all_needed &&
+        CanBeSpared(state, id, usable)) {
+      decide(id, symptom);
+    }
+  }
+  return verdicts;
+}
+
+}  // namespace upwell
