@@ -41,6 +41,23 @@ Tests against it found three more silent faults. It cuts strings at 64 bytes unl
 attribute, it drops backslashes from strings, and it gives the attributes of `tas_global` to the dataset, so
 that the variable loses its packing.
 
+## A client that outlives its array
+
+A client reads the attributes once. After a replace with another packing, it decoded new cells with the old scale.
+Neither protocol lets a request say which attributes its client knows.
+
+| Option | Verdict |
+| --- | --- |
+| A version in the chunk's key or the variable's name | Zarr fixes the keys, and netCDF's client shows the name to the user. |
+| A redirect to a versioned address | Each request starts from the first address again. |
+| A cookie | Exact for netCDF's client, which has a jar for each opening. fsspec shares one among datasets, and TensorStore has none. Used for `/window` only. |
+| **Serve packed numbers unpacked** | Chosen. It needs no state, so it holds over restarts and among servers. It costs two to four times the bytes for such arrays. |
+| **Remember what each client was told** | Chosen too, for types, chunks, markers and units of time. The workers share a table of digests. |
+
+One case is left. If the same token, machine and tool opens the address again after a replace, or the server
+restarts, an old client gets the new array's cells. They are stored values unless the type, chunks, markers or units
+of time changed too.
+
 ## Speed
 
 At first every request looked up its array with a barrier. On a busy machine that took 4 ms, against 0.04 ms
