@@ -64,6 +64,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [S3 through AWS's libraries](s3-client.md)
 - [Attaching is an import that stops short of the cells](attach-scan.md)
 - [An attached file is a chunk's base of last resort](attached-files.md)
+- [Noticing that an attached file has changed](changed-sources.md)
 - [One owner for the archive](archive-owner.md)
 - [One commit for the parts of many processes](prepared-parts.md)
 

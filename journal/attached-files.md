@@ -36,6 +36,8 @@ garbage, and the catalog holds at most 31 links for each factor of 32.
 
 ## Pinning a store that nobody has listed
 
+This was 0.2.0's way, and [stamps and checksums](changed-sources.md) have replaced it.
+
 Attaching Zarr must take under a second, so there is no list of its chunks to compare with. The pin is a time
 instead, and the stamp is `ctime`, since `rsync -a`, `cp -p` and `mv` all keep `mtime`.
 

@@ -213,8 +213,9 @@ class Cluster {
   // transaction must resize the array, and write any cells between its old end and there.
   Result<edit::Attach> PrepareSource(std::uint64_t array, int axis,
                                      const std::vector<SourcePart>& parts) const;
-  // A file whose owner, mode or place has changed cannot be told from one that was rewritten. This
-  // edit vouches for those of the array's files that still have their size and modification time.
+  // Compares the array's files with how they were attached, and fails with kDataLoss if one
+  // differs. The edit records the chunks of a Zarr array that 0.2.0 attached, and otherwise is
+  // empty.
   Result<edit::Attach> PrepareRefresh(std::uint64_t array) const;
 
   // Of the array `array`, or if that is zero, of `group` with all below it. With a `name`, the

@@ -73,7 +73,7 @@ class Manifests {
   Task<Result<std::vector<std::pair<std::string, Range>>>> FindLostPages(AttachedArray array);
 
   // Gives the top page of a manifest with `parts` after those of `top`. The other pages are
-  // durable on return. A lone Zarr array needs none.
+  // durable on return. A lone Zarr array of few chunks needs none.
   Task<Result<pb::Manifest>> Extend(ArrayId array, int axis, pb::Manifest top,
                                     std::vector<pb::SourcePart> parts);
 

@@ -1,5 +1,6 @@
 #include "tiers/source/zarr_listing.h"
 
+#include "base/status.h"
 #include "tiers/source/zarr_keys.h"
 
 namespace upwell {

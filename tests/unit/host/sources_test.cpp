@@ -14,6 +14,7 @@
 #include "tiers/source/zarr_reader.h"
 #include "unit/host/contract.h"
 #include "unit/host/s3_server.h"
+#include "unit/host/scripted_s3.h"
 
 namespace upwell {
 namespace {
@@ -257,6 +258,30 @@ TEST_F(Sources, AnOversizedChunkIsNotRead) {
   fs::resize_file(place / "c/0/0", std::uintmax_t{1} << 40);
   Pin(place);
   EXPECT_THAT(Fetch(0, 0), HasSubstr("takes 1099511627776 bytes"));
+}
+
+TEST_F(ScriptedS3, AListingThatIsOutOfOrderIsFollowedToItsEnd) {
+  const auto page = [](std::string_view names, std::string_view more) {
+    std::string rows;
+    for (const char name : names) {
+      rows += fmt::format(
+          "<Contents><Key>z/{}</Key><LastModified>2020-01-01T00:00:00Z</LastModified></Contents>",
+          name);
+    }
+    return Scripted{200, fmt::format("<ListBucketResult>{}{}</ListBucketResult>", rows, more)};
+  };
+  scope.Spawn(Serve(
+      {page("37",
+            "<IsTruncated>true</IsTruncated><NextContinuationToken>t</NextContinuationToken>"),
+       page("98", ""),
+       page("37",
+            "<IsTruncated>true</IsTruncated><NextContinuationToken>t</NextContinuationToken>"),
+       page("918", "")}));
+  const auto sources = Must(OpenSources(*loop, {"s3://bucket"}));
+  std::set<std::string> names;
+  Must(loop->Run(sources->Walk("s3://bucket/z", 0, {},
+                               [&](const SourceStat& file) { names.insert(file.entry.name); })));
+  EXPECT_THAT(names, testing::ElementsAre("1", "3", "7", "8", "9"));
 }
 
 // These are the steps of one test, because an S3 server takes seconds to start.

@@ -84,6 +84,7 @@ class RecordMaker {
     const auto array = state_.catalog->Find(ArrayId{attach.array()});
     attach.set_builds_on(Mostly(array ? DigestOf(array->source.get()) : 0));
     attach.set_start(Mostly(array ? NextAttachedIndex(*array, 0) : 0));
+    attach.set_renews(Below(4) == 0);
     attach.mutable_source()->set_axis(Mostly(0));
     attach.mutable_source()->set_stop(Mostly(4 * Below(4)));
   }
