@@ -61,7 +61,8 @@ profile puts most of that in looking at each file twice, with an `fdatasync` eac
 
 - A large file that gets other cells under its old size and time passes, unless the node that serves it has read it
   before.
-- If the last chunks of an array hold over 1 GiB, an append to the store makes them unreadable.
+- If the last chunks of an array hold over 16 GiB, or over 1 GiB in a store that has rested for five weeks, an
+  append to the store makes them unreadable.
 - Following a store while its writer is between resizing it and writing the cells takes those cells for fill. They
   give an error once they appear, unless they were copied to complete a chunk.
 - Keeping what 0.2.0 attached readable keeps its rule on folders, and needs a way to replace a manifest.

@@ -11,6 +11,7 @@ namespace {
 // Attaching reads at most this much of a whole array, or of what an append will write again.
 constexpr double kMostWholeBytes = 64 * kMiB;
 constexpr double kMostRewrittenBytes = kGiB;
+constexpr double kMostRewrittenBytesIfLive = 16 * kGiB;
 // One more read takes as long as this many more bytes.
 constexpr double kBytesPerRead = 64 * kKiB;
 
@@ -56,7 +57,8 @@ std::int64_t FirstStepToChecksum(std::span<const pb::SourcePart> parts, const La
   const std::int64_t first = last.zarr().rewritten_whole()
                                  ? 0
                                  : last.start() + steps - steps % ZarrKeys::FileShape(last)[axis];
-  return CostBytes(last, layout, axis, first) <= kMostRewrittenBytes ? first : INT64_MAX;
+  const double most_bytes = last.zarr().live() ? kMostRewrittenBytesIfLive : kMostRewrittenBytes;
+  return CostBytes(last, layout, axis, first) <= most_bytes ? first : INT64_MAX;
 }
 
 std::optional<std::uint64_t> RecordedChecksum(const pb::SourcePart& part, const Box& box) {

@@ -10,6 +10,7 @@ constexpr std::int64_t kListingsAtOnce = 64;
 constexpr std::ptrdiff_t kFilesPerSlab = 8192;
 // Each takes a node 32 bytes while it lists them.
 constexpr std::size_t kMaxListedFiles = 1 << 25;
+constexpr auto kLiveFor = std::chrono::days(35);  // A store may gain steps only monthly.
 
 struct ListedFile {
   auto operator<=>(const ListedFile&) const = default;
@@ -96,6 +97,7 @@ Task<Result<std::vector<pb::SourcePart>>> ListZarr(SourceStore& store, pb::Sourc
   }
   // A node of 0.2.0 goes by this time and by the keys, and ignores the stamps.
   zarr.set_pinned_at_ns(std::max(newest.changed_ns + 1, metadata->seen_ns));
+  zarr.set_live(Duration(metadata->seen_ns - metadata->modified_ns) < kLiveFor);
   zarr.set_has_listing(true);
   zarr.clear_present();
   zarr.clear_stamps();
