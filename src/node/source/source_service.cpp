@@ -104,10 +104,14 @@ Task<Result<std::vector<pb::SourcePart>>> SourceService::Record(AttachedArray ar
   const int axis = array.source->axis();
   std::vector<std::vector<pb::SourcePart>> slabs(parts.size());
   UPWELL_CO_TRY(co_await ForEach(parts.size(), kFilesAtOnce, [&](std::size_t i) -> Task<Status> {
-    Result<std::vector<pb::SourcePart>> listed = std::vector(1, std::move(parts[i]));
-    if (IsPinnedByTime(listed->front())) listed = co_await ListZarr(store_, listed->front(), axis);
-    if (listed.ok()) slabs[i] = *std::move(listed);
-    co_return listed.status();
+    if (!IsPinnedByTime(parts[i])) {
+      slabs[i].push_back(std::move(parts[i]));
+      co_return Status();
+    }
+    auto listed = co_await ListZarr(store_, parts[i], axis);
+    UPWELL_CO_TRY(listed);
+    slabs[i] = *std::move(listed);
+    co_return Status();
   }));
   parts.clear();
   for (auto& some : slabs) std::ranges::move(some, std::back_inserter(parts));
