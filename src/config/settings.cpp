@@ -128,7 +128,8 @@ std::span<const Setting> AllSettings() {
 
       {"archive", kFounding, "A directory that all nodes share, or s3://BUCKET/PREFIX",
        UPWELL_PARSE(archive, Text(text))},
-      {"shards", kFounding, "How many shards there are (8 for each founder, at least 64)",
+      {"shards", kFounding,
+       "How many shards there are (8 for each founder, and at least 64 unless on S3)",
        UPWELL_PARSE(node.shards, ParseInteger(text, 1, kMaxShards))},
       {"lease", kFounding, "How long a node reads without a barrier; 0 trusts no clock (800ms)",
        UPWELL_PARSE(node.lease, Period(text, 0ms))},

@@ -30,6 +30,7 @@ class Archive {
   struct Pinned {
     std::shared_ptr<Archive> archive;
     std::uint64_t place = 0;  // Differs for a copy. Zero if this kind of archive cannot be pinned.
+    bool billed = false;      // Whether each request costs money.
   };
 
   virtual ~Archive() = default;
@@ -42,9 +43,6 @@ class Archive {
 
   // The object is the parts joined. It appears whole or not at all, and is durable on return.
   virtual Task<Status> Put(std::string name, std::vector<Bytes> parts) = 0;
-  // Puts an empty object. Fails with kOutdated if the request was repeated, since it may then have
-  // reached two places.
-  virtual Task<Status> PutOnce(std::string name) { return Put(std::move(name), {}); }
   // Gives fewer bytes only where the object ends.
   virtual Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) = 0;
   // The objects directly in `folder`, which ends in "/", under their whole names, sorted. An

@@ -17,6 +17,68 @@ std::string Noise(Dice& dice, std::int64_t size_bytes) {
   return noise;
 }
 
+// Steps of six chunks, which go to an archive that takes 1 MiB/s.
+class BulkLoad : public testing::TestWithParam<std::int64_t> {
+ protected:
+  static constexpr std::int64_t kRate = kMiB;
+
+  static NodeOptions Options() {
+    NodeOptions options = Scenario::Nodes(3);
+    options.memory_bytes = 64 * kMiB;
+    options.disk_bytes = 128 * kMiB;
+    return options;
+  }
+
+  BulkLoad() {
+    const ArraySpec spec{.name = "bulk",
+                         .shape = {100'000, step_bytes_},
+                         .dtype = "uint8",
+                         .chunks = {1, step_bytes_ / 6},
+                         .codec = "none"};
+    EXPECT_TRUE(world_.Run(Commit(client_, {.edits = {edit::CreateArray{spec}}})).ok());
+    id_ = Raw((*world_.Run(OpenArray(client_, "bulk")))->array_id());
+    scenario_.cluster.on_durable = {};
+    scenario_.cluster.archive.put_rate_bytes_per_s = kRate;
+  }
+
+  Duration Write(std::int64_t step) {
+    const Duration began = world_.now();
+    const BoxWrite write{
+        id_, {{step, step + 1}, {0, step_bytes_}}, std::as_bytes(std::span(cells_))};
+    EXPECT_EQ(world_.Run(Commit(client_, {.writes = {write}})).status().message(), "");
+    return world_.now() - began;
+  }
+
+  Scenario scenario_{Options()};
+  World& world_ = scenario_.world;
+  Client& client_ = scenario_.testbed.client;
+  const std::int64_t step_bytes_ = GetParam();
+  const std::string cells_ = Noise(world_.dice(), step_bytes_);
+  std::uint64_t id_ = 0;
+};
+
+// The disks hold over two minutes of the archive's work.
+TEST_P(BulkLoad, SlowsToTheArchivesRateWithoutStopping) {
+  const std::int64_t steps = 160 * kMiB / step_bytes_;
+  for (std::int64_t step = 0; step < steps && !HasFailure(); ++step) EXPECT_LT(Write(step), 8s);
+  const Duration began = world_.now();
+  for (std::int64_t step = steps; step < 2 * steps && !HasFailure(); ++step)
+    EXPECT_LT(Write(step), 8s);
+  EXPECT_NEAR(Seconds(world_.now() - began), 160, 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(SmallAndLargeWrites, BulkLoad, testing::Values(384 * kKiB, 3 * kMiB));
+
+TEST_P(BulkLoad, UploadsWhatABacklogOverwritesOnlyOnce) {
+  scenario_.cluster.archive.conditions.away = true;
+  const std::int64_t steps = 12 * kMiB / step_bytes_;
+  for (std::int64_t step = 0; step < 3 * steps; ++step) Write(step % steps);
+  world_.RunFor(2min);
+  scenario_.cluster.archive.conditions.away = false;
+  world_.Run(scenario_.testbed.Flush());
+  EXPECT_LT(scenario_.cluster.archive.bytes_written, 15 * kMiB);
+}
+
 class CatalogCosts : public testing::Test {
  protected:
   static NodeOptions Options() {
@@ -105,6 +167,28 @@ TEST_F(CatalogCosts, ADamagedBaseIsMendedOrReplaced) {
   for (const std::string& name : Bases()) archive_.objects[name][9] ^= 1;
   world_.RunFor(2min);
   ExpectRecoverable();
+}
+
+// Each checkpoint stores a pack and two objects of pages for each shard.
+TEST(Requests, AreFiveForEachShardsUpdateAndAboutOneForEachPulse) {
+  NodeOptions options = Scenario::Nodes(3);
+  options.shards = 20;
+  Scenario scenario(options);
+  scenario.cluster.archive.billed = true;
+  User& user = scenario.AddUser("user");
+  const auto billed_in_ten_minutes = [&](bool writing) {
+    const std::int64_t before = scenario.cluster.archive.billed_calls;
+    for (int i = 0; i < 120; ++i) {
+      if (writing)
+        Scenario::Start(user, scenario.testbed.witness.Write(
+                                  *user.client, {{&scenario.array, scenario.whole_step}}));
+      scenario.world.RunFor(5s);
+    }
+    return scenario.cluster.archive.billed_calls - before;
+  };
+  scenario.world.RunFor(1h);
+  EXPECT_LT(billed_in_ten_minutes(false), 300 * 8 / 5);
+  EXPECT_LT(billed_in_ten_minutes(true), 30 * 20 * 5 + 1100);
 }
 
 }  // namespace

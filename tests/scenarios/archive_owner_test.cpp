@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/sabotage.h"
 #include "client/catalog/admin.h"
 #include "node/archive/markers.h"
 #include "recovery/backup.h"
@@ -226,6 +227,67 @@ TEST(Lives, OneThatWakesAfterARecoveryStopsAndChangesNothing) {
     EXPECT_THAT(machine.last_exit.message(), HasSubstr("another life"));
   }
 }
+
+// Gives whether a life that was paused with its clocks, while another took the archive, archives
+// anything once it goes on.
+bool FencedLifeLogsARoot() {
+  for (Duration delay = 0s; delay < 3 * kPulsePeriod; delay += kPulsePeriod) {
+    Scenario scenario(Scenario::Nodes(3));
+    World& world = scenario.world;
+    User& user = scenario.AddUser("user");
+    world.Run(scenario.testbed.Flush());
+    world.RunFor(delay);
+    EXPECT_TRUE(scenario.Await(scenario.Write(user, scenario.whole_step)).ok());
+    for (Machine& machine : scenario.cluster.machines) machine.process->Freeze();
+    SimLogStore log(world);
+    EXPECT_TRUE(world.Run(RecoverLog(world.runtime(), log, scenario.cluster.archive)).ok());
+    Scenario::Start(user, Flush(*user.client));
+    for (Machine& machine : scenario.cluster.machines) machine.process->Resume();
+    const auto is_root = [](const pb::Record& record) { return record.has_archived(); };
+    if (scenario.LogsWithin(30s, is_root)) return true;
+  }
+  return false;
+}
+
+TEST(Lives, OneWhoseClocksStoodStillThroughARecoveryArchivesNothing) {
+  EXPECT_FALSE(FencedLifeLogsARoot());
+}
+
+// Gives what the archive lacks after uploads, and pages of their listings, went to an older copy.
+std::string MissingAfterListingsInPages() {
+  NodeOptions options = Scenario::Nodes(3);
+  options.shards = 1;
+  Scenario scenario(options);
+  SimArchive& archive = scenario.cluster.archive;
+  User& user = scenario.AddUser("user");
+  archive.page_entries = 3;
+  for (int round = 0; round < 100; ++round) {
+    scenario.world.Run(scenario.testbed.Flush());
+    if (std::string missing = WhatIsMissing(scenario.world, archive.objects); !missing.empty())
+      return missing;
+    Objects copy = archive.objects;
+    std::erase_if(copy, [](const auto& object) { return object.first.starts_with(kMarkerFolder); });
+    EXPECT_TRUE(scenario.Await(scenario.Write(user, scenario.whole_step)).ok());
+    archive.stand_in = copy;
+    archive.stand_in_share = 0.15;
+    Scenario::Start(user, Flush(*user.client));
+    scenario.world.RunFor(10s);
+    archive.stand_in.reset();
+  }
+  return "";
+}
+
+TEST(Listings, VouchOnlyForThePageWithTheProbe) { EXPECT_EQ(MissingAfterListingsInPages(), ""); }
+
+#ifdef UPWELL_SABOTAGE
+TEST(Sabotage, ArchiveGuard) {
+  const absl::Cleanup repair = [] { active_sabotage.clear(); };
+  active_sabotage = "confirm-without-survey";
+  EXPECT_TRUE(FencedLifeLogsARoot());
+  active_sabotage = "trust-every-page";
+  EXPECT_NE(MissingAfterListingsInPages(), "");
+}
+#endif
 
 TEST(WriteBack, ThatIsSlowerThanManyCheckpointIntervalsStillEndsAFlushUnderLoad) {
   NodeOptions options = Scenario::Nodes(3);

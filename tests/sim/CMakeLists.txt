@@ -50,6 +50,7 @@ if(UPWELL_SABOTAGE)
           skip-second-round
           skip-settle
           skip-sync
+          slice-dropped-chunk
           stale-helper
           trust-old-cover
           trust-the-path

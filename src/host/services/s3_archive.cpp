@@ -60,6 +60,10 @@ class S3Archive final : public Archive {
   S3Archive(HostRuntime& runtime, std::unique_ptr<S3Bucket> bucket, std::string prefix)
       : runtime_(runtime), bucket_(std::move(bucket)), prefix_(std::move(prefix)) {}
 
+  Task<Result<Pinned>> Pin() override {
+    co_return Pinned{.archive = (co_await Archive::Pin())->archive, .billed = true};
+  }
+
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override {
     const std::string key = prefix_ + name;
     const std::size_t size = TotalSize(parts);
@@ -83,12 +87,6 @@ class S3Archive final : public Archive {
     co_return Status(Code::kUnavailable, status.message());
   }
 
-  Task<Status> PutOnce(std::string name) override {
-    const auto response = co_await Send({"PUT", prefix_ + name});
-    UPWELL_CO_TRY(response);
-    co_return response->tries > 1 ? Error(Code::kOutdated, "{} was sent twice", name) : Status();
-  }
-
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override {
     const std::int64_t last = offset + std::clamp<std::int64_t>(size, 1, INT64_MAX - offset) - 1;
     const auto response =
@@ -103,12 +101,13 @@ class S3Archive final : public Archive {
 
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override {
     std::vector<ObjectEntry> objects;
+    int pages = 0;
     for (S3Listing listing(runtime_, *bucket_, {{"delimiter", "/"}, {"prefix", prefix_ + folder}});
-         !listing.done();) {
+         !listing.done(); ++pages) {
       const auto page = co_await listing.Next();
       UPWELL_CO_TRY(AsArchiveFailure(page.status()));
       for (const S3Listing::Object& object : page->objects)
-        objects.push_back({object.key.substr(prefix_.size()), object.size_bytes});
+        objects.push_back({object.key.substr(prefix_.size()), object.size_bytes, pages});
     }
     std::ranges::sort(objects, {}, &ObjectEntry::name);
     co_return objects;
@@ -120,8 +119,10 @@ class S3Archive final : public Archive {
   }
 
   Task<Status> Copy(std::string from, std::string to) override {
-    co_return (co_await Send({.method = "PUT", .key = prefix_ + to, .copy_of = prefix_ + from}))
-        .status();
+    const auto response =
+        co_await Send({.method = "PUT", .key = prefix_ + to, .copy_of = prefix_ + from});
+    UPWELL_CO_TRY(response);
+    co_return response->tries > 1 ? Error(Code::kOutdated, "{} was sent twice", to) : Status();
   }
 
  private:

@@ -58,11 +58,6 @@ class ThrottledArchive final : public Archive {
     co_return co_await archive_->Put(std::move(name), std::move(parts));
   }
 
-  Task<Status> PutOnce(std::string name) override {
-    co_await Sleep(latency_);
-    co_return co_await archive_->PutOnce(std::move(name));
-  }
-
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override {
     // The real read counts towards the latency, so that the total is what was asked for.
     const MonotonicTime first_byte = Now() + latency_;

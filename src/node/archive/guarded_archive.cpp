@@ -13,7 +13,9 @@ namespace {
 // Calls share a check, so one that hung would hang them all for good.
 constexpr Duration kCheckTimeout = 30s;
 constexpr Duration kCatchUpTime = 2s;
-constexpr std::size_t kProbesAtOnce = 16;
+constexpr std::size_t kLooksAtOnce = 16;
+// Less than `recover` watches a silent archive before it fences a life.
+constexpr Duration kInspectionLasts = 3 * kPulsePeriod + 500ms;
 
 Status Away(const Status& cause) { return {Code::kUnavailable, cause.message()}; }
 
@@ -22,12 +24,12 @@ Status Away(const Status& cause) { return {Code::kUnavailable, cause.message()};
 GuardedArchive::GuardedArchive(const LogView& log, Runtime& runtime, Archive& store,
                                ExitSignal& exit, Counters& counters)
     : log_(log),
-      runtime_(runtime),
       store_(store),
       exit_(exit),
       failed_removals_(counters["archive_failed_removals"]),
       gets_(counters, "archive_get"),
-      puts_(counters, "archive_put") {}
+      puts_(counters, "archive_put"),
+      prober_(log, runtime, store) {}
 
 auto GuardedArchive::Busy() {
   ++transfers_;
@@ -38,7 +40,7 @@ auto GuardedArchive::Busy() {
 
 Task<Status> GuardedArchive::Put(std::string name, std::vector<Bytes> parts) {
   const auto busy = Busy();
-  const Result<Pinned> pinned = co_await CheckBefore();
+  const Result<Pinned> pinned = co_await Enter();
   UPWELL_CO_TRY(pinned);
   const MonotonicTime began = Now();
   UPWELL_CO_TRY(co_await pinned->archive->Put(name, std::move(parts)));
@@ -65,66 +67,26 @@ std::shared_ptr<const GuardedArchive::Uploads> GuardedArchive::BeginUploads(std:
 
 Task<Result<bool>> GuardedArchive::Holds(std::vector<std::string> names) {
   if (Sabotaged("trust-the-path")) co_return true;
-  const Result<Sight> sight = co_await Inspect();
-  if (!sight.ok()) co_return Away(sight.status());
-  bool all = true;
-  UPWELL_CO_TRY(co_await ForEach(names.size(), kProbesAtOnce, [&](std::size_t i) -> Task<Status> {
-    const Result<bool> held = co_await IsIn(sight->pinned, names[i]);
-    all &= held.ok() && *held;
-    co_return held.status();
-  }));
-  co_return all;
+  const Result<Sight> sight = co_await Look();
+  UPWELL_CO_TRY(sight);
+  if (sight->pinned.place == 0) co_return co_await prober_.Holds(std::move(names));
+  const Status found =
+      co_await ForEach(names.size(), kLooksAtOnce, [&](std::size_t i) -> Task<Status> {
+        co_return (co_await sight->pinned.archive->Get(names[i], 0, 1)).status();
+      });
+  if (found.ok() || found.code() == Code::kNotFound) co_return found.ok();
+  co_return Away(found);
 }
 
-Task<Result<bool>> GuardedArchive::IsIn(Pinned pinned, std::string name) {
-  if (pinned.place == 0) {
-    const auto entries = co_await ListBesidePulse(name);
-    UPWELL_CO_TRY(entries);
-    co_return std::ranges::count(*entries, name, &ObjectEntry::name) > 0;
-  }
-  const Result<Bytes> start = co_await pinned.archive->Get(name, 0, 1);
-  if (start.ok() || start.code() == Code::kNotFound) co_return start.ok();
-  co_return Away(start.status());
-}
-
-// Only one request can vouch for one place. A copy of the pulse comes to be only where that is, and
-// a listing then shows it with the objects. Of a listing in pages, that vouches for the last, which
-// has the holds.
-Task<Result<std::vector<ObjectEntry>>> GuardedArchive::ListBesidePulse(std::string start) {
-  const LogState& state = log_.state();
-  const std::uint64_t id = state.found.cluster_id();
-  const std::string probe = fmt::format("{}{}{:016x}", start, kProbeMark, runtime_.Random());
-  const Status copied = co_await store_.Copy(
-      state.pulse == Version{} ? MarkerName(id) : PulseName(id, {state.pulse, state.found.life()}),
-      probe);
-  if (!copied.ok()) co_return Away(copied);
-  auto entries = co_await store_.List(std::move(start));
-  std::ignore = co_await store_.Remove(probe);
-  if (!entries.ok()) co_return Away(entries.status());
-  if (std::ranges::count(*entries, probe, &ObjectEntry::name) == 0)
-    co_return Error(Code::kUnavailable, "the archive was away for a moment");
-  // Others were left by a node that crashed, or else their listing is tried again.
-  const auto is_probe = [](const ObjectEntry& entry) {
-    return entry.name.find(kProbeMark) != std::string::npos;
-  };
-  for (const ObjectEntry& entry : *entries) {
-    if (is_probe(entry) && entry.name != probe) std::ignore = co_await store_.Remove(entry.name);
-  }
-  std::erase_if(*entries, is_probe);
-  co_return entries;
-}
-
-// One listing shows both pulses, so the log's pulses form a chain that only one place follows.
+// A copy is made within one place, so the log's pulses form a chain that only one place follows.
 Task<Result<Version>> GuardedArchive::PutPulse(Version position) {
-  const Result<Pinned> pinned = co_await CheckBefore();
-  UPWELL_CO_TRY(pinned);
+  const Result<Sight> sight = co_await Look();
+  UPWELL_CO_TRY(sight);
   const pb::Found found = log_.state().found;
-  const Pulse pulse{position, found.life()};
-  UPWELL_CO_TRY(co_await pinned->archive->PutOnce(PulseName(found.cluster_id(), pulse)));
-  const Result<Sight> sight = co_await Inspect();
-  if (!sight.ok()) co_return Away(sight.status());
-  if (sight->markers.Has(pulse)) co_return sight->pulse;
-  co_return Error(Code::kUnavailable, "a pulse did not reach the archive");
+  const Status copied = co_await sight->pinned.archive->Copy(
+      AnchorName(found, sight->pulse), PulseName(found.cluster_id(), {position, found.life()}));
+  if (!copied.ok()) co_return copied.code() == Code::kNotFound ? Away(copied) : copied;
+  co_return sight->pulse;
 }
 
 // Blocks are sealed, so a whole answer needs no check, wherever it came from.
@@ -132,11 +94,11 @@ Task<Result<Bytes>> GuardedArchive::Get(std::string name, std::int64_t offset, s
   const auto busy = Busy();
   Result<Bytes> data = co_await TimedGet(name, offset, size);
   if (data.ok() ? std::ssize(*data) == size : data.code() == Code::kUnavailable) co_return data;
-  const Result<Pinned> pinned = co_await CheckBefore();
+  const Result<Pinned> pinned = co_await Enter();
   UPWELL_CO_TRY(pinned);
   data = co_await pinned->archive->Get(name, offset, size);
   if (data.code() != Code::kNotFound || Sabotaged("trust-the-path")) {
-    UPWELL_CO_TRY(co_await CheckAfter());
+    UPWELL_CO_TRY(co_await Look());
     co_return data;
   }
   const Result<bool> held = co_await Holds({name});
@@ -159,23 +121,23 @@ Status GuardedArchive::silence() const {
 }
 
 Task<Result<std::vector<ObjectEntry>>> GuardedArchive::List(std::string folder) {
-  const Result<Pinned> pinned = co_await CheckBefore();
+  const Result<Pinned> pinned = co_await Enter();
   UPWELL_CO_TRY(pinned);
   // A probe among the markers would pass for another cluster's, and their names say whose they are.
   if (pinned->place == 0 && folder != kMarkerFolder && !Sabotaged("trust-the-path"))
-    co_return co_await ListBesidePulse(std::move(folder));
+    co_return co_await prober_.List(std::move(folder));
   auto entries = co_await pinned->archive->List(std::move(folder));
-  UPWELL_CO_TRY(co_await CheckAfter());
+  UPWELL_CO_TRY(co_await Look());
   co_return entries;
 }
 
 Task<Status> GuardedArchive::Remove(std::string name) {
   AssertUnneeded(name);
-  const Result<Pinned> pinned = co_await CheckBefore();
+  const Result<Pinned> pinned = co_await Enter();
   UPWELL_CO_TRY(pinned);
   // Without a pin, part of a long listing may have come from someone else's bucket.
   if (pinned->place == 0 && !name.starts_with(kMarkerFolder) && !Sabotaged("trust-the-path")) {
-    const Result<bool> held = co_await IsIn(*pinned, name);
+    const Result<bool> held = co_await prober_.IsOurs(name);
     if (!held.ok() || !*held) co_return held.status();
   }
   const Status removed = co_await pinned->archive->Remove(std::move(name));
@@ -186,8 +148,7 @@ Task<Status> GuardedArchive::Remove(std::string name) {
 // What the log alone shows to be needed, whatever the caller has worked out.
 void GuardedArchive::AssertUnneeded(const std::string& name) const {
   const LogState& state = log_.state();
-  const std::uint64_t id = state.found.cluster_id();
-  UPWELL_CHECK(name != MarkerName(id) && name != PulseName(id, {state.pulse, state.found.life()}),
+  UPWELL_CHECK(name != AnchorName(state.found, {}) && name != AnchorName(state.found, state.pulse),
                "removing {}, by which the cluster knows its archive", name);
   const std::vector<std::string> parts = absl::StrSplit(name, '/');
   std::uint32_t number = 0;
@@ -204,7 +165,11 @@ void GuardedArchive::AssertUnneeded(const std::string& name) const {
   }
 }
 
-Task<Status> GuardedArchive::Check() { co_return (co_await Inspect()).status(); }
+Task<Result<Markers>> GuardedArchive::Survey() {
+  const Result<Sight> sight = co_await Inspect();
+  UPWELL_CO_TRY(sight);
+  co_return sight->markers.value();
+}
 
 Task<Result<Version>> GuardedArchive::NewestPulse() {
   const auto markers = co_await ReadMarkers(store_, log_.state().found.cluster_id());
@@ -237,26 +202,33 @@ Task<> GuardedArchive::AwaitIdle(MonotonicTime deadline) {
   }
 }
 
-Task<Result<Archive::Pinned>> GuardedArchive::CheckBefore() {
-  if (Sabotaged("trust-the-path")) co_return co_await store_.Pin();
-  const Result<Pinned> pinned = co_await checks_.Run(true, [this]() -> Task<Result<Pinned>> {
-    auto inspected = co_await Within(Now() + kCheckTimeout, Inspect());
-    if (!inspected) co_return Error(Code::kUnavailable, "the archive does not answer");
-    UPWELL_CO_TRY(*inspected);
-    co_return (*inspected)->pinned;
+// A look that calls share, so it may have begun before this one.
+Task<Result<Archive::Pinned>> GuardedArchive::Enter() {
+  co_return co_await checks_.Run(true, [this]() -> Task<Result<Pinned>> {
+    const auto sight = co_await Within(Now() + kCheckTimeout, Look());
+    if (!sight) co_return Error(Code::kUnavailable, "the archive does not answer");
+    UPWELL_CO_TRY(*sight);
+    co_return (*sight)->pinned;
   });
-  if (!pinned.ok()) co_return Away(pinned.status());
-  co_return pinned;
 }
 
-// It joins no other check, which may have looked before the call that it is to vouch for.
-Task<Status> GuardedArchive::CheckAfter() {
-  if (Sabotaged("trust-the-path")) co_return Status();
-  const Status status = co_await Check();
-  co_return status.ok() ? status : Away(status);
+// On S3 a read costs a twelfth of a listing, and finding the log's pulse says as much about the
+// place. Only a listing shows a fence, so nothing is confirmed without one. See `PulseKeeper`.
+Task<Result<GuardedArchive::Sight>> GuardedArchive::Look() {
+  const Version pulse = log_.state().pulse;
+  if (Sabotaged("trust-the-path") ||
+      (place_ == 0 && pulse != Version{} && Now() < inspected_at_ + kInspectionLasts &&
+       (co_await store_.Get(AnchorName(log_.state().found, pulse), 0, 1)).ok())) {
+    const Result<Pinned> pinned = co_await store_.Pin();
+    UPWELL_CO_TRY(pinned);
+    co_return Sight{*pinned, pulse};
+  }
+  Result<Sight> sight = co_await Inspect();
+  co_return sight.ok() ? sight : Away(sight.status());
 }
 
 Task<Result<GuardedArchive::Sight>> GuardedArchive::Inspect() {
+  const MonotonicTime began = Now();
   const Version earlier_pulse = log_.state().pulse;
   const Result<Pinned> pinned = co_await store_.Pin();
   UPWELL_CO_TRY(pinned);
@@ -267,7 +239,9 @@ Task<Result<GuardedArchive::Sight>> GuardedArchive::Inspect() {
   UPWELL_CO_TRY(pulse);
   UPWELL_CO_TRY(Judge(*markers, pinned->place));
   place_ = pinned->place;
-  co_return Sight{*pinned, *markers, *pulse};
+  billed_ = pinned->billed;
+  inspected_at_ = began;
+  co_return Sight{*pinned, *pulse, *markers};
 }
 
 // A later pulse than the log's proves nothing: it may have gone astray into a copy. But if all are
@@ -300,6 +274,7 @@ Status GuardedArchive::Judge(const Markers& markers, std::uint64_t place) {
   const Status fenced(Code::kPermissionDenied,
                       "`upwell recover` has given the archive to another life of this cluster; "
                       "point this node at the etcd that was recovered, or recover again");
+  inspected_at_ = MonotonicTime::min();
   exit_.Set(fenced);
   return fenced;
 }

@@ -4,6 +4,7 @@
 #include "base/histogram.h"
 #include "base/single_flight.h"
 #include "node/archive/markers.h"
+#include "node/archive/prober.h"
 #include "node/common/exit.h"
 #include "node/replica/log_view.h"
 #include "runtime/archive.h"
@@ -37,12 +38,17 @@ class GuardedArchive final : public ScheduledArchive {
   // Whether all of the objects are in a place that has the log's pulse.
   Task<Result<bool>> Holds(std::vector<std::string> names);
 
-  // Stores a pulse, and gives the logged one that it was then seen beside. Fails as `PutOnce`.
+  // Stores a pulse as a copy of a logged one, and gives that one. Fails as `Copy`.
   Task<Result<Version>> PutPulse(Version position);
 
   // Whether the real archive is there now. Fails with kPermissionDenied if it is another cluster's
   // or another life's, and with kNotFound if there is no marker.
-  Task<Status> Check();
+  Task<Result<Markers>> Survey();
+  Task<Status> Check() { co_return (co_await Survey()).status(); }
+  // The same look that every call begins with. It is cheaper, and fails with kUnavailable.
+  Task<Result<Pinned>> Enter();
+  // Whether each request costs money, as on S3.
+  bool is_billed() const { return billed_; }
 
   // The furthest position of the log at which this life stored a pulse, in whatever is at the path.
   Task<Result<Version>> NewestPulse();
@@ -61,29 +67,28 @@ class GuardedArchive final : public ScheduledArchive {
  private:
   struct Sight {
     Pinned pinned;
-    Markers markers;
-    Version pulse;  // A logged one that is among them.
+    Version pulse;  // A logged one that it has.
+    std::optional<Markers> markers = std::nullopt;
   };
 
   Task<Result<Bytes>> TimedGet(std::string name, std::int64_t offset, std::int64_t size);
-  Task<Result<bool>> IsIn(Pinned pinned, std::string name);
-  Task<Result<std::vector<ObjectEntry>>> ListBesidePulse(std::string start);
   Task<Result<Sight>> Inspect();
   Task<Result<Version>> LoggedPulseIn(const Markers& markers, Version earlier_pulse);
   Status Judge(const Markers& markers, std::uint64_t place);
-  Task<Result<Pinned>> CheckBefore();
-  Task<Status> CheckAfter();
+  Task<Result<Sight>> Look();
   void AssertUnneeded(const std::string& name) const;
   auto Busy();
 
   const LogView& log_;
-  Runtime& runtime_;
   Archive& store_;
   ExitSignal& exit_;
   std::int64_t& failed_removals_;
   Histogram gets_;
   Histogram puts_;
   std::optional<std::uint64_t> place_;  // Where it first found the real archive.
+  bool billed_ = false;
+  MonotonicTime inspected_at_ = MonotonicTime::min();
+  Prober prober_;
   SingleFlight<bool, Result<Pinned>> checks_;
   std::vector<std::weak_ptr<Uploads>> uploads_;
   int transfers_ = 0;

@@ -18,6 +18,11 @@ std::string PulseName(std::uint64_t cluster_id, Pulse pulse) {
   return fmt::format("{}-{:016x}-{:016x}", MarkerName(cluster_id), Raw(pulse.position), pulse.life);
 }
 
+std::string AnchorName(const pb::Found& found, Version pulse) {
+  const std::uint64_t id = found.cluster_id();
+  return pulse == Version{} ? MarkerName(id) : PulseName(id, {pulse, found.life()});
+}
+
 Markers::Markers(std::span<const ObjectEntry> entries, std::uint64_t cluster_id)
     : owner(Error(Code::kNotFound,
                   "the archive lacks this cluster's marker; is it mounted? It should hold {}",

@@ -26,6 +26,9 @@ struct Pulse {
 };
 std::string PulseName(std::uint64_t cluster_id, Pulse pulse);
 
+// The object that only the real archive has: the log's pulse, or before the first one the marker.
+std::string AnchorName(const pb::Found& found, Version pulse);
+
 // What an archive's marker folder says to one cluster.
 struct Markers {
   Markers(std::span<const ObjectEntry> entries, std::uint64_t cluster_id);

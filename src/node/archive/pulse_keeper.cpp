@@ -6,26 +6,27 @@
 namespace upwell {
 namespace {
 
-constexpr Duration kLookPeriod = 10s;
+constexpr Duration kLookPeriod = 30s;
 constexpr Duration kPatience = 30s;
 // Pulses that are asked for come no closer than this, and each serves all who have asked.
 constexpr Duration kLeastGap = 50ms;
+constexpr Duration kLeastBilledGap = 500ms;
 // A node whose copy of the log lags by more pulses than this must catch up to use the archive.
 constexpr std::size_t kKeptPulses = 8;
-constexpr int kBeatsPerRemoval = 4;
+constexpr Duration kSurveyPeriod = 5 * kPulsePeriod / 2;
+// An upload is worth a few tries at confirming it, for as long as an election takes.
+constexpr int kMaxConfirmTries = 5;
+constexpr Duration kConfirmPause = 500ms;
 
 }  // namespace
 
 Task<> PulseKeeper::Run() {
-  for (int beats = 0;;) {
+  for (;;) {
     const bool committer = log_.IsCommitter();
     const MonotonicTime began = Now();
     trouble_ = (co_await Within(began + kPatience, committer ? Beat() : archive_.Check()))
                    .value_or(Status(Code::kUnavailable, "it does not answer"));
     if (!committer) removal_trouble_ = {};
-    if (committer && trouble_.ok() && ++beats % kBeatsPerRemoval == 0) {
-      removal_trouble_ = (co_await Within(began + kPatience, RemoveOldPulses())).value_or(Status());
-    }
     // Until the first pulse, the committer may not have marked the archive yet.
     const Version pulse = log_.state().pulse;
     if (!committer && pulse == Version{}) trouble_ = {};
@@ -35,7 +36,7 @@ Task<> PulseKeeper::Run() {
            (trouble_.ok() ? !Wanted() : log_.state().pulse == pulse)) {
       co_await log_.NextBatch(next);
     }
-    co_await SleepUntil(began + kLeastGap);
+    co_await SleepUntil(began + (archive_.is_billed() ? kLeastBilledGap : kLeastGap));
   }
 }
 
@@ -43,9 +44,18 @@ bool PulseKeeper::Wanted() const {
   return log_.IsCommitter() && log_.state().pulse < log_.state().pulse_wanted;
 }
 
-Task<Result<bool>> PulseKeeper::Confirm(const GuardedArchive::Uploads& uploads) {
-  std::vector<std::string> names = uploads.names;
-  if (names.empty()) co_return true;
+Task<Status> PulseKeeper::Confirm(const GuardedArchive::Uploads& uploads) {
+  for (int tries = 1; !uploads.names.empty(); ++tries) {
+    const Result<bool> held = co_await TryToConfirm(uploads.names);
+    if (held.ok() && *held) break;
+    if (held.ok()) co_return Error(Code::kUnavailable, "an upload did not reach the archive");
+    if (tries == kMaxConfirmTries) co_return Status(Code::kUnavailable, held.status().message());
+    co_await Sleep(kConfirmPause);
+  }
+  co_return Status();
+}
+
+Task<Result<bool>> PulseKeeper::TryToConfirm(std::vector<std::string> names) {
   // The log has no pulses until the last node of 0.1.0 is upgraded.
   if (log_.state().level > Level::kRelease01 && !Sabotaged("confirm-by-old-pulse")) {
     pb::Record request;
@@ -69,21 +79,29 @@ Task<Status> PulseKeeper::Beat() {
     if (!co_await log_.NextBatch(end)) co_return co_await archive_.Check();
   }
   const Version position = last_tried_.emplace(state.version);
+  const bool wanted = Wanted();
   const Result<Version> beside = co_await archive_.PutPulse(position);
   if (!beside.ok()) co_return beside.code() == Code::kOutdated ? Status() : beside.status();
+  // A recovery stores its pulse and then looks for others. So either it sees this one and backs
+  // off, or it is seen here, before anything is confirmed.
+  std::vector<Pulse> stored;
+  if ((wanted && !Sabotaged("confirm-without-survey")) || Now() > surveyed_at_ + kSurveyPeriod) {
+    surveyed_at_ = Now();
+    const Result<Markers> markers = co_await archive_.Survey();
+    UPWELL_CO_TRY(markers);
+    stored = markers->pulses;
+  }
   pb::Record record;
   record.mutable_pulse()->set_position(Raw(position));
   record.mutable_pulse()->set_follows(Raw(*beside));
   (void)co_await appender_.Append(std::move(record));  // The log's trouble is reported elsewhere.
+  if (!stored.empty()) removal_trouble_ = co_await RemoveOldPulses(std::move(stored));
   co_return Status();
 }
 
 // Those of earlier lives stay. A life that wakes knows by them that this is the real archive.
-Task<Status> PulseKeeper::RemoveOldPulses() {
+Task<Status> PulseKeeper::RemoveOldPulses(std::vector<Pulse> old) {
   const pb::Found found = log_.state().found;
-  auto markers = co_await ReadMarkers(archive_, found.cluster_id());
-  UPWELL_CO_TRY(markers);
-  std::vector<Pulse>& old = markers->pulses;
   std::erase_if(old, [&](Pulse pulse) {
     return pulse.life != found.life() || pulse.position >= log_.state().pulse;
   });

@@ -15,9 +15,9 @@ class PulseKeeper {
   // The committer stores pulses. Other nodes only look at the archive now and then.
   Task<> Run();
 
-  // Whether the uploads are in the archive for good: it waits for a pulse that is stored after
-  // them, and finds them beside it. No copy that lacks them can then pass for the archive.
-  Task<Result<bool>> Confirm(const GuardedArchive::Uploads& uploads);
+  // Succeeds once the uploads are in the archive for good: it waits for a pulse that is stored
+  // after them, and finds them beside it. No copy that lacks them can then pass for the archive.
+  Task<Status> Confirm(const GuardedArchive::Uploads& uploads);
 
   // Why the archive could not be used when it last tried.
   const Status& trouble() const { return trouble_; }
@@ -25,14 +25,16 @@ class PulseKeeper {
   const Status& removal_trouble() const { return removal_trouble_; }
 
  private:
+  Task<Result<bool>> TryToConfirm(std::vector<std::string> names);
   Task<Status> Beat();
   bool Wanted() const;
-  Task<Status> RemoveOldPulses();
+  Task<Status> RemoveOldPulses(std::vector<Pulse> old);
 
   const LogView& log_;
   GuardedArchive& archive_;
   Appender& appender_;
   std::optional<Version> last_tried_;
+  MonotonicTime surveyed_at_ = MonotonicTime::min();
   Status trouble_;
   Status removal_trouble_;
 };

@@ -269,9 +269,7 @@ Task<Status> Checkpointer::StoreRecoveryPoint() {
     return std::pair(encoded, base);
   });
   UPWELL_CO_TRY(co_await PutCopies(archive_, RecoveryPointCopies(taken_at), std::move(object)));
-  const Result<bool> stored = co_await pulse_.Confirm(*uploads);
-  UPWELL_CO_TRY(stored);
-  if (!*stored) co_return Error(Code::kUnavailable, "the recovery point did not reach the archive");
+  UPWELL_CO_TRY(co_await pulse_.Confirm(*uploads));
   pb::Record record;
   record.set_recoverable(Raw(taken_at));
   const auto outcome = co_await appender_.Append(std::move(record));

@@ -242,7 +242,7 @@ Task<Status> IndexDoctor::Rebuild(ShardId shard) {
        .rebase = std::bind_front(&IndexDoctor::RebaseRemnant, this, shard),
        .is_outdated = std::bind_front(&IndexDoctor::IsMendedRemnant, this)});
   UPWELL_CO_TRY(pointer);
-  UPWELL_CO_TRY(co_await roots_.Replace(root, *std::move(pointer)));
+  UPWELL_CO_TRY(co_await roots_.Replace(root, *std::move(pointer), pause.get()));
   ++rebuilt_indexes_;
   co_return Status();
 }

@@ -170,9 +170,7 @@ Answered<ExtendManifestMethod> SourceService::Extend(const pb::ExtendManifestReq
         id, request.axis(), *top, std::vector(std::move_iterator(from), std::move_iterator(to)));
     UPWELL_CO_TRY(top);
   }
-  const Result<bool> stored = co_await pulse_.Confirm(*uploads);
-  UPWELL_CO_TRY(stored);
-  if (!*stored) co_return Status(Code::kUnavailable, "a manifest did not reach the archive");
+  UPWELL_CO_TRY(co_await pulse_.Confirm(*uploads));
   Answer<pb::ExtendManifestResponse> answer;
   *answer.message.mutable_top() = *std::move(top);
   co_return answer;

@@ -23,7 +23,7 @@ constexpr Duration kRoomWait = 250ms;
 constexpr Duration kRoomPoll = 5ms;
 // About half the time between two slices of write-back. What is withheld is at most the first part
 // of the journal, so that the archive never lacks work, and nothing below the second of a segment.
-constexpr Duration kWithheldHalfLife = 2s;
+constexpr Duration kWithheldHalfLife = 1s;
 constexpr double kMostWithheldDivisor = 8;
 constexpr double kLeastWithheldDivisor = 4;
 // Releasing this many takes about a millisecond.
@@ -300,7 +300,9 @@ Task<Result<Version>> PieceStore::Store(std::vector<Piece> pieces,
 
 Task<Status> PieceStore::AwaitRoom(WriteId id, std::int64_t bytes, std::int64_t leave_bytes) {
   const MonotonicTime deadline = Now() + kRoomWait;
-  while (share_.journal_bytes() + WithheldBytes() + bytes + leave_bytes > capacity_bytes_ ||
+  while (share_.journal_bytes() - journal_.unwritten_bytes() + WithheldBytes() + bytes +
+                 leave_bytes >
+             capacity_bytes_ ||
          committed_pieces_ > max_committed_pieces_ ||
          std::ssize(held_) - committed_pieces_ > options_.limits.intents) {
     last_full_ = Now();
@@ -315,8 +317,8 @@ Task<Status> PieceStore::AwaitRoom(WriteId id, std::int64_t bytes, std::int64_t 
 
 std::int64_t PieceStore::WithheldBytes() {
   auto& [at, used_bytes, withheld_bytes] = last_look_;
-  const std::int64_t freed =
-      std::exchange(used_bytes, journal_.used_bytes()) - journal_.used_bytes();
+  const std::int64_t written_bytes = journal_.used_bytes() - journal_.unwritten_bytes();
+  const std::int64_t freed = std::exchange(used_bytes, written_bytes) - written_bytes;
   if (freed > 0 && !Backpressure().ok()) {
     withheld_bytes = std::min(withheld_bytes + static_cast<double>(freed),
                               static_cast<double>(capacity_bytes_) / kMostWithheldDivisor);

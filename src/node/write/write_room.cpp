@@ -94,7 +94,9 @@ void WriteRoom::Measure() {
   // A journal that is nearly empty still has segments that are partly freed. No wait would free
   // them.
   const std::int64_t held = pieces_.held_bytes();
-  const std::int64_t used = held < kept / 2 ? held : pieces_.journal().used_bytes();
+  const Journal& journal = pieces_.journal();
+  const std::int64_t used =
+      held < kept / 2 ? held : journal.used_bytes() - journal.unwritten_bytes();
   const std::int64_t free = pieces_.capacity_bytes() - kept - used - pieces_.WithheldBytes();
   if (free > std::exchange(free_bytes_, free)) ++gains_;
   // Pieces take more than their cells. The first write is spared the guess, or it might never fit.

@@ -2,10 +2,22 @@
 
 #include <spdlog/spdlog.h>
 
+#include <deque>
+
 #include "node/writeback/views.h"
 
 namespace upwell {
 namespace {
+
+// A slice of each shard must be worth many round trips to the archive, but end well before writers
+// give up.
+constexpr Duration kLeastSliceTime = 2s;
+constexpr Duration kLeastBilledSliceTime = 6s;
+constexpr Duration kMostSliceTime = 16s;
+constexpr int kRoundTripsPerSlice = 20;
+constexpr Duration kLongestRound = 60s;
+constexpr double kRateDecay = 0.9;
+constexpr double kLeastShardBytesPerS = 64 * kKiB;  // Until the archive has shown its rate.
 
 // The log has moved on meanwhile. That is no trouble: the next round starts from its new state.
 bool Overtaken(const Status& status) {
@@ -30,14 +42,12 @@ Task<> Archiver::Run() {
       co_await checkpoint_or_move_.Wait();
       continue;
     }
-    Status status = co_await archive_.Check();
-    if (status.ok()) {
-      (void)co_await ForEach(shards.size(), kShardsAtOnce, [&](std::size_t i) -> Task<Status> {
-        const Status archived = co_await ArchiveShard(shards[i]);
-        if (status.ok() || Overtaken(status)) status = archived.ok() ? status : archived;
-        co_return Status();  // One shard's trouble must not hold back the others.
-      });
-    }
+    const MonotonicTime began = Now();
+    Status status = (co_await archive_.Enter()).status();
+    const Duration slice_time =
+        std::clamp(kRoundTripsPerSlice * (Now() - began),
+                   archive_.is_billed() ? kLeastBilledSliceTime : kLeastSliceTime, kMostSliceTime);
+    if (status.ok()) status = co_await ArchiveShards(std::move(shards), slice_time);
     if (!Overtaken(status)) {
       if (!status.ok() && trouble_.ok()) spdlog::warn("write-back failed: {}", status.message());
       trouble_ = status;
@@ -46,11 +56,39 @@ Task<> Archiver::Run() {
   }
 }
 
-Task<Status> Archiver::ArchiveShard(ShardId shard) {
+// It ends in time for a shard that has failed, or is new to this node, to have its turn.
+Task<Status> Archiver::ArchiveShards(std::vector<ShardId> shards, Duration slice_time) {
+  const MonotonicTime end = Now() + kLongestRound;
+  std::deque waiting(shards.begin(), shards.end());
+  Status status;
+  // One shard's trouble must not hold back the others.
+  (void)co_await ForEach(kShardsAtOnce, kShardsAtOnce, [&](std::size_t) -> Task<Status> {
+    while (!waiting.empty()) {
+      const ShardId shard = waiting.front();
+      waiting.pop_front();
+      const double rate =
+          std::max(rate_bytes_per_s_ / static_cast<double>(shards.size()), kLeastShardBytesPerS);
+      const Status archived =
+          co_await ArchiveSlice(shard, static_cast<std::int64_t>(rate * Seconds(slice_time)));
+      if (status.ok() || Overtaken(status)) status = archived.ok() ? status : archived;
+      if (status.ok() && Now() < end && log_.Owns(shard) && log_.machine().BehindCheckpoint(shard))
+        waiting.push_back(shard);
+    }
+    co_return Status();
+  });
+  co_return status;
+}
+
+Task<Status> Archiver::ArchiveSlice(ShardId shard, std::int64_t slice_bytes) {
   if (!log_.Owns(shard) || !log_.machine().BehindCheckpoint(shard)) co_return Status();
   const ShardRoot base = log_.RootOf(shard);
   const std::vector<ReadableView> views = ViewsOf(log_.machine().checkpoint());
-  const auto listed = co_await packer_.JobsFor(shard, views);
+  const MonotonicTime queued = Now();
+  const std::int64_t archived_before = archived_bytes_;
+  const Result<Version> through = co_await packer_.EndOfSlice(
+      shard, views.back(), std::min(slice_bytes, options_.limits.most_slice_bytes));
+  UPWELL_CO_TRY(through);
+  const auto listed = co_await packer_.JobsFor(shard, views, *through);
   UPWELL_CO_TRY(listed);
   const std::vector<ImagePacker::Job>& jobs = *listed;
   std::int64_t bytes = 0;
@@ -65,9 +103,15 @@ Task<Status> Archiver::ArchiveShard(ShardId shard) {
   permits.push_back(co_await packer_.Reserve(jobs));
   const MonotonicTime began = Now();
   UPWELL_CO_TRY(co_await roots_.Advance(
-      base, views, [&](ShardUpdate& update) { return packer_.AddImages(update, jobs, hurry); },
+      base, views, *through,
+      [&](ShardUpdate& update) { return packer_.AddImages(update, jobs, hurry); },
       std::move(permits)));
   if (!hurry) uploads_.OnAnswer(bytes, Now() - began);
+  archived_bytes_ += bytes;
+  const double rate =
+      static_cast<double>(archived_bytes_ - archived_before) / Seconds(Now() - queued + 1us);
+  // The first slices to end have seen few others do so, and say too little.
+  rate_bytes_per_s_ = std::max(rate, kRateDecay * rate_bytes_per_s_);
   co_return Status();
 }
 

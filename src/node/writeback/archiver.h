@@ -10,6 +10,8 @@
 
 namespace upwell {
 
+// A backlog goes in slices, oldest commits first and all shards in turn. The journal is in that
+// order too, so its room comes free all along, and not only when a checkpoint of hours ends.
 class Archiver {
  public:
   Archiver(const LogView& log, const NodeOptions& options, GuardedArchive& archive,
@@ -31,7 +33,8 @@ class Archiver {
  private:
   static constexpr std::int64_t kShardsAtOnce = 32;
 
-  Task<Status> ArchiveShard(ShardId shard);
+  Task<Status> ArchiveShards(std::vector<ShardId> shards, Duration slice_time);
+  Task<Status> ArchiveSlice(ShardId shard, std::int64_t slice_bytes);
 
   const LogView& log_;
   const NodeOptions& options_;
@@ -40,6 +43,8 @@ class Archiver {
   ImagePacker& packer_;
   RootWriter& roots_;
   LoadScheduler uploads_;  // Its loads are whole shards.
+  std::int64_t archived_bytes_ = 0;
+  double rate_bytes_per_s_ = 0;  // At which all of this node's shards have lately been archived.
   Status trouble_;
   Signal checkpoint_or_move_;
 };

@@ -11,6 +11,9 @@ constexpr Duration kMaxRecollectPause = 24h;
 // the archive then stays the same however much that holds.
 constexpr std::int64_t kObjectsWithoutRest = 1000;
 constexpr Duration kRestPerObject = 50ms;
+// Where requests are billed, what new roots replace is cheaper to keep for this many intervals than
+// to look for each time. What users have freed goes at once.
+constexpr int kBilledRestIntervals = 8;
 
 }  // namespace
 
@@ -18,6 +21,7 @@ void Collector::OnRecord(const AppliedRecord& applied) {
   if (applied.record.has_change() || !applied.outcome.status.ok()) return;
   if (applied.record.has_recoverable()) {
     recoverable_roots_.clear();
+    freed_by_point_ = log_.machine().checkpoint().last_freed;
     for (const ShardId shard : log_.AllShards()) recoverable_roots_.push_back(log_.RootOf(shard));
   }
   checkpoint_or_move_.NotifyAll();
@@ -49,6 +53,8 @@ Task<> Collector::Run() {
     MonotonicTime first;
     MonotonicTime again;
     MonotonicTime rested;
+    MonotonicTime done = Now();
+    Version freed{};
   };
   std::map<ShardId, Collected> collected;
   const Duration least_pause = kRecollectPeriods * options_.upkeep_period;
@@ -59,8 +65,14 @@ Task<> Collector::Run() {
       const Version revision = recoverable_roots_[Raw(shard)].revision;
       if (!log_.Owns(shard) || revision == Version{}) continue;
       Collected& last = collected[shard];
-      if (last.revision != revision) last = {revision, Now(), Now(), last.rested};
+      if (last.revision != revision)
+        last = {revision, Now(), Now(), last.rested, last.done, last.freed};
       if (Now() < std::max(last.again, last.rested)) continue;
+      const Version freed = freed_by_point_;
+      if (roots_.archive().is_billed() && last.freed == freed &&
+          Now() < last.done + kBilledRestIntervals * options_.checkpoint_interval) {
+        continue;
+      }
       UPWELL_CHECK(revision <= log_.RootOf(shard).revision, "collecting for root {}, after {}",
                    Raw(revision), Raw(log_.RootOf(shard).revision));
       const Version spared = SparedBefore();
@@ -75,6 +87,8 @@ Task<> Collector::Run() {
       // A shard that takes no writes would keep the root of an abandoned rebuild for ever.
       if (done->met_rebuild) (void)co_await roots_.FenceRebuilds(root);
       if (spared != Version{}) last.first = Now();
+      last.done = Now();
+      last.freed = freed;
       last.rested = Now() + ((done->objects_left - kObjectsWithoutRest) * kRestPerObject);
       last.again = Now() + std::min(least_pause + (Now() - last.first), kMaxRecollectPause);
     }

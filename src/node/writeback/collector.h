@@ -41,6 +41,7 @@ class Collector {
   ArchiveIndex& index_;
   RootWriter& roots_;
   std::vector<ShardRoot> recoverable_roots_;
+  Version freed_by_point_{};  // The recovery point's `last_freed`.
   std::map<std::uint64_t, Spared> spared_;
   std::map<ShardId, Status> troubles_;
   Signal checkpoint_or_move_;

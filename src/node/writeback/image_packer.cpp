@@ -1,5 +1,7 @@
 #include "node/writeback/image_packer.h"
 
+#include <absl/container/btree_map.h>
+
 #include "base/sabotage.h"
 #include "node/writeback/views.h"
 #include "tiers/common/block.h"
@@ -9,6 +11,8 @@ namespace upwell {
 namespace {
 
 constexpr std::size_t kImagesAtOnce = 16;
+// At most this part of a slice is chunks that a later one uploads again.
+constexpr std::int64_t kRepeatedUploadsDivisor = 4;
 constexpr Duration kIdleAfter = 5s;
 // Sorting a job takes as long as a pass over this many.
 constexpr std::int64_t kSortBytesPerJob = kKiB;
@@ -29,14 +33,48 @@ Task<Semaphore::Permit> ImagePacker::Reserve(std::span<const Job> jobs) {
                                              2 * (std::min(bytes, pack_bytes_) + largest));
 }
 
+Task<Result<Version>> ImagePacker::EndOfSlice(ShardId shard, const ReadableView& last_view,
+                                              std::int64_t bytes) const {
+  struct Chunks {
+    std::int64_t begun_bytes = 0;  // Of those that a commit is the first to write, and the last.
+    std::int64_t ended_bytes = 0;
+  };
+  absl::btree_map<Version, Chunks> commits;
+  Version least{};
+  const auto add = [&](const ChunkKey& chunk, std::span<const DirtyPiece> all) {
+    const auto after = std::ranges::upper_bound(all, last_view.version, {}, &DirtyPiece::version);
+    if (after == all.begin()) return;
+    const Version last = std::prev(after)->version();
+    if (last_view.Sees(chunk)) {
+      const std::int64_t size_bytes = all.front().array().layout->chunk_bytes();
+      commits[all.front().version()].begun_bytes += size_bytes;
+      commits[last].ended_bytes += size_bytes;
+    } else if (!Sabotaged("slice-dropped-chunk")) {
+      // The new root lacks it, and a read that is under way would lay later pieces over fill.
+      least = std::max(least, last);
+    }
+  };
+  UPWELL_CO_TRY(co_await dirty_.ForEachIn(shard, add));
+  Chunks sum;
+  for (const auto& [version, chunks] : commits) {
+    sum = {sum.begun_bytes + chunks.begun_bytes, sum.ended_bytes + chunks.ended_bytes};
+    if (sum.ended_bytes >= bytes && version >= least && version != commits.rbegin()->first &&
+        sum.begun_bytes - sum.ended_bytes <= sum.ended_bytes / kRepeatedUploadsDivisor) {
+      co_return version;
+    }
+  }
+  co_return last_view.version;
+}
+
 Task<Result<std::vector<ImagePacker::Job>>> ImagePacker::JobsFor(
-    ShardId shard, const std::vector<ReadableView>& views) const {
+    ShardId shard, const std::vector<ReadableView>& views, Version through) const {
   std::vector<Job> jobs;
   const auto add = [&](const ChunkKey& chunk, std::span<const DirtyPiece> all) {
     Version last{};
     for (const ReadableView& view : views) {
       if (&view != &views.back() && Sabotaged("forget-snapshots")) continue;
-      const auto after = std::ranges::upper_bound(all, view.version, {}, &DirtyPiece::version);
+      const auto after =
+          std::ranges::upper_bound(all, std::min(view.version, through), {}, &DirtyPiece::version);
       if (after == all.begin() || std::prev(after)->version() == last || !view.Sees(chunk))
         continue;
       last = std::prev(after)->version();

@@ -21,9 +21,15 @@ class ImagePacker {
               std::int64_t pack_bytes)
       : runtime_(runtime), tiers_(tiers), dirty_(dirty), images_(images), pack_bytes_(pack_bytes) {}
 
-  // Each version of a dirty chunk that some view sees, with a tile's steps together.
-  Task<Result<std::vector<Job>>> JobsFor(ShardId shard,
-                                         const std::vector<ReadableView>& views) const;
+  // A version up to which about that many bytes of the shard's chunks can be archived first,
+  // without uploading many of them twice. At most that of the last view.
+  Task<Result<Version>> EndOfSlice(ShardId shard, const ReadableView& last_view,
+                                   std::int64_t bytes) const;
+
+  // Each version of a dirty chunk up to `through` that some view sees, with a tile's steps
+  // together.
+  Task<Result<std::vector<Job>>> JobsFor(ShardId shard, const std::vector<ReadableView>& views,
+                                         Version through) const;
 
   // Whether no reader has lately needed the slower tiers, which write-back would take from it.
   bool TiersAreIdle() const;

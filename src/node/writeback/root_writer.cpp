@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::int64_t kMaxPackBytes = 64 * kMiB;
 constexpr int kMaxTidyRounds = 16;
-// An upload is worth a few tries at what follows it, for as long as an election takes.
+// An upload is worth a few tries at logging its root, for as long as an election takes.
 constexpr int kMaxLogTries = 5;
 
 }  // namespace
@@ -22,7 +22,7 @@ RootWriter::RootWriter(const LogView& log, const NodeOptions& options, Appender&
       tiers_(tiers),
       pack_bytes_(std::min(kMaxPackBytes, tiers.memory().share_bytes(MemoryUse::kWriteBack) / 8)) {}
 
-Task<Status> RootWriter::Advance(ShardRoot base, std::vector<ReadableView> views,
+Task<Status> RootWriter::Advance(ShardRoot base, std::vector<ReadableView> views, Version through,
                                  WriteBack write_back, std::vector<Semaphore::Permit> permits) {
   if (!pauses_[base.shard].expired())
     co_return Error(Code::kUnavailable, "the index of shard {} is being rebuilt", Raw(base.shard));
@@ -39,21 +39,9 @@ Task<Status> RootWriter::Advance(ShardRoot base, std::vector<ReadableView> views
     if (!update.more_to_free()) break;
   }
   permits.clear();
-  UPWELL_CO_TRY(co_await Confirm(*uploads));
-  co_return co_await LogRoot(base, views.back().version, std::move(root.pointer),
-                             *std::move(lost_bases));
-}
-
-// Pieces are released on a root's word, so all that it names must be in the archive for good.
-Task<Status> RootWriter::Confirm(const GuardedArchive::Uploads& uploads) {
-  for (int tries = 1;; ++tries) {
-    const Result<bool> stored = co_await pulse_.Confirm(uploads);
-    if (stored.ok())
-      co_return *stored ? Status()
-                        : Error(Code::kUnavailable, "an upload did not reach the archive");
-    if (tries == kMaxLogTries) co_return Status(Code::kUnavailable, stored.status().message());
-    co_await Sleep(options_.upkeep_period / 2);
-  }
+  // Pieces are released on a root's word, so all that it names must be in the archive for good.
+  UPWELL_CO_TRY(co_await pulse_.Confirm(*uploads));
+  co_return co_await LogRoot(base, through, std::move(root.pointer), *std::move(lost_bases));
 }
 
 // Only the log's list leads to a remnant's lost base, so the root must not be there without it. The
@@ -77,8 +65,9 @@ Task<Status> RootWriter::LogRoot(const ShardRoot& base, Version through, std::st
   co_return Error(Code::kUnavailable, "cannot log the new root of shard {}", Raw(base.shard));
 }
 
-Task<Status> RootWriter::Replace(ShardRoot root, std::string pointer) {
-  if (const Pause uploads = pauses_[root.shard].lock()) UPWELL_CO_TRY(co_await Confirm(*uploads));
+Task<Status> RootWriter::Replace(ShardRoot root, std::string pointer,
+                                 const GuardedArchive::Uploads* uploads) {
+  if (uploads != nullptr) UPWELL_CO_TRY(co_await pulse_.Confirm(*uploads));
   const ShardEntry& shard = log_.state().shard(root.shard);
   if (shard.revision == root.revision) {
     UPWELL_CO_TRY(co_await LogRoot(root, shard.archived_through, pointer));
@@ -110,7 +99,7 @@ Task<Status> RootWriter::Repair(ShardRoot root, Edit mend) {
   UPWELL_CO_TRY(co_await mend(update));
   auto pointer = co_await update.Finish();
   UPWELL_CO_TRY(pointer);
-  UPWELL_CO_TRY(co_await Confirm(*uploads));
+  UPWELL_CO_TRY(co_await pulse_.Confirm(*uploads));
   co_return co_await LogRoot(root, through, *std::move(pointer));
 }
 

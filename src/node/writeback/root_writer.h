@@ -24,29 +24,30 @@ class RootWriter {
              GuardedArchive& archive, PulseKeeper& pulse, TierManager& tiers);
 
   // Logs a root that has `base`, what `write_back` adds, and no image that `views` cannot see. The
-  // shard then counts as archived through the last view. The permits end with the uploads.
-  Task<Status> Advance(ShardRoot base, std::vector<ReadableView> views, WriteBack write_back,
-                       std::vector<Semaphore::Permit> permits);
+  // shard then counts as archived up to `through`. The permits end with the uploads.
+  Task<Status> Advance(ShardRoot base, std::vector<ReadableView> views, Version through,
+                       WriteBack write_back, std::vector<Semaphore::Permit> permits);
 
   // Logs a root that replaces what is damaged in `root` with what `mend` gives the update.
   Task<Status> Repair(ShardRoot root, Edit mend);
 
   // Logs a root with the same contents as `root`. Fails with kOutdated if that is not the shard's.
-  Task<Status> Replace(ShardRoot root, std::string pointer);
+  Task<Status> Replace(ShardRoot root, std::string pointer,
+                       const GuardedArchive::Uploads* uploads = nullptr);
 
   // Logs the shard's root again, unless this node is rebuilding it. A rebuild that was begun
   // elsewhere, or abandoned, can then never be logged.
   Task<Status> FenceRebuilds(ShardRoot root);
 
   // While it is kept, `Advance` fails for the shard, so that a long rebuild is not overtaken.
-  // `Replace` confirms what is uploaded meanwhile.
+  // It lists what is uploaded meanwhile, for `Replace`.
   using Pause = std::shared_ptr<const GuardedArchive::Uploads>;
   Pause PauseWriteBack(ShardId shard);
 
+  const GuardedArchive& archive() const { return archive_; }
   std::int64_t pack_bytes() const { return pack_bytes_; }
 
  private:
-  Task<Status> Confirm(const GuardedArchive::Uploads& uploads);
   Task<Status> LogRoot(const ShardRoot& base, Version through, std::string pointer,
                        std::vector<LostPiece> lost_bases = {});
 

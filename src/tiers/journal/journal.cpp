@@ -272,6 +272,11 @@ std::int64_t Journal::used_bytes() const {
   return state_->segments.used_bytes() + state_->queued_bytes;
 }
 
+std::int64_t Journal::unwritten_bytes() const {
+  const auto& active = state_->active;
+  return state_->segments.spare_bytes() + (active ? active->file_bytes - active->end_bytes : 0);
+}
+
 std::int64_t Journal::segment_bytes() const { return state_->segments.segment_bytes(); }
 
 Status Journal::health() const { return state_->health; }

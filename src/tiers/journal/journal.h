@@ -68,6 +68,8 @@ class Journal {
   // The size of its files, with the appends under way. Falls soon after releases, to at most a
   // quarter of the capacity when no piece is left.
   std::int64_t used_bytes() const;
+  // The part of that which appends can still fill.
+  std::int64_t unwritten_bytes() const;
   std::int64_t segment_bytes() const;
   Status health() const;
   // How long the oldest append under way has waited.

@@ -49,6 +49,7 @@ class JournalSegments {
   void Extend(JournalSegment& segment, std::int64_t end_bytes);
 
   std::int64_t segment_bytes() const { return segment_bytes_; }
+  std::int64_t spare_bytes() const { return std::ssize(spares_) * segment_bytes_; }
   std::int64_t used_bytes() const { return used_bytes_; }
 
  private:

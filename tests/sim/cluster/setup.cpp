@@ -143,6 +143,7 @@ Setup ChooseSetup(Dice& dice) {
 }
 
 void Furnish(Testbed& testbed, const Setup& setup) {
+  testbed.cluster.archive.billed = testbed.world.dice().Chance(0.3);
   AddArrays(testbed.witness, testbed.world.dice(), setup.scale);
   for (ArrayModel& array : testbed.witness.arrays) {
     array.takes_files = testbed.world.dice().Chance(kAttachChance);

@@ -109,7 +109,7 @@ Task<Status> SimArchive::Copy(std::string from, std::string to) {
   };
   UPWELL_CO_TRY(co_await Call(copy));
   // A swap cuts connections, so a request is then often sent again.
-  if (to.find(kProbeMark) != to.npos || !stand_in || !dice().Chance(0.3)) co_return Status();
+  if (!stand_in || !dice().Chance(0.3)) co_return Status();
   UPWELL_CO_TRY(co_await Call(copy));
   co_return Error(Code::kOutdated, "{} was sent twice", to);
 }

@@ -17,6 +17,9 @@ class SimArchive final : public Archive, public Service {
 
   explicit SimArchive(World& world) : Service(world, kHost) {}
 
+  Task<Result<Pinned>> Pin() override {
+    co_return Pinned{.archive = (co_await Archive::Pin())->archive, .billed = billed};
+  }
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override;
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override;
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override;
@@ -37,6 +40,7 @@ class SimArchive final : public Archive, public Service {
   double stand_in_share = 1;               // Of the calls.
   std::optional<std::string> undeletable;  // Names that begin so cannot be removed.
   bool is_backup = false;                  // A sound copy may then replace one with damage.
+  bool billed = false;
   bool full = false;
   bool read_only = false;
   std::optional<std::string> unwritable;  // A folder that takes no objects.

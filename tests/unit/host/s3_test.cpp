@@ -62,8 +62,8 @@ TEST_F(ScriptedS3, ACopyNamesItsSourceAndHasItsReceiptInTheBody) {
   EXPECT_THAT(heard[0], HasSubstr("x-amz-copy-source: bucket/from\r\n"));
 }
 
-TEST_F(ScriptedS3, APutThatMustHappenOnceOwnsUpToARepeat) {
-  const Scripted stored{200, ""};
+TEST_F(ScriptedS3, ACopyOwnsUpToARepeat) {
+  const Scripted stored{200, "<CopyObjectResult><ETag>e</ETag></CopyObjectResult>", ""};
   scope.Spawn(Serve({stored,
                      {0, ""},
                      stored,
@@ -72,7 +72,7 @@ TEST_F(ScriptedS3, APutThatMustHappenOnceOwnsUpToARepeat) {
                      {200, "no receipt", ""},
                      stored}));
   for (const Code code : {Code::kOk, Code::kOutdated, Code::kOutdated, Code::kOutdated}) {
-    EXPECT_EQ(loop->Run(archive->PutOnce("a")).code(), code);
+    EXPECT_EQ(loop->Run(archive->Copy("from", "to")).code(), code);
   }
 }
 
