@@ -1,5 +1,6 @@
 #include "node/writeback/archiver.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <deque>
@@ -17,7 +18,9 @@ constexpr Duration kMostSliceTime = 16s;
 constexpr int kRoundTripsPerSlice = 20;
 constexpr Duration kLongestRound = 60s;
 constexpr double kRateDecay = 0.9;
-constexpr double kLeastShardBytesPerS = 64 * kKiB;  // Until the archive has shown its rate.
+// Whatever the rate, a smaller slice is not worth its requests.
+constexpr std::int64_t kLeastSliceBytes = 128 * kKiB;
+constexpr std::int64_t kLeastBilledSliceBytes = 4 * kMiB;
 
 // The log has moved on meanwhile. That is no trouble: the next round starts from its new state.
 bool Overtaken(const Status& status) {
@@ -66,10 +69,10 @@ Task<Status> Archiver::ArchiveShards(std::vector<ShardId> shards, Duration slice
     while (!waiting.empty()) {
       const ShardId shard = waiting.front();
       waiting.pop_front();
-      const double rate =
-          std::max(rate_bytes_per_s_ / static_cast<double>(shards.size()), kLeastShardBytesPerS);
-      const Status archived =
-          co_await ArchiveSlice(shard, static_cast<std::int64_t>(rate * Seconds(slice_time)));
+      const auto share =
+          static_cast<std::int64_t>(rate_bytes_per_s_ * Seconds(slice_time)) / std::ssize(shards);
+      const Status archived = co_await ArchiveSlice(
+          shard, std::max(share, archive_.is_billed() ? kLeastBilledSliceBytes : kLeastSliceBytes));
       if (status.ok() || Overtaken(status)) status = archived.ok() ? status : archived;
       if (status.ok() && Now() < end && log_.Owns(shard) && log_.machine().BehindCheckpoint(shard))
         waiting.push_back(shard);
@@ -83,12 +86,21 @@ Task<Status> Archiver::ArchiveSlice(ShardId shard, std::int64_t slice_bytes) {
   if (!log_.Owns(shard) || !log_.machine().BehindCheckpoint(shard)) co_return Status();
   const ShardRoot base = log_.RootOf(shard);
   const std::vector<ReadableView> views = ViewsOf(log_.machine().checkpoint());
+  const auto slice = co_await packer_.NextSlice(
+      shard, views.back(), std::min(slice_bytes, options_.limits.most_slice_bytes));
+  UPWELL_CO_TRY(slice);
+  const absl::Cleanup ended = [this, end = slice_ends_.insert(slice->through)] {
+    slice_ends_.erase(end);
+    slice_ended_.NotifyAll();
+  };
+  // Later commits free no room while older ones are left, so they wait, unless those are stuck.
+  co_await Yield();
+  for (const MonotonicTime end = Now() + kMostSliceTime; slice->first > *slice_ends_.begin();) {
+    if (!co_await slice_ended_.Wait(end)) break;
+  }
   const MonotonicTime queued = Now();
   const std::int64_t archived_before = archived_bytes_;
-  const Result<Version> through = co_await packer_.EndOfSlice(
-      shard, views.back(), std::min(slice_bytes, options_.limits.most_slice_bytes));
-  UPWELL_CO_TRY(through);
-  const auto listed = co_await packer_.JobsFor(shard, views, *through);
+  const auto listed = co_await packer_.JobsFor(shard, views, slice->through);
   UPWELL_CO_TRY(listed);
   const std::vector<ImagePacker::Job>& jobs = *listed;
   std::int64_t bytes = 0;
@@ -103,7 +115,7 @@ Task<Status> Archiver::ArchiveSlice(ShardId shard, std::int64_t slice_bytes) {
   permits.push_back(co_await packer_.Reserve(jobs));
   const MonotonicTime began = Now();
   UPWELL_CO_TRY(co_await roots_.Advance(
-      base, views, *through,
+      base, views, slice->through,
       [&](ShardUpdate& update) { return packer_.AddImages(update, jobs, hurry); },
       std::move(permits)));
   if (!hurry) uploads_.OnAnswer(bytes, Now() - began);

@@ -1,6 +1,8 @@
 // Writes an owner's shards back to the archive at each checkpoint.
 #pragma once
 
+#include <set>
+
 #include "node/archive/guarded_archive.h"
 #include "node/common/options.h"
 #include "node/replica/log_view.h"
@@ -42,7 +44,9 @@ class Archiver {
   PieceStore& pieces_;
   ImagePacker& packer_;
   RootWriter& roots_;
-  LoadScheduler uploads_;  // Its loads are whole shards.
+  LoadScheduler uploads_;              // Its loads are whole shards.
+  std::multiset<Version> slice_ends_;  // Of those under way, or waiting for older ones.
+  Signal slice_ended_;
   std::int64_t archived_bytes_ = 0;
   double rate_bytes_per_s_ = 0;  // At which all of this node's shards have lately been archived.
   Status trouble_;

@@ -33,8 +33,9 @@ Task<Semaphore::Permit> ImagePacker::Reserve(std::span<const Job> jobs) {
                                              2 * (std::min(bytes, pack_bytes_) + largest));
 }
 
-Task<Result<Version>> ImagePacker::EndOfSlice(ShardId shard, const ReadableView& last_view,
-                                              std::int64_t bytes) const {
+Task<Result<ImagePacker::Slice>> ImagePacker::NextSlice(ShardId shard,
+                                                        const ReadableView& last_view,
+                                                        std::int64_t bytes) const {
   struct Chunks {
     std::int64_t begun_bytes = 0;  // Of those that a commit is the first to write, and the last.
     std::int64_t ended_bytes = 0;
@@ -55,15 +56,16 @@ Task<Result<Version>> ImagePacker::EndOfSlice(ShardId shard, const ReadableView&
     }
   };
   UPWELL_CO_TRY(co_await dirty_.ForEachIn(shard, add));
+  const Version first = commits.empty() ? Version{} : commits.begin()->first;
   Chunks sum;
   for (const auto& [version, chunks] : commits) {
     sum = {sum.begun_bytes + chunks.begun_bytes, sum.ended_bytes + chunks.ended_bytes};
     if (sum.ended_bytes >= bytes && version >= least && version != commits.rbegin()->first &&
         sum.begun_bytes - sum.ended_bytes <= sum.ended_bytes / kRepeatedUploadsDivisor) {
-      co_return version;
+      co_return Slice{first, version};
     }
   }
-  co_return last_view.version;
+  co_return Slice{first, last_view.version};
 }
 
 Task<Result<std::vector<ImagePacker::Job>>> ImagePacker::JobsFor(

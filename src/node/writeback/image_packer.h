@@ -21,10 +21,14 @@ class ImagePacker {
               std::int64_t pack_bytes)
       : runtime_(runtime), tiers_(tiers), dirty_(dirty), images_(images), pack_bytes_(pack_bytes) {}
 
-  // A version up to which about that many bytes of the shard's chunks can be archived first,
-  // without uploading many of them twice. At most that of the last view.
-  Task<Result<Version>> EndOfSlice(ShardId shard, const ReadableView& last_view,
-                                   std::int64_t bytes) const;
+  // The shard's oldest unarchived commits: about that many bytes of chunks, few of which a later
+  // slice uploads again. It ends at the last view's version if that leaves nothing.
+  struct Slice {
+    Version first{};
+    Version through{};
+  };
+  Task<Result<Slice>> NextSlice(ShardId shard, const ReadableView& last_view,
+                                std::int64_t bytes) const;
 
   // Each version of a dirty chunk up to `through` that some view sees, with a tile's steps
   // together.
