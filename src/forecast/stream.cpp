@@ -96,7 +96,7 @@ void ReaderStream::Extend(Reach reach, const Owns& owns, std::int64_t max_claims
   }
   const auto coming = std::ranges::find_if(
       claims_, [&](const Claim& claim) { return claim.last >= forecast_.next; });
-  contact_ = coming == claims_.end() ? heard_ + forecast_.pace.interval : Expected(*coming);
+  contact_ = coming == claims_.end() ? heard_ + forecast_.pace.Expected(forecast_.batch) : Expected(*coming);
 }
 
 void ReaderStream::Add(const Ref<Chunk>& chunk, std::int64_t index) {
@@ -116,7 +116,7 @@ MonotonicTime ReaderStream::RequestLoads(Loads& loads, MonotonicTime now) {
   MonotonicTime wake = kNever;
   // Whether a load that takes `lead` should start now. If not yet, arranges to be called in time.
   const auto is_time = [&](const Claim& claim, Duration lead) {
-    const MonotonicTime start = heard_ + forecast_.pace.Earliest(ReadsUntil(claim)) - lead;
+    const MonotonicTime start = heard_ + forecast_.pace.Earliest(ReadsUntilAsked(claim)) - lead;
     if (start > horizon && start <= contact_) wake = std::min(wake, start);
     return start <= horizon;
   };
@@ -196,8 +196,12 @@ std::int64_t ReaderStream::ReadsUntil(const Claim& claim) const {
   return std::max<std::int64_t>(claim.first - forecast_.next, 0) + 1;
 }
 
+std::int64_t ReaderStream::ReadsUntilAsked(const Claim& claim) const {
+  return (ReadsUntil(claim) + forecast_.batch - 1) / forecast_.batch * forecast_.batch;
+}
+
 MonotonicTime ReaderStream::Expected(const Claim& claim) const {
-  return heard_ + forecast_.pace.Expected(ReadsUntil(claim));
+  return heard_ + forecast_.pace.Expected(ReadsUntilAsked(claim));
 }
 
 }  // namespace upwell

@@ -83,6 +83,8 @@ class ReaderStream {
   void ReleaseAll();
   // 1 for the next read, and for any that is overdue.
   std::int64_t ReadsUntil(const Claim& claim) const;
+  // The same, to the end of its batch.
+  std::int64_t ReadsUntilAsked(const Claim& claim) const;
   MonotonicTime Expected(const Claim& claim) const;
 
   ChunkTable& chunks_;
