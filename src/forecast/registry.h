@@ -1,8 +1,9 @@
 // A table whose entries last as long as something refers to them.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <cstdint>
 #include <memory>
@@ -17,8 +18,7 @@ using Ref = boost::intrusive_ptr<T>;
 // `T` derives from `Registry<T>::Entry`. The registry must outlive every reference.
 template <typename T>
 class Registry {
-  // A hash table would pause the node as it grew, and many small ones would all grow at once.
-  using Table = absl::btree_map<ChunkKey, std::unique_ptr<T>>;
+  using Table = absl::flat_hash_map<ChunkKey, std::unique_ptr<T>>;
 
  public:
   class Entry {
@@ -43,22 +43,28 @@ class Registry {
 
   // Makes the entry if there is none.
   Ref<T> Get(const ChunkKey& key) {
-    std::unique_ptr<T>& entry = table_[key];
+    Table& table = TableOf(key);
+    std::unique_ptr<T>& entry = table[key];
     if (entry == nullptr) {
       entry = std::make_unique<T>();
-      entry->table_ = &table_;
+      entry->table_ = &table;
       entry->key_ = key;
     }
     return entry.get();
   }
 
   T* Find(const ChunkKey& key) {
-    const auto found = table_.find(key);
-    return found == table_.end() ? nullptr : found->second.get();
+    const Table& table = TableOf(key);
+    const auto found = table.find(key);
+    return found == table.end() ? nullptr : found->second.get();
   }
 
  private:
-  Table table_;
+  Table& TableOf(const ChunkKey& key) {
+    return tables_[(key.step + key.tile[0] + key.tile[1]) % tables_.size()];
+  }
+
+  std::array<Table, 251> tables_;  // One alone would pause the node as it grew.
 };
 
 }  // namespace upwell
