@@ -14,6 +14,8 @@ constexpr std::int64_t kRequestCostBytes = 64 * kKiB;  // So that tiny blocks ar
 constexpr Duration kRest = 10s;                        // Between looks at what is due.
 // An archive that is never idle is still scrubbed, at one request in this time.
 constexpr Duration kMaxYield = 10s;
+// A slow pass begins at this part of its rate, and reaches it after this part of its period.
+constexpr double kSlowStart = 32;
 constexpr int kYoungCheckpoints = 3;
 constexpr std::size_t kPagesPerRepair = 64;
 // Those beyond it are found again by a later pass.
@@ -84,6 +86,7 @@ Task<> Scrubber::Run() {
   scope.Spawn(RecheckLosses());
   for (std::map<ShardId, MonotonicTime> due;;) {
     co_await Sleep(kRest);
+    pass_began_ = Now();
     // From a random shard, so that restarts do not keep the last ones from ever being read.
     std::vector<ShardId> shards = log_.AllShards();
     std::ranges::rotate(
@@ -101,9 +104,12 @@ Task<> Scrubber::Run() {
 }
 
 // The archive is the scarce tier, so the scrub keeps to its rate and then lets all others go first.
+// While jobs load chunks, a pass starts slowly, so that a small archive is not read in a rush.
 Task<> Scrubber::AwaitTurn(std::int64_t bytes_read) {
   if (const std::int64_t rate = options_.scrub_rate_bytes_per_s; rate > 0) {
-    co_await Sleep(TimeFor(bytes_read, static_cast<double>(rate)));
+    const double age = Seconds(Now() - pass_began_) / Seconds(options_.scrub_period);
+    const double part = tiers_.last_load() + kRest < Now() ? 1 : kSlowStart * age + 1 / kSlowStart;
+    co_await Sleep(TimeFor(bytes_read, static_cast<double>(rate) * std::min(part, 1.0)));
   }
   co_await archive_.AwaitIdle(Now() + kMaxYield);
 }

@@ -65,6 +65,7 @@ class Scrubber {
   const NodeOptions& options_;
   Runtime& runtime_;
   GuardedArchive& archive_;
+  MonotonicTime pass_began_;
   std::int64_t& scrubbed_bytes_;
   std::int64_t& repaired_recovery_points_;
   std::int64_t& repaired_index_pages_;
