@@ -30,13 +30,10 @@ bool Loads::Want(const Ref<Chunk>& chunk, Tier to, MonotonicTime due, const Want
   return true;
 }
 
-bool Loads::Speculate(const Ref<Chunk>& chunk) {
-  if (chunk->loading) return false;
-  speculating_ = chunk.get();
+void Loads::Speculate(const Ref<Chunk>& chunk) {
   chunk->speculative = true;
   chunks_.Remember(chunk);
   Start(chunk, Tier::kDisk, kNever, {.requester = {.rank = Rank::kLow}, .guesses = true});
-  return true;
 }
 
 void Loads::Start(const Ref<Chunk>& chunk, Tier to, MonotonicTime due, const Wanter& wanter) {
@@ -58,7 +55,7 @@ void Loads::Start(const Ref<Chunk>& chunk, Tier to, MonotonicTime due, const Wan
 bool Loads::Wants(const ChunkKey& key) const {
   const Load& load = loads_.at(key);
   const Chunk& chunk = *load.chunk;
-  return (chunk.claimed() || &chunk == speculating_) && !chunk.In(Tier::kMemory) &&
+  return (chunk.claimed() || load.wanter.stream == StreamId()) && !chunk.In(Tier::kMemory) &&
          !chunk.In(load.to);
 }
 
@@ -67,7 +64,6 @@ StreamId Loads::OnEnded(const ChunkKey& key, std::optional<Tier> from) {
   UPWELL_CHECK(!ended.empty(), "chunk {} was not being prefetched", ToString(key));
   const auto& [chunk, to, wanter, wanted_in_memory] = ended.mapped();
   chunk->loading = false;
-  if (speculating_ == chunk.get()) speculating_ = nullptr;
   if (--counts_[wanter.stream] == 0) counts_.erase(wanter.stream);
   if (!chunk->In(to)) chunks_.SetHeld(to, *chunk, false);
   if (from != Tier::kArchive && std::exchange(chunk->guessed, false)) Earn(*chunk, 1);
@@ -81,14 +77,20 @@ int Loads::CountOf(StreamId stream) const {
   return found == counts_.end() ? 0 : found->second;
 }
 
-void Loads::OnVisit(Chunk& chunk, const Outlook& archive) {
-  const bool guessed = std::exchange(chunk.guessed, false);
-  if (guessed || !chunk.cached())
-    Earn(chunk,
-         kWastePerNeed * std::max(1 - archive.busy / kMostBusyToWaste, 0.0) + (guessed ? 1 : 0));
+bool Loads::overdrawn() const {
+  const std::int64_t awaited = chunks_.held_bytes(Tier::kMemory) + chunks_.held_bytes(Tier::kDisk);
+  return credit_bytes_ + std::min(awaited, max_held_bytes_.memory / 2) <
+         -max_held_bytes_.memory / 8;
 }
 
-// Nor can it be saved up for one great waste.
+void Loads::OnVisit(Chunk& chunk, const Outlook& archive) {
+  chunk.speculative = false;
+  const bool guessed = std::exchange(chunk.guessed, false);
+  if (guessed || !chunk.cached())
+    Earn(chunk, kWastePerNeed * (1 - archive.busy) + (guessed ? 1 : 0));
+}
+
+// Credit cannot be saved up for one great waste, and an old debt is forgiven.
 void Loads::Earn(const Chunk& chunk, double sizes) {
   credit_bytes_ +=
       static_cast<std::int64_t>(sizes * static_cast<double>(chunk.layout()->chunk_bytes()));

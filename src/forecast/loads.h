@@ -39,9 +39,9 @@ class Loads {
 
   // Sees to it that the chunk comes into that cache. Gives false if there is no room for it.
   bool Want(const Ref<Chunk>& chunk, Tier to, MonotonicTime due, const Wanter& wanter);
-  // Copies it to the disk for no reader, unless it is on its way. Requires `MaySpeculate`.
-  bool Speculate(const Ref<Chunk>& chunk);
-  bool MaySpeculate() const { return speculating_ == nullptr && disk_has_room_; }
+  // Copies it to the disk for no reader. Requires `MaySpeculate`, and a chunk that is not loading.
+  void Speculate(const Ref<Chunk>& chunk);
+  bool MaySpeculate() const { return CountOf({}) == 0 && disk_has_room_ && credit_bytes_ > 0; }
 
   bool has_plan() const { return !plan_.empty(); }
   std::vector<Prefetch> TakePlan() { return std::exchange(plan_, {}); }
@@ -55,9 +55,8 @@ class Loads {
   // earns a part of its size while there is bandwidth to spare, so the waste is bounded whatever
   // readers do.
   std::int64_t credit_bytes() const { return credit_bytes_; }
-  // Guesses that are right count against it too until they are read, so it may be overdrawn a
-  // little.
-  bool overdrawn() const { return credit_bytes_ < -max_held_bytes_.memory / 4; }
+  // It does not count the guesses whose readers are still on their way.
+  bool overdrawn() const;
   void OnVisit(Chunk& chunk, const Outlook& archive);
   void OnDiskStored() { disk_has_room_ = true; }
 
@@ -78,7 +77,6 @@ class Loads {
   absl::flat_hash_map<ChunkKey, Load> loads_;
   absl::flat_hash_map<StreamId, int> counts_;
   std::vector<Prefetch> plan_;
-  const Chunk* speculating_ = nullptr;
   bool disk_has_room_ = true;  // If it refuses copies, more would only be fetched twice.
 };
 

@@ -27,7 +27,7 @@ struct Policy::State {
         loads(chunks, {options.memory_bytes, options.disk_bytes}, eager ? 1 : kHeldShare),
         streams(chunks, loads, options),
         crowds(options.owns),
-        speculation(chunks, popularity, options.owns, options.disk_bytes, options.seed),
+        speculation(chunks, popularity, options.owns, options.seed),
         random(options.seed) {}
 
   bool lru() const { return off || eager; }
@@ -44,14 +44,14 @@ struct Policy::State {
     return std::max(unforeseen, ReaderStream::ReadsPerSecond(chunk, now, enough));
   }
 
-  // One at a time, and only with bandwidth that nobody else wants.
+  // Only with bandwidth that nobody else wants.
   void Speculate() {
     while (speculation.ready() && loads.MaySpeculate()) {
       const Ref<Chunk> chunk = speculation.Guess();
-      if (!chunk) continue;
-      if (outlook(Tier::kArchive, chunk->key().array, Rank::kNormal).busy > kMostBusyToWaste)
+      if (!chunk ||
+          outlook(Tier::kArchive, chunk->key().array, Rank::kNormal).busy > kMostBusyToWaste)
         return speculation.Rest();
-      if (loads.Speculate(chunk)) speculation.OnStarted(*chunk);
+      loads.Speculate(chunk);
     }
   }
 

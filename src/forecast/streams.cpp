@@ -22,7 +22,7 @@ constexpr std::int64_t kClaimsPerStream = 64;
 // that.
 constexpr double kLoadChance = 0.4;
 // As the archive fills, the least chance for a load from there rises to this.
-constexpr double kSureChance = 0.95;
+constexpr double kSureChance = 0.9;
 
 // Claims reach so many of the archive's leads ahead, but at least and at most so many reads.
 constexpr int kClaimedLeads = 32;
@@ -194,8 +194,8 @@ Reach Streams::ReachOf(const ReaderStream& stream) {
 
 // On a full archive a wrong guess takes the place of a needed load.
 double Streams::LeastChanceToFetch(const Outlook& archive) const {
-  const double filled =
-      loads_.overdrawn() ? 1 : (archive.busy - kMostBusyToWaste) / (kFullFrom - kMostBusyToWaste);
+  if (loads_.overdrawn()) return kSureChance;
+  const double filled = (archive.busy - kMostBusyToWaste) / (kFullFrom - kMostBusyToWaste);
   return std::lerp(kLoadChance, kSureChance, std::clamp(filled, 0.0, 1.0));
 }
 

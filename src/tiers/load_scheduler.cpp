@@ -108,14 +108,18 @@ void LoadScheduler::OnAnswer(std::int64_t bytes, Duration took) {
   if (latency.samples == 0) latency.least_s = took_s / size / std::max(mean_delay_, 1.0);
   latency.Add(took_s / size);
   const double delay = took_s / (size * latency.unqueued_s() + Seconds(kLagsPerRequest * own_lag_));
-  Blend(mean_delay_, delay, kShortMemory);
-
   Blend(usual_s_, took_s, usual_s_ == 0 ? 1 : kShortMemory);
   noise_share_ = latency.noise_s / latency.mean_s;
-  const bool prompt = std::max(delay, mean_delay_) < 1 + kQueueAmongRivals / 3;
-  const double answers_per_latency = usual_s_ / Seconds(Now() - answered_at_ + 1ns);
-  Blend(prompt_share_, prompt ? 1 : 0, kShortMemory * std::max(answers_per_latency, 0.5));
+  // What is older than a few latencies says nothing of the queue.
+  const double memory = kShortMemory * usual_s_ / Seconds(Now() - answered_at_ + 1ns);
   answered_at_ = Now();
+  Blend(mean_delay_, delay, std::clamp<double>(memory, 2, kShortMemory));
+
+  // A store that stays a little slower while this node hardly asks is not busy for that.
+  if (window_.held() <= CostOf(bytes)) Blend(calm_delay_, mean_delay_, kShortMemory * kLongMemory);
+  calm_delay_ = std::max(std::min(calm_delay_, mean_delay_), 1.0);
+  const bool prompt = std::max(delay, mean_delay_) < calm_delay_ * (1 + kQueueAmongRivals / 3);
+  Blend(prompt_share_, prompt ? 1 : 0, std::max(memory, kShortMemory / 2.0));
   MoveWindow(CostOf(bytes), delay, latency);
 }
 
@@ -132,8 +136,8 @@ void LoadScheduler::MoveWindow(std::int64_t cost, double delay, Latency& latency
   latency.late_when_shut = shut && stays_late ? latency.late_when_shut + 1 : 0;
   if (latency.late_when_shut == kLongMemory) {
     // Or else they only aim higher. To go far past their aim would make them do the same.
-    const bool surely = !has_rivals() && window_.capacity() < 2 * cost;
-    latency.least_s = std::max(latency.least_s, latency.mean_s / (surely ? 1 : 1 + queue * 3 / 4));
+    const bool surely = !has_rivals() && mean_delay_ > 2 * (1 + queue);
+    latency.least_s = std::max(latency.least_s, latency.mean_s / (surely ? 1 : 1 + queue * 2 / 3));
     latency.least_noise_s = latency.noise_s;
     latency.late_when_shut = 0;
   }

@@ -83,6 +83,7 @@ class LoadScheduler {
   double usual_s_ = 0;                   // Whatever the size.
   double noise_share_ = 0;               // Of that.
   double mean_delay_ = 1;                // A multiple of the unqueued time.
+  double calm_delay_ = 1;                // The mean delay that counts as no queue.
   double late_share_ = 0;                // Of requests.
   double prompt_share_ = 1;              // Of the time.
   Duration own_lag_{};                   // How late this thread has lately woken.

@@ -53,11 +53,13 @@ Duration TimeOf(Scenario& scenario, const Future<Status>& outcome) {
   return scenario.world.now() - began;
 }
 
-Task<> Guess(User& user, Box box) {
+Task<> FetchAsGuess(User& user, Box box) {
   const Reader& reader = *user.handle.reader;
   std::vector<std::byte> cells(box.cell_count() * reader.layout().cell_bytes());
   ReadBuffer buffer(reader.layout(), std::span(&box, 1), cells.data());
-  buffer.guess = 1;
+  Guess guess(user.client->sessions());
+  buffer.guess = true;
+  buffer.holds = &guess;
   std::ignore = co_await Fetch(*user.client, reader, buffer, {}, {});
 }
 
@@ -68,7 +70,7 @@ TEST(Overload, AGuessThatIsCalledOffLeavesItsChunkOnTheDisk) {
   User& guesser = scenario.AddUser("guesser");
   User& reader = scenario.AddUser("reader");
   GoCold(scenario, reader, 100ms);
-  guesser.process.Spawn(Guess(guesser, scenario.one_chunk));
+  guesser.process.Spawn(FetchAsGuess(guesser, scenario.one_chunk));
   scenario.world.RunFor(80ms);
   guesser.process.Kill();
   scenario.world.RunFor(1s);

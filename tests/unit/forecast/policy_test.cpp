@@ -237,7 +237,7 @@ TEST(Policy, CopiesLikelyChunksToDiskOnlyIfReadersReturn) {
     }
     return std::ssize(owner.cached.disk) - std::ssize(read);
   };
-  EXPECT_GE(unread_on_disk(300), 75);
+  EXPECT_GE(unread_on_disk(300), 55);  // Half of the chunks that were not read.
   EXPECT_LE(unread_on_disk(100'000), 6000 / 40);
 }
 
