@@ -95,7 +95,7 @@ Task<> Scrubber::Run() {
       if (!log_.Owns(shard) || log_.RootOf(shard).pointer.empty()) continue;
       if (due.contains(shard) && Now() < due[shard]) continue;
       co_await AwaitTurn(0);
-      if (!(co_await archive_.Check()).ok()) break;  // An outage must not use up the pass.
+      if (!(co_await archive_.Enter()).ok()) break;  // An outage must not use up the pass.
       due[shard] = Now() + options_.scrub_period;
       (void)co_await ScrubIndex(shard);
       co_await ScrubImages(shard);
