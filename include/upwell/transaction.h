@@ -106,7 +106,7 @@ struct BoxWrite {
 
 // Makes a transaction one rank's part of a collective write. Each rank commits its own, and each
 // call ends when the cluster has committed all the parts at once, or knows that it never will.
-// They count as the tickets of one commit do, in the order of the ranks.
+// They count as the tickets of one commit do, in no promised order.
 struct RankPart {
   std::string key;           // The same on all ranks, and new for each run of the program.
   std::uint64_t number = 0;  // Counts the run's collective writes.

@@ -1,6 +1,7 @@
 """Writes that go on behind their rank, and commit for all ranks at once."""
 
 import contextlib
+import importlib
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
@@ -37,6 +38,8 @@ class Collective:
     def __init__(self, session: Session, key: str, rank: int, ranks: int) -> None:
         self._session, self._place, self._number = session, (key, rank, ranks), 0
         self._thread = ThreadPoolExecutor(1, "upwell-collective")
+        # The first write would otherwise wait for the thread to start, and for this import.
+        self._thread.submit(importlib.import_module, "numpy.ma").result()
         self._started: Future[None] | None = None
         self._spares: list[NDArray[Any]] = []
 

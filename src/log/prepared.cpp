@@ -28,7 +28,7 @@ void AddParts(std::vector<pb::Change> parts, pb::Change& change) {
       if (seen.insert(edit.SerializeAsString()).second) edits.push_back(std::move(edit));
     }
     part.clear_edits();
-    if (!part.parts().empty()) *change.add_prepared() = std::move(part);
+    if (IdOf(part) != WriteId{}) *change.add_prepared() = std::move(part);
   }
   edits.insert(edits.end(), change.edits().begin(), change.edits().end());
   // Conditions speak of the shapes before the commit, which a part may have grown.

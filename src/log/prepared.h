@@ -9,8 +9,8 @@
 
 namespace upwell {
 
-// Lists the parts that have cells in `change.prepared`, and puts their edits, each once, before its
-// own.
+// Lists the parts in `change.prepared`, but for those without an id, and puts their edits, each
+// once, before its own.
 void AddParts(std::vector<pb::Change> parts, pb::Change& change);
 
 // Turns a request's `prepared` into the form that is logged. A step of 3,000 ranks and 30 variables

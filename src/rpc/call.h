@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "base/requester.h"
+#include "base/semaphore.h"
 #include "base/time.h"
 #include "upwell/user.h"
 #include "wire/method.h"
@@ -35,6 +36,8 @@ struct Origin {
 struct Call {
   std::shared_ptr<const Origin> from;  // Never null.
   MonotonicTime deadline = kNever;     // When the caller stops waiting, on this node's clock.
+  // For the request's cells. A handler that has let them go, and waits on, may give it back.
+  Semaphore::Permit* cell_permit = nullptr;
 };
 
 }  // namespace upwell

@@ -374,7 +374,7 @@ Result<const Server::State::Route*> Server::State::Admit(const Session& session,
 
 Task<> Server::State::Run(std::unique_ptr<Running> running, const Route& route, Request request) {
   Session& session = running->session();
-  const Call call{session.origin, request.deadline};
+  const Call call{session.origin, request.deadline, &request.cell_permit};
   const std::size_t cell_bytes = request.cells.size();
   auto answer =
       co_await route.handler(std::move(request.envelope.body), std::move(request.cells), call);

@@ -1,7 +1,8 @@
 // Writes that go through another node, and those that many ranks commit together.
-#include <gmock/gmock.h>
+#include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 
+#include "base/sabotage.h"
 #include "client/write/write.h"
 #include "scenarios/scenario.h"
 #include "wire/forward_methods.h"
@@ -22,7 +23,7 @@ TEST(Forwarding, AWriterInACrowdSendsItsCellsOnce) {
   rank.client->NoteCrowded(true);
   int stages = 0;
   scenario.Hold([&](const Message& m) {
-    stages += m.from == "rank" && m.Calls<StageMethod>() ? 1 : 0;
+    stages += m.from == "rank" && (m.Calls<StageMethod>() || m.Calls<CombineMethod>()) ? 1 : 0;
     return false;
   });
   TimeWrite(scenario, rank, scenario.whole_step);
@@ -53,15 +54,82 @@ TEST_P(OneNodeIsOutOfReach, AndWritesAreAtMostThreeSecondsLate) {
 INSTANTIATE_TEST_SUITE_P(Forwarding, OneNodeIsOutOfReach,
                          testing::Combine(testing::Range(0, 4), testing::Bool()));
 
+// With such small messages, every write counts as large.
 TEST(Forwarding, AWriterGoesDirectIfTheNodesCannotForward) {
   Scenario scenario(Scenario::Nodes(4));
-  User& rank = scenario.AddUser("rank");
-  rank.client->NoteCrowded(true);
+  User& rank = scenario.AddUser("rank", {.message_bytes = 64});
   scenario.Hold([](const Message& m) { return m.Calls<ForwardedStageMethod>(); });
-  EXPECT_LT(TimeWrite(scenario, rank, scenario.whole_step), 3s);
+  const Future<Status> write = scenario.Write(rank, scenario.whole_step);
+  scenario.AwaitHeld();
+  EXPECT_EQ(scenario.Await(write).message(), "");
   scenario.Release();
   EXPECT_EQ(scenario.Finish(), "");
 }
+
+// The write commits, another overwrites it, and only then does its writer try again.
+std::string CombinedWriteLosesItsAnswer(Duration writer_paused) {
+  NodeOptions options = Scenario::Nodes(3);
+  options.write_window = 2s;
+  Scenario scenario(options);
+  User& rank = scenario.AddUser("rank", {.timeout = 60s});
+  User& other = scenario.AddUser("other");
+  rank.client->NoteCrowded(true);
+  const Future<Status> write = scenario.Write(rank, scenario.one_chunk);
+  scenario.AwaitRecord([](const pb::Record& record) { return record.has_change(); });
+  rank.process.Pause();
+  scenario.world.network().Reset("rank");
+  for (const bool overwrites : {true, false}) {
+    std::ignore = scenario.Await(scenario.Read(other, scenario.one_chunk));
+    if (overwrites) TimeWrite(scenario, other, scenario.one_chunk);
+  }
+  scenario.world.RunFor(writer_paused);
+  rank.process.Resume();
+  std::ignore = scenario.Await(write);
+  std::ignore = scenario.Await(scenario.Read(other, scenario.one_chunk));
+  return scenario.Finish();
+}
+
+TEST(Combining, AWriteWhoseAnswerIsLostCommitsOnce) {
+  EXPECT_EQ(CombinedWriteLosesItsAnswer(0s), "");
+  EXPECT_EQ(CombinedWriteLosesItsAnswer(10s), "");
+}
+
+// A commit that claims acknowledgements, and has no receipts, comes to a node that would forward
+// it.
+bool ForgedCommitIsTaken() {
+  Scenario scenario(Scenario::Nodes(3));
+  User& rank = scenario.AddUser("rank");
+  pb::Change change;
+  scenario.Hold([&](const Message& m) {
+    return m.Calls<CommitMethod>() && change.id_low() == 0 &&
+           change.ParseFromString(m.envelope.body);
+  });
+  scenario.Write(rank, scenario.one_chunk);
+  scenario.AwaitHeld();
+  change.clear_receipts();
+  change.set_id_low(change.id_low() + 1);
+  Machine& first = scenario.cluster.machines.front();
+  const Machine& other = &first == &scenario.Committer() ? scenario.cluster.machines.back() : first;
+  const auto reply = scenario.world.Run(
+      scenario.testbed.client.caller().Call<CommitMethod>(other.address, change, kNever));
+  return reply->message.verdict() == pb::CommitResponse::VERDICT_COMMITTED;
+}
+
+TEST(Forwarding, ANodeVouchesOnlyForReceiptsThatItHasChecked) {
+  EXPECT_FALSE(ForgedCommitIsTaken());
+}
+
+#ifdef UPWELL_SABOTAGE
+TEST(Sabotage, Forwarding) {
+  const absl::Cleanup repair = [] { active_sabotage.clear(); };
+  active_sabotage = "combine-without-ids";
+  EXPECT_NE(CombinedWriteLosesItsAnswer(0s), "");
+  active_sabotage = "forget-combined-try";
+  EXPECT_NE(CombinedWriteLosesItsAnswer(10s), "");
+  active_sabotage = "vouch-unchecked";
+  EXPECT_TRUE(ForgedCommitIsTaken());
+}
+#endif
 
 TEST(Collective, CommitsOnceThoughTheCommitterDiesWhileARankIsLate) {
   Scenario scenario(Scenario::Nodes(5));

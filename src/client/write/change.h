@@ -21,6 +21,7 @@ struct PlannedChange {
   pb::Change message;       // Without its id, `began` and acknowledgements.
   std::vector<Part> parts;  // As in the message. Empty boxes are left out.
   std::vector<PieceRef> pieces;
+  bool for_others = false;  // A node has combined it, and so it has had its one extra hop.
 };
 
 // A part may reach past the end of the ordering dimension, since its commit may add the steps.

@@ -10,6 +10,7 @@
 #include "grid/copy.h"
 #include "log/encoding.h"
 #include "wire/compression.h"
+#include "wire/forward_methods.h"
 #include "wire/methods.h"
 
 namespace upwell {
@@ -20,7 +21,6 @@ constexpr std::size_t kMessagesPerMember = 16;
 constexpr std::int64_t kLonePieceDivisor = 2;
 // A write with this many messages under way has other threads copy its cells.
 constexpr std::int64_t kLeastOffloadedMessages = 2;
-constexpr std::int64_t kLeastCompressedBytes = 16 * kKiB;
 
 bool HasTwoCopies(std::span<const ClusterMap::Member> write_set) {
   std::optional<NodeId> first;
@@ -34,13 +34,27 @@ bool HasTwoCopies(std::span<const ClusterMap::Member> write_set) {
 
 }  // namespace
 
+std::int64_t CompressInPlace(Bytes& cells) {
+  constexpr std::size_t kLeastCompressedBytes = 16 * kKiB;
+  if (cells.size() < kLeastCompressedBytes) return 0;
+  const Bytes fewer = CompressMessage(cells, AllocateMessageBuffer(cells.size()));
+  return fewer.empty() ? 0 : std::ssize(std::exchange(cells, fewer));
+}
+
 Staging::Staging(Client& client, const PlannedChange& change, WriteId id, Retry& retry)
     : client_(client), change_(change), id_(id), retry_(retry) {
-  for (const PieceRef& piece : change.pieces) shards_.insert(piece.shard);
+  std::int64_t bytes = 0;
+  for (const PieceRef& piece : change.pieces) {
+    shards_.insert(piece.shard);
+    bytes += piece.bytes;
+  }
+  // The second hop would add more to a small write's time than the second copy does.
+  sends_once_ = Knob("F") && !change.for_others && bytes > client.options().large_call_bytes();
 }
 
 void Staging::Resume(const pb::Change& staged) {
   resumed_ = true;
+  sends_once_ = false;
   began_ = Version{staged.began()};
   receipts_ = staged.receipts();
   for (int i = 0; i < staged.ack_shards_size(); ++i) {
@@ -78,25 +92,6 @@ void Staging::Attest(pb::Change& message) const {
   }
 }
 
-// A small write in a crowd goes whole to one of its members. Neighbouring ranks choose among the
-// same few, whose messages to each other then travel together.
-NodeId Staging::ChooseGateway(const ClusterView::Routes& routes) const {
-  std::int64_t bytes = 0;
-  for (const PieceRef& piece : change_.pieces) bytes += piece.bytes;
-  if (!Knob("G") || goes_direct_ || resumed_ || !client_.crowded() ||
-      bytes > client_.options().large_call_bytes() ||
-      std::ssize(change_.pieces) > kMaxChunksPerMessage) {
-    return {};
-  }
-  for (const NodeId contact : client_.Contacts()) {
-    for (const ShardId shard : shards_) {
-      const auto write_set = routes.map->WriteSet(shard);
-      if (std::ranges::count(write_set, contact, &ClusterMap::Member::node) > 0) return contact;
-    }
-  }
-  return {};
-}
-
 Status Staging::Plan(const ClusterView::Routes& routes) {
   const ClusterMap& map = *routes.map;
   const bool may_forward = map.level() >= Level::kRelease03;
@@ -114,7 +109,7 @@ Status Staging::Plan(const ClusterView::Routes& routes) {
     }
   }
   const Status waiting = owed.empty() ? Status() : Silence(*map.Find(owed.begin()->second));
-  // The other member of the shard, or else any node.
+  // The shard's first member that is in reach, or else any node.
   const auto detour = [&](ShardId shard, NodeId node) {
     for (const ClusterMap::Member& member : map.WriteSet(shard)) {
       if (!out_of_reach(member.node) && IsRunning(*map.Find(member.node))) return member.node;
@@ -130,16 +125,16 @@ Status Staging::Plan(const ClusterView::Routes& routes) {
   for (const Job& job : jobs_) {
     for (const Copy& copy : job.copies) owed.erase(copy);
   }
-  const NodeId gateway = may_forward && !owed.empty() ? ChooseGateway(routes) : NodeId{};
-  // By the node that gets the messages, and the one that keeps the pieces. Zero: several.
-  std::map<std::pair<NodeId, MemberId>, Job*> new_jobs;
+  // By the node that gets the messages, and the members that keep the pieces.
+  std::map<std::pair<NodeId, std::vector<MemberId>>, Job*> new_jobs;
   for (const auto& [copy, node] : owed) {
-    std::pair route(out_of_reach(node) ? detour(copy.first, node) : node, copy.second);
-    if (gateway != NodeId{} && !out_of_reach(gateway)) route = {gateway, {}};
-    if (const auto set = map.WriteSet(copy.first);
-        Knob("F") && may_forward && route.second != MemberId{} && !goes_direct_ && !resumed_ &&
-        set.size() == 2 && !out_of_reach(set[0].node))
-      route = {set[0].node, MemberId{Raw(set[1].id) + (1ULL << 60)}};
+    std::pair route(node, std::vector{copy.second});
+    if (out_of_reach(node) || (may_forward && sends_once_)) route.first = detour(copy.first, node);
+    if (may_forward && sends_once_) {
+      route.second.clear();
+      for (const ClusterMap::Member& member : map.WriteSet(copy.first))
+        route.second.push_back(member.id);
+    }
     Job*& job = new_jobs[route];
     if (job == nullptr) {
       job = &jobs_.emplace_back(route.first);
@@ -207,7 +202,7 @@ Task<> Staging::Run(Job& job, std::shared_ptr<const ClusterMap> map) {
   } else if (IsFinal(status)) {
     refusal_ = std::move(status);
   } else {
-    goes_direct_ = true;
+    sends_once_ = false;
     co_await retry_.Pause();
   }
   changed_.NotifyAll();
@@ -233,8 +228,16 @@ Task<Status> Staging::Send(pb::StageRequest request, const std::string& address,
     request.set_prepared(reservations_ != nullptr && reservations_->prepared());
     std::vector<Bytes> cells;
     if (!resumed_) cells.push_back(co_await Gather(parcel, request));
-    const auto reply =
-        co_await client_.caller().Call<StageMethod>(address, request, kNever, std::move(cells));
+    pb::ForwardedStage forwarded;
+    if (change_.for_others) {
+      *forwarded.mutable_request() = request;
+      forwarded.mutable_sender()->set_access(Raw(Access::kNode));
+    }
+    auto call = change_.for_others ? client_.caller().Call<ForwardedStageMethod>(
+                                         address, forwarded, kNever, std::move(cells))
+                                   : client_.caller().Call<StageMethod>(address, request, kNever,
+                                                                        std::move(cells));
+    const auto reply = co_await call;
     if (reply.ok()) {
       began_ = std::min(began_, Version{reply->message.staged_at()});
       client_.NotePosition(Version{reply->message.staged_at()});
@@ -255,8 +258,7 @@ Task<Status> Staging::Send(pb::StageRequest request, const std::string& address,
 
 Task<Bytes> Staging::Gather(const PieceList& parcel, pb::StageRequest& request) const {
   Bytes cells = AllocateMessageBuffer(parcel.bytes);
-  const bool compresses = Knob("Z") && parcel.bytes >= kLeastCompressedBytes &&
-                          client_.view().map()->level() >= Level::kRelease03;
+  const bool compresses = Knob("Z") && client_.view().map()->level() >= Level::kRelease03;
   const auto copy = [&] {
     std::byte* next = cells.mutable_data();
     parcel.ForEachBox([&](std::uint32_t index, std::span<const PieceRef> pieces) {
@@ -268,10 +270,7 @@ Task<Bytes> Staging::Gather(const PieceList& parcel, pb::StageRequest& request) 
         next += piece.bytes;
       }
     });
-    const Bytes fewer =
-        compresses ? CompressMessage(cells, AllocateMessageBuffer(parcel.bytes)) : Bytes();
-    request.set_plain_bytes(fewer.empty() ? 0 : parcel.bytes);
-    if (!fewer.empty()) cells = fewer;
+    request.set_plain_bytes(compresses ? CompressInPlace(cells) : 0);
   };
   const ClientOptions& options = client_.options();
   if (options.max_streams > 1 && parcel.bytes >= options.large_call_bytes() &&

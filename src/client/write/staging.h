@@ -14,9 +14,12 @@ namespace upwell {
 inline constexpr Duration kWriterPatience = 400ms;
 
 inline bool Knob(const char* name) {
-  static const std::string on = getenv("UPWELL_KNOBS") ? getenv("UPWELL_KNOBS") : "GCZ";
+  static const std::string on = getenv("UPWELL_KNOBS") ? getenv("UPWELL_KNOBS") : "GCZF";
   return on.find(name) != std::string::npos;
 }
+
+// Gives a message's `plain_bytes`. Requires that all nodes know level 3.
+std::int64_t CompressInPlace(Bytes& cells);
 
 // Its arguments must outlive it.
 class Staging {
@@ -52,7 +55,6 @@ class Staging {
 
   // Starts and cancels jobs to suit the map. Gives what the commit is waiting for, if anything.
   Status Plan(const ClusterView::Routes& routes);
-  NodeId ChooseGateway(const ClusterView::Routes& routes) const;
   Task<> Run(Job& job, std::shared_ptr<const ClusterMap> map);
   Task<Status> Send(pb::StageRequest request, const std::string& address, const PieceList& parcel,
                     std::string& receipts, bool& watched);
@@ -74,8 +76,8 @@ class Staging {
   MonotonicTime answered_at_ = MonotonicTime::min();
   Status refusal_;
   Signal changed_;
-  Signal hurry_;              // A member failed, so the map is wanted now.
-  bool goes_direct_ = false;  // Forwarding has failed, so it is left for members out of reach.
+  Signal hurry_;             // A member failed, so the map is wanted now.
+  bool sends_once_ = false;  // One member of each shard forwards to the others, until that fails.
   std::list<Job> jobs_;
 };
 

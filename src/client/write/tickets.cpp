@@ -123,6 +123,7 @@ Status AddTickets(Client& client, std::span<const std::string> tickets, pb::Chan
     if (part->ack_shards_size() != part->ack_members_size()) {
       return Error(Code::kInvalidArgument, "ticket {} is malformed", index);
     }
+    if (part->parts().empty()) SetId({}, &*part);  // It has only edits, and may be used again.
     if (!Sabotaged("commit-first-ticket-only") || index == 0) parts.push_back(*std::move(part));
   }
   AddParts(std::move(parts), change);

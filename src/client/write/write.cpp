@@ -2,14 +2,17 @@
 
 #include <optional>
 
+#include "base/limits.h"
 #include "base/sabotage.h"
 #include "client/cluster/calls.h"
 #include "client/cluster/metadata.h"
 #include "client/write/change.h"
 #include "client/write/staging.h"
 #include "client/write/tickets.h"
+#include "log/edits.h"
 #include "log/encoding.h"
 #include "log/prepared.h"
+#include "wire/forward_methods.h"
 #include "wire/methods.h"
 
 namespace upwell {
@@ -68,6 +71,8 @@ class Attempt {
   }
 
  private:
+  const ClusterMap::Node* ChooseCombiner(const ClusterView::Routes& routes) const;
+  Task<Version> Combine();
   Task<Status> Stage();
   Task<std::optional<Result<Version>>> Commit();
   Task<Result<pb::CommitResponse>> Propose();
@@ -84,6 +89,7 @@ class Attempt {
   int tries_ = 0;
   std::uint32_t ranks_arrived_ = 0;
   bool goes_direct_ = false;
+  Version combined_at_ = kLatest;  // The `began` of a request to combine it.
   MonotonicTime tried_at_;
   const WriteId id_;
   Retry retry_;
@@ -96,10 +102,65 @@ Status Refusal(const pb::CommitResponse& response) {
   return {known ? static_cast<Code>(response.code()) : Code::kInvalidArgument, response.message()};
 }
 
+// The owner of the largest piece, which neighbouring ranks mostly have in common. Null unless it is
+// a small write in a crowd.
+const ClusterMap::Node* Attempt::ChooseCombiner(const ClusterView::Routes& routes) const {
+  std::int64_t bytes = 0;
+  for (const PieceRef& piece : change_.pieces) bytes += piece.bytes;
+  if (!Knob("G") || !client_.crowded() || routes.map->level() < Level::kRelease03 || bytes == 0 ||
+      bytes > client_.options().large_call_bytes() || !message_.prepared().empty() ||
+      message_.claim_key() != 0 || (EditsCatalog(message_) && !message_.has_share())) {
+    return nullptr;
+  }
+  const ShardId shard = std::ranges::max_element(change_.pieces, {}, &PieceRef::bytes)->shard;
+  for (const ClusterMap::Member& member : routes.map->WriteSet(shard)) {
+    if (member.role == pb::ROLE_SERVING && !routes.suspects.contains(member.node))
+      return routes.map->Find(member.node);
+  }
+  return nullptr;
+}
+
+// Tries once. Gives no version unless it has committed.
+Task<Version> Attempt::Combine() {
+  if (ChooseCombiner(*client_.view().routes()) == nullptr) co_return Version{};
+  combined_at_ = co_await client_.RecentPosition();
+  const auto routes = client_.view().routes();
+  const ClusterMap::Node* node = ChooseCombiner(*routes);
+  if (node == nullptr) co_return Version{};
+  pb::CombineRequest request;
+  *request.mutable_change() = message_;
+  request.mutable_change()->set_began(Raw(combined_at_));
+  std::vector<Bytes> cells;
+  for (const PlannedChange::Part& part : change_.parts) {
+    cells.push_back(Bytes::Copy(std::span(part.cells, BytesOf(*part.layout, part.box))));
+  }
+  cells = {Bytes::Join(cells)};
+  request.set_plain_bytes(Knob("Z") ? CompressInPlace(cells.front()) : 0);
+  const MonotonicTime began = Now();
+  const auto hopeless = [&]() -> Task<bool> {
+    if (!co_await client_.Probe(NodeId{node->id()}, kWriterPatience)) co_return true;
+    co_await Sleep((Now() - began) / 2);
+    co_return false;
+  };
+  const auto reply = co_await Unless(
+      client_.caller().Call<CombineMethod>(node->address(), request, retry_.deadline(),
+                                           std::move(cells), &in_doubt_),
+      retry_, kWriterPatience, hopeless);
+  tries_ = in_doubt_ && !(reply && reply->ok()) ? 1 : 0;
+  in_doubt_ = tries_ > 0;
+  if (!reply || !reply->ok()) co_return Version{};
+  client_.NoteCrowded((*reply)->message.crowded());
+  client_.NotePosition(Version{(*reply)->message.version()});
+  co_return Version{(*reply)->message.version()};
+}
+
 Task<Status> Attempt::Stage() {
   if (!message_.parts().empty()) {
     UPWELL_CO_TRY(co_await staging_.Complete(tries_ == 0 ? &reservations_ : nullptr));
     staging_.Attest(message_);
+    // If that request has committed, the log must still know, or else refuse this one.
+    if (in_doubt_ && !Sabotaged("forget-combined-try"))
+      message_.set_began(std::min(message_.began(), Raw(combined_at_)));
   }
   if (!message_.prepared().empty()) co_return co_await CompletePrepared(client_, message_, retry_);
   co_return Status();
@@ -107,6 +168,7 @@ Task<Status> Attempt::Stage() {
 
 Task<std::optional<Result<Version>>> Attempt::Commit() {
   if (message_.parts().empty()) message_.set_began(Raw(co_await client_.RecentPosition()));
+  if (const Version version = co_await Combine(); version != Version{}) co_return version;
   while (true) {
     if (const Status staged = co_await Stage(); !staged.ok()) co_return Fail(staged);
     const auto response = co_await Propose();
@@ -347,6 +409,11 @@ Task<Result<std::string>> Prepare(Client& client, const Transaction& transaction
   UPWELL_CO_TRY(change);
   UPWELL_CO_TRY(co_await RunAttempts(client, *change, Goal::kPrepare, nullptr));
   co_return MakeTicket(client, change->message);
+}
+
+Task<Status> StageForOthers(Client& client, PlannedChange& change) {
+  change.for_others = true;
+  co_return (co_await RunAttempts(client, change, Goal::kPrepare, nullptr)).status();
 }
 
 Task<Result<Version>> CommitUnderClaim(Client& client, const Transaction& transaction,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/cluster/client.h"
+#include "client/write/change.h"
 #include "upwell/transaction.h"
 
 namespace upwell {
@@ -21,5 +22,8 @@ Task<Result<Version>> CommitUnderClaim(Client& client, const Transaction& transa
 
 // Stages the transaction's cells, commits nothing, and gives a ticket. See `Cluster::Prepare`.
 Task<Result<std::string>> Prepare(Client& client, const Transaction& transaction);
+
+// Stages a change that a node has combined, and fills in what its commit needs.
+Task<Status> StageForOthers(Client& client, PlannedChange& change);
 
 }  // namespace upwell

@@ -1,5 +1,7 @@
 #include "node/committer/collectives.h"
 
+#include <set>
+
 #include "base/limits.h"
 #include "base/sabotage.h"
 #include "base/status.h"
@@ -12,9 +14,10 @@ Task<Result<pb::CommitResponse>> Collectives::Join(const pb::Change& part, const
                                                    MonotonicTime deadline, const Decide& decide) {
   const pb::Change::Share& share = part.share();
   const WriteId id = IdOf(share);
-  if (share.rank() >= share.ranks() || share.ranks() > kMaxTickets || !part.prepared().empty()) {
-    co_return Error(Code::kInvalidArgument, "a collective write has 1 to {} ranks, and no tickets",
-                    kMaxTickets);
+  std::vector ranks{share.rank()};
+  for (const pb::Change& combined : part.prepared()) ranks.push_back(combined.share().rank());
+  if (std::ranges::max(ranks) >= share.ranks() || share.ranks() > kMaxTickets) {
+    co_return Error(Code::kInvalidArgument, "a collective write has 1 to {} ranks", kMaxTickets);
   }
   std::shared_ptr<Gathering>& listed = gatherings_[id];
   if (!listed) listed = std::make_shared<Gathering>(share.ranks(), account);
@@ -25,7 +28,11 @@ Task<Result<pb::CommitResponse>> Collectives::Join(const pb::Change& part, const
                     "all ranks must give the same count of ranks, and the same credentials");
   }
   if (!gathering->complete()) {
-    gathering->parts[share.rank()] = &part;
+    // A combined part has the cells of all its ranks, so a rank that came again alone is left out.
+    for (const std::uint32_t rank : ranks) {
+      const pb::Change*& known = gathering->parts[rank];
+      if (known == nullptr || known->prepared().empty()) known = &part;
+    }
     gathering->until =
         std::min(gathering->until, Now() + std::min(kLongestGathering, (deadline - Now()) / 2));
     if (gathering->complete()) {
@@ -33,9 +40,13 @@ Task<Result<pb::CommitResponse>> Collectives::Join(const pb::Change& part, const
       SetId(id, &whole);
       whole.set_began(Raw(kLatest));
       std::vector<pb::Change> parts;
-      for (const auto& [rank, of_rank] : gathering->parts) {
-        whole.set_began(std::min(whole.began(), of_rank->began()));
-        if (!Sabotaged("collective-lacks-a-rank") || rank > 0) parts.push_back(*of_rank);
+      std::set<const pb::Change*> taken;
+      for (const auto& [rank, given] : gathering->parts) {
+        if (!taken.insert(given).second || (rank == 0 && Sabotaged("collective-lacks-a-rank")))
+          continue;
+        whole.set_began(std::min(whole.began(), given->began()));
+        parts.insert(parts.end(), given->prepared().begin(), given->prepared().end());
+        parts.emplace_back(*given).clear_prepared();
       }
       AddParts(std::move(parts), whole);
       gathering->answer.Set(co_await decide(std::move(whole)));

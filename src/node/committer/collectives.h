@@ -18,7 +18,8 @@ class Collectives {
  public:
   using Decide = std::function<Task<Result<pb::CommitResponse>>(pb::Change)>;
 
-  // Requires a part whose receipts were checked. The last rank to come has the whole change
+  // Requires a part whose receipts were checked. If it was combined, its `prepared` name its ranks.
+  // The last rank to come has the whole change
   // decided, and all get that answer. If ranks are still missing after a while, all get NOT_NOW.
   Task<Result<pb::CommitResponse>> Join(const pb::Change& part, const Account& account,
                                         MonotonicTime deadline, const Decide& decide);

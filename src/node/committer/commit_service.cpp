@@ -96,22 +96,27 @@ Task<> PlaceNewArrays(Runtime& runtime, const LogState& state, pb::Change& chang
 }  // namespace
 
 Answered<CommitMethod> CommitService::Commit(const pb::Change& change, const Call& call) {
+  // A failure may only mean that this node lags, so the committer has the last word.
+  const bool vouched = !log_.IsCommitter() &&
+                       (Sabotaged("vouch-unchecked") ||
+                        receipts_.Check(*log_.state().catalog, change, call.from->account).ok());
+  return Route(change, *call.from, vouched, call.deadline);
+}
+
+Answered<CommitMethod> CommitService::Route(const pb::Change& change, const Origin& from,
+                                            bool vouched, MonotonicTime deadline) {
   const MemberId committer = log_.state().committer;
   if (log_.IsCommitter() || !log_.state().members.contains(committer) ||
       log_.state().level < Level::kRelease03) {
-    co_return co_await Serve(change, *call.from, /*vouched=*/false, call.deadline);
+    co_return co_await Serve(change, from, vouched, deadline);
   }
   pb::ForwardedCommit forwarded;
-  Encode(*call.from, forwarded.mutable_sender());
+  Encode(from, forwarded.mutable_sender());
   *forwarded.mutable_change() = change;
-  // A failure may only mean that this node lags, so the committer has the last word.
-  if (Sabotaged("vouch-unchecked") ||
-      receipts_.Check(*log_.state().catalog, change, call.from->account).ok()) {
-    forwarded.set_vouched(true);
-    forwarded.mutable_change()->clear_receipts();
-  }
+  forwarded.set_vouched(vouched);
+  if (vouched) forwarded.mutable_change()->clear_receipts();
   auto response = co_await forwarder_.Call<ForwardedCommitMethod>(
-      committer, forwarded, call.deadline, change.has_share() ? kLongestGathering : Duration{}, {},
+      committer, forwarded, deadline, change.has_share() ? kLongestGathering : Duration{}, {},
       [&] { return log_.state().committer == committer; });
   UPWELL_CO_TRY(response);
   co_return Answer<pb::CommitResponse>{*std::move(response)};
@@ -167,8 +172,7 @@ Task<Result<pb::CommitResponse>> CommitService::Gather(const pb::Change& part, c
   auto deciding =
       decided ? decide(std::move(repeat)) : collectives_.Join(part, from.account, deadline, decide);
   auto response = co_await deciding;
-  if (!response.ok() || response->verdict() != pb::CommitResponse::VERDICT_COMMITTED ||
-      part.parts().empty()) {
+  if (!response.ok() || response->verdict() != pb::CommitResponse::VERDICT_COMMITTED) {
     co_return response;
   }
   const std::optional<Outcome> own = log_.machine().Decided(IdOf(part));

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/histogram.h"
+#include "node/access/forwarder.h"
 #include "node/access/receipts.h"
 #include "node/committer/checkpointer.h"
 #include "node/committer/collectives.h"
@@ -14,7 +15,6 @@
 #include "node/replica/log_bookmark.h"
 #include "node/replica/log_view.h"
 #include "node/replica/relay.h"
-#include "node/write/forwarder.h"
 #include "rpc/call.h"
 #include "rpc/reply.h"
 #include "runtime/runtime.h"
@@ -43,9 +43,11 @@ class CommitService {
 
   Answered<CommitMethod> Commit(const pb::Change& change, const Call& call);
   Answered<CommitMethod> CommitForwarded(const pb::ForwardedCommit& forwarded, const Call& call);
+  // Decides the change here, or forwards it. `vouched` says that the receipts have been checked.
+  Answered<CommitMethod> Route(const pb::Change& change, const Origin& from, bool vouched,
+                               MonotonicTime deadline);
 
  private:
-  // `vouched` says that the receipts have been checked.
   Answered<CommitMethod> Serve(const pb::Change& change, const Origin& from, bool vouched,
                                MonotonicTime deadline);
   Task<Result<pb::CommitResponse>> Gather(const pb::Change& part, const Origin& from, bool vouched,

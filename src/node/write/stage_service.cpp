@@ -79,16 +79,29 @@ Task<Status> StageService::Copy(Named& named, Version began) {
                                          : fetched;
 }
 
-// A forwarding node holds a message while it waits for another node. So what that one receives
-// has a share of its own, whose messages wait for nobody.
+// A writer's message may wait for those that this node sends on. So they have a share of their own,
+// and no waits form a circle.
 Task<Semaphore::Permit> StageService::Admit(std::uint16_t method, const std::string& head,
                                             std::int64_t bytes) {
-  const bool forwarded = method == ForwardedStageMethod::kId;
-  pb::ForwardedStage parsed;
-  std::ignore =
-      forwarded ? parsed.ParseFromString(head) : parsed.mutable_request()->ParseFromString(head);
-  bytes += std::clamp<std::int64_t>(parsed.request().plain_bytes(), 0, kMaxMessageCellBytes);
-  co_return co_await memory_.Reserve(forwarded ? MemoryUse::kPeers : MemoryUse::kInbound, bytes);
+  const auto reserve = [&](MemoryUse use, const auto& request) {
+    return memory_.Reserve(
+        use, bytes + std::clamp<std::int64_t>(request.plain_bytes(), 0, kMaxMessageCellBytes));
+  };
+  const auto parsed = [&](auto message) {
+    std::ignore = message.ParseFromString(head);
+    return message;
+  };
+  if (method == CombineMethod::kId)
+    return reserve(MemoryUse::kInbound, parsed(pb::CombineRequest()));
+  if (method != ForwardedStageMethod::kId)
+    return reserve(MemoryUse::kInbound, parsed(pb::StageRequest()));
+  return reserve(MemoryUse::kPeers, parsed(pb::ForwardedStage()).request());
+}
+
+Task<Bytes> StageService::Decompress(Bytes cells, std::int64_t plain_bytes) {
+  if (plain_bytes > kMaxMessageCellBytes) co_return Bytes();
+  co_return co_await Compute(runtime_, plain_bytes,
+                             [=] { return DecompressMessage(cells, plain_bytes); });
 }
 
 Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const Call& call,
@@ -127,10 +140,7 @@ Task<Result<pb::StageResponse>> StageService::Take(const pb::StageRequest& reque
   }
   UPWELL_CO_TRY(named);
   Bytes plain = cells;
-  if (request.plain_bytes() == named->bytes) {
-    auto unpack = [cells, size = named->bytes] { return DecompressMessage(cells, size); };
-    plain = co_await Compute(runtime_, named->bytes, std::move(unpack));
-  }
+  if (request.plain_bytes() > 0) plain = co_await Decompress(cells, request.plain_bytes());
   if (std::ssize(plain) != (request.copy_began() != 0 ? 0 : named->bytes)) {
     co_return Error(Code::kInvalidArgument,
                     "the pieces do not match the {} bytes of cells that came", cells.size());

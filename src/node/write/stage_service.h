@@ -4,12 +4,12 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/counters.h"
+#include "node/access/forwarder.h"
 #include "node/access/receipts.h"
 #include "node/common/options.h"
 #include "node/lease/reader_leases.h"
 #include "node/replica/barriers.h"
 #include "node/replica/log_view.h"
-#include "node/write/forwarder.h"
 #include "node/write/peer_pieces.h"
 #include "node/write/piece_store.h"
 #include "node/write/write_room.h"
@@ -43,6 +43,10 @@ class StageService {
 
   // For `Server::Options`: the memory that such a message takes until it is answered.
   Task<Semaphore::Permit> Admit(std::uint16_t method, const std::string& head, std::int64_t bytes);
+  // Gives whether many clients are writing at once.
+  bool NoteWriter(const Origin& from);
+  // Empty unless it gives that many bytes.
+  Task<Bytes> Decompress(Bytes cells, std::int64_t plain_bytes);
 
  private:
   struct Named {
@@ -62,7 +66,6 @@ class StageService {
                                           const pb::StageRequest::Copy& copy, const Origin& from,
                                           const Named& named, Bytes cells, Bytes plain);
   Task<Status> Copy(Named& named, Version began);
-  bool NoteWriter(const Origin& from);
 
   const LogView& log_;
   const NodeOptions& options_;

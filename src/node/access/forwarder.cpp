@@ -1,4 +1,4 @@
-#include "node/write/forwarder.h"
+#include "node/access/forwarder.h"
 
 namespace upwell {
 

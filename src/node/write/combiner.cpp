@@ -1,0 +1,130 @@
+#include "node/write/combiner.h"
+
+#include "base/limits.h"
+#include "base/sabotage.h"
+#include "client/write/write.h"
+#include "grid/spec.h"
+#include "log/edits.h"
+#include "log/encoding.h"
+#include "log/prepared.h"
+#include "node/access/access_control.h"
+
+namespace upwell {
+namespace {
+
+// A batch fills while the one before it is staged, which takes a sync. But it waits no longer than
+// this for one that is held up by a member.
+constexpr Duration kLongestFilling = 50ms;
+// They keep a batch well within the limits of one commit.
+constexpr std::size_t kMostWrites = 1024;
+constexpr std::size_t kMostPieces = 4 * kMaxChunksPerMessage;
+constexpr int kPatientTimeouts = 3;
+
+}  // namespace
+
+Status Combiner::Add(const pb::Change& write, const Bytes& cells, const Account& account,
+                     Batch& batch) const {
+  const auto rights = RightsOf(log_.state(), account);
+  UPWELL_TRY(rights);
+  const Status unfit(Code::kInvalidArgument, "the write cannot be combined");
+  if (write.parts().empty() || log_.machine().Decided(IdOf(write))) return unfit;
+  for (const pb::Edit& edit : write.edits()) {
+    if (!write.has_share()) UPWELL_TRY(CheckShape(*log_.state().catalog, edit.expect_shape()));
+  }
+  std::vector<PlannedChange::Part> parts;
+  std::int64_t offset = 0;
+  std::int64_t chunks = 0;
+  for (const pb::Part& part : write.parts()) {
+    const auto array = log_.state().catalog->Find(ArrayId{part.array()});
+    const auto box = DecodeBox(part.box());
+    if (!array || !box.ok()) return unfit;
+    UPWELL_TRY(rights->CheckWrite(array->spec.name));
+    UPWELL_TRY(write.has_share() ? CheckWithinLargestShape(*array->layout, *box)
+                                 : array->Admits(*box));
+    const std::int64_t bytes = BytesOf(*array->layout, *box);
+    if (bytes == 0 || bytes > std::ssize(cells) - offset) return unfit;
+    chunks += Cuts(*array->layout, *box).size();
+    parts.push_back({array->layout, *box, cells.data() + std::exchange(offset, offset + bytes)});
+  }
+  if (offset != std::ssize(cells) || chunks > kMaxChunksPerMessage) return unfit;
+  PlannedChange& change = batch.change;
+  for (const PlannedChange::Part& part : parts) {
+    CutIntoPieces(*part.layout, part.box, change.parts.size(), change.pieces);
+    change.parts.push_back(part);
+  }
+  change.message.mutable_parts()->MergeFrom(write.parts());
+  pb::Change& kept = batch.writes.emplace_back();
+  SetId(Sabotaged("combine-without-ids") ? WriteId{runtime_.Random(), 0} : IdOf(write), &kept);
+  kept.set_began(write.began());
+  *kept.mutable_edits() = write.edits();
+  if (write.has_share()) *kept.mutable_share() = write.share();
+  batch.cells.push_back(cells);
+  return {};
+}
+
+Answered<CombineMethod> Combiner::Combine(const pb::CombineRequest& request, const Call& call,
+                                          Bytes cells) {
+  const Account& account = call.from->account;
+  Answer<pb::CombineResponse> answer;
+  answer.message.set_crowded(stages_.NoteWriter(*call.from));
+  if (request.plain_bytes() > 0) cells = co_await stages_.Decompress(cells, request.plain_bytes());
+  const Key key(account.grant, account.access, IdOf(request.change().share()));
+  const auto found = open_.find(key);
+  const bool first = found == open_.end() || found->second->writes.size() >= kMostWrites ||
+                     found->second->change.pieces.size() >= kMostPieces;
+  const std::shared_ptr<Batch> batch = first ? std::make_shared<Batch>() : found->second;
+  if (!Add(request.change(), std::exchange(cells, {}), account, *batch).ok()) co_return answer;
+  batch->permits.push_back(std::move(*call.cell_permit));
+  batch->deadline = std::min(batch->deadline, call.deadline);
+  if (first) {
+    open_[key] = batch;
+    co_await Yield();
+    const MonotonicTime until = Now() + kLongestFilling;
+    while (staging_ > 0 && co_await staged_.Wait(until)) {
+    }
+    if (open_.contains(key) && open_.at(key) == batch) open_.erase(key);
+    batch->outcome.Set(co_await Commit(*batch, *call.from));
+  }
+  co_await batch->outcome.Wait();
+  UPWELL_CO_TRY(batch->outcome.value());
+  combined_ += *batch->outcome.value() != Version{} ? 1 : 0;
+  answer.message.set_version(Raw(*batch->outcome.value()));
+  answer.message.set_crowded(stages_.NoteWriter(*call.from) || batch->writes.size() > 1);
+  co_return answer;
+}
+
+// Gives no version if it has not committed, and fails if that is not known.
+Task<Result<Version>> Combiner::Commit(Batch& batch, const Origin& from) {
+  if (!client_) {
+    client_.emplace(runtime_, std::make_shared<ClusterView>(std::vector{options_.address}),
+                    ClientOptions{.timeout = kPatientTimeouts * options_.failure_timeout,
+                                  .token = options_.peer_token,
+                                  .name = "combiner"});
+  }
+  ++staging_;
+  const Status staged = co_await StageForOthers(*client_, batch.change);
+  --staging_;
+  staged_.NotifyAll();
+  // The commit of a collective write waits for ranks that may be waiting for this memory.
+  batch.cells.clear();
+  batch.permits.clear();
+  if (!staged.ok()) co_return Version{};
+  pb::Change& change = batch.change.message;
+  change.clear_receipts();
+  if (batch.writes.front().has_share()) *change.mutable_share() = batch.writes.front().share();
+  // Whoever forgets that a write's id is used has a horizon past this.
+  for (const pb::Change& write : batch.writes)
+    change.set_began(std::min(change.began(), write.began()));
+  AddParts(batch.writes, change);
+  const auto answer = co_await commits_.Route(change, from, /*vouched=*/true, batch.deadline);
+  if (!answer.ok()) co_return Status(Code::kUnavailable, answer.status().message());
+  client_->NoteMapVersion(answer->message.map_version());
+  const bool committed = answer->message.verdict() == pb::CommitResponse::VERDICT_COMMITTED;
+  // Only a collective write can be too old and yet have committed.
+  if (change.has_share() && answer->message.verdict() == pb::CommitResponse::VERDICT_TOO_OLD) {
+    co_return Status(Code::kUnavailable, "the write was delayed past the write window");
+  }
+  co_return committed ? Version{answer->message.version()} : Version{};
+}
+
+}  // namespace upwell

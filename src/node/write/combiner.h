@@ -1,0 +1,60 @@
+// Turns the small writes of many ranks into a few large ones.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "client/write/change.h"
+#include "node/committer/commit_service.h"
+#include "node/write/stage_service.h"
+
+namespace upwell {
+
+// A write of a small tile costs a message to each of ten members and a commit, and little else. So
+// in a crowd each rank sends its whole write to one node. That stages all the writes that it has
+// under one id, as a client of its own cluster, and commits them in one change.
+//
+// The change uses up each write's own id, as it would a ticket's. After any failure the rank goes
+// on alone under that id, so its write still commits at most once, and gets an error of its own.
+class Combiner {
+ public:
+  Combiner(const LogView& log, const NodeOptions& options, Runtime& runtime, Counters& counters,
+           StageService& stages, CommitService& commits)
+      : log_(log),
+        options_(options),
+        runtime_(runtime),
+        combined_(counters["combined_writes"]),
+        stages_(stages),
+        commits_(commits) {}
+
+  Answered<CombineMethod> Combine(const pb::CombineRequest& request, const Call& call, Bytes cells);
+
+ private:
+  struct Batch {
+    PlannedChange change;
+    std::vector<pb::Change> writes;  // Without their parts.
+    std::vector<Bytes> cells;
+    std::vector<Semaphore::Permit> permits;
+    MonotonicTime deadline = kNever;
+    Future<Result<Version>> outcome;
+  };
+  // Writes go together if they have one user, and the same collective write or none.
+  using Key = std::tuple<Version, Access, WriteId>;
+
+  Status Add(const pb::Change& write, const Bytes& cells, const Account& account,
+             Batch& batch) const;
+  Task<Result<Version>> Commit(Batch& batch, const Origin& from);
+
+  const LogView& log_;
+  const NodeOptions& options_;
+  Runtime& runtime_;
+  std::int64_t& combined_;
+  StageService& stages_;
+  CommitService& commits_;
+  std::optional<Client> client_;
+  std::map<Key, std::shared_ptr<Batch>> open_;
+  int staging_ = 0;  // Batches.
+  Signal staged_;
+};
+
+}  // namespace upwell
