@@ -23,7 +23,7 @@ TEST(Forwarding, AWriterInACrowdSendsItsCellsOnce) {
   rank.client->NoteCrowded(true);
   int stages = 0;
   scenario.Hold([&](const Message& m) {
-    stages += m.from == "rank" && (m.Calls<StageMethod>() || m.Calls<CombineMethod>()) ? 1 : 0;
+    stages += m.from == "rank" && m.Calls<StageMethod>() ? 1 : 0;
     return false;
   });
   TimeWrite(scenario, rank, scenario.whole_step);

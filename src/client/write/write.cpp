@@ -12,7 +12,6 @@
 #include "log/edits.h"
 #include "log/encoding.h"
 #include "log/prepared.h"
-#include "wire/forward_methods.h"
 #include "wire/methods.h"
 
 namespace upwell {
@@ -30,11 +29,11 @@ constexpr Duration kLastTryMargin = 250ms;
 
 // Members free the pieces only on the log's word, or their receipts would stop being true. If this
 // fails, the horizon frees them.
-Task<> GiveUp(Client& client, WriteId id) {
+Task<> GiveUp(Client& client, WriteId id, Duration timeout = kGiveUpTimeout) {
   pb::Change request;
   SetId(id, &request);
   request.set_give_up(true);
-  Retry brief(client, kGiveUpTimeout);
+  Retry brief(client, timeout);
   std::ignore =
       co_await AskCommitter<CommitMethod>(client, request, brief, "give up", nullptr, [] {});
 }
@@ -127,9 +126,9 @@ Task<Version> Attempt::Combine() {
   const auto routes = client_.view().routes();
   const ClusterMap::Node* node = ChooseCombiner(*routes);
   if (node == nullptr) co_return Version{};
-  pb::CombineRequest request;
-  *request.mutable_change() = message_;
-  request.mutable_change()->set_began(Raw(combined_at_));
+  pb::StageRequest request;
+  *request.mutable_whole() = message_;
+  request.mutable_whole()->set_began(Raw(combined_at_));
   std::vector<Bytes> cells;
   for (const PlannedChange::Part& part : change_.parts) {
     cells.push_back(Bytes::Copy(std::span(part.cells, BytesOf(*part.layout, part.box))));
@@ -143,15 +142,15 @@ Task<Version> Attempt::Combine() {
     co_return false;
   };
   const auto reply = co_await Unless(
-      client_.caller().Call<CombineMethod>(node->address(), request, retry_.deadline(),
-                                           std::move(cells), &in_doubt_),
+      client_.caller().Call<StageMethod>(node->address(), request, retry_.deadline(),
+                                         std::move(cells), &in_doubt_),
       retry_, kWriterPatience, hopeless);
   tries_ = in_doubt_ && !(reply && reply->ok()) ? 1 : 0;
   in_doubt_ = tries_ > 0;
   if (!reply || !reply->ok()) co_return Version{};
   client_.NoteCrowded((*reply)->message.crowded());
-  client_.NotePosition(Version{(*reply)->message.version()});
-  co_return Version{(*reply)->message.version()};
+  client_.NotePosition(Version{(*reply)->message.committed()});
+  co_return Version{(*reply)->message.committed()};
 }
 
 Task<Status> Attempt::Stage() {
@@ -265,7 +264,8 @@ Task<Result<pb::CommitResponse>> Attempt::Propose() {
       const auto hopeless = [&]() -> Task<bool> {
         if (node == map.committer() && co_await IsDeposed(client_, *node)) co_return true;
         if (!co_await client_.Probe(NodeId{node->id()}, kWriterPatience))
-          co_return map.level() >= Level::kRelease03 && !unreachable && Now() >= detour_from;
+          co_return node != map.committer() ||
+              (map.level() >= Level::kRelease03 && !unreachable && Now() >= detour_from);
         co_await Sleep((Now() - tried_at_) / 2);  // It is only busy, or other ranks are late.
         co_return false;
       };
@@ -386,7 +386,11 @@ Task<Result<Version>> CommitShare(Client& client, const Transaction& transaction
     out.set_ranks(share.ranks);
     outcome = co_await RunAttempts(client, *change, Goal::kCommit, in_doubt);
   }
-  if (!outcome.ok()) co_await GiveUp(client, id);
+  // The other ranks wait to hear of a failure that is this rank's own.
+  const bool timed_out =
+      outcome.code() == Code::kUnavailable || outcome.code() == Code::kOutcomeUnknown;
+  if (!outcome.ok())
+    co_await GiveUp(client, id, timed_out ? kGiveUpTimeout : client.options().timeout);
   co_return outcome;
 }
 

@@ -2,6 +2,16 @@
 
 namespace upwell {
 
+Task<Result<pb::CommitResponse>> Forwarder::Commit(const pb::ForwardedCommit& forwarded,
+                                                   MonotonicTime deadline) {
+  const MemberId committer = log_.state().committer;
+  if (!log_.state().members.contains(committer)) co_return pb::CommitResponse();  // Not now.
+  co_return co_await Call<ForwardedCommitMethod>(
+      committer, forwarded, deadline,
+      forwarded.change().has_share() ? kLongestGathering : Duration{}, {},
+      [&] { return log_.state().committer == committer; });
+}
+
 void Encode(const Origin& origin, pb::Sender* sender) {
   pb::Author& author = *sender->mutable_author();
   author.set_grant(Raw(origin.account.grant));

@@ -42,6 +42,10 @@ class Forwarder {
     co_return std::move((*reply)->message);
   }
 
+  // To the committer of the moment.
+  Task<Result<pb::CommitResponse>> Commit(const pb::ForwardedCommit& forwarded,
+                                          MonotonicTime deadline);
+
  private:
   static constexpr int kLooksPerTimeout = 8;
   static constexpr int kPatientTimeouts = 2;

@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "log/encoding.h"
 #include "log/prepared.h"
+#include "wire/forward_methods.h"
 
 namespace upwell {
 

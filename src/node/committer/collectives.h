@@ -40,7 +40,4 @@ class Collectives {
   std::map<WriteId, std::shared_ptr<Gathering>> gatherings_;
 };
 
-// The longest that `Join` waits for other ranks.
-inline constexpr Duration kLongestGathering = 10s;
-
 }  // namespace upwell

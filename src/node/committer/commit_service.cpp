@@ -96,28 +96,20 @@ Task<> PlaceNewArrays(Runtime& runtime, const LogState& state, pb::Change& chang
 }  // namespace
 
 Answered<CommitMethod> CommitService::Commit(const pb::Change& change, const Call& call) {
-  // A failure may only mean that this node lags, so the committer has the last word.
-  const bool vouched = !log_.IsCommitter() &&
-                       (Sabotaged("vouch-unchecked") ||
-                        receipts_.Check(*log_.state().catalog, change, call.from->account).ok());
-  return Route(change, *call.from, vouched, call.deadline);
-}
-
-Answered<CommitMethod> CommitService::Route(const pb::Change& change, const Origin& from,
-                                            bool vouched, MonotonicTime deadline) {
-  const MemberId committer = log_.state().committer;
-  if (log_.IsCommitter() || !log_.state().members.contains(committer) ||
+  if (log_.IsCommitter() || !log_.state().members.contains(log_.state().committer) ||
       log_.state().level < Level::kRelease03) {
-    co_return co_await Serve(change, from, vouched, deadline);
+    co_return co_await Serve(change, *call.from, /*vouched=*/false, call.deadline);
   }
   pb::ForwardedCommit forwarded;
-  Encode(from, forwarded.mutable_sender());
+  Encode(*call.from, forwarded.mutable_sender());
   *forwarded.mutable_change() = change;
-  forwarded.set_vouched(vouched);
-  if (vouched) forwarded.mutable_change()->clear_receipts();
-  auto response = co_await forwarder_.Call<ForwardedCommitMethod>(
-      committer, forwarded, deadline, change.has_share() ? kLongestGathering : Duration{}, {},
-      [&] { return log_.state().committer == committer; });
+  // A failure may only mean that this node lags, so the committer has the last word.
+  if (Sabotaged("vouch-unchecked") ||
+      receipts_.Check(*log_.state().catalog, change, call.from->account).ok()) {
+    forwarded.set_vouched(true);
+    forwarded.mutable_change()->clear_receipts();
+  }
+  auto response = co_await forwarder_.Commit(forwarded, call.deadline);
   UPWELL_CO_TRY(response);
   co_return Answer<pb::CommitResponse>{*std::move(response)};
 }

@@ -43,11 +43,9 @@ class CommitService {
 
   Answered<CommitMethod> Commit(const pb::Change& change, const Call& call);
   Answered<CommitMethod> CommitForwarded(const pb::ForwardedCommit& forwarded, const Call& call);
-  // Decides the change here, or forwards it. `vouched` says that the receipts have been checked.
-  Answered<CommitMethod> Route(const pb::Change& change, const Origin& from, bool vouched,
-                               MonotonicTime deadline);
 
  private:
+  // `vouched` says that the receipts have been checked.
   Answered<CommitMethod> Serve(const pb::Change& change, const Origin& from, bool vouched,
                                MonotonicTime deadline);
   Task<Result<pb::CommitResponse>> Gather(const pb::Change& part, const Origin& from, bool vouched,

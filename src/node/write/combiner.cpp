@@ -62,18 +62,16 @@ Status Combiner::Add(const pb::Change& write, const Bytes& cells, const Account&
   return {};
 }
 
-Answered<CombineMethod> Combiner::Combine(const pb::CombineRequest& request, const Call& call,
-                                          Bytes cells) {
+Task<Result<pb::StageResponse>> Combiner::Combine(const pb::Change& write, const Call& call,
+                                                  Bytes cells) {
   const Account& account = call.from->account;
-  Answer<pb::CombineResponse> answer;
-  answer.message.set_crowded(stages_.NoteWriter(*call.from));
-  if (request.plain_bytes() > 0) cells = co_await stages_.Decompress(cells, request.plain_bytes());
-  const Key key(account.grant, account.access, IdOf(request.change().share()));
+  pb::StageResponse response;
+  const Key key(account.grant, account.access, IdOf(write.share()));
   const auto found = open_.find(key);
   const bool first = found == open_.end() || found->second->writes.size() >= kMostWrites ||
                      found->second->change.pieces.size() >= kMostPieces;
   const std::shared_ptr<Batch> batch = first ? std::make_shared<Batch>() : found->second;
-  if (!Add(request.change(), std::exchange(cells, {}), account, *batch).ok()) co_return answer;
+  if (!Add(write, std::exchange(cells, {}), account, *batch).ok()) co_return response;
   batch->permits.push_back(std::move(*call.cell_permit));
   batch->deadline = std::min(batch->deadline, call.deadline);
   if (first) {
@@ -88,9 +86,9 @@ Answered<CombineMethod> Combiner::Combine(const pb::CombineRequest& request, con
   co_await batch->outcome.Wait();
   UPWELL_CO_TRY(batch->outcome.value());
   combined_ += *batch->outcome.value() != Version{} ? 1 : 0;
-  answer.message.set_version(Raw(*batch->outcome.value()));
-  answer.message.set_crowded(stages_.NoteWriter(*call.from) || batch->writes.size() > 1);
-  co_return answer;
+  response.set_committed(Raw(*batch->outcome.value()));
+  response.set_crowded(batch->writes.size() > 1);
+  co_return response;
 }
 
 // Gives no version if it has not committed, and fails if that is not known.
@@ -109,22 +107,25 @@ Task<Result<Version>> Combiner::Commit(Batch& batch, const Origin& from) {
   batch.cells.clear();
   batch.permits.clear();
   if (!staged.ok()) co_return Version{};
-  pb::Change& change = batch.change.message;
+  pb::ForwardedCommit forwarded;
+  Encode(from, forwarded.mutable_sender());
+  forwarded.set_vouched(true);
+  pb::Change& change = *forwarded.mutable_change() = std::move(batch.change.message);
   change.clear_receipts();
   if (batch.writes.front().has_share()) *change.mutable_share() = batch.writes.front().share();
   // Whoever forgets that a write's id is used has a horizon past this.
   for (const pb::Change& write : batch.writes)
     change.set_began(std::min(change.began(), write.began()));
   AddParts(batch.writes, change);
-  const auto answer = co_await commits_.Route(change, from, /*vouched=*/true, batch.deadline);
+  const auto answer = co_await forwarder_.Commit(forwarded, batch.deadline);
   if (!answer.ok()) co_return Status(Code::kUnavailable, answer.status().message());
-  client_->NoteMapVersion(answer->message.map_version());
-  const bool committed = answer->message.verdict() == pb::CommitResponse::VERDICT_COMMITTED;
+  client_->NoteMapVersion(answer->map_version());
+  const bool committed = answer->verdict() == pb::CommitResponse::VERDICT_COMMITTED;
   // Only a collective write can be too old and yet have committed.
-  if (change.has_share() && answer->message.verdict() == pb::CommitResponse::VERDICT_TOO_OLD) {
+  if (change.has_share() && answer->verdict() == pb::CommitResponse::VERDICT_TOO_OLD) {
     co_return Status(Code::kUnavailable, "the write was delayed past the write window");
   }
-  co_return committed ? Version{answer->message.version()} : Version{};
+  co_return committed ? Version{answer->version()} : Version{};
 }
 
 }  // namespace upwell

@@ -4,9 +4,9 @@
 #include <map>
 #include <optional>
 
+#include "base/counters.h"
 #include "client/write/change.h"
-#include "node/committer/commit_service.h"
-#include "node/write/stage_service.h"
+#include "node/access/forwarder.h"
 
 namespace upwell {
 
@@ -19,15 +19,14 @@ namespace upwell {
 class Combiner {
  public:
   Combiner(const LogView& log, const NodeOptions& options, Runtime& runtime, Counters& counters,
-           StageService& stages, CommitService& commits)
+           Forwarder& forwarder)
       : log_(log),
         options_(options),
         runtime_(runtime),
         combined_(counters["combined_writes"]),
-        stages_(stages),
-        commits_(commits) {}
+        forwarder_(forwarder) {}
 
-  Answered<CombineMethod> Combine(const pb::CombineRequest& request, const Call& call, Bytes cells);
+  Task<Result<pb::StageResponse>> Combine(const pb::Change& write, const Call& call, Bytes cells);
 
  private:
   struct Batch {
@@ -49,8 +48,7 @@ class Combiner {
   const NodeOptions& options_;
   Runtime& runtime_;
   std::int64_t& combined_;
-  StageService& stages_;
-  CommitService& commits_;
+  Forwarder& forwarder_;
   std::optional<Client> client_;
   std::map<Key, std::shared_ptr<Batch>> open_;
   int staging_ = 0;  // Batches.

@@ -83,19 +83,12 @@ Task<Status> StageService::Copy(Named& named, Version began) {
 // and no waits form a circle.
 Task<Semaphore::Permit> StageService::Admit(std::uint16_t method, const std::string& head,
                                             std::int64_t bytes) {
-  const auto reserve = [&](MemoryUse use, const auto& request) {
-    return memory_.Reserve(
-        use, bytes + std::clamp<std::int64_t>(request.plain_bytes(), 0, kMaxMessageCellBytes));
-  };
-  const auto parsed = [&](auto message) {
-    std::ignore = message.ParseFromString(head);
-    return message;
-  };
-  if (method == CombineMethod::kId)
-    return reserve(MemoryUse::kInbound, parsed(pb::CombineRequest()));
-  if (method != ForwardedStageMethod::kId)
-    return reserve(MemoryUse::kInbound, parsed(pb::StageRequest()));
-  return reserve(MemoryUse::kPeers, parsed(pb::ForwardedStage()).request());
+  const bool forwarded = method == ForwardedStageMethod::kId;
+  pb::ForwardedStage parsed;
+  std::ignore =
+      forwarded ? parsed.ParseFromString(head) : parsed.mutable_request()->ParseFromString(head);
+  bytes += std::clamp<std::int64_t>(parsed.request().plain_bytes(), 0, kMaxMessageCellBytes);
+  return memory_.Reserve(forwarded ? MemoryUse::kPeers : MemoryUse::kInbound, bytes);
 }
 
 Task<Bytes> StageService::Decompress(Bytes cells, std::int64_t plain_bytes) {
@@ -106,8 +99,14 @@ Task<Bytes> StageService::Decompress(Bytes cells, std::int64_t plain_bytes) {
 
 Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const Call& call,
                                           Bytes cells) {
-  auto response = co_await Take(request, *call.from, std::move(cells));
+  NoteWriter(*call.from);
+  if (request.has_whole() && request.plain_bytes() > 0)
+    cells = co_await Decompress(cells, request.plain_bytes());
+  auto staging = request.has_whole() ? combiner_.Combine(request.whole(), call, std::move(cells))
+                                     : Take(request, *call.from, std::move(cells));
+  auto response = co_await staging;
   UPWELL_CO_TRY(response);
+  response->set_crowded(NoteWriter(*call.from) || response->crowded());
   co_return Answer<pb::StageResponse>{*std::move(response)};
 }
 
@@ -132,7 +131,6 @@ bool StageService::NoteWriter(const Origin& from) {
 
 Task<Result<pb::StageResponse>> StageService::Take(const pb::StageRequest& request,
                                                    const Origin& from, Bytes cells) {
-  NoteWriter(from);
   auto named = PiecesNamedBy(request, from.account);
   if (named.code() == Code::kNotFound || named.code() == Code::kPermissionDenied) {
     UPWELL_CO_TRY(co_await barriers_.Pass());
@@ -160,10 +158,8 @@ Task<Result<pb::StageResponse>> StageService::Take(const pb::StageRequest& reque
     UPWELL_CO_TRY(response);
     all.set_staged_at(std::min(all.staged_at(), response->staged_at()));
     all.set_watched(all.watched() || response->watched());
-    all.set_crowded(all.crowded() || response->crowded());
     *all.mutable_receipt() += response->receipt();
   }
-  all.set_crowded(NoteWriter(from) || all.crowded());
   all.set_map_version(Raw(log_.state().map_version));
   co_return all;
 }

@@ -10,6 +10,7 @@
 #include "node/lease/reader_leases.h"
 #include "node/replica/barriers.h"
 #include "node/replica/log_view.h"
+#include "node/write/combiner.h"
 #include "node/write/peer_pieces.h"
 #include "node/write/piece_store.h"
 #include "node/write/write_room.h"
@@ -35,7 +36,8 @@ class StageService {
         peers_(peers),
         room_(room),
         leases_(leases),
-        forwarder_(forwarder) {}
+        forwarder_(forwarder),
+        combiner_(log, options, runtime, counters, forwarder) {}
 
   Answered<StageMethod> Stage(const pb::StageRequest& request, const Call& call, Bytes cells);
   Answered<StageMethod> StageForwarded(const pb::ForwardedStage& forwarded, const Call& call,
@@ -43,10 +45,6 @@ class StageService {
 
   // For `Server::Options`: the memory that such a message takes until it is answered.
   Task<Semaphore::Permit> Admit(std::uint16_t method, const std::string& head, std::int64_t bytes);
-  // Gives whether many clients are writing at once.
-  bool NoteWriter(const Origin& from);
-  // Empty unless it gives that many bytes.
-  Task<Bytes> Decompress(Bytes cells, std::int64_t plain_bytes);
 
  private:
   struct Named {
@@ -66,6 +64,9 @@ class StageService {
                                           const pb::StageRequest::Copy& copy, const Origin& from,
                                           const Named& named, Bytes cells, Bytes plain);
   Task<Status> Copy(Named& named, Version began);
+  // Empty unless it gives that many bytes.
+  Task<Bytes> Decompress(Bytes cells, std::int64_t plain_bytes);
+  bool NoteWriter(const Origin& from);  // Gives whether many clients are writing at once.
 
   const LogView& log_;
   const NodeOptions& options_;
@@ -79,6 +80,7 @@ class StageService {
   WriteRoom& room_;
   ReaderLeases& leases_;
   Forwarder& forwarder_;
+  Combiner combiner_;
   Receipts receipts_{options_.peer_token};
   absl::flat_hash_set<std::uint32_t> writers_;  // Since `counting_since_`.
   MonotonicTime counting_since_ = Now();
