@@ -87,7 +87,6 @@ Task<Result<pb::StageResponse>> Combiner::Combine(const pb::Change& write, const
   UPWELL_CO_TRY(batch->outcome.value());
   combined_ += *batch->outcome.value() != Version{} ? 1 : 0;
   response.set_committed(Raw(*batch->outcome.value()));
-  response.set_crowded(batch->writes.size() > 1);
   co_return response;
 }
 

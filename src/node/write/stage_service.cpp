@@ -1,5 +1,7 @@
 #include "node/write/stage_service.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <map>
 
 #include "base/limits.h"
@@ -16,8 +18,8 @@ namespace upwell {
 namespace {
 
 constexpr std::size_t kShardsCopiedAtOnce = 8;
-// This many writers within that time are a model's ranks, and not a program that waits for each
-// write.
+// This many writers within that time, or messages at once, are a model's ranks or threads, and not
+// a program that waits for each write.
 constexpr std::size_t kCrowdOfWriters = 8;
 constexpr Duration kCrowdPeriod = 1s;
 
@@ -99,6 +101,8 @@ Task<Bytes> StageService::Decompress(Bytes cells, std::int64_t plain_bytes) {
 
 Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const Call& call,
                                           Bytes cells) {
+  ++calls_;
+  const absl::Cleanup ended = [this] { --calls_; };
   NoteWriter(*call.from);
   if (request.has_whole() && request.plain_bytes() > 0)
     cells = co_await Decompress(cells, request.plain_bytes());
@@ -106,7 +110,7 @@ Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const
                                      : Take(request, *call.from, std::move(cells));
   auto response = co_await staging;
   UPWELL_CO_TRY(response);
-  response->set_crowded(NoteWriter(*call.from) || response->crowded());
+  response->set_crowded(NoteWriter(*call.from));
   co_return Answer<pb::StageResponse>{*std::move(response)};
 }
 
@@ -125,7 +129,7 @@ bool StageService::NoteWriter(const Origin& from) {
     writers_.clear();
   }
   if (writers_.size() < kCrowdOfWriters) writers_.insert(from.requester.client);
-  if (writers_.size() == kCrowdOfWriters) crowded_until_ = Now() + kCrowdPeriod;
+  if (std::max(writers_.size(), calls_) >= kCrowdOfWriters) crowded_until_ = Now() + kCrowdPeriod;
   return Now() < crowded_until_;
 }
 
