@@ -4,7 +4,7 @@ Run `create` once. Then run `write` on every machine, with one --start and each 
 and at last `check` in the same way. Each prints one line of JSON. The step takes as long as the
 slowest machine says, so their clocks must agree. UPWELL_CLUSTER names the cluster.
 
-With `--how tcp`, the ranks send two copies of their tiles over bare TCP instead, to `sink` on each
+With `--how tcp`, two copies of the tiles go over bare TCP instead, in one stream to `sink` on each
 of the nodes' machines. With `--model huge`, 12,000 ranks write small tiles, so that the commits
 take the time.
 """
@@ -74,8 +74,6 @@ class Rank:
         self.args, self.array, self.rank = args, array, rank
         self.steps = cluster.collective(key=str(args.start), rank=rank, ranks=args.ranks) if (
             args.how == "collective") else None  # fmt: skip
-        sinks = [args.sinks[(2 * rank + i) % len(args.sinks)] for i in range(2) if args.sinks]
-        self.sockets = [socket.create_connection((sink, SINK_PORT)) for sink in sinks]
 
     def write(self, box: Box, cells: Any, start: float) -> tuple[float, float]:
         """Gives the seconds from the start until it is saved, and how long it was blocked."""
@@ -84,17 +82,33 @@ class Rank:
         if self.steps:
             with self.steps.part() as part:
                 part.write(self.array, box, cells)
-        elif self.sockets:
-            for sink in self.sockets:
-                sink.sendall(cells.nbytes.to_bytes(8, "little"))
-                sink.sendall(cells)
-            assert all(sink.recv(1) for sink in self.sockets)
         else:
             self.array[box] = cells
         blocked_s = time.perf_counter() - began
         if self.steps:
             self.steps.wait()
         return time.time() - start, blocked_s
+
+
+def send_bare(args: argparse.Namespace, ranks: range) -> list[float]:
+    """A stream for each rank would be several times slower, as they lose each other's packets."""
+    model, times = MODELS[args.model], []
+    tile = values(model.shape, rank_box(model, 0, 0)).tobytes()
+    sinks = [socket.create_connection((sink, SINK_PORT)) for sink in args.sinks]
+    count = round(2 * len(ranks) / len(sinks))
+
+    def send(sink: socket.socket) -> None:
+        for _ in range(count):
+            sink.sendall(len(tile).to_bytes(8, "little"))
+            sink.sendall(tile)
+        assert len(sink.recv(count, socket.MSG_WAITALL)) == count
+
+    for index in range(len(args.steps)):
+        time.sleep(max(0, (start := args.start + index * args.period) - time.time()))
+        with ThreadPoolExecutor(len(sinks)) as threads:
+            list(threads.map(send, sinks))
+        times.append(round(time.time() - start, 3))
+    return times
 
 
 def run_ranks(args: argparse.Namespace, numbers: range, out: Any) -> None:
@@ -147,6 +161,9 @@ def main() -> None:
     if args.phase == "check":
         args.start = args.period = 0
     mine, out = range(args.ranks)[args.part :: args.parts], FORK.Queue()
+    if args.how == "tcp":
+        print(json.dumps({"ranks": len(mine), "step_s": send_bare(args, mine)}))
+        return
     count = min(args.processes or len(mine), len(mine))
     for i in range(count):
         FORK.Process(target=run_ranks, args=(args, mine[i::count], out), daemon=True).start()

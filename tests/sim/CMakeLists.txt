@@ -22,6 +22,7 @@ if(UPWELL_SABOTAGE)
     bug IN
     ITEMS acknowledge-one-copy
           cache-overtaken-image
+          collective-lacks-a-rank
           commit-first-ticket-only
           confirm-by-old-pulse
           cover-overwritten-steps
