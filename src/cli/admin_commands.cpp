@@ -1,4 +1,6 @@
 // flush, evict, drain, rebalance, lost and repair.
+#include <future>
+
 #include "base/status.h"
 #include "cli/commands.h"
 #include "cli/target.h"
@@ -30,9 +32,25 @@ Status Evict(const Cluster& cluster, const Arguments& arguments) {
   return cluster.Evict(*tier == Tier::kDisk);
 }
 
+// All at once, or each would pass its shards to the next.
+Status DrainMachine(const Cluster& cluster, const std::string& machine) {
+  const auto status = cluster.GetStatus();
+  UPWELL_TRY(status);
+  std::vector<std::future<Status>> drains;
+  for (const NodeStatus& node : status->nodes) {
+    if (!machine.empty() && node.machine == machine)
+      drains.push_back(std::async(std::launch::async, [&] { return cluster.Drain(node.id, {}); }));
+  }
+  if (drains.empty())
+    return Error(Code::kInvalidArgument,
+                 "NODE_ID: {:?} is no node's number or machine; see `upwell status`", machine);
+  for (std::future<Status>& drain : drains) UPWELL_TRY(drain.get());
+  return {};
+}
+
 Status Drain(const Cluster& cluster, const Arguments& arguments) {
   const auto node = ParseInteger(arguments.at("node_id"), 1, INT32_MAX);
-  UPWELL_TRY(Blame("NODE_ID", node.status()));
+  if (!node.ok()) return DrainMachine(cluster, arguments.at("node_id"));
   return WithProgress("draining", [&](const auto& report) { return cluster.Drain(*node, report); });
 }
 
@@ -64,8 +82,11 @@ std::vector<Command> AdminCommands() {
       ClusterCommand("evict", "Drop cached copies, never a needed one", "upwell evict --tier disk",
                      {{"--tier", "memory, or disk, which implies memory", Option::kRequired}},
                      Evict),
-      ClusterCommand("drain", "Move a node's shards away, and retire it for good", "upwell drain 3",
-                     {{"NODE_ID", "As `upwell status` shows it", Option::kRequired}}, Drain),
+      ClusterCommand(
+          "drain", "Move a node's shards away, and retire it for good", "upwell drain 3",
+          {{"NODE_ID", "As `upwell status` shows it, or a machine's name for all of its nodes",
+            Option::kRequired}},
+          Drain),
       ClusterCommand("rebalance", "Spread the shards evenly over the nodes", "upwell rebalance", {},
                      Rebalance),
       ClusterCommand(

@@ -5,14 +5,17 @@
 
 #include <csignal>
 #include <fstream>
+#include <future>
 
 #include "base/counters.h"
 #include "base/status.h"
 #include "cli/allocator.h"
 #include "cli/commands.h"
+#include "config/machine_nodes.h"
 #include "config/node_setup.h"
 #include "host/address.h"
 #include "host/services/directory_disk.h"
+#include "host/shared_pools.h"
 #include "node/node.h"
 #include "os/signals.h"
 #include "web/site.h"
@@ -20,12 +23,12 @@
 namespace upwell {
 namespace {
 
-void AddResidentMemory(Counters& counters) {
+void AddResidentMemory(Counters& counters, std::int64_t nodes) {
   std::ifstream status("/proc/self/status");
   for (std::string word; status >> word;) {
     std::int64_t kib = 0;
-    if (word == "VmRSS:" && status >> kib) counters["resident_bytes_now"] = kib * kKiB;
-    if (word == "VmHWM:" && status >> kib) counters["peak_resident_bytes_now"] = kib * kKiB;
+    if (word == "VmRSS:" && status >> kib) counters["resident_bytes_now"] = kib * kKiB / nodes;
+    if (word == "VmHWM:" && status >> kib) counters["peak_resident_bytes_now"] = kib * kKiB / nodes;
   }
 }
 
@@ -38,20 +41,24 @@ bool RisksWrites(const NodeOptions& options) {
   return !address.ok() || !address->IsLoopback();
 }
 
-Task<Status> Serve(HostRuntime& runtime, const NodeSetup& setup, Future<bool> stop) {
+// One of the machine's `nodes`. They share the process, so each counts its part of the memory.
+Task<Status> Serve(HostRuntime& runtime, const NodeSetup& machine, NodeSetup setup,
+                   std::int64_t nodes, Future<bool> stop) {
   NodeOptions options = setup.settings.node;
   options.process_memory = OwnProcessMemory();
+  if (auto& resident = options.process_memory.resident_bytes)
+    resident = [whole = resident, nodes] { return whole() / nodes; };
   const auto disk = OpenDisk(runtime, options.dir);
   UPWELL_CO_TRY(Blame("dir", disk.status()));
-  options.annotate = [&setup, at_risk = RisksWrites(options)](Counters& counters) {
+  options.annotate = [&setup, nodes, at_risk = RisksWrites(options)](Counters& counters) {
     counters["dir_in_memory_now"] = at_risk ? 1 : 0;
-    AddResidentMemory(counters);
+    AddResidentMemory(counters, nodes);
     counters["memory_cap_bytes_now"] = setup.settings.node.memory_bytes;
     counters["disk_cap_bytes_now"] = setup.settings.node.disk_bytes;
     if (const auto http = ParseAddress(setup.settings.http); http.ok())
       counters["http_port_now"] = http->port;
   };
-  const auto stores = OpenSharedStores(runtime, setup);
+  const auto stores = OpenSharedStores(runtime, machine);
   UPWELL_CO_TRY(stores);
   std::unique_ptr<Site> site;
   if (!setup.settings.http.empty()) {
@@ -67,27 +74,53 @@ Task<Status> Serve(HostRuntime& runtime, const NodeSetup& setup, Future<bool> st
   co_return Status();
 }
 
+// Each on a thread of its own. If one fails, the others stop too, so that all can be started again.
+Status RunSideBySide(const NodeSetup& machine, const std::vector<Settings>& nodes) {
+  std::vector<std::unique_ptr<HostRuntime>> runtimes;
+  for (const Settings& node : nodes) {
+    auto runtime = HostRuntime::Create({.tls = machine.credentials.tls,
+                                        .send_rate_bytes_per_s = node.link_rate_bytes_per_s,
+                                        .same_user = machine.credentials.same_user});
+    UPWELL_TRY(runtime);
+    runtimes.push_back(*std::move(runtime));
+  }
+  const std::vector<Future<bool>> stops(nodes.size());
+  const auto stop_all = [&] {
+    for (std::size_t i = 0; i < nodes.size(); ++i)
+      runtimes[i]->Post([&stop = stops[i]] { stop.Set(true); });
+  };
+  const StopSignals signals([&] {
+    spdlog::info("handing shards over before stopping; a second signal stops at once");
+    stop_all();
+  });
+  const auto run = [&](std::size_t i) {
+    const Status status = runtimes[i]->Run(
+        Serve(*runtimes[i], machine, {nodes[i], machine.credentials}, std::ssize(nodes), stops[i]));
+    if (!status.ok()) stop_all();
+    return status;
+  };
+  std::vector<std::future<Status>> others;
+  for (std::size_t i = 1; i < nodes.size(); ++i)
+    others.push_back(std::async(std::launch::async, run, i));
+  UPWELL_TRY(run(0));
+  for (std::future<Status>& other : others) UPWELL_TRY(other.get());
+  return {};
+}
+
 Status Node(const Arguments& arguments) {
   const auto setup = ReadNodeSetup(arguments);
   UPWELL_TRY(setup);
+  const auto nodes = DivideMachine(setup->settings, static_cast<std::int64_t>(UsableCores()));
+  UPWELL_TRY(nodes);
   if (arguments.contains("check")) return {};
   umask(077);
   std::signal(SIGPIPE, SIG_IGN);
   BlockStopSignals();
   spdlog::set_default_logger(spdlog::stderr_color_mt("node"));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e%z %^%l%$ %v");
+  spdlog::set_pattern(
+      fmt::format("%Y-%m-%dT%H:%M:%S.%e%z %^%l%$ {}%v", nodes->size() > 1 ? "[%t] " : ""));
   spdlog::set_level(setup->settings.log_level);
-  const auto runtime =
-      HostRuntime::Create({.tls = setup->credentials.tls,
-                           .send_rate_bytes_per_s = setup->settings.link_rate_bytes_per_s,
-                           .same_user = setup->credentials.same_user});
-  UPWELL_TRY(runtime);
-  const Future<bool> stop;
-  const StopSignals signals([&] {
-    spdlog::info("handing shards over before stopping; a second signal stops at once");
-    (*runtime)->Post([&] { stop.Set(true); });
-  });
-  return (*runtime)->Run(Serve(**runtime, *setup, stop));
+  return RunSideBySide(*setup, *nodes);
 }
 
 }  // namespace
@@ -96,7 +129,8 @@ std::vector<Command> NodeCommands() {
   std::vector<Option> node_options = NodeSetupOptions();
   node_options.push_back({"--check", "Only check the settings", Option::kFlag});
   return {
-      {"node", "Run one node, in the foreground. SIGTERM hands its shards over, then stops it",
+      {"node",
+       "Run a machine's nodes, in the foreground. SIGTERM hands their shards over, then stops them",
        "upwell node --config /etc/upwell/upwell.toml", node_options, Node},
   };
 }

@@ -2,6 +2,7 @@
 #include "base/status.h"
 #include "cli/commands.h"
 #include "cli/seed_log.h"
+#include "config/machine_nodes.h"
 #include "config/node_setup.h"
 #include "host/services/directory_disk.h"
 #include "local/local_cluster.h"
@@ -66,7 +67,7 @@ Status Recover(const Arguments& arguments) {
   const auto setup = ReadNodeSetup(arguments);
   UPWELL_TRY(setup);
   return runtime.Run(arguments.contains("losses")
-                         ? ListLosses(runtime, *setup, {setup->settings.node.dir})
+                         ? ListLosses(runtime, *setup, NodeDirectories(setup->settings.node.dir))
                          : SeedAndReport(runtime, *setup, arguments));
 }
 

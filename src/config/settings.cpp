@@ -16,8 +16,6 @@ namespace {
 
 constexpr std::int64_t kMaxNodes = 4096;
 constexpr std::int64_t kMaxShards = 65536;
-constexpr std::int64_t kLeastMemoryBytes = 4 * kMiB;
-constexpr std::int64_t kLeastDiskBytes = 16 * kMiB;
 constexpr std::int64_t kLeastRateBytesPerS = 10 * kKiB;
 constexpr Duration kLongestDuration = 365 * 24h;
 
@@ -113,6 +111,9 @@ std::span<const Setting> AllSettings() {
       {"machine", kPlace,
        "Its machine. A shard's two copies lie on different ones (the host's name)",
        UPWELL_PARSE(node.machine, Text(text))},
+      {"nodes_per_machine", kPlace,
+       "Nodes that share `memory` and `disk`, to use more cores (as before, or by the cores)",
+       UPWELL_PARSE(nodes_per_machine, ParseInteger(text, 1, 64))},
       {"rack", kPlace, "Its rack. A shard's two copies lie in different racks",
        UPWELL_PARSE(node.rack, Text(text))},
       {"credentials", kPlace, "The `node` directory that `upwell init` made",

@@ -12,9 +12,13 @@
 
 namespace upwell {
 
+inline constexpr std::int64_t kLeastMemoryBytes = 4 * kMiB;
+inline constexpr std::int64_t kLeastDiskBytes = 16 * kMiB;
+
 struct Settings {
   NodeOptions node = {.listen = "127.0.0.1:7400"};
-  std::string http;  // Empty: a port that follows from `node.listen`.
+  std::string http;                    // Empty: a port that follows from `node.listen`.
+  std::int64_t nodes_per_machine = 0;  // Zero: `DivideMachine` chooses.
   std::string credentials;
   std::vector<std::string> etcd;
   std::string etcd_dir;
