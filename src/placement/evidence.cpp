@@ -56,15 +56,14 @@ double Evidence::Median(Measure of_node) const {
 bool Evidence::IsBusy(NodeId node) const {
   if (Sabotaged("blame-busy-node")) return false;
   using Beat = pb::HeartbeatRequest;
-  const auto above_most = [&](double (Beat::*rate)() const) {
+  // Work that any node does with ease explains nothing.
+  const auto above_most = [&](double (Beat::*rate)() const, double easy) {
     const auto of = [&](NodeId any) { return (heartbeats_.at(any)->*rate)(); };
-    return of(node) > kClearlyMore * Median(of);
+    return of(node) > std::max(easy, kClearlyMore * Median(of));
   };
-  // What a loop that is nearly idle uses says nothing, and one that is mostly at work is busy
-  // whatever the others do.
-  const double loop_share = heartbeats_.at(node)->loop_share();
-  return above_most(&Beat::requests_per_s) || above_most(&Beat::bytes_per_s) || loop_share > 0.5 ||
-         (loop_share > 0.15 && above_most(&Beat::loop_share));
+  // A loop that is mostly at work is busy whatever the others do.
+  return above_most(&Beat::requests_per_s, 200) || above_most(&Beat::bytes_per_s, 1e6) ||
+         above_most(&Beat::loop_share, kEasyLoopShare) || heartbeats_.at(node)->loop_share() > 0.5;
 }
 
 // Clients whose own machine is starved or cut off complain of every node.

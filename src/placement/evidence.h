@@ -10,6 +10,8 @@ namespace upwell {
 
 // One observer's word is never enough, since the fault may be its own.
 inline constexpr int kObserversToAgree = 2;
+// A loop that uses less of a core than this is not late for being busy.
+inline constexpr double kEasyLoopShare = 0.15;
 
 // Good for one instant. The state and the heartbeats must outlive it.
 class Evidence {

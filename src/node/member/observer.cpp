@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/scope.h"
+#include "placement/evidence.h"
 
 namespace upwell {
 namespace {
@@ -148,12 +149,15 @@ void Observer::MeasureLoad() {
   for (std::size_t i = 0; i < work.size(); ++i)
     rates_.at(i) = std::lerp((work.at(i) - work_.at(i)) / seconds, rates_.at(i), kept);
   work_ = work;
+  // A relayed member sends few heartbeats, and the committer must know in time why it is late.
+  has_news_ |= rates_[2] > std::max(kEasyLoopShare, 1.25 * loop_share_told_);
   clients_ = usage_.ClientsSince(Now() - options_.failure_timeout);
 }
 
 bool Observer::TakeNews() { return std::exchange(has_news_, false); }
 
-void Observer::Report(pb::HeartbeatRequest& heartbeat) const {
+void Observer::Report(pb::HeartbeatRequest& heartbeat) {
+  loop_share_told_ = rates_[2];
   heartbeat.set_requests_per_s(rates_[0]);
   heartbeat.set_bytes_per_s(rates_[1]);
   heartbeat.set_loop_share(rates_[2]);

@@ -26,7 +26,7 @@ class Observer {
   Task<> Run();
 
   // Adds the sightings, and this node's own load.
-  void Report(pb::HeartbeatRequest& heartbeat) const;
+  void Report(pb::HeartbeatRequest& heartbeat);
   // Whether the sightings may have changed since the last call.
   bool TakeNews();
   // Ends early when a finding changes.
@@ -64,6 +64,7 @@ class Observer {
   MonotonicTime measured_at_;
   std::array<double, 3> work_{};  // So far, and as rates, in the order of the heartbeat's fields.
   std::array<double, 3> rates_{};
+  double loop_share_told_ = 0;
   std::int64_t clients_ = 0;
 };
 
