@@ -96,7 +96,7 @@ def connect(
     credentials: str | os.PathLike[str] | None = None,
     read_only: bool = False,
     priority: Literal["low", "normal", "high"] = "normal",
-    read_ahead: int | str = "256MiB",
+    read_ahead: int | str = "1GiB",
 ) -> Cluster:
     """Connects to "host:port[,host:port...]", by default that of UPWELL_CLUSTER.
 

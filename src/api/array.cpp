@@ -7,6 +7,9 @@
 namespace upwell {
 namespace {
 
+// A larger read is worth connections of its own, and must not hold up an I/O thread.
+constexpr std::int64_t kMaxSharedReadBytes = 8 * kMiB;
+
 Result<Transaction> WriteOf(const Array::State& array, const Box& box,
                             std::span<const std::byte> cells) {
   if (array.snapshot) {
@@ -60,8 +63,12 @@ Result<ReadInfo> Array::Read(std::span<const Box> boxes, std::span<std::byte> ou
   const auto read = [&](Client& client) {
     return state_->ahead.Read(client, ticket, boxes, out, options);
   };
-  return ticket.needs_fetcher ? state_->cluster->RunOnIoThread(state_->fetcher, read)
-                              : state_->cluster->Run(read);
+  const Cluster::State& cluster = *state_->cluster;
+  const bool shares_connections = cluster.read_ahead_bytes > 0 &&
+                                  std::ssize(out) <= kMaxSharedReadBytes &&
+                                  cluster.pool->TakeFirstRead();
+  return ticket.needs_fetcher || shares_connections ? cluster.RunOnIoThread(state_->fetcher, read)
+                                                    : cluster.Run(read);
 }
 
 void Array::ReadAsync(const Box& box, std::span<std::byte> out, ReadOptions options,

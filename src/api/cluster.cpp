@@ -10,27 +10,37 @@ namespace upwell {
 namespace {
 
 constexpr Duration kAdminPollPeriod = 20ms;
+// In a larger cluster, a job meets too few of the nodes.
+constexpr std::size_t kMaxGreetedNodes = 96;
+constexpr Duration kGreetingLimit = 30ms;
 
 std::optional<SnapshotInfo> InfoOrNone(const Snapshot* snapshot) {
   return snapshot != nullptr ? std::optional(snapshot->info()) : std::nullopt;
 }
 
-Task<Result<std::shared_ptr<Reader>>> OpenAndGreet(Client& client,
-                                                   std::variant<std::string, ArrayId> array,
-                                                   const Snapshot* snapshot) {
+// Spares a job's first reads their handshakes. It waits only briefly.
+Task<Status> GreetNodes(Client& client) {
+  const auto map = client.view().map();
+  if (map->up_nodes().size() > kMaxGreetedNodes) co_return Status();
   Scope greeting;
-  greeting.Spawn(client.GreetNodes());
-  auto reader = co_await OpenArray(client, std::move(array), InfoOrNone(snapshot));
+  for (const NodeId node : map->up_nodes()) {
+    greeting.Spawn(client.caller().Connect(map->Find(node)->address(), Channel::kRead,
+                                           Now() + kGreetingLimit));
+  }
   co_await greeting.Join();
-  co_return reader;
+  co_return Status();
 }
 
 Result<Array> Open(const std::shared_ptr<Cluster::State>& cluster,
                    const std::variant<std::string, ArrayId>& array, const Snapshot* snapshot) {
-  auto reader = cluster->Run([&](Client& client) { return OpenAndGreet(client, array, snapshot); });
+  auto reader =
+      cluster->Run([&](Client& client) { return OpenArray(client, array, InfoOrNone(snapshot)); });
   UPWELL_TRY(reader);
   const auto held = snapshot != nullptr ? std::optional(*snapshot) : std::nullopt;
-  return Array(std::make_shared<Array::State>(cluster, *std::move(reader), held));
+  auto state = std::make_shared<Array::State>(cluster, *std::move(reader), held);
+  if (cluster->read_ahead_bytes > 0 && cluster->pool->TakeGreeting())
+    std::ignore = cluster->RunOnIoThread(state->fetcher, GreetNodes);
+  return Array(std::move(state));
 }
 
 Task<Result<AdminProgress>> AdministerAfter(Duration pause, Client& client,

@@ -24,6 +24,8 @@ constexpr std::size_t kMaxLanes = 8;
 // Each core beyond the caller's gets two connections to move, since one is often waiting.
 constexpr int kStreamsPerCore = 2;
 constexpr int kMaxStreams = 16;
+// So many trips to another thread cost about as much as the handshakes that they spare.
+constexpr std::int64_t kFirstReads = 32;
 constexpr int kMaxIoThreads = 256;
 constexpr Duration kMaxTimeout = 24h * 365;
 
@@ -135,7 +137,6 @@ LanePool::Loan LanePool::Borrow() {
   if (new_number != 0) {
     LaneRecipe recipe = RecipeHere();
     recipe.number = new_number;
-    recipe.client.greets_nodes = new_number == 1;
     if (auto created = Lane::Create(recipe); created.ok()) {
       lane = created->release();
     } else {
@@ -145,6 +146,14 @@ LanePool::Loan LanePool::Borrow() {
     if (!view().held_snapshots().empty()) std::ignore = Io(0);
   }
   return {lane, GiveBack{this}};
+}
+
+bool LanePool::TakeGreeting() {
+  return WithStock([](Stock& stock) { return !std::exchange(stock.greeted, true); });
+}
+
+bool LanePool::TakeFirstRead() {
+  return WithStock([](Stock& stock) { return ++stock.reads <= kFirstReads; });
 }
 
 Result<std::shared_ptr<IoThread>> LanePool::Io(std::size_t number) {

@@ -39,6 +39,12 @@ class LanePool {
   using Loan = std::unique_ptr<Lane, GiveBack>;
   Loan Borrow();
 
+  // True once in each process.
+  bool TakeGreeting();
+  // Whether a read that waits for its cells should do so on an I/O thread. A process's first few
+  // do, since read-ahead needs that thread's connections anyway, and most jobs then need no others.
+  bool TakeFirstRead();
+
   // Spreads work over the I/O threads. The same number always gives the same thread.
   std::size_t NextIoNumber() { return next_io_++; }
   Result<std::shared_ptr<IoThread>> Io(std::size_t number);
@@ -48,6 +54,8 @@ class LanePool {
     std::uint64_t process = ThisProcess();
     std::vector<std::unique_ptr<Lane>> idle;
     std::size_t lanes = 0;
+    bool greeted = false;
+    std::int64_t reads = 0;
     std::vector<std::shared_ptr<IoThread>> threads;
   };
 
