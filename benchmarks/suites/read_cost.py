@@ -40,6 +40,7 @@ def sweep(job: tuple[str, str, dict[str, Any], float]) -> Outcome:
     time.sleep(max(0, start + client["start_ms"] / 1000 - time.time()))
     began, processor_s = time.perf_counter(), -time.process_time()
     array = upwell.connect(address, credentials=credentials)["sea"]
+    shape = array.shape
     open_s, waits_s, wrong, size = time.perf_counter() - began, [], 0, 0
     for op in client["ops"]:
         box = tuple(slice(*extent) for extent in op["read"])
@@ -49,7 +50,7 @@ def sweep(job: tuple[str, str, dict[str, Any], float]) -> Outcome:
         waits_s.append(ended - began)
         processor_s += time.thread_time()
         size += cells.nbytes
-        wrong += count_wrong(array.shape, box, cells)
+        wrong += count_wrong(shape, box, cells)
         time.sleep(max(0, ended + op["think_ms"] / 1000 - time.perf_counter()))
         processor_s -= time.thread_time()
     processor_s += time.process_time()
