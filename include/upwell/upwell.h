@@ -34,7 +34,7 @@ struct ConnectOptions {
   Priority priority = Priority::kNormal;
   // Nothing is fetched ahead, for guesses or streams, while the process holds this much. Zero turns
   // read-ahead off.
-  std::int64_t read_ahead_bytes = std::int64_t{256} << 20;
+  std::int64_t read_ahead_bytes = std::int64_t{1} << 30;
   // Shown in place of the credentials' own token, by a service that acts for its callers.
   std::optional<std::string> token;
 };

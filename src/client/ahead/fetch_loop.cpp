@@ -165,15 +165,45 @@ Task<Status> SliceBuffer::Fetch(Client& client, const Reader& reader, const Hint
   ReadBuffer& buffer = buffer_.emplace(layout_, boxes_, std::move(outs));
   buffer.guess = guess != nullptr;
   buffer.holds = guess;
-  if (held) buffer.shares.front().history = {.held = true, .lo = *held, .hi = *held};
-  UPWELL_CO_TRY(co_await upwell::Fetch(client, reader, buffer, hint, shape_version));
-  Version version{};
-  for (const Share& share : buffer.shares) version = std::max(version, share.history.lo);
+  if (held) {
+    Share& all =
+        buffer.shares.emplace_back(Share{.history = {.held = true, .lo = *held, .hi = *held}});
+    std::erase_if(buffer.shares.front().parcel.pieces, [&](const PieceRef& piece) {
+      const bool has = Has(piece);
+      if (has) all.parcel.Add(piece);
+      return has;
+    });
+    std::erase_if(buffer.shares, [](const Share& share) { return share.parcel.pieces.empty(); });
+  }
+  const Status status = co_await upwell::Fetch(client, reader, buffer, hint, shape_version);
+  // What has come before a failure is kept, so that under overload no byte travels twice. It is not
+  // all of one version, but none of it had changed again by the earliest answer.
+  Version newest{};
+  Version known_until = kLatest;
+  for (const auto& slice : slices_) slice->arrived.clear();
+  for (const Share& share : buffer.shares) {
+    if (!share.history.held) continue;
+    newest = std::max(newest, share.history.lo);
+    known_until = std::min(known_until, share.history.hi);
+    for (const PieceRef& piece : share.parcel.pieces) {
+      if (!status.ok()) slices_[SliceOf(piece)]->arrived.insert(KeyOf(piece));
+    }
+  }
   for (const auto& slice : slices_) {
-    slice->version = version;
+    if (status.ok() || !slice->arrived.empty()) slice->version = status.ok() ? newest : known_until;
     slice->slowest = buffer.slowest;
   }
-  co_return Status();
+  co_return status;
+}
+
+std::pair<std::size_t, std::int64_t> SliceBuffer::KeyOf(const PieceRef& piece) const {
+  const auto first_box = std::ranges::lower_bound(slice_of_box_, SliceOf(piece));
+  return {piece.box - (first_box - slice_of_box_.begin()), piece.ordinal};
+}
+
+bool SliceBuffer::Has(const PieceRef& piece) const {
+  const auto& arrived = slices_[SliceOf(piece)]->arrived;
+  return arrived.empty() || arrived.contains(KeyOf(piece));
 }
 
 Task<> FetchLoop::Run(std::shared_ptr<FetchLoop> self,
@@ -342,7 +372,7 @@ Slices FetchLoop::ChooseBatch(const SliceQueue& queue, std::span<const Boxes> gu
   for (std::size_t i = 1; i < held; ++i) room_bytes -= queue.slices[i]->bytes;
   const std::size_t wanted = std::min(schedule.Batch(bytes), known - held);
   const std::size_t room = depth - std::min(depth, held);
-  next = follows_writers_ ? Now() : queue.FetchAt(bytes);
+  next = follows_writers_ ? Now() : queue.FetchAt(bytes, Now());
   // A small batch waits for the reader to make room, as long as that has as many slices left.
   if (held > 0 && (room < std::min(wanted, held) || bytes > room_bytes)) {
     next = std::max({next, schedule.NeededAt(0), Now() + schedule.LookPeriod()});
@@ -515,11 +545,12 @@ Task<> FetchLoop::Fill(Slices batch, Hint hint, bool awaits_writes) {
   const auto guess = std::make_shared<Guess>(client_.sessions());
   SliceBuffer fetched(state_.reader->layout(), std::move(batch));
   const Status status = co_await fetched.Fetch(client_, *state_.reader, hint, {}, guess.get());
+  state_.handle->CountAhead(fetched.received_bytes(), 0);
   if (status.ok()) Accept(fetched, guess);
   state_.With([&](SliceQueue& queue) {
     for (const auto& slice : fetched.slices()) slice->fetching = false;
     if (!had_cells) queue.schedule.NoteFetch(Now() - began);
-    // A guess that was refused has only added to the nodes' work.
+    // Its nodes have more urgent work.
     if (!status.ok()) queue.Rest();
   });
   for (const auto& slice : fetched.slices()) slice->fetched.NotifyAll();
@@ -530,7 +561,6 @@ Task<> FetchLoop::Fill(Slices batch, Hint hint, bool awaits_writes) {
 void FetchLoop::Accept(const SliceBuffer& fetched, const std::shared_ptr<Guess>& guess) {
   const ReadBuffer& buffer = fetched.buffer();
   const int order_dim = buffer.layout.order_dim;
-  state_.handle->CountAhead(buffer.received_bytes, 0);
   std::int64_t replaced_bytes = 0;
   for (std::size_t i = 0; i < fetched.slices().size(); ++i) {
     Slice& slice = *fetched.slices()[i];

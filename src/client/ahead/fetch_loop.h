@@ -60,17 +60,21 @@ class SliceBuffer {
   // their cells for as long as this lasts.
   SliceBuffer(const Layout& layout, std::vector<std::shared_ptr<Slice>> slices);
 
-  // Cells that the slices have travel only if they have changed. After a failure they have none.
-  // See `upwell::Fetch`.
+  // Cells that the slices have travel only if they have changed. After a failure they may have
+  // some. See `upwell::Fetch`.
   Task<Status> Fetch(Client& client, const Reader& reader, const Hint& hint, Version shape_version,
                      Guess* guess);
 
   const std::vector<std::shared_ptr<Slice>>& slices() const { return slices_; }
+  std::int64_t received_bytes() const { return buffer_ ? buffer_->received_bytes : 0; }
   // These two require a fetch that has succeeded.
   const ReadBuffer& buffer() const { return *buffer_; }
   std::size_t SliceOf(const PieceRef& piece) const { return slice_of_box_[piece.box]; }
 
  private:
+  std::pair<std::size_t, std::int64_t> KeyOf(const PieceRef& piece) const;
+  bool Has(const PieceRef& piece) const;
+
   const Layout& layout_;
   const std::vector<std::shared_ptr<Slice>> slices_;
   std::vector<Box> boxes_;

@@ -263,8 +263,8 @@ Task<Result<ReadAhead::Block>> ReadAhead::Take(Client& client, Ticket ticket, Fr
     return std::pair(IsCurrent(slice, *facts, shape, waiting.began), queue.schedule.pace());
   });
   bool changed = false;
-  if (!current && !(slice.version && Sabotaged("skip-asking"))) {
-    const bool had_cells = slice.version.has_value();
+  const bool had_cells = slice.version && slice.arrived.empty();
+  if (!current && !(had_cells && Sabotaged("skip-asking"))) {
     Hint hint;
     if (!had_cells) {
       TellOwners(client, reader, state_->InformModel(Now()));
@@ -308,7 +308,7 @@ Task<Result<std::int64_t>> ReadAhead::Refresh(Client& client, const std::shared_
   SliceBuffer fetched(reader.layout(), {slice});
   const Status status = co_await fetched.Fetch(
       client, reader, hint, checks_shape ? (*facts)->entry.shape_version : Version{}, nullptr);
-  if (status.ok()) co_return fetched.buffer().received_bytes;
+  if (status.ok()) co_return fetched.received_bytes();
   if (status.code() != Code::kShapeChanged) co_return status;
   UPWELL_CO_TRY(co_await RefreshArray(client, reader.array_id()));
   UPWELL_CO_TRY(co_await fetched.Fetch(client, reader, hint, {}, nullptr));

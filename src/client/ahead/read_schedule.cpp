@@ -47,11 +47,15 @@ MonotonicTime ReadSchedule::NeededAt(std::size_t place) const {
   return last_active_ + pace().Earliest(static_cast<std::int64_t>(place) + 1);
 }
 
-MonotonicTime ReadSchedule::FetchAt(std::size_t place, std::int64_t bytes) const {
+MonotonicTime ReadSchedule::FetchAt(std::size_t place, std::int64_t bytes,
+                                    MonotonicTime now) const {
   if (place > 0) {
     // Fetches that take longer than their size explains are queuing, and more would only add to it.
     const Duration fetch = std::min(2 * slow_fetch_, slack() / 2 + 100 * bytes * kTimePerByte);
-    return NeededAt(place) - fetch - std::min(slack(), pace().interval);
+    const MonotonicTime due = NeededAt(place) - fetch - std::min(slack(), pace().interval);
+    // A reader that waits comes no nearer to its later reads.
+    return reads_under_way_ > 0 && due > last_active_ ? std::max(due, now) + (due - last_active_)
+                                                      : due;
   }
   // A slow reader may come at any time over many leases. To fetch for its last chance takes one
   // round of messages either way, since a reader that comes sooner fetches for itself. So the fetch

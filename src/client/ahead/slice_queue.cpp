@@ -11,7 +11,7 @@ namespace upwell {
 
 bool IsLeased(const Slice& slice, MonotonicTime now) {
   if (slice.fetching || slice.sessions.empty()) return false;
-  UPWELL_CHECK(slice.version.has_value(), "a slice has a lease but no cells");
+  UPWELL_CHECK(slice.version && slice.arrived.empty(), "a slice has a lease but not its cells");
   const auto leased = [now](const auto& session) { return session->IsLeasedAt(now); };
   return std::ranges::all_of(slice.sessions, leased);
 }
@@ -91,16 +91,19 @@ std::size_t SliceQueue::Depth() const {
   // Readers that never think are bound by their own threads, and would share the fetcher's one.
   if (!guessing || (competes && schedule.IsHurried(last_bytes))) return 0;
   // A sweep's last guesses are in vain, and are a smaller part of it the longer it has gone on.
+  // So only slices that save by travelling together earn their depth quickly.
+  const auto batch = static_cast<std::int64_t>(schedule.Batch(last_bytes));
+  const auto earned =
+      std::min(static_cast<std::int64_t>(std::sqrt(2 * hits_in_a_row)), batch + hits_in_a_row / 16);
   // Reads that come in a burst leave no time to fetch between them.
-  const auto earned = static_cast<std::int64_t>(std::sqrt(2 * hits_in_a_row));
   const std::int64_t in_burst = std::min(schedule.ReadsInBurst(), hits_in_a_row);
   return std::min<std::size_t>(kMaxSlices,
                                1 + std::max(in_burst, std::min(hits_in_a_row / 2, earned)));
 }
 
-MonotonicTime SliceQueue::FetchAt(std::int64_t bytes) const {
+MonotonicTime SliceQueue::FetchAt(std::int64_t bytes, MonotonicTime now) const {
   const auto passed_over = static_cast<std::size_t>(2 * disorder);
-  return schedule.FetchAt(slices.size() - std::min(slices.size(), passed_over), bytes);
+  return schedule.FetchAt(slices.size() - std::min(slices.size(), passed_over), bytes, now);
 }
 
 // A wake-up costs more than all the rest of a read that is already there.
@@ -109,7 +112,8 @@ bool SliceQueue::MustWake(MonotonicTime now, bool as_planned) {
   if (as_planned && loop_looks_at != kNever && !slices.empty()) {
     const std::size_t held = slices.size();
     const bool has_room = Depth() >= held + std::min(held, schedule.Batch(last_bytes));
-    if (!has_room || loop_looks_at <= FetchAt(last_bytes) + schedule.LookPeriod()) return false;
+    if (!has_room || loop_looks_at <= FetchAt(last_bytes, now) + schedule.LookPeriod())
+      return false;
   }
   loop_looks_at = now;
   return true;

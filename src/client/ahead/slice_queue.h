@@ -6,6 +6,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -39,6 +40,8 @@ struct Slice {
   // The fetcher's until `fetching` is false and `claimed` true, and then the reader's.
   std::shared_ptr<std::byte> cells;
   std::optional<Version> version;  // At which the cells were these. Empty if there are none yet.
+  // If a fetch failed halfway, the only pieces that it has, by box and ordinal.
+  std::set<std::pair<std::size_t, std::int64_t>> arrived;
   Tier slowest = Tier::kMemory;
   std::string pattern;  // Of a stream.
   Signal fetched;
@@ -79,7 +82,7 @@ struct SliceQueue {
   // How many slices it may hold.
   std::size_t Depth() const;
   // When to fetch the next slice, of this size.
-  MonotonicTime FetchAt(std::int64_t bytes) const;
+  MonotonicTime FetchAt(std::int64_t bytes, MonotonicTime now) const;
   // Whether the caller must wake the fetch loop, which would otherwise look too late. A read that
   // was already there went `as_planned`.
   bool MustWake(MonotonicTime now, bool as_planned);

@@ -27,10 +27,6 @@ constexpr Duration kProbeLimit = 10s;
 constexpr Duration kRecheckPeriod = 500ms;
 constexpr Duration kComplaintPeriod = 400ms;
 
-// In a larger cluster, a job meets too few of the nodes.
-constexpr std::size_t kMaxGreetedNodes = 16;
-constexpr Duration kGreetingLimit = 30ms;
-
 constexpr Duration kPositionLife = 500ms;
 
 // The committer takes a node out if enough of its clients keep saying that they cannot reach it.
@@ -74,20 +70,6 @@ Task<Status> Client::Connect() {
                       status.message());
     }
   }
-}
-
-Task<> Client::GreetNodes() {
-  const auto map = view_->map();
-  if (!options_.greets_nodes || std::exchange(greeted_, true) ||
-      map->up_nodes().size() > kMaxGreetedNodes) {
-    co_return;
-  }
-  Scope greeting;
-  for (const NodeId node : map->up_nodes()) {
-    greeting.Spawn(
-        caller_.Connect(map->Find(node)->address(), Channel::kRead, Now() + kGreetingLimit));
-  }
-  co_await greeting.Join();
 }
 
 Task<Status> Client::RefreshMap() {

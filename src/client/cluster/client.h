@@ -28,8 +28,7 @@ struct ClientOptions {
   std::int64_t message_bytes = 2 * kMiB;
   std::string name;  // See `Origin::client`.
   Priority priority = Priority::kNormal;
-  bool greets_nodes = false;  // See `Client::GreetNodes`.
-  int max_streams = 1;        // See `CallerOptions`. One also says that there is only one core.
+  int max_streams = 1;  // See `CallerOptions`. One also says that there is only one core.
 
   // A call of this size is worth a connection to itself, and a trip to another thread.
   std::int64_t large_call_bytes() const { return message_bytes / 4; }
@@ -44,10 +43,6 @@ class Client {
   // kOtherCluster if the view is another cluster's. Operations work without it, but take `timeout`
   // to fail.
   Task<Status> Connect();
-
-  // Spares a job's first reads their handshakes, by connecting to all of a small cluster's nodes at
-  // once. It waits only briefly, and only the first call does anything.
-  Task<> GreetNodes();
 
   Runtime& runtime() { return runtime_; }
   Caller& caller() { return caller_; }
@@ -106,7 +101,6 @@ class Client {
   Semaphore staging_room_;
   std::optional<Future<Status>> refresh_;  // The round that is under way.
   std::uint64_t rounds_ = 0;
-  bool greeted_ = false;
   bool crowded_ = true;
   MonotonicTime next_refresh_ = MonotonicTime::min();
   std::map<NodeId, Future<bool>> probes_;  // Those that are under way.
