@@ -45,16 +45,16 @@ bool CanBeSpared(const LogState& state, NodeId node, std::set<NodeId> usable) {
 
 }  // namespace
 
-bool Quarantine::MayReturn(Case& record, bool late, MonotonicTime now) const {
+bool Quarantine::MayReturn(Case& record, MonotonicTime now) const {
   if (!std::exchange(record.is_out, true)) {
     const Duration longest = kLongestTermTimeouts * timeout_;
     record.term = now < record.ends + longest ? std::min(2 * record.term, longest)
                                               : kFirstTermTimeouts * timeout_;
     record.ends = now + record.term;
   }
-  if (late && !Sabotaged("release-sick-node"))
-    record.ends = std::max(record.ends, now + kFirstTermTimeouts * timeout_ / 3);
-  return now >= record.ends;
+  if (now < record.ends) return false;
+  record.ends = now;
+  return record.sick_for == 0ns || Sabotaged("release-sick-node");
 }
 
 std::vector<pb::Quarantine> Quarantine::Review(const LogState& state, const Evidence& evidence,
@@ -74,17 +74,14 @@ std::vector<pb::Quarantine> Quarantine::Review(const LogState& state, const Evid
   };
   for (const auto& [id, node] : state.nodes) {
     Case& record = cases_[id];
-    if (!node.quarantine.empty()) {
-      const bool late = evidence.Count(id, pb::Sighting::LATE) >= kObserversToAgree;
-      if (MayReturn(record, late, now) || all_needed || node.drained) decide(id, "");
-      record.sick_for = {};
-      continue;
-    }
-    record.is_out = false;
+    const bool is_out = !node.quarantine.empty();
+    const char* symptom = is_out ? nullptr : Symptom(evidence, id);
     // Probes catch a node that runs in fits and starts only most of the time.
-    const char* symptom = Symptom(evidence, id);
-    record.sick_for += symptom != nullptr ? passed : -passed / 2;
-    record.sick_for = std::clamp(record.sick_for, 0ns, patience);
+    const bool sick =
+        is_out ? evidence.Count(id, pb::Sighting::LATE) >= kObserversToAgree : symptom != nullptr;
+    record.sick_for = std::clamp(record.sick_for + (sick ? passed : -passed / 2), 0ns, patience);
+    if (is_out && (MayReturn(record, now) || all_needed || node.drained)) decide(id, "");
+    record.is_out = is_out;
     // One at a time, since each verdict changes who can be spared.
     if (symptom != nullptr && record.sick_for == patience && verdicts.empty() && !all_needed &&
         CanBeSpared(state, id, usable)) {

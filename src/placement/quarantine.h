@@ -30,7 +30,7 @@ class Quarantine {
   };
 
   // For a node that is out. Gives whether it has served its term, and seems well.
-  bool MayReturn(Case& record, bool late, MonotonicTime now) const;
+  bool MayReturn(Case& record, MonotonicTime now) const;
 
   Duration timeout_;
   MonotonicTime last_review_;

@@ -96,7 +96,8 @@ void Observer::ChooseSubjects() {
 
 Task<> Observer::Ask(NodeId node, Subject& subject, pb::ProbeRequest request) {
   const std::string address = log_.state().AddressOf(node);
-  const MonotonicTime due = Now() + Duration(request.hold_ns());
+  const Duration hold(request.hold_ns());
+  const MonotonicTime due = Now() + hold;
   const MonotonicTime deadline = due + adaptive_.Timeout(Now()) / 4;
   request.set_member(Raw(subject.member));
   subject.delay.reset();
@@ -109,7 +110,8 @@ Task<> Observer::Ask(NodeId node, Subject& subject, pb::ProbeRequest request) {
                            : co_await caller_.Call<PaddedProbeMethod>(address, request, deadline);
     // A node of 0.2.0 answers at once, or says that it has no such method.
     if (reply.code() != Code::kUnavailable) {
-      subject.delay = Now() - due;
+      subject.drift = std::clamp(Seconds(Now() - due) / Seconds(hold), -kMostDrift, subject.drift);
+      subject.delay = Now() - due - std::chrono::duration_cast<Duration>(hold * subject.drift);
       subject.last_answer = Now();
       co_return;
     }

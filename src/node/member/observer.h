@@ -36,10 +36,13 @@ class Observer {
   Answered<ComplainMethod> Complain(const pb::Complaint& request, const Call& call);
 
  private:
+  static constexpr double kMostDrift = 0.1;
+
   struct Subject {
     MemberId member{};
     pb::Sighting::Finding finding = pb::Sighting::NONE;
     std::optional<Duration> delay = {};  // Of this round's answer.
+    double drift = kMostDrift;  // How much slower its clock is, at most, by its quickest answer.
     MonotonicTime last_answer = MonotonicTime::min();
   };
 

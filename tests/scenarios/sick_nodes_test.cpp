@@ -1,0 +1,287 @@
+// Nodes that are alive, but slow or partly out of reach, and nodes that are only busy. Each story
+// also runs with its rule sabotaged, to show that it bites.
+#include <absl/cleanup/cleanup.h>
+#include <gtest/gtest.h>
+
+#include "base/sabotage.h"
+#include "client/catalog/admin.h"
+#include "scenarios/scenario.h"
+#include "wire/probe_method.h"
+
+namespace upwell::sim {
+namespace {
+
+Task<> RunInFits(Process& process) {
+  const absl::Cleanup resume = [&process] { process.Resume(); };
+  for (;;) {
+    process.Pause();
+    co_await Sleep(180ms);
+    process.Resume();
+    co_await Sleep(20ms);
+  }
+}
+
+// A cluster with a writer and some readers at work.
+struct Ward {
+  explicit Ward(int nodes = 8, bool of_committer = false, std::uint64_t seed = 1)
+      : scenario(Scenario::Nodes(nodes), seed) {
+    const std::size_t committer = scenario.Committer().index;
+    patient = &scenario.cluster.machines[of_committer ? committer : (committer + 1) % nodes];
+    for (int i = 0; i < 4; ++i)
+      scenario.KeepReading(scenario.AddUser("client"), scenario.whole_step, 200ms);
+    scenario.cluster.log.on_append = [this, earlier = on_append](const std::string& bytes) {
+      earlier(bytes);
+      pb::Batch batch;
+      batch.ParseFromString(bytes);
+      taken_out += static_cast<int>(std::ranges::count_if(batch.records(), &pb::Record::has_expel));
+    };
+    scenario.world.RunFor(2s);
+  }
+  Ward(const Ward&) = delete;
+  Ward& operator=(const Ward&) = delete;
+  ~Ward() { scenario.cluster.log.on_append = on_append; }
+
+  // Of the writes of a step, one after another, that begin within `time`.
+  Duration SlowestStep(Duration time) {
+    Duration slowest{};
+    for (const Duration end = scenario.world.now() + time; scenario.world.now() < end;) {
+      const Duration began = scenario.world.now();
+      EXPECT_EQ(scenario.Await(scenario.Write(writer, scenario.whole_step)).message(), "");
+      slowest = std::max(slowest, scenario.world.now() - began);
+      scenario.world.RunFor(100ms);
+    }
+    return slowest;
+  }
+
+  NodeStatus Chart() {
+    return scenario.world.Run(GetStatus(scenario.testbed.client))->nodes.at(patient->index);
+  }
+
+  void Starve(Machine& machine) { faults.Spawn(RunInFits(*machine.process)); }
+  void Heal() {
+    faults.Cancel();
+    network.host_links.clear();
+    network.HealAll();
+    network.SetFirewall(patient->host, SimNetwork::Firewall::kOpen);
+  }
+
+  Scenario scenario;
+  SimNetwork& network = scenario.world.network();
+  const std::function<void(const std::string&)> on_append = scenario.cluster.log.on_append;
+  User& writer = scenario.AddUser("client");
+  Machine* patient = nullptr;
+  int taken_out = 0;
+  Scope faults;
+};
+
+struct Sickness {
+  const char* name;
+  void (*strike)(Ward&);
+  const char* diagnosis;
+};
+
+const std::array kSicknesses{
+    Sickness{"ATenthOfTheTime", [](Ward& w) { w.Starve(*w.patient); }, "slowly"},
+    Sickness{"SlowProcessor", [](Ward& w) { w.patient->process->SlowDown(1000); }, " it"},
+    Sickness{"ThinLink", [](Ward& w) { w.network.host_links[w.patient->host].bytes_per_s = 4e3; },
+             " it"},
+    Sickness{"LongLink", [](Ward& w) { w.network.host_links[w.patient->host].latency = 50ms; },
+             "slowly"},
+    Sickness{"ClientsCannotReachIt", [](Ward& w) { w.network.Cut("client", w.patient->host); },
+             "clients cannot reach it"},
+    Sickness{"NobodyCanReachIt",
+             [](Ward& w) { w.network.SetFirewall(w.patient->host, SimNetwork::Firewall::kDrops); },
+             "no answer"},
+    Sickness{
+        "ItsPortRejects",
+        [](Ward& w) { w.network.SetFirewall(w.patient->host, SimNetwork::Firewall::kRejects); },
+        "no answer"},
+};
+
+class SickNode : public testing::TestWithParam<std::tuple<Sickness, bool>> {};
+INSTANTIATE_TEST_SUITE_P(, SickNode,
+                         testing::Combine(testing::ValuesIn(kSicknesses), testing::Bool()),
+                         [](const auto& test) {
+                           return std::string(std::get<0>(test.param).name) +
+                                  (std::get<1>(test.param) ? "AndIsTheCommitter" : "");
+                         });
+
+TEST_P(SickNode, IsOutWithinThreeSecondsAndComesBackOnceItIsWell) {
+  const auto& [sickness, of_committer] = GetParam();
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(seed);
+    Ward ward(8, of_committer, seed);
+    const Duration calm = ward.SlowestStep(1s);
+    const Duration began = ward.scenario.world.now();
+    sickness.strike(ward);
+    // A committer that is this slow cannot judge itself. It is replaced first, and then judged.
+    const Duration limit = of_committer && sickness.name == std::string("SlowProcessor") ? 9s : 3s;
+    EXPECT_LT(ward.SlowestStep(limit), 3s);
+    EXPECT_LT(ward.scenario.world.now() - began, limit + 200ms);
+    EXPECT_LT(ward.SlowestStep(10s), 2 * calm);
+    const NodeStatus chart = ward.Chart();
+    ASSERT_EQ(chart.state, "quarantined");
+    EXPECT_NE(chart.problems.at(0).find(sickness.diagnosis), std::string::npos);
+    ward.Heal();
+    ward.patient->process->SlowDown(1);
+    ward.scenario.AwaitWhole();
+    ward.scenario.world.RunFor(2s);
+    EXPECT_GT(ward.Chart().shards_owned, 0);
+    EXPECT_EQ(ward.scenario.Finish(), "");
+  }
+}
+
+// Each of these gives how often a node was taken out.
+int StaysSlow() {
+  Ward ward;
+  ward.Starve(*ward.patient);
+  ward.scenario.world.RunFor(100s);
+  return ward.taken_out;
+}
+
+int IsCutOffFromItsPeers() {
+  Ward ward;
+  for (const Machine& peer : ward.scenario.cluster.machines) {
+    if (&peer == ward.patient) continue;
+    ward.network.Cut(peer.host, ward.patient->host);
+    ward.network.Cut(ward.patient->host, peer.host);
+  }
+  ward.scenario.world.RunFor(45s);
+  const int taken_out = ward.taken_out;
+  ward.Heal();
+  EXPECT_EQ(ward.scenario.Finish(), "");
+  return taken_out;
+}
+
+// Its loop is never free, and every answer waits.
+int IsBusy(int nodes) {
+  Ward ward(nodes);
+  for (int i = 0; i < 50; ++i) {
+    ward.patient->process->Spend(150ms);
+    ward.scenario.world.RunFor(160ms);
+  }
+  return ward.taken_out;
+}
+
+Task<> Slander(Client& client, std::vector<Machine*> victims, std::string listener) {
+  for (;; co_await Sleep(100ms)) {
+    for (const Machine* victim : victims) {
+      pb::Complaint complaint;
+      complaint.set_node(victim->index + 1);
+      client.caller().Tell<ComplainMethod>(listener, complaint);
+    }
+  }
+}
+
+int ClientsComplainOf(std::size_t nodes, int clients) {
+  Ward ward;
+  std::vector<Machine*> victims;
+  for (std::size_t i = 1; i <= nodes; ++i) victims.push_back(&ward.scenario.cluster.machines[i]);
+  for (int i = 0; i < 8; ++i) {
+    User& user = ward.scenario.AddUser("client", {.name = fmt::format("job{}", i)});
+    ward.scenario.KeepReading(user, ward.scenario.whole_step, 200ms);
+    if (i >= clients) continue;
+    user.process.Spawn(Slander(*user.client, victims, ward.scenario.cluster.machines[0].address));
+  }
+  EXPECT_LT(ward.SlowestStep(12s), 1s);
+  return ward.taken_out;
+}
+
+// Gives how long a write then takes.
+Duration TheOthersFail() {
+  Ward ward(3);
+  ward.Starve(*ward.patient);
+  ward.scenario.world.RunFor(4s);
+  EXPECT_EQ(ward.Chart().state, "quarantined");
+  ward.scenario.cluster.Kill(ward.scenario.cluster.machines[(ward.patient->index + 1) % 3], 1h);
+  const Duration began = ward.scenario.world.now();
+  std::ignore = ward.scenario.Await(ward.scenario.Write(ward.writer, ward.scenario.whole_step));
+  return ward.scenario.world.now() - began;
+}
+
+// Gives how long the write of a new step, or else of an old one, takes after `strike`.
+Duration WriteAfter(void (*strike)(Ward&), bool of_committer, bool is_new) {
+  Ward ward(8, of_committer);
+  Scenario& scenario = ward.scenario;
+  strike(ward);
+  const Duration began = scenario.world.now();
+  const Future<Status> write =
+      is_new ? Scenario::Start(ward.writer,
+                               scenario.testbed.witness.Append(*ward.writer.client, scenario.array))
+             : scenario.Write(ward.writer, scenario.whole_step);
+  EXPECT_EQ(scenario.Await(write).message(), "");
+  const Duration took = scenario.world.now() - began;
+  ward.Heal();
+  EXPECT_EQ(scenario.Finish(), "");
+  return took;
+}
+
+void Kill(Ward& ward) { ward.scenario.cluster.Kill(*ward.patient, 1h); }
+
+// Its peers are refused and it hears nothing, but it may still be answering readers.
+void Wall(Ward& ward) {
+  ward.network.SetFirewall(ward.patient->host, SimNetwork::Firewall::kRejects);
+  ward.network.Cut(SimLogStore::kHost, ward.patient->host);
+  ward.network.Cut(ward.scenario.Committer().host, ward.patient->host);
+}
+
+TEST(Crash, ANewStepDoesNotWaitForTheLeasesOfTheDead) {
+  EXPECT_LT(WriteAfter(Kill, false, true), 250ms);
+  EXPECT_LT(WriteAfter(Kill, true, true), 500ms);
+}
+
+TEST(Crash, AnOverwriteDoes) { EXPECT_GT(WriteAfter(Kill, false, false), 1s); }
+
+TEST(Crash, IsNotProvedByARefusal) { EXPECT_GT(WriteAfter(Wall, false, true), 1s); }
+
+TEST(Quarantine, LastsForAsLongAsTheNodeIsSlow) { EXPECT_EQ(StaysSlow(), 1); }
+
+TEST(Quarantine, ANodeThatReachesOnlyEtcdIsExpelledOnce) { EXPECT_EQ(IsCutOffFromItsPeers(), 1); }
+
+TEST(Quarantine, SparesANodeThatIsOnlyBusy) {
+  for (const int nodes : {3, 8, 256}) EXPECT_EQ(IsBusy(nodes), 0) << nodes;
+}
+
+TEST(Quarantine, SparesANodeThatPausesOnce) {
+  Ward ward;
+  for (int i = 0; i < 10; ++i) {
+    ward.patient->process->Pause();
+    ward.scenario.world.RunFor(800ms);
+    ward.patient->process->Resume();
+    ward.scenario.world.RunFor(3s);
+  }
+  EXPECT_EQ(ward.taken_out, 0);
+}
+
+TEST(Quarantine, ClientsCannotEmptyTheCluster) {
+  EXPECT_EQ(ClientsComplainOf(1, 1), 0);
+  EXPECT_EQ(ClientsComplainOf(7, 8), 0);
+  EXPECT_EQ(ClientsComplainOf(3, 8), 2);
+}
+
+TEST(Quarantine, EndsWhenTheNodeIsNeeded) { EXPECT_LT(TheOthersFail(), 5s); }
+
+#ifdef UPWELL_SABOTAGE
+TEST(Sabotage, OfQuarantine) {
+  const absl::Cleanup repair = [] { active_sabotage.clear(); };
+  active_sabotage = "overwrite-past-crash";
+  EXPECT_LT(WriteAfter(Kill, false, false), 1s);
+  active_sabotage = "refusal-proves-crash";
+  EXPECT_LT(WriteAfter(Wall, false, true), 1s);
+  active_sabotage = "release-sick-node";
+  EXPECT_GT(StaysSlow(), 1);
+  active_sabotage = "rejoin-past-committer";
+  EXPECT_GT(IsCutOffFromItsPeers(), 1);
+  active_sabotage = "blame-busy-node";
+  EXPECT_GT(IsBusy(8), 0);
+  active_sabotage = "believe-any-client";
+  EXPECT_GT(ClientsComplainOf(1, 1), 0);
+  active_sabotage = "quarantine-without-limit";
+  EXPECT_GT(ClientsComplainOf(3, 8), 2);
+  active_sabotage = "keep-needed-node-out";
+  EXPECT_GT(TheOthersFail(), 5s);
+}
+#endif
+
+}  // namespace
+}  // namespace upwell::sim
