@@ -52,6 +52,37 @@ std::string StepIsDroppedWhileItLoads() {
   return scenario.Finish();
 }
 
+// The same, but the new root is a slice's, and the chunk has a piece that is later than that.
+std::string StepIsDroppedAndArchivedInSlices() {
+  NodeOptions options = Scenario::Nodes(2);
+  options.shards = 1;
+  options.limits.most_slice_bytes = 1;
+  Scenario scenario(options);
+  Testbed& testbed = scenario.testbed;
+  User& user = scenario.AddUser("user");
+  scenario.world.Run(testbed.Flush());
+  for (const Box& box : {scenario.one_chunk, Box{{1, 2}, {0, 1}, {0, 1}}, Box{{0, 1}, {2, 4}, {0, 2}},
+                         Box{{0, 1}, {4, 6}, {0, 2}}}) {
+    EXPECT_TRUE(scenario.Await(scenario.Write(user, box)).ok());
+  }
+  scenario.world.RunFor(1s);
+  EXPECT_TRUE(scenario.world.Run(Evict(testbed.client, true)).ok());
+  scenario.cluster.archive.conditions = {.away = true, .time_to_fail = {2s, 2s}};
+  const Future<Status> read = scenario.Read(user, {{1, 2}, {0, 2}, {0, 2}});
+  scenario.world.RunFor(10ms);
+  scenario.cluster.archive.conditions = {};
+  EXPECT_TRUE(scenario.world.Run(testbed.witness.Drop(testbed.client, scenario.array, 1)).ok());
+  pb::AdminRequest flush;
+  flush.set_flush(true);
+  const auto start_flush = [&]() -> Task<> { (void)co_await Administer(*user.client, flush); };
+  user.process.Spawn(start_flush());
+  scenario.AwaitRecord([](const pb::Record& record) { return record.has_archived(); });
+  scenario.cluster.archive.unwritable = "shards/";
+  (void)scenario.Await(read);
+  scenario.cluster.archive.unwritable.reset();
+  return scenario.Finish();
+}
+
 // The same, but a snapshot's reader first loads the older image that is all the new root has.
 std::string StepIsDroppedAndItsPastIsRead() {
   Scenario scenario(Scenario::Nodes(2));
@@ -145,6 +176,10 @@ TEST(NarrowRaces, AReadDoesNotShareTheLoadOfASnapshotThatIsReleasedMeanwhile) {
   EXPECT_EQ(scenario.Finish(), "");
 }
 
+TEST(NarrowRaces, ASliceKeepsWhatAReadUnderWayBuildsOn) {
+  EXPECT_EQ(StepIsDroppedAndArchivedInSlices(), "");
+}
+
 #ifdef UPWELL_SABOTAGE
 std::string With(const char* bug, std::string (*story)()) {
   active_sabotage = bug;
@@ -162,6 +197,10 @@ TEST(Sabotage, CacheForgottenState) {
 
 TEST(Sabotage, KeepCacheOfAnotherLife) {
   EXPECT_NE(With("keep-cache-of-another-life", BackupIsRestoredTwice), "");
+}
+
+TEST(Sabotage, SliceDroppedChunk) {
+  EXPECT_NE(With("slice-dropped-chunk", StepIsDroppedAndArchivedInSlices), "");
 }
 
 TEST(Sabotage, SkipRecheck) {

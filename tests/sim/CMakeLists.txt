@@ -51,7 +51,6 @@ if(UPWELL_SABOTAGE)
           skip-second-round
           skip-settle
           skip-sync
-          slice-dropped-chunk
           stale-helper
           trust-old-cover
           trust-the-path
