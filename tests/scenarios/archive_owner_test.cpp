@@ -1,4 +1,5 @@
 // What happens when the archive's path shows something else, or another life takes the archive.
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -253,28 +254,19 @@ TEST(Lives, OneWhoseClocksStoodStillThroughARecoveryArchivesNothing) {
   EXPECT_FALSE(FencedLifeLogsARoot());
 }
 
-// Gives what the archive lacks after uploads, and pages of their listings, went to an older copy.
+// Gives what the archive lacks after uploads, and the pages that list them, went elsewhere.
 std::string MissingAfterListingsInPages() {
-  NodeOptions options = Scenario::Nodes(3);
-  options.shards = 1;
-  Scenario scenario(options);
+  Scenario scenario(Scenario::Nodes(3));
   SimArchive& archive = scenario.cluster.archive;
   User& user = scenario.AddUser("user");
   archive.page_entries = 3;
-  for (int round = 0; round < 100; ++round) {
-    scenario.world.Run(scenario.testbed.Flush());
-    if (std::string missing = WhatIsMissing(scenario.world, archive.objects); !missing.empty())
-      return missing;
-    Objects copy = archive.objects;
-    std::erase_if(copy, [](const auto& object) { return object.first.starts_with(kMarkerFolder); });
-    EXPECT_TRUE(scenario.Await(scenario.Write(user, scenario.whole_step)).ok());
-    archive.stand_in = copy;
-    archive.stand_in_share = 0.15;
-    Scenario::Start(user, Flush(*user.client));
-    scenario.world.RunFor(10s);
-    archive.stand_in.reset();
-  }
-  return "";
+  archive.stand_in.emplace();
+  archive.stand_in_folder = "shards/";
+  const Future<Status> flush = Scenario::Start(user, Flush(*user.client));
+  scenario.world.RunFor(20s);
+  archive.stand_in.reset();
+  EXPECT_TRUE(scenario.Await(flush).ok());
+  return WhatIsMissing(scenario.world, archive.objects);
 }
 
 TEST(Listings, VouchOnlyForThePageWithTheProbe) { EXPECT_EQ(MissingAfterListingsInPages(), ""); }

@@ -61,13 +61,13 @@ std::string StepIsDroppedAndArchivedInSlices() {
   Testbed& testbed = scenario.testbed;
   User& user = scenario.AddUser("user");
   scenario.world.Run(testbed.Flush());
-  for (const Box& box : {scenario.one_chunk, Box{{1, 2}, {0, 1}, {0, 1}}, Box{{0, 1}, {2, 4}, {0, 2}},
-                         Box{{0, 1}, {4, 6}, {0, 2}}}) {
+  for (const Box& box : {scenario.one_chunk, Box{{1, 2}, {0, 1}, {0, 1}},
+                         Box{{0, 1}, {2, 4}, {0, 2}}, Box{{0, 1}, {4, 6}, {0, 2}}}) {
     EXPECT_TRUE(scenario.Await(scenario.Write(user, box)).ok());
   }
   scenario.world.RunFor(1s);
   EXPECT_TRUE(scenario.world.Run(Evict(testbed.client, true)).ok());
-  scenario.cluster.archive.conditions = {.away = true, .time_to_fail = {2s, 2s}};
+  scenario.cluster.archive.conditions = {.away = true, .time_to_fail = {200ms, 200ms}};
   const Future<Status> read = scenario.Read(user, {{1, 2}, {0, 2}, {0, 2}});
   scenario.world.RunFor(10ms);
   scenario.cluster.archive.conditions = {};

@@ -42,7 +42,7 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
     const std::uint64_t checksum = Checksum(object.span());
     UPWELL_CHECK(is_backup || checksums_.try_emplace(name, checksum).first->second == checksum,
                  "{} was given two contents", name);
-    shown()[name] = object.text();
+    (Strays(name) ? *stand_in : shown())[name] = object.text();
     ++puts;
     bytes_written += std::ssize(object);
     return {};
@@ -70,14 +70,15 @@ Task<Result<std::vector<ObjectEntry>>> SimArchive::List(std::string folder) {
   std::vector<ObjectEntry> entries;
   for (int number = 0;; ++number) {
     const std::string after = entries.empty() ? "" : entries.back().name;
-    auto page = co_await Call([this, folder, after]() -> Result<std::vector<ObjectEntry>> {
+    const bool strays = number == 0 && Strays(folder);
+    auto page = co_await Call([this, folder, after, strays]() -> Result<std::vector<ObjectEntry>> {
       ++billed_calls;
-      return Listing(shown(), folder, after, page_entries);
+      return Listing(strays && stand_in ? *stand_in : shown(), folder, after, page_entries);
     });
     UPWELL_CO_TRY(page);
     for (const ObjectEntry& entry : std::span(*page).first(std::min(page->size(), page_entries)))
       entries.push_back({entry.name, entry.size_bytes, number});
-    if (page->size() <= page_entries) co_return entries;
+    if (page->size() <= page_entries && !strays) co_return entries;
   }
 }
 

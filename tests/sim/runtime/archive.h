@@ -37,7 +37,9 @@ class SimArchive final : public Archive, public Service {
   std::map<std::string, std::string> objects;
   // While it is set, the path shows this, and calls act on it instead.
   std::optional<std::map<std::string, std::string>> stand_in;
-  double stand_in_share = 1;               // Of the calls.
+  double stand_in_share = 1;  // Of the calls.
+  // Instead of a share: the puts into this folder, and the first pages of its listings.
+  std::optional<std::string> stand_in_folder;
   std::optional<std::string> undeletable;  // Names that begin so cannot be removed.
   bool is_backup = false;                  // A sound copy may then replace one with damage.
   bool billed = false;
@@ -57,8 +59,11 @@ class SimArchive final : public Archive, public Service {
   std::int64_t bytes_read = 0;
 
  private:
+  bool Strays(const std::string& name) const {
+    return stand_in && stand_in_folder && name.starts_with(*stand_in_folder);
+  }
   std::map<std::string, std::string>& shown() {
-    return stand_in && dice().Chance(stand_in_share) ? *stand_in : objects;
+    return stand_in && !stand_in_folder && dice().Chance(stand_in_share) ? *stand_in : objects;
   }
 
   Duration puts_booked_until_{};
