@@ -60,6 +60,7 @@ std::string StepIsDroppedAndArchivedInSlices() {
   Scenario scenario(options);
   Testbed& testbed = scenario.testbed;
   User& user = scenario.AddUser("user");
+  User& reader = scenario.AddUser("reader");
   scenario.world.Run(testbed.Flush());
   for (const Box& box : {scenario.one_chunk, Box{{1, 2}, {0, 1}, {0, 1}},
                          Box{{0, 1}, {2, 4}, {0, 2}}, Box{{0, 1}, {4, 6}, {0, 2}}}) {
@@ -68,7 +69,7 @@ std::string StepIsDroppedAndArchivedInSlices() {
   scenario.world.RunFor(1s);
   EXPECT_TRUE(scenario.world.Run(Evict(testbed.client, true)).ok());
   scenario.cluster.archive.conditions = {.away = true, .time_to_fail = {200ms, 200ms}};
-  const Future<Status> read = scenario.Read(user, {{1, 2}, {0, 2}, {0, 2}});
+  const Future<Status> read = scenario.Read(reader, {{1, 2}, {0, 2}, {0, 2}});
   scenario.world.RunFor(10ms);
   scenario.cluster.archive.conditions = {};
   EXPECT_TRUE(scenario.world.Run(testbed.witness.Drop(testbed.client, scenario.array, 1)).ok());
