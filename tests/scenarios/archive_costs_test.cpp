@@ -69,6 +69,18 @@ TEST_P(BulkLoad, SlowsToTheArchivesRateWithoutStopping) {
 
 INSTANTIATE_TEST_SUITE_P(SmallAndLargeWrites, BulkLoad, testing::Values(384 * kKiB, 3 * kMiB));
 
+// The backlog takes 90 s.
+TEST_P(BulkLoad, GoesOnAfterAnOutageInWhichItsLastStepsWereDropped) {
+  scenario_.cluster.archive.conditions.away = true;
+  const std::int64_t steps = 90 * kMiB / step_bytes_;
+  for (std::int64_t step = 0; step < steps; ++step) Write(step);
+  ASSERT_TRUE(world_.Run(Commit(client_, {.edits = {edit::Drop{id_, steps - 2, steps}}})).ok());
+  world_.RunFor(2min);
+  scenario_.cluster.archive.conditions.away = false;
+  for (std::int64_t step = steps; step < 2 * steps && !HasFailure(); ++step)
+    EXPECT_LT(Write(step), 15s);
+}
+
 TEST_P(BulkLoad, UploadsWhatABacklogOverwritesOnlyOnce) {
   scenario_.cluster.archive.conditions.away = true;
   const std::int64_t steps = 12 * kMiB / step_bytes_;

@@ -80,7 +80,7 @@ Answered<ReadMethod> ReadService::Respond(const pb::ReadRequest& request, const 
   if (answer.message.busy()) co_return answer;
   // An image that was built after a drop may have anything in the cells that were dropped.
   if (log_.state().last_freed != last_freed && !Sabotaged("skip-recheck") &&
-      !Sabotaged("cache-forgotten-state")) {
+      !Sabotaged("cache-forgotten-state") && !Sabotaged("slice-dropped-chunk")) {
     UPWELL_CO_TRY(PlanRead(log_.state(), request));
   }
   if (request.guess()) {

@@ -87,7 +87,7 @@ Task<Status> Archiver::ArchiveSlice(ShardId shard, std::int64_t slice_bytes) {
   const ShardRoot base = log_.RootOf(shard);
   const std::vector<ReadableView> views = ViewsOf(log_.machine().checkpoint());
   const auto slice = co_await packer_.NextSlice(
-      shard, views.back(), std::min(slice_bytes, options_.limits.most_slice_bytes));
+      base, views.back(), std::min(slice_bytes, options_.limits.most_slice_bytes));
   UPWELL_CO_TRY(slice);
   const absl::Cleanup ended = [this, end = slice_ends_.insert(slice->through)] {
     slice_ends_.erase(end);

@@ -33,39 +33,48 @@ Task<Semaphore::Permit> ImagePacker::Reserve(std::span<const Job> jobs) {
                                              2 * (std::min(bytes, pack_bytes_) + largest));
 }
 
-Task<Result<ImagePacker::Slice>> ImagePacker::NextSlice(ShardId shard,
+Task<Result<ImagePacker::Slice>> ImagePacker::NextSlice(ShardRoot root,
                                                         const ReadableView& last_view,
                                                         std::int64_t bytes) const {
   struct Chunks {
     std::int64_t begun_bytes = 0;  // Of those that a commit is the first to write, and the last.
     std::int64_t ended_bytes = 0;
+    std::int64_t open_dropped =
+        0;  // Dropped chunks that it begins to need a base for, less those that it ends.
   };
   absl::btree_map<Version, Chunks> commits;
-  Version least{};
+  std::vector<std::tuple<ChunkKey, Version, Version>> dropped;
   const auto add = [&](const ChunkKey& chunk, std::span<const DirtyPiece> all) {
     const auto after = std::ranges::upper_bound(all, last_view.version, {}, &DirtyPiece::version);
     if (after == all.begin()) return;
+    const Version first = all.front().version();
     const Version last = std::prev(after)->version();
     if (last_view.Sees(chunk)) {
-      const std::int64_t size_bytes = all.front().array().layout->chunk_bytes();
-      commits[all.front().version()].begun_bytes += size_bytes;
-      commits[last].ended_bytes += size_bytes;
+      commits[first].begun_bytes += all.front().array().layout->chunk_bytes();
+      commits[last].ended_bytes += all.front().array().layout->chunk_bytes();
     } else if (!Sabotaged("slice-dropped-chunk")) {
-      // The new root lacks it, and a read that is under way would lay later pieces over fill.
-      least = std::max(least, last);
+      dropped.emplace_back(chunk, first, last);
     }
   };
-  UPWELL_CO_TRY(co_await dirty_.ForEachIn(shard, add));
-  const Version first = commits.empty() ? Version{} : commits.begin()->first;
+  UPWELL_CO_TRY(co_await dirty_.ForEachIn(root.shard, add));
+  const Version oldest = commits.empty() ? Version{} : commits.begin()->first;
+  // The new root lacks a dropped chunk, so a load under way would lay later pieces over fill.
+  for (const auto& [chunk, first, last] : dropped) {
+    const auto images = co_await tiers_.index().Find(root, chunk);
+    ++commits[images.ok() && images->empty() ? first : Version{}].open_dropped;
+    --commits[last].open_dropped;
+    co_await Yield();
+  }
   Chunks sum;
   for (const auto& [version, chunks] : commits) {
-    sum = {sum.begun_bytes + chunks.begun_bytes, sum.ended_bytes + chunks.ended_bytes};
-    if (sum.ended_bytes >= bytes && version >= least && version != commits.rbegin()->first &&
+    sum = {sum.begun_bytes + chunks.begun_bytes, sum.ended_bytes + chunks.ended_bytes,
+           sum.open_dropped + chunks.open_dropped};
+    if (sum.ended_bytes >= bytes && sum.open_dropped == 0 && version != commits.rbegin()->first &&
         sum.begun_bytes - sum.ended_bytes <= sum.ended_bytes / kRepeatedUploadsDivisor) {
-      co_return Slice{first, version};
+      co_return Slice{oldest, version};
     }
   }
-  co_return Slice{first, last_view.version};
+  co_return Slice{oldest, last_view.version};
 }
 
 Task<Result<std::vector<ImagePacker::Job>>> ImagePacker::JobsFor(

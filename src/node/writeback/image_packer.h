@@ -27,7 +27,7 @@ class ImagePacker {
     Version first{};
     Version through{};
   };
-  Task<Result<Slice>> NextSlice(ShardId shard, const ReadableView& last_view,
+  Task<Result<Slice>> NextSlice(ShardRoot root, const ReadableView& last_view,
                                 std::int64_t bytes) const;
 
   // Each version of a dirty chunk up to `through` that some view sees, with a tile's steps
