@@ -12,24 +12,30 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from functools import partial
 from pathlib import Path
+from unittest import mock
 
 sys.path.append(str(Path(__file__).parents[1] / "cluster"))
 
+import harness
 import nemesis
 from buckets import Endpoint
+from clocks import Clocks
 from harness import LocalCluster, upwell
 from history import Recorder
 from load import PATIENCE_S, Load
+from scenes import SCENES
 from swaps import BUCKET_SWAPS
 from verdict import judge
 
-PORTABLE_FAULTS = nemesis.PROCESS_FAULTS + nemesis.DISK_FAULTS + nemesis.MOVES
+PORTABLE_FAULTS = nemesis.PROCESS_FAULTS + nemesis.FREEZES + nemesis.DISK_FAULTS + nemesis.MOVES
 SETTINGS = {"nodes": 9, "memory": "8MiB", "disk": "256MiB", "checkpoint_interval": "5s"}
 WITNESSES = [
     *("helped_reads", "prefetch_bytes"),
     *("archive_read_bytes", "damaged_blocks", "archived_remnants"),
     *("reads_already_there", "lease_recalls", "lease_recalls_unanswered", "layout_built_bytes"),
+    *("forwarded_bytes", "mirrored_bytes", "clock_checks"),
 ]
 
 
@@ -67,6 +73,8 @@ def campaign(
     restore=False,
     wide=False,
     timeout=3,
+    only=(),
+    old=None,
     **settings,
 ):
     """Gives the verdict, and the highest totals of the counters that show which paths ran."""
@@ -77,24 +85,33 @@ def campaign(
         settings["sources"] = sources
     if bucket := set(faults) & set(BUCKET_SWAPS) and Endpoint():
         settings["archive"], restore = bucket.location, False
+    if old:
+        harness.BINARY = old / "build" / "upwell"
+    clocks = any("freeze" in fault for fault in faults) and Clocks(directory / "clocks")
+    preloading = mock.patch.dict(os.environ, clocks.environment if clocks else {})
+    preloading.start()
     try:
         cluster.up(**SETTINGS | settings)
         token = (cluster.dir / "credentials/reader/token").read_text().strip()
         place = str(sources) if wide else ""
-        load = Load(cluster.address, directory / "records", seed, timeout, place, token)
+        package = old and old / "python"
+        load = Load(
+            cluster.address, directory / "records", seed, timeout, place, token, only, package
+        )
         recorder, culprit = Recorder(load.directory, "faults", 0), kind(cluster, load, rng)
-        culprit.bucket = bucket
+        culprit.bucket, culprit.clocks = bucket, clocks
         load.await_progress()
         for fault in faults:
             load.address = cluster.address  # The first nodes may all have been drained.
             load.kill_a_writer(rng)
+            load.wake_sleepers()
             with recorder.change(fault, excuses=nemesis.EXCUSES.get(fault, [])) as op:
                 getattr(culprit, fault)()
                 cluster.run("status", "--wait=2min")
                 load.await_progress()
             assert not op.refused, f"no progress after {op}"
             totals = culprit.status()["totals"]
-            witnessed |= Counter({name: totals[name] for name in WITNESSES})
+            witnessed |= Counter({name: totals.get(name, 0) for name in WITNESSES})
             seconds = (op.end - op.start) / 1e9
             print(time.strftime("%T"), fault, *culprit.victims, f"{seconds:.1f} s", flush=True)
             culprit.victims.clear()
@@ -105,6 +122,8 @@ def campaign(
         else:
             load.finish()
         if restore:
+            load.audit_restored(partial(cluster.run, "restore"))
+            cluster.run("flush", "--timeout=2min")
             restore_from_archive(cluster, load)
             restore_backup(cluster, load)
     except AssertionError:
@@ -114,6 +133,7 @@ def campaign(
         if load:
             load.abandon()
         cluster.down()
+        preloading.stop()
     verdict = judge(load.directory)
     if not verdict.violations:
         cluster.destroy()
@@ -131,6 +151,10 @@ def main():
     parser.add_argument("--disaster", choices=nemesis.DISASTERS, help="comes last")
     parser.add_argument("--settings", type=json.loads, default={}, help='as {"lease": "0"}')
     parser.add_argument("--narrow", action="store_true", help="no attached files, and no server")
+    parser.add_argument("--only", nargs="+", default=(), choices=SCENES, help="a lighter load")
+    parser.add_argument(
+        "--old", type=Path, help="a built tree of the last release, to upgrade from"
+    )
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
     choice, rng = args.faults or PORTABLE_FAULTS + nemesis.ISOLATED_FAULTS, random.Random(args.seed)
@@ -139,9 +163,13 @@ def main():
     elif set(choice) & set(nemesis.ISOLATED_FAULTS):
         os.execlp("unshare", "unshare", "--net", "--mount", sys.executable, *sys.argv, "--inside")
     faults = [fault for _ in range(args.rounds) for fault in rng.sample(choice, len(choice))]
+    if args.old:
+        faults = ["upgrade_some", *faults, "upgrade_some", "rolling_upgrade", *faults]
     kind = nemesis.IsolatedNemesis if args.inside else nemesis.Nemesis
     options = {
-        "restore": not args.disaster,
+        "restore": not args.disaster and not args.only,
+        "only": args.only,
+        "old": args.old,
         "wide": not args.narrow,
         "timeout": args.timeout,
     } | args.settings

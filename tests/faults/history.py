@@ -45,6 +45,11 @@ class Recorder:
         row = [op.id, op.kind, op.start, op.end, op.outcome, op.facts]
         self.file.write(json.dumps(row, separators=(",", ":")).encode() + b"\n")
 
+    def begin(self, kind, **facts):
+        """For a change whose caller works out its end and outcome, and then saves it again."""
+        self.save(op := Op(next(self.ids), kind, time.monotonic_ns(), facts=facts))
+        return op
+
     @contextlib.contextmanager
     def observe(self, kind, **facts):
         """Records the block as one operation. An `upwell.Error` becomes its outcome."""

@@ -15,12 +15,17 @@ import threading
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
+from unittest import mock
 
+from ahead import Forerunner, alarm_path
 from analysts import Analyst
 from attached import Attacher
+from growing import Grower
 from history import OK, Backdated, Recorder, read_history
 from operators import FROZEN, Operator, backup_path, try_revoked_users
+from ranks import Conductor
 from roles import Client, Site, persist
 from scenes import SCENES, Scales
 from verdict import judge
@@ -60,6 +65,11 @@ CAST = [
     [("laid", "designer", 5), ("laid", "rewriter", 0.5), ("laid", "chronicler", 0.03)],
     [("hot", "reader", 0.07)] * CROWD,
     [("published", "follower", 0.02)] * CROWD,
+    [("swept", "ambusher", 0.02), ("swept", "lister", 0.03)] + [("swept", "pacer", 0.03)] * 3,
+    [("ranked", "conductor", 0.1)],
+    [("ranked", "reader", 0.02), ("ranked", "writer", 0.2), ("asleep", "writer", 0.1)],
+    [("asleep", "sleeper", 0.1)] * CROWD,
+    [("mobbed", "reader", 0.1)] * CROWD + [("mobbed", "writer", 0.2)],
 ]
 # These join when there is a place for sources.
 WIDER_CAST = [
@@ -81,17 +91,22 @@ WIDER_CAST = [
     ],
     [("weighed", "balancer", 0.02), ("weighed", "weigher", 0.05)],
     [("guarded", "warden", 0.01)] * 4,
+    [("swept", "sampler", 0.03)] * 2,
+    [("followed", "grower", 0.5), ("followed", "historian", 0.05), ("followed", "follower", 0.02)],
 ]
 LONERS = "poller", "visitor", "sitter"
-READING_AHEAD = *LONERS, "sweeper", "streamer"
+READING_AHEAD = *LONERS, "sweeper", "streamer", "ambusher", "sampler"
+NEW_ROLES = "conductor", "sampler", "grower"  # The last release's clients cannot play these.
+ALWAYS = "appended", "published"  # Their growth shows progress.
 READERS_GROUP = 49_999  # Under root they run in this group, by which a firewall can know them.
 PRIORITIES = "normal", "high", "normal", "low"
 WRITING_PROCESSES = 7  # The first ones, which may be killed.
 CLIENTS_IN_A_PROCESS = 100
 PATIENCE_S = 120
+RESTORED = "trio", "deep", "laid", "ranked", "appended", "published"
 
 
-class Actor(Attacher, Analyst, Operator):
+class Actor(Attacher, Analyst, Operator, Forerunner, Conductor, Grower):
     """Can play every role."""
 
 
@@ -130,20 +145,31 @@ def act(address, directory, seed, timeout, site, first_client, cast):
 
 
 class Load:
-    def __init__(self, address, directory, seed, timeout=3, sources="", token=""):
+    def __init__(
+        self, address, directory, seed, timeout=3, sources="", token="", only=(), old=None
+    ):
+        """`only` names the scenes to play. Every other process takes its package from `old`."""
+        self.old = old
         self.address, self.directory, self.seed, self.timeout = address, directory, seed, timeout
         self.numbers = itertools.count(CLIENTS_IN_A_PROCESS, CLIENTS_IN_A_PROCESS)
         self.cluster = upwell.connect(address, timeout=PATIENCE_S)
         directory.mkdir(parents=True)
-        self.server, self.site = None, Site(sources)
+        self.wake_sleepers()
+        self.server, self.site = None, Site(sources, timeout=timeout)
         self.cast = CAST + WIDER_CAST if sources else CAST
-        used = {client[0] for cast in self.cast for client in cast}
+        if sources.startswith("s3:"):
+            self.cast = [cast for cast in self.cast if cast[0][1] != "grower"]
+        if only:
+            casts = ([one for one in cast if one[0] in (*only, *ALWAYS)] for cast in self.cast)
+            self.cast = [cast or CAST[0][:1] for cast in itertools.islice(casts, WRITING_PROCESSES)]
+            self.cast += filter(None, casts)
+        used = {"guarded"} | {client[0] for cast in self.cast for client in cast}
         self.scenes = [scene for scene in SCENES.values() if scene.name in used]
         for scene in self.scenes:
             scene.create(self.cluster, self.site)
         self.cluster["guarded"].snapshot(FROZEN)
         if sources:
-            self.site = Site(sources, self.start_server(), token)
+            self.site = Site(sources, self.start_server(), token, timeout)
         self.processes = [self.start(cast) for cast in self.cast]
 
     def start_server(self):
@@ -166,8 +192,14 @@ class Load:
         )
         context = multiprocessing.get_context("spawn")
         process = context.Process(target=act, args=args)  # An attach has children, unlike a daemon.
-        process.start()
+        is_old = self.old and self.cast.index(cast) % 2 == self.seed % 2
+        is_old = is_old and not any(role in NEW_ROLES for _, role, _ in cast)
+        with mock.patch.object(sys, "path", [str(self.old), *sys.path] if is_old else sys.path):
+            process.start()
         return process
+
+    def wake_sleepers(self):
+        alarm_path(self.directory).touch()
 
     def kill_a_writer(self, rng):
         """Another takes its place."""
@@ -175,7 +207,7 @@ class Load:
         if self.processes[victim].is_alive():  # If it failed, `finish` says so.
             self.processes[victim].kill()
             self.processes[victim].join()
-            self.processes[victim] = self.start(CAST[victim])
+            self.processes[victim] = self.start(self.cast[victim])
 
     def pause_writers(self, seconds):
         self.pause(self.processes[:WRITING_PROCESSES], seconds)
@@ -230,6 +262,16 @@ class Load:
         start = max(op.start for op in tries if op.outcome == OK)
         return backup_path(self.directory), (start, max(op.end for op in tries))
 
+    def audit_restored(self, restore):
+        """`restore` brings single groups back from the backup, beside the live ones."""
+        backup, between = self.backup()
+        for name in RESTORED:
+            restore(backup, name, "--as", f"restored-{name}")
+            recorder = Backdated(self.directory, name, next(self.numbers), *between)
+            scene = replace(SCENES[name], name=f"restored-{name}")
+            for op in Client(self.cluster, scene, recorder, None).audit():
+                assert op.outcome == OK, f"{scene.name} cannot be read: {op}"
+
     def audit(self, between=None):
         """With `between`, the cluster must show one moment between those times."""
         number = next(self.numbers)
@@ -250,16 +292,21 @@ def main():
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--sources", default="", help="adds attached files and `upwell serve`")
+    parser.add_argument("--old", type=Path, help="the last release's package, for half the clients")
+    parser.add_argument("--timeout", type=float, default=3, help="of the clients, in seconds")
     args = parser.parse_args()
     token = (
         Path(os.environ["UPWELL_CREDENTIALS"], "token").read_text().strip() if args.sources else ""
     )
-    load = Load(args.cluster, args.directory, args.seed, sources=args.sources, token=token)
+    load = Load(
+        args.cluster, args.directory, args.seed, args.timeout, args.sources, token, old=args.old
+    )
     rng, end = random.Random(args.seed), time.monotonic() + args.seconds
     try:
         while time.monotonic() < end:
             time.sleep(rng.uniform(2, 6))
             load.kill_a_writer(rng)
+            load.wake_sleepers()
             load.pause_readers(rng.choice([0, 0, 0, 0.5, 3]))
         load.finish()
     finally:

@@ -8,9 +8,10 @@ import shutil
 import signal
 import subprocess
 import time
+from unittest import mock
 
 import harness
-from harness import LocalCluster, upwell, wait_until
+from harness import BINARY, LocalCluster, upwell, wait_until
 from load import READERS_GROUP
 from swaps import DIRECTORY_SWAPS, Swaps
 
@@ -20,6 +21,7 @@ PROCESS_FAULTS = [
     *("kill_everything", "kill_while_joining", "pause_node", "pause_committer", "pause_etcd"),
     *("pause_writers", "pause_readers", "storm"),
 ]
+FREEZES = ["freeze_node", "freeze_committer", "freeze_readers"]  # They stop the clock too.
 DISK_FAULTS = [
     *("wipe_disk", "restore_old_disk", "truncate_disk", "corrupt_disk", "corrupt_cache"),
     *("wipe_etcd_disk", "restore_old_etcd_disk", "restore_old_etcd_disk_in_outage"),
@@ -40,6 +42,7 @@ ISOLATED_FAULTS = [
     "split",
     "read_only_archive",
     "cut_readers",
+    "freeze_and_cut",
 ]
 # Beyond what Upwell survives. One may end a campaign: requests may then fail, but never lie.
 DISASTERS = ["wipe_most_disks", "roll_back_all_disks", "delete_from_archive", "rewind_everything"]
@@ -182,6 +185,24 @@ class Nemesis(Swaps):
         """They hold leases, and wake before or after those run out."""
         for seconds in 0.3, 1, 3:
             self.load.pause_readers(seconds)
+            time.sleep(1)
+
+    def freeze(self, names):
+        with self.clocks.frozen([self.cluster.pid(name) for name in names]):
+            self.linger()
+        self.load.wake_sleepers()
+
+    def freeze_node(self):
+        self.freeze(self.pick())
+
+    def freeze_committer(self):
+        self.freeze(self.committer())
+
+    def freeze_readers(self):
+        """They wake with leases that seem as long as they were."""
+        for seconds in 0.3, 1, 3:
+            with self.clocks.frozen([process.pid for process in self.load.readers()]):
+                time.sleep(seconds)
             time.sleep(1)
 
     def storm(self):
@@ -435,9 +456,18 @@ class Nemesis(Swaps):
             self.cluster.kill(name, number=signal.SIGTERM)
             self.mend()
 
+    def upgrade_some(self):
+        """Later faults meet both releases. A node that they stop comes back as the old one."""
+        with mock.patch.object(harness, "BINARY", BINARY):
+            for name in self.pick(len(self.nodes()) // 2 + 1):
+                self.cluster.kill(name, number=signal.SIGTERM)
+                self.mend()
+
     def rolling_upgrade(self):
-        """To a build with one more level, which all later faults then meet."""
-        harness.BINARY = harness.BINARY.with_name("upwell_next")
+        """From the last release, or else to a build with one more level. Later faults meet that."""
+        harness.BINARY = (
+            BINARY.with_name("upwell_next") if harness.BINARY.parent == BINARY.parent else BINARY
+        )
         self.rolling_restart()
 
         def risen():
@@ -468,7 +498,7 @@ class IsolatedNemesis(Nemesis):
                 self.cluster.kill(name, number=signal.SIGTERM)
                 self.mend()
 
-    def sever(self, *cuts):
+    def sever(self, *cuts, wait=None):
         """Each cut is two lists of processes: the first can no longer call the second."""
         listeners = subprocess.check_output(["ss", "-Hltnp"], text=True).splitlines()
         rules = []
@@ -478,21 +508,24 @@ class IsolatedNemesis(Nemesis):
             ports = ",".join(row[3].rpartition(":")[2] for row in rows)
             groups = ",".join(str(self.group(name)) for name in callers)
             rules.append(f"meta skgid {{{groups}}} tcp dport {{{ports}}} counter drop;")
-        self.drop_packets(rules)
+        self.drop_packets(rules, wait)
 
-    def drop_packets(self, rules):
+    def drop_packets(self, rules, wait=None):
         chain = "type filter hook output priority 0; " + " ".join(rules)
         subprocess.run(["nft", f"table ip cut {{ chain out {{ {chain} }}; }}"], check=True)
-        time.sleep(2)
-        self.linger()
+        if wait:
+            wait()
+        else:
+            time.sleep(2)
+            self.linger()
         listing = subprocess.check_output(["nft", "list table ip cut"], text=True)
         subprocess.run(["nft", "delete table ip cut"], check=True)
         assert listing.count("packets 0 ") < len(rules), "the cut met no traffic"
 
-    def isolate(self, names):
+    def isolate(self, names, wait=None):
         """Clients still reach both sides."""
         others = [name for name in self.nodes() if name not in names]
-        self.sever((names, others + ETCD), (others, names))
+        self.sever((names, others + ETCD), (others, names), wait=wait)
 
     def cut_node(self):
         self.separate_groups()
@@ -501,6 +534,21 @@ class IsolatedNemesis(Nemesis):
     def cut_committer(self):
         self.separate_groups()
         self.isolate(self.committer())
+
+    def freeze_and_cut(self):
+        """It wakes with a lease that seems valid, and hears from clients before its peers."""
+
+        def sleep_through():
+            with self.clocks.frozen([self.cluster.pid(*victim)]):
+                time.sleep(2)
+                self.linger()
+            self.load.wake_sleepers()
+            time.sleep(1)
+
+        self.separate_groups()
+        self.load.wake_sleepers()
+        time.sleep(1)
+        self.isolate(victim := self.pick(), sleep_through)
 
     def split(self):
         self.separate_groups()

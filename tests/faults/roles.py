@@ -18,6 +18,7 @@ class Site:
     sources: str = ""  # A directory or an S3 prefix that the nodes may attach.
     server: str = ""  # The address of `upwell serve`.
     token: str = ""
+    timeout: float = 3  # Of every client.
 
 
 def persist(call, *args):
@@ -34,6 +35,11 @@ class Client:
         self.cluster, self.scene, self.record, self.rng = cluster, scene, recorder, rng
         self.group = persist(cluster.open, scene.name)
         self.arrays = persist(scene.open, self.group)
+
+    def connect_apart(self, number, read_ahead="256MiB"):
+        """Handles share their connections and their map unless their options differ."""
+        timeout = self.site.timeout + (number + 1) / 10**4
+        return upwell.connect(self.cluster.address, timeout=timeout, read_ahead=read_ahead)
 
     def note(self, op, box, cells):
         op.end = time.monotonic_ns()

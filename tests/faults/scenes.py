@@ -55,6 +55,7 @@ class Scene:
     atom: tuple  # Cells in a row of atoms, and in a column: an even number.
     chunk: tuple
     dtype: str = "int64"  # Floats hold the same bits, and OPeNDAP can carry them.
+    partition: tuple = sources.DIMS[1:]
 
     @cached_property
     def shape(self):
@@ -73,7 +74,7 @@ class Scene:
     def create(self, cluster, _):
         group = cluster.create_group(self.name)
         for number, codec in enumerate(self.codecs):
-            create_array(group, number, self.shape, self.chunk, codec, self.dtype)
+            create_array(group, number, self.shape, self.chunk, codec, self.dtype, self.partition)
 
     def open(self, group):
         return [group[f"a{number}"] for number in range(len(self.codecs))]
@@ -181,6 +182,19 @@ class Series:
 
 
 @dataclass(frozen=True)
+class Followed(Series):
+    """Its steps are those of an attached Zarr store."""
+
+    def path(self, site):
+        return f"{site.sources}/{self.name}.zarr"
+
+    def create(self, cluster, site):
+        cells = encode(ORIGINAL, self.positions[None])
+        path = sources.put(site.sources, f"{self.name}.zarr", cells, (2, 32, 32))
+        upwell.attach_files(path, cluster, self.name, workers=1)
+
+
+@dataclass(frozen=True)
 class Nursery:
     """A group whose arrays come and go, as in lives.py."""
 
@@ -193,8 +207,8 @@ class Nursery:
         return []
 
 
-def create_array(group, number, shape, chunks, codec, dtype):
-    layout = {"dims": sources.DIMS, "chunks": chunks, "partition": sources.DIMS[1:]}
+def create_array(group, number, shape, chunks, codec, dtype, partition=sources.DIMS[1:]):
+    layout = {"dims": sources.DIMS, "chunks": chunks, "partition": partition}
     group.create_array(f"a{number}", shape, dtype, codec=codec, fill_value=0, **layout)
 
 
@@ -213,11 +227,16 @@ SCENES = {
         Scene("calm", ("lz4",), atoms=(20, 1, 3), atom=(16, 16), chunk=(1, 16, 16)),
         Scene("guarded", ("none",), atoms=(3, 1, 8), atom=(8, 8), chunk=(1, 8, 8)),
         Scene("laid", ("zstd",), atoms=(40, 2, 2), atom=(20, 20), chunk=(1, 32, 32)),
+        Scene("swept", ("lz4",), atoms=(150, 1, 2), atom=(16, 16), chunk=(1, 16, 16)),
+        Scene("ranked", ("zstd",), atoms=(2, 12, 3), atom=(20, 40), chunk=(1, 48, 64)),
+        Scene("asleep", ("none",), atoms=(1, 4, 4), atom=(8, 8), chunk=(1, 8, 8)),
+        Scene("mobbed", ("none",), (1, 1, 2), (128, 128), (1, 128, 128), partition=("time",)),
         Nursery("lives"),
         Series("appended", ("zstd", "none")),
         Series("published", ("lz4",)),
         Overlay("overlaid", ("source",), atoms=(36, 2, 3), atom=(24, 24), chunk=(1, 32, 32)),
         Nursery("attached"),
+        Followed("followed", ("source",), kept=10),
         Scene("served", ("lz4",) * 3, (2, 4, 4), atom=(12, 12), chunk=(1, 24, 24), dtype="f8"),
         Series("tailed", ("zstd",), dtype="f8", kept=30),
         Nursery("renamed"),

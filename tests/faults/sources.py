@@ -25,6 +25,14 @@ def write_file(path, cells, chunks, first):
         dataset.to_zarr(path, encoding=encoding, consolidated=False, zarr_format=2 + first % 2)
 
 
+def extend(store, cells, first):
+    import xarray as xr
+
+    times = [float(first + step) for step in range(len(cells))]
+    dataset = xr.Dataset({"a0": (DIMS, cells)}, {"time": times})
+    dataset.to_zarr(store, append_dim="time", consolidated=False)
+
+
 def put(place, name, cells, chunks, first=0):
     """Gives the source's path. `name` ends in .nc or .zarr, and `first` is its first step."""
     target = f"{place}/{name}"

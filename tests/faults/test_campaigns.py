@@ -28,6 +28,13 @@ def test_the_promises_hold_under(name, tmp_path):
     assert bool(witnessed["lease_recalls"]) == ("lease" not in settings)
 
 
+def test_the_promises_hold_when_clocks_stop(tmp_path):
+    faults, scenes = ["freeze_node", "freeze_readers"], ["swept", "ranked", "asleep", "mobbed"]
+    verdict, witnessed = campaign.campaign(tmp_path, faults, seed=1, only=scenes, nodes=4)
+    assert not verdict.violations, str(verdict)
+    assert verdict.ambushes and verdict.collectives and witnessed["helped_reads"]
+
+
 def can_cut():
     probe = ["unshare", "--net", "--mount", "nft", "add table ip probe"]
     tools = all(map(shutil.which, ["unshare", "nft", "ip", "ss"]))

@@ -12,6 +12,7 @@ from browsers import check_holders
 from history import OK, UNKNOWN, Op
 from lives import DROPPED, LENGTHENED, REMOVED, WIDENED, WRITTEN, Life, check_lives
 from operators import DENIED, check_users
+from ranks import check_ranks
 from scenes import FILL, GARBAGE, ORIGINAL, SCENES
 from step_check import check_steps
 from verdict import check_outcomes
@@ -258,3 +259,8 @@ def test_the_search_agrees_with_trying_every_order():
         verdicts.append(any(map(replays, itertools.permutations(ops))))
         assert verdicts[-1] == (not list(check_boxes(ops))), ops
     assert 100 < sum(verdicts) < 1400
+
+
+def test_no_rank_is_refused_a_write_that_committed():
+    assert not list(check_ranks([op("write", 1, ranks=[UNKNOWN, OK])]))
+    assert list(check_ranks([op("write", 1, ranks=["Unavailable", OK])]))

@@ -15,12 +15,13 @@ from browsers import check_holders
 from history import OK, UNKNOWN, read_history
 from lives import check_lives
 from operators import DENIED, check_users
+from ranks import ABANDONED, check_ranks
 from scenes import SCENES, Series
 from step_check import check_steps
 
 CHECKS = {"lives": check_lives, "attached": check_attached, "renamed": check_holders}
-PLANNED_STOPS = "rolling_restart", "rolling_upgrade"
-ALWAYS_ALLOWED = {OK, "Unavailable"}
+PLANNED_STOPS = "rolling_restart", "rolling_upgrade", "upgrade_some"
+ALWAYS_ALLOWED = {OK, "Unavailable", ABANDONED}
 ALSO_ALLOWED = {
     "wait": {"TimedOut"},
     "steps": {"Dropped"},
@@ -39,6 +40,8 @@ class Verdict:
     repeats: int = 0  # Further reads, which gave the same as the recorded ones before and after.
     slowest_overwrite: float = 0  # In seconds, while readers were stopped or cut off.
     failed_in_planned_stops: int = 0
+    ambushes: int = 0  # Overwrites of the next cells of a reader whose last were already there.
+    collectives: int = 0  # Writes that committed for many ranks.
 
     def __str__(self):
         counts = [f"{kind} {outcome}: {n}" for (kind, outcome), n in sorted(self.counts.items())]
@@ -46,6 +49,7 @@ class Verdict:
         total += f", {len(self.violations)} violations"
         total += f"; absent readers held an overwrite up to {self.slowest_overwrite:.2f} s"
         total += f"; {self.failed_in_planned_stops} failed during planned stops"
+        total += f"; {self.ambushes} ambushes; {self.collectives} collective writes"
         return "\n".join([*self.violations[:20], ", ".join(counts), total])
 
 
@@ -65,7 +69,7 @@ def check_outcomes(ops, faults):
 
 
 def slowest_overwrite(ops, faults):
-    absences = [fault for fault in faults if fault.kind in ("pause_readers", "cut_readers")]
+    absences = [fault for fault in faults if fault.kind.endswith("_readers")]
     writes = [op for op in ops if op.kind == "write"]
     held = [op for op in writes if any(fault.start < op.start < fault.end for fault in absences)]
     return max((op.end - op.start for op in held), default=0) / 1e9
@@ -74,6 +78,7 @@ def slowest_overwrite(ops, faults):
 def failed_in_planned_stops(ops, faults):
     stops = [fault for fault in faults if fault.kind in PLANNED_STOPS]
     failed = [op for op in ops if op.outcome in ("Unavailable", UNKNOWN) and op.end < math.inf]
+    failed = [op for op in failed if "ranks" not in op.facts]  # They may wait for the new level.
     return [op for op in failed if any(stop.start < op.start < stop.end for stop in stops)]
 
 
@@ -83,11 +88,13 @@ def judge(directory):
         ops = read_history(directory, name)
         check = CHECKS.get(name, check_steps if isinstance(scene, Series) else check_boxes)
         verdict.failed_in_planned_stops += len(failed_in_planned_stops(ops, faults))
-        found = [*check_users(ops), *check(ops), *check_outcomes(ops, faults)]
+        found = [*check_users(ops), *check_ranks(ops), *check(ops), *check_outcomes(ops, faults)]
         verdict.violations += [f"{name}: {sentence}" for sentence in found]
         verdict.counts.update((op.kind, op.outcome) for op in ops)
         if name == "calm":
             verdict.slowest_overwrite = slowest_overwrite(ops, faults)
+        verdict.ambushes += sum(op.facts.get("ambush", 0) for op in ops if op.outcome == OK)
+        verdict.collectives += sum(op.facts.get("ranks") == [OK] for op in ops)
         verdict.repeats += sum(op.facts.get("between", 0) for op in ops)
     return verdict
 

@@ -1,0 +1,70 @@
+"""Collective writes, and the check that their ranks are told one outcome."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from history import OK, UNKNOWN
+from roles import Client, persist
+from scenes import Box
+
+import upwell
+
+TOO_EARLY = "needs all nodes to be upgraded"
+ABANDONED = "Abandoned"
+
+
+class Conductor(Client):
+    def conductor(self):
+        """Each rank has a row of atoms, and connections of its own. They are enough to make a
+        crowd, whose writes the nodes forward. Now and then one rank is late, or gives up."""
+        scene, ranks = self.scene, range(self.scene.atoms[1])
+        key = f"run{next(self.record.ids)}"
+        clusters = [persist(self.connect_apart, rank) for rank in ranks]
+        arrays = [persist(scene.open, persist(own.open, scene.name)) for own in clusters]
+        sides = [clusters[rank].collective(key=key, rank=rank, ranks=len(ranks)) for rank in ranks]
+
+        def write(rank, shape, number, late, quitter):
+            rows = slice(rank, rank + 1)
+            box = Box(shape.array, shape.time, rows, shape.columns, shape.parity)
+            time.sleep(0.5 * (rank == late))
+            try:
+                with sides[rank].part() as part:
+                    part.write(arrays[rank][box.array], scene.index(box), scene.cells(box, number))
+                    if rank == quitter:
+                        raise InterruptedError
+                sides[rank].wait()
+            except InterruptedError:
+                return ABANDONED, ""
+            except upwell.Error as error:
+                return "Unavailable" if TOO_EARLY in str(error) else type(error).__name__, str(
+                    error
+                )
+            return OK, time.monotonic_ns()
+
+        with ThreadPoolExecutor(len(ranks)) as pool:
+            while True:
+                shape = scene.draw(self.rng)
+                whole = Box(shape.array, shape.time, slice(None), shape.columns, shape.parity)
+                odd_ones = [self.rng.randrange(20 * len(ranks)) for _ in range(2)]
+                op = self.record.begin("write", mask=scene.mask(whole))
+                calls = [pool.submit(write, rank, shape, op.id, *odd_ones) for rank in ranks]
+                self.conclude(op, [call.result() for call in calls])
+                yield
+
+    def conclude(self, op, answers):
+        """The first rank to be told binds all readers, and so does any rank that is refused."""
+        outcomes = op.facts["ranks"] = sorted({outcome for outcome, _ in answers})
+        if OK in outcomes:
+            op.outcome, op.end = min(answer for answer in answers if answer[0] == OK)
+        else:
+            op.end, op.facts["errors"] = time.monotonic_ns(), sorted({text for _, text in answers})
+            refusals = set(outcomes) - {UNKNOWN}
+            op.outcome = min(refusals - {"Unavailable", ABANDONED} or refusals or {UNKNOWN})
+        self.record.save(op)
+
+
+def check_ranks(ops):
+    """Yields a sentence for each violation."""
+    for op in ops:
+        if op.outcome == OK and set(op.facts.get("ranks", ())) - {OK, UNKNOWN}:
+            yield f"ranks were told different outcomes: {op}"
