@@ -4,7 +4,9 @@
 
 #include "api/attribute_text.h"
 #include "api/calendar.h"
+#include "api/coding.h"
 #include "base/status.h"
+#include "grid/cell_types.h"
 #include "log/catalog_rules.h"
 #include "upwell/upwell.h"
 
@@ -17,59 +19,50 @@ constexpr long double kLargestTime = 1e19L;
 // A float such as 1/24 of a day is meant to be a round time.
 constexpr long double kRoundingNs = 1e6;
 
-template <typename Number>
-long double NumberAt(const void* cell) {
-  Number number;
-  std::memcpy(&number, cell, sizeof number);
-  return number;
-}
-
 // Turns a coordinate's cells into instants.
 struct TimeAxis {
   Calendar calendar;
   Calendar::Units units;
-  long double (*number_at)(const void*);
-  long double missing = NAN;
-  bool rounds = false;
+  Reduction coding;
 
   std::optional<Instant> At(const void* cell) const {
-    const long double number = number_at(cell);
-    if (number == missing || number == INT64_MIN || !(std::abs(number) < kLargestTime)) return {};
-    if (!rounds) return units.origin + static_cast<Instant>(number) * units.length;
+    long double number = NAN;
+    WithCellType(coding.dtype, [&](auto stored) {
+      const std::string_view bytes(static_cast<const char*>(cell), sizeof stored);
+      std::memcpy(&stored, cell, sizeof stored);
+      if (std::ranges::count(coding.missing, bytes) == 0) number = stored;
+    });
+    if (!(std::abs(number) < kLargestTime)) return {};
+    if (!coding.dtype.starts_with("float"))
+      return units.origin + static_cast<Instant>(number) * units.length;
     const long double grain = std::min<long double>(kRoundingNs, units.length);
     return units.origin + static_cast<Instant>(std::round(number * units.length / grain) * grain);
   }
 };
 
 Result<TimeAxis> AxisOf(const ArraySpec& spec) {
-  static const std::map<std::string, long double (*)(const void*)> kReaders{
-      {"float64", NumberAt<double>},       {"float32", NumberAt<float>},
-      {"int64", NumberAt<std::int64_t>},   {"int32", NumberAt<std::int32_t>},
-      {"int16", NumberAt<std::int16_t>},   {"int8", NumberAt<std::int8_t>},
-      {"uint64", NumberAt<std::uint64_t>}, {"uint32", NumberAt<std::uint32_t>},
-      {"uint16", NumberAt<std::uint16_t>}, {"uint8", NumberAt<std::uint8_t>}};
-  std::string dtype = spec.dtype;
+  const std::string& dtype = spec.dtype;
   std::string units = TextOf(spec.attributes, "units");
   std::string calendar_name = TextOf(spec.attributes, "calendar");
   if (const std::string_view prefix = "datetime64["; dtype.starts_with(prefix)) {
     const std::string unit = dtype.substr(prefix.size(), dtype.size() - prefix.size() - 1);
     units = (unit == "m" ? "min" : unit == "W" ? "week" : unit) + " since 1970-01-01";
     calendar_name = "proleptic_gregorian";
-    dtype = "int64";
   }
-  if (!kReaders.contains(dtype) || spec.attributes.contains("scale_factor") ||
-      spec.attributes.contains("add_offset")) {
+  Reduction earliest{.statistic = Statistic::kMin};
+  // Zero is every array's default fill, and also the origin's own time.
+  if (spec.fill_value.find_first_not_of('\0') != std::string::npos)
+    earliest.missing = {spec.fill_value};
+  const auto coding = WithCoding(earliest, spec);
+  UPWELL_TRY(coding);
+  if (!WithCellType(coding->dtype, [](auto) {}) || coding->scale != 1 || coding->offset != 0) {
     return Status(Code::kInvalidArgument, "its cells are not plain times");
   }
   const auto calendar = Calendar::Named(calendar_name);
   UPWELL_TRY(calendar);
   const auto parsed = calendar->ParseUnits(units);
   UPWELL_TRY(parsed);
-  TimeAxis axis{*calendar, *parsed, kReaders.at(dtype), NAN, dtype.starts_with("float")};
-  // Zero is every array's default fill, and also the origin's own time.
-  const long double fill = spec.fill_value.empty() ? 0 : axis.number_at(spec.fill_value.data());
-  if (fill != 0) axis.missing = fill;
-  return axis;
+  return TimeAxis{*calendar, *parsed, *coding};
 }
 
 // As in netCDF, it is in the same group or in one above.
