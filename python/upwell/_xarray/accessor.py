@@ -146,7 +146,8 @@ class Accessor:
             done, light = xr.align(done, weights, copy=False)
             light = _stand_in(light, dims)
         own = asked if dim is None or dim is ... else dims & set(done.dims)
-        result = _in_xarray(_stand_in(done, dims), statistic, own, light, **more)
+        plain = {} if statistic == "count" else {"skipna": False}  # Or numbagg would compile it.
+        result = _in_xarray(_stand_in(done, dims), statistic, own, light, **more, **plain)
         if is_array:
             return result.copy(data=np.asarray(found[None], result.dtype))
         result = result.copy(data={n: np.asarray(v, result[n].dtype) for n, v in found.items()})
