@@ -1,12 +1,30 @@
 """What other processes run for test_foresight.py, and so must be able to import."""
 
-import time
+import functools
 
-PAUSE_S = 0.02  # Computing, during which the next cells can come.
+from upwell._xarray.cells import Delivery
 
 
-def pause(block):
-    time.sleep(PAUSE_S)
+@functools.cache
+def foreseen():
+    """From now on, gets an entry for each read of this process that was announced beforehand."""
+    reads, take = [], Delivery.take
+
+    def counted(delivery, label):
+        cells = take(delivery, label)
+        reads.extend([] if cells is None else [label])
+        return cells
+
+    Delivery.take = counted
+    return reads
+
+
+def count_foreseen():
+    return len(foreseen())
+
+
+def after(event, block):
+    event.wait()
     return block
 
 
@@ -19,7 +37,8 @@ def window(step):
 
 
 def work(ds, asked, done):
+    before = count_foreseen()
     for batch in iter(asked.get, None):
         assert {type(step) for step in batch} == {int}
-        done.put([pause(ds.isel(window(step)).load()) for step in batch])
-    done.put(ds.upwell.stats().already_there)
+        done.put([ds.isel(window(step)).load() for step in batch])
+    done.put(count_foreseen() - before)

@@ -1,6 +1,7 @@
 """dask, samplers and `ds.upwell.stream` say what they will read, and get what they asked for."""
 
 import asyncio
+import functools
 import gc
 import itertools
 import multiprocessing
@@ -11,7 +12,7 @@ import distributed
 import numpy as np
 import pytest
 import xarray as xr
-from loading import announced, pause, window, work
+from loading import after, announced, count_foreseen, window, work
 from xarray.testing import assert_allclose, assert_identical
 
 import upwell
@@ -31,10 +32,6 @@ def url(store, name):
     packing = {"t": {"dtype": "i2", "scale_factor": 0.5, "_FillValue": -1}}
     upwell.to_upwell(data, store.url(name), chunks={"time": 1, "y": 20}, encoding=packing)
     return store.url(name)
-
-
-def slowed(array):
-    return array.copy(data=array.data.map_blocks(pause, meta=array.data._meta))
 
 
 def cells_read(data, job):
@@ -70,13 +67,14 @@ JOBS = [
 
 @pytest.mark.parametrize("inline", [False, True])
 @pytest.mark.parametrize("job", JOBS)
-def test_dask_finds_its_blocks_there(url, job, inline):
+def test_every_read_of_dask_is_foreseen(url, job, inline):
     ds = xr.open_dataset(url, chunks={}, inline_array=inline)
     levels = {"level": [0, 1, 4], "y": slice(None, None, -1)}
+    before, reads = count_foreseen(), sum(ds.upwell.stats().reads.values())
     with dask.config.set(scheduler="threads", num_workers=2):
-        got = job(slowed(ds.t.isel(levels))).compute()
+        got = job(ds.t.isel(levels)).compute()
     assert_allclose(got, job(xr.load_dataset(url).t.isel(levels)))
-    assert ds.upwell.stats().already_there >= STEPS
+    assert count_foreseen() - before == sum(ds.upwell.stats().reads.values()) - reads >= STEPS
 
 
 def test_a_computation_that_fails_withdraws_its_reads(url):
@@ -94,36 +92,43 @@ def test_a_computation_that_fails_withdraws_its_reads(url):
 def test_distributed_announces_its_reads_until_they_are_cancelled(url):
     with distributed.Client(n_workers=1, threads_per_worker=1, dashboard_address=None) as client:
         ds = xr.open_dataset(url, chunks={})
-        assert_allclose(slowed(ds.u).mean("y").compute(), xr.load_dataset(url).u.mean("y"))
-        assert ds.upwell.stats().already_there >= STEPS / 2
+        client.run(count_foreseen)
+        assert_allclose(ds.u.mean("y").compute(), xr.load_dataset(url).u.mean("y"))
+        assert sum(client.run(count_foreseen).values()) >= STEPS
+        assert sum(ds.upwell.stats().reads.values()) >= STEPS
         assert client.run_on_scheduler(announced) == 0
-        future = client.compute(slowed(ds.t).data.sum())
+        go_on, cells = distributed.Event(), ds.t.data
+        future = client.compute(
+            cells.map_blocks(functools.partial(after, go_on), meta=cells._meta).sum()
+        )
         while not client.run_on_scheduler(announced):
-            assert not future.done()
+            time.sleep(0.01)
         future.cancel()
         while client.run_on_scheduler(lambda dask_scheduler: len(dask_scheduler.tasks)):
             time.sleep(0.01)
         assert client.run_on_scheduler(announced) == 0
+        go_on.set()
 
 
 @pytest.mark.parametrize("chunks", [None, {}])
 def test_a_stream_gives_decoded_samples(url, chunks):
     ds, want = xr.open_dataset(url, chunks=chunks), xr.load_dataset(url)
     order = np.random.default_rng(1).permutation(STEPS).tolist() * 2
+    before = count_foreseen()
     for step, sample in zip(order, ds.upwell.stream(map(window, order)), strict=True):
-        assert_identical(pause(sample), want.isel(window(step)))
-    assert ds.upwell.stats().already_there >= len(order)
+        assert_identical(sample, want.isel(window(step)))
+    assert count_foreseen() - before == len(order) * len(ds)
 
 
 def test_a_stream_is_never_stale(store, name, url):
     samples = xr.open_dataset(url).u.upwell.stream({"time": 0} for _ in itertools.count())
     for value in range(5):
         store[f"{name}/u"][0] = value
-        assert (pause(next(samples)) == value).all()
+        assert (next(samples) == value).all()
 
 
 @pytest.mark.parametrize("start", ["fork", "spawn"])
-def test_a_loaders_workers_find_their_samples_there(url, start):
+def test_every_read_of_a_loaders_workers_is_foreseen(url, start):
     """As in PyTorch, batches go to the workers in turn, two ahead for each."""
     ds, want, context = (
         xr.open_dataset(url),
@@ -141,7 +146,7 @@ def test_a_loaders_workers_find_their_samples_there(url, start):
         queues[turn % 2][0].put(list(itertools.islice(indices, 3)) or None)
     for step, sample in zip(order, samples, strict=True):
         assert_identical(sample, want.isel(window(step)))
-    assert sum(done.get(timeout=60) for _, done in queues) >= STEPS
+    assert sum(done.get(timeout=60) for _, done in queues) == STEPS * len(ds)
 
 
 @pytest.mark.skipif(not hasattr(xr.Dataset, "load_async"), reason="this xarray is too old")
@@ -150,3 +155,23 @@ def test_a_dataset_loads_without_blocking_an_event_loop(url):
     for selection in SELECTIONS:
         got = asyncio.run(ds.isel(selection).load_async())
         assert_allclose(got, want.isel(selection))
+
+
+@pytest.mark.parametrize("index", [np.s_[[0, 1, 4], 2:], np.s_[:, ::-1]])
+def test_an_arrays_stream_fetches_any_index_ahead(store, name, url, index):
+    array = store[f"{name}/u"]
+    want, blocks = array[...], array.stream((step, *index) for step in range(STEPS))
+    while not array.stats().ahead_bytes:
+        time.sleep(0.01)
+    for step, block in enumerate(blocks):
+        np.testing.assert_array_equal(block, want[(step, *index)])
+
+
+def test_a_streamed_list_follows_an_array_that_grows(store, name):
+    array = store.create_array(name, (2, 3, 2), "i4", chunks=(1, 3, 2))
+    blocks = array.stream([np.s_[0, [0, 2]], np.s_[1, [0, 2]], np.s_[-1, [0, 2]]])
+    assert next(blocks).shape == (2, 2)
+    array.resize((2, 3, 5))
+    assert next(blocks).shape == (2, 5)
+    array.append(np.full((3, 5), 7))
+    assert (next(blocks) == 7).all()

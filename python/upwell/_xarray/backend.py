@@ -13,6 +13,7 @@ from xarray.backends import (
     BackendEntrypoint,
     H5netcdfBackendEntrypoint,
     NetCDF4BackendEntrypoint,
+    PydapBackendEntrypoint,
     ScipyBackendEntrypoint,
     StoreBackendEntrypoint,
     api,
@@ -57,7 +58,12 @@ def _withhold_urls(backend: Any) -> None:
 
 
 # xarray loads every backend before it guesses, but asks these first, and they claim any URL.
-for _backend in (NetCDF4BackendEntrypoint, H5netcdfBackendEntrypoint, ScipyBackendEntrypoint):
+for _backend in (
+    NetCDF4BackendEntrypoint,
+    H5netcdfBackendEntrypoint,
+    PydapBackendEntrypoint,
+    ScipyBackendEntrypoint,
+):
     _withhold_urls(_backend)
 
 

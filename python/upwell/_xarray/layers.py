@@ -27,15 +27,19 @@ class Layers:
     @classmethod
     def of(cls, data: Any) -> "Layers | None":
         """None unless `data` is still in a cluster."""
-        decoders = list[Any]()
-        while not isinstance(data, _SELECTING):
+        cells, decoders = data, list[Any]()
+        while isinstance(cells, indexing.ExplicitlyIndexedNDArrayMixin | _WRAPPING):
+            cells = getattr(cells, "array", None)
+        if not isinstance(cells, LazyCells) or isinstance(cells, KeptLabels):
+            return None
+        while data.array is not cells:
+            if isinstance(data, _SELECTING):  # As loading would, pass it on to the layers below.
+                data = indexing.apply_indexer(data.array, data.key)
+                continue
             if not isinstance(data, _WRAPPING):
-                if not isinstance(data, indexing.ExplicitlyIndexedNDArrayMixin):
-                    return None
                 decoders.insert(0, getattr(data, "func", None))
-            data = getattr(data, "array", None)
-        is_stored = isinstance(data.array, LazyCells) and not isinstance(data.array, KeptLabels)
-        return cls(data.array, data.key, decoders) if is_stored else None
+            data = data.array
+        return cls(cells, data.key, decoders)
 
     def coding(self) -> dict[str, Any] | None:
         """The options that make a reduction decode as these very layers do, or None if none can.
