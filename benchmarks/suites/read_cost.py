@@ -1,7 +1,8 @@
 """Counts what a read costs in messages and processor time, with TLS and a process for each job.
 
-It replays the sweeps of recent steps from a `forecast` workload, with their cells in memory. A job's
-time runs from before it connects until its last read, less what checking the cells took.
+It replays the sweeps of recent steps from a `forecast` workload, with their cells in memory.
+A job's time runs from before it connects until its last read, less what checking the cells took.
+The nodes' time is given less what they use when idle, which is measured afterwards.
 """
 
 import argparse
@@ -22,6 +23,7 @@ from support.values import count_wrong, values
 import upwell
 
 FORK = multiprocessing.get_context("fork")
+IDLE_S = 8
 
 
 class Outcome(NamedTuple):
@@ -82,11 +84,8 @@ def measure(
             if publish:
                 array.publish(step)
         cluster.flush()
-        time.sleep(2)
-        idle = -spent(cluster)
-        time.sleep(3)
+        time.sleep(IDLE_S)
         before, began = spent(cluster), time.time()
-        idle = (idle + before) / 3
         credentials = str(next(Path(folder).rglob("admin")))
         events = sorted(
             (job["start_ms"] + end * sum(op["think_ms"] for op in job["ops"]), 1 - 2 * end)
@@ -97,7 +96,10 @@ def measure(
         with FORK.Pool(at_once, maxtasksperchild=1) as pool:
             work = [(cluster.address, credentials, job, time.time() + 1) for job in jobs]
             outcomes = pool.map(sweep, work, 1)
-        nodes_s, messages = spent(cluster) - before - idle * (time.time() - began)
+        after, length_s = spent(cluster), time.time() - began
+        time.sleep(IDLE_S)
+        idle = (spent(cluster) - after) * length_s / IDLE_S
+        nodes_s, messages = after - before - idle
     waits_s = [wait for job in outcomes for wait in job.waits_s]
     reads, clients_s = len(waits_s), sum(job.processor_s for job in outcomes)
     return {
@@ -107,7 +109,7 @@ def measure(
         "total_us": 1e6 * (nodes_s + clients_s) / reads,
         "nodes_us": 1e6 * nodes_s / reads,
         "clients_us": 1e6 * clients_s / reads,
-        "idle_nodes_us": 1e6 * idle[0] * (time.time() - began) / reads,
+        "idle_nodes_us": 1e6 * idle[0] / reads,
         "stall_percent": 100 * sum(waits_s) / (sum(waits_s) + sum(job.think_s for job in outcomes)),
         "already_there": sum(job.already_there for job in outcomes) / reads,
         "ahead_over_read": sum(j.ahead_bytes for j in outcomes) / sum(j.bytes for j in outcomes),

@@ -246,6 +246,8 @@ std::string WriteIsStagedFirst() {
 
 std::string WriteOvertakesTheLoad() {
   Stage stage;
+  stage.Fetch({{1, 2}, {0, 2}, {0, 2}});  // So that the session is open.
+  EXPECT_TRUE(stage.IsThere());
   stage.world.Run(stage.scenario.testbed.Flush());
   EXPECT_TRUE(stage.world.Run(Evict(stage.scenario.testbed.client, true)).ok());
   stage.scenario.cluster.archive.conditions.latency = {80ms, 80ms};

@@ -582,11 +582,12 @@ void FetchLoop::Accept(const SliceBuffer& fetched, const std::shared_ptr<Guess>&
       }
       if (bytes == 0) continue;
       if (is_first) kept->bytes_from.emplace_back(hold.session, bytes);
+      if (until > hold.until && Sabotaged("one-lease-for-all")) continue;
       if (std::ranges::find(sessions, hold.session) == sessions.end())
         sessions.push_back(hold.session);
       if (until <= hold.until) {
         breadth = std::min(breadth.value_or(INT64_MAX), hold.breadth);
-      } else if (!Sabotaged("one-lease-for-all")) {
+      } else {
         const auto lacks = hold.awaits_writes              ? Kept::Lacks::kWrites
                            : is_first && !hold.from_member ? Kept::Lacks::kMember
                                                            : Kept::Lacks::kHope;

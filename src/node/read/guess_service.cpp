@@ -61,7 +61,7 @@ Answered<RenewLeaseMethod> GuessService::Renew(const pb::ReadRequest& request, c
     reading = *checked;
   }
   leases_.Grant(request, call.from->account, {}, 0, answer.message);
-  clock_.Sign(request, *reading, answer.message);
+  if (!Sabotaged("lease-outlives-member")) clock_.Sign(request, *reading, answer.message);
   co_return answer;
 }
 
