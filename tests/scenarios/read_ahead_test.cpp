@@ -251,10 +251,14 @@ std::string WriteOvertakesTheLoad() {
   stage.world.Run(stage.scenario.testbed.Flush());
   EXPECT_TRUE(stage.world.Run(Evict(stage.scenario.testbed.client, true)).ok());
   stage.scenario.cluster.archive.conditions.latency = {80ms, 80ms};
+  // The other member would answer a hedge with the new cells.
+  const std::string owner = stage.scenario.Keepers().front()->process->host();
+  stage.scenario.Hold([&](const Message& m) { return m.Calls<ReadMethod>() && m.to != owner; });
   stage.Fetch(stage.chunk);
   stage.Write(stage.chunk);
   const Future<Status> read = stage.StartNext();
   EXPECT_TRUE(stage.scenario.Await(read).ok());
+  stage.scenario.Release();
   return stage.Finish();
 }
 

@@ -263,7 +263,9 @@ bool ReaderLeases::IsFounded(const Hold& hold, const Account& account) const {
     const auto& [chunk, steps] = held;
     const auto* seat = log_.SeatIn(array->layout->ShardOf(chunk));
     return seat != nullptr && seat->role == pb::ROLE_SERVING && seat->since <= hold.since &&
-           !array->dropped.Touches(steps) && (!present || steps.stop <= FirstUnleasedStep(*array));
+           !array->dropped.Touches(steps) &&
+           (!present || steps.stop <= FirstUnleasedStep(*array) ||
+            Sabotaged("lease-unwritten-cells"));
   });
 }
 

@@ -83,9 +83,9 @@ Answered<AwaitWritesMethod> GuessService::AwaitWrites(const pb::ReadRequest& req
 GuessService::Written GuessService::Judge(const ArrayEntry& array, const Cut& cut) const {
   const Layout& layout = *array.layout;
   const Range& steps = cut.box[layout.order_dim];
+  if (Sabotaged("lease-unwritten-cells")) return Written::kYes;
   if (steps.stop > FirstUnleasedStep(array)) return Written::kNotYet;
-  if (array.published.Covers(steps.start, steps.stop) || Sabotaged("lease-unwritten-cells"))
-    return Written::kYes;
+  if (array.published.Covers(steps.start, steps.stop)) return Written::kYes;
   const auto pieces = dirty_.Between(layout.ShardOf(cut.chunk), cut.chunk, {}, kLatest);
   Uncovered rest(cut.box);
   bool begun = false;
