@@ -34,6 +34,8 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [Spreading the hot step over helper nodes](helper-nodes.md)
 - [Any node can serve: one list of holders](holders.md)
 - [A second clock for a member's lease](second-clock.md)
+- [Observers, quarantine and crashes](sick-nodes.md)
+- [Several nodes on a machine](several-nodes.md)
 - [Neighbouring chunks lie on different nodes](placement.md)
 - [Reading from the disk and the archive at their limits](cold-reads.md)
 
@@ -67,6 +69,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [Noticing that an attached file has changed](changed-sources.md)
 - [One owner for the archive](archive-owner.md)
 - [One commit for the parts of many processes](prepared-parts.md)
+- [A step from thousands of ranks](write-path.md)
 
 ## Packaging
 

@@ -1,7 +1,6 @@
 """Writes that go on behind their rank, and commit for all ranks at once."""
 
 import contextlib
-import importlib
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
@@ -38,8 +37,7 @@ class Collective:
     def __init__(self, session: Session, key: str, rank: int, ranks: int) -> None:
         self._session, self._place, self._number = session, (key, rank, ranks), 0
         self._thread = ThreadPoolExecutor(1, "upwell-collective")
-        # The first write would otherwise wait for the thread to start, and for this import.
-        self._thread.submit(importlib.import_module, "numpy.ma").result()
+        self._thread.submit(int).result()  # Or the first write would wait for the thread to start.
         self._started: Future[None] | None = None
         self._spares: list[NDArray[Any]] = []
 

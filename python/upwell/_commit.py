@@ -134,7 +134,7 @@ def plain_cells(value: Any, spec: _native.ArraySpec, *, exact: bool = False) -> 
             f"{spec.name!r} has the dimensions {tuple(dims)}, but these values have {given}; "
             "transpose them first"
         )
-    if np.ma.is_masked(value):
+    if hasattr(value, "_mask") and np.ma.is_masked(value):  # Importing np.ma would hold a rank up.
         cells = np.full(value.shape, masked_cell(spec), spec.dtype)
         cells[~value.mask] = plain_cells(value.compressed(), spec, exact=exact)
         return cells

@@ -66,6 +66,26 @@ TEST(Forwarding, AWriterGoesDirectIfTheNodesCannotForward) {
   EXPECT_EQ(scenario.Finish(), "");
 }
 
+// After a handoff, two members may lack different shards.
+TEST(Forwarding, AMessageMayHaveNoPieceForOneOfItsMembers) {
+  Scenario scenario(Scenario::Nodes(2));
+  User& rank = scenario.AddUser("rank", {.message_bytes = 16});
+  std::optional<pb::StageRequest> request;
+  scenario.Hold([&](const Message& m) {
+    if (m.Calls<StageMethod>() && !request) request.emplace().ParseFromString(m.envelope.body);
+    return m.Calls<StageMethod>() && m.from == "rank";
+  });
+  scenario.Write(rank, scenario.one_chunk);
+  scenario.AwaitHeld();
+  pb::StageRequest::Copy& copy = *request.value().mutable_copies(0);
+  copy.set_shards(0, copy.shards(0) == 0 ? 1 : 0);
+  const Bytes cells = Bytes::Copy(std::string(4 * scenario.array.cell_bytes, 'x'));
+  Caller& caller = scenario.testbed.client.caller();
+  const auto reply = scenario.world.Run(
+      caller.Call<StageMethod>(scenario.Committer().address, *request, kNever, {cells}));
+  EXPECT_EQ(reply.status().message(), "");
+}
+
 // The write commits, another overwrites it, and only then does its writer try again.
 std::string CombinedWriteLosesItsAnswer(Duration writer_paused) {
   NodeOptions options = Scenario::Nodes(3);

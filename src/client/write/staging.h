@@ -12,11 +12,10 @@ namespace upwell {
 
 // A node that has been silent this long is probed, and gets as long again to answer that.
 inline constexpr Duration kWriterPatience = 400ms;
+// Between probes, which also tell a writer that a member has been expelled.
+inline constexpr Duration kLongestWriterPause = 2 * kWriterPatience;
 
-inline bool Knob(const char* name) {
-  static const std::string on = getenv("UPWELL_KNOBS") ? getenv("UPWELL_KNOBS") : "GCZF";
-  return on.find(name) != std::string::npos;
-}
+inline bool Knob(const char* /*name*/) { return true; }
 
 // Gives a message's `plain_bytes`. Requires that all nodes know level 3.
 std::int64_t CompressInPlace(Bytes& cells);

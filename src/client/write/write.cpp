@@ -106,7 +106,7 @@ Status Refusal(const pb::CommitResponse& response) {
 const ClusterMap::Node* Attempt::ChooseCombiner(const ClusterView::Routes& routes) const {
   std::int64_t bytes = 0;
   for (const PieceRef& piece : change_.pieces) bytes += piece.bytes;
-  if (!Knob("G") || !client_.crowded() || routes.map->level() < Level::kRelease03 || bytes == 0 ||
+  if (!client_.crowded() || routes.map->level() < Level::kRelease03 || bytes == 0 ||
       bytes > client_.options().large_call_bytes() || !message_.prepared().empty() ||
       message_.claim_key() != 0 || (EditsCatalog(message_) && !message_.has_share())) {
     return nullptr;
@@ -134,11 +134,11 @@ Task<Version> Attempt::Combine() {
     cells.push_back(Bytes::Copy(std::span(part.cells, BytesOf(*part.layout, part.box))));
   }
   cells = {Bytes::Join(cells)};
-  request.set_plain_bytes(Knob("Z") ? CompressInPlace(cells.front()) : 0);
+  request.set_plain_bytes(CompressInPlace(cells.front()));
   const MonotonicTime began = Now();
   const auto hopeless = [&]() -> Task<bool> {
     if (!co_await client_.Probe(NodeId{node->id()}, kWriterPatience)) co_return true;
-    co_await Sleep((Now() - began) / 2);
+    co_await Sleep(std::min((Now() - began) / 2, kLongestWriterPause));
     co_return false;
   };
   const auto reply = co_await Unless(
@@ -249,8 +249,8 @@ Task<Result<pb::CommitResponse>> Attempt::Propose() {
     const ClusterMap& map = *routes->map;
     const bool unreachable =
         map.committer() != nullptr && routes->suspects.contains(NodeId{map.committer()->id()});
-    const bool spares = !goes_direct_ && client_.crowded() && Knob("C") &&
-                        !message_.parts().empty() && message_.edits().empty();
+    const bool spares =
+        !goes_direct_ && client_.crowded() && !message_.parts().empty() && message_.edits().empty();
     const ClusterMap::Node* node = map.committer();
     if (map.level() >= Level::kRelease03 &&
         (unreachable || spares || (message_.has_share() && !goes_direct_))) {
@@ -266,7 +266,8 @@ Task<Result<pb::CommitResponse>> Attempt::Propose() {
         if (!co_await client_.Probe(NodeId{node->id()}, kWriterPatience))
           co_return node != map.committer() ||
               (map.level() >= Level::kRelease03 && !unreachable && Now() >= detour_from);
-        co_await Sleep((Now() - tried_at_) / 2);  // It is only busy, or other ranks are late.
+        co_await Sleep(std::min((Now() - tried_at_) / 2,
+                                kLongestWriterPause));  // It is only busy, or other ranks are late.
         co_return false;
       };
       auto reply = co_await Unless(

@@ -207,6 +207,11 @@ Task<Result<pb::StageResponse>> StageService::Forward(const pb::StageRequest& re
       slices.push_back(plain.Slice(offset - size, size));
     }
   }
+  if (slices.empty()) {  // The writer's other messages have this member's pieces.
+    pb::StageResponse nothing;
+    nothing.set_staged_at(Raw(kLatest));
+    co_return nothing;
+  }
   const bool whole = slices.size() == named.pieces.size();
   if (member == log_.self()) {
     auto own = PiecesNamedBy(part, from.account);
