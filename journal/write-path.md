@@ -51,8 +51,6 @@ Why going straight to the members was slower than in 0.2.0 was not found. A crow
 The collective row has two Python threads for each rank, 24,000 in all, and its clients used three times the
 processor time. It has not been timed with 12,000 processes.
 
-EXCHANGE
-
 ## Where a collective write meets
 
 The usual design gathers tickets with MPI. Then the step commits only when every rank next calls the library, or MPI
