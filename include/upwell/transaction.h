@@ -69,7 +69,7 @@ struct Retain {
 // These two let a program copy an array and then replace it, without losing a write that came
 // between. Watch it under a random key that is not zero, copy it, and put `ExpectUnwritten` first
 // in the swap. That fails with kShapeChanged if the array has been written, edited or watched
-// since.
+// since. A watch begins after the writes of its own transaction.
 struct Watch {
   std::uint64_t array = 0;
   std::uint64_t key = 0;

@@ -15,7 +15,7 @@ from file_contents import of_netcdf
 from xarray.testing import assert_equal, assert_identical
 
 import upwell
-from upwell._files import netcdf_source, outgoing, placing
+from upwell._files import netcdf_source, outgoing, placing, workers
 from upwell._files.outgoing import Outgoing
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -404,6 +404,20 @@ def test_another_format_is_named(load, head, format):
     Path("in.nc").write_bytes(head + bytes(999))
     with pytest.raises(ValueError, match=rf"in\.nc is not netCDF but {format}"):
         load("in.nc")
+
+
+class Unreachable:
+    def __reduce__(self):
+        return self.reopen, ()
+
+    @staticmethod
+    def reopen():
+        raise upwell.Unavailable("no node answers")
+
+
+def test_a_worker_that_cannot_reach_the_cluster_blames_no_file():
+    with pytest.raises(upwell.Unavailable, match="no node"), workers.processes(1) as pool:
+        list(pool.map(id, [Unreachable()]))
 
 
 def test_a_file_that_crashes_the_library_is_named(load, monkeypatch):

@@ -1,13 +1,15 @@
 """The processes that read files."""
 
 import contextlib
+import functools
 import gc
 import multiprocessing
 import os
+import pickle
 import signal
 import threading
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Executor, ProcessPoolExecutor
+from concurrent.futures import Executor, Future, ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from typing import Any, TypeVar
 
@@ -43,10 +45,18 @@ def _start_worker(notes: int) -> None:
     threading.Thread(target=end_with_parent, daemon=True).start()
 
 
+def _call_pickled(call: bytes) -> Any:
+    return pickle.loads(call)()
+
+
 class _Pool(ProcessPoolExecutor):
     def __init__(self, count: int, notes: int) -> None:
         super().__init__(count, multiprocessing.get_context("fork"), _start_worker, (notes,))
         self._count = count
+
+    def submit(self, fn: Callable[..., T], /, *args: Any, **kwargs: Any) -> Future[T]:
+        """Unpickles within the call. That may ask the cluster, and must not kill the worker."""
+        return super().submit(_call_pickled, pickle.dumps(functools.partial(fn, *args, **kwargs)))
 
     def map(self, fn: Callable[..., T], *iterables: Iterable[Any], **_: Any) -> Iterator[T]:
         """Hands calls over in batches, since a series makes a short one for each file."""
