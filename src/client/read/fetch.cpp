@@ -27,11 +27,16 @@ constexpr std::int64_t kChunkDiscount = 16;
 constexpr std::int64_t kLeastPieceCostBytes = 2 * kKiB;
 constexpr std::size_t kLeastScanPieces = 65'536;
 constexpr std::int64_t kLargeReadMessages = 8;
+constexpr int kPatienceOfGuesses = 4;
 // Its reader may come to wait for a guess, and then tries for itself.
 constexpr Duration kGuessTimeout = 2s;
 
 bool IsLarge(const Client& client, const ReadBuffer& buffer) {
   return buffer.bytes >= kLargeReadMessages * client.options().message_bytes;
+}
+
+bool IsCrowded(const Share& share) {
+  return std::ranges::any_of(share.spreads, &pb::Spread::crowded);
 }
 
 bool HasCells(const pb::ReadResponse& response) {
@@ -106,6 +111,9 @@ Task<Status> Round::Run(std::vector<Share> shares) {
     client_.RecheckSuspects(*routes_);
     std::vector<Share> routed;
     for (const Share& share : shares) UPWELL_CO_TRY(Route(share, routed));
+    // A crowd's guesses would all come at once, and then ask the owner for their leases.
+    if (buffer_.holds != nullptr && std::ranges::any_of(routed, IsCrowded))
+      co_return Status(Code::kUnavailable, "a crowd reads this step");
     if (first && hint_ != nullptr && !hint_->also_tell.empty()) {
       std::vector<NodeId> asked(routed.size());
       std::ranges::transform(routed, asked.begin(), &Share::node);
@@ -204,8 +212,10 @@ Task<Status> Round::Ask(Share& share) {
         (Now() - sent >= kSilence && co_await IsLost(client_, node, share.history.failures));
   };
   Holders& holders = client_.view().holders();
-  const auto reply =
-      co_await Unless(Send(share), retry_, std::min(holders.Patience(), kSilence), hopeless);
+  // A guess has time in hand, and a crowd's helper is mostly waiting for the members.
+  const bool can_wait = buffer_.holds != nullptr || IsCrowded(share);
+  const Duration patience = holders.Patience() * (can_wait ? kPatienceOfGuesses : 1);
+  const auto reply = co_await Unless(Send(share), retry_, std::min(patience, kSilence), hopeless);
   if (!reply && overtaken) {
     holders.NoteLate(share.node, Now());
     for (Answered& hedge : hedges) UPWELL_CO_TRY(co_await Accept(hedge.share, hedge.reply));

@@ -10,7 +10,7 @@ constexpr int kIdlePeriods = 30;
 // A helper has no other way to the cells, and giving up on a busy member would send it the whole
 // crowd besides. A member turns to the archive.
 constexpr int kHelperWaitsTimeouts = 4;
-constexpr int kMemberWaitsPerTimeout = 10;
+constexpr int kMemberWaitsPerTimeout = 4;
 
 }  // namespace
 
