@@ -24,7 +24,7 @@ its last edit, because an edit is acknowledged once a silent member's lease has 
 
 I first meant each answer to carry the node's time. But a node that has just woken would hand out its
 stale time, and the next request would then agree with it. So a reading is given only after a peer's answer
-or a barrier. It then ages by the quarter that covers the drift of clocks, which makes it last about three
+or a barrier. It then ages by the eighth that covers the drift of clocks, which makes it last about three
 seconds.
 
 ## What is left

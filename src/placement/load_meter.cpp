@@ -16,7 +16,7 @@ constexpr int kMemoriesPerEpoch = 4;
 constexpr std::size_t kMaxTallies = 8192;
 // Holders are picked by hashing, so some node gets several tiles. Each must be a small part of the
 // mean.
-constexpr double kPartsOfMean = 2;
+constexpr double kPartsOfMean = 1.25;
 constexpr double kCrowdedMeans = 2;
 // Past this multiple of the mean, a node sheds readers in proportion. One that would have twice the
 // mean settles at 1.35 times.
@@ -56,8 +56,8 @@ LoadMeter::Spread LoadMeter::Note(const Layout& layout, ChunkKey chunk, ReaderId
                                   std::int64_t bytes, Spread chosen, MonotonicTime now) {
   const double load = (kRequestBytes + static_cast<double>(bytes)) * WeightAt(now);
   load_ += load;
-  // The mean lags behind a burst. A crowd that has been spread loads the others as it does us.
-  const double mean = std::max(mean_, chosen.crowded ? load_ : load_ / nodes_);
+  // The mean lags behind a burst.
+  const double mean = std::max(mean_, load_ / nodes_);
   Spread advice;
   if (layout.shard_strides[layout.order_dim] == 0) {
     chunk.step = 0;
@@ -70,9 +70,7 @@ LoadMeter::Spread LoadMeter::Note(const Layout& layout, ChunkKey chunk, ReaderId
   const std::uint32_t holders = std::clamp(chosen.width, 1U, nodes_);
   const std::uint32_t readers = Count(tile, reader, load, holders);
   if (readers < least_readers_ && !advice.crowded) return {};
-  // A step's copies are read only during its crowd, so it gets fewer.
-  const double parts = advice.crowded ? 1 : kPartsOfMean;
-  const double needed = std::min({std::ceil(parts * tile.load / mean), 1.0 * nodes_,
+  const double needed = std::min({std::ceil(kPartsOfMean * tile.load / mean), 1.0 * nodes_,
                                   std::ceil(1.0 * kLeastHolders * readers / least_readers_)});
   const bool sheds = shed_ > 0 && tile.load / holders >= kLeastShedPart * load_;
   if (needed > 1 || advice.crowded || sheds) advice.width = static_cast<std::uint32_t>(needed);

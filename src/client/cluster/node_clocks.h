@@ -5,8 +5,8 @@
 
 #include "base/ids.h"
 #include "base/sabotage.h"
+#include "base/time.h"
 #include "client/cluster/guarded.h"
-#include "log/lease.h"
 #include "wire/messages.pb.h"
 
 namespace upwell {
@@ -22,8 +22,8 @@ class NodeClocks {
       const auto& [clock, at] = found->second;
       const Duration since = Sabotaged("lend-stopped-clock") ? 0ns : std::max(sent - at, 0ns);
       request.mutable_clock()->set_member(clock.member());
-      request.mutable_clock()->set_reading_ns(clock.reading_ns() +
-                                              Lease::LongestLife(since).count());
+      // The eighth covers a node's clock that runs 10% faster.
+      request.mutable_clock()->set_reading_ns(clock.reading_ns() + (since + since / 8).count());
     });
   }
 
