@@ -146,7 +146,7 @@ bool Holders::TryHedge(MonotonicTime now) {
 
 void Holders::NoteLate(NodeId id, MonotonicTime now) {
   state_.With([&](State& state) {
-    state.hedges = std::min(state.hedges + 2, kMostSavedHedges);
+    state.hedges = std::min(state.hedges + 1, kMostSavedHedges);
     Node& node = state.nodes[id];
     if (now < node.late_until) return;
     const bool again = node.late_until > now - kLongestPenalty;

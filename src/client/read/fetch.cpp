@@ -137,10 +137,10 @@ std::optional<ChunkKey> Round::SpreadableChunk(const PieceRef& piece) const {
   return Cuts(buffer_.layout, buffer_.boxes[piece.box]).ChunkAt(piece.ordinal);
 }
 
-// Only a member leases cells that a guess has already, or is sure to have them at an older version.
+// Only a member can tell without the cells whether they have changed, or is sure to have old ones.
 std::optional<Holders::Choice> Round::Choose(const PieceRef& piece, const Share::History& history) {
   if (!history.direct) {
-    const bool of_member = at_ != Version{} || (history.held && buffer_.holds != nullptr);
+    const bool of_member = at_ != Version{} || history.held;
     auto choice = client_.view().holders().Choose(
         *routes_->map, routes_->suspects, buffer_.layout, piece.shard,
         of_member ? std::nullopt : SpreadableChunk(piece), reader_.id(client_), Now());

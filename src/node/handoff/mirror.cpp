@@ -8,8 +8,9 @@ namespace {
 constexpr std::size_t kBlocksPerPage = 4096;
 // A pass looks through all of the owner's blocks, so a large disk gets fewer.
 constexpr Duration kPausePerPage = 100ms;
-// A spare copy rests this many times as long as it took, so it slows down when either node is busy.
-constexpr int kRestsPerCopy = 2;
+// Spare blocks come one at a time. While the node has readers, it rests this many times as long as
+// each took, so it slows further when either node is busy.
+constexpr int kRestsPerCopy = 24;
 constexpr int kLongestWarmingTimeouts = 600;
 
 }  // namespace
@@ -97,6 +98,7 @@ Task<Status> Mirror::CopyBlock(const std::string& address, const pb::BlockName& 
   const std::int64_t most_bytes = log_.state().catalog->Find(chunk.array)->layout->chunk_bytes();
   const bool spare = !WillOwn(*shard);
   if (spare && !disk.HasRoomForSpare(most_bytes)) co_return Error(Code::kNoSpace, "no free space");
+  const auto turn = spare ? co_await spare_turns_.Acquire() : Semaphore::Permit();
   const MonotonicTime began = Now();
   {
     const auto room = co_await tiers_.memory().Reserve(MemoryUse::kPrefetch, most_bytes);
@@ -106,7 +108,7 @@ Task<Status> Mirror::CopyBlock(const std::string& address, const pb::BlockName& 
     if (co_await disk.Put(chunk, version, block->cells, spare))
       mirrored_bytes_ += std::ssize(block->cells);
   }
-  if (spare) co_await Sleep(kRestsPerCopy * (Now() - began));
+  if (spare && std::exchange(reads_seen_, reads_) != reads_) co_await Sleep(kRestsPerCopy * (Now() - began));
   co_return Status();
 }
 
