@@ -70,7 +70,9 @@ LoadMeter::Spread LoadMeter::Note(const Layout& layout, ChunkKey chunk, ReaderId
   const std::uint32_t holders = std::clamp(chosen.width, 1U, nodes_);
   const std::uint32_t readers = Count(tile, reader, load, holders);
   if (readers < least_readers_ && !advice.crowded) return {};
-  const double needed = std::min({std::ceil(kPartsOfMean * tile.load / mean), 1.0 * nodes_,
+  // A step's copies serve only one crowd, so there the last halving of the skew is not worth them.
+  const double most = advice.crowded ? (nodes_ + 1) / 2 : nodes_;
+  const double needed = std::min({std::ceil(kPartsOfMean * tile.load / mean), most,
                                   std::ceil(1.0 * kLeastHolders * readers / least_readers_)});
   const bool sheds = shed_ > 0 && tile.load / holders >= kLeastShedPart * load_;
   if (needed > 1 || advice.crowded || sheds) advice.width = static_cast<std::uint32_t>(needed);

@@ -93,6 +93,40 @@ TEST(Holders, AFewReadersKeepToTheOwner) {
   EXPECT_EQ(Total(scenario, "helped_reads"), 0);
 }
 
+TEST(Holders, AReaderSoonTurnsFromAHelperThatCannotReachTheMembers) {
+  Crowd crowd;
+  Scenario& scenario = crowd.scenario;
+  EXPECT_TRUE(scenario.world.Run(Evict(scenario.testbed.client, false)).ok());
+  int copies = 0;
+  scenario.Hold([&](const Message& m) {
+    copies += m.Calls<CopyImageMethod>() ? 1 : 0;
+    return m.Calls<CopyImageMethod>();
+  });
+  for (User* reader : crowd.readers)
+    EXPECT_LT(TimeARead(scenario, *reader, scenario.one_chunk), 1s);
+  EXPECT_GT(copies, 0) << "the eviction took the helpers' copies too";
+  scenario.Release();
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
+TEST(Holders, SweepsOverStepsOnDifferentNodesKeepToTheOwners) {
+  Scenario scenario(Scenario::Nodes(4), 1,
+                    {.name = "ocean",
+                     .shape = {16, 10, 16},
+                     .chunks = {1, 5, 8},
+                     .dims = {"time", "y", "x"},
+                     .partition = {"time"}});
+  std::vector<User*> jobs;
+  for (int i = 0; i < 32; ++i) jobs.push_back(&scenario.AddUser(fmt::format("r{}", i)));
+  for (int round = 0; round < 32; ++round, scenario.world.RunFor(200ms)) {
+    for (int i = 0; i < 32; ++i) {
+      const int step = (i + round) % 16;
+      TimeARead(scenario, *jobs[i], scenario.array.Slab(step, step + 1));
+    }
+  }
+  EXPECT_LT(Total(scenario, "helped_reads"), 10) << "of 1,024";
+}
+
 TEST(Holders, AHelperThatLagsGivesNoOldCells) { EXPECT_TRUE(HelpersLag()); }
 
 TEST(Holders, AReaderSoonTurnsFromAnOwnerThatIsSlowOrOutOfReach) {

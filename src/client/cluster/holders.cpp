@@ -24,7 +24,7 @@ constexpr int kWaitMemory = 16;  // In answers.
 // Hedges may add this much to the requests. A reader that is stuck earns none, so time does too.
 constexpr double kHedgesPerAnswer = 0.03;
 constexpr double kMostSavedHedges = 16;
-constexpr Duration kFreeHedgePeriod = 500ms;
+constexpr Duration kFreeHedgePeriod = 5s;
 constexpr Duration kFirstPenalty = 250ms;
 constexpr Duration kLongestPenalty = 4s;
 
@@ -118,7 +118,9 @@ void Holders::NoteAdvice(const Layout& layout, const ChunkKey& chunk, const pb::
 
 void Holders::NoteAnswer(NodeId id, double shed, Duration waited, MonotonicTime now) {
   state_.With([&](State& state) {
-    state.usual_wait += (waited - state.usual_wait) / kWaitMemory;
+    // One slow node must not pass for the usual.
+    const Duration most = std::max(kLeastPatience, 2 * state.usual_wait);
+    state.usual_wait += (std::min(waited, most) - state.usual_wait) / kWaitMemory;
     state.hedges = std::min(state.hedges + kHedgesPerAnswer, kMostSavedHedges);
     Node& node = state.nodes[id];
     node.shed = shed;

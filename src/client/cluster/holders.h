@@ -59,7 +59,7 @@ class Holders {
     std::map<ChunkKey, Advice> advice;  // By tile, with a step of zero.
     std::map<NodeId, Node> nodes;
     Duration usual_wait{};
-    double hedges = 0;
+    double hedges = 3;  // Enough for a first read that meets a late node.
     MonotonicTime next_free_hedge = MonotonicTime::min();
   };
 

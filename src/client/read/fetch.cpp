@@ -28,8 +28,9 @@ constexpr std::int64_t kLeastPieceCostBytes = 2 * kKiB;
 constexpr std::size_t kLeastScanPieces = 65'536;
 constexpr std::int64_t kLargeReadMessages = 8;
 constexpr int kPatienceOfGuesses = 4;
-// Its reader may come to wait for a guess, and then tries for itself.
-constexpr Duration kGuessTimeout = 2s;
+// Its reader may come to wait for a guess, and then tries for itself. But a guess that is only
+// queuing must not be given up soon, since all of its cells would then travel twice.
+constexpr int kGuessesPerTimeout = 4;
 
 bool IsLarge(const Client& client, const ReadBuffer& buffer) {
   return buffer.bytes >= kLargeReadMessages * client.options().message_bytes;
@@ -206,15 +207,15 @@ Task<Status> Round::Ask(Share& share) {
   const MonotonicTime sent = Now();
   std::vector<Answered> hedges;
   bool overtaken = false;
-  const auto hopeless = [&]() -> Task<bool> {
-    overtaken = hedges.empty() && co_await Hedge(share, hedges);
-    co_return overtaken ||
-        (Now() - sent >= kSilence && co_await IsLost(client_, node, share.history.failures));
-  };
   Holders& holders = client_.view().holders();
   // A guess has time in hand, and a crowd's helper is mostly waiting for the members.
   const bool can_wait = buffer_.holds != nullptr || IsCrowded(share);
   const Duration patience = holders.Patience() * (can_wait ? kPatienceOfGuesses : 1);
+  const auto hopeless = [&]() -> Task<bool> {
+    overtaken = Now() - sent >= patience && hedges.empty() && co_await Hedge(share, hedges);
+    co_return overtaken ||
+        (Now() - sent >= kSilence && co_await IsLost(client_, node, share.history.failures));
+  };
   const auto reply = co_await Unless(Send(share), retry_, std::min(patience, kSilence), hopeless);
   if (!reply && overtaken) {
     holders.NoteLate(share.node, Now());
@@ -249,7 +250,7 @@ Task<Result<Reply<pb::ReadResponse>>> Round::Send(Share& share) {
   ClusterView& view = client_.view();
   view.clocks().Lend(share.node, sent, request);
   auto session =
-      request.guess() ? buffer_.holds->Ask(share.node, node.address(), request) : nullptr;
+      buffer_.holds != nullptr ? buffer_.holds->Ask(share.node, node.address(), request) : nullptr;
   auto reply = co_await client_.caller().Call<ReadMethod>(node.address(), request, kNever, {},
                                                           nullptr, share.parcel.bytes);
   UPWELL_CO_TRY(reply);
@@ -419,7 +420,7 @@ Task<Status> Fetch(Client& client, const Reader& reader, ReadBuffer& buffer, con
     if (large) --client.view().large_reads();
   };
   const Duration timeout = client.options().timeout;
-  Retry retry(client, buffer.guess ? std::min(timeout, kGuessTimeout) : timeout);
+  Retry retry(client, buffer.guess ? timeout / kGuessesPerTimeout : timeout);
   UPWELL_CO_TRY(co_await Round(client, reader, buffer, retry).AskFresh(hint, shape_version));
   if (reader.snapshot() || buffer.shares.size() < 2 || Sabotaged("skip-second-round")) {
     co_return Status();

@@ -108,7 +108,8 @@ Task<Status> Mirror::CopyBlock(const std::string& address, const pb::BlockName& 
     if (co_await disk.Put(chunk, version, block->cells, spare))
       mirrored_bytes_ += std::ssize(block->cells);
   }
-  if (spare && std::exchange(reads_seen_, reads_) != reads_) co_await Sleep(kRestsPerCopy * (Now() - began));
+  if (spare && std::exchange(reads_seen_, reads_) != reads_)
+    co_await Sleep(kRestsPerCopy * (Now() - began));
   co_return Status();
 }
 

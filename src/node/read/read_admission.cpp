@@ -49,9 +49,9 @@ Task<std::shared_ptr<ReadAdmission::Ticket>> ReadAdmission::Admit(const Images::
         co_return ticket;
       }
     }
-    co_return co_await Within(guess ? begin_by : kNever, BeginWarm(answer_bytes, *ticket))
-        ? ticket
-        : nullptr;
+    // Even a guess waits, since to refuse it would waste what other nodes have sent of it.
+    co_await BeginWarm(answer_bytes, *ticket);
+    co_return ticket;
   }
   for (std::size_t i = 0; guess && i < chunks.size(); ++i) {
     if (ticket->IsCold(i) && !tiers_.policy().MayLoadForGuess(chunks[i], CurrentRequester().rank))

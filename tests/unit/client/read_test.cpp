@@ -88,7 +88,7 @@ TEST_F(ReadTest, HedgesThatDoNotHelpStayWithinTheirBudget) {
     EXPECT_TRUE(ReadCells({0, 1}).ok());
   }
   EXPECT_EQ(node(1).reads.size(), 1000);
-  EXPECT_NEAR(node(2).reads.size(), 40, 5);
+  EXPECT_NEAR(node(2).reads.size(), 33, 2);
 }
 
 TEST_F(ReadTest, TriesTheOtherCopyBeforeItReportsDamage) {

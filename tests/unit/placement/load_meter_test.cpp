@@ -28,7 +28,7 @@ class LoadMeterTest : public testing::Test {
 };
 
 TEST_F(LoadMeterTest, APopularTileWidensThoughItsReadersAreAtDifferentSteps) {
-  EXPECT_EQ(Play(101, 1, false, 0.35).width, 6);
+  EXPECT_EQ(Play(101, 1, false, 0.35).width, 4);
   EXPECT_GT(meter_.shed(), 0);
 }
 
