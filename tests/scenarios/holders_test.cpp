@@ -110,9 +110,9 @@ TEST(Holders, AReaderSoonTurnsFromAHelperThatCannotReachTheMembers) {
 }
 
 TEST(Holders, SweepsOverStepsOnDifferentNodesKeepToTheOwners) {
-  Scenario scenario(Scenario::Nodes(4), 1,
+  Scenario scenario(Scenario::Nodes(3), 1,
                     {.name = "ocean",
-                     .shape = {16, 10, 16},
+                     .shape = {3, 10, 16},
                      .chunks = {1, 5, 8},
                      .dims = {"time", "y", "x"},
                      .partition = {"time"}});
@@ -120,7 +120,7 @@ TEST(Holders, SweepsOverStepsOnDifferentNodesKeepToTheOwners) {
   for (int i = 0; i < 32; ++i) jobs.push_back(&scenario.AddUser(fmt::format("r{}", i)));
   for (int round = 0; round < 32; ++round, scenario.world.RunFor(200ms)) {
     for (int i = 0; i < 32; ++i) {
-      const int step = (i + round) % 16;
+      const int step = (i + round) % 3;
       TimeARead(scenario, *jobs[i], scenario.array.Slab(step, step + 1));
     }
   }

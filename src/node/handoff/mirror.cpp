@@ -8,7 +8,7 @@ namespace {
 constexpr std::size_t kBlocksPerPage = 4096;
 // A pass looks through all of the owner's blocks, so a large disk gets fewer.
 constexpr Duration kPausePerPage = 100ms;
-// Spare blocks come one at a time. While the node has readers, it rests this many times as long as
+// Spare blocks come one at a time. While clients use the node, it rests this many times as long as
 // each took, so it slows further when either node is busy.
 constexpr int kRestsPerCopy = 24;
 constexpr int kLongestWarmingTimeouts = 600;
@@ -108,7 +108,7 @@ Task<Status> Mirror::CopyBlock(const std::string& address, const pb::BlockName& 
     if (co_await disk.Put(chunk, version, block->cells, spare))
       mirrored_bytes_ += std::ssize(block->cells);
   }
-  if (spare && std::exchange(reads_seen_, reads_) != reads_)
+  if (spare && std::exchange(requests_seen_, requests_) != requests_)
     co_await Sleep(kRestsPerCopy * (Now() - began));
   co_return Status();
 }

@@ -23,7 +23,7 @@ class Mirror {
         options_(options),
         caller_(caller),
         tiers_(tiers),
-        reads_(counters["read_requests"]),
+        requests_(counters["requests"]),
         mirrored_bytes_(counters["mirrored_bytes"]) {}
 
   Task<> Run();
@@ -54,10 +54,10 @@ class Mirror {
   const NodeOptions& options_;
   Caller& caller_;
   TierManager& tiers_;
-  const std::int64_t& reads_;
+  const std::int64_t& requests_;  // From clients.
   std::int64_t& mirrored_bytes_;
   Semaphore spare_turns_{1};
-  std::int64_t reads_seen_ = 0;
+  std::int64_t requests_seen_ = 0;
   Signal passed_;
   std::map<MemberId, Feed> feeds_;
 };
