@@ -4,6 +4,9 @@
 
 #include "base/sabotage.h"
 #include "client/catalog/admin.h"
+#include "client/cluster/metadata.h"
+#include "client/read/read.h"
+#include "client/write/write.h"
 #include "scenarios/scenario.h"
 #include "wire/holder_methods.h"
 #include "wire/methods.h"
@@ -110,21 +113,27 @@ TEST(Holders, AReaderSoonTurnsFromAHelperThatCannotReachTheMembers) {
 }
 
 TEST(Holders, SweepsOverStepsOnDifferentNodesKeepToTheOwners) {
-  Scenario scenario(Scenario::Nodes(3), 1,
-                    {.name = "ocean",
-                     .shape = {3, 10, 16},
-                     .chunks = {1, 5, 8},
-                     .dims = {"time", "y", "x"},
-                     .partition = {"time"}});
-  std::vector<User*> jobs;
-  for (int i = 0; i < 32; ++i) jobs.push_back(&scenario.AddUser(fmt::format("r{}", i)));
-  for (int round = 0; round < 32; ++round, scenario.world.RunFor(200ms)) {
-    for (int i = 0; i < 32; ++i) {
-      const int step = (i + round) % 3;
-      TimeARead(scenario, *jobs[i], scenario.array.Slab(step, step + 1));
+  Scenario scenario(Scenario::Nodes(4));
+  World& world = scenario.world;
+  Client& client = scenario.testbed.client;
+  const ArraySpec spec{.name = "by-time",
+                       .shape = {64, 8},
+                       .dtype = "uint8",
+                       .chunks = {1, 8},
+                       .dims = {"time", "x"},
+                       .partition = {"time"}};
+  ASSERT_TRUE(world.Run(Commit(client, {.edits = {edit::CreateArray{spec}}})).ok());
+  const auto first = *world.Run(OpenArray(client, spec.name));
+  std::vector<std::shared_ptr<Reader>> jobs(32);
+  std::ranges::generate(jobs, [&] { return first->Sibling(); });
+  std::array<std::byte, 8> cells{};
+  for (int round = 0; round < 32; ++round, world.RunFor(200ms)) {
+    for (int job = 0; job < 32; ++job) {
+      const Box box{{job + round, job + round + 1}, {0, 8}};
+      EXPECT_TRUE(world.Run(upwell::Read(client, *jobs[job], {&box, 1}, cells, {})).ok());
     }
   }
-  EXPECT_LT(Total(scenario, "helped_reads"), 10) << "of 1,024";
+  EXPECT_EQ(Total(scenario, "helped_reads"), 0);
 }
 
 TEST(Holders, AHelperThatLagsGivesNoOldCells) { EXPECT_TRUE(HelpersLag()); }

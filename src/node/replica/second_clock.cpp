@@ -12,8 +12,8 @@ void SecondClock::OnRecord(const AppliedRecord& applied) {
 std::optional<MonotonicTime> SecondClock::ReadingIn(const pb::ReadRequest& request) const {
   if (Sabotaged("trust-own-clock")) return Now();
   const MonotonicTime reading{Duration(request.clock().reading_ns())};
-  // A reader plans its fetches by the length of its leases, so each must be nearly whole.
-  const Duration needed = request.has_lease() ? log_.state().lease() * 3 / 4 : Duration{};
+  // A reader plans its fetches by the length of its leases, so none may be short.
+  const Duration needed = request.has_lease() ? log_.state().lease() * 5 / 8 : Duration{};
   const bool holds = MemberId{request.clock().member()} == log_.self() && barriers_.HasLease() &&
                      reading < barriers_.LeaseExpiry() - needed;
   return holds ? std::optional(reading) : std::nullopt;
@@ -45,6 +45,7 @@ Task<> SecondClock::Run() {
       asking.Spawn(PassBarrier(began, reading));
       co_await reading.Wait();
     }
+    if (reading.value().ok()) last_check_ = {began, *reading.value()};
     usual += (std::min(Now() - began, 4 * usual) - usual) / 8;
   }
 }
@@ -78,9 +79,12 @@ MemberId SecondClock::NextPeer() {
 
 void SecondClock::Sign(const pb::ReadRequest& request, MonotonicTime reading,
                        pb::ReadResponse& response) const {
+  // A new reading stands for what the peer had left, which may be more than it leaves of our lease.
+  MonotonicTime expiry = barriers_.LeaseExpiry();
+  if (reading == last_check_.reading)
+    expiry = std::max(expiry, last_check_.began + log_.state().lease());
   if (response.lease_ns() > 0)
-    response.set_lease_ns(
-        std::min(response.lease_ns(), (barriers_.LeaseExpiry() - reading).count()));
+    response.set_lease_ns(std::min(response.lease_ns(), (expiry - reading).count()));
   if (reading.time_since_epoch().count() == request.clock().reading_ns()) return;
   response.mutable_clock()->set_member(Raw(log_.self()));
   response.mutable_clock()->set_reading_ns(reading.time_since_epoch().count());

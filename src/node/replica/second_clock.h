@@ -45,6 +45,10 @@ class SecondClock {
   Barriers& barriers_;
   std::int64_t& checks_;
   Version last_edit_{};
+  struct {
+    MonotonicTime began;
+    MonotonicTime reading;
+  } last_check_{};
   std::optional<Reading> next_;  // Not yet begun, so new callers may join it.
   Signal wanted_;
   std::size_t turn_ = 0;  // Moves on when a peer is late.
