@@ -67,7 +67,8 @@ void Sessions::Note(const std::shared_ptr<Session>& session, MonotonicTime sent,
   if (Sabotaged("lease-from-arrival")) sent = Now();
   // The fifth that is left out covers clocks that run 10% fast and slow.
   const Duration length = Duration(response.lease_ns()) / 5 * 4;
-  lease_ += (length - lease_) / 8;
+  // A lease is mostly short because its node's clock was checked long ago, and the next is not.
+  lease_ += (length - lease_) / (length > lease_ ? 4 : 32);
   session->expiry_ = std::max(session->expiry(), sent + length);
 }
 

@@ -13,7 +13,7 @@ std::optional<MonotonicTime> SecondClock::ReadingIn(const pb::ReadRequest& reque
   if (Sabotaged("trust-own-clock")) return Now();
   const MonotonicTime reading{Duration(request.clock().reading_ns())};
   // A reader plans its fetches by the length of its leases, so none may be short.
-  const Duration needed = request.has_lease() ? log_.state().lease() * 5 / 8 : Duration{};
+  const Duration needed = request.has_lease() ? log_.state().lease() / 2 : Duration{};
   const bool holds = MemberId{request.clock().member()} == log_.self() && barriers_.HasLease() &&
                      reading < barriers_.LeaseExpiry() - needed;
   return holds ? std::optional(reading) : std::nullopt;

@@ -95,6 +95,7 @@ struct DiskCache::State {
   Hooks hooks;
   CacheFiles files;
   CacheFiles::Limits limits;
+  const std::int64_t full_bytes = limits.blocks_bytes;  // Before the journal takes any.
   std::int64_t& evictions;
   std::int64_t& written_bytes;
   std::int64_t& failures;
@@ -334,7 +335,9 @@ Task<bool> DiskCache::Put(ChunkKey chunk, Version version, Bytes block, bool spa
 
 bool DiskCache::HasRoomForSpare(std::int64_t size_bytes) const {
   const State& s = *state_;
-  return s.open && std::ssize(s.entries) < s.limits.block_count &&
+  // Space that a growing journal is about to want back would only make writers wait.
+  return s.open && s.limits.blocks_bytes >= s.full_bytes / 4 * 3 &&
+         std::ssize(s.entries) < s.limits.block_count &&
          s.space.free_bytes() >= size_bytes + s.space.limit_bytes() / kSpareSlackDivisor;
 }
 
