@@ -71,6 +71,29 @@ A review found that the S3 client repeats a request whose answer is lost, which 
 At first the probe lived inside the S3 client, and the simulator had one atomic call in its place. So it missed that a probe in `cluster/` passed for another
 cluster's marker, which the independent check met on real S3. The probe is now the guard's, and the simulator runs it.
 
+## The bill on S3
+
+Three nodes that took 4 MB every 5 s made 3,446 billed requests a minute: 192 updates of a shard, at about 18 each. Only three
+of those stored anything.
+
+| Step | Why it is no less safe |
+| --- | --- |
+| The look before a put reads the log's pulse, at a twelfth of a listing's price. | It tells the place as well. Only a listing shows a fence, so one is made every 6 s, and before any pulse that confirms uploads. |
+| One probe for all objects of an update. | A listing says which request gave each name, and only the probe's page counts. |
+| A removal needs no probe if the collector's listing vouched for the name. | The same. |
+| A pulse is a copy of the last. | It can come to be only in the chain's place, so no listing need show the two. |
+| A shard is collected every eighth interval, unless a user freed data. | Garbage only stays longer. |
+
+That leaves five requests for each update, so the least number of shards, 64, decided the bill: their puts alone were 576 a minute.
+A new cluster on S3 therefore has just its eight for each founder. One that exists keeps its shards.
+
+| Not built | Why |
+| --- | --- |
+| Rarer checkpoints on S3 | More would be lost with etcd, or with both nodes of a shard. |
+| One copy of the index's pages inside the pack | Losing two objects would then cost cells that `repair` now gets back. |
+| One listing for all of a node's shards | It works only while they hold under 1,000 objects, which is a few hours. |
+| One object for all of a node's shards, or archiving the journal | Either would reach a tenth at any number of shards. Both need collection across owners, or replay in `recover`. |
+
 ## What is left
 
 A cluster that is shown a fresh copy on S3, or just as it starts, may move to it for good, and then refuses the original as the older one. The

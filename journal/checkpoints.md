@@ -40,3 +40,38 @@ I thought a joining member could always make room for the pieces that it lacks. 
 a deadlock: journals full, every keeper of a shard restarted, each lacking a piece. Room comes only
 from write-back, which needs an owner. A member with no room now serves a shard that has no owner,
 and reads the missing pieces from its peers.
+
+## A backlog goes in slices
+
+The journal is in the order of time, and a segment comes free with its last piece. So while each shard was archived in one go,
+room came only when the whole checkpoint ended. With steps of 16 MiB, disks of 1 GiB and an archive of 8 MiB/s, a write failed
+after 30 s. At best each step would take 2 s.
+
+The log already accepted a root at any version up to the checkpoint's, so slices needed no new rule. Pacing alone was rejected on
+paper: with hours between gains of room, any pace either stops or crawls. Each row adds to the one before, in single runs on a busy machine.
+
+| Design | Longest write |
+| --- | --- |
+| Slices of at least 1 MiB a shard: 4 s once the journal is filling, else 60 s | 21 s |
+| Spare segments count as room. Writers had run through five segments at once, and then waited for five more. | 21 s, though the simulator's fell from 14 to 5 |
+| Always 4 s. An owner with room had taken its time, while its shard's other member was full. | 12 s |
+| 2 s | 8.7 s |
+| Oldest commits first across the node's shards. Those with only later steps had taken half of the rate. | 5.2 s, and mostly 2 |
+
+Freed room is handed out with a half-life of 1 s, so that writers go on between slices. With an archive of 64 MiB/s and 20 ms,
+a load and its flush ran at 55 MiB/s against 58.5 before, and the longest write took 0.8 s against 6.4.
+
+A slice ends only where few chunks are half written, so a backlog that overwrites itself still goes in one piece. The limits on
+unarchived commits and on the log's size also still ease only at the end of a checkpoint.
+
+## An unchanged catalog
+
+With 38 MiB of catalog and one small write a second, three minutes stored 461 MiB of recovery points, and each etcd member wrote
+162 MiB. Now no catalog is stored, and etcd writes 26 MiB, against 24 with an empty catalog.
+
+| Option | Verdict |
+| --- | --- |
+| Store it only when its digest changes | Every append changes it, so a real job would gain nothing. |
+| Segments by their content | Many objects to confirm, scrub and collect. |
+| A base, and each point's difference from it | Chosen for the archive. A new base comes once the differences have cost as much. |
+| The same in etcd | Not needed: trimming only once the log has grown by an eighth of the catalog changes no format. A node that starts replays that much more. |

@@ -116,7 +116,7 @@ had 11 failures just before, mostly of the same kinds.
 | 8016598 | We had guessed at unfair memory. The job ran at its caller's rank, below the node's own rechecks, which never rested, and it held the mender's turn meanwhile. | It runs as the cluster's own work. |
 | 8083458 | The backup gave up after four points. | A point is damaged only if it is still the newest at the second look. |
 | 8043155 | A restarted node moved stragglers before it told the cache how much the old journal holds. | It tells the cache first. |
-| 8022174 | A founder that started late took its id from an added machine, and with it a drain. The refusal was right. | The simulated operator adds a machine, as the message says. |
+| 8022174 | A founder that started late took its id from an added machine, and with it a drain. The refusal was right. | The simulator adds a machine only once all founders have registered. |
 | 8077350 | Dead writers' pieces filled a limit of 8 until the horizon. A write that had been told to stage again waited for that room, and expired with them. | It belongs to the write path: such a write should give its id up and start anew. |
 
 ## Backups that meet

@@ -69,6 +69,20 @@ TEST_P(BulkLoad, SlowsToTheArchivesRateWithoutStopping) {
 
 INSTANTIATE_TEST_SUITE_P(SmallAndLargeWrites, BulkLoad, testing::Values(384 * kKiB, 3 * kMiB));
 
+TEST_P(BulkLoad, OfManyWritersOutlastsTheirTimeouts) {
+  std::int64_t step = 0;
+  while (Write(step) < 1s) ++step;
+  const auto write = [this](User& rank, std::int64_t own) -> Task<Status> {
+    const BoxWrite box{id_, {{own, own + 1}, {0, step_bytes_}}, std::as_bytes(std::span(cells_))};
+    co_return (co_await Commit(*rank.client, {.writes = {box}})).status();
+  };
+  std::vector<Future<Status>> writes;
+  User& ranks = scenario_.AddUser("ranks", {.timeout = 8s});
+  for (int i = 0; i < 30 * kMiB / step_bytes_; ++i)
+    writes.push_back(Scenario::Start(ranks, write(ranks, ++step)));
+  for (const Future<Status>& outcome : writes) EXPECT_EQ(scenario_.Await(outcome).message(), "");
+}
+
 // The backlog takes 90 s.
 TEST_P(BulkLoad, GoesOnAfterAnOutageInWhichItsLastStepsWereDropped) {
   scenario_.cluster.archive.conditions.away = true;

@@ -250,6 +250,7 @@ Task<Status> Staging::Send(pb::StageRequest request, const std::string& address,
       co_return Status();
     }
     if (IsFinal(reply.status())) co_return reply.status();
+    if (reply.code() == Code::kTimedOut) retry_.NoteProgress();  // Room keeps coming free.
     retry_.NoteObstacle(reply.status());
     hurry_.NotifyAll();
     if (!request.copies().empty()) co_return reply.status();

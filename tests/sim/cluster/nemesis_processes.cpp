@@ -96,8 +96,14 @@ Task<> Nemesis::PauseClient(Machine& /*victim*/) {
 }
 
 Task<> Nemesis::AddNode(Machine& /*victim*/) {
-  // The log must not give a founder's number away.
-  co_await testbed_.OpenArrays();
+  // The log must not give a founder's number away, nor form on fewer machines than the founders'.
+  for (int i = 0; i < cluster_.settings().node.founders; ++i) {
+    for (Machine& founder = cluster_.machines[i];
+         !founder.drained && !testbed_.IsListed(founder);) {
+      co_await Sleep(100ms);
+      std::ignore = co_await testbed_.client.RefreshMap();
+    }
+  }
   if (cluster_.machines.size() == kMaxMachines) co_return;
   cluster_.AddMachine();
   co_await Sleep(FaultLength());

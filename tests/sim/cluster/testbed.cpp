@@ -99,9 +99,6 @@ Task<> Testbed::Drain(Machine& machine) {
     if (node != nullptr) {
       pb::AdminRequest request;
       request.set_drain(node->id());
-      // A founder that starts late takes its id from an added machine, and with it any drain.
-      const auto stays = [](const Machine& other) { return !other.drained; };
-      while (std::ranges::count_if(cluster.machines, stays) <= 2) cluster.AddMachine();
       co_await Administer(request);
     }
     if (machine.dead) machine.drained = true;
