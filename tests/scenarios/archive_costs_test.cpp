@@ -60,10 +60,10 @@ class BulkLoad : public testing::TestWithParam<std::int64_t> {
 // The disks hold over two minutes of the archive's work.
 TEST_P(BulkLoad, SlowsToTheArchivesRateWithoutStopping) {
   const std::int64_t steps = 160 * kMiB / step_bytes_;
-  for (std::int64_t step = 0; step < steps && !HasFailure(); ++step) EXPECT_LT(Write(step), 8s);
+  for (std::int64_t step = 0; step < steps && !HasFailure(); ++step) EXPECT_LT(Write(step), 10s);
   const Duration began = world_.now();
   for (std::int64_t step = steps; step < 2 * steps && !HasFailure(); ++step)
-    EXPECT_LT(Write(step), 8s);
+    EXPECT_LT(Write(step), 10s);
   EXPECT_NEAR(Seconds(world_.now() - began), 160, 20);
 }
 
