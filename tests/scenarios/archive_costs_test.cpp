@@ -214,7 +214,7 @@ TEST(Requests, AreFiveForEachShardsUpdateAndAboutOneForEachPulse) {
   };
   scenario.world.RunFor(1h);
   EXPECT_LT(billed_in_ten_minutes(false), 300 * 8 / 5);
-  EXPECT_LT(billed_in_ten_minutes(true), 30 * 20 * 5 + 1100);
+  EXPECT_LT(billed_in_ten_minutes(true), 30 * 20 * 5 + 1300);
 }
 
 }  // namespace

@@ -117,10 +117,13 @@ Status Staging::Plan(const ClusterView::Routes& routes) {
     const std::vector<NodeId> contacts = client_.Contacts();
     return contacts.empty() || out_of_reach(contacts.front()) ? node : contacts.front();
   };
+  const auto is_owed = [&](const Copy& copy) { return owed.contains(copy); };
+  // A forwarded job is answered only once all its members have synced, even one that has left.
   jobs_.remove_if([&](const Job& job) {
     return job.running.size() == 0 ||
+           (job.forwards() && !std::ranges::all_of(job.copies, is_owed)) ||
            (out_of_reach(job.node) && detour(job.copies.begin()->first, job.node) != job.node) ||
-           std::ranges::none_of(job.copies, [&](const Copy& copy) { return owed.contains(copy); });
+           std::ranges::none_of(job.copies, is_owed);
   });
   for (const Job& job : jobs_) {
     for (const Copy& copy : job.copies) owed.erase(copy);
@@ -289,7 +292,7 @@ Task<> Staging::Watch() {
   const MonotonicTime began = Now();
   bool troubled = false;
   for (std::ptrdiff_t round = 0;; ++round) {
-    const Duration pause = std::max(kWriterPatience, (Now() - began) / 2);
+    const Duration pause = std::max(kWriterPatience, (Now() - began) / 4);
     troubled = co_await hurry_.Wait(Now() + (troubled || jobs_.empty() ? kMapPollPeriod : pause)) ||
                jobs_.empty();
     const auto routes = client_.view().routes();
