@@ -29,6 +29,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [Where the unforeseen waits went: dropped loads, a misled gauge, jumps and envelopes](jumps-and-envelopes.md)
 - [Eviction: by the expected time of next use](eviction.md)
 - [Declared reads: where the last tenth of a percent goes](declared-reads.md)
+- [Asking dask and samplers what they will read](foresight.md)
 - [A client on a node's machine reads its memory](direct-reads.md)
 - [One fair queue, and a short line at the archive](overload.md)
 - [Spreading the hot step over helper nodes](helper-nodes.md)

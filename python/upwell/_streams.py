@@ -30,6 +30,8 @@ def stream(
     """Declares the first keys at once. Any that cannot be declared go to `read` in their turn."""
     source, rest = _native.Stream(array), iter(keys)
     others = functools.cache(lambda: _native.Stream(array))
+    # A stream tells the nodes of its next few dozen boxes, which is too few for lists.
+    announced = functools.cache(lambda: _native.Announcement(array))
     waiting: deque[tuple[Any, _native.PlainIndex | Plan | None]] = deque()
 
     def plan(key: Any) -> Plan | None:
@@ -48,6 +50,7 @@ def stream(
         for index in indices:
             if isinstance(index, Plan):
                 others().declare_boxes(index.boxes)
+                announced().declare_boxes(index.boxes)
         waiting.extend(zip(given, indices, strict=True))
         return len(given) == count
 

@@ -39,16 +39,16 @@ class Announcer:
     where ordinary reads find it. Whatever is unread when the announcer goes is withdrawn."""
 
     def __init__(self, *, deliver: bool) -> None:
-        self._open = functools.cache(
-            lambda h: Delivery(h) if deliver else _native.Announcement(h._native)
-        )
+        self._deliver, self._delivery = deliver, functools.cache(Delivery)
+        self._announcement = functools.cache(_native.Announcement)
 
     def add(self, reads: Iterable[tuple[Array, Read]]) -> None:
         for handle, read in reads:
-            if isinstance(opened := self._open(handle), Delivery):
-                opened.add(read)
-            else:
-                opened.declare_boxes(read.plan.boxes)
+            if self._deliver:
+                self._delivery(handle).add(read)
+            # A stream tells the nodes of its next few dozen boxes, which may be less than a read.
+            if not self._deliver or len(read.plan.boxes) > 1:
+                self._announcement(handle._native).declare_boxes(read.plan.boxes)
 
 
 class Window:
