@@ -21,7 +21,7 @@ constexpr std::int64_t kClaimsPerStream = 64;
 // The least chance of being read at which a chunk is loaded when it is due. It is kept at half
 // that.
 constexpr double kLoadChance = 0.4;
-// As the archive fills, the least chance for a load from there rises to this.
+// As a store fills, the least chance for a load from there rises to this.
 constexpr double kSureChance = 0.9;
 
 // Claims reach so many of the archive's leads ahead, but at least and at most so many reads.
@@ -31,6 +31,12 @@ constexpr std::int64_t kMaxClaimedReads = 4096;
 
 constexpr std::int64_t kEagerReads = 32;
 constexpr std::size_t kMaxDescribed = 32;
+
+// In a full store a wrong guess takes the place of a needed load.
+double LeastChance(const Outlook& store) {
+  const double filled = (store.busy - kMostBusyToWaste) / (kFullFrom - kMostBusyToWaste);
+  return std::lerp(kLoadChance, kSureChance, std::clamp(filled, 0.0, 1.0));
+}
 
 }  // namespace
 
@@ -155,6 +161,7 @@ Reach Streams::ReachOf(const ReaderStream& stream) {
             .disk_lead = kEagerReads * forecast.pace.interval};
   }
   const Outlook archive = options_.outlook(Tier::kArchive, stream.id().array, stream.rank());
+  const Outlook disk = options_.outlook(Tier::kDisk, stream.id().array, stream.rank());
   const Pace& pace = forecast.pace;
   // No stream takes all the room that prefetches have, and lists share theirs.
   const auto room = [&](Tier cache) {
@@ -165,7 +172,7 @@ Reach Streams::ReachOf(const ReaderStream& stream) {
                           kMinClaimedReads, kMaxClaimedReads),
       .memory_bytes = room(Tier::kMemory),
       .total_bytes = room(Tier::kMemory) + room(Tier::kDisk),
-      .disk_lead = options_.outlook(Tier::kDisk, stream.id().array, stream.rank()).lead,
+      .disk_lead = disk.lead,
       .archive_lead = archive.lead};
   if (forecast.basis == Basis::kDeclared) {
     // A promise is believed. But until its pace shows, all of it would be due at once. A list never
@@ -184,19 +191,12 @@ Reach Streams::ReachOf(const ReaderStream& stream) {
   // It always claims as far as its reader takes for granted, so that its guesses are scored.
   reach.claim = std::min(std::max(reads(kLoadChance / 2), evidence + 2), reach.claim);
   reach.even = reads(0.5);
-  reach.load = reads(kLoadChance);
-  reach.fetch = reads(LeastChanceToFetch(archive));
+  reach.load = reads(LeastChance(disk));
+  reach.fetch = reads(loads_.overdrawn() ? kSureChance : LeastChance(archive));
   // A large read is often the only one.
   const std::int64_t credit_bytes = std::max(loads_.credit_bytes(), stream.layout().chunk_bytes());
   if (!pace.known()) reach.total_bytes = std::min(reach.total_bytes, credit_bytes);
   return reach;
-}
-
-// On a full archive a wrong guess takes the place of a needed load.
-double Streams::LeastChanceToFetch(const Outlook& archive) const {
-  if (loads_.overdrawn()) return kSureChance;
-  const double filled = (archive.busy - kMostBusyToWaste) / (kFullFrom - kMostBusyToWaste);
-  return std::lerp(kLoadChance, kSureChance, std::clamp(filled, 0.0, 1.0));
 }
 
 // An opening guess that proves right goes on as a learned pattern.

@@ -51,7 +51,6 @@ class Streams {
   Survival& RecordOf(const Forecast& forecast) { return records_[Raw(forecast.basis)]; }
   std::int64_t ReadsWithChance(const Forecast& forecast, double chance);
   Reach ReachOf(const ReaderStream& stream);
-  double LeastChanceToFetch(const Outlook& archive) const;
   void Bet(Followed& followed);
   void Score(Followed& followed, std::int64_t evidence_now);
 

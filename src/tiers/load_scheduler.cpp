@@ -119,7 +119,10 @@ void LoadScheduler::OnAnswer(std::int64_t bytes, Duration took) {
   if (window_.held() <= CostOf(bytes)) Blend(calm_delay_, mean_delay_, kShortMemory * kLongMemory);
   calm_delay_ = std::max(std::min(calm_delay_, mean_delay_), 1.0);
   const bool prompt = std::max(delay, mean_delay_) < calm_delay_ * (1 + kQueueAmongRivals / 3);
-  Blend(prompt_share_, prompt ? 1 : 0, std::max(memory, kShortMemory / 2.0));
+  // A node whose own thread is slower than its store has no room for waste either.
+  const bool lags =
+      own_lag_ > kLagProbe / kLagsPerRequest && Seconds(own_lag_) > latency.unqueued_s() * size;
+  Blend(prompt_share_, prompt && !lags ? 1 : 0, std::max(memory, kShortMemory / 2.0));
   MoveWindow(CostOf(bytes), delay, latency);
 }
 
