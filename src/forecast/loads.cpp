@@ -22,8 +22,11 @@ bool Loads::Want(const Ref<Chunk>& chunk, Tier to, MonotonicTime due, const Want
     load.wanted_in_memory = load.wanted_in_memory || to < load.to;
     return true;
   }
+  // Lower ranks may have taken all the room, so `high` has half as much again.
+  const std::int64_t room =
+      max_held_bytes_[to] / 2 * (wanter.requester.rank == Rank::kHigh ? 3 : 2);
   if (loads_.size() >= kMaxLoads || (to == Tier::kDisk && !disk_has_room_) ||
-      chunks_.held_bytes(to) + chunk->layout()->chunk_bytes() > max_held_bytes_[to]) {
+      chunks_.held_bytes(to) + chunk->layout()->chunk_bytes() > room) {
     return false;
   }
   Start(chunk, to, due, wanter);
@@ -85,7 +88,8 @@ bool Loads::overdrawn() const {
 
 void Loads::OnVisit(Chunk& chunk, const Outlook& archive) {
   chunk.speculative = false;
-  const bool guessed = std::exchange(chunk.guessed, false);
+  // A guess that was evicted before its read was wasted all the same.
+  const bool guessed = std::exchange(chunk.guessed, false) && (chunk.cached() || chunk.loading);
   if (guessed || !chunk.cached())
     Earn(chunk, kWastePerNeed * (1 - archive.busy) + (guessed ? 1 : 0));
 }

@@ -94,9 +94,10 @@ void Policy::OnRead(const std::shared_ptr<const Layout>& layout, const ChunkKey&
     const bool foreseen = announced || (stream != nullptr && stream->foresaw());
     // The later requests of one large read would pass for a fast sweep, and overshoot its end.
     const bool later_request = stream != nullptr && stream->heard() < now;
-    chunk->odds = foreseen ? 0 : kOddsOfReturn;
+    chunk->odds = foreseen ? 0 : kOddsOfReturn * WeightOf(asker.requester.rank);
     if (std::exchange(chunk->fresh, false)) chunk->tile->unread_steps = 0;
-    if (s.popularity.OnRead(*chunk, foreseen && stream != nullptr && stream->looping(), now)) {
+    if (s.popularity.OnRead(*chunk, foreseen && stream != nullptr && stream->looping(),
+                            asker.requester.rank, now)) {
       s.speculation.OnVisit(*chunk);
       s.loads.OnVisit(*chunk, s.outlook(Tier::kArchive, key.array, asker.requester.rank));
     }

@@ -27,7 +27,7 @@ Popularity::Popularity(PerCache<std::int64_t> capacity_bytes)
                          HalvingsPerByte(capacity_bytes.disk)},
       visit_length_bytes_(static_cast<std::int64_t>(capacity_bytes.memory * kVisitLength)) {}
 
-bool Popularity::OnRead(Chunk& chunk, bool looping, MonotonicTime now) {
+bool Popularity::OnRead(Chunk& chunk, bool looping, Rank rank, MonotonicTime now) {
   if (chunk.visited() && clock_ - chunk.heat.as_of < visit_length_bytes_) return false;
   const std::int64_t bytes = chunk.layout()->chunk_bytes();
   const Duration pause = std::min(now - last_visit_.value_or(now), kMaxPause);
@@ -40,7 +40,7 @@ bool Popularity::OnRead(Chunk& chunk, bool looping, MonotonicTime now) {
   }
   if (looping) return false;
   for (Heat* heat : {&chunk.heat, &chunk.tile->heat, &chunk.step->heat, &chunk.tile->array->heat}) {
-    Add(*heat);
+    Add(*heat, WeightOf(rank));
   }
   return true;
 }
@@ -65,8 +65,9 @@ double Popularity::Faded(Tier cache, const Heat& heat) const {
   return heat.visits[cache] * std::exp2(halvings_per_byte_[cache] * (heat.as_of - clock_));
 }
 
-void Popularity::Add(Heat& heat) const {
-  for (const Tier cache : kCaches) heat.visits[cache] = static_cast<float>(Faded(cache, heat) + 1);
+void Popularity::Add(Heat& heat, double visits) const {
+  for (const Tier cache : kCaches)
+    heat.visits[cache] = static_cast<float>(Faded(cache, heat) + visits);
   heat.as_of = clock_;
 }
 

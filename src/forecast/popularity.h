@@ -1,9 +1,14 @@
 // How often each chunk is likely to be read by readers that nobody has foreseen.
 #pragma once
 
+#include "base/requester.h"
 #include "forecast/chunk_table.h"
 
 namespace upwell {
+
+// How much a read counts for in what the caches keep, so that scans cannot flush a `high` job's
+// data.
+inline float WeightOf(Rank rank) { return rank == Rank::kHigh ? 16 : 1; }
 
 // Counts visits to each chunk, tile, step and array. A chunk's own count is small and noisy, so it
 // is blended with what its tile and step predict: people return to regions, and to periods.
@@ -16,7 +21,7 @@ class Popularity {
 
   // Reads that come close together are one visit. Returns whether this read began one. A reader
   // that is `looping` has its returns foreseen, and adds nothing. Requires a known layout.
-  bool OnRead(Chunk& chunk, bool looping, MonotonicTime now);
+  bool OnRead(Chunk& chunk, bool looping, Rank rank, MonotonicTime now);
 
   // Recent visits, as `cache` remembers them.
   double ExpectedVisits(Tier cache, const Chunk& chunk) const;
@@ -27,7 +32,7 @@ class Popularity {
   std::int64_t clock() const { return clock_; }
 
  private:
-  void Add(Heat& heat) const;
+  void Add(Heat& heat, double visits) const;
 
   PerCache<float> halvings_per_byte_;
   std::int64_t visit_length_bytes_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/limits.h"
+#include "forecast/popularity.h"
 #include "grid/cuts.h"
 
 namespace upwell {
@@ -96,7 +97,8 @@ void ReaderStream::Extend(Reach reach, const Owns& owns, std::int64_t max_claims
   }
   const auto coming = std::ranges::find_if(
       claims_, [&](const Claim& claim) { return claim.last >= forecast_.next; });
-  contact_ = coming == claims_.end() ? heard_ + forecast_.pace.Expected(forecast_.batch) : Expected(*coming);
+  contact_ = coming == claims_.end() ? heard_ + forecast_.pace.Expected(forecast_.batch)
+                                     : Expected(*coming);
 }
 
 void ReaderStream::Add(const Ref<Chunk>& chunk, std::int64_t index) {
@@ -164,7 +166,7 @@ double ReaderStream::ReadsPerSecond(const Chunk& chunk, MonotonicTime now, doubl
     const auto reads = static_cast<double>(stream.ReadsUntil(claim));
     const double even = static_cast<double>(stream.reach_.even) + 0.01;
     best = std::max(
-        best, even / (even + reads) /
+        best, WeightOf(stream.rank()) * even / (even + reads) /
                   Seconds(wait + stream.reach_.disk_lead * stream.ReadsUntil(claim) / 8 + 1ns));
     if (best >= enough || ++weighed == kMaxClaimsWeighed) break;
   }

@@ -71,8 +71,8 @@ struct Owner {
     ReaderModel& model = models.try_emplace(reader, layout).first->second;
     const Hint hint = model.BeforeRead(At(step, variable), kShape, now);
     const ChunkKey chunk = ChunkAt(step, variable);
-    policy.OnHint(layout, {ReaderId{reader}}, hint.payload, now);
-    policy.OnRead(layout, chunk, {ReaderId{reader}}, now);
+    policy.OnHint(layout, {ReaderId{reader}, {.rank = rank}}, hint.payload, now);
+    policy.OnRead(layout, chunk, {ReaderId{reader}, {.rank = rank}}, now);
     const bool ready = cached.memory.contains(chunk);
     model.AfterRead(ready ? Tier::kMemory : Load(chunk, Tier::kMemory), {}, now);
     misses += ready ? 0 : 1;
@@ -97,6 +97,7 @@ struct Owner {
   const std::shared_ptr<const Layout> layout = Ocean();
   PerCache<std::int64_t> capacity;
   Outlook archive{60ms};
+  Rank rank = Rank::kNormal;
   Policy policy;
   PerCache<std::set<ChunkKey>> cached;
   std::map<std::uint64_t, ReaderModel> models;
@@ -165,6 +166,21 @@ TEST(Policy, AScanLeavesTheHotSetOnDisk) {
   for (int i = 0; i < 2000; ++i) owner.Read(1, owner.random() % 200, 1);
   for (int step = 1000; step < 2000; ++step) owner.Read(2, step);
   EXPECT_GE(std::ranges::count(owner.cached.disk, 1u, [](auto key) { return key.tile[0]; }), 190);
+}
+
+TEST(Policy, AHighJobKeepsMoreOfItsSetBesideABusierOne) {
+  const auto misses_as = [](Rank rank) {
+    Owner owner(200);
+    int misses = 0;
+    for (int i = 0; i < 6000; ++i) {
+      owner.rank = rank;
+      misses += owner.Read(1, owner.random() % 120, 1, 1ms) || i < 3000 ? 0 : 1;
+      owner.rank = Rank::kNormal;
+      for (int n = 0; n < 6; ++n) owner.Read(2, owner.random() % 400, 0, 1ms);
+    }
+    return misses;
+  };
+  EXPECT_LE(4 * misses_as(Rank::kHigh), misses_as(Rank::kNormal));
 }
 
 TEST(Policy, AHotSetThatMovesIsFollowed) {
