@@ -14,7 +14,7 @@ from multiprocessing.sharedctypes import Synchronized
 import numpy as np
 from numpy.typing import NDArray
 from support.command import Json
-from support.values import Box
+from support.values import LAND, LAND_SIDE, Box
 
 import upwell
 
@@ -38,7 +38,15 @@ def bits_of(box: Box) -> NDArray[np.uint32]:
     zero = np.zeros((), np.uint64)
     rows, columns = functools.reduce(extend, box[:-1], zero), extend(zero, box[-1])
     bits = np.add.outer(rows.astype(np.uint32), columns.astype(np.uint32))
-    return np.asarray((bits ^ (bits >> 15)) * 0x85EBCA6B & 0xBFFFFFFF)
+    cells = np.asarray((bits ^ (bits >> 15)) * 0x85EBCA6B & 0xBFFFFFFF)
+    squares = (np.arange(side.start, side.stop) // LAND_SIDE for side in box[-2:])
+    row_keys, column_keys = (
+        extend(np.full((), seed, np.uint64), slice(0, int(places[-1]) + 1))[places]
+        for seed, places in zip((1, 0), squares, strict=True)
+    )
+    land = np.bitwise_xor.outer(row_keys, column_keys).astype(np.uint32) < int(LAND * (2**32 - 1))
+    np.copyto(cells, np.float32("nan").view(np.uint32), where=land)
+    return cells
 
 
 def scan(address: str, header: Json, first: int, counts: "dict[str, Synchronized[int]]") -> None:
