@@ -29,6 +29,7 @@ if(UPWELL_SABOTAGE)
           fill-deleted-chunk
           forget-decided-ids
           forget-snapshots
+          helper-skips-old-commits
           ignore-bookmark
           ignore-intents
           ignore-lease-expiry
@@ -56,6 +57,7 @@ if(UPWELL_SABOTAGE)
           trust-the-path
           two-copies-on-one-machine
           unknown-as-unavailable
+          vouch-despite-intent
           write-under-lease)
     add_test(NAME Sabotage.${bug} COMMAND upwell_sim 0 5000 --catch ${bug})
     set_tests_properties(Sabotage.${bug} PROPERTIES LABELS sabotage)
