@@ -32,6 +32,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [Asking dask and samplers what they will read](foresight.md)
 - [A client on a node's machine reads its memory](direct-reads.md)
 - [One fair queue, and a short line at the archive](overload.md)
+- [One scheduler for the archive, and less guessing](scheduler.md)
 - [Spreading the hot step over helper nodes](helper-nodes.md)
 - [Any node can serve: one list of holders](holders.md)
 - [A second clock for a member's lease](second-clock.md)

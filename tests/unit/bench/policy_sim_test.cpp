@@ -69,6 +69,24 @@ TEST(PolicySimulator, LargerLoopsMeetNoCliff) {
   }
 }
 
+// The same jobs and archive, with everything taking a hundred times as long.
+Workload Slowed(Workload workload) {
+  workload.warmup *= 100;
+  workload.cluster.archive_latency *= 100;
+  workload.cluster.archive_rate_bytes_per_s /= 100;
+  for (Client& client : workload.clients) {
+    client.start *= 100;
+    for (Op& op : client.ops) op.think *= 100;
+  }
+  return workload;
+}
+
+TEST(PolicySimulator, SlowLoopsAreForeseenAsWellAsBriskOnes) {
+  const SimulatedFigures figures = Simulate(Slowed(Loops(1.2)), Contender::kForecast);
+  EXPECT_GE(figures.all.ready_rate(), 0.99);
+  EXPECT_LE(figures.loaded_over_belady, 1.5);
+}
+
 TEST(PolicySimulator, ColdSweepsHardlyWaitAndWasteLittle) {
   Workload workload = Empty("archive");
   for (std::int64_t job = 0; job < 96; ++job) {
@@ -78,9 +96,25 @@ TEST(PolicySimulator, ColdSweepsHardlyWaitAndWasteLittle) {
     workload.clients.back().start = job * 300ms;
   }
   EXPECT_GT(Simulate(workload, Contender::kLru).all.stall_share(), 0.3);
-  const SimulatedFigures figures = Simulate(workload, Contender::kForecast);
-  EXPECT_LE(figures.all.stall_share(), 0.02);
-  EXPECT_LE(figures.archive_read_bytes, 1.15 * figures.distinct_bytes);
+  for (const Workload& paced : {workload, Slowed(workload)}) {
+    const SimulatedFigures figures = Simulate(paced, Contender::kForecast);
+    EXPECT_LE(figures.all.stall_share(), 0.02);
+    EXPECT_LE(figures.archive_read_bytes, 1.15 * figures.distinct_bytes);
+  }
+}
+
+TEST(PolicySimulator, AnAnnouncedShuffleIsLoadedAtTheArchivesRate) {
+  std::mt19937 random(3);
+  Workload workload = Empty("archive");
+  for (std::int64_t tile = 0; tile < 4; ++tile)
+    AddJob(workload, tile, 2000, 1ms, [&](int) { return random() % kSteps; });
+  for (const Workload& paced : {workload, Slowed(workload)}) {
+    const SimulatedFigures figures = Simulate(paced, Contender::kAnnounced);
+    const double least_s = static_cast<double>(figures.distinct_bytes) /
+                           static_cast<double>(paced.cluster.archive_rate_bytes_per_s);
+    EXPECT_LE(Seconds(figures.all.waited + figures.all.thought) / 4, 1.1 * least_s);
+    EXPECT_LE(figures.archive_read_bytes, 1.01 * figures.distinct_bytes);
+  }
 }
 
 TEST(PolicySimulator, RandomReadsAreNoWorseThanWithPrefetchOff) {

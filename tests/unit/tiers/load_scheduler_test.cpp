@@ -158,6 +158,31 @@ TEST_P(Sharing, UsersShareADiskEvenlyAndKeepItBusy) {
   EXPECT_GT(served[0].share + served[1].share, 0.99);
 }
 
+// As write-back uses it. Gives how many shards were under way at the end.
+Task<int> UploadsAtOnce(bool archive_is_full) {
+  LoadScheduler scheduler;
+  int under_way = 0;
+  const auto upload = [&]() -> Task<> {
+    for (;;) {
+      const auto turn = co_await scheduler.Turn(64 * kMiB);
+      ++under_way;
+      const Duration took = archive_is_full ? 1s * under_way : 1s;
+      co_await Sleep(took);
+      --under_way;
+      scheduler.OnAnswer(64 * kMiB, took);
+    }
+  };
+  Scope shards;
+  for (int i = 0; i < 32; ++i) shards.Spawn(OnBehalfOf({.rank = Rank::kNormal}, upload()));
+  co_await Sleep(300500ms);
+  co_return under_way;
+}
+
+TEST(LoadScheduler, UploadsLeaveAFullArchiveToItsReadersAndFillADistantOne) {
+  EXPECT_LE(sim::World().Run(UploadsAtOnce(true)), 3);
+  EXPECT_EQ(sim::World().Run(UploadsAtOnce(false)), 32);
+}
+
 Task<std::string> OrderOfTurns() {
   LoadScheduler scheduler;
   std::string order;
