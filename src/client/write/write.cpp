@@ -188,8 +188,9 @@ Task<std::optional<Result<Version>>> Attempt::Commit() {
           co_return Status(Code::kUnavailable, "another rank gave the collective write up");
         }
         if (Refusal(*response).code() == Code::kCancelled && !change_.parts.empty()) {
-          // A member gave it up, perhaps after the log had forgotten an earlier try's verdict.
-          in_doubt_ = doubted_before_try_;
+          // A member gave it up. Before level 3, the log may have forgotten an earlier try's
+          // verdict.
+          in_doubt_ = doubted_before_try_ && client_.view().map()->level() < Level::kRelease03;
           co_return Fail(
               {Code::kNoSpace, "the write fell silent while others waited for its room"});
         }
