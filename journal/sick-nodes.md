@@ -17,7 +17,12 @@ state, so routing, relays and old clients needed no change.
 
 ## What went wrong on the way
 
-All of these were found in the simulator.
+The worst mistake showed only on separate machines. In a step of 5.85 GB to 16 nodes, and again under an overload of
+readers, three or four healthy nodes were taken out within a minute. Every link was full, so nobody did more than the
+median, and nobody counted as busy. Now a link that carries more than a broken one could is excused, unless the node's
+own loop wakes late, and so is every node while most are late.
+
+The simulator found these:
 
 - Any node with a quarter more work than the median counted as busy. A sick committer always has more, and in a quiet
   cluster noise excused others. Work that any node does with ease now explains nothing.
@@ -28,8 +33,8 @@ All of these were found in the simulator.
   now learns each subject's drift from its quickest answer.
 - One late round in five seconds prolonged a quarantine. Release now uses the same running score as the verdict.
 
-Two gaps are left. A committer whose every message takes 10 ms cannot judge itself: it is replaced, registers again, and is
-taken out only after about 7 s. And a thin link that is never queued passes small probes.
+Two gaps are left. A committer that is very slow, or whose link is choked, cannot judge itself: it is replaced, registers
+again, and is taken out only after 6 or 7 s. And a thin link that is never queued passes small probes.
 
 ## Crashes
 

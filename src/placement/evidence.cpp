@@ -61,9 +61,14 @@ bool Evidence::IsBusy(NodeId node) const {
     const auto of = [&](NodeId any) { return (heartbeats_.at(any)->*rate)(); };
     return of(node) > std::max(easy, kClearlyMore * Median(of));
   };
-  // A loop that is mostly at work is busy whatever the others do.
-  return above_most(&Beat::requests_per_s, 200) || above_most(&Beat::bytes_per_s, 1e6) ||
-         above_most(&Beat::loop_share, kEasyLoopShare) || heartbeats_.at(node)->loop_share() > 0.5;
+  // In a large step every link or loop is full, and which node is the latest is chance.
+  const Beat& own = *heartbeats_.at(node);
+  const bool works_hard = own.loop_share() > 0.5 || own.bytes_per_s() > kFullLinkBytesPerS;
+  const bool in_company =
+      Median([this](NodeId any) { return Count(any, pb::Sighting::LATE); }) >= kObserversToAgree;
+  return ((works_hard || in_company) && !Sabotaged("blame-full-link")) ||
+         above_most(&Beat::requests_per_s, 200) || above_most(&Beat::bytes_per_s, 1e6) ||
+         above_most(&Beat::loop_share, kEasyLoopShare);
 }
 
 // Clients whose own machine is starved or cut off complain of every node.

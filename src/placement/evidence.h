@@ -12,6 +12,9 @@ namespace upwell {
 inline constexpr int kObserversToAgree = 2;
 // A loop that uses less of a core than this is not late for being busy.
 inline constexpr double kEasyLoopShare = 0.15;
+// A link that carries more than this may be full, but is not broken. One that has fallen back to
+// 100 Mbit/s carries less, even both ways at once.
+inline constexpr double kFullLinkBytesPerS = 26e6;
 
 // Good for one instant. The state and the heartbeats must outlive it.
 class Evidence {
@@ -29,7 +32,7 @@ class Evidence {
   bool HasCrashed(NodeId node) const;
 
   // These two require a node that is heard.
-  // Whether it does clearly more work than most nodes, which would explain why it is late.
+  // Whether its work, or that of the whole cluster, would explain why it is late.
   bool IsBusy(NodeId node) const;
   // Whether a good part of its clients cannot reach it, although they reach most nodes.
   bool IsOutOfReach(NodeId node) const;

@@ -6,6 +6,7 @@
 #include "base/sabotage.h"
 #include "client/catalog/admin.h"
 #include "scenarios/scenario.h"
+#include "wire/methods.h"
 #include "wire/probe_method.h"
 
 namespace upwell::sim {
@@ -163,6 +164,26 @@ int IsBusy(int nodes) {
   return ward.taken_out;
 }
 
+Task<> Flood(Client& client, std::string address) {
+  const Bytes cells = Bytes::Copy(std::string(64 * kKiB, 'x'));
+  for (;;) std::ignore = co_await client.caller().Call<MapMethod>(address, {}, kNever, {cells});
+}
+
+// As in a large step, all take in cells as fast as they can, and one has less of a link and more
+// writers than the others.
+int AllLinksAreFull() {
+  Ward ward(4);
+  ward.network.conditions.window_bytes = 16 * kMiB;
+  for (const Machine& node : ward.scenario.cluster.machines) {
+    const bool is_patient = &node == ward.patient;
+    ward.network.host_links[node.host].bytes_per_s = is_patient ? 50e6 : 70e6;
+    for (int call = 0; call < (is_patient ? 100 : 10); ++call)
+      ward.writer.process.Spawn(Flood(*ward.writer.client, node.address));
+  }
+  ward.scenario.world.RunFor(4s);
+  return ward.taken_out;
+}
+
 Task<> Slander(Client& client, std::vector<Machine*> victims, std::string listener) {
   for (;; co_await Sleep(100ms)) {
     for (const Machine* victim : victims) {
@@ -242,6 +263,8 @@ TEST(Quarantine, SparesANodeThatIsOnlyBusy) {
   for (const int nodes : {3, 8, 256}) EXPECT_EQ(IsBusy(nodes), 0) << nodes;
 }
 
+TEST(Quarantine, SparesTheLatestOfManyWhoseLinksAreFull) { EXPECT_EQ(AllLinksAreFull(), 0); }
+
 TEST(Quarantine, SparesANodeThatPausesOnce) {
   Ward ward;
   for (int i = 0; i < 10; ++i) {
@@ -274,6 +297,8 @@ TEST(Sabotage, OfQuarantine) {
   EXPECT_GT(IsCutOffFromItsPeers(), 1);
   active_sabotage = "blame-busy-node";
   EXPECT_GT(IsBusy(8), 0);
+  active_sabotage = "blame-full-link";
+  EXPECT_GT(AllLinksAreFull(), 0);
   active_sabotage = "believe-any-client";
   EXPECT_GT(ClientsComplainOf(1, 1), 0);
   active_sabotage = "quarantine-without-limit";

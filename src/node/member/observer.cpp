@@ -147,21 +147,25 @@ void Observer::MeasureLoad() {
   const std::array work{static_cast<double>(counters_["requests"]), static_cast<double>(bytes),
                         Seconds(runtime_.ProcessorTime())};
   const double seconds = Seconds(Now() - std::exchange(measured_at_, Now()));
-  const double kept = std::exp(-seconds / Seconds(options_.failure_timeout));
+  const double kept = std::exp(-seconds / Seconds(options_.failure_timeout / 2));
   for (std::size_t i = 0; i < work.size(); ++i)
     rates_.at(i) = std::lerp((work.at(i) - work_.at(i)) / seconds, rates_.at(i), kept);
   work_ = work;
   // A relayed member sends few heartbeats, and the committer must know in time why it is late.
-  has_news_ |= rates_[2] > std::max(kEasyLoopShare, 1.25 * loop_share_told_);
+  has_news_ |= rates_[2] > std::max(kEasyLoopShare, 1.25 * rates_told_[2]) ||
+               (rates_[1] > kFullLinkBytesPerS && rates_told_[1] <= kFullLinkBytesPerS);
   clients_ = usage_.ClientsSince(Now() - options_.failure_timeout);
 }
 
 bool Observer::TakeNews() { return std::exchange(has_news_, false); }
 
 void Observer::Report(pb::HeartbeatRequest& heartbeat) {
-  loop_share_told_ = rates_[2];
+  rates_told_ = rates_;
   heartbeat.set_requests_per_s(rates_[0]);
-  heartbeat.set_bytes_per_s(rates_[1]);
+  // A full link does not explain why a loop that uses little time wakes late.
+  const bool starved = rates_[2] < kEasyLoopShare &&
+                       overslept_ > options_.failure_timeout / kLeastLatenessPerTimeout;
+  heartbeat.set_bytes_per_s(starved ? std::min(rates_[1], kFullLinkBytesPerS) : rates_[1]);
   heartbeat.set_loop_share(rates_[2]);
   heartbeat.set_clients(clients_);
   const auto add = [&heartbeat](NodeId node, MemberId member) {
@@ -182,7 +186,10 @@ void Observer::Report(pb::HeartbeatRequest& heartbeat) {
 
 Answered<ProbeMethod> Observer::Probe(const pb::ProbeRequest& request) {
   padding_bytes_ += std::ssize(request.padding());
-  co_await Sleep(std::min(Duration(request.hold_ns()), options_.failure_timeout));
+  const MonotonicTime due =
+      Now() + std::clamp(Duration(request.hold_ns()), 0ns, options_.failure_timeout);
+  co_await SleepUntil(due);
+  overslept_ += (Now() - due - overslept_) / 8;
   padding_bytes_ += std::ssize(request.padding());
   Answer<pb::ProbeResponse> answer;
   answer.message.set_answers(MemberId{request.member()} == log_.self());

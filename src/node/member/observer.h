@@ -67,7 +67,8 @@ class Observer {
   MonotonicTime measured_at_;
   std::array<double, 3> work_{};  // So far, and as rates, in the order of the heartbeat's fields.
   std::array<double, 3> rates_{};
-  double loop_share_told_ = 0;
+  std::array<double, 3> rates_told_{};
+  Duration overslept_{};  // By the last few probes that it has held, on average.
   std::int64_t clients_ = 0;
 };
 
