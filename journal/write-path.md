@@ -51,12 +51,26 @@ Why going straight to the members was slower than in 0.2.0 was not found. A crow
 The collective row has two Python threads for each rank, 24,000 in all, and its clients used three times the
 processor time. It has not been timed with 12,000 processes.
 
+## Ranks that exchange tiles
+
+The other way to make fewer writes is for ranks to gather their tiles, so that a few write whole chunks. That was
+tried with `benchmarks/suites/rank_exchange.py` (4e07bf3), with 32 MPI ranks and 4 nodes on one busy machine. The
+medians of 12 steps, taken in turn, were 24 ms against 37 ms for a collective write. But the slowest rank was
+blocked for 24 ms, against 0.5. An exchange needs all ranks inside MPI together, and does nothing for programs
+without it. A model that has I/O servers already can give their chunks to a collective write, so it was not kept.
+
 ## Where a collective write meets
 
 The usual design gathers tickets with MPI. Then the step commits only when every rank next calls the library, or MPI
 has to be called from a second thread. So the committer gathers the parts instead, and MPI only hands out a key.
-A Python rank was blocked for 1.3 to 1.5 ms for a tile of 7.8 MB, and 0.3 ms for one of 175 KB, once it had buffers
-to reuse. The first part took seconds until it no longer imported `numpy.ma`.
+These are the milliseconds for which one rank was blocked, as medians of 12 steps on one busy machine. The first
+step is in brackets, and pays for fresh pages.
+
+| Tile | A copy | Python | A copy | C |
+| --- | --- | --- | --- | --- |
+| 176 KB | 0.06 | 0.32 (0.57) | 0.01 | 0.12 (0.27) |
+| 7.8 MB | 0.90 | 1.27 (4.3) | 1.30 | 1.69 (5.9) |
+| 32 MB | 3.8 | 4.7 (5.7) | 5.2 | 5.5 (26) |
 
 ## What breaks next
 

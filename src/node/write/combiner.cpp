@@ -12,9 +12,9 @@
 namespace upwell {
 namespace {
 
-// A batch fills while the one before it is staged, which takes a sync. But it waits no longer than
-// this for one that is held up by a member.
-constexpr Duration kLongestFilling = 50ms;
+// A batch fills while the one before it is under way, so batches grow as the cluster slows. But it
+// waits only this part of a failure timeout for one that is held up.
+constexpr int kFillingDivisor = 4;
 // They keep a batch well within the limits of one commit.
 constexpr std::size_t kMostWrites = 1024;
 constexpr std::size_t kMostPieces = 4 * kMaxChunksPerMessage;
@@ -77,11 +77,12 @@ Task<Result<pb::StageResponse>> Combiner::Combine(const pb::Change& write, const
   if (first) {
     open_[key] = batch;
     co_await Yield();
-    const MonotonicTime until = Now() + kLongestFilling;
-    while (staging_ > 0 && co_await staged_.Wait(until)) {
+    const MonotonicTime until = Now() + options_.failure_timeout / kFillingDivisor;
+    while (under_way_.held() > 0 && co_await moved_on_.Wait(until)) {
     }
     if (open_.contains(key) && open_.at(key) == batch) open_.erase(key);
     batch->outcome.Set(co_await Commit(*batch, *call.from));
+    moved_on_.NotifyAll();
   }
   co_await batch->outcome.Wait();
   UPWELL_CO_TRY(batch->outcome.value());
@@ -98,11 +99,13 @@ Task<Result<Version>> Combiner::Commit(Batch& batch, const Origin& from) {
                                   .token = options_.peer_token,
                                   .name = "combiner"});
   }
-  ++staging_;
+  std::optional turn = under_way_.TryAcquire(1);
   const Status staged = co_await StageForOthers(*client_, batch.change);
-  --staging_;
-  staged_.NotifyAll();
-  // The commit of a collective write waits for ranks that may be waiting for this memory.
+  // The commit of a collective write waits for ranks that may be waiting for this memory or turn.
+  if (batch.writes.front().has_share()) {
+    turn.reset();
+    moved_on_.NotifyAll();
+  }
   batch.cells.clear();
   batch.permits.clear();
   if (!staged.ok()) co_return Version{};

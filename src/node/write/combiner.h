@@ -51,8 +51,8 @@ class Combiner {
   Forwarder& forwarder_;
   std::optional<Client> client_;
   std::map<Key, std::shared_ptr<Batch>> open_;
-  int staging_ = 0;  // Batches.
-  Signal staged_;
+  Semaphore under_way_{INT32_MAX};  // Counts the batches.
+  Signal moved_on_;
 };
 
 }  // namespace upwell
