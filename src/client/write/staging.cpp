@@ -49,7 +49,7 @@ Staging::Staging(Client& client, const PlannedChange& change, WriteId id, Retry&
     bytes += piece.bytes;
   }
   // The second hop would add more to a small write's time than the second copy does.
-  sends_once_ = Knob("F") && !change.for_others && bytes > client.options().large_call_bytes();
+  sends_once_ = !change.for_others && bytes > client.options().large_call_bytes();
 }
 
 void Staging::Resume(const pb::Change& staged) {
@@ -262,7 +262,7 @@ Task<Status> Staging::Send(pb::StageRequest request, const std::string& address,
 
 Task<Bytes> Staging::Gather(const PieceList& parcel, pb::StageRequest& request) const {
   Bytes cells = AllocateMessageBuffer(parcel.bytes);
-  const bool compresses = Knob("Z") && client_.view().map()->level() >= Level::kRelease03;
+  const bool compresses = client_.view().map()->level() >= Level::kRelease03;
   const auto copy = [&] {
     std::byte* next = cells.mutable_data();
     parcel.ForEachBox([&](std::uint32_t index, std::span<const PieceRef> pieces) {

@@ -15,8 +15,6 @@ inline constexpr Duration kWriterPatience = 400ms;
 // Between probes, which also tell a writer that a member has been expelled.
 inline constexpr Duration kLongestWriterPause = 2 * kWriterPatience;
 
-inline bool Knob(const char* /*name*/) { return true; }
-
 // Gives a message's `plain_bytes`. Requires that all nodes know level 3.
 std::int64_t CompressInPlace(Bytes& cells);
 
