@@ -48,6 +48,11 @@ node sent 40,000 packets a step. What a small write costs is spread over every l
 A node therefore stages all that it has under one id, and the ids that it uses up were there already for tickets.
 Why going straight to the members was slower than in 0.2.0 was not found. A crowd no longer does that.
 
+On many nodes that share too few cores, combining gains nothing. With 64 nodes on one overloaded machine, one run
+each, the nodes took 52 core-seconds for a step in 0.2.0, and 77 with the design above: the writes came so slowly that
+batches stayed small. Letting a batch fill until the one before it has committed brought that to 58. The table was
+measured before that change.
+
 The collective row has two Python threads for each rank, 24,000 in all, and its clients used three times the
 processor time. It has not been timed with 12,000 processes.
 

@@ -12,7 +12,7 @@ namespace upwell {
 
 // A node that has been silent this long is probed, and gets as long again to answer that.
 inline constexpr Duration kWriterPatience = 400ms;
-// Between probes, which also tell a writer that a member has been expelled.
+// Between the probes of a node that is working on a writer's behalf.
 inline constexpr Duration kLongestWriterPause = 2 * kWriterPatience;
 
 // Gives a message's `plain_bytes`. Requires that all nodes know level 3.

@@ -267,8 +267,10 @@ Task<Result<pb::CommitResponse>> Attempt::Propose() {
         if (!co_await client_.Probe(NodeId{node->id()}, kWriterPatience))
           co_return node != map.committer() ||
               (map.level() >= Level::kRelease03 && !unreachable && Now() >= detour_from);
-        co_await Sleep(std::min((Now() - tried_at_) / 2,
-                                kLongestWriterPause));  // It is only busy, or other ranks are late.
+        // It is only busy, or other ranks are late. A node that forwards watches the committer
+        // itself.
+        if (node != map.committer())
+          co_await Sleep(std::min((Now() - tried_at_) / 2, kLongestWriterPause));
         co_return false;
       };
       auto reply = co_await Unless(
