@@ -1,5 +1,7 @@
 #include "recovery/backup_lock.h"
 
+#include <algorithm>
+
 namespace upwell {
 namespace {
 
