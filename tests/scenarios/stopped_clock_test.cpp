@@ -23,10 +23,14 @@ struct Pause {
 
   void WakeSlowly() {
     scenario.Hold([this](const Message& m) {
-      pb::LeaseLeftResponse left;
-      const bool from_peer = m.Answers() && left.ParseFromString(m.envelope.body) &&
-                             left.left_ns() > Duration(100ms).count();
-      return m.to == owner->host && !m.from.starts_with("reader") && !from_peer;
+      // Other answers parse as one too, but begin with a flag or a time instead of a batch's size.
+      pb::FollowResponse news;
+      if (m.to != owner->host || m.from.starts_with("reader") || !m.Answers() ||
+          !news.ParseFromString(m.envelope.body)) {
+        return false;
+      }
+      if (news.batch_bytes().empty()) return news.end() > 0;
+      return news.batch_bytes(0) > 1 && news.batch_bytes(0) < kMiB;
     });
     owner->process->Resume();
   }
