@@ -51,3 +51,6 @@ for sweeps went too: they helped only `extracts`, and under overload they took b
 - One lead for the disk and the archive looked simpler, but `epochs` loaded 2.6 times Belady's bound, not 1.5.
 - With the queue in order, `high` jobs beside scans still stalled 1.1 to 2.0%, and about 2% of their reads missed
   memory. Their reads now weigh more in eviction.
+- A shuffled loader that announces nothing still reads 1.2 to 1.3 times its need, since its reads pass for a pool's
+  sweeps. Scoring a pool's leaps as one hit changed nothing. Charging those guesses four times the credit saved 4%, and
+  raised the stall of `pool` from 0.34 to 4.0%. The detector itself would have to tell the two apart.
