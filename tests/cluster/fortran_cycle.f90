@@ -6,7 +6,7 @@ program fortran_cycle
 
   type(upwell_cluster) :: cluster
   type(upwell_group) :: run, none
-  type(upwell_array) :: sst, time
+  type(upwell_array) :: map, sst, time
   type(upwell_transaction) :: tx
   integer(int8), allocatable :: left(:), right(:), failed(:)
   integer(int64) :: latest, length
@@ -31,6 +31,13 @@ program fortran_cycle
   call sst%set_attribute("flag", .true., stat=stat)
   if (stat /= upwell_invalid_argument) error stop "took a logical"
   call run%retain(3)
+  call run%retain_cycles(1, stat=stat)
+  if (stat /= upwell_invalid_argument) error stop "took variables for cycles"
+  call cluster%create(map, "map", "float32", shape=[4, 3], dims=["lon", "lat"])
+  call map%drop(1, 2, stat=stat)
+  if (stat /= upwell_invalid_argument) error stop "dropped latitudes unasked"
+  call map%drop(1, 2, dim="lat")
+  call map%close()
 
   call cluster%begin(tx)
   do step = 1, 5
