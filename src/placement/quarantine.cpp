@@ -10,7 +10,7 @@ namespace {
 
 // A node that is taken out again soon stays out twice as long each time.
 constexpr int kFirstTermTimeouts = 15;
-constexpr int kLongestTermTimeouts = 16 * kFirstTermTimeouts;
+constexpr int kLongestTermTimeouts = 4 * kFirstTermTimeouts;
 
 // Null if it seems well.
 const char* Symptom(const Evidence& evidence, NodeId node) {
@@ -74,6 +74,8 @@ std::vector<pb::Quarantine> Quarantine::Review(const LogState& state, const Evid
   };
   for (const auto& [id, node] : state.nodes) {
     Case& record = cases_[id];
+    // A new member starts with a clean record.
+    if (std::exchange(record.member, node.member) != node.member) record.sick_for = {};
     const bool is_out = !node.quarantine.empty();
     const char* symptom = is_out ? nullptr : Symptom(evidence, id);
     // Probes catch a node that runs in fits and starts only most of the time.

@@ -23,6 +23,7 @@ class Quarantine {
 
  private:
   struct Case {
+    MemberId member{};
     Duration sick_for{};
     Duration term{};  // Of its last quarantine.
     MonotonicTime ends = MonotonicTime::min();

@@ -30,12 +30,18 @@ constexpr Duration kComplaintPeriod = 400ms;
 constexpr Duration kPositionLife = 500ms;
 
 // The committer takes a node out if enough of its clients keep saying that they cannot reach it.
-void Complain(Client& client, NodeId node) {
+void Complain(Client& client, const ClusterMap::Node& silent) {
+  const NodeId node{silent.id()};
+  const auto map = client.view().map();
   std::vector<NodeId> others = client.Contacts();
-  if (std::erase(others, node) == 0 || others.empty()) return;
+  // A probe may hang on a connection to a run of the node that has since lost power.
+  const ClusterMap::Node* present = map->Find(node);
+  if (present == nullptr || present->member() != silent.member()) return;
+  if (std::erase(others, node) == 0 || others.empty() || map->Find(others.front()) == nullptr)
+    return;
   pb::Complaint complaint;
   complaint.set_node(Raw(node));
-  const auto map = client.view().map();
+  client.StartRefresh();
   client.caller().Tell<ComplainMethod>(map->Find(others.front())->address(), complaint);
 }
 
@@ -211,9 +217,9 @@ Task<> Client::RunProbe(NodeId node, Future<bool> outcome) {
     Status asked;
     Scope asking;
     asking.Spawn(Into(AskForMap(listed->address(), map->version(), Now() + kProbeLimit), asked));
-    while (!co_await asking.Join(Now() + kComplaintPeriod)) Complain(*this, node);
+    while (!co_await asking.Join(Now() + kComplaintPeriod)) Complain(*this, *listed);
     alive = asked.ok();
-    if (!alive) Complain(*this, node);
+    if (!alive) Complain(*this, *listed);
   }
   if (alive) view_->SetSuspect(node, false);
   outcome.Set(alive);
