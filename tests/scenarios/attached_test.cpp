@@ -185,6 +185,20 @@ TEST_F(Attached, ABackupHoldsTheManifestsAndSaysWhatItLacks) {
               HasSubstr(names[0]));
 }
 
+TEST_F(Attached, ALostManifestCostsNothingInASnapshotFromBeforeTheFirstFile) {
+  const std::vector<std::string> others = Manifests(archive);
+  const ArraySpec spec{.name = "b", .shape = {4}, .dtype = "S1", .chunks = {4}};
+  ASSERT_TRUE(Change({.edits = {edit::CreateArray{spec}}}).ok());
+  reader = *world.Run(OpenArray(client, "b"));
+  ASSERT_TRUE(world.Run(TakeSnapshot(client, reader->array_id(), {}, "early")).ok());
+  ASSERT_TRUE(Change({.edits = {Prepare(4, "wxyz"), edit::Resize{id(), {8}}}}).ok());
+  ForgetAll();
+  for (const std::string& name : Manifests(archive)) {
+    if (std::ranges::count(others, name) == 0) archive.objects.erase(name);
+  }
+  EXPECT_EQ(world.Run(FindLosses(client, LossAction::kList))->size(), 1U);
+}
+
 TEST_F(Attached, ASnapshotKeepsTheManifestsUntilItIsReleased) {
   const auto snapshot = world.Run(TakeSnapshot(client, reader->array_id(), {}, "kept"));
   ASSERT_TRUE(Change({.edits = {edit::Remove{"a"}}}).ok());

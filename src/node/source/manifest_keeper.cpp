@@ -83,6 +83,7 @@ Task<Status> ManifestKeeper::Examine() {
 Task<Status> ManifestKeeper::FindChunksThatNeed(const std::string& object, Range indices,
                                                 const ArrayEntry& array, Version version,
                                                 LostChunks& lost) {
+  if (!array.source) co_return Status();  // A snapshot may be older than the attaching.
   Box box;
   for (const std::int64_t length : array.spec.shape) box.push_back({0, length});
   box[array.source->axis()] = Clip(box[array.source->axis()], indices.start, indices.stop);
