@@ -185,6 +185,18 @@ TEST_F(CatalogCosts, EveryKindOfEditIsRecoveredAndOldBasesGo) {
   EXPECT_TRUE(world_.Run(scenario_.testbed.RecoverFromLossOfLog()));
 }
 
+TEST_F(CatalogCosts, NoPointIsStoredOnABaseThatWentAstray) {
+  scenario_.cluster.Kill(scenario_.Committer(), 1s);
+  scenario_.AwaitWhole();
+  archive_.stand_in.emplace();
+  archive_.stand_in_folder = "recovery/catalog-";
+  const edit::SetAttributes edit{.array = scenario_.array.id, .set = {{"title", "1"}}};
+  ASSERT_TRUE(world_.Run(Commit(client_, {.edits = {edit}})).ok());
+  world_.RunFor(1min);
+  ASSERT_FALSE(archive_.stand_in->empty());
+  ExpectRecoverable();
+}
+
 TEST_F(CatalogCosts, ADamagedBaseIsMendedOrReplaced) {
   const auto sound = archive_.objects.extract(Bases().front());
   ExpectRecoverable();

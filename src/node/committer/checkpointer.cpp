@@ -262,6 +262,9 @@ Task<Status> Checkpointer::StoreRecoveryPoint() {
     });
     base = {taken_at, point.catalog, std::ssize(whole)};
     UPWELL_CO_TRY(co_await PutCopies(archive_, CatalogBaseCopies(taken_at), whole));
+    // `recover` takes the newest point that it finds, logged or not, so its base must be there
+    // first.
+    UPWELL_CO_TRY(co_await pulse_.Confirm(*uploads));
   }
   Bytes object;
   std::tie(object, base) = co_await runtime_.Offload([point, base]() mutable {

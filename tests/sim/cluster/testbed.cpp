@@ -228,8 +228,9 @@ Task<bool> Testbed::DemandWhole() {
 }
 
 Task<> Testbed::Settle() {
-  const MonotonicTime calm = Now() + kStragglerTime;
   if (!co_await DemandWhole()) co_return;
+  // A node may finish a dead client's write, once its shards have their members again.
+  const MonotonicTime calm = Now() + kStragglerTime;
   if (!co_await Demand("open the arrays", OpenArrays())) co_return;
   if (!co_await DemandEverything("once whole")) co_return;
 
