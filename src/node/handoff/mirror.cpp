@@ -11,6 +11,7 @@ constexpr Duration kPausePerPage = 100ms;
 // Spare blocks come one at a time. While clients use the node, it rests this many times as long as
 // each took, so it slows further when either node is busy.
 constexpr int kRestsPerCopy = 24;
+constexpr Duration kLongestRest = 2s;
 constexpr int kLongestWarmingTimeouts = 600;
 
 }  // namespace
@@ -108,8 +109,9 @@ Task<Status> Mirror::CopyBlock(const std::string& address, const pb::BlockName& 
     if (co_await disk.Put(chunk, version, block->cells, spare))
       mirrored_bytes_ += std::ssize(block->cells);
   }
+  // A handoff may wait for this pass, so one copy that met a fault must not stop it for minutes.
   if (spare && std::exchange(requests_seen_, requests_) != requests_)
-    co_await Sleep(kRestsPerCopy * (Now() - began));
+    co_await Sleep(std::min(kRestsPerCopy * (Now() - began), kLongestRest));
   co_return Status();
 }
 
