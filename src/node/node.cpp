@@ -242,7 +242,7 @@ class Node {
   Follower follower_{log_, options_, world_.log, caller_, exit_, replica_, adaptive_};
   Barriers barriers_{log_, options_, counters_, follower_};
   SecondClock second_clock_{log_, counters_, caller_, barriers_};
-  AccessControl access_{log_, barriers_};
+  AccessControl access_{log_, barriers_, second_clock_};
   ReaderLeases leases_{log_, barriers_, access_, caller_, counters_};
   Relay relay_{log_, options_, follower_, barriers_,
                [this](MemberId member) { mover_.OnVouched(member); }};

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/sabotage.h"
+#include "client/catalog/users.h"
 #include "client/write/write.h"
 #include "scenarios/scenario.h"
 #include "wire/holder_methods.h"
@@ -45,7 +46,13 @@ struct Pause {
     return scenario.Finish().empty();
   }
 
-  Scenario scenario{Scenario::Nodes(4)};
+  static NodeOptions Nodes() {
+    NodeOptions options = Scenario::Nodes(4);
+    options.tokens = {{"", Access::kNode}};  // So that any other token is looked up as a user's.
+    return options;
+  }
+
+  Scenario scenario{Nodes()};
   User& regular = scenario.AddUser("reader1");
   User& newcomer = scenario.AddUser("reader2");
   Machine* owner = nullptr;
@@ -61,6 +68,25 @@ TEST_P(StoppedClock, NeitherANewReaderNorARegularOneGetsOldCells) {
     Pause pause(GetParam());
     EXPECT_TRUE(pause.ReadsFresh(*reader(pause)));
   }
+}
+
+TEST_P(StoppedClock, AUserWhoWasRevokedMeanwhileIsNotServed) {
+  Pause pause(GetParam());
+  World& world = pause.scenario.world;
+  Client& admin = pause.scenario.testbed.client;
+  ASSERT_TRUE(world.Run(AddUser(admin, {.name = "ann", .read = {""}}, "ann")).ok());
+  User& ann = pause.scenario.AddUser("reader3", {.token = "ann"});
+  const auto call = [&]() -> Task<Status> {
+    const MonotonicTime deadline = Now() + 300ms;
+    co_return (co_await ann.client->caller().Call<HintMethod>(pause.owner->address, {}, deadline))
+        .status();
+  };
+  EXPECT_TRUE(pause.scenario.Await(Scenario::Start(ann, call())).ok());
+  pause.owner->process->Freeze();
+  ASSERT_TRUE(world.Run(RevokeUser(admin, "ann")).ok());
+  pause.WakeSlowly();
+  EXPECT_FALSE(pause.scenario.Await(Scenario::Start(ann, call())).ok());
+  pause.scenario.Release();
 }
 
 TEST(SecondClock, ASteadyReaderCostsNoQuestionsAndADeadPeerNoWait) {

@@ -4,9 +4,9 @@
 #include <string>
 
 #include "base/sabotage.h"
+#include "base/scope.h"
 #include "log/users.h"
-#include "node/replica/barriers.h"
-#include "node/replica/log_view.h"
+#include "node/replica/second_clock.h"
 #include "rpc/call.h"
 #include "rpc/reply.h"
 #include "wire/methods.h"
@@ -20,7 +20,8 @@ Result<Rights> RightsOf(const LogState& state, const Account& account);
 // node that holds a lease, or has just passed a barrier, knows of them all.
 class AccessControl {
  public:
-  AccessControl(const LogView& log, Barriers& barriers) : log_(log), barriers_(barriers) {}
+  AccessControl(const LogView& log, Barriers& barriers, SecondClock& clock)
+      : log_(log), barriers_(barriers), clock_(clock) {}
 
   // For `Server::Options`.
   Task<Result<Account>> FindUser(std::string token);
@@ -40,15 +41,24 @@ class AccessControl {
     const Account& account = call.from->account;
     // The log judges a commit at its own position, and its writer must hear the verdict.
     if constexpr (std::is_same_v<M, CommitMethod>) co_return co_await handler;
+    Result<MonotonicTime> checked = MonotonicTime();
+    Scope checking;
     // These hold no data, and are what finds the way round a node that is cut off.
     if constexpr (!std::is_same_v<M, MapMethod> && !std::is_same_v<M, StatusMethod>) {
-      if (!Sabotaged("serve-revoked-user")) UPWELL_CO_TRY(co_await barriers_.FreshenCatalog());
+      const bool trusts = Sabotaged("serve-revoked-user");
+      // A lease needs a second clock, which runs beside the handler. A read brings or asks for its
+      // own.
+      if (!trusts && barriers_.HasLease() && !std::is_same_v<typename M::Request, pb::ReadRequest>)
+        checking.Spawn(Into(clock_.Check(), checked));
+      if (!trusts) UPWELL_CO_TRY(co_await barriers_.FreshenCatalog());
     }
     Subject subject;
     if constexpr (requires { request.array(); }) subject.array = ArrayId{request.array()};
     if constexpr (requires { request.snapshot(); }) subject.snapshot = request.snapshot();
     if (!Check(account, subject).ok()) UPWELL_CO_TRY(co_await CheckAfresh(account, subject));
     auto answer = co_await handler;
+    co_await checking.Join();
+    UPWELL_CO_TRY(checked);
     // The handler may have waited long, or have found that this node was behind.
     UPWELL_CO_TRY(Check(account, subject));
     co_return answer;
@@ -59,6 +69,7 @@ class AccessControl {
 
   const LogView& log_;
   Barriers& barriers_;
+  SecondClock& clock_;
 };
 
 }  // namespace upwell
