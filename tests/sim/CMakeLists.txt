@@ -29,7 +29,6 @@ if(UPWELL_SABOTAGE)
           fill-deleted-chunk
           forget-decided-ids
           forget-snapshots
-          helper-skips-old-commits
           ignore-bookmark
           ignore-intents
           ignore-lease-expiry
