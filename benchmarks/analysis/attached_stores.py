@@ -95,8 +95,8 @@ def main() -> None:
             times: dict[tuple[str, Path], list[float]] = {}
             for _, venv in itertools.product(range(options.repeats), options.venvs):
                 (address, keys), began = clusters[venv], time.perf_counter()
-                flags = "--name=d", "--replace", f"--cluster={address}", f"--credentials={keys}"
-                run(venv / "bin/upwell", "attach", f"{place}/{store}", *flags)
+                words = "--name=d", "--replace", f"--cluster={address}", f"--credentials={keys}"
+                run(venv / "bin/upwell", "attach", f"{place}/{store}", *words)
                 times.setdefault(("attach", venv), []).append(time.perf_counter() - began)
                 took = float(run(venv / "bin/python", "-c", READ, address, keys))
                 times.setdefault(("read", venv), []).append(took)

@@ -113,7 +113,8 @@ def send_bare(args: argparse.Namespace, ranks: range) -> list[float]:
 
 def run_ranks(args: argparse.Namespace, numbers: range, out: Any) -> None:
     """Each rank is a thread of this process."""
-    model, cluster, rows = MODELS[args.model], connect(), []
+    model, cluster = MODELS[args.model], connect()
+    rows: list[Any] = []
     array = cluster[args.name]
     ranks = [Rank(args, cluster, array, number) for number in numbers]
     with ThreadPoolExecutor(len(ranks)) as threads:
