@@ -54,3 +54,29 @@ call has one of its own.
   slices that travel together earn depth quickly, a stalled reader gets no deeper, and the part that came is kept.
 - The lease was taken to last 0.6 s. After the member's own lease has aged and the second clock has taken its share,
   it is nearer 0.45 s, so the schedule goes by the leases that it has lately been given.
+
+## What it costs, and what remains
+
+`suites/read_cost.py` replays `forecast`'s sweeps at the `small` size, with TLS, land and a process for each job. These
+are three runs each, in turn, of 100 jobs on published steps, on a machine that was heavily loaded with other work.
+
+| For each read | 0.2.0 | Sessions |
+| --- | --- | --- |
+| Messages | 8.1, 8.1, 8.1 | 1.7, 1.7, 1.6 |
+| Clients' processor time, ms | 1.83, 1.65, 1.68 | 1.02, 1.02, 0.90 |
+| Nodes', less their idle use | 1.89, 1.82, 1.62 | 0.53, 0.70, 1.08 |
+| Nodes' idle use | 0.74, 0.46, 0.69 | 1.82, 1.70, 0.84 |
+| Bytes fetched ahead over bytes read | 1.00 | 1.08 |
+
+The idle use was measured just after the preload, when the new nodes were still busy, so the third row flatters them.
+With the idle use left in, a read costs 0.71 to 0.87 of what it did. A read that is already there takes 15 to 20 µs
+longer, presumably for its look at the sockets.
+
+On a quiet machine of 32 cores, a job's first read took 1.9 ms on 8 nodes and on 64. Opening its array took 22 and
+55 ms, and the 64 handshakes more than doubled the processor time of a job of 45 reads.
+
+Many readers on one machine remain unsolved. With 4,096 readers, `upwell bench` served about 13,500 reads a second
+at a stall of 94%, in one run. The eight nodes' loops were saturated. They loaded 12 times the bytes that Belady's
+rule needs, and 70% of what they prefetched left memory unread, although the working set is half of memory. So the
+next step is in the nodes' prefetch under overload, or more loops, and not in the messages. With 8,192 readers the
+run did not end in four minutes.
