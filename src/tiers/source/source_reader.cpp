@@ -255,7 +255,8 @@ Task<Result<Bytes>> SourceReader::ReadChecked(const AttachedArray& array, Cut cu
   if (!known) known = first_checksums_.Find(array.layout->array, *cut.part, cut.box);
   auto cells = co_await Read(array, cut);
   const Status refusal = cells.status();
-  if (refusal.code() == Code::kDataLoss && known) {
+  if (refusal.code() == Code::kDataLoss && known &&
+      !refusal.message().starts_with(kSourceRefuses)) {
     cut.part.any_stamp = true;
     cells = co_await Read(array, cut);
   }
