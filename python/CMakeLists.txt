@@ -8,7 +8,8 @@ find_package(nanobind CONFIG REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS native/*.cpp)
 nanobind_add_module(upwell_python NB_SUPPRESS_WARNINGS NOMINSIZE NOSTRIP ${sources})
-set_target_properties(upwell_python PROPERTIES OUTPUT_NAME _native)
+# Its files are compiled alone, or clang-tidy would take nanobind's flags for theirs.
+set_target_properties(upwell_python PROPERTIES OUTPUT_NAME _native UNITY_BUILD OFF)
 target_link_libraries(upwell_python PRIVATE upwell_api Python::NumPy)
 # Other modules of the process bring their own copies of Asio and Protocol Buffers.
 target_link_options(upwell_python PRIVATE LINKER:--exclude-libs,ALL)
