@@ -25,7 +25,6 @@ and the reason for the choice. Files describe the code as it was when they were 
 
 - [Reading ahead into the client: ask, recall or seal](read-ahead.md)
 - [One session with a node, and slices in batches](sessions.md)
-- [One session with a node, and slices in batches](sessions.md)
 - [Prefetch: learn in the handle, keep score on the owner](prefetch.md)
 - [Reads that nothing foretells, and guesses on a full archive](unforeseen-reads.md)
 - [Where the unforeseen waits went: dropped loads, a misled gauge, jumps and envelopes](jumps-and-envelopes.md)
