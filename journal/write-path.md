@@ -77,6 +77,18 @@ step is in brackets, and pays for fresh pages.
 | 7.8 MB | 0.90 | 1.27 (4.3) | 1.30 | 1.69 (5.9) |
 | 32 MB | 3.8 | 4.7 (5.7) | 5.2 | 5.5 (26) |
 
+## Needless doubt
+
+Four of 100,000 simulator seeds ended a write as "outcome unknown" or as given up, though nothing had committed.
+
+- A write was turned down until a crashed member's leases ran out, and by then it had expired. The log might have
+  forgotten a copy of the request, so the doubt stayed. Answers now say where the log has no verdict on the id.
+- A combiner was still staging when its writer's call timed out. It now stops after half of that time.
+- A combiner took "too old" for a collective write as doubt, because the committer gave that verdict in one case where
+  the try had committed. That case is now a failed call, so "too old" always speaks for the try that it answers.
+
+Tickets and collective writes that expire after a lost answer or a restaging still end in doubt.
+
 ## What breaks next
 
 These are worked out from the limits, and not measured.

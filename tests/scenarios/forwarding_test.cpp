@@ -114,6 +114,33 @@ TEST(Combining, AWriteWhoseAnswerIsLostCommitsOnce) {
   EXPECT_EQ(CombinedWriteLosesItsAnswer(10s), "");
 }
 
+TEST(Combining, AWriterGoesOnAloneIfItsNodeCannotStageInTime) {
+  Scenario scenario(Scenario::Nodes(3));
+  User& rank = scenario.AddUser("rank", {.timeout = 2s});
+  rank.client->NoteCrowded(true);
+  scenario.Hold([](const Message& m) { return m.Calls<ForwardedStageMethod>(); });
+  const Future<Status> write = scenario.Write(rank, scenario.one_chunk);
+  scenario.AwaitHeld();
+  EXPECT_EQ(scenario.Await(write).message(), "");
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
+// The log turns the write down until the leases of the crashed member have run out.
+TEST(WriteWindow, AWriteThatWasTurnedDownUntilItExpiredStartsAgain) {
+  NodeOptions options = Scenario::Nodes(3);
+  options.write_window = 2s;
+  options.lease = 4s;
+  Scenario scenario(options);
+  User& rank = scenario.AddUser("rank");
+  const Transaction publish{.edits = {edit::Publish{scenario.array.id, 0}}};
+  ASSERT_TRUE(scenario.world.Run(Commit(scenario.testbed.client, publish)).ok());
+  const std::vector<Machine*> keepers = scenario.Keepers();
+  scenario.cluster.Kill(*keepers[keepers[0] == &scenario.Committer() ? 1 : 0], 100ms);
+  scenario.world.RunFor(500ms);
+  EXPECT_GT(TimeWrite(scenario, rank, scenario.one_chunk), options.write_window);
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
 // A commit that claims acknowledgements, and has no receipts, comes to a node that would forward
 // it.
 bool ForgedCommitIsTaken() {
@@ -146,6 +173,8 @@ TEST(Sabotage, Forwarding) {
   EXPECT_NE(CombinedWriteLosesItsAnswer(0s), "");
   active_sabotage = "forget-combined-try";
   EXPECT_NE(CombinedWriteLosesItsAnswer(10s), "");
+  active_sabotage = "overlook-forgotten-verdicts";
+  EXPECT_NE(CombinedWriteLosesItsAnswer(10s), "");
   active_sabotage = "vouch-unchecked";
   EXPECT_TRUE(ForgedCommitIsTaken());
 }
@@ -161,6 +190,21 @@ TEST(Collective, CommitsOnceThoughTheCommitterDiesWhileARankIsLate) {
                                             InParts{.pause = 1s, .collective = true}));
   scenario.world.RunFor(500ms);
   scenario.cluster.Kill(scenario.Committer(), 3s);
+  EXPECT_EQ(scenario.Await(write).message(), "");
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
+TEST(Collective, CombinedPartsThatExpireWhileARankIsLateAreSentAgain) {
+  NodeOptions options = Scenario::Nodes(3);
+  options.write_window = 2s;
+  Scenario scenario(options);
+  User& ranks = scenario.AddUser("ranks");
+  ranks.client->NoteCrowded(true);
+  const std::vector<Target> targets{{&scenario.array, scenario.whole_step},
+                                    {&scenario.array, scenario.one_chunk}};
+  const Future<Status> write = Scenario::Start(
+      ranks, scenario.testbed.witness.Write(*ranks.client, targets, {},
+                                            InParts{.pause = 4s, .collective = true}));
   EXPECT_EQ(scenario.Await(write).message(), "");
   EXPECT_EQ(scenario.Finish(), "");
 }

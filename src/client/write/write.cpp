@@ -76,6 +76,8 @@ class Attempt {
   Task<std::optional<Result<Version>>> Commit();
   Task<Result<pb::CommitResponse>> Propose();
   Task<Status> AwaitMap(std::uint64_t version);
+  void NoteTry(Version began);
+  bool ProvesExpired(const pb::CommitResponse& response);
   Status Fail(const Status& cause) const;
 
   Client& client_;
@@ -88,7 +90,9 @@ class Attempt {
   int tries_ = 0;
   std::uint32_t ranks_arrived_ = 0;
   bool goes_direct_ = false;
-  Version combined_at_ = kLatest;  // The `began` of a request to combine it.
+  Version combined_at_ = kLatest;  // The `began` of a request to combine it, if that is in doubt.
+  Version doubt_began_ = kLatest;  // No request that is in doubt began later.
+  Version undecided_through_{};    // None of them had committed by this position.
   MonotonicTime tried_at_;
   const WriteId id_;
   Retry retry_;
@@ -135,6 +139,7 @@ Task<Version> Attempt::Combine() {
   }
   cells = {Bytes::Join(cells)};
   request.set_plain_bytes(CompressInPlace(cells.front()));
+  NoteTry(combined_at_);
   const MonotonicTime began = Now();
   const auto hopeless = [&]() -> Task<bool> {
     if (!co_await client_.Probe(NodeId{node->id()}, kWriterPatience)) co_return true;
@@ -147,6 +152,7 @@ Task<Version> Attempt::Combine() {
       retry_, kWriterPatience, hopeless);
   tries_ = in_doubt_ && !(reply && reply->ok()) ? 1 : 0;
   in_doubt_ = tries_ > 0;
+  if (!in_doubt_) combined_at_ = kLatest;
   if (!reply || !reply->ok()) co_return Version{};
   client_.NoteCrowded((*reply)->message.crowded());
   client_.NotePosition(Version{(*reply)->message.committed()});
@@ -179,6 +185,7 @@ Task<std::optional<Result<Version>>> Attempt::Commit() {
     const Duration round_trip = response->ranks_arrived() > 0 ? Duration{} : Now() - tried_at_;
     client_.NotePosition(Version{response->version()});
     client_.NoteMapVersion(response->map_version());
+    const bool expired = ProvesExpired(*response);
     switch (response->verdict()) {
       case pb::CommitResponse::VERDICT_COMMITTED:
         co_return Version{response->version()};
@@ -200,7 +207,7 @@ Task<std::optional<Result<Version>>> Attempt::Commit() {
         in_doubt_ = doubted_before_try_;
         co_return Fail(Refusal(*response));
       case pb::CommitResponse::VERDICT_TOO_OLD:
-        in_doubt_ = doubted_before_try_;
+        in_doubt_ = doubted_before_try_ && !expired;
         if (!message_.prepared().empty()) co_return Fail(StaleTicket());
         if (!in_doubt_) co_return std::nullopt;
         co_return Fail({Code::kUnavailable, "the commit was delayed past the write window"});
@@ -235,6 +242,7 @@ Task<Result<pb::CommitResponse>> Attempt::Propose() {
     ++tries_;
     tried_at_ = Now();
     doubted_before_try_ = in_doubt_;
+    NoteTry(Version{message_.began()});
   };
   // A second try would leave it in doubt whether tickets are stale or used, so their commit looks
   // before it goes, and then keeps to its way for longer.
@@ -297,6 +305,25 @@ Task<Status> Attempt::AwaitMap(std::uint64_t version) {
     if (client_.view().map()->version() < version) co_await retry_.Pause();
   }
   co_return Status();
+}
+
+void Attempt::NoteTry(Version began) {
+  if (in_doubt_) {
+    doubt_began_ = std::max(doubt_began_, began);
+  } else {
+    doubt_began_ = undecided_through_ = began;
+  }
+}
+
+// Whether no request under this id has committed, or ever can. The log forgets, so that takes
+// answers which together cover all of it since the first request. Tickets and collective writes
+// commit under other ids as well.
+bool Attempt::ProvesExpired(const pb::CommitResponse& response) {
+  const std::uint64_t from = response.undecided_from();
+  if (from == 0 || message_.has_share() || !message_.prepared().empty()) return false;
+  if (from > Raw(undecided_through_) + 1 && !Sabotaged("overlook-forgotten-verdicts")) return false;
+  undecided_through_ = std::max(undecided_through_, Version{response.version()});
+  return doubt_began_ < Version{from};
 }
 
 Status Attempt::Fail(const Status& cause) const {

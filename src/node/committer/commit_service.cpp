@@ -133,6 +133,11 @@ Answered<CommitMethod> CommitService::Serve(const pb::Change& change, const Orig
   times_.Add(Now() - began);
   UPWELL_CO_TRY(response);
   if (response->version() == 0) response->set_version(Raw(log_.state().version));
+  if (response->verdict() != pb::CommitResponse::VERDICT_COMMITTED &&
+      !log_.machine().Decided(IdOf(change))) {
+    // A horizon of 0 would say nothing, and no change began before position 1.
+    response->set_undecided_from(std::max<std::uint64_t>(Raw(log_.state().horizon), 1));
+  }
   response->set_map_version(Raw(log_.state().map_version));
   co_return Answer<pb::CommitResponse>{*std::move(response)};
 }
@@ -169,6 +174,9 @@ Task<Result<pb::CommitResponse>> CommitService::Gather(const pb::Change& part, c
   }
   const std::optional<Outcome> own = log_.machine().Decided(IdOf(part));
   if (own && own->status.ok()) co_return response;
+  // This very try may have committed, which no verdict can say.
+  if (!log_.machine().Decided(IdOf(part.share())))
+    co_return Status(Code::kUnavailable, "the answer was delayed past the write window");
   if (Version{part.began()} < log_.state().horizon)
     co_return Verdict(pb::CommitResponse::VERDICT_TOO_OLD);
   co_return Verdict(

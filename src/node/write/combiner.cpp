@@ -2,6 +2,7 @@
 
 #include "base/limits.h"
 #include "base/sabotage.h"
+#include "base/scope.h"
 #include "client/write/write.h"
 #include "grid/spec.h"
 #include "log/edits.h"
@@ -100,7 +101,9 @@ Task<Result<Version>> Combiner::Commit(Batch& batch, const Origin& from) {
                                   .name = "combiner"});
   }
   std::optional turn = under_way_.TryAcquire(1);
-  const Status staged = co_await StageForOthers(*client_, batch.change);
+  // A writer that gets no answer is left in doubt, and one that gets it late cannot go on alone.
+  const std::optional<Status> staged =
+      co_await Within(Now() + (batch.deadline - Now()) / 2, StageForOthers(*client_, batch.change));
   // The commit of a collective write waits for ranks that may be waiting for this memory or turn.
   if (batch.writes.front().has_share()) {
     turn.reset();
@@ -108,7 +111,7 @@ Task<Result<Version>> Combiner::Commit(Batch& batch, const Origin& from) {
   }
   batch.cells.clear();
   batch.permits.clear();
-  if (!staged.ok()) co_return Version{};
+  if (!staged || !staged->ok()) co_return Version{};
   pb::ForwardedCommit forwarded;
   Encode(from, forwarded.mutable_sender());
   forwarded.set_vouched(true);
@@ -123,10 +126,6 @@ Task<Result<Version>> Combiner::Commit(Batch& batch, const Origin& from) {
   if (!answer.ok()) co_return Status(Code::kUnavailable, answer.status().message());
   client_->NoteMapVersion(answer->map_version());
   const bool committed = answer->verdict() == pb::CommitResponse::VERDICT_COMMITTED;
-  // Only a collective write can be too old and yet have committed.
-  if (change.has_share() && answer->verdict() == pb::CommitResponse::VERDICT_TOO_OLD) {
-    co_return Status(Code::kUnavailable, "the write was delayed past the write window");
-  }
   co_return committed ? Version{answer->version()} : Version{};
 }
 
