@@ -10,5 +10,5 @@ scrape_configs:
       server_name: node.upwell.invalid # The name in every node's certificate.
     authorization:
       credentials_file: reader/token
-    static_configs:
+    static_configs: # A machine's further nodes are on 8401, 8402 and so on.
       - targets: ["n1:8400", "n2:8400", "n3:8400"]
