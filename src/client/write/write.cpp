@@ -270,9 +270,17 @@ Task<Result<pb::CommitResponse>> Attempt::Propose() {
     if (node != nullptr) {
       before_try();
       const MonotonicTime deadline = message_.has_share() ? retry_.deadline() : kNever;
+      const auto deposed = [&]() -> Task<bool> {
+        if (node != map.committer()) co_return false;
+        co_return co_await IsDeposed(client_, *node);
+      };
       const auto hopeless = [&]() -> Task<bool> {
-        if (node == map.committer() && co_await IsDeposed(client_, *node)) co_return true;
-        if (!co_await client_.Probe(NodeId{node->id()}, kWriterPatience))
+        if (co_await deposed()) co_return true;
+        // A silent committer may be replaced while its probe waits.
+        const std::optional<bool> alive = co_await Unless(
+            client_.Probe(NodeId{node->id()}, kWriterPatience), retry_, kMapPollPeriod, deposed);
+        if (!alive) co_return true;
+        if (!*alive)
           co_return node != map.committer() ||
               (map.level() >= Level::kRelease03 && !unreachable && Now() >= detour_from);
         // It is only busy, or other ranks are late. A node that forwards watches the committer
