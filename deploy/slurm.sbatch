@@ -101,6 +101,7 @@ else
   upwell init "$job" --etcd "${etcd%,}" --archive "$shared/archive" --founders "${#hosts[@]}" \
     --dir "$scratch/node" --etcd-dir "$scratch/etcd" --listen "0.0.0.0:$port" \
     --memory "${UPWELL_MEMORY:-32GiB}" --disk "${UPWELL_DISK:-200GiB}"
+  echo 'nodes_per_machine = "1"' >>"$job/upwell.toml" # etcd has the ports that more would take.
   echo "$SLURM_JOB_NODELIST" >"$job/machines"
   : >"$job/stop"
   run_on "$first_three" 'upwell etcd --config "$job/upwell.toml" --found'

@@ -14,6 +14,7 @@ namespace fs = std::filesystem;
 
 // Each has a copy of the catalog, and a connection from each client.
 constexpr std::int64_t kMostNodesByDefault = 256;
+constexpr std::int64_t kShardsPerNodeOnS3 = 8;
 
 fs::path DirectoryOf(const fs::path& dir, std::size_t index) {
   return index == 0 ? dir : dir / fmt::format("node-{}", index + 1);
@@ -26,6 +27,14 @@ std::int64_t DefaultCount(const NodeOptions& node, std::int64_t cores) {
       std::min({cores / 2, node.memory_bytes / (2 * kGiB), node.disk_bytes / (8 * kGiB),
                 kMostNodesByDefault / node.founders}),
       1);
+}
+
+// Each shard costs S3 a few requests at each checkpoint, so a small cluster there gets no spare
+// ones.
+std::int64_t ShardCount(const Settings& machine, std::int64_t nodes) {
+  if (machine.node.shards != 0) return machine.node.shards;
+  const std::int64_t usual = DefaultShardCount(nodes);
+  return machine.archive.starts_with("s3://") ? std::min(usual, kShardsPerNodeOnS3 * nodes) : usual;
 }
 
 }  // namespace
@@ -50,7 +59,9 @@ Result<std::vector<Settings>> DivideMachine(const Settings& machine, std::int64_
                  "drain the last ones and then delete their folders, such as {}",
                  known, DirectoryOf(whole.dir, known - 1).native());
   }
-  if (count == 1) return std::vector{machine};
+  std::vector nodes(count, machine);
+  for (Settings& each : nodes) each.node.shards = ShardCount(machine, whole.founders * count);
+  if (count == 1) return nodes;
   // Each node may pass its cap by an allowance, and the machine has only one of those.
   const std::int64_t memory_bytes =
       (whole.memory_bytes - (count - 1) * Footprint::kLeastAllowanceBytes) / count;
@@ -59,12 +70,10 @@ Result<std::vector<Settings>> DivideMachine(const Settings& machine, std::int64_
                  "nodes_per_machine: `memory` or `disk` is too small to divide among {} nodes",
                  count);
   }
-  std::vector nodes(count, machine);
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     NodeOptions& node = nodes[index].node;
     node.memory_bytes = memory_bytes;
     node.disk_bytes /= count;
-    if (node.shards == 0) node.shards = DefaultShardCount(whole.founders * count);
     if (index == 0) continue;
     node.id = {};
     node.joins_later = true;

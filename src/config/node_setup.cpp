@@ -13,8 +13,6 @@
 namespace upwell {
 namespace {
 
-constexpr int kShardsPerFounderOnS3 = 8;
-
 constexpr int kHttpPortOffset = 1000;
 
 Result<Arguments> MergeFileAndFlags(const Arguments& arguments) {
@@ -99,9 +97,6 @@ Result<NodeSetup> ReadNodeSetup(const Arguments& arguments) {
   UPWELL_TRY(WorkOutAddresses(*settings));
   auto credentials = CredentialsFor(*settings);
   UPWELL_TRY(credentials);
-  // Each shard costs S3 a few requests at each checkpoint, so a small cluster gets no spare ones.
-  if (settings->node.shards == 0 && settings->archive.starts_with("s3://"))
-    settings->node.shards = kShardsPerFounderOnS3 * settings->node.founders;
   settings->node.pid = getpid();
   settings->node.tokens = credentials->accepted_tokens;
   settings->node.peer_token = credentials->token;

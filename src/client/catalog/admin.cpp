@@ -98,7 +98,9 @@ void CountShards(const ClusterMap& map, ClusterStatus& cluster) {
     }
     cluster.shards_with_no_copy += copies.empty() ? 1 : 0;
     cluster.shards_with_one_copy += copies.size() == 1 ? 1 : 0;
-    if (machines.size() > 1 && copies.size() > 1 && !copies.front().empty() &&
+    // Until every node is upgraded, nothing moves such a shard, and it does take writes.
+    if (map.level() >= Level::kRelease03 && machines.size() > 1 && copies.size() > 1 &&
+        !copies.front().empty() &&
         std::ranges::count(copies, copies.front()) == std::ssize(copies)) {
       ++cluster.shards_on_one_machine;
     }

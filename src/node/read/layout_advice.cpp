@@ -59,7 +59,8 @@ std::vector<std::string> LayoutAdvice::Give(const Catalog& catalog, const Rights
   for (const auto& [id, waste] : wastes_) {
     const auto array = catalog.Find(id);
     if (waste.bytes < kLeastWastedBytes || now - waste.last >= kMemory || !array ||
-        !array->layouts.empty() || !rights.MayRead(array->spec.name)) {
+        !array->layouts.empty() || array->original != ArrayId{} ||
+        !rights.MayRead(array->spec.name)) {
       continue;
     }
     advice.push_back(fmt::format(
