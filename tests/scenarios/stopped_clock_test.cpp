@@ -24,15 +24,16 @@ struct Pause {
 
   void WakeSlowly() {
     scenario.Hold([this](const Message& m) {
+      if (m.from == owner->host) return m.Calls<FollowMethod>();
+      // A piece that comes late would leave an intent, and so force a barrier.
+      if (m.to == owner->host && !m.Answers()) return !m.from.starts_with("reader");
       // Other answers parse as one too, but begin with a flag or a time instead of a batch's size.
       pb::FollowResponse news;
-      if (m.to != owner->host || m.from.starts_with("reader") || !m.Answers() ||
-          !news.ParseFromString(m.envelope.body)) {
-        return false;
-      }
-      if (news.batch_bytes().empty()) return news.end() > 0;
-      return news.batch_bytes(0) > 1 && news.batch_bytes(0) < kMiB;
+      return m.to == owner->host && m.Answers() && news.ParseFromString(m.envelope.body) &&
+             !news.batch_bytes().empty() && news.batch_bytes(0) > 1 && news.batch_bytes(0) < kMiB;
     });
+    // Or else a barrier straight from etcd may overtake the peer's answer.
+    scenario.cluster.log.conditions.latency = {20ms, 20ms};
     owner->process->Resume();
   }
 
@@ -43,6 +44,7 @@ struct Pause {
     WakeSlowly();
     EXPECT_TRUE(scenario.Await(scenario.Read(reader, chunk)).ok());
     scenario.Release();
+    scenario.cluster.log.conditions = {};
     return scenario.Finish().empty();
   }
 
