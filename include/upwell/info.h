@@ -147,6 +147,7 @@ struct ClusterStatus {
   int shards_with_no_copy = 0;
   int shards_moving = 0;
   int shards_on_one_machine = 0;  // Although the cluster has two.
+  bool upgrading = false;         // Some node has yet to run this release.
 };
 
 }  // namespace upwell

@@ -50,10 +50,12 @@ std::string Verdict(const ClusterStatus& status) {
         status.shards_with_one_copy, Count(status.shards, "shard"));
   }
   if (status.shards_on_one_machine > 0) {
-    return fmt::format(
-        "AT RISK: {} of {} have both copies on one machine. They take no writes until a node of "
-        "another has joined them. If the others are gone for good, drain their nodes.",
-        status.shards_on_one_machine, Count(status.shards, "shard"));
+    return fmt::format("AT RISK: {} of {} have both copies on one machine. {}",
+                       status.shards_on_one_machine, Count(status.shards, "shard"),
+                       status.upgrading
+                           ? "They move apart once every node is upgraded."
+                           : "They take no writes until a node of another has joined them. If the "
+                             "others are gone for good, drain their nodes.");
   }
   if (PiecesWithOneCopy(status) > 0)
     return "AT RISK: some recent writes have one sound copy. A second is being fetched.";
@@ -78,12 +80,13 @@ Health Judge(const ClusterStatus& status) {
     for (const std::string& problem : node.problems) by_problem[problem].push_back(node.id);
   }
   Health health;
-  health.safe = status.shards > 0 && status.shards_with_no_copy == 0 &&
-                status.shards_with_one_copy == 0 && status.shards_on_one_machine == 0 &&
-                !HasLosses(status) && PiecesWithOneCopy(status) == 0 &&
-                NodesInMemory(status).empty();
-  health.healthy = health.safe && by_problem.empty() && !by_state.contains("down") &&
-                   !by_state.contains("unreachable");
+  const bool two_copies = status.shards > 0 && status.shards_with_no_copy == 0 &&
+                          status.shards_with_one_copy == 0 && !HasLosses(status) &&
+                          PiecesWithOneCopy(status) == 0 && NodesInMemory(status).empty();
+  health.safe = two_copies && status.shards_on_one_machine == 0;
+  // An upgrade waits for health after each node, and only its end moves copies apart.
+  health.healthy = (status.upgrading ? two_copies : health.safe) && by_problem.empty() &&
+                   !by_state.contains("down") && !by_state.contains("unreachable");
   std::vector<std::string>& says = health.sentences;
   says.push_back(Verdict(status));
   for (const auto& [state, ids] : by_state) {

@@ -80,6 +80,7 @@ void CountShards(const ClusterMap& map, ClusterStatus& cluster) {
       machines.insert(node.machine());
   }
   machines.erase("");  // Nodes of 0.2.0 name none.
+  cluster.upgrading = map.level() < kNewestLevel;
   cluster.shards = static_cast<int>(map.shard_count());
   for (std::uint32_t shard = 0; shard < map.shard_count(); ++shard) {
     int serving = 0;
@@ -98,9 +99,7 @@ void CountShards(const ClusterMap& map, ClusterStatus& cluster) {
     }
     cluster.shards_with_no_copy += copies.empty() ? 1 : 0;
     cluster.shards_with_one_copy += copies.size() == 1 ? 1 : 0;
-    // Until every node is upgraded, nothing moves such a shard, and it does take writes.
-    if (map.level() >= Level::kRelease03 && machines.size() > 1 && copies.size() > 1 &&
-        !copies.front().empty() &&
+    if (machines.size() > 1 && copies.size() > 1 && !copies.front().empty() &&
         std::ranges::count(copies, copies.front()) == std::ssize(copies)) {
       ++cluster.shards_on_one_machine;
     }

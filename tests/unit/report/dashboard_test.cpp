@@ -39,6 +39,16 @@ TEST(Health, SaysWhatIsMissingAndWhatIsBehind) {
                                             HasSubstr("behind by 3.0 MiB")));
 }
 
+TEST(Health, CopiesOnOneMachineAreNeverSafeButHoldNoUpgradeUp) {
+  ClusterStatus status = TwoNodes();
+  status.shards_on_one_machine = 2;
+  EXPECT_FALSE(Judge(status).healthy);
+  status.upgrading = true;
+  EXPECT_TRUE(Judge(status).healthy);
+  EXPECT_FALSE(Judge(status).safe);
+  EXPECT_THAT(Judge(status).sentences, Contains(HasSubstr("once every node is upgraded")));
+}
+
 TEST(Health, IsSafeButNotHealthyWhileNodesReportAProblem) {
   ClusterStatus status = TwoNodes();
   for (NodeStatus& node : status.nodes) node.problems = {"the archive is full"};
