@@ -19,12 +19,23 @@ std::string CommitArrivesAfterAHandoff() {
   scenario.Hold([](const Message& m) { return m.Calls<CommitMethod>(); });
   const Future<Status> write = scenario.Write(writer, scenario.whole_step);
   scenario.AwaitHeld();
+  // Or it would ask again through a node, and hear only once the members' leases have run out.
+  writer.process.Pause();
   for (Machine* keeper : scenario.Keepers()) scenario.world.Run(scenario.testbed.Drain(*keeper));
   scenario.AwaitWhole();
+  // The committer never lags, so it must not be the new owner.
+  if (Machine* owner = scenario.Keepers().front(); owner == &scenario.Committer()) {
+    scenario.world.Run(scenario.testbed.Drain(*owner));
+    scenario.AwaitWhole();
+  }
+  EXPECT_NE(scenario.Keepers().front(), &scenario.Committer());
 
   User& reader = scenario.AddUser("reader");
   const std::string committer = scenario.Committer().host;
+  // From now on its clock vouches for the members' leases, so they need not ask the committer's.
+  EXPECT_TRUE(scenario.Await(scenario.Read(reader, {{1, 2}, {0, 10}, {0, 16}})).ok());
   scenario.Hold([&](const Message& m) { return m.from == committer && m.to.starts_with('n'); });
+  writer.process.Resume();
   EXPECT_TRUE(scenario.Await(write).ok());
   for (std::int64_t row = 0; row < 10; row += 2) {
     for (std::int64_t column = 0; column < 16; column += 2) {
