@@ -21,5 +21,14 @@ class Grower(Client):
                 sources.extend(scene.path(self.site), cells, length)
                 length += count
                 while persist(lambda: array.shape[0]) < length:
-                    persist(lambda: upwell.attach_files([], self.cluster, scene.name, append=True))
+                    self.follow()
             yield
+
+    def follow(self):
+        """Following reads the stored times. If a fault in the archive hides them, that is recorded
+        like any read that fails, and so needs the fault's excuse."""
+        with self.record.observe("follow"):
+            try:
+                upwell.attach_files([], self.cluster, self.scene.name, append=True)
+            except OSError as error:
+                raise error.__cause__ or error from None

@@ -30,7 +30,7 @@ ALSO_ALLOWED = {
     "backup": {"Error"},
     "revoke": {"Error"},
     "stage": {"AlreadyExists", "NotFound"},
-} | {kind: {UNKNOWN} for kind in ("write", "append", "drop", "snapshot", "layout")}
+} | {kind: {UNKNOWN} for kind in ("write", "append", "drop", "snapshot", "layout", "follow")}
 
 
 @dataclass
