@@ -89,6 +89,18 @@ class Tokens : public testing::Test {
   std::uint64_t changes = 0;
 };
 
+TEST_F(Tokens, AReaderInACrowdIsDeniedAWriteAndLeftInNoDoubt) {
+  User& rank = scenario.AddUser("rank", {.token = "reader"});
+  Client& client = *rank.client;
+  client.NoteCrowded(true);
+  const std::vector<std::byte> cells(4 * scenario.array.cell_bytes);
+  const Transaction write{.writes = {{scenario.array.id, scenario.one_chunk, cells}}};
+  const auto commit = [&]() -> Task<Status> {
+    co_return (co_await Commit(client, write)).status();
+  };
+  EXPECT_EQ(scenario.Await(Scenario::Start(rank, commit())).code(), Code::kPermissionDenied);
+}
+
 TEST_F(Tokens, OnlyANodeMayCallAsOne) {
   Enrol(scenario, {.name = "ana", .write = {""}, .priority = Priority::kHigh});
   pb::ProposeRequest request;

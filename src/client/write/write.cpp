@@ -140,6 +140,7 @@ Task<Version> Attempt::Combine() {
   cells = {Bytes::Join(cells)};
   request.set_plain_bytes(CompressInPlace(cells.front()));
   NoteTry(combined_at_);
+  doubted_before_try_ = in_doubt_;
   const MonotonicTime began = Now();
   const auto hopeless = [&]() -> Task<bool> {
     if (!co_await client_.Probe(NodeId{node->id()}, kWriterPatience)) co_return true;
@@ -150,6 +151,8 @@ Task<Version> Attempt::Combine() {
       client_.caller().Call<StageMethod>(node->address(), request, retry_.deadline(),
                                          std::move(cells), &in_doubt_),
       retry_, kWriterPatience, hopeless);
+  // A request that was turned away at the door never reached the log.
+  if (reply && reply->code() == Code::kPermissionDenied) in_doubt_ = doubted_before_try_;
   tries_ = in_doubt_ && !(reply && reply->ok()) ? 1 : 0;
   in_doubt_ = tries_ > 0;
   if (!in_doubt_) combined_at_ = kLatest;

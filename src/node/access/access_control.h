@@ -57,6 +57,10 @@ class AccessControl {
     if constexpr (requires { request.snapshot(); }) subject.snapshot = request.snapshot();
     if (!Check(account, subject).ok()) UPWELL_CO_TRY(co_await CheckAfresh(account, subject));
     auto answer = co_await handler;
+    // A combined write is a commit too, so a denial must mean that it never began.
+    if constexpr (std::is_same_v<M, StageMethod>) {
+      if (request.has_whole()) co_return answer;
+    }
     co_await checking.Join();
     UPWELL_CO_TRY(checked);
     // The handler may have waited long, or have found that this node was behind.
