@@ -112,7 +112,7 @@ then also restored single groups, the archive, and the backup.
   machine and paused clients. Two reads failed, both of users whose timeout was 3 s, and none during the upgrade.
 
 Stopped, frozen or cut-off readers held an overwrite for at most 1.08 s, the write's own time included. On A, a cluster
-sometimes took over a minute to become whole again, and 87 s once, for a drain with a crash. That was not explained.
+sometimes took over a minute to become whole again, and 87 s once, for a drain with a crash. Finding 8 explains only part of that.
 
 ## Findings
 
@@ -125,6 +125,7 @@ sometimes took over a minute to become whole again, and 87 s once, for a drain w
 | 5 | Some requests fail during planned stops when clients give up after 3 s, a tenth of the default. Nearly all were on an overloaded machine, but an append and a flush failed on one that ran nothing else. None failed with the default. | Not fixed |
 | 6 | In a mixed cluster, `status` says safe or not according to whether a node of 0.2.0 answers, since that knows no machines. | Not fixed |
 | 7 | `status` advised a second layout for a hidden second layout. And after a planned restart under load, a node logs some twenty warnings that etcd may have been put back. | Reported, and not checked again |
+| 8 | On the overloaded machine, a node was put in quarantine four times because "clients cannot reach it", though no client was cut off. At `0bb4735` that came 2 s after the node had restarted, and lasted 15 s. The cause was not found. | Not fixed |
 
 If etcd's disks and every node's bookmark all lose a write that they had synced, the cluster still starts, calls itself
 safe, and serves the older cells. That is beyond the promises, which assume that disks honour a sync.
