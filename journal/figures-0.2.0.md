@@ -1,7 +1,7 @@
-# Performance
+# The figures of 0.2.0
 
-This page gives the figures of release 0.2.0, how they were taken, and which targets they miss.
-[Workloads](workloads.md) defines the figures and the workloads. The chief figure is the **stall share**, the part
+This file gives the figures of release 0.2.0, how they were taken, and which targets they miss.
+[Workloads](../docs/workloads.md) defines the figures and the workloads. The chief figure is the **stall share**, the part
 of its time that a job spends waiting for reads.
 
 ## The main job
@@ -130,8 +130,8 @@ confirming its uploads takes. Beside a reader of the archive, two rounds wrote b
 ### Other ways of reading
 
 These are runs of `replay.py` with TLS, with the whole cluster on one 8-core virtual machine. The workloads are in
-`analyst_workloads.py`, and no job declares its reads. The target is 0.8%. The first six were written after most of the
-tuning, and the other five were tuned on.
+`analyst_workloads.py`, and no job declares its reads. The target is 0.8%. The last five were tuned on. The first six were
+written later, but [four of them were then used in tuning too](jumps-and-envelopes.md), so they are no independent test.
 
 | Workload | 0.1.0, one run, % | 0.2.0, each run, % |
 | --- | --- | --- |
@@ -212,7 +212,7 @@ three seeds with `replay.py --store upwell-attached`, over the uncompressed Zarr
 stalls 0.60% (0.57-0.65), which is 1.1 times the 0.54% (0.53-0.60) of Upwell's own format, and 1/35 of TensorStore's
 20.6% (20.5-22.1).
 
-`python -m analysis.attaching` times the whole [`attach`](files.md#attaching) command, which scans in 16 processes,
+`python -m analysis.attaching` times the whole [`attach`](../docs/files.md#attaching) command, which scans in 16 processes,
 beside one process that opens and closes each file with netCDF4. The targets are 1 s, and twice the opening.
 
 | Source, in the page cache | Attaching, s | Opening each, s |
@@ -230,7 +230,7 @@ is a **miss**: with SeaweedFS on the same machine, 100 objects take 0.6 s, 20,00
 
 ### Serving other tools
 
-Each cell has the range of three alternating runs in milliseconds, for [`upwell serve`](serving.md) and then
+Each cell has the range of three alternating runs in milliseconds, for [`upwell serve`](../docs/serving.md) and then
 for nginx on an export (`serving.py`). A client reads the array step by step from memory, over loopback without
 TLS, on 12 cores of a busy machine. nginx serves netCDF4 a plain file by byte ranges.
 
@@ -274,4 +274,4 @@ because each request spends about 1 ms in Python, and asks the log so that its a
 - Rolling means beside Zarr.
 - A real network, a disk for each node, a real shared file system or AWS.
 
-[The journal](../journal/figures-0.1.0.md) keeps the figures of 0.1.0, including those that were not taken again.
+[The journal](figures-0.1.0.md) keeps the figures of 0.1.0, including those that were not taken again.
