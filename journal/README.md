@@ -77,6 +77,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 ## Packaging
 
 - [Installing without root, on RHEL 8](installing.md)
+- [Halving the build](build.md)
 
 ## Testing and review
 
@@ -85,4 +86,5 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [A newcomer's review](new-user.md)
 - [The baseline](baseline.md)
 - [The figures of 0.1.0](figures-0.1.0.md)
+- [The figures of 0.2.0](figures-0.2.0.md)
 - [A short study: array formats, sharding and prefetch](study.md)
