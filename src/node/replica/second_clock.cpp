@@ -10,7 +10,7 @@ void SecondClock::OnRecord(const AppliedRecord& applied) {
 }
 
 std::optional<MonotonicTime> SecondClock::ReadingIn(const pb::ReadRequest& request) const {
-  if (Sabotaged("trust-own-clock")) return Now();
+  if (Sabotaged("trust-own-clock") || Sabotaged("ignore-lease-expiry")) return Now();
   const MonotonicTime reading{Duration(request.clock().reading_ns())};
   // A reader plans its fetches by the length of its leases, so none may be short.
   const Duration needed = request.has_lease() ? log_.state().lease() / 2 : Duration{};
