@@ -10,12 +10,13 @@ void SecondClock::OnRecord(const AppliedRecord& applied) {
 }
 
 std::optional<MonotonicTime> SecondClock::ReadingIn(const pb::ReadRequest& request) const {
-  if (Sabotaged("trust-own-clock") || Sabotaged("ignore-lease-expiry")) return Now();
+  if (Sabotaged("trust-own-clock")) return Now();
   const MonotonicTime reading{Duration(request.clock().reading_ns())};
   // A reader plans its fetches by the length of its leases, so none may be short.
   const Duration needed = request.has_lease() ? log_.state().lease() / 2 : Duration{};
-  const bool holds = MemberId{request.clock().member()} == log_.self() && barriers_.HasLease() &&
-                     reading < barriers_.LeaseExpiry() - needed;
+  const bool holds =
+      MemberId{request.clock().member()} == log_.self() && barriers_.HasLease() &&
+      (reading < barriers_.LeaseExpiry() - needed || Sabotaged("ignore-lease-expiry"));
   return holds ? std::optional(reading) : std::nullopt;
 }
 
