@@ -22,4 +22,5 @@ their cores, and no second node appears before the log keeps copies apart. A dir
 nodes, so an upgrade opens no new port.
 
 Each node has a copy of the catalog and a connection from each client, which is why the default stops at 256 nodes in all.
-`benchmarks/paths/all_cores.py` measures the gain.
+`benchmarks/paths/all_cores.py` measures the gain. In one run on 32 cores, 16 nodes served 12.4 times the 0.47 GB/s of one
+core. Two builds ran beside part of it.
