@@ -82,3 +82,16 @@ Each of these was narrowed after it failed, so each marks a limit of the product
 | The same | A disk that takes up to 2 s an operation is under the threshold for expulsion, and one lone stuck read is never noticed. | Mild runs hang the disk for 5 s or more, and reads get 3 s meanwhile. |
 | The same | Operations that met two faults in a row. | Faults are 3 s apart. |
 | No disk over its cap | Journals set aside by a recovery; cache files on a disk that fails changes; caps with no room for two journal segments. | Waived in the first two cases. The third gets two segments of slack. |
+
+## Seeds that still fail in 0.3.0
+
+Of the 100,000 seeds from 30,000,000, eleven fail at `3850d62`. None was traced to a wrong cell in the product, and none
+of these is mended.
+
+| Seeds | What happens |
+| --- | --- |
+| 30037530, 30075640 | Both copies are synced, but on one machine. The other machine had never registered when a `rebalance` placed the shards, so the log knew only one. The check assumes two. |
+| 30077271 | A cancelled backup's uploads land between two restores, so the second rightly holds more than the model expects. |
+| 30043735 | A reply to a closed connection holds a node's memory for ever. Simulated sends never time out, and by reading the code, real ones do. |
+| 30041066 | A flush hangs, probably because the archive's marker is reported damaged after the test has stopped mending it. |
+| 30022750, 30030672, 30045442, 30045492, 30075460, 30086224 | A write takes 3.3 to 7.7 s during a failover, where 3 are allowed. Four of them are in parts. These are not diagnosed. |
