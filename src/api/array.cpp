@@ -83,9 +83,8 @@ void Array::ReadAsync(const Box& box, std::span<std::byte> out, ReadOptions opti
 }
 
 Status Array::Write(const Box& box, std::span<const std::byte> cells) const {
-  const auto write = WriteOf(*state_, box, cells);
-  UPWELL_TRY(write);
-  return Cluster(state_->cluster).Commit(*write);
+  UPWELL_LET(write, WriteOf(*state_, box, cells));
+  return Cluster(state_->cluster).Commit(write);
 }
 
 void Array::WriteAsync(const Box& box, std::span<const std::byte> cells,

@@ -45,9 +45,8 @@ Result<ArraySpec> SpecOf(const upwell_spec& given) {
     spec.partition.emplace_back(*dim);
   }
   if (given.fill_value != nullptr) {
-    const auto cell_bytes = CellBytesOf(spec.dtype);
-    UPWELL_TRY(cell_bytes);
-    spec.fill_value.assign(static_cast<const char*>(given.fill_value), *cell_bytes);
+    UPWELL_LET(cell_bytes, CellBytesOf(spec.dtype));
+    spec.fill_value.assign(static_cast<const char*>(given.fill_value), cell_bytes);
   }
   return spec;
 }
@@ -63,11 +62,9 @@ Status Apply(const upwell_array& array, Edit edit) {
 }
 
 Status Free(const upwell_array& array, const char* dim, Edit edit) {
-  const auto info = array.array.Refresh();  // It may have been renamed.
-  UPWELL_TRY(info);
-  const auto steps = array.cluster.StepsOf((*info)->spec.name, dim != nullptr ? dim : "");
-  UPWELL_TRY(steps);
-  UPWELL_TRY(steps->CheckUnambiguous());
+  UPWELL_LET(info, array.array.Refresh());  // It may have been renamed.
+  UPWELL_LET(steps, array.cluster.StepsOf(info->spec.name, dim != nullptr ? dim : ""));
+  UPWELL_TRY(steps.CheckUnambiguous());
   return Apply(array, std::move(edit));
 }
 
@@ -79,9 +76,8 @@ upwell_code CodeOf(const Status& status) {
 }
 
 Result<std::optional<std::chrono::milliseconds>> WaitOf(double timeout_s) {
-  const auto timeout = Milliseconds(timeout_s);
-  UPWELL_TRY(timeout);
-  return timeout_s < 0 ? std::nullopt : std::optional(*timeout);
+  UPWELL_LET(timeout, Milliseconds(timeout_s));
+  return timeout_s < 0 ? std::nullopt : std::optional(timeout);
 }
 
 Result<Box> BoxOf(const upwell_array& array, const upwell_box& given, const char* dtype,
@@ -129,21 +125,18 @@ upwell_code upwell_connect_with(const char* addresses, const upwell_connect_opti
       return {Code::kInvalidArgument,
               "no cluster was named; give its address, or set UPWELL_CLUSTER"};
     }
-    const auto timeout = Milliseconds(options->timeout_s);
-    UPWELL_TRY(timeout);
-    const auto priority =
-        ParsePriority(options->priority != nullptr ? options->priority : "normal");
-    UPWELL_TRY(priority);
+    UPWELL_LET(timeout, Milliseconds(options->timeout_s));
+    UPWELL_LET(priority,
+               ParsePriority(options->priority != nullptr ? options->priority : "normal"));
     const Result<std::int64_t> read_ahead = options->read_ahead != nullptr
                                                 ? ParseSize(options->read_ahead)
                                                 : ConnectOptions().read_ahead_bytes;
     UPWELL_TRY(read_ahead);
-    ConnectOptions settings{.priority = *priority, .read_ahead_bytes = *read_ahead};
-    if (options->timeout_s != 0) settings.timeout = *timeout;
+    ConnectOptions settings{.priority = priority, .read_ahead_bytes = *read_ahead};
+    if (options->timeout_s != 0) settings.timeout = timeout;
     if (options->credentials != nullptr) settings.credentials = options->credentials;
-    const auto connected = Cluster::Connect(addresses, settings);
-    UPWELL_TRY(connected);
-    *cluster = new upwell_cluster{*connected};
+    UPWELL_LET(connected, Cluster::Connect(addresses, settings));
+    *cluster = new upwell_cluster{connected};
     return {};
   });
 }
@@ -154,9 +147,8 @@ upwell_code upwell_create(const upwell_cluster* cluster, const upwell_spec* spec
                           upwell_array** array) {
   if (array != nullptr) *array = nullptr;
   return Report({cluster, spec, array}, [&]() -> Status {
-    const auto complete = SpecOf(*spec);
-    UPWELL_TRY(complete);
-    return Adopt(cluster->cluster, cluster->cluster.CreateArray(*complete), array);
+    UPWELL_LET(complete, SpecOf(*spec));
+    return Adopt(cluster->cluster, cluster->cluster.CreateArray(complete), array);
   });
 }
 
@@ -179,9 +171,8 @@ upwell_code upwell_rename(const upwell_cluster* cluster, const char* from, const
 upwell_code upwell_wait_for_name(const upwell_cluster* cluster, const char* name,
                                  double timeout_s) {
   return Report({cluster, name}, [&]() -> Status {
-    const auto timeout = WaitOf(timeout_s);
-    UPWELL_TRY(timeout);
-    return cluster->cluster.Wait(name, *timeout);
+    UPWELL_LET(timeout, WaitOf(timeout_s));
+    return cluster->cluster.Wait(name, timeout);
   });
 }
 
@@ -206,18 +197,16 @@ upwell_code upwell_shape(const upwell_array* array, int64_t* shape) {
 upwell_code upwell_write(const upwell_array* array, const upwell_box* box, const char* dtype,
                          const void* cells, size_t bytes) {
   return Report({array, box, dtype}, [&]() -> Status {
-    const auto where = BoxOf(*array, *box, dtype, cells, bytes);
-    UPWELL_TRY(where);
-    return array->array.Write(*where, {static_cast<const std::byte*>(cells), bytes});
+    UPWELL_LET(where, BoxOf(*array, *box, dtype, cells, bytes));
+    return array->array.Write(where, {static_cast<const std::byte*>(cells), bytes});
   });
 }
 
 upwell_code upwell_read(const upwell_array* array, const upwell_box* box, const char* dtype,
                         void* cells, size_t bytes) {
   return Report({array, box, dtype}, [&]() -> Status {
-    const auto where = BoxOf(*array, *box, dtype, cells, bytes);
-    UPWELL_TRY(where);
-    return array->array.Read(*where, {static_cast<std::byte*>(cells), bytes}).status();
+    UPWELL_LET(where, BoxOf(*array, *box, dtype, cells, bytes));
+    return array->array.Read(where, {static_cast<std::byte*>(cells), bytes}).status();
   });
 }
 
@@ -258,9 +247,8 @@ upwell_code upwell_publish(const upwell_array* array, int64_t step) {
 
 upwell_code upwell_wait(const upwell_array* array, int64_t step, double timeout_s) {
   return Report({array}, [&]() -> Status {
-    const auto timeout = WaitOf(timeout_s);
-    UPWELL_TRY(timeout);
-    return array->array.Wait(step, *timeout);
+    UPWELL_LET(timeout, WaitOf(timeout_s));
+    return array->array.Wait(step, timeout);
   });
 }
 

@@ -9,13 +9,12 @@ namespace {
 template <typename Add>
 upwell_code EditSteps(const upwell_group* group, Add add, const char* dim = nullptr) {
   return Report({group}, [&]() -> Status {
-    const auto steps = group->cluster.StepsOf(group->name, dim != nullptr ? dim : "");
-    UPWELL_TRY(steps);
+    UPWELL_LET(steps, group->cluster.StepsOf(group->name, dim != nullptr ? dim : ""));
     Transaction transaction;
-    if constexpr (std::is_void_v<decltype(add(*steps, transaction))>) {
-      add(*steps, transaction);
+    if constexpr (std::is_void_v<decltype(add(steps, transaction))>) {
+      add(steps, transaction);
     } else {
-      UPWELL_TRY(add(*steps, transaction));
+      UPWELL_TRY(add(steps, transaction));
     }
     return group->cluster.Commit(transaction);
   });
@@ -25,9 +24,8 @@ upwell_code EditSteps(const upwell_group* group, Add add, const char* dim = null
 template <typename Get>
 upwell_code AskSteps(const upwell_group* group, std::int64_t* answer, std::int64_t none, Get get) {
   return Report({group, answer}, [&]() -> Status {
-    const auto listing = group->cluster.List(group->name);
-    UPWELL_TRY(listing);
-    const auto steps = GroupSteps::Of(*listing);
+    UPWELL_LET(listing, group->cluster.List(group->name));
+    const auto steps = GroupSteps::Of(listing);
     *answer = steps.ok() ? get(*steps) : none;
     return steps.code() == Code::kNotFound ? Status() : steps.status();
   });
@@ -51,9 +49,8 @@ upwell_code upwell_group_open(const upwell_cluster* cluster, const char* name,
                               upwell_group** group) {
   if (group != nullptr) *group = nullptr;
   return Report({cluster, name, group}, [&]() -> Status {
-    const auto listing = cluster->cluster.List(name);
-    UPWELL_TRY(listing);
-    if (!listing->groups.contains(name)) return Error(Code::kNotFound, "'{}' is no group", name);
+    UPWELL_LET(listing, cluster->cluster.List(name));
+    if (!listing.groups.contains(name)) return Error(Code::kNotFound, "'{}' is no group", name);
     *group = new upwell_group{cluster->cluster, name};
     return {};
   });
@@ -99,17 +96,15 @@ upwell_code upwell_group_retain_along(const upwell_group* group, const char* dim
 
 upwell_code upwell_group_retain_cycles(const upwell_group* group, int64_t cycles) {
   return Report({group}, [&]() -> Status {
-    const auto transaction = group->cluster.PlanRetainCycles(group->name, cycles);
-    UPWELL_TRY(transaction);
-    return group->cluster.Commit(*transaction);
+    UPWELL_LET(transaction, group->cluster.PlanRetainCycles(group->name, cycles));
+    return group->cluster.Commit(transaction);
   });
 }
 
 upwell_code upwell_group_wait(const upwell_group* group, int64_t step, double timeout_s) {
   return Report({group}, [&]() -> Status {
-    const auto timeout = WaitOf(timeout_s);
-    UPWELL_TRY(timeout);
-    return group->cluster.WaitForStep(group->name, step, *timeout);
+    UPWELL_LET(timeout, WaitOf(timeout_s));
+    return group->cluster.WaitForStep(group->name, step, timeout);
   });
 }
 

@@ -85,25 +85,23 @@ Result<std::string> CellOf(const ArraySpec& spec, double time) {
 }
 
 Status Append(Collected& to, const upwell_group& group, std::int64_t step, double time) {
-  const auto steps = group.cluster.StepsOf(group.name);
-  UPWELL_TRY(steps);
-  const ArrayInfo* coordinate = steps->coordinate();
+  UPWELL_LET(steps, group.cluster.StepsOf(group.name));
+  const ArrayInfo* coordinate = steps.coordinate();
   if (coordinate == nullptr) {
     return Error(Code::kInvalidArgument, "create the array '{0}/{1}', along '{1}', for the times",
-                 group.name, steps->dim());
+                 group.name, steps.dim());
   }
-  std::int64_t& length = to.group_lengths.try_emplace(group.name, steps->length()).first->second;
+  std::int64_t& length = to.group_lengths.try_emplace(group.name, steps.length()).first->second;
   if (step < 0 || step > length) {
     return Error(Code::kOutOfRange, "'{}' has {} steps, so step {} cannot be the next", group.name,
                  length, step);
   }
-  auto cell = CellOf(coordinate->spec, time);
-  UPWELL_TRY(cell);
-  if (step == length) steps->Grow(++length, to.changes);
-  steps->Publish(step, to.changes);
+  UPWELL_LET(cell, CellOf(coordinate->spec, time));
+  if (step == length) steps.Grow(++length, to.changes);
+  steps.Publish(step, to.changes);
   Box box;
   box.push_back({step, step + 1});
-  AddWrite(to, coordinate->id, box, Bytes::Copy(*cell));
+  AddWrite(to, coordinate->id, box, Bytes::Copy(cell));
   return {};
 }
 
@@ -154,14 +152,13 @@ upwell_code upwell_transaction_write(upwell_transaction* transaction, const upwe
                                      const upwell_box* box, const char* dtype, const void* cells,
                                      size_t bytes) {
   return Collect(transaction, {array, box, dtype}, [&](Collected& to) -> Status {
-    const auto where = BoxOf(*array, *box, dtype, cells, bytes);
-    UPWELL_TRY(where);
+    UPWELL_LET(where, BoxOf(*array, *box, dtype, cells, bytes));
     const std::vector<Bytes>& last = transaction->last_cells;
     const std::size_t index = to.cells.size();
     const bool fits = index < last.size() && last[index].size() == bytes && !transaction->Busy();
     const Bytes copy = fits ? last[index] : Bytes::Allocate(bytes);
     std::copy_n(static_cast<const std::byte*>(cells), bytes, copy.mutable_data());
-    AddWrite(to, array->opened->id, *where, copy);
+    AddWrite(to, array->opened->id, where, copy);
     return {};
   });
 }
@@ -212,9 +209,8 @@ upwell_code upwell_transaction_prepare(upwell_transaction* transaction, const vo
     Collected collected = std::exchange(transaction->collected, {});
     UPWELL_TRY(AwaitStarted(*transaction));
     UPWELL_TRY(Finish(collected));
-    auto made = transaction->cluster.Prepare(collected.changes);
-    UPWELL_TRY(made);
-    transaction->ticket = *std::move(made);
+    UPWELL_LET(made, transaction->cluster.Prepare(collected.changes));
+    transaction->ticket = std::move(made);
     *ticket = transaction->ticket.data();
     *bytes = transaction->ticket.size();
     return {};

@@ -127,9 +127,8 @@ Result<Calendar::Units> Calendar::ParseUnits(const std::string& units) const {
   if (at == std::string::npos || !(is_month || kLengths.contains(unit))) {
     return Error(Code::kInvalidArgument, "the units {:.80?} do not stand for dates", units);
   }
-  const auto origin = Parse(units.substr(at + since.size()));
-  UPWELL_TRY(origin);
-  return Units{origin->start, is_month ? 30 * kDay : kLengths.at(unit)};
+  UPWELL_LET(origin, Parse(units.substr(at + since.size())));
+  return Units{origin.start, is_month ? 30 * kDay : kLengths.at(unit)};
 }
 
 }  // namespace upwell

@@ -33,11 +33,11 @@ Task<Status> GreetNodes(Client& client) {
 
 Result<Array> Open(const std::shared_ptr<Cluster::State>& cluster,
                    const std::variant<std::string, ArrayId>& array, const Snapshot* snapshot) {
-  auto reader =
-      cluster->Run([&](Client& client) { return OpenArray(client, array, InfoOrNone(snapshot)); });
-  UPWELL_TRY(reader);
+  UPWELL_LET(reader, cluster->Run([&](Client& client) {
+    return OpenArray(client, array, InfoOrNone(snapshot));
+  }));
   const auto held = snapshot != nullptr ? std::optional(*snapshot) : std::nullopt;
-  auto state = std::make_shared<Array::State>(cluster, *std::move(reader), held);
+  auto state = std::make_shared<Array::State>(cluster, std::move(reader), held);
   if (cluster->read_ahead_bytes > 0 && cluster->pool->TakeGreeting())
     std::ignore = cluster->RunOnIoThread(state->fetcher, GreetNodes);
   return Array(std::move(state));
@@ -53,11 +53,10 @@ Task<Result<AdminProgress>> AdministerAfter(Duration pause, Client& client,
 Status AdministerToEnd(const Cluster::State& cluster, pb::AdminRequest request,
                        const Cluster::Progress& progress) {
   for (Duration pause{};; pause = kAdminPollPeriod) {
-    const auto state =
-        cluster.Run([&](Client& client) { return AdministerAfter(pause, client, request); });
-    UPWELL_TRY(state);
-    if (progress) progress(state->shards_left);
-    if (state->done) return {};
+    UPWELL_LET(state, cluster.Run(
+                          [&](Client& client) { return AdministerAfter(pause, client, request); }));
+    if (progress) progress(state.shards_left);
+    if (state.done) return {};
     if (cluster.interrupted && cluster.interrupted()) {
       return {Code::kCancelled, "interrupted; the cluster carries on with the work"};
     }
@@ -79,9 +78,8 @@ Result<Cluster> Cluster::Connect(const std::string& addresses, ConnectOptions op
   Status reached;
   // A second try gets a new pool, if the one that this process had leads to a cluster that is gone.
   for (int tries = 0; tries < 2; ++tries) {
-    auto pool = LanePool::Open(addresses, options, state->pool.get());
-    UPWELL_TRY(pool);
-    state->pool = *std::move(pool);
+    UPWELL_LET(pool, LanePool::Open(addresses, options, state->pool.get()));
+    state->pool = std::move(pool);
     reached = state->Run([](Client& client) { return client.Connect(); });
     if (reached.ok()) return Cluster(state);
     if (reached.code() != Code::kOtherCluster) return reached;
@@ -118,11 +116,10 @@ Result<std::string> Cluster::Prepare(const Transaction& transaction) const {
 }
 
 Result<std::chrono::milliseconds> Cluster::HoldParts(std::chrono::milliseconds age) const {
-  const auto again = state_->RunOnIoThread(state_->pool->NextIoNumber(), [&](Client& client) {
+  UPWELL_LET(again, state_->RunOnIoThread(state_->pool->NextIoNumber(), [&](Client& client) {
     return upwell::HoldParts(client, WaitLimit(age));
-  });
-  UPWELL_TRY(again);
-  return std::chrono::floor<std::chrono::milliseconds>(*again);
+  }));
+  return std::chrono::floor<std::chrono::milliseconds>(again);
 }
 
 Status Cluster::Commit(const Transaction& transaction) const {

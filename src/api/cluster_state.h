@@ -43,12 +43,11 @@ struct Cluster::State {
 
   template <typename Make>
   OutcomeOf<Make> RunOnIoThread(std::size_t number, const Make& make) const {
-    const auto thread = pool->Io(number);
-    UPWELL_TRY(thread);
+    UPWELL_LET(thread, pool->Io(number));
     const auto call = std::make_shared<BlockedCall<OutcomeOf<Make>>>();
     auto outcome = call->outcome.get_future();
     const bool interruptible = interrupted != nullptr;
-    (*thread)->Post([call, &make, interruptible](Client& client) {
+    thread->Post([call, &make, interruptible](Client& client) {
       client.Spawn(RunFor(call, make(client), interruptible));
     });
     // Even then it waits for the task to be destroyed, since that uses the caller's buffers.

@@ -53,16 +53,13 @@ Result<TimeAxis> AxisOf(const ArraySpec& spec) {
   // Zero is every array's default fill, and also the origin's own time.
   if (spec.fill_value.find_first_not_of('\0') != std::string::npos)
     earliest.missing = {spec.fill_value};
-  const auto coding = WithCoding(earliest, spec);
-  UPWELL_TRY(coding);
-  if (!WithCellType(coding->dtype, [](auto) {}) || coding->scale != 1 || coding->offset != 0) {
+  UPWELL_LET(coding, WithCoding(earliest, spec));
+  if (!WithCellType(coding.dtype, [](auto) {}) || coding.scale != 1 || coding.offset != 0) {
     return Status(Code::kInvalidArgument, "its cells are not plain times");
   }
-  const auto calendar = Calendar::Named(calendar_name);
-  UPWELL_TRY(calendar);
-  const auto parsed = calendar->ParseUnits(units);
-  UPWELL_TRY(parsed);
-  return TimeAxis{*calendar, *parsed, *coding};
+  UPWELL_LET(calendar, Calendar::Named(calendar_name));
+  UPWELL_LET(parsed, calendar.ParseUnits(units));
+  return TimeAxis{calendar, parsed, coding};
 }
 
 // As in netCDF, it is in the same group or in one above.
@@ -102,17 +99,15 @@ Status ForEachCell(const Array& array, const ArrayInfo& info, Visit visit) {
 
 Result<std::vector<std::string>> Cluster::DatesOf(const std::string& name, const std::string& dim,
                                                   const Range& steps) const {
-  const auto coordinate = OpenCoordinate(*this, name, dim, nullptr);
-  UPWELL_TRY(coordinate);
-  const auto info = coordinate->info();
-  const auto axis = AxisOf(info->spec);
-  UPWELL_TRY(axis);
+  UPWELL_LET(coordinate, OpenCoordinate(*this, name, dim, nullptr));
+  const auto info = coordinate.info();
+  UPWELL_LET(axis, AxisOf(info->spec));
   std::vector<std::byte> cells(steps.count() * info->cell_bytes);
-  if (!cells.empty()) UPWELL_TRY(coordinate->Read(Box{steps}, cells));
+  if (!cells.empty()) UPWELL_TRY(coordinate.Read(Box{steps}, cells));
   std::vector<std::string> dates;
   for (std::size_t at = 0; at < cells.size(); at += info->cell_bytes) {
-    const std::optional<Instant> time = axis->At(&cells[at]);
-    dates.push_back(time ? axis->calendar.Format(*time) : "");
+    const std::optional<Instant> time = axis.At(&cells[at]);
+    dates.push_back(time ? axis.calendar.Format(*time) : "");
   }
   return dates;
 }
@@ -120,25 +115,22 @@ Result<std::vector<std::string>> Cluster::DatesOf(const std::string& name, const
 Result<Range> Cluster::FindDates(const std::string& name, const std::string& dim,
                                  const std::string& first, const std::string& last,
                                  const Snapshot* snapshot) const {
-  const auto coordinate = OpenCoordinate(*this, name, dim, snapshot);
-  UPWELL_TRY(coordinate);
-  const auto info = coordinate->info();
+  UPWELL_LET(coordinate, OpenCoordinate(*this, name, dim, snapshot));
+  const auto info = coordinate.info();
   const auto axis = AxisOf(info->spec);
   if (!axis.ok()) {
     return Error(Code::kInvalidArgument, "'{}' gives no dates: {}; use indices", info->spec.name,
                  axis.status().message());
   }
-  const auto from = first.empty() ? Calendar::Period{} : axis->calendar.Parse(first);
-  UPWELL_TRY(from);
-  const auto to = last.empty() ? Calendar::Period{} : axis->calendar.Parse(last);
-  UPWELL_TRY(to);
+  UPWELL_LET(from, first.empty() ? Calendar::Period{} : axis->calendar.Parse(first));
+  UPWELL_LET(to, last.empty() ? Calendar::Period{} : axis->calendar.Parse(last));
   std::optional<Range> found;
   bool passed = false;
   bool in_a_row = true;
-  UPWELL_TRY(ForEachCell(*coordinate, *info, [&](std::int64_t index, const std::byte* cell) {
+  UPWELL_TRY(ForEachCell(coordinate, *info, [&](std::int64_t index, const std::byte* cell) {
     const std::optional<Instant> time = axis->At(cell);
     if (!time) return;
-    if ((first.empty() || *time >= from->start) && (last.empty() || *time < to->stop)) {
+    if ((first.empty() || *time >= from.start) && (last.empty() || *time < to.stop)) {
       in_a_row = in_a_row && !passed;
       found = Range{found ? found->start : index, index + 1};
     } else {

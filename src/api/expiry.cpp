@@ -51,9 +51,8 @@ Status CheckSameDates(const Cluster& cluster, const std::string& name, const Gro
 
 Result<GroupSteps> Cluster::StepsOf(const std::string& group, const std::string& dim,
                                     const Snapshot* snapshot) const {
-  const auto listing = List(group, snapshot);
-  UPWELL_TRY(listing);
-  auto steps = GroupSteps::Of(*listing, dim);
+  UPWELL_LET(listing, List(group, snapshot));
+  auto steps = GroupSteps::Of(listing, dim);
   if (!steps.ok())
     return Error(Code::kInvalidArgument, "'{}': {}", group, steps.status().message());
   steps->check_ = [cluster = *this, group, named = !dim.empty()](const GroupSteps& found) {
@@ -67,32 +66,29 @@ Result<GroupSteps> Cluster::StepsOf(const std::string& group, const std::string&
 Result<Transaction> Cluster::PlanDropDates(const std::string& name, const std::string& dim,
                                            const std::string& first,
                                            const std::string& last) const {
-  auto steps = StepsOf(name, dim);
-  UPWELL_TRY(steps);
-  steps->check_ = nullptr;  // Dates say which dimension and which steps are meant.
+  UPWELL_LET(steps, StepsOf(name, dim));
+  steps.check_ = nullptr;  // Dates say which dimension and which steps are meant.
   Transaction transaction;
-  UPWELL_TRY(steps->Drop(0, 0, transaction));
-  for (const auto& [group, arrays] : steps->Series()) {
-    const auto found = FindDates(group, steps->dim(), first, last);
-    UPWELL_TRY(found);
+  UPWELL_TRY(steps.Drop(0, 0, transaction));
+  for (const auto& [group, arrays] : steps.Series()) {
+    UPWELL_LET(found, FindDates(group, steps.dim(), first, last));
     // A coordinate further up may be another series' altogether.
     const std::int64_t length = arrays.front()->spec.shape[arrays.front()->order_dim];
-    if (DatesOf(group, steps->dim(), {length - 1, length}).code() == Code::kOutOfRange &&
+    if (DatesOf(group, steps.dim(), {length - 1, length}).code() == Code::kOutOfRange &&
         length > 0) {
       return Error(Code::kInvalidArgument, "'{}' has more steps than dates; use indices", group);
     }
     for (const ArrayInfo* array : arrays) {
-      if (found->count() == 0) continue;
-      transaction.edits.emplace_back(edit::Drop{array->id, found->start, found->stop});
+      if (found.count() == 0) continue;
+      transaction.edits.emplace_back(edit::Drop{array->id, found.start, found.stop});
     }
   }
   return transaction;
 }
 
 Result<Transaction> Cluster::PlanRetainCycles(const std::string& group, std::int64_t cycles) const {
-  const auto listing = List(group);
-  UPWELL_TRY(listing);
-  if (group.empty() || !listing->groups.contains(group) || cycles < 0) {
+  UPWELL_LET(listing, List(group));
+  if (group.empty() || !listing.groups.contains(group) || cycles < 0) {
     return Error(Code::kInvalidArgument, "'{}' is no group that could keep {} cycles", group,
                  cycles);
   }
@@ -120,10 +116,10 @@ Result<Transaction> Cluster::PlanRetainCycles(const std::string& group, std::int
                     "them all alike, by a number or by a date with the year first",
                     group, last_part);
   };
-  for (const auto& [name, attributes] : listing->groups) add(name, false);
-  for (const ArrayInfo& array : listing->arrays) add(array.spec.name, array.latest.has_value());
+  for (const auto& [name, attributes] : listing.groups) add(name, false);
+  for (const ArrayInfo& array : listing.arrays) add(array.spec.name, array.latest.has_value());
   UPWELL_TRY(unclear);
-  if (published.empty() && !listing->arrays.empty()) {
+  if (published.empty() && !listing.arrays.empty()) {
     return Error(Code::kInvalidArgument, "'{}' has no cycles, which are named by dates or numbers",
                  group);
   }

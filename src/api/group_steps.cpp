@@ -105,27 +105,26 @@ std::set<std::uint64_t> LabelsOf(const Listing& listing, const std::string& dim)
 }
 
 Result<GroupSteps> GroupSteps::Of(const Listing& listing, const std::string& dim) {
-  const auto chosen = dim.empty() ? ChooseDim(listing) : dim;
-  UPWELL_TRY(chosen);
+  UPWELL_LET(chosen, dim.empty() ? ChooseDim(listing) : dim);
   GroupSteps steps;
-  steps.dim_ = *chosen;
+  steps.dim_ = chosen;
   std::map<std::string, std::int64_t> length_in_group;
   for (const ArrayInfo& array : listing.arrays) {
-    if (Has(array, *chosen)) length_in_group[ParentOf(array.spec.name)] = LengthOf(array, *chosen);
+    if (Has(array, chosen)) length_in_group[ParentOf(array.spec.name)] = LengthOf(array, chosen);
   }
   for (const ArrayInfo& array : listing.arrays) {
-    if (!Has(array, *chosen)) continue;
-    std::int64_t outermost = LengthOf(array, *chosen);
+    if (!Has(array, chosen)) continue;
+    std::int64_t outermost = LengthOf(array, chosen);
     for (std::string group = ParentOf(array.spec.name); !group.empty(); group = ParentOf(group)) {
       if (length_in_group.contains(group)) outermost = length_in_group[group];
     }
-    if (outermost != LengthOf(array, *chosen)) continue;
-    (array.spec.order == *chosen ? steps.ordered_ : steps.others_).push_back(array);
+    if (outermost != LengthOf(array, chosen)) continue;
+    (array.spec.order == chosen ? steps.ordered_ : steps.others_).push_back(array);
   }
   if (steps.ordered_.empty()) {
-    return Error(Code::kNotFound, "none of the group's arrays is ordered by '{}'", *chosen);
+    return Error(Code::kNotFound, "none of the group's arrays is ordered by '{}'", chosen);
   }
-  steps.labels_ = LabelsOf(listing, *chosen);
+  steps.labels_ = LabelsOf(listing, chosen);
   for (const auto& [group, attributes] : listing.groups) {
     if (steps.groups_.empty() || attributes.contains(kSharedWindowKey))
       steps.groups_.push_back(group);

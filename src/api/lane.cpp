@@ -9,9 +9,8 @@
 namespace upwell {
 
 Result<std::unique_ptr<Lane>> Lane::Create(const LaneRecipe& recipe) {
-  auto runtime = HostRuntime::Create(recipe.network);
-  UPWELL_TRY(runtime);
-  return std::make_unique<Lane>(*std::move(runtime), recipe);
+  UPWELL_LET(runtime, HostRuntime::Create(recipe.network));
+  return std::make_unique<Lane>(std::move(runtime), recipe);
 }
 
 Lane::Lane(std::unique_ptr<HostRuntime> runtime, const LaneRecipe& recipe)
@@ -26,9 +25,8 @@ Lane::~Lane() {
 }
 
 Result<std::shared_ptr<IoThread>> IoThread::Start(const LaneRecipe& recipe) {
-  auto created = Lane::Create(recipe);
-  UPWELL_TRY(created);
-  const std::shared_ptr<Lane> lane = *std::move(created);
+  UPWELL_LET(created, Lane::Create(recipe));
+  const std::shared_ptr<Lane> lane = std::move(created);
   try {
     std::thread([lane] {
       // The program's signals are for its own threads.

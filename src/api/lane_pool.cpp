@@ -68,25 +68,23 @@ Result<std::shared_ptr<LanePool>> LanePool::Open(const std::string& addresses,
     return Error(Code::kInvalidArgument, "the timeout must be positive, and io_threads 1 to {}",
                  kMaxIoThreads);
   }
-  const auto seeds = ParseSeeds(addresses);
-  UPWELL_TRY(seeds);
-  auto credentials = FindCredentials(options.credentials, *seeds);
-  UPWELL_TRY(credentials);
-  if (options.token) credentials->token = *options.token;
+  UPWELL_LET(seeds, ParseSeeds(addresses));
+  UPWELL_LET(credentials, FindCredentials(options.credentials, seeds));
+  if (options.token) credentials.token = *options.token;
   const Duration timeout =
       std::min(options.timeout, std::chrono::floor<std::chrono::milliseconds>(kMaxTimeout));
   const auto fresh = std::make_shared<LanePool>(
       LaneRecipe{
-          .view = std::make_shared<ClusterView>(*seeds),
-          .client = {.timeout = timeout, .token = credentials->token, .priority = options.priority},
-          .network = {.tls = credentials->tls,
-                      .same_user = credentials->same_user,
+          .view = std::make_shared<ClusterView>(seeds),
+          .client = {.timeout = timeout, .token = credentials.token, .priority = options.priority},
+          .network = {.tls = credentials.tls,
+                      .same_user = credentials.same_user,
                       .allocate_cells = AllocateMessageBuffer},
-          .authority = credentials->authority},
+          .authority = credentials.authority},
       options.io_threads);
 
-  const Key key(*seeds, credentials->token, credentials->tls != nullptr, timeout,
-                options.io_threads, options.priority);
+  const Key key(seeds, credentials.token, credentials.tls != nullptr, timeout, options.io_threads,
+                options.priority);
   return open_pools.With([&](Pools& pools) {
     std::erase_if(pools, [](const auto& pool) { return pool.second.expired(); });
     std::shared_ptr<LanePool> known = pools[key].lock();
@@ -166,9 +164,8 @@ Result<std::shared_ptr<IoThread>> LanePool::Io(std::size_t number) {
       return stock.threads[index];
     });
     if (thread != nullptr) return thread;
-    auto fresh = IoThread::Start(RecipeHere());
-    UPWELL_TRY(fresh);
-    started = *std::move(fresh);
+    UPWELL_LET(fresh, IoThread::Start(RecipeHere()));
+    started = std::move(fresh);
     if (index == 0) started->Post([](Client& client) { client.Spawn(RenewSnapshots(client)); });
   }
 }

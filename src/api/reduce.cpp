@@ -27,9 +27,8 @@ Result<Reduced> Array::Reduce(const Box& box, const Reduction& reduction,
   UPWELL_TRY(state_->cluster->pool->Io(0));
   Result<Reduction> rule = reduction;
   if (reduction.decode) {
-    const auto newest = Refresh();  // A writer may just have set the attributes.
-    UPWELL_TRY(newest);
-    rule = WithCoding(reduction, (*newest)->spec);
+    UPWELL_LET(newest, Refresh());  // A writer may just have set the attributes.
+    rule = WithCoding(reduction, newest->spec);
     UPWELL_TRY(rule);
   }
   return state_->cluster->Run([&](Client& client) {
@@ -44,8 +43,7 @@ upwell_code upwell_reduce(const upwell_array* array, const upwell_box* box, cons
                           double* values, size_t value_count) {
   using namespace upwell;  // NOLINT: C's functions stand outside it.
   return Report({array, box, statistic}, [&]() -> Status {
-    const auto where = BoxOf(*array, *box, array->opened->spec.dtype.c_str(), values, value_count);
-    UPWELL_TRY(where);
+    UPWELL_LET(where, BoxOf(*array, *box, array->opened->spec.dtype.c_str(), values, value_count));
     constexpr std::array<std::string_view, 6> kNames{"sum", "mean", "min", "max", "count", "std"};
     const auto* name = std::ranges::find(kNames, statistic);
     if (name == kNames.end()) {
@@ -58,14 +56,13 @@ upwell_code upwell_reduce(const upwell_array* array, const upwell_box* box, cons
       reduction.weights = {weights, weight_count};
       reduction.weight_dims = DimsOf(weight_dims);
     }
-    const std::int64_t cells = Along(*where, ~static_cast<DimMask>(over)).cell_count();
+    const std::int64_t cells = Along(where, ~static_cast<DimMask>(over)).cell_count();
     if (std::cmp_not_equal(cells, value_count)) {
       return Error(Code::kInvalidArgument, "the result has {} values, but there is room for {}",
                    cells, value_count);
     }
-    const auto reduced = array->array.Reduce(*where, reduction);
-    UPWELL_TRY(reduced);
-    std::ranges::copy(reduced->values, values);
+    UPWELL_LET(reduced, array->array.Reduce(where, reduction));
+    std::ranges::copy(reduced.values, values);
     return {};
   });
 }

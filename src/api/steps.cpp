@@ -16,9 +16,8 @@ Task<Status> AwaitGroupStep(Client& client, const std::string& group, const std:
                             std::int64_t step, Duration timeout) {
   const MonotonicTime until = Now() + timeout;
   for (;;) {
-    const auto listing = co_await List(client, group);
-    UPWELL_CO_TRY(listing);
-    const auto steps = GroupSteps::Of(*listing, dim);
+    UPWELL_CO_LET(listing, co_await List(client, group));
+    const auto steps = GroupSteps::Of(listing, dim);
     if (!steps.ok() && steps.code() != Code::kNotFound) co_return steps.status();
     const ArrayInfo* awaited = steps.ok() ? steps->Awaited(step) : nullptr;
     if (steps.ok() && awaited == nullptr) co_return Status();

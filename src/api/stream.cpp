@@ -31,11 +31,10 @@ Status Stream::Declare(std::span<const Box> boxes, std::size_t boxes_per_block) 
 
 Result<Stream::Block> Stream::Take(std::span<const Box> boxes, FreshShape shape) const {
   if (auto block = TakeReady(shape, boxes)) return *std::move(block);
-  const auto ticket = state_->ahead.ClaimNext(BootTime(), boxes);
-  UPWELL_TRY(ticket);
+  UPWELL_LET(ticket, state_->ahead.ClaimNext(BootTime(), boxes));
   const Cluster::State& cluster = *state_->array->cluster;
-  const auto take = [&](Client& client) { return state_->ahead.Take(client, *ticket, shape); };
-  return ticket->needs_fetcher ? cluster.RunOnIoThread(state_->fetcher, take) : cluster.Run(take);
+  const auto take = [&](Client& client) { return state_->ahead.Take(client, ticket, shape); };
+  return ticket.needs_fetcher ? cluster.RunOnIoThread(state_->fetcher, take) : cluster.Run(take);
 }
 
 std::optional<Stream::Block> Stream::TakeReady(FreshShape shape, std::span<const Box> boxes) const {

@@ -10,10 +10,9 @@ namespace upwell {
 // The directory comes first: a user whose token was never saved would only block its name.
 Status Cluster::AddUser(const User& user, const std::string& directory) const {
   UPWELL_TRY(CheckUser(user));
-  const auto token = GenerateUserCredentials(directory, state_->pool->authority());
-  UPWELL_TRY(token);
+  UPWELL_LET(token, GenerateUserCredentials(directory, state_->pool->authority()));
   const Status added = state_->RunChange([&](Client& client, bool* in_doubt) {
-    return upwell::AddUser(client, user, *token, in_doubt);
+    return upwell::AddUser(client, user, token, in_doubt);
   });
   if (!added.ok() && added.code() != Code::kOutcomeUnknown) RemoveUserCredentials(directory);
   return added;

@@ -21,3 +21,11 @@ Status Error(Code code, fmt::format_string<Args...> format, Args&&... args) {
   do {                                                                           \
     if (const auto& tried_ = (__VA_ARGS__); !tried_.ok()) leave tried_.status(); \
   } while (false)
+
+// The same for a Result, whose value `name` then refers to for the rest of the block.
+#define UPWELL_LET(name, ...) UPWELL_VALUE_OR_LEAVE(return, name, __VA_ARGS__)
+#define UPWELL_CO_LET(name, ...) UPWELL_VALUE_OR_LEAVE(co_return, name, __VA_ARGS__)
+#define UPWELL_VALUE_OR_LEAVE(leave, name, ...)            \
+  auto name##_result_ = (__VA_ARGS__);                     \
+  if (!name##_result_.ok()) leave name##_result_.status(); \
+  [[maybe_unused]] auto& name = *name##_result_

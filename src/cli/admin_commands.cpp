@@ -27,17 +27,15 @@ Status Flush(const Cluster& cluster, const Arguments& /*arguments*/) {
 }
 
 Status Evict(const Cluster& cluster, const Arguments& arguments) {
-  const auto tier = ParseCacheTier(arguments.at("tier"));
-  UPWELL_TRY(Blame("--tier", tier.status()));
-  return cluster.Evict(*tier == Tier::kDisk);
+  UPWELL_LET(tier, Blame("--tier", ParseCacheTier(arguments.at("tier"))));
+  return cluster.Evict(tier == Tier::kDisk);
 }
 
 // All at once, or each would pass its shards to the next.
 Status DrainMachine(const Cluster& cluster, const std::string& machine) {
-  const auto status = cluster.GetStatus();
-  UPWELL_TRY(status);
+  UPWELL_LET(status, cluster.GetStatus());
   std::vector<std::future<Status>> drains;
-  for (const NodeStatus& node : status->nodes) {
+  for (const NodeStatus& node : status.nodes) {
     if (!machine.empty() && node.machine == machine)
       drains.push_back(std::async(std::launch::async, [&] { return cluster.Drain(node.id, {}); }));
   }
@@ -59,17 +57,15 @@ Status Rebalance(const Cluster& cluster, const Arguments& /*arguments*/) {
 }
 
 Status Lost(const Cluster& cluster, const Arguments& arguments) {
-  const auto losses =
-      cluster.FindLosses(arguments.contains("accept") ? LossAction::kAccept : LossAction::kList);
-  UPWELL_TRY(losses);
-  fmt::print("{}", arguments.contains("json") ? LossesJson(*losses) + "\n" : FormatLosses(*losses));
+  UPWELL_LET(losses, cluster.FindLosses(arguments.contains("accept") ? LossAction::kAccept
+                                                                     : LossAction::kList));
+  fmt::print("{}", arguments.contains("json") ? LossesJson(losses) + "\n" : FormatLosses(losses));
   return {};
 }
 
 Status Repair(const Cluster& cluster, const Arguments& /*arguments*/) {
-  const auto losses = cluster.FindLosses(LossAction::kRepair);
-  UPWELL_TRY(losses);
-  fmt::print("The archive's index is sound now.\n{}", FormatLosses(*losses));
+  UPWELL_LET(losses, cluster.FindLosses(LossAction::kRepair));
+  fmt::print("The archive's index is sound now.\n{}", FormatLosses(losses));
   return {};
 }
 

@@ -38,12 +38,10 @@ Arguments ClusterArguments(const Arguments& typed, const bench::ClusterShape& sh
 }
 
 Status Reshape(bench::ClusterShape& shape, const Arguments& for_up) {
-  const auto settings = ParseSettings(OnlySettings(for_up));
-  UPWELL_TRY(settings);
-  const auto nodes = NodeCount(for_up);
-  UPWELL_TRY(nodes);
-  shape = {static_cast<int>(*nodes), settings->node.memory_bytes, settings->node.disk_bytes,
-           settings->archive_rate_bytes_per_s, settings->archive_latency};
+  UPWELL_LET(settings, ParseSettings(OnlySettings(for_up)));
+  UPWELL_LET(nodes, NodeCount(for_up));
+  shape = {static_cast<int>(nodes), settings.node.memory_bytes, settings.node.disk_bytes,
+           settings.archive_rate_bytes_per_s, settings.archive_latency};
   return {};
 }
 
@@ -56,9 +54,9 @@ Status Replay(const bench::Workload& workload, Target target, const Arguments& a
     if (!arguments.contains("json")) return;
     std::cout << fmt::format("starts at {:.6f}\n", Seconds(start.time_since_epoch())) << std::flush;
   };
-  const auto priority = ParsePriority(ValueOr(arguments, "priority", "normal"));
-  UPWELL_TRY(Blame("--priority", priority.status()));
-  target.options.priority = *priority;
+  UPWELL_LET(priority,
+             Blame("--priority", ParsePriority(ValueOr(arguments, "priority", "normal"))));
+  target.options.priority = priority;
   std::ostringstream figures;
   const auto right = bench::RunBench(workload, target.addresses,
                                      {.connect = std::move(target.options),
@@ -111,35 +109,30 @@ Status ReplayOnRunningCluster(bench::Workload& workload, Arguments arguments) {
                  option.name);
   }
   arguments.emplace("timeout", "30s");
-  const auto target = FindTarget(arguments);
-  UPWELL_TRY(target);
-  const auto status = AskStatus(*target);
-  UPWELL_TRY(status);
+  UPWELL_LET(target, FindTarget(arguments));
+  UPWELL_LET(status, AskStatus(target));
   const auto answers = [](const NodeStatus& node) { return !node.counters.empty(); };
   bench::ClusterShape& shape = workload.cluster;
-  shape.nodes = std::max<int>(1, std::ranges::count_if(status->nodes, answers));
-  shape.memory_bytes = CounterOf(Totals(*status), "memory_cap_bytes_now") / shape.nodes;
-  shape.disk_bytes = CounterOf(Totals(*status), "disk_cap_bytes_now") / shape.nodes;
-  return Replay(workload, *target, arguments);
+  shape.nodes = std::max<int>(1, std::ranges::count_if(status.nodes, answers));
+  shape.memory_bytes = CounterOf(Totals(status), "memory_cap_bytes_now") / shape.nodes;
+  shape.disk_bytes = CounterOf(Totals(status), "disk_cap_bytes_now") / shape.nodes;
+  return Replay(workload, target, arguments);
 }
 
 Status Bench(const Arguments& arguments) {
-  auto workload = bench::LoadWorkload(arguments.at("workload"));
-  UPWELL_TRY(workload);
-  double& land = workload->land;
+  UPWELL_LET(workload, bench::LoadWorkload(arguments.at("workload")));
+  double& land = workload.land;
   if (!absl::SimpleAtod(ValueOr(arguments, "land", "0.3"), &land) || !(land >= 0 && land <= 1))
     return Error(Code::kInvalidArgument, "--land must be a number from 0 to 1");
-  return arguments.contains("cluster") ? ReplayOnRunningCluster(*workload, arguments)
-                                       : ReplayOnOwnCluster(*workload, arguments);
+  return arguments.contains("cluster") ? ReplayOnRunningCluster(workload, arguments)
+                                       : ReplayOnOwnCluster(workload, arguments);
 }
 
 Status Simulate(const Arguments& arguments) {
-  auto workload = bench::LoadWorkload(arguments.at("workload"));
-  UPWELL_TRY(workload);
-  UPWELL_TRY(Reshape(workload->cluster, ClusterArguments(arguments, workload->cluster)));
-  const auto jitter = ParseDuration(ValueOr(arguments, "archive_jitter", "0s"));
-  UPWELL_TRY(jitter);
-  bench::ComparePolicies(*workload, *jitter, arguments.contains("json"), std::cout);
+  UPWELL_LET(workload, bench::LoadWorkload(arguments.at("workload")));
+  UPWELL_TRY(Reshape(workload.cluster, ClusterArguments(arguments, workload.cluster)));
+  UPWELL_LET(jitter, ParseDuration(ValueOr(arguments, "archive_jitter", "0s")));
+  bench::ComparePolicies(workload, jitter, arguments.contains("json"), std::cout);
   return {};
 }
 

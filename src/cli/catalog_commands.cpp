@@ -125,27 +125,26 @@ Table Describe(const ArrayInfo& array, const Stored& stored) {
 
 Status List(const Cluster& cluster, const Arguments& arguments) {
   const std::string below = ValueOr(arguments, "group");
-  const auto listing = cluster.List(below);
-  UPWELL_TRY(listing);
+  UPWELL_LET(listing, cluster.List(below));
   const auto hidden = [&](const std::string& name) {
     return !arguments.contains("all") &&
            ("/" + name.substr(below.size())).find("/.") != std::string::npos;
   };
   Json json = {{"arrays", Json::array()}, {"groups", Json::array()}};
   Table table = {{"NAME", "TYPE", "SHAPE", "SIZE", "STORED", "LATEST"}};
-  const Stored stored = StoredSizesOf(*listing, arguments);
+  const Stored stored = StoredSizesOf(listing, arguments);
   std::map<std::string, std::int64_t> group_bytes;
-  for (const ArrayInfo& array : listing->arrays) {
+  for (const ArrayInfo& array : listing.arrays) {
     for (std::string group = ParentOf(array.spec.name); !group.empty(); group = ParentOf(group)) {
       group_bytes[group] += stored.bytes.at(array.id);
     }
   }
-  for (const auto& [name, attributes] : listing->groups) {
+  for (const auto& [name, attributes] : listing.groups) {
     if (name.empty() || hidden(name)) continue;
     json["groups"].push_back(name);
     table.push_back({name + "/", "group", "", "", stored.Text(group_bytes[name])});
   }
-  for (const ArrayInfo& array : listing->arrays) {
+  for (const ArrayInfo& array : listing.arrays) {
     const ArraySpec& spec = array.spec;
     if (hidden(spec.name)) continue;
     json["arrays"].push_back(ToJson(array, stored));
@@ -160,13 +159,12 @@ Status List(const Cluster& cluster, const Arguments& arguments) {
 
 Status Info(const Cluster& cluster, const Arguments& arguments) {
   const std::string& name = arguments.at("name");
-  const auto listing = cluster.List(name);
-  UPWELL_TRY(listing);
-  Json json = {{"name", name}, {"arrays", listing->arrays.size()}};
-  Table table = {{"Group", name}, {"Holds", Count(listing->arrays.size(), "array")}};
+  UPWELL_LET(listing, cluster.List(name));
+  Json json = {{"name", name}, {"arrays", listing.arrays.size()}};
+  Table table = {{"Group", name}, {"Holds", Count(listing.arrays.size(), "array")}};
   Attributes attributes;
-  const Stored stored = StoredSizesOf(*listing, arguments);
-  if (const auto group = listing->groups.find(name); group != listing->groups.end()) {
+  const Stored stored = StoredSizesOf(listing, arguments);
+  if (const auto group = listing.groups.find(name); group != listing.groups.end()) {
     json["attributes"] = attributes = group->second;
     std::int64_t bytes = 0;
     for (const auto& [id, size] : stored.bytes) bytes += size;
@@ -175,15 +173,15 @@ Status Info(const Cluster& cluster, const Arguments& arguments) {
     if (attributes.contains(kRetainedCyclesKey)) {
       table.push_back({"Retains", attributes.at(kRetainedCyclesKey) + " cycles"});
     }
-    if (const auto steps = GroupSteps::Of(*listing); steps.ok()) {
+    if (const auto steps = GroupSteps::Of(listing); steps.ok()) {
       json["latest"] = steps->latest() ? Json(*steps->latest()) : Json();
       table.push_back({"Steps", fmt::format("{} along {}", steps->length(), steps->dim())});
       table.push_back({"Published steps", RunsOf(steps->published())});
     }
-  } else if (listing->arrays.size() == 1 && listing->arrays.front().spec.name == name) {
-    json = ToJson(listing->arrays.front(), stored);
-    table = Describe(listing->arrays.front(), stored);
-    attributes = listing->arrays.front().spec.attributes;
+  } else if (listing.arrays.size() == 1 && listing.arrays.front().spec.name == name) {
+    json = ToJson(listing.arrays.front(), stored);
+    table = Describe(listing.arrays.front(), stored);
+    attributes = listing.arrays.front().spec.attributes;
   }
   for (const auto& [key, packed] : attributes) {
     if (key.starts_with("upwell:")) continue;  // The Python package's own notes.
@@ -197,10 +195,9 @@ Status Info(const Cluster& cluster, const Arguments& arguments) {
 
 Status Take(const Cluster& cluster, const std::string& name, const std::string& subject) {
   if (name.empty()) return Error(Code::kInvalidArgument, "--take: the name is empty");
-  const auto listing = cluster.List(subject);
-  UPWELL_TRY(listing);
-  const bool one_array = !listing->arrays.empty() && listing->arrays.front().spec.name == subject;
-  return one_array ? cluster.TakeSnapshot(listing->arrays.front().id, "", name).status()
+  UPWELL_LET(listing, cluster.List(subject));
+  const bool one_array = !listing.arrays.empty() && listing.arrays.front().spec.name == subject;
+  return one_array ? cluster.TakeSnapshot(listing.arrays.front().id, "", name).status()
                    : cluster.TakeSnapshot(0, subject, name).status();
 }
 
@@ -212,20 +209,17 @@ Status Snapshots(const Cluster& cluster, const Arguments& arguments) {
     UPWELL_TRY(Take(cluster, arguments.at("take"), ValueOr(arguments, "of")));
   }
   if (arguments.contains("release")) {
-    const auto snapshot = cluster.OpenSnapshot(arguments.at("release"));
-    UPWELL_TRY(snapshot);
-    const auto held = cluster.List("", &*snapshot);
-    UPWELL_TRY(held);
-    if (!arguments.contains("dry_run")) UPWELL_TRY(snapshot->Release());
+    UPWELL_LET(snapshot, cluster.OpenSnapshot(arguments.at("release")));
+    UPWELL_LET(held, cluster.List("", &snapshot));
+    if (!arguments.contains("dry_run")) UPWELL_TRY(snapshot.Release());
     fmt::print(stderr, "{} {:?}, and free{} what only it held of {}.\n",
-               arguments.contains("dry_run") ? "Would release" : "Released", snapshot->name(),
-               arguments.contains("dry_run") ? "" : "d", Count(held->arrays.size(), "array"));
+               arguments.contains("dry_run") ? "Would release" : "Released", snapshot.name(),
+               arguments.contains("dry_run") ? "" : "d", Count(held.arrays.size(), "array"));
   }
-  const auto snapshots = cluster.ListSnapshots();
-  UPWELL_TRY(snapshots);
+  UPWELL_LET(snapshots, cluster.ListSnapshots());
   Json json = Json::array();
   Table table = {{"NAME", "VERSION", "ENDS"}};
-  for (const SnapshotInfo& snapshot : *snapshots) {
+  for (const SnapshotInfo& snapshot : snapshots) {
     json.push_back(
         {{"name", snapshot.name}, {"version", snapshot.version}, {"lasting", snapshot.lasting}});
     table.push_back({snapshot.name, std::to_string(snapshot.version),

@@ -20,16 +20,14 @@ namespace {
 namespace fs = std::filesystem;
 
 Status Init(const Arguments& arguments) {
-  const auto tls = ParseSwitch(ValueOr(arguments, "tls", "on"));
-  UPWELL_TRY(Blame("--tls", tls.status()));
+  UPWELL_LET(tls, Blame("--tls", ParseSwitch(ValueOr(arguments, "tls", "on"))));
   Arguments texts = OnlySettings(arguments);
   AnchorPaths(texts, fs::current_path());
   texts.insert({{"dir", "/var/lib/upwell/node"},
                 {"etcd_dir", "/var/lib/upwell/etcd"},
                 {"credentials", "credentials/node"}});
-  const auto settings = ParseSettings(texts);
-  UPWELL_TRY(settings);
-  const bool ipv6 = IsIpv6Only(ParseAddress(settings->etcd.front())->host);
+  UPWELL_LET(settings, ParseSettings(texts));
+  const bool ipv6 = IsIpv6Only(ParseAddress(settings.etcd.front())->host);
   texts.emplace("listen", ipv6 ? "[::]:7400" : "0.0.0.0:7400");
 
   const fs::path out = fs::absolute(arguments.at("directory"));
@@ -37,9 +35,8 @@ Status Init(const Arguments& arguments) {
     return Error(Code::kAlreadyExists, "{} already holds upwell.toml; choose another directory",
                  out.string());
   }
-  CredentialsPlan plan = {.tls = *tls};
-  for (const std::string& etcd : settings->etcd)
-    plan.etcd_hosts.push_back(ParseAddress(etcd)->host);
+  CredentialsPlan plan = {.tls = tls};
+  for (const std::string& etcd : settings.etcd) plan.etcd_hosts.push_back(ParseAddress(etcd)->host);
   UPWELL_TRY(GenerateCredentials(out / "credentials", plan));
   UPWELL_TRY(ReplaceFile(out / "upwell.toml", FormatConfigFile(texts)));
   fmt::print(
@@ -54,9 +51,9 @@ Status Init(const Arguments& arguments) {
 
 Result<std::int64_t> OwnIndex(const Arguments& arguments, const std::vector<std::string>& members) {
   if (arguments.contains("member")) {
-    const auto number = ParseInteger(arguments.at("member"), 1, std::ssize(members));
-    UPWELL_TRY(Blame("--member", number.status()));
-    return *number - 1;
+    UPWELL_LET(number,
+               Blame("--member", ParseInteger(arguments.at("member"), 1, std::ssize(members))));
+    return number - 1;
   }
   const auto is_here = [](const std::string& member) {
     return IsThisMachine(ParseAddress(member)->host);
@@ -69,24 +66,20 @@ Result<std::int64_t> OwnIndex(const Arguments& arguments, const std::vector<std:
 }
 
 Status Etcd(const Arguments& arguments) {
-  const auto settings = ReadSettings(arguments, {"etcd", "etcd_dir", "credentials"});
-  UPWELL_TRY(settings);
-  const auto index = OwnIndex(arguments, settings->etcd);
-  UPWELL_TRY(index);
+  UPWELL_LET(settings, ReadSettings(arguments, {"etcd", "etcd_dir", "credentials"}));
+  UPWELL_LET(index, OwnIndex(arguments, settings.etcd));
   if (arguments.contains("found") && arguments.contains("trust_disk")) {
     return Error(Code::kInvalidArgument, "give --found or --trust-disk, not both");
   }
   umask(077);
-  UPWELL_TRY(MakeDirectories(settings->etcd_dir));
-  const auto lock = LockDirectory(settings->etcd_dir, /*wait=*/false);
-  UPWELL_TRY(lock);
-  OwnMember member(*settings, *index);
+  UPWELL_TRY(MakeDirectories(settings.etcd_dir));
+  UPWELL_LET(lock, LockDirectory(settings.etcd_dir, /*wait=*/false));
+  OwnMember member(settings, index);
   if (arguments.contains("found")) return member.Found();
   if (arguments.contains("trust_disk")) return member.TrustDisk();
-  const auto command = member.AwaitCommand();
-  UPWELL_TRY(command);
-  fcntl(lock->get(), F_SETFD, 0);  // etcd inherits the lock.
-  return BecomeProgram(*command);
+  UPWELL_LET(command, member.AwaitCommand());
+  fcntl(lock.get(), F_SETFD, 0);  // etcd inherits the lock.
+  return BecomeProgram(command);
 }
 
 // In a wheel, the C library is beside this program's folder. With conda it is further up.

@@ -22,20 +22,17 @@ Result<std::vector<std::int64_t>> ParseChunks(const ArraySpec& spec, const std::
       return Error(Code::kInvalidArgument, "write DIM=LENGTH,... with dimensions out of {}",
                    spec.dims);
     }
-    const auto length = ParseInteger(part.substr(equals + 1), 1, INT64_MAX);
-    UPWELL_TRY(length);
-    chunks[dim - spec.dims.begin()] = *length;
+    UPWELL_LET(length, ParseInteger(part.substr(equals + 1), 1, INT64_MAX));
+    chunks[dim - spec.dims.begin()] = length;
   }
   return chunks;
 }
 
 template <typename Change>
 Status WithChunks(const Cluster& cluster, const Arguments& arguments, Change change) {
-  const auto array = cluster.OpenArray(arguments.at("name"));
-  UPWELL_TRY(array);
-  const auto chunks = ParseChunks(array->info()->spec, arguments.at("chunks"));
-  UPWELL_TRY(Blame("--chunks", chunks.status()));
-  return change(*array, *chunks);
+  UPWELL_LET(array, cluster.OpenArray(arguments.at("name")));
+  UPWELL_LET(chunks, Blame("--chunks", ParseChunks(array.info()->spec, arguments.at("chunks"))));
+  return change(array, chunks);
 }
 
 Status Add(const Cluster& cluster, const Arguments& arguments) {
@@ -55,11 +52,10 @@ Status Remove(const Cluster& cluster, const Arguments& arguments) {
 }
 
 Status List(const Cluster& cluster, const Arguments& arguments) {
-  const auto listing = cluster.List(ValueOr(arguments, "name"));
-  UPWELL_TRY(listing);
+  UPWELL_LET(listing, cluster.List(ValueOr(arguments, "name")));
   Json json = Json::array();
   Table table = {{"ARRAY", "CHUNKS", "STATE", "STEPS BEHIND", "TROUBLE"}};
-  for (const ArrayInfo& array : listing->arrays) {
+  for (const ArrayInfo& array : listing.arrays) {
     for (const LayoutInfo& layout : array.layouts) {
       json.push_back({{"name", array.spec.name},
                       {"chunks", layout.chunks},

@@ -15,12 +15,9 @@ Status Print(const Result<std::string>& addresses) {
 Status Up(Arguments arguments) {
   LocalCluster cluster(arguments.extract("dir").mapped());
   const auto seed = [&]() -> Status {
-    const auto runtime = HostRuntime::Create();
-    UPWELL_TRY(runtime);
-    const auto setup = ReadNodeSetup({{"config", cluster.ConfigPath()}, {"dir", "."}});
-    UPWELL_TRY(setup);
-    const auto recovery =
-        (*runtime)->Run(SeedLog(**runtime, *setup, arguments, RecoveredNodes::kNew));
+    UPWELL_LET(runtime, HostRuntime::Create());
+    UPWELL_LET(setup, ReadNodeSetup({{"config", cluster.ConfigPath()}, {"dir", "."}}));
+    const auto recovery = runtime->Run(SeedLog(*runtime, setup, arguments, RecoveredNodes::kNew));
     if (recovery.ok()) fmt::print(stderr, "{}", ToString(*recovery));
     return recovery.status();
   };

@@ -48,8 +48,7 @@ Task<Status> Serve(HostRuntime& runtime, const NodeSetup& machine, NodeSetup set
   options.process_memory = OwnProcessMemory();
   if (auto& resident = options.process_memory.resident_bytes)
     resident = [whole = resident, nodes] { return whole() / nodes; };
-  const auto disk = OpenDisk(runtime, options.dir);
-  UPWELL_CO_TRY(Blame("dir", disk.status()));
+  UPWELL_CO_LET(disk, Blame("dir", OpenDisk(runtime, options.dir)));
   options.annotate = [&setup, nodes, at_risk = RisksWrites(options)](Counters& counters) {
     counters["dir_in_memory_now"] = at_risk ? 1 : 0;
     AddResidentMemory(counters, nodes);
@@ -58,19 +57,16 @@ Task<Status> Serve(HostRuntime& runtime, const NodeSetup& machine, NodeSetup set
     if (const auto http = ParseAddress(setup.settings.http); http.ok())
       counters["http_port_now"] = http->port;
   };
-  const auto stores = OpenSharedStores(runtime, machine);
-  UPWELL_CO_TRY(stores);
+  UPWELL_CO_LET(stores, OpenSharedStores(runtime, machine));
   std::unique_ptr<Site> site;
   if (!setup.settings.http.empty()) {
-    auto started = Site::Start(setup);
-    UPWELL_CO_TRY(Blame("http", started.status()));
-    site = *std::move(started);
+    UPWELL_CO_LET(started, Blame("http", Site::Start(setup)));
+    site = std::move(started);
   }
-  const auto exit = co_await RunNode(
-      {runtime, **disk, *stores->archive, *stores->sources, *stores->log, stores->log_members},
-      options, stop);
-  UPWELL_CO_TRY(exit);
-  spdlog::info(*exit == NodeExit::kDrained ? "this node has been drained" : "stopped");
+  UPWELL_CO_LET(exit, co_await RunNode({runtime, *disk, *stores.archive, *stores.sources,
+                                        *stores.log, stores.log_members},
+                                       options, stop));
+  spdlog::info(exit == NodeExit::kDrained ? "this node has been drained" : "stopped");
   co_return Status();
 }
 
@@ -78,11 +74,10 @@ Task<Status> Serve(HostRuntime& runtime, const NodeSetup& machine, NodeSetup set
 Status RunSideBySide(const NodeSetup& machine, const std::vector<Settings>& nodes) {
   std::vector<std::unique_ptr<HostRuntime>> runtimes;
   for (const Settings& node : nodes) {
-    auto runtime = HostRuntime::Create({.tls = machine.credentials.tls,
-                                        .send_rate_bytes_per_s = node.link_rate_bytes_per_s,
-                                        .same_user = machine.credentials.same_user});
-    UPWELL_TRY(runtime);
-    runtimes.push_back(*std::move(runtime));
+    UPWELL_LET(runtime, HostRuntime::Create({.tls = machine.credentials.tls,
+                                             .send_rate_bytes_per_s = node.link_rate_bytes_per_s,
+                                             .same_user = machine.credentials.same_user}));
+    runtimes.push_back(std::move(runtime));
   }
   const std::vector<Future<bool>> stops(nodes.size());
   const auto stop_all = [&] {
@@ -108,19 +103,17 @@ Status RunSideBySide(const NodeSetup& machine, const std::vector<Settings>& node
 }
 
 Status Node(const Arguments& arguments) {
-  const auto setup = ReadNodeSetup(arguments);
-  UPWELL_TRY(setup);
-  const auto nodes = DivideMachine(setup->settings, static_cast<std::int64_t>(UsableCores()));
-  UPWELL_TRY(nodes);
+  UPWELL_LET(setup, ReadNodeSetup(arguments));
+  UPWELL_LET(nodes, DivideMachine(setup.settings, static_cast<std::int64_t>(UsableCores())));
   if (arguments.contains("check")) return {};
   umask(077);
   std::signal(SIGPIPE, SIG_IGN);
   BlockStopSignals();
   spdlog::set_default_logger(spdlog::stderr_color_mt("node"));
   spdlog::set_pattern(
-      fmt::format("%Y-%m-%dT%H:%M:%S.%e%z %^%l%$ {}%v", nodes->size() > 1 ? "[%t] " : ""));
-  spdlog::set_level(setup->settings.log_level);
-  return RunSideBySide(*setup, *nodes);
+      fmt::format("%Y-%m-%dT%H:%M:%S.%e%z %^%l%$ {}%v", nodes.size() > 1 ? "[%t] " : ""));
+  spdlog::set_level(setup.settings.log_level);
+  return RunSideBySide(setup, nodes);
 }
 
 }  // namespace

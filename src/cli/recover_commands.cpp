@@ -21,18 +21,15 @@ Task<Status> SeedAndReport(HostRuntime& runtime, const NodeSetup& setup,
 }
 
 Task<Status> ListLosses(HostRuntime& runtime, const NodeSetup& setup, Paths node_dirs) {
-  const auto stores = OpenSharedStores(runtime, setup);
-  UPWELL_CO_TRY(stores);
+  UPWELL_CO_LET(stores, OpenSharedStores(runtime, setup));
   std::vector<std::unique_ptr<Disk>> opened;
   std::vector<Disk*> disks;
   for (const std::filesystem::path& dir : node_dirs) {
-    auto disk = OpenDisk(runtime, dir);
-    UPWELL_CO_TRY(disk);
-    disks.push_back(opened.emplace_back(*std::move(disk)).get());
+    UPWELL_CO_LET(disk, OpenDisk(runtime, dir));
+    disks.push_back(opened.emplace_back(std::move(disk)).get());
   }
-  const auto losses = co_await FindLostWrites(runtime, *stores->archive, disks);
-  UPWELL_CO_TRY(losses);
-  fmt::print("{}", ToString(*losses));
+  UPWELL_CO_LET(losses, co_await FindLostWrites(runtime, *stores.archive, disks));
+  fmt::print("{}", ToString(losses));
   co_return Status();
 }
 
@@ -46,29 +43,26 @@ Status RecoverLocal(HostRuntime& runtime, const Arguments& arguments) {
                  arguments.at("dir"));
   }
   UPWELL_TRY(node_dirs);
-  const auto setup = ReadNodeSetup({{"config", cluster.ConfigPath()}, {"dir", node_dirs->front()}});
-  UPWELL_TRY(setup);
+  UPWELL_LET(setup, ReadNodeSetup({{"config", cluster.ConfigPath()}, {"dir", node_dirs->front()}}));
   if (!arguments.contains("losses")) {
     UPWELL_TRY(cluster.RefoundEtcd(arguments.contains("discard_etcd"), [&] {
-      return runtime.Run(SeedAndReport(runtime, *setup, arguments));
+      return runtime.Run(SeedAndReport(runtime, setup, arguments));
     }));
   }
-  return runtime.Run(ListLosses(runtime, *setup, *node_dirs));
+  return runtime.Run(ListLosses(runtime, setup, *node_dirs));
 }
 
 Status Recover(const Arguments& arguments) {
   if (arguments.contains("dir") == arguments.contains("config")) {
     return Error(Code::kInvalidArgument, "give either --dir or --config");
   }
-  const auto created = HostRuntime::Create();
-  UPWELL_TRY(created);
-  HostRuntime& runtime = **created;
+  UPWELL_LET(created, HostRuntime::Create());
+  HostRuntime& runtime = *created;
   if (arguments.contains("dir")) return RecoverLocal(runtime, arguments);
-  const auto setup = ReadNodeSetup(arguments);
-  UPWELL_TRY(setup);
+  UPWELL_LET(setup, ReadNodeSetup(arguments));
   return runtime.Run(arguments.contains("losses")
-                         ? ListLosses(runtime, *setup, NodeDirectories(setup->settings.node.dir))
-                         : SeedAndReport(runtime, *setup, arguments));
+                         ? ListLosses(runtime, setup, NodeDirectories(setup.settings.node.dir))
+                         : SeedAndReport(runtime, setup, arguments));
 }
 
 }  // namespace

@@ -13,17 +13,15 @@ constexpr Duration kEtcdPatience = 30s;
 
 Task<Result<Recovery>> SeedLog(HostRuntime& runtime, const NodeSetup& setup,
                                const Arguments& arguments, RecoveredNodes nodes) {
-  const auto stores = OpenSharedStores(runtime, setup);
-  UPWELL_CO_TRY(stores);
+  UPWELL_CO_LET(stores, OpenSharedStores(runtime, setup));
   const auto if_damaged = arguments.contains("allow_missing") ? IfDamaged::kGoOn : IfDamaged::kFail;
   if (arguments.contains("from")) {
-    const auto backup = OpenArchive(runtime, arguments.at("from"));
-    UPWELL_CO_TRY(Blame("--from", backup.status()));
+    UPWELL_CO_LET(backup, Blame("--from", OpenArchive(runtime, arguments.at("from"))));
     const Progress progress;
     const auto show = [&](std::int64_t done, std::int64_t all) {
       progress.Show("copying", done, all);
     };
-    const auto copied = co_await CopyBackup(runtime, **backup, *stores->archive,
+    const auto copied = co_await CopyBackup(runtime, *backup, *stores.archive,
                                             {.if_damaged = if_damaged, .on_progress = show});
     if (copied.code() == Code::kAlreadyExists) {
       co_return Error(Code::kAlreadyExists, "--from needs an empty archive, and {} is in use",
@@ -34,9 +32,9 @@ Task<Result<Recovery>> SeedLog(HostRuntime& runtime, const NodeSetup& setup,
   // The new etcd may have been started a moment ago.
   for (const MonotonicTime deadline = Now() + kEtcdPatience; Now() < deadline;
        co_await Sleep(100ms)) {
-    if ((co_await stores->log->Barrier()).code() != Code::kUnavailable) break;
+    if ((co_await stores.log->Barrier()).code() != Code::kUnavailable) break;
   }
-  co_return co_await RecoverLog(runtime, *stores->log, *stores->archive, if_damaged, nodes);
+  co_return co_await RecoverLog(runtime, *stores.log, *stores.archive, if_damaged, nodes);
 }
 
 }  // namespace upwell

@@ -17,13 +17,11 @@ constexpr std::size_t kMaxTextBytes = 200;  // std::regex recurses for each lett
 Result<Range> ParseIndices(const std::string& text, std::int64_t extent) {
   const std::vector<std::string> ends = absl::StrSplit(text, absl::MaxSplits(':', 1));
   const bool single = ends.size() == 1;
-  const auto start = ParseInteger(ends[0].empty() && !single ? "0" : ends[0], 0, extent - 1);
-  UPWELL_TRY(start);
-  if (single) return Range{*start, *start + 1};
-  if (ends[1].empty() || ends[1] == "end") return Range{*start, extent};
-  const auto stop = ParseInteger(ends[1], *start + 1, extent);
-  UPWELL_TRY(stop);
-  return Range{*start, *stop};
+  UPWELL_LET(start, ParseInteger(ends[0].empty() && !single ? "0" : ends[0], 0, extent - 1));
+  if (single) return Range{start, start + 1};
+  if (ends[1].empty() || ends[1] == "end") return Range{start, extent};
+  UPWELL_LET(stop, ParseInteger(ends[1], start + 1, extent));
+  return Range{start, stop};
 }
 
 std::optional<std::pair<std::string, std::string>> SplitDates(const std::string& text) {

@@ -27,35 +27,29 @@ Result<Target> FindTarget(const Arguments& arguments) {
     return Error(Code::kInvalidArgument,
                  "which cluster? Give --cluster HOST:PORT, or set UPWELL_CLUSTER");
   }
-  const auto timeout = ParseDuration(ValueOr(arguments, "timeout", "10s"));
-  UPWELL_TRY(Blame("--timeout", timeout.status()));
-  target.options.timeout = std::chrono::ceil<std::chrono::milliseconds>(*timeout);
+  UPWELL_LET(timeout, Blame("--timeout", ParseDuration(ValueOr(arguments, "timeout", "10s"))));
+  target.options.timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout);
   return target;
 }
 
 Result<ClusterStatus> AskStatus(const Target& target) {
-  const auto cluster = Cluster::Connect(target.addresses, target.options);
-  UPWELL_TRY(cluster);
-  return cluster->GetStatus();
+  UPWELL_LET(cluster, Cluster::Connect(target.addresses, target.options));
+  return cluster.GetStatus();
 }
 
 Status WithClient(const Arguments& arguments,
                   const std::function<Task<Status>(HostRuntime&, Client&)>& work) {
-  const auto target = FindTarget(arguments);
-  UPWELL_TRY(target);
-  const auto seeds = ParseAddresses(target->addresses);
-  UPWELL_TRY(seeds);
-  const auto credentials = FindCredentials(target->options.credentials, *seeds);
-  UPWELL_TRY(credentials);
-  const auto runtime =
-      HostRuntime::Create({.tls = credentials->tls, .same_user = credentials->same_user});
-  UPWELL_TRY(runtime);
+  UPWELL_LET(target, FindTarget(arguments));
+  UPWELL_LET(seeds, ParseAddresses(target.addresses));
+  UPWELL_LET(credentials, FindCredentials(target.options.credentials, seeds));
+  UPWELL_LET(runtime,
+             HostRuntime::Create({.tls = credentials.tls, .same_user = credentials.same_user}));
   const auto run = [&]() -> Task<Status> {
-    Client client(**runtime, std::make_shared<ClusterView>(*seeds),
-                  {.timeout = target->options.timeout, .token = credentials->token});
-    co_return co_await work(**runtime, client);
+    Client client(*runtime, std::make_shared<ClusterView>(seeds),
+                  {.timeout = target.options.timeout, .token = credentials.token});
+    co_return co_await work(*runtime, client);
   };
-  return (*runtime)->Run(run());
+  return runtime->Run(run());
 }
 
 Command ClusterCommand(std::string name, std::string summary, std::string example,
@@ -64,11 +58,9 @@ Command ClusterCommand(std::string name, std::string summary, std::string exampl
   return {std::move(name), std::move(summary), std::move(example),
           WithTargetOptions(std::move(options)),
           [run = std::move(run)](const Arguments& arguments) -> Status {
-            const auto target = FindTarget(arguments);
-            UPWELL_TRY(target);
-            const auto cluster = Cluster::Connect(target->addresses, target->options);
-            UPWELL_TRY(cluster);
-            return run(*cluster, arguments);
+            UPWELL_LET(target, FindTarget(arguments));
+            UPWELL_LET(cluster, Cluster::Connect(target.addresses, target.options));
+            return run(cluster, arguments);
           }};
 }
 

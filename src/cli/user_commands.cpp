@@ -24,20 +24,18 @@ Result<std::vector<std::string>> Groups(const Arguments& arguments, const std::s
 }
 
 Status Add(const Cluster& cluster, const Arguments& arguments) {
-  const auto read = Groups(arguments, "read");
-  UPWELL_TRY(read);
-  const auto write = Groups(arguments, "write");
-  UPWELL_TRY(write);
-  const auto priority = ParsePriority(ValueOr(arguments, "priority", "normal"));
-  UPWELL_TRY(Blame("--priority", priority.status()));
+  UPWELL_LET(read, Groups(arguments, "read"));
+  UPWELL_LET(write, Groups(arguments, "write"));
+  UPWELL_LET(priority,
+             Blame("--priority", ParsePriority(ValueOr(arguments, "priority", "normal"))));
   std::vector<std::string> places = ValuesOf(arguments, "attach");
   for (std::string& place : places) {
     if (place.size() > 1 && place.ends_with('/')) place.pop_back();
   }
   return cluster.AddUser({.name = arguments.at("name"),
-                          .read = read->empty() ? std::vector<std::string>{""} : *read,
-                          .write = *write,
-                          .priority = *priority,
+                          .read = read.empty() ? std::vector<std::string>{""} : read,
+                          .write = write,
+                          .priority = priority,
                           .attach = places},
                          arguments.at("out"));
 }
@@ -48,11 +46,10 @@ std::vector<std::string> AsTyped(std::vector<std::string> groups) {
 }
 
 Status List(const Cluster& cluster, const Arguments& arguments) {
-  const auto users = cluster.ListUsers();
-  UPWELL_TRY(users);
+  UPWELL_LET(users, cluster.ListUsers());
   Json json = Json::array();
   Table table = {{"NAME", "READS", "WRITES", "ATTACHES FROM", "PRIORITY", "STATE"}};
-  for (const User& user : *users) {
+  for (const User& user : users) {
     const std::string priority(PriorityName(user.priority));
     const std::vector<std::string> read = AsTyped(user.read);
     const std::vector<std::string> write = AsTyped(user.write);

@@ -41,16 +41,13 @@ Result<ClusterStatus> AskUntilHealthy(const Target& target, Duration patience) {
 }
 
 Status ShowStatus(const Arguments& arguments) {
-  const auto patience = ParseDuration(ValueOr(arguments, "wait", "0"));
-  UPWELL_TRY(Blame("--wait", patience.status()));
-  const auto target = FindTarget(arguments);
-  UPWELL_TRY(target);
-  const auto status = AskUntilHealthy(*target, *patience);
-  UPWELL_TRY(status);
-  const Dashboard dashboard = DashboardMaker().Next(*status, Clock::now());
+  UPWELL_LET(patience, Blame("--wait", ParseDuration(ValueOr(arguments, "wait", "0"))));
+  UPWELL_LET(target, FindTarget(arguments));
+  UPWELL_LET(status, AskUntilHealthy(target, patience));
+  const Dashboard dashboard = DashboardMaker().Next(status, Clock::now());
   fmt::print("{}", arguments.contains("json")
-                       ? StatusJson(*status) + "\n"
-                       : FormatDashboard(dashboard, false) + WhereThePageIs(*status));
+                       ? StatusJson(status) + "\n"
+                       : FormatDashboard(dashboard, false) + WhereThePageIs(status));
   const bool checking = arguments.contains("check") || arguments.contains("wait");
   if (dashboard.health.healthy || !checking) return {};
   return Error(Code::kUnavailable, "the cluster needs attention");
@@ -70,15 +67,14 @@ void Draw(const std::string& frame) {
 }
 
 Status Top(const Cluster& cluster, const Arguments& arguments) {
-  const auto interval = ParseDuration(ValueOr(arguments, "interval", "2s"));
-  UPWELL_TRY(Blame("--interval", interval.status()));
+  UPWELL_LET(interval, Blame("--interval", ParseDuration(ValueOr(arguments, "interval", "2s"))));
   const std::string endless = std::to_string(INT32_MAX);
-  const auto frames = ParseInteger(ValueOr(arguments, "count", endless), 1, INT32_MAX);
-  UPWELL_TRY(Blame("--count", frames.status()));
+  UPWELL_LET(frames,
+             Blame("--count", ParseInteger(ValueOr(arguments, "count", endless), 1, INT32_MAX)));
   DashboardMaker maker;
   Status last;
-  for (std::int64_t frame = 0; frame < *frames; ++frame) {
-    if (frame > 0) std::this_thread::sleep_for(std::max<Duration>(*interval, 100ms));
+  for (std::int64_t frame = 0; frame < frames; ++frame) {
+    if (frame > 0) std::this_thread::sleep_for(std::max<Duration>(interval, 100ms));
     const auto status = cluster.GetStatus();
     last = status.status();
     Draw(last.ok() ? FormatDashboard(maker.Next(*status, Clock::now()), true)

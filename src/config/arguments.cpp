@@ -5,8 +5,6 @@
 
 #include <algorithm>
 
-#include "base/status.h"
-
 namespace upwell {
 
 std::string Option::key() const {
@@ -25,11 +23,6 @@ std::vector<std::string> ValuesOf(const Arguments& arguments, const std::string&
   std::vector<std::string> values = absl::StrSplit(ValueOr(arguments, key), '\0');
   values.pop_back();
   return values;
-}
-
-Status Blame(std::string_view culprit, const Status& failure) {
-  if (failure.ok()) return failure;
-  return Error(failure.code(), "{}: {}", culprit, failure.message());
 }
 
 }  // namespace upwell

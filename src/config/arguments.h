@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "upwell/result.h"
+#include "base/status.h"
 
 namespace upwell {
 
@@ -30,6 +30,10 @@ std::string ValueOr(const Arguments& arguments, const std::string& key,
 std::vector<std::string> ValuesOf(const Arguments& arguments, const std::string& key);
 
 // Puts the name of the key, flag or file at fault before a failure's message.
-Status Blame(std::string_view culprit, const Status& failure);
+template <typename Outcome>
+Outcome Blame(std::string_view culprit, Outcome outcome) {
+  if (outcome.ok()) return outcome;
+  return Error(outcome.code(), "{}: {}", culprit, outcome.status().message());
+}
 
 }  // namespace upwell

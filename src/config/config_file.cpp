@@ -80,18 +80,16 @@ Result<toml::table> Parse(const std::filesystem::path& path) {
 }  // namespace
 
 Result<Arguments> ReadConfigFile(const std::filesystem::path& path, const std::string& host) {
-  const auto file = Parse(path);
-  UPWELL_TRY(file);
-  auto settings = ReadTable(*file, "", true);
+  UPWELL_LET(file, Parse(path));
+  auto settings = ReadTable(file, "", true);
   UPWELL_TRY(settings);
-  const toml::table* hosts = file->get_as<toml::table>(kHosts);
+  const toml::table* hosts = file.get_as<toml::table>(kHosts);
   if (hosts == nullptr) return settings;
   for (const auto& [key, table] : *hosts) {
     const std::string name(key.str());
-    const auto own = ReadTable(table, name, false);
-    UPWELL_TRY(own);
+    UPWELL_LET(own, ReadTable(table, name, false));
     if (!absl::StartsWithIgnoreCase(host + ".", name + ".")) continue;
-    for (const auto& [setting, text] : *own) (*settings)[setting] = text;
+    for (const auto& [setting, text] : own) (*settings)[setting] = text;
   }
   return settings;
 }

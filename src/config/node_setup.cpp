@@ -19,10 +19,9 @@ Result<Arguments> MergeFileAndFlags(const Arguments& arguments) {
   Arguments texts = OnlySettings(arguments);
   AnchorPaths(texts, std::filesystem::current_path());
   if (!arguments.contains("config")) return texts;
-  auto from_file = ReadConfigFile(arguments.at("config"), HostName());
-  UPWELL_TRY(from_file);
-  AnchorPaths(*from_file, std::filesystem::absolute(arguments.at("config")).parent_path());
-  texts.merge(*from_file);
+  UPWELL_LET(from_file, ReadConfigFile(arguments.at("config"), HostName()));
+  AnchorPaths(from_file, std::filesystem::absolute(arguments.at("config")).parent_path());
+  texts.merge(from_file);
   return texts;
 }
 
@@ -82,49 +81,43 @@ std::vector<Option> NodeSetupOptions() {
 
 Result<Settings> ReadSettings(const Arguments& arguments,
                               const std::vector<std::string>& required) {
-  const auto texts = MergeFileAndFlags(arguments);
-  UPWELL_TRY(texts);
+  UPWELL_LET(texts, MergeFileAndFlags(arguments));
   for (const std::string& key : required) {
-    if (texts->contains(key)) continue;
+    if (texts.contains(key)) continue;
     return Error(Code::kInvalidArgument, "{} is not set. It is: {}", key, FindSetting(key)->help);
   }
-  return ParseSettings(*texts);
+  return ParseSettings(texts);
 }
 
 Result<NodeSetup> ReadNodeSetup(const Arguments& arguments) {
-  auto settings = ReadSettings(arguments, {"dir", "etcd", "archive"});
-  UPWELL_TRY(settings);
-  UPWELL_TRY(WorkOutAddresses(*settings));
-  auto credentials = CredentialsFor(*settings);
-  UPWELL_TRY(credentials);
-  settings->node.pid = getpid();
-  settings->node.tokens = credentials->accepted_tokens;
-  settings->node.peer_token = credentials->token;
-  return NodeSetup{*std::move(settings), *std::move(credentials)};
+  UPWELL_LET(settings, ReadSettings(arguments, {"dir", "etcd", "archive"}));
+  UPWELL_TRY(WorkOutAddresses(settings));
+  UPWELL_LET(credentials, CredentialsFor(settings));
+  settings.node.pid = getpid();
+  settings.node.tokens = credentials.accepted_tokens;
+  settings.node.peer_token = credentials.token;
+  return NodeSetup{std::move(settings), std::move(credentials)};
 }
 
 Result<SharedStores> OpenSharedStores(HostRuntime& runtime, const NodeSetup& setup) {
   const Settings& settings = setup.settings;
-  auto archive = OpenArchive(runtime, settings.archive, settings.archive_rate_bytes_per_s,
-                             settings.archive_latency);
-  UPWELL_TRY(Blame("archive", archive.status()));
-  auto sources = OpenSources(runtime, settings.sources, PrivatePlaces(settings));
-  UPWELL_TRY(Blame("sources", sources.status()));
+  UPWELL_LET(archive, Blame("archive", OpenArchive(runtime, settings.archive,
+                                                   settings.archive_rate_bytes_per_s,
+                                                   settings.archive_latency)));
+  UPWELL_LET(sources,
+             Blame("sources", OpenSources(runtime, settings.sources, PrivatePlaces(settings))));
   const auto open_log = [&](std::vector<std::string> endpoints) {
     return OpenEtcdLogStore(runtime, {.endpoints = std::move(endpoints),
                                       .prefix = settings.etcd_prefix,
                                       .tls = setup.credentials.etcd});
   };
-  auto log = open_log(settings.etcd);
-  UPWELL_TRY(Blame("etcd", log.status()));
+  UPWELL_LET(log, Blame("etcd", open_log(settings.etcd)));
   std::vector<LogMember> members;
   for (const std::string& endpoint : settings.etcd) {
-    auto member = open_log({endpoint});
-    UPWELL_TRY(member);
-    members.push_back({endpoint, *std::move(member)});
+    UPWELL_LET(member, open_log({endpoint}));
+    members.push_back({endpoint, std::move(member)});
   }
-  return SharedStores{*std::move(archive), *std::move(sources), *std::move(log),
-                      std::move(members)};
+  return SharedStores{std::move(archive), std::move(sources), std::move(log), std::move(members)};
 }
 
 }  // namespace upwell

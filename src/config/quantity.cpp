@@ -63,9 +63,8 @@ Result<Duration> ParseDuration(std::string_view text) {
   if (quantity && quantity->number == 0 && quantity->unit.empty()) return Duration(0);
   const auto unit = quantity ? kUnits.find(absl::AsciiStrToLower(quantity->unit)) : kUnits.end();
   if (unit == kUnits.end()) return typed::NotA(text, "a duration", "20ms, 1.5s or 2min");
-  const auto nanoseconds = typed::Whole(text, quantity->number * unit->second.count());
-  UPWELL_TRY(nanoseconds);
-  return Duration(*nanoseconds);
+  UPWELL_LET(nanoseconds, typed::Whole(text, quantity->number * unit->second.count()));
+  return Duration(nanoseconds);
 }
 
 std::string FormatSize(double bytes) {

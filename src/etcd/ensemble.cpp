@@ -126,9 +126,8 @@ Status EtcdEnsemble::AwaitWrite(const std::vector<int>& members, const Watch& wa
 
 Result<EtcdEnsemble::Identity> EtcdEnsemble::IdentityOf(int member, int asked) const {
   UPWELL_TRY(Write({asked}));  // The list comes from that member's own state, which may lag.
-  const auto list = Control({asked}, {"member", "list"});
-  UPWELL_TRY(list);
-  for (const auto line : absl::StrSplit(*list, '\n')) {
+  UPWELL_LET(list, Control({asked}, {"member", "list"}));
+  for (const auto line : absl::StrSplit(list, '\n')) {
     // Id, state, name, peer URL, client URL, whether it is a learner.
     const Words fields = absl::StrSplit(line, ", ");
     if (fields.size() == 6 && fields[3] == PeerUrl(member)) {
@@ -144,9 +143,8 @@ Status EtcdEnsemble::Replace(int member, const std::vector<int>& others,
   // Each step looks before it acts, since a call that timed out may have taken effect.
   const auto step = [&](const auto& command_for) {
     return Retry(watch, [&]() -> Status {
-      const auto identity = IdentityOf(member, others.front());
-      UPWELL_TRY(identity);
-      const Words command = command_for(*identity);
+      UPWELL_LET(identity, IdentityOf(member, others.front()));
+      const Words command = command_for(identity);
       return command.empty() ? Status() : Control(others, command).status();
     });
   };

@@ -48,9 +48,8 @@ Status OwnMember::Found() const {
 }
 
 Status OwnMember::TrustDisk() const {
-  const auto end = EndOfWholeLog(dir_);
-  UPWELL_TRY(end);
-  if (*end == RaftPosition()) {
+  UPWELL_LET(end, EndOfWholeLog(dir_));
+  if (end == RaftPosition()) {
     return Error(Code::kDataLoss, "{} holds no whole member; start another one", dir_.string());
   }
   return ReplaceFile(dir_ / kTrusted, "");
@@ -61,14 +60,13 @@ Result<std::vector<std::string>> OwnMember::AwaitCommand() {
   if (fs::remove(dir_ / kFounding)) return ensemble_.Command(index_, dir_, /*founding=*/true);
   for (;;) {
     std::vector<int> running;
-    const Result<NextStep> step = Decide(running);
-    UPWELL_TRY(step);
-    if (*step == NextStep::kGiveUp) {
+    UPWELL_LET(step, Decide(running));
+    if (step == NextStep::kGiveUp) {
       return Error(Code::kDataLoss,
                    "no member of etcd has any data. If the cluster is new, or is to be recovered "
                    "from its archive, run this once with --found on each of their machines");
     }
-    if (*step == NextStep::kStart) break;
+    if (step == NextStep::kStart) break;
     spdlog::info("the other members have a quorum; catching up under a new identity");
     const Status replaced = Replace(running);
     if (replaced.ok()) break;
@@ -79,10 +77,9 @@ Result<std::vector<std::string>> OwnMember::AwaitCommand() {
 }
 
 Result<NextStep> OwnMember::Decide(std::vector<int>& running) const {
-  const auto end = EndOfWholeLog(dir_);
-  UPWELL_TRY(end);
+  UPWELL_LET(end, EndOfWholeLog(dir_));
   std::vector<std::string> told;
-  return AwaitTurn(ensemble_, index_, *end, [&](const std::vector<Attendance>& roll) {
+  return AwaitTurn(ensemble_, index_, end, [&](const std::vector<Attendance>& roll) {
     running = MembersIn(roll, State::kRunning);
     const NextStep step = DecideStart(roll, index_, fs::exists(dir_ / kTrusted));
     std::vector<std::string> absent;
@@ -90,7 +87,7 @@ Result<NextStep> OwnMember::Decide(std::vector<int>& running) const {
       absent.push_back(ensemble_.PeerUrl(member));
     if (step == NextStep::kWait && !absent.empty() && std::exchange(told, absent) != absent) {
       spdlog::warn("waiting for {}, since {}", fmt::join(absent, " and "),
-                   *end == RaftPosition()
+                   end == RaftPosition()
                        ? "this member has no data. A new cluster needs --found first"
                        : "this member's disk may be old. If it is surely not, and they cannot be "
                          "started, stop this and run it once with --trust-disk");
@@ -101,20 +98,18 @@ Result<NextStep> OwnMember::Decide(std::vector<int>& running) const {
 
 // Fails with kOutdated if one of the others stops meanwhile.
 Status OwnMember::Replace(const std::vector<int>& others) {
-  const auto runtime = HostRuntime::Create();
-  UPWELL_TRY(runtime);
+  UPWELL_LET(runtime, HostRuntime::Create());
   Daemon learner(dir_, "catching-up");
   const auto watch = [&]() -> Status {
     for (const int other : others) {
-      if ((*runtime)->Run(CallMember(**runtime, ensemble_, other)).state != State::kRunning)
+      if (runtime->Run(CallMember(*runtime, ensemble_, other)).state != State::kRunning)
         return {Code::kOutdated, "stopped"};
     }
     return learner.ExitStatus() ? learner.Ended() : Status();
   };
   const auto start = [&]() -> Status {
-    const auto command = ensemble_.Command(index_, dir_, /*founding=*/false);
-    UPWELL_TRY(command);
-    return learner.Start(*command, /*tied=*/true);
+    UPWELL_LET(command, ensemble_.Command(index_, dir_, /*founding=*/false));
+    return learner.Start(command, /*tied=*/true);
   };
   const Status replaced = ensemble_.Replace(index_, others, dir_, start, watch);
   UPWELL_TRY(Kill({learner}));

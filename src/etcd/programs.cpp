@@ -36,15 +36,13 @@ Result<fs::path> Find(std::string_view name) {
 }
 
 Result<EtcdPrograms> FindBoth() {
-  const auto server = Find("etcd");
-  UPWELL_TRY(server);
-  const auto control = Find("etcdctl");
-  UPWELL_TRY(control);
-  const auto said = RunProgram({*server, "--version"});
+  UPWELL_LET(server, Find("etcd"));
+  UPWELL_LET(control, Find("etcdctl"));
+  const auto said = RunProgram({server, "--version"});
   std::smatch version;
   if (!said.ok() ||
       !std::regex_search(*said, version, std::regex(R"(Version: (\d+)\.(\d{1,4})\S*)"))) {
-    return Error(Code::kIoError, "{} does not tell its version. {}", server->string(),
+    return Error(Code::kIoError, "{} does not tell its version. {}", server.string(),
                  said.ok() ? *said : said.status().message());
   }
   const int minor = std::stoi(version[2]);
@@ -52,10 +50,10 @@ Result<EtcdPrograms> FindBoth() {
     return Error(Code::kIoError,
                  "{} is etcd {}, and this Upwell knows only 3.{} to 3.{}; put one of those first "
                  "on the PATH",
-                 server->string(), std::string(version[1].first, version[0].second),
+                 server.string(), std::string(version[1].first, version[0].second),
                  kOldestMinorVersion, kNewestMinorVersion);
   }
-  return EtcdPrograms{*server, *control, minor};
+  return EtcdPrograms{server, control, minor};
 }
 
 }  // namespace

@@ -33,11 +33,10 @@ std::optional<Attendance> Understand(const std::string& answer) {
 // It does not read to the stream's end, since etcd takes seconds to close it.
 Task<Result<Attendance>> Ask(HostRuntime& runtime, const EtcdEnsemble& ensemble, int member) {
   const std::string& address = ensemble.PeerAddress(member);
-  const auto tls = LoadTlsContext(ensemble.tls());
-  UPWELL_CO_TRY(tls);
+  UPWELL_CO_LET(tls, LoadTlsContext(ensemble.tls()));
   auto stream = co_await ConnectTcp(runtime, runtime.poller(), address);
   UPWELL_CO_TRY(stream);
-  stream = co_await ConnectTls(**tls, *std::move(stream),
+  stream = co_await ConnectTls(*tls, *std::move(stream),
                                {address, ParseAddress(address)->host, TlsPeer::Kind::kEtcdHttp});
   UPWELL_CO_TRY(stream);
   std::string request = fmt::format("GET {} HTTP/1.0\r\n\r\n", kPath);
@@ -45,10 +44,9 @@ Task<Result<Attendance>> Ask(HostRuntime& runtime, const EtcdEnsemble& ensemble,
   UPWELL_CO_TRY((*stream)->Write({&whole, 1}));
   std::string answer;
   for (std::array<char, kMaxAnswerBytes> buffer; answer.size() < kMaxAnswerBytes;) {
-    const auto size = (*stream)->Read(std::as_writable_bytes(std::span(buffer)));
-    UPWELL_CO_TRY(size);
-    if (*size == 0) co_await (*stream)->changed().Wait();
-    answer.append(buffer.data(), *size);
+    UPWELL_CO_LET(size, (*stream)->Read(std::as_writable_bytes(std::span(buffer))));
+    if (size == 0) co_await (*stream)->changed().Wait();
+    answer.append(buffer.data(), size);
     if (const auto attendance = Understand(answer)) co_return *attendance;
   }
   co_return Attendance();
@@ -66,12 +64,10 @@ Result<std::unique_ptr<StreamListener>> Listen(Poller& poller, const std::string
 
 Task<Result<NextStep>> Attend(HostRuntime& runtime, const EtcdEnsemble& ensemble, int own,
                               RaftPosition log_end, const Decide& decide) {
-  const auto tls = LoadTlsContext(ensemble.tls());
-  UPWELL_CO_TRY(tls);
-  const auto listener = Listen(runtime.poller(), ensemble.PeerListenAddress(own), *tls);
-  UPWELL_CO_TRY(listener);
+  UPWELL_CO_LET(tls, LoadTlsContext(ensemble.tls()));
+  UPWELL_CO_LET(listener, Listen(runtime.poller(), ensemble.PeerListenAddress(own), tls));
   Scope answering;
-  answering.Spawn(ServeHttp(**listener, [&](HttpRequest request) -> Task<HttpResponse> {
+  answering.Spawn(ServeHttp(*listener, [&](HttpRequest request) -> Task<HttpResponse> {
     if (request.path != kPath) co_return HttpResponse{503, "waiting to start\n"};
     co_return HttpResponse{200, fmt::format("{} {}\n", log_end.term, log_end.index)};
   }));
@@ -112,9 +108,8 @@ Task<Attendance> CallMember(HostRuntime& runtime, const EtcdEnsemble& ensemble, 
 
 Result<NextStep> AwaitTurn(const EtcdEnsemble& ensemble, int own, RaftPosition log_end,
                            const Decide& decide) {
-  const auto runtime = HostRuntime::Create();
-  UPWELL_TRY(runtime);
-  return (*runtime)->Run(Attend(**runtime, ensemble, own, log_end, decide));
+  UPWELL_LET(runtime, HostRuntime::Create());
+  return runtime->Run(Attend(*runtime, ensemble, own, log_end, decide));
 }
 
 }  // namespace upwell

@@ -54,9 +54,9 @@ std::vector<Option> UpOptions() {
 }
 
 Result<std::int64_t> NodeCount(const Arguments& arguments) {
-  auto count = ParseInteger(ValueOr(arguments, "nodes", "3"), 1, kMaxLocalNodes);
-  UPWELL_TRY(Blame("--nodes", count.status()));
-  return std::max<std::int64_t>(*count, 2);  // Every write needs two.
+  UPWELL_LET(count,
+             Blame("--nodes", ParseInteger(ValueOr(arguments, "nodes", "3"), 1, kMaxLocalNodes)));
+  return std::max<std::int64_t>(count, 2);  // Every write needs two.
 }
 
 LocalCluster::LocalCluster(const fs::path& dir, bool tied)
@@ -67,8 +67,7 @@ Result<std::string> LocalCluster::Up(const Arguments& arguments,
   UPWELL_TRY(CheckArguments(arguments));
   umask(077);  // Inherited by etcd and the nodes.
   fs::create_directories(dir_);
-  const auto lock = LockDirectory(dir_);
-  UPWELL_TRY(lock);
+  UPWELL_LET(lock, LockDirectory(dir_));
   if (auto saved = LocalPlan::Load(dir_); saved.ok()) {
     plan_ = *std::move(saved);
     UPWELL_TRY(CheckLayout(arguments));
@@ -97,21 +96,18 @@ Result<std::string> LocalCluster::Up(const Arguments& arguments,
 }
 
 Result<std::string> LocalCluster::AddNode() {
-  const auto lock = LockAndLoad();
-  UPWELL_TRY(lock);
+  UPWELL_LET(lock, LockAndLoad());
   UPWELL_TRY(PlanNodes(1));
   return StartMissing();
 }
 
 Status LocalCluster::Down() {
-  const auto lock = LockAndLoad();
-  UPWELL_TRY(lock);
+  UPWELL_LET(lock, LockAndLoad());
   return KillAll();
 }
 
 Status LocalCluster::RefoundEtcd(bool discard, const std::function<Status()>& seed) {
-  const auto lock = LockAndLoad();
-  UPWELL_TRY(lock);
+  UPWELL_LET(lock, LockAndLoad());
   if (Nodes().AnyRunning())
     return Error(Code::kUnavailable, "nodes are running; `upwell down` stops them");
   LocalEtcd etcd(dir_, plan_, /*tied=*/true);
@@ -131,9 +127,8 @@ Result<std::vector<fs::path>> LocalCluster::NodeDirs() {
 Result<Fd> LocalCluster::LockAndLoad() {
   auto lock = LockDirectory(dir_);
   UPWELL_TRY(lock);
-  auto saved = LocalPlan::Load(dir_);
-  UPWELL_TRY(saved);
-  plan_ = *std::move(saved);
+  UPWELL_LET(saved, LocalPlan::Load(dir_));
+  plan_ = std::move(saved);
   return lock;
 }
 
@@ -148,10 +143,9 @@ Status LocalCluster::Create(const Arguments& arguments) {
     }
   }
   fs::create_directory(dir_ / "run");
-  const auto ports = ReservePorts(2 * kEtcdMembers, dir_ / "run");
-  UPWELL_TRY(ports);
+  UPWELL_LET(ports, ReservePorts(2 * kEtcdMembers, dir_ / "run"));
   for (int i = 0; i < kEtcdMembers; ++i) {
-    plan_.etcd.push_back({ports->at(i), ports->at(kEtcdMembers + i)});
+    plan_.etcd.push_back({ports.at(i), ports.at(kEtcdMembers + i)});
   }
   plan_.founders = *NodeCount(arguments);
   plan_.tls = *UsesTls(arguments);
@@ -208,11 +202,10 @@ Status LocalCluster::SaveSettings(const Arguments& changes) {
 }
 
 Status LocalCluster::PlanNodes(int count) {
-  const auto ports = ReservePorts(2 * count, dir_ / "run");
-  UPWELL_TRY(ports);
+  UPWELL_LET(ports, ReservePorts(2 * count, dir_ / "run"));
   for (int i = 0; i < count; ++i) {
     const int id = std::ssize(plan_.nodes) + 1;
-    plan_.nodes.push_back({.id = id, .port = ports->at(i), .http_port = ports->at(count + i)});
+    plan_.nodes.push_back({.id = id, .port = ports.at(i), .http_port = ports.at(count + i)});
   }
   return plan_.Save(dir_);
 }

@@ -32,9 +32,8 @@ std::filesystem::path LocalEtcd::DataDir(int member) const {
 }
 
 Status LocalEtcd::Start(int member, bool founding) {
-  const auto command = ensemble_.Command(member, DataDir(member), founding);
-  UPWELL_TRY(command);
-  return daemons_[member].Start(*command, tied_);
+  UPWELL_LET(command, ensemble_.Command(member, DataDir(member), founding));
+  return daemons_[member].Start(command, tied_);
 }
 
 Status LocalEtcd::AllRunning(const std::vector<int>& members) const {
@@ -106,9 +105,8 @@ Status LocalEtcd::TryToRevive() {
     } else if (daemons_[member].pid()) {
       members.push_back(member);
     } else if (!daemons_[member].started()) {  // Or else its disk has just failed to start it.
-      const auto end = EndOfEtcdLog(DataDir(member));
-      UPWELL_TRY(end);
-      if (*end != RaftPosition()) stopped.emplace_back(*end, member);
+      UPWELL_LET(end, EndOfEtcdLog(DataDir(member)));
+      if (end != RaftPosition()) stopped.emplace_back(end, member);
     }
   }
   if (members.size() + stopped.size() < kQuorum) {

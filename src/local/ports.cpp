@@ -44,12 +44,10 @@ bool IsFree(int port) {
 
 // A reservation is a link to its holder, named after the port.
 Result<std::vector<int>> ReservePorts(int count, const fs::path& holder) {
-  const auto rendezvous = RendezvousDirectory();
-  UPWELL_TRY(rendezvous);
-  const fs::path registry = *rendezvous / "reserved-ports";
+  UPWELL_LET(rendezvous, RendezvousDirectory());
+  const fs::path registry = rendezvous / "reserved-ports";
   fs::create_directories(registry);
-  const auto lock = LockDirectory(registry);
-  UPWELL_TRY(lock);
+  UPWELL_LET(lock, LockDirectory(registry));
   for (const auto& link : fs::directory_iterator(registry)) {
     if (std::error_code unreadable; !link.exists(unreadable)) fs::remove(link);
   }

@@ -32,9 +32,8 @@ Task<Result<Point>> NewestPoint(Archive& archive) {
       co_return Error(Code::kNotFound, "the cluster has archived nothing yet");
     }
     UPWELL_CO_TRY(points);
-    const auto found = co_await points->NewestSound(points->newest_era());
-    UPWELL_CO_TRY(found);
-    if (found->state && found->damaged.empty()) co_return Point{points->newest(), *found->state};
+    UPWELL_CO_LET(found, co_await points->NewestSound(points->newest_era()));
+    if (found.state && found.damaged.empty()) co_return Point{points->newest(), *found.state};
     if (std::exchange(suspect, points->newest()) == points->newest()) break;
   }
   co_return Error(Code::kDataLoss,
@@ -48,16 +47,14 @@ std::string LabelOf(const pb::Found& found) {
 // A backup deletes what its predecessor no longer needs, which would ruin any other archive. Gives
 // whether the destination is unused.
 Task<Result<bool>> CheckDestination(Archive& destination, const pb::Found& found) {
-  const Result<Markers> markers = co_await ReadMarkers(destination, found.cluster_id());
-  UPWELL_CO_TRY(markers);
+  UPWELL_CO_LET(markers, co_await ReadMarkers(destination, found.cluster_id()));
   const Result<RecoveryPoints> points = co_await RecoveryPoints::List(destination);
   if (points.code() != Code::kNotFound) UPWELL_CO_TRY(points);
-  const auto labels = co_await destination.List(std::string(kBackupFolder));
-  UPWELL_CO_TRY(labels);
-  const bool labelled = std::ranges::count(*labels, LabelOf(found), &ObjectEntry::name) > 0;
-  const bool unmarked = markers->owner.code() == Code::kNotFound;
-  if (markers->pulses.empty() &&
-      (labelled ? unmarked || markers->owner.ok() : unmarked && !points.ok())) {
+  UPWELL_CO_LET(labels, co_await destination.List(std::string(kBackupFolder)));
+  const bool labelled = std::ranges::count(labels, LabelOf(found), &ObjectEntry::name) > 0;
+  const bool unmarked = markers.owner.code() == Code::kNotFound;
+  if (markers.pulses.empty() &&
+      (labelled ? unmarked || markers.owner.ok() : unmarked && !points.ok())) {
     co_return unmarked;
   }
   co_return Error(Code::kAlreadyExists,
@@ -126,21 +123,20 @@ Task<Result<Backup>> CopyNewest(Runtime& runtime, Archive& source, const Spare& 
   UPWELL_CO_TRY(co_await CheckDestination(store, point->state.found));
   UPWELL_CO_TRY(co_await lock.Acquire(options.on_wait));
   UPWELL_CO_TRY(co_await ClaimDestination(store, point->state.found));
-  const Result<Archive::Pinned> pinned = co_await store.Pin();
-  UPWELL_CO_TRY(pinned);
+  UPWELL_CO_LET(pinned, co_await store.Pin());
   // Another backup may have ended meanwhile, and pruned what only this point needs.
   if (const auto stored = co_await RecoveryPoints::List(store);
       stored.ok() && stored->newest() > point->taken_at) {
     point = co_await NewestPoint(source);
     UPWELL_CO_TRY(point);
   }
-  ShardCopier copier(runtime, source, *pinned->archive, options);
+  ShardCopier copier(runtime, source, *pinned.archive, options);
   std::set<std::string> earlier_damage;
   for (int round = 0; round < kMaxRounds; ++round) {
     co_await spare(point->taken_at);
     Result<Backup> backup = co_await CopyPoint(point->state, copier, options);
     UPWELL_CO_TRY(backup);
-    UPWELL_CO_TRY(co_await CopyManifests(runtime, source, *pinned->archive, *point->state.catalog,
+    UPWELL_CO_TRY(co_await CopyManifests(runtime, source, *pinned.archive, *point->state.catalog,
                                          options, *backup));
     UPWELL_CO_TRY(co_await lock.Check());
     // A node that restarted may have collected an object. A newer point then does without it, so
@@ -161,7 +157,7 @@ Task<Result<Backup>> CopyNewest(Runtime& runtime, Archive& source, const Spare& 
       if (options.if_damaged != IfDamaged::kGoOn) co_return whole;
       backup->damage.emplace_back("Some writes were only on nodes that were down");
     }
-    UPWELL_CO_TRY(co_await Publish(*pinned->archive, *point, copier));
+    UPWELL_CO_TRY(co_await Publish(*pinned.archive, *point, copier));
     co_return backup;
   }
   co_return Error(Code::kUnavailable,

@@ -24,15 +24,14 @@ Task<Status> BackupLock::Acquire(std::function<void()> on_wait) {
   std::vector<std::string> watched;
   for (MonotonicTime since = Now();;
        co_await Sleep(1ms * (runtime_.Random() % (kBeatPeriod / 1ms)))) {
-    const auto others = co_await ListLocks(/*own=*/false);
-    UPWELL_CO_TRY(others);
-    if (*others != watched) {
-      if (!watched.empty() && !others->empty() && watched.front() == others->front()) {
+    UPWELL_CO_LET(others, co_await ListLocks(/*own=*/false));
+    if (others != watched) {
+      if (!watched.empty() && !others.empty() && watched.front() == others.front()) {
         co_return Error(Code::kAlreadyExists,
                         "another backup is writing to this destination; run this one when that "
                         "has ended, or choose another destination");
       }
-      watched = *others;
+      watched = others;
       since = Now();
     }
     if (!watched.empty() && Now() - since < kBreakAfter) {
@@ -41,9 +40,8 @@ Task<Status> BackupLock::Acquire(std::function<void()> on_wait) {
     }
     UPWELL_CO_TRY(co_await Remove(watched));
     UPWELL_CO_TRY(co_await destination_.Put(name_, {}));
-    const auto rivals = co_await ListLocks(/*own=*/false);
-    UPWELL_CO_TRY(rivals);
-    if (rivals->empty()) break;
+    UPWELL_CO_LET(rivals, co_await ListLocks(/*own=*/false));
+    if (rivals.empty()) break;
     UPWELL_CO_TRY(co_await destination_.Remove(name_));
   }
   beating_.Spawn(Beat());
@@ -51,9 +49,8 @@ Task<Status> BackupLock::Acquire(std::function<void()> on_wait) {
 }
 
 Task<Status> BackupLock::Check() {
-  const auto own = co_await ListLocks(/*own=*/true);
-  UPWELL_CO_TRY(own);
-  if (std::ranges::count(*own, name_) > 0) co_return Status();
+  UPWELL_CO_LET(own, co_await ListLocks(/*own=*/true));
+  if (std::ranges::count(own, name_) > 0) co_return Status();
   co_return Error(
       Code::kAlreadyExists,
       "this backup stood still for so long that another has taken its destination over");
@@ -67,12 +64,11 @@ Task<> BackupLock::Release() {
 
 // With their beats. A beat alone holds nobody up: it landed after its lock was released or broken.
 Task<Result<std::vector<std::string>>> BackupLock::ListLocks(bool own) {
-  const auto entries = co_await destination_.List(std::string(kLockFolder));
-  UPWELL_CO_TRY(entries);
+  UPWELL_CO_LET(entries, co_await destination_.List(std::string(kLockFolder)));
   std::vector<std::string> names;
-  for (const auto& [name, size_bytes, page] : *entries) {
+  for (const auto& [name, size_bytes, page] : entries) {
     if (!name.starts_with(kLockPrefix) || name.starts_with(name_) != own) continue;
-    if (own || std::ranges::count(*entries, name.substr(0, name_.size()), &ObjectEntry::name) > 0) {
+    if (own || std::ranges::count(entries, name.substr(0, name_.size()), &ObjectEntry::name) > 0) {
       names.push_back(name);
     } else {
       std::ignore = co_await destination_.Remove(name);

@@ -30,11 +30,10 @@ Task<Result<Bytes>> ClusterArchive::Get(std::string name, std::int64_t offset, s
   for (std::int64_t done = 0; done < size; done += request.size()) {
     request.set_offset(offset + done);
     request.set_size(std::min(size - done, kMaxObjectReadBytes));
-    const auto response =
-        co_await AskAnyNode<ReadObjectMethod>(client_, request, "read the archive");
-    UPWELL_CO_TRY(response);
-    parts.push_back(Bytes::Copy(response->data()));
-    if (std::ssize(response->data()) < request.size()) break;
+    UPWELL_CO_LET(response,
+                  co_await AskAnyNode<ReadObjectMethod>(client_, request, "read the archive"));
+    parts.push_back(Bytes::Copy(response.data()));
+    if (std::ssize(response.data()) < request.size()) break;
   }
   co_return Bytes::Join(parts);
 }
@@ -42,12 +41,11 @@ Task<Result<Bytes>> ClusterArchive::Get(std::string name, std::int64_t offset, s
 Task<Result<std::vector<ObjectEntry>>> ClusterArchive::List(std::string folder) {
   pb::ListObjectsRequest request;
   request.set_folder(folder);
-  const auto response =
-      co_await AskAnyNode<ListObjectsMethod>(client_, request, "list the archive");
-  UPWELL_CO_TRY(response);
+  UPWELL_CO_LET(response,
+                co_await AskAnyNode<ListObjectsMethod>(client_, request, "list the archive"));
   std::vector<ObjectEntry> entries;
-  for (int i = 0; i < std::min(response->names_size(), response->sizes_size()); ++i) {
-    entries.push_back({response->names(i), response->sizes(i)});
+  for (int i = 0; i < std::min(response.names_size(), response.sizes_size()); ++i) {
+    entries.push_back({response.names(i), response.sizes(i)});
   }
   co_return entries;
 }

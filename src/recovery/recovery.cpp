@@ -108,10 +108,9 @@ Status Stirred(const Markers& before, const Markers& after) {
 Task<Status> WatchForLife(Archive& archive, std::uint64_t cluster_id, const Markers& first) {
   for (const MonotonicTime end = Now() + kWatchTime; !first.pulses.empty() && Now() < end;) {
     co_await Sleep(kPulsePeriod / 4);
-    const Result<Markers> later = co_await ReadMarkers(archive, cluster_id);
-    UPWELL_CO_TRY(later);
-    UPWELL_CO_TRY(later->owner);
-    if (!std::ranges::includes(first.pulses, later->pulses)) co_return Stirred(first, *later);
+    UPWELL_CO_LET(later, co_await ReadMarkers(archive, cluster_id));
+    UPWELL_CO_TRY(later.owner);
+    if (!std::ranges::includes(first.pulses, later.pulses)) co_return Stirred(first, later);
   }
   co_return Status();
 }
@@ -122,47 +121,40 @@ Task<Status> Fence(Archive& archive, const pb::Found& found, Markers before, Ver
   const Pulse first{FirstVersionOfEra(found.era()), found.life()};
   UPWELL_CO_TRY(co_await archive.Put(PulseName(found.cluster_id(), first), {}));
   before.pulses.push_back(first);
-  const Result<Markers> after = co_await ReadMarkers(archive, found.cluster_id());
-  UPWELL_CO_TRY(after);
-  const Result<RecoveryPoints> points = co_await RecoveryPoints::List(archive);
-  UPWELL_CO_TRY(points);
-  if (after->pulses == before.pulses && points->newest() == newest_point) co_return Status();
+  UPWELL_CO_LET(after, co_await ReadMarkers(archive, found.cluster_id()));
+  UPWELL_CO_LET(points, co_await RecoveryPoints::List(archive));
+  if (after.pulses == before.pulses && points.newest() == newest_point) co_return Status();
   UPWELL_CO_TRY(co_await archive.Remove(PulseName(found.cluster_id(), first)));
-  co_return Stirred(before, *after);
+  co_return Stirred(before, after);
 }
 
 // Fails with kOutdated if the life before has changed the archive meanwhile.
 Task<Result<Recovery>> TryRecovery(Runtime& runtime, LogStore& log, Archive& store,
                                    IfDamaged if_damaged, RecoveredNodes nodes) {
-  const Result<std::uint64_t> end = co_await log.Barrier();
-  UPWELL_CO_TRY(end);
-  if (*end != 0) co_return NotEmpty();
-  const Result<Archive::Pinned> pinned = co_await store.Pin();
-  UPWELL_CO_TRY(pinned);
-  Archive& archive = *pinned->archive;
+  UPWELL_CO_LET(end, co_await log.Barrier());
+  if (end != 0) co_return NotEmpty();
+  UPWELL_CO_LET(pinned, co_await store.Pin());
+  Archive& archive = *pinned.archive;
 
-  const Result<RecoveryPoints> points = co_await RecoveryPoints::List(archive);
-  UPWELL_CO_TRY(points);
-  const Result<RecoveryPoints::Found> found = co_await points->NewestSound(points->newest_era());
-  UPWELL_CO_TRY(found);
-  if (!found->state) {
+  UPWELL_CO_LET(points, co_await RecoveryPoints::List(archive));
+  UPWELL_CO_LET(found, co_await points.NewestSound(points.newest_era()));
+  if (!found.state) {
     co_return Error(Code::kDataLoss,
                     "every recovery point in the archive is damaged; restore {} from a backup",
-                    found->damaged.front());
+                    found.damaged.front());
   }
-  const LogState& point = *found->state;
-  const Result<Markers> markers = co_await ReadMarkers(archive, point.found.cluster_id());
-  UPWELL_CO_TRY(markers);
-  UPWELL_CO_TRY(markers->owner);
-  UPWELL_CO_TRY(co_await WatchForLife(archive, point.found.cluster_id(), *markers));
+  const LogState& point = *found.state;
+  UPWELL_CO_LET(markers, co_await ReadMarkers(archive, point.found.cluster_id()));
+  UPWELL_CO_TRY(markers.owner);
+  UPWELL_CO_TRY(co_await WatchForLife(archive, point.found.cluster_id(), markers));
 
-  const Version last_pulse = markers->pulses.empty() ? Version{} : markers->pulses.back().position;
-  Recovery recovery{.era = EraOf(std::max(points->newest(), last_pulse)) + 1,
-                    .point = found->name,
+  const Version last_pulse = markers.pulses.empty() ? Version{} : markers.pulses.back().position;
+  Recovery recovery{.era = EraOf(std::max(points.newest(), last_pulse)) + 1,
+                    .point = found.name,
                     .version = point.version,
                     .array_count = point.catalog->CountVisibleArrays(),
                     .suspended_user_count = point.users.by_name().size()};
-  for (const std::string& name : found->damaged) {
+  for (const std::string& name : found.damaged) {
     recovery.damage.push_back(fmt::format("The newer recovery point {} is damaged", name));
   }
   UPWELL_CO_TRY(co_await NoteMissingObjects(runtime, archive, point, recovery.damage));
@@ -172,14 +164,13 @@ Task<Result<Recovery>> TryRecovery(Runtime& runtime, LogStore& log, Archive& sto
 
   // The archive learns of the era first, so that no later recovery can begin the same one.
   const LogState seed = BeginEra(point, recovery.era, runtime.Random() | 1U, nodes);
-  UPWELL_CO_TRY(co_await Fence(archive, seed.found, *markers, points->newest()));
+  UPWELL_CO_TRY(co_await Fence(archive, seed.found, markers, points.newest()));
   UPWELL_CO_TRY(co_await HoldLaterObjects(archive, point, recovery.era));
   UPWELL_CO_TRY(
       co_await PutCopies(archive, RecoveryPointCopies(seed.version), EncodeRecoveryPoint(seed)));
   UPWELL_CO_TRY(co_await log.Trim({seed.last_batch, Encode(seed).SerializeAsString()}));
-  const Result<std::uint64_t> new_end = co_await log.Barrier();
-  UPWELL_CO_TRY(new_end);
-  if (*new_end < seed.last_batch) co_return NotEmpty();
+  UPWELL_CO_LET(new_end, co_await log.Barrier());
+  if (new_end < seed.last_batch) co_return NotEmpty();
   co_return recovery;
 }
 

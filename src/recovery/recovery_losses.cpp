@@ -29,10 +29,10 @@ Task<Status> AddArchivedLater(ArchiveIndex& index, std::uint32_t era, const LogS
                               std::map<ArrayId, Chunks>& lost) {
   co_return co_await ForEach(
       point.shards.size(), kShardsCheckedAtOnce, [&](std::size_t i) -> Task<Status> {
-        const auto images = co_await index.UploadedFor(
-            static_cast<ShardId>(i), {point.shards[i].revision, FirstVersionOfEra(era + 1)});
-        UPWELL_CO_TRY(images);
-        for (const auto& [chunk, version] : *images) {
+        UPWELL_CO_LET(images, co_await index.UploadedFor(
+                                  static_cast<ShardId>(i),
+                                  {point.shards[i].revision, FirstVersionOfEra(era + 1)}));
+        for (const auto& [chunk, version] : images) {
           if (version > point.version) lost[chunk.array].insert(chunk);
         }
         co_return Status();
@@ -80,9 +80,8 @@ std::vector<Box> RegionsOf(const ArrayEntry& entry, const Chunks& chunks) {
 
 Task<Result<std::vector<LostWrites>>> FindLostWrites(Runtime& runtime, Archive& archive,
                                                      std::vector<Disk*> disks) {
-  const Result<RecoveryPoints> points = co_await RecoveryPoints::List(archive);
-  UPWELL_CO_TRY(points);
-  if (points->newest_era() == 0) {
+  UPWELL_CO_LET(points, co_await RecoveryPoints::List(archive));
+  if (points.newest_era() == 0) {
     co_return Error(Code::kInvalidArgument,
                     "this cluster has not been recovered; recover it first");
   }
@@ -90,16 +89,14 @@ Task<Result<std::vector<LostWrites>>> FindLostWrites(Runtime& runtime, Archive& 
   ArchiveIndex index(runtime, archive, /*cache_bytes=*/0, counters);
   std::vector<LogState> point_of_era;
   std::map<ArrayId, Chunks> lost;
-  for (std::uint32_t era = 0; era < points->newest_era(); ++era) {
-    const Result<RecoveryPoints::Found> found = co_await points->NewestSound(era);
-    UPWELL_CO_TRY(found);
-    point_of_era.push_back(found->state.value_or(LogState()));
+  for (std::uint32_t era = 0; era < points.newest_era(); ++era) {
+    UPWELL_CO_LET(found, co_await points.NewestSound(era));
+    point_of_era.push_back(found.state.value_or(LogState()));
     UPWELL_CO_TRY(co_await AddArchivedLater(index, era, point_of_era.back(), lost));
   }
   for (Disk* disk : disks) {
-    const Result<std::vector<Journal::Found>> pieces = co_await InspectJournals(runtime, *disk);
-    UPWELL_CO_TRY(pieces);
-    for (const Journal::Found& piece : *pieces) {
+    UPWELL_CO_LET(pieces, co_await InspectJournals(runtime, *disk));
+    for (const Journal::Found& piece : pieces) {
       const std::uint32_t era = EraOf(piece.staged_at);
       if (era < point_of_era.size() && !IsCovered(piece, point_of_era[era])) {
         lost[piece.key.chunk.array].insert(piece.key.chunk);

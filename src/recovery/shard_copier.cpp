@@ -11,10 +11,9 @@ constexpr std::size_t kObjectsCopiedAtOnce = 4;  // Of each shard.
 constexpr int kReadAttempts = 3;                 // A bad transfer must not be taken for damage.
 
 Task<Result<std::map<std::string, std::int64_t>>> SizesIn(Archive& archive, ShardId shard) {
-  const auto entries = co_await archive.List(ShardFolder(shard));
-  UPWELL_CO_TRY(entries);
+  UPWELL_CO_LET(entries, co_await archive.List(ShardFolder(shard)));
   std::map<std::string, std::int64_t> sizes;
-  for (const ObjectEntry& entry : *entries) sizes[entry.name] = entry.size_bytes;
+  for (const ObjectEntry& entry : entries) sizes[entry.name] = entry.size_bytes;
   co_return sizes;
 }
 
@@ -33,10 +32,8 @@ ShardCopier::ShardCopier(Runtime& runtime, Archive& source, Archive& destination
 
 Task<Status> ShardCopier::Copy(ShardRoot root, Backup& backup) {
   if (root.pointer.empty()) co_return Status();
-  const Result<Sizes> originals = co_await SizesIn(source_, root.shard);
-  UPWELL_CO_TRY(originals);
-  const Result<Sizes> copies = co_await SizesIn(destination_, root.shard);
-  UPWELL_CO_TRY(copies);
+  UPWELL_CO_LET(originals, co_await SizesIn(source_, root.shard));
+  UPWELL_CO_LET(copies, co_await SizesIn(destination_, root.shard));
   Result<Inventory> inventory = co_await TakeInventory(source_pages_, root);
   // Held objects may have cells that no index names. Without an index, any object may.
   std::vector<Revisions> holds;
@@ -47,12 +44,12 @@ Task<Status> ShardCopier::Copy(ShardRoot root, Backup& backup) {
     inventory = Inventory();
   }
   UPWELL_CO_TRY(inventory);
-  for (const auto& [name, size_bytes] : *originals) {
+  for (const auto& [name, size_bytes] : originals) {
     const std::optional<Revisions> hold = ParseHoldName(root.shard, name);
     if (hold) holds.push_back(*hold);
-    if (hold && !copies->contains(name)) UPWELL_CO_TRY(co_await destination_.Put(name, {}));
+    if (hold && !copies.contains(name)) UPWELL_CO_TRY(co_await destination_.Put(name, {}));
   }
-  for (const auto& [name, size_bytes] : *originals) {
+  for (const auto& [name, size_bytes] : originals) {
     const std::optional<ObjectId> object = ParseObjectName(root.shard, name);
     if (object &&
         std::ranges::any_of(holds, [&](Revisions hold) { return hold.Covers(*object); })) {
@@ -64,7 +61,7 @@ Task<Status> ShardCopier::Copy(ShardRoot root, Backup& backup) {
       inventory->size(), kObjectsCopiedAtOnce, [&](std::size_t) -> Task<Status> {
         const auto& [object, blocks] = *next++;
         const std::string name = ObjectName(root.shard, object);
-        co_return co_await CopyObject(name, blocks, *originals, *copies, backup);
+        co_return co_await CopyObject(name, blocks, originals, copies, backup);
       });
 }
 

@@ -111,9 +111,8 @@ class Routes {
   Task<Status> RefreshDashboard() {
     const auto turn = co_await dashboard_turn_.Acquire(1);
     if (Now() < dashboard_stale_at_) co_return Status();
-    const auto status = co_await GetStatus(client_);
-    UPWELL_CO_TRY(status);
-    const Dashboard made = maker_.Next(*status, std::chrono::steady_clock::now());
+    UPWELL_CO_LET(status, co_await GetStatus(client_));
+    const Dashboard made = maker_.Next(status, std::chrono::steady_clock::now());
     dashboard_ = Json({{"safe", made.health.safe},
                        {"healthy", made.health.healthy},
                        {"summary", made.health.sentences},
@@ -181,13 +180,11 @@ Task<> Serve(Runtime& runtime, NodeOptions node, std::unique_ptr<StreamListener>
 }  // namespace
 
 Result<std::unique_ptr<Site>> Site::Start(const NodeSetup& setup) {
-  auto runtime =
-      HostRuntime::Create({.tls = setup.credentials.tls, .same_user = setup.credentials.same_user});
-  UPWELL_TRY(runtime);
-  auto listener = StreamListener::Open((*runtime)->poller(), setup.settings.http,
-                                       setup.credentials.tls, kUseHttps);
-  UPWELL_TRY(listener);
-  return std::make_unique<Site>(*std::move(runtime), *std::move(listener), setup.settings.node);
+  UPWELL_LET(runtime, HostRuntime::Create({.tls = setup.credentials.tls,
+                                           .same_user = setup.credentials.same_user}));
+  UPWELL_LET(listener, StreamListener::Open(runtime->poller(), setup.settings.http,
+                                            setup.credentials.tls, kUseHttps));
+  return std::make_unique<Site>(std::move(runtime), std::move(listener), setup.settings.node);
 }
 
 Site::Site(std::unique_ptr<HostRuntime> runtime, std::unique_ptr<StreamListener> listener,

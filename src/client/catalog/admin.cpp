@@ -127,10 +127,10 @@ Task<Status> EvictNode(Client& client, NodeId id, const pb::EvictRequest& reques
 }  // namespace
 
 Task<Result<AdminProgress>> Administer(Client& client, pb::AdminRequest& request) {
-  const auto response = co_await AskCommitter<AdminMethod>(client, request, "reach the committer");
-  UPWELL_CO_TRY(response);
-  if (request.ticket() == 0) request.set_ticket(response->ticket());
-  co_return AdminProgress{response->done(), response->shards_left()};
+  UPWELL_CO_LET(response,
+                co_await AskCommitter<AdminMethod>(client, request, "reach the committer"));
+  if (request.ticket() == 0) request.set_ticket(response.ticket());
+  co_return AdminProgress{response.done(), response.shards_left()};
 }
 
 Task<Status> Evict(Client& client, bool disk) {
@@ -143,9 +143,8 @@ Task<Status> Evict(Client& client, bool disk) {
 }
 
 Task<Result<ClusterStatus>> GetStatus(Client& client) {
-  const auto present = co_await PresentMap(client);
-  UPWELL_CO_TRY(present);
-  const ClusterMap& map = **present;
+  UPWELL_CO_LET(present, co_await PresentMap(client));
+  const ClusterMap& map = *present;
   ClusterStatus cluster;
   for (const ClusterMap::Node& node : map.nodes()) {
     cluster.nodes.push_back({.id = node.id(),

@@ -22,18 +22,16 @@ const SecondLayout* Find(const ArrayEntry& array, std::span<const std::int64_t> 
 }
 
 Task<Result<std::shared_ptr<const KnownArray::Facts>>> FactsOf(Client& client, ArrayId array) {
-  const auto known = co_await RefreshArray(client, array);
-  UPWELL_CO_TRY(known);
-  co_return (*known)->facts();
+  UPWELL_CO_LET(known, co_await RefreshArray(client, array));
+  co_return known->facts();
 }
 
 }  // namespace
 
 Task<Status> AddLayout(Client& client, ArrayId array, std::vector<std::int64_t> chunks,
                        bool* in_doubt) {
-  const auto facts = co_await FactsOf(client, array);
-  UPWELL_CO_TRY(facts);
-  const ArrayEntry& entry = (*facts)->entry;
+  UPWELL_CO_LET(facts, co_await FactsOf(client, array));
+  const ArrayEntry& entry = facts->entry;
   ArraySpec spec = entry.spec;
   spec.chunks = chunks;
   spec.partition = spec.dims;
@@ -52,9 +50,8 @@ Task<Status> AddLayout(Client& client, ArrayId array, std::vector<std::int64_t> 
 
 Task<Status> AwaitLayout(Client& client, ArrayId array, std::vector<std::int64_t> chunks) {
   for (Duration pause = kFirstPollPause;; pause = std::min(pause * 9 / 8, kLongestPoll)) {
-    const auto facts = co_await FactsOf(client, array);
-    UPWELL_CO_TRY(facts);
-    const ArrayEntry& entry = (*facts)->entry;
+    UPWELL_CO_LET(facts, co_await FactsOf(client, array));
+    const ArrayEntry& entry = facts->entry;
     const SecondLayout* layout = Find(entry, chunks);
     if (layout == nullptr) co_return NoSuchLayout(entry);
     if (layout->unbuilt.runs().empty()) co_return Status();
@@ -68,10 +65,9 @@ Task<Status> AwaitLayout(Client& client, ArrayId array, std::vector<std::int64_t
 
 Task<Status> RemoveLayout(Client& client, ArrayId array, std::vector<std::int64_t> chunks,
                           bool* in_doubt) {
-  const auto facts = co_await FactsOf(client, array);
-  UPWELL_CO_TRY(facts);
-  const SecondLayout* layout = Find((*facts)->entry, chunks);
-  if (layout == nullptr) co_return NoSuchLayout((*facts)->entry);
+  UPWELL_CO_LET(facts, co_await FactsOf(client, array));
+  const SecondLayout* layout = Find(facts->entry, chunks);
+  if (layout == nullptr) co_return NoSuchLayout(facts->entry);
   pb::Edit edit;
   edit.set_remove_layout(Raw(layout->id()));
   co_return (co_await CommitEdit(client, std::move(edit), in_doubt)).status();

@@ -28,9 +28,8 @@ Task<Result<SnapshotInfo>> TakeSnapshot(Client& client, ArrayId array, std::stri
   take.set_group(std::move(group));
   take.set_lasting(lasting);
   take.set_release_key(key);
-  const auto version = co_await CommitEdit(client, std::move(edit), in_doubt);
-  UPWELL_CO_TRY(version);
-  co_return SnapshotInfo{std::move(name), Raw(*version), lasting, key};
+  UPWELL_CO_LET(version, co_await CommitEdit(client, std::move(edit), in_doubt));
+  co_return SnapshotInfo{std::move(name), Raw(version), lasting, key};
 }
 
 Task<Status> ReleaseSnapshot(Client& client, SnapshotInfo snapshot, bool* in_doubt) {
@@ -45,10 +44,9 @@ Task<Status> ReleaseSnapshot(Client& client, SnapshotInfo snapshot, bool* in_dou
 Task<Result<std::vector<SnapshotInfo>>> ListSnapshots(Client& client) {
   pb::DescribeRequest request;
   request.set_list_snapshots(true);
-  const auto found = co_await Describe(client, std::move(request));
-  UPWELL_CO_TRY(found);
+  UPWELL_CO_LET(found, co_await Describe(client, std::move(request)));
   std::vector<SnapshotInfo> snapshots;
-  for (const auto& [name, snapshot] : found->catalog.snapshots) {
+  for (const auto& [name, snapshot] : found.catalog.snapshots) {
     snapshots.push_back({name, Raw(snapshot->version), snapshot->lasting});
   }
   co_return snapshots;
@@ -56,10 +54,9 @@ Task<Result<std::vector<SnapshotInfo>>> ListSnapshots(Client& client) {
 
 Task<Result<SnapshotInfo>> FindSnapshot(Client& client, std::string name) {
   UPWELL_CO_TRY(CheckName(name));
-  const auto snapshots = co_await ListSnapshots(client);
-  UPWELL_CO_TRY(snapshots);
-  const auto found = std::ranges::find(*snapshots, name, &SnapshotInfo::name);
-  if (found == snapshots->end()) {
+  UPWELL_CO_LET(snapshots, co_await ListSnapshots(client));
+  const auto found = std::ranges::find(snapshots, name, &SnapshotInfo::name);
+  if (found == snapshots.end()) {
     co_return Error(Code::kNotFound, "there is no snapshot named '{}'", name);
   }
   co_return *found;

@@ -43,10 +43,9 @@ Task<Status> ResumeUser(Client& client, std::string name, bool* in_doubt) {
 
 Task<Result<std::vector<User>>> ListUsers(Client& client) {
   const pb::Empty request;
-  const auto response = co_await AskAnyNode<UsersMethod>(client, request, "list the users");
-  UPWELL_CO_TRY(response);
+  UPWELL_CO_LET(response, co_await AskAnyNode<UsersMethod>(client, request, "list the users"));
   std::vector<User> users;
-  for (const pb::User& user : response->users()) users.push_back(Decode(user));
+  for (const pb::User& user : response.users()) users.push_back(Decode(user));
   co_return users;
 }
 
