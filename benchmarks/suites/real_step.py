@@ -7,6 +7,9 @@ slowest machine says, so their clocks must agree. UPWELL_CLUSTER names the clust
 With `--how tcp`, two copies of the tiles go over bare TCP instead, in one stream to `sink` on each
 of the nodes' machines. With `--model huge`, 12,000 ranks write small tiles, so that the commits
 take the time.
+
+For jobs that sweep meanwhile, run `past` once on every machine, to write what they read. Then run
+`sweep` beside `write`, with the same --start, --steps and --period.
 """
 
 import argparse
@@ -14,6 +17,7 @@ import itertools
 import json
 import multiprocessing
 import os
+import random
 import socket
 import socketserver
 import time
@@ -38,10 +42,13 @@ MODELS = {
     # Five variables on the eORCA12 grid.
     "real": Model("ocean", (5, 64, 75, 3606, 4322), (1, 1, 8, 256, 256), (50, 60)),
     "brinewater": Model("cycle", (4, 64, 8, 2048, 2048), (1, 1, 8, 256, 256), (50, 60)),
+    "forecast": Model("main", (4, 64, 8, 512, 1024), (1, 1, 8, 256, 256), (16, 24)),
     "huge": Model("tiles", (4, 64, 8, 512, 1024), (1, 1, 8, 64, 64), (100, 120)),
 }
 
 SINK_PORT = 7398
+PAST_STEPS = 16
+THINK_S = 2  # For each read of a chunk's size, as in the `brinewater` size of the workloads.
 FORK = multiprocessing.get_context("fork")
 
 
@@ -132,14 +139,66 @@ def run_ranks(args: argparse.Namespace, numbers: range, out: Any) -> None:
     out.put(rows)
 
 
+def past_of(args: argparse.Namespace) -> Model:
+    """One chunk deep, and as far north as the ranks reach."""
+    model = MODELS[args.model]
+    lat = rank_box(model, 0, args.ranks - 1)[-2].stop
+    shape = (1, PAST_STEPS, model.chunks[2], lat, model.shape[-1])
+    return Model(f"{args.name}-past", shape, model.chunks, (1, 1))
+
+
+def run_jobs(args: argparse.Namespace, numbers: range, out: Any) -> None:
+    """Each job is a thread that reads its region step by step, and then goes on to another."""
+    past, cluster = past_of(args), connect()
+    end = args.start + len(args.steps) * args.period
+
+    def sweep(number: int) -> list[tuple[float, float, int]]:
+        dice, array, reads = random.Random(number), cluster[past.name], []
+        time.sleep(dice.uniform(0, THINK_S))
+        for first in itertools.chain([dice.randrange(PAST_STEPS)], itertools.repeat(0)):
+            sides = zip(past.shape[-2:], past.chunks[-2:], strict=True)
+            region = [slice(at := dice.randint(0, n - side), at + side) for n, side in sides]
+            for step in range(first, PAST_STEPS):
+                if (began := time.time()) >= end:
+                    return reads
+                box = (slice(0, 1), slice(step, step + 1), slice(0, past.shape[2]), *region)
+                cells = array[box]
+                wait_s = time.time() - began
+                top = (*box[:2], slice(0, 1), *region)  # Checking all would slow the ranks.
+                reads.append((began, wait_s, count_wrong(past.shape, top, cells[:, :, :1])))
+                time.sleep(THINK_S)
+        raise AssertionError("the sweeps never end")
+
+    with ThreadPoolExecutor(len(numbers)) as threads:
+        out.put([read for reads in threads.map(sweep, numbers) for read in reads])
+
+
+def sweep_jobs(args: argparse.Namespace) -> dict[str, Any]:
+    """The waits of reads that began early in a step, and in the calm before the next."""
+    mine, out = range(args.jobs)[args.part :: args.parts], FORK.Queue()
+    count = min(args.processes or len(mine), len(mine))
+    for i in range(count):
+        FORK.Process(target=run_jobs, args=(args, mine[i::count], out), daemon=True).start()
+    began, wait_s, wrong = np.array([read for _ in range(count) for read in out.get()]).T
+    phase = np.where(began >= args.start, (began - args.start) % args.period, np.nan)
+    windows = {"step": phase < args.window, "calm": phase >= args.period - args.window}
+    figures: dict[str, Any] = {"jobs": len(mine), "wrong_cells": wrong.sum()}
+    for name, within in windows.items():
+        waits_ms = np.percentile(1000 * wait_s[within], [50, 90, 99]).round(1)
+        figures[name] = {"reads": int(within.sum()), "p50_p90_p99_ms": waits_ms.tolist()}
+    return figures
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("phase", choices=["create", "write", "check", "sink"])
+    parser.add_argument("phase", choices=["create", "write", "check", "sink", "past", "sweep"])
     parser.add_argument("--model", choices=MODELS, default="real")
     parser.add_argument("--name", help="the array's, if not the model's")
     parser.add_argument("--how", choices=["plain", "collective", "tcp"], default="plain")
     parser.add_argument("--sinks", nargs="+", default=[], help="the hosts that run `sink`")
     parser.add_argument("--ranks", type=int, help="only so many, for a smaller cluster")
+    parser.add_argument("--jobs", type=int, default=1500, help="on all machines together")
+    parser.add_argument("--window", type=float, default=5, help="seconds of a step that count")
     parser.add_argument("--processes", type=int, default=len(CORES), help="0: one for each rank")
     parser.add_argument("--steps", type=int, nargs="+", default=[0], help="their indices")
     parser.add_argument("--period", type=float, default=90, help="seconds from step to step")
@@ -155,9 +214,19 @@ def main() -> None:
     if args.phase == "create":
         dims = ["variable", "time", "depth", "lat", "lon"]
         layout = {"dims": dims, "order": "time", "partition": ["variable", "lat", "lon"]}
-        connect().create_array(
-            args.name, model.shape, "float32", chunks=model.chunks, fill_value=np.nan, **layout
-        )
+        for name, shape, chunks, _ in (model._replace(name=args.name), past_of(args)):
+            connect().create_array(
+                name, shape, "float32", chunks=chunks, fill_value=np.nan, **layout
+            )
+        return
+    if args.phase == "past":
+        past = past_of(args)
+        array = connect()[past.name]
+        for step in range(PAST_STEPS)[args.part :: args.parts]:
+            array[rank_box(past, step, 0)] = values(past.shape, rank_box(past, step, 0))
+        return
+    if args.phase == "sweep":
+        print(json.dumps(sweep_jobs(args)))
         return
     if args.phase == "check":
         args.start = args.period = 0

@@ -32,8 +32,12 @@ void AddParts(std::vector<pb::Change> parts, pb::Change& change) {
   }
   edits.insert(edits.end(), change.edits().begin(), change.edits().end());
   // Conditions speak of the shapes before the commit, which a part may have grown.
-  std::ranges::stable_partition(edits, &pb::Edit::has_expect_shape);
-  change.mutable_edits()->Assign(edits.begin(), edits.end());
+  change.clear_edits();
+  for (const bool conditions : {true, false}) {
+    for (const pb::Edit& edit : edits) {
+      if (edit.has_expect_shape() == conditions) *change.add_edits() = edit;
+    }
+  }
 }
 
 void PackPrepared(pb::Change& change) {

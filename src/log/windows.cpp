@@ -103,12 +103,11 @@ std::set<std::string> ExpiredCycles(const Catalog& catalog, const std::set<std::
   };
   std::set<std::string> expired;
   for (auto& [pattern, keep] : keeps) {
-    std::vector<std::string> cycles;
+    std::multiset<std::string, decltype(&IsNewerCycle)> cycles(IsNewerCycle);
     catalog.ForEachBelow(ParentOf(pattern), nullptr, 1, [&](const NamedEntry& entry) {
-      if (CyclePattern(entry.name) == pattern) cycles.push_back(entry.name);
+      if (CyclePattern(entry.name) == pattern) cycles.insert(entry.name);
       return true;
     });
-    std::ranges::stable_sort(cycles, IsNewerCycle);
     for (const std::string& cycle : cycles) {
       if (keep == 0 && !spared.contains(cycle)) expired.insert(cycle);
       if (keep > 0 && !catalog.ForEachBelow(cycle, nullptr, std::nullopt, is_unpublished)) --keep;
