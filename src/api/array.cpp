@@ -18,10 +18,6 @@ Result<Transaction> WriteOf(const Array::State& array, const Box& box,
   return Transaction{.writes = {{Raw(array.reader->array_id()), box, cells}}};
 }
 
-Task<Status> AwaitStepFor(Client& client, ArrayId array, std::int64_t step, Duration timeout) {
-  co_return co_await AwaitStep(client, array, step, Now() + timeout);
-}
-
 }  // namespace
 
 Array::State::State(std::shared_ptr<Cluster::State> of, std::shared_ptr<Reader> as,
@@ -40,10 +36,7 @@ std::shared_ptr<const ArrayInfo> Array::info() const {
 }
 
 Result<std::shared_ptr<const ArrayInfo>> Array::Refresh() const {
-  if (!state_->snapshot) {
-    UPWELL_TRY(state_->cluster->Run(
-        [&](Client& client) { return RefreshArray(client, state_->reader->array_id()); }));
-  }
+  if (!state_->snapshot) UPWELL_TRY(state_->cluster->Run(RefreshArray, state_->reader->array_id()));
   return info();
 }
 
@@ -90,11 +83,8 @@ Status Array::Write(const Box& box, std::span<const std::byte> cells) const {
 void Array::WriteAsync(const Box& box, std::span<const std::byte> cells,
                        std::function<void(Status)> done) const {
   auto write = WriteOf(*state_, box, cells);
-  if (write.ok()) {
-    Cluster(state_->cluster).CommitAsync(*std::move(write), std::move(done));
-  } else {
-    done(write.status());
-  }
+  if (!write.ok()) return done(write.status());
+  Cluster(state_->cluster).CommitAsync(*std::move(write), std::move(done));
 }
 
 Status Array::Wait(std::int64_t step, std::optional<std::chrono::milliseconds> timeout) const {
@@ -103,10 +93,8 @@ Status Array::Wait(std::int64_t step, std::optional<std::chrono::milliseconds> t
     if (step >= 0 && step < INT64_MAX && facts->entry.published.Covers(step, step + 1)) return {};
     return Error(Code::kTimedOut, "step {} is not published in this snapshot", step);
   }
-  const Duration limit = WaitLimit(timeout);
-  // A wait may be long, and must not keep a lane from reads.
-  return state_->cluster->RunOnIoThread(state_->cluster->pool->NextIoNumber(), [&](Client& client) {
-    return AwaitStepFor(client, facts->entry.id(), step, limit);
+  return state_->cluster->RunLong([&](Client& client) {
+    return AwaitStep(client, facts->entry.id(), step, Now() + WaitLimit(timeout));
   });
 }
 

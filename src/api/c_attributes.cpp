@@ -8,6 +8,7 @@
 
 #include "api/c_handles.h"
 #include "base/limits.h"
+#include "grid/cell_types.h"
 
 // NOLINTBEGIN(readability-identifier-naming): the names are C's.
 namespace upwell {
@@ -39,16 +40,11 @@ Result<Json> Typed(std::string_view dtype, const void* values, std::size_t count
   if (count > kMaxAttributeBytes) {
     return Error(Code::kLimitExceeded, "attributes may take {} KiB", kMaxAttributeBytes / kKiB);
   }
-  if (dtype == "int8") return Pack<std::int8_t>('i', values, count);
-  if (dtype == "int16") return Pack<std::int16_t>('i', values, count);
-  if (dtype == "int32") return Pack<std::int32_t>('i', values, count);
-  if (dtype == "int64") return Pack<std::int64_t>('i', values, count);
-  if (dtype == "uint8") return Pack<std::uint8_t>('u', values, count);
-  if (dtype == "uint16") return Pack<std::uint16_t>('u', values, count);
-  if (dtype == "uint32") return Pack<std::uint32_t>('u', values, count);
-  if (dtype == "uint64") return Pack<std::uint64_t>('u', values, count);
-  if (dtype == "float32") return Pack<float>('f', values, count);
-  if (dtype == "float64") return Pack<double>('f', values, count);
+  Json packed;
+  WithCellType(dtype, [&]<typename Number>(Number) {
+    if constexpr (!std::is_same_v<Number, _Float16>) packed = Pack<Number>(dtype[0], values, count);
+  });
+  if (!packed.is_null() && dtype != "bool") return packed;
   if (dtype == "complex64") return Pack<std::complex<float>>('c', values, count);
   if (dtype == "complex128") return Pack<std::complex<double>>('c', values, count);
   return Error(Code::kInvalidArgument, "an attribute holds text or numbers, not '{}'", dtype);

@@ -1,10 +1,10 @@
 // The C client's transactions, tickets and collective writes.
 #include <cmath>
 #include <future>
-#include <limits>
 #include <random>
 
 #include "api/c_handles.h"
+#include "api/coding.h"
 #include "base/bytes.h"
 #include "client/write/tickets.h"
 
@@ -54,32 +54,11 @@ void AddWrite(Collected& to, std::uint64_t array, const Box& box, Bytes cells) {
   to.changes.writes.push_back({array, box, to.cells.emplace_back(std::move(cells)).span()});
 }
 
-// Empty if the type cannot hold the number.
-template <typename Number>
-std::string Exactly(double time) {
-  // The upper bound is a power of two, and so exact, once one is added.
-  if (!(time >= static_cast<double>(std::numeric_limits<Number>::lowest()) &&
-        time < static_cast<double>(std::numeric_limits<Number>::max()) + 1)) {
-    return "";
-  }
-  const auto number = static_cast<Number>(time);
-  if (static_cast<double>(number) != time) return "";
-  return {reinterpret_cast<const char*>(&number), sizeof number};
-}
-
 Result<std::string> CellOf(const ArraySpec& spec, double time) {
   const std::string& dtype = spec.dtype;
-  std::string cell;
-  if (dtype == "float64") cell = Exactly<double>(time);
-  if (dtype == "float32") cell = Exactly<float>(time);
-  if (dtype == "int16") cell = Exactly<std::int16_t>(time);
-  if (dtype == "int32") cell = Exactly<std::int32_t>(time);
-  if (dtype == "uint32") cell = Exactly<std::uint32_t>(time);
-  if (dtype == "uint64") cell = Exactly<std::uint64_t>(time);
-  if (dtype == "int64" || dtype.starts_with("datetime64") || dtype.starts_with("timedelta64")) {
-    cell = Exactly<std::int64_t>(time);
-  }
-  if (!cell.empty()) return cell;
+  const bool is_time = dtype.starts_with("datetime64") || dtype.starts_with("timedelta64");
+  const auto cell = CellEqualTo(time, is_time ? "int64" : dtype, /*rounds=*/false);
+  if (cell && std::isfinite(time) && dtype != "bool") return *cell;
   return Error(Code::kInvalidArgument, "'{}' is of type {}, which cannot hold the time {} exactly",
                spec.name, dtype, time);
 }

@@ -33,9 +33,7 @@ Task<Status> GreetNodes(Client& client) {
 
 Result<Array> Open(const std::shared_ptr<Cluster::State>& cluster,
                    const std::variant<std::string, ArrayId>& array, const Snapshot* snapshot) {
-  UPWELL_LET(reader, cluster->Run([&](Client& client) {
-    return OpenArray(client, array, InfoOrNone(snapshot));
-  }));
+  UPWELL_LET(reader, cluster->Run(OpenArray, array, InfoOrNone(snapshot)));
   const auto held = snapshot != nullptr ? std::optional(*snapshot) : std::nullopt;
   auto state = std::make_shared<Array::State>(cluster, std::move(reader), held);
   if (cluster->read_ahead_bytes > 0 && cluster->pool->TakeGreeting())
@@ -43,7 +41,7 @@ Result<Array> Open(const std::shared_ptr<Cluster::State>& cluster,
   return Array(std::move(state));
 }
 
-Task<Result<AdminProgress>> AdministerAfter(Duration pause, Client& client,
+Task<Result<AdminProgress>> AdministerAfter(Client& client, Duration pause,
                                             pb::AdminRequest& request) {
   co_await Sleep(pause);
   co_return co_await Administer(client, request);
@@ -53,8 +51,7 @@ Task<Result<AdminProgress>> AdministerAfter(Duration pause, Client& client,
 Status AdministerToEnd(const Cluster::State& cluster, pb::AdminRequest request,
                        const Cluster::Progress& progress) {
   for (Duration pause{};; pause = kAdminPollPeriod) {
-    UPWELL_LET(state, cluster.Run(
-                          [&](Client& client) { return AdministerAfter(pause, client, request); }));
+    UPWELL_LET(state, cluster.Run(AdministerAfter, pause, request));
     if (progress) progress(state.shards_left);
     if (state.done) return {};
     if (cluster.interrupted && cluster.interrupted()) {
@@ -107,25 +104,20 @@ Result<Array> Cluster::OpenArray(std::uint64_t id, const Snapshot* snapshot) con
 
 Result<Listing> Cluster::List(const std::string& name, const Snapshot* snapshot,
                               std::optional<int> levels) const {
-  return state_->Run(
-      [&](Client& client) { return upwell::List(client, name, InfoOrNone(snapshot), levels); });
+  return state_->Run(upwell::List, name, InfoOrNone(snapshot), levels);
 }
 
 Result<std::string> Cluster::Prepare(const Transaction& transaction) const {
-  return state_->Run([&](Client& client) { return upwell::Prepare(client, transaction); });
+  return state_->Run(upwell::Prepare, transaction);
 }
 
 Result<std::chrono::milliseconds> Cluster::HoldParts(std::chrono::milliseconds age) const {
-  UPWELL_LET(again, state_->RunOnIoThread(state_->pool->NextIoNumber(), [&](Client& client) {
-    return upwell::HoldParts(client, WaitLimit(age));
-  }));
+  UPWELL_LET(again, state_->RunLong(upwell::HoldParts, WaitLimit(age)));
   return std::chrono::floor<std::chrono::milliseconds>(again);
 }
 
 Status Cluster::Commit(const Transaction& transaction) const {
-  return state_->RunChange([&](Client& client, bool* in_doubt) {
-    return CommitForStatus(client, transaction, in_doubt);
-  });
+  return state_->RunChange(CommitForStatus, transaction);
 }
 
 void Cluster::CommitAsync(Transaction transaction, std::function<void(Status)> done) const {
@@ -155,16 +147,12 @@ Status Cluster::Rebalance(const Progress& progress) const {
   return AdministerToEnd(*state_, request, progress);
 }
 
-Status Cluster::Evict(bool disk) const {
-  return state_->Run([&](Client& client) { return upwell::Evict(client, disk); });
-}
+Status Cluster::Evict(bool disk) const { return state_->Run(upwell::Evict, disk); }
 
 Result<std::vector<Loss>> Cluster::FindLosses(LossAction action) const {
-  return state_->Run([action](Client& client) { return upwell::FindLosses(client, action); });
+  return state_->Run(upwell::FindLosses, action);
 }
 
-Result<ClusterStatus> Cluster::GetStatus() const {
-  return state_->Run([](Client& client) { return upwell::GetStatus(client); });
-}
+Result<ClusterStatus> Cluster::GetStatus() const { return state_->Run(upwell::GetStatus); }
 
 }  // namespace upwell

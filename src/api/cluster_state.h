@@ -13,9 +13,10 @@
 
 namespace upwell {
 
-// Below, `make(client)` gives a `Task<T>`, where `T` is a `Status` or a `Result`.
-template <typename Make>
-using OutcomeOf = decltype(std::declval<std::invoke_result_t<Make, Client&>>().await_resume());
+// Below, `make(client, arguments...)` gives a `Task<T>`, where `T` is a `Status` or a `Result`.
+template <typename Make, typename... Arguments>
+using OutcomeOf =
+    decltype(std::declval<std::invoke_result_t<Make, Client&, Arguments&...>>().await_resume());
 
 struct Cluster::State {
   std::shared_ptr<LanePool> pool;
@@ -23,18 +24,25 @@ struct Cluster::State {
   std::int64_t read_ahead_bytes = 0;
 
   // Runs on this thread if a lane is idle, which saves two hand-offs between threads.
-  template <typename Make>
-  OutcomeOf<Make> Run(const Make& make) const {
+  template <typename Make, typename... Arguments>
+  OutcomeOf<Make, Arguments...> Run(Make&& make, Arguments&&... arguments) const {
     const LanePool::Loan lane = pool->Borrow();
-    if (lane == nullptr) return RunOnIoThread(pool->NextIoNumber(), make);
-    return OrCancelled(lane->runtime().Run(make(lane->client()), interrupted));
+    if (lane == nullptr) return RunLong(make, arguments...);
+    return OrCancelled(lane->runtime().Run(make(lane->client(), arguments...), interrupted));
   }
 
-  // For a change. `make(client, in_doubt)` passes the flag on to `Commit`.
-  template <typename Make>
-  auto RunChange(const Make& make) const {
+  // For a wait, which may be long and must not keep a lane from reads.
+  template <typename Make, typename... Arguments>
+  OutcomeOf<Make, Arguments...> RunLong(Make&& make, Arguments&&... arguments) const {
+    return RunOnIoThread(pool->NextIoNumber(),
+                         [&](Client& client) { return make(client, arguments...); });
+  }
+
+  // For a change. `make` takes one more argument, `in_doubt`, which it passes on to `Commit`.
+  template <typename Make, typename... Arguments>
+  auto RunChange(Make&& make, Arguments&&... arguments) const {
     bool in_doubt = false;
-    auto outcome = Run([&](Client& client) { return make(client, &in_doubt); });
+    auto outcome = Run(make, arguments..., &in_doubt);
     if (outcome.code() != Code::kCancelled || !in_doubt) return outcome;
     return decltype(outcome)(
         Status(Code::kOutcomeUnknown,
@@ -62,10 +70,7 @@ struct Cluster::State {
   template <typename Make>
   void RunAsync(std::size_t number, Make make, std::function<void(OutcomeOf<Make>)> done) const {
     const auto thread = pool->Io(number);
-    if (!thread.ok()) {
-      done(thread.status());
-      return;
-    }
+    if (!thread.ok()) return done(thread.status());
     (*thread)->Post(
         [pool = pool, make = std::move(make), done = std::move(done)](Client& client) mutable {
           client.Spawn(RunThenCall(client, std::move(pool), std::move(make), std::move(done)));

@@ -57,7 +57,15 @@ Numbers NumbersOf(const Attributes& attributes, const std::string& key) {
   return numbers;
 }
 
-// The cell of that type that equals `number`, or with `rounds` the float nearest to it.
+std::string CountedAs(const ArraySpec& spec) {
+  const std::string is_unsigned = TextOf(spec.attributes, "_Unsigned");
+  if (is_unsigned == "true" && spec.dtype.starts_with("int")) return "u" + spec.dtype;
+  if (is_unsigned == "false" && spec.dtype.starts_with("uint")) return spec.dtype.substr(1);
+  return spec.dtype;
+}
+
+}  // namespace
+
 std::optional<std::string> CellEqualTo(long double number, std::string_view dtype, bool rounds) {
   std::optional<std::string> bytes;
   WithCellType(dtype, [&]<typename Cell>(Cell cell) {
@@ -73,15 +81,6 @@ std::optional<std::string> CellEqualTo(long double number, std::string_view dtyp
   });
   return bytes;
 }
-
-std::string CountedAs(const ArraySpec& spec) {
-  const std::string is_unsigned = TextOf(spec.attributes, "_Unsigned");
-  if (is_unsigned == "true" && spec.dtype.starts_with("int")) return "u" + spec.dtype;
-  if (is_unsigned == "false" && spec.dtype.starts_with("uint")) return spec.dtype.substr(1);
-  return spec.dtype;
-}
-
-}  // namespace
 
 Result<Reduction> WithCoding(Reduction reduction, const ArraySpec& spec) {
   const Attributes& attributes = spec.attributes;

@@ -7,7 +7,6 @@
 #include <array>
 #include <climits>
 #include <map>
-#include <sstream>
 #include <tuple>
 
 #include "client/catalog/snapshots.h"
@@ -43,20 +42,6 @@ using Pools = std::map<Key, std::weak_ptr<LanePool>>;
 // Never destroyed, since other threads may connect while the process exits.
 const Guarded<Pools>& open_pools = *new Guarded<Pools>();
 
-Result<std::vector<std::string>> ParseSeeds(const std::string& addresses) {
-  std::vector<std::string> seeds;
-  std::istringstream list(addresses);
-  for (std::string seed; std::getline(list >> std::ws, seed, ',');) {
-    seed.erase(seed.find_last_not_of(" \t\r\n") + 1);
-    UPWELL_TRY(ParseAddress(seed));
-    seeds.push_back(seed);
-  }
-  if (seeds.empty()) {
-    return Status(Code::kInvalidArgument, "no address was given; use HOST:PORT[,HOST:PORT...]");
-  }
-  return seeds;
-}
-
 }  // namespace
 
 std::uint64_t ThisProcess() { return this_process.load(std::memory_order_relaxed); }
@@ -68,7 +53,7 @@ Result<std::shared_ptr<LanePool>> LanePool::Open(const std::string& addresses,
     return Error(Code::kInvalidArgument, "the timeout must be positive, and io_threads 1 to {}",
                  kMaxIoThreads);
   }
-  UPWELL_LET(seeds, ParseSeeds(addresses));
+  UPWELL_LET(seeds, ParseAddresses(addresses));
   UPWELL_LET(credentials, FindCredentials(options.credentials, seeds));
   if (options.token) credentials.token = *options.token;
   const Duration timeout =

@@ -31,9 +31,8 @@ Result<Reduced> Array::Reduce(const Box& box, const Reduction& reduction,
     rule = WithCoding(reduction, newest->spec);
     UPWELL_TRY(rule);
   }
-  return state_->cluster->Run([&](Client& client) {
-    return upwell::Reduce(client, *state_->reader, box, *rule, Version{options.shape_version});
-  });
+  return state_->cluster->Run(upwell::Reduce, *state_->reader, box, *rule,
+                              Version{options.shape_version});
 }
 
 }  // namespace upwell

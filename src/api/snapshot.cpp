@@ -35,28 +35,22 @@ const SnapshotInfo& Snapshot::info() const { return state_->info; }
 
 Status Snapshot::Release() const {
   if (state_->released) return {};
-  UPWELL_TRY(state_->cluster->RunChange([&](Client& client, bool* in_doubt) {
-    return ReleaseSnapshot(client, state_->info, in_doubt);
-  }));
+  UPWELL_TRY(state_->cluster->RunChange(ReleaseSnapshot, state_->info));
   state_->released = true;
   return {};
 }
 
 Result<Snapshot> Cluster::TakeSnapshot(std::uint64_t array, const std::string& group,
                                        const std::string& name) const {
-  const auto take = [&](Client& client, bool* in_doubt) {
-    return upwell::TakeSnapshot(client, ArrayId{array}, group, name, in_doubt);
-  };
-  return Hold(state_, state_->RunChange(take), true);
+  return Hold(state_, state_->RunChange(upwell::TakeSnapshot, ArrayId{array}, group, name), true);
 }
 
 Result<Snapshot> Cluster::OpenSnapshot(const std::string& name) const {
-  const auto find = [&](Client& client) { return FindSnapshot(client, name); };
-  return Hold(state_, state_->Run(find), false);
+  return Hold(state_, state_->Run(FindSnapshot, name), false);
 }
 
 Result<std::vector<SnapshotInfo>> Cluster::ListSnapshots() const {
-  return state_->Run([](Client& client) { return upwell::ListSnapshots(client); });
+  return state_->Run(upwell::ListSnapshots);
 }
 
 }  // namespace upwell

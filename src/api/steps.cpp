@@ -37,24 +37,16 @@ Task<Status> AwaitGroupStep(Client& client, const std::string& group, const std:
   }
 }
 
-Task<Status> AwaitNameFor(Client& client, const std::string& name, Duration timeout) {
-  co_return co_await AwaitName(client, name, Now() + timeout);
-}
-
 }  // namespace
 
-// A wait may be long, and must not keep a lane from reads.
 Status Cluster::Wait(const std::string& name, Timeout timeout) const {
-  return state_->RunOnIoThread(state_->pool->NextIoNumber(), [&](Client& client) {
-    return AwaitNameFor(client, name, WaitLimit(timeout));
-  });
+  return state_->RunLong(
+      [&](Client& client) { return AwaitName(client, name, Now() + WaitLimit(timeout)); });
 }
 
 Status Cluster::WaitForStep(const std::string& group, std::int64_t step, Timeout timeout,
                             const std::string& dim) const {
-  return state_->RunOnIoThread(state_->pool->NextIoNumber(), [&](Client& client) {
-    return AwaitGroupStep(client, group, dim, step, WaitLimit(timeout));
-  });
+  return state_->RunLong(AwaitGroupStep, group, dim, step, WaitLimit(timeout));
 }
 
 }  // namespace upwell

@@ -11,25 +11,19 @@ namespace upwell {
 Status Cluster::AddUser(const User& user, const std::string& directory) const {
   UPWELL_TRY(CheckUser(user));
   UPWELL_LET(token, GenerateUserCredentials(directory, state_->pool->authority()));
-  const Status added = state_->RunChange([&](Client& client, bool* in_doubt) {
-    return upwell::AddUser(client, user, token, in_doubt);
-  });
+  const Status added = state_->RunChange(upwell::AddUser, user, token);
   if (!added.ok() && added.code() != Code::kOutcomeUnknown) RemoveUserCredentials(directory);
   return added;
 }
 
 Status Cluster::RevokeUser(const std::string& name) const {
-  return state_->RunChange(
-      [&](Client& client, bool* in_doubt) { return upwell::RevokeUser(client, name, in_doubt); });
+  return state_->RunChange(upwell::RevokeUser, name);
 }
 
 Status Cluster::ResumeUser(const std::string& name) const {
-  return state_->RunChange(
-      [&](Client& client, bool* in_doubt) { return upwell::ResumeUser(client, name, in_doubt); });
+  return state_->RunChange(upwell::ResumeUser, name);
 }
 
-Result<std::vector<User>> Cluster::ListUsers() const {
-  return state_->Run([](Client& client) { return upwell::ListUsers(client); });
-}
+Result<std::vector<User>> Cluster::ListUsers() const { return state_->Run(upwell::ListUsers); }
 
 }  // namespace upwell

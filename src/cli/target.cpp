@@ -5,7 +5,7 @@
 
 #include "base/status.h"
 #include "config/quantity.h"
-#include "config/settings.h"
+#include "host/address.h"
 #include "host/credentials.h"
 
 namespace upwell {

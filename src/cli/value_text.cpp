@@ -4,7 +4,6 @@
 #include <absl/strings/numbers.h>
 #include <fmt/ranges.h>
 
-#include <cmath>
 #include <map>
 
 #include "grid/spec.h"
@@ -20,19 +19,10 @@ Number As(std::string_view cell) {
   return number;
 }
 
-float HalfToFloat(std::uint16_t bits) {
-  const int exponent = bits >> 10U & 31U;
-  const auto fraction = static_cast<float>(bits & 1023U);
-  float size =
-      exponent == 0 ? std::ldexp(fraction, -24) : std::ldexp(fraction + 1024, exponent - 25);
-  if (exponent == 31) size = fraction == 0 ? INFINITY : NAN;
-  return bits >> 15U != 0 ? -size : size;
-}
-
 // Requires a cell of at least one byte.
 std::string FormatCell(std::string_view dtype, std::string_view cell) {
   if (dtype == "bool") return cell[0] != 0 ? "True" : "False";
-  if (dtype == "float16") return fmt::to_string(HalfToFloat(As<std::uint16_t>(cell)));
+  if (dtype == "float16") return fmt::to_string(static_cast<float>(As<_Float16>(cell)));
   if (dtype == "float32") return fmt::to_string(As<float>(cell));
   if (dtype == "float64") return fmt::to_string(As<double>(cell));
   if (dtype.starts_with("complex")) {

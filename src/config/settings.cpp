@@ -171,15 +171,6 @@ std::span<const Setting> AllSettings() {
 
 #undef UPWELL_PARSE
 
-Result<std::vector<std::string>> ParseAddresses(const std::string& text) {
-  std::vector<std::string> addresses = absl::StrSplit(text, ',');
-  for (std::string& address : addresses) {
-    absl::StripAsciiWhitespace(&address);
-    UPWELL_TRY(ParseAddress(address));
-  }
-  return addresses;
-}
-
 Option Setting::option() const {
   std::string flag = "--" + key;
   std::ranges::replace(flag, '_', '-');

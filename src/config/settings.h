@@ -56,9 +56,6 @@ Arguments OnlySettings(const Arguments& arguments);
 // Checks each value, and names the key of a bad or unknown one.
 Result<Settings> ParseSettings(const Arguments& texts);
 
-// "HOST:PORT,HOST:PORT".
-Result<std::vector<std::string>> ParseAddresses(const std::string& text);
-
 // Makes the settings that name local directories absolute, counting from `base`.
 void AnchorPaths(Arguments& texts, const std::string& base);
 

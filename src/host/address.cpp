@@ -1,5 +1,6 @@
 #include "host/address.h"
 
+#include <absl/strings/str_split.h>
 #include <arpa/inet.h>
 
 #include <charconv>
@@ -32,6 +33,17 @@ Result<Address> ParseAddress(std::string_view text) {
   }
   return Error(Code::kInvalidArgument,
                "'{}' is not an address; write HOST:PORT, as in 10.0.0.1:7400", text);
+}
+
+Result<std::vector<std::string>> ParseAddresses(const std::string& text) {
+  std::vector<std::string> addresses = absl::StrSplit(text, ',', absl::SkipWhitespace());
+  if (addresses.empty())
+    return Status(Code::kInvalidArgument, "no address was given; use HOST:PORT[,HOST:PORT...]");
+  for (std::string& address : addresses) {
+    absl::StripAsciiWhitespace(&address);
+    UPWELL_TRY(ParseAddress(address));
+  }
+  return addresses;
 }
 
 }  // namespace upwell

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "upwell/result.h"
 
@@ -18,5 +19,7 @@ struct Address {
 
 // Takes "host:port" or "[IPv6]:port".
 Result<Address> ParseAddress(std::string_view text);
+// Takes one or more, with commas.
+Result<std::vector<std::string>> ParseAddresses(const std::string& text);
 
 }  // namespace upwell
