@@ -27,6 +27,7 @@ else()
   set_target_properties(upwell_python PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${package})
   add_custom_command(
     TARGET upwell_python POST_BUILD
+    COMMAND ${Python_EXECUTABLE} -m nanobind.stubgen -q -i ${package} -m _native -O ${package}
     COMMAND ${CMAKE_COMMAND} -E make_directory ${package}/bin
     COMMAND ${CMAKE_COMMAND} -E create_symlink $<TARGET_FILE:upwell> ${package}/bin/upwell)
 endif()

@@ -70,10 +70,10 @@ nb::object ToNumPy(std::vector<Value> values, const char* dtype) {
   return array;
 }
 
-nb::tuple ReduceBox(const Array& array, nb::handle boxes, std::uint8_t statistic,
-                    std::vector<int> over, nb::handle weights, std::vector<int> weight_dims,
-                    std::uint64_t shape_version, bool decode, std::string dtype,
-                    const std::vector<nb::bytes>& missing, double scale, double offset) {
+nb::typed<nb::tuple, nb::any, nb::any, nb::str, bool> ReduceBox(
+    const Array& array, nb::handle boxes, std::uint8_t statistic, std::vector<int> over,
+    nb::handle weights, std::vector<int> weight_dims, std::uint64_t shape_version, bool decode,
+    std::string dtype, const std::vector<nb::bytes>& missing, double scale, double offset) {
   const std::span<std::byte> bytes = BytesOf(weights);
   Reduction reduction{
       .statistic = static_cast<Statistic>(statistic),
@@ -84,7 +84,7 @@ nb::tuple ReduceBox(const Array& array, nb::handle boxes, std::uint8_t statistic
       .scale = scale,
       .offset = offset,
       .dtype = std::move(dtype)};
-  for (const nb::bytes& cell : missing) reduction.missing.emplace_back(cell.c_str(), cell.size());
+  for (const nb::bytes& cell : missing) reduction.missing.push_back(FromBytes(cell));
   const Box box = BoxesOf(boxes).front();
   Reduced reduced =
       Block([&] { return array.Reduce(box, reduction, {.shape_version = shape_version}); });
@@ -107,7 +107,7 @@ void BindArray(nb::module_& module) {
 
   nb::class_<Array>(module, "Array")
       .def("info", &Array::info)
-      .def("refresh", [](const Array& array) { return Block([&] { return array.Refresh(); }); })
+      .def("refresh", Blocking(&Array::Refresh))
       .def("resolve", Resolve, nb::arg().none())
       .def("still_means", StillMeans)
       .def("read_plain", ReadPlain, nb::arg().none(), nb::arg())
@@ -117,19 +117,9 @@ void BindArray(nb::module_& module) {
            nb::arg("shape_version"), nb::arg("decode") = true, nb::arg("dtype") = "",
            nb::arg("missing") = std::vector<nb::bytes>(), nb::arg("scale") = 1.0,
            nb::arg("offset") = 0.0)
-      .def(
-          "wait",
-          [](const Array& array, std::int64_t step,
-             std::optional<std::chrono::milliseconds> timeout) {
-            Block([&] { return array.Wait(step, timeout); });
-          },
-          nb::arg(), nb::arg().none())
-      .def("add_layout", [](const Array& array, const std::vector<std::int64_t>& chunks,
-                            bool wait) { Block([&] { return array.AddLayout(chunks, wait); }); })
-      .def("remove_layout",
-           [](const Array& array, const std::vector<std::int64_t>& chunks) {
-             Block([&] { return array.RemoveLayout(chunks); });
-           })
+      .def("wait", Blocking(&Array::Wait), nb::arg(), nb::arg().none())
+      .def("add_layout", Blocking(&Array::AddLayout))
+      .def("remove_layout", Blocking(&Array::RemoveLayout))
       .def("stats", &Array::stats);
 }
 

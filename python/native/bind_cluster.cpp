@@ -9,14 +9,6 @@ namespace {
 
 namespace nb = nanobind;
 
-// A method that runs `method` without the GIL.
-template <typename Self, typename Outcome, typename... Args>
-auto Blocking(Outcome (Self::*method)(Args...) const) {
-  return [method](const Self& self, Args... args) {
-    return Block([&] { return (self.*method)(args...); });
-  };
-}
-
 Cluster Connect(const std::string& addresses, std::chrono::milliseconds timeout,
                 const std::string& credentials, const std::string& priority,
                 const std::string& read_ahead, const std::optional<std::string>& token) {
@@ -34,10 +26,13 @@ Cluster Connect(const std::string& addresses, std::chrono::milliseconds timeout,
   });
 }
 
+nb::bytes Prepare(const Cluster& cluster, const Transaction& transaction) {
+  return ToBytes(Block([&] { return cluster.Prepare(transaction); }));
+}
+
 nb::bytes ReadSource(const Cluster& cluster, const std::string& path, std::int64_t offset,
                      std::int64_t size_bytes, const std::string& pin) {
-  const std::string data = Block([&] { return cluster.ReadSource(path, offset, size_bytes, pin); });
-  return nb::bytes(data.data(), data.size());
+  return ToBytes(Block([&] { return cluster.ReadSource(path, offset, size_bytes, pin); }));
 }
 
 }  // namespace
@@ -57,16 +52,9 @@ void BindCluster(nb::module_& module) {
       .def("create_array", Blocking(&Cluster::CreateArray))
       .def("open_array", Blocking(open_by_name), nb::arg(), nb::arg().none())
       .def("open_array", Blocking(open_by_id), nb::arg(), nb::arg().none())
-      .def("list", Blocking(&Cluster::List), nb::arg(), nb::arg().none(), nb::arg().none())
-      .def("commit",
-           [](const Cluster& cluster, const OwningTransaction& owning) {
-             Block([&] { return cluster.Commit(owning.transaction); });
-           })
-      .def("prepare",
-           [](const Cluster& cluster, const OwningTransaction& owning) {
-             const std::string ticket = Block([&] { return cluster.Prepare(owning.transaction); });
-             return nb::bytes(ticket.data(), ticket.size());
-           })
+      .def("listing", Blocking(&Cluster::List), nb::arg(), nb::arg().none(), nb::arg().none())
+      .def("commit", Blocking(&Cluster::Commit))
+      .def("prepare", Prepare)
       .def("hold_parts", Blocking(&Cluster::HoldParts))
       .def("steps_of", Blocking(&Cluster::StepsOf), nb::arg(), nb::arg(), nb::arg().none())
       .def("wait", Blocking(&Cluster::Wait), nb::arg(), nb::arg().none())
@@ -74,6 +62,8 @@ void BindCluster(nb::module_& module) {
            nb::arg())
       .def("find_dates", Blocking(&Cluster::FindDates), nb::arg(), nb::arg(), nb::arg(), nb::arg(),
            nb::arg().none())
+      .def("plan_drop_dates", Blocking(&Cluster::PlanDropDates))
+      .def("plan_retain_cycles", Blocking(&Cluster::PlanRetainCycles))
       .def("stat_sources", Blocking(&Cluster::StatSources))
       .def("list_source", Blocking(&Cluster::ListSource))
       .def("read_source", ReadSource, nb::arg(), nb::arg(), nb::arg(), nb::arg("pin") = "")

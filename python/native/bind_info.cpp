@@ -19,13 +19,8 @@ void BindInfo(nb::module_& module) {
       .def_rw("order", &ArraySpec::order)
       .def_rw("partition", &ArraySpec::partition)
       .def_prop_rw(
-          "fill_value",
-          [](const ArraySpec& spec) {
-            return nb::bytes(spec.fill_value.data(), spec.fill_value.size());
-          },
-          [](ArraySpec& spec, const nb::bytes& cell) {
-            spec.fill_value.assign(cell.c_str(), cell.size());
-          })
+          "fill_value", [](const ArraySpec& spec) { return ToBytes(spec.fill_value); },
+          [](ArraySpec& spec, const nb::bytes& cell) { spec.fill_value = FromBytes(cell); })
       .def_rw("codec", &ArraySpec::codec)
       .def_rw("scalar", &ArraySpec::scalar)
       .def_rw("attached", &ArraySpec::attached)

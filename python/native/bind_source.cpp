@@ -16,10 +16,7 @@ void Take(nb::handle record, const char* name, Field& field) {
   field = nb::cast<Field>(record.attr(name));
 }
 
-std::string CellOf(nb::handle cell) {
-  const auto bytes = nb::cast<nb::bytes>(cell);
-  return {bytes.c_str(), bytes.size()};
-}
+std::string CellOf(nb::handle cell) { return FromBytes(nb::cast<nb::bytes>(cell)); }
 
 Unpacking UnpackingOf(nb::handle from) {
   Unpacking to{.valid_min = CellOf(from.attr("valid_min")),

@@ -42,9 +42,9 @@ class IndexStream {
     Check(stream_.Declare(block, block.size()));
   }
 
-  nb::object TakeBoxes(nb::handle boxes, nb::handle dtype, const std::vector<std::int64_t>& shape,
-                       FreshShape fresh) const {
-    return AdoptCells(dtype, shape, CellsOf(BoxesOf(boxes), fresh));
+  nb::any TakeBoxes(nb::handle boxes, nb::handle dtype, const std::vector<std::int64_t>& shape,
+                    FreshShape fresh) const {
+    return nb::borrow<nb::any>(AdoptCells(dtype, shape, CellsOf(BoxesOf(boxes), fresh)));
   }
 
  private:

@@ -12,22 +12,15 @@ namespace {
 
 namespace nb = nanobind;
 
+// A transaction, with the NumPy arrays that its writes point into.
+struct OwningTransaction : Transaction {
+  std::vector<nb::object> cells;
+};
+
 // A method whose arguments are the fields of an edit.
 template <typename Kind, typename... Fields>
-void AddEdit(OwningTransaction& self, Fields... fields) {
-  self.transaction.edits.emplace_back(Kind{std::move(fields)...});
-}
-
-auto AddEdits(void (GroupSteps::*method)(std::int64_t, Transaction&) const) {
-  return [method](const GroupSteps& steps, std::int64_t number, OwningTransaction& owning) {
-    (steps.*method)(number, owning.transaction);
-  };
-}
-
-// Gives whether the plan does anything.
-bool AddPlan(OwningTransaction& self, const Transaction& plan) {
-  std::ranges::copy(plan.edits, std::back_inserter(self.transaction.edits));
-  return !plan.edits.empty();
+void AddEdit(Transaction& self, Fields... fields) {
+  self.edits.emplace_back(Kind{std::move(fields)...});
 }
 
 void AddWrites(OwningTransaction& self, std::uint64_t array, nb::handle boxes, nb::object cells) {
@@ -39,7 +32,7 @@ void AddWrites(OwningTransaction& self, std::uint64_t array, nb::handle boxes, n
       throw nb::value_error("the boxes hold more cells than were given");
     }
     const std::size_t size = box.cell_count() * cell_bytes;
-    self.transaction.writes.push_back({array, box, rest.first(size)});
+    self.writes.push_back({array, box, rest.first(size)});
     rest = rest.subspan(size);
   }
 }
@@ -52,8 +45,7 @@ void BindTransaction(nb::module_& module) {
   using Name = std::string;
   module.attr("MAX_ATTRIBUTE_BYTES") = kMaxAttributeBytes;
   module.attr("MAX_BYTES_PER_WRITE") = kMaxBytesPerWrite;
-  nb::class_<OwningTransaction>(module, "Transaction")
-      .def(nb::init<>())
+  nb::class_<Transaction>(module, "Edits")
       .def("create_array", AddEdit<edit::CreateArray, ArraySpec>)
       .def("create_group", AddEdit<edit::CreateGroup, Name, Attributes>)
       .def("remove", AddEdit<edit::Remove, Name>)
@@ -66,31 +58,24 @@ void BindTransaction(nb::module_& module) {
       .def("retain", AddEdit<edit::Retain, Id, Step>)
       .def("watch", AddEdit<edit::Watch, Id, std::uint64_t>)
       .def("expect_unwritten", AddEdit<edit::ExpectUnwritten, Id, std::uint64_t>)
-      .def("add_ticket",
-           [](OwningTransaction& self, const nb::bytes& ticket) {
-             self.transaction.tickets.emplace_back(ticket.c_str(), ticket.size());
-           })
+      .def("add_ticket", [](Transaction& self,
+                            const nb::bytes& ticket) { self.tickets.push_back(FromBytes(ticket)); })
       .def("expect_shape", AddEdit<edit::ExpectShape, Id, std::uint64_t>)
       .def("attach", AddEdit<edit::Attach, edit::Attach>)
-      .def("write", AddWrites)
       .def("share",
-           [](OwningTransaction& self, Name key, int rank, int ranks, Id number, bool abandoned) {
-             self.transaction.share = {std::move(key), number, rank, ranks, abandoned};
+           [](Transaction& self, Name key, int rank, int ranks, Id number, bool abandoned) {
+             self.share = {std::move(key), number, rank, ranks, abandoned};
            })
-      .def("drop_dates",
-           [](OwningTransaction& self, const Cluster& cluster, const Name& name, const Name& dim,
-              const Name& first, const Name& last) {
-             return AddPlan(self,
-                            Block([&] { return cluster.PlanDropDates(name, dim, first, last); }));
+      .def("extend",
+           [](Transaction& self, const Transaction& plan) {
+             self.edits.insert(self.edits.end(), plan.edits.begin(), plan.edits.end());
            })
-      .def("retain_cycles",
-           [](OwningTransaction& self, const Cluster& cluster, const Name& group, Step cycles) {
-             AddPlan(self, Block([&] { return cluster.PlanRetainCycles(group, cycles); }));
-           })
-      .def("__bool__", [](const OwningTransaction& self) {
-        return !self.transaction.edits.empty() || !self.transaction.writes.empty() ||
-               !self.transaction.tickets.empty();
+      .def("__bool__", [](const Transaction& self) {
+        return !self.edits.empty() || !self.writes.empty() || !self.tickets.empty();
       });
+  nb::class_<OwningTransaction, Transaction>(module, "Transaction")
+      .def(nb::init<>())
+      .def("write", AddWrites);
 
   nb::class_<GroupSteps>(module, "GroupSteps")
       .def_static("of", [](const Listing& listing,
@@ -100,22 +85,13 @@ void BindTransaction(nb::module_& module) {
       .def_prop_ro("readable", &GroupSteps::readable)
       .def_prop_ro("published", &GroupSteps::published)
       .def_prop_ro("latest", &GroupSteps::latest)
-      .def("publish", AddEdits(&GroupSteps::Publish))
-      .def("unpublish", AddEdits(&GroupSteps::Unpublish))
-      .def("check_unambiguous",
-           [](const GroupSteps& steps) { Block([&] { return steps.CheckUnambiguous(); }); })
-      .def("drop",
-           [](const GroupSteps& steps, Step start, Step stop, OwningTransaction& to) {
-             Block([&] { return steps.Drop(start, stop, to.transaction); });
-           })
-      .def("retain", [](const GroupSteps& steps, Step count, OwningTransaction& to) {
-        Block([&] { return steps.Retain(count, to.transaction); });
-      });
+      .def("publish", &GroupSteps::Publish)
+      .def("unpublish", &GroupSteps::Unpublish)
+      .def("check_unambiguous", Blocking(&GroupSteps::CheckUnambiguous))
+      .def("drop", Blocking(&GroupSteps::Drop))
+      .def("retain", Blocking(&GroupSteps::Retain));
 
-  module.def("labels_of", [](const Listing& listing, const Name& dim) {
-    const std::set<Id> labels = LabelsOf(listing, dim);
-    return std::vector(labels.begin(), labels.end());
-  });
+  module.def("labels_of", LabelsOf);
 }
 
 }  // namespace upwell::python

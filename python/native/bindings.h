@@ -1,4 +1,4 @@
-// The parts of upwell._native. upwell/_native.pyi gives their Python signatures.
+// The parts of upwell._native. The build writes their signatures to upwell/_native.pyi, for mypy.
 #pragma once
 
 // Every file of bindings must see the same casters.
@@ -8,9 +8,11 @@
 #include <nanobind/stl/map.h>
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/pair.h>
+#include <nanobind/stl/set.h>
 #include <nanobind/stl/shared_ptr.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/vector.h>
+#include <nanobind/typing.h>
 
 #include <vector>
 
@@ -18,11 +20,11 @@
 
 namespace upwell::python {
 
-// A transaction, with the NumPy arrays that its writes point into.
-struct OwningTransaction {
-  Transaction transaction;
-  std::vector<nanobind::object> cells;
-};
+// For the strings that are no text, such as cells and tickets.
+inline nanobind::bytes ToBytes(const std::string& data) {
+  return nanobind::bytes(data.data(), data.size());
+}
+inline std::string FromBytes(const nanobind::bytes& data) { return {data.c_str(), data.size()}; }
 
 void BindInfo(nanobind::module_& module);
 void BindSource(nanobind::module_& module);

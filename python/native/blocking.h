@@ -40,4 +40,12 @@ auto Block(const Call& call) {
   return Check(Unlocked(call));
 }
 
+// The same for a method, as one that can be bound.
+template <typename Self, typename Outcome, typename... Args>
+auto Blocking(Outcome (Self::*method)(Args...) const) {
+  return [method](const Self& self, Args... args) {
+    return Block([&] { return (self.*method)(args...); });
+  };
+}
+
 }  // namespace upwell::python

@@ -46,11 +46,11 @@ class Array:
         self.dtype: np.dtype[Any] = np.dtype(spec.dtype)
         self.dims = dims_of(spec)
         self.ndim = len(self.dims)
-        self.chunks = tuple(spec.chunks[: self.ndim])
-        self.order = spec.order if self.ndim else None
-        self.partition = tuple(spec.partition) if self.ndim else ()
+        self.chunks: tuple[int, ...] = tuple(spec.chunks[: self.ndim])
+        self.order: str | None = spec.order if self.ndim else None
+        self.partition: tuple[str, ...] = tuple(spec.partition) if self.ndim else ()
         self.fill_value = fill_of(spec)
-        self.codec = spec.codec
+        self.codec: str = spec.codec
 
     @property
     def name(self) -> str:

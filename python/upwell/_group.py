@@ -194,12 +194,13 @@ class Group(Namespace):
     def retain_cycles(self, cycles: int | None) -> None:
         """Keeps this many children, whose names differ only in a date or a number. Older ones are
         deleted, now and whenever a new one publishes a step. None keeps all from now on."""
-        client, count = self._session.client, checked_window(cycles)
-        commit(self._session, lambda draft: draft.edits.retain_cycles(client, self._name, count))
+        count = checked_window(cycles)
+        client = self._session.writer()
+        commit(self._session, lambda d: d.edits.extend(client.plan_retain_cycles(self.name, count)))
 
     def latest(self, *, dim: str | None = None) -> int | None:
         """The newest step that all arrays have published."""
-        listing = self._session.client.list(self._name, self._session.snapshot, None)
+        listing = self._session.client.listing(self._name, self._session.snapshot, None)
         try:
             return _native.GroupSteps.of(listing, dim or "").latest
         except NotFound:  # It is still being made.
@@ -222,7 +223,8 @@ class Group(Namespace):
         def build(draft: Draft) -> None:
             for dim, given in steps.items():
                 if dates := as_dates(given):
-                    found = draft.edits.drop_dates(self._session.client, self._name, dim, *dates)
+                    found = self._session.client.plan_drop_dates(self._name, dim, *dates)
+                    draft.edits.extend(found)
                     if not found and not isinstance(given, slice):
                         raise ValueError(f"{self._name!r} has no step at {given}")
                 else:

@@ -58,7 +58,7 @@ class Session:
     def list(self, name: str, levels: int | None = None) -> _native.Listing:
         """The array or group of that name with all below it, or `levels` of it, or nothing."""
         try:
-            return self.client.list(name, self.snapshot, levels)
+            return self.client.listing(name, self.snapshot, levels)
         except NotFound:
             if self.snapshot is not None:  # One that has ended must not pass for an empty one.
                 self._again(_Identity.of(self.snapshot))
