@@ -73,7 +73,9 @@ bool LogState::InGoodStanding(MemberId member) const {
 bool LogState::ShareMachine(NodeId a, NodeId b) const {
   const auto one = nodes.find(a);
   const auto other = nodes.find(b);
-  if (level < Level::kRelease03 || one == nodes.end() || other == nodes.end()) return false;
+  if (one == nodes.end() || other == nodes.end()) return false;
+  // Amid an upgrade only some have named theirs. The first homes may be chosen before level 3.
+  if (level < Level::kRelease03 && shards.front().home_owner != NodeId{}) return false;
   const std::string& machine = one->second.registration.machine();
   return !machine.empty() && machine == other->second.registration.machine();
 }

@@ -110,7 +110,7 @@ class Node {
   Task<Status> Open() {
     UPWELL_CO_TRY(co_await membership_.Open());
     co_await AwaitOldNodesStopped(log_.state(), caller_, options_.failure_timeout);
-    UPWELL_CO_TRY(co_await pieces_.Recover());
+    UPWELL_CO_TRY(co_await pieces_.Recover(bookmark_.had_left()));
     co_await tiers_.disk().Recover();
     co_return server_.Listen(options_.listen);
   }
@@ -234,6 +234,7 @@ class Node {
          relay_.OnBatch(batch);
          pacer_.SetMembersLed(log_.IsCommitter() ? std::ssize(log_.state().members) : 0);
          bookmark_.OnBatch();
+         commits_.OnBatch();
        }}};
   const LogView& log_ = replica_.view();
   LogBookmark bookmark_{log_, world_.runtime, world_.disk};

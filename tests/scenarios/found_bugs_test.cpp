@@ -6,6 +6,7 @@
 #include "client/catalog/admin.h"
 #include "client/write/write.h"
 #include "scenarios/scenario.h"
+#include "wire/methods.h"
 #include "wire/peer_methods.h"
 
 namespace upwell::sim {
@@ -298,6 +299,45 @@ TEST(FoundBugs, PiecesOfALongerLifeDoNotFillTheDiskForGood) {
   ASSERT_TRUE(world.Run(scenario.testbed.RestoreBackup()));
   EXPECT_EQ(
       scenario.Await(scenario.Write(scenario.AddUser("later"), scenario.whole_step)).message(), "");
+}
+
+TEST(FoundBugs, RanksDoNotWaitAtACommitterThatWasDeposed) {
+  Scenario scenario(Scenario::Nodes(3));
+  Machine& old = scenario.Committer();
+  User& rank = scenario.AddUser("rank");
+  pb::Change part;
+  part.set_id_low(1);
+  part.set_began(Raw(scenario.world.Run(scenario.testbed.client.RecentPosition())));
+  part.mutable_share()->set_id_low(2);
+  part.mutable_share()->set_ranks(2);
+  const auto send = [&]() -> Task<Status> {
+    co_return (co_await rank.client->caller().Call<CommitMethod>(old.address, part, kNever))
+        .status();
+  };
+  const Future<Status> sent_away = Scenario::Start(rank, send());
+  scenario.world.RunFor(100ms);
+  ASSERT_FALSE(sent_away.ready());
+  old.process->Pause();
+  scenario.AwaitRecord([](const pb::Record& record) { return record.has_lead(); });
+  old.process->Resume();
+  scenario.world.RunFor(500ms);
+  EXPECT_TRUE(sent_away.ready());
+}
+
+TEST(FoundBugs, ANodeInQuarantineHelpsToReplaceTheCommitter) {
+  Scenario scenario(Scenario::Nodes(3));
+  Machine& committer = scenario.Committer();
+  const Machine& sick = scenario.cluster.machines[(committer.index + 1) % 3];
+  User& user = scenario.AddUser("user");
+  scenario.world.network().host_links[sick.host].latency = 50ms;
+  scenario.AwaitRecord([](const pb::Record& record) { return record.has_quarantine(); });
+  scenario.world.network().host_links.clear();
+  scenario.world.RunFor(3s);
+  scenario.cluster.PowerOff(committer, 1h);
+  const Duration began = scenario.world.now();
+  EXPECT_EQ(scenario.Await(scenario.Write(user, scenario.whole_step)).message(), "");
+  EXPECT_LT(scenario.world.now() - began, 3s);
+  EXPECT_EQ(scenario.Finish(), "");
 }
 
 TEST(FoundBugs, ARecoveredClusterDoesNotWaitForItsFounders) {

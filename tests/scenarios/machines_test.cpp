@@ -57,5 +57,19 @@ TEST(Machines, WithOneOfTwoDownWritesWaitUntilItsNodesAreDrained) {
   EXPECT_EQ(scenario.Finish(), "");
 }
 
+TEST(Machines, ARebalanceDoesNotBeginOnOneWhileAnotherIsExpected) {
+  World world;
+  Testbed testbed(world, {.node = Scenario::Nodes(3), .nodes_in_pairs = true});
+  Process& alone = *testbed.cluster.machines[0].process;
+  alone.Pause();
+  world.RunFor(3s);
+  pb::AdminRequest request;
+  request.set_rebalance(true);
+  const Status refused = world.Run(Administer(testbed.client, request)).status();
+  EXPECT_NE(refused.message().find("only one machine has joined"), std::string::npos);
+  alone.Resume();
+  world.Run(testbed.AwaitWhole());
+}
+
 }  // namespace
 }  // namespace upwell::sim

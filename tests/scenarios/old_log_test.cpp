@@ -4,6 +4,7 @@
 
 #include "client/write/write.h"
 #include "scenarios/scenario.h"
+#include "wire/methods.h"
 
 namespace upwell::sim {
 namespace {
@@ -136,6 +137,20 @@ TEST_F(OldLog, AWriteThatNoBookmarkKeptThroughAPowerCutIsReportedByBothOfItsNode
 TEST_F(OldLog, APowerCutAloneReportsNoAcknowledgedWrite) {
   ASSERT_TRUE(scenario_.Await(scenario_.Write(user_, scenario_.one_chunk)).ok());
   PowerOffAll(1ms);
+  scenario_.world.RunFor(2 * NodeOptions().write_window);
+  scenario_.AwaitWhole();
+  EXPECT_EQ(scenario_.testbed.node_counters["unfinished_chunks"], 0);
+}
+
+TEST_F(OldLog, APlannedRestartReportsNoWriteThatWasLeftUnfinished) {
+  scenario_.Hold([](const Message& m) { return m.Calls<CommitMethod>(); });
+  scenario_.Write(user_, scenario_.whole_step);
+  scenario_.AwaitHeld();
+  user_.process.Kill();
+  for (Machine& machine : cluster_.machines) {
+    machine.stop.Set(true);
+    scenario_.AwaitWhole();
+  }
   scenario_.world.RunFor(2 * NodeOptions().write_window);
   scenario_.AwaitWhole();
   EXPECT_EQ(scenario_.testbed.node_counters["unfinished_chunks"], 0);

@@ -152,7 +152,7 @@ SliceBuffer::SliceBuffer(const Layout& layout, Slices slices)
 }
 
 Task<Status> SliceBuffer::Fetch(Client& client, const Reader& reader, const Hint& hint,
-                                Version shape_version, Guess* guess) {
+                                ReadOptions options, Guess* guess) {
   const std::optional<Version> held = slices_.front()->version;
   std::vector<std::byte*> outs;
   for (const auto& slice : slices_) {
@@ -175,7 +175,7 @@ Task<Status> SliceBuffer::Fetch(Client& client, const Reader& reader, const Hint
     });
     std::erase_if(buffer.shares, [](const Share& share) { return share.parcel.pieces.empty(); });
   }
-  const Status status = co_await upwell::Fetch(client, reader, buffer, hint, shape_version);
+  const Status status = co_await upwell::Fetch(client, reader, buffer, hint, options);
   // What has come before a failure is kept, so that under overload no byte travels twice. It is not
   // all of one version, but none of it had changed again by the earliest answer.
   Version newest{};

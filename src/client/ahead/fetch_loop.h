@@ -62,7 +62,7 @@ class SliceBuffer {
 
   // Cells that the slices have travel only if they have changed. After a failure they may have
   // some. See `upwell::Fetch`.
-  Task<Status> Fetch(Client& client, const Reader& reader, const Hint& hint, Version shape_version,
+  Task<Status> Fetch(Client& client, const Reader& reader, const Hint& hint, ReadOptions options,
                      Guess* guess);
 
   const std::vector<std::shared_ptr<Slice>>& slices() const { return slices_; }

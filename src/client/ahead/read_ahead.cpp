@@ -304,10 +304,11 @@ Task<Result<std::int64_t>> ReadAhead::Refresh(Client& client, const std::shared_
     }
   }
   // Asking at the known shape makes a node say if there is a newer one.
-  const bool checks_shape = shape != FreshShape::kNone && !reader.snapshot();
+  const ReadOptions known{
+      .shape_version = shape == FreshShape::kNone ? 0 : (*facts)->info.shape_version,
+      .any_steps = shape != FreshShape::kAll};
   SliceBuffer fetched(reader.layout(), {slice});
-  const Status status = co_await fetched.Fetch(
-      client, reader, hint, checks_shape ? (*facts)->entry.shape_version : Version{}, nullptr);
+  const Status status = co_await fetched.Fetch(client, reader, hint, known, nullptr);
   if (status.ok()) co_return fetched.received_bytes();
   if (status.code() != Code::kShapeChanged) co_return status;
   UPWELL_CO_TRY(co_await RefreshArray(client, reader.array_id()));
@@ -318,7 +319,7 @@ Task<Result<std::int64_t>> ReadAhead::Refresh(Client& client, const std::shared_
 Task<Result<ReadInfo>> ReadAhead::Read(Client& client, Ticket ticket, std::span<const Box> boxes,
                                        std::span<std::byte> out, ReadOptions options) {
   const Version shape_version{options.shape_version};
-  if (!ticket.slice) co_return co_await ReadPlainly(client, boxes, out, shape_version);
+  if (!ticket.slice) co_return co_await ReadPlainly(client, boxes, out, options);
   const KnownArray& array = *state_->reader->array();
   const auto before = array.facts();
   const FreshShape shape = NeededBy(options);
@@ -334,11 +335,11 @@ Task<Result<ReadInfo>> ReadAhead::Read(Client& client, Ticket ticket, std::span<
 }
 
 Task<Result<ReadInfo>> ReadAhead::ReadPlainly(Client& client, std::span<const Box> boxes,
-                                              std::span<std::byte> out, Version shape_version) {
+                                              std::span<std::byte> out, ReadOptions options) {
   Reader& reader = *state_->reader;
   if (state_->fetcher->budget_bytes() == 0 || boxes.empty() || boxes.size() > kMaxModelledBoxes ||
       (boxes.size() == 1 && SuitsSecondLayout(reader, boxes.front()))) {
-    co_return co_await upwell::Read(client, reader, boxes, out, shape_version);
+    co_return co_await upwell::Read(client, reader, boxes, out, options);
   }
   const auto facts = reader.array()->facts();
   std::ignore = state_->InformModel(Now());
@@ -360,7 +361,7 @@ Task<Result<ReadInfo>> ReadAhead::ReadPlainly(Client& client, std::span<const Bo
     return GuessRecord::EvidenceOf(queue.schedule.reads(), queue.hits_in_a_row);
   });
   Score(proved, right);
-  const auto read = co_await upwell::Read(client, reader, boxes, out, shape_version);
+  const auto read = co_await upwell::Read(client, reader, boxes, out, options);
   UPWELL_CO_TRY(read);
   waiting.fetched = true;
   const std::vector<Box> next = reader.Upcoming(1, facts->entry.spec.shape);

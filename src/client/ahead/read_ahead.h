@@ -57,7 +57,7 @@ class ReadAhead {
   class Waiting;
 
   Task<Result<ReadInfo>> ReadPlainly(Client& client, std::span<const Box> boxes,
-                                     std::span<std::byte> out, Version shape_version);
+                                     std::span<std::byte> out, ReadOptions options);
   template <typename Fits>
   std::optional<Block> TakeIf(std::span<const Box> boxes, FreshShape shape, MonotonicTime now,
                               Fits fits);

@@ -54,9 +54,9 @@ class Round {
         retry_(retry),
         in_flight_(kMessagesInFlight * client.options().message_bytes) {}
 
-  Task<Status> AskFresh(const Hint& hint, Version shape_version) {
+  Task<Status> AskFresh(const Hint& hint, ReadOptions options) {
     hint_ = &hint;
-    shape_version_ = shape_version;
+    if (!reader_.snapshot()) options_ = options;
     return Run(std::exchange(buffer_.shares, {}));
   }
 
@@ -93,7 +93,7 @@ class Round {
   ReadBuffer& buffer_;
   Retry& retry_;
   const Hint* hint_ = nullptr;
-  Version shape_version_{};
+  ReadOptions options_;
   Version at_{};
   Semaphore in_flight_;
   std::shared_ptr<const ClusterView::Routes> routes_;
@@ -295,7 +295,8 @@ Task<bool> Round::Hedge(const Share& late, std::vector<Answered>& answers) {
 pb::ReadRequest Round::RequestTo(const Share& share) {
   pb::ReadRequest request = RequestFor(client_, reader_, buffer_, share);
   if (!reader_.snapshot()) request.set_at(Raw(at_));
-  request.set_shape_version(Raw(shape_version_));
+  request.set_shape_version(options_.shape_version);
+  request.set_follows_steps(options_.shape_version != 0 && !options_.any_steps);
   request.set_detour(share.detour);
   request.mutable_spreads()->Assign(share.spreads.begin(), share.spreads.end());
   const Share::History& history = share.history;
@@ -413,7 +414,7 @@ Task<Status> FetchAt(Client& client, const Reader& reader, ReadBuffer& buffer, V
 }
 
 Task<Status> Fetch(Client& client, const Reader& reader, ReadBuffer& buffer, const Hint& hint,
-                   Version shape_version) {
+                   ReadOptions options) {
   const bool large = IsLarge(client, buffer);
   if (large) ++client.view().large_reads();
   const absl::Cleanup ended = [&] {
@@ -421,7 +422,7 @@ Task<Status> Fetch(Client& client, const Reader& reader, ReadBuffer& buffer, con
   };
   const Duration timeout = client.options().timeout;
   Retry retry(client, buffer.guess ? timeout / kGuessesPerTimeout : timeout);
-  UPWELL_CO_TRY(co_await Round(client, reader, buffer, retry).AskFresh(hint, shape_version));
+  UPWELL_CO_TRY(co_await Round(client, reader, buffer, retry).AskFresh(hint, options));
   if (reader.snapshot() || buffer.shares.size() < 2 || Sabotaged("skip-second-round")) {
     co_return Status();
   }
@@ -439,7 +440,7 @@ Task<Status> Fetch(Client& client, const Reader& reader, ReadBuffer& buffer, con
     restarts.NoteObstacle(status);
     if (restarts.expired()) co_return restarts.GiveUp("read cells that keep changing");
     ++buffer.retries;
-    UPWELL_CO_TRY(co_await Round(client, reader, buffer, retry).AskFresh({}, shape_version));
+    UPWELL_CO_TRY(co_await Round(client, reader, buffer, retry).AskFresh({}, options));
   }
 }
 

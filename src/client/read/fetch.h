@@ -10,7 +10,7 @@ namespace upwell {
 // Makes the buffer as fresh as a read that begins now, or as the reader's snapshot. Cells that it
 // already holds travel only if they have changed. After a failure, the buffer is of no use.
 Task<Status> Fetch(Client& client, const Reader& reader, ReadBuffer& buffer, const Hint& hint,
-                   Version shape_version);
+                   ReadOptions options);
 
 // Fills an empty buffer with the cells of version `at`, which must be in the log already or be the
 // reader's snapshot's. Fails with kVersionGone if a node no longer has them.

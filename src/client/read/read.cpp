@@ -62,7 +62,8 @@ Task<Result<std::shared_ptr<const KnownArray::Facts>>> Admit(Client& client, con
 }
 
 Task<Result<ReadInfo>> Read(Client& client, Reader& reader, std::span<const Box> boxes,
-                            std::span<std::byte> out, Version shape_version) {
+                            std::span<std::byte> out, ReadOptions options) {
+  const Version shape_version{options.shape_version};
   const MonotonicTime began = Now();
   if (MayGainFromLayout(reader, boxes)) {
     if (auto read = co_await ReadSecondLayout(client, reader, boxes, out, shape_version)) {
@@ -91,8 +92,7 @@ Task<Result<ReadInfo>> Read(Client& client, Reader& reader, std::span<const Box>
   ReadBuffer buffer = gather
                           ? ReadBuffer(reader.layout(), gather->boxes(), *gather, gather->Pieces())
                           : ReadBuffer(reader.layout(), boxes, out.data());
-  UPWELL_CO_TRY(
-      co_await Fetch(client, reader, buffer, hint, reader.snapshot() ? Version{} : shape_version));
+  UPWELL_CO_TRY(co_await Fetch(client, reader, buffer, hint, options));
   const MonotonicTime ended = Now();
   if (modelled) {
     reader.AfterRead(buffer.slowest, ended - began, ended);

@@ -21,9 +21,8 @@ Task<Result<std::shared_ptr<const KnownArray::Facts>>> Admit(
 // Whether the boxes take exactly `room` bytes.
 Status CheckRoom(const ArrayEntry& entry, std::span<const Box> boxes, std::int64_t room);
 
-// `out` gets one box after another, and must have exactly their size. If `shape_version` is not
-// zero, the read fails with kShapeChanged unless it is the array's.
+// `out` gets one box after another, and must have exactly their size. It never hands over.
 Task<Result<ReadInfo>> Read(Client& client, Reader& reader, std::span<const Box> boxes,
-                            std::span<std::byte> out, Version shape_version = {});
+                            std::span<std::byte> out, ReadOptions options = {});
 
 }  // namespace upwell

@@ -112,8 +112,7 @@ class Reducer {
     NextBatch();
     if (next_block_ == blocks_.size()) {
       const Hint hint = reader_.BeforeRead(box_, array.spec.shape, began);
-      UPWELL_CO_TRY(
-          co_await FetchAll(reader_, hint, reader_.snapshot() ? Version{} : shape_version));
+      UPWELL_CO_TRY(co_await FetchAll(reader_, hint, shape_version));
       reader_.AfterRead(slowest_, Now() - began, Now());
     } else {
       UPWELL_CO_TRY(
@@ -135,7 +134,7 @@ class Reducer {
   Task<Status> FetchAll(const Reader& from, Hint hint = {}, Version shape_version = {}) {
     for (; !batch_->boxes().empty(); NextBatch()) {
       ReadBuffer buffer(from.layout(), batch_->boxes(), *batch_, batch_->Pieces());
-      UPWELL_CO_TRY(co_await Fetch(client_, from, buffer, hint, shape_version));
+      UPWELL_CO_TRY(co_await Fetch(client_, from, buffer, hint, {Raw(shape_version)}));
       batch_->MergeInto({box_, reinterpret_cast<std::byte*>(total_.data())});
       slowest_ = std::max(slowest_, buffer.slowest);
       received_bytes_ += buffer.received_bytes;

@@ -60,6 +60,10 @@ Task<Result<pb::CommitResponse>> Collectives::Join(const pb::Change& part, const
   co_return gathering->answer.value();
 }
 
+void Collectives::DismissAll() {
+  for (auto next = gatherings_.begin(); next != gatherings_.end();) Dismiss((next++)->first);
+}
+
 void Collectives::Dismiss(WriteId id) {
   const auto found = gatherings_.find(id);
   if (found == gatherings_.end() || found->second->complete()) return;

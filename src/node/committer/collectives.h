@@ -25,6 +25,7 @@ class Collectives {
                                         MonotonicTime deadline, const Decide& decide);
   // Sends the waiting ranks away, to ask again.
   void Dismiss(WriteId id);
+  void DismissAll();
 
  private:
   struct Gathering {

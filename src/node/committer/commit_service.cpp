@@ -205,10 +205,11 @@ Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& request
   if (outcome.code() == Code::kOutdated) co_return NotNow(outcome.status().message());
   UPWELL_CO_TRY(outcome);
 
-  // A member may have given the id up after the log had forgotten an earlier verdict on it.
+  // The log may have forgotten that it committed, and a member have given its ids up since.
   const bool too_old = Version{request.began()} < log_.state().horizon;
-  if (outcome->status.code() == Code::kOutdated ||
-      (outcome->status.code() == Code::kCancelled && too_old && !request.give_up())) {
+  const bool given_up = outcome->status.code() == Code::kCancelled ||
+                        outcome->status.message() == TicketWasUsed().message();
+  if (outcome->status.code() == Code::kOutdated || (given_up && too_old && !request.give_up())) {
     co_return Verdict(
         too_old ? pb::CommitResponse::VERDICT_TOO_OLD : pb::CommitResponse::VERDICT_RESTAGE,
         outcome->status);

@@ -41,6 +41,11 @@ class CommitService {
         forwarder_(forwarder),
         times_(counters, "commit") {}
 
+  // Ranks would otherwise wait here for others that have gone to the new committer.
+  void OnBatch() {
+    if (!log_.IsCommitter()) collectives_.DismissAll();
+  }
+
   Answered<CommitMethod> Commit(const pb::Change& change, const Call& call);
   Answered<CommitMethod> CommitForwarded(const pb::ForwardedCommit& forwarded, const Call& call);
 

@@ -200,6 +200,13 @@ Task<Status> ShardMover::Rebalance() {
     co_return Error(Code::kUnavailable,
                     "rebalancing needs two nodes that are up, on two machines if there are two");
   }
+  const LogState& state = log_.state();
+  if (NodesWithHomes(state).empty() && state.nodes.size() < state.found.founders() &&
+      !SpanMachines(state, usable_)) {
+    co_return Error(Code::kUnavailable,
+                    "only one machine has joined; start another, or found the cluster anew with "
+                    "`founders = 1`");
+  }
   co_return (co_await appender_.Append(HomesRecord(log_.state(), usable_))).status();
 }
 

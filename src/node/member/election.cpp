@@ -15,6 +15,12 @@ constexpr int kMembersPerLateTurn = 8;
 // timeouts.
 constexpr int kPatienceAlone = 5;
 
+bool IsInQuarantine(const LogState& state, MemberId member) {
+  return std::ranges::any_of(state.nodes, [member](const auto& node) {
+    return node.second.member == member && !node.second.quarantine.empty();
+  });
+}
+
 }  // namespace
 
 Election::Election(const LogView& log, const NodeOptions& options, Caller& caller,
@@ -79,13 +85,16 @@ Task<> Election::Run() {
     co_await observer_.AwaitFinding(due);
     // This node was paused or starved, so the silence proves nothing.
     if (Now() - due > timeout / 4) last_answer_ = last_led_ = last_record_ = Now();
-    if (!log_.InGoodStanding()) continue;
+    // A node in quarantine still votes, so it must know whether the committer answers.
+    if (!log_.InGoodStanding() && !IsInQuarantine(log_.state(), log_.self())) continue;
     if (!observer_.TakeNews() && RelayWillDo(report_())) {
       last_answer_ = last_led_ = Now();
       continue;
     }
     heartbeats.Spawn(SendHeartbeat());
-    if (log_.IsCommitter() || report_().stopping() || candidacy.size() > 0) continue;
+    if (log_.IsCommitter() || !log_.InGoodStanding() || report_().stopping() ||
+        candidacy.size() > 0)
+      continue;
 
     const bool vacant = log_.state().committer == MemberId{};
     const Duration overdue = Now() - last_led_ - (vacant ? 0ns : Patience());
@@ -140,10 +149,14 @@ Task<bool> Election::HasMajority() {
     counted.NotifyAll();
   };
   Scope polls;
-  for (const auto& [id, member] : log_.state().members) {
-    if (!log_.state().InGoodStanding(id)) continue;
-    ++voters;
-    if (id != log_.self() && id != log_.state().committer) polls.Spawn(ask(log_.AddressOf(id)));
+  const LogState& state = log_.state();
+  for (const auto& [id, node] : state.nodes) {
+    const bool in_good_standing = state.InGoodStanding(node.member);
+    // A node in quarantine may be out of reach, so it counts only in favour.
+    voters += in_good_standing ? 1 : 0;
+    if ((in_good_standing || !node.quarantine.empty()) && node.member != log_.self() &&
+        node.member != state.committer)
+      polls.Spawn(ask(state.AddressOf(id)));
   }
   while (2 * support <= voters && polls.size() > 0 && co_await counted.Wait(deadline)) {
   }

@@ -163,12 +163,15 @@ Answered<AwaitStepMethod> CatalogService::Await(std::int64_t wait_ms,
   UPWELL_CO_TRY(co_await clock_.Check());
   Answer<pb::AwaitStepResponse> answer;
   for (;;) {
-    // Also ends the wait on a node that is cut off, so that the client asks another.
-    UPWELL_CO_TRY(co_await barriers_.FreshenCatalog());
+    // Also ends the wait on a node that is cut off, so that the client asks another. A lease does
+    // not show that a step is still missing, since this node may be taken for dead.
+    const bool is_last = Now() >= deadline;
+    auto freshening = is_last ? barriers_.Pass() : barriers_.FreshenCatalog();
+    UPWELL_CO_TRY(co_await freshening);
     const Result<bool> held = holds(*log_.state().catalog);
     UPWELL_CO_TRY(held);
     answer.message.set_published(*held);
-    if (*held || Now() >= deadline) co_return answer;
+    if (*held || is_last) co_return answer;
     co_await catalog_changed_.Wait(std::min(deadline, Now() + options_.upkeep_period));
   }
 }

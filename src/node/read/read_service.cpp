@@ -1,6 +1,7 @@
 #include "node/read/read_service.h"
 
 #include "base/sabotage.h"
+#include "log/breadth.h"
 
 namespace upwell {
 namespace {
@@ -15,6 +16,17 @@ std::int64_t WaitingBytes(Images& images, const ReadPlan& plan) {
          std::ranges::count_if(plan.selected.cuts, [&](const Cut& cut) {
            return images.Peek(*plan.layout, cut.chunk, plan.moment.at) == nullptr;
          });
+}
+
+// New steps and their cells go on at once without a member that is taken for dead. A proxy can make
+// a living one look dead, so a lease does not speak for them.
+bool IsSettled(const LogState& state, const pb::ReadRequest& request, const ReadPlan& plan) {
+  const std::int64_t unsettled = FirstUnleasedStep(*state.catalog->Find(plan.layout->array));
+  const auto is_settled = [&](const Cut& cut) {
+    return cut.box[plan.layout->order_dim].stop <= unsettled;
+  };
+  return (!request.follows_steps() && std::ranges::all_of(plan.selected.cuts, is_settled)) ||
+         Sabotaged("lease-covers-new-steps");
 }
 
 }  // namespace
@@ -104,7 +116,8 @@ Task<Result<ReadPlan>> ReadService::PlanFreshly(const pb::ReadRequest& request, 
   for (bool passed_barrier = Sabotaged("skip-barrier");;) {
     auto plan = PlanRead(log_.state(), request);
     Status status = plan.status();
-    bool fresh = plan.ok();
+    bool fresh = plan.ok() && (plan->moment.pinned || request.at() != 0 ||
+                               IsSettled(log_.state(), request, *plan));
     bool helps = false;
     for (std::size_t i = 0; status.ok() && i < plan->selected.cuts.size(); ++i) {
       const ChunkKey& chunk = plan->selected.cuts[i].chunk;

@@ -75,6 +75,7 @@ bool LogBookmark::IsOfThisLog() const {
 void LogBookmark::OnBatch() {
   if (loaded_ && loaded_->batch == log_.state().last_batch) {
     batch_differs_ = loaded_->batch_checksum != log_.state().last_checksum;
+    had_left_ = !log_.state().members.contains(MemberId{loaded_->member});
   }
 }
 

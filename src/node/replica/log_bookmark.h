@@ -35,6 +35,8 @@ class LogBookmark {
   void OnBatch();
   // Call after a barrier. Fails with kDataLoss if this log is not the one that the node had read.
   Status Check() const;
+  // Whether the node had read of its own departure, as it has after a planned stop.
+  bool had_left() const { return had_left_; }
 
   // Moves the bookmark along with the log. Requires that `Check` passed.
   Task<> Run();
@@ -68,6 +70,7 @@ class LogBookmark {
   std::shared_ptr<File> file_;
   std::optional<Place> loaded_;
   bool batch_differs_ = false;
+  bool had_left_ = false;
   std::int64_t next_slot_ = 0;  // Never the one that holds the newest place.
   Track written_;
   Track synced_;

@@ -51,7 +51,7 @@ PieceStore::PieceStore(const LogView& log, const NodeOptions& options, Runtime& 
       journal_(runtime, disk, capacity_bytes_, counters),
       share_(options.disk_bytes, journal_, tiers.disk()) {}
 
-Task<Status> PieceStore::Recover() {
+Task<Status> PieceStore::Recover(bool had_left) {
   const auto found = co_await journal_.Recover();
   UPWELL_CO_TRY(found);
   for (const Journal::Found& piece : *found) {
@@ -72,7 +72,7 @@ Task<Status> PieceStore::Recover() {
     piece = over ? Release(piece) : std::next(piece);
   }
   ReleaseExpiredIntents();
-  for (auto& [key, held] : held_) held.from_earlier_run = true;
+  for (auto& [key, held] : held_) held.from_earlier_run = !had_left;
   co_return Status();
 }
 

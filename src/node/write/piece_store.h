@@ -36,8 +36,9 @@ class PieceStore {
   PieceStore(const LogView& log, const NodeOptions& options, Runtime& runtime, Disk& disk,
              Pacer& pacer, Counters& counters, TierManager& tiers);
 
-  // Call once, with the log applied as far as a barrier.
-  Task<Status> Recover();
+  // Call once, with the log applied as far as a barrier. If the log shows that the node's last run
+  // `had_left`, it lacks no verdict that the run was owed.
+  Task<Status> Recover(bool had_left);
   void OnRecord(const AppliedRecord& applied);
   // Gives the disk cache the room that the journal no longer needs.
   Task<> Run();

@@ -54,10 +54,18 @@ Task<> Nemesis::CutFromPeers(Machine& victim) {
 
 Task<> Nemesis::BlockPort(Machine& victim) {
   SimNetwork& network = world_.network();
-  network.SetFirewall(victim.host, dice_.Chance(0.5) ? SimNetwork::Firewall::kDrops
-                                                     : SimNetwork::Firewall::kRejects);
-  const absl::Cleanup open = [&] { network.SetFirewall(victim.host, SimNetwork::Firewall::kOpen); };
-  co_await Sleep(SicknessLength());
+  using enum SimNetwork::Firewall;
+  network.SetFirewall(victim.host, dice_.OneOf({kDrops, kRejects, kDeadProxy}));
+  const absl::Cleanup open = [&] { network.SetFirewall(victim.host, kOpen); };
+  // Its own requests may get nowhere either, so that it does not hear what the others make of it.
+  std::vector<std::pair<std::string, std::string>> links;
+  if (dice_.Chance(0.5)) {
+    links.emplace_back(victim.host, SimLogStore::kHost);
+    for (const Machine& peer : cluster_.machines) {
+      if (&peer != &victim) links.emplace_back(peer.host, victim.host);
+    }
+  }
+  co_await CutFor(std::move(links), SicknessLength());
 }
 
 // With a second fault, a stale read is no broken promise. So only mild runs have these.
@@ -66,19 +74,12 @@ Task<> Nemesis::Freeze(Machine& victim) {
   const bool of_client = dice_.Chance(0.5);
   Process& process = of_client ? *dice_.Pick(workload_.processes()) : *victim.process;
   Trace("{} freezes", process.host());
-  const auto usual_waits = testbed_.witness.longest_waits;
-  const Duration length = FaultLength();
-  if (of_client) {
-    testbed_.witness.longest_waits = {usual_waits->read + length, usual_waits->change + length};
-  }
   {
     process.Freeze();
     const absl::Cleanup resume = [&process] { process.Resume(); };
-    co_await Sleep(length);
+    co_await Sleep(FaultLength());
   }
   workload_.Burst();
-  co_await Sleep(usual_waits->change);
-  testbed_.witness.longest_waits = usual_waits;
 }
 
 }  // namespace upwell::sim

@@ -279,6 +279,8 @@ Task<bool> Testbed::RecoverFromLossOfLog() {
 }
 
 Task<bool> Testbed::RestoreBackup() {
+  // The last uploads of a backup that was cut short may still make it a newer one.
+  co_await Sleep(backup_.conditions.latency.most);
   Trace("restores the backup");
   ++witness.outcomes["restores of a backup"];
   for (Machine& machine : cluster.machines) {

@@ -148,7 +148,8 @@ Task<bool> Testbed::MendLosses() {
   watching.Spawn(CreateMarkersThatStatusNames());
   // A cluster that has yet to form waits for a dead founder until that is drained.
   for (Machine* machine : std::vector(draining)) watching.Spawn(Drain(*machine));
-  co_await Sleep(2 * kPulsePeriod);
+  // Where listings cost money, only every third pulse looks for the marker.
+  co_await Sleep(4 * kPulsePeriod);
   if (!co_await Demand("open the arrays", OpenArrays())) co_return false;
   if (!co_await Demand("repair", ActOnLosses(LossAction::kRepair))) co_return false;
   if (!co_await Demand("flush after a loss", GiveUpAndFlush())) co_return false;

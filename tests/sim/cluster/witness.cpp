@@ -458,11 +458,14 @@ void Witness::RollBackTo(OperationId snapshot) {
   }
 }
 
+// A client that is frozen does not wait for the cluster.
+Duration Witness::TimeAwake() const { return world_.now() - Process::Current().frozen_time(); }
+
 OperationId Witness::Begin(std::string label) {
   const auto id = static_cast<OperationId>(history_.size());
   Trace("#{} begins: {}", id, label);
   history_.push_back({.label = std::move(label), .began = ++clock_});
-  start_times_.push_back(world_.now());
+  start_times_.push_back(TimeAwake());
   return id;
 }
 
@@ -471,7 +474,7 @@ void Witness::End(OperationId id, std::string_view kind, const Status& status) {
   history_[id].ended = ++clock_;
   ++outcomes[fmt::format("{}: {}", kind, CodeName(status.code()))];
   if (!longest_waits || kind == "wait" || Process::Current().host().starts_with('n')) return;
-  const Duration waited = world_.now() - start_times_[id];
+  const Duration waited = TimeAwake() - start_times_[id];
   const bool reads = kind.ends_with("read") || kind.ends_with("stream");
   const std::string name = fmt::format("#{} ({})", id, history_[id].label);
   if (waited > (reads ? longest_waits->read : longest_waits->change)) {

@@ -101,6 +101,7 @@ class Witness {
   Counters outcomes;  // Operations, by kind and code.
 
  private:
+  Duration TimeAwake() const;
   OperationId Begin(std::string label);
   void End(OperationId id, std::string_view kind, const Status& status);
   std::vector<std::byte> MakeValues(OperationId id, const Target& target);

@@ -49,7 +49,8 @@ struct SimNetwork::Stream {
   std::deque<InFlight> in_flight;
   std::int64_t unread_bytes = 0;
   std::int64_t received = 0;
-  bool ended = false;  // The sender has closed, or knows that the connection failed.
+  bool ended = false;    // The sender has closed, or knows that the connection failed.
+  bool unheard = false;  // The receiver has closed, and the sender's machine knows.
   Signal changed;
 
   void Launch(InFlight message) {
@@ -68,7 +69,7 @@ struct SimNetwork::Link : std::enable_shared_from_this<Link> {
     const Conditions& now = world.network().conditions;
     Stream& stream = streams.at(side);
     const Scheduler::Enter enter(*stream.sender);
-    while (!stream.queued.empty() && stream.unread_bytes < now.window_bytes) {
+    while (!stream.queued.empty() && (stream.unread_bytes < now.window_bytes || stream.unheard)) {
       Queued next = std::move(stream.queued.front());
       stream.queued.pop_front();
       InFlight message{std::move(next.head), Bytes::Copy(Bytes::Join(next.cells).span()),
@@ -92,9 +93,16 @@ struct SimNetwork::Link : std::enable_shared_from_this<Link> {
     if (std::exchange(stream.ended, true)) return;
     const bool silent = stream.sender->state() == Process::State::kPoweredOff;
     const DurationRange wait = silent ? kTimeToNoticePowerLoss : world.network().conditions.latency;
-    stream.Launch({.arrives = world.now() + world.dice().Between(wait),
-                   .ends_stream = true,
-                   .in_order = in_order && !silent});
+    const Duration delay = world.dice().Between(wait);
+    stream.Launch(
+        {.arrives = world.now() + delay, .ends_stream = true, .in_order = in_order && !silent});
+    // From then on, the other side's sends fail instead of backing up, even if it never receives.
+    world.After(delay, [weak = weak_from_this(), other = 1 - side] {
+      const std::shared_ptr<Link> link = weak.lock();
+      if (!link) return;
+      link->streams.at(other).unheard = true;
+      link->Pump(other);
+    });
     const Scheduler::Enter enter(*stream.sender);
     std::exchange(stream.queued, {});
   }
@@ -259,7 +267,7 @@ Task<Result<std::unique_ptr<Connection>>> SimNetwork::Connect(Process& process,
   co_await Sleep(2 * world_.dice().Between(conditions.latency));
   for (;;) {
     const auto port = ports_.find(address);
-    if (port == ports_.end() || (FirewallOf(port->second->host()) == Firewall::kRejects &&
+    if (port == ports_.end() || (FirewallOf(port->second->host()) >= Firewall::kRejects &&
                                  port->second->host() != process.host())) {
       co_return Error(Code::kUnavailable, "cannot connect to {}: {}", address, kRefused);
     }
@@ -332,9 +340,11 @@ void SimNetwork::SetFirewall(const std::string& host, Firewall firewall) {
   changed_.NotifyAll();
   for (const std::weak_ptr<Link>& weak : std::vector(links_)) {
     const std::shared_ptr<Link> link = weak.lock();
-    if (link && firewall == Firewall::kRejects && link->streams[1].sender->host() == host &&
-        link->streams[0].sender->host() != host)
-      link->Reset();
+    if (!link || link->streams[1].sender->host() != host || link->streams[0].sender->host() == host)
+      continue;
+    if (firewall == Firewall::kRejects) link->Reset();
+    if (firewall != Firewall::kDeadProxy) continue;
+    for (const int side : {0, 1}) link->End(side, /*in_order=*/true);
   }
 }
 

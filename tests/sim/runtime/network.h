@@ -39,7 +39,8 @@ class SimNetwork {
   };
 
   // What meets those who connect to a host. Its own connections to others work on.
-  enum class Firewall : std::uint8_t { kOpen, kDrops, kRejects };
+  // A proxy that has died closes in good order and then refuses, just as a dead node does.
+  enum class Firewall : std::uint8_t { kOpen, kDrops, kRejects, kDeadProxy };
 
   struct Delivery {
     const Process& from;

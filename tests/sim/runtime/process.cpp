@@ -34,6 +34,7 @@ void Process::Resume() {
   if (state_ != State::kPaused) return;
   state_ = State::kRunning;
   if (const std::optional<MonotonicTime> shown = std::exchange(frozen_at_, std::nullopt)) {
+    frozen_time_ += std::chrono::duration_cast<Duration>((Now() - *shown) / (1 + drift_));
     clock_offset_ -= Now() - *shown;
     world_.network().NoteClockChangeOf(*this);
   }

@@ -41,6 +41,8 @@ class Process final : public Runtime, private Network {
   void SlowDown(double factor) { slowdown_ = factor; }
 
   const std::string& host() const { return host_; }
+  // For how long its clock has stood still, in the pauses that have ended.
+  Duration frozen_time() const { return frozen_time_; }
   State state() const { return state_; }
   bool alive() const { return state_ == State::kRunning || state_ == State::kPaused; }
 
@@ -67,6 +69,7 @@ class Process final : public Runtime, private Network {
   double drift_;
   Duration clock_offset_;
   std::optional<MonotonicTime> frozen_at_;
+  Duration frozen_time_{};
   double slowdown_ = 1;
   Duration busy_until_{};
   Duration spent_{};

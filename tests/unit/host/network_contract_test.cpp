@@ -191,6 +191,19 @@ TYPED_TEST(NetworkContract, ClosingFailsTheOtherSideForGood) {
   EXPECT_TRUE(kept.expired());
 }
 
+TYPED_TEST(NetworkContract, ClosingFreesWhatTheOtherSideHasQueuedThoughThatNeverReceives) {
+  auto keep = std::make_shared<int>();
+  const std::weak_ptr<int> kept = keep;
+  for (int i = 0; i < 4; ++i) this->far->Send("", {Pattern(8 * kMiB, i)}, keep);
+  keep.reset();
+  const auto pause = []() -> Task<> { co_await Sleep(20ms); };
+  this->Await(pause());
+  EXPECT_FALSE(kept.expired());
+  this->near.reset();
+  for (int i = 0; i < 500 && !kept.expired(); ++i) this->Await(pause());
+  EXPECT_TRUE(kept.expired());
+}
+
 TYPED_TEST(NetworkContract, CancellingAReceiveFailsTheConnection) {
   EXPECT_FALSE(this->Await(Within(Now() + 1ms, this->near->ReceiveHead())).has_value());
   this->far->Send("late", {}, nullptr);
