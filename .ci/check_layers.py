@@ -39,13 +39,22 @@ def violations(top: Path, order: dict[str, int]) -> Iterator[str]:
                 yield f"{path.relative_to(ROOT)}:{number}: may not depend on {match[1]}/"
 
 
+def is_module(name: str) -> bool:
+    path = ROOT / "python" / name.replace(".", "/")
+    return path.with_suffix(".py").exists() or path.is_dir() or path.name == "_native"
+
+
 def python_circles() -> Iterator[str]:
     imports: dict[str, set[str]] = {}
     for path in sorted((ROOT / "python").rglob("*.py")):
-        own = imports[".".join(path.relative_to(ROOT / "python").with_suffix("").parts)] = set()
+        name = ".".join(path.relative_to(ROOT / "python").with_suffix("").parts)
+        own = imports[name.removesuffix(".__init__")] = set()
         for node in ast.walk(ast.parse(path.read_text())):
             if isinstance(node, ast.ImportFrom):
-                own |= {str(node.module), *(f"{node.module}.{one.name}" for one in node.names)}
+                names = {f"{node.module}.{one.name}" for one in node.names}
+                own |= {name if is_module(name) else str(node.module) for name in names}
+            elif isinstance(node, ast.Import):
+                own |= {one.name for one in node.names}
     try:
         graphlib.TopologicalSorter(imports).prepare()
     except graphlib.CycleError as error:

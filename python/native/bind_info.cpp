@@ -62,7 +62,7 @@ void BindInfo(nb::module_& module) {
   nb::class_<ReaderStats>(module, "ReaderStats")
       .def_ro("reads", &ReaderStats::reads)
       .def_ro("waited", &ReaderStats::waited)
-      .def_ro("bytes", &ReaderStats::bytes)
+      .def_ro("read_bytes", &ReaderStats::bytes)
       .def_ro("retries", &ReaderStats::retries)
       .def_ro("already_there", &ReaderStats::already_there)
       .def_ro("ahead_bytes", &ReaderStats::ahead_bytes)

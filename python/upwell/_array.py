@@ -20,7 +20,7 @@ from upwell._dates import DatesOrSteps, as_steps
 from upwell._fills import fill_of
 from upwell._indexing import Planner, plan_numpy, plan_outer, plan_points
 from upwell._interrupts import threads
-from upwell._layouts import Layout, layout_chunks, layouts_of
+from upwell._layouts import Layout, layout_chunks
 from upwell._session import Session
 from upwell._spec import Chunks, dims_of, extents, shape_of
 from upwell._stats import ReaderStats
@@ -232,7 +232,8 @@ class Array:
 
     @property
     def layouts(self) -> list[Layout]:
-        return layouts_of(self._native.refresh())
+        info = self._native.refresh()
+        return [Layout.of(layout, info.spec.dims) for layout in info.layouts]
 
     def remove_layout(self, chunks: Chunks | Layout) -> None:
         self._session.writer()

@@ -3,10 +3,9 @@
 import os
 import signal
 import sys
-from pathlib import Path
 from typing import NoReturn
 
-NATIVE_COMMAND = Path(__file__).with_name("bin") / "upwell"
+from upwell._local import NATIVE_COMMAND
 
 
 def main() -> NoReturn:

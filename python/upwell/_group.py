@@ -14,7 +14,7 @@ from upwell._attributes import Attributes
 from upwell._catalog import Contents, exists, join
 from upwell._commit import Draft, commit
 from upwell._dates import DatesOrSteps, as_dates
-from upwell._growing import append_to_all, grow
+from upwell._growing import append_to_all
 from upwell._session import Session
 from upwell._spec import Chunks, make_spec
 from upwell._steps import checked_step, checked_window, steps_to_drop, wait_limit
@@ -159,12 +159,8 @@ class Group(Namespace):
         `resize(time={"time": [48, 54]})`. Labels are needed where fill would pass for one.
         """
 
-        def build(draft: Draft) -> None:
-            contents = self._contents()
-            for dim, length in lengths.items():
-                grow(self._session, draft, contents, dim, length)
-
-        commit(self._session, build)
+        with self.transaction() as transaction:
+            transaction.resize(self, **lengths)
 
     def _steps(self, dim: str | None) -> _native.GroupSteps:
         return self._session.client.steps_of(self._name, dim or "", self._session.snapshot)

@@ -6,10 +6,12 @@ import shutil
 import subprocess
 import tempfile
 from collections.abc import Iterator
+from pathlib import Path
 
 from upwell._cluster import Cluster, connect
-from upwell._command import NATIVE_COMMAND
 from upwell.errors import Error
+
+NATIVE_COMMAND = Path(__file__).with_name("bin") / "upwell"
 
 
 def _text(value: object) -> str:

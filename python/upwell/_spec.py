@@ -53,12 +53,12 @@ def _names(names: str | Iterable[str] | None) -> list[str]:
     return result
 
 
-def _chunk_lengths(chunks: Chunks, spec: _native.ArraySpec) -> list[int]:
+def chunk_lengths(chunks: Chunks, spec: _native.ArraySpec, others: Iterable[int]) -> list[int]:
+    """`others` are the lengths for the dimensions that a mapping leaves out."""
     if isinstance(chunks, Mapping):
-        default = _native.complete_spec(spec)
-        if unknown := chunks.keys() - set(default.dims):
-            raise ValueError(f"there is no dimension {unknown.pop()!r}, only {tuple(default.dims)}")
-        chunks = map(chunks.get, default.dims, default.chunks)
+        if unknown := chunks.keys() - set(spec.dims):
+            raise ValueError(f"there is no dimension {unknown.pop()!r}, only {tuple(spec.dims)}")
+        chunks = map(chunks.get, spec.dims, others)
     wanted = list(chunks) if isinstance(chunks, Iterable) else [chunks] * len(spec.shape)
     whole = dict(enumerate(spec.shape))
     return extents(whole.get(dim) or 1 if n == -1 else n for dim, n in enumerate(wanted))
@@ -104,5 +104,6 @@ def make_spec(
     spec.codec = codec or ""
     spec.attributes = _attributes.encode(attrs or {}, notes)
     if chunks is not None:
-        spec.chunks = _chunk_lengths(chunks, spec)
+        default = _native.complete_spec(spec) if isinstance(chunks, Mapping) else spec
+        spec.chunks = chunk_lengths(chunks, default, default.chunks)
     return spec

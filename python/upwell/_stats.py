@@ -2,10 +2,12 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from datetime import timedelta
 
 from upwell import _native
 
 _TIERS = ("memory", "disk", "archive")
+_COUNTS = ("read_bytes", "retries", "already_there", "ahead_bytes", "vain_bytes")
 
 
 @dataclass(frozen=True)
@@ -23,26 +25,20 @@ class ReaderStats:
 
     @classmethod
     def of(cls, stats: _native.ReaderStats) -> "ReaderStats":
-        waited_s = [wait.total_seconds() for wait in stats.waited]
         return cls(
-            dict(zip(_TIERS, stats.reads, strict=True)),
-            dict(zip(_TIERS, waited_s, strict=True)),
-            stats.bytes,
-            stats.retries,
-            stats.pattern,
-            stats.already_there,
-            stats.ahead_bytes,
-            stats.vain_bytes,
+            reads=dict(zip(_TIERS, stats.reads, strict=True)),
+            waited_s=dict(zip(_TIERS, map(timedelta.total_seconds, stats.waited), strict=True)),
+            pattern=stats.pattern,
+            **{name: getattr(stats, name) for name in _COUNTS},
         )
 
     @classmethod
     def total(cls, parts: Sequence["ReaderStats"]) -> "ReaderStats":
-        counts = ("read_bytes", "retries", "already_there", "ahead_bytes", "vain_bytes")
         return cls(
             reads={tier: sum(part.reads[tier] for part in parts) for tier in _TIERS},
             waited_s={tier: sum(part.waited_s[tier] for part in parts) for tier in _TIERS},
             pattern="; ".join(sorted({part.pattern for part in parts} - {""})),
-            **{name: sum(getattr(part, name) for part in parts) for name in counts},
+            **{name: sum(getattr(part, name) for part in parts) for name in _COUNTS},
         )
 
     def __str__(self) -> str:

@@ -153,9 +153,8 @@ class _Layout:
         attrs = source.attrs | type_attrs(array.dtype)
         kind: Any = str if sample.dtype == object else np.dtype(sample.dtype.str).newbyteorder("=")
         fill = attrs.pop("_FillValue", None)
-        if (
-            array.dtype.kind == "c"
-        ):  # As netCDF4 names it. Its `auto_complex` also takes real pairs.
+        if array.dtype.kind == "c":
+            # As netCDF4 names it. Its `auto_complex` also takes real pairs.
             title = f"_PFNC_{'FLOAT' if array.dtype == np.complex64 else 'DOUBLE'}_COMPLEX_TYPE"
             kind = group.cmptypes.get(title) or group.createCompoundType(sample.dtype, title)
             fill = None  # netCDF4 takes none for a compound type, so `_fetch` writes NaN instead.
@@ -258,19 +257,8 @@ def _write(
     variables = {path or root.name.rpartition("/")[2]: source for path, source in arrays.items()}
     facts = (
         [(path, group.attributes) for path, group in root.walk()],
-        [
-            (
-                path,
-                a.stored,
-                a.deflate,
-                a.shape,
-                a.chunks,
-                a.array.dims,
-                a.array.dtype,
-                a.array.fill_value,
-            )
-            for path, a in variables.items()
-        ],
+        [(path, a.stored, a.deflate, a.shape, a.chunks) for path, a in variables.items()],
+        [(a.array.dims, a.array.dtype, a.array.fill_value) for a in variables.values()],
     )
     data, listing = work / "data", work / f"{hashlib.sha256(repr(facts).encode()).hexdigest()}.log"
     lines = listing.read_text().splitlines() if listing.exists() and data.is_file() else []
