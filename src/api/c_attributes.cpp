@@ -3,7 +3,6 @@
 
 #include <cmath>
 #include <complex>
-#include <cstring>
 #include <nlohmann/json.hpp>
 
 #include "api/c_handles.h"

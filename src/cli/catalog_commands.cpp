@@ -41,22 +41,16 @@ struct Stored {
 
 Task<Status> AskSizes(Client& client, const pb::SizesRequest& request, Stored& stored) {
   UPWELL_CO_TRY(co_await client.Connect());
-  const auto map = client.view().map();
-  std::vector<Task<Result<Reply<pb::SizesResponse>>>> calls;
-  for (const ClusterMap::Node& node : map->nodes()) {
-    if (!IsRunning(node)) continue;
-    calls.push_back(
-        client.caller().Call<SizesMethod>(node.address(), request, Now() + kLongestSizing + 1s));
-  }
   std::int64_t shards = 0;
-  for (const auto& reply : co_await WhenAll(std::move(calls))) {
+  for (const auto& reply :
+       co_await AskAllNodes<SizesMethod>(client, request, kLongestSizing + 1s)) {
     if (!reply.ok() || reply->message.bytes_size() != request.arrays_size()) continue;
     shards += reply->message.whole_shards();
     for (int i = 0; i < request.arrays_size(); ++i) {
       stored.bytes[request.arrays(i)] += reply->message.bytes(i);
     }
   }
-  stored.whole = std::cmp_greater_equal(shards, map->shard_count());
+  stored.whole = std::cmp_greater_equal(shards, client.view().map()->shard_count());
   co_return Status();
 }
 

@@ -1,4 +1,3 @@
-// Which cluster a command talks to.
 #include "cli/target.h"
 
 #include <cstdlib>

@@ -1,4 +1,3 @@
-// The one TOML file that serves every node.
 #include "config/config_file.h"
 
 #include <absl/strings/match.h>
@@ -81,15 +80,14 @@ Result<toml::table> Parse(const std::filesystem::path& path) {
 
 Result<Arguments> ReadConfigFile(const std::filesystem::path& path, const std::string& host) {
   UPWELL_LET(file, Parse(path));
-  auto settings = ReadTable(file, "", true);
-  UPWELL_TRY(settings);
+  UPWELL_LET(settings, ReadTable(file, "", true));
   const toml::table* hosts = file.get_as<toml::table>(kHosts);
   if (hosts == nullptr) return settings;
   for (const auto& [key, table] : *hosts) {
     const std::string name(key.str());
     UPWELL_LET(own, ReadTable(table, name, false));
     if (!absl::StartsWithIgnoreCase(host + ".", name + ".")) continue;
-    for (const auto& [setting, text] : own) (*settings)[setting] = text;
+    for (const auto& [setting, text] : own) settings[setting] = text;
   }
   return settings;
 }

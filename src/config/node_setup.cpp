@@ -1,4 +1,3 @@
-// Turns a settings file and flags into all that one node needs.
 #include "config/node_setup.h"
 
 #include <unistd.h>

@@ -1,13 +1,10 @@
-// Reads numbers, sizes, rates and durations as people type them, and writes them for people.
 #include "config/quantity.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
 #include <array>
-#include <cmath>
 #include <map>
-#include <optional>
 
 #include "base/status.h"
 

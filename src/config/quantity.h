@@ -19,7 +19,6 @@ Result<std::int64_t> ParseInteger(std::string_view text, std::int64_t least, std
 Result<bool> ParseSwitch(std::string_view text);
 // "memory" or "disk".
 Result<Tier> ParseCacheTier(std::string_view text);
-// In bytes. "GB" is 10^9. "GiB", "Gi" and "G" are 2^30, as for systemd and Slurm.
 // In bytes a second: a size with or without "/s", or bits as in "10Gbit/s" and "10Gbps".
 // "10Gb/s", in just that case, could be either and is refused.
 Result<std::int64_t> ParseRate(std::string_view text);

@@ -1,4 +1,3 @@
-// Every setting of a node, under one key for the file and the command line.
 #include "config/settings.h"
 
 #include <absl/strings/ascii.h>

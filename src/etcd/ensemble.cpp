@@ -1,4 +1,3 @@
-// The members of one etcd: how each is started, and how one is replaced.
 #include "etcd/ensemble.h"
 
 #include <absl/strings/str_split.h>
@@ -47,12 +46,11 @@ std::string EtcdEnsemble::PeerListenAddress(int member) const {
 Result<std::vector<std::string>> EtcdEnsemble::Command(int member,
                                                        const std::filesystem::path& data_dir,
                                                        bool founding) const {
-  const auto& etcd = FindEtcd();
-  UPWELL_TRY(etcd);
+  UPWELL_LET(etcd, FindEtcd());
   Words peers;
   for (const Member& peer : members_) peers.push_back(NameOf(peers.size()) + "=" + Url(peer.peer));
   const Member& own = members_[member];
-  Words command = {kNoProxy, etcd->server, "--data-dir", data_dir};
+  Words command = {kNoProxy, etcd.server, "--data-dir", data_dir};
   const auto set = [&](const std::string& flag, const auto& value) {
     command.push_back(fmt::format("--{}={}", flag, value));
   };
@@ -80,7 +78,7 @@ Result<std::vector<std::string>> EtcdEnsemble::Command(int member,
   }
   // Peers prove themselves by the cluster's own authority, whichever interface they call from.
   // No flag for that is known to both 3.5 and 3.7.
-  if (etcd->minor_version >= 6) {
+  if (etcd.minor_version >= 6) {
     set("peer-skip-client-san-verification", true);
   } else {
     command.insert(command.begin(), "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION=true");
@@ -89,12 +87,11 @@ Result<std::vector<std::string>> EtcdEnsemble::Command(int member,
 }
 
 Result<std::string> EtcdEnsemble::Control(const std::vector<int>& members, Words words) const {
-  const auto& etcd = FindEtcd();
-  UPWELL_TRY(etcd);
+  UPWELL_LET(etcd, FindEtcd());
   Words urls;
   for (const int member : members) urls.push_back(Url(members_[member].client));
   words.insert(words.begin(),
-               {kNoProxy, etcd->control, "--cacert", tls_.authority, "--cert", tls_.certificate,
+               {kNoProxy, etcd.control, "--cacert", tls_.authority, "--cert", tls_.certificate,
                 "--key", tls_.key, fmt::format("--command-timeout={}s", Seconds(call_timeout_)),
                 "--endpoints", fmt::to_string(fmt::join(urls, ","))});
   return RunProgram(words);

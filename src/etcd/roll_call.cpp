@@ -34,18 +34,16 @@ std::optional<Attendance> Understand(const std::string& answer) {
 Task<Result<Attendance>> Ask(HostRuntime& runtime, const EtcdEnsemble& ensemble, int member) {
   const std::string& address = ensemble.PeerAddress(member);
   UPWELL_CO_LET(tls, LoadTlsContext(ensemble.tls()));
-  auto stream = co_await ConnectTcp(runtime, runtime.poller(), address);
-  UPWELL_CO_TRY(stream);
-  stream = co_await ConnectTls(*tls, *std::move(stream),
-                               {address, ParseAddress(address)->host, TlsPeer::Kind::kEtcdHttp});
-  UPWELL_CO_TRY(stream);
+  UPWELL_CO_LET(plain, co_await ConnectTcp(runtime, runtime.poller(), address));
+  const TlsPeer peer{address, ParseAddress(address)->host, TlsPeer::Kind::kEtcdHttp};
+  UPWELL_CO_LET(stream, co_await ConnectTls(*tls, std::move(plain), peer));
   std::string request = fmt::format("GET {} HTTP/1.0\r\n\r\n", kPath);
   const iovec whole = {request.data(), request.size()};  // A new connection has room for it.
-  UPWELL_CO_TRY((*stream)->Write({&whole, 1}));
+  UPWELL_CO_TRY(stream->Write({&whole, 1}));
   std::string answer;
   for (std::array<char, kMaxAnswerBytes> buffer; answer.size() < kMaxAnswerBytes;) {
-    UPWELL_CO_LET(size, (*stream)->Read(std::as_writable_bytes(std::span(buffer))));
-    if (size == 0) co_await (*stream)->changed().Wait();
+    UPWELL_CO_LET(size, stream->Read(std::as_writable_bytes(std::span(buffer))));
+    if (size == 0) co_await stream->changed().Wait();
     answer.append(buffer.data(), size);
     if (const auto attendance = Understand(answer)) co_return *attendance;
   }

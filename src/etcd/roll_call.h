@@ -1,7 +1,6 @@
 // Decides how a stopped etcd member may start, when it cannot tell whether its own disk is old.
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "etcd/ensemble.h"

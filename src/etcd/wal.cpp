@@ -1,4 +1,3 @@
-// Finds how far a stopped etcd member's log reaches.
 #include "etcd/wal.h"
 
 #include <aws/checksums/crc.h>

@@ -1,4 +1,3 @@
-// A whole cluster on this machine, kept in one directory.
 #include "local/local_cluster.h"
 
 #include <sys/stat.h>
@@ -20,19 +19,17 @@ namespace fs = std::filesystem;
 constexpr int kMaxLocalNodes = 1024;
 
 Result<std::int64_t> RackCount(const Arguments& arguments) {
-  auto count = ParseInteger(ValueOr(arguments, "racks", "0"), 0, kMaxLocalNodes);
-  UPWELL_TRY(Blame("--racks", count.status()));
-  return count;
+  return Blame("--racks", ParseInteger(ValueOr(arguments, "racks", "0"), 0, kMaxLocalNodes));
 }
 
 Result<bool> UsesTls(const Arguments& arguments) {
-  return ParseSwitch(ValueOr(arguments, "tls", "off"));
+  return Blame("--tls", ParseSwitch(ValueOr(arguments, "tls", "off")));
 }
 
 Status CheckArguments(const Arguments& arguments) {
   UPWELL_TRY(NodeCount(arguments));
   UPWELL_TRY(RackCount(arguments));
-  UPWELL_TRY(Blame("--tls", UsesTls(arguments).status()));
+  UPWELL_TRY(UsesTls(arguments));
   return ParseSettings(OnlySettings(arguments)).status();
 }
 
@@ -125,11 +122,10 @@ Result<std::vector<fs::path>> LocalCluster::NodeDirs() {
 }
 
 Result<Fd> LocalCluster::LockAndLoad() {
-  auto lock = LockDirectory(dir_);
-  UPWELL_TRY(lock);
+  UPWELL_LET(lock, LockDirectory(dir_));
   UPWELL_LET(saved, LocalPlan::Load(dir_));
   plan_ = std::move(saved);
-  return lock;
+  return std::move(lock);
 }
 
 Status LocalCluster::Create(const Arguments& arguments) {

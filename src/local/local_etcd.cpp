@@ -1,4 +1,3 @@
-// Runs the three etcd members of a local cluster.
 #include "local/local_etcd.h"
 
 #include <algorithm>

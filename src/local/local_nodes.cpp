@@ -1,4 +1,3 @@
-// Runs the nodes of a local cluster.
 #include "local/local_nodes.h"
 
 #include <algorithm>

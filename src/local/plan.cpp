@@ -1,4 +1,3 @@
-// What `up` remembers about a cluster, in cluster.json.
 #include "local/plan.h"
 
 #include <fstream>

@@ -1,4 +1,3 @@
-// Chooses loopback ports that will still be free when a stopped process starts again.
 #include "local/ports.h"
 
 #include <netinet/in.h>

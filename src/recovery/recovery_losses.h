@@ -1,7 +1,6 @@
 // Works out, from the nodes' journals and the archive, which writes a recovery did not restore.
 #pragma once
 
-#include <cstdint>
 #include <string>
 #include <vector>
 

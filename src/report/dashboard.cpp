@@ -1,4 +1,3 @@
-// The figures that `status`, `top` and the page show.
 #include "report/dashboard.h"
 
 #include <fmt/format.h>

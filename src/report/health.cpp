@@ -1,4 +1,3 @@
-// Says in plain words whether a cluster's data is safe, and what is behind.
 #include "report/health.h"
 
 #include <fmt/format.h>

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <array>
 #include <map>
 
+#include "base/ids.h"
 #include "config/quantity.h"
 #include "grid/layout.h"
 #include "report/json.h"
@@ -15,23 +17,11 @@ namespace {
 
 constexpr std::size_t kMaxChunksShown = 20;
 
+// In the order of `Loss::Cause`. A newer node may know more.
 const char* NameOf(Loss::Cause cause) {
-  switch (cause) {
-    case Loss::Cause::kAwaitsDisk:
-      return "awaits_disk";
-    case Loss::Cause::kGivenUp:
-      return "given_up";
-    case Loss::Cause::kObject:
-      return "object";
-    case Loss::Cause::kIndex:
-      return "index";
-    case Loss::Cause::kSource:
-      return "source";
-    case Loss::Cause::kUnchecked:
-      return "unchecked";
-    default:
-      return "unproved";
-  }
+  constexpr std::array kNames{"awaits_disk", "given_up",  "object", "index",
+                              "unproved",    "unchecked", "source"};
+  return Raw(cause) < kNames.size() ? kNames.at(Raw(cause)) : "unproved";
 }
 
 std::string Remedy(const Loss& loss) {

@@ -1,4 +1,3 @@
-// One line on the terminal that says how far a long command has come.
 #include "report/progress.h"
 
 #include <fmt/format.h>

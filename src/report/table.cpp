@@ -1,4 +1,3 @@
-// Rows of text, aligned for a terminal.
 #include "report/table.h"
 
 #include <fmt/format.h>

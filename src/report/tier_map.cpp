@@ -1,14 +1,12 @@
-// Finds which steps of an array lie in which tier.
 #include "report/tier_map.h"
 
 #include <algorithm>
 
+#include "client/catalog/admin.h"
 #include "node/operator/inspect_methods.h"
 
 namespace upwell {
 namespace {
-
-constexpr std::size_t kNodesAtOnce = 64;
 
 std::int64_t CeilDiv(std::int64_t a, std::int64_t b) { return (a + b - 1) / b; }
 
@@ -44,24 +42,18 @@ Task<Result<TierMap>> MapTiers(Client& client, const ArrayInfo& array, int max_b
   request.set_bins(bins);
 
   UPWELL_CO_TRY(co_await client.RefreshMap());
-  const auto cluster = client.view().map();
-  const auto survey = [&](std::size_t i) -> Task<Status> {
-    const ClusterMap::Node& node = cluster->nodes()[static_cast<int>(i)];
-    if (!IsRunning(node)) co_return Status();
-    const auto reply = co_await client.caller().Call<SurveyMethod>(
-        node.address(), request, Now() + client.options().timeout);
+  for (const auto& reply :
+       co_await AskAllNodes<SurveyMethod>(client, request, client.options().timeout)) {
     if (!reply.ok() || reply->message.in_memory_size() != bins ||
         reply->message.on_disk_size() != bins) {
       ++map.silent_nodes;
-      co_return Status();
+      continue;
     }
     for (int bin = 0; bin < bins; ++bin) {
       map.bins[bin].in_memory += reply->message.in_memory(bin);
       map.bins[bin].on_disk += reply->message.on_disk(bin);
     }
-    co_return Status();
-  };
-  UPWELL_CO_TRY(co_await ForEach(cluster->nodes().size(), kNodesAtOnce, survey));
+  }
   co_return map;
 }
 

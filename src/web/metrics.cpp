@@ -1,4 +1,3 @@
-// Counters in Prometheus's text format.
 #include "web/metrics.h"
 
 #include <fmt/format.h>

@@ -1,4 +1,3 @@
-// What a node serves over HTTP: its health, its metrics and the status page.
 #include "web/site.h"
 
 #include <absl/strings/numbers.h>

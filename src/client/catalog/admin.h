@@ -19,4 +19,17 @@ Task<Result<AdminProgress>> Administer(Client& client, pb::AdminRequest& request
 Task<Status> Evict(Client& client, bool disk);
 Task<Result<ClusterStatus>> GetStatus(Client& client);
 
+// Asks all nodes that the map shows as running, at once. Each has `limit` to answer.
+template <typename M, typename Outcome = Result<Reply<typename M::Response>>>
+Task<std::vector<Outcome>> AskAllNodes(Client& client, typename M::Request request,
+                                       Duration limit) {
+  const auto map = client.view().map();
+  std::vector<Task<Outcome>> calls;
+  for (const ClusterMap::Node& node : map->nodes()) {
+    if (IsRunning(node))
+      calls.push_back(client.caller().Call<M>(node.address(), request, Now() + limit));
+  }
+  co_return co_await WhenAll(std::move(calls));
+}
+
 }  // namespace upwell

@@ -64,14 +64,10 @@ Task<Result<std::vector<Loss>>> FindLosses(Client& client, LossAction action) {
     if (failure.ok()) failure = response.status();
     if (!response.ok()) co_return Status();
     for (const pb::LossesResponse::Loss& loss : response->losses()) {
-      const Result<Box> cells = loss.box().empty() ? Box() : DecodeBox(loss.box());
-      UPWELL_CO_TRY(cells);
-      losses.push_back({static_cast<Loss::Cause>(loss.cause()),
-                        loss.array_id(),
-                        loss.array(),
-                        *cells,
-                        {loss.nodes().begin(), loss.nodes().end()},
-                        loss.detail()});
+      UPWELL_CO_LET(cells, loss.box().empty() ? Box() : DecodeBox(loss.box()));
+      const std::vector<std::uint32_t> nodes(loss.nodes().begin(), loss.nodes().end());
+      losses.push_back({static_cast<Loss::Cause>(loss.cause()), loss.array_id(), loss.array(),
+                        cells, nodes, loss.detail()});
     }
     co_return Status();
   }));
