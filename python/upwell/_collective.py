@@ -14,7 +14,7 @@ from upwell._transaction import Transaction
 from upwell.errors import Error
 
 
-class _Share(Transaction):
+class _RankPart(Transaction):
     """Copies into the buffers of the last step, since fresh pages cost several times the copy."""
 
     def __init__(self, session: Session, spares: list[NDArray[Any]]) -> None:
@@ -48,7 +48,7 @@ class Collective:
         One write is under way at a time, so that first waits for the last. If the last failed, or
         the block raises, this write fails on all ranks.
         """
-        share = _Share(self._session, [] if self.busy else self._spares)
+        share = _RankPart(self._session, [] if self.busy else self._spares)
         self._number += 1
         try:
             yield share

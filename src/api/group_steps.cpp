@@ -39,29 +39,29 @@ bool HoldsTimes(const ArrayInfo& array) {
 // A mask or a coordinate is ordered by some dimension too, so the candidates are ranked: time
 // first, then a dimension that orders every array that has it, then that of the largest arrays.
 Result<std::string> ChooseDim(const Listing& listing) {
-  struct Claim {
+  struct Ranking {
     bool is_time = false;
     bool orders_all = true;
     std::size_t ranks = 0;
-    auto operator<=>(const Claim&) const = default;
+    auto operator<=>(const Ranking&) const = default;
   };
-  std::map<std::string, Claim> claims;
+  std::map<std::string, Ranking> candidates;
   for (const ArrayInfo& array : listing.arrays) {
     if (array.spec.scalar) continue;
     const std::string& order = array.spec.order;
-    claims[order].ranks += array.spec.dims.size();
-    claims[order].is_time |=
+    candidates[order].ranks += array.spec.dims.size();
+    candidates[order].is_time |=
         boost::icontains(order, "time") || (IsNamedAfter(array, order) && HoldsTimes(array));
   }
   for (const ArrayInfo& array : listing.arrays) {
     for (const std::string& dim : array.spec.dims) {
-      if (dim != array.spec.order && claims.contains(dim)) claims[dim].orders_all = false;
+      if (dim != array.spec.order && candidates.contains(dim)) candidates[dim].orders_all = false;
     }
   }
-  if (claims.empty()) return Status(Code::kNotFound, "the group has no arrays with steps");
-  const auto claim_of = &decltype(claims)::value_type::second;
-  const auto best = std::ranges::max_element(claims, {}, claim_of);
-  if (std::ranges::count(claims, best->second, claim_of) == 1) return best->first;
+  if (candidates.empty()) return Status(Code::kNotFound, "the group has no arrays with steps");
+  const auto ranking_of = &decltype(candidates)::value_type::second;
+  const auto best = std::ranges::max_element(candidates, {}, ranking_of);
+  if (std::ranges::count(candidates, best->second, ranking_of) == 1) return best->first;
   return Error(Code::kInvalidArgument,
                "the group's arrays are ordered by several dimensions; name one, such as '{}'",
                best->first);

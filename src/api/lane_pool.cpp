@@ -85,36 +85,36 @@ LanePool::LanePool(LaneRecipe recipe, int io_threads)
 // A parent's lanes are left exactly as the fork found them: some were being driven, and all share
 // their sockets with the parent.
 template <typename Use>
-auto LanePool::WithStock(Use use) {
-  return stock_.With([&](std::unique_ptr<Stock>& stock) {
-    if (stock->process != ThisProcess()) {
-      std::ignore = stock.release();
-      stock = std::make_unique<Stock>();
+auto LanePool::WithResources(Use use) {
+  return resources_.With([&](std::unique_ptr<Resources>& own) {
+    if (own->process != ThisProcess()) {
+      std::ignore = own.release();
+      own = std::make_unique<Resources>();
     }
-    return use(*stock);
+    return use(*own);
   });
 }
 
 LanePool::~LanePool() {
-  WithStock([](Stock& /*own*/) {});
+  WithResources([](Resources& /*own*/) {});
 }
 
 void LanePool::GiveBack::operator()(Lane* lane) const {
   if (lane->runtime().inherited()) return;
-  pool->WithStock([&](Stock& stock) { stock.idle.emplace_back(lane); });
+  pool->WithResources([&](Resources& own) { own.idle.emplace_back(lane); });
 }
 
 LanePool::Loan LanePool::Borrow() {
   std::size_t new_number = 0;
-  Lane* lane = WithStock([&](Stock& stock) -> Lane* {
-    if (stock.idle.empty()) {
-      if (stock.lanes < kMaxLanes) new_number = ++stock.lanes;
+  Lane* lane = WithResources([&](Resources& own) -> Lane* {
+    if (own.idle.empty()) {
+      if (own.lanes < kMaxLanes) new_number = ++own.lanes;
       return nullptr;
     }
     // The oldest has the most connections. The one used last may only have met a burst of writes.
-    const auto oldest = std::ranges::min_element(stock.idle, {}, &Lane::number);
+    const auto oldest = std::ranges::min_element(own.idle, {}, &Lane::number);
     Lane* borrowed = oldest->release();
-    stock.idle.erase(oldest);
+    own.idle.erase(oldest);
     return borrowed;
   });
   if (new_number != 0) {
@@ -123,7 +123,7 @@ LanePool::Loan LanePool::Borrow() {
     if (auto created = Lane::Create(recipe); created.ok()) {
       lane = created->release();
     } else {
-      WithStock([](Stock& stock) { --stock.lanes; });
+      WithResources([](Resources& own) { --own.lanes; });
     }
     // A forked child renews the snapshots that it inherited. A failure is met again by their reads.
     if (!view().held_snapshots().empty()) std::ignore = Io(0);
@@ -132,21 +132,21 @@ LanePool::Loan LanePool::Borrow() {
 }
 
 bool LanePool::TakeGreeting() {
-  return WithStock([](Stock& stock) { return !std::exchange(stock.greeted, true); });
+  return WithResources([](Resources& own) { return !std::exchange(own.greeted, true); });
 }
 
 bool LanePool::TakeFirstRead() {
-  return WithStock([](Stock& stock) { return ++stock.reads <= kFirstReads; });
+  return WithResources([](Resources& own) { return ++own.reads <= kFirstReads; });
 }
 
 Result<std::shared_ptr<IoThread>> LanePool::Io(std::size_t number) {
   const std::size_t index = number % io_threads_;
   std::shared_ptr<IoThread> started;
   while (true) {
-    auto thread = WithStock([&](Stock& stock) {
-      stock.threads.resize(io_threads_);
-      if (stock.threads[index] == nullptr) stock.threads[index] = started;
-      return stock.threads[index];
+    auto thread = WithResources([&](Resources& own) {
+      own.threads.resize(io_threads_);
+      if (own.threads[index] == nullptr) own.threads[index] = started;
+      return own.threads[index];
     });
     if (thread != nullptr) return thread;
     UPWELL_LET(fresh, IoThread::Start(RecipeHere()));

@@ -49,7 +49,7 @@ class LanePool {
   Result<std::shared_ptr<IoThread>> Io(std::size_t number);
 
  private:
-  struct Stock {
+  struct Resources {
     std::uint64_t process = ThisProcess();
     std::vector<std::unique_ptr<Lane>> idle;
     std::size_t lanes = 0;
@@ -59,14 +59,14 @@ class LanePool {
   };
 
   template <typename Use>
-  auto WithStock(Use use);
+  auto WithResources(Use use);
   LaneRecipe RecipeHere() const;
 
   const LaneRecipe recipe_;
   const std::size_t io_threads_;
   const std::uint64_t number_;  // Tells it from the process's other pools.
   std::atomic<std::size_t> next_io_ = 0;
-  Guarded<std::unique_ptr<Stock>> stock_{std::make_unique<Stock>()};
+  Guarded<std::unique_ptr<Resources>> resources_{std::make_unique<Resources>()};
 };
 
 }  // namespace upwell

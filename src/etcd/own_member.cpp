@@ -14,7 +14,7 @@ namespace upwell {
 namespace {
 
 namespace fs = std::filesystem;
-using State = Attendance::State;
+using State = MemberStatus::State;
 
 // Files in a member's directory, until its next start.
 constexpr std::string_view kFounding = "founding";
@@ -79,7 +79,7 @@ Result<std::vector<std::string>> OwnMember::AwaitCommand() {
 Result<NextStep> OwnMember::Decide(std::vector<int>& running) const {
   UPWELL_LET(end, EndOfWholeLog(dir_));
   std::vector<std::string> told;
-  return AwaitTurn(ensemble_, index_, end, [&](const std::vector<Attendance>& roll) {
+  return AwaitTurn(ensemble_, index_, end, [&](const std::vector<MemberStatus>& roll) {
     running = MembersIn(roll, State::kRunning);
     const NextStep step = DecideStart(roll, index_, fs::exists(dir_ / kTrusted));
     std::vector<std::string> absent;

@@ -12,7 +12,7 @@
 namespace upwell {
 namespace {
 
-using State = Attendance::State;
+using State = MemberStatus::State;
 
 // etcd itself answers it with 404.
 constexpr std::string_view kPath = "/upwell-log-end";
@@ -21,17 +21,17 @@ constexpr Duration kCallInterval = 200ms;
 constexpr std::size_t kMaxAnswerBytes = 1024;
 
 // Gives nothing for an answer that is not whole yet, or is neither of the two.
-std::optional<Attendance> Understand(const std::string& answer) {
+std::optional<MemberStatus> Understand(const std::string& answer) {
   static const std::regex kRunning(R"(^HTTP/1\.\d 404 )");
   static const std::regex kWaiting(R"(^HTTP/1\.\d 200 [^]*\r\n\r\n(\d{1,19}) (\d{1,19})\n$)");
-  if (std::regex_search(answer, kRunning)) return Attendance{State::kRunning};
+  if (std::regex_search(answer, kRunning)) return MemberStatus{State::kRunning};
   std::smatch end;
   if (!std::regex_search(answer, end, kWaiting)) return {};
-  return Attendance{State::kWaiting, {std::stoull(end[1]), std::stoull(end[2])}};
+  return MemberStatus{State::kWaiting, {std::stoull(end[1]), std::stoull(end[2])}};
 }
 
 // It does not read to the stream's end, since etcd takes seconds to close it.
-Task<Result<Attendance>> Ask(HostRuntime& runtime, const EtcdEnsemble& ensemble, int member) {
+Task<Result<MemberStatus>> Ask(HostRuntime& runtime, const EtcdEnsemble& ensemble, int member) {
   const std::string& address = ensemble.PeerAddress(member);
   UPWELL_CO_LET(tls, LoadTlsContext(ensemble.tls()));
   UPWELL_CO_LET(plain, co_await ConnectTcp(runtime, runtime.poller(), address));
@@ -45,9 +45,9 @@ Task<Result<Attendance>> Ask(HostRuntime& runtime, const EtcdEnsemble& ensemble,
     UPWELL_CO_LET(size, stream->Read(std::as_writable_bytes(std::span(buffer))));
     if (size == 0) co_await stream->changed().Wait();
     answer.append(buffer.data(), size);
-    if (const auto attendance = Understand(answer)) co_return *attendance;
+    if (const auto status = Understand(answer)) co_return *status;
   }
-  co_return Attendance();
+  co_return MemberStatus();
 }
 
 // On the addresses that etcd itself will take: all of both families, unless the machine lacks IPv6.
@@ -70,7 +70,7 @@ Task<Result<NextStep>> Attend(HostRuntime& runtime, const EtcdEnsemble& ensemble
     co_return HttpResponse{200, fmt::format("{} {}\n", log_end.term, log_end.index)};
   }));
   for (;; co_await Sleep(kCallInterval)) {
-    std::vector<Attendance> roll(ensemble.size(), {State::kWaiting, log_end});
+    std::vector<MemberStatus> roll(ensemble.size(), {State::kWaiting, log_end});
     for (int member = 0; member < ensemble.size(); ++member) {
       if (member != own) roll[member] = co_await CallMember(runtime, ensemble, member);
     }
@@ -80,7 +80,7 @@ Task<Result<NextStep>> Attend(HostRuntime& runtime, const EtcdEnsemble& ensemble
 
 }  // namespace
 
-std::vector<int> MembersIn(const std::vector<Attendance>& roll, State state) {
+std::vector<int> MembersIn(const std::vector<MemberStatus>& roll, State state) {
   std::vector<int> members;
   for (int member = 0; member < std::ssize(roll); ++member) {
     if (roll[member].state == state) members.push_back(member);
@@ -88,7 +88,7 @@ std::vector<int> MembersIn(const std::vector<Attendance>& roll, State state) {
   return members;
 }
 
-NextStep DecideStart(const std::vector<Attendance>& roll, int own, bool trusted) {
+NextStep DecideStart(const std::vector<MemberStatus>& roll, int own, bool trusted) {
   if (MembersIn(roll, State::kRunning).size() > roll.size() / 2) return NextStep::kReplace;
   if (!trusted && !MembersIn(roll, State::kAbsent).empty()) return NextStep::kWait;
   const std::vector<int> waiting = MembersIn(roll, State::kWaiting);
@@ -99,9 +99,9 @@ NextStep DecideStart(const std::vector<Attendance>& roll, int own, bool trusted)
   return longest == own ? NextStep::kStart : NextStep::kWait;
 }
 
-Task<Attendance> CallMember(HostRuntime& runtime, const EtcdEnsemble& ensemble, int member) {
+Task<MemberStatus> CallMember(HostRuntime& runtime, const EtcdEnsemble& ensemble, int member) {
   const auto answer = co_await Within(Now() + kCallTimeout, Ask(runtime, ensemble, member));
-  co_return answer && answer->ok() ? **answer : Attendance();
+  co_return answer && answer->ok() ? **answer : MemberStatus();
 }
 
 Result<NextStep> AwaitTurn(const EtcdEnsemble& ensemble, int own, RaftPosition log_end,

@@ -9,7 +9,7 @@
 
 namespace upwell {
 
-struct Attendance {
+struct MemberStatus {
   enum class State : std::uint8_t { kAbsent, kWaiting, kRunning };
 
   State state = State::kAbsent;
@@ -21,15 +21,15 @@ enum class NextStep : std::uint8_t { kWait, kStart, kReplace, kGiveUp };
 // A member that finds a quorum running is replaced. Otherwise, once all have been heard, the
 // longest logs start one by one until there is a quorum: unless two disks are old, it has every
 // committed entry. Gives up if no member has a log. With `trusted`, absent members are left out.
-NextStep DecideStart(const std::vector<Attendance>& roll, int own, bool trusted);
+NextStep DecideStart(const std::vector<MemberStatus>& roll, int own, bool trusted);
 
-std::vector<int> MembersIn(const std::vector<Attendance>& roll, Attendance::State state);
+std::vector<int> MembersIn(const std::vector<MemberStatus>& roll, MemberStatus::State state);
 
 // Asks on the member's peer port, and waits for at most a second.
-Task<Attendance> CallMember(HostRuntime& runtime, const EtcdEnsemble& ensemble, int member);
+Task<MemberStatus> CallMember(HostRuntime& runtime, const EtcdEnsemble& ensemble, int member);
 
 // Answers the others' calls, and calls them until `decide` gives something else than kWait.
-using Decide = std::function<NextStep(const std::vector<Attendance>&)>;
+using Decide = std::function<NextStep(const std::vector<MemberStatus>&)>;
 Result<NextStep> AwaitTurn(const EtcdEnsemble& ensemble, int own, RaftPosition log_end,
                            const Decide& decide);
 

@@ -96,7 +96,7 @@ Status StillInUse() {
 }
 
 // What it means that the archive has changed. Another recovery's pulse is no straggler.
-Status Stirred(const Markers& before, const Markers& after) {
+Status JudgeChange(const Markers& before, const Markers& after) {
   const auto is_of_new_life = [&](Pulse pulse) {
     return std::ranges::count(before.pulses, pulse.life, &Pulse::life) == 0;
   };
@@ -110,7 +110,7 @@ Task<Status> WatchForLife(Archive& archive, std::uint64_t cluster_id, const Mark
     co_await Sleep(kPulsePeriod / 4);
     UPWELL_CO_LET(later, co_await ReadMarkers(archive, cluster_id));
     UPWELL_CO_TRY(later.owner);
-    if (!std::ranges::includes(first.pulses, later.pulses)) co_return Stirred(first, later);
+    if (!std::ranges::includes(first.pulses, later.pulses)) co_return JudgeChange(first, later);
   }
   co_return Status();
 }
@@ -125,7 +125,7 @@ Task<Status> Fence(Archive& archive, const pb::Found& found, Markers before, Ver
   UPWELL_CO_LET(points, co_await RecoveryPoints::List(archive));
   if (after.pulses == before.pulses && points.newest() == newest_point) co_return Status();
   UPWELL_CO_TRY(co_await archive.Remove(PulseName(found.cluster_id(), first)));
-  co_return Stirred(before, after);
+  co_return JudgeChange(before, after);
 }
 
 // Fails with kOutdated if the life before has changed the archive meanwhile.

@@ -8,15 +8,15 @@
 namespace upwell {
 namespace {
 
-using State = Attendance::State;
+using State = MemberStatus::State;
 
 // Members of any log length come up in any order, and look at the roll in any order.
 TEST(RollCall, TheFirstQuorumHoldsTheLongestLogAndTheRestAreReplaced) {
   std::mt19937 random(1);
   for (int round = 0; round < 3000; ++round) {
-    std::vector<Attendance> roll(1 + round % 3 * 2);
-    for (Attendance& member : roll) member.log_end = {1 + random() % 2, 1 + random() % 3};
-    const RaftPosition longest = std::ranges::max(roll, {}, &Attendance::log_end).log_end;
+    std::vector<MemberStatus> roll(1 + round % 3 * 2);
+    for (MemberStatus& member : roll) member.log_end = {1 + random() % 2, 1 + random() % 3};
+    const RaftPosition longest = std::ranges::max(roll, {}, &MemberStatus::log_end).log_end;
     std::size_t started = 0;
     for (int turn = 0; turn < 1000; ++turn) {
       const int own = static_cast<int>(random() % roll.size());
@@ -34,7 +34,7 @@ TEST(RollCall, TheFirstQuorumHoldsTheLongestLogAndTheRestAreReplaced) {
 }
 
 TEST(RollCall, AMemberWithoutALogNeverStarts) {
-  const Attendance empty{State::kWaiting};
+  const MemberStatus empty{State::kWaiting};
   EXPECT_EQ(DecideStart({empty, {State::kRunning}, {State::kAbsent}}, 0, true), NextStep::kWait);
   EXPECT_EQ(DecideStart({empty, empty, empty}, 0, false), NextStep::kGiveUp);
 }
