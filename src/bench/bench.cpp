@@ -26,19 +26,16 @@ Result<bool> RunBench(const Workload& workload, const std::string& addresses,
                       const BenchOptions& options, std::ostream& out) {
   // A bad path should not cost a whole run.
   UPWELL_TRY(WriteReport(options.report, std::ios::app, ""));
-  const Result<Cluster> cluster = Cluster::Connect(addresses, options.connect);
-  UPWELL_TRY(cluster);
-  const Result<Array> array = Preload(*cluster, workload, options);
-  UPWELL_TRY(array);
+  UPWELL_LET(cluster, Cluster::Connect(addresses, options.connect));
+  UPWELL_LET(array, Preload(cluster, workload, options));
 
   Ledger ledger(workload);
-  Result<Trace> trace = Replay(workload, addresses, options, ledger);
-  UPWELL_TRY(trace);
-  const Result<std::int64_t> lost = CountLostCells(*array, ledger, options);
-  trace->read_back = lost.status();
-  if (lost.ok()) trace->lost_cells = *lost;
+  UPWELL_LET(trace, Replay(workload, addresses, options, ledger));
+  const Result<std::int64_t> lost = CountLostCells(array, ledger, options);
+  trace.read_back = lost.status();
+  if (lost.ok()) trace.lost_cells = *lost;
 
-  Figures figures = FiguresOf(workload, *trace);
+  Figures figures = FiguresOf(workload, trace);
   figures["declared"] = options.declared;
   out << ReportText(figures);
   if (options.json) out << figures.dump(-1, ' ', false, Figures::error_handler_t::replace) << '\n';

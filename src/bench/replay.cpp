@@ -36,22 +36,18 @@ Result<std::vector<std::vector<Player>>> Cast(const Workload& workload, const Cl
   }
   std::optional<Snapshot> snapshot;
   if (options.declared) {
-    const Result<Array> array = readers.OpenArray(name);
-    UPWELL_TRY(array);
-    const Result<Snapshot> taken = readers.TakeSnapshot(array->info()->id);
-    UPWELL_TRY(taken);
-    snapshot = *taken;
+    UPWELL_LET(array, readers.OpenArray(name));
+    UPWELL_LET(taken, readers.TakeSnapshot(array.info()->id));
+    snapshot = taken;
   }
   UPWELL_TRY(RunInParallel(options, "opening", std::ssize(workload.clients), [&](std::int64_t i) {
     Player& player = players[i % lanes][i / lanes];
     const bool writes = std::ranges::count(player.client->ops, Op::Kind::kWrite, &Op::kind) > 0;
-    const Result<Array> array = (writes ? writers : readers).OpenArray(name);
-    UPWELL_TRY(array);
-    player.array = *array;
+    UPWELL_LET(array, (writes ? writers : readers).OpenArray(name));
+    player.array = array;
     if (!snapshot) return Status();
-    const Result<Array> frozen = readers.OpenArray(name, &*snapshot);
-    UPWELL_TRY(frozen);
-    player.stream = frozen->OpenStream();
+    UPWELL_LET(frozen, readers.OpenArray(name, &*snapshot));
+    player.stream = frozen.OpenStream();
     return Status();
   }));
   return players;
@@ -70,9 +66,8 @@ class Run {
 
   Result<Trace> Play(std::vector<std::vector<Player>> players) {
     while (lanes_.size() < players.size()) {
-      Result<std::unique_ptr<HostRuntime>> runtime = HostRuntime::Create();
-      UPWELL_TRY(runtime);
-      lanes_.emplace_back(stage_, *std::move(runtime));
+      UPWELL_LET(runtime, HostRuntime::Create());
+      lanes_.emplace_back(stage_, std::move(runtime));
     }
     UPWELL_TRY(TakeSample());
     trace_.samples.front().begin = trace_.samples.front().end = -kLeadIn;
@@ -97,10 +92,9 @@ class Run {
  private:
   Status TakeSample() {
     const Duration begin = stage_.Elapsed();
-    Result<ClusterStatus> status = cluster_.GetStatus();
-    UPWELL_TRY(status);
-    for (NodeStatus& node : status->nodes) node.sweeps.clear();
-    trace_.samples.push_back({begin, stage_.Elapsed(), *std::move(status)});
+    UPWELL_LET(status, cluster_.GetStatus());
+    for (NodeStatus& node : status.nodes) node.sweeps.clear();
+    trace_.samples.push_back({begin, stage_.Elapsed(), std::move(status)});
     return {};
   }
 
@@ -145,13 +139,10 @@ Result<Trace> Replay(const Workload& workload, const std::string& addresses,
   // Connections with equal settings would share their threads, hence the unequal counts.
   ConnectOptions of_jobs = options.connect;
   of_jobs.read_ahead_bytes *= std::ssize(workload.clients);  // Each program would have its own.
-  const Result<Cluster> readers = Connect(addresses, of_jobs, 2 * lanes);
-  UPWELL_TRY(readers);
-  const Result<Cluster> writers = Connect(addresses, options.connect, lanes);
-  UPWELL_TRY(writers);
-  auto players = Cast(workload, *readers, *writers, lanes, options);
-  UPWELL_TRY(players);
-  return Run(workload, options, ledger, *readers).Play(*std::move(players));
+  UPWELL_LET(readers, Connect(addresses, of_jobs, 2 * lanes));
+  UPWELL_LET(writers, Connect(addresses, options.connect, lanes));
+  UPWELL_LET(players, Cast(workload, readers, writers, lanes, options));
+  return Run(workload, options, ledger, readers).Play(std::move(players));
 }
 
 }  // namespace upwell::bench

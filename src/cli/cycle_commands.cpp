@@ -14,28 +14,24 @@ Result<std::int64_t> StepOf(const Arguments& arguments) {
 }
 
 Status Wait(const Cluster& cluster, const Arguments& arguments) {
-  const auto step = arguments.contains("step") ? StepOf(arguments) : -1;
-  UPWELL_TRY(step);
-  const auto longest = ParseDuration(ValueOr(arguments, "at_most", "0s"));
-  UPWELL_TRY(Blame("--at-most", longest.status()));
-  const auto left = [&, end = std::chrono::steady_clock::now() + *longest] {
+  UPWELL_LET(step, arguments.contains("step") ? StepOf(arguments) : -1);
+  UPWELL_LET(longest, Blame("--at-most", ParseDuration(ValueOr(arguments, "at_most", "0s"))));
+  const auto left = [&, end = std::chrono::steady_clock::now() + longest] {
     const auto rest = std::max<Duration>(end - std::chrono::steady_clock::now(), {});
     const auto rounded = std::chrono::ceil<std::chrono::milliseconds>(rest);
     return arguments.contains("at_most") ? std::optional(rounded) : std::nullopt;
   };
   const std::string& name = arguments.at("name");
   UPWELL_TRY(cluster.Wait(name, left()));
-  return *step < 0 ? Status() : cluster.WaitForStep(name, *step, left(), ValueOr(arguments, "dim"));
+  return step < 0 ? Status() : cluster.WaitForStep(name, step, left(), ValueOr(arguments, "dim"));
 }
 
 Status Publish(const Cluster& cluster, const Arguments& arguments) {
   if (arguments.at("name").empty()) return Error(Code::kInvalidArgument, "NAME is empty");
-  const auto step = StepOf(arguments);
-  UPWELL_TRY(step);
-  const auto steps = cluster.StepsOf(arguments.at("name"), ValueOr(arguments, "dim"));
-  UPWELL_TRY(steps);
+  UPWELL_LET(step, StepOf(arguments));
+  UPWELL_LET(steps, cluster.StepsOf(arguments.at("name"), ValueOr(arguments, "dim")));
   Transaction transaction;
-  steps->Publish(*step, transaction);
+  steps.Publish(step, transaction);
   return cluster.Commit(transaction);
 }
 

@@ -83,15 +83,14 @@ Status CommitAndTell(const Cluster& cluster, const Arguments& arguments,
 Status Delete(const Cluster& cluster, const Arguments& arguments) {
   const std::string& name = arguments.at("name");
   if (name.empty()) return Error(Code::kInvalidArgument, "NAME is empty");
-  const auto listing = cluster.List(name);
-  UPWELL_TRY(listing);
-  if (listing->arrays.empty() && !listing->groups.contains(name)) {
+  UPWELL_LET(listing, cluster.List(name));
+  if (listing.arrays.empty() && !listing.groups.contains(name)) {
     return Error(Code::kNotFound, "there is no array or group '{}'", name);
   }
-  if (listing->groups.contains(name) && !listing->arrays.empty() &&
+  if (listing.groups.contains(name) && !listing.arrays.empty() &&
       !arguments.contains("recursive")) {
     return Error(Code::kInvalidArgument, "{:?} is a group of {}; add --recursive to delete them",
-                 name, Count(listing->arrays.size(), "array"));
+                 name, Count(listing.arrays.size(), "array"));
   }
   return CommitAndTell(cluster, arguments, Transaction{.edits = {edit::Remove{name}}});
 }
@@ -136,19 +135,17 @@ Status Drop(const Cluster& cluster, const Arguments& arguments) {
         "--{} {:?} has no end, so nothing was freed; for the newest steps too, write {}end", flag,
         text, text);
   }
-  const auto steps = StepsOf(cluster, arguments);
-  UPWELL_TRY(steps);
+  UPWELL_LET(steps, StepsOf(cluster, arguments));
   if (const auto dates = SplitDates(text); dates && flag == "time") {
     const auto plan =
-        cluster.PlanDropDates(arguments.at("name"), steps->dim(), dates->first, dates->second);
-    return CommitAndTell(cluster, arguments, plan, &*steps);
+        cluster.PlanDropDates(arguments.at("name"), steps.dim(), dates->first, dates->second);
+    return CommitAndTell(cluster, arguments, plan, &steps);
   }
-  if (flag == "time") UPWELL_TRY(Blame("--time", CheckNoYear(cluster, *steps, text)));
-  const auto range = ParseIndices(text, steps->length());
-  UPWELL_TRY(Blame("--" + flag, range.status()));
+  if (flag == "time") UPWELL_TRY(Blame("--time", CheckNoYear(cluster, steps, text)));
+  UPWELL_LET(range, Blame("--" + flag, ParseIndices(text, steps.length())));
   Transaction transaction;
-  UPWELL_TRY(steps->Drop(range->start, range->stop, transaction));
-  return CommitAndTell(cluster, arguments, transaction, &*steps);
+  UPWELL_TRY(steps.Drop(range.start, range.stop, transaction));
+  return CommitAndTell(cluster, arguments, transaction, &steps);
 }
 
 Status Retain(const Cluster& cluster, const Arguments& arguments) {
@@ -157,17 +154,15 @@ Status Retain(const Cluster& cluster, const Arguments& arguments) {
   }
   const std::string flag = arguments.contains("steps") ? "steps" : "cycles";
   const std::string& given = arguments.at(flag);
-  const auto count = given == "all" ? Result<std::int64_t>(0) : ParseInteger(given, 1, INT64_MAX);
-  UPWELL_TRY(Blame("--" + flag, count.status()));
+  UPWELL_LET(count, Blame("--" + flag, given == "all" ? Result<std::int64_t>(0)
+                                                      : ParseInteger(given, 1, INT64_MAX)));
   if (flag == "cycles") {
-    return CommitAndTell(cluster, arguments,
-                         cluster.PlanRetainCycles(arguments.at("name"), *count));
+    return CommitAndTell(cluster, arguments, cluster.PlanRetainCycles(arguments.at("name"), count));
   }
-  const auto steps = StepsOf(cluster, arguments);
-  UPWELL_TRY(steps);
+  UPWELL_LET(steps, StepsOf(cluster, arguments));
   Transaction transaction;
-  UPWELL_TRY(steps->Retain(*count, transaction));
-  return CommitAndTell(cluster, arguments, transaction, &*steps);
+  UPWELL_TRY(steps.Retain(count, transaction));
+  return CommitAndTell(cluster, arguments, transaction, &steps);
 }
 
 }  // namespace

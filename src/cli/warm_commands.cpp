@@ -27,11 +27,9 @@ using Boxes = std::vector<std::pair<ArrayId, Box>>;
 
 // The cells that the flags choose, in each array that has the steps.
 Result<Boxes> ParseBoxes(const Cluster& cluster, const Arguments& arguments) {
-  const auto listing = cluster.List(arguments.at("name"));
-  UPWELL_TRY(listing);
-  const auto steps = cluster.StepsOf(arguments.at("name"), ValueOr(arguments, "dim"));
-  UPWELL_TRY(steps);
-  std::map<std::string, std::string> limits = {{steps->dim(), arguments.at("time")}};
+  UPWELL_LET(listing, cluster.List(arguments.at("name")));
+  UPWELL_LET(steps, cluster.StepsOf(arguments.at("name"), ValueOr(arguments, "dim")));
+  std::map<std::string, std::string> limits = {{steps.dim(), arguments.at("time")}};
   const std::string region = ValueOr(arguments, "region");
   for (const auto part : absl::StrSplit(region, ',', absl::SkipWhitespace())) {
     const std::pair<std::string, std::string> limit = absl::StrSplit(part, absl::MaxSplits('=', 1));
@@ -39,17 +37,17 @@ Result<Boxes> ParseBoxes(const Cluster& cluster, const Arguments& arguments) {
   }
   Boxes boxes;
   std::set<std::string> dims;
-  for (const ArrayInfo& array : listing->arrays) {
+  for (const ArrayInfo& array : listing.arrays) {
     const ArraySpec& spec = array.spec;
-    if (spec.order != steps->dim()) continue;
+    if (spec.order != steps.dim()) continue;
     Box box;
     for (const std::string& dim : spec.dims) {
       const std::int64_t extent = spec.shape[box.rank()];
-      const auto range = limits.contains(dim)
-                             ? ParseSteps(cluster, spec.name, dim, extent, limits.at(dim))
-                             : Range{0, extent};
-      UPWELL_TRY(Blame(dim == steps->dim() ? "--time" : "--region", range.status()));
-      box.push_back(*range);
+      UPWELL_LET(range, Blame(dim == steps.dim() ? "--time" : "--region",
+                              limits.contains(dim)
+                                  ? ParseSteps(cluster, spec.name, dim, extent, limits.at(dim))
+                                  : Range{0, extent}));
+      box.push_back(range);
       dims.insert(dim);
     }
     if (box.cell_count() > 0) boxes.emplace_back(ArrayId{array.id}, box);
@@ -71,11 +69,11 @@ Task<Result<std::int64_t>> Pass(Client& client, const ClusterStatus& cluster,
   const auto drive = [&](std::size_t i) -> Task<Status> {
     const NodeStatus& node = cluster.nodes[i];
     for (pb::WarmRequest own = request; node.shards_owned > 0 && own.first() < chunks;) {
-      const auto reply =
-          co_await client.caller().Call<WarmMethod>(node.address, own, Now() + kCallTimeout);
-      UPWELL_CO_TRY(Blame(fmt::format("node {}", node.id), reply.status()));
-      own.set_first(reply->message.next());
-      warm += reply->message.warm();
+      UPWELL_CO_LET(reply, Blame(fmt::format("node {}", node.id),
+                                 co_await client.caller().Call<WarmMethod>(node.address, own,
+                                                                           Now() + kCallTimeout)));
+      own.set_first(reply.message.next());
+      warm += reply.message.warm();
       progress.Show(request.only_count() ? "checking" : "warming", warm, chunks);
     }
     co_return Status();
@@ -85,15 +83,13 @@ Task<Result<std::int64_t>> Pass(Client& client, const ClusterStatus& cluster,
 }
 
 Task<Status> WarmWith(Client& client, const Boxes& boxes, Tier tier) {
-  const auto cluster = co_await GetStatus(client);
-  UPWELL_CO_TRY(cluster);
+  UPWELL_CO_LET(cluster, co_await GetStatus(client));
   std::vector<std::pair<pb::WarmRequest, std::int64_t>> requests;  // With their chunks.
   std::int64_t chunks = 0;
   double bytes = 0;
   for (const auto& [id, box] : boxes) {
-    const auto array = co_await RefreshArray(client, id);
-    UPWELL_CO_TRY(array);
-    const Layout& layout = *(*array)->layout();
+    UPWELL_CO_LET(array, co_await RefreshArray(client, id));
+    const Layout& layout = *array->layout();
     auto& [request, count] = requests.emplace_back(pb::WarmRequest(), Cuts(layout, box).size());
     request.set_array(Raw(id));
     Encode(box, request.mutable_box());
@@ -102,7 +98,7 @@ Task<Status> WarmWith(Client& client, const Boxes& boxes, Tier tier) {
     bytes += 1.0 * count * layout.chunk_bytes();
   }
   const std::string place = tier == Tier::kMemory ? "memory" : "disk";
-  const std::int64_t room_bytes = CounterOf(Totals(*cluster), place + "_cap_bytes_now");
+  const std::int64_t room_bytes = CounterOf(Totals(cluster), place + "_cap_bytes_now");
   if (bytes > room_bytes) {
     co_return Error(Code::kLimitExceeded,
                     "that is {}, and the nodes have {} of {} in all; choose fewer steps, or a "
@@ -110,13 +106,12 @@ Task<Status> WarmWith(Client& client, const Boxes& boxes, Tier tier) {
                     FormatSize(bytes), FormatSize(room_bytes), place);
   }
   for (const auto& [request, count] : requests)
-    UPWELL_CO_TRY(co_await Pass(client, *cluster, request, count));
+    UPWELL_CO_TRY(co_await Pass(client, cluster, request, count));
   std::int64_t warm = 0;
   for (auto& [request, count] : requests) {
     request.set_only_count(true);  // Later chunks may have pushed earlier ones out.
-    const auto stayed = co_await Pass(client, *cluster, request, count);
-    UPWELL_CO_TRY(stayed);
-    warm += *stayed;
+    UPWELL_CO_LET(stayed, co_await Pass(client, cluster, request, count));
+    warm += stayed;
   }
   if (warm < chunks) {
     co_return Error(Code::kNoSpace,
@@ -129,12 +124,10 @@ Task<Status> WarmWith(Client& client, const Boxes& boxes, Tier tier) {
 }
 
 Status Warm(const Cluster& cluster, const Arguments& arguments) {
-  const auto tier = ParseCacheTier(arguments.at("tier"));
-  UPWELL_TRY(Blame("--tier", tier.status()));
-  const auto boxes = ParseBoxes(cluster, arguments);
-  UPWELL_TRY(boxes);
+  UPWELL_LET(tier, Blame("--tier", ParseCacheTier(arguments.at("tier"))));
+  UPWELL_LET(boxes, ParseBoxes(cluster, arguments));
   return WithClient(arguments, [&](HostRuntime& /*runtime*/, Client& client) {
-    return WarmWith(client, *boxes, *tier);
+    return WarmWith(client, boxes, tier);
   });
 }
 

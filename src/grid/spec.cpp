@@ -97,31 +97,29 @@ Status CheckPartition(const ArraySpec& spec) {
 
 Status Complete(ArraySpec& spec) {
   UPWELL_TRY(CheckShape(spec));
-  const Result<std::string> fill = DefaultFillOf(spec.dtype);
-  UPWELL_TRY(fill);
-  if (spec.fill_value.empty()) spec.fill_value = *fill;
+  UPWELL_LET(fill, DefaultFillOf(spec.dtype));
+  if (spec.fill_value.empty()) spec.fill_value = fill;
   if (spec.codec.empty()) spec.codec = "zstd";
   if (spec.dims.empty()) spec.dims = DefaultDims(spec);
   UPWELL_TRY(CheckDims(spec));
   if (spec.order.empty()) spec.order = DefaultOrder(spec);
   UPWELL_TRY(CheckOrder(spec));
-  if (spec.chunks.empty()) spec.chunks = DefaultChunks(spec, std::ssize(*fill));
-  UPWELL_TRY(CheckChunks(spec, std::ssize(*fill)));
+  if (spec.chunks.empty()) spec.chunks = DefaultChunks(spec, std::ssize(fill));
+  UPWELL_TRY(CheckChunks(spec, std::ssize(fill)));
   if (spec.partition.empty()) spec.partition = DefaultPartition(spec);
   return {};
 }
 
 Status CheckFields(const ArraySpec& spec) {
   UPWELL_TRY(CheckShape(spec));
-  const Result<std::int64_t> cell_bytes = CellBytesOf(spec.dtype);
-  UPWELL_TRY(cell_bytes);
-  UPWELL_TRY(CheckChunks(spec, *cell_bytes));
+  UPWELL_LET(cell_bytes, CellBytesOf(spec.dtype));
+  UPWELL_TRY(CheckChunks(spec, cell_bytes));
   UPWELL_TRY(CheckDims(spec));
   UPWELL_TRY(CheckOrder(spec));
   UPWELL_TRY(CheckPartition(spec));
-  if (std::ssize(spec.fill_value) != *cell_bytes) {
+  if (std::ssize(spec.fill_value) != cell_bytes) {
     return Invalid("the fill value has {} bytes, but a cell of {} has {}", spec.fill_value.size(),
-                   spec.dtype, *cell_bytes);
+                   spec.dtype, cell_bytes);
   }
   UPWELL_TRY(CodecNamed(spec.codec));
   return CheckAttributes(spec.attributes);
@@ -134,9 +132,8 @@ Status AboutArray(const ArraySpec& spec, const Status& status) {
 }  // namespace
 
 Result<std::int64_t> CellBytesOf(std::string_view dtype) {
-  const Result<std::string> fill = DefaultFillOf(dtype);
-  UPWELL_TRY(fill);
-  return std::ssize(*fill);
+  UPWELL_LET(fill, DefaultFillOf(dtype));
+  return std::ssize(fill);
 }
 
 Result<Codec> CodecNamed(std::string_view name) {

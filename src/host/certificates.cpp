@@ -94,14 +94,13 @@ Result<IssuedIdentities> IssueCertificates(const std::vector<CertificateRequest>
   IssuedIdentities identities{authority.SignBy(authority)};
 
   for (const CertificateRequest& request : requests) {
-    const auto names = AlternativeNames(request.hosts);
-    UPWELL_TRY(names);
+    UPWELL_LET(names, AlternativeNames(request.hosts));
     Certificate leaf(request.name);
     leaf.Extend(authority, NID_basic_constraints, "critical,CA:FALSE");
     leaf.Extend(authority, NID_key_usage, "critical,digitalSignature");
     leaf.Extend(authority, NID_ext_key_usage, request.usage);
     leaf.Extend(authority, NID_authority_key_identifier, "keyid");
-    if (!names->empty()) leaf.Extend(authority, NID_subject_alt_name, *names);
+    if (!names.empty()) leaf.Extend(authority, NID_subject_alt_name, names);
     identities.issued.push_back(leaf.SignBy(authority));
   }
   return identities;

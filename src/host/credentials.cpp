@@ -65,37 +65,35 @@ std::string NewToken() {
 Result<std::map<fs::path, std::string>> PlanFiles(const CredentialsPlan& plan) {
   std::vector<std::string> etcd_hosts = {"localhost", "127.0.0.1", "::1"};
   etcd_hosts.insert(etcd_hosts.end(), plan.etcd_hosts.begin(), plan.etcd_hosts.end());
-  const auto identities =
-      IssueCertificates({{"etcd", "serverAuth,clientAuth", etcd_hosts},
-                         {"upwell", "clientAuth", {}},
-                         {"Upwell node", "serverAuth", {kNodeCertificateName}}});
-  UPWELL_TRY(identities);
+  UPWELL_LET(identities,
+             IssueCertificates({{"etcd", "serverAuth,clientAuth", etcd_hosts},
+                                {"upwell", "clientAuth", {}},
+                                {"Upwell node", "serverAuth", {kNodeCertificateName}}}));
 
   std::map<fs::path, std::string> files;
   auto add = [&](const TlsFiles& paths, const Identity& identity) {
-    files[paths.authority] = identities->authority.certificate;
+    files[paths.authority] = identities.authority.certificate;
     files[paths.certificate] = identity.certificate;
     files[paths.key] = identity.key;
   };
-  add(FilesIn("authority"), identities->authority);
-  add(FilesIn("etcd"), identities->issued[0]);
-  add(FilesIn("node", "etcd-"), identities->issued[1]);
-  if (plan.tls) add(FilesIn("node"), identities->issued[2]);
+  add(FilesIn("authority"), identities.authority);
+  add(FilesIn("etcd"), identities.issued[0]);
+  add(FilesIn("node", "etcd-"), identities.issued[1]);
+  if (plan.tls) add(FilesIn("node"), identities.issued[2]);
   files[fs::path("node") / kTokenFile] = NewToken();
   for (const Role& role : kClientRoles) {
     const std::string token = NewToken();
     files[fs::path(role.name) / kTokenFile] = token;
     files[AcceptedTokenFile("node", role)] = token;
-    if (plan.tls) files[FilesIn(role.name).authority] = identities->authority.certificate;
+    if (plan.tls) files[FilesIn(role.name).authority] = identities.authority.certificate;
   }
   return files;
 }
 
 Status WriteSecret(const fs::path& path, const std::string& text) {
   UPWELL_TRY(MakeDirectories(path.parent_path()));
-  const auto file = OpenFile(path, O_WRONLY | O_CREAT | O_EXCL | O_SYNC);
-  UPWELL_TRY(file);
-  UPWELL_TRY(WriteAt(*file, 0, std::as_bytes(std::span(text)), path));
+  UPWELL_LET(file, OpenFile(path, O_WRONLY | O_CREAT | O_EXCL | O_SYNC));
+  UPWELL_TRY(WriteAt(file, 0, std::as_bytes(std::span(text)), path));
   return SyncDirectory(path.parent_path());
 }
 
@@ -137,12 +135,10 @@ Result<std::string> ReadToken(const fs::path& path) {
 
 // Where a link to the credentials for `address` is, or would be.
 Result<fs::path> AnnouncementFor(const std::string& address) {
-  const auto parsed = ParseAddress(address);
-  UPWELL_TRY(parsed);
-  if (!parsed->IsLoopback()) return Error(Code::kInvalidArgument, "{} is not on loopback", address);
-  const auto directory = RendezvousDirectory();
-  UPWELL_TRY(directory);
-  return *directory / fmt::format("port-{}", parsed->port);
+  UPWELL_LET(parsed, ParseAddress(address));
+  if (!parsed.IsLoopback()) return Error(Code::kInvalidArgument, "{} is not on loopback", address);
+  UPWELL_LET(directory, RendezvousDirectory());
+  return directory / fmt::format("port-{}", parsed.port);
 }
 
 // 0.1.0 gave nodes the admin's token. Those of such a cluster all work out a token of their own
@@ -151,9 +147,8 @@ Result<std::string> DeriveNodeToken(const Credentials& node) {
   std::string secrets;
   for (const auto& [token, access] : node.accepted_tokens) secrets += token;
   if (node.etcd) {
-    const auto key = ReadWholeFile(node.etcd->key);
-    UPWELL_TRY(key);
-    secrets += *key;
+    UPWELL_LET(key, ReadWholeFile(node.etcd->key));
+    secrets += key;
   }
   return absl::BytesToHexString(Sha256(secrets));
 }
@@ -175,9 +170,8 @@ Status WriteDirectory(const fs::path& directory, const std::map<fs::path, std::s
 }  // namespace
 
 Status GenerateCredentials(const fs::path& directory, const CredentialsPlan& plan) {
-  const auto files = PlanFiles(plan);
-  UPWELL_TRY(files);
-  return WriteDirectory(directory, *files);
+  UPWELL_LET(files, PlanFiles(plan));
+  return WriteDirectory(directory, files);
 }
 
 Result<std::string> GenerateUserCredentials(const fs::path& directory,
@@ -201,9 +195,8 @@ void RemoveUserCredentials(const fs::path& directory) {
 TlsFiles EtcdServerFiles(const fs::path& role_directory) { return FilesIn(role_directory); }
 
 Result<Credentials> LoadCredentials(const fs::path& role_directory) {
-  auto token = ReadToken(role_directory / kTokenFile);
-  UPWELL_TRY(token);
-  Credentials credentials{std::move(*token)};
+  UPWELL_LET(token, ReadToken(role_directory / kTokenFile));
+  Credentials credentials{std::move(token)};
 
   // Any one file of a group calls for all, so that a careless copy never turns a guard off.
   const bool is_node = std::ranges::any_of(kClientRoles, [&](const Role& role) {
@@ -211,27 +204,23 @@ Result<Credentials> LoadCredentials(const fs::path& role_directory) {
   });
   for (const Role& role : kClientRoles) {
     if (!is_node) break;
-    const auto accepted = ReadToken(AcceptedTokenFile(role_directory, role));
-    UPWELL_TRY(accepted);
-    credentials.accepted_tokens.emplace(*accepted, role.access);
+    UPWELL_LET(accepted, ReadToken(AcceptedTokenFile(role_directory, role)));
+    credentials.accepted_tokens.emplace(accepted, role.access);
   }
   if (const TlsFiles files = FilesIn(role_directory); AnyExists(files)) {
     UPWELL_TRY(CheckPrivate(files.key));
-    auto tls = LoadTlsContext(is_node ? files : TlsFiles{files.authority});
-    UPWELL_TRY(tls);
-    credentials.tls = std::move(*tls);
-    auto authority = ReadWholeFile(files.authority);
-    UPWELL_TRY(authority);
-    credentials.authority = *std::move(authority);
+    UPWELL_LET(tls, LoadTlsContext(is_node ? files : TlsFiles{files.authority}));
+    credentials.tls = std::move(tls);
+    UPWELL_LET(authority, ReadWholeFile(files.authority));
+    credentials.authority = std::move(authority);
   }
   if (const TlsFiles files = FilesIn(role_directory, "etcd-"); AnyExists(files)) {
     UPWELL_TRY(CheckPrivate(files.key));
     credentials.etcd = files;
   }
   if (credentials.accepted_tokens.contains(credentials.token)) {
-    auto derived = DeriveNodeToken(credentials);
-    UPWELL_TRY(derived);
-    credentials.token = *std::move(derived);
+    UPWELL_LET(derived, DeriveNodeToken(credentials));
+    credentials.token = std::move(derived);
   }
   if (is_node) credentials.accepted_tokens.emplace(credentials.token, Access::kNode);
   credentials.same_user = is_node;
@@ -263,13 +252,12 @@ Status AnnounceCredentials(const fs::path& role_directory,
   std::error_code ignored;
   const fs::path target = fs::absolute(role_directory, ignored);
   for (const std::string& address : addresses) {
-    const auto link = AnnouncementFor(address);
-    UPWELL_TRY(link);
+    UPWELL_LET(link, AnnouncementFor(address));
     // Renamed into place, so that a client never finds it missing.
-    const std::string draft = fmt::format("{}.{}", link->native(), getpid());
+    const std::string draft = fmt::format("{}.{}", link.native(), getpid());
     unlink(draft.c_str());
-    if (symlink(target.c_str(), draft.c_str()) != 0 || rename(draft.c_str(), link->c_str()) != 0) {
-      return FileError("create", *link);
+    if (symlink(target.c_str(), draft.c_str()) != 0 || rename(draft.c_str(), link.c_str()) != 0) {
+      return FileError("create", link);
     }
   }
   return {};

@@ -36,9 +36,8 @@ struct HostRuntime::Batch {
 };
 
 Result<std::unique_ptr<HostRuntime>> HostRuntime::Create(NetworkOptions options) {
-  auto poller = Poller::Create();
-  UPWELL_TRY(poller);
-  return std::unique_ptr<HostRuntime>(new HostRuntime(std::move(*poller), std::move(options)));
+  UPWELL_LET(poller, Poller::Create());
+  return std::unique_ptr<HostRuntime>(new HostRuntime(std::move(poller), std::move(options)));
 }
 
 HostRuntime::HostRuntime(std::unique_ptr<Poller> poller, NetworkOptions options)

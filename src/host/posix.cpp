@@ -59,11 +59,10 @@ Status WriteAt(const Fd& file, std::int64_t offset, std::span<const std::byte> d
 }
 
 Result<std::string> ReadWholeFile(const fs::path& path) {
-  const auto file = OpenFile(path, O_RDONLY);
-  UPWELL_TRY(file);
+  UPWELL_LET(file, OpenFile(path, O_RDONLY));
   std::string text;
   std::array<char, 4096> buffer;
-  while (const ssize_t got = read(file->get(), buffer.data(), buffer.size())) {
+  while (const ssize_t got = read(file.get(), buffer.data(), buffer.size())) {
     if (got < 0) return FileError("read", path);
     text.append(buffer.data(), got);
   }
@@ -71,9 +70,8 @@ Result<std::string> ReadWholeFile(const fs::path& path) {
 }
 
 Status SyncDirectory(const fs::path& path) {
-  const auto directory = OpenFile(path, O_RDONLY | O_DIRECTORY);
-  UPWELL_TRY(directory);
-  return fsync(directory->get()) == 0 ? Status() : FileError("sync", path);
+  UPWELL_LET(directory, OpenFile(path, O_RDONLY | O_DIRECTORY));
+  return fsync(directory.get()) == 0 ? Status() : FileError("sync", path);
 }
 
 Status MakeDirectories(const fs::path& path) {

@@ -59,29 +59,27 @@ Task<Result<std::unique_ptr<ByteStream>>> Dial(Poller& poller, const addrinfo& e
       (connect(fd.get(), endpoint.ai_addr, endpoint.ai_addrlen) != 0 && errno != EINPROGRESS)) {
     co_return SystemError(Code::kUnavailable, "connect to", address);
   }
-  auto socket = Socket::Watch(poller, std::move(fd));
-  UPWELL_CO_TRY(socket);
-  co_await (*socket)->changed().Wait();
+  UPWELL_CO_LET(socket, Socket::Watch(poller, std::move(fd)));
+  co_await socket->changed().Wait();
   int error = 0;
   socklen_t size = sizeof error;
-  getsockopt((*socket)->fd(), SOL_SOCKET, SO_ERROR, &error, &size);
+  getsockopt(socket->fd(), SOL_SOCKET, SO_ERROR, &error, &size);
   errno = error;
   if (error != 0) co_return SystemError(Code::kUnavailable, "connect to", address);
-  if (same_user && LeadsToAnotherUser((*socket)->fd())) {
+  if (same_user && LeadsToAnotherUser(socket->fd())) {
     co_return Error(Code::kUnavailable, "another user is listening on {}", address);
   }
-  co_return std::unique_ptr<ByteStream>(std::move(*socket));
+  co_return std::unique_ptr<ByteStream>(std::move(socket));
 }
 
 }  // namespace
 
 Task<Result<std::unique_ptr<ByteStream>>> ConnectTcp(Runtime& runtime, Poller& poller,
                                                      std::string address, bool same_user) {
-  const auto parsed = ParseAddress(address);
-  UPWELL_CO_TRY(parsed);
-  auto endpoints = Resolve(*parsed, AI_NUMERICHOST);
+  UPWELL_CO_LET(parsed, ParseAddress(address));
+  auto endpoints = Resolve(parsed, AI_NUMERICHOST);
   if (!endpoints.ok()) {
-    endpoints = co_await runtime.Offload([name = *parsed] { return Resolve(name, 0); });
+    endpoints = co_await runtime.Offload([name = parsed] { return Resolve(name, 0); });
   }
   UPWELL_CO_TRY(endpoints);
 
@@ -97,28 +95,24 @@ Result<std::unique_ptr<StreamListener>> StreamListener::Open(Poller& poller,
                                                              const std::string& address,
                                                              std::shared_ptr<const TlsContext> tls,
                                                              std::string_view refusal) {
-  const auto parsed = ParseAddress(address);
-  UPWELL_TRY(parsed);
-  const auto endpoints = Resolve(*parsed, AI_PASSIVE);
-  UPWELL_TRY(endpoints);
-  const addrinfo& endpoint = **endpoints;
+  UPWELL_LET(parsed, ParseAddress(address));
+  UPWELL_LET(endpoints, Resolve(parsed, AI_PASSIVE));
+  const addrinfo& endpoint = *endpoints;
   Fd fd = MakeSocket(endpoint);
   if (!fd.valid() || bind(fd.get(), endpoint.ai_addr, endpoint.ai_addrlen) != 0 ||
       listen(fd.get(), kBacklog) != 0) {
     return SystemError(Code::kUnavailable, "listen on", address);
   }
-  auto socket = Socket::Watch(poller, std::move(fd));
-  UPWELL_TRY(socket);
-  return std::make_unique<StreamListener>(poller, std::move(*socket), std::move(tls), refusal);
+  UPWELL_LET(socket, Socket::Watch(poller, std::move(fd)));
+  return std::make_unique<StreamListener>(poller, std::move(socket), std::move(tls), refusal);
 }
 
 Task<Result<std::unique_ptr<ByteStream>>> StreamListener::Accept() {
   while (true) {
     Fd fd(accept4(socket_->fd(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (fd.valid()) {
-      auto socket = Socket::Watch(poller_, std::move(fd));
-      UPWELL_CO_TRY(socket);
-      std::unique_ptr<ByteStream> stream = std::move(*socket);
+      UPWELL_CO_LET(socket, Socket::Watch(poller_, std::move(fd)));
+      std::unique_ptr<ByteStream> stream = std::move(socket);
       if (tls_) stream = AcceptTls(*tls_, std::move(stream), refusal_);
       co_return stream;
     }

@@ -31,9 +31,8 @@ Result<pb::Catalog> ReadPage(const std::string& page) {
 }
 
 Result<std::shared_ptr<const ArrayEntry>> Share(const pb::ArrayEntry& array) {
-  auto entry = Decode(array);
-  UPWELL_TRY(entry);
-  return std::make_shared<const ArrayEntry>(*std::move(entry));
+  UPWELL_LET(entry, Decode(array));
+  return std::make_shared<const ArrayEntry>(std::move(entry));
 }
 
 std::shared_ptr<const Attributes> Share(const pb::Group& group) {
@@ -43,9 +42,8 @@ std::shared_ptr<const Attributes> Share(const pb::Group& group) {
 // NOLINTBEGIN(misc-no-recursion): a snapshot from level 1 holds a catalog, which holds no snapshot.
 Status AddEntries(const pb::Catalog& entries, Catalog& catalog) {
   for (const pb::ArrayEntry& array : entries.arrays()) {
-    auto entry = Share(array);
-    UPWELL_TRY(entry);
-    catalog.Put(*std::move(entry));
+    UPWELL_LET(entry, Share(array));
+    catalog.Put(std::move(entry));
   }
   for (const pb::Group& group : entries.groups()) catalog.PutGroup(group.name(), Share(group));
   for (const pb::Snapshot& snapshot : entries.snapshots()) {
@@ -55,9 +53,8 @@ Status AddEntries(const pb::Catalog& entries, Catalog& catalog) {
                         .owner = snapshot.owner(),
                         .release_key = snapshot.release_key()};
     if (snapshot.has_copy()) {
-      auto copy = Decode(snapshot.copy());
-      UPWELL_TRY(copy);
-      entry.copy = std::make_shared<const Catalog>(*std::move(copy));
+      UPWELL_LET(copy, Decode(snapshot.copy()));
+      entry.copy = std::make_shared<const Catalog>(std::move(copy));
     }
     catalog.PutSnapshot(snapshot.name(), std::make_shared<const SnapshotEntry>(std::move(entry)));
   }
@@ -65,9 +62,8 @@ Status AddEntries(const pb::Catalog& entries, Catalog& catalog) {
     FormerEntry entry{former.name(), Version{former.until()}};
     if (former.has_group()) entry.group = Share(former.group());
     if (former.has_array()) {
-      auto array = Share(former.array());
-      UPWELL_TRY(array);
-      entry.array = *std::move(array);
+      UPWELL_LET(array, Share(former.array()));
+      entry.array = std::move(array);
     }
     catalog.PutFormer(std::move(entry));
   }
@@ -80,9 +76,8 @@ Result<Catalog> Decode(const pb::Catalog& catalog) {
   Catalog decoded;
   UPWELL_TRY(AddEntries(catalog, decoded));
   for (const std::string& page : catalog.pages()) {
-    const auto entries = ReadPage(page);
-    UPWELL_TRY(entries);
-    UPWELL_TRY(AddEntries(*entries, decoded));
+    UPWELL_LET(entries, ReadPage(page));
+    UPWELL_TRY(AddEntries(entries, decoded));
   }
   return decoded;
 }

@@ -70,21 +70,19 @@ Status TooManyChunks() {
 
 Result<const CommittedWrite*> WriteChecker::Check(const LogState& state, const Catalog& catalog,
                                                   const pb::Change& change) {
-  const auto rights = Rights::OfAuthor(state.users, change);
-  UPWELL_TRY(rights);
+  UPWELL_LET(rights, Rights::OfAuthor(state.users, change));
   write_.version = state.version;
   write_.parts.clear();
   write_.shards.clear();
   watched_.clear();
   chunks_left_ = kMaxChunksPerWrite;
   if (!change.prepared_ids().empty()) {
-    const auto prepared = UnpackPrepared(change);
-    UPWELL_TRY(prepared);
-    for (const pb::Change& entry : prepared->entries()) {
-      UPWELL_TRY(Add(state, catalog, *rights, entry));
+    UPWELL_LET(prepared, UnpackPrepared(change));
+    for (const pb::Change& entry : prepared.entries()) {
+      UPWELL_TRY(Add(state, catalog, rights, entry));
     }
   }
-  UPWELL_TRY(Add(state, catalog, *rights, change));
+  UPWELL_TRY(Add(state, catalog, rights, change));
   SortDistinct(write_.shards);
   return &write_;
 }
@@ -107,19 +105,18 @@ Status WriteChecker::Add(const LogState& state, const Catalog& catalog, const Ri
     const auto array = catalog.Find(ArrayId{part.array()});
     if (!array) return NoSuchArray(ArrayId{part.array()});
     UPWELL_TRY(rights.CheckWrite(array->spec.name));
-    const auto box = DecodeBox(part.box());
-    UPWELL_TRY(box);
-    UPWELL_TRY(array->Admits(*box));
+    UPWELL_LET(box, DecodeBox(part.box()));
+    UPWELL_TRY(array->Admits(box));
     if (array->original != ArrayId{})
-      UPWELL_TRY(CheckClaimed(catalog, *array, *box, staged.claim_key()));
-    const Cuts cuts(*array->layout, *box);
+      UPWELL_TRY(CheckClaimed(catalog, *array, box, staged.claim_key()));
+    const Cuts cuts(*array->layout, box);
     if (cuts.size() > chunks_left_) return TooManyChunks();
     chunks_left_ -= cuts.size();
     cuts.AppendShards(staged_shards_);
     if (array->watch_key != 0 && std::ranges::count(watched_, array->id()) == 0) {
       watched_.push_back(array->id());
     }
-    write_.parts.push_back({GeometryOf(*array), *box, IdOf(staged), number++});
+    write_.parts.push_back({GeometryOf(*array), box, IdOf(staged), number++});
   }
   SortDistinct(staged_shards_);
   write_.shards.insert(write_.shards.end(), staged_shards_.begin(), staged_shards_.end());

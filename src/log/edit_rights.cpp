@@ -95,9 +95,8 @@ Status CheckRights(const Rights& rights, const Catalog& catalog, const pb::Edit&
 
 Status CheckPlaces(const Rights& rights, const pb::Attach& attach) {
   for (const pb::SourcePart& part : attach.source().top().parts()) {
-    const auto confined = rights.Confine(part.path());
-    UPWELL_TRY(confined);
-    if (*confined != part.path())
+    UPWELL_LET(confined, rights.Confine(part.path()));
+    if (confined != part.path())
       return {Code::kPermissionDenied, "no node has checked where this source lies"};
   }
   return {};

@@ -222,28 +222,26 @@ class Editor {
     if (state_.level >= Level::kRelease02 && create.attached()) encoded.mutable_source();
     if (state_.level >= Level::kRelease03) encoded.set_settled_steps(0);
     encoded.set_shape_version(Raw(state_.version));
-    auto entry = Decode(encoded);
-    UPWELL_TRY(entry);
-    UPWELL_TRY(Claim(entry->spec.name));
-    Put(std::make_shared<const ArrayEntry>(*std::move(entry)));
+    UPWELL_LET(entry, Decode(encoded));
+    UPWELL_TRY(Claim(entry.spec.name));
+    Put(std::make_shared<const ArrayEntry>(std::move(entry)));
     return {};
   }
 
   Status AddLayout(const pb::Edit::AddLayout& edit) {
     return Revise(edit.array(), [&](ArrayEntry& array) {
       const std::uint64_t id = result_.next_array++;
-      auto copy = NewCopyOf(array, edit, ArrayId{id}, ShardOffsetOf(id));
-      UPWELL_TRY(copy);
-      if (catalog_.names.contains(copy->spec.name)) {
+      UPWELL_LET(copy, NewCopyOf(array, edit, ArrayId{id}, ShardOffsetOf(id)));
+      if (catalog_.names.contains(copy.spec.name)) {
         return Error(Code::kAlreadyExists, "array '{}' has that layout", array.spec.name);
       }
       if (std::ssize(array.layouts) >= kMaxLayouts) {
         return Error(Code::kLimitExceeded, "array '{}' has {} second layouts already; remove one",
                      array.spec.name, kMaxLayouts);
       }
-      SecondLayout& layout = array.layouts.emplace_back(SecondLayout{.layout = copy->layout});
+      SecondLayout& layout = array.layouts.emplace_back(SecondLayout{.layout = copy.layout});
       layout.unbuilt.Add(0, array.spec.shape[array.layout->order_dim]);
-      Put(std::make_shared<const ArrayEntry>(*std::move(copy)));
+      Put(std::make_shared<const ArrayEntry>(std::move(copy)));
       return Status();
     });
   }
@@ -278,12 +276,11 @@ class Editor {
   }
 
   Status Rename(const std::string& from, const std::string& to) {
-    const auto part = Extract(from);
-    UPWELL_TRY(part);
-    for (const auto& [group, attributes] : part->groups) {
+    UPWELL_LET(part, Extract(from));
+    for (const auto& [group, attributes] : part.groups) {
       UPWELL_TRY(CreateGroup(to + group.substr(from.size()), *attributes));
     }
-    for (const auto& array : part->arrays) {
+    for (const auto& array : part.arrays) {
       auto moved = std::make_shared<ArrayEntry>(*array);
       moved->watch_key = 0;
       if (!moved->published.runs().empty()) begun_.insert(to);
@@ -510,9 +507,8 @@ class Editor {
 }  // namespace
 
 Result<EditedCatalog> ApplyEdits(const LogState& state, const pb::Change& change) {
-  const auto rights = Rights::OfAuthor(state.users, change);
-  UPWELL_TRY(rights);
-  Editor editor(state, change, *rights);
+  UPWELL_LET(rights, Rights::OfAuthor(state.users, change));
+  Editor editor(state, change, rights);
   for (const pb::Edit& edit : change.edits()) UPWELL_TRY(editor.Apply(edit));
   return std::move(editor).Finish();
 }

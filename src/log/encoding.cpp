@@ -66,9 +66,8 @@ Result<std::shared_ptr<const Layout>> DecodeLayout(const ArraySpec& spec, const 
 Result<SecondLayout> Decode(const pb::SecondLayout& encoded, ArraySpec spec,
                             std::int64_t shard_count) {
   spec.chunks.assign(encoded.chunks().begin(), encoded.chunks().end());
-  const auto layout = DecodeLayout(spec, encoded, shard_count);
-  UPWELL_TRY(layout);
-  SecondLayout second{.layout = *layout,
+  UPWELL_LET(layout, DecodeLayout(spec, encoded, shard_count));
+  SecondLayout second{.layout = layout,
                       .covered = DecodeRuns(encoded.covered()),
                       .unbuilt = DecodeRuns(encoded.unbuilt()),
                       .trouble = encoded.trouble()};
@@ -166,21 +165,19 @@ ArraySpec Decode(const pb::Spec& spec) {
 
 Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
   ArraySpec spec = Decode(entry.spec());
-  const auto layout = DecodeLayout(spec, entry, entry.shard_count(), entry.slice_steps());
-  UPWELL_TRY(layout);
+  UPWELL_LET(layout, DecodeLayout(spec, entry, entry.shard_count(), entry.slice_steps()));
   const PackedAttributes attributes(std::exchange(spec.attributes, {}));
   std::vector<SecondLayout> layouts;
   for (const pb::SecondLayout& encoded : entry.layouts()) {
-    auto second = Decode(encoded, spec, entry.shard_count());
-    UPWELL_TRY(second);
-    layouts.push_back(*std::move(second));
+    UPWELL_LET(second, Decode(encoded, spec, entry.shard_count()));
+    layouts.push_back(std::move(second));
   }
   const pb::Source& source = entry.source();
-  if (source.axis() < 0 || source.axis() >= (*layout)->rank)
+  if (source.axis() < 0 || source.axis() >= layout->rank)
     return Error(Code::kInvalidArgument, "array '{}' has a malformed source", spec.name);
   return ArrayEntry{
       .spec = std::move(spec),
-      .layout = *layout,
+      .layout = layout,
       .shape_version = Version{entry.shape_version()},
       .dropped = DecodeRuns(entry.dropped()),
       .published = DecodeRuns(entry.published()),

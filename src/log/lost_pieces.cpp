@@ -47,13 +47,12 @@ void Encode(const LostPiece& piece, pb::LostPiece* out) {
 }
 
 Result<LostPiece> Decode(const pb::LostPiece& piece) {
-  const Result<Box> box = DecodeBox(piece.box());
-  UPWELL_TRY(box);
+  UPWELL_LET(box, DecodeBox(piece.box()));
   LostPiece out{
       .key = {{ArrayId{piece.array()}, piece.step()}, Version{piece.version()}, piece.part()},
       .shard = ShardId{piece.shard()},
       .write = IdOf(piece),
-      .box = *box,
+      .box = box,
       .object = piece.object(),
       .given_up = piece.given_up(),
       .number = piece.number()};
@@ -77,16 +76,15 @@ std::vector<pb::Record> LossRecords(pb::Losses::Action action, std::span<const L
 Status ApplyLosses(const pb::Losses& record, std::size_t shard_count, LostPieces& lost) {
   LostPieces next = lost;
   for (const pb::LostPiece& encoded : record.pieces()) {
-    Result<LostPiece> piece = Decode(encoded);
-    UPWELL_TRY(piece);
+    UPWELL_LET(piece, Decode(encoded));
     if (encoded.shard() >= shard_count) return {Code::kInvalidArgument, "no such shard"};
-    const LostPiece::Key key = piece->key;
+    const LostPiece::Key key = piece.key;
     const bool listed = next.contains(key);
-    piece->given_up = record.action() == pb::Losses::GIVE_UP;
+    piece.given_up = record.action() == pb::Losses::GIVE_UP;
     if (record.action() == pb::Losses::FORGET) {
       if (listed) next.Erase(key);
-    } else if (listed == piece->given_up) {  // A late note must not undo a giving up.
-      next.Set(key, std::make_shared<const LostPiece>(*std::move(piece)));
+    } else if (listed == piece.given_up) {  // A late note must not undo a giving up.
+      next.Set(key, std::make_shared<const LostPiece>(std::move(piece)));
     }
   }
   lost = std::move(next);

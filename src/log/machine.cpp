@@ -109,10 +109,9 @@ Status LogMachine::Apply(std::string_view batch, const Observer& observer) {
 
 Status LogMachine::CheckFollows(const pb::UnparsedBatch& batch) const {
   const std::uint64_t number = state_.last_batch + 1;
-  const Result<Level> level = LevelOfFormat(batch.format(), options_.known_level);
-  UPWELL_TRY(level);
+  UPWELL_LET(level, LevelOfFormat(batch.format(), options_.known_level));
   if (batch.previous_checksum() != state_.last_checksum ||
-      (state_.founded() && *level < state_.level)) {
+      (state_.founded() && level < state_.level)) {
     return Error(Code::kDataLoss, "batch {} of the log does not follow the one before", number);
   }
   if (batch.state_hash() != 0 && number > options_.ignore_hashes_through &&
@@ -194,14 +193,12 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
     for (const pb::Edit& edit : change.edits())
       UPWELL_TRY(CheckShape(*state_.catalog, edit.expect_shape()));
   } else {
-    auto result = ApplyEdits(state_, change);
-    UPWELL_TRY(result);
-    edited = *std::move(result);
+    UPWELL_LET(result, ApplyEdits(state_, change));
+    edited = std::move(result);
   }
   const Catalog* written = edited ? &edited->catalog : state_.catalog.get();
   if (edited && edited->before_expiry) written = &*edited->before_expiry;
-  const auto checked = checker_.Check(state_, *written, change);
-  UPWELL_TRY(checked);
+  UPWELL_LET(checked, checker_.Check(state_, *written, change));
 
   if (edited) {
     state_.catalog = std::make_shared<const Catalog>(std::move(edited->catalog));
@@ -209,8 +206,8 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
     state_.next_array = edited->next_array;
     if (edited->frees_data) state_.last_freed = state_.version;
   }
-  if (!(*checked)->shards.empty()) {
-    write = *checked;
+  if (!checked->shards.empty()) {
+    write = checked;
     if (!checker_.watched().empty())
       EndWatches(state_, WatchedBefore(change, state_.level, checker_.watched()));
     if (!state_.catalog->with_layouts().empty()) UncoverWritten(state_, *write);

@@ -166,11 +166,10 @@ Status CheckOutline(const pb::SourcePart& part, const Layout& layout, const std:
   }
   if (part.checksums_size() % 2 != 0) return Invalid("its checksums are malformed");
   if (part.pin().empty()) return Invalid("it has no pin");
-  const auto type = CellType::Named(part.encoding().dtype());
-  UPWELL_TRY(type);
-  UPWELL_TRY(CheckValues(part.encoding(), *type, dtype));
+  UPWELL_LET(type, CellType::Named(part.encoding().dtype()));
+  UPWELL_TRY(CheckValues(part.encoding(), type, dtype));
   if (part.has_plain()) return CheckPlain(part);
-  UPWELL_TRY(CheckChunking(part.encoding(), *type, layout));
+  UPWELL_TRY(CheckChunking(part.encoding(), type, layout));
   return part.has_zarr() ? CheckZarr(part) : Status();
 }
 
@@ -252,9 +251,8 @@ void ListChunks(std::span<const SourceChunk> chunks, std::int64_t places_in_all,
 }  // namespace
 
 Result<CellType> CellType::Named(std::string_view dtype) {
-  const auto bytes = CellBytesOf(dtype);
-  UPWELL_TRY(bytes);
-  CellType type{.bytes = *bytes, .word_bytes = *bytes};
+  UPWELL_LET(bytes, CellBytesOf(dtype));
+  CellType type{.bytes = bytes, .word_bytes = bytes};
   if (dtype.starts_with("int")) type.kind = Kind::kSigned;
   if (dtype.starts_with("uint")) type.kind = Kind::kUnsigned;
   if (dtype == "float32" || dtype == "float64") type.kind = Kind::kFloat;

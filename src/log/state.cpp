@@ -136,12 +136,10 @@ pb::State Encode(const LogState& state) {
 }
 
 Result<LogState> Decode(const pb::State& state) {
-  const Result<Level> level = LevelOfFormat(state.format(), ThisRelease().level);
-  UPWELL_TRY(level);
-  auto catalog = Decode(state.catalog());
-  UPWELL_TRY(catalog);
+  UPWELL_LET(level, LevelOfFormat(state.format(), ThisRelease().level));
+  UPWELL_LET(catalog, Decode(state.catalog()));
   LogState out{.found = state.found(),
-               .level = *level,
+               .level = level,
                .version = Version{state.version()},
                .last_batch = state.last_batch(),
                .last_checksum = state.last_checksum(),
@@ -154,7 +152,7 @@ Result<LogState> Decode(const pb::State& state) {
                .recoverable = Version{state.recoverable()},
                .pulse = Version{state.pulse()},
                .pulse_wanted = Version{state.pulse_wanted()},
-               .catalog = std::make_shared<const Catalog>(*std::move(catalog))};
+               .catalog = std::make_shared<const Catalog>(std::move(catalog))};
   out.decided.assign(state.decided().begin(), state.decided().end());
   for (int i = 0; i + 1 < state.unsettled_cells_size(); i += 2)
     out.unsettled_cells[ArrayId{state.unsettled_cells(i)}] =
@@ -170,14 +168,12 @@ Result<LogState> Decode(const pb::State& state) {
                                           member.crashed()};
   }
   for (const pb::LostPiece& encoded : state.lost()) {
-    const Result<LostPiece> piece = Decode(encoded);
-    UPWELL_TRY(piece);
-    out.lost.Set(piece->key, std::make_shared<const LostPiece>(*piece));
+    UPWELL_LET(piece, Decode(encoded));
+    out.lost.Set(piece.key, std::make_shared<const LostPiece>(piece));
   }
   for (const pb::State::Shard& encoded : state.shards()) {
-    auto shard = DecodeShard(encoded, out);
-    UPWELL_TRY(shard);
-    out.shards.push_back(*std::move(shard));
+    UPWELL_LET(shard, DecodeShard(encoded, out));
+    out.shards.push_back(std::move(shard));
   }
   return out;
 }

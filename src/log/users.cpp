@@ -143,11 +143,10 @@ Result<Users::Entry> Users::Named(const std::string& name) const {
 }
 
 Status Users::Revoke(const std::string& name) {
-  const Result<Entry> entry = Named(name);
-  UPWELL_TRY(entry);
+  UPWELL_LET(entry, Named(name));
   by_name_.Erase(name);
-  by_grant_.Erase((*entry)->grant);
-  by_digest_.Erase((*entry)->token_digest);
+  by_grant_.Erase(entry->grant);
+  by_digest_.Erase(entry->token_digest);
   return {};
 }
 
@@ -161,9 +160,8 @@ void Users::SuspendAll() {
 }
 
 Status Users::Resume(const std::string& name) {
-  const Result<Entry> entry = Named(name);
-  UPWELL_TRY(entry);
-  SetSuspended(**entry, false);
+  UPWELL_LET(entry, Named(name));
+  SetSuspended(*entry, false);
   return {};
 }
 

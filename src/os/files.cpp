@@ -10,9 +10,8 @@ namespace upwell {
 
 Status ReplaceFile(const std::filesystem::path& path, std::string_view text) {
   const std::filesystem::path draft = path.string() + ".new";
-  const auto file = OpenFile(draft, O_WRONLY | O_CREAT | O_TRUNC | O_SYNC);
-  UPWELL_TRY(file);
-  UPWELL_TRY(WriteAt(*file, 0, std::as_bytes(std::span(text)), draft));
+  UPWELL_LET(file, OpenFile(draft, O_WRONLY | O_CREAT | O_TRUNC | O_SYNC));
+  UPWELL_TRY(WriteAt(file, 0, std::as_bytes(std::span(text)), draft));
   std::filesystem::rename(draft, path);
   return SyncDirectory(path.parent_path());
 }

@@ -30,13 +30,12 @@ Task<Status> Receive(ByteStream& stream, Parser& parser) {
   std::string pending;
   std::array<char, 4096> buffer;
   while (!parser.is_header_done()) {
-    const auto size = stream.Read(std::as_writable_bytes(std::span(buffer)));
-    UPWELL_CO_TRY(size);
-    if (*size == 0) {
+    UPWELL_CO_LET(size, stream.Read(std::as_writable_bytes(std::span(buffer))));
+    if (size == 0) {
       co_await stream.changed().Wait();
       continue;
     }
-    pending.append(buffer.data(), *size);
+    pending.append(buffer.data(), size);
     boost::beast::error_code error;
     pending.erase(0, parser.put(boost::asio::buffer(pending), error));
     if (error && error != http::error::need_more) {
@@ -57,10 +56,9 @@ Task<Status> Send(ByteStream& stream, const HttpResponse& response) {
       response.status == 401 ? "WWW-Authenticate: Bearer\r\n" : "", response.body);
   for (std::size_t sent = 0; sent < text.size();) {
     const iovec rest = {text.data() + sent, text.size() - sent};
-    const auto size = stream.Write({&rest, 1});
-    UPWELL_CO_TRY(size);
-    if (*size == 0) co_await stream.changed().Wait();
-    sent += *size;
+    UPWELL_CO_LET(size, stream.Write({&rest, 1}));
+    if (size == 0) co_await stream.changed().Wait();
+    sent += size;
   }
   co_return Status();
 }

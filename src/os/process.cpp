@@ -98,20 +98,19 @@ Result<pid_t> Spawn(const std::vector<std::string>& command, Prepare prepare) {
   const Invocation invocation(command);
   const std::vector<char*> argv = Pointers(invocation.words);
   const std::vector<char*> envp = Pointers(invocation.environment);
-  auto report = MakePipe();
-  UPWELL_TRY(report);
+  UPWELL_LET(report, MakePipe());
   const pid_t child = fork();
   if (child == 0) {
     sigset_t none;
     sigemptyset(&none);
     sigprocmask(SIG_SETMASK, &none, nullptr);
-    const int report_fd = fcntl(report->to.get(), F_DUPFD_CLOEXEC, kReportFd);
+    const int report_fd = fcntl(report.to.get(), F_DUPFD_CLOEXEC, kReportFd);
     if (prepare(report_fd)) execvpe(argv.front(), argv.data(), envp.data());
     const char error = static_cast<char>(errno);
     _exit(write(report_fd, &error, 1) == 1 ? 127 : 126);
   }
   if (child > 0) {
-    const std::string error = ReadToEnd(*std::move(report));
+    const std::string error = ReadToEnd(std::move(report));
     if (error.empty()) return child;
     waitpid(child, nullptr, 0);
     errno = static_cast<unsigned char>(error.front());
@@ -205,15 +204,14 @@ Status Kill(const std::vector<Daemon>& daemons) {
 }
 
 Result<std::string> RunProgram(const std::vector<std::string>& command) {
-  auto output = MakePipe();
-  UPWELL_TRY(output);
-  const auto child = Spawn(command, [&](int /*report_fd*/) {
-    return dup2(output->to.get(), STDOUT_FILENO) >= 0 && dup2(output->to.get(), STDERR_FILENO) >= 0;
-  });
-  UPWELL_TRY(child);
-  std::string text = ReadToEnd(*std::move(output));
+  UPWELL_LET(output, MakePipe());
+  UPWELL_LET(child, Spawn(command, [&](int /*report_fd*/) {
+               return dup2(output.to.get(), STDOUT_FILENO) >= 0 &&
+                      dup2(output.to.get(), STDERR_FILENO) >= 0;
+             }));
+  std::string text = ReadToEnd(std::move(output));
   int status = 0;
-  waitpid(*child, &status, 0);
+  waitpid(child, &status, 0);
   if (status != 0) return Status(Code::kUnavailable, std::move(text));
   return text;
 }

@@ -29,11 +29,10 @@ class Caller {
   Task<Result<Reply<typename M::Response>>> Call(
       std::string address, const typename M::Request& request, MonotonicTime deadline,
       std::vector<Bytes> cells = {}, bool* sent = nullptr, std::int64_t answer_bytes = 0) {
-    auto raw = co_await CallRaw(address, M::kId, M::kChannel, request.SerializeAsString(),
-                                std::move(cells), deadline, sent, answer_bytes);
-    UPWELL_CO_TRY(raw);
-    Reply<typename M::Response> reply{{}, std::move(raw->cells)};
-    if (!reply.message.ParseFromString(raw->message)) {
+    UPWELL_CO_LET(raw, co_await CallRaw(address, M::kId, M::kChannel, request.SerializeAsString(),
+                                        std::move(cells), deadline, sent, answer_bytes));
+    Reply<typename M::Response> reply{{}, std::move(raw.cells)};
+    if (!reply.message.ParseFromString(raw.message)) {
       co_return Error(Code::kUnavailable, "{} sent a malformed answer", address);
     }
     co_return reply;

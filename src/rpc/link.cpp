@@ -146,34 +146,31 @@ Task<> Link::Run(std::string hello) {
 // No request leaves before the welcome. So a refusal is never lost in a reset, and calls to a
 // paused node are known not to have been sent.
 Task<Status> Link::Open(std::string hello) {
-  auto connection = co_await runtime_.network().Connect(address_);
-  UPWELL_CO_TRY(connection);
-  connection_ = std::move(*connection);
+  UPWELL_CO_LET(connection, co_await runtime_.network().Connect(address_));
+  connection_ = std::move(connection);
   connection_->Send(Encoded({.kind = Envelope::Kind::kHello, .body = std::move(hello)}), {},
                     nullptr);
   Bytes cells;
-  const auto welcome = co_await ReceiveAnswer(cells);
-  UPWELL_CO_TRY(welcome);
+  UPWELL_CO_LET(welcome, co_await ReceiveAnswer(cells));
   // A node of 0.1.0 refuses in its own version, and does not say which side is the older.
-  version_ = welcome->version;
+  version_ = welcome.version;
   UPWELL_CO_TRY(AgreeOnVersion(ThisRelease().wire, {version_, version_}));
-  if (welcome->code == Code::kOk) co_return Status();
-  co_return Error(welcome->code, "{} refused the connection: {}", address_, welcome->body);
+  if (welcome.code == Code::kOk) co_return Status();
+  co_return Error(welcome.code, "{} refused the connection: {}", address_, welcome.body);
 }
 
 Task<Status> Link::ReceiveAnswers() {
   while (true) {
     Bytes cells;
-    auto answer = co_await ReceiveAnswer(cells);
-    UPWELL_CO_TRY(answer);
-    const auto found = pending_.find(answer->call);
+    UPWELL_CO_LET(answer, co_await ReceiveAnswer(cells));
+    const auto found = pending_.find(answer.call);
     if (found == pending_.end()) continue;
     PendingCall& call = *found->second;
     pending_.erase(found);
-    if (answer->code == Code::kOk) {
-      call.outcome = Reply<std::string>{std::move(answer->body), std::move(cells)};
+    if (answer.code == Code::kOk) {
+      call.outcome = Reply<std::string>{std::move(answer.body), std::move(cells)};
     } else {
-      call.outcome = Status(answer->code, std::move(answer->body));
+      call.outcome = Status(answer.code, std::move(answer.body));
     }
     call.ended.NotifyAll();
   }

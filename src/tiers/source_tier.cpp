@@ -30,9 +30,8 @@ Task<Result<TierManager::Loaded>> SourceTier::Load(AttachedArray array, ChunkKey
   // it, the copy is skipped.
   if (auto permit = tiers_.memory().TryReserve(MemoryUse::kPrefetch, size))
     background_.Spawn(FetchToDiskRegardless(array, chunk, *std::move(permit)));
-  auto cells = co_await FetchShared(array, chunk);
-  UPWELL_CO_TRY(cells);
-  co_return TierManager::Loaded{{*std::move(cells)}, Tier::kArchive};
+  UPWELL_CO_LET(cells, co_await FetchShared(array, chunk));
+  co_return TierManager::Loaded{{std::move(cells)}, Tier::kArchive};
 }
 
 Task<Result<bool>> SourceTier::CopyToDisk(AttachedArray array, ChunkKey chunk) {

@@ -72,16 +72,14 @@ Task<Result<TierManager::Loaded>> TierManager::Load(std::shared_ptr<const Layout
       background_.Spawn(FetchToDiskRegardless(chunk, where, *std::move(permit)));
     }
   }
-  auto block = co_await FetchShared(chunk, where, layout->slices > 1);
-  UPWELL_CO_TRY(block);
+  UPWELL_CO_LET(block, co_await FetchShared(chunk, where, layout->slices > 1));
   // A reader must not wait for the disk. Without room for the block, the copy is skipped.
   if (auto permit = memory_.TryReserve(MemoryUse::kPrefetch, where.size_bytes);
-      permit && landing_.try_emplace({chunk, where.version}, *block).second) {
-    background_.Spawn(KeepOnDisk(chunk, where.version, *block, *std::move(permit)));
+      permit && landing_.try_emplace({chunk, where.version}, block).second) {
+    background_.Spawn(KeepOnDisk(chunk, where.version, block, *std::move(permit)));
   }
-  auto cells = co_await decode(*std::move(block));
-  UPWELL_CO_TRY(cells);
-  co_return Loaded{{*std::move(cells), where.version}, Tier::kArchive};
+  UPWELL_CO_LET(cells, co_await decode(std::move(block)));
+  co_return Loaded{{std::move(cells), where.version}, Tier::kArchive};
 }
 
 Task<Result<bool>> TierManager::CopyToDisk(ChunkKey chunk, ArchivedImage where) {
@@ -100,10 +98,9 @@ Task<> TierManager::FetchToDiskRegardless(ChunkKey chunk, ArchivedImage where,
 
 Task<Status> TierManager::FetchToDisk(ChunkKey chunk, ArchivedImage where,
                                       Semaphore::Permit permit) {
-  const auto block = co_await FetchShared(chunk, where);
-  UPWELL_CO_TRY(block);
-  if (landing_.try_emplace({chunk, where.version}, *block).second) {
-    co_await KeepOnDisk(chunk, where.version, *block, std::move(permit));
+  UPWELL_CO_LET(block, co_await FetchShared(chunk, where));
+  if (landing_.try_emplace({chunk, where.version}, block).second) {
+    co_await KeepOnDisk(chunk, where.version, block, std::move(permit));
   }
   co_return Status();
 }

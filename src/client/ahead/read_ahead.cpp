@@ -271,10 +271,9 @@ Task<Result<ReadAhead::Block>> ReadAhead::Take(Client& client, Ticket ticket, Fr
       if (!ticket.started) slice.pattern = reader.Pattern();
       hint = reader.BeforeFetch(slice.boxes.back(), {.pace = pace}, facts->entry.spec.shape);
     }
-    const auto received_bytes = co_await Refresh(client, ticket.slice, hint, shape);
-    UPWELL_CO_TRY(received_bytes);
+    UPWELL_CO_LET(received_bytes, co_await Refresh(client, ticket.slice, hint, shape));
     waiting.fetched = !had_cells;
-    changed = had_cells && *received_bytes > 0;
+    changed = had_cells && received_bytes > 0;
     if (changed) state_->With([](SliceQueue& queue) { queue.Rest(); });
   }
   const ReadInfo info{Raw(slice.slowest), current && !ticket.needs_fetcher};
@@ -291,8 +290,7 @@ Task<Result<ReadAhead::Block>> ReadAhead::Take(Client& client, Ticket ticket, Fr
 Task<Result<std::int64_t>> ReadAhead::Refresh(Client& client, const std::shared_ptr<Slice>& slice,
                                               const Hint& hint, FreshShape shape) {
   const Reader& reader = *state_->reader;
-  const auto facts = co_await Admit(client, reader, slice->boxes, {});
-  UPWELL_CO_TRY(facts);
+  UPWELL_CO_LET(facts, co_await Admit(client, reader, slice->boxes, {}));
   if (slice->boxes.size() == 1 && SuitsSecondLayout(reader, slice->boxes.front())) {
     UPWELL_CO_TRY(MakeRoom(*slice));
     slice->version.reset();
@@ -305,7 +303,7 @@ Task<Result<std::int64_t>> ReadAhead::Refresh(Client& client, const std::shared_
   }
   // Asking at the known shape makes a node say if there is a newer one.
   const ReadOptions known{
-      .shape_version = shape == FreshShape::kNone ? 0 : (*facts)->info.shape_version,
+      .shape_version = shape == FreshShape::kNone ? 0 : facts->info.shape_version,
       .any_steps = shape != FreshShape::kAll};
   SliceBuffer fetched(reader.layout(), {slice});
   const Status status = co_await fetched.Fetch(client, reader, hint, known, nullptr);
@@ -323,15 +321,14 @@ Task<Result<ReadInfo>> ReadAhead::Read(Client& client, Ticket ticket, std::span<
   const KnownArray& array = *state_->reader->array();
   const auto before = array.facts();
   const FreshShape shape = NeededBy(options);
-  auto block = co_await Take(client, std::move(ticket), shape);
-  UPWELL_CO_TRY(block);
+  UPWELL_CO_LET(block, co_await Take(client, std::move(ticket), shape));
   const auto after = array.facts();
   const bool only_steps_grew = options.any_steps && before->entry.shape_version == shape_version &&
                                BreadthOf(before->entry) == BreadthOf(after->entry);
   if (shape != FreshShape::kNone && after->entry.shape_version != shape_version && !only_steps_grew)
     co_return ShapeChanged(after->entry);
   UPWELL_CO_TRY(CheckRoom(after->entry, boxes, std::ssize(out)));
-  co_return Deliver(*std::move(block), out, options);
+  co_return Deliver(std::move(block), out, options);
 }
 
 Task<Result<ReadInfo>> ReadAhead::ReadPlainly(Client& client, std::span<const Box> boxes,

@@ -16,9 +16,8 @@ Task<Status> Await(Client& client, typename M::Request request, MonotonicTime un
   while (true) {
     const Duration hold = std::clamp(until - Now(), Duration{}, kLongestPoll);
     request.set_wait_ms(std::chrono::ceil<std::chrono::milliseconds>(hold).count());
-    const auto response = co_await AskAnyNode<M>(client, request, "wait", hold);
-    UPWELL_CO_TRY(response);
-    if (response->published()) co_return Status();
+    UPWELL_CO_LET(response, co_await AskAnyNode<M>(client, request, "wait", hold));
+    if (response.published()) co_return Status();
     if (Now() >= until) co_return late;
   }
 }
@@ -50,14 +49,12 @@ Status Released(const SnapshotInfo& snapshot) {
 
 Task<Result<Description>> Describe(Client& client, pb::DescribeRequest request) {
   const Version known = client.view().catalog_position();
-  const auto response = co_await AskAnyNode<DescribeMethod>(client, request, "read the catalog");
-  UPWELL_CO_TRY(response);
+  UPWELL_CO_LET(response, co_await AskAnyNode<DescribeMethod>(client, request, "read the catalog"));
   if (request.snapshot().empty()) {
-    UPWELL_CO_TRY(client.view().NoteCatalog(Version{response->position()}, known));
+    UPWELL_CO_TRY(client.view().NoteCatalog(Version{response.position()}, known));
   }
-  auto catalog = Decode(response->catalog());
-  UPWELL_CO_TRY(catalog);
-  co_return Description{*std::move(catalog), Version{response->position()}};
+  UPWELL_CO_LET(catalog, Decode(response.catalog()));
+  co_return Description{std::move(catalog), Version{response.position()}};
 }
 
 Task<Result<std::shared_ptr<Reader>>> OpenArray(Client& client,
@@ -74,19 +71,18 @@ Task<Result<std::shared_ptr<Reader>>> OpenArray(Client& client,
     id = std::get<ArrayId>(array);
     request.set_array(Raw(id));
   }
-  const auto found = co_await DescribeIn(client, std::move(request), snapshot);
-  UPWELL_CO_TRY(found);
+  UPWELL_CO_LET(found, co_await DescribeIn(client, std::move(request), snapshot));
   if (name != nullptr) {
-    const auto named = found->catalog.names.find(*name);
-    if (named == found->catalog.names.end()) {
+    const auto named = found.catalog.names.find(*name);
+    if (named == found.catalog.names.end()) {
       co_return Error(Code::kNotFound, "there is no array named '{}'; see `upwell ls`", *name);
     }
     id = named->second;
   }
-  const auto entry = found->catalog.Find(id);
+  const auto entry = found.catalog.Find(id);
   if (entry == nullptr) co_return NoSuchArray(id);
-  auto known = snapshot ? std::make_shared<KnownArray>(*entry, found->as_of)
-                        : client.view().NoteArray(*entry, found->as_of);
+  auto known = snapshot ? std::make_shared<KnownArray>(*entry, found.as_of)
+                        : client.view().NoteArray(*entry, found.as_of);
   co_return std::make_shared<Reader>(std::move(known), std::move(snapshot),
                                      ReaderId{client.runtime().Random()});
 }
@@ -95,11 +91,10 @@ Task<Result<std::shared_ptr<KnownArray>>> RefreshArray(Client& client, ArrayId a
   if (array == ArrayId{}) co_return NoSuchArray(array);
   pb::DescribeRequest request;
   request.set_array(Raw(array));
-  const auto found = co_await Describe(client, std::move(request));
-  UPWELL_CO_TRY(found);
-  const auto entry = found->catalog.Find(array);
+  UPWELL_CO_LET(found, co_await Describe(client, std::move(request)));
+  const auto entry = found.catalog.Find(array);
   if (entry == nullptr) co_return NoSuchArray(array);
-  co_return client.view().NoteArray(*entry, found->as_of);
+  co_return client.view().NoteArray(*entry, found.as_of);
 }
 
 Task<Result<Listing>> List(Client& client, std::string name, std::optional<SnapshotInfo> snapshot,
@@ -107,13 +102,12 @@ Task<Result<Listing>> List(Client& client, std::string name, std::optional<Snaps
   pb::DescribeRequest request;
   if (levels) request.set_levels(std::max(*levels, 0));
   request.set_name(std::move(name));
-  const auto found = co_await DescribeIn(client, std::move(request), snapshot);
-  UPWELL_CO_TRY(found);
+  UPWELL_CO_LET(found, co_await DescribeIn(client, std::move(request), snapshot));
   Listing listing;
-  for (const auto& [array_name, id] : found->catalog.names) {
-    listing.arrays.push_back(InfoOf(*found->catalog.Find(id)));
+  for (const auto& [array_name, id] : found.catalog.names) {
+    listing.arrays.push_back(InfoOf(*found.catalog.Find(id)));
   }
-  for (const auto& [group, attributes] : found->catalog.groups) listing.groups[group] = *attributes;
+  for (const auto& [group, attributes] : found.catalog.groups) listing.groups[group] = *attributes;
   co_return listing;
 }
 

@@ -73,10 +73,9 @@ Task<Result<ReadInfo>> Read(Client& client, Reader& reader, std::span<const Box>
   }
   // Points are checked, and count against the limit, as the bundles that are asked for.
   const auto gather = boxes.size() > 1 ? Gather::Of(reader.layout(), boxes, out.data()) : nullptr;
-  const auto facts =
-      co_await Admit(client, reader, gather ? gather->boxes() : boxes, shape_version);
-  UPWELL_CO_TRY(facts);
-  const ArrayEntry& entry = (*facts)->entry;
+  UPWELL_CO_LET(facts,
+                co_await Admit(client, reader, gather ? gather->boxes() : boxes, shape_version));
+  const ArrayEntry& entry = facts->entry;
   UPWELL_CO_TRY(CheckRoom(entry, boxes, std::ssize(out)));
   if (out.empty()) co_return ReadInfo{};
 

@@ -48,17 +48,15 @@ Status CheckWeights(const Reduction& reduction, std::int64_t cells) {
 
 Result<Folder> FolderFor(const ArrayEntry& array, const Box& box, const Reduction& reduction) {
   const Layout& layout = *array.layout;
-  const auto over = MaskOf(reduction.over, layout.rank);
-  UPWELL_TRY(over);
-  const auto weight_dims = MaskOf(reduction.weight_dims, layout.rank);
-  UPWELL_TRY(weight_dims);
+  UPWELL_LET(over, MaskOf(reduction.over, layout.rank));
+  UPWELL_LET(weight_dims, MaskOf(reduction.weight_dims, layout.rank));
   Folder::Rule rule{.statistic = reduction.statistic,
                     .dtype = reduction.dtype.empty() ? array.spec.dtype : reduction.dtype,
-                    .kept = ~*over,
-                    .weighted = !reduction.weights.empty() || *weight_dims != 0,
-                    .weight_dims = *weight_dims,
+                    .kept = ~over,
+                    .weighted = !reduction.weights.empty() || weight_dims != 0,
+                    .weight_dims = weight_dims,
                     .missing = reduction.missing};
-  if (rule.weighted) UPWELL_TRY(CheckWeights(reduction, Along(box, *weight_dims).cell_count()));
+  if (rule.weighted) UPWELL_TRY(CheckWeights(reduction, Along(box, weight_dims).cell_count()));
   if (Along(box, rule.kept).cell_count() > kMaxReducedCells) {
     return Error(Code::kLimitExceeded,
                  "a reduction's result may have {} cells; reduce array '{}' in parts, or over more "
@@ -144,19 +142,17 @@ class Reducer {
   }
 
   Task<Status> FetchInSnapshot(Version shape_version) {
-    const auto snapshot = co_await TakeSnapshot(client_, reader_.array_id());
-    UPWELL_CO_TRY(snapshot);
-    client_.view().Hold(snapshot->name);
-    const absl::Cleanup unhold = [&] { client_.view().Unhold(snapshot->name); };
+    UPWELL_CO_LET(snapshot, co_await TakeSnapshot(client_, reader_.array_id()));
+    client_.view().Hold(snapshot.name);
+    const absl::Cleanup unhold = [&] { client_.view().Unhold(snapshot.name); };
     Status status = (co_await RefreshArray(client_, reader_.array_id())).status();
     const auto facts = reader_.array()->facts();
     if (status.ok() && shape_version != Version{} && shape_version != facts->entry.shape_version) {
       status = ShapeChanged(facts->entry);
     }
-    const Reader frozen(reader_.array(), *snapshot, ReaderId{client_.runtime().Random()});
+    const Reader frozen(reader_.array(), snapshot, ReaderId{client_.runtime().Random()});
     if (status.ok()) status = co_await FetchAll(frozen);
-    std::ignore =
-        co_await ReleaseSnapshot(client_, *snapshot);  // Else it ends for want of renewal.
+    std::ignore = co_await ReleaseSnapshot(client_, snapshot);  // Else it ends for want of renewal.
     co_return status;
   }
 
@@ -179,13 +175,11 @@ class Reducer {
 
 Task<Result<Reduced>> Reduce(Client& client, Reader& reader, const Box& box,
                              const Reduction& reduction, Version shape_version) {
-  const auto facts = co_await Admit(client, reader, {&box, 1}, shape_version, kMaxReducedChunks);
-  UPWELL_CO_TRY(facts);
-  const auto folder = FolderFor((*facts)->entry, box, reduction);
-  UPWELL_CO_TRY(folder);
-  Reducer reducer(client, reader, box, *folder, reduction.weights.data());
-  if (box.cell_count() > 0) UPWELL_CO_TRY(co_await reducer.Run((*facts)->entry, shape_version));
-  co_return folder->Finish(reducer.total(), reduction.scale, reduction.offset);
+  UPWELL_CO_LET(facts, co_await Admit(client, reader, {&box, 1}, shape_version, kMaxReducedChunks));
+  UPWELL_CO_LET(folder, FolderFor(facts->entry, box, reduction));
+  Reducer reducer(client, reader, box, folder, reduction.weights.data());
+  if (box.cell_count() > 0) UPWELL_CO_TRY(co_await reducer.Run(facts->entry, shape_version));
+  co_return folder.Finish(reducer.total(), reduction.scale, reduction.offset);
 }
 
 }  // namespace upwell

@@ -77,9 +77,8 @@ bool IsOnAllMembers(const ClusterMap& map, const pb::Change& part) {
 }
 
 Task<Status> CopyToNewMembers(Client& client, pb::Change& part, Retry& retry) {
-  const auto planned = co_await PlanStaged(client, part);
-  UPWELL_CO_TRY(planned);
-  Staging staging(client, *planned, IdOf(part), retry);
+  UPWELL_CO_LET(planned, co_await PlanStaged(client, part));
+  Staging staging(client, planned, IdOf(part), retry);
   staging.Resume(part);
   const Status status = co_await staging.Complete(/*reservations=*/nullptr);
   if (status.ok()) staging.Attest(part);
@@ -118,13 +117,12 @@ Status AddTickets(Client& client, std::span<const std::string> tickets, pb::Chan
   }
   std::vector<pb::Change> parts;
   for (std::size_t index = 0; index < tickets.size(); ++index) {
-    auto part = Open(client, tickets[index], index);
-    UPWELL_TRY(part);
-    if (part->ack_shards_size() != part->ack_members_size()) {
+    UPWELL_LET(part, Open(client, tickets[index], index));
+    if (part.ack_shards_size() != part.ack_members_size()) {
       return Error(Code::kInvalidArgument, "ticket {} is malformed", index);
     }
-    if (part->parts().empty()) SetId({}, &*part);  // It has only edits, and may be used again.
-    if (!Sabotaged("commit-first-ticket-only") || index == 0) parts.push_back(*std::move(part));
+    if (part.parts().empty()) SetId({}, &part);  // It has only edits, and may be used again.
+    if (!Sabotaged("commit-first-ticket-only") || index == 0) parts.push_back(std::move(part));
   }
   AddParts(std::move(parts), change);
   if (change.ByteSizeLong() <= kMaxTicketBytes) return {};

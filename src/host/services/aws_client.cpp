@@ -109,9 +109,8 @@ Result<std::unique_ptr<AwsClient>> AwsClient::Open(HostRuntime& runtime,
   aws_tls_connection_options tls{};
   const absl::Cleanup clean_up = [&] { aws_tls_connection_options_clean_up(&tls); };
   if (secure) {
-    const auto context = MakeAwsTls(settings.ca_bundle);
-    UPWELL_TRY(context);
-    aws_tls_connection_options_init_from_ctx(&tls, context->get());
+    UPWELL_LET(context, MakeAwsTls(settings.ca_bundle));
+    aws_tls_connection_options_init_from_ctx(&tls, context.get());
     tls.on_negotiation_result = ReportHandshake;
   }
   const aws_exponential_backoff_retry_options backoff{

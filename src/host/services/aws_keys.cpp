@@ -86,12 +86,11 @@ Result<AwsKey> AskProvider(const AwsSettings& settings, KeySource source) {
     aws_credentials_acquire(key);
     answer->set_value(AwsKey(key, aws_credentials_release));
   };
-  const auto provider = MakeProvider(settings, source);
-  UPWELL_TRY(provider);
+  UPWELL_LET(provider, MakeProvider(settings, source));
   auto answer = std::make_unique<Answer>();
   auto future = answer->get_future();
-  if (!*provider ||
-      aws_credentials_provider_get_credentials(provider->get(), take, answer.get()) != 0) {
+  if (!provider ||
+      aws_credentials_provider_get_credentials(provider.get(), take, answer.get()) != 0) {
     return Status(Code::kIoError, aws_error_str(aws_last_error()));
   }
   std::ignore = answer.release();
@@ -111,17 +110,15 @@ Task<Result<AwsKey>> AskSts(HostRuntime& runtime, const AwsSettings& settings) {
       UrlEscape(FirstVariable({"AWS_ROLE_ARN"}, settings.Property("role_arn"))),
       UrlEscape(session.empty() ? "upwell" : session),
       UrlEscape(std::string(absl::StripAsciiWhitespace(*token))));
-  const auto client = AwsClient::Open(runtime, settings, settings.sts_url);
-  UPWELL_CO_TRY(client);
-  const auto response =
-      co_await (*client)->Send({"POST",
-                                settings.sts_url + "/",
-                                {{"Content-Type", "application/x-www-form-urlencoded"}},
-                                Bytes::Copy(form)});
-  UPWELL_CO_TRY(response);
+  UPWELL_CO_LET(client, AwsClient::Open(runtime, settings, settings.sts_url));
+  UPWELL_CO_LET(response,
+                co_await client->Send({"POST",
+                                       settings.sts_url + "/",
+                                       {{"Content-Type", "application/x-www-form-urlencoded"}},
+                                       Bytes::Copy(form)}));
 
   pugi::xml_document document;
-  document.load_buffer(response->body.data(), response->body.size());
+  document.load_buffer(response.body.data(), response.body.size());
   const auto field = [&](const char* name) {
     const auto named = [&](pugi::xml_node node) { return std::string_view(node.name()) == name; };
     return ToCursor(document.find_node(named).child_value());
@@ -134,7 +131,7 @@ Task<Result<AwsKey>> AskSts(HostRuntime& runtime, const AwsSettings& settings) {
                             field("SessionToken"), expiry.timestamp);
     if (key != nullptr) co_return AwsKey(key, aws_credentials_release);
   }
-  co_return Error(Code::kIoError, "STS answers HTTP {} {}", response->status,
+  co_return Error(Code::kIoError, "STS answers HTTP {} {}", response.status,
                   FromCursor(field("Code")));
 }
 

@@ -140,13 +140,11 @@ bool AwsSettings::MoveToRegion(const std::string& name) {
 }
 
 Result<AwsSettings> ReadAwsSettings() {
-  const auto config = ReadProfiles("AWS_CONFIG_FILE", "config", AWS_PST_CONFIG);
-  UPWELL_TRY(config);
-  const auto keys = ReadProfiles("AWS_SHARED_CREDENTIALS_FILE", "credentials", AWS_PST_CREDENTIALS);
-  UPWELL_TRY(keys);
+  UPWELL_LET(config, ReadProfiles("AWS_CONFIG_FILE", "config", AWS_PST_CONFIG));
+  UPWELL_LET(keys, ReadProfiles("AWS_SHARED_CREDENTIALS_FILE", "credentials", AWS_PST_CREDENTIALS));
   AwsSettings settings{.profile = FirstVariable({"AWS_PROFILE", "AWS_DEFAULT_PROFILE"}, "default"),
                        .profiles = Profiles(aws_profile_collection_new_from_merge(
-                           AwsAllocator(), config->get(), keys->get()))};
+                           AwsAllocator(), config.get(), keys.get()))};
   if (OwnProfile(settings) == nullptr && settings.profile != "default") {
     return Error(Code::kIoError, "AWS's shared files have no profile '{}'; check AWS_PROFILE",
                  settings.profile);
@@ -156,13 +154,11 @@ Result<AwsSettings> ReadAwsSettings() {
   if (settings.region.empty()) settings.region = "us-east-1";
   settings.ca_bundle = FirstVariable({"AWS_CA_BUNDLE"}, settings.Property("ca_bundle"));
 
-  const auto s3 = ConfiguredUrl(settings, "s3");
-  UPWELL_TRY(s3);
-  const auto sts = ConfiguredUrl(settings, "sts");
-  UPWELL_TRY(sts);
-  settings.s3_is_aws = s3->empty();
-  settings.s3_url = s3->empty() ? AwsUrl("s3", settings.region) : *s3;
-  settings.sts_url = sts->empty() ? AwsUrl("sts", settings.region) : *sts;
+  UPWELL_LET(s3, ConfiguredUrl(settings, "s3"));
+  UPWELL_LET(sts, ConfiguredUrl(settings, "sts"));
+  settings.s3_is_aws = s3.empty();
+  settings.s3_url = s3.empty() ? AwsUrl("s3", settings.region) : s3;
+  settings.sts_url = sts.empty() ? AwsUrl("sts", settings.region) : sts;
   return settings;
 }
 

@@ -49,11 +49,10 @@ Status PutFile(const fs::path& draft, const fs::path& path, std::span<const Byte
   absl::Cleanup discard = [&] { unlink(draft.c_str()); };
   {
     UPWELL_TRY(MakeDirectories(draft.parent_path()));
-    const auto file = OpenFile(draft, O_WRONLY | O_CREAT | O_EXCL);
-    UPWELL_TRY(file);
-    UPWELL_TRY(WriteParts(*file, parts, draft));
-    if (fsync(file->get()) != 0) return FileError("sync", draft);
-    posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
+    UPWELL_LET(file, OpenFile(draft, O_WRONLY | O_CREAT | O_EXCL));
+    UPWELL_TRY(WriteParts(file, parts, draft));
+    if (fsync(file.get()) != 0) return FileError("sync", draft);
+    posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
   }
   UPWELL_TRY(MakeDirectories(path.parent_path()));
   UPWELL_TRY(RenameFile(draft, path));
@@ -62,12 +61,11 @@ Status PutFile(const fs::path& draft, const fs::path& path, std::span<const Byte
 }
 
 Result<Bytes> GetFile(const fs::path& path, std::int64_t offset, std::int64_t size) {
-  const auto file = OpenDirect(path, O_RDONLY);
-  UPWELL_TRY(file);
+  UPWELL_LET(file, OpenDirect(path, O_RDONLY));
   struct stat info{};
-  if (fstat(file->get(), &info) != 0) return FileError("inspect", path);
+  if (fstat(file.get(), &info) != 0) return FileError("inspect", path);
   if (offset >= info.st_size) return Bytes();
-  return ReadDirect(*file, offset, std::min(size, info.st_size - offset), path);
+  return ReadDirect(file, offset, std::min(size, info.st_size - offset), path);
 }
 
 // From `root` down to the folder that holds `name`.
@@ -131,10 +129,9 @@ class DirectoryArchive final : public Archive {
                    : shared_->path / "") {}
 
   Task<Result<Pinned>> Pin() override {
-    const auto pin =
-        co_await Run(shared_->readers, "", [root = root_] { return OpenRootAt(root); });
-    UPWELL_CO_TRY(pin);
-    co_return Pinned{std::make_shared<DirectoryArchive>(shared_, *pin), (*pin)->place};
+    UPWELL_CO_LET(pin,
+                  co_await Run(shared_->readers, "", [root = root_] { return OpenRootAt(root); }));
+    co_return Pinned{std::make_shared<DirectoryArchive>(shared_, pin), pin->place};
   }
 
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override {

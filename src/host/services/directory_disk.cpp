@@ -98,13 +98,12 @@ class DirectoryDisk final : public Disk {
 
   Task<Result<std::shared_ptr<File>>> Open(std::string name) override {
     const fs::path path = directory_->path / name;
-    auto fd = co_await Offload([path]() -> Result<Fd> {
-      auto file = OpenDirect(path, O_RDWR | O_CREAT);
-      if (file.ok()) UPWELL_TRY(SyncDirectory(path.parent_path()));
-      return file;
-    });
-    UPWELL_CO_TRY(fd);
-    co_return {std::make_shared<DirectFile>(directory_, Handle{std::move(*fd), path})};
+    UPWELL_CO_LET(fd, co_await Offload([path]() -> Result<Fd> {
+                    auto file = OpenDirect(path, O_RDWR | O_CREAT);
+                    if (file.ok()) UPWELL_TRY(SyncDirectory(path.parent_path()));
+                    return file;
+                  }));
+    co_return {std::make_shared<DirectFile>(directory_, Handle{std::move(fd), path})};
   }
 
   Task<Result<std::vector<FileEntry>>> List() override {
@@ -134,16 +133,15 @@ class DirectoryDisk final : public Disk {
 
 Result<std::unique_ptr<Disk>> OpenDisk(HostRuntime& runtime, const fs::path& directory) {
   UPWELL_TRY(MakeDirectories(directory));
-  auto lock = OpenFile(directory, O_RDONLY | O_DIRECTORY);
-  UPWELL_TRY(lock);
-  if (flock(lock->get(), LOCK_EX | LOCK_NB) != 0) {
+  UPWELL_LET(lock, OpenFile(directory, O_RDONLY | O_DIRECTORY));
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) return FileError("lock", directory);
     return Error(Code::kAlreadyExists,
                  "another node is running on {}; stop it, or give this one its own directory",
                  directory.native());
   }
   return {std::make_unique<DirectoryDisk>(
-      std::make_shared<Directory>(runtime, directory, std::move(*lock)))};
+      std::make_shared<Directory>(runtime, directory, std::move(lock)))};
 }
 
 bool IsInMemory(const fs::path& directory) {

@@ -28,10 +28,10 @@ constexpr Duration kWarningInterval = 1min;
 }  // namespace
 
 Task<Result<etcd::TxnResponse>> EtcdClient::Run(const etcd::Txn& txn) {
-  const auto answer = co_await Call("/etcdserverpb.KV/Txn", Bytes::Copy(txn.SerializeAsString()));
-  UPWELL_CO_TRY(answer);
+  UPWELL_CO_LET(answer,
+                co_await Call("/etcdserverpb.KV/Txn", Bytes::Copy(txn.SerializeAsString())));
   etcd::TxnResponse response;
-  if (!response.ParseFromString(*answer) ||
+  if (!response.ParseFromString(answer) ||
       response.outcomes_size() !=
           (response.conditions_held() ? txn.then_size() : txn.otherwise_size())) {
     co_return Error(Code::kUnavailable, "etcd sent a malformed answer");

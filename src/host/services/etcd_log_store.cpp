@@ -84,12 +84,11 @@ class EtcdLogStore final : public LogStore {
     SetRange(txn.add_otherwise()->mutable_read(), head_);
 
     const std::uint64_t repeats = client_.repeats();
-    const auto response = co_await client_.Run(txn);
-    UPWELL_CO_TRY(response);
+    UPWELL_CO_LET(response, co_await client_.Run(txn));
     // The try that answered may have lost to another try of this very call.
-    co_return response->conditions_held() ||
-        (client_.repeats() != repeats && ValueIn(*response, 0) == batch &&
-         NumberIn(ValueIn(*response, 1)) == number);
+    co_return response.conditions_held() ||
+        (client_.repeats() != repeats && ValueIn(response, 0) == batch &&
+         NumberIn(ValueIn(response, 1)) == number);
   }
 
   // etcd 3.4 can answer a linearizable read with stale data after a pause, so this is a write.
@@ -98,9 +97,8 @@ class EtcdLogStore final : public LogStore {
     etcd::Txn txn;
     SetRange(txn.add_then()->mutable_erase(), root_ + "barrier");
     SetRange(txn.add_then()->mutable_read(), head_);
-    const auto response = co_await client_.Run(txn);
-    UPWELL_CO_TRY(response);
-    co_return NumberIn(ValueIn(*response, 1));
+    UPWELL_CO_LET(response, co_await client_.Run(txn));
+    co_return NumberIn(ValueIn(response, 1));
   }
 
   Task<Result<std::vector<std::string>>> Read(std::uint64_t first) override {
@@ -111,16 +109,15 @@ class EtcdLogStore final : public LogStore {
     }
     txn.mutable_then(1)->mutable_read()->set_limit(kLargeBatchesPerRead);
     SetRange(txn.add_then()->mutable_read(), snapshot_);
-    auto response = co_await client_.Run(txn);
-    UPWELL_CO_TRY(response);
-    if (first <= NumberIn(ValueIn(*response, 2))) {
+    UPWELL_CO_LET(response, co_await client_.Run(txn));
+    if (first <= NumberIn(ValueIn(response, 2))) {
       co_return Error(Code::kTrimmed, "batch {} has been trimmed from the log", first);
     }
 
     std::vector<std::string> batches;
     std::array<int, kFamilies.size()> taken{};
     auto take_next_from = [&](int family) {
-      auto& entries = *response->mutable_outcomes(family)->mutable_read()->mutable_entries();
+      auto& entries = *response.mutable_outcomes(family)->mutable_read()->mutable_entries();
       if (taken[family] == entries.size() ||
           entries[taken[family]].key() != Key(kFamilies[family], first + batches.size())) {
         return false;
@@ -162,10 +159,9 @@ class EtcdLogStore final : public LogStore {
     etcd::Txn& if_empty = *unless_short.add_otherwise()->mutable_txn();
     RequireMissing(if_empty, head_);
     SetPut(if_empty.add_then(), head_, Digits(last));
-    const auto response = co_await client_.Run(txn);
-    UPWELL_CO_TRY(response);
+    UPWELL_CO_LET(response, co_await client_.Run(txn));
     // It fails if another node has compacted further. Otherwise the next trim makes up for it.
-    std::ignore = co_await client_.Compact(response->header().revision());
+    std::ignore = co_await client_.Compact(response.header().revision());
     co_return Status();
   }
 
@@ -177,15 +173,14 @@ class EtcdLogStore final : public LogStore {
       etcd::Txn txn;
       SetRange(txn.add_then()->mutable_read(), snapshot_);
       SetRange(txn.add_then()->mutable_read(), PartKey(label, state.size()));
-      const auto response = co_await client_.Run(txn);
-      UPWELL_CO_TRY(response);
-      if (ValueIn(*response, 0) != label) {
-        label = ValueIn(*response, 0);
+      UPWELL_CO_LET(response, co_await client_.Run(txn));
+      if (ValueIn(response, 0) != label) {
+        label = ValueIn(response, 0);
         state.clear();
-      } else if (ValueIn(*response, 1).empty()) {
+      } else if (ValueIn(response, 1).empty()) {
         break;
       } else {
-        state += ValueIn(*response, 1);
+        state += ValueIn(response, 1);
       }
     } while (state.size() < NumberIn(label, 2));
 
@@ -224,9 +219,8 @@ Result<std::unique_ptr<LogStore>> OpenEtcdLogStore(HostRuntime& runtime, EtcdOpt
   UPWELL_TRY(tls);
   std::vector<GrpcClient> members;
   for (const std::string& endpoint : options.endpoints) {
-    const auto address = ParseAddress(endpoint);
-    UPWELL_TRY(address);
-    members.emplace_back(runtime, TlsPeer{endpoint, address->host, TlsPeer::Kind::kEtcdGrpc}, *tls);
+    UPWELL_LET(address, ParseAddress(endpoint));
+    members.emplace_back(runtime, TlsPeer{endpoint, address.host, TlsPeer::Kind::kEtcdGrpc}, *tls);
   }
   return {std::make_unique<EtcdLogStore>(EtcdClient(std::move(members)), options.prefix)};
 }

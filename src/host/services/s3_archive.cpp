@@ -71,9 +71,8 @@ class S3Archive final : public Archive {
       co_return (co_await Send({.method = "PUT", .key = key, .body = std::move(parts)})).status();
     }
 
-    const auto begun = co_await Send({"POST", key, {{"uploads", ""}}});
-    UPWELL_CO_TRY(begun);
-    const std::string upload = FieldOf(*begun, "UploadId");
+    UPWELL_CO_LET(begun, co_await Send({"POST", key, {{"uploads", ""}}}));
+    const std::string upload = FieldOf(begun, "UploadId");
     if (upload.empty()) co_return MalformedAnswer(*bucket_);
     const Status status = co_await Upload(
         key, upload, CutIntoRuns(parts, std::max(kPartBytes, size / kMaxParts + 1)));
@@ -89,14 +88,13 @@ class S3Archive final : public Archive {
 
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override {
     const std::int64_t last = offset + std::clamp<std::int64_t>(size, 1, INT64_MAX - offset) - 1;
-    const auto response =
-        co_await Send({.key = prefix_ + name, .range = fmt::format("{}-{}", offset, last)});
-    UPWELL_CO_TRY(response);
-    if (response->status == kHttpRangePastEnd) co_return Bytes();
+    UPWELL_CO_LET(response, co_await Send({.key = prefix_ + name,
+                                           .range = fmt::format("{}-{}", offset, last)}));
+    if (response.status == kHttpRangePastEnd) co_return Bytes();
     // A server may ignore the range, and send the whole object.
-    const std::int64_t received = std::ssize(response->body);
-    const std::int64_t skip = response->status == kHttpOk ? std::min(offset, received) : 0;
-    co_return response->body.Slice(skip, std::min(size, received - skip));
+    const std::int64_t received = std::ssize(response.body);
+    const std::int64_t skip = response.status == kHttpOk ? std::min(offset, received) : 0;
+    co_return response.body.Slice(skip, std::min(size, received - skip));
   }
 
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override {
@@ -119,10 +117,9 @@ class S3Archive final : public Archive {
   }
 
   Task<Status> Copy(std::string from, std::string to) override {
-    const auto response =
-        co_await Send({.method = "PUT", .key = prefix_ + to, .copy_of = prefix_ + from});
-    UPWELL_CO_TRY(response);
-    co_return response->tries > 1 ? Error(Code::kOutdated, "{} was sent twice", to) : Status();
+    UPWELL_CO_LET(response,
+                  co_await Send({.method = "PUT", .key = prefix_ + to, .copy_of = prefix_ + from}));
+    co_return response.tries > 1 ? Error(Code::kOutdated, "{} was sent twice", to) : Status();
   }
 
  private:
@@ -156,9 +153,8 @@ Result<std::unique_ptr<Archive>> OpenS3Archive(HostRuntime& runtime, std::string
   const std::string bucket(path.substr(0, path.find('/')));
   std::string prefix(path.substr(std::min(path.size(), bucket.size() + 1)));
   if (!prefix.empty() && !prefix.ends_with('/')) prefix += '/';
-  auto opened = OpenNamedBucket(runtime, bucket);
-  UPWELL_TRY(opened);
-  return {std::make_unique<S3Archive>(runtime, *std::move(opened), std::move(prefix))};
+  UPWELL_LET(opened, OpenNamedBucket(runtime, bucket));
+  return {std::make_unique<S3Archive>(runtime, std::move(opened), std::move(prefix))};
 }
 
 }  // namespace upwell

@@ -62,13 +62,11 @@ std::string S3Url(const AwsSettings& settings, const std::string& bucket,
 }
 
 Result<std::unique_ptr<S3Bucket>> S3Bucket::Open(HostRuntime& runtime, std::string name) {
-  auto settings = ReadAwsSettings();
-  UPWELL_TRY(settings);
-  UPWELL_TRY(ChooseKeySource(*settings));
-  auto client = AwsClient::Open(runtime, *settings, settings->s3_url);
-  UPWELL_TRY(client);
-  return std::make_unique<S3Bucket>(runtime, *std::move(settings), std::move(name),
-                                    *std::move(client));
+  UPWELL_LET(settings, ReadAwsSettings());
+  UPWELL_TRY(ChooseKeySource(settings));
+  UPWELL_LET(client, AwsClient::Open(runtime, settings, settings.s3_url));
+  return std::make_unique<S3Bucket>(runtime, std::move(settings), std::move(name),
+                                    std::move(client));
 }
 
 S3Bucket::S3Bucket(HostRuntime& runtime, AwsSettings settings, std::string name,
@@ -103,16 +101,15 @@ Task<Result<AwsResponse>> S3Bucket::Send(S3Request request) {
   }
 
   for (bool moved = false, rotated = false;;) {
-    const auto key = co_await keys_.Get();
-    UPWELL_CO_TRY(key);
-    http.key = *key;
+    UPWELL_CO_LET(key, co_await keys_.Get());
+    http.key = key;
     http.url = S3Url(settings_, name_, request);
     http.region = settings_.region;
     auto response = co_await client_->Send(http);
     if (!response.ok() || response->status / 100 == 2) co_return response;
     if (!moved) settings_.MoveToRegion(response->bucket_region);
     if (settings_.region != http.region && !std::exchange(moved, true)) continue;
-    if (!RefusesKey(*response) || std::exchange(rotated, true) || !co_await keys_.Replace(*key))
+    if (!RefusesKey(*response) || std::exchange(rotated, true) || !co_await keys_.Replace(key))
       co_return response;
   }
 }

@@ -130,13 +130,12 @@ S3Listing::S3Listing(HostRuntime& runtime, S3Bucket& bucket,
 }
 
 Task<Result<S3Listing::Page>> S3Listing::Next() {
-  const auto response = co_await AskS3(runtime_, bucket_, request_);
-  UPWELL_CO_TRY(response);
-  const pugi::xml_document document = Xml(response->body);
+  UPWELL_CO_LET(response, co_await AskS3(runtime_, bucket_, request_));
+  const pugi::xml_document document = Xml(response.body);
   const pugi::xml_node result = document.child("ListBucketResult");
   if (!result) co_return MalformedAnswer(bucket_);
   const std::string& prefix = request_.query.at("prefix");
-  Page page{.date = response->date};
+  Page page{.date = response.date};
   for (const pugi::xml_node object : result.children("Contents")) {
     std::string key = object.child_value("Key");
     if (!key.starts_with(prefix)) co_return MalformedAnswer(bucket_);

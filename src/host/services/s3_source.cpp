@@ -39,20 +39,18 @@ class S3Source final : public SourceStore {
 
   // One listing shows both a file and a folder of that name, in whatever order it comes.
   Task<Result<SourceStat>> Stat(std::string path) override {
-    const auto object = Locate(path);
-    UPWELL_CO_TRY(object);
+    UPWELL_CO_LET(object, Locate(path));
     SourceStat stat{{path}};
-    S3Listing listing(runtime_, *object->bucket, {{"prefix", object->key}, {"delimiter", "/"}});
+    S3Listing listing(runtime_, *object.bucket, {{"prefix", object.key}, {"delimiter", "/"}});
     while (stat.missing() && !listing.done()) {
-      const auto page = co_await listing.Next();
-      UPWELL_CO_TRY(page);
-      const auto seen_ns = ParseTime(kHttpTime, page->date);
-      if (!seen_ns) co_return MalformedAnswer(*object->bucket);
-      const auto file = std::ranges::find(page->objects, object->key, &S3Listing::Object::key);
-      if (file != page->objects.end()) {
+      UPWELL_CO_LET(page, co_await listing.Next());
+      const auto seen_ns = ParseTime(kHttpTime, page.date);
+      if (!seen_ns) co_return MalformedAnswer(*object.bucket);
+      const auto file = std::ranges::find(page.objects, object.key, &S3Listing::Object::key);
+      if (file != page.objects.end()) {
         stat = StatOfFile(path, file->size_bytes, file->etag,
                           ParseTime(absl::RFC3339_full, file->last_modified).value_or(0));
-      } else if (object->key.empty() || std::ranges::count(page->folders, object->prefix()) > 0) {
+      } else if (object.key.empty() || std::ranges::count(page.folders, object.prefix()) > 0) {
         stat.entry.kind = SourceEntry::Kind::kFolder;
       }
       stat.seen_ns = *seen_ns;
@@ -62,20 +60,18 @@ class S3Source final : public SourceStore {
 
   Task<Result<SourceBytes>> Read(std::string path, std::int64_t offset,
                                  std::int64_t size) override {
-    const auto object = Locate(path);
-    UPWELL_CO_TRY(object);
+    UPWELL_CO_LET(object, Locate(path));
     const std::int64_t asked = std::max<std::int64_t>(size, 1);
     const auto response =
-        co_await AskS3(runtime_, *object->bucket,
-                       {.key = object->key,
+        co_await AskS3(runtime_, *object.bucket,
+                       {.key = object.key,
                         .range = offset < 0 ? fmt::format("-{}", asked)
                                             : fmt::format("{}-{}", offset, offset + asked - 1)});
     if (response.code() == Code::kNotFound) co_return SourceBytes{{{path}}};
     UPWELL_CO_TRY(response);
     if (response->status == kHttpRangePastEnd) {
-      const auto stat = co_await Stat(path);
-      UPWELL_CO_TRY(stat);
-      co_return SourceBytes{*stat};
+      UPWELL_CO_LET(stat, co_await Stat(path));
+      co_return SourceBytes{stat};
     }
     // A server may ignore the range, and send the whole object.
     const bool whole = response->status == kHttpOk;
@@ -85,7 +81,7 @@ class S3Source final : public SourceStore {
     const auto changed_ns = ParseTime(kHttpTime, response->last_modified);
     if (!changed_ns ||
         (!whole && !absl::SimpleAtoi(range.substr(range.find('/') + 1), &size_bytes)))
-      co_return MalformedAnswer(*object->bucket);
+      co_return MalformedAnswer(*object.bucket);
     const std::int64_t skip =
         whole ? std::clamp<std::int64_t>(offset < 0 ? received - size : offset, 0, received) : 0;
     co_return SourceBytes{StatOfFile(path, size_bytes, response->etag, *changed_ns),
@@ -93,19 +89,17 @@ class S3Source final : public SourceStore {
   }
 
   Task<Result<std::vector<SourceEntry>>> List(std::string folder, std::size_t limit) override {
-    const auto object = Locate(folder);
-    UPWELL_CO_TRY(object);
-    const std::string prefix = object->prefix();
+    UPWELL_CO_LET(object, Locate(folder));
+    const std::string prefix = object.prefix();
     std::vector<SourceEntry> entries;
-    for (S3Listing listing(runtime_, *object->bucket, {{"prefix", prefix}, {"delimiter", "/"}});
+    for (S3Listing listing(runtime_, *object.bucket, {{"prefix", prefix}, {"delimiter", "/"}});
          !listing.done();) {
-      const auto page = co_await listing.Next();
-      UPWELL_CO_TRY(page);
-      for (const S3Listing::Object& file : page->objects) {
+      UPWELL_CO_LET(page, co_await listing.Next());
+      for (const S3Listing::Object& file : page.objects) {
         const std::string name = file.key.substr(prefix.size());
         entries.push_back(StatOfFile(name, file.size_bytes, file.etag, 0).entry);
       }
-      for (const std::string& below : page->folders) {
+      for (const std::string& below : page.folders) {
         entries.push_back({below.substr(prefix.size(), below.size() - prefix.size() - 1),
                            SourceEntry::Kind::kFolder});
       }
@@ -120,23 +114,21 @@ class S3Source final : public SourceStore {
 
   Task<Status> Walk(std::string folder, int /*depth*/, std::vector<std::string> samples,
                     VisitFile visit) override {
-    const auto object = Locate(folder);
-    UPWELL_CO_TRY(object);
-    const std::string prefix = object->prefix();
+    UPWELL_CO_LET(object, Locate(folder));
+    const std::string prefix = object.prefix();
     bool in_order = true;  // Not every server keeps to it, and then one listing must do it all.
     // Visits the names after `after`, up to and with `last`. Gives the last if there are more.
     const auto walk = [&](std::string after, std::optional<std::string> last,
                           bool one_page) -> Task<Result<std::optional<std::string>>> {
       std::map<std::string, std::string> query{{"prefix", prefix}};
       if (!after.empty()) query["start-after"] = prefix + after;
-      for (S3Listing listing(runtime_, *object->bucket, query); !listing.done();) {
-        const auto page = co_await listing.Next();
-        UPWELL_CO_TRY(page);
-        for (const S3Listing::Object& file : page->objects) {
+      for (S3Listing listing(runtime_, *object.bucket, query); !listing.done();) {
+        UPWELL_CO_LET(page, co_await listing.Next());
+        for (const S3Listing::Object& file : page.objects) {
           const std::string before = std::exchange(after, file.key.substr(prefix.size()));
           in_order &= before < after;
           const auto changed_ns = ParseTime(absl::RFC3339_full, file.last_modified);
-          if (!changed_ns) co_return MalformedAnswer(*object->bucket);
+          if (!changed_ns) co_return MalformedAnswer(*object.bucket);
           if (!last || after <= *last)
             visit(StatOfFile(after, file.size_bytes, file.etag, *changed_ns));
         }
@@ -195,9 +187,8 @@ Result<std::unique_ptr<SourceStore>> OpenS3Source(HostRuntime& runtime, SourcePl
     const std::string rest = place.substr(std::min(place.size(), kS3Scheme.size()));
     const std::string name = rest.substr(0, rest.find('/'));
     if (buckets.contains(name)) continue;
-    auto bucket = OpenNamedBucket(runtime, name);
-    UPWELL_TRY(bucket);
-    buckets[name] = *std::move(bucket);
+    UPWELL_LET(bucket, OpenNamedBucket(runtime, name));
+    buckets[name] = std::move(bucket);
   }
   return {std::make_unique<S3Source>(runtime, std::move(places), std::move(buckets))};
 }

@@ -78,10 +78,9 @@ Result<std::unique_ptr<SourceStore>> OpenSources(HostRuntime& runtime,
     by_kind[place.starts_with(kS3Scheme)].listed.push_back(place);
   for (const std::string& place : barred)
     by_kind[place.starts_with(kS3Scheme)].barred.push_back(place);
-  auto buckets = OpenS3Source(runtime, by_kind[true]);
-  UPWELL_TRY(buckets);
+  UPWELL_LET(buckets, OpenS3Source(runtime, by_kind[true]));
   return {
-      std::make_unique<Places>(OpenDirectorySource(runtime, by_kind[false]), *std::move(buckets))};
+      std::make_unique<Places>(OpenDirectorySource(runtime, by_kind[false]), std::move(buckets))};
 }
 
 }  // namespace upwell

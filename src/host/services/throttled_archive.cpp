@@ -19,15 +19,12 @@ static_assert(Word::is_always_lock_free);
 
 Result<std::shared_ptr<Word>> MapSharedWord(const std::string& identity) {
   // The word holds a reading of a clock that starts again at each boot.
-  const auto boot = ReadWholeFile("/proc/sys/kernel/random/boot_id");
-  UPWELL_TRY(boot);
-  const auto directory = RendezvousDirectory();
-  UPWELL_TRY(directory);
-  const auto path = *directory / fmt::format("rate-{:016x}", Checksum(*boot + identity));
-  const auto file = OpenFile(path, O_RDWR | O_CREAT);
-  UPWELL_TRY(file);
-  if (ftruncate(file->get(), sizeof(Word)) != 0) return FileError("resize", path);
-  void* word = mmap(nullptr, sizeof(Word), PROT_READ | PROT_WRITE, MAP_SHARED, file->get(), 0);
+  UPWELL_LET(boot, ReadWholeFile("/proc/sys/kernel/random/boot_id"));
+  UPWELL_LET(directory, RendezvousDirectory());
+  const auto path = directory / fmt::format("rate-{:016x}", Checksum(boot + identity));
+  UPWELL_LET(file, OpenFile(path, O_RDWR | O_CREAT));
+  if (ftruncate(file.get(), sizeof(Word)) != 0) return FileError("resize", path);
+  void* word = mmap(nullptr, sizeof(Word), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   if (word == MAP_FAILED) return FileError("map", path);
   return std::shared_ptr<Word>(static_cast<Word*>(word),
                                [](Word* mapped) { munmap(mapped, sizeof(Word)); });

@@ -29,9 +29,8 @@ Task<Result<Account>> AccessControl::FindUser(std::string token) {
 // Rights follow an array when it is renamed, also into its snapshots. Only one that has been
 // deleted goes by the name that the snapshot knows.
 Status AccessControl::Check(const Account& account, const Subject& subject) const {
-  const auto rights = RightsOf(log_.state(), account);
-  UPWELL_TRY(rights);
-  if (subject.array == ArrayId{} || rights->MayRead("")) return {};
+  UPWELL_LET(rights, RightsOf(log_.state(), account));
+  if (subject.array == ArrayId{} || rights.MayRead("")) return {};
   const Catalog& present = *log_.state().catalog;
   auto array = present.Find(subject.array);
   if (!array && !subject.snapshot.empty()) {
@@ -41,7 +40,7 @@ Status AccessControl::Check(const Account& account, const Subject& subject) cons
     }
     array = present.Find(subject.array, **snapshot);
   }
-  return array ? rights->CheckRead(array->spec.name) : NoSuchArray(subject.array);
+  return array ? rights.CheckRead(array->spec.name) : NoSuchArray(subject.array);
 }
 
 // This node may only be behind.

@@ -90,10 +90,9 @@ Status Receipts::CheckOne(const Catalog& catalog, const pb::Change& change, std:
     const pb::Part& part = change.parts(index);
     const auto array = catalog.Find(ArrayId{part.array()});
     if (!array) return NoSuchArray(ArrayId{part.array()});
-    const auto box = DecodeBox(part.box());
-    UPWELL_TRY(box);
-    UPWELL_TRY(CheckWithinLargestShape(*array->layout, *box));
-    const Cuts cuts(*array->layout, *box);
+    UPWELL_LET(box, DecodeBox(part.box()));
+    UPWELL_TRY(CheckWithinLargestShape(*array->layout, box));
+    const Cuts cuts(*array->layout, box);
     if (cuts.size() > chunks_left) return TooManyChunks();
     chunks_left -= cuts.size();
     const Block name = NameOfPart(account, IdOf(change), index, part.array(), part.box());

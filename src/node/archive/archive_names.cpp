@@ -53,9 +53,8 @@ Task<Status> PutCopies(Archive& archive, Copies names, Bytes object) {
 
 Task<Status> RemoveRecoveryPoints(Archive& archive, Version first, Version stop,
                                   Version kept_base) {
-  const auto objects = co_await archive.List(std::string(kRecoveryFolder));
-  UPWELL_CO_TRY(objects);
-  for (const ObjectEntry& object : *objects) {
+  UPWELL_CO_LET(objects, co_await archive.List(std::string(kRecoveryFolder)));
+  for (const ObjectEntry& object : objects) {
     const Version taken_at = VersionIn(object.name);
     const bool old_base =
         taken_at != kept_base && std::ranges::count(CatalogBaseCopies(taken_at), object.name) > 0;

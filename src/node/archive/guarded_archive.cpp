@@ -40,10 +40,9 @@ auto GuardedArchive::Busy() {
 
 Task<Status> GuardedArchive::Put(std::string name, std::vector<Bytes> parts) {
   const auto busy = Busy();
-  const Result<Pinned> pinned = co_await Enter();
-  UPWELL_CO_TRY(pinned);
+  UPWELL_CO_LET(pinned, co_await Enter());
   const MonotonicTime began = Now();
-  UPWELL_CO_TRY(co_await pinned->archive->Put(name, std::move(parts)));
+  UPWELL_CO_TRY(co_await pinned.archive->Put(name, std::move(parts)));
   puts_.Add(Now() - began);
   bool noted = false;
   for (const std::weak_ptr<Uploads>& begun : uploads_) {
@@ -53,9 +52,8 @@ Task<Status> GuardedArchive::Put(std::string name, std::vector<Bytes> parts) {
     noted = true;
   }
   if (noted) co_return Status();
-  const Result<bool> held = co_await Holds({name});
-  UPWELL_CO_TRY(held);
-  co_return *held ? Status() : Error(Code::kUnavailable, "{} did not reach the archive", name);
+  UPWELL_CO_LET(held, co_await Holds({name}));
+  co_return held ? Status() : Error(Code::kUnavailable, "{} did not reach the archive", name);
 }
 
 std::shared_ptr<const GuardedArchive::Uploads> GuardedArchive::BeginUploads(std::string folder) {
@@ -67,12 +65,11 @@ std::shared_ptr<const GuardedArchive::Uploads> GuardedArchive::BeginUploads(std:
 
 Task<Result<bool>> GuardedArchive::Holds(std::vector<std::string> names) {
   if (Sabotaged("trust-the-path")) co_return true;
-  const Result<Sight> sight = co_await Look();
-  UPWELL_CO_TRY(sight);
-  if (sight->pinned.place == 0) co_return co_await prober_.Holds(std::move(names));
+  UPWELL_CO_LET(sight, co_await Look());
+  if (sight.pinned.place == 0) co_return co_await prober_.Holds(std::move(names));
   const Status found =
       co_await ForEach(names.size(), kLooksAtOnce, [&](std::size_t i) -> Task<Status> {
-        co_return (co_await sight->pinned.archive->Get(names[i], 0, 1)).status();
+        co_return (co_await sight.pinned.archive->Get(names[i], 0, 1)).status();
       });
   if (found.ok() || found.code() == Code::kNotFound) co_return found.ok();
   co_return Away(found);
@@ -80,13 +77,12 @@ Task<Result<bool>> GuardedArchive::Holds(std::vector<std::string> names) {
 
 // A copy is made within one place, so the log's pulses form a chain that only one place follows.
 Task<Result<Version>> GuardedArchive::PutPulse(Version position) {
-  const Result<Sight> sight = co_await Look();
-  UPWELL_CO_TRY(sight);
+  UPWELL_CO_LET(sight, co_await Look());
   const pb::Found found = log_.state().found;
-  const Status copied = co_await sight->pinned.archive->Copy(
-      AnchorName(found, sight->pulse), PulseName(found.cluster_id(), {position, found.life()}));
+  const Status copied = co_await sight.pinned.archive->Copy(
+      AnchorName(found, sight.pulse), PulseName(found.cluster_id(), {position, found.life()}));
   if (!copied.ok()) co_return copied.code() == Code::kNotFound ? Away(copied) : copied;
-  co_return sight->pulse;
+  co_return sight.pulse;
 }
 
 // Blocks are sealed, so a whole answer needs no check, wherever it came from.
@@ -94,16 +90,14 @@ Task<Result<Bytes>> GuardedArchive::Get(std::string name, std::int64_t offset, s
   const auto busy = Busy();
   Result<Bytes> data = co_await TimedGet(name, offset, size);
   if (data.ok() ? std::ssize(*data) == size : data.code() == Code::kUnavailable) co_return data;
-  const Result<Pinned> pinned = co_await Enter();
-  UPWELL_CO_TRY(pinned);
-  data = co_await pinned->archive->Get(name, offset, size);
+  UPWELL_CO_LET(pinned, co_await Enter());
+  data = co_await pinned.archive->Get(name, offset, size);
   if (data.code() != Code::kNotFound || Sabotaged("trust-the-path")) {
     UPWELL_CO_TRY(co_await Look());
     co_return data;
   }
-  const Result<bool> held = co_await Holds({name});
-  UPWELL_CO_TRY(held);
-  if (*held) co_return Error(Code::kUnavailable, "the archive was away for a moment");
+  UPWELL_CO_LET(held, co_await Holds({name}));
+  if (held) co_return Error(Code::kUnavailable, "the archive was away for a moment");
   co_return data;
 }
 
@@ -121,26 +115,24 @@ Status GuardedArchive::silence() const {
 }
 
 Task<Result<std::vector<ObjectEntry>>> GuardedArchive::List(std::string folder) {
-  const Result<Pinned> pinned = co_await Enter();
-  UPWELL_CO_TRY(pinned);
+  UPWELL_CO_LET(pinned, co_await Enter());
   // A probe among the markers would pass for another cluster's, and their names say whose they are.
-  if (pinned->place == 0 && folder != kMarkerFolder && !Sabotaged("trust-the-path"))
+  if (pinned.place == 0 && folder != kMarkerFolder && !Sabotaged("trust-the-path"))
     co_return co_await prober_.List(std::move(folder));
-  auto entries = co_await pinned->archive->List(std::move(folder));
+  auto entries = co_await pinned.archive->List(std::move(folder));
   UPWELL_CO_TRY(co_await Look());
   co_return entries;
 }
 
 Task<Status> GuardedArchive::Remove(std::string name) {
   AssertUnneeded(name);
-  const Result<Pinned> pinned = co_await Enter();
-  UPWELL_CO_TRY(pinned);
+  UPWELL_CO_LET(pinned, co_await Enter());
   // Without a pin, part of a long listing may have come from someone else's bucket.
-  if (pinned->place == 0 && !name.starts_with(kMarkerFolder) && !Sabotaged("trust-the-path")) {
+  if (pinned.place == 0 && !name.starts_with(kMarkerFolder) && !Sabotaged("trust-the-path")) {
     const Result<bool> held = co_await prober_.IsOurs(name);
     if (!held.ok() || !*held) co_return held.status();
   }
-  const Status removed = co_await pinned->archive->Remove(std::move(name));
+  const Status removed = co_await pinned.archive->Remove(std::move(name));
   if (!removed.ok()) ++failed_removals_;
   co_return removed;
 }
@@ -166,25 +158,22 @@ void GuardedArchive::AssertUnneeded(const std::string& name) const {
 }
 
 Task<Result<Markers>> GuardedArchive::Survey() {
-  const Result<Sight> sight = co_await Inspect();
-  UPWELL_CO_TRY(sight);
-  co_return sight->markers.value();
+  UPWELL_CO_LET(sight, co_await Inspect());
+  co_return sight.markers.value();
 }
 
 Task<Result<Version>> GuardedArchive::NewestPulse() {
-  const auto markers = co_await ReadMarkers(store_, log_.state().found.cluster_id());
-  UPWELL_CO_TRY(markers);
+  UPWELL_CO_LET(markers, co_await ReadMarkers(store_, log_.state().found.cluster_id()));
   Version newest{};
-  for (const Pulse pulse : markers->pulses) {
+  for (const Pulse pulse : markers.pulses) {
     if (pulse.life == log_.state().found.life()) newest = std::max(newest, pulse.position);
   }
   co_return newest;
 }
 
 Task<Result<bool>> GuardedArchive::IsMarked() {
-  const auto markers = co_await store_.List(std::string(kMarkerFolder));
-  UPWELL_CO_TRY(markers);
-  co_return !markers->empty();
+  UPWELL_CO_LET(markers, co_await store_.List(std::string(kMarkerFolder)));
+  co_return !markers.empty();
 }
 
 Task<Status> GuardedArchive::MarkIfNew() {
@@ -219,9 +208,8 @@ Task<Result<GuardedArchive::Sight>> GuardedArchive::Look() {
   if (Sabotaged("trust-the-path") ||
       (place_ == 0 && pulse != Version{} && Now() < inspected_at_ + kInspectionLasts &&
        (co_await store_.Get(AnchorName(log_.state().found, pulse), 0, 1)).ok())) {
-    const Result<Pinned> pinned = co_await store_.Pin();
-    UPWELL_CO_TRY(pinned);
-    co_return Sight{*pinned, pulse};
+    UPWELL_CO_LET(pinned, co_await store_.Pin());
+    co_return Sight{pinned, pulse};
   }
   Result<Sight> sight = co_await Inspect();
   co_return sight.ok() ? sight : Away(sight.status());
@@ -230,18 +218,15 @@ Task<Result<GuardedArchive::Sight>> GuardedArchive::Look() {
 Task<Result<GuardedArchive::Sight>> GuardedArchive::Inspect() {
   const MonotonicTime began = Now();
   const Version earlier_pulse = log_.state().pulse;
-  const Result<Pinned> pinned = co_await store_.Pin();
-  UPWELL_CO_TRY(pinned);
-  const auto markers = co_await ReadMarkers(*pinned->archive, log_.state().found.cluster_id());
-  UPWELL_CO_TRY(markers);
-  UPWELL_CO_TRY(markers->owner);
-  const Result<Version> pulse = co_await LoggedPulseIn(*markers, earlier_pulse);
-  UPWELL_CO_TRY(pulse);
-  UPWELL_CO_TRY(Judge(*markers, pinned->place));
-  place_ = pinned->place;
-  billed_ = pinned->billed;
+  UPWELL_CO_LET(pinned, co_await store_.Pin());
+  UPWELL_CO_LET(markers, co_await ReadMarkers(*pinned.archive, log_.state().found.cluster_id()));
+  UPWELL_CO_TRY(markers.owner);
+  UPWELL_CO_LET(pulse, co_await LoggedPulseIn(markers, earlier_pulse));
+  UPWELL_CO_TRY(Judge(markers, pinned.place));
+  place_ = pinned.place;
+  billed_ = pinned.billed;
   inspected_at_ = began;
-  co_return Sight{*pinned, *pulse, *markers};
+  co_return Sight{pinned, pulse, markers};
 }
 
 // A later pulse than the log's proves nothing: it may have gone astray into a copy. But if all are

@@ -53,9 +53,8 @@ bool Markers::Outlive(const pb::Found& found) const {
 }
 
 Task<Result<Markers>> ReadMarkers(Archive& archive, std::uint64_t cluster_id) {
-  const auto entries = co_await archive.List(std::string(kMarkerFolder));
-  UPWELL_CO_TRY(entries);
-  co_return Markers(*entries, cluster_id);
+  UPWELL_CO_LET(entries, co_await archive.List(std::string(kMarkerFolder)));
+  co_return Markers(entries, cluster_id);
 }
 
 }  // namespace upwell

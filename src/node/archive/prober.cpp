@@ -35,13 +35,12 @@ Task<Result<Prober::Listing>> Prober::Probe(std::string start) {
 }
 
 Task<Result<std::vector<ObjectEntry>>> Prober::List(std::string start) {
-  Result<Listing> listing = co_await Probe(std::move(start));
-  UPWELL_CO_TRY(listing);
+  UPWELL_CO_LET(listing, co_await Probe(std::move(start)));
   if (ours_.size() > kMaxRememberedNames) ours_.clear();
-  for (const ObjectEntry& entry : listing->entries) {
-    if (entry.page == listing->vouched_page) ours_.insert(Checksum(entry.name));
+  for (const ObjectEntry& entry : listing.entries) {
+    if (entry.page == listing.vouched_page) ours_.insert(Checksum(entry.name));
   }
-  co_return std::move(listing->entries);
+  co_return std::move(listing.entries);
 }
 
 // The objects of one update differ only after their last dash, and twins only after their dot.
@@ -59,13 +58,12 @@ Task<Result<bool>> Prober::Holds(std::vector<std::string> names) {
 // NOLINTNEXTLINE(misc-no-recursion): it goes one deep, for the names on other pages.
 Task<Result<bool>> Prober::HoldsGroup(std::vector<std::string> names) {
   const auto [first, last] = std::ranges::minmax(names);
-  const auto listing = co_await Probe({first.begin(), std::ranges::mismatch(first, last).in1});
-  UPWELL_CO_TRY(listing);
+  UPWELL_CO_LET(listing, co_await Probe({first.begin(), std::ranges::mismatch(first, last).in1}));
   for (const std::string& name : names) {
-    const auto entry = std::ranges::find(listing->entries, name, &ObjectEntry::name);
-    const bool found = entry != listing->entries.end();
-    if (found && (entry->page == listing->vouched_page || Sabotaged("trust-every-page"))) continue;
-    if (listing->vouched_page == 0) co_return false;
+    const auto entry = std::ranges::find(listing.entries, name, &ObjectEntry::name);
+    const bool found = entry != listing.entries.end();
+    if (found && (entry->page == listing.vouched_page || Sabotaged("trust-every-page"))) continue;
+    if (listing.vouched_page == 0) co_return false;
     if (first == last) co_return Error(Code::kUnavailable, "the archive was away for a moment");
     const Result<bool> held = co_await HoldsGroup(std::vector(1, name));
     if (!held.ok() || !*held) co_return held;

@@ -87,9 +87,8 @@ Task<Status> PulseKeeper::Beat() {
   std::vector<Pulse> stored;
   if ((wanted && !Sabotaged("confirm-without-survey")) || Now() > surveyed_at_ + kSurveyPeriod) {
     surveyed_at_ = Now();
-    const Result<Markers> markers = co_await archive_.Survey();
-    UPWELL_CO_TRY(markers);
-    stored = markers->pulses;
+    UPWELL_CO_LET(markers, co_await archive_.Survey());
+    stored = markers.pulses;
   }
   pb::Record record;
   record.mutable_pulse()->set_position(Raw(position));

@@ -37,24 +37,20 @@ Task<Result<Bytes>> ReadEither(Archive& archive, Copies names, bool* mended = nu
 }
 
 Task<Result<LogState>> ReadState(Archive& archive, Copies names) {
-  const Result<Bytes> point = co_await ReadEither(archive, names);
-  UPWELL_CO_TRY(point);
-  if (BaseOfRecoveryPoint(*point) == Version{}) co_return DecodeRecoveryPoint(*point);
-  const Result<Bytes> object =
-      co_await ReadEither(archive, CatalogBaseCopies(BaseOfRecoveryPoint(*point)));
-  UPWELL_CO_TRY(object);
-  const Result<LogState> base = DecodeRecoveryPoint(*object);
-  UPWELL_CO_TRY(base);
-  co_return DecodeRecoveryPoint(*point, *base->catalog);
+  UPWELL_CO_LET(point, co_await ReadEither(archive, names));
+  if (BaseOfRecoveryPoint(point) == Version{}) co_return DecodeRecoveryPoint(point);
+  UPWELL_CO_LET(object,
+                co_await ReadEither(archive, CatalogBaseCopies(BaseOfRecoveryPoint(point))));
+  UPWELL_CO_LET(base, DecodeRecoveryPoint(object));
+  co_return DecodeRecoveryPoint(point, *base.catalog);
 }
 
 }  // namespace
 
 Task<Result<RecoveryPoints>> RecoveryPoints::List(Archive& archive) {
-  const auto entries = co_await archive.List(std::string(kRecoveryFolder));
-  UPWELL_CO_TRY(entries);
+  UPWELL_CO_LET(entries, co_await archive.List(std::string(kRecoveryFolder)));
   RecoveryPoints listed(archive);
-  for (const ObjectEntry& entry : *entries) {
+  for (const ObjectEntry& entry : entries) {
     if (const auto taken_at = ParseRecoveryPointName(entry.name)) listed.points_.insert(*taken_at);
   }
   if (listed.points_.empty()) {
@@ -86,10 +82,8 @@ Task<Result<RecoveryPoints::Found>> RecoveryPoints::NewestSound(std::uint32_t er
 
 Task<Result<bool>> RecoveryPoints::MendNewest() const {
   bool mended = false;
-  const Result<Bytes> point =
-      co_await ReadEither(*archive_, RecoveryPointCopies(newest()), &mended);
-  UPWELL_CO_TRY(point);
-  if (const Version base = BaseOfRecoveryPoint(*point); base != Version{})
+  UPWELL_CO_LET(point, co_await ReadEither(*archive_, RecoveryPointCopies(newest()), &mended));
+  if (const Version base = BaseOfRecoveryPoint(point); base != Version{})
     UPWELL_CO_TRY(co_await ReadEither(*archive_, CatalogBaseCopies(base), &mended));
   co_return mended;
 }

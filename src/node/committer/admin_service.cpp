@@ -38,11 +38,10 @@ Answered<AdminMethod> AdminService::Admin(const pb::AdminRequest& request) {
   const Version ticket = request.ticket() != 0 ? Version{request.ticket()} : log_.state().version;
   const MonotonicTime deadline = Now() + kAdminWait;
   for (;;) {
-    auto response = co_await Advance(request, ticket);
-    UPWELL_CO_TRY(response);
-    response->set_ticket(Raw(ticket));
-    if (response->done() || !co_await log_.NextBatch(deadline)) {
-      co_return Answer<pb::AdminResponse>{*std::move(response)};
+    UPWELL_CO_LET(response, co_await Advance(request, ticket));
+    response.set_ticket(Raw(ticket));
+    if (response.done() || !co_await log_.NextBatch(deadline)) {
+      co_return Answer<pb::AdminResponse>{std::move(response)};
     }
   }
 }
@@ -105,9 +104,8 @@ Task<Status> AdminService::LogDrain(NodeId node, bool done) {
   pb::Record record;
   record.mutable_drain()->set_node(Raw(node));
   record.mutable_drain()->set_done(done);
-  const auto outcome = co_await appender_.Append(std::move(record));
-  UPWELL_CO_TRY(outcome);
-  co_return outcome->status;
+  UPWELL_CO_LET(outcome, co_await appender_.Append(std::move(record)));
+  co_return outcome.status;
 }
 
 }  // namespace upwell

@@ -275,9 +275,8 @@ Task<Status> Checkpointer::StoreRecoveryPoint() {
   UPWELL_CO_TRY(co_await pulse_.Confirm(*uploads));
   pb::Record record;
   record.set_recoverable(Raw(taken_at));
-  const auto outcome = co_await appender_.Append(std::move(record));
-  UPWELL_CO_TRY(outcome);
-  UPWELL_CO_TRY(outcome->status);
+  UPWELL_CO_LET(outcome, co_await appender_.Append(std::move(record)));
+  UPWELL_CO_TRY(outcome.status);
 
   base_ = base;
   co_return co_await RemoveRecoveryPoints(archive_, FirstVersionOfEra(point.found.era()), taken_at,

@@ -26,10 +26,9 @@ Result<Selected> SelectCuts(const ArrayEntry& array,
                             const google::protobuf::RepeatedPtrField<pb::Selection>& selections) {
   Selected selected;
   for (const pb::Selection& selection : selections) {
-    const auto box = DecodeBox(selection.box());
-    UPWELL_TRY(box);
-    UPWELL_TRY(array.Admits(*box));
-    UPWELL_TRY(selected.Add(*array.layout, *box, selection));
+    UPWELL_LET(box, DecodeBox(selection.box()));
+    UPWELL_TRY(array.Admits(box));
+    UPWELL_TRY(selected.Add(*array.layout, box, selection));
   }
   return selected;
 }

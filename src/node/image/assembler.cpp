@@ -53,11 +53,11 @@ Task<Result<Assembler::Built>> Assembler::Build(const Recipe& recipe) {
     const auto base = co_await FindBase(recipe);
     watch.Cancel();
     UPWELL_CO_TRY(base);
-    auto loaded =
+    UPWELL_CO_LET(
+        loaded,
         co_await (base->in_source ? sources_.Load(recipe.attached(), recipe.chunk())
-                                  : tiers_.Load(recipe.layout(), recipe.chunk(), base->where));
-    UPWELL_CO_TRY(loaded);
-    built = {{std::move(loaded->image), slow ? Tier::kArchive : loaded->from}, base->newest_until};
+                                  : tiers_.Load(recipe.layout(), recipe.chunk(), base->where)));
+    built = {{std::move(loaded.image), slow ? Tier::kArchive : loaded.from}, base->newest_until};
     loaded_bytes_ += std::ssize(built.loaded.image.cells);
   }
   if (!recipe.pieces().empty()) UPWELL_CO_TRY(co_await Overlay(recipe, built.loaded));
@@ -65,9 +65,8 @@ Task<Result<Assembler::Built>> Assembler::Build(const Recipe& recipe) {
 }
 
 Task<Result<Recipe::Base>> Assembler::FindBase(const Recipe& recipe) {
-  auto images = co_await tiers_.index().Find(*recipe.base_root(), recipe.chunk());
-  UPWELL_CO_TRY(images);
-  co_return recipe.PickBase(*std::move(images));
+  UPWELL_CO_LET(images, co_await tiers_.index().Find(*recipe.base_root(), recipe.chunk()));
+  co_return recipe.PickBase(std::move(images));
 }
 
 Task<Status> Assembler::Overlay(const Recipe& recipe, TierManager::Loaded& loaded) {
@@ -90,15 +89,14 @@ Task<Status> Assembler::Overlay(const Recipe& recipe, TierManager::Loaded& loade
       disk_read_bytes_ += piece.BytesIn(chunk);
       loaded_bytes_ += piece.BytesIn(chunk);
     }
-    const auto gathered = co_await Gather(recipe, pieces.first(count));
-    UPWELL_CO_TRY(gathered);
+    UPWELL_CO_LET(gathered, co_await Gather(recipe, pieces.first(count)));
     std::vector<std::pair<Box, Bytes>> layers;
     for (std::size_t i = 0; i < count; ++i) {
-      if (!(*gathered)[i].cells.empty())
-        layers.emplace_back(pieces[i].BoxIn(chunk), (*gathered)[i].cells);
+      if (!gathered[i].cells.empty())
+        layers.emplace_back(pieces[i].BoxIn(chunk), gathered[i].cells);
     }
-    if (cells.empty() && pieces.size() == 1 && std::ssize(gathered->front().cells) == size) {
-      cells = gathered->front().cells;
+    if (cells.empty() && pieces.size() == 1 && std::ssize(gathered.front().cells) == size) {
+      cells = gathered.front().cells;
       break;
     }
     cells = co_await Compute(runtime_, size, [=, layers = std::move(layers)]() mutable {

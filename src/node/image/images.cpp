@@ -93,17 +93,16 @@ Task<Result<Images::Loaded>> Images::Build(LayoutPtr layout, ChunkKey chunk, Mom
   const ShardId shard = layout->ShardOf(chunk);
   for (int tries = 0; tries < kMaxBuildTries; ++tries) {
     const Version revision = log_.state().shard(shard).revision;
-    const auto recipe = Choose(layout, chunk, moment);
-    UPWELL_CO_TRY(recipe);
-    auto built = co_await assembler_.Build(*recipe);
+    UPWELL_CO_LET(recipe, Choose(layout, chunk, moment));
+    auto built = co_await assembler_.Build(recipe);
     if (!built.ok() && built.code() != Code::kVersionGone) {
       // A new root frees the pieces and the objects that it replaces.
       if (co_await RootMovedOn(shard, revision)) continue;
       Failure failure;
-      if (MayBeLost(chunk, built.code())) built = co_await BuildAroundLoss(*recipe, failure);
+      if (MayBeLost(chunk, built.code())) built = co_await BuildAroundLoss(recipe, failure);
       if (!built.ok() && co_await RootMovedOn(shard, revision)) continue;
       failure.why = built.status();
-      if (IsLoss(built.code())) Report(*recipe, std::move(failure));
+      if (IsLoss(built.code())) Report(recipe, std::move(failure));
     }
     UPWELL_CO_TRY(built);
     room = {};
@@ -124,16 +123,15 @@ bool Images::MayBeLost(const ChunkKey& chunk, Code code) const {
 }
 
 Task<Result<Assembler::Built>> Images::BuildAroundLoss(const Recipe& recipe, Failure& failure) {
-  const auto salvage = co_await salvager_.Collect(recipe);
-  UPWELL_CO_TRY(salvage);
-  if (salvage->remnant.whole()) {
+  UPWELL_CO_LET(salvage, co_await salvager_.Collect(recipe));
+  if (salvage.remnant.whole()) {
     co_return Assembler::Built{
-        {{Bytes::Copy(salvage->remnant.cells().span()), salvage->version}, Tier::kArchive},
+        {{Bytes::Copy(salvage.remnant.cells().span()), salvage.version}, Tier::kArchive},
         recipe.at()};
   }
-  failure.object = salvage->remnant.MissingObject();
-  failure.in_source = !salvage->source_failure.ok();
-  co_return salvager_.Explain(recipe, *salvage);
+  failure.object = salvage.remnant.MissingObject();
+  failure.in_source = !salvage.source_failure.ok();
+  co_return salvager_.Explain(recipe, salvage);
 }
 
 void Images::Report(const Recipe& recipe, Failure failure) {
@@ -178,37 +176,31 @@ Task<> Images::ReportUntilMended(LayoutPtr layout, ChunkKey chunk) {
 
 Task<Result<Bytes>> Images::EncodeRemnant(LayoutPtr layout, ChunkKey chunk, Version version,
                                           std::vector<LostPiece>& lost_bases) {
-  const auto recipe = Choose(layout, chunk, {version});
-  UPWELL_CO_TRY(recipe);
-  auto salvage = co_await salvager_.Collect(*recipe);
-  UPWELL_CO_TRY(salvage);
-  if (salvage->version != version || salvage->remnant.whole())
+  UPWELL_CO_LET(recipe, Choose(layout, chunk, {version}));
+  UPWELL_CO_LET(salvage, co_await salvager_.Collect(recipe));
+  if (salvage.version != version || salvage.remnant.whole())
     co_return Error(Code::kVersionGone, "chunk {} has been mended since", ToString(chunk));
-  co_return co_await salvager_.Pass(*recipe, *std::move(salvage), lost_bases);
+  co_return co_await salvager_.Pass(recipe, std::move(salvage), lost_bases);
 }
 
 Task<Result<Version>> Images::VersionOf(LayoutPtr layout, ChunkKey chunk, Moment moment) {
   if (const Image* image = Peek(*layout, chunk, moment.at)) co_return image->version;
-  const auto recipe = Choose(layout, chunk, moment);
-  UPWELL_CO_TRY(recipe);
-  if (!recipe->pieces().empty()) co_return recipe->pieces().back().version();
-  const auto base = co_await assembler_.FindBase(*recipe);
-  UPWELL_CO_TRY(base);
-  if (base->where.version == kUnknownVersion)
+  UPWELL_CO_LET(recipe, Choose(layout, chunk, moment));
+  if (!recipe.pieces().empty()) co_return recipe.pieces().back().version();
+  UPWELL_CO_LET(base, co_await assembler_.FindBase(recipe));
+  if (base.where.version == kUnknownVersion)
     co_return Error(Code::kDataLoss, "the archive has lost chunk {}", ToString(chunk));
-  co_return base->where.version;
+  co_return base.where.version;
 }
 
 Task<Result<Images::Remote>> Images::FindRemote(LayoutPtr layout, ChunkKey chunk, Moment moment) {
-  const auto recipe = Choose(layout, chunk, moment);
-  UPWELL_CO_TRY(recipe);
-  if (recipe->base_root() == nullptr) co_return Remote();
-  const auto base = co_await assembler_.FindBase(*recipe);
-  UPWELL_CO_TRY(base);
-  if (tiers_.disk().VersionOf(chunk) == base->where.version) co_return Remote();
-  if (base->in_source)
+  UPWELL_CO_LET(recipe, Choose(layout, chunk, moment));
+  if (recipe.base_root() == nullptr) co_return Remote();
+  UPWELL_CO_LET(base, co_await assembler_.FindBase(recipe));
+  if (tiers_.disk().VersionOf(chunk) == base.where.version) co_return Remote();
+  if (base.in_source)
     co_return Remote{sources_.reader().LikelyBytes(*layout), &tiers_.SourceScheduler(chunk.array)};
-  co_return Remote{base->where.size_bytes, &tiers_.archive_scheduler()};
+  co_return Remote{base.where.size_bytes, &tiers_.archive_scheduler()};
 }
 
 Task<bool> Images::IsNear(LayoutPtr layout, ChunkKey chunk) {

@@ -37,17 +37,16 @@ Result<Remnant> Remnant::Decode(std::shared_ptr<const Layout> layout, const Chun
   Remnant remnant(std::move(layout), chunk, {});
   const std::size_t cell_bytes = remnant.cells_.size();
   const std::size_t kind_bytes = remnant.kinds_.size();
-  const auto bytes =
-      DecodeBlock(block, static_cast<std::int64_t>(sizeof(Header) + cell_bytes + kind_bytes),
-                  ImageSeal(chunk, version));
-  UPWELL_TRY(bytes);
-  const auto header = RecordAt<Header>(bytes->span());
+  UPWELL_LET(bytes,
+             DecodeBlock(block, static_cast<std::int64_t>(sizeof(Header) + cell_bytes + kind_bytes),
+                         ImageSeal(chunk, version)));
+  const auto header = RecordAt<Header>(bytes.span());
   if (header.format != kFormat || header.base.version >= version) {
     return Error(Code::kDataLoss, "a remnant has format {}; use a newer Upwell", header.format);
   }
   remnant.base_ = header.base;
-  remnant.cells_ = bytes->Slice(sizeof(Header), cell_bytes);
-  remnant.kinds_ = bytes->Slice(sizeof(Header) + cell_bytes, kind_bytes);
+  remnant.cells_ = bytes.Slice(sizeof(Header), cell_bytes);
+  remnant.kinds_ = bytes.Slice(sizeof(Header) + cell_bytes, kind_bytes);
   return remnant;
 }
 

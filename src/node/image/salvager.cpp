@@ -13,16 +13,14 @@ Task<Result<Salvager::Salvage>> Salvager::Collect(const Recipe& recipe) {
   if (const Image* image = recipe.base_image()) {
     salvage = {Remnant(recipe.layout(), chunk, image->cells), image->version};
   } else {
-    auto base = co_await assembler_.FindBase(recipe);
-    UPWELL_CO_TRY(base);
-    base->where.chunk = chunk;
+    UPWELL_CO_LET(base, co_await assembler_.FindBase(recipe));
+    base.where.chunk = chunk;
     // Beyond the array's edge the base held fill, which nobody could write again.
     const Box written =
         pieces.empty() ? recipe.layout()->BoxOf(chunk) : pieces.front().array().InsideOf(chunk);
-    auto reopened = co_await Reopen({recipe.layout(), recipe.attached().source}, base->where,
-                                    written, recipe.lost());
-    UPWELL_CO_TRY(reopened);
-    salvage = *std::move(reopened);
+    UPWELL_CO_LET(reopened, co_await Reopen({recipe.layout(), recipe.attached().source}, base.where,
+                                            written, recipe.lost()));
+    salvage = std::move(reopened);
   }
   std::vector<Box> unlisted;
   for (const DirtyPiece& piece : pieces) {
@@ -77,9 +75,8 @@ Task<Result<Salvager::Salvage>> Salvager::Reopen(AttachedArray array, ArchivedIm
 Task<Result<Bytes>> Salvager::Fetch(const Layout& layout, const LostPiece& piece) {
   const PeerPieces::Wanted wanted{{piece.write, piece.number, piece.key.chunk},
                                   piece.box.cell_count() * layout.cell_bytes()};
-  const auto gathered = co_await assembler_.Gather(piece.shard, std::vector(1, wanted));
-  UPWELL_CO_TRY(gathered);
-  co_return gathered->front().cells;
+  UPWELL_CO_LET(gathered, co_await assembler_.Gather(piece.shard, std::vector(1, wanted)));
+  co_return gathered.front().cells;
 }
 
 Task<bool> Salvager::CanFetch(const LostPiece& piece) {
@@ -128,11 +125,10 @@ Task<Result<Salvager::Salvage>> Salvager::Recover(AttachedArray array, ArchivedI
   const auto [version, place] = salvage.remnant.base();
   const ArchivedImage below{chunk, version, ObjectName(shard, place.object), place.offset,
                             place.size_bytes};
-  const auto base = co_await Recover(array, below, written);
-  UPWELL_CO_TRY(base);
-  salvage.source_failure = base->source_failure;
+  UPWELL_CO_LET(base, co_await Recover(array, below, written));
+  salvage.source_failure = base.source_failure;
   co_return co_await Compute(runtime_, layout->chunk_bytes(), [=]() mutable {
-    salvage.gained = salvage.remnant.Take(Remnant::Cell::kInBase, base->remnant);
+    salvage.gained = salvage.remnant.Take(Remnant::Cell::kInBase, base.remnant);
     return salvage;
   });
 }

@@ -92,29 +92,26 @@ Task<Status> LayoutBuilder::Build(Client& client, const LayoutWork& work) {
     UPWELL_CO_TRY(copied);
   }
   *edit.mutable_end_claim() = claim;
-  const auto ended = co_await CommitEdit(client, edit);
-  UPWELL_CO_TRY(ended);
+  UPWELL_CO_LET(ended, co_await CommitEdit(client, edit));
   // The schedule must not see these steps as lacking again.
-  co_await log_.WaitApplied(*ended, Now() + options_.failure_timeout);
+  co_await log_.WaitApplied(ended, Now() + options_.failure_timeout);
   co_return copied;
 }
 
 // The shape is taken after the claim, so it holds every cell that was written before the claim.
 Task<Status> LayoutBuilder::CopySteps(Client& client, const LayoutWork& work, std::uint64_t key) {
-  const auto from = co_await OpenArray(client, work.array);
-  UPWELL_CO_TRY(from);
-  const auto to = co_await OpenArray(client, work.layout->array);
-  UPWELL_CO_TRY(to);
+  UPWELL_CO_LET(from, co_await OpenArray(client, work.array));
+  UPWELL_CO_LET(to, co_await OpenArray(client, work.layout->array));
   Box region;
-  const auto facts = (*from)->array()->facts();
+  const auto facts = from->array()->facts();
   for (const std::int64_t extent : facts->entry.spec.shape) region.push_back({0, extent});
   region[work.layout->order_dim] = work.steps;
-  Slabs slabs((*from)->layout(), *work.layout, region,
+  Slabs slabs(from->layout(), *work.layout, region,
               std::min({kMaxSlabBytes, memory_.share_bytes(MemoryUse::kLayouts),
                         options_.disk_bytes / kSlabsPerDisk}));
   while (const std::optional<Box> slab = slabs.Next()) {
     const MonotonicTime began = Now();
-    UPWELL_CO_TRY(co_await CopySlab(client, **from, **to, *slab, key));
+    UPWELL_CO_TRY(co_await CopySlab(client, *from, *to, *slab, key));
     if (OthersRead()) co_await Sleep(std::min(kRestFactor * (Now() - began), kLongestRest));
   }
   co_return Status();

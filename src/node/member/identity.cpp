@@ -25,23 +25,20 @@ Task<Status> Write(Runtime& runtime, Disk& disk, const pb::Found& cluster) {
   const Bytes bytes = Bytes::Copy(
       BytesOf(StoredIdentity{0, kFormat, cluster.era(), cluster.cluster_id(), cluster.life()}));
   Seal(Writable(bytes), 0);
-  const auto file = co_await disk.Open(kNewName);
-  UPWELL_CO_TRY(file);
-  UPWELL_CO_TRY(co_await WriteJoined(runtime, *file, 0, {bytes}));
-  UPWELL_CO_TRY(co_await (*file)->Sync());
+  UPWELL_CO_LET(file, co_await disk.Open(kNewName));
+  UPWELL_CO_TRY(co_await WriteJoined(runtime, file, 0, {bytes}));
+  UPWELL_CO_TRY(co_await file->Sync());
   co_return co_await disk.Rename(kNewName, kIdentityFile);
 }
 
 }  // namespace
 
 Task<Result<std::optional<DirectoryIdentity>>> ReadIdentity(Disk& disk) {
-  const auto files = co_await disk.List();
-  UPWELL_CO_TRY(files);
-  if (std::ranges::count(*files, kIdentityFile, &FileEntry::name) == 0)
+  UPWELL_CO_LET(files, co_await disk.List());
+  if (std::ranges::count(files, kIdentityFile, &FileEntry::name) == 0)
     co_return std::optional<DirectoryIdentity>();
-  const auto file = co_await disk.Open(kIdentityFile);
-  UPWELL_CO_TRY(file);
-  const auto bytes = co_await ReadExactly(*file, 0, sizeof(StoredIdentity));
+  UPWELL_CO_LET(file, co_await disk.Open(kIdentityFile));
+  const auto bytes = co_await ReadExactly(file, 0, sizeof(StoredIdentity));
   if (bytes.code() != Code::kDataLoss) UPWELL_CO_TRY(bytes);
   if (!bytes.ok()) co_return std::optional<DirectoryIdentity>();
   const auto stored = RecordAt<StoredIdentity>(bytes->span());
@@ -58,9 +55,8 @@ Task<Result<std::optional<DirectoryIdentity>>> ReadIdentity(Disk& disk) {
 }
 
 Task<Status> ClaimDirectory(Runtime& runtime, Disk& disk, const pb::Found& cluster) {
-  const auto read = co_await ReadIdentity(disk);
-  UPWELL_CO_TRY(read);
-  const std::optional<DirectoryIdentity>& identity = *read;
+  UPWELL_CO_LET(read, co_await ReadIdentity(disk));
+  const std::optional<DirectoryIdentity>& identity = read;
   if (identity && identity->cluster_id != cluster.cluster_id()) {
     co_return Error(Code::kPermissionDenied,
                     "the node's directory belongs to another cluster ({:016x}) than the one in "

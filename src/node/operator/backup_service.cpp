@@ -16,10 +16,9 @@ Status CheckName(const std::string& name) {
 
 Answered<ListObjectsMethod> BackupService::List(const pb::ListObjectsRequest& request) {
   UPWELL_CO_TRY(CheckName(request.folder()));
-  const auto entries = co_await archive_.List(request.folder());
-  UPWELL_CO_TRY(entries);
+  UPWELL_CO_LET(entries, co_await archive_.List(request.folder()));
   Answer<pb::ListObjectsResponse> answer;
-  for (const ObjectEntry& entry : *entries) {
+  for (const ObjectEntry& entry : entries) {
     if (!CheckName(entry.name).ok()) continue;
     answer.message.add_names(entry.name);
     answer.message.add_sizes(entry.size_bytes);
@@ -35,10 +34,9 @@ Answered<ReadObjectMethod> BackupService::Read(const pb::ReadObjectRequest& requ
                     request.size(), request.offset());
   }
   const auto permit = co_await reading_.Acquire(request.size());
-  const auto data = co_await archive_.Get(request.name(), request.offset(), request.size());
-  UPWELL_CO_TRY(data);
+  UPWELL_CO_LET(data, co_await archive_.Get(request.name(), request.offset(), request.size()));
   Answer<pb::ReadObjectResponse> answer;
-  answer.message.set_data(std::string(data->text()));
+  answer.message.set_data(std::string(data.text()));
   co_return answer;
 }
 

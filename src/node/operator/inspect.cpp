@@ -49,10 +49,9 @@ Answered<SurveyMethod> Inspector::Survey(const pb::SurveyRequest& request) {
 Answered<WarmMethod> Inspector::Warm(const pb::WarmRequest& request) {
   const auto array = log_.state().catalog->Find(ArrayId{request.array()});
   if (!array) co_return NoSuchArray(ArrayId{request.array()});
-  const auto box = DecodeBox(request.box());
-  UPWELL_CO_TRY(box);
-  UPWELL_CO_TRY(CheckBox(*box, array->spec.shape));
-  const Cuts cuts(*array->layout, *box);
+  UPWELL_CO_LET(box, DecodeBox(request.box()));
+  UPWELL_CO_TRY(CheckBox(box, array->spec.shape));
+  const Cuts cuts(*array->layout, box);
   const Tier tier = request.to_memory() ? Tier::kMemory : Tier::kDisk;
   const MonotonicTime until = Now() + kWarmSlice;
   std::int64_t next = std::max<std::int64_t>(request.first(), 0);

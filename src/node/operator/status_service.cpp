@@ -17,14 +17,13 @@ Answered<StatusMethod> StatusService::Report(const pb::Empty& /*request*/, const
   if (log_.IsCommitter()) co_await ProbeLogMembers(status);
   ReadGauges();
   status.mutable_counters()->insert(counters_.begin(), counters_.end());
-  const auto rights = RightsOf(log_.state(), call.from->account);
-  UPWELL_CO_TRY(rights);
+  UPWELL_CO_LET(rights, RightsOf(log_.state(), call.from->account));
   const auto spec_of = [&](ArrayId id) {
     const auto array = log_.state().catalog->Find(id);
-    return array && rights->MayRead(array->spec.name) ? &array->spec : nullptr;
+    return array && rights.MayRead(array->spec.name) ? &array->spec : nullptr;
   };
   for (std::string& sweep : tiers_.policy().Sweeps(spec_of)) status.add_sweeps(std::move(sweep));
-  for (std::string& advice : advice_.Give(*log_.state().catalog, *rights, Now()))
+  for (std::string& advice : advice_.Give(*log_.state().catalog, rights, Now()))
     status.add_advice(std::move(advice));
   for (const ClientLoad& load : usage_.Busiest()) {
     pb::ClientLoad& out = *status.add_loads();

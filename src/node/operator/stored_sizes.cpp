@@ -15,12 +15,11 @@ ChunkKey JustBefore(ArrayId array) {
 
 Answered<SizesMethod> StoredSizes::Measure(const pb::SizesRequest& request, const Call& call) {
   const MonotonicTime deadline = Now() + kLongestSizing;
-  const auto rights = RightsOf(log_.state(), call.from->account);
-  UPWELL_CO_TRY(rights);
+  UPWELL_CO_LET(rights, RightsOf(log_.state(), call.from->account));
   Sizes sizes;
   for (const std::uint64_t id : request.arrays()) {
     const auto array = log_.state().catalog->Find(ArrayId{id});
-    if (array && rights->MayRead(array->spec.name)) sizes[array->id()] = 0;
+    if (array && rights.MayRead(array->spec.name)) sizes[array->id()] = 0;
   }
   std::vector<ShardId> owned;
   for (const ShardId shard : log_.AllShards()) {
@@ -54,14 +53,14 @@ Task<Status> StoredSizes::AddShard(ShardId shard, Sizes& sizes, MonotonicTime de
     const auto next = sizes.lower_bound(after.array);
     if (next == sizes.end()) co_return Status();
     if (Now() >= deadline) co_return Status(Code::kTimedOut, "the index is too large");
-    const auto images = co_await index_.ImagesAfter(root, std::max(after, JustBefore(next->first)));
-    UPWELL_CO_TRY(images);
-    if (images->empty()) co_return Status();
-    for (const ArchivedImage& image : *images) {
+    UPWELL_CO_LET(images,
+                  co_await index_.ImagesAfter(root, std::max(after, JustBefore(next->first))));
+    if (images.empty()) co_return Status();
+    for (const ArchivedImage& image : images) {
       const auto size = sizes.find(image.chunk.array);
       if (size != sizes.end()) size->second += image.size_bytes;
     }
-    after = images->back().chunk;
+    after = images.back().chunk;
   }
 }
 

@@ -79,14 +79,13 @@ Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& req
   // A lease is not enough. The client may have learned of an edit that is not yet acknowledged:
   // from a wait for a step, or from being told that a name exists.
   UPWELL_CO_TRY(co_await barriers_.Pass());
-  const auto rights = RightsOf(log_.state(), call.from->account);
-  UPWELL_CO_TRY(rights);
-  if (!request.name().empty() && !rights->MaySee(request.name()))
-    co_return rights->CheckRead(request.name());
+  UPWELL_CO_LET(rights, RightsOf(log_.state(), call.from->account));
+  if (!request.name().empty() && !rights.MaySee(request.name()))
+    co_return rights.CheckRead(request.name());
   ListingJob job{.catalog = log_.state().catalog,
                  .name = request.name(),
                  .users = log_.state().users,
-                 .rights = *rights};
+                 .rights = rights};
   Answer<pb::DescribeResponse> answer;
   answer.message.set_position(Raw(log_.state().version));
   if (!request.snapshot().empty()) {
@@ -150,9 +149,8 @@ Answered<AwaitNameMethod> CatalogService::AwaitName(const pb::AwaitNameRequest& 
                                                     const Call& call) {
   const std::string& name = request.name();
   co_return co_await Await(request.wait_ms(), [&](const Catalog& catalog) -> Result<bool> {
-    const auto rights = RightsOf(log_.state(), call.from->account);
-    UPWELL_TRY(rights);
-    if (!rights->MaySee(name)) return rights->CheckRead(name);
+    UPWELL_LET(rights, RightsOf(log_.state(), call.from->account));
+    if (!rights.MaySee(name)) return rights.CheckRead(name);
     return catalog.names.contains(name) || catalog.groups.contains(name);
   });
 }
@@ -168,10 +166,9 @@ Answered<AwaitStepMethod> CatalogService::Await(std::int64_t wait_ms,
     const bool is_last = Now() >= deadline;
     auto freshening = is_last ? barriers_.Pass() : barriers_.FreshenCatalog();
     UPWELL_CO_TRY(co_await freshening);
-    const Result<bool> held = holds(*log_.state().catalog);
-    UPWELL_CO_TRY(held);
-    answer.message.set_published(*held);
-    if (*held || is_last) co_return answer;
+    UPWELL_CO_LET(held, holds(*log_.state().catalog));
+    answer.message.set_published(held);
+    if (held || is_last) co_return answer;
     co_await catalog_changed_.Wait(std::min(deadline, Now() + options_.upkeep_period));
   }
 }

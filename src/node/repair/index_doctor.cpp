@@ -65,20 +65,18 @@ bool IndexDoctor::IsDue(ShardId shard, bool suspect) {
 }
 
 Task<Status> IndexDoctor::Attend(ShardId shard, bool whole_index) {
-  const Result<Damage> damage = co_await Look(shard, whole_index);
-  UPWELL_CO_TRY(damage);
+  UPWELL_CO_LET(damage, co_await Look(shard, whole_index));
   const ShardRoot root = log_.RootOf(shard);
-  if (!damage->index.ok()) {
+  if (!damage.index.ok()) {
     if (!log_.machine().BehindCheckpoint(shard) ||
         DoubtsOf(root.pointer).size() >= kMaxDoubtsUnasked)
       co_return Status();
     UPWELL_CO_TRY(co_await Rebuild(shard));
     co_return (co_await Look(shard, true)).status();
   }
-  const Result<RootPointer> pointer = DecodePointer(root.pointer);
-  UPWELL_CO_TRY(pointer);
-  if (!pointer->doubts.empty()) co_return co_await ReviewDoubts(shard);
-  if (!pointer->census) co_return co_await TakeCensus(shard);
+  UPWELL_CO_LET(pointer, DecodePointer(root.pointer));
+  if (!pointer.doubts.empty()) co_return co_await ReviewDoubts(shard);
+  if (!pointer.census) co_return co_await TakeCensus(shard);
   co_return Status();
 }
 
@@ -87,9 +85,8 @@ Task<Status> IndexDoctor::TakeCensus(ShardId shard) {
   UPWELL_CO_TRY(co_await roots_.Repair(
       root, [&](ShardUpdate& update) { return AddTombstones(index_, root, update); }));
   root = log_.RootOf(shard);
-  Result<std::string> counted = co_await WithCensus(index_, root);
-  UPWELL_CO_TRY(counted);
-  co_return co_await roots_.Replace(root, *std::move(counted));
+  UPWELL_CO_LET(counted, co_await WithCensus(index_, root));
+  co_return co_await roots_.Replace(root, std::move(counted));
 }
 
 Task<Result<IndexDoctor::Damage>> IndexDoctor::Examine(ShardId shard) { return Look(shard, true); }
@@ -115,17 +112,15 @@ Task<Result<IndexDoctor::Damage>> IndexDoctor::Look(ShardId shard, bool whole_in
 }
 
 Task<Status> IndexDoctor::FindMissing(const ShardRoot& root, bool whole_index, Damage& damage) {
-  const auto missing = co_await index_.MissingObjects(root);
-  UPWELL_CO_TRY(missing);
-  std::set<std::string> objects(missing->begin(), missing->end());
+  UPWELL_CO_LET(missing, co_await index_.MissingObjects(root));
+  std::set<std::string> objects(missing.begin(), missing.end());
   const std::string nowhere = ObjectName(root.shard, kNowhere.object);
   if (whole_index) objects.insert(nowhere);
   for (ChunkKey after; !objects.empty() && damage.chunks.size() < kMaxChunksListed;) {
-    const auto images = co_await index_.ImagesAfter(root, after);
-    UPWELL_CO_TRY(images);
-    if (images->empty()) break;
-    after = images->back().chunk;
-    for (const ArchivedImage& image : *images) {
+    UPWELL_CO_LET(images, co_await index_.ImagesAfter(root, after));
+    if (images.empty()) break;
+    after = images.back().chunk;
+    for (const ArchivedImage& image : images) {
       if (objects.contains(image.object) && log_.state().catalog->FindReadable(image.chunk))
         damage.chunks[image.chunk] = image.object == nowhere ? "" : image.object;
     }
@@ -175,12 +170,11 @@ Task<Status> IndexDoctor::FindDoubtedIn(const ShardRoot& root, const Doubt& doub
       if (++visited % kChunksBetweenYields == 0) co_await Yield();
       const ChunkKey chunk = cuts.ChunkAt(i);
       if (skip || layout.ShardOf(chunk) != root.shard || !doubt.Covers(chunk)) continue;
-      const auto images = co_await index_.Find(root, chunk);
-      UPWELL_CO_TRY(images);
+      UPWELL_CO_LET(images, co_await index_.Find(root, chunk));
       const auto is_known = [version](const ArchivedImage& image) {
         return image.version != kUnknownVersion && image.version <= version;
       };
-      if (std::ranges::none_of(*images, is_known)) damage.chunks.try_emplace(chunk);
+      if (std::ranges::none_of(images, is_known)) damage.chunks.try_emplace(chunk);
     }
   }
   co_return Status();
@@ -190,8 +184,7 @@ Task<Status> IndexDoctor::FindDoubtedIn(const ShardRoot& root, const Doubt& doub
 // Call it after a look at the whole index.
 Task<Status> IndexDoctor::ReviewDoubts(ShardId shard) {
   const ShardRoot root = log_.RootOf(shard);
-  Result<RootPointer> pointer = DecodePointer(root.pointer);
-  UPWELL_CO_TRY(pointer);
+  UPWELL_CO_LET(pointer, DecodePointer(root.pointer));
   // The root must serve what was readable at its checkpoint, as well as the present.
   const bool current = !log_.machine().BehindCheckpoint(shard);
   Damage doubted = patients_[shard].damage;
@@ -200,15 +193,14 @@ Task<Status> IndexDoctor::ReviewDoubts(ShardId shard) {
   Patient& patient = patients_[shard];
   if (!doubted.empty() || !Baseless(shard).empty() || !current) patient.doubt_mattered = Now();
   if (Now() - patient.doubt_mattered > 2 * kLeastRest && patient.revision == root.revision) {
-    pointer->doubts.clear();
-    co_return co_await roots_.Replace(root, EncodePointer(*pointer));
+    pointer.doubts.clear();
+    co_return co_await roots_.Replace(root, EncodePointer(pointer));
   }
 
-  const auto objects = co_await archive_.List(ShardFolder(shard));
-  UPWELL_CO_TRY(objects);
-  const Version revision = pointer->doubts.back().revision;
+  UPWELL_CO_LET(objects, co_await archive_.List(ShardFolder(shard)));
+  const Version revision = pointer.doubts.back().revision;
   std::uint64_t held = Raw(revision);
-  for (const ObjectEntry& entry : *objects) {
+  for (const ObjectEntry& entry : objects) {
     const std::optional<ObjectId> object = ParseObjectName(shard, entry.name);
     if (object && object->revision < revision) held += Checksum(BytesOf(*object), entry.size_bytes);
   }
@@ -236,13 +228,13 @@ Task<Status> IndexDoctor::Rebuild(ShardId shard) {
   const RootWriter::Pause pause = roots_.PauseWriteBack(shard);
   const ShardRoot root = log_.RootOf(shard);
   spdlog::warn("rebuilding the archive's index of shard {} from its packs", Raw(shard));
-  Result<std::string> pointer = co_await RebuildIndex(
-      index_, root, log_.state().shard(shard).archived_through, ViewsOf(log_.state()),
-      {.baseless = Baseless(shard),
-       .rebase = std::bind_front(&IndexDoctor::RebaseRemnant, this, shard),
-       .is_outdated = std::bind_front(&IndexDoctor::IsMendedRemnant, this)});
-  UPWELL_CO_TRY(pointer);
-  UPWELL_CO_TRY(co_await roots_.Replace(root, *std::move(pointer), pause.get()));
+  UPWELL_CO_LET(pointer,
+                co_await RebuildIndex(
+                    index_, root, log_.state().shard(shard).archived_through, ViewsOf(log_.state()),
+                    {.baseless = Baseless(shard),
+                     .rebase = std::bind_front(&IndexDoctor::RebaseRemnant, this, shard),
+                     .is_outdated = std::bind_front(&IndexDoctor::IsMendedRemnant, this)}));
+  UPWELL_CO_TRY(co_await roots_.Replace(root, std::move(pointer), pause.get()));
   ++rebuilt_indexes_;
   co_return Status();
 }
@@ -268,27 +260,26 @@ bool IndexDoctor::IsMendedRemnant(const ImageName& name, std::int64_t decoded_by
 Task<Result<std::optional<Remnant>>> IndexDoctor::ReadIfBaseless(ShardId shard, ImageRow image) {
   const auto array = log_.state().catalog->FindReadable(image.key);
   if (array == nullptr || image.place.size_bytes == 0) co_return std::optional<Remnant>();
-  const Result<Bytes> block = co_await ReadTwiceIfDamaged([&]() -> Task<Result<Bytes>> {
-    Result<Bytes> read = co_await archive_.Get(ObjectName(shard, image.place.object),
-                                               image.place.offset, image.place.size_bytes);
-    if (read.ok()) UPWELL_CO_TRY(VerifyBlock(*read, ImageSeal(image.key, image.version)));
-    co_return read;
-  });
-  UPWELL_CO_TRY(block);
-  if (DecodedSizeOf(*block) <= array->layout->chunk_bytes()) co_return std::optional<Remnant>();
-  const Result<Remnant> remnant = Remnant::Decode(array->layout, image.key, image.version, *block);
-  UPWELL_CO_TRY(remnant);
-  const bool baseless = remnant->Has(Remnant::Cell::kInBase) && remnant->base().place == kNowhere;
-  co_return baseless ? std::optional(*remnant) : std::nullopt;
+  UPWELL_CO_LET(block, co_await ReadTwiceIfDamaged([&]() -> Task<Result<Bytes>> {
+                  Result<Bytes> read =
+                      co_await archive_.Get(ObjectName(shard, image.place.object),
+                                            image.place.offset, image.place.size_bytes);
+                  if (read.ok())
+                    UPWELL_CO_TRY(VerifyBlock(*read, ImageSeal(image.key, image.version)));
+                  co_return read;
+                }));
+  if (DecodedSizeOf(block) <= array->layout->chunk_bytes()) co_return std::optional<Remnant>();
+  UPWELL_CO_LET(remnant, Remnant::Decode(array->layout, image.key, image.version, block));
+  const bool baseless = remnant.Has(Remnant::Cell::kInBase) && remnant.base().place == kNowhere;
+  co_return baseless ? std::optional(remnant) : std::nullopt;
 }
 
 // Only names the base. The mender then fills the remnant from it, as from any restored object.
 Task<Result<Bytes>> IndexDoctor::RebaseRemnant(ShardId shard, ImageRow later,
                                                std::span<const ImageRow> older) {
-  auto read = co_await ReadIfBaseless(shard, later);
-  UPWELL_CO_TRY(read);
-  if (!*read) co_return Bytes();
-  Remnant remnant = read->value();
+  UPWELL_CO_LET(read, co_await ReadIfBaseless(shard, later));
+  if (!read) co_return Bytes();
+  Remnant remnant = read.value();
   ImageRow base = older.empty() ? ImageRow() : older.back();
   if (remnant.base().version != kUnknownVersion) {
     const auto named = std::ranges::find(older, remnant.base().version, &ImageRow::version);

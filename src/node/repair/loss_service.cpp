@@ -63,9 +63,8 @@ Task<Result<pb::LossesResponse>> LossService::Act(ShardId shard, pb::LossesReque
 // A missing image may still be in the disk cache, where the scrub could come too late for it.
 Task<Status> LossService::Repair(ShardId shard) {
   UPWELL_CO_TRY(co_await doctor_.Repair(shard));
-  const Result<IndexDoctor::Damage> damage = co_await doctor_.Examine(shard);
-  UPWELL_CO_TRY(damage);
-  for (const auto& [chunk, object] : damage->chunks) {
+  UPWELL_CO_LET(damage, co_await doctor_.Examine(shard));
+  for (const auto& [chunk, object] : damage.chunks) {
     const Status mended = co_await scrubber_.RecheckChunk(shard, chunk);
     if (!IsLoss(mended.code())) UPWELL_CO_TRY(mended);
   }

@@ -144,9 +144,8 @@ Task<Status> Mender::Examine(const ShardRoot& root, std::vector<LostPiece> lost,
   std::vector<ArchivedImage> images;
   const auto array = log_.state().catalog->FindReadable(chunk);
   if (array != nullptr) {
-    auto found = co_await tiers_.index().Find(root, chunk);
-    UPWELL_CO_TRY(found);
-    images = *std::move(found);
+    UPWELL_CO_LET(found, co_await tiers_.index().Find(root, chunk));
+    images = std::move(found);
   }
   // The remnant that needs the entries may return with the index's pages.
   const bool in_doubt = images.size() == 1 && images.front().version == kUnknownVersion;
@@ -171,26 +170,25 @@ Task<Status> Mender::Examine(const ShardRoot& root, std::vector<LostPiece> lost,
   for (const ArchivedImage& image : images) {
     const auto permit =
         co_await tiers_.memory().Reserve(MemoryUse::kPrefetch, 3 * array->layout->chunk_bytes());
-    auto salvage = co_await salvager_.Reopen({array->layout, array->source}, image,
-                                             array->layout->BoxOf(chunk), lost);
-    UPWELL_CO_TRY(salvage);
-    Remnant& remnant = salvage->remnant;
+    UPWELL_CO_LET(salvage, co_await salvager_.Reopen({array->layout, array->source}, image,
+                                                     array->layout->BoxOf(chunk), lost));
+    Remnant& remnant = salvage.remnant;
     // An image that cannot be read may yet be restored, and must not be replaced by nothing.
     const bool unreadable = remnant.Has(Remnant::Cell::kInBase);
     for (const Box& part : readers.DroppedParts(chunk, image.version))
-      salvage->gained |= remnant.Forget(part) && (!unreadable || remnant.whole());
+      salvage.gained |= remnant.Forget(part) && (!unreadable || remnant.whole());
     for (const LostPiece& piece : lost) {
       // A piece that is there and fills no hole is hidden by newer ones. A gain is not archived
       // yet.
-      const bool hidden = !unreadable && std::ranges::count(salvage->found, piece.key) > 0;
+      const bool hidden = !unreadable && std::ranges::count(salvage.found, piece.key) > 0;
       if (piece.key.version <= image.version &&
-          (salvage->gained || (!hidden && remnant.Lacks(piece.box)))) {
+          (salvage.gained || (!hidden && remnant.Lacks(piece.box)))) {
         needed.insert(piece.key);
       }
     }
-    gained |= salvage->gained;
-    if (!salvage->gained) continue;
-    const Bytes block = co_await salvager_.Encode(*salvage);
+    gained |= salvage.gained;
+    if (!salvage.gained) continue;
+    const Bytes block = co_await salvager_.Encode(salvage);
     findings.mended_bytes += array->layout->chunk_bytes();
     findings.mended.push_back({chunk, image.version, block});
   }

@@ -50,16 +50,15 @@ Task<> Follower::Run() {
 Task<Status> Follower::DirectBarrier() {
   const std::uint64_t applied = log_.state().last_batch;
   const MonotonicTime began = Now();
-  const auto end = co_await log_store_.Barrier();
-  UPWELL_CO_TRY(end);
+  UPWELL_CO_LET(end, co_await log_store_.Barrier());
   adaptive_.NoteDelay(Now() - began, Now());
-  if (*end < applied) {
+  if (end < applied) {
     const Status lost = LogWentBackwards(
-        fmt::format("it ends at batch {}, but this node has read batch {}", *end, applied));
+        fmt::format("it ends at batch {}, but this node has read batch {}", end, applied));
     exit_.Set(lost);
     co_return lost;
   }
-  co_return co_await ReadThrough(*end);
+  co_return co_await ReadThrough(end);
 }
 
 Task<Status> Follower::Follow(pb::FollowRequest::Wait wait) {
@@ -87,26 +86,25 @@ Task<Status> Follower::Ask(MemberId source, pb::FollowRequest::Wait wait, Durati
   request.set_last_batch(log_.state().last_batch);
   request.set_wait(wait);
   const MonotonicTime deadline = Now() + timeout;
-  const auto reply = co_await caller_.Call<FollowMethod>(log_.AddressOf(source), request, deadline);
-  UPWELL_CO_TRY(reply);
+  UPWELL_CO_LET(reply,
+                co_await caller_.Call<FollowMethod>(log_.AddressOf(source), request, deadline));
   if (wait != pb::FollowRequest::WAIT_FOR_NEWS &&
-      (source == place().relay ? reply->message.committer_answers()
-                               : place().relay == MemberId{})) {
+      (source == place().relay ? reply.message.committer_answers() : place().relay == MemberId{})) {
     in_touch_until_ = Now() + Timeout() * 3 / 8;
   }
   std::uint64_t number = request.last_batch();
   std::size_t offset = 0;
-  for (const std::uint32_t size : reply->message.batch_bytes()) {
-    if (size > reply->cells.size() - offset)
+  for (const std::uint32_t size : reply.message.batch_bytes()) {
+    if (size > reply.cells.size() - offset)
       co_return Error(Code::kUnavailable, "malformed batches");
-    co_await Apply(++number, reply->cells.Slice(offset, size));
+    co_await Apply(++number, reply.cells.Slice(offset, size));
     offset += size;
   }
   // A lease renewal brings no batches. They are on their way to `Run`.
   while (wait == pb::FollowRequest::WAIT_LAZY_BARRIER &&
-         log_.state().last_batch < reply->message.end() && co_await log_.NextBatch(deadline)) {
+         log_.state().last_batch < reply.message.end() && co_await log_.NextBatch(deadline)) {
   }
-  co_return co_await ReadThrough(reply->message.end());
+  co_return co_await ReadThrough(reply.message.end());
 }
 
 Task<> Follower::Apply(std::uint64_t number, Bytes batch) {

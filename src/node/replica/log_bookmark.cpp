@@ -44,13 +44,11 @@ LogBookmark::LogBookmark(const LogView& log, Runtime& runtime, Disk& disk)
       synced_{&LogBookmark::Save, kGapBetweenSyncs} {}
 
 Task<Status> LogBookmark::Load() {
-  const auto files = co_await disk_.List();
-  UPWELL_CO_TRY(files);
-  if (std::ranges::count(*files, kFileName, &FileEntry::name) == 0) co_return Status();
-  const auto file = co_await disk_.Open(kFileName);
-  UPWELL_CO_TRY(file);
+  UPWELL_CO_LET(files, co_await disk_.List());
+  if (std::ranges::count(files, kFileName, &FileEntry::name) == 0) co_return Status();
+  UPWELL_CO_LET(file, co_await disk_.Open(kFileName));
   for (std::int64_t slot = 0; slot <= kUnsyncedSlot; ++slot) {
-    const auto bytes = co_await ReadExactly(*file, slot * kSectorBytes, sizeof(StoredPlace));
+    const auto bytes = co_await ReadExactly(file, slot * kSectorBytes, sizeof(StoredPlace));
     if (bytes.code() != Code::kDataLoss) UPWELL_CO_TRY(bytes);
     if (!bytes.ok() || !IsSealed(bytes->span(), 0)) continue;
     const auto stored = RecordAt<StoredPlace>(bytes->span());
@@ -154,9 +152,8 @@ Task<Status> LogBookmark::SaveUnsynced(Place place) { return Write(kUnsyncedSlot
 
 Task<Status> LogBookmark::Write(std::int64_t slot, Place place) {
   if (!file_) {
-    auto opened = co_await disk_.Open(kFileName);
-    UPWELL_CO_TRY(opened);
-    if (!file_) file_ = *std::move(opened);
+    UPWELL_CO_LET(opened, co_await disk_.Open(kFileName));
+    if (!file_) file_ = std::move(opened);
   }
   const Bytes bytes = Bytes::Copy(BytesOf(StoredPlace{0, kFormat, place}));
   Seal(Writable(bytes), 0);

@@ -7,19 +7,16 @@ namespace upwell {
 
 Task<Status> Replica::LoadSnapshot(LogStore& store, LogMachine::Options options) {
   view_.machine_ = LogMachine(options);
-  const auto snapshot = co_await store.ReadSnapshot();
-  UPWELL_CO_TRY(snapshot);
-  if (snapshot->last_batch == 0) co_return Status();
+  UPWELL_CO_LET(snapshot, co_await store.ReadSnapshot());
+  if (snapshot.last_batch == 0) co_return Status();
   pb::State stored;
-  if (!stored.ParseFromString(snapshot->state)) {
+  if (!stored.ParseFromString(snapshot.state)) {
     co_return Error(Code::kDataLoss, "the log's snapshot in etcd is damaged; run `upwell recover`");
   }
   UPWELL_CO_TRY(LevelOfFormat(stored.format(), options.known_level));
-  auto state = Decode(stored);
-  UPWELL_CO_TRY(state);
-  auto unarchived = DecodeBacklog(snapshot->state);
-  UPWELL_CO_TRY(unarchived);
-  view_.machine_.Restore(*std::move(state), *std::move(unarchived));
+  UPWELL_CO_LET(state, Decode(stored));
+  UPWELL_CO_LET(unarchived, DecodeBacklog(snapshot.state));
+  view_.machine_.Restore(std::move(state), std::move(unarchived));
   co_return Status();
 }
 

@@ -78,16 +78,15 @@ Task<Status> PeerPieces::FetchFrom(std::string address, std::span<Wanted> wanted
     Encode(piece.key.chunk, name->mutable_chunk());
     asked.push_back(&piece);
   }
-  const auto reply = co_await caller_.Call<FetchPiecesMethod>(
-      std::move(address), request, Now() + kFetchTimeouts * options_.failure_timeout);
-  UPWELL_CO_TRY(reply);
+  UPWELL_CO_LET(
+      reply, co_await caller_.Call<FetchPiecesMethod>(
+                 std::move(address), request, Now() + kFetchTimeouts * options_.failure_timeout));
   std::size_t offset = 0;
-  for (int i = 0; i < std::min(reply->message.sizes_size(), request.pieces_size()); ++i) {
-    const auto size = static_cast<std::size_t>(reply->message.sizes(i));
-    if (size > reply->cells.size() - offset)
-      co_return Error(Code::kUnavailable, "malformed pieces");
-    if (reply->message.sizes(i) == asked[i]->size_bytes) {
-      asked[i]->cells = Bytes::Copy(reply->cells.span().subspan(offset, size));
+  for (int i = 0; i < std::min(reply.message.sizes_size(), request.pieces_size()); ++i) {
+    const auto size = static_cast<std::size_t>(reply.message.sizes(i));
+    if (size > reply.cells.size() - offset) co_return Error(Code::kUnavailable, "malformed pieces");
+    if (reply.message.sizes(i) == asked[i]->size_bytes) {
+      asked[i]->cells = Bytes::Copy(reply.cells.span().subspan(offset, size));
     }
     offset += size;
   }

@@ -86,23 +86,22 @@ Task<Status> Archiver::ArchiveSlice(ShardId shard, std::int64_t slice_bytes) {
   if (!log_.Owns(shard) || !log_.machine().BehindCheckpoint(shard)) co_return Status();
   const ShardRoot base = log_.RootOf(shard);
   const std::vector<ReadableView> views = ViewsOf(log_.machine().checkpoint());
-  const auto slice = co_await packer_.NextSlice(
-      base, views.back(), std::min(slice_bytes, options_.limits.most_slice_bytes));
-  UPWELL_CO_TRY(slice);
-  const absl::Cleanup ended = [this, end = slice_ends_.insert(slice->through)] {
+  UPWELL_CO_LET(
+      slice, co_await packer_.NextSlice(base, views.back(),
+                                        std::min(slice_bytes, options_.limits.most_slice_bytes)));
+  const absl::Cleanup ended = [this, end = slice_ends_.insert(slice.through)] {
     slice_ends_.erase(end);
     slice_ended_.NotifyAll();
   };
   // Later commits free no room while older ones are left, so they wait, unless those are stuck.
   co_await Yield();
-  for (const MonotonicTime end = Now() + kMostSliceTime; slice->first > *slice_ends_.begin();) {
+  for (const MonotonicTime end = Now() + kMostSliceTime; slice.first > *slice_ends_.begin();) {
     if (!co_await slice_ended_.Wait(end)) break;
   }
   const MonotonicTime queued = Now();
   const std::int64_t archived_before = archived_bytes_;
-  const auto listed = co_await packer_.JobsFor(shard, views, slice->through);
-  UPWELL_CO_TRY(listed);
-  const std::vector<ImagePacker::Job>& jobs = *listed;
+  UPWELL_CO_LET(listed, co_await packer_.JobsFor(shard, views, slice.through));
+  const std::vector<ImagePacker::Job>& jobs = listed;
   std::int64_t bytes = 0;
   for (const ImagePacker::Job& job : jobs) bytes += job.layout->chunk_bytes();
   // Readers share the archive and the memory, so just enough shards go at once to keep it busy, and
@@ -115,7 +114,7 @@ Task<Status> Archiver::ArchiveSlice(ShardId shard, std::int64_t slice_bytes) {
   permits.push_back(co_await packer_.Reserve(jobs));
   const MonotonicTime began = Now();
   UPWELL_CO_TRY(co_await roots_.Advance(
-      base, views, slice->through,
+      base, views, slice.through,
       [&](ShardUpdate& update) { return packer_.AddImages(update, jobs, hurry); },
       std::move(permits)));
   if (!hurry) uploads_.OnAnswer(bytes, Now() - began);

@@ -33,9 +33,8 @@ Task<Status> RootWriter::Advance(ShardRoot base, std::vector<ReadableView> views
     ShardUpdate update(tiers_.index(), root, views, pack_bytes_);
     if (round == 0) lost_bases = co_await write_back(update);
     UPWELL_CO_TRY(lost_bases);
-    auto pointer = co_await update.Finish();
-    UPWELL_CO_TRY(pointer);
-    root.pointer = *std::move(pointer);
+    UPWELL_CO_LET(pointer, co_await update.Finish());
+    root.pointer = std::move(pointer);
     if (!update.more_to_free()) break;
   }
   permits.clear();
@@ -97,10 +96,9 @@ Task<Status> RootWriter::Repair(ShardRoot root, Edit mend) {
   const auto uploads = archive_.BeginUploads(ShardFolder(root.shard));
   ShardUpdate update(tiers_.index(), root, ViewsOf(log_.machine().checkpoint()), pack_bytes_);
   UPWELL_CO_TRY(co_await mend(update));
-  auto pointer = co_await update.Finish();
-  UPWELL_CO_TRY(pointer);
+  UPWELL_CO_LET(pointer, co_await update.Finish());
   UPWELL_CO_TRY(co_await pulse_.Confirm(*uploads));
-  co_return co_await LogRoot(root, through, *std::move(pointer));
+  co_return co_await LogRoot(root, through, std::move(pointer));
 }
 
 }  // namespace upwell

@@ -232,9 +232,8 @@ Task<Status> Scrubber::RecheckIndex(ShardId shard, IndexScrub& from) {
 Task<Status> Scrubber::RecheckChunk(ShardId shard, ChunkKey chunk) {
   if (!log_.Owns(shard)) co_return Status();
   const ShardRoot root = log_.RootOf(shard);
-  const auto images = co_await tiers_.index().Find(root, chunk);
-  UPWELL_CO_TRY(images);
-  for (const ArchivedImage& image : *images) {
+  UPWELL_CO_LET(images, co_await tiers_.index().Find(root, chunk));
+  for (const ArchivedImage& image : images) {
     if (image.size_bytes > 0) UPWELL_CO_TRY(co_await ScrubImage(root, image));
   }
   co_return Status();

@@ -32,8 +32,7 @@ using Needs = absl::btree_map<ObjectId, std::int64_t>;  // Each with the least s
 // The tree of packs stands for the images, so their leaves, nearly all of the index, stay unread.
 Task<Result<Needs>> NeededObjects(PageStore& pages, ShardRoot root) {
   if (root.pointer.empty()) co_return Needs();
-  const Result<RootPointer> tops = DecodePointer(root.pointer);
-  UPWELL_CO_TRY(tops);
+  UPWELL_CO_LET(tops, DecodePointer(root.pointer));
   Needs needed;
   auto need = [&](const PageRef& page) {
     for (const BlockPlace& place : {page.place, page.twin}) {
@@ -42,16 +41,16 @@ Task<Result<Needs>> NeededObjects(PageStore& pages, ShardRoot root) {
       size_bytes = std::max(size_bytes, std::int64_t{place.offset} + place.size_bytes);
     }
   };
-  need(tops->images);
-  need(tops->packs);
-  const IndexTree<ImageRow> images(pages, root.shard, tops->images);
+  need(tops.images);
+  need(tops.packs);
+  const IndexTree<ImageRow> images(pages, root.shard, tops.images);
   UPWELL_CO_TRY(co_await images.Walk(
       [&](const PageLink<ImageRow>& link) {
         need(link.page);
         return link.page.height > 0;
       },
       [](const ImageRow&) {}));
-  const IndexTree<PackRow> packs(pages, root.shard, tops->packs);
+  const IndexTree<PackRow> packs(pages, root.shard, tops.packs);
   UPWELL_CO_TRY(co_await packs.Walk(
       [&](const PageLink<PackRow>& link) {
         need(link.page);
@@ -73,19 +72,17 @@ ArchiveIndex::ArchiveIndex(Runtime& runtime, Archive& archive, std::int64_t cach
       collected_bytes_(counters["archive_collected_bytes"]) {}
 
 Task<Result<std::vector<ArchivedImage>>> ArchiveIndex::Find(ShardRoot root, ChunkKey chunk) {
-  const Result<RootPointer> pointer = DecodePointer(root.pointer);
-  UPWELL_CO_TRY(pointer);
-  const IndexTree<ImageRow> tree(pages_, root.shard, pointer->images);
+  UPWELL_CO_LET(pointer, DecodePointer(root.pointer));
+  const IndexTree<ImageRow> tree(pages_, root.shard, pointer.images);
   Result<std::vector<ImageRow>> rows = co_await tree.Find(chunk);
-  if (rows.ok() && pointer->Doubts(chunk))
+  if (rows.ok() && pointer.Doubts(chunk))
     rows->insert(rows->begin(), {chunk, kUnknownVersion, kNowhere});
   co_return Describe(root.shard, rows);
 }
 
 Task<Result<std::vector<ArchivedImage>>> ArchiveIndex::ImagesAfter(ShardRoot root, ChunkKey after) {
-  const Result<RootPointer> pointer = DecodePointer(root.pointer);
-  UPWELL_CO_TRY(pointer);
-  const IndexTree<ImageRow> tree(pages_, root.shard, pointer->images);
+  UPWELL_CO_LET(pointer, DecodePointer(root.pointer));
+  const IndexTree<ImageRow> tree(pages_, root.shard, pointer.images);
   co_return Describe(root.shard, co_await tree.After(after));
 }
 
@@ -101,9 +98,8 @@ Task<Result<std::int64_t>> ArchiveIndex::ScrubNext(ShardRoot root, IndexScrub& s
 }
 
 Task<Status> ArchiveIndex::Preload(ShardRoot root) {
-  const Result<RootPointer> pointer = DecodePointer(root.pointer);
-  UPWELL_CO_TRY(pointer);
-  const IndexTree<ImageRow> tree(pages_, root.shard, pointer->images);
+  UPWELL_CO_LET(pointer, DecodePointer(root.pointer));
+  const IndexTree<ImageRow> tree(pages_, root.shard, pointer.images);
   for (std::vector<PageLink<ImageRow>> level{{.page = tree.top()}}; !level.empty();) {
     std::vector<PageLink<ImageRow>> below;
     UPWELL_CO_TRY(
@@ -127,37 +123,29 @@ Task<Status> ArchiveIndex::Preload(ShardRoot root) {
 }
 
 Task<Result<std::vector<std::string>>> ArchiveIndex::MissingObjects(ShardRoot root) {
-  Result<Needs> needed = co_await NeededObjects(pages_, root);
-  UPWELL_CO_TRY(needed);
-  const Result<std::vector<ObjectEntry>> present =
-      co_await pages_.archive().List(ShardFolder(root.shard));
-  UPWELL_CO_TRY(present);
-  for (const ObjectEntry& entry : *present) {
+  UPWELL_CO_LET(needed, co_await NeededObjects(pages_, root));
+  UPWELL_CO_LET(present, co_await pages_.archive().List(ShardFolder(root.shard)));
+  for (const ObjectEntry& entry : present) {
     const std::optional<ObjectId> object = ParseObjectName(root.shard, entry.name);
-    const auto need = object ? needed->find(*object) : needed->end();
-    if (need != needed->end() && entry.size_bytes >= need->second) needed->erase(need);
+    const auto need = object ? needed.find(*object) : needed.end();
+    if (need != needed.end() && entry.size_bytes >= need->second) needed.erase(need);
   }
   std::vector<std::string> missing;
-  for (const auto& [object, size_bytes] : *needed)
-    missing.push_back(ObjectName(root.shard, object));
+  for (const auto& [object, size_bytes] : needed) missing.push_back(ObjectName(root.shard, object));
   co_return missing;
 }
 
 Task<Result<std::vector<ImageName>>> ArchiveIndex::UploadedFor(ShardId shard, Revisions revisions) {
-  const Result<std::vector<ListedPack>> packs = co_await ListPacks(pages_, shard, revisions);
-  UPWELL_CO_TRY(packs);
+  UPWELL_CO_LET(packs, co_await ListPacks(pages_, shard, revisions));
   std::vector<ImageName> images;
-  for (const ListedPack& pack : *packs) std::ranges::copy(pack.images, std::back_inserter(images));
+  for (const ListedPack& pack : packs) std::ranges::copy(pack.images, std::back_inserter(images));
   co_return images;
 }
 
 Task<Result<Collection>> ArchiveIndex::CollectGarbage(ShardRoot root, Version spare_before) {
-  const Result<Needs> needed = co_await NeededObjects(pages_, root);
-  UPWELL_CO_TRY(needed);
-  Result<std::vector<ObjectEntry>> garbage =
-      co_await pages_.archive().List(ShardFolder(root.shard));
-  UPWELL_CO_TRY(garbage);
-  const std::int64_t listed = std::ssize(*garbage);
+  UPWELL_CO_LET(needed, co_await NeededObjects(pages_, root));
+  UPWELL_CO_LET(garbage, co_await pages_.archive().List(ShardFolder(root.shard)));
+  const std::int64_t listed = std::ssize(garbage);
   // A remnant's hold is on one revision, and an empty shard has no remnant left.
   const auto is_spent = [&](Revisions hold) {
     return root.pointer.empty() && hold.stop <= root.revision && hold.first >= spare_before &&
@@ -166,28 +154,28 @@ Task<Result<Collection>> ArchiveIndex::CollectGarbage(ShardRoot root, Version sp
   std::vector<Revisions> holds{{root.revision, kLatest}, {Version{}, spare_before}};
   const Result<RootPointer> pointer = DecodePointer(root.pointer);
   for (const Doubt& doubt : pointer->doubts) holds.push_back({{}, doubt.revision});
-  for (const ObjectEntry& entry : *garbage) {
+  for (const ObjectEntry& entry : garbage) {
     if (ParseRebuildMarkName(root.shard, entry.name) >= root.revision)
       co_return Collection{.objects_left = listed, .met_rebuild = true};
     const auto hold = ParseHoldName(root.shard, entry.name);
     if (hold && !is_spent(*hold)) holds.push_back(*hold);
   }
-  std::erase_if(*garbage, [&](const ObjectEntry& entry) {
+  std::erase_if(garbage, [&](const ObjectEntry& entry) {
     // A deposed owner may yet collect by an old root, so a mark stays while it can protect
     // anything.
     if (ParseRebuildMarkName(root.shard, entry.name)) return !root.pointer.empty();
     if (const auto hold = ParseHoldName(root.shard, entry.name)) return !is_spent(*hold);
     const std::optional<ObjectId> object = ParseObjectName(root.shard, entry.name);
-    if (!object || needed->contains(*object)) return true;
+    if (!object || needed.contains(*object)) return true;
     return std::ranges::any_of(holds, [&](Revisions hold) { return hold.Covers(*object); });
   });
   const auto remove = [&](std::size_t i) -> Task<Status> {
-    UPWELL_CO_TRY(co_await pages_.archive().Remove((*garbage)[i].name));
-    collected_bytes_ += (*garbage)[i].size_bytes;
+    UPWELL_CO_TRY(co_await pages_.archive().Remove(garbage[i].name));
+    collected_bytes_ += garbage[i].size_bytes;
     co_return Status();
   };
-  UPWELL_CO_TRY(co_await ForEach(garbage->size(), kRemovalsInFlight, remove));
-  co_return Collection{.objects_left = listed - std::ssize(*garbage)};
+  UPWELL_CO_TRY(co_await ForEach(garbage.size(), kRemovalsInFlight, remove));
+  co_return Collection{.objects_left = listed - std::ssize(garbage)};
 }
 
 }  // namespace upwell

@@ -104,25 +104,22 @@ class Rebuild {
 };
 
 Task<Result<std::string>> Rebuild::Run(Version through) {
-  const Result<RootPointer> old = DecodePointer(root_.pointer);
-  UPWELL_CO_TRY(old);
+  UPWELL_CO_LET(old, DecodePointer(root_.pointer));
   UPWELL_CO_TRY(co_await pages_.archive().Put(RebuildMarkName(root_.shard, root_.revision), {}));
-  UPWELL_CO_TRY(co_await Gather({.last = LastKey(), .page = old->images}));
-  auto packs = co_await ListPacks(pages_, root_.shard, {{}, root_.revision});
-  UPWELL_CO_TRY(packs);
-  packs_ = *std::move(packs);
+  UPWELL_CO_TRY(co_await Gather({.last = LastKey(), .page = old.images}));
+  UPWELL_CO_LET(packs, co_await ListPacks(pages_, root_.shard, {{}, root_.revision}));
+  packs_ = std::move(packs);
 
-  doubts_ = old->doubts;
-  if (lost_) doubts_.push_back(DoubtAbout(*old, through));
+  doubts_ = old.doubts;
+  if (lost_) doubts_.push_back(DoubtAbout(old, through));
   for (auto doubt = doubts_.rbegin(); doubt != doubts_.rend(); ++doubt)
     UPWELL_CO_TRY(co_await Settle(*doubt));
   while (!doubts_.empty() && doubts_.back().buckets == 0 && Unplaced(doubts_.back()).empty())
     doubts_.pop_back();
 
-  Result<RootPointer> next = co_await Store();
-  UPWELL_CO_TRY(next);
-  next->doubts = doubts_;
-  co_return EncodePointer(*next);
+  UPWELL_CO_LET(next, co_await Store());
+  next.doubts = doubts_;
+  co_return EncodePointer(next);
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): as deep as the tree is high.
@@ -193,11 +190,10 @@ Task<Status> Rebuild::Settle(Doubt& doubt) {
   for (const ChunkKey& chunk : unplaced) wanted |= BitOf(chunk);
   whole_[doubt.revision] = ~wanted;
   wanted &= ~later_buckets_;
-  const Result<bool> returned = co_await AdoptReturnedPages(doubt, unplaced);
-  UPWELL_CO_TRY(returned);
+  UPWELL_CO_LET(returned, co_await AdoptReturnedPages(doubt, unplaced));
   Result<Buckets> settled = wanted;
-  if (*returned) whole_[doubt.revision] |= wanted;
-  if (!*returned) settled = co_await AdoptProved(doubt, wanted);
+  if (returned) whole_[doubt.revision] |= wanted;
+  if (!returned) settled = co_await AdoptProved(doubt, wanted);
   UPWELL_CO_TRY(settled);
   // A stand-in does not say which doubt left it.
   for (const ChunkKey& chunk : unplaced) {
@@ -235,10 +231,9 @@ Task<Result<bool>> Rebuild::AdoptReturnedPages(const Doubt& doubt,
 
 // Gives those of the buckets that the census proves.
 Task<Result<Buckets>> Rebuild::AdoptProved(const Doubt& doubt, Buckets wanted) {
-  const Result<Places> candidates = co_await Candidates(doubt, wanted);
-  UPWELL_CO_TRY(candidates);
+  UPWELL_CO_LET(candidates, co_await Candidates(doubt, wanted));
   std::array<Rows, Census::kBuckets> buckets;
-  for (const ImageRow& row : RowsOf(*candidates)) buckets[Census::BucketOf(row.key)].push_back(row);
+  for (const ImageRow& row : RowsOf(candidates)) buckets[Census::BucketOf(row.key)].push_back(row);
   Buckets proved = 0;
   for (std::uint32_t bucket = 0; bucket < Census::kBuckets; ++bucket) {
     const Buckets bit = Buckets{1} << bucket;
@@ -272,9 +267,8 @@ Task<Result<Places>> Rebuild::Candidates(const Doubt& doubt, Buckets wanted) {
   // Newest first, since an image that was mended keeps its version.
   for (const ListedPack& pack : packs_) {
     if (std::ranges::none_of(pack.images, is_unplaced)) continue;
-    const auto located = co_await LocateImages(pages_, root_.shard, pack);
-    UPWELL_CO_TRY(located);
-    for (const auto& [name, image] : *located) {
+    UPWELL_CO_LET(located, co_await LocateImages(pages_, root_.shard, pack));
+    for (const auto& [name, image] : located) {
       if (is_unplaced(name) && !remnants_.is_outdated(name, image.decoded_bytes))
         places[name] = image.place;
     }
@@ -443,9 +437,8 @@ Task<Result<RootPointer>> Rebuild::Store() {
 
 Task<Status> ForEachLeaf(ArchiveIndex& index, const ShardRoot& root,
                          std::function<Task<Status>(const Rows&)> visit) {
-  const Result<RootPointer> pointer = DecodePointer(root.pointer);
-  UPWELL_CO_TRY(pointer);
-  const IndexTree<ImageRow> tree(index.pages(), root.shard, pointer->images);
+  UPWELL_CO_LET(pointer, DecodePointer(root.pointer));
+  const IndexTree<ImageRow> tree(index.pages(), root.shard, pointer.images);
   for (ChunkKey after;;) {
     const Result<Rows> rows = co_await tree.After(after);
     if (!rows.ok() || rows->empty()) co_return rows.status();
@@ -479,22 +472,20 @@ Task<Status> AddTombstones(ArchiveIndex& index, ShardRoot root, ShardUpdate& upd
 }
 
 Task<Result<std::string>> WithCensus(ArchiveIndex& index, ShardRoot root) {
-  Result<RootPointer> pointer = DecodePointer(root.pointer);
-  UPWELL_CO_TRY(pointer);
+  UPWELL_CO_LET(pointer, DecodePointer(root.pointer));
   Census census;
   UPWELL_CO_TRY(co_await ForEachLeaf(index, root, [&](const Rows& rows) -> Task<Status> {
     census.Add(rows);
     co_return Status();
   }));
-  pointer->census = census;
-  co_return EncodePointer(*pointer);
+  pointer.census = census;
+  co_return EncodePointer(pointer);
 }
 
 Task<Status> CheckIndex(ArchiveIndex& index, ShardRoot root) {
-  const Result<RootPointer> pointer = DecodePointer(root.pointer);
-  UPWELL_CO_TRY(pointer);
-  UPWELL_CO_TRY(co_await ReadAll<PackRow>(index.pages(), root.shard, pointer->packs));
-  co_return co_await ReadAll<ImageRow>(index.pages(), root.shard, pointer->images);
+  UPWELL_CO_LET(pointer, DecodePointer(root.pointer));
+  UPWELL_CO_TRY(co_await ReadAll<PackRow>(index.pages(), root.shard, pointer.packs));
+  co_return co_await ReadAll<ImageRow>(index.pages(), root.shard, pointer.images);
 }
 
 }  // namespace upwell

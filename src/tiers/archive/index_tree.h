@@ -36,22 +36,21 @@ class IndexTree {
 
   // The rows with that key.
   Task<Result<std::vector<Row>>> Find(Key key) const {
-    const Result<Bytes> leaf = co_await Descend(Caching::kKeep, [&](Links links) {
-      const auto link = std::ranges::lower_bound(links, key, {}, &PageLink<Row>::last);
-      return link == links.end() || key < link->first ? links.end() : link;
-    });
-    UPWELL_CO_TRY(leaf);
-    const auto rows = std::ranges::equal_range(PageRecords<Row>(*leaf), key, {}, &Row::key);
+    UPWELL_CO_LET(leaf, co_await Descend(Caching::kKeep, [&](Links links) {
+                    const auto link =
+                        std::ranges::lower_bound(links, key, {}, &PageLink<Row>::last);
+                    return link == links.end() || key < link->first ? links.end() : link;
+                  }));
+    const auto rows = std::ranges::equal_range(PageRecords<Row>(leaf), key, {}, &Row::key);
     co_return std::vector<Row>(rows.begin(), rows.end());
   }
 
   // The rows after that key, as far as the end of their page. None at the tree's end.
   Task<Result<std::vector<Row>>> After(Key key) const {
-    const Result<Bytes> leaf = co_await Descend(Caching::kOnce, [&](Links links) {
-      return std::ranges::upper_bound(links, key, {}, &PageLink<Row>::last);
-    });
-    UPWELL_CO_TRY(leaf);
-    const std::span<const Row> rows = PageRecords<Row>(*leaf);
+    UPWELL_CO_LET(leaf, co_await Descend(Caching::kOnce, [&](Links links) {
+                    return std::ranges::upper_bound(links, key, {}, &PageLink<Row>::last);
+                  }));
+    const std::span<const Row> rows = PageRecords<Row>(leaf);
     co_return std::vector<Row>(std::ranges::upper_bound(rows, key, {}, &Row::key), rows.end());
   }
 
@@ -82,9 +81,8 @@ class IndexTree {
     std::int64_t bytes = 0;
     bool sound = true;
     for (const PageRef& ref : unchecked) {
-      const Result<bool> both = co_await pages_.BothCopiesAreSound(shard_, ref, RecordBytes(ref));
-      UPWELL_CO_TRY(both);
-      sound &= *both;
+      UPWELL_CO_LET(both, co_await pages_.BothCopiesAreSound(shard_, ref, RecordBytes(ref)));
+      sound &= both;
       bytes += 2 * std::int64_t{ref.place.size_bytes};
     }
     scrub.done = !last;
@@ -105,9 +103,8 @@ class IndexTree {
   Task<Result<Bytes>> Descend(Caching leaf_caching, Choose choose) const {
     PageRef ref = top_;
     while (ref.height > 0) {
-      const Result<Bytes> page = co_await Load(ref, Caching::kKeep);
-      UPWELL_CO_TRY(page);
-      const Links links = PageRecords<PageLink<Row>>(*page);
+      UPWELL_CO_LET(page, co_await Load(ref, Caching::kKeep));
+      const Links links = PageRecords<PageLink<Row>>(page);
       const auto link = choose(links);
       if (link == links.end()) co_return Bytes();
       ref = link->page;
@@ -117,13 +114,12 @@ class IndexTree {
 
   template <typename Follow, typename Visit>
   Task<Status> WalkFrom(PageRef ref, Caching caching, Follow& follow, Visit& visit) const {
-    const Result<Bytes> page = co_await Load(ref, caching);
-    UPWELL_CO_TRY(page);
+    UPWELL_CO_LET(page, co_await Load(ref, caching));
     if (ref.height == 0) {
-      for (const Row& row : PageRecords<Row>(*page)) visit(row);
+      for (const Row& row : PageRecords<Row>(page)) visit(row);
       co_return Status();
     }
-    const Links links = PageRecords<PageLink<Row>>(*page);
+    const Links links = PageRecords<PageLink<Row>>(page);
     co_return co_await ForEach(links.size(), kPagesInFlight, [&](std::size_t i) -> Task<Status> {
       if (!follow(links[i])) co_return Status();
       co_return co_await WalkFrom(links[i].page, Caching::kOnce, follow, visit);

@@ -5,8 +5,7 @@
 namespace upwell {
 
 Task<Result<Inventory>> TakeInventory(PageStore& pages, ShardRoot root) {
-  const Result<RootPointer> tops = DecodePointer(root.pointer);
-  UPWELL_CO_TRY(tops);
+  UPWELL_CO_LET(tops, DecodePointer(root.pointer));
   Inventory inventory;
   const auto add = [&](const BlockPlace& place, std::uint64_t seal) {
     if (place.size_bytes > 0) {
@@ -21,12 +20,12 @@ Task<Result<Inventory>> TakeInventory(PageStore& pages, ShardRoot root) {
     add_page(link.page);
     return true;
   };
-  add_page(tops->images);
-  add_page(tops->packs);
-  const IndexTree<ImageRow> images(pages, root.shard, tops->images);
+  add_page(tops.images);
+  add_page(tops.packs);
+  const IndexTree<ImageRow> images(pages, root.shard, tops.images);
   UPWELL_CO_TRY(co_await images.Walk(
       follow, [&](const ImageRow& row) { add(row.place, ImageSeal(row.key, row.version)); }));
-  const IndexTree<PackRow> packs(pages, root.shard, tops->packs);
+  const IndexTree<PackRow> packs(pages, root.shard, tops.packs);
   UPWELL_CO_TRY(co_await packs.Walk(follow, [&](const PackRow& pack) { add_page(pack.listing); }));
   co_return inventory;
 }

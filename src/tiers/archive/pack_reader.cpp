@@ -16,17 +16,15 @@ constexpr std::int64_t kEndBytes = sizeof(PageRef);
 // Fails with `IsLoss` if the object is no pack, or if its listing is damaged.
 Task<Result<ListedPack>> ReadListing(PageStore& pages, ShardId shard, ObjectId object,
                                      std::int64_t size_bytes) {
-  const Result<Bytes> end =
-      co_await pages.archive().Get(ObjectName(shard, object), size_bytes - kEndBytes, kEndBytes);
-  UPWELL_CO_TRY(end);
-  const auto ref = SizeOf(*end) == kEndBytes ? RecordAt<PageRef>(end->span()) : PageRef();
+  UPWELL_CO_LET(end, co_await pages.archive().Get(ObjectName(shard, object), size_bytes - kEndBytes,
+                                                  kEndBytes));
+  const auto ref = SizeOf(end) == kEndBytes ? RecordAt<PageRef>(end.span()) : PageRef();
   if (ref.place.object != object || ref.twin != BlockPlace() ||
       std::int64_t{ref.place.offset} + ref.place.size_bytes > size_bytes) {
     co_return Error(Code::kNotFound, "the object holds only index pages");
   }
-  const Result<Bytes> page = co_await pages.Load(shard, ref, sizeof(ImageName), Caching::kOnce);
-  UPWELL_CO_TRY(page);
-  const std::span<const ImageName> images = PageRecords<ImageName>(*page);
+  UPWELL_CO_LET(page, co_await pages.Load(shard, ref, sizeof(ImageName), Caching::kOnce));
+  const std::span<const ImageName> images = PageRecords<ImageName>(page);
   co_return ListedPack{ref, {images.begin(), images.end()}};
 }
 
@@ -69,11 +67,10 @@ Located MatchBlocks(ListedPack pack, const Bytes& blocks) {
 
 Task<Result<std::vector<ListedPack>>> ListPacks(PageStore& pages, ShardId shard,
                                                 Revisions revisions) {
-  const auto entries = co_await pages.archive().List(ShardFolder(shard));
-  UPWELL_CO_TRY(entries);
+  UPWELL_CO_LET(entries, co_await pages.archive().List(ShardFolder(shard)));
   std::vector<ListedPack> packs;
   const auto read = [&](std::size_t i) -> Task<Status> {
-    const ObjectEntry& entry = (*entries)[i];
+    const ObjectEntry& entry = entries[i];
     const std::optional<ObjectId> object = ParseObjectName(shard, entry.name);
     if (!object || !revisions.Covers(*object) || entry.size_bytes < kEndBytes) co_return Status();
     Result<ListedPack> pack = co_await ReadListing(pages, shard, *object, entry.size_bytes);
@@ -81,7 +78,7 @@ Task<Result<std::vector<ListedPack>>> ListPacks(PageStore& pages, ShardId shard,
     packs.push_back(*std::move(pack));
     co_return Status();
   };
-  UPWELL_CO_TRY(co_await ForEach(entries->size(), kPagesInFlight, read));
+  UPWELL_CO_TRY(co_await ForEach(entries.size(), kPagesInFlight, read));
   std::ranges::sort(packs, std::greater(), &ListedPack::id);
   co_return packs;
 }

@@ -77,14 +77,11 @@ Task<Result<bool>> ShardUpdate::State::HasBlock(ChunkKey chunk) {
   for (auto it = added.lower_bound({chunk}); it != added.end() && it->first.chunk == chunk; ++it) {
     if (it->second.size_bytes > 0) co_return true;
   }
-  const Result<RootPointer> root = DecodePointer(base.pointer);
-  UPWELL_CO_TRY(root);
-  if (root->Doubts(chunk)) co_return true;
-  const IndexTree<ImageRow> tree(pages, base.shard, root->images);
-  const Result<std::vector<ImageRow>> rows = co_await tree.Find(chunk);
-  UPWELL_CO_TRY(rows);
-  co_return std::ranges::any_of(*rows,
-                                [](const ImageRow& row) { return row.place.size_bytes > 0; });
+  UPWELL_CO_LET(root, DecodePointer(base.pointer));
+  if (root.Doubts(chunk)) co_return true;
+  const IndexTree<ImageRow> tree(pages, base.shard, root.images);
+  UPWELL_CO_LET(rows, co_await tree.Find(chunk));
+  co_return std::ranges::any_of(rows, [](const ImageRow& row) { return row.place.size_bytes > 0; });
 }
 
 Task<> ShardUpdate::State::AwaitUpload(Task<Status> upload, Semaphore::Permit /*memory*/) {
@@ -114,17 +111,16 @@ Task<Status> ShardUpdate::State::FlushPack() {
 // A survivor is added again under its own version, like a repair. The budget grows with the
 // update, so that compaction keeps pace with any rate of overwriting.
 Task<Status> ShardUpdate::State::Compact(RootPointer root) {
-  const Result<SparsePacks> sparse = co_await ChooseSparsePacks({pages, base.shard, root.packs},
-                                                                std::max(pack_bytes, added_bytes));
-  UPWELL_CO_TRY(sparse);
-  more_to_free |= sparse->more;
+  UPWELL_CO_LET(sparse, co_await ChooseSparsePacks({pages, base.shard, root.packs},
+                                                   std::max(pack_bytes, added_bytes)));
+  more_to_free |= sparse.more;
   auto keep = [this](ImageRow row, Bytes block) -> Task<Status> {
     if (added.contains({row.key, row.version})) co_return Status();
     co_return co_await Add(row.key, row.version, std::move(block));
   };
-  co_return co_await ForEach(sparse->chosen.size(), kCompactionsInFlight, [&](std::size_t i) {
-    pack_edits.For(sparse->chosen[i].key).compacted = true;
-    return ReadSurvivors(pages, base.shard, root.images, sparse->chosen[i], retention, keep);
+  co_return co_await ForEach(sparse.chosen.size(), kCompactionsInFlight, [&](std::size_t i) {
+    pack_edits.For(sparse.chosen[i].key).compacted = true;
+    return ReadSurvivors(pages, base.shard, root.images, sparse.chosen[i], retention, keep);
   });
 }
 
@@ -145,9 +141,8 @@ ShardUpdate::~ShardUpdate() = default;
 
 Task<Status> ShardUpdate::Add(ChunkKey chunk, Version version, Bytes block) {
   if (block.empty()) {
-    const Result<bool> hides_cells = co_await state_->HasBlock(chunk);
-    UPWELL_CO_TRY(hides_cells);
-    if (*hides_cells) block = EncodeTombstone(chunk, version);
+    UPWELL_CO_LET(hides_cells, co_await state_->HasBlock(chunk));
+    if (hides_cells) block = EncodeTombstone(chunk, version);
   }
   co_return co_await state_->Add(chunk, version, std::move(block));
 }
@@ -163,27 +158,24 @@ void ShardUpdate::Renew(const IndexScrub& scrub) { state_->renewed = scrub; }
 
 Task<Result<std::string>> ShardUpdate::Finish() {
   State& state = *state_;
-  const Result<RootPointer> root = DecodePointer(state.base.pointer);
-  UPWELL_CO_TRY(root);
-  UPWELL_CO_TRY(co_await state.Compact(*root));
+  UPWELL_CO_LET(root, DecodePointer(state.base.pointer));
+  UPWELL_CO_TRY(co_await state.Compact(root));
   state.ListPack();
 
-  RootPointer next = *root;
+  RootPointer next = root;
   ImageEditor image_editor(state.retention, state.pack_edits, next.census);
-  TreeRewrite images({state.pages, state.base.shard, root->images}, image_editor,
-                     state.page_objects, state.page_rows);
-  const Result<bool> images_changed =
-      co_await images.Apply(state.TakeAdded(), state.renewed.images.damaged);
-  UPWELL_CO_TRY(images_changed);
+  TreeRewrite images({state.pages, state.base.shard, root.images}, image_editor, state.page_objects,
+                     state.page_rows);
+  UPWELL_CO_LET(images_changed,
+                co_await images.Apply(state.TakeAdded(), state.renewed.images.damaged));
 
   PackEditor pack_editor;
-  TreeRewrite packs({state.pages, state.base.shard, root->packs}, pack_editor, state.page_objects,
+  TreeRewrite packs({state.pages, state.base.shard, root.packs}, pack_editor, state.page_objects,
                     state.page_rows);
-  const Result<bool> packs_changed =
-      co_await packs.Apply(state.pack_edits.InOrder(), state.renewed.packs.damaged);
-  UPWELL_CO_TRY(packs_changed);
+  UPWELL_CO_LET(packs_changed,
+                co_await packs.Apply(state.pack_edits.InOrder(), state.renewed.packs.damaged));
 
-  if (!*images_changed && !*packs_changed) {
+  if (!images_changed && !packs_changed) {
     state.more_to_free = false;
     co_return state.base.pointer;
   }

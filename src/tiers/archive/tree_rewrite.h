@@ -33,14 +33,12 @@ class TreeRewrite {
   // written again even if they are the same. Gives whether the tree changed.
   Task<Result<bool>> Apply(Edits edits, std::span<const typename Row::Key> renewed) {
     renewed_ = renewed;
-    Result<Contents> top = co_await Rewrite(tree_.top(), edits);
-    UPWELL_CO_TRY(top);
-    top_ = *std::move(top);
+    UPWELL_CO_LET(top, co_await Rewrite(tree_.top(), edits));
+    top_ = std::move(top);
     top_.changed |= !renewed.empty();
     while (top_.rows.size() > page_rows_ || top_.links.size() > page_links()) {
-      Result<std::vector<PageLink<Row>>> links = co_await Store(top_);
-      UPWELL_CO_TRY(links);
-      top_ = {.height = top_.height + 1, .links = *std::move(links), .changed = top_.changed};
+      UPWELL_CO_LET(links, co_await Store(top_));
+      top_ = {.height = top_.height + 1, .links = std::move(links), .changed = top_.changed};
     }
     co_return top_.changed;
   }
@@ -73,17 +71,17 @@ class TreeRewrite {
   static const auto& LastKey(const PageLink<Row>& link) { return link.last; }
 
   Task<Result<Contents>> Rewrite(PageRef ref, Edits edits) {
-    const Result<Bytes> page = co_await tree_.Load(
-        ref, edits.empty() && ref.height == 0 ? Caching::kOnce : Caching::kKeep);
-    UPWELL_CO_TRY(page);
+    UPWELL_CO_LET(page,
+                  co_await tree_.Load(
+                      ref, edits.empty() && ref.height == 0 ? Caching::kOnce : Caching::kKeep));
     Contents contents{.height = ref.height};
     if (ref.height == 0) {
-      contents.rows = editor_.Merge(PageRecords<Row>(*page), edits);
-      contents.changed = Differ(PageRecords<Row>(*page), contents.rows);
+      contents.rows = editor_.Merge(PageRecords<Row>(page), edits);
+      contents.changed = Differ(PageRecords<Row>(page), contents.rows);
       co_return contents;
     }
 
-    const std::span<const PageLink<Row>> links = PageRecords<PageLink<Row>>(*page);
+    const std::span<const PageLink<Row>> links = PageRecords<PageLink<Row>>(page);
     std::vector<std::vector<PageLink<Row>>> replacements(links.size());
     auto start_of = [&](std::size_t i) {
       if (i == 0) return edits.begin();

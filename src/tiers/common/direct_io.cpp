@@ -43,12 +43,11 @@ Task<Result<Bytes>> ReadExactly(std::shared_ptr<File> file, std::int64_t offset,
                                 std::int64_t size) {
   if (size == 0) co_return Bytes();
   const std::int64_t start = FloorToSector(offset);
-  const Result<Bytes> sectors = co_await file->Read(start, CeilToSector(offset + size) - start);
-  UPWELL_CO_TRY(sectors);
-  if (start + SizeOf(*sectors) < offset + size) {
+  UPWELL_CO_LET(sectors, co_await file->Read(start, CeilToSector(offset + size) - start));
+  if (start + SizeOf(sectors) < offset + size) {
     co_return Error(Code::kDataLoss, "the file ends before byte {}", offset + size);
   }
-  co_return sectors->Slice(offset - start, size);
+  co_return sectors.Slice(offset - start, size);
 }
 
 Task<Status> WriteJoined(Runtime& runtime, std::shared_ptr<File> file, std::int64_t offset,

@@ -50,18 +50,15 @@ Task<> CacheFiles::SizedFile::CutTo(std::int64_t size) {
 }
 
 Task<Status> CacheFiles::Open(std::function<void(ListedBlock)> found) {
-  const Result<std::vector<FileEntry>> entries = co_await disk_.List();
-  UPWELL_CO_TRY(entries);
-  for (const FileEntry& entry : *entries) {
+  UPWELL_CO_LET(entries, co_await disk_.List());
+  for (const FileEntry& entry : entries) {
     if (entry.name == kBlocksName) blocks_.size_bytes = entry.size_bytes;
     if (entry.name == kListingName) listing_.size_bytes = entry.size_bytes;
   }
-  const Result<std::shared_ptr<File>> blocks = co_await disk_.Open(std::string(kBlocksName));
-  UPWELL_CO_TRY(blocks);
-  const Result<std::shared_ptr<File>> listing = co_await disk_.Open(std::string(kListingName));
-  UPWELL_CO_TRY(listing);
-  blocks_.file = *blocks;
-  listing_.file = *listing;
+  UPWELL_CO_LET(blocks, co_await disk_.Open(std::string(kBlocksName)));
+  UPWELL_CO_LET(listing, co_await disk_.Open(std::string(kListingName)));
+  blocks_.file = blocks;
+  listing_.file = listing;
 
   for (std::int64_t offset = 0; offset < listing_.size_bytes; offset += kListingReadBytes) {
     const Result<Bytes> sectors = co_await listing_.file->Read(offset, kListingReadBytes);

@@ -47,9 +47,8 @@ Task<Result<std::vector<SegmentFile>>> ListSegments(Disk& disk) {
 }
 
 Task<Status> SetJournalAside(Disk& disk) {
-  const Result<std::vector<SegmentFile>> files = co_await ListSegments(disk);
-  UPWELL_CO_TRY(files);
-  for (const auto& [entry, salt] : *files) {
+  UPWELL_CO_LET(files, co_await ListSegments(disk));
+  for (const auto& [entry, salt] : files) {
     UPWELL_CO_TRY(co_await disk.Rename(entry.name, std::string(kAsidePrefix) + entry.name));
   }
   co_return Status();
@@ -57,18 +56,15 @@ Task<Status> SetJournalAside(Disk& disk) {
 
 Task<Result<std::vector<Piece>>> ReadSetAside(Runtime& runtime, Disk& disk,
                                               std::set<PieceKey> wanted) {
-  const Result<std::vector<SegmentFile>> files = co_await ListAfterPrefix(disk, kAsidePrefix);
-  UPWELL_CO_TRY(files);
+  UPWELL_CO_LET(files, co_await ListAfterPrefix(disk, kAsidePrefix));
   std::vector<Piece> pieces;
-  for (const auto& [entry, salt] : *files) {
+  for (const auto& [entry, salt] : files) {
     if (wanted.empty()) break;
-    const Result<std::shared_ptr<File>> file = co_await disk.Open(entry.name);
-    UPWELL_CO_TRY(file);
-    const auto found = co_await ScanSegment(runtime, *file, salt, entry.size_bytes);
-    UPWELL_CO_TRY(found);
-    for (const Journal::Found& piece : *found) {
+    UPWELL_CO_LET(file, co_await disk.Open(entry.name));
+    UPWELL_CO_LET(found, co_await ScanSegment(runtime, file, salt, entry.size_bytes));
+    for (const Journal::Found& piece : found) {
       if (!wanted.contains(piece.key)) continue;
-      const Result<Bytes> cells = co_await ReadPiece(runtime, *file, piece.key, piece.slot);
+      const Result<Bytes> cells = co_await ReadPiece(runtime, file, piece.key, piece.slot);
       if (cells.code() == Code::kDataLoss) continue;
       UPWELL_CO_TRY(cells);
       wanted.erase(piece.key);
@@ -81,14 +77,11 @@ Task<Result<std::vector<Piece>>> ReadSetAside(Runtime& runtime, Disk& disk,
 Task<Result<std::vector<Journal::Found>>> InspectJournals(Runtime& runtime, Disk& disk) {
   std::vector<Journal::Found> found;
   for (const std::string_view prefix : {kAsidePrefix, std::string_view()}) {
-    const Result<std::vector<SegmentFile>> files = co_await ListAfterPrefix(disk, prefix);
-    UPWELL_CO_TRY(files);
-    for (const auto& [entry, salt] : *files) {
-      const Result<std::shared_ptr<File>> file = co_await disk.Open(entry.name);
-      UPWELL_CO_TRY(file);
-      const auto pieces = co_await ScanSegment(runtime, *file, salt, entry.size_bytes);
-      UPWELL_CO_TRY(pieces);
-      found.insert(found.end(), pieces->begin(), pieces->end());
+    UPWELL_CO_LET(files, co_await ListAfterPrefix(disk, prefix));
+    for (const auto& [entry, salt] : files) {
+      UPWELL_CO_LET(file, co_await disk.Open(entry.name));
+      UPWELL_CO_LET(pieces, co_await ScanSegment(runtime, file, salt, entry.size_bytes));
+      found.insert(found.end(), pieces.begin(), pieces.end());
     }
   }
   co_return found;

@@ -28,11 +28,10 @@ JournalSegments::JournalSegments(Runtime& runtime, Disk& disk, std::int64_t capa
       max_spares_(std::min((capacity_bytes / 4 / segment_bytes_) - 1, kMaxSpares)) {}
 
 Task<Result<std::vector<Journal::Found>>> JournalSegments::Recover() {
-  const Result<std::vector<SegmentFile>> files = co_await ListSegments(disk_);
-  UPWELL_CO_TRY(files);
+  UPWELL_CO_LET(files, co_await ListSegments(disk_));
   std::vector<Journal::Found> found;
-  UPWELL_CO_TRY(co_await ForEach(files->size(), kScansInFlight,
-                                 [&](std::size_t i) { return RecoverFile((*files)[i], found); }));
+  UPWELL_CO_TRY(co_await ForEach(files.size(), kScansInFlight,
+                                 [&](std::size_t i) { return RecoverFile(files[i], found); }));
   spare_wanted_ = true;
   scope_.Spawn(Tidy());
   co_return found;
@@ -40,19 +39,16 @@ Task<Result<std::vector<Journal::Found>>> JournalSegments::Recover() {
 
 Task<Status> JournalSegments::RecoverFile(SegmentFile listed, std::vector<Journal::Found>& found) {
   const auto& [entry, salt] = listed;
-  const Result<std::shared_ptr<File>> file = co_await disk_.Open(entry.name);
-  UPWELL_CO_TRY(file);
+  UPWELL_CO_LET(file, co_await disk_.Open(entry.name));
   // A process that was killed may have left writes in the device's cache.
-  UPWELL_CO_TRY(co_await (*file)->Sync());
-  Result<std::vector<Journal::Found>> pieces =
-      co_await ScanSegment(runtime_, *file, salt, entry.size_bytes);
-  UPWELL_CO_TRY(pieces);
+  UPWELL_CO_TRY(co_await file->Sync());
+  UPWELL_CO_LET(pieces, co_await ScanSegment(runtime_, file, salt, entry.size_bytes));
 
   const std::shared_ptr<JournalSegment> segment = NewSegment(salt, entry.size_bytes);
-  segment->file = *file;
-  segment->holds = std::ssize(*pieces) + 1;
+  segment->file = file;
+  segment->holds = std::ssize(pieces) + 1;
   held_[segment->number] = segment;
-  for (Journal::Found& piece : *pieces) {
+  for (Journal::Found& piece : pieces) {
     piece.slot.segment = segment->number;
     found.push_back(piece);
   }
@@ -62,9 +58,8 @@ Task<Status> JournalSegments::RecoverFile(SegmentFile listed, std::vector<Journa
 
 Task<Result<std::shared_ptr<JournalSegment>>> JournalSegments::Take() {
   if (spares_.empty()) {
-    const Result<std::shared_ptr<JournalSegment>> created = co_await Create();
-    UPWELL_CO_TRY(created);
-    spares_.push_back(*created);
+    UPWELL_CO_LET(created, co_await Create());
+    spares_.push_back(created);
   }
   std::shared_ptr<JournalSegment> segment = std::move(spares_.front());
   spares_.pop_front();
