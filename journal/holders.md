@@ -44,9 +44,10 @@ owner for a lease, which brought the crowd back there. A lease that a helper pas
 and was not built. Since the last row, a crowded tile gets at most half of the nodes. One run of four steps on a
 busy machine then had a skew of 2.5, and its copies had hardly fallen, to 873 MiB.
 
-Two planted bugs were withdrawn, since no seed caught them reliably: a member that copies an image before it has
-reached the position, and a helper that overlooks the commits from before it began to follow. Each rule matters only
-in a narrow race, because a copy carries its version.
+No seed caught two planted bugs reliably: a member that copies an image before it has reached the position, and a
+helper that overlooks the commits from before it began to follow. A copy carries its version, so the first matters only if
+the missed write is archived while the copy travels, and the second only after a read at an older version.
+`single_rules_test.cpp` tells both stories.
 
 ## A warm successor
 

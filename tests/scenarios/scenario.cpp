@@ -2,12 +2,20 @@
 
 #include <algorithm>
 
+#include "base/sabotage.h"
 #include "grid/cuts.h"
 
 namespace upwell::sim {
 namespace {
 
 constexpr Duration kPatience = 120s;
+
+#ifdef UPWELL_SABOTAGE
+[[maybe_unused]] const bool kPlanted = [] {
+  if (const char* bug = std::getenv("UPWELL_BUG")) active_sabotage = bug;
+  return true;
+}();
+#endif
 
 Task<> Live(User& user, Testbed& testbed, ClientOptions options) {
   Client client(user.process, std::make_shared<ClusterView>(testbed.cluster.seeds()), options);

@@ -1,5 +1,6 @@
 #include "node/read/copier.h"
 
+#include "base/sabotage.h"
 #include "wire/peer_names.h"
 
 namespace upwell {
@@ -80,7 +81,8 @@ Task<Status> Copier::Fetch(Images::LayoutPtr layout, ChunkKey chunk, Version at)
 
 Answered<CopyImageMethod> Copier::Copy(const pb::CopyImageRequest& request, const Call& call) {
   const ChunkKey chunk = Decode(request.chunk());
-  const bool applied = co_await log_.WaitApplied(Version{request.at()}, call.deadline);
+  const bool applied = Sabotaged("copy-before-applied") ||
+                       co_await log_.WaitApplied(Version{request.at()}, call.deadline);
   const auto array = log_.state().catalog->Find(chunk.array);
   if (!applied || !array) co_return Error(Code::kWrongNode, "this node does not have that array");
   UPWELL_CO_TRY(service_.CheckServing(*array->layout, chunk));

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/io/coded_stream.h>
 
+#include "base/sabotage.h"
 #include "grid/cuts.h"
 
 namespace upwell {
@@ -112,6 +113,7 @@ void DirtyChunks::Follow(ShardId shard, bool helps) {
   }
   if (!seated && !helps) return;
   shards_[shard].seated = seated;
+  if (!seated && Sabotaged("helper-skips-old-commits")) return;
   const Version through = log_.state().shard(shard).archived_through;
   log_.machine().unarchived().ForEachIn(shard, [&](const CommittedWrite& write) {
     if (write.version > through) Add(write, shard);
