@@ -215,8 +215,9 @@ class Cluster {
                                      const std::vector<SourcePart>& parts) const;
   // Compares the array's files with how they were attached, and fails with kDataLoss if one
   // differs. The edit records the chunks of a Zarr array that 0.2.0 attached, and otherwise is
-  // empty.
-  Result<edit::Attach> PrepareRefresh(std::uint64_t array) const;
+  // empty. With `trust_times` it compares nothing, and the edit vouches that a file with no
+  // checksum is unchanged now if it has its old size and modification time.
+  Result<edit::Attach> PrepareRefresh(std::uint64_t array, bool trust_times = false) const;
 
   // Of the array `array`, or if that is zero, of `group` with all below it. With a `name`, the
   // snapshot lasts until it is released.

@@ -25,9 +25,9 @@ Result<edit::Attach> Cluster::PrepareSource(std::uint64_t array, int axis,
       [&](Client& client) { return upwell::PrepareSource(client, ArrayId{array}, axis, parts); });
 }
 
-Result<edit::Attach> Cluster::PrepareRefresh(std::uint64_t array) const {
+Result<edit::Attach> Cluster::PrepareRefresh(std::uint64_t array, bool trust_times) const {
   return state_->Run(
-      [&](Client& client) { return upwell::PrepareRefresh(client, ArrayId{array}); });
+      [&](Client& client) { return upwell::PrepareRefresh(client, ArrayId{array}, trust_times); });
 }
 
 }  // namespace upwell

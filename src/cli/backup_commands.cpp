@@ -60,6 +60,7 @@ Status ListBackup(const Arguments& arguments) {
   UPWELL_TRY(Blame("DEST", point.status()));
   Table table = {{"NAME", "TYPE", "SHAPE", "LATEST", "ATTACHED"}};
   point->catalog->ForEachBelow("", nullptr, std::nullopt, [&table](const NamedEntry& entry) {
+    if (("/" + entry.name).find("/.") != std::string::npos) return true;  // Hidden, as from `ls`.
     if (entry.group) table.push_back({entry.name + "/", "group"});
     if (!entry.array || entry.array->original != ArrayId{}) return true;
     const ArrayEntry& array = *entry.array;

@@ -97,6 +97,7 @@ class Node {
     tasks_.Spawn(archiver_.Run());
     tasks_.Spawn(collector_.Run());
     tasks_.Spawn(manifests_.Run());
+    tasks_.Spawn(sources_.Run(options_));
     tasks_.Spawn(scrubber_.Run());
     tasks_.Spawn(mender_.Run());
     tasks_.Spawn(doctor_.Run());

@@ -69,10 +69,19 @@ std::string DescribeAttached(std::string_view lead, std::span<const std::string>
 
 Task<Status> CopyManifests(Runtime& runtime, Archive& source, Archive& destination,
                            const Catalog& catalog, const BackupOptions& options, Backup& backup) {
-  const auto objects = co_await ObjectsNeeded(runtime, source, catalog, backup.damage);
-  if (!objects.ok() || objects->empty()) co_return objects.status();
-  const auto copies = co_await SizesIn(destination);
+  auto objects = co_await ObjectsNeeded(runtime, source, catalog, backup.damage);
+  const auto attached = AttachedIn(catalog);
+  if (!objects.ok() || attached.empty()) co_return objects.status();
+  UPWELL_CO_LET(originals, co_await SizesIn(source));
+  auto copies = co_await SizesIn(destination);
   UPWELL_CO_TRY(copies);
+  for (const auto& [name, size_bytes] : originals) {
+    if (!HoldsChecksums(name) || TwinOfManifest(name) < name ||
+        !attached.contains(*ArrayOfManifest(name)))
+      continue;
+    objects->push_back(name);
+    if (copies->contains(name) && copies->at(name) < size_bytes) copies->erase(name);
+  }
   const auto copy = [&](const std::string& name) -> Task<Status> {
     ++backup.object_count;
     if (copies->contains(name) &&
@@ -83,7 +92,7 @@ Task<Status> CopyManifests(Runtime& runtime, Archive& source, Archive& destinati
     auto object = co_await ReadManifestObject(source, name);
     if (IsLoss(object.code())) object = co_await ReadManifestObject(source, TwinOfManifest(name));
     if (IsLoss(object.code())) {
-      backup.damage.push_back(Lacks(name));
+      if (!HoldsChecksums(name)) backup.damage.push_back(Lacks(name));
       co_return Status();
     }
     UPWELL_CO_TRY(object);

@@ -1,6 +1,7 @@
 #include "recovery/restore.h"
 
 #include "client/catalog/layouts.h"
+#include "client/catalog/sources.h"
 #include "client/cluster/metadata.h"
 #include "client/write/write.h"
 #include "grid/copy.h"
@@ -11,6 +12,7 @@
 #include "tiers/common/block.h"
 #include "tiers/common/compute.h"
 #include "tiers/common/loss.h"
+#include "tiers/source/manifests.h"
 
 namespace upwell {
 namespace {
@@ -54,10 +56,17 @@ class Restorer {
     ArraySpec spec = array.spec;
     spec.name = name;
     spec.attributes = array.attributes.Unpack();
+    spec.attached = array.source != nullptr;
     UPWELL_CO_TRY(co_await Commit(client_, {.edits = {edit::CreateArray{spec}}}));
     const auto reader = co_await OpenArray(client_, name);
     UPWELL_CO_TRY(reader);
     const std::uint64_t id = Raw((*reader)->array_id());
+    if (array.source) {
+      UPWELL_CO_LET(
+          parts, co_await manifests_.Find({array.layout, array.source}, {0, array.source->stop()}));
+      UPWELL_CO_LET(attach, co_await PrepareCopyOfSource(client_, ArrayId{id}, array, parts));
+      UPWELL_CO_TRY(co_await Commit(client_, {.edits = {attach}}));
+    }
     UPWELL_CO_TRY(co_await ForEach(point_.shards.size(), kShardsRestoredAtOnce, [&](std::size_t i) {
       const ShardEntry& shard = point_.shards[i];
       return CopyShard({static_cast<ShardId>(i), shard.revision, shard.root}, array, id);
@@ -98,7 +107,7 @@ class Restorer {
       std::vector<ArchivedImage> batch;
       for (auto image = images->begin(); image != images->end(); ++image) {
         const bool newest = image + 1 == images->end() || image[1].chunk != image->chunk;
-        if (newest && image->size_bytes > 0 && image->chunk.array == array.id() &&
+        if (newest && (image->size_bytes > 0 || array.source) && image->chunk.array == array.id() &&
             array.HasCellsIn(image->chunk)) {
           batch.push_back(*image);
         }
@@ -134,6 +143,12 @@ class Restorer {
 
   // The chunk's cells that lie within the array.
   Task<Result<Bytes>> Read(ArchivedImage image, const ArrayEntry& array) {
+    if (image.size_bytes == 0) {  // Fill, which was written over the source's cells.
+      const Bytes fill =
+          Bytes::Allocate(array.InsideOf(image.chunk).cell_count() * array.layout->cell_bytes());
+      FillCells(Writable(fill), array.layout->fill_value);
+      co_return fill;
+    }
     const auto block = co_await backup_.Get(image.object, image.offset, image.size_bytes);
     UPWELL_CO_TRY(block);
     const auto decode = [image, block = *block, layout = array.layout,
@@ -159,6 +174,7 @@ class Restorer {
   std::function<void(const Restored&)> on_progress_;
   Counters counters_;
   ArchiveIndex index_{client_.runtime(), backup_, kRestoreCacheBytes, counters_};
+  Manifests manifests_{client_.runtime(), backup_, {}};
 };
 
 }  // namespace
@@ -185,14 +201,6 @@ Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name
     co_return Error(Code::kNotFound,
                     "the backup has no array or group '{}'; `upwell backup --list` names them",
                     name);
-  }
-  for (const auto& array : arrays) {
-    if (!array->source) continue;
-    co_return Error(
-        Code::kInvalidArgument,
-        "'{}' is attached, so the backup has only what was written on top of its files. "
-        "Attach them again, or open the whole backup with `upwell up --from`",
-        array->spec.name);
   }
   UPWELL_CO_TRY(
       co_await CheckRoomFor(client, groups.empty() ? arrays[0].get() : nullptr, new_name));

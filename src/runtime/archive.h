@@ -22,9 +22,9 @@ struct ObjectEntry {
 // A node may briefly store a probe, whose name has this in it. Anyone may remove one.
 inline constexpr std::string_view kProbeMark = "probe-";
 
-// Names are made by Upwell, from [a-z0-9./-], and one name is never given two contents. Calls may
-// overlap, may take any time, and may still happen when cancelled. Failures are kNotFound,
-// kNoSpace, kIoError or kUnavailable.
+// Names are made by Upwell, from [a-z0-9./-], and one name is never given two contents, unless
+// either will do. Calls may overlap, may take any time, and may still happen when cancelled.
+// Failures are kNotFound, kNoSpace, kIoError or kUnavailable.
 class Archive {
  public:
   struct Pinned {

@@ -26,6 +26,7 @@ struct SourceStat {
   std::int64_t changed_ns = 0;   // When it was last written or moved. Nobody can set this back.
   std::int64_t modified_ns = 0;  // When its contents last changed, unless somebody has set it.
   std::int64_t seen_ns = 0;      // When this was looked at. A bucket's reads do not set it.
+  bool offline = false;          // It has no blocks on disk, so a read would recall it from tape.
 };
 
 struct SourceBytes {

@@ -13,6 +13,7 @@ from pathlib import Path
 from unittest import mock
 
 import h5py
+import netCDF4
 import numcodecs
 import numpy as np
 import pytest
@@ -258,8 +259,8 @@ def run_attach(cluster, *words):
     return subprocess.run([*program, "--name=d", *words], capture_output=True, text=True)
 
 
-def too_large_to_checksum(store):
-    """Only its last three steps are, since they do not fill a chunk."""
+def many_chunks(store):
+    """Its last three steps do not fill a chunk."""
     cells = np.random.default_rng(0).random((47, 10, 10), "f4")
     whole = dataset(cells).assign(mask=(("y", "x"), cells[0]))
     chunks = {"v": {"chunks": (4, 1, 1)}, "mask": {"chunks": (1, 1)}}
@@ -287,9 +288,81 @@ def test_a_change_that_leaves_the_cells_alone_is_no_error(db, folder, kind):
         np.testing.assert_array_equal(array[:], CELLS, change)
 
 
-def test_a_large_store_goes_by_each_chunks_size_and_time(shared, db, folder):
-    want = too_large_to_checksum(folder / "in")["v"].values[:43]
+def too_large_to_checksum(path, kind):
+    """An array of 5 GiB, of which only the first steps take any room. Gives the file of step 1."""
+    shape, first = (1280, 1024, 1024), np.arange(1, 5, dtype="f4")[:, None, None]
+    if kind == "zarr":
+        array = zarr.create_group(path).create_array(
+            "v", shape=shape, chunks=(1, *shape[1:]), dtype="f4", compressors=None
+        )
+        array[:4] = np.broadcast_to(first, (4, *shape[1:]))
+        return path / "v/c/1/0/0"
+    with netCDF4.Dataset(path, "w") as file:
+        dims = [file.createDimension(*pair) for pair in zip("tyx", shape, strict=True)]
+        file.createVariable("v", "f4", dims, chunksizes=(1, *shape[1:]))[:4] = first
+    return path
+
+
+def turn_twos_into_nines(file):
+    old, cells = file.stat(), [np.full(1024, value, "f4").tobytes() for value in (2, 9)]
+    file.write_bytes(file.read_bytes().replace(*cells))
+    os.utime(file, ns=(old.st_atime_ns, old.st_mtime_ns))
+
+
+@pytest.mark.parametrize("kind", ["zarr", "netcdf"])
+def test_a_file_that_is_touched_before_it_has_a_checksum_needs_a_users_word(
+    make_cluster, folder, kind
+):
+    cluster = make_cluster(sources=folder, scrub_rate="10KiB/s")
+    file = too_large_to_checksum(folder / "in", kind)
+    array = attach(cluster.connect(), folder / "in", "d")["v"]
+    array[2, 0, 0] = -1
+    file.chmod(0o400)
+    for call in (lambda: array[1], lambda: upwell.refresh_files(array)):
+        with pytest.raises(upwell.DataLoss, match="--trust-times"):
+            call()
+    assert run_attach(cluster, "--refresh", "--trust-times").returncode == 0
+    assert array[:3, 0, 0].tolist() == [1, 2, -1]
+
+
+@pytest.mark.parametrize("kind", ["zarr", "netcdf"])
+@pytest.mark.parametrize("how", ["refresh", "wait"])
+def test_a_large_source_gets_checksums_that_last(make_cluster, folder, kind, how, tmp_path):
+    cluster = make_cluster(sources=folder, scrub_rate="10KiB/s" if how == "refresh" else "100GiB/s")
+    file = too_large_to_checksum(folder / "in", kind)
+    group = attach(cluster.connect(), folder / "in", "d")
+    if how == "refresh":
+        upwell.refresh_files(group)
+    wait_until(lambda: list(cluster.dir.glob("archive/manifests/*-0000000000000000")), 60)
+    cluster.run("backup", tmp_path / "backup")
+    assert list(tmp_path.glob("backup/manifests/*-0000000000000000"))
+    cluster.down()
+    cluster.up()
+    db = cluster.connect(read_ahead=0)
+    for change in [*HARMLESS.values(), "rm -r old && mv in old && cp -r old in"]:
+        subprocess.run(change, shell=True, cwd=folder, check=True)
+        db.evict("disk")
+        assert db["d/v"][:4, 5, 5].tolist() == [1, 2, 3, 4], change
+    turn_twos_into_nines(file)
+    db.evict("disk")
+    with pytest.raises(upwell.DataLoss, match="has changed"):
+        db["d/v"][1]
+
+
+@pytest.mark.parametrize("kind", ["zarr", "netcdf"])
+def test_a_large_file_that_is_rewritten_under_its_old_time_gives_an_error(db, folder, kind):
+    file = too_large_to_checksum(folder / "in", kind)
     array = attach(db, folder / "in", "d")["v"]
+    turn_twos_into_nines(file)
+    for call in (lambda: array[1], lambda: upwell.refresh_files(array), lambda: array[1]):
+        with pytest.raises(upwell.DataLoss, match="has changed"):
+            call()
+
+
+def test_a_store_of_many_chunks_tells_harmless_changes_from_others(shared, db, folder):
+    want = many_chunks(folder / "in")["v"].values[:43]
+    array = attach(db, folder / "in", "d")["v"]
+    upwell.refresh_files(array)  # On a busy machine, attaching may not have had the time.
     for row, change in enumerate(HARMLESS.values()):
         subprocess.run(change, shell=True, cwd=folder, check=True)
         np.testing.assert_array_equal(array[:, row], want[:, row], change)
@@ -302,6 +375,17 @@ def test_a_large_store_goes_by_each_chunks_size_and_time(shared, db, folder):
     for step, complaint in [(0, "c/0/9/9 has gone"), (4, "c/1/9/9 has changed")]:
         with pytest.raises(upwell.DataLoss, match=complaint):
             array[step, 9, 9]
+
+
+def test_a_file_of_100_mib_outlasts_a_new_mode_but_not_new_cells(db, folder):
+    cells = np.arange(100, dtype="f4").repeat(1 << 18).reshape(100, 512, 512)
+    dataset(cells).to_netcdf(file := folder / "in.nc")
+    array = attach(db, file, "d")["v"]
+    file.chmod(0o600)
+    assert array[50, 0, 0] == 50
+    turn_twos_into_nines(file)
+    with pytest.raises(upwell.DataLoss, match="has changed"):
+        array[2]
 
 
 @pytest.mark.parametrize("steps", [2, 80])
@@ -318,7 +402,7 @@ def test_a_writer_that_has_the_file_mapped_is_noticed(db, folder, steps):
 
 
 def test_a_large_store_outlasts_an_append_and_is_followed(shared, db, folder):
-    whole = too_large_to_checksum(folder / "in")
+    whole = many_chunks(folder / "in")
     group = attach(db, folder / "in", "d")
     whole.isel(time=slice(43, None)).to_zarr(folder / "in", append_dim="time")
     xr.testing.assert_equal(xr.load_dataset(group), xr.decode_cf(whole.isel(time=slice(43))))
@@ -360,6 +444,39 @@ def test_a_store_is_followed_under_a_moving_window_but_not_in_the_middle_of_an_a
     attach(db, [], "d", append=True)
     assert group["v"].dropped == [range(20)]
     np.testing.assert_array_equal(group["v"][20:], CELLS[20:])
+
+
+@pytest.mark.parametrize("kind", KINDS[:3])
+@pytest.mark.parametrize(("known", "stop"), [(4, 12), (5, 6), (5, 12)])
+def test_steps_that_their_writer_has_not_reached_are_not_followed(db, folder, kind, known, stop):
+    cells, store = CELLS.copy(), folder / "in"
+    cells[:, :20, :30] = np.nan  # Land, of which the store has no chunks.
+    encoding = {"chunks": (2, 20, 30)} | ({"shards": (4, 20, 60)} if kind == "sharded" else {})
+    options = {"zarr_format": 2 if kind == "zarr2" else 3, "encoding": {"v": encoding}}
+    dataset(cells[:known]).to_zarr(store, **options)
+    array = attach(db, store, "d")["v"]
+    new = dataset(cells).isel(time=slice(known, stop)).chunk(time=-1)
+    new.to_zarr(store, append_dim="time", compute=False)
+    written = zarr.open_array(store / "v")
+    for box in (np.s_[known:stop, 20:], np.s_[known:stop, :20]):
+        with pytest.raises(ValueError, match="under way"):
+            attach(db, [], "d", append=True)
+        written[box] = cells[box]
+    attach(db, [], "d", append=True)
+    np.testing.assert_array_equal(array[:], cells[:stop])
+
+
+def test_new_steps_of_fill_are_followed_once_they_are_known_to_be_written(shared, db, folder):
+    whole = dataset(CELLS.copy()).assign(flag=("time", [1, 0] * 12), zero=("time", [0] * 24))
+    whole["v"][6:8] = np.nan
+    whole.isel(time=slice(3)).to_zarr(folder / "in", encoding={"v": {"chunks": (2, 40, 60)}})
+    group = attach(db, folder / "in", "d")
+    whole.isel(time=slice(3, 6)).to_zarr(folder / "in", append_dim="time")
+    assert run_attach(shared, "--append").returncode == 0
+    whole.isel(time=slice(6, None)).to_zarr(folder / "in", append_dim="time")
+    assert "--finished" in run_attach(shared, "--append").stderr
+    assert run_attach(shared, "--append", "--finished").returncode == 0
+    xr.testing.assert_equal(xr.load_dataset(group), xr.decode_cf(whole))
 
 
 def test_an_array_without_names_for_its_dimensions_is_followed(db, folder):
@@ -509,6 +626,27 @@ def test_a_restored_backup_reads_the_sources_again(make_cluster, folder, tmp_pat
     command("recover", "--dir", cluster.dir)
     cluster.up()
     np.testing.assert_array_equal(cluster.connect()["d/v"][:], want)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_an_attached_dataset_is_restored_with_its_writes(shared, db, folder, kind, tmp_path):
+    file, want = save(kind, folder / "in"), np.concatenate([CELLS, CELLS[:1]])
+    group = attach(db, folder / "in", "d")
+    group["v"][3, 1] = want[3, 1] = -1
+    group["v"][12:14] = want[12:14] = group["v"].fill_value
+    group.append({"time": [24.0], "v": CELLS[0]})
+    db.create_array(".staging/unfinished", 4, "i4")
+    shared.run("backup", tmp_path / "backup")
+    db.delete(".staging")
+    assert ".staging" not in command("backup", "--list", tmp_path / "backup").stdout
+    db.delete("d")
+    file.chmod(0o400)
+    shared.run("restore", tmp_path / "backup", "d", "--as=again")
+    np.testing.assert_array_equal(db["again/v"][:], want)
+    write_again(kind, folder / "in", file)
+    db.evict("disk")
+    with pytest.raises(upwell.DataLoss, match="has changed"):
+        db["again/v"][9]
 
 
 def test_sources_in_s3(make_cluster, tmp_path):

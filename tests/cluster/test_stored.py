@@ -77,6 +77,10 @@ def test_what_an_earlier_release_attached_gives_its_cells_or_an_error(make_clust
     db, whole, steps = cluster.connect(), stored_attached.dataset(), stored_attached.STORED_STEPS
     want = whole["v"].values.copy()
     want[stored_attached.WRITTEN] = -1
+    for name in ["netcdf3", "netcdf4"]:  # They were unpacked, and 0.2.0 took no checksums.
+        with pytest.raises(package.DataLoss, match="--trust-times"):
+            package.refresh_files(db[name])
+        package.refresh_files(db[name], trust_times=True)
     for name in ["netcdf3", "netcdf4", *stored_attached.REFRESHED]:
         np.testing.assert_array_equal(db[name]["v"][:], want[:steps], name)
         package.refresh_files(db[name])

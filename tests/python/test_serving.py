@@ -1,8 +1,10 @@
 """What real clients read from `upwell serve` is what they would read from an export."""
 
 import json
+import os
 import threading
 from pathlib import Path
+from unittest import mock
 from urllib.parse import quote
 
 import netCDF4
@@ -26,10 +28,11 @@ pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.UnstableSpecificati
 def _running(tmp_path_factory):
     directory = tmp_path_factory.mktemp("cluster")
     with (
+        mock.patch.dict(os.environ, XDG_CACHE_HOME=str(directory.parent)),
         upwell.local_cluster(2, directory=directory, memory="256MiB", disk="1GiB") as cluster,
         serving(cluster.address, directory / "credentials/reader") as server,
     ):
-        yield cluster, server
+        yield cluster, server, directory / "credentials/reader"
 
 
 @pytest.fixture
@@ -322,6 +325,29 @@ def open_in_each_client(server, name):
     ]
 
 
+def readers_in_each_client(server, name):
+    """Functions that read the first two cells."""
+    key, url = np.s_[0, :2], server.with_password(f"/dap/{name}")
+    datasets = [xr.open_dataset(url, engine="pydap", cache=False)]
+    for version in (2, 3):
+        store = server.store(f"/zarr/{name}")
+        datasets.append(xr.open_zarr(store, zarr_format=version, chunks=None))
+    file, array = server.netcdf(f"/dap/{name}"), server.tensorstore(f"/zarr/{name}/t")
+    return [
+        lambda: np.ma.filled(file["t"][key].astype(float), np.nan),
+        *(lambda ds=ds: ds.t[key].values for ds in datasets),
+        lambda: array[key].read().result(),
+    ]
+
+
+def replace_with(store, name, value, **coding):
+    data = xr.Dataset({"t": (("y", "x"), np.where(np.eye(100), np.nan, value))})
+    upwell.to_upwell(data, store.url(name), mode="w", encoding={"t": coding})
+
+
+PACKED = {"dtype": "i2", "scale_factor": 0.25, "add_offset": 275.0, "_FillValue": -32767}
+
+
 @pytest.mark.filterwarnings("ignore:PyDAP was unable")
 @pytest.mark.parametrize(
     "coding",
@@ -332,20 +358,53 @@ def open_in_each_client(server, name):
     ],
 )
 def test_an_open_client_never_decodes_another_arrays_cells(server, store, name, coding):
-    def replace_with(value, **coding):
-        cells = np.where(np.eye(100), np.nan, value)
-        data = xr.Dataset({"t": (("y", "x"), cells)})
-        upwell.to_upwell(data, store.url(name), mode="w", encoding={"t": coding})
-
-    replace_with(280, dtype="i2", scale_factor=0.25, add_offset=275.0, _FillValue=-32767)
-    opened = open_in_each_client(server, name)
-    replace_with(281, **coding)
-    for old in opened:
+    replace_with(store, name, 280, **PACKED)
+    opened = readers_in_each_client(server, name)
+    replace_with(store, name, 281, **coding)
+    for read in opened:
         with pytest.raises(Exception, match=r"410|NetCDF"):
-            old.t[0, :2].load()
-    # The server now cannot tell the old clients from the new ones.
-    for client in open_in_each_client(server, name) + opened * ("scale_factor" in coding):
-        np.testing.assert_array_equal(client.t[0, :2], [np.nan, 281])
+            read()
+    for read in readers_in_each_client(server, name):
+        assert read()[1] == 281
+    # pydap has no way to say that it is the older client.
+    for read in opened[1:] if "scale_factor" in coding else []:  # It is served just as before.
+        np.testing.assert_array_equal(read(), [np.nan, 281])
+    for read in opened[:1] + opened[2:] * ("scale_factor" not in coding):
+        with pytest.raises(Exception, match=r"410|NetCDF"):
+            read()
+
+
+@pytest.mark.filterwarnings("ignore:PyDAP was unable")
+@pytest.mark.parametrize("forgets", [False, True])
+def test_a_restart_of_the_server_misleads_no_client(
+    _running, store, name, forgets, tmp_path, monkeypatch
+):
+    credentials = _running[2]
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    for own in (name, f"{name}-same"):
+        replace_with(store, own, 280, **PACKED)
+    with serving(store.address, credentials) as server:
+        opened, same = (readers_in_each_client(server, own) for own in (name, f"{name}-same"))
+    replace_with(store, name, 281, dtype="i8", _FillValue=-999)
+    if forgets:
+        monkeypatch.setenv("XDG_CACHE_HOME", "/proc/unwritable")
+        del opened[1]  # pydap cannot be told from a tool that has read no metadata.
+    with serving(store.address, credentials, f"--listen={server.url.removeprefix('http://')}"):
+        for read in opened:
+            with pytest.raises(Exception, match=r"410|NetCDF"):
+                read()
+        for read in same[:2] if forgets else same:
+            np.testing.assert_array_equal(read(), [np.nan, 280])
+
+
+def test_every_spelling_of_a_chunks_key_is_read(server, store, name):
+    for dtype in ("i4", "f4", "u4", "i8", "f8"):
+        array = store.create_array(f"{name}/7", (3, 4), dtype, chunks=(2, 2))
+        array[...] = cells = np.arange(12).reshape(3, 4)
+        for version in (2, 3):
+            np.testing.assert_array_equal(server.zarr(f"/zarr/{name}/7", version)[...], cells)
+            np.testing.assert_array_equal(server.tensorstore(f"/zarr/{name}/7", version), cells)
+        store.delete(f"{name}/7")
 
 
 @pytest.mark.parametrize("kind", ["i2", "u2", "u4", "i8", "u8", "f4"])

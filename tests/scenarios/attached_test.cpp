@@ -159,6 +159,17 @@ TEST_F(Attached, AFileThatWasNotReadAtFirstIsHeldToItsFirstRead) {
   sources.on_tape.insert("/data/ghij");
   ASSERT_TRUE(Change({.edits = {Prepare(6, "ghij"), edit::Resize{id(), {10}}}}).ok());
   sources.on_tape.clear();
+  EXPECT_EQ(Read(8, 10), "ij");
+  sources.PutUnseen("/data/ghij", "ghxx");
+  ForgetAll();
+  EXPECT_THAT(Read(8, 10), HasSubstr("/data/ghij has changed"));
+}
+
+TEST_F(Attached, AFileThatWasNotReadAtFirstSoonGetsAChecksumForAllNodes) {
+  sources.on_tape.insert("/data/ghij");
+  ASSERT_TRUE(Change({.edits = {Prepare(6, "ghij"), edit::Resize{id(), {10}}}}).ok());
+  sources.on_tape.clear();
+  world.RunFor(30s);
   sources.ChangeMode("/data/ghij");
   EXPECT_EQ(Read(8, 10), "ij");
   sources.PutUnseen("/data/ghij", "ghxx");

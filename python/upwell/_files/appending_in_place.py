@@ -1,7 +1,7 @@
 """Adds files to an attached dataset. Their steps stay where they are."""
 
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from typing import Any
 
 from upwell._commit import Draft, Promised
@@ -29,13 +29,18 @@ def _is_coded_alike(stored: Variable, joined: Variable) -> bool:
     return stored.dtype == joined.dtype and repr(stored.attrs) == repr(joined.attrs)
 
 
+@dataclass
 class AppendInPlace(appending.Append):
+    finished: bool = False  # Whether the user says that no store is being appended to.
+
     def _attempt(self, files: Sequence[Source], dim: str | None, sort: bool) -> None:
         last = following.last_stores(self._infos)
         stores = [file for file in files if file.file in last and file.is_store]
         new = [file for file in files if not any(file is store for store in stores)]
         for store in stores:
             if gained := following.new_steps(self.pool, self._stored, self._infos, store):
+                if not self.finished:
+                    following.check_written(self.session, store, *gained)
                 new.append(gained[0])
                 dim, sort = gained[1], sort and len(files) > len(stores)
         if new:

@@ -57,7 +57,7 @@ def _stores_to_follow(session: Session, name: str) -> list[RemotePath]:
 def _check_unchanged(session: Session, files: Sequence[RemotePath]) -> None:
     """The nodes would notice later, but not in the labels that were copied."""
     for file, now in zip(files, remote.entries(session, list(map(str, files))), strict=True):
-        if file.is_file() and now.stamp != file.entry.stamp:
+        if file.is_file() and now.pin != file.entry.pin:
             raise OSError(f"{file} changed while it was scanned; attach it again")
 
 
@@ -126,6 +126,7 @@ def attach_files(
     replace: bool = False,
     discard_writes: bool = False,
     append: bool = False,
+    finished: bool = False,
     dim: str | None = None,
     keep_order: bool = False,
     skip: Collection[str] = (),
@@ -139,6 +140,7 @@ def attach_files(
     nodes cannot read exactly. After a failure, the same call scans only the files that are left.
 
     `append` with no sources, as in `[]`, adds the steps that the dataset's Zarr store has gained.
+    It refuses steps that look unwritten, unless `finished` says that their writer has ended.
     `replace` refuses an attached dataset that has been written or edited, unless `discard_writes`.
     """
     if append and replace:
@@ -166,7 +168,8 @@ def attach_files(
         if staging is None:
             from upwell._files.appending_in_place import AppendInPlace
 
-            AppendInPlace(session, name, pool, 2 * workers, check).run(scanned, dim, not keep_order)
+            appender = AppendInPlace(session, name, pool, 2 * workers, check, finished=finished)
+            appender.run(scanned, dim, not keep_order)
             return cluster[name]
         source, order = scanned[0], None
         if len(scanned) > 1:
@@ -181,17 +184,18 @@ def attach_files(
     return cluster[name]
 
 
-def refresh_files(attached: Array | Group) -> None:
-    """Compares the attached files with how they were when they were attached.
+def refresh_files(attached: Array | Group, *, trust_times: bool = False) -> None:
+    """Compares the attached files with how they were attached, and takes the checksums that the
+    nodes still lack. Raises DataLoss, which names a file, if a read would.
 
-    Raises DataLoss, which names a file, if a read would. Of a Zarr store that 0.2.0 attached, it
-    also records each chunk.
+    `trust_times` vouches that the files which have no checksum yet still have their cells, if they
+    have their old size and modification time. It reads nothing.
     """
     session, name = attached._session, attached.name
     if not (ids := [info.id for info in session.list(name).arrays if info.source]):
         raise ValueError(f"no files are attached to {name!r}")
     with ThreadPoolExecutor(MAX_ARRAYS_AT_ONCE) as threads:
-        edits = list(threads.map(session.writer().prepare_refresh, ids))
+        edits = list(threads.map(session.writer().prepare_refresh, ids, [trust_times] * len(ids)))
     for edit in (edit for edit in edits if edit.start < edit.stop):
         (renewal := _native.Transaction()).attach(edit)
         session.writer().commit(renewal)

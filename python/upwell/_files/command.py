@@ -91,12 +91,13 @@ def _parser() -> argparse.ArgumentParser:
         add("--dim", help="the dimension to join files along (default: their time)")
         add("--keep-order", action="store_true", help="join files as given, not by their times")
         add("--skip", action="append", default=[], metavar="VARIABLE", help="leave it out")
-    adds["attach"](
-        "--refresh", action="store_true", help="compare NAME's files with how they were attached"
-    )
-    adds["attach"](
-        "--discard-writes", action="store_true", help="let --replace discard writes to NAME"
-    )
+    for flag, text in [
+        ("--refresh", "compare NAME's files with how they were attached, and checksum them"),
+        ("--trust-times", "with --refresh: vouch for files of the same size and modification time"),
+        ("--finished", "with --append: take a store's new chunks of fill for written ones"),
+        ("--discard-writes", "let --replace discard writes to NAME"),
+    ]:
+        adds["attach"](flag, action="store_true", help=text)
     adds["import"](
         "--chunks", type=lengths, metavar="DIM=N,...", help="chunk lengths; -1 is the whole"
     )
@@ -119,6 +120,9 @@ def main(words: list[str]) -> int:
     """Returns the exit code."""
     options = vars((parser := _parser()).parse_args(words))
     verb, refresh = options.pop("verb"), options.pop("refresh", False)
+    trust_times = options.pop("trust_times", False)
+    if trust_times and not refresh:
+        parser.error("--trust-times goes with --refresh")
     if verb == "attach" and refresh == bool(options["sources"] or options["append"]):
         parser.error("attach takes either SOURCE, --append or --refresh")
     # A long series is millions of objects that all stay, and collecting would visit them often.
@@ -128,7 +132,7 @@ def main(words: list[str]) -> int:
         run = getattr(upwell, f"{verb}_files")
         cluster = upwell.connect(options.pop("cluster"), credentials=options.pop("credentials"))
         if refresh:
-            upwell.refresh_files(cluster.open(options["name"]))
+            upwell.refresh_files(cluster.open(options["name"]), trust_times=trust_times)
         elif verb != "export":
             run(cluster=cluster, **options)
         else:

@@ -1,15 +1,22 @@
 """Finds the steps that an attached Zarr store has gained."""
 
 import functools
-from collections.abc import Callable, Mapping
+import re
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Executor
 from dataclasses import replace
 from typing import Any
 
+import numpy as np
+
 from upwell import _native
-from upwell._blocks import Box
+from upwell._blocks import Box, all_fill, boxes
 from upwell._files import series
-from upwell._files.source import Cells, Source
+from upwell._files.remote import Entry, entries
+from upwell._files.source import Cells, Part, Source
+from upwell._files.stored import Keys
+from upwell._session import Session
+from upwell._spec import stored_dtype
 
 Infos = Mapping[str, _native.ArrayInfo]  # By their paths in the dataset.
 
@@ -43,6 +50,54 @@ def _steps_of(source: Source, dim: str, start: int, stop: int) -> Source:
             result.schema.variables[path] = replace(own, shape=shape)
             result.cells[path] = Cells([part.but(reader=reader, stored=stored)])
     return result
+
+
+def _is_newer(file: Entry, pin: str) -> bool:
+    """Whether it was written after the file that has `pin`. A bucket's pins do not tell."""
+    times = [int(found[1]) for text in (file.pin, pin) if (found := re.search(r"-(\d+)@", text))]
+    return len(times) == 2 and times[0] >= times[1] + (times[1] % 10**9 == 0)
+
+
+def _unwritten_step(
+    session: Session, part: Part, shape: Sequence[int], axis: int, known: int
+) -> int | None:
+    """A new step that its writer may not have reached. Zarr leaves out chunks of fill, so that is
+    a guess: one with a chunk of fill where other steps have cells, unless its file is fresh."""
+    if (stored := part.stored) is None or not isinstance(keys := stored.where, Keys):
+        return None
+    fill, length = (
+        np.frombuffer(stored.absent_cell, stored_dtype(stored.dtype)),
+        stored.chunks[axis],
+    )
+    steps = sorted({*range(known + ~known % length, shape[axis], length), shape[axis] - 1})
+    tiles = list(boxes([*shape[:axis], 1, *shape[axis + 1 :]], stored.chunks))
+
+    def blank_tiles(step: int) -> list[bool]:
+        cells = part.read((*[slice(None)] * axis, slice(step, step + 1)))
+        return [all_fill(np.ascontiguousarray(cells[tile], fill.dtype), fill[0]) for tile in tiles]
+
+    blank = np.array([blank_tiles(step) for step in [known - 1] * (known > 0) + steps])
+    if not blank.all() or (known and not any(stored.absent_cell)):  # Zeros are ordinary values.
+        blank &= ~blank.all(0)
+    for row, tile in np.argwhere(blank[known > 0 :]):
+        corner = [steps[row] if dim == axis else s.start for dim, s in enumerate(tiles[tile])]
+        key = keys.separator.join(map(str, np.array(corner) // (keys.shards or stored.chunks)))
+        (file,) = entries(session, [f"{stored.path}/{keys.key_prefix}{key}"])
+        if not _is_newer(file, stored.pin):
+            return int(steps[row])
+    return None
+
+
+def check_written(session: Session, store: Source, gained: Source, dim: str) -> None:
+    """A writer lengthens an array first, and its new steps are fill until it gets to them."""
+    for path, new in gained.schema.variables.items():
+        shape, axis = store.schema.variables[path].shape, new.dims.index(dim)
+        known, (part,) = shape[axis] - new.shape[axis], store.cells[path].parts
+        if (step := _unwritten_step(session, part, shape, axis, known)) is not None:
+            raise ValueError(
+                f"step {step} of {path or dim!r} in {store.file} has a chunk of nothing but fill, "
+                "so an append may be under way; try again, or add --finished if it has ended"
+            )
 
 
 def new_steps(

@@ -192,7 +192,7 @@ def _is_at_hand(file: RemotePath) -> bool:
         stat = os.stat(file.path)
     except OSError:
         return False
-    is_same = file.entry.stamp == f"{stat.st_size}-{stat.st_mtime_ns}"
+    is_same = file.entry.pin == f"{stat.st_size}-{stat.st_mtime_ns}@{stat.st_ctime_ns}"
     return is_same and os.access(file.path, os.R_OK)
 
 

@@ -17,11 +17,6 @@ class Entry(NamedTuple):
     size_bytes: int
     pin: str  # Changes whenever the file does.
 
-    @property
-    def stamp(self) -> str:
-        """The pin, less what a new owner, mode or link changes."""
-        return self.pin.partition("@")[0]
-
 
 def entries(session: Session, paths: Sequence[str]) -> list[Entry]:
     """Raises PermissionDenied for a path that the setting `sources` does not allow."""

@@ -1,18 +1,24 @@
 """The flags of `upwell serve`, its listening socket, and its worker processes."""
 
 import argparse
+import atexit
 import importlib.util
 import ipaddress
 import multiprocessing
 import multiprocessing.connection
 import os
+import shutil
 import signal
 import socket
+import sqlite3
 import ssl
 import sys
+import tempfile
+from pathlib import Path
 
 from upwell._cluster import connect
 from upwell._files.command import count
+from upwell._serving import told
 from upwell.errors import Error
 
 DEFAULT_ADDRESS = "127.0.0.1:8390"
@@ -86,6 +92,20 @@ def _listen(host: str, port: int, has_tls: bool) -> socket.socket:
         raise OSError(f"cannot listen on {host}:{port}: {error.strerror}") from error
 
 
+def _notes() -> Path:
+    """Where the workers note what they tell clients. Machines may share a home, but not this."""
+    home = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
+    file = Path(home, "upwell", f"served-1-{socket.gethostname()}")
+    try:
+        file.parent.mkdir(parents=True, exist_ok=True)
+        told.connect(file).close()
+    except (OSError, sqlite3.Error):  # Open clients must then open again after a restart.
+        file = Path(tempfile.mkdtemp(prefix="upwell-serve-"), "served")
+        atexit.register(shutil.rmtree, file.parent)
+        told.connect(file).close()
+    return file
+
+
 def _serve(options: argparse.Namespace) -> int:
     from upwell._serving import server
 
@@ -96,9 +116,9 @@ def _serve(options: argparse.Namespace) -> int:
     endpoint = connect(
         options.cluster, timeout=options.timeout, credentials=options.credentials, read_ahead=0
     )._session.endpoint
-    fork = multiprocessing.get_context("fork")
+    fork, notes = multiprocessing.get_context("fork"), _notes()
     workers = [
-        fork.Process(target=server.run, args=(endpoint, listener, tls), daemon=True)
+        fork.Process(target=server.run, args=(endpoint, notes, listener, tls), daemon=True)
         for _ in range(options.workers)
     ]
     for worker in workers:

@@ -26,6 +26,7 @@ from upwell._serving.dap_types import (
     quoted,
     variable_names,
 )
+from upwell._serving.told import outdated
 from upwell._serving.views import Query, Reply, Steps
 from upwell.errors import InvalidArgument, LimitExceeded, NotFound, OutOfRange, ShapeChanged
 
@@ -49,7 +50,7 @@ class _Dataset:
     """A group's own arrays, or one array, with their coordinates from the groups above."""
 
     def __init__(self, query: Query, name: str) -> None:
-        self.told = query.told
+        self.told, self.opened = query.told, query.opened
         self.root, self.top = gather(query.session, name, levels=1)
         self.steps = Steps.of(self.root) if query.published else Steps()
         if query.window is not None:
@@ -128,6 +129,12 @@ class _Dataset:
             b"    %b {\n%b    }\n" % (name.encode(), b"".join(lines)) for name, lines in tables
         )
 
+    def summary(self, newest: int = 2**64) -> str:
+        """Stands for the variables that were made no later than the array `newest`."""
+        infos = sorted((v.info for v in self.variables.values()), key=lambda info: info.id)
+        infos = [info for info in infos if info.id <= newest]
+        return f"{infos[-1].id if infos else 0}-{self.told.meaning(*infos).hex()}"
+
     def _stored(self, variable: Variable, taken: list[range]) -> list[range]:
         return self.steps.stored(variable.info, variable.whole(taken))
 
@@ -139,6 +146,12 @@ class _Dataset:
                 f"one reply may have {MAX_REPLY_BYTES >> 30} GiB, and {MAX_CELLS} cells of a "
                 f"variable; ask for less of {self.root.name!r}"
             )
+        newest = int(self.opened.partition("-")[0] or 2**64)
+        if self.opened and (
+            self.opened != self.summary(newest)
+            or any(o.variable.info.id > newest for o in selection)
+        ):
+            raise outdated(self.root.name)
         for one in selection:
             self.told.check(one.variable.info)
             self.steps.check(one.variable.info, self._stored(one.variable, one.taken))
@@ -215,7 +228,7 @@ def answer(query: Query) -> Reply:
         text = dataset.attributes()
     else:
         text = dataset.structure(dataset.select(query.constraint))
-    return Reply("text/plain; charset=utf-8", [text], window=dataset.steps.window)
+    return Reply("text/plain; charset=utf-8", [text], None, dataset.steps.window, dataset.summary())
 
 
 def error_body(status: int, message: str) -> bytes:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import hashlib
 import logging
 import multiprocessing
@@ -10,7 +11,8 @@ import socket
 import ssl
 import struct
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 from urllib.parse import quote, unquote
 
@@ -29,6 +31,7 @@ SEND_TIMEOUT_S = 60  # A client that takes less than SEND_BYTES in this time is 
 MAX_REQUEST_LINE_BYTES = 64 << 10
 
 _ADDRESS = re.compile(r"(/published|/window(?=/dap/))?(?:/snapshots/(.+?))??/(zarr|dap|index)/(.*)")
+_COOKIE = re.compile(r"([0-9]{1,20}-[0-9a-f]+)-([0-9]{1,18})-([0-9]{1,18})")
 _HEEDFUL_CLIENTS = re.compile(
     r"Python/\S+ aiohttp/|python-(httpx|requests)/|tensorstore/|object_store/|curl/|Wget/"
 )
@@ -54,6 +57,7 @@ class _Target:
     agent: str
     machine: str | None
     window: range | None
+    opened: str
 
     @classmethod
     def of(cls, request: web.BaseRequest) -> "_Target | None":
@@ -62,18 +66,25 @@ class _Target:
             return None
         path = re.sub("/+", "/", unquote(match[4])).lstrip("/")  # No name has an empty part.
         snapshot, agent = match[2] and unquote(match[2]), request.headers.get("User-Agent", "")
-        shown = re.fullmatch(r"([0-9]{1,18})-([0-9]{1,18})", request.cookies.get(_cookie(path), ""))
-        window = (
-            range(*map(int, shown.groups() if shown else [0])) if match[1] == "/window" else None
-        )
+        cookie = _COOKIE.fullmatch(request.cookies.get(_cookie(raw_path), ""))
+        opened, *shown = cookie.groups() if cookie else ("", "0", "0")
+        window = range(*map(int, shown)) if match[1] == "/window" else None
         return cls(
-            bool(match[1]), snapshot, match[3], path, constraint, agent, request.remote, window
+            bool(match[1]),
+            snapshot,
+            match[3],
+            path,
+            constraint,
+            agent,
+            request.remote,
+            window,
+            opened,
         )
 
 
-def _cookie(path: str) -> str:
-    """The name of the one that keeps a client's window in place while the array's moves on."""
-    return hashlib.sha256(ascii(path.rpartition(".")[0]).encode()).hexdigest()[:16]
+def _cookie(raw_path: str) -> str:
+    """The name of the one that holds what an OPeNDAP client saw when it opened the address."""
+    return hashlib.sha256(ascii(unquote(raw_path).rpartition(".")[0]).encode()).hexdigest()[:16]
 
 
 def _token(request: web.BaseRequest) -> str:
@@ -90,23 +101,16 @@ def _token(request: web.BaseRequest) -> str:
     return str(basic.password or basic.login).strip()
 
 
-def _answer(endpoint: Endpoint, token: str, target: _Target) -> Reply:
+def _answer(endpoint: Endpoint, notes: Path, token: str, target: _Target) -> Reply:
     def use(session: Session) -> Reply:
         if target.protocol == "index":
             return index(session, target.path.rstrip("/"))
         protocol = zarr_store.answer if target.protocol == "zarr" else dap.answer
-        told = Told((token, replace(target, path="", constraint="", window=None)))
-        return protocol(
-            Query(
-                session,
-                target.path,
-                target.constraint,
-                target.published,
-                target.agent,
-                told,
-                target.window,
-            )
-        )
+        address = token, target.protocol, target.published, target.snapshot
+        version = session.snapshot.info.version if session.snapshot else 0
+        told = Told(notes, address, target.machine, target.agent, version)
+        asked = target.path, target.constraint, target.published, target.agent
+        return protocol(Query(session, *asked, told, target.window, target.opened))
 
     live = callers.session_for(endpoint, token)
     try:
@@ -144,8 +148,8 @@ def _failure(request: web.BaseRequest, target: _Target, error: Exception) -> web
 
 
 class _Server:
-    def __init__(self, endpoint: Endpoint) -> None:
-        self._endpoint = endpoint
+    def __init__(self, endpoint: Endpoint, notes: Path) -> None:
+        self._answer = functools.partial(_answer, endpoint, notes)
         self._turns = asyncio.Semaphore(MAX_REPLIES)
 
     async def handle(self, request: web.BaseRequest) -> web.StreamResponse:
@@ -160,7 +164,7 @@ class _Server:
         async with self._turns:
             try:
                 token = _token(request)
-                reply = await asyncio.to_thread(_answer, self._endpoint, token, target)
+                reply = await asyncio.to_thread(self._answer, token, target)
             except Exception as error:
                 return _failure(request, target, error)
             return await _send(request, target, reply)
@@ -171,8 +175,9 @@ async def _send(request: web.BaseRequest, target: _Target, reply: Reply) -> web.
     if target.protocol == "dap":  # By these, netCDF-Java and libdap know a DAP2 server.
         kind = target.path.rpartition(".")[2].replace("dods", "data")
         response.headers.update({"Content-Description": f"dods_{kind}", "XDODS-Server": "dods/3.2"})
-    if window := reply.window:
-        response.set_cookie(_cookie(target.path), f"{window.start}-{window.stop}")
+    if reply.opened:
+        window, name = reply.window or range(0), _cookie(request.raw_path.partition("?")[0])
+        response.set_cookie(name, f"{reply.opened}-{window.start}-{window.stop}")
     parts, rest = [memoryview(part) for part in reply.start], reply.rest
     if rest is None:
         response.content_length = sum(map(len, parts))
@@ -219,22 +224,22 @@ def _reset_on_close(request: web.BaseRequest) -> None:
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 
 
-async def _serve(endpoint: Endpoint, listener: socket.socket, tls: ssl.SSLContext | None) -> None:
+async def _serve(server: _Server, listener: socket.socket, tls: ssl.SSLContext | None) -> None:
     loop, orphaned = asyncio.get_running_loop(), asyncio.Event()
     loop.set_default_executor(ThreadPoolExecutor(MAX_REPLIES))
-    handler = web.Server(
-        _Server(endpoint).handle, access_log=None, max_line_size=MAX_REQUEST_LINE_BYTES
-    )
+    handler = web.Server(server.handle, access_log=None, max_line_size=MAX_REQUEST_LINE_BYTES)
     await loop.create_server(handler, sock=listener, ssl=tls, backlog=socket.SOMAXCONN)
     if parent := multiprocessing.parent_process():
         loop.add_reader(parent.sentinel, orphaned.set)
     await orphaned.wait()
 
 
-def run(endpoint: Endpoint, listener: socket.socket, tls: ssl.SSLContext | None) -> None:
+def run(
+    endpoint: Endpoint, notes: Path, listener: socket.socket, tls: ssl.SSLContext | None
+) -> None:
     """Serves until it is killed, or the process that started it ends."""
     logging.basicConfig(format="%(asctime)s %(name)s: %(message)s")
     # Its reports of malformed requests would repeat their headers, and so a token.
     logging.getLogger("aiohttp.server").disabled = True
     with contextlib.suppress(KeyboardInterrupt):
-        asyncio.run(_serve(endpoint, listener, tls))
+        asyncio.run(_serve(_Server(endpoint, notes), listener, tls))

@@ -22,6 +22,7 @@ class Query:
     agent: str  # What the client calls itself.
     told: Told
     window: range | None  # Under /window, the steps that the client was shown, or else empty.
+    opened: str  # What `Reply.opened` was when the client opened the dataset, if it keeps cookies.
 
 
 @dataclass(frozen=True)
@@ -32,6 +33,7 @@ class Reply:
     start: Sequence[Any]
     rest: Generator[Any, None, None] | None = None
     window: range | None = None  # For the client to keep, and to name in its later requests.
+    opened: str = ""  # Likewise. It stands for the variables that the client has been told of.
 
 
 @dataclass(frozen=True)

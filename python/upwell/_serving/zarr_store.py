@@ -24,6 +24,7 @@ from upwell._catalog import Contents, join
 from upwell._files import zarr_target
 from upwell._files.outgoing import plain
 from upwell._serving.callers import shared_handle
+from upwell._serving.told import MEANING_KEYS
 from upwell._serving.unpacking import Unpacked
 from upwell._serving.views import Query, Reply, Steps, index_of
 from upwell._spec import shape_of
@@ -36,10 +37,9 @@ NOT_A_CHUNK = b"!"
 _GZIP = {"level": 1}
 _DOCUMENTS = ("zarr.json", ".zarray", ".zattrs", ".zgroup", ".zmetadata")
 _NUMBER = "[0-9]{1,18}"
-_CHUNK_KEYS = (
-    re.compile(rf"(.+)/c((?:/{_NUMBER})*)", re.DOTALL),
-    re.compile(rf"(.+)/({_NUMBER}(?:\.{_NUMBER})*)", re.DOTALL),
-)
+_CHUNK_KEY = re.compile(rf"(?=/(c|{_NUMBER})(?:([./]){_NUMBER}(?:\2{_NUMBER}){{0,31}})?\Z)")
+# How the key of a chunk may begin, and what parts its numbers. Version 2 has only the last two.
+_SPELLINGS = [("c", "/"), ("c", "."), ("0", "."), ("0", "/")]
 
 warnings.filterwarnings("ignore", category=UnstableSpecificationWarning)
 
@@ -78,6 +78,11 @@ class _Form:
         ones = (1,) * len(shape_of(self.source.spec))
         zarr.create_array(MemoryStore(files), shape=ones, chunks=ones, compressors=None, **settings)
         return json.loads(files[name].to_bytes())
+
+    @functools.cached_property
+    def meaning(self) -> str:
+        """All by which a client turns bytes into values."""
+        return repr([self.settings["dtype"], *map(self.settings["attributes"].get, MEANING_KEYS)])
 
     @functools.cached_property
     def version_3(self) -> Any:
@@ -120,19 +125,31 @@ def _is_gzipped(form: _Form, chunks: list[int]) -> bool:
     return math.prod(chunks) * form.source.dtype.itemsize == len(NOT_A_CHUNK)
 
 
+def _first_key(start: str, separator: str, rank: int) -> str:
+    return separator.join([start, *"0" * (rank - (start != "c"))])
+
+
 def _array_documents(
     query: Query, info: _native.ArrayInfo, steps: Steps, version: int
 ) -> dict[str, Any]:
     query.told.note(info)
     form, shape, chunks = _form(_Coding(info.spec)), steps.shape(info), _chunks(info, steps)
+    spellings = _SPELLINGS if version == 3 else _SPELLINGS[2:]
+    keys = [_first_key(*spelling, len(shape)) for spelling in spellings]
+    key = query.told.spelling_for(info.spec.name, (form.meaning, chunks), keys)
+    start, separator = spellings[keys.index(key)]
     if version == 3:
         grid = {"name": "regular", "configuration": {"chunk_shape": chunks}}
-        array = form.version_3 | {"shape": shape, "chunk_grid": grid}
+        naming = {
+            "name": "default" if start == "c" else "v2",
+            "configuration": {"separator": separator},
+        }
+        array = form.version_3 | {"shape": shape, "chunk_grid": grid, "chunk_key_encoding": naming}
         if _is_gzipped(form, chunks):
             array["codecs"] = [*array["codecs"], {"name": "gzip", "configuration": _GZIP}]
         return {"zarr.json": array}
     array, attrs = form.version_2
-    array = array | {"shape": shape, "chunks": chunks}
+    array = array | {"shape": shape, "chunks": chunks, "dimension_separator": separator}
     if _is_gzipped(form, chunks):
         array["compressor"] = {"id": "gzip", **_GZIP}
     return {".zarray": array, ".zattrs": attrs}
@@ -195,27 +212,29 @@ def _document(query: Query, name: str, wanted: str) -> Any:
 
 
 def is_chunk(path: str) -> bool:
-    return any(key.fullmatch(path) for key in _CHUNK_KEYS)
+    return bool(_CHUNK_KEY.search(path))
 
 
-def _find_chunk(query: Query) -> tuple[Contents, list[int]]:
+def _find_chunk(query: Query) -> tuple[Contents, str]:
     """g/c/0 is a chunk of the array g in version 3, and of the array g/c in version 2."""
     failure: Exception = NotFound(f"{query.path!r} is not a chunk of any array")
-    for match in filter(None, (key.fullmatch(query.path) for key in _CHUNK_KEYS)):
+    for end in (match.start() for match in _CHUNK_KEY.finditer(query.path)):
         try:
-            if (node := Contents.fetch(query.session, match[1], levels=0)).lone:
-                return node, [int(number) for number in re.findall(_NUMBER, match[2])]
+            if (node := Contents.fetch(query.session, query.path[:end], levels=0)).lone:
+                return node, query.path[end + 1 :]
         except (NotFound, PermissionDenied) as error:
             failure = error
     raise failure
 
 
 def _chunk(query: Query) -> Any:
-    node, position = _find_chunk(query)
-    (info,) = node.arrays.values()
+    node, key = _find_chunk(query)
+    (info,), position = node.arrays.values(), [*map(int, re.findall(_NUMBER, key))]
     query.told.check(info)
     steps = _steps_beside(query, node)
     shape, chunks = steps.shape(info), _chunks(info, steps)
+    form = _form(_Coding(info.spec))
+    query.told.check_spelling(node.name, (form.meaning, chunks), re.sub(_NUMBER, "0", key))
     position = [] if not shape and position == [0] else position  # A scalar, in version 2.
     spans = zip(position, chunks, shape, strict=False)
     taken = [range(at * length, min((at + 1) * length, end)) for at, length, end in spans]
@@ -229,7 +248,6 @@ def _chunk(query: Query) -> Any:
     if cells.shape != tuple(chunks):
         inside, cells = cells, np.full(chunks, array.fill_value, array.dtype)
         cells[tuple(map(slice, inside.shape))] = inside
-    form = _form(_Coding(info.spec))
     cells = form.source.values(cells)
     if form.settings["dtype"] is str:
         return numcodecs.VLenUTF8().encode(cells.astype(object).reshape(-1))

@@ -38,15 +38,31 @@ Task<Result<pb::ExtendManifestResponse>> Extend(Client& client, const ArrayEntry
       client, request, "attach the source", kLongestChecksumming + listing * kListingPerChunk);
 }
 
+// Adds the slabs to the source's manifest.
+Task<Status> AddSlabs(Client& client, const ArrayEntry& array, std::vector<pb::SourcePart> slabs,
+                      pb::Attach& attach) {
+  pb::Source& source = *attach.mutable_source();
+  for (auto slab = slabs.begin(); slab != slabs.end();) {
+    pb::ExtendManifestRequest request;
+    request.set_array(attach.array());
+    request.set_axis(source.axis());
+    *request.mutable_top() = source.top();
+    for (std::size_t bytes = 0; slab != slabs.end() && bytes < kRequestBytes; ++slab)
+      bytes += (*request.add_parts() = std::move(*slab)).ByteSizeLong();
+    UPWELL_CO_LET(response, co_await Extend(client, array, request));
+    *source.mutable_top() = std::move(*response.mutable_top());
+  }
+  co_return Status();
+}
+
 Task<Status> Compare(Client& client, ArrayId array) {
   pb::CompareSourceRequest request;
   request.set_array(Raw(array));
-  do {
-    const auto response =
-        co_await AskAnyNode<CompareSourceMethod>(client, request, "compare the attached files");
-    UPWELL_CO_TRY(response);
-    request.set_first_chunk(response->next_chunk());
-  } while (request.first_chunk() != 0);
+  for (bool is_last = false; !is_last; request.set_batch(request.batch() + 1)) {
+    UPWELL_CO_LET(response, co_await AskAnyNode<CompareSourceMethod>(
+                                client, request, "compare the attached files", kLongestListing));
+    is_last = response.is_last();
+  }
   co_return Status();
 }
 
@@ -114,19 +130,7 @@ Task<Result<edit::Attach>> PrepareSource(Client& client, ArrayId array, int axis
   source.set_axis(axis);
   if (source.path().empty() && !parts.empty()) source.set_path(parts.front().path);
 
-  pb::ExtendManifestRequest request;
-  request.set_array(Raw(array));
-  request.set_axis(axis);
-  std::size_t request_bytes = 0;
-  const auto send = [&]() -> Task<Status> {
-    *request.mutable_top() = source.top();
-    auto response = co_await Extend(client, entry, request);
-    UPWELL_CO_TRY(response);
-    *source.mutable_top() = std::move(*response->mutable_top());
-    request.clear_parts();
-    request_bytes = 0;
-    co_return Status();
-  };
+  std::vector<pb::SourcePart> all;
   std::int64_t next = entry.AwaitsSource() ? attach.start() : entry.spec.shape[axis];
   for (const SourcePart& part : parts) {
     if (part.start != next) {
@@ -138,24 +142,47 @@ Task<Result<edit::Attach>> PrepareSource(Client& client, ArrayId array, int axis
     next += part.shape[axis];
     source.set_last_path(part.path == source.path() ? "" : part.path);
     source.set_last_start(part.start - part.skipped_steps);
-    for (pb::SourcePart& slab : *slabs) {
-      request_bytes += slab.ByteSizeLong();
-      *request.add_parts() = std::move(slab);
-      if (request_bytes >= kRequestBytes) UPWELL_CO_TRY(co_await send());
-    }
+    std::ranges::move(*slabs, std::back_inserter(all));
   }
-  if (request_bytes > 0) UPWELL_CO_TRY(co_await send());
+  UPWELL_CO_TRY(co_await AddSlabs(client, entry, std::move(all), attach));
   source.set_stop(std::max(next, attach.start()));
   co_return edit::Attach{attach.start(), source.stop(), attach.SerializeAsString()};
 }
 
+Task<Result<edit::Attach>> PrepareCopyOfSource(
+    Client& client, ArrayId array, const ArrayEntry& original,
+    std::span<const std::shared_ptr<const pb::SourcePart>> parts) {
+  if (original.AwaitsSource())
+    co_return Error(Code::kInvalidArgument, "'{}' was still being attached", original.spec.name);
+  UPWELL_CO_LET(known, co_await RefreshArray(client, array));
+  pb::Attach attach;
+  attach.set_array(Raw(array));
+  attach.set_builds_on(DigestOf(known->facts()->entry.source.get()));
+  pb::Source& source = *attach.mutable_source() = *original.source;
+  source.clear_top();
+  source.set_stop(original.spec.shape[source.axis()]);
+  std::vector<pb::SourcePart> slabs;
+  for (const auto& part : parts) slabs.push_back(*part);
+  UPWELL_CO_TRY(co_await AddSlabs(client, original, std::move(slabs), attach));
+  co_return edit::Attach{0, source.stop(), attach.SerializeAsString()};
+}
+
 // A new listing is made first, so that the comparison proves it too.
-Task<Result<edit::Attach>> PrepareRefresh(Client& client, ArrayId array) {
+Task<Result<edit::Attach>> PrepareRefresh(Client& client, ArrayId array, bool trust_times) {
   const auto known = co_await RefreshArray(client, array);
   UPWELL_CO_TRY(known);
   const auto facts = (*known)->facts();
   const pb::Source* source = facts->entry.source.get();
   if (source == nullptr) co_return NothingAttached(facts->entry);
+  pb::Attach attach;
+  attach.set_array(Raw(array));
+  if (trust_times) {
+    pb::BrowseRequest clock;
+    clock.add_stat(source->path());
+    UPWELL_CO_LET(seen, co_await Browse(client, clock));
+    attach.set_vouched_at_ns(seen.seen_ns());
+    co_return edit::Attach{0, source->stop(), attach.SerializeAsString()};
+  }
   pb::ExtendManifestRequest request;
   request.set_array(Raw(array));
   request.set_axis(source->axis());
@@ -166,8 +193,6 @@ Task<Result<edit::Attach>> PrepareRefresh(Client& client, ArrayId array) {
   UPWELL_CO_TRY(co_await Compare(client, array));
   if (renewed->top().SerializeAsString() == source->top().SerializeAsString())
     co_return co_await PrepareSource(client, array, source->axis(), {});
-  pb::Attach attach;
-  attach.set_array(Raw(array));
   attach.set_builds_on(DigestOf(source));
   attach.set_renews(true);
   *attach.mutable_source()->mutable_top() = renewed->top();

@@ -19,6 +19,11 @@ Task<Result<std::string>> ReadSource(Client& client, std::string path, std::int6
                                      std::int64_t size_bytes, std::string pin);
 Task<Result<edit::Attach>> PrepareSource(Client& client, ArrayId array, int axis,
                                          std::span<const SourcePart> parts);
-Task<Result<edit::Attach>> PrepareRefresh(Client& client, ArrayId array);
+// For an array that awaits its source: the `parts` of `original`, with all that was recorded of
+// them.
+Task<Result<edit::Attach>> PrepareCopyOfSource(
+    Client& client, ArrayId array, const ArrayEntry& original,
+    std::span<const std::shared_ptr<const pb::SourcePart>> parts);
+Task<Result<edit::Attach>> PrepareRefresh(Client& client, ArrayId array, bool trust_times = false);
 
 }  // namespace upwell

@@ -21,6 +21,7 @@ namespace fs = std::filesystem;
 // stalled mount keeps its thread, so no folder may take them all.
 constexpr std::int64_t kThreadsPerFolder = 32;
 constexpr std::size_t kMaxThreads = 1024;
+constexpr std::int64_t kPageBytes = 4096;
 // NFS remembers this long that a name was missing, unless its folder is opened.
 constexpr Duration kLongestCachedMiss = 60s;
 
@@ -83,6 +84,7 @@ Result<SourceStat> Describe(const struct stat& info, const std::string& path) {
   } else if (S_ISREG(info.st_mode)) {
     stat.entry.kind = SourceEntry::Kind::kFile;
     stat.entry.size_bytes = info.st_size;
+    stat.offline = info.st_size > kPageBytes && info.st_blocks * S_BLKSIZE < kPageBytes;
     stat.entry.pin = fmt::format("{}-{}@{}", info.st_size, stat.modified_ns, stat.changed_ns);
   } else {
     return Error(Code::kPermissionDenied, "{} is neither a file nor a folder", path);

@@ -1,6 +1,5 @@
 #include "node/source/source_service.h"
 
-#include "grid/cuts.h"
 #include "log/edits.h"
 #include "log/level.h"
 #include "log/source_parts.h"
@@ -14,9 +13,15 @@ namespace {
 // As many as fit in one message, with long names.
 constexpr std::size_t kMaxListedEntries = 100'000;
 constexpr std::size_t kFilesAtOnce = 32;
-constexpr std::int64_t kChunksPerComparison = 1024;
 constexpr std::size_t kManifestObjectBytes = 8 * kMiB;
 constexpr std::int64_t kMaxOffset = INT64_MAX / 2;
+// Attaching reads parts this small for their checksums, and so much of what an append rewrites.
+constexpr double kSmallBytes = 64 * kMiB;
+constexpr double kMostRewrittenBytes = 16 * kGiB;
+// Of parts in a directory, up to this size, it reads what it can in a few more seconds.
+constexpr double kMediumBytes = 4 * kGiB;
+constexpr Duration kLongestHeadStart = 5s;
+constexpr int kIdlePeriods = 10;
 
 void Add(const SourceEntry& entry, pb::BrowseResponse& out) {
   pb::BrowseResponse::Entry& added = *out.add_entries();
@@ -24,6 +29,12 @@ void Add(const SourceEntry& entry, pb::BrowseResponse& out) {
   added.set_kind(Raw(entry.kind));
   added.set_size_bytes(entry.size_bytes);
   added.set_pin(entry.pin);
+}
+
+ChunkNumbers NumbersOf(const ArrayEntry& array) {
+  std::vector<std::int64_t> shape = array.spec.shape;
+  shape[array.source->axis()] = array.source->stop();
+  return {*array.layout, array.source->axis(), shape};
 }
 
 }  // namespace
@@ -81,7 +92,7 @@ Task<Status> SourceService::Read(const pb::BrowseRequest::Read& request, pb::Bro
   const auto read = co_await store_.Read(request.path(), request.offset(), request.size_bytes());
   UPWELL_CO_TRY(read);
   if (read->stat.missing()) co_return Error(Code::kNotFound, "there is no {}", request.path());
-  if (!request.pin().empty() && !HasStamp(read->stat, StampOf(request.pin())))
+  if (!request.pin().empty() && request.pin() != read->stat.entry.pin)
     co_return Error(Code::kDataLoss, "{} changed while it was read; try again", request.path());
   Add(read->stat.entry, out);
   out.set_data(std::string(read->bytes.text()));
@@ -100,11 +111,12 @@ Task<Result<std::shared_ptr<const ArrayEntry>>> SourceService::FindWritable(Arra
 }
 
 Task<Result<std::vector<pb::SourcePart>>> SourceService::Record(AttachedArray array,
-                                                                std::vector<pb::SourcePart> parts) {
+                                                                std::vector<pb::SourcePart> parts,
+                                                                bool renew) {
   const int axis = array.source->axis();
   std::vector<std::vector<pb::SourcePart>> slabs(parts.size());
   UPWELL_CO_TRY(co_await ForEach(parts.size(), kFilesAtOnce, [&](std::size_t i) -> Task<Status> {
-    if (!IsPinnedByTime(parts[i])) {
+    if (!IsPinnedByTime(parts[i]) || (!renew && parts[i].zarr().pinned_at_ns() != 0)) {
       slabs[i].push_back(std::move(parts[i]));
       co_return Status();
     }
@@ -116,12 +128,22 @@ Task<Result<std::vector<pb::SourcePart>>> SourceService::Record(AttachedArray ar
   parts.clear();
   for (auto& some : slabs) std::ranges::move(some, std::back_inserter(parts));
 
-  const std::int64_t first = FirstStepToChecksum(parts, *array.layout, axis);
-  const MonotonicTime deadline = Now() + kLongestChecksumming;
-  std::ignore = co_await ForEach(parts.size(), kFilesAtOnce, [&](std::size_t i) -> Task<Status> {
-    co_await reader_.AddChecksums(array, parts[i], first, deadline);
-    co_return Status();
-  });
+  if (parts.empty()) co_return parts;
+  const auto checksum = [&](Range indices, Duration patience) -> Task<> {
+    const MonotonicTime deadline = Now() + patience;
+    std::ignore = co_await ForEach(parts.size(), kFilesAtOnce, [&](std::size_t i) -> Task<Status> {
+      co_await reader_.AddChecksums(array, parts[i], indices, deadline);
+      co_return Status();
+    });
+  };
+  double whole_bytes = 0;
+  for (const pb::SourcePart& part : parts) whole_bytes += CostBytes(part, *array.layout, axis, 0);
+  const std::int64_t first =
+      whole_bytes <= kSmallBytes ? 0 : FirstRewrittenStep(parts.back(), axis);
+  if (CostBytes(parts.back(), *array.layout, axis, first) <= kMostRewrittenBytes)
+    co_await checksum({first, kMaxExtent}, kLongestChecksumming - kLongestHeadStart);
+  if (whole_bytes <= kMediumBytes && !store_.IsBucket(parts.back().path()))
+    co_await checksum({0, first}, kLongestHeadStart);
   co_return parts;
 }
 
@@ -159,7 +181,7 @@ Answered<ExtendManifestMethod> SourceService::Extend(const pb::ExtendManifestReq
     UPWELL_CO_TRY(parts);
     if (!parts->empty()) top->Clear();
   }
-  parts = co_await Record({array.layout, source}, *std::move(parts));
+  parts = co_await Record({array.layout, source}, *std::move(parts), request.renew());
   UPWELL_CO_TRY(parts);
 
   const auto uploads = archive_.BeginUploads(ManifestPrefix(id));
@@ -182,19 +204,52 @@ Answered<CompareSourceMethod> SourceService::Compare(const pb::CompareSourceRequ
   UPWELL_CO_TRY(found);
   const ArrayEntry& array = **found;
   if (!array.source) co_return NothingAttached(array);
-  Box whole;
-  for (const std::int64_t length : array.spec.shape) whole.push_back({0, length});
-  const Cuts chunks(*array.layout, whole);
-  const std::int64_t first = std::clamp<std::int64_t>(request.first_chunk(), 0, chunks.size());
-  const std::int64_t count = std::min(chunks.size() - first, kChunksPerComparison);
-  UPWELL_CO_TRY(co_await ForEach(count, kFilesAtOnce, [&](std::size_t i) -> Task<Status> {
-    const ChunkKey chunk = chunks.ChunkAt(first + static_cast<std::int64_t>(i));
-    if (!array.HasCellsIn(chunk)) co_return Status();
-    co_return co_await reader_.Compare({array.layout, array.source}, chunk);
-  }));
+  const std::int64_t chunks = NumbersOf(array).size();
+  const std::int64_t batch = std::clamp<std::int64_t>(request.batch(), 0, chunks);
+  UPWELL_CO_TRY(co_await Survey(array, batch, std::nullopt));
   Answer<pb::CompareSourceResponse> answer;
-  if (first + count < chunks.size()) answer.message.set_next_chunk(first + count);
+  answer.message.set_is_last(batch >= (chunks - 1) / kChunksPerBatch);
   co_return answer;
+}
+
+Task<Status> SourceService::Survey(const ArrayEntry& array, std::int64_t batch,
+                                   std::optional<std::int64_t> rate_bytes_per_s) {
+  const ChunkNumbers numbers = NumbersOf(array);
+  std::vector<ChunkKey> chunks;
+  const std::int64_t first = batch * kChunksPerBatch;
+  for (std::int64_t i = std::min(first + kChunksPerBatch, numbers.size()); i-- > first;) {
+    if (array.HasCellsIn(numbers.At(i))) chunks.push_back(numbers.At(i));
+  }
+  return reader_.Survey({array.layout, array.source}, std::move(chunks), rate_bytes_per_s);
+}
+
+// Arrays take turns, a batch each. The newest chunks come first, since an append may rewrite them.
+Task<> SourceService::Run(const NodeOptions& options) {
+  std::map<ArrayId, Range> surveyed;  // Numbers of chunks. Each range starts with a batch.
+  MonotonicTime began = Now();
+  for (bool is_busy = false;;
+       co_await Sleep(options.upkeep_period * (is_busy ? 1 : kIdlePeriods))) {
+    if (!std::exchange(is_busy, false) && Now() - began > options.scrub_period) {
+      surveyed.clear();  // Shards may have moved, and files come back.
+      began = Now();
+    }
+    const std::shared_ptr<const Catalog> catalog = log_.state().catalog;
+    for (const auto& [id, array] : catalog->arrays) {
+      if (!array->source || array->AwaitsSource()) continue;
+      const std::int64_t chunks = NumbersOf(*array).size();
+      const std::int64_t last = chunks - chunks % kChunksPerBatch;
+      Range& done = surveyed.try_emplace(id, Range{last, last}).first->second;
+      for (bool is_own = false; !is_own && (done.start > 0 || done.stop < chunks);) {
+        const std::int64_t batch =
+            (done.stop < chunks ? done.stop : done.start - 1) / kChunksPerBatch;
+        is_own = log_.Owns(static_cast<ShardId>((Raw(id) + batch) % log_.state().shards.size()));
+        if (is_own && !(co_await Survey(*array, batch, options.scrub_rate_bytes_per_s)).ok()) break;
+        is_busy |= is_own;
+        done = {std::min(done.start, batch * kChunksPerBatch),
+                std::clamp((batch + 1) * kChunksPerBatch, done.stop, chunks)};
+      }
+    }
+  }
 }
 
 }  // namespace upwell

@@ -1,8 +1,10 @@
-// Answers clients that attach files: shows them the sources, and stores their manifests.
+// Answers clients that attach files: shows them the sources, and stores their manifests and
+// checksums.
 #pragma once
 
 #include "base/semaphore.h"
 #include "node/archive/pulse_keeper.h"
+#include "node/common/options.h"
 #include "node/replica/barriers.h"
 #include "node/replica/log_view.h"
 #include "rpc/call.h"
@@ -28,6 +30,9 @@ class SourceService {
   Answered<ExtendManifestMethod> Extend(const pb::ExtendManifestRequest& request, const Call& call);
   Answered<CompareSourceMethod> Compare(const pb::CompareSourceRequest& request, const Call& call);
 
+  // Takes the checksums that attaching had no time for, of this node's share of the chunks.
+  Task<> Run(const NodeOptions& options);
+
  private:
   static constexpr std::int64_t kMaxReadingBytes = 4 * kMaxBrowsedBytes;
 
@@ -38,7 +43,9 @@ class SourceService {
   Task<Result<std::vector<pb::SourcePart>>> PartsToRenew(AttachedArray array);
   // The parts with the listings and checksums by which a change will be noticed.
   Task<Result<std::vector<pb::SourcePart>>> Record(AttachedArray array,
-                                                   std::vector<pb::SourcePart> parts);
+                                                   std::vector<pb::SourcePart> parts, bool renew);
+  Task<Status> Survey(const ArrayEntry& array, std::int64_t batch,
+                      std::optional<std::int64_t> rate_bytes_per_s);
 
   const LogView& log_;
   Barriers& barriers_;

@@ -1,21 +1,31 @@
 #include "tiers/source/cell_checksums.h"
 
-#include "base/units.h"
 #include "grid/copy.h"
+#include "grid/cuts.h"
 #include "tiers/common/stored.h"
 #include "tiers/source/zarr_keys.h"
 
 namespace upwell {
 namespace {
 
-// Attaching reads at most this much of a whole array, or of what an append will write again.
-constexpr double kMostWholeBytes = 64 * kMiB;
-constexpr double kMostRewrittenBytes = kGiB;
-constexpr double kMostRewrittenBytesIfLive = 16 * kGiB;
-// One more read takes as long as this many more bytes.
-constexpr double kBytesPerRead = 64 * kKiB;
+std::uint64_t NameOfBox(const Box& box, std::uint64_t name = 0) {
+  for (const Range& range : box)
+    name = Checksum(BytesOf(std::array{range.start, range.stop}), name);
+  return name;
+}
 
-// What it costs to read the part from index `first` along the axis.
+}  // namespace
+
+std::uint64_t ChecksumOfCells(const Bytes& cells, std::string_view fill_value) {
+  return cells.empty() || AllCellsAre(cells.span(), fill_value) ? 0 : Checksum(cells.span());
+}
+
+std::int64_t FirstRewrittenStep(const pb::SourcePart& part, int axis) {
+  if (part.zarr().rewritten_whole()) return 0;
+  const std::int64_t steps = part.shape(axis);
+  return part.start() + steps - (part.has_zarr() ? steps % ZarrKeys::FileShape(part)[axis] : 0);
+}
+
 double CostBytes(const pb::SourcePart& part, const Layout& layout, int axis, std::int64_t first) {
   double reads = 1;
   auto bytes = static_cast<double>(layout.cell_bytes());
@@ -27,38 +37,7 @@ double CostBytes(const pb::SourcePart& part, const Layout& layout, int axis, std
     reads *= static_cast<double>(Range{start, part.shape(dim), cut}.count());
     bytes *= static_cast<double>(std::max(std::min(stored, part.shape(dim)), cut));
   }
-  return reads * std::max(bytes, kBytesPerRead);
-}
-
-std::uint64_t NameOfBox(const Box& box, std::uint64_t name = 0) {
-  for (const Range& range : box)
-    name = Checksum(BytesOf(std::array{range.start, range.stop}), name);
-  return name;
-}
-
-std::uint64_t NameOfBox(ArrayId array, const pb::SourcePart& part, const Box& box) {
-  return NameOfBox(box, Checksum(BytesOf(part.start()), Raw(array)));
-}
-
-}  // namespace
-
-std::uint64_t ChecksumOfCells(const Bytes& cells, std::string_view fill_value) {
-  return cells.empty() || AllCellsAre(cells.span(), fill_value) ? 0 : Checksum(cells.span());
-}
-
-std::int64_t FirstStepToChecksum(std::span<const pb::SourcePart> parts, const Layout& layout,
-                                 int axis) {
-  double whole_bytes = 0;
-  for (const pb::SourcePart& part : parts) whole_bytes += CostBytes(part, layout, axis, 0);
-  if (whole_bytes <= kMostWholeBytes) return 0;
-  const pb::SourcePart& last = parts.back();
-  if (!last.has_zarr()) return INT64_MAX;
-  const std::int64_t steps = last.shape(axis);
-  const std::int64_t first = last.zarr().rewritten_whole()
-                                 ? 0
-                                 : last.start() + steps - steps % ZarrKeys::FileShape(last)[axis];
-  const double most_bytes = last.zarr().live() ? kMostRewrittenBytesIfLive : kMostRewrittenBytes;
-  return CostBytes(last, layout, axis, first) <= most_bytes ? first : INT64_MAX;
+  return reads * std::max<double>(bytes, kBytesPerRead);
 }
 
 std::optional<std::uint64_t> RecordedChecksum(const pb::SourcePart& part, const Box& box) {
@@ -74,16 +53,41 @@ void RecordChecksum(pb::SourcePart& part, const Box& box, std::uint64_t checksum
   part.add_checksums(checksum);
 }
 
-std::optional<std::uint64_t> FirstChecksums::Find(ArrayId array, const pb::SourcePart& part,
-                                                  const Box& box) const {
-  const std::uint64_t name = NameOfBox(array, part, box);
+std::uint64_t NameOfCells(const pb::SourcePart& part, const Box& box) {
+  return NameOfBox(box, Checksum(BytesOf(part.start())));
+}
+
+ChunkNumbers::ChunkNumbers(const Layout& layout, int axis, Lengths shape)
+    : layout_(layout), axis_(axis), grid_(GridOf(shape, layout.chunk_shape)) {
+  for (int dim = 0; dim < layout.rank; ++dim) per_step_ *= dim == axis ? 1 : grid_[dim];
+}
+
+std::int64_t ChunkNumbers::Of(const ChunkKey& chunk) const {
+  const Box box = layout_.BoxOf(chunk);
+  const auto place = [&](int dim) { return box[dim].start / layout_.chunk_shape[dim]; };
+  std::int64_t number = place(axis_);
+  for (int dim = 0; dim < layout_.rank; ++dim)
+    number = dim == axis_ ? number : number * grid_[dim] + place(dim);
+  return number;
+}
+
+ChunkKey ChunkNumbers::At(std::int64_t number) const {
+  Box box;
+  for (int dim = 0; dim < layout_.rank; ++dim)
+    box.push_back({0, grid_[dim] * layout_.chunk_shape[dim], layout_.chunk_shape[dim]});
+  const std::int64_t step = number / per_step_ * layout_.chunk_shape[axis_];
+  box[axis_] = {step, step + 1};
+  return Cuts(layout_, box).ChunkAt(number % per_step_);
+}
+
+std::optional<std::uint64_t> FirstChecksums::Find(ArrayId array, std::uint64_t name) const {
+  name += Raw(array);
   if (slots_.empty() || slots_[name % slot_count_].name != name) return {};
   return slots_[name % slot_count_].checksum;
 }
 
-void FirstChecksums::Add(ArrayId array, const pb::SourcePart& part, const Box& box,
-                         std::uint64_t checksum) {
-  const std::uint64_t name = NameOfBox(array, part, box);
+void FirstChecksums::Add(ArrayId array, std::uint64_t name, std::uint64_t checksum) {
+  name += Raw(array);
   slots_.resize(slot_count_);
   slots_[name % slot_count_] = {name, checksum};
 }

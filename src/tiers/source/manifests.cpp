@@ -24,6 +24,11 @@ constexpr int kIdDigits = 16;
 constexpr std::size_t kPagesAtOnce = 8;
 constexpr std::string_view kTwinSuffix = ".copy";
 constexpr std::int64_t kMaxObjectBytes = kMaxPageBytes;
+// An object of checksums has its batch's number in place of a random one, and pages have this bit.
+constexpr std::uint64_t kPagesBit = 1ULL << 63;
+constexpr std::string_view kChecksumsMark = "-00000";
+
+using NamedChecksum = std::array<std::uint64_t, 2>;
 
 std::array<std::string, 2> CopiesOf(ArrayId array, std::uint64_t object) {
   const std::string name = fmt::format("{}{:016x}", ManifestPrefix(array), object);
@@ -128,6 +133,10 @@ bool IsManifestOfGoneArray(std::string_view object, const Catalog& catalog,
   const std::optional<ArrayId> array = ArrayOfManifest(object);
   return array && Raw(*array) < next_array && !catalog.Find(*array) &&
          catalog.history().At(*array, {}) == nullptr;
+}
+
+bool HoldsChecksums(std::string_view object) {
+  return ArrayOfManifest(object) && object.find(kChecksumsMark) != std::string_view::npos;
 }
 
 std::string TwinOfManifest(const std::string& object) {
@@ -272,6 +281,24 @@ Task<Result<Manifests::PagePointer>> Manifests::Load(AttachedArray array, pb::Ma
                   names.front());
 }
 
+Task<Result<Manifests::Checksums>> Manifests::LoadChecksums(ArrayId array, std::int64_t batch) {
+  Checksums checksums;
+  const auto object = co_await ReadManifestObject(archive_, CopiesOf(array, batch).front());
+  if (IsLoss(object.code())) co_return checksums;
+  UPWELL_CO_TRY(object);
+  for (const auto& [name, sum] : RecordsIn<NamedChecksum>(object->span())) checksums[name] = sum;
+  co_return checksums;
+}
+
+Task<Status> Manifests::StoreChecksums(ArrayId array, std::int64_t batch,
+                                       const Checksums& checksums) {
+  std::vector<NamedChecksum> rows;
+  for (const auto& [name, sum] : checksums) rows.push_back({name, sum});
+  const Bytes body = Bytes::Copy(std::as_bytes(std::span(rows)));
+  return archive_.Put(CopiesOf(array, batch).front(),
+                      {body, Bytes::Copy(BytesOf(Checksum(body.span(), kFormat)))});
+}
+
 Task<Result<pb::Manifest>> Manifests::Extend(ArrayId array, int axis, pb::Manifest top,
                                              std::vector<pb::SourcePart> parts) {
   parts.insert(parts.begin(), top.parts().begin(), top.parts().end());
@@ -281,7 +308,7 @@ Task<Result<pb::Manifest>> Manifests::Extend(ArrayId array, int axis, pb::Manife
     *top.add_parts() = std::move(parts.front());
     co_return top;
   }
-  const std::uint64_t object = runtime_.Random();
+  const std::uint64_t object = runtime_.Random() | kPagesBit;
   auto [extended, bytes] =
       co_await runtime_.Offload([=, sizes = sizes_, parts = std::move(parts)]() mutable {
         PageWriter writer(array, axis, object, sizes.page_links, std::move(top));

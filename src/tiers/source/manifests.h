@@ -26,6 +26,8 @@ std::optional<ArrayId> ArrayOfManifest(std::string_view object);
 // `next_array`, no later one needs its manifest.
 bool IsManifestOfGoneArray(std::string_view object, const Catalog& catalog,
                            std::uint64_t next_array);
+// Whether the object is one of `Manifests::StoreChecksums`.
+bool HoldsChecksums(std::string_view object);
 // The name of the object's other copy.
 std::string TwinOfManifest(const std::string& object);
 // Gives the whole object. Fails with kNotFound or kDataLoss if it is missing or damaged.
@@ -76,6 +78,12 @@ class Manifests {
   // durable on return. A lone Zarr array of few chunks needs none.
   Task<Result<pb::Manifest>> Extend(ArrayId array, int axis, pb::Manifest top,
                                     std::vector<pb::SourcePart> parts);
+
+  // The checksums that were taken of a batch of chunks after attaching, by `NameOfCells`. Any that
+  // were ever stored will do, so a store may replace another, and damage counts as none.
+  using Checksums = std::map<std::uint64_t, std::uint64_t>;
+  Task<Result<Checksums>> LoadChecksums(ArrayId array, std::int64_t batch);
+  Task<Status> StoreChecksums(ArrayId array, std::int64_t batch, const Checksums& checksums);
 
  private:
   struct Page {

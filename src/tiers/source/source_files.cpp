@@ -2,6 +2,7 @@
 
 #include "base/sabotage.h"
 #include "base/scope.h"
+#include "base/status.h"
 
 namespace upwell {
 namespace {
@@ -10,7 +11,9 @@ constexpr Duration kSourceTimeout = 60s;
 // Linux stamps files from a clock that lags by up to 10 ms.
 constexpr Duration kStampLag = 20ms;
 constexpr std::size_t kFractionDigits = 9;
-constexpr int kHalfStampBits = 32;
+// The bits of a stamp that leave out the change time, and also the fraction of a second.
+constexpr Stamp kModifiedBits = ~Stamp{0} << 24;
+constexpr Stamp kSecondsBits = ~Stamp{0} << 40;
 
 template <typename T>
 Task<Result<T>> AskSource(std::string path, Task<Result<T>> call) {
@@ -46,19 +49,29 @@ Status SourceOversized(const std::string& path, std::uint64_t size_bytes, std::i
                                          size_bytes, most_bytes));
 }
 
-// Its upper half leaves out the fraction of a second.
 Stamp StampOf(std::string_view pin) {
   if (pin.empty()) return 0;
   const std::string_view exact = pin.substr(0, pin.find('@'));
   const bool has_time = exact.size() < pin.size() && exact.size() > kFractionDigits;
   const std::string_view coarse = exact.substr(0, exact.size() - (has_time ? kFractionDigits : 0));
-  return Checksum(coarse) << kHalfStampBits | Checksum(exact) >> kHalfStampBits;
+  return (Checksum(coarse) & kSecondsBits) | (Checksum(exact) & kModifiedBits & ~kSecondsBits) |
+         (Checksum(pin) & ~kModifiedBits);
 }
 
-bool HasStamp(const SourceStat& file, Stamp stamp) {
-  const bool is_cut =
+Status PinnedPart::Check(const SourceStat& file, Stamp stamp) const {
+  const std::string& path = file.entry.name;
+  const Stamp differences = StampOf(file.entry.pin) ^ stamp;
+  if (differences == 0 || any_stamp) return {};
+  if (file.missing()) return SourceGone(path);
+  const bool is_cut =  // As by tar.
       Duration(file.modified_ns) % 1s == 0s && file.entry.pin.find('@') != std::string::npos;
-  return (StampOf(file.entry.pin) ^ stamp) >> (is_cut ? kHalfStampBits : 0) == 0;
+  if ((differences & (is_cut ? kSecondsBits : kModifiedBits)) != 0) return SourceChanged(path);
+  if (file.changed_ns < vouched_at_ns) return {};
+  return Error(Code::kDataLoss,
+               "{} has changed under its old size and modification time, before the nodes had a "
+               "checksum of these cells. If it was only moved, linked or given another owner or "
+               "mode, run `upwell attach --refresh --trust-times`; if not, --replace",
+               path);
 }
 
 Task<> OutwaitStamp(SourceStat file) {
@@ -80,18 +93,13 @@ Task<Result<SourceBytes>> SourceFiles::Read(std::string path, std::int64_t offse
   co_return read;
 }
 
-Task<Result<Bytes>> SourceFiles::ReadPinned(PinnedPart part, std::int64_t offset,
-                                            std::int64_t size) {
+Task<Result<SourceBytes>> SourceFiles::ReadPinned(PinnedPart part, std::int64_t offset,
+                                                  std::int64_t size) {
   const std::string& path = part->path();
-  auto read = co_await Read(path, offset, size);
-  UPWELL_CO_TRY(read);
-  if (read->stat.missing()) co_return SourceGone(path);
-  if (!part.any_stamp && !HasStamp(read->stat, StampOf(part->pin())) &&
-      !Sabotaged("ignore-source-pin")) {
-    co_return SourceChanged(path);
-  }
-  if (std::ssize(read->bytes) != size) co_return SourceDamaged(path, "the file ends within it");
-  co_return std::move(read->bytes);
+  UPWELL_CO_LET(read, co_await Read(path, offset, size));
+  if (!Sabotaged("ignore-source-pin")) UPWELL_CO_TRY(part.Check(read.stat, StampOf(part->pin())));
+  if (std::ssize(read.bytes) != size) co_return SourceDamaged(path, "the file ends within it");
+  co_return std::move(read);
 }
 
 }  // namespace upwell

@@ -20,12 +20,10 @@ Status SourceGone(const std::string& path);
 Status SourceDamaged(const std::string& path, std::string_view why);
 Status SourceOversized(const std::string& path, std::uint64_t size_bytes, std::int64_t most_bytes);
 
-// A digest of a file's size and modification time, or in a bucket of its size and ETag. So another
-// owner, mode or count of links leaves it as it is. Zero for a file that is missing.
+// A digest of a file's size and both of its times, or in a bucket of its size and ETag. Zero for a
+// file that is missing.
 using Stamp = std::uint64_t;
 Stamp StampOf(std::string_view pin);
-// Also if the file's time has been cut to whole seconds since, as tar does.
-bool HasStamp(const SourceStat& file, Stamp stamp);
 
 // A change within one tick of a file system's clock leaves a stamp as it is. This waits until the
 // next change of the file would show. It assumes only that the clocks agree within minutes.
@@ -35,6 +33,8 @@ Task<> OutwaitStamp(SourceStat file);
 struct PinnedPart {
   const pb::SourcePart* operator->() const { return part.get(); }
   const pb::SourcePart& operator*() const { return *part; }
+  // Fails with kDataLoss unless the file still has that stamp, or a user has vouched for it.
+  Status Check(const SourceStat& file, Stamp stamp) const;
 
   std::shared_ptr<const pb::SourcePart> part;
   std::int64_t vouched_at_ns = 0;  // As in `pb::Source`.
@@ -51,10 +51,11 @@ class SourceFiles {
   SourceFiles(SourceStore& store, Counters& counters, OnRead on_read)
       : store_(store), read_bytes_(counters["source_read_bytes"]), on_read_(std::move(on_read)) {}
 
+  bool IsBucket(const std::string& path) const { return store_.IsBucket(path); }
   Task<Result<SourceStat>> Stat(std::string path);
   Task<Result<SourceBytes>> Read(std::string path, std::int64_t offset, std::int64_t size);
   // Gives just `size` bytes, of the part's file, if it is unchanged.
-  Task<Result<Bytes>> ReadPinned(PinnedPart part, std::int64_t offset, std::int64_t size);
+  Task<Result<SourceBytes>> ReadPinned(PinnedPart part, std::int64_t offset, std::int64_t size);
 
  private:
   SourceStore& store_;

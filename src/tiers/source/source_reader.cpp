@@ -14,6 +14,7 @@
 #include "tiers/source/cell_values.h"
 #include "tiers/source/codecs.h"
 #include "tiers/source/zarr_keys.h"
+#include "tiers/source/zarr_listing.h"
 
 namespace upwell {
 namespace {
@@ -140,12 +141,14 @@ std::vector<SourceReader::Cut> SourceReader::CutsOf(const AttachedArray& array,
       box[dim].stop = std::min(box[dim].stop, part->shape(dim));
     if (box.cell_count() == 0) continue;
     rest[axis].start = part->start() + box[axis].stop;  // So no two cuts overlap.
+    const std::int64_t batch =
+        ChunkNumbers(*array.layout, axis, part->shape()).Of(chunk) / kChunksPerBatch;
     if (part->has_plain()) {
-      for (const Box& run : DenseRuns(*part, box)) cuts.push_back({part, run});
+      for (const Box& run : DenseRuns(*part, box)) cuts.push_back({part, run, batch});
       continue;
     }
     const std::size_t first = cuts.size();
-    cuts.push_back({part, box});
+    cuts.push_back({part, box, batch});
     for (int dim = 0; dim < box.rank(); ++dim) {
       const std::int64_t length = part->encoding().chunks(dim);
       for (std::size_t i = first; i < cuts.size(); ++i) {
@@ -179,7 +182,8 @@ Task<Result<Bytes>> SourceReader::Load(AttachedArray array, ChunkKey chunk) {
   std::vector<std::pair<Box, Bytes>> layers;
   const auto width = std::clamp<std::int64_t>(reserved_bytes / largest_bytes, 1, kMaxReadsAtOnce);
   const Status status = co_await ForEach(cuts.size(), width, [&](std::size_t i) -> Task<Status> {
-    auto cells = co_await ReadChecked(array, cuts[i]);
+    std::uint64_t checksum = 0;
+    auto cells = co_await ReadChecked(array, cuts[i], checksum);
     UPWELL_CO_TRY(cells);
     if (cells->empty()) co_return Status();
     Range& indices = layers.emplace_back(cuts[i].box, *std::move(cells)).first[axis];
@@ -200,48 +204,28 @@ Task<Result<Bytes>> SourceReader::Load(AttachedArray array, ChunkKey chunk) {
   });
 }
 
-Task<Status> SourceReader::Compare(AttachedArray array, ChunkKey chunk) {
-  const auto parts =
-      co_await manifests_.Find(array, array.layout->BoxOf(chunk)[array.source->axis()]);
-  UPWELL_CO_TRY(parts);
-  for (const Cut& cut : CutsOf(array, chunk, *parts)) {
-    if (!RecordedChecksum(*cut.part, cut.box)) {
-      Status found;
-      if (cut.part->has_zarr()) {
-        const Coords file = ZarrKeys(*cut.part).FileOf(cut.place);
-        found = (co_await zarr_.ReadKey(cut.part, file, 0, 0)).status();
-      } else {
-        found = (co_await files_.ReadPinned(cut.part, 0, 0)).status();
-      }
-      UPWELL_CO_TRY(found);
-      if (!first_checksums_.Find(array.layout->array, *cut.part, cut.box)) continue;
-    }
-    const auto memory =
-        co_await decoding_.Acquire(kCopiesWhileDecoding * BytesBehind(*cut.part, cut.box));
-    UPWELL_CO_TRY(co_await ReadChecked(array, cut));
-  }
-  co_return Status();
+bool SourceReader::NeedsChecksum(const AttachedArray& array, const Cut& cut) const {
+  const pb::SourcePart& part = *cut.part;
+  if (RecordedChecksum(part, cut.box)) return false;
+  const int axis = array.source->axis();
+  if (part.start() + cut.box[axis].stop > FirstRewrittenStep(part, axis)) return true;
+  return !files_.IsBucket(part.path()) &&
+         (!part.zarr().has_listing() || RowInListing(part, ZarrKeys(part).FileOf(cut.place)));
 }
 
-Task<> SourceReader::AddChecksums(AttachedArray array, pb::SourcePart& part, std::int64_t first,
-                                  MonotonicTime deadline) {
-  Box box;
-  for (const std::int64_t length : part.shape()) box.push_back({0, length});
-  Range& steps = box[array.source->axis()];
-  steps = {std::max(first, part.first()), part.start() + steps.stop};
-  if (steps.start >= steps.stop || !part.checksums().empty()) co_return;
-  const std::array parts{std::make_shared<const pb::SourcePart>(part)};
-  const Cuts chunks(*array.layout, box);
-  const auto add = [&](std::size_t i) -> Task<Status> {
-    for (const Cut& cut : CutsOf(array, chunks.ChunkAt(static_cast<std::int64_t>(i)), parts)) {
-      const auto memory =
-          co_await decoding_.Acquire(kCopiesWhileDecoding * BytesBehind(part, cut.box));
-      if (const auto cells = co_await Read(array, cut); cells.ok())
-        RecordChecksum(part, cut.box, co_await ChecksumOf(array, *cells));
-    }
-    co_return Status();
-  };
-  std::ignore = co_await Within(deadline, ForEach(chunks.size(), kMaxReadsAtOnce, add));
+Task<Result<SourceBytes>> SourceReader::LookAt(const Cut& cut) {
+  if (!cut.part->has_zarr()) co_return co_await files_.ReadPinned(cut.part, 0, 0);
+  co_return co_await zarr_.ReadKey(cut.part, ZarrKeys(*cut.part).FileOf(cut.place), 0, 0);
+}
+
+Task<bool> SourceReader::IsOnTape(const Cut& cut) {
+  if (files_.IsBucket(cut.part->path())) co_return false;  // It refuses such a read at once.
+  const auto file = co_await LookAt(cut);
+  co_return file.ok() && file->stat.offline;
+}
+
+Task<Semaphore::Permit> SourceReader::RoomFor(const Cut& cut) {
+  co_return co_await decoding_.Acquire(kCopiesWhileDecoding * BytesBehind(*cut.part, cut.box));
 }
 
 Task<std::uint64_t> SourceReader::ChecksumOf(const AttachedArray& array, Bytes cells) {
@@ -250,24 +234,105 @@ Task<std::uint64_t> SourceReader::ChecksumOf(const AttachedArray& array, Bytes c
   });
 }
 
-Task<Result<Bytes>> SourceReader::ReadChecked(const AttachedArray& array, Cut cut) {
+Task<Status> SourceReader::Survey(AttachedArray array, std::vector<ChunkKey> chunks,
+                                  std::optional<std::int64_t> rate_bytes_per_s) {
+  const ArrayId id = array.layout->array;
+  const int axis = array.source->axis();
+  std::map<std::int64_t, std::vector<Cut>> batches;  // Several only if the array has been widened.
+  for (const ChunkKey& chunk : chunks) {
+    UPWELL_CO_LET(parts, co_await manifests_.Find(array, array.layout->BoxOf(chunk)[axis]));
+    for (const Cut& cut : CutsOf(array, chunk, parts)) {
+      if (!rate_bytes_per_s || NeedsChecksum(array, cut)) batches[cut.batch].push_back(cut);
+    }
+    co_await Yield();
+  }
+  for (const auto& [batch, cuts] : batches) {
+    UPWELL_CO_LET(stored, co_await manifests_.LoadChecksums(id, batch));
+    const std::size_t stored_before = stored.size();
+    const auto survey = [&](std::size_t i) -> Task<Status> {
+      const Cut& cut = cuts[i];
+      const std::uint64_t name = NameOfCells(*cut.part, cut.box);
+      if (stored.contains(name) && rate_bytes_per_s) co_return Status();
+      if (stored.contains(name)) first_checksums_.Add(id, name, stored[name]);
+      const bool is_needed = NeedsChecksum(array, cut);
+      if (!is_needed && !RecordedChecksum(*cut.part, cut.box) && !first_checksums_.Find(id, name))
+        co_return (co_await LookAt(cut)).status();
+      if (!co_await IsOnTape(cut)) {
+        const auto memory = co_await RoomFor(cut);
+        std::uint64_t checksum = 0;
+        const auto cells = co_await ReadChecked(array, cut, checksum);
+        if (!rate_bytes_per_s || cells.code() != Code::kDataLoss) UPWELL_CO_TRY(cells);
+        if (is_needed && cells.ok()) stored[name] = checksum;
+      }
+      // The last files of a store that still grows cannot wait.
+      const bool is_urgent = cut.part->zarr().live() && cut.part->start() + cut.box[axis].stop >
+                                                            FirstRewrittenStep(*cut.part, axis);
+      const std::int64_t bytes = std::max(BytesBehind(*cut.part, cut.box), kBytesPerRead);
+      if (rate_bytes_per_s > 0 && !is_urgent)
+        co_await Sleep(Duration(1s) * bytes / *rate_bytes_per_s);
+      co_return Status();
+    };
+    const Status status =
+        co_await ForEach(cuts.size(), rate_bytes_per_s ? 1 : kMaxReadsAtOnce, survey);
+    if (stored.size() > stored_before)
+      UPWELL_CO_TRY(co_await manifests_.StoreChecksums(id, batch, stored));
+    UPWELL_CO_TRY(status);
+  }
+  co_return Status();
+}
+
+Task<> SourceReader::AddChecksums(AttachedArray array, pb::SourcePart& part, Range indices,
+                                  MonotonicTime deadline) {
+  Box box;
+  for (const std::int64_t length : part.shape()) box.push_back({0, length});
+  Range& steps = box[array.source->axis()];
+  steps = Clip(indices, part.first(), part.start() + steps.stop);
+  if (steps.count() == 0) co_return;
+  const std::array parts{std::make_shared<const pb::SourcePart>(part)};
+  const Cuts chunks(*array.layout, box);
+  const auto add = [&](std::size_t i) -> Task<Status> {
+    for (const Cut& cut : CutsOf(array, chunks.ChunkAt(static_cast<std::int64_t>(i)), parts)) {
+      if (RecordedChecksum(*cut.part, cut.box) || co_await IsOnTape(cut)) continue;
+      const auto memory = co_await RoomFor(cut);
+      // Not `ReadChecked`, which would remember the cells of a part that may never be committed.
+      if (const auto cells = co_await Read(array, cut); cells.ok())
+        RecordChecksum(part, cut.box, co_await ChecksumOf(array, *cells));
+    }
+    co_return Status();
+  };
+  std::ignore = co_await Within(deadline, ForEach(chunks.size(), kMaxReadsAtOnce, add));
+}
+
+Task<Result<Bytes>> SourceReader::ReadChecked(const AttachedArray& array, Cut cut,
+                                              std::uint64_t& checksum) {
+  const ArrayId id = array.layout->array;
+  const std::uint64_t name = NameOfCells(*cut.part, cut.box);
   std::optional<std::uint64_t> known = RecordedChecksum(*cut.part, cut.box);
-  if (!known) known = first_checksums_.Find(array.layout->array, *cut.part, cut.box);
+  if (!known) known = first_checksums_.Find(id, name);
+  // A shard's index is cached only under its stamp, so that is tried first.
+  cut.part.any_stamp = known && cut.part->zarr().shards().empty();
   auto cells = co_await Read(array, cut);
-  const Status refusal = cells.status();
-  if (refusal.code() == Code::kDataLoss && known &&
-      !refusal.message().starts_with(kSourceRefuses)) {
+  if (cells.status().message().starts_with(kSourceRefuses)) co_return cells;
+  if (cells.code() == Code::kDataLoss && !cut.part.any_stamp) {
+    if (!known) {
+      UPWELL_CO_LET(stored, co_await manifests_.LoadChecksums(id, cut.batch));
+      if (!stored.contains(name)) co_return cells;
+      for (const auto& [other, sum] : stored) first_checksums_.Add(id, other, sum);
+      known = stored[name];
+    }
     cut.part.any_stamp = true;
     cells = co_await Read(array, cut);
   }
-  if (!cells.ok()) co_return cells.code() == Code::kDataLoss ? refusal : cells.status();
-  const std::uint64_t checksum = co_await ChecksumOf(array, *cells);
-  if (known && *known != checksum && !Sabotaged("ignore-source-checksum")) {
-    UPWELL_CO_TRY(refusal);
-    co_return Error(Code::kDataLoss, "{}{}", SourceChanged(cut.part->path()).message(),
-                    kOtherCellsThanBefore);
+  if (cells.ok()) {
+    checksum = co_await ChecksumOf(array, *cells);
+    if (!known) first_checksums_.Add(id, name, checksum);
+    if (!known || *known == checksum || Sabotaged("ignore-source-checksum")) co_return cells;
+    cells = Error(Code::kDataLoss, "{}{}", SourceChanged(cut.part->path()).message(),
+                  kOtherCellsThanBefore);
   }
-  if (!known) first_checksums_.Add(array.layout->array, *cut.part, cut.box, checksum);
+  if (cells.code() != Code::kDataLoss) co_return cells;
+  cut.part = {cut.part.part, INT64_MAX};  // The file's size or time may name the cause better.
+  UPWELL_CO_TRY(co_await LookAt(cut));
   co_return cells;
 }
 
@@ -278,10 +343,11 @@ Task<Result<Bytes>> SourceReader::ReadPlain(const AttachedArray& array, const Cu
     offset += cut.box[dim].start * part.plain().stride_bytes(dim);
   const auto bytes = co_await files_.ReadPinned(cut.part, offset, SpanBytes(part, cut.box));
   UPWELL_CO_TRY(bytes);
-  co_return co_await Compute(
-      runtime_, cut.box.cell_count() * array.layout->cell_bytes(), [array, cut, bytes = *bytes] {
-        return ToArrayCells(*cut.part, array.source->dtype(), cut.box, bytes, /*exclusive=*/false);
-      });
+  co_return co_await Compute(runtime_, cut.box.cell_count() * array.layout->cell_bytes(),
+                             [array, cut, bytes = bytes->bytes] {
+                               return ToArrayCells(*cut.part, array.source->dtype(), cut.box, bytes,
+                                                   /*exclusive=*/false);
+                             });
 }
 
 Task<Result<Bytes>> SourceReader::ReadChunked(const AttachedArray& array, const Cut& cut) {
@@ -331,7 +397,7 @@ Task<Result<ZarrReader::Chunk>> SourceReader::Fetch(const Cut& cut, std::int64_t
   if (!listed.skipped_codecs().empty()) skipped_codecs = listed.skipped_codecs(row);
   auto bytes = co_await files_.ReadPinned(cut.part, listed.offsets(row), listed.sizes(row));
   UPWELL_CO_TRY(bytes);
-  co_return ZarrReader::Chunk{part.path(), *std::move(bytes)};
+  co_return ZarrReader::Chunk{part.path(), std::move(bytes->bytes)};
 }
 
 }  // namespace upwell

@@ -23,12 +23,14 @@ class SourceReader {
   // changed, has gone or is damaged. Empty if the chunk is all fill.
   Task<Result<Bytes>> Load(AttachedArray array, ChunkKey chunk);
 
-  // Succeeds if a `Load` would find its files unchanged. Reads cells only to compare a checksum.
-  Task<Status> Compare(AttachedArray array, ChunkKey chunk);
+  // Takes and stores the checksums that these chunks lack, which are of one batch. At a rate, it
+  // passes over files that have changed. Without one, it succeeds only if a `Load` of each would.
+  Task<Status> Survey(AttachedArray array, std::vector<ChunkKey> chunks,
+                      std::optional<std::int64_t> rate_bytes_per_s);
 
-  // Records the checksums of the part's cells, from index `first` along the array's axis.
-  // Leaves out those that cannot be read, or not before the deadline.
-  Task<> AddChecksums(AttachedArray array, pb::SourcePart& part, std::int64_t first,
+  // Records the checksums of the part's cells at those indices along the array's axis. Leaves out
+  // those that are on tape or cannot be read, or not before the deadline.
+  Task<> AddChecksums(AttachedArray array, pb::SourcePart& part, Range indices,
                       MonotonicTime deadline);
 
   // About how much a `Load` reads, by what recent ones have.
@@ -42,15 +44,22 @@ class SourceReader {
   // The cells of one part that one read gives.
   struct Cut {
     PinnedPart part;
-    Box box;         // In the part's own indices.
+    Box box;  // In the part's own indices.
+    std::int64_t batch = 0;
     Coords place{};  // Of its chunk, unless the cells are plain.
   };
 
   static std::vector<Cut> CutsOf(const AttachedArray& array, const ChunkKey& chunk,
                                  std::span<const Manifests::Part> parts);
-  // The cut's cells, in the array's type and C order. Empty if they are the array's fill.
-  Task<Result<Bytes>> ReadChecked(const AttachedArray& array, Cut cut);
+  // A bucket's ETags vouch for its files, unless an append writes them again.
+  bool NeedsChecksum(const AttachedArray& array, const Cut& cut) const;
+  // Goes by the file's stamp alone, and reads none of it.
+  Task<Result<SourceBytes>> LookAt(const Cut& cut);
+  Task<bool> IsOnTape(const Cut& cut);
+  Task<Semaphore::Permit> RoomFor(const Cut& cut);
   Task<std::uint64_t> ChecksumOf(const AttachedArray& array, Bytes cells);
+  // The cut's cells, in the array's type and C order. Empty if they are the array's fill.
+  Task<Result<Bytes>> ReadChecked(const AttachedArray& array, Cut cut, std::uint64_t& checksum);
   // These go by the file's stamp alone.
   Task<Result<Bytes>> Read(const AttachedArray& array, const Cut& cut) {
     return cut.part->has_plain() ? ReadPlain(array, cut) : ReadChunked(array, cut);

@@ -91,7 +91,7 @@ Task<Result<std::vector<pb::SourcePart>>> ListZarr(SourceStore& store, pb::Sourc
   if (!store.IsBucket(part.path())) co_await OutwaitStamp(newest);
   const auto metadata = co_await store.Stat(part.path() + "/" + zarr.metadata());
   UPWELL_CO_TRY(metadata);
-  if (zarr.pinned_at_ns() == 0 && !HasStamp(*metadata, StampOf(part.pin()))) {
+  if (zarr.pinned_at_ns() == 0 && metadata->entry.pin != part.pin()) {
     co_return Error(Code::kShapeChanged, "{} changed while it was being attached; try again",
                     part.path());
   }

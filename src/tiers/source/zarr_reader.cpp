@@ -93,13 +93,15 @@ Task<Result<SourceBytes>> ZarrReader::ReadKey(const PinnedPart& part, const Coor
   if (!read.ok() || part.any_stamp) co_return read;
   const SourceStat& file = read->stat;
   const std::optional<int> row = RowInListing(*part, place);
+  if (file.missing() && Sabotaged("fill-deleted-chunk")) co_return read;
   if (!IsPinnedByTime(*part)) {
-    if (HasStamp(file, row ? part->zarr().stamps(*row) : 0)) co_return read;
-  } else if (file.missing() || !IsNewer(file, part)) {
+    UPWELL_CO_TRY(part.Check(file, row ? part->zarr().stamps(*row) : 0));
+    co_return read;
+  }
+  if (file.missing() || !IsNewer(file, part)) {
     if (!part->zarr().has_listing()) UPWELL_CO_TRY(co_await CheckFolders(part, file));
     if (!part->zarr().has_listing() || file.missing() != row.has_value()) co_return read;
   }
-  if (file.missing() && Sabotaged("fill-deleted-chunk")) co_return read;
   co_return file.missing() ? SourceGone(path) : SourceChanged(path);
 }
 
@@ -113,10 +115,7 @@ Task<Status> ZarrReader::CheckFolders(const PinnedPart& part, const SourceStat& 
     const auto metadata = co_await files_.Stat(part->path() + "/" + zarr.metadata());
     UPWELL_CO_TRY(metadata);
     if (metadata->missing()) co_return SourceGone(part->path());
-    if (metadata->entry.pin != part->pin() && (metadata->changed_ns >= part.vouched_at_ns ||
-                                               !HasStamp(*metadata, StampOf(part->pin())))) {
-      co_return SourceChanged(part->path());
-    }
+    if (!part.Check(*metadata, StampOf(part->pin())).ok()) co_return SourceChanged(part->path());
   }
   for (std::size_t end = part->path().size();
        (end = path.find('/', end + 1)) != std::string::npos;) {

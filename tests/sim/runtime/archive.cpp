@@ -40,8 +40,11 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
     if (full) return Error(Code::kNoSpace, "the simulated archive is full");
     const Bytes object = Bytes::Join(parts);
     const std::uint64_t checksum = Checksum(object.span());
-    UPWELL_CHECK(is_backup || checksums_.try_emplace(name, checksum).first->second == checksum,
-                 "{} was given two contents", name);
+    // Checksums of attached cells gain more under one name.
+    const bool may_grow = name.starts_with("manifests/") && name.find("-00000") != name.npos;
+    UPWELL_CHECK(
+        is_backup || may_grow || checksums_.try_emplace(name, checksum).first->second == checksum,
+        "{} was given two contents", name);
     (Strays(name) ? *stand_in : shown())[name] = object.text();
     ++puts;
     bytes_written += std::ssize(object);

@@ -66,6 +66,10 @@ void SimSources::Spoil() {
     const bool has_checksums = !IsIn(on_tape, path) && conditions.lost_reply_chance == 0;
     if (has_checksums && dice().Chance(0.3)) PutUnseen(path, bytes);
     if (dice().Chance(0.2)) ChangeMode(path);
+    if (!IsBucket(path) && dice().Chance(0.2)) {  // As by `touch -r`.
+      PutUnseen(path, bytes);
+      ChangeMode(path);
+    }
     if (dice().Chance(0.2)) Put(path, file.bytes);
     if (dice().Chance(0.5)) Remove(path);
     if (dice().Chance(0.5)) Put(path, bytes);
