@@ -11,7 +11,7 @@ No rule on times alone can mend both halves. A `chmod` and a rewrite that restor
 
 ## The choice
 
-Every file has a stamp of its size and modification time, or its ETag. Where a checksum of the cells is known, that
+Every file has a stamp of its size and [times](#the-change-time-came-back), or its ETag. Where a checksum of the cells is known, that
 decides instead.
 
 The checksum is of decoded cells, not of bytes. So one rule covers a copy that lost its times, an object that was
@@ -23,7 +23,7 @@ encrypted again, a shard or last chunk that an append wrote again, and a netCDF 
 | List while attaching | Chosen. Attaching now takes time in proportion to the files. |
 | Copy the last chunks, which an append rewrites | As many reads as a checksum, and they would count as writes. |
 | Checksum everything while attaching | It reads the whole archive, and recalls it from tape. Only small arrays get that. |
-| Store the checksums of first reads in the archive | It needs an index of its own, with compaction. Not built: nodes keep them in memory. |
+| Store the checksums of first reads in the archive | It needs an index of its own, with compaction. Not built at first: nodes kept them in memory. |
 | Scan the index for writes, before `--replace` | It would miss attributes and retention, and race with writers. The log's watches cost nothing and are atomic. |
 
 A listed part still carries a time and the runs of its keys, so a node of 0.2.0 reads it during an upgrade.
@@ -57,12 +57,37 @@ profile puts most of that in looking at each file twice, with an `fdatasync` eac
   while they are attached, as on tape, so that both checks are tested.
 - The client's test for having a netCDF file at hand never matched, so 0.2.0 scanned every file through the nodes.
 
+## The change time came back
+
+Leaving the change time out of the stamp was a step back from 0.2.0: a large file that was rewritten under its old size
+and time gave other cells in silence. Only a checksum from before the change can tell that from a `chmod`.
+
+| Option | Verdict |
+| --- | --- |
+| Accept a new change time if the mode, owner or count of links explains it | A guess. A `chmod` would hide any later rewrite. |
+| Checksum everything while attaching | A petabyte would take days to attach. It is done for up to 4 GiB and 5 s. |
+| Put later checksums in the manifest | Each step of progress would write the whole manifest again, and race with appends. |
+| **An object for each 1,024 chunks, which is read only when a stamp differs** | Chosen. It needs no record in the log, and reads of untouched files cost no more. |
+
+The nodes fill those objects at the scrub's rate, and `--refresh` at full speed. Until then a touched file is refused,
+and `--trust-times` is the way on. Files with no blocks on disk are passed over, since they are on tape.
+
+The first version noted the checksums of a part that was not committed yet among a node's first reads. A refresh of what
+0.2.0 had attached then vouched for itself. The test of 0.2.0's stored cluster caught it.
+
+## Following a store in the middle of an append
+
+xarray lengthens every array and consolidates the metadata before dask writes any cell, so no file says that an append
+has ended. Waiting until the store has been quiet would pass a writer that is queued or has crashed. So the command
+reads the last new step of each row of chunks, and refuses a chunk of fill where other steps have cells, unless its file
+is newer than the metadata. That reads the new steps once, and sparse data needs `--finished`.
+
 ## What remains
 
-- A large file that gets other cells under its old size and time passes, unless the node that serves it has read it
-  before.
-- If the last chunks of an array hold over 16 GiB, or over 1 GiB in a store that has rested for five weeks, an
-  append to the store makes them unreadable.
-- Following a store while its writer is between resizing it and writing the cells takes those cells for fill. They
-  give an error once they appear, unless they were copied to complete a chunk.
+- A large source that is touched before its checksums are taken needs a user's word. At the default rate a node takes
+  those of 170 GiB a day.
+- An append that rewrites over 16 GiB of last chunks, minutes after attaching, makes them unreadable.
+- A tile that never had cells, and whose first ones are the last that a writer stores, can still be taken for fill. It
+  gives an error once its file appears.
+- `restore` of one array brings back only the checksums from attaching. The nodes take the others again.
 - Keeping what 0.2.0 attached readable keeps its rule on folders, and needs a way to replace a manifest.

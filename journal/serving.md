@@ -50,13 +50,15 @@ Neither protocol lets a request say which attributes its client knows.
 | --- | --- |
 | A version in the chunk's key or the variable's name | Zarr fixes the keys, and netCDF's client shows the name to the user. |
 | A redirect to a versioned address | Each request starts from the first address again. |
-| A cookie | Exact for netCDF's client, which has a jar for each opening. fsspec shares one among datasets, and TensorStore has none. Used for `/window` only. |
+| A cookie | Exact for netCDF's client, which has a jar for each opening. fsspec shares one among datasets, and TensorStore has none. Chosen for that client. |
 | **Serve packed numbers unpacked** | Chosen. It needs no state, so it holds over restarts and among servers. It costs two to four times the bytes for such arrays. |
-| **Remember what each client was told** | Chosen too, for types, chunks, markers and units of time. The workers share a table of digests. |
+| **Remember what each client was told** | Chosen too, for types, chunks, markers and units of time. The notes are in SQLite, so they outlast the server. A table in memory misled open clients after a restart. |
+| **Spell the chunks' keys differently for each form of an array** | Chosen. Zarr 3 has four spellings and Zarr 2 has two, so an old and a new handle in one process differ. |
+| Another compressor for each form | The server would not know, so the error would be the codec's, and GDAL takes any long body for cells. |
 
-One case is left. If the same token, machine and tool opens the address again after a replace, or the server
-restarts, an old client gets the new array's cells. They are stored values unless the type, chunks, markers or units
-of time changed too.
+Two cases are left. pydap drops cookies and calls itself `python-requests`, so it cannot be told from a newer handle
+in its process, or from a tool that has read no metadata. And a Zarr handle that stays open while the same token opens
+more forms of the array than there are spellings gets the newest one's cells.
 
 ## Speed
 
