@@ -29,10 +29,11 @@ FairQueue::Flow& FairQueue::Flow::Join(std::uint32_t key, bool takes_turns, std:
   return child;
 }
 
-void FairQueue::Push(Entry& entry, std::int64_t credit) {
+void FairQueue::Push(Entry& entry, std::int64_t credit, std::int64_t user_credit) {
   const Requester& from = entry.requester;
-  entry.flow_ = &root_.Join(Raw(from.rank), false, 0)
-                     .Join(from.user, true, credit)
+  Flow& rank = root_.Join(Raw(from.rank), false, 0);
+  const bool has_rival = rank.children.size() > rank.children.count(from.user);
+  entry.flow_ = &rank.Join(from.user, true, has_rival ? std::max(credit, user_credit) : credit)
                      .Join(from.client, from.client != Requester::kOverdue, credit)
                      .Join(from.guess ? 1 : 0, false, 0);
   auto& entries = entry.flow_->entries;

@@ -42,8 +42,8 @@ class FairQueue {
   bool empty() const { return root_.waiting.empty(); }
 
   // Whoever was not waiting starts up to `credit` ahead of those who were. Without that, a user
-  // who asks for one thing at a time would lose its share in every pause.
-  void Push(Entry& entry, std::int64_t credit);
+  // who asks for one thing at a time would lose its share in every pause. A user may get more.
+  void Push(Entry& entry, std::int64_t credit, std::int64_t user_credit = 0);
   // The next to serve among the users whose own next entry is `eligible`, or null.
   Entry* Next(absl::FunctionRef<bool(const Entry&)> eligible);
   // Takes it out, and charges its user and client for it if it was `served`.

@@ -20,7 +20,7 @@ void Semaphore::Permit::GiveBack(std::int64_t amount) {
 
 Semaphore::Request::Request(Semaphore& semaphore, std::int64_t wanted, MonotonicTime deadline)
     : Entry(CurrentRequester(), wanted, deadline), owner(semaphore) {
-  owner.queue_.Push(*this, std::max(owner.capacity_, owner.credit_));
+  owner.queue_.Push(*this, owner.capacity_, owner.credit_);
   owner.Grant();  // It may have overtaken one that does not fit.
 }
 

@@ -63,7 +63,8 @@ class Semaphore {
       : capacity_(capacity), credit_(credit), beside_(beside) {}
   // The rule takes the capacity's place, and those whom it refuses are passed over. It is asked
   // anew at each change of permits or capacity.
-  Semaphore(std::int64_t capacity, Rule rule) : capacity_(capacity), rule_(std::move(rule)) {}
+  Semaphore(std::int64_t capacity, Rule rule, std::int64_t credit)
+      : capacity_(capacity), credit_(credit), rule_(std::move(rule)) {}
 
   Task<Permit> Acquire(std::int64_t amount = 1, MonotonicTime due = MonotonicTime::min());
   // Gives nothing instead of waiting, and never goes over the capacity.

@@ -25,6 +25,8 @@ constexpr std::int64_t kStretch = 4;  // Of the window, for those who may go pas
 // A rank that is passed over still gets one turn in so many.
 constexpr std::int64_t kTurnsPerFloor = 16;
 constexpr std::int64_t kRivalryTurns = 256;
+// A user who reads one slice at a time reaches each node in bursts, and makes up for the pauses.
+constexpr std::int64_t kCreditBytes = 64 * kMiB;
 
 // How many requests, or how many of their latencies, a mean is taken over.
 constexpr int kShortMemory = 8;
@@ -41,7 +43,8 @@ void Blend(double& mean, double sample, double memory) { mean += (sample - mean)
 }  // namespace
 
 LoadScheduler::LoadScheduler(Holds holds)
-    : holds_(holds), window_(kLeastCostBytes, std::bind_front(&LoadScheduler::Admits, this)) {}
+    : holds_(holds),
+      window_(kLeastCostBytes, std::bind_front(&LoadScheduler::Admits, this), kCreditBytes) {}
 
 std::int64_t LoadScheduler::CostOf(std::int64_t bytes) { return std::max(bytes, kLeastCostBytes); }
 
@@ -134,21 +137,27 @@ void LoadScheduler::MoveWindow(std::int64_t cost, double delay, Latency& latency
 
   // A delay that lasts with the window shut is not of this node's making, and the other nodes have
   // had time to shut theirs. So the store has become slower.
-  const bool shut = window_.capacity() <= (has_rivals() ? 1 : kStretch) * cost &&
+  const auto load = static_cast<double>(cost);
+  const auto held = static_cast<double>(window_.held());
+  const bool shut = window_.capacity() <= (has_rivals() ? 2 : kStretch) * cost &&
                     window_.held() <= (holds_ == Holds::kRivals ? 1 : kStretch) * cost;
   latency.late_when_shut = shut && stays_late ? latency.late_when_shut + 1 : 0;
+  // Rivals go past the window here as on the other nodes, which would explain that much of it.
+  if (latency.late_when_shut > 0)
+    Blend(latency.unexplained_s, latency.last_s / std::max(held / load, 1.0),
+          latency.late_when_shut);
   if (latency.late_when_shut == kLongMemory) {
-    // Or else they only aim higher. To go far past their aim would make them do the same.
-    const bool surely = !has_rivals() && mean_delay_ > 2 * (1 + queue);
-    latency.least_s = std::max(latency.least_s, latency.mean_s / (surely ? 1 : 1 + queue * 2 / 3));
     latency.least_noise_s = latency.noise_s;
+    // Or else they only aim higher. To go far past their aim would make them do the same.
+    const bool surely = mean_delay_ > 2 * (1 + queue);
+    latency.least_s =
+        std::max(latency.least_s, has_rivals() ? latency.unexplained_s - latency.noise_s
+                                               : latency.mean_s / (surely ? 1 : 1 + queue * 2 / 3));
     latency.late_when_shut = 0;
   }
 
   // In each round trip the window moves by its distance from the right one, or doubles while it
   // meets no queue. It also grows by half a load, which evens out the windows of the nodes.
-  const auto load = static_cast<double>(cost);
-  const auto held = static_cast<double>(window_.held());
   auto window = static_cast<double>(window_.capacity());
   const double gain = late_share_ < 1.0 / kShortMemory ? 1 + 1 / queue : 1;
   const double step = std::clamp(gain * (1 - lateness), -0.5, 1.0) +

@@ -61,7 +61,8 @@ class LoadScheduler {
     double least_s = 0;  // The least that the mean has been, and of how many requests.
     int least_samples = 1;
     double least_noise_s = 0;
-    int late_when_shut = 0;  // In a row.
+    int late_when_shut = 0;    // In a row.
+    double unexplained_s = 0;  // The mean of those, for each load that was under way.
   };
 
   // Whether several users or ranks have lately asked for turns.

@@ -110,7 +110,7 @@ constexpr Store kFast{.nodes = 8, .chunk_bytes = 128 * kKiB, .rate_bytes_per_s =
 TEST_P(Sharing, AUserWithOneThreadGetsAGoodShareBesideOneWithMany) {
   for (const Duration jitter : {0ms, 30ms}) {
     const auto served = Serve({.jitter = jitter, .loads_at_rest = 40}, {{256}, {1}});
-    EXPECT_GT(served[1].share, 0.15);
+    EXPECT_GT(served[1].share, 0.75 * served[0].share);
     EXPECT_GT(served[0].share + served[1].share, 0.85);
   }
 }
