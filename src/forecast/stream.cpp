@@ -14,7 +14,8 @@ namespace {
 constexpr std::int64_t kMaxChunksPerExtension = 8192;
 constexpr std::int64_t kMaxLoopReads = 1 << 18;
 constexpr int kMaxClaimsWeighed = 8;  // A chunk with more is popular enough to stay.
-constexpr int kMaxLoadsPerStream = 256;
+constexpr int kMaxLoadsPerPattern = 64;
+constexpr int kMaxLoadsPerList = 256;
 constexpr int kGraceLeads = 32;  // Its reader may be waiting for other nodes' loads.
 
 // A promise is no warning of the read that comes with it. Nor is a list of boxes that its reader
@@ -130,7 +131,7 @@ MonotonicTime ReaderStream::RequestLoads(Loads& loads, MonotonicTime now) {
   held_up_ = false;
   const auto want = [&](const Claim& claim, Tier to) {
     if (!claim.is_linked() || claim.chunk->In(Tier::kMemory)) return true;
-    held_up_ = loads.CountOf(id_) >= kMaxLoadsPerStream;
+    held_up_ = loads.CountOf(id_) >= (listed() ? kMaxLoadsPerList : kMaxLoadsPerPattern);
     return !held_up_ && loads.Want(claim.chunk, to, Expected(claim), wanter);
   };
 

@@ -29,6 +29,9 @@ constexpr int kClaimedLeads = 32;
 constexpr std::int64_t kMinClaimedReads = 16;
 constexpr std::int64_t kMaxClaimedReads = 4096;
 
+// A large read is often the only one.
+constexpr std::int64_t kBytesWithoutPace = 4 * kMiB;
+
 constexpr std::int64_t kEagerReads = 32;
 constexpr std::size_t kMaxDescribed = 32;
 
@@ -193,9 +196,9 @@ Reach Streams::ReachOf(const ReaderStream& stream) {
   reach.even = reads(0.5);
   reach.load = reads(LeastChance(disk));
   reach.fetch = reads(loads_.overdrawn() ? kSureChance : LeastChance(archive));
-  // A large read is often the only one.
-  const std::int64_t credit_bytes = std::max(loads_.credit_bytes(), stream.layout().chunk_bytes());
-  if (!pace.known()) reach.total_bytes = std::min(reach.total_bytes, credit_bytes);
+  const std::int64_t first_bytes =
+      std::max(std::min(loads_.credit_bytes(), kBytesWithoutPace), stream.layout().chunk_bytes());
+  if (!pace.known()) reach.total_bytes = std::min(reach.total_bytes, first_bytes);
   return reach;
 }
 

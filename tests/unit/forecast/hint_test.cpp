@@ -30,7 +30,7 @@ std::size_t LoadsFor(Policy& policy, const std::string& hint, std::uint64_t read
   const std::vector<Prefetch> plan = policy.Plan(now);
   EXPECT_GT(policy.NextPlan(), now);
   for (const Prefetch& prefetch : plan) policy.OnPrefetched(prefetch.chunk, {});
-  return plan.size();
+  return std::ranges::count(plan, ReaderId{reader}, &Prefetch::reader);
 }
 
 Policy::Options OwnsEverything() {
@@ -90,7 +90,7 @@ TEST(Hint, WithDamagedBytesCostsBoundedWork) {
     for (int flips = 1 + i % 3; flips > 0; --flips) {
       hint[random() % hint.size()] = static_cast<char>(random());
     }
-    ASSERT_LE(LoadsFor(policy, hint, random() % 8, MonotonicTime(i * 1ms)), 8 * 256) << i;
+    ASSERT_LE(LoadsFor(policy, hint, random() % 8, MonotonicTime(i * 1ms)), 64) << i;
   }
 }
 
@@ -117,7 +117,7 @@ TEST(Hint, WithExtremeNumbersCostsBoundedWork) {
     forecast.pattern.levels[0] = {large(), {any(), any()}};
     const std::string hint = EncodeHint(forecast);
     ASSERT_TRUE(DecodeHint(hint, 4));
-    ASSERT_LE(LoadsFor(policy, hint, random() % 8, MonotonicTime(i * 1s)), 8 * 256) << i;
+    ASSERT_LE(LoadsFor(policy, hint, random() % 8, MonotonicTime(i * 1s)), 64) << i;
   }
 }
 

@@ -243,17 +243,18 @@ TEST(Policy, StopsGuessingWhenGuessesFailAndStartsAgain) {
 
 TEST(Policy, CopiesLikelyChunksToDiskOnlyIfReadersReturn) {
   // Variable 0 shows which steps are of interest. Variable 1 is read now and then.
-  const auto unread_on_disk = [](std::uint32_t steps) {
+  const auto unread_on_disk = [](std::uint32_t steps, int one_in = 20) {
     Owner owner(50);
     std::set<ChunkKey> read;
     for (int i = 0; i < 6000; ++i) {
-      const ChunkKey chunk = ChunkAt(owner.random() % steps, i % 20 == 0 ? 1 : 0);
+      const ChunkKey chunk = ChunkAt(owner.random() % steps, i % one_in == 0 ? 1 : 0);
       owner.Read(1, chunk.step, chunk.tile[0]);
       read.insert(chunk);
     }
     return std::ssize(owner.cached.disk) - std::ssize(read);
   };
-  EXPECT_GE(unread_on_disk(300), 55);  // Half of the chunks that were not read.
+  EXPECT_GE(unread_on_disk(300), 55);      // Half of the chunks that were not read.
+  EXPECT_LE(unread_on_disk(300, 50), 20);  // A tenth, where each is more likely to stay unread.
   EXPECT_LE(unread_on_disk(100'000), 6000 / 40);
 }
 
@@ -365,7 +366,7 @@ TEST(Policy, APromiseLoadsOneReadUntilItsPaceShows) {
   EXPECT_EQ(owner.archive_reads, 1);
 }
 
-TEST(Policy, OneLargeReadBringsLessThanAThirdMore) {
+TEST(Policy, OneLargeReadBringsLittleElse) {
   Owner owner(100'000);
   const Box period{{0, 1}, {1000, 9000}, {0, 9}, {0, 9}};
   const Hint hint = ReaderModel(owner.layout).BeforeRead(period, kShape, owner.now);
@@ -374,7 +375,7 @@ TEST(Policy, OneLargeReadBringsLessThanAThirdMore) {
     owner.policy.OnRead(owner.layout, ChunkAt(step), {ReaderId{1}}, owner.now);
   }
   owner.Wait(1min);
-  EXPECT_LE(owner.prefetches, 8000 / 3);
+  EXPECT_LE(owner.prefetches * kChunkBytes, 4 << 20);
 }
 
 TEST(Policy, TheRequestsOfOneLargeReadAreNoSweep) {
