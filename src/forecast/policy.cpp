@@ -125,6 +125,11 @@ void Policy::OnWritten(const std::shared_ptr<const Layout>& layout, const ChunkK
   if (!std::exchange(chunk->fresh, true)) state_->chunks.Remember(chunk);
 }
 
+void Policy::OnInherited(const ChunkKey& key, MonotonicTime now) {
+  if (Chunk* chunk = state_->chunks.Find(key))
+    std::tie(chunk->odds, chunk->touched) = std::pair(1, now);
+}
+
 void Policy::OnStored(const ChunkKey& key, Tier tier, MonotonicTime now) {
   State& s = *state_;
   const Ref<Chunk> chunk = s.chunks.Get(key);

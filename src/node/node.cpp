@@ -105,7 +105,9 @@ class Node {
     tasks_.Spawn(disk_probe_.Run(world_.disk, options_.failure_timeout / 4));
     if (options_.process_memory.resident_bytes) tasks_.Spawn(tiers_.memory().WatchProcess());
     tasks_.Spawn(TidyCaches(log_, options_, tiers_));
-    exit_.Set(co_await membership_.Run(stop));
+    const Future<bool> may_leave;
+    tasks_.Spawn(mirror_.HandOver(stop, may_leave));
+    exit_.Set(co_await membership_.Run(may_leave));
   }
 
   Task<Status> Open() {
@@ -165,6 +167,7 @@ class Node {
     Route<FetchPiecesMethod>(peers_, &PeerPieces::Serve);
     Route<ListBlocksMethod>(mirror_, &Mirror::List);
     Route<CopyBlockMethod>(mirror_, &Mirror::Copy);
+    Route<InheritMethod>(mirror_, &Mirror::Inherit);
     Route<ListObjectsMethod>(backups_, &BackupService::List);
     Route<ReadObjectMethod>(backups_, &BackupService::Read);
     Route<SpareMethod>(backups_, &BackupService::Spare);
@@ -307,7 +310,7 @@ class Node {
   Merger merger_{log_, images_, pieces_, dirty_,
                  tiers_.memory().share_bytes(MemoryUse::kPieces) / 4 * 3};
   ImageService image_service_{log_, barriers_, tiers_, pieces_, images_, prefetcher_};
-  Spreader spreader_{log_, options_, caller_, tiers_.memory()};
+  Spreader spreader_{log_, options_, counters_, caller_, tiers_.memory()};
   Voucher voucher_{log_, caller_, dirty_, image_service_};
   Copier copier_{log_, options_, counters_, caller_, tiers_, dirty_, images_, image_service_};
   GuessService guesses_{log_, counters_, second_clock_, dirty_, images_, image_service_, leases_};

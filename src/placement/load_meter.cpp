@@ -18,13 +18,11 @@ constexpr std::size_t kMaxTallies = 8192;
 // mean.
 constexpr double kPartsOfMean = 1.25;
 constexpr double kCrowdedMeans = 2;
-// Past this multiple of the mean, a node sheds readers in proportion. One that would have twice the
-// mean settles at 1.35 times.
-constexpr double kShedFromMeans = 1.15;
-constexpr double kShedGain = 1.5;
-constexpr double kMostShed = 0.5;
-// A lighter tile is not shed, since its copies would seldom be read twice.
-constexpr double kLeastShedPart = 1.0 / 8;
+// A node sheds more and more readers until it has no more than this multiple of the mean. With a
+// higher gain in each `kLoadMemory`, it would swing.
+constexpr double kMostMeans = 1.2;
+constexpr double kShedGain = 0.6;
+constexpr double kMostShed = 0.75;
 constexpr std::uint32_t kLeastHolders = 6;  // That the least crowd may be spread over.
 
 }  // namespace
@@ -74,16 +72,16 @@ LoadMeter::Spread LoadMeter::Note(const Layout& layout, ChunkKey chunk, ReaderId
   const double most = advice.crowded ? (nodes_ + 1) / 2 : nodes_;
   const double needed = std::min({std::ceil(kPartsOfMean * tile.load / mean), most,
                                   std::ceil(1.0 * kLeastHolders * readers / least_readers_)});
-  const bool sheds = shed_ > 0 && tile.load / holders >= kLeastShedPart * load_;
-  if (needed > 1 || advice.crowded || sheds) advice.width = static_cast<std::uint32_t>(needed);
+  if (needed > 1 || advice.crowded || shed_ > 0) advice.width = static_cast<std::uint32_t>(needed);
   return advice;
 }
 
 void LoadMeter::NoteMean(double mean, double own, std::uint32_t nodes, MonotonicTime now) {
   nodes_ = std::max(nodes, 1U);
   mean_ = mean * WeightAt(now);
-  const double excess = mean > 0 ? own / mean - kShedFromMeans : 0;
-  shed_ = std::clamp(kShedGain * excess, 0.0, kMostShed);
+  const double excess = mean > 0 ? std::min(own / mean - kMostMeans, 1.0) : -kMostMeans;
+  const double memories = Seconds(now - std::exchange(mean_at_, now)) / Seconds(kLoadMemory);
+  shed_ = std::clamp(shed_ + kShedGain * excess * std::min(memories, 1.0), 0.0, kMostShed);
 }
 
 }  // namespace upwell

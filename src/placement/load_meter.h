@@ -10,8 +10,8 @@
 
 namespace upwell {
 
-// Load is the bytes that were lately asked for, plus a charge for each request. It is judged
-// against the mean of all nodes. Reads no clock. Not thread-safe.
+// Load is the bytes that were lately asked for or sent to peers, plus a charge for each request. It
+// is judged against the mean of all nodes. Reads no clock. Not thread-safe.
 class LoadMeter {
  public:
   struct Spread {
@@ -26,6 +26,11 @@ class LoadMeter {
   // reader was spread, which tells what part of the whole this node sees.
   Spread Note(const Layout& layout, ChunkKey chunk, ReaderId reader, std::int64_t bytes,
               Spread chosen, MonotonicTime now);
+
+  void NoteSentToPeers(std::int64_t bytes, MonotonicTime now) {
+    const double weight = WeightAt(now);
+    load_ += static_cast<double>(bytes) * weight;
+  }
 
   double Load(MonotonicTime now) { return load_ / WeightAt(now); }
   // `own` is what this node's load was when the mean was taken.
@@ -47,6 +52,7 @@ class LoadMeter {
   const std::uint32_t least_readers_;
   std::uint32_t nodes_ = 1;
   MonotonicTime epoch_{};
+  MonotonicTime mean_at_{};
   double load_ = 0;
   double mean_ = 0;
   double shed_ = 0;

@@ -15,5 +15,6 @@ using ListBlocksMethod =
 using CopyBlockMethod =
     PeerMethod<254, pb::BlockName, pb::Empty, Channel::kBulk, IfAbandoned::kCancel>;
 using ShareLoadMethod = PeerMethod<255, pb::Load, pb::Load>;
+using InheritMethod = PeerMethod<256, pb::InheritRequest, pb::Empty>;
 
 }  // namespace upwell

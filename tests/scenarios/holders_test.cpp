@@ -179,6 +179,48 @@ TEST(Holders, TheNextOwnerHasTheBlocksOnItsDisk) {
             0);
 }
 
+// The disks are full of cells that nobody reads any more, and have no room for a second copy.
+TEST(Holders, AnOwnerThatStopsHandsItsBlocksInUseToFullDisks) {
+  NodeOptions options = Scenario::Nodes(4);
+  options.disk_bytes = 512 * kKiB;
+  ArraySpec spec = Scenario::Tiles();
+  spec.shape = {2, 10, 128};
+  Scenario scenario(options, 1, spec);
+  World& world = scenario.world;
+  User& reader = scenario.AddUser("reader");
+  const Box in_use{{0, 2}, {0, 10}, {0, 16}}, rest{{0, 2}, {0, 10}, {16, 128}};
+  world.Run(scenario.testbed.Flush());
+  EXPECT_TRUE(world.Run(Evict(scenario.testbed.client, true)).ok());
+  for (int round = 0; round < 3; ++round, world.RunFor(1s)) TimeARead(scenario, reader, rest);
+  EXPECT_GT(Total(scenario, "disk_cache_evictions"), 0);
+  EXPECT_TRUE(world.Run(Evict(scenario.testbed.client, false)).ok());
+  for (int round = 0; round < 3; ++round, world.RunFor(1s)) TimeARead(scenario, reader, in_use);
+
+  Machine& owner = *scenario.Keepers().front();
+  const auto loads_of_others = [&] {
+    std::int64_t bytes = 0;
+    auto status = world.Run(GetStatus(scenario.testbed.client));
+    for (NodeStatus& node : status->nodes)
+      bytes += node.address == owner.address ? 0 : node.counters["archive_read_bytes"];
+    return bytes;
+  };
+  const std::int64_t before = loads_of_others();
+  owner.stop.Set(true);
+  scenario.AwaitRecord([](const pb::Record& record) { return record.has_expel(); });
+  TimeARead(scenario, reader, in_use);
+  EXPECT_EQ(loads_of_others(), before);
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
+TEST(Holders, AnOwnerThatStopsDoesNotWaitForASilentHeir) {
+  Scenario scenario(Scenario::Nodes(4));
+  scenario.Hold([](const Message& m) { return m.Calls<ListBlocksMethod>(); });
+  scenario.Keepers().front()->stop.Set(true);
+  EXPECT_TRUE(scenario.LogsWithin(2s, [](const pb::Record& record) { return record.has_move(); }));
+  scenario.Release();
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
 #ifdef UPWELL_SABOTAGE
 TEST(Sabotage, Holders) {
   const absl::Cleanup mend = [] { active_sabotage.clear(); };

@@ -588,9 +588,9 @@ void FetchLoop::Accept(const SliceBuffer& fetched, const std::shared_ptr<Guess>&
       if (until <= hold.until) {
         breadth = std::min(breadth.value_or(INT64_MAX), hold.breadth);
       } else {
-        const auto lacks = hold.awaits_writes              ? Kept::Lacks::kWrites
-                           : is_first && !hold.from_member ? Kept::Lacks::kMember
-                                                           : Kept::Lacks::kHope;
+        const auto lacks = hold.awaits_writes           ? Kept::Lacks::kWrites
+                           : is_first && !hold.is_final ? Kept::Lacks::kMember
+                                                        : Kept::Lacks::kHope;
         kept->lacks = std::max(kept->lacks, lacks);
       }
     }

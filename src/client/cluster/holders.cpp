@@ -15,7 +15,7 @@ constexpr Duration kAdviceLasts = 10s;
 constexpr Duration kCrowdReturnsWithin = 10min;
 constexpr std::uint32_t kStepsAdvised = 4;
 constexpr std::size_t kMaxAdvisedTiles = 16'384;
-constexpr int kHoldersTried = 4;
+constexpr std::size_t kHoldersTried = 4;
 
 constexpr int kLateWaits = 4;  // Times the usual.
 // Less than this is what any machine's scheduler, or a new connection, may cost.
@@ -39,12 +39,16 @@ std::uint64_t HashOfTile(const ChunkKey& chunk, std::uint64_t seed) {
   return Checksum(std::as_bytes(std::span(chunk.tile)), Raw(chunk.array) + seed);
 }
 
-NodeId HolderAt(const ClusterMap& map, std::span<const NodeId> members, const ChunkKey& chunk,
+NodeId HolderAt(const ClusterMap& map, std::span<const NodeId> members, ChunkKey chunk,
                 std::size_t place) {
   if (place < members.size()) return members[place];
   std::vector<NodeId> others(map.up_nodes().begin(), map.up_nodes().end());
   std::erase_if(others, [&](NodeId node) { return std::ranges::count(members, node) != 0; });
   if (others.empty()) return members[place % members.size()];
+  // Readers often want several variables of one region, so tiles that differ only in their first
+  // dimension begin far apart: at the half of the nodes, then at the quarters, and so on.
+  for (std::size_t part = others.size() / 2; chunk.tile[0] != 0; chunk.tile[0] /= 2, part /= 2)
+    place += chunk.tile[0] % 2 * part;
   return others[(HashOfTile(chunk, 0) % others.size() + place) % others.size()];
 }
 
@@ -63,11 +67,17 @@ std::uint32_t Holders::State::WidthFor(const Layout& layout, ChunkKey chunk,
   return holds ? last.width : 0;
 }
 
+double Holders::State::ShedBy(NodeId node, MonotonicTime now) const {
+  const auto known = nodes.find(node);
+  return known != nodes.end() && now < known->second.shed_until ? known->second.shed : 0;
+}
+
 std::optional<Holders::Choice> Holders::Choose(const ClusterMap& map,
                                                const std::set<NodeId>& avoided,
                                                const Layout& layout, ShardId shard,
                                                const std::optional<ChunkKey>& first,
-                                               ReaderId reader, MonotonicTime now) const {
+                                               bool wants_lease, ReaderId reader,
+                                               MonotonicTime now) const {
   const ChunkKey chunk = first.value_or(ChunkKey{});  // No array has the id zero.
   absl::InlinedVector<NodeId, 4> members;
   for (const ClusterMap::Member& member : map.WriteSet(shard)) {
@@ -77,25 +87,33 @@ std::optional<Holders::Choice> Holders::Choose(const ClusterMap& map,
   return state_.With([&](const State& state) -> std::optional<Choice> {
     Choice choice;
     const bool crowded = state.WidthFor(layout, WholeStep(chunk), now) != 0;
-    const std::uint32_t advised = std::max(state.WidthFor(layout, chunk, now), crowded ? 1U : 0U);
+    const std::uint32_t advised =
+        wants_lease && !crowded ? 0
+                                : std::max(state.WidthFor(layout, chunk, now), crowded ? 1U : 0U);
     choice.spread.set_shard(Raw(shard));
     choice.spread.set_width(advised);
     choice.spread.set_crowded(crowded);
-    const std::uint32_t width = std::max(advised, 1U);
     const auto lot = [&](std::uint64_t draw) {
-      return static_cast<double>(HashOfTile(chunk, Raw(reader) + draw) >> 11) * 0x1p-53;
+      return static_cast<double>(HashOfTile(chunk, draw) >> 11) * 0x1p-53;
     };
-    const std::size_t place =
-        (crowded ? members.size() : 0) + (width > 1 ? static_cast<std::size_t>(lot(0) * width) : 0);
-    for (int tries = 0; tries < (advised == 0 ? std::ssize(members) : kHoldersTried); ++tries) {
-      choice.node = HolderAt(map, members, chunk, place + std::size_t{width} * tries);
+    const std::size_t width = std::max<std::size_t>(advised, 1);
+    const auto own = static_cast<std::size_t>(width > 1 ? lot(Raw(reader)) * width : 0);
+    const auto stride =
+        1 + static_cast<std::size_t>(width > 2 ? lot(~Raw(reader)) * (width - 1) : 0);
+    const auto holder = [&](std::size_t tries) {
+      const std::size_t place = tries < width ? (own + tries * stride) % width : tries;
+      return HolderAt(map, members, chunk, place + (crowded ? members.size() : 0));
+    };
+    // A tile that has one holder gives up whole steps, so that no chunk is needed on two nodes.
+    const bool sheds =
+        advised != 0 && lot(width > 1 || crowded ? Raw(reader) + 1 : chunk.step) <
+                            state.ShedBy(holder(0), now) - state.ShedBy(holder(1), now);
+    for (std::size_t tries = 0; tries < (advised == 0 ? members.size() : kHoldersTried); ++tries) {
+      choice.node = holder(sheds && tries < 2 ? 1 - tries : tries);
       choice.detour = choice.node != members.front();
-      if (avoided.contains(choice.node)) continue;
       const auto known = state.nodes.find(choice.node);
-      if (known == state.nodes.end()) return choice;
-      const Node& node = known->second;
-      const bool shed = advised != 0 && now < node.shed_until && lot(~0U - tries) < node.shed;
-      if (now >= node.late_until && !shed) return choice;
+      const bool late = known != state.nodes.end() && now < known->second.late_until;
+      if (!late && !avoided.contains(choice.node)) return choice;
     }
     return std::nullopt;
   });
@@ -104,6 +122,7 @@ std::optional<Holders::Choice> Holders::Choose(const ClusterMap& map,
 // Holders differ a little in their advice, and each change moves readers, so the widest lasts.
 void Holders::NoteAdvice(const Layout& layout, const ChunkKey& chunk, const pb::Spread& advice,
                          MonotonicTime now) {
+  has_advice_ = true;
   state_.With([&](State& state) {
     if (state.advice.size() >= kMaxAdvisedTiles) state.advice.clear();
     const auto note = [&](ChunkKey key, std::uint32_t width) {

@@ -1,6 +1,7 @@
 // Chooses which of a tile's holders to ask, by the nodes' advice and by the waits that it has seen.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <optional>
 #include <set>
@@ -25,11 +26,13 @@ class Holders {
   };
 
   // `avoided` are passed over too. Gives nothing if the holders that it tried all were. Without the
-  // `first` chunk that is wanted of the shard, it chooses among the members.
+  // `first` chunk that is wanted of the shard, it chooses among the members. So it does for a
+  // reader who `wants_lease`, unless that is one of a crowd.
   std::optional<Choice> Choose(const ClusterMap& map, const std::set<NodeId>& avoided,
                                const Layout& layout, ShardId shard,
-                               const std::optional<ChunkKey>& first, ReaderId reader,
-                               MonotonicTime now) const;
+                               const std::optional<ChunkKey>& first, bool wants_lease,
+                               ReaderId reader, MonotonicTime now) const;
+  bool has_advice() const { return has_advice_; }
   void NoteAdvice(const Layout& layout, const ChunkKey& chunk, const pb::Spread& advice,
                   MonotonicTime now);
   void NoteAnswer(NodeId node, double shed, Duration waited, MonotonicTime now);
@@ -55,6 +58,7 @@ class Holders {
   };
   struct State {
     std::uint32_t WidthFor(const Layout& layout, ChunkKey chunk, MonotonicTime now) const;
+    double ShedBy(NodeId node, MonotonicTime now) const;
 
     std::map<ChunkKey, Advice> advice;  // By tile, with a step of zero.
     std::map<NodeId, Node> nodes;
@@ -64,6 +68,7 @@ class Holders {
   };
 
   Guarded<State> state_;
+  std::atomic<bool> has_advice_ = false;
 };
 
 }  // namespace upwell

@@ -46,7 +46,7 @@ class Session {
 // What a node's answer to a guess has promised.
 struct GrantedHold {
   std::shared_ptr<Session> session;
-  bool from_member = false;    // Any other node holds nothing.
+  bool is_final = false;       // Otherwise it is a helper's, and a member may hold the cells.
   bool awaits_writes = false;  // It would hold the rest once writers are done with it.
   std::int64_t until = 0;      // It holds the steps before this one.
   std::int64_t breadth = 0;

@@ -112,9 +112,6 @@ Task<Status> Round::Run(std::vector<Share> shares) {
     client_.RecheckSuspects(*routes_);
     std::vector<Share> routed;
     for (const Share& share : shares) UPWELL_CO_TRY(Route(share, routed));
-    // A crowd's guesses would all come at once, and then ask the owner for their leases.
-    if (buffer_.holds != nullptr && std::ranges::any_of(routed, IsCrowded))
-      co_return Status(Code::kUnavailable, "a crowd reads this step");
     if (first && hint_ != nullptr && !hint_->also_tell.empty()) {
       std::vector<NodeId> asked(routed.size());
       std::ranges::transform(routed, asked.begin(), &Share::node);
@@ -138,13 +135,16 @@ std::optional<ChunkKey> Round::SpreadableChunk(const PieceRef& piece) const {
   return Cuts(buffer_.layout, buffer_.boxes[piece.box]).ChunkAt(piece.ordinal);
 }
 
-// Only a member can tell without the cells whether they have changed, or is sure to have old ones.
+// Only a member is sure to have old cells, or leases those that a guess has. But a crowd must not
+// come back to the members for leases, so it checks its cells with its helpers as it reads them.
 std::optional<Holders::Choice> Round::Choose(const PieceRef& piece, const Share::History& history) {
   if (!history.direct) {
-    const bool of_member = at_ != Version{} || history.held;
-    auto choice = client_.view().holders().Choose(
-        *routes_->map, routes_->suspects, buffer_.layout, piece.shard,
-        of_member ? std::nullopt : SpreadableChunk(piece), reader_.id(client_), Now());
+    const Holders& holders = client_.view().holders();
+    const bool spreads = at_ == Version{} && holders.has_advice();
+    auto choice =
+        holders.Choose(*routes_->map, routes_->suspects, buffer_.layout, piece.shard,
+                       spreads ? SpreadableChunk(piece) : std::nullopt,
+                       history.held && buffer_.holds != nullptr, reader_.id(client_), Now());
     if (choice) return choice;
   }
   std::optional<NodeId> node = ChooseNode(*routes_, piece.shard, history.shunned);
@@ -264,8 +264,10 @@ Task<Result<Reply<pb::ReadResponse>>> Round::Send(Share& share) {
             first != share.parcel.pieces.end() ? SpreadableChunk(*first) : std::nullopt)
       view.holders().NoteAdvice(buffer_.layout, *chunk, advice, Now());
   }
-  if (session && HasCells(response))
+  if (session && HasCells(response)) {
     share.history.hold = buffer_.holds->Accept(std::move(session), sent, response);
+    share.history.hold.is_final |= IsCrowded(share);
+  }
   co_return reply;
 }
 

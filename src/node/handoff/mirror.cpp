@@ -13,6 +13,7 @@ constexpr Duration kPausePerPage = 100ms;
 constexpr int kRestsPerCopy = 24;
 constexpr Duration kLongestRest = 2s;
 constexpr int kLongestWarmingTimeouts = 600;
+constexpr int kLongestHandOverTimeouts = 120;
 
 }  // namespace
 
@@ -29,12 +30,51 @@ Task<> Mirror::Run() {
     std::erase_if(feeds_, [&](const auto& feed) { return !wanted.contains(feed.first); });
     for (const auto& [owner, shards] : wanted) {
       Feed& feed = feeds_[owner];
-      if (std::ranges::includes(std::exchange(feed.shards, shards), shards)) continue;
-      feed.warm_by = Now() + kLongestWarmingTimeouts * options_.failure_timeout;
-      feed.task.Cancel();
-      feed.task.Spawn(Follow(owner, feed));
+      if (!std::ranges::includes(std::exchange(feed.shards, shards), shards)) Restart(owner, feed);
     }
   }
+}
+
+void Mirror::Restart(MemberId owner, Feed& feed) {
+  feed.warm_by = Now() + kLongestWarmingTimeouts * options_.failure_timeout;
+  feed.task.Cancel();
+  feed.task.Spawn(Follow(owner, feed));
+}
+
+Task<> Mirror::HandOver(Future<bool> stop, Future<bool> done) {
+  co_await stop.Wait();
+  stopping_ = true;
+  passed_.NotifyAll();
+  std::set<MemberId> heirs;
+  for (const ShardId shard : log_.SeatedShards()) {
+    for (const Seat& seat : log_.state().shard(shard).write_set) {
+      if (log_.Owns(shard) && seat.member != log_.self() &&
+          log_.state().InGoodStanding(seat.member))
+        heirs.insert(seat.member);
+    }
+  }
+  const Duration timeout = options_.failure_timeout;
+  const auto ask = [&](MemberId heir) -> Task<> {
+    pb::InheritRequest request;
+    request.set_owner(Raw(log_.self()));
+    std::ignore = co_await caller_.Call<InheritMethod>(log_.AddressOf(heir), request,
+                                                       Now() + kLongestHandOverTimeouts * timeout);
+  };
+  Scope asking;
+  for (const MemberId heir : heirs) asking.Spawn(ask(heir));
+  // It waits only for heirs that are at work.
+  for (std::int64_t seen = -1; std::exchange(seen, served_) != served_;)
+    co_await asking.Join(Now() + timeout);
+  done.Set(true);
+}
+
+Answered<InheritMethod> Mirror::Inherit(const pb::InheritRequest& request) {
+  const MemberId owner{request.owner()};
+  if (feeds_.contains(owner) && !std::exchange(feeds_[owner].owner_stops, true))
+    Restart(owner, feeds_[owner]);
+  while (!stopping_ && feeds_.contains(owner) && Now() < feeds_[owner].warm_by)
+    co_await passed_.Wait(Now() + options_.upkeep_period);
+  co_return Answer<pb::Empty>{};
 }
 
 bool Mirror::WillOwn(ShardId shard) const {
@@ -55,9 +95,17 @@ std::optional<ShardId> Mirror::ShardOf(const ChunkKey& chunk) const {
   return array ? std::optional(array->layout->ShardOf(chunk)) : std::nullopt;
 }
 
+bool Mirror::IsUrgent(const Feed& feed) const {
+  return feed.owner_stops ||
+         std::ranges::any_of(feed.shards, std::bind_front(&Mirror::IsWarming, this));
+}
+
 Task<> Mirror::Follow(MemberId owner, Feed& feed) {
+  // Time or space may run out, so the blocks in use come first.
+  if (IsUrgent(feed) && log_.state().InGoodStanding(owner))
+    std::ignore = co_await CopyNew(log_.AddressOf(owner), feed, 0, true);
   for (std::uint64_t since = 0; log_.state().InGoodStanding(owner);) {
-    const auto copied = co_await CopyNew(log_.AddressOf(owner), feed, since);
+    const auto copied = co_await CopyNew(log_.AddressOf(owner), feed, since, false);
     if (copied.ok()) since = *copied;
     feed.warm_by = std::min(feed.warm_by, Now());
     passed_.NotifyAll();
@@ -67,11 +115,12 @@ Task<> Mirror::Follow(MemberId owner, Feed& feed) {
 
 // Gives the `since` of the next pass. Fails if it had to leave blocks out.
 Task<Result<std::uint64_t>> Mirror::CopyNew(std::string address, const Feed& feed,
-                                            std::uint64_t since) {
+                                            std::uint64_t since, bool in_memory) {
   pb::ListBlocksRequest request;
   for (const ShardId shard : feed.shards) request.add_shards(Raw(shard));
   request.set_since(since);
-  const bool warms = std::ranges::any_of(feed.shards, std::bind_front(&Mirror::IsWarming, this));
+  request.set_in_memory(in_memory);
+  const bool warms = IsUrgent(feed);
   Status left_out;
   for (std::optional<std::uint64_t> serial;;) {
     const auto page =
@@ -79,7 +128,8 @@ Task<Result<std::uint64_t>> Mirror::CopyNew(std::string address, const Feed& fee
     UPWELL_CO_TRY(page);
     if (!serial) serial = page->message.serial();
     for (const pb::BlockName& name : page->message.blocks()) {
-      const Status copied = co_await CopyBlock(address, name);
+      const Status copied = co_await CopyBlock(address, feed, name);
+      if (in_memory) tiers_.policy().OnInherited(Decode(name.chunk()), Now());
       if (copied.code() == Code::kNoSpace) left_out = copied;
       if (copied.code() == Code::kUnavailable || (!left_out.ok() && !warms)) co_return copied;
     }
@@ -90,14 +140,17 @@ Task<Result<std::uint64_t>> Mirror::CopyNew(std::string address, const Feed& fee
 }
 
 // The next owner copies at full speed, and lets the blocks compete for space like any others.
-Task<Status> Mirror::CopyBlock(const std::string& address, const pb::BlockName& name) {
+Task<Status> Mirror::CopyBlock(const std::string& address, const Feed& feed,
+                               const pb::BlockName& name) {
   const ChunkKey chunk = Decode(name.chunk());
   const Version version{name.version()};
   const std::optional<ShardId> shard = ShardOf(chunk);
   DiskCache& disk = tiers_.disk();
-  if (!shard || disk.VersionOf(chunk) >= version) co_return Status();
+  if (!shard) co_return Status();
+  const bool spare = !feed.owner_stops && !WillOwn(*shard);
+  if (!spare) disk.Promote(chunk);
+  if (disk.VersionOf(chunk) >= version) co_return Status();
   const std::int64_t most_bytes = log_.state().catalog->Find(chunk.array)->layout->chunk_bytes();
-  const bool spare = !WillOwn(*shard);
   if (spare && !disk.HasRoomForSpare(most_bytes)) co_return Error(Code::kNoSpace, "no free space");
   const auto turn = spare ? co_await spare_turns_.Acquire() : Semaphore::Permit();
   const MonotonicTime began = Now();
@@ -117,6 +170,7 @@ Task<Status> Mirror::CopyBlock(const std::string& address, const pb::BlockName& 
 
 Answered<ListBlocksMethod> Mirror::List(const pb::ListBlocksRequest& request) {
   Answer<pb::ListBlocksResponse> answer;
+  served_ += request.has_after() ? 1 : 0;
   const DiskCache& disk = tiers_.disk();
   answer.message.set_serial(disk.serial());
   if (request.since() == disk.serial()) co_return answer;
@@ -126,6 +180,7 @@ Answered<ListBlocksMethod> Mirror::List(const pb::ListBlocksRequest& request) {
     const auto version = disk.VersionOf(chunk, request.since());
     const auto shard = version ? ShardOf(chunk) : std::nullopt;
     if (!shard || std::ranges::count(request.shards(), Raw(*shard)) == 0) continue;
+    if (request.in_memory() && tiers_.memory().Find(chunk) == nullptr) continue;
     pb::BlockName& name = *answer.message.add_blocks();
     Encode(chunk, name.mutable_chunk());
     name.set_version(Raw(*version));
@@ -134,6 +189,7 @@ Answered<ListBlocksMethod> Mirror::List(const pb::ListBlocksRequest& request) {
 }
 
 Answered<CopyBlockMethod> Mirror::Copy(const pb::BlockName& request) {
+  ++served_;
   const auto block =
       co_await tiers_.disk().Get(Decode(request.chunk()), Version{request.version()});
   UPWELL_CO_TRY(block);

@@ -12,9 +12,9 @@
 
 namespace upwell {
 
-// Blocks come only from the owner's disk, and go only into free space, which they are the first to
-// give up. So the archive's traffic does not grow. A block is checked when it is read, and says
-// which version it is, so nothing here has to be fresh.
+// Blocks come only from the owner's disk, so the archive's traffic does not grow. Until this node
+// is about to be the owner, they go only into free space, which they are the first to give up. A
+// block is checked when it is read, and says which version it is, so nothing here has to be fresh.
 class Mirror {
  public:
   Mirror(const LogView& log, const NodeOptions& options, Caller& caller, Counters& counters,
@@ -27,6 +27,8 @@ class Mirror {
         mirrored_bytes_(counters["mirrored_bytes"]) {}
 
   Task<> Run();
+  // Once `stop` is set, has the next owners of this node's shards copy its blocks, and sets `done`.
+  Task<> HandOver(Future<bool> stop, Future<bool> done);
 
   // Whether this joining member should wait before it serves the shard: it would own it, and is
   // still copying from an owner that can go on meanwhile.
@@ -35,20 +37,25 @@ class Mirror {
 
   Answered<ListBlocksMethod> List(const pb::ListBlocksRequest& request);
   Answered<CopyBlockMethod> Copy(const pb::BlockName& request);
+  Answered<InheritMethod> Inherit(const pb::InheritRequest& request);
 
  private:
   // The copying from one owner.
   struct Feed {
     std::set<ShardId> shards;
     MonotonicTime warm_by;  // Of the first pass: when it ended, or else when it should have.
+    bool owner_stops = false;
     Scope task;
   };
 
   bool WillOwn(ShardId shard) const;
+  bool IsUrgent(const Feed& feed) const;
   std::optional<ShardId> ShardOf(const ChunkKey& chunk) const;
+  void Restart(MemberId owner, Feed& feed);
   Task<> Follow(MemberId owner, Feed& feed);
-  Task<Result<std::uint64_t>> CopyNew(std::string address, const Feed& feed, std::uint64_t since);
-  Task<Status> CopyBlock(const std::string& address, const pb::BlockName& name);
+  Task<Result<std::uint64_t>> CopyNew(std::string address, const Feed& feed, std::uint64_t since,
+                                      bool in_memory);
+  Task<Status> CopyBlock(const std::string& address, const Feed& feed, const pb::BlockName& name);
 
   const LogView& log_;
   const NodeOptions& options_;
@@ -58,6 +65,8 @@ class Mirror {
   std::int64_t& mirrored_bytes_;
   Semaphore spare_turns_{1};
   std::int64_t requests_seen_ = 0;
+  std::int64_t served_ = 0;  // Blocks and further pages, to other nodes.
+  bool stopping_ = false;
   Signal passed_;
   std::map<MemberId, Feed> feeds_;
 };

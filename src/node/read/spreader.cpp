@@ -15,11 +15,12 @@ constexpr std::int64_t kLeastRedirectedBytes = 16 * kKiB;
 void Spreader::Advise(const pb::ReadRequest& request, const ReadPlan& plan,
                       pb::ReadResponse& response) {
   if (!options_.helper_nodes) return;
+  meter_.NoteSentToPeers(peer_sent_bytes_ - std::exchange(counted_bytes_, peer_sent_bytes_), Now());
   const Layout& layout = *plan.layout;
   absl::btree_map<ShardId, std::pair<ChunkKey, std::int64_t>> wanted;
   for (const Cut& cut : plan.selected.cuts) {
     wanted.try_emplace(layout.ShardOf(cut.chunk), cut.chunk, 0).first->second.second +=
-        cut.box.cell_count() * layout.cell_bytes();
+        request.has_cells() ? 0 : cut.box.cell_count() * layout.cell_bytes();
   }
   const bool copies_fit = layout.chunk_bytes() <= memory_.share_bytes(MemoryUse::kHelping) / 2;
   bool widens = false;
@@ -48,6 +49,7 @@ void Spreader::Advise(const pb::ReadRequest& request, const ReadPlan& plan,
 
 Task<> Spreader::Run() {
   for (pb::Load own; options_.helper_nodes; co_await Sleep(options_.upkeep_period / 2)) {
+    counted_bytes_ = peer_sent_bytes_;  // What it sends while nobody reads is no load.
     const bool was_idle = own.load() < 1;
     own.set_member(Raw(log_.self()));
     own.set_load(meter_.Load(Now()));

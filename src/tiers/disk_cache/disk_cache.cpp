@@ -310,7 +310,7 @@ std::optional<Version> DiskCache::VersionOf(const ChunkKey& chunk, std::uint64_t
 
 Task<Result<Bytes>> DiskCache::Get(ChunkKey chunk, Version version) {
   while (VersionOf(chunk) == version) {
-    state_->spares.erase(chunk);
+    Promote(chunk);
     const State::Entry entry = *state_->Find(chunk);
     Result<Bytes> block = co_await state_->files.Read(entry.block);
     // If it was evicted or moved meanwhile, those may be another block's bytes.
@@ -332,6 +332,8 @@ Task<bool> DiskCache::Put(ChunkKey chunk, Version version, Bytes block, bool spa
   if (spare && VersionOf(chunk) == version) state_->spares.insert(chunk);
   co_return stored;
 }
+
+void DiskCache::Promote(const ChunkKey& chunk) { state_->spares.erase(chunk); }
 
 bool DiskCache::HasRoomForSpare(std::int64_t size_bytes) const {
   const State& s = *state_;

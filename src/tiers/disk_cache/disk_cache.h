@@ -40,6 +40,7 @@ class DiskCache {
   // Evicts to make room. Keeps a newer version that it has. Gives whether the block is there.
   // A `spare` block is evicted before all others, unless it has been read.
   Task<bool> Put(ChunkKey chunk, Version version, Bytes block, bool spare = false);
+  void Promote(const ChunkKey& chunk);  // It is no longer spare.
   // Whether such a block would evict nothing, and leave some room for others.
   bool HasRoomForSpare(std::int64_t size_bytes) const;
 

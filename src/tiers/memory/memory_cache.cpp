@@ -106,9 +106,8 @@ void MemoryCache::Keep(const ChunkKey& chunk, Image image, bool prefetched) {
 }
 
 void MemoryCache::NoteRead(const ChunkKey& chunk) {
-  if (const auto entry = entries_.find(chunk); entry != entries_.end()) {
-    entry->second.last_read = ++read_clock_;
-  }
+  if (const auto entry = entries_.find(chunk); entry != entries_.end())
+    entry->second.prefetched = false;
 }
 
 void MemoryCache::Drop(const ChunkKey& chunk) {
@@ -116,7 +115,7 @@ void MemoryCache::Drop(const ChunkKey& chunk) {
   if (dropped.empty()) return;
   const Entry& entry = dropped.mapped();
   image_bytes_ -= CostOf(entry.image);
-  if (entry.prefetched && entry.last_read == 0) {
+  if (entry.prefetched) {
     prefetch_unused_bytes_ += std::ssize(entry.image.cells);
   }
   policy_.OnDropped(chunk, Tier::kMemory);
@@ -158,19 +157,6 @@ Task<> MemoryCache::ForEachKey(std::function<void(const ChunkKey&)> visit) const
   co_await Visit([&](ChunkKey chunk, const Entry& entry) {
     if (!IsBanned(chunk, entry)) visit(chunk);
   });
-}
-
-Task<std::vector<ChunkKey>> MemoryCache::Hottest(Filter wanted, std::size_t limit) const {
-  absl::btree_map<std::uint64_t, ChunkKey, std::greater<>> hottest;
-  co_await Visit([&](ChunkKey chunk, const Entry& entry) {
-    if (entry.last_read == 0 || !wanted(chunk) || IsBanned(chunk, entry)) return;
-    hottest.emplace(entry.last_read, chunk);
-    if (hottest.size() > limit) hottest.erase(std::prev(hottest.end()));
-  });
-  std::vector<ChunkKey> chunks;
-  chunks.reserve(hottest.size());
-  for (const auto& [when, chunk] : hottest) chunks.push_back(chunk);
-  co_return chunks;
 }
 
 void MemoryCache::MakeRoomFor(std::int64_t reserved_bytes) {

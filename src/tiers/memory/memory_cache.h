@@ -74,15 +74,12 @@ class MemoryCache {
   void DropIf(Filter unwanted);
   Task<> AwaitDrops() { co_await sweeping_.Join(); }
   Task<> ForEachKey(std::function<void(const ChunkKey&)> visit) const;
-  // Up to `limit` of those that pass `wanted` and that were read, most lately read first.
-  Task<std::vector<ChunkKey>> Hottest(Filter wanted, std::size_t limit) const;
 
  private:
   struct Entry {
     Image image;
-    std::uint64_t last_read = 0;    // On `read_clock_`. Zero if never.
     std::uint64_t bans_passed = 0;  // How many had been made when it was stored.
-    bool prefetched = false;
+    bool prefetched = false;        // And not read since.
   };
 
   bool IsBanned(const ChunkKey& chunk, const Entry& entry) const;
@@ -103,7 +100,6 @@ class MemoryCache {
   absl::btree_map<ChunkKey, Entry> entries_;  // A hash table would pause the node as it grew.
   std::deque<Filter> bans_;  // The last calls of `DropIf`, which the sweep has yet to finish.
   std::uint64_t bans_made_ = 0;
-  std::uint64_t read_clock_ = 0;
   std::int64_t bookkeeping_bytes_ = 0;
   std::int64_t& image_bytes_;
   std::int64_t& prefetch_unused_bytes_;

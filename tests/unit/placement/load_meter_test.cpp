@@ -40,8 +40,19 @@ TEST_F(LoadMeterTest, ANodeLikeTheOthersKeepsItsReaders) {
 }
 
 TEST_F(LoadMeterTest, ANodeWithManyWarmTilesShedsSomeOfTheirReaders) {
-  EXPECT_EQ(Play(101, 4, false, 0.7).width, 1);
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(Play(101, 4, false, 0.7).width, 1);
   EXPECT_GT(meter_.shed(), 0.3);
+}
+
+TEST_F(LoadMeterTest, ANodeShedsUntilItIsNearTheMeanAndNoFurther) {
+  constexpr double kMeanBytes = 4e6;  // In the meter's memory of 4 s.
+  for (const double means : {1.5, 2.5, 4.0, 1.0}) {
+    for (int beat = 0; beat < 120; ++beat, now_ += 500ms) {
+      meter_.NoteSentToPeers(std::llround(means * (1 - meter_.shed()) * kMeanBytes / 8), now_);
+      meter_.NoteMean(kMeanBytes, meter_.Load(now_), 16, now_);
+      if (beat >= 60) EXPECT_NEAR(means * (1 - meter_.shed()), std::min(means, 1.15), 0.1) << means;
+    }
+  }
 }
 
 TEST_F(LoadMeterTest, ACrowdAtOneStepLeavesItsShardButSweepsDoNot) {

@@ -52,11 +52,5 @@ TEST_F(LargeMemoryCache, DroppedImagesAreGoneAtOnceAndFreedAFewAtATime) {
   EXPECT_EQ(cache.Find(Step(kImages - 4)), nullptr);
 }
 
-TEST_F(LargeMemoryCache, GivesTheWantedImagesThatWereReadLast) {
-  for (const std::uint32_t step : {9000U, 7U, 4000U, 8U, 20U}) cache.NoteRead(Step(step));
-  EXPECT_EQ(world.Run(cache.Hottest([](const ChunkKey& chunk) { return chunk.step != 8; }, 3)),
-            (std::vector{Step(20), Step(4000), Step(7)}));
-}
-
 }  // namespace
 }  // namespace upwell
