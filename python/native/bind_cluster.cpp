@@ -1,5 +1,6 @@
 // Binds connections, the catalog and snapshots.
 #include "base/sizes.h"
+#include "base/status.h"
 #include "bindings.h"
 #include "blocking.h"
 #include "upwell/upwell.h"
@@ -13,15 +14,13 @@ Cluster Connect(const std::string& addresses, std::chrono::milliseconds timeout,
                 const std::string& credentials, const std::string& priority,
                 const std::string& read_ahead, const std::optional<std::string>& token) {
   return Block([&]() -> Result<Cluster> {
-    const auto parsed = ParsePriority(priority);
-    if (!parsed.ok()) return parsed.status();
-    const auto read_ahead_bytes = ParseSize(read_ahead);
-    if (!read_ahead_bytes.ok()) return read_ahead_bytes.status();
+    UPWELL_LET(parsed, ParsePriority(priority));
+    UPWELL_LET(read_ahead_bytes, ParseSize(read_ahead));
     return Cluster::Connect(addresses, {.timeout = timeout,
                                         .credentials = credentials,
                                         .interrupted = SignalRaised,
-                                        .priority = *parsed,
-                                        .read_ahead_bytes = *read_ahead_bytes,
+                                        .priority = parsed,
+                                        .read_ahead_bytes = read_ahead_bytes,
                                         .token = token});
   });
 }

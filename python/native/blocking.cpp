@@ -1,4 +1,3 @@
-// Calls the client without the GIL, and turns its failures into Python exceptions.
 #include "blocking.h"
 
 #include <nanobind/nanobind.h>

@@ -1,4 +1,3 @@
-// Passes boxes and cells between NumPy and the client.
 #include "cells.h"
 
 #define NPY_NO_DEPRECATED_API NPY_2_0_API_VERSION

@@ -1,4 +1,3 @@
-// Resolves the commonest indices without running any Python.
 #include "plain_index.h"
 
 #include "cells.h"

@@ -3,7 +3,6 @@
 #include <regex>
 
 #include "base/status.h"
-#include "log/catalog_rules.h"
 #include "log/windows.h"
 #include "upwell/upwell.h"
 

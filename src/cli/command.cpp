@@ -2,10 +2,6 @@
 #include "cli/command.h"
 
 #include <CLI/CLI.hpp>
-#include <algorithm>
-#include <filesystem>
-
-#include "base/status.h"
 
 namespace upwell {
 namespace {

@@ -8,7 +8,6 @@
 #include "cli/step_ranges.h"
 #include "cli/target.h"
 #include "config/quantity.h"
-#include "log/catalog_rules.h"
 
 namespace upwell {
 namespace {

@@ -10,7 +10,6 @@
 #include "client/catalog/admin.h"
 #include "client/cluster/metadata.h"
 #include "config/quantity.h"
-#include "config/settings.h"
 #include "grid/cuts.h"
 #include "log/encoding.h"
 #include "node/operator/inspect_methods.h"

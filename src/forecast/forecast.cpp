@@ -3,8 +3,6 @@
 // mention.
 #include "forecast/forecast.h"
 
-#include <algorithm>
-
 #include "base/limits.h"
 
 namespace upwell {

@@ -205,17 +205,6 @@ void GatherCells(const Box& box, const std::byte* first, std::span<const std::in
   ExecuteForRunSize(plan, first, to);
 }
 
-std::optional<std::int64_t> ContiguousOffset(const Box& part, const Box& whole) {
-  if (part.cell_count() == 0) return 0;
-  const Placement placement = Place(part, whole);
-  std::int64_t run = 1;
-  for (int dim = part.rank() - 1; dim >= 0; --dim) {
-    if (placement.strides[dim] != 0 && placement.strides[dim] != run) return std::nullopt;
-    run *= part[dim].count();
-  }
-  return placement.first;
-}
-
 void FillCells(std::span<std::byte> cells, std::string_view value) {
   if (cells.empty()) return;
   // Doubles the filled part until it would leave the processor's first cache.

@@ -3,7 +3,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <string_view>
 
@@ -22,9 +21,6 @@ void CopyCells(const Box& part, const Box& from_box, const std::byte* from, cons
 // Packs the box's cells, which lie `stride_bytes` apart from `first` on, into `to` in C order.
 void GatherCells(const Box& box, const std::byte* first, std::span<const std::int64_t> stride_bytes,
                  std::byte* to, std::int64_t cell_bytes);
-
-// Where `part` begins in a buffer that holds `whole`, in cells, if it is one unbroken run there.
-std::optional<std::int64_t> ContiguousOffset(const Box& part, const Box& whole);
 
 // Requires a whole number of cells.
 void FillCells(std::span<std::byte> cells, std::string_view value);

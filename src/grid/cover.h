@@ -23,7 +23,4 @@ class Uncovered {
   std::vector<Box> parts_;
 };
 
-// Requires a whole number of cells.
-bool NoCellIs(std::span<const std::byte> cells, std::string_view value);
-
 }  // namespace upwell

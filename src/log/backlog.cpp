@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "base/status.h"
 #include "log/backlog.pb.h"
 #include "log/encoding.h"
 

@@ -1,4 +1,3 @@
-// The few file operations that commands need beyond std::filesystem.
 #include "os/files.h"
 
 #include <fcntl.h>

@@ -1,4 +1,3 @@
-// A small HTTP server for GET requests, one to a connection.
 #include "os/http_server.h"
 
 #include <absl/strings/match.h>

@@ -1,4 +1,3 @@
-// Starts, finds and stops other processes.
 #include "os/process.h"
 
 #include <fcntl.h>

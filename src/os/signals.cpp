@@ -1,4 +1,3 @@
-// Hands SIGINT and SIGTERM to ordinary code.
 #include "os/signals.h"
 
 #include <pthread.h>

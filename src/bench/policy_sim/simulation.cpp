@@ -1,7 +1,6 @@
 #include "bench/policy_sim/simulation.h"
 
 #include <deque>
-#include <map>
 
 #include "bench/belady.h"
 #include "bench/policy_sim/model_node.h"

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/status.h"
-
 namespace upwell {
 
 Result<ClusterMap> ClusterMap::Decode(pb::ClusterMap message) {

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <iterator>
 
-#include "base/status.h"
-
 namespace upwell {
 namespace {
 

@@ -6,7 +6,6 @@
 #include "base/crypto.h"
 #include "base/limits.h"
 #include "base/sabotage.h"
-#include "client/cluster/calls.h"
 #include "client/write/change.h"
 #include "client/write/staging.h"
 #include "client/write/ticket.pb.h"

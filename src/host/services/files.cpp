@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "base/status.h"
 #include "host/services/read_buffers.h"
 
 namespace upwell {

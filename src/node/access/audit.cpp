@@ -5,8 +5,6 @@
 
 #include <set>
 
-#include "log/edits.h"
-
 namespace upwell {
 namespace {
 

@@ -2,7 +2,6 @@
 
 #include "base/limits.h"
 #include "log/backlog.h"
-#include "node/archive/archive_names.h"
 
 namespace upwell {
 namespace {

@@ -3,7 +3,6 @@
 #include <absl/container/btree_map.h>
 
 #include "base/sabotage.h"
-#include "node/writeback/views.h"
 #include "tiers/common/block.h"
 #include "tiers/common/compute.h"
 

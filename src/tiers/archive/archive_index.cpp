@@ -2,7 +2,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include "tiers/archive/index_tree.h"
 #include "tiers/archive/pack_reader.h"
 
 namespace upwell {

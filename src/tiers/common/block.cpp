@@ -2,8 +2,6 @@
 
 #include <blosc.h>
 
-#include <optional>
-
 #include "base/status.h"
 #include "base/units.h"
 #include "grid/copy.h"

@@ -169,20 +169,6 @@ TEST(CopyCells, ChangesExactlyThePart) {
   }
 }
 
-TEST(ContiguousOffset, FindsEveryUnbrokenRun) {
-  for (int seed = 0; seed < kSeeds; ++seed) {
-    Draw draw(seed);
-    const Box part = draw.AnyBox();
-    const Box whole = draw.BoxAround(part);
-    const std::vector<Coords> cells = CellsOf(part);
-    if (cells.empty()) continue;
-    const std::int64_t first = IndexOf(cells.front(), CellsOf(whole));
-    const bool unbroken = IndexOf(cells.back(), CellsOf(whole)) - first + 1 == std::ssize(cells);
-    ASSERT_EQ(ContiguousOffset(part, whole), unbroken ? std::optional(first) : std::nullopt)
-        << "seed " << seed;
-  }
-}
-
 TEST(FillCells, RepeatsTheValueThatAllCellsAreFinds) {
   for (const std::size_t count : {1, 2, 7, 20'000}) {
     std::vector<std::byte> cells(count * 3);
