@@ -153,7 +153,8 @@ def run_jobs(args: argparse.Namespace, numbers: range, out: Any) -> None:
     end = args.start + len(args.steps) * args.period
 
     def sweep(number: int) -> list[tuple[float, float, int]]:
-        dice, array, reads = random.Random(number), cluster[past.name], []
+        dice, array = random.Random(number), cluster[past.name]
+        reads: list[tuple[float, float, int]] = []
         time.sleep(dice.uniform(0, THINK_S))
         for first in itertools.chain([dice.randrange(PAST_STEPS)], itertools.repeat(0)):
             sides = zip(past.shape[-2:], past.chunks[-2:], strict=True)

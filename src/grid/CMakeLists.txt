@@ -1,3 +1,5 @@
-upwell_layer(grid USES base)
+pkg_check_modules(blosc REQUIRED IMPORTED_TARGET GLOBAL blosc)
+
+upwell_layer(grid USES base LINKS PkgConfig::blosc)
 # A fused multiply and add rounds differently, and only some processors have one.
 set_source_files_properties(partials.cpp PROPERTIES COMPILE_OPTIONS -ffp-contract=off)

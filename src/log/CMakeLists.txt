@@ -1,3 +1,1 @@
-pkg_check_modules(blosc REQUIRED IMPORTED_TARGET GLOBAL blosc)
-
-upwell_layer(log USES grid LINKS PkgConfig::blosc)
+upwell_layer(log USES grid)

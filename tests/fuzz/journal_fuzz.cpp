@@ -15,8 +15,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const Bytes start = EncodeFrameHead(kPlace, 0, {}).Slice(0, kChecksumAndMarkBytes);
   const Bytes frame =
       Bytes::Join(std::array{start, Bytes::Copy(std::as_bytes(std::span(data, size)))});
-  const auto count = RecordAt<std::uint32_t>(frame.span().subspan(kChecksumAndMarkBytes));
-  Seal(Writable(frame).first(std::min(FrameHeadBytes(count), SizeOf(frame))), kPlace.salt);
+  const auto [count, compressed] =
+      RecordAt<std::array<std::uint16_t, 2>>(frame.span().subspan(kChecksumAndMarkBytes));
+  const std::int64_t head_bytes = FrameHeadBytes(count, compressed != 0);
+  Seal(Writable(frame).first(std::min(head_bytes, SizeOf(frame))), kPlace.salt);
   const std::size_t listed = DecodeFrameHead(kPlace, frame.span()).size();
   UPWELL_CHECK(listed == 0 || listed == count);
 
@@ -27,8 +29,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const std::int64_t file_bytes = CeilToSector(SizeOf(frame));
   const auto found = world.Run(ScanSegment(world.runtime(), file, kPlace.salt, file_bytes));
   for (const Journal::Found& piece : *found) {
-    UPWELL_CHECK(piece.slot.size_bytes == 0 ||
-                 std::int64_t{piece.slot.offset} + piece.slot.size_bytes <= file_bytes);
+    UPWELL_CHECK(piece.slot.stored_bytes == 0 ||
+                 std::int64_t{piece.slot.offset} + piece.slot.stored_bytes <= file_bytes);
   }
   return 0;
 }

@@ -60,10 +60,10 @@ class BulkLoad : public testing::TestWithParam<std::int64_t> {
 // The disks hold over two minutes of the archive's work.
 TEST_P(BulkLoad, SlowsToTheArchivesRateWithoutStopping) {
   const std::int64_t steps = 160 * kMiB / step_bytes_;
-  for (std::int64_t step = 0; step < steps && !HasFailure(); ++step) EXPECT_LT(Write(step), 10s);
+  for (std::int64_t step = 0; step < steps && !HasFailure(); ++step) EXPECT_LT(Write(step), 8s);
   const Duration began = world_.now();
   for (std::int64_t step = steps; step < 2 * steps && !HasFailure(); ++step)
-    EXPECT_LT(Write(step), 10s);
+    EXPECT_LT(Write(step), 8s);
   EXPECT_NEAR(Seconds(world_.now() - began), 160, 20);
 }
 
@@ -226,7 +226,7 @@ TEST(Requests, AreFiveForEachShardsUpdateAndAboutOneForEachPulse) {
   };
   scenario.world.RunFor(1h);
   EXPECT_LT(billed_in_ten_minutes(false), 300 * 8 / 5);
-  EXPECT_LT(billed_in_ten_minutes(true), 30 * 20 * 5 + 1300);
+  EXPECT_LT(billed_in_ten_minutes(true), 30 * 20 * 5 + 1100);
 }
 
 }  // namespace

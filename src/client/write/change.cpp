@@ -8,6 +8,9 @@
 
 #include "base/limits.h"
 #include "client/cluster/metadata.h"
+#include "client/write/message_buffers.h"
+#include "grid/compression.h"
+#include "grid/copy.h"
 #include "grid/defaults.h"
 #include "grid/spec.h"
 #include "log/encoding.h"
@@ -201,13 +204,37 @@ Status CheckSize(const PlannedChange& change) {
   return {};
 }
 
+}  // namespace
+
 void CutParts(PlannedChange& change) {
   for (std::uint32_t i = 0; i < change.parts.size(); ++i) {
     CutIntoPieces(*change.parts[i].layout, change.parts[i].box, i, change.pieces);
   }
 }
 
-}  // namespace
+Bytes PackPieces(const PlannedChange& change, std::span<const PieceRef> pieces, bool compresses,
+                 pb::StageRequest& request) {
+  std::int64_t bytes = 0;
+  for (const PieceRef& piece : pieces) bytes += piece.bytes;
+  const Bytes cells = AllocateMessageBuffer(bytes);
+  const Bytes scratch =
+      AllocateMessageBuffer(compresses ? std::ranges::max(pieces, {}, &PieceRef::bytes).bytes : 0);
+  request.clear_stored_bytes();
+  request.clear_plain_bytes();
+  std::size_t used = 0;
+  for (const PieceRef& piece : pieces) {
+    const PlannedChange::Part& part = change.parts[piece.box];
+    const Box cut = Cuts(*part.layout, part.box)[piece.ordinal].box;
+    const std::span out(cells.mutable_data() + used, piece.bytes);
+    CopyCells(cut, part.box, part.cells, cut, out.data(), part.layout->cell_bytes());
+    const std::size_t stored = compresses ? CompressInPlace(out, scratch) : out.size();
+    request.add_stored_bytes(stored);
+    if (stored < out.size()) request.set_plain_bytes(request.plain_bytes() + piece.bytes);
+    used += stored;
+  }
+  if (request.plain_bytes() == 0) request.clear_stored_bytes();
+  return cells.Slice(0, used);
+}
 
 Status ShapeChanged(const ArrayEntry& entry) {
   return Error(Code::kShapeChanged, "the shape of array '{}' is now ({}); work from that",

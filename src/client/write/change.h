@@ -16,11 +16,12 @@ struct PlannedChange {
     std::shared_ptr<const Layout> layout;
     Box box;
     const std::byte* cells = nullptr;
+    std::vector<Bytes> packed = {};  // In their place: each piece, as it came to a combiner.
   };
 
-  pb::Change message;       // Without its id, `began` and acknowledgements.
+  pb::Change message = {};  // Without its id, `began` and acknowledgements.
   std::vector<Part> parts;  // As in the message. Empty boxes are left out.
-  std::vector<PieceRef> pieces;
+  std::vector<PieceRef> pieces = {};
   bool for_others = false;  // A node has combined it, and so it has had its one extra hop.
 };
 
@@ -32,6 +33,13 @@ Task<Result<PlannedChange>> PlanChange(Client& client, const Transaction& transa
 
 // The pieces of a change that was staged elsewhere, without their cells.
 Task<Result<PlannedChange>> PlanStaged(Client& client, const pb::Change& staged);
+
+// Lists the pieces of its parts.
+void CutParts(PlannedChange& change);
+
+// The cells of these pieces, for one message. If it `compresses` any, it says so in `request`.
+Bytes PackPieces(const PlannedChange& change, std::span<const PieceRef> pieces, bool compresses,
+                 pb::StageRequest& request);
 
 // kShapeChanged, naming the array and its present shape.
 Status ShapeChanged(const ArrayEntry& entry);

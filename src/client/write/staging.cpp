@@ -6,10 +6,7 @@
 #include "base/sabotage.h"
 #include "client/cluster/borrowing.h"
 #include "client/cluster/calls.h"
-#include "client/write/message_buffers.h"
-#include "grid/copy.h"
 #include "log/encoding.h"
-#include "wire/compression.h"
 #include "wire/forward_methods.h"
 #include "wire/methods.h"
 
@@ -33,13 +30,6 @@ bool HasTwoCopies(std::span<const ClusterMap::Member> write_set) {
 }
 
 }  // namespace
-
-std::int64_t CompressInPlace(Bytes& cells) {
-  constexpr std::size_t kLeastCompressedBytes = 16 * kKiB;
-  if (cells.size() < kLeastCompressedBytes) return 0;
-  const Bytes fewer = CompressMessage(cells, AllocateMessageBuffer(cells.size()));
-  return fewer.empty() ? 0 : std::ssize(std::exchange(cells, fewer));
-}
 
 Staging::Staging(Client& client, const PlannedChange& change, WriteId id, Retry& retry)
     : client_(client), change_(change), id_(id), retry_(retry) {
@@ -230,7 +220,7 @@ Task<Status> Staging::Send(pb::StageRequest request, const std::string& address,
     request.set_may_give_way(reservations_ != nullptr);
     request.set_prepared(reservations_ != nullptr && reservations_->prepared());
     std::vector<Bytes> cells;
-    if (!resumed_) cells.push_back(co_await Gather(parcel, request));
+    if (!resumed_) cells = co_await Gather(parcel, request);
     pb::ForwardedStage forwarded;
     if (change_.for_others) {
       *forwarded.mutable_request() = request;
@@ -260,22 +250,17 @@ Task<Status> Staging::Send(pb::StageRequest request, const std::string& address,
   }
 }
 
-Task<Bytes> Staging::Gather(const PieceList& parcel, pb::StageRequest& request) const {
-  Bytes cells = AllocateMessageBuffer(parcel.bytes);
+Task<std::vector<Bytes>> Staging::Gather(const PieceList& parcel, pb::StageRequest& request) const {
+  std::vector<Bytes> cells;
+  if (change_.for_others) {
+    request.clear_stored_bytes();
+    for (const PieceRef& piece : parcel.pieces)
+      request.add_stored_bytes(
+          cells.emplace_back(change_.parts[piece.box].packed[piece.ordinal]).size());
+    co_return cells;
+  }
   const bool compresses = client_.view().map()->level() >= Level::kRelease03;
-  const auto copy = [&] {
-    std::byte* next = cells.mutable_data();
-    parcel.ForEachBox([&](std::uint32_t index, std::span<const PieceRef> pieces) {
-      const PlannedChange::Part& part = change_.parts[index];
-      const Cuts cuts(*part.layout, part.box);
-      for (const PieceRef& piece : pieces) {
-        const Box cut = cuts[piece.ordinal].box;
-        CopyCells(cut, part.box, part.cells, cut, next, part.layout->cell_bytes());
-        next += piece.bytes;
-      }
-    });
-    request.set_plain_bytes(compresses ? CompressInPlace(cells) : 0);
-  };
+  const auto copy = [&] { cells = {PackPieces(change_, parcel.pieces, compresses, request)}; };
   const ClientOptions& options = client_.options();
   if (options.max_streams > 1 && parcel.bytes >= options.large_call_bytes() &&
       client_.staging_room().held() > kLeastOffloadedMessages * options.message_bytes) {

@@ -15,9 +15,6 @@ inline constexpr Duration kWriterPatience = 400ms;
 // Between the probes of a node that is working on a writer's behalf.
 inline constexpr Duration kLongestWriterPause = 2 * kWriterPatience;
 
-// Gives a message's `plain_bytes`. Requires that all nodes know level 3.
-std::int64_t CompressInPlace(Bytes& cells);
-
 // Its arguments must outlive it.
 class Staging {
  public:
@@ -55,7 +52,7 @@ class Staging {
   Task<> Run(Job& job, std::shared_ptr<const ClusterMap> map);
   Task<Status> Send(pb::StageRequest request, const std::string& address, const PieceList& parcel,
                     std::string& receipts, bool& watched);
-  Task<Bytes> Gather(const PieceList& parcel, pb::StageRequest& request) const;
+  Task<std::vector<Bytes>> Gather(const PieceList& parcel, pb::StageRequest& request) const;
   bool IsFinal(const Status& failure) const;  // No further try can mend it.
   Task<> Watch();
 

@@ -133,12 +133,7 @@ Task<Version> Attempt::Combine() {
   pb::StageRequest request;
   *request.mutable_whole() = message_;
   request.mutable_whole()->set_began(Raw(combined_at_));
-  std::vector<Bytes> cells;
-  for (const PlannedChange::Part& part : change_.parts) {
-    cells.push_back(Bytes::Copy(std::span(part.cells, BytesOf(*part.layout, part.box))));
-  }
-  cells = {Bytes::Join(cells)};
-  request.set_plain_bytes(CompressInPlace(cells.front()));
+  std::vector cells{PackPieces(change_, change_.pieces, /*compresses=*/true, request)};
   NoteTry(combined_at_);
   doubted_before_try_ = in_doubt_;
   const MonotonicTime began = Now();

@@ -39,7 +39,7 @@ Task<> Merger::Run() {
 Task<> Merger::Work() {
   for (;;) {
     ChunkKey chunk;
-    if (!full_.empty()) {
+    if (!full_.empty() && (!pieces_.HasIntents() || waiting_bytes_ > most_waiting_bytes_)) {
       chunk = full_.front();
       full_.pop_front();
     } else if (NextDue() <= Now()) {

@@ -9,6 +9,7 @@
 #include "log/encoding.h"
 #include "log/prepared.h"
 #include "node/access/access_control.h"
+#include "node/write/message_cells.h"
 
 namespace upwell {
 namespace {
@@ -16,6 +17,10 @@ namespace {
 // A batch fills while the one before it is under way, so batches grow as the cluster slows. But it
 // waits only this part of a failure timeout for one that is held up.
 constexpr int kFillingDivisor = 4;
+// The bytes of such a write, or of such a batch, cost more than its messages. Waiting for others
+// would only leave the disks idle.
+constexpr std::int64_t kUrgentWriteBytes = 64 * kKiB;
+constexpr std::int64_t kUrgentBatchBytes = kMiB;
 // They keep a batch well within the limits of one commit.
 constexpr std::size_t kMostWrites = 1024;
 constexpr std::size_t kMostPieces = 4 * kMaxChunksPerMessage;
@@ -23,8 +28,8 @@ constexpr int kPatientTimeouts = 3;
 
 }  // namespace
 
-Status Combiner::Add(const pb::Change& write, const Bytes& cells, const Account& account,
-                     Batch& batch) const {
+Result<std::vector<PlannedChange::Part>> Combiner::Check(const pb::Change& write,
+                                                         const Account& account) const {
   const auto rights = RightsOf(log_.state(), account);
   UPWELL_TRY(rights);
   const Status unfit(Code::kInvalidArgument, "the write cannot be combined");
@@ -33,7 +38,7 @@ Status Combiner::Add(const pb::Change& write, const Bytes& cells, const Account&
     if (!write.has_share()) UPWELL_TRY(CheckShape(*log_.state().catalog, edit.expect_shape()));
   }
   std::vector<PlannedChange::Part> parts;
-  std::int64_t offset = 0;
+  std::int64_t bytes_left = kMaxMessageCellBytes;
   std::int64_t chunks = 0;
   for (const pb::Part& part : write.parts()) {
     const auto array = log_.state().catalog->Find(ArrayId{part.array()});
@@ -43,43 +48,68 @@ Status Combiner::Add(const pb::Change& write, const Bytes& cells, const Account&
     UPWELL_TRY(write.has_share() ? CheckWithinLargestShape(*array->layout, *box)
                                  : array->Admits(*box));
     const std::int64_t bytes = BytesOf(*array->layout, *box);
-    if (bytes == 0 || bytes > std::ssize(cells) - offset) return unfit;
+    if (bytes == 0 || bytes > bytes_left) return unfit;
+    bytes_left -= bytes;
     chunks += Cuts(*array->layout, *box).size();
-    parts.push_back({array->layout, *box, cells.data() + std::exchange(offset, offset + bytes)});
+    parts.push_back({array->layout, *box});
   }
-  if (offset != std::ssize(cells) || chunks > kMaxChunksPerMessage) return unfit;
+  if (chunks > kMaxChunksPerMessage) return unfit;
+  return parts;
+}
+
+void Combiner::Add(const pb::Change& write, PlannedChange own, Batch& batch) {
   PlannedChange& change = batch.change;
-  for (const PlannedChange::Part& part : parts) {
-    CutIntoPieces(*part.layout, part.box, change.parts.size(), change.pieces);
-    change.parts.push_back(part);
+  std::int64_t bytes = 0;
+  for (PieceRef piece : own.pieces) {
+    piece.box += change.parts.size();
+    change.pieces.push_back(piece);
+    bytes += piece.bytes;
   }
+  std::ranges::move(own.parts, std::back_inserter(change.parts));
+  batch.bytes += bytes;
   change.message.mutable_parts()->MergeFrom(write.parts());
   pb::Change& kept = batch.writes.emplace_back();
   SetId(Sabotaged("combine-without-ids") ? WriteId{runtime_.Random(), 0} : IdOf(write), &kept);
   kept.set_began(write.began());
   *kept.mutable_edits() = write.edits();
   if (write.has_share()) *kept.mutable_share() = write.share();
-  batch.cells.push_back(cells);
-  return {};
+  batch.urgent = batch.urgent || bytes >= kUrgentWriteBytes || batch.IsFull();
+  if (batch.urgent) moved_on_.NotifyAll();
 }
 
-Task<Result<pb::StageResponse>> Combiner::Combine(const pb::Change& write, const Call& call,
+bool Combiner::Batch::IsFull() const {
+  return bytes >= kUrgentBatchBytes || writes.size() >= kMostWrites ||
+         change.pieces.size() >= kMostPieces;
+}
+
+Task<Result<pb::StageResponse>> Combiner::Combine(const pb::StageRequest& request, const Call& call,
                                                   Bytes cells) {
+  const pb::Change& write = request.whole();
   const Account& account = call.from->account;
   pb::StageResponse response;
+  auto parts = Check(write, account);
+  if (!parts.ok()) co_return response;
+  PlannedChange own{.parts = *std::move(parts)};
+  CutParts(own);
+  std::vector<std::int64_t> sizes;
+  for (const PieceRef& piece : own.pieces) sizes.push_back(piece.bytes);
+  auto split = co_await SplitCells(runtime_, request, std::move(cells), sizes, /*trusted=*/false);
+  if (!split.ok()) co_return response;
+  for (std::size_t i = 0; i < sizes.size(); ++i)
+    own.parts[own.pieces[i].box].packed.push_back(std::move((*split)[i]));
+
   const Key key(account.grant, account.access, IdOf(write.share()));
   const auto found = open_.find(key);
-  const bool first = found == open_.end() || found->second->writes.size() >= kMostWrites ||
-                     found->second->change.pieces.size() >= kMostPieces;
+  const bool first = found == open_.end() || found->second->IsFull();
   const std::shared_ptr<Batch> batch = first ? std::make_shared<Batch>() : found->second;
-  if (!Add(write, std::exchange(cells, {}), account, *batch).ok()) co_return response;
+  Add(write, std::move(own), *batch);
   batch->permits.push_back(std::move(*call.cell_permit));
   batch->deadline = std::min(batch->deadline, call.deadline);
   if (first) {
     open_[key] = batch;
     co_await Yield();
     const MonotonicTime until = Now() + options_.failure_timeout / kFillingDivisor;
-    while (under_way_.held() > 0 && co_await moved_on_.Wait(until)) {
+    while (!batch->urgent && under_way_.held() > 0 && co_await moved_on_.Wait(until)) {
     }
     if (open_.contains(key) && open_.at(key) == batch) open_.erase(key);
     batch->outcome.Set(co_await Commit(*batch, *call.from));
@@ -109,7 +139,7 @@ Task<Result<Version>> Combiner::Commit(Batch& batch, const Origin& from) {
     turn.reset();
     moved_on_.NotifyAll();
   }
-  batch.cells.clear();
+  batch.change.parts.clear();
   batch.permits.clear();
   if (!staged || !staged->ok()) co_return Version{};
   pb::ForwardedCommit forwarded;

@@ -26,22 +26,27 @@ class Combiner {
         combined_(counters["combined_writes"]),
         forwarder_(forwarder) {}
 
-  Task<Result<pb::StageResponse>> Combine(const pb::Change& write, const Call& call, Bytes cells);
+  Task<Result<pb::StageResponse>> Combine(const pb::StageRequest& request, const Call& call,
+                                          Bytes cells);
 
  private:
   struct Batch {
     PlannedChange change;
     std::vector<pb::Change> writes;  // Without their parts.
-    std::vector<Bytes> cells;
+    std::int64_t bytes = 0;
+    bool urgent = false;
     std::vector<Semaphore::Permit> permits;
     MonotonicTime deadline = kNever;
     Future<Result<Version>> outcome;
+
+    bool IsFull() const;
   };
   // Writes go together if they have one user, and the same collective write or none.
   using Key = std::tuple<Version, Access, WriteId>;
 
-  Status Add(const pb::Change& write, const Bytes& cells, const Account& account,
-             Batch& batch) const;
+  Result<std::vector<PlannedChange::Part>> Check(const pb::Change& write,
+                                                 const Account& account) const;
+  void Add(const pb::Change& write, PlannedChange own, Batch& batch);
   Task<Result<Version>> Commit(Batch& batch, const Origin& from);
 
   const LogView& log_;

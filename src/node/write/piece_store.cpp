@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/sabotage.h"
+#include "grid/compression.h"
 #include "log/encoding.h"
 #include "tiers/common/compute.h"
 #include "tiers/journal/journal_files.h"
@@ -258,13 +259,16 @@ Task<Result<Version>> PieceStore::Store(std::vector<Piece> pieces,
                                         const std::function<bool(const ChunkKey&)>& keep_in_memory,
                                         std::int64_t leave_bytes) {
   std::int64_t bytes = 0;
-  for (const Piece& piece : pieces) bytes += std::ssize(piece.cells) + kFramingBytes;
+  for (const Piece& piece : pieces) bytes += piece.size_bytes() + kFramingBytes;
   UPWELL_CO_TRY(co_await AwaitRoom(pieces.front().key.write, bytes, leave_bytes));
   Version least = log_.state().version;
   for (Piece& piece : pieces) {
     const auto needed = missing_.find(piece.key);
     piece.staged_at = needed == missing_.end() ? least : needed->second.version;
   }
+  std::vector<std::unique_ptr<InMemory>> in_memory;
+  Scope retaining;
+  retaining.Spawn(Into(Retain(pieces, keep_in_memory), in_memory));
   const bool was_well = journal_.health().ok();
   const auto slots = co_await journal_.Append(pieces);
   if (!slots.ok()) {
@@ -272,7 +276,7 @@ Task<Result<Version>> PieceStore::Store(std::vector<Piece> pieces,
     co_return Error(Code::kUnavailable, "the disk of node {} has failed: {}", options_.address,
                     slots.status().message());
   }
-  auto in_memory = co_await Retain(pieces, keep_in_memory);
+  co_await retaining.Join();
   co_await pacer_.Turn();
   // The log forgets a verdict once the horizon has passed it. By then, a receipt that was given
   // after the verdict must be too old as well.
@@ -289,7 +293,7 @@ Task<Result<Version>> PieceStore::Store(std::vector<Piece> pieces,
       MarkCommitted(held, needed.mapped().shard, needed.mapped().version);
     } else if (decided) {
       Release(held);  // A late repeat: the log did not count on this copy.
-    } else if (in_memory[i]) {
+    } else if (in_memory[i] && !repeats_differ) {
       held->second.in_memory = std::move(in_memory[i]);
     }
   }
@@ -424,8 +428,13 @@ Task<Result<Bytes>> PieceStore::Read(PieceKey key) {
   for (;;) {
     auto piece = held_.find(key);
     if (piece == held_.end()) co_return Error(Code::kNotFound, "this node lacks the piece");
-    if (piece->second.in_memory) co_return piece->second.in_memory->cells;
     const JournalSlot slot = piece->second.slot;
+    if (const InMemory* kept = piece->second.in_memory.get()) {
+      if (kept->cells.size() == slot.size_bytes) co_return kept->cells;
+      co_return co_await Compute(runtime_, slot.size_bytes, [slot, stored = kept->cells] {
+        return Decompress(stored, slot.size_bytes);
+      });
+    }
     auto cells = co_await journal_.Read(key, slot);
     piece = held_.find(key);
     if (piece == held_.end()) co_return cells;

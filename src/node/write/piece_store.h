@@ -60,6 +60,7 @@ class PieceStore {
   std::int64_t SizeOf(const PieceKey& key) const;
   std::optional<PieceKey> KeyAfter(const PieceKey& key) const;
 
+  bool HasIntents() const { return !intents_.empty(); }
   bool HasIntentOn(const ChunkKey& chunk) const { return intents_.contains(chunk); }
 
   bool HasIntentsOf(WriteId id) const { return intents_of_write_.contains(id); }
@@ -87,7 +88,7 @@ class PieceStore {
  private:
   Task<Status> TakeBackAwaitedPieces();
   struct InMemory {
-    Bytes cells;
+    Bytes cells;  // As they came, so perhaps compressed.
     Semaphore::Permit permit;
   };
   struct Held {

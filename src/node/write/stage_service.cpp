@@ -11,8 +11,7 @@
 #include "log/prepared.h"
 #include "node/access/access_control.h"
 #include "node/common/selections.h"
-#include "tiers/common/compute.h"
-#include "wire/compression.h"
+#include "node/write/message_cells.h"
 
 namespace upwell {
 namespace {
@@ -85,18 +84,11 @@ Task<Status> StageService::Copy(Named& named, Version began) {
 // and no waits form a circle.
 Task<Semaphore::Permit> StageService::Admit(std::uint16_t method, const std::string& head,
                                             std::int64_t bytes) {
-  const bool forwarded = method == ForwardedStageMethod::kId;
-  pb::ForwardedStage parsed;
-  std::ignore =
-      forwarded ? parsed.ParseFromString(head) : parsed.mutable_request()->ParseFromString(head);
-  bytes += std::clamp<std::int64_t>(parsed.request().plain_bytes(), 0, kMaxMessageCellBytes);
-  return memory_.Reserve(forwarded ? MemoryUse::kPeers : MemoryUse::kInbound, bytes);
-}
-
-Task<Bytes> StageService::Decompress(Bytes cells, std::int64_t plain_bytes) {
-  if (plain_bytes > kMaxMessageCellBytes) co_return Bytes();
-  co_return co_await Compute(runtime_, plain_bytes,
-                             [=] { return DecompressMessage(cells, plain_bytes); });
+  if (method == ForwardedStageMethod::kId) return memory_.Reserve(MemoryUse::kPeers, bytes);
+  pb::StageRequest request;
+  std::ignore = request.ParseFromString(head);
+  bytes += std::clamp<std::int64_t>(request.plain_bytes(), 0, kMaxMessageCellBytes);
+  return memory_.Reserve(MemoryUse::kInbound, bytes);
 }
 
 Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const Call& call,
@@ -104,10 +96,9 @@ Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const
   ++calls_;
   const absl::Cleanup ended = [this] { --calls_; };
   NoteWriter(*call.from);
-  if (request.has_whole() && request.plain_bytes() > 0)
-    cells = co_await Decompress(cells, request.plain_bytes());
-  auto staging = request.has_whole() ? combiner_.Combine(request.whole(), call, std::move(cells))
-                                     : Take(request, *call.from, std::move(cells));
+  auto staging = request.has_whole()
+                     ? combiner_.Combine(request, call, std::move(cells))
+                     : Take(request, *call.from, std::move(cells), /*trusted=*/false);
   auto response = co_await staging;
   UPWELL_CO_TRY(response);
   response->set_crowded(NoteWriter(*call.from));
@@ -117,8 +108,8 @@ Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const
 Answered<StageMethod> StageService::StageForwarded(const pb::ForwardedStage& forwarded,
                                                    const Call& /*call*/, Bytes cells) {
   const Origin from = Decode(forwarded.sender());
-  auto response =
-      co_await OnBehalfOf(from.requester, Take(forwarded.request(), from, std::move(cells)));
+  auto response = co_await OnBehalfOf(
+      from.requester, Take(forwarded.request(), from, std::move(cells), /*trusted=*/true));
   UPWELL_CO_TRY(response);
   co_return Answer<pb::StageResponse>{*std::move(response)};
 }
@@ -134,28 +125,30 @@ bool StageService::NoteWriter(const Origin& from) {
 }
 
 Task<Result<pb::StageResponse>> StageService::Take(const pb::StageRequest& request,
-                                                   const Origin& from, Bytes cells) {
+                                                   const Origin& from, Bytes cells, bool trusted) {
   auto named = PiecesNamedBy(request, from.account);
   if (named.code() == Code::kNotFound || named.code() == Code::kPermissionDenied) {
     UPWELL_CO_TRY(co_await barriers_.Pass());
     named = PiecesNamedBy(request, from.account);
   }
   UPWELL_CO_TRY(named);
-  Bytes plain = cells;
-  if (request.plain_bytes() > 0) plain = co_await Decompress(cells, request.plain_bytes());
-  if (std::ssize(plain) != (request.copy_began() != 0 ? 0 : named->bytes)) {
-    co_return Error(Code::kInvalidArgument,
-                    "the pieces do not match the {} bytes of cells that came", cells.size());
+  if (!request.stored_bytes().empty() && log_.state().level < Level::kRelease03)
+    co_return Error(Code::kUnavailable, "compressed cells need all nodes to be upgraded");
+  std::vector<std::int64_t> sizes;
+  if (request.copy_began() == 0) {
+    for (const PeerPieces::Wanted& piece : named->pieces) sizes.push_back(piece.size_bytes);
   }
+  UPWELL_CO_LET(split, co_await SplitCells(runtime_, request, std::move(cells), sizes, trusted));
+  for (std::size_t i = 0; i < split.size(); ++i) named->pieces[i].cells = std::move(split[i]);
   std::vector<Task<Result<pb::StageResponse>>> copies;
   for (std::uint64_t last = 0; const pb::StageRequest::Copy& copy : request.copies()) {
     if (copy.member() <= std::exchange(last, copy.member()) ||
         !std::ranges::is_sorted(copy.shards())) {
       co_return Error(Code::kInvalidArgument, "the copies are out of order");
     }
-    copies.push_back(Forward(request, copy, from, *named, cells, plain));
+    copies.push_back(Forward(request, copy, from, *named));
   }
-  if (copies.empty()) copies.push_back(Keep(request, from.account, *std::move(named), plain));
+  if (copies.empty()) copies.push_back(Keep(request, from.account, *std::move(named)));
   pb::StageResponse all;
   all.set_staged_at(Raw(kLatest));
   for (const auto& response : co_await WhenAll(std::move(copies))) {
@@ -170,8 +163,7 @@ Task<Result<pb::StageResponse>> StageService::Take(const pb::StageRequest& reque
 
 Task<Result<pb::StageResponse>> StageService::Forward(const pb::StageRequest& request,
                                                       const pb::StageRequest::Copy& copy,
-                                                      const Origin& from, const Named& named,
-                                                      Bytes cells, Bytes plain) {
+                                                      const Origin& from, const Named& named) {
   const MemberId member{copy.member()};
   const auto seated = [&] {
     return !copy.shards().empty() && std::ranges::all_of(copy.shards(), [&](std::uint32_t shard) {
@@ -188,15 +180,13 @@ Task<Result<pb::StageResponse>> StageService::Forward(const pb::StageRequest& re
   part.set_may_give_way(request.may_give_way());
   part.set_prepared(request.prepared());
   part.set_copy_began(request.copy_began());
-  std::vector<Bytes> slices;
-  std::size_t index = 0;
-  std::size_t offset = 0;
+  Named its;
+  std::size_t next = 0;
   for (const pb::StageRequest::Pieces& pieces : request.pieces()) {
     pb::StageRequest::Pieces* taken = nullptr;
     for (const std::int64_t ordinal : pieces.selection().ordinals()) {
-      const std::size_t size = plain.empty() ? 0 : named.pieces[index].size_bytes;
-      offset += size;
-      if (!std::ranges::binary_search(copy.shards(), Raw(named.shards[index++]))) continue;
+      const std::size_t i = next++;
+      if (!std::ranges::binary_search(copy.shards(), Raw(named.shards[i]))) continue;
       if (taken == nullptr) {
         taken = part.add_pieces();
         taken->set_part(pieces.part());
@@ -204,24 +194,22 @@ Task<Result<pb::StageResponse>> StageService::Forward(const pb::StageRequest& re
         *taken->mutable_selection()->mutable_box() = pieces.selection().box();
       }
       taken->mutable_selection()->add_ordinals(ordinal);
-      slices.push_back(plain.Slice(offset - size, size));
+      its.pieces.push_back(named.pieces[i]);
+      its.shards.push_back(named.shards[i]);
+      its.cuts.push_back(named.cuts[i]);
+      its.bytes += named.pieces[i].size_bytes;
     }
   }
-  if (slices.empty()) {  // The writer's other messages have this member's pieces.
+  if (its.pieces.empty()) {  // The writer's other messages have this member's pieces.
     pb::StageResponse nothing;
     nothing.set_staged_at(Raw(kLatest));
     co_return nothing;
   }
-  const bool whole = slices.size() == named.pieces.size();
-  if (member == log_.self()) {
-    auto own = PiecesNamedBy(part, from.account);
-    UPWELL_CO_TRY(own);
-    co_return co_await Keep(part, from.account, *std::move(own),
-                            whole ? plain : Bytes::Join(slices));
-  }
-  if (whole) {
-    part.set_plain_bytes(request.plain_bytes());
-    slices = {cells};
+  if (member == log_.self()) co_return co_await Keep(part, from.account, std::move(its));
+  std::vector<Bytes> slices;
+  for (const PeerPieces::Wanted& piece : its.pieces) {
+    slices.push_back(piece.cells);
+    if (!request.stored_bytes().empty()) part.add_stored_bytes(piece.cells.size());
   }
   Encode(from, forwarded.mutable_sender());
   forwarded_bytes_ += static_cast<std::int64_t>(TotalSize(slices));
@@ -230,8 +218,7 @@ Task<Result<pb::StageResponse>> StageService::Forward(const pb::StageRequest& re
 }
 
 Task<Result<pb::StageResponse>> StageService::Keep(const pb::StageRequest& request,
-                                                   const Account& account, Named named,
-                                                   Bytes plain) {
+                                                   const Account& account, Named named) {
   if (MemberId{request.member()} != log_.self())
     co_return Error(Code::kWrongNode, "this node has rejoined");
   const std::int64_t most_bytes = pieces_.most_bytes_per_write();
@@ -249,11 +236,9 @@ Task<Result<pb::StageResponse>> StageService::Keep(const pb::StageRequest& reque
     UPWELL_CO_TRY(co_await Copy(named, Version{request.copy_began()}));
   }
   std::vector<Piece> pieces;
-  for (std::size_t offset = 0; PeerPieces::Wanted & piece : named.pieces) {
-    pieces.push_back(
-        {.key = piece.key,
-         .cells = copies ? std::move(piece.cells) : plain.Slice(offset, piece.size_bytes)});
-    offset += piece.size_bytes;
+  for (auto& [key, size_bytes, cells] : named.pieces) {
+    const std::int64_t plain_bytes = std::ssize(cells) < size_bytes ? size_bytes : 0;
+    pieces.push_back({.key = key, .cells = std::move(cells), .plain_bytes = plain_bytes});
   }
   const auto staged_at = co_await pieces_.Store(
       std::move(pieces),

@@ -48,24 +48,21 @@ class StageService {
 
  private:
   struct Named {
-    std::vector<PeerPieces::Wanted> pieces;
-    std::vector<ShardId> shards;  // Of each piece.
+    std::vector<PeerPieces::Wanted> pieces;  // Their cells may be compressed.
+    std::vector<ShardId> shards;             // Of each piece.
     std::vector<Cut> cuts;
     std::int64_t bytes = 0;
   };
 
   Result<Named> PiecesNamedBy(const pb::StageRequest& request, const Account& account) const;
-  // `cells` are as they came, and `plain` are not compressed.
   Task<Result<pb::StageResponse>> Take(const pb::StageRequest& request, const Origin& from,
-                                       Bytes cells);
+                                       Bytes cells, bool trusted);
   Task<Result<pb::StageResponse>> Keep(const pb::StageRequest& request, const Account& account,
-                                       Named named, Bytes plain);
+                                       Named named);
   Task<Result<pb::StageResponse>> Forward(const pb::StageRequest& request,
                                           const pb::StageRequest::Copy& copy, const Origin& from,
-                                          const Named& named, Bytes cells, Bytes plain);
+                                          const Named& named);
   Task<Status> Copy(Named& named, Version began);
-  // Empty unless it gives that many bytes.
-  Task<Bytes> Decompress(Bytes cells, std::int64_t plain_bytes);
   bool NoteWriter(const Origin& from);  // Gives whether many clients are writing at once.
 
   const LogView& log_;

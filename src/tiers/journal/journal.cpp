@@ -55,8 +55,9 @@ struct Frame {
   std::vector<Piece> pieces;
   std::vector<Origin> origins;
   std::int64_t cell_bytes = 0;
+  bool compressed = false;
 
-  std::int64_t size_bytes() const { return FrameHeadBytes(pieces.size()) + cell_bytes; }
+  std::int64_t size_bytes() const { return FrameHeadBytes(pieces.size(), compressed) + cell_bytes; }
 };
 
 }  // namespace
@@ -124,7 +125,8 @@ Frame Journal::State::TakeFrame() {
     const std::size_t index = request.slots.size();
     frame.origins.push_back({queue.front(), index});
     frame.pieces.push_back(std::move(request.pieces[index]));
-    frame.cell_bytes += SizeOf(frame.pieces.back().cells);
+    frame.cell_bytes += frame.pieces.back().size_bytes();
+    frame.compressed |= frame.pieces.back().plain_bytes != 0;
     request.slots.push_back({.segment = active->number});
     ++active->holds;
     if (request.slots.size() == request.pieces.size()) queue.pop_front();
@@ -169,7 +171,7 @@ Task<Status> Journal::State::Write(Frame& frame) {
     slot.segment = frame.segment->number;
     parts.push_back(std::move(frame.pieces[i].cells));
   }
-  written_bytes += CeilToSector(frame.size_bytes());
+  written_bytes += CeilToSector(static_cast<std::int64_t>(TotalSize(parts)));
   co_return co_await WriteJoined(runtime, frame.segment->file, frame.offset, std::move(parts));
 }
 
@@ -244,8 +246,9 @@ Task<Result<std::vector<JournalSlot>>> Journal::Append(std::vector<Piece> pieces
   UPWELL_CO_TRY(state_->health);
   if (pieces.empty()) co_return std::vector<JournalSlot>();
   for (const Piece& piece : pieces) {
-    UPWELL_CHECK(SizeOf(piece.cells) <= kMaxChunkBytes, "a piece of {} bytes", piece.cells.size());
-    state_->queued_bytes += SizeOf(piece.cells);
+    UPWELL_CHECK(SizeOf(piece.cells) <= piece.size_bytes() && piece.size_bytes() <= kMaxChunkBytes,
+                 "a piece of {} bytes in {}", piece.size_bytes(), piece.cells.size());
+    state_->queued_bytes += piece.size_bytes();
   }
   const auto request = std::make_shared<Request>(state_->segments, std::move(pieces));
   state_->queue.push_back(request);

@@ -24,6 +24,9 @@ struct Piece {
   PieceKey key;
   Version staged_at{};
   Bytes cells;
+  std::int64_t plain_bytes = 0;  // If not zero, the cells are compressed. See grid/compression.h.
+
+  std::int64_t size_bytes() const { return plain_bytes != 0 ? plain_bytes : std::ssize(cells); }
 };
 
 // Where a piece lies. Only the journal reads the fields.
@@ -31,10 +34,12 @@ struct JournalSlot {
   std::uint32_t segment = 0;
   std::uint32_t offset = 0;
   std::uint32_t size_bytes = 0;  // Of its cells.
+  std::uint32_t stored_bytes = 0;
   std::uint64_t checksum = 0;
 };
 
 // Append-only segment files, named "journal-...". A segment goes when all its pieces are released.
+// A compressed piece spares the disk work but not room, so what fits never depends on the values.
 // Must outlive the tasks that call it.
 class Journal {
  public:

@@ -4,6 +4,7 @@
 
 #include "base/limits.h"
 #include "base/scope.h"
+#include "grid/compression.h"
 #include "tiers/common/compute.h"
 #include "tiers/common/direct_io.h"
 #include "tiers/common/loss.h"
@@ -15,7 +16,8 @@ namespace {
 struct Header {
   std::uint64_t checksum = 0;  // Of the header and the entries.
   std::uint64_t mark = 0;      // Lets a scan reject a sector at a glance.
-  std::uint32_t piece_count = 0;
+  std::uint16_t piece_count = 0;
+  std::uint16_t compressed = 0;  // If 1, the entries are followed by the pieces' stored sizes.
   std::uint32_t synced_bytes = 0;
 };
 
@@ -53,8 +55,10 @@ std::uint64_t MarkOf(FramePlace place) { return Checksum(BytesOf(place)); }
 std::optional<std::int64_t> PeekHeadBytes(FramePlace place, std::span<const std::byte> start) {
   if (start.size() < sizeof(Header)) return std::nullopt;
   const auto header = RecordAt<Header>(start);
-  if (header.mark != MarkOf(place) || header.piece_count > kMaxPiecesPerFrame) return std::nullopt;
-  return FrameHeadBytes(header.piece_count);
+  if (header.mark != MarkOf(place) || header.piece_count > kMaxPiecesPerFrame ||
+      header.compressed > 1)
+    return std::nullopt;
+  return FrameHeadBytes(header.piece_count, header.compressed != 0);
 }
 
 // The next sector that seems to start a frame, or else the file's end.
@@ -82,12 +86,15 @@ Task<Bytes> ReadHead(std::shared_ptr<File> file, FramePlace place, std::int64_t&
   co_return head.ok() ? *head : Bytes();
 }
 
-std::int64_t EndOf(const JournalSlot& slot) { return std::int64_t{slot.offset} + slot.size_bytes; }
+std::int64_t EndOf(const JournalSlot& slot) {
+  return std::int64_t{slot.offset} + slot.stored_bytes;
+}
 
 }  // namespace
 
-std::int64_t FrameHeadBytes(std::size_t piece_count) {
-  return static_cast<std::int64_t>(sizeof(Header) + (piece_count * sizeof(Entry)));
+std::int64_t FrameHeadBytes(std::size_t piece_count, bool compressed) {
+  const std::size_t each = sizeof(Entry) + (compressed ? sizeof(std::uint32_t) : 0);
+  return static_cast<std::int64_t>(sizeof(Header) + (piece_count * each));
 }
 
 std::uint64_t PieceChecksum(const PieceKey& key, const Bytes& cells) {
@@ -96,10 +103,12 @@ std::uint64_t PieceChecksum(const PieceKey& key, const Bytes& cells) {
 }
 
 Bytes EncodeFrameHead(FramePlace place, std::int64_t synced_bytes, std::span<const Piece> pieces) {
+  const bool compressed = std::ranges::any_of(pieces, &Piece::plain_bytes);
   const Header header{.mark = MarkOf(place),
-                      .piece_count = static_cast<std::uint32_t>(pieces.size()),
+                      .piece_count = static_cast<std::uint16_t>(pieces.size()),
+                      .compressed = compressed,
                       .synced_bytes = static_cast<std::uint32_t>(synced_bytes)};
-  Bytes head = Bytes::Allocate(FrameHeadBytes(pieces.size()));
+  Bytes head = Bytes::Allocate(FrameHeadBytes(pieces.size(), compressed));
   std::byte* next = std::ranges::copy(BytesOf(header), head.mutable_data()).out;
   for (const Piece& piece : pieces) {
     const Entry entry{.write = piece.key.write,
@@ -107,9 +116,11 @@ Bytes EncodeFrameHead(FramePlace place, std::int64_t synced_bytes, std::span<con
                       .staged_at = piece.staged_at,
                       .checksum = PieceChecksum(piece.key, piece.cells),
                       .part = piece.key.part,
-                      .size_bytes = static_cast<std::uint32_t>(piece.cells.size())};
+                      .size_bytes = static_cast<std::uint32_t>(piece.size_bytes())};
     next = std::ranges::copy(BytesOf(entry), next).out;
   }
+  for (const Piece& piece : pieces.first(compressed ? pieces.size() : 0))
+    next = std::ranges::copy(BytesOf(static_cast<std::uint32_t>(piece.cells.size())), next).out;
   Seal(Writable(head), place.salt);
   return head;
 }
@@ -119,14 +130,19 @@ std::vector<Journal::Found> DecodeFrameHead(FramePlace place, std::span<const st
   if (!size || *size > std::ssize(head) || !IsSealed(head.first(*size), place.salt)) return {};
   std::vector<Journal::Found> pieces;
   std::int64_t offset = place.offset + *size;
-  for (const Entry& entry : RecordsIn<Entry>(head.first(*size).subspan(sizeof(Header)))) {
-    if (entry.size_bytes > kMaxChunkBytes || offset > UINT32_MAX) return {};
+  const std::int64_t entries_end = FrameHeadBytes(RecordAt<Header>(head).piece_count);
+  const auto sizes = RecordsIn<std::uint32_t>(head.first(*size).subspan(entries_end));
+  for (const Entry& entry : RecordsIn<Entry>(head.first(entries_end).subspan(sizeof(Header)))) {
+    const std::uint32_t stored = sizes.empty() ? entry.size_bytes : sizes[pieces.size()];
+    if (stored > entry.size_bytes || entry.size_bytes > kMaxChunkBytes || offset > UINT32_MAX)
+      return {};
     pieces.push_back({.key = {entry.write, entry.part, entry.chunk},
                       .staged_at = entry.staged_at,
                       .slot = {.offset = static_cast<std::uint32_t>(offset),
                                .size_bytes = entry.size_bytes,
+                               .stored_bytes = stored,
                                .checksum = entry.checksum}});
-    offset += entry.size_bytes;
+    offset += stored;
   }
   return pieces;
 }
@@ -134,16 +150,17 @@ std::vector<Journal::Found> DecodeFrameHead(FramePlace place, std::span<const st
 Task<Result<Bytes>> ReadPiece(Runtime& runtime, std::shared_ptr<File> file, PieceKey key,
                               JournalSlot slot) {
   co_return co_await ReadTwiceIfDamaged([&]() -> Task<Result<Bytes>> {
-    const Result<Bytes> read = co_await ReadExactly(file, slot.offset, slot.size_bytes);
+    const Result<Bytes> read = co_await ReadExactly(file, slot.offset, slot.stored_bytes);
     UPWELL_CO_TRY(read);
     auto check = [key, slot, cells = *read]() -> Result<Bytes> {
-      if (PieceChecksum(key, cells) != slot.checksum) {
-        return Error(Code::kDataLoss, "a piece of chunk {} in the journal fails its checksum",
-                     ToString(key.chunk));
+      if (PieceChecksum(key, cells) == slot.checksum) {
+        // The piece may be kept as an image. With its sectors, it would take the allocator's next
+        // size.
+        if (slot.stored_bytes == slot.size_bytes) return Bytes::Copy(cells.span());
+        if (Bytes plain = Decompress(cells, slot.size_bytes); !plain.empty()) return plain;
       }
-      // The piece may be kept as an image. With its sectors, it would take the allocator's next
-      // size.
-      return Bytes::Copy(cells.span());
+      return Error(Code::kDataLoss, "a piece of chunk {} in the journal fails its checksum",
+                   ToString(key.chunk));
     };
     co_return co_await Compute(runtime, slot.size_bytes, std::move(check));
   });
@@ -169,7 +186,9 @@ Task<Result<std::vector<Journal::Found>>> ScanSegment(Runtime& runtime, std::sha
     }
     synced_bytes = std::max<std::int64_t>(synced_bytes, RecordAt<Header>(head.span()).synced_bytes);
     listed.insert(listed.end(), pieces.begin(), pieces.end());
-    offset = CeilToSector(EndOf(pieces.back().slot));
+    offset = pieces.front().slot.offset;
+    for (const Journal::Found& piece : pieces) offset += piece.slot.size_bytes;
+    offset = CeilToSector(offset);
   }
 
   // A head may have reached the disk without its cells. Taken for a copy, such a piece would leave

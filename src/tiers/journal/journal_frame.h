@@ -19,8 +19,9 @@ struct FramePlace {
   std::int64_t offset = 0;
 };
 
-// The bytes before the first piece's cells.
-std::int64_t FrameHeadBytes(std::size_t piece_count);
+// The bytes before the first piece's cells. A frame takes as much room as it would if none of its
+// pieces were `compressed`, and its end is left unwritten.
+std::int64_t FrameHeadBytes(std::size_t piece_count, bool compressed = false);
 
 std::uint64_t PieceChecksum(const PieceKey& key, const Bytes& cells);
 

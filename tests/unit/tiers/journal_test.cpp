@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/limits.h"
+#include "grid/compression.h"
 #include "sim/runtime/disk.h"
 #include "sim/runtime/world.h"
 #include "tiers/journal/journal_files.h"
@@ -29,7 +30,11 @@ class JournalRig {
     const std::uint64_t first = next_;
     pieces.reserve(sizes.size());
     for (const std::int64_t size : sizes) {
-      pieces.push_back({KeyOf(next_), Version{next_}, Noise(next_, size)});
+      pieces.push_back({KeyOf(next_), Version{next_}, CellsOf(next_, size)});
+      Piece& piece = pieces.back();
+      const std::size_t stored = CompressInPlace(Writable(piece.cells), Bytes::Allocate(size));
+      piece.cells = piece.cells.Slice(0, stored);
+      if (SizeOf(piece.cells) < size) piece.plain_bytes = size;
       ++next_;
     }
     const Result<std::vector<JournalSlot>> slots = co_await journal->Append(std::move(pieces));
@@ -44,7 +49,7 @@ class JournalRig {
 
   Result<Bytes> Read(std::uint64_t number) {
     Result<Bytes> cells = world.Run(journal->Read(KeyOf(number), kept.at(number)));
-    if (cells.ok()) EXPECT_TRUE(cells->text() == Noise(number, SizeOf(*cells)).text()) << number;
+    if (cells.ok()) EXPECT_TRUE(cells->text() == CellsOf(number, SizeOf(*cells)).text()) << number;
     return cells;
   }
 
@@ -79,8 +84,15 @@ class JournalRig {
   std::optional<Journal> journal;
   std::map<std::uint64_t, JournalSlot> kept;
   Scope appends;
+  bool land = false;  // Half of every other piece is zeros, so that it is compressed.
 
  private:
+  Bytes CellsOf(std::uint64_t number, std::int64_t size) const {
+    const Bytes cells = Noise(number, size);
+    if (land && number % 2 == 0) std::fill_n(cells.mutable_data(), size / 2, std::byte{0});
+    return cells;
+  }
+
   static PieceKey KeyOf(std::uint64_t number) {
     return {{number, ~number}, 3, Chunk(1, static_cast<std::int64_t>(number), 2)};
   }
@@ -98,6 +110,29 @@ void TakeRandomStep(JournalRig& rig) {
   while (!rig.kept.empty() && dice.Chance(0.6)) rig.Release(dice.Pick(rig.kept).first);
   if (dice.Chance(0.03)) rig.appends.Cancel();
   rig.world.RunFor(dice.Chance(0.02) ? 1s : dice.Between({0us, 500us}));
+}
+
+TEST(Journal, KeepsCompressedPiecesThroughPowerCuts) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    JournalRig rig(seed, 64 * kMiB);
+    rig.land = true;
+    for (int cut = 0; cut < 5; ++cut) {
+      for (int step = 0; step < 40; ++step) TakeRandomStep(rig);
+      rig.Stop();
+      rig.disk.LosePower();
+      ASSERT_EQ(rig.Restart(), 0) << seed;
+      rig.ExpectAllReadable();
+    }
+  }
+}
+
+TEST(Journal, ACompressedPieceTakesItsWholeRoomButFewerWrites) {
+  JournalRig rig(1, 64 * kMiB);
+  rig.land = true;
+  rig.world.Run(rig.Append({0, 512 * kKiB}));
+  const std::int64_t used = rig.journal->used_bytes() - rig.journal->unwritten_bytes();
+  EXPECT_GE(used, 512 * kKiB);
+  EXPECT_LT(rig.counters["journal_written_bytes"], 300 * kKiB);
 }
 
 // Garbles the first read of each place, as a bad cable might.
