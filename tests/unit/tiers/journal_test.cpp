@@ -119,7 +119,7 @@ TEST(Journal, KeepsCompressedPiecesThroughPowerCuts) {
     for (int cut = 0; cut < 5; ++cut) {
       for (int step = 0; step < 40; ++step) TakeRandomStep(rig);
       rig.Stop();
-      rig.disk.LosePower();
+      rig.disk.AfterPowerLoss();
       ASSERT_EQ(rig.Restart(), 0) << seed;
       rig.ExpectAllReadable();
     }
