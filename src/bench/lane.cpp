@@ -117,7 +117,7 @@ class Lane::Performance {
 
   Task<> Read(Call& call) {
     const Box& box = call.op->box;
-    co_await WaitUntil(due_ - kLeastWriteLead);
+    if (buffer_.empty()) co_await WaitUntil(due_ - kLeastWriteLead);
     const std::span<std::byte> buffer = BufferFor(box);
     if (!co_await WaitUntil(due_)) co_return;
     std::shared_ptr<std::byte> handed;
@@ -127,11 +127,13 @@ class Lane::Performance {
     if (read.ok()) {
       call.ready = read->tier == 0;
       const std::span<std::byte> cells(handed ? handed.get() : buffer.data(), buffer.size());
-      call.wrong = co_await lane_.runtime_->OffloadInBatch(std::ssize(cells), [&] {
+      const auto check = [&] {
         const bool wrong = stage_.ledger.CountWrong(box, cells, call.begin) > 0;
         std::ranges::fill(cells, std::byte{});  // Or a repeated read could pass by doing nothing.
         return wrong;
-      });
+      };
+      const bool brief = std::ssize(cells) <= Runtime::kMaxInlineWorkBytes;
+      call.wrong = brief ? check() : co_await lane_.runtime_->Offload(check);
     }
     lane_.calls_.push_back(call);
   }

@@ -28,6 +28,16 @@ std::uint64_t Extend(std::uint64_t key, std::int64_t index) {
   return Mix(key + 0x9e3779b97f4a7c15 * (index + 1));
 }
 
+// Checking a read should cost far less than the read.
+#ifdef __x86_64__
+[[gnu::target_clones("avx512f", "avx2", "default")]]
+#endif
+void MakeWords(std::uint32_t key, const std::uint32_t* column_keys, const std::uint32_t* land_mask,
+               const std::uint32_t* land, std::uint32_t* __restrict row, std::size_t count) {
+  for (std::size_t i = 0; i < count; ++i)
+    row[i] = (land[i] & land_mask[i]) | (WordOf(key, column_keys[i]) & ~land_mask[i]);
+}
+
 // Makes the values of a box, one row along its last dimension at a time.
 class Rows {
  public:
@@ -45,6 +55,7 @@ class Rows {
       }
     }
     row_.resize(column_keys_.size());
+    MarkLand(0);
   }
 
   // Gives `take` all the bytes in order, a run at a time.
@@ -53,21 +64,25 @@ class Rows {
     const Range& range = box_[dim];
     if (dim + 1 == box_.rank()) return MakeRow(take, range.count(), key);
     for (std::int64_t i = 0, count = range.count(); i < count; ++i) {
-      row_land_key_ = Extend(1, (range.start + i * range.step) / kLandSide);
+      const std::int64_t band = (range.start + i * range.step) / kLandSide;
+      if (dim + 2 == box_.rank() && std::exchange(band_, band) != band) MarkLand(Extend(1, band));
       ForEach(take, dim + 1, Extend(key, range.start + i * range.step));
     }
   }
 
  private:
+  void MarkLand(std::uint32_t row_key) {
+    land_mask_.resize(row_.size());
+    std::ranges::transform(land_keys_, land_mask_.begin(),
+                           [row_key, below = land_below_](auto key) {
+                             return (row_key ^ key) < below ? UINT32_MAX : 0;
+                           });
+  }
+
   template <typename Take>
   void MakeRow(Take& take, std::int64_t cells, std::uint32_t key) {
-    const std::uint32_t land_key = row_land_key_;
-    const std::uint32_t land_below = land_below_;
-    for (std::size_t i = 0; i < row_.size(); ++i) {
-      const std::uint32_t sea = WordOf(key, column_keys_[i]);
-      const std::uint32_t land = land_row_[i];
-      row_[i] = (land_key ^ land_keys_[i]) < land_below ? land : sea;
-    }
+    MakeWords(key, column_keys_.data(), land_mask_.data(), land_row_.data(), row_.data(),
+              row_.size());
     const auto* made = reinterpret_cast<const std::byte*>(row_.data());
     if (cell_bytes_ % 4 == 0) return take(std::span(made, cells * cell_bytes_));
     for (std::int64_t cell = 0; cell < cells; ++cell) {
@@ -78,9 +93,10 @@ class Rows {
   const Box& box_;
   std::int64_t cell_bytes_;
   std::uint32_t land_below_;
-  std::uint32_t row_land_key_ = 0;
+  std::int64_t band_ = -1;  // Of rows that have the same land.
   std::vector<std::uint32_t> column_keys_;
   std::vector<std::uint32_t> land_keys_;
+  std::vector<std::uint32_t> land_mask_;
   std::vector<std::uint32_t> land_row_;
   std::vector<std::uint32_t> row_;
 };

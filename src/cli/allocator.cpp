@@ -53,7 +53,8 @@ ProcessMemory OwnProcessMemory() {
 
 void RestartWithDriverAllocator(char** argv) {
   constexpr const char* kVariable = "MALLOC_CONF";
-  constexpr const char* kSettings = "narenas:32,dirty_decay_ms:-1";
+  constexpr const char* kSettings =
+      "narenas:32,dirty_decay_ms:-1,tcache_max:1048576,background_thread:false";
   const char* present = std::getenv(kVariable);
   if (present != nullptr && std::string_view(present) != kSettings) return;  // The user's own.
   if (present == nullptr) {
