@@ -9,6 +9,8 @@ namespace {
 constexpr std::int64_t kUnnoticedPart = 2000;
 // One read is kept ready for at most this many leases. If it comes outside them, it asks.
 constexpr std::int64_t kLeasesPerRead = 3;
+// To renew a lease costs far less than another round of fetches.
+constexpr std::int64_t kLeasesPerBatch = 2;
 // What a core takes to fetch a byte, and about a hundredth of what a slow network does.
 constexpr Duration kTimePerByte = 1ns;
 constexpr Duration kShortestLookPeriod = 2ms;
@@ -69,7 +71,8 @@ MonotonicTime ReadSchedule::FetchAt(std::size_t place, std::int64_t bytes,
 std::size_t ReadSchedule::Batch(std::int64_t bytes) const {
   const std::int64_t worthwhile = 2 * kRoundCostBytes / std::max<std::int64_t>(bytes, 1);
   if (!pace().known()) return std::max<std::int64_t>(worthwhile, 1);
-  const std::int64_t leased = (lease_ - slack()) / pace().interval + ReadsInBurst();
+  const std::int64_t leased =
+      (kLeasesPerBatch * lease_ - slack()) / pace().interval + ReadsInBurst();
   return std::max<std::int64_t>(std::min(worthwhile, leased), 1);
 }
 

@@ -8,6 +8,12 @@
 #include "grid/copy.h"
 
 namespace upwell {
+namespace {
+
+// However small a slice is, a node may have to load whole chunks for it.
+constexpr std::int64_t kMostCreditPerHit = 8;
+
+}  // namespace
 
 bool IsLeased(const Slice& slice, MonotonicTime now) {
   if (slice.fetching || slice.sessions.empty()) return false;
@@ -93,12 +99,13 @@ std::size_t SliceQueue::Depth() const {
   // A sweep's last guesses are in vain, and are a smaller part of it the longer it has gone on.
   // So only slices that save by travelling together earn their depth quickly.
   const auto batch = static_cast<std::int64_t>(schedule.Batch(last_bytes));
-  const auto earned =
-      std::min(static_cast<std::int64_t>(std::sqrt(2 * hits_in_a_row)), batch + hits_in_a_row / 16);
+  const std::int64_t credit = hits_in_a_row * std::clamp<std::int64_t>(batch, 2, kMostCreditPerHit);
+  const std::int64_t earned =
+      std::min({credit / 4, static_cast<std::int64_t>(std::sqrt(credit * 3 / 2)),
+                batch * 3 / 2 + hits_in_a_row / 16});
   // Reads that come in a burst leave no time to fetch between them.
   const std::int64_t in_burst = std::min(schedule.ReadsInBurst(), hits_in_a_row);
-  return std::min<std::size_t>(kMaxSlices,
-                               1 + std::max(in_burst, std::min(hits_in_a_row / 2, earned)));
+  return std::min<std::size_t>(kMaxSlices, 1 + std::max(in_burst, earned));
 }
 
 MonotonicTime SliceQueue::FetchAt(std::int64_t bytes, MonotonicTime now) const {
