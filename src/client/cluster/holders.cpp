@@ -69,7 +69,8 @@ std::uint32_t Holders::State::WidthFor(const Layout& layout, ChunkKey chunk,
 
 double Holders::State::ShedBy(NodeId node, MonotonicTime now) const {
   const auto known = nodes.find(node);
-  return known != nodes.end() && now < known->second.shed_until ? known->second.shed : 0;
+  return known != nodes.end() && now < known->second.answered + kAdviceLasts ? known->second.shed
+                                                                             : 0;
 }
 
 std::optional<Holders::Choice> Holders::Choose(const ClusterMap& map,
@@ -143,7 +144,7 @@ void Holders::NoteAnswer(NodeId id, double shed, Duration waited, MonotonicTime 
     state.hedges = std::min(state.hedges + kHedgesPerAnswer, kMostSavedHedges);
     Node& node = state.nodes[id];
     node.shed = shed;
-    node.shed_until = now + kAdviceLasts;
+    node.answered = now;
   });
 }
 
@@ -167,8 +168,11 @@ bool Holders::TryHedge(MonotonicTime now) {
 
 void Holders::NoteLate(NodeId id, MonotonicTime now) {
   state_.With([&](State& state) {
-    state.hedges = std::min(state.hedges + 1, kMostSavedHedges);
     Node& node = state.nodes[id];
+    // Then it is that request which is slow, as for a load. To send all of a busy process's readers
+    // to the other members, whose memory is cold, would make those late in turn.
+    if (node.answered > now - kLeastPatience) return;
+    state.hedges = std::min(state.hedges + 1, kMostSavedHedges);
     if (now < node.late_until) return;
     const bool again = node.late_until > now - kLongestPenalty;
     node.penalty = again ? std::min(2 * node.penalty, kLongestPenalty) : kFirstPenalty;

@@ -52,7 +52,7 @@ class Holders {
   };
   struct Node {
     double shed = 0;
-    MonotonicTime shed_until = MonotonicTime::min();
+    MonotonicTime answered = MonotonicTime::min();
     Duration penalty{};
     MonotonicTime late_until = MonotonicTime::min();
   };
