@@ -104,9 +104,11 @@ Task<Semaphore::Permit> BulkMover::AwaitTurn(Direction direction) {
   return (direction == Direction::kSend ? send_turns_ : receive_turns_).Acquire();
 }
 
-void BulkMover::StartServing() {
-  if (!std::exchange(serving_, true)) scope_.Spawn(CountRounds());
+void BulkMover::StartServing(const Poller& poller) {
+  if (std::exchange(serving_, &poller) == nullptr) scope_.Spawn(CountRounds());
 }
+
+bool BulkMover::IsPressed() const { return cores_ >= kLeastCoresForBursts && serving_->busy(); }
 
 Task<Result<std::size_t>> BulkMover::Lend(Socket& socket, Step step) {
   const auto loan = std::make_shared<Loan>(step);

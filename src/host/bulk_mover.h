@@ -42,9 +42,9 @@ class BulkMover {
   BulkMover(std::shared_ptr<Mailbox> mailbox, std::size_t cores);
 
   // From now on the loop has others to answer, and moves no large message itself.
-  void StartServing();
+  void StartServing(const Poller& poller);
   // Whether to lend. A caller with one transfer has nothing better to do than to move it.
-  bool Pays() const { return cores_ > 1 && (serving_ || transfers_ > 1); }
+  bool Pays() const { return cores_ > 1 && (serving_ != nullptr || transfers_ > 1); }
 
   // Hold the permit during `Lend`. When threads are short, turns go by the tasks' requesters.
   enum class Direction : std::uint8_t { kSend, kReceive };
@@ -58,6 +58,8 @@ class BulkMover {
   // Call before a small read or write. True if the loop has made several already since it was last
   // through its ready tasks. Such calls are then half of its work, and worth lending too.
   bool NoteSmallCall();
+  // Whether the loop is so busy that middling messages are worth lending too.
+  bool IsPressed() const;
   // Like `Lend`, for a step that moves little. It needs no turn, the socket stays with the poller,
   // and the steps of one burst share a few threads.
   Task<Result<std::size_t>> LendInBurst(Step step);
@@ -76,7 +78,7 @@ class BulkMover {
   Semaphore send_turns_;
   Semaphore receive_turns_;
   int transfers_ = 0;
-  bool serving_ = false;
+  const Poller* serving_ = nullptr;
   int small_calls_ = 0;  // In this round of the ready tasks.
   Signal round_began_;
   Scope scope_;

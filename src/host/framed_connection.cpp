@@ -18,10 +18,8 @@ struct FramePrefix {
   boost::endian::little_uint32_buf_t cell_bytes;
 };
 
-// One read takes a small message whole. A node has thousands of connections, and requests are
-// smaller than answers.
-constexpr std::size_t kAcceptedReadAheadBytes = 4 * kKiB;
-constexpr std::size_t kOutgoingReadAheadBytes = 64 * kKiB;
+// One read takes a small message whole. More would only add a copy of a large one's cells.
+constexpr std::size_t kReadAheadBytes = 4 * kKiB;
 constexpr std::size_t kLargeHeadBytes = 16 * kKiB;
 // The most that moves before other tasks get a turn.
 constexpr std::size_t kBytesPerTurn = kMiB;
@@ -30,6 +28,8 @@ constexpr std::size_t kMaxPartsPerWrite = 4096;
 constexpr std::size_t kUsualParts = 16;
 // Several messages of this size may make up a transfer that another thread can take over.
 constexpr std::size_t kLeastGatheredBytes = 16 * kKiB;
+// Late cells are made this many at a time, which the processor's cache can hold.
+constexpr std::size_t kMadeAtOnceBytes = 64 * kKiB;
 // The rest of a large message stays with the loop once it is this small.
 constexpr std::size_t kTailBytes = 64 * kKiB;
 // The most of a message that TLS may have taken from the socket and not yet handed on.
@@ -91,7 +91,14 @@ class FramedConnection final : public Connection {
     scope_.Spawn(SendQueued());
   }
 
-  void Send(std::string head, std::vector<Bytes> cells, std::shared_ptr<void> keep) override;
+  void Send(std::string head, std::vector<Bytes> cells, std::shared_ptr<void> keep) override {
+    const std::size_t size = TotalSize(cells);
+    Queue({.head = std::move(head), .cells = std::move(cells), .keep = std::move(keep)}, size);
+  }
+  void SendLate(std::string head, LateCells cells, std::shared_ptr<void> keep) override {
+    Queue({.head = std::move(head), .make = std::move(cells.make), .keep = std::move(keep)},
+          cells.size);
+  }
   Task<Result<MessageHead>> ReceiveHead() override;
   Task<Result<Bytes>> ReceiveCells() override;
   Tripwire SetTripwire() override { return stream_->socket()->SetTripwire(); }
@@ -100,13 +107,23 @@ class FramedConnection final : public Connection {
 
  private:
   struct Outgoing {
-    FramePrefix prefix;
+    FramePrefix prefix{};
     std::string head;
     std::vector<Bytes> cells;
+    std::function<Bytes()> make;  // Empty once it has its cells.
     std::shared_ptr<void> keep;
-    Requester requester;
+    Requester requester = CurrentRequester();
+    MonotonicTime queued = Now();
 
+    void Make() {
+      if (make) cells = {std::exchange(make, nullptr)()};
+    }
     std::size_t size() const { return sizeof prefix + head.size() + prefix.cell_bytes.value(); }
+  };
+  // The front of the queue. It stays valid while the loop adds to that.
+  struct Messages {
+    std::list<Outgoing>::iterator first;
+    std::size_t count = 0;
   };
 
   bool accepted() const { return options_.head_room != nullptr; }
@@ -125,10 +142,16 @@ class FramedConnection final : public Connection {
   Task<Result<std::size_t>> Lend(BulkMover::Direction direction, bool in_burst,
                                  BulkMover::Step step);
 
+  bool IsPressed() const {
+    return accepted() && options_.mover != nullptr && queued_bytes_ >= kLeastGatheredBytes &&
+           options_.mover->IsPressed();
+  }
+
+  void Queue(Outgoing message, std::size_t cell_bytes);
   Task<> SendQueued();
   Task<std::size_t> WriteElsewhere(std::size_t limit, bool in_burst);
   std::size_t WriteSome(std::size_t limit);
-  Parts Unwritten(std::size_t limit) const;
+  Parts Unwritten(Messages messages, std::size_t skip, std::size_t limit);
   std::size_t NoteWritten(const Result<std::size_t>& written);
 
   Task<Status> Fill(std::span<std::byte> target, bool starts_message);
@@ -202,20 +225,18 @@ Task<Result<std::size_t>> FramedConnection::Lend(BulkMover::Direction direction,
 // The first message of a round leaves at once. Those that follow it leave together, when the
 // sending task gets its turn. While other tasks are ready to add to them, a guess or a message
 // with many cells waits for that too.
-void FramedConnection::Send(std::string head, std::vector<Bytes> cells,
-                            std::shared_ptr<void> keep) {
+void FramedConnection::Queue(Outgoing message, std::size_t cell_bytes) {
   if (!failure_.ok()) return;
-  FramePrefix prefix{};
-  prefix.head_bytes = head.size();
-  prefix.cell_bytes = TotalSize(cells);
-  queue_.push_back(
-      {prefix, std::move(head), std::move(cells), std::move(keep), CurrentRequester()});
+  message.prefix.head_bytes = message.head.size();
+  message.prefix.cell_bytes = cell_bytes;
+  if (options_.capped_link != nullptr) message.Make();
+  queue_.push_back(std::move(message));
   queued_bytes_ += queue_.back().size();
   if (std::exchange(sending_, true)) return;
   const bool may_wait = CurrentRequester().guess || queued_bytes_ >= kLeastGatheredBytes;
   const bool gathers = may_wait && Scheduler::Current().NextWake() == MonotonicTime::min();
   if (options_.capped_link == nullptr && !IsBulk(queued_bytes_)) {
-    in_burst_ = IsInBurst();
+    in_burst_ = IsInBurst() || IsPressed();
     if (!in_burst_ && !gathers) WriteSome(kBytesPerTurn);
   }
   queue_filled_.NotifyAll();
@@ -241,7 +262,9 @@ Task<> FramedConnection::SendQueued() {
         continue;
       }
       std::size_t written = 0;
-      if (std::exchange(in_burst_, false) && !bulk && !lent_) {
+      const bool aside =
+          std::exchange(in_burst_, false) || (IsPressed() && stream_->socket()->writable());
+      if (aside && !bulk && !lent_) {
         written = co_await WriteElsewhere(granted, /*in_burst=*/true);
         if (written == 0) continue;
       } else if (!elsewhere || granted <= kTailBytes) {
@@ -259,6 +282,10 @@ Task<> FramedConnection::SendQueued() {
         wanted_back_ = wanted_back_ || lent_;
         const Status waited = co_await AwaitPeer(patience);
         if (!waited.ok()) std::ignore = Fail(waited);
+        // What they are made from is counted nowhere, and must not stay behind a slow peer.
+        for (Outgoing& message : queue_) {
+          if (message.make && Now() - message.queued >= kHurryPeriod) message.Make();
+        }
       }
     }
     bulk.reset();
@@ -268,19 +295,27 @@ Task<> FramedConnection::SendQueued() {
 }
 
 Task<std::size_t> FramedConnection::WriteElsewhere(std::size_t limit, bool in_burst) {
-  Parts parts = Unwritten(limit);
-  std::span<iovec> rest(parts);
-  co_return NoteWritten(co_await Lend(BulkMover::Direction::kSend, in_burst,
-                                      [&](std::size_t) { return WriteFront(*stream_, rest); }));
+  const Messages messages{queue_.begin(), queue_.size()};
+  Parts parts;
+  std::span<iovec> rest;
+  const auto step = [&](std::size_t done) {
+    if (rest.empty())
+      rest = parts = Unwritten(messages, front_written_ + done, limit - std::min(limit, done));
+    return WriteFront(*stream_, rest);
+  };
+  co_return NoteWritten(co_await Lend(BulkMover::Direction::kSend, in_burst, step));
 }
 
 std::size_t FramedConnection::WriteSome(std::size_t limit) {
-  return lent_ ? 0 : NoteWritten(stream_->Write(Unwritten(limit)));
+  if (lent_) return 0;
+  return NoteWritten(
+      stream_->Write(Unwritten({queue_.begin(), queue_.size()}, front_written_, limit)));
 }
 
-Parts FramedConnection::Unwritten(std::size_t limit) const {
+// Makes late cells a few at a time, in the memory of those that have just left.
+Parts FramedConnection::Unwritten(Messages messages, std::size_t skip, std::size_t limit) {
   Parts parts;
-  std::size_t skip = front_written_;
+  const std::size_t makes_above = limit - std::min(limit, kMadeAtOnceBytes);
   auto add = [&](const void* data, std::size_t size) {
     const std::size_t skipped = std::min(skip, size);
     const std::size_t taken = std::min(size - skipped, limit);
@@ -290,7 +325,15 @@ Parts FramedConnection::Unwritten(std::size_t limit) const {
     return limit != 0 && parts.size() < kMaxPartsPerWrite;
   };
   auto add_cells = [&](const Bytes& cells) { return add(cells.data(), cells.size()); };
-  for (const Outgoing& message : queue_) {
+  for (std::size_t i = 0; i < messages.count; ++i) {
+    Outgoing& message = i == 0 ? *messages.first : *++messages.first;
+    if (skip >= message.size()) {
+      skip -= message.size();
+      message.cells.clear();
+      continue;
+    }
+    if (message.make && limit <= makes_above) break;
+    message.Make();
     if (!add(&message.prefix, sizeof message.prefix) ||
         !add(message.head.data(), message.head.size()) ||
         !std::ranges::all_of(message.cells, add_cells)) {
@@ -403,10 +446,9 @@ Task<Result<std::size_t>> FramedConnection::ReadElsewhere(std::span<std::byte> t
 
 Result<std::size_t> FramedConnection::ReadSome(std::span<std::byte> target) {
   if (read_ahead_.empty()) {
-    const std::size_t ahead = accepted() ? kAcceptedReadAheadBytes : kOutgoingReadAheadBytes;
-    if (target.size() >= ahead) return stream_->Read(target);
-    const Bytes buffer = Bytes::Allocate(ahead);
-    const auto got = stream_->Read({buffer.mutable_data(), ahead});
+    if (target.size() >= kReadAheadBytes) return stream_->Read(target);
+    const Bytes buffer = Bytes::Allocate(kReadAheadBytes);
+    const auto got = stream_->Read({buffer.mutable_data(), kReadAheadBytes});
     UPWELL_TRY(got);
     read_ahead_ = buffer.Slice(0, *got);
   }

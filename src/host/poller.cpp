@@ -60,7 +60,9 @@ Status Poller::Watch(const Fd& fd, Readiness& readiness) {
 void Poller::Forget(const Fd& fd) { epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, fd.get(), nullptr); }
 
 void Poller::Poll(MonotonicTime wake) {
-  const bool wait = wake != MonotonicTime::min() && wake > BootTime();
+  const MonotonicTime began = BootTime();
+  const bool wait = wake > began;
+  backlog_ = std::min(backlog_ + (began - woke_), kBusyMemory);
   if (wait) RingBy(wake);
 
   std::array<epoll_event, kMaxEventsPerPoll> events;
@@ -70,6 +72,8 @@ void Poller::Poll(MonotonicTime wake) {
     count = epoll_wait(epoll_.get(), events.data(), kMaxEventsPerPoll, 0);
   }
   UPWELL_CHECK(count >= 0, "epoll_wait failed with errno {}", errno);
+  woke_ = wait ? BootTime() : began;
+  backlog_ = std::max(backlog_ - (woke_ - began), Duration{});
 
   for (const epoll_event& event : std::span(events).first(count)) {
     auto& readiness = *static_cast<Readiness*>(event.data.ptr);

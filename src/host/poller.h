@@ -47,9 +47,14 @@ class Poller {
   // Waits for news, until `wake` at the latest. Then wakes the waiters and runs what was posted.
   void Poll(MonotonicTime wake);
 
+  // Whether the loop has lately worked for longer than it has waited.
+  bool busy() const { return backlog_ > kBusyMemory / 4; }
+
   const std::shared_ptr<Mailbox>& mailbox() const { return mailbox_; }
 
  private:
+  static constexpr Duration kBusyMemory = 8ms;
+
   void RingBy(MonotonicTime wake);
 
   Fd epoll_;
@@ -58,6 +63,8 @@ class Poller {
   Readiness timer_readiness_;
   std::shared_ptr<Mailbox> mailbox_;
   Readiness mailbox_readiness_;
+  MonotonicTime woke_;
+  Duration backlog_{};  // Work less waiting.
 };
 
 }  // namespace upwell

@@ -62,7 +62,7 @@ class TcpNetwork final : public Network {
   Result<std::unique_ptr<Listener>> Listen(const std::string& address) override {
     auto streams = StreamListener::Open(poller_, address, options_.tls, TlsRequired());
     UPWELL_TRY(streams);
-    mover_.StartServing();
+    mover_.StartServing(poller_);
     return {std::make_unique<TcpListener>(
         std::move(*streams),
         FramingOptions{

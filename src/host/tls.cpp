@@ -36,6 +36,9 @@ constexpr std::size_t kLargestBatchBytes = 256 * kKiB;
 // A node takes this only for large messages: it has thousands of writers that wait with a full one.
 constexpr std::size_t kReceiveBufferBytes = 64 * kKiB;
 
+// Passes from one connection to the next, and so stays in the processor's cache.
+thread_local std::string spare_outgoing;
+
 class TlsStream final : public ByteStream {
  public:
   TlsStream(const TlsContext& context, std::unique_ptr<ByteStream> plain,
@@ -60,7 +63,7 @@ class TlsStream final : public ByteStream {
         (reason == SSL_R_WRONG_VERSION_NUMBER || reason == SSL_R_HTTP_REQUEST)) {
       outgoing_ = refusal_;
     }
-    UPWELL_TRY(Drain(false));
+    UPWELL_TRY(Drain());
     UPWELL_TRY(Explain(outcome));
     return outcome == 1;
   }
@@ -88,7 +91,7 @@ class TlsStream final : public ByteStream {
     const std::size_t batch_bytes =
         std::clamp(std::bit_floor(offered / 4), kBatchBytes, kLargestBatchBytes);
     if (sealed_bytes_ == 0) UPWELL_TRY(SealBatch(parts, std::min(offered, batch_bytes)));
-    UPWELL_TRY(Drain(offered > sealed_bytes_));
+    UPWELL_TRY(Drain());
     return outgoing_.empty() ? std::exchange(sealed_bytes_, 0) : 0;
   }
 
@@ -116,6 +119,7 @@ class TlsStream final : public ByteStream {
  private:
   // Small parts share a record. Large ones are sealed where they lie.
   Status SealBatch(std::span<const iovec> parts, std::size_t total) {
+    if (outgoing_.empty()) outgoing_.swap(spare_outgoing);
     outgoing_.reserve(total + total / 64 + 64);
 
     std::array<char, kRecordBytes> record;
@@ -144,8 +148,7 @@ class TlsStream final : public ByteStream {
     return {};
   }
 
-  // Keeps its buffer only if more is to follow.
-  Status Drain(bool more) {
+  Status Drain() {
     if (outgoing_.empty()) return {};
     const iovec rest{outgoing_.data() + drained_bytes_, outgoing_.size() - drained_bytes_};
     const auto put = plain_->Write({&rest, 1});
@@ -153,7 +156,8 @@ class TlsStream final : public ByteStream {
     drained_bytes_ += *put;
     if (drained_bytes_ == outgoing_.size()) {
       outgoing_.clear();
-      if (!more) outgoing_.shrink_to_fit();
+      if (outgoing_.capacity() > spare_outgoing.capacity()) outgoing_.swap(spare_outgoing);
+      outgoing_.shrink_to_fit();
       drained_bytes_ = 0;
     }
     return {};

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/status.h"
 #include "base/task.h"
+#include "runtime/network.h"
 
 namespace upwell {
 
@@ -16,6 +17,11 @@ struct Answer {
   Message message;
   std::vector<Bytes> cells = {};
   std::shared_ptr<void> keep = {};  // Destroyed once the cells have left.
+  LateCells late = {};              // If it has a size, it stands in for `cells`.
+
+  std::int64_t cell_bytes() const {
+    return static_cast<std::int64_t>(TotalSize(cells) + late.size);
+  }
 };
 
 // As the caller gets it.

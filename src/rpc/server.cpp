@@ -381,7 +381,7 @@ Task<> Server::State::Run(std::unique_ptr<Running> running, const Route& route, 
   if (running->metered()) {
     session.meter->Add(
         {.requests_per_s = 1,
-         .read_bytes_per_s = answer.ok() ? static_cast<double>(TotalSize(answer->cells)) : 0,
+         .read_bytes_per_s = answer.ok() ? static_cast<double>(answer->cell_bytes()) : 0,
          .written_bytes_per_s = static_cast<double>(cell_bytes),
          .waited_s_per_s = Seconds(runtime.Now() - request.arrived)});
   }
@@ -396,7 +396,7 @@ void Server::State::Send(Session& session, const Envelope& asked,
   Answer<std::string> content =
       answer.ok() ? std::move(*answer) : Answer<std::string>{answer.status().message()};
   const auto head_bytes = static_cast<std::int64_t>(content.message.size() + kEnvelopeBytes);
-  const auto cell_bytes = static_cast<std::int64_t>(TotalSize(content.cells));
+  const std::int64_t cell_bytes = content.cell_bytes();
   if (head_bytes > kMaxMessageHeadBytes || cell_bytes > kMaxMessageCellBytes) {
     return Send(session, asked,
                 Error(Code::kLimitExceeded, "an answer of {} + {} bytes is too large; ask for less",
@@ -408,14 +408,16 @@ void Server::State::Send(Session& session, const Envelope& asked,
                 Error(Code::kUnavailable, "too many answers are waiting to be read"));
   }
   (asked.method < kFirstPeerMethod ? sent_bytes : peer_sent_bytes) += head_bytes + cell_bytes;
-  session.connection->Send(
-      EncodeEnvelope({.kind = Kind::kAnswer,
-                      .call = asked.call,
-                      .code = answer.code(),
-                      .body = std::move(content.message),
-                      .version = session.version}),
-      std::move(content.cells),
-      std::make_shared<QueuedAnswer>(session, head_bytes, cell_bytes, std::move(content.keep)));
+  std::string head = EncodeEnvelope({.kind = Kind::kAnswer,
+                                     .call = asked.call,
+                                     .code = answer.code(),
+                                     .body = std::move(content.message),
+                                     .version = session.version});
+  auto keep =
+      std::make_shared<QueuedAnswer>(session, head_bytes, cell_bytes, std::move(content.keep));
+  if (content.late.size != 0)
+    return session.connection->SendLate(std::move(head), std::move(content.late), std::move(keep));
+  session.connection->Send(std::move(head), std::move(content.cells), std::move(keep));
 }
 
 Server::Server(Runtime& runtime, Options options, Counters& counters)

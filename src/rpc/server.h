@@ -61,7 +61,8 @@ class Server {
                 auto answer = co_await handler(request, std::move(cells), call);
                 UPWELL_CO_TRY(answer);
                 co_return Answer<std::string>{answer->message.SerializeAsString(),
-                                              std::move(answer->cells), std::move(answer->keep)};
+                                              std::move(answer->cells), std::move(answer->keep),
+                                              std::move(answer->late)};
               });
   }
 

@@ -27,6 +27,13 @@ struct MessageHead {
   std::size_t cell_bytes = 0;
 };
 
+// Cells that are made only as they leave, so that they are still in the processor's cache then, and
+// take no memory while they queue. `make` owns all that it touches, and any thread may call it.
+struct LateCells {
+  std::size_t size = 0;
+  std::function<Bytes()> make;
+};
+
 // Gives whether anything has reached a connection since the wire was set, read or not, or the
 // connection has ended. Any thread may call it, also once the connection is gone. It never waits.
 using Tripwire = std::function<bool()>;
@@ -47,6 +54,10 @@ class Connection {
   // has failed, so it can hold a permit for the bytes. Where connections compete for threads or
   // for a capped link, the message has the place of the calling task's requester.
   virtual void Send(std::string head, std::vector<Bytes> cells, std::shared_ptr<void> keep) = 0;
+  // The same. If the peer holds the message up, its cells are made within a fraction of a second.
+  virtual void SendLate(std::string head, LateCells cells, std::shared_ptr<void> keep) {
+    Send(std::move(head), {cells.make()}, std::move(keep));
+  }
 
   // Receiving takes two steps, so that the receiver can find room for the cells first. Call
   // `ReceiveCells` after each head whose `cell_bytes` is not zero.

@@ -37,12 +37,14 @@ void GuessService::Hear(const pb::LeaseRequest& report) {
 Task<> GuessService::Vouch(const pb::ReadRequest& request, const Call& call, const ReadPlan& plan,
                            Answer<pb::ReadResponse>& answer) {
   // They count as in vain until the client says otherwise, which one that has ended never will.
-  const auto bytes = static_cast<std::int64_t>(TotalSize(answer.cells));
+  const std::int64_t bytes = answer.cell_bytes();
   sent_bytes_ += bytes;
   unused_bytes_ += bytes;
   const auto serves = [&](const Cut& cut) { return log_.Serves(plan.layout->ShardOf(cut.chunk)); };
-  if (!std::ranges::all_of(plan.selected.cuts, serves)) co_return;
+  const bool is_member = std::ranges::all_of(plan.selected.cuts, serves);
   const std::int64_t unwritten = co_await FirstUnwrittenStep(plan);
+  answer.message.set_awaits_writes(unwritten != kNoStep && log_.state().lease() > Duration{});
+  if (!is_member) co_return;
   // Nothing may come between these two.
   const std::int64_t until = std::min(unwritten, FirstUnsettledStep(plan));
   leases_.Grant(request, call.from->account, plan.selected.cuts, until, answer.message);

@@ -12,6 +12,8 @@ constexpr std::int64_t kMinSharedBytes = 16 * kKiB;
 // Each run costs the loop about as much as copying this much would cost another thread.
 constexpr std::int64_t kMinRunBytes = kKiB;
 constexpr std::int64_t kMinBytesInRuns = 256 * kKiB;
+// A larger answer is better cut on one thread while another sends the one before it.
+constexpr std::int64_t kMaxLateBytes = 2 * kMiB;
 
 // The dimensions along which the cut is one unbroken run of its image, and the run's length.
 std::pair<DimMask, std::int64_t> RunOf(const Box& cut, const Box& chunk) {
@@ -25,13 +27,13 @@ std::pair<DimMask, std::int64_t> RunOf(const Box& cut, const Box& chunk) {
   return {dims, cells};
 }
 
-// A cut is sent from the image itself if it is one long run of it or, given `in_runs`, several. It
+// A cut is sent from the image itself if it is one long run of it or several. It
 // must be most of the image, since all of that stays in memory until it has left.
-bool CanShare(const Layout& layout, const Cut& cut, bool in_runs) {
+bool CanShare(const Layout& layout, const Cut& cut) {
   const std::int64_t bytes = cut.box.cell_count() * layout.cell_bytes();
   if (bytes < std::max(kMinSharedBytes, layout.chunk_bytes() / 2)) return false;
   const std::int64_t run = RunOf(cut.box, layout.BoxOf(cut.chunk)).second * layout.cell_bytes();
-  return run == bytes || (in_runs && run >= kMinRunBytes && bytes >= kMinBytesInRuns);
+  return run == bytes || (run >= kMinRunBytes && bytes >= kMinBytesInRuns);
 }
 
 void AppendRuns(const Layout& layout, const Cut& cut, const Bytes& image, std::vector<Bytes>& out) {
@@ -70,7 +72,6 @@ Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request)
     return Error(Code::kShapeChanged, "array '{}' has grown meanwhile", array->spec.name);
   }
   plan.layout = array->layout;
-  plan.in_runs = !request.guess();
   auto selected = SelectCuts(*array, request.selections());
   UPWELL_TRY(selected);
   plan.selected = *std::move(selected);
@@ -78,8 +79,7 @@ Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request)
   return plan;
 }
 
-CellCutter::CellCutter(Runtime& runtime, const ReadPlan& plan)
-    : runtime_(runtime), plan_(plan), cuts_(plan.selected.cuts.size()) {
+CellCutter::CellCutter(Runtime& runtime, const ReadPlan& plan) : runtime_(runtime), plan_(plan) {
   const auto& cuts = plan.selected.cuts;
   if (!plan.outputs.empty()) {
     joined_ = Bytes::Allocate(plan.selected.bytes);
@@ -94,29 +94,39 @@ CellCutter::CellCutter(Runtime& runtime, const ReadPlan& plan)
     }
     return;
   }
-  const auto shared = [&](const Cut& cut) { return CanShare(*plan.layout, cut, plan.in_runs); };
+  const auto shared = [&](const Cut& cut) { return CanShare(*plan.layout, cut); };
   if (std::ranges::all_of(cuts, shared)) {
     shared_.resize(cuts.size());
     return;
   }
-  joined_ = Bytes::Allocate(plan.selected.bytes);
-  for (std::size_t i = 0, offset = 0; i < cuts.size(); offset += cuts_[i++].size()) {
-    cuts_[i] = joined_.Slice(offset, cuts[i].box.cell_count() * plan.layout->cell_bytes());
-  }
+  jobs_.reserve(cuts.size());
+  offsets_.resize(cuts.size());
+  for (std::size_t i = 1; i < cuts.size(); ++i)
+    offsets_[i] = offsets_[i - 1] + cuts[i - 1].box.cell_count() * plan.layout->cell_bytes();
+}
+
+void CellCutter::Job::Run(const Layout& layout, const Bytes& joined) const {
+  const std::span out(joined.mutable_data() + offset, cut.box.cell_count() * layout.cell_bytes());
+  if (image.empty()) return FillCells(out, layout.fill_value);
+  CopyCells(cut.box, layout.BoxOf(cut.chunk), image.data(), cut.box, out.data(),
+            layout.cell_bytes());
 }
 
 void CellCutter::Take(std::size_t cut, const Image& image) {
-  const Layout& layout = *plan_.layout;
-  const std::int64_t bytes = plan_.selected.cuts[cut].box.cell_count() * layout.cell_bytes();
   lo_ = std::max(lo_, image.version);
   if (!making_.empty()) return TakeForOutput(cut, image);
-  Bytes& out = cuts_[cut];
-  if (out.empty() && !image.cells.empty()) {
-    shared_[cut] = image.cells;
+  const Cut& taken = plan_.selected.cuts[cut];
+  const std::int64_t bytes = taken.box.cell_count() * plan_.layout->cell_bytes();
+  if (shared_.empty()) {
+    jobs_.push_back({taken, image.cells, offsets_[cut]});
+  } else if (shared_[cut] = image.cells; image.cells.empty()) {
+    shared_[cut] = Bytes::Allocate(plan_.layout->chunk_bytes());
+    makes_.emplace_back([layout = plan_.layout, out = shared_[cut]]() mutable {
+      FillCells(Writable(out), layout->fill_value);
+    });
+  } else {
     return;
   }
-  if (out.empty()) out = Bytes::Allocate(bytes);
-  jobs_.push_back({plan_.selected.cuts[cut], image.cells, out});
   job_bytes_ += bytes;
 }
 
@@ -131,32 +141,31 @@ void CellCutter::TakeForOutput(std::size_t cut, const Image& image) {
 }
 
 Task<> CellCutter::Copy() {
-  auto copy = [layout = plan_.layout, jobs = std::exchange(jobs_, {}),
-               makes = std::exchange(makes_, {})]() mutable {
+  if (joined_.empty() && !jobs_.empty()) joined_ = Bytes::Allocate(plan_.selected.bytes);
+  auto copy = [layout = plan_.layout, joined = joined_, jobs = std::exchange(jobs_, {}),
+               makes = std::exchange(makes_, {})] {
     for (const auto& make : makes) make();
-    for (auto& [cut, image, out] : jobs) {
-      if (image.empty()) {
-        FillCells(Writable(out), layout->fill_value);
-      } else {
-        CopyCells(cut.box, layout->BoxOf(cut.chunk), image.data(), cut.box, out.mutable_data(),
-                  layout->cell_bytes());
-      }
-    }
+    for (const Job& job : jobs) job.Run(*layout, joined);
     return true;
   };
   co_await runtime_.OffloadInBatch(std::exchange(job_bytes_, 0), std::move(copy));
 }
 
+LateCells CellCutter::CopyLate() {
+  if (jobs_.size() != plan_.selected.cuts.size() || job_bytes_ > kMaxLateBytes) return {};
+  const auto size = static_cast<std::size_t>(job_bytes_);
+  return {size, [layout = plan_.layout, jobs = std::move(jobs_), size] {
+            Bytes joined = Bytes::Allocate(size);
+            for (const Job& job : jobs) job.Run(*layout, joined);
+            return joined;
+          }};
+}
+
 std::vector<Bytes> CellCutter::Finish() && {
   if (shared_.empty()) return {std::move(joined_)};
   std::vector<Bytes> parts;
-  for (std::size_t i = 0; i < shared_.size(); ++i) {
-    if (shared_[i].empty()) {
-      parts.push_back(std::move(cuts_[i]));
-    } else {
-      AppendRuns(*plan_.layout, plan_.selected.cuts[i], shared_[i], parts);
-    }
-  }
+  for (std::size_t i = 0; i < shared_.size(); ++i)
+    AppendRuns(*plan_.layout, plan_.selected.cuts[i], shared_[i], parts);
   return parts;
 }
 

@@ -22,7 +22,6 @@ struct ReadPlan {
   Moment moment;
   Selected selected;
   std::vector<Output> outputs = {};  // Empty if the cuts' cells are sent as they are.
-  bool in_runs = false;              // Whether the answer may have more parts than cuts.
 };
 
 Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request);
@@ -38,6 +37,9 @@ class CellCutter {
   // Cuts the cells out of the images that it keeps, on another thread if they are many. Calls may
   // overlap.
   Task<> Copy();
+  // In place of `Copy` and `Finish`, once every cut has been taken. Gives nothing, and changes
+  // nothing, if the answer is not one for the sending thread to cut.
+  LateCells CopyLate();
 
   // The newest version among the images.
   Version lo() const { return lo_; }
@@ -48,7 +50,9 @@ class CellCutter {
   struct Job {
     Cut cut;
     Bytes image;  // Empty if it is all fill.
-    Bytes out;
+    std::size_t offset = 0;
+
+    void Run(const Layout& layout, const Bytes& joined) const;
   };
 
   // An output, with as many of its images as have come.
@@ -67,9 +71,9 @@ class CellCutter {
   std::vector<Making> making_;
   std::vector<std::function<void()>> makes_;
   std::int64_t job_bytes_ = 0;
-  Bytes joined_;  // Empty if the cuts are sent from the images themselves.
-  std::vector<Bytes> cuts_;
-  std::vector<Bytes> shared_;  // Those images, but for the ones that are all fill.
+  Bytes joined_;                      // Empty until the first copy.
+  std::vector<std::size_t> offsets_;  // Of the cuts in that.
+  std::vector<Bytes> shared_;         // The images, if the cuts are sent from those.
   Version lo_{};
 };
 

@@ -183,7 +183,8 @@ Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& 
                          memory_.used_bytes() > options_.memory_bytes / 2;
   if (!passes_by)
     service_.Learn(plan.layout, std::move(chunks), ReaderId{request.reader()}, request.hint());
-  co_await cutter.Copy();
+  if (misses.empty()) answer.late = cutter.CopyLate();
+  if (answer.late.size == 0) co_await cutter.Copy();
   Tier slowest = Tier::kMemory;
   if (!misses.empty()) {
     UPWELL_CO_TRY(co_await ForEach(
@@ -204,7 +205,7 @@ Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& 
   if (!request.guess()) waits_.Add(Now() - began);
   answer.message.set_lo(Raw(cutter.lo()));
   answer.message.set_tier(Raw(slowest));
-  answer.cells = std::move(cutter).Finish();
+  if (answer.late.size == 0) answer.cells = std::move(cutter).Finish();
   co_return Status();
 }
 

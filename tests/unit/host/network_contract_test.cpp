@@ -83,6 +83,34 @@ TYPED_TEST(NetworkContract, MessagesOfAllShapesArriveWholeAndInOrder) {
   }
 }
 
+// They are more than the sockets hold, so some are made as they leave and some while they wait.
+TYPED_TEST(NetworkContract, LateCellsArriveLikeAnyOthers) {
+  const auto cells = [](std::size_t i) { return Pattern(1 + i * i * 997 % 400'001, i); };
+  for (auto [from, to] : {std::pair(&this->near, &this->far), std::pair(&this->far, &this->near)}) {
+    for (std::size_t i = 0; i < 200; ++i) {
+      const auto make = std::bind_front(cells, i);
+      if (i % 5 == 0) (*from)->Send(std::to_string(i), {make()}, nullptr);
+      if (i % 5 != 0) (*from)->SendLate(std::to_string(i), {make().size(), make}, nullptr);
+    }
+    for (std::size_t i = 0; i < 200; ++i) this->ExpectMessage(**to, std::to_string(i), cells(i));
+  }
+}
+
+TYPED_TEST(NetworkContract, LateCellsDoNotKeepTheirSourceBehindAPeerThatNeverReads) {
+  this->far->HurryWhile([] { return false; });
+  auto source = std::make_shared<Bytes>(Pattern(kMiB, 1));
+  const std::weak_ptr<Bytes> kept = source;
+  for (int i = 0; i < 64; ++i)
+    this->far->SendLate("", {kMiB, [source] { return *source; }}, nullptr);
+  source.reset();
+  const auto wait = [&]() -> Task<> {
+    for (const MonotonicTime until = Now() + 5s; !kept.expired() && Now() < until;)
+      co_await Sleep(10ms);
+  };
+  this->Await(wait());
+  EXPECT_TRUE(kept.expired());
+}
+
 TYPED_TEST(NetworkContract, CarriesTheLargestMessage) {
   const Bytes cells = Pattern(kMaxMessageCellBytes, 1);
   const std::string_view head = cells.text().substr(1, kMaxMessageHeadBytes);
