@@ -18,8 +18,8 @@ from pathlib import Path
 
 import numcodecs
 import numpy as np
-import s3_server
 import zarr
+from support import s3_server
 
 # How many arrays, their steps, a step's side, a chunk's shape, and what parts a chunk's numbers.
 STORES = {

@@ -23,9 +23,9 @@ from fcntl import F_SETPIPE_SZ, fcntl
 from pathlib import Path
 
 import numpy as np
-from s3_server import running_s3
 from support import command
 from support.command import Json
+from support.s3_server import running_s3
 
 import upwell
 

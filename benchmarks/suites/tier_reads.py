@@ -14,9 +14,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
-from s3_server import running_s3
 from support import command
 from support.command import Json
+from support.s3_server import running_s3
 
 import upwell
 

@@ -10,6 +10,11 @@ from upwell import _attributes, _native
 
 NOT_A_TIME = np.int64(np.iinfo(np.int64).min)  # As xarray encodes it.
 MARKER_KEYS = ("_FillValue", "missing_value")
+# CF's units of time by NumPy's names for them, longest first.
+TIME_UNITS: dict[Any, str] = {
+    "D": "days", "h": "hours", "m": "minutes", "s": "seconds",
+    "ms": "milliseconds", "us": "microseconds", "ns": "nanoseconds",
+}  # fmt: skip
 
 
 def has_time_units(attrs: Mapping[str, Any]) -> bool:

@@ -6,28 +6,25 @@
 namespace upwell {
 
 Result<std::vector<SourceEntry>> Cluster::StatSources(const std::vector<std::string>& paths) const {
-  return state_->Run([&](Client& client) { return upwell::StatSources(client, paths); });
+  return state_->Run(upwell::StatSources, paths);
 }
 
 Result<std::vector<SourceEntry>> Cluster::ListSource(const std::string& folder) const {
-  return state_->Run([&](Client& client) { return upwell::ListSource(client, folder); });
+  return state_->Run(upwell::ListSource, folder);
 }
 
 Result<std::string> Cluster::ReadSource(const std::string& path, std::int64_t offset,
                                         std::int64_t size_bytes, const std::string& pin) const {
-  return state_->Run(
-      [&](Client& client) { return upwell::ReadSource(client, path, offset, size_bytes, pin); });
+  return state_->Run(upwell::ReadSource, path, offset, size_bytes, pin);
 }
 
 Result<edit::Attach> Cluster::PrepareSource(std::uint64_t array, int axis,
                                             const std::vector<SourcePart>& parts) const {
-  return state_->Run(
-      [&](Client& client) { return upwell::PrepareSource(client, ArrayId{array}, axis, parts); });
+  return state_->Run(upwell::PrepareSource, ArrayId{array}, axis, parts);
 }
 
 Result<edit::Attach> Cluster::PrepareRefresh(std::uint64_t array, bool trust_times) const {
-  return state_->Run(
-      [&](Client& client) { return upwell::PrepareRefresh(client, ArrayId{array}, trust_times); });
+  return state_->Run(upwell::PrepareRefresh, ArrayId{array}, trust_times);
 }
 
 }  // namespace upwell

@@ -22,10 +22,9 @@ Task<Status> FlushFirst(Client& client, const Progress& progress) {
   request.set_flush(true);
   std::int64_t shards_left = -1;
   for (MonotonicTime moved = Now(); Now() - moved < kFlushPatience;) {
-    const Result<AdminProgress> flush = co_await Administer(client, request);
-    UPWELL_CO_TRY(flush);
-    if (flush->done) co_return Status();
-    if (std::exchange(shards_left, flush->shards_left) != shards_left) moved = Now();
+    UPWELL_CO_LET(flush, co_await Administer(client, request));
+    if (flush.done) co_return Status();
+    if (std::exchange(shards_left, flush.shards_left) != shards_left) moved = Now();
     progress.Show(fmt::format("archiving, {} left", Count(shards_left, "shard")));
   }
   co_return Error(Code::kUnavailable,
@@ -34,8 +33,7 @@ Task<Status> FlushFirst(Client& client, const Progress& progress) {
 }
 
 Task<Status> BackUpWith(HostRuntime& runtime, Client& client, const Arguments& arguments) {
-  const auto destination = OpenArchive(runtime, arguments.at("dest"));
-  UPWELL_CO_TRY(Blame("DEST", destination.status()));
+  UPWELL_CO_LET(destination, Blame("DEST", OpenArchive(runtime, arguments.at("dest"))));
   const Progress progress;
   if (!arguments.contains("no_flush")) UPWELL_CO_TRY(co_await FlushFirst(client, progress));
   BackupOptions options{
@@ -44,22 +42,18 @@ Task<Status> BackUpWith(HostRuntime& runtime, Client& client, const Arguments& a
       .on_progress = [&](std::int64_t done,
                          std::int64_t all) { progress.Show("copying", done, all); },
       .on_wait = [&] { progress.Show("waiting for the lock of an earlier backup"); }};
-  const Result<Backup> backup = co_await BackUp(client, **destination, std::move(options));
-  UPWELL_CO_TRY(backup);
+  UPWELL_CO_LET(backup, co_await BackUp(client, *destination, std::move(options)));
   progress.Clear();
-  fmt::print("{}", ToString(*backup));
+  fmt::print("{}", ToString(backup));
   co_return Status();
 }
 
 Status ListBackup(const Arguments& arguments) {
-  const auto runtime = HostRuntime::Create();
-  UPWELL_TRY(runtime);
-  const auto backup = OpenArchive(**runtime, arguments.at("dest"));
-  UPWELL_TRY(Blame("DEST", backup.status()));
-  const Result<LogState> point = (*runtime)->Run(ReadBackup(**backup));
-  UPWELL_TRY(Blame("DEST", point.status()));
+  UPWELL_LET(runtime, HostRuntime::Create());
+  UPWELL_LET(backup, Blame("DEST", OpenArchive(*runtime, arguments.at("dest"))));
+  UPWELL_LET(point, Blame("DEST", runtime->Run(ReadBackup(*backup))));
   Table table = {{"NAME", "TYPE", "SHAPE", "LATEST", "ATTACHED"}};
-  point->catalog->ForEachBelow("", nullptr, std::nullopt, [&table](const NamedEntry& entry) {
+  point.catalog->ForEachBelow("", nullptr, std::nullopt, [&table](const NamedEntry& entry) {
     if (("/" + entry.name).find("/.") != std::string::npos) return true;  // Hidden, as from `ls`.
     if (entry.group) table.push_back({entry.name + "/", "group"});
     if (!entry.array || entry.array->original != ArrayId{}) return true;
@@ -71,26 +65,24 @@ Status ListBackup(const Arguments& arguments) {
     return true;
   });
   std::sort(table.begin() + 1, table.end());
-  fmt::print("{}As of version {}.\n", FormatTable(table), Raw(point->version));
+  fmt::print("{}As of version {}.\n", FormatTable(table), Raw(point.version));
   return {};
 }
 
 Task<Status> RestoreWith(HostRuntime& runtime, Client& client, const Arguments& arguments) {
-  const auto backup = OpenArchive(runtime, arguments.at("dest"));
-  UPWELL_CO_TRY(Blame("DEST", backup.status()));
+  UPWELL_CO_LET(backup, Blame("DEST", OpenArchive(runtime, arguments.at("dest"))));
   const Progress progress;
   const auto summary = [](const Restored& restored) {
     return fmt::format("{}, {}", Count(restored.array_count, "array"),
                        FormatSize(restored.cell_bytes));
   };
   const std::string new_name = ValueOr(arguments, "as", arguments.at("name"));
-  const auto restored =
-      co_await Restore(client, **backup, arguments.at("name"), new_name,
-                       [&](const Restored& some) { progress.Show(summary(some)); });
-  UPWELL_CO_TRY(restored);
+  UPWELL_CO_LET(restored,
+                co_await Restore(client, *backup, arguments.at("name"), new_name,
+                                 [&](const Restored& some) { progress.Show(summary(some)); }));
   progress.Clear();
   fmt::print("Restored '{}' as of the backup's version {}: {}.\n", Printable(new_name),
-             Raw(restored->version), summary(*restored));
+             Raw(restored.version), summary(restored));
   co_return Status();
 }
 

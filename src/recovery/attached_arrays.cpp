@@ -1,8 +1,7 @@
 #include "recovery/attached_arrays.h"
 
-#include <map>
-
 #include "base/scope.h"
+#include "recovery/shard_copier.h"
 #include "tiers/common/loss.h"
 #include "tiers/source/manifests.h"
 
@@ -30,14 +29,6 @@ Task<Result<std::vector<std::string>>> ObjectsNeeded(Runtime& runtime, Archive& 
     if (!listed.ok()) damage.push_back(fmt::format("'{}': {}", array->spec.name, listed.message()));
   }
   co_return std::vector(objects.begin(), objects.end());
-}
-
-Task<Result<std::map<std::string, std::int64_t>>> SizesIn(Archive& archive) {
-  const auto entries = co_await archive.List(std::string(kManifestFolder));
-  UPWELL_CO_TRY(entries);
-  std::map<std::string, std::int64_t> sizes;
-  for (const ObjectEntry& entry : *entries) sizes[entry.name] = entry.size_bytes;
-  co_return sizes;
 }
 
 std::string Lacks(const std::string& name) {
@@ -72,21 +63,20 @@ Task<Status> CopyManifests(Runtime& runtime, Archive& source, Archive& destinati
   auto objects = co_await ObjectsNeeded(runtime, source, catalog, backup.damage);
   const auto attached = AttachedIn(catalog);
   if (!objects.ok() || attached.empty()) co_return objects.status();
-  UPWELL_CO_LET(originals, co_await SizesIn(source));
-  auto copies = co_await SizesIn(destination);
-  UPWELL_CO_TRY(copies);
+  UPWELL_CO_LET(originals, co_await SizesIn(source, kManifestFolder));
+  UPWELL_CO_LET(copies, co_await SizesIn(destination, kManifestFolder));
   for (const auto& [name, size_bytes] : originals) {
     if (!HoldsChecksums(name) || TwinOfManifest(name) < name ||
         !attached.contains(*ArrayOfManifest(name)))
       continue;
     objects->push_back(name);
-    if (copies->contains(name) && copies->at(name) < size_bytes) copies->erase(name);
+    if (copies.contains(name) && copies.at(name) < size_bytes) copies.erase(name);
   }
   const auto copy = [&](const std::string& name) -> Task<Status> {
     ++backup.object_count;
-    if (copies->contains(name) &&
+    if (copies.contains(name) &&
         (options.quick || (co_await ReadManifestObject(destination, name)).ok())) {
-      backup.size_bytes += copies->at(name);
+      backup.size_bytes += copies.at(name);
       co_return Status();
     }
     auto object = co_await ReadManifestObject(source, name);
@@ -108,9 +98,8 @@ Task<Status> CopyManifests(Runtime& runtime, Archive& source, Archive& destinati
 }
 
 Task<Status> PruneManifests(Archive& archive, const LogState& point) {
-  const auto sizes = co_await SizesIn(archive);
-  UPWELL_CO_TRY(sizes);
-  for (const auto& [name, size_bytes] : *sizes) {
+  UPWELL_CO_LET(sizes, co_await SizesIn(archive, kManifestFolder));
+  for (const auto& [name, size_bytes] : sizes) {
     if (IsManifestOfGoneArray(name, *point.catalog, point.next_array))
       UPWELL_CO_TRY(co_await archive.Remove(name));
   }
@@ -121,10 +110,9 @@ Task<Status> NoteMissingManifests(Runtime& runtime, Archive& archive, const Cata
                                   std::vector<std::string>& damage) {
   const auto objects = co_await ObjectsNeeded(runtime, archive, catalog, damage);
   if (!objects.ok() || objects->empty()) co_return objects.status();
-  const auto sizes = co_await SizesIn(archive);
-  UPWELL_CO_TRY(sizes);
+  UPWELL_CO_LET(sizes, co_await SizesIn(archive, kManifestFolder));
   for (const std::string& name : *objects) {
-    if (!sizes->contains(name) && !sizes->contains(TwinOfManifest(name)))
+    if (!sizes.contains(name) && !sizes.contains(TwinOfManifest(name)))
       damage.push_back(Lacks(name));
   }
   co_return Status();

@@ -58,9 +58,8 @@ class Restorer {
     spec.attributes = array.attributes.Unpack();
     spec.attached = array.source != nullptr;
     UPWELL_CO_TRY(co_await Commit(client_, {.edits = {edit::CreateArray{spec}}}));
-    const auto reader = co_await OpenArray(client_, name);
-    UPWELL_CO_TRY(reader);
-    const std::uint64_t id = Raw((*reader)->array_id());
+    UPWELL_CO_LET(reader, co_await OpenArray(client_, name));
+    const std::uint64_t id = Raw(reader->array_id());
     if (array.source) {
       UPWELL_CO_LET(
           parts, co_await manifests_.Find({array.layout, array.source}, {0, array.source->stop()}));
@@ -92,9 +91,8 @@ class Restorer {
 
  private:
   Task<Status> CopyShard(ShardRoot root, const ArrayEntry& array, std::uint64_t to) {
-    const Result<RootPointer> pointer = DecodePointer(root.pointer);
-    UPWELL_CO_TRY(pointer);
-    for (const Doubt& doubt : pointer->doubts) {
+    UPWELL_CO_LET(pointer, DecodePointer(root.pointer));
+    for (const Doubt& doubt : pointer.doubts) {
       if (doubt.buckets != 0 && doubt.first.array <= array.id() && array.id() <= doubt.last.array)
         co_return Lacks(array, "part of the index was lost before the backup was made");
     }
@@ -184,15 +182,14 @@ Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name
                                std::function<void(const Restored&)> on_progress) {
   UPWELL_CO_TRY(CheckName(name));
   UPWELL_CO_TRY(CheckName(new_name));
-  const Result<LogState> point = co_await ReadBackup(backup);
-  UPWELL_CO_TRY(point);
+  UPWELL_CO_LET(point, co_await ReadBackup(backup));
   const std::string staging = fmt::format("restoring-{:08x}", client.runtime().Random() >> 32);
   const auto staged = [&](const std::string& old) {
     return staging + "/copy" + old.substr(name.size());
   };
   std::vector<edit::CreateGroup> groups;
   Entries arrays;
-  point->catalog->ForEachBelow(name, nullptr, std::nullopt, [&](const NamedEntry& entry) {
+  point.catalog->ForEachBelow(name, nullptr, std::nullopt, [&](const NamedEntry& entry) {
     if (entry.group) groups.push_back({staged(entry.name), *entry.group});
     if (entry.array && entry.array->original == ArrayId{}) arrays.push_back(entry.array);
     return true;
@@ -205,8 +202,8 @@ Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name
   UPWELL_CO_TRY(
       co_await CheckRoomFor(client, groups.empty() ? arrays[0].get() : nullptr, new_name));
 
-  Restorer restorer(client, backup, *point, std::move(on_progress));
-  restorer.restored.version = point->version;
+  Restorer restorer(client, backup, point, std::move(on_progress));
+  restorer.restored.version = point.version;
   Transaction last;
   Status status;
   for (std::size_t i = 0; status.ok() && i < groups.size(); ++i)

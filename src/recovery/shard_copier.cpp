@@ -10,14 +10,14 @@ constexpr std::int64_t kMaxHeldBytes = 256 * kMiB;
 constexpr std::size_t kObjectsCopiedAtOnce = 4;  // Of each shard.
 constexpr int kReadAttempts = 3;                 // A bad transfer must not be taken for damage.
 
-Task<Result<std::map<std::string, std::int64_t>>> SizesIn(Archive& archive, ShardId shard) {
-  UPWELL_CO_LET(entries, co_await archive.List(ShardFolder(shard)));
-  std::map<std::string, std::int64_t> sizes;
+}  // namespace
+
+Task<Result<ObjectSizes>> SizesIn(Archive& archive, std::string_view folder) {
+  UPWELL_CO_LET(entries, co_await archive.List(std::string(folder)));
+  ObjectSizes sizes;
   for (const ObjectEntry& entry : entries) sizes[entry.name] = entry.size_bytes;
   co_return sizes;
 }
-
-}  // namespace
 
 ShardCopier::ShardCopier(Runtime& runtime, Archive& source, Archive& destination,
                          const BackupOptions& options)
@@ -32,8 +32,8 @@ ShardCopier::ShardCopier(Runtime& runtime, Archive& source, Archive& destination
 
 Task<Status> ShardCopier::Copy(ShardRoot root, Backup& backup) {
   if (root.pointer.empty()) co_return Status();
-  UPWELL_CO_LET(originals, co_await SizesIn(source_, root.shard));
-  UPWELL_CO_LET(copies, co_await SizesIn(destination_, root.shard));
+  UPWELL_CO_LET(originals, co_await SizesIn(source_, ShardFolder(root.shard)));
+  UPWELL_CO_LET(copies, co_await SizesIn(destination_, ShardFolder(root.shard)));
   Result<Inventory> inventory = co_await TakeInventory(source_pages_, root);
   // Held objects may have cells that no index names. Without an index, any object may.
   std::vector<Revisions> holds;
@@ -66,9 +66,10 @@ Task<Status> ShardCopier::Copy(ShardRoot root, Backup& backup) {
 }
 
 Task<Status> ShardCopier::CopyObject(const std::string& name,
-                                     const std::vector<SealedBlock>& blocks, const Sizes& originals,
-                                     const Sizes& copies, Backup& backup) {
-  const Sizes& known = originals.contains(name) ? originals : copies;
+                                     const std::vector<SealedBlock>& blocks,
+                                     const ObjectSizes& originals, const ObjectSizes& copies,
+                                     Backup& backup) {
+  const ObjectSizes& known = originals.contains(name) ? originals : copies;
   const std::int64_t size_bytes = known.contains(name) ? known.at(name) : 0;
   ++backup.object_count;
   backup.size_bytes += size_bytes;
@@ -106,7 +107,7 @@ Task<Status> ShardCopier::Store(const std::string& name, Bytes object) {
 
 // Fails with kDataLoss if the object is missing or damaged.
 Task<Result<Bytes>> ShardCopier::ReadSound(Archive& archive, const std::string& name,
-                                           const Sizes& sizes,
+                                           const ObjectSizes& sizes,
                                            const std::vector<SealedBlock>& blocks) {
   const Status missing = Error(Code::kDataLoss, "The archive lacks {}", name);
   if (!sizes.contains(name)) co_return missing;

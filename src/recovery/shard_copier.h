@@ -9,6 +9,9 @@
 
 namespace upwell {
 
+using ObjectSizes = std::map<std::string, std::int64_t>;  // By name.
+Task<Result<ObjectSizes>> SizesIn(Archive& archive, std::string_view folder);
+
 class ShardCopier {
  public:
   ShardCopier(Runtime& runtime, Archive& source, Archive& destination,
@@ -23,11 +26,9 @@ class ShardCopier {
   std::int64_t copied_bytes() const { return copied_bytes_; }
 
  private:
-  using Sizes = std::map<std::string, std::int64_t>;
-
   Task<Status> CopyObject(const std::string& name, const std::vector<SealedBlock>& blocks,
-                          const Sizes& originals, const Sizes& copies, Backup& backup);
-  Task<Result<Bytes>> ReadSound(Archive& archive, const std::string& name, const Sizes& sizes,
+                          const ObjectSizes& originals, const ObjectSizes& copies, Backup& backup);
+  Task<Result<Bytes>> ReadSound(Archive& archive, const std::string& name, const ObjectSizes& sizes,
                                 const std::vector<SealedBlock>& blocks);
   Task<Status> Store(const std::string& name, Bytes object);
 

@@ -19,7 +19,7 @@ from harness import BINARY, ROOT, upwell, wait_until
 from upwell import Unavailable
 
 sys.path.insert(0, str(ROOT / "benchmarks"))
-from s3_server import WEED, running_s3
+from support.s3_server import WEED, running_s3
 
 SHAPE = (4, 64, 512)
 

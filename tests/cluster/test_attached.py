@@ -25,7 +25,7 @@ from harness import upwell as command
 import upwell
 
 sys.path.insert(0, str(ROOT / "benchmarks"))
-from s3_server import WEED, running_s3, send
+from support.s3_server import WEED, running_s3, send
 
 CELLS = np.random.default_rng(0).integers(1, 99, (24, 40, 60)).astype("f4")
 STEPS_IN_CHUNK = 2

@@ -7,7 +7,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).parents[2] / "benchmarks"))
 
-from s3_server import send
+from support.s3_server import send
 
 DIMS = "time", "y", "x"
 

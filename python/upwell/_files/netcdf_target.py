@@ -21,12 +21,7 @@ from upwell._catalog import Contents, join
 from upwell._files.outgoing import Outgoing, digest_of, plain, unlimited_dims
 from upwell._files.placing import sync
 from upwell._files.zarr_source import is_bookkeeping
-from upwell._fills import NOT_A_TIME, markers
-
-_TIME_UNITS = {
-    "D": "days", "h": "hours", "m": "minutes", "s": "seconds",
-    "ms": "milliseconds", "us": "microseconds", "ns": "nanoseconds",
-}  # fmt: skip
+from upwell._fills import NOT_A_TIME, TIME_UNITS, markers
 
 
 def _rounds_writes(attribute: str) -> bool:
@@ -72,8 +67,8 @@ def set_attrs(holder: Any, attrs: Mapping[str, Any], stored: Mapping[str, str]) 
 
 def _time_dtype(dtype: np.dtype[Any]) -> tuple[np.dtype[Any], str]:
     unit = np.datetime_data(dtype)[0]
-    unit = unit if unit in _TIME_UNITS else "D"  # Weeks, months and years.
-    return np.dtype(f"{dtype.kind}8[{unit}]"), _TIME_UNITS[unit]
+    unit = unit if unit in TIME_UNITS else "D"  # Weeks, months and years.
+    return np.dtype(f"{dtype.kind}8[{unit}]"), TIME_UNITS[unit]
 
 
 def storable(cells: NDArray[Any]) -> NDArray[Any]:

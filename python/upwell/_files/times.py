@@ -9,15 +9,11 @@ import cftime
 import numpy as np
 from numpy.typing import NDArray
 
-from upwell._fills import NOT_A_TIME, has_time_units
+from upwell._fills import NOT_A_TIME, TIME_UNITS, has_time_units
 
 Attrs = Mapping[str, Any]
 
-# CF's units of time, longest first, and NumPy's names for them.
-UNITS: dict[str, Any] = {
-    "days": "D", "hours": "h", "minutes": "m", "seconds": "s",
-    "milliseconds": "ms", "microseconds": "us", "nanoseconds": "ns",
-}  # fmt: skip
+UNITS = {units: short for short, units in TIME_UNITS.items()}
 _USUAL_CALENDARS = ("standard", "gregorian", "proleptic_gregorian")
 _EPOCH = "1970-01-01"
 
@@ -55,8 +51,7 @@ def _ticks(times: NDArray[Any]) -> tuple[NDArray[np.int64], str]:
     if times.dtype == object:
         ticks = cftime.date2num(times, f"microseconds since {_EPOCH}", times[0].calendar)
         return np.asarray(ticks, np.int64), "microseconds"
-    names = {short: units for units, short in UNITS.items()}
-    return times.view(np.int64), names[np.datetime_data(times.dtype)[0]]
+    return times.view(np.int64), TIME_UNITS[np.datetime_data(times.dtype)[0]]
 
 
 def _whole_units(ticks: NDArray[np.int64], tick: str) -> str:

@@ -1,9 +1,8 @@
 """Lets `xarray.open_dataset` read an array or a group, lazily."""
 
-import os
+import inspect
 import sys
 import uuid
-from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -156,17 +155,18 @@ class _NoSuchDataset(NotFound, FileNotFoundError):
     """Programs that were written for xarray's other backends catch the second."""
 
 
-def _fetch(
-    source: Any, snapshot: str | None, group: str | None, credentials: Any
-) -> tuple[Session, Contents]:
-    session, name = locate(source, credentials)
-    if inner := (group or "").strip("/"):
+def _fetch(source: Any, options: dict[str, Any]) -> tuple[Session, Contents, dict[str, Any]]:
+    """Takes Upwell's own options out of `options`. Also gives the steps to show of each group."""
+    session, name = locate(source, options.pop("credentials", None))
+    if inner := (options.pop("group", None) or "").strip("/"):
         name = join(name, inner)
-    session = session if snapshot is None else session.at(snapshot)
+    if (snapshot := options.pop("snapshot", None)) is not None:
+        session = session.at(snapshot)
     try:
-        return session, Contents.fetch(session, name)
+        root = Contents.fetch(session, name)
     except NotFound as error:
         raise _NoSuchDataset(*error.args) from None
+    return session, root, _published(root) if options.pop("published", False) else {}
 
 
 class UpwellBackend(BackendEntrypoint):
@@ -174,45 +174,22 @@ class UpwellBackend(BackendEntrypoint):
 
     description = "Open arrays and groups of an Upwell cluster"
     supports_groups = True
+    # xarray switches these off for `decode_cf=False`.
+    open_dataset_parameters = tuple(
+        inspect.signature(StoreBackendEntrypoint().open_dataset).parameters
+    )
 
     def guess_can_open(self, filename_or_obj: Any) -> bool:
         return _is_url(filename_or_obj) or isinstance(filename_or_obj, Array | Group)
 
-    def open_dataset(
-        self,
-        filename_or_obj: Any,
-        *,
-        drop_variables: str | Iterable[str] | None = None,
-        mask_and_scale: Any = True,
-        decode_times: Any = True,
-        concat_characters: Any = True,
-        decode_coords: Any = True,
-        use_cftime: Any = None,
-        decode_timedelta: Any = None,
-        snapshot: str | None = None,
-        group: str | None = None,
-        published: bool = False,
-        credentials: str | os.PathLike[str] | None = None,
-    ) -> xr.Dataset:
-        """With `published`, shows only the steps that are published and not dropped."""
-        session, root = _fetch(filename_or_obj, snapshot, group, credentials)
-        return _decode(
-            session,
-            root,
-            _published(root).get("", {}) if published else {},
-            drop_variables=drop_variables,
-            mask_and_scale=mask_and_scale,
-            decode_times=decode_times,
-            concat_characters=concat_characters,
-            decode_coords=decode_coords,
-            use_cftime=use_cftime,
-            decode_timedelta=decode_timedelta,
-        )
+    def open_dataset(self, filename_or_obj: Any, **options: Any) -> xr.Dataset:
+        """Takes xarray's options, and `snapshot`, `group`, `credentials` and `published`, which
+        shows only the steps that are published and not dropped."""
+        session, root, steps = _fetch(filename_or_obj, options)
+        return _decode(session, root, steps.get("", {}), **options)
 
     def open_groups_as_dict(self, filename_or_obj: Any, **options: Any) -> dict[str, xr.Dataset]:
-        where = (options.pop(key, None) for key in ("snapshot", "group", "credentials"))
-        session, root = _fetch(filename_or_obj, *where)
-        steps = _published(root) if options.pop("published", False) else {}
+        session, root, steps = _fetch(filename_or_obj, options)
         return {
             f"/{path}": _decode(session, group, steps.get(path, {}), **options)
             for path, group in root.walk()

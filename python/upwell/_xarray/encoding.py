@@ -16,6 +16,7 @@ from upwell._catalog import Contents
 from upwell._fills import (
     MARKER_KEYS,
     NOT_A_TIME,
+    TIME_UNITS,
     cf_attrs,
     counts_time,
     has_time_units,
@@ -29,7 +30,6 @@ from upwell._xarray.times import time_encoding
 from upwell._xarray.values import MAX_LOADED_BYTES, prepared
 
 _PACKING_KEYS = (*SCALE_KEYS, *MARKER_KEYS, "_Unsigned", "dtype")
-_SPAN_UNITS = ("day", "hour", "minute", "second", "millisecond", "microsecond", "nanosecond")
 _CHUNK_KEYS = ("chunks", "chunksizes")
 _ASKABLE_KEYS = {*CODING_KEYS, *_CHUNK_KEYS, "coordinates", *conventions.CF_RELATED_DATA}
 # Lossless compression and checksums, which every array has, and xarray's notes about a file.
@@ -267,7 +267,7 @@ def _check_suits(name: str, variable: xr.Variable, dtype: Any, attrs: Mapping[st
             raise ValueError(f"{name!r} is stored as {dtype}, which cannot hold {variable.dtype}")
         return
     if kind == "m":
-        suits = str(units).lower().removesuffix("s") in _SPAN_UNITS
+        suits = str(units).lower().removesuffix("s") + "s" in TIME_UNITS.values()
     elif kind in "MO":
         suits = has_time_units(attrs)
     else:

@@ -75,9 +75,8 @@ Task<Result<std::vector<SourceEntry>>> StatSources(Client& client,
     const auto batch = paths.first(std::min<std::size_t>(paths.size(), kMaxBrowsedPaths));
     pb::BrowseRequest request;
     request.mutable_stat()->Add(batch.begin(), batch.end());
-    const auto response = co_await Browse(client, request);
-    UPWELL_CO_TRY(response);
-    AddEntries(*response, entries);
+    UPWELL_CO_LET(response, co_await Browse(client, request));
+    AddEntries(response, entries);
     paths = paths.subspan(batch.size());
   }
   co_return entries;
@@ -86,10 +85,9 @@ Task<Result<std::vector<SourceEntry>>> StatSources(Client& client,
 Task<Result<std::vector<SourceEntry>>> ListSource(Client& client, std::string folder) {
   pb::BrowseRequest request;
   request.set_list(folder);
-  const auto response = co_await Browse(client, request);
-  UPWELL_CO_TRY(response);
+  UPWELL_CO_LET(response, co_await Browse(client, request));
   std::vector<SourceEntry> entries;
-  AddEntries(*response, entries);
+  AddEntries(response, entries);
   co_return entries;
 }
 
@@ -103,20 +101,18 @@ Task<Result<std::string>> ReadSource(Client& client, std::string path, std::int6
   for (;;) {
     read.set_offset(offset + std::ssize(data));
     read.set_size_bytes(std::min(size_bytes - std::ssize(data), kMaxBrowsedBytes));
-    const auto response = co_await Browse(client, request);
-    UPWELL_CO_TRY(response);
-    data += response->data();
-    if (std::ssize(data) >= size_bytes || std::ssize(response->data()) < read.size_bytes())
+    UPWELL_CO_LET(response, co_await Browse(client, request));
+    data += response.data();
+    if (std::ssize(data) >= size_bytes || std::ssize(response.data()) < read.size_bytes())
       co_return data;
-    read.set_pin(response->entries().empty() ? pin : response->entries(0).pin());
+    read.set_pin(response.entries().empty() ? pin : response.entries(0).pin());
   }
 }
 
 Task<Result<edit::Attach>> PrepareSource(Client& client, ArrayId array, int axis,
                                          std::span<const SourcePart> parts) {
-  const auto known = co_await RefreshArray(client, array);
-  UPWELL_CO_TRY(known);
-  const auto facts = (*known)->facts();
+  UPWELL_CO_LET(known, co_await RefreshArray(client, array));
+  const auto facts = known->facts();
   const ArrayEntry& entry = facts->entry;
   if (axis < 0 || axis >= entry.layout->rank) {
     co_return Error(Code::kInvalidArgument, "array '{}' has no axis {}", entry.spec.name, axis);
@@ -137,12 +133,11 @@ Task<Result<edit::Attach>> PrepareSource(Client& client, ArrayId array, int axis
       co_return Error(Code::kShapeChanged, "array '{}' goes on at {}, but {} starts at {}",
                       entry.spec.name, next, part.path, part.start);
     }
-    auto slabs = EncodeInSlabs(part, entry, axis, attach.start());
-    UPWELL_CO_TRY(slabs);
+    UPWELL_CO_LET(slabs, EncodeInSlabs(part, entry, axis, attach.start()));
     next += part.shape[axis];
     source.set_last_path(part.path == source.path() ? "" : part.path);
     source.set_last_start(part.start - part.skipped_steps);
-    std::ranges::move(*slabs, std::back_inserter(all));
+    std::ranges::move(slabs, std::back_inserter(all));
   }
   UPWELL_CO_TRY(co_await AddSlabs(client, entry, std::move(all), attach));
   source.set_stop(std::max(next, attach.start()));
@@ -169,9 +164,8 @@ Task<Result<edit::Attach>> PrepareCopyOfSource(
 
 // A new listing is made first, so that the comparison proves it too.
 Task<Result<edit::Attach>> PrepareRefresh(Client& client, ArrayId array, bool trust_times) {
-  const auto known = co_await RefreshArray(client, array);
-  UPWELL_CO_TRY(known);
-  const auto facts = (*known)->facts();
+  UPWELL_CO_LET(known, co_await RefreshArray(client, array));
+  const auto facts = known->facts();
   const pb::Source* source = facts->entry.source.get();
   if (source == nullptr) co_return NothingAttached(facts->entry);
   pb::Attach attach;
@@ -188,14 +182,13 @@ Task<Result<edit::Attach>> PrepareRefresh(Client& client, ArrayId array, bool tr
   request.set_axis(source->axis());
   *request.mutable_top() = source->top();
   request.set_renew(true);
-  const auto renewed = co_await Extend(client, facts->entry, request);
-  UPWELL_CO_TRY(renewed);
+  UPWELL_CO_LET(renewed, co_await Extend(client, facts->entry, request));
   UPWELL_CO_TRY(co_await Compare(client, array));
-  if (renewed->top().SerializeAsString() == source->top().SerializeAsString())
+  if (renewed.top().SerializeAsString() == source->top().SerializeAsString())
     co_return co_await PrepareSource(client, array, source->axis(), {});
   attach.set_builds_on(DigestOf(source));
   attach.set_renews(true);
-  *attach.mutable_source()->mutable_top() = renewed->top();
+  *attach.mutable_source()->mutable_top() = renewed.top();
   co_return edit::Attach{0, source->stop(), attach.SerializeAsString()};
 }
 

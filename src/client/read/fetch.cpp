@@ -283,9 +283,8 @@ Task<bool> Round::Hedge(const Share& late, std::vector<Answered>& answers) {
     part->share.parcel.Add(piece);
   }
   const auto ask = [&](std::size_t i) -> Task<Status> {
-    auto reply = co_await Send(answers[i].share);
-    UPWELL_CO_TRY(reply);
-    answers[i].reply = *std::move(reply);
+    UPWELL_CO_LET(reply, co_await Send(answers[i].share));
+    answers[i].reply = std::move(reply);
     co_return HasCells(answers[i].reply.message) ? Status() : Status(Code::kUnavailable, "");
   };
   // Meanwhile nobody looks whether the late node is lost.

@@ -104,36 +104,34 @@ Result<SourceStat> Inspect(const Found& found, const std::string& path) {
 // A store to a mapped page sets the file's time only if the page was clean, so a file that may have
 // dirty ones is written out first. Opening it also makes NFS ask its server.
 Result<SourceStat> StatPath(const SourcePlaces& places, const std::string& path) {
-  const auto found = Find(places, path);
-  UPWELL_TRY(found);
-  auto stat = Inspect(*found, path);
+  UPWELL_LET(found, Find(places, path));
+  auto stat = Inspect(found, path);
   if (!stat.ok() || stat->entry.kind != SourceEntry::Kind::kFile || !stat->is_recent()) return stat;
-  const Fd file(open(PathOf(found->file).c_str(), O_RDONLY | O_CLOEXEC));
+  const Fd file(open(PathOf(found.file).c_str(), O_RDONLY | O_CLOEXEC));
   fdatasync(file.get());
-  return Inspect(*found, path);
+  return Inspect(found, path);
 }
 
 Result<SourceBytes> ReadPath(const SourcePlaces& places, const std::string& path,
                              std::int64_t offset, std::int64_t size) {
-  auto found = Find(places, path);
-  UPWELL_TRY(found);
-  auto stat = Inspect(*found, path);
+  UPWELL_LET(found, Find(places, path));
+  auto stat = Inspect(found, path);
   UPWELL_TRY(stat);
   if (stat->missing()) return SourceBytes{*stat};
   if (stat->entry.kind != SourceEntry::Kind::kFile)
     return Error(Code::kPermissionDenied, "{} is a folder, not a file", path);
-  Fd file(open(PathOf(found->file).c_str(), O_RDONLY | O_CLOEXEC));
+  Fd file(open(PathOf(found.file).c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.valid()) return Failure("open", path);
   fcntl(file.get(), F_SETFL, O_DIRECT);  // Refused where there is no direct I/O.
-  found->file = std::move(file);
+  found.file = std::move(file);
   const std::int64_t end = stat->entry.size_bytes;
   if (offset < 0) offset = std::max<std::int64_t>(end - size, 0);
   Result<Bytes> bytes = Bytes();
   if (offset < end && size > 0)
-    bytes = ReadDirect(found->file, offset, std::min(size, end - offset), path);
+    bytes = ReadDirect(found.file, offset, std::min(size, end - offset), path);
   if (!bytes.ok()) return Status(Code::kIoError, bytes.status().message());
   // A writer stamps the file before it changes any bytes.
-  stat = Inspect(*found, path);
+  stat = Inspect(found, path);
   UPWELL_TRY(stat);
   return SourceBytes{*stat, *std::move(bytes)};
 }
@@ -142,19 +140,18 @@ Result<SourceBytes> ReadPath(const SourcePlaces& places, const std::string& path
 // Opening the folder makes NFS forget what it has cached of it.
 Result<std::vector<SourceStat>> ListPath(const SourcePlaces& places, const std::string& folder,
                                          std::size_t limit) {
-  const auto found = Find(places, folder);
-  UPWELL_TRY(found);
+  UPWELL_LET(found, Find(places, folder));
   std::vector<SourceStat> entries;
-  if (!found->file.valid()) return entries;
+  if (!found.file.valid()) return entries;
   std::error_code error;
-  for (fs::directory_iterator next(PathOf(found->file), error); next != fs::end(next);
+  for (fs::directory_iterator next(PathOf(found.file), error); next != fs::end(next);
        next.increment(error)) {
     if (entries.size() == limit)
       return Error(Code::kLimitExceeded, "{} has over {} entries", folder, limit);
     const std::string name = next->path().filename();
     const std::string path = fs::path(folder) / name;
     struct stat info{};
-    if (fstatat(found->file.get(), name.c_str(), &info, AT_SYMLINK_NOFOLLOW) != 0) {
+    if (fstatat(found.file.get(), name.c_str(), &info, AT_SYMLINK_NOFOLLOW) != 0) {
       if (errno != ENOENT) return Failure("look at", path);
       // It has just gone, or the mount remembers that it was missing.
       return Error(Code::kUnavailable, "{} is listed in its folder, but cannot be found yet", path);
@@ -163,7 +160,7 @@ Result<std::vector<SourceStat>> ListPath(const SourcePlaces& places, const std::
     if (stat.code() != Code::kPermissionDenied) UPWELL_TRY(stat);
     if (stat.ok() && S_ISREG(info.st_mode) && stat->is_recent()) {
       // As in `StatPath`, but a store has too many files to wait for each.
-      const Fd file(openat(found->file.get(), name.c_str(), O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+      const Fd file(openat(found.file.get(), name.c_str(), O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
       sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE);
     }
     SourceEntry& entry = entries.emplace_back(stat.ok() ? *stat : SourceStat()).entry;
@@ -195,10 +192,9 @@ class DirectorySource final : public SourceStore {
   }
 
   Task<Result<std::vector<SourceEntry>>> List(std::string folder, std::size_t limit) override {
-    auto stats = co_await ListOnceSettled(folder, folder, limit);
-    UPWELL_CO_TRY(stats);
+    UPWELL_CO_LET(stats, co_await ListOnceSettled(folder, folder, limit));
     std::vector<SourceEntry> entries;
-    for (SourceStat& stat : *stats) entries.push_back(std::move(stat.entry));
+    for (SourceStat& stat : stats) entries.push_back(std::move(stat.entry));
     std::ranges::sort(entries, {}, &SourceEntry::name);
     co_return entries;
   }
@@ -211,9 +207,8 @@ class DirectorySource final : public SourceStore {
     for (; depth >= 0; --depth) {
       const std::vector<std::string> level = std::exchange(below, {});
       const auto list = [&](std::size_t i) -> Task<Status> {
-        auto stats = co_await ListOnceSettled(folder, folder + "/" + level[i]);
-        UPWELL_CO_TRY(stats);
-        for (SourceStat& stat : *stats) {
+        UPWELL_CO_LET(stats, co_await ListOnceSettled(folder, folder + "/" + level[i]));
+        for (SourceStat& stat : stats) {
           stat.entry.name.insert(0, level[i]);
           if (stat.entry.kind == SourceEntry::Kind::kFolder) below.push_back(stat.entry.name + "/");
           if (stat.entry.kind == SourceEntry::Kind::kFile) visit(stat);

@@ -109,9 +109,8 @@ Answered<CommitMethod> CommitService::Commit(const pb::Change& change, const Cal
     forwarded.set_vouched(true);
     forwarded.mutable_change()->clear_receipts();
   }
-  auto response = co_await forwarder_.Commit(forwarded, call.deadline);
-  UPWELL_CO_TRY(response);
-  co_return Answer<pb::CommitResponse>{*std::move(response)};
+  UPWELL_CO_LET(response, co_await forwarder_.Commit(forwarded, call.deadline));
+  co_return Answer<pb::CommitResponse>{std::move(response)};
 }
 
 Answered<CommitMethod> CommitService::CommitForwarded(const pb::ForwardedCommit& forwarded,
@@ -270,8 +269,7 @@ void CommitService::CondenseAcks(pb::Change& change) {
 
 Status CommitService::Foresee(const pb::Change& change, const Origin& from, bool vouched) {
   const LogState& state = log_.state();
-  const auto rights = RightsOf(state, from.account);
-  UPWELL_TRY(rights);
+  UPWELL_LET(rights, RightsOf(state, from.account));
   if (Version{change.began()} > state.version) {
     return {Code::kInvalidArgument, "the change began in the future"};
   }
@@ -291,7 +289,7 @@ Status CommitService::Foresee(const pb::Change& change, const Origin& from, bool
   if (WritesCells(change) && !vouched)
     UPWELL_TRY(receipts_.Check(*state.catalog, change, from.account));
   // A trial doubles the edits' cost on this node, so those who may edit anything are spared it.
-  if (rights->MayWrite("") || !EditsCatalog(change)) return {};
+  if (rights.MayWrite("") || !EditsCatalog(change)) return {};
   pb::Change trial = change;
   for (pb::Edit& edit : *trial.mutable_edits()) {
     if (!edit.has_create_array()) continue;

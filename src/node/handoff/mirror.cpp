@@ -123,18 +123,17 @@ Task<Result<std::uint64_t>> Mirror::CopyNew(std::string address, const Feed& fee
   const bool warms = IsUrgent(feed);
   Status left_out;
   for (std::optional<std::uint64_t> serial;;) {
-    const auto page =
-        co_await caller_.Call<ListBlocksMethod>(address, request, Now() + options_.failure_timeout);
-    UPWELL_CO_TRY(page);
-    if (!serial) serial = page->message.serial();
-    for (const pb::BlockName& name : page->message.blocks()) {
+    UPWELL_CO_LET(page, co_await caller_.Call<ListBlocksMethod>(address, request,
+                                                                Now() + options_.failure_timeout));
+    if (!serial) serial = page.message.serial();
+    for (const pb::BlockName& name : page.message.blocks()) {
       const Status copied = co_await CopyBlock(address, feed, name);
       if (in_memory) tiers_.policy().OnInherited(Decode(name.chunk()), Now());
       if (copied.code() == Code::kNoSpace) left_out = copied;
       if (copied.code() == Code::kUnavailable || (!left_out.ok() && !warms)) co_return copied;
     }
-    if (!page->message.has_last()) co_return left_out.ok() ? Result(*serial) : left_out;
-    *request.mutable_after() = page->message.last();
+    if (!page.message.has_last()) co_return left_out.ok() ? Result(*serial) : left_out;
+    *request.mutable_after() = page.message.last();
     if (!warms) co_await Sleep(kPausePerPage);
   }
 }
@@ -156,11 +155,10 @@ Task<Status> Mirror::CopyBlock(const std::string& address, const Feed& feed,
   const MonotonicTime began = Now();
   {
     const auto room = co_await tiers_.memory().Reserve(MemoryUse::kPrefetch, most_bytes);
-    const auto block =
-        co_await caller_.Call<CopyBlockMethod>(address, name, Now() + options_.failure_timeout);
-    UPWELL_CO_TRY(block);
-    if (co_await disk.Put(chunk, version, block->cells, spare))
-      mirrored_bytes_ += std::ssize(block->cells);
+    UPWELL_CO_LET(block, co_await caller_.Call<CopyBlockMethod>(address, name,
+                                                                Now() + options_.failure_timeout));
+    if (co_await disk.Put(chunk, version, block.cells, spare))
+      mirrored_bytes_ += std::ssize(block.cells);
   }
   // A handoff may wait for this pass, so one copy that met a fault must not stop it for minutes.
   if (spare && std::exchange(requests_seen_, requests_) != requests_)
@@ -190,13 +188,12 @@ Answered<ListBlocksMethod> Mirror::List(const pb::ListBlocksRequest& request) {
 
 Answered<CopyBlockMethod> Mirror::Copy(const pb::BlockName& request) {
   ++served_;
-  const auto block =
-      co_await tiers_.disk().Get(Decode(request.chunk()), Version{request.version()});
-  UPWELL_CO_TRY(block);
+  UPWELL_CO_LET(block,
+                co_await tiers_.disk().Get(Decode(request.chunk()), Version{request.version()}));
   co_return Answer<pb::Empty>{
-      .cells = {*block},
+      .cells = {block},
       .keep = std::make_shared<Semaphore::Permit>(
-          co_await tiers_.memory().Reserve(MemoryUse::kPeers, std::ssize(*block)))};
+          co_await tiers_.memory().Reserve(MemoryUse::kPeers, std::ssize(block)))};
 }
 
 }  // namespace upwell

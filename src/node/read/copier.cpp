@@ -91,13 +91,12 @@ Answered<CopyImageMethod> Copier::Copy(const pb::CopyImageRequest& request, cons
   answer.message.set_cold(images_.Peek(*array->layout, chunk, moment.at) == nullptr &&
                           !co_await images_.IsNear(array->layout, chunk));
   if (answer.message.cold()) co_return answer;
-  const auto loaded = co_await service_.Load(array->layout, chunk, moment);
-  UPWELL_CO_TRY(loaded);
+  UPWELL_CO_LET(loaded, co_await service_.Load(array->layout, chunk, moment));
   answer.keep = std::make_shared<Semaphore::Permit>(
       co_await tiers_.memory().Reserve(MemoryUse::kPeers, array->layout->chunk_bytes()));
-  answer.message.set_version(Raw(loaded->image.version));
+  answer.message.set_version(Raw(loaded.image.version));
   answer.message.set_last_freed(Raw(log_.state().last_freed));
-  if (!loaded->image.cells.empty()) answer.cells = {loaded->image.cells};
+  if (!loaded.image.cells.empty()) answer.cells = {loaded.image.cells};
   co_return answer;
 }
 

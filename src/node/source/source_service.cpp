@@ -49,9 +49,8 @@ Answered<BrowseMethod> SourceService::Browse(const pb::BrowseRequest& request) {
   if (request.has_read()) {
     UPWELL_CO_TRY(co_await Read(request.read(), answer.message));
   } else if (request.stat().empty()) {
-    const auto entries = co_await store_.List(request.list(), kMaxListedEntries);
-    UPWELL_CO_TRY(entries);
-    for (const SourceEntry& entry : *entries) Add(entry, answer.message);
+    UPWELL_CO_LET(entries, co_await store_.List(request.list(), kMaxListedEntries));
+    for (const SourceEntry& entry : entries) Add(entry, answer.message);
   } else {
     UPWELL_CO_TRY(co_await Stat({request.stat().begin(), request.stat().end()}, answer.message));
   }
@@ -89,13 +88,12 @@ Task<Status> SourceService::Read(const pb::BrowseRequest::Read& request, pb::Bro
                     request.size_bytes(), request.offset());
   }
   const auto permit = co_await reading_.Acquire(request.size_bytes());
-  const auto read = co_await store_.Read(request.path(), request.offset(), request.size_bytes());
-  UPWELL_CO_TRY(read);
-  if (read->stat.missing()) co_return Error(Code::kNotFound, "there is no {}", request.path());
-  if (!request.pin().empty() && request.pin() != read->stat.entry.pin)
+  UPWELL_CO_LET(read, co_await store_.Read(request.path(), request.offset(), request.size_bytes()));
+  if (read.stat.missing()) co_return Error(Code::kNotFound, "there is no {}", request.path());
+  if (!request.pin().empty() && request.pin() != read.stat.entry.pin)
     co_return Error(Code::kDataLoss, "{} changed while it was read; try again", request.path());
-  Add(read->stat.entry, out);
-  out.set_data(std::string(read->bytes.text()));
+  Add(read.stat.entry, out);
+  out.set_data(std::string(read.bytes.text()));
   co_return Status();
 }
 
@@ -104,9 +102,8 @@ Task<Result<std::shared_ptr<const ArrayEntry>>> SourceService::FindWritable(Arra
   UPWELL_CO_TRY(co_await barriers_.Pass());
   const auto array = log_.state().catalog->Find(id);
   if (!array) co_return NoSuchArray(id);
-  const auto rights = RightsOf(log_.state(), call.from->account);
-  UPWELL_CO_TRY(rights);
-  UPWELL_CO_TRY(rights->CheckWrite(array->spec.name));
+  UPWELL_CO_LET(rights, RightsOf(log_.state(), call.from->account));
+  UPWELL_CO_TRY(rights.CheckWrite(array->spec.name));
   co_return array;
 }
 
@@ -120,9 +117,8 @@ Task<Result<std::vector<pb::SourcePart>>> SourceService::Record(AttachedArray ar
       slabs[i].push_back(std::move(parts[i]));
       co_return Status();
     }
-    auto listed = co_await ListZarr(store_, parts[i], axis);
-    UPWELL_CO_TRY(listed);
-    slabs[i] = *std::move(listed);
+    UPWELL_CO_LET(listed, co_await ListZarr(store_, parts[i], axis));
+    slabs[i] = std::move(listed);
     co_return Status();
   }));
   parts.clear();
@@ -163,9 +159,8 @@ Task<Result<std::vector<pb::SourcePart>>> SourceService::PartsToRenew(AttachedAr
 Answered<ExtendManifestMethod> SourceService::Extend(const pb::ExtendManifestRequest& request,
                                                      const Call& call) {
   const ArrayId id{request.array()};
-  const auto found = co_await FindWritable(id, call);
-  UPWELL_CO_TRY(found);
-  const ArrayEntry& array = **found;
+  UPWELL_CO_LET(found, co_await FindWritable(id, call));
+  const ArrayEntry& array = *found;
   for (const auto* list : {&request.top().parts(), &request.parts()}) {
     for (const pb::SourcePart& part : *list)
       UPWELL_CO_TRY(CheckPart(part, *array.layout, array.spec.dtype, request.axis()));
@@ -200,9 +195,8 @@ Answered<ExtendManifestMethod> SourceService::Extend(const pb::ExtendManifestReq
 
 Answered<CompareSourceMethod> SourceService::Compare(const pb::CompareSourceRequest& request,
                                                      const Call& call) {
-  const auto found = co_await FindWritable(ArrayId{request.array()}, call);
-  UPWELL_CO_TRY(found);
-  const ArrayEntry& array = **found;
+  UPWELL_CO_LET(found, co_await FindWritable(ArrayId{request.array()}, call));
+  const ArrayEntry& array = *found;
   if (!array.source) co_return NothingAttached(array);
   const std::int64_t chunks = NumbersOf(array).size();
   const std::int64_t batch = std::clamp<std::int64_t>(request.batch(), 0, chunks);

@@ -195,10 +195,9 @@ Task<Status> Manifests::Collect(const AttachedArray& array,
   }
   for (const pb::Manifest::Link& link : page->links()) {
     if (!Overlap(IndicesOf(link), indices)) continue;
-    const auto below = co_await Follow(array, link, above);
-    UPWELL_CO_TRY(below);
+    UPWELL_CO_LET(below, co_await Follow(array, link, above));
     UPWELL_CO_TRY(
-        co_await Collect(array, {*below, &(*below)->manifest}, link.height(), indices, parts));
+        co_await Collect(array, {below, &below->manifest}, link.height(), indices, parts));
   }
   co_return Status();
 }
@@ -212,9 +211,8 @@ Task<Status> Manifests::ListObjects(AttachedArray array, std::set<std::string>& 
     left.pop_back();
     objects.insert(CopiesOf(array.layout->array, link.object()).front());
     if (link.height() == 0) continue;
-    const auto page = co_await Follow(array, link, above);
-    UPWELL_CO_TRY(page);
-    for (const pb::Manifest::Link& below : (*page)->manifest.links())
+    UPWELL_CO_LET(page, co_await Follow(array, link, above));
+    for (const pb::Manifest::Link& below : page->manifest.links())
       left.emplace_back(below, link.height());
   }
   co_return Status();
@@ -261,10 +259,9 @@ Task<Result<Manifests::PagePointer>> Manifests::Load(AttachedArray array, pb::Ma
       const auto block = co_await archive_.Get(name, link.offset(), link.block_bytes());
       UPWELL_CO_TRY(block);
       const auto parse = [array, link, block = *block]() -> Result<PagePointer> {
-        const auto text = DecodeBlock(block, link.page_bytes(), SealOf(array.layout->array, link));
-        UPWELL_TRY(text);
-        auto parsed = std::make_shared<Page>(Page{.charge_bytes = kParsedGrowth * SizeOf(*text)});
-        if (!parsed->manifest.ParseFromArray(text->data(), static_cast<int>(text->size())))
+        UPWELL_LET(text, DecodeBlock(block, link.page_bytes(), SealOf(array.layout->array, link)));
+        auto parsed = std::make_shared<Page>(Page{.charge_bytes = kParsedGrowth * SizeOf(text)});
+        if (!parsed->manifest.ParseFromArray(text.data(), static_cast<int>(text.size())))
           return Status(Code::kDataLoss, "a page does not parse");
         UPWELL_TRY(CheckParts(parsed->manifest, array));
         return PagePointer(std::move(parsed));

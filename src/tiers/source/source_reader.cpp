@@ -168,9 +168,8 @@ Task<Result<Bytes>> SourceReader::Load(AttachedArray array, ChunkKey chunk) {
   const auto layout = array.layout;
   const int axis = array.source->axis();
   const Box whole = layout->BoxOf(chunk);
-  const auto parts = co_await manifests_.Find(array, whole[axis]);
-  UPWELL_CO_TRY(parts);
-  const std::vector<Cut> cuts = CutsOf(array, chunk, *parts);
+  UPWELL_CO_LET(parts, co_await manifests_.Find(array, whole[axis]));
+  const std::vector<Cut> cuts = CutsOf(array, chunk, parts);
   std::int64_t largest_bytes = 1;
   for (const Cut& cut : cuts)
     largest_bytes = std::max(largest_bytes, BytesBehind(*cut.part, cut.box));
@@ -183,10 +182,9 @@ Task<Result<Bytes>> SourceReader::Load(AttachedArray array, ChunkKey chunk) {
   const auto width = std::clamp<std::int64_t>(reserved_bytes / largest_bytes, 1, kMaxReadsAtOnce);
   const Status status = co_await ForEach(cuts.size(), width, [&](std::size_t i) -> Task<Status> {
     std::uint64_t checksum = 0;
-    auto cells = co_await ReadChecked(array, cuts[i], checksum);
-    UPWELL_CO_TRY(cells);
-    if (cells->empty()) co_return Status();
-    Range& indices = layers.emplace_back(cuts[i].box, *std::move(cells)).first[axis];
+    UPWELL_CO_LET(cells, co_await ReadChecked(array, cuts[i], checksum));
+    if (cells.empty()) co_return Status();
+    Range& indices = layers.emplace_back(cuts[i].box, std::move(cells)).first[axis];
     indices = {indices.start + cuts[i].part->start(), indices.stop + cuts[i].part->start()};
     co_return Status();
   });
@@ -354,9 +352,8 @@ Task<Result<Bytes>> SourceReader::ReadChunked(const AttachedArray& array, const 
   const pb::SourceEncoding& encoding = cut.part->encoding();
   const std::int64_t size_bytes = BytesBehind(*cut.part, cut.box);
   std::int64_t skipped_codecs = 0;
-  auto fetched = co_await Fetch(cut, size_bytes, skipped_codecs);
-  UPWELL_CO_TRY(fetched);
-  if (!fetched->bytes) {
+  UPWELL_CO_LET(fetched, co_await Fetch(cut, size_bytes, skipped_codecs));
+  if (!fetched.bytes) {
     if (encoding.fill_value().empty()) co_return Bytes();
     const Bytes cell =
         ConvertCells(Bytes::Copy(encoding.fill_value()), encoding, array.source->dtype());
@@ -365,7 +362,7 @@ Task<Result<Bytes>> SourceReader::ReadChunked(const AttachedArray& array, const 
       return Repeated(cell.text(), count);
     });
   }
-  const auto decode = [=, chunk = *std::move(fetched)]() -> Result<Bytes> {
+  const auto decode = [=, chunk = std::move(fetched)]() -> Result<Bytes> {
     const pb::SourcePart& part = *cut.part;
     const auto bytes = UndoCodecs(part.encoding(), skipped_codecs, *chunk.bytes, size_bytes);
     if (!bytes.ok()) return SourceDamaged(chunk.path, bytes.status().message());
@@ -395,9 +392,9 @@ Task<Result<ZarrReader::Chunk>> SourceReader::Fetch(const Cut& cut, std::int64_t
   if (listed.sizes(row) > most_bytes)
     co_return SourceOversized(part.path(), listed.sizes(row), most_bytes);
   if (!listed.skipped_codecs().empty()) skipped_codecs = listed.skipped_codecs(row);
-  auto bytes = co_await files_.ReadPinned(cut.part, listed.offsets(row), listed.sizes(row));
-  UPWELL_CO_TRY(bytes);
-  co_return ZarrReader::Chunk{part.path(), std::move(bytes->bytes)};
+  UPWELL_CO_LET(bytes,
+                co_await files_.ReadPinned(cut.part, listed.offsets(row), listed.sizes(row)));
+  co_return ZarrReader::Chunk{part.path(), std::move(bytes.bytes)};
 }
 
 }  // namespace upwell

@@ -89,15 +89,14 @@ Task<Result<std::vector<pb::SourcePart>>> ListZarr(SourceStore& store, pb::Sourc
                     kMaxListedFiles);
   }
   if (!store.IsBucket(part.path())) co_await OutwaitStamp(newest);
-  const auto metadata = co_await store.Stat(part.path() + "/" + zarr.metadata());
-  UPWELL_CO_TRY(metadata);
-  if (zarr.pinned_at_ns() == 0 && metadata->entry.pin != part.pin()) {
+  UPWELL_CO_LET(metadata, co_await store.Stat(part.path() + "/" + zarr.metadata()));
+  if (zarr.pinned_at_ns() == 0 && metadata.entry.pin != part.pin()) {
     co_return Error(Code::kShapeChanged, "{} changed while it was being attached; try again",
                     part.path());
   }
   // A node of 0.2.0 goes by this time and by the keys, and ignores the stamps.
-  zarr.set_pinned_at_ns(std::max(newest.changed_ns + 1, metadata->seen_ns));
-  zarr.set_live(Duration(metadata->seen_ns - metadata->modified_ns) < kLiveFor);
+  zarr.set_pinned_at_ns(std::max(newest.changed_ns + 1, metadata.seen_ns));
+  zarr.set_live(Duration(metadata.seen_ns - metadata.modified_ns) < kLiveFor);
   zarr.set_has_listing(true);
   zarr.clear_present();
   zarr.clear_stamps();

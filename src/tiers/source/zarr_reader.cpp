@@ -34,11 +34,10 @@ Task<Result<ZarrReader::Chunk>> ZarrReader::Fetch(PinnedPart part, Coords place,
   const pb::SourcePart::Zarr& zarr = part->zarr();
   if (zarr.shards().empty()) {
     Chunk chunk{PathOf(*part, place)};
-    const auto read = co_await ReadKey(part, place, 0, most_bytes);
-    UPWELL_CO_TRY(read);
-    if (read->stat.entry.size_bytes > most_bytes)
-      co_return SourceOversized(chunk.path, read->stat.entry.size_bytes, most_bytes);
-    if (!read->stat.missing()) chunk.bytes = read->bytes;
+    UPWELL_CO_LET(read, co_await ReadKey(part, place, 0, most_bytes));
+    if (read.stat.entry.size_bytes > most_bytes)
+      co_return SourceOversized(chunk.path, read.stat.entry.size_bytes, most_bytes);
+    if (!read.stat.missing()) chunk.bytes = read.bytes;
     co_return chunk;
   }
 
@@ -49,22 +48,20 @@ Task<Result<ZarrReader::Chunk>> ZarrReader::Fetch(PinnedPart part, Coords place,
   Chunk chunk{PathOf(*part, shard)};
   const auto load = [this, part, shard] { return LoadIndex(part, shard); };
   const std::string key = fmt::format("{} {}", zarr.pinned_at_ns(), chunk.path);
-  const auto index = co_await (part.any_stamp ? load() : indexes_.Get(key, load));
-  UPWELL_CO_TRY(index);
+  UPWELL_CO_LET(index, co_await (part.any_stamp ? load() : indexes_.Get(key, load)));
   const std::size_t offset = number * sizeof(IndexRow);
-  if ((*index)->rows.empty()) co_return chunk;
-  if (offset >= (*index)->rows.size()) co_return SourceChanged(chunk.path);
-  const auto row = RecordAt<IndexRow>((*index)->rows.span().subspan(offset));
+  if (index->rows.empty()) co_return chunk;
+  if (offset >= index->rows.size()) co_return SourceChanged(chunk.path);
+  const auto row = RecordAt<IndexRow>(index->rows.span().subspan(offset));
   if (row.offset == UINT64_MAX && row.size_bytes == UINT64_MAX) co_return chunk;
   if (std::cmp_greater(row.size_bytes, most_bytes))
     co_return SourceOversized(chunk.path, row.size_bytes, most_bytes);
   const Status outside = SourceDamaged(chunk.path, "its shard's index points past the shard's end");
   if (row.offset > INT64_MAX / 2) co_return outside;
-  const auto read = co_await ReadKey(part, shard, static_cast<std::int64_t>(row.offset),
-                                     static_cast<std::int64_t>(row.size_bytes));
-  UPWELL_CO_TRY(read);
-  if (read->bytes.size() != row.size_bytes) co_return outside;
-  chunk.bytes = read->bytes;
+  UPWELL_CO_LET(read, co_await ReadKey(part, shard, static_cast<std::int64_t>(row.offset),
+                                       static_cast<std::int64_t>(row.size_bytes)));
+  if (read.bytes.size() != row.size_bytes) co_return outside;
+  chunk.bytes = read.bytes;
   co_return chunk;
 }
 
@@ -75,11 +72,10 @@ Task<Result<std::shared_ptr<const ZarrReader::ShardIndex>>> ZarrReader::LoadInde
   std::int64_t size_bytes = sizeof(IndexRow);
   for (const int dim : zarr.key_dims()) size_bytes *= inner[dim];
   if (zarr.index_has_crc32c()) size_bytes += kIndexChecksumBytes;
-  const auto read = co_await ReadKey(part, shard, zarr.index_at_start() ? 0 : -1, size_bytes);
-  UPWELL_CO_TRY(read);
-  if (read->stat.missing()) co_return std::make_shared<const ShardIndex>();
-  const auto rows = zarr.index_has_crc32c() ? UndoCrc32c(read->bytes) : read->bytes;
-  if (SizeOf(read->bytes) != size_bytes || !rows.ok())
+  UPWELL_CO_LET(read, co_await ReadKey(part, shard, zarr.index_at_start() ? 0 : -1, size_bytes));
+  if (read.stat.missing()) co_return std::make_shared<const ShardIndex>();
+  const auto rows = zarr.index_has_crc32c() ? UndoCrc32c(read.bytes) : read.bytes;
+  if (SizeOf(read.bytes) != size_bytes || !rows.ok())
     co_return SourceDamaged(PathOf(*part, shard), "its shard's index is cut short or unsound");
   // A copy, since buffers for reading are few.
   co_return std::make_shared<const ShardIndex>(ShardIndex{Bytes::Copy(rows->span()), size_bytes});
@@ -112,10 +108,9 @@ Task<Status> ZarrReader::CheckFolders(const PinnedPart& part, const SourceStat& 
   UPWELL_CO_TRY(nearest);
   // Some file systems number a folder anew on each machine. Its metadata then has to vouch for it.
   if (nearest->entry.pin != zarr.folder_pin()) {
-    const auto metadata = co_await files_.Stat(part->path() + "/" + zarr.metadata());
-    UPWELL_CO_TRY(metadata);
-    if (metadata->missing()) co_return SourceGone(part->path());
-    if (!part.Check(*metadata, StampOf(part->pin())).ok()) co_return SourceChanged(part->path());
+    UPWELL_CO_LET(metadata, co_await files_.Stat(part->path() + "/" + zarr.metadata()));
+    if (metadata.missing()) co_return SourceGone(part->path());
+    if (!part.Check(metadata, StampOf(part->pin())).ok()) co_return SourceChanged(part->path());
   }
   for (std::size_t end = part->path().size();
        (end = path.find('/', end + 1)) != std::string::npos;) {
@@ -130,9 +125,8 @@ Task<Status> ZarrReader::CheckFolders(const PinnedPart& part, const SourceStat& 
     nearest = folder;
   }
   // The folders may have been away, or others, during the read.
-  const auto again = co_await files_.Stat(path);
-  UPWELL_CO_TRY(again);
-  if (again->entry.pin != file.entry.pin) co_return SourceChanged(path);
+  UPWELL_CO_LET(again, co_await files_.Stat(path));
+  if (again.entry.pin != file.entry.pin) co_return SourceChanged(path);
   co_return file.missing() && IsNewer(*nearest, part) ? SourceGone(path) : Status();
 }
 
