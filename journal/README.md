@@ -78,6 +78,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 
 - [Installing without root, on RHEL 8](installing.md)
 - [Halving the build](build.md)
+- [Making the code smaller](smaller.md)
 
 ## Testing and review
 
