@@ -59,5 +59,37 @@ TEST(PreparedParts, AreRefusedOnceTheHorizonHasPassedThem) {
   EXPECT_EQ(scenario.Finish(), "");
 }
 
+// It commits, but the log has forgotten that by the time its writer can ask again.
+TEST(PreparedParts, ACommitWhoseAnswerIsLostUntilItExpiresIsNeverCalledAFailure) {
+  for (const bool collective : {false, true}) {
+    for (Duration silence = 1s; silence < 7s; silence += 250ms) {
+      SCOPED_TRACE(fmt::format("{} {}", collective, Seconds(silence)));
+      NodeOptions options = Scenario::Nodes(3);
+      options.write_window = 2s;
+      Scenario scenario(options);
+      SimNetwork& network = scenario.world.network();
+      User& user = scenario.AddUser("user");
+      const std::vector<Target> targets{{&scenario.array, scenario.whole_step},
+                                        {&scenario.array, scenario.one_chunk}};
+      const Future<Status> write =
+          Scenario::Start(user, scenario.testbed.witness.Write(*user.client, targets, {},
+                                                               InParts{.collective = collective}));
+      scenario.AwaitRecord([](const pb::Record& r) { return !r.change().prepared_ids().empty(); });
+      for (const Machine& node : scenario.cluster.machines) {
+        network.Cut(node.host, "user");
+        network.Cut("user", node.host);
+      }
+      network.Reset("user");
+      scenario.world.RunFor(silence);
+      network.HealAll();
+      const Code code = scenario.Await(write).code();
+      EXPECT_TRUE(code == Code::kOk || code == Code::kOutcomeUnknown) << CodeName(code);
+      if (silence < options.write_window / 2 + 500ms) EXPECT_EQ(code, Code::kOk);
+      if (silence > 2 * options.write_window) EXPECT_EQ(code, Code::kOutcomeUnknown);
+      EXPECT_EQ(scenario.Finish(), "");
+    }
+  }
+}
+
 }  // namespace
 }  // namespace upwell::sim
