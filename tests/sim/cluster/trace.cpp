@@ -8,6 +8,7 @@
 #include <cstdlib>
 
 #include "log/records.pb.h"
+#include "wire/envelope.h"
 
 namespace upwell::sim {
 namespace {
@@ -80,9 +81,20 @@ class Printer final : public spdlog::sinks::base_sink<spdlog::details::null_mute
   const World& world_;
 };
 
+// Holds nothing back.
+bool TraceMessage(const SimNetwork::Delivery& delivery) {
+  const Envelope envelope = *DecodeEnvelope(std::string(delivery.head));
+  constexpr std::array kKinds{"hello", "call", "tell", "ping", "answer", "cancel"};
+  Trace("from {}: {} {}, method {} {:?}", delivery.from.host(), kKinds.at(Raw(envelope.kind)),
+        envelope.call, envelope.method, envelope.body.substr(0, 100));
+  return false;
+}
+
 }  // namespace
 
-Tracing::Tracing(const World& world) : previous_(spdlog::default_logger()) {
+Tracing::Tracing(World& world) : previous_(spdlog::default_logger()) {
+  const char* level = std::getenv("UPWELL_SIM_TRACE");
+  if (level != nullptr && level == std::string("2")) world.network().hold = TraceMessage;
   auto logger = std::make_shared<spdlog::logger>("simulation", std::make_shared<Printer>(world));
   logger->flush_on(spdlog::level::debug);
   logger->set_level(std::getenv("UPWELL_SIM_TRACE") != nullptr ? spdlog::level::debug

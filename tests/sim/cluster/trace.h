@@ -10,10 +10,10 @@
 namespace upwell::sim {
 
 // While it exists, the process's log goes to standard output under the world's time, or nowhere.
-// The environment variable UPWELL_SIM_TRACE turns it on.
+// The environment variable UPWELL_SIM_TRACE turns it on. If that is 2, it has every message too.
 class Tracing {
  public:
-  explicit Tracing(const World& world);
+  explicit Tracing(World& world);
   Tracing(const Tracing&) = delete;
   Tracing& operator=(const Tracing&) = delete;
   ~Tracing();
