@@ -324,6 +324,43 @@ TEST(FoundBugs, RanksDoNotWaitAtACommitterThatWasDeposed) {
   EXPECT_TRUE(sent_away.ready());
 }
 
+TEST(FoundBugs, ARecoveryPointThatIsSlowToStoreIsNotOvertakenForEver) {
+  NodeOptions options = Scenario::Nodes(3);
+  options.checkpoint_interval = 100ms;
+  Scenario scenario(options);
+  scenario.world.Run(scenario.testbed.Flush());
+  scenario.cluster.archive.conditions.latency = {100ms, 100ms};
+  Client& client = scenario.testbed.client;
+  const auto edit = [&]() -> Task<> {
+    for (int i = 0;; ++i, co_await Sleep(50ms)) {
+      const Transaction create{.edits = {edit::CreateGroup{fmt::format("g{}", i)}}};
+      std::ignore = co_await Commit(client, create);
+    }
+  };
+  Scope editing;
+  editing.Spawn(edit());
+  scenario.world.RunFor(1s);
+  Scope flushing;
+  flushing.Spawn(scenario.testbed.Flush());
+  scenario.world.RunFor(30s);
+  EXPECT_EQ(flushing.size(), 0);
+}
+
+TEST(FoundBugs, AWriteThatIsHeldBackWaitsForItsTimeoutThoughItExpires) {
+  NodeOptions options = Scenario::Nodes(3);
+  options.write_window = 2s;
+  options.limits.unarchived_commits = 1;
+  Scenario scenario(options);
+  User& user = scenario.AddUser("user", {.timeout = 60s});
+  scenario.world.Run(scenario.testbed.Flush());
+  scenario.cluster.archive.read_only = true;
+  ASSERT_TRUE(scenario.Await(scenario.Write(user, scenario.one_chunk)).ok());
+  const Future<Status> write = scenario.Write(user, scenario.one_chunk);
+  scenario.world.RunFor(20s);
+  scenario.cluster.archive.read_only = false;
+  EXPECT_EQ(scenario.Await(write).message(), "");
+}
+
 TEST(FoundBugs, ANodeInQuarantineHelpsToReplaceTheCommitter) {
   Scenario scenario(Scenario::Nodes(3));
   Machine& committer = scenario.Committer();

@@ -344,7 +344,8 @@ Task<Result<Version>> RunAttempts(Client& client, PlannedChange& change, Goal go
   int gave_way = 0;
   std::optional<Retry> giving_way;
   Duration longest_pause = kFirstGiveWayPause;
-  for (int overtaken = 0; overtaken < kMaxIds;) {
+  const Retry patience(client);  // One that the committer holds back expires too.
+  for (int overtaken = 0; overtaken < kMaxIds || !patience.expired();) {
     Attempt attempt(client, change, goal, in_doubt != nullptr ? *in_doubt : unwatched);
     auto outcome = co_await attempt.Run(gave_way > 0);
     if (!outcome) {

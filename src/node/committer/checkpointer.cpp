@@ -10,7 +10,7 @@ namespace {
 constexpr std::int64_t kByteMarks = 256;
 // A checkpoint that one shard cannot finish must not hold back the others for ever.
 // Write-back that is only slow must be left to finish, or there would never be a recovery point.
-// So the wait counts from the last root, and doubles whenever a root has come too late.
+// So the wait counts from the last root, and doubles whenever a root or a point has come too late.
 constexpr int kStuckIntervals = 3;
 constexpr int kMaxPatience = 64;
 // Holds also keep the parts of jobs that have died, so they must end.
@@ -47,6 +47,7 @@ void Checkpointer::OnRecord(const AppliedRecord& applied) {
   if (last_change_ == Version{}) last_change_ = log_.machine().checkpoint().version;
   if (!log_.IsCommitter()) followed_until_ = log_.state().version;
   CountChange(applied.record.has_change() ? applied.size_bytes : 0);
+  overtook_ |= applied.record.has_recoverable() && !applied.outcome.status.ok();
   if (!applied.outcome.status.ok()) return;
   if (applied.record.has_archived()) {
     last_progress_ = Now();

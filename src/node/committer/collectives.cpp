@@ -60,8 +60,10 @@ Task<Result<pb::CommitResponse>> Collectives::Join(const pb::Change& part, const
   co_return gathering->answer.value();
 }
 
-void Collectives::DismissAll() {
-  for (auto next = gatherings_.begin(); next != gatherings_.end();) Dismiss((next++)->first);
+void Collectives::DismissIf(const std::function<bool(WriteId)>& in_vain) {
+  for (auto next = gatherings_.begin(); next != gatherings_.end();) {
+    if (const WriteId id = (next++)->first; in_vain(id)) Dismiss(id);
+  }
 }
 
 void Collectives::Dismiss(WriteId id) {

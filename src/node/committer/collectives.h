@@ -25,7 +25,7 @@ class Collectives {
                                         MonotonicTime deadline, const Decide& decide);
   // Sends the waiting ranks away, to ask again.
   void Dismiss(WriteId id);
-  void DismissAll();
+  void DismissIf(const std::function<bool(WriteId)>& in_vain);
 
  private:
   struct Gathering {

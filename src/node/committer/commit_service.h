@@ -41,9 +41,10 @@ class CommitService {
         forwarder_(forwarder),
         times_(counters, "commit") {}
 
-  // Ranks would otherwise wait here for others that have gone to the new committer.
+  // Ranks would otherwise wait here for others that have gone to another committer.
   void OnBatch() {
-    if (!log_.IsCommitter()) collectives_.DismissAll();
+    collectives_.DismissIf(
+        [&](WriteId id) { return !log_.IsCommitter() || log_.machine().Decided(id); });
   }
 
   Answered<CommitMethod> Commit(const pb::Change& change, const Call& call);

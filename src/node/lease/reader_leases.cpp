@@ -132,7 +132,8 @@ Task<> ReaderLeases::AwaitEndedEverywhere(const pb::Change& change, Version vers
                                           const Catalog* before) {
   const LogState& state = log_.state();
   const auto may_end_leases = [&](const pb::Edit& edit) {
-    if (!edit.has_resize()) return edit.has_rename() || edit.has_revoke_user();
+    if (!edit.has_resize())
+      return edit.has_rename() || edit.has_revoke_user() || edit.has_unpublish();
     const auto array = state.catalog->Find(ArrayId{edit.resize().array()});
     const auto old = before != nullptr ? before->Find(ArrayId{edit.resize().array()}) : nullptr;
     return !array || !old || BreadthOf(*array) != BreadthOf(*old);
