@@ -1,11 +1,14 @@
 """Roles that make sure of holding cells ahead, or an old map, when the cells are overwritten."""
 
 import itertools
+import time
 from dataclasses import replace
 
+import numpy as np
 from history import IDS_OF_A_CLIENT, OK
 from roles import Client, persist
 from scenes import BOTH, Box
+from sources import DIMS
 
 
 def alarm_path(records):
@@ -78,6 +81,42 @@ class Forerunner(Client):
             boxes = [self.scene.draw(self.rng) for _ in range(100)]
             picks = [dict(zip(data.a0.dims, self.scene.index(box), strict=True)) for box in boxes]
             yield from self.take(boxes, (block.values for block in data.a0.upwell.stream(picks)))
+
+    def computer(self):
+        """Has dask read all blocks, and ambushes it. Each read counts from when its task began."""
+        import xarray as xr
+        from dask.callbacks import Callback
+
+        scene, url, began = self.scene, self.cluster.url(self.scene.name), {}
+        chunks = dict(zip(DIMS, (1, *scene.atom), strict=True))
+        data = persist(
+            lambda: xr.open_dataset(url, engine="upwell", decode_cf=False, chunks=chunks)
+        )
+        other = persist(persist(self.connect_apart, 0).open, self.arrays[0].name)
+
+        def begin(key, *_):
+            began[key] = time.monotonic_ns()
+
+        def end(key, cells, _, state, __):
+            if not isinstance(cells, np.ndarray):
+                return
+            box = Box(0, *(slice(place, place + 1) for place in key[1:]), BOTH)
+            with self.record.observe("read", by="dask") as op:
+                op.start = began[key]
+                self.note(op, box, cells)
+            time.sleep(0.01)
+            if len(state["ready"]) > 2 and self.rng.random() < 0.02:
+                coming = state["ready"][-self.rng.randint(1, 3)]
+                box = Box(0, *(slice(place, place + 1) for place in coming[1:]), BOTH)
+                with self.record.change("write", mask=scene.mask(box)) as op:
+                    other[scene.index(box)] = scene.cells(box, op.id)
+
+        while True:
+            before = data.upwell.stats().already_there
+            with self.record.observe("compute") as op, Callback(pretask=begin, posttask=end):
+                data.a0.data.compute(scheduler="threads", num_workers=2)
+                op.facts["already_there"] = data.upwell.stats().already_there - before
+            yield
 
     def sleeper(self):
         """Reads one atom only when woken, and so asks a node that the others have given up."""

@@ -4,6 +4,7 @@ python tests/faults/load.py DIRECTORY --cluster HOST:PORT --seconds 300
 """
 
 import argparse
+import contextlib
 import itertools
 import multiprocessing
 import os
@@ -19,9 +20,11 @@ from dataclasses import replace
 from pathlib import Path
 from unittest import mock
 
+import psutil
 from ahead import Forerunner, alarm_path
 from analysts import Analyst
 from attached import Attacher
+from edges import Lookout
 from growing import Grower
 from history import OK, Backdated, Recorder, read_history
 from operators import FROZEN, Operator, backup_path, try_revoked_users
@@ -70,6 +73,8 @@ CAST = [
     [("ranked", "reader", 0.02), ("ranked", "writer", 0.2), ("asleep", "writer", 0.1)],
     [("asleep", "sleeper", 0.1)] * CROWD,
     [("mobbed", "reader", 0.1)] * CROWD + [("mobbed", "writer", 0.2)],
+    [("edge", "appender", 0.2), ("filled", "filler", 0.1)],
+    [("edge", "lookout", 0.1)] * 16 + [("filled", "watcher", 0.1)] * 12,
 ]
 # These join when there is a place for sources.
 WIDER_CAST = [
@@ -92,11 +97,14 @@ WIDER_CAST = [
     [("weighed", "balancer", 0.02), ("weighed", "weigher", 0.05)],
     [("guarded", "warden", 0.01)] * 4,
     [("swept", "sampler", 0.03)] * 2,
+    [("swept", "computer", 0.1)],
+    [("ranked", "launcher", 0.1)],
     [("followed", "grower", 0.5), ("followed", "historian", 0.05), ("followed", "follower", 0.02)],
 ]
 LONERS = "poller", "visitor", "sitter"
-READING_AHEAD = *LONERS, "sweeper", "streamer", "ambusher", "sampler"
-NEW_ROLES = "conductor", "sampler", "grower"  # The last release's clients cannot play these.
+READING_AHEAD = *LONERS, "sweeper", "streamer", "ambusher", "sampler", "computer"
+# The last release's clients cannot play these.
+NEW_ROLES = "conductor", "launcher", "sampler", "computer", "grower"
 ALWAYS = "appended", "published"  # Their growth shows progress.
 READERS_GROUP = 49_999  # Under root they run in this group, by which a firewall can know them.
 PRIORITIES = "normal", "high", "normal", "low"
@@ -106,7 +114,7 @@ PATIENCE_S = 120
 RESTORED = "trio", "deep", "laid", "ranked", "appended", "published"
 
 
-class Actor(Attacher, Analyst, Operator, Forerunner, Conductor, Grower):
+class Actor(Attacher, Analyst, Operator, Forerunner, Conductor, Grower, Lookout):
     """Can play every role."""
 
 
@@ -130,9 +138,10 @@ def act(address, directory, seed, timeout, site, first_client, cast):
             cluster = persist(lambda: upwell.connect(address, timeout=own, priority=priority))
             recorder = Recorder(directory, scene, number)
             client = Actor(cluster, SCENES[scene], recorder, rng, site)
-            for _ in getattr(client, role)():
-                if stop.wait(rng.uniform(0, 2 * pause)):
-                    return
+            with contextlib.closing(getattr(client, role)()) as turns:
+                for _ in turns:
+                    if stop.wait(rng.uniform(0, 2 * pause)):
+                        return
         except Exception:
             traceback.print_exc()
             os._exit(1)
@@ -234,6 +243,10 @@ class Load:
 
     def abandon(self):
         for process in self.processes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                below = psutil.Process(process.pid).children(True) if process.is_alive() else []
+                for child in below:
+                    child.kill()
             process.kill()
             process.join()
         if self.server:

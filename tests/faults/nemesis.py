@@ -1,20 +1,24 @@
 """Faults for a cluster from `upwell up`. Each method causes one, lets it last, and mends it."""
 
 import contextlib
+import ctypes
 import itertools
 import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from unittest import mock
 
 import harness
+import psutil
 from harness import BINARY, LocalCluster, upwell, wait_until
 from load import READERS_GROUP
 from swaps import DIRECTORY_SWAPS, Swaps
 
+PIDFD_GETFD = 438  # The system call.
 ETCD = ["etcd-1", "etcd-2", "etcd-3"]
 PROCESS_FAULTS = [
     *("kill_node", "kill_committer", "kill_two_nodes", "kill_etcd", "kill_two_etcd"),
@@ -43,6 +47,7 @@ ISOLATED_FAULTS = [
     "read_only_archive",
     "cut_readers",
     "freeze_and_cut",
+    "feign_crash",
 ]
 # Beyond what Upwell survives. One may end a campaign: requests may then fail, but never lie.
 DISASTERS = ["wipe_most_disks", "roll_back_all_disks", "delete_from_archive", "rewind_everything"]
@@ -69,6 +74,23 @@ def flip_bytes(path, offsets):
 
 def files_in(directory):
     return {path: path.stat().st_mtime_ns for path in directory.rglob("*") if path.is_file()}
+
+
+@contextlib.contextmanager
+def sockets_between(pid, peers):
+    """Copies of the process's own ends of its connections with those others."""
+    theirs = {
+        (one.raddr, one.laddr) for peer in peers for one in psutil.Process(peer).net_connections()
+    }
+    with contextlib.ExitStack() as stack:
+        stack.callback(os.close, process := os.pidfd_open(pid))
+        mine = [
+            one for one in psutil.Process(pid).net_connections() if (one.laddr, one.raddr) in theirs
+        ]
+        copies = [ctypes.CDLL(None).syscall(PIDFD_GETFD, process, one.fd, 0) for one in mine]
+        links = [stack.enter_context(socket.socket(fileno=copy)) for copy in copies if copy >= 0]
+        assert links, "the process has no connection with its peers"
+        yield links
 
 
 class Nemesis(Swaps):
@@ -498,7 +520,7 @@ class IsolatedNemesis(Nemesis):
                 self.cluster.kill(name, number=signal.SIGTERM)
                 self.mend()
 
-    def sever(self, *cuts, wait=None):
+    def sever(self, *cuts, wait=None, refuse=False):
         """Each cut is two lists of processes: the first can no longer call the second."""
         listeners = subprocess.check_output(["ss", "-Hltnp"], text=True).splitlines()
         rules = []
@@ -507,7 +529,10 @@ class IsolatedNemesis(Nemesis):
             rows = [row.split() for row in listeners if any(pid in row for pid in pids)]
             ports = ",".join(row[3].rpartition(":")[2] for row in rows)
             groups = ",".join(str(self.group(name)) for name in callers)
-            rules.append(f"meta skgid {{{groups}}} tcp dport {{{ports}}} counter drop;")
+            match = f"meta skgid {{{groups}}} tcp dport {{{ports}}}"
+            if refuse:
+                rules.append(f"{match} tcp flags syn counter reject with tcp reset;")
+            rules.append(f"{match} counter drop;")
         self.drop_packets(rules, wait)
 
     def drop_packets(self, rules, wait=None):
@@ -549,6 +574,23 @@ class IsolatedNemesis(Nemesis):
         self.load.wake_sleepers()
         time.sleep(1)
         self.isolate(victim := self.pick(), sleep_through)
+
+    def feign_crash(self):
+        """Its peers see what a crash shows, as when a proxy dies. Its clients still reach it."""
+        self.separate_groups()
+        committer = self.committer()
+        for victim in self.pick(2, [name for name in self.nodes() if name not in committer]):
+            others = [name for name in self.nodes() if name != victim]
+            with sockets_between(self.cluster.pid(victim), map(self.cluster.pid, others)) as links:
+
+                def hang_up(links=links):
+                    for link in links:
+                        with contextlib.suppress(OSError):
+                            link.shutdown(socket.SHUT_WR)
+                    time.sleep(2)
+
+                self.sever(([victim], others + ETCD), (others, [victim]), wait=hang_up, refuse=True)
+            self.cluster.run("status", "--wait=2min")
 
     def split(self):
         self.separate_groups()

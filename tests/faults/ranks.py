@@ -1,8 +1,13 @@
 """Collective writes, and the check that their ranks are told one outcome."""
 
+import os
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+import psutil
 from history import OK, UNKNOWN
 from roles import Client, persist
 from scenes import Box
@@ -11,6 +16,11 @@ import upwell
 
 TOO_EARLY = "needs all nodes to be upgraded"
 ABANDONED = "Abandoned"
+MPI_RANKS = 3
+OPEN_MPI_PERMITS = [
+    *("OMPI_ALLOW_RUN_AS_ROOT", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM"),
+    *("OMPI_MCA_rmaps_base_oversubscribe", "OMPI_MCA_mpi_yield_when_idle"),
+]
 
 
 class Conductor(Client):
@@ -36,9 +46,7 @@ class Conductor(Client):
             except InterruptedError:
                 return ABANDONED, ""
             except upwell.Error as error:
-                return "Unavailable" if TOO_EARLY in str(error) else type(error).__name__, str(
-                    error
-                )
+                return refusal(error)
             return OK, time.monotonic_ns()
 
         with ThreadPoolExecutor(len(ranks)) as pool:
@@ -48,19 +56,43 @@ class Conductor(Client):
                 odd_ones = [self.rng.randrange(20 * len(ranks)) for _ in range(2)]
                 op = self.record.begin("write", mask=scene.mask(whole))
                 calls = [pool.submit(write, rank, shape, op.id, *odd_ones) for rank in ranks]
-                self.conclude(op, [call.result() for call in calls])
+                conclude(self.record, op, [call.result() for call in calls])
                 yield
 
-    def conclude(self, op, answers):
-        """The first rank to be told binds all readers, and so does any rank that is refused."""
-        outcomes = op.facts["ranks"] = sorted({outcome for outcome, _ in answers})
-        if OK in outcomes:
-            op.outcome, op.end = min(answer for answer in answers if answer[0] == OK)
-        else:
-            op.end, op.facts["errors"] = time.monotonic_ns(), sorted({text for _, text in answers})
-            refusals = set(outcomes) - {UNKNOWN}
-            op.outcome = min(refusals - {"Unavailable", ABANDONED} or refusals or {UNKNOWN})
-        self.record.save(op)
+    def launcher(self):
+        """Runs one MPI job after another. Each ends when one of its ranks is killed."""
+        job = [sys.executable, Path(__file__).with_name("mpi_job.py"), self.cluster.address]
+        job += [str(self.site.timeout), self.record.path.parent, self.scene.name]
+        anywhere = dict.fromkeys(OPEN_MPI_PERMITS, "1")
+        while True:
+            words = ["mpirun", "-n", str(MPI_RANKS), *job, str(next(self.record.ids))]
+            with subprocess.Popen(
+                words, env=os.environ | anywhere, stdout=subprocess.DEVNULL
+            ) as mpirun:
+                try:
+                    for _ in range(self.rng.randint(50, 300)):
+                        assert mpirun.poll() is None, "the MPI job ended by itself"
+                        yield
+                finally:
+                    below = psutil.Process(mpirun.pid).children(recursive=True)
+                    ranks = [process for process in below if not process.children()]
+                    self.rng.choice(ranks).kill() if ranks else mpirun.kill()
+
+
+def refusal(error):
+    return "Unavailable" if TOO_EARLY in str(error) else type(error).__name__, str(error)
+
+
+def conclude(record, op, answers):
+    """The first rank to be told binds all readers, and so does any rank that is refused."""
+    outcomes = op.facts["ranks"] = sorted({outcome for outcome, _ in answers})
+    if OK in outcomes:
+        op.outcome, op.end = min(answer for answer in answers if answer[0] == OK)
+    else:
+        op.end, op.facts["errors"] = time.monotonic_ns(), sorted({text for _, text in answers})
+        refusals = set(outcomes) - {UNKNOWN}
+        op.outcome = min(refusals - {"Unavailable", ABANDONED} or refusals or {UNKNOWN})
+    record.save(op)
 
 
 def check_ranks(ops):

@@ -164,13 +164,15 @@ class Series:
     codecs: tuple
     dtype: str = "int64"
     kept: int = 200  # The dropper leaves this many steps.
+    length: int = 0  # At first.
+    chunk: tuple = 2, 32, 32
     step = 48, 48
     positions = np.arange(math.prod(step)).reshape(step)
 
     def create(self, cluster, _):
         group = cluster.create_group(self.name)
         for number, codec in enumerate(self.codecs):
-            create_array(group, number, (0, *self.step), (2, 32, 32), codec, self.dtype)
+            create_array(group, number, (self.length, *self.step), self.chunk, codec, self.dtype)
 
     open = Scene.open
 
@@ -234,6 +236,8 @@ SCENES = {
         Nursery("lives"),
         Series("appended", ("zstd", "none")),
         Series("published", ("lz4",)),
+        Series("edge", ("lz4",), chunk=(1, 12, 16)),
+        Series("filled", ("lz4",), length=10**6, chunk=(1, 12, 16)),
         Overlay("overlaid", ("source",), atoms=(36, 2, 3), atom=(24, 24), chunk=(1, 32, 32)),
         Nursery("attached"),
         Followed("followed", ("source",), kept=10),

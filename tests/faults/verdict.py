@@ -12,6 +12,7 @@ from pathlib import Path
 from attached import check_attached, spoiled_looks
 from box_check import check_boxes
 from browsers import check_holders
+from edges import check_tips
 from history import OK, UNKNOWN, read_history
 from lives import check_lives
 from operators import DENIED, check_users
@@ -42,6 +43,8 @@ class Verdict:
     failed_in_planned_stops: int = 0
     ambushes: int = 0  # Overwrites of the next cells of a reader whose last were already there.
     collectives: int = 0  # Writes that committed for many ranks.
+    of_mpi: int = 0  # Those of them that an MPI job made.
+    dask_blocks_there: int = 0  # Blocks that had come before dask's tasks asked.
 
     def __str__(self):
         counts = [f"{kind} {outcome}: {n}" for (kind, outcome), n in sorted(self.counts.items())]
@@ -50,6 +53,7 @@ class Verdict:
         total += f"; absent readers held an overwrite up to {self.slowest_overwrite:.2f} s"
         total += f"; {self.failed_in_planned_stops} failed during planned stops"
         total += f"; {self.ambushes} ambushes; {self.collectives} collective writes"
+        total += f", {self.of_mpi} from MPI; {self.dask_blocks_there} of dask's blocks came early"
         return "\n".join([*self.violations[:20], ", ".join(counts), total])
 
 
@@ -88,13 +92,16 @@ def judge(directory):
         ops = read_history(directory, name)
         check = CHECKS.get(name, check_steps if isinstance(scene, Series) else check_boxes)
         verdict.failed_in_planned_stops += len(failed_in_planned_stops(ops, faults))
-        found = [*check_users(ops), *check_ranks(ops), *check(ops), *check_outcomes(ops, faults)]
+        found = [*check_users(ops), *check_ranks(ops), *check_tips(ops), *check(ops)]
+        found += check_outcomes(ops, faults)
         verdict.violations += [f"{name}: {sentence}" for sentence in found]
         verdict.counts.update((op.kind, op.outcome) for op in ops)
         if name == "calm":
             verdict.slowest_overwrite = slowest_overwrite(ops, faults)
         verdict.ambushes += sum(op.facts.get("ambush", 0) for op in ops if op.outcome == OK)
         verdict.collectives += sum(op.facts.get("ranks") == [OK] for op in ops)
+        verdict.of_mpi += sum(op.facts.get("mpi", 0) for op in ops if op.outcome == OK)
+        verdict.dask_blocks_there += sum(op.facts.get("already_there", 0) for op in ops)
         verdict.repeats += sum(op.facts.get("between", 0) for op in ops)
     return verdict
 
