@@ -4,7 +4,6 @@ import itertools
 import time
 from dataclasses import replace
 
-import numpy as np
 from history import IDS_OF_A_CLIENT, OK
 from roles import Client, persist
 from scenes import BOTH, Box
@@ -98,7 +97,7 @@ class Forerunner(Client):
             began[key] = time.monotonic_ns()
 
         def end(key, cells, _, state, __):
-            if not isinstance(cells, np.ndarray):
+            if isinstance(key, str):  # It reads no block.
                 return
             box = Box(0, *(slice(place, place + 1) for place in key[1:]), BOTH)
             with self.record.observe("read", by="dask") as op:

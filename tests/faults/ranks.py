@@ -1,5 +1,6 @@
 """Collective writes, and the check that their ranks are told one outcome."""
 
+import itertools
 import os
 import subprocess
 import sys
@@ -16,7 +17,7 @@ import upwell
 
 TOO_EARLY = "needs all nodes to be upgraded"
 ABANDONED = "Abandoned"
-MPI_RANKS = 3
+MPI_RANKS, FIRST_MPI_CLIENT = 3, 100_000
 OPEN_MPI_PERMITS = [
     *("OMPI_ALLOW_RUN_AS_ROOT", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM"),
     *("OMPI_MCA_rmaps_base_oversubscribe", "OMPI_MCA_mpi_yield_when_idle"),
@@ -64,8 +65,8 @@ class Conductor(Client):
         job = [sys.executable, Path(__file__).with_name("mpi_job.py"), self.cluster.address]
         job += [str(self.site.timeout), self.record.path.parent, self.scene.name]
         anywhere = dict.fromkeys(OPEN_MPI_PERMITS, "1")
-        while True:
-            words = ["mpirun", "-n", str(MPI_RANKS), *job, str(next(self.record.ids))]
+        for client in itertools.count(FIRST_MPI_CLIENT):
+            words = ["mpirun", "-n", str(MPI_RANKS), *job, str(client)]
             with subprocess.Popen(
                 words, env=os.environ | anywhere, stdout=subprocess.DEVNULL
             ) as mpirun:
