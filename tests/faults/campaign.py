@@ -107,7 +107,7 @@ def campaign(
             load.wake_sleepers()
             with recorder.change(fault, excuses=nemesis.EXCUSES.get(fault, [])) as op:
                 getattr(culprit, fault)()
-                cluster.run("status", "--wait=2min")
+                culprit.await_health()
                 load.await_progress()
             assert not op.refused, f"no progress after {op}"
             totals = culprit.status()["totals"]

@@ -108,6 +108,12 @@ class Nemesis(Swaps):
     def status(self):
         return json.loads(self.cluster.run("status", "--json", "--timeout=2min").stdout)
 
+    def await_health(self):
+        """For two minutes in all. If that is slow, it shows why."""
+        if (early := self.cluster.run("status", "--wait=15s", check=False)).returncode:
+            print("After 15 s:", early.stdout.partition("\n\n")[0], early.stderr, flush=True)
+            self.cluster.run("status", "--wait=105s")
+
     def committer(self):
         def named():
             return [f"node-{node['id']}" for node in self.status()["nodes"] if node["committer"]]
@@ -590,7 +596,7 @@ class IsolatedNemesis(Nemesis):
                     time.sleep(2)
 
                 self.sever(([victim], others + ETCD), (others, [victim]), wait=hang_up, refuse=True)
-            self.cluster.run("status", "--wait=2min")
+            self.await_health()
 
     def split(self):
         self.separate_groups()

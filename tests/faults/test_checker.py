@@ -9,6 +9,7 @@ import pytest
 from attached import SPOILED, AttachedLife, check_attached
 from box_check import check_boxes
 from browsers import check_holders
+from edges import check_tips
 from history import OK, UNKNOWN, Op
 from lives import DROPPED, LENGTHENED, REMOVED, WIDENED, WRITTEN, Life, check_lives
 from operators import DENIED, check_users
@@ -148,6 +149,29 @@ def test_sound_steps_pass():
     history = [APPEND, NEXT, steps(30, 0, [10, 10, 20]), op("drop", 40, stop=1)]
     history += [op("steps", 50, "Dropped", first=0), op("shape", 60, count=3)]
     assert not list(check_steps(history))
+
+
+TWO_APPENDS = [op("append", 10, first=0, count=2), op("append", 20, first=2, count=1)]
+BAD_TIPS = {
+    "old last step": op("tip", 30, seen=[10]),
+    "last step is fill": op("tip", 30, seen=[FILL]),
+    "old length": op("tip", 30, first=1, to_the_end=True, seen=[10]),
+    "written step is fill": op("tip", 30, first=2, seen=[FILL]),
+    "another step's cells": op("tip", 30, first=1, seen=[20]),
+    "step from the future": op("tip", 15, seen=[20]),
+    "misplaced cell": op("tip", 30, first=2, seen=[GARBAGE]),
+}
+
+
+@pytest.mark.parametrize("name", BAD_TIPS)
+def test_a_planted_violation_at_the_growing_end_is_caught(name):
+    assert list(check_tips([*TWO_APPENDS, BAD_TIPS[name]]))
+
+
+def test_sound_reads_at_the_growing_end_pass():
+    history = [op("tip", 15, seen=[10]), op("tip", 16, first=2, seen=[FILL])]
+    history += [op("tip", 30, seen=[20]), op("tip", 31, first=1, to_the_end=True, seen=[10, 20])]
+    assert not list(check_tips(TWO_APPENDS + history))
 
 
 def test_the_middle_of_an_append_of_unknown_outcome_may_go_unread():
