@@ -297,7 +297,7 @@ pb::ReadRequest Round::RequestTo(const Share& share) {
   pb::ReadRequest request = RequestFor(client_, reader_, buffer_, share);
   if (!reader_.snapshot()) request.set_at(Raw(at_));
   request.set_shape_version(options_.shape_version);
-  request.set_follows_steps(options_.shape_version != 0 && !options_.any_steps);
+  request.set_any_steps(options_.any_steps);
   request.set_detour(share.detour);
   request.mutable_spreads()->Assign(share.spreads.begin(), share.spreads.end());
   const Share::History& history = share.history;

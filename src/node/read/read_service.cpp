@@ -25,7 +25,8 @@ bool IsSettled(const LogState& state, const pb::ReadRequest& request, const Read
   const auto is_settled = [&](const Cut& cut) {
     return cut.box[plan.layout->order_dim].stop <= unsettled;
   };
-  return (!request.follows_steps() && std::ranges::all_of(plan.selected.cuts, is_settled)) ||
+  const bool follows_steps = request.shape_version() != 0 && !request.any_steps();
+  return (!follows_steps && std::ranges::all_of(plan.selected.cuts, is_settled)) ||
          Sabotaged("lease-covers-new-steps");
 }
 
