@@ -225,6 +225,9 @@ def main() -> None:
         array = connect()[past.name]
         for step in range(PAST_STEPS)[args.part :: args.parts]:
             array[rank_box(past, step, 0)] = values(past.shape, rank_box(past, step, 0))
+            array.publish(step)
+        for step in range(PAST_STEPS):
+            array.wait(step)
         return
     if args.phase == "sweep":
         print(json.dumps(sweep_jobs(args)))

@@ -18,6 +18,10 @@ constexpr std::size_t kMessagesPerMember = 16;
 constexpr std::int64_t kLonePieceDivisor = 2;
 // A write with this many messages under way has other threads copy its cells.
 constexpr std::int64_t kLeastOffloadedMessages = 2;
+// In a crowd, a large write keeps this part of its bytes under way. The links are full anyway, and
+// more would only lengthen the queues, in which reads and probes wait too. See
+// journal/write-path.md.
+constexpr std::int64_t kCrowdedWindowDivisor = 8;
 
 bool HasTwoCopies(std::span<const ClusterMap::Member> write_set) {
   std::optional<NodeId> first;
@@ -40,6 +44,7 @@ Staging::Staging(Client& client, const PlannedChange& change, WriteId id, Retry&
   }
   // The second hop would add more to a small write's time than the second copy does.
   sends_once_ = !change.for_others && bytes > client.options().large_call_bytes();
+  if (sends_once_) crowded_window_bytes_ = bytes / kCrowdedWindowDivisor;
 }
 
 void Staging::Resume(const pb::Change& staged) {
@@ -180,6 +185,9 @@ Task<> Staging::Run(Job& job, std::shared_ptr<const ClusterMap> map) {
   }
   std::string receipts;
   const auto send = [&](std::size_t i) -> Task<Status> {
+    window_.SetCapacity(client_.crowded() ? crowded_window_bytes_ : kMaxBytesPerWrite);
+    const Semaphore::Permit turn = co_await window_.Acquire(parcels[i].bytes);
+    job.began = true;
     bool watched = false;
     UPWELL_CO_TRY(
         co_await Send(request, map->Find(job.node)->address(), parcels[i], receipts, watched));
@@ -236,6 +244,7 @@ Task<Status> Staging::Send(pb::StageRequest request, const std::string& address,
       client_.NotePosition(Version{reply->message.staged_at()});
       client_.NoteMapVersion(reply->message.map_version());
       client_.NoteCrowded(reply->message.crowded());
+      if (!client_.crowded()) window_.SetCapacity(kMaxBytesPerWrite);
       receipts += reply->message.receipt();
       watched = reply->message.watched();
       retry_.NoteProgress();
@@ -290,8 +299,12 @@ Task<> Staging::Watch() {
       if (!refreshed.ok() && !MayPass(refreshed.code())) refusal_ = refreshed;
       changed_.NotifyAll();
     }
-    if (jobs_.empty() || Now() - std::max(began, answered_at_) < kWriterPatience) continue;
-    const NodeId node = std::next(jobs_.begin(), round % std::ssize(jobs_))->node;
+    std::vector<NodeId> awaited;
+    for (const Job& job : jobs_) {
+      if (job.began) awaited.push_back(job.node);
+    }
+    if (awaited.empty() || Now() - std::max(began, answered_at_) < kWriterPatience) continue;
+    const NodeId node = awaited[round % awaited.size()];
     if (routes->suspects.contains(node)) continue;
     troubled = !co_await client_.Probe(node, kWriterPatience);
     changed_.NotifyAll();

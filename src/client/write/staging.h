@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "base/limits.h"
 #include "client/write/change.h"
 #include "client/write/reservations.h"
 
@@ -42,6 +43,7 @@ class Staging {
     NodeId node{};
     std::set<Copy> copies;
     std::map<MemberId, NodeId> members;  // Those of the copies.
+    bool began = false;                  // It has had a turn in the window.
     Scope running;
 
     bool forwards() const { return members.size() > 1 || members.begin()->second != node; }
@@ -72,6 +74,8 @@ class Staging {
   Signal changed_;
   Signal hurry_;             // A member failed, so the map is wanted now.
   bool sends_once_ = false;  // One member of each shard forwards to the others, until that fails.
+  std::int64_t crowded_window_bytes_ = kMaxBytesPerWrite;
+  Semaphore window_{kMaxBytesPerWrite};  // The bytes under way.
   std::list<Job> jobs_;
 };
 

@@ -17,10 +17,11 @@ namespace upwell {
 namespace {
 
 constexpr std::size_t kShardsCopiedAtOnce = 8;
-// This many writers within that time, or messages at once, are a model's ranks or threads, and not
-// a program that waits for each write.
+// This many writers within that time, or small writes at once, are a model's ranks or threads, and
+// not a program that waits for each write.
 constexpr std::size_t kCrowdOfWriters = 8;
 constexpr Duration kCrowdPeriod = 1s;
+constexpr std::int64_t kSmallWriteBytes = kMiB / 2;
 
 }  // namespace
 
@@ -93,8 +94,9 @@ Task<Semaphore::Permit> StageService::Admit(std::uint16_t method, const std::str
 
 Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const Call& call,
                                           Bytes cells) {
-  ++calls_;
-  const absl::Cleanup ended = [this] { --calls_; };
+  const int small = request.copies().empty() && request.total_bytes() < kSmallWriteBytes ? 1 : 0;
+  calls_ += small;
+  const absl::Cleanup ended = [&] { calls_ -= small; };
   NoteWriter(*call.from);
   auto staging = request.has_whole()
                      ? combiner_.Combine(request, call, std::move(cells))

@@ -79,7 +79,7 @@ class StageService {
   Forwarder& forwarder_;
   Combiner combiner_;
   Receipts receipts_{options_.peer_token};
-  std::size_t calls_ = 0;                       // From clients, and under way.
+  std::size_t calls_ = 0;                       // Of small writes, and under way.
   absl::flat_hash_set<std::uint32_t> writers_;  // Since `counting_since_`.
   MonotonicTime counting_since_ = Now();
   MonotonicTime crowded_until_ = MonotonicTime::min();
