@@ -242,6 +242,7 @@ Task<Status> Staging::Send(pb::StageRequest request, const std::string& address,
     if (reply.ok()) {
       began_ = std::min(began_, Version{reply->message.staged_at()});
       client_.NotePosition(Version{reply->message.staged_at()});
+      if (reply->message.map_version() > client_.view().map()->version()) hurry_.NotifyAll();
       client_.NoteMapVersion(reply->message.map_version());
       client_.NoteCrowded(reply->message.crowded());
       if (!client_.crowded()) window_.SetCapacity(kMaxBytesPerWrite);

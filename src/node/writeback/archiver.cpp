@@ -17,7 +17,9 @@ constexpr Duration kLeastBilledSliceTime = 6s;
 constexpr Duration kMostSliceTime = 16s;
 constexpr int kRoundTripsPerSlice = 20;
 constexpr Duration kLongestRound = 60s;
-constexpr double kRateDecay = 0.9;
+// A node that had the archive to itself must soon cut smaller slices again, or it falls behind the
+// others, whose writers then wait for it at the checkpoint's end.
+constexpr double kRateDecay = 0.5;
 // Whatever the rate, a smaller slice is not worth its requests.
 constexpr std::int64_t kLeastSliceBytes = 128 * kKiB;
 constexpr std::int64_t kLeastBilledSliceBytes = 4 * kMiB;

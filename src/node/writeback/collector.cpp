@@ -13,7 +13,7 @@ constexpr std::int64_t kObjectsWithoutRest = 1000;
 constexpr Duration kRestPerObject = 50ms;
 // Where requests are billed, what new roots replace is cheaper to keep for this many intervals than
 // to look for each time. What users have freed goes at once.
-constexpr int kBilledRestIntervals = 8;
+constexpr int kBilledRestIntervals = 16;
 
 }  // namespace
 
