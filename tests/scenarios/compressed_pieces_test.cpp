@@ -16,11 +16,13 @@ enum class Way : std::uint8_t { kDirect, kForwarded, kCombined };
 // A step has eight chunks. Some are all sea, and the others half land.
 class Land : public testing::TestWithParam<Way> {
  protected:
-  static constexpr std::int64_t kChunk = 16 * kKiB;
+  static constexpr std::int64_t kChunk = 4 * kKiB;
   static constexpr std::int64_t kStep = 8 * kChunk;
 
   static NodeOptions Options() {
     NodeOptions options = Scenario::Nodes(4);
+    options.memory_bytes = options.disk_bytes = 64 * kMiB;
+    options.shards = 8;
     options.checkpoint_interval = 1h;
     return options;
   }
@@ -112,7 +114,7 @@ TEST_P(Land, IsRefusedIfItDoesNotDecompress) {
 using CombinedLand = Land;
 INSTANTIATE_TEST_SUITE_P(, CombinedLand, testing::Values(Way::kCombined));
 
-TEST_P(CombinedLand, GoesToTheDisksWithoutWaitingForTheCommitBeforeIt) {
+TEST_P(CombinedLand, WaitsForTheCommitBeforeItOnlyUntilItsBatchIsFull) {
   ASSERT_EQ(scenario_.Await(Write(0)).message(), "");
   int stages = 0;
   scenario_.Hold([&](const Message& m) {
@@ -121,10 +123,12 @@ TEST_P(CombinedLand, GoesToTheDisksWithoutWaitingForTheCommitBeforeIt) {
   });
   Write(0);
   scenario_.AwaitHeld();
-  const int of_one = std::exchange(stages, 0);
-  Write(0);
-  world_.RunFor(50ms);
-  EXPECT_EQ(stages, of_one);
+  stages = 0;
+  for (const bool fills : {false, true}) {
+    for (int i = 0; i < kMiB / kStep / 2; ++i) Write(0);
+    world_.RunFor(50ms);
+    EXPECT_EQ(stages > 0, fills);
+  }
 }
 
 }  // namespace

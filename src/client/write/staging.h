@@ -29,6 +29,8 @@ class Staging {
   // give way to others on a member's disk. With null, it waits there.
   Task<Status> Complete(Reservations* reservations);
 
+  std::int64_t shard_count() const { return std::ssize(shards_); }
+
   // Whether any member may hold a piece.
   bool began_sending() const { return began_sending_; }
 

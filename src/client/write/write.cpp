@@ -19,6 +19,9 @@ namespace {
 
 // A write that the horizon overtakes this often is too slow ever to commit.
 constexpr int kMaxIds = 3;
+// With more for each shard, a write's bytes cost more than its messages, and the extra hop through
+// a combiner loses. See journal/write-path.md.
+constexpr std::int64_t kMostCombinedBytesPerShard = 8 * kKiB;
 constexpr std::size_t kShapesCheckedAtOnce = 32;
 // Waiting in line is no lack of progress, so the timeout runs only after this many turns in vain.
 constexpr int kFreeGiveWays = 4;
@@ -111,7 +114,8 @@ const ClusterMap::Node* Attempt::ChooseCombiner(const ClusterView::Routes& route
   std::int64_t bytes = 0;
   for (const PieceRef& piece : change_.pieces) bytes += piece.bytes;
   if (!client_.crowded() || routes.map->level() < Level::kRelease03 || bytes == 0 ||
-      bytes > client_.options().large_call_bytes() || !message_.prepared().empty() ||
+      bytes > client_.options().large_call_bytes() ||
+      bytes > staging_.shard_count() * kMostCombinedBytesPerShard || !message_.prepared().empty() ||
       message_.claim_key() != 0 || (EditsCatalog(message_) && !message_.has_share())) {
     return nullptr;
   }

@@ -17,11 +17,9 @@ namespace {
 // A batch fills while the one before it is under way, so batches grow as the cluster slows. But it
 // waits only this part of a failure timeout for one that is held up.
 constexpr int kFillingDivisor = 4;
-// The bytes of such a write, or of such a batch, cost more than its messages. Waiting for others
-// would only leave the disks idle.
-constexpr std::int64_t kUrgentWriteBytes = 64 * kKiB;
-constexpr std::int64_t kUrgentBatchBytes = kMiB;
-// They keep a batch well within the limits of one commit.
+// A full batch waits for nothing, which would only leave the disks idle. These also keep it well
+// within the limits of one commit.
+constexpr std::int64_t kFullBytes = kMiB;
 constexpr std::size_t kMostWrites = 1024;
 constexpr std::size_t kMostPieces = 4 * kMaxChunksPerMessage;
 constexpr int kPatientTimeouts = 3;
@@ -59,27 +57,23 @@ Result<std::vector<PlannedChange::Part>> Combiner::Check(const pb::Change& write
 
 void Combiner::Add(const pb::Change& write, PlannedChange own, Batch& batch) {
   PlannedChange& change = batch.change;
-  std::int64_t bytes = 0;
   for (PieceRef piece : own.pieces) {
     piece.box += change.parts.size();
     change.pieces.push_back(piece);
-    bytes += piece.bytes;
+    batch.bytes += piece.bytes;
   }
   std::ranges::move(own.parts, std::back_inserter(change.parts));
-  batch.bytes += bytes;
   change.message.mutable_parts()->MergeFrom(write.parts());
   pb::Change& kept = batch.writes.emplace_back();
   SetId(Sabotaged("combine-without-ids") ? WriteId{runtime_.Random(), 0} : IdOf(write), &kept);
   kept.set_began(write.began());
   *kept.mutable_edits() = write.edits();
   if (write.has_share()) *kept.mutable_share() = write.share();
-  batch.urgent = batch.urgent || bytes >= kUrgentWriteBytes || batch.IsFull();
-  if (batch.urgent) moved_on_.NotifyAll();
+  if (batch.IsFull()) moved_on_.NotifyAll();
 }
 
 bool Combiner::Batch::IsFull() const {
-  return bytes >= kUrgentBatchBytes || writes.size() >= kMostWrites ||
-         change.pieces.size() >= kMostPieces;
+  return bytes >= kFullBytes || writes.size() >= kMostWrites || change.pieces.size() >= kMostPieces;
 }
 
 Task<Result<pb::StageResponse>> Combiner::Combine(const pb::StageRequest& request, const Call& call,
@@ -109,7 +103,7 @@ Task<Result<pb::StageResponse>> Combiner::Combine(const pb::StageRequest& reques
     open_[key] = batch;
     co_await Yield();
     const MonotonicTime until = Now() + options_.failure_timeout / kFillingDivisor;
-    while (!batch->urgent && under_way_.held() > 0 && co_await moved_on_.Wait(until)) {
+    while (!batch->IsFull() && under_way_.held() > 0 && co_await moved_on_.Wait(until)) {
     }
     if (open_.contains(key) && open_.at(key) == batch) open_.erase(key);
     batch->outcome.Set(co_await Commit(*batch, *call.from));

@@ -34,7 +34,6 @@ class Combiner {
     PlannedChange change;
     std::vector<pb::Change> writes;  // Without their parts.
     std::int64_t bytes = 0;
-    bool urgent = false;
     std::vector<Semaphore::Permit> permits;
     MonotonicTime deadline = kNever;
     Future<Result<Version>> outcome;
