@@ -17,6 +17,7 @@
 #include "host/services/directory_disk.h"
 #include "host/shared_pools.h"
 #include "node/node.h"
+#include "os/machine.h"
 #include "os/signals.h"
 #include "web/site.h"
 
@@ -45,6 +46,7 @@ bool RisksWrites(const NodeOptions& options) {
 Task<Status> Serve(HostRuntime& runtime, const NodeSetup& machine, NodeSetup setup,
                    std::int64_t nodes, Future<bool> stop) {
   NodeOptions options = setup.settings.node;
+  options.interface_bytes = InterfaceBytes;
   options.process_memory = OwnProcessMemory();
   if (auto& resident = options.process_memory.resident_bytes)
     resident = [whole = resident, nodes] { return whole() / nodes; };

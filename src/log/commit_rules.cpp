@@ -15,14 +15,14 @@
 namespace upwell {
 namespace {
 
-// A member that has crashed answers nobody, but its readers may still hold leases.
+// An expelled member and its readers may still hold leases, but those cover only settled steps.
 bool IsExcused(const LogState& state, const Seat& seat, const pb::Change& change) {
   const auto may_be_leased = [&](const pb::Part& part) {
     const auto array = state.catalog->Find(ArrayId{part.array()});
     return array &&
            (*DecodeBox(part.box()))[array->layout->order_dim].start < FirstUnleasedStep(*array);
   };
-  return state.members.at(seat.member).crashed &&
+  return state.IsLeftBehind(seat.member) &&
          (std::ranges::none_of(change.parts(), may_be_leased) || Sabotaged("overwrite-past-crash"));
 }
 

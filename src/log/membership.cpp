@@ -10,9 +10,12 @@ namespace {
 
 Status Outdated() { return {Code::kOutdated, "the record answers a state that has passed"}; }
 
-void PutHomesFirst(ShardEntry& shard) {
-  std::ranges::sort(shard.write_set, {}, [&shard](const Seat& seat) {
-    return std::tuple(seat.node != shard.home_owner, seat.node != shard.home_second, seat.member);
+// An owner's caches are warm, so it gives way only to the shard's home, once that serves.
+void PutHomesFirst(Level level, ShardEntry& shard) {
+  const MemberId owner = level >= Level::kRelease03 ? shard.Owner() : MemberId{};
+  std::ranges::sort(shard.write_set, {}, [&](const Seat& seat) {
+    return std::tuple(seat.node != shard.home_owner, seat.member != owner,
+                      seat.node != shard.home_second, seat.member);
   });
 }
 
@@ -25,12 +28,6 @@ Status Expel(LogState& state, MemberId member) {
       if (seat.member == member) seat = {member, seat.node, pb::ROLE_LEAVING, state.version};
     }
   }
-  return {};
-}
-
-Status NoteCrash(LogState& state, MemberId member) {
-  if (!state.members.contains(member) || state.InGoodStanding(member)) return Outdated();
-  state.members[member].crashed = true;
   return {};
 }
 
@@ -79,7 +76,7 @@ Status Move(LogState& state, const pb::Move& move) {
   if (seat == shard.write_set.end()) {
     if (move.role() != pb::ROLE_JOINING) return Outdated();
     shard.write_set.push_back({member, state.members[member].node, move.role(), state.version});
-    PutHomesFirst(shard);
+    PutHomesFirst(state.level, shard);
     return {};
   }
   const bool allowed = (move.role() == pb::ROLE_SERVING && seat->role == pb::ROLE_JOINING) ||
@@ -106,7 +103,7 @@ Status SetHomes(LogState& state, const pb::Homes& homes) {
     ShardEntry& shard = state.shards[homes.shards(i)];
     shard.home_owner = NodeId{homes.owners(i)};
     shard.home_second = NodeId{homes.seconds(i)};
-    PutHomesFirst(shard);
+    PutHomesFirst(state.level, shard);
   }
   return {};
 }
@@ -155,8 +152,6 @@ Status Dispatch(LogState& state, const pb::Record& record) {
       return Move(state, record.move());
     case pb::Record::kExpel:
       return Expel(state, MemberId{record.expel()});
-    case pb::Record::kCrashed:
-      return NoteCrash(state, MemberId{record.crashed()});
     case pb::Record::kGone:
       return Forget(state, MemberId{record.gone()});
     case pb::Record::kHomes:

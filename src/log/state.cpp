@@ -122,7 +122,6 @@ pb::State Encode(const LogState& state) {
     encoded->set_id(Raw(id));
     encoded->set_node(Raw(member.node));
     encoded->set_expelled_at(Raw(member.expelled_at));
-    encoded->set_crashed(member.crashed);
   }
   for (const ShardEntry& shard : state.shards) EncodeShard(shard, out.add_shards());
   for (const auto& [key, piece] : state.lost) Encode(*piece, out.add_lost());
@@ -164,8 +163,7 @@ Result<LogState> Decode(const pb::State& state) {
                                                      node.quarantine()};
   }
   for (const pb::State::Member& member : state.members()) {
-    out.members[MemberId{member.id()}] = {NodeId{member.node()}, Version{member.expelled_at()},
-                                          member.crashed()};
+    out.members[MemberId{member.id()}] = {NodeId{member.node()}, Version{member.expelled_at()}};
   }
   for (const pb::LostPiece& encoded : state.lost()) {
     UPWELL_LET(piece, Decode(encoded));

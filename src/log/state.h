@@ -26,7 +26,6 @@ struct NodeEntry {
 struct MemberEntry {
   NodeId node{};
   Version expelled_at{};  // Zero while it is in good standing.
-  bool crashed = false;   // Its process is known to have ended.
 };
 
 // A member's place in a write set.
@@ -88,6 +87,10 @@ struct LogState {
   const ShardEntry& shard(ShardId id) const { return shards[Raw(id)]; }
   // Whether the member is registered and not expelled.
   bool InGoodStanding(MemberId member) const;
+  // Whether new steps may go on without it, although its lease may not have run out.
+  bool IsLeftBehind(MemberId member) const {
+    return level >= Level::kRelease03 && !InGoodStanding(member);
+  }
   // Whether both nodes have named the same machine. The log knows that from level 3 on.
   bool ShareMachine(NodeId a, NodeId b) const;
   // Whether the members that are not leaving share one machine, although the shard's homes do not.

@@ -178,6 +178,7 @@ class Node {
     Route<PollMethod>(members_, &MemberService::Poll);
     Route<ProbeMethod>(observer_, &Observer::Probe);
     Route<PaddedProbeMethod>(observer_, &Observer::Probe);
+    Route<WatchMethod>(observer_, &Observer::Watch);
     Route<ComplainMethod>(observer_, &Observer::Complain);
     Route<ProposeMethod>(members_, &MemberService::Propose);
     Route<EvictMethod>(inspector_, &Inspector::Evict);

@@ -7,7 +7,9 @@
 
 #include <array>
 #include <climits>
+#include <fstream>
 #include <memory>
+#include <sstream>
 
 #include "host/posix.h"
 
@@ -40,6 +42,20 @@ bool IsIpv6Only(const std::string& host) {
     return true;
   };
   return has(AF_INET6) && !has(AF_INET);
+}
+
+std::map<std::string, std::int64_t> InterfaceBytes() {
+  std::map<std::string, std::int64_t> bytes;
+  std::ifstream table("/proc/net/dev");
+  for (std::string line, name; std::getline(table, line);) {
+    std::istringstream row(line);
+    std::array<std::int64_t, 9>
+        counts{};  // Eight of what it has received, and then the bytes sent.
+    std::getline(row >> std::ws, name, ':');
+    for (std::int64_t& count : counts) row >> count;
+    if (row) bytes.insert({{name + ":in", counts.front()}, {name + ":out", counts.back()}});
+  }
+  return bytes;
 }
 
 bool IsWildcard(const Address& address) {

@@ -1,6 +1,8 @@
 // This machine's names and addresses.
 #pragma once
 
+#include <cstdint>
+#include <map>
 #include <string>
 
 #include "host/address.h"
@@ -14,6 +16,9 @@ bool IsThisMachine(const std::string& host);
 
 // Whether `host` has IPv6 addresses and no others.
 bool IsIpv6Only(const std::string& host);
+
+// What each network interface has carried so far, under names such as "lo:in" and "eth0:out".
+std::map<std::string, std::int64_t> InterfaceBytes();
 
 // Whether it stands for all of this machine's interfaces.
 bool IsWildcard(const Address& address);

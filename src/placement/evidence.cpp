@@ -7,39 +7,25 @@
 #include "base/sabotage.h"
 
 namespace upwell {
-namespace {
-
-// Nodes that share a job evenly differ by less than this.
-constexpr double kClearlyMore = 1.25;
-
-}  // namespace
 
 void Evidence::Add(MemberId member, const pb::HeartbeatRequest& heartbeat) {
   heartbeats_[state_.members.at(member).node] = &heartbeat;
   for (const pb::Sighting& sighting : heartbeat.sightings()) {
-    const auto node = state_.nodes.find(NodeId{sighting.node()});
-    if (node != state_.nodes.end() && node->second.member == MemberId{sighting.member()})
-      sightings_.emplace(node->first, std::pair(member, &sighting));
+    sightings_.emplace(MemberId{sighting.member()}, std::pair(member, &sighting));
   }
 }
 
 int Evidence::Count(NodeId node, pb::Sighting::Finding least, MemberId except) const {
-  const auto [first, last] = sightings_.equal_range(node);
+  const auto [first, last] = sightings_.equal_range(state_.nodes.at(node).member);
   return static_cast<int>(std::count_if(first, last, [&](const auto& entry) {
     return entry.second.first != except && entry.second.second->finding() >= least;
   }));
 }
 
-bool Evidence::HasCrashed(NodeId node) const {
-  // A firewall can refuse connections too, for a node that still answers its readers.
-  const auto proof =
-      Sabotaged("refusal-proves-crash") ? pb::Sighting::REFUSES : pb::Sighting::CRASHED;
-  return Count(node, proof) >= kObserversToAgree;
-}
-
 double Evidence::Complaints(NodeId node) const {
   double sum = 0;
-  for (auto [next, last] = sightings_.equal_range(node); next != last; ++next)
+  const MemberId member = state_.nodes.at(node).member;
+  for (auto [next, last] = sightings_.equal_range(member); next != last; ++next)
     sum += next->second.second->complaints();
   return sum;
 }
@@ -63,19 +49,27 @@ bool Evidence::IsBusy(NodeId node) const {
   };
   // In a large step every link or loop is full, and which node is the latest is chance.
   const Beat& own = *heartbeats_.at(node);
-  const bool works_hard = own.loop_share() > 0.5 || own.bytes_per_s() > kFullLinkBytesPerS;
+  const bool works_hard =
+      own.loop_share() > 0.5 ||
+      // A link that peers fill does not explain why most clients get nothing through.
+      (own.link_is_full() &&
+       (Complaints(node) <= own.clients() || Count(node, pb::Sighting::LATE) >= kObserversToAgree));
   const bool in_company =
       Median([this](NodeId any) { return Count(any, pb::Sighting::LATE); }) >= kObserversToAgree;
+  const bool slow_network =
+      std::ranges::none_of(heartbeats_, [](auto& entry) { return entry.second->link_is_full(); });
   return ((works_hard || in_company) && !Sabotaged("blame-full-link")) ||
-         above_most(&Beat::requests_per_s, 200) || above_most(&Beat::bytes_per_s, 1e6) ||
-         above_most(&Beat::loop_share, kEasyLoopShare);
+         (slow_network && above_most(&Beat::bytes_per_s, 1e6)) ||
+         (own.loop_is_late() && above_most(&Beat::loop_share, kEasyLoopShare));
 }
 
 // Clients whose own machine is starved or cut off complain of every node.
 bool Evidence::IsOutOfReach(NodeId node) const {
   const double complaints = Complaints(node);
   if (complaints == 0 || Sabotaged("believe-any-client")) return complaints > 0;
-  return 4 * complaints >= heartbeats_.at(node)->clients() &&
+  // A node that has just started has no clients yet, and one that is out of reach has none left.
+  const auto clients = [this](NodeId any) { return heartbeats_.at(any)->clients(); };
+  return 4 * complaints >= std::max<double>(clients(node), Median(clients)) &&
          complaints > 4 * Median([this](NodeId any) { return Complaints(any); });
 }
 

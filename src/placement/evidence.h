@@ -10,11 +10,10 @@ namespace upwell {
 
 // One observer's word is never enough, since the fault may be its own.
 inline constexpr int kObserversToAgree = 2;
+// Nodes that share a job evenly differ by less than this.
+inline constexpr double kClearlyMore = 1.25;
 // A loop that uses less of a core than this is not late for being busy.
 inline constexpr double kEasyLoopShare = 0.15;
-// A link that carries more than this may be full, but is not broken. One that has fallen back to
-// 100 Mbit/s carries less, even both ways at once.
-inline constexpr double kFullLinkBytesPerS = 26e6;
 
 // Good for one instant. The state and the heartbeats must outlive it.
 class Evidence {
@@ -27,9 +26,6 @@ class Evidence {
   bool IsHeard(NodeId node) const { return heartbeats_.contains(node); }
   // How many observers, other than `except`, find the node's newest member at least this bad.
   int Count(NodeId node, pb::Sighting::Finding least, MemberId except = {}) const;
-
-  // Whether the process of the node's newest member has ended. Safety rests on this one verdict.
-  bool HasCrashed(NodeId node) const;
 
   // These two require a node that is heard.
   // Whether its work, or that of the whole cluster, would explain why it is late.
@@ -46,7 +42,7 @@ class Evidence {
 
   const LogState& state_;
   std::map<NodeId, const pb::HeartbeatRequest*> heartbeats_;
-  std::multimap<NodeId, std::pair<MemberId, const pb::Sighting*>> sightings_;
+  std::multimap<MemberId, std::pair<MemberId, const pb::Sighting*>> sightings_;
 };
 
 }  // namespace upwell

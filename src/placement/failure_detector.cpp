@@ -111,7 +111,11 @@ std::map<MemberId, std::string> FailureDetector::ToExpel(const LogState& state, 
     const Duration wait =
         (refuses ? timeout_ : adaptive_.Timeout(now)) * (in_doubt ? kPatienceInDoubt : 1);
     const Duration silence = now - record.last_heard;
-    if (silence > std::max(least_wait, wait)) {
+    const auto proof =
+        Sabotaged("refusal-proves-crash") ? pb::Sighting::REFUSES : pb::Sighting::CRASHED;
+    if (evidence.Count(node, proof) >= kObserversToAgree) {
+      expel[id] = "its process has ended";
+    } else if (silence > std::max(least_wait, wait)) {
       // After a restart this is the node's last run, and its new one may still be reading the log.
       expel[id] = !record.ever_heard
                       ? "it has not been heard since this node became the committer"
@@ -152,6 +156,8 @@ std::set<NodeId> FailureDetector::Usable(const LogState& state, MonotonicTime no
     const auto until = shunned_until_.find(node);
     if (until != shunned_until_.end() && now < until->second) {
       shunned.emplace(until->second, node);
+    } else if (record.vitals.on_trial() && !Sabotaged("trust-returning-node")) {
+      shunned.emplace(now, node);
     } else {
       usable.insert(node);
     }
@@ -172,7 +178,7 @@ std::optional<MemberId> FailureDetector::Successor(const LogState& state, Monoto
   // The newest, since a rolling restart is done with it.
   for (const auto& [id, record] : records_ | std::views::reverse) {
     if (record.ever_heard && now - record.last_heard <= timeout_ / 4 && id != state.committer &&
-        !Leaves(state, id))
+        !Leaves(state, id) && !record.vitals.on_trial())
       return id;
   }
   return std::nullopt;

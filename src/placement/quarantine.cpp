@@ -81,7 +81,8 @@ std::vector<pb::Quarantine> Quarantine::Review(const LogState& state, const Evid
     // Probes catch a node that runs in fits and starts only most of the time.
     const bool sick =
         is_out ? evidence.Count(id, pb::Sighting::LATE) >= kObserversToAgree : symptom != nullptr;
-    record.sick_for = std::clamp(record.sick_for + (sick ? passed : -passed / 2), 0ns, patience);
+    if (is_out || evidence.IsHeard(id))
+      record.sick_for = std::clamp(record.sick_for + (sick ? passed : -passed / 2), 0ns, patience);
     if (is_out && (MayReturn(record, now) || all_needed || node.drained)) decide(id, "");
     record.is_out = is_out;
     // One at a time, since each verdict changes who can be spared.

@@ -12,13 +12,13 @@
 namespace upwell::sim {
 namespace {
 
-Task<> RunInFits(Process& process) {
+Task<> RunInFits(Process& process, Duration pause = 180ms, Duration run = 20ms) {
   const absl::Cleanup resume = [&process] { process.Resume(); };
   for (;;) {
     process.Pause();
-    co_await Sleep(180ms);
+    co_await Sleep(pause);
     process.Resume();
-    co_await Sleep(20ms);
+    co_await Sleep(run);
   }
 }
 
@@ -84,7 +84,7 @@ struct Sickness {
 const std::array kSicknesses{
     Sickness{"ATenthOfTheTime", [](Ward& w) { w.Starve(*w.patient); }, "slowly"},
     Sickness{"SlowProcessor", [](Ward& w) { w.patient->process->SlowDown(1000); }, " it"},
-    Sickness{"ThinLink", [](Ward& w) { w.network.host_links[w.patient->host].bytes_per_s = 4e3; },
+    Sickness{"ThinLink", [](Ward& w) { w.network.host_links[w.patient->host].bytes_per_s = 50e3; },
              " it"},
     Sickness{"LongLink", [](Ward& w) { w.network.host_links[w.patient->host].latency = 50ms; },
              "slowly"},
@@ -115,10 +115,8 @@ TEST_P(SickNode, IsOutWithinThreeSecondsAndComesBackOnceItIsWell) {
     const Duration calm = ward.SlowestStep(1s);
     const Duration began = ward.scenario.world.now();
     sickness.strike(ward);
-    // A committer that is this slow cannot judge itself. It is replaced first, and then judged.
-    const Duration limit = of_committer && sickness.name == std::string("SlowProcessor") ? 9s : 3s;
-    EXPECT_LT(ward.SlowestStep(limit), 3s);
-    EXPECT_LT(ward.scenario.world.now() - began, limit + 200ms);
+    EXPECT_LT(ward.SlowestStep(3s), 3s);
+    EXPECT_LT(ward.scenario.world.now() - began, 3200ms);
     EXPECT_LT(ward.SlowestStep(10s), 2 * calm);
     const NodeStatus chart = ward.Chart();
     ASSERT_EQ(chart.state, "quarantined");
@@ -140,13 +138,17 @@ int StaysSlow() {
   return ward.taken_out;
 }
 
-int IsCutOffFromItsPeers() {
-  Ward ward;
+void CutFromPeers(Ward& ward) {
   for (const Machine& peer : ward.scenario.cluster.machines) {
     if (&peer == ward.patient) continue;
     ward.network.Cut(peer.host, ward.patient->host);
     ward.network.Cut(ward.patient->host, peer.host);
   }
+}
+
+int IsCutOffFromItsPeers() {
+  Ward ward;
+  CutFromPeers(ward);
   ward.scenario.world.RunFor(45s);
   const int taken_out = ward.taken_out;
   ward.Heal();
@@ -188,7 +190,7 @@ Task<> Slander(Client& client, std::vector<Machine*> victims, std::string listen
   for (;; co_await Sleep(100ms)) {
     for (const Machine* victim : victims) {
       pb::Complaint complaint;
-      complaint.set_node(victim->index + 1);
+      complaint.set_member(client.view().map()->Find(NodeId(victim->index + 1))->member());
       client.caller().Tell<ComplainMethod>(listener, complaint);
     }
   }
@@ -251,6 +253,25 @@ TEST(Crash, ANewStepDoesNotWaitForTheLeasesOfTheDead) {
   EXPECT_LT(WriteAfter(Kill, true, true), 500ms);
 }
 
+TEST(Silence, ANewStepWaitsForTheVerdictButNotForTheLease) {
+  EXPECT_LT(WriteAfter([](Ward& w) { w.scenario.cluster.PowerOff(*w.patient, 1h); }, false, true),
+            1400ms);
+}
+
+TEST(Silence, ARankDoesNotWaitForACombinerThatWasExpelled) {
+  Ward ward;
+  Scenario& scenario = ward.scenario;
+  std::int64_t column = 0;
+  while (scenario.Keepers(0, column).front() == &scenario.Committer()) ++column;
+  ward.patient = scenario.Keepers(0, column).front();
+  CutFromPeers(ward);
+  ward.writer.client->NoteCrowded(true);
+  const Duration began = scenario.world.now();
+  const Box chunk{{0, 1}, {0, 2}, {2 * column, 2 * column + 2}};
+  EXPECT_EQ(scenario.Await(scenario.Write(ward.writer, chunk)).message(), "");
+  EXPECT_LT(scenario.world.now() - began, 2500ms);
+}
+
 TEST(Crash, AnOverwriteDoes) { EXPECT_GT(WriteAfter(Kill, false, false), 1s); }
 
 TEST(Crash, IsNotProvedByARefusal) { EXPECT_GT(WriteAfter(Wall, false, true), 1s); }
@@ -273,6 +294,49 @@ TEST(Quarantine, SparesANodeThatPausesOnce) {
     ward.patient->process->Resume();
     ward.scenario.world.RunFor(3s);
   }
+  EXPECT_EQ(ward.taken_out, 0);
+}
+
+Task<Status> ProbeOnce(Client& client, NodeId node) {
+  std::ignore = co_await client.Probe(node, 400ms);
+  co_return co_await client.RefreshMap();
+}
+
+// They find out only at their next call that their connections are dead.
+TEST(Complaints, IdleClientsSpareANodeThatHasRestarted) {
+  Ward ward;
+  Scenario& scenario = ward.scenario;
+  const auto patient = NodeId(ward.patient->index + 1);
+  std::vector<User*> users;
+  for (int i = 0; i < 30; ++i) {
+    User* user = users.emplace_back(&scenario.AddUser("client", {.name = fmt::format("job{}", i)}));
+    std::ignore = scenario.Await(Scenario::Start(*user, ProbeOnce(*user->client, patient)));
+  }
+  scenario.cluster.PowerOff(*ward.patient, 100ms);
+  scenario.world.RunFor(4s);
+  std::ignore = scenario.world.Run(scenario.testbed.client.RefreshMap());
+  const int taken_out = ward.taken_out;
+  for (User* user : users) {
+    std::ignore = user->client->view().Offer(*scenario.testbed.client.view().map());
+    Scenario::Start(*user, ProbeOnce(*user->client, patient));
+    scenario.world.RunFor(100ms);
+  }
+  EXPECT_EQ(ward.taken_out, taken_out);
+}
+
+TEST(Complaints, StarvedClientsSpareANodeThatAnswers) {
+  Ward ward;
+  const auto patient = NodeId(ward.patient->index + 1);
+  const auto keep_probing = [patient](Client& client) -> Task<> {
+    for (;;) std::ignore = co_await client.Probe(patient, 400ms);
+  };
+  for (int i = 0; i < 8; ++i) {
+    User& user = ward.scenario.AddUser("client", {.name = fmt::format("job{}", i)});
+    user.process.Spawn(keep_probing(*user.client));
+    ward.faults.Spawn(RunInFits(user.process, 450ms, 2ms));
+    ward.scenario.world.RunFor(50ms);
+  }
+  ward.scenario.world.RunFor(5s);
   EXPECT_EQ(ward.taken_out, 0);
 }
 

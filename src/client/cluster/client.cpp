@@ -4,6 +4,7 @@
 #include <bit>
 #include <tuple>
 
+#include "base/sabotage.h"
 #include "client/cluster/retry.h"
 #include "wire/methods.h"
 #include "wire/probe_method.h"
@@ -28,22 +29,6 @@ constexpr Duration kRecheckPeriod = 500ms;
 constexpr Duration kComplaintPeriod = 400ms;
 
 constexpr Duration kPositionLife = 500ms;
-
-// The committer takes a node out if enough of its clients keep saying that they cannot reach it.
-void Complain(Client& client, const ClusterMap::Node& silent) {
-  const NodeId node{silent.id()};
-  const auto map = client.view().map();
-  std::vector<NodeId> others = client.Contacts();
-  // A probe may hang on a connection to a run of the node that has since lost power.
-  const ClusterMap::Node* present = map->Find(node);
-  if (present == nullptr || present->member() != silent.member()) return;
-  if (std::erase(others, node) == 0 || others.empty() || map->Find(others.front()) == nullptr)
-    return;
-  pb::Complaint complaint;
-  complaint.set_node(Raw(node));
-  client.StartRefresh();
-  client.caller().Tell<ComplainMethod>(map->Find(others.front())->address(), complaint);
-}
 
 }  // namespace
 
@@ -124,7 +109,8 @@ Task<bool> Client::Probe(NodeId node, Duration patience) {
   const Future<bool> probe = StartProbe(node);
   const bool alive = co_await probe.Wait(Now() + patience) && probe.value();
   if (!alive) view_->SetSuspect(node, true);
-  co_return alive;
+  // A node that was expelled for being slow still answers, but is not worth waiting for.
+  co_return alive && (IsRunning(*view_->map()->Find(node)) || Sabotaged("wait-for-expelled"));
 }
 
 void Client::RecheckSuspects(const ClusterView::Routes& routes) {
@@ -137,10 +123,10 @@ void Client::RecheckSuspects(const ClusterView::Routes& routes) {
 }
 
 Task<Status> Client::AskForMap(std::string address, std::uint64_t known_version,
-                               MonotonicTime deadline) {
+                               MonotonicTime deadline, bool* sent) {
   pb::MapRequest request;
   request.set_known_version(known_version);
-  auto reply = co_await caller_.Call<MapMethod>(address, request, deadline);
+  auto reply = co_await caller_.Call<MapMethod>(address, request, deadline, {}, sent);
   UPWELL_CO_TRY(reply);
   if (reply->message.has_map()) {
     auto map = ClusterMap::Decode(std::move(*reply->message.mutable_map()));
@@ -209,17 +195,35 @@ Future<bool> Client::StartProbe(NodeId node) {
   return probe->second;
 }
 
+// The committer takes a node out if enough of its clients keep saying that they cannot reach it.
+void Client::Complain(const ClusterMap::Node& silent) {
+  view_->SetSuspect(NodeId{silent.id()}, true);
+  std::vector<NodeId> others = Contacts();
+  if (std::erase(others, NodeId{silent.id()}) == 0 || others.empty()) return;
+  pb::Complaint complaint;
+  complaint.set_member(silent.member());
+  StartRefresh();
+  caller_.Tell<ComplainMethod>(view_->map()->Find(others.front())->address(), complaint);
+}
+
 Task<> Client::RunProbe(NodeId node, Future<bool> outcome) {
   const auto map = view_->map();
   const ClusterMap::Node* listed = map->Find(node);
   bool alive = false;
   if (listed != nullptr) {
     Status asked;
+    bool sent = false;
     Scope asking;
-    asking.Spawn(Into(AskForMap(listed->address(), map->version(), Now() + kProbeLimit), asked));
-    while (!co_await asking.Join(Now() + kComplaintPeriod)) Complain(*this, *listed);
+    asking.Spawn(
+        Into(AskForMap(listed->address(), map->version(), Now() + kProbeLimit, &sent), asked));
+    while (!co_await asking.Join(Now() + kComplaintPeriod)) {
+      // If this process is starved, no node seems to answer in time.
+      if (Sabotaged("complain-lightly") || ((co_await RefreshMap()).ok() && asking.size() > 0))
+        Complain(*listed);
+    }
     alive = asked.ok();
-    if (!alive) Complain(*this, *listed);
+    // An old connection that turns out to be closed proves nothing, and nor does a refused call.
+    if (!sent || (!alive && Sabotaged("complain-lightly"))) Complain(*listed);
   }
   if (alive) view_->SetSuspect(node, false);
   outcome.Set(alive);

@@ -77,19 +77,23 @@ class Client {
   // of its own, so that clients spread over the nodes and each keeps to a few.
   std::vector<NodeId> Contacts() const;
 
-  // Whether the node answers a trivial call within `patience`. Updates the view's suspects.
+  // Whether the node answers a trivial call within `patience`, and is still a member. Updates the
+  // view's suspects.
   Task<bool> Probe(NodeId node, Duration patience);
+  // The same, without waiting for it.
+  Future<bool> StartProbe(NodeId node);
   // Gives each suspect a chance to clear itself, now and then, without waiting for it.
   void RecheckSuspects(const ClusterView::Routes& routes);
 
  private:
-  Task<Status> AskForMap(std::string address, std::uint64_t known_version, MonotonicTime deadline);
+  Task<Status> AskForMap(std::string address, std::uint64_t known_version, MonotonicTime deadline,
+                         bool* sent = nullptr);
   Task<Status> AskInTurn(std::vector<std::string> addresses, std::uint64_t known_version,
                          Duration stagger, MonotonicTime deadline);
   std::vector<NodeId> ContactsIn(const ClusterView::Routes& routes) const;
   std::vector<std::string> MapSources();
   Task<> RunRefresh(Future<Status> outcome);
-  Future<bool> StartProbe(NodeId node);
+  void Complain(const ClusterMap::Node& silent);
   Task<> RunProbe(NodeId node, Future<bool> outcome);
 
   Runtime& runtime_;

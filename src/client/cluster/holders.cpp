@@ -166,17 +166,18 @@ bool Holders::TryHedge(MonotonicTime now) {
   });
 }
 
-void Holders::NoteLate(NodeId id, MonotonicTime now) {
-  state_.With([&](State& state) {
+bool Holders::NoteLate(NodeId id, MonotonicTime now) {
+  return state_.With([&](State& state) {
     Node& node = state.nodes[id];
     // Then it is that request which is slow, as for a load. To send all of a busy process's readers
     // to the other members, whose memory is cold, would make those late in turn.
-    if (node.answered > now - kLeastPatience) return;
+    if (node.answered > now - kLeastPatience) return false;
     state.hedges = std::min(state.hedges + 1, kMostSavedHedges);
-    if (now < node.late_until) return;
+    if (now < node.late_until) return false;
     const bool again = node.late_until > now - kLongestPenalty;
     node.penalty = again ? std::min(2 * node.penalty, kLongestPenalty) : kFirstPenalty;
     node.late_until = now + node.penalty;
+    return again;
   });
 }
 

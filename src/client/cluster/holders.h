@@ -42,7 +42,8 @@ class Holders {
   // Whether the budget allows a second request for late cells.
   bool TryHedge(MonotonicTime now);
   // A hedge has overtaken the node. That costs no budget, and the node is passed over for a while.
-  void NoteLate(NodeId node, MonotonicTime now);
+  // Gives whether it was late before, too.
+  bool NoteLate(NodeId node, MonotonicTime now);
 
  private:
   struct Advice {

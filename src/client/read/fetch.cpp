@@ -218,7 +218,7 @@ Task<Status> Round::Ask(Share& share) {
   };
   const auto reply = co_await Unless(Send(share), retry_, std::min(patience, kSilence), hopeless);
   if (!reply && overtaken) {
-    holders.NoteLate(share.node, Now());
+    if (holders.NoteLate(share.node, Now())) client_.StartProbe(share.node);
     for (Answered& hedge : hedges) UPWELL_CO_TRY(co_await Accept(hedge.share, hedge.reply));
     co_return Status();
   }

@@ -285,11 +285,14 @@ Task<std::vector<Bytes>> Staging::Gather(const PieceList& parcel, pb::StageReque
 // the awaited nodes answer probes, which bring the map too, those become rarer.
 Task<> Staging::Watch() {
   const MonotonicTime began = Now();
+  MonotonicTime looked_at = began;
   bool troubled = false;
   for (std::ptrdiff_t round = 0;; ++round) {
     const Duration pause = std::max(kWriterPatience, (Now() - began) / 4);
-    troubled = co_await hurry_.Wait(Now() + (troubled || jobs_.empty() ? kMapPollPeriod : pause)) ||
-               jobs_.empty();
+    looked_at = std::max(looked_at, answered_at_);
+    const bool polls = troubled || jobs_.empty();
+    troubled =
+        co_await hurry_.Wait(polls ? Now() + kMapPollPeriod : looked_at + pause) || jobs_.empty();
     const auto routes = client_.view().routes();
     client_.RecheckSuspects(*routes);
     for (const Job& job : jobs_) {
@@ -304,7 +307,9 @@ Task<> Staging::Watch() {
     for (const Job& job : jobs_) {
       if (job.began) awaited.push_back(job.node);
     }
-    if (awaited.empty() || Now() - std::max(began, answered_at_) < kWriterPatience) continue;
+    if (Now() - std::max(began, answered_at_) < kWriterPatience) continue;
+    looked_at = Now();
+    if (awaited.empty()) continue;
     const NodeId node = awaited[round % awaited.size()];
     if (routes->suspects.contains(node)) continue;
     troubled = !co_await client_.Probe(node, kWriterPatience);

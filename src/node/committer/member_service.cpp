@@ -6,6 +6,7 @@ Answered<HeartbeatMethod> MemberService::Heartbeat(const pb::HeartbeatRequest& r
   Answer<pb::HeartbeatResponse> answer;
   answer.message.set_leading(log_.IsCommitter() && barriers_.ReachesLog());
   answer.message.set_delay_ns(mover_.OnHeartbeat(request).count());
+  answer.message.set_at_ease(mover_.at_ease() && election_.IsAtEase());
   if (request.write_back_fails()) checkpointer_.NoteStuckShard();
   if (request.wants_checkpoint()) checkpointer_.WantRoom();
   co_return answer;

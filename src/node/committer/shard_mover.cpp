@@ -50,6 +50,8 @@ void ShardMover::OnRecord(const AppliedRecord& applied) {
 Duration ShardMover::OnHeartbeat(const pb::HeartbeatRequest& heartbeat) {
   if (!detector_) return {};
   detector_->Heard(heartbeat, Now());
+  if (std::ranges::count(heartbeat.sightings(), pb::Sighting::CRASHED, &pb::Sighting::finding) > 0)
+    crash_reported_.NotifyAll();
   return adaptive_.Delay(Now());
 }
 
@@ -58,9 +60,11 @@ void ShardMover::OnVouched(MemberId member) {
 }
 
 Task<> ShardMover::Run() {
-  for (;;) {
+  for (std::int64_t expulsions_seen = 0;;) {
     while (!log_.IsCommitter()) co_await log_.NextBatch();
-    co_await Sleep(options_.failure_timeout / kTicksPerTimeout);
+    // Writes wait for the stand-ins of a member that has just been expelled.
+    if (std::exchange(expulsions_seen, expulsions_) == expulsions_ && detector_)
+      co_await crash_reported_.Wait(Now() + options_.failure_timeout / kTicksPerTimeout);
     if (!log_.IsCommitter()) continue;
     if (!detector_) {
       detector_.emplace(options_.failure_timeout, adaptive_, Now());
@@ -76,14 +80,8 @@ std::vector<pb::Record> ShardMover::Plan() {
   const LogState& state = log_.state();
   std::vector<pb::Record> records;
   const Evidence evidence = detector_->Gather(state, Now());
-  for (const auto& [id, member] : state.members) {
-    if (!state.InGoodStanding(id) || state.level < Level::kRelease03 ||
-        !evidence.HasCrashed(member.node))
-      continue;
-    spdlog::warn("expelling node {}: its process has ended", Raw(member.node));
-    records.emplace_back().set_expel(Raw(id));
-    records.emplace_back().set_crashed(Raw(id));
-  }
+  const NodeId self = state.members.at(log_.self()).node;
+  if (evidence.IsHeard(self)) at_ease_ = !evidence.IsBusy(self);
   for (const auto& [member, charge] : detector_->ToExpel(state, Now())) {
     spdlog::warn("expelling node {}: {}", Raw(state.members.at(member).node), charge);
     records.emplace_back().set_expel(Raw(member));

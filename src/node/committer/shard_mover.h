@@ -26,6 +26,8 @@ class ShardMover {
   Duration OnHeartbeat(const pb::HeartbeatRequest& heartbeat);
 
   void OnVouched(MemberId member);
+  // Whether this committer's work would not explain a late answer.
+  bool at_ease() const { return at_ease_; }
 
   // Gives the shards new homes among the nodes that are usable now.
   Task<Status> Rebalance();
@@ -53,6 +55,8 @@ class ShardMover {
   MonotonicTime next_joins_at_ = MonotonicTime::min();
   std::pair<Version, Level> planned_for_{};
   std::set<NodeId> usable_;
+  bool at_ease_ = false;
+  Signal crash_reported_;
 };
 
 }  // namespace upwell

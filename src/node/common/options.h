@@ -30,6 +30,8 @@ struct NodeOptions {
   std::string dir;
   std::function<void(Counters&)> annotate;  // Adds the host's figures to a status. May be empty.
   ProcessMemory process_memory;
+  // See `InterfaceBytes`. If it is empty, the node counts its own traffic.
+  std::function<std::map<std::string, std::int64_t>()> interface_bytes;
 
   std::int64_t memory_bytes = 256 * kMiB;
   std::int64_t disk_bytes = 2 * kGiB;

@@ -1,6 +1,8 @@
 #include "node/member/election.h"
 
 #include <spdlog/spdlog.h>
+
+#include "base/sabotage.h"
 #include "node/replica/call_committer.h"
 
 namespace upwell {
@@ -129,10 +131,15 @@ Task<> Election::SendHeartbeat() {
   const Duration timeout = adaptive_.Timeout(Now());
   pb::HeartbeatRequest heartbeat = report_();
   observer_.Report(heartbeat);
+  const MonotonicTime began = Now();
   const auto reply = co_await CallCommitter<HeartbeatMethod>(caller_, log_, heartbeat, timeout);
   if (asked != log_.state().committer) co_return;
   refused_ = !reply.ok() && reply.status().message().ends_with(kRefused);
   if (!reply.ok()) co_return;
+  // A sick committer cannot be relied on to judge itself. So an answer that is late without excuse
+  // counts as none, and so do those that come with it.
+  if (reply->message.at_ease() && Now() - began > timeout / 4) late_at_ = Now();
+  if (began < late_at_ && !Sabotaged("bear-with-slow-committer")) co_return;
   last_answer_ = last_heartbeat_ = Now();
   if (!log_.IsCommitter()) adaptive_.NoteDelay(Duration(reply->message.delay_ns()), Now());
   if (reply->message.leading()) last_led_ = Now();

@@ -28,6 +28,8 @@ class Election {
   Task<> Run();
 
   bool MissesCommitter() const;
+  // By its own last measure, this node does only what any node does with ease.
+  bool IsAtEase() const { return observer_.IsAtEase(); }
   // Whether the log has long shown no sign of a committer.
   bool IsAbandoned() const;
 
@@ -55,7 +57,8 @@ class Election {
   MemberId committer_{};
   MonotonicTime last_heartbeat_ = MonotonicTime::min();  // When one was last answered.
   MonotonicTime last_answer_;
-  MonotonicTime last_led_;     // When the committer last said that it leads.
+  MonotonicTime late_at_ = MonotonicTime::min();  // When one last came late, without excuse.
+  MonotonicTime last_led_;                        // When the committer last said that it leads.
   MonotonicTime last_record_;  // When it last showed in the log that it is alive.
   bool refused_ = false;       // The last heartbeat found nobody listening.
   std::pair<MemberId, MonotonicTime> predecessor_;

@@ -2,9 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
-
-#include "base/scope.h"
-#include "placement/evidence.h"
+#include <ranges>
 
 namespace upwell {
 namespace {
@@ -12,6 +10,13 @@ namespace {
 // A late answer takes this many times as long as another node's, and this part of a timeout.
 constexpr int kLateFactor = 3;
 constexpr int kLeastLatenessPerTimeout = 32;
+// Spot checks then cost a link 0.6 MB/s at most.
+constexpr int kSpotCheckTimeouts = 10;
+// TCP may take this many round trips to carry a padded probe there and back, on any link.
+constexpr int kRoundTripsOfPadding = 16;
+// A link that carries more than this in one direction may be full, but is not broken. It lies
+// between 1 Gbit/s and the 100 Mbit/s that a bad link falls back to.
+constexpr double kFullLinkBytesPerS = 40e6;
 constexpr std::size_t kMaxComplaints = 16'384;
 
 }  // namespace
@@ -31,30 +36,19 @@ Task<> Observer::Run() {
   const Duration timeout = options_.failure_timeout;
   for (;;) {
     ChooseSubjects();
-    // The subject holds its answer, so a call is always waiting there, and a crash shows at once.
-    // The time varies, or it could fall in step with a node that runs in fits and starts.
-    const Duration hold = timeout / 8 + Duration(runtime_.Random() % (timeout / 4).count());
-    const MonotonicTime end = Now() + hold;
+    // All get the same probe, since they are compared.
     pb::ProbeRequest request;
-    request.set_hold_ns(hold.count());
-    // A thin link that is idle passes a small probe at once. So a node that was late or is kept out
-    // gets a large one, and so do those that it is compared with.
-    if (std::ranges::any_of(subjects_, [&](const auto& entry) {
-          const auto& [node, subject] = entry;
-          return subject.last_answer > Now() - 2 * timeout &&
-                 (subject.finding != pb::Sighting::NONE ||
-                  !log_.state().nodes.at(node).quarantine.empty());
-        })) {
+    if (std::ranges::any_of(subjects_ | std::views::values, &Subject::wants_padding))
       request.mutable_padding()->resize(options_.limits.probe_padding_bytes);
-    }
     Scope round;
     for (auto& [node, subject] : subjects_) round.Spawn(Ask(node, subject, request));
     co_await round.Join();
-    for (auto& [node, subject] : subjects_) {
-      if (subject.delay) Find(subject, IsLate(node) ? pb::Sighting::LATE : pb::Sighting::NONE);
-    }
-    co_await SleepUntil(end);
-    MeasureLoad();
+    for (auto& [node, subject] : subjects_) Judge(node, subject, !request.padding().empty());
+    // The pause varies, or it could fall in step with a node that runs in fits and starts.
+    const MonotonicTime due =
+        Now() + timeout / 16 + Duration(runtime_.Random() % (timeout / 4).count());
+    co_await SleepUntil(due);
+    overslept_ += (Now() - due - overslept_) / 3;
     has_news_ |= !complaints_.empty();
     std::erase_if(complaints_, [&](auto& entry) { return entry.second < Now() - timeout / 2; });
   }
@@ -80,127 +74,194 @@ void Observer::ChooseSubjects() {
     if (member == log_.self()) own_place = place;
     ++place;
   }
-  std::map<NodeId, Subject> subjects;
-  for (const auto& [id, place] : places) {
-    const NodeEntry& node = state.nodes.at(id);
-    if (!own_place || !(state.InGoodStanding(node.member) || !node.quarantine.empty())) continue;
-    for (const std::size_t quarters : {1, 2, 3}) {
-      if ((place + members * quarters / 4) % members != *own_place) continue;
-      const auto known = subjects_.find(id);
-      const bool is_same = known != subjects_.end() && known->second.member == node.member;
-      subjects[id] = is_same ? known->second : Subject{node.member};
-    }
+  for (const auto& [id, node] : state.nodes) {
+    const auto observes = [&](std::size_t quarters) {
+      return (places.at(id) + members * quarters / 4) % members == *own_place;
+    };
+    const bool chosen = own_place && places.contains(id) &&
+                        (state.InGoodStanding(node.member) || !node.quarantine.empty()) &&
+                        (observes(1) || observes(2) || observes(3));
+    if (subjects_.contains(id) && (!chosen || subjects_.at(id).member != node.member))
+      subjects_.erase(id);
+    if (!chosen || subjects_.contains(id)) continue;
+    Subject& subject = subjects_[id];
+    subject.member = node.member;
+    subject.watching.Spawn(AwaitCrash(state.AddressOf(id), subject));
   }
-  subjects_ = std::move(subjects);
+}
+
+Task<> Observer::AwaitCrash(std::string address, Subject& subject) {
+  const Duration pause = options_.failure_timeout / 4;
+  // A dying process may still accept the next connection.
+  for (MonotonicTime dying_until;; co_await Sleep(Now() < dying_until ? 1ms : pause)) {
+    const auto reply = co_await caller_.Call<WatchMethod>(address, {}, kNever);
+    // A firewall can refuse connections too, but never closes one in good order.
+    if (reply.status().message().ends_with(kClosedInOrder)) dying_until = Now() + pause;
+    if (reply.status().message().ends_with(kRefused) && Now() < std::exchange(dying_until, {}))
+      Find(subject, pb::Sighting::CRASHED);
+  }
 }
 
 Task<> Observer::Ask(NodeId node, Subject& subject, pb::ProbeRequest request) {
   const std::string address = log_.state().AddressOf(node);
-  const Duration hold(request.hold_ns());
-  const MonotonicTime due = Now() + hold;
-  const MonotonicTime deadline = due + adaptive_.Timeout(Now()) / 4;
+  const bool padded = !request.padding().empty();
+  const Duration patience = adaptive_.Timeout(Now()) / 4;
+  const MonotonicTime began = Now();
+  const Duration allowed =
+      padded
+          ? kRoundTripsOfPadding * std::min(subject.quickest, patience / kLeastLatenessPerTimeout)
+          : 0ns;
+  const MonotonicTime deadline = began + allowed + patience;
   request.set_member(Raw(subject.member));
   subject.delay.reset();
-  bool closed = subject.finding == pb::Sighting::CRASHED;
-  // A connection may break by itself, and a dying process may still accept the next one.
+  // A connection may break by itself.
   for (Duration pause = 1ms; Now() < deadline; co_await Sleep(pause *= 2)) {
-    request.set_hold_ns((due - Now()).count());
-    const auto reply = request.padding().empty()
-                           ? co_await caller_.Call<ProbeMethod>(address, request, deadline)
-                           : co_await caller_.Call<PaddedProbeMethod>(address, request, deadline);
-    // A node of 0.2.0 answers at once, or says that it has no such method.
+    const auto reply = padded ? co_await caller_.Call<PaddedProbeMethod>(address, request, deadline)
+                              : co_await caller_.Call<ProbeMethod>(address, request, deadline);
+    // A node of 0.2.0 may say that it has no such method.
     if (reply.code() != Code::kUnavailable) {
-      subject.drift = std::clamp(Seconds(Now() - due) / Seconds(hold), -kMostDrift, subject.drift);
-      subject.delay = Now() - due - std::chrono::duration_cast<Duration>(hold * subject.drift);
-      subject.last_answer = Now();
+      if (!padded) subject.quickest = std::min(subject.quickest, Now() - began);
+      subject.delay = std::max(Now() - began - allowed, 0ns);
+      subject.on_trial = reply.ok() && reply->message.on_trial();
       co_return;
     }
-    closed |= reply.status().message().ends_with(kClosedInOrder);
     if (reply.status().message().ends_with(kRefused))
-      co_return Find(subject, closed ? pb::Sighting::CRASHED : pb::Sighting::REFUSES);
+      co_return Find(subject, pb::Sighting::REFUSES);
   }
   Find(subject, pb::Sighting::SILENT);
 }
 
-bool Observer::IsLate(NodeId node) const {
+// A thin link that is idle passes a small probe almost at once, so a node under suspicion gets
+// padded ones. While it fails the small ones, those would only add to its load.
+void Observer::Judge(NodeId node, Subject& subject, bool padded) {
+  const Duration least = adaptive_.Timeout(Now()) / kLeastLatenessPerTimeout;
+  // It is harder to come back than to stay, or a node at the limit would come and go.
+  const bool is_out = subject.on_trial || !log_.state().nodes.at(node).quarantine.empty();
+  const bool was_well = subject.finding == pb::Sighting::NONE;
+  if (subject.delay) {
+    Find(subject, IsOutdone(node) && subject.delay >= least / (is_out ? 4 : 1)
+                      ? pb::Sighting::LATE
+                      : pb::Sighting::NONE);
+  }
+  const bool is_well = subject.finding == pb::Sighting::NONE;
+  const bool spot_check = !padded && Now() >= next_spot_check_ && IsOutdone(node) &&
+                          subject.delay >= least / kLeastLatenessPerTimeout;
+  if (spot_check) next_spot_check_ = Now() + kSpotCheckTimeouts * options_.failure_timeout;
+  const bool suspected = !was_well || spot_check || is_out;
+  subject.wants_padding = is_well ? suspected && !padded : padded && subject.delay;
+}
+
+bool Observer::IsOutdone(NodeId node) const {
   const LogState& state = log_.state();
-  const Duration delay = subjects_.at(node).delay.value_or(0ns);
-  if (!log_.InGoodStanding() || delay < adaptive_.Timeout(Now()) / kLeastLatenessPerTimeout)
-    return false;
+  const std::optional<Duration> delay = subjects_.at(node).delay;
+  if (!log_.InGoodStanding() || !delay) return false;
   const NodeId self = state.members.at(log_.self()).node;
   return std::ranges::any_of(subjects_, [&](const auto& other) {
     // A node on this machine is reached without crossing its link, which may be the slow part.
-    return other.second.delay && delay > kLateFactor * *other.second.delay &&
+    return other.second.delay && *delay > kLateFactor * *other.second.delay &&
            (state.ShareMachine(self, node) || !state.ShareMachine(self, other.first));
   });
 }
 
 void Observer::Find(Subject& subject, pb::Sighting::Finding finding) {
-  if (std::exchange(subject.finding, finding) == finding) return;
+  const bool still_dead =
+      subject.finding == pb::Sighting::CRASHED && finding >= pb::Sighting::SILENT;
+  if (still_dead || std::exchange(subject.finding, finding) == finding) return;
   has_news_ = true;
   found_.NotifyAll();
 }
 
 void Observer::MeasureLoad() {
-  const std::int64_t bytes = counters_["sent_bytes"] + counters_["peer_sent_bytes"] +
-                             counters_["received_bytes"] - padding_bytes_;
-  const std::array work{static_cast<double>(counters_["requests"]), static_cast<double>(bytes),
-                        Seconds(runtime_.ProcessorTime())};
+  const Duration timeout = options_.failure_timeout;
+  if (Now() - measured_at_ < timeout / 16) return;
   const double seconds = Seconds(Now() - std::exchange(measured_at_, Now()));
-  const double kept = std::exp(-seconds / Seconds(options_.failure_timeout / 2));
-  for (std::size_t i = 0; i < work.size(); ++i)
-    rates_.at(i) = std::lerp((work.at(i) - work_.at(i)) / seconds, rates_.at(i), kept);
-  work_ = work;
+  const auto rate = [seconds](std::int64_t total, std::int64_t& before) {
+    return static_cast<double>(total - std::exchange(before, total)) / seconds;
+  };
+  const double own = rate(counters_["sent_bytes"] + counters_["peer_sent_bytes"] +
+                              counters_["received_bytes"] - padding_bytes_,
+                          own_bytes_);
+  // A node's own count includes all that waits in its sockets, and nothing that others on its
+  // machine send. It serves only where the traffic stays on the machine.
+  double carried = options_.interface_bytes ? 0 : own;
+  if (options_.interface_bytes) {
+    for (const auto& [name, bytes] : options_.interface_bytes()) {
+      const double all = rate(bytes, carried_bytes_[name]);
+      carried = std::max(carried, name.starts_with("lo:") ? std::min(all, own) : all);
+    }
+  }
+  const double kept = std::exp(-seconds / Seconds(timeout / 2));
+  const Duration total = runtime_.ProcessorTime();
+  const Duration worked = total - std::exchange(loop_time_, total);
+  load_.set_loop_share(std::lerp(Seconds(worked) / seconds, load_.loop_share(), kept));
+  // A full link does not explain why a loop that uses little time wakes late.
+  const bool starved =
+      load_.loop_share() < kEasyLoopShare && overslept_ > timeout / kLeastLatenessPerTimeout;
+  load_.set_loop_is_late(overslept_ > timeout / kLeastLatenessPerTimeout / 4);
+  load_.set_link_is_full(carried > kFullLinkBytesPerS && !starved);
+  load_.set_bytes_per_s(std::lerp(own, load_.bytes_per_s(), kept));
   // A relayed member sends few heartbeats, and the committer must know in time why it is late.
-  has_news_ |= rates_[2] > std::max(kEasyLoopShare, 1.25 * rates_told_[2]) ||
-               (rates_[1] > kFullLinkBytesPerS && rates_told_[1] <= kFullLinkBytesPerS);
-  clients_ = usage_.ClientsSince(Now() - options_.failure_timeout);
+  has_news_ |=
+      load_.loop_share() > std::max(kEasyLoopShare, kClearlyMore * load_told_.loop_share()) ||
+      load_.loop_is_late() != load_told_.loop_is_late() ||
+      load_.link_is_full() != load_told_.link_is_full();
 }
 
-bool Observer::TakeNews() { return std::exchange(has_news_, false); }
+// A node that was expelled as silent may only have been very slow. Before it gets shards again, its
+// observers have time to find that out. One that comes from quarantine has satisfied them already.
+bool Observer::IsOnTrial() {
+  if (const MemberId before = std::exchange(self_, log_.self());
+      before != self_ && before != spared_trial_) {
+    trial_ends_ = Now() + 2 * options_.failure_timeout;
+  }
+  for (const auto& [id, node] : log_.state().nodes) {
+    if (node.member == self_ && !node.quarantine.empty()) spared_trial_ = self_;
+  }
+  return Now() < trial_ends_;
+}
+
+bool Observer::TakeNews() {
+  MeasureLoad();
+  return std::exchange(has_news_, false);
+}
 
 void Observer::Report(pb::HeartbeatRequest& heartbeat) {
-  rates_told_ = rates_;
-  heartbeat.set_requests_per_s(rates_[0]);
-  // A full link does not explain why a loop that uses little time wakes late.
-  const bool starved = rates_[2] < kEasyLoopShare &&
-                       overslept_ > options_.failure_timeout / kLeastLatenessPerTimeout;
-  heartbeat.set_bytes_per_s(starved ? std::min(rates_[1], kFullLinkBytesPerS) : rates_[1]);
-  heartbeat.set_loop_share(rates_[2]);
-  heartbeat.set_clients(clients_);
-  const auto add = [&heartbeat](NodeId node, MemberId member) {
+  heartbeat.MergeFrom(load_told_ = load_);
+  heartbeat.set_on_trial(IsOnTrial());
+  heartbeat.set_clients(usage_.ClientsSince(Now() - options_.failure_timeout));
+  const auto add = [&heartbeat](MemberId member) {
     pb::Sighting* sighting = heartbeat.add_sightings();
-    sighting->set_node(Raw(node));
     sighting->set_member(Raw(member));
     return sighting;
   };
   for (const auto& [node, subject] : subjects_) {
-    if (subject.finding != pb::Sighting::NONE)
-      add(node, subject.member)->set_finding(subject.finding);
+    if (subject.finding != pb::Sighting::NONE) add(subject.member)->set_finding(subject.finding);
   }
-  std::map<NodeId, std::uint32_t> counts;
+  std::map<MemberId, std::uint32_t> counts;
   for (const auto& [complaint, time] : complaints_) ++counts[complaint.first];
-  for (const auto& [node, count] : counts)
-    add(node, log_.state().nodes.at(node).member)->set_complaints(count);
+  for (const auto& [member, count] : counts) add(member)->set_complaints(count);
 }
 
 Answered<ProbeMethod> Observer::Probe(const pb::ProbeRequest& request) {
-  padding_bytes_ += std::ssize(request.padding());
-  const MonotonicTime due =
-      Now() + std::clamp(Duration(request.hold_ns()), 0ns, options_.failure_timeout);
-  co_await SleepUntil(due);
-  overslept_ += (Now() - due - overslept_) / 8;
-  padding_bytes_ += std::ssize(request.padding());
+  // Like any real request, it takes more than one turn of the loop.
+  co_await Sleep(1us);
+  padding_bytes_ += 2 * std::ssize(request.padding());
   Answer<pb::ProbeResponse> answer;
   answer.message.set_answers(MemberId{request.member()} == log_.self());
+  answer.message.set_on_trial(IsOnTrial());
   answer.message.set_padding(request.padding());
   co_return answer;
 }
 
+Answered<WatchMethod> Observer::Watch(const pb::Empty& /*request*/) {
+  co_await SleepUntil(kNever);
+  co_return Answer<pb::Empty>{};
+}
+
 Answered<ComplainMethod> Observer::Complain(const pb::Complaint& request, const Call& call) {
-  const NodeId node{request.node()};
-  if (log_.state().nodes.contains(node) && complaints_.size() < kMaxComplaints)
-    complaints_[{node, call.from->requester.client}] = Now();
+  const MemberId member{request.member()};
+  if (log_.state().InGoodStanding(member) && complaints_.size() < kMaxComplaints)
+    complaints_[{member, call.from->requester.client}] = Now();
   co_return Answer<pb::Empty>{};
 }
 

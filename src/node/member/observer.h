@@ -1,15 +1,15 @@
 // Keeps probing a few other nodes, and gathers what the heartbeats tell the committer about them.
 #pragma once
 
-#include <array>
 #include <map>
 #include <optional>
-#include <vector>
 
 #include "base/counters.h"
+#include "base/scope.h"
 #include "node/common/options.h"
 #include "node/replica/log_view.h"
 #include "placement/adaptive_timeout.h"
+#include "placement/evidence.h"
 #include "rpc/caller.h"
 #include "rpc/usage.h"
 #include "wire/probe_method.h"
@@ -27,30 +27,35 @@ class Observer {
 
   // Adds the sightings, and this node's own load.
   void Report(pb::HeartbeatRequest& heartbeat);
-  // Whether the sightings may have changed since the last call.
+  // Whether the report has changed much since the last call. Call several times in each timeout.
   bool TakeNews();
+  bool IsAtEase() const { return load_.loop_share() < kEasyLoopShare && !load_.link_is_full(); }
   // Ends early when a finding changes.
   Waiter AwaitFinding(MonotonicTime deadline) { return found_.Wait(deadline); }
 
   Answered<ProbeMethod> Probe(const pb::ProbeRequest& request);
+  Answered<WatchMethod> Watch(const pb::Empty& request);
   Answered<ComplainMethod> Complain(const pb::Complaint& request, const Call& call);
 
  private:
-  static constexpr double kMostDrift = 0.1;
-
   struct Subject {
     MemberId member{};
     pb::Sighting::Finding finding = pb::Sighting::NONE;
-    std::optional<Duration> delay = {};  // Of this round's answer.
-    double drift = kMostDrift;  // How much slower its clock is, at most, by its quickest answer.
-    MonotonicTime last_answer = MonotonicTime::min();
+    std::optional<Duration> delay = {};   // Of this round's answer.
+    Duration quickest = Duration::max();  // Of its answers to small probes.
+    bool on_trial = false;
+    bool wants_padding = false;
+    Scope watching;
   };
 
   void ChooseSubjects();
+  Task<> AwaitCrash(std::string address, Subject& subject);
   Task<> Ask(NodeId node, Subject& subject, pb::ProbeRequest request);
-  bool IsLate(NodeId node) const;
+  void Judge(NodeId node, Subject& subject, bool padded);
+  bool IsOutdone(NodeId node) const;
   void Find(Subject& subject, pb::Sighting::Finding finding);
   void MeasureLoad();
+  bool IsOnTrial();
 
   const LogView& log_;
   const NodeOptions& options_;
@@ -60,16 +65,21 @@ class Observer {
   const Usage& usage_;
   const AdaptiveTimeout& adaptive_;
   std::map<NodeId, Subject> subjects_;
-  std::map<std::pair<NodeId, std::uint32_t>, MonotonicTime> complaints_;  // By node and client.
+  std::map<std::pair<MemberId, std::uint32_t>, MonotonicTime> complaints_;  // And by which client.
   Signal found_;
   bool has_news_ = false;
   std::int64_t padding_bytes_ = 0;
   MonotonicTime measured_at_;
-  std::array<double, 3> work_{};  // So far, and as rates, in the order of the heartbeat's fields.
-  std::array<double, 3> rates_{};
-  std::array<double, 3> rates_told_{};
-  Duration overslept_{};  // By the last few probes that it has held, on average.
-  std::int64_t clients_ = 0;
+  std::map<std::string, std::int64_t> carried_bytes_;  // By each interface, until then.
+  std::int64_t own_bytes_ = 0;
+  Duration loop_time_{};
+  pb::HeartbeatRequest load_;
+  pb::HeartbeatRequest load_told_;
+  MonotonicTime next_spot_check_ = MonotonicTime::min();
+  MemberId self_{};
+  MemberId spared_trial_{};  // The member whose successor needs none.
+  MonotonicTime trial_ends_ = MonotonicTime::min();
+  Duration overslept_{};  // In the last few rounds, on average.
 };
 
 }  // namespace upwell

@@ -42,7 +42,7 @@ void EncodeMap(const LogState& state, pb::ClusterMap& map) {
     out->set_lacks_second_machine(state.LacksSecondMachine(shard));
     for (const Seat& seat : shard.write_set) {
       // Writers need not try it. The log holds back those who must wait for its readers.
-      if (state.members.at(seat.member).crashed) continue;
+      if (state.IsLeftBehind(seat.member)) continue;
       out->add_members(Raw(seat.member));
       out->add_nodes(Raw(seat.node));
       out->add_roles(seat.role);

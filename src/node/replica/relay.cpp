@@ -63,7 +63,7 @@ void Relay::NoteProgress(MemberId member, std::uint64_t batch) {
   if (waiters_ == 0) return;
   std::uint64_t least = log_.state().last_batch;
   for (const auto& [id, entry] : members) {
-    if (id != log_.self() && !entry.crashed) least = std::min(least, progress_[id]);
+    if (id != log_.self() && !log_.state().IsLeftBehind(id)) least = std::min(least, progress_[id]);
     if (least <= applied_by_all_) return;
   }
   applied_by_all_ = least;

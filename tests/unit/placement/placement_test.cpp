@@ -136,7 +136,6 @@ class DetectorTest : public ::testing::Test {
         heartbeat.set_member(Raw(members[i]));
         for (int silent = heard; silent < 5; ++silent) {
           pb::Sighting& sighting = *heartbeat.add_sightings();
-          sighting.set_node(silent + 1);
           sighting.set_member(Raw(members[silent]));
           sighting.set_finding(finding);
         }
