@@ -24,6 +24,8 @@ class GroupSteps {
   static Result<GroupSteps> Of(const Listing& listing, const std::string& dim = "");
 
   const std::string& dim() const { return dim_; }
+  // The arrays that it orders.
+  const std::vector<ArrayInfo>& ordered() const { return ordered_; }
   // Of the shortest array.
   std::int64_t length() const;
   // The one-dimensional array that is named after the dimension, or null.

@@ -89,6 +89,8 @@ class Announcement {
  public:
   // Adds boxes to the end, and never waits.
   Status Add(std::span<const Box> boxes) const;
+  // Says that so many more have been read, so that a node which takes over is not told of them.
+  void Pass(std::size_t count) const;
 
   struct State;
   explicit Announcement(std::shared_ptr<State> state) : state_(std::move(state)) {}

@@ -69,6 +69,7 @@ void BindStream(nb::module_& module) {
 
   nb::class_<Announcement>(module, "Announcement")
       .def(nb::new_([](const Array& array) { return array.Announce(); }))
+      .def("pass_boxes", &Announcement::Pass)
       .def("declare_boxes",
            [](const Announcement& self, nb::handle boxes) { Check(self.Add(BoxesOf(boxes))); });
 

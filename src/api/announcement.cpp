@@ -52,4 +52,10 @@ Status Announcement::Add(std::span<const Box> boxes) const {
   return {};
 }
 
+void Announcement::Pass(std::size_t count) const {
+  state_->Post([told = state_->told, count](Client& /*client*/) {
+    if (told->loads) told->loads->Pass(count);
+  });
+}
+
 }  // namespace upwell

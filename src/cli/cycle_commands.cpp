@@ -1,6 +1,7 @@
 // wait, publish and rename, with which a scheduler's scripts move a forecast along.
 #include "base/status.h"
 #include "cli/commands.h"
+#include "cli/step_ranges.h"
 #include "cli/target.h"
 #include "config/quantity.h"
 
@@ -27,9 +28,8 @@ Status Wait(const Cluster& cluster, const Arguments& arguments) {
 }
 
 Status Publish(const Cluster& cluster, const Arguments& arguments) {
-  if (arguments.at("name").empty()) return Error(Code::kInvalidArgument, "NAME is empty");
   UPWELL_LET(step, StepOf(arguments));
-  UPWELL_LET(steps, cluster.StepsOf(arguments.at("name"), ValueOr(arguments, "dim")));
+  UPWELL_LET(steps, StepsOf(cluster, arguments));
   Transaction transaction;
   steps.Publish(step, transaction);
   return cluster.Commit(transaction);

@@ -94,11 +94,6 @@ Status Delete(const Cluster& cluster, const Arguments& arguments) {
   return CommitAndTell(cluster, arguments, Transaction{.edits = {edit::Remove{name}}});
 }
 
-Result<GroupSteps> StepsOf(const Cluster& cluster, const Arguments& arguments) {
-  if (arguments.at("name").empty()) return Error(Code::kInvalidArgument, "NAME is empty");
-  return cluster.StepsOf(arguments.at("name"), ValueOr(arguments, "dim"));
-}
-
 // On an axis of dates, 2016, 201601 and 20160106 may each be a date or an index.
 Status CheckNoYear(const Cluster& cluster, const GroupSteps& steps, const std::string& text) {
   constexpr int kYearsAround = 200;

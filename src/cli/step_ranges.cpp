@@ -14,6 +14,11 @@ constexpr std::size_t kMaxTextBytes = 200;  // std::regex recurses for each lett
 
 }  // namespace
 
+Result<GroupSteps> StepsOf(const Cluster& cluster, const Arguments& arguments) {
+  if (arguments.at("name").empty()) return Error(Code::kInvalidArgument, "NAME is empty");
+  return cluster.StepsOf(arguments.at("name"), ValueOr(arguments, "dim"));
+}
+
 Result<Range> ParseIndices(const std::string& text, std::int64_t extent) {
   const std::vector<std::string> ends = absl::StrSplit(text, absl::MaxSplits(':', 1));
   const bool single = ends.size() == 1;

@@ -4,9 +4,13 @@
 #include <optional>
 #include <string>
 
+#include "config/arguments.h"
 #include "upwell/upwell.h"
 
 namespace upwell {
+
+// Of the array or group NAME, along --dim.
+Result<GroupSteps> StepsOf(const Cluster& cluster, const Arguments& arguments);
 
 // Each takes "A:B", or one value. A may be left out, and B may be left out or be "end".
 

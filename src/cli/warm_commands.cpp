@@ -26,8 +26,7 @@ using Boxes = std::vector<std::pair<ArrayId, Box>>;
 
 // The cells that the flags choose, in each array that has the steps.
 Result<Boxes> ParseBoxes(const Cluster& cluster, const Arguments& arguments) {
-  UPWELL_LET(listing, cluster.List(arguments.at("name")));
-  UPWELL_LET(steps, cluster.StepsOf(arguments.at("name"), ValueOr(arguments, "dim")));
+  UPWELL_LET(steps, StepsOf(cluster, arguments));
   std::map<std::string, std::string> limits = {{steps.dim(), arguments.at("time")}};
   const std::string region = ValueOr(arguments, "region");
   for (const auto part : absl::StrSplit(region, ',', absl::SkipWhitespace())) {
@@ -36,9 +35,8 @@ Result<Boxes> ParseBoxes(const Cluster& cluster, const Arguments& arguments) {
   }
   Boxes boxes;
   std::set<std::string> dims;
-  for (const ArrayInfo& array : listing.arrays) {
+  for (const ArrayInfo& array : steps.ordered()) {
     const ArraySpec& spec = array.spec;
-    if (spec.order != steps.dim()) continue;
     Box box;
     for (const std::string& dim : spec.dims) {
       const std::int64_t extent = spec.shape[box.rank()];

@@ -14,6 +14,11 @@ constexpr std::int64_t kMinGap = 32;         // A step this near a track joins i
 constexpr std::int64_t kMaxLatticeChecked = 1024;
 constexpr int kMinRequests = 3;  // One long read is no sweep.
 constexpr int kMaxForeseen = 8;  // Then its readers need no help.
+
+constexpr int kDoubtPerFalseStart = 4;
+constexpr int kMaxDoubt = 32;
+constexpr int kMovesToConvince = 16;  // In a shuffle, the front seldom moves so often.
+
 constexpr Duration kMinPatience = 1s;
 constexpr Duration kMaxPatience = 10min;
 
@@ -45,20 +50,23 @@ std::optional<Crowds::Sweep> Crowds::OnRead(const Layout& layout, const ChunkKey
   track->last_read = now;
   if (std::ranges::find(track->steps, chunk.step) != track->steps.end()) return {};
   track->foreseen = foreseen ? track->foreseen + 1 : 0;
-  if (!same_request) track->requests = std::min(track->requests + 1, kMinRequests);
+  if (!same_request) track->requests = std::min(track->requests + 1, kMinRequests + kMaxDoubt);
   Add(*track, chunk.step);
 
   const std::int64_t stride = StrideOf(*track, layout, chunk);
+  if (track->stride != 0 && stride * track->stride <= 0)
+    doubt_ = std::min(doubt_ + kDoubtPerFalseStart, kMaxDoubt);
   if (stride != track->stride) {
     track->stride = stride;
     track->origin = stride > 0 ? track->high : track->low;
-    track->next = track->disorder = 0;
+    track->next = track->disorder = track->moves = 0;
     track->pace = {};
     if (stride != 0) track->pace.Add(gap);
   }
   if (stride == 0) return {};
   std::optional<Forecast> forecast = MoveFront(*track, layout, chunk, now);
   if (!forecast) return {};
+  if (++track->moves > kMovesToConvince) doubt_ /= 2;
   return Sweep{track->number, std::move(*forecast)};
 }
 
@@ -91,7 +99,10 @@ void Crowds::Add(Track& track, std::uint32_t step) {
 
 std::int64_t Crowds::StrideOf(const Track& track, const Layout& layout, ChunkKey tile) const {
   const std::int64_t count = std::ssize(track.steps);
-  if (track.requests < kMinRequests) return 0;
+  const bool is_exact =
+      track.high - track.low == (count - 1) * track.spacing &&
+      (std::ranges::is_sorted(track.steps) || std::ranges::is_sorted(track.steps, std::greater()));
+  if (track.requests < kMinRequests + (is_exact || track.stride != 0 ? 0 : doubt_)) return 0;
   // Steps that other nodes own are not holes.
   std::int64_t places = (track.high - track.low) / track.spacing + 1;
   if (places > 2 * count && places <= kMaxLatticeChecked &&

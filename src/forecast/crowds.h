@@ -49,6 +49,7 @@ class Crowds {
     std::int64_t stride = 0;  // Negative if it runs backward.
     std::int64_t next = 0;
     std::int64_t disorder = 0;  // How far behind the front reads have lately come.
+    std::int64_t moves = 0;
     MonotonicTime last_moved{};
     PaceMeter pace;
   };
@@ -64,6 +65,9 @@ class Crowds {
   absl::flat_hash_map<ChunkKey, std::vector<Track>> tiles_;
   std::int64_t track_count_ = 0;
   std::uint64_t last_number_ = 0;
+  // Shuffled reads often look like the start of a sweep. After some that came to nothing, a track
+  // needs so many more requests, unless its steps are in order and leave no hole.
+  int doubt_ = 0;
 };
 
 }  // namespace upwell

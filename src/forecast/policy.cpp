@@ -39,7 +39,8 @@ struct Policy::State {
     if (lru()) return 1 / age;
     double unforeseen = chunk.odds / age;
     if (unforeseen >= enough) return unforeseen;
-    unforeseen += popularity.ExpectedVisits(cache, chunk) / popularity.MemorySeconds(cache);
+    if (!popularity.Misleads(cache))
+      unforeseen += popularity.ExpectedVisits(cache, chunk) / popularity.MemorySeconds(cache);
     if (unforeseen >= enough) return unforeseen;
     return std::max(unforeseen, ReaderStream::ReadsPerSecond(chunk, now, enough));
   }
@@ -48,7 +49,7 @@ struct Policy::State {
   void Speculate() {
     while (speculation.ready() && loads.MaySpeculate()) {
       const Ref<Chunk> chunk = speculation.Guess();
-      if (!chunk ||
+      if (!chunk || popularity.Misleads(Tier::kDisk) ||
           outlook(Tier::kArchive, chunk->key().array, Rank::kNormal).busy > kMostBusyToWaste)
         return speculation.Rest();
       loads.Speculate(chunk);
@@ -96,7 +97,7 @@ void Policy::OnRead(const std::shared_ptr<const Layout>& layout, const ChunkKey&
     const bool later_request = stream != nullptr && stream->heard() < now;
     chunk->odds = foreseen ? 0 : kOddsOfReturn * WeightOf(asker.requester.rank);
     if (std::exchange(chunk->fresh, false)) chunk->tile->unread_steps = 0;
-    if (s.popularity.OnRead(*chunk, foreseen && stream != nullptr && stream->looping(),
+    if (s.popularity.OnRead(*chunk, foreseen, foreseen && stream != nullptr && stream->looping(),
                             asker.requester.rank, now)) {
       s.speculation.OnVisit(*chunk);
       s.loads.OnVisit(*chunk, s.outlook(Tier::kArchive, key.array, asker.requester.rank));
@@ -161,7 +162,10 @@ std::optional<ChunkKey> Policy::Victim(Tier tier, MonotonicTime now) {
     const double worth = s.Worth(tier, *chunk, now, least);
     if (victim == nullptr || worth < least) std::tie(victim, least) = std::pair(chunk, worth);
   }
-  if (tier == Tier::kDisk) s.speculation.OnDiskVictim(*victim);
+  if (tier == Tier::kDisk) {
+    s.speculation.OnDiskVictim(*victim);
+    s.popularity.OnDrawnFromDisk(*residents[s.random() % residents.size()]);
+  }
   return victim->key();
 }
 

@@ -13,6 +13,7 @@ constexpr double kHalfLife = 8;
 constexpr double kVisitLength = 1.0 / 16;
 constexpr double kOwnWeight = 0.25;
 constexpr double kMissedVisits = 3;
+constexpr double kSamplesInMean = 32;
 // A longer pause between visits is idleness, which says nothing about any one chunk.
 constexpr Duration kMaxPause = 1s;
 
@@ -27,8 +28,9 @@ Popularity::Popularity(PerCache<std::int64_t> capacity_bytes)
                          HalvingsPerByte(capacity_bytes.disk)},
       visit_length_bytes_(static_cast<std::int64_t>(capacity_bytes.memory * kVisitLength)) {}
 
-bool Popularity::OnRead(Chunk& chunk, bool looping, Rank rank, MonotonicTime now) {
+bool Popularity::OnRead(Chunk& chunk, bool foreseen, bool looping, Rank rank, MonotonicTime now) {
   if (chunk.visited() && clock_ - chunk.heat.as_of < visit_length_bytes_) return false;
+  if (!foreseen && chunk.In(Tier::kDisk)) Blend(returned_visits_, chunk);
   const std::int64_t bytes = chunk.layout()->chunk_bytes();
   const Duration pause = std::min(now - last_visit_.value_or(now), kMaxPause);
   last_visit_ = now;
@@ -59,6 +61,11 @@ double Popularity::ExpectedVisits(Tier cache, const Chunk& chunk) const {
   const double missed =
       step.visits[cache] * std::numbers::ln2 * halvings_per_byte_[cache] * (clock_ - step.as_of);
   return missed > kMissedVisits ? visits * kMissedVisits / missed : visits;
+}
+
+void Popularity::Blend(double& mean_visits, const Chunk& chunk) const {
+  if (chunk.visited())
+    mean_visits += (Faded(Tier::kDisk, chunk.heat) - mean_visits) / kSamplesInMean;
 }
 
 double Popularity::Faded(Tier cache, const Heat& heat) const {

@@ -1,6 +1,7 @@
 """What other processes run for test_foresight.py, and so must be able to import."""
 
 import functools
+import time
 
 from upwell._xarray.cells import Delivery
 
@@ -21,6 +22,11 @@ def foreseen():
 
 def count_foreseen():
     return len(foreseen())
+
+
+def pause(block):
+    time.sleep(0.02)  # Computing, during which the next cells can come.
+    return block
 
 
 def after(event, block):

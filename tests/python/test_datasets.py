@@ -157,6 +157,7 @@ def test_values_that_outgrew_their_file_are_stored_without_its_packing(url, cell
         (np.array(["a", None, np.nan], object), ["a", "", ""]),
         (np.array([b"a", None], object), [b"a", b""]),
         (np.array([None, None], object), ["", ""]),
+        (np.array([np.nan, np.nan], object), [np.nan, np.nan]),
         (pd.array(["a", None], "string"), ["a", ""]),
         (pd.Categorical(["a", "b", None]), ["a", "b", ""]),
         (np.array(["é", "b"], np.dtypes.StringDType()), ["é", "b"]),

@@ -12,7 +12,7 @@ import distributed
 import numpy as np
 import pytest
 import xarray as xr
-from loading import after, announced, count_foreseen, window, work
+from loading import after, announced, count_foreseen, pause, window, work
 from xarray.testing import assert_allclose, assert_identical
 
 import upwell
@@ -77,6 +77,15 @@ def test_every_read_of_dask_is_foreseen(url, job, inline):
     assert count_foreseen() - before == sum(ds.upwell.stats().reads.values()) - reads >= STEPS
 
 
+@pytest.mark.parametrize("job", JOBS)
+def test_dask_finds_its_blocks_there(url, job):
+    ds = xr.open_dataset(url, chunks={})
+    cells = ds.t.isel(level=[0, 1, 4], y=slice(None, None, -1))
+    with dask.config.set(scheduler="threads", num_workers=2):
+        job(cells.copy(data=cells.data.map_blocks(pause, meta=cells.data._meta))).compute()
+    assert ds.upwell.stats().already_there >= STEPS
+
+
 def test_a_computation_that_fails_withdraws_its_reads(url):
     def fail(block):
         assert deliveries
@@ -116,8 +125,9 @@ def test_a_stream_gives_decoded_samples(url, chunks):
     order = np.random.default_rng(1).permutation(STEPS).tolist() * 2
     before = count_foreseen()
     for step, sample in zip(order, ds.upwell.stream(map(window, order)), strict=True):
-        assert_identical(sample, want.isel(window(step)))
+        assert_identical(pause(sample), want.isel(window(step)))
     assert count_foreseen() - before == len(order) * len(ds)
+    assert ds.upwell.stats().already_there >= len(order)
 
 
 def test_a_stream_is_never_stale(store, name, url):

@@ -3,6 +3,7 @@
 
 #include <cmath>
 
+#include "client/ahead/load_ahead.h"
 #include "client/catalog/admin.h"
 #include "client/cluster/metadata.h"
 #include "client/write/write.h"
@@ -95,6 +96,35 @@ class Sweep : public testing::Test {
   std::shared_ptr<ProcessCommons> process_ = std::make_shared<ProcessCommons>();
   std::uint64_t id_ = 0;
 };
+
+TEST_F(Sweep, WhatWasAnnouncedAndNotPassedIsToldToNewOwners) {
+  const Job job = Open();
+  std::optional<LoadAhead> loads;
+  Do([&]() -> Task<Status> {
+    loads.emplace(*user_.client, job.reader->array()->facts()->entry.layout);
+    loads->Add(std::array{Steps(0, 10), Steps(10, 20)});
+    co_await Sleep(1s);
+    loads->Pass(1);
+    co_return Status();
+  });
+  for (Machine& machine : scenario_.cluster.machines) {
+    scenario_.cluster.Kill(machine, 100ms);
+    world_.RunFor(1s);
+    scenario_.AwaitWhole();
+  }
+  world_.RunFor(5s);
+  const auto reads_from_memory = [&](std::int64_t start) {
+    Job other = Open();
+    Read(other, {Steps(start, start + 10)});
+    return other.reader->stats().reads[Raw(Tier::kMemory)];
+  };
+  EXPECT_EQ(reads_from_memory(10), 1);
+  EXPECT_EQ(reads_from_memory(0), 0);
+  Do([&]() -> Task<Status> {
+    loads.reset();
+    co_return Status();
+  });
+}
 
 struct Job {
   Duration think;

@@ -35,7 +35,7 @@ _ASKABLE_KEYS = {*CODING_KEYS, *_CHUNK_KEYS, "coordinates", *conventions.CF_RELA
 # Lossless compression and checksums, which every array has, and xarray's notes about a file.
 _MET_KEYS = {
     *("zlib", "complevel", "compression", "shuffle", "fletcher32", "contiguous"),
-    *("compressor", "compressors", "source", "original_shape", "preferred_chunks"),
+    *("compressor", "compressors", "shards", "source", "original_shape", "preferred_chunks"),
 }
 
 

@@ -42,13 +42,21 @@ class Announcer:
         self._deliver, self._delivery = deliver, functools.cache(Delivery)
         self._announcement = functools.cache(_native.Announcement)
 
-    def add(self, reads: Iterable[tuple[Array, Read]]) -> None:
+    def _to_nodes(self, reads: Iterable[tuple[Array, Read]]) -> Iterator[tuple[Any, Any]]:
+        """A stream tells the nodes of its next few dozen boxes, which may be less than a read."""
         for handle, read in reads:
-            if self._deliver:
-                self._delivery(handle).add(read)
-            # A stream tells the nodes of its next few dozen boxes, which may be less than a read.
             if not self._deliver or len(read.plan.boxes) > 1:
-                self._announcement(handle._native).declare_boxes(read.plan.boxes)
+                yield self._announcement(handle._native), read.plan.boxes
+
+    def add(self, reads: Reads) -> None:
+        for handle, read in reads if self._deliver else ():
+            self._delivery(handle).add(read)
+        for announcement, boxes in self._to_nodes(reads):
+            announcement.declare_boxes(boxes)
+
+    def passed(self, reads: Reads) -> None:
+        for announcement, boxes in self._to_nodes(reads):
+            announcement.pass_boxes(len(boxes))
 
 
 class Window:
@@ -56,20 +64,21 @@ class Window:
 
     def __init__(self, steps: Iterable[Reads], *, deliver: bool) -> None:
         self._steps, self._announcer = iter(steps), Announcer(deliver=deliver)
-        self._costs, self._boxes = deque[int](), 0
+        self._ahead, self._boxes = deque[Reads](), 0
         self._extend(FIRST_STEPS)
 
     def _extend(self, count: int) -> None:
-        for _ in range(min(count, MAX_DECLARED_BLOCKS - len(self._costs))):
+        for _ in range(min(count, MAX_DECLARED_BLOCKS - len(self._ahead))):
             if self._boxes > MAX_WINDOW_BOXES or (reads := next(self._steps, None)) is None:
                 return
             self._announcer.add(reads)
-            self._costs.append(sum(len(read.plan.boxes) for _, read in reads))
-            self._boxes += self._costs[-1]
+            self._ahead.append(reads)
+            self._boxes += sum(len(read.plan.boxes) for _, read in reads)
 
     def advance(self) -> None:
         """Says that one step is done."""
-        self._boxes -= self._costs.popleft() if self._costs else 0
+        self._announcer.passed(reads := self._ahead.popleft() if self._ahead else [])
+        self._boxes -= sum(len(read.plan.boxes) for _, read in reads)
         self._extend(1 + GROWTH_STEPS)
 
 
@@ -105,7 +114,7 @@ _worker = Announcer(deliver=True)
 
 
 def _arrive(index: int, coming: list[Read]) -> int:
-    _worker.add((handles[read.token], read) for read in coming if read.token in handles)
+    _worker.add([(handles[read.token], read) for read in coming if read.token in handles])
     return index
 
 

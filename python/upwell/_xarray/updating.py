@@ -159,6 +159,8 @@ def append(
     dim: str,
     repeat_labels: bool,
 ) -> range:
+    if not any(dim in dataset.dims for dataset in tree.values()):
+        raise ValueError(f"append_dim={dim!r} is none of the dataset's dimensions")
     calendars = _adopt_calendars(contents, tree)
     cells = {
         join(path, name): along

@@ -21,6 +21,8 @@ def _plain(name: str, objects: NDArray[Any]) -> NDArray[Any]:
     missing = np.asarray(pd.isnull(objects))
     known = objects[~missing]
     kind = pd.api.types.infer_dtype(known) if known.size else "string"
+    if not known.size and {*map(type, objects.flat)} == {float}:  # As xarray takes them.
+        return objects.astype(float)
     if kind in ("string", "bytes"):
         texts = np.where(missing, "" if kind == "string" else b"", objects)
         return cast_exactly(texts, texts.astype("U" if kind == "string" else "S").dtype, name)

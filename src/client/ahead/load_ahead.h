@@ -10,7 +10,7 @@
 namespace upwell {
 
 // Any process may make the reads, in about this order, and may skip some. The owners see how far
-// they have got. It is only advice: if an owner fails, its chunks are loaded when they are read.
+// they have got. When a shard gets another owner, all that has not been passed is announced anew.
 // Belongs to the client's runtime, and must not outlive the client.
 class LoadAhead {
  public:
@@ -22,16 +22,22 @@ class LoadAhead {
 
   // Returns at once. Requires boxes that lie within the array.
   void Add(std::span<const Box> boxes);
+  // Says that so many more of the boxes have been read.
+  void Pass(std::size_t count);
 
  private:
   Task<> Send();
+  Task<> FollowOwners();
+  void Withdraw();
 
   Client& client_;
   const std::shared_ptr<const Layout> layout_;
-  const ReaderId id_;
+  ReaderId id_;
+  std::deque<Box> sent_;  // And not passed.
   std::deque<Box> unsent_;
   std::set<std::string> told_;  // Addresses.
   Scope sending_;
+  Scope following_;
 };
 
 }  // namespace upwell

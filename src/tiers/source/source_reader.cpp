@@ -312,6 +312,7 @@ Task<Result<Bytes>> SourceReader::ReadChecked(const AttachedArray& array, Cut cu
   auto cells = co_await Read(array, cut);
   if (cells.status().message().starts_with(kSourceRefuses)) co_return cells;
   if (cells.code() == Code::kDataLoss && !cut.part.any_stamp) {
+    if (!known) zarr_.DropIndexes();  // The damage may be in one, and be mended later.
     if (!known) {
       UPWELL_CO_LET(stored, co_await manifests_.LoadChecksums(id, cut.batch));
       if (!stored.contains(name)) co_return cells;

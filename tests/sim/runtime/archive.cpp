@@ -1,5 +1,7 @@
 #include "sim/runtime/archive.h"
 
+#include <regex>
+
 #include <algorithm>
 
 namespace upwell::sim {
@@ -39,12 +41,19 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
     if (read_only || (unwritable && name.starts_with(*unwritable))) return ReadOnly();
     if (full) return Error(Code::kNoSpace, "the simulated archive is full");
     const Bytes object = Bytes::Join(parts);
-    const std::uint64_t checksum = Checksum(object.span());
-    // Checksums of attached cells gain more under one name.
-    const bool may_grow = name.starts_with("manifests/") && name.find("-00000") != name.npos;
-    UPWELL_CHECK(
-        is_backup || may_grow || checksums_.try_emplace(name, checksum).first->second == checksum,
-        "{} was given two contents", name);
+    // An object of checksums may gain more, but none of them may ever differ.
+    static const std::regex kOfChecksums(R"(manifests/[0-9a-f]{16}-0{8}[0-9a-f]{8}(\.copy)?)");
+    std::vector<std::pair<std::string, std::string_view>> contents{{name, object.text()}};
+    if (name.starts_with("manifests/") && std::regex_match(name, kOfChecksums)) {
+      contents.clear();
+      for (std::string_view rows = object.text(); rows.size() >= 16; rows.remove_prefix(16))
+        contents.emplace_back(name + std::string(rows.substr(0, 8)), rows.substr(8, 8));
+    }
+    for (const auto& [key, content] : contents) {
+      const std::uint64_t checksum = Checksum(content);
+      UPWELL_CHECK(is_backup || checksums_.try_emplace(key, checksum).first->second == checksum,
+                   "{} was given two contents", name);
+    }
     (Strays(name) ? *stand_in : shown())[name] = object.text();
     ++puts;
     bytes_written += std::ssize(object);

@@ -227,6 +227,25 @@ TEST(Policy, FollowsAPoolThatReadsOutOfOrder) {
   }
 }
 
+TEST(Policy, ShuffledWindowsCostLittleMoreThanWithoutPrefetch) {
+  const auto archive_reads = [](const std::string& prefetch) {
+    Owner owner(30, prefetch, 150);
+    std::vector<int> starts(300);
+    std::iota(starts.begin(), starts.end(), 0);
+    std::ranges::shuffle(starts, owner.random);
+    for (const int start : starts) {
+      for (int step = start; step < start + 3; ++step) {
+        const bool is_last = step == start + 2;
+        owner.policy.OnRead(owner.layout, ChunkAt(step), {ReaderId{1}}, owner.now);
+        if (!owner.Has(step)) owner.Load(ChunkAt(step), Tier::kMemory);
+        if (is_last) owner.Wait(10ms);
+      }
+    }
+    return owner.archive_reads;
+  };
+  EXPECT_LE(archive_reads("on"), 1.1 * archive_reads("off"));
+}
+
 TEST(Policy, StopsGuessingWhenGuessesFailAndStartsAgain) {
   Owner owner;
   for (int i = 0; i < 2000; ++i) owner.Read(0, owner.random() % 100'000);
