@@ -49,6 +49,21 @@ the sync. With a power cut at the instant of the answer, `old_log_test.cpp` fail
 
 So the committer always stops, but nodes that knew no better may go on.
 
+## A drive that loses what it has synced
+
+`etcd_rollback_with_lost_note.py` puts etcd and every note back to just before a write, and keeps the journals. No design
+that has each write staged first and committed second can stop then, and still start after a power cut. Let T be the instant at
+which both pieces are synced. The fault undoes every write to a disk after T. A power cut at T leaves the same bytes, and
+the cluster must start from those and serve the old cells.
+
+| Witness | Why it knows nothing |
+| --- | --- |
+| Other nodes' notes | They are written after T, and the fault takes them too. If one survives, its node stops. |
+| Journals that hold newer pieces | The power cut leaves the same pieces. Nodes report them, unless the log shows that they had stopped in good order. |
+| A note in the journal, or in a second file | It would pass the script, but only because the script does not put that file back. |
+| Clients' sessions and versions | They are in memory. A client that survives knows its version, but the restart's own records make the log that long again. |
+| The archive | A pulse after T does give the rollback away. Waiting for one would add an upload to every commit. |
+
 ## Length is not enough
 
 Nodes with old or empty disks can make the old log as long again before a node that knows better returns.

@@ -83,15 +83,44 @@ Each of these was narrowed after it failed, so each marks a limit of the product
 | The same | Operations that met two faults in a row. | Faults are 3 s apart. |
 | No disk over its cap | Journals set aside by a recovery; cache files on a disk that fails changes; caps with no room for two journal segments. | Waived in the first two cases. The third gets two segments of slack. |
 
-## Seeds that still fail in 0.3.0
+## Seeds that failed in 0.3.0
 
-Of the 100,000 seeds from 30,000,000, eleven fail at `3850d62`. None was traced to a wrong cell in the product, and none
-of these is mended.
+Of the 100,000 seeds from 30,000,000, eleven failed at `3850d62`. None gave a wrong cell.
 
-| Seeds | What happens |
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 30037530, 30075640 | A `rebalance` placed the shards on one machine before the other had registered. The log stays below level 3 until all founders have come, so the first homes ignored machines altogether. | The first homes heed machines at any level, and `rebalance` refuses to begin on one machine while more are expected. |
+| 30022750, 30045442, 30045492 | Ranks of a collective write waited for up to 10 s at a committer that had been deposed. | It sends them away. |
+| 30075460, 30086224 | Of three nodes, one was in quarantine when the committer failed. The third had no majority, and waited five timeouts. | A node in quarantine votes. |
+| 30030672 | The harness charged the cluster for the time in which the client itself was frozen. | That time is taken off. |
+| 30043735 | In the harness, sends to a peer that had closed backed up for ever. | They fail, and a contract test shows that real ones do, with and without TLS. |
+| 30077271 | In the harness, a cancelled backup's last upload landed between two restores. | The first restore waits for it. |
+| 30041066 | The harness's operator stopped watching `status` after 4 s. A lost marker shows within 7 s. | He watches for 8 s. |
+
+Of the 100,000 from 40,500,000, eight failed at `913d7a4`.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 40555799 | A recovery point that took longer to store than three checkpoint intervals was overtaken each time, so the log stayed full. | A refused point doubles the wait, as a late root does. |
+| 40590738 | A write that the committer held back gave up after three ids, well before its timeout, and advised splitting it. | It goes on until its timeout. |
+| 40595358 | A deposed committer logged a collective write, while one rank still waited at the new one. | Any verdict on the id ends the wait. |
+| 40568948, 40572115 | A writer learned of a newer map just after it had planned, and slept for a second. | The answer wakes it. |
+| 40577661 | A read found a block of a second layout damaged. Only the scrub had it built again. | The scrub looks at once at what reads have met. |
+
+## Planted bugs that seeds seldom catch
+
+In 400 seeds for each of 38 planted bugs, 14 were caught by fewer than 3% of the seeds, and three by none. Any change to the
+code could hide such a bug for thousands of seeds, and the stage took up to 7 minutes. Runs that draw only the needed fault
+would still depend on luck, so these bugs now have stories. Eight of the stories were tried in 40 worlds each, and caught
+their bugs in all. The stage takes 16 to 18 s on four cores.
+
+## A proxy that imitates a crash
+
+New steps go on without a member that seems to have crashed. When a proxy in front of a node died, the node seemed so, kept
+its lease, and gave a reader on its own machine fill for acknowledged cells. `false_death_test.cpp` shows it.
+
+| Option | Why not, or why |
 | --- | --- |
-| 30037530, 30075640 | Both copies are synced, but on one machine. The other machine had never registered when a `rebalance` placed the shards, so the log knew only one. The check assumes two. |
-| 30077271 | A cancelled backup's uploads land between two restores, so the second rightly holds more than the model expects. |
-| 30043735 | A reply to a closed connection holds a node's memory for ever. Simulated sends never time out, and by reading the code, real ones do. |
-| 30041066 | A flush hangs, probably because the archive's marker is reported damaged after the test has stopped mending it. |
-| 30022750, 30030672, 30045442, 30045492, 30075460, 30086224 | A write takes 3.3 to 7.7 s during a failover, where 3 are allowed. Four of them are in parts. These are not diagnosed. |
+| Compare both ends' addresses, and trust only a direct connection | It costs reads nothing, but a transparent proxy passes. |
+| Have the member drop its lease when its observers' connections close | It may not hear of that in time. |
+| **A member passes a barrier for whatever could go on without it** | Chosen. Safety no longer rests on the verdict. |
