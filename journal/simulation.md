@@ -124,3 +124,7 @@ its lease, and gave a reader on its own machine fill for acknowledged cells. `fa
 | Compare both ends' addresses, and trust only a direct connection | It costs reads nothing, but a transparent proxy passes. |
 | Have the member drop its lease when its observers' connections close | It may not hear of that in time. |
 | **A member passes a barrier for whatever could go on without it** | Chosen. Safety no longer rests on the verdict. |
+
+An append goes on at once too, so a read such as `a[-1]` or `a[:]` needs the barrier. On a busy machine with three nodes, a small
+one took 2.3 ms instead of 60 µs (medians of 3 × 1,000). So only arrays that have grown pay that. In return, an array's first
+growth waits for the lease of a member that has just been expelled.

@@ -49,6 +49,7 @@ struct ArrayEntry {
   std::optional<std::int64_t> withdrawn_from = {};  // As in `ArrayInfo`.
   // See `FirstUnleasedStep`. Not known for an array that was created below level 3.
   std::optional<std::int64_t> settled_steps = {};
+  Version first_grown{};  // The record that first changed its shape at level 3, if any has.
 
   ArrayId id() const { return layout->array; }
   Geometry geometry() const;

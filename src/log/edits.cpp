@@ -366,6 +366,8 @@ class Editor {
         }
         spec.shape[dim] = extent;
         array.shape_version = state_.version;
+        if (array.first_grown == Version{} && state_.level >= Level::kRelease03)
+          array.first_grown = state_.version;
       }
       UPWELL_TRY(CheckSpec(spec));
       return CheckLength(spec, *array.layout);

@@ -91,6 +91,7 @@ void EncodeWithoutAttributes(const ArrayEntry& entry, pb::ArrayEntry* out) {
   out->set_watch_key(entry.watch_key);
   out->set_retained_steps(entry.retained_steps);
   if (entry.withdrawn_from) out->set_withdrawn_from(*entry.withdrawn_from);
+  out->set_first_grown(Raw(entry.first_grown));
   if (entry.settled_steps) out->set_settled_steps(*entry.settled_steps);
   for (const SecondLayout& second : entry.layouts) Encode(second, out->add_layouts());
   out->set_original(Raw(entry.original));
@@ -190,7 +191,8 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
       .withdrawn_from =
           entry.has_withdrawn_from() ? std::optional(entry.withdrawn_from()) : std::nullopt,
       .settled_steps =
-          entry.has_settled_steps() ? std::optional(entry.settled_steps()) : std::nullopt};
+          entry.has_settled_steps() ? std::optional(entry.settled_steps()) : std::nullopt,
+      .first_grown = Version{entry.first_grown()}};
 }
 
 void Encode(const ArrayEntry& entry, pb::ArrayEntry* out) {

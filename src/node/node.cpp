@@ -328,7 +328,7 @@ class Node {
   Inspector inspector_{log_, tiers_, images_};
   StoredSizes sizes_{log_, tiers_.index(), dirty_};
   Scrubber scrubber_{log_,   options_, world_.runtime, archive_, counters_,
-                     tiers_, pieces_,  roots_,         appender_};
+                     tiers_, pieces_,  images_,        roots_,   appender_};
   Mender mender_{log_,    options_, counters_,          appender_, tiers_,
                  pieces_, dirty_,   images_.salvager(), roots_};
   IndexDoctor doctor_{log_, counters_, archive_, tiers_.index(), roots_};

@@ -8,33 +8,34 @@
 #include "client/read/read.h"
 #include "client/write/write.h"
 #include "scenarios/scenario.h"
+#include "wire/methods.h"
 
 namespace upwell::sim {
 namespace {
 
 struct FalseDeath {
-  // Step 2 is there, but nobody has written it.
-  FalseDeath() {
-    const Transaction grow{.edits = {edit::Resize{scenario.array.id, {3, 10, 16}}}};
+  // If the array `has_grown`, step 2 is there, but nobody has written it.
+  explicit FalseDeath(bool has_grown = true) {
+    const Transaction grow{.edits = {edit::Resize{scenario.array.id, {has_grown ? 3 : 2, 10, 16}}}};
     EXPECT_TRUE(scenario.world.Run(Commit(scenario.testbed.client, grow)).ok());
-    scenario.array.NoteLength(3, scenario.testbed.witness.Tick());
+    scenario.world.RunFor(3 * NodeOptions().lease);
     std::int64_t column = 0;
     while (scenario.Keepers(0, column).front() == &scenario.Committer()) ++column;
-    cells = {{2, 3}, {0, 2}, {2 * column, 2 * column + 2}};
+    cells = {{0, 1}, {0, 2}, {2 * column, 2 * column + 2}};
     victim = scenario.Keepers(0, column).front();
     reader = &scenario.AddUser(victim->host);
     EXPECT_EQ(Read(cells, {}).status.message(), "");
   }
 
-  // Returns once `change` is acknowledged, which must be long before the lease ends.
-  void Strike(const Transaction& change) {
+  // Gives whether `change` was acknowledged long before the lease could end.
+  bool Strike(const Transaction& change) {
     SimNetwork& network = scenario.world.network();
     const Duration began = scenario.world.now();
-    network.SetFirewall(victim->host, SimNetwork::Firewall::kDeadProxy);
     network.Cut(scenario.Committer().host, victim->host);
     network.Cut(victim->host, SimLogStore::kHost);
+    network.SetFirewall(victim->host, SimNetwork::Firewall::kDeadProxy);
     EXPECT_TRUE(scenario.world.Run(Commit(scenario.testbed.client, change)).ok());
-    EXPECT_LT(scenario.world.now() - began, NodeOptions().lease / 2);
+    return scenario.world.now() - began < NodeOptions().lease / 2;
   }
 
   struct Outcome {
@@ -62,28 +63,62 @@ struct FalseDeath {
 bool ReaderSeesNewCells() {
   FalseDeath story;
   const std::vector written(story.cells.cell_count() * kValueBytes, std::byte{7});
-  story.Strike({.writes = {{story.scenario.array.id, story.cells, written}}});
+  story.cells[0] = {2, 3};
+  EXPECT_TRUE(story.Strike({.writes = {{story.scenario.array.id, story.cells, written}}}));
   return story.Read(story.cells, {}).cells == written;
 }
 
-bool ReaderSeesNewLength() {
-  FalseDeath story;
+bool ReaderSeesNewLength(bool has_grown) {
+  FalseDeath story(has_grown);
   const ReadOptions known{story.reader->handle.reader->array()->facts()->info.shape_version};
-  story.Strike({.edits = {edit::Resize{story.scenario.array.id, {4, 10, 16}}}});
-  story.cells[0] = {0, 1};
+  const bool quick = story.Strike({.edits = {edit::Resize{story.scenario.array.id, {4, 10, 16}}}});
+  EXPECT_TRUE(quick || !has_grown);
   return story.Read(story.cells, known).status.code() == Code::kShapeChanged;
 }
 
 TEST(FalseDeath, HidesNoNewCells) { EXPECT_TRUE(ReaderSeesNewCells()); }
 
-TEST(FalseDeath, HidesNoNewStep) { EXPECT_TRUE(ReaderSeesNewLength()); }
+TEST(FalseDeath, HidesNoNewStep) { EXPECT_TRUE(ReaderSeesNewLength(true)); }
+
+TEST(FalseDeath, HidesNoFirstGrowth) { EXPECT_TRUE(ReaderSeesNewLength(false)); }
+
+TEST(FalseDeath, MisleadsNoWaitForAStep) {
+  for (const bool publishes : {true, false}) {
+    FalseDeath story;
+    const std::uint64_t array = story.scenario.array.id;
+    const Transaction publish{.edits = {edit::Publish{array, 1}}};
+    if (!publishes)
+      ASSERT_TRUE(story.scenario.world.Run(Commit(story.scenario.testbed.client, publish)).ok());
+    story.Strike(publishes ? publish : Transaction{.edits = {edit::Unpublish{array, 1}}});
+    const auto ask = [&]() -> Task<Status> {
+      pb::AwaitStepRequest request;
+      request.set_array(array);
+      request.set_step(1);
+      const auto reply = co_await story.reader->client->caller().Call<AwaitStepMethod>(
+          story.victim->address, request, kNever);
+      EXPECT_TRUE(!reply.ok() || reply->message.published() == publishes) << publishes;
+      co_return Status();
+    };
+    std::ignore = story.scenario.Await(Scenario::Start(*story.reader, ask()));
+  }
+}
+
+TEST(FalseDeath, CostsAnArrayThatNeverGrowsNoBarriers) {
+  FalseDeath story(false);
+  const ReadOptions known{story.reader->handle.reader->array()->facts()->info.shape_version};
+  EXPECT_TRUE(story.Read(story.cells, known).status.ok());
+  story.scenario.AwaitWhole();
+  EXPECT_EQ(story.scenario.testbed.node_counters["barrier_reads"], 0);
+}
 
 #ifdef UPWELL_SABOTAGE
 TEST(Sabotage, FalseDeath) {
   const absl::Cleanup mend = [] { active_sabotage.clear(); };
   active_sabotage = "lease-covers-new-steps";
   EXPECT_FALSE(ReaderSeesNewCells());
-  EXPECT_FALSE(ReaderSeesNewLength());
+  EXPECT_FALSE(ReaderSeesNewLength(true));
+  active_sabotage = "first-growth-under-lease";
+  EXPECT_FALSE(ReaderSeesNewLength(false));
 }
 #endif
 

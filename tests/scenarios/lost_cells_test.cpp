@@ -247,6 +247,26 @@ TEST_F(LostCells, ALayoutThatTheScrubFindsDamagedIsBuiltAgain) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
+TEST_F(LostCells, ALayoutThatAReadFindsDamagedIsBuiltAgain) {
+  const auto of_the_array = scenario_.cluster.archive.objects;
+  const ArrayId array{scenario_.array.id};
+  ASSERT_TRUE(world_.Run(AddLayout(testbed_.client, array, {2, 10, 16})).ok());
+  ASSERT_TRUE(scenario_.LogsWithin(1min, [](const pb::Record& record) {
+    return std::ranges::any_of(record.change().edits(), &pb::Edit::has_end_claim);
+  }));
+  Flush();
+  world_.RunFor(2min);  // The scrub has had its pass.
+  SpoilBlocks(/*spared=*/of_the_array);
+  ASSERT_TRUE(world_.Run(Evict(testbed_.client, true)).ok());
+  EXPECT_TRUE(
+      scenario_.Await(scenario_.Read(scenario_.AddUser("reader"), scenario_.array.Slab(0, 2)))
+          .ok());
+  EXPECT_THAT(Problems(), testing::Not(IsEmpty()));
+  world_.RunFor(2min);
+  EXPECT_THAT(Problems(), IsEmpty());
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
 TEST_F(LostCells, WritesThatCoverALostBaseBetweenThemMendTheChunk) {
   LoseBase();
   ASSERT_TRUE(Write(kTopRow).ok());

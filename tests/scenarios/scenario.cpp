@@ -49,7 +49,7 @@ Scenario::Scenario(const NodeOptions& options, std::uint64_t seed, const ArraySp
     : world(seed),
       testbed(world, {options}),
       cluster(testbed.cluster),
-      array(testbed.witness.AddArray(spec, kValueBytes, 3)) {
+      array(testbed.witness.AddArray(spec, kValueBytes, 4)) {
   AwaitWhole();
   world.Run(testbed.OpenArrays());
   const Status wrote =

@@ -226,6 +226,10 @@ Duration TheOthersFail() {
 Duration WriteAfter(void (*strike)(Ward&), bool of_committer, bool is_new) {
   Ward ward(8, of_committer);
   Scenario& scenario = ward.scenario;
+  // Only an array's first growth waits for every lease.
+  Witness& witness = scenario.testbed.witness;
+  EXPECT_TRUE(scenario.world.Run(witness.Append(scenario.testbed.client, scenario.array)).ok());
+  scenario.world.RunFor(3 * NodeOptions().lease);
   strike(ward);
   const Duration began = scenario.world.now();
   const Future<Status> write =

@@ -136,7 +136,9 @@ Task<> ReaderLeases::AwaitEndedEverywhere(const pb::Change& change, Version vers
       return edit.has_rename() || edit.has_revoke_user() || edit.has_unpublish();
     const auto array = state.catalog->Find(ArrayId{edit.resize().array()});
     const auto old = before != nullptr ? before->Find(ArrayId{edit.resize().array()}) : nullptr;
-    return !array || !old || BreadthOf(*array) != BreadthOf(*old);
+    // A member that has yet to hear that the array grows at all still answers for its length.
+    return !array || !old || BreadthOf(*array) != BreadthOf(*old) ||
+           (array->first_grown > older_than_leases_ && !Sabotaged("first-growth-under-lease"));
   };
   const bool needed =
       state.last_freed >= version || std::ranges::any_of(change.edits(), may_end_leases);
@@ -188,7 +190,17 @@ Answered<EndLeasesMethod> ReaderLeases::EndLeases(const pb::EndLeasesRequest& re
   co_return Answer<pb::Empty>{};
 }
 
+Task<> ReaderLeases::Age() {
+  for (;;) {
+    const Version version = log_.state().version;
+    co_await Sleep(Lease::LongestLife(log_.state().lease()));
+    older_than_leases_ = version;
+  }
+}
+
 Task<> ReaderLeases::Run() {
+  Scope aging;
+  if (log_.state().lease() > Duration{}) aging.Spawn(Age());
   for (;;) {
     co_await Sleep(kLongestLease);
     const MonotonicTime now = Now();

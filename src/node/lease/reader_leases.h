@@ -89,6 +89,7 @@ class ReaderLeases {
   std::uint64_t Era();
   bool IsFounded(const Hold& hold, const Account& account) const;
   bool IsFounded(Session& session);
+  Task<> Age();
   void Recall(Session& session);
   Task<> End(std::vector<Session*> sessions);
 
@@ -98,6 +99,7 @@ class ReaderLeases {
   Caller& caller_;
   std::map<std::uint64_t, Session> sessions_;
   std::uint32_t terms_ = 0;
+  Version older_than_leases_{};  // Every member that has a lease has applied the log this far.
   absl::flat_hash_map<ChunkKey, absl::InlinedVector<HeldSteps, 1>> held_;  // Outside snapshots.
   std::int64_t held_count_ = 0;
   absl::btree_map<ChunkKey, MonotonicTime> contended_until_;

@@ -21,11 +21,13 @@ std::int64_t WaitingBytes(Images& images, const ReadPlan& plan) {
 // New steps and their cells go on at once without a member that is taken for dead. A proxy can make
 // a living one look dead, so a lease does not speak for them.
 bool IsSettled(const LogState& state, const pb::ReadRequest& request, const ReadPlan& plan) {
-  const std::int64_t unsettled = FirstUnleasedStep(*state.catalog->Find(plan.layout->array));
+  const auto array = state.catalog->Find(plan.layout->array);
+  const std::int64_t unsettled = FirstUnleasedStep(*array);
   const auto is_settled = [&](const Cut& cut) {
     return cut.box[plan.layout->order_dim].stop <= unsettled;
   };
-  const bool follows_steps = request.shape_version() != 0 && !request.any_steps();
+  const bool follows_steps =
+      request.shape_version() != 0 && !request.any_steps() && array->first_grown != Version{};
   return (!follows_steps && std::ranges::all_of(plan.selected.cuts, is_settled)) ||
          Sabotaged("lease-covers-new-steps");
 }

@@ -204,6 +204,12 @@ Task<Status> Scrubber::RebuildIfLayout(ShardId shard, const ArchivedImage& image
 Task<> Scrubber::RecheckLosses() {
   for (;;) {
     co_await Sleep(kRest);
+    // A layout's block that a read has found damaged need not wait for the next pass.
+    for (const auto& [chunk, met] : std::map(images_.losses())) {
+      const auto array = log_.state().catalog->Find(chunk.array);
+      if (array && array->original != ArrayId{})
+        std::ignore = co_await RecheckChunk(array->layout->ShardOf(chunk), chunk);
+    }
     Status status;
     while (status.ok() && !lost_pages_.empty()) {
       const auto lost = lost_pages_.begin();

@@ -7,6 +7,7 @@
 #include "base/counters.h"
 #include "node/archive/guarded_archive.h"
 #include "node/common/options.h"
+#include "node/image/images.h"
 #include "node/replica/log_view.h"
 #include "node/write/piece_store.h"
 #include "node/writeback/root_writer.h"
@@ -22,7 +23,7 @@ class Scrubber {
  public:
   Scrubber(const LogView& log, const NodeOptions& options, Runtime& runtime,
            GuardedArchive& archive, Counters& counters, TierManager& tiers, PieceStore& pieces,
-           RootWriter& roots, Appender& appender)
+           const Images& images, RootWriter& roots, Appender& appender)
       : log_(log),
         options_(options),
         runtime_(runtime),
@@ -33,6 +34,7 @@ class Scrubber {
         repaired_images_(counters["repaired_images"]),
         tiers_(tiers),
         pieces_(pieces),
+        images_(images),
         roots_(roots),
         appender_(appender) {}
 
@@ -72,6 +74,7 @@ class Scrubber {
   std::int64_t& repaired_images_;
   TierManager& tiers_;
   PieceStore& pieces_;
+  const Images& images_;
   RootWriter& roots_;
   Appender& appender_;
   std::map<ShardId, IndexScrub> lost_pages_;  // Where a scrub meets the shard's first.
