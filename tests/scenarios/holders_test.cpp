@@ -5,6 +5,7 @@
 #include "base/sabotage.h"
 #include "client/catalog/admin.h"
 #include "client/cluster/metadata.h"
+#include "client/read/fetch.h"
 #include "client/read/read.h"
 #include "client/write/write.h"
 #include "scenarios/scenario.h"
@@ -29,10 +30,10 @@ Duration TimeARead(Scenario& scenario, User& reader, const Box& box) {
 
 // Sixty readers of one chunk, on six nodes.
 struct Crowd {
-  Crowd() {
+  explicit Crowd(int rounds = 3) {
     for (int i = 0; i < 60; ++i) readers.push_back(&scenario.AddUser(fmt::format("r{}", i)));
     scenario.world.RunFor(1s);
-    for (int round = 0; round < 3; ++round) ReadInTurn();
+    for (int round = 0; round < rounds; ++round) ReadInTurn();
   }
 
   // Gives how many requests each node got.
@@ -63,7 +64,26 @@ struct Crowd {
     return scenario.Finish().empty();
   }
 
+  Machine& Helper() {
+    const std::vector<Machine*> members = scenario.Keepers();
+    return *std::ranges::find_if(scenario.cluster.machines, [&](Machine& machine) {
+      return std::ranges::count(members, &machine) == 0;
+    });
+  }
+
+  // Asks only that node for the chunk, as a reader does who was sent there.
+  Task<Result<Reply<pb::ReadResponse>>> AskDirectly(const Machine& node, bool guess = false) {
+    const Reader& reader = *readers.front()->handle.reader;
+    const ReadBuffer buffer(reader.layout(), {&box, 1}, std::vector<std::byte*>());
+    Client& client = scenario.testbed.client;
+    pb::ReadRequest request = RequestFor(client, reader, buffer, buffer.shares.front());
+    request.set_detour(true);
+    request.set_guess(guess);
+    co_return co_await client.caller().Call<ReadMethod>(node.address, request, kNever);
+  }
+
   Scenario scenario{Scenario::Nodes(6)};
+  Box box = scenario.one_chunk;
   std::vector<User*> readers;
 };
 
@@ -85,6 +105,69 @@ TEST(Holders, ACrowdSpreadsOverAllNodesAndCostsTheArchiveNothing) {
   crowd.ReadInTurn();
   EXPECT_EQ(Total(crowd.scenario, "reads_archive") - before, 1);
   EXPECT_EQ(crowd.scenario.Finish(), "");
+}
+
+TEST(Holders, AnOwnerThatKeepsUpAnswersAFirstCrowdAndSpreadsItsNextReads) {
+  Crowd crowd(0);
+  EXPECT_EQ(crowd.ReadInTurn(),
+            (std::map<std::string, int>{{crowd.scenario.Keepers()[0]->host, 60}}));
+  EXPECT_GT(crowd.ReadInTurn().size(), 1);
+}
+
+TEST(Holders, AHelperWaitsForAMemberThatIsSlowButAlive) {
+  Crowd crowd(0);
+  Scenario& scenario = crowd.scenario;
+  const Machine& helper = crowd.Helper();
+  scenario.Hold([](const Message& m) { return m.Calls<CopyImageMethod>(); });
+  const auto release_later = [&]() -> Task<> {
+    co_await Sleep(1200ms);
+    scenario.Release();
+  };
+  const auto read = [&]() -> Task<Result<Reply<pb::ReadResponse>>> {
+    Scope releasing;
+    releasing.Spawn(release_later());
+    co_return co_await crowd.AskDirectly(helper);
+  };
+  const Duration began = scenario.world.now();
+  const auto reply = scenario.world.Run(read());
+  ASSERT_TRUE(reply.ok()) << reply.status().message();
+  EXPECT_EQ(reply->cells.size(), crowd.box.cell_count() * kValueBytes);
+  EXPECT_GT(scenario.world.now() - began, 1s);
+  EXPECT_EQ(Total(scenario, "copied_bytes"), reply->cells.size());
+}
+
+TEST(Holders, AHelpersCopyIsCheckedWithoutTheOwnerLoadingIt) {
+  Crowd crowd(0);
+  Scenario& scenario = crowd.scenario;
+  World& world = scenario.world;
+  world.Run(scenario.testbed.Flush());
+  const Machine& helper = crowd.Helper();
+  ASSERT_TRUE(world.Run(crowd.AskDirectly(helper)).ok());
+  pb::EvictRequest evict;
+  evict.set_disk(true);
+  Caller& caller = scenario.testbed.client.caller();
+  for (const Machine* member : scenario.Keepers())
+    ASSERT_TRUE(world.Run(caller.Call<EvictMethod>(member->address, evict, kNever)).ok());
+  const std::int64_t before = Total(scenario, "loaded_bytes");
+  int checks = 0;
+  scenario.Hold([&](const Message& m) {
+    checks += m.Calls<VouchMethod>() ? 1 : 0;
+    return false;
+  });
+  EXPECT_TRUE(world.Run(crowd.AskDirectly(helper)).ok());
+  EXPECT_EQ(checks, 1);
+  EXPECT_EQ(Total(scenario, "loaded_bytes"), before);
+}
+
+TEST(Holders, AHelperTellsAGuessWhetherToWaitForWriters) {
+  Crowd crowd(0);
+  World& world = crowd.scenario.world;
+  const Machine& helper = crowd.Helper();
+  EXPECT_FALSE(world.Run(crowd.AskDirectly(helper, true))->message.awaits_writes());
+  const Transaction grow{.edits = {edit::Resize{crowd.scenario.array.id, {3, 10, 16}}}};
+  ASSERT_TRUE(world.Run(Commit(crowd.scenario.testbed.client, grow)).ok());
+  crowd.box[0] = {2, 3};
+  EXPECT_TRUE(world.Run(crowd.AskDirectly(helper, true))->message.awaits_writes());
 }
 
 TEST(Holders, AFewReadersKeepToTheOwner) {
@@ -179,8 +262,9 @@ TEST(Holders, TheNextOwnerHasTheBlocksOnItsDisk) {
             0);
 }
 
-// The disks are full of cells that nobody reads any more, and have no room for a second copy.
-TEST(Holders, AnOwnerThatStopsHandsItsBlocksInUseToFullDisks) {
+// Gives what the other nodes load from the archive for the cells in use, as their owner goes. The
+// disks are full of cells that nobody reads any more, and have no room for a second copy.
+std::int64_t ArchiveReadsOfFullDisks(const std::function<void(Scenario&, Machine&)>& remove) {
   NodeOptions options = Scenario::Nodes(4);
   options.disk_bytes = 512 * kKiB;
   ArraySpec spec = Scenario::Tiles();
@@ -205,11 +289,28 @@ TEST(Holders, AnOwnerThatStopsHandsItsBlocksInUseToFullDisks) {
     return bytes;
   };
   const std::int64_t before = loads_of_others();
-  owner.stop.Set(true);
-  scenario.AwaitRecord([](const pb::Record& record) { return record.has_expel(); });
+  scenario.KeepReading(reader, in_use, 1ms);
+  remove(scenario, owner);
   TimeARead(scenario, reader, in_use);
-  EXPECT_EQ(loads_of_others(), before);
+  const std::int64_t loaded = loads_of_others() - before;
   EXPECT_EQ(scenario.Finish(), "");
+  return loaded;
+}
+
+TEST(Holders, AnOwnerThatStopsHandsItsBlocksInUseToFullDisks) {
+  EXPECT_EQ(ArchiveReadsOfFullDisks([](Scenario& scenario, Machine& owner) {
+              owner.stop.Set(true);
+              scenario.AwaitRecord([](const pb::Record& record) { return record.has_expel(); });
+            }),
+            0);
+}
+
+TEST(Holders, AnOwnerThatIsDrainedHandsItsBlocksInUseToFullDisks) {
+  EXPECT_EQ(ArchiveReadsOfFullDisks([](Scenario& scenario, Machine& owner) {
+              scenario.testbed.WillDrain(owner);
+              scenario.world.Run(scenario.testbed.Drain(owner));
+            }),
+            0);
 }
 
 TEST(Holders, AnOwnerThatStopsDoesNotWaitForASilentHeir) {
