@@ -313,6 +313,34 @@ TEST(Holders, AnOwnerThatIsDrainedHandsItsBlocksInUseToFullDisks) {
             0);
 }
 
+// It needs the blocks of the shards that it will own, and only mirrors the others, at leisure.
+TEST(Holders, ANodeThatComesBackDoesNotWaitForSpareBlocks) {
+  NodeOptions options = Scenario::Nodes(3);
+  options.shards = 12;
+  ArraySpec spec = Scenario::Tiles();
+  spec.shape = {2, 10, 128};
+  Scenario scenario(options, 1, spec);
+  Machine& node = *scenario.Keepers().front();
+  scenario.cluster.Kill(node, 1h);
+  scenario.world.RunFor(5s);
+  scenario.world.Run(scenario.testbed.Flush());
+  scenario.world.RunFor(5s);
+  scenario.KeepReading(scenario.AddUser("reader"), scenario.whole_step, 1ms);
+  int copies = 0;
+  scenario.Hold([&](const Message& m) {
+    copies += m.from == node.host && m.Calls<CopyBlockMethod>() ? 1 : 0;
+    return false;
+  });
+  scenario.cluster.StartAll();
+  scenario.AwaitWhole();
+  const int awaited = copies;
+  scenario.world.RunFor(10s);
+  EXPECT_GT(awaited, 640 / 4);
+  EXPECT_LT(awaited, copies * 3 / 4);
+  scenario.Release();
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
 TEST(Holders, AnOwnerThatStopsDoesNotWaitForASilentHeir) {
   Scenario scenario(Scenario::Nodes(4));
   scenario.Hold([](const Message& m) { return m.Calls<ListBlocksMethod>(); });

@@ -95,46 +95,47 @@ std::optional<ShardId> Mirror::ShardOf(const ChunkKey& chunk) const {
   return array ? std::optional(array->layout->ShardOf(chunk)) : std::nullopt;
 }
 
-bool Mirror::IsUrgent(const Feed& feed) const {
-  return feed.owner_stops ||
-         std::ranges::any_of(feed.shards, std::bind_front(&Mirror::IsWarming, this));
+bool Mirror::Needs(const Feed& feed, ShardId shard) const {
+  return feed.owner_stops || WillOwn(shard);
 }
 
 Task<> Mirror::Follow(MemberId owner, Feed& feed) {
   // Time or space may run out, so the blocks in use come first.
-  if (IsUrgent(feed) && log_.state().InGoodStanding(owner))
-    std::ignore = co_await CopyNew(log_.AddressOf(owner), feed, 0, true);
+  for (const Pass pass : {Pass::kInUse, Pass::kNeeded}) {
+    if (log_.state().InGoodStanding(owner))
+      std::ignore = co_await CopyNew(log_.AddressOf(owner), feed, 0, pass);
+  }
+  feed.warm_by = Now();
+  passed_.NotifyAll();
   for (std::uint64_t since = 0; log_.state().InGoodStanding(owner);) {
-    const auto copied = co_await CopyNew(log_.AddressOf(owner), feed, since, false);
+    const auto copied = co_await CopyNew(log_.AddressOf(owner), feed, since, Pass::kAll);
     if (copied.ok()) since = *copied;
-    feed.warm_by = std::min(feed.warm_by, Now());
-    passed_.NotifyAll();
     co_await Sleep(options_.upkeep_period * (copied.ok() ? 1 : 4));
   }
 }
 
 // Gives the `since` of the next pass. Fails if it had to leave blocks out.
 Task<Result<std::uint64_t>> Mirror::CopyNew(std::string address, const Feed& feed,
-                                            std::uint64_t since, bool in_memory) {
+                                            std::uint64_t since, Pass pass) {
   pb::ListBlocksRequest request;
-  for (const ShardId shard : feed.shards) request.add_shards(Raw(shard));
+  for (const ShardId shard : feed.shards) {
+    if (pass == Pass::kAll || Needs(feed, shard)) request.add_shards(Raw(shard));
+  }
+  if (request.shards().empty()) co_return since;
   request.set_since(since);
-  request.set_in_memory(in_memory);
-  const bool warms = IsUrgent(feed);
-  Status left_out;
+  request.set_in_memory(pass == Pass::kInUse);
   for (std::optional<std::uint64_t> serial;;) {
     UPWELL_CO_LET(page, co_await caller_.Call<ListBlocksMethod>(address, request,
                                                                 Now() + options_.failure_timeout));
     if (!serial) serial = page.message.serial();
     for (const pb::BlockName& name : page.message.blocks()) {
       const Status copied = co_await CopyBlock(address, feed, name);
-      if (in_memory) tiers_.policy().OnInherited(Decode(name.chunk()), Now());
-      if (copied.code() == Code::kNoSpace) left_out = copied;
-      if (copied.code() == Code::kUnavailable || (!left_out.ok() && !warms)) co_return copied;
+      if (pass == Pass::kInUse) tiers_.policy().OnInherited(Decode(name.chunk()), Now());
+      if (copied.code() == Code::kUnavailable || copied.code() == Code::kNoSpace) co_return copied;
     }
-    if (!page.message.has_last()) co_return left_out.ok() ? Result(*serial) : left_out;
+    if (!page.message.has_last()) co_return *serial;
     *request.mutable_after() = page.message.last();
-    if (!warms) co_await Sleep(kPausePerPage);
+    if (pass == Pass::kAll) co_await Sleep(kPausePerPage);
   }
 }
 
@@ -146,7 +147,7 @@ Task<Status> Mirror::CopyBlock(const std::string& address, const Feed& feed,
   const std::optional<ShardId> shard = ShardOf(chunk);
   DiskCache& disk = tiers_.disk();
   if (!shard) co_return Status();
-  const bool spare = !feed.owner_stops && !WillOwn(*shard);
+  const bool spare = !Needs(feed, *shard);
   if (!spare) disk.Promote(chunk);
   if (disk.VersionOf(chunk) >= version) co_return Status();
   const std::int64_t most_bytes = log_.state().catalog->Find(chunk.array)->layout->chunk_bytes();
@@ -160,7 +161,6 @@ Task<Status> Mirror::CopyBlock(const std::string& address, const Feed& feed,
     if (co_await disk.Put(chunk, version, block.cells, spare))
       mirrored_bytes_ += std::ssize(block.cells);
   }
-  // A handoff may wait for this pass, so one copy that met a fault must not stop it for minutes.
   if (spare && std::exchange(requests_seen_, requests_) != requests_)
     co_await Sleep(std::min(kRestsPerCopy * (Now() - began), kLongestRest));
   co_return Status();

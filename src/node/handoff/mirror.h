@@ -43,18 +43,21 @@ class Mirror {
   // The copying from one owner.
   struct Feed {
     std::set<ShardId> shards;
-    MonotonicTime warm_by;  // Of the first pass: when it ended, or else when it should have.
+    MonotonicTime warm_by;  // When the first passes ended, or else when they should have.
     bool owner_stops = false;
     Scope task;
   };
 
+  // A handoff waits for the first two, which leave out the shards that this node will not own.
+  enum class Pass : std::uint8_t { kInUse, kNeeded, kAll };
+
   bool WillOwn(ShardId shard) const;
-  bool IsUrgent(const Feed& feed) const;
+  bool Needs(const Feed& feed, ShardId shard) const;
   std::optional<ShardId> ShardOf(const ChunkKey& chunk) const;
   void Restart(MemberId owner, Feed& feed);
   Task<> Follow(MemberId owner, Feed& feed);
   Task<Result<std::uint64_t>> CopyNew(std::string address, const Feed& feed, std::uint64_t since,
-                                      bool in_memory);
+                                      Pass pass);
   Task<Status> CopyBlock(const std::string& address, const Feed& feed, const pb::BlockName& name);
 
   const LogView& log_;

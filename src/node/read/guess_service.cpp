@@ -74,10 +74,25 @@ Answered<AwaitWritesMethod> GuessService::AwaitWrites(const pb::ReadRequest& req
     UPWELL_CO_TRY(plan);
     for (const Cut& cut : plan->selected.cuts)
       UPWELL_CO_TRY(service_.CheckServing(*plan->layout, cut.chunk));
-    if (FirstUnsettledStep(*plan) == kNoStep && co_await FirstUnwrittenStep(*plan) == kNoStep)
+    // Cells may travel while other parts of their step are being written. Their lease follows.
+    if (FirstUnsettledStep(*plan) == kNoStep && ((!request.has_cells() && HasWholeChunks(*plan)) ||
+                                                 co_await FirstUnwrittenStep(*plan) == kNoStep))
       co_return Answer<pb::Empty>{};
   } while (co_await log_.NextBatch(call.deadline));
   co_return Error(Code::kTimedOut, "the cells have not been written");
+}
+
+bool GuessService::HasWholeChunks(const ReadPlan& plan) const {
+  const Layout& layout = *plan.layout;
+  const auto array = log_.state().catalog->Find(layout.array);
+  return array && std::ranges::all_of(plan.selected.cuts, [&](const Cut& cut) {
+           std::int64_t missing_bytes =
+               array->InsideOf(cut.chunk).cell_count() * layout.cell_bytes();
+           for (const DirtyPiece& piece :
+                dirty_.Between(layout.ShardOf(cut.chunk), cut.chunk, {}, kLatest))
+             missing_bytes -= piece.BytesIn(cut.chunk);
+           return missing_bytes <= 0;
+         });
 }
 
 // A write of new cells must never wait for a reader, so only cells that seem written are held. A

@@ -27,6 +27,8 @@ class GuessService {
  private:
   enum class Written : std::uint8_t { kYes, kNotYet, kIfChunkExists };
 
+  // Whether writers seem to have filled all of its chunks.
+  bool HasWholeChunks(const ReadPlan& plan) const;
   Written Judge(const ArrayEntry& array, const Cut& cut) const;
   Task<std::int64_t> FirstUnwrittenStep(const ReadPlan& plan);
   std::int64_t FirstUnsettledStep(const ReadPlan& plan) const;

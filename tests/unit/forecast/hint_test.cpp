@@ -29,6 +29,7 @@ std::size_t LoadsFor(Policy& policy, const std::string& hint, std::uint64_t read
   policy.OnHint(layout, {ReaderId{reader}}, hint, now);
   const std::vector<Prefetch> plan = policy.Plan(now);
   EXPECT_GT(policy.NextPlan(), now);
+  EXPECT_LE(plan.size(), 8 * 64);  // The other readers' loads go on too.
   for (const Prefetch& prefetch : plan) policy.OnPrefetched(prefetch.chunk, {});
   return std::ranges::count(plan, ReaderId{reader}, &Prefetch::reader);
 }
