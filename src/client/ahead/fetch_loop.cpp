@@ -84,7 +84,7 @@ class FetchLoop {
   void Spawn(const Slices& batch, Hint hint, bool awaits_writes);
   Task<> Fill(Slices batch, Hint hint, bool awaits_writes);
   void Accept(const SliceBuffer& fetched, const std::shared_ptr<Guess>& guess);
-  Task<Status> AwaitWrites(const Slice& slice);
+  Task<Status> AwaitWrites(const Slice& slice, bool has_cells);
   Task<> AwaitGrowth(std::int64_t step);
 
   Kept* Find(const std::shared_ptr<Slice>& slice) {
@@ -528,8 +528,12 @@ void FetchLoop::Spawn(const Slices& batch, Hint hint, bool awaits_writes) {
 Task<> FetchLoop::Fill(Slices batch, Hint hint, bool awaits_writes) {
   if (awaits_writes) {
     const MonotonicTime asked = Now();
-    const bool written = (co_await AwaitWrites(*batch.front())).ok();
-    follows_writers_ = written && Now() - asked > client_.sessions().lease() / 4;
+    const Kept* kept = Find(batch.front());
+    const bool has_cells = kept != nullptr && kept->fetches > 0;
+    const bool written = (co_await AwaitWrites(*batch.front(), has_cells)).ok();
+    // A wait for the lease alone is short.
+    follows_writers_ = written && (Now() - asked > client_.sessions().lease() / 4 ||
+                                   (follows_writers_ && has_cells));
     if (!written) co_return;
   }
   state_.With([&](SliceQueue& /*queue*/) {
@@ -606,7 +610,7 @@ void FetchLoop::Accept(const SliceBuffer& fetched, const std::shared_ptr<Guess>&
 
 // For a reader that follows the writers. It asks one node after another, since they mostly have
 // their writes at about the same time.
-Task<Status> FetchLoop::AwaitWrites(const Slice& slice) {
+Task<Status> FetchLoop::AwaitWrites(const Slice& slice, bool has_cells) {
   const auto routes = client_.view().routes();
   const Reader& reader = *state_.reader;
   ReadBuffer buffer(reader.layout(), slice.boxes, std::vector<std::byte*>());
@@ -617,7 +621,8 @@ Task<Status> FetchLoop::AwaitWrites(const Slice& slice) {
     shares[*node].parcel.Add(piece);
   }
   for (const auto& [node, share] : shares) {
-    const pb::ReadRequest request = RequestFor(client_, reader, buffer, share);
+    pb::ReadRequest request = RequestFor(client_, reader, buffer, share);
+    request.set_has_cells(has_cells);
     Status status(Code::kTimedOut, "");
     while (status.code() == Code::kTimedOut) {
       status = (co_await client_.caller().Call<AwaitWritesMethod>(
