@@ -20,8 +20,7 @@ constexpr Duration kLongestRound = 60s;
 // A node that had the archive to itself must soon cut smaller slices again, or it falls behind the
 // others, whose writers then wait for it at the checkpoint's end.
 constexpr double kRateDecay = 0.5;
-// Whatever the rate, a smaller slice is not worth its requests. Each slice gets this on top, which
-// evens out the nodes: in a full archive, a node's rate only reflects the size of its slices.
+// Whatever the rate, a smaller slice is not worth its requests.
 constexpr std::int64_t kLeastSliceBytes = 128 * kKiB;
 constexpr std::int64_t kLeastBilledSliceBytes = 4 * kMiB;
 
@@ -74,8 +73,10 @@ Task<Status> Archiver::ArchiveShards(std::vector<ShardId> shards, Duration slice
       waiting.pop_front();
       const auto share =
           static_cast<std::int64_t>(rate_bytes_per_s_ * Seconds(slice_time)) / std::ssize(shards);
-      const Status archived = co_await ArchiveSlice(
-          shard, share + (archive_.is_billed() ? kLeastBilledSliceBytes : kLeastSliceBytes));
+      const std::int64_t least = archive_.is_billed() ? kLeastBilledSliceBytes : kLeastSliceBytes;
+      // In a full archive a node's rate only reflects the size of its slices, so small ones grow.
+      const Status archived =
+          co_await ArchiveSlice(shard, std::max(share, least + std::min(share, 2 * least)));
       if (status.ok() || Overtaken(status)) status = archived.ok() ? status : archived;
       if (status.ok() && Now() < end && log_.Owns(shard) && log_.machine().BehindCheckpoint(shard))
         waiting.push_back(shard);
