@@ -305,6 +305,14 @@ TEST(Holders, AnOwnerThatStopsHandsItsBlocksInUseToFullDisks) {
             0);
 }
 
+TEST(Holders, AnOwnerThatIsDrainedHandsItsBlocksInUseToFullDisks) {
+  EXPECT_EQ(ArchiveReadsOfFullDisks([](Scenario& scenario, Machine& owner) {
+              scenario.testbed.WillDrain(owner);
+              scenario.world.Run(scenario.testbed.Drain(owner));
+            }),
+            0);
+}
+
 // It needs the blocks of the shards that it will own, and only mirrors the others, at leisure.
 TEST(Holders, ANodeThatComesBackDoesNotWaitForSpareBlocks) {
   NodeOptions options = Scenario::Nodes(3);
