@@ -58,7 +58,6 @@ Task<> FetchAsGuess(User& user, Box box) {
   std::vector<std::byte> cells(box.cell_count() * reader.layout().cell_bytes());
   ReadBuffer buffer(reader.layout(), std::span(&box, 1), cells.data());
   Guess guess(user.client->sessions());
-  buffer.guess = true;
   buffer.holds = &guess;
   std::ignore = co_await Fetch(*user.client, reader, buffer, {}, {});
 }

@@ -100,6 +100,7 @@ class FetchLoop {
   bool running_ = false;
   bool must_look_ = false;
   bool follows_writers_ = false;  // Its last slice was written only while the loop waited for it.
+  std::weak_ptr<Scope> turn_;     // Shared by the batches that are on their way.
   std::list<Kept> kept_;
   std::vector<std::shared_ptr<Session>> unreported_;
   Scope growth_;
@@ -163,7 +164,6 @@ Task<Status> SliceBuffer::Fetch(Client& client, const Reader& reader, const Hint
       outs.push_back(std::exchange(out, out + BytesOf(layout_, box)));
   }
   ReadBuffer& buffer = buffer_.emplace(layout_, boxes_, std::move(outs));
-  buffer.guess = guess != nullptr;
   buffer.holds = guess;
   if (held) {
     Share& all =
@@ -536,6 +536,15 @@ Task<> FetchLoop::Fill(Slices batch, Hint hint, bool awaits_writes) {
                                    (follows_writers_ && has_cells));
     if (!written) co_return;
   }
+  const MonotonicTime began = Now();
+  std::shared_ptr<Scope> turn = turn_.lock();
+  if (!turn) {
+    const MonotonicTime needed = state_.With([&](SliceQueue& queue) {
+      return queue.schedule.NeededAt(queue.slices.size() -
+                                     std::min(queue.slices.size(), batch.size()));
+    });
+    turn_ = turn = co_await client_.sessions().AwaitTurn(needed);
+  }
   state_.With([&](SliceQueue& /*queue*/) {
     std::erase_if(batch, [](const auto& slice) { return slice->claimed && !slice->fetching; });
     for (const auto& slice : batch) {
@@ -544,7 +553,6 @@ Task<> FetchLoop::Fill(Slices batch, Hint hint, bool awaits_writes) {
     }
   });
   if (batch.empty()) co_return;
-  const MonotonicTime began = Now();
   const bool had_cells = batch.front()->version.has_value();
   const auto guess = std::make_shared<Guess>(client_.sessions());
   SliceBuffer fetched(state_.reader->layout(), std::move(batch));

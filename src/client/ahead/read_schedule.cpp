@@ -50,14 +50,13 @@ MonotonicTime ReadSchedule::NeededAt(std::size_t place) const {
 }
 
 MonotonicTime ReadSchedule::FetchAt(std::size_t place, std::int64_t bytes,
-                                    MonotonicTime now) const {
+                                    MonotonicTime /*now*/) const {
   if (place > 0) {
     // Fetches that take longer than their size explains are queuing, and more would only add to it.
     const Duration fetch = std::min(2 * slow_fetch_, slack() / 2 + 100 * bytes * kTimePerByte);
     const MonotonicTime due = NeededAt(place) - fetch - std::min(slack(), pace().interval);
     // A reader that waits comes no nearer to its later reads.
-    return reads_under_way_ > 0 && due > last_active_ ? std::max(due, now) + (due - last_active_)
-                                                      : due;
+    return reads_under_way_ > 0 && due > last_active_ ? kNever : due;
   }
   // A slow reader may come at any time over many leases. To fetch for its last chance takes one
   // round of messages either way, since a reader that comes sooner fetches for itself. So the fetch
@@ -103,7 +102,7 @@ MonotonicTime ReadSchedule::GoneAt() const {
 
 Duration ReadSchedule::LookPeriod() const {
   const Duration period = std::min(pace().Earliest(1) / 3, slack());
-  return period < kShortestLookPeriod ? Duration{} : period;
+  return period < kShortestLookPeriod || reads_under_way_ > 0 ? Duration{} : period;
 }
 
 double ReadSchedule::UnnoticedShare() const {

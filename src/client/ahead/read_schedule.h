@@ -45,7 +45,8 @@ class ReadSchedule {
   // After the first, the reader counts as paused, and after the second as gone.
   MonotonicTime OverdueAt() const;
   MonotonicTime GoneAt() const;
-  // How late the fetcher may learn of a read. Zero if the reader must wake it.
+  // How late the fetcher may learn of a read. Zero if the reader must wake it, as one that waits
+  // does.
   Duration LookPeriod() const;
 
  private:

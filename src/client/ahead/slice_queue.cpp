@@ -119,7 +119,7 @@ bool SliceQueue::MustWake(MonotonicTime now, bool as_planned) {
   if (as_planned && loop_looks_at != kNever && !slices.empty()) {
     const std::size_t held = slices.size();
     const bool has_room = Depth() >= held + std::min(held, schedule.Batch(last_bytes));
-    if (!has_room || loop_looks_at <= FetchAt(last_bytes, now) + schedule.LookPeriod())
+    if (!has_room || loop_looks_at - schedule.LookPeriod() <= FetchAt(last_bytes, now))
       return false;
   }
   loop_looks_at = now;

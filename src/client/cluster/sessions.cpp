@@ -24,6 +24,15 @@ void Session::NoteRead(std::int64_t bytes, bool already_there) {
   report_.set_already_there(report_.already_there() + (already_there ? 1 : 0));
 }
 
+Task<std::shared_ptr<Scope>> Sessions::AwaitTurn(MonotonicTime needed) {
+  const auto hold = [](Semaphore::Permit /*permit*/, Duration time) -> Task<> {
+    co_await Sleep(time);
+  };
+  auto turn = std::make_shared<Scope>();
+  turn->Spawn(hold(co_await turns_.Acquire(1, needed), lease_ / 4));
+  co_return turn;
+}
+
 void Sessions::Renew(const std::shared_ptr<Session>& session) {
   if (session->recalled_ && !session->ended_ && !std::exchange(session->renewing_, true))
     tasks_.Spawn(AskToRenew(session));

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/scope.h"
+#include "base/semaphore.h"
 #include "client/cluster/cluster_view.h"
 #include "rpc/caller.h"
 #include "wire/messages.pb.h"
@@ -64,6 +65,11 @@ class Sessions {
   // Random, and fixed.
   std::uint64_t phase() const { return phase_; }
 
+  // A reader's turn to guess, in the order of need. Under overload the queue thus forms here, where
+  // it takes none of the nodes' memory and delays no lease or real read. A turn ends by itself
+  // after a while, so that guesses which wait for an archive or a sick node hold few others up.
+  Task<std::shared_ptr<Scope>> AwaitTurn(MonotonicTime needed);
+
   // Asks for a new lease, unless that is under way. Waits for nothing.
   void Renew(const std::shared_ptr<Session>& session);
   // Tells the session's node of reads and releases now, since no further guess may follow.
@@ -71,6 +77,8 @@ class Sessions {
 
  private:
   friend class Guess;
+
+  static constexpr std::int64_t kTurns = 24;  // With a batch each, they keep a thread busy.
 
   std::shared_ptr<Session> With(NodeId node, const std::string& address);
   void Note(const std::shared_ptr<Session>& session, MonotonicTime sent,
@@ -86,6 +94,7 @@ class Sessions {
   const std::uint64_t phase_ = runtime_.Random();
   std::uint64_t guesses_ = 0;
   Duration lease_ = 550ms;  // At first, what a cluster grants by default.
+  Semaphore turns_{kTurns};
   Scope tasks_;
 };
 

@@ -234,7 +234,7 @@ Task<Status> Round::Ask(Share& share) {
     deferred_.push_back(std::move(share));
     co_return Status();
   }
-  if (response.redirect() || response.lacks_weights()) {
+  if (!HasCells(response)) {
     share.history.redirected = share.history.redirected || response.redirect();
     share.history.lacked_weights += response.lacks_weights() ? 1 : 0;
     deferred_.push_back(std::move(share));
@@ -402,7 +402,7 @@ pb::ReadRequest RequestFor(const Client& client, const Reader& reader, const Rea
   request.set_reader(Raw(reader.id(client)));
   request.set_scan(buffer.pieces >= kLeastScanPieces);
   request.set_overdue(share.history.overdue);
-  request.set_guess(buffer.guess);
+  request.set_guess(buffer.holds != nullptr);
   return request;
 }
 
@@ -422,7 +422,7 @@ Task<Status> Fetch(Client& client, const Reader& reader, ReadBuffer& buffer, con
     if (large) --client.view().large_reads();
   };
   const Duration timeout = client.options().timeout;
-  Retry retry(client, buffer.guess ? timeout / kGuessesPerTimeout : timeout);
+  Retry retry(client, buffer.holds != nullptr ? timeout / kGuessesPerTimeout : timeout);
   UPWELL_CO_TRY(co_await Round(client, reader, buffer, retry).AskFresh(hint, options));
   if (reader.snapshot() || buffer.shares.size() < 2 || Sabotaged("skip-second-round")) {
     co_return Status();

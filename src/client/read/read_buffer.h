@@ -59,8 +59,7 @@ struct ReadBuffer {
   std::int64_t bytes = 0;
   std::size_t pieces = 0;
   std::vector<Share> shares;
-  bool guess = false;      // No reader waits for these cells yet.
-  Guess* holds = nullptr;  // If not null, the guess asks its nodes to hold them.
+  Guess* holds = nullptr;  // Null unless it is a guess, which asks its nodes to hold the cells.
 
   std::int64_t received_bytes = 0;
   Tier slowest = Tier::kMemory;
