@@ -173,10 +173,11 @@ Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& 
   answer.keep = ticket;
   CellCutter cutter(runtime_, plan);
   std::vector<std::size_t> misses;
+  bool all_read_before = true;
   for (std::size_t i = 0; i < chunks.size(); ++i) {
     if (const Image* image = images_.Peek(*plan.layout, chunks[i], plan.moment.at)) {
       cutter.Take(i, *image);
-      memory_.NoteRead(chunks[i]);
+      all_read_before &= memory_.NoteRead(chunks[i]);
     } else {
       misses.push_back(i);
     }
@@ -184,8 +185,10 @@ Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& 
   // Choosing a victim for each of a million small chunks would take far longer than reading them.
   const bool passes_by = request.scan() && plan.layout->chunk_bytes() <= kMaxUncountedChunkBytes &&
                          memory_.used_bytes() > options_.memory_bytes / 2;
-  if (!passes_by)
-    service_.Learn(plan.layout, std::move(chunks), ReaderId{request.reader()}, request.hint());
+  const ReaderId reader{request.reader()};
+  const bool is_routine = misses.empty() && all_read_before && service_.CanSkipLearning(reader);
+  if (!passes_by && !is_routine)
+    service_.Learn(plan.layout, std::move(chunks), reader, request.hint());
   if (misses.empty()) answer.late = cutter.CopyLate();
   if (answer.late.size == 0) co_await cutter.Copy();
   Tier slowest = Tier::kMemory;

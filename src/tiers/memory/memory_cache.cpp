@@ -105,9 +105,9 @@ void MemoryCache::Keep(const ChunkKey& chunk, Image image, bool prefetched) {
   policy_.OnStored(chunk, Tier::kMemory, Now());
 }
 
-void MemoryCache::NoteRead(const ChunkKey& chunk) {
-  if (const auto entry = entries_.find(chunk); entry != entries_.end())
-    entry->second.prefetched = false;
+bool MemoryCache::NoteRead(const ChunkKey& chunk) {
+  const auto entry = entries_.find(chunk);
+  return entry != entries_.end() && std::exchange(entry->second.read, true);
 }
 
 void MemoryCache::Drop(const ChunkKey& chunk) {
@@ -115,7 +115,7 @@ void MemoryCache::Drop(const ChunkKey& chunk) {
   if (dropped.empty()) return;
   const Entry& entry = dropped.mapped();
   image_bytes_ -= CostOf(entry.image);
-  if (entry.prefetched) {
+  if (entry.prefetched && !entry.read) {
     prefetch_unused_bytes_ += std::ssize(entry.image.cells);
   }
   policy_.OnDropped(chunk, Tier::kMemory);

@@ -63,7 +63,8 @@ class MemoryCache {
   const Image* Find(const ChunkKey& chunk) const;
   // Replaces an older image, and never a newer one.
   void Keep(const ChunkKey& chunk, Image image, bool prefetched);
-  void NoteRead(const ChunkKey& chunk);
+  // Gives whether the image had been read before.
+  bool NoteRead(const ChunkKey& chunk);
   void Drop(const ChunkKey& chunk);
 
   // A large cache has millions of images, so these visit a few at a time and let other tasks run.
@@ -79,7 +80,8 @@ class MemoryCache {
   struct Entry {
     Image image;
     std::uint64_t bans_passed = 0;  // How many had been made when it was stored.
-    bool prefetched = false;        // And not read since.
+    bool prefetched = false;
+    bool read = false;
   };
 
   bool IsBanned(const ChunkKey& chunk, const Entry& entry) const;

@@ -3,6 +3,10 @@
 namespace upwell {
 namespace {
 
+// The policy's share of its thread is one part in this many, over about this long.
+constexpr int kTimeParts = 32;
+constexpr Duration kShareMemory = 100ms;
+
 // A node that passes a read on has the cluster's rank, which no prefetch deserves.
 Policy::Asker AskerOf(ReaderId reader) {
   Requester requester = CurrentRequester();
@@ -15,7 +19,9 @@ Policy::Asker AskerOf(ReaderId reader) {
 Task<> Prefetcher::Run() {
   Scope loads;
   for (;;) {
-    for (Prefetch& prefetch : policy_.Plan(Now())) loads.Spawn(Carry(std::move(prefetch)));
+    const MonotonicTime now = Now();
+    for (Prefetch& prefetch : policy_.Plan(now)) loads.Spawn(Carry(std::move(prefetch)));
+    Charge(now);
     asleep_until_ = policy_.NextPlan();
     const bool poked = co_await poked_.Wait(asleep_until_);
     asleep_until_ = MonotonicTime::min();
@@ -27,9 +33,20 @@ void Prefetcher::Learn(const std::shared_ptr<const Layout>& layout,
                        std::span<const ChunkKey> chunks, ReaderId reader, std::string_view hint) {
   const MonotonicTime now = Now();
   const Policy::Asker asker = AskerOf(reader);
+  followed_[Raw(reader) % followed_.size()] = reader;
   policy_.OnHint(layout, asker, hint, now);
   for (const ChunkKey& chunk : chunks) policy_.OnRead(layout, chunk, asker, now);
+  Charge(now);
   Poke();
+}
+
+bool Prefetcher::CanSkip(ReaderId reader) const {
+  return paid_until_ > Now() + kShareMemory && followed_[Raw(reader) % followed_.size()] != reader;
+}
+
+void Prefetcher::Charge(MonotonicTime began) {
+  paid_until_ = std::min(std::max(paid_until_, began) + kTimeParts * (Now() - began),
+                         began + 2 * kShareMemory);
 }
 
 void Prefetcher::Poke() {

@@ -27,8 +27,12 @@ class Prefetcher {
   // The prefetches that follow from it count as the work of the running task's requester.
   void Learn(const std::shared_ptr<const Layout>& layout, std::span<const ChunkKey> chunks,
              ReaderId reader, std::string_view hint);
+  // Whether a read of chunks that are in memory, and that others have read, may go unlearned. Past
+  // a small share of the thread's time, the readers that it follows already are sample enough.
+  bool CanSkip(ReaderId reader) const;
 
  private:
+  void Charge(MonotonicTime began);
   void Poke();
   Task<> Carry(Prefetch prefetch);
 
@@ -36,6 +40,8 @@ class Prefetcher {
   Loader loader_;
   HasLeft has_left_;
   MonotonicTime asleep_until_ = MonotonicTime::min();
+  MonotonicTime paid_until_;  // When its share of the time will cover its work so far.
+  std::vector<ReaderId> followed_ = std::vector<ReaderId>(8191);  // A few push each other out.
   Signal poked_;
 };
 
