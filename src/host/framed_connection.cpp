@@ -9,6 +9,7 @@
 
 #include "base/limits.h"
 #include "base/scope.h"
+#include "host/read_buffers.h"
 
 namespace upwell {
 namespace {
@@ -96,8 +97,8 @@ class FramedConnection final : public Connection {
     Queue({.head = std::move(head), .cells = std::move(cells), .keep = std::move(keep)}, size);
   }
   void SendLate(std::string head, LateCells cells, std::shared_ptr<void> keep) override {
-    Queue({.head = std::move(head), .make = std::move(cells.make), .keep = std::move(keep)},
-          cells.size);
+    const std::size_t size = cells.size;
+    Queue({.head = std::move(head), .late = std::move(cells), .keep = std::move(keep)}, size);
   }
   Task<Result<MessageHead>> ReceiveHead() override;
   Task<Result<Bytes>> ReceiveCells() override;
@@ -110,13 +111,17 @@ class FramedConnection final : public Connection {
     FramePrefix prefix{};
     std::string head;
     std::vector<Bytes> cells;
-    std::function<Bytes()> make;  // Empty once it has its cells.
+    LateCells late;  // Empty once it has its cells.
     std::shared_ptr<void> keep;
     Requester requester = CurrentRequester();
     MonotonicTime queued = Now();
 
-    void Make() {
-      if (make) cells = {std::exchange(make, nullptr)()};
+    // Only cells that are about to leave may take up the pool.
+    void Make(bool leaves) {
+      if (!late.make) return;
+      cells = {late.Into(leaves ? ReadBuffers::OfProcess().Take(late.size)
+                                : Bytes::Allocate(late.size))};
+      late = {};
     }
     std::size_t size() const { return sizeof prefix + head.size() + prefix.cell_bytes.value(); }
   };
@@ -229,7 +234,7 @@ void FramedConnection::Queue(Outgoing message, std::size_t cell_bytes) {
   if (!failure_.ok()) return;
   message.prefix.head_bytes = message.head.size();
   message.prefix.cell_bytes = cell_bytes;
-  if (options_.capped_link != nullptr) message.Make();
+  if (options_.capped_link != nullptr) message.Make(/*leaves=*/false);
   queue_.push_back(std::move(message));
   queued_bytes_ += queue_.back().size();
   if (std::exchange(sending_, true)) return;
@@ -284,7 +289,7 @@ Task<> FramedConnection::SendQueued() {
         if (!waited.ok()) std::ignore = Fail(waited);
         // What they are made from is counted nowhere, and must not stay behind a slow peer.
         for (Outgoing& message : queue_) {
-          if (message.make && Now() - message.queued >= kHurryPeriod) message.Make();
+          if (Now() - message.queued >= kHurryPeriod) message.Make(/*leaves=*/false);
         }
       }
     }
@@ -332,8 +337,8 @@ Parts FramedConnection::Unwritten(Messages messages, std::size_t skip, std::size
       message.cells.clear();
       continue;
     }
-    if (message.make && limit <= makes_above) break;
-    message.Make();
+    if (message.late.make && limit <= makes_above) break;
+    message.Make(/*leaves=*/true);
     if (!add(&message.prefix, sizeof message.prefix) ||
         !add(message.head.data(), message.head.size()) ||
         !std::ranges::all_of(message.cells, add_cells)) {

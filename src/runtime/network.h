@@ -31,7 +31,12 @@ struct MessageHead {
 // take no memory while they queue. `make` owns all that it touches, and any thread may call it.
 struct LateCells {
   std::size_t size = 0;
-  std::function<Bytes()> make;
+  std::function<void(std::byte* out)> make;
+
+  Bytes Into(Bytes room) const {
+    make(room.mutable_data());
+    return room;
+  }
 };
 
 // Gives whether anything has reached a connection since the wire was set, read or not, or the
@@ -56,7 +61,7 @@ class Connection {
   virtual void Send(std::string head, std::vector<Bytes> cells, std::shared_ptr<void> keep) = 0;
   // The same. If the peer holds the message up, its cells are made within a fraction of a second.
   virtual void SendLate(std::string head, LateCells cells, std::shared_ptr<void> keep) {
-    Send(std::move(head), {cells.make()}, std::move(keep));
+    Send(std::move(head), {cells.Into(Bytes::Allocate(cells.size))}, std::move(keep));
   }
 
   // Receiving takes two steps, so that the receiver can find room for the cells first. Call

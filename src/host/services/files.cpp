@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "host/services/read_buffers.h"
+#include "host/read_buffers.h"
 
 namespace upwell {
 
@@ -25,8 +25,7 @@ Result<Bytes> ReadDirect(const Fd& file, std::int64_t offset, std::int64_t size,
   constexpr std::int64_t kSector = Bytes::kDirectIoAlignment;
   const std::int64_t lead = offset % kSector;
   const std::int64_t wanted = (lead + size + kSector - 1) / kSector * kSector;
-  static const auto kBuffers = std::make_shared<ReadBuffers>();
-  const Bytes buffer = kBuffers->Take(wanted);
+  const Bytes buffer = ReadBuffers::OfProcess().Take(wanted);
   std::int64_t done = 0;
   // A short read need not be the end of the file: network file systems stop anywhere.
   while (done < lead + size) {

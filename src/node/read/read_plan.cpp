@@ -105,8 +105,8 @@ CellCutter::CellCutter(Runtime& runtime, const ReadPlan& plan) : runtime_(runtim
     offsets_[i] = offsets_[i - 1] + cuts[i - 1].box.cell_count() * plan.layout->cell_bytes();
 }
 
-void CellCutter::Job::Run(const Layout& layout, const Bytes& joined) const {
-  const std::span out(joined.mutable_data() + offset, cut.box.cell_count() * layout.cell_bytes());
+void CellCutter::Job::Run(const Layout& layout, std::byte* joined) const {
+  const std::span out(joined + offset, cut.box.cell_count() * layout.cell_bytes());
   if (image.empty()) return FillCells(out, layout.fill_value);
   CopyCells(cut.box, layout.BoxOf(cut.chunk), image.data(), cut.box, out.data(),
             layout.cell_bytes());
@@ -145,7 +145,7 @@ Task<> CellCutter::Copy() {
   auto copy = [layout = plan_.layout, joined = joined_, jobs = std::exchange(jobs_, {}),
                makes = std::exchange(makes_, {})] {
     for (const auto& make : makes) make();
-    for (const Job& job : jobs) job.Run(*layout, joined);
+    for (const Job& job : jobs) job.Run(*layout, joined.mutable_data());
     return true;
   };
   co_await runtime_.OffloadInBatch(std::exchange(job_bytes_, 0), std::move(copy));
@@ -153,11 +153,9 @@ Task<> CellCutter::Copy() {
 
 LateCells CellCutter::CopyLate() {
   if (jobs_.size() != plan_.selected.cuts.size() || job_bytes_ > kMaxLateBytes) return {};
-  const auto size = static_cast<std::size_t>(job_bytes_);
-  return {size, [layout = plan_.layout, jobs = std::move(jobs_), size] {
-            Bytes joined = Bytes::Allocate(size);
+  return {static_cast<std::size_t>(job_bytes_),
+          [layout = plan_.layout, jobs = std::move(jobs_)](std::byte* joined) {
             for (const Job& job : jobs) job.Run(*layout, joined);
-            return joined;
           }};
 }
 

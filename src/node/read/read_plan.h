@@ -52,7 +52,7 @@ class CellCutter {
     Bytes image;  // Empty if it is all fill.
     std::size_t offset = 0;
 
-    void Run(const Layout& layout, const Bytes& joined) const;
+    void Run(const Layout& layout, std::byte* joined) const;
   };
 
   // An output, with as many of its images as have come.

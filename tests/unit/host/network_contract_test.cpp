@@ -88,9 +88,9 @@ TYPED_TEST(NetworkContract, LateCellsArriveLikeAnyOthers) {
   const auto cells = [](std::size_t i) { return Pattern(1 + i * i * 997 % 400'001, i); };
   for (auto [from, to] : {std::pair(&this->near, &this->far), std::pair(&this->far, &this->near)}) {
     for (std::size_t i = 0; i < 200; ++i) {
-      const auto make = std::bind_front(cells, i);
-      if (i % 5 == 0) (*from)->Send(std::to_string(i), {make()}, nullptr);
-      if (i % 5 != 0) (*from)->SendLate(std::to_string(i), {make().size(), make}, nullptr);
+      const auto make = [of = cells(i)](std::byte* out) { std::ranges::copy(of.span(), out); };
+      if (i % 5 == 0) (*from)->Send(std::to_string(i), {cells(i)}, nullptr);
+      if (i % 5 != 0) (*from)->SendLate(std::to_string(i), {cells(i).size(), make}, nullptr);
     }
     for (std::size_t i = 0; i < 200; ++i) this->ExpectMessage(**to, std::to_string(i), cells(i));
   }
@@ -101,7 +101,8 @@ TYPED_TEST(NetworkContract, LateCellsDoNotKeepTheirSourceBehindAPeerThatNeverRea
   auto source = std::make_shared<Bytes>(Pattern(kMiB, 1));
   const std::weak_ptr<Bytes> kept = source;
   for (int i = 0; i < 64; ++i)
-    this->far->SendLate("", {kMiB, [source] { return *source; }}, nullptr);
+    this->far->SendLate(
+        "", {kMiB, [source](std::byte* out) { std::ranges::copy(source->span(), out); }}, nullptr);
   source.reset();
   const auto wait = [&]() -> Task<> {
     for (const MonotonicTime until = Now() + 5s; !kept.expired() && Now() < until;)

@@ -1,5 +1,5 @@
 // Tests of the pool that direct reads take their buffers from.
-#include "host/services/read_buffers.h"
+#include "host/read_buffers.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,5 @@
-// Buffers for direct reads, from a few huge pages that are used over and over.
+// Buffers for direct reads and for cells that are about to leave, from a few huge pages that are
+// used over and over.
 #pragma once
 
 #include <bitset>
@@ -21,6 +22,7 @@ class ReadBuffers : public std::enable_shared_from_this<ReadBuffers> {
   static constexpr std::size_t kPoolBytes = 40 << 20;
 
   ReadBuffers();
+  static ReadBuffers& OfProcess();
 
   // Aligned for direct I/O. What does not suit the pool, or finds it full, comes from the heap.
   Bytes Take(std::size_t size);

@@ -1,4 +1,4 @@
-#include "host/services/read_buffers.h"
+#include "host/read_buffers.h"
 
 #include <sys/mman.h>
 
@@ -20,6 +20,11 @@ ReadBuffers::ReadBuffers()
     : pool_(static_cast<std::byte*>(std::aligned_alloc(kHugePageBytes, kPoolBytes)), std::free) {
   UPWELL_CHECK(pool_ != nullptr, "cannot allocate {} bytes", kPoolBytes);
   madvise(pool_.get(), kPoolBytes, MADV_HUGEPAGE);  // Refused where there are no huge pages.
+}
+
+ReadBuffers& ReadBuffers::OfProcess() {
+  static const auto kBuffers = std::make_shared<ReadBuffers>();
+  return *kBuffers;
 }
 
 // The lowest room first, so that a lightly used pool has only one page resident.
