@@ -11,6 +11,10 @@ namespace {
 constexpr std::size_t kMaxNamedArrays = 20;
 constexpr std::size_t kObjectsAtOnce = 8;
 
+std::string Lacks(const std::string& name) {
+  return fmt::format("The archive has no sound copy of {}, which lists attached files", name);
+}
+
 // The first copy of each.
 Task<Result<std::vector<std::string>>> ObjectsNeeded(Runtime& runtime, Archive& archive,
                                                      const Catalog& catalog,
@@ -24,15 +28,14 @@ Task<Result<std::vector<std::string>>> ObjectsNeeded(Runtime& runtime, Archive& 
     if (former->array->source) arrays.push_back(former->array);
   }
   for (const auto& array : arrays) {
-    const Status listed = co_await manifests.ListObjects({array->layout, array->source}, objects);
-    if (listed.code() != Code::kDataLoss) UPWELL_CO_TRY(listed);
-    if (!listed.ok()) damage.push_back(fmt::format("'{}': {}", array->spec.name, listed.message()));
+    UPWELL_CO_LET(pages, co_await manifests.ListPages({array->layout, array->source}, false));
+    for (const Manifests::Found& page : pages) {
+      objects.insert(page.object);
+      if (page.is_lost)
+        damage.push_back(fmt::format("'{}': {}", array->spec.name, Lacks(page.object)));
+    }
   }
   co_return std::vector(objects.begin(), objects.end());
-}
-
-std::string Lacks(const std::string& name) {
-  return fmt::format("The archive has no sound copy of {}, which lists attached files", name);
 }
 
 }  // namespace

@@ -479,6 +479,15 @@ def test_new_steps_of_fill_are_followed_once_they_are_known_to_be_written(shared
     xr.testing.assert_equal(xr.load_dataset(group), xr.decode_cf(whole))
 
 
+def test_a_store_that_was_empty_is_followed(db, folder):
+    whole = xr.Dataset({"v": (("time", "x"), np.ones((9, 4), "i2"))}, {"time": np.arange(9)})
+    whole.isel(time=slice(0)).to_zarr(folder / "in", encoding={"v": {"chunks": (8, 2)}})
+    group = attach(db, folder / "in", "d")
+    whole.to_zarr(folder / "in", append_dim="time")
+    attach(db, folder / "in", "d", append=True)
+    xr.testing.assert_equal(xr.load_dataset(group), whole)
+
+
 def test_an_array_without_names_for_its_dimensions_is_followed(db, folder):
     store = zarr.create_array(folder / "in", data=CELLS[:5], chunks=(2, 40, 60))
     array = attach(db, folder / "in", "d")

@@ -98,7 +98,13 @@ def _create(
         for path, variable in schema.variables.items()
         if in_place.is_attachable(path, variable, source.cells[path], path in labels)
     }
-    specs = array_specs(replaced(schema, variables=schema.variables | attached), None, order)
+    empty = {  # Steps that are attached later must fit their chunks.
+        path: replaced(variable, asked_chunks=stored.chunks)
+        for path, variable in schema.variables.items()
+        if 0 in variable.shape and (stored := source.cells[path].parts[0].stored) and stored.chunks
+    }
+    variables = schema.variables | empty | attached
+    specs = array_specs(replaced(schema, variables=variables), None, order)
     for path in attached:
         specs[path].attached = True
     staging.create(group_attributes(schema), specs)

@@ -5,11 +5,9 @@
 namespace upwell {
 
 Status AttachGuard::Confine(const Call& call, std::string& path) const {
-  const auto rights = RightsOf(log_.state(), call.from->account);
-  UPWELL_TRY(rights);
-  auto confined = rights->Confine(path);
-  UPWELL_TRY(confined);
-  path = *std::move(confined);
+  UPWELL_LET(rights, RightsOf(log_.state(), call.from->account));
+  UPWELL_LET(confined, rights.Confine(path));
+  path = std::move(confined);
   return {};
 }
 

@@ -46,9 +46,8 @@ Task<> ManifestKeeper::Run() {
 }
 
 Task<Status> ManifestKeeper::Tend(Point point, bool scrub) {
-  const auto objects = co_await archive_.List(std::string(kManifestFolder));
-  UPWELL_CO_TRY(objects);
-  for (const ObjectEntry& object : *objects) {
+  UPWELL_CO_LET(objects, co_await archive_.List(std::string(kManifestFolder)));
+  for (const ObjectEntry& object : objects) {
     if (IsManifestOfGoneArray(object.name, *point.catalog, point.next_array)) {
       UPWELL_CO_TRY(co_await archive_.Remove(object.name));
     } else if (scrub && ArrayOfManifest(object.name)) {
@@ -63,9 +62,9 @@ Task<Status> ManifestKeeper::Examine() {
   Manifests uncached(runtime_, archive_, {});
   LostChunks lost;
   for (const auto& [id, newest] : AttachedIn(*catalog)) {
-    const auto pages = co_await uncached.FindLostPages({newest->layout, newest->source});
-    UPWELL_CO_TRY(pages);
-    for (const auto& [object, indices] : *pages) {
+    UPWELL_CO_LET(pages, co_await uncached.ListPages({newest->layout, newest->source}, true));
+    for (const auto& [object, indices, is_lost] : pages) {
+      if (!is_lost) continue;
       if (const auto array = catalog->Find(id))
         UPWELL_CO_TRY(co_await FindChunksThatNeed(object, indices, *array, kLatest, lost));
       for (const auto& [name, snapshot] : catalog->snapshots) {

@@ -202,25 +202,9 @@ Task<Status> Manifests::Collect(const AttachedArray& array,
   co_return Status();
 }
 
-Task<Status> Manifests::ListObjects(AttachedArray array, std::set<std::string>& objects) {
-  std::vector<std::pair<pb::Manifest::Link, std::uint32_t>> left;
-  for (const pb::Manifest::Link& link : array.source->top().links())
-    left.emplace_back(link, kMaxHeight);
-  while (!left.empty()) {
-    const auto [link, above] = left.back();
-    left.pop_back();
-    objects.insert(CopiesOf(array.layout->array, link.object()).front());
-    if (link.height() == 0) continue;
-    UPWELL_CO_LET(page, co_await Follow(array, link, above));
-    for (const pb::Manifest::Link& below : page->manifest.links())
-      left.emplace_back(below, link.height());
-  }
-  co_return Status();
-}
-
-Task<Result<std::vector<std::pair<std::string, Range>>>> Manifests::FindLostPages(
-    AttachedArray array) {
-  std::vector<std::pair<std::string, Range>> lost;
+Task<Result<std::vector<Manifests::Found>>> Manifests::ListPages(AttachedArray array,
+                                                                 bool check_all) {
+  std::vector<Found> pages;
   std::vector<std::pair<pb::Manifest::Link, std::uint32_t>> next;
   for (const pb::Manifest::Link& link : array.source->top().links())
     next.emplace_back(link, kMaxHeight);
@@ -228,18 +212,19 @@ Task<Result<std::vector<std::pair<std::string, Range>>>> Manifests::FindLostPage
     const auto links = std::exchange(next, {});
     UPWELL_CO_TRY(co_await ForEach(links.size(), kPagesAtOnce, [&](std::size_t i) -> Task<Status> {
       const auto& [link, above] = links[i];
+      const std::size_t place = pages.size();
+      pages.push_back({CopiesOf(array.layout->array, link.object()).front(), IndicesOf(link)});
+      if (link.height() == 0 && !check_all) co_return Status();
       const auto page = co_await Follow(array, link, above);
-      if (page.code() == Code::kDataLoss) {
-        lost.emplace_back(CopiesOf(array.layout->array, link.object()).front(), IndicesOf(link));
-        co_return Status();
-      }
+      pages[place].is_lost = page.code() == Code::kDataLoss;
+      if (pages[place].is_lost) co_return Status();
       UPWELL_CO_TRY(page);
       for (const pb::Manifest::Link& below : (*page)->manifest.links())
         next.emplace_back(below, link.height());
       co_return Status();
     }));
   }
-  co_return lost;
+  co_return pages;
 }
 
 Task<Result<Manifests::PagePointer>> Manifests::Follow(AttachedArray array, pb::Manifest::Link link,

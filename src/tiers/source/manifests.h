@@ -4,7 +4,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -67,12 +66,13 @@ class Manifests {
   // Fails with kDataLoss if both copies of a page are missing or damaged.
   Task<Result<std::vector<Part>>> Find(AttachedArray array, Range indices);
 
-  // Adds the first copy of each object that the array needs. Reads no page of parts.
-  Task<Status> ListObjects(AttachedArray array, std::set<std::string>& objects);
-
-  // Reads every page. For each that has no sound copy, gives its object and the indices that it
-  // covers along the axis.
-  Task<Result<std::vector<std::pair<std::string, Range>>>> FindLostPages(AttachedArray array);
+  struct Found {
+    std::string object;  // Its first copy.
+    Range indices;       // Along the axis.
+    bool is_lost = false;
+  };
+  // All the pages that can be reached. It reads those of parts only to `check_all`.
+  Task<Result<std::vector<Found>>> ListPages(AttachedArray array, bool check_all);
 
   // Gives the top page of a manifest with `parts` after those of `top`. The other pages are
   // durable on return. A lone Zarr array of few chunks needs none.

@@ -27,6 +27,7 @@ constexpr std::int64_t kCopiesWhileDecoding = 3;
 // Decompressing takes about this many times as long as copying.
 constexpr std::int64_t kDecodingEffort = 4;
 constexpr double kLoadsRemembered = 64;
+constexpr Duration kSurveyTurn = 1min;
 
 std::int64_t CellBytesIn(const pb::SourcePart& part) {
   return CellType::Named(part.encoding().dtype())->bytes;
@@ -236,6 +237,7 @@ Task<Status> SourceReader::Survey(AttachedArray array, std::vector<ChunkKey> chu
                                   std::optional<std::int64_t> rate_bytes_per_s) {
   const ArrayId id = array.layout->array;
   const int axis = array.source->axis();
+  const MonotonicTime turn_ends = Now() + kSurveyTurn;
   std::map<std::int64_t, std::vector<Cut>> batches;  // Several only if the array has been widened.
   for (const ChunkKey& chunk : chunks) {
     UPWELL_CO_LET(parts, co_await manifests_.Find(array, array.layout->BoxOf(chunk)[axis]));
@@ -255,13 +257,15 @@ Task<Status> SourceReader::Survey(AttachedArray array, std::vector<ChunkKey> chu
       const bool is_needed = NeedsChecksum(array, cut);
       if (!is_needed && !RecordedChecksum(*cut.part, cut.box) && !first_checksums_.Find(id, name))
         co_return (co_await LookAt(cut)).status();
-      if (!co_await IsOnTape(cut)) {
-        const auto memory = co_await RoomFor(cut);
-        std::uint64_t checksum = 0;
-        const auto cells = co_await ReadChecked(array, cut, checksum);
-        if (!rate_bytes_per_s || cells.code() != Code::kDataLoss) UPWELL_CO_TRY(cells);
-        if (is_needed && cells.ok()) stored[name] = checksum;
-      }
+      if (co_await IsOnTape(cut)) co_return Status();
+      if (rate_bytes_per_s && stored.size() > stored_before && Now() > turn_ends)
+        co_return Error(Code::kUnavailable, "other arrays are waiting");
+      auto memory = co_await RoomFor(cut);
+      std::uint64_t checksum = 0;
+      const Status read = (co_await ReadChecked(array, cut, checksum)).status();
+      memory = {};
+      if (!rate_bytes_per_s || read.code() != Code::kDataLoss) UPWELL_CO_TRY(read);
+      if (is_needed && read.ok()) stored[name] = checksum;
       // The last files of a store that still grows cannot wait.
       const bool is_urgent = cut.part->zarr().live() && cut.part->start() + cut.box[axis].stop >
                                                             FirstRewrittenStep(*cut.part, axis);

@@ -24,7 +24,8 @@ class SourceReader {
   Task<Result<Bytes>> Load(AttachedArray array, ChunkKey chunk);
 
   // Takes and stores the checksums that these chunks lack, which are of one batch. At a rate, it
-  // passes over files that have changed. Without one, it succeeds only if a `Load` of each would.
+  // passes over files that have changed, and gives kUnavailable once it has had its turn. Without
+  // one, it succeeds only if a `Load` of each chunk would.
   Task<Status> Survey(AttachedArray array, std::vector<ChunkKey> chunks,
                       std::optional<std::int64_t> rate_bytes_per_s);
 

@@ -54,7 +54,8 @@ TEST_F(ManifestsTest, FindsEachFileThroughASmallTopPage) {
   EXPECT_EQ(Find({512, 600}), "");
 
   std::set<std::string> objects;
-  ASSERT_TRUE(world_.Run(Fresh().ListObjects({layout_, source_}, objects)).ok());
+  const auto pages = world_.Run(Fresh().ListPages({layout_, source_}, false));
+  for (const Manifests::Found& page : *pages) objects.insert(page.object);
   EXPECT_EQ(2 * objects.size(), archive_.objects.size());
   EXPECT_EQ(ArrayOfManifest(*objects.begin()), layout_->array);
 }
