@@ -68,10 +68,12 @@ LoadMeter::Spread LoadMeter::Note(const Layout& layout, ChunkKey chunk, ReaderId
   const std::uint32_t holders = std::clamp(chosen.width, 1U, nodes_);
   const std::uint32_t readers = Count(tile, reader, load, holders);
   if (readers < least_readers_ && !advice.crowded) return {};
-  // A step's copies serve only one crowd, so there the last halving of the skew is not worth them.
+  // A step's tallies start from nothing, so they count double against the mean. But its copies
+  // serve only one crowd, so there the last halving of the skew is not worth them.
   const double most = advice.crowded ? (nodes_ + 1) / 2 : nodes_;
-  const double needed = std::min({std::ceil(kPartsOfMean * tile.load / mean), most,
-                                  std::ceil(1.0 * kLeastHolders * readers / least_readers_)});
+  const double needed =
+      std::min({std::ceil((advice.crowded ? 2 : 1) * kPartsOfMean * tile.load / mean), most,
+                std::ceil(1.0 * kLeastHolders * readers / least_readers_)});
   if (needed > 1 || advice.crowded || shed_ > 0) advice.width = static_cast<std::uint32_t>(needed);
   return advice;
 }

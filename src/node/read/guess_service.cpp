@@ -8,6 +8,7 @@ namespace upwell {
 namespace {
 
 constexpr std::int64_t kNoStep = INT64_MAX;
+constexpr Duration kFollowerGap = 1ms;  // About what a guess at a helper takes of one core.
 
 }  // namespace
 
@@ -43,12 +44,14 @@ Task<> GuessService::Vouch(const pb::ReadRequest& request, const Call& call, con
   const auto serves = [&](const Cut& cut) { return log_.Serves(plan.layout->ShardOf(cut.chunk)); };
   const bool is_member = std::ranges::all_of(plan.selected.cuts, serves);
   const std::int64_t unwritten = co_await FirstUnwrittenStep(plan);
-  answer.message.set_awaits_writes(unwritten != kNoStep && log_.state().lease() > Duration{});
-  if (!is_member) co_return;
+  const bool leases = log_.state().lease() > Duration{};
+  if (!is_member)
+    co_return answer.message.set_awaits_writes(leases && unwritten != kNoStep &&
+                                               !HasWholeChunks(plan));
   // Nothing may come between these two.
   const std::int64_t until = std::min(unwritten, FirstUnsettledStep(plan));
   leases_.Grant(request, call.from->account, plan.selected.cuts, until, answer.message);
-  answer.message.set_awaits_writes(until != kNoStep && log_.state().lease() > Duration{});
+  answer.message.set_awaits_writes(leases && until != kNoStep);
 }
 
 Answered<RenewLeaseMethod> GuessService::Renew(const pb::ReadRequest& request, const Call& call) {
@@ -75,9 +78,14 @@ Answered<AwaitWritesMethod> GuessService::AwaitWrites(const pb::ReadRequest& req
     for (const Cut& cut : plan->selected.cuts)
       UPWELL_CO_TRY(service_.CheckServing(*plan->layout, cut.chunk));
     // Cells may travel while other parts of their step are being written. Their lease follows.
-    if (FirstUnsettledStep(*plan) == kNoStep && ((!request.has_cells() && HasWholeChunks(*plan)) ||
-                                                 co_await FirstUnwrittenStep(*plan) == kNoStep))
-      co_return Answer<pb::Empty>{};
+    if (FirstUnsettledStep(*plan) != kNoStep || ((request.has_cells() || !HasWholeChunks(*plan)) &&
+                                                 co_await FirstUnwrittenStep(*plan) != kNoStep))
+      continue;
+    // If this node has the whole step, all of its followers wait here. Together their guesses
+    // would hold up those who read at once.
+    if (plan->layout->shard_strides[plan->layout->order_dim] != 0)
+      co_await SleepUntil(next_follower_at_ = std::max(next_follower_at_ + kFollowerGap, Now()));
+    co_return Answer<pb::Empty>{};
   } while (co_await log_.NextBatch(call.deadline));
   co_return Error(Code::kTimedOut, "the cells have not been written");
 }

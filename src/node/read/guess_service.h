@@ -39,6 +39,7 @@ class GuessService {
   Images& images_;
   ImageService& service_;
   ReaderLeases& leases_;
+  MonotonicTime next_follower_at_{};
   std::int64_t& sent_bytes_;
   std::int64_t& unused_bytes_;
   std::int64_t& already_there_;
