@@ -5,10 +5,12 @@ scrape_configs:
   - job_name: upwell
     scrape_interval: 15s
     scheme: https
-    tls_config:
+    tls_config: &tls
       ca_file: reader/ca.pem
       server_name: node.upwell.invalid # The name in every node's certificate.
-    authorization:
+    authorization: &token
       credentials_file: reader/token
-    static_configs: # A machine's further nodes are on 8401, 8402 and so on.
-      - targets: ["n1:8400", "n2:8400", "n3:8400"]
+    http_sd_configs: # Any node lists them all. Prometheus keeps the last list while it is down.
+      - url: https://n1:8400/targets
+        tls_config: *tls
+        authorization: *token

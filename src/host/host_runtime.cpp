@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <atomic>
 
+#include <fstream>
+
 #include "base/check.h"
 #include "host/poller.h"
 #include "host/shared_pools.h"
@@ -98,7 +100,10 @@ MonotonicTime HostRuntime::Now() const { return BootTime(); }
 Duration HostRuntime::ProcessorTime() const {
   timespec used{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-  return used.tv_sec * 1s + used.tv_nsec * 1ns;
+  std::int64_t ran_ns = 0;
+  std::int64_t waited_ns = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> ran_ns >> waited_ns;
+  return used.tv_sec * 1s + (used.tv_nsec + waited_ns) * 1ns;
 }
 
 std::uint64_t HostRuntime::Random() {

@@ -41,26 +41,20 @@ double Evidence::Median(Measure of_node) const {
 
 bool Evidence::IsBusy(NodeId node) const {
   if (Sabotaged("blame-busy-node")) return false;
-  using Beat = pb::HeartbeatRequest;
-  // Work that any node does with ease explains nothing.
-  const auto above_most = [&](double (Beat::*rate)() const, double easy) {
-    const auto of = [&](NodeId any) { return (heartbeats_.at(any)->*rate)(); };
-    return of(node) > std::max(easy, kClearlyMore * Median(of));
-  };
+  const pb::HeartbeatRequest& own = *heartbeats_.at(node);
+  const auto lateness = [this](NodeId any) { return Count(any, pb::Sighting::LATE); };
+  const auto bytes = [this](NodeId any) { return heartbeats_.at(any)->bytes_per_s(); };
+  // A link that only peers find open does not explain why most clients get nothing through.
+  const bool link_explains = own.link_is_full() && (Complaints(node) <= own.clients() ||
+                                                    lateness(node) >= kObserversToAgree);
+  // Where no link is fast, the one that carries clearly the most may be full.
+  const bool carries_most =
+      std::ranges::none_of(heartbeats_, [](auto& entry) { return entry.second->link_is_full(); }) &&
+      bytes(node) > std::max(1e6, 1.25 * Median(bytes));
   // In a large step every link or loop is full, and which node is the latest is chance.
-  const Beat& own = *heartbeats_.at(node);
-  const bool works_hard =
-      own.loop_share() > 0.5 ||
-      // A link that peers fill does not explain why most clients get nothing through.
-      (own.link_is_full() &&
-       (Complaints(node) <= own.clients() || Count(node, pb::Sighting::LATE) >= kObserversToAgree));
-  const bool in_company =
-      Median([this](NodeId any) { return Count(any, pb::Sighting::LATE); }) >= kObserversToAgree;
-  const bool slow_network =
-      std::ranges::none_of(heartbeats_, [](auto& entry) { return entry.second->link_is_full(); });
-  return ((works_hard || in_company) && !Sabotaged("blame-full-link")) ||
-         (slow_network && above_most(&Beat::bytes_per_s, 1e6)) ||
-         (own.loop_is_late() && above_most(&Beat::loop_share, kEasyLoopShare));
+  const bool in_company = Median(lateness) >= kObserversToAgree;
+  return own.loop_is_busy() ||
+         ((link_explains || carries_most || in_company) && !Sabotaged("blame-full-link"));
 }
 
 // Clients whose own machine is starved or cut off complain of every node.

@@ -10,10 +10,6 @@ namespace upwell {
 
 // One observer's word is never enough, since the fault may be its own.
 inline constexpr int kObserversToAgree = 2;
-// Nodes that share a job evenly differ by less than this.
-inline constexpr double kClearlyMore = 1.25;
-// A loop that uses less of a core than this is not late for being busy.
-inline constexpr double kEasyLoopShare = 0.15;
 
 // Good for one instant. The state and the heartbeats must outlive it.
 class Evidence {

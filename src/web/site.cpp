@@ -5,6 +5,7 @@
 #include "client/catalog/admin.h"
 #include "client/cluster/metadata.h"
 #include "os/http_server.h"
+#include "os/machine.h"
 #include "report/dashboard.h"
 #include "report/json.h"
 #include "report/tier_map.h"
@@ -33,10 +34,11 @@ HttpResponse AsJson(const Json& json) { return {200, Dump(json), "application/js
 
 class Routes {
  public:
-  Routes(Runtime& runtime, const NodeOptions& node)
-      : node_(node),
-        client_(runtime, std::make_shared<ClusterView>(std::vector{node.address}),
-                {.timeout = kClusterTimeout, .token = node.peer_token}) {}
+  Routes(Runtime& runtime, const Settings& settings)
+      : node_(settings.node),
+        port_offset_(ParseAddress(settings.http)->port - ParseAddress(node_.address)->port),
+        client_(runtime, std::make_shared<ClusterView>(std::vector{node_.address}),
+                {.timeout = kClusterTimeout, .token = node_.peer_token}) {}
 
   Task<HttpResponse> Answer(HttpRequest request) {
     const std::string& path = request.path;
@@ -57,6 +59,7 @@ class Routes {
     }
     Client& viewer = user ? *user : client_;
     if (path == "/metrics") co_return co_await ShowMetrics();
+    if (path == "/targets") co_return co_await ShowTargets();
     if (path == "/api/dashboard") co_return co_await ShowDashboard(!user);
     if (path == "/api/arrays") co_return co_await ShowArrays(viewer);
     constexpr std::string_view kTiers = "/api/tiers/";
@@ -97,6 +100,21 @@ class Routes {
       }
     }
     co_return HttpResponse{200, FormatMetrics(counters), "text/plain; version=0.0.4"};
+  }
+
+  // For Prometheus's discovery. A node that is down stays listed, at its likely port, to be missed.
+  Task<HttpResponse> ShowTargets() {
+    const auto cluster = co_await GetStatus(client_);
+    if (!cluster.ok()) co_return Unavailable(cluster.status());
+    Json targets = Json::array();
+    for (const NodeStatus& node : cluster->nodes) {
+      const auto address = ParseAddress(node.address);
+      if (!address.ok() || node.state == "drained") continue;
+      const auto told = node.counters.find("http_port_now");
+      const auto port = told != node.counters.end() ? told->second : address->port + port_offset_;
+      targets.push_back(WithPort(node.address, static_cast<int>(port)));
+    }
+    co_return AsJson(Json::array({{{"targets", targets}}}));
   }
 
   // All viewers share one dashboard, and its sweeps name arrays that a user may have no right to.
@@ -159,6 +177,7 @@ class Routes {
   }
 
   const NodeOptions& node_;
+  const int port_offset_;
   Client client_;
   Semaphore dashboard_turn_{1};
   Semaphore survey_turn_{1};
@@ -167,9 +186,9 @@ class Routes {
   MonotonicTime dashboard_stale_at_ = MonotonicTime::min();
 };
 
-Task<> Serve(Runtime& runtime, NodeOptions node, std::unique_ptr<StreamListener> listener,
+Task<> Serve(Runtime& runtime, Settings settings, std::unique_ptr<StreamListener> listener,
              Future<bool> stop) {
-  Routes routes(runtime, node);
+  Routes routes(runtime, settings);
   Scope scope;
   scope.Spawn(
       ServeHttp(*listener, [&](HttpRequest request) { return routes.Answer(std::move(request)); }));
@@ -183,13 +202,13 @@ Result<std::unique_ptr<Site>> Site::Start(const NodeSetup& setup) {
                                            .same_user = setup.credentials.same_user}));
   UPWELL_LET(listener, StreamListener::Open(runtime->poller(), setup.settings.http,
                                             setup.credentials.tls, kUseHttps));
-  return std::make_unique<Site>(std::move(runtime), std::move(listener), setup.settings.node);
+  return std::make_unique<Site>(std::move(runtime), std::move(listener), setup.settings);
 }
 
 Site::Site(std::unique_ptr<HostRuntime> runtime, std::unique_ptr<StreamListener> listener,
-           const NodeOptions& node)
+           const Settings& settings)
     : runtime_(std::move(runtime)),
-      thread_([this, task = Serve(*runtime_, node, std::move(listener), stop_)]() mutable {
+      thread_([this, task = Serve(*runtime_, settings, std::move(listener), stop_)]() mutable {
         runtime_->Run(std::move(task));
       }) {}
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import json
 import re
 import shutil
 import socket
@@ -47,7 +48,7 @@ def test_metrics_need_a_token_and_have_all_that_the_alerts_use(make_cluster):
     tls = ssl.create_default_context(cafile=cluster.dir / "credentials/reader/ca.pem")
     cluster.connect().create_array('odd"} 1', shape=(4,), dtype="int8")[:]
     ports = ports_of(cluster)
-    for path in ("/metrics", "/api/dashboard", "/api/arrays", "/api/tiers/1"):
+    for path in ("/metrics", "/targets", "/api/dashboard", "/api/arrays", "/api/tiers/1"):
         assert get(ports[0], path, tls=tls)[0] == 401
         assert get(ports[0], path, "x" * 64, tls=tls)[0] == 401
 
@@ -64,6 +65,17 @@ def test_metrics_need_a_token_and_have_all_that_the_alerts_use(make_cluster):
     assert totals["upwell_commit_duration_seconds_count"] == 1
     assert totals["upwell_cluster_shards"] == 64  # From one node only.
     assert totals.keys() >= set(re.findall(r"upwell_\w+", (ROOT / "deploy/alerts.yml").read_text()))
+
+
+def test_prometheus_is_told_of_every_node_even_one_that_is_down(cluster):
+    def targets():
+        (group,) = json.loads(get(ports[0], "/targets", token_of(cluster))[1])
+        return group["targets"]
+
+    ports = ports_of(cluster)
+    assert targets() == [f"127.0.0.1:{port}" for port in ports]
+    cluster.kill("node-2")
+    assert len(targets()) == len(ports)
 
 
 def test_a_fresh_node_has_every_documented_counter(cluster):

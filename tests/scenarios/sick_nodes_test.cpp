@@ -254,7 +254,7 @@ void Wall(Ward& ward) {
 
 TEST(Crash, ANewStepDoesNotWaitForTheLeasesOfTheDead) {
   EXPECT_LT(WriteAfter(Kill, false, true), 250ms);
-  EXPECT_LT(WriteAfter(Kill, true, true), 500ms);
+  EXPECT_LT(WriteAfter(Kill, true, true), 250ms);
 }
 
 TEST(Silence, ANewStepWaitsForTheVerdictButNotForTheLease) {
@@ -278,7 +278,8 @@ TEST(Silence, ARankDoesNotWaitForACombinerThatWasExpelled) {
 
 TEST(Crash, AnOverwriteDoes) { EXPECT_GT(WriteAfter(Kill, false, false), 1s); }
 
-TEST(Crash, IsNotProvedByARefusal) { EXPECT_GT(WriteAfter(Wall, false, true), 1s); }
+// The timeout counts from the last heartbeat, which came up to an eighth of it before.
+TEST(Crash, IsNotProvedByARefusal) { EXPECT_GT(WriteAfter(Wall, false, true), 875ms); }
 
 TEST(Quarantine, LastsForAsLongAsTheNodeIsSlow) { EXPECT_EQ(StaysSlow(), 1); }
 
@@ -289,6 +290,17 @@ TEST(Quarantine, SparesANodeThatIsOnlyBusy) {
 }
 
 TEST(Quarantine, SparesTheLatestOfManyWhoseLinksAreFull) { EXPECT_EQ(AllLinksAreFull(), 0); }
+
+TEST(Quarantine, SparesANodeThatFillsItsLinkWhereAllLinksAreSlow) {
+  Ward ward;
+  ward.network.conditions.window_bytes = 16 * kMiB;
+  for (const Machine& node : ward.scenario.cluster.machines)
+    ward.network.host_links[node.host].bytes_per_s = 10e6;
+  for (int call = 0; call < 30; ++call)
+    ward.writer.process.Spawn(Flood(*ward.writer.client, ward.patient->address));
+  ward.scenario.world.RunFor(4s);
+  EXPECT_EQ(ward.taken_out, 0);
+}
 
 TEST(Quarantine, SparesANodeThatPausesOnce) {
   Ward ward;
@@ -358,7 +370,7 @@ TEST(Sabotage, OfQuarantine) {
   active_sabotage = "overwrite-past-crash";
   EXPECT_LT(WriteAfter(Kill, false, false), 1s);
   active_sabotage = "refusal-proves-crash";
-  EXPECT_LT(WriteAfter(Wall, false, true), 1s);
+  EXPECT_LT(WriteAfter(Wall, false, true), 875ms);
   active_sabotage = "release-sick-node";
   EXPECT_GT(StaysSlow(), 1);
   active_sabotage = "rejoin-past-committer";

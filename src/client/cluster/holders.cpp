@@ -140,7 +140,8 @@ void Holders::NoteAnswer(NodeId id, double shed, Duration waited, MonotonicTime 
   state_.With([&](State& state) {
     // One slow node must not pass for the usual.
     const Duration most = std::max(kLeastPatience, 2 * state.usual_wait);
-    state.usual_wait += (std::min(waited, most) - state.usual_wait) / kWaitMemory;
+    state.answers = std::min(state.answers + 1, kWaitMemory);
+    state.usual_wait += (std::min(waited, most) - state.usual_wait) / state.answers;
     state.hedges = std::min(state.hedges + kHedgesPerAnswer, kMostSavedHedges);
     Node& node = state.nodes[id];
     node.shed = shed;

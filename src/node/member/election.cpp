@@ -50,6 +50,7 @@ void Election::OnRecord(const AppliedRecord& applied) {
   last_answer_ = last_led_ = last_record_ = Now();
   last_heartbeat_ = MonotonicTime::min();
   refused_ = false;
+  observer_.NoteNews();
 }
 
 // Load does not explain a committer whose process has gone.
@@ -100,8 +101,9 @@ Task<> Election::Run() {
 
     const bool vacant = log_.state().committer == MemberId{};
     const Duration overdue = Now() - last_led_ - (vacant ? 0ns : Patience());
-    if (overdue < 0ns || overdue < Turn()) continue;
-    candidacy.Spawn(Stand(/*needs_majority=*/!IsAbandoned()));
+    const bool crashed = observer_.SawCrashOf(log_.state().committer);
+    if (crashed || overdue >= Turn())
+      candidacy.Spawn(Stand(/*needs_majority=*/!crashed && !IsAbandoned()));
   }
 }
 

@@ -17,6 +17,8 @@ constexpr int kRoundTripsOfPadding = 16;
 // A link that carries more than this in one direction may be full, but is not broken. It lies
 // between 1 Gbit/s and the 100 Mbit/s that a bad link falls back to.
 constexpr double kFullLinkBytesPerS = 40e6;
+// A loop that wants less of a core than this is not late for being busy.
+constexpr double kEasyLoopShare = 0.15;
 constexpr std::size_t kMaxComplaints = 16'384;
 
 }  // namespace
@@ -102,16 +104,18 @@ Task<> Observer::AwaitCrash(std::string address, Subject& subject) {
   }
 }
 
+// What a padded probe may take, although the link is sound.
+Duration Observer::Allowance(const Subject& subject) const {
+  const Duration least = adaptive_.Timeout(Now()) / kLeastLatenessPerTimeout;
+  return std::max(2 * least, kRoundTripsOfPadding * std::min(subject.quickest, least / 4));
+}
+
 Task<> Observer::Ask(NodeId node, Subject& subject, pb::ProbeRequest request) {
   const std::string address = log_.state().AddressOf(node);
   const bool padded = !request.padding().empty();
   const Duration patience = adaptive_.Timeout(Now()) / 4;
   const MonotonicTime began = Now();
-  const Duration allowed =
-      padded
-          ? kRoundTripsOfPadding * std::min(subject.quickest, patience / kLeastLatenessPerTimeout)
-          : 0ns;
-  const MonotonicTime deadline = began + allowed + patience;
+  const MonotonicTime deadline = began + patience + (padded ? Allowance(subject) : 0ns);
   request.set_member(Raw(subject.member));
   subject.delay.reset();
   // A connection may break by itself.
@@ -121,7 +125,7 @@ Task<> Observer::Ask(NodeId node, Subject& subject, pb::ProbeRequest request) {
     // A node of 0.2.0 may say that it has no such method.
     if (reply.code() != Code::kUnavailable) {
       if (!padded) subject.quickest = std::min(subject.quickest, Now() - began);
-      subject.delay = std::max(Now() - began - allowed, 0ns);
+      subject.delay = Now() - began;
       subject.on_trial = reply.ok() && reply->message.on_trial();
       co_return;
     }
@@ -138,11 +142,10 @@ void Observer::Judge(NodeId node, Subject& subject, bool padded) {
   // It is harder to come back than to stay, or a node at the limit would come and go.
   const bool is_out = subject.on_trial || !log_.state().nodes.at(node).quarantine.empty();
   const bool was_well = subject.finding == pb::Sighting::NONE;
-  if (subject.delay) {
-    Find(subject, IsOutdone(node) && subject.delay >= least / (is_out ? 4 : 1)
-                      ? pb::Sighting::LATE
-                      : pb::Sighting::NONE);
-  }
+  const Duration limit = padded ? Allowance(subject) : least / (subject.on_trial ? 4 : 1);
+  if (subject.delay)
+    Find(subject,
+         IsOutdone(node) && subject.delay >= limit ? pb::Sighting::LATE : pb::Sighting::NONE);
   const bool is_well = subject.finding == pb::Sighting::NONE;
   const bool spot_check = !padded && Now() >= next_spot_check_ && IsOutdone(node) &&
                           subject.delay >= least / kLeastLatenessPerTimeout;
@@ -166,7 +169,16 @@ bool Observer::IsOutdone(NodeId node) const {
 void Observer::Find(Subject& subject, pb::Sighting::Finding finding) {
   const bool still_dead =
       subject.finding == pb::Sighting::CRASHED && finding >= pb::Sighting::SILENT;
-  if (still_dead || std::exchange(subject.finding, finding) == finding) return;
+  if (!still_dead && std::exchange(subject.finding, finding) != finding) NoteNews();
+}
+
+bool Observer::SawCrashOf(MemberId member) const {
+  return std::ranges::any_of(subjects_ | std::views::values, [member](const Subject& subject) {
+    return subject.member == member && subject.finding == pb::Sighting::CRASHED;
+  });
+}
+
+void Observer::NoteNews() {
   has_news_ = true;
   found_.NotifyAll();
 }
@@ -193,18 +205,17 @@ void Observer::MeasureLoad() {
   const double kept = std::exp(-seconds / Seconds(timeout / 2));
   const Duration total = runtime_.ProcessorTime();
   const Duration worked = total - std::exchange(loop_time_, total);
-  load_.set_loop_share(std::lerp(Seconds(worked) / seconds, load_.loop_share(), kept));
-  // A full link does not explain why a loop that uses little time wakes late.
-  const bool starved =
-      load_.loop_share() < kEasyLoopShare && overslept_ > timeout / kLeastLatenessPerTimeout;
-  load_.set_loop_is_late(overslept_ > timeout / kLeastLatenessPerTimeout / 4);
-  load_.set_link_is_full(carried > kFullLinkBytesPerS && !starved);
-  load_.set_bytes_per_s(std::lerp(own, load_.bytes_per_s(), kept));
+  loop_share_ = std::lerp(Seconds(worked) / seconds, loop_share_, kept);
+  const Duration least = timeout / kLeastLatenessPerTimeout;
+  const bool loop_works = loop_share_ > kEasyLoopShare;
+  const bool loop_is_busy = loop_share_ > 0.5 || (loop_works && overslept_ > least / 4);
+  // A full link does not explain why a loop that wants little time wakes late.
+  const bool link_is_full = carried > kFullLinkBytesPerS && (loop_works || overslept_ < least);
   // A relayed member sends few heartbeats, and the committer must know in time why it is late.
-  has_news_ |=
-      load_.loop_share() > std::max(kEasyLoopShare, kClearlyMore * load_told_.loop_share()) ||
-      load_.loop_is_late() != load_told_.loop_is_late() ||
-      load_.link_is_full() != load_told_.link_is_full();
+  has_news_ |= loop_is_busy != load_.loop_is_busy() || link_is_full != load_.link_is_full();
+  load_.set_loop_is_busy(loop_is_busy);
+  load_.set_link_is_full(link_is_full);
+  load_.set_bytes_per_s(std::lerp(own, load_.bytes_per_s(), kept));
 }
 
 // A node that was expelled as silent may only have been very slow. Before it gets shards again, its
@@ -226,7 +237,7 @@ bool Observer::TakeNews() {
 }
 
 void Observer::Report(pb::HeartbeatRequest& heartbeat) {
-  heartbeat.MergeFrom(load_told_ = load_);
+  heartbeat.MergeFrom(load_);
   heartbeat.set_on_trial(IsOnTrial());
   heartbeat.set_clients(usage_.ClientsSince(Now() - options_.failure_timeout));
   const auto add = [&heartbeat](MemberId member) {

@@ -9,7 +9,7 @@
 #include "node/common/options.h"
 #include "node/replica/log_view.h"
 #include "placement/adaptive_timeout.h"
-#include "placement/evidence.h"
+#include "placement/heartbeat.pb.h"
 #include "rpc/caller.h"
 #include "rpc/usage.h"
 #include "wire/probe_method.h"
@@ -29,8 +29,10 @@ class Observer {
   void Report(pb::HeartbeatRequest& heartbeat);
   // Whether the report has changed much since the last call. Call several times in each timeout.
   bool TakeNews();
-  bool IsAtEase() const { return load_.loop_share() < kEasyLoopShare && !load_.link_is_full(); }
-  // Ends early when a finding changes.
+  bool IsAtEase() const { return !load_.loop_is_busy() && !load_.link_is_full(); }
+  bool SawCrashOf(MemberId member) const;
+  void NoteNews();
+  // Ends early when there is news.
   Waiter AwaitFinding(MonotonicTime deadline) { return found_.Wait(deadline); }
 
   Answered<ProbeMethod> Probe(const pb::ProbeRequest& request);
@@ -50,6 +52,7 @@ class Observer {
 
   void ChooseSubjects();
   Task<> AwaitCrash(std::string address, Subject& subject);
+  Duration Allowance(const Subject& subject) const;
   Task<> Ask(NodeId node, Subject& subject, pb::ProbeRequest request);
   void Judge(NodeId node, Subject& subject, bool padded);
   bool IsOutdone(NodeId node) const;
@@ -74,7 +77,7 @@ class Observer {
   std::int64_t own_bytes_ = 0;
   Duration loop_time_{};
   pb::HeartbeatRequest load_;
-  pb::HeartbeatRequest load_told_;
+  double loop_share_ = 0;
   MonotonicTime next_spot_check_ = MonotonicTime::min();
   MemberId self_{};
   MemberId spared_trial_{};  // The member whose successor needs none.
