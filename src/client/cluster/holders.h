@@ -63,7 +63,7 @@ class Holders {
 
     std::map<ChunkKey, Advice> advice;  // By tile, with a step of zero.
     std::map<NodeId, Node> nodes;
-    Duration usual_wait = 25ms;  // A first read also opens its connections.
+    Duration usual_wait = 20ms;  // A first read also opens its connections.
     int answers = 0;             // That `usual_wait` rests on.
     double hedges = 3;  // Enough for a first read that meets a late node.
     MonotonicTime next_free_hedge = MonotonicTime::min();
