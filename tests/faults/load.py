@@ -102,7 +102,7 @@ WIDER_CAST = [
     [("followed", "grower", 0.5), ("followed", "historian", 0.05), ("followed", "follower", 0.02)],
 ]
 LONERS = "poller", "visitor", "sitter"
-READING_AHEAD = *LONERS, "sweeper", "streamer", "ambusher", "sampler", "computer"
+READING_AHEAD = *LONERS, "sweeper", "streamer", "ambusher", "sampler", "computer", "lookout"
 # The last release's clients cannot play these.
 NEW_ROLES = "conductor", "launcher", "sampler", "computer", "grower"
 ALWAYS = "appended", "published"  # Their growth shows progress.

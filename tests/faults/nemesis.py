@@ -76,21 +76,16 @@ def files_in(directory):
     return {path: path.stat().st_mtime_ns for path in directory.rglob("*") if path.is_file()}
 
 
-@contextlib.contextmanager
-def sockets_between(pid, peers):
-    """Copies of the process's own ends of its connections with those others."""
-    theirs = {
-        (one.raddr, one.laddr) for peer in peers for one in psutil.Process(peer).net_connections()
-    }
-    with contextlib.ExitStack() as stack:
-        stack.callback(os.close, process := os.pidfd_open(pid))
-        mine = [
-            one for one in psutil.Process(pid).net_connections() if (one.laddr, one.raddr) in theirs
-        ]
-        copies = [ctypes.CDLL(None).syscall(PIDFD_GETFD, process, one.fd, 0) for one in mine]
-        links = [stack.enter_context(socket.socket(fileno=copy)) for copy in copies if copy >= 0]
-        assert links, "the process has no connection with its peers"
-        yield links
+def hang_up(pid, spared):
+    """Ends the process's connections in good order, except those with the spared processes."""
+    ends = {one.laddr for peer in spared for one in psutil.Process(peer).net_connections()}
+    process = os.pidfd_open(pid)
+    for one in psutil.Process(pid).net_connections():
+        if one.raddr and one.raddr not in ends:
+            copy = ctypes.CDLL(None).syscall(PIDFD_GETFD, process, one.fd, 0)
+            with contextlib.suppress(OSError, ValueError), socket.socket(fileno=copy) as link:
+                link.shutdown(socket.SHUT_WR)
+    os.close(process)
 
 
 class Nemesis(Swaps):
@@ -526,19 +521,18 @@ class IsolatedNemesis(Nemesis):
                 self.cluster.kill(name, number=signal.SIGTERM)
                 self.mend()
 
-    def sever(self, *cuts, wait=None, refuse=False):
-        """Each cut is two lists of processes: the first can no longer call the second."""
+    def ports(self, names):
         listeners = subprocess.check_output(["ss", "-Hltnp"], text=True).splitlines()
-        rules = []
+        pids = [f"pid={self.cluster.pid(name)}," for name in names]
+        rows = [row.split() for row in listeners if any(pid in row for pid in pids)]
+        return "{" + ",".join(row[3].rpartition(":")[2] for row in rows) + "}"
+
+    def sever(self, *cuts, wait=None, rules=()):
+        """Each cut is two lists of processes: the first can no longer call the second."""
+        rules = list(rules)
         for callers, callees in cuts:
-            pids = [f"pid={self.cluster.pid(name)}," for name in callees]
-            rows = [row.split() for row in listeners if any(pid in row for pid in pids)]
-            ports = ",".join(row[3].rpartition(":")[2] for row in rows)
             groups = ",".join(str(self.group(name)) for name in callers)
-            match = f"meta skgid {{{groups}}} tcp dport {{{ports}}}"
-            if refuse:
-                rules.append(f"{match} tcp flags syn counter reject with tcp reset;")
-            rules.append(f"{match} counter drop;")
+            rules.append(f"meta skgid {{{groups}}} tcp dport {self.ports(callees)} counter drop;")
         self.drop_packets(rules, wait)
 
     def drop_packets(self, rules, wait=None):
@@ -582,21 +576,19 @@ class IsolatedNemesis(Nemesis):
         self.isolate(victim := self.pick(), sleep_through)
 
     def feign_crash(self):
-        """Its peers see what a crash shows, as when a proxy dies. Its clients still reach it."""
+        """All but its readers see what a crash shows, as when a proxy in front of it dies."""
+
+        def die():
+            hang_up(self.cluster.pid(victim), [process.pid for process in self.load.readers()])
+            time.sleep(2)
+
         self.separate_groups()
         committer = self.committer()
-        for victim in self.pick(2, [name for name in self.nodes() if name not in committer]):
-            others = [name for name in self.nodes() if name != victim]
-            with sockets_between(self.cluster.pid(victim), map(self.cluster.pid, others)) as links:
-
-                def hang_up(links=links):
-                    for link in links:
-                        with contextlib.suppress(OSError):
-                            link.shutdown(socket.SHUT_WR)
-                    time.sleep(2)
-
-                self.sever(([victim], others + ETCD), (others, [victim]), wait=hang_up, refuse=True)
-            self.await_health()
+        (victim,) = self.pick(among=[name for name in self.nodes() if name not in committer])
+        others = [name for name in self.nodes() if name != victim]
+        callers = f"meta skgid != {READERS_GROUP} tcp dport {self.ports([victim])} tcp flags syn"
+        refusal = f"{callers} counter reject with tcp reset;"
+        self.sever(([victim], others + ETCD), wait=die, rules=[refusal])
 
     def split(self):
         self.separate_groups()
