@@ -25,7 +25,8 @@ class Lookout(Client):
 
     def post(self):
         """One point, on connections of its own: only that point's node can tell it any news."""
-        cluster = persist(self.connect_apart, next(self.record.ids) // IDS_OF_A_CLIENT % 100)
+        number = next(self.record.ids) // IDS_OF_A_CLIENT % 100
+        cluster = persist(self.connect_apart, number, "64MiB" if number % 4 == 0 else 0)
         array = persist(cluster.open, f"{self.scene.name}/a0")
         return array, tuple(map(self.rng.randrange, self.scene.step))
 

@@ -76,15 +76,18 @@ def files_in(directory):
     return {path: path.stat().st_mtime_ns for path in directory.rglob("*") if path.is_file()}
 
 
-def hang_up(pid, spared):
-    """Ends the process's connections in good order, except those with the spared processes."""
+def sockets_of(pid, spared):
+    """Copies of the process's ends of the connections that all but the spared have made to it."""
     ends = {one.laddr for peer in spared for one in psutil.Process(peer).net_connections()}
     process = os.pidfd_open(pid)
-    for one in psutil.Process(pid).net_connections():
-        if one.raddr and one.raddr not in ends:
-            copy = ctypes.CDLL(None).syscall(PIDFD_GETFD, process, one.fd, 0)
-            with contextlib.suppress(OSError, ValueError), socket.socket(fileno=copy) as link:
-                link.shutdown(socket.SHUT_WR)
+    own = psutil.Process(pid).net_connections()
+    listeners = {one.laddr for one in own if not one.raddr}
+    for one in own:
+        if one.raddr and one.laddr in listeners and one.raddr not in ends:
+            with contextlib.suppress(OSError, ValueError):
+                yield socket.socket(
+                    fileno=ctypes.CDLL(None).syscall(PIDFD_GETFD, process, one.fd, 0)
+                )
     os.close(process)
 
 
@@ -579,7 +582,9 @@ class IsolatedNemesis(Nemesis):
         """All but its readers see what a crash shows, as when a proxy in front of it dies."""
 
         def die():
-            hang_up(self.cluster.pid(victim), [process.pid for process in self.load.readers()])
+            for link in links:
+                with contextlib.suppress(OSError), link:
+                    link.shutdown(socket.SHUT_RDWR)
             time.sleep(2)
 
         self.separate_groups()
@@ -588,6 +593,9 @@ class IsolatedNemesis(Nemesis):
         others = [name for name in self.nodes() if name != victim]
         callers = f"meta skgid != {READERS_GROUP} tcp dport {self.ports([victim])} tcp flags syn"
         refusal = f"{callers} counter reject with tcp reset;"
+        readers = [process.pid for process in self.load.readers()]
+        # A write that reached it after the cut would warn it, so the end must follow at once.
+        links = list(sockets_of(self.cluster.pid(victim), readers))
         self.sever(([victim], others + ETCD), wait=die, rules=[refusal])
 
     def split(self):
