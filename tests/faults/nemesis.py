@@ -585,6 +585,8 @@ class IsolatedNemesis(Nemesis):
             for link in links:
                 with contextlib.suppress(OSError), link:
                     link.shutdown(socket.SHUT_RDWR)
+            for pid in writers:
+                os.kill(pid, signal.SIGCONT)
             time.sleep(2)
 
         self.separate_groups()
@@ -594,9 +596,18 @@ class IsolatedNemesis(Nemesis):
         callers = f"meta skgid != {READERS_GROUP} tcp dport {self.ports([victim])} tcp flags syn"
         refusal = f"{callers} counter reject with tcp reset;"
         readers = [process.pid for process in self.load.readers()]
-        # A write that reached it after the cut would warn it, so the end must follow at once.
+        # A write that reached it after the cut would warn it, so writers wait for the end.
+        writers = {process.pid for process in self.load.processes} - set(readers)
+        for pid in writers:
+            os.kill(pid, signal.SIGSTOP)
         links = list(sockets_of(self.cluster.pid(victim), readers))
-        self.sever(([victim], others + ETCD), wait=die, rules=[refusal])
+        # Or a request that is waiting at a peer would bring it the news.
+        calls = psutil.Process(self.cluster.pid(victim)).net_connections()
+        ends = ",".join(f"{one.raddr.port} . {one.laddr.port}" for one in calls if one.raddr)
+        answers = (
+            f"tcp sport {self.ports(others + ETCD)} tcp sport . tcp dport {{{ends}}} counter drop;"
+        )
+        self.sever(([victim], others + ETCD), wait=die, rules=[refusal, answers])
 
     def split(self):
         self.separate_groups()
