@@ -1,5 +1,6 @@
 """Readers at the growing end of an array, who never ask for its length, and the check of them."""
 
+import itertools
 import math
 
 from history import IDS_OF_A_CLIENT
@@ -23,12 +24,15 @@ class Lookout(Client):
                 persist(save, step, encode(op.id, self.scene.positions))
             yield
 
-    def post(self):
-        """One point, on connections of its own: only that point's node can tell it any news."""
+    def posts(self):
+        """One point, on connections of its own, so only that point's node can tell it any news.
+        They are renewed now and then, since a client keeps away from a node that once failed it."""
         number = next(self.record.ids) // IDS_OF_A_CLIENT % 100
-        cluster = persist(self.connect_apart, number, "64MiB" if number % 4 == 0 else 0)
-        array = persist(cluster.open, f"{self.scene.name}/a0")
-        return array, tuple(map(self.rng.randrange, self.scene.step))
+        point, read_ahead = tuple(map(self.rng.randrange, self.scene.step)), number % 4 == 0
+        for apart in itertools.cycle([number, number + 100]):
+            cluster = persist(self.connect_apart, apart, "64MiB" if read_ahead else 0)
+            array = persist(cluster.open, f"{self.scene.name}/a0")
+            yield from [(array, point)] * self.rng.randint(20, 60)
 
     def peek(self, array, steps, point, **facts):
         with self.record.observe("tip", **facts) as op:
@@ -38,9 +42,9 @@ class Lookout(Client):
 
     def lookout(self):
         """Reads `a[-1]`, or else `a[first:]`."""
-        (array, point), first, newest_only = self.post(), 0, self.rng.random() < 0.5
-        persist(array.wait, 0)
-        while True:
+        first, newest_only = 0, self.rng.random() < 0.5
+        persist(self.arrays[0].wait, 0)
+        for array, point in self.posts():
             if newest_only:
                 self.peek(array, -1, point)
             else:
@@ -50,8 +54,8 @@ class Lookout(Client):
 
     def watcher(self):
         """Reads the first step that it has not yet seen written."""
-        (array, point), step = self.post(), 0
-        while True:
+        step = 0
+        for array, point in self.posts():
             while any(self.peek(array, step, point, first=step)):
                 step += 1
             yield
