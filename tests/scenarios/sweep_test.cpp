@@ -9,6 +9,7 @@
 #include "client/write/write.h"
 #include "scenarios/scenario.h"
 #include "sim/cluster/fetcher.h"
+#include "wire/methods.h"
 
 namespace upwell::sim {
 namespace {
@@ -184,6 +185,28 @@ TEST_F(Sweep, APausedStreamGivesUpItsMemory) {
       co_return (co_await ReadNext(*user_.client, *stream.ahead)).status();
     });
   EXPECT_GE(stream.reader->stats().already_there, 35);
+}
+
+TEST_F(Sweep, ManyReadersOfOneProcessTakeTurnsToGuessButNoneIsHeldUpForLong) {
+  std::vector<Job> streams(80);
+  for (Job& stream : streams) stream = Open(ReadAhead::Kind::kDeclared);
+  ReadAll(1ms, 0, 1);  // Opens the connections.
+  world_.RunFor(1s);
+  world_.network().conditions.latency = {150ms, 150ms};
+  int guesses = 0;
+  scenario_.Hold([&](const Message& message) {
+    guesses += message.Calls<ReadMethod>() ? 1 : 0;
+    return false;
+  });
+  const Box one_chunk{{0, 1}, {0, 1}, {0, 1}};
+  for (Job& stream : streams)
+    ASSERT_TRUE(stream.ahead->Declare({&one_chunk, 1}, user_.process.Now()).ok());
+  world_.RunFor(200ms);
+  EXPECT_GT(guesses, 0);
+  EXPECT_LE(guesses, 32);
+  world_.RunFor(450ms);  // Less than two more round trips.
+  EXPECT_GE(guesses, 80);
+  scenario_.Release();
 }
 
 TEST_F(Sweep, AStreamMayBeReadOutOfOrder) {

@@ -372,7 +372,7 @@ Slices FetchLoop::ChooseBatch(const SliceQueue& queue, std::span<const Boxes> gu
   for (std::size_t i = 1; i < held; ++i) room_bytes -= queue.slices[i]->bytes;
   const std::size_t wanted = std::min(schedule.Batch(bytes), known - held);
   const std::size_t room = depth - std::min(depth, held);
-  next = follows_writers_ ? Now() : queue.FetchAt(bytes, Now());
+  next = follows_writers_ ? Now() : queue.FetchAt(bytes);
   // A small batch waits for the reader to make room, as long as that has as many slices left.
   if (held > 0 && (room < std::min(wanted, held) || bytes > room_bytes)) {
     next = std::max({next, schedule.NeededAt(0), Now() + schedule.LookPeriod()});

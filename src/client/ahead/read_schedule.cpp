@@ -49,8 +49,7 @@ MonotonicTime ReadSchedule::NeededAt(std::size_t place) const {
   return last_active_ + pace().Earliest(static_cast<std::int64_t>(place) + 1);
 }
 
-MonotonicTime ReadSchedule::FetchAt(std::size_t place, std::int64_t bytes,
-                                    MonotonicTime /*now*/) const {
+MonotonicTime ReadSchedule::FetchAt(std::size_t place, std::int64_t bytes) const {
   if (place > 0) {
     // Fetches that take longer than their size explains are queuing, and more would only add to it.
     const Duration fetch = std::min(2 * slow_fetch_, slack() / 2 + 100 * bytes * kTimePerByte);

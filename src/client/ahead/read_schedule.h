@@ -36,7 +36,7 @@ class ReadSchedule {
 
   // The soonest that the read is likely to begin.
   MonotonicTime NeededAt(std::size_t place) const;
-  MonotonicTime FetchAt(std::size_t place, std::int64_t bytes, MonotonicTime now) const;
+  MonotonicTime FetchAt(std::size_t place, std::int64_t bytes) const;
   // How many slices of this size to fetch at once: as many as two leases cover, while that saves.
   std::size_t Batch(std::int64_t bytes) const;
   // When to renew a lease that ends at `expiry`, for a reader with this many slices. Never, if they

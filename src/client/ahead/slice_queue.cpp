@@ -108,9 +108,9 @@ std::size_t SliceQueue::Depth() const {
   return std::min<std::size_t>(kMaxSlices, 1 + std::max(in_burst, earned));
 }
 
-MonotonicTime SliceQueue::FetchAt(std::int64_t bytes, MonotonicTime now) const {
+MonotonicTime SliceQueue::FetchAt(std::int64_t bytes) const {
   const auto passed_over = static_cast<std::size_t>(2 * disorder);
-  return schedule.FetchAt(slices.size() - std::min(slices.size(), passed_over), bytes, now);
+  return schedule.FetchAt(slices.size() - std::min(slices.size(), passed_over), bytes);
 }
 
 // A wake-up costs more than all the rest of a read that is already there.
@@ -119,8 +119,7 @@ bool SliceQueue::MustWake(MonotonicTime now, bool as_planned) {
   if (as_planned && loop_looks_at != kNever && !slices.empty()) {
     const std::size_t held = slices.size();
     const bool has_room = Depth() >= held + std::min(held, schedule.Batch(last_bytes));
-    if (!has_room || loop_looks_at - schedule.LookPeriod() <= FetchAt(last_bytes, now))
-      return false;
+    if (!has_room || loop_looks_at - schedule.LookPeriod() <= FetchAt(last_bytes)) return false;
   }
   loop_looks_at = now;
   return true;

@@ -82,7 +82,7 @@ struct SliceQueue {
   // How many slices it may hold.
   std::size_t Depth() const;
   // When to fetch the next slice, of this size.
-  MonotonicTime FetchAt(std::int64_t bytes, MonotonicTime now) const;
+  MonotonicTime FetchAt(std::int64_t bytes) const;
   // Whether the caller must wake the fetch loop, which would otherwise look too late. A read that
   // was already there went `as_planned`.
   bool MustWake(MonotonicTime now, bool as_planned);
