@@ -4,6 +4,8 @@
 #include <algorithm>
 
 #include "client/catalog/admin.h"
+#include "client/catalog/sources.h"
+#include "client/cluster/metadata.h"
 #include "client/write/write.h"
 #include "scenarios/scenario.h"
 #include "wire/methods.h"
@@ -322,6 +324,22 @@ TEST(FoundBugs, RanksDoNotWaitAtACommitterThatWasDeposed) {
   old.process->Resume();
   scenario.world.RunFor(500ms);
   EXPECT_TRUE(sent_away.ready());
+}
+
+// The committer is back at its old address, but has yet to be elected again.
+TEST(FoundBugs, ARankThatGivesUpIsHeardThoughTheCommitterRestarts) {
+  Scenario scenario(Scenario::Nodes(3));
+  User& rank = scenario.AddUser("rank");
+  Machine& committer = scenario.Committer();
+  scenario.cluster.PowerOff(committer, 100ms);
+  scenario.AwaitRecord([](const pb::Record& record) { return record.has_register_member(); });
+  scenario.world.network().Reset("rank");
+  const Transaction part{.share = RankPart{.key = "k", .rank = 0, .ranks = 2, .abandoned = true}};
+  const auto give_up = [&]() -> Task<Status> {
+    co_return (co_await Commit(*rank.client, part)).status();
+  };
+  Scenario::Start(rank, give_up());
+  EXPECT_TRUE(scenario.LogsWithin(3s, [](const pb::Record& r) { return r.change().give_up(); }));
 }
 
 TEST(FoundBugs, ARecoveryPointThatIsSlowToStoreIsNotOvertakenForEver) {

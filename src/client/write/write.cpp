@@ -36,9 +36,12 @@ Task<> GiveUp(Client& client, WriteId id, Duration timeout = kGiveUpTimeout) {
   pb::Change request;
   SetId(id, &request);
   request.set_give_up(true);
-  Retry brief(client, timeout);
-  std::ignore =
-      co_await AskCommitter<CommitMethod>(client, request, brief, "give up", nullptr, [] {});
+  for (Retry brief(client, timeout); !brief.expired(); co_await brief.Pause()) {
+    const auto answer =
+        co_await AskCommitter<CommitMethod>(client, request, brief, "give up", nullptr, [] {});
+    if (!answer.ok() || answer->verdict() != pb::CommitResponse::VERDICT_NOT_NOW) break;
+    client.StartRefresh();
+  }
 }
 
 // One change under one id, from its first piece to the log's last word.

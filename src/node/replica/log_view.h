@@ -23,9 +23,10 @@ class LogView {
   bool Owns(ShardId shard) const {
     return self_ != MemberId{} && state().shard(shard).Owner() == self_;
   }
-  // Requires a member that is not gone.
-  const std::string& AddressOf(MemberId member) const {
-    return state().AddressOf(state().members.at(member).node);
+  // A member may go at any suspension. Its address is then empty, and calls to it fail.
+  std::string AddressOf(MemberId member) const {
+    const auto entry = state().members.find(member);
+    return entry == state().members.end() ? "" : state().AddressOf(entry->second.node);
   }
 
   bool Serves(ShardId shard) const {

@@ -70,6 +70,7 @@ Task<> Collector::Run() {
       if (Now() < std::max(last.again, last.rested)) continue;
       const Version freed = freed_by_point_;
       if (roots_.archive().is_billed() && last.freed == freed &&
+          !recoverable_roots_[Raw(shard)].pointer.empty() &&
           Now() < last.done + kBilledRestIntervals * options_.checkpoint_interval) {
         continue;
       }
