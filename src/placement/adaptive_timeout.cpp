@@ -12,13 +12,12 @@ constexpr int kTimeoutPerDelay = 4;
 // A delay of a second is forgotten in a minute, so it is still known at the next burst.
 constexpr int kMemoryPerDelay = 60;
 constexpr std::size_t kMembersPerStretch = 16;
-constexpr std::size_t kMostStretch = 16;
 
 }  // namespace
 
 Duration AdaptiveTimeout::LongestTimeout() const {
   if (Sabotaged("fixed-timeout") || Sabotaged("flood-etcd")) return timeout_;
-  return timeout_ * static_cast<int>(std::min(1 + members_ / kMembersPerStretch, kMostStretch));
+  return timeout_ * static_cast<int>(1 + members_ / kMembersPerStretch);
 }
 
 MonotonicTime AdaptiveTimeout::FadesAt(Duration delay, MonotonicTime now) const {

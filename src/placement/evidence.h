@@ -10,6 +10,8 @@ namespace upwell {
 
 // One observer's word is never enough, since the fault may be its own.
 inline constexpr int kObserversToAgree = 2;
+// A sick node gets no shards for this many timeouts, so that it cannot flap.
+inline constexpr int kSickLeaveTimeouts = 15;
 
 // Good for one instant. The state and the heartbeats must outlive it.
 class Evidence {

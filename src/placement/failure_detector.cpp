@@ -16,14 +16,11 @@ namespace {
 constexpr int kPatienceWhenOutnumbered = 8;
 // A member that only others can reach still serves, but cannot join a shard or finish write-back.
 constexpr int kPatienceInDoubt = 4;
-// A slow disk is a fault only if it is far slower than its peers; otherwise it is load.
+// A disk that lags for this many timeouts is bad, unless most do.
 constexpr int kSlowDiskTimeouts = 2;
-constexpr int kSlowDiskFactor = 20;
 // Idle peers have no lag, so they say nothing of what a load does to a disk. Every write goes to
 // two nodes, so load shows in at least one more. Such disks get this many timeouts.
 constexpr int kSlowDiskTimeoutsInCompany = 10;
-// A node expelled for its disk gets no shards for this many timeouts, so that it cannot flap.
-constexpr int kShunTimeouts = 15;
 
 std::set<MemberId> Seated(const LogState& state) {
   std::set<MemberId> seated;
@@ -48,7 +45,6 @@ void FailureDetector::Vouched(MemberId member, MonotonicTime now) {
   if (found == records_.end() || !found->second.ever_heard) return;
   Record& record = found->second;
   if (now - record.last_heartbeat > (kPatienceInDoubt - 1) * adaptive_.Timeout(now)) return;
-  adaptive_.NoteDelayOf(member, (now - record.last_heard) / 2, now);  // It came two hops.
   record.last_heard = now;
 }
 
@@ -56,12 +52,12 @@ void FailureDetector::SilentSince(MemberId member, MonotonicTime since) {
   records_[member] = {since};
 }
 
-bool FailureDetector::DiskIsBad(const Record& record, Duration usual_lag, MonotonicTime now) const {
+bool FailureDetector::DiskIsBad(const Record& record, MonotonicTime now) const {
   const bool in_company = lagged_at_.size() > 1 && !Sabotaged("blame-loaded-disk");
   const int timeouts = in_company ? kSlowDiskTimeoutsInCompany : kSlowDiskTimeouts;
+  const bool most_lag = in_company && 2 * lagged_at_.size() > records_.size();
   return record.vitals.disk_failed() ||
-         Duration(record.vitals.disk_lag_ns()) >
-             std::max(timeouts * adaptive_.Timeout(now), kSlowDiskFactor * usual_lag);
+         (!most_lag && Duration(record.vitals.disk_lag_ns()) > timeouts * adaptive_.Timeout(now));
 }
 
 Evidence FailureDetector::Gather(const LogState& state, MonotonicTime now) const {
@@ -85,16 +81,11 @@ std::map<MemberId, std::string> FailureDetector::ToExpel(const LogState& state, 
       record.last_heard = std::min(now, record.last_heard + absence);
   }
   std::size_t quiet = 0;
-  std::vector<Duration> lags;
   for (const auto& [id, member] : state.members) {
     if (!state.InGoodStanding(id)) continue;
     const Record& record = records_.try_emplace(id, Record{now}).first->second;
     quiet += now - record.last_heard > timeout_ / 2 ? 1 : 0;
-    lags.emplace_back(record.vitals.disk_lag_ns());
   }
-  if (lags.empty()) return {};
-  std::ranges::sort(lags);
-  const Duration usual_lag = lags[(lags.size() - 1) * 3 / 4];
   const bool outnumbered = quiet > 1 && 2 * quiet >= records_.size();
   const Duration least_wait = outnumbered ? kPatienceWhenOutnumbered * timeout_ : timeout_;
 
@@ -104,16 +95,12 @@ std::map<MemberId, std::string> FailureDetector::ToExpel(const LogState& state, 
   std::map<MemberId, std::string> expel;
   for (const auto& [id, record] : records_) {
     const NodeId node = state.members.at(id).node;
-    const bool refuses = evidence.Count(node, pb::Sighting::REFUSES) > 0;
     // The silence may be the committer's own: its link, or a backlog on its sockets.
     const bool in_doubt = has_observers && !Sabotaged("expel-unobserved") &&
                           evidence.Count(node, pb::Sighting::SILENT, state.committer) == 0;
-    const Duration wait =
-        (refuses ? timeout_ : adaptive_.Timeout(now)) * (in_doubt ? kPatienceInDoubt : 1);
+    const Duration wait = adaptive_.Timeout(now) * (in_doubt ? kPatienceInDoubt : 1);
     const Duration silence = now - record.last_heard;
-    const auto proof =
-        Sabotaged("refusal-proves-crash") ? pb::Sighting::REFUSES : pb::Sighting::CRASHED;
-    if (evidence.Count(node, proof) >= kObserversToAgree) {
+    if (evidence.Count(node, pb::Sighting::CRASHED) >= kObserversToAgree) {
       expel[id] = "its process has ended";
     } else if (silence > std::max(least_wait, wait)) {
       // After a restart this is the node's last run, and its new one may still be reading the log.
@@ -121,9 +108,9 @@ std::map<MemberId, std::string> FailureDetector::ToExpel(const LogState& state, 
                       ? "it has not been heard since this node became the committer"
                       : fmt::format("it has been silent for {} ms{}", silence / 1ms,
                                     in_doubt ? ", though perhaps only to this node" : "");
-    } else if (DiskIsBad(record, usual_lag, now)) {
+    } else if (DiskIsBad(record, now)) {
       // Also if it has no seat: an earlier committer may have expelled it.
-      shunned_until_[node] = now + kShunTimeouts * timeout_;
+      shunned_until_[node] = now + kSickLeaveTimeouts * timeout_;
       if (!Seated(state).contains(id)) continue;
       // Without two others to take its place, it is better kept for reads.
       const std::set<NodeId> usable = Usable(state, now);

@@ -49,7 +49,7 @@ class FailureDetector {
     MonotonicTime last_heartbeat = last_heard;
   };
 
-  bool DiskIsBad(const Record& record, Duration usual_lag, MonotonicTime now) const;
+  bool DiskIsBad(const Record& record, MonotonicTime now) const;
 
   Duration timeout_;
   AdaptiveTimeout& adaptive_;

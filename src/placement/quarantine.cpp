@@ -8,10 +8,6 @@
 namespace upwell {
 namespace {
 
-// A node that is taken out again soon stays out twice as long each time.
-constexpr int kFirstTermTimeouts = 15;
-constexpr int kLongestTermTimeouts = 4 * kFirstTermTimeouts;
-
 // Null if it seems well.
 const char* Symptom(const Evidence& evidence, NodeId node) {
   const bool late = evidence.Count(node, pb::Sighting::LATE) >= kObserversToAgree;
@@ -47,9 +43,10 @@ bool CanBeSpared(const LogState& state, NodeId node, std::set<NodeId> usable) {
 
 bool Quarantine::MayReturn(Case& record, MonotonicTime now) const {
   if (!std::exchange(record.is_out, true)) {
-    const Duration longest = kLongestTermTimeouts * timeout_;
-    record.term = now < record.ends + longest ? std::min(2 * record.term, longest)
-                                              : kFirstTermTimeouts * timeout_;
+    // A node that is taken out again soon stays out twice as long each time.
+    const Duration first = kSickLeaveTimeouts * timeout_;
+    const Duration longest = 4 * first;
+    record.term = now < record.ends + longest ? std::min(2 * record.term, longest) : first;
     record.ends = now + record.term;
   }
   if (now < record.ends) return false;

@@ -302,6 +302,14 @@ TEST(Quarantine, SparesANodeThatFillsItsLinkWhereAllLinksAreSlow) {
   EXPECT_EQ(ward.taken_out, 0);
 }
 
+// Only its clients can tell whether it is well again.
+TEST(Quarantine, TriesANodeThatClientsCannotReachEverMoreRarely) {
+  Ward ward;
+  ward.network.Cut("client", ward.patient->host);
+  ward.scenario.world.RunFor(100s);
+  EXPECT_EQ(ward.taken_out, 3);
+}
+
 TEST(Quarantine, SparesANodeThatPausesOnce) {
   Ward ward;
   for (int i = 0; i < 10; ++i) {

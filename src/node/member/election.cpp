@@ -49,19 +49,11 @@ void Election::OnRecord(const AppliedRecord& applied) {
   predecessor_ = {std::exchange(committer_, log_.state().committer), last_answer_};
   last_answer_ = last_led_ = last_record_ = Now();
   last_heartbeat_ = MonotonicTime::min();
-  refused_ = false;
   observer_.NoteNews();
 }
 
-// Load does not explain a committer whose process has gone.
-Duration Election::Timeout() const {
-  return refused_ ? options_.failure_timeout : adaptive_.Timeout(Now());
-}
-
-Duration Election::Patience() const { return refused_ ? Duration() : Timeout(); }
-
 bool Election::MissesCommitter() const {
-  return !log_.IsCommitter() && Now() - last_led_ > Patience() * 3 / 4;
+  return !log_.IsCommitter() && Now() - last_led_ > Timeout() * 3 / 4;
 }
 
 bool Election::IsAbandoned() const {
@@ -100,7 +92,7 @@ Task<> Election::Run() {
       continue;
 
     const bool vacant = log_.state().committer == MemberId{};
-    const Duration overdue = Now() - last_led_ - (vacant ? 0ns : Patience());
+    const Duration overdue = Now() - last_led_ - (vacant ? 0ns : Timeout());
     const bool crashed = observer_.SawCrashOf(log_.state().committer);
     if (crashed || overdue >= Turn())
       candidacy.Spawn(Stand(/*needs_majority=*/!crashed && !IsAbandoned()));
@@ -130,13 +122,12 @@ Task<> Election::Stand(bool needs_majority) {
 
 Task<> Election::SendHeartbeat() {
   const MemberId asked = log_.state().committer;
-  const Duration timeout = adaptive_.Timeout(Now());
+  const Duration timeout = Timeout();
   pb::HeartbeatRequest heartbeat = report_();
   observer_.Report(heartbeat);
   const MonotonicTime began = Now();
   const auto reply = co_await CallCommitter<HeartbeatMethod>(caller_, log_, heartbeat, timeout);
   if (asked != log_.state().committer) co_return;
-  refused_ = !reply.ok() && reply.status().message().ends_with(kRefused);
   if (!reply.ok()) co_return;
   // A sick committer cannot be relied on to judge itself. So an answer that is late without excuse
   // counts as none, and so do those that come with it.
@@ -151,7 +142,7 @@ Task<bool> Election::HasMajority() {
   std::size_t voters = 0;
   std::size_t support = 1;
   Signal counted;
-  const MonotonicTime deadline = Now() + adaptive_.Timeout(Now()) / 4;
+  const MonotonicTime deadline = Now() + Timeout() / 4;
   const auto ask = [&](std::string address) -> Task<> {
     const auto reply = co_await caller_.Call<PollMethod>(address, pb::Empty(), deadline);
     support += reply.ok() && reply->message.misses_committer() ? 1 : 0;

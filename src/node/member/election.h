@@ -41,8 +41,7 @@ class Election {
   bool RelayWillDo(const pb::HeartbeatRequest& vitals) const;
   Task<> SendHeartbeat();
   Task<bool> HasMajority();
-  Duration Timeout() const;
-  Duration Patience() const;  // With the committer.
+  Duration Timeout() const { return adaptive_.Timeout(Now()); }
   Duration Turn() const;
 
   const LogView& log_;
@@ -60,7 +59,6 @@ class Election {
   MonotonicTime late_at_ = MonotonicTime::min();  // When one last came late, without excuse.
   MonotonicTime last_led_;                        // When the committer last said that it leads.
   MonotonicTime last_record_;  // When it last showed in the log that it is alive.
-  bool refused_ = false;       // The last heartbeat found nobody listening.
   std::pair<MemberId, MonotonicTime> predecessor_;
 };
 

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <ranges>
 
+#include "base/sabotage.h"
+
 namespace upwell {
 namespace {
 
@@ -98,7 +100,8 @@ Task<> Observer::AwaitCrash(std::string address, Subject& subject) {
   for (MonotonicTime dying_until;; co_await Sleep(Now() < dying_until ? 1ms : pause)) {
     const auto reply = co_await caller_.Call<WatchMethod>(address, {}, kNever);
     // A firewall can refuse connections too, but never closes one in good order.
-    if (reply.status().message().ends_with(kClosedInOrder)) dying_until = Now() + pause;
+    if (reply.status().message().ends_with(kClosedInOrder) || Sabotaged("refusal-proves-crash"))
+      dying_until = Now() + pause;
     if (reply.status().message().ends_with(kRefused) && Now() < std::exchange(dying_until, {}))
       Find(subject, pb::Sighting::CRASHED);
   }
@@ -129,8 +132,6 @@ Task<> Observer::Ask(NodeId node, Subject& subject, pb::ProbeRequest request) {
       subject.on_trial = reply.ok() && reply->message.on_trial();
       co_return;
     }
-    if (reply.status().message().ends_with(kRefused))
-      co_return Find(subject, pb::Sighting::REFUSES);
   }
   Find(subject, pb::Sighting::SILENT);
 }
@@ -168,7 +169,7 @@ bool Observer::IsOutdone(NodeId node) const {
 
 void Observer::Find(Subject& subject, pb::Sighting::Finding finding) {
   const bool still_dead =
-      subject.finding == pb::Sighting::CRASHED && finding >= pb::Sighting::SILENT;
+      subject.finding == pb::Sighting::CRASHED && finding == pb::Sighting::SILENT;
   if (!still_dead && std::exchange(subject.finding, finding) != finding) NoteNews();
 }
 
