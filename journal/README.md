@@ -39,6 +39,7 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [A second clock for a member's lease](second-clock.md)
 - [Observers, quarantine and crashes](sick-nodes.md)
 - [Several nodes on a machine](several-nodes.md)
+- [Thousands of readers on one machine](many-readers.md)
 - [Neighbouring chunks lie on different nodes](placement.md)
 - [Reading from the disk and the archive at their limits](cold-reads.md)
 
