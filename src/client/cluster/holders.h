@@ -65,7 +65,7 @@ class Holders {
     std::map<NodeId, Node> nodes;
     Duration usual_wait = 20ms;  // A first read also opens its connections.
     int answers = 0;             // That `usual_wait` rests on.
-    double hedges = 3;  // Enough for a first read that meets a late node.
+    double hedges = 3;           // Enough for a first read that meets a late node.
     MonotonicTime next_free_hedge = MonotonicTime::min();
   };
 
