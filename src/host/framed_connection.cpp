@@ -453,9 +453,8 @@ Result<std::size_t> FramedConnection::ReadSome(std::span<std::byte> target) {
   if (read_ahead_.empty()) {
     if (target.size() >= kReadAheadBytes) return stream_->Read(target);
     const Bytes buffer = Bytes::Allocate(kReadAheadBytes);
-    const auto got = stream_->Read({buffer.mutable_data(), kReadAheadBytes});
-    UPWELL_TRY(got);
-    read_ahead_ = buffer.Slice(0, *got);
+    UPWELL_LET(got, stream_->Read({buffer.mutable_data(), kReadAheadBytes}));
+    read_ahead_ = buffer.Slice(0, got);
   }
   const std::size_t taken = std::min(target.size(), read_ahead_.size());
   std::memcpy(target.data(), read_ahead_.data(), taken);

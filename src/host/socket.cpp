@@ -11,7 +11,6 @@
 #include <climits>
 
 #include "base/status.h"
-#include "runtime/network.h"
 
 namespace upwell {
 

@@ -27,9 +27,8 @@ class TcpListener final : public Listener {
       : streams_(std::move(streams)), framing_(framing) {}
 
   Task<Result<std::unique_ptr<Connection>>> Accept() override {
-    auto stream = co_await streams_->Accept();
-    UPWELL_CO_TRY(stream);
-    co_return MakeFramedConnection(std::move(*stream), framing_);
+    UPWELL_CO_LET(stream, co_await streams_->Accept());
+    co_return MakeFramedConnection(std::move(stream), framing_);
   }
 
  private:
@@ -60,11 +59,10 @@ class TcpNetwork final : public Network {
   }
 
   Result<std::unique_ptr<Listener>> Listen(const std::string& address) override {
-    auto streams = StreamListener::Open(poller_, address, options_.tls, TlsRequired());
-    UPWELL_TRY(streams);
+    UPWELL_LET(streams, StreamListener::Open(poller_, address, options_.tls, TlsRequired()));
     mover_.StartServing(poller_);
     return {std::make_unique<TcpListener>(
-        std::move(*streams),
+        std::move(streams),
         FramingOptions{
             .head_room = &head_room_, .capped_link = capped_link_.get(), .mover = &mover_})};
   }

@@ -69,9 +69,8 @@ class TlsStream final : public ByteStream {
   }
 
   Result<std::size_t> Read(std::span<std::byte> buffer) override {
-    const auto ready = Handshake();
-    UPWELL_TRY(ready);
-    if (!*ready) return 0;
+    UPWELL_LET(ready, Handshake());
+    if (!ready) return 0;
     if (SSL_is_server(ssl()) != 0) {
       SSL_set_default_read_buffer_len(ssl(), buffer.size() > kBatchBytes ? kReceiveBufferBytes : 0);
     }
@@ -83,9 +82,8 @@ class TlsStream final : public ByteStream {
 
   // Bytes count as taken only once their records have left, so nothing lingers here unsent.
   Result<std::size_t> Write(std::span<const iovec> parts) override {
-    const auto ready = Handshake();
-    UPWELL_TRY(ready);
-    if (!*ready) return 0;
+    UPWELL_LET(ready, Handshake());
+    if (!ready) return 0;
     std::size_t offered = 0;
     for (const iovec& part : parts) offered += part.iov_len;
     const std::size_t batch_bytes =
@@ -151,9 +149,8 @@ class TlsStream final : public ByteStream {
   Status Drain() {
     if (outgoing_.empty()) return {};
     const iovec rest{outgoing_.data() + drained_bytes_, outgoing_.size() - drained_bytes_};
-    const auto put = plain_->Write({&rest, 1});
-    UPWELL_TRY(put);
-    drained_bytes_ += *put;
+    UPWELL_LET(put, plain_->Write({&rest, 1}));
+    drained_bytes_ += put;
     if (drained_bytes_ == outgoing_.size()) {
       outgoing_.clear();
       if (outgoing_.capacity() > spare_outgoing.capacity()) outgoing_.swap(spare_outgoing);

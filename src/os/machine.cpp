@@ -1,4 +1,3 @@
-// This machine's names and addresses.
 #include "os/machine.h"
 
 #include <fmt/format.h>

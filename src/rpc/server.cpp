@@ -250,23 +250,21 @@ Task<bool> Server::State::Greet(Session& session) {
 }
 
 Task<Result<Origin>> Server::State::Authenticate(Session& session, MessageHead head) const {
-  const auto envelope = DecodeEnvelope(std::move(head.head));
-  UPWELL_CO_TRY(envelope);
+  UPWELL_CO_LET(envelope, DecodeEnvelope(std::move(head.head)));
   pb::Hello hello;
   // The versions come first, since an old caller's hello need not parse.
-  const bool parsed = hello.ParseFromString(envelope->body);
+  const bool parsed = hello.ParseFromString(envelope.body);
   const auto oldest = static_cast<std::uint8_t>(std::min(hello.oldest_version(), 255U));
-  const Result<std::uint8_t> agreed = AgreeOnVersion({oldest, envelope->version}, options.wire);
+  const Result<std::uint8_t> agreed = AgreeOnVersion({oldest, envelope.version}, options.wire);
   // An old caller reads a refusal only in its own version.
-  session.version = agreed.ok() ? *agreed : envelope->version;
+  session.version = agreed.ok() ? *agreed : envelope.version;
   UPWELL_CO_TRY(agreed);
-  if (envelope->kind != Kind::kHello || head.cell_bytes != 0 || !parsed) {
+  if (envelope.kind != Kind::kHello || head.cell_bytes != 0 || !parsed) {
     co_return Error(Code::kInvalidArgument, "a connection must start with a hello");
   }
-  const auto account = co_await AccountOf(hello.token());
-  UPWELL_CO_TRY(account);
-  const auto priority = std::min<std::uint32_t>(hello.priority(), Raw(account->priority));
-  co_return Origin{.account = *account,
+  UPWELL_CO_LET(account, co_await AccountOf(hello.token()));
+  const auto priority = std::min<std::uint32_t>(hello.priority(), Raw(account.priority));
+  co_return Origin{.account = account,
                    .address = session.connection->PeerAddress(),
                    .client = TidyClientName(hello.client()),
                    .priority = static_cast<Priority>(priority)};
@@ -431,9 +429,8 @@ void Server::HandleRaw(std::uint16_t method, Terms terms, RawHandler handler) {
 }
 
 Status Server::Listen(const std::string& address) {
-  auto listener = state_->runtime.network().Listen(address);
-  UPWELL_TRY(listener);
-  state_->scope.Spawn(state_->Accept(std::move(*listener)));
+  UPWELL_LET(listener, state_->runtime.network().Listen(address));
+  state_->scope.Spawn(state_->Accept(std::move(listener)));
   return {};
 }
 

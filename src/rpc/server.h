@@ -50,20 +50,18 @@ class Server {
   // `Task<Result<Answer<M::Response>>>`.
   template <typename M, typename Handler>
   void Handle(Handler handler) {
-    HandleRaw(M::kId, {M::kAccess, M::kChannel, M::kIfAbandoned},
-              [handler](std::string text, Bytes cells,
-                        const Call& call) -> Task<Result<Answer<std::string>>> {
-                typename M::Request request;
-                if (!request.ParseFromString(text)) {
-                  co_return Error(Code::kInvalidArgument, "malformed request for method {}",
-                                  M::kId);
-                }
-                auto answer = co_await handler(request, std::move(cells), call);
-                UPWELL_CO_TRY(answer);
-                co_return Answer<std::string>{answer->message.SerializeAsString(),
-                                              std::move(answer->cells), std::move(answer->keep),
-                                              std::move(answer->late)};
-              });
+    HandleRaw(
+        M::kId, {M::kAccess, M::kChannel, M::kIfAbandoned},
+        [handler](std::string text, Bytes cells,
+                  const Call& call) -> Task<Result<Answer<std::string>>> {
+          typename M::Request request;
+          if (!request.ParseFromString(text)) {
+            co_return Error(Code::kInvalidArgument, "malformed request for method {}", M::kId);
+          }
+          UPWELL_CO_LET(answer, co_await handler(request, std::move(cells), call));
+          co_return Answer<std::string>{answer.message.SerializeAsString(), std::move(answer.cells),
+                                        std::move(answer.keep), std::move(answer.late)};
+        });
   }
 
   Status Listen(const std::string& address);

@@ -126,14 +126,12 @@ Task<Status> Client::AskForMap(std::string address, std::uint64_t known_version,
                                MonotonicTime deadline, bool* sent) {
   pb::MapRequest request;
   request.set_known_version(known_version);
-  auto reply = co_await caller_.Call<MapMethod>(address, request, deadline, {}, sent);
-  UPWELL_CO_TRY(reply);
-  if (reply->message.has_map()) {
-    auto map = ClusterMap::Decode(std::move(*reply->message.mutable_map()));
-    UPWELL_CO_TRY(map);
-    UPWELL_CO_TRY(view_->Offer(*std::move(map)));
+  UPWELL_CO_LET(reply, co_await caller_.Call<MapMethod>(address, request, deadline, {}, sent));
+  if (reply.message.has_map()) {
+    UPWELL_CO_LET(map, ClusterMap::Decode(std::move(*reply.message.mutable_map())));
+    UPWELL_CO_TRY(view_->Offer(std::move(map)));
   }
-  NotePosition(Version{reply->message.position()});
+  NotePosition(Version{reply.message.position()});
   co_return Status();
 }
 

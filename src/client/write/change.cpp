@@ -23,13 +23,12 @@ constexpr std::int64_t kFixedOverheadBytes = 64;
 constexpr std::int64_t kAckBytesPerShard = 40;
 
 Status EncodeEdit(const edit::CreateArray& edit, pb::Edit& out) {
-  const auto spec = CompleteSpec(edit.spec);
-  UPWELL_TRY(spec);
-  Encode(*spec, out.mutable_create_array()->mutable_spec());
-  out.mutable_create_array()->set_attached(spec->attached);
+  UPWELL_LET(spec, CompleteSpec(edit.spec));
+  Encode(spec, out.mutable_create_array()->mutable_spec());
+  out.mutable_create_array()->set_attached(spec.attached);
   // Each slice of an attached chunk would load all of it.
-  if (spec->attached) return {};
-  out.mutable_create_array()->set_slice_steps(SliceSteps(*spec, std::ssize(spec->fill_value)));
+  if (spec.attached) return {};
+  out.mutable_create_array()->set_slice_steps(SliceSteps(spec, std::ssize(spec.fill_value)));
   return {};
 }
 
@@ -172,10 +171,9 @@ Task<Result<std::shared_ptr<const Layout>>> CheckArray(Client& client,
     if (CheckWrites(transaction, writes, known->facts()->entry, goal).ok())
       co_return known->layout();
   }
-  const auto known = co_await RefreshArray(client, id);
-  UPWELL_CO_TRY(known);
-  UPWELL_CO_TRY(CheckWrites(transaction, writes, (*known)->facts()->entry, goal));
-  co_return (*known)->layout();
+  UPWELL_CO_LET(known, co_await RefreshArray(client, id));
+  UPWELL_CO_TRY(CheckWrites(transaction, writes, known->facts()->entry, goal));
+  co_return known->layout();
 }
 
 Status CheckSize(const PlannedChange& change) {
@@ -251,9 +249,8 @@ Task<Result<PlannedChange>> PlanChange(Client& client, const Transaction& transa
   for (const BoxWrite& write : transaction.writes) writes[ArrayId{write.array}].push_back(&write);
   std::map<ArrayId, std::shared_ptr<const Layout>> layouts;
   for (const auto& [id, of_array] : writes) {
-    auto layout = co_await CheckArray(client, transaction, id, of_array, goal);
-    UPWELL_CO_TRY(layout);
-    layouts[id] = *std::move(layout);
+    UPWELL_CO_LET(layout, co_await CheckArray(client, transaction, id, of_array, goal));
+    layouts[id] = std::move(layout);
   }
   for (const BoxWrite& write : transaction.writes) {
     if (write.cells.empty()) continue;
@@ -272,14 +269,12 @@ Task<Result<PlannedChange>> PlanStaged(Client& client, const pb::Change& staged)
   for (const pb::Part& part : staged.parts()) {
     auto known = client.view().FindArray(ArrayId{part.array()});
     if (!known) {
-      const auto found = co_await RefreshArray(client, ArrayId{part.array()});
-      UPWELL_CO_TRY(found);
-      known = *found;
+      UPWELL_CO_LET(found, co_await RefreshArray(client, ArrayId{part.array()}));
+      known = found;
     }
-    const auto box = DecodeBox(part.box());
-    UPWELL_CO_TRY(box);
-    UPWELL_CO_TRY(CheckWithinLargestShape(*known->layout(), *box));
-    change.parts.push_back({known->layout(), *box});
+    UPWELL_CO_LET(box, DecodeBox(part.box()));
+    UPWELL_CO_TRY(CheckWithinLargestShape(*known->layout(), box));
+    change.parts.push_back({known->layout(), box});
   }
   UPWELL_CO_TRY(CheckSize(change));
   CutParts(change);

@@ -6,7 +6,6 @@
 #include "base/sabotage.h"
 #include "client/cluster/calls.h"
 #include "client/cluster/metadata.h"
-#include "client/write/change.h"
 #include "client/write/staging.h"
 #include "client/write/tickets.h"
 #include "log/edits.h"
@@ -390,9 +389,8 @@ Task<Status> CheckShapesNow(Client& client, const Transaction& transaction) {
   }
   co_return co_await ForEach(
       expected.size(), kShapesCheckedAtOnce, [&](std::size_t i) -> Task<Status> {
-        const auto known = co_await RefreshArray(client, ArrayId{expected[i].array});
-        UPWELL_CO_TRY(known);
-        const auto facts = (*known)->facts();
+        UPWELL_CO_LET(known, co_await RefreshArray(client, ArrayId{expected[i].array}));
+        const auto facts = known->facts();
         const bool same = facts->entry.shape_version == Version{expected[i].shape_version};
         co_return same ? Status() : ShapeChanged(facts->entry);
       });
@@ -443,21 +441,19 @@ Task<Result<Version>> CommitShare(Client& client, const Transaction& transaction
 
 Task<Result<Version>> Commit(Client& client, const Transaction& transaction, bool* in_doubt) {
   if (transaction.share) co_return co_await CommitShare(client, transaction, in_doubt);
-  auto change = co_await PlanChange(client, transaction, Goal::kCommit);
-  UPWELL_CO_TRY(change);
+  UPWELL_CO_LET(change, co_await PlanChange(client, transaction, Goal::kCommit));
   if (!transaction.tickets.empty()) UPWELL_CO_TRY(co_await KnowCluster(client));
-  UPWELL_CO_TRY(AddTickets(client, transaction.tickets, change->message));
-  if (change->message.edits().empty() && !WritesCells(change->message)) co_return Version{};
-  co_return co_await RunAttempts(client, *change, Goal::kCommit, in_doubt);
+  UPWELL_CO_TRY(AddTickets(client, transaction.tickets, change.message));
+  if (change.message.edits().empty() && !WritesCells(change.message)) co_return Version{};
+  co_return co_await RunAttempts(client, change, Goal::kCommit, in_doubt);
 }
 
 Task<Result<std::string>> Prepare(Client& client, const Transaction& transaction) {
   if (transaction.share)
     co_return Error(Code::kInvalidArgument, "a collective write needs no tickets");
-  auto change = co_await PlanPart(client, transaction);
-  UPWELL_CO_TRY(change);
-  UPWELL_CO_TRY(co_await RunAttempts(client, *change, Goal::kPrepare, nullptr));
-  co_return MakeTicket(client, change->message);
+  UPWELL_CO_LET(change, co_await PlanPart(client, transaction));
+  UPWELL_CO_TRY(co_await RunAttempts(client, change, Goal::kPrepare, nullptr));
+  co_return MakeTicket(client, change.message);
 }
 
 Task<Status> StageForOthers(Client& client, PlannedChange& change) {
@@ -467,10 +463,9 @@ Task<Status> StageForOthers(Client& client, PlannedChange& change) {
 
 Task<Result<Version>> CommitUnderClaim(Client& client, const Transaction& transaction,
                                        std::uint64_t key) {
-  auto change = co_await PlanChange(client, transaction, Goal::kCommit);
-  UPWELL_CO_TRY(change);
-  change->message.set_claim_key(key);
-  co_return co_await RunAttempts(client, *change, Goal::kCommit, nullptr);
+  UPWELL_CO_LET(change, co_await PlanChange(client, transaction, Goal::kCommit));
+  change.message.set_claim_key(key);
+  co_return co_await RunAttempts(client, change, Goal::kCommit, nullptr);
 }
 
 Task<Result<Version>> CommitEdit(Client& client, pb::Edit edit, bool* in_doubt) {

@@ -80,18 +80,17 @@ Task<Status> Membership::Open() {
 }
 
 Task<Status> Membership::TryOpen() {
-  const auto identity = co_await ReadIdentity(disk_);
-  UPWELL_CO_TRY(identity);
+  UPWELL_CO_LET(identity, co_await ReadIdentity(disk_));
   if (!snapshot_loaded_) {
     const LogMachine::Options machine{options_.release.level, options_.ignore_hashes_through};
     UPWELL_CO_TRY(co_await bookmark_.Load());
     UPWELL_CO_TRY(co_await replica_.LoadSnapshot(log_store_, machine));
     bookmark_.OnBatch();
     snapshot_loaded_ = true;
-    empty_disk_ = !identity->has_value();
+    empty_disk_ = !identity.has_value();
   }
   UPWELL_CO_TRY(co_await follower_.DirectBarrier());
-  if (!log_.state().founded()) UPWELL_CO_TRY(co_await Found(identity->has_value()));
+  if (!log_.state().founded()) UPWELL_CO_TRY(co_await Found(identity.has_value()));
   UPWELL_CO_TRY(bookmark_.Check());
 
   // An archive that is away does not stop a node: nothing is written to it without its marker.
@@ -116,11 +115,10 @@ Task<Status> Membership::CheckLogAgainstArchive() {
 
 Task<Status> Membership::Found(bool directory_is_used) {
   // Looks at the archive first: a marker that another founder wrote meanwhile is no conflict.
-  const auto marked = co_await archive_.IsMarked();
-  UPWELL_CO_TRY(marked);
+  UPWELL_CO_LET(marked, co_await archive_.IsMarked());
   UPWELL_CO_TRY(co_await follower_.DirectBarrier());
   if (log_.state().founded()) co_return Status();
-  if (directory_is_used || *marked) {
+  if (directory_is_used || marked) {
     co_return Error(Code::kPermissionDenied,
                     "etcd holds no log, but the {} belongs to a cluster; check the settings, or "
                     "if etcd's data was lost, run `upwell recover`",

@@ -61,9 +61,8 @@ Answered<RenewLeaseMethod> GuessService::Renew(const pb::ReadRequest& request, c
   co_await leases_.AwaitListener(request.lease().session());
   std::optional<MonotonicTime> reading = clock_.ReadingIn(request);
   if (!reading) {
-    const auto checked = co_await clock_.Check();
-    UPWELL_CO_TRY(checked);
-    reading = *checked;
+    UPWELL_CO_LET(checked, co_await clock_.Check());
+    reading = checked;
   }
   leases_.Grant(request, call.from->account, {}, 0, answer.message);
   if (!Sabotaged("lease-outlives-member")) clock_.Sign(request, *reading, answer.message);
@@ -73,17 +72,16 @@ Answered<RenewLeaseMethod> GuessService::Renew(const pb::ReadRequest& request, c
 Answered<AwaitWritesMethod> GuessService::AwaitWrites(const pb::ReadRequest& request,
                                                       const Call& call) {
   do {
-    const auto plan = PlanRead(log_.state(), request);
-    UPWELL_CO_TRY(plan);
-    for (const Cut& cut : plan->selected.cuts)
-      UPWELL_CO_TRY(service_.CheckServing(*plan->layout, cut.chunk));
+    UPWELL_CO_LET(plan, PlanRead(log_.state(), request));
+    for (const Cut& cut : plan.selected.cuts)
+      UPWELL_CO_TRY(service_.CheckServing(*plan.layout, cut.chunk));
     // Cells may travel while other parts of their step are being written. Their lease follows.
-    if (FirstUnsettledStep(*plan) != kNoStep || ((request.has_cells() || !HasWholeChunks(*plan)) &&
-                                                 co_await FirstUnwrittenStep(*plan) != kNoStep))
+    if (FirstUnsettledStep(plan) != kNoStep || ((request.has_cells() || !HasWholeChunks(plan)) &&
+                                                co_await FirstUnwrittenStep(plan) != kNoStep))
       continue;
     // If this node has the whole step, all of its followers wait here. Together their guesses
     // would hold up those who read at once.
-    if (plan->layout->shard_strides[plan->layout->order_dim] != 0)
+    if (plan.layout->shard_strides[plan.layout->order_dim] != 0)
       co_await SleepUntil(next_follower_at_ = std::max(next_follower_at_ + kFollowerGap, Now()));
     co_return Answer<pb::Empty>{};
   } while (co_await log_.NextBatch(call.deadline));

@@ -80,12 +80,11 @@ Task<> ReadAdmission::FindCold(const Images::LayoutPtr& layout, std::span<const 
   ticket.missing_chunks_ = std::ssize(misses);
   std::ignore = co_await ForEach(misses.size(), kLookupsAtOnce, [&](std::size_t i) -> Task<Status> {
     // What has failed here fails again in the load, which says why.
-    const auto remote = co_await images_.FindRemote(layout, chunks[misses[i]], moment);
-    UPWELL_CO_TRY(remote);
-    if (remote->bytes == 0) co_return Status();
-    ticket.scheduler_ = remote->scheduler;
+    UPWELL_CO_LET(remote, co_await images_.FindRemote(layout, chunks[misses[i]], moment));
+    if (remote.bytes == 0) co_return Status();
+    ticket.scheduler_ = remote.scheduler;
     ticket.archive_bytes_.resize(chunks.size());
-    ticket.bytes_left_ += ticket.archive_bytes_[misses[i]] = LoadScheduler::CostOf(remote->bytes);
+    ticket.bytes_left_ += ticket.archive_bytes_[misses[i]] = LoadScheduler::CostOf(remote.bytes);
     co_return Status();
   });
 }

@@ -72,9 +72,8 @@ Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request)
     return Error(Code::kShapeChanged, "array '{}' has grown meanwhile", array->spec.name);
   }
   plan.layout = array->layout;
-  auto selected = SelectCuts(*array, request.selections());
-  UPWELL_TRY(selected);
-  plan.selected = *std::move(selected);
+  UPWELL_LET(selected, SelectCuts(*array, request.selections()));
+  plan.selected = std::move(selected);
   if (plan.selected.cuts.empty()) return Error(Code::kInvalidArgument, "the read names no chunk");
   return plan;
 }

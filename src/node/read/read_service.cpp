@@ -71,25 +71,23 @@ Answered<ReadMethod> ReadService::Respond(const pb::ReadRequest& request, const 
   if (request.guess()) guesses_.Hear(request.lease());
   const Semaphore::Permit planning = co_await admission_.AwaitPlanning(request);
   std::optional<MonotonicTime> reading;
-  auto plan = co_await PlanFreshly(request, call, reading);
-  UPWELL_CO_TRY(plan);
-  const Result<bool> has_weights = projector_.Plan(request, *plan);
-  UPWELL_CO_TRY(has_weights);
+  UPWELL_CO_LET(plan, co_await PlanFreshly(request, call, reading));
+  UPWELL_CO_LET(has_weights, projector_.Plan(request, plan));
   ReadAnswer answer;
-  answer.message.set_lacks_weights(!*has_weights);
-  if (!*has_weights) co_return answer;
+  answer.message.set_lacks_weights(!has_weights);
+  if (!has_weights) co_return answer;
   answer.message.set_map_version(Raw(log_.state().map_version));
-  spreader_.Advise(request, *plan, answer.message);
+  spreader_.Advise(request, plan, answer.message);
   if (answer.message.redirect()) co_return answer;
-  advice_.Note(*plan->layout, request, plan->selected.cuts, Now());
+  advice_.Note(*plan.layout, request, plan.selected.cuts, Now());
   const Version last_freed = log_.state().last_freed;
   Result<bool> copied = false;
-  if (request.detour() && !plan->moment.pinned) {
-    copied = co_await copier_.Bring(*plan);
+  if (request.detour() && !plan.moment.pinned) {
+    copied = co_await copier_.Bring(plan);
     UPWELL_CO_TRY(copied);
     ++helped_reads_;
   }
-  UPWELL_CO_TRY(co_await Serve(request, *plan, call.deadline, answer));
+  UPWELL_CO_TRY(co_await Serve(request, plan, call.deadline, answer));
   if (*copied)
     answer.message.set_tier(std::max<std::uint32_t>(answer.message.tier(), Raw(Tier::kDisk)));
   if (answer.message.busy()) co_return answer;
@@ -99,7 +97,7 @@ Answered<ReadMethod> ReadService::Respond(const pb::ReadRequest& request, const 
     UPWELL_CO_TRY(PlanRead(log_.state(), request));
   }
   if (request.guess()) {
-    co_await guesses_.Vouch(request, call, *plan, answer);
+    co_await guesses_.Vouch(request, call, plan, answer);
   } else if (!answer.message.unchanged()) {
     ++reads_;
     ++*reads_by_tier_.at(answer.message.tier());
@@ -136,9 +134,8 @@ Task<Result<ReadPlan>> ReadService::PlanFreshly(const pb::ReadRequest& request, 
     if (passed_barrier) co_return status.ok() ? std::move(plan) : status;
     if (status.ok() && fresh) {
       if (!reading && (helps || !timeless)) {
-        const auto checked = co_await clock_.Check();
-        UPWELL_CO_TRY(checked);
-        reading = *checked;
+        UPWELL_CO_LET(checked, co_await clock_.Check());
+        reading = checked;
         continue;
       }
       if (!helps || vouched_for == log_.state().map_version) co_return plan;
@@ -198,13 +195,13 @@ Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& 
           const auto use = passes_by && !ticket->IsCold(misses[i])
                                ? std::nullopt
                                : std::optional(MemoryUse::kLoads);
-          const auto loaded = co_await service_.Load(
-              plan.layout, plan.selected.cuts[misses[i]].chunk, plan.moment, use);
-          UPWELL_CO_TRY(loaded);
+          UPWELL_CO_LET(loaded,
+                        co_await service_.Load(plan.layout, plan.selected.cuts[misses[i]].chunk,
+                                               plan.moment, use));
           ticket->NoteLoaded(misses[i]);
-          cutter.Take(misses[i], loaded->image);
+          cutter.Take(misses[i], loaded.image);
           co_await cutter.Copy();
-          slowest = std::max(slowest, loaded->from);
+          slowest = std::max(slowest, loaded.from);
           co_return Status();
         }));
   }

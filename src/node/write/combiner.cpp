@@ -28,8 +28,7 @@ constexpr int kPatientTimeouts = 3;
 
 Result<std::vector<PlannedChange::Part>> Combiner::Check(const pb::Change& write,
                                                          const Account& account) const {
-  const auto rights = RightsOf(log_.state(), account);
-  UPWELL_TRY(rights);
+  UPWELL_LET(rights, RightsOf(log_.state(), account));
   const Status unfit(Code::kInvalidArgument, "the write cannot be combined");
   if (write.parts().empty() || log_.machine().Decided(IdOf(write))) return unfit;
   for (const pb::Edit& edit : write.edits()) {
@@ -42,7 +41,7 @@ Result<std::vector<PlannedChange::Part>> Combiner::Check(const pb::Change& write
     const auto array = log_.state().catalog->Find(ArrayId{part.array()});
     const auto box = DecodeBox(part.box());
     if (!array || !box.ok()) return unfit;
-    UPWELL_TRY(rights->CheckWrite(array->spec.name));
+    UPWELL_TRY(rights.CheckWrite(array->spec.name));
     UPWELL_TRY(write.has_share() ? CheckWithinLargestShape(*array->layout, *box)
                                  : array->Admits(*box));
     const std::int64_t bytes = BytesOf(*array->layout, *box);

@@ -53,9 +53,8 @@ PieceStore::PieceStore(const LogView& log, const NodeOptions& options, Runtime& 
       share_(options.disk_bytes, journal_, tiers.disk()) {}
 
 Task<Status> PieceStore::Recover(bool had_left) {
-  const auto found = co_await journal_.Recover();
-  UPWELL_CO_TRY(found);
-  for (const Journal::Found& piece : *found) {
+  UPWELL_CO_LET(found, co_await journal_.Recover());
+  for (const Journal::Found& piece : found) {
     // With a damaged identity, the journal may be of another life, whose log was longer.
     const Version staged_at = std::min(piece.staged_at, log_.state().version);
     const auto held = AddIntent(piece.key, piece.slot, staged_at);
@@ -87,10 +86,9 @@ Task<Status> PieceStore::TakeBackAwaitedPieces() {
   if (wanted.empty()) co_return Status();
   const auto pieces = co_await ReadSetAside(runtime_, disk_, std::move(wanted));
   if (!pieces.ok() || pieces->empty()) co_return pieces.status();
-  const auto slots = co_await journal_.Append(*pieces);
-  UPWELL_CO_TRY(slots);
+  UPWELL_CO_LET(slots, co_await journal_.Append(*pieces));
   for (std::size_t i = 0; i < pieces->size(); ++i) {
-    AddIntent((*pieces)[i].key, (*slots)[i], (*pieces)[i].staged_at);
+    AddIntent((*pieces)[i].key, slots[i], (*pieces)[i].staged_at);
   }
   co_return Status();
 }
@@ -412,11 +410,10 @@ Task<> PieceStore::MoveStragglers() {
 
 Task<Status> PieceStore::Move(std::vector<Piece> pieces, std::int64_t bytes) {
   co_await share_.MakeRoom(bytes);
-  const auto slots = co_await journal_.Append(pieces);
-  UPWELL_CO_TRY(slots);
+  UPWELL_CO_LET(slots, co_await journal_.Append(pieces));
   for (std::size_t i = 0; i < pieces.size(); ++i) {
     const auto piece = held_.find(pieces[i].key);
-    const JournalSlot slot = (*slots)[i];
+    const JournalSlot slot = slots[i];
     // An intent may have expired meanwhile, and been staged again.
     const bool same = piece != held_.end() && piece->second.staged_at == pieces[i].staged_at;
     journal_.Release(same ? std::exchange(piece->second.slot, slot) : slot);

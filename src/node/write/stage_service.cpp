@@ -27,20 +27,18 @@ constexpr std::int64_t kSmallWriteBytes = kMiB / 2;
 
 Result<StageService::Named> StageService::PiecesNamedBy(const pb::StageRequest& request,
                                                         const Account& account) const {
-  const auto rights = RightsOf(log_.state(), account);
-  UPWELL_TRY(rights);
+  UPWELL_LET(rights, RightsOf(log_.state(), account));
   Named named;
   Selected selected;
   for (const pb::StageRequest::Pieces& part : request.pieces()) {
     const auto array = log_.state().catalog->Find(ArrayId{part.array()});
     if (!array) return NoSuchArray(ArrayId{part.array()});
-    UPWELL_TRY(rights->CheckWrite(array->spec.name));
+    UPWELL_TRY(rights.CheckWrite(array->spec.name));
     const Layout& layout = *array->layout;
-    const auto box = DecodeBox(part.selection().box());
-    UPWELL_TRY(box);
+    UPWELL_LET(box, DecodeBox(part.selection().box()));
     // An append stages its pieces beyond the present shape, so only the commit checks that.
-    UPWELL_TRY(CheckWithinLargestShape(layout, *box));
-    UPWELL_TRY(selected.Add(layout, *box, part.selection()));
+    UPWELL_TRY(CheckWithinLargestShape(layout, box));
+    UPWELL_TRY(selected.Add(layout, box, part.selection()));
     for (const Cut& cut : std::span(selected.cuts).subspan(named.pieces.size())) {
       named.pieces.push_back(
           {{IdOf(request), part.part(), cut.chunk}, cut.box.cell_count() * layout.cell_bytes()});
@@ -101,19 +99,18 @@ Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const
   auto staging = request.has_whole()
                      ? combiner_.Combine(request, call, std::move(cells))
                      : Take(request, *call.from, std::move(cells), /*trusted=*/false);
-  auto response = co_await staging;
-  UPWELL_CO_TRY(response);
-  response->set_crowded(NoteWriter(*call.from));
-  co_return Answer<pb::StageResponse>{*std::move(response)};
+  UPWELL_CO_LET(response, co_await staging);
+  response.set_crowded(NoteWriter(*call.from));
+  co_return Answer<pb::StageResponse>{std::move(response)};
 }
 
 Answered<StageMethod> StageService::StageForwarded(const pb::ForwardedStage& forwarded,
                                                    const Call& /*call*/, Bytes cells) {
   const Origin from = Decode(forwarded.sender());
-  auto response = co_await OnBehalfOf(
-      from.requester, Take(forwarded.request(), from, std::move(cells), /*trusted=*/true));
-  UPWELL_CO_TRY(response);
-  co_return Answer<pb::StageResponse>{*std::move(response)};
+  UPWELL_CO_LET(response,
+                co_await OnBehalfOf(from.requester, Take(forwarded.request(), from,
+                                                         std::move(cells), /*trusted=*/true)));
+  co_return Answer<pb::StageResponse>{std::move(response)};
 }
 
 bool StageService::NoteWriter(const Origin& from) {
@@ -230,8 +227,7 @@ Task<Result<pb::StageResponse>> StageService::Keep(const pb::StageRequest& reque
                     request.total_bytes(), options_.address, most_bytes);
   }
   const bool copies = request.copy_began() != 0;
-  const auto entered = room_.Enter(request, named.bytes);
-  UPWELL_CO_TRY(entered);
+  UPWELL_CO_LET(entered, room_.Enter(request, named.bytes));
   std::optional<Semaphore::Permit> room;
   if (copies) {
     room = co_await memory_.Reserve(MemoryUse::kInbound, 2 * named.bytes);
@@ -248,14 +244,14 @@ Task<Result<pb::StageResponse>> StageService::Keep(const pb::StageRequest& reque
         const auto array = log_.state().catalog->Find(chunk.array);
         return array && log_.Owns(array->layout->ShardOf(chunk));
       },
-      *entered ? room_.untouchable_bytes() : 0);
+      entered ? room_.untouchable_bytes() : 0);
   UPWELL_CO_TRY(staged_at);
   // Before the receipt, and so before the commit: no reader may see the old cells after another has
   // seen the new.
   co_await leases_.EndOn(named.cuts);
   staged_bytes_ += named.bytes;
   pb::StageResponse response;
-  response.set_watched(*entered != nullptr);
+  response.set_watched(entered != nullptr);
   response.set_staged_at(Raw(*staged_at));
   response.set_receipt(receipts_.Issue(request, *staged_at, account));
   co_return response;

@@ -150,9 +150,8 @@ std::vector<Journal::Found> DecodeFrameHead(FramePlace place, std::span<const st
 Task<Result<Bytes>> ReadPiece(Runtime& runtime, std::shared_ptr<File> file, PieceKey key,
                               JournalSlot slot) {
   co_return co_await ReadTwiceIfDamaged([&]() -> Task<Result<Bytes>> {
-    const Result<Bytes> read = co_await ReadExactly(file, slot.offset, slot.stored_bytes);
-    UPWELL_CO_TRY(read);
-    auto check = [key, slot, cells = *read]() -> Result<Bytes> {
+    UPWELL_CO_LET(read, co_await ReadExactly(file, slot.offset, slot.stored_bytes));
+    auto check = [key, slot, cells = read]() -> Result<Bytes> {
       if (PieceChecksum(key, cells) == slot.checksum) {
         // The piece may be kept as an image. With its sectors, it would take the allocator's next
         // size.
