@@ -3,13 +3,13 @@
 ## The problem
 
 `src/` and `python/` held 83,120 lines, and were to end the release at 0.2.0's 76,340. No line was to be squeezed,
-and no documented feature dropped. This work removed about 1,200 lines, so it missed that goal by far.
+and no documented feature dropped. This work removed 1,140 lines, so it missed that goal by far.
 
 ## What each change saved
 
-| Change | Lines | Cost |
+| Change | Lines, about | Cost |
 | --- | --- | --- |
-| `UPWELL_LET` binds a result's value and passes on its failure, in place of a declaration and a check. | 600 | The name is not `const`, and its type is not written. It is less plumbing, but no less logic. |
+| `UPWELL_LET` binds a result's value and passes on its failure, in place of a declaration and a check. | 580 | The name is not `const`, and its type is not written. It is less plumbing, but no less logic. |
 | The build writes `_native.pyi`, which had repeated every binding by hand. | 235 | mypy needs a build first. The stub names no arguments, and wheels do not carry it. |
 | `Cluster::State::Run` takes a task's arguments, so public calls need no lambdas. One parser of addresses, and one conversion from a number to a cell. | 95 | Empty items in a list of addresses are now passed over. The C interface also takes float16 for the times that it appends. |
 | Two functions that nothing called, and unused includes. | 85 | |
@@ -38,4 +38,4 @@ most of `host`. `tiers`, `grid`, `log` and most of `node` were only searched wit
 ## What follows
 
 The lines that remain belong to features. Reaching 76,340 means giving some up. The largest that stand alone are
-`upwell serve`, with about 1,450 lines, and `upwell simulate`, with about 740.
+`upwell serve`, with about 1,500 lines, and `upwell simulate`, with about 740.
