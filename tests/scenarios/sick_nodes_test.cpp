@@ -86,6 +86,8 @@ const std::array kSicknesses{
     Sickness{"SlowProcessor", [](Ward& w) { w.patient->process->SlowDown(1000); }, " it"},
     Sickness{"ThinLink", [](Ward& w) { w.network.host_links[w.patient->host].bytes_per_s = 50e3; },
              " it"},
+    Sickness{"VeryThinLink",
+             [](Ward& w) { w.network.host_links[w.patient->host].bytes_per_s = 4e3; }, " it"},
     Sickness{"LongLink", [](Ward& w) { w.network.host_links[w.patient->host].latency = 50ms; },
              "slowly"},
     Sickness{"ClientsCannotReachIt", [](Ward& w) { w.network.Cut("client", w.patient->host); },
