@@ -42,9 +42,10 @@ Staging::Staging(Client& client, const PlannedChange& change, WriteId id, Retry&
     shards_.insert(piece.shard);
     bytes += piece.bytes;
   }
-  // The second hop would add more to a small write's time than the second copy does.
-  sends_once_ = !change.for_others && bytes > client.options().large_call_bytes();
-  if (sends_once_) crowded_window_bytes_ = bytes / kCrowdedWindowDivisor;
+  if (change.for_others || bytes <= client.options().large_call_bytes()) return;
+  crowded_window_bytes_ = bytes / kCrowdedWindowDivisor;
+  // One writer is limited by its link, but a crowd by the nodes, to whose work forwarding adds.
+  sends_once_ = !client.crowded();
 }
 
 void Staging::Resume(const pb::Change& staged) {
