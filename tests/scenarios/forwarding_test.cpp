@@ -66,6 +66,25 @@ TEST(Forwarding, AWriterGoesDirectIfTheNodesCannotForward) {
   EXPECT_EQ(scenario.Finish(), "");
 }
 
+TEST(Forwarding, ALargeWriteInACrowdSendsBothCopiesAFewAtATime) {
+  Scenario scenario(Scenario::Nodes(9));
+  User& rank = scenario.AddUser("rank", {.message_bytes = 64});
+  rank.client->NoteCrowded(true);
+  int stages = 0;
+  scenario.Hold([&](const Message& m) {
+    EXPECT_FALSE(m.Calls<ForwardedStageMethod>());
+    stages += m.Calls<StageMethod>() ? 1 : 0;
+    return m.Calls<StageMethod>();
+  });
+  const Future<Status> write = scenario.Write(rank, scenario.whole_step);
+  scenario.world.RunFor(100ms);
+  EXPECT_GT(stages, 0);
+  EXPECT_LE(stages, 40 / 8);  // It has forty pieces.
+  scenario.Release();
+  EXPECT_EQ(scenario.Await(write).message(), "");
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
 // After a handoff, two members may lack different shards.
 TEST(Forwarding, AMessageMayHaveNoPieceForOneOfItsMembers) {
   Scenario scenario(Scenario::Nodes(2));
