@@ -17,6 +17,8 @@ constexpr std::size_t kMaxTallies = 8192;
 // Holders are picked by hashing, so some node gets several tiles. Each must be a small part of the
 // mean.
 constexpr double kPartsOfMean = 1.25;
+// A step's tallies start from nothing, and its crowd is gone before any node has shed much.
+constexpr double kPartsInCrowd = 5;
 constexpr double kCrowdedMeans = 2;
 // A node sheds more and more readers until it has no more than this multiple of the mean. With a
 // higher gain in each `kLoadMemory`, it would swing.
@@ -68,11 +70,10 @@ LoadMeter::Spread LoadMeter::Note(const Layout& layout, ChunkKey chunk, ReaderId
   const std::uint32_t holders = std::clamp(chosen.width, 1U, nodes_);
   const std::uint32_t readers = Count(tile, reader, load, holders);
   if (readers < least_readers_ && !advice.crowded) return {};
-  // A step's tallies start from nothing, so they count double against the mean. But its copies
-  // serve only one crowd, so there the last halving of the skew is not worth them.
+  // A step's copies serve only one crowd, so there the last halving of the skew is not worth them.
   const double most = advice.crowded ? (nodes_ + 1) / 2 : nodes_;
   const double needed =
-      std::min({std::ceil((advice.crowded ? 2 : 1) * kPartsOfMean * tile.load / mean), most,
+      std::min({std::ceil((advice.crowded ? kPartsInCrowd : kPartsOfMean) * tile.load / mean), most,
                 std::ceil(1.0 * kLeastHolders * readers / least_readers_)});
   if (needed > 1 || advice.crowded || shed_ > 0) advice.width = static_cast<std::uint32_t>(needed);
   return advice;

@@ -60,7 +60,9 @@ std::uint32_t Holders::State::WidthFor(const Layout& layout, ChunkKey chunk,
   const auto found = advice.find(chunk);
   if (found == advice.end()) return 0;
   const Advice& last = found->second;
-  const bool same_shard = step == last.step || layout.shard_strides[layout.order_dim] == 0;
+  // The advice may have come with a guess, which is a step ahead of its reader.
+  const bool same_shard =
+      step == last.step || step + 1 == last.step || layout.shard_strides[layout.order_dim] == 0;
   const bool follows = step > last.step && step - last.step <= kStepsAdvised;
   const bool holds = (same_shard && now - last.when < kAdviceLasts) ||
                      (follows && now - last.when < kCrowdReturnsWithin);

@@ -1,4 +1,4 @@
-// When a late answer turns a process's reads away from a node.
+// Which holder a reader asks, by the advice and the answers that its process has had.
 #include "client/cluster/holders.h"
 
 #include <gtest/gtest.h>
@@ -27,6 +27,95 @@ TEST(Holders, ASilentNodeIsPassedOver) { EXPECT_EQ(AskedAfterAHedge(100ms), Node
 
 TEST(Holders, OneLateRequestLeavesTheReadersWithANodeThatAnswersOthers) {
   EXPECT_EQ(AskedAfterAHedge(1ms), NodeId{1});
+}
+
+// Eighteen nodes, of which the first two are the members of the only shard.
+class HoldersTest : public testing::Test {
+ protected:
+  HoldersTest() {
+    pb::ClusterMap message;
+    pb::ClusterMap::Shard& shard = *message.add_shards();
+    for (std::uint32_t id = 1; id <= 18; ++id) {
+      message.add_nodes()->set_id(id);
+      message.mutable_nodes()->rbegin()->set_state(pb::ClusterMap::NODE_UP);
+      if (id > 2) continue;
+      shard.add_members(id);
+      shard.add_nodes(id);
+      shard.add_roles(pb::ROLE_SERVING);
+    }
+    map_ = *ClusterMap::Decode(message);
+  }
+
+  static ChunkKey Chunk(std::uint32_t step, std::uint32_t variable = 0) {
+    ChunkKey chunk{ArrayId{1}, step};
+    chunk.tile[0] = variable;
+    return chunk;
+  }
+  void Advise(const ChunkKey& chunk, std::uint32_t width, bool crowded = false) {
+    pb::Spread advice;
+    advice.set_width(width);
+    advice.set_crowded(crowded);
+    holders_.NoteAdvice(layout_, chunk, advice, now_);
+  }
+  // The nodes that a thousand readers ask.
+  std::set<NodeId> Asked(const ChunkKey& chunk, bool wants_lease = false) {
+    std::set<NodeId> nodes;
+    for (std::uint64_t reader = 1; reader <= 1000; ++reader) {
+      nodes.insert(
+          holders_.Choose(map_, {}, layout_, {}, chunk, wants_lease, ReaderId{reader}, now_)->node);
+    }
+    return nodes;
+  }
+  int StepsShed() {
+    int shed = 0;
+    for (std::uint32_t step = 0; step < 200; ++step) {
+      const std::set<NodeId> nodes = Asked(Chunk(step));
+      EXPECT_EQ(nodes.size(), 1) << "a chunk would be needed on two nodes";
+      shed += nodes.contains(NodeId{2}) ? 1 : 0;
+    }
+    return shed;
+  }
+
+  ClusterMap map_;
+  Layout layout_;
+  Holders holders_;
+  const MonotonicTime now_{1h};
+};
+
+TEST_F(HoldersTest, AnOwnerShedsWholeStepsToAMemberThatIsLessBusy) {
+  Advise(Chunk(0), 1);
+  holders_.NoteAnswer(NodeId{1}, 0.5, 1ms, now_);
+  EXPECT_NEAR(StepsShed(), 100, 20);
+  holders_.NoteAnswer(NodeId{2}, 0.5, 1ms, now_);
+  EXPECT_EQ(StepsShed(), 0);
+}
+
+TEST_F(HoldersTest, AWideTileShedsOnlyToHoldersThatHaveItsCopies) {
+  Advise(Chunk(0), 4);
+  const std::set<NodeId> holders = Asked(Chunk(0));
+  EXPECT_EQ(holders.size(), 4);
+  EXPECT_EQ(Asked(Chunk(0), true), std::set{NodeId{1}});
+  for (const NodeId node : holders) holders_.NoteAnswer(node, node == NodeId{1} ? 1 : 0, 1ms, now_);
+  std::set<NodeId> others = holders;
+  others.erase(NodeId{1});
+  EXPECT_EQ(Asked(Chunk(0)), others);
+}
+
+TEST_F(HoldersTest, CrowdsForTwoVariablesShareNoHelperAndLeaveTheMembersAlone) {
+  std::set<NodeId> all;
+  for (const std::uint32_t variable : {0, 1}) {
+    Advise(Chunk(0, variable), 8, true);
+    all.merge(Asked(Chunk(0, variable), true));
+  }
+  EXPECT_EQ(all.size(), 16);
+  EXPECT_GT(*all.begin(), NodeId{2});
+}
+
+TEST_F(HoldersTest, ACrowdKeepsToItsHelpersWhileItGuessesTheNextStep) {
+  layout_.shard_strides[0] = 1;
+  Advise(Chunk(8), 8, true);
+  EXPECT_GT(*Asked(Chunk(7)).begin(), NodeId{2});
+  EXPECT_EQ(Asked(Chunk(6)), std::set{NodeId{1}});
 }
 
 }  // namespace
