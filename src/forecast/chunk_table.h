@@ -52,7 +52,6 @@ struct Chunk : Registry<Chunk>::Entry {
   PerCache<std::int8_t> visits_to_prove;  // Until one comes after the visit that it was loaded for.
   PerCache<bool> held;                    // Loaded there for a read that has yet to come.
   bool fresh = false;                     // Written, and not read since.
-  bool prized = false;                    // A `high` job has read it, and not as its first reader.
   bool loading = false;
   bool guessed = false;      // Asked of the archive on a guess, and not read since.
   bool speculative = false;  // The same, for no reader.

@@ -97,7 +97,6 @@ void Policy::OnRead(const std::shared_ptr<const Layout>& layout, const ChunkKey&
     const bool later_request = stream != nullptr && stream->heard() < now;
     chunk->odds = foreseen ? 0 : kOddsOfReturn * WeightOf(asker.requester.rank);
     if (std::exchange(chunk->fresh, false)) chunk->tile->unread_steps = 0;
-    chunk->prized |= chunk->visited() && asker.requester.rank == Rank::kHigh;
     if (s.popularity.OnRead(*chunk, foreseen, foreseen && stream != nullptr && stream->looping(),
                             asker.requester.rank, now)) {
       s.speculation.OnVisit(*chunk);
@@ -130,11 +129,6 @@ void Policy::OnWritten(const std::shared_ptr<const Layout>& layout, const ChunkK
 void Policy::OnInherited(const ChunkKey& key, MonotonicTime now) {
   if (Chunk* chunk = state_->chunks.Find(key))
     std::tie(chunk->odds, chunk->touched) = std::pair(1, now);
-}
-
-bool Policy::IsPrized(const ChunkKey& key) const {
-  const Chunk* chunk = state_->chunks.Find(key);
-  return chunk != nullptr && chunk->prized;
 }
 
 void Policy::OnStored(const ChunkKey& key, Tier tier, MonotonicTime now) {

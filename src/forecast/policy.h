@@ -59,10 +59,8 @@ class Policy {
   // A commit touched a chunk that this node owns.
   void OnWritten(const std::shared_ptr<const Layout>& layout, const ChunkKey& chunk,
                  MonotonicTime now);
-  // The node whose shard this one may come to own has the chunk in use.
+  // The node whose shard this one is about to own has the chunk in use.
   void OnInherited(const ChunkKey& chunk, MonotonicTime now);
-  // Whether `high` jobs come back to the chunk.
-  bool IsPrized(const ChunkKey& chunk) const;
 
   // A cached copy came or went, in memory or on disk. Storing it again replaces it.
   void OnStored(const ChunkKey& chunk, Tier tier, MonotonicTime now);

@@ -264,24 +264,21 @@ TEST(Holders, TheNextOwnerHasTheBlocksOnItsDisk) {
 
 // Gives what the other nodes load from the archive for the cells in use, as their owner goes. The
 // disks are full of cells that nobody reads any more, and have no room for a second copy.
-std::int64_t ArchiveReadsOfFullDisks(const std::function<void(Scenario&, Machine&)>& remove,
-                                     Priority priority = Priority::kNormal) {
+std::int64_t ArchiveReadsOfFullDisks(const std::function<void(Scenario&, Machine&)>& remove) {
   NodeOptions options = Scenario::Nodes(4);
   options.disk_bytes = 512 * kKiB;
-  options.scrub_rate_bytes_per_s = 0;
   ArraySpec spec = Scenario::Tiles();
   spec.shape = {2, 10, 128};
   Scenario scenario(options, 1, spec);
   World& world = scenario.world;
-  User& scanner = scenario.AddUser("scanner");
-  User& reader = scenario.AddUser("reader", {.priority = priority});
+  User& reader = scenario.AddUser("reader");
   const Box in_use{{0, 2}, {0, 10}, {0, 16}}, rest{{0, 2}, {0, 10}, {16, 128}};
   world.Run(scenario.testbed.Flush());
   EXPECT_TRUE(world.Run(Evict(scenario.testbed.client, true)).ok());
-  for (int round = 0; round < 3; ++round, world.RunFor(1s)) TimeARead(scenario, scanner, rest);
+  for (int round = 0; round < 3; ++round, world.RunFor(1s)) TimeARead(scenario, reader, rest);
   EXPECT_GT(Total(scenario, "disk_cache_evictions"), 0);
   EXPECT_TRUE(world.Run(Evict(scenario.testbed.client, false)).ok());
-  for (int round = 0; round < 3; ++round, world.RunFor(4s)) TimeARead(scenario, reader, in_use);
+  for (int round = 0; round < 3; ++round, world.RunFor(1s)) TimeARead(scenario, reader, in_use);
 
   Machine& owner = *scenario.Keepers().front();
   const auto loads_of_others = [&] {
@@ -314,12 +311,6 @@ TEST(Holders, AnOwnerThatIsDrainedHandsItsBlocksInUseToFullDisks) {
               scenario.world.Run(scenario.testbed.Drain(owner));
             }),
             0);
-}
-
-TEST(Holders, OnlyAHighJobHasASecondCopyOnFullDisks) {
-  const auto kill = [](Scenario&, Machine& owner) { owner.process->Kill(); };
-  EXPECT_EQ(ArchiveReadsOfFullDisks(kill, Priority::kHigh), 0);
-  EXPECT_GT(ArchiveReadsOfFullDisks(kill), 0);
 }
 
 // It needs the blocks of the shards that it will own, and only mirrors the others, at leisure.

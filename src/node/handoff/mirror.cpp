@@ -110,9 +110,6 @@ Task<> Mirror::Follow(MemberId owner, Feed& feed) {
   for (std::uint64_t since = 0; log_.state().InGoodStanding(owner);) {
     const auto copied = co_await CopyNew(log_.AddressOf(owner), feed, since, Pass::kAll);
     if (copied.ok()) since = *copied;
-    // Scans would otherwise leave `high` jobs no second copy.
-    if (copied.code() == Code::kNoSpace && log_.state().InGoodStanding(owner))
-      std::ignore = co_await CopyNew(log_.AddressOf(owner), feed, 0, Pass::kPrized);
     co_await Sleep(options_.upkeep_period * (copied.ok() ? 1 : 4));
   }
 }
@@ -122,42 +119,40 @@ Task<Result<std::uint64_t>> Mirror::CopyNew(std::string address, const Feed& fee
                                             std::uint64_t since, Pass pass) {
   pb::ListBlocksRequest request;
   for (const ShardId shard : feed.shards) {
-    if (pass >= Pass::kAll || Needs(feed, shard)) request.add_shards(Raw(shard));
+    if (pass == Pass::kAll || Needs(feed, shard)) request.add_shards(Raw(shard));
   }
   if (request.shards().empty()) co_return since;
   request.set_since(since);
-  request.set_in_memory(pass == Pass::kInUse || pass == Pass::kPrized);
-  request.set_prized(pass == Pass::kPrized);
+  request.set_in_memory(pass == Pass::kInUse);
   for (std::optional<std::uint64_t> serial;;) {
     UPWELL_CO_LET(page, co_await caller_.Call<ListBlocksMethod>(address, request,
                                                                 Now() + options_.failure_timeout));
     if (!serial) serial = page.message.serial();
     for (const pb::BlockName& name : page.message.blocks()) {
-      const Status copied = co_await CopyBlock(address, feed, name, pass);
-      if (request.in_memory()) tiers_.policy().OnInherited(Decode(name.chunk()), Now());
+      const Status copied = co_await CopyBlock(address, feed, name);
+      if (pass == Pass::kInUse) tiers_.policy().OnInherited(Decode(name.chunk()), Now());
       if (copied.code() == Code::kUnavailable || copied.code() == Code::kNoSpace) co_return copied;
     }
     if (!page.message.has_last()) co_return *serial;
     *request.mutable_after() = page.message.last();
-    if (pass >= Pass::kAll) co_await Sleep(kPausePerPage);
+    if (pass == Pass::kAll) co_await Sleep(kPausePerPage);
   }
 }
 
 // The next owner copies at full speed, and lets the blocks compete for space like any others.
 Task<Status> Mirror::CopyBlock(const std::string& address, const Feed& feed,
-                               const pb::BlockName& name, Pass pass) {
+                               const pb::BlockName& name) {
   const ChunkKey chunk = Decode(name.chunk());
   const Version version{name.version()};
   const std::optional<ShardId> shard = ShardOf(chunk);
   DiskCache& disk = tiers_.disk();
   if (!shard) co_return Status();
-  const bool at_leisure = !Needs(feed, *shard);
-  const bool spare = at_leisure && pass != Pass::kPrized;
+  const bool spare = !Needs(feed, *shard);
   if (!spare) disk.Promote(chunk);
   if (disk.VersionOf(chunk) >= version) co_return Status();
   const std::int64_t most_bytes = log_.state().catalog->Find(chunk.array)->layout->chunk_bytes();
   if (spare && !disk.HasRoomForSpare(most_bytes)) co_return Error(Code::kNoSpace, "no free space");
-  const auto turn = at_leisure ? co_await spare_turns_.Acquire() : Semaphore::Permit();
+  const auto turn = spare ? co_await spare_turns_.Acquire() : Semaphore::Permit();
   const MonotonicTime began = Now();
   {
     const auto room = co_await tiers_.memory().Reserve(MemoryUse::kPrefetch, most_bytes);
@@ -166,7 +161,7 @@ Task<Status> Mirror::CopyBlock(const std::string& address, const Feed& feed,
     if (co_await disk.Put(chunk, version, block.cells, spare))
       mirrored_bytes_ += std::ssize(block.cells);
   }
-  if (at_leisure && std::exchange(requests_seen_, requests_) != requests_)
+  if (spare && std::exchange(requests_seen_, requests_) != requests_)
     co_await Sleep(std::min(kRestsPerCopy * (Now() - began), kLongestRest));
   co_return Status();
 }
@@ -184,7 +179,6 @@ Answered<ListBlocksMethod> Mirror::List(const pb::ListBlocksRequest& request) {
     const auto shard = version ? ShardOf(chunk) : std::nullopt;
     if (!shard || std::ranges::count(request.shards(), Raw(*shard)) == 0) continue;
     if (request.in_memory() && tiers_.memory().Find(chunk) == nullptr) continue;
-    if (request.prized() && !tiers_.policy().IsPrized(chunk)) continue;
     pb::BlockName& name = *answer.message.add_blocks();
     Encode(chunk, name.mutable_chunk());
     name.set_version(Raw(*version));

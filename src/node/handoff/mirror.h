@@ -49,7 +49,7 @@ class Mirror {
   };
 
   // A handoff waits for the first two, which leave out the shards that this node will not own.
-  enum class Pass : std::uint8_t { kInUse, kNeeded, kAll, kPrized };
+  enum class Pass : std::uint8_t { kInUse, kNeeded, kAll };
 
   bool WillOwn(ShardId shard) const;
   bool Needs(const Feed& feed, ShardId shard) const;
@@ -58,8 +58,7 @@ class Mirror {
   Task<> Follow(MemberId owner, Feed& feed);
   Task<Result<std::uint64_t>> CopyNew(std::string address, const Feed& feed, std::uint64_t since,
                                       Pass pass);
-  Task<Status> CopyBlock(const std::string& address, const Feed& feed, const pb::BlockName& name,
-                         Pass pass);
+  Task<Status> CopyBlock(const std::string& address, const Feed& feed, const pb::BlockName& name);
 
   const LogView& log_;
   const NodeOptions& options_;
