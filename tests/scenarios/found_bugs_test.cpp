@@ -342,6 +342,37 @@ TEST(FoundBugs, ARankThatGivesUpIsHeardThoughTheCommitterRestarts) {
   EXPECT_TRUE(scenario.LogsWithin(3s, [](const pb::Record& r) { return r.change().give_up(); }));
 }
 
+// In S3, two listings within one second have the same time.
+TEST(FoundBugs, AnAttachThatNeverCommitsLeavesNoIndexOfAShardBehind) {
+  for (std::uint64_t seed = 1, tried = 0; tried < 30; ++seed) {
+    World world(seed);
+    Testbed testbed(world, {Scenario::Nodes(2)});
+    Witness& witness = testbed.witness;
+    ArraySpec spec = Scenario::Tiles();
+    spec.shape = {1, 8, 8};
+    ArrayModel& array = witness.AddArray(spec, kValueBytes, 1);
+    array.takes_files = true;
+    witness.MakeFiles(array);
+    const SourcePart& part = array.parts.front();
+    if (!testbed.sources.IsBucket(part.path) || !part.zarr || part.zarr->shards.empty()) continue;
+    ++tried;
+    Client& client = testbed.client;
+    world.Run(testbed.AwaitWhole());
+    ASSERT_TRUE(world.Run(Commit(client, {.edits = {edit::CreateArray{array.spec}}})).ok());
+    const ArrayId id = (*world.Run(OpenArray(client, spec.name)))->array_id();
+    testbed.sources.on_tape.insert(part.path);  // So that the first attach reads no index.
+    const auto first = world.Run(PrepareSource(client, id, 0, array.parts));
+    testbed.sources.attached.insert(part.path);
+    testbed.sources.Spoil();
+    std::ignore = world.Run(PrepareSource(client, id, 0, array.parts));
+    testbed.sources.Restore();
+    ASSERT_TRUE(world.Run(Commit(client, {.edits = {*first}})).ok());
+    const Handle handle = *world.Run(witness.Open(client, array));
+    EXPECT_EQ(world.Run(witness.Read(testbed.client, handle, {array.Slab(0, 1)})).message(), "");
+    EXPECT_FALSE(witness.Verdict().has_value()) << seed;
+  }
+}
+
 TEST(FoundBugs, ARecoveryPointThatIsSlowToStoreIsNotOvertakenForEver) {
   NodeOptions options = Scenario::Nodes(3);
   options.checkpoint_interval = 100ms;
