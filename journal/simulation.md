@@ -106,6 +106,17 @@ Of the 100,000 from 40,500,000, eight failed at `913d7a4`.
 | 40595358 | A deposed committer logged a collective write, while one rank still waited at the new one. | Any verdict on the id ends the wait. |
 | 40568948, 40572115 | A writer learned of a newer map just after it had planned, and slept for a second. | The answer wakes it. |
 | 40577661 | A read found a block of a second layout damaged. Only the scrub had it built again. | The scrub looks at once at what reads have met. |
+| 40572844 | A node kept the index of a Zarr shard that it had read while the file was garbled. | Damage drops the cached indexes. |
+| 40519735 | A healthy node was put in quarantine, and stayed there. | See [the observers](sick-nodes.md), which were reworked. The seed was not replayed. |
+
+Of about 99,000 from 51,650,000, nine failed at `be752e4`.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 51747977 | **A chunk of an attached Zarr store read as fill.** A second attach, which was then refused, had cached a shard's index while the file was away. In S3 its listing had the same second as the first, and so the same key. | The key has the file's stamp. |
+| 51680087, 51716826, 51741183, 51745409 | A node aborted when it looked up the address of a member that had gone during a suspension. | Such a member has an empty address, and the call fails. |
+| 51716686, 51732219, 51739063 | A rank that gave up took "not now" from a restarted committer for an answer, so the others waited for 10 s. | It asks again. |
+| 51730638 | Where requests are billed, an empty mark outlasted its shard's data by 132 s, and 120 are allowed. | An empty shard is collected without the rest. This seed was only shown to finish in that time. |
 
 ## Planted bugs that seeds seldom catch
 
