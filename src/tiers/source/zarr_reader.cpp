@@ -47,7 +47,11 @@ Task<Result<ZarrReader::Chunk>> ZarrReader::Fetch(PinnedPart part, Coords place,
   for (const int dim : zarr.key_dims()) number = number * inner[dim] + place[dim] % inner[dim];
   Chunk chunk{PathOf(*part, shard)};
   const auto load = [this, part, shard] { return LoadIndex(part, shard); };
-  const std::string key = fmt::format("{} {}", zarr.pinned_at_ns(), chunk.path);
+  // Two listings within one second have the same time in S3, but not the same stamps.
+  const std::optional<int> listed =
+      IsPinnedByTime(*part) ? std::nullopt : RowInListing(*part, shard);
+  const std::string key =
+      fmt::format("{} {} {}", zarr.pinned_at_ns(), listed ? zarr.stamps(*listed) : 0, chunk.path);
   UPWELL_CO_LET(index, co_await (part.any_stamp ? load() : indexes_.Get(key, load)));
   const std::size_t offset = number * sizeof(IndexRow);
   if (index->rows.empty()) co_return chunk;
