@@ -47,6 +47,7 @@ MODELS = {
 }
 
 SINK_PORT = 7398
+FORKERS = 40
 PAST_STEPS = 16
 THINK_S = 2  # For each read of a chunk's size, as in the `brinewater` size of the workloads.
 FORK = multiprocessing.get_context("fork")
@@ -116,6 +117,15 @@ def send_bare(args: argparse.Namespace, ranks: range) -> list[float]:
             list(threads.map(send, sinks))
         times.append(round(time.time() - start, 3))
     return times
+
+
+def fork_each(run: Any, args: argparse.Namespace, shares: list[range], out: Any) -> None:
+    """One process that started a thousand would take half a minute, so several do."""
+    for i in range(min(len(shares), FORKERS)):
+        if len(shares) <= FORKERS:
+            FORK.Process(target=run, args=(args, shares[i], out)).start()
+        else:
+            FORK.Process(target=fork_each, args=(run, args, shares[i::FORKERS], out)).start()
 
 
 def run_ranks(args: argparse.Namespace, numbers: range, out: Any) -> None:
@@ -239,8 +249,7 @@ def main() -> None:
         print(json.dumps({"ranks": len(mine), "step_s": send_bare(args, mine)}))
         return
     count = min(args.processes or len(mine), len(mine))
-    for i in range(count):
-        FORK.Process(target=run_ranks, args=(args, mine[i::count], out), daemon=True).start()
+    fork_each(run_ranks, args, [mine[i::count] for i in range(count)], out)
     patience_s = max(0, args.start - time.time()) + len(args.steps) * args.period + 90
     steps = list(zip(*(out.get(timeout=patience_s) for _ in range(count)), strict=True))
     figures: dict[str, Any] = {"ranks": len(mine)}
