@@ -125,10 +125,29 @@ TEST_P(CombinedLand, WaitsForTheCommitBeforeItOnlyUntilItsBatchIsFull) {
   scenario_.AwaitHeld();
   stages = 0;
   for (const bool fills : {false, true}) {
-    for (int i = 0; i < kMiB / kStep / 2; ++i) Write(0);
+    for (int i = 0; i < kMiB / kStep; ++i) Write(0);
     world_.RunFor(50ms);
     EXPECT_EQ(stages > 0, fills);
   }
+}
+
+TEST_P(CombinedLand, WithLargerPiecesIsForProcessesAndNotForThreads) {
+  const ArraySpec spec{.name = "wide", .shape = {9, kStep}, .dtype = "uint8", .chunks = {1, kStep}};
+  ASSERT_TRUE(world_.Run(Commit(client_, {.edits = {edit::CreateArray{spec}}})).ok());
+  reader_ = *world_.Run(OpenArray(client_, "wide"));
+  int combined = 0;
+  scenario_.Hold([&](const Message& m) {
+    pb::StageRequest sent;
+    combined += m.Calls<StageMethod>() && sent.ParseFromString(m.envelope.body) && sent.has_whole();
+    return false;
+  });
+  ASSERT_EQ(scenario_.Await(Write(0)).message(), "");
+  EXPECT_EQ(combined, 1);
+  for (int i = 0; i < 8; ++i) Write(i);
+  world_.RunFor(1s);
+  combined = 0;
+  ASSERT_EQ(scenario_.Await(Write(0)).message(), "");
+  EXPECT_EQ(combined, 0);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "client/write/write.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <optional>
 
 #include "base/limits.h"
@@ -18,9 +20,11 @@ namespace {
 
 // A write that the horizon overtakes this often is too slow ever to commit.
 constexpr int kMaxIds = 3;
-// With more for each shard, a write's bytes cost more than its messages, and the extra hop through
-// a combiner loses. See journal/write-path.md.
-constexpr std::int64_t kMostCombinedBytesPerShard = 8 * kKiB;
+// With more for each shard, a write's bytes cost more than its messages. The hop through a combiner
+// then pays only if each rank is a process, since those may be thousands, and not if ranks are
+// threads that share connections. See journal/write-path.md.
+constexpr std::int64_t kSmallBytesPerShard = 8 * kKiB;
+constexpr int kLeastThreadedWrites = 4;
 constexpr std::size_t kShapesCheckedAtOnce = 32;
 // Waiting in line is no lack of progress, so the timeout runs only after this many turns in vain.
 constexpr int kFreeGiveWays = 4;
@@ -115,9 +119,10 @@ Status Refusal(const pb::CommitResponse& response) {
 const ClusterMap::Node* Attempt::ChooseCombiner(const ClusterView::Routes& routes) const {
   std::int64_t bytes = 0;
   for (const PieceRef& piece : change_.pieces) bytes += piece.bytes;
-  if (!client_.crowded() || routes.map->level() < Level::kRelease03 || bytes == 0 ||
-      bytes > client_.options().large_call_bytes() ||
-      bytes > staging_.shard_count() * kMostCombinedBytesPerShard || !message_.prepared().empty() ||
+  const bool pays = bytes <= staging_.shard_count() * kSmallBytesPerShard ||
+                    client_.view().most_writes() < kLeastThreadedWrites;
+  if (!client_.crowded() || !pays || routes.map->level() < Level::kRelease03 || bytes == 0 ||
+      bytes > client_.options().large_call_bytes() || !message_.prepared().empty() ||
       message_.claim_key() != 0 || (EditsCatalog(message_) && !message_.has_share())) {
     return nullptr;
   }
@@ -346,6 +351,9 @@ Status Attempt::Fail(const Status& cause) const {
 
 Task<Result<Version>> RunAttempts(Client& client, PlannedChange& change, Goal goal,
                                   bool* in_doubt) {
+  ClusterView& view = client.view();
+  if (const int writes = ++view.writes(); writes > view.most_writes()) view.most_writes() = writes;
+  const absl::Cleanup ended = [&] { --view.writes(); };
   bool unwatched = false;
   int gave_way = 0;
   std::optional<Retry> giving_way;

@@ -19,7 +19,7 @@ namespace {
 constexpr int kFillingDivisor = 4;
 // A full batch waits for nothing, which would only leave the disks idle. These also keep it well
 // within the limits of one commit.
-constexpr std::int64_t kFullBytes = kMiB;
+constexpr std::int64_t kFullBytes = 2 * kMiB;
 constexpr std::size_t kMostWrites = 1024;
 constexpr std::size_t kMostPieces = 4 * kMaxChunksPerMessage;
 constexpr int kPatientTimeouts = 3;
