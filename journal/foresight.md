@@ -64,3 +64,46 @@ follows PyTorch's protocol, but is not PyTorch.
   once. At 100 ms a block, workers waited 0.6 to 0.7%.
 - Finding and planning a read costs about 0.45 ms of Python. On 3,000 chunks of 256 bytes, which had never been
   written, a sum took 5.2 processor-seconds instead of 3.9.
+
+## A shuffled loader that announces nothing
+
+Three processes read windows of three steps in a shuffled order, from four arrays that are larger than the caches. With
+prefetch off the nodes took 1,073 to 1,128 MB from the archive. Each row is two or more runs on a busy machine.
+
+| Change | MB from the archive | MB prefetched in vain |
+| --- | --- | --- |
+| None | 1,331 to 1,392 | 227 to 412 |
+| No speculation, which was the first suspect | 1,338 to 1,412 | 266 to 432 |
+| No guesses of any kind | 1,235 (one run) | 0 |
+| Crowds need more requests after false starts | 1,259 to 1,280 | 39 to 63 |
+| That, and the disk ignores counts while they mislead | 1,093 to 1,132 | 45 to 98 |
+
+So there were two causes. A few shuffled reads look like a pool's sweep. And each chunk is read exactly three times, so
+evicting by popularity kept those that were finished with. The job took 7.3 to 7.7 s, against 7.1 to 7.4 s with prefetch
+off, so it is still about 3% slower.
+
+- Ignoring counts in memory too made `epochs` load 38% more and `forecast` 10% more in `upwell simulate`. It was left out.
+- Doubt for each tile learned too slowly (169 to 353 MB in vain). Doubt for the whole node delayed a true sweep of another
+  tile, which a unit test caught. So it is for the node, and spares tracks that are in exact order.
+
+## Announcing again
+
+A new owner knew nothing of the lists that the old one had. The announcer now asks for the map once a second, since a
+scheduler reads nothing and would not hear of it. It sends again only what the job has not passed, or a small job would
+have all of its chunks loaded twice.
+
+## PyTorch itself
+
+PyTorch 2.13's `DataLoader` read 198 shuffled windows of two variables from cold, with four workers that paused for 150 ms
+on each sample. Every value was checked. These are single runs, on a machine with a load of over 100.
+
+| Loader | Reads that were already there | Workers waited in all, s |
+| --- | --- | --- |
+| Without the sampler | 0 of 396 | 6.66 |
+| Forked workers | 362 of 396 | 0.23 |
+| `spawn` | 391 of 396 | 0.05 |
+| Persistent workers, over two epochs | 762 of 792 | 0.88 |
+| `prefetch_factor=4`, `drop_last` | 361 of 392 | 0.34 |
+| `in_order=False` | 386 of 396 | 0.18 |
+| `DistributedSampler` | 191 of 198 | 0.31 |
+| No workers, and pauses of 40 ms | 393 of 396 | 0.13 |

@@ -42,3 +42,21 @@ gfortran 12 passes a name from `associate` to a `contiguous` argument of assumed
 The module now packs for itself, by `select rank`. The test of all argument forms then found that an empty
 section such as `(2:0)` arrives with an extent of -1. gfortran 12 does not compile a whole assumed-size array
 or `z%im` as the argument, with 0.1.0's module or this one; a section or a pointer works.
+
+## xarray's own backend tests
+
+The classes `CFEncodedBase` (in memory and on dask), `ZarrBase` and `TestZarrRegionAuto` of xarray 2026.9 were pointed
+at a cluster. 254 pass and 83 fail. One more failed for a wrong value, which is mended: objects that were all NaN
+came back as empty text. A wrong `append_dim` now gets an error that says so, and `shards` is accepted in an encoding.
+
+| Failures | Why |
+| --- | --- |
+| 26 | Both refuse the call, but with other words or another type of error. |
+| 21 | Upwell chooses its own chunks, text widths and units of time, and takes or reports no Zarr codec or `fill_value`. |
+| 20 | They open the store with zarr-python, or use an option that only Zarr or netCDF has. |
+| 11 | They expect a warning that Upwell has no cause to give, or the reverse. |
+| 3 | Upwell allows more: a region may cut a chunk, a later append may repeat `encoding`, and `mode="a"` updates a variable's attributes. |
+| 2 | Upwell refuses more: `append_dim` with `region`, and an append that would overwrite a coordinate. |
+
+A marker of bytes for text, as in `{"dtype": "S1", "_FillValue": b"X"}`, was accepted for a moment. The marker then
+read back as the text "X", so it is refused again, as xarray does.
