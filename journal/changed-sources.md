@@ -72,6 +72,10 @@ and time gave other cells in silence. Only a checksum from before the change can
 The nodes fill those objects at the scrub's rate, and `--refresh` at full speed. Until then a touched file is refused,
 and `--trust-times` is the way on. Files with no blocks on disk are passed over, since they are on tape.
 
+In three alternating runs of `analysis.attached_stores` on a quiet machine, attaching 500 MiB in 256 chunks took 0.77 s
+instead of 0.63 s. The other stores, and all cold reads, differed by less than their runs did, except that the smallest read
+took 11 ms instead of 7. The nodes now also read each large source in a directory once.
+
 The first version noted the checksums of a part that was not committed yet among a node's first reads. A refresh of what
 0.2.0 had attached then vouched for itself. The test of 0.2.0's stored cluster caught it.
 

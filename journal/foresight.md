@@ -57,6 +57,34 @@ Each store has its default compression, and in the second table that is probably
 28.1 s for the first two rows, and 27.4 s for the loader, since guessing copies an array this small. The loader
 follows PyTorch's protocol, but is not PyTorch.
 
+### On quiet machines
+
+The same command with `--days 240 --side 512`, on machines of 8 cores that ran nothing else. Each is the median of three
+cold runs, in seconds.
+
+| 400 ms a block, 100 MiB/s | Alone | Upwell (worst) | Zarr | TensorStore | Icechunk | Upwell's workers waited, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| Climatology with flox, threads | 25.2 | 25.3 (25.7) | 28.9 | 28.4 | 29.2 | 0.19 to 0.21 |
+| The same, `distributed` | 27.3 | 27.8 (28.2) | 31.6 | 30.9 | 31.8 | 0.21 to 0.25 |
+| Anomalies, threads | 26.0 | 26.6 (26.7) | 29.5 | 29.2 | 29.6 | 0.20 to 0.26 |
+| The same, `distributed` | 30.3 | 29.8 (29.9) | 33.6 | 33.3 | 33.5 | 0.01 to 0.05 |
+| xclim, threads | 25.2 | 24.8 (24.8) | 28.2 | 28.0 | 28.2 | 0.19 to 0.24 |
+| The same, `distributed` | 26.1 | 26.4 (26.6) | 30.1 | 29.7 | 30.5 | 0.16 to 0.26 |
+| Rolling mean, threads | 29.8 | 29.4 (30.1) | 32.8 | 33.9 | 34.1 | 0.18 to 0.20 |
+| The same, `distributed` | 51.8 | 60.1 (64.3) | 57.2 | 59.5 | 70.2 | 0.01 |
+| Shuffling loader | 26.5 | 26.8 (27.5) | 28.3 | 29.1 | 29.3 | 0.28 to 0.32 |
+
+| No pause, 8 MiB/s | Upwell's bytes at that rate | Upwell (worst) | Zarr | TensorStore | Icechunk |
+| --- | --- | --- | --- | --- | --- |
+| Climatology, threads | 10.6 | 10.7 (11.0) | 15.0 | 15.1 | 15.0 |
+| The same, `distributed` | 10.6 | 11.1 (11.3) | 15.4 | 15.4 | 15.2 |
+| 50 stations | 10.6 | 10.5 (10.6) | 14.9 | 15.1 | 14.9 |
+| Shuffling loader | 10.6 | 10.5 (10.8) | 15.9 | 15.9 | 15.9 |
+
+One wait of 50 ms for each worker's first block is already 0.2% of such a job. The rolling mean on `distributed` varies by a
+fifth or more on every store, and its workers hardly wait for reads. An earlier pair of climatology runs on `distributed` waited
+0.24 and 0.30%. Of the loader's 120 reads, 68 to 110 were already there.
+
 ## Misses and costs
 
 - The first blocks of a cold job wait for the archive, whatever is announced. At 100 ms a block, a job of 12 s waited 2 to 3%.
@@ -81,6 +109,10 @@ prefetch off the nodes took 1,073 to 1,128 MB from the archive. Each row is two 
 So there were two causes. A few shuffled reads look like a pool's sweep. And each chunk is read exactly three times, so
 evicting by popularity kept those that were finished with. The job took 7.3 to 7.7 s, against 7.1 to 7.4 s with prefetch
 off, so it is still about 3% slower.
+
+Over the 38 workloads of `upwell simulate` with seed 7, the archive's bytes are at most 1.27 times those with prefetch off,
+except for `latecomers`, which takes 103 MiB against 70 as it did before. The two changes raised the stall share of `floats`
+from 14.3 to 14.7%, and the archive's bytes of `mosaic` by 7%. `forecast` stayed at 0.33%.
 
 - Ignoring counts in memory too made `epochs` load 38% more and `forecast` 10% more in `upwell simulate`. It was left out.
 - Doubt for each tile learned too slowly (169 to 353 MB in vain). Doubt for the whole node delayed a true sweep of another
