@@ -20,7 +20,9 @@ void Semaphore::Permit::GiveBack(std::int64_t amount) {
 
 Semaphore::Request::Request(Semaphore& semaphore, std::int64_t wanted, MonotonicTime deadline)
     : Entry(CurrentRequester(), wanted, deadline), owner(semaphore) {
-  owner.queue_.Push(*this, owner.capacity_, owner.credit_);
+  // Under a rule, the credit is only for a user who has a rival.
+  const std::int64_t credit = std::max(owner.capacity_, owner.rule_ ? 0 : owner.credit_);
+  owner.queue_.Push(*this, credit, owner.credit_);
   owner.Grant();  // It may have overtaken one that does not fit.
 }
 

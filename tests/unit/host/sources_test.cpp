@@ -125,7 +125,8 @@ class ZarrPinnedByTime : public PinnedZarr {
   }
 };
 
-TEST_F(PinnedZarr, OutlastsANewModeALinkACopyAndTar) {
+// With checksums it needs no user's word, as tests/cluster/test_attached.py shows.
+TEST_F(PinnedZarr, OutlastsANewModeALinkACopyAndTarOnceVouchedFor) {
   fs::permissions(zarr / "c/0/0", fs::perms::owner_read);
   fs::create_hard_link(zarr / "c/0/0", place / "backup");
   fs::rename(zarr / "c/1", place / "away");
@@ -134,6 +135,10 @@ TEST_F(PinnedZarr, OutlastsANewModeALinkACopyAndTar) {
   fs::last_write_time(zarr / "c/1/1", std::chrono::floor<std::chrono::seconds>(
                                           fs::last_write_time(place / "away/1")));
   WriteFile(zarr / "c/0/.stray", "new");
+  for (const auto& [row, column] : {std::pair(0, 0), {1, 0}, {1, 1}})
+    EXPECT_THAT(Fetch(row, column), HasSubstr("under its old size and modification time"));
+  std::this_thread::sleep_for(20ms);
+  vouched_at_ns = TimeNs();
   EXPECT_EQ(Fetch(0, 0) + Fetch(0, 1) + Fetch(1, 0) + Fetch(1, 1), "oldfilloldold");
 }
 
