@@ -24,7 +24,26 @@ instance. The figures are shares of a modelled store's rate, from `load_schedule
 A probe at common moments of the wall clock would measure the true delay, but clocks that disagree would raise it
 without bound. It was not built. **Unsolved:** nodes that have only ever seen a queue take it for latency.
 
-The price of never idling the archive is that a user with one thread gets 20 to 31% beside one with 256, not 43%.
+## A user with one thread
+
+At first such a user got 17 to 29% beside one with 256 threads, where 0.2.0 gave it 43% by idling the archive. There
+were two causes. Its four loads reach three nodes in bursts, and its credit in the fair queue was one window, which is
+one load. And its own loads past the window made requests late, which passed for a slower store and raised every
+node's estimate. The same model showed that two users filled only a third of a store that had really become slower.
+
+| Change | The one thread's share | Fill of a store that became slower, in six cases |
+| --- | --- | --- |
+| Before | 17%, and 27% with noisy latency | 32 to 88% |
+| A credit of four windows alone | 28%, 38% | 55 to 94% |
+| Never raise the estimate, with a credit of 16 windows | 43%, 41% | 10 to 58% |
+| Raise it to the quickest of 32, with a credit of four | 39%, 37% | 15 to 89% |
+| Windows below one load, by resting between loads | 4 to 18% | 42 to 99% |
+| **Kept:** a credit of tens of loads, and raise it to the delay for each load under way, less the noise | 34 to 46% over six seeds | 41 to 98% |
+
+Resting failed because a user is owed a turn only when the other has had one, so the light user rested too. The
+kept rule fills a slower store better in four of the six cases, and worse where its latency is also noisy (about 50%
+and 75%, against 88% and 82%). No node can tell latency from a queue by itself, so this remains a trade. The credit is
+64 MiB, and only applies beside another user: a lone user with it went past the window for that long.
 
 ## The policy
 
