@@ -9,6 +9,7 @@
 #include "client/read/read.h"
 #include "client/write/write.h"
 #include "scenarios/scenario.h"
+#include "wire/ahead_methods.h"
 #include "wire/holder_methods.h"
 #include "wire/methods.h"
 
@@ -168,6 +169,30 @@ TEST(Holders, AHelperTellsAGuessWhetherToWaitForWriters) {
   ASSERT_TRUE(world.Run(Commit(crowd.scenario.testbed.client, grow)).ok());
   crowd.box[0] = {2, 3};
   EXPECT_TRUE(world.Run(crowd.AskDirectly(helper, true))->message.awaits_writes());
+}
+
+TEST(Holders, AFollowerMayFetchAFullChunkBeforeItsStepHasSettled) {
+  Scenario scenario(Scenario::Nodes(3));
+  World& world = scenario.world;
+  Client& client = scenario.testbed.client;
+  ASSERT_TRUE(
+      world.Run(Commit(client, {.edits = {edit::Resize{scenario.array.id, {3, 10, 16}}}})).ok());
+  scenario.array.NoteLength(3, scenario.testbed.witness.Tick());
+  User& user = scenario.AddUser("user");
+  const Box box{{2, 3}, {0, 1}, {0, 2}};
+  const std::string owner = scenario.Keepers().front()->address;
+  const auto is_released = [&](bool has_cells) -> Task<bool> {
+    const Reader& reader = *user.handle.reader;
+    const ReadBuffer buffer(reader.layout(), {&box, 1}, std::vector<std::byte*>());
+    pb::ReadRequest request = RequestFor(client, reader, buffer, buffer.shares.front());
+    request.set_has_cells(has_cells);
+    co_return (co_await client.caller().Call<AwaitWritesMethod>(owner, request, Now() + 1s)).ok();
+  };
+  ASSERT_TRUE(scenario.Await(scenario.Write(user, box)).ok());
+  EXPECT_FALSE(world.Run(is_released(false))) << "the rest of its chunk is yet to come";
+  ASSERT_TRUE(scenario.Await(scenario.Write(user, {{2, 3}, {1, 2}, {0, 2}})).ok());
+  EXPECT_TRUE(world.Run(is_released(false)));
+  EXPECT_FALSE(world.Run(is_released(true))) << "it can have no lease yet";
 }
 
 TEST(Holders, AFewReadersKeepToTheOwner) {

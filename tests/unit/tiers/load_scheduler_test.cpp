@@ -107,7 +107,7 @@ INSTANTIATE_TEST_SUITE_P(Slowed, Sharing, testing::Values(1, 100));
 
 constexpr Store kFast{.nodes = 8, .chunk_bytes = 128 * kKiB, .rate_bytes_per_s = 200 * kMiB};
 
-TEST_P(Sharing, AUserWithOneThreadGetsAGoodShareBesideOneWithMany) {
+TEST_P(Sharing, AUserWithOneThreadGetsAboutHalfBesideOneWithMany) {
   for (const Duration jitter : {0ms, 30ms}) {
     const auto served = Serve({.jitter = jitter, .loads_at_rest = 40}, {{256}, {1}});
     EXPECT_GT(served[1].share, 0.75 * served[0].share);
@@ -126,6 +126,13 @@ TEST_P(Sharing, FillsAStoreWhoseLatencyVaries) {
   cached.cached_percent = 30;
   slowed.quick_for = 2s;
   for (const Store& store : {noisy, cached, slowed}) EXPECT_GT(Serve(store, {{256}})[0].share, 0.9);
+}
+
+TEST_P(Sharing, TwoUsersFillAStoreThatHasBecomeSlower) {
+  Store slowed = kFast;
+  slowed.quick_for = 2s;
+  const auto served = Serve(slowed, {{256}, {256}});
+  EXPECT_GT(served[0].share + served[1].share, 0.8);
 }
 
 TEST_P(Sharing, ALightHighJobIsQuickAndCostsTheOthersLittle) {
