@@ -70,6 +70,21 @@ TEST(LargeCluster, DoesNotCollapseWhenTheCommitterIsLate) {
   EXPECT_EQ(CommitterIsLateOnce(kNodes, 2ms), "");
 }
 
+// Within half a second, once all members have turned from a silent committer to etcd.
+std::int64_t BarriersWithoutCommitter() {
+  NodeOptions options = Scenario::Nodes(kNodes);
+  options.limits.direct_followers = kNodes;
+  Scenario scenario(options);
+  scenario.world.RunFor(1s);
+  scenario.Committer().process->Pause();
+  scenario.world.RunFor(500ms);
+  const std::int64_t before = scenario.cluster.log.barriers;
+  scenario.world.RunFor(500ms);
+  return scenario.cluster.log.barriers - before;
+}
+
+TEST(LargeCluster, AsksEtcdAboutOnceAMillisecond) { EXPECT_LT(BarriersWithoutCommitter(), 750); }
+
 TEST(LargeCluster, RelaysSpareAnEtcdThatIsSlowerStill) {
   EXPECT_EQ(CommitterIsLateOnce(NodeLimits().direct_followers, 4ms), "");
 }
@@ -241,7 +256,7 @@ TEST(Sabotage, BlameLoadedDisk) {
 TEST(Sabotage, FloodEtcd) {
   active_sabotage = "flood-etcd";
   const absl::Cleanup repair = [] { active_sabotage.clear(); };
-  EXPECT_NE(CommitterIsLateOnce(kNodes, 2ms), "");
+  EXPECT_GE(BarriersWithoutCommitter(), 750);
 }
 
 TEST(Sabotage, FixedTimeout) {

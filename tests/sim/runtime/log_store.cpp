@@ -20,6 +20,7 @@ Task<Result<bool>> SimLogStore::Append(std::uint64_t number, std::string batch) 
 }
 
 Task<Result<std::uint64_t>> SimLogStore::Barrier() {
+  ++barriers;
   return Call([this]() -> Result<std::uint64_t> { return last_batch(); });
 }
 
