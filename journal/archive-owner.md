@@ -82,10 +82,13 @@ of those stored anything.
 | One probe for all objects of an update. | A listing says which request gave each name, and only the probe's page counts. |
 | A removal needs no probe if the collector's listing vouched for the name. | The same. |
 | A pulse is a copy of the last. | It can come to be only in the chain's place, so no listing need show the two. |
-| A shard is collected every eighth interval, unless a user freed data. | Garbage only stays longer. |
+| A shard is collected every sixteenth interval, unless a user freed data. | Garbage only stays longer. |
 
 That leaves five requests for each update, so the least number of shards, 64, decided the bill: their puts alone were 576 a minute.
 A new cluster on S3 therefore has just its eight for each founder. One that exists keeps its shards.
+
+The bill is then 444 a minute in one run, or 13% of what it was, and 360 of those are the 72 updates. Collecting every eighth
+interval gave 457. A tenth needs four requests for each update and fewer pulses, or only 16 shards, which would limit the cluster's growth for good.
 
 | Not built | Why |
 | --- | --- |
