@@ -10,38 +10,74 @@ that clients could not reach stopped every step. A crash cost a step 2.2 s: one 
 | Clients report their waits | A read's time depends on where its cells lie, so a cold node looks sick. Old clients report nothing, and any user could accuse. Not built. |
 | A node times its own heartbeats | It cannot see that nobody can connect to it, and a sick committer makes everyone late. Not built. |
 | The committer asks about suspects | This was 0.2.0's way. It needs a suspicion first, and does not scale to asking about everyone. Removed. |
-| **Three standing observers for each node** | One mechanism gives second opinions, slowness, blocked ports and crashes. It costs each node 12 small calls a second. |
+| **Three standing observers for each node** | One mechanism gives second opinions, slowness, blocked ports and crashes. It costs each node 16 small calls a second. |
 
 Clients report only that a node is out of reach, which no peer can see. A sick node is expelled rather than given a new
 state, so routing, relays and old clients needed no change.
 
-## What went wrong on the way
+## Does a write need a particular node?
 
-The worst mistake showed only on separate machines. In a step of 5.85 GB to 16 nodes, and again under an overload of
-readers, three or four healthy nodes were taken out within a minute. Every link was full, so nobody did more than the
-median, and nobody counted as busy. Now a link that carries more than a broken one could is excused, unless the node's
-own loop wakes late, and so is every node while most are late.
+A late piece could simply go to another node. But a member answers reads from its lease because every write passes it, so
+a writer that skips a member in good standing would put a barrier on every read, or a second list of holders into the log.
+That was not built.
 
-The simulator found these:
+A write does skip a member as soon as it is expelled. The log counts the cells written in the newest step, and settles the
+step once it is whole. Leases cover only settled steps, so the step that is being written waits for none. "Its tile has
+not been written at this step" would not do, because ranks share tiles, and "it lies after the newest published step" fails
+for arrays that never publish. At first this held only after a proved crash. Extending it to every expulsion removed a kind
+of record, and took a new step after a silent failure from 2.0 s to under 1.4 s in the simulator.
 
-- Any node with a quarter more work than the median counted as busy. A sick committer always has more, and in a quiet
-  cluster noise excused others. Work that any node does with ease now explains nothing.
-- At 256 nodes a busy node was taken out, because its relay spares it most heartbeats, and its load reached the committer
-  a second late. A rising load is now news.
-- A clock that runs 9% slow made a held probe look late, and 4 of 1,500 runs kept a healthy node out for good. Taking a
-  tenth off every hold cured that, but a node that ran a tenth of the time was then often missed for over 3 s. An observer
-  now learns each subject's drift from its quickest answer.
-- One late round in five seconds prolonged a quarantine. Release now uses the same running score as the verdict.
+## A choked link
 
-Two gaps are left. A committer that is very slow, or whose link is choked, cannot judge itself: it is replaced, registers
-again, and is taken out only after 6 or 7 s. And a thin link that is never queued passes small probes.
+The first version let steps take up to 12.9 s. Logging the committer's evidence at every tick showed these causes.
+
+| Cause | Change | What it gained |
+| --- | --- | --- |
+| Ranks waited for a combiner that had been expelled, since it still answered their probes. | A probe fails for a node that is no longer a member. | In network namespaces a step had taken 22 s, 18 of them after the verdict. On separate machines, steps have since ended within 1.5 s of it, unless the link was etcd's leader's or the node was first expelled as silent. |
+| The node counted bytes as it queued them in its sockets, and averaged them, so a choked link passed for a full one for 1.5 to 2 s. | It reads its machine's interface counters, eight times a second. | By itself it lost. With a limit of 26 MB/s, verdicts took 4 to 9 s, against 2 to 4, because an interface also counts the packets that are dropped further on. With 40 MB/s in one direction they take 1.4 to 2.5 s. |
+| Handshakes with ranks used a fifth of a core, which was more than on other nodes, and excused it. | A loop excuses lateness only if it wakes late itself. | Not measured apart from the last. |
+| It was expelled as silent, registered again, and got its shards back. | A node that returns without a restart is on trial. | A step had taken 6.2 s, with the second verdict after 5 s. |
+| A slow committer could not judge itself, and its late answers kept it in office. | An answer that is late without excuse counts as none. | Simulated, it is replaced after 1.4 s instead of 2.0. With the trial, steps are calm after 3 s instead of 9. |
+| A writer looked for a silent node every 800 ms instead of every 400. | It counts from the last answer. | Up to 0.4 s. |
+
+A thin link that never queues used to pass unnoticed. Padding every probe would cost an idle node 30 MB/s, so an observer
+pads one after a small answer that was slower than another's, once in ten seconds at most.
+
+## Healthy nodes that were taken out
+
+- In a step of 5.85 GB to 16 nodes every link was full, so nobody did more than the median, and three or four nodes were
+  taken out within a minute. Now a full link excuses a node, and so does the lateness of most others.
+- "Clients cannot reach it" came 2 s after a restart. Idle clients found their old connections dead one after another, and
+  the new run had no clients yet, so one complaint was enough. Starved clients complained too. Both have a story now.
+- Two nodes on each of four machines of two cores were taken out 17 times in five minutes. Padded probes were compared after
+  an allowance had been taken off, which made nearly any difference threefold, and a node that waited for a core seemed
+  idle. With both mended, eight nodes and their clients on four cores ran for three minutes, and five through ten restarts,
+  with no verdict. The price is that a node under a processor quota now counts as busy.
+- A stricter limit for coming back from quarantine kept a healthy node on a crowded machine out for three minutes. It now
+  applies only to the trial.
+- At 256 nodes a busy node's load reached the committer a second late, through its relay. A change is now news.
+- Probes used to be held at their subject, so that a crash showed at once. A slow clock then looked like a late answer, and
+  correcting for that kept one node in 100,000 simulated runs out for good. Probes are no longer held.
 
 ## Crashes
 
-A refused connection does not prove that a process is gone, since a firewall that rejects does the same while the node goes
-on answering. The orderly close of a waiting connection, followed by a refusal, does.
+A firewall refuses connections too, so a crash is an orderly close followed by a refusal. A killed process takes about 0.1 s
+to free its memory before the kernel closes its sockets, and a probe that arrives meanwhile turns the close into a reset. A
+crash was then found only by its silence. So observers keep one connection on which they send nothing. The committer's
+observers take over without a vote, which took the verdict on a crashed committer from 0.33 to 0.49 s down to CRASHC.
 
-The dead node's readers still hold leases, and the committer must tell from the log alone that none covers a write. "Its
-tile has not been written at this step" fails, because ranks share tiles. "It lies after the newest published step" fails
-for arrays that never publish. "It is the newest step" would stop readers from fetching an unpublished step as soon as it
-is written. So the log counts the cells written in the newest step, and settles it once it is whole.
+## Rules that were switched off in turn
+
+Each was judged by the stories of sick nodes, large clusters and slow disks, and by 100 seeds.
+
+| Rule | Outcome |
+| --- | --- |
+| No extra time for a node or committer that refuses connections; delays noted from a relay's word; a cap on the timeout's stretch; a node with more requests or processor time than the median is busy | Nothing failed. Deleted. |
+| A slow disk must lag 20 times as much as the others | Nothing failed. Replaced by "unless most lag". |
+| Most nodes are late; half a core is busy; no shards for 15 timeouts after a bad disk | Nothing failed, but they only ever spare a node or stop it flapping, and the first was needed on real machines. Kept. |
+| Terms that double | Nothing failed. Kept, with a new story. |
+| The busiest of slow links; complaints against the median; patience when most are silent; waiting for better nodes than a bad disk | A test failed. Kept. |
+
+## Figures
+
+FIGURES
