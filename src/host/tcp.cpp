@@ -7,6 +7,7 @@
 
 #include <cerrno>
 
+#include "base/scope.h"
 #include "base/status.h"
 #include "host/address.h"
 #include "host/socket_owner.h"
@@ -18,6 +19,9 @@ namespace {
 // The kernel gives up on a peer that has acknowledged nothing for this long, probes included.
 constexpr int kDeadAfterMs = 30'000;
 constexpr int kProbeAfterSeconds = 10;
+// When thousands of ranks connect at once, some first packets are lost. The kernel waits a second
+// before it sends those again, but only this long for any other packet.
+constexpr Duration kRedialAfter = 200ms;
 constexpr int kBacklog = 65'535;
 
 using Endpoints = std::shared_ptr<const addrinfo>;
@@ -84,7 +88,9 @@ Task<Result<std::unique_ptr<ByteStream>>> ConnectTcp(Runtime& runtime, Poller& p
   UPWELL_CO_TRY(endpoints);
 
   const addrinfo* endpoint = endpoints->get();
-  auto stream = co_await Dial(poller, *endpoint, address, same_user);
+  auto first = co_await Within(Now() + kRedialAfter, Dial(poller, *endpoint, address, same_user));
+  if (!first) first = co_await Dial(poller, *endpoint, address, same_user);
+  auto stream = *std::move(first);
   while (!stream.ok() && (endpoint = endpoint->ai_next) != nullptr) {
     stream = co_await Dial(poller, *endpoint, address, same_user);
   }

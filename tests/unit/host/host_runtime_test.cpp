@@ -1,4 +1,6 @@
 #include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -17,6 +19,35 @@ TEST(HostRuntime, AnEarlierTimerOvertakesALaterOne) {
   EXPECT_TRUE(loop->Run(Within(began + 1h, SleepFor(5ms))).has_value());
   EXPECT_FALSE(loop->Run(Within(Now() + 5ms, SleepFor(1h))).has_value());
   EXPECT_GE(Now() - began, 10ms);
+}
+
+// A listener whose queue is full drops the first packet of a connection.
+TEST(HostRuntime, ALostFirstPacketCostsFarLessThanASecond) {
+  sockaddr_in place{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  auto* address = reinterpret_cast<sockaddr*>(&place);
+  socklen_t size = sizeof place;
+  const Fd listener(socket(AF_INET, SOCK_STREAM, 0));
+  const Fd queued(socket(AF_INET, SOCK_STREAM, 0));
+  ASSERT_EQ(bind(listener.get(), address, size), 0);
+  ASSERT_EQ(listen(listener.get(), 0), 0);
+  ASSERT_EQ(getsockname(listener.get(), address, &size), 0);
+  ASSERT_EQ(connect(queued.get(), address, size), 0);
+  const auto make_room = [&]() -> Task<> {
+    co_await Sleep(50ms);
+    const Fd accepted(accept(listener.get(), nullptr, nullptr));
+  };
+  const auto runtime = *HostRuntime::Create();
+  const auto time_connect = [&]() -> Task<Duration> {
+    Scope scope;
+    scope.Spawn(make_room());
+    const MonotonicTime began = Now();
+    const std::string name = fmt::format("127.0.0.1:{}", ntohs(place.sin_port));
+    EXPECT_TRUE((co_await runtime->network().Connect(name)).ok());
+    co_return Now() - began;
+  };
+  const Duration took = runtime->Run(time_connect());
+  EXPECT_GT(took, 50ms);
+  EXPECT_LT(took, 950ms);
 }
 
 TEST(HostRuntime, AnInterruptCancelsTheTask) {
