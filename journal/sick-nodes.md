@@ -34,7 +34,7 @@ The first version let steps take up to 12.9 s. Logging the committer's evidence 
 | Cause | Change | What it gained |
 | --- | --- | --- |
 | Ranks waited for a combiner that had been expelled, since it still answered their probes. | A probe fails for a node that is no longer a member. | In network namespaces a step had taken 22 s, 18 of them after the verdict. On separate machines, steps have since ended within 1.5 s of it, unless the link was etcd's leader's or the node was first expelled as silent. |
-| The node counted bytes as it queued them in its sockets, and averaged them, so a choked link passed for a full one for 1.5 to 2 s. | It reads its machine's interface counters, eight times a second. | By itself it lost. With a limit of 26 MB/s, verdicts took 4 to 9 s, against 2 to 4, because an interface also counts the packets that are dropped further on. With 40 MB/s in one direction they take 1.4 to 2.5 s. |
+| The node counted bytes as it queued them in its sockets, and averaged them, so a choked link passed for a full one for 1.5 to 2 s. | It reads its machine's interface counters, eight times a second. | By itself it lost. With a limit of 26 MB/s, verdicts took 4 to 9 s, against 2 to 4, because an interface also counts the packets that are dropped further on. With 40 MB/s in one direction, seven of eight took 1.4 to 2.5 s, and one 4.0. |
 | Handshakes with ranks used a fifth of a core, which was more than on other nodes, and excused it. | A loop excuses lateness only if it wakes late itself. | Not measured apart from the last. |
 | It was expelled as silent, registered again, and got its shards back. | A node that returns without a restart is on trial. | A step had taken 6.2 s, with the second verdict after 5 s. |
 | A slow committer could not judge itself, and its late answers kept it in office. | An answer that is late without excuse counts as none. | Simulated, it is replaced after 1.4 s instead of 2.0. With the trial, steps are calm after 3 s instead of 9. |
@@ -51,8 +51,8 @@ pads one after a small answer that was slower than another's, once in ten second
   the new run had no clients yet, so one complaint was enough. Starved clients complained too. Both have a story now.
 - Two nodes on each of four machines of two cores were taken out 17 times in five minutes. Padded probes were compared after
   an allowance had been taken off, which made nearly any difference threefold, and a node that waited for a core seemed
-  idle. With both mended, eight nodes and their clients on four cores ran for three minutes, and five through ten restarts,
-  with no verdict. The price is that a node under a processor quota now counts as busy.
+  idle. With both mended, eight nodes and their clients on four cores ran for three minutes, and five through 30 restarts,
+  with no verdict. Nor was there one in five minutes on those four machines. The price is that a node under a processor quota now counts as busy.
 - A stricter limit for coming back from quarantine kept a healthy node on a crowded machine out for three minutes. It now
   applies only to the trial.
 - At 256 nodes a busy node's load reached the committer a second late, through its relay. A change is now news.
@@ -64,7 +64,12 @@ pads one after a small answer that was slower than another's, once in ten second
 A firewall refuses connections too, so a crash is an orderly close followed by a refusal. A killed process takes about 0.1 s
 to free its memory before the kernel closes its sockets, and a probe that arrives meanwhile turns the close into a reset. A
 crash was then found only by its silence. So observers keep one connection on which they send nothing. The committer's
-observers take over without a vote, which took the verdict on a crashed committer from 0.33 to 0.49 s down to CRASHC.
+observers take over without a vote, which took the verdict on a crashed committer from between 0.33 and 0.49 s (three trials) to
+0.06 s (one).
+
+After a crash 95% of the ranks finish within 0.45 s, but one or two took a second. Their machine lost 1.6% of its first
+packets of connections, which Linux sends again only after that long. A caller now dials again after 200 ms. A test shows
+that, but it was not timed on separate machines.
 
 ## Rules that were switched off in turn
 
@@ -80,4 +85,27 @@ Each was judged by the stories of sick nodes, large clusters and slow disks, and
 
 ## Figures
 
-FIGURES
+`forecast` at the `eighth` size, on 8 nodes of 4 cores and 4 client machines, with TLS. One run of 585 s met all of these
+faults in turn, while other work shared the network. No call failed, and no cell was wrong. Between faults the jobs stalled
+0.1 to 0.4% in each 5 s, and a step took 0.3 to 1.3 s, mostly 0.6. The last two columns cover the two steps and periods of 5 s that
+began 3 s or more after the fault.
+
+| Fault | Verdict after, s | Step that met it, s | Later steps, s | Later stall, % |
+| --- | --- | --- | --- | --- |
+| Link cut to 100 Mbit/s, the last time the committer's | 2.1, 4.0, 2.4, 2.1 | 2.7, 2.2, 2.2, 0.7 | 0.3 to 1.2 | 0.12 to 0.30 |
+| A tenth of the speed | 1.3, 2.3, 1.4 | | 0.4 to 0.7 | 0.16 to 0.50 |
+| Clients cannot reach it | 2.5, 2.3, 2.0 | | 0.3 to 1.0 | 0.19 to 0.44 |
+| Nobody can reach it | 2.6, 1.2, 3.0 | | 0.4 to 1.0 | 0.21 to 0.71 |
+| Cut off from its peers for 45 s | 0.9, 1.0, once each | | 0.7 to 1.2 | 0.12 to 0.23 |
+| A crash during a step, the last time the committer's | 0.19, 0.09, 0.10, 0.06 | 1.01, 1.03, 0.94, 0.46 | 0.3 to 1.2 | 0.16 to 0.40 |
+
+The longest read took 0.71 s. The second choked step began 2.9 s after the fault and took 2.2 s, a miss. Probably the readers had
+turned away, and the idle link passed its probes until the step came.
+
+In three earlier runs, one of the three machines with a member of etcd stalled the jobs by 40 to 70% for 5 to 10 s when its
+link was choked. The other two did not, so that was presumably etcd's leader, which every lease depends on. Nothing moves it.
+
+With 25 seeds in place of 3, two of the 400 stories of `SickNode` miss their bound, both with a sick committer.
+
+With clients that give up after 3 s, none of 236,000 operations failed during 30 planned stops on 8 cores. On 4 cores, where
+reads took up to 14 s all along, 17 of 38,000 failed during 10 stops, all in one process of 48 threads.
