@@ -68,7 +68,7 @@ they are 96 MiB, and take 46 to 55. The ranks need about 10 ms to wake, and a co
 roofline is about 90 ms with plain journals, and 70 with compressed ones.
 
 A trace of every write showed the cause: those tiles were combined. A node's first batch had one write, and all the
-others waited for its commit, so the disk was idle for the first 50 ms. Forwarding, leases and write-back played no part.
+others waited for its commit, so the disk was idle for the first 50 ms. That trace had no jobs, and so no leases.
 
 These are medians of 13 to 19 steps in ms, with no jobs. The clusters of one column ran side by side and took turns, on
 a machine that others were using, so only a column compares. Single steps ranged from 77 to over 1,000.
@@ -100,7 +100,7 @@ virtual machines, that won only where neither the ranks' machines nor the commit
 
 | Ranks of 178 KB | Combined | Straight | 0.2.0 |
 | --- | --- | --- | --- |
-| 750 on four machines, 16 nodes, no jobs. First step, then the median of six. | 0.38, 0.27 | 0.49, 0.19 | 0.77, 0.24 |
+| 750 on four machines, 16 nodes, no jobs. First step, then the median of six. | 0.38, 0.25 | 0.49, 0.19 | 0.77, 0.24 |
 | 375 on one machine, 8 nodes, with jobs | 0.27 | 0.62 | 0.55 |
 | 1,500 on two machines, 26 nodes, with jobs | 0.7 to 1.1 | 1.1 to 14.8 | |
 
