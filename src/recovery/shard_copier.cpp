@@ -80,10 +80,8 @@ Task<Status> ShardCopier::CopyObject(const std::string& name,
   if (const Status copy = (co_await ReadSound(destination_, name, copies, blocks)).status();
       copy.code() != Code::kDataLoss) {
     UPWELL_CO_TRY(copy);
-    if (same_size || !blocks.empty()) {
-      checked_.insert(name);
-      co_return Status();
-    }
+    if (!blocks.empty()) checked_.insert(name);
+    if (same_size || !blocks.empty()) co_return Status();
   }
   const Result<Bytes> object = co_await ReadSound(source_, name, originals, blocks);
   if (object.code() == Code::kDataLoss) {
@@ -95,7 +93,8 @@ Task<Status> ShardCopier::CopyObject(const std::string& name,
   }
   UPWELL_CO_TRY(object);
   UPWELL_CO_TRY(co_await Store(name, *object));
-  checked_.insert(name);
+  // Without an index nothing was checked, and a later round may have one.
+  if (!blocks.empty()) checked_.insert(name);
   co_return Status();
 }
 

@@ -78,8 +78,13 @@ void StatusService::AddProblems(pb::StatusResponse& status) const {
   }
   const Catalog& catalog = *log_.state().catalog;
   for (const auto& [id, unused] : catalog.with_layouts()) {
-    const bool stuck = std::ranges::any_of(
-        catalog.arrays.at(id)->layouts, [](const auto& layout) { return !layout.trouble.empty(); });
+    const ArrayEntry& array = *catalog.arrays.at(id);
+    const bool stuck = std::ranges::any_of(array.layouts, [&](const SecondLayout& layout) {
+      if (layout.trouble.empty()) return false;
+      RangeSet done = layout.covered;  // The steps that it could not read may have been dropped.
+      for (const auto& [start, stop] : array.dropped.runs()) done.Add(start, stop);
+      return !done.Covers(0, array.spec.shape[array.layout->order_dim]);
+    });
     if (!stuck || !log_.IsCommitter()) continue;
     status.add_problems("a second layout cannot be kept up; see `upwell layout ls`");
     break;
