@@ -118,12 +118,21 @@ Of about 99,000 from 51,650,000, nine failed at `be752e4`.
 | 51716686, 51732219, 51739063 | A rank that gave up took "not now" from a restarted committer for an answer, so the others waited for 10 s. | It asks again. |
 | 51730638 | Where requests are billed, an empty mark outlasted its shard's data by 132 s, and 120 are allowed. | An empty shard is collected without the rest. This seed was only shown to finish in that time. |
 
+Of the 100,000 from 62,380,000, four failed at `2041c2e`.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 62429196 | **A backup succeeded with a damaged pack.** Garbled transfers made an index seem lost, so its packs were copied unchecked. The next round had the index, and skipped them. | Only a pack whose blocks were checked is skipped. |
+| 62380822, 62456446 | `status` kept a layout's trouble after the steps that it could not read were dropped. | It reports trouble only while steps are lacking. |
+| 62380029 | With a lost manifest and 16 KiB of memory, reads of lost chunks grew slower with each one, until one timed out instead of giving `DataLoss`. The nodes' rechecks of those chunks probably crowd them out. | None. |
+
 ## Planted bugs that seeds seldom catch
 
 In 400 seeds for each of 38 planted bugs, 14 were caught by fewer than 3% of the seeds, and three by none. Any change to the
 code could hide such a bug for thousands of seeds, and the stage took up to 7 minutes. Runs that draw only the needed fault
 would still depend on luck, so these bugs now have stories. Eight of the stories were tried in 40 worlds each, and caught
-their bugs in all. The stage takes 16 to 18 s on four cores.
+their bugs in all. The stage takes 16 to 48 s on four cores. `flood-etcd` was caught by a collapse, which a later change
+happened to prevent, so its test now counts the barriers that etcd gets.
 
 ## A proxy that imitates a crash
 

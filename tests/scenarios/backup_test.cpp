@@ -46,6 +46,29 @@ Task<Status> BackUpInto(Client& client, Archive& destination, Backup& backup) {
   co_return made.status();
 }
 
+// Bad transfers may make an index seem lost in one round, and the next round has it.
+TEST_F(Backups, OneThatSucceedsThroughBadTransfersIsSound) {
+  destination.is_backup = true;
+  int succeeded = 0;
+  for (int i = 0; i < 60; ++i) {
+    destination.objects.clear();
+    destination.conditions.latency = {50ms, 50ms};
+    scenario.cluster.archive.garble_chance = 0.6;
+    Backup backup;
+    const Future<Status> done =
+        Scenario::Start(user, BackUpInto(*user.client, destination, backup));
+    world.RunFor(1s + i * 20ms);
+    scenario.cluster.archive.garble_chance = 0;
+    ASSERT_TRUE(scenario.Await(scenario.Write(user, scenario.one_chunk)).ok());
+    world.Run(scenario.testbed.Flush());
+    if (!scenario.Await(done).ok()) continue;
+    ++succeeded;
+    SimArchive copy(world);
+    EXPECT_EQ(world.Run(CopyBackup(world.runtime(), destination, copy)).status().message(), "");
+  }
+  EXPECT_GT(succeeded, 0);
+}
+
 TEST_F(Backups, ASlowOneIsWholeThoughAllThatItCopiesIsRewritten) {
   const Version first = Run()->version;
   destination.objects.clear();
