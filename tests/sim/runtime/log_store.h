@@ -41,7 +41,7 @@ class SimLogStore final : public LogStore, public Service {
   // Tests may change these at any time.
   DurationRange read_lag{};
   std::size_t max_batches_per_read = 64;
-  std::int64_t barriers = 0;  // That were asked for.
+  std::int64_t barriers = 0;                                // That were asked for.
   std::function<void(const std::string& batch)> on_append;  // Called from outside every task.
 
  private:
