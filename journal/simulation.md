@@ -124,7 +124,7 @@ Of the 100,000 from 62,380,000, four failed at `2041c2e`.
 | --- | --- | --- |
 | 62429196 | **A backup succeeded with a damaged pack.** Garbled transfers made an index seem lost, so its packs were copied unchecked. The next round had the index, and skipped them. | Only a pack whose blocks were checked is skipped. |
 | 62380822, 62456446 | `status` kept a layout's trouble after the steps that it could not read were dropped. | It reports trouble only while steps are lacking. |
-| 62380029 | With a lost manifest and 16 KiB of memory, reads of lost chunks grew slower with each one, until one timed out instead of giving `DataLoss`. The nodes' rechecks of those chunks probably crowd them out. | None. |
+| 62380029 | With a lost manifest and 16 KiB of memory, reads of lost chunks grew slower with each one, until one timed out instead of giving `DataLoss`. The nodes rechecked those chunks in the name of that reader. | Rechecks have low priority. |
 
 ## Planted bugs that seeds seldom catch
 

@@ -138,7 +138,9 @@ void Images::Report(const Recipe& recipe, Failure failure) {
   const bool found_by_reading = !failure.object.empty() || failure.in_source;
   if (losses_.size() < (found_by_reading ? kMaxReportedBlocks : kMaxReportedLosses) &&
       losses_.insert_or_assign(recipe.chunk(), std::move(failure)).second) {
-    reports_.Spawn(ReportUntilMended(recipe.layout(), recipe.chunk()));
+    // Not in the name of the reader who met it, whose next reads would queue behind the rechecks.
+    reports_.Spawn(
+        OnBehalfOf({.rank = Rank::kLow}, ReportUntilMended(recipe.layout(), recipe.chunk())));
   }
 }
 
