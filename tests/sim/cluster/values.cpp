@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/units.h"
+#include "grid/compression.h"
+
 namespace upwell::sim {
 namespace {
 
@@ -17,6 +20,11 @@ std::uint64_t Pack(Sighting value) {
 
 std::uint64_t Scramble(std::uint64_t word) { return std::rotl(word * 0x9E3779B97F4A7C15, 29); }
 
+// Every other write's large cells end in zeros, as land does, so that their pieces are compressed.
+std::size_t NoisyBytes(OperationId write, std::size_t cell_bytes) {
+  return cell_bytes >= 4 * kKiB && write % 2 == 0 ? cell_bytes / 2 : cell_bytes;
+}
+
 std::uint64_t Load(const void* from) {
   std::uint64_t word = 0;
   std::memcpy(&word, from, kValueBytes);
@@ -30,6 +38,7 @@ void EncodeCell(Sighting value, std::span<std::byte> cell) {
   for (std::size_t at = 0; at < cell.size(); at += kValueBytes, word = Scramble(word)) {
     std::memcpy(&cell[at], &word, kValueBytes);
   }
+  std::ranges::fill(cell.subspan(NoisyBytes(value.write, cell.size())), std::byte{});
 }
 
 std::string EncodeFill(std::size_t cell_bytes) {
@@ -42,13 +51,22 @@ std::optional<OperationId> DecodeCell(Cell place, std::span<const std::byte> cel
   const OperationId write = static_cast<OperationId>(Load(cell.data()) >> 16 & kField) - 1;
   std::uint64_t expected = Pack({place, write});
   for (std::size_t at = 0; at < cell.size(); at += kValueBytes, expected = Scramble(expected)) {
-    if (Load(&cell[at]) != expected) return std::nullopt;
+    if (Load(&cell[at]) != (at < NoisyBytes(write, cell.size()) ? expected : 0))
+      return std::nullopt;
   }
   return write;
 }
 
 void DurableCopies::Scan(std::size_t disk, std::span<const std::byte> synced) {
   const std::string_view text(reinterpret_cast<const char*>(synced.data()), synced.size());
+  // A Blosc buffer starts with two versions, and has its two sizes at bytes 4 and 12.
+  for (std::size_t at = text.find("\2\1"); at != text.npos && at + 16 <= text.size();
+       at = text.find("\2\1", at + 1)) {
+    const std::size_t size = Load(&text[at]) >> 32;
+    const std::size_t stored = Load(&text[at + 8]) >> 32;
+    if (stored < size && stored <= text.size() - at && size <= 16 * kMiB)
+      Scan(disk, Decompress(Bytes::Copy(synced.subspan(at, stored)), size).span());
+  }
   const char first_byte = static_cast<char>(kMark & 0xFF);
   for (std::size_t at = text.find(first_byte); at != text.npos && at + kValueBytes <= text.size();
        at = text.find(first_byte, at + 1)) {
