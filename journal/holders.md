@@ -49,16 +49,95 @@ helper that overlooks the commits from before it began to follow. A copy carries
 the missed write is archived while the copy travels, and the second only after a read at an older version.
 `single_rules_test.cpp` tells both stories.
 
+### Reading ahead at a helper
+
+The next round ran on one virtual machine of 8 cores, whose speed changed by a factor of two within the hour. So each
+figure is one run, beside a run of 0.1.0 over TCP from about the same time.
+
+| Change, on top of those before | Stall, % | 0.1.0 | Skew | Between nodes, MiB a step |
+| --- | --- | --- | --- | --- |
+| As above | 0.52, and later 0.79 | 0.37, 0.81 | 2.5, 2.3 | 195, 222 |
+| Guesses go to the helpers, get no lease, and are checked there when they are read | 0.35 | 0.37 | 2.8 | 208 |
+| Shedding stays among a tile's holders | 0.32 | 0.37 | 3.2 | 136 |
+| The same on a slow machine, with followers that fetch before the step settles | 0.77, 1.77 | About 0.8 | 4.1, 3.7 | 137 |
+| The owner lets one follower go each millisecond, and widths count double | 0.56, 0.46 | 0.81 | 3.5, 3.7 | 152 |
+| Advice that came with a guess also holds for the step before | 0.53 | 0.78 | 3.4 | About 170 |
+| Widths count four times, with three seeds | **0.47, 0.48, 0.36** | 0.78, 0.76, 0.63 | **2.1, 2.1, 2.2** | 160 |
+
+- With helpers off the crowd stalls 0.05%, since the owner leases every guess. A read at a helper still takes two round
+  trips, to the helper and to the owner, and these are most of what is left. A lease that is passed on would save both.
+- With shared memory, which 0.1.0 had for clients on a node's machine, it stalled 0.26% beside its 0.37%.
+- All guesses at once made a burst that outlasted the first readers' arrival whenever the machine was slow.
+- I blamed hedges for 200 requests a step at the owner, but more patience changed nothing. They were reads of one
+  step whose advice had just been replaced by that for the guess of the next.
+
+## Hot owners
+
+`forecast` with 1,500 jobs that think for 1 s, on 51 nodes of one machine, with chunks of 288 KiB. One run each:
+
+| Version | Busiest node over the mean | With what it sent to peers | Copies, MiB | Sent to clients, MiB |
+| --- | --- | --- | --- | --- |
+| A node sheds readers, in proportion to its excess, to further helpers | 1.52 | 2.01 | 1,562 | 22,913 |
+| It sheds whole steps, or to holders that have the tile, until it is near the mean | 1.44 | 1.42 | 131 | 22,912 |
+
+A read wants a quarter of each chunk, so a copy pays only if it is read four times before its eviction. The few
+readers that were shed to a new helper never did that, and the copies cost the owner most of what it had shed. Nor did
+it count those copies as load, while it did count a request for a lease alone as if it carried the cells. These were
+changed together, so their gains are not known apart.
+
+### On separate machines
+
+This is half of `brinewater`, with its think times halved: 750 jobs and 1,500 ranks, each a process, and 26 nodes of
+2 cores with 640 MiB each. The jobs ran on eight machines, and read 1.4 GB/s in all. On an idle cluster a job's first
+read takes 25 ms and a later one 11, so first reads and followers alone would stall about 0.08%. Runs last 120 s.
+
+| Seed | Stall, % | Longest read, s | Busiest node over the mean | With what it sent to peers |
+| --- | --- | --- | --- | --- |
+| 1, while another cluster loaded the same network | 2.20 | 12 | 1.51 | 1.57 |
+| 2 | 0.23 | 0.37 | 1.36 | 1.45 |
+| 3 | 0.20 | 0.39 | 1.31 | 1.28 |
+
+In the good runs, two thirds of the wait is each job's first two reads. In the bad one, all jobs of one machine at a time
+stalled for seconds while its processors were idle. An earlier run like it stalled 6.3%, and such a machine could then take in
+only 150 MB/s of its usual 450. Hedges cannot help there, and add to the traffic. Not hedging while all of a read's
+nodes are late might be better, and was not tried.
+
+Earlier runs stalled 0.42 to 0.55%, and showed two other causes.
+
+- **Followers** were 0.17 of 0.55%, since their guesses waited for the whole step. They now fetch as soon as their
+  own chunks are full, and are 0.03%. They also read less at once on eight machines than on five, so not all of that
+  gain is this change's.
+- **A committer that cannot keep up** renews every node's lease late, so that guesses come without one. While ranks'
+  writes were not combined, steps took 2 to 15 s and sweeps stalled 0.2% more. It still serves its full share of reads.
+
+The calm main job, on one machine of 8 cores, before and after this round's changes to the whole read path:
+
+| Size | Stall before, % | After | With helpers off | Archive reads before, GB | After |
+| --- | --- | --- | --- | --- | --- |
+| `real` | 0.139, 0.298 | 0.124, 0.152 | 0.108 | 1.78, 1.69 | 1.73, 1.76 |
+| `small` | 0.119, 0.087 | 0.088, 0.075 | 0.083 | 1.18, 1.19 | 1.19, 1.20 |
+
+At `real` the nodes still send each other 4 GB, against 9 before and 0.6 with helpers off, since its disks have no room
+for a mirror.
+
 ## A warm successor
 
-192 sweeps on 8 nodes and an archive of 20 MiB/s, one run each on a quiet machine. Stall in the 10 s after:
+192 sweeps on 8 nodes and an archive of 20 MiB/s. Stall in the 10 s after, in percent, of three runs:
 
-| Disks | Planned stop | Kill | Drain |
+| Disks | Planned stop | Drain | Kill |
 | --- | --- | --- | --- |
-| Room for two copies | 0.2% | 0.2% | 0.1% |
-| Room for one | 28% | 16% | |
+| Room for two copies | 0.1, 0.1, 0.1 | 0.1, 0.1, 0.1 | 0.6, 0.8, 1.0 |
+| Room for one | 0.1, 0.1, 0.1 | 0.1, 0.1, 0.1 | 31, 17, 10 |
 
-A planned stop could hand its hot blocks over even where the disks are full, by evicting others. That was not built.
+Each run did the three in that order, so its kill met seven nodes, 25 s after the drain.
+
+With room for one copy, a planned stop had stalled 28%. The owner now has the second members copy its blocks before it
+says that it is stopping, which brought that to 0.1%. A drain still stalled 32%, for another reason: new homes put the
+cold second member ahead of the old owner at once, and the new home then mirrored that cold disk. Adding a node did the
+same. The owner now stays first until its new home serves. A node that came back also waited, for up to minutes, for
+the leisurely copies of shards that it would not own.
+
+An image that is in the owner's memory but no longer on its disk is not handed over.
 
 ## What an overload taught
 

@@ -45,6 +45,23 @@ kept rule fills a slower store better in four of the six cases, and worse where 
 and 75%, against 88% and 82%). No node can tell latency from a queue by itself, so this remains a trade. The credit is
 64 MiB, and only applies beside another user: a lone user with it went past the window for that long.
 
+## `high` jobs beside scans and a kill
+
+On 8 cores the whole benchmark is bound by the processors, and `high` jobs stall 10 to 69%: a node's thread serves its
+sockets in no order of priority, and each of its turns took 20 ms. So these runs have a third of the jobs and of the
+archive's rate. The archive stayed 81 to 95% busy, and no read took over 0.6 s.
+
+| Case | Stall, % | In the 5 s after the kill |
+| --- | --- | --- |
+| A third of the memory, the disks and the array too, with three seeds | 1.15, 0.96, 1.96 | 5.0, 5.1, 10.7 |
+| Full memory and disks | 0.79, of which 0.24 before the kill | 5.0 |
+| The same, while second members keep what `high` jobs come back to, in two variants (ad0ab8e) | 0.67, 0.79 | 4.0, 4.7 |
+
+So the target of 0.5% is missed. The kill alone costs 0.4 to 0.9 of those points, because scans fill the disks and
+leave no room for a mirror. Letting such copies evict others gained too little to keep, and I did not find out why.
+Before the kill, a trace put most of the wait on first reads of cold chunks. Those took 45 ms where the idle archive
+takes 21, so the nodes keep a longer queue there than they aim at.
+
 ## The policy
 
 Stall share in percent, and archive bytes over those with prefetch off, in 0.2.0's simulator with seed 1:
