@@ -50,6 +50,37 @@ These are runs with 4,096 readers, of which the machine had only 17 to 22 cores 
 | Late cells are cut into the pool of huge pages | The same run | | | The senders' page faults fell from 0.88 cores to almost none. |
 | A waiting reader's loop no longer polls, and there are 24 turns | 33,000 | 1,766 | 655 | 33,000 looks a second, where they had passed 80,000 and were growing. |
 
+## The result
+
+These are single runs of `upwell bench --tls on` at commit `4d79ce6`, in turn with 0.2.0, whose driver writes no land. The
+machine had 32 cores and ran nothing else, but it was slower than the one above, and its host was short of processors.
+The workload was cut to 45 s, except where it says 90. Rates are over 10 s, while all readers were at work.
+
+| Readers | Store | Stall | Reads a second | Loaded, over Belady | Prefetch unused | Median step |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2,048 | 0.3.0 | **0.73%** | 23,000, which is all that they ask | 2.5 | 8% | 0.13 s |
+| | 0.2.0 | 74% | 18,000 to 20,000 | 3.2 | 33% | 1.7 s |
+| 2,560 | 0.3.0 | 65% | 24,000 | 2.8 | 15% | 0.21 s |
+| 4,096 | 0.3.0, 90 s | 94% | 22,000 to 27,000 | 3.1 | 43% | 0.18 s |
+| | 0.2.0 | 96% | 24,000 at first, then 5,000 | 12.6 | 64% | 1.9 s |
+| 8,192 | 0.3.0 | 96% | 22,000 to 31,000 | 3.0 | 41% | 0.18 s |
+
+So the rate holds at any overload, but **4,096 readers at 1% are missed by half**. An earlier profile on such a machine
+put the bytes alone at 3.2 ns each, or 450 µs a read, which is 22 cores at 50,000 reads a second. The nodes' loops were at
+most 54% busy there, so more nodes would not help. The one run with 16 nodes was cut off before it gave a figure. The stall
+jumps past the limit because jobs start at fixed times, and so pile up. Under overload the nodes still prefetch by a pace
+that leaves out the waits, which is the likely cause of the unused prefetch.
+
+`suites/read_cost.py --jobs 1000` ran three times in turn on a virtual machine of 8 cores, at commit `a2e675c`. The target of
+half is **missed**.
+
+| Processor time for each read, ms | 0.2.0 | 0.3.0 | Ratio | With the nodes' idle use |
+| --- | --- | --- | --- | --- |
+| Published steps | 2.84, 2.79, 2.81 | 1.99, 1.71, 2.05 | 0.70, 0.61, 0.73 | 0.67 to 0.80 |
+| Unpublished steps | 4.02, 4.07, 3.55 | 2.15, 2.12, 2.24 | 0.54, 0.52, 0.63 | 0.56 to 0.69 |
+
+A read takes 1.26 messages, against 7.9 and 11.6. One that is already there takes 45 to 63 µs, against 32.
+
 ## Tried, and not kept
 
 - **Huge pages for the whole heap.** Returning freed pages splits them, so a node kept only 20 MiB. The driver gained nothing.
@@ -66,4 +97,5 @@ These are runs with 4,096 readers, of which the machine had only 17 to 22 cores 
   they save at a sweep's end. Already 9% more bytes are fetched than read.
 - With a process for each job, about a fifth of the processor time goes to the job's 14 connections.
 - At the `real` size, in one run on 8 cores, first reads were 46% of the wait, second reads 16%, and followers of the
-  newest step about a quarter. A first read of 2 MiB took 3.8 ms from memory and 10 ms from the disk.
+  newest step about a quarter. A first read of 2 MiB took 3.8 ms from memory and 10 ms from the disk. That run stalled 0.10%,
+  and one of a later commit 0.15%, when that machine had become slower. Nothing here is shown to help that size.
