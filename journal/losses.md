@@ -137,3 +137,21 @@ deletion is of something that no later point can need.
 A shard whose folder in the archive refuses writes keeps the log from being trimmed, because its commits
 are known only from the log. Its pieces are moved together, so that they do not keep the journal's
 segments, and drops and deletes have a reserve in the log.
+
+## Which test shows what
+
+Names with a dot are scenarios. The others are in `tests/cluster`.
+
+| Kind of fault | Tests |
+| --- | --- |
+| The archive's path shows something else | `Swap.*`, `test_a_swap_during_write_back_loses_and_touches_nothing`, `test_an_s3_endpoint_that_shows_another_bucket_loses_nothing` |
+| Two lives share data | `Lives.*`, `test_a_running_cluster_keeps_its_archive_and_a_stopped_one_is_fenced`, `test_a_backup_restored_twice_shares_no_cached_block` |
+| The store gives data up by itself | `LostCells.ALostPieceStopsNoWriterAndItsDiskMendsItMuchLater`, `LostCells.APieceThatBothDisksGarbleForAWhileIsKept` |
+| The log goes backwards | `OldLog.*`, `test_old_log.py`. [One case](log-bookmark.md#a-drive-that-loses-what-it-has-synced) cannot be noticed. |
+| No way back | `FullLog.*`, `StuckShard.*`, `LostCells.ARepairRebuildsALostIndexWhole`, `test_dead_holders_are_drained_only_once_their_writes_are_given_up` |
+| Status misleads | `Garbage.ThatCannotBeDeletedShowsInStatusUntilItIs`, `test_losses.py` |
+| Backups | `Backups.*`, `test_a_backup_under_load_restores_one_moment`, `test_recover_fails_on_a_copy_with_holes_unless_told_to_go_on` |
+| A reader harms others | `Tokens.NothingThatAReaderIsRefusedReachesTheLog`, `Tokens.ADelayedReleaseLeavesALaterSnapshotOfThatNameAlone` |
+| Slurm | `test_slurm.py` |
+| The scrub never rests | `Scrub.PassesOnceAPeriodAtItsRate` |
+| Data of 0.1.0 opens | `test_stored.py` |
