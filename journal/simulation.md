@@ -126,6 +126,9 @@ Of the 100,000 from 62,380,000, four failed at `2041c2e`.
 | 62380822, 62456446 | `status` kept a layout's trouble after the steps that it could not read were dropped. | It reports trouble only while steps are lacking. |
 | 62380029 | With a lost manifest and 16 KiB of memory, reads of lost chunks grew slower with each one, until one timed out instead of giving `DataLoss`. The nodes rechecked those chunks in the name of that reader. | Rechecks have low priority. |
 
+Of the 100,000 from 66,520,000, none failed at `c1b2767`. Each earlier sweep found faults that the one before had missed, so
+that does not show that none is left.
+
 ## Planted bugs that seeds seldom catch
 
 In 400 seeds for each of 38 planted bugs, 14 were caught by fewer than 3% of the seeds, and three by none. Any change to the
