@@ -22,7 +22,7 @@ was asked only when the owner was silent, and was then cold.
 
 ## A crowd at the newest step
 
-`benchmarks/newest_crowd.py --steps 5`: 1,500 readers and 60 sweeps, on 64 nodes that share 8 cores, with TLS.
+`benchmarks/generators/newest_crowd.py --steps 5`: 1,500 readers and 60 sweeps, on 64 nodes that share 8 cores, with TLS.
 Two runs each, on a quiet machine.
 
 | Version | Stall, % | Skew | Between nodes, MiB |

@@ -1,7 +1,7 @@
 """Writes a workload in which a crowd arrives over seconds for maps and cut-outs of each new step,
 beside ordinary sweeps. The array is partitioned by time, so each step has one owner.
 
-    python benchmarks/newest_crowd.py > crowd.jsonl
+    python benchmarks/generators/newest_crowd.py > crowd.jsonl
     taskset -c 0-7 upwell bench crowd.jsonl
 """
 
