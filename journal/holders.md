@@ -93,9 +93,14 @@ read takes 25 ms and a later one 11, so first reads and followers alone would st
 
 | Seed | Stall, % | Longest read, s | Busiest node over the mean | With what it sent to peers |
 | --- | --- | --- | --- | --- |
-| 1, while another cluster loaded the same network | 2.20 | 12 | 1.51 | 1.57 |
+| 1, while another cluster ran on the same network | 2.20 | 12 | 1.51 | 1.57 |
+| 1 again | 0.26 | 1.5 | 1.63 | 1.65 |
 | 2 | 0.23 | 0.37 | 1.36 | 1.45 |
 | 3 | 0.20 | 0.39 | 1.31 | 1.28 |
+| 2, with **0.2.0** | 0.17 | 0.30 | 1.81 | 1.81 |
+
+So two runs of four meet all three targets. **At half the size 0.2.0 is not overloaded, and stalls less.** These runs show
+the better balance, and not that the collapse on 51 nodes is gone. Why seed 1 stayed over 1.5 is not known.
 
 In the good runs, two thirds of the wait is each job's first two reads. In the bad one, all jobs of one machine at a time
 stalled for seconds while its processors were idle. An earlier run like it stalled 6.3%, and such a machine could then take in
