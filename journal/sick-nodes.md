@@ -51,8 +51,8 @@ pads one after a small answer that was slower than another's, once in ten second
   the new run had no clients yet, so one complaint was enough. Starved clients complained too. Both have a story now.
 - Two nodes on each of four machines of two cores were taken out 17 times in five minutes. Padded probes were compared after
   an allowance had been taken off, which made nearly any difference threefold, and a node that waited for a core seemed
-  idle. With both mended, eight nodes and their clients on four cores ran for three minutes, and five through 30 restarts,
-  with no verdict. Nor was there one in five minutes on those four machines. The price is that a node under a processor quota now counts as busy.
+  idle. With both mended, eight nodes and their clients on four cores ran for three minutes, and five on four or eight cores
+  through 30 restarts, with no verdict. Nor was there one in five minutes on those four machines. The price is that a node under a processor quota now counts as busy.
 - A stricter limit for coming back from quarantine kept a healthy node on a crowded machine out for three minutes. It now
   applies only to the trial.
 - At 256 nodes a busy node's load reached the committer a second late, through its relay. A change is now news.
@@ -109,3 +109,21 @@ With 25 seeds in place of 3, two of the 400 stories of `SickNode` miss their bou
 
 With clients that give up after 3 s, none of 236,000 operations failed during 30 planned stops on 8 cores. On 4 cores, where
 reads took up to 14 s all along, 17 of 38,000 failed during 10 stops, all in one process of 48 threads.
+
+## The calm main job, beside 0.2.0
+
+The same machines ran both releases in turn, each time on a new cluster, for 80 s of which 50 were timed.
+
+| Release | Stall, % | Of it, readers of the newest step | A job's first read, median ms | Median step, s |
+| --- | --- | --- | --- | --- |
+| 0.3.0 at `17ff4d3` | 0.164, 0.189, 0.165 | 0.039, 0.065, 0.049 | 43, 38, 44 | 0.33, 0.32, 0.40 |
+| 0.2.0 | 0.111, 0.139, 0.098 | 0.014, 0.034, 0.010 | 33, 36, 33 | 0.68, 0.65, 0.59 |
+
+So steps take about half as long, and **jobs stall about half as much again**. Over half of the difference is at the newest step.
+There 0.2.0's median read finds its cells waiting, probably because its longer steps leave time to fetch them. Most of the rest is
+in first reads, and its cause was not found. They now wait for a second clock. They were also hedged for their handshakes, but
+ending that did not help. In an earlier run, helpers served 14% of the reads and the mirror moved 5.5 GB, which 0.2.0 does not do.
+On one machine, a process's second read took 10 to 18 ms against 4, while it opened connections for reading ahead.
+
+Earlier in the day 0.2.0 alone ranged from 0.08 to 0.34%, with the other traffic on the network. Clients with full links were not
+measured again.
