@@ -25,6 +25,8 @@ CODECS = ["zstd", "lz4", "none"]
 SHAPE, CHUNKS = (8, 30, 40), (1, 16, 32)
 ATTRIBUTES = {"title": "Mer d'Iroise, été", "members": [1, 2, 3]}
 DROPPED = range(2)
+# From 0.3.0 on, the journals also hold these cells, which are compressed there.
+COAST = np.tri(128, 256, dtype="f4").cumsum(axis=1)
 
 
 def cells_at(stage):
@@ -79,7 +81,8 @@ def run_until_crash(cluster):
             nodes.append(subprocess.Popen(command, cwd=cluster.dir))
         admin = ["--credentials", cluster.dir / "credentials/admin"]
         cluster.run("status", "--wait=1min", *admin)
-        arrays = write_archived_part(cluster, cluster.connect(credentials=admin[1]))
+        connection = cluster.connect(credentials=admin[1])
+        arrays = write_archived_part(cluster, connection)
         for array in arrays:
             cluster.run("evict", "--tier=memory", *admin)
             cluster.run("warm", array.name, "--time=2:", "--tier=disk", *admin)
@@ -87,6 +90,7 @@ def run_until_crash(cluster):
         archived = set((cluster.dir / "archive/shards").rglob("*"))
         for array in arrays:
             array[3:5, 14:18, 30:34] = cells_at("crash")[3:5, 14:18, 30:34]
+        connection.create_array("coast", COAST.shape, "f4", chunks=(64, 128))[:] = COAST
         time.sleep(1)
         assert set((cluster.dir / "archive/shards").rglob("*")) <= archived, (
             "not only in the journals"

@@ -1,5 +1,6 @@
 """Opens the clusters that earlier releases stored. See stored_cluster.py."""
 
+import os
 import shutil
 import subprocess
 
@@ -7,7 +8,7 @@ import numpy as np
 import pytest
 import stored_attached
 from harness import ROOT, upwell
-from stored_cluster import ATTRIBUTES, CODECS, DROPPED, NODES, SETTINGS, cells_at, unpack
+from stored_cluster import ATTRIBUTES, COAST, CODECS, DROPPED, NODES, SETTINGS, cells_at, unpack
 
 import upwell as package
 
@@ -20,6 +21,7 @@ def stored(request, make_cluster):
     unpack(ROOT / "tests/stored" / request.param, cluster)
     with (cluster.dir / "upwell.toml").open("a") as settings:
         settings.write("direct_reads = 'off'\n")  # As `upwell up` of 0.1.0 saved that flag.
+    cluster.has_coast = request.param not in ("0.1.0.tar.xz", "0.2.0.tar.xz")
     return cluster
 
 
@@ -27,6 +29,8 @@ def assert_holds(cluster, stage):
     connection = cluster.connect()
     assert dict(connection["sea"].attrs) == ATTRIBUTES
     assert connection.snapshots() == ["before"]
+    if cluster.has_coast and stage == "crash":
+        np.testing.assert_array_equal(connection["coast"][:], COAST)
     for codec in CODECS:
         array = connection[f"sea/{codec}"]
         assert (array.latest(), array.dropped) == (5, [DROPPED])
@@ -58,15 +62,15 @@ def test_its_archive_alone_recovers_all_that_was_flushed(stored):
 
 
 @pytest.fixture
-def sources(tmp_path):
-    bundle = ROOT / "tests/stored/0.2.0-attached.tar.xz"
+def sources(release, tmp_path):
+    bundle = ROOT / f"tests/stored/{release}-attached.tar.xz"
     subprocess.run(["tar", "-xf", bundle, "--no-same-owner", "-C", tmp_path], check=True)
     with stored_attached.sources_in(tmp_path / "sources") as folder:
         yield folder
 
 
-@pytest.mark.filterwarnings("ignore")
-def test_what_an_earlier_release_attached_gives_its_cells_or_an_error(make_cluster, sources):
+@pytest.fixture
+def cluster(make_cluster, sources):
     cluster = make_cluster(**stored_attached.SETTINGS, sources=sources)
     cluster.down()
     for name in ["archive", *NODES, "etcd-1", "etcd-2", "etcd-3"]:
@@ -74,6 +78,27 @@ def test_what_an_earlier_release_attached_gives_its_cells_or_an_error(make_clust
     shutil.move(sources.parent / "archive", cluster.dir)
     upwell("recover", "--dir", cluster.dir)
     cluster.up()
+    return cluster
+
+
+@pytest.mark.parametrize("release", ["0.3.0"])
+def test_stored_checksums_accept_copies_of_the_sources_and_no_other_cells(cluster, sources):
+    db, want = cluster.connect(), stored_attached.dataset()["v"].values.copy()
+    want[stored_attached.WRITTEN] = -1
+    for name in ["netcdf3", "netcdf4", "copied", *stored_attached.REFRESHED]:
+        np.testing.assert_array_equal(db[name]["v"][:], want[: stored_attached.STORED_STEPS], name)
+    file, row = sources / "netcdf3", want[5, 2].astype(">f4").tobytes()
+    old = file.stat()
+    file.write_bytes(file.read_bytes().replace(row, bytes(len(row))))
+    os.utime(file, ns=(old.st_atime_ns, old.st_mtime_ns))
+    db.evict("disk")
+    with pytest.raises(package.DataLoss, match="sources/netcdf3"):
+        cluster.connect(read_ahead=0)["netcdf3/v"][5]
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("release", ["0.2.0"])
+def test_what_an_earlier_release_attached_gives_its_cells_or_an_error(cluster, sources):
     db, whole, steps = cluster.connect(), stored_attached.dataset(), stored_attached.STORED_STEPS
     want = whole["v"].values.copy()
     want[stored_attached.WRITTEN] = -1
