@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/units.h"
+
 namespace upwell::sim {
 
 void FileImage::Store(Pages& pages, std::int64_t offset, const Bytes& data) {
@@ -59,8 +61,22 @@ void FileImage::Sync(std::uint64_t mark, const Watcher& watcher) {
     const Unsynced& write = unsynced_.front();
     Store(durable_pages_, write.offset, write.data);
     durable_size_bytes_ = std::max(durable_size_bytes_, write.offset + std::ssize(write.data));
-    if (watcher) watcher(write.data.span());
+    if (watcher) watcher(DurableAround(write).span());
   }
+}
+
+// A large write comes in strips, in any order, and a compressed piece may lie across their edges.
+Bytes FileImage::DurableAround(const Unsynced& write) {
+  has_strips_ |= std::ssize(write.data) >= kMiB;
+  if (!has_strips_) return write.data;
+  const std::int64_t begin = std::max<std::int64_t>(write.offset - 2 * kMiB, 0);
+  const std::int64_t end = write.offset + std::ssize(write.data) + 2 * kMiB;
+  std::string around;
+  for (auto page = durable_pages_.lower_bound(begin);
+       page != durable_pages_.end() && page->first < end; ++page) {
+    around += page->second.text();
+  }
+  return Bytes::Copy(std::as_bytes(std::span(around)));
 }
 
 void FileImage::LoseUnsynced() {

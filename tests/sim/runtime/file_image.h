@@ -47,11 +47,13 @@ class FileImage {
   };
 
   static void Store(Pages& pages, std::int64_t offset, const Bytes& data);
+  Bytes DurableAround(const Unsynced& write);
 
   Pages pages_;
   Pages durable_pages_;
   std::int64_t size_bytes_ = 0;
   std::int64_t durable_size_bytes_ = 0;
+  bool has_strips_ = false;
   std::deque<Unsynced> unsynced_;
   std::uint64_t changes_ = 0;
 };
