@@ -155,3 +155,18 @@ Names with a dot are scenarios. The others are in `tests/cluster`.
 | Slurm | `test_slurm.py` |
 | The scrub never rests | `Scrub.PassesOnceAPeriodAtItsRate` |
 | Data of 0.1.0 opens | `test_stored.py` |
+
+## Damage that only one node knew
+
+Only a read or the scrub can tell that a block inside an object is damaged, and the node that found it kept that in memory.
+Seed 72635602 read such a block 15 ms before its shard changed owner. `lost` then
+left the chunk out, and after a restart `status` would have said that the data was safe.
+
+| Option | Verdict |
+| --- | --- |
+| `lost` asks every member | It passes the seed, but a restart still forgets. |
+| Put the block on the log's list of lost pieces | Reads and the mender act on that list, so a wrong entry could do harm. |
+| **A second list in the log, which only tells the owner what to read again** | Chosen. A wrong entry costs one read. |
+
+A node that crashes in the milliseconds before its entry is logged still forgets, and so does a cluster that has not reached
+level 3. The next read or the scrub then finds the damage again.

@@ -160,6 +160,8 @@ Status LogMachine::ApplyRecord(const pb::Record& record, const CommittedWrite*& 
       UPWELL_TRY(ApplyLosses(record.losses(), state_.shards.size(), state_.lost));
       UncoverLost(state_, record.losses());
       return {};
+    case pb::Record::kDamaged:
+      return ApplyLosses(record.damaged(), state_.shards.size(), state_.damaged);
     case pb::Record::kRecoverable:
       return AcceptRecoveryPoint(Version{record.recoverable()});
     default:

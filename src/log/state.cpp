@@ -125,6 +125,7 @@ pb::State Encode(const LogState& state) {
   }
   for (const ShardEntry& shard : state.shards) EncodeShard(shard, out.add_shards());
   for (const auto& [key, piece] : state.lost) Encode(*piece, out.add_lost());
+  for (const auto& [key, piece] : state.damaged) Encode(*piece, out.add_damaged());
   for (const auto& [array, cells] : state.unsettled_cells) {
     out.add_unsettled_cells(Raw(array));
     out.add_unsettled_cells(cells);
@@ -165,9 +166,12 @@ Result<LogState> Decode(const pb::State& state) {
   for (const pb::State::Member& member : state.members()) {
     out.members[MemberId{member.id()}] = {NodeId{member.node()}, Version{member.expelled_at()}};
   }
-  for (const pb::LostPiece& encoded : state.lost()) {
-    UPWELL_LET(piece, Decode(encoded));
-    out.lost.Set(piece.key, std::make_shared<const LostPiece>(piece));
+  for (const auto& [pieces, list] :
+       {std::pair(&state.lost(), &out.lost), std::pair(&state.damaged(), &out.damaged)}) {
+    for (const pb::LostPiece& encoded : *pieces) {
+      UPWELL_LET(piece, Decode(encoded));
+      list->Set(piece.key, std::make_shared<const LostPiece>(piece));
+    }
   }
   for (const pb::State::Shard& encoded : state.shards()) {
     UPWELL_LET(shard, DecodeShard(encoded, out));

@@ -76,6 +76,7 @@ struct LogState {
   std::map<MemberId, MemberEntry> members;  // Until they are gone.
   std::vector<ShardEntry> shards;
   LostPieces lost = {};
+  LostPieces damaged = {};  // Only tells owners which chunks to check. No read depends on it.
   // How much has been written of each array's first step that is not settled.
   std::map<ArrayId, std::int64_t> unsettled_cells = {};
   // Only at a checkpoint: the low halves of the ids decided since the horizon. They let a recovery

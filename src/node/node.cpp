@@ -99,6 +99,7 @@ class Node {
     tasks_.Spawn(manifests_.Run());
     tasks_.Spawn(sources_.Run(options_));
     tasks_.Spawn(scrubber_.Run());
+    tasks_.Spawn(damage_.Run());
     tasks_.Spawn(mender_.Run());
     tasks_.Spawn(doctor_.Run());
     tasks_.Spawn(layouts_.Run());
@@ -333,7 +334,9 @@ class Node {
                  pieces_, dirty_,   images_.salvager(), roots_};
   IndexDoctor doctor_{log_, counters_, archive_, tiers_.index(), roots_};
   ManifestKeeper manifests_{log_, options_, world_.runtime, archive_, tiers_.index(), collector_};
-  LossService losses_{log_, barriers_, pieces_, images_, scrubber_, mender_, doctor_, manifests_};
+  DamageList damage_{log_, options_, appender_, images_, scrubber_};
+  LossService losses_{log_,    barriers_, pieces_,    images_, scrubber_,
+                      mender_, doctor_,   manifests_, damage_};
   LayoutBuilder layouts_{log_, options_, world_.runtime, counters_, tiers_.memory(), *usage_};
   SourceService sources_{log_, barriers_, world_.sources, source_tier_.reader(), archive_, pulse_};
   AttachGuard attach_guard_{log_, sources_};

@@ -209,6 +209,26 @@ TEST_F(LostCells, EveryDamagedBlockThatAReadHasMetIsListed) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
+TEST_F(LostCells, DamageThatAReadHasMetIsStillKnownAfterEveryNodeRestarts) {
+  auto& objects = scenario_.cluster.archive.objects;
+  const auto sound = objects;
+  SpoilBlocks(/*spared=*/{});
+  ASSERT_EQ(ReadCold(scenario_.one_chunk).code(), Code::kDataLoss);
+  world_.RunFor(100ms);
+  for (Machine& machine : scenario_.cluster.machines) scenario_.cluster.Kill(machine, 100ms);
+  world_.RunFor(5s);  // The scrub begins after 10.
+  EXPECT_THAT(Problems(), Contains("not safe"));
+  EXPECT_THAT(Losses(), Contains(testing::Truly([](const Loss& loss) {
+                return ToString(loss.cells) == "[0:1, 0:2, 0:2]";
+              })));
+  for (const auto& [name, bytes] : sound) objects[name] = bytes;
+  EXPECT_TRUE(scenario_.LogsWithin(30s, [](const pb::Record& record) {
+    return record.has_damaged() && record.damaged().action() == pb::Losses::FORGET;
+  }));
+  EXPECT_THAT(Losses(), IsEmpty());
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
 TEST_F(LostCells, ADamagedBlockThatOnlyASnapshotNeedsIsListedUntilItIsRestored) {
   world_.RunFor(1min);  // The scrub has then made its pass.
   auto& objects = scenario_.cluster.archive.objects;

@@ -141,10 +141,11 @@ void Images::Report(const Recipe& recipe, Failure failure) {
     // Not in the name of the reader who met it, whose next reads would queue behind the rechecks.
     reports_.Spawn(
         OnBehalfOf({.rank = Rank::kLow}, ReportUntilMended(recipe.layout(), recipe.chunk())));
+    new_loss_.NotifyAll();
   }
 }
 
-// By the present and by every snapshot, as far as they still have the chunk. Loads each image once.
+// Loads each image once.
 Task<bool> Images::IsReadable(LayoutPtr layout, ChunkKey chunk) {
   std::vector<Moment> moments;
   const Catalog& catalog = *log_.state().catalog;

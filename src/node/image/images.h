@@ -68,6 +68,9 @@ class Images {
     bool in_source = false;  // Whether it lacks cells of attached files.
   };
   const std::map<ChunkKey, Failure>& losses() const { return losses_; }
+  Signal& new_loss() { return new_loss_; }
+  // By the present and by every snapshot. A loss that it meets joins `losses`.
+  Task<bool> IsReadable(LayoutPtr layout, ChunkKey chunk);
 
   Salvager& salvager() { return salvager_; }
   SourceTier& sources() { return sources_; }
@@ -88,7 +91,6 @@ class Images {
   Task<Result<Assembler::Built>> BuildAroundLoss(const Recipe& recipe, Failure& failure);
   void Report(const Recipe& recipe, Failure failure);
   Task<bool> RootMovedOn(ShardId shard, Version revision);
-  Task<bool> IsReadable(LayoutPtr layout, ChunkKey chunk);
   Task<> ReportUntilMended(LayoutPtr layout, ChunkKey chunk);
 
   const LogView& log_;
@@ -103,6 +105,7 @@ class Images {
   SingleFlight<std::pair<ChunkKey, Version>, Result<Loaded>> builds_;
   std::int64_t& prefetch_bytes_;
   Semaphore rechecks_;
+  Signal new_loss_;
   Scope reports_;
   std::map<ChunkKey, Failure> losses_;
 };

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "node/repair/damage_list.h"
 #include "node/repair/index_doctor.h"
 #include "node/repair/mender.h"
 #include "node/source/manifest_keeper.h"
@@ -17,7 +18,7 @@ class LossService {
  public:
   LossService(const LogView& log, Barriers& barriers, const PieceStore& pieces,
               const Images& images, Scrubber& scrubber, Mender& mender, IndexDoctor& doctor,
-              ManifestKeeper& manifests)
+              ManifestKeeper& manifests, DamageList& damage)
       : log_(log),
         barriers_(barriers),
         pieces_(pieces),
@@ -25,7 +26,8 @@ class LossService {
         scrubber_(scrubber),
         mender_(mender),
         doctor_(doctor),
-        manifests_(manifests) {}
+        manifests_(manifests),
+        damage_(damage) {}
 
   Answered<LossesMethod> Serve(const pb::LossesRequest& request);
 
@@ -51,6 +53,7 @@ class LossService {
   Mender& mender_;
   IndexDoctor& doctor_;
   ManifestKeeper& manifests_;
+  DamageList& damage_;
   std::map<std::uint64_t, Job> jobs_;
   Scope work_;
 };

@@ -54,6 +54,10 @@ std::string DescribeRecord(const pb::Record& record) {
       return fmt::format("recoverable {}", record.recoverable());
     case pb::Record::kPulse:
       return fmt::format("pulse {} after {}", record.pulse().position(), record.pulse().follows());
+    case pb::Record::kDamaged:
+      return fmt::format("damaged: {} {} chunks",
+                         pb::Losses::Action_Name(record.damaged().action()),
+                         record.damaged().pieces_size());
     case pb::Record::kLosses: {
       std::string text = "losses: " + pb::Losses::Action_Name(record.losses().action());
       for (const pb::LostPiece& piece : record.losses().pieces()) {

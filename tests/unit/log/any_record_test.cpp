@@ -250,6 +250,13 @@ class RecordMaker {
         record.mutable_quarantine()->set_member(KeyOf(state_.members));
         record.mutable_quarantine()->set_reason(std::string(Below(2), 'r'));
         break;
+      case pb::Record::kLosses: {
+        pb::Losses& list = Below(2) == 0 ? *record.mutable_losses() : *record.mutable_damaged();
+        list.set_action(static_cast<pb::Losses::Action>(Below(pb::Losses::Action_ARRAYSIZE)));
+        Encode({.key = {{ArrayId(Below(3))}}, .shard = ShardId(Shard()), .box = {{0, 1}}},
+               list.add_pieces());
+        break;
+      }
       case pb::Record::kCheckpoint:
         record.set_checkpoint(true);
         break;

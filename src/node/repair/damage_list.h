@@ -1,0 +1,35 @@
+// Keeps the damage that reads and the scrub have met known after a restart or a change of owner.
+#pragma once
+
+#include "node/image/images.h"
+#include "node/replica/appender.h"
+#include "node/writeback/scrubber.h"
+
+namespace upwell {
+
+// Only reading a block shows that it is damaged. So the node that finds one lists its chunk in the
+// log. An owner reads each listed chunk that is news to it, and then reports the loss as its own,
+// or takes the chunk off the list.
+class DamageList {
+ public:
+  DamageList(const LogView& log, const NodeOptions& options, Appender& appender, Images& images,
+             const Scrubber& scrubber)
+      : log_(log), options_(options), appender_(appender), images_(images), scrubber_(scrubber) {}
+
+  Task<> Run();
+
+  // Reads the shard's listed chunks now, unless this node already knows them to be lost.
+  Task<> Review(ShardId shard);
+
+ private:
+  Task<> ReviewOwnShards();
+  Task<Status> Log(pb::Losses::Action action, std::vector<LostPiece> chunks);
+
+  const LogView& log_;
+  const NodeOptions& options_;
+  Appender& appender_;
+  Images& images_;
+  const Scrubber& scrubber_;
+};
+
+}  // namespace upwell
