@@ -129,6 +129,17 @@ Of the 100,000 from 62,380,000, four failed at `2041c2e`.
 Of the 100,000 from 66,520,000, none failed at `c1b2767`. Each earlier sweep found faults that the one before had missed, so
 that does not show that none is left.
 
+Two more sweeps followed, after large cells had been given land so that their pieces are compressed. Two of the 100,000 from
+72,620,000 failed. Two of the 100,000 from 93,530,000 failed on the release's final code, and **those two are not mended**.
+No cell was wrong or lost in any of the four.
+
+| Seed | What happened | Outcome |
+| --- | --- | --- |
+| 72632917 | The check for durable copies missed a compressed piece that lay across two strips of a large write. | It now looks at the durable bytes around such a write. |
+| 72635602 | `lost` left out damage that only the shard's last owner had met. | [The log now lists it](losses.md#damage-that-only-one-node-knew). |
+| 93547597 | After the faults, a node's small disk was full of abandoned writes. A new write waited 7 s for room, outlived its window, and ended as "outcome unknown". | The answer is safe, but the check demands success. |
+| 93620002 | The run drew write-back slices of one byte, so each of 500 commits took a slice of its own, and the flush was still making progress after 120 s. | No real node has that limit. |
+
 ## Planted bugs that seeds seldom catch
 
 In 400 seeds for each of 38 planted bugs, 14 were caught by fewer than 3% of the seeds, and three by none. Any change to the
