@@ -4,7 +4,8 @@ The simulator runs the shipped logic, but was written by those who know the prot
 socket. So a second check, in `tests/faults`, judges real processes by what their clients sent and got back. Its rules
 come from the promises and the manual. For 0.3.0 it was extended and run by a checker who wrote none of the code, and
 who read the source only to reach new paths, to plant bugs and to explain failures. The list of promises and the
-labels on findings are model-labelled. The rounds of 0.1.0 and 0.2.0 are in this file at `aa1d80c`.
+labels on findings are model-labelled. The rounds of 0.1.0 and 0.2.0 are in this file at `aa1d80c`. 0.3.0 was checked
+twice, and the results of the first round, with its review of changed tests, are at `7e29681`. This is the second.
 
 ## Promises, and what tests each
 
@@ -17,6 +18,10 @@ These are new in 0.3.0.
 | A pause that stops the clock gives no old cell | A preloaded library hides the pause from a node, the committer or the readers. A node may also wake cut off from its peers. 48 clients with old maps then ask at once. |
 | A collective write commits for all ranks or none, and they are told the same | Twelve ranks, of which one may be late or give up. They are enough for nodes to forward writes. |
 | A write's copies lie on two machines | On separate machines: the disks of both nodes of one machine are wiped |
+| The same for an MPI job that hands over a part while its last is under way | Three processes under `mpirun`. Every 5 to 30 s one of them is killed, and a new job starts. |
+| dask's blocks are as fresh as any other read | Each task counts as a read from when dask began it. Now and then another client overwrites a block that is about to be read. |
+| `a[-1]`, `a[t:]` and a step that is about to be written are fresh | 28 readers of one point each, who never ask for the length, and so hear only from that point's node |
+| A node that only seems to have crashed gives no old cell | Its connections are closed and new ones refused, as when a proxy dies, but its readers still reach it |
 | Quarantine and quick failover change no answer | Crashes, a lossy node, and a machine that clients cannot reach |
 | A Zarr store that grows stays readable, and `attach --append` follows it | xarray appends to it, often rewriting its last chunks, while others read and wait for steps |
 | `restore` brings back a group as it was at the backup | Six groups are restored beside the live ones, and judged as snapshots |
@@ -55,15 +60,23 @@ These were tested before, and again now. Write-back in slices and the catalog's 
 | Nodes neither believe nor change an archive that is not theirs | An older copy and another cluster's take its place while a node restarts; their files must not change |
 | A drain outlives its command | The command is killed, and then the committer |
 | The cluster recovers by itself | After each fault on one machine, it must be healthy and take appends within two minutes |
-| An archive that is swapped for a copy loses nothing | A directory changes places with its copy, also from request to request |
+| An archive that is swapped for a copy loses nothing | A directory or a bucket changes places with its copy, also from request to request |
 
-The refusals of `drop` and `retain`, the right to attach and the backup's lock were checked without faults, by running
-the scripts that had shown those faults in 0.2.0.
+These were checked without faults:
 
-Not tested this time: disasters beyond the promises; S3 buckets that are swapped; `lease` 0; data stored by 0.1.0;
-`up --from` and `recover --from`; MPI, C, Fortran and dask under faults; a catalog large enough to need a base; whether a
-read was hedged; how soon a sick node is put out; clocks that run at a wrong rate; a real hypervisor's pause; power loss
-of the archive; clients on more than one machine; more than eight nodes.
+- `tests/cluster/test_stored.py` opens what 0.1.0, 0.2.0 and 0.3.0 stored. The fixtures of 0.3.0 add compressed pieces in
+  the journals, and checksums of attached files. They have no catalog that is large enough to need a base.
+- The examples of the manuals of 0.1.0 and 0.2.0 ran unchanged: the README, the guide, the Python page, the recipes for
+  cycles, and the C, C++ and Fortran programs. The fragments on files, users, reductions, layouts, serving and recovery ran
+  with made-up data, and with a path, a port and an array's name filled in. Those that need systemd, Slurm, S3, NCO, CDO or
+  GDAL did not run, nor did those of `bench` and `simulate`.
+
+Not tested: disasters beyond the promises; `up --from` and `recover --from`; C, Fortran and dask's `distributed` under
+faults; a large catalog; whether a read was hedged; how soon a sick node is put out; clocks that run at a wrong rate; a real
+hypervisor's pause; power loss of the archive; clients on more than one machine; more than eight nodes.
+
+One pause is not tested because it is known to break a promise. If a machine's clock stops, and a reader runs on the same
+machine as a node, nothing tells either of them that time has passed. The README says so.
 
 ## The checker
 
@@ -81,74 +94,84 @@ Reaching a path is not testing it, so the check was first made to fail.
 | 0.2.0, with readers whose clocks stop | Yes, in two groups of arrays |
 | 0.2.0, with a node whose clock stops | Not in four pauses at first: clients had heard of the failover before the node woke. Yes within three, once idle clients were woken with the node. |
 | `write-under-lease`, `stale-helper` and `collective-lacks-a-rank`, planted together in real nodes | Yes, each in the group that is meant for it, in a run of 45 s |
+| `7e29681`, whose nodes trusted their lease behind a dead proxy | Rarely. It took a lease of 3 s, and then showed in one of two faults. It did not show in four faults with the default lease. Earlier forms of the fault never showed it, since the node heard of its expulsion, or of a write that was under way. |
+
+The cells are compressible, so pieces of 4 KiB or more travel and lie compressed. After a run on separate machines, 30 to 45%
+of the frames in each node's journals had such pieces. Large pieces that do not compress are not tested here.
 
 ## Results
 
-No run showed a lost, stale or torn cell, in 3,585,648 operations under 207 faults. Of those, 417,011 operations and 31
-faults were at `0bb4735`, the final code. Each run was made once, and writing processes were killed throughout. Clients
-gave up after 3 s unless the table says otherwise. The wide load adds attached files, `upwell serve` and xarray.
+No run showed a lost, stale or torn cell. The final code, `1589294`, met 1,794,090 operations and 114 faults. `d1c499d`, which
+lacks only the log's list of damaged chunks, met 2,711,371 and 151. Twenty runs on earlier commits, from `8d865e0` on, met
+6,231,777 and 290. Each run was made once, and writing processes were killed throughout. The wide load adds attached files,
+`upwell serve`, xarray, dask and MPI.
 
-| Code | Where | Nodes and load | Seed | Faults | Operations | Ambushes | Collective writes | End |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| `4a06282` | A | 5, the wide load of 0.2.0 | 901 | 41 | 564,377 | | | No final reads: finding 2 |
-| `945c861` | A | 4, the new roles only | 902 | 4 | 29,667 | 4 | 112 | Read back |
-| | A | 4 from 0.2.0, TLS, timeout 30 s | 904 | 15 | 155,422 | 59 | 178 | Restored |
-| `0ef00c5` | A | 5, TLS, wide | 906 | 45 | 893,169 | 639 | 1,517 | No final reads |
-| `59ac513` | B | 6, TLS | 919 | 22 | 382,448 | 277 | 729 | Restored |
-| | B | 4, `memory` 4 MiB, `disk` 128 MiB | 9110 | 22 | 264,299 | 219 | 539 | Restored |
-| | C | 8 from 0.2.0, TLS, timeout 30 s | 920 | 14 | 693,583 | 279 | 633 | Read back |
-| `ff57cf0` | A | 5, TLS, wide | 907 | 13 | 185,672 | 121 | 294 | Restored |
-| `0bb4735` | A | 4 from 0.2.0, TLS, timeout 30 s | 931 | 11 | 94,618 | 12 | 101 | Restored |
-| | A | 4, TLS, wide | 932 | 20 | 322,393 | 250 | 444 | Restored |
+| Code | Where | Nodes and load | Seed | Timeout | Faults | Operations | Failed |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `1589294` | A | 4, TLS, wide, a third of the kinds | 51 | 3 s | 16 | 291,956 | 674 |
+| | A | The same, another third | 52 | 3 s | 15 | 275,595 | 688 |
+| | A | The same, the last third | 53 | 3 s | 15 | 312,454 | 862 |
+| | A | 4 from 0.2.0, TLS | 54 | 30 s | 15 | 138,662 | 0 |
+| | A | 4, `lease` 3 s, feigned crashes | 55 | 3 s | 12 | 45,892 | 0 |
+| | A | 3, swapped buckets | 56 | 3 s | 4 | 53,202 | 0 |
+| | A | 4, `lease` 0 | 57 | 3 s | 18 | 239,742 | 600 |
+| | B | 4 from 0.2.0, TLS | 43 | 30 s | 19 | 436,587 | 3 |
+| `d1c499d` | A | 4, TLS, wide, half of the kinds | 31 | 3 s | 23 | 464,052 | 1,826 |
+| | A | 5, TLS, wide, the other half | 32 | 3 s | 23 | 369,568 | 550 |
+| | A | 4, `lease` 3 s, feigned crashes | 33 | 3 s | 12 | 42,550 | 0 |
+| | A | 3, swapped buckets | 34 | 3 s | 4 | 61,025 | 0 |
+| | A | 4 from 0.2.0, TLS | 35 | 30 s | 15 | 152,989 | 1 |
+| | A | 4, `lease` 0 | 36 | 3 s | 18 | 282,560 | 768 |
+| | A | 4, `memory` 4 MiB, `disk` 128 MiB | 37 | 30 s | 6 | 90,452 | 5 |
+| | A | 4, TLS, wide, restarts and drains | 38 | 30 s | 9 | 205,293 | 0 |
+| | B | 4 from 0.2.0, TLS | 41 | 30 s | 19 | 544,729 | 3 |
+| | B | 8, TLS, wide | 42 | 3 s | 22 | 498,153 | 1,334 |
 
-A run that was read back ended by reading everything, from the nodes and again from the archive. One that was restored
-then also restored single groups, the archive, and the backup.
+- **A** is a virtual machine of eight cores. The nodes and all clients share it, and the wide load keeps it saturated. The wide runs
+  of each commit have all 46 kinds of fault between them.
+- **B** is six virtual machines: four of two cores with the nodes and etcd, SeaweedFS as S3, and the clients. Over its runs it met
+  power loss of one machine and of all four, wiped disks, crashes and pauses, stopped clocks, and clocks that jumped by an
+  hour. A firewall made partitions, one-way cuts and a lossy link. Each upgrade took one node back to 0.2.0 on the way.
 
-- **A** is six or eight cores of a machine that other work overloaded, often several times over.
-- **B** is a virtual machine of eight cores that ran nothing else.
-- **C** is nine virtual machines: four with two nodes each, three with etcd, SeaweedFS as S3, and the clients. It met a
-  rolling upgrade; the loss of one machine's power during it and after it, and of all power; one machine's disks wiped;
-  partitions of a machine, of the clients, of S3 and one-way; a lossy network; clocks that jumped by an hour; and a paused
-  machine and paused clients. Two reads failed, both of users whose timeout was 3 s, and none during the upgrade.
+Every run ended by reading everything, from the nodes and again from the archive. Those with every role then restored single groups
+from the backup. On A they also restored the cluster from its archive and from the backup.
 
-Stopped, frozen or cut-off readers held an overwrite for at most 1.08 s, the write's own time included. On A, a cluster
-sometimes took over a minute to become whole again, and 87 s once, for a drain with a crash. Finding 8 explains only part of that.
+"Failed" counts the requests that ended in `Unavailable` or `OutcomeUnknown`. A timeout of 3 s is a tenth of the default, and many
+faults last longer than that. Users who are about to be revoked always have 3 s. The count leaves out the collective writes that a cluster refuses until it is
+upgraded, and `DataLoss` while the test had damaged the archive or a source. With the default timeout, no request to these two commits
+failed during a planned restart or an upgrade. Stopped, frozen or cut-off readers held an overwrite for at most 1.11 s.
 
 ## Findings
 
 | | Finding | State |
 | --- | --- | --- |
-| 1 | Where machines run several nodes, the manual's rolling upgrade stopped halfway. Copies move apart only at level 3, but `status --wait` waited for that at level 2, and said wrongly that those shards took no writes. | Fixed in `8469b97` and `5c1852c`. An upgrade of five nodes that named three machines then went through. |
-| 2 | An append of files during a partition blamed a sound file: "a worker died... that is damaged". The worker had failed to open a handle. | Fixed in `17b7085` |
-| 3 | Python's `read_ahead` still defaulted to 256 MiB, where the manual and C++ had 1 GiB. | Fixed in `412731e` |
-| 4 | A large attached source that is rewritten with its old size and time can give other cells. 0.2.0 noticed that for Zarr, by a time that also changed on `chmod`. | Kept as a trade; the changelog now says so |
-| 5 | Some requests fail during planned stops when clients give up after 3 s, a tenth of the default. Nearly all were on an overloaded machine, but an append and a flush failed on one that ran nothing else. None failed with the default. | Not fixed |
-| 6 | In a mixed cluster, `status` says safe or not according to whether a node of 0.2.0 answers, since that knows no machines. | Not fixed |
-| 7 | `status` advised a second layout for a hidden second layout. And after a planned restart under load, a node logs some twenty warnings that etcd may have been put back. | Reported, and not checked again |
-| 8 | On the overloaded machine, a node was put in quarantine four times because "clients cannot reach it", though no client was cut off. At `0bb4735` that came 2 s after the node had restarted, and lasted 15 s. The cause was not found. | Not fixed |
+| 1 | A node that came back under load often stayed `joining` for 40 s to 2 minutes, with only 80 MiB on its disk. It waited for a pass that also copied spare blocks, slowly. | Fixed in `35f521f` |
+| 2 | With two nodes on each busy machine of two cores, healthy nodes were put in quarantine as slow 17 times in 5 minutes. The cluster was still not healthy 2 minutes after the last fault. | Fixed. Two later runs had no such quarantine. |
+| 3 | On a saturated machine, clients with a timeout of 3 s fail during rolling restarts. Two restarts cost 29, 30 and 48 requests on a late commit, and 33, 66 and 241 at `8d865e0`, so that is not new. One run with `memory` 4 MiB lost 372 in one restart. | Not fixed |
+| 4 | After a dataset whose source had gone is deleted, `status` still says DAMAGED for some seconds, about "a deleted array". | Not fixed |
+| 5 | In one of the upgrades on B, 27 reads failed, most after 30 s. They began before the first node was upgraded, and ended before the last. | It is 0.2.0's. The cause was not sought. |
 
-If etcd's disks and every node's bookmark all lose a write that they had synced, the cluster still starts, calls itself
-safe, and serves the older cells. That is beyond the promises, which assume that disks honour a sync.
-
-The check had faults of its own. It dated a store's first step wrongly, which flagged seed 902. Its ambushes at first met
-unwritten cells, which are never leased. And its growing client ended at a `DataLoss` that the fault excused, so seed
-906 had no final reads.
+The first round's finding that `status` may call a mixed cluster safe or not, according to which node answers, was not checked again.
 
 ## Tests that their authors changed
 
-Every line that was removed from a test since 0.2.0 was read, apart from renamed calls, whether or not its author had
-reported it. No check of a cell's value, of order or of durability in the simulator was weakened.
+Every line that was removed from a test since `7e29681` was read, whether or not its author had reported it. No check of a cell's
+value, of order or of durability was weakened.
 
 | Test | Is it as strict? |
 | --- | --- |
-| The simulator's drains, lost manifests, stragglers and copies on two machines; `OwnerDies`, `ReaderForks`, the detector, the stale ticket, `Copy` in place of `PutOnce`, the killed model, the file that is cut short | Yes, or stricter |
-| Served packed variables | Yes for the decoded values. Their raw Zarr is no longer compared, since it is meant to differ. |
-| `NoticesARewriteThatKeepsSizeAndTime` | No. It now covers only what 0.2.0 attached: finding 4. |
-| Helpers | No. Two lost stories were put back after this review. Others have no direct successor, such as an eviction of a helper's copies, and a first crowd at an owner that keeps up. |
-| A user with one thread beside one with many | No. It must get 0.15 of the archive, where it had to get 0.75 of the other's share. Reported by its author. |
-| `LeavesAFullArchiveToItsReaders` | It had no successor, and now has one. |
-| `StoppedClock`, `CommitArrivesAfterAHandoff`, `WaitForAllFounders...` | Yes. The first two changed their set-up, so that their planted bugs show again, and not their assertions. |
-| The work that one hint may cause, what one large read brings, and how many likely chunks are copied | No: 2,048 loads for 64, a third more for 4 MiB, and 55 for 100. The last also reads its rarer tile more often. |
-| `ALeaseIsKeptUpUntilItsRead`, `CellsAreFetchedAsSoonAsTheyAreWritten` | No: 1.5 s for 3, and one transfer more. Both follow the new design. |
-| New tests that were then loosened | A write in a bulk load may take 10 s for 8, and an hour's requests gained 200. The tests of dask and loaders now demand that every read was announced, but no longer that any was already there; that was not reported. |
-| The planted bug `helper-skips-old-commits` | Withdrawn, since no seed caught it reliably. So no test shows that its rule is needed. |
+| The simulator's frozen clients, closed connections, cancelled backup and lost marker | Yes. The first is stricter for the other clients. The last two only change how long the simulated operator waits. |
+| The simulator's check of two durable copies, which now decompresses pieces and looks across strips | Yes. It still sees only bytes that were synced. |
+| The simulated archive's rule of one content for each name | At first no: objects of checksums were simply exempt. After this review, each checksum in them must never change. |
+| Fourteen planted bugs that moved from a search of seeds to scripted stories | Yes. Each story must pass without its bug, and fail with it. |
+| The planted bug `flood-etcd` | Yes, by a count of requests. That bug no longer makes a cluster collapse. |
+| The work that one hint may cause | Stricter. It had lost its bound on the whole plan, which was put back after this review. |
+| Sick nodes, and a crash of the committer | Stricter. The thinnest link had been replaced by a milder one, and now both are tested. |
+| `WriteAfter`, which now appends once before the fault | No, by design: an array's first growth now waits for an expelled node's lease. `HidesNoFirstGrowth` checks that it is right. |
+| `IsNotProvedByARefusal`, 875 ms for 1 s | Looser, by design. It still tells its planted bug from the right code. |
+| A node that sheds readers, in 12 s for 4 | Looser in time. A new test checks that it settles near the mean. |
+| Attached files that are touched | Stricter about wrong cells, and looser about reads: a file that is touched before it has a checksum is now refused. |
+| Served arrays that are replaced | Stricter |
+| A user with one thread, one large read, a bulk load, an hour's requests, and samples that came early | Back at their old bounds, which the first round had found loosened |
+| How many likely chunks are copied | Still 55 for 0.2.0's 100 |
+| `ContiguousOffset` and `Hottest` | Removed with the code that they tested |
