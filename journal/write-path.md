@@ -125,7 +125,8 @@ trial, with the same jobs. The jobs' p99 is that of reads that began in a step's
 | Ranks keep a third under way, not an eighth | 10.1, 7.0, 9.4 | 0.71 and 2.1 |
 | Nodes keep no pieces in memory, and let in an eighth as many | 10.8, 9.5, 11.4 | 0.48 and 2.7 |
 
-Where fewer than 16 machines are named, the others had not reported when the trial was ended, for a reason that was not recorded. In the
+Where fewer than 16 machines are named, the others had not reported when the trial was ended. The reason was not recorded, but
+[some of their ranks had probably failed](#ranks-fail-at-this-size), so those times may be of steps that were never whole. In the
 runs where all did report, they mostly ended within a second of each other. A step that overran its period, 12 s or 32 s for 0.2.0, delayed the
 next. Forwarding's first step also put two nodes in quarantine, and the network was busier then.
 
@@ -148,6 +149,34 @@ Without the window, nodes staged a tenth more bytes than the step has: ranks gav
 
 A compressed piece still takes its whole room in the journal. Otherwise whether a write fits would depend on its values, and
 reservations could not be exact. The first node decompresses each piece once just to check it, and a merge does so again.
+
+### Ranks fail at this size
+
+The code of 6631b48 ran twice more on one new set of such machines, with the same jobs, three steps a trial, and every process's errors
+kept. No fault was injected. **Neither trial wrote a whole step.** A rank that raises an error never reports, and so neither does its machine.
+
+| Trial | What failed | Steps, s | Jobs' p99, s |
+| --- | --- | --- | --- |
+| First, a step every 15 s | The writes of 104 ranks, on all 16 machines | No machine reported | 0.39 and 0.75 |
+| Second, every 20 s | `connect`, in 69 ranks and 177 jobs | 18.6, 9.6, 17.3 (12 machines) | 0.44 and 0.91 (4 machines) |
+| Bare TCP after that, every 12 s | Nothing | 6.6, 6.0, 14.4 | 1.7 and 8.4 |
+
+- **Writes gave up after 30 s**, 85 in the first step and 19 in the second. The errors say that a node does not answer, or that it closed the
+  connection, and 72 of them name the committer. Its machine was saturated for 50 s: over that minute it was 81% busy, of which 15 points were
+  stolen, and the median node's was 45% busy. It holds as many shards as any other node, and it had 231,000 requests from peers where
+  another had 18,000. No node logged a warning. Why those writes made no progress for so long, while others did, was not traced.
+- **`connect` gave up after its 4 s**, when 4,500 processes started together and all had the same three addresses. The first trial
+  started in the same way and had no such failure. Nor had the later runs, which had fewer processes and gave each machine other addresses.
+- Neither memory nor open files ran out. In the first trial, a node's machine had at most 10,600 files open, against a limit of 20,000 for a process, and
+  at least 5.8 GB free.
+
+All six steps were read back in whole. No cell was wrong, and no tile was written in part. The tiles that still held the fill
+value were those of 104 ranks in the first trial and 69 in the second, as many as had failed.
+
+In the second trial the median rank was done after 7.3, 5.1 and 5.2 s, and the committer was again the busiest node. During its third
+step, one node was expelled because its disk lagged by 6 s. Write-back then began, and the S3 server ran out of memory and died, so
+the nodes were retrying it while bare TCP ran. In the last round of bare TCP one machine took 14.4 s, and the others at most 6.2.
+The first two steps took 2.8 and 1.6 times as long as bare TCP, which is a **miss** of the target of 1.3.
 
 ## Twelve thousand ranks
 
