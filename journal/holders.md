@@ -125,6 +125,35 @@ The calm main job, on one machine of 8 cores, before and after this round's chan
 At `real` the nodes still send each other 4 GB, against 9 before and 0.6 with helpers off, since its disks have no room
 for a mirror.
 
+### At full size
+
+This is all of `brinewater`, with its think times halved: 1,500 jobs on 12 machines of 8 cores, 3,000 ranks on 4, and 51 nodes of 2 cores
+with 640 MiB each. Their disks of 16 GiB were warm, and the archive was spread over 14 more machines. The code of 6631b48 ran first and 0.2.0 next, on the
+same machines, with seed 1, for 150 s. There was time for **one run of each**, and the network and the hosts were shared.
+
+| | 6631b48 | 0.2.0 | Target |
+| --- | --- | --- | --- |
+| Stall, % | **10.9** | 22.8 | 0.3 |
+| Stall on each machine of jobs: least, median and most, % | 2.3, 6.2, 28 | 0.4, 1.0, 86 | |
+| Longest read, s | **20** | 62 | 1 |
+| Step: median and longest after the warm-up, s | 1.2, 3.6 | 1.7, 2.7 | |
+| Busiest node over the mean | 1.37 | 3.29 | 1.5 |
+| With what it sent to peers | **1.88** | 3.28 | |
+| Reads that failed, and that were under way when the run was stopped | 0, 1 | 40, 302 | |
+| Jobs that could not connect | 0 | 14 | |
+
+No read returned a wrong cell. The new steps read back right, though with 0.2.0 one of the 16 machines had not finished checking its share.
+
+The load on the nodes is balanced, but **the targets for stall and for the longest read are missed by far**. The clients' machines seem to be
+the main limit. Each took in about 270 MB/s, and the stall differed tenfold between machines that read from the same nodes. On the worst one, the intake
+fell to 200 MB/s just when its jobs stalled and its host took more of its processors. The nodes' machines were 50% busy at the median and 75% at most, and the nodes
+waited 0.25 ms for their tiers in the mean read. That machine was also 0.2.0's worst, and lost up to five of its eight cores then, so the totals do not compare the releases fairly.
+
+The clients' machines do not explain everything. **On the seven where 0.2.0 did best it stalled 0.64%, and the new code stalled 4.8% on the same seven.** That choice
+favours 0.2.0, whose stalled machines also left more of the network to the others. But the new code stalled more on ten of the twelve. The nodes sent
+1.07 times the bytes that the jobs read, and 1.09 times with 0.2.0, so extra bytes to clients are not the cause. They sent each other 22 GB, against 0.4. The cause was not found. A run with
+more machines for the jobs would tell whether the new code meets its targets where the clients have room.
+
 ## A warm successor
 
 192 sweeps on 8 nodes and an archive of 20 MiB/s. Stall in the 10 s after, in percent, of three runs:
