@@ -27,6 +27,15 @@ stale time, and the next request would then agree with it. So a reading is given
 or a barrier. It then ages by the eighth that covers the drift of clocks, which makes it last about three
 seconds.
 
+## A reader on the node's own machine
+
+It is paused with the node, so its clock agrees with the stopped one, and the node sends no recall while it is paused.
+One pause was then enough for a stale read, in the very set-up that the Slurm script makes. At first this was only documented.
+
+The node now ignores such a reader's clock and lets it hold no cells, unless the whole cluster is on that machine. Cells are
+still fetched ahead, but a read that has any of that node's is checked with it and its peer first. That cost was not timed.
+
 ## What is left
 
-A client on the node's own machine is paused with it, and is then no second clock.
+A container on the node's machine that has an address of its own is not recognised. Comparing the kernels' boot ids
+in the hello would find it.

@@ -104,6 +104,9 @@ class FramedConnection final : public Connection {
   Task<Result<Bytes>> ReceiveCells() override;
   Tripwire SetTripwire() override { return stream_->socket()->SetTripwire(); }
   std::string PeerAddress() const override { return stream_->PeerAddress(); }
+  bool IsLocal() const override {
+    return stream_->socket() != nullptr && stream_->socket()->IsLocal();
+  }
   void HurryWhile(const std::function<bool()>& others_wait) override { others_wait_ = others_wait; }
 
  private:

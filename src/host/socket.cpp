@@ -90,19 +90,30 @@ Status Socket::RejoinLoop() {
 
 void Socket::Shutdown() { shutdown(fd(), SHUT_RDWR); }
 
-std::string Socket::PeerAddress() const {
-  sockaddr_storage peer{};
-  socklen_t size = sizeof peer;
-  auto* address = reinterpret_cast<sockaddr*>(&peer);
+// The host and the port that `getpeername` or `getsockname` gives. Both are empty if it fails.
+static std::pair<std::string, std::string> EndOf(int fd, decltype(&getpeername) ask) {
+  sockaddr_storage end{};
+  socklen_t size = sizeof end;
+  auto* address = reinterpret_cast<sockaddr*>(&end);
   std::array<char, NI_MAXHOST> host{};
   std::array<char, NI_MAXSERV> port{};
-  if (getpeername(fd(), address, &size) != 0 ||
+  if (ask(fd, address, &size) != 0 ||
       getnameinfo(address, size, host.data(), host.size(), port.data(), port.size(),
                   NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
     return {};
   }
-  return peer.ss_family == AF_INET6 ? fmt::format("[{}]:{}", host.data(), port.data())
-                                    : fmt::format("{}:{}", host.data(), port.data());
+  return {end.ss_family == AF_INET6 ? fmt::format("[{}]", host.data()) : host.data(), port.data()};
+}
+
+std::string Socket::PeerAddress() const {
+  const auto [host, port] = EndOf(fd(), getpeername);
+  return host.empty() ? "" : host + ":" + port;
+}
+
+bool Socket::IsLocal() const {
+  const std::string peer = EndOf(fd(), getpeername).first;
+  return peer == EndOf(fd(), getsockname).first || peer.starts_with("127.") ||
+         peer.starts_with("[::ffff:127.");
 }
 
 }  // namespace upwell

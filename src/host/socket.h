@@ -44,6 +44,8 @@ class Socket final : public ByteStream {
   Signal& changed() override { return readiness_.changed; }
   void Shutdown() override;
   std::string PeerAddress() const override;
+  // Whether both ends have one address, or the other has a loopback address.
+  bool IsLocal() const;
   Socket* socket() override { return this; }
 
   int fd() const { return fd_.get(); }

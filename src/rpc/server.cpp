@@ -266,6 +266,7 @@ Task<Result<Origin>> Server::State::Authenticate(Session& session, MessageHead h
   const auto priority = std::min<std::uint32_t>(hello.priority(), Raw(account.priority));
   co_return Origin{.account = account,
                    .address = session.connection->PeerAddress(),
+                   .is_local = session.connection->IsLocal(),
                    .client = TidyClientName(hello.client()),
                    .priority = static_cast<Priority>(priority)};
 }

@@ -77,6 +77,8 @@ class Connection {
 
   // Where the other side is, for people to read.
   virtual std::string PeerAddress() const = 0;
+  // Whether the other side is on this machine.
+  virtual bool IsLocal() const = 0;
 };
 
 class Listener {

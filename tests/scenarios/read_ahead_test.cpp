@@ -25,13 +25,14 @@ bool IsStandingCall(const Message& message) { return message.Calls<RecallMethod>
 
 // A reader with a stream, and a writer. Stories give what went wrong, or "".
 struct Stage {
-  explicit Stage(const NodeOptions& options = Scenario::Nodes(3), const std::string& token = "")
+  explicit Stage(const NodeOptions& options = Scenario::Nodes(3), const std::string& token = "",
+                 const std::string& host = "reader")
       : scenario(options) {
     if (!token.empty()) {
       const upwell::User user{.name = token, .read = {""}};
       UPWELL_CHECK(world.Run(AddUser(scenario.testbed.client, user, token)).ok());
     }
-    reader = &scenario.AddUser("reader", {.token = token});
+    reader = &scenario.AddUser(host, {.token = token});
     process->client = reader->client;
     Open(ReadAhead::Kind::kDeclared);
   }
@@ -90,6 +91,18 @@ struct Stage {
   std::shared_ptr<ReadAhead> ahead;
   Box declared;
 };
+
+// One pause would stop both, and the node could not recall the cells.
+TEST(ReadAheadBesideANode, HoldsNoneOfItsCells) {
+  for (const std::string host : {"reader", "n1"}) {
+    Stage stage(Scenario::Nodes(3), "", host);
+    stage.Fetch(stage.scenario.whole_step);
+    EXPECT_EQ(stage.IsThere(), host == "reader");
+    stage.Write(stage.chunk);
+    stage.Fetch(stage.scenario.whole_step);
+    EXPECT_EQ(stage.ReadAndFinish(), "");
+  }
+}
 
 std::string Overwrite() {
   Stage stage;

@@ -26,7 +26,8 @@ struct Pause {
     scenario.Hold([this](const Message& m) {
       if (m.from == owner->host) return m.Calls<FollowMethod>();
       // A piece that comes late would leave an intent, and so force a barrier.
-      if (m.to == owner->host && !m.Answers()) return !m.from.starts_with("reader");
+      if (m.to == owner->host && !m.Answers())
+        return !m.from.starts_with("reader") && m.from != owner->host;
       // Other answers parse as one too, but begin with a flag or a time instead of a batch's size.
       pb::FollowResponse news;
       return m.to == owner->host && m.Answers() && news.ParseFromString(m.envelope.body) &&
@@ -39,13 +40,27 @@ struct Pause {
 
   // Whether the cells that `reader` gets are those of the last write.
   bool ReadsFresh(User& reader) {
+    const bool is_local = reader.process.host() == owner->host;
     owner->process->Freeze();
+    if (is_local) reader.process.Freeze();
     EXPECT_TRUE(scenario.Await(scenario.Write(scenario.AddUser("writer"), chunk)).ok());
     WakeSlowly();
-    EXPECT_TRUE(scenario.Await(scenario.Read(reader, chunk)).ok());
+    if (is_local) reader.process.Resume();
+    const Future<Status> read = scenario.Read(reader, chunk);
+    if (is_local) {  // Other nodes' answers to it are held up with those to the node.
+      scenario.world.RunFor(200ms);
+      scenario.Release();
+    }
+    EXPECT_EQ(scenario.Await(read).message(), "");
     scenario.Release();
     scenario.cluster.log.conditions = {};
     return scenario.Finish().empty();
+  }
+
+  User& RegularOnTheOwnersMachine() {
+    User& local = scenario.AddUser(owner->host);
+    EXPECT_TRUE(scenario.Await(scenario.Read(local, chunk)).ok());
+    return local;
   }
 
   static NodeOptions Nodes() {
@@ -70,6 +85,11 @@ TEST_P(StoppedClock, NeitherANewReaderNorARegularOneGetsOldCells) {
     Pause pause(GetParam());
     EXPECT_TRUE(pause.ReadsFresh(*reader(pause)));
   }
+}
+
+TEST_P(StoppedClock, NorDoesOneThatWasPausedWithTheNode) {
+  Pause pause(GetParam());
+  EXPECT_TRUE(pause.ReadsFresh(pause.RegularOnTheOwnersMachine()));
 }
 
 TEST_P(StoppedClock, AUserWhoWasRevokedMeanwhileIsNotServed) {
@@ -117,6 +137,9 @@ TEST(Sabotage, StoppedClock) {
     Pause pause(false);
     EXPECT_FALSE(pause.ReadsFresh(pause.regular)) << bug;
   }
+  active_sabotage = "trust-local-reader";
+  Pause pause(false);
+  EXPECT_FALSE(pause.ReadsFresh(pause.RegularOnTheOwnersMachine()));
 }
 #endif
 

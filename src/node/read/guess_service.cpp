@@ -50,7 +50,9 @@ Task<> GuessService::Vouch(const pb::ReadRequest& request, const Call& call, con
                                                !HasWholeChunks(plan));
   // Nothing may come between these two.
   const std::int64_t until = std::min(unwritten, FirstUnsettledStep(plan));
-  leases_.Grant(request, call.from->account, plan.selected.cuts, until, answer.message);
+  const bool may_hold = !clock_.PausesWith(*call.from);
+  leases_.Grant(request, call.from->account, plan.selected.cuts, may_hold ? until : 0,
+                answer.message);
   answer.message.set_awaits_writes(leases && until != kNoStep);
 }
 
@@ -59,7 +61,7 @@ Answered<RenewLeaseMethod> GuessService::Renew(const pb::ReadRequest& request, c
   Answer<pb::ReadResponse> answer;
   if (request.lease().only_reports()) co_return answer;
   co_await leases_.AwaitListener(request.lease().session());
-  std::optional<MonotonicTime> reading = clock_.ReadingIn(request);
+  std::optional<MonotonicTime> reading = clock_.ReadingIn(request, *call.from);
   if (!reading) {
     UPWELL_CO_LET(checked, co_await clock_.Check());
     reading = checked;

@@ -112,7 +112,7 @@ Task<Result<ReadPlan>> ReadService::PlanFreshly(const pb::ReadRequest& request, 
   // Old versions never change, but a user's rights do, and a guess renews a lease on other cells.
   const bool timeless =
       request.at() != 0 && !request.guess() && call.from->account.grant == Version{};
-  reading = clock_.ReadingIn(request);
+  reading = clock_.ReadingIn(request, *call.from);
   Version vouched_for{};  // The map that said which chunks are other nodes'.
   for (bool passed_barrier = Sabotaged("skip-barrier");;) {
     auto plan = PlanRead(log_.state(), request);

@@ -9,8 +9,20 @@ void SecondClock::OnRecord(const AppliedRecord& applied) {
   if (EditsCatalog(applied.record.change())) last_edit_ = log_.state().version;
 }
 
-std::optional<MonotonicTime> SecondClock::ReadingIn(const pb::ReadRequest& request) const {
+bool SecondClock::PausesWith(const Origin& reader) const {
+  if (!reader.is_local || Sabotaged("trust-local-reader")) return false;
+  const auto& nodes = log_.state().nodes;
+  if (nodes.empty()) return true;
+  const std::string& machine = nodes.begin()->second.registration.machine();
+  return machine.empty() || std::ranges::any_of(nodes, [&](const auto& node) {
+           return node.second.registration.machine() != machine;
+         });
+}
+
+std::optional<MonotonicTime> SecondClock::ReadingIn(const pb::ReadRequest& request,
+                                                    const Origin& reader) const {
   if (Sabotaged("trust-own-clock")) return Now();
+  if (PausesWith(reader)) return std::nullopt;
   const MonotonicTime reading{Duration(request.clock().reading_ns())};
   // A reader plans its fetches by the length of its leases, so none may be short.
   const Duration needed = request.has_lease() ? log_.state().lease() / 2 : Duration{};

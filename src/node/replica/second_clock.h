@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/replica/barriers.h"
+#include "rpc/call.h"
 #include "wire/holder_methods.h"
 
 namespace upwell {
@@ -20,8 +21,12 @@ class SecondClock {
   void OnRecord(const AppliedRecord& applied);
   Task<> Run();
 
+  // Whether one pause could stop this node and that reader while the cluster goes on. Its clock is
+  // then no second one, and nobody would be awake to recall its cells, so it may hold none.
+  bool PausesWith(const Origin& reader) const;
   // The request's reading, if it shows that the lease holds.
-  std::optional<MonotonicTime> ReadingIn(const pb::ReadRequest& request) const;
+  std::optional<MonotonicTime> ReadingIn(const pb::ReadRequest& request,
+                                         const Origin& reader) const;
   // Gives a reading for the time of the call, from a peer or else by a barrier. On success, this
   // node has applied every edit that was acknowledged by then, and knows if it has lost a shard.
   // All who wait at one time share one question.
