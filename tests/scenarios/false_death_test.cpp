@@ -23,6 +23,7 @@ struct FalseDeath {
     while (scenario.Keepers(0, column).front() == &scenario.Committer()) ++column;
     cells = {{0, 1}, {0, 2}, {2 * column, 2 * column + 2}};
     victim = scenario.Keepers(0, column).front();
+    scenario.world.network().conditions.containers = true;  // So that its clock is trusted.
     reader = &scenario.AddUser(victim->host);
     EXPECT_EQ(Read(cells, {}).status.message(), "");
   }

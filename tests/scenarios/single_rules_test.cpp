@@ -194,6 +194,7 @@ class OneChunkUnderALongLease : public OneChunk {
 
 TEST_F(OneChunkUnderALongLease, AnOwnerThatIsCutOffStopsAnsweringBeforeWritesGoOn) {
   const std::string& host = keepers_.front()->host;
+  scenario_.world.network().conditions.containers = true;  // So that its clock is trusted.
   scenario_.KeepReading(scenario_.AddUser(host), chunk_, 20ms);
   User& writer = scenario_.AddUser("writer");
   world_.RunFor(200ms);

@@ -162,7 +162,10 @@ class SimNetwork::Endpoint final : public Connection {
   }
 
   std::string PeerAddress() const override { return link_->streams.at(1 - side_).sender->host(); }
-  bool IsLocal() const override { return PeerAddress() == link_->streams.at(side_).sender->host(); }
+  bool IsLocal() const override {
+    return !link_->world.network().conditions.containers &&
+           PeerAddress() == link_->streams.at(side_).sender->host();
+  }
 
   void Send(std::string head, std::vector<Bytes> cells, std::shared_ptr<void> keep) override {
     UPWELL_CHECK(std::ssize(head) <= kMaxMessageHeadBytes &&

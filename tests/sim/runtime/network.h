@@ -29,6 +29,7 @@ class SimNetwork {
     double repeat_chance = 0;  // A message from the side that connected comes again, after `delay`.
     double reset_chance = 0;
     Duration cpu_cost = 10us;  // Of the sender's thread, and again of the receiver's.
+    bool containers = false;   // A host's processes do not see that they share it.
   };
 
   // One host's link to all the others. May change at any time.
