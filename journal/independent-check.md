@@ -101,7 +101,7 @@ of the frames in each node's journals had such pieces. Large pieces that do not 
 
 ## Results
 
-No run showed a lost, stale or torn cell. The final code, `1589294`, met 1,794,090 operations and 114 faults. `d1c499d`, which
+No run showed a lost, stale or torn cell. The code of `1589294`, which lacks only the rule for readers on a node's own machine, met 1,794,090 operations and 114 faults. `d1c499d`, which
 lacks only the log's list of damaged chunks, met 2,711,371 and 151. Twenty runs on earlier commits, from `8d865e0` on, met
 6,231,777 and 290. Each run was made once, and writing processes were killed throughout. The wide load adds attached files,
 `upwell serve`, xarray, dask and MPI.

@@ -80,3 +80,9 @@ at a stall of 94%, in one run. The eight nodes' loops were saturated. They loade
 rule needs, and 70% of what they prefetched left memory unread, although the working set is half of memory. So the
 next step is in the nodes' prefetch under overload, or more loops, and not in the messages. With 8,192 readers the
 run did not end in four minutes.
+
+## The main job before the last round
+
+At `95245ff`, with seeds 601 to 603 in turn, jobs stalled 0.099, 0.102 and 0.085% at `real`, against 0.397, 0.407 and 0.364% with
+0.2.0 and 1.15, 1.23 and 1.18% with the peer. Steps took 162, 169 and 148 ms, against 142, 127 and 134. At `small` they stalled 0.133,
+0.138 and 0.147%. So the work on [many readers](many-readers.md) did not lower the stall of this job.

@@ -130,8 +130,8 @@ Of the 100,000 from 66,520,000, none failed at `c1b2767`. Each earlier sweep fou
 that does not show that none is left.
 
 Two more sweeps followed, after large cells had been given land so that their pieces are compressed. Two of the 100,000 from
-72,620,000 failed. Two of the 100,000 from 93,530,000 failed on the release's final code, and **those two are not mended**.
-No cell was wrong or lost in any of the four.
+72,620,000 failed. Two of the 100,000 from 93,530,000 failed at `1589294`, and two of the 100,000 from 103,680,000 on the final code, `e5f36ec`.
+**Those last four are not mended.** No cell was wrong or lost in any of the six.
 
 | Seed | What happened | Outcome |
 | --- | --- | --- |
@@ -139,6 +139,11 @@ No cell was wrong or lost in any of the four.
 | 72635602 | `lost` left out damage that only the shard's last owner had met. | [The log now lists it](losses.md#damage-that-only-one-node-knew). |
 | 93547597 | After the faults, a node's small disk was full of abandoned writes. A new write waited 7 s for room, outlived its window, and ended as "outcome unknown". | The answer is safe, but the check demands success. |
 | 93620002 | The run drew write-back slices of one byte, so each of 500 commits took a slice of its own, and the flush was still making progress after 120 s. | No real node has that limit. |
+| 103725094 | A write had both copies on one machine. The second machine was being drained, and the third had not yet registered. | The cluster had one working machine, but the check assumes two. |
+| 103749032 | A write took 3.2 s during a failover, where 3 are allowed. | Not diagnosed. |
+
+The watchers run on the nodes' own machines, so they no longer reach a node's fast path. The stories of a cut-off node hide
+that their reader is local, and still do.
 
 ## Planted bugs that seeds seldom catch
 

@@ -165,6 +165,8 @@ kept. No fault was injected. **Neither trial wrote a whole step.** A rank that r
   connection, and 72 of them name the committer. Its machine was saturated for 50 s: over that minute it was 81% busy, of which 15 points were
   stolen, and the median node's was 45% busy. It holds as many shards as any other node, and it had 231,000 requests from peers where
   another had 18,000. No node logged a warning. Why those writes made no progress for so long, while others did, was not traced.
+  One guess, from the code: a busy node misses a probe of 400 ms, and its writers then send all of its pieces again by a
+  detour, which loads it more. The committer's machine received 6 GB in that trial.
 - **`connect` gave up after its 4 s**, when 4,500 processes started together and all had the same three addresses. The first trial
   started in the same way and had no such failure. Nor had the later runs, which had fewer processes and gave each machine other addresses.
 - Neither memory nor open files ran out. In the first trial, a node's machine had at most 10,600 files open, against a limit of 20,000 for a process, and
