@@ -35,7 +35,14 @@ One pause was then enough for a stale read, in the very set-up that the Slurm sc
 The node now ignores such a reader's clock and lets it hold no cells, unless the whole cluster is on that machine. Cells are
 still fetched ahead, but a read that has any of that node's is checked with it and its peer first. That cost was not timed.
 
+An independent check of `e5f36ec` gave four nodes names of four machines, and saw no violation in 270,314 operations under 28 faults,
+of which six stopped a node's clock and its readers' together. With one machine's name, which turns the rule off, seven such
+pauses gave three violations.
+
 ## What is left
 
 A container on the node's machine that has an address of its own is not recognised. Comparing the kernels' boot ids
 in the hello would find it.
+
+Cells that a reader already holds when a one-machine cluster gains its second machine keep their lease until they are read. And a
+drained node, or one of 0.2.0, counts as another machine, which costs a one-machine cluster its readers' leases.

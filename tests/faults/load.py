@@ -240,8 +240,9 @@ class Load:
         for name in "appended/a0", "published/a0":
             array = self.cluster[name]
             array.wait(array.shape[0] + 1, timeout=PATIENCE_S)
-        for name in "edge/a0", "filled/a0":  # An audit needs a step of each, also after a rewind.
-            self.cluster[name].wait(0, timeout=PATIENCE_S)
+        for scene in self.scenes:  # An audit needs a step of each, also after a rewind.
+            if scene.name in ("edge", "filled"):
+                self.cluster[f"{scene.name}/a0"].wait(0, timeout=PATIENCE_S)
 
     def abandon(self):
         for process in self.processes:
