@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Upwell VERSION 0.3.0 LANGUAGES C CXX)
+project(Upwell VERSION 0.4.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -9,12 +9,18 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 add_compile_options($<$<COMPILE_LANGUAGE:CXX>:-Wall$<SEMICOLON>-Wextra$<SEMICOLON>-Wno-missing-field-initializers>)
 
 option(UPWELL_TESTS "Build the tests" ON)
+# Gives the Python package its native module. Off, so that C and Fortran users need no Python. `./run` and
+# pip turn it on. See journal/installing.md.
 option(UPWELL_PYTHON "Build the Python module" OFF)
+# Shows that the tests can catch a broken rule. Off, since a variable then breaks the promises. Only for
+# CI's stage `sabotage`. See journal/simulation.md.
 option(UPWELL_SABOTAGE "Compile in the deliberate bugs that the simulator must catch" OFF)
 if(UPWELL_SABOTAGE)
   add_compile_definitions(UPWELL_SABOTAGE)
 endif()
 
+# Finds bad memory accesses and races. Off, since it slows the code several times over. For CI, and for
+# hunting a crash. See journal/switches.md.
 set(UPWELL_SANITIZE "" CACHE STRING "Sanitizers, as for -fsanitize")
 if(UPWELL_SANITIZE)
   add_compile_options(

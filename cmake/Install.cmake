@@ -33,6 +33,7 @@ install(DIRECTORY include/upwell TYPE INCLUDE COMPONENT library)
 set(fortran_sources upwell_c.f90 upwell.F90)
 set(fortran_directory ${CMAKE_INSTALL_DATADIR}/upwell/fortran)
 install(DIRECTORY fortran/ DESTINATION ${fortran_directory} COMPONENT library)
+install(DIRECTORY deploy DESTINATION ${CMAKE_INSTALL_DATADIR}/upwell COMPONENT library)
 
 # pkg-config finds the prefix from the file's own place, so the installed tree can be moved.
 function(upwell_pkg_config name libs cflags)

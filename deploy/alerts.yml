@@ -43,6 +43,13 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} read blocks that failed their checksum"}
 
+      - alert: UpwellForecastLate
+        # Set the range to the longest that may pass between two steps.
+        expr: max by (forecast) (changes(upwell_latest_step[10m])) == 0 and on (forecast) upwell_latest_step offset 10m
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.forecast }} has published no step for 10 minutes"}
+
       - alert: UpwellReadersWait
         expr: >
           sum(rate(upwell_reads_ready_total[10m])) / sum(rate(upwell_reads_total[10m])) < 0.8

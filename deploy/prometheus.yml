@@ -14,3 +14,12 @@ scrape_configs:
       - url: https://n1:8400/targets
         tls_config: *tls
         authorization: *token
+
+  - job_name: upwell-forecast # One such job for each array or group that should keep growing.
+    scheme: https
+    tls_config: *tls
+    authorization: *token
+    metrics_path: /metrics/steps/forecast/latest
+    static_configs:
+      - targets: [n1:8400, n2:8400]
+        labels: {forecast: forecast/latest}

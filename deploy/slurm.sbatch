@@ -4,7 +4,8 @@
 #   sbatch --nodes 8 deploy/slurm.sbatch /shared/run-42 srun --overlap --ntasks 512 ./model
 #
 # The first argument is a directory that every machine sees. It gets the archive, and each job's
-# settings, credentials and logs. A later job on the same directory finds the arrays again.
+# settings, credentials and logs. A later job on the same directory finds the arrays again, and
+# takes the same credentials from clients.
 #SBATCH --job-name=upwell
 #SBATCH --nodes=4
 #SBATCH --exclusive
@@ -39,9 +40,18 @@ keep_running() {
   wait
 }
 
+# A recovery suspends all users, since the archive may lack a revocation. After a flush it does not.
+note_active_users() {
+  local users
+  users=$(timeout 10 upwell user ls --json) || return 0
+  sed 's/{"name":"/\n/g' <<<"$users" |
+    sed -n '/"suspended":true/d; s/","read":.*//p' >"$shared/active-users"
+}
+
 # The local disks go with the job, so the archive must have everything, even if the command fails.
 archive_and_stop() {
   until stopped || timeout 10 upwell flush; do sleep 1; done
+  [[ $(readlink "$lock") != "$job" ]] || stopped || note_active_users
   echo archived >"$job/stop"
   [[ $(readlink "$lock") != "$job" ]] || rm -f "$lock"
 }
@@ -74,7 +84,7 @@ run_on() {
   count=$(scontrol show hostnames "$1" | wc -l)
   srun --job-name=upwell-service --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none \
     --nodelist="$1" --nodes="$count" --ntasks="$count" --ntasks-per-node=1 \
-    bash -c "trap : TERM; $(declare -p job lock head && declare -f); $2"
+    bash -c "trap : TERM; $(declare -p shared job lock head && declare -f); $2"
 }
 
 nodes_that_are() {
@@ -98,9 +108,16 @@ else
   trap 'rm "$lock"' EXIT # Nothing has been written yet.
   scratch=${UPWELL_SCRATCH:-/var/tmp}/upwell-${job##*/} # On each machine's own disk.
   etcd=$(printf "%s:$((port + 1))," "${hosts[@]:0:3}")
+  keep=()
+  [[ ! -d $shared/credentials ]] || keep=(--keep-access "$shared/credentials")
   upwell init "$job" --etcd "${etcd%,}" --archive "$shared/archive" --founders "${#hosts[@]}" \
     --dir "$scratch/node" --etcd-dir "$scratch/etcd" --listen "0.0.0.0:$port" \
-    --memory "${UPWELL_MEMORY:-32GiB}" --disk "${UPWELL_DISK:-200GiB}"
+    --memory "${UPWELL_MEMORY:-32GiB}" --disk "${UPWELL_DISK:-200GiB}" "${keep[@]}"
+  if ((${#keep[@]} == 0)); then
+    cp -a "$job/credentials" "$job/lasting"
+    rm -r "$job"/lasting/{node,etcd}
+    mv -T "$job/lasting" "$shared/credentials"
+  fi
   echo 'nodes_per_machine = "1"' >>"$job/upwell.toml" # etcd has the ports that more would take.
   echo "$SLURM_JOB_NODELIST" >"$job/machines"
   : >"$job/stop"
@@ -123,6 +140,13 @@ done
 # The archive also remembers the machines of earlier jobs.
 ((SECONDS > deadline)) || nodes_that_are down | xargs -r -n 1 upwell drain
 upwell status --wait 1min
+if [[ -e $shared/active-users ]]; then
+  # Moved first, so that it can never undo what this job does.
+  mv "$shared/active-users" "$job/resumed-users"
+  mapfile -t users <"$job/resumed-users"
+  for user in "${users[@]}"; do upwell user resume "${user@E}" || true; done # @E undoes JSON's escapes.
+fi
+echo "$UPWELL_CLUSTER" >"$shared/address"
 
 # SIGTERM comes three minutes before the time limit, which would end the nodes too.
 finish() {

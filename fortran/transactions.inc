@@ -8,9 +8,13 @@ subroutine begin(cluster, transaction, stat, errmsg)
   call check(c_begin(cluster%handle, transaction%handle), stat, errmsg)
 end subroutine
 
-! Commits nothing more, but waits for a commit that was started.
-subroutine close_transaction(transaction)
+! Commits nothing more, but waits for a commit that was started, and gives its outcome.
+subroutine close_transaction(transaction, stat, errmsg)
   class(upwell_transaction), intent(inout) :: transaction
+  integer, intent(out), optional :: stat
+  character(*), intent(inout), optional :: errmsg
+  if (present(stat)) stat = upwell_ok
+  if (c_associated(transaction%handle)) call transaction%wait(stat, errmsg)
   call c_transaction_close(transaction%handle)
   transaction%handle = c_null_ptr
 end subroutine
@@ -121,13 +125,20 @@ logical function busy(transaction)
 end function
 
 ! Makes every later commit one rank's part of a collective write. Ranks count from 0, as in MPI.
-subroutine share(transaction, key, rank, ranks, stat, errmsg)
+! `broadcast` is for upwell_mpi, whose ranks have just had a new key broadcast, and need not meet.
+subroutine share(transaction, key, rank, ranks, stat, errmsg, broadcast)
   class(upwell_transaction), intent(in) :: transaction
   integer(int8), intent(in) :: key(:)
   integer, intent(in) :: rank, ranks
   integer, intent(out), optional :: stat
   character(*), intent(inout), optional :: errmsg
-  call check(c_share(transaction%handle, key, size(key, kind=c_size_t), rank, ranks), stat, errmsg)
+  logical, intent(in), optional :: broadcast
+  procedure(c_share), pointer :: join
+  join => c_share
+  if (present(broadcast)) then
+    if (broadcast) join => c_share_broadcast
+  end if
+  call check(join(transaction%handle, key, size(key, kind=c_size_t), rank, ranks), stat, errmsg)
 end subroutine
 
 ! A change that is refused here must fail the commit, as one that the C client refuses does.

@@ -19,7 +19,7 @@ subroutine WRITE_CELLS(array, values, start, count, stride, stat, errmsg)
 #include "ranks.inc"
     cells = c_loc(packed)
   end if
-  call move_cells(c_write, array, DTYPE, cells, shape(values, int64), storage_size(values), &
+  call move_cells(.true., array, DTYPE, cells, shape(values, int64), storage_size(values), &
                   start, count, stride, code, stat, errmsg)
 end subroutine
 
@@ -51,7 +51,7 @@ subroutine READ_CELLS(array, values, start, count, stride, stat, errmsg)
     allocate (packed(size(values, kind=int64)))
     cells = c_loc(packed)
   end if
-  call move_cells(c_read, array, DTYPE, cells, shape(values, int64), storage_size(values), &
+  call move_cells(.false., array, DTYPE, cells, shape(values, int64), storage_size(values), &
                   start, count, stride, code, stat, errmsg)
   if (code == upwell_ok .and. allocated(packed)) then
 #define EACH_RANK(n) rank (n); values = reshape(packed, shape(values, int64))

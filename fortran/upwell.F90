@@ -32,11 +32,12 @@ module upwell
   type, abstract :: upwell_item
     type(c_ptr), private :: handle = c_null_ptr
   contains
-    procedure :: drop, publish, unpublish, retain, get_latest
+    procedure :: drop, publish, unpublish, retain, get_latest, get_attribute_length
     procedure :: wait => wait_for_step
     procedure :: close => close_item
-    procedure, private :: set_value, set_values
+    procedure, private :: set_value, set_values, get_value, get_values
     generic :: set_attribute => set_value, set_values
+    generic :: get_attribute => get_value, get_values
   end type
 
   type, public, extends(upwell_item) :: upwell_group
@@ -115,12 +116,12 @@ contains
 
   ! Without `order`, readers are taken to sweep the dimension "time", or else the last.
   subroutine create(cluster, array, name, dtype, shape, chunks, dims, order, partition, &
-                    fill_value, stat, errmsg)
+                    fill_value, stat, errmsg, keep_bits)
     class(upwell_cluster), intent(in) :: cluster
     type(upwell_array), intent(out) :: array
     character(*), intent(in) :: name, dtype
     integer, intent(in) :: shape(:)
-    integer, intent(in), optional :: chunks(:)
+    integer, intent(in), optional :: chunks(:), keep_bits
     character(*), intent(in), optional :: dims(:), order, partition(:)
     class(*), intent(in), optional :: fill_value
     integer, intent(out), optional :: stat
@@ -176,7 +177,11 @@ contains
       end do
       spec%partition = c_loc(c_partition)
     end if
-    call check(c_create(cluster%handle, spec, array%handle), stat, errmsg)
+    if (present(keep_bits)) then
+      call check(c_create_rounded(cluster%handle, spec, keep_bits, array%handle), stat, errmsg)
+    else
+      call check(c_create(cluster%handle, spec, array%handle), stat, errmsg)
+    end if
 
   contains
 
@@ -344,9 +349,9 @@ contains
 
   ! Without `count`, the box has the shape of the values, and one cell along any further dimensions.
   ! `cells` is their address, in array element order and with no gaps.
-  subroutine move_cells(c_call, array, dtype, cells, extents, cell_bits, start, count, stride, &
+  subroutine move_cells(writes, array, dtype, cells, extents, cell_bits, start, count, stride, &
                         code, stat, errmsg)
-    procedure(c_transfer) :: c_call
+    logical, intent(in) :: writes
     class(upwell_array), intent(in) :: array
     character(*), intent(in) :: dtype
     type(c_ptr), intent(in) :: cells
@@ -357,7 +362,9 @@ contains
     integer, intent(out), optional :: stat
     character(*), intent(inout), optional :: errmsg
     type(c_box) :: box
-    integer(c_size_t) :: bytes
+    integer(int64) :: cell_count
+    real(real64), pointer, contiguous :: wide(:)
+    real(real32), allocatable, target :: narrow(:)
     integer :: n
 
     n = size(start)
@@ -378,14 +385,56 @@ contains
       box%count(:n) = 1
       box%count(n:n + 1 - size(extents):-1) = max(extents, 0_int64)  ! gfortran has -1 for (2:0).
     end if
-    bytes = product(max(extents, 0_int64))*(cell_bits/8)
-    if (array%collects) then
-      code = c_add_write(array%transaction, array%handle, box, to_c(dtype), cells, bytes)
+    cell_count = product(max(extents, 0_int64))
+    if (from_c(c_dtype(array%handle)) /= "float32" .or. dtype /= "float64") then
+      code = moved(dtype, cells, cell_bits)
+    else if (cell_count == 0) then
+      code = moved("float32", cells, 32)
     else
-      code = c_call(array%handle, box, to_c(dtype), cells, bytes)
+      call c_f_pointer(cells, wide, [cell_count])
+      allocate (narrow(cell_count))
+      if (writes) then
+        if (any(overflows_float32(wide))) then
+          if (array%collects) call spoil(array%transaction)
+          call refuse("a value is too large for the array's type, float32", stat, errmsg)
+          return
+        end if
+        narrow(:) = real(wide, real32)
+      end if
+      code = moved("float32", c_loc(narrow), 32)
+      if (code == upwell_ok .and. .not. writes) wide(:) = narrow
     end if
     call check(code, stat, errmsg)
+
+  contains
+
+    integer function moved(of_type, address, bits)
+      character(*), intent(in) :: of_type
+      type(c_ptr), intent(in) :: address
+      integer, intent(in) :: bits
+      integer(c_size_t) :: bytes
+      bytes = cell_count*(bits/8)
+      if (array%collects) then
+        moved = c_add_write(array%transaction, array%handle, box, to_c(of_type), address, bytes)
+      else if (writes) then
+        moved = c_write(array%handle, box, to_c(of_type), address, bytes)
+      else
+        moved = c_read(array%handle, box, to_c(of_type), address, bytes)
+      end if
+    end function
+
   end subroutine
+
+  ! Compares bits, because comparing a NaN stops a model that traps invalid operations.
+  elemental logical function overflows_float32(number)
+    real(real64), intent(in) :: number
+    ! Halfway from the largest real32 to 2**128, and infinity.
+    integer(int64), parameter :: least = int(z"47EFFFFFF0000000", int64), &
+                                 infinite = int(z"7FF0000000000000", int64)
+    integer(int64) :: magnitude
+    magnitude = ibclr(transfer(number, magnitude), 63)
+    overflows_float32 = magnitude >= least .and. magnitude < infinite
+  end function
 
   ! Null without cells.
   type(c_ptr) function address_of(values)

@@ -92,6 +92,13 @@ module upwell_c
       integer(c_size_t), value :: count
     end function
 
+    integer(c_int) function c_getter(item, attribute, dtype, values, count) bind(c)
+      import
+      type(c_ptr), value :: item, values
+      character(kind=c_char), intent(in) :: attribute(*), dtype(*)
+      integer(c_size_t), intent(inout) :: count
+    end function
+
     subroutine c_free(handle) bind(c)
       import
       type(c_ptr), value :: handle
@@ -131,6 +138,8 @@ module upwell_c
   procedure(c_text_setter), bind(c, name="upwell_group_set_text") :: c_group_set_text
   procedure(c_number_setter), bind(c, name="upwell_set_attribute") :: c_set_numbers
   procedure(c_number_setter), bind(c, name="upwell_group_set_attribute") :: c_group_set_numbers
+  procedure(c_getter), bind(c, name="upwell_get_attribute") :: c_get_attribute
+  procedure(c_getter), bind(c, name="upwell_group_get_attribute") :: c_group_get_attribute
 
   interface
     integer(c_int) function c_reduce(array, box, statistic, over, weights, weight_count, &
@@ -162,6 +171,15 @@ module upwell_c
       type(c_ptr), intent(out) :: array
     end function
 
+    integer(c_int) function c_create_rounded(cluster, spec, keep_bits, array) &
+        bind(c, name="upwell_create_rounded")
+      import
+      type(c_ptr), value :: cluster
+      type(c_spec), intent(in) :: spec
+      integer(c_int), value :: keep_bits
+      type(c_ptr), intent(out) :: array
+    end function
+
     integer(c_int) function c_remove(cluster, name) bind(c, name="upwell_remove")
       import
       type(c_ptr), value :: cluster
@@ -169,6 +187,11 @@ module upwell_c
     end function
 
     integer(c_int) function c_rank(array) bind(c, name="upwell_rank")
+      import
+      type(c_ptr), value :: array
+    end function
+
+    type(c_ptr) function c_dtype(array) bind(c, name="upwell_dtype")
       import
       type(c_ptr), value :: array
     end function
@@ -259,6 +282,8 @@ module upwell_c
       type(c_ptr), value :: text
     end function
   end interface
+
+  procedure(c_share), bind(c, name="upwell_transaction_share_broadcast") :: c_share_broadcast
 
 contains
 

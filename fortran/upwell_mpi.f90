@@ -25,7 +25,7 @@ contains
     call MPI_Comm_size(comm, ranks)
     call upwell_new_key(key)
     call MPI_Bcast(key, size(key), MPI_BYTE, 0, comm)
-    call transaction%share(key, rank, ranks, stat, errmsg)
+    call transaction%share(key, rank, ranks, stat, errmsg, broadcast=.true.)
   end subroutine
 
   ! For programs that use the module `mpi`, or mpif.h.

@@ -2,7 +2,7 @@
 
 Each file records one decision: the problem, the options tried with their numbers, the wrong guesses,
 and the reason for the choice. Files describe the code as it was when they were written.
-[The manual](../README.md#manual) describes it as it is.
+[The manual](../README.md#manual) describes it as it is. In entries up to 0.3.0, a table's rows often include the changes above them.
 
 ## Keeping the promises
 
@@ -20,6 +20,11 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [Passing a loss without giving it up](losses.md)
 - [A Slurm job that loses a machine](slurm.md)
 - [What the code assumes of etcd, S3 and Linux](outside-assumptions.md)
+- [The states of a step, and one append](step-states.md)
+- [Updates, restores, drops and exports keep cells under their labels](updates.md)
+- [A group's identity and its retention](group-rules.md)
+- [Which run a collective write belongs to](collective-runs.md)
+- [Ending a process safely](exit.md)
 
 ## Reading before the reader asks
 
@@ -42,6 +47,9 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [Thousands of readers on one machine](many-readers.md)
 - [Neighbouring chunks lie on different nodes](placement.md)
 - [Reading from the disk and the archive at their limits](cold-reads.md)
+- [Loading from an archive at any latency](distant-archive.md)
+- [Buffers, wake-ups and a job's second read](second-reads.md)
+- [Memory and answers without land](land.md)
 
 ## Moving bytes
 
@@ -59,6 +67,10 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [Serving other tools: the libraries, and clients that hide failures](serving.md)
 - [Which allocator the node uses](allocator.md)
 - [Holding resident memory to the cap](resident-memory.md)
+- [Writes that do not collapse](write-grants.md)
+- [The real step on 64 machines, with grants](real-step.md)
+- [Connecting a crowd](connecting.md)
+- [Leaning on dask and xarray](dask-and-xarray.md)
 
 ## Storage
 
@@ -74,19 +86,26 @@ and the reason for the choice. Files describe the code as it was when they were 
 - [One owner for the archive](archive-owner.md)
 - [One commit for the parts of many processes](prepared-parts.md)
 - [A step from thousands of ranks](write-path.md)
+- [Write-back at any latency](write-back.md)
+- [Bit rounding](bit-rounding.md)
+- [A backup's moments](backup-moments.md)
+- [Reading an archive with no cluster](archive-view.md)
 
 ## Packaging
 
 - [Installing without root, on RHEL 8](installing.md)
 - [Halving the build](build.md)
 - [Making the code smaller](smaller.md)
+- [Switches that are off by default](switches.md)
 
 ## Testing and review
 
 - [Simulating the shipped code, and judging it from outside](simulation.md)
+- [The stateful test of a dataset's rules](stateful-test.md)
 - [The independent check](independent-check.md)
 - [A newcomer's review](new-user.md)
 - [The baseline](baseline.md)
 - [The figures of 0.1.0](figures-0.1.0.md)
 - [The figures of 0.2.0](figures-0.2.0.md)
+- [The figures of 0.3.0](figures-0.3.0.md)
 - [A short study: array formats, sharding and prefetch](study.md)

@@ -1,7 +1,7 @@
 # The baseline
 
 Commit `53ad2e1`, "Baseline: the main job runs end to end", is what later versions are measured
-against: `benchmarks/run.py --baseline CHECKOUT 'main-job/*'`.
+against.
 
 `forecast`, `small`, through `benchmarks/replay.py`, on a quiet virtual machine with 32 AMD EPYC
 cores. It ran in turn with the peer. No read was wrong, no operation failed and no cell was lost.

@@ -82,16 +82,39 @@ The first version noted the checksums of a part that was not committed yet among
 ## Following a store in the middle of an append
 
 xarray lengthens every array and consolidates the metadata before dask writes any cell, so no file says that an append
-has ended. Waiting until the store has been quiet would pass a writer that is queued or has crashed. So the command
-reads the last new step of each row of chunks, and refuses a chunk of fill where other steps have cells, unless its file
-is newer than the metadata. That reads the new steps once, and sparse data needs `--finished`.
+has ended.
+
+| Evidence that a step is whole | Verdict |
+| --- | --- |
+| The store has been quiet for a while | It passes a writer that is queued or has crashed. |
+| Its chunk is newer than the metadata | 0.3.0 took this. A writer that fills a chunk step by step had its later steps published as NaN. |
+| It is missing only where earlier steps were | 0.3.0 took this too. Sea ice that reaches a new tile, which is written last, was published as NaN. The same holds for one cell. |
+| A later step has begun | dask writes steps in any order. |
+| **Every cell holds a value** | Chosen. A cell that is not fill has been written. Markers and NaN count as fill, since a template may be written whole first. |
+| **The user says so** | Chosen for all else, and so for any field with land. That is narrower than 0.3.0, which guessed. |
+
+The command decodes the same chunks as before. It cannot tell a value that will be revised from a final one, and then the next
+run refuses the store.
+
+## A store that was rebuilt
+
+0.3.0 compared only the times, so a store that was written anew with revised cells was followed, and the nodes' caches joined old
+steps to new ones. Now the nodes look at each old file of the store, after listing the new ones, and read those whose stamps differ.
+
+- `--refresh` would have done, but it reads every cell, each day.
+- A store that gains a step at a time writes each of its chunks again, so all their stamps differ. A last chunk that has not
+  changed since the newest listing was compared then, and is passed over. Otherwise each run would read the whole series.
+- The steps that complete a chunk are copied, and so are scalars and text. The command compares the labels, and the last
+  chunk's steps if nobody has written to the dataset. A revision of only some older copied steps is not noticed. The dataset then
+  keeps the cells that it took.
 
 ## What remains
 
 - A large source that is touched before its checksums are taken needs a user's word. At the default rate a node takes
   those of 170 GiB a day.
 - An append that rewrites over 16 GiB of last chunks, minutes after attaching, makes them unreadable.
-- A tile that never had cells, and whose first ones are the last that a writer stores, can still be taken for fill. It
-  gives an error once its file appears.
+- A first attach refuses only a store whose last step lacks a chunk that its first has. It misses an append that has already
+  written its last chunks, or that fills a chunk which exists. Asking that every cell hold a value would read the whole store, and
+  refuse every field with land.
 - `restore` of one array brings back only the checksums from attaching. The nodes take the others again.
 - Keeping what 0.2.0 attached readable keeps its rule on folders, and needs a way to replace a manifest.

@@ -39,3 +39,19 @@ Commit 39ad699 reads these constants from the environment. Seed 1.
   Silence is the better sign: it tells at once, and a loop's steps are never silent for long.
 - One hash table held every chunk. With two million, a rehash stopped the node's thread for 143 ms. Split
   in 127, the longest call in `policy_bench` took 6 ms on a busy machine, and an eviction takes 6 us.
+
+## On a running cluster
+
+Loops over 1.2 times memory loaded 1.7 times Belady's bytes on four nodes of 64 MiB with TLS, where the simulator has
+1.09. Batched read-ahead was blamed. But a trace of the victims showed that each cache held 474 chunks, not 512, which
+alone makes 1.38. The nodes had 112 threads, most of them idle since the preload, and what a thread keeps resident
+[comes out of the cache](resident-memory.md).
+
+| Change | Chunks held | Loaded, over Belady |
+| --- | --- | --- |
+| Before | 474 | 1.57 to 1.72 |
+| A pool's idle threads end after 2 s, but for four | | 1.34 |
+| And a load from the disk starts one disk's lead early, not one archive's | 501 | 1.23 |
+
+The 11 chunks that are still missing are mostly buffers in flight, and make 1.11 by themselves. At a ratio of 1.05 they
+make 1.4, so no policy reaches 1.15 there on nodes this small.

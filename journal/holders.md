@@ -8,7 +8,7 @@ was asked only when the owner was silent, and was then cold.
 
 ## The design
 
-[The protocol](../docs/protocol.md#holders) has the rules. These were the choices.
+[The protocol](../docs/mechanisms.md#holders) has the rules. These were the choices.
 
 - **A helper follows the log.** In 0.2.0 it had a cache and a read path of its own, and compared versions chunk by
   chunk with the owner. Every node already keeps all unarchived commits, so a helper can list a shard as a member
@@ -154,6 +154,60 @@ favours 0.2.0, whose stalled machines also left more of the network to the other
 1.07 times the bytes that the jobs read, and 1.09 times with 0.2.0, so extra bytes to clients are not the cause. They sent each other 22 GB, against 0.4. The cause was not found. A run with
 more machines for the jobs would tell whether the new code meets its targets where the clients have room.
 
+## Spreading by waits
+
+At twice Brinewater's load 0.3.0 stalled 19.6%, and one node, probably a second member, sent three times the mean. A
+node shed readers by its bytes, whether or not anyone waited. Hedges had a budget of their own, and a hedge that won
+got its share back. Machines differ in speed, and a full link's queue lies in sockets and switches, where the node
+cannot see it. So each request now says whether the node's last answer was late, and the node sheds until few are.
+
+| | 0.3.0 | Now |
+| --- | --- | --- |
+| Reasons to leave a holder | Its bytes, and apart from that a hedge that won | One share that it sheds. A hedge that wins sets it to all. |
+| Budgets for second tries | Hedges had one, and resends none | One, never refilled by a try |
+| Reasons to widen a tile's list | A popular tile, a crowded step, a first crowd's backlog | The same |
+| Lines in `holders`, `load_meter`, `spreader`, `copier` and `voucher` | 806 | 931 |
+
+So the goal of one rule in fewer lines is **not met**. Widths still come from load, because a helper that works sees no
+waits, and the advice would lapse. The added lines are the next section's.
+
+In the simulator one of eight nodes owns four popular tiles, which need a third more than its link carries. The mean wait is
+308 ms with hedges alone and 38 ms with shedding, and 1.04 times the needed bytes move. 0.3.0's rule was not run on this
+case. With the usual failure timeout, that node was put in quarantine for its full link of 2 MB/s, and then its heirs were.
+The first controller added to the shed share, and swung at three times a node's capacity. It now scales the share that is kept.
+
+The row `load/pace-2` stalled 0.095%, 5.7% and 43% in three runs, while the machine's load from other work was about 100, 200 and 200.
+The last also met a nearly full disk. The code before these changes stalled 26% in one run, just before the first of those. No call
+failed. So the row needs a quiet machine before it shows anything. `load/choked-node` stalled 0.34% in one run.
+
+Slow links had seemed to multiply the traffic by 8.9. The test counted a message again whenever a client looked
+whether its node was alive. Counted once, five crowds on links of 3 to 130 MB/s move at most 1.1 times their need.
+
+## A crowd of small reads
+
+In `rush`, 1,500 readers take 5 KB at a time from chunks of 128 KiB, at the newest step and at three older ones. A step is
+as large as a node's memory. If each chunk were copied once, the eight steps would need 2.1 GB of copies.
+
+These are single runs on 8 cores with TLS and the disks in memory, on a machine whose load was 40 to 200. So trust the counts
+more than the waits. The first row already sheds by waits.
+
+| Change, on top of those before | Mean wait, ms | Skew | Step, s | Requests | Barriers | Copies, GB |
+| --- | --- | --- | --- | --- | --- | --- |
+| All that a read wants goes to its first tile's helper | 309 | 3.6 | 2.4 | 159,000 | 27,000 | 7.3 |
+| Patches of 2 by 2 tiles; advice for several steps; a helper waits for the archive | 123 | 3.5 | 1.6 | 187,000 | 43,000 | 4.0 |
+| No guesses for small reads; helpers copy the next step themselves; advice belongs to one reader | 88, 151 | 3.2, 3.3 | 1.4, 2.0 | 125,000 | 8,900 | 4.8 |
+| A node expects a crowd at the step after one that it has seen (removed again) | 155 | 3.3 | 2.1 | 128,000 | 8,500 | 5.3 |
+| Each batch of 24 readers is judged by its own pace; a tile keeps its helper from step to step | 187, 187 | **1.8, 1.8** | 2.1, 2.2 | Not counted | Not counted | Not counted |
+
+- The last row met the highest loads. Whether its longer waits and steps come from that or from the change is not known.
+- A crowd gets no leases, so each guess was followed by a request anyway, and a guess at an unwritten step took a barrier.
+- The skew stuck above 3 because an owner called a step crowded only after it had served twice the mean itself, and those
+  readers came back to the next owner. I first blamed the dealing of patches, and then guesses that moved the advice ahead.
+- The first three steps have most of the wait. The crowd is not yet known then, the older steps are only in the archive, and
+  readers make about 10,000 wrong guesses a step until their process learns better.
+- Each read still costs a request and a check with the owner. A lease that a helper passes on would save both, and was not built.
+- A further 3 GB between the nodes is the mirror.
+
 ## A warm successor
 
 192 sweeps on 8 nodes and an archive of 20 MiB/s. Stall in the 10 s after, in percent, of three runs:
@@ -177,7 +231,8 @@ An image that is in the owner's memory but no longer on its disk is not handed o
 
 The main job ran with 564 jobs and reads of 2 MiB on 24 machines, from four others. Those four had the bottleneck,
 at about 450 MB/s each, which I saw only when I split the stall by machine: in 0.2.0 it ranged from 0.4 to 19%.
-So the runs say nothing of hot owners. But the first version of holders stalled 55% where 0.2.0 stalled 7%, because
+(That blame was at least partly wrong: the stall at twice the load came back with twice as many machines for the jobs, and one node then sent
+three times the mean.) So the runs say nothing of hot owners. But the first version of holders stalled 55% where 0.2.0 stalled 7%, because
 each of these added bytes to a link that was full:
 
 - The mirror rested twice as long as each copy took, but did so for eight owners at once, which came to 400 MB/s in

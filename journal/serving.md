@@ -43,22 +43,45 @@ that the variable loses its packing.
 
 ## A client that outlives its array
 
-A client reads the attributes once. After a replace with another packing, it decoded new cells with the old scale.
-Neither protocol lets a request say which attributes its client knows.
+A client reads the dates and attributes once. After a replace, it put the new cells under the old dates. Neither protocol lets a
+request say which dataset its client knows.
+
+0.3.0 guessed, in three ways: a cookie for netCDF's client, notes in SQLite of what each token had been told, and another
+spelling of the chunks' keys for each form of an array. Five scripts beat them. xarray opens a closed dataset again to load it,
+and so does each dask worker, with a new jar of cookies. A second opening by the same token made the notes vouch for the first.
+The spellings ran out. The notes also kept a WAL in the home directory, which SQLite does not support on NFS.
+
+A hidden reopening is byte for byte a new client's request. So whatever a new client can read at an address, an old one can too,
+and only the address can tell them apart.
 
 | Option | Verdict |
 | --- | --- |
 | A version in the chunk's key or the variable's name | Zarr fixes the keys, and netCDF's client shows the name to the user. |
 | A redirect to a versioned address | Each request starts from the first address again. |
-| A cookie | Exact for netCDF's client, which has a jar for each opening. fsspec shares one among datasets, and TensorStore has none. Chosen for that client. |
-| **Serve packed numbers unpacked** | Chosen. It needs no state, so it holds over restarts and among servers. It costs two to four times the bytes for such arrays. |
-| **Remember what each client was told** | Chosen too, for types, chunks, markers and units of time. The notes are in SQLite, so they outlast the server. A table in memory misled open clients after a restart. |
-| **Spell the chunks' keys differently for each form of an array** | Chosen. Zarr 3 has four spellings and Zarr 2 has two, so an old and a new handle in one process differ. |
-| Another compressor for each form | The server would not know, so the error would be the codec's, and GDAL takes any long body for cells. |
+| Only versioned addresses | It would break every program, though most names are never used twice. |
+| Serve the new dates at the old address, and refuse only the variables | A second opening would succeed. But a client that reads cells first and dates later would have old cells under new dates. |
+| The server binds each address to what it first showed, in files | Not built. It is wrong after a restart in a fresh container, and behind a load balancer. |
+| The group's id in the address | It does not say whether a plain address has had an earlier holder, and misses a replaced variable or a restart. |
+| **The log notes the version at which each name last lost its meaning** | Chosen. A listing carries the newest such version among its arrays, and an address holds while that is not above its own. A plain address has version zero. |
 
-Two cases are left. pydap drops cookies and calls itself `python-requests`, so it cannot be told from a newer handle
-in its process, or from a tool that has read no metadata. And a Zarr handle that stays open while the same token opens
-more forms of the array than there are spellings gets the newest one's cells.
+The price is that a name which was used twice needs its `/at/VERSION` address, even if nobody read its first holder, and that a
+rolling window's address changes as it moves. `/current` gives either.
+
+The log's table has hashes of names. Forgetting old ones would be wrong for a script that deletes many arrays and then makes them
+again. So past 65,536 names, further ones share as many places, which can only refuse too much.
+
+The log sees no cells, so a client that writes over a coordinate compares the labels, and says if they differ. The first design had
+the log take any plain write to a withdrawn label for a change, which ended the address at each restart of a model that does not append.
+A client of 0.3.0 says nothing.
+
+A 2-D latitude is a label only because another array names it, so its writer cannot tell from the array itself. Having the log end
+the address at every write to one would refuse a fresh dataset whose grid came in tiles. Listing the group for every write would
+double a small write's round trips. So a connection lists a group once, at its first write that may replace cells, and again after its
+own edits of such names. It misses an array that another client makes a label later, and of a collective write only rank 0 looks.
+
+Nor does the log know of names that were freed before the cluster reached level 4, or in another cluster behind the same server.
+The independent check showed what that costs during an upgrade: after a rename, 259 of 260 reads of an old address gave the new array.
+So the server now refuses to answer below level 4.
 
 ## Speed
 

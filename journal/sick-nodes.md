@@ -127,3 +127,52 @@ On one machine, a process's second read took 10 to 18 ms against 4, while it ope
 
 Earlier in the day 0.2.0 alone ranged from 0.08 to 0.34%, with the other traffic on the network. Clients with full links were not
 measured again.
+
+## Lateness that made work, in 0.4.0
+
+| Problem | Change | What it gained |
+| --- | --- | --- |
+| Padded probes of 512 KiB filled links of 1 or 3 MB/s, and kept each other late. A read of 64 KiB failed after 15 s of rest. | Padding starts at 8 KiB, and grows only while the best link carries it in 4 ms. A busy node neither sends nor gets any, unless a subject is out. | That read takes 65 and 21 ms. |
+| Two busy observers found all their subjects silent, and had a healthy one taken out. | An observer that finds all three late has no say. | The story of it passes, and fails without the rule. |
+| A disk's lag included the journal's queue, which a step fills. | It counts from when the disk is handed a frame. | A test shows it. It was not timed on a real disk. |
+| Complaints lasted until the next round of probes, so one pause of 0.8 s could add up to a verdict. | They end on time. | In 600 simulated pauses, no quarantine instead of 3. |
+| etcd's leader stayed on a choked machine. | A node in quarantine asks the leader on its machine to hand over, at most once in 15 timeouts. | See below. |
+
+**Padding only for nodes that are out** was built first, and was shorter. It mended the slow links as well, but a thin link that never
+queues was no longer found: both `ThinLink` stories failed, with writes 4 to 14 times as slow as in calm.
+
+**The excuse at 40 MB/s stays.** A third of a link's own peak would fit any hardware, but one burst would then make a full link look
+broken, and under a steady load a broken link would look full. That was reasoned, not measured.
+
+These are the stalls of the scorecard's row `load/choked-etcd-leader`, whose target is 0.4%. The machine was shared and busy, and the
+runs are too few to rank the variants.
+
+| Variant | Stall, % |
+| --- | --- |
+| None of these changes | 0.62 |
+| No say for late observers | 2.53, 3.63 |
+| That, and moving the leader | 1.36, 1.23 |
+| At a load average of over 200, in turn: none of these changes | 91, 85, with 785 and 2 failed calls |
+| And the first three and the move | 37, 43, with none |
+| All of them, at a load average of about 75, and of 55 to 176 | 0.71, 50 |
+
+Row `load/choked-node` stalled 38% at that higher load. Side by side, at 130 to 220, it stalled 71% with these changes, with 2 failed
+calls and no verdict, and 64% without them, with one verdict after 30 s. Probably every node waited for a core and so was excused. Whether
+a choked link is found as quickly as in 0.3.0 has thus been shown only in the simulator.
+
+### Detectors and timers
+
+Only the committer takes a node out. The others that still notice lateness choose whom to ask next, or report.
+
+| Who | 0.3.0 | Now |
+| --- | --- | --- |
+| The committer | Silence, crash, disk, lateness, complaints | The same |
+| A member | The committer in an election, its relay, peers for a barrier, a second clock, a voucher, the forwarder, a quiet connection | The first three. The forwarder serves only clients of 0.3.0. |
+| A client | Probes in nine places | Probes in four, under one budget. Writers report in three, and follow the map. Sentries are new. |
+| Named durations in `placement`, `rpc`, `node/member`, `node/replica`, `client/cluster`, `client/write` and the framing | 46 | 59 |
+
+So the goal of one judge with fewer timers was missed. A barrier that its relay or the committer does not answer still goes to etcd.
+
+The `NoFault` stories check that a crowd moves at most 1.1 times the bytes that it needs, on links of 3 to 130 MB/s, also with half of
+the clients starved. At first the slow ones seemed to move up to 8.9 times as much. Padded probes were the first guess, but the test had
+counted messages more than once.

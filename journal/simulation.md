@@ -131,16 +131,22 @@ that does not show that none is left.
 
 Two more sweeps followed, after large cells had been given land so that their pieces are compressed. Two of the 100,000 from
 72,620,000 failed. Two of the 100,000 from 93,530,000 failed at `1589294`, and two of the 100,000 from 103,680,000 on the final code, `e5f36ec`.
-**Those last four are not mended.** No cell was wrong or lost in any of the six.
+No cell was wrong or lost in any of the six.
 
 | Seed | What happened | Outcome |
 | --- | --- | --- |
 | 72632917 | The check for durable copies missed a compressed piece that lay across two strips of a large write. | It now looks at the durable bytes around such a write. |
 | 72635602 | `lost` left out damage that only the shard's last owner had met. | [The log now lists it](losses.md#damage-that-only-one-node-knew). |
-| 93547597 | After the faults, a node's small disk was full of abandoned writes. A new write waited 7 s for room, outlived its window, and ended as "outcome unknown". | The answer is safe, but the check demands success. |
-| 93620002 | The run drew write-back slices of one byte, so each of 500 commits took a slice of its own, and the flush was still making progress after 120 s. | No real node has that limit. |
-| 103725094 | A write had both copies on one machine. The second machine was being drained, and the third had not yet registered. | The cluster had one working machine, but the check assumes two. |
-| 103749032 | A write took 3.2 s during a failover, where 3 are allowed. | Not diagnosed. |
+| 93547597 | A write was told to stage again, and a disk that was full of abandoned writes kept it waiting for longer than its window. The log had forgotten that stretch, so the write ended as "outcome unknown", although every answer had said that it had not committed. | The committer tells such a writer to ask again every quarter of a window. It then knows that it has expired, and starts again. |
+| 93620002 | The run capped slices of write-back at one byte, and each slice waits 0.5 s for a pulse in a billed archive. The flush took 175 s, and 120 were allowed. | The check was wrong, since real nodes make their slices larger. Such runs get 0.5 s for each slice that advances a root, so a stall still fails. A scenario shows that 320 such commits settle within 15 s without the cap. |
+| 103725094 | **A write had both copies on one machine.** A `rebalance` had begun without one founder. A drain then removed the second of the two machines that the log knew, although the operator had three. | That drain is refused until the founders have joined. If two drains overtake each other, the homes stay on two machines and writes wait. |
+| 103749032 | Two writes took 3.2 s behind a node's thin link. The node had been found sick after 1.7 s, but was kept: the third node was still shunned for a slow disk that had since recovered, so it seemed that nobody could stand in. | A node that is fit now counts as a stand-in. The same writes take 0.6 s. |
+
+These four were mended in 0.4.0. All replayed at `8903f78`, and with the fixes each run is the same up to the moment that its fix acts. Each has a
+scenario in `found_bugs_test.cpp` that failed first. The first notes on them had blamed the check for three, and only one was its fault.
+For 103749032 the first guess was a small write queued behind a large one of the same client. That was true, but the link was full throughout, so no order
+would have saved both. For 93547597 a fixed period of asking was rejected: every ask is a record, and thousands of ranks would send one each second of a failover.
+With these fixes alone, none of the 12,000 seeds from 117,400,000 failed.
 
 The watchers run on the nodes' own machines, so they no longer reach a node's fast path. The stories of a cut-off node hide
 that their reader is local, and still do.

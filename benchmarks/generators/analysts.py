@@ -83,7 +83,7 @@ def vast(b: Builder) -> None:
     b.jobs("sweep", 12, 80, lambda: b.sweep(b.place(), 20, 120))
 
 
-def rush(b: Builder) -> None:
+def stampede(b: Builder) -> None:
     """A batch of fast cold sweeps fills the archive every 10 s, beside short jobs."""
     large_chunks(b)
     b.shape[1] = 256
@@ -280,6 +280,6 @@ def batches(b: Builder) -> None:
 
 
 ANALYSES = (
-    queue, training, shorts, vast, rush, trickle, composites, floats, mosaic, viewers, lagged,
+    queue, training, shorts, vast, stampede, trickle, composites, floats, mosaic, viewers, lagged,
     backlog, seasons, lookups, latecomers, eddies, budgets, batches,
 )  # fmt: skip

@@ -198,6 +198,30 @@ def newest_by_time(b: Builder) -> Line:
     return b.header("newest-by-time", "archive", 0, ["time"])
 
 
+def rush(b: Builder) -> Line:
+    """Partitioned by time. Just after each step, every reader makes a few quick, small reads."""
+    size, rng, steps = b.size, b.rng, b.model(6_000, 48_000)
+    for _ in range(size.readers):
+        lat, lon = b.span(size.lat, 10, size.tile), b.span(size.lon, 10, size.tile)
+        variables = rng.sample(range(VARIABLES), rng.randint(1, 3))
+        lags, delay_ms = rng.choice([[0], [0], [0, 1, 12], [0, 60, 120]]), rng.expovariate(1 / 500)
+        ops: list[Line] = []
+        for i, step in enumerate(steps, 1):
+            reads = [
+                {"read": [[v, v + 1], [step - lag, step - lag + 1], [0, 1], lat, lon],
+                 "think_ms": rng.randint(15, 45)}
+                for lag in lags for v in variables
+            ]  # fmt: skip
+            reads[0]["at_ms"] = i * 6_000 + 1_500 + round(min(3_000, delay_ms))
+            ops += [{"await_step": step}, *reads]
+        b.add("product", 0, ops)
+    b.keep_busy(
+        size.readers // 15, 5_000, 48_000,
+        lambda: ("sweep", b.pattern("forward", b.place(), 0, size.steps)),
+    )  # fmt: skip
+    return b.header("rush", "archive", 0, ["time"])
+
+
 def scattered(b: Builder) -> Line:
     """No pattern to learn: prefetch can only do harm."""
 
@@ -210,5 +234,5 @@ def scattered(b: Builder) -> Line:
 
 WORKLOADS = {
     f.__name__.replace("_", "-"): f
-    for f in (forecast, cold, thrash, newest, newest_by_time, scattered)
+    for f in (forecast, cold, thrash, newest, newest_by_time, rush, scattered)
 }

@@ -35,12 +35,13 @@ def run(cluster: upwell.Cluster, cap_bytes: int, chunk_bytes: int, seed: int) ->
     calls = int(OVERFILL * cap_bytes / (each * chunk_bytes))
     probe = Subject(cluster, (1, 8, 8), chunks=(1, 1, 8)).fill(1)
     large = cluster.create_array("large", (calls * each, width), "uint32", chunks=(1, width))
+    cells = np.tile(np.arange(width, dtype="uint32"), (each, 1))  # One value would pass for land.
 
     def write(call: int) -> None:
-        large[call * each : (call + 1) * each] = np.full((each, width), call + 1, "uint32")
+        large[call * each : (call + 1) * each] = cells + call
 
     def read(call: int) -> None:
-        assert (large[call * each : (call + 1) * each] == call + 1).all()
+        assert (large[call * each : (call + 1) * each] == cells + call).all()
 
     def largest(counter: str) -> int:
         program = str(PROGRAM.with_name("upwell"))

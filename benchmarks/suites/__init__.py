@@ -1,1 +1,1 @@
-"""The measurements that run.py runs. Each also runs alone, as `python -m suites.NAME`."""
+"""Measurements that the scorecard does not cover. Each runs as `python -m suites.NAME`."""

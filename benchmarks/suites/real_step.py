@@ -20,6 +20,7 @@ import os
 import random
 import socket
 import socketserver
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple
@@ -51,6 +52,7 @@ FORKERS = 40
 PAST_STEPS = 16
 THINK_S = 2  # For each read of a chunk's size, as in the `brinewater` size of the workloads.
 FORK = multiprocessing.get_context("fork")
+FAILED = FORK.Value("i", 0)  # Calls of all of this machine's processes.
 
 
 class Sink(socketserver.BaseRequestHandler):
@@ -66,6 +68,22 @@ class Sink(socketserver.BaseRequestHandler):
 
 def connect() -> Any:
     return upwell.connect(os.environ["UPWELL_CLUSTER"])
+
+
+def open_counting_failures(name: str) -> tuple[Any, Any]:
+    """Tries again, so that a crowd that fails to connect still shows its step."""
+    while True:
+        try:
+            cluster = connect()
+            return cluster, cluster[name]
+        except upwell.Unavailable as error:
+            note_failure(error)
+
+
+def note_failure(error: Exception) -> None:
+    print(error, file=sys.stderr)
+    with FAILED.get_lock():
+        FAILED.value += 1
 
 
 def rank_box(model: Model, step: int, rank: int) -> Box:
@@ -87,14 +105,18 @@ class Rank:
         """Gives the seconds from the start until it is saved, and how long it was blocked."""
         time.sleep(max(0, start - time.time()))  # A late start counts against the step.
         began = time.perf_counter()
-        if self.steps:
-            with self.steps.part() as part:
-                part.write(self.array, box, cells)
-        else:
-            self.array[box] = cells
-        blocked_s = time.perf_counter() - began
-        if self.steps:
-            self.steps.wait()
+        try:
+            if self.steps:
+                with self.steps.part() as part:
+                    part.write(self.array, box, cells)
+            else:
+                self.array[box] = cells
+            blocked_s = time.perf_counter() - began
+            if self.steps:
+                self.steps.wait()
+        except upwell.Error as error:
+            note_failure(error)
+            blocked_s = time.perf_counter() - began
         return time.time() - start, blocked_s
 
 
@@ -130,9 +152,8 @@ def fork_each(run: Any, args: argparse.Namespace, shares: list[range], out: Any)
 
 def run_ranks(args: argparse.Namespace, numbers: range, out: Any) -> None:
     """Each rank is a thread of this process."""
-    model, cluster = MODELS[args.model], connect()
+    model, (cluster, array) = MODELS[args.model], open_counting_failures(args.name)
     rows: list[Any] = []
-    array = cluster[args.name]
     ranks = [Rank(args, cluster, array, number) for number in numbers]
     with ThreadPoolExecutor(len(ranks)) as threads:
         for index, step in enumerate(args.steps):
@@ -149,6 +170,10 @@ def run_ranks(args: argparse.Namespace, numbers: range, out: Any) -> None:
     out.put(rows)
 
 
+def patience_s(args: argparse.Namespace) -> float:
+    return float(max(0, args.start + len(args.steps) * args.period - time.time()) + 90)
+
+
 def past_of(args: argparse.Namespace) -> Model:
     """One chunk deep, and as far north as the ranks reach."""
     model = MODELS[args.model]
@@ -159,7 +184,8 @@ def past_of(args: argparse.Namespace) -> Model:
 
 def run_jobs(args: argparse.Namespace, numbers: range, out: Any) -> None:
     """Each job is a thread that reads its region step by step, and then goes on to another."""
-    past, cluster = past_of(args), connect()
+    past = past_of(args)
+    cluster, _ = open_counting_failures(past.name)
     end = args.start + len(args.steps) * args.period
 
     def sweep(number: int) -> list[tuple[float, float, int]]:
@@ -173,7 +199,11 @@ def run_jobs(args: argparse.Namespace, numbers: range, out: Any) -> None:
                 if (began := time.time()) >= end:
                     return reads
                 box = (slice(0, 1), slice(step, step + 1), slice(0, past.shape[2]), *region)
-                cells = array[box]
+                try:
+                    cells = array[box]
+                except upwell.Error as error:
+                    note_failure(error)
+                    continue
                 wait_s = time.time() - began
                 top = (*box[:2], slice(0, 1), *region)  # Checking all would slow the ranks.
                 reads.append((began, wait_s, count_wrong(past.shape, top, cells[:, :, :1])))
@@ -190,10 +220,15 @@ def sweep_jobs(args: argparse.Namespace) -> dict[str, Any]:
     count = min(args.processes or len(mine), len(mine))
     for i in range(count):
         FORK.Process(target=run_jobs, args=(args, mine[i::count], out), daemon=True).start()
-    began, wait_s, wrong = np.array([read for _ in range(count) for read in out.get()]).T
+    reads = [read for _ in range(count) for read in out.get(timeout=patience_s(args))]
+    began, wait_s, wrong = np.array(reads).T
     phase = np.where(began >= args.start, (began - args.start) % args.period, np.nan)
     windows = {"step": phase < args.window, "calm": phase >= args.period - args.window}
-    figures: dict[str, Any] = {"jobs": len(mine), "wrong_cells": wrong.sum()}
+    figures: dict[str, Any] = {
+        "jobs": len(mine),
+        "failed": FAILED.value,
+        "wrong_cells": wrong.sum(),
+    }
     for name, within in windows.items():
         waits_ms = np.percentile(1000 * wait_s[within], [50, 90, 99]).round(1)
         figures[name] = {"reads": int(within.sum()), "p50_p90_p99_ms": waits_ms.tolist()}
@@ -250,9 +285,8 @@ def main() -> None:
         return
     count = min(args.processes or len(mine), len(mine))
     fork_each(run_ranks, args, [mine[i::count] for i in range(count)], out)
-    patience_s = max(0, args.start - time.time()) + len(args.steps) * args.period + 90
-    steps = list(zip(*(out.get(timeout=patience_s) for _ in range(count)), strict=True))
-    figures: dict[str, Any] = {"ranks": len(mine)}
+    steps = list(zip(*(out.get(timeout=patience_s(args)) for _ in range(count)), strict=True))
+    figures: dict[str, Any] = {"ranks": len(mine), "failed": FAILED.value}
     if args.phase == "check":
         figures["wrong_cells"] = sum(sum(row) for step in steps for row in step)
     else:

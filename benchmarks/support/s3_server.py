@@ -5,11 +5,10 @@ import json
 import os
 import socket
 import subprocess
-import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-WEED = Path(sys.prefix, "tools/bin/weed")
+WEED = Path(__file__).resolve().parents[2] / ".venv/tools/bin/weed"
 PATIENCE_S = 30
 KEY, SECRET = "test-key", "test-secret"
 USER = {

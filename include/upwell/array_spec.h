@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,9 @@ struct ArraySpec {
   Attributes attributes = {};
   // Only for creation: its cells will come from other files. See upwell/source.h.
   bool attached = false;
+  // Rounds floats to this many bits of fraction as they are written, like netCDF's BitRound. That
+  // loses precision for good, so it is off unless asked for. See journal/bit-rounding.md.
+  std::optional<int> keep_bits = {};
 };
 
 }  // namespace upwell

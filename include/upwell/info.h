@@ -39,14 +39,32 @@ struct ArrayInfo {
   std::vector<LayoutInfo> layouts;
   std::int64_t stored_steps = 0;  // In a chunk as it is stored. Long chunks are stored in slices.
   std::optional<SourceInfo> source;  // If files are attached to it.
-  // The first step that was withdrawn and has yet to be published again. Appends go on from there.
+  // The steps from this one to the end are withdrawn. Appends go on from there.
   std::optional<std::int64_t> withdrawn_from;
+  std::vector<Range> withdrawn = {};  // Those, and any that a later step has passed over.
+  std::vector<Range> rewritten = {};  // Withdrawn steps that have been written to since.
+  // Steps that are known to hold no cells. Steps from before release 0.4.0 never are.
+  std::vector<Range> unwritten = {};
+  std::int64_t expired_steps = 0;  // The leading steps that its window has dropped.
+  // Rises whenever steps are withdrawn or taken again, which is when their labels may change.
+  std::int64_t restarts = 0;
+  bool late = false;  // It joined a group that had published steps, so the group does not await it.
 };
 
 // Arrays and groups, as they all were at one version.
 struct Listing {
   std::vector<ArrayInfo> arrays;  // By name.
   std::map<std::string, Attributes> groups;
+  // Zero if these arrays are all that their names have ever stood for. Otherwise the last version
+  // at which one of the names, or a coordinate's, meant something else. In a snapshot, it goes by
+  // the snapshot's name. Names that begin with a dot do not count.
+  std::uint64_t reused_at = 0;
+  // A group keeps its id for life, and no other gets it. Zero until all nodes run 0.4.0.
+  std::map<std::string, std::uint64_t> group_ids = {};
+  std::string name = {};  // Of the array or group that was listed.
+  // Every call and edit that takes a name takes this too, or a path below it. It stands for that
+  // very array or group, through any rename, and gives kNotFound once it has been deleted.
+  std::string reference = {};
 };
 
 struct SnapshotInfo {

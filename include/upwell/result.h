@@ -38,18 +38,32 @@ enum class Code : std::uint8_t {
 
 std::string_view CodeName(Code code);
 
+// What Upwell's own code needs to know of some failures, beyond their code.
+enum class Cause : std::uint8_t {
+  kOther = 0,
+  // As a kernel closes a connection for a process that has ended, and a firewall never does.
+  kClosedInOrder = 1,
+  kRefused = 2,        // Nobody listens at the address.
+  kSourceRefuses = 3,  // An attached file's store failed, whatever the file holds.
+  kOtherCells = 4,     // An attached file has other cells than the node's first read found.
+  kTicketUsed = 5,
+};
+
 class [[nodiscard]] Status {
  public:
   Status() = default;
-  Status(Code code, std::string message) : code_(code), message_(std::move(message)) {}
+  Status(Code code, std::string message, Cause cause = Cause::kOther)
+      : code_(code), cause_(cause), message_(std::move(message)) {}
 
   bool ok() const { return code_ == Code::kOk; }
   Code code() const { return code_; }
+  Cause cause() const { return cause_; }
   const std::string& message() const { return message_; }
   const Status& status() const { return *this; }
 
  private:
   Code code_ = Code::kOk;
+  Cause cause_ = Cause::kOther;
   std::string message_;
 };
 

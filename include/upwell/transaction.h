@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -19,6 +20,7 @@ namespace edit {
 
 struct CreateArray {
   ArraySpec spec;
+  std::optional<bool> late = {};  // For a copy of an array: its `ArrayInfo::late`.
 };
 struct CreateGroup {
   std::string name;
@@ -54,6 +56,16 @@ struct Publish {
   std::uint64_t array = 0;
   std::int64_t step = 0;
   std::int64_t count = 1;
+  bool if_written = false;  // Leaves out those that neither this commit nor an earlier has written.
+};
+// Made by `GroupSteps::Append`. Fails if one of steps start..stop-1 is published. Otherwise they
+// are withdrawn no longer.
+struct Take {
+  std::uint64_t array = 0;
+  std::int64_t start = 0;
+  std::int64_t stop = 0;
+  bool emptied = false;   // They hold only fill.
+  bool relabels = false;  // They get other labels than they had.
 };
 // Withdraws `step` and all later ones, as before a model that restarts writes them again.
 struct Unpublish {
@@ -78,8 +90,7 @@ struct ExpectUnwritten {
   std::uint64_t array = 0;
   std::uint64_t key = 0;
 };
-// Refuses the transaction, with kShapeChanged, unless this is the array's shape version. Followed
-// by a `Resize` and a write at the old end, it makes an append.
+// Refuses the transaction, with kShapeChanged, unless this is the array's shape version.
 struct ExpectShape {
   std::uint64_t array = 0;
   std::uint64_t shape_version = 0;
@@ -93,10 +104,10 @@ struct Attach {
 
 }  // namespace edit
 
-using Edit =
-    std::variant<edit::CreateArray, edit::CreateGroup, edit::Remove, edit::Rename,
-                 edit::SetAttributes, edit::Resize, edit::Drop, edit::Publish, edit::Unpublish,
-                 edit::Retain, edit::Watch, edit::ExpectUnwritten, edit::ExpectShape, edit::Attach>;
+using Edit = std::variant<edit::CreateArray, edit::CreateGroup, edit::Remove, edit::Rename,
+                          edit::SetAttributes, edit::Resize, edit::Drop, edit::Publish,
+                          edit::Unpublish, edit::Retain, edit::Watch, edit::ExpectUnwritten,
+                          edit::ExpectShape, edit::Attach, edit::Take>;
 
 struct BoxWrite {
   std::uint64_t array = 0;
@@ -104,15 +115,34 @@ struct BoxWrite {
   std::span<const std::byte> cells;  // Must stay unchanged until the commit returns.
 };
 
+struct RankRun;
+
+// Made by `GroupSteps::Append`: cells of a withdrawn step that must not stay when it is taken
+// again.
+struct Emptied {
+  std::uint64_t array = 0;
+  Box box;
+  edit::ExpectShape guard;  // Fails once another append has taken the step.
+  bool labels = false;
+};
+
 // Makes a transaction one rank's part of a collective write. Each rank commits its own, and each
 // call ends when the cluster has committed all the parts at once, or knows that it never will.
 // They count as the tickets of one commit do, in no promised order.
+//
+// Before their first write, the ranks that have one key meet, and so form a run. Only their parts
+// commit together. Any other process that has that key gets kAlreadyExists, or a run of its own.
 struct RankPart {
   std::string key;           // The same on all ranks, and new for each run of the program.
   std::uint64_t number = 0;  // Counts the run's collective writes.
   int rank = 0;
   int ranks = 1;
   bool abandoned = false;  // This rank has no part to give, so the others fail without waiting.
+  // The key is random, and was just broadcast to running ranks, as by MPI. They need not meet.
+  bool key_was_broadcast = false;
+  // From `Cluster::JoinRun`. Without it, all of the process's parts with this key and rank are of
+  // one run.
+  std::shared_ptr<RankRun> run = {};
 };
 
 // The edits apply in order, then the writes. It is refused whole if it would leave two arrays of
@@ -124,6 +154,8 @@ struct Transaction {
   // writes, in order. An edit that several of them have is made once.
   std::vector<std::string> tickets = {};
   std::optional<RankPart> share = {};
+  // They may be larger than a commit, so they become fill beforehand, even if this one then fails.
+  std::vector<Emptied> emptied = {};
 };
 
 }  // namespace upwell

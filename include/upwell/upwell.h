@@ -201,6 +201,9 @@ class Cluster {
   // A commit that fails leaves its tickets as they were.
   Status Commit(const Transaction& transaction) const;
   void CommitAsync(Transaction transaction, std::function<void(Status)> done) const;
+  // Begins a run of collective writes, and gives what to copy into each of its transactions. The
+  // ranks then meet in the background, and not only at their first write.
+  RankPart JoinRun(RankPart part) const;
 
   // These three show the nodes' view of the places that their setting `sources` lists, and need a
   // right to write. Other paths fail with kPermissionDenied. A read gives fewer bytes only where
@@ -227,6 +230,9 @@ class Cluster {
                                 const std::string& name = "") const;
   Result<Snapshot> OpenSnapshot(const std::string& name) const;
   Result<std::vector<SnapshotInfo>> ListSnapshots() const;
+
+  // Whether listings keep `reused_at`, which they do once every node runs 0.4.0.
+  Result<bool> NotesReusedNames() const;
 
   // These three take as long as they need, while the cluster answers. `progress` may be empty.
   using Progress = std::function<void(std::int64_t shards_left)>;

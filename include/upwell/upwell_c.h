@@ -84,6 +84,9 @@ void upwell_disconnect(upwell_cluster* cluster);
 
 upwell_code upwell_create(const upwell_cluster* cluster, const upwell_spec* spec,
                           upwell_array** array);
+/* Its floats are rounded to that many bits of fraction as they are written. */
+upwell_code upwell_create_rounded(const upwell_cluster* cluster, const upwell_spec* spec,
+                                  int keep_bits, upwell_array** array);
 upwell_code upwell_open(const upwell_cluster* cluster, const char* name, upwell_array** array);
 /* Deletes an array, or a group with all below it. */
 upwell_code upwell_remove(const upwell_cluster* cluster, const char* name);
@@ -124,6 +127,12 @@ upwell_code upwell_set_number(const upwell_array* array, const char* attribute, 
  * One value reads back as a scalar, and any other `count` as an array. */
 upwell_code upwell_set_attribute(const upwell_array* array, const char* attribute,
                                  const char* dtype, const void* values, size_t count);
+/* Asks the cluster. `*count` is the room in `values`, and becomes the attribute's count of numbers,
+ * or of bytes if it is text. With NULL for `values`, that is all. `dtype` is "text", which gets no
+ * NUL at its end, or a type of integer or float. Floats may round, and any other change of a value
+ * is refused. What is neither text nor real numbers reads as the text of its JSON. */
+upwell_code upwell_get_attribute(const upwell_array* array, const char* attribute,
+                                 const char* dtype, void* values, size_t* count);
 
 /* Says that a step is whole. */
 upwell_code upwell_publish(const upwell_array* array, int64_t step);
@@ -149,6 +158,8 @@ upwell_code upwell_group_set_text(const upwell_group* group, const char* attribu
                                   const char* text);
 upwell_code upwell_group_set_attribute(const upwell_group* group, const char* attribute,
                                        const char* dtype, const void* values, size_t count);
+upwell_code upwell_group_get_attribute(const upwell_group* group, const char* attribute,
+                                       const char* dtype, void* values, size_t* count);
 /* How many steps it has, published or not. */
 upwell_code upwell_group_length(const upwell_group* group, int64_t* steps);
 upwell_code upwell_group_publish(const upwell_group* group, int64_t step);
@@ -174,7 +185,9 @@ upwell_code upwell_group_retain_along(const upwell_group* group, const char* dim
  * to it has failed, so do those two, which keeps a step that lacks a variable from showing. */
 upwell_code upwell_transaction_begin(const upwell_cluster* cluster,
                                      upwell_transaction** transaction);
-/* Commits nothing more, but waits for a commit that was started. Takes NULL too. */
+/* Commits nothing more, but waits for a commit that was started, as the program's exit does too. If
+ * that fails, it prints why, and the program's exit status becomes 1 instead of 0. To handle the
+ * failure yourself, call `upwell_transaction_wait` first. Takes NULL too. */
 void upwell_transaction_close(upwell_transaction* transaction);
 /* Copies the cells. The box may reach into a step that the commit adds. */
 upwell_code upwell_transaction_write(upwell_transaction* transaction, const upwell_array* array,
@@ -185,9 +198,10 @@ upwell_code upwell_transaction_resize(upwell_transaction* transaction, const upw
 upwell_code upwell_transaction_publish(upwell_transaction* transaction, const upwell_array* array,
                                        int64_t step);
 /* Adds step number `step` to all of a group's arrays, stores `time` as its coordinate, and
- * publishes it. The step may exist already, as after a restart, but must leave no gap. The
- * coordinate is the array that is named after the dimension, and must be able to hold `time`
- * exactly. */
+ * publishes it. The step may exist already, but must not be published or leave a gap, and no other
+ * step may have that time. Only a withdrawn step can get another time than it had, and its old
+ * cells then become fill. The coordinate is the array that is named after the dimension, and must
+ * be able to hold `time` exactly. */
 upwell_code upwell_transaction_append(upwell_transaction* transaction, const upwell_group* group,
                                       int64_t step, double time);
 /* Syncs the cells on the nodes, shows nothing, and gives a ticket: bytes for the process that will
@@ -209,9 +223,14 @@ upwell_code upwell_transaction_wait(upwell_transaction* transaction);
 int upwell_transaction_busy(const upwell_transaction* transaction);
 /* Makes every later commit or start one rank's part of a collective write, in which the parts of
  * all the ranks commit at once or not at all. All give the same key, which must be new for each
- * run, and commit equally often. upwell_mpi.h does this for a communicator. */
+ * run, and commit equally often. They meet in the background, and no other process can then take
+ * a rank's place. */
 upwell_code upwell_transaction_share(upwell_transaction* transaction, const void* key, size_t bytes,
                                      int rank, int ranks);
+/* The same for upwell_mpi.h, whose ranks have met already: they have just had a new key broadcast.
+ */
+upwell_code upwell_transaction_share_broadcast(upwell_transaction* transaction, const void* key,
+                                               size_t bytes, int rank, int ranks);
 void upwell_new_key(unsigned char key[UPWELL_KEY_BYTES]);
 
 #ifdef __cplusplus

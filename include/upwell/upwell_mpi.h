@@ -17,7 +17,7 @@ static inline upwell_code upwell_transaction_share_mpi(upwell_transaction* trans
   MPI_Comm_size(comm, &ranks);
   upwell_new_key(key);
   MPI_Bcast(key, UPWELL_KEY_BYTES, MPI_BYTE, 0, comm);
-  return upwell_transaction_share(transaction, key, sizeof key, rank, ranks);
+  return upwell_transaction_share_broadcast(transaction, key, sizeof key, rank, ranks);
 }
 /* NOLINTEND */
 

@@ -4,6 +4,7 @@
 #include "bindings.h"
 #include "blocking.h"
 #include "cells.h"
+#include "client/cluster/buffers.h"
 #include "plain_index.h"
 #include "upwell/upwell.h"
 
@@ -23,17 +24,27 @@ bool ShapeHeld(const Status& status) {
   return !changed;
 }
 
-// None if the index is not plain, or the shape has changed.
-nb::object ReadPlain(const Array& array, nb::handle key, nb::handle dtype) {
+// None if the index is not plain, or the shape has changed. With `sees_restarts`, `info` then has
+// every restart that came before the cells.
+nb::object ReadPlain(const Array& array, nb::handle key, nb::handle dtype, bool sees_restarts) {
   const std::optional<PlainIndex> index = Resolve(array, key);
   if (!index) return nb::none();
   ReadOptions options{.shape_version = index->shape_version, .any_steps = index->any_steps};
-  const auto adopt = [&](std::shared_ptr<std::byte> early) {
-    return AsIndexingResult(AdoptCells(dtype, index->result_shape(), std::move(early)));
+  if (sees_restarts && options.shape_version == 0)
+    options = {.shape_version = array.info()->shape_version, .any_steps = true};
+  const auto adopt = [&](std::shared_ptr<std::byte> cells) {
+    return AsIndexingResult(AdoptCells(dtype, index->result_shape(), std::move(cells)));
   };
   // It keeps the GIL: getting that back from a busy thread takes far longer than this.
   if (auto block = array.TakeReady(index->box, options)) return adopt(std::move(block->cells));
-  nb::object cells = NewArray(dtype, index->result_shape());
+  // NumPy refuses a shape that is too large, and maps the pages of a large one in a few faults.
+  const std::int64_t cell_bytes = array.info()->cell_bytes;
+  std::shared_ptr<std::byte> recycled;
+  const std::int64_t count = index->box.cell_count();
+  if (count >= kSmallestRecycledBytes / cell_bytes && count <= kLargestRecycledBytes / cell_bytes)
+    recycled = AllocateCells(count * cell_bytes);
+  nb::object cells = recycled ? AdoptCells(dtype, index->result_shape(), std::move(recycled))
+                              : NewArray(dtype, index->result_shape());
   const std::span<std::byte> out = BytesOf(cells);
   std::shared_ptr<std::byte> early;
   options.hand_over = &early;
@@ -110,7 +121,7 @@ void BindArray(nb::module_& module) {
       .def("refresh", Blocking(&Array::Refresh))
       .def("resolve", Resolve, nb::arg().none())
       .def("still_means", StillMeans)
-      .def("read_plain", ReadPlain, nb::arg().none(), nb::arg())
+      .def("read_plain", ReadPlain, nb::arg().none(), nb::arg(), nb::arg("sees_restarts") = false)
       .def("write_plain", WritePlain, nb::arg(), nb::arg().none(), nb::arg(), nb::arg().none())
       .def("read", ReadBoxes, nb::arg(), nb::arg(), nb::arg(), nb::arg("any_steps") = false)
       .def("reduce", ReduceBox, nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(),

@@ -1,6 +1,9 @@
 // Binds the plain records that describe arrays and readers.
 #include "bindings.h"
 #include "blocking.h"
+#include "cells.h"
+#include "grid/reference.h"
+#include "grid/rounding.h"
 #include "grid/spec.h"
 #include "upwell/info.h"
 
@@ -22,11 +25,18 @@ void BindInfo(nb::module_& module) {
           "fill_value", [](const ArraySpec& spec) { return ToBytes(spec.fill_value); },
           [](ArraySpec& spec, const nb::bytes& cell) { spec.fill_value = FromBytes(cell); })
       .def_rw("codec", &ArraySpec::codec)
+      .def_rw("keep_bits", &ArraySpec::keep_bits, nb::arg("bits").none())
       .def_rw("scalar", &ArraySpec::scalar)
       .def_rw("attached", &ArraySpec::attached)
       .def_rw("attributes", &ArraySpec::attributes);
 
   module.def("complete_spec", [](const ArraySpec& spec) { return Check(CompleteSpec(spec)); });
+  module.def("round_in_place",
+             [](const ArraySpec& spec, nb::handle cells) { Rounding(spec).Apply(BytesOf(cells)); });
+
+  module.def("plain_name", [](const std::string& text) { return PlainName(text); });
+  module.def("reference",
+             [](const std::string& name, std::uint64_t id) { return Reference{name, id}.Text(); });
 
   nb::class_<Range>(module, "Range").def_ro("start", &Range::start).def_ro("stop", &Range::stop);
 
@@ -45,6 +55,10 @@ void BindInfo(nb::module_& module) {
       .def_ro("published", &ArrayInfo::published)
       .def_ro("retained_steps", &ArrayInfo::retained_steps)
       .def_ro("withdrawn_from", &ArrayInfo::withdrawn_from)
+      .def_ro("withdrawn", &ArrayInfo::withdrawn)
+      .def_ro("unwritten", &ArrayInfo::unwritten)
+      .def_ro("restarts", &ArrayInfo::restarts)
+      .def_ro("late", &ArrayInfo::late)
       .def_ro("layouts", &ArrayInfo::layouts)
       .def_ro("source", &ArrayInfo::source)
       .def_ro("latest", &ArrayInfo::latest);
@@ -52,6 +66,10 @@ void BindInfo(nb::module_& module) {
   nb::class_<Listing>(module, "Listing")
       .def(nb::init<>())
       .def_rw("arrays", &Listing::arrays)
+      .def_ro("name", &Listing::name)
+      .def_ro("reference", &Listing::reference)
+      .def_ro("group_ids", &Listing::group_ids)
+      .def_ro("reused_at", &Listing::reused_at)
       .def_rw("groups", &Listing::groups);
 
   nb::class_<SnapshotInfo>(module, "SnapshotInfo")

@@ -1,6 +1,8 @@
 // Binds the edits and writes of a transaction, for arrays and for whole groups.
 #include <utility>
 
+#include "api/dropping.h"
+#include "api/exit_status.h"
 #include "base/limits.h"
 #include "bindings.h"
 #include "blocking.h"
@@ -37,6 +39,18 @@ void AddWrites(OwningTransaction& self, std::uint64_t array, nb::handle boxes, n
   }
 }
 
+// `cells` are NumPy arrays by id, or None.
+Range Append(const GroupSteps& steps, const Cluster& cluster, OwningTransaction& transaction,
+             std::int64_t count, const nb::typed<nb::dict, std::uint64_t, nb::any>& cells,
+             bool publish, bool repeat_labels) {
+  NewSteps added{.count = count, .publish = publish, .repeat_labels = repeat_labels};
+  for (const auto& [id, value] : cells) {
+    auto& given = added.cells[nb::cast<std::uint64_t>(id)];
+    if (!value.is_none()) given = BytesOf(transaction.cells.emplace_back(nb::borrow(value)));
+  }
+  return Block([&] { return steps.Append(cluster, added, transaction); });
+}
+
 }  // namespace
 
 void BindTransaction(nb::module_& module) {
@@ -44,7 +58,16 @@ void BindTransaction(nb::module_& module) {
   using Step = std::int64_t;
   using Name = std::string;
   module.attr("MAX_ATTRIBUTE_BYTES") = kMaxAttributeBytes;
+  module.attr("MAX_CHANGE_BYTES") = kMaxChangeBytes;
+  module.attr("MAX_CHUNKS_PER_READ") = kMaxChunksInOneRead;
   module.attr("MAX_BYTES_PER_WRITE") = kMaxBytesPerWrite;
+  module.def("fail_at_exit", [] { FailAtExitIf([] { return true; }); });
+  nb::class_<RankPart>(module, "RankPart")
+      .def_static("join", [](const Cluster& cluster, Name key, int rank, int ranks,
+                             bool broadcast) {
+        return cluster.JoinRun(
+            {.key = std::move(key), .rank = rank, .ranks = ranks, .key_was_broadcast = broadcast});
+      });
   nb::class_<Transaction>(module, "Edits")
       .def("create_array", AddEdit<edit::CreateArray, ArraySpec>)
       .def("create_group", AddEdit<edit::CreateGroup, Name, Attributes>)
@@ -52,7 +75,8 @@ void BindTransaction(nb::module_& module) {
       .def("rename", AddEdit<edit::Rename, Name, Name>)
       .def("set_attributes", AddEdit<edit::SetAttributes, Id, Name, Attributes, std::vector<Name>>)
       .def("resize", AddEdit<edit::Resize, Id, std::vector<std::int64_t>>)
-      .def("drop", AddEdit<edit::Drop, Id, Step, Step>)
+      .def("drop", [](Transaction& self, const ArrayInfo& array, Step start,
+                      Step stop) { AddDrops({&array}, start, stop, self); })
       .def("publish", AddEdit<edit::Publish, Id, Step, Step>)
       .def("unpublish", AddEdit<edit::Unpublish, Id, Step>)
       .def("retain", AddEdit<edit::Retain, Id, Step>)
@@ -63,8 +87,10 @@ void BindTransaction(nb::module_& module) {
       .def("expect_shape", AddEdit<edit::ExpectShape, Id, std::uint64_t>)
       .def("attach", AddEdit<edit::Attach, edit::Attach>)
       .def("share",
-           [](Transaction& self, Name key, int rank, int ranks, Id number, bool abandoned) {
-             self.share = {std::move(key), number, rank, ranks, abandoned};
+           [](Transaction& self, RankPart part, Id number, bool abandoned) {
+             part.number = number;
+             part.abandoned = abandoned;
+             self.share = std::move(part);
            })
       .def("extend",
            [](Transaction& self, const Transaction& plan) {
@@ -80,11 +106,16 @@ void BindTransaction(nb::module_& module) {
   nb::class_<GroupSteps>(module, "GroupSteps")
       .def_static("of", [](const Listing& listing,
                            const Name& dim) { return Check(GroupSteps::Of(listing, dim)); })
+      .def_static("along", &GroupSteps::Along)
       .def_prop_ro("dim", &GroupSteps::dim)
+      .def_prop_ro("arrays", &GroupSteps::arrays)
       .def_prop_ro("length", &GroupSteps::length)
       .def_prop_ro("readable", &GroupSteps::readable)
       .def_prop_ro("published", &GroupSteps::published)
       .def_prop_ro("latest", &GroupSteps::latest)
+      .def_prop_ro("withdrawn", &GroupSteps::withdrawn)
+      .def("append", Append)
+      .def("check_not_inherited", Blocking(&GroupSteps::CheckNotInherited))
       .def("publish", &GroupSteps::Publish)
       .def("unpublish", &GroupSteps::Unpublish)
       .def("check_unambiguous", Blocking(&GroupSteps::CheckUnambiguous))

@@ -27,6 +27,7 @@ inline nanobind::bytes ToBytes(const std::string& data) {
 inline std::string FromBytes(const nanobind::bytes& data) { return {data.c_str(), data.size()}; }
 
 void BindInfo(nanobind::module_& module);
+void BindLabels(nanobind::module_& module);
 void BindSource(nanobind::module_& module);
 void BindTransaction(nanobind::module_& module);
 void BindArray(nanobind::module_& module);

@@ -4,13 +4,14 @@ import importlib
 from typing import TYPE_CHECKING, Any
 
 from upwell._array import Array
-from upwell._cluster import Cluster, connect
+from upwell._cluster import Cluster, connect, open_archive
 from upwell._collective import Collective
 from upwell._group import Group
 from upwell._layouts import Layout
 from upwell._local import local_cluster
 from upwell._stats import ReaderStats
 from upwell._transaction import Part, Transaction
+from upwell._viewer import Moment
 from upwell.errors import (
     AlreadyExists,
     DataLoss,
@@ -63,6 +64,7 @@ __all__ = [
     "InvalidArgument",
     "Layout",
     "LimitExceeded",
+    "Moment",
     "NoSpace",
     "NotFound",
     "OutOfRange",
@@ -76,4 +78,5 @@ __all__ = [
     "Unavailable",
     "connect",
     "local_cluster",
+    "open_archive",
 ]

@@ -1,6 +1,7 @@
 """A handle to one array."""
 
 import asyncio
+import contextlib
 import functools
 import itertools
 import math
@@ -13,13 +14,14 @@ from typing import Any, Self
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from upwell import _native, _reading, _reducing, _streams, _weighing
+from upwell import _native, _persisting, _reading, _reducing, _streams, _weighing
 from upwell._attributes import Attributes
 from upwell._commit import Draft, commit
 from upwell._dates import DatesOrSteps, as_steps
 from upwell._fills import fill_of
 from upwell._indexing import Planner, plan_numpy, plan_outer, plan_points
 from upwell._interrupts import threads
+from upwell._labels import check_labels
 from upwell._layouts import Layout, layout_chunks
 from upwell._session import Session
 from upwell._spec import Chunks, dims_of, extents, shape_of
@@ -51,10 +53,23 @@ class Array:
         self.partition: tuple[str, ...] = tuple(spec.partition) if self.ndim else ()
         self.fill_value = fill_of(spec)
         self.codec: str = spec.codec
+        self.keep_bits: int | None = spec.keep_bits
 
     @property
     def name(self) -> str:
+        """What it is called now, which asks the cluster. Once it is deleted, its last name."""
+        with contextlib.suppress(NotFound):
+            self._native.refresh()
+        return self._last_name
+
+    @property
+    def _last_name(self) -> str:
         return self._native.info().spec.name
+
+    @property
+    def _ref(self) -> str:
+        """As `Contents.ref`."""
+        return _native.reference(self._last_name, self._native.info().id)
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -99,6 +114,7 @@ class Array:
             self._write(key, value, plan_numpy)
 
     def _write(self, key: Any, value: Any, planner: Planner) -> None:
+        check_labels(self, key, value)
         commit(
             self._session, lambda draft: draft.write(draft.info(self._native), key, value, planner)
         )
@@ -190,7 +206,9 @@ class Array:
         """Grows to a whole new shape, or along the named dimensions."""
         if shape is not None:
             if len(whole := extents(shape)) != self.ndim:
-                raise ValueError(f"{self.name!r} has {self.ndim} dimensions, not {len(whole)}")
+                raise ValueError(
+                    f"{self._last_name!r} has {self.ndim} dimensions, not {len(whole)}"
+                )
             lengths = dict(zip(self.dims, whole, strict=True)) | lengths
         commit(self._session, lambda draft: draft.resize(draft.info(self._native), lengths))
 
@@ -201,8 +219,9 @@ class Array:
             raise TypeError("cannot append to a scalar")
 
         def build(draft: Draft) -> range:
-            info = self._native.refresh()
-            return draft.append(info, order, value, info.withdrawn_from)
+            listing = _native.Listing()
+            listing.arrays = [info := self._native.refresh()]
+            return draft.append(self._session, listing, order, {info.id: value}, repeat_labels=True)
 
         return commit(self._session, build)
 
@@ -217,12 +236,12 @@ class Array:
         info = self._native.refresh()
         if dim != self.order:
             raise ValueError(
-                f"{self.name!r} drops steps along its ordering dimension {self.order!r}, "
+                f"{self._last_name!r} drops steps along its ordering dimension {self.order!r}, "
                 f"not along {dim!r}"
             )
-        taken = as_steps(self._session, self.name, dim, taken)
+        taken = as_steps(self._session, self._ref, dim, taken)
         start, stop = steps_to_drop(taken, info.spec.shape[info.order_dim])
-        commit(self._session, lambda d: d.edits.drop(info.id, start, stop) if stop else None)
+        commit(self._session, lambda d: d.edits.drop(info, start, stop) if stop else None)
 
     def add_layout(self, chunks: Chunks, *, wait: bool = True) -> None:
         """Keeps a copy in other chunks, as in `{"time": 512, "lat": 16, "lon": 16}`, which reads
@@ -274,15 +293,16 @@ class Array:
         self._session.leave()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _reopen, (self._session, self.name, self._native.info().id, self._token)
+        return _reopen, (self._session, self._last_name, self._native.info().id, self._token)
 
     def __dask_tokenize__(self) -> str:
+        _persisting.install()
         return uuid.uuid4().hex  # Cells change, so dask must not reuse results of an earlier graph.
 
     def __repr__(self) -> str:
         lengths = zip(self.dims, self._native.info().spec.shape, strict=False)
         shape = ", ".join(f"{dim}: {length}" for dim, length in lengths)
-        return f"<upwell.Array {self.name!r} ({shape}) {self.dtype}>"
+        return f"<upwell.Array {self._last_name!r} ({shape}) {self.dtype}>"
 
 
 @dataclass(frozen=True)
@@ -308,8 +328,8 @@ def open_arrays(session: Session, targets: Mapping[str, str | int]) -> dict[str,
 
 @functools.lru_cache(MAX_SHARED_HANDLES)
 def _reopen(session: Session, name: str, array: int, token: str) -> Array:
-    native = session.open_array(name)
-    if native.info().id != array:
+    native = session.open_array(_native.reference(name, array))
+    if native.info().id != array:  # A node of 0.3.0 goes by the name.
         raise NotFound(f"{name!r} was replaced after this handle was pickled; open it again")
     handle = Array(session, native)
     handle._token = token

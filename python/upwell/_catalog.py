@@ -7,7 +7,6 @@ from upwell import _attributes, _native
 from upwell._array import Array, open_arrays
 from upwell._session import Session
 from upwell._spec import dims_of
-from upwell.errors import NotFound
 
 
 def join(group: str, name: str) -> str:
@@ -20,7 +19,7 @@ def join(group: str, name: str) -> str:
 
 def exists(session: Session, name: str) -> bool:
     listing = session.list(name, levels=0)
-    return bool(listing.arrays) or name in listing.groups
+    return bool(listing.arrays) or listing.name in listing.groups
 
 
 @dataclass(frozen=True)
@@ -30,17 +29,28 @@ class Contents:
     arrays: dict[str, _native.ArrayInfo]  # By the last part of their names.
     groups: dict[str, "Contents"]
     lone: bool = False  # Whether `name` is an array, shown as a group that holds only it.
+    id: int = 0  # Of the group or the lone array. Zero for a group until all nodes run 0.4.0.
+    reused_at: int = 0  # As in a listing, and for all that was fetched with it.
+
+    @property
+    def ref(self) -> str:
+        """Stands for this very group or array wherever a name is taken, after a rename too."""
+        return _native.reference(self.name, self.id)
 
     @classmethod
     def fetch(cls, session: Session, name: str, levels: int | None = None) -> "Contents":
-        """With `levels`, whatever lies further below `name` is left out."""
-        listing = session.list(name, levels)
-        stored, infos = listing.groups, listing.arrays
+        """`name` may be a reference. With `levels`, whatever lies further below is left out."""
+        listing = session.list(name, levels, missing_ok=False)
+        name, stored, infos, ids = listing.name, listing.groups, listing.arrays, listing.group_ids
         if len(infos) == 1 and infos[0].spec.name == name:
-            return cls(name, {}, {name.rpartition("/")[2]: infos[0]}, {}, lone=True)
-        if name and name not in stored:
-            raise NotFound(f"there is no array or group {name!r}; list() shows what there is")
-        tree = {path: cls(path, stored.get(path, {}), {}, {}) for path in (name, *stored)}
+            arrays = {name.rpartition("/")[2]: infos[0]}
+            return cls(name, {}, arrays, {}, lone=True, id=infos[0].id, reused_at=listing.reused_at)
+        tree = {
+            path: cls(
+                path, stored.get(path, {}), {}, {}, id=ids.get(path, 0), reused_at=listing.reused_at
+            )
+            for path in (name, *stored)
+        }
         for path, group in tree.items():
             parent, _, last = path.rpartition("/")
             if path != name and parent in tree:

@@ -4,6 +4,7 @@ import os
 import uuid
 from collections.abc import Iterable
 from contextlib import AbstractContextManager
+from datetime import datetime
 from typing import Any, Literal
 
 from upwell._array import Array
@@ -13,6 +14,7 @@ from upwell._group import Group, Namespace
 from upwell._session import Endpoint, Session
 from upwell._steps import wait_limit
 from upwell._transaction import Part, holding_parts
+from upwell._viewer import ADDRESS_PREFIX, Moment, open_viewer, viewer_at
 
 URL_SCHEME = "upwell://"
 
@@ -27,8 +29,19 @@ class Cluster(Namespace):
     def address(self) -> str:
         return self._session.endpoint.address
 
-    def url(self, name: str) -> str:
-        """What `xarray.open_dataset` and `to_upwell` take."""
+    @property
+    def moment(self) -> Moment | None:
+        """What it shows, if it comes from `open_archive`."""
+        viewer = self._session.endpoint.viewer
+        return viewer.moment if viewer else None
+
+    def url(self, name: str | Array | Group) -> str:
+        """What `xarray.open_dataset` and `to_upwell` take. The URL of a name means whatever has
+        that name when it is used. The URL of a handle means what the handle means, for life."""
+        if isinstance(name, Array | Group):
+            if name._session.snapshot is not None:
+                raise ValueError("a URL cannot stand for a snapshot's handle; use the handle")
+            return f"{URL_SCHEME}{name._session.endpoint.address}/{name._ref}"
         return f"{URL_SCHEME}{self.address}/{name}"
 
     def wait(self, name: str, timeout: float | None = None) -> Any:
@@ -49,7 +62,8 @@ class Cluster(Namespace):
             key, rank, ranks = comm.bcast(uuid.uuid4().hex), comm.Get_rank(), comm.Get_size()
         if not 0 <= rank < ranks or (key is None and ranks > 1):
             raise ValueError(f"rank {rank} of {ranks} needs to be one of them, and needs their key")
-        return Collective(self._session, key or uuid.uuid4().hex, rank, ranks)
+        key = key or uuid.uuid4().hex
+        return Collective(self._session, key, rank, ranks, broadcast=comm is not None)
 
     def prepare(self) -> Part:
         """Like `transaction`, but its `with` block only stages the cells, and leaves a ticket."""
@@ -111,21 +125,34 @@ def connect(
     address = address if isinstance(address, str) else ",".join(address)
     if not 0 < timeout < 1e9:
         raise ValueError(f"the timeout must be a positive number of seconds, not {timeout}")
-    directory = os.path.abspath(credentials) if credentials else ""
-    endpoint = Endpoint(
-        address.removeprefix(URL_SCHEME).rstrip("/"), timeout, directory, priority, str(read_ahead)
-    )
-    return Cluster(Session(endpoint, endpoint.connect(), read_only))
+    directory = os.path.abspath(os.path.expanduser(credentials)) if credentials else ""
+    address = address.removeprefix(URL_SCHEME).rstrip("/")
+    viewer = viewer_at(address) if address.startswith(ADDRESS_PREFIX) and "@" in address else None
+    endpoint = Endpoint(address, timeout, directory, priority, str(read_ahead), viewer=viewer)
+    return Cluster(Session(endpoint, endpoint.connect(), read_only or viewer is not None))
+
+
+def open_archive(
+    location: str | os.PathLike[str], *, at: int | str | datetime | None = None, timeout: float = 30
+) -> Cluster:
+    """Opens a backup or a stopped cluster's archive, in a directory or at s3://BUCKET/PREFIX.
+
+    It needs no cluster and writes nothing. `at` chooses one of a backup's moments, by its version
+    or by a time in UTC, and `moment` says which is shown. It lacks changes that were never flushed.
+    Raises `PermissionDenied` if a cluster is running there.
+    """
+    viewer = open_viewer(location, at)
+    return connect(viewer.address, timeout=timeout)
 
 
 def locate(
     target: str | Array | Group, credentials: str | os.PathLike[str] | None = None
 ) -> tuple[Session, str]:
-    """The session and name of a handle, or of upwell://ADDRESS/NAME. NAME is taken as written."""
+    """The session and reference of a handle, or the NAME of upwell://ADDRESS/NAME as written."""
     if isinstance(target, Array | Group):
         if credentials is not None:
             raise ValueError("a handle has its credentials already; give them only with a URL")
-        return target._session, target.name
+        return target._session, target._ref
     address, _, name = str(target).removeprefix(URL_SCHEME).partition("/")
     if not str(target).startswith(URL_SCHEME) or not name.strip("/"):
         raise ValueError(f"expected a URL such as upwell://HOST:PORT/NAME, but got {target!r}")

@@ -1,17 +1,66 @@
 """Writes that go on behind their rank, and commit for all ranks at once."""
 
+import atexit
 import contextlib
+import functools
+import os
+import sys
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Any
+from typing import Any, Self
 
 import numpy as np
 from numpy.typing import NDArray
 
+from upwell import _native
 from upwell._commit import Draft, send
 from upwell._session import Session
 from upwell._transaction import Transaction
 from upwell.errors import Error
+
+# After multiprocessing has flushed its queues.
+LAST_FINALIZER = -1000
+
+# The writes that have not succeeded, and that the program has not asked about.
+_unheard: set[Future[None]] = set()
+os.register_at_fork(after_in_child=_unheard.clear)
+
+
+def _complain() -> bool:
+    failures = [error for write in _unheard.copy() if (error := write.exception())]
+    _unheard.clear()
+    for error in failures:
+        print(
+            f"upwell: a collective write that nobody waited for failed: {error!r}", file=sys.stderr
+        )
+    return bool(failures)
+
+
+@atexit.register
+def _end_program() -> None:
+    if _complain():
+        _native.fail_at_exit()
+
+
+def _end_child() -> None:
+    if _complain():
+        sys.stdout.flush()
+        sys.stderr.flush()
+        os._exit(1)
+
+
+@functools.cache
+def _watch_child(process: int) -> None:
+    """A child of multiprocessing may end without running any exit handler but these."""
+    if "multiprocessing" in sys.modules and sys.modules["multiprocessing"].parent_process():
+        from multiprocessing.util import Finalize
+
+        Finalize(None, _end_child, exitpriority=LAST_FINALIZER)
+
+
+def _forget_if_saved(write: Future[None]) -> None:
+    if write.exception() is None:
+        _unheard.discard(write)
 
 
 class _RankPart(Transaction):
@@ -34,8 +83,12 @@ class _RankPart(Transaction):
 class Collective:
     """One rank's side of a series of collective writes. See `Cluster.collective`."""
 
-    def __init__(self, session: Session, key: str, rank: int, ranks: int) -> None:
-        self._session, self._place, self._number = session, (key, rank, ranks), 0
+    def __init__(
+        self, session: Session, key: str, rank: int, ranks: int, *, broadcast: bool
+    ) -> None:
+        self._session, self._number = session, -1  # Of the last write.
+        self._place = _native.RankPart.join(session.writer(), key, rank, ranks, broadcast)
+        _watch_child(os.getpid())
         self._thread = ThreadPoolExecutor(1, "upwell-collective")
         self._thread.submit(int).result()  # Or the first write would wait for the thread to start.
         self._started: Future[None] | None = None
@@ -61,10 +114,12 @@ class Collective:
             steps, share._steps = share._steps, None
         self._spares = share.buffers
         self._started = self._thread.submit(self._commit, self._number, steps)
+        _unheard.add(self._started)
+        self._started.add_done_callback(_forget_if_saved)
 
     def _commit(self, number: int, steps: list[Callable[[Draft], object]] | None) -> None:
         def build(draft: Draft) -> None:
-            draft.edits.share(*self._place, number, steps is None)
+            draft.edits.share(self._place, number, steps is None)
             for step in steps or ():
                 step(draft)
 
@@ -86,4 +141,15 @@ class Collective:
         if self._started is not None:
             self._started.exception()  # An interrupt here leaves it to be waited for again.
             started, self._started = self._started, None
+            _unheard.discard(started)
             started.result()
+
+    def close(self) -> None:
+        """As `wait`. If a program does neither, a failure makes its exit status 1."""
+        self.wait()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *error: object) -> None:
+        self.close()

@@ -13,6 +13,7 @@ from upwell import _native
 from upwell._casting import cast_exactly
 from upwell._fills import masked_cell
 from upwell._indexing import Grid, Planner, plan_numpy
+from upwell._point_limits import check_write
 from upwell._session import Session
 from upwell._spec import dims_of, extents, shape_of
 from upwell.errors import LimitExceeded, ShapeChanged, Unavailable
@@ -71,7 +72,7 @@ class Draft:
             self._expected.add(info.id)
             self.edits.expect_shape(info.id, info.shape_version)
 
-    def _follow_shape(self, info: _native.ArrayInfo) -> None:
+    def follow_shape(self, info: _native.ArrayInfo) -> None:
         if self._attempt < CHECKED_ATTEMPTS:
             self.expect_shape(info)
 
@@ -79,10 +80,10 @@ class Draft:
         self, info: _native.ArrayInfo, key: Any, value: Any, planner: Planner = plan_numpy
     ) -> None:
         dtype = np.dtype(info.spec.dtype)
-        plan = planner(key, Grid(self.shape(info), dtype.itemsize))
+        plan = planner(key, Grid(self.shape(info), dtype.itemsize, check_points=check_write))
         check_write_size(math.prod(plan.buffer_shape) * dtype.itemsize, "write it in parts")
         if plan.key.follows_shape:
-            self._follow_shape(info)
+            self.follow_shape(info)
         self.edits.write(info.id, plan.boxes, plan.buffer(plain_cells(value, info.spec), dtype))
 
     def resize(self, info: _native.ArrayInfo, lengths: Mapping[str, int]) -> None:
@@ -90,14 +91,48 @@ class Draft:
         if unknown := [dim for dim in lengths if dim not in dims]:
             raise ValueError(f"{info.spec.name!r} has no dimension {unknown[0]!r}, only {dims}")
         wanted = dict(zip(lengths, extents(lengths.values()), strict=True))
-        self._follow_shape(info)  # A check after the resize would see the resize itself.
+        self.follow_shape(info)  # A check after the resize would see the resize itself.
         self._expected.add(info.id)
         self._resized[info.id] = tuple(map(wanted.get, dims, self.shape(info)))
         self.edits.resize(info.id, [wanted.get(dim, -1) for dim in dims])
 
-    def append(self, info: _native.ArrayInfo, dim: str, value: Any, start: int | None) -> range:
-        """`value` is one step, or several along `dim`. Publishes them, and gives their indices.
-        They go to the end, unless `start` names a withdrawn step."""
+    def append(
+        self,
+        session: Session,
+        listing: _native.Listing,
+        dim: str,
+        values: Mapping[int, Any],
+        *,
+        publish: bool = True,
+        repeat_labels: bool = False,
+    ) -> range:
+        """Adds steps to the listing's arrays, and gives their indices. `values` are one step or
+        several, by the arrays' ids. The C++ client decides where they go."""
+        series = _native.GroupSteps.along(listing, dim)
+        infos = {info.id: info for info in series.arrays}
+        cells = {array: self._steps(infos[array], dim, value) for array, value in values.items()}
+        counts = {
+            infos[array].spec.name: steps.shape[infos[array].spec.dims.index(dim)]
+            for array, steps in cells.items()
+        }
+        if len(set(counts.values())) != 1:
+            raise ValueError(f"every array must get as many steps along {dim!r}, but got {counts}")
+        given = {array: None if isinstance(c, Promised) else c for array, c in cells.items()}
+        check_write_size(sum(c.nbytes for c in given.values() if c is not None), "append less")
+        count = max(counts.values())
+        added = series.append(session.writer(), self.edits, count, given, publish, repeat_labels)
+        for info in infos.values() if count else ():
+            shape, axis = list(self.shape(info)), info.spec.dims.index(dim)
+            if isinstance(promised := values.get(info.id), Promised):
+                rest = (slice(0, length) for length in shape[axis + 1 :])
+                promised.box = (*[slice(None)] * axis, slice(added.start, added.stop), *rest)
+            shape[axis] = max(shape[axis], added.stop)
+            self._resized[info.id] = tuple(shape)
+            self._expected.add(info.id)
+        return range(added.start, added.stop)
+
+    def _steps(self, info: _native.ArrayInfo, dim: str, value: Any) -> Any:
+        """`value` as whole steps of the array, in its type."""
         shape, axis = self.shape(info), info.spec.dims.index(dim)
         is_promised = isinstance(value, Promised)
         cells = value if is_promised else plain_cells(value, info.spec, exact=True)
@@ -109,19 +144,7 @@ class Draft:
                 f"a step of {info.spec.name!r} along {dim!r} has shape {step_shape}, "
                 f"so values of shape {np.shape(value)} cannot be appended"
             )
-        start = shape[axis] if start is None else start
-        steps = range(start, start + cells.shape[axis])
-        self.expect_shape(info)
-        if steps:
-            self.resize(info, {dim: max(steps.stop, shape[axis])})
-            key = (*[slice(None)] * axis, slice(steps.start, steps.stop))
-            if is_promised:
-                value.box = (*key, *(slice(0, length) for length in shape[axis + 1 :]))
-            else:
-                self.write(info, key, cells)
-            if axis == info.order_dim:
-                self.edits.publish(info.id, steps.start, len(steps))
-        return steps
+        return cells if is_promised else np.ascontiguousarray(cells, info.spec.dtype)
 
 
 def plain_cells(value: Any, spec: _native.ArraySpec, *, exact: bool = False) -> Any:

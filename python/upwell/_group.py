@@ -19,17 +19,18 @@ from upwell._session import Session
 from upwell._spec import Chunks, make_spec
 from upwell._steps import checked_step, checked_window, steps_to_drop, wait_limit
 from upwell._transaction import Transaction
-from upwell.errors import NotFound, TimedOut
+from upwell.errors import NotFound, OutcomeUnknown, TimedOut, Unavailable
 
 
 class Namespace:
     """What a cluster and a group have in common. Names may reach into groups, as "run/sst"."""
 
-    def __init__(self, session: Session, name: str) -> None:
-        self._session, self._name = session, name
+    def __init__(self, session: Session, ref: str) -> None:
+        """`ref` is as `Contents.ref`, or empty for the cluster."""
+        self._session, self._ref = session, ref
 
     def _contents(self, levels: int | None = None) -> Contents:
-        return Contents.fetch(self._session, self._name, levels)
+        return Contents.fetch(self._session, self._ref, levels)
 
     def create_array(
         self,
@@ -43,48 +44,57 @@ class Namespace:
         partition: str | Iterable[str] | None = None,
         fill_value: Any = None,
         codec: str | None = None,
+        keep_bits: int | None = None,
         attrs: Mapping[str, Any] | None = None,
     ) -> Array:
         """Makes an array whose cells all read as `fill_value`.
 
         `order` is the dimension that readers mostly sweep, and `partition` those that choose a
-        chunk's owner. `codec` is "zstd", "lz4" or "none". A shape of () makes a scalar.
+        chunk's owner. `codec` is "zstd", "lz4" or "none". `keep_bits` rounds floats as they are
+        written, like netCDF's BitRound. A shape of () makes a scalar.
         """
         spec = make_spec(
-            join(self._name, name), shape, dtype, chunks=chunks, dims=dims, order=order,
+            join(self._ref, name), shape, dtype, chunks=chunks, dims=dims, order=order,
             partition=partition, fill_value=fill_value, codec=codec, attrs=attrs,
+            keep_bits=keep_bits,
         )  # fmt: skip
         return Array(self._session, self._session.writer().create_array(spec))
 
     def create_group(self, name: str, attrs: Mapping[str, Any] | None = None) -> "Group":
-        path, stored = join(self._name, name), _attributes.encode(attrs or {})
+        path, stored = join(self._ref, name), _attributes.encode(attrs or {})
         commit(self._session, lambda draft: draft.edits.create_group(path, stored))
-        return Group(self._session, path)
+        try:
+            return Group(self._session, Contents.fetch(self._session, path, levels=0).ref)
+        except Unavailable as error:  # That would promise that nothing had changed.
+            raise OutcomeUnknown(
+                f"{name!r} was created, but could not be opened: {error}"
+            ) from None
 
     def open(self, name: str, *, read_only: bool = False, snapshot: str | None = None) -> Any:
         """The `Array` or `Group` of that name, as it is now or in a named snapshot."""
-        path = join(self._name, name)
+        path = join(self._ref, name)
         session = self._session if snapshot is None else self._session.at(snapshot)
         session = replace(session, read_only=session.read_only or read_only, temporary=False)
         try:
             return Array(session, session.open_array(path))
         except NotFound:
-            Contents.fetch(session, path, levels=0)
-            return Group(session, path)
+            pass
+        return Group(session, Contents.fetch(session, path, levels=0).ref)
 
     def list(self, *, hidden: bool = False) -> builtins.list[str]:
         """The names of all arrays below. Names that start with "." are hidden."""
-        start = len(self._name) + 1 if self._name else 0
-        names = [info.spec.name[start:] for info in self._session.list(self._name).arrays]
+        listing = self._session.list(self._ref, missing_ok=False)
+        start = len(listing.name) + 1 if listing.name else 0
+        names = [info.spec.name[start:] for info in listing.arrays]
         return [name for name in names if hidden or not name.startswith(".")]
 
     def delete(self, name: str) -> None:
         """Removes an array, or a group with all below it. Snapshots keep what they hold."""
-        path = join(self._name, name)
+        path = join(self._ref, name)
         commit(self._session, lambda draft: draft.edits.remove(path))
 
     def rename(self, old: str, new: str) -> None:
-        paths = join(self._name, old), join(self._name, new)
+        paths = join(self._ref, old), join(self._ref, new)
         commit(self._session, lambda draft: draft.edits.rename(*paths))
 
     def transaction(self) -> Transaction:
@@ -97,7 +107,7 @@ class Namespace:
         self.delete(name)
 
     def __contains__(self, name: str) -> bool:
-        return exists(self._session, join(self._name, name))
+        return exists(self._session, join(self._ref, name))
 
     def __iter__(self) -> Iterator[str]:
         """The names of the arrays and groups directly below."""
@@ -113,11 +123,15 @@ class Namespace:
 
 
 class Group(Namespace):
-    """A dataset. Its arrays agree on the length of each named dimension, at every version."""
+    """A dataset. Its arrays agree on the length of each named dimension, at every version.
+
+    The handle follows it through renames, and raises `NotFound` once it is deleted or replaced.
+    """
 
     @property
     def name(self) -> str:
-        return self._name
+        """What it is called now. Once it is deleted, what it was called when it was opened."""
+        return self._session.list(self._ref, levels=0).name or _native.plain_name(self._ref)
 
     @property
     def sizes(self) -> dict[str, int]:
@@ -126,13 +140,13 @@ class Group(Namespace):
     @property
     def attrs(self) -> Attributes:
         def change(values: dict[str, str], erase: list[str]) -> None:
-            commit(self._session, lambda d: d.edits.set_attributes(0, self._name, values, erase))
+            commit(self._session, lambda d: d.edits.set_attributes(0, self._ref, values, erase))
 
         return Attributes(lambda: self._contents(levels=0).attributes, change)
 
     def snapshot(self, name: str | None = None) -> "Group":
         """A handle to this version of all below. With a name, it lasts until it is deleted."""
-        return Group(self._session.frozen(0, self._name, name), self._name)
+        return Group(self._session.frozen(0, self._ref, name), self._ref)
 
     def append(
         self, values: Mapping[str, Any], dim: str | None = None, *, repeat_labels: bool = False
@@ -163,7 +177,7 @@ class Group(Namespace):
             transaction.resize(self, **lengths)
 
     def _steps(self, dim: str | None) -> _native.GroupSteps:
-        return self._session.client.steps_of(self._name, dim or "", self._session.snapshot)
+        return self._session.client.steps_of(self._ref, dim or "", self._session.snapshot)
 
     def publish(self, step: int, *, dim: str | None = None) -> None:
         """Says, for all arrays at once, that a step is whole.
@@ -180,7 +194,7 @@ class Group(Namespace):
         commit(self._session, lambda draft: self._steps(dim).unpublish(step, draft.edits))
 
     def retain(self, steps: int | None, *, dim: str | None = None) -> None:
-        """`Array.retain`, for each array that the group has now, except those that label steps.
+        """`Array.retain`, for its arrays and those that join later, except the labels of steps.
 
         The window follows the newest step that all of them have published.
         """
@@ -188,15 +202,15 @@ class Group(Namespace):
         commit(self._session, lambda draft: self._steps(dim).retain(window, draft.edits))
 
     def retain_cycles(self, cycles: int | None) -> None:
-        """Keeps this many children, whose names differ only in a date or a number. Older ones are
-        deleted, now and whenever a new one publishes a step. None keeps all from now on."""
+        """Keeps this many children, whose names differ only in their numbers. Those with older
+        dates are deleted, now and whenever a new one publishes a step. None ends that."""
         count = checked_window(cycles)
         client = self._session.writer()
-        commit(self._session, lambda d: d.edits.extend(client.plan_retain_cycles(self.name, count)))
+        commit(self._session, lambda d: d.edits.extend(client.plan_retain_cycles(self._ref, count)))
 
     def latest(self, *, dim: str | None = None) -> int | None:
         """The newest step that all arrays have published."""
-        listing = self._session.client.listing(self._name, self._session.snapshot, None)
+        listing = self._session.list(self._ref, missing_ok=False)
         try:
             return _native.GroupSteps.of(listing, dim or "").latest
         except NotFound:  # It is still being made.
@@ -206,7 +220,7 @@ class Group(Namespace):
         """Blocks until all arrays have published the step. Raises `TimedOut` after `timeout`."""
         step = checked_step(step)
         if self._session.snapshot is None:
-            self._session.client.wait_for_step(self._name, step, wait_limit(timeout), dim or "")
+            self._session.client.wait_for_step(self._ref, step, wait_limit(timeout), dim or "")
         elif not any(run.start <= step < run.stop for run in self._steps(dim).published):
             raise TimedOut(f"step {step} is not published in this snapshot")
 
@@ -219,10 +233,10 @@ class Group(Namespace):
         def build(draft: Draft) -> None:
             for dim, given in steps.items():
                 if dates := as_dates(given):
-                    found = self._session.client.plan_drop_dates(self._name, dim, *dates)
+                    found = self._session.client.plan_drop_dates(self._ref, dim, *dates)
                     draft.edits.extend(found)
                     if not found and not isinstance(given, slice):
-                        raise ValueError(f"{self._name!r} has no step at {given}")
+                        raise ValueError(f"{self.name!r} has no step at {given}")
                 else:
                     series = self._steps(dim)
                     series.drop(*steps_to_drop(given, series.length), draft.edits)
@@ -233,7 +247,7 @@ class Group(Namespace):
         return uuid.uuid4().hex  # As for an array.
 
     def __repr__(self) -> str:
-        return f"<upwell.Group {self._name!r}>"
+        return f"<upwell.Group {_native.plain_name(self._ref)!r}>"
 
 
 def _ordering_dim(contents: Contents, names: Iterable[str]) -> str:

@@ -9,11 +9,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from upwell._keys import Indices, ParsedKey, check_list, parse
+from upwell._point_limits import MIN_RUN, count_points
 
 # Asking for one more box costs about as much as moving this many unwanted bytes.
 BOX_COST_BYTES = 1024
-# Single points travel together. Neighbours become one box only if runs are this long on average.
-MIN_RUN = 4
 
 
 @dataclass(frozen=True)
@@ -24,6 +23,12 @@ class Grid:
     shape: tuple[int, ...]
     cell_bytes: int
     chunks: Sequence[int] | None = None
+    check_points: Callable[[dict[int, range], dict[int, Indices]], None] | None = None
+
+    def check(self, key: ParsedKey, points: dict[int, Indices]) -> None:
+        """Raises if the points, which broadcast together, are too many."""
+        if self.check_points and points and all(key.flags) and all(key.ranges.values()):
+            self.check_points(key.ranges, points)
 
 
 @dataclass
@@ -133,7 +138,7 @@ def _distinct(columns: list[Indices]) -> tuple[list[Indices], Indices]:
 
 def _cover(points: dict[int, Indices], key: ParsedKey, grid: Grid) -> dict[int, range] | None:
     """The points' bounding box, if reading it is cheaper than reading them one by one."""
-    count = len(next(iter(points.values())))
+    count = np.broadcast(*points.values()).size
     if grid.chunks is None or not count:
         return None
     spans = {dim: range(int(at.min()), int(at.max()) + 1) for dim, at in points.items()}
@@ -142,7 +147,7 @@ def _cover(points: dict[int, Indices], key: ParsedKey, grid: Grid) -> dict[int, 
         return None
     chunks = [at // grid.chunks[dim] for dim, at in points.items()]
     spanned = math.prod(int(at.max() - at.min()) + 1 for at in chunks)
-    return spans if len(_distinct(chunks)[0][0]) == spanned else None
+    return spans if count_points(chunks)[0] == spanned else None
 
 
 def plan_numpy(index: Any, grid: Grid) -> Plan:
@@ -160,16 +165,16 @@ def plan_numpy(index: Any, grid: Grid) -> Plan:
         ) from None
     if not key.lists:
         return _plan(key, {}, ())
-    points = {
-        dim: check_list(np.broadcast_to(at, shape).ravel(), dim, grid.shape[dim])
-        for dim, at in key.lists.items()
-    }
-    if spans := _cover(points, key, grid):
-        key.ranges |= spans
-        for dim, at in points.items():
-            key.inner[key.slots[dim]] = (at - spans[dim].start).reshape(shape)
-        return _plan(key, {}, ())
-    columns, places = _distinct(list(points.values()))
+    points = key.lists
+    if math.prod(shape):
+        points = {dim: check_list(at, dim, grid.shape[dim]) for dim, at in points.items()}
+        if spans := _cover(points, key, grid):
+            key.ranges |= spans
+            for dim, at in points.items():
+                key.inner[key.slots[dim]] = np.broadcast_to(at - spans[dim].start, shape)
+            return _plan(key, {}, ())
+        grid.check(key, points)
+    columns, places = _distinct([np.broadcast_to(at, shape).ravel() for at in points.values()])
     first, *others = points
     key.inner[key.slots[first]] = places.reshape(shape)
     for dim in others:
@@ -208,6 +213,7 @@ def plan_outer(index: Any, grid: Grid) -> Plan:
             scattered = {dim: stored} | scattered
         if not np.array_equal(stored, wanted):
             takes[dim] = np.searchsorted(stored, wanted)
+    grid.check(key, dict(zip(scattered, np.ix_(*scattered.values()), strict=True)))
     mesh = np.meshgrid(*scattered.values(), indexing="ij")
     points = {dim: at.ravel() for dim, at in zip(scattered, mesh, strict=True)}
     plan = _plan(key, points, [len(at) for at in scattered.values()])

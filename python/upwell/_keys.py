@@ -1,6 +1,8 @@
 """Checks a NumPy index against a shape, and sorts its items into slices and lists of indices."""
 
+import copy
 import operator
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -22,6 +24,33 @@ class ParsedKey:
     # The dimensions along which it could select other cells once the array has grown.
     follows_shape: set[int] = field(default_factory=set)
     reverses: bool = False
+
+
+_UNCHANGING = frozenset({int, bool, float, str, range, type(None), type(Ellipsis)})
+
+
+def frozen(key: Any) -> Any:
+    """An index or a selection as it is now, whatever its maker does to it later."""
+    kind: Any = type(key)
+    if kind in _UNCHANGING or isinstance(key, np.generic):
+        return key
+    if kind is tuple or kind is list:
+        return kind([item if type(item) is int else frozen(item) for item in key])
+    if kind is slice:
+        return slice(frozen(key.start), frozen(key.stop), frozen(key.step))
+    if kind is dict:
+        return {name: frozen(item) for name, item in key.items()}
+    if kind is memoryview:
+        return np.array(key)
+    if isinstance(key, Mapping):
+        return frozen(dict(key))
+    is_value = kind.__eq__ is not object.__eq__ or hasattr(key, "__index__")
+    return copy.deepcopy(key) if is_value or hasattr(key, "__array__") else key
+
+
+def frozen_keys(keys: Iterable[Any]) -> Iterator[Any]:
+    """For keys that are used long after they are taken. A list or an array is copied at once."""
+    return iter(frozen(keys)) if isinstance(keys, list | np.ndarray) else map(frozen, keys)
 
 
 def _out_of_bounds(index: int, dim: int, extent: int) -> IndexError:

@@ -9,9 +9,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from upwell._cluster import Cluster, connect
+from upwell._viewer import NATIVE_COMMAND as NATIVE_COMMAND
 from upwell.errors import Error
-
-NATIVE_COMMAND = Path(__file__).with_name("bin") / "upwell"
 
 
 def _text(value: object) -> str:
@@ -40,6 +39,8 @@ def local_cluster(
         if directory is None:
             directory = tempfile.mkdtemp(prefix="upwell-")
             stack.callback(shutil.rmtree, directory)
+        else:  # The block may change the working directory.
+            directory = Path(directory).expanduser().absolute()
         try:
             address = _run("up", dir=directory, nodes=nodes, **flags).splitlines()[-1]
         except BaseException:

@@ -2,6 +2,7 @@
 
 import itertools
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -11,8 +12,9 @@ from upwell import _native
 from upwell._commit import CHECKED_ATTEMPTS
 from upwell._indexing import Grid, Planner
 from upwell._keys import ParsedKey
+from upwell._point_limits import check_read
 from upwell._spec import shape_of
-from upwell.errors import Dropped, ShapeChanged
+from upwell.errors import Dropped, LimitExceeded, ShapeChanged
 
 
 def shape_check(info: _native.ArrayInfo, key: ParsedKey, attempt: int) -> int:
@@ -22,9 +24,12 @@ def shape_check(info: _native.ArrayInfo, key: ParsedKey, attempt: int) -> int:
 
 def grid_of(info: _native.ArrayInfo) -> Grid:
     spec = info.spec
-    return Grid(
-        shape_of(spec), np.dtype(spec.dtype).itemsize, None if info.dropped else spec.chunks
+    # A second layout may hold the same points in fewer chunks.
+    check = (
+        None if info.layouts else partial(check_read, chunks=spec.chunks, order_dim=info.order_dim)
     )
+    chunks = None if info.dropped else spec.chunks
+    return Grid(shape_of(spec), np.dtype(spec.dtype).itemsize, chunks, check)
 
 
 def _read_at(
@@ -34,14 +39,25 @@ def _read_at(
     key: Any,
     planner: Planner,
     out: NDArray[Any] | None,
+    sees_restarts: bool,
 ) -> Any:
     dtype = np.dtype(info.spec.dtype)
-    plan = planner(key, grid_of(info))
+    try:
+        plan = planner(key, grid_of(info))
+    except LimitExceeded:
+        if attempt or not array.refresh().layouts:
+            raise
+        raise ShapeChanged from None  # The layout is new, and may make it fit.
     direct = out is not None and plan.fits(out, dtype)
     buffer = out if direct and out is not None else np.empty(plan.buffer_shape, dtype)
     if len(plan.boxes):
         any_steps = info.order_dim not in plan.key.follows_shape
-        array.read(plan.boxes, buffer, shape_check(info, plan.key, attempt), any_steps=any_steps)
+        version = shape_check(info, plan.key, attempt)
+        if sees_restarts and attempt < CHECKED_ATTEMPTS:
+            version = info.shape_version
+        array.read(plan.boxes, buffer, version, any_steps=any_steps)
+        if sees_restarts and not version:
+            array.refresh()
     elif not attempt:
         raise ShapeChanged  # No node is asked, so none would tell of growth.
     if direct:
@@ -55,13 +71,22 @@ def _read_at(
     return out
 
 
-def read(array: _native.Array, key: Any, planner: Planner, out: NDArray[Any] | None = None) -> Any:
+def read(
+    array: _native.Array,
+    key: Any,
+    planner: Planner,
+    out: NDArray[Any] | None = None,
+    *,
+    sees_restarts: bool = False,
+) -> Any:
+    """With `sees_restarts`, the array's `info` then has every restart before the cells."""
     if out is not None and not isinstance(out, np.ndarray):
         raise TypeError(f"out must be a NumPy array, not a {type(out).__name__}")
     if out is not None and not out.flags.writeable:
         raise ValueError("out is read-only")
     return at_newest_shape(
-        array, lambda info, attempt: _read_at(array, info, attempt, key, planner, out)
+        array,
+        lambda info, attempt: _read_at(array, info, attempt, key, planner, out, sees_restarts),
     )
 
 

@@ -33,6 +33,7 @@ class Variable:
     source_chunks: tuple[int, ...] | None = None
     notes: dict[str, Any] = field(default_factory=dict)
     asked_chunks: tuple[int, ...] | None = None
+    keep_bits: int | None = None
 
 
 @dataclass
@@ -131,7 +132,7 @@ def array_specs(
         describe = functools.partial(
             make_spec, path or "array", variable.shape, variable.dtype, dims=dims, notes=notes,
             order=next((dim for dim in orders if dim in dims), None),
-            fill_value=variable.fill_value, attrs=variable.attrs,
+            fill_value=variable.fill_value, attrs=variable.attrs, keep_bits=variable.keep_bits,
         )  # fmt: skip
         default = _chunks(variable, _native.complete_spec(describe()).chunks)
         shared = {} if _shatters_labels(path, variable, chunks or {}) else chunks or {}

@@ -2,12 +2,14 @@
 
 import contextlib
 import functools
+import os
 import uuid
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
 from typing import Any, NamedTuple
 
 from upwell import _native
+from upwell._viewer import Viewer
 from upwell.errors import NotFound, PermissionDenied
 
 # Unpickled handles share what they opened, so that a worker does not connect for every task.
@@ -25,12 +27,16 @@ class Endpoint:
     read_ahead: str
     # Tells this connection from an earlier one, to a cluster that had the same address.
     token: str = field(default_factory=lambda: uuid.uuid4().hex)
+    viewer: Viewer | None = field(default=None, compare=False)  # If the address is an archive's.
 
     def connect(self, secret: str | None = None) -> _native.Cluster:
         """`secret` is a token to show in place of the directory's."""
         timeout = timedelta(seconds=self.timeout_s)
+        nodes, credentials = self.address, self.credentials
+        if self.viewer:
+            nodes, credentials, secret = self.viewer.nodes, os.devnull, self.viewer.token
         return _native.Cluster.connect(
-            self.address, timeout, self.credentials, self.priority, self.read_ahead, secret
+            nodes, timeout, credentials, self.priority, self.read_ahead, secret
         )
 
 
@@ -55,26 +61,37 @@ class Session:
     def open_array(self, name_or_id: str | int) -> _native.Array:
         return self.client.open_array(name_or_id, self.snapshot)
 
-    def list(self, name: str, levels: int | None = None) -> _native.Listing:
+    def list(
+        self, name: str, levels: int | None = None, *, missing_ok: bool = True
+    ) -> _native.Listing:
         """The array or group of that name with all below it, or `levels` of it, or nothing."""
         try:
             return self.client.listing(name, self.snapshot, levels)
         except NotFound:
             if self.snapshot is not None:  # One that has ended must not pass for an empty one.
                 self._again(_Identity.of(self.snapshot))
+            if not missing_ok:
+                raise
             return _native.Listing()
+
+    def name_of(self, ref: str) -> str:
+        """What a reference stands for now. A plain name stays as it is, whether or not in use."""
+        is_plain = ref == _native.plain_name(ref)
+        return ref if is_plain else self.list(ref, levels=0, missing_ok=False).name
 
     def writer(self) -> _native.Cluster:
         """The client, for a call that changes something."""
         if self.snapshot is not None:
             raise PermissionDenied("a snapshot cannot change; write through a live handle")
+        if self.endpoint.viewer:
+            raise PermissionDenied("an archive is open only for reading; write through a cluster")
         if self.read_only:
             raise PermissionDenied("this handle is read-only; open one without read_only=True")
         return self.client
 
     def frozen(self, array: int, group: str, name: str | None) -> "Session":
         """Takes a snapshot of an array, or else of a group."""
-        if name is None and self.snapshot is not None:
+        if name is None and (self.snapshot is not None or self.endpoint.viewer):
             return replace(self, temporary=False)
         if name == "":
             raise ValueError("a snapshot's name cannot be empty; leave it out for a temporary one")

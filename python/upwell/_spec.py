@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping
 from typing import Any
 
 import numpy as np
-from numpy.typing import DTypeLike
+from numpy.typing import DTypeLike, NDArray
 
 from upwell import _attributes, _native
 from upwell._casting import cast_exactly
@@ -37,6 +37,15 @@ def shape_of(spec: _native.ArraySpec) -> tuple[int, ...]:
 
 def dims_of(spec: _native.ArraySpec) -> tuple[str, ...]:
     return () if spec.scalar else tuple(spec.dims)
+
+
+def as_stored(spec: _native.ArraySpec, cells: Any) -> NDArray[Any]:
+    """What cells of the array's type would read back as."""
+    if spec.keep_bits is None:
+        return np.asarray(cells)
+    rounded = np.array(cells, spec.dtype, order="C")
+    _native.round_in_place(spec, rounded)
+    return rounded
 
 
 def extents(values: int | Iterable[int]) -> list[int]:
@@ -82,6 +91,7 @@ def make_spec(
     partition: str | Iterable[str] | None = None,
     fill_value: Any = None,
     codec: str | None = None,
+    keep_bits: int | None = None,
     attrs: Mapping[str, Any] | None = None,
     notes: Mapping[str, Any] | None = None,
 ) -> _native.ArraySpec:
@@ -102,6 +112,9 @@ def make_spec(
     if fill_value is not None:
         spec.fill_value = _fill_bytes(fill_value, cell, name)
     spec.codec = codec or ""
+    if isinstance(keep_bits, bool):
+        raise TypeError(f"keep_bits is a number of bits, but got {keep_bits}")
+    spec.keep_bits = None if keep_bits is None else operator.index(keep_bits)
     spec.attributes = _attributes.encode(attrs or {}, notes)
     if chunks is not None:
         default = _native.complete_spec(spec) if isinstance(chunks, Mapping) else spec

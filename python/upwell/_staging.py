@@ -8,7 +8,7 @@ from typing import Any
 
 from upwell import _attributes, _native
 from upwell._array import Array, open_arrays
-from upwell._catalog import exists
+from upwell._catalog import Contents, exists
 from upwell._commit import Draft, commit
 from upwell._session import Session
 from upwell.errors import AlreadyExists, Error, NotFound
@@ -28,7 +28,9 @@ class Staging:
     """One attempt at making `target`. Its group keeps notes, and holds the dataset as "data"."""
 
     def __init__(self, session: Session, target: str, *, replace: bool, remedy: str) -> None:
-        """Refuses at once a name that is taken or wrong. `remedy` says how to ask for `replace`."""
+        """Refuses at once a name that is taken or wrong. `target` may be a reference. `remedy` says
+        how to ask for `replace`."""
+        self._ref, target = target, session.name_of(target)
         self._session, self._target = session, target
         self._replace, self._remedy = replace, remedy
         # The cluster gives the group the rights of the target that its name ends with.
@@ -111,7 +113,7 @@ class Staging:
             if publish:
                 self._publish(draft)
             for path in paths:
-                draft.edits.rename(self._name(path), f"{self._target}/{path}")
+                draft.edits.rename(self._name(path), f"{self._ref}/{path}")
             draft.edits.remove(self._group)
 
         commit(self._session, build)
@@ -125,7 +127,11 @@ class Staging:
             first(draft)
             if publish:
                 self._publish(draft)
-            if self._replace and exists(self._session, self._target):
+            if self._ref != _native.plain_name(self._ref):  # A handle's, which may have moved.
+                old = Contents.fetch(self._session, self._ref, levels=0)
+                self._target = old.name
+                draft.edits.remove(old.name if old.lone else old.ref)
+            elif self._replace and exists(self._session, self._target):
                 draft.edits.remove(self._target)
             draft.edits.rename(self._name(""), self._target)
             draft.edits.remove(self._group)

@@ -4,6 +4,8 @@ import math
 import operator
 from datetime import timedelta
 
+from upwell import _native
+
 
 def checked_step(step: int) -> int:
     if not 0 <= operator.index(step) < 2**63:
@@ -31,6 +33,12 @@ def steps_to_drop(given: slice | range | int, length: int) -> tuple[int, int]:
     if len(taken) > 1 and taken.step != 1:
         raise ValueError(f"only consecutive steps can be dropped, not {given}")
     return (taken[0], taken[-1] + 1) if taken else (0, 0)
+
+
+def kept_runs(info: _native.ArrayInfo) -> list[slice]:
+    """The runs of steps that have not been dropped."""
+    edges = [0, *(edge for run in info.dropped for edge in (run.start, run.stop))]
+    return list(map(slice, edges[::2], [*edges[1::2], info.spec.shape[info.order_dim]]))
 
 
 def checked_window(steps: int | None) -> int:

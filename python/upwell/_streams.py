@@ -11,6 +11,7 @@ import numpy as np
 
 from upwell import _native
 from upwell._indexing import Plan, plan_numpy
+from upwell._keys import frozen_keys
 from upwell._native import FreshShape
 from upwell._reading import grid_of
 
@@ -28,7 +29,7 @@ def stream(
     frozen: bool,
 ) -> Iterator[Any]:
     """Declares the first keys at once. Any that cannot be declared go to `read` in their turn."""
-    source, rest = _native.Stream(array), iter(keys)
+    source, rest = _native.Stream(array), frozen_keys(keys)
     others = functools.cache(lambda: _native.Stream(array))
     # A stream tells the nodes of its next few dozen boxes, which is too few for lists.
     announced = functools.cache(lambda: _native.Announcement(array))
@@ -83,8 +84,10 @@ def stream(
 
 def _product(axes: Sequence[Iterable[Any]]) -> Iterator[tuple[Any, ...]]:
     """Unlike itertools.product, takes the outermost axis lazily."""
-    inner = [list(axis) for axis in axes[1:]]
-    return ((first, *others) for first in axes[0] for others in itertools.product(*inner))
+    inner = [list(frozen_keys(axis)) for axis in axes[1:]]
+    return (
+        (first, *others) for first in frozen_keys(axes[0]) for others in itertools.product(*inner)
+    )
 
 
 def sweep_keys(
@@ -104,6 +107,8 @@ def sweep_keys(
 
     def block(steps: tuple[Any, ...]) -> tuple[Any, tuple[Any, ...]]:
         for axis, step in zip(axes, steps, strict=True):
+            if isinstance(step, bool | np.bool_):  # As an index, it would select every step.
+                raise TypeError("sweep takes steps, not a mask; give np.flatnonzero(mask)")
             key[axis] = step
         return steps if len(steps) > 1 else steps[0], tuple(key)
 

@@ -16,6 +16,7 @@ from upwell._array import Array
 from upwell._catalog import Contents
 from upwell._commit import Draft, commit, plain_cells, prepare
 from upwell._growing import grow
+from upwell._labels import check_labels
 from upwell._session import Session
 from upwell._steps import checked_step
 from upwell.errors import Error
@@ -28,6 +29,7 @@ class _Group(Protocol):
     """What is needed here of a `Group`, which itself makes transactions."""
 
     _session: Session
+    _ref: str
 
     @property
     def name(self) -> str: ...
@@ -67,6 +69,7 @@ class Transaction:
 
     def write(self, array: Array, key: Any, value: Any) -> None:
         """`array[key] = value`. Takes a copy, so the caller may reuse its buffer."""
+        check_labels(array, key, value)
         key = copy.deepcopy(key)
         value = plain_cells(value, array._native.info().spec)
         value = self._copy(value) if hasattr(value, "__array__") else copy.deepcopy(value)
@@ -79,7 +82,7 @@ class Transaction:
             return
 
         def build(draft: Draft) -> None:
-            contents = Contents.fetch(self._session, target.name)
+            contents = Contents.fetch(self._session, target._ref)
             for dim, length in lengths.items():
                 grow(self._session, draft, contents, dim, length)
 

@@ -9,8 +9,9 @@ from typing import Any
 import numpy as np
 
 from upwell import _native, _reducing
+from upwell._labels import labels_of
 from upwell._session import Session
-from upwell.errors import NotFound, OutcomeUnknown, PermissionDenied, Unavailable
+from upwell.errors import OutcomeUnknown, PermissionDenied, Unavailable
 
 
 @dataclass(frozen=True)
@@ -72,20 +73,6 @@ def reduce(
         return _reducing.reduce(cells, statistic, over, index, named, coding)
 
 
-def _labels(array: Any, dim: str) -> Any:
-    """Those of a handle's dimension, or None. As in netCDF, they are in its group or one above."""
-    session, group = array._session, array.name
-    while group:
-        group = posixpath.dirname(group)
-        with contextlib.suppress(NotFound, PermissionDenied):
-            coordinate = type(array)(session, session.open_array(posixpath.join(group, dim)))
-            if coordinate.dims == (dim,):
-                import xarray as xr  # It takes over a second to load.
-
-                return xr.open_dataset(coordinate, engine="upwell").indexes[dim]
-    return None
-
-
 def matched(array: Any, weights: Any) -> Any:
     """Weights that name their dimensions, with each tied to the cell of `array` that it is for: by
     its label if both have labels, and by its index if it is a handle of the array's length."""
@@ -97,12 +84,12 @@ def matched(array: Any, weights: Any) -> Any:
         for dim, length in zip(weights.dims, weights.shape, strict=True):
             places |= {dim: np.arange(length)} if sizes.get(dim) == length else {}
         if posixpath.dirname(weights.name) != posixpath.dirname(array.name):
-            labels = {dim: _labels(weights, dim) for dim in weights.dims}
+            labels = {dim: labels_of(weights, dim) for dim in weights.dims}
     elif hasattr(weights, "upwell"):
         named = weights.upwell._as_weights(weights.dims)
     else:
         named = _reducing.NamedWeights(weights.values, weights.dims)
     for dim in weights.dims:
-        if (theirs := labels.get(dim)) is not None and (ours := _labels(array, dim)) is not None:
+        if (theirs := labels.get(dim)) is not None and (ours := labels_of(array, dim)) is not None:
             places[dim] = np.arange(len(ours)) if ours.equals(theirs) else theirs.get_indexer(ours)
     return replace(named, places=places)

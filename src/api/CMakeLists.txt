@@ -1,3 +1,1 @@
-find_package(nlohmann_json REQUIRED GLOBAL)
-
-upwell_layer(api USES client host LINKS nlohmann_json::nlohmann_json)
+upwell_layer(api USES client host)

@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "api/c_handles.h"
+#include "api/dropping.h"
 #include "base/sizes.h"
 #include "grid/spec.h"
 
@@ -57,6 +58,16 @@ Status Adopt(const Cluster& cluster, const Result<Array>& opened, upwell_array**
   return {};
 }
 
+upwell_code CreateFromC(const upwell_cluster* cluster, const upwell_spec* given,
+                        std::optional<int> keep_bits, upwell_array** array) {
+  if (array != nullptr) *array = nullptr;
+  return Report({cluster, given, array}, [&]() -> Status {
+    UPWELL_LET(spec, SpecOf(*given));
+    spec.keep_bits = keep_bits;
+    return Adopt(cluster->cluster, cluster->cluster.CreateArray(spec), array);
+  });
+}
+
 Status Apply(const upwell_array& array, Edit edit) {
   return array.cluster.Commit({.edits = {std::move(edit)}});
 }
@@ -65,7 +76,11 @@ Status Free(const upwell_array& array, const char* dim, Edit edit) {
   UPWELL_LET(info, array.array.Refresh());  // It may have been renamed.
   UPWELL_LET(steps, array.cluster.StepsOf(info->spec.name, dim != nullptr ? dim : ""));
   UPWELL_TRY(steps.CheckUnambiguous());
-  return Apply(array, std::move(edit));
+  const auto* drop = std::get_if<edit::Drop>(&edit);
+  if (drop == nullptr) return Apply(array, std::move(edit));
+  Transaction transaction;
+  AddDrops({info.get()}, drop->start, drop->stop, transaction);
+  return array.cluster.Commit(transaction);
 }
 
 }  // namespace
@@ -145,11 +160,12 @@ void upwell_disconnect(upwell_cluster* cluster) { delete cluster; }
 
 upwell_code upwell_create(const upwell_cluster* cluster, const upwell_spec* spec,
                           upwell_array** array) {
-  if (array != nullptr) *array = nullptr;
-  return Report({cluster, spec, array}, [&]() -> Status {
-    UPWELL_LET(complete, SpecOf(*spec));
-    return Adopt(cluster->cluster, cluster->cluster.CreateArray(complete), array);
-  });
+  return CreateFromC(cluster, spec, std::nullopt, array);
+}
+
+upwell_code upwell_create_rounded(const upwell_cluster* cluster, const upwell_spec* spec,
+                                  int keep_bits, upwell_array** array) {
+  return CreateFromC(cluster, spec, keep_bits, array);
 }
 
 upwell_code upwell_open(const upwell_cluster* cluster, const char* name, upwell_array** array) {

@@ -1,4 +1,6 @@
 // The C client's attributes, in the JSON that python/upwell/_attributes.py reads.
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include <cmath>
@@ -7,7 +9,10 @@
 
 #include "api/c_handles.h"
 #include "base/limits.h"
+#include "grid/attribute_numbers.h"
+#include "grid/attribute_text.h"
 #include "grid/cell_types.h"
+#include "grid/dtype.h"
 
 // NOLINTBEGIN(readability-identifier-naming): the names are C's.
 namespace upwell {
@@ -68,6 +73,67 @@ Status Set(const upwell_group& group, const char* name, const Result<Json>& valu
   return Set(group.cluster, {.group = group.name}, name, value);
 }
 
+bool HasOnlyNumbers(const Json& value) {
+  if (value.is_array()) return std::ranges::all_of(value, HasOnlyNumbers);
+  if (!value.contains("$type")) return value.is_number();
+  if (value["$type"] == "complex" || value["$type"] == "dict") return false;
+  if (value.contains("value")) return HasOnlyNumbers(value["value"]);
+  return value.contains("dtype") && (value["dtype"] == "<f4" || value["dtype"] == "<f8");
+}
+
+bool IsNumeric(const std::string& stored) {
+  const Json value = Json::parse(stored, nullptr, /*allow_exceptions=*/false);
+  if (!value.is_discarded()) return HasOnlyNumbers(value);
+  // Python writes NaN and Infinity, which JSON lacks.
+  const std::vector<std::string> words =
+      absl::StrSplit(stored, absl::ByAnyChar("[], "), absl::SkipEmpty());
+  double unused = 0;
+  return !words.empty() && std::ranges::all_of(words, [&](const std::string& word) {
+    return absl::SimpleAtod(word, &unused);
+  });
+}
+
+Result<std::string> CellsOf(const AttributeNumbers& numbers, const std::string& dtype) {
+  const auto infinity = CellEqualTo(HUGE_VALL, dtype, /*rounds=*/false);
+  std::string cells;
+  for (const long double number : numbers) {
+    auto cell = CellEqualTo(number, dtype, /*rounds=*/true);
+    if (infinity && std::isnan(number)) cell = *DefaultFillOf(dtype);
+    const bool overflows = infinity && std::isfinite(number) &&
+                           CellEqualTo(std::abs(number), dtype, /*rounds=*/true) == infinity;
+    if (!cell || overflows)
+      return Error(Code::kInvalidArgument, "{} cannot hold the attribute's {}", dtype, number);
+    cells += *cell;
+  }
+  return cells;
+}
+
+Status Get(const Attributes& attributes, const std::string& name, const std::string& dtype,
+           void* values, std::size_t& count) {
+  const auto found = attributes.find(name);
+  if (found == attributes.end()) return Error(Code::kNotFound, "there is no attribute '{}'", name);
+  const bool numeric = IsNumeric(found->second);
+  const AttributeNumbers numbers = NumbersOf(attributes, name);
+  std::string bytes = TextOf(attributes, name);
+  if (bytes.empty() && found->second != R"("")") bytes = found->second;
+  const std::size_t room = std::exchange(count, numeric ? numbers.size() : bytes.size());
+  if (values == nullptr) return {};
+  if (numeric == (dtype == "text")) {
+    return Error(Code::kInvalidArgument, "the attribute '{}' holds {}, not {}", name,
+                 numeric ? "numbers" : "text", dtype);
+  }
+  if (count > room) {
+    return Error(Code::kInvalidArgument, "the attribute '{}' has a length of {}, but {} would fit",
+                 name, count, room);
+  }
+  if (numeric) {
+    UPWELL_LET(cells, CellsOf(numbers, dtype));
+    bytes = std::move(cells);
+  }
+  std::ranges::copy(bytes, static_cast<char*>(values));
+  return {};
+}
+
 }  // namespace
 
 extern "C" {
@@ -98,6 +164,22 @@ upwell_code upwell_group_set_attribute(const upwell_group* group, const char* at
                                        const char* dtype, const void* values, size_t count) {
   return Report({group, attribute, dtype},
                 [&] { return Set(*group, attribute, Typed(dtype, values, count)); });
+}
+
+upwell_code upwell_get_attribute(const upwell_array* array, const char* attribute,
+                                 const char* dtype, void* values, size_t* count) {
+  return Report({array, attribute, dtype, count}, [&]() -> Status {
+    UPWELL_LET(info, array->array.Refresh());
+    return Get(info->spec.attributes, attribute, dtype, values, *count);
+  });
+}
+
+upwell_code upwell_group_get_attribute(const upwell_group* group, const char* attribute,
+                                       const char* dtype, void* values, size_t* count) {
+  return Report({group, attribute, dtype, count}, [&]() -> Status {
+    UPWELL_LET(listing, group->cluster.List(group->name, nullptr, 0));
+    return Get(listing.groups[listing.name], attribute, dtype, values, *count);
+  });
 }
 
 }  // extern "C"

@@ -31,6 +31,14 @@ upwell_code AskSteps(const upwell_group* group, std::int64_t* answer, std::int64
   });
 }
 
+Status OpenGroup(const Cluster& cluster, const std::string& name, upwell_group** group) {
+  UPWELL_LET(listing, cluster.List(name, nullptr, 0));
+  if (!listing.groups.contains(listing.name))
+    return Error(Code::kNotFound, "'{}' is no group", name);
+  *group = new upwell_group{cluster, listing.reference};
+  return {};
+}
+
 }  // namespace
 
 extern "C" {
@@ -40,20 +48,17 @@ upwell_code upwell_group_create(const upwell_cluster* cluster, const char* name,
   if (group != nullptr) *group = nullptr;
   return Report({cluster, name, group}, [&]() -> Status {
     UPWELL_TRY(cluster->cluster.Commit({.edits = {edit::CreateGroup{name}}}));
-    *group = new upwell_group{cluster->cluster, name};
-    return {};
+    const Status opened = OpenGroup(cluster->cluster, name, group);
+    if (opened.ok()) return {};
+    return Error(Code::kOutcomeUnknown, "group '{}' was created, but could not be opened: {}", name,
+                 opened.message());
   });
 }
 
 upwell_code upwell_group_open(const upwell_cluster* cluster, const char* name,
                               upwell_group** group) {
   if (group != nullptr) *group = nullptr;
-  return Report({cluster, name, group}, [&]() -> Status {
-    UPWELL_LET(listing, cluster->cluster.List(name));
-    if (!listing.groups.contains(name)) return Error(Code::kNotFound, "'{}' is no group", name);
-    *group = new upwell_group{cluster->cluster, name};
-    return {};
-  });
+  return Report({cluster, name, group}, [&] { return OpenGroup(cluster->cluster, name, group); });
 }
 
 void upwell_group_close(upwell_group* group) { delete group; }

@@ -1,19 +1,25 @@
 // The C client's transactions, tickets and collective writes.
+#include <unistd.h>
+
 #include <cmath>
 #include <future>
+#include <mutex>
 #include <random>
 
 #include "api/c_handles.h"
-#include "api/coding.h"
+#include "api/exit_status.h"
+#include "api/step_labels.h"
 #include "base/bytes.h"
 #include "client/write/tickets.h"
+#include "grid/attribute_numbers.h"
+#include "log/catalog_rules.h"
+#include "log/users.h"
 
 // NOLINTBEGIN(readability-identifier-naming): the names are C's.
 struct upwell_transaction {
   struct Collected {
     upwell::Transaction changes;
-    std::vector<upwell::Bytes> cells;                   // What the writes refer to.
-    std::map<std::string, std::int64_t> group_lengths;  // After its appends.
+    std::vector<upwell::Bytes> cells;  // What the writes refer to.
     // Appends ask the cluster, and must see what the commit before them did.
     std::vector<std::function<upwell::Status(Collected&)>> later;
     upwell::Status failure;
@@ -29,7 +35,7 @@ struct upwell_transaction {
   std::string ticket;
   std::optional<upwell::RankPart> share;
   std::vector<upwell::Bytes> last_cells;  // Fresh pages would cost several times the copy.
-  std::future<upwell::Status> started;
+  std::shared_future<upwell::Status> started;
 };
 
 namespace upwell {
@@ -70,18 +76,18 @@ Status Append(Collected& to, const upwell_group& group, std::int64_t step, doubl
     return Error(Code::kInvalidArgument, "create the array '{0}/{1}', along '{1}', for the times",
                  group.name, steps.dim());
   }
-  std::int64_t& length = to.group_lengths.try_emplace(group.name, steps.length()).first->second;
-  if (step < 0 || step > length) {
-    return Error(Code::kOutOfRange, "'{}' has {} steps, so step {} cannot be the next", group.name,
-                 length, step);
+  const auto is_beside = [&](const ArrayInfo& array) {
+    return IsCoordinate(array.spec, steps.dim()) &&
+           !IsWithin(array.spec.name, ParentOf(coordinate->spec.name));
+  };
+  if (std::ranges::any_of(steps.ordered(), is_beside)) {
+    return Error(Code::kInvalidArgument,
+                 "the groups in '{}' have times of their own; append to each", group.name);
   }
   UPWELL_LET(cell, CellOf(coordinate->spec, time));
-  if (step == length) steps.Grow(++length, to.changes);
-  steps.Publish(step, to.changes);
-  Box box;
-  box.push_back({step, step + 1});
-  AddWrite(to, coordinate->id, box, Bytes::Copy(cell));
-  return {};
+  const Bytes& kept = to.cells.emplace_back(Bytes::Copy(cell));
+  const NewSteps added{.cells = {{coordinate->id, kept.span()}}, .step = step};
+  return steps.Append(group.cluster, added, to.changes).status();
 }
 
 Status Finish(Collected& collected) {
@@ -108,8 +114,65 @@ auto TakeCommit(upwell_transaction& transaction, const Status& before) {
   };
 }
 
+// Prints the failure of a commit that the program will never ask about.
+bool ComplainOf(const Status& outcome) {
+  if (outcome.ok()) return false;
+  fmt::print(stderr, "upwell: a commit that nobody waited for failed: {}\n", outcome.message());
+  return true;
+}
+
+// The started commits that the program has not asked about. It waits for them when it exits.
+class Unheard {
+ public:
+  static Unheard& OfProcess() {
+    static std::atomic<Unheard*> known = nullptr;
+    Unheard* own = known;
+    if (own != nullptr && own->process_ == getpid()) return *own;
+    auto made = std::make_unique<Unheard>();
+    if (!known.compare_exchange_strong(own, made.get())) return *own;
+    own = made.release();
+    FailAtExitIf([own] { return own->AnyFails(); });
+    return *own;
+  }
+
+  void Add(const upwell_transaction& transaction) {
+    const std::scoped_lock lock(mutex_);
+    started_[&transaction] = transaction.started;
+  }
+  void Remove(const upwell_transaction& transaction) {
+    const std::scoped_lock lock(mutex_);
+    started_.erase(&transaction);
+  }
+  void NoteFailure() { failed_ = true; }
+
+ private:
+  bool AnyFails() {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [transaction, outcome] : started_) {
+      if (ComplainOf(outcome.get())) NoteFailure();
+    }
+    return failed_;
+  }
+
+  const pid_t process_ = getpid();
+  std::mutex mutex_;
+  std::map<const upwell_transaction*, std::shared_future<Status>> started_;
+  std::atomic<bool> failed_ = false;
+};
+
 Status AwaitStarted(upwell_transaction& transaction) {
-  return transaction.started.valid() ? transaction.started.get() : Status();
+  if (!transaction.started.valid()) return {};
+  Status outcome = std::exchange(transaction.started, {}).get();
+  Unheard::OfProcess().Remove(transaction);
+  return outcome;
+}
+
+upwell_code ShareAs(upwell_transaction* transaction, const void* key, size_t bytes, RankPart part) {
+  return Report({transaction, key}, [&] {
+    part.key.assign(static_cast<const char*>(key), bytes);
+    transaction->share = transaction->cluster.JoinRun(std::move(part));
+    return Status();
+  });
 }
 
 }  // namespace
@@ -125,7 +188,11 @@ upwell_code upwell_transaction_begin(const upwell_cluster* cluster,
   });
 }
 
-void upwell_transaction_close(upwell_transaction* transaction) { delete transaction; }
+void upwell_transaction_close(upwell_transaction* transaction) {
+  if (transaction != nullptr && ComplainOf(AwaitStarted(*transaction)))
+    Unheard::OfProcess().NoteFailure();
+  delete transaction;
+}
 
 upwell_code upwell_transaction_write(upwell_transaction* transaction, const upwell_array* array,
                                      const upwell_box* box, const char* dtype, const void* cells,
@@ -209,6 +276,7 @@ upwell_code upwell_transaction_start(upwell_transaction* transaction) {
     auto commit = TakeCommit(*transaction, before);
     if (doomed) return commit();
     transaction->started = std::async(std::launch::async, std::move(commit));
+    Unheard::OfProcess().Add(*transaction);
     return Status();
   });
 }
@@ -223,11 +291,13 @@ int upwell_transaction_busy(const upwell_transaction* transaction) {
 
 upwell_code upwell_transaction_share(upwell_transaction* transaction, const void* key, size_t bytes,
                                      int rank, int ranks) {
-  return Report({transaction, key}, [&] {
-    transaction->share = {
-        .key = {static_cast<const char*>(key), bytes}, .rank = rank, .ranks = ranks};
-    return Status();
-  });
+  return ShareAs(transaction, key, bytes, {.key = {}, .rank = rank, .ranks = ranks});
+}
+
+upwell_code upwell_transaction_share_broadcast(upwell_transaction* transaction, const void* key,
+                                               size_t bytes, int rank, int ranks) {
+  return ShareAs(transaction, key, bytes,
+                 {.key = {}, .rank = rank, .ranks = ranks, .key_was_broadcast = true});
 }
 
 void upwell_new_key(unsigned char key[UPWELL_KEY_BYTES]) {

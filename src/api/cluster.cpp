@@ -1,8 +1,18 @@
 // The public `Cluster`.
+#include <unistd.h>
+
+#include <mutex>
+#include <random>
+
+#include <thread>
+
+#include "api/cycles.h"
 #include "api/handles.h"
+#include "api/step_labels.h"
 #include "client/catalog/admin.h"
 #include "client/catalog/losses.h"
 #include "client/cluster/metadata.h"
+#include "client/labels/shared_labels.h"
 #include "client/write/tickets.h"
 #include "client/write/write.h"
 
@@ -10,35 +20,16 @@ namespace upwell {
 namespace {
 
 constexpr Duration kAdminPollPeriod = 20ms;
-// In a larger cluster, a job meets too few of the nodes.
-constexpr std::size_t kMaxGreetedNodes = 96;
-constexpr Duration kGreetingLimit = 30ms;
 
 std::optional<SnapshotInfo> InfoOrNone(const Snapshot* snapshot) {
   return snapshot != nullptr ? std::optional(snapshot->info()) : std::nullopt;
-}
-
-// Spares a job's first reads their handshakes. It waits only briefly.
-Task<Status> GreetNodes(Client& client) {
-  const auto map = client.view().map();
-  if (map->up_nodes().size() > kMaxGreetedNodes) co_return Status();
-  Scope greeting;
-  for (const NodeId node : map->up_nodes()) {
-    greeting.Spawn(client.caller().Connect(map->Find(node)->address(), Channel::kRead,
-                                           Now() + kGreetingLimit));
-  }
-  co_await greeting.Join();
-  co_return Status();
 }
 
 Result<Array> Open(const std::shared_ptr<Cluster::State>& cluster,
                    const std::variant<std::string, ArrayId>& array, const Snapshot* snapshot) {
   UPWELL_LET(reader, cluster->Run(OpenArray, array, InfoOrNone(snapshot)));
   const auto held = snapshot != nullptr ? std::optional(*snapshot) : std::nullopt;
-  auto state = std::make_shared<Array::State>(cluster, std::move(reader), held);
-  if (cluster->read_ahead_bytes > 0 && cluster->pool->TakeGreeting())
-    std::ignore = cluster->RunOnIoThread(state->fetcher, GreetNodes);
-  return Array(std::move(state));
+  return Array(std::make_shared<Array::State>(cluster, std::move(reader), held));
 }
 
 Task<Result<AdminProgress>> AdministerAfter(Client& client, Duration pause,
@@ -60,8 +51,44 @@ Status AdministerToEnd(const Cluster::State& cluster, pb::AdminRequest request,
   }
 }
 
-Task<Status> CommitForStatus(Client& client, const Transaction& transaction, bool* in_doubt) {
-  co_return (co_await Commit(client, transaction, in_doubt)).status();
+bool MustMeet(const RankPart& part) {
+  return part.ranks > 1 && !part.key_was_broadcast && !part.run;
+}
+
+std::shared_ptr<RankRun> NewRun() {
+  std::random_device device;
+  std::uniform_int_distribution<std::uint64_t> random;
+  auto run = std::make_shared<RankRun>();
+  run->id = {random(device), random(device)};
+  return run;
+}
+
+// For callers that keep no run themselves. It must outlast their connections, which they may open
+// anew for each write.
+Transaction WithRunOfProcess(Transaction transaction) {
+  if (!transaction.share || !MustMeet(*transaction.share)) return transaction;
+  static std::mutex mutex;
+  static auto& runs = *new std::map<std::tuple<pid_t, std::string, int>, std::shared_ptr<RankRun>>;
+  const std::scoped_lock lock(mutex);
+  auto& run = runs[{getpid(), transaction.share->key, transaction.share->rank}];
+  if (!run) run = NewRun();
+  transaction.share->run = run;
+  return transaction;
+}
+
+Task<Status> CommitForStatus(Client& client, NamedLabels& named, const Transaction& transaction,
+                             bool* in_doubt) {
+  UPWELL_CO_TRY(co_await CheckMoveKeepsLabels(client, transaction));
+  UPWELL_CO_LET(noted, co_await NoteRelabelling(client, named, transaction));
+  const auto outcome = co_await Commit(client, noted ? *noted : transaction, in_doubt);
+  named.NoteEdits(transaction.edits);
+  co_return outcome.status();
+}
+
+Task<Result<std::string>> PrepareChecked(Client& client, NamedLabels& named,
+                                         const Transaction& transaction) {
+  UPWELL_CO_LET(noted, co_await NoteRelabelling(client, named, transaction));
+  co_return co_await Prepare(client, noted ? *noted : transaction);
 }
 
 }  // namespace
@@ -108,7 +135,7 @@ Result<Listing> Cluster::List(const std::string& name, const Snapshot* snapshot,
 }
 
 Result<std::string> Cluster::Prepare(const Transaction& transaction) const {
-  return state_->Run(upwell::Prepare, transaction);
+  return state_->Run(PrepareChecked, *state_->named_labels, transaction);
 }
 
 Result<std::chrono::milliseconds> Cluster::HoldParts(std::chrono::milliseconds age) const {
@@ -117,16 +144,38 @@ Result<std::chrono::milliseconds> Cluster::HoldParts(std::chrono::milliseconds a
 }
 
 Status Cluster::Commit(const Transaction& transaction) const {
-  return state_->RunChange(CommitForStatus, transaction);
+  if (transaction.share && MustMeet(*transaction.share))
+    return Commit(WithRunOfProcess(transaction));
+  UPWELL_TRY(state_->RunChange(CommitForStatus, *state_->named_labels, transaction));
+  if (MayBeginCycle(transaction)) ExpireDueCycles(state_, transaction);
+  return {};
 }
 
 void Cluster::CommitAsync(Transaction transaction, std::function<void(Status)> done) const {
+  if (MayBeginCycle(transaction)) {  // What follows it blocks, which an I/O thread must not.
+    return std::thread([cluster = *this, owned = std::move(transaction), done = std::move(done)] {
+             done(cluster.Commit(owned));
+           })
+        .detach();
+  }
   state_->RunAsync(
       state_->pool->NextIoNumber(),
-      [owned = std::move(transaction)](Client& client) {
-        return CommitForStatus(client, owned, nullptr);
-      },
+      [named = state_->named_labels, owned = WithRunOfProcess(std::move(transaction))](
+          Client& client) { return CommitForStatus(client, *named, owned, nullptr); },
       std::move(done));
+}
+
+RankPart Cluster::JoinRun(RankPart part) const {
+  if (!MustMeet(part)) return part;
+  part.run = NewRun();
+  state_->RunAsync(
+      state_->pool->NextIoNumber(), [part](Client& client) { return MeetRanks(client, part); },
+      std::function<void(Status)>([](const Status&) {}));
+  return part;
+}
+
+Result<bool> Cluster::NotesReusedNames() const {
+  return state_->Run([](Client& client) { return HasLevel(client, Level::kRelease04); });
 }
 
 Status Cluster::Flush(const Progress& progress) const {

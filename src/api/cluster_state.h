@@ -9,6 +9,7 @@
 #include <type_traits>
 
 #include "api/lane_pool.h"
+#include "api/named_labels.h"
 #include "upwell/upwell.h"
 
 namespace upwell {
@@ -22,6 +23,7 @@ struct Cluster::State {
   std::shared_ptr<LanePool> pool;
   std::function<bool()> interrupted;
   std::int64_t read_ahead_bytes = 0;
+  std::shared_ptr<NamedLabels> named_labels = std::make_shared<NamedLabels>();
 
   // Runs on this thread if a lane is idle, which saves two hand-offs between threads.
   template <typename Make, typename... Arguments>

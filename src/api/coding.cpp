@@ -1,61 +1,11 @@
 #include "api/coding.h"
 
-#include <absl/strings/escaping.h>
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-
-#include <cmath>
-#include <cstring>
-
-#include "api/attribute_text.h"
 #include "base/status.h"
-#include "grid/cell_types.h"
+#include "grid/attribute_numbers.h"
+#include "grid/attribute_text.h"
 
 namespace upwell {
 namespace {
-
-using Numbers = std::vector<long double>;  // Holds any 64-bit integer exactly.
-
-// From JSON as python/upwell/_attributes.py writes it. Whatever is no number is left out.
-void CollectNumbers(const nlohmann::json& value, Numbers& numbers) {
-  if (value.is_number_unsigned()) {
-    numbers.push_back(value.get<std::uint64_t>());
-  } else if (value.is_number_integer()) {
-    numbers.push_back(value.get<std::int64_t>());
-  } else if (value.is_number_float()) {
-    numbers.push_back(value.get<double>());
-  } else if (value.is_array()) {
-    for (const auto& item : value) CollectNumbers(item, numbers);
-  } else if (value.contains("value")) {
-    CollectNumbers(value["value"], numbers);
-  } else if (value.contains("hex") && value["hex"].is_string() && value.contains("dtype")) {
-    const std::string bytes = absl::HexStringToBytes(value["hex"].get<std::string>());
-    const auto add = [&]<typename Float>(Float number) {
-      for (std::size_t at = 0; at + sizeof number <= bytes.size(); at += sizeof number) {
-        std::memcpy(&number, &bytes[at], sizeof number);
-        numbers.push_back(number);
-      }
-    };
-    if (value["dtype"] == "<f4") add(float{});
-    if (value["dtype"] == "<f8") add(double{});
-  }
-}
-
-Numbers NumbersOf(const Attributes& attributes, const std::string& key) {
-  Numbers numbers;
-  const auto found = attributes.find(key);
-  if (found == attributes.end()) return numbers;
-  const auto value = nlohmann::json::parse(found->second, nullptr, /*allow_exceptions=*/false);
-  if (!value.is_discarded()) {
-    CollectNumbers(value, numbers);
-    return numbers;
-  }
-  // Python writes NaN and Infinity, which JSON lacks.
-  for (const auto word : absl::StrSplit(found->second, absl::ByAnyChar("[], "))) {
-    if (double number = 0; absl::SimpleAtod(word, &number)) numbers.push_back(number);
-  }
-  return numbers;
-}
 
 std::string CountedAs(const ArraySpec& spec) {
   const std::string is_unsigned = TextOf(spec.attributes, "_Unsigned");
@@ -65,22 +15,6 @@ std::string CountedAs(const ArraySpec& spec) {
 }
 
 }  // namespace
-
-std::optional<std::string> CellEqualTo(long double number, std::string_view dtype, bool rounds) {
-  std::optional<std::string> bytes;
-  WithCellType(dtype, [&]<typename Cell>(Cell cell) {
-    if constexpr (std::is_integral_v<Cell>) {
-      using Limits = std::numeric_limits<Cell>;
-      if (!(number >= Limits::min() && number <= Limits::max())) return;
-      rounds = false;
-    }
-    cell = static_cast<Cell>(number);
-    if (static_cast<long double>(cell) == number || (rounds && !std::isnan(number))) {
-      bytes.emplace(reinterpret_cast<const char*>(&cell), sizeof cell);
-    }
-  });
-  return bytes;
-}
 
 Result<Reduction> WithCoding(Reduction reduction, const ArraySpec& spec) {
   const Attributes& attributes = spec.attributes;
@@ -117,7 +51,7 @@ Result<Reduction> WithCoding(Reduction reduction, const ArraySpec& spec) {
   for (const auto& [key, factor] :
        {std::pair{"scale_factor", &reduction.scale}, {"add_offset", &reduction.offset}}) {
     if (!attributes.contains(key)) continue;
-    const Numbers numbers = NumbersOf(attributes, key);
+    const AttributeNumbers numbers = NumbersOf(attributes, key);
     if (numbers.size() != 1) {
       return Error(Code::kInvalidArgument, "the {} of '{}' is not one number", key, spec.name);
     }

@@ -7,9 +7,6 @@
 
 namespace upwell {
 
-// The cell of that type that equals `number`, or with `rounds` the float nearest to it.
-std::optional<std::string> CellEqualTo(long double number, std::string_view dtype, bool rounds);
-
 // `reduction`, with what the array's type, fill value and attributes say about its cells added.
 // Fails if its packing is not a pair of numbers.
 Result<Reduction> WithCoding(Reduction reduction, const ArraySpec& spec);

@@ -2,11 +2,13 @@
 #include <cmath>
 #include <cstring>
 
-#include "api/attribute_text.h"
 #include "api/calendar.h"
 #include "api/coding.h"
+#include "base/range_set.h"
 #include "base/status.h"
+#include "grid/attribute_text.h"
 #include "grid/cell_types.h"
+#include "grid/reference.h"
 #include "log/catalog_rules.h"
 #include "upwell/upwell.h"
 
@@ -63,8 +65,12 @@ Result<TimeAxis> AxisOf(const ArraySpec& spec) {
 }
 
 // As in netCDF, it is in the same group or in one above.
-Result<Array> OpenCoordinate(const Cluster& cluster, const std::string& name,
-                             const std::string& dim, const Snapshot* snapshot) {
+Result<Array> OpenCoordinate(const Cluster& cluster, std::string name, const std::string& dim,
+                             const Snapshot* snapshot) {
+  if (Reference::Parse(name).id != 0) {
+    UPWELL_LET(listing, cluster.List(name, snapshot, 0));
+    name = listing.name;
+  }
   for (std::string group = name;; group = ParentOf(group)) {
     auto array = cluster.OpenArray(group.empty() ? dim : group + "/" + dim, snapshot);
     if (array.ok() && array->info()->spec.dims == std::vector{dim}) return array;
@@ -93,6 +99,22 @@ Status ForEachCell(const Array& array, const ArrayInfo& info, Visit visit) {
     next = gap.stop;
   }
   return {};
+}
+
+// The steps whose times were never written. Zero is most arrays' fill and also the origin's own
+// time, so the zeros at the end are no dates unless they are published, or follow earlier dates.
+Result<RangeSet> UndatedSteps(const Array& coordinate, const ArrayInfo& info,
+                              const TimeAxis& axis) {
+  RangeSet undated = RangeSet::Of(info.unwritten);
+  if (axis.At(info.spec.fill_value.data()) != axis.units.origin) return undated;
+  std::int64_t first_blank = 1;
+  UPWELL_TRY(ForEachCell(coordinate, info, [&](std::int64_t index, const std::byte* cell) {
+    const std::optional<Instant> time = axis.At(cell);
+    if (time && *time != axis.units.origin)
+      first_blank = index + (*time < axis.units.origin ? 2 : 1);
+  }));
+  undated.Add(std::max(first_blank, info.latest.value_or(-1) + 1), info.spec.shape[0]);
+  return undated;
 }
 
 }  // namespace
@@ -124,19 +146,30 @@ Result<Range> Cluster::FindDates(const std::string& name, const std::string& dim
   }
   UPWELL_LET(from, first.empty() ? Calendar::Period{} : axis->calendar.Parse(first));
   UPWELL_LET(to, last.empty() ? Calendar::Period{} : axis->calendar.Parse(last));
+  UPWELL_LET(undated, UndatedSteps(coordinate, *info, *axis));
+  const RangeSet withdrawn = RangeSet::Of(info->withdrawn);
+  RangeSet meant_though_withdrawn;  // Their times may repeat, or be out of order.
   std::optional<Range> found;
   bool passed = false;
   bool in_a_row = true;
   UPWELL_TRY(ForEachCell(coordinate, *info, [&](std::int64_t index, const std::byte* cell) {
     const std::optional<Instant> time = axis->At(cell);
-    if (!time) return;
-    if ((first.empty() || *time >= from.start) && (last.empty() || *time < to.stop)) {
+    if (!time || undated.Covers(index, index + 1)) return;
+    const bool meant = (first.empty() || *time >= from.start) && (last.empty() || *time < to.stop);
+    if (withdrawn.Covers(index, index + 1)) {
+      if (meant) meant_though_withdrawn.Add(index, index + 1);
+    } else if (meant) {
       in_a_row = in_a_row && !passed;
       found = Range{found ? found->start : index, index + 1};
     } else {
       passed = found.has_value();
     }
   }));
+  for (const Range& run : meant_though_withdrawn.Ranges()) {
+    if (!found) found = run;
+    if (run.stop == found->start) found->start = run.start;
+    if (run.start == found->stop) found->stop = run.stop;
+  }
   if (in_a_row) return found.value_or(Range{0, 0});
   return Error(Code::kInvalidArgument,
                "the steps of those dates are not in a row, as the times of '{}' are out of order "

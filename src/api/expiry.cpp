@@ -2,24 +2,47 @@
 #include <algorithm>
 #include <regex>
 
+#include "api/dropping.h"
 #include "base/status.h"
-#include "log/windows.h"
+#include "log/catalog_rules.h"
 #include "upwell/upwell.h"
 
 namespace upwell {
 namespace {
 
-// The first dimension is the ordering one by default, though it may be a map's rows or an
-// ensemble's members.
-Status CheckIsTime(const Cluster& cluster, const std::string& name, const std::string& dim) {
-  static const std::regex kTimes(
-      R"(t|dim_\d|.*(time|step|date|hour|day|month|year|lead|frame|record|iter).*)",
-      std::regex::icase);
-  if (std::regex_match(dim, kTimes) || cluster.DatesOf(name, dim, {0, 0}).ok()) return {};
-  return Error(Code::kInvalidArgument,
-               "the steps of '{0}' run along '{1}', which does not look like time, so nothing was "
-               "freed; if you mean '{1}', name it as the dimension",
-               name, dim);
+// For a dimension that nobody has named. The first one is the ordering one by default, though it
+// may be a map's rows or an ensemble's members, and a group may have several kinds of time.
+Status CheckIsTheTime(const Cluster& cluster, const Listing& listing, const std::string& chosen) {
+  static const std::regex kTimes(R"(t|.*(time|step|date).*)", std::regex::icase);
+  static const std::regex kCounters(R"(dim_\d|.*(hour|day|month|year|lead|frame|record|iter).*)",
+                                    std::regex::icase);
+  if (chosen == "time") return {};
+  std::map<std::string, std::string> groups;  // One for each dimension that orders variables.
+  for (const ArrayInfo& array : listing.arrays) {
+    const ArraySpec& spec = array.spec;
+    if (spec.scalar) continue;
+    if (std::ranges::count(spec.dims, "time") > 0) groups.emplace("time", ParentOf(spec.name));
+    if (spec.order == chosen || !("/" + spec.name).ends_with("/" + spec.order))
+      groups.emplace(spec.order, ParentOf(spec.name));
+  }
+  const auto is_time = [&](const std::string& dim) {
+    return std::regex_match(dim, kTimes) || cluster.DatesOf(groups.at(dim), dim, {0, 0}).ok();
+  };
+  const bool is_plain = is_time(chosen);
+  if (!is_plain && !std::regex_match(chosen, kCounters)) {
+    return Error(Code::kInvalidArgument,
+                 "the steps of '{0}' run along '{1}', which does not look like time, so nothing "
+                 "was freed; if you mean '{1}', name it as the dimension",
+                 listing.name, chosen);
+  }
+  for (const auto& [dim, group] : groups) {
+    if (dim == chosen || (is_plain && !is_time(dim))) continue;
+    return Error(Code::kInvalidArgument,
+                 "the steps of '{}' may run along '{}' or along '{}', so nothing was freed; name "
+                 "the dimension",
+                 listing.name, chosen, dim);
+  }
+  return {};
 }
 
 // An ensemble's members have the same date at each index, and daily cycles do not.
@@ -48,16 +71,33 @@ Status CheckSameDates(const Cluster& cluster, const std::string& name, const Gro
 
 }  // namespace
 
+void AddDrops(const std::vector<const ArrayInfo*>& arrays, std::int64_t start, std::int64_t stop,
+              Transaction& transaction) {
+  std::map<std::string, std::int64_t> written;  // By group.
+  for (const ArrayInfo* array : arrays) {
+    const std::int64_t length = array->spec.shape[array->order_dim];
+    const bool ends_unwritten = !array->unwritten.empty() && array->unwritten.back().stop == length;
+    std::int64_t& steps = written[ParentOf(array->spec.name)];
+    steps = std::max(steps, ends_unwritten ? array->unwritten.back().start : length);
+  }
+  for (const ArrayInfo* array : arrays) {
+    edit::Drop drop{array->id, start, stop};
+    if (start <= stop && stop <= array->spec.shape[array->order_dim])  // Or the log refuses it.
+      drop.stop = std::clamp(written[ParentOf(array->spec.name)], start, stop);
+    transaction.edits.emplace_back(drop);
+  }
+}
+
 Result<GroupSteps> Cluster::StepsOf(const std::string& group, const std::string& dim,
                                     const Snapshot* snapshot) const {
   UPWELL_LET(listing, List(group, snapshot));
   auto steps = GroupSteps::Of(listing, dim);
   if (!steps.ok())
-    return Error(Code::kInvalidArgument, "'{}': {}", group, steps.status().message());
-  steps->check_ = [cluster = *this, group, named = !dim.empty()](const GroupSteps& found) {
-    const auto all = found.Series();
-    if (!named && !all.empty()) UPWELL_TRY(CheckIsTime(cluster, all.begin()->first, found.dim()));
-    return CheckSameDates(cluster, group, found);
+    return Error(Code::kInvalidArgument, "'{}': {}", listing.name, steps.status().message());
+  steps->check_ = [cluster = *this, named = !dim.empty(),
+                   all = std::make_shared<Listing>(std::move(listing))](const GroupSteps& found) {
+    if (!named) UPWELL_TRY(CheckIsTheTime(cluster, *all, found.dim()));
+    return CheckSameDates(cluster, all->name, found);
   };
   return steps;
 }
@@ -66,7 +106,11 @@ Result<Transaction> Cluster::PlanDropDates(const std::string& name, const std::s
                                            const std::string& first,
                                            const std::string& last) const {
   UPWELL_LET(steps, StepsOf(name, dim));
-  steps.check_ = nullptr;  // Dates say which dimension and which steps are meant.
+  if (dim.empty()) {
+    UPWELL_LET(listing, List(name));
+    UPWELL_TRY(CheckIsTheTime(*this, listing, steps.dim()));
+  }
+  steps.check_ = nullptr;  // Dates say which steps are meant in each inner group.
   Transaction transaction;
   UPWELL_TRY(steps.Drop(0, 0, transaction));
   for (const auto& [group, arrays] : steps.Series()) {
@@ -77,56 +121,7 @@ Result<Transaction> Cluster::PlanDropDates(const std::string& name, const std::s
         length > 0) {
       return Error(Code::kInvalidArgument, "'{}' has more steps than dates; use indices", group);
     }
-    for (const ArrayInfo* array : arrays) {
-      if (found.count() == 0) continue;
-      transaction.edits.emplace_back(edit::Drop{array->id, found.start, found.stop});
-    }
-  }
-  return transaction;
-}
-
-Result<Transaction> Cluster::PlanRetainCycles(const std::string& group, std::int64_t cycles) const {
-  UPWELL_LET(listing, List(group));
-  if (group.empty() || !listing.groups.contains(group) || cycles < 0) {
-    return Error(Code::kInvalidArgument, "'{}' is no group that could keep {} cycles", group,
-                 cycles);
-  }
-  edit::SetAttributes note{.group = group, .erase = {kRetainedCyclesKey}};
-  if (cycles == 0) return Transaction{.edits = {note}};
-  note.set[kRetainedCyclesKey] = std::to_string(cycles);
-
-  static const std::regex kNumbered(R"([^.].*\d.*|\d.*)");
-  static const std::regex kYearLast(R"(\D*\d\d?\D+(\d\d?\D+)?\d{4}(\D.*)?)");
-  std::map<std::string, bool, decltype(&IsNewerCycle)> published(IsNewerCycle);
-  Status unclear;
-  const auto add = [&](const std::string& name, bool has_step) {
-    const std::string child = name.substr(0, name.find('/', group.size() + 1));
-    const std::string last_part = child.substr(std::min(child.size(), group.size() + 1));
-    if (!std::regex_match(last_part, kNumbered)) return;
-    const auto entry = published.try_emplace(child).first;
-    entry->second |= has_step;
-    if (entry->first == child && CyclePattern(child) == CyclePattern(published.begin()->first) &&
-        CyclePattern(child) == CyclePattern(published.rbegin()->first) &&
-        !std::regex_match(last_part, kYearLast)) {
-      return;
-    }
-    unclear = Error(Code::kInvalidArgument,
-                    "the names in '{}', such as '{}', do not show which cycles are newest; name "
-                    "them all alike, by a number or by a date with the year first",
-                    group, last_part);
-  };
-  for (const auto& [name, attributes] : listing.groups) add(name, false);
-  for (const ArrayInfo& array : listing.arrays) add(array.spec.name, array.latest.has_value());
-  UPWELL_TRY(unclear);
-  if (published.empty() && !listing.arrays.empty()) {
-    return Error(Code::kInvalidArgument, "'{}' has no cycles, which are named by dates or numbers",
-                 group);
-  }
-  const bool publishes = std::ranges::any_of(published, [](auto& cycle) { return cycle.second; });
-  Transaction transaction{.edits = {note}};
-  for (const auto& [cycle, has_step] : published) {
-    if (cycles == 0) transaction.edits.emplace_back(edit::Remove{cycle});
-    if (cycles > 0 && (has_step || !publishes)) --cycles;
+    if (found.count() > 0) AddDrops(arrays, found.start, found.stop, transaction);
   }
   return transaction;
 }

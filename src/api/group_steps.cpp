@@ -3,14 +3,16 @@
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <map>
-#include <sstream>
 
-#include "api/attribute_text.h"
+#include "api/dropping.h"
 #include "base/limits.h"
 #include "base/range_set.h"
 #include "base/status.h"
+#include "grid/labels.h"
+#include "grid/reference.h"
 #include "log/catalog_rules.h"
 #include "log/windows.h"
+#include "upwell/upwell.h"
 
 namespace upwell {
 namespace {
@@ -31,15 +33,12 @@ bool IsNamedAfter(const ArrayInfo& array, const std::string& dim) {
   return array.spec.name == Sibling(ParentOf(array.spec.name), dim);
 }
 
-bool HoldsTimes(const ArrayInfo& array) {
-  return array.spec.dtype.starts_with("datetime") ||
-         boost::contains(TextOf(array.spec.attributes, "units"), " since ");
-}
-
-// A mask or a coordinate is ordered by some dimension too, so the candidates are ranked: time
-// first, then a dimension that orders every array that has it, then that of the largest arrays.
+// A mask or a coordinate is ordered by some dimension too, so the candidates are ranked: "time"
+// first, then other times, then a dimension that orders every array that has it, then that of the
+// largest arrays.
 Result<std::string> ChooseDim(const Listing& listing) {
   struct Ranking {
+    bool is_just_time = false;
     bool is_time = false;
     bool orders_all = true;
     std::size_t ranks = 0;
@@ -50,8 +49,9 @@ Result<std::string> ChooseDim(const Listing& listing) {
     if (array.spec.scalar) continue;
     const std::string& order = array.spec.order;
     candidates[order].ranks += array.spec.dims.size();
+    candidates[order].is_just_time |= order == "time" && !IsNamedAfter(array, order);
     candidates[order].is_time |=
-        boost::icontains(order, "time") || (IsNamedAfter(array, order) && HoldsTimes(array));
+        boost::icontains(order, "time") || (IsNamedAfter(array, order) && HoldsTimes(array.spec));
   }
   for (const ArrayInfo& array : listing.arrays) {
     for (const std::string& dim : array.spec.dims) {
@@ -67,67 +67,53 @@ Result<std::string> ChooseDim(const Listing& listing) {
                best->first);
 }
 
-std::vector<Range> RangesOf(const RangeSet& set) {
-  std::vector<Range> ranges;
-  for (const auto& [start, stop] : set.runs()) ranges.push_back({start, stop});
-  return ranges;
-}
-
 }  // namespace
 
 std::set<std::uint64_t> LabelsOf(const Listing& listing, const std::string& dim) {
-  std::set<std::string> coordinates;
-  const auto note_coordinates = [&](const std::string& group, const Attributes& attributes) {
-    std::istringstream names(TextOf(attributes, "coordinates"));
-    for (std::string name; names >> name;) coordinates.insert(Sibling(group, name));
-  };
-  for (const auto& [group, attributes] : listing.groups) note_coordinates(group, attributes);
-  for (const ArrayInfo& array : listing.arrays) {
-    note_coordinates(ParentOf(array.spec.name), array.spec.attributes);
-  }
-  std::set<std::string> names;
-  for (const ArrayInfo& array : listing.arrays) {
-    const ArraySpec& spec = array.spec;
-    const bool is_coordinate = spec.dims.size() == 1 || coordinates.contains(spec.name);
-    if (!Has(array, dim) || !(IsNamedAfter(array, dim) || (is_coordinate && HoldsTimes(array)))) {
-      continue;
-    }
-    names.insert(spec.name);
-    for (const char* key : {"bounds", "climatology"}) {
-      names.insert(Sibling(ParentOf(spec.name), TextOf(spec.attributes, key)));
-    }
-  }
+  DatasetSpec dataset{.groups = listing.groups};
+  for (const ArrayInfo& array : listing.arrays) dataset.arrays.push_back(array.spec);
+  const std::set<std::string> names = StepLabels(dataset, dim);
   std::set<std::uint64_t> labels;
   for (const ArrayInfo& array : listing.arrays) {
-    if (Has(array, dim) && names.contains(array.spec.name)) labels.insert(array.id);
+    if (names.contains(array.spec.name)) labels.insert(array.id);
   }
   return labels;
 }
 
 Result<GroupSteps> GroupSteps::Of(const Listing& listing, const std::string& dim) {
   UPWELL_LET(chosen, dim.empty() ? ChooseDim(listing) : dim);
+  GroupSteps steps = Along(listing, chosen);
+  if (!steps.ordered_.empty()) return steps;
+  return Error(Code::kNotFound, "none of the group's arrays is ordered by '{}'", chosen);
+}
+
+GroupSteps GroupSteps::Along(const Listing& listing, const std::string& dim) {
   GroupSteps steps;
-  steps.dim_ = chosen;
+  steps.dim_ = dim;
+  if (!listing.groups.empty()) steps.name_ = listing.groups.begin()->first;
   std::map<std::string, std::int64_t> length_in_group;
   for (const ArrayInfo& array : listing.arrays) {
-    if (Has(array, chosen)) length_in_group[ParentOf(array.spec.name)] = LengthOf(array, chosen);
+    if (array.retained_steps) steps.retaining_.push_back(array.id);
+    if (Has(array, dim)) length_in_group[ParentOf(array.spec.name)] = LengthOf(array, dim);
   }
   for (const ArrayInfo& array : listing.arrays) {
-    if (!Has(array, chosen)) continue;
-    std::int64_t outermost = LengthOf(array, chosen);
+    if (!Has(array, dim)) continue;
+    std::int64_t outermost = LengthOf(array, dim);
     for (std::string group = ParentOf(array.spec.name); !group.empty(); group = ParentOf(group)) {
       if (length_in_group.contains(group)) outermost = length_in_group[group];
     }
-    if (outermost != LengthOf(array, chosen)) continue;
-    (array.spec.order == chosen ? steps.ordered_ : steps.others_).push_back(array);
+    if (outermost != LengthOf(array, dim)) continue;
+    (array.spec.order == dim ? steps.ordered_ : steps.others_).push_back(array);
   }
-  if (steps.ordered_.empty()) {
-    return Error(Code::kNotFound, "none of the group's arrays is ordered by '{}'", chosen);
-  }
-  steps.labels_ = LabelsOf(listing, chosen);
+  steps.labels_ = LabelsOf(listing, dim);
+  steps.has_leader_ = std::ranges::any_of(steps.ordered_, [&](const ArrayInfo& array) {
+    return !array.late && !steps.labels_.contains(array.id);
+  });
   for (const auto& [group, attributes] : listing.groups) {
     if (steps.groups_.empty() || attributes.contains(kSharedWindowKey))
-      steps.groups_.push_back(group);
+      steps.groups_.push_back(
+          Reference{group, listing.group_ids.contains(group) ? listing.group_ids.at(group) : 0}
+              .Text());
   }
   return steps;
 }
@@ -154,9 +140,19 @@ std::vector<const ArrayInfo*> GroupSteps::Deciding() const {
   const bool only_labels = std::ranges::all_of(ordered_, is_label);
   std::vector<const ArrayInfo*> deciding;
   for (const ArrayInfo& array : ordered_) {
-    if (only_labels || !is_label(array)) deciding.push_back(&array);
+    if (only_labels || (!is_label(array) && !Follows(array))) deciding.push_back(&array);
   }
   return deciding;
+}
+
+bool GroupSteps::Follows(const ArrayInfo& array) const { return array.late && has_leader_; }
+
+std::vector<Range> GroupSteps::withdrawn() const {
+  RangeSet steps;
+  for (const ArrayInfo* array : Deciding()) {
+    for (const Range& run : array->withdrawn) steps.Add(run.start, run.stop);
+  }
+  return steps.Ranges();
 }
 
 std::vector<Range> GroupSteps::published() const {
@@ -169,7 +165,7 @@ std::vector<Range> GroupSteps::published() const {
     }
     common.Remove(gap_start, kMaxExtent);
   }
-  return RangesOf(common);
+  return common.Ranges();
 }
 
 std::vector<Range> GroupSteps::readable() const {
@@ -178,7 +174,7 @@ std::vector<Range> GroupSteps::readable() const {
   for (const ArrayInfo& array : ordered_) {
     for (const Range& run : array.dropped) kept.Remove(run.start, run.stop);
   }
-  return RangesOf(kept);
+  return kept.Ranges();
 }
 
 std::optional<std::int64_t> GroupSteps::latest() const {
@@ -192,6 +188,25 @@ const ArrayInfo* GroupSteps::Awaited(std::int64_t step) const {
     if (std::ranges::none_of(array->published, has_step)) return array;
   }
   return nullptr;
+}
+
+Status GroupSteps::CheckNotInherited(const Cluster& cluster) const {
+  if (ordered_.empty() && others_.empty()) return {};
+  const std::int64_t own = LengthOf((ordered_.empty() ? others_ : ordered_).front(), dim_);
+  for (std::string above = ParentOf(name_); !above.empty(); above = ParentOf(above)) {
+    const auto listing = cluster.List(above, nullptr, 1);
+    if (listing.code() == Code::kPermissionDenied) continue;  // Nor can the caller open that tree.
+    UPWELL_TRY(listing);
+    const auto shares = [&](const ArrayInfo& array) {
+      return Has(array, dim_) && LengthOf(array, dim_) == own;
+    };
+    if (std::ranges::none_of(listing->arrays, shares)) continue;
+    return Error(Code::kInvalidArgument,
+                 "'{0}' shares '{1}' with '{2}', which would no longer open as a tree; add the "
+                 "steps to '{2}' and its groups at once",
+                 name_, dim_, above);
+  }
+  return {};
 }
 
 void GroupSteps::Grow(std::int64_t length, Transaction& transaction) const {
@@ -208,7 +223,7 @@ void GroupSteps::Grow(std::int64_t length, Transaction& transaction) const {
 
 void GroupSteps::Publish(std::int64_t step, Transaction& transaction) const {
   for (const ArrayInfo& array : ordered_) {
-    transaction.edits.emplace_back(edit::Publish{array.id, step});
+    transaction.edits.emplace_back(edit::Publish{array.id, step, 1, Follows(array)});
   }
 }
 
@@ -246,10 +261,8 @@ Status GroupSteps::Drop(std::int64_t start, std::int64_t stop, Transaction& tran
                  "'{}' drops steps along its ordering dimension '{}', not along '{}'",
                  array.spec.name, array.spec.order, dim_);
   }
-  for (const ArrayInfo& array : ordered_) {
-    if (!labels_.contains(array.id) && start != stop)
-      transaction.edits.emplace_back(edit::Drop{array.id, start, stop});
-  }
+  if (start == stop) return {};
+  for (const auto& [group, arrays] : Series()) AddDrops(arrays, start, stop, transaction);
   return {};
 }
 
@@ -257,11 +270,16 @@ Status GroupSteps::Retain(std::int64_t steps, Transaction& transaction) const {
   if (steps != 0) UPWELL_TRY(CheckUnambiguous());
   for (const std::string& group : groups_) {
     edit::SetAttributes mark{.group = group, .erase = {kSharedWindowKey}};
-    if (steps != 0 && group == groups_.front()) mark.set[kSharedWindowKey] = "true";
+    if (steps != 0 && group == groups_.front())
+      mark.set[kSharedWindowKey] = SharedWindow(steps, dim_);
     if (!group.empty()) transaction.edits.emplace_back(std::move(mark));
   }
   for (const ArrayInfo& array : ordered_) {
-    if (!labels_.contains(array.id)) transaction.edits.emplace_back(edit::Retain{array.id, steps});
+    if (steps != 0 && !labels_.contains(array.id))
+      transaction.edits.emplace_back(edit::Retain{array.id, steps});
+  }
+  for (const std::uint64_t array : retaining_) {
+    if (steps == 0) transaction.edits.emplace_back(edit::Retain{array, 0});
   }
   return {};
 }

@@ -10,10 +10,10 @@
 #include <tuple>
 
 #include "client/catalog/snapshots.h"
-#include "client/write/message_buffers.h"
+#include "client/cluster/buffers.h"
 #include "host/address.h"
+#include "host/cores.h"
 #include "host/credentials.h"
-#include "host/shared_pools.h"
 
 namespace upwell {
 namespace {
@@ -131,10 +131,6 @@ LanePool::Loan LanePool::Borrow() {
   return {lane, GiveBack{this}};
 }
 
-bool LanePool::TakeGreeting() {
-  return WithResources([](Resources& own) { return !std::exchange(own.greeted, true); });
-}
-
 bool LanePool::TakeFirstRead() {
   return WithResources([](Resources& own) { return ++own.reads <= kFirstReads; });
 }
@@ -163,6 +159,8 @@ LaneRecipe LanePool::RecipeHere() const {
   std::array<char, HOST_NAME_MAX + 1> host{};
   gethostname(host.data(), HOST_NAME_MAX);
   recipe.client.name = fmt::format("{}:{}/{}", host.data(), getpid(), number_);
+  const char* job = std::getenv("SLURM_JOB_ID");
+  recipe.client.job = job != nullptr ? job : "";
   return recipe;
 }
 

@@ -38,8 +38,6 @@ class LanePool {
   using Loan = std::unique_ptr<Lane, GiveBack>;
   Loan Borrow();
 
-  // True once in each process.
-  bool TakeGreeting();
   // Whether a read that waits for its cells should do so on an I/O thread. A process's first few
   // do, since read-ahead needs that thread's connections anyway, and most jobs then need no others.
   bool TakeFirstRead();
@@ -53,7 +51,6 @@ class LanePool {
     std::uint64_t process = ThisProcess();
     std::vector<std::unique_ptr<Lane>> idle;
     std::size_t lanes = 0;
-    bool greeted = false;
     std::int64_t reads = 0;
     std::vector<std::shared_ptr<IoThread>> threads;
   };

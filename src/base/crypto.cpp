@@ -3,6 +3,7 @@
 #include <openssl/evp.h>
 
 #include "base/check.h"
+#include "base/openssl_use.h"
 
 namespace upwell {
 namespace {
@@ -29,6 +30,7 @@ void Permute(EVP_CIPHER_CTX& cipher, std::span<BlockCipher::Block> blocks) {
 }  // namespace
 
 std::string Sha256(std::string_view text) {
+  const OpenSslUse use;
   // Looking the method up takes longer than digesting a short text.
   static const EVP_MD* const method = EVP_MD_fetch(nullptr, "SHA256", nullptr);
   std::string digest(kSha256Bytes, 0);

@@ -32,7 +32,9 @@ inline constexpr std::int64_t kMaxRightsPerUser = 64;
 inline constexpr std::int64_t kMaxChangeBytes = 1000 * kKiB;
 inline constexpr std::int64_t kMaxChunksPerWrite = 250'000;
 inline constexpr std::int64_t kMaxBytesPerWrite = 64 * kGiB;
-// Of one commit. Its limit on chunks counts those of all its tickets.
+// Of one commit. Its limit on chunks counts those of all its tickets. Below level 4, that is the
+// limit of one write.
+inline constexpr std::int64_t kMaxChunksPerCommit = 1'000'000;
 inline constexpr std::int64_t kMaxTickets = 30'000;
 inline constexpr std::int64_t kMaxTicketBytes = 23 * kMiB;
 

@@ -4,6 +4,18 @@
 
 namespace upwell {
 
+RangeSet RangeSet::Of(const std::vector<Range>& runs) {
+  RangeSet set;
+  for (const Range& run : runs) set.Add(run.start, run.stop);
+  return set;
+}
+
+std::vector<Range> RangeSet::Ranges() const {
+  std::vector<Range> ranges;
+  for (const auto& [start, stop] : runs_) ranges.push_back({start, stop});
+  return ranges;
+}
+
 void RangeSet::Add(std::int64_t start, std::int64_t stop) {
   if (start >= stop) return;
   auto run = runs_.upper_bound(start);
@@ -24,6 +36,11 @@ void RangeSet::Remove(std::int64_t start, std::int64_t stop) {
   runs_.erase(run);
   Add(first, start);
   Add(stop, end);
+}
+
+void RangeSet::KeepLongestRuns(std::size_t count) {
+  const auto length = [](const auto& run) { return run.second - run.first; };
+  while (runs_.size() > count) runs_.erase(std::ranges::min_element(runs_, {}, length));
 }
 
 bool RangeSet::Covers(std::int64_t start, std::int64_t stop) const {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <vector>
 
 #include "upwell/box.h"
 
@@ -10,9 +11,13 @@ namespace upwell {
 
 class RangeSet {
  public:
+  static RangeSet Of(const std::vector<Range>& runs);
+
   // Each takes start..stop-1.
   void Add(std::int64_t start, std::int64_t stop);
   void Remove(std::int64_t start, std::int64_t stop);
+  // Removes the shortest runs until no more than `count` are left.
+  void KeepLongestRuns(std::size_t count);
 
   // Whether all of start..stop-1 is in the set. Requires `start < stop`.
   bool Covers(std::int64_t start, std::int64_t stop) const;
@@ -21,6 +26,7 @@ class RangeSet {
 
   // From start to stop. Runs neither overlap nor touch.
   const std::map<std::int64_t, std::int64_t>& runs() const { return runs_; }
+  std::vector<Range> Ranges() const;
 
  private:
   std::map<std::int64_t, std::int64_t> runs_;

@@ -15,12 +15,13 @@ enum class Level : std::uint32_t {
   kRelease01 = 1,
   kRelease02 = 2,
   kRelease03 = 3,
+  kRelease04 = 4,
 };
 
-inline constexpr Level kNewestLevel = Level::kRelease03;
+inline constexpr Level kNewestLevel = Level::kRelease04;
 // A release replays every level, but appends none below this. So it cannot run beside a release
 // that does not know this one.
-inline constexpr Level kOldestAppendedLevel = Level::kRelease02;
+inline constexpr Level kOldestAppendedLevel = Level::kRelease03;
 
 // The versions of the wire that a process speaks. Both ends are included.
 struct WireVersions {

@@ -50,6 +50,8 @@ class SingleFlight {
     co_return *flight->result;
   }
 
+  bool contains(const Key& key) const { return flights_.contains(key); }
+
  private:
   struct Flight {
     int waiters = 0;

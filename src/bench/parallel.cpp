@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <atomic>
 #include <future>
-#include <thread>
 #include <vector>
 
 #include "base/status.h"
+#include "host/cores.h"
 
 namespace upwell::bench {
 
@@ -28,7 +28,7 @@ Status RunInParallel(const BenchOptions& options, std::string_view phase, std::i
     for (std::int64_t i = next++; i < count; i = next++) UPWELL_TRY(stop_unless_ok(work(i)));
     return {};
   };
-  std::vector<std::future<Status>> workers(std::clamp(std::thread::hardware_concurrency(), 4U, 8U));
+  std::vector<std::future<Status>> workers(std::clamp(UsableCores(), 4UL, 8UL));
   for (auto& worker : workers) worker = std::async(std::launch::async, take_work);
   for (auto& worker : workers) {
     while (worker.wait_for(200ms) == std::future_status::timeout) {

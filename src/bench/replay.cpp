@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "bench/lane.h"
 #include "bench/parallel.h"
+#include "host/cores.h"
 
 namespace upwell::bench {
 namespace {
@@ -134,7 +135,7 @@ class Run {
 Result<Trace> Replay(const Workload& workload, const std::string& addresses,
                      const BenchOptions& options, Ledger& ledger) {
   const unsigned lanes =
-      std::clamp(std::thread::hardware_concurrency() / kCoresPerLane, 1U, kMaxLanes);
+      std::clamp(static_cast<unsigned>(UsableCores()) / kCoresPerLane, 1U, kMaxLanes);
   // Jobs and ranks are separate programs, so a read must not queue behind writes in the client.
   // Connections with equal settings would share their threads, hence the unequal counts.
   ConnectOptions of_jobs = options.connect;

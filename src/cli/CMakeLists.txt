@@ -12,4 +12,6 @@ if(NOT UPWELL_SANITIZE) # Sanitizers bring their own allocator.
   pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET GLOBAL jemalloc)
   target_link_libraries(upwell_cli PUBLIC PkgConfig::jemalloc)
   set_source_files_properties(allocator.cpp PROPERTIES COMPILE_DEFINITIONS UPWELL_JEMALLOC)
+else()
+  set_source_files_properties(main.cpp PROPERTIES COMPILE_DEFINITIONS UPWELL_CHECKS_LEAKS)
 endif()

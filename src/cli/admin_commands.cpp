@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/target.h"
 #include "config/quantity.h"
+#include "report/health.h"
 #include "report/losses.h"
 #include "report/progress.h"
 
@@ -32,8 +33,8 @@ Status Evict(const Cluster& cluster, const Arguments& arguments) {
 }
 
 // All at once, or each would pass its shards to the next.
-Status DrainMachine(const Cluster& cluster, const std::string& machine) {
-  UPWELL_LET(status, cluster.GetStatus());
+Status DrainMachine(const Cluster& cluster, const ClusterStatus& status,
+                    const std::string& machine) {
   std::vector<std::future<Status>> drains;
   for (const NodeStatus& node : status.nodes) {
     if (!machine.empty() && node.machine == machine)
@@ -46,10 +47,35 @@ Status DrainMachine(const Cluster& cluster, const std::string& machine) {
   return {};
 }
 
+// A node that is down cannot say what its machine ran, but the committer misses etcd's member.
+void PointToEtcd(const ClusterStatus& status, const NodeStatus& leaving) {
+  std::string sign;
+  if (CounterOf(leaving.counters, "hosts_etcd_now") > 0) sign = "its machine runs a member of etcd";
+  for (const NodeStatus& node : status.nodes) {
+    for (const std::string& problem : node.problems) {
+      if (leaving.counters.empty() && problem.starts_with("the etcd member at ")) sign = problem;
+    }
+  }
+  if (sign.empty()) return;
+  fmt::print(stderr,
+             "Node {} is drained, but {}. If that machine goes for good, etcd needs another: see "
+             "\"Replacing an etcd machine\" in docs/operations.md.\n",
+             leaving.id, sign);
+}
+
 Status Drain(const Cluster& cluster, const Arguments& arguments) {
-  const auto node = ParseInteger(arguments.at("node_id"), 1, INT32_MAX);
-  if (!node.ok()) return DrainMachine(cluster, arguments.at("node_id"));
-  return WithProgress("draining", [&](const auto& report) { return cluster.Drain(*node, report); });
+  const std::string& named = arguments.at("node_id");
+  const auto id = ParseInteger(named, 1, INT32_MAX);
+  const auto status = cluster.GetStatus();
+  if (!id.ok()) UPWELL_TRY(status);
+  const auto drain_one = [&](const auto& report) { return cluster.Drain(*id, report); };
+  UPWELL_TRY(id.ok() ? WithProgress("draining", drain_one) : DrainMachine(cluster, *status, named));
+  if (!status.ok()) return {};
+  const auto leaving = std::ranges::find_if(status->nodes, [&](const NodeStatus& node) {
+    return id.ok() ? node.id == *id : node.machine == named;
+  });
+  if (leaving != status->nodes.end()) PointToEtcd(*status, *leaving);
+  return {};
 }
 
 Status Rebalance(const Cluster& cluster, const Arguments& /*arguments*/) {
@@ -87,6 +113,8 @@ std::vector<Command> AdminCommands() {
                      Rebalance),
       ClusterCommand(
           "lost", "List what cannot be read, and whose disk would mend it", "upwell lost",
+          // --accept lets the cluster go on without those writes. It is off since that loses their
+          // cells. Give it when the missing disks will not come back. See journal/losses.md.
           {{"--accept", "Give up, for good, the writes that no running node has", Option::kFlag},
            {"--json", "Print every chunk, as one line of JSON", Option::kFlag}},
           Lost),

@@ -1,7 +1,10 @@
 // backup and restore.
+#include <absl/strings/numbers.h>
+#include <absl/time/clock.h>
 #include <fmt/ranges.h>
 
 #include "cli/commands.h"
+#include "cli/moment_option.h"
 #include "cli/target.h"
 #include "client/catalog/admin.h"
 #include "config/quantity.h"
@@ -34,9 +37,15 @@ Task<Status> FlushFirst(Client& client, const Progress& progress) {
 
 Task<Status> BackUpWith(HostRuntime& runtime, Client& client, const Arguments& arguments) {
   UPWELL_CO_LET(destination, Blame("DEST", OpenArchive(runtime, arguments.at("dest"))));
+  int keep = BackupOptions().keep;
+  if (arguments.contains("keep") && (!absl::SimpleAtoi(arguments.at("keep"), &keep) || keep < 1))
+    co_return Error(Code::kInvalidArgument, "--keep takes a number of moments, at least 1");
+  const std::int64_t began_unix_s = absl::ToUnixSeconds(absl::Now());
   const Progress progress;
   if (!arguments.contains("no_flush")) UPWELL_CO_TRY(co_await FlushFirst(client, progress));
   BackupOptions options{
+      .keep = keep,
+      .made_unix_s = began_unix_s,
       .quick = arguments.contains("quick"),
       .if_damaged = arguments.contains("allow_missing") ? IfDamaged::kGoOn : IfDamaged::kFail,
       .on_progress = [&](std::int64_t done,
@@ -51,7 +60,9 @@ Task<Status> BackUpWith(HostRuntime& runtime, Client& client, const Arguments& a
 Status ListBackup(const Arguments& arguments) {
   UPWELL_LET(runtime, HostRuntime::Create());
   UPWELL_LET(backup, Blame("DEST", OpenArchive(*runtime, arguments.at("dest"))));
-  UPWELL_LET(point, Blame("DEST", runtime->Run(ReadBackup(*backup))));
+  UPWELL_LET(moments, Blame("DEST", runtime->Run(ListMoments(*backup))));
+  UPWELL_LET(chosen, Blame("DEST", runtime->Run(OpenMoment(*runtime, arguments, "dest"))));
+  UPWELL_LET(point, Blame("DEST", runtime->Run(ReadBackup(*chosen.archive))));
   Table table = {{"NAME", "TYPE", "SHAPE", "LATEST", "ATTACHED"}};
   point.catalog->ForEachBelow("", nullptr, std::nullopt, [&table](const NamedEntry& entry) {
     if (("/" + entry.name).find("/.") != std::string::npos) return true;  // Hidden, as from `ls`.
@@ -65,12 +76,16 @@ Status ListBackup(const Arguments& arguments) {
     return true;
   });
   std::sort(table.begin() + 1, table.end());
-  fmt::print("{}As of version {}.\n", FormatTable(table), Raw(point.version));
+  Table past = {{"MOMENT", "MADE"}};
+  for (const BackupMoment& moment : moments)
+    past.push_back({std::to_string(Raw(moment.version)), TimeOf(moment)});
+  fmt::print("{}As of {}.\n", FormatTable(table), ToString(chosen.moment));
+  if (moments.size() > 1) fmt::print("\n{}", FormatTable(past));
   return {};
 }
 
 Task<Status> RestoreWith(HostRuntime& runtime, Client& client, const Arguments& arguments) {
-  UPWELL_CO_LET(backup, Blame("DEST", OpenArchive(runtime, arguments.at("dest"))));
+  UPWELL_CO_LET(backup, Blame("DEST", co_await OpenMoment(runtime, arguments, "dest")));
   const Progress progress;
   const auto summary = [](const Restored& restored) {
     return fmt::format("{}, {}", Count(restored.array_count, "array"),
@@ -78,11 +93,13 @@ Task<Status> RestoreWith(HostRuntime& runtime, Client& client, const Arguments& 
   };
   const std::string new_name = ValueOr(arguments, "as", arguments.at("name"));
   UPWELL_CO_LET(restored,
-                co_await Restore(client, *backup, arguments.at("name"), new_name,
+                co_await Restore(client, *backup.archive, arguments.at("name"), new_name,
                                  [&](const Restored& some) { progress.Show(summary(some)); }));
   progress.Clear();
   fmt::print("Restored '{}' as of the backup's version {}: {}.\n", Printable(new_name),
              Raw(restored.version), summary(restored));
+  if (new_name.find('/') != std::string::npos)
+    fmt::print("No group above it expires it, until you run `upwell retain` there again.\n");
   co_return Status();
 }
 
@@ -94,6 +111,7 @@ Status RunRestore(const Arguments& arguments) {
 
 Status RunBackup(const Arguments& arguments) {
   if (arguments.contains("list")) return ListBackup(arguments);
+  if (arguments.contains("at")) return Error(Code::kInvalidArgument, "--at goes with --list");
   return WithClient(arguments, [&](HostRuntime& runtime, Client& client) {
     return BackUpWith(runtime, client, arguments);
   });
@@ -103,20 +121,29 @@ Status RunBackup(const Arguments& arguments) {
 
 std::vector<Command> BackupCommands() {
   return {
-      {"backup", "Make a whole, checked copy of a running cluster, or bring one up to date",
+      {"backup", "Make a whole, checked copy of a running cluster, or add a moment to one",
        "upwell backup /backups/upwell",
        WithTargetOptions(
            {{"DEST", "A directory on this machine, or s3://BUCKET/PREFIX", Option::kRequired},
-            {"--list", "Only show what DEST holds. It needs no cluster", Option::kFlag},
+            {"--keep", "How many moments DEST keeps, with this one (7)"},
+            {"--list", "Only show DEST's moments, and what one holds. It needs no cluster",
+             Option::kFlag},
+            MomentOption(),
+            // Spares reading DEST, but then damage there goes unnoticed. For frequent backups
+            // between full ones. See journal/switches.md, for the next two as well.
             {"--quick", "Do not read again what DEST has from earlier backups", Option::kFlag},
+            // Needs no write-back, but lacks the latest writes. For when write-back is stuck.
             {"--no-flush", "Copy what is archived already, without later writes", Option::kFlag},
+            // Saves what is left, but the copy is not whole. For an archive that is damaged for
+            // good.
             {"--allow-missing", "Go on although the archive has lost objects", Option::kFlag}}),
        RunBackup},
       {"restore", "Bring one array or group back from a backup, into a running cluster",
        "upwell restore /backups/upwell forecast/2027010500 --as recovered/2027010500",
        WithTargetOptions({{"DEST", "Where `upwell backup` wrote it", Option::kRequired},
                           {"NAME", "The array or group, as the backup has it", Option::kRequired},
-                          {"--as", "Its name in the cluster, which must be free (NAME)"}}),
+                          {"--as", "Its name in the cluster, which must be free (NAME)"},
+                          MomentOption()}),
        RunRestore}};
 }
 

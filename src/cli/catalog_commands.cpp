@@ -87,6 +87,7 @@ Json ToJson(const ArrayInfo& array, const Stored& stored) {
           {"order", spec.order},
           {"partition", spec.partition},
           {"codec", spec.codec},
+          {"keep_bits", spec.keep_bits ? Json(*spec.keep_bits) : Json()},
           {"fill_value", FormatFill(spec)},
           {"stored_bytes", stored.whole ? Json(stored.bytes.at(array.id)) : Json()},
           {"source", array.source ? Json(array.source->path) : Json()},
@@ -113,13 +114,14 @@ Table Describe(const ArrayInfo& array, const Stored& stored) {
       {"Latest step", LatestOf(array)},
       {"Dropped steps", RunsOf(array.dropped)},
       {"Retains", array.retained_steps ? Count(*array.retained_steps, "step") : "all steps"}};
+  if (spec.keep_bits) table.push_back({"Rounded to", Count(*spec.keep_bits, "bit")});
   if (array.source) table.push_back({"Attached from", array.source->path});
   return table;
 }
 
 Status List(const Cluster& cluster, const Arguments& arguments) {
-  const std::string below = ValueOr(arguments, "group");
-  UPWELL_LET(listing, cluster.List(below));
+  UPWELL_LET(listing, cluster.List(ValueOr(arguments, "group")));
+  const std::string& below = listing.name;
   const auto hidden = [&](const std::string& name) {
     return !arguments.contains("all") &&
            ("/" + name.substr(below.size())).find("/.") != std::string::npos;
@@ -152,8 +154,8 @@ Status List(const Cluster& cluster, const Arguments& arguments) {
 }
 
 Status Info(const Cluster& cluster, const Arguments& arguments) {
-  const std::string& name = arguments.at("name");
-  UPWELL_LET(listing, cluster.List(name));
+  UPWELL_LET(listing, cluster.List(arguments.at("name")));
+  const std::string& name = listing.name;
   Json json = {{"name", name}, {"arrays", listing.arrays.size()}};
   Table table = {{"Group", name}, {"Holds", Count(listing.arrays.size(), "array")}};
   Attributes attributes;
@@ -190,7 +192,8 @@ Status Info(const Cluster& cluster, const Arguments& arguments) {
 Status Take(const Cluster& cluster, const std::string& name, const std::string& subject) {
   if (name.empty()) return Error(Code::kInvalidArgument, "--take: the name is empty");
   UPWELL_LET(listing, cluster.List(subject));
-  const bool one_array = !listing.arrays.empty() && listing.arrays.front().spec.name == subject;
+  const bool one_array =
+      !listing.arrays.empty() && listing.arrays.front().spec.name == listing.name;
   return one_array ? cluster.TakeSnapshot(listing.arrays.front().id, "", name).status()
                    : cluster.TakeSnapshot(0, subject, name).status();
 }

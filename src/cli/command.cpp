@@ -3,6 +3,8 @@
 
 #include <CLI/CLI.hpp>
 
+#include "host/paths.h"
+
 namespace upwell {
 namespace {
 
@@ -40,7 +42,14 @@ CLI::App* Declare(CLI::App& app, const Command& command, Arguments& arguments) {
   return declared;
 }
 
-Status Run(const Command& command, const Arguments& arguments) {
+Status Run(const Command& command, Arguments arguments) {
+  // A shell leaves `--dir=~/cluster` alone. Settings that are paths go through `AnchorPaths`.
+  for (const char* key :
+       {"config", "dest", "dir", "directory", "from", "out", "report", "workload"}) {
+    if (!arguments.contains(key)) continue;
+    UPWELL_LET(path, Blame(key, ExpandPath(arguments[key])));
+    arguments[key] = std::move(path);
+  }
   try {
     return command.run(arguments);
   } catch (const std::system_error& error) {  // As from std::filesystem, which names the path.

@@ -20,7 +20,11 @@ std::vector<Command> UserCommands();     // Say who may use it.
 std::vector<Command> WarmCommands();     // Fill its caches.
 std::vector<Command> RecoverCommands();  // Reopen its archive.
 std::vector<Command> BackupCommands();   // Copy its archive.
+std::vector<Command> ViewCommands();     // Read its archive while it is stopped.
 std::vector<Command> BenchCommands();    // Replay workloads.
+
+// Lets a command that only looks at a cluster take `--archive` in its place.
+Command WithArchiveOption(Command command);
 
 inline Option DryRunOption() {
   return {"--dry-run", "Only say what would be freed", Option::kFlag};

@@ -22,7 +22,7 @@ namespace fs = std::filesystem;
 Status Init(const Arguments& arguments) {
   UPWELL_LET(tls, Blame("--tls", ParseSwitch(ValueOr(arguments, "tls", "on"))));
   Arguments texts = OnlySettings(arguments);
-  AnchorPaths(texts, fs::current_path());
+  UPWELL_TRY(AnchorPaths(texts, fs::current_path()));
   texts.insert({{"dir", "/var/lib/upwell/node"},
                 {"etcd_dir", "/var/lib/upwell/etcd"},
                 {"credentials", "credentials/node"}});
@@ -35,7 +35,7 @@ Status Init(const Arguments& arguments) {
     return Error(Code::kAlreadyExists, "{} already holds upwell.toml; choose another directory",
                  out.string());
   }
-  CredentialsPlan plan = {.tls = tls};
+  CredentialsPlan plan = {.tls = tls, .keep = ValueOr(arguments, "keep_access", "")};
   for (const std::string& etcd : settings.etcd) plan.etcd_hosts.push_back(ParseAddress(etcd)->host);
   UPWELL_TRY(GenerateCredentials(out / "credentials", plan));
   UPWELL_TRY(ReplaceFile(out / "upwell.toml", FormatConfigFile(texts)));
@@ -67,10 +67,10 @@ Result<std::int64_t> OwnIndex(const Arguments& arguments, const std::vector<std:
 
 Status Etcd(const Arguments& arguments) {
   UPWELL_LET(settings, ReadSettings(arguments, {"etcd", "etcd_dir", "credentials"}));
+  if (arguments.count("found") + arguments.count("trust_disk") + arguments.count("certify") > 1)
+    return Error(Code::kInvalidArgument, "give only one of --found, --trust-disk and --certify");
+  if (arguments.contains("certify")) return CertifyMembers(settings);
   UPWELL_LET(index, OwnIndex(arguments, settings.etcd));
-  if (arguments.contains("found") && arguments.contains("trust_disk")) {
-    return Error(Code::kInvalidArgument, "give --found or --trust-disk, not both");
-  }
   umask(077);
   UPWELL_TRY(MakeDirectories(settings.etcd_dir));
   UPWELL_LET(lock, LockDirectory(settings.etcd_dir, /*wait=*/false));
@@ -109,7 +109,8 @@ std::vector<Command> DeployCommands() {
       {"DIRECTORY", "Where upwell.toml and credentials/ go", Option::kRequired},
       Required("etcd"),
       Required("archive"),
-      {"--tls", "off trusts the network between clients and nodes; tokens still apply (on)"}};
+      {"--tls", "off trusts the network between clients and nodes; tokens still apply (on)"},
+      {"--keep-access", "An earlier credentials/, whose authority and clients' tokens stay good"}};
   for (const char* key : {"founders", "memory", "disk", "dir", "etcd_dir", "listen"}) {
     init_options.push_back(FindSetting(key)->option());
   }
@@ -125,7 +126,10 @@ std::vector<Command> DeployCommands() {
         FindSetting("etcd_dir")->option(),
         {"--member", "Its place in the setting `etcd`, from 1 (the one that is this machine)"},
         {"--found", "Only allow its next start to begin a new cluster", Option::kFlag},
-        {"--trust-disk", "Only allow its next start not to wait for absent members",
+        // Starts etcd while members are absent. It is off since an old disk would undo commits.
+        // Give it when this disk is known to be current. See journal/etcd-restarts.md.
+        {"--trust-disk", "Only allow its next start not to wait for absent members", Option::kFlag},
+        {"--certify", "Only make credentials/etcd anew, for the members that the settings name",
          Option::kFlag}},
        Etcd},
       {"prefix",

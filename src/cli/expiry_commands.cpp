@@ -8,6 +8,7 @@
 #include "cli/step_ranges.h"
 #include "cli/target.h"
 #include "config/quantity.h"
+#include "grid/reference.h"
 
 namespace upwell {
 namespace {
@@ -40,7 +41,7 @@ std::vector<std::string> FreedBy(const Cluster& cluster, const Transaction& tran
     } else if (const auto* keep = std::get_if<edit::Retain>(&edit); keep && keep->steps > 0) {
       freed[keep->array].Add(0, std::max(steps->latest().value_or(-1) + 1 - keep->steps, 0L));
     } else if (const auto* remove = std::get_if<edit::Remove>(&edit)) {
-      lines.push_back(fmt::format("all of {:?}", remove->name));
+      lines.push_back(fmt::format("all of {:?}", PlainName(remove->name)));
       const auto held = cluster.StepsOf(remove->name);
       if (!held.ok()) continue;
       for (const auto& [group, arrays] : held->Series()) {
@@ -80,12 +81,9 @@ Status CommitAndTell(const Cluster& cluster, const Arguments& arguments,
 }
 
 Status Delete(const Cluster& cluster, const Arguments& arguments) {
-  const std::string& name = arguments.at("name");
-  if (name.empty()) return Error(Code::kInvalidArgument, "NAME is empty");
-  UPWELL_LET(listing, cluster.List(name));
-  if (listing.arrays.empty() && !listing.groups.contains(name)) {
-    return Error(Code::kNotFound, "there is no array or group '{}'", name);
-  }
+  if (arguments.at("name").empty()) return Error(Code::kInvalidArgument, "NAME is empty");
+  UPWELL_LET(listing, cluster.List(arguments.at("name")));
+  const std::string& name = listing.name;
   if (listing.groups.contains(name) && !listing.arrays.empty() &&
       !arguments.contains("recursive")) {
     return Error(Code::kInvalidArgument, "{:?} is a group of {}; add --recursive to delete them",
@@ -131,8 +129,8 @@ Status Drop(const Cluster& cluster, const Arguments& arguments) {
   }
   UPWELL_LET(steps, StepsOf(cluster, arguments));
   if (const auto dates = SplitDates(text); dates && flag == "time") {
-    const auto plan =
-        cluster.PlanDropDates(arguments.at("name"), steps.dim(), dates->first, dates->second);
+    const auto plan = cluster.PlanDropDates(arguments.at("name"), ValueOr(arguments, "dim"),
+                                            dates->first, dates->second);
     return CommitAndTell(cluster, arguments, plan, &steps);
   }
   if (flag == "time") UPWELL_TRY(Blame("--time", CheckNoYear(cluster, steps, text)));
@@ -163,7 +161,7 @@ Status Retain(const Cluster& cluster, const Arguments& arguments) {
 
 std::vector<Command> ExpiryCommands() {
   const Option name = {"NAME", "An array or a group", Option::kRequired};
-  const Option dim = {"--dim", "The dimension of the steps, if it does not look like time"};
+  const Option dim = {"--dim", "The dimension of the steps, unless it is plainly the one time"};
   return {
       ClusterCommand(
           "delete", "Delete an array or a group. Snapshots keep what they hold",

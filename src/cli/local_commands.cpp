@@ -1,6 +1,7 @@
 // up, add-node and down.
 #include "base/status.h"
 #include "cli/commands.h"
+#include "cli/moment_option.h"
 #include "cli/seed_log.h"
 #include "local/local_cluster.h"
 
@@ -13,6 +14,8 @@ Status Print(const Result<std::string>& addresses) {
 }
 
 Status Up(Arguments arguments) {
+  if (arguments.contains("at") && !arguments.contains("from"))
+    return Error(Code::kInvalidArgument, "--at goes with --from");
   LocalCluster cluster(arguments.extract("dir").mapped());
   const auto seed = [&]() -> Status {
     UPWELL_LET(runtime, HostRuntime::Create());
@@ -29,8 +32,9 @@ Status Up(Arguments arguments) {
 std::vector<Command> LocalCommands() {
   const Option dir = {"--dir", "The directory that holds the whole cluster", Option::kRequired};
   std::vector<Option> up_options = UpOptions();
-  up_options.insert(up_options.begin(),
-                    {dir, {"--from", "Start a new cluster with a copy of this backup"}});
+  up_options.insert(
+      up_options.begin(),
+      {dir, {"--from", "Start a new cluster with a copy of this backup"}, MomentOption()});
   return {
       {"up", "Start a cluster on this machine, or what is missing from it, and print its addresses",
        "export UPWELL_CLUSTER=$(upwell up --dir ~/cluster --nodes 8 --memory 256MiB --disk 2GiB)",

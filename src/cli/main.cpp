@@ -2,6 +2,8 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <cstdio>
+#include <cstdlib>
 #include <iterator>
 
 #include "cli/allocator.h"
@@ -25,8 +27,19 @@ int main(int argc, char** argv) {
   for (const auto family :
        {LocalCommands, DeployCommands, NodeCommands, WatchCommands, CatalogCommands, CycleCommands,
         ExpiryCommands, LayoutCommands, AdminCommands, UserCommands, WarmCommands, RecoverCommands,
-        BackupCommands, BenchCommands}) {
+        BackupCommands, ViewCommands, BenchCommands}) {
     std::ranges::move(family(), std::back_inserter(commands));
   }
-  return RunCommandLine(commands, argc, argv);
+  for (Command& command : commands) {
+    if (command.name == "ls" || command.name == "info" || command.name == "snapshots")
+      command = WithArchiveOption(std::move(command));
+  }
+  const int code = RunCommandLine(commands, argc, argv);
+#ifdef UPWELL_CHECKS_LEAKS  // In an exit handler.
+  return code;
+#else
+  // Our threads and AWS's may still run, so no global may be destroyed, and no library shut down.
+  std::fflush(nullptr);
+  std::_Exit(code);
+#endif
 }

@@ -14,8 +14,8 @@
 #include "config/machine_nodes.h"
 #include "config/node_setup.h"
 #include "host/address.h"
+#include "host/cores.h"
 #include "host/services/directory_disk.h"
-#include "host/shared_pools.h"
 #include "node/node.h"
 #include "os/machine.h"
 #include "os/signals.h"
@@ -42,6 +42,14 @@ bool RisksWrites(const NodeOptions& options) {
   return !address.ok() || !address->IsLoopback();
 }
 
+// Whether `upwell etcd` is meant to run a member here.
+bool HostsEtcd(const Settings& settings) {
+  return !settings.etcd_dir.empty() &&
+         std::ranges::any_of(settings.etcd, [](const std::string& member) {
+           return IsThisMachine(ParseAddress(member)->host);
+         });
+}
+
 // One of the machine's `nodes`. They share the process, so each counts its part of the memory.
 Task<Status> Serve(HostRuntime& runtime, const NodeSetup& machine, NodeSetup setup,
                    std::int64_t nodes, Future<bool> stop) {
@@ -51,7 +59,9 @@ Task<Status> Serve(HostRuntime& runtime, const NodeSetup& machine, NodeSetup set
   if (auto& resident = options.process_memory.resident_bytes)
     resident = [whole = resident, nodes] { return whole() / nodes; };
   UPWELL_CO_LET(disk, Blame("dir", OpenDisk(runtime, options.dir)));
-  options.annotate = [&setup, nodes, at_risk = RisksWrites(options)](Counters& counters) {
+  options.annotate = [&setup, nodes, at_risk = RisksWrites(options),
+                      hosts_etcd = HostsEtcd(setup.settings)](Counters& counters) {
+    counters["hosts_etcd_now"] = hosts_etcd ? 1 : 0;
     counters["dir_in_memory_now"] = at_risk ? 1 : 0;
     AddResidentMemory(counters, nodes);
     counters["memory_cap_bytes_now"] = setup.settings.node.memory_bytes;

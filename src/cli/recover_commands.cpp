@@ -1,6 +1,7 @@
 // recover.
 #include "base/status.h"
 #include "cli/commands.h"
+#include "cli/moment_option.h"
 #include "cli/seed_log.h"
 #include "config/machine_nodes.h"
 #include "config/node_setup.h"
@@ -56,6 +57,8 @@ Status Recover(const Arguments& arguments) {
   if (arguments.contains("dir") == arguments.contains("config")) {
     return Error(Code::kInvalidArgument, "give either --dir or --config");
   }
+  if (arguments.contains("at") && !arguments.contains("from"))
+    return Error(Code::kInvalidArgument, "--at goes with --from");
   UPWELL_LET(created, HostRuntime::Create());
   HostRuntime& runtime = *created;
   if (arguments.contains("dir")) return RecoverLocal(runtime, arguments);
@@ -68,19 +71,24 @@ Status Recover(const Arguments& arguments) {
 }  // namespace
 
 std::vector<Command> RecoverCommands() {
-  return {{"recover",
-           "Reopen what is in the archive, after etcd's data is lost for good",
-           "upwell recover --dir ~/cluster && upwell up --dir ~/cluster",
-           {{"--dir", "A stopped cluster that `up` made"},
-            {"--discard-etcd", "With --dir: go on although two etcd members still have data",
-             Option::kFlag},
-            {"--config", "A real cluster's settings. Its nodes are stopped, and its etcd is new"},
-            {"--from", "First copy this backup into the archive, which must be empty"},
-            {"--allow-missing", "Go on although the archive lacks objects; their chunks are lost",
-             Option::kFlag},
-            {"--losses", "Only list the writes on this machine that a recovery did not restore",
-             Option::kFlag}},
-           Recover}};
+  return {
+      {"recover",
+       "Reopen what is in the archive, after etcd's data is lost for good",
+       "upwell recover --dir ~/cluster && upwell up --dir ~/cluster",
+       {{"--dir", "A stopped cluster that `up` made"},
+        // Gets past an etcd that cannot start, but loses the writes that only it knew of. For when
+        // its data is damaged for good. See journal/switches.md, for the next flag too.
+        {"--discard-etcd", "With --dir: go on although two etcd members still have data",
+         Option::kFlag},
+        {"--config", "A real cluster's settings. Its nodes are stopped, and its etcd is new"},
+        {"--from", "First copy this backup into the archive, which must be empty"},
+        MomentOption(),
+        // Reopens what is left, but gives up chunks that might yet return. For when they cannot.
+        {"--allow-missing", "Go on although the archive lacks objects; their chunks are lost",
+         Option::kFlag},
+        {"--losses", "Only list the writes on this machine that a recovery did not restore",
+         Option::kFlag}},
+       Recover}};
 }
 
 }  // namespace upwell

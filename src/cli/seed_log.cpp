@@ -1,6 +1,6 @@
 #include "cli/seed_log.h"
 
-#include "host/services/open_archive.h"
+#include "cli/moment_option.h"
 #include "recovery/backup.h"
 #include "report/progress.h"
 
@@ -16,12 +16,12 @@ Task<Result<Recovery>> SeedLog(HostRuntime& runtime, const NodeSetup& setup,
   UPWELL_CO_LET(stores, OpenSharedStores(runtime, setup));
   const auto if_damaged = arguments.contains("allow_missing") ? IfDamaged::kGoOn : IfDamaged::kFail;
   if (arguments.contains("from")) {
-    UPWELL_CO_LET(backup, Blame("--from", OpenArchive(runtime, arguments.at("from"))));
+    UPWELL_CO_LET(backup, Blame("--from", co_await OpenMoment(runtime, arguments, "from")));
     const Progress progress;
     const auto show = [&](std::int64_t done, std::int64_t all) {
       progress.Show("copying", done, all);
     };
-    const auto copied = co_await CopyBackup(runtime, *backup, *stores.archive,
+    const auto copied = co_await CopyBackup(runtime, *backup.archive, *stores.archive,
                                             {.if_damaged = if_damaged, .on_progress = show});
     if (copied.code() == Code::kAlreadyExists) {
       co_return Error(Code::kAlreadyExists, "--from needs an empty archive, and {} is in use",

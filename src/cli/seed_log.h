@@ -6,7 +6,7 @@
 
 namespace upwell {
 
-// Heeds the arguments "from" and "allow_missing".
+// Heeds the arguments "from", "at" and "allow_missing".
 Task<Result<Recovery>> SeedLog(HostRuntime& runtime, const NodeSetup& setup,
                                const Arguments& arguments, RecoveredNodes nodes);
 

@@ -26,6 +26,8 @@ Result<Target> FindTarget(const Arguments& arguments) {
     return Error(Code::kInvalidArgument,
                  "which cluster? Give --cluster HOST:PORT, or set UPWELL_CLUSTER");
   }
+  // No flag gives this one. See `WithArchiveOption`.
+  if (arguments.contains("view_token")) target.options.token = arguments.at("view_token");
   UPWELL_LET(timeout, Blame("--timeout", ParseDuration(ValueOr(arguments, "timeout", "10s"))));
   target.options.timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout);
   return target;

@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "cli/commands.h"
 #include "cli/target.h"
+#include "cli/waits_command.h"
 #include "config/quantity.h"
 #include "os/machine.h"
 #include "report/dashboard.h"
@@ -98,6 +99,7 @@ std::vector<Command> WatchCommands() {
                      {{"--interval", "Between frames (2s)"},
                       {"--count", "Stop after this many frames, instead of at Ctrl-C"}},
                      Top),
+      WaitsCommand(),
   };
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "config/config_file.h"
+#include "host/address.h"
 #include "host/services/etcd_log_store.h"
 #include "host/services/open_archive.h"
 #include "host/services/source_places.h"
@@ -16,10 +17,11 @@ constexpr int kHttpPortOffset = 1000;
 
 Result<Arguments> MergeFileAndFlags(const Arguments& arguments) {
   Arguments texts = OnlySettings(arguments);
-  AnchorPaths(texts, std::filesystem::current_path());
+  UPWELL_TRY(AnchorPaths(texts, std::filesystem::current_path()));
   if (!arguments.contains("config")) return texts;
   UPWELL_LET(from_file, ReadConfigFile(arguments.at("config"), HostName()));
-  AnchorPaths(from_file, std::filesystem::absolute(arguments.at("config")).parent_path());
+  UPWELL_TRY(
+      AnchorPaths(from_file, std::filesystem::absolute(arguments.at("config")).parent_path()));
   texts.merge(from_file);
   return texts;
 }
@@ -28,6 +30,7 @@ Status WorkOutAddresses(Settings& settings) {
   NodeOptions& node = settings.node;
   const Address listen = *ParseAddress(node.listen);
   if (node.machine.empty()) node.machine = HostName();
+  node.boot_id = BootId();
   if (node.address.empty()) {
     node.address = IsWildcard(listen) ? fmt::format("{}:{}", HostName(), listen.port) : node.listen;
   }
@@ -105,12 +108,19 @@ Result<SharedStores> OpenSharedStores(HostRuntime& runtime, const NodeSetup& set
                                                    settings.archive_latency)));
   UPWELL_LET(sources,
              Blame("sources", OpenSources(runtime, settings.sources, PrivatePlaces(settings))));
-  const auto open_log = [&](std::vector<std::string> endpoints) {
+  const auto open_log = [&](std::vector<std::string> endpoints,
+                            std::vector<std::size_t> here = {}) {
     return OpenEtcdLogStore(runtime, {.endpoints = std::move(endpoints),
                                       .prefix = settings.etcd_prefix,
-                                      .tls = setup.credentials.etcd});
+                                      .tls = setup.credentials.etcd,
+                                      .on_this_machine = std::move(here)});
   };
-  UPWELL_LET(log, Blame("etcd", open_log(settings.etcd)));
+  std::vector<std::size_t> here;
+  for (std::size_t i = 0; i < settings.etcd.size(); ++i) {
+    const Result<Address> address = ParseAddress(settings.etcd[i]);
+    if (address.ok() && IsThisMachine(address->host)) here.push_back(i);
+  }
+  UPWELL_LET(log, Blame("etcd", open_log(settings.etcd, std::move(here))));
   std::vector<LogMember> members;
   for (const std::string& endpoint : settings.etcd) {
     UPWELL_LET(member, open_log({endpoint}));

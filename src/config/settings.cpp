@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "config/quantity.h"
 #include "host/address.h"
+#include "host/paths.h"
 
 namespace upwell {
 namespace {
@@ -131,6 +132,9 @@ std::span<const Setting> AllSettings() {
       {"shards", kFounding,
        "How many shards there are (8 for each first node, and at least 64 unless on S3)",
        UPWELL_PARSE(node.shards, ParseInteger(text, 1, kMaxShards))},
+      // Zero makes reads safe even if two machines are paused with their clocks. It is not the
+      // default, since every read then waits for the log. Use it on a hypervisor that pauses
+      // guests. See journal/second-clock.md.
       {"lease", kFounding, "How long a node reads without a barrier; 0 trusts no clock (800ms)",
        UPWELL_PARSE(node.lease, Period(text, 0ms))},
 
@@ -140,10 +144,15 @@ std::span<const Setting> AllSettings() {
        UPWELL_PARSE(node.disk_bytes, Size(text, kLeastDiskBytes))},
       {"sources", kTunable, "Directories and s3://BUCKET/PREFIX that may be attached, with commas",
        UPWELL_PARSE(sources, Places(text))},
+      // `off` and `eager` show what the learned policy gains. Under thrash, `eager` stalls jobs for
+      // 41% of their time, so use them only to compare. See journal/prefetch.md.
       {"prefetch", kTunable, "on, off, or eager for plain readahead (on)",
        UPWELL_PARSE(node.prefetch, PrefetchMode(text))},
       {"helper_nodes", kTunable, "Whether other nodes help to serve hot chunks (on)",
        UPWELL_PARSE(node.helper_nodes, ParseSwitch(text))},
+      // The rate leaves a shared file system to its other users, and all three imitate slow
+      // hardware. They are off, since they can only slow a cluster. Use them to rehearse a site on
+      // one machine, and the first also where the archive has a quota. See journal/switches.md.
       {"archive_rate", kTunable, "Caps the archive traffic of this machine's nodes together",
        UPWELL_PARSE(archive_rate_bytes_per_s, RateCap(text))},
       {"archive_latency", kTunable, "Delays each archive request, to imitate a slow archive",
@@ -160,6 +169,8 @@ std::span<const Setting> AllSettings() {
        UPWELL_PARSE(node.scrub_period, Period(text, 1s))},
       {"scrub_rate", kTunable, "The most that a node's scrub reads from the archive (2MiB/s)",
        UPWELL_PARSE(node.scrub_rate_bytes_per_s, RateCap(text))},
+      // Lets nodes start whose state differs from a checkpoint's. It is off, since such a node may
+      // give wrong answers. Use it only as recovery.md says. See journal/levels.md.
       {"ignore_hashes_through", kTunable, "Trusts its own state up to this batch; see recovery.md",
        UPWELL_PARSE(node.ignore_hashes_through, ParseInteger(text, 0, INT64_MAX))},
       {"log_level", kTunable, "debug, info, warning or error (info)",
@@ -197,18 +208,21 @@ Result<Settings> ParseSettings(const Arguments& texts) {
   return settings;
 }
 
-void AnchorPaths(Arguments& texts, const std::string& base) {
-  const auto anchor = [&base](std::string& path) {
-    if (path.empty() || path.find("://") != std::string::npos) return;
-    path = (std::filesystem::path(base) / path / "").lexically_normal().parent_path();
+Status AnchorPaths(Arguments& texts, const std::string& base) {
+  const auto anchor = [&base](std::string& path) -> Status {
+    if (path.empty() || path.find("://") != std::string::npos) return {};
+    UPWELL_LET(expanded, ExpandPath(path, base));
+    path = (std::filesystem::path(base) / expanded / "").lexically_normal().parent_path();
+    return {};
   };
   for (const char* key : {"dir", "etcd_dir", "credentials", "archive"}) {
-    if (texts.contains(key)) anchor(texts[key]);
+    if (texts.contains(key)) UPWELL_TRY(Blame(key, anchor(texts[key])));
   }
-  if (!texts.contains("sources")) return;
+  if (!texts.contains("sources")) return {};
   std::vector<std::string> places = SplitPlaces(texts["sources"]);
-  std::ranges::for_each(places, anchor);
+  for (std::string& place : places) UPWELL_TRY(Blame("sources", anchor(place)));
   texts["sources"] = fmt::to_string(fmt::join(places, ","));
+  return {};
 }
 
 }  // namespace upwell

@@ -56,7 +56,7 @@ Arguments OnlySettings(const Arguments& arguments);
 // Checks each value, and names the key of a bad or unknown one.
 Result<Settings> ParseSettings(const Arguments& texts);
 
-// Makes the settings that name local directories absolute, counting from `base`.
-void AnchorPaths(Arguments& texts, const std::string& base);
+// Makes the settings that name local directories absolute, counting from `base` or from `~`.
+Status AnchorPaths(Arguments& texts, const std::string& base);
 
 }  // namespace upwell

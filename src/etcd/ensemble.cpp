@@ -1,7 +1,9 @@
 #include "etcd/ensemble.h"
 
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "base/status.h"
@@ -124,14 +126,36 @@ Status EtcdEnsemble::AwaitWrite(const std::vector<int>& members, const Watch& wa
 Result<EtcdEnsemble::Identity> EtcdEnsemble::IdentityOf(int member, int asked) const {
   UPWELL_TRY(Write({asked}));  // The list comes from that member's own state, which may lag.
   UPWELL_LET(list, Control({asked}, {"member", "list"}));
+  Identity found;
   for (const auto line : absl::StrSplit(list, '\n')) {
     // Id, state, name, peer URL, client URL, whether it is a learner.
     const Words fields = absl::StrSplit(line, ", ");
-    if (fields.size() == 6 && fields[3] == PeerUrl(member)) {
-      return Identity{fields[0], fields[5] == "true"};
+    if (fields.size() != 6) continue;
+    const std::string& url = fields[3];
+    const bool is_own = url == PeerUrl(member);
+    const auto is_there = [&](const Member& known) { return Url(known.peer) == url; };
+    if (!is_own && std::ranges::any_of(members_, is_there)) continue;
+    // One that was added and never started has no name.
+    const bool has_place = is_own || fields[2] == NameOf(member) || fields[2].empty();
+    if (!has_place || !found.id.empty()) {
+      return Error(Code::kInvalidArgument,
+                   "the setting `etcd` lacks the member at {}; bring upwell.toml up to date, and "
+                   "replace one machine at a time, in its place in the list",
+                   is_own ? found.peer_url : url);
     }
+    found = {fields[0], fields[5] == "true", url};
   }
-  return Identity{};
+  return found;
+}
+
+Result<std::string> EtcdEnsemble::PredecessorOf(int member, int asked, const Watch& watch) {
+  std::string url;
+  UPWELL_TRY(Retry(watch, [&]() -> Status {
+    UPWELL_LET(identity, IdentityOf(member, asked));
+    url = identity.peer_url;
+    return {};
+  }));
+  return url == PeerUrl(member) ? "" : std::string(absl::StripPrefix(url, Url("")));
 }
 
 Status EtcdEnsemble::Replace(int member, const std::vector<int>& others,

@@ -45,6 +45,10 @@ class EtcdEnsemble {
   Status Replace(int member, const std::vector<int>& others, const std::filesystem::path& data_dir,
                  const std::function<Status()>& start, const Watch& watch);
 
+  // The peer address of a member that has this one's place on another machine, or else nothing.
+  // `Replace` would remove that member. Both fail if etcd's members differ in any other way.
+  Result<std::string> PredecessorOf(int member, int asked, const Watch& watch);
+
   // Whether a replacement began there and did not end. Such a member must not start.
   static bool IsBeingReplaced(const std::filesystem::path& data_dir);
 
@@ -53,6 +57,7 @@ class EtcdEnsemble {
   struct Identity {
     std::string id;  // Empty if etcd has no such member.
     bool learner = false;
+    std::string peer_url = {};
   };
 
   Result<std::string> Control(const std::vector<int>& members, Words words) const;

@@ -1,11 +1,13 @@
 #include "etcd/own_member.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "base/status.h"
 #include "etcd/programs.h"
 #include "host/address.h"
+#include "host/posix.h"
 #include "os/files.h"
 #include "os/machine.h"
 #include "os/process.h"
@@ -34,6 +36,21 @@ Result<RaftPosition> EndOfWholeLog(const fs::path& dir) {
 }
 
 }  // namespace
+
+Status CertifyMembers(const Settings& settings) {
+  CredentialsPlan plan = {.keep = fs::path(settings.credentials).parent_path()};
+  for (const std::string& etcd : settings.etcd) plan.etcd_hosts.push_back(ParseAddress(etcd)->host);
+  const fs::path draft = plan.keep / "certifying";
+  fs::remove_all(draft);
+  const absl::Cleanup tidy = [&] {
+    std::error_code ignored;
+    fs::remove_all(draft, ignored);
+  };
+  UPWELL_TRY(GenerateCredentials(draft, plan));
+  fs::remove_all(plan.keep / "etcd");
+  fs::rename(draft / "etcd", plan.keep / "etcd");
+  return SyncDirectory(plan.keep);
+}
 
 OwnMember::OwnMember(const Settings& settings, int index)
     : index_(index),
@@ -107,6 +124,13 @@ Status OwnMember::Replace(const std::vector<int>& others) {
     }
     return learner.ExitStatus() ? learner.Ended() : Status();
   };
+  UPWELL_LET(predecessor, ensemble_.PredecessorOf(index_, others.front(), watch));
+  if (!predecessor.empty() && runtime->Run(Listens(*runtime, predecessor))) {
+    return Error(Code::kAlreadyExists,
+                 "{} has this member's place in etcd, and still answers. If this machine is to "
+                 "replace it, stop it first",
+                 predecessor);
+  }
   const auto start = [&]() -> Status {
     UPWELL_LET(command, ensemble_.Command(index_, dir_, /*founding=*/false));
     return learner.Start(command, /*tied=*/true);

@@ -8,6 +8,10 @@
 
 namespace upwell {
 
+// Gives the role `etcd` a new certificate for the members that the settings name now. Needs the
+// whole directory of credentials that `upwell init` made.
+Status CertifyMembers(const Settings& settings);
+
 // The caller holds the lock on its directory.
 class OwnMember {
  public:

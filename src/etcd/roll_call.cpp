@@ -17,6 +17,7 @@ using State = MemberStatus::State;
 // etcd itself answers it with 404.
 constexpr std::string_view kPath = "/upwell-log-end";
 constexpr Duration kCallTimeout = 1s;
+constexpr Duration kListenTimeout = 5s;  // Asked once, so it allows for lost packets.
 constexpr Duration kCallInterval = 200ms;
 constexpr std::size_t kMaxAnswerBytes = 1024;
 
@@ -102,6 +103,12 @@ NextStep DecideStart(const std::vector<MemberStatus>& roll, int own, bool truste
 Task<MemberStatus> CallMember(HostRuntime& runtime, const EtcdEnsemble& ensemble, int member) {
   const auto answer = co_await Within(Now() + kCallTimeout, Ask(runtime, ensemble, member));
   co_return answer && answer->ok() ? **answer : MemberStatus();
+}
+
+Task<bool> Listens(HostRuntime& runtime, std::string address) {
+  const auto stream =
+      co_await Within(Now() + kListenTimeout, ConnectTcp(runtime, runtime.poller(), address));
+  co_return stream && stream->ok();
 }
 
 Result<NextStep> AwaitTurn(const EtcdEnsemble& ensemble, int own, RaftPosition log_end,

@@ -28,6 +28,9 @@ std::vector<int> MembersIn(const std::vector<MemberStatus>& roll, MemberStatus::
 // Asks on the member's peer port, and waits for at most a second.
 Task<MemberStatus> CallMember(HostRuntime& runtime, const EtcdEnsemble& ensemble, int member);
 
+// Whether it takes a connection. A former member's certificate may no longer name its host.
+Task<bool> Listens(HostRuntime& runtime, std::string address);
+
 // Answers the others' calls, and calls them until `decide` gives something else than kWait.
 using Decide = std::function<NextStep(const std::vector<MemberStatus>&)>;
 Result<NextStep> AwaitTurn(const EtcdEnsemble& ensemble, int own, RaftPosition log_end,

@@ -194,8 +194,8 @@ bool Policy::MayLoadForGuess(const ChunkKey& key, Rank rank) const {
          state_->outlook(Tier::kArchive, key.array, rank).busy < kFullFrom;
 }
 
-std::vector<std::string> Policy::Sweeps(const SpecOf& spec_of) const {
-  return state_->streams.Describe(spec_of);
+std::vector<std::string> Policy::Sweeps(const SpecOf& spec_of, MonotonicTime now) const {
+  return state_->streams.Describe(spec_of, now);
 }
 
 }  // namespace upwell

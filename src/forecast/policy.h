@@ -82,9 +82,9 @@ class Policy {
   // Whether to load a chunk that a client asks for ahead of its reader, who may never come.
   bool MayLoadForGuess(const ChunkKey& chunk, Rank rank) const;
 
-  // The patterns that it follows, in plain words. A few dozen at most.
+  // The patterns of the readers that are still at work, in plain words. A few dozen at most.
   using SpecOf = std::function<const ArraySpec*(ArrayId)>;  // Null if the array is gone.
-  std::vector<std::string> Sweeps(const SpecOf& spec_of) const;
+  std::vector<std::string> Sweeps(const SpecOf& spec_of, MonotonicTime now) const;
 
  private:
   struct State;

@@ -13,10 +13,10 @@ namespace {
 // up. Of a read that is too large to claim whole, the first chunks still give it a start.
 constexpr std::int64_t kMaxChunksPerExtension = 8192;
 constexpr std::int64_t kMaxLoopReads = 1 << 18;
-constexpr int kMaxClaimsWeighed = 8;  // A chunk with more is popular enough to stay.
-constexpr int kMaxLoadsPerPattern = 64;
-constexpr int kMaxLoadsPerList = 256;
-constexpr int kGraceLeads = 32;  // Its reader may be waiting for other nodes' loads.
+constexpr int kMaxClaimsWeighed = 8;     // A chunk with more is popular enough to stay.
+constexpr int kReadersPerList = 4;       // It counts as so many sweeps.
+constexpr Duration kLeastSilence = 10s;  // People watch the sweeps, and take this long to look.
+constexpr int kGraceLeads = 32;          // Its reader may be waiting for other nodes' loads.
 
 // A promise is no warning of the read that comes with it. Nor is a list of boxes that its reader
 // outruns in one burst. Such a reader must get all the help that it would without a promise.
@@ -114,11 +114,14 @@ void ReaderStream::Add(const Ref<Chunk>& chunk, std::int64_t index) {
 }
 
 MonotonicTime ReaderStream::RequestLoads(Loads& loads, MonotonicTime now) {
-  // Loading a lead too early is cheaper than a timer for each read.
-  const MonotonicTime horizon = std::min(contact_, now + reach_.archive_lead);
   MonotonicTime wake = kNever;
   // Whether a load that takes `lead` should start now. If not yet, arranges to be called in time.
   const auto is_time = [&](const Claim& claim, Duration lead) {
+    // To be a lead too early saves timers. But a chunk from the disk would displace another for
+    // longer, and a loop loads more by the part of a lap that its chunks wait in memory.
+    const bool on_disk =
+        lead == reach_.disk_lead && claim.chunk->In(Tier::kDisk) && !claim.chunk->In(Tier::kMemory);
+    const MonotonicTime horizon = std::min(contact_, now + (on_disk ? lead : reach_.archive_lead));
     const MonotonicTime start = heard_ + forecast_.pace.Earliest(ReadsUntilAsked(claim)) - lead;
     if (start > horizon && start <= contact_) wake = std::min(wake, start);
     return start <= horizon;
@@ -131,7 +134,7 @@ MonotonicTime ReaderStream::RequestLoads(Loads& loads, MonotonicTime now) {
   held_up_ = false;
   const auto want = [&](const Claim& claim, Tier to) {
     if (!claim.is_linked() || claim.chunk->In(Tier::kMemory)) return true;
-    held_up_ = loads.CountOf(id_) >= (listed() ? kMaxLoadsPerList : kMaxLoadsPerPattern);
+    held_up_ = loads.CountOf(id_) >= reach_.loads * (listed() ? kReadersPerList : 1);
     return !held_up_ && loads.Want(claim.chunk, to, Expected(claim), wanter);
   };
 
@@ -179,6 +182,12 @@ MonotonicTime ReaderStream::Expiry() const {
   if (!pace.known()) return heard_ + PaceMeter::kMaxInterval;
   return contact_ + (contact_ - heard_) + 2 * (pace.interval + pace.burst) +
          kGraceLeads * reach_.archive_lead;
+}
+
+bool ReaderStream::IsOverdue(MonotonicTime now) const {
+  const Pace& pace = forecast_.pace;
+  return now > std::max(contact_, heard_) + 3 * (pace.interval + pace.burst) + reach_.archive_lead +
+                   kLeastSilence;
 }
 
 void ReaderStream::ReleaseFirst() {

@@ -19,6 +19,7 @@ struct Reach {
   // Whatever the reads, so many bytes at most are asked for: in memory, and in either cache.
   std::int64_t memory_bytes = INT64_MAX;
   std::int64_t total_bytes = INT64_MAX;
+  int loads = Outlook().loads;  // That are under way at once.
   // How long before its read to start a load from each.
   Duration disk_lead{};
   Duration archive_lead{};
@@ -55,6 +56,8 @@ class ReaderStream {
 
   // A reader that is silent until then has gone.
   MonotonicTime Expiry() const;
+  // Whether it has probably gone. Its claims are kept for longer, in case it has not.
+  bool IsOverdue(MonotonicTime now) const;
   StreamId id() const { return id_; }
   Rank rank() const { return requester_.rank; }
   const Forecast& forecast() const { return forecast_; }

@@ -23,6 +23,7 @@ constexpr std::int64_t kClaimsPerStream = 64;
 constexpr double kLoadChance = 0.4;
 // As a store fills, the least chance for a load from there rises to this.
 constexpr double kSureChance = 0.9;
+constexpr std::int64_t kEvidencePerLoad = 4;
 
 // Claims reach so many of the archive's leads ahead, but at least and at most so many reads.
 constexpr int kClaimedLeads = 32;
@@ -175,6 +176,7 @@ Reach Streams::ReachOf(const ReaderStream& stream) {
                           kMinClaimedReads, kMaxClaimedReads),
       .memory_bytes = room(Tier::kMemory),
       .total_bytes = room(Tier::kMemory) + room(Tier::kDisk),
+      .loads = archive.loads,
       .disk_lead = disk.lead,
       .archive_lead = archive.lead};
   if (forecast.basis == Basis::kDeclared) {
@@ -196,6 +198,11 @@ Reach Streams::ReachOf(const ReaderStream& stream) {
   reach.even = reads(0.5);
   reach.load = reads(LeastChance(disk));
   reach.fetch = reads(loads_.overdrawn() ? kSureChance : LeastChance(archive));
+  // A few long sweeps fill the store by themselves, and to hold them back would only empty it.
+  const std::int64_t its_part =
+      std::min<std::int64_t>(archive.loads / std::ssize(streams_), evidence / kEvidencePerLoad);
+  if (!loads_.overdrawn())
+    reach.fetch = std::max(reach.fetch, std::min(its_part, reads(kLoadChance)));
   const std::int64_t first_bytes =
       std::max(std::min(loads_.credit_bytes(), kBytesWithoutPace), stream.layout().chunk_bytes());
   if (!pace.known()) reach.total_bytes = std::min(reach.total_bytes, first_bytes);
@@ -225,11 +232,12 @@ void Streams::Score(Followed& followed, std::int64_t evidence_now) {
   if (held != forecast.pace.known()) RecordOf(forecast).Miss(forecast.evidence, held ? -1 : 1);
 }
 
-std::vector<std::string> Streams::Describe(const Policy::SpecOf& spec_of) const {
+std::vector<std::string> Streams::Describe(const Policy::SpecOf& spec_of, MonotonicTime now) const {
   std::map<std::string, int> counts;
   for (const auto& [id, followed] : streams_) {
     const Forecast& forecast = followed.stream.forecast();
     if (forecast.evidence == 0 && forecast.basis != Basis::kDeclared) continue;
+    if (followed.stream.IsOverdue(now)) continue;
     const ArraySpec* spec = spec_of(id.array);
     if (spec == nullptr) continue;
     ++counts[fmt::format("{}: {}{}", spec->name,

@@ -31,7 +31,7 @@ class Streams {
   void Advance(MonotonicTime now);
   MonotonicTime NextAdvance() const;
 
-  std::vector<std::string> Describe(const Policy::SpecOf& spec_of) const;
+  std::vector<std::string> Describe(const Policy::SpecOf& spec_of, MonotonicTime now) const;
 
  private:
   struct Followed : boost::intrusive::list_base_hook<

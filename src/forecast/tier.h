@@ -25,6 +25,7 @@ inline constexpr std::array<Tier, 2> kCaches{Tier::kMemory, Tier::kDisk};
 struct Outlook {
   Duration lead = 100ms;  // Long enough for nearly every load. The default is for an unknown store.
   double busy = 0;  // The share of the time for which loads have lately queued, here or there.
+  int loads = 64;   // Enough to keep the store busy. Any store may be asked for the default.
 };
 // A store that is busier than the first has no bandwidth to spare, and from the second it is full.
 inline constexpr double kMostBusyToWaste = 0.6;

@@ -6,16 +6,10 @@
 #include <utility>
 
 #include "base/check.h"
-#include "grid/layout.h"
+#include "grid/rows.h"
 
 namespace upwell {
 namespace {
-
-// Where the cells of a part lie in the buffer of a box that holds it, in cells.
-struct Placement {
-  std::int64_t first = 0;
-  Coords strides{};  // Zero where the part has one index.
-};
 
 // Requires a part that is not empty.
 Placement Place(const Box& part, const Box& whole) {

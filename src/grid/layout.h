@@ -32,7 +32,7 @@ std::string ToString(const ChunkKey& key);
 std::string ToString(const Box& box);
 
 // Numbers that the stored formats use.
-enum class Codec : std::uint8_t { kNone = 0, kZstd = 1, kLz4 = 2 };
+enum class Codec : std::uint8_t { kNone = 0, kZstd = 1, kLz4 = 2, kZstdOfDifferences = 3 };
 
 // The facts about an array that never change. Its shape does, so it is not here.
 //

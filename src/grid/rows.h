@@ -12,6 +12,7 @@ namespace upwell {
 // Where the cells of `part` lie in a buffer that holds `whole`, in cells. Along a dimension that is
 // not in the mask `dims`, the buffer has one cell, which stands for all.
 struct Placement {
+  Placement() = default;
   Placement(const Box& part, const Box& whole, std::uint32_t dims = ~0U) {
     std::int64_t pitch = 1;
     for (int d = part.rank() - 1; d >= 0; --d) {
@@ -23,7 +24,7 @@ struct Placement {
   }
 
   std::int64_t first = 0;
-  Coords strides{};
+  Coords strides{};  // Zero where the part has one index.
 };
 
 // The last dimension along which the box has several cells.

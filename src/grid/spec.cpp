@@ -10,6 +10,8 @@
 #include "base/status.h"
 #include "grid/defaults.h"
 #include "grid/dtype.h"
+#include "grid/reference.h"
+#include "grid/rounding.h"
 
 namespace upwell {
 namespace {
@@ -107,6 +109,10 @@ Status Complete(ArraySpec& spec) {
   if (spec.chunks.empty()) spec.chunks = DefaultChunks(spec, std::ssize(fill));
   UPWELL_TRY(CheckChunks(spec, std::ssize(fill)));
   if (spec.partition.empty()) spec.partition = DefaultPartition(spec);
+  if (spec.keep_bits && spec.attached)
+    return Invalid("the cells of attached files cannot be rounded");
+  if (spec.keep_bits && spec.dims == std::vector{spec.name.substr(spec.name.rfind('/') + 1)})
+    return Invalid("the labels of a dimension cannot be rounded");
   return {};
 }
 
@@ -122,6 +128,7 @@ Status CheckFields(const ArraySpec& spec) {
                    spec.dtype, cell_bytes);
   }
   UPWELL_TRY(CodecNamed(spec.codec));
+  UPWELL_TRY(CheckKeptBits(spec));
   return CheckAttributes(spec.attributes);
 }
 
@@ -186,9 +193,11 @@ Status CheckAttributeBytes(std::int64_t bytes) {
 }
 
 Result<ArraySpec> CompleteSpec(ArraySpec spec) {
+  std::string given = std::exchange(spec.name, PlainName(spec.name));
   UPWELL_TRY(CheckName(spec.name));
   UPWELL_TRY(AboutArray(spec, Complete(spec)));
   UPWELL_TRY(CheckSpec(spec));
+  spec.name = std::move(given);
   return spec;
 }
 
@@ -203,6 +212,7 @@ Layout LayoutOf(const ArraySpec& spec, ArrayId id) {
                 .order_dim = OrderDimOf(spec),
                 .fill_value = spec.fill_value,
                 .codec = *CodecNamed(spec.codec)};
+  if (spec.keep_bits && layout.codec == Codec::kZstd) layout.codec = Codec::kZstdOfDifferences;
   std::ranges::copy(spec.chunks, layout.chunk_shape.begin());
   return layout;
 }

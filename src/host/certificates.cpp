@@ -39,6 +39,30 @@ class Certificate {
                                     0) == 1);
   }
 
+  static Result<Certificate> Parse(const Identity& identity) {
+    const auto open = [](const std::string& text) {
+      return Owned<BIO, BIO_free>(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+    };
+    char no_password = 0;  // Or OpenSSL would ask for one.
+    Certificate parsed;
+    parsed.x509_.reset(
+        PEM_read_bio_X509(open(identity.certificate).get(), nullptr, nullptr, &no_password));
+    parsed.key_.reset(
+        PEM_read_bio_PrivateKey(open(identity.key).get(), nullptr, nullptr, &no_password));
+    X509* x509 = parsed.x509_.get();
+    if (x509 == nullptr || !parsed.key_ || X509_check_private_key(x509, parsed.key_.get()) != 1) {
+      return Error(Code::kInvalidArgument, "the authority's key or certificate is unusable: {}",
+                   TakeOpenSslError());
+    }
+    if (X509_check_ca(x509) != 1 || X509_get0_subject_key_id(x509) == nullptr ||
+        EVP_PKEY_is_a(parsed.key_.get(), "EC") != 1 ||
+        X509_cmp_current_time(X509_get0_notAfter(x509)) <= 0) {
+      return Status(Code::kInvalidArgument,
+                    "the authority has expired, or is not one that `upwell init` made");
+    }
+    return parsed;
+  }
+
   void Extend(const Certificate& issuer, int kind, const std::string& value) {
     X509V3_CTX context{};
     X509V3_set_ctx(&context, issuer.x509_.get(), x509_.get(), nullptr, nullptr, 0);
@@ -59,6 +83,8 @@ class Certificate {
   }
 
  private:
+  Certificate() = default;
+
   static std::string Text(BIO* memory) {
     char* data = nullptr;
     const auto size = static_cast<std::size_t>(BIO_get_mem_data(memory, &data));
@@ -84,15 +110,20 @@ Result<std::string> AlternativeNames(const std::vector<std::string>& hosts) {
   return fmt::to_string(fmt::join(names, ","));
 }
 
-}  // namespace
-
-Result<IssuedIdentities> IssueCertificates(const std::vector<CertificateRequest>& requests) {
+Identity NewAuthority() {
   Certificate authority("Upwell cluster authority");
   authority.Extend(authority, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   authority.Extend(authority, NID_key_usage, "critical,keyCertSign");
   authority.Extend(authority, NID_subject_key_identifier, "hash");
-  IssuedIdentities identities{authority.SignBy(authority)};
+  return authority.SignBy(authority);
+}
 
+}  // namespace
+
+Result<IssuedIdentities> IssueCertificates(const std::vector<CertificateRequest>& requests,
+                                           const std::optional<Identity>& given_authority) {
+  IssuedIdentities identities{given_authority ? *given_authority : NewAuthority()};
+  UPWELL_LET(authority, Certificate::Parse(identities.authority));
   for (const CertificateRequest& request : requests) {
     UPWELL_LET(names, AlternativeNames(request.hosts));
     Certificate leaf(request.name);

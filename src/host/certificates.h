@@ -1,6 +1,7 @@
 // Makes keys and X.509 certificates.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -25,7 +26,8 @@ struct IssuedIdentities {
   std::vector<Identity> issued;  // In the order of the requests.
 };
 
-// Makes a new authority, and has it sign a new key for each request.
-Result<IssuedIdentities> IssueCertificates(const std::vector<CertificateRequest>& requests);
+// Has the authority, or else a new one, sign a new key for each request.
+Result<IssuedIdentities> IssueCertificates(const std::vector<CertificateRequest>& requests,
+                                           const std::optional<Identity>& given_authority);
 
 }  // namespace upwell

@@ -18,6 +18,7 @@
 #include "base/status.h"
 #include "host/address.h"
 #include "host/certificates.h"
+#include "host/paths.h"
 #include "host/posix.h"
 
 namespace upwell {
@@ -28,6 +29,7 @@ namespace fs = std::filesystem;
 constexpr std::size_t kMinTokenBytes = 16;
 constexpr std::size_t kMaxTokenBytes = 1024;
 constexpr const char* kTokenFile = "token";
+constexpr const char* kInheritedFile = "inherited";
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";  // Windows editors add it.
 
 struct Role {
@@ -59,35 +61,6 @@ std::string NewToken() {
   std::array<unsigned char, 32> secret{};
   UPWELL_CHECK(getentropy(secret.data(), secret.size()) == 0, "the kernel gave no random bytes");
   return fmt::format("{:02x}\n", fmt::join(secret, ""));
-}
-
-// By path below the credentials directory.
-Result<std::map<fs::path, std::string>> PlanFiles(const CredentialsPlan& plan) {
-  std::vector<std::string> etcd_hosts = {"localhost", "127.0.0.1", "::1"};
-  etcd_hosts.insert(etcd_hosts.end(), plan.etcd_hosts.begin(), plan.etcd_hosts.end());
-  UPWELL_LET(identities,
-             IssueCertificates({{"etcd", "serverAuth,clientAuth", etcd_hosts},
-                                {"upwell", "clientAuth", {}},
-                                {"Upwell node", "serverAuth", {kNodeCertificateName}}}));
-
-  std::map<fs::path, std::string> files;
-  auto add = [&](const TlsFiles& paths, const Identity& identity) {
-    files[paths.authority] = identities.authority.certificate;
-    files[paths.certificate] = identity.certificate;
-    files[paths.key] = identity.key;
-  };
-  add(FilesIn("authority"), identities.authority);
-  add(FilesIn("etcd"), identities.issued[0]);
-  add(FilesIn("node", "etcd-"), identities.issued[1]);
-  if (plan.tls) add(FilesIn("node"), identities.issued[2]);
-  files[fs::path("node") / kTokenFile] = NewToken();
-  for (const Role& role : kClientRoles) {
-    const std::string token = NewToken();
-    files[fs::path(role.name) / kTokenFile] = token;
-    files[AcceptedTokenFile("node", role)] = token;
-    if (plan.tls) files[FilesIn(role.name).authority] = identities.authority.certificate;
-  }
-  return files;
 }
 
 Status WriteSecret(const fs::path& path, const std::string& text) {
@@ -133,6 +106,47 @@ Result<std::string> ReadToken(const fs::path& path) {
   return text;
 }
 
+// By path below the credentials directory.
+Result<std::map<fs::path, std::string>> PlanFiles(const CredentialsPlan& plan) {
+  std::vector<std::string> etcd_hosts = {"localhost", "127.0.0.1", "::1"};
+  etcd_hosts.insert(etcd_hosts.end(), plan.etcd_hosts.begin(), plan.etcd_hosts.end());
+  std::optional<Identity> authority;
+  if (!plan.keep.empty()) {
+    const TlsFiles kept = FilesIn(plan.keep / "authority");
+    UPWELL_TRY(CheckPrivate(kept.key));
+    UPWELL_LET(certificate, ReadWholeFile(kept.certificate));
+    UPWELL_LET(key, ReadWholeFile(kept.key));
+    authority = {certificate, key};
+  }
+  UPWELL_LET(identities, IssueCertificates({{"etcd", "serverAuth,clientAuth", etcd_hosts},
+                                            {"upwell", "clientAuth", {}},
+                                            {"Upwell node", "serverAuth", {kNodeCertificateName}}},
+                                           authority));
+
+  std::map<fs::path, std::string> files;
+  auto add = [&](const TlsFiles& paths, const Identity& identity) {
+    files[paths.authority] = identities.authority.certificate;
+    files[paths.certificate] = identity.certificate;
+    files[paths.key] = identity.key;
+  };
+  add(FilesIn("authority"), identities.authority);
+  add(FilesIn("etcd"), identities.issued[0]);
+  add(FilesIn("node", "etcd-"), identities.issued[1]);
+  if (plan.tls) add(FilesIn("node"), identities.issued[2]);
+  files[fs::path("node") / kTokenFile] = NewToken();
+  for (const Role& role : kClientRoles) {
+    std::string token = NewToken();
+    if (!plan.keep.empty()) {
+      UPWELL_LET(kept, ReadToken(plan.keep / role.name / kTokenFile));
+      token = kept + "\n";
+    }
+    files[fs::path(role.name) / kTokenFile] = token;
+    files[AcceptedTokenFile("node", role)] = token;
+    if (plan.tls) files[FilesIn(role.name).authority] = identities.authority.certificate;
+  }
+  return files;
+}
+
 // Where a link to the credentials for `address` is, or would be.
 Result<fs::path> AnnouncementFor(const std::string& address) {
   UPWELL_LET(parsed, ParseAddress(address));
@@ -153,6 +167,31 @@ Result<std::string> DeriveNodeToken(const Credentials& node) {
   return absl::BytesToHexString(Sha256(secrets));
 }
 
+std::string NamedByEnvironment() {
+  const char* named = std::getenv("UPWELL_CREDENTIALS");
+  return named != nullptr ? named : "";
+}
+
+Result<Credentials> LoadNamed(const std::string& typed) {
+  UPWELL_LET(directory, ExpandPath(typed));
+  return LoadCredentials(directory);
+}
+
+std::string Fingerprint(const std::string& named) {
+  const auto credentials = LoadNamed(named);
+  return absl::BytesToHexString(Sha256(named + (credentials.ok() ? credentials->token : "")));
+}
+
+// Whether what the environment names is known to be for another cluster than the announced one.
+bool IsForAnotherCluster(const std::string& named, const fs::path& announced) {
+  const auto inherited = ReadWholeFile(announced / kInheritedFile);
+  if (inherited.ok() && *inherited == Fingerprint(named)) return true;
+  const auto theirs = LoadNamed(named);
+  const auto own = LoadCredentials(announced);
+  return theirs.ok() && own.ok() && !theirs->authority.empty() &&
+         theirs->authority != own->authority;
+}
+
 // Whole or not at all.
 Status WriteDirectory(const fs::path& directory, const std::map<fs::path, std::string>& files) {
   std::error_code ignored;
@@ -171,6 +210,8 @@ Status WriteDirectory(const fs::path& directory, const std::map<fs::path, std::s
 
 Status GenerateCredentials(const fs::path& directory, const CredentialsPlan& plan) {
   UPWELL_LET(files, PlanFiles(plan));
+  if (const std::string named = NamedByEnvironment(); plan.will_be_announced && !named.empty())
+    files[fs::path("admin") / kInheritedFile] = Fingerprint(named);
   return WriteDirectory(directory, files);
 }
 
@@ -229,17 +270,18 @@ Result<Credentials> LoadCredentials(const fs::path& role_directory) {
 
 Result<Credentials> FindCredentials(const std::string& role_directory,
                                     const std::vector<std::string>& addresses) {
-  if (!role_directory.empty()) return LoadCredentials(role_directory);
-  if (const char* named = std::getenv("UPWELL_CREDENTIALS"); named != nullptr && *named != '\0') {
-    return LoadCredentials(named);
-  }
+  if (role_directory == kNoCredentials) return Credentials{.same_user = true};
+  if (!role_directory.empty()) return LoadNamed(role_directory);
+  const std::string named = NamedByEnvironment();
   for (const std::string& address : addresses) {
     const auto announced = AnnouncementFor(address);
     if (!announced.ok() || !Exists(*announced)) continue;
+    if (!named.empty() && !IsForAnotherCluster(named, *announced)) break;
     auto credentials = LoadCredentials(*announced);
     if (credentials.ok()) credentials->same_user = true;
     return credentials;
   }
+  if (!named.empty()) return LoadNamed(named);
   if (const char* home = std::getenv("HOME"); home != nullptr) {
     const fs::path usual = fs::path(home) / ".config/upwell/credentials";
     if (Exists(usual)) return LoadCredentials(usual);

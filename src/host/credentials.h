@@ -31,6 +31,10 @@ struct Credentials {
 struct CredentialsPlan {
   bool tls = true;                      // Among clients and nodes. etcd always gets mutual TLS.
   std::vector<std::string> etcd_hosts;  // Names or IP addresses, besides loopback.
+  bool will_be_announced = false;  // Notes that today's $UPWELL_CREDENTIALS are another cluster's.
+  // Earlier credentials, whose authority and clients' tokens stay good. Nodes and etcd get new
+  // keys.
+  std::filesystem::path keep = {};
 };
 
 // Makes `directory`, private to this user, whole or not at all. It holds one directory for each
@@ -52,7 +56,10 @@ Result<Credentials> LoadCredentials(const std::filesystem::path& role_directory)
 
 // A client's credentials for the cluster at `addresses`. The first of these that is set or exists:
 // `role_directory`, $UPWELL_CREDENTIALS, what this user announced for one of the addresses,
-// ~/.config/upwell/credentials. With none of them, the default.
+// ~/.config/upwell/credentials. With none of them, the default. An announced cluster passes over
+// $UPWELL_CREDENTIALS if they trust another authority, or were set already when it was made.
+// `kNoCredentials` is for this user's own nodes without TLS, whose token the caller has.
+inline constexpr const char* kNoCredentials = "/dev/null";
 Result<Credentials> FindCredentials(const std::string& role_directory,
                                     const std::vector<std::string>& addresses);
 

@@ -35,39 +35,15 @@ constexpr std::size_t kMadeAtOnceBytes = 64 * kKiB;
 constexpr std::size_t kTailBytes = 64 * kKiB;
 // The most of a message that TLS may have taken from the socket and not yet handed on.
 constexpr std::size_t kHeldBackBytes = 32 * kKiB;
-// A peer that moves a message more slowly than this uses up its `stall_limit`.
+// A peer that holds a message up spends its `stall_limit`, and earns it back by the byte.
 constexpr Duration kPatiencePerByte = Duration(1s) / (64 * kKiB);
-// While others wait, a peer may be silent this long: more than TCP takes to resend a lost packet.
-constexpr Duration kHurriedStallLimit = 450ms;
-constexpr Duration kHurryPeriod = 50ms;
-
-// How much longer a peer may hold up a message. Waiting spends it, and progress earns it back.
-class Patience {
- public:
-  // Endless if there is no limit.
-  explicit Patience(std::optional<Duration> limit) : limit_(limit), left_(limit.value_or(0ns)) {}
-
-  void Earn(std::size_t bytes) {
-    if (limit_) left_ = std::min<Duration>(*limit_, left_ + bytes * kPatiencePerByte);
-  }
-
-  // Also ends at `look_again`.
-  Task<Status> Wait(Signal& progress, MonotonicTime look_again) {
-    if (!limit_) {
-      co_await progress.Wait();
-      co_return Status();
-    }
-    if (left_ == 0ns) co_return Error(Code::kUnavailable, "the other side stalled in a message");
-    const MonotonicTime deadline = Now() + left_;
-    co_await progress.Wait(std::min(deadline, look_again));
-    left_ = std::max(deadline - Now(), 0ns);
-    co_return Status();
-  }
-
- private:
-  std::optional<Duration> limit_;
-  Duration left_;
-};
+constexpr Duration kLookPeriod = 50ms;
+// More than TCP takes to resend a lost packet.
+constexpr Duration kQuiet = 450ms;
+// A peer whose packets still move is late, not stopped, and only one that drips runs out.
+constexpr int kLenienceWhileMoving = 16;
+// One that refuses to read, while others wait for the memory, has mostly been stopped.
+constexpr int kHasteWhileOthersWait = 8;
 
 using Parts = absl::InlinedVector<iovec, kUsualParts>;
 
@@ -103,10 +79,8 @@ class FramedConnection final : public Connection {
   Task<Result<MessageHead>> ReceiveHead() override;
   Task<Result<Bytes>> ReceiveCells() override;
   Tripwire SetTripwire() override { return stream_->socket()->SetTripwire(); }
+  PathState Path() const override { return stream_->socket()->Path(); }
   std::string PeerAddress() const override { return stream_->PeerAddress(); }
-  bool IsLocal() const override {
-    return stream_->socket() != nullptr && stream_->socket()->IsLocal();
-  }
   void HurryWhile(const std::function<bool()>& others_wait) override { others_wait_ = others_wait; }
 
  private:
@@ -135,10 +109,10 @@ class FramedConnection final : public Connection {
   };
 
   bool accepted() const { return options_.head_room != nullptr; }
-  Patience FreshPatience() const {
-    return Patience(accepted() ? std::optional(options_.stall_limit) : std::nullopt);
+  void Earn(Duration& patience, std::size_t bytes) const {
+    patience = std::min<Duration>(options_.stall_limit, patience + bytes * kPatiencePerByte);
   }
-  Task<Status> AwaitPeer(Patience& patience);
+  Task<Status> AwaitPeer(Duration& patience, BulkMover::Direction direction);
   Status Fail(const Status& cause);
 
   bool IsBulk(std::size_t bytes) const {
@@ -188,22 +162,29 @@ class FramedConnection final : public Connection {
   Scope scope_;
 };
 
-Task<Status> FramedConnection::AwaitPeer(Patience& patience) {
-  if (!others_wait_ || stream_->socket() == nullptr) {
-    co_return co_await patience.Wait(stream_->changed(), kNever);
+Task<Status> FramedConnection::AwaitPeer(Duration& patience, BulkMover::Direction direction) {
+  if (!accepted()) {
+    co_await stream_->changed().Wait();
+    co_return Status();
   }
-  const MonotonicTime look_again = Now() + kHurryPeriod;
-  UPWELL_CO_TRY(co_await patience.Wait(stream_->changed(), look_again));
-  if (Now() >= look_again && !lent_ && others_wait_() &&
-      stream_->socket()->QuietFor() >= kHurriedStallLimit) {
-    co_return Error(Code::kUnavailable, "the other side stalled while others waited");
+  if (patience <= 0ns) co_return Error(Code::kUnavailable, "the other side stalled in a message");
+  const MonotonicTime began = Now();
+  const bool moved = co_await stream_->changed().Wait(began + kLookPeriod);
+  // Any more was this thread's own delay.
+  const Duration waited = std::min(Now() - began, kLookPeriod);
+  if (moved || lent_ || stream_->socket()->QuietFor() < kQuiet) {
+    patience -= waited / kLenienceWhileMoving;
+  } else if (direction == BulkMover::Direction::kSend && others_wait_ && others_wait_()) {
+    patience -= waited * kHasteWhileOthersWait;
+  } else {
+    patience -= waited;
   }
   co_return Status();
 }
 
 Status FramedConnection::Fail(const Status& cause) {
   if (failure_.ok()) {
-    failure_ = Status(Code::kUnavailable, cause.message());
+    failure_ = Status(Code::kUnavailable, cause.message(), cause.cause());
     if (!lent_) queue_.clear();
     stream_->Shutdown();
     stream_->changed().NotifyAll();
@@ -252,7 +233,7 @@ void FramedConnection::Queue(Outgoing message, std::size_t cell_bytes) {
 
 Task<> FramedConnection::SendQueued() {
   while (failure_.ok()) {
-    Patience patience = FreshPatience();
+    Duration patience = options_.stall_limit;
     std::size_t granted = 0;
     std::optional<BulkMover::Transfer> bulk;
     while (!queue_.empty() && failure_.ok()) {
@@ -284,15 +265,15 @@ Task<> FramedConnection::SendQueued() {
       }
       if (written != 0) {
         granted -= std::min(granted, written);
-        patience.Earn(written);
+        Earn(patience, written);
         if (!queue_.empty()) co_await Yield();
       } else if (failure_.ok()) {
         wanted_back_ = wanted_back_ || lent_;
-        const Status waited = co_await AwaitPeer(patience);
+        const Status waited = co_await AwaitPeer(patience, BulkMover::Direction::kSend);
         if (!waited.ok()) std::ignore = Fail(waited);
         // What they are made from is counted nowhere, and must not stay behind a slow peer.
         for (Outgoing& message : queue_) {
-          if (Now() - message.queued >= kHurryPeriod) message.Make(/*leaves=*/false);
+          if (Now() - message.queued >= kLookPeriod) message.Make(/*leaves=*/false);
         }
       }
     }
@@ -394,7 +375,7 @@ Task<Status> FramedConnection::Fill(std::span<std::byte> target, bool starts_mes
   absl::Cleanup cancelled = [&] {
     std::ignore = Fail(Error(Code::kUnavailable, "a receive was cancelled"));
   };
-  Patience patience = FreshPatience();
+  Duration patience = options_.stall_limit;
   std::optional<BulkMover::Transfer> bulk;
   if (IsBulk(target.size())) bulk.emplace(*options_.mover);
   std::size_t this_turn = 0;
@@ -403,12 +384,12 @@ Task<Status> FramedConnection::Fill(std::span<std::byte> target, bool starts_mes
     const bool may_lend =
         options_.mover != nullptr && !lent_ && read_ahead_.empty() && stream_->socket()->readable();
     // In a burst, one small read after another would keep the stream from its answers.
-    const bool elsewhere =
-        may_lend && (far_to_go ? options_.mover->Pays() : !sending_ && IsInBurst());
+    const bool heavy = far_to_go || (may_lend && !received_any_ && stream_->AwaitsHandshake());
+    const bool elsewhere = may_lend && (heavy ? options_.mover->Pays() : !sending_ && IsInBurst());
     Result<std::size_t> got = 0;
     if (elsewhere) {
       got = co_await ReadElsewhere(target.first(std::min(target.size(), BulkMover::kTurnBytes)),
-                                   !far_to_go);
+                                   !heavy);
     } else if (!lent_) {
       got = ReadSome(target.first(std::min(target.size(), kBytesPerTurn)));
     } else {
@@ -418,7 +399,7 @@ Task<Status> FramedConnection::Fill(std::span<std::byte> target, bool starts_mes
     if (*got != 0 || elsewhere) {
       starts_message = starts_message && *got == 0;
       target = target.subspan(*got);
-      patience.Earn(*got);
+      Earn(patience, *got);
       this_turn += *got;
       if (this_turn < kBytesPerTurn || target.empty()) continue;
       co_await Yield();
@@ -428,7 +409,8 @@ Task<Status> FramedConnection::Fill(std::span<std::byte> target, bool starts_mes
       if (!failure_.ok()) break;
       if (starts_message) {
         co_await stream_->changed().Wait();
-      } else if (const Status waited = co_await AwaitPeer(patience); !waited.ok()) {
+      } else if (const Status waited = co_await AwaitPeer(patience, BulkMover::Direction::kReceive);
+                 !waited.ok()) {
         co_return Fail(waited);
       }
     }

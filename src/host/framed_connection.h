@@ -17,7 +17,7 @@ struct FramingOptions {
   CappedLink* capped_link = nullptr;
   // Null: the loop moves every byte itself. Otherwise the stream must have a socket.
   BulkMover* mover = nullptr;
-  // On the accepting side, the longest that the peer may hold up a message.
+  // On the accepting side, how long a peer may stop in the middle of a message.
   Duration stall_limit = 8s;
   Bytes (*allocate_cells)(std::size_t size) = Bytes::Allocate;
 };

@@ -14,17 +14,24 @@ namespace {
 constexpr std::size_t kHugePageBytes = 2 * kMiB;
 constexpr std::size_t kMaxPooledBytes = ReadBuffers::kPoolBytes / 4;
 
+// Not `aligned_alloc`: conda-forge's jemalloc lacks it, and so would have to free glibc's memory.
+std::byte* AllocatePool() {
+  void* pool = nullptr;
+  UPWELL_CHECK(posix_memalign(&pool, kHugePageBytes, ReadBuffers::kPoolBytes) == 0,
+               "cannot allocate {} bytes", ReadBuffers::kPoolBytes);
+  return static_cast<std::byte*>(pool);
+}
+
 }  // namespace
 
-ReadBuffers::ReadBuffers()
-    : pool_(static_cast<std::byte*>(std::aligned_alloc(kHugePageBytes, kPoolBytes)), std::free) {
-  UPWELL_CHECK(pool_ != nullptr, "cannot allocate {} bytes", kPoolBytes);
+ReadBuffers::ReadBuffers() : pool_(AllocatePool(), std::free) {
   madvise(pool_.get(), kPoolBytes, MADV_HUGEPAGE);  // Refused where there are no huge pages.
 }
 
 ReadBuffers& ReadBuffers::OfProcess() {
-  static const auto kBuffers = std::make_shared<ReadBuffers>();
-  return *kBuffers;
+  // Never destroyed, since other threads may read while the process exits.
+  static const auto& buffers = *new auto(std::make_shared<ReadBuffers>());
+  return *buffers;
 }
 
 // The lowest room first, so that a lightly used pool has only one page resident.

@@ -1,11 +1,12 @@
 #include "host/shared_pools.h"
 
 #include <pthread.h>
-#include <sched.h>
 
 #include <algorithm>
 #include <atomic>
 #include <memory>
+
+#include "host/cores.h"
 
 namespace upwell {
 namespace {
@@ -24,7 +25,7 @@ struct Pools {
 // Never destroyed: work may be running at exit, and a forked child has none of the threads.
 std::atomic<Pools*> shared = nullptr;
 
-[[maybe_unused]] const int kForkHandler =
+[[maybe_unused]] const int kForgetsPoolsAtFork =
     pthread_atfork(nullptr, nullptr, [] { shared = nullptr; });
 
 Pools& SharedPools() {
@@ -35,12 +36,6 @@ Pools& SharedPools() {
 }
 
 }  // namespace
-
-std::size_t UsableCores() {
-  cpu_set_t allowed;
-  // The call fails only if the machine has more processors than the set can hold.
-  return sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : CPU_SETSIZE;
-}
 
 ThreadPool& WorkThreads() { return SharedPools().work; }
 

@@ -1,14 +1,9 @@
 // The threads that all event loops of a process share.
 #pragma once
 
-#include <cstddef>
-
 #include "host/thread_pool.h"
 
 namespace upwell {
-
-// How many processors this process may run on.
-std::size_t UsableCores();
 
 // Each has up to one thread for each usable core. A forked child gets pools of its own.
 // Checksums, codecs and copies.

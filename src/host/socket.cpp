@@ -32,7 +32,8 @@ Result<std::size_t> Socket::Read(std::span<std::byte> buffer) {
   if (reads_) ++*reads_;
   const ssize_t got = recv(fd(), buffer.data(), buffer.size(), 0);
   if (reads_ && got < 0 && errno == EAGAIN) --*reads_;
-  if (got == 0) return Error(Code::kUnavailable, "{}", kClosedInOrder);
+  if (got == 0)
+    return Status(Code::kUnavailable, "the other side closed it", Cause::kClosedInOrder);
   if (got < 0 && errno != EAGAIN) return SystemError(Code::kUnavailable, "receive");
   // A short read has emptied the socket, which saves the call that would only say so.
   if (got == std::ssize(buffer)) readiness_.readable = true;
@@ -51,10 +52,21 @@ Result<std::size_t> Socket::Write(std::span<const iovec> parts) {
   return std::max<ssize_t>(put, 0);
 }
 
-Duration Socket::QuietFor() const {
+static tcp_info InfoOf(int fd) {
   tcp_info info{};
   socklen_t size = sizeof info;
-  if (getsockopt(fd(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
+PathState Socket::Path() const {
+  const tcp_info info = InfoOf(fd());
+  return {info.tcpi_last_data_recv * 1ms, info.tcpi_retransmits != 0};
+}
+
+Duration Socket::QuietFor() const {
+  const tcp_info info = InfoOf(fd());
+  if (info.tcpi_retransmits != 0) return {};
   return std::min(info.tcpi_last_data_sent, info.tcpi_last_data_recv) * 1ms;
 }
 
@@ -108,12 +120,6 @@ static std::pair<std::string, std::string> EndOf(int fd, decltype(&getpeername) 
 std::string Socket::PeerAddress() const {
   const auto [host, port] = EndOf(fd(), getpeername);
   return host.empty() ? "" : host + ":" + port;
-}
-
-bool Socket::IsLocal() const {
-  const std::string peer = EndOf(fd(), getpeername).first;
-  return peer == EndOf(fd(), getsockname).first || peer.starts_with("127.") ||
-         peer.starts_with("[::ffff:127.");
 }
 
 }  // namespace upwell

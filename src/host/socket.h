@@ -28,6 +28,8 @@ class ByteStream {
   virtual void Shutdown() = 0;
   // "host:port" in numbers. Empty if the stream has ended.
   virtual std::string PeerAddress() const = 0;
+  // Whether the next `Read` may have to do a handshake's arithmetic.
+  virtual bool AwaitsHandshake() const { return false; }
   // What carries it, if that is a socket.
   virtual Socket* socket() { return nullptr; }
 };
@@ -44,8 +46,6 @@ class Socket final : public ByteStream {
   Signal& changed() override { return readiness_.changed; }
   void Shutdown() override;
   std::string PeerAddress() const override;
-  // Whether both ends have one address, or the other has a loopback address.
-  bool IsLocal() const;
   Socket* socket() override { return this; }
 
   int fd() const { return fd_.get(); }
@@ -53,8 +53,9 @@ class Socket final : public ByteStream {
   bool readable() const { return readiness_.readable || readiness_.hung_up; }
   bool writable() const { return readiness_.writable || readiness_.hung_up; }
 
-  // How long ago the kernel last sent or received any data. For a peer that merely reads or writes
-  // slowly, that is much more recent than the last `changed`.
+  PathState Path() const;
+  // How long the kernel has had no data to send, resend or receive. For a peer that is merely slow,
+  // that is much less than the time since the last `changed`.
   Duration QuietFor() const;
 
   Tripwire SetTripwire();

@@ -56,12 +56,18 @@ Fd MakeSocket(const addrinfo& endpoint) {
   return fd;
 }
 
+Status DialError(const std::string& address) {
+  const Cause cause = errno == ECONNREFUSED ? Cause::kRefused : Cause::kOther;
+  return {Code::kUnavailable, SystemError(Code::kUnavailable, "connect to", address).message(),
+          cause};
+}
+
 Task<Result<std::unique_ptr<ByteStream>>> Dial(Poller& poller, const addrinfo& endpoint,
                                                const std::string& address, bool same_user) {
   Fd fd = MakeSocket(endpoint);
   if (!fd.valid() ||
       (connect(fd.get(), endpoint.ai_addr, endpoint.ai_addrlen) != 0 && errno != EINPROGRESS)) {
-    co_return SystemError(Code::kUnavailable, "connect to", address);
+    co_return DialError(address);
   }
   UPWELL_CO_LET(socket, Socket::Watch(poller, std::move(fd)));
   co_await socket->changed().Wait();
@@ -69,7 +75,7 @@ Task<Result<std::unique_ptr<ByteStream>>> Dial(Poller& poller, const addrinfo& e
   socklen_t size = sizeof error;
   getsockopt(socket->fd(), SOL_SOCKET, SO_ERROR, &error, &size);
   errno = error;
-  if (error != 0) co_return SystemError(Code::kUnavailable, "connect to", address);
+  if (error != 0) co_return DialError(address);
   if (same_user && LeadsToAnotherUser(socket->fd())) {
     co_return Error(Code::kUnavailable, "another user is listening on {}", address);
   }

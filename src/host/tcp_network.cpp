@@ -1,9 +1,11 @@
 #include "host/tcp_network.h"
 
+#include <unistd.h>
+
 #include "base/limits.h"
 #include "base/status.h"
+#include "host/cores.h"
 #include "host/framed_connection.h"
-#include "host/shared_pools.h"
 #include "host/tcp.h"
 #include "host/tls.h"
 #include "wire/envelope.h"
@@ -28,12 +30,16 @@ class TcpListener final : public Listener {
 
   Task<Result<std::unique_ptr<Connection>>> Accept() override {
     UPWELL_CO_LET(stream, co_await streams_->Accept());
+    // The kernel gives out the lowest number that is free.
+    short_of_files_ = stream->socket()->fd() >= sysconf(_SC_OPEN_MAX) / 2;
     co_return MakeFramedConnection(std::move(stream), framing_);
   }
+  bool IsShortOfFiles() const override { return short_of_files_; }
 
  private:
   std::unique_ptr<StreamListener> streams_;
   FramingOptions framing_;
+  bool short_of_files_ = false;
 };
 
 class TcpNetwork final : public Network {
@@ -48,8 +54,9 @@ class TcpNetwork final : public Network {
     }
   }
 
-  Task<Result<std::unique_ptr<Connection>>> Connect(std::string address) override {
+  Task<Result<std::unique_ptr<Connection>>> Dial(std::string address, bool* reached) override {
     auto stream = co_await ConnectTcp(runtime_, poller_, address, options_.same_user);
+    *reached = stream.ok();
     if (stream.ok() && options_.tls)
       stream = co_await ConnectTls(*options_.tls, std::move(*stream), {address});
     UPWELL_CO_TRY(stream);

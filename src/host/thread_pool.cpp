@@ -3,8 +3,15 @@
 #include <pthread.h>
 
 #include <csignal>
+#include <ctime>
 
 namespace upwell {
+namespace {
+
+constexpr std::size_t kLastingIdleThreads = 4;
+constexpr std::time_t kLongestIdleS = 2;
+
+}  // namespace
 
 ThreadPool::ThreadPool(const char* name, std::size_t max_threads)
     : name_(name), max_threads_(max_threads) {
@@ -26,13 +33,14 @@ void ThreadPool::Submit(std::function<void()> work) {
     const std::lock_guard lock(mutex_);
     queue_.push_back(std::move(work));
     if (queue_.size() > idle_ && threads_.size() < max_threads_) {
-      threads_.emplace_back([this] { Work(); });
+      const auto self = threads_.emplace(threads_.end());
+      *self = std::thread([this, self] { Work(self); });
     }
   }
   sem_post(&waiting_work_);
 }
 
-void ThreadPool::Work() {
+void ThreadPool::Work(std::list<std::thread>::iterator self) {
   sigset_t all;
   sigfillset(&all);
   pthread_sigmask(SIG_BLOCK, &all, nullptr);
@@ -40,12 +48,21 @@ void ThreadPool::Work() {
 
   std::unique_lock lock(mutex_);
   while (true) {
-    ++idle_;
+    const bool lasts = ++idle_ <= kLastingIdleThreads;
     lock.unlock();
-    while (sem_wait(&waiting_work_) != 0) continue;  // Interrupted, as by a debugger.
+    timespec until{};
+    clock_gettime(CLOCK_REALTIME, &until);
+    until.tv_sec += kLongestIdleS;
+    const int failed = lasts ? sem_wait(&waiting_work_) : sem_timedwait(&waiting_work_, &until);
     lock.lock();
     --idle_;
     if (stopping_) return;
+    if (failed != 0) {
+      if (lasts || !queue_.empty() || idle_ < kLastingIdleThreads) continue;
+      self->detach();
+      threads_.erase(self);
+      return;
+    }
     std::function<void()> work = std::move(queue_.front());
     queue_.pop_front();
     lock.unlock();

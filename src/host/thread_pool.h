@@ -12,8 +12,9 @@
 
 namespace upwell {
 
-// Starts a thread only when work finds none idle, up to a limit. Its threads take no signals.
-// Thread-safe. Whoever submits bounds the queue.
+// Starts a thread only when work finds none idle, up to a limit. Each keeps a stack and the
+// allocator's cache, so those of a burst end when it is over. They take no signals. Thread-safe.
+// Whoever submits bounds the queue.
 class ThreadPool {
  public:
   // `name` shows in `top`, and has at most 15 characters.
@@ -24,7 +25,7 @@ class ThreadPool {
   void Submit(std::function<void()> work);
 
  private:
-  void Work();
+  void Work(std::list<std::thread>::iterator self);
 
   const char* name_;
   const std::size_t max_threads_;

@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "base/crypto.h"
+#include "base/openssl_use.h"
 #include "base/status.h"
 #include "base/units.h"
 #include "host/openssl.h"
@@ -19,7 +20,7 @@ namespace upwell {
 
 class TlsContext {
  public:
-  Owned<SSL_CTX, SSL_CTX_free> settings;
+  Owned<SSL_CTX, FreeInOpenSsl<SSL_CTX, SSL_CTX_free>> settings;
   Owned<BIO_METHOD, BIO_meth_free> transport;
   // The last ticket from a node. Every node of its cluster accepts it in place of a certificate's
   // check, which is most of a handshake's cost.
@@ -43,7 +44,9 @@ class TlsStream final : public ByteStream {
  public:
   TlsStream(const TlsContext& context, std::unique_ptr<ByteStream> plain,
             std::string_view refusal = {})
-      : plain_(std::move(plain)), refusal_(refusal), ssl_(SSL_new(context.settings.get())) {
+      : plain_(std::move(plain)), refusal_(refusal) {
+    const OpenSslUse use;
+    ssl_.reset(SSL_new(context.settings.get()));
     BIO* transport = BIO_new(context.transport.get());
     UPWELL_CHECK(ssl_ && transport != nullptr, "{}", TakeOpenSslError());
     BIO_set_data(transport, this);
@@ -55,6 +58,7 @@ class TlsStream final : public ByteStream {
 
   // Gives whether the handshake is over.
   Result<bool> Handshake() {
+    const OpenSslUse use;
     if (SSL_is_init_finished(ssl()) != 0) return true;
     ERR_clear_error();
     const int outcome = SSL_do_handshake(ssl());
@@ -69,6 +73,7 @@ class TlsStream final : public ByteStream {
   }
 
   Result<std::size_t> Read(std::span<std::byte> buffer) override {
+    const OpenSslUse use;
     UPWELL_LET(ready, Handshake());
     if (!ready) return 0;
     if (SSL_is_server(ssl()) != 0) {
@@ -82,6 +87,7 @@ class TlsStream final : public ByteStream {
 
   // Bytes count as taken only once their records have left, so nothing lingers here unsent.
   Result<std::size_t> Write(std::span<const iovec> parts) override {
+    const OpenSslUse use;
     UPWELL_LET(ready, Handshake());
     if (!ready) return 0;
     std::size_t offered = 0;
@@ -93,6 +99,10 @@ class TlsStream final : public ByteStream {
     return outgoing_.empty() ? std::exchange(sealed_bytes_, 0) : 0;
   }
 
+  bool AwaitsHandshake() const override {
+    const OpenSslUse use;
+    return SSL_in_before(ssl()) != 0;
+  }
   Signal& changed() override { return plain_->changed(); }
   void Shutdown() override { plain_->Shutdown(); }
   std::string PeerAddress() const override { return plain_->PeerAddress(); }
@@ -177,13 +187,13 @@ class TlsStream final : public ByteStream {
   std::string outgoing_;
   std::size_t drained_bytes_ = 0;
   std::size_t sealed_bytes_ = 0;  // The plain bytes that `outgoing_` stands for.
-  Owned<SSL, SSL_free> ssl_;
+  Owned<SSL, FreeInOpenSsl<SSL, SSL_free>> ssl_;
 };
 
 // A connection that ends without a goodbye spoils its session, so each has a copy of its own.
 int KeepTicket(SSL* ssl, SSL_SESSION* session) {
   if (const auto* context = static_cast<const TlsContext*>(SSL_get_app_data(ssl)))
-    context->ticket = {SSL_SESSION_dup(session), SSL_SESSION_free};
+    context->ticket = {SSL_SESSION_dup(session), FreeInOpenSsl<SSL_SESSION, SSL_SESSION_free>};
   return 0;
 }
 
@@ -200,9 +210,34 @@ void IssueTickets(SSL_CTX* settings) {
   SSL_CTX_set_tlsext_ticket_keys(settings, keys.data() + (keys.size() - kKeyBytes), kKeyBytes);
 }
 
+std::unique_ptr<TlsStream> ClientStream(const TlsContext& context,
+                                        std::unique_ptr<ByteStream> plain, const TlsPeer& peer) {
+  const OpenSslUse use;
+  auto stream = std::make_unique<TlsStream>(context, std::move(plain));
+  SSL_set_connect_state(stream->ssl());
+  SSL_set_default_read_buffer_len(stream->ssl(), kReceiveBufferBytes);
+  SSL_set_verify(stream->ssl(), SSL_VERIFY_PEER, nullptr);
+  SSL_set1_host(stream->ssl(), peer.name.c_str());
+  if (peer.kind == TlsPeer::Kind::kEtcdGrpc) {
+    constexpr std::array<unsigned char, 3> kProtocols = {2, 'h', '2'};
+    SSL_set_alpn_protos(stream->ssl(), kProtocols.data(), kProtocols.size());
+  }
+  if (peer.kind == TlsPeer::Kind::kNode) {
+    SSL_set_app_data(stream->ssl(), &context);
+    if (const auto ticket = context.ticket.load()) {
+      const Owned<SSL_SESSION, SSL_SESSION_free> own(SSL_SESSION_dup(ticket.get()));
+      SSL_set_session(stream->ssl(), own.get());
+    }
+  } else {
+    SSL_set_min_proto_version(stream->ssl(), TLS1_2_VERSION);  // The newest that etcd 3.4 has.
+  }
+  return stream;
+}
+
 }  // namespace
 
 Result<std::shared_ptr<const TlsContext>> LoadTlsContext(const TlsFiles& files) {
+  const OpenSslUse use;
   auto context = std::make_shared<TlsContext>();
   context->settings.reset(SSL_CTX_new(TLS_method()));
   context->transport.reset(BIO_meth_new(BIO_TYPE_SOURCE_SINK, "upwell"));
@@ -247,6 +282,7 @@ Result<std::shared_ptr<const TlsContext>> LoadTlsContext(const TlsFiles& files) 
 
 std::unique_ptr<ByteStream> AcceptTls(const TlsContext& context, std::unique_ptr<ByteStream> plain,
                                       std::string_view refusal) {
+  const OpenSslUse use;
   auto stream = std::make_unique<TlsStream>(context, std::move(plain), refusal);
   SSL_set_accept_state(stream->ssl());
   return stream;
@@ -255,25 +291,7 @@ std::unique_ptr<ByteStream> AcceptTls(const TlsContext& context, std::unique_ptr
 Task<Result<std::unique_ptr<ByteStream>>> ConnectTls(const TlsContext& context,
                                                      std::unique_ptr<ByteStream> plain,
                                                      TlsPeer peer) {
-  auto stream = std::make_unique<TlsStream>(context, std::move(plain));
-  SSL_set_connect_state(stream->ssl());
-  SSL_set_default_read_buffer_len(stream->ssl(), kReceiveBufferBytes);
-  SSL_set_verify(stream->ssl(), SSL_VERIFY_PEER, nullptr);
-  SSL_set1_host(stream->ssl(), peer.name.c_str());
-  if (peer.kind == TlsPeer::Kind::kEtcdGrpc) {
-    constexpr std::array<unsigned char, 3> kProtocols = {2, 'h', '2'};
-    SSL_set_alpn_protos(stream->ssl(), kProtocols.data(), kProtocols.size());
-  }
-  if (peer.kind == TlsPeer::Kind::kNode) {
-    SSL_set_app_data(stream->ssl(), &context);
-    if (const auto ticket = context.ticket.load()) {
-      const Owned<SSL_SESSION, SSL_SESSION_free> own(SSL_SESSION_dup(ticket.get()));
-      SSL_set_session(stream->ssl(), own.get());
-    }
-  } else {
-    SSL_set_min_proto_version(stream->ssl(), TLS1_2_VERSION);  // The newest that etcd 3.4 has.
-  }
-
+  auto stream = ClientStream(context, std::move(plain), peer);
   Result<bool> done = stream->Handshake();
   for (; done.ok() && !*done; done = stream->Handshake()) co_await stream->changed().Wait();
   if (done.ok()) co_return std::unique_ptr<ByteStream>(std::move(stream));

@@ -79,7 +79,8 @@ Result<std::string> LocalCluster::Up(const Arguments& arguments,
   }
   if (!fs::exists(dir_ / "credentials")) {
     UPWELL_TRY(KillAll());  // Any that still run know only the lost secrets.
-    UPWELL_TRY(GenerateCredentials(dir_ / "credentials", {.tls = plan_.tls}));
+    UPWELL_TRY(
+        GenerateCredentials(dir_ / "credentials", {.tls = plan_.tls, .will_be_announced = true}));
   }
   UPWELL_TRY(SaveSettings(OnlySettings(arguments)));
   if (seed) {
@@ -176,14 +177,14 @@ Status LocalCluster::SaveSettings(const Arguments& changes) {
   if (fs::exists(ConfigPath())) saved = ReadConfigFile(ConfigPath(), "");
   UPWELL_TRY(saved);
   Arguments wanted = changes;
-  AnchorPaths(wanted, fs::current_path());
+  UPWELL_TRY(AnchorPaths(wanted, fs::current_path()));
   wanted.insert(saved->begin(), saved->end());
   if (wanted == *saved && fs::exists(ConfigPath())) return {};
 
   Arguments before = *saved;
   Arguments after = wanted;
-  AnchorPaths(before, dir_);
-  AnchorPaths(after, dir_);
+  UPWELL_TRY(AnchorPaths(before, dir_));
+  UPWELL_TRY(AnchorPaths(after, dir_));
   if (plan_.formed &&
       FoundingValues(*ParseSettings(before)) != FoundingValues(*ParseSettings(after))) {
     return Error(Code::kInvalidArgument,

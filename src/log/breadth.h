@@ -7,11 +7,12 @@
 
 namespace upwell {
 
-// The sum of the lengths of all but the ordering dimension. Shapes only grow, so it changes
-// whenever one of those does.
+// The sum of the lengths of all but the ordering dimension, and of the array's restarts. All of
+// them only grow, so it changes whenever one of them does.
 inline std::int64_t BreadthOf(const ArrayEntry& array) {
   const auto& shape = array.spec.shape;
-  return std::reduce(shape.begin(), shape.end()) - shape[array.layout->order_dim];
+  return std::reduce(shape.begin(), shape.end()) - shape[array.layout->order_dim] +
+         array.steps.restarts;
 }
 
 // No reader holds a step from this one on: the one that is being written, until it is whole or

@@ -4,7 +4,9 @@
 #include "grid/spec.h"
 #include "log/catalog_rules.h"
 #include "log/encoding.h"
+#include "log/references.h"
 #include "log/users.h"
+#include "log/windows.h"
 
 namespace upwell {
 
@@ -108,6 +110,12 @@ Status ArrayEntry::Admits(const Box& box) const {
   return {};
 }
 
+bool IsVariableOfGroup(const ArrayEntry& array) {
+  const std::size_t slash = array.spec.name.rfind('/');
+  return slash != std::string::npos && !array.spec.scalar && array.original == ArrayId{} &&
+         std::string_view(array.spec.name).substr(slash + 1) != array.spec.order;
+}
+
 std::shared_ptr<const ArrayEntry> Catalog::Find(ArrayId id) const {
   const auto* found = arrays.Get(id);
   return found == nullptr ? nullptr : *found;
@@ -153,7 +161,7 @@ void Catalog::Put(std::shared_ptr<const ArrayEntry> entry) {
   Remove(id);
   charge_bytes_ += ChargeFor(*entry);
   digest_ += DigestOf(*entry);
-  CountDims(entry->spec, 1);
+  CountDims(*entry, 1);
   names.Set(entry->spec.name, id);
   if (!entry->layouts.empty()) with_layouts_.Set(id, true);
   arrays.Set(id, std::move(entry));
@@ -164,7 +172,7 @@ void Catalog::Remove(ArrayId id) {
   if (!entry) return;
   charge_bytes_ -= ChargeFor(*entry);
   digest_ -= DigestOf(*entry);
-  CountDims(entry->spec, -1);
+  CountDims(*entry, -1);
   names.Erase(entry->spec.name);
   if (!entry->layouts.empty()) with_layouts_.Erase(id);
   arrays.Erase(id);
@@ -174,10 +182,14 @@ void Catalog::PutGroup(const std::string& name, std::shared_ptr<const Attributes
   if (const auto* old = groups.Get(name)) {
     charge_bytes_ -= ChargeFor(name, **old);
     digest_ -= DigestOf(name, **old);
+    if (const std::uint64_t id = GroupIdIn(**old); id != 0) group_names_.Erase(id);
+    if ((*old)->contains(kDueCyclesKey)) with_due_cycles_.Erase(name);
   }
   if (!attributes) return groups.Erase(name);
   charge_bytes_ += ChargeFor(name, *attributes);
   digest_ += DigestOf(name, *attributes);
+  if (const std::uint64_t id = GroupIdIn(*attributes); id != 0) group_names_.Set(id, name);
+  if (attributes->contains(kDueCyclesKey)) with_due_cycles_.Set(name, true);
   groups.Set(name, std::move(attributes));
 }
 
@@ -242,10 +254,22 @@ std::int64_t Catalog::UnnamedSnapshotsOf(const std::string& owner) const {
   return count == nullptr ? 0 : *count;
 }
 
-void Catalog::CountDims(const ArraySpec& spec, std::int64_t change) {
+void Catalog::CountDims(const ArrayEntry& array, std::int64_t change) {
+  const ArraySpec& spec = array.spec;
+  if ((array.withdrawn_from || !array.published.runs().empty()) && IsVariableOfGroup(array)) {
+    const std::int64_t length = spec.shape[array.layout->order_dim];
+    AddTo(running_, std::tuple(ParentOf(spec.name), spec.order, length), change);
+  }
   for (const std::size_t dim : SharedDimsOf(spec)) {
     AddTo(dim_lengths_, std::tuple(ParentOf(spec.name), spec.dims[dim], spec.shape[dim]), change);
   }
+}
+
+std::optional<std::int64_t> Catalog::LengthIn(const std::string& group,
+                                              const std::string& dim) const {
+  const auto first = dim_lengths_.lower_bound({group, dim, 0});
+  if (first == dim_lengths_.lower_bound({group, dim, INT64_MAX})) return std::nullopt;
+  return std::get<2>(first->first);
 }
 
 bool Catalog::DisagreesWithGroup(const ArraySpec& spec) const {

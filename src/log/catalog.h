@@ -13,6 +13,7 @@
 #include "grid/layout.h"
 #include "log/catalog_history.h"
 #include "log/packed_attributes.h"
+#include "log/reused_names.h"
 #include "log/second_layout.h"
 #include "log/source.pb.h"
 #include "upwell/array_spec.h"
@@ -29,6 +30,15 @@ struct Geometry {
   ArrayId id() const { return layout->array; }
   // The chunk's cells that lie within the shape.
   Box InsideOf(const ChunkKey& chunk) const;
+};
+
+// What log/step_rules.h keeps of an array's steps, from level 4 on.
+struct StepMarks {
+  RangeSet unwritten;         // Known to hold no cells. Others may hold none either.
+  RangeSet passed_over;       // Withdrawn, and before `ArrayEntry::withdrawn_from`.
+  RangeSet rewritten;         // Withdrawn, and written to since.
+  std::int64_t restarts = 0;  // These two are as in `ArrayInfo`.
+  bool late = false;
 };
 
 // Shared as a constant: an edit makes a new one.
@@ -49,7 +59,9 @@ struct ArrayEntry {
   std::optional<std::int64_t> withdrawn_from = {};  // As in `ArrayInfo`.
   // See `FirstUnleasedStep`. Not known for an array that was created below level 3.
   std::optional<std::int64_t> settled_steps = {};
-  Version first_grown{};  // The record that first changed its shape at level 3, if any has.
+  Version first_grown{};         // The record that first changed its shape at level 3, if any has.
+  bool length_unleased = false;  // No member's lease has ever spoken for its number of steps.
+  StepMarks steps = {};
 
   ArrayId id() const { return layout->array; }
   Geometry geometry() const;
@@ -70,6 +82,9 @@ struct ArrayEntry {
   Status Admits(const Box& box) const;
 };
 
+// Whether it lies in a group and has steps, of which it is not the coordinate.
+bool IsVariableOfGroup(const ArrayEntry& array);
+
 struct SnapshotEntry;
 
 // An array or a group. The other of the two is null.
@@ -86,6 +101,7 @@ class Catalog {
   PersistentMap<std::string, ArrayId> names;
   PersistentMap<std::string, std::shared_ptr<const Attributes>> groups;
   PersistentMap<std::string, std::shared_ptr<const SnapshotEntry>> snapshots;
+  EndedNames ended_names;
 
   // Null if there is none.
   std::shared_ptr<const ArrayEntry> Find(ArrayId id) const;
@@ -113,10 +129,14 @@ class Catalog {
 
   const CatalogHistory& history() const { return history_; }
   const PersistentMap<ArrayId, bool>& with_layouts() const { return with_layouts_; }
+  // By id. See log/references.h.
+  const PersistentMap<std::uint64_t, std::string>& group_names() const { return group_names_; }
+  // The groups that have `kDueCyclesKey`.
+  const PersistentMap<std::string, bool>& with_due_cycles() const { return with_due_cycles_; }
   // Leaves out the hidden copies that hold second layouts.
   std::size_t CountVisibleArrays() const;
   // Equal for equal catalogs. Takes constant time.
-  std::uint64_t digest() const { return digest_ + history_.digest(); }
+  std::uint64_t digest() const { return digest_ + history_.digest() + ended_names.digest(); }
   std::int64_t UnnamedSnapshotsOf(const std::string& owner) const;
 
   // What counts against `kMaxCatalogBytes`: its arrays and groups, and apart its snapshots.
@@ -125,12 +145,21 @@ class Catalog {
 
   // Requires one of its arrays. Whether another in its group gives a dimension another length.
   bool DisagreesWithGroup(const ArraySpec& spec) const;
+  // None if no array directly in the group has the dimension.
+  std::optional<std::int64_t> LengthIn(const std::string& group, const std::string& dim) const;
+  // Whether a variable that is directly in the group has so many steps along `dim`, and has
+  // published or withdrawn one.
+  bool IsRunning(const std::string& group, const std::string& dim, std::int64_t length) const {
+    return running_.contains({group, dim, length});
+  }
 
  private:
-  void CountDims(const ArraySpec& spec, std::int64_t change);
+  void CountDims(const ArrayEntry& array, std::int64_t change);
 
   CatalogHistory history_;
   PersistentMap<ArrayId, bool> with_layouts_;
+  PersistentMap<std::uint64_t, std::string> group_names_;
+  PersistentMap<std::string, bool> with_due_cycles_;
   std::uint64_t digest_ = 0;
   PersistentMap<std::string, std::int64_t> unnamed_snapshots_;  // How many, by owner.
   std::int64_t copies_ = 0;                                     // Snapshots that have one.
@@ -138,6 +167,7 @@ class Catalog {
   std::array<std::int64_t, 2> snapshot_bytes_{};
   // By group, dimension and length: how many arrays share it.
   PersistentMap<std::tuple<std::string, std::string, std::int64_t>, std::int64_t> dim_lengths_;
+  decltype(dim_lengths_) running_;  // The same for the arrays of `IsRunning`.
 };
 
 // Keeps some arrays readable as they were at one version.

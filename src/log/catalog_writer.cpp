@@ -67,6 +67,8 @@ Status AddEntries(const pb::Catalog& entries, Catalog& catalog) {
     }
     catalog.PutFormer(std::move(entry));
   }
+  for (int i = 1; i < entries.ended_names_size(); i += 2)
+    catalog.ended_names.Put(entries.ended_names(i - 1), Version{entries.ended_names(i)});
   return {};
 }
 
@@ -111,6 +113,10 @@ std::vector<std::uint64_t> EncodeChanges(const Catalog& base, const Catalog& cat
   compare(base.groups, catalog.groups, add_named);
   compare(base.snapshots, catalog.snapshots, add_named);
   compare(base.history().by_name(), catalog.history().by_name(), add);
+  for (const auto& [key, version] : catalog.ended_names.places()) {
+    const Version* before = base.ended_names.places().Get(key);
+    if (before == nullptr || *before != version) writer.AddEndedName(key, version);
+  }
   return gone;
 }
 
@@ -128,6 +134,9 @@ void AddUnchanged(const Catalog& base, std::span<const std::uint64_t> gone, Cata
   }
   for (const auto& [key, former] : base.history().by_name()) {
     if (stays()) changes.PutFormer(*former);
+  }
+  for (const auto& [key, version] : base.ended_names.places()) {
+    if (!changes.ended_names.places().contains(key)) changes.ended_names.Put(key, version);
   }
 }
 
@@ -158,6 +167,12 @@ void CatalogWriter::Add(const FormerEntry& former) {
   if (former.array) Encode(*former.array, encoded->mutable_array());
   if (former.group) Encode(*former.group, encoded->mutable_group()->mutable_attributes());
   Count(ChargeFor(former));
+}
+
+void CatalogWriter::AddEndedName(std::uint64_t place, Version version) {
+  page_.add_ended_names(place);
+  page_.add_ended_names(Raw(version));
+  Count(sizeof(place) + sizeof(version));
 }
 
 CatalogWriter::~CatalogWriter() {

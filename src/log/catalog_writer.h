@@ -23,6 +23,7 @@ class CatalogWriter {
   void Add(const std::string& group, const Attributes& attributes);
   void Add(const std::string& name, const SnapshotEntry& snapshot);
   void Add(const FormerEntry& former);
+  void AddEndedName(std::uint64_t place, Version version);
 
  private:
   void Count(std::int64_t charge_bytes);

@@ -63,9 +63,8 @@ void SortDistinct(std::vector<ShardId>& shards) {
 
 }  // namespace
 
-Status TooManyChunks() {
-  return Error(Code::kLimitExceeded, "a write may touch at most {} chunks; split it",
-               kMaxChunksPerWrite);
+Status TooManyChunks(std::int64_t limit) {
+  return Error(Code::kLimitExceeded, "a write may touch at most {} chunks; split it", limit);
 }
 
 Result<const CommittedWrite*> WriteChecker::Check(const LogState& state, const Catalog& catalog,
@@ -75,7 +74,7 @@ Result<const CommittedWrite*> WriteChecker::Check(const LogState& state, const C
   write_.parts.clear();
   write_.shards.clear();
   watched_.clear();
-  chunks_left_ = kMaxChunksPerWrite;
+  chunks_ = 0;
   if (!change.prepared_ids().empty()) {
     UPWELL_LET(prepared, UnpackPrepared(change));
     for (const pb::Change& entry : prepared.entries()) {
@@ -100,6 +99,9 @@ std::shared_ptr<const Geometry> WriteChecker::GeometryOf(const ArrayEntry& array
 Status WriteChecker::Add(const LogState& state, const Catalog& catalog, const Rights& rights,
                          const pb::Change& staged) {
   staged_shards_.clear();
+  const std::int64_t earlier_chunks = chunks_;
+  const std::int64_t most_chunks =
+      state.level >= Level::kRelease04 ? kMaxChunksPerCommit : kMaxChunksPerWrite;
   std::uint32_t number = 0;
   for (const pb::Part& part : staged.parts()) {
     const auto array = catalog.Find(ArrayId{part.array()});
@@ -110,8 +112,10 @@ Status WriteChecker::Add(const LogState& state, const Catalog& catalog, const Ri
     if (array->original != ArrayId{})
       UPWELL_TRY(CheckClaimed(catalog, *array, box, staged.claim_key()));
     const Cuts cuts(*array->layout, box);
-    if (cuts.size() > chunks_left_) return TooManyChunks();
-    chunks_left_ -= cuts.size();
+    if (cuts.size() > kMaxChunksPerWrite - (chunks_ - earlier_chunks))
+      return TooManyChunks(kMaxChunksPerWrite);
+    if (cuts.size() > most_chunks - chunks_) return TooManyChunks(most_chunks);
+    chunks_ += cuts.size();
     cuts.AppendShards(staged_shards_);
     if (array->watch_key != 0 && std::ranges::count(watched_, array->id()) == 0) {
       watched_.push_back(array->id());

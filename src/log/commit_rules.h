@@ -25,7 +25,7 @@ struct CommittedWrite {
   std::vector<ShardId> shards;  // Sorted.
 };
 
-Status TooManyChunks();
+Status TooManyChunks(std::int64_t limit);
 
 // Every node checks every write, so this keeps its buffers from one to the next.
 class WriteChecker {
@@ -46,7 +46,7 @@ class WriteChecker {
 
   std::shared_ptr<const Geometry> GeometryOf(const ArrayEntry& array);
 
-  std::int64_t chunks_left_ = 0;
+  std::int64_t chunks_ = 0;
   std::vector<ShardId> staged_shards_;
   std::vector<ArrayId> watched_;
   CommittedWrite write_;

@@ -61,6 +61,8 @@ Status CheckRights(const Rights& rights, const Catalog& catalog, const pb::Edit&
       return CheckWrite(rights, catalog, edit.publish().array());
     case pb::Edit::kUnpublish:
       return CheckWrite(rights, catalog, edit.unpublish().array());
+    case pb::Edit::kTake:
+      return CheckWrite(rights, catalog, edit.take().array());
     case pb::Edit::kWatch:
       return CheckWrite(rights, catalog, edit.watch().array());
     case pb::Edit::kExpectUnwritten:

@@ -11,7 +11,9 @@
 #include "log/edit_rights.h"
 #include "log/encoding.h"
 #include "log/layout_rules.h"
+#include "log/references.h"
 #include "log/source_rules.h"
+#include "log/step_rules.h"
 #include "log/windows.h"
 
 namespace upwell {
@@ -54,7 +56,8 @@ class Editor {
         result_{*state.catalog, state.next_array, state.users},
         catalog_(result_.catalog) {}
 
-  Status Apply(const pb::Edit& edit) {
+  Status Apply(pb::Edit edit) {
+    if (state_.level >= Level::kRelease04) UPWELL_TRY(ResolveReferences(catalog_, edit));
     if (edit.has_take_snapshot() && !edit.take_snapshot().lasting()) {
       adds_passing_snapshot_ = true;
     } else if (edit.has_drop() || edit.has_unpublish() || edit.has_retain()) {
@@ -75,6 +78,8 @@ class Editor {
   }
 
   Result<EditedCatalog> Finish() && {
+    for (const auto& growth : GrowthOfLateArrays(state_, catalog_, edited_arrays_))
+      UPWELL_TRY(Resize(growth));
     if (adds_passing_snapshot_ || change_.edits(0).has_take_snapshot()) {
       UPWELL_TRY(CheckSnapshotRoom(catalog_, state_.level, change_.author().user(),
                                    !adds_passing_snapshot_));
@@ -87,14 +92,31 @@ class Editor {
       UPWELL_TRY(CheckSharedDims(catalog_, array->spec));
       UPWELL_TRY(CheckHoldsSource(*array));
     }
-    if (state_.level >= Level::kRelease03) UPWELL_TRY(Expire());
+    if (state_.level >= Level::kRelease03 && !restores_) UPWELL_TRY(Expire());
     return std::move(result_);
   }
 
  private:
+  Status UpdateRetention() {
+    for (const auto& [id, steps] : ChangedWindows(*state_.catalog, catalog_, edited_arrays_)) {
+      UPWELL_TRY(Revise(Raw(id), [steps](ArrayEntry& array) {
+        array.retained_steps = steps;
+        return Status();
+      }));
+    }
+    for (const auto& [group, names] : DueCycles(catalog_, begun_)) {
+      Attributes attributes = *catalog_.groups.at(group);
+      attributes[kDueCyclesKey] = names;
+      PutGroup(group, std::move(attributes));
+    }
+    return {};
+  }
+
   Status Expire() {
+    if (state_.level >= Level::kRelease04) UPWELL_TRY(UpdateRetention());
     const auto first_kept = FirstKeptSteps(catalog_, published_);
-    const std::set<std::string> cycles = ExpiredCycles(catalog_, begun_);
+    std::set<std::string> cycles;
+    if (state_.level < Level::kRelease04) cycles = ExpiredCycles(catalog_, begun_);
     if (first_kept.empty() && cycles.empty()) return {};
     result_.before_expiry = catalog_;
     result_.frees_data = true;
@@ -130,6 +152,15 @@ class Editor {
         return Mark(edit.publish(), &ArrayEntry::published);
       case pb::Edit::kUnpublish:
         return Unpublish(edit.unpublish());
+      case pb::Edit::kTake:
+        return Modify(edit.take().array(), [&](ArrayEntry& array) {
+          if (edit.take().relabels()) EndName(array.spec.name);
+          // Writes that were planned under the old labels must look again. The append that
+          // empties a label beforehand is such a write.
+          if (edit.take().relabels() && !change_.only_empties())
+            array.shape_version = state_.version;
+          return TakeSteps(state_, array, edit.take());
+        });
       case pb::Edit::kWatch:
         return Modify(edit.watch().array(), [&](ArrayEntry& array) {
           array.watch_key = edit.watch().key();
@@ -199,9 +230,20 @@ class Editor {
     return parent.empty() || catalog_.groups.contains(parent) ? Status() : CreateGroup(parent, {});
   }
 
-  Status CreateGroup(const std::string& name, Attributes attributes) {
+  // Only the log sets a group's id, which takes none of the room for attributes.
+  std::uint64_t TakeId(Attributes& attributes) const {
+    if (state_.level < Level::kRelease04) return 0;
+    const std::uint64_t id = GroupIdIn(attributes);
+    attributes.erase(kGroupIdKey);
+    return id;
+  }
+
+  Status CreateGroup(const std::string& name, Attributes attributes, bool is_moved = false) {
+    const std::uint64_t id = TakeId(attributes);
     UPWELL_TRY(CheckAttributes(attributes));
     UPWELL_TRY(Claim(name));
+    if (state_.level >= Level::kRelease04)
+      attributes[kGroupIdKey] = std::to_string(is_moved ? id : result_.next_array++);
     PutGroup(name, std::move(attributes));
     return {};
   }
@@ -215,15 +257,20 @@ class Editor {
     pb::ArrayEntry encoded;
     encoded.set_id(id);
     *encoded.mutable_spec() = create.spec();
+    if (state_.level < Level::kRelease04) encoded.mutable_spec()->clear_keep_bits();
     *encoded.mutable_shard_strides() = create.shard_strides();
     encoded.set_shard_count(std::ssize(state_.shards));
     encoded.set_shard_offset(ShardOffsetOf(id));
     if (state_.level >= Level::kRelease02) encoded.set_slice_steps(create.slice_steps());
     if (state_.level >= Level::kRelease02 && create.attached()) encoded.mutable_source();
     if (state_.level >= Level::kRelease03) encoded.set_settled_steps(0);
+    encoded.set_length_unleased(state_.level >= Level::kRelease04);
     encoded.set_shape_version(Raw(state_.version));
     UPWELL_LET(entry, Decode(encoded));
     UPWELL_TRY(Claim(entry.spec.name));
+    NoteGrowth(state_, entry, 0);
+    const bool is_told = create.has_late() && state_.level >= Level::kRelease04;
+    entry.steps.late = is_told ? create.late() : JoinsLate(state_, entry);
     Put(std::make_shared<const ArrayEntry>(std::move(entry)));
     return {};
   }
@@ -272,19 +319,25 @@ class Editor {
       catalog_.Preserve(group, state_.version);
       catalog_.PutGroup(group, nullptr);
     }
+    EndName(name);
     return part;
+  }
+
+  void EndName(const std::string& name, EndedNames::Of kind = EndedNames::Of::kArrayOrGroup) {
+    if (state_.level >= Level::kRelease04) catalog_.ended_names.End(kind, name, state_.version);
   }
 
   Status Rename(const std::string& from, const std::string& to) {
     UPWELL_LET(part, Extract(from));
     for (const auto& [group, attributes] : part.groups) {
-      UPWELL_TRY(CreateGroup(to + group.substr(from.size()), *attributes));
+      UPWELL_TRY(CreateGroup(to + group.substr(from.size()), *attributes, /*is_moved=*/true));
     }
     for (const auto& array : part.arrays) {
       auto moved = std::make_shared<ArrayEntry>(*array);
       moved->watch_key = 0;
       if (!moved->published.runs().empty()) begun_.insert(to);
       moved->spec.name = to + array->spec.name.substr(from.size());
+      moved->steps.late = JoinsLate(state_, *moved, from);
       // A copy's name lies below its array's, which has just been claimed.
       UPWELL_TRY(moved->original == ArrayId{} ? Claim(moved->spec.name)
                                               : CheckName(moved->spec.name));
@@ -327,6 +380,8 @@ class Editor {
   }
 
   Status SetAttributes(const pb::Edit::SetAttributes& edit) {
+    restores_ |= state_.level >= Level::kRelease04 &&
+                 std::ranges::count(edit.set(), kKeptKey, &pb::Attribute::key) > 0;
     const auto update = [&edit](Attributes& attributes) {
       for (const std::string& key : edit.erase()) attributes.erase(key);
       for (const pb::Attribute& set : edit.set()) attributes[set.key()] = set.value();
@@ -337,13 +392,16 @@ class Editor {
         Attributes attributes = array.attributes.Unpack();
         UPWELL_TRY(update(attributes));
         array.attributes = PackedAttributes(attributes);
+        if (ChangesMeaning(*catalog_.Find(array.id()), array)) EndName(array.spec.name);
         return Status();
       });
     }
     const auto group = catalog_.groups.find(edit.group());
     if (group == catalog_.groups.end()) return NoSuch("group", edit.group());
     Attributes attributes = *group->second;
+    const std::uint64_t id = TakeId(attributes);
     UPWELL_TRY(update(attributes));
+    if (id != 0) attributes[kGroupIdKey] = std::to_string(id);
     PutGroup(edit.group(), std::move(attributes));
     return {};
   }
@@ -364,7 +422,8 @@ class Editor {
                        "free old steps",
                        spec.name, spec.dims[dim], spec.shape[dim], extent);
         }
-        spec.shape[dim] = extent;
+        const std::int64_t old_extent = std::exchange(spec.shape[dim], extent);
+        if (dim == array.layout->order_dim) NoteGrowth(state_, array, old_extent);
         array.shape_version = state_.version;
         if (array.first_grown == Version{} && state_.level >= Level::kRelease03)
           array.first_grown = state_.version;
@@ -381,11 +440,14 @@ class Editor {
         return Error(Code::kOutOfRange, "array '{}': steps {}:{} are outside '{}', which has {}",
                      array.spec.name, steps.start(), steps.stop(), array.spec.order, length);
       }
-      if (set == &ArrayEntry::published && steps.start() < steps.stop()) {
+      // `NoteWrittenSteps` publishes the others, once it knows the change's own writes.
+      const bool at_once = !steps.if_written() || state_.level < Level::kRelease04;
+      if (set == &ArrayEntry::dropped) {
+        array.dropped.Add(steps.start(), steps.stop());
+      } else if (at_once && steps.start() < steps.stop()) {
         if (array.published.runs().empty()) begun_.insert(array.spec.name);
-        if (array.withdrawn_from) Withdraw(array, std::max(*array.withdrawn_from, steps.stop()));
+        PublishSteps(state_, array, steps.start(), steps.stop());
       }
-      (array.*set).Add(steps.start(), steps.stop());
       DropUnretained(array);
       return Status();
     });
@@ -402,18 +464,9 @@ class Editor {
     if (steps.start() < 0) return Error(Code::kOutOfRange, "no array has a step {}", steps.start());
     return Modify(steps.array(), [&](ArrayEntry& array) {
       if (array.settled_steps) array.settled_steps = FirstUnleasedStep(array);
-      array.published.Remove(steps.start(), kMaxExtent);
-      Withdraw(array, std::min(steps.start(), array.withdrawn_from.value_or(kMaxExtent)));
+      WithdrawSteps(state_, array, steps.start());
       return Status();
     });
-  }
-
-  // An append goes there, so one that was planned before must be refused, as after a resize.
-  void Withdraw(ArrayEntry& array, std::int64_t from) const {
-    if (state_.level < Level::kRelease03) return;
-    const bool any = from < array.spec.shape[array.layout->order_dim];
-    const auto old = std::exchange(array.withdrawn_from, any ? std::optional(from) : std::nullopt);
-    if (old != array.withdrawn_from) array.shape_version = state_.version;
   }
 
   Status Retain(const pb::Edit::Retain& edit) {
@@ -488,6 +541,7 @@ class Editor {
     if (snapshot == catalog_.snapshots.end()) return NoSuch("snapshot", name);
     if (change_.by_reader() && snapshot->second->lasting) return Rights::ToRead().CheckWrite(name);
     result_.frees_data = true;
+    if (snapshot->second->lasting) EndName(name, EndedNames::Of::kSnapshot);
     catalog_.PutSnapshot(name, nullptr);
     return {};
   }
@@ -503,6 +557,7 @@ class Editor {
   std::int64_t copied_bytes_ = 0;
   bool may_grow_ = false;
   bool drops_ = false;
+  bool restores_ = false;
   bool adds_passing_snapshot_ = false;
 };
 
@@ -547,6 +602,18 @@ void SettleSteps(LogState& state, ArrayId id, const Box& box) {
   Catalog catalog = *state.catalog;
   catalog.Put(std::move(entry));
   state.catalog = std::make_shared<const Catalog>(std::move(catalog));
+}
+
+Status LeaseLength(LogState& state, ArrayId id) {
+  const auto old = state.catalog->Find(id);
+  if (!old || !old->length_unleased || old->first_grown != Version{})
+    return {Code::kOutdated, "the array's length needs no lease, or can have none"};
+  auto entry = std::make_shared<ArrayEntry>(*old);
+  entry->length_unleased = false;
+  Catalog catalog = *state.catalog;
+  catalog.Put(std::move(entry));
+  state.catalog = std::make_shared<const Catalog>(std::move(catalog));
+  return {};
 }
 
 bool EditsCatalog(const pb::Change& change) {

@@ -91,7 +91,13 @@ void EncodeWithoutAttributes(const ArrayEntry& entry, pb::ArrayEntry* out) {
   out->set_watch_key(entry.watch_key);
   out->set_retained_steps(entry.retained_steps);
   if (entry.withdrawn_from) out->set_withdrawn_from(*entry.withdrawn_from);
+  EncodeRuns(entry.steps.unwritten, out->mutable_unwritten());
+  EncodeRuns(entry.steps.passed_over, out->mutable_passed_over());
+  EncodeRuns(entry.steps.rewritten, out->mutable_rewritten());
+  out->set_restarts(entry.steps.restarts);
+  out->set_late(entry.steps.late);
   out->set_first_grown(Raw(entry.first_grown));
+  out->set_length_unleased(entry.length_unleased);
   if (entry.settled_steps) out->set_settled_steps(*entry.settled_steps);
   for (const SecondLayout& second : entry.layouts) Encode(second, out->add_layouts());
   out->set_original(Raw(entry.original));
@@ -147,6 +153,7 @@ void Encode(const ArraySpec& spec, pb::Spec* out) {
   out->set_fill_value(spec.fill_value);
   out->set_codec(spec.codec);
   out->set_scalar(spec.scalar);
+  if (spec.keep_bits) out->set_keep_bits(*spec.keep_bits);
   Encode(spec.attributes, out->mutable_attributes());
 }
 
@@ -161,7 +168,8 @@ ArraySpec Decode(const pb::Spec& spec) {
           .fill_value = spec.fill_value(),
           .codec = spec.codec(),
           .scalar = spec.scalar(),
-          .attributes = Decode(spec.attributes())};
+          .attributes = Decode(spec.attributes()),
+          .keep_bits = spec.has_keep_bits() ? std::optional(spec.keep_bits()) : std::nullopt};
 }
 
 Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
@@ -192,7 +200,13 @@ Result<ArrayEntry> Decode(const pb::ArrayEntry& entry) {
           entry.has_withdrawn_from() ? std::optional(entry.withdrawn_from()) : std::nullopt,
       .settled_steps =
           entry.has_settled_steps() ? std::optional(entry.settled_steps()) : std::nullopt,
-      .first_grown = Version{entry.first_grown()}};
+      .first_grown = Version{entry.first_grown()},
+      .length_unleased = entry.length_unleased(),
+      .steps = {.unwritten = DecodeRuns(entry.unwritten()),
+                .passed_over = DecodeRuns(entry.passed_over()),
+                .rewritten = DecodeRuns(entry.rewritten()),
+                .restarts = entry.restarts(),
+                .late = entry.late()}};
 }
 
 void Encode(const ArrayEntry& entry, pb::ArrayEntry* out) {

@@ -15,14 +15,6 @@ namespace {
 // Every write that uncovers a step copies the runs, so past this many the shortest are forgotten.
 constexpr std::size_t kMaxRuns = 256;
 
-void ForgetShortestRuns(RangeSet& steps, std::size_t max_runs) {
-  while (steps.runs().size() > max_runs) {
-    const auto [start, stop] = *std::ranges::min_element(
-        steps.runs(), {}, [](const auto& run) { return run.second - run.first; });
-    steps.Remove(start, stop);
-  }
-}
-
 SecondLayout* LayoutIn(ArrayEntry& array, std::uint64_t id) {
   const auto found = std::ranges::find(array.layouts, ArrayId{id}, &SecondLayout::id);
   return found == array.layouts.end() ? nullptr : &*found;
@@ -117,11 +109,11 @@ void TidyLayouts(ArrayEntry& array) {
       layout.covered.Add(start, stop);
       layout.unbuilt.Remove(start, stop);
     }
-    ForgetShortestRuns(layout.covered, kMaxRuns + array.dropped.runs().size());
+    layout.covered.KeepLongestRuns(kMaxRuns + array.dropped.runs().size());
     std::erase_if(layout.claims, [&](const auto& claim) {
       return array.dropped.Covers(claim.second.steps.start, claim.second.steps.stop);
     });
-    for (auto& [place, claim] : layout.claims) ForgetShortestRuns(claim.unwritten, kMaxRuns);
+    for (auto& [place, claim] : layout.claims) claim.unwritten.KeepLongestRuns(kMaxRuns);
   }
 }
 

@@ -12,6 +12,8 @@
 #include "log/level.h"
 #include "log/membership.h"
 #include "log/prepared.h"
+#include "log/references.h"
+#include "log/step_rules.h"
 
 namespace upwell {
 namespace {
@@ -84,7 +86,8 @@ Status LogMachine::Apply(std::string_view batch, const Observer& observer) {
     return Damaged(number);
   }
   UPWELL_TRY(CheckFollows(parsed));
-  state_.level = Level{parsed.format()};
+  const Level before = std::exchange(state_.level, Level{parsed.format()});
+  if (before < Level::kRelease04 && state_.level >= Level::kRelease04) GiveGroupsIds(state_);
   state_.last_batch = number;
   state_.last_checksum = Checksum(batch);
   pb::Record record;
@@ -162,6 +165,8 @@ Status LogMachine::ApplyRecord(const pb::Record& record, const CommittedWrite*& 
       return {};
     case pb::Record::kDamaged:
       return ApplyLosses(record.damaged(), state_.shards.size(), state_.damaged);
+    case pb::Record::kLeaseLength:
+      return LeaseLength(state_, ArrayId{record.lease_length()});
     case pb::Record::kRecoverable:
       return AcceptRecoveryPoint(Version{record.recoverable()});
     default:
@@ -218,6 +223,7 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
     for (const auto& part : write->parts) SettleSteps(state_, part.array->id(), part.box);
     unarchived_.Add(*write);
   }
+  NoteWrittenSteps(state_, change, *checked);
   return {};
 }
 

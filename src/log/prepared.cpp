@@ -97,7 +97,8 @@ Result<pb::Prepared> UnpackPrepared(const pb::Change& change) {
 }
 
 Status TicketWasUsed() {
-  return {Code::kAlreadyExists, "a ticket has been committed already, and each commits only once"};
+  return {Code::kAlreadyExists, "a ticket has been committed already, and each commits only once",
+          Cause::kTicketUsed};
 }
 
 bool WritesCells(const pb::Change& change) {

@@ -20,10 +20,6 @@ std::int64_t NextAttachedIndex(const ArrayEntry& array, int axis);
 Status Attach(ArrayEntry& array, const pb::Attach& edit);
 Status NothingAttached(const ArrayEntry& array);
 
-// Ends the message of a read that found other cells than its node's first read did. Another node,
-// which may never have read them, must then not be asked.
-inline constexpr std::string_view kOtherCellsThanBefore = "; its cells differ from an earlier read";
-
 // After a change's last edit: the array must have grown to hold what was attached.
 Status CheckHoldsSource(const ArrayEntry& array);
 

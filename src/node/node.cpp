@@ -19,6 +19,7 @@
 #include "node/operator/inspect.h"
 #include "node/operator/status_service.h"
 #include "node/operator/stored_sizes.h"
+#include "node/operator/wait_service.h"
 #include "node/read/catalog_service.h"
 #include "node/read/read_service.h"
 #include "node/repair/loss_service.h"
@@ -164,6 +165,8 @@ class Node {
     Route<RenewMethod>(snapshot_expiry_, &SnapshotExpiry::Renew);
     Route<AdminMethod>(admin_, &AdminService::Admin);
     Route<LeaseLeftMethod>(second_clock_, &SecondClock::LeaseLeft);
+    Route<ConfirmMethod>(second_clock_, &SecondClock::Confirm);
+    Route<AlarmMethod>(second_clock_, &SecondClock::AwaitAlarm);
     Route<FollowMethod>(relay_, &Relay::Follow);
     Route<FetchPiecesMethod>(peers_, &PeerPieces::Serve);
     Route<ListBlocksMethod>(mirror_, &Mirror::List);
@@ -188,7 +191,10 @@ class Node {
     Route<ExtendManifestMethod>(attach_guard_, &AttachGuard::Extend);
     Route<CompareSourceMethod>(sources_, &SourceService::Compare);
     Route<StatusMethod>(status_, &StatusService::Report);
+    Route<ReportWaitMethod>(waits_, &WaitService::Report);
+    Route<WaitsMethod>(waits_, &WaitService::List);
     Route<ReserveMethod>(write_room_, &WriteRoom::Reserve);
+    Route<GrantMethod>(stages_.grants(), &Grants::Ask);
     Route<StageMethod>(stages_, &StageService::Stage);
     Route<ForwardedStageMethod>(stages_, &StageService::StageForwarded);
     Route<ForwardedCommitMethod>(commits_, &CommitService::CommitForwarded);
@@ -250,7 +256,7 @@ class Node {
   Barriers barriers_{log_, options_, counters_, follower_};
   SecondClock second_clock_{log_, counters_, caller_, barriers_};
   AccessControl access_{log_, barriers_, second_clock_};
-  ReaderLeases leases_{log_, barriers_, access_, caller_, counters_};
+  ReaderLeases leases_{log_, barriers_, second_clock_, access_, caller_, counters_};
   Relay relay_{log_, options_, follower_, barriers_,
                [this](MemberId member) { mover_.OnVouched(member); }};
   Appender appender_{log_,    options_, world_.runtime, world_.log,
@@ -266,7 +272,7 @@ class Node {
   PulseKeeper pulse_{log_, archive_, appender_};
   Checkpointer checkpointer_{log_,   options_,   world_.runtime, archive_,
                              pulse_, world_.log, appender_};
-  Forwarder forwarder_{log_, options_, caller_};
+  Forwarder forwarder_{log_, caller_};
   CommitService commits_{log_,      options_,  world_.runtime, pacer_,  barriers_,  relay_,
                          appender_, bookmark_, checkpointer_,  leases_, forwarder_, counters_};
   AdminService admin_{log_, options_, barriers_, appender_, mover_, checkpointer_};
@@ -312,13 +318,13 @@ class Node {
   Merger merger_{log_, images_, pieces_, dirty_,
                  tiers_.memory().share_bytes(MemoryUse::kPieces) / 4 * 3};
   ImageService image_service_{log_, barriers_, tiers_, pieces_, images_, prefetcher_};
-  Spreader spreader_{log_, options_, counters_, caller_, tiers_.memory()};
-  Voucher voucher_{log_, caller_, dirty_, image_service_};
+  Spreader spreader_{log_, options_, caller_, tiers_.memory()};
+  Voucher voucher_{log_, caller_, barriers_, dirty_, image_service_};
   Copier copier_{log_, options_, counters_, caller_, tiers_, dirty_, images_, image_service_};
-  GuessService guesses_{log_, counters_, second_clock_, dirty_, images_, image_service_, leases_};
+  GuessService guesses_{log_, counters_, barriers_, dirty_, images_, image_service_, leases_};
   ReadService reads_{log_,          options_,        world_.runtime, counters_,      barriers_,
                      second_clock_, tiers_.memory(), images_,        image_service_, spreader_,
-                     voucher_,      copier_,         admission_,     guesses_};
+                     voucher_,      copier_,         admission_,     guesses_,       appender_};
   Mirror mirror_{log_, options_, caller_, counters_, tiers_};
   Joiner joiner_{log_, options_, appender_, tiers_.memory(), pieces_, peers_, mirror_, leases_};
   RootWriter roots_{log_, options_, appender_, archive_, pulse_, tiers_};
@@ -340,6 +346,7 @@ class Node {
   LayoutBuilder layouts_{log_, options_, world_.runtime, counters_, tiers_.memory(), *usage_};
   SourceService sources_{log_, barriers_, world_.sources, source_tier_.reader(), archive_, pulse_};
   AttachGuard attach_guard_{log_, sources_};
+  WaitService waits_{log_};
   StatusService status_{log_,       options_, counters_,       barriers_,         tiers_,
                         pieces_,    dirty_,   images_,         archiver_,         scrubber_,
                         collector_, pulse_,   checkpointer_,   losses_,           archive_,

@@ -20,6 +20,12 @@ std::string HostName() {
   return name.data();
 }
 
+std::string BootId() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  return id;
+}
+
 // Only a local address can be bound.
 bool IsThisMachine(const std::string& host) {
   addrinfo* first = nullptr;

@@ -11,6 +11,9 @@ namespace upwell {
 
 std::string HostName();
 
+// Names this run of the kernel, and is the same in all of its containers. Empty if it is hidden.
+std::string BootId();
+
 // Whether `host` resolves to one of this machine's addresses.
 bool IsThisMachine(const std::string& host);
 

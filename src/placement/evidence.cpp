@@ -4,22 +4,52 @@
 #include <ranges>
 #include <vector>
 
+#include "base/check.h"
 #include "base/sabotage.h"
 
 namespace upwell {
 
 void Evidence::Add(MemberId member, const pb::HeartbeatRequest& heartbeat) {
-  heartbeats_[state_.members.at(member).node] = &heartbeat;
+  UPWELL_CHECK(state_.InGoodStanding(member), "member {} is no witness", Raw(member));
+  const NodeId node = state_.members.at(member).node;
+  const bool is_first = heartbeats_.emplace(node, &heartbeat).second;
+  UPWELL_CHECK(is_first, "node {} would have two votes", Raw(node));
   for (const pb::Sighting& sighting : heartbeat.sightings()) {
     sightings_.emplace(MemberId{sighting.member()}, std::pair(member, &sighting));
   }
 }
 
+bool Evidence::BlamesAll(MemberId observer, MemberId besides) const {
+  const auto is_blamed = [&](const pb::Sighting& sighting) {
+    const MemberId other{sighting.member()};
+    return other != besides && sighting.finding() >= pb::Sighting::LATE &&
+           state_.InGoodStanding(other) && IsHeard(state_.members.at(other).node);
+  };
+  const auto& sightings = heartbeats_.at(state_.members.at(observer).node)->sightings();
+  return std::ranges::count_if(sightings, is_blamed) >= kObservers - 1 &&
+         !Sabotaged("believe-late-observer");
+}
+
 int Evidence::Count(NodeId node, pb::Sighting::Finding least, MemberId except) const {
-  const auto [first, last] = sightings_.equal_range(state_.nodes.at(node).member);
+  const MemberId member = state_.nodes.at(node).member;
+  const auto [first, last] = sightings_.equal_range(member);
   return static_cast<int>(std::count_if(first, last, [&](const auto& entry) {
-    return entry.second.first != except && entry.second.second->finding() >= least;
+    const auto& [observer, sighting] = entry.second;
+    // No lateness looks like a crash.
+    return observer != except && sighting->finding() >= least &&
+           (sighting->finding() == pb::Sighting::CRASHED || !BlamesAll(observer, member));
   }));
+}
+
+std::set<NodeId> Evidence::Fit(Duration most_disk_lag) const {
+  std::set<NodeId> fit;
+  for (const auto& [node, vitals] : heartbeats_) {
+    if (!vitals->stopping() && !state_.nodes.at(node).draining && !vitals->on_trial() &&
+        !vitals->disk_failed() && Duration(vitals->disk_lag_ns()) <= most_disk_lag) {
+      fit.insert(node);
+    }
+  }
+  return fit;
 }
 
 double Evidence::Complaints(NodeId node) const {
@@ -32,6 +62,7 @@ double Evidence::Complaints(NodeId node) const {
 
 template <typename Measure>
 double Evidence::Median(Measure of_node) const {
+  UPWELL_CHECK(!heartbeats_.empty());
   std::vector<double> values;
   for (const auto& [node, heartbeat] : heartbeats_) values.push_back(of_node(node));
   const auto middle = values.begin() + std::ssize(values) / 2;
@@ -42,7 +73,10 @@ double Evidence::Median(Measure of_node) const {
 bool Evidence::IsBusy(NodeId node) const {
   if (Sabotaged("blame-busy-node")) return false;
   const pb::HeartbeatRequest& own = *heartbeats_.at(node);
-  const auto lateness = [this](NodeId any) { return Count(any, pb::Sighting::LATE); };
+  const auto lateness = [this](NodeId any) {
+    const auto [first, last] = sightings_.equal_range(state_.nodes.at(any).member);
+    return std::count_if(first, last, [](auto& entry) { return entry.second.second->finding(); });
+  };
   const auto bytes = [this](NodeId any) { return heartbeats_.at(any)->bytes_per_s(); };
   // A link that only peers find open does not explain why most clients get nothing through.
   const bool link_explains = own.link_is_full() && (Complaints(node) <= own.clients() ||

@@ -2,12 +2,16 @@
 #pragma once
 
 #include <map>
+#include <set>
 
+#include "base/time.h"
 #include "log/state.h"
 #include "placement/heartbeat.pb.h"
 
 namespace upwell {
 
+// Each node has this many observers, and observes as many.
+inline constexpr int kObservers = 3;
 // One observer's word is never enough, since the fault may be its own.
 inline constexpr int kObserversToAgree = 2;
 // A sick node gets no shards for this many timeouts, so that it cannot flap.
@@ -23,7 +27,11 @@ class Evidence {
 
   bool IsHeard(NodeId node) const { return heartbeats_.contains(node); }
   // How many observers, other than `except`, find the node's newest member at least this bad.
+  // One that finds all of its subjects late, though they are heard, is late itself and has no say.
   int Count(NodeId node, pb::Sighting::Finding least, MemberId except = {}) const;
+
+  // The nodes that are heard, mean to stay, are not on trial, and whose disks keep up just now.
+  std::set<NodeId> Fit(Duration most_disk_lag) const;
 
   // These two require a node that is heard.
   // Whether its work, or that of the whole cluster, would explain why it is late.
@@ -37,6 +45,7 @@ class Evidence {
   template <typename Measure>
   double Median(Measure of_node) const;
   double Complaints(NodeId node) const;
+  bool BlamesAll(MemberId observer, MemberId besides) const;
 
   const LogState& state_;
   std::map<NodeId, const pb::HeartbeatRequest*> heartbeats_;

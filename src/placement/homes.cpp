@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/check.h"
+
 namespace upwell {
 namespace {
 
@@ -109,6 +111,10 @@ bool SpanMachines(const LogState& state, const std::set<NodeId>& nodes) {
   });
 }
 
+bool AwaitSecondMachine(const LogState& state, const std::set<NodeId>& nodes) {
+  return state.nodes.size() < state.found.founders() && !SpanMachines(state, nodes);
+}
+
 bool CanTakeWrites(const LogState& state, const std::set<NodeId>& nodes) {
   const auto beside_them = [&](const auto& node) {
     return node.second.draining || state.ShareMachine(node.first, *nodes.begin());
@@ -135,6 +141,8 @@ pb::Homes PlanHomes(const LogState& state, const std::vector<NodeId>& nodes) {
   pb::Homes changes;
   for (std::uint32_t shard = 0; shard < homes.size(); ++shard) {
     const ShardEntry& now = state.shards[shard];
+    UPWELL_CHECK(homes[shard].owner != homes[shard].second, "both homes of shard {} are node {}",
+                 shard, Raw(homes[shard].owner));
     if (homes[shard].owner == now.home_owner && homes[shard].second == now.home_second) continue;
     changes.add_shards(shard);
     changes.add_owners(Raw(homes[shard].owner));

@@ -16,6 +16,9 @@ pb::Homes PlanHomes(const LogState& state, const std::vector<NodeId>& nodes);
 // Whether the nodes are on more than one machine.
 bool SpanMachines(const LogState& state, const std::set<NodeId>& nodes);
 
+// Whether the nodes are on one machine, while founders that may be on another have yet to join.
+bool AwaitSecondMachine(const LogState& state, const std::set<NodeId>& nodes);
+
 // Whether these nodes alone could take the cluster's writes: there are two, and they are on two
 // machines if the cluster is.
 bool CanTakeWrites(const LogState& state, const std::set<NodeId>& nodes);

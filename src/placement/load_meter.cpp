@@ -20,10 +20,10 @@ constexpr double kPartsOfMean = 1.25;
 // A step's tallies start from nothing, and its crowd is gone before any node has shed much.
 constexpr double kPartsInCrowd = 5;
 constexpr double kCrowdedMeans = 2;
-// A node sheds more and more readers until it has no more than this multiple of the mean. With a
-// higher gain in each `kLoadMemory`, it would swing.
-constexpr double kMostMeans = 1.2;
-constexpr double kShedGain = 0.6;
+// A node sheds more and more readers until no more than this part of them find it late. With a
+// higher gain in each `kLoadMemory`, it would swing, since they report with their next read.
+constexpr double kMostLate = 0.15;
+constexpr double kShedGain = 1;
 constexpr double kMostShed = 0.75;
 constexpr std::uint32_t kLeastHolders = 6;  // That the least crowd may be spread over.
 
@@ -38,8 +38,11 @@ double LoadMeter::WeightAt(MonotonicTime now) {
   load_ *= fade;
   mean_ *= fade;
   const auto is_slight = [&](auto& entry) {
-    entry.second = {.load = entry.second.load * fade};
-    return entry.second.load < std::max(kRequestBytes, load_ * 4 / kMaxTallies);
+    Tally& tally = entry.second;
+    tally.load *= fade;
+    tally.readers.reset();
+    return tally.load < std::max(kRequestBytes, load_ * 4 / kMaxTallies) &&
+           now > tally.crowded_until;
   };
   absl::erase_if(tiles_, is_slight);
   absl::erase_if(steps_, is_slight);
@@ -62,9 +65,17 @@ LoadMeter::Spread LoadMeter::Note(const Layout& layout, ChunkKey chunk, ReaderId
   if (layout.shard_strides[layout.order_dim] == 0) {
     chunk.step = 0;
   } else {
-    Tally& step = steps_[{chunk.array, chunk.step}];
-    advice.crowded = Count(step, reader, load, chosen.crowded ? nodes_ : 1) >= least_readers_ &&
-                     step.load >= kCrowdedMeans * mean;
+    Tally& step = steps_.try_emplace({chunk.array, chunk.step}, Tally{now}).first->second;
+    // Each batch of readers is compared with what the mean has gained while they came, so a burst
+    // shows at once. Two sweeps may meet at a helper by chance, and are no batch.
+    if (Count(step, reader, load, chosen.crowded ? nodes_ : 1) >= least_readers_ &&
+        step.readers.count() > 2) {
+      const double gained =
+          mean * (1 - std::exp(-Seconds(now - step.began) / Seconds(kLoadMemory)));
+      if (step.load >= kCrowdedMeans * gained) step.crowded_until = now + kLoadMemory;
+      step = {.began = now, .crowded_until = step.crowded_until};
+    }
+    advice.crowded = now < step.crowded_until;
   }
   Tally& tile = tiles_[chunk];
   const std::uint32_t holders = std::clamp(chosen.width, 1U, nodes_);
@@ -79,12 +90,15 @@ LoadMeter::Spread LoadMeter::Note(const Layout& layout, ChunkKey chunk, ReaderId
   return advice;
 }
 
-void LoadMeter::NoteMean(double mean, double own, std::uint32_t nodes, MonotonicTime now) {
+void LoadMeter::NoteMean(double mean, std::uint32_t nodes, MonotonicTime now) {
   nodes_ = std::max(nodes, 1U);
   mean_ = mean * WeightAt(now);
-  const double excess = mean > 0 ? std::min(own / mean - kMostMeans, 1.0) : -kMostMeans;
+  // A few late readers are no evidence.
+  const double excess = late_ / std::max<double>(late_ + timely_, least_readers_ / 2.0) - kMostLate;
+  late_ = timely_ = 0;
   const double memories = Seconds(now - std::exchange(mean_at_, now)) / Seconds(kLoadMemory);
-  shed_ = std::clamp(shed_ + kShedGain * excess * std::min(memories, 1.0), 0.0, kMostShed);
+  const double kept = (1 - shed_) * std::exp(-kShedGain * excess * std::min(memories, 1.0));
+  shed_ = std::clamp(1 - kept, 0.0, kMostShed);
 }
 
 }  // namespace upwell

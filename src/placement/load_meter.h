@@ -10,8 +10,9 @@
 
 namespace upwell {
 
-// Load is the bytes that were lately asked for or sent to peers, plus a charge for each request. It
-// is judged against the mean of all nodes. Reads no clock. Not thread-safe.
+// Load is the bytes that were lately asked for, plus a charge for each request. Beside the mean of
+// all nodes, it says how many holders a tile is worth. Whether this node is behind only its readers
+// can say, since machines differ and queues hide in the network. Reads no clock. Not thread-safe.
 class LoadMeter {
  public:
   struct Spread {
@@ -27,21 +28,20 @@ class LoadMeter {
   Spread Note(const Layout& layout, ChunkKey chunk, ReaderId reader, std::int64_t bytes,
               Spread chosen, MonotonicTime now);
 
-  void NoteSentToPeers(std::int64_t bytes, MonotonicTime now) {
-    const double weight = WeightAt(now);
-    load_ += static_cast<double>(bytes) * weight;
-  }
+  // Call for each request, with its word on this node's last answer to that reader.
+  void NoteWait(bool late) { ++(late ? late_ : timely_); }
 
   double Load(MonotonicTime now) { return load_ / WeightAt(now); }
-  // `own` is what this node's load was when the mean was taken.
-  void NoteMean(double mean, double own, std::uint32_t nodes, MonotonicTime now);
+  void NoteMean(double mean, std::uint32_t nodes, MonotonicTime now);
   // The part of its spread readers that should move on to their next holder.
   double shed() const { return shed_; }
 
  private:
   struct Tally {
+    MonotonicTime began{};  // These two only for a step.
+    MonotonicTime crowded_until{};
     double load = 0;  // On all of its holders together.
-    std::bitset<256> readers;
+    std::bitset<256> readers = {};
   };
 
   // Instead of fading all that it has counted, it weighs later counts more.
@@ -56,6 +56,8 @@ class LoadMeter {
   double load_ = 0;
   double mean_ = 0;
   double shed_ = 0;
+  int late_ = 0;  // These two since the last mean.
+  int timely_ = 0;
   absl::flat_hash_map<ChunkKey, Tally> tiles_;
   absl::flat_hash_map<std::pair<ArrayId, std::uint32_t>, Tally> steps_;
 };

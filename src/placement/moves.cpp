@@ -4,6 +4,7 @@
 #include <map>
 #include <tuple>
 
+#include "base/check.h"
 #include "placement/homes.h"
 
 namespace upwell {
@@ -64,6 +65,10 @@ std::vector<pb::Move> PlanMoves(const LogState& state, const std::set<NodeId>& u
     const ShardEntry& shard = state.shards[id];
     if (shard.home_owner == NodeId{}) continue;
     const std::vector<NodeId> wanted = Wanted(state, shard, apart, seats);
+    UPWELL_CHECK(
+        wanted.size() < 2 ||
+            (wanted[0] != wanted[1] && !(apart && state.ShareMachine(wanted[0], wanted[1]))),
+        "shard {} would have both copies on nodes {} and {}", id, Raw(wanted[0]), Raw(wanted[1]));
     int serving = 0;
     for (const NodeId node : wanted) {
       const MemberId member = state.nodes.at(node).member;

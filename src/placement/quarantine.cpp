@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/sabotage.h"
 #include "placement/homes.h"
 
@@ -21,7 +22,8 @@ const char* Symptom(const Evidence& evidence, NodeId node) {
 }
 
 // Where more than a few seem sick, the fault is more likely in the verdicts.
-bool CanBeSpared(const LogState& state, NodeId node, std::set<NodeId> usable) {
+bool CanBeSpared(const LogState& state, NodeId node, std::set<NodeId> usable,
+                 std::set<NodeId> fit) {
   if (Sabotaged("quarantine-without-limit")) return true;
   const bool several_machines = SpanMachines(state, usable);
   // The nodes of one machine fall sick together.
@@ -34,6 +36,8 @@ bool CanBeSpared(const LogState& state, NodeId node, std::set<NodeId> usable) {
       return seat.node != node && seat.role == pb::ROLE_SERVING;
     });
   };
+  // A node that is shunned for a past fault of its disk gets shards again once it is needed.
+  usable.merge(fit);
   usable.erase(node);
   return out <= std::min<std::int64_t>(std::ssize(state.nodes) / 8, 3) &&
          CanTakeWrites(state, usable) && std::ranges::all_of(state.shards, has_other_server);
@@ -64,6 +68,9 @@ std::vector<pb::Quarantine> Quarantine::Review(const LogState& state, const Evid
                           !Sabotaged("keep-needed-node-out");
   std::vector<pb::Quarantine> verdicts;
   const auto decide = [&](NodeId id, const char* reason) {
+    // The committer expels that member, so it must be one that the log still counts on.
+    UPWELL_CHECK(*reason == '\0' || state.InGoodStanding(state.nodes.at(id).member),
+                 "node {} is out already", Raw(id));
     pb::Quarantine& verdict = verdicts.emplace_back();
     verdict.set_node(Raw(id));
     verdict.set_member(Raw(state.nodes.at(id).member));
@@ -84,7 +91,7 @@ std::vector<pb::Quarantine> Quarantine::Review(const LogState& state, const Evid
     record.is_out = is_out;
     // One at a time, since each verdict changes who can be spared.
     if (symptom != nullptr && record.sick_for == patience && verdicts.empty() && !all_needed &&
-        CanBeSpared(state, id, usable)) {
+        CanBeSpared(state, id, usable, evidence.Fit(timeout_ / 2))) {
       decide(id, symptom);
     }
   }

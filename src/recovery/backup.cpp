@@ -8,12 +8,12 @@
 #include "recovery/attached_arrays.h"
 #include "recovery/backup_lock.h"
 #include "recovery/cluster_archive.h"
+#include "recovery/moments.h"
 #include "recovery/shard_copier.h"
 
 namespace upwell {
 namespace {
 
-constexpr std::string_view kBackupFolder = "backup/";
 constexpr std::size_t kShardsAtOnce = 8;
 constexpr int kMaxRounds = 4;
 
@@ -73,16 +73,45 @@ ShardRoot RootIn(const LogState& point, std::size_t shard) {
   return {static_cast<ShardId>(shard), point.shards[shard].revision, point.shards[shard].root};
 }
 
-// The new point goes in last, and only then may what the old one needs go. Nothing is deleted that
-// a later point could need, so a backup that pauses here cannot harm one that breaks its lock.
-Task<Status> Publish(Archive& destination, const Point& point, ShardCopier& copier) {
+// Nothing is deleted that a later point could need, so a backup that pauses here cannot harm one
+// that breaks its lock.
+Task<Status> Prune(Archive& destination, const LogState& newest,
+                   const std::vector<BackupMoment>& kept, ShardCopier& copier) {
+  std::vector<std::vector<ShardRoot>> roots(newest.shards.size());
+  LogState oldest = newest;
+  for (const BackupMoment& moment : kept) {
+    Result<LogState> state = co_await ReadRecoveryPoint(destination, moment.taken_at);
+    // Someone may yet mend it, so all stays until it has expired.
+    if (!state.ok()) co_return state.code() == Code::kDataLoss ? Status() : state.status();
+    oldest = *std::move(state);
+    for (std::size_t i = 0; i < roots.size(); ++i) roots[i].push_back(RootIn(oldest, i));
+  }
+  UPWELL_CO_TRY(co_await PruneManifests(destination, oldest));
+  co_return co_await ForEach(roots.size(), kShardsAtOnce, [&](std::size_t i) {
+    return copier.Prune(RootIn(newest, i), roots[i]);
+  });
+}
+
+// The new point goes in last, and only then may a moment expire. Gives how many are left.
+Task<Result<std::size_t>> Publish(Archive& destination, const Point& point, ShardCopier& copier,
+                                  BackupLock& lock, const BackupOptions& options) {
   UPWELL_CO_TRY(co_await CheckDestination(destination, point.state.found));
+  // The last backup may have ended before its stamp, or been made by a release that had none.
+  const auto earlier = co_await ListMoments(destination);
+  if (earlier.code() != Code::kNotFound && earlier.code() != Code::kDataLoss)
+    UPWELL_CO_TRY(earlier);
+  if (earlier.ok() && earlier->front().taken_at < point.taken_at)
+    UPWELL_CO_TRY(co_await StampMoment(destination, earlier->front()));
   UPWELL_CO_TRY(co_await PutCopies(destination, RecoveryPointCopies(point.taken_at),
                                    EncodeRecoveryPoint(point.state)));
-  UPWELL_CO_TRY(co_await RemoveRecoveryPoints(destination, Version{}, point.taken_at));
-  UPWELL_CO_TRY(co_await PruneManifests(destination, point.state));
-  co_return co_await ForEach(point.state.shards.size(), kShardsAtOnce,
-                             [&](std::size_t i) { return copier.Prune(RootIn(point.state, i)); });
+  UPWELL_CO_TRY(co_await lock.Check());
+  if (options.made_unix_s != 0) {
+    const BackupMoment moment{point.taken_at, point.state.version, options.made_unix_s};
+    UPWELL_CO_TRY(co_await StampMoment(destination, moment));
+  }
+  UPWELL_CO_LET(kept, co_await ExpireMoments(destination, point.taken_at, options.keep));
+  UPWELL_CO_TRY(co_await Prune(destination, point.state, kept, copier));
+  co_return kept.size() + 1;
 }
 
 Task<Result<Backup>> CopyPoint(const LogState& point, ShardCopier& copier,
@@ -157,7 +186,8 @@ Task<Result<Backup>> CopyNewest(Runtime& runtime, Archive& source, const Spare& 
       if (options.if_damaged != IfDamaged::kGoOn) co_return whole;
       backup->damage.emplace_back("Some writes were only on nodes that were down");
     }
-    UPWELL_CO_TRY(co_await Publish(*pinned.archive, *point, copier));
+    UPWELL_CO_LET(moment_count, co_await Publish(*pinned.archive, *point, copier, lock, options));
+    backup->moment_count = moment_count;
     co_return backup;
   }
   co_return Error(Code::kUnavailable,
@@ -187,6 +217,7 @@ Task<Result<Backup>> BackUp(Client& client, Archive& destination, BackupOptions 
 Task<Result<Backup>> CopyBackup(Runtime& runtime, Archive& backup, Archive& destination,
                                 BackupOptions options) {
   UPWELL_CO_TRY(co_await ReadBackup(backup));
+  options.keep = 1;
   co_return co_await CopyUnderLock(
       runtime, backup, [](Version) -> Task<> { co_return; }, destination, options);
 }
@@ -205,9 +236,10 @@ std::string ToString(const Backup& backup) {
   constexpr double kMB = 1e6;
   std::string text = fmt::format(
       "Backed up {} array(s) as of version {}: {} objects, {:.1f} MB, of which {:.1f} MB were "
-      "copied.\n",
+      "copied. The destination keeps {} moment(s).\n",
       backup.array_count, Raw(backup.version), backup.object_count,
-      static_cast<double>(backup.size_bytes) / kMB, static_cast<double>(backup.copied_bytes) / kMB);
+      static_cast<double>(backup.size_bytes) / kMB, static_cast<double>(backup.copied_bytes) / kMB,
+      backup.moment_count);
   text += DescribeAttached("The backup does not hold", backup.attached);
   for (const std::string& line : backup.damage) text += line + ".\n";
   return text;

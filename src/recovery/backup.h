@@ -12,6 +12,8 @@
 namespace upwell {
 
 struct BackupOptions {
+  int keep = 7;                  // Moments, with the new one. At least 1.
+  std::int64_t made_unix_s = 0;  // See `BackupMoment`.
   // Trusts an object that is in the destination with the right size, instead of reading it again.
   bool quick = false;
   IfDamaged if_damaged = IfDamaged::kFail;
@@ -25,13 +27,15 @@ struct Backup {
   std::int64_t object_count = 0;
   std::int64_t size_bytes = 0;
   std::int64_t copied_bytes = 0;
+  std::size_t moment_count = 0;
   std::vector<std::string> damage;    // What neither the archive nor the destination has whole.
   std::vector<std::string> attached;  // The arrays whose source files it does not hold.
 };
 
-// `destination` must be unused, or hold a backup of the same life of this cluster, which it
-// replaces. Until it succeeds, that one stays whole. Fails with kDataLoss if there is `damage`, and
-// with kAlreadyExists while another backup writes there. It leaves all other files alone.
+// `destination` must be unused, or hold a backup of the same life of this cluster, to which it
+// adds a moment. Until it succeeds, the earlier ones stay whole. Fails with kDataLoss if there is
+// `damage`, and with kAlreadyExists while another backup writes there. It leaves all other files
+// alone.
 Task<Result<Backup>> BackUp(Client& client, Archive& destination, BackupOptions options = {});
 
 // The same from one backup to another place, such as the empty archive of a cluster to be

@@ -23,32 +23,6 @@ constexpr Duration kStragglerTime = 2 * kPulsePeriod;
 constexpr std::uint64_t kFirstArrayIds = std::uint64_t{1} << 40;
 constexpr std::size_t kMaxNamedDamage = 20;
 
-// Versions, batches and array ids jump past all that the lost log can have given out. So nothing
-// that a disk, a client or a stray node remembers can pass for something new.
-LogState BeginEra(LogState state, std::uint32_t era, std::uint64_t life, RecoveredNodes nodes) {
-  const Version start = FirstVersionOfEra(era);
-  state.found.set_era(era);
-  state.found.set_life(life);
-  // The point may predate the shards' first homes, and some founders may be gone since.
-  state.found.set_founders(std::min(state.found.founders(), 2U));
-  state.version = state.horizon = state.map_version = state.recoverable = state.pulse = start;
-  state.last_batch = Raw(start);
-  state.next_array = Raw(start) + life % kFirstArrayIds;  // Two lives may share an era.
-  state.committer = {};
-  state.members.clear();
-  state.decided.clear();
-  // Any of them may have been revoked since, and a copy of the archive cannot tell which.
-  state.users.SuspendAll();
-  if (nodes == RecoveredNodes::kNew) state.nodes.clear();
-  for (auto& [id, node] : state.nodes) node.member = {};
-  for (ShardEntry& shard : state.shards) {
-    shard.write_set.clear();
-    if (nodes == RecoveredNodes::kNew) shard.home_owner = shard.home_second = {};
-    shard.revision = shard.archived_through = start;
-  }
-  return state;
-}
-
 // An older point would be no better: it needs the same objects, or ones that were collected.
 Task<Status> NoteMissingObjects(Runtime& runtime, Archive& archive, const LogState& point,
                                 std::vector<std::string>& damage) {
@@ -175,6 +149,40 @@ Task<Result<Recovery>> TryRecovery(Runtime& runtime, LogStore& log, Archive& sto
 }
 
 }  // namespace
+
+// Versions, batches and array ids jump past all that the lost log can have given out. So nothing
+// that a disk, a client or a stray node remembers can pass for something new.
+LogState BeginEra(LogState state, std::uint32_t era, std::uint64_t life, RecoveredNodes nodes) {
+  const Version start = FirstVersionOfEra(era);
+  state.found.set_era(era);
+  state.found.set_life(life);
+  // The point may predate the shards' first homes, and some founders may be gone since.
+  state.found.set_founders(std::min(state.found.founders(), 2U));
+  state.version = state.horizon = state.map_version = state.recoverable = state.pulse = start;
+  state.last_batch = Raw(start);
+  state.next_array = Raw(start) + life % kFirstArrayIds;  // Two lives may share an era.
+  state.committer = {};
+  state.members.clear();
+  state.decided.clear();
+  // Any of them may have been revoked since, and a copy of the archive cannot tell which.
+  state.users.SuspendAll();
+  if (nodes == RecoveredNodes::kNew) state.nodes.clear();
+  for (auto& [id, node] : state.nodes) node.member = {};
+  for (ShardEntry& shard : state.shards) {
+    shard.write_set.clear();
+    if (nodes == RecoveredNodes::kNew) shard.home_owner = shard.home_second = {};
+    shard.revision = shard.archived_through = start;
+  }
+  return state;
+}
+
+Task<Result<bool>> IsInUse(Archive& archive, std::uint64_t cluster_id) {
+  UPWELL_CO_LET(markers, co_await ReadMarkers(archive, cluster_id));
+  const Status status = co_await WatchForLife(archive, cluster_id, markers);
+  if (status.code() == Code::kOutdated || status.code() == Code::kAlreadyExists) co_return true;
+  UPWELL_CO_TRY(status);
+  co_return false;
+}
 
 Status JudgeDamage(std::span<const std::string> damage, IfDamaged if_damaged) {
   if (damage.empty() || if_damaged == IfDamaged::kGoOn) return {};

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/ids.h"
+#include "log/state.h"
 #include "runtime/archive.h"
 #include "runtime/log_store.h"
 #include "runtime/runtime.h"
@@ -30,6 +30,12 @@ Status JudgeDamage(std::span<const std::string> damage, IfDamaged if_damaged);
 
 // With `kNew`, the cluster forgets the nodes that it had, instead of waiting for them.
 enum class RecoveredNodes : std::uint8_t { kSame, kNew };
+
+// The state in which a new life of the cluster begins, given a recovery point.
+LogState BeginEra(LogState state, std::uint32_t era, std::uint64_t life, RecoveredNodes nodes);
+
+// Whether a cluster is running on it. Unless it is a backup, that takes some seconds to rule out.
+Task<Result<bool>> IsInUse(Archive& archive, std::uint64_t cluster_id);
 
 // Seeds an empty log from the newest sound recovery point, as a new life of the cluster, and fences
 // the earlier ones. Suspends all users, and deletes nothing. Fails with kAlreadyExists if the log

@@ -1,12 +1,17 @@
 #include "recovery/restore.h"
 
+#include <map>
+
 #include "client/catalog/layouts.h"
 #include "client/catalog/sources.h"
 #include "client/cluster/metadata.h"
+#include "client/labels/shared_labels.h"
 #include "client/write/write.h"
 #include "grid/copy.h"
 #include "grid/spec.h"
 #include "log/catalog_rules.h"
+#include "log/step_rules.h"
+#include "log/windows.h"
 #include "recovery/backup.h"
 #include "tiers/archive/archive_index.h"
 #include "tiers/common/block.h"
@@ -45,19 +50,45 @@ Task<Status> CheckRoomFor(Client& client, const ArrayEntry* array, const std::st
   co_return CheckSharedDims(catalog, moved->spec);
 }
 
+// The edits that give the steps of the copy `id` the states that they have in `array`.
+Transaction StepStatesOf(const ArrayEntry& array, std::uint64_t id) {
+  const std::int64_t length = array.spec.shape[array.layout->order_dim];
+  Transaction marks;
+  for (const Range& run : array.steps.unwritten.Ranges())
+    marks.edits.emplace_back(edit::Take{id, run.start, run.stop, /*emptied=*/true});
+  for (const Range& run : WithdrawnSteps(array).Ranges()) {
+    marks.edits.emplace_back(edit::Unpublish{id, run.start});
+    if (run.stop < length) marks.edits.emplace_back(edit::Take{id, run.stop, length});
+  }
+  for (const Range& run : array.published.Ranges())
+    marks.edits.emplace_back(edit::Publish{id, run.start, run.count()});
+  for (const Range& run : array.dropped.Ranges())
+    marks.edits.emplace_back(edit::Drop{id, run.start, run.stop});
+  return marks;
+}
+
+// Takes a group's retention out of its attributes, so that it frees nothing while the copy grows.
+Attributes TakeRetention(Attributes& attributes) {
+  attributes.erase(kDueCyclesKey);
+  Attributes retention;
+  for (const std::string& key : {kSharedWindowKey, kRetainedCyclesKey})
+    retention.insert(attributes.extract(key));
+  return retention;
+}
+
 class Restorer {
  public:
   Restorer(Client& client, Archive& backup, const LogState& point,
            std::function<void(const Restored&)> on_progress)
       : client_(client), backup_(backup), point_(point), on_progress_(std::move(on_progress)) {}
 
-  // Adds to `last` what must wait until all arrays are there.
-  Task<Status> CopyArray(const ArrayEntry& array, std::string name, Transaction& last) {
+  // Gives the copy's id. The copy has no window yet.
+  Task<Result<std::uint64_t>> CopyArray(const ArrayEntry& array, std::string name) {
     ArraySpec spec = array.spec;
     spec.name = name;
     spec.attributes = array.attributes.Unpack();
     spec.attached = array.source != nullptr;
-    UPWELL_CO_TRY(co_await Commit(client_, {.edits = {edit::CreateArray{spec}}}));
+    UPWELL_CO_TRY(co_await Commit(client_, {.edits = {edit::CreateArray{spec, array.steps.late}}}));
     UPWELL_CO_LET(reader, co_await OpenArray(client_, name));
     const std::uint64_t id = Raw(reader->array_id());
     if (array.source) {
@@ -70,21 +101,35 @@ class Restorer {
       const ShardEntry& shard = point_.shards[i];
       return CopyShard({static_cast<ShardId>(i), shard.revision, shard.root}, array, id);
     }));
-    Transaction marks;
-    for (const auto& [start, stop] : array.dropped.runs())
-      marks.edits.emplace_back(edit::Drop{id, start, stop});
-    for (const auto& [start, stop] : array.published.runs())
-      marks.edits.emplace_back(edit::Publish{id, start, stop - start});
-    if (array.withdrawn_from) marks.edits.emplace_back(edit::Unpublish{id, *array.withdrawn_from});
-    UPWELL_CO_TRY(co_await Commit(client_, marks));
-    if (array.retained_steps > 0) last.edits.emplace_back(edit::Retain{id, array.retained_steps});
+    UPWELL_CO_TRY(co_await Commit(client_, StepStatesOf(array, id)));
     for (const SecondLayout& second : array.layouts) {
       const Coords& chunks = second.layout->chunk_shape;
       UPWELL_CO_TRY(co_await AddLayout(client_, ArrayId{id},
                                        {chunks.begin(), chunks.begin() + second.layout->rank}));
     }
     ++restored.array_count;
-    co_return Status();
+    co_return id;
+  }
+
+  // Fails unless `name`, as `new_name`, would have the labels that it had. Gives the conditions on
+  // which that stays so. Copies of the backup's labels go to `staging`.
+  Task<Result<std::vector<Edit>>> CheckLabels(std::string name, std::string new_name,
+                                              std::string staging) {
+    UPWELL_CO_LET(labels, co_await FindSharedLabels(client_, *point_.catalog, name, new_name));
+    std::vector<Edit> conditions;
+    for (const SharedLabel& label : labels) {
+      const ArrayId old = label.then->id();
+      if (!label_copies_.contains(old)) {
+        Restorer uncounted(client_, backup_, point_, {});
+        const std::string place = fmt::format("{}/{}/label", staging, Raw(old));
+        UPWELL_CO_LET(copy, co_await uncounted.CopyArray(*label.then, place));
+        label_copies_[old] = ArrayId{copy};
+      }
+      UPWELL_CO_TRY(co_await CheckSameLabel(client_, label, label_copies_[old]));
+      conditions.emplace_back(
+          edit::ExpectShape{Raw(label.now->id()), Raw(label.now->shape_version)});
+    }
+    co_return conditions;
   }
 
   Restored restored;
@@ -170,6 +215,7 @@ class Restorer {
   Archive& backup_;
   const LogState& point_;
   std::function<void(const Restored&)> on_progress_;
+  std::map<ArrayId, ArrayId> label_copies_;
   Counters counters_;
   ArchiveIndex index_{client_.runtime(), backup_, kRestoreCacheBytes, counters_};
   Manifests manifests_{client_.runtime(), backup_, {}};
@@ -204,19 +250,39 @@ Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name
 
   Restorer restorer(client, backup, point, std::move(on_progress));
   restorer.restored.version = point.version;
-  Transaction last;
-  Status status;
-  for (std::size_t i = 0; status.ok() && i < groups.size(); ++i)
-    status = (co_await Commit(client, {.edits = {groups[i]}})).status();
-  for (std::size_t i = 0; status.ok() && i < arrays.size(); ++i)
-    status = co_await restorer.CopyArray(*arrays[i], staged(arrays[i]->spec.name), last);
+  // The commit that names the copy also gives it its own retention, and expires nothing.
+  std::vector<Edit> last;
+  edit::SetAttributes kept{.group = groups.empty() ? "" : staged(name),
+                           .set = {{kKeptKey, "true"}}};
+  const auto copy_all = [&]() -> Task<Status> {
+    UPWELL_CO_TRY(co_await restorer.CheckLabels(name, new_name, staging));
+    for (edit::CreateGroup& group : groups) {
+      if (const Attributes retention = TakeRetention(group.attributes); !retention.empty())
+        last.emplace_back(edit::SetAttributes{.group = group.name, .set = retention});
+      UPWELL_CO_TRY(co_await Commit(client, {.edits = {group}}));
+    }
+    for (const auto& array : arrays) {
+      UPWELL_CO_LET(id, co_await restorer.CopyArray(*array, staged(array->spec.name)));
+      if (groups.empty()) kept.array = id;
+      // A window that it shared with others, as in an ensemble, would move sooner for it alone.
+      const bool own_window = WindowOwner(*point.catalog, array->spec.name).size() >= name.size();
+      if (array->retained_steps > 0 && own_window)
+        last.emplace_back(edit::Retain{id, array->retained_steps});
+    }
+    co_return Status();
+  };
+  const auto put_in_place = [&]() -> Task<Status> {
+    UPWELL_CO_LET(edits, co_await restorer.CheckLabels(name, new_name, staging));
+    edits.insert(edits.end(), last.begin(), last.end());
+    edits.insert(edits.end(), {kept, edit::Rename{staged(name), new_name}, edit::Remove{staging}});
+    co_return (co_await Commit(client, {.edits = edits})).status();
+  };
+  Status status = co_await copy_all();
   if (!status.ok()) {
     std::ignore = co_await Commit(client, {.edits = {edit::Remove{staging}}});
     co_return status;
   }
-  last.edits.insert(last.edits.end(),
-                    {edit::Rename{staged(name), new_name}, edit::Remove{staging}});
-  status = (co_await Commit(client, last)).status();
+  status = co_await put_in_place();
   if (status.ok()) co_return restorer.restored;
   co_return Error(status.code(), "{}. The whole copy is in '{}'", status.message(), staged(name));
 }

@@ -18,6 +18,7 @@ struct Restored {
 // Writes the cells as any client would, so the backup may be another cluster's. `new_name` must be
 // free, and appears only once it is whole. Until then the copy grows in a group "restoring-...",
 // which is deleted if it fails. Fails with kDataLoss if the backup lacks any of the cells.
+// It expires nothing, and is refused if cells would come under other labels than they had.
 Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name,
                                std::string new_name,
                                std::function<void(const Restored&)> on_progress = {});

@@ -120,9 +120,11 @@ Task<Result<Bytes>> ShardCopier::ReadSound(Archive& archive, const std::string& 
   co_return Error(Code::kDataLoss, "The archive's object {} is damaged", name);
 }
 
-Task<Status> ShardCopier::Prune(ShardRoot root) {
-  const Status status = (co_await destination_index_.CollectGarbage(root)).status();
-  co_return status.code() == Code::kDataLoss ? Status() : status;  // `Copy` has reported it.
+Task<Status> ShardCopier::Prune(ShardRoot root, std::vector<ShardRoot> kept) {
+  const Status status =
+      (co_await destination_index_.CollectGarbage(root, {}, std::move(kept))).status();
+  // A lost index may need any object. They stay until its moment has expired.
+  co_return status.code() == Code::kDataLoss ? Status() : status;
 }
 
 }  // namespace upwell

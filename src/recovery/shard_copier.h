@@ -20,8 +20,8 @@ class ShardCopier {
   // Adds the shard's objects, and any damage, to `backup`.
   Task<Status> Copy(ShardRoot root, Backup& backup);
 
-  // Deletes the destination's objects that only earlier roots need.
-  Task<Status> Prune(ShardRoot root);
+  // Deletes the destination's objects that only earlier roots need, but for the `kept` ones.
+  Task<Status> Prune(ShardRoot root, std::vector<ShardRoot> kept);
 
   std::int64_t copied_bytes() const { return copied_bytes_; }
 

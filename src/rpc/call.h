@@ -24,8 +24,7 @@ struct Account {
 // The far end of a connection. All its text is printable ASCII.
 struct Origin {
   Account account;
-  std::string address;    // host:port, as this node's kernel sees it.
-  bool is_local = false;  // It runs on this machine.
+  std::string address;  // host:port, as this node's kernel sees it.
   // What the caller calls itself: the same on all connections of one client, to every node. It is
   // the caller's own word, so it divides a user's share but never decides a right.
   std::string client;

@@ -48,6 +48,16 @@ struct Caller::State {
     return streams.emplace_back(std::make_shared<Stream>(runtime, address, options));
   }
 
+  template <typename Visit>
+  void ForEachLink(const std::string& address, Visit visit) const {
+    const auto found = channels.find(address);
+    if (found == channels.end()) return;
+    for (const Channel channel : {Channel::kControl, Channel::kRead, Channel::kBulk}) {
+      for (const auto& stream : found->second.at(static_cast<std::size_t>(channel)))
+        visit(channel, stream->link);
+    }
+  }
+
   Runtime& runtime;
   CallerOptions options;
   absl::btree_map<std::string, std::array<Streams, kChannelCount>> channels;
@@ -79,6 +89,29 @@ Task<Result<Reply<std::string>>> Caller::CallRaw(std::string address, std::uint1
 Task<> Caller::Connect(std::string address, Channel channel, MonotonicTime deadline) {
   const std::shared_ptr<Stream> stream = state_->StreamsTo(address, channel).front();
   co_await stream->link.AwaitOpen(deadline);
+}
+
+Caller::Standing Caller::StandingWith(const std::string& address) const {
+  Standing standing;
+  state_->ForEachLink(address, [&](Channel channel, const Link& link) {
+    standing.reached |= link.reached();
+    if (standing.open || !link.open()) return;
+    standing.open = channel;
+    standing.owes_answer = link.owes_answer();
+  });
+  return standing;
+}
+
+MonotonicTime Caller::HeardAt(const std::string& address) const {
+  MonotonicTime heard = MonotonicTime::min();
+  state_->ForEachLink(address, [&](Channel /*channel*/, const Link& link) {
+    heard = std::max(heard, link.HeardAt());
+  });
+  return heard;
+}
+
+void Caller::HangUp(const std::string& address, Channel channel) {
+  state_->channels[address].at(static_cast<std::size_t>(channel)).clear();
 }
 
 Tripwire Caller::SetTripwire(const std::string& address, Channel channel) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,8 +29,9 @@ class Caller {
   template <typename M>
   Task<Result<Reply<typename M::Response>>> Call(
       std::string address, const typename M::Request& request, MonotonicTime deadline,
-      std::vector<Bytes> cells = {}, bool* sent = nullptr, std::int64_t answer_bytes = 0) {
-    UPWELL_CO_LET(raw, co_await CallRaw(address, M::kId, M::kChannel, request.SerializeAsString(),
+      std::vector<Bytes> cells = {}, bool* sent = nullptr, std::int64_t answer_bytes = 0,
+      Channel channel = M::kChannel) {
+    UPWELL_CO_LET(raw, co_await CallRaw(address, M::kId, channel, request.SerializeAsString(),
                                         std::move(cells), deadline, sent, answer_bytes));
     Reply<typename M::Response> reply{{}, std::move(raw.cells)};
     if (!reply.message.ParseFromString(raw.message)) {
@@ -41,13 +43,26 @@ class Caller {
   // Connects before a call needs it. A failure is left for that call to meet.
   Task<> Connect(std::string address, Channel channel, MonotonicTime deadline);
 
+  // How the connections to an address stand. Those for recalls are left out.
+  struct Standing {
+    bool reached = false;         // Its machine has taken one.
+    std::optional<Channel> open;  // The most urgent channel that needs no handshake.
+    bool owes_answer = false;     // That has been silent since a call that was given up.
+  };
+  Standing StandingWith(const std::string& address) const;
+  // When a byte last came from it, whether or not this thread has had time to read that.
+  MonotonicTime HeardAt(const std::string& address) const;
+  // Closes that channel's connections, once their calls have ended.
+  void HangUp(const std::string& address, Channel channel);
+
   // On the connection that the next small call would use. Empty if that is not open.
   Tripwire SetTripwire(const std::string& address, Channel channel);
 
   // Sends without waiting, and gets no answer. Dropped if the connection is down or backed up.
   template <typename M>
-  void Tell(const std::string& address, const typename M::Request& request) {
-    TellRaw(address, M::kId, M::kChannel, request.SerializeAsString());
+  void Tell(const std::string& address, const typename M::Request& request,
+            Channel channel = M::kChannel) {
+    TellRaw(address, M::kId, channel, request.SerializeAsString());
   }
 
  private:

@@ -10,7 +10,8 @@
 namespace upwell {
 namespace {
 
-constexpr Duration kOpenTimeout = 10s;
+// For the other machine to take a connection. Its node may then have thousands to greet first.
+constexpr Duration kReachLimit = 10s;
 // Past this, tells are dropped.
 constexpr std::size_t kMaxQueuedTellBytes = kMiB;
 // Past this, large calls wait, so that retries against a slow node do not pile up.
@@ -26,7 +27,7 @@ Link::Link(Runtime& runtime, std::string address, const CallerOptions& options)
       address_(std::move(address)),
       patience_(options.patience),
       queued_call_bytes_(kMaxQueuedCallBytes),
-      last_heard_(runtime.Now()) {
+      dialled_at_(runtime.Now()) {
   pb::Hello hello;
   hello.set_token(options.token);
   hello.set_client(options.client);
@@ -36,12 +37,20 @@ Link::Link(Runtime& runtime, std::string address, const CallerOptions& options)
 }
 
 bool Link::Usable() const {
-  return failure_.ok() &&
-         (unanswered_since_ == kNever || runtime_.Now() < unanswered_since_ + kSilenceLimit);
+  if (!failure_.ok()) return false;
+  if (!owes_answer() || runtime_.Now() < unanswered_since_ + kSilenceLimit) return true;
+  return connection_ ? !connection_->Path().resending : reached_;
+}
+
+MonotonicTime Link::HeardAt() const {
+  const Duration silent_for = open_ ? connection_->Path().silent_for : Duration::max();
+  if (silent_for == Duration::max()) return last_heard_;
+  return std::max(last_heard_, runtime_.Now() - silent_for);
 }
 
 Task<> Link::AwaitOpen(MonotonicTime deadline) {
-  if (!open_ && failure_.ok()) co_await opened_or_failed_.Wait(deadline);
+  while (!open_ && failure_.ok() && co_await changed_.Wait(deadline)) {
+  }
 }
 
 Task<Result<Reply<std::string>>> Link::Call(std::uint16_t method, std::string request,
@@ -62,12 +71,19 @@ Task<Result<Reply<std::string>>> Link::Call(std::uint16_t method, std::string re
     if (pending_.erase(id) != 0) {
       connection_->Send(Encoded({.kind = Envelope::Kind::kCancel, .call = id}), {}, nullptr);
     }
-    unanswered_since_ = std::min(unanswered_since_, std::max(began, last_heard_));
+    ExpectAnswer(std::max(began, last_heard_));
   };
 
-  if (!open_ && failure_.ok() && !co_await opened_or_failed_.Wait(deadline)) co_return TimedOut();
+  // A small request follows the hello at once, which saves a round trip. One whose caller needs to
+  // know waits for the welcome, so that a call to a paused node is known not to have been sent.
+  const bool large = head_bytes + cell_bytes >= kLargeCallBytes;
+  const WireVersions wire = ThisRelease().wire;
+  const bool early = sent == nullptr && cell_bytes == 0 && !large && wire.oldest == wire.newest;
+  while (!open_ && failure_.ok() && !(early && connection_ && early_tells_.empty())) {
+    if (!co_await changed_.Wait(deadline)) co_return TimedOut();
+  }
   std::shared_ptr<void> room;
-  if (head_bytes + cell_bytes >= kLargeCallBytes) {
+  if (large) {
     auto permit = co_await Within(deadline, queued_call_bytes_.Acquire(head_bytes + cell_bytes));
     if (!permit) co_return TimedOut();
     room = std::make_shared<Semaphore::Permit>(std::move(*permit));
@@ -96,12 +112,17 @@ std::uint32_t Link::TimeLeftMs(MonotonicTime deadline) const {
   return std::clamp<std::int64_t>(left.count(), 1, UINT32_MAX);
 }
 
+// Neither a cancelled call nor a tell is answered, so only a ping can show that the link lives.
+void Link::ExpectAnswer(MonotonicTime since) {
+  if (!owes_answer() && open_)
+    connection_->Send(Encoded({.kind = Envelope::Kind::kPing}), {}, nullptr);
+  unanswered_since_ = std::min(unanswered_since_, since);
+}
+
 void Link::Tell(std::uint16_t method, std::string request) {
-  // Tells get no answers, so only a ping can show that a link which carries nothing else is dead.
   if (const MonotonicTime now = runtime_.Now();
-      unanswered_since_ == kNever && now >= last_heard_ + kSilenceLimit) {
-    unanswered_since_ = now;
-    if (open_) connection_->Send(Encoded({.kind = Envelope::Kind::kPing}), {}, nullptr);
+      now >= std::max(last_heard_, dialled_at_) + kSilenceLimit) {
+    ExpectAnswer(now);
   }
   Envelope tell{.kind = Envelope::Kind::kTell, .method = method, .body = std::move(request)};
   if (queued_tell_bytes_ + QueuedBytes(tell) > kMaxQueuedTellBytes) return;
@@ -125,31 +146,33 @@ std::string Link::Encoded(Envelope envelope) const {
 }
 
 Task<> Link::Run(std::string hello) {
-  std::optional<Status> status =
-      co_await Within(runtime_.Now() + kOpenTimeout, Open(std::move(hello)));
-  if (status && status->ok()) {
+  Status opened = TimedOut();
+  Scope opening;
+  opening.Spawn(Into(Open(std::move(hello)), opened));
+  if (!co_await opening.Join(runtime_.Now() + kReachLimit) && reached_) co_await opening.Join();
+  opening.Cancel();
+  if (opened.ok()) {
     open_ = true;
     for (Envelope& tell : std::exchange(early_tells_, {})) SendTell(std::move(tell));
-    opened_or_failed_.NotifyAll();
-    status = co_await ReceiveAnswers();
+    changed_.NotifyAll();
+    opened = co_await ReceiveAnswers();
   }
-  failure_ = status.value_or(TimedOut());
+  failure_ = opened;
   open_ = false;
   connection_.reset();
-  opened_or_failed_.NotifyAll();
+  changed_.NotifyAll();
   for (const auto& [id, call] : std::exchange(pending_, {})) {
     call->outcome = failure_;
     call->ended.NotifyAll();
   }
 }
 
-// No request leaves before the welcome. So a refusal is never lost in a reset, and calls to a
-// paused node are known not to have been sent.
 Task<Status> Link::Open(std::string hello) {
-  UPWELL_CO_LET(connection, co_await runtime_.network().Connect(address_));
+  UPWELL_CO_LET(connection, co_await runtime_.network().Dial(address_, &reached_));
   connection_ = std::move(connection);
   connection_->Send(Encoded({.kind = Envelope::Kind::kHello, .body = std::move(hello)}), {},
                     nullptr);
+  changed_.NotifyAll();
   Bytes cells;
   UPWELL_CO_LET(welcome, co_await ReceiveAnswer(cells));
   // A node of 0.1.0 refuses in its own version, and does not say which side is the older.
@@ -170,7 +193,7 @@ Task<Status> Link::ReceiveAnswers() {
     if (answer.code == Code::kOk) {
       call.outcome = Reply<std::string>{std::move(answer.body), std::move(cells)};
     } else {
-      call.outcome = Status(answer.code, std::move(answer.body));
+      call.outcome = Status(answer.code, std::move(answer.body), answer.cause);
     }
     call.ended.NotifyAll();
   }
@@ -196,7 +219,8 @@ Task<Result<Envelope>> Link::ReceiveAnswer(Bytes& cells) {
 
 // Always kUnavailable: any other code would pass for a handler's verdict on the request.
 Status Link::Broken(const Status& cause) const {
-  return Error(Code::kUnavailable, "lost the connection to {}: {}", address_, cause.message());
+  return {Code::kUnavailable,
+          fmt::format("lost the connection to {}: {}", address_, cause.message()), cause.cause()};
 }
 
 Status Link::TimedOut() const {

@@ -20,13 +20,20 @@ namespace upwell {
 // Starts to connect at once, and never connects again. Must outlive its calls.
 class Link {
  public:
-  // A link is suspect once a request that nobody awaits any more has met this much silence.
+  // A link is given up once a request that nobody awaits any more has met this much silence, and
+  // the other machine does not acknowledge it either. A node that is only late keeps its link.
   static constexpr Duration kSilenceLimit = 1s;
 
   Link(Runtime& runtime, std::string address, const CallerOptions& options);
 
-  // False if it has failed, or is suspect. Calls under way on a suspect link may still succeed.
+  // False if it has failed, or is given up. Calls under way on the latter may still succeed.
   bool Usable() const;
+  bool reached() const { return reached_ && failure_.ok(); }
+  bool open() const { return open_; }
+  // Whether it has been silent since a request that nobody awaits any more.
+  bool owes_answer() const { return unanswered_since_ != kNever; }
+  // When a byte last came from the node.
+  MonotonicTime HeardAt() const;
 
   // See `Caller`.
   Task<> AwaitOpen(MonotonicTime deadline);
@@ -47,6 +54,7 @@ class Link {
   std::uint32_t TimeLeftMs(MonotonicTime deadline) const;
   Task<Status> ReceiveAnswers();
   Task<Result<Envelope>> ReceiveAnswer(Bytes& cells);
+  void ExpectAnswer(MonotonicTime since);
   void SendTell(Envelope tell);
   std::string Encoded(Envelope envelope) const;
   Status Broken(const Status& cause) const;
@@ -55,11 +63,12 @@ class Link {
   Runtime& runtime_;
   const std::string address_;
   const Duration patience_;
-  bool open_ = false;
+  bool reached_ = false;  // See `Network::Dial`.
+  bool open_ = false;     // The node has answered the hello.
   // Of the wire: the newest that this release speaks, until the node has chosen.
   std::uint8_t version_ = ThisRelease().wire.newest;
   Status failure_;
-  Signal opened_or_failed_;
+  Signal changed_;
 
   std::uint64_t last_call_ = 0;
   absl::btree_map<std::uint64_t, PendingCall*> pending_;
@@ -67,7 +76,8 @@ class Link {
   std::size_t queued_tell_bytes_ = 0;
   Semaphore queued_call_bytes_;
 
-  MonotonicTime last_heard_;
+  const MonotonicTime dialled_at_;
+  MonotonicTime last_heard_ = MonotonicTime::min();
   MonotonicTime unanswered_since_ = kNever;
 
   std::unique_ptr<Connection> connection_;

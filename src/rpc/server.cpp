@@ -4,6 +4,7 @@
 #include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
+#include <boost/intrusive/list.hpp>
 #include <optional>
 
 #include "base/check.h"
@@ -19,7 +20,12 @@ namespace {
 
 using Kind = Envelope::Kind;
 
-constexpr Duration kHelloTimeout = 10s;
+// As long as a client waits, since the hello may queue here behind thousands of others.
+constexpr Duration kHelloTimeout = 30s;
+// When files are short, each new connection closes up to two that have been idle for this long.
+// Any less, and their callers would be about to use them again.
+constexpr Duration kLeastIdleness = 1s;
+constexpr int kClosedForEachAccepted = 2;
 constexpr Duration kAcceptRetryDelay = 100ms;
 // Connections past the limit are told so. Past this many more, they are just closed.
 constexpr std::int64_t kMaxRefusalsUnderWay = 1024;
@@ -63,8 +69,12 @@ Requester RequesterOf(const Origin& origin) {
           .rank = kRanks.at(Raw(origin.priority))};
 }
 
-// One accepted connection. Its running requests keep it alive.
-struct Session {
+namespace intrusive = boost::intrusive;
+
+// One accepted connection. Its running requests keep it alive. It is listed while it has none.
+struct Session : intrusive::list_base_hook<intrusive::link_mode<intrusive::auto_unlink>> {
+  MonotonicTime idle_since;
+  Future<bool> over;
   std::uint8_t version = WireVersions().newest;
   std::shared_ptr<const Origin> origin;  // Null until the hello is accepted.
   std::shared_ptr<Usage::Meter> meter;   // The same.
@@ -146,6 +156,7 @@ struct Server::State {
       session_->running_bytes += change * cost_bytes_;
       server_.running_bytes += change * cost_bytes_;
       if (metered_) session_->meter->running() += change;
+      server_.NoteUse(*session_);
     }
 
     State& server_;
@@ -155,6 +166,8 @@ struct Server::State {
   };
 
   Task<> Accept(std::unique_ptr<Listener> listener);
+  void NoteUse(Session& session);
+  void CloseIdlest();
   Task<> Serve(std::unique_ptr<Connection> connection);
   Task<> TakeRequests(std::shared_ptr<Session> session);
   Task<bool> Greet(Session& session);
@@ -181,6 +194,7 @@ struct Server::State {
   std::int64_t& received_bytes = counters["received_bytes"];
   std::int64_t running_bytes = 0;
   std::map<std::uint16_t, Route> routes;
+  intrusive::list<Session, intrusive::constant_time_size<false>> idle;  // The idlest first.
   Scope scope;
 };
 
@@ -193,9 +207,31 @@ Task<> Server::State::Accept(std::unique_ptr<Listener> listener) {
     } else if (connections >= options.max_connections + kMaxRefusalsUnderWay) {
       ++refused_connections;
     } else {
+      if (listener->IsShortOfFiles() || connections >= options.max_connections / 2) CloseIdlest();
       scope.Spawn(Serve(std::move(*connection)));
     }
     if (count % kConnectionsPerTurn == 0) co_await Yield();
+  }
+}
+
+void Server::State::NoteUse(Session& session) {
+  session.unlink();
+  if (session.running != 0 || !session.connection) return;
+  session.idle_since = runtime.Now();
+  idle.push_back(session);
+}
+
+// A request that is just on its way fails as if the node had restarted, and is sent again.
+void Server::State::CloseIdlest() {
+  for (int i = 0; i < kClosedForEachAccepted && !idle.empty(); ++i) {
+    Session& session = idle.front();
+    if (runtime.Now() < session.idle_since + kLeastIdleness) return;
+    if (session.queued_bytes != 0) {
+      NoteUse(session);
+    } else {
+      session.unlink();
+      session.over.Set(true);
+    }
   }
 }
 
@@ -208,12 +244,13 @@ Task<> Server::State::Serve(std::unique_ptr<Connection> connection) {
     --connections;
     while (!session->cancellable.empty()) Cancel(*session, session->cancellable.begin()->first);
     session->connection.reset();
+    session->unlink();
   };
-  if (!(co_await Within(runtime.Now() + kHelloTimeout, Greet(*session))).value_or(false)) {
-    ++refused_connections;
-    co_return;
-  }
-  co_await OnBehalfOf(session->origin->requester, TakeRequests(session));
+  if (!(co_await Within(runtime.Now() + kHelloTimeout, Greet(*session))).value_or(false)) co_return;
+  NoteUse(*session);
+  Scope taking;
+  taking.Spawn(OnBehalfOf(session->origin->requester, TakeRequests(session)));
+  co_await session->over.Wait();
 }
 
 Task<> Server::State::TakeRequests(std::shared_ptr<Session> session) {
@@ -221,7 +258,8 @@ Task<> Server::State::TakeRequests(std::shared_ptr<Session> session) {
     for (int turn = 0; turn < kRequestsPerTurn; ++turn) {
       while (session->queued_bytes > kMaxQueuedAnswerBytes) co_await session->answer_left.Wait();
       std::optional<Request> request = co_await Receive(*session);
-      if (!request) co_return;
+      if (!request) co_return session->over.Set(true);
+      NoteUse(*session);
       Start(session, std::move(*request));
     }
     co_await Yield();
@@ -244,6 +282,7 @@ Task<bool> Server::State::Greet(Session& session) {
     Send(session, {}, Answer<std::string>());
     co_return true;
   }
+  ++refused_connections;
   Send(session, {}, origin.status());
   while (session.queued_bytes != 0) co_await session.answer_left.Wait();
   co_return false;
@@ -266,7 +305,6 @@ Task<Result<Origin>> Server::State::Authenticate(Session& session, MessageHead h
   const auto priority = std::min<std::uint32_t>(hello.priority(), Raw(account.priority));
   co_return Origin{.account = account,
                    .address = session.connection->PeerAddress(),
-                   .is_local = session.connection->IsLocal(),
                    .client = TidyClientName(hello.client()),
                    .priority = static_cast<Priority>(priority)};
 }
@@ -302,6 +340,7 @@ Task<std::optional<Server::State::Request>> Server::State::Receive(Session& sess
     request.deadline = request.arrived + left_ms * 1ms;
   }
   if (cell_bytes != 0) {
+    session.unlink();
     if (options.admit_cells) {
       request.cell_permit =
           co_await options.admit_cells(request.envelope.method, request.envelope.body, cell_bytes);
@@ -332,8 +371,8 @@ void Server::State::Start(const std::shared_ptr<Session>& session, Request reque
     return;
   }
   const bool awaited = request.envelope.kind == Kind::kCall;
-  // A call that stands waiting for a recall is no work, done or given up.
-  const bool stands = (*route)->channel == Channel::kRecall;
+  // A call that stands waiting for a recall or an alarm is no work, done or given up.
+  const bool stands = (*route)->channel >= Channel::kRecall;
   if (stands) session->standing_call = request.envelope.call;
   const bool metered = awaited && !stands && (*route)->channel != Channel::kControl &&
                        request.envelope.method < kFirstPeerMethod;
@@ -407,11 +446,14 @@ void Server::State::Send(Session& session, const Envelope& asked,
                 Error(Code::kUnavailable, "too many answers are waiting to be read"));
   }
   (asked.method < kFirstPeerMethod ? sent_bytes : peer_sent_bytes) += head_bytes + cell_bytes;
+  // Why the handler could not reach some other node says nothing about this connection.
+  const Cause cause = answer.code() == Code::kUnavailable ? Cause::kOther : answer.status().cause();
   std::string head = EncodeEnvelope({.kind = Kind::kAnswer,
                                      .call = asked.call,
                                      .code = answer.code(),
                                      .body = std::move(content.message),
-                                     .version = session.version});
+                                     .version = session.version,
+                                     .cause = cause});
   auto keep =
       std::make_shared<QueuedAnswer>(session, head_bytes, cell_bytes, std::move(content.keep));
   if (content.late.size != 0)

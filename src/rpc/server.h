@@ -32,7 +32,8 @@ class Server {
     std::function<Task<Semaphore::Permit>(std::uint16_t method, const std::string& head,
                                           std::int64_t bytes)>
         admit_cells;
-    // Further ones are refused. A client process has up to three for each thread that calls.
+    // Further ones are refused. From half as many on, or half of the process's limit of open files,
+    // new connections take the place of idle ones.
     std::int64_t max_connections = 65'536;
     // Looks up a token that is not in `tokens`. Fails with kNotFound if it is nobody's. May be
     // empty.

@@ -38,6 +38,10 @@ class LogStore {
   // back to before `last_batch` is left as it is.
   virtual Task<Status> Trim(LogSnapshot snapshot) = 0;
   virtual Task<Result<LogSnapshot>> ReadSnapshot() = 0;
+
+  // If a server on this machine leads the others, asks it to hand over to one on another machine.
+  // Gives whether it did. Safety never rests on who leads.
+  virtual Task<Result<bool>> MoveLeaderAway() = 0;
 };
 
 // One of the servers that keep the log, reached on its own. The log hides a member that is down.

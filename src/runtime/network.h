@@ -16,11 +16,6 @@ namespace upwell {
 
 inline constexpr std::size_t kMaxFirstHeadBytes = 4096;
 
-// How a failure's message ends if the other side closed the connection in good order, as a kernel
-// does for a process that has ended and a firewall never does, and if nobody listens at an address.
-inline constexpr std::string_view kClosedInOrder = "the other side closed it";
-inline constexpr std::string_view kRefused = "Connection refused";
-
 // The start of an incoming message. Its cell data is still on its way.
 struct MessageHead {
   std::string head;
@@ -42,6 +37,12 @@ struct LateCells {
 // Gives whether anything has reached a connection since the wire was set, read or not, or the
 // connection has ended. Any thread may call it, also once the connection is gone. It never waits.
 using Tripwire = std::function<bool()>;
+
+// What the kernel knows of a connection, however busy the processes at its ends are.
+struct PathState {
+  Duration silent_for = Duration::max();  // Since a byte last arrived, read or not.
+  bool resending = false;                 // The other machine has failed to acknowledge some.
+};
 
 // A message is a small head and any amount of cell data, within base/limits.h. Messages arrive
 // whole and in order, or the connection fails with kUnavailable and stays failed. Destroying it
@@ -69,30 +70,36 @@ class Connection {
   virtual Task<Result<MessageHead>> ReceiveHead() = 0;
   virtual Task<Result<Bytes>> ReceiveCells() = 0;
 
-  // While `others_wait()`, for memory that this connection's messages may hold, its peer may stall
-  // for only a fraction of a second. A network whose peers cannot stall ignores it.
+  // While `others_wait()`, for memory that this connection's messages may hold, its peer may refuse
+  // to read for less long. A network whose peers cannot stall ignores it.
   virtual void HurryWhile(const std::function<bool()>& /*others_wait*/) {}
 
   virtual Tripwire SetTripwire() = 0;
+  virtual PathState Path() const = 0;
 
   // Where the other side is, for people to read.
   virtual std::string PeerAddress() const = 0;
-  // Whether the other side is on this machine.
-  virtual bool IsLocal() const = 0;
 };
 
 class Listener {
  public:
   virtual ~Listener() = default;
   virtual Task<Result<std::unique_ptr<Connection>>> Accept() = 0;
+  // Whether the process had used half of the files that it may open, at the last `Accept`.
+  virtual bool IsShortOfFiles() const { return false; }
 };
 
 // Addresses are "host:port".
 class Network {
  public:
   virtual ~Network() = default;
-  // Has no deadline of its own.
-  virtual Task<Result<std::unique_ptr<Connection>>> Connect(std::string address) = 0;
+  // Has no deadline of its own. Sets `reached` once the other machine has taken the connection, and
+  // only its process has yet to answer.
+  virtual Task<Result<std::unique_ptr<Connection>>> Dial(std::string address, bool* reached) = 0;
+  Task<Result<std::unique_ptr<Connection>>> Connect(std::string address) {
+    bool reached = false;
+    co_return co_await Dial(std::move(address), &reached);
+  }
   virtual Result<std::unique_ptr<Listener>> Listen(const std::string& address) = 0;
 };
 

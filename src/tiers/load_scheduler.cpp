@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <climits>
 #include <cmath>
 
 #include "base/units.h"
@@ -21,6 +22,10 @@ constexpr double kBytesPerLatency = kMiB;
 // the rate, which is worth it only if somebody is to be served before somebody else.
 constexpr double kQueueAlone = 1;
 constexpr double kQueueAmongRivals = 0.4;
+// The first window of a distant store grows fourfold in a round trip. A nearer one is soon open
+// anyway, and haste would blur its first latencies.
+constexpr double kOpeningHaste = 3;
+constexpr Duration kDistant = 500ms;
 constexpr std::int64_t kStretch = 4;  // Of the window, for those who may go past it.
 // A rank that is passed over still gets one turn in so many.
 constexpr std::int64_t kTurnsPerFloor = 16;
@@ -37,6 +42,19 @@ constexpr int kLongMemory = 32;
 constexpr int kLagsPerRequest = 4;
 constexpr Duration kLagProbe = 25ms;
 constexpr Duration kLeastHang = 2s;
+
+// No queue that the nodes aim at, or go past, comes to this many times the unqueued time.
+constexpr double kTrialDelay = kStretch * (1 + kQueueAlone);
+// Each request earns this part of a second one, and so many can be saved up.
+constexpr double kHedgesPerRequest = 0.04;
+constexpr double kMostHedges = 16;
+constexpr int kTailMemory = 1024;  // In requests.
+
+double SizeOf(std::int64_t bytes) { return 1 + static_cast<double>(bytes) / kBytesPerLatency; }
+
+Duration FromSeconds(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
 
 void Blend(double& mean, double sample, double memory) { mean += (sample - mean) / memory; }
 
@@ -57,6 +75,7 @@ Task<Semaphore::Permit> LoadScheduler::Turn(std::int64_t bytes, MonotonicTime du
   }
   Semaphore::Permit turn = co_await window_.Acquire(CostOf(bytes), due);
   last_turn_[Raw(requester.rank)] = ++turns_;
+  Blend(usual_cost_, static_cast<double>(CostOf(bytes)), turns_ == 1 ? 1 : kShortMemory);
   co_return turn;
 }
 
@@ -69,7 +88,8 @@ bool LoadScheduler::Admits(const Requester& requester, std::int64_t cost, bool o
   if (holds_ == Holds::kRivals && !has_rivals()) return true;
   const Rank rank = requester.rank;
   const std::int64_t held = window_.held_down_to(rank);
-  const std::int64_t room = (owed || rank <= Rank::kHigh ? kStretch : 1) * window_.capacity();
+  const std::int64_t room =
+      ((owed && !trial_) || rank <= Rank::kHigh ? kStretch : 1) * window_.capacity();
   return held == 0 || held + cost / 2 <= room ||
          (window_.held_by(rank) == 0 && turns_ - last_turn_[Raw(rank)] >= kTurnsPerFloor);
 }
@@ -85,6 +105,40 @@ Task<Result<Bytes>> LoadScheduler::Watch(Task<Result<Bytes>> request) {
   if (answer.ok() && !answer->empty()) OnAnswer(std::ssize(*answer), Now() - began);
   co_return answer;
 }
+
+Task<Result<Bytes>> LoadScheduler::Hedge(std::int64_t bytes,
+                                         std::function<Task<Result<Bytes>>()> request) {
+  hedges_ = std::min(hedges_ + kHedgesPerRequest, kMostHedges);
+  const MonotonicTime began = Now();
+  const Future<Result<Bytes>> answer;
+  const auto send = [&]() -> Task<> { answer.Set(co_await request()); };
+  Scope first;
+  Scope second;
+  first.Spawn(send());
+  while (!co_await answer.Wait(second.size() == 0 ? HedgeAt(bytes) : kNever)) {
+    // Where others are late too, a second request would only join their queue.
+    if (hedges_ < 1 || answered_at_ <= began || trial_ || mean_delay_ > calm_delay_ * (1 + queue()))
+      continue;
+    --hedges_;
+    second.Spawn(send());
+  }
+  Blend(tail_share_, first.size() > 0 ? 1 : 0, kTailMemory);
+  co_return std::move(answer.value());
+}
+
+MonotonicTime LoadScheduler::HedgeAt(std::int64_t bytes) {
+  const Latency& latency = LatencyOf(bytes);
+  if (usual_s_ == 0) return kNever;
+  const double late_s = latency.samples > 0 ? 1.5 * latency.mean_s + 2 * latency.noise_s
+                                            : usual_s_ * (1.5 + 2 * noise_share_);
+  return Now() + FromSeconds(SizeOf(bytes) * late_s) + kLagProbe + kLagsPerRequest * own_lag_;
+}
+
+LoadScheduler::Latency& LoadScheduler::LatencyOf(std::int64_t bytes) {
+  return latencies_[std::bit_width(static_cast<std::uint64_t>(CostOf(bytes)))];
+}
+
+double LoadScheduler::queue() const { return has_rivals() ? kQueueAmongRivals : kQueueAlone; }
 
 // It goes by means, since the quickest request may have come from a cache. A queue changes slowly,
 // so the change from one request to the next is noise, and it allows for that.
@@ -106,11 +160,29 @@ double LoadScheduler::Latency::AtMost(double low_mean_s, int of_samples) const {
 void LoadScheduler::OnAnswer(std::int64_t bytes, Duration took) {
   if (measuring_.size() == 0) measuring_.Spawn(MeasureLag());
   const double took_s = Seconds(took + 1us);
-  const double size = 1 + static_cast<double>(bytes) / kBytesPerLatency;
-  Latency& latency = latencies_[std::bit_width(static_cast<std::uint64_t>(CostOf(bytes)))];
-  if (latency.samples == 0) latency.least_s = took_s / size / std::max(mean_delay_, 1.0);
+  const double size = SizeOf(bytes);
+  Latency& latency = LatencyOf(bytes);
+  const double lag_s = Seconds(kLagsPerRequest * own_lag_);
+  const auto delay_now = [&] { return took_s / (size * latency.unqueued_s() + lag_s); };
+  // Beside a quick store, the allowance for this thread's lag would hide a great change.
+  const auto change = [&] {
+    const double surely_s = took_s - std::max(lag_s, Seconds(kLagsPerRequest * kLagProbe));
+    return std::max(delay_now(),
+                    std::min(surely_s / (size * latency.unqueued_s()), 2 * kTrialDelay));
+  };
+  if (latency.samples > 0 && JudgeDelay(CostOf(bytes), change(), Now() - took)) {
+    latencies_ = {};
+    usual_s_ = late_share_ = 0;
+    mean_delay_ = calm_delay_ = prompt_share_ = 1;
+  }
+  // The first of its size has met the others' queue, unless it is so slow that they say nothing of
+  // it.
+  if (latency.samples == 0) {
+    const bool alike = took_s / size < kTrialDelay * usual_s_;
+    latency.least_s = took_s / size / (alike ? std::max(mean_delay_, 1.0) : 1);
+  }
   latency.Add(took_s / size);
-  const double delay = took_s / (size * latency.unqueued_s() + Seconds(kLagsPerRequest * own_lag_));
+  const double delay = delay_now();
   Blend(usual_s_, took_s, usual_s_ == 0 ? 1 : kShortMemory);
   noise_share_ = latency.noise_s / latency.mean_s;
   // What is older than a few latencies says nothing of the queue.
@@ -126,11 +198,48 @@ void LoadScheduler::OnAnswer(std::int64_t bytes, Duration took) {
   const bool lags =
       own_lag_ > kLagProbe / kLagsPerRequest && Seconds(own_lag_) > latency.unqueued_s() * size;
   Blend(prompt_share_, prompt && !lags ? 1 : 0, std::max(memory, kShortMemory / 2.0));
-  MoveWindow(CostOf(bytes), delay, latency);
+  if (!trial_) MoveWindow(CostOf(bytes), delay, latency);
+}
+
+// Gives whether the store has become slower. All the nodes that feed a queue see it, and shut their
+// windows, so a request that is sent after that is much quicker. Latency stays as it is.
+bool LoadScheduler::JudgeDelay(std::int64_t cost, double delay, MonotonicTime sent) {
+  const bool far_too_late = delay > kTrialDelay;
+  if (!trial_) {
+    if (!far_too_late || holds_ == Holds::kRivals) return false;
+    trial_ = {Now(), window_.capacity(), delay};
+    window_.SetCapacity(cost);
+    trial_limit_.Spawn(GiveUpTrial(kStretch * (Now() - sent)));
+    return false;
+  }
+  const bool late = delay > 2 * (1 + queue());
+  if (late && sent < trial_->began) {
+    trial_->least_delay = std::min(trial_->least_delay, delay);
+    ++trial_->answers;
+    return false;
+  }
+  const Trial trial = *trial_;
+  trial_.reset();
+  trial_limit_.Cancel();
+  const bool slower = late && delay > trial.least_delay * 3 / 4;
+  // The same rate takes so many more bytes in flight. One late answer among timely ones says
+  // nothing.
+  const double scale = slower              ? std::min(delay, trial.least_delay) / (1 + kQueueAlone)
+                       : trial.answers > 1 ? 0.5
+                                           : 1;
+  window_.SetCapacity(
+      std::max(cost, static_cast<std::int64_t>(static_cast<double>(trial.window) * scale)));
+  return slower;
+}
+
+// A request that hangs would keep the window shut.
+Task<> LoadScheduler::GiveUpTrial(Duration after) {
+  co_await Sleep(after);
+  if (const auto trial = std::exchange(trial_, std::nullopt)) window_.SetCapacity(trial->window);
 }
 
 void LoadScheduler::MoveWindow(std::int64_t cost, double delay, Latency& latency) {
-  const double queue = has_rivals() ? kQueueAmongRivals : kQueueAlone;
+  const double queue = this->queue();
   const double lateness = delay / (1 + queue);
   const bool stays_late = mean_delay_ > 1 + queue;
   Blend(late_share_, lateness > 1 ? 1 : 0, kLongMemory);
@@ -160,7 +269,9 @@ void LoadScheduler::MoveWindow(std::int64_t cost, double delay, Latency& latency
   // meets no queue. It also grows by half a load, which evens out the windows of the nodes.
   auto window = static_cast<double>(window_.capacity());
   const double gain = late_share_ < 1.0 / kShortMemory ? 1 + 1 / queue : 1;
-  const double step = std::clamp(gain * (1 - lateness), -0.5, 1.0) +
+  opening_ = opening_ && mean_delay_ < 1 + queue / 3;
+  const bool hastes = opening_ && usual_s_ > Seconds(kDistant);
+  const double step = std::clamp(gain * (1 - lateness), -0.5, 1.0) * (hastes ? kOpeningHaste : 1) +
                       (stays_late ? 0 : std::min(load / window, 1.0) / 2);
   // One that is not in use learns nothing from one request's luck.
   if (window_.contended() || held >= window || (step < 0 && stays_late))
@@ -178,11 +289,16 @@ Task<> LoadScheduler::MeasureLag() {
 Outlook LoadScheduler::outlook(Rank rank) const {
   if (usual_s_ == 0) return {};
   const double idle_s = window_.held() > 0 ? 0 : Seconds(Now() - answered_at_);
-  const std::chrono::duration<double> lead(2 * usual_s_ * (1 + 2 * noise_share_));
-  return {.lead = std::chrono::duration_cast<Duration>(lead),
-          .busy = rank <= Rank::kHigh
-                      ? 0
-                      : (1 - prompt_share_) * std::exp(-idle_s / usual_s_ / kShortMemory)};
+  // Where requests get stuck, there must be time to notice that and to ask again.
+  const bool has_tail = tail_share_ * kTailMemory > 0.25;
+  const Duration once = FromSeconds(usual_s_ * (1 + 2 * noise_share_));
+  return {
+      .lead = has_tail ? 3 * once + kLagProbe : 2 * once,
+      .busy = rank <= Rank::kHigh
+                  ? 0
+                  : (1 - prompt_share_) * std::exp(-idle_s / usual_s_ / kShortMemory),
+      .loads = static_cast<int>(std::clamp<double>(
+          2 * static_cast<double>(window_.capacity()) / usual_cost_, Outlook().loads, INT_MAX))};
 }
 
 // It adds up the time with requests under way, so readers that give up early do not hide a hang.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
 
 #include "base/bytes.h"
@@ -43,6 +44,9 @@ class LoadScheduler {
   Task<Result<Bytes>> Watch(Task<Result<Bytes>> request);
   void OnAnswer(std::int64_t bytes, Duration took);
 
+  // Makes the request again if it is far later than its like, and gives the first answer.
+  Task<Result<Bytes>> Hedge(std::int64_t bytes, std::function<Task<Result<Bytes>>()> request);
+
   Outlook outlook(Rank rank) const;
   // Whether requests have long gone unanswered, as on a hard mount, which never reports an error.
   bool hangs() const;
@@ -65,9 +69,22 @@ class LoadScheduler {
     double unexplained_s = 0;  // The mean of those, for each load that was under way.
   };
 
+  // While every answer is far too late, the window is shut to see whether a queue was the cause.
+  struct Trial {
+    MonotonicTime began;
+    std::int64_t window = 0;  // Before it.
+    double least_delay = 0;   // Of its answers.
+    int answers = 1;
+  };
+
   // Whether several users or ranks have lately asked for turns.
   bool has_rivals() const { return turns_ < rivals_until_turn_; }
   bool Admits(const Requester& requester, std::int64_t cost, bool owed) const;
+  MonotonicTime HedgeAt(std::int64_t bytes);
+  Latency& LatencyOf(std::int64_t bytes);
+  double queue() const;
+  bool JudgeDelay(std::int64_t cost, double delay, MonotonicTime sent);
+  Task<> GiveUpTrial(Duration after);
   void MoveWindow(std::int64_t cost, double delay, Latency& latency);
   void CountRequests(int change);
   Task<> MeasureLag();
@@ -83,11 +100,16 @@ class LoadScheduler {
   std::array<Latency, 64> latencies_{};  // By the logarithm of the size.
   double usual_s_ = 0;                   // Whatever the size.
   double noise_share_ = 0;               // Of that.
+  double usual_cost_ = 1;                // Of a turn.
   double mean_delay_ = 1;                // A multiple of the unqueued time.
   double calm_delay_ = 1;                // The mean delay that counts as no queue.
   double late_share_ = 0;                // Of requests.
   double prompt_share_ = 1;              // Of the time.
   Duration own_lag_{};                   // How late this thread has lately woken.
+  std::optional<Trial> trial_;
+  bool opening_ = true;    // It has yet to meet a queue.
+  double hedges_ = 0;      // That it may yet send.
+  double tail_share_ = 0;  // Of requests, for which the second answer came first.
 
   const Scheduler* clock_ = nullptr;  // A request may be cancelled from outside any task.
   int requests_ = 0;
@@ -95,6 +117,7 @@ class LoadScheduler {
   Duration silent_for_{};  // With requests under way, since the last answer.
   MonotonicTime answered_at_{};
   Scope measuring_;
+  Scope trial_limit_;
 };
 
 // An archive that passes each of its reads through `LoadScheduler::Watch`.

@@ -18,7 +18,7 @@ TierManager::TierManager(Runtime& runtime, Disk& disk, ScheduledArchive& archive
                          Counters& counters)
     : runtime_(runtime),
       archive_(archive),
-      merged_reads_(archive, kArchiveReadTimeout),
+      merged_reads_(std::bind_front(&TierManager::GetHedged, this), kArchiveReadTimeout),
       policy_(WithOutlook(options)),
       memory_(options.memory_bytes, std::move(process), policy_, counters),
       disk_(runtime, disk, options.disk_bytes,
@@ -29,6 +29,8 @@ TierManager::TierManager(Runtime& runtime, Disk& disk, ScheduledArchive& archive
              .victim = [this] { return policy_.Victim(Tier::kDisk, Now()); }},
             counters),
       index_(runtime, archive, index.cache_bytes, counters, index.page_rows),
+      fetching_ahead_(memory_.share_bytes(MemoryUse::kPrefetch) / 8 * 7,
+                      Semaphore::Beside::kSameOrHigherRank),
       disk_read_bytes_(counters["disk_read_bytes"]),
       archive_read_bytes_(counters["archive_read_bytes"]),
       damaged_blocks_(counters["damaged_blocks"]) {}
@@ -67,48 +69,71 @@ Task<Result<TierManager::Loaded>> TierManager::Load(std::shared_ptr<const Layout
     disk_.Drop(chunk);
   }
   // A guess is often called off just before its reader asks, who would then fetch the block again.
-  if (CurrentRequester().guess) {
-    if (auto permit = memory_.TryReserve(MemoryUse::kPrefetch, where.size_bytes)) {
-      background_.Spawn(FetchToDiskRegardless(chunk, where, *std::move(permit)));
-    }
+  const bool merge = layout->slices > 1;
+  if (CurrentRequester().guess && !IsFetching(chunk, where.version)) {
+    if (auto permit = memory_.TryReserve(MemoryUse::kPrefetch, where.size_bytes))
+      background_.Spawn(FetchToDiskRegardless(chunk, where, merge, *std::move(permit)));
   }
-  UPWELL_CO_LET(block, co_await FetchShared(chunk, where, layout->slices > 1));
+  UPWELL_CO_LET(block, co_await FetchShared(chunk, where, merge));
   // A reader must not wait for the disk. Without room for the block, the copy is skipped.
-  if (auto permit = memory_.TryReserve(MemoryUse::kPrefetch, where.size_bytes);
-      permit && landing_.try_emplace({chunk, where.version}, block).second) {
-    background_.Spawn(KeepOnDisk(chunk, where.version, block, *std::move(permit)));
-  }
-  UPWELL_CO_LET(cells, co_await decode(std::move(block)));
+  if (auto permit = memory_.TryReserve(MemoryUse::kPrefetch, where.size_bytes))
+    background_.Spawn(CopyToDisk({block, *std::move(permit)}));
+  UPWELL_CO_LET(cells, co_await decode(block->bytes));
   co_return Loaded{{std::move(cells), where.version}, Tier::kArchive};
 }
 
-Task<Result<bool>> TierManager::CopyToDisk(ChunkKey chunk, ArchivedImage where) {
-  if (where.size_bytes == 0 || disk_.VersionOf(chunk) == where.version) co_return false;
+Task<Result<TierManager::Fetched>> TierManager::FetchAhead(ChunkKey chunk, ArchivedImage where) {
   last_load_ = Now();
-  auto permit = co_await memory_.Reserve(MemoryUse::kPrefetch, where.size_bytes);
-  UPWELL_CO_TRY(co_await FetchToDisk(chunk, where, std::move(permit)));
-  co_return true;
+  auto memory = co_await memory_.Reserve(MemoryUse::kPrefetch, where.size_bytes);
+  UPWELL_CO_LET(block, co_await FetchShared(chunk, where, /*merge=*/true));
+  co_return Fetched{std::move(block), std::move(memory)};
+}
+
+Task<> TierManager::CopyToDisk(Fetched fetched) {
+  HeldBlock& block = *fetched.block;
+  if (!std::exchange(block.copied, true))
+    co_await disk_.Put(block.chunk, block.version, block.bytes);
 }
 
 // Those who wait for the block hear of any failure.
-Task<> TierManager::FetchToDiskRegardless(ChunkKey chunk, ArchivedImage where,
-                                          Semaphore::Permit permit) {
-  std::ignore = co_await FetchToDisk(chunk, where, std::move(permit));
+Task<> TierManager::FetchToDiskRegardless(ChunkKey chunk, ArchivedImage where, bool merge,
+                                          Semaphore::Permit memory) {
+  auto block = co_await FetchShared(chunk, where, merge);
+  if (!block.ok()) co_return;
+  Fetched fetched{*std::move(block), std::move(memory)};
+  co_await CopyToDisk(std::move(fetched));
 }
 
-Task<Status> TierManager::FetchToDisk(ChunkKey chunk, ArchivedImage where,
-                                      Semaphore::Permit permit) {
-  UPWELL_CO_LET(block, co_await FetchShared(chunk, where));
-  if (landing_.try_emplace({chunk, where.version}, block).second) {
-    co_await KeepOnDisk(chunk, where.version, block, std::move(permit));
-  }
-  co_return Status();
+bool TierManager::IsFetching(const ChunkKey& chunk, Version version) const {
+  return held_.contains({chunk, version}) || fetches_.contains({chunk, version});
 }
 
-Task<Result<Bytes>> TierManager::FetchShared(ChunkKey chunk, ArchivedImage where, bool merge) {
+Task<Result<std::shared_ptr<TierManager::HeldBlock>>> TierManager::FetchShared(ChunkKey chunk,
+                                                                               ArchivedImage where,
+                                                                               bool merge) {
   const std::pair key(chunk, where.version);
-  if (const auto landing = landing_.find(key); landing != landing_.end()) co_return landing->second;
-  co_return co_await fetches_.Run(key, [=, this] { return FetchBlock(chunk, where, merge); });
+  if (const auto held = held_.find(key); held != held_.end()) co_return held->second.lock();
+  co_return co_await fetches_.Run(key, [=, this] { return FetchAndHold(chunk, where, merge); });
+}
+
+Task<Result<std::shared_ptr<TierManager::HeldBlock>>> TierManager::FetchAndHold(ChunkKey chunk,
+                                                                                ArchivedImage where,
+                                                                                bool merge) {
+  UPWELL_CO_LET(bytes, co_await FetchBlock(chunk, where, merge));
+  const auto release = [this](const HeldBlock* block) {
+    held_.erase({block->chunk, block->version});
+    delete block;
+  };
+  std::shared_ptr<HeldBlock> block(new HeldBlock{chunk, where.version, std::move(bytes)}, release);
+  held_[{chunk, where.version}] = block;
+  co_return block;
+}
+
+Task<Result<Bytes>> TierManager::GetHedged(std::string object, std::int64_t offset,
+                                           std::int64_t size_bytes) {
+  return archive_scheduler().Hedge(size_bytes, [=, this, object = std::move(object)] {
+    return archive_.Get(object, offset, size_bytes);
+  });
 }
 
 Task<Result<Bytes>> TierManager::FetchBlock(ChunkKey chunk, ArchivedImage where, bool merge) {
@@ -116,7 +141,7 @@ Task<Result<Bytes>> TierManager::FetchBlock(ChunkKey chunk, ArchivedImage where,
     auto block =
         co_await Within(Now() + kArchiveReadTimeout,
                         merge ? merged_reads_.Get(where.object, where.offset, where.size_bytes)
-                              : archive_.Get(where.object, where.offset, where.size_bytes));
+                              : GetHedged(where.object, where.offset, where.size_bytes));
     if (!block) co_return Error(Code::kUnavailable, "the archive does not answer");
     UPWELL_CO_TRY(*block);
     archive_read_bytes_ += std::ssize(**block);
@@ -130,12 +155,6 @@ Task<Result<Bytes>> TierManager::FetchBlock(ChunkKey chunk, ArchivedImage where,
   ++damaged_blocks_;
   co_return Error(Code::kDataLoss, "chunk {} is damaged in archive object {}; restore the object",
                   ToString(chunk), where.object);
-}
-
-Task<> TierManager::KeepOnDisk(ChunkKey chunk, Version version, Bytes block,
-                               Semaphore::Permit /*permit*/) {
-  const absl::Cleanup landed = [&] { landing_.erase({chunk, version}); };
-  co_await disk_.Put(chunk, version, std::move(block));
 }
 
 }  // namespace upwell

@@ -31,7 +31,7 @@ class TierManager {
   MemoryCache& memory() { return memory_; }
   DiskCache& disk() { return disk_; }
   ArchiveIndex& index() { return index_; }
-  // Take a turn in it before a `Load` or `CopyToDisk` that needs the archive.
+  // Take a turn in it before a `Load` or `FetchAhead` that needs the archive.
   LoadScheduler& archive_scheduler() { return archive_.scheduler(); }
   LoadScheduler& disk_scheduler() { return disk_scheduler_; }
   // Each attached array has its own, so that a slow or stalled source holds up no other.
@@ -42,8 +42,27 @@ class TierManager {
   Task<Result<Loaded>> Load(std::shared_ptr<const Layout> layout, ChunkKey chunk,
                             ArchivedImage where);
 
-  // Gives whether it had to ask the archive.
-  Task<Result<bool>> CopyToDisk(ChunkKey chunk, ArchivedImage where);
+  // While anybody holds it, `Load` finds the block here and does not ask the archive.
+  struct HeldBlock {
+    ChunkKey chunk;
+    Version version{};
+    Bytes bytes;
+    bool copied = false;  // To the disk, or it is on its way there.
+  };
+  struct Fetched {
+    std::shared_ptr<HeldBlock> block;
+    Semaphore::Permit memory;
+  };
+  // A prefetch holds only its block's bytes while it waits for the archive, since those bytes over
+  // the latency bound the rate. It holds this too, from before its turn, so that such waits leave
+  // some memory to the prefetches that can go on.
+  Task<Semaphore::Permit> AwaitRoomAhead(std::int64_t bytes, MonotonicTime due) {
+    return fetching_ahead_.Acquire(bytes, due);
+  }
+  Task<Result<Fetched>> FetchAhead(ChunkKey chunk, ArchivedImage where);
+  Task<> CopyToDisk(Fetched fetched);
+  // Whether a `Load` would send no request of its own.
+  bool IsFetching(const ChunkKey& chunk, Version version) const;
 
   // The image's block as the archive has it, verified. With `merge`, its neighbours may be wanted
   // too.
@@ -54,10 +73,13 @@ class TierManager {
 
  private:
   Policy::Options WithOutlook(Policy::Options options);
-  Task<Result<Bytes>> FetchShared(ChunkKey chunk, ArchivedImage where, bool merge = false);
-  Task<Status> FetchToDisk(ChunkKey chunk, ArchivedImage where, Semaphore::Permit permit);
-  Task<> FetchToDiskRegardless(ChunkKey chunk, ArchivedImage where, Semaphore::Permit permit);
-  Task<> KeepOnDisk(ChunkKey chunk, Version version, Bytes block, Semaphore::Permit permit);
+  Task<Result<std::shared_ptr<HeldBlock>>> FetchShared(ChunkKey chunk, ArchivedImage where,
+                                                       bool merge);
+  Task<Result<std::shared_ptr<HeldBlock>>> FetchAndHold(ChunkKey chunk, ArchivedImage where,
+                                                        bool merge);
+  Task<Result<Bytes>> GetHedged(std::string object, std::int64_t offset, std::int64_t size_bytes);
+  Task<> FetchToDiskRegardless(ChunkKey chunk, ArchivedImage where, bool merge,
+                               Semaphore::Permit memory);
 
   Runtime& runtime_;
   ScheduledArchive& archive_;
@@ -68,8 +90,9 @@ class TierManager {
   MemoryCache memory_;
   DiskCache disk_;
   ArchiveIndex index_;
-  SingleFlight<std::pair<ChunkKey, Version>, Result<Bytes>> fetches_;
-  std::map<std::pair<ChunkKey, Version>, Bytes> landing_;  // Blocks on their way to the disk.
+  Semaphore fetching_ahead_;
+  std::map<std::pair<ChunkKey, Version>, std::weak_ptr<HeldBlock>> held_;
+  SingleFlight<std::pair<ChunkKey, Version>, Result<std::shared_ptr<HeldBlock>>> fetches_;
   std::int64_t& disk_read_bytes_;
   std::int64_t& archive_read_bytes_;
   std::int64_t& damaged_blocks_;

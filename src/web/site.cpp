@@ -10,6 +10,7 @@
 #include "report/json.h"
 #include "report/tier_map.h"
 #include "rpc/tokens.h"
+#include "upwell/group_steps.h"
 #include "web/assets.h"
 #include "web/metrics.h"
 #include "wire/methods.h"
@@ -62,6 +63,8 @@ class Routes {
     if (path == "/targets") co_return co_await ShowTargets();
     if (path == "/api/dashboard") co_return co_await ShowDashboard(!user);
     if (path == "/api/arrays") co_return co_await ShowArrays(viewer);
+    constexpr std::string_view kSteps = "/metrics/steps/";
+    if (path.starts_with(kSteps)) co_return co_await ShowSteps(viewer, path.substr(kSteps.size()));
     constexpr std::string_view kTiers = "/api/tiers/";
     if (std::uint64_t id = 0;
         path.starts_with(kTiers) && absl::SimpleAtoi(path.substr(kTiers.size()), &id)) {
@@ -98,6 +101,19 @@ class Routes {
         counters["cluster_shards_with_no_copy_now"] = cluster->shards_with_no_copy;
         counters["cluster_shards_moving_now"] = cluster->shards_moving;
       }
+    }
+    co_return HttpResponse{200, FormatMetrics(counters), "text/plain; version=0.0.4"};
+  }
+
+  // A forecast that has yet to appear is as late as one that has published nothing.
+  static Task<HttpResponse> ShowSteps(Client& viewer, std::string name) {
+    const auto listing = co_await List(viewer, name);
+    if (!listing.ok() && listing.code() != Code::kNotFound) co_return Unavailable(listing.status());
+    Counters counters;
+    counters["latest_step_now"] = -1;
+    if (listing.ok()) {
+      if (const auto steps = GroupSteps::Of(*listing); steps.ok())
+        counters["latest_step_now"] = steps->latest().value_or(-1);
     }
     co_return HttpResponse{200, FormatMetrics(counters), "text/plain; version=0.0.4"};
   }

@@ -14,6 +14,11 @@ using RenewLeaseMethod =
 // Answers once a guess at these cells would get a hold. It sends none of them.
 using AwaitWritesMethod =
     Method<242, pb::ReadRequest, pb::Empty, Access::kRead, Channel::kControl, IfAbandoned::kCancel>;
+using ConfirmMethod = Method<13, pb::ConfirmRequest, pb::Word, Access::kRead, Channel::kControl,
+                             IfAbandoned::kCancel>;
+// Stands at a sentry, and is answered once the cluster may go on without some other member.
+using AlarmMethod = Method<243, pb::ConfirmRequest, pb::Empty, Access::kRead, Channel::kAlarm,
+                           IfAbandoned::kCancel>;
 using EndLeasesMethod = PeerMethod<160, pb::EndLeasesRequest, pb::Empty>;
 
 }  // namespace upwell

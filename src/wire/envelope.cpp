@@ -2,6 +2,7 @@
 
 #include <boost/endian/buffers.hpp>
 #include <cstring>
+#include <utility>
 
 #include "base/status.h"
 
@@ -24,7 +25,8 @@ static_assert(sizeof(TimeLeft) + sizeof(Trailer) == kEnvelopeBytes);
 std::string EncodeEnvelope(Envelope envelope) {
   Trailer trailer{.code = envelope.code, .kind = envelope.kind, .version = envelope.version};
   trailer.call = envelope.call;
-  trailer.method = envelope.method;
+  const bool answers = envelope.kind == Envelope::Kind::kAnswer;
+  trailer.method = answers ? static_cast<std::uint16_t>(envelope.cause) : envelope.method;
   if (envelope.kind == Envelope::Kind::kCall) {
     const TimeLeft time_left(envelope.time_left_ms);
     envelope.body.append(reinterpret_cast<const char*>(&time_left), sizeof time_left);
@@ -38,7 +40,10 @@ Result<Envelope> DecodeEnvelope(std::string head) {
   Trailer trailer{};
   std::size_t body_bytes = head.size() - sizeof trailer;
   std::memcpy(&trailer, head.data() + body_bytes, sizeof trailer);
-  if (trailer.kind > Envelope::Kind::kCancel || trailer.code > Code::kOtherCluster) {
+  const bool overlong_cause = trailer.kind == Envelope::Kind::kAnswer &&
+                              !std::in_range<std::underlying_type_t<Cause>>(trailer.method.value());
+  if (trailer.kind > Envelope::Kind::kCancel || trailer.code > Code::kOtherCluster ||
+      overlong_cause) {
     return Error(Code::kInvalidArgument, "malformed message");
   }
   TimeLeft time_left(0);
@@ -48,8 +53,11 @@ Result<Envelope> DecodeEnvelope(std::string head) {
     std::memcpy(&time_left, head.data() + body_bytes, sizeof time_left);
   }
   head.resize(body_bytes);
-  return Envelope{trailer.kind,    trailer.call.value(), trailer.method.value(), trailer.code,
-                  std::move(head), time_left.value(),    trailer.version};
+  Envelope envelope{trailer.kind,    trailer.call.value(), trailer.method.value(), trailer.code,
+                    std::move(head), time_left.value(),    trailer.version};
+  if (envelope.kind == Envelope::Kind::kAnswer)
+    envelope.cause = static_cast<Cause>(std::exchange(envelope.method, 0));
+  return envelope;
 }
 
 }  // namespace upwell

@@ -30,6 +30,7 @@ struct Envelope {
   // How much longer the caller of a call will wait for its answer. Zero: without end.
   std::uint32_t time_left_ms = 0;
   std::uint8_t version = WireVersions().newest;  // After the hello, the one that was agreed.
+  Cause cause = Cause::kOther;  // Of an answer. It travels in the place of the method.
 };
 
 // The fields follow the body, so that neither of these has to move it. A hello and its answer

@@ -6,7 +6,7 @@
 
 namespace upwell {
 
-using LeaseLeftMethod = PeerMethod<250, pb::Empty, pb::LeaseLeftResponse>;
+using LeaseLeftMethod = PeerMethod<250, pb::Empty, pb::Word>;
 using VouchMethod = PeerMethod<251, pb::VouchRequest, pb::VouchResponse, Channel::kRead>;
 using CopyImageMethod = PeerMethod<252, pb::CopyImageRequest, pb::CopyImageResponse, Channel::kRead,
                                    IfAbandoned::kCancel>;

@@ -9,9 +9,9 @@ namespace upwell {
 enum class Access : std::uint8_t { kRead, kWrite, kAdmin, kNode };
 
 // Each channel has its own connection, so that bulk data never delays what is urgent. Nothing
-// but recalls comes by the last, so that a client can see one without reading it.
-enum class Channel : std::uint8_t { kControl, kRead, kBulk, kRecall };
-inline constexpr int kChannelCount = 4;
+// but recalls and alarms comes by the last two, so that a client can see one without reading it.
+enum class Channel : std::uint8_t { kControl, kRead, kBulk, kRecall, kAlarm };
+inline constexpr int kChannelCount = 5;
 
 // What becomes of a handler whose caller has cancelled the call or gone. Only one that changes
 // nothing may be cancelled, and what it shares with others must belong to them all.

@@ -40,6 +40,7 @@ program fortran_checks
   if (latest /= 2) error stop "latest"
   call grid%set_attribute("units", 'a "b"')
   call grid%set_attribute("scale", 0.5_real64)
+  call grid%write(tile, start=[1, 1, 3])
   call grid%drop(3, 3)
 
   call grid%wait(1, timeout=0.01, stat=stat)

@@ -10,7 +10,7 @@ program fortran_cycle
   type(upwell_transaction) :: tx
   integer(int8), allocatable :: left(:), right(:), failed(:)
   integer(int64) :: latest, length
-  real :: tile(4, 3)
+  real :: tile(4, 3), row(4)
   integer :: stat, step
 
   call cluster%connect()
@@ -18,7 +18,13 @@ program fortran_cycle
   if (stat /= upwell_timed_out) error stop "waited for a name that is not there"
   call cluster%open(none, "cycle", stat=stat)
   if (stat /= upwell_not_found) error stop "opened a group that is not there"
-  call cluster%create_group(run, "cycle")
+  call cluster%create_group(run, "first")
+  call cluster%rename("first", "cycle")
+  call cluster%create_group(none, "first")
+  call cluster%remove("first")
+  call none%set_attribute("title", "gone", stat=stat)
+  if (stat /= upwell_not_found) error stop "used a group that was deleted"
+  call cluster%create_group(none, "first")
   call cluster%wait("cycle")
   call cluster%create(sst, "cycle/sst", "float32", shape=[4, 3, 0], dims=["x   ", "y   ", "time"])
   call cluster%create(time, "cycle/time", "int32", shape=[0], dims=["time"])
@@ -55,7 +61,7 @@ program fortran_cycle
   call tx%commit(left, stat=stat)
   if (stat /= upwell_already_exists) error stop "took a ticket twice"
 
-  call tx%write(sst, 1.0_real64, start=[1, 1, 6], stat=stat)
+  call tx%write(sst, 1, start=[1, 1, 6], stat=stat)
   call tx%prepare(failed, stat=stat)
   if (stat /= upwell_invalid_argument) error stop "prepared a part that lacks a write"
   call tx%append(run, 6, 36)
@@ -68,6 +74,37 @@ program fortran_cycle
   call tx%commit(stat=stat)
   if (stat == upwell_ok) error stop "committed after a failure"
 
+  call tx%append(run, 5, 30, stat=stat)
+  if (stat /= upwell_invalid_argument) error stop "appended over a published step"
+  call tx%commit(stat=stat)
+  call tx%append(run, 6, 30, stat=stat)
+  if (stat /= upwell_invalid_argument) error stop "repeated a time"
+  call tx%commit(stat=stat)
+
+  call run%unpublish(5)
+  call sst%write(tile, start=[1, 1, 5])
+  call tx%append(run, 5, 27, stat=stat)
+  if (stat /= upwell_invalid_argument) error stop "gave written cells another time"
+  call tx%commit(stat=stat)
+  call run%unpublish(5)
+  call tx%write(sst, tile(:, 1), start=[1, 1, 5])
+  call tx%append(run, 5, 27)
+  call tx%commit()
+  call sst%read(row, start=[1, 2, 5])
+  if (any(row == row)) error stop "a withdrawn step's cells got another time"
+
+  call sst%read(tile, start=[1, 1, 3])
+  if (any(tile(1:3:2, :) /= 3) .or. any(tile(2:4:2, :) /= -3)) error stop "lost a ticket's cells"
+
+  call run%unpublish(1)  ! From before the window, which keeps steps 3 to 5.
+  do step = 1, 3
+    tile = step
+    tile(2:4:2, :) = -step
+    call tx%write(sst, tile, start=[1, 1, step])
+    call tx%append(run, step, 6*step)
+    call tx%commit()
+  end do
+  tile = 5
   call run%unpublish(4)
   call run%wait(4, timeout=0.05, stat=stat)
   if (stat /= upwell_timed_out) error stop "a withdrawn step counts"

@@ -27,6 +27,9 @@ ATTRIBUTES = {"title": "Mer d'Iroise, été", "members": [1, 2, 3]}
 DROPPED = range(2)
 # From 0.3.0 on, the journals also hold these cells, which are compressed there.
 COAST = np.tri(128, 256, dtype="f4").cumsum(axis=1)
+# From 0.4.0 on, there is also a run with a window and a restart. Its cells keep this many bits,
+# which is all that they have, so their blocks hold differences.
+KEEP_BITS = 12
 
 
 def cells_at(stage):
@@ -40,7 +43,25 @@ def cells_at(stage):
     return cells
 
 
+def step_at(hour):
+    return {"time": hour, "sst": COAST + hour}
+
+
+def write_run(connection):
+    """Step 0 leaves the window, 2 is passed over by the restart, and 4 stays withdrawn."""
+    run = connection.create_group("run")
+    run.create_array("time", 0, "i8", dims="time", attrs={"units": "hours since 2027-01-07"})
+    dims, chunks = ("time", "y", "x"), (1, 64, 128)
+    run.create_array("sst", (0, *COAST.shape), "f4", chunks=chunks, dims=dims, keep_bits=KEEP_BITS)
+    run.retain(4)
+    for hour in range(0, 30, 6):
+        run.append(step_at(hour))
+    run.unpublish(2)
+    run.append(step_at(18))
+
+
 def write_archived_part(cluster, connection):
+    write_run(connection)
     group = connection.create_group("sea", attrs=ATTRIBUTES)
     dims = ("time", "lat", "lon")
     arrays = [

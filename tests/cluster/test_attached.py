@@ -462,8 +462,40 @@ def test_steps_that_their_writer_has_not_reached_are_not_followed(db, folder, ki
         with pytest.raises(ValueError, match="under way"):
             attach(db, [], "d", append=True)
         written[box] = cells[box]
-    attach(db, [], "d", append=True)
+    with pytest.raises(ValueError, match="--finished"):  # The land may yet get cells.
+        attach(db, [], "d", append=True)
+    attach(db, [], "d", append=True, finished=True)
     np.testing.assert_array_equal(array[:], cells[:stop])
+
+
+@pytest.mark.parametrize(
+    "coding",
+    [
+        {"dtype": "f4"},
+        {"dtype": "f4", "_FillValue": -9.0},
+        {"dtype": "i2", "_FillValue": -9, "scale_factor": 0.5},
+    ],
+)
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("is_template", [False, True])
+def test_one_cell_that_is_still_to_come_holds_its_steps_back(
+    db, folder, coding, version, is_template
+):
+    """Its chunk exists. A template is written whole, with every cell missing."""
+    store, encoding = folder / "in", {"v": coding | {"chunks": (10, 20, 30)}}
+    dataset(CELLS[:3]).to_zarr(store, zarr_format=version, encoding=encoding)
+    group = attach(db, store, "d")
+    new = dataset(CELLS * np.nan).isel(time=slice(3, None)).chunk(time=(7, 10, 4))
+    new.to_zarr(store, append_dim="time", compute=is_template)
+    written = zarr.open_array(store / "v")
+    counts, untouched = CELLS / coding.get("scale_factor", 1), written[14, 33, 7]
+    written[3:] = counts[3:]
+    written[14, 33, 7] = untouched
+    with pytest.raises(ValueError, match="step 14 of 'v'"):
+        attach(db, [], "d", append=True)
+    written[14] = counts[14]
+    attach(db, [], "d", append=True)
+    np.testing.assert_array_equal(xr.load_dataset(group).v, CELLS)
 
 
 def test_new_steps_of_fill_are_followed_once_they_are_known_to_be_written(shared, db, folder):
@@ -472,11 +504,34 @@ def test_new_steps_of_fill_are_followed_once_they_are_known_to_be_written(shared
     whole.isel(time=slice(3)).to_zarr(folder / "in", encoding={"v": {"chunks": (2, 40, 60)}})
     group = attach(db, folder / "in", "d")
     whole.isel(time=slice(3, 6)).to_zarr(folder / "in", append_dim="time")
-    assert run_attach(shared, "--append").returncode == 0
+    assert "'flag'" in run_attach(shared, "--append").stderr  # Its zeros are the store's fill.
     whole.isel(time=slice(6, None)).to_zarr(folder / "in", append_dim="time")
     assert "--finished" in run_attach(shared, "--append").stderr
     assert run_attach(shared, "--append", "--finished").returncode == 0
     xr.testing.assert_equal(xr.load_dataset(group), xr.decode_cf(whole))
+
+
+@pytest.mark.parametrize("kind", KINDS[:3])
+@pytest.mark.parametrize("follows_another", [False, True])
+def test_a_store_is_not_first_attached_in_the_middle_of_an_append(
+    db, folder, kind, follows_another
+):
+    cells, store, start = CELLS.copy(), folder / "in", 4 * follows_another
+    cells[:, :20, :30] = np.nan  # Land, of which the store has no chunks.
+    encoding = {"chunks": (2, 20, 30)} | ({"shards": (4, 20, 60)} if kind == "sharded" else {})
+    options = {"zarr_format": 2 if kind == "zarr2" else 3, "encoding": {"v": encoding}}
+    if follows_another:
+        dataset(cells[:start]).to_zarr(folder / "earlier", **options)
+        attach(db, folder / "earlier", "d")
+    dataset(cells).isel(time=slice(start, 8)).to_zarr(store, **options)
+    new = dataset(cells).isel(time=slice(8, None)).chunk(time=-1)
+    new.to_zarr(store, append_dim="time", compute=False)
+    assert attach(db, store, "vouched", finished=True)["v"].shape[0] == len(cells) - start
+    for rows in (np.s_[20:], np.s_[:20]):
+        with pytest.raises(ValueError, match="under way"):
+            attach(db, store, "d", append=follows_another)
+        zarr.open_array(store / "v")[8 - start :, rows] = cells[8:, rows]
+    np.testing.assert_array_equal(attach(db, store, "d", append=follows_another)["v"][:], cells)
 
 
 def test_a_store_that_was_empty_is_followed(db, folder):
@@ -504,6 +559,35 @@ def test_a_store_that_was_written_anew_is_not_followed(db, folder, steps):
     with pytest.raises(ValueError, match="no longer how"):
         attach(db, [], "d", append=True)
     assert db["d/v"].shape[0] == 4
+
+
+@pytest.mark.parametrize("kind", KINDS[:3])
+@pytest.mark.parametrize("stop", [14, 20])
+@pytest.mark.parametrize("revised", ["first", "followed", "copied", "y", "height", None])
+def test_a_store_that_was_rebuilt_is_followed_only_if_it_is_the_same(
+    db, folder, kind, stop, revised
+):
+    whole, store = dataset(CELLS.copy()).assign_coords(y=np.arange(40.0), height=2.0), folder / "in"
+    encoding = {"chunks": (4, 20, 30)} | ({"shards": (8, 40, 60)} if kind == "sharded" else {})
+    encodings = {"v": encoding, "time": {"chunks": (6,)}}
+    options = {"zarr_format": 2 if kind == "zarr2" else 3, "encoding": encodings}
+    whole.isel(time=slice(3)).to_zarr(store, **options)
+    group = attach(db, store, "d")
+    for steps in (slice(3, 5), slice(5, 13), slice(13, 14)):
+        whole.isel(time=steps).to_zarr(store, append_dim="time")
+        attach(db, [], "d", append=True)
+    xr.load_dataset(group)  # The nodes now have the old cells.
+    if step := {"first": 1, "followed": 4, "copied": 13}.get(revised):
+        whole["v"][step, 30, 40] += 1
+    elif revised:
+        whole = whole.assign_coords({revised: whole[revised] + 1})
+    whole.isel(time=slice(stop)).to_zarr(store, mode="w", **options)
+    if revised:
+        with pytest.raises((ValueError, upwell.DataLoss), match="--replace"):
+            attach(db, [], "d", append=True)
+    else:
+        attach(db, [], "d", append=True)
+    np.testing.assert_array_equal(group["v"][:], CELLS[: 14 if revised else stop])
 
 
 @pytest.mark.parametrize(

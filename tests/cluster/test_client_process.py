@@ -3,6 +3,8 @@
 import os
 import signal
 import socket
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -81,3 +83,32 @@ def test_an_address_that_refuses_or_stays_silent_is_named(listening):
         address = f"127.0.0.1:{port.getsockname()[1]}"
         with pytest.raises(upwell.Unavailable, match=f"cannot reach the cluster.*{address}"):
             upwell.connect(address, timeout=3600)
+
+
+# The handler that is registered first runs last, and gives the threads time to meet what is gone.
+EXIT_AMID_READS = """
+import ctypes, sys
+libc = ctypes.CDLL(None)
+libc["__cxa_atexit"](libc.usleep, ctypes.c_void_p(300_000), None)
+if sys.argv[2] == "python":
+    import ssl
+    ssl.create_default_context()
+import upwell
+
+# Each timeout gets threads of its own.
+clusters = [upwell.connect(sys.argv[1], timeout=60 + n) for n in range(8)]
+streams = [cluster["a"].stream(range(32)) for cluster in clusters]
+for stream in streams:
+    next(stream)
+libc.exit(0)
+"""
+
+
+@pytest.mark.parametrize("starts_openssl", ["python", "upwell"])
+def test_a_program_may_exit_amid_encrypted_reads(make_cluster, starts_openssl):
+    cluster = make_cluster(nodes=2, tls="on")
+    cluster.connect().create_array("a", shape=(32, 2**18), chunks=(1, 2**16), dtype="int32")[:] = 1
+    for _ in range(3):
+        command = [sys.executable, "-c", EXIT_AMID_READS, cluster.address, starts_openssl]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=120)
+        assert (done.returncode, done.stderr) == (0, "")

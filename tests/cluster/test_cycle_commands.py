@@ -25,6 +25,16 @@ def run(cluster):
     return store["run"]
 
 
+def test_commands_take_the_name_in_a_handles_url(cluster, run):
+    store = cluster.connect()
+    reference = store.url(run).removeprefix(store.url(""))
+    store.rename("run", "moved")
+    assert "moved/sst" in cluster.run("ls", reference).stdout
+    assert "--recursive" in cluster.run("delete", reference, check=False).stderr
+    assert "moved" in cluster.run("delete", reference, "--recursive").stdout
+    assert "moved" not in store
+
+
 def test_drop_warm_and_retain_take_dates_or_indices(cluster, run):
     warmed = cluster.run(
         "warm", "run/sst", "--tier", "disk", "--time", "2027-03-01T12:00:2027-03-02"

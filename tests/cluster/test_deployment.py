@@ -4,11 +4,13 @@ import json
 import shutil
 import signal
 import subprocess
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import BINARY, ROOT, free_ports, upwell
+from harness import BINARY, ROOT, free_ports, upwell, wait_until
 
 import upwell as package
 
@@ -19,7 +21,7 @@ class Deployment:
     def __init__(self, root, host="127.0.0.{}"):
         self.host = host.format
         self.root = root
-        self.port = free_ports(7)
+        self.port = free_ports(9)
         self.address = f"{self.host(1)}:{self.port}"
         self.running = {}
         self.init()
@@ -156,6 +158,74 @@ def test_a_trusted_etcd_disk_starts_without_an_absent_member(deployment):
     deployment.await_etcd(2)
     array[:] = 9
     assert array[:].tolist() == [9] * 4
+
+
+def test_an_etcd_machine_is_replaced_while_writes_go_on(deployment, tmp_path):
+    array = deployment.connect("writer").create_array("a", shape=(4,), dtype="int32")
+    enough = threading.Event()
+
+    def write():
+        count = 0
+        while not enough.wait(0.02) or not count:
+            array[:] = count = count + 1
+        return count
+
+    def refusal(config, member, folder):
+        words = [f"--config={config}", f"--member={member}", f"--etcd-dir={tmp_path / folder}"]
+        done = upwell("etcd", *words, check=False)
+        assert done.returncode != 0
+        return done.stderr
+
+    def all_are_up():
+        status = json.loads(deployment.run("reader", "status", "--json").stdout or "{}")
+        running = {deployment.running["node", machine].pid for machine in MACHINES}
+        up = {node["pid"] for node in status.get("nodes", []) if node["state"] == "up"}
+        return up == running and status["safe"]
+
+    config, stale = tmp_path / "etc/upwell.toml", tmp_path / "etc/stale.toml"
+    old, new = f"127.0.0.3:{deployment.port + 5}", f"127.0.0.4:{deployment.port + 7}"
+    with ThreadPoolExecutor() as pool:
+        written = pool.submit(write)
+        try:
+            shutil.copy(config, stale)
+            config.write_text(stale.read_text().replace(old, new))
+            upwell("etcd", "--config", config, "--certify")
+            assert "still answers" in refusal(config, 3, "etcd-3-new")
+            misplaced = tmp_path / "etc/misplaced.toml"
+            text = stale.read_text().replace(f",{old}", "").replace('etcd = "', f'etcd = "{new},')
+            misplaced.write_text(text)
+            assert "in its place in the list" in refusal(misplaced, 1, "etcd-3-new")
+
+            deployment.stop("etcd", 3)
+            (tmp_path / "etcd-3").rename(tmp_path / "retired")
+            deployment.start("etcd", 3)
+            deployment.await_etcd(3)
+            for machine in MACHINES:
+                assert deployment.stop("node", machine, signal.SIGTERM) == 0
+                deployment.start("node", machine)
+                wait_until(all_are_up, 120)
+            assert deployment.run("reader", "status", "--wait=2min").returncode == 0
+
+            assert "still answers" in refusal(stale, 3, "retired")  # The old machine is back.
+            deployment.stop("etcd", 1)
+        finally:
+            enough.set()
+    array[:2] = -1  # Needs the new member's vote.
+    assert array[:].tolist() == [-1, -1, written.result(), written.result()]
+    deployment.start("etcd", 1)
+    deployment.await_etcd(1)
+
+
+@pytest.mark.parametrize("dead", [False, True])
+def test_drain_says_that_etcd_needs_another_machine(deployment, dead):
+    if dead:
+        deployment.stop("node", 3)
+        deployment.stop("etcd", 3)
+        wait_until(lambda: "the etcd member at" in deployment.run("reader", "status").stdout)
+    nodes = json.loads(deployment.run("reader", "status", "--json").stdout)["nodes"]
+    [third] = [node["id"] for node in nodes if node["address"].startswith("127.0.0.3")]
+    done = deployment.run("admin", "drain", str(third))
+    assert (done.returncode, "Replacing an etcd machine" in done.stderr) == (0, True), done.stderr
 
 
 def test_the_archive_alone_is_a_backup_and_the_secrets_can_change(deployment, tmp_path):

@@ -79,6 +79,21 @@ def test_fortran_sees_the_transpose_of_what_python_sees(cluster, prefix):
     assert dict(grid.attrs) == {"units": 'a "b"', "scale": 0.5}
 
 
+def test_fortran_reads_attributes_and_converts_real64(cluster, prefix):
+    attrs = {"title": 'a "sea"', "nothing": "", "mixed": [1, "a"]}
+    group = cluster.connect().create_group("run", attrs)
+    attrs = {"valid_range": np.array([-2, 40.1]), "seed": 2**63 - 1, "level": 300.0}
+    group.create_array("plain", 8, "float32", attrs=attrs | {"nan": np.nan, "vast": -1e39})
+    source = ROOT / "tests" / "cluster" / "fortran_conversions.f90"
+    program = compile_with_pkg_config("gfortran", source, "upwell-fortran", prefix)
+    run(program, UPWELL_CLUSTER=cluster.address)
+
+    np.testing.assert_array_equal(group["plain"][:], np.float32(np.arange(1, 9) / 7))
+    wanted = [18 / 16, 1, 27 / 32, 23 / 32, 18 / 32, 27 / 64, 18 / 64, 18 / 128, np.nan, 2.0**126]
+    np.testing.assert_array_equal(group["rounded"][:], wanted)
+    cluster.connect().delete("run")
+
+
 @pytest.mark.parametrize("level", ["-O0", "-O2"])
 def test_fortran_moves_the_right_cells_in_every_form_of_argument(cluster, prefix, level):
     source = ROOT / "tests" / "cluster" / "fortran_forms.F90"
@@ -200,6 +215,17 @@ def test_a_c_rank_that_is_killed_in_a_write_leaves_only_whole_steps(cluster, pre
         assert left.latest() in (3, 4)
         for step in range(6):
             assert (left[step] == (1 + step if step <= left.latest() else 0)).all()
+
+
+def test_a_c_program_fails_if_a_commit_that_it_never_waited_for_does(cluster, prefix):
+    field = cluster.connect().create_array("field", (1,), "i4")
+    program = compile_with_pkg_config("gcc", ROOT / "tests/cluster/unwaited.c", "upwell", prefix)
+    for ending in ("exit", "close"):
+        with pytest.raises(AssertionError, match=r"done\n.*nobody waited for"):
+            run(program, "1", ending, UPWELL_CLUSTER=cluster.address)
+    run(program, "1", "wait", UPWELL_CLUSTER=cluster.address)
+    run(program, "0", "exit", UPWELL_CLUSTER=cluster.address)
+    assert field[0] == 6
 
 
 def test_an_xarray_job_follows_an_mpi_model_that_is_killed(cluster, examples, tmp_path):

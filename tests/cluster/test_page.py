@@ -64,7 +64,23 @@ def test_metrics_need_a_token_and_have_all_that_the_alerts_use(make_cluster):
     assert totals["upwell_reads_total"] == totals["upwell_read_wait_duration_seconds_count"] == 1
     assert totals["upwell_commit_duration_seconds_count"] == 1
     assert totals["upwell_cluster_shards"] == 64  # From one node only.
+    steps = get(ports[0], "/metrics/steps/none", token_of(cluster), tls=tls)[1]
+    totals |= dict(re.findall(r"^(\w+) (.*)", steps, re.MULTILINE))
     assert totals.keys() >= set(re.findall(r"upwell_\w+", (ROOT / "deploy/alerts.yml").read_text()))
+
+
+def test_a_forecasts_latest_step_is_a_metric(cluster):
+    def latest():
+        text = get(ports_of(cluster)[0], "/metrics/steps/runs/today", token_of(cluster))[1]
+        return int(re.search(r"^upwell_latest_step (.*)", text, re.MULTILINE)[1])
+
+    assert latest() == -1
+    run = cluster.connect().create_group("runs").create_group("today")
+    arrays = [run.create_array(name, (9, 2), "f4", dims=("time", "x")) for name in "uv"]
+    arrays[0].publish(4)
+    assert latest() == -1
+    arrays[1].publish(4)
+    assert latest() == 4
 
 
 def test_prometheus_is_told_of_every_node_even_one_that_is_down(cluster):

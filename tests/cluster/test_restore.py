@@ -100,3 +100,45 @@ def test_a_backup_opens_in_a_new_directory_and_stays_as_it_was(make_cluster, tmp
     upwell(*recover)
     live.up()
     assert list(live.connect()["other"][:]) == [5, 5, 5]
+
+
+def test_a_backup_keeps_its_last_moments(cluster, tmp_path):
+    db, backup = cluster.connect(), tmp_path / "backup"
+
+    def moments():
+        listed = upwell("backup", backup, "--list").stdout.partition("MOMENT")[2]
+        return [line.split() for line in listed.splitlines()[1:]]
+
+    def refusal(*words):
+        done = cluster.run(*words, check=False)
+        assert done.returncode
+        return done.stderr
+
+    cells = fill(db)
+    cluster.run("backup", backup)
+    db.delete("run")
+    for day in (6, 7):
+        db["other"][:] = day
+        cluster.run("backup", backup)
+    (_, today), (second, _), (first, _) = moments()
+
+    assert "has no array or group" in refusal("restore", backup, "run")
+    assert "run/v" in upwell("backup", backup, "--list", "--at", first).stdout
+    cluster.run("restore", backup, "run", "--at", first)
+    check(db, "run", cells)
+    for number, (at, day) in enumerate([(second, 6), (today, 7), (today[:10], 7)]):
+        cluster.run("restore", backup, "other", "--at", at, "--as", f"copy{number}")
+        assert list(db[f"copy{number}"][:]) == [day] * 3
+    for at, error in [("2001-01-01", "keeps no moment"), ("2099-02-30", "is not a moment")]:
+        assert error in refusal("restore", backup, "other", "--as", "x", "--at", at)
+    assert "at least 1" in refusal("backup", backup, "--keep", "0")
+
+    try:
+        address = upwell("up", "--dir", tmp_path / "drill", "--from", backup, "--at", first).stdout
+        check(connect(address.strip()), "run", cells)
+    finally:
+        upwell("down", "--dir", tmp_path / "drill")
+
+    cluster.run("backup", backup, "--keep", "2")
+    assert len(moments()) == 2
+    assert "keeps no moment" in refusal("restore", backup, "run", "--as", "x", "--at", first)

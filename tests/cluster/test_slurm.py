@@ -35,6 +35,27 @@ assert (upwell.connect()["steps"][:count] == np.arange(1, count + 1)[:, None]).a
 print("all there")
 """
 
+GRANTER = """
+import os, shutil, subprocess, upwell
+upwell.connect().create_array("open/a", 1, "int32")[0] = 7
+shutil.copytree(os.environ["UPWELL_CREDENTIALS"] + "/../reader", "reader")
+for user in ("ana", "bo"):
+    name = f'"{user}" at  sea'
+    subprocess.run(["upwell", "user", "add", name, "--read", "open", "--out", user], check=True)
+subprocess.run(["upwell", "user", "revoke", name], check=True)
+print("granted")
+"""
+
+ANALYSTS = """
+import upwell
+address = open("shared/address").read().strip()
+for who in ("reader", "ana", "bo"):
+    try:
+        print(who, "reads", upwell.connect(address, credentials=who)["open/a"][0])
+    except upwell.PermissionDenied:
+        print(who, "is refused")
+"""
+
 
 @pytest.fixture
 def slurm(tmp_path):
@@ -93,6 +114,14 @@ def test_the_writes_are_archived_if_the_machine_of_the_script_fails(slurm):
     slurm.fail("n1")
     await_archived(slurm)
     assert "all there" in read_back(slurm, "--nodes 3")
+
+
+def test_access_outlasts_a_job(slurm):
+    (slurm.dir / "first.py").write_text(GRANTER)
+    (slurm.dir / "second.py").write_text(ANALYSTS)
+    assert "granted" in output_at_end(slurm, submit(slurm, "first.py", "--nodelist=n[1-3] -N3"))
+    output = output_at_end(slurm, submit(slurm, "second.py", "--nodelist=n[2-4] -N3"))
+    assert "reader reads 7\nana reads 7\nbo is refused\n" in output
 
 
 def test_a_cancelled_job_archives_its_writes(slurm):

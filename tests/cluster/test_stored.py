@@ -7,8 +7,19 @@ import subprocess
 import numpy as np
 import pytest
 import stored_attached
+import xarray as xr
 from harness import ROOT, upwell
-from stored_cluster import ATTRIBUTES, COAST, CODECS, DROPPED, NODES, SETTINGS, cells_at, unpack
+from stored_cluster import (
+    ATTRIBUTES,
+    COAST,
+    CODECS,
+    DROPPED,
+    KEEP_BITS,
+    NODES,
+    SETTINGS,
+    cells_at,
+    unpack,
+)
 
 import upwell as package
 
@@ -22,7 +33,17 @@ def stored(request, make_cluster):
     with (cluster.dir / "upwell.toml").open("a") as settings:
         settings.write("direct_reads = 'off'\n")  # As `upwell up` of 0.1.0 saved that flag.
     cluster.has_coast = request.param not in ("0.1.0.tar.xz", "0.2.0.tar.xz")
+    cluster.has_run = cluster.has_coast and request.param != "0.3.0.tar.xz"
     return cluster
+
+
+def assert_holds_run(run):
+    sst = run["sst"]
+    assert (sst.keep_bits, sst.retained_steps) == (KEEP_BITS, 4)
+    assert (sst.latest(), sst.dropped) == (3, [range(1)])
+    shown = xr.open_dataset(run, published=True, decode_times=False)
+    assert shown.time.values.tolist() == [6, 18]
+    np.testing.assert_array_equal(shown.sst, [COAST + 6, COAST + 18])
 
 
 def assert_holds(cluster, stage):
@@ -31,6 +52,8 @@ def assert_holds(cluster, stage):
     assert connection.snapshots() == ["before"]
     if cluster.has_coast and stage == "crash":
         np.testing.assert_array_equal(connection["coast"][:], COAST)
+    if cluster.has_run:
+        assert_holds_run(connection["run"])
     for codec in CODECS:
         array = connection[f"sea/{codec}"]
         assert (array.latest(), array.dropped) == (5, [DROPPED])
@@ -81,7 +104,7 @@ def cluster(make_cluster, sources):
     return cluster
 
 
-@pytest.mark.parametrize("release", ["0.3.0"])
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
 def test_stored_checksums_accept_copies_of_the_sources_and_no_other_cells(cluster, sources):
     db, want = cluster.connect(), stored_attached.dataset()["v"].values.copy()
     want[stored_attached.WRITTEN] = -1

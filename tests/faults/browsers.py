@@ -122,12 +122,15 @@ class Browser(Client):
             self.group.delete(f"old{number - 3}")
 
     def name_reader(self):
+        name = f"{self.scene.name}/a0"
         while True:
             with self.record.observe("holder") as op:
+                address = fetch(f"{self.site.server}/current/dap/{name}", self.site.token)
+                op.facts["at"] = at = address.decode().partition("/dap/")[0]
                 if self.rng.random() < 0.5:
-                    cells = self.chunk(f"{self.scene.name}/a0", (0, 0, 0), (64,)).view("f8")
+                    cells = self.chunk(name, (0, 0, 0), (64,), prefix=at).view("f8")
                 else:
-                    (cells,) = self.dap(f"{self.scene.name}/a0", {0: [slice(0, 1)] * 3})
+                    (cells,) = self.dap(name, {0: [slice(0, 1)] * 3}, at)
                 op.facts["numbers"] = np.unique(cells).tolist()
             yield
 
@@ -137,10 +140,16 @@ def check_holders(ops):
     changes = [op for op in ops if op.kind == "usurp"]
     known = Peak((op.end, op.facts["number"]) for op in changes if op.outcome == OK)
     possible = Peak((op.start, op.facts["number"]) for op in changes)
+    shown = {}
     for op in ops:
         least, most = known.before(op.start), possible.before(op.end)
         if op.kind == "holder" and op.outcome == OK:
             if len(op.facts["numbers"]) > 1 or not max(least, 1) <= op.facts["numbers"][0] <= most:
                 yield f"arrays {least} to {most} had the name during {op}"
+            elif (
+                "at" in op.facts
+                and shown.setdefault(op.facts["at"], op.facts["numbers"]) != op.facts["numbers"]
+            ):
+                yield f"its address had shown array {shown[op.facts['at']]} before {op}"
         elif op.kind == "holder" and op.outcome in ("NotFound", "Dropped") and 0 < least == most:
             yield f"array {least} had the name throughout {op}"

@@ -25,6 +25,7 @@ from clocks import Clocks
 from harness import LocalCluster, upwell
 from history import Recorder
 from load import PATIENCE_S, Load
+from machines import MACHINE_FAULTS
 from scenes import SCENES
 from swaps import BUCKET_SWAPS
 from verdict import judge
@@ -35,7 +36,7 @@ WITNESSES = [
     *("helped_reads", "prefetch_bytes"),
     *("archive_read_bytes", "damaged_blocks", "archived_remnants"),
     *("reads_already_there", "lease_recalls", "lease_recalls_unanswered", "layout_built_bytes"),
-    *("forwarded_bytes", "mirrored_bytes", "clock_checks"),
+    *("forwarded_bytes", "mirrored_bytes", "clock_checks", "confirmations"),
 ]
 
 
@@ -96,7 +97,7 @@ def campaign(
         place = str(sources) if wide else ""
         package = old and old / "python"
         load = Load(
-            cluster.address, directory / "records", seed, timeout, place, token, only, package
+            cluster.address, directory / "records", seed, timeout, place, token, only, package, wide
         )
         recorder, culprit = Recorder(load.directory, "faults", 0), kind(cluster, load, rng)
         culprit.bucket, culprit.clocks = bucket, clocks
@@ -124,6 +125,10 @@ def campaign(
         if restore:
             load.audit_restored(partial(cluster.run, "restore"))
             cluster.run("flush", "--timeout=2min")
+            if wide and harness.BINARY.name != "upwell_next":  # The package cannot read that level.
+                cluster.down()
+                load.audit_archive(cluster.dir / "archive")
+                load.audit_moments()
             restore_from_archive(cluster, load)
             restore_backup(cluster, load)
     except AssertionError:
@@ -145,8 +150,8 @@ def main():
     parser.add_argument("directory", type=Path, help="a new one, for the cluster and the records")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=2, help="each has every fault once")
-    kinds = PORTABLE_FAULTS + nemesis.ISOLATED_FAULTS + BUCKET_SWAPS
-    parser.add_argument("--faults", nargs="+", choices=kinds, help="those of buckets only by name")
+    kinds = PORTABLE_FAULTS + nemesis.ISOLATED_FAULTS + BUCKET_SWAPS + MACHINE_FAULTS
+    parser.add_argument("--faults", nargs="+", choices=kinds, help="some run only by name")
     parser.add_argument("--timeout", type=float, default=3, help="of the clients, in seconds")
     parser.add_argument("--disaster", choices=nemesis.DISASTERS, help="comes last")
     parser.add_argument("--settings", type=json.loads, default={}, help='as {"lease": "0"}')

@@ -15,6 +15,7 @@ import upwell
 
 OK, UNKNOWN = "ok", "OutcomeUnknown"
 IDS_OF_A_CLIENT = 10**7
+RUNNING = {}  # This process's operations, by id.
 
 
 @dataclass(slots=True)
@@ -54,11 +55,14 @@ class Recorder:
     def observe(self, kind, **facts):
         """Records the block as one operation. An `upwell.Error` becomes its outcome."""
         op = Op(next(self.ids), kind, time.monotonic_ns(), facts=facts)
+        RUNNING[op.id] = op
         try:
             yield op
             op.outcome = OK
         except upwell.Error as error:
             op.outcome, op.facts["error"] = type(error).__name__, str(error)
+        finally:
+            del RUNNING[op.id]
         op.end = min(op.end, time.monotonic_ns())
         self.save(op)
 

@@ -5,6 +5,7 @@ python tests/faults/load.py DIRECTORY --cluster HOST:PORT --seconds 300
 
 import argparse
 import contextlib
+import faulthandler
 import itertools
 import multiprocessing
 import os
@@ -26,9 +27,11 @@ from analysts import Analyst
 from attached import Attacher
 from edges import Lookout
 from growing import Grower
-from history import OK, Backdated, Recorder, read_history
-from operators import FROZEN, Operator, backup_path, try_revoked_users
+from history import OK, RUNNING, Backdated, Recorder, read_history
+from newcomers import FORTRAN_CLIENT, Newcomer
+from operators import FROZEN, Operator, backup_path, moments_of, try_revoked_users
 from ranks import Conductor
+from restarts import Restarter
 from roles import Client, Site, persist
 from scenes import SCENES, Scales
 from verdict import judge
@@ -76,6 +79,14 @@ CAST = [
     [("edge", "appender", 0.2), ("filled", "filler", 0.1)],
     [("edge", "lookout", 0.1)] * 16 + [("filled", "watcher", 0.1)] * 12,
 ]
+# These join in long runs.
+LONG_CAST = [
+    [("coast", "rewriter", 0.2), ("shore", "writer", 0.3), ("shore", "snapshotter", 0.2)],
+    [("coast", "sweeper", 0.05)] * 2 + [("coast", "streamer", 0.05), ("shore", "reader", 0.05)],
+    [("coast", "newcomer", 0.05), ("coast", "hoarder", 0.05), ("swept", "newcomer", 0.03)],
+    [("rounded", "writer", 0.1), ("rounded", "transactor", 0.1), ("rounded", "reader", 0.05)],
+    [("restarted", "restarter", 0.1), ("restarted", "inspector", 0.1)],
+]
 # These join when there is a place for sources.
 WIDER_CAST = [
     [("attached", "attacher", 1)],
@@ -101,8 +112,10 @@ WIDER_CAST = [
     [("ranked", "launcher", 0.1)],
     [("followed", "grower", 0.5), ("followed", "historian", 0.05), ("followed", "follower", 0.02)],
 ]
+FORTRAN_CAST = [[("fortran", "fortran", 0.03)] * 2 + [("fortran", "rewriter", 0.3)]]
 LONERS = "poller", "visitor", "sitter"
 READING_AHEAD = *LONERS, "sweeper", "streamer", "ambusher", "sampler", "computer", "lookout"
+READING_AHEAD += ("newcomer",)
 # The last release's clients cannot play these.
 NEW_ROLES = "conductor", "launcher", "sampler", "computer", "grower"
 ALWAYS = "appended", "published"  # Their growth shows progress.
@@ -111,10 +124,14 @@ PRIORITIES = "normal", "high", "normal", "low"
 WRITING_PROCESSES = 7  # The first ones, which may be killed.
 CLIENTS_IN_A_PROCESS = 100
 PATIENCE_S = 120
+OVERDUE_S = 10  # Beyond the timeout. It is longer than a stop of the clients.
+COMMANDS = "backup", "revoke", "stage", "compute", "layout"  # They are not one timed call.
 RESTORED = "trio", "deep", "laid", "ranked", "appended", "published"
 
 
-class Actor(Attacher, Analyst, Operator, Forerunner, Conductor, Grower, Lookout):
+class Actor(
+    Attacher, Analyst, Operator, Forerunner, Conductor, Grower, Lookout, Newcomer, Restarter
+):
     """Can play every role."""
 
 
@@ -149,13 +166,36 @@ def act(address, directory, seed, timeout, site, first_client, cast):
     with ThreadPoolExecutor(len(cast)) as pool:
         for number, client in enumerate(cast, first_client):
             pool.submit(play, number, *client)
-        while not stop.is_set():
-            time.sleep(0.1)
+        watch_calls(stop, timeout)
+
+
+def watch_calls(stop, timeout):
+    """Dumps the stacks when a call outlives its timeout, also if it holds the interpreter."""
+    reported = set()
+    while not stop.is_set() or RUNNING:
+        faulthandler.dump_traceback_later(timeout + OVERDUE_S)
+        time.sleep(0.1)
+        for op in list(RUNNING.values()):
+            overdue = time.monotonic_ns() - op.start > (timeout + OVERDUE_S) * 1e9
+            if overdue and op.id not in reported and op.kind not in COMMANDS:
+                reported.add(op.id)
+                print(f"{time.strftime('%T')} overdue in {os.getpid()}: {op}", file=sys.stderr)
+                faulthandler.dump_traceback()
+    faulthandler.cancel_dump_traceback_later()
 
 
 class Load:
     def __init__(
-        self, address, directory, seed, timeout=3, sources="", token="", only=(), old=None
+        self,
+        address,
+        directory,
+        seed,
+        timeout=3,
+        sources="",
+        token="",
+        only=(),
+        old=None,
+        long=False,
     ):
         """`only` names the scenes to play. Every other process takes its package from `old`."""
         self.old = old
@@ -166,6 +206,12 @@ class Load:
         self.wake_sleepers()
         self.server, self.site = None, Site(sources, timeout=timeout)
         self.cast = CAST + WIDER_CAST if sources else CAST
+        if long:
+            self.cast = self.cast + LONG_CAST
+        if old:  # These are refused until all nodes are upgraded.
+            self.cast = [cast for cast in self.cast if cast[0][0] not in ("rounded", "restarted")]
+        if FORTRAN_CLIENT in os.environ:
+            self.cast = self.cast + FORTRAN_CAST
         if sources.startswith("s3:"):
             self.cast = [cast for cast in self.cast if cast[0][1] != "grower"]
         if only:
@@ -288,10 +334,30 @@ class Load:
             for op in Client(self.cluster, scene, recorder, None).audit():
                 assert op.outcome == OK, f"{scene.name} cannot be read: {op}"
 
+    def audit_moments(self):
+        """Reads every moment that the backup has kept, with no cluster."""
+        backup = backup_path(self.directory)
+        tries = [op for op in read_history(self.directory, "single") if op.kind == "backup"]
+        kept = moments_of(backup)
+        print(f"the backup keeps {len(kept)} moments", flush=True)
+        for op in tries:
+            if op.facts.get("moment") in kept:
+                self.audit_archive(backup, (op.start, op.end), at=op.facts["moment"])
+
+    def audit_archive(self, place, between=None, **options):
+        live, self.cluster = self.cluster, upwell.open_archive(place, **options)
+        try:
+            self.audit_scenes(next(self.numbers), between)
+        finally:
+            self.cluster = live
+
     def audit(self, between=None):
         """With `between`, the cluster must show one moment between those times."""
         number = next(self.numbers)
         try_revoked_users(self.cluster.address, Recorder(self.directory, "guarded", number + 1))
+        self.audit_scenes(number, between)
+
+    def audit_scenes(self, number, between):
         for scene in self.scenes:
             if isinstance(scene, Scales):
                 continue
@@ -315,7 +381,14 @@ def main():
         Path(os.environ["UPWELL_CREDENTIALS"], "token").read_text().strip() if args.sources else ""
     )
     load = Load(
-        args.cluster, args.directory, args.seed, args.timeout, args.sources, token, old=args.old
+        args.cluster,
+        args.directory,
+        args.seed,
+        args.timeout,
+        args.sources,
+        token,
+        old=args.old,
+        long=True,
     )
     rng, end = random.Random(args.seed), time.monotonic() + args.seconds
     try:

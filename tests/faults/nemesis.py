@@ -16,6 +16,7 @@ import harness
 import psutil
 from harness import BINARY, LocalCluster, upwell, wait_until
 from load import READERS_GROUP
+from machines import Machines
 from swaps import DIRECTORY_SWAPS, Swaps
 
 PIDFD_GETFD = 438  # The system call.
@@ -91,7 +92,7 @@ def sockets_of(pid, spared):
     os.close(process)
 
 
-class Nemesis(Swaps):
+class Nemesis(Swaps, Machines):
     def __init__(self, cluster, load, rng):
         self.cluster, self.load, self.rng = cluster, load, rng
         self.victims = []

@@ -3,6 +3,7 @@
 import contextlib
 import math
 import os
+import re
 import subprocess
 import time
 from pathlib import Path
@@ -15,12 +16,19 @@ import upwell
 
 BINARY = os.environ.get("UPWELL_BINARY", Path(__file__).resolve().parents[2] / "build" / "upwell")
 DENIED = "PermissionDenied"
+MOMENT = r"^ *(\d+) +\d{4}-"  # A row of the list, which a backup of one moment lacks.
 USERS_TO_TRY = 40
 FROZEN = "guarded-at-first"  # A snapshot.
 
 
 def backup_path(records):
     return records / "backup"
+
+
+def moments_of(backup):
+    """The versions that the backup's list names."""
+    listing = subprocess.check_output([BINARY, "backup", backup, "--list"], text=True)
+    return [int(version) for version in re.findall(MOMENT, listing, re.MULTILINE)]
 
 
 class Operator(Browser):
@@ -32,8 +40,9 @@ class Operator(Browser):
     def archivist(self):
         """Renews one backup again and again. A try that fails must leave it whole."""
         while True:
-            with self.record.change("backup"):
-                self.command("backup", backup_path(self.record.path.parent))
+            with self.record.change("backup") as op:
+                self.command("backup", place := backup_path(self.record.path.parent))
+                op.facts["moment"] = max(moments_of(place), default=0)
             yield
 
     def warden(self):

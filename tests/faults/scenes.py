@@ -144,6 +144,61 @@ class Overlay(Scene):
 
 
 @dataclass(frozen=True)
+class Coast(Scene):
+    """A third of its cells are land, which holds NaN. The coast moves with some of the writes, so
+    a mask that is kept from an earlier one shows. Every atom has some sea."""
+
+    dtype: str = "float64"
+
+    def create(self, cluster, _):
+        group = cluster.create_group(self.name)
+        layout = {"dims": sources.DIMS, "chunks": self.chunk, "partition": self.partition}
+        for number, codec in enumerate(self.codecs):
+            group.create_array(
+                f"a{number}", self.shape, self.dtype, codec=codec, fill_value=np.nan, **layout
+            )
+
+    def is_land(self, write, positions):
+        return (positions % self.shape[2] + write // 4 % 3 * 7) % 60 < 20
+
+    def cells(self, box, write):
+        land = self.is_land(write, self.positions[box.array][self.index(box)])
+        return np.where(land, np.nan, super().cells(box, write))
+
+    def decode(self, cells, positions):
+        """Land counts for the write of the sea in its row of the atom."""
+        parities = 2 // (positions[0, 0, 1] - positions[0, 0, 0])
+        rows = *cells.shape[:2], -1, self.atom[1] // 2, parities
+        land = np.isnan(cells).reshape(rows)
+        ids = np.where(
+            land, FILL, np.where(cells == 0, GARBAGE, decode(cells, positions)).reshape(rows)
+        )
+        write = ids.max(axis=3, keepdims=True)
+        due = self.is_land(write, positions.reshape(rows)) | (write == FILL)
+        return np.where(land == due, np.where(land, write, ids), GARBAGE).reshape(cells.shape)
+
+
+@dataclass(frozen=True)
+class Rounded(Scene):
+    """It keeps 40 bits. Writers add noise to the last 12, which must all be rounded away."""
+
+    def create(self, cluster, _):
+        layout = {"dims": sources.DIMS, "chunks": self.chunk, "fill_value": 0}
+        group = cluster.create_group(self.name)
+        group.create_array("a0", self.shape, self.dtype, keep_bits=40, **layout)
+
+    def cells(self, box, write):
+        places = self.positions[0][self.index(box)]
+        noise = places * 37 % 4001 - 2000
+        return (encode(write, places % 1024 << 12) + (1 << 61) + noise).view(self.dtype)
+
+    @staticmethod
+    def decode(cells, positions):
+        bits = cells.view(np.int64)
+        return decode(np.where(bits == 0, 0, bits - (1 << 61)), positions % 1024 << 12)
+
+
+@dataclass(frozen=True)
 class Scales(Scene):
     """Cells, and weights that pick one of them. Which one depends on the write."""
 
@@ -233,6 +288,11 @@ SCENES = {
         Scene("ranked", ("zstd",), atoms=(2, 12, 3), atom=(20, 40), chunk=(1, 48, 64)),
         Scene("asleep", ("none",), atoms=(1, 4, 4), atom=(8, 8), chunk=(1, 8, 8)),
         Scene("mobbed", ("none",), (1, 1, 2), (128, 128), (1, 128, 128), partition=("time",)),
+        Coast("coast", ("zstd", "lz4"), atoms=(30, 2, 2), atom=(96, 120), chunk=(1, 128, 128)),
+        Coast("shore", ("zstd",), atoms=(2, 2, 3), atom=(130, 120), chunk=(1, 128, 128)),
+        Coast("fortran", ("lz4",), atoms=(20, 2, 2), atom=(48, 120), chunk=(1, 64, 128)),
+        Rounded("rounded", ("zstd",), (2, 2, 2), atom=(40, 60), chunk=(1, 64, 64), dtype="f8"),
+        Nursery("restarted"),
         Nursery("lives"),
         Series("appended", ("zstd", "none")),
         Series("published", ("lz4",)),

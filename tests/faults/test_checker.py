@@ -14,7 +14,7 @@ from history import OK, UNKNOWN, Op
 from lives import DROPPED, LENGTHENED, REMOVED, WIDENED, WRITTEN, Life, check_lives
 from operators import DENIED, check_users
 from ranks import check_ranks
-from scenes import FILL, GARBAGE, ORIGINAL, SCENES
+from scenes import FILL, GARBAGE, ORIGINAL, SCENES, encode
 from step_check import check_steps
 from verdict import check_outcomes
 
@@ -288,3 +288,23 @@ def test_the_search_agrees_with_trying_every_order():
 def test_no_rank_is_refused_a_write_that_committed():
     assert not list(check_ranks([op("write", 1, ranks=[UNKNOWN, OK])]))
     assert list(check_ranks([op("write", 1, ranks=["Unavailable", OK])]))
+
+
+@pytest.mark.parametrize("wrong", ["land in the sea", "sea on land", "zero on land"])
+def test_a_wrong_coast_shows_in_the_record(wrong):
+    scene = SCENES["shore"]
+    cells = scene.cells(box := scene.whole(0), 8)
+    cells[..., 1::2] = scene.cells(box, 12)[..., 1::2]
+    assert [write for write, _ in scene.seen(box, cells)] == [8, 12]
+    place = np.flatnonzero(np.isnan(cells) != (wrong == "land in the sea"))[5]
+    sea = encode(8, place).view(scene.dtype)
+    cells.flat[place] = {"land in the sea": np.nan, "sea on land": sea, "zero on land": 0}[wrong]
+    assert GARBAGE in dict(scene.seen(box, cells))
+
+
+def test_cells_that_were_not_rounded_show_in_the_record():
+    scene = SCENES["rounded"]
+    cells = scene.cells(box := scene.whole(0), 8)
+    rounded = (cells.view(np.int64) + 2048 & ~4095).view(scene.dtype)
+    assert scene.seen(box, rounded) == [(8, scene.mask(box))]
+    assert scene.seen(box, cells) == [(GARBAGE, scene.mask(box))]

@@ -17,10 +17,16 @@ from history import OK, UNKNOWN, read_history
 from lives import check_lives
 from operators import DENIED, check_users
 from ranks import ABANDONED, check_ranks
+from restarts import check_labels
 from scenes import SCENES, Series
 from step_check import check_steps
 
-CHECKS = {"lives": check_lives, "attached": check_attached, "renamed": check_holders}
+CHECKS = {
+    "lives": check_lives,
+    "attached": check_attached,
+    "renamed": check_holders,
+    "restarted": check_labels,
+}
 PLANNED_STOPS = "rolling_restart", "rolling_upgrade", "upgrade_some"
 ALWAYS_ALLOWED = {OK, "Unavailable", ABANDONED}
 ALSO_ALLOWED = {
@@ -30,6 +36,8 @@ ALSO_ALLOWED = {
     "holder": {"Dropped", "NotFound"},
     "backup": {"Error"},
     "revoke": {"Error"},
+    "restart": {UNKNOWN},
+    "labels": {UNKNOWN},
     "stage": {"AlreadyExists", "NotFound"},
 } | {kind: {UNKNOWN} for kind in ("write", "append", "drop", "snapshot", "layout", "follow")}
 

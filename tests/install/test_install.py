@@ -24,6 +24,8 @@ needs_micromamba = pytest.mark.skipif(not shutil.which("micromamba"), reason="ne
 NOBODY = 65534
 # What RHEL 8 has, or older.
 OLDEST_SYSTEM = ["sysroot_linux-64=2.28", "libstdcxx-ng<9", "libgcc-ng<9", "libzlib=1.2.11"]
+COMMAND_LINE_TESTS = ["client_process", "commands", "cycle_commands", "linking", "losses"]
+COMMAND_LINE_TESTS += ["recover", "restore", "up", "users"]
 
 
 def run(*words, cwd=None, user=None, **variables):
@@ -69,6 +71,7 @@ def check_compiled_programs(work, prefix):
     """C, C++ and Fortran programs find the library, through CMake and through pkg-config."""
     command = prefix / "bin/upwell"
     library = Path(run(command, "prefix").strip())
+    assert (library / "share/upwell/deploy/slurm.sbatch").exists()
     build = work / "examples"
     run("cmake", "-GNinja", "-S", ROOT / "examples", "-B", build, CMAKE_PREFIX_PATH=library)
     run("cmake", "--build", build)
@@ -166,6 +169,21 @@ def test_the_wheel_carries_its_notices_and_serves_compiled_programs(work, wheel_
     prefix = conda_environment(work / "env", "python=3.11", "pip")
     run(prefix / "bin/pip", "install", wheel)
     check_compiled_programs(work, prefix)
+
+
+@needs_micromamba
+def test_the_wheel_passes_the_tests_of_the_command_line(work, wheel_for):
+    """Its libraries are not the checkout's, and neither are its allocator and its OpenSSL."""
+    prefix = work / "venv"
+    run(sys.executable, "-m", "venv", prefix)
+    run(
+        prefix / "bin/pip", "install", wheel_for("3.11"), "pytest", "pytest-timeout", "pytest-xdist"
+    )
+    (command,) = prefix.glob("lib/*/site-packages/upwell/bin/upwell")
+    tests = [ROOT / f"tests/cluster/test_{name}.py" for name in COMMAND_LINE_TESTS]
+    pytest_there = [prefix / "bin/pytest", "-q", "-n2", "-pno:cacheprovider"]
+    pytest_there += ["-k", "not test_up_says_how_to_get_etcd"]  # The wheel carries one.
+    run(*pytest_there, f"--basetemp={work}/tests", *tests, cwd=ROOT, UPWELL_BINARY=command)
 
 
 def test_a_git_url(work):

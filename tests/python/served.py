@@ -47,6 +47,11 @@ class Server:
         except urllib.error.HTTPError as error:
             return error.code, error.read()
 
+    def current(self, path):
+        status, body = self.get(f"/current{path}")
+        assert status == 200, body
+        return body.decode().strip()
+
     def with_password(self, path):
         return self.url.replace("://", f"://me:{self.token}@") + path
 

@@ -1,5 +1,6 @@
 """Ranks hand over their tiles, and the step appears whole or not at all."""
 
+import contextlib
 import subprocess
 import sys
 import time
@@ -86,6 +87,124 @@ def test_a_key_that_is_used_again_saves_nothing_and_says_so(store, field):
     assert field[0, 0, 0] == 1
 
 
+OLD_RUN = """
+import sys, time, upwell
+cluster = upwell.connect(sys.argv[1])
+field, whole_steps = cluster[sys.argv[2]], int(sys.argv[3])
+ranks = [cluster.collective(key=field.name, rank=r, ranks=2) for r in range(1 + (whole_steps >= 0))]
+for step in range(max(whole_steps, 0) + 1):
+    for rank, steps in enumerate(ranks[: 1 + (step < whole_steps)]):
+        with steps.part() as part:
+            part.write(field, (step, rank), 1)
+time.sleep(0.5)
+print(flush=True)
+time.sleep(60)
+"""
+
+
+@pytest.mark.parametrize("whole_steps, killed", [(-1, True), (0, False), (1, True), (1, False)])
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
+def test_a_key_that_is_used_again_never_mixes_two_runs(store, name, whole_steps, killed, order):
+    """The old run has left rank 0's part waiting. With -1, its rank 1 never even started."""
+    field = store.create_array(name, (2, 2), "i4")
+    command = [sys.executable, "-c", OLD_RUN, store.address, name, str(whole_steps)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as old:
+        old.stdout.readline()
+        if killed:
+            old.kill()
+        ranks = {}
+        for rank in order:
+            ranks[rank] = store.collective(key=name, rank=rank, ranks=2)
+            time.sleep(0.1)
+        for step in range(2):
+            for rank in order:
+                with ranks[rank].part() as part:
+                    part.write(field, (step, rank), 2)
+                time.sleep(0.1)
+            for steps in ranks.values():
+                with contextlib.suppress(upwell.AlreadyExists, upwell.Unavailable):
+                    steps.wait()
+        old.kill()
+    assert (field[:, 0] == field[:, 1]).all()
+
+
+def test_a_run_whose_key_is_disputed_writes_no_more(store, field):
+    """For all that anyone knows, its two ranks are of two jobs."""
+    ranks = join(store, 2, field.name)
+    for row, steps in enumerate(ranks):
+        hand_over(steps, field, 0, row, 1)
+    for steps in ranks:
+        steps.wait()
+    other = store.collective(key=field.name, rank=1, ranks=2)
+    for step in (0, 1):
+        hand_over(other, field, step, 1, 2)
+        with pytest.raises(upwell.AlreadyExists, match="new key"):
+            other.wait()
+    for step in (1, 2, 3):
+        for row, steps in enumerate(ranks):
+            hand_over(steps, field, step, row, 1)
+        for steps in ranks:
+            with pytest.raises(upwell.AlreadyExists, match="new key"):
+                steps.wait()
+    assert field[:, :, 0].tolist() == [[1, 1, 0]]
+
+
+def test_ranks_that_miss_each_other_meet_at_the_next_write(store, field):
+    cluster = upwell.connect(store.address, timeout=1)
+    early = cluster.collective(key=field.name, rank=0, ranks=2)
+    hand_over(early, field, 0, 0, 1)
+    with pytest.raises(upwell.Unavailable, match="such as rank 1"):
+        early.wait()
+    late = cluster.collective(key=field.name, rank=1, ranks=2)
+    hand_over(late, field, 0, 1, 1)
+    with pytest.raises(upwell.Unavailable, match="gave the collective write up"):
+        late.wait()
+    with early, late:
+        hand_over(early, field, 0, 0, 5)
+        hand_over(late, field, 0, 1, 5)
+    assert field[0, :, 0].tolist() == [5, 5, 0]
+
+
+UNWAITED = """
+import multiprocessing, sys, upwell
+
+def model():
+    cluster = upwell.connect(sys.argv[1])
+    steps = cluster.collective()
+    with steps.part() as part:
+        part.write(cluster[sys.argv[2]], int(sys.argv[3]), 6)
+    print("done")
+    return steps
+
+{}
+"""
+IN_CHILD = """
+child = multiprocessing.get_context("fork").Process(target=model)
+child.start(), child.join(), sys.exit(child.exitcode)
+"""
+HANDLED = "try: model().close()\nexcept IndexError: pass"
+
+
+@pytest.mark.parametrize(
+    "step, ending, status",
+    [
+        (0, "model()", 0),
+        (1, "model()", 1),
+        (1, "kept = model(); sys.exit(0)", 1),
+        (1, "model(); sys.exit(3)", 3),
+        (1, IN_CHILD, 1),
+        (1, HANDLED, 0),
+    ],
+)
+def test_a_failure_that_nobody_waited_for_fails_the_program(store, name, step, ending, status):
+    array = store.create_array(name, (1,), "i4")
+    command = [sys.executable, "-c", UNWAITED.format(ending), store.address, name, str(step)]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert (done.returncode, done.stdout) == (status, "done\n")
+    assert ("nobody waited for" in done.stderr) == bool(status)
+    assert array[0] == (0 if step else 6)
+
+
 MODEL = """
 import os, sys, numpy as np, upwell
 from mpi4py import MPI
@@ -109,3 +228,18 @@ def test_a_rank_that_is_killed_under_mpirun_leaves_only_whole_steps(store, field
     done = subprocess.run(command, capture_output=True, text=True, timeout=120)
     assert "Killed" in done.stderr + done.stdout
     assert field.shape[0] == 3 and (field[...].T == [1, 2, 3]).all()
+
+
+def test_the_ranks_together_may_touch_more_chunks_than_one_write():
+    """Each touches all 3,000 chunks, so they count as often as the real step's six variables."""
+    cells = np.arange(98 * 3000, dtype="i4").reshape(1, 98, 3000)
+    dims = ("time", "y", "x")
+    with upwell.local_cluster(nodes=2) as store:
+        array = store.create_array("a", cells.shape, "i4", dims=dims, chunks=(1, 98, 1))
+        ranks = join(store, ranks=98)
+        for row, steps in enumerate(ranks):
+            with steps.part() as part:
+                part.write(array, np.s_[0, row], cells[0, row])
+        for steps in ranks:
+            steps.wait()
+        assert (array[...] == cells).all()

@@ -218,20 +218,20 @@ def test_more_steps_than_the_window_can_be_appended_at_once(store, name):
 
 def test_a_group_keeps_its_newest_cycles(store, name):
     cycles = store.create_group(name)
-    for child in ("static", "run8", "run9", "run10"):
-        add(empty_run(cycles, child), 0)
+    for hour, child in enumerate(("static", "run8", "run9", "run10"), 7):
+        add(empty_run(cycles, child), hour)
     cycles.retain_cycles(2)
     assert set(cycles) == {"static", "run9", "run10"}
     newest = empty_run(cycles, "run11")
     assert "run9" in cycles
-    add(newest, 0)
-    add(empty_run(cycles, ".run12"), 0)
+    add(newest, 11)
+    add(empty_run(cycles, ".run12"), 12)
     assert set(cycles) == {"static", "run10", "run11"}
     cycles.rename(".run12", "run12")
-    add(empty_run(cycles, "run1"), 0)
+    add(empty_run(cycles, "run1"), 1)
     assert set(cycles) == {"static", "run1", "run11", "run12"}
     cycles.retain_cycles(None)
-    add(empty_run(cycles, "run13"), 0)
+    add(empty_run(cycles, "run13"), 13)
     assert len(set(cycles)) == 5
 
 

@@ -215,6 +215,13 @@ def test_a_group_refuses_a_repeated_label_too(store, name, url):
     assert store[name].append({"time": 1, "v": 0}, repeat_labels=True) == range(1, 2)
 
 
+def test_a_label_that_repeats_excuses_no_other(store, name, url):
+    to_upwell(steps(1, 1, 2), url)
+    with pytest.raises(ValueError, match="label 2 twice"):
+        store[name].append({"time": 2, "v": 0})
+    assert store[name].append({"time": 1, "v": 0}) == range(3, 4)
+
+
 @pytest.mark.parametrize("compute", [True, False])
 def test_variables_are_added_and_overwritten(store, name, url, compute):
     to_upwell(steps(1, 2).assign_coords(height=2.0).assign_attrs(a=1), url, mode="a")

@@ -7,6 +7,9 @@ from hypothesis import strategies as st
 from hypothesis.extra import numpy as hnp
 from numpy.testing import assert_array_equal
 
+import upwell
+from upwell import _indexing
+
 SHAPE = (6, 7, 9)
 
 
@@ -124,3 +127,25 @@ def test_pointwise_indexing_puts_the_points_first(ocean):
     assert_same(ocean.vindex[:, [1, 5], [2, 0]], model[:, [1, 5], [2, 0]].T)
     ocean.vindex[:2, [1, 5], [2, 0]] = [[1, 2], [3, 4]]
     assert ocean[:2, 5, 0].tolist() == [3, 4]
+
+
+@pytest.mark.parametrize("kind", ["write", "outer write", "read", "outer read", "read over steps"])
+def test_too_many_points_are_refused_before_they_become_boxes(store, name, kind, monkeypatch):
+    array = store.create_array(name, (1000, 10**5, 10**5), "int8", chunks=(1, 64, 64))
+    y, x = np.random.default_rng(1).integers(0, 10**5, (2, 200_000))
+    monkeypatch.setattr(_indexing, "_boxes", None)
+    with pytest.raises(upwell.LimitExceeded):
+        {
+            "write": lambda: array.__setitem__((0, y, x), 1),
+            "outer write": lambda: array.oindex.__setitem__((0, y, x), 1),
+            "read": lambda: array[:, y, x],
+            "outer read": lambda: array[:, y[:2000, None], x[:2000]],
+            "read over steps": lambda: array[y % 1000, :, x],
+        }[kind]()
+
+
+def test_many_points_in_few_runs_are_written(store, name):
+    array = store.create_array(name, (600, 600), "int8", fill_value=0)
+    y, x = np.random.default_rng(1).permutation(np.indices((500, 500)).reshape(2, -1), axis=1)
+    array[y, x] = 1
+    assert_array_equal(array[:], np.pad(np.ones((500, 500)), (0, 100)))

@@ -41,6 +41,26 @@ def test_a_sweep_finds_its_cells_and_may_change_them(steps):
     assert "already there" in str(steps.stats())
 
 
+@pytest.mark.parametrize("move", [(0, -1, 0), (0, 2, 0), (0, 3, 0), (1, 0, 0), (0, 0, 4)])
+def test_a_second_read_is_there_whichever_way_the_sweep_goes(store, name, move):
+    cells = np.arange(2 * 8 * 8 * 8, dtype="int32").reshape(2, 8, 8, 8)
+    dims = ("variable", "time", "y", "x")
+    store.create_array(name, cells.shape, "int32", dims=dims, order="time")[...] = cells
+    store[name].publish(7)
+    second = np.s_[move[0], 4 + move[1], move[2] : move[2] + 4]
+    for _ in range(60):  # Wrong guesses first, so that the process has to win its trust back.
+        array = upwell.connect(store.address, timeout=99)[name]
+        array[0, 4, :4], array[1, 0, 4:]
+    for patience in (0.05, 0.1, 0.2, 0.4, 0.8, 1.6) * 2:
+        array = upwell.connect(store.address, timeout=100 + patience)[name]
+        array[0, 4, :4]
+        time.sleep(patience)
+        np.testing.assert_array_equal(array[second], cells[second])
+        if array.stats().already_there:
+            return
+    pytest.fail(f"the second read was never there: {array.stats()}")
+
+
 def test_a_box_that_wanders_is_cut_from_a_larger_guess(store, name):
     cells = np.arange(400 * 64 * 8, dtype="int32").reshape(400, 64, 8)
     array = store.create_array(name, cells.shape, "int32", chunks=(4, 16, 8))

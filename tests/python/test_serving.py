@@ -1,10 +1,9 @@
 """What real clients read from `upwell serve` is what they would read from an export."""
 
 import json
-import os
 import threading
 from pathlib import Path
-from unittest import mock
+from unittest.mock import Mock
 from urllib.parse import quote
 
 import netCDF4
@@ -17,6 +16,7 @@ from served import needs, serving, tool
 from xarray.testing import assert_equal, assert_identical
 
 import upwell
+from upwell._serving import callers
 
 SAMPLES = sorted((Path(__file__).resolve().parents[3] / "shared/data/netcdf").glob("*.nc"))
 TEXT = 'say "hi" \\ ; } {\n%41 <b>é😀'
@@ -28,7 +28,6 @@ pytestmark = pytest.mark.filterwarnings("ignore::zarr.errors.UnstableSpecificati
 def _running(tmp_path_factory):
     directory = tmp_path_factory.mktemp("cluster")
     with (
-        mock.patch.dict(os.environ, XDG_CACHE_HOME=str(directory.parent)),
         upwell.local_cluster(2, directory=directory, memory="256MiB", disk="1GiB") as cluster,
         serving(cluster.address, directory / "credentials/reader") as server,
     ):
@@ -149,6 +148,12 @@ def test_characters_and_repeated_dimensions_are_served_as_exported(server, store
     upwell.import_files([tmp_path / "in.nc"], store, name)
     with pytest.warns(UserWarning, match="Duplicate dimension"):
         assert_served_as_exported(server, store[name], tmp_path)
+
+
+def test_nothing_is_served_until_the_cluster_notes_reused_names():
+    old_cluster = Mock(**{"connect.return_value.notes_reused_names.return_value": False})
+    with pytest.raises(upwell.Unavailable, match=r"needs 0\.4\.0 on every node"):
+        callers.session_for(old_cluster, "token")
 
 
 def test_a_dataset_without_steps_opens_and_grows(server, store, name):
@@ -302,19 +307,24 @@ def test_zarr_is_fresh_and_a_snapshot_is_not(server, store, ocean):
             gone[...]
     store.create_array(name, 2, "i2", fill_value=9).snapshot(f"{name}/before")
     for path in (f"/zarr/{name}", f"{frozen}/zarr/{name}"):
-        assert server.zarr(path)[...].tolist() == [9, 9]
+        assert server.get(f"{path}/zarr.json")[0] == 410
+        assert server.zarr(server.current(path))[...].tolist() == [9, 9]
     store.delete_snapshot(f"{name}/before")
 
 
-def test_a_name_that_passes_to_another_array_shows_that_one(server, store, name):
-    group = store.create_group(name)
+def test_a_name_that_passes_to_another_array_gets_another_address(server, store, name):
+    group, former = store.create_group(name), []
     for value in range(10):
         group.create_array("next", 2, "i4", chunks=(2,))[...] = value
         if value:
             group.rename("now", f"old{value}")
         group.rename("next", "now")
-        assert server.get(f"/zarr/{name}/now/c/0")[1] == np.int32([value] * 2).tobytes()
-        assert server.get(f"/dap/{name}.dods?now")[1].endswith(value.to_bytes(4))
+        assert all(server.get(path)[0] == 410 for path in former)
+        chunk = server.current(f"/zarr/{name}/now") + "/c/0"
+        cells = server.current(f"/dap/{name}") + ".dods?now"
+        assert server.get(chunk)[1] == np.int32([value] * 2).tobytes()
+        assert server.get(cells)[1].endswith(value.to_bytes(4))
+        former += [chunk, cells]
 
 
 def open_in_each_client(server, name):
@@ -326,18 +336,26 @@ def open_in_each_client(server, name):
 
 
 def readers_in_each_client(server, name):
-    """Functions that read the first two cells."""
-    key, url = np.s_[0, :2], server.with_password(f"/dap/{name}")
+    """Functions that read the first two cells. The last opens its address again to do so."""
+    dap, path = (server.current(f"/{protocol}/{name}") for protocol in ("dap", "zarr"))
+    key, url = np.s_[0, :2], server.with_password(dap)
     datasets = [xr.open_dataset(url, engine="pydap", cache=False)]
     for version in (2, 3):
-        store = server.store(f"/zarr/{name}")
-        datasets.append(xr.open_zarr(store, zarr_format=version, chunks=None))
-    file, array = server.netcdf(f"/dap/{name}"), server.tensorstore(f"/zarr/{name}/t")
+        datasets.append(xr.open_zarr(server.store(path), zarr_format=version, chunks=None))
+    with xr.open_dataset(url, engine="netcdf4", cache=False) as closed:
+        datasets.append(closed)
+    file, array = server.netcdf(dap), server.tensorstore(f"{path}/t")
     return [
         lambda: np.ma.filled(file["t"][key].astype(float), np.nan),
-        *(lambda ds=ds: ds.t[key].values for ds in datasets),
         lambda: array[key].read().result(),
+        *(lambda ds=ds: ds.t[key].values for ds in datasets),
     ]
+
+
+def assert_all_fail(readers):
+    for read in readers:
+        with pytest.raises(Exception, match=r"410|NetCDF"):
+            read()
 
 
 def replace_with(store, name, value, **coding):
@@ -352,6 +370,7 @@ PACKED = {"dtype": "i2", "scale_factor": 0.25, "add_offset": 275.0, "_FillValue"
 @pytest.mark.parametrize(
     "coding",
     [
+        PACKED,
         {"dtype": "i2", "scale_factor": 0.5, "add_offset": 271.0, "_FillValue": 9},
         {"dtype": "f8", "_FillValue": -999.0},
         {"dtype": "i8", "_FillValue": -999},
@@ -361,50 +380,212 @@ def test_an_open_client_never_decodes_another_arrays_cells(server, store, name, 
     replace_with(store, name, 280, **PACKED)
     opened = readers_in_each_client(server, name)
     replace_with(store, name, 281, **coding)
-    for read in opened:
-        with pytest.raises(Exception, match=r"410|NetCDF"):
-            read()
     for read in readers_in_each_client(server, name):
         assert read()[1] == 281
-    # pydap has no way to say that it is the older client.
-    for read in opened[1:] if "scale_factor" in coding else []:  # It is served just as before.
-        np.testing.assert_array_equal(read(), [np.nan, 281])
-    for read in opened[:1] + opened[2:] * ("scale_factor" not in coding):
-        with pytest.raises(Exception, match=r"410|NetCDF"):
-            read()
+    assert_all_fail(opened)
 
 
 @pytest.mark.filterwarnings("ignore:PyDAP was unable")
-@pytest.mark.parametrize("forgets", [False, True])
-def test_a_restart_of_the_server_misleads_no_client(
-    _running, store, name, forgets, tmp_path, monkeypatch
+def test_a_server_keeps_nothing_and_so_another_misleads_no_client(
+    _running, store, name, tmp_path, monkeypatch
 ):
     credentials = _running[2]
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    for variable in ("HOME", "XDG_CACHE_HOME"):
+        monkeypatch.setenv(variable, str(tmp_path))
     for own in (name, f"{name}-same"):
         replace_with(store, own, 280, **PACKED)
     with serving(store.address, credentials) as server:
         opened, same = (readers_in_each_client(server, own) for own in (name, f"{name}-same"))
+    assert not list(tmp_path.iterdir())
     replace_with(store, name, 281, dtype="i8", _FillValue=-999)
-    if forgets:
-        monkeypatch.setenv("XDG_CACHE_HOME", "/proc/unwritable")
-        del opened[1]  # pydap cannot be told from a tool that has read no metadata.
     with serving(store.address, credentials, f"--listen={server.url.removeprefix('http://')}"):
-        for read in opened:
-            with pytest.raises(Exception, match=r"410|NetCDF"):
-                read()
-        for read in same[:2] if forgets else same:
+        assert_all_fail(opened)
+        for read in same:
             np.testing.assert_array_equal(read(), [np.nan, 280])
 
 
-def test_every_spelling_of_a_chunks_key_is_read(server, store, name):
-    for dtype in ("i4", "f4", "u4", "i8", "f8"):
-        array = store.create_array(f"{name}/7", (3, 4), dtype, chunks=(2, 2))
-        array[...] = cells = np.arange(12).reshape(3, 4)
+def new_run(store, name, hours=(0, 6, 12, 18), steps_in_chunk=1):
+    """Its cells equal their hour."""
+    run = store.create_group(name)
+    run.create_array("time", 0, "i4", dims="time", attrs={"units": "hours since 2030-01-01"})
+    run.create_array("t", (0, 3000), "f4", dims=("time", "x"), chunks=(steps_in_chunk, 3000))
+    for hour in hours:
+        run.append({"time": hour, "t": np.full(3000, hour)})
+    return run
+
+
+def recreate(store, run):
+    store.delete(name := run.name)
+    new_run(store, name, [1, 2])
+
+
+def swap(store, run):
+    new_run(store, f"{(name := run.name)}-next", [1, 2])
+    store.rename(name, f"{name}-old")
+    store.rename(f"{name}-next", name)
+
+
+def recreate_above(store, run):
+    store.delete((name := run.name).rpartition("/")[0])
+    new_run(store, name, [1, 2])
+
+
+def recreate_times(store, run):
+    run.delete("time")
+    run.create_array("time", 4, "i4", dims="time")[:] = [1, 2, 3, 4]
+
+
+def change_units(store, run):
+    run["time"].attrs["units"] = "hours since 2030-02-01"
+
+
+def pack(store, run):
+    run["t"].attrs["scale_factor"] = 2.0
+
+
+def restart_at_other_times(store, run):
+    run.unpublish(0)
+    run.append({"time": -3, "t": np.full(3000, -3)})
+
+
+def overwrite_in_place(store, run):
+    with store.transaction() as change:
+        change.write(run["time"], 0, -3)
+        change.write(run["t"], 0, -3)
+
+
+def overwrite_one_by_one(store, run):
+    run["time"][:] = [1, 2, 3, 4]
+    run["t"][0] = 1
+
+
+@pytest.mark.filterwarnings("ignore:PyDAP was unable")
+@pytest.mark.parametrize(
+    "change",
+    [
+        recreate,
+        swap,
+        recreate_above,
+        recreate_times,
+        change_units,
+        pack,
+        restart_at_other_times,
+        overwrite_in_place,
+        overwrite_one_by_one,
+    ],
+)
+def test_an_address_never_shows_cells_under_other_labels(server, store, name, change):
+    run = new_run(store, name := f"{name}/run")
+    opened = readers_in_each_client(server, name)
+    change(store, run)
+    for read in readers_in_each_client(server, name):
+        assert read()[0] == store[name]["t"][0, 0] * (1 + (change is pack))
+    assert_all_fail(opened)
+    with pytest.raises(Exception, match=f"open {server.current(f'/zarr/{name}')}"):
+        server.zarr(f"/zarr/{name}")
+
+
+@pytest.mark.filterwarnings("ignore:PyDAP was unable")
+def test_an_address_outlasts_ordinary_work(server, store, name):
+    run = new_run(store, name)
+    opened = readers_in_each_client(server, name)
+    run["t"].attrs.update(units="K", long_name="temperature")
+    run["t"].attrs.update(long_name="Temperature")
+    run.create_array("mask", 3000, "i2", dims="x").attrs["scale_factor"] = 2.0
+    run.delete("mask")
+    run["time"][1] = 6
+    run.unpublish(0)
+    run["time"][0] = 0
+    for hour in range(0, 36, 6):
+        run.append({"time": hour, "t": np.full(3000, hour + 0.5)})
+    assert server.current(f"/dap/{name}") == f"/dap/{name}"
+    assert all(read()[0] == 0.5 for read in opened)
+
+
+def curved(shift=0.0):
+    lat = ("y", "x"), np.arange(6.0).reshape(2, 3) + shift
+    variables = {"t": (("y", "x"), lat[1]), "edges": (("x", "side"), np.ones((3, 2)))}
+    coords = {"lat": lat, "x": ("x", [1, 2, 3], {"bounds": "edges"}), "height": 2.0}
+    return xr.Dataset(variables, coords)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda run: run["lat"].__setitem__((0, 0), 7),
+        lambda run: run["edges"].__setitem__(..., 7),
+        lambda run: run["height"].__setitem__(..., 10),
+        lambda run: upwell.to_upwell(curved(1), run, mode="r+"),
+        lambda run: upwell.to_upwell(curved(1).chunk(y=1), run, mode="r+"),
+    ],
+)
+def test_a_write_that_changes_any_coordinate_ends_the_address(server, store, name, change):
+    upwell.to_upwell(curved(), store.url(name))
+    upwell.to_upwell(curved(), store.url(name), mode="r+")
+    store[name]["t"][...] = 5
+    assert server.get(chunk := f"/zarr/{name}/t/c/0/0")[0] == 200
+    change(store[name])
+    assert server.get(f"/dap/{name}.dods?t")[0] == 410
+    assert server.get(server.current(f"/zarr/{name}") + chunk.partition(name)[2])[0] == 200
+
+
+@pytest.mark.parametrize("dtype", ["f4", "i4"])
+def test_a_coordinate_that_is_written_in_tiles_and_named_later(server, store, name, dtype):
+    run = store.create_group(name)
+    lat = run.create_array("lat", (2, 2), dtype, dims=("y", "x"))
+    lat[0, 0], lat[0, 1] = 1, 2
+    run.create_array("t", (2, 2), "f4", dims=("y", "x")).attrs["coordinates"] = "lat"
+    lat[1, 0], lat[1, 1] = 3, 4
+    assert server.get(f"/dap/{name}.dods?t")[0] == 200
+    lat[0, 1] = 5
+    assert server.get(f"/dap/{name}.dods?t")[0] == 410
+
+
+@pytest.mark.parametrize("steps_in_chunk", [1, 3])
+def test_withdrawn_steps_are_left_out(server, store, name, steps_in_chunk):
+    run = new_run(store, name, steps_in_chunk=steps_in_chunk)
+    with server.netcdf(f"/dap/{name}") as file:
+        array = server.zarr(f"/zarr/{name}/t")
+        run.unpublish(2)
+        for opened in (file["t"], array):
+            assert opened[:2, 0].tolist() == [0, 6]
+            with pytest.raises(Exception, match=r"400|NetCDF"):
+                opened[3]
+        assert steps_in_chunk == 1 or array[2, 0] == 12  # Never fill.
+
+    def datasets():
+        yield xr.open_dataset(server.with_password(f"/dap/{name}"), decode_times=False)
         for version in (2, 3):
-            np.testing.assert_array_equal(server.zarr(f"/zarr/{name}/7", version)[...], cells)
-            np.testing.assert_array_equal(server.tensorstore(f"/zarr/{name}/7", version), cells)
-        store.delete(f"{name}/7")
+            yield xr.open_zarr(
+                server.store(f"/zarr/{name}"), zarr_format=version, decode_times=False
+            )
+
+    for data in datasets():
+        assert data.time.values.tolist() == data.t[:, 0].values.tolist() == [0, 6]
+    run.append({"time": 18, "t": np.full(3000, 18.5)})  # It passes over a withdrawn step.
+    for data in datasets():
+        assert data.t.sel(time=18)[0] == 18.5
+        with pytest.raises(Exception, match=r"400|NetCDF"):
+            data.t.sel(time=12).load()
+
+
+@pytest.mark.parametrize("calendar", ["standard", "noleap"])
+def test_an_address_outlasts_xarrays_updates(server, store, name, calendar):
+    time = xr.date_range("2030-01-01", periods=6, calendar=calendar)
+    data = xr.Dataset({"v": (("time", "x"), np.ones((6, 2)))}, {"time": time, "x": [1, 2]})
+    url = store.url(name)
+    upwell.to_upwell(data.isel(time=slice(0)), url)
+    upwell.to_upwell(data, url, append_dim="time")
+    upwell.to_upwell(data.assign(w=data.v), url, mode="a")
+    upwell.to_upwell(data + 1, url, mode="r+")
+    upwell.to_upwell(data.isel(time=[2]) + 2, url, region="auto")
+    assert xr.load_dataset(server.with_password(f"/dap/{name}")).v[2, 0] == 3
+
+
+def test_hidden_names_are_not_served(server, store, name):
+    new_run(store, f".{name}")
+    assert server.get(f"/dap/.{name}.dds")[0] == 404
+    store.delete(f".{name}")
 
 
 @pytest.mark.parametrize("kind", ["i2", "u2", "u4", "i8", "u8", "f4"])
@@ -445,7 +626,7 @@ def test_published_steps_keep_their_indices(server, forecast):
     forecast.unpublish(2)
     with pytest.raises(Exception, match="400"):
         opened[2]
-    assert server.zarr(f"/zarr/{name}/wind").shape == (4, 5, 7)
+    assert server.zarr(f"/zarr/{name}/wind").shape == (1, 5, 7)
 
 
 @pytest.fixture
@@ -459,20 +640,24 @@ def rolling(store, name):
     return group
 
 
-def test_a_window_stays_where_its_client_opened_it(server, rolling):
-    with server.netcdf(f"/window/dap/{rolling.name}") as first:
+def test_a_window_stays_where_its_address_says(server, rolling):
+    plain = f"/window/dap/{rolling.name}"
+    with server.netcdf(address := server.current(plain)) as first:
         rolling.append({"t": 7, "sst": np.full(3000, 7)})
-        with server.netcdf(f"/window/dap/{rolling.name}") as second:
+        with server.netcdf(server.current(plain)) as second:
             assert second["t"][:].tolist() == second["sst"][:, 0].tolist() == [4, 5, 6, 7]
-        assert first["sst"][1:, 0].tolist() == [4, 5, 6]
-        with pytest.raises(RuntimeError):
-            first["sst"][0]
-    assert server.get(f"/window/dap/{rolling.name}.dods?sst")[0] == 400
+        with server.netcdf(address) as again:
+            for file in (first, again):
+                assert file["t"][1:4].tolist() == file["sst"][1:4, 0].tolist() == [4, 5, 6]
+                with pytest.raises(RuntimeError):
+                    file["sst"][0]
+    status, body = server.get(f"{plain}.dods?sst[0][0]")
+    assert status == 410 and f"/window/4/dap/{rolling.name}".encode() in body
 
 
 @needs("cdo", "ncra")
 def test_cdo_and_nco_average_a_models_output(server, rolling, tmp_path):
-    url = server.with_password(f"/window/dap/{rolling.name}")
+    url = server.with_password(server.current(f"/window/dap/{rolling.name}"))
     upwell.export_files(rolling, tmp_path / "out.nc", select={"t": slice(3, None)})
     commands = [("cdo", "-s", "timmean", url), ("ncra", url), ("ncra", tmp_path / "out.nc")]
     for number, words in enumerate(commands):

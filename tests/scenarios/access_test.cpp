@@ -92,7 +92,7 @@ class Tokens : public testing::Test {
 TEST_F(Tokens, AReaderInACrowdIsDeniedAWriteAndLeftInNoDoubt) {
   User& rank = scenario.AddUser("rank", {.token = "reader"});
   Client& client = *rank.client;
-  client.NoteCrowded(true);
+  client.SetCombines(true);
   const std::vector<std::byte> cells(4 * scenario.array.cell_bytes);
   const Transaction write{.writes = {{scenario.array.id, scenario.one_chunk, cells}}};
   const auto commit = [&]() -> Task<Status> {

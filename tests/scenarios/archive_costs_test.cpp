@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "client/catalog/admin.h"
 #include "client/catalog/snapshots.h"
 #include "client/cluster/metadata.h"
 #include "client/write/write.h"
@@ -83,6 +84,21 @@ TEST_P(BulkLoad, OfManyWritersOutlastsTheirTimeouts) {
   for (const Future<Status>& outcome : writes) EXPECT_EQ(scenario_.Await(outcome).message(), "");
 }
 
+// The end of each checkpoint then takes longer than a writer's timeout. With one shard on each
+// node, nothing hides the wait for its roots, which is about a third of the time.
+TEST_P(BulkLoad, SlowsWithoutFailingForAnArchiveTwoSecondsAway) {
+  scenario_.cluster.archive.conditions.latency = {1s, 1s};
+  for (int i = 0; i < 3; ++i) {  // The nodes learn the latency.
+    Write(0);
+    world_.Run(scenario_.testbed.Flush());
+  }
+  const std::int64_t steps = 160 * kMiB / step_bytes_;
+  for (std::int64_t step = 0; step < steps && !HasFailure(); ++step) Write(step);
+  const Duration began = world_.now();
+  for (std::int64_t step = steps; step < 3 * steps && !HasFailure(); ++step) Write(step);
+  EXPECT_LT(Seconds(world_.now() - began), 320 / 0.6);
+}
+
 // The backlog takes 90 s.
 TEST_P(BulkLoad, GoesOnAfterAnOutageInWhichItsLastStepsWereDropped) {
   scenario_.cluster.archive.conditions.away = true;
@@ -103,6 +119,67 @@ TEST_P(BulkLoad, UploadsWhatABacklogOverwritesOnlyOnce) {
   scenario_.cluster.archive.conditions.away = false;
   world_.Run(scenario_.testbed.Flush());
   EXPECT_LT(scenario_.cluster.archive.bytes_written, 15 * kMiB);
+}
+
+// Each chunk is a commit of its own, as from the ranks of a model, in an archive with no cap.
+class DistantArchive : public testing::Test {
+ protected:
+  static constexpr std::int64_t kChunkBytes = 16 * kKiB;
+  static constexpr Duration kLatency = 200ms;
+
+  static NodeOptions Options() {
+    NodeOptions options = Scenario::Nodes(3);
+    options.shards = 16;
+    options.memory_bytes = 256 * kMiB;
+    options.disk_bytes = 512 * kMiB;
+    options.checkpoint_interval = 1h;
+    return options;
+  }
+
+  DistantArchive() {
+    const ArraySpec spec{.name = "far",
+                         .shape = {100, 16, kChunkBytes},
+                         .dtype = "uint8",
+                         .chunks = {1, 1, kChunkBytes},
+                         .codec = "none"};
+    EXPECT_TRUE(world_.Run(Commit(client_, {.edits = {edit::CreateArray{spec}}})).ok());
+    id_ = Raw((*world_.Run(OpenArray(client_, "far")))->array_id());
+    scenario_.cluster.on_durable = {};
+  }
+
+  void Write(const Box& box) {
+    const std::string cells = Noise(world_.dice(), box.cell_count());
+    const BoxWrite write{id_, box, std::as_bytes(std::span(cells))};
+    ASSERT_EQ(world_.Run(Commit(client_, {.writes = {write}})).status().message(), "");
+  }
+  double RoundTripsOfAFlush() {
+    scenario_.cluster.archive.conditions.latency = {kLatency / 2, kLatency / 2};
+    world_.RunFor(1min);
+    const Duration began = world_.now();
+    world_.Run(scenario_.testbed.Flush());
+    return Seconds(world_.now() - began) / Seconds(kLatency);
+  }
+
+  Scenario scenario_{Options()};
+  World& world_ = scenario_.world;
+  Client& client_ = scenario_.testbed.client;
+  std::uint64_t id_ = 0;
+};
+
+TEST_F(DistantArchive, TakesTheCommitsOfManyRanksSideBySide) {
+  for (std::int64_t t = 0; t < 100; ++t) {
+    for (std::int64_t rank = 0; rank < 16; ++rank)
+      Write({{t, t + 1}, {rank, rank + 1}, {0, kChunkBytes}});
+  }
+  EXPECT_LT(RoundTripsOfAFlush(), 60);
+}
+
+TEST_F(DistantArchive, GivesTheBasesOfManyPatchedChunksSideBySide) {
+  Write({{0, 100}, {0, 16}, {0, kChunkBytes}});
+  world_.Run(scenario_.testbed.Flush());
+  ASSERT_TRUE(world_.Run(Evict(client_, /*disk=*/true)).ok());
+  Write({{0, 100}, {0, 16}, {5, 6}});
+  EXPECT_LT(RoundTripsOfAFlush(), 60);
 }
 
 class CatalogCosts : public testing::Test {
@@ -205,6 +282,21 @@ TEST_F(CatalogCosts, ADamagedBaseIsMendedOrReplaced) {
   for (const std::string& name : Bases()) archive_.objects[name][9] ^= 1;
   world_.RunFor(2min);
   ExpectRecoverable();
+}
+
+TEST(SmallPacks, AreJoinedAsALightWriterGoesOn) {
+  Scenario scenario(Scenario::Nodes(3));
+  User& user = scenario.AddUser("user");
+  for (std::int64_t i = 0; i < 80; ++i) {
+    const Box cell{
+        {i / 40, i / 40 + 1}, {i % 5 * 2, i % 5 * 2 + 1}, {i / 5 % 8 * 2, i / 5 % 8 * 2 + 1}};
+    ASSERT_TRUE(scenario.Await(scenario.Write(user, cell)).ok());
+    scenario.world.Run(scenario.testbed.Flush());
+  }
+  scenario.world.RunFor(1min);
+  const auto in_shard = [](const auto& object) { return object.first.starts_with("shards/"); };
+  EXPECT_LT(std::ranges::count_if(scenario.cluster.archive.objects, in_shard), 45);
+  EXPECT_EQ(scenario.Finish(), "");
 }
 
 // Each checkpoint stores a pack and two objects of pages for each shard.

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "client/write/write.h"
+#include "recovery/moments.h"
 #include "scenarios/scenario.h"
 
 namespace upwell::sim {
@@ -22,6 +23,19 @@ class Backups : public testing::Test {
     copy.objects = destination.objects;
     SimLogStore log(world);
     return world.Run(RecoverLog(world.runtime(), log, copy));
+  }
+  // Checks every block of each moment, and gives their versions, oldest first.
+  std::vector<Version> SoundMoments() {
+    std::vector<Version> versions;
+    const auto moments = world.Run(ListMoments(destination));
+    for (const BackupMoment& moment : *moments) {
+      SimArchive copy(world);
+      const auto then = AsOf({std::shared_ptr<void>(), &destination}, moment.taken_at);
+      const Result<Backup> copied = world.Run(CopyBackup(world.runtime(), *then, copy));
+      EXPECT_EQ(copied.status().message(), "");
+      if (copied.ok()) versions.insert(versions.begin(), copied->version);
+    }
+    return versions;
   }
   void Rewrite() {
     ASSERT_TRUE(scenario.Await(scenario.Write(user, scenario.array.Slab(0, 2))).ok());
@@ -113,10 +127,27 @@ TEST_F(Backups, ARepeatCopiesOnlyWhatIsNewOrDamagedAndDropsWhatIsOld) {
   EXPECT_EQ(destination.objects, sound);
 
   Rewrite();
-  const Backup later = *Run();
+  const Backup later = *Run({.keep = 1});
   EXPECT_EQ(destination.objects.size(), sound.size());
   EXPECT_GT(later.version, first.version);
   EXPECT_EQ(Restore()->version, later.version);
+}
+
+TEST_F(Backups, KeepTheLastMomentsWholeAndFreeTheRest) {
+  std::vector<Version> made{Run()->version};  // It has no stamp, as those of 0.3.0.
+  const std::size_t objects_of_one = destination.objects.size();
+  for (int day = 1; day <= 5; ++day) {
+    Rewrite();
+    made.push_back(Run({.keep = 3, .made_unix_s = day})->version);
+    if (made.size() > 3) made.erase(made.begin());
+    // A repeat with nothing new must not push a moment out.
+    EXPECT_EQ(Run({.keep = 3, .made_unix_s = day + 100})->moment_count, made.size());
+    EXPECT_EQ(SoundMoments(), made);
+    EXPECT_EQ(world.Run(ListMoments(destination))->front().made_unix_s, day);
+  }
+  Rewrite();
+  ASSERT_TRUE(Run({.keep = 1}).ok());
+  EXPECT_EQ(destination.objects.size(), objects_of_one);
 }
 
 TEST_F(Backups, DamageInTheArchiveFailsItAndLeavesTheLastOneWhole) {
@@ -176,6 +207,7 @@ TEST_F(Backups, OneThatPausesAnywhereCannotHarmTheOneThatTakesOver) {
     const Result<Recovery> restored = Restore();
     ASSERT_TRUE(restored.ok()) << restored.status().message();
     EXPECT_EQ(restored->version, quick->version);
+    EXPECT_EQ(SoundMoments().back(), quick->version);
   }
 }
 

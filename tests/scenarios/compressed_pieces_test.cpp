@@ -11,7 +11,7 @@
 namespace upwell::sim {
 namespace {
 
-enum class Way : std::uint8_t { kDirect, kForwarded, kCombined };
+enum class Way : std::uint8_t { kDirect, kGranted, kCombined };
 
 // A step has eight chunks. Some are all sea, and the others half land.
 class Land : public testing::TestWithParam<Way> {
@@ -40,7 +40,7 @@ class Land : public testing::TestWithParam<Way> {
   }
 
   Future<Status> Write(std::int64_t step) {
-    rank_.client->NoteCrowded(GetParam() == Way::kCombined);
+    rank_.client->SetCombines(GetParam() == Way::kCombined);
     const auto write = [](Client& client, BoxWrite box) -> Task<Status> {
       co_return (co_await Commit(client, {.writes = {box}})).status();
     };
@@ -62,12 +62,12 @@ class Land : public testing::TestWithParam<Way> {
   World& world_ = scenario_.world;
   Client& client_ = scenario_.testbed.client;
   User& rank_ = scenario_.AddUser(
-      "rank", {.message_bytes = GetParam() == Way::kForwarded ? 4 * kChunk : 2 * kMiB});
+      "rank", {.message_bytes = GetParam() == Way::kGranted ? 4 * kChunk : 2 * kMiB});
   std::shared_ptr<Reader> reader_;
   std::string cells_;
 };
 
-INSTANTIATE_TEST_SUITE_P(, Land, testing::Values(Way::kDirect, Way::kForwarded, Way::kCombined));
+INSTANTIATE_TEST_SUITE_P(, Land, testing::Values(Way::kDirect, Way::kGranted, Way::kCombined));
 
 TEST_P(Land, IsReadFromMemoryFromTheJournalAndFromEitherCopy) {
   for (std::int64_t step = 0; Machine & machine : scenario_.cluster.machines) {
@@ -131,7 +131,7 @@ TEST_P(CombinedLand, WaitsForTheCommitBeforeItOnlyUntilItsBatchIsFull) {
   }
 }
 
-TEST_P(CombinedLand, WithLargerPiecesIsForProcessesAndNotForThreads) {
+TEST_P(CombinedLand, IsChosenBySizeWhateverTheProcessDidBefore) {
   const ArraySpec spec{.name = "wide", .shape = {9, kStep}, .dtype = "uint8", .chunks = {1, kStep}};
   ASSERT_TRUE(world_.Run(Commit(client_, {.edits = {edit::CreateArray{spec}}})).ok());
   reader_ = *world_.Run(OpenArray(client_, "wide"));
@@ -147,7 +147,7 @@ TEST_P(CombinedLand, WithLargerPiecesIsForProcessesAndNotForThreads) {
   world_.RunFor(1s);
   combined = 0;
   ASSERT_EQ(scenario_.Await(Write(0)).message(), "");
-  EXPECT_EQ(combined, 0);
+  EXPECT_EQ(combined, 1);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 
 #include "base/sabotage.h"
 #include "client/cluster/metadata.h"
+#include "client/read/fetch.h"
 #include "client/read/read.h"
 #include "client/write/write.h"
 #include "scenarios/scenario.h"
@@ -23,7 +24,6 @@ struct FalseDeath {
     while (scenario.Keepers(0, column).front() == &scenario.Committer()) ++column;
     cells = {{0, 1}, {0, 2}, {2 * column, 2 * column + 2}};
     victim = scenario.Keepers(0, column).front();
-    scenario.world.network().conditions.containers = true;  // So that its clock is trusted.
     reader = &scenario.AddUser(victim->host);
     EXPECT_EQ(Read(cells, {}).status.message(), "");
   }
@@ -47,6 +47,18 @@ struct FalseDeath {
   Outcome Read(const Box& box, ReadOptions options) {
     std::vector<std::byte> out(box.cell_count() * kValueBytes);
     const auto read = [&]() -> Task<Status> {
+      // The victim's answer would stand if the reader's sentry had yet to hear of its death.
+      const Reader& handle = *reader->handle.reader;
+      ReadBuffer buffer(handle.layout(), {&box, 1}, out.data());
+      pb::ReadRequest request = RequestFor(*reader->client, handle, buffer, buffer.shares.front());
+      request.set_shape_version(options.shape_version);
+      request.set_has_sentry(true);
+      const auto reply =
+          co_await reader->client->caller().Call<ReadMethod>(victim->address, request, kNever);
+      if (reply.ok()) {
+        std::ranges::copy(reply->cells.span(), out.begin());
+        co_return Status();
+      }
       co_return (
           co_await upwell::Read(*reader->client, *reader->handle.reader, {&box, 1}, out, options))
           .status();
@@ -69,11 +81,12 @@ bool ReaderSeesNewCells() {
   return story.Read(story.cells, {}).cells == written;
 }
 
-bool ReaderSeesNewLength(bool has_grown) {
+bool ReaderSeesNewLength(bool has_grown, int earlier_reads = 0) {
   FalseDeath story(has_grown);
   const ReadOptions known{story.reader->handle.reader->array()->facts()->info.shape_version};
+  for (int i = 0; i < earlier_reads; ++i) EXPECT_TRUE(story.Read(story.cells, known).status.ok());
   const bool quick = story.Strike({.edits = {edit::Resize{story.scenario.array.id, {4, 10, 16}}}});
-  EXPECT_TRUE(quick || !has_grown);
+  EXPECT_TRUE(quick || (!has_grown && earlier_reads > 0));
   return story.Read(story.cells, known).status.code() == Code::kShapeChanged;
 }
 
@@ -81,7 +94,10 @@ TEST(FalseDeath, HidesNoNewCells) { EXPECT_TRUE(ReaderSeesNewCells()); }
 
 TEST(FalseDeath, HidesNoNewStep) { EXPECT_TRUE(ReaderSeesNewLength(true)); }
 
-TEST(FalseDeath, HidesNoFirstGrowth) { EXPECT_TRUE(ReaderSeesNewLength(false)); }
+TEST(FalseDeath, HidesNoFirstGrowth) {
+  EXPECT_TRUE(ReaderSeesNewLength(false));
+  EXPECT_TRUE(ReaderSeesNewLength(false, 50));
+}
 
 TEST(FalseDeath, MisleadsNoWaitForAStep) {
   for (const bool publishes : {true, false}) {
@@ -104,12 +120,17 @@ TEST(FalseDeath, MisleadsNoWaitForAStep) {
   }
 }
 
-TEST(FalseDeath, CostsAnArrayThatNeverGrowsNoBarriers) {
+TEST(FalseDeath, CostsAnArrayThatNeverGrowsOnlyAFewBarriers) {
   FalseDeath story(false);
   const ReadOptions known{story.reader->handle.reader->array()->facts()->info.shape_version};
-  EXPECT_TRUE(story.Read(story.cells, known).status.ok());
-  story.scenario.AwaitWhole();
-  EXPECT_EQ(story.scenario.testbed.node_counters["barrier_reads"], 0);
+  const auto barriers_after_more_reads = [&] {
+    for (int i = 0; i < 200; ++i) EXPECT_TRUE(story.Read(story.cells, known).status.ok());
+    story.scenario.AwaitWhole();
+    return story.scenario.testbed.node_counters["barrier_reads"];
+  };
+  const auto while_warming_up = barriers_after_more_reads();
+  EXPECT_LE(while_warming_up, 5);
+  EXPECT_EQ(barriers_after_more_reads(), while_warming_up);
 }
 
 #ifdef UPWELL_SABOTAGE
@@ -119,7 +140,7 @@ TEST(Sabotage, FalseDeath) {
   EXPECT_FALSE(ReaderSeesNewCells());
   EXPECT_FALSE(ReaderSeesNewLength(true));
   active_sabotage = "first-growth-under-lease";
-  EXPECT_FALSE(ReaderSeesNewLength(false));
+  EXPECT_FALSE(ReaderSeesNewLength(false, 50));
 }
 #endif
 

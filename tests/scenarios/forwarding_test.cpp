@@ -7,6 +7,7 @@
 #include "scenarios/scenario.h"
 #include "wire/forward_methods.h"
 #include "wire/methods.h"
+#include "wire/room_methods.h"
 
 namespace upwell::sim {
 namespace {
@@ -17,10 +18,10 @@ Duration TimeWrite(Scenario& scenario, User& user, const Box& box) {
   return scenario.world.now() - began;
 }
 
-TEST(Forwarding, AWriterInACrowdSendsItsCellsOnce) {
+TEST(Forwarding, ASmallWriteIsOneMessage) {
   Scenario scenario(Scenario::Nodes(9));
   User& rank = scenario.AddUser("rank");
-  rank.client->NoteCrowded(true);
+  rank.client->SetCombines(true);
   int stages = 0;
   scenario.Hold([&](const Message& m) {
     stages += m.from == "rank" && m.Calls<StageMethod>() ? 1 : 0;
@@ -28,8 +29,8 @@ TEST(Forwarding, AWriterInACrowdSendsItsCellsOnce) {
   });
   TimeWrite(scenario, rank, scenario.whole_step);
   EXPECT_EQ(stages, 1);
-  TimeWrite(scenario, rank, scenario.whole_step);  // It has heard that it is alone.
-  EXPECT_EQ(stages, 1 + 9);
+  TimeWrite(scenario, rank, scenario.whole_step);
+  EXPECT_EQ(stages, 2);
   scenario.Release();
   EXPECT_EQ(scenario.Finish(), "");
 }
@@ -38,12 +39,12 @@ class OneNodeIsOutOfReach : public testing::TestWithParam<std::tuple<int, bool>>
 
 // The committer is among them.
 TEST_P(OneNodeIsOutOfReach, AndWritesAreAtMostThreeSecondsLate) {
-  const auto [node, crowded] = GetParam();
+  const auto [node, combines] = GetParam();
   Scenario scenario(Scenario::Nodes(4));
   User& rank = scenario.AddUser("rank");
   TimeWrite(scenario, rank, scenario.whole_step);
   scenario.world.network().Cut("rank", std::next(scenario.cluster.machines.begin(), node)->host);
-  rank.client->NoteCrowded(crowded);
+  rank.client->SetCombines(combines);
   EXPECT_LT(TimeWrite(scenario, rank, scenario.whole_step), 3s);
   EXPECT_LT(TimeWrite(scenario, rank, scenario.whole_step), 3s);  // Now it goes direct.
   EXPECT_LT(TimeWrite(scenario, rank, scenario.whole_step), 200ms);
@@ -55,37 +56,23 @@ INSTANTIATE_TEST_SUITE_P(Forwarding, OneNodeIsOutOfReach,
                          testing::Combine(testing::Range(0, 4), testing::Bool()));
 
 // With such small messages, every write counts as large.
-TEST(Forwarding, AWriterGoesDirectIfTheNodesCannotForward) {
-  Scenario scenario(Scenario::Nodes(4));
-  User& rank = scenario.AddUser("rank", {.message_bytes = 64});
-  scenario.Hold([](const Message& m) { return m.Calls<ForwardedStageMethod>(); });
-  const Future<Status> write = scenario.Write(rank, scenario.whole_step);
-  scenario.AwaitHeld();
-  EXPECT_EQ(scenario.Await(write).message(), "");
-  scenario.Release();
-  EXPECT_EQ(scenario.Finish(), "");
-}
-
-TEST(Forwarding, ALargeWriteInACrowdSendsBothCopiesAFewAtATime) {
+TEST(Forwarding, ALargeWriteSendsBothCopiesAndOnlyOnceTheyAreGranted) {
   Scenario scenario(Scenario::Nodes(9));
   User& rank = scenario.AddUser("rank", {.message_bytes = 64});
-  rank.client->NoteCrowded(true);
-  int stages = 0;
+  rank.client->SetCombines(true);
   scenario.Hold([&](const Message& m) {
-    EXPECT_FALSE(m.Calls<ForwardedStageMethod>());
-    stages += m.Calls<StageMethod>() ? 1 : 0;
-    return m.Calls<StageMethod>();
+    EXPECT_FALSE(m.Calls<ForwardedStageMethod>() || m.Calls<StageMethod>());
+    return m.Calls<GrantMethod>();
   });
   const Future<Status> write = scenario.Write(rank, scenario.whole_step);
-  scenario.world.RunFor(100ms);
-  EXPECT_GT(stages, 0);
-  EXPECT_LE(stages, 40 / 8);  // It has forty pieces.
+  scenario.AwaitHeld();
+  scenario.world.RunFor(3s);
   scenario.Release();
   EXPECT_EQ(scenario.Await(write).message(), "");
   EXPECT_EQ(scenario.Finish(), "");
 }
 
-// After a handoff, two members may lack different shards.
+// A client of 0.3.0 may ask for that. After a handoff, two members may lack different shards.
 TEST(Forwarding, AMessageMayHaveNoPieceForOneOfItsMembers) {
   Scenario scenario(Scenario::Nodes(2));
   User& rank = scenario.AddUser("rank", {.message_bytes = 16});
@@ -96,13 +83,22 @@ TEST(Forwarding, AMessageMayHaveNoPieceForOneOfItsMembers) {
   });
   scenario.Write(rank, scenario.one_chunk);
   scenario.AwaitHeld();
-  pb::StageRequest::Copy& copy = *request.value().mutable_copies(0);
-  copy.set_shards(0, copy.shards(0) == 0 ? 1 : 0);
+  const auto map = rank.client->view().map();
+  const ShardId shard =
+      rank.handle.reader->array()->layout()->ShardOf({.array = ArrayId{scenario.array.id}});
+  std::set<MemberId> members;
+  for (const ClusterMap::Member& member : map->WriteSet(shard)) members.insert(member.id);
+  for (const MemberId member : members) {
+    pb::StageRequest::Copy& copy = *request.value().add_copies();
+    copy.set_member(Raw(member));
+    copy.add_shards(member == *members.begin() ? Raw(shard) ^ 1 : Raw(shard));
+  }
   const Bytes cells = Bytes::Copy(std::string(4 * scenario.array.cell_bytes, 'x'));
   Caller& caller = scenario.testbed.client.caller();
   const auto reply = scenario.world.Run(
       caller.Call<StageMethod>(scenario.Committer().address, *request, kNever, {cells}));
-  EXPECT_EQ(reply.status().message(), "");
+  ASSERT_EQ(reply.status().message(), "");
+  EXPECT_FALSE(reply->message.receipt().empty());
 }
 
 // The write commits, another overwrites it, and only then does its writer try again.
@@ -112,7 +108,7 @@ std::string CombinedWriteLosesItsAnswer(Duration writer_paused) {
   Scenario scenario(options);
   User& rank = scenario.AddUser("rank", {.timeout = 60s});
   User& other = scenario.AddUser("other");
-  rank.client->NoteCrowded(true);
+  rank.client->SetCombines(true);
   const Future<Status> write = scenario.Write(rank, scenario.one_chunk);
   scenario.AwaitRecord([](const pb::Record& record) { return record.has_change(); });
   rank.process.Pause();
@@ -136,7 +132,7 @@ TEST(Combining, AWriteWhoseAnswerIsLostCommitsOnce) {
 TEST(Combining, AWriterGoesOnAloneIfItsNodeCannotStageInTime) {
   Scenario scenario(Scenario::Nodes(3));
   User& rank = scenario.AddUser("rank", {.timeout = 2s});
-  rank.client->NoteCrowded(true);
+  rank.client->SetCombines(true);
   scenario.Hold([](const Message& m) { return m.Calls<ForwardedStageMethod>(); });
   const Future<Status> write = scenario.Write(rank, scenario.one_chunk);
   scenario.AwaitHeld();
@@ -218,7 +214,7 @@ TEST(Collective, CombinedPartsThatExpireWhileARankIsLateAreSentAgain) {
   options.write_window = 2s;
   Scenario scenario(options);
   User& ranks = scenario.AddUser("ranks");
-  ranks.client->NoteCrowded(true);
+  ranks.client->SetCombines(true);
   const std::vector<Target> targets{{&scenario.array, scenario.whole_step},
                                     {&scenario.array, scenario.one_chunk}};
   const Future<Status> write = Scenario::Start(

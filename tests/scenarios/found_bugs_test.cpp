@@ -426,6 +426,121 @@ TEST(FoundBugs, ANodeInQuarantineHelpsToReplaceTheCommitter) {
   EXPECT_EQ(scenario.Finish(), "");
 }
 
+TEST(FoundBugs, ANodeWhoseDiskHasRecoveredStandsInForASickOne) {
+  Scenario scenario(Scenario::Nodes(3));
+  const std::size_t committer = scenario.Committer().index;
+  SimDisk& disk = scenario.cluster.machines[(committer + 1) % 3].disk;
+  const Machine& sick = scenario.cluster.machines[(committer + 2) % 3];
+  User& user = scenario.AddUser("user");
+  const DurationRange usual = std::exchange(disk.conditions.latency, {3s, 3s});
+  const Future<Status> write = scenario.Write(user, scenario.whole_step);
+  scenario.AwaitRecord(IsExpulsion);
+  disk.conditions.latency = usual;
+  ASSERT_TRUE(scenario.Await(write).ok());
+  scenario.world.RunFor(5s);
+
+  scenario.world.network().host_links[sick.host].latency = 50ms;
+  EXPECT_TRUE(scenario.LogsWithin(3s, &pb::Record::has_quarantine));
+  scenario.world.RunFor(2s);
+  const Duration began = scenario.world.now();
+  EXPECT_EQ(scenario.Await(scenario.Write(user, scenario.whole_step)).message(), "");
+  EXPECT_LT(scenario.world.now() - began, 50ms);
+  scenario.world.network().host_links.clear();
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
+TEST(FoundBugs, AWriteThatStagesAgainForLongerThanItsWindowLearnsItsOutcome) {
+  NodeOptions options = Scenario::Nodes(3);
+  options.write_window = 6s;
+  Scenario scenario(options);
+  Machine& member = scenario.cluster.machines[(scenario.Committer().index + 1) % 3];
+  User& user = scenario.AddUser("user", {.timeout = 60s});
+  scenario.Hold([](const Message& m) { return m.from == "user" && m.Calls<CommitMethod>(); });
+  const Future<Status> write = scenario.Write(user, scenario.whole_step);
+  scenario.AwaitHeld();
+  scenario.cluster.Kill(member, 0s);
+  scenario.world.RunFor(2s);
+  scenario.Hold([](const Message& m) { return m.from == "user" && m.Calls<StageMethod>(); });
+  scenario.AwaitHeld();
+  scenario.world.RunFor(3 * options.write_window);
+  scenario.Release();
+  EXPECT_EQ(scenario.Await(write).message(), "");
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
+// Gives how long the cluster takes to settle after many small commits to a billed archive.
+Duration SettleAfterSmallCommits(std::int64_t most_slice_bytes) {
+  NodeOptions options = Scenario::Nodes(2);
+  options.shards = 1;
+  options.checkpoint_interval = 1h;
+  options.limits.most_slice_bytes = most_slice_bytes;
+  ArraySpec spec = Scenario::Tiles();
+  spec.shape = {2, 40, 32};
+  Scenario scenario(options, 1, spec);
+  scenario.cluster.archive.billed = true;
+  scenario.world.Run(scenario.testbed.Flush());
+  User& user = scenario.AddUser("user");
+  for (std::int64_t y = 0; y < 40; y += 2) {
+    for (std::int64_t x = 0; x < 32; x += 2)
+      EXPECT_TRUE(scenario.Await(scenario.Write(user, {{0, 1}, {y, y + 2}, {x, x + 2}})).ok());
+  }
+  const Duration began = scenario.world.now();
+  EXPECT_EQ(scenario.Finish(), "");
+  return scenario.world.now() - began;
+}
+
+TEST(FoundBugs, ManySmallCommitsFlushSlowlyOnlyIfARunCapsTheirSlices) {
+  EXPECT_LT(SettleAfterSmallCommits(NodeLimits().most_slice_bytes), 15s);
+  EXPECT_GT(SettleAfterSmallCommits(1), 120s);
+}
+
+// Node 1 has a machine to itself, and has yet to join. Nodes 2 and 3 share one, as do 4 and 5.
+class LateFounder : public testing::Test {
+ protected:
+  LateFounder() {
+    late.Pause();
+    world.RunFor(3s);
+    world.Run(testbed.Rebalance());
+    world.Run(testbed.OpenArrays());
+  }
+  Task<Status> Drain(std::uint32_t node) {
+    pb::AdminRequest request;
+    request.set_drain(node);
+    co_return (co_await Administer(testbed.client, request)).status();
+  }
+  Status Write() { return world.Run(testbed.witness.Write(testbed.client, {{&array, step}})); }
+
+  World world;
+  Testbed testbed{world, {.node = Scenario::Nodes(5), .nodes_in_pairs = true}};
+  Process& late = *testbed.cluster.machines[0].process;
+  ArrayModel& array = testbed.witness.AddArray(Scenario::Tiles(), kValueBytes, 4);
+  const Box step = array.Slab(0, 1);
+};
+
+TEST_F(LateFounder, KeepsTheSecondMachineFromBeingDrained) {
+  EXPECT_EQ(world.Run(Drain(4)).message(), "");
+  EXPECT_NE(world.Run(Drain(5)).message().find("4 of the 5 founding nodes"), std::string::npos);
+  world.RunFor(5s);
+  EXPECT_EQ(Write().message(), "");
+  late.Resume();
+  world.Run(testbed.Drain(testbed.cluster.machines[4]));
+  EXPECT_EQ(Write().message(), "");
+  EXPECT_FALSE(testbed.witness.Verdict());
+}
+
+TEST_F(LateFounder, KeepsWritesOffOneMachineThoughTwoDrainsOvertakeEachOther) {
+  testbed.cluster.log.conditions.latency = {20ms, 20ms};
+  std::vector<Task<Status>> drains;
+  for (const std::uint32_t node : {4, 5}) drains.push_back(Drain(node));
+  world.Run(WhenAll(std::move(drains)));
+  world.RunFor(5s);
+  std::ignore = Write();
+  late.Resume();
+  world.RunFor(5s);
+  EXPECT_EQ(Write().message(), "");
+  EXPECT_FALSE(testbed.witness.Verdict());
+}
+
 TEST(FoundBugs, ARecoveredClusterDoesNotWaitForItsFounders) {
   World world;
   Testbed testbed(world, {Scenario::Nodes(3)});

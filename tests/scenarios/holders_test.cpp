@@ -2,6 +2,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "base/sabotage.h"
 #include "client/catalog/admin.h"
 #include "client/cluster/metadata.h"
@@ -242,6 +244,64 @@ TEST(Holders, SweepsOverStepsOnDifferentNodesKeepToTheOwners) {
     }
   }
   EXPECT_EQ(Total(scenario, "helped_reads"), 0);
+}
+
+// Each reader wants a box across the corners of four chunks, at the newest step and at one that is
+// ten steps older and only in the archive.
+TEST(Holders, ACrowdThatFollowsTheStepsFindsThemAtItsHelpersAndCostsFewCopies) {
+  Scenario scenario(Scenario::Nodes(12));
+  World& world = scenario.world;
+  Client& client = scenario.testbed.client;
+  const ArraySpec spec{.name = "by-time",
+                       .shape = {17, 16, 16},
+                       .dtype = "uint8",
+                       .chunks = {1, 2, 2},
+                       .dims = {"time", "y", "x"},
+                       .partition = {"time"}};
+  ASSERT_TRUE(world.Run(Commit(client, {.edits = {edit::CreateArray{spec}}})).ok());
+  const auto first = *world.Run(OpenArray(client, spec.name));
+  const auto write = [&](std::int64_t step) {
+    const std::vector<std::byte> cells(256, static_cast<std::byte>(step + 1));
+    const BoxWrite box{Raw(first->array_id()), {{step, step + 1}, {0, 16}, {0, 16}}, cells};
+    ASSERT_TRUE(world.Run(Commit(client, {.writes = {box}})).ok());
+  };
+  for (std::int64_t step = 0; step < 10; ++step) write(step);
+  world.Run(scenario.testbed.Flush());
+  ASSERT_TRUE(world.Run(Evict(client, true)).ok());
+  std::vector<std::shared_ptr<Reader>> jobs(400);
+  std::ranges::generate(jobs, [&] { return first->Sibling(); });
+  for (std::int64_t step = 10; step < 16; ++step) {
+    SCOPED_TRACE(step);
+    const std::int64_t before = Total(scenario, "copied_bytes");
+    write(step);
+    world.RunFor(100ms);
+    int copies_awaited = 0;
+    int requests = 0;
+    std::map<std::string, int> asked;
+    scenario.Hold([&](const Message& m) {
+      copies_awaited += m.Calls<CopyImageMethod>() ? 1 : 0;
+      requests += m.Calls<ReadMethod>() ? 1 : 0;
+      if (m.Calls<ReadMethod>()) ++asked[m.to];
+      return false;
+    });
+    for (std::int64_t job = 0; job < std::ssize(jobs); ++job) {
+      for (const std::int64_t wanted : {step, step - 10}) {
+        const std::int64_t y = 1 + job % 7 * 2, x = 1 + job / 7 % 7 * 2;
+        const Box box{{wanted, wanted + 1}, {y, y + 2}, {x, x + 2}};
+        std::array<std::byte, 4> cells{};
+        ASSERT_TRUE(world.Run(upwell::Read(client, *jobs[job], {&box, 1}, cells, {})).ok());
+        EXPECT_EQ(std::ranges::count(cells, static_cast<std::byte>(wanted + 1)), 4);
+      }
+    }
+    scenario.Release();
+    world.RunFor(5s);
+    if (step < 12) continue;
+    // The two steps have 128 chunks. Those whose helper is a member this time are not foreseen.
+    EXPECT_LT(copies_awaited, 64);
+    EXPECT_LT(Total(scenario, "copied_bytes") - before, 128 * 4 * 3 / 2);
+    EXPECT_LT(std::ranges::max(asked | std::views::values) * 12, 3 * requests);
+  }
+  EXPECT_EQ(scenario.Finish(), "");
 }
 
 TEST(Holders, AHelperThatLagsGivesNoOldCells) { EXPECT_TRUE(HelpersLag()); }

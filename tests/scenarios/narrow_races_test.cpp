@@ -32,7 +32,7 @@ std::string CommitArrivesAfterAHandoff() {
 
   User& reader = scenario.AddUser("reader");
   const std::string committer = scenario.Committer().host;
-  // From now on its clock vouches for the members' leases, so they need not ask the committer's.
+  // Its connections are then open.
   EXPECT_TRUE(scenario.Await(scenario.Read(reader, {{1, 2}, {0, 10}, {0, 16}})).ok());
   scenario.Hold([&](const Message& m) { return m.from == committer && m.to.starts_with('n'); });
   writer.process.Resume();

@@ -92,12 +92,12 @@ struct Stage {
   Box declared;
 };
 
-// One pause would stop both, and the node could not recall the cells.
-TEST(ReadAheadBesideANode, HoldsNoneOfItsCells) {
+// One pause would stop both, but the reader's sentry can recall the cells.
+TEST(ReadAheadBesideANode, HoldsItsCellsLikeAnyOther) {
   for (const std::string host : {"reader", "n1"}) {
     Stage stage(Scenario::Nodes(3), "", host);
     stage.Fetch(stage.scenario.whole_step);
-    EXPECT_EQ(stage.IsThere(), host == "reader");
+    EXPECT_TRUE(stage.IsThere());
     stage.Write(stage.chunk);
     stage.Fetch(stage.scenario.whole_step);
     EXPECT_EQ(stage.ReadAndFinish(), "");
@@ -231,10 +231,12 @@ std::string LeaseArrivesLate() {
   NodeOptions options = Scenario::Nodes(3);
   options.lease = 200ms;
   Stage stage(options);
-  stage.Fetch(stage.chunk);
+  // Its nodes confirm each other. A sentry that was as late would be passed over.
+  const Box& box = stage.scenario.whole_step;
+  stage.Fetch(box);
   EXPECT_TRUE(stage.IsThere());
   stage.scenario.Hold([](const Message& m) { return m.to == "reader"; });
-  stage.Fetch(stage.chunk);
+  stage.Fetch(box);
   stage.Write(stage.chunk);
   stage.scenario.Hold(IsRecall);
   stage.world.RunFor(5ms);
@@ -300,6 +302,19 @@ std::string OwnerDies() {
   Stage stage(options);
   Machine& owner = *stage.scenario.Keepers().front();
   stage.Fetch(stage.chunk);
+  owner.process->PowerOff();
+  stage.Write(stage.chunk);
+  return stage.ReadAndFinish();
+}
+
+std::string OwnerDiesOnOneMachine() {
+  NodeOptions options = Scenario::Nodes(4);
+  options.failure_timeout = 400ms;
+  options.machine = "one";  // No word then shortens the lease, and the alarm is held up.
+  Stage stage(options);
+  Machine& owner = *stage.scenario.Keepers().front();
+  stage.Fetch(stage.chunk);
+  stage.scenario.Hold(IsRecall);
   owner.process->PowerOff();
   stage.Write(stage.chunk);
   return stage.ReadAndFinish();
@@ -396,7 +411,7 @@ const std::vector<Story> kStories{
     {"ClockStopsForAWrite", ClockStopsForAWrite, {"ignore-unread-recall"}},
     {"ClockStopsLongBeforeAWrite", ClockStopsLongBeforeAWrite, {"forget-expired-lease"}},
     {"ClockStopsAndOwnerDies", ClockStopsAndOwnerDies, {"ignore-unread-recall"}},
-    {"ClockStopsAndOwnerIsExpelled", ClockStopsAndOwnerIsExpelled, {"forget-expired-lease"}},
+    {"ClockStopsAndOwnerIsExpelled", ClockStopsAndOwnerIsExpelled, {}},
     {"ClockStopsForARemoval", ClockStopsForARemoval, {"forget-expired-lease"}},
     {"ClockStopsBeforeTheStandingCall", ClockStopsBeforeTheStandingCall, {"lease-to-the-deaf"}},
     {"SessionIsForgotten", SessionIsForgotten, {"renew-forgotten-holds"}},
@@ -405,7 +420,8 @@ const std::vector<Story> kStories{
     {"WriteIsStagedFirst", WriteIsStagedFirst, {"lease-despite-intent", "one-lease-for-all"}},
     {"WriteOvertakesTheLoad", WriteOvertakesTheLoad, {"lease-overtaken-cells"}},
     {"ShardIsHandedOff", ShardIsHandedOff, {"leave-under-lease"}},
-    {"OwnerDies", OwnerDies, {"lease-outlives-member"}},
+    {"OwnerDies", OwnerDies, {}},
+    {"OwnerDiesOnOneMachine", OwnerDiesOnOneMachine, {"lease-outlives-member"}},
     {"StepIsDropped", StepIsDropped, {"edit-under-lease"}},
     {"ArrayIsRemoved", ArrayIsRemoved, {"edit-under-lease"}},
     {"ArrayIsWidened", ArrayIsWidened, {"lease-covers-shape"}},

@@ -65,7 +65,7 @@ User& Scenario::AddUser(std::string host, ClientOptions options) {
   User& user = users_.emplace_back(User{world.Start(std::move(host))});
   user.process.Spawn(Live(user, testbed, std::move(options)));
   RunUntil("a client", [&user] { return user.client != nullptr; });
-  user.client->NoteCrowded(false);  // Its writes go straight to their members.
+  user.client->SetCombines(false);  // Its writes go straight to their members.
   return user;
 }
 

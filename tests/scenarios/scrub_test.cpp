@@ -118,6 +118,30 @@ INSTANTIATE_TEST_SUITE_P(Losses, ScrubReport,
                          testing::Values(Loss::kImagesRestored, Loss::kImagesRewritten,
                                          Loss::kIndexRestored));
 
+// Uploads crawl, so every node always has one under way.
+TEST(Scrub, GoesOnInAnArchiveThatIsNeverIdle) {
+  NodeOptions options = Scenario::Nodes(3);
+  options.scrub_period = 1min;
+  Scenario scenario(options);
+  scenario.world.Run(scenario.testbed.Flush());
+  const auto scrubbed_bytes = [&] {
+    std::int64_t bytes = 0;
+    const ClusterStatus status = *scenario.world.Run(GetStatus(scenario.testbed.client));
+    for (const NodeStatus& node : status.nodes) bytes += node.counters.at("scrubbed_bytes");
+    return bytes;
+  };
+  const auto in_four_minutes = [&] {
+    scenario.world.RunFor(1min);
+    const std::int64_t before = scrubbed_bytes();
+    scenario.world.RunFor(4min);
+    return scrubbed_bytes() - before;
+  };
+  const std::int64_t when_idle = in_four_minutes();
+  scenario.cluster.archive.put_rate_bytes_per_s = 1;
+  ASSERT_TRUE(scenario.Await(scenario.Write(scenario.AddUser("user"), scenario.whole_step)).ok());
+  EXPECT_GT(in_four_minutes(), when_idle * 3 / 4);
+}
+
 TEST(Garbage, ADeposedOwnersUploadGoesHoweverLateItLands) {
   Scenario scenario(Scenario::Nodes(3));
   scenario.world.Run(scenario.testbed.Flush());

@@ -188,6 +188,21 @@ int AllLinksAreFull() {
   return ward.taken_out;
 }
 
+// Two observers of the same nodes are themselves so busy that all answers reach them late.
+int TwoObserversAreLate() {
+  Ward ward(12);
+  const std::size_t committer = ward.scenario.Committer().index;
+  for (int i = 0; i < 40; ++i) {
+    for (const std::size_t offset : {1, 4}) {
+      Machine& node = ward.scenario.cluster.machines[(committer + offset) % 12];
+      ward.network.host_links[node.host].latency = 130ms;
+      node.process->Spend(80ms);
+    }
+    ward.scenario.world.RunFor(100ms);
+  }
+  return ward.taken_out;
+}
+
 Task<> Slander(Client& client, std::vector<Machine*> victims, std::string listener) {
   for (;; co_await Sleep(100ms)) {
     for (const Machine* victim : victims) {
@@ -228,10 +243,6 @@ Duration TheOthersFail() {
 Duration WriteAfter(void (*strike)(Ward&), bool of_committer, bool is_new) {
   Ward ward(8, of_committer);
   Scenario& scenario = ward.scenario;
-  // Only an array's first growth waits for every lease.
-  Witness& witness = scenario.testbed.witness;
-  EXPECT_TRUE(scenario.world.Run(witness.Append(scenario.testbed.client, scenario.array)).ok());
-  scenario.world.RunFor(3 * NodeOptions().lease);
   strike(ward);
   const Duration began = scenario.world.now();
   const Future<Status> write =
@@ -271,11 +282,21 @@ TEST(Silence, ARankDoesNotWaitForACombinerThatWasExpelled) {
   while (scenario.Keepers(0, column).front() == &scenario.Committer()) ++column;
   ward.patient = scenario.Keepers(0, column).front();
   CutFromPeers(ward);
-  ward.writer.client->NoteCrowded(true);
+  ward.writer.client->SetCombines(true);
   const Duration began = scenario.world.now();
   const Box chunk{{0, 1}, {0, 2}, {2 * column, 2 * column + 2}};
   EXPECT_EQ(scenario.Await(scenario.Write(ward.writer, chunk)).message(), "");
   EXPECT_LT(scenario.world.now() - began, 2500ms);
+}
+
+TEST(SlowCommitter, IsReplacedWithoutItsOwnVerdict) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    Ward ward(8, true, seed);
+    const Duration began = ward.scenario.world.now();
+    ward.patient->process->SlowDown(1000);
+    ward.scenario.AwaitRecord(&pb::Record::has_lead);
+    EXPECT_LT(ward.scenario.world.now() - began, 1800ms) << seed;
+  }
 }
 
 TEST(Crash, AnOverwriteDoes) { EXPECT_GT(WriteAfter(Kill, false, false), 1s); }
@@ -292,6 +313,26 @@ TEST(Quarantine, SparesANodeThatIsOnlyBusy) {
 }
 
 TEST(Quarantine, SparesTheLatestOfManyWhoseLinksAreFull) { EXPECT_EQ(AllLinksAreFull(), 0); }
+
+TEST(Quarantine, DiscountsObserversThatFindAllLate) { EXPECT_EQ(TwoObserversAreLate(), 0); }
+
+TEST(Quarantine, TakesOutTwoThatShareTheirObservers) {
+  Ward ward;
+  auto& machines = ward.scenario.cluster.machines;
+  for (const std::size_t offset : {0, 2})
+    ward.network.host_links[machines[(ward.patient->index + offset) % 8].host].latency = 50ms;
+  ward.scenario.world.RunFor(6s);
+  EXPECT_EQ(ward.taken_out, 2);
+}
+
+TEST(Quarantine, MakesOnlyTheSickMachineShedTheLeaderOfTheLog) {
+  Ward ward;
+  EXPECT_EQ(ward.scenario.cluster.log.leader_moves_asked, 0);
+  ward.network.Cut("client", ward.patient->host);
+  ward.scenario.world.RunFor(5s);
+  EXPECT_GE(ward.scenario.cluster.log.leader_moves_asked, 1);
+  EXPECT_LE(ward.scenario.cluster.log.leader_moves_asked, 5);
+}
 
 TEST(Quarantine, SparesANodeThatFillsItsLinkWhereAllLinksAreSlow) {
   Ward ward;
@@ -313,14 +354,16 @@ TEST(Quarantine, TriesANodeThatClientsCannotReachEverMoreRarely) {
 }
 
 TEST(Quarantine, SparesANodeThatPausesOnce) {
-  Ward ward;
-  for (int i = 0; i < 10; ++i) {
-    ward.patient->process->Pause();
-    ward.scenario.world.RunFor(800ms);
-    ward.patient->process->Resume();
-    ward.scenario.world.RunFor(3s);
+  for (const std::uint64_t seed : {1, 14, 17, 35}) {
+    Ward ward(8, false, seed);
+    for (int i = 0; i < 10; ++i) {
+      ward.patient->process->Pause();
+      ward.scenario.world.RunFor(800ms);
+      ward.patient->process->Resume();
+      ward.scenario.world.RunFor(3s);
+    }
+    EXPECT_EQ(ward.taken_out, 0) << seed;
   }
-  EXPECT_EQ(ward.taken_out, 0);
 }
 
 Task<Status> ProbeOnce(Client& client, NodeId node) {
@@ -389,6 +432,8 @@ TEST(Sabotage, OfQuarantine) {
   EXPECT_GT(IsBusy(8), 0);
   active_sabotage = "blame-full-link";
   EXPECT_GT(AllLinksAreFull(), 0);
+  active_sabotage = "believe-late-observer";
+  EXPECT_GT(TwoObserversAreLate(), 0);
   active_sabotage = "believe-any-client";
   EXPECT_GT(ClientsComplainOf(1, 1), 0);
   active_sabotage = "quarantine-without-limit";

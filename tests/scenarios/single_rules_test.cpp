@@ -50,7 +50,7 @@ class OneChunk : public testing::Test {
     Box box = chunk_;
     box[1].stop = box[1].start + rows;
     const std::string cells(box.cell_count() * kValueBytes, letter);
-    client_.NoteCrowded(false);  // So that no node that lags forwards it.
+    client_.SetCombines(false);  // So that no node that lags forwards it.
     return *world_.Run(
         Commit(client_, {.writes = {{scenario_.array.id, box, std::as_bytes(std::span(cells))}}}));
   }
@@ -62,10 +62,9 @@ class OneChunk : public testing::Test {
     pb::ReadRequest request = RequestFor(client_, reader_, buffer, buffer.shares.front());
     request.set_detour(&node != keepers_.front());
     request.set_at(Raw(at));
-    *request.mutable_clock() = clocks_[node.index];
+    request.set_has_sentry(true);  // So that the node need not ask a peer.
     const auto reply =
         co_await client_.caller().Call<ReadMethod>(node.address, request, Now() + 400ms);
-    if (reply.ok() && reply->message.has_clock()) clocks_[node.index] = reply->message.clock();
     co_return reply.ok() && !reply->cells.empty() ? Letters(reply->cells.span()) : "";
   }
   static std::string Letters(std::span<const std::byte> cells) {
@@ -81,7 +80,7 @@ class OneChunk : public testing::Test {
     for (const Machine* node : nodes) world_.network().Cut(node->host, SimLogStore::kHost);
     // One batch still reaches the calls that are waiting for it.
     const Box elsewhere{{1, 2}, {0, 1}, {0, 1}};
-    client_.NoteCrowded(false);
+    client_.SetCombines(false);
     EXPECT_TRUE(
         world_.Run(scenario_.testbed.witness.Write(client_, {{&scenario_.array, elsewhere}})).ok());
     world_.RunFor(10ms);
@@ -96,8 +95,7 @@ class OneChunk : public testing::Test {
   const Reader& reader_ = *handle_.reader;
   std::vector<Machine*> keepers_;
   Box chunk_;
-  std::map<std::size_t, pb::ClockReading> clocks_;  // So that nodes need not ask a peer again.
-  bool holds_copies_ = false;                       // Those that are asked of a node that lags.
+  bool holds_copies_ = false;  // Those that are asked of a node that lags.
   std::vector<std::byte> out_ = std::vector<std::byte>(4 * kValueBytes);
 };
 
@@ -193,17 +191,21 @@ class OneChunkUnderALongLease : public OneChunk {
 };
 
 TEST_F(OneChunkUnderALongLease, AnOwnerThatIsCutOffStopsAnsweringBeforeWritesGoOn) {
-  const std::string& host = keepers_.front()->host;
-  scenario_.world.network().conditions.containers = true;  // So that its clock is trusted.
-  scenario_.KeepReading(scenario_.AddUser(host), chunk_, 20ms);
+  // A sentry is cut off with them, or else the reader could use no lease at all.
+  const std::vector<std::string> island{"reader", keepers_.front()->host,
+                                        Helpers()[Helpers().front() == &committer_ ? 1 : 0]->host};
+  scenario_.KeepReading(scenario_.AddUser("reader"), chunk_, 20ms);
   User& writer = scenario_.AddUser("writer");
   world_.RunFor(200ms);
   std::vector<std::string> others{SimLogStore::kHost, "writer"};
   for (const Machine& machine : scenario_.cluster.machines) others.push_back(machine.host);
-  std::erase(others, host);
-  for (const std::string& other : others) {
-    world_.network().Cut(host, other);
-    world_.network().Cut(other, host);
+  for (const std::string& inside : island) std::erase(others, inside);
+  for (const std::string& inside : island) {
+    for (const std::string& other : others) {
+      world_.network().Cut(inside, other);
+      world_.network().Cut(other, inside);
+    }
+    if (inside == "reader") world_.RunFor(10s);  // It tries sentries until it finds that one.
   }
   EXPECT_EQ(scenario_.Await(scenario_.Write(writer, chunk_)).message(), "");
   world_.RunFor(200ms);

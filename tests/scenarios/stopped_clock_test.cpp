@@ -5,8 +5,10 @@
 
 #include "base/sabotage.h"
 #include "client/catalog/users.h"
+#include "client/read/fetch.h"
 #include "client/write/write.h"
 #include "scenarios/scenario.h"
+#include "sim/cluster/fetcher.h"
 #include "wire/holder_methods.h"
 #include "wire/methods.h"
 
@@ -111,35 +113,271 @@ TEST_P(StoppedClock, AUserWhoWasRevokedMeanwhileIsNotServed) {
   pause.scenario.Release();
 }
 
-TEST(SecondClock, ASteadyReaderCostsNoQuestionsAndADeadPeerNoWait) {
+// Counts the calls of a method, and lets them pass.
+template <typename M>
+void Count(Scenario& scenario, int& calls) {
+  scenario.Hold([&calls](const Message& m) {
+    calls += m.Calls<M>() ? 1 : 0;
+    return false;
+  });
+}
+
+TEST(SecondClock, ACalmReadCostsNoTripBetweenNodesHoweverSeldomItComes) {
   Pause pause(false);
   Scenario& scenario = pause.scenario;
+  User& local = pause.RegularOnTheOwnersMachine();
   int questions = 0;
+  Count<LeaseLeftMethod>(scenario, questions);
+  for (User* reader : {&pause.regular, &pause.newcomer, &local}) {
+    for (int i = 0; i < 5; ++i) {
+      scenario.world.RunFor(5s);
+      EXPECT_TRUE(scenario.Await(scenario.Read(*reader, pause.chunk)).ok());
+    }
+  }
+  EXPECT_EQ(questions, 0);
+  scenario.Release();
+}
+
+TEST(SecondClock, ASilentSentryCostsOneShortWait) {
+  Pause pause(false);
+  Scenario& scenario = pause.scenario;
+  std::string silent;
   scenario.Hold([&](const Message& m) {
+    if (silent.empty() && m.Calls<ConfirmMethod>()) silent = m.to;
+    return m.Calls<ConfirmMethod>() && m.to == silent;
+  });
+  for (const Duration limit : {50ms, 5ms, 5ms}) {
+    const Duration began = scenario.world.now();
+    EXPECT_TRUE(scenario.Await(scenario.Read(pause.regular, pause.chunk)).ok());
+    EXPECT_LT(scenario.world.now() - began, limit);
+  }
+  EXPECT_NE(silent, "");
+  scenario.Release();
+}
+
+TEST(SecondClock, ALatePeerCostsNoSecondQuestionAndNoBarrier) {
+  Pause pause(false);
+  Scenario& scenario = pause.scenario;
+  scenario.world.RunFor(2s);
+  int questions = 0;
+  int barriers = 0;
+  scenario.Hold([&](const Message& m) {
+    pb::FollowRequest follow;
+    barriers += m.from == pause.owner->host && m.Calls<FollowMethod>() &&
+                follow.ParseFromString(m.envelope.body) &&
+                follow.wait() == pb::FollowRequest::WAIT_BARRIER;
     questions += m.Calls<LeaseLeftMethod>() ? 1 : 0;
     return m.Calls<LeaseLeftMethod>();
   });
-  for (int i = 0; i < 100; ++i)
-    EXPECT_TRUE(scenario.Await(scenario.Read(pause.regular, pause.chunk)).ok());
-  EXPECT_EQ(questions, 0);
-  const Duration began = scenario.world.now();
-  EXPECT_TRUE(scenario.Await(scenario.Read(pause.newcomer, pause.chunk)).ok());
-  EXPECT_GT(questions, 0);
-  EXPECT_LT(scenario.world.now() - began, 50ms);
+  // As a client of 0.3.0 asks, which has no sentry.
+  std::vector<std::byte> out(4 * kValueBytes);
+  const Reader& reader = *pause.regular.handle.reader;
+  ReadBuffer buffer(reader.layout(), {&pause.chunk, 1}, out.data());
+  Client& client = scenario.testbed.client;
+  const pb::ReadRequest request = RequestFor(client, reader, buffer, buffer.shares.front());
+  const auto reply = scenario.world.Run(
+      client.caller().Call<ReadMethod>(pause.owner->address, request, Now() + 400ms));
+  ASSERT_TRUE(reply.ok());
+  EXPECT_EQ(reply->message.unconfirmed_at(), 0);
+  EXPECT_EQ(questions, 1);
+  EXPECT_EQ(barriers, 0);
   scenario.Release();
+}
+
+// A reader on the first node's machine holds one of that node's chunks under a lease.
+struct Holder {
+  // Each letter is one node's machine, and its kernel.
+  explicit Holder(std::string_view machines, std::string_view kernels = "",
+                  const NodeOptions& options = {})
+      : scenario([&] {
+          NodeOptions nodes = Scenario::Nodes(static_cast<int>(machines.size()));
+          nodes.failure_timeout = options.failure_timeout;
+          return nodes;
+        }()) {
+    for (Machine& each : scenario.cluster.machines) {
+      each.shared_name = machines.substr(each.index, 1);
+      if (!kernels.empty()) each.boot_id = kernels.substr(each.index, 1);
+      scenario.cluster.Kill(each, 0s);
+      scenario.AwaitWhole();
+    }
+    scenario.world.RunFor(3s);
+    scenario.AwaitWhole();
+    for (std::int64_t tile = 0; scenario.Keepers(row, column).front() != &node; ++tile)
+      std::tie(row, column) = std::pair(tile / 8, tile % 8);
+    chunk = {{1, 2}, {2 * row, 2 * row + 2}, {2 * column, 2 * column + 2}};
+    reader = &scenario.AddUser(node.host);
+    writer = &scenario.AddUser("writer");
+    process->client = reader->client;
+    reader->handle.ahead = std::make_shared<ReadAhead>(
+        reader->handle.reader, ReadAhead::Kind::kGuessed, std::make_unique<SimFetcher>(process));
+    EXPECT_GT(Poll(), 20);
+  }
+
+  Holder(const Holder&) = delete;
+  Holder& operator=(const Holder&) = delete;
+  ~Holder() { process->client = nullptr; }
+
+  // Gives how many of 30 reads were already there.
+  std::int64_t Poll() {
+    std::int64_t& hits = scenario.testbed.witness.outcomes["read: already there"];
+    const std::int64_t before = hits;
+    for (int i = 0; i < 30; ++i) {
+      EXPECT_TRUE(scenario.Await(scenario.Read(*reader, chunk)).ok());
+      scenario.world.RunFor(20ms);
+    }
+    return hits - before;
+  }
+
+  // Whether a read that begins as the machine wakes is fresh.
+  bool SurvivesPause(const std::function<void()>& meanwhile) {
+    const std::vector<Process*> paused = scenario.cluster.ProcessesBeside(node);
+    for (Process* process : paused) process->Freeze();
+    meanwhile();
+    scenario.world.RunFor(1ms);
+    const Future<Status> read = scenario.Read(*reader, chunk);
+    reader->process.Resume();
+    scenario.world.RunFor(1ms);
+    for (Process* process : paused) process->Resume();
+    std::ignore = scenario.Await(read);
+    process->client = nullptr;
+    return scenario.Finish().empty();
+  }
+  bool SurvivesOverwrite() {
+    return SurvivesPause([&] { EXPECT_TRUE(scenario.Await(scenario.Write(*writer, chunk)).ok()); });
+  }
+  bool SurvivesDrop() {
+    return SurvivesPause([&] {
+      Task<Status> drop = scenario.testbed.witness.Drop(*writer->client, scenario.array, 1);
+      EXPECT_TRUE(scenario.Await(Scenario::Start(*writer, std::move(drop))).ok());
+    });
+  }
+  void AddTwoMachines() {
+    for (int i = 0; i < 2; ++i) scenario.cluster.AddMachine();
+  }
+
+  Scenario scenario;
+  Machine& node = scenario.cluster.machines.front();
+  std::int64_t row = 0;
+  std::int64_t column = 0;
+  Box chunk;
+  std::shared_ptr<ProcessCommons> process = std::make_shared<ProcessCommons>();
+  User* reader = nullptr;
+  User* writer = nullptr;
+};
+
+// Nothing asks where the reader is, so this stands for a container or a second address too.
+bool HeldCellsSurvivePause() { return Holder("abcd").SurvivesOverwrite(); }
+
+// The edit waits out the lease, but the node is not expelled.
+bool HeldCellsSurviveDrop() { return Holder("abcd", "", {.failure_timeout = 5s}).SurvivesDrop(); }
+
+// The first machine still owns the chunk when it is paused, since the newcomers cannot mirror it.
+bool CellsHeldBeforeAJoinSurvivePause() {
+  Holder holder("aaa");
+  Scenario& scenario = holder.scenario;
+  scenario.world.Run(scenario.testbed.Flush());
+  scenario.KeepReading(*holder.reader, holder.chunk, 20ms);
+  scenario.Hold([](const Message& m) { return m.Calls<ListBlocksMethod>(); });
+  holder.AddTwoMachines();
+  scenario.world.RunFor(5s);
+  EXPECT_EQ(scenario.Keepers(holder.row, holder.column).front(), &holder.node);
+  User& writer = scenario.AddUser("writer2");  // It knows the newcomers.
+  return holder.SurvivesPause([&] {
+    scenario.Release();
+    EXPECT_EQ(scenario.Await(scenario.Write(writer, holder.chunk)).message(), "");
+  });
+}
+
+TEST(StoppedMachine, ItsReadersHoldCellsAndGetNoOldOnes) { EXPECT_TRUE(HeldCellsSurvivePause()); }
+
+TEST(StoppedMachine, ItsReadersGetNoDroppedCells) { EXPECT_TRUE(HeldCellsSurviveDrop()); }
+
+TEST(StoppedMachine, ContainersWithNamesOfTheirOwnAreNotEachOthersSentries) {
+  EXPECT_TRUE(Holder("abcde", "xxxyz").SurvivesOverwrite());
+}
+
+TEST(StoppedMachine, ClonesOfOneKernelAreToldApartByName) {
+  EXPECT_TRUE(Holder("abcd", "xxxx").Poll() > 20);
+}
+
+TEST(StoppedMachine, CellsHeldBeforeOthersJoinedAreNotOld) {
+  EXPECT_TRUE(CellsHeldBeforeAJoinSurvivePause());
+}
+
+TEST(StoppedMachine, ThatIsAloneIsNotReplacedByNewcomers) {
+  Holder holder("aa");
+  holder.scenario.world.Run(holder.scenario.testbed.Flush());
+  EXPECT_TRUE(holder.SurvivesPause([&] {
+    holder.AddTwoMachines();
+    EXPECT_FALSE(holder.scenario.LogsWithin(20s, &pb::Record::has_lead));
+  }));
+}
+
+// As when one container is checkpointed.
+TEST(OneMachine, ANodeThatIsPausedAloneGivesNoOldCells) {
+  Holder holder("aaaa", "xxxx");
+  holder.node.shared_name = holder.node.boot_id = "";  // The node has registered the others.
+  EXPECT_TRUE(holder.SurvivesOverwrite());
+}
+
+TEST(OneMachine, KeepsItsLeasesAtNoCost) {
+  Holder holder("aaa", "xxx");
+  int words = 0;
+  holder.scenario.Hold([&](const Message& m) {
+    words += m.Calls<ConfirmMethod>() || m.Calls<LeaseLeftMethod>() ? 1 : 0;
+    return false;
+  });
+  EXPECT_EQ(holder.Poll(), 30);
+  EXPECT_EQ(words, 0);
+  holder.scenario.Release();
+}
+
+// Two nodes of one machine wake together, and hear only each other and a reader elsewhere.
+bool NodesOfOneMachineGiveFreshCells() {
+  Holder holder("aaabc");
+  Scenario& scenario = holder.scenario;
+  User& remote = scenario.AddUser("remote");
+  const std::vector<Process*> paused = scenario.cluster.ProcessesBeside(holder.node);
+  const auto is_paused = [&](const std::string& host) {
+    return std::ranges::count(paused, host, &Process::host) > 0;
+  };
+  for (Process* process : paused) process->Freeze();
+  scenario.Hold([&](const Message& m) {
+    if (m.from == "remote") return !is_paused(m.to);  // So that the node has to ask a peer.
+    return is_paused(m.from) != is_paused(m.to) && m.to != "remote";
+  });
+  EXPECT_TRUE(scenario.Await(scenario.Write(*holder.writer, holder.chunk)).ok());
+  for (const Process* process : paused)
+    scenario.world.network().Cut(process->host(), SimLogStore::kHost);
+  for (Process* process : paused) process->Resume();
+  const Future<Status> read = scenario.Read(remote, holder.chunk);
+  scenario.world.RunFor(400ms);
+  scenario.Release();
+  scenario.world.network().HealAll();
+  std::ignore = scenario.Await(read);
+  return scenario.Finish().empty();
+}
+
+TEST(StoppedMachine, ItsNodesDoNotConfirmEachOther) {
+  EXPECT_TRUE(NodesOfOneMachineGiveFreshCells());
 }
 
 #ifdef UPWELL_SABOTAGE
 TEST(Sabotage, StoppedClock) {
   const absl::Cleanup mend = [] { active_sabotage.clear(); };
-  for (const char* bug : {"trust-own-clock", "lend-stopped-clock", "ignore-peer-position"}) {
+  for (const char* bug : {"trust-own-clock", "ignore-peer-position"}) {
     active_sabotage = bug;
     Pause pause(false);
     EXPECT_FALSE(pause.ReadsFresh(pause.regular)) << bug;
   }
-  active_sabotage = "trust-local-reader";
-  Pause pause(false);
-  EXPECT_FALSE(pause.ReadsFresh(pause.RegularOnTheOwnersMachine()));
+  active_sabotage = "no-alarm-at-expulsion";
+  EXPECT_FALSE(HeldCellsSurvivePause());
+  active_sabotage = "no-alarm-at-edit";
+  EXPECT_FALSE(HeldCellsSurviveDrop());
+  active_sabotage = "keep-alarms-of-one-machine";
+  EXPECT_FALSE(CellsHeldBeforeAJoinSurvivePause());
+  active_sabotage = "trust-own-machine";
+  EXPECT_FALSE(NodesOfOneMachineGiveFreshCells());
 }
 #endif
 

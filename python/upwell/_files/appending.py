@@ -1,9 +1,10 @@
 """Adds files to a stored dataset, as if they had been imported together with its own."""
 
 import contextlib
+import functools
 import itertools
 import uuid
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, replace
 from typing import Any
@@ -11,11 +12,13 @@ from typing import Any
 from numpy.typing import NDArray
 
 from upwell import _attributes, _native
+from upwell._agreement import Difference, Offer, Surroundings, compare
 from upwell._array import Array
 from upwell._blocks import BLOCK_BYTES, Box, boxes, grown, in_order, spool
 from upwell._catalog import Contents, join
 from upwell._commit import Draft, check_write_size, commit
 from upwell._files import netcdf_source, series
+from upwell._files.labels import grid_variables
 from upwell._files.recoding import Share, coding, encoded_as
 from upwell._files.source import Cells, Part, Source
 from upwell._fills import cf_attrs
@@ -29,6 +32,7 @@ from upwell.errors import ShapeChanged, Unavailable
 # Each attempt is lost to another client's append.
 MAX_ATTEMPTS = 20
 
+_REMEDY = "import it apart, or use --skip {} if what is stored holds for it too"
 _NOTES = ("text", "enum", "deflate", "latin1")
 
 
@@ -81,6 +85,12 @@ def _copy_steps(old: _native.ArrayInfo, new: _native.ArrayInfo, draft: Draft) ->
         draft.edits.publish(new.id, 0, new.spec.shape[new.order_dim])
 
 
+def _cut(source: Source, paths: Collection[str]) -> Source:
+    variables = {path: v for path, v in source.schema.variables.items() if path in paths}
+    cells = {path: source.cells[path] for path in variables}
+    return replace(source, schema=replace(source.schema, variables=variables), cells=cells)
+
+
 def along(variable: Variable, axis: int, parts: Sequence[Part]) -> Share:
     """The steps that `parts` hold, counted from zero."""
     start = parts[0].start
@@ -104,7 +114,8 @@ class Append:
     def run(self, files: Sequence[Source], dim: str | None, sort: bool) -> None:
         """Adds all steps in one commit, or none."""
         for _ in range(MAX_ATTEMPTS):
-            self._infos = infos_by_path(Contents.fetch(self.session, self.name))
+            self._around = Surroundings(self.session, Contents.fetch(self.session, self.name))
+            self._infos = infos_by_path(self._around.contents)
             self._stored = _as_source(self.session, self.name, self._infos)
             self._recoded: dict[str, Share] = {}
             with contextlib.suppress(_Overtaken, ShapeChanged):
@@ -208,31 +219,56 @@ class Append:
         is_alike = dims_of(spec) == share.variable.dims and not spec.scalar
         return replace(share.variable, asked_chunks=tuple(spec.chunks) if is_alike else None)
 
-    def _families(self, files: Sequence[Source]) -> Iterator[tuple[Source, list[Source]]]:
-        """The files that hold the same variables, with those variables of the stored dataset."""
-        for family in series.families(files):
-            first = family[0]
-            if unknown := first.cells.keys() - self._stored.cells.keys():
-                raise ValueError(
-                    f"{first.file} has {min(unknown)!r}, which {self._stored.file} lacks; "
-                    f"leave it out with --skip {min(unknown)}"
-                )
-            variables = {path: self._stored.schema.variables[path] for path in first.cells}
-            yield replace(self._stored, schema=replace(first.schema, variables=variables)), family
+    def _differs(
+        self, info: _native.ArrayInfo, files: Sequence[Source], path: str, _: Box
+    ) -> Difference | None:
+        is_own = path in self._infos
+        stored = self._stored if is_own else _as_source(self.session, info.spec.name, {path: info})
+        other = series.first_to_differ(self.pool, [stored, *files], path)
+        return Difference(other.file) if other else None
+
+    def _compare(self, stored: Source, family: Sequence[Source], dim: str) -> set[str]:
+        """Returns the labels that all of them have in common. Whatever else differs is joined."""
+        first, offers = family[0], {}
+        labels = grid_variables(first.schema)
+        for path, variable in first.schema.variables.items():
+            group, _, name = (path or next(iter(self._around.own("")))).rpartition("/")
+            if path in stored.schema.variables and (
+                series.may_gain_dim(stored, path, dim)
+                or any(dim in file.schema.variables[path].dims for file in (stored, *family))
+            ):
+                continue
+            # Each file has its own width for text.
+            dims = variable.dims[:-1] if variable.dtype == "S1" else variable.dims
+            sizes = {d: n for d, n in zip(dims, variable.shape, strict=False) if d}
+            offer = Offer(group, name, sizes, path in labels, {dim: None})
+            if info := self._around.find(group, name):
+                offer = replace(offer, differs=functools.partial(self._differs, info, family, path))
+            offers[offer] = path
+        verdict = compare(self._around, list(offers), beside="join", remedy=_REMEDY)
+        return {offers[offer] for offer in verdict.agreed}
 
     def _attempt(self, files: Sequence[Source], dim: str | None, sort: bool) -> None:
         steps: dict[str, NDArray[Any]] = {}
-        for stored, family in self._families(files):
+        kept: set[str] = set()
+        for given in series.families(files):
+            paths = given[0].cells.keys() & self._stored.cells.keys()
+            family = given if paths == given[0].cells.keys() else [_cut(f, paths) for f in given]
+            variables = {p: self._stored.schema.variables[p] for p in family[0].cells}
+            stored = replace(self._stored, schema=replace(family[0].schema, variables=variables))
             dim = dim or series.series_dim(self.pool, [stored, *family])
-            family, joined = series.extend(self.pool, stored, family, dim, sort)
+            agreed = self._compare(stored, given, dim)
+            family, joined = series.extend(self.pool, stored, family, dim, sort, agreed)
             for path in joined.cells:
                 if (cells := self._steps(family, joined, path, dim)) is None:
-                    continue
-                known = steps.setdefault(path, cells)
-                if known is not cells and known.tobytes() != cells.tobytes():
+                    kept.add(path)
+                elif (known := steps.setdefault(path, cells)) is not cells:
+                    kept |= {path} if known.tobytes() != cells.tobytes() else set()
+                if path in kept and path in steps:
                     raise ValueError(f"files of different variables differ in {path!r}")
         growing = {path for path, v in self._stored.schema.variables.items() if dim in v.dims}
-        if lacking := growing - steps.keys():
+        late = {path for path, info in self._infos.items() if info.late}
+        if lacking := growing - steps.keys() - late:
             raise ValueError(f"the files lack {sorted(lacking)}, which {self._stored.file} has")
         check_write_size(sum(cells.nbytes for cells in steps.values()), "append fewer files")
         self.check_files()

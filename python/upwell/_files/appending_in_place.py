@@ -37,10 +37,19 @@ class AppendInPlace(appending.Append):
         last = following.last_stores(self._infos)
         stores = [file for file in files if file.file in last and file.is_store]
         new = [file for file in files if not any(file is store for store in stores)]
+        if not self.finished:
+            in_place.check_ended(self.session, new)
         for store in stores:
-            if gained := following.new_steps(self.pool, self._stored, self._infos, store):
+            is_untouched = overwrites.expect_untouched(self.session, self.name, Draft(0))
+            gained = following.new_steps(self.pool, self._stored, self._infos, store, is_untouched)
+            # Preparing no parts compares the old files, as preparing the new steps does later.
+            growing = gained[0].cells.keys() - label_variables(store.schema) if gained else set()
+            for path, info in self._infos.items():
+                if info.source and path not in growing:
+                    self.session.writer().prepare_source(info.id, info.source.axis, [])
+            if gained:
                 if not self.finished:
-                    following.check_written(self.session, store, *gained)
+                    following.check_written(self.pool, self.window, store, *gained)
                 new.append(gained[0])
                 dim, sort = gained[1], sort and len(files) > len(stores)
         if new:

@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-import os
 from collections.abc import Collection, Iterable, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import replace as replaced
@@ -27,7 +26,7 @@ from upwell._schema import Variable, array_specs, group_attributes
 from upwell._session import Session
 from upwell._staging import Staging
 
-DEFAULT_WORKERS = min(32, 2 * len(os.sched_getaffinity(0)))
+DEFAULT_WORKERS = min(32, 2 * _native.usable_cores())
 MAX_ARRAYS_AT_ONCE = 32
 
 
@@ -146,7 +145,8 @@ def attach_files(
     nodes cannot read exactly. After a failure, the same call scans only the files that are left.
 
     `append` with no sources, as in `[]`, adds the steps that the dataset's Zarr store has gained.
-    It refuses steps that look unwritten, unless `finished` says that their writer has ended.
+    It refuses steps with any missing cell, unless `finished` says that their writer has ended.
+    A new store needs `finished` only if its last step lacks a chunk that its first has.
     `replace` refuses an attached dataset that has been written or edited, unless `discard_writes`.
     """
     if append and replace:
@@ -177,6 +177,8 @@ def attach_files(
             appender = AppendInPlace(session, name, pool, 2 * workers, check, finished=finished)
             appender.run(scanned, dim, not keep_order)
             return cluster[name]
+        if not finished:
+            in_place.check_ended(session, scanned)
         source, order = scanned[0], None
         if len(scanned) > 1:
             from upwell._files import series  # One Zarr store needs none of its libraries.
@@ -197,9 +199,10 @@ def refresh_files(attached: Array | Group, *, trust_times: bool = False) -> None
     `trust_times` vouches that the files which have no checksum yet still have their cells, if they
     have their old size and modification time. It reads nothing.
     """
-    session, name = attached._session, attached.name
-    if not (ids := [info.id for info in session.list(name).arrays if info.source]):
-        raise ValueError(f"no files are attached to {name!r}")
+    session = attached._session
+    infos = session.list(attached._ref, missing_ok=False).arrays
+    if not (ids := [info.id for info in infos if info.source]):
+        raise ValueError(f"no files are attached to {attached.name!r}")
     with ThreadPoolExecutor(MAX_ARRAYS_AT_ONCE) as threads:
         edits = list(threads.map(session.writer().prepare_refresh, ids, [trust_times] * len(ids)))
     for edit in (edit for edit in edits if edit.start < edit.stop):

@@ -93,8 +93,11 @@ def _parser() -> argparse.ArgumentParser:
         add("--skip", action="append", default=[], metavar="VARIABLE", help="leave it out")
     for flag, text in [
         ("--refresh", "compare NAME's files with how they were attached, and checksum them"),
+        # Accepts copied files that have no checksums, on the user's word, which may hide a change.
+        # For files that were only moved. See journal/changed-sources.md, for the next flag too.
         ("--trust-times", "with --refresh: vouch for files of the same size and modification time"),
-        ("--finished", "with --append: take a store's new chunks of fill for written ones"),
+        # Accepts missing cells, which a writer that is halfway leaves too. For when it has ended.
+        ("--finished", "the store's writer has ended, so missing cells are final"),
         ("--discard-writes", "let --replace discard writes to NAME"),
     ]:
         adds["attach"](flag, action="store_true", help=text)
@@ -113,6 +116,8 @@ def _parser() -> argparse.ArgumentParser:
     )
     add("--compress", action=argparse.BooleanOptionalAction, help="deflate a netCDF file")
     add("--snapshot", help="export this named snapshot")
+    add("--archive", help="read a backup or a stopped cluster's archive, with no cluster")
+    add("--at", metavar="MOMENT", help="with --archive: a version, or a time in UTC")
     return parser
 
 
@@ -125,12 +130,21 @@ def main(words: list[str]) -> int:
         parser.error("--trust-times goes with --refresh")
     if verb == "attach" and refresh == bool(options["sources"] or options["append"]):
         parser.error("attach takes either SOURCE, --append or --refresh")
+    archive, at = options.pop("archive", None), options.pop("at", None)
+    address, credentials = options.pop("cluster"), options.pop("credentials")
+    if address if archive else at:
+        parser.error("give either --cluster, or --archive and perhaps --at")
     # A long series is millions of objects that all stay, and collecting would visit them often.
     gc.set_threshold(GC_THRESHOLD)
     atexit.register(gc.freeze)
     try:
         run = getattr(upwell, f"{verb}_files")
-        cluster = upwell.connect(options.pop("cluster"), credentials=options.pop("credentials"))
+        if archive:
+            cluster = upwell.open_archive(archive, at=at)
+        else:
+            cluster = upwell.connect(address, credentials=credentials)
+        if cluster.moment:
+            print(f"As of version {cluster.moment.version}.", file=sys.stderr)
         if refresh:
             upwell.refresh_files(cluster.open(options["name"]), trust_times=trust_times)
         elif verb != "export":

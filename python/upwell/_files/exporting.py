@@ -15,6 +15,7 @@ from upwell._files.outgoing import Outgoing
 from upwell._files.progress import progress_bar
 from upwell._group import Group
 from upwell._interrupts import threads
+from upwell._withdrawn import withdrawn_steps
 
 DEFAULT_WORKERS = 8
 _WRITERS = {".zarr": zarr_target.write, ".nc": netcdf_target.write, ".nc4": netcdf_target.write}
@@ -41,13 +42,14 @@ def export_files(
 ) -> None:
     """Writes one version of `source` to a path that ends in .zarr or .nc, bit for bit.
 
-    The coordinates that it has in the groups above come along. `select` cuts it by dimension,
-    with indices or dates. A netCDF variable is deflated unless it came from a plain netCDF file or
+    The coordinates that it has in the groups above come along, and withdrawn steps are left out.
+    `select` cuts it by dimension, with indices or dates.
+    A netCDF variable is deflated unless it came from a plain netCDF file or
     has no codec; `compress` decides that for all.
     `target` appears only once it is whole. After a failure, the same
     call keeps the blocks that were written and have not changed.
     """
-    path, cuts = Path(target).absolute(), select or {}
+    path, cuts = Path(target).expanduser().absolute(), select or {}
     if (write := _WRITERS.get(path.suffix.lower())) is None:
         raise ValueError(f"cannot tell the format of {target}; end its name in .zarr or .nc")
     if any(span.step not in (None, 1) for span in cuts.values()):
@@ -59,12 +61,15 @@ def export_files(
     _check_target(path, replace)
     with gathered(source) as (session, root):
         given = cuts
-        cuts = {dim: as_steps(session, source.name, dim, span) for dim, span in given.items()}
+        cuts = {dim: as_steps(session, source._ref, dim, span) for dim, span in given.items()}
         for dim, span in cuts.items():
             if span is not given[dim] and span.start == span.stop:
                 raise ValueError(f"no step of {source.name!r} has those dates along {dim!r}")
+        withdrawn = withdrawn_steps(root)
         arrays = {
-            "" if root.lone else join(at, name): Outgoing.of(handles[name], info, cuts, compress)
+            "" if root.lone else join(at, name): Outgoing.of(
+                handles[name], info, cuts, withdrawn[at], compress
+            )
             for at, group in root.walk()
             for handles in [group.open(session)]
             for name, info in group.ordered_arrays().items()

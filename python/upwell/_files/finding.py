@@ -106,7 +106,8 @@ def expand(sources: StrPath | Iterable[StrPath], session: Session | None = None)
     Raises FileNotFoundError for a source that matches nothing.
     """
     files: list[AnyPath] = []
-    for source in map(str, [sources] if isinstance(sources, str | os.PathLike) else sources):
+    given = [sources] if isinstance(sources, str | os.PathLike) else sources
+    for source in map(os.path.expanduser, map(str, given)):
         if not (matches := _matches(source, session)):
             raise FileNotFoundError(f"there is no file or directory {source}")
         files += (file for match in matches for file in _sources_in(match))

@@ -1,8 +1,7 @@
 """Finds the steps that an attached Zarr store has gained."""
 
 import functools
-import re
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from concurrent.futures import Executor
 from dataclasses import replace
 from typing import Any
@@ -10,13 +9,12 @@ from typing import Any
 import numpy as np
 
 from upwell import _native
-from upwell._blocks import Box, all_fill, boxes
+from upwell._blocks import BLOCK_BYTES, Box, boxes, grown, in_order
 from upwell._files import series
-from upwell._files.remote import Entry, entries
+from upwell._files.labels import grid_variables
 from upwell._files.source import Cells, Part, Source
-from upwell._files.stored import Keys
-from upwell._session import Session
-from upwell._spec import stored_dtype
+from upwell._fills import markers
+from upwell._schema import Variable
 
 Infos = Mapping[str, _native.ArrayInfo]  # By their paths in the dataset.
 
@@ -33,9 +31,12 @@ def last_stores(infos: Infos) -> dict[str, tuple[str, int]]:
     }
 
 
+def _moved(box: Box, axis: int, steps: int) -> Box:
+    return (*box[:axis], slice(box[axis].start + steps, box[axis].stop + steps), *box[axis + 1 :])
+
+
 def _read_from(read: Callable[[Box], Any], axis: int, start: int, box: Box) -> Any:
-    span = slice(box[axis].start + start, box[axis].stop + start)
-    return read((*box[:axis], span, *box[axis + 1 :]))
+    return read(_moved(box, axis, start))
 
 
 def _steps_of(source: Source, dim: str, start: int, stop: int) -> Source:
@@ -52,56 +53,68 @@ def _steps_of(source: Source, dim: str, start: int, stop: int) -> Source:
     return result
 
 
-def _is_newer(file: Entry, pin: str) -> bool:
-    """Whether it was written after the file that has `pin`. A bucket's pins do not tell."""
-    times = [int(found[1]) for text in (file.pin, pin) if (found := re.search(r"-(\d+)@", text))]
-    return len(times) == 2 and times[0] >= times[1] + (times[1] % 10**9 == 0)
+def _first_gap(part: Part, variable: Variable, axis: int, box: Box) -> int | None:
+    cells = part.read(box)
+    if cells.dtype.kind == "O":
+        cells = cells.astype(variable.dtype)
+    fill = np.zeros((), cells.dtype) if variable.fill_value is None else variable.fill_value
+    gaps = (cells != cells) | (cells == fill) | np.isin(cells, markers(variable.attrs, cells.dtype))
+    return box[axis].start + int(gaps.nonzero()[axis].min()) if gaps.any() else None
 
 
-def _unwritten_step(
-    session: Session, part: Part, shape: Sequence[int], axis: int, known: int
-) -> int | None:
-    """A new step that its writer may not have reached. Zarr leaves out chunks of fill, so that is
-    a guess: one with a chunk of fill where other steps have cells, unless its file is fresh."""
-    if (stored := part.stored) is None or not isinstance(keys := stored.where, Keys):
-        return None
-    fill, length = (
-        np.frombuffer(stored.absent_cell, stored_dtype(stored.dtype)),
-        stored.chunks[axis],
-    )
-    steps = sorted({*range(known + ~known % length, shape[axis], length), shape[axis] - 1})
-    tiles = list(boxes([*shape[:axis], 1, *shape[axis + 1 :]], stored.chunks))
-
-    def blank_tiles(step: int) -> list[bool]:
-        cells = part.read((*[slice(None)] * axis, slice(step, step + 1)))
-        return [all_fill(np.ascontiguousarray(cells[tile], fill.dtype), fill[0]) for tile in tiles]
-
-    blank = np.array([blank_tiles(step) for step in [known - 1] * (known > 0) + steps])
-    if not blank.all() or (known and not any(stored.absent_cell)):  # Zeros are ordinary values.
-        blank &= ~blank.all(0)
-    for row, tile in np.argwhere(blank[known > 0 :]):
-        corner = [steps[row] if dim == axis else s.start for dim, s in enumerate(tiles[tile])]
-        key = keys.separator.join(map(str, np.array(corner) // (keys.shards or stored.chunks)))
-        (file,) = entries(session, [f"{stored.path}/{keys.key_prefix}{key}"])
-        if not _is_newer(file, stored.pin):
-            return int(steps[row])
-    return None
-
-
-def check_written(session: Session, store: Source, gained: Source, dim: str) -> None:
-    """A writer lengthens an array first, and its new steps are fill until it gets to them."""
+def check_written(pool: Executor, window: int, store: Source, gained: Source, dim: str) -> None:
+    """A writer lengthens an array first, and then fills it in any order. Zarr does not say when it
+    has ended, so only a cell that holds a value is known to be written."""
     for path, new in gained.schema.variables.items():
-        shape, axis = store.schema.variables[path].shape, new.dims.index(dim)
-        known, (part,) = shape[axis] - new.shape[axis], store.cells[path].parts
-        if (step := _unwritten_step(session, part, shape, axis, known)) is not None:
+        own, axis = store.schema.variables[path], new.dims.index(dim)
+        known, (part,) = own.shape[axis] - new.shape[axis], store.cells[path].parts
+        block = grown(own.source_chunks or own.shape, new.shape, own.dtype.itemsize, BLOCK_BYTES)
+        tasks = ((part, own, axis, _moved(box, axis, known)) for box in boxes(new.shape, block))
+        for step in in_order(pool, _first_gap, tasks, window):
+            if step is not None:
+                raise ValueError(
+                    f"step {step} of {path or dim!r} in {store.file} has cells that are fill or "
+                    "missing, so an append may be under way; once its writer has ended, add "
+                    "--finished"
+                )
+
+
+def _check_begins(
+    pool: Executor,
+    dataset: Source,
+    infos: Infos,
+    store: Source,
+    dim: str,
+    start: int,
+    is_untouched: bool,
+) -> None:
+    """Compares what the dataset may have copied, and so the nodes cannot: labels, and the steps
+    that completed a chunk. Unless it `is_untouched`, the latter may have been written since."""
+    grid = grid_variables(store.schema)
+    for path, own in store.schema.variables.items():
+        info, held = infos[path], dataset.schema.variables[path]
+        if dim not in own.dims:
+            pair = [dataset, store] * (
+                not start and not info.source and (path in grid or is_untouched)
+            )
+        else:
+            axis = own.dims.index(dim)
+            length, steps = held.shape[axis], info.spec.chunks[axis]
+            first = start if path.rpartition("/")[2] == dim else (length - 1) // steps * steps
+            first = max([first, start, *(run.stop for run in info.dropped)])
+            pair = [
+                _steps_of(dataset, dim, first, length),
+                _steps_of(store, dim, first - start, length - start),
+            ] * (first < length and (is_untouched or path.rpartition("/")[2] == dim))
+        if pair and series.first_to_differ(pool, pair, path):
             raise ValueError(
-                f"step {step} of {path or dim!r} in {store.file} has a chunk of nothing but fill, "
-                "so an append may be under way; try again, or add --finished if it has ended"
+                f"{dataset.file} is no longer how {store.file} begins, since {path!r} differs; "
+                "use --replace"
             )
 
 
 def new_steps(
-    pool: Executor, dataset: Source, infos: Infos, store: Source
+    pool: Executor, dataset: Source, infos: Infos, store: Source, is_untouched: bool
 ) -> tuple[Source, str] | None:
     """What one of the `last_stores` has gained, and along which dimension. Names the dimensions
     that have none, in both sources. Raises ValueError if the store has changed in another way."""
@@ -118,18 +131,16 @@ def new_steps(
         for dim, length in zip(shared[path].dims, own.shape, strict=True):
             start = first if dim == series_dim else 0
             spans.add((str(dim), start, lengths.get(dim, 0) - start, length))
-    if not (grown := {dim for dim, _, known, length in spans if length != known}):
-        return None
-    (dim, start, known, length), *others = (span for span in spans if span[0] in grown)
-    changed = f"{dataset.file} is no longer how {store.file} begins"
-    if others or length < known:
-        raise ValueError(f"{changed}, or an append to it is under way; try again, or use --replace")
-    for path in (path for path, own in shared.items() if own.dims == (dim,)):
-        kept = max([0, *(run.stop - start for run in infos[path].dropped)])
-        old = (
-            _steps_of(dataset, dim, start + kept, start + known),
-            _steps_of(store, dim, kept, known),
+    longer = {dim for dim, _, known, length in spans if length != known}
+    gained = [span for span in spans if span[0] in longer]
+    if len(gained) > 1 or any(length < known for _, _, known, length in gained):
+        raise ValueError(
+            f"{dataset.file} is no longer how {store.file} begins, or an append to it is under "
+            "way; try again, or use --replace"
         )
-        if path.rpartition("/")[2] == dim and series.first_to_differ(pool, old, path):
-            raise ValueError(f"{changed}, since {path!r} differs; use --replace")
+    if not gained:
+        _check_begins(pool, dataset, infos, store, series_dim, first, is_untouched)
+        return None
+    ((dim, start, known, length),) = gained
+    _check_begins(pool, dataset, infos, store, dim, start, is_untouched)
     return _steps_of(store, dim, known, length), dim

@@ -3,7 +3,6 @@
 import hashlib
 import itertools
 import math
-import os
 import time
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -27,7 +26,7 @@ from upwell._staging import Staging
 
 SAVE_EVERY_S = 1.0
 BLOCKS_PER_TASK = 3
-DEFAULT_WORKERS = min(8, 2 * len(os.sched_getaffinity(0)))
+DEFAULT_WORKERS = min(8, 2 * _native.usable_cores())
 
 
 def _fingerprint(files: list[str], settings: object) -> str:

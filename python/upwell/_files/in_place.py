@@ -1,14 +1,17 @@
 """Decides whether the nodes can read a variable where it lies, and describes it to them."""
 
+import itertools
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 
 from upwell import _native
 from upwell._blocks import grown
-from upwell._files.source import Cells, Part
+from upwell._files.remote import entries
+from upwell._files.source import Cells, Part, Source
 from upwell._files.stored import MAX_CHUNK_BYTES, Keys
 from upwell._schema import KEPT_CHUNK_BYTES, Variable
+from upwell._session import Session
 
 # Labels that the nodes cannot read are copied instead, up to this size.
 MAX_COPIED_BYTES = 256 << 20
@@ -25,6 +28,40 @@ def refusal(file: str, path: str, obstacle: str) -> ValueError:
         f"cannot attach {file}: {path!r} {obstacle}; import it instead, or leave that variable "
         f"out with --skip {path}"
     )
+
+
+def _end_files(store: Source) -> Iterator[tuple[str, str]]:
+    """For each tile of each variable, the files of its first step and of its last."""
+    time_dims = store.schema.time_dims()
+    for path, variable in store.schema.variables.items():
+        stored = store.cells[path].parts[0].stored
+        axes = [variable.dims.index(dim) for dim in time_dims if dim in variable.dims]
+        if not axes or not stored or not isinstance(keys := stored.where, Keys):
+            continue
+        sizes = zip(variable.shape, keys.shards or stored.chunks, strict=True)
+        grid, axis = [range(-(-length // unit)) for length, unit in sizes], axes[0]
+        if len(rows := grid[axis]) > 1:
+            prefix = f"{stored.path}/{keys.key_prefix}"
+            for tile in itertools.product(*grid[:axis], *grid[axis + 1 :]):
+                ends = ((*tile[:axis], row, *tile[axis:]) for row in (0, rows[-1]))
+                first, last = (prefix + keys.separator.join(map(str, end)) for end in ends)
+                yield first, last
+
+
+def check_ended(session: Session, files: Sequence[Source]) -> None:
+    """Refuses a last store that looks as if its writer were halfway. Reads no cell."""
+    if not files or not files[-1].is_store:
+        return
+    ends = list(_end_files(files[-1]))
+    found = entries(session, [last for _, last in ends])
+    lacking = [pair for pair, entry in zip(ends, found, strict=True) if entry.kind == "missing"]
+    found = entries(session, [first for first, _ in lacking])
+    for (_, last), entry in zip(lacking, found, strict=True):
+        if entry.kind == "file":
+            raise ValueError(
+                f"{last} is missing, though the first step has that chunk, so an append may be "
+                "under way; once its writer has ended, add --finished"
+            )
 
 
 def _filled_parts(cells: Cells) -> Sequence[Part]:

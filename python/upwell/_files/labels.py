@@ -1,6 +1,6 @@
 """Tells the variables that describe a dataset's cells from those that hold them."""
 
-from upwell._catalog import join
+from upwell._agreement import labels_among, outline
 from upwell._fills import counts_time
 from upwell._schema import Schema
 
@@ -11,12 +11,8 @@ MAX_HELD_BYTES = 256 << 10
 
 def grid_variables(schema: Schema) -> set[str]:
     """The variables that say where cells lie."""
-    names = {path for path, v in schema.variables.items() if v.dims == (path.rpartition("/")[2],)}
-    for path, variable in schema.variables.items():
-        for key in ("coordinates", "bounds", "grid_mapping"):
-            for name in str(variable.attrs.get(key, "")).split():
-                names |= {name.lstrip("/"), join(path.rpartition("/")[0], name)}
-    return names
+    outlines = [outline(path, v.dims, v.dtype, v.attrs) for path, v in schema.variables.items()]
+    return labels_among(outlines, {path: group.attrs for path, group in schema.groups.items()})
 
 
 def label_variables(schema: Schema) -> set[str]:

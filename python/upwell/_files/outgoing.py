@@ -1,9 +1,10 @@
 """What an export writes: arrays of one snapshot, perhaps cut to a selection."""
 
+import bisect
 import hashlib
 import json
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -16,7 +17,24 @@ from upwell._blocks import BLOCK_BYTES, Box, boxes, grown
 from upwell._catalog import Contents
 from upwell._fills import cf_attrs, has_time_units, markers
 from upwell._spec import shape_of
+from upwell._withdrawn import Withdrawn
 from upwell.errors import Dropped
+
+Indices = Sequence[int]  # They rise.
+
+
+def _steps_in(runs: Iterable[_native.Range]) -> Indices:
+    return [step for run in runs for step in range(run.start, run.stop)]
+
+
+def _without(indices: range, runs: list[_native.Range] | None) -> Indices:
+    return np.setdiff1d(indices, _steps_in(runs), assume_unique=True).tolist() if runs else indices
+
+
+def _as_key(indices: Indices) -> Any:
+    start = indices[0] if indices else 0
+    is_run = not indices or indices[-1] - start < len(indices)
+    return slice(start, start + len(indices)) if is_run else indices
 
 
 @dataclass(frozen=True)
@@ -52,8 +70,9 @@ class Described:
 @dataclass(frozen=True)
 class Outgoing(Described):
     array: Array
-    taken: tuple[range, ...]
+    taken: tuple[Indices, ...]
     deflate: bool  # In a netCDF file.
+    blank: Indices  # Steps that go out as fill, since only this array has withdrawn them.
 
     @classmethod
     def of(
@@ -61,23 +80,25 @@ class Outgoing(Described):
         array: Array,
         info: _native.ArrayInfo,
         cuts: Mapping[str, slice],
-        compress: bool | None = None,
+        withdrawn: Withdrawn,
+        compress: bool | None,
     ) -> "Outgoing":
         spec = info.spec
         names = _attributes.note(spec.attributes, "dims", spec.dims)  # One may be repeated.
         taken = tuple(
-            range(length)[cuts.get(dim, cuts.get(name, slice(None)))]
+            _without(range(length)[cuts.get(dim, cuts.get(name, slice(None)))], withdrawn.get(dim))
             for dim, name, length in zip(spec.dims, names, shape_of(spec), strict=False)
         )
         for run in info.dropped:
             steps = taken[info.order_dim]
-            if max(run.start, steps.start) < min(run.stop, steps.stop):
+            if bisect.bisect_left(steps, run.start) < bisect.bisect_left(steps, run.stop):
                 raise Dropped(
                     f"steps {run.start}:{run.stop} of {spec.name!r} were dropped; "
                     f"export others, as with --select {spec.order}={run.stop}:"
                 )
         usual = _attributes.note(spec.attributes, "deflate", spec.codec != "none")
-        return cls(spec, array, taken, usual if compress is None else compress)
+        blank = _steps_in(info.withdrawn if info.late else [])
+        return cls(spec, array, taken, usual if compress is None else compress, blank)
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -97,8 +118,14 @@ class Outgoing(Described):
         return boxes(self.shape, block)
 
     def read(self, box: Box) -> NDArray[Any]:
-        spans = (taken[span] for taken, span in zip(self.taken, box, strict=True))
-        return np.asarray(self.array[(*(slice(span.start, span.stop) for span in spans), ...)])
+        taken = [indices[span] for indices, span in zip(self.taken, box, strict=True)]
+        key = tuple(map(_as_key, taken))
+        is_plain = all(isinstance(item, slice) for item in key)
+        cells = np.asarray(self.array[(*key, ...)] if is_plain else self.array.oindex[key])
+        if self.blank:
+            axis = self.spec.dims.index(self.spec.order)
+            np.moveaxis(cells, axis, 0)[np.isin(taken[axis], self.blank)] = self.array.fill_value
+        return cells
 
 
 def unlimited_dims(group: Contents) -> list[str]:

@@ -2,7 +2,7 @@
 
 import itertools
 import re
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from concurrent.futures import Executor
 from dataclasses import replace
 from typing import Any
@@ -152,19 +152,28 @@ def _keep(pool: Executor, files: Sequence[Source], path: str, result: Source) ->
     result.schema.variables[path], result.cells[path] = first
 
 
-def _concatenate(pool: Executor, files: Sequence[Source], dim: str) -> Source:
+def may_gain_dim(source: Source, path: str, dim: str) -> bool:
+    """Whether a label that differs from file to file becomes one of each file's steps."""
+    variables = source.schema.variables
+    is_new = all(dim not in variable.dims for variable in variables.values())
+    return not variables[path].dims or (is_new and _is_time(source, path))
+
+
+def _concatenate(
+    pool: Executor, files: Sequence[Source], dim: str, agreed: Collection[str] = ()
+) -> Source:
     first = files[0]
     variables = first.schema.variables
     is_new = all(dim not in variable.dims for variable in variables.values())
     grid = grid_variables(first.schema)
     result = Source(first.file, replace(first.schema, variables={}))
-    for path, variable in variables.items():
+    for path in variables:
         is_along = any(dim in file.schema.variables[path].dims for file in files)
         if is_along or (is_new and (path == dim or path not in grid)):
             _join(pool, files, path, dim, result)
-        elif (other := first_to_differ(pool, files, path)) is None:
+        elif path in agreed or (other := first_to_differ(pool, files, path)) is None:
             _keep(pool, files, path, result)
-        elif path not in grid or not variable.dims or (is_new and _is_time(first, path)):
+        elif path not in grid or may_gain_dim(first, path, dim):
             _join(pool, files, path, dim, result)
         else:
             raise ValueError(
@@ -184,9 +193,15 @@ def _series(pool: Executor, files: Sequence[Source], dim: str | None, sort: bool
 
 
 def extend(
-    pool: Executor, stored: Source, files: list[Source], dim: str, sort: bool
+    pool: Executor,
+    stored: Source,
+    files: list[Source],
+    dim: str,
+    sort: bool,
+    agreed: Collection[str],
 ) -> tuple[list[Source], Source]:
-    """The files in order, and a series of `stored` and then them."""
+    """The files in order, and a series of `stored` and then them. `agreed` are the variables
+    that are known to be the same in all."""
     if sort:
         ordered = _by_labels(pool, [stored, *files], dim)
         if ordered and ordered[0] is not stored and _steps(stored, dim):
@@ -196,7 +211,7 @@ def extend(
             )
         ordered = ordered or sorted(files, key=lambda file: _natural(file.file))
         files = [file for file in ordered if file is not stored]
-    return files, _concatenate(pool, [stored, *files], dim)
+    return files, _concatenate(pool, [stored, *files], dim, agreed)
 
 
 def families(files: Sequence[Source]) -> list[list[Source]]:

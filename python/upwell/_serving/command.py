@@ -1,24 +1,18 @@
 """The flags of `upwell serve`, its listening socket, and its worker processes."""
 
 import argparse
-import atexit
 import importlib.util
 import ipaddress
 import multiprocessing
 import multiprocessing.connection
-import os
-import shutil
 import signal
 import socket
-import sqlite3
 import ssl
 import sys
-import tempfile
-from pathlib import Path
 
+from upwell import _native
 from upwell._cluster import connect
 from upwell._files.command import count
-from upwell._serving import told
 from upwell.errors import Error
 
 DEFAULT_ADDRESS = "127.0.0.1:8390"
@@ -58,7 +52,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--tls-cert", metavar="FILE", help="this server's certificate chain; needed off loopback")
     add("--tls-key", metavar="FILE", help="its private key, unless that is in the same file")
     add("--timeout", type=float, default=30, metavar="SECONDS", help="to wait for the cluster")
-    workers = min(len(os.sched_getaffinity(0)), MAX_DEFAULT_WORKERS)
+    workers = min(_native.usable_cores(), MAX_DEFAULT_WORKERS)
     add("--workers", type=count, default=workers, help="processes; default: %(default)s")
     return parser
 
@@ -92,20 +86,6 @@ def _listen(host: str, port: int, has_tls: bool) -> socket.socket:
         raise OSError(f"cannot listen on {host}:{port}: {error.strerror}") from error
 
 
-def _notes() -> Path:
-    """Where the workers note what they tell clients. Machines may share a home, but not this."""
-    home = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
-    file = Path(home, "upwell", f"served-1-{socket.gethostname()}")
-    try:
-        file.parent.mkdir(parents=True, exist_ok=True)
-        told.connect(file).close()
-    except (OSError, sqlite3.Error):  # Open clients must then open again after a restart.
-        file = Path(tempfile.mkdtemp(prefix="upwell-serve-"), "served")
-        atexit.register(shutil.rmtree, file.parent)
-        told.connect(file).close()
-    return file
-
-
 def _serve(options: argparse.Namespace) -> int:
     from upwell._serving import server
 
@@ -116,9 +96,9 @@ def _serve(options: argparse.Namespace) -> int:
     endpoint = connect(
         options.cluster, timeout=options.timeout, credentials=options.credentials, read_ahead=0
     )._session.endpoint
-    fork, notes = multiprocessing.get_context("fork"), _notes()
+    fork = multiprocessing.get_context("fork")
     workers = [
-        fork.Process(target=server.run, args=(endpoint, notes, listener, tls), daemon=True)
+        fork.Process(target=server.run, args=(endpoint, listener, tls), daemon=True)
         for _ in range(options.workers)
     ]
     for worker in workers:

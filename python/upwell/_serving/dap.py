@@ -8,13 +8,11 @@ from dataclasses import dataclass, replace
 from typing import Any
 from urllib.parse import unquote
 
-import numpy as np
-from numpy.typing import NDArray
-
 from upwell import _attributes, _native
 from upwell._blocks import boxes, grown
 from upwell._files.gathering import gather
 from upwell._files.outgoing import unlimited_dims
+from upwell._serving.addresses import Outdated
 from upwell._serving.callers import shared_handle
 from upwell._serving.dap_types import (
     MAX_CELLS,
@@ -26,9 +24,15 @@ from upwell._serving.dap_types import (
     quoted,
     variable_names,
 )
-from upwell._serving.told import outdated
-from upwell._serving.views import Query, Reply, Steps
-from upwell.errors import InvalidArgument, LimitExceeded, NotFound, OutOfRange, ShapeChanged
+from upwell._serving.views import PLAIN_TEXT, Query, Reply, Steps, read_cells
+from upwell.errors import (
+    Dropped,
+    InvalidArgument,
+    LimitExceeded,
+    NotFound,
+    OutOfRange,
+    ShapeChanged,
+)
 
 BLOCK_BYTES = 16 << 20  # A reply of this size is made whole before it is sent.
 MAX_REPLY_BYTES = 64 << 30
@@ -50,11 +54,10 @@ class _Dataset:
     """A group's own arrays, or one array, with their coordinates from the groups above."""
 
     def __init__(self, query: Query, name: str) -> None:
-        self.told, self.opened = query.told, query.opened
+        self.address = query.address
         self.root, self.top = gather(query.session, name, levels=1)
-        self.steps = Steps.of(self.root) if query.published else Steps()
-        if query.window is not None:
-            self.steps = replace(self.steps, window=query.window or self.steps.kept)
+        self.address.check(self.root)
+        self.steps = Steps.of(self.root, self.address)
         arrays = self.root.ordered_arrays()
         variables = {
             spelled: Variable(arrays[last], self.steps.shape(arrays[last]), query.agent)
@@ -113,8 +116,6 @@ class _Dataset:
         return (dim for dim in unlimited_dims(self.root) if dim not in later)
 
     def attributes(self) -> bytes:
-        for variable in self.variables.values():
-            self.told.note(variable.info)
         stored = self.root.attributes
         own = exported(_attributes.decode(stored), stored)
         left_out = [f"{name}: {v.refusal}" for name, v in self.variables.items() if v.refusal]
@@ -129,12 +130,6 @@ class _Dataset:
             b"    %b {\n%b    }\n" % (name.encode(), b"".join(lines)) for name, lines in tables
         )
 
-    def summary(self, newest: int = 2**64) -> str:
-        """Stands for the variables that were made no later than the array `newest`."""
-        infos = sorted((v.info for v in self.variables.values()), key=lambda info: info.id)
-        infos = [info for info in infos if info.id <= newest]
-        return f"{infos[-1].id if infos else 0}-{self.told.meaning(*infos).hex()}"
-
     def _stored(self, variable: Variable, taken: list[range]) -> list[range]:
         return self.steps.stored(variable.info, variable.whole(taken))
 
@@ -146,15 +141,14 @@ class _Dataset:
                 f"one reply may have {MAX_REPLY_BYTES >> 30} GiB, and {MAX_CELLS} cells of a "
                 f"variable; ask for less of {self.root.name!r}"
             )
-        newest = int(self.opened.partition("-")[0] or 2**64)
-        if self.opened and (
-            self.opened != self.summary(newest)
-            or any(o.variable.info.id > newest for o in selection)
-        ):
-            raise outdated(self.root.name)
-        for one in selection:
-            self.told.check(one.variable.info)
-            self.steps.check(one.variable.info, self._stored(one.variable, one.taken))
+        try:
+            for one in selection:
+                self.steps.check(one.variable.info, self._stored(one.variable, one.taken))
+        except (Dropped, OutOfRange) as error:
+            if self.address.first in (None, self.steps.first_kept):
+                raise
+            moved = replace(self.address, path=self.root.name, first=self.steps.first_kept)
+            raise Outdated(f"{error}, and a window's address does not move", moved) from None
         return size
 
     def data(
@@ -171,24 +165,15 @@ class _Dataset:
             ):
                 part = [taken[span] for taken, span in zip(one.taken, box, strict=True)]
                 yield variable.encode(
-                    _read_as_listed(array, variable.info, self._stored(variable, part))
+                    read_cells(array, variable.info, self._stored(variable, part))
                 )
-
-
-def _read_as_listed(
-    array: _native.Array, info: _native.ArrayInfo, taken: list[range]
-) -> NDArray[Any]:
-    """Raises ShapeChanged if the array has grown since it was listed."""
-    cells = np.empty([*map(len, taken)], info.spec.dtype)
-    box = [(r.start, r[-1] + 1 if r else r.stop, r.step) for r in taken or [range(1)]]
-    array.read(np.array([box], np.int64), cells, info.shape_version)
-    return cells
 
 
 def _in_snapshot(query: Query, name: str, live: _Dataset) -> Generator[Any, None, None]:
     top = live.root.arrays[name.rpartition("/")[2]].id if live.root.lone else 0
     session = query.session.frozen(top, "" if top else live.top, None)
     try:
+        _Dataset(query, name)  # The name may have passed to another just before the snapshot.
         dataset = _Dataset(replace(query, session=session), name)
         selection = dataset.select(query.constraint)
         dataset.check(selection)
@@ -202,7 +187,7 @@ def _data(query: Query, name: str) -> Reply:
     dataset = _Dataset(query, name)
     selection = dataset.select(query.constraint)
     is_small = dataset.check(selection) <= BLOCK_BYTES
-    if is_small and len(selection) == 1 and not query.published:
+    if is_small and len(selection) == 1 and not query.address.published:
         # Clients mostly ask for this. One read is atomic without a snapshot's two commits.
         with contextlib.suppress(ShapeChanged):
             parts = dataset.data(selection, lambda id_: shared_handle(query.session, id_)._native)
@@ -216,19 +201,17 @@ def _data(query: Query, name: str) -> Reply:
 
 
 def answer(query: Query) -> Reply:
-    name, _, request = query.path.rpartition(".")
+    name, _, request = query.address.path.rpartition(".")
     if not name or request not in ("dds", "das", "dods"):
         raise NotFound("give /dap/NAME to an OPeNDAP client, or add .dds, .das or .dods to it")
     if request == "dods":
-        if query.window is not None and not query.window:
-            raise InvalidArgument("a window needs a client that keeps cookies; use /published/dap")
         return _data(query, name)
     dataset = _Dataset(query, name)
     if request == "das":
         text = dataset.attributes()
     else:
         text = dataset.structure(dataset.select(query.constraint))
-    return Reply("text/plain; charset=utf-8", [text], None, dataset.steps.window, dataset.summary())
+    return Reply(PLAIN_TEXT, [text])
 
 
 def error_body(status: int, message: str) -> bytes:

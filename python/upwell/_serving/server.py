@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import functools
-import hashlib
 import logging
 import multiprocessing
 import re
@@ -11,18 +10,16 @@ import socket
 import ssl
 import struct
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
-from pathlib import Path
 from typing import Any
-from urllib.parse import quote, unquote
+from urllib.parse import quote
 
 from aiohttp import BasicAuth, web
 
 from upwell import errors
-from upwell._serving import callers, dap, zarr_store
+from upwell._serving import callers, dap, views, zarr_store
+from upwell._serving.addresses import Address, Outdated
 from upwell._serving.dap_types import is_netcdf
-from upwell._serving.told import Told
-from upwell._serving.views import Query, Reply, index
+from upwell._serving.views import PLAIN_TEXT, Query, Reply
 from upwell._session import Endpoint, Session
 
 MAX_REPLIES = 32  # Being made or sent at once. Further requests wait.
@@ -30,8 +27,7 @@ SEND_BYTES = 1 << 20
 SEND_TIMEOUT_S = 60  # A client that takes less than SEND_BYTES in this time is cut off.
 MAX_REQUEST_LINE_BYTES = 64 << 10
 
-_ADDRESS = re.compile(r"(/published|/window(?=/dap/))?(?:/snapshots/(.+?))??/(zarr|dap|index)/(.*)")
-_COOKIE = re.compile(r"([0-9]{1,20}-[0-9a-f]+)-([0-9]{1,18})-([0-9]{1,18})")
+_PROTOCOLS = {"zarr": zarr_store.answer, "dap": dap.answer, "index": views.index}
 _HEEDFUL_CLIENTS = re.compile(
     r"Python/\S+ aiohttp/|python-(httpx|requests)/|tensorstore/|object_store/|curl/|Wget/"
 )
@@ -45,46 +41,6 @@ _STATUSES: list[tuple[Any, int]] = [
 ]
 _HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
 _log = logging.getLogger("upwell serve")
-
-
-@dataclass(frozen=True)
-class _Target:
-    published: bool
-    snapshot: str | None
-    protocol: str
-    path: str
-    constraint: str
-    agent: str
-    machine: str | None
-    window: range | None
-    opened: str
-
-    @classmethod
-    def of(cls, request: web.BaseRequest) -> "_Target | None":
-        raw_path, _, constraint = request.raw_path.partition("?")
-        if (match := _ADDRESS.fullmatch("/index/" if raw_path == "/" else raw_path)) is None:
-            return None
-        path = re.sub("/+", "/", unquote(match[4])).lstrip("/")  # No name has an empty part.
-        snapshot, agent = match[2] and unquote(match[2]), request.headers.get("User-Agent", "")
-        cookie = _COOKIE.fullmatch(request.cookies.get(_cookie(raw_path), ""))
-        opened, *shown = cookie.groups() if cookie else ("", "0", "0")
-        window = range(*map(int, shown)) if match[1] == "/window" else None
-        return cls(
-            bool(match[1]),
-            snapshot,
-            match[3],
-            path,
-            constraint,
-            agent,
-            request.remote,
-            window,
-            opened,
-        )
-
-
-def _cookie(raw_path: str) -> str:
-    """The name of the one that holds what an OPeNDAP client saw when it opened the address."""
-    return hashlib.sha256(ascii(unquote(raw_path).rpartition(".")[0]).encode()).hexdigest()[:16]
 
 
 def _token(request: web.BaseRequest) -> str:
@@ -101,17 +57,13 @@ def _token(request: web.BaseRequest) -> str:
     return str(basic.password or basic.login).strip()
 
 
-def _answer(endpoint: Endpoint, notes: Path, token: str, target: _Target) -> Reply:
+def _answer(endpoint: Endpoint, token: str, target: Address, constraint: str, agent: str) -> Reply:
     def use(session: Session) -> Reply:
-        if target.protocol == "index":
-            return index(session, target.path.rstrip("/"))
-        protocol = zarr_store.answer if target.protocol == "zarr" else dap.answer
-        address = token, target.protocol, target.published, target.snapshot
-        version = session.snapshot.info.version if session.snapshot else 0
-        told = Told(notes, address, target.machine, target.agent, version)
-        asked = target.path, target.constraint, target.published, target.agent
-        return protocol(Query(session, *asked, told, target.window, target.opened))
+        answer = views.current if target.asks_current else _PROTOCOLS[target.protocol]
+        return answer(Query(session, target, constraint, agent))
 
+    if target.path.startswith("."):  # The cluster does not note when such names are used again.
+        raise errors.NotFound("names that begin with a dot are not served")
     live = callers.session_for(endpoint, token)
     try:
         if target.snapshot is None:
@@ -129,11 +81,11 @@ def _heeds_statuses(request: web.BaseRequest) -> bool:
     return "Accept" not in request.headers or bool(_HEEDFUL_CLIENTS.match(agent))
 
 
-def _failure(request: web.BaseRequest, target: _Target, error: Exception) -> web.Response:
+def _failure(request: web.BaseRequest, target: Address, error: Exception) -> web.Response:
     status = next((status for kinds, status in _STATUSES if isinstance(error, kinds)), 500)
     if status >= 500:
         _log.error("%r: %s", target.path, error, exc_info=not isinstance(error, errors.Error))
-    headers = _HEADERS | {"Content-Type": "text/plain; charset=utf-8"}
+    headers = _HEADERS | {"Content-Type": PLAIN_TEXT}
     if status == 401:
         headers["WWW-Authenticate"] = 'Basic realm="upwell"'
     body = f"{error}\n".encode(errors="backslashreplace")
@@ -144,12 +96,14 @@ def _failure(request: web.BaseRequest, target: _Target, error: Exception) -> web
         if "Authorization" in request.headers and not _heeds_statuses(request):
             headers["Upwell-Error"] = f"{status} {quote(body[:1000], ' ,:/')}"
             status, body = 200, zarr_store.NOT_A_CHUNK
-    return web.Response(status=status, body=body, headers=headers)
+    # Of a failure, most Python clients show only this line.
+    reason = f"Gone, open {error.successor}" if isinstance(error, Outdated) else None
+    return web.Response(status=status, reason=reason, body=body, headers=headers)
 
 
 class _Server:
-    def __init__(self, endpoint: Endpoint, notes: Path) -> None:
-        self._answer = functools.partial(_answer, endpoint, notes)
+    def __init__(self, endpoint: Endpoint) -> None:
+        self._answer = functools.partial(_answer, endpoint)
         self._turns = asyncio.Semaphore(MAX_REPLIES)
 
     async def handle(self, request: web.BaseRequest) -> web.StreamResponse:
@@ -157,31 +111,33 @@ class _Server:
             raise web.HTTPMethodNotAllowed(
                 request.method, ["GET", "HEAD"], text="It is read-only.\n"
             )
-        if (target := _Target.of(request)) is None:
+        raw_path, _, constraint = request.raw_path.partition("?")
+        if (target := Address.parse(raw_path)) is None:
             raise web.HTTPNotFound(
                 text="Datasets are at /zarr/NAME and /dap/NAME, and / lists them.\n"
             )
         async with self._turns:
             try:
-                token = _token(request)
-                reply = await asyncio.to_thread(self._answer, token, target)
+                token, agent = _token(request), request.headers.get("User-Agent", "")
+                reply = await asyncio.to_thread(self._answer, token, target, constraint, agent)
             except Exception as error:
                 return _failure(request, target, error)
             return await _send(request, target, reply)
 
 
-async def _send(request: web.BaseRequest, target: _Target, reply: Reply) -> web.StreamResponse:
+async def _send(request: web.BaseRequest, target: Address, reply: Reply) -> web.StreamResponse:
     response = web.StreamResponse(headers=_HEADERS | {"Content-Type": reply.content_type})
     if target.protocol == "dap":  # By these, netCDF-Java and libdap know a DAP2 server.
         kind = target.path.rpartition(".")[2].replace("dods", "data")
         response.headers.update({"Content-Description": f"dods_{kind}", "XDODS-Server": "dods/3.2"})
-    if reply.opened:
-        window, name = reply.window or range(0), _cookie(request.raw_path.partition("?")[0])
-        response.set_cookie(name, f"{reply.opened}-{window.start}-{window.stop}")
     parts, rest = [memoryview(part) for part in reply.start], reply.rest
     if rest is None:
         response.content_length = sum(map(len, parts))
-    if target.path.endswith(".dods") and is_netcdf(target.agent) and request.keep_alive:
+    if (
+        target.path.endswith(".dods")
+        and is_netcdf(request.headers.get("User-Agent", ""))
+        and request.keep_alive
+    ):
         # After a 200, netCDF's client takes a reply that was cut short for a whole one, and returns
         # cells that it never got. It fails only on a reset, and only after another status.
         response.set_status(203)
@@ -234,12 +190,10 @@ async def _serve(server: _Server, listener: socket.socket, tls: ssl.SSLContext |
     await orphaned.wait()
 
 
-def run(
-    endpoint: Endpoint, notes: Path, listener: socket.socket, tls: ssl.SSLContext | None
-) -> None:
+def run(endpoint: Endpoint, listener: socket.socket, tls: ssl.SSLContext | None) -> None:
     """Serves until it is killed, or the process that started it ends."""
     logging.basicConfig(format="%(asctime)s %(name)s: %(message)s")
     # Its reports of malformed requests would repeat their headers, and so a token.
     logging.getLogger("aiohttp.server").disabled = True
     with contextlib.suppress(KeyboardInterrupt):
-        asyncio.run(_serve(_Server(endpoint, notes), listener, tls))
+        asyncio.run(_serve(_Server(endpoint), listener, tls))

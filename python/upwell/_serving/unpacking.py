@@ -1,7 +1,6 @@
 """Serves packed arrays as plain floats.
 
-A client reads an array's attributes once, and its cells later. A name may pass to an array with
-another packing in between, and no request says which one the client knows.
+Every client then gets the values that xarray would, whatever it makes of packing itself.
 """
 
 import functools

@@ -1,28 +1,29 @@
 """What both protocols share: a request, its reply, and the steps that an address shows."""
 
+import contextlib
 from collections.abc import Generator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
-from urllib.parse import quote
+
+import numpy as np
+from numpy.typing import NDArray
 
 from upwell import _native
 from upwell._catalog import Contents, join
-from upwell._serving.told import Told
+from upwell._serving.addresses import Address
 from upwell._session import Session
 from upwell._spec import dims_of, shape_of
 from upwell.errors import Dropped, NotFound, OutOfRange
+
+PLAIN_TEXT = "text/plain; charset=utf-8"
 
 
 @dataclass(frozen=True)
 class Query:
     session: Session  # The caller's own.
-    path: str  # What follows /zarr/ or /dap/, decoded.
+    address: Address
     constraint: str  # What follows the "?", as it was sent.
-    published: bool
     agent: str  # What the client calls itself.
-    told: Told
-    window: range | None  # Under /window, the steps that the client was shown, or else empty.
-    opened: str  # What `Reply.opened` was when the client opened the dataset, if it keeps cookies.
 
 
 @dataclass(frozen=True)
@@ -32,50 +33,52 @@ class Reply:
     content_type: str
     start: Sequence[Any]
     rest: Generator[Any, None, None] | None = None
-    window: range | None = None  # For the client to keep, and to name in its later requests.
-    opened: str = ""  # Likewise. It stands for the variables that the client has been told of.
 
 
 @dataclass(frozen=True)
 class Steps:
-    """The published steps of a group. They keep their indices, or a client that had read the times
-    would get other steps' cells once some were dropped. The default shows everything."""
+    """The steps of a group that an address shows. They keep their indices, or a client that had
+    read the times would get other steps' cells once some had gone. The default shows everything."""
 
     dim: str | None = None
-    published: tuple[range, ...] = ()
-    labels: frozenset[int] = frozenset()  # Arrays that show all steps, since clients load them.
-    kept: range = range(0)  # The newest run of steps that are published and not dropped.
-    window: range | None = None  # Shows only these steps after all, counted from the first.
+    shown: tuple[range, ...] = ()  # Those that are published, or else those not withdrawn.
+    labels: frozenset[int] = frozenset()  # Arrays that have no gaps, since clients load them.
+    first: int = 0  # The step that is shown as step zero.
+    first_kept: int = 0  # Of the newest run of steps that are published and not dropped.
 
     @classmethod
-    def of(cls, group: Contents) -> "Steps":
+    def of(cls, group: Contents, address: Address) -> "Steps":
         """Goes by the arrays directly in `group`."""
-        listing = _native.Listing()
-        listing.arrays = list(group.arrays.values())
-        listing.groups = {group.name: group.attributes}
+        restarted = [info.spec.order for info in group.arrays.values() if info.withdrawn]
+        if not (address.published or restarted):
+            return cls()
+        listing = replace(group, groups={}).listing()
         try:
-            steps = _native.GroupSteps.of(listing, "")
+            steps = _native.GroupSteps.of(listing, "" if address.published else restarted[0])
         except NotFound:
             return cls()
-        runs = tuple(range(run.start, run.stop) for run in steps.published)
-        kept = [range(0), *(range(run.start, run.stop) for run in steps.readable)][-1]
-        return cls(steps.dim, runs, frozenset(_native.labels_of(listing, steps.dim)), kept)
+        if address.published:
+            shown = [range(run.start, run.stop) for run in steps.published]
+        else:
+            edges = [0, *(at for run in steps.withdrawn for at in (run.start, run.stop))]
+            shown = [*filter(None, map(range, edges[::2], [*edges[1::2], steps.length]))]
+        labels = frozenset(_native.labels_of(listing, steps.dim))
+        first_kept = max((run.start for run in steps.readable), default=0)
+        return cls(steps.dim, tuple(shown), labels, address.first or 0, first_kept)
 
     def shape(self, info: _native.ArrayInfo) -> tuple[int, ...]:
-        end = self.published[-1].stop if self.published else 0
-        end = end if self.window is None else len(self.window)
+        end = self.shown[-1].stop if self.shown else 0
         lengths = zip(dims_of(info.spec), shape_of(info.spec), strict=True)
-        return tuple(min(n, end) if dim == self.dim else n for dim, n in lengths)
+        return tuple(max(0, min(n, end) - self.first) if d == self.dim else n for d, n in lengths)
 
     def stored(self, info: _native.ArrayInfo, taken: list[range]) -> list[range]:
-        pairs, first = zip(dims_of(info.spec), taken, strict=True), (self.window or [0])[0]
         return [
-            range(r.start + first, r.stop + first, r.step) if dim == self.dim else r
-            for dim, r in pairs
+            range(r.start + self.first, r.stop + self.first, r.step) if dim == self.dim else r
+            for dim, r in zip(dims_of(info.spec), taken, strict=True)
         ]
 
     def axis(self, info: _native.ArrayInfo) -> int | None:
-        """Along which only published steps may be read."""
+        """Along which only the steps that are shown may be read."""
         dims = dims_of(info.spec)
         return dims.index(self.dim) if self.dim in dims and info.id not in self.labels else None
 
@@ -86,9 +89,11 @@ class Steps:
                 raise Dropped(f"steps {run.start}:{run.stop} of {info.spec.name!r} were dropped")
         axis = self.axis(info)
         if axis is not None and len(taken[axis]) > sum(
-            _count_in(taken[axis], run) for run in self.published
+            _count_in(taken[axis], run) for run in self.shown
         ):
-            raise OutOfRange(f"some of those steps of {info.spec.name!r} are not published")
+            raise OutOfRange(
+                f"some of those steps of {info.spec.name!r} are withdrawn or not published"
+            )
 
 
 def _count_in(steps: range, run: range) -> int:
@@ -98,15 +103,37 @@ def _count_in(steps: range, run: range) -> int:
     return before(run.stop) - before(run.start)
 
 
-def index_of(taken: Sequence[range]) -> tuple[Any, ...]:
-    return (*(slice(span.start, span.stop, span.step) for span in taken), ...)
+def read_cells(array: _native.Array, info: _native.ArrayInfo, taken: list[range]) -> NDArray[Any]:
+    """Raises ShapeChanged if the array has grown or been restarted since `info` was listed."""
+    cells = np.empty([*map(len, taken)], info.spec.dtype)
+    box = [(r.start, r[-1] + 1 if r else r.stop, r.step) for r in taken or [range(1)]]
+    array.read(np.array([box], np.int64), cells, info.shape_version)
+    return cells
 
 
-def index(session: Session, group: str) -> Reply:
-    """A line for each array and group directly in `group`, with its addresses."""
-    contents, lines = Contents.fetch(session, group, levels=1), []
-    for name in sorted([*contents.groups, *contents.arrays]):
-        path = quote(contents.name if contents.lone else join(group, name))
-        kinds = ["zarr", "dap", "window/dap", *["index"] * (name in contents.groups)]
-        lines.append("  ".join(f"/{kind}/{path}" for kind in kinds) + "\n")
-    return Reply("text/plain; charset=utf-8", ["".join(lines).encode()])
+def _now(address: Address, found: Contents) -> Address:
+    """The same kind of address, for what `found` is now."""
+    first = None if address.first is None else Steps.of(found, address).first_kept
+    return replace(address, path=found.name, at=found.reused_at, first=first)
+
+
+def current(query: Query) -> Reply:
+    found = Contents.fetch(query.session, query.address.path.rstrip("/"))
+    return Reply(PLAIN_TEXT, [f"{_now(query.address, found)}\n".encode()])
+
+
+def index(query: Query) -> Reply:
+    """A line for each array and group directly in a group, with its addresses."""
+    group, lines = Contents.fetch(query.session, query.address.path.rstrip("/"), levels=1), []
+    zarr, dap = (replace(query.address, protocol=protocol) for protocol in ("zarr", "dap"))
+    for name in sorted([*group.groups, *group.arrays]):
+        if (path := group.name if group.lone else join(group.name, name)).startswith("."):
+            continue
+        with contextlib.suppress(NotFound):  # It has gone meanwhile.
+            found = Contents.fetch(query.session, path)
+            kinds = [
+                _now(kind, found) for kind in (zarr, dap, replace(dap, published=True, first=0))
+            ]
+            kinds += [replace(query.address, path=path, at=0)] * (not found.lone)
+            lines.append("  ".join(map(str, kinds)) + "\n")
+    return Reply(PLAIN_TEXT, ["".join(lines).encode()])

@@ -4,12 +4,14 @@ Chunks are not compressed. Every chunk exists: "not found" would tell a client t
 """
 
 import base64
+import contextlib
 import functools
 import gzip
 import json
 import math
 import re
 import warnings
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -23,12 +25,19 @@ from upwell import _attributes, _native
 from upwell._catalog import Contents, join
 from upwell._files import zarr_target
 from upwell._files.outgoing import plain
+from upwell._fills import fill_of
 from upwell._serving.callers import shared_handle
-from upwell._serving.told import MEANING_KEYS
 from upwell._serving.unpacking import Unpacked
-from upwell._serving.views import Query, Reply, Steps, index_of
+from upwell._serving.views import Query, Reply, Steps, read_cells
 from upwell._spec import shape_of
-from upwell.errors import InvalidArgument, LimitExceeded, NotFound, OutOfRange, PermissionDenied
+from upwell.errors import (
+    InvalidArgument,
+    LimitExceeded,
+    NotFound,
+    OutOfRange,
+    PermissionDenied,
+    ShapeChanged,
+)
 
 MAX_CONSOLIDATED_ARRAYS = 5_000
 MAX_REMEMBERED_CODINGS = 256
@@ -38,8 +47,6 @@ _GZIP = {"level": 1}
 _DOCUMENTS = ("zarr.json", ".zarray", ".zattrs", ".zgroup", ".zmetadata")
 _NUMBER = "[0-9]{1,18}"
 _CHUNK_KEY = re.compile(rf"(?=/(c|{_NUMBER})(?:([./]){_NUMBER}(?:\2{_NUMBER}){{0,31}})?\Z)")
-# How the key of a chunk may begin, and what parts its numbers. Version 2 has only the last two.
-_SPELLINGS = [("c", "/"), ("c", "."), ("0", "."), ("0", "/")]
 
 warnings.filterwarnings("ignore", category=UnstableSpecificationWarning)
 
@@ -80,11 +87,6 @@ class _Form:
         return json.loads(files[name].to_bytes())
 
     @functools.cached_property
-    def meaning(self) -> str:
-        """All by which a client turns bytes into values."""
-        return repr([self.settings["dtype"], *map(self.settings["attributes"].get, MEANING_KEYS)])
-
-    @functools.cached_property
     def version_3(self) -> Any:
         return self._written_by_zarr("zarr.json", zarr_format=3, **self.settings)
 
@@ -111,11 +113,11 @@ def _form(coding: _Coding) -> _Form:
     return _Form(coding, settings | {"fill_value": coding.fill})
 
 
-def _chunks(info: _native.ArrayInfo, steps: Steps) -> list[int]:
+def _chunks(query: Query, info: _native.ArrayInfo, steps: Steps) -> list[int]:
     """The array's own, even where it is shorter, so that growth moves no cell. Where only published
     steps are shown, a chunk has one step, or a withdrawn step could only be padded with fill."""
     chunks = info.spec.chunks[: len(shape_of(info.spec))]
-    if (axis := steps.axis(info)) is not None:
+    if query.address.published and (axis := steps.axis(info)) is not None:
         chunks[axis] = 1
     return chunks
 
@@ -125,31 +127,18 @@ def _is_gzipped(form: _Form, chunks: list[int]) -> bool:
     return math.prod(chunks) * form.source.dtype.itemsize == len(NOT_A_CHUNK)
 
 
-def _first_key(start: str, separator: str, rank: int) -> str:
-    return separator.join([start, *"0" * (rank - (start != "c"))])
-
-
 def _array_documents(
     query: Query, info: _native.ArrayInfo, steps: Steps, version: int
 ) -> dict[str, Any]:
-    query.told.note(info)
-    form, shape, chunks = _form(_Coding(info.spec)), steps.shape(info), _chunks(info, steps)
-    spellings = _SPELLINGS if version == 3 else _SPELLINGS[2:]
-    keys = [_first_key(*spelling, len(shape)) for spelling in spellings]
-    key = query.told.spelling_for(info.spec.name, (form.meaning, chunks), keys)
-    start, separator = spellings[keys.index(key)]
+    form, shape, chunks = _form(_Coding(info.spec)), steps.shape(info), _chunks(query, info, steps)
     if version == 3:
         grid = {"name": "regular", "configuration": {"chunk_shape": chunks}}
-        naming = {
-            "name": "default" if start == "c" else "v2",
-            "configuration": {"separator": separator},
-        }
-        array = form.version_3 | {"shape": shape, "chunk_grid": grid, "chunk_key_encoding": naming}
+        array = form.version_3 | {"shape": shape, "chunk_grid": grid}
         if _is_gzipped(form, chunks):
             array["codecs"] = [*array["codecs"], {"name": "gzip", "configuration": _GZIP}]
         return {"zarr.json": array}
     array, attrs = form.version_2
-    array = array | {"shape": shape, "chunks": chunks, "dimension_separator": separator}
+    array = array | {"shape": shape, "chunks": chunks}
     if _is_gzipped(form, chunks):
         array["compressor"] = {"id": "gzip", **_GZIP}
     return {".zarray": array, ".zattrs": attrs}
@@ -164,7 +153,8 @@ def _group_documents(group: Contents, version: int) -> dict[str, Any]:
 
 def _tree_documents(query: Query, name: str, version: int) -> dict[str, dict[str, Any]]:
     """Those of a group and all below it, at one version, by their relative paths."""
-    groups = dict(Contents.fetch(query.session, name).walk())
+    query.address.check(top := Contents.fetch(query.session, name))
+    groups = dict(top.walk())
     if sum(len(group.arrays) for group in groups.values()) > MAX_CONSOLIDATED_ARRAYS:
         raise LimitExceeded(
             f"{name!r} holds more than {MAX_CONSOLIDATED_ARRAYS} arrays; open a group within it"
@@ -172,7 +162,7 @@ def _tree_documents(query: Query, name: str, version: int) -> dict[str, dict[str
     found = {}
     for path, group in groups.items():
         found[path] = _group_documents(group, version)
-        steps = Steps.of(group) if query.published else Steps()
+        steps = Steps.of(group, query.address)
         for last, info in group.ordered_arrays().items():
             found[join(path, last)] = _array_documents(query, info, steps, version)
     for path in found:
@@ -183,15 +173,17 @@ def _tree_documents(query: Query, name: str, version: int) -> dict[str, dict[str
 
 
 def _steps_beside(query: Query, array: Contents) -> Steps:
-    """An array shows the steps of its group, as it does in that group's metadata."""
-    if not query.published:
+    """An array shows the steps of its group, as it does in that group's metadata. Raises if the
+    address does not name that array."""
+    query.address.check(array)
+    if not (query.address.published or any(info.withdrawn for info in array.arrays.values())):
         return Steps()
     if parent := array.name.rpartition("/")[0]:
         try:
-            return Steps.of(Contents.fetch(query.session, parent, levels=1))
+            return Steps.of(Contents.fetch(query.session, parent, levels=1), query.address)
         except (NotFound, PermissionDenied):  # It is outside the snapshot, or the user's groups.
             pass
-    return Steps.of(array)
+    return Steps.of(array, query.address)
 
 
 def _document(query: Query, name: str, wanted: str) -> Any:
@@ -217,36 +209,47 @@ def is_chunk(path: str) -> bool:
 
 def _find_chunk(query: Query) -> tuple[Contents, str]:
     """g/c/0 is a chunk of the array g in version 3, and of the array g/c in version 2."""
-    failure: Exception = NotFound(f"{query.path!r} is not a chunk of any array")
-    for end in (match.start() for match in _CHUNK_KEY.finditer(query.path)):
+    failure: Exception = NotFound(f"{query.address.path!r} is not a chunk of any array")
+    for end in (match.start() for match in _CHUNK_KEY.finditer(query.address.path)):
         try:
-            if (node := Contents.fetch(query.session, query.path[:end], levels=0)).lone:
-                return node, query.path[end + 1 :]
+            if (node := Contents.fetch(query.session, query.address.path[:end], levels=0)).lone:
+                return node, query.address.path[end + 1 :]
         except (NotFound, PermissionDenied) as error:
             failure = error
     raise failure
 
 
+def _cells(query: Query, node: Contents, position: list[int]) -> tuple[Any, list[int]]:
+    """What a chunk holds within the array's shape, and the chunk's own shape."""
+    (info,), steps = node.arrays.values(), _steps_beside(query, node)
+    shape, chunks = steps.shape(info), _chunks(query, info, steps)
+    position = [] if not shape and position == [0] else position  # A scalar, in version 2.
+
+    def within(ends: Sequence[int]) -> list[range]:
+        spans = zip(position, chunks, ends, strict=False)
+        return [range(at * length, min((at + 1) * length, end)) for at, length, end in spans]
+
+    if len(position) != len(shape) or not all(shown := within(shape)):
+        raise OutOfRange(f"{node.name!r} has the shape {shape}, and so no chunk {position}")
+    steps.check(info, shown)
+    # A client that knew a longer shape must not get fill for the steps that were then withdrawn.
+    array, taken = shared_handle(query.session, info.id), within(shape_of(info.spec))
+    with contextlib.suppress(ShapeChanged):
+        if not query.address.published:
+            return read_cells(array._native, info, taken), chunks
+    cells = np.asarray(array[(*(slice(span.start, span.stop) for span in taken), ...)])
+    # It may have been withdrawn and written again meanwhile.
+    _steps_beside(query, Contents.fetch(query.session, node.name, levels=0)).check(info, shown)
+    return cells, chunks
+
+
 def _chunk(query: Query) -> Any:
     node, key = _find_chunk(query)
-    (info,), position = node.arrays.values(), [*map(int, re.findall(_NUMBER, key))]
-    query.told.check(info)
-    steps = _steps_beside(query, node)
-    shape, chunks = steps.shape(info), _chunks(info, steps)
+    cells, chunks = _cells(query, node, [*map(int, re.findall(_NUMBER, key))])
+    (info,) = node.arrays.values()
     form = _form(_Coding(info.spec))
-    query.told.check_spelling(node.name, (form.meaning, chunks), re.sub(_NUMBER, "0", key))
-    position = [] if not shape and position == [0] else position  # A scalar, in version 2.
-    spans = zip(position, chunks, shape, strict=False)
-    taken = [range(at * length, min((at + 1) * length, end)) for at, length, end in spans]
-    if len(position) != len(shape) or not all(taken):
-        raise OutOfRange(f"{node.name!r} has the shape {shape}, and so no chunk {position}")
-    steps.check(info, taken)
-    array = shared_handle(query.session, info.id)
-    cells = np.asarray(array[index_of(taken)])
-    if query.published:  # It may have been withdrawn and written again meanwhile.
-        _steps_beside(query, Contents.fetch(query.session, node.name, levels=0)).check(info, taken)
     if cells.shape != tuple(chunks):
-        inside, cells = cells, np.full(chunks, array.fill_value, array.dtype)
+        inside, cells = cells, np.full(chunks, fill_of(info.spec), cells.dtype)
         cells[tuple(map(slice, inside.shape))] = inside
     cells = form.source.values(cells)
     if form.settings["dtype"] is str:
@@ -256,10 +259,10 @@ def _chunk(query: Query) -> Any:
 
 
 def answer(query: Query) -> Reply:
-    if is_chunk(query.path):
+    if is_chunk(query.address.path):
         return Reply("application/octet-stream", [_chunk(query)])
-    name, _, wanted = query.path.rpartition("/")
+    name, _, wanted = query.address.path.rpartition("/")
     document = _document(query, name, wanted) if name and wanted in _DOCUMENTS else None
     if document is None:
-        raise NotFound(f"there is no key {query.path!r}; give /zarr/NAME to a Zarr client")
+        raise NotFound(f"there is no key {query.address.path!r}; give /zarr/NAME to a Zarr client")
     return Reply("application/json", [json.dumps(document).encode()])

@@ -15,14 +15,16 @@ from upwell import _reducing, _weighing
 from upwell._array import Array
 from upwell._stats import ReaderStats
 from upwell._xarray import foresight
-from upwell._xarray.layers import Layers
+from upwell._xarray.guards import only_for_speed
+from upwell._xarray.layers import Layers, lazy_data
 
 Dims = Hashable | Iterable[Hashable] | None
 
 
+@only_for_speed
 def _stored(array: xr.DataArray, dims: Sequence[Any]) -> _weighing.StoredWeights | None:
     """The array as a box of stored numbers, if it is one that the nodes can decode."""
-    layers = Layers.of(array.variable._data)
+    layers = Layers.of(lazy_data(array.variable))
     if not layers or any(isinstance(item, np.ndarray) for item in layers.key.tuple):
         return None
     handle, coding = layers.cells.handle, layers.coding()
@@ -53,9 +55,12 @@ def _on_nodes(array: xr.DataArray, statistic: str, dims: set[Hashable], weights:
     if weights is not None:
         weights = Accessor(weights)._as_weights([names[dim] for dim in weights.dims])
     with contextlib.suppress(ValueError, OverflowError):  # The nodes refuse what is past a limit.
-        return _weighing.reduce(
+        values = _weighing.reduce(
             box.session, box.array, statistic, over, box.index, weights, box.coding
         )
+        if (layers := Layers.of(lazy_data(array.variable))) and layers.cells.guard:
+            layers.cells.guard.check(box.array.refresh(), box.index)
+        return values
     return None
 
 
@@ -75,11 +80,12 @@ class Opened(list[Array]):
 
 
 def _handles(data: Any) -> list[Array]:
-    lazies = [variable._data for variable in foresight.variables_of(data)]
+    lazies = [*map(lazy_data, foresight.variables_of(data))]
     for name, layer in getattr(data.__dask_graph__(), "layers", {}).items():
         lazies += layer.values() if name.startswith("original-") else []
     found = [layers.cells.handle for layers in filter(None, map(Layers.of, lazies))]
-    return list({*found, *(data._close if isinstance(data._close, Opened) else ())})
+    opened = getattr(data, "_close", None)
+    return list({*found, *(opened if isinstance(opened, Opened) else ())})
 
 
 def _stats_here(tokens: list[str]) -> tuple[object, list[ReaderStats]]:
@@ -104,8 +110,8 @@ class Accessor:
 
     def sampler(
         self,
-        sampler: Iterable[int],
-        select: Callable[[int], foresight.Selection],
+        sampler: Iterable[Any],
+        select: Callable[[Any], foresight.Selection],
         *,
         batch_size: int = 1,
         num_workers: int = 0,

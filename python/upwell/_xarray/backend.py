@@ -2,7 +2,6 @@
 
 import inspect
 import sys
-import uuid
 from typing import Any
 
 import numpy as np
@@ -15,7 +14,6 @@ from xarray.backends import (
     PydapBackendEntrypoint,
     ScipyBackendEntrypoint,
     StoreBackendEntrypoint,
-    api,
 )
 from xarray.core.indexing import LazilyIndexedArray
 
@@ -27,26 +25,16 @@ from upwell._fills import cf_attrs, has_time_units, with_bounds
 from upwell._group import Group
 from upwell._session import Session
 from upwell._spec import dims_of, shape_of
-from upwell._xarray import accessor, foresight, graphs
+from upwell._xarray import accessor, foresight, hooks
 from upwell._xarray.cells import KeptLabels, LazyCells
 from upwell._xarray.dates import as_dates
+from upwell._xarray.restarts import RestartGuard, RestartGuards
 from upwell.errors import NotFound
-
-_file_mtime: Any = api._get_mtime
 
 
 def _is_url(source: Any) -> bool:
     return isinstance(source, str) and source.startswith(URL_SCHEME)
 
-
-def _mtime(filename_or_obj: Any) -> Any:
-    """Cells may have changed at any time."""
-    return uuid.uuid4().hex if _is_url(filename_or_obj) else _file_mtime(filename_or_obj)
-
-
-# xarray names dask's tasks after the path and its time of change, which it cannot tell for a URL.
-# Dask would then answer a new opening with the cells of an old one. A backend has no other say.
-api._get_mtime = _mtime
 
 accessor.register()
 
@@ -69,20 +57,24 @@ for _backend in (
 class _Cells(LazyCells):
     """Wherever these arrive, also in dask's scheduler and workers, reads are asked for ahead."""
 
-    def __init__(self, array: Array, shape: tuple[int, ...], dtype: np.dtype[Any]) -> None:
-        super().__init__(array, shape, dtype)
+    def __init__(
+        self, array: Array, shape: tuple[int, ...], dtype: np.dtype[Any], guard: RestartGuard | None
+    ) -> None:
+        super().__init__(array, shape, dtype, guard)
         foresight.handles.setdefault(array._token, array)
-        graphs.install()
-        if "distributed" in sys.modules:
-            from upwell._xarray import dask_plugins
-
-            dask_plugins.install()
+        hooks.watch_chunking()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _Cells, (self.handle, self.shape, self.dtype)
+        return _unpickled, (self.handle, self.shape, self.dtype, self.guard)
 
     def __deepcopy__(self, memo: Any) -> "_Cells":
         return self
+
+
+def _unpickled(*state: Any) -> _Cells:
+    if "dask.array" in sys.modules or "distributed" in sys.modules:
+        hooks.join_dask()
+    return _Cells(*state)
 
 
 class _Store(AbstractDataStore):
@@ -128,16 +120,21 @@ def _published(root: Contents) -> dict[str, dict[str, Any]]:
 
 
 def _decode(
-    session: Session, contents: Contents, steps: dict[str, Any], **options: Any
+    session: Session,
+    contents: Contents,
+    steps: dict[str, Any],
+    restarts: RestartGuards,
+    **options: Any,
 ) -> xr.Dataset:
     arrays, variables = contents.open(session), {}
+    guards = restarts.of(contents, arrays) if session.snapshot is None else {}
     specs = {name: info.spec for name, info in contents.ordered_arrays().items()}
     attrs = {name: cf_attrs(spec) for name, spec in specs.items()}
     dated, sizes = with_bounds(attrs), dict[str, int]()
     for name, spec in specs.items():
         array, dims = arrays[name], _dims(name, spec, sizes)
         dtype = np.dtype(object) if _attributes.note(spec.attributes, "text") else array.dtype
-        cells: LazyCells = _Cells(array, shape_of(spec), dtype)
+        cells: LazyCells = _Cells(array, shape_of(spec), dtype, guards.get(name))
         if dims == [name] and contents.arrays[name].dropped:
             cells = KeptLabels(array, contents.arrays[name], dtype)
         encoding = {"preferred_chunks": dict(zip(dims, array.chunks, strict=True))}
@@ -186,12 +183,13 @@ class UpwellBackend(BackendEntrypoint):
         """Takes xarray's options, and `snapshot`, `group`, `credentials` and `published`, which
         shows only the steps that are published and not dropped."""
         session, root, steps = _fetch(filename_or_obj, options)
-        return _decode(session, root, steps.get("", {}), **options)
+        return _decode(session, root, steps.get("", {}), RestartGuards(root), **options)
 
     def open_groups_as_dict(self, filename_or_obj: Any, **options: Any) -> dict[str, xr.Dataset]:
         session, root, steps = _fetch(filename_or_obj, options)
+        restarts = RestartGuards(root)
         return {
-            f"/{path}": _decode(session, group, steps.get(path, {}), **options)
+            f"/{path}": _decode(session, group, steps.get(path, {}), restarts, **options)
             for path, group in root.walk()
         }
 

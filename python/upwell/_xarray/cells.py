@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import traceback
 import weakref
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -16,10 +17,12 @@ from upwell import _native, _reading
 from upwell._array import Array
 from upwell._casting import cast_exactly
 from upwell._fills import fill_means_missing
-from upwell._growing import kept_runs
 from upwell._indexing import Plan, Planner, plan_numpy, plan_outer, plan_points
+from upwell._steps import kept_runs
+from upwell._xarray.restarts import RestartGuard
 from upwell.errors import Dropped, LimitExceeded
 
+Key = indexing.ExplicitIndexer  # xarray's guide for backends documents it, and its subclasses.
 Arrange = Callable[[Any], NDArray[Any]]
 
 
@@ -70,7 +73,7 @@ def _arrange_points(
     return np.asarray(cells if cells.shape == shape else np.broadcast_to(cells, shape).copy())
 
 
-def _label(key: indexing.ExplicitIndexer) -> tuple[Any, ...]:
+def _label(key: Key) -> tuple[Any, ...]:
     parts = ((i.shape, i.tobytes()) if isinstance(i, np.ndarray) else str(i) for i in key.tuple)
     return isinstance(key, indexing.VectorizedIndexer), *parts
 
@@ -98,14 +101,14 @@ class Delivery:
             self._waiting.setdefault(read.label, []).append(read)
 
     def take(self, label: tuple[Any, ...]) -> NDArray[Any] | None:
-        """As fresh as any read. None if no such read was added."""
+        """As fresh as any read, and sees restarts. None if no such read was added."""
         if not (reads := self._waiting.pop(label, None)):
             return None
         *_, plan, arrange = reads.pop()
         if reads:
             self._waiting[label] = reads
         cells = self._stream.take_boxes(
-            plan.boxes, self.handle.dtype, plan.buffer_shape, _native.FreshShape.NONE
+            plan.boxes, self.handle.dtype, plan.buffer_shape, _native.FreshShape.ALL_BUT_STEPS
         )
         return arrange(plan.result(cells))
 
@@ -113,20 +116,33 @@ class Delivery:
 deliveries = weakref.WeakValueDictionary[int, Delivery]()
 
 
-def is_probe(key: indexing.ExplicitIndexer, dtype: np.dtype[Any]) -> bool:
+def is_probe(key: Key, dtype: np.dtype[Any]) -> bool:
     """xarray looks at the first of any Python objects, even to open them. If that cell was dropped,
-    it must read as missing, or nothing else could be read."""
-    return dtype.kind == "O" and all(isinstance(item, int) and item == 0 for item in key.tuple)
+    it must read as missing, or nothing else could be read. A user who asks for that cell sends the
+    same key, so only the caller tells them apart."""
+    if dtype.kind != "O" or not all(isinstance(item, int) and item == 0 for item in key.tuple):
+        return False
+    frames = (frame for frame, _ in traceback.walk_stack(None))
+    names = [
+        f.f_code.co_name for f in frames if str(f.f_globals.get("__name__")).startswith("xarray")
+    ]
+    return any("cftime" in name or name.startswith("open_") for name in names)
 
 
 class LazyCells(BackendArray):
-    def __init__(self, array: Array, shape: tuple[int, ...], dtype: np.dtype[Any]) -> None:
-        self.handle, self.shape, self.dtype = array, shape, dtype
+    def __init__(
+        self,
+        array: Array,
+        shape: tuple[int, ...],
+        dtype: np.dtype[Any],
+        guard: RestartGuard | None = None,
+    ) -> None:
+        self.handle, self.shape, self.dtype, self.guard = array, shape, dtype, guard
 
     def pinned(self, items: tuple[Any, ...]) -> tuple[Any, ...]:
         return tuple(map(_pinned, items, self.shape))
 
-    def _request(self, key: indexing.ExplicitIndexer) -> tuple[Any, Planner, Arrange]:
+    def _request(self, key: Key) -> tuple[Any, Planner, Arrange]:
         items = self.pinned(key.tuple)
         if isinstance(key, indexing.VectorizedIndexer):
             items, arrange = _as_points(items)
@@ -134,30 +150,36 @@ class LazyCells(BackendArray):
         has_lists = any(isinstance(item, np.ndarray) for item in items)
         return items, plan_outer if has_lists else plan_numpy, np.asarray
 
-    def plan(self, key: indexing.ExplicitIndexer) -> Read:
+    def plan(self, key: Key) -> Read:
         items, planner, arrange = self._request(key)
         plan = planner(items, _reading.grid_of(self.handle._native.info()))
         return Read(self.handle._token, _label(key), plan, arrange)
 
-    def _read(self, key: indexing.ExplicitIndexer) -> Any:
+    def _read(self, key: Key) -> Any:
+        native, guarded = self.handle._native, self.guard is not None
         for delivery in filter(None, (ref() for ref in deliveries.valuerefs())):
-            if delivery.handle is self.handle and (cells := delivery.take(_label(key))) is not None:
-                return cells
+            if delivery.handle is self.handle and (taken := delivery.take(_label(key))) is not None:
+                return taken
         items, planner, arrange = self._request(key)
-        if planner is plan_numpy:
-            return self.handle[items]
-        return arrange(_reading.read(self.handle._native, items, planner))
+        cells = (
+            native.read_plain(items, self.handle.dtype, guarded) if planner is plan_numpy else None
+        )
+        if cells is not None:
+            return cells
+        return arrange(_reading.read(native, items, planner, sees_restarts=guarded))
 
-    def __getitem__(self, key: indexing.ExplicitIndexer) -> NDArray[Any]:
+    def __getitem__(self, key: Key) -> NDArray[Any]:
         try:
             cells = self._read(key)
+            if self.guard:
+                self.guard.check(self.handle._native.info(), self.pinned(key.tuple))
         except Dropped:
             if not is_probe(key, self.dtype):
                 raise
             cells = self.handle.fill_value
         return np.asarray(cells, self.dtype)
 
-    async def async_getitem(self, key: indexing.ExplicitIndexer) -> NDArray[Any]:
+    async def async_getitem(self, key: Key) -> NDArray[Any]:
         return await asyncio.to_thread(self.__getitem__, key)
 
 
@@ -173,5 +195,5 @@ class KeptLabels(LazyCells):
         for run in kept_runs(info):
             self._labels[run] = cast_exactly(array[run], self.dtype, array.name)
 
-    def __getitem__(self, key: indexing.ExplicitIndexer) -> NDArray[Any]:
+    def __getitem__(self, key: Key) -> NDArray[Any]:
         return np.asarray(self._labels[key.tuple], self.dtype)

@@ -136,7 +136,8 @@ def _encode_block(
 def as_announced(name: str, variable: xr.Variable) -> Any:
     """Its cells. Dask's blocks need not have the type that it announced, and must not be cut."""
     data, dtype = variable.data, variable.dtype
-    return data if variable.chunks is None else data.map_blocks(_cast, name, dtype, meta=data._meta)
+    meta = np.empty((0,) * variable.ndim, dtype)
+    return data if variable.chunks is None else data.map_blocks(_cast, name, dtype, meta=meta)
 
 
 def _cast(block: Any, label: str, dtype: np.dtype[Any]) -> NDArray[Any]:

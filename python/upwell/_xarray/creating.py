@@ -1,24 +1,27 @@
 """Makes the arrays of a new dataset, or adds some to a stored one. They appear in one commit."""
 
-from collections.abc import Mapping
-from dataclasses import dataclass
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass, replace
 from typing import Any
 
 import dask.array as da
 import xarray as xr
 from dask.delayed import delayed
 
-from upwell import _attributes
+from upwell import _attributes, _native
 from upwell._catalog import Contents, exists, join
 from upwell._commit import Draft
 from upwell._schema import GroupSchema, Schema, array_specs, group_attributes
 from upwell._session import Session
 from upwell._staging import Staging
+from upwell._withdrawn import withdrawn_steps
 from upwell._xarray.coding import CODING_KEYS
+from upwell._xarray.comparing import Update
 from upwell._xarray.encoding import Encoded, encode_new
 from upwell._xarray.parts import Write
-from upwell._xarray.storing import reads_from, write_in_blocks
-from upwell._xarray.updating import Update, staged, write_later
+from upwell._xarray.storing import Label, reads_from, write_in_blocks
+from upwell._xarray.updating import agreed_labels, staged, write_later
+from upwell.errors import InvalidArgument, NotFound
 
 
 @dataclass(frozen=True)
@@ -30,13 +33,18 @@ class Layout:
 
 
 def _encode(
-    tree: Mapping[str, xr.Dataset], layout: Layout, compute: bool, stored: Mapping[str, Contents]
+    tree: Mapping[str, xr.Dataset],
+    layout: Layout,
+    compute: bool,
+    added: Collection[str] | None = None,
 ) -> tuple[Schema, dict[str, Encoded]]:
+    """Only the variables with the paths `added`, if those are given."""
     if unknown := sorted(layout.encodings.keys() - tree.keys()):
         raise ValueError(f"a tree's encoding= is by group, but the tree has no groups {unknown}")
     schema, encoded = Schema({}, {}), dict[str, Encoded]()
     for path, dataset in tree.items():
-        known = stored[path].arrays.keys() if path in stored else ()
+        names = map(str, dataset.variables)
+        known = [] if added is None else [n for n in names if join(path, n) not in added]
         encoding = layout.encodings.get(path, {})
         attrs, own = encode_new(
             dataset, encoding, compute=compute, stored=known, append_dim=layout.append_dim
@@ -49,22 +57,29 @@ def _encode(
     return schema, encoded
 
 
-def _write(staging: Staging, encoded: Mapping[str, Encoded], compute: bool) -> list[Write]:
-    """Returns the writes that are left for later: without `compute`, the caller's dask arrays."""
-    now: list[Write] = []
+def _write(
+    staging: Staging, tree: Mapping[str, xr.Dataset], encoded: Mapping[str, Encoded], compute: bool
+) -> tuple[list[Write], list[Label]]:
+    """Returns the writes that are left for later, which without `compute` are the caller's dask
+    arrays, and the coordinates that have been written for them."""
+    now: dict[str, Write] = {}
     later: list[Write] = []
     for path, array in staging.arrays(encoded).items():
         cells = encoded[path].cells
         box = tuple(slice(0, length) for length in cells.shape)
-        (later if encoded[path].is_lazy and not compute else now).append((array, box, cells))
-    write_in_blocks(now).compute()
-    return later
+        if encoded[path].is_lazy and not compute:
+            later.append((array, box, cells))
+        else:
+            now[path] = array, box, cells
+    write_in_blocks(list(now.values())).compute()
+    labels = {join(path, str(name)) for path, dataset in tree.items() for name in dataset.coords}
+    return later, [Label(*now[path][:2]) for path in labels & now.keys() if later]
 
 
-def _deferred(writes: list[Write]) -> Any:
-    for array, *_ in writes:
-        array._native.refresh()  # A handle is pickled by its name, which may just have changed.
-    return write_in_blocks([write for write in writes if isinstance(write[2], da.Array)])
+def _deferred(writes: list[Write], labels: list[Label]) -> Any:
+    for array in [*(array for array, *_ in writes), *(label.array for label in labels)]:
+        array._native.refresh()  # A node of 0.3.0 finds a pickled handle by its name.
+    return write_in_blocks([write for write in writes if isinstance(write[2], da.Array)], labels)
 
 
 def _finish(staging: Staging, *after: object) -> None:
@@ -82,30 +97,17 @@ def create(
 ) -> Any:
     """Returns None, or without `compute` a `Delayed`."""
     staging = Staging(session, name, replace=replace, remedy="pass mode='w' to replace it")
-    schema, encoded = _encode(tree, layout, compute, {})
+    schema, encoded = _encode(tree, layout, compute)
     specs = array_specs(schema, layout.chunks, layout.order)
     with staging.attempt(resumable=False):
         staging.create(group_attributes(schema), specs)
-        later = _write(staging, encoded, compute)
-        if replace and reads_from([cells for *_, cells in later], name) and exists(session, name):
+        later, labels = _write(staging, tree, encoded, compute)
+        lazy = [cells for *_, cells in later]
+        if replace and reads_from(lazy, session.name_of(name)) and exists(session, name):
             # The old cells must last until the new ones have been computed from them.
-            return delayed(_finish)(staging, _deferred(later))
+            return delayed(_finish)(staging, _deferred(later, labels))
         staging.finish(publish=compute)
-    return None if compute else _deferred(later)
-
-
-def _check_sizes(contents: Contents, tree: Mapping[str, xr.Dataset]) -> None:
-    """Each group must agree with itself, and with the groups above and below it."""
-    for path, dataset in tree.items():
-        for other, group in contents.walk():
-            ours, theirs = f"{path}/".lstrip("/"), f"{other}/".lstrip("/")
-            sizes = group.sizes() if ours.startswith(theirs) or theirs.startswith(ours) else {}
-            for dim, length in dataset.sizes.items():
-                if sizes.get(str(dim), length) != length:
-                    raise ValueError(
-                        f"{dim!r} has the length {sizes[str(dim)]} in {group.name!r}, not "
-                        f"{length}; use append_dim= for new steps, or region= for a part"
-                    )
+    return None if compute else _deferred(later, labels)
 
 
 def _merged_attributes(
@@ -121,6 +123,34 @@ def _merged_attributes(
     return _attributes.encode(attrs, {"attributes": list(old | attrs), "arrays": names})
 
 
+def _steps_dim(contents: Contents) -> str | None:
+    try:
+        return _native.GroupSteps.of(contents.listing(), "").dim
+    except (NotFound, InvalidArgument):  # It has no steps, or several kinds.
+        return None
+
+
+def _join_steps(
+    draft: Draft, now: Contents, infos: Mapping[str, _native.ArrayInfo], publish: bool
+) -> None:
+    """New variables catch up with a model that has gone on meanwhile. They publish only the steps
+    that they were given, and withdraw those that their group has."""
+    groups, withdrawn = dict(now.walk()), withdrawn_steps(now)
+    for path, info in infos.items():
+        while path not in groups:
+            path = path.rpartition("/")[0]
+        dim, given = info.spec.order, info.spec.shape[info.order_dim]
+        if not info.spec.scalar and groups[path].sizes().get(dim, given) > given:
+            draft.resize(info, {dim: groups[path].sizes()[dim]})
+        start = 0
+        for run in [*withdrawn[path].get(dim, []), None]:
+            if publish and start < given:
+                draft.edits.publish(info.id, start, given - start)
+            if run:
+                draft.edits.unpublish(info.id, run.start)
+                start = run.stop
+
+
 def add(
     session: Session,
     contents: Contents,
@@ -132,14 +162,12 @@ def add(
     """Adds variables and groups, overwrites the variables that exist, and updates attributes."""
     if contents.lone:
         raise ValueError(f"{contents.name!r} is an array; only a group can be given variables")
-    _check_sizes(contents, tree)
+    plan = Update(session, contents, tree, "write", adds=True).plan()
     stored = dict(contents.walk())
-    schema, encoded = _encode(tree, layout, compute, stored)
-    overwrites: list[Write] = []
+    schema, encoded = _encode(tree, layout, compute, plan.added)
     described = {}
     for path in tree.keys() & stored.keys():
         old = tree[path].drop_vars(tree[path].variables.keys() - stored[path].arrays.keys())
-        overwrites += Update(session, stored[path], old).overwrites()
         for name, variable in old.variables.items():
             attrs = {key: v for key, v in variable.attrs.items() if key not in CODING_KEYS}
             described[stored[path].arrays[str(name)].id] = _attributes.encode(attrs)
@@ -147,30 +175,31 @@ def add(
     dims = {dim for variable in schema.variables.values() for dim in variable.dims}
     idle = {dim for group in stored.values() for dim in group.sizes()} - dims
     chunks = {dim: length for dim, length in (layout.chunks or {}).items() if dim not in idle}
-    orders = [
-        i.spec.order for g in stored.values() for i in g.arrays.values() if len(i.spec.dims) > 1
-    ]
-    order = layout.order or next(iter(orders), None)
+    order = layout.order or _steps_dim(contents)
     specs = array_specs(schema, chunks, None if order in idle else order)
     groups = group_attributes(schema)
-    staging = Staging(session, contents.name, replace=True, remedy="")
+    staging = Staging(session, contents.ref, replace=True, remedy="")
     with staging.attempt(resumable=False):
         staging.create({path: {} for path in groups}, specs)
-        later = _write(staging, encoded, compute)
-        overwrite = staged(overwrites if compute else [])
+        later, labels = _write(staging, tree, encoded, compute)
+        labels += agreed_labels(plan) if later else []
+        new = {path: array._native.info() for path, array in staging.arrays(encoded).items()}
+        overwrite = staged(plan if compute else replace(plan, writes=[]))
 
         def update(draft: Draft) -> None:
-            now = dict(Contents.fetch(session, contents.name).walk())
+            present = Contents.fetch(session, contents.ref)
+            now = dict(present.walk())
             overwrite(draft)
+            _join_steps(draft, present, new, compute)
             for array, attrs in described.items():
                 draft.edits.set_attributes(array, "", attrs, [])
             for path, dataset in tree.items():
                 if path in now:
                     attrs = _merged_attributes(now[path].attributes, schema.groups[path], dataset)
-                    draft.edits.set_attributes(0, now[path].name, attrs, [])
+                    draft.edits.set_attributes(0, now[path].ref, attrs, [])
                 else:
-                    draft.edits.create_group(join(contents.name, path), groups[path])
+                    draft.edits.create_group(join(contents.ref, path), groups[path])
 
-        staging.merge(encoded, update, publish=compute)
+        staging.merge(encoded, update, publish=False)
     # New variables may be computed from the cells that are to be overwritten.
-    return None if compute else write_later(overwrites, _deferred(later))
+    return None if compute else write_later(plan, _deferred(later, labels))

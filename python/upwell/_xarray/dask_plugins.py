@@ -6,6 +6,7 @@ from distributed import Scheduler, SchedulerPlugin, Worker, WorkerPlugin
 
 from upwell._xarray.foresight import Announcer, Window
 from upwell._xarray.graphs import readers, reads_in
+from upwell._xarray.guards import only_for_speed
 
 _NAME = "upwell"
 
@@ -14,6 +15,7 @@ class _OnScheduler(SchedulerPlugin):
     def __init__(self) -> None:
         self._windows: dict[Any, Window] = {}  # By task. Each ends with the last of its tasks.
 
+    @only_for_speed
     def update_graph(self, scheduler: Scheduler, *, tasks: Any, **others: Any) -> None:
         states = scheduler.tasks
         new = {key: states[key].run_spec for key in tasks if states[key].state == "released"}
@@ -34,6 +36,7 @@ class _OnWorker(WorkerPlugin):
     def __init__(self, worker: Worker) -> None:
         self._worker, self._waiting = worker, dict[Any, Announcer]()
 
+    @only_for_speed
     def transition(self, key: Any, start: str, finish: str, **more: Any) -> None:
         if finish in ("ready", "constrained"):
             task = self._worker.state.tasks[key].run_spec

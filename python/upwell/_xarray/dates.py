@@ -11,7 +11,6 @@ from typing import Any
 import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
-from xarray import conventions
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
@@ -28,9 +27,9 @@ class _LazyDates(BackendArray):
         self.shape, self.dtype = cells.shape, np.dtype(object)
 
     def decoded(self, counts: NDArray[Any], attrs: dict[str, Any], **options: Any) -> xr.Variable:
-        variables = {self._name: xr.Variable("cell", counts, attrs)}
+        stored = xr.Dataset({self._name: (f"cells of {self._name}", counts, attrs)})
         options = self._options | options | {"decode_coords": False}
-        return conventions.decode_cf_variables(variables, {}, **options)[0][self._name]
+        return xr.decode_cf(stored, **options).variables[self._name]
 
     def known(self, counts: NDArray[Any]) -> NDArray[np.bool_]:
         plain = self.decoded(counts, self._attrs, decode_times=False, decode_timedelta=False).values

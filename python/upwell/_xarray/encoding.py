@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 from xarray import conventions
 
 from upwell import _attributes, _native
-from upwell._catalog import Contents
 from upwell._fills import (
     MARKER_KEYS,
     NOT_A_TIME,
@@ -31,7 +30,10 @@ from upwell._xarray.values import MAX_LOADED_BYTES, prepared
 
 _PACKING_KEYS = (*SCALE_KEYS, *MARKER_KEYS, "_Unsigned", "dtype")
 _CHUNK_KEYS = ("chunks", "chunksizes")
-_ASKABLE_KEYS = {*CODING_KEYS, *_CHUNK_KEYS, "coordinates", *conventions.CF_RELATED_DATA}
+_ASKABLE_KEYS = {
+    *(*CODING_KEYS, *_CHUNK_KEYS, "quantize_mode", "significant_digits"),
+    *("coordinates", *conventions.CF_RELATED_DATA),
+}
 # Lossless compression and checksums, which every array has, and xarray's notes about a file.
 _MET_KEYS = {
     *("zlib", "complevel", "compression", "shuffle", "fletcher32", "contiguous"),
@@ -70,6 +72,16 @@ def _asked_chunks(name: str, variable: xr.Variable, asked: Mapping[str, Any]) ->
     if lengths.shape != (variable.ndim,) or (lengths.size and lengths.dtype.kind not in "iu"):
         raise ValueError(f"the chunks of {name!r} need a length for each of {variable.dims}")
     return tuple(lengths.tolist()) or None
+
+
+def _asked_bits(name: str, variable: xr.Variable, asked: Mapping[str, Any]) -> Any:
+    """As in netCDF4, the mode means nothing without the digits, which for BitRound are bits."""
+    bits = asked.get("significant_digits")
+    if bits is not None and asked.get("quantize_mode") != "BitRound":
+        raise ValueError(f"significant_digits for {name!r} needs quantize_mode='BitRound'")
+    if bits is not None and is_time(variable):
+        raise ValueError(f"{name!r} holds times, which cannot be rounded")
+    return bits
 
 
 def _text_dtype(variable: xr.Variable, asked: Mapping[str, Any], roomy: bool) -> np.dtype[Any]:
@@ -248,6 +260,7 @@ def encode_new(
         described.notes |= {"text": True} if is_text else {}
         described.notes |= {"any_calendar": True} if name in undecided - bounded.keys() else {}
         described.asked_chunks = _asked_chunks(name, variable, asked)
+        described.keep_bits = _asked_bits(name, variable, asked)
         result[name] = Encoded(described, cells, is_lazy)
     for bounds, time in bounded.items():  # CF would have bounds inherit these.
         ours, theirs = result[bounds].variable.attrs, result[time].variable.attrs
@@ -333,18 +346,15 @@ def _encode_as(
     return encode(name, variable, dtype, ours)
 
 
-def encode_like(dataset: xr.Dataset, contents: Contents) -> dict[str, Any]:
-    """Each variable's cells as the stored array of its name holds them, whatever its own order of
-    dimensions, units of time or packing."""
-    if unknown := dataset.variables.keys() - contents.arrays.keys():
-        raise ValueError(
-            f"{contents.name!r} has no arrays {sorted(map(str, unknown))}; "
-            "add them first with mode='a', or use drop_vars on them"
-        )
-    given = {str(name): variable for name, variable in dataset.variables.items()}
-    ours = with_bounds({name: cf_attrs(info.spec) for name, info in contents.arrays.items()})
+def encode_like(
+    given: Mapping[str, xr.Variable], arrays: Mapping[str, _native.ArrayInfo]
+) -> dict[str, Any]:
+    """The cells of each variable that has a stored array, as that holds them, whatever its own
+    order of dimensions, units of time or packing."""
+    ours = with_bounds({name: cf_attrs(info.spec) for name, info in arrays.items()})
     theirs = with_bounds({name: variable.attrs for name, variable in given.items()})
     return {
-        name: _encode_as(name, variable, contents.arrays[name].spec, ours[name], theirs[name])
+        name: _encode_as(name, variable, arrays[name].spec, ours[name], theirs[name])
         for name, variable in given.items()
+        if name in arrays
     }

@@ -7,13 +7,16 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
+import numpy as np
 import xarray as xr
 
 from upwell import _native
 from upwell._array import Array
+from upwell._keys import frozen, frozen_keys
 from upwell._streams import MAX_DECLARED_BLOCKS
 from upwell._xarray.cells import Delivery, Read
-from upwell._xarray.layers import Layers, source_of
+from upwell._xarray.guards import only_for_speed
+from upwell._xarray.layers import Layers, lazy_data, source_of
 
 # The window starts small, so that a job begins at once, and grows with each step that is done.
 FIRST_STEPS = 32
@@ -82,12 +85,17 @@ class Window:
         self._extend(1 + GROWTH_STEPS)
 
 
+@only_for_speed
+def _read_directly(variable: xr.Variable) -> None:
+    if (source := source_of(lazy_data(variable))) is not None:
+        variable._data = source.array
+
+
 def _unchunked(data: Any) -> Any:
     """A copy whose variables are read directly, if dask would do no more than read them."""
     data = data.copy(deep=False)
     for variable in variables_of(data):
-        if (source := source_of(variable._data)) is not None:
-            variable._data = source.array
+        _read_directly(variable)
     return data
 
 
@@ -98,8 +106,8 @@ def variables_of(data: xr.Dataset | xr.DataArray) -> list[xr.Variable]:
 
 
 def stream(data: Any, selections: Iterable[Mapping[Any, Any]]) -> Iterator[Any]:
-    samples, coming = itertools.tee(map(_unchunked(data).isel, selections))
-    window = Window((reads_of(v._data for v in variables_of(s)) for s in coming), deliver=True)
+    samples, coming = itertools.tee(map(_unchunked(data).isel, frozen_keys(selections)))
+    window = Window((reads_of(map(lazy_data, variables_of(s))) for s in coming), deliver=True)
 
     def loaded() -> Iterator[Any]:
         for sample in samples:
@@ -113,7 +121,7 @@ def stream(data: Any, selections: Iterable[Mapping[Any, Any]]) -> Iterator[Any]:
 _worker = Announcer(deliver=True)
 
 
-def _arrive(index: int, coming: list[Read]) -> int:
+def _arrive(index: Any, coming: list[Read]) -> Any:
     _worker.add([(handles[read.token], read) for read in coming if read.token in handles])
     return index
 
@@ -121,10 +129,11 @@ def _arrive(index: int, coming: list[Read]) -> int:
 class _Index(int):
     """A sample's number. It is pickled on its way to a worker, and takes along reads to come."""
 
+    given: Any
     coming: list[Read]
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _arrive, (int(self), self.coming)
+        return _arrive, (self.given, self.coming)
 
 
 class Sampler:
@@ -133,8 +142,8 @@ class Sampler:
     def __init__(
         self,
         data: Any,
-        sampler: Iterable[int],
-        select: Callable[[int], Selection],
+        sampler: Iterable[Any],
+        select: Callable[[Any], Selection],
         batch_size: int,
         num_workers: int,
     ) -> None:
@@ -148,20 +157,23 @@ class Sampler:
     def set_epoch(self, epoch: int) -> None:
         self.sampler.set_epoch(epoch)  # type: ignore[attr-defined]
 
-    def _reads(self, index: int) -> Reads:
-        selected = self._select(index)
+    def _reads(self, index: Any) -> Reads:
+        selected = self._select(frozen(index))
         parts = map(self._data.isel, [selected] if isinstance(selected, Mapping) else selected)
-        return reads_of(v._data for part in parts for v in variables_of(part))
+        return reads_of(lazy_data(v) for part in parts for v in variables_of(part))
 
-    def __iter__(self) -> Iterator[int]:
-        indices, planned = itertools.tee(self.sampler)
+    def __iter__(self) -> Iterator[Any]:
+        indices, planned = itertools.tee(frozen_keys(self.sampler))
         for_nodes, for_workers = itertools.tee(map(self._reads, planned))
         window = Window(for_nodes, deliver=not self._turn)
         first_turn = list(itertools.islice(for_workers, self._turn))
         for place, index in enumerate(indices):
-            sent = _Index(index)
             reads = [*first_turn[place : place + 1], next(for_workers, [])]
-            sent.coming = [read for part in reads for _, read in part]
-            yield sent
+            if self._turn and (type(index) is int or isinstance(index, np.integer)):
+                sent = _Index(index)
+                sent.given, sent.coming = index, [read for part in reads for _, read in part]
+                yield sent
+            else:  # No other key can carry reads along, and still be itself.
+                yield index
             window.advance()
         self._last = window  # The loader has yet to read its last batches.

@@ -1,18 +1,17 @@
-"""Asks dask what it will read, and lets it read only the cells that were selected."""
+"""Asks dask what it will read."""
 
 import contextlib
 import functools
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
-from dask._task_spec import Alias, DataNode, Task, TaskRef, _execute_subgraph
-from dask.base import is_dask_collection, tokenize
-from dask.callbacks import Callback
+import dask.local
 from dask.order import order
-from xarray.core import indexing
+from dask.task_spec import Alias, DataNode, Task, TaskRef
 
 from upwell._xarray.foresight import Reads, Window, reads_of
-from upwell._xarray.layers import Layers, source_of
+from upwell._xarray.guards import only_for_speed
+from upwell._xarray.layers import Layers
 
 _GETTERS = ("getter", "getter_inline", "getter_nofancy")  # dask.array is slow to import.
 
@@ -33,7 +32,7 @@ def _gets(node: Any, lookup: Callable[[Any], Any]) -> Iterator[tuple[Any, Any]]:
         source = _value(parts[0], lookup)
         if Layers.of(source):
             yield source, _value(parts[1], lookup)
-    elif node.func is _execute_subgraph:  # Tasks that were fused into one.
+    elif node.has_subgraph():  # Tasks that were fused into one.
         inner, _, names, *parts = parts  # type: ignore[assignment]
         given = dict(zip(names, parts, strict=True))
 
@@ -57,50 +56,42 @@ def reads_in(gets: Gets) -> Reads:
     return []
 
 
-class _Local(Callback):
-    """For dask's own schedulers, which call it for every computation of the process."""
+class _Computation:
+    """One that a scheduler of dask's own runs."""
 
     def __init__(self) -> None:
-        self._running: dict[int, tuple[dict[Any, Gets], Window]] = {}
+        self._found: dict[Any, Gets] = {}
 
-    def _start_state(self, graph: Any, state: Any) -> None:
+    @only_for_speed
+    def start(self, graph: Any, state: Any) -> None:
         if not (found := readers(graph, graph.get)):
             return
         keys = [key for key in reversed(state["ready"]) if key in found]
         if len(keys) < len(found):  # Some wait for other tasks.
             keys = sorted(found, key=order(graph).__getitem__)
-        window = Window((reads_in(found[key]) for key in keys), deliver=True)
-        self._running[id(state)] = found, window
+        self._window = Window((reads_in(found[key]) for key in keys), deliver=True)
+        self._found = found
 
-    def _pretask(self, key: Any, graph: Any, state: Any) -> None:
-        if (running := self._running.get(id(state))) and key in running[0]:
-            running[1].advance()
+    def before_task(self, key: Any, *others: Any) -> None:
+        if key in self._found:
+            self._window.advance()
 
-    def _finish(self, graph: Any, state: Any, failed: bool) -> None:
-        self._running.pop(id(state), None)
-
-
-def _at_source(select: Callable[[Any, Any], Any]) -> Callable[[Any, Any], Any]:
-    """Dask reads whole blocks, and selects from those. This selects first, in the same blocks."""
-
-    def selected(adapter: Any, key: indexing.ExplicitIndexer) -> Any:
-        usual, source = select(adapter, key), source_of(adapter.array)
-        is_lazy = any(map(is_dask_collection, key.tuple))
-        if source is None or is_lazy or usual is adapter.array or not usual.size:
-            return usual
-        import dask.array as da
-
-        cells = type(source)(indexing.apply_indexer(source.array, key), source.indexer_cls)
-        name = f"upwell-{tokenize(adapter.array.name, type(key).__name__, key.tuple)}"
-        return da.from_array(cells, usual.chunks, name, meta=usual._meta)
-
-    return selected
+    def finish(self, *outcome: Any) -> None:
+        if self._found:
+            self._found = {}
+            del self._window
 
 
 @functools.cache
-def install() -> None:
-    _Local().register()
-    # xarray gives a backend no say in how its dask arrays are indexed.
-    for method in ("__getitem__", "_oindex_get", "_vindex_get"):
-        usual = getattr(indexing.DaskIndexingAdapter, method)
-        setattr(indexing.DaskIndexingAdapter, method, _at_source(usual))
+def watch_local_schedulers() -> None:
+    """Adds callbacks to each computation. Dask hides a registered one from a computation that
+    overlaps another, and forgets it afterwards."""
+    usual = dask.local.local_callbacks  # type: ignore[attr-defined]
+
+    @contextlib.contextmanager
+    def local_callbacks(*args: Any, **options: Any) -> Iterator[Any]:
+        own = _Computation()
+        with usual(*args, **options) as others:
+            yield [*others, (None, own.start, own.before_task, None, own.finish)]
+
+    dask.local.local_callbacks = local_callbacks  # type: ignore[attr-defined]

@@ -1,53 +1,69 @@
 """Sees through the layers that xarray puts around cells which it has not loaded."""
 
+import functools
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
-from xarray.coding.variables import _apply_mask, _scale_offset_decoding
+from xarray import Variable
 from xarray.core import indexing
 
-from upwell._xarray.cells import KeptLabels, LazyCells
+from upwell._xarray.cells import KeptLabels, Key, LazyCells
+from upwell._xarray.guards import only_for_speed
 
-_SELECTING = indexing.LazilyIndexedArray | indexing.LazilyVectorizedIndexedArray
-_WRAPPING = (
-    indexing.CopyOnWriteArray
-    | indexing.MemoryCachedArray
-    | indexing.ImplicitToExplicitIndexingAdapter
-)
+
+@functools.cache
+def _kinds() -> tuple[Any, Any]:
+    """The layers that select cells, and those that only pass them on."""
+    return (
+        indexing.LazilyIndexedArray | indexing.LazilyVectorizedIndexedArray,
+        indexing.CopyOnWriteArray
+        | indexing.MemoryCachedArray
+        | indexing.ImplicitToExplicitIndexingAdapter,
+    )
+
+
+@only_for_speed
+def lazy_data(variable: Variable) -> Any:
+    """Its data, without loading it."""
+    return variable._data
 
 
 @dataclass(frozen=True)
 class Layers:
     cells: LazyCells
-    key: indexing.ExplicitIndexer  # What loading would ask of the cells.
+    key: Key  # What loading would ask of the cells.
     decoders: Sequence[Any]  # What is done to each cell, in order. None is a layer unknown to us.
 
     @classmethod
+    @only_for_speed
     def of(cls, data: Any) -> "Layers | None":
         """None unless `data` is still in a cluster."""
-        cells, decoders = data, list[Any]()
-        while isinstance(cells, indexing.ExplicitlyIndexedNDArrayMixin | _WRAPPING):
+        cells, decoders, (selecting, wrapping) = data, list[Any](), _kinds()
+        while isinstance(cells, indexing.ExplicitlyIndexedNDArrayMixin | wrapping):
             cells = getattr(cells, "array", None)
         if not isinstance(cells, LazyCells) or isinstance(cells, KeptLabels):
             return None
         while data.array is not cells:
-            if isinstance(data, _SELECTING):  # As loading would, pass it on to the layers below.
+            if isinstance(data, selecting):  # As loading would, pass it on to the layers below.
                 data = indexing.apply_indexer(data.array, data.key)
                 continue
-            if not isinstance(data, _WRAPPING):
+            if not isinstance(data, wrapping):
                 decoders.insert(0, getattr(data, "func", None))
             data = data.array
         return cls(cells, data.key, decoders)
 
+    @only_for_speed
     def coding(self) -> dict[str, Any] | None:
         """The options that make a reduction decode as these very layers do, or None if none can.
         A variable's `encoding` cannot say, since anyone may change it."""
+        from xarray.coding.variables import _apply_mask, _scale_offset_decoding
+
         counted, coding = self.cells.dtype, dict[str, Any](decode=False)
         for decoder in self.decoders:
-            step, given = getattr(decoder, "func", None), getattr(decoder, "keywords", {})
-            dtype = np.dtype(given.get("dtype"))
+            step, given = decoder.func, decoder.keywords
+            dtype = np.dtype(given["dtype"])
             is_exact = dtype.kind == "f" and dtype.itemsize >= counted.itemsize * (
                 1 if counted.kind == "f" else 2
             )
@@ -65,6 +81,7 @@ class Layers:
         return coding | {"dtype": counted.name} if counted.kind in "biuf" else None
 
 
+@only_for_speed
 def source_of(data: Any) -> Any:
     """What a dask array reads its blocks from, if that is a cluster and it does nothing else."""
     layers = getattr(getattr(data, "dask", None), "layers", None)

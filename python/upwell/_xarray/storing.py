@@ -1,7 +1,10 @@
 """Writes cells block by block, from memory or straight from dask's workers."""
 
 import gc
+import hashlib
 import uuid
+from collections.abc import Iterator, Sequence
+from functools import partial
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -9,39 +12,75 @@ import dask.array as da
 import numpy as np
 from dask.delayed import delayed
 
+from upwell import _native
 from upwell._array import Array
 from upwell._blocks import BLOCK_BYTES, Box, boxes, grown, in_order
-from upwell._cluster import URL_SCHEME
+from upwell._cluster import URL_SCHEME, Cluster
+from upwell._commit import Draft, commit
 from upwell._group import Group
 from upwell._interrupts import threads
 
 WRITE_THREADS = 8
 
 
+def _inside(box: Box, part: Box) -> Box:
+    spans = zip(box, part, strict=True)
+    return tuple(slice(b.start + p.start, b.start + p.stop) for b, p in spans)
+
+
+class Label:
+    """Stored cells that say where a write's blocks lie, as they are now."""
+
+    def __init__(self, array: Array, box: Box) -> None:
+        self.array, self._box = array, box
+        self._shape_version = array._native.refresh().shape_version
+        self._digest = self._read()
+
+    def _read(self) -> bytes:
+        array, digest = self.array, hashlib.sha256()
+        shape = tuple(len(range(span.start, span.stop)) for span in self._box)
+        unit = array.chunks if shape else ()
+        for part in boxes(shape, grown(unit, shape, array.dtype.itemsize, BLOCK_BYTES)):
+            digest.update(array[(*_inside(self._box, part), ...)].tobytes())
+        return digest.digest()
+
+    def guard(self, draft: Draft) -> None:
+        """Whatever changes a label gives its array another shape version."""
+        info = draft.info(self.array._native)
+        draft.follow_shape(info)
+        if info.shape_version != self._shape_version and self._read() != self._digest:
+            raise ValueError(f"{info.spec.name!r} has changed meanwhile; no more is written")
+        self._shape_version = info.shape_version
+
+
 class _Window:
     """A region of an array, as a target for dask. Writes need no lock, however they line up."""
 
-    def __init__(self, array: Array, box: Box) -> None:
-        self._array, self._box = array, box
+    def __init__(self, array: Array, box: Box, labels: Sequence[Label]) -> None:
+        self._array, self._box, self._labels = array, box, labels
 
     def __dask_tokenize__(self) -> str:
         return uuid.uuid4().hex  # Dask must not skip a write because it has seen the same before.
 
     def __setitem__(self, key: Box, cells: Any) -> None:
-        cells, pairs = np.asarray(cells), zip(self._box, key, strict=True)
-        starts = [outer.start + inner.start for outer, inner in pairs]
+        cells, box = np.asarray(cells), _inside(self._box, key)
         # Dask's chunks may be larger than a node's memory.
         block = grown(self._array.chunks, cells.shape, cells.itemsize, 4 * BLOCK_BYTES)
         for part in boxes(cells.shape, block):
-            spans = zip(starts, part, strict=True)
-            self._array[tuple(slice(at + s.start, at + s.stop) for at, s in spans)] = cells[part]
+            commit(self._array._session, partial(self._write, _inside(box, part), cells[part]))
+
+    def _write(self, box: Box, cells: Any, draft: Draft) -> None:
+        for label in self._labels:
+            label.guard(draft)
+        draft.write(draft.info(self._array._native), box, cells)
 
 
-def write_in_blocks(writes: list[tuple[Array, Box, Any]]) -> Any:
-    """Writes NumPy cells now, and returns a `Delayed` that writes the dask arrays."""
+def write_in_blocks(writes: list[tuple[Array, Box, Any]], labels: Sequence[Label] = ()) -> Any:
+    """Writes NumPy cells now, and returns a `Delayed` that writes the dask arrays. Each block
+    commits only under the same `labels`."""
     lazy = [write for write in writes if isinstance(write[2], da.Array)]
     tasks = (
-        (_Window(array, box), part, cells[(*part, ...)])
+        (_Window(array, box, labels), part, cells[(*part, ...)])
         for array, box, cells in writes
         if not isinstance(cells, da.Array)
         for part in boxes(
@@ -51,7 +90,7 @@ def write_in_blocks(writes: list[tuple[Array, Box, Any]]) -> Any:
     with threads(WRITE_THREADS) as pool:
         for _ in in_order(pool, _Window.__setitem__, tasks, 2 * WRITE_THREADS):
             pass
-    windows: list[Any] = [_Window(array, box) for array, box, _ in lazy]
+    windows: list[Any] = [_Window(array, box, labels) for array, box, _ in lazy]
     sources = [cells for *_, cells in lazy]
     return delayed(_finished)(da.store(sources, windows, lock=False, compute=False) if lazy else ())
 
@@ -64,7 +103,7 @@ def _referents(holder: Any) -> list[Any]:
     """What a part of a task holds, short of whole modules and of dask's own cluster."""
     if isinstance(holder, FunctionType):
         used = [holder.__globals__.get(name) for name in holder.__code__.co_names]
-        plain = [value for value in used if isinstance(value, Array | Group | str)]
+        plain = [value for value in used if isinstance(value, Array | Group | Cluster | str)]
         return [holder.__closure__, holder.__defaults__, holder.__kwdefaults__, *plain]
     is_wide = isinstance(holder, type | ModuleType)
     return (
@@ -74,21 +113,41 @@ def _referents(holder: Any) -> list[Any]:
     )
 
 
-def reads_from(arrays: list[da.Array], name: str) -> bool:
-    """Whether their tasks hold a handle or a URL of something at, below or above `name`."""
+def _sources(arrays: list[da.Array]) -> Iterator[Array | Group | Cluster | str]:
+    """The handles and the URLs that their tasks hold."""
     unseen: list[Any] = [array.dask for array in arrays]
     seen = {}
     while unseen:
         if id(part := unseen.pop()) in seen:
             continue
         seen[id(part)] = part
-        if isinstance(part, Array | Group):
-            held = part.name
-        elif isinstance(part, str) and part.startswith(URL_SCHEME):
-            held = part.removeprefix(URL_SCHEME).partition("/")[2].strip("/")
+        is_url = isinstance(part, str) and part.startswith(URL_SCHEME)
+        if is_url or isinstance(part, Array | Group | Cluster):
+            yield part
         else:
             unseen += _referents(part)
-            continue
-        if f"{held}/".startswith(f"{name}/") or name.startswith(f"{held}/"):
-            return True
-    return False
+
+
+def _name_read(source: Array | Group | Cluster | str) -> str:
+    """Empty if it may read anything, as may the URL of a handle, whatever name it shows."""
+    if not isinstance(source, str):
+        return "" if isinstance(source, Cluster) else source.name
+    name = source.removeprefix(URL_SCHEME).partition("/")[2].strip("/")
+    return name if name == _native.plain_name(name) else ""
+
+
+def _overlaps(read: str, name: str) -> bool:
+    return not read or f"{read}/".startswith(f"{name}/") or name.startswith(f"{read}/")
+
+
+def reads_from(arrays: list[da.Array], name: str) -> bool:
+    """Whether their tasks may read something at, below or above `name`."""
+    return any(_overlaps(_name_read(source), name) for source in _sources(arrays))
+
+
+def reads_own_writes(writes: list[tuple[Array, Box, Any]]) -> bool:
+    """Whether a block could read cells that another has overwritten. A snapshot's never change."""
+    sources = _sources([cells for *_, cells in writes if isinstance(cells, da.Array)])
+    live = [s for s in sources if isinstance(s, str) or s._session.snapshot is None]
+    names = {array.name for array, *_ in writes}
+    return any(_overlaps(read, name) for read in map(_name_read, live) for name in names)

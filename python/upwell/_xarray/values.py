@@ -70,6 +70,7 @@ def prepared(name: str, variable: xr.Variable, coding: Mapping[str, Any]) -> xr.
             cells = _plain(name, objects)
         lazy = cells if variable.chunks is None else da.from_array(cells, variable.chunks)
         return xr.Variable(variable.dims, lazy, variable.attrs, variable.encoding)
-    if not variable._in_memory and variable.chunks is None and variable.nbytes > MAX_LOADED_BYTES:
+    is_loaded = getattr(variable, "_in_memory", False)  # Without it, this only takes longer.
+    if not is_loaded and variable.chunks is None and variable.nbytes > MAX_LOADED_BYTES:
         return variable.chunk("auto")
     return variable.copy(deep=False)

@@ -6,12 +6,16 @@ from typing import Any
 
 import xarray as xr
 
+from upwell._agreement import Beside
 from upwell._catalog import Contents, exists
 from upwell._cluster import locate
+from upwell._commit import check_write_size
+from upwell._group import Group
+from upwell._xarray.comparing import Update
 from upwell._xarray.creating import Layout, add, create
 from upwell._xarray.encoding import check_encoding
-from upwell._xarray.storing import write_in_blocks
-from upwell._xarray.updating import append, region_writes, write_atomically, write_later
+from upwell._xarray.storing import reads_own_writes, write_in_blocks
+from upwell._xarray.updating import agreed_labels, append, write_atomically, write_later
 from upwell.errors import AlreadyExists
 
 
@@ -74,37 +78,37 @@ def to_upwell(
             f"mode={mode!r} does not apply: use 'w' to replace a dataset, 'a' to add to it, "
             "and no mode with append_dim= or region="
         )
-    session, name = locate(target, credentials)
+    session, ref = locate(target, credentials)
+    name = session.name_of(ref)
     tree, encodings = _by_group(dataset, name), {"": encoding or {}}
     if isinstance(dataset, xr.DataTree):
         encodings = {path.strip("/"): own for path, own in (encoding or {}).items()}
     layout = Layout(chunks, order or append_dim, append_dim, encodings)
     extends = append_dim is not None or mode == "a"
-    if region is None and not (extends and exists(session, name)):
+    if region is None and not (extends and exists(session, ref)):
         try:
-            pending = create(session, name, tree, layout, replace=mode == "w", compute=compute)
+            pending = create(session, ref, tree, layout, replace=mode == "w", compute=compute)
+            if isinstance(target, Group) and not exists(session, ref):  # It asked for this one.
+                target._ref = Contents.fetch(session, name, levels=0).ref
             if append_dim is None:
                 return pending
             return range(next(d.sizes[append_dim] for d in tree.values() if append_dim in d.dims))
         except AlreadyExists:
             if not extends:  # Otherwise another client only came sooner.
                 raise
-    contents = Contents.fetch(session, name)
+    contents = Contents.fetch(session, ref)
     if append_dim is not None:
         for path, own in encodings.items():  # Only a first append uses it, but any may misspell it.
             check_encoding(tree.get(path, xr.Dataset()), own)
-        if mode == "a-":  # Variables without the dimension are passed over, and not compared.
-            tree = {
-                path: own.drop_vars(
-                    [n for n, v in own.variables.items() if append_dim not in v.dims]
-                )
-                for path, own in tree.items()
-            }
-        return append(session, contents, tree, append_dim, repeat_labels)
+        beside: Beside = "skip" if mode == "a-" else "compare"
+        return append(Update(session, contents, tree, beside, append_dim=append_dim), repeat_labels)
     if region is None:
         return add(session, contents, tree, layout, compute=compute)
-    writes = region_writes(session, contents, tree, region)
-    if not atomic:
-        pending = write_in_blocks(writes)
+    plan = Update(session, contents, tree, "compare" if region else "write", region).plan()
+    if not atomic and reads_own_writes(plan.writes):
+        remedy = "these cells are computed from those that they replace, so read a snapshot"
+        check_write_size(sum(cells.nbytes for *_, cells in plan.writes), remedy)
+    elif not atomic:
+        pending = write_in_blocks(plan.writes, agreed_labels(plan))
         return pending.compute() if compute else pending
-    return write_atomically(writes) if compute else write_later(writes)
+    return write_atomically(plan) if compute else write_later(plan)

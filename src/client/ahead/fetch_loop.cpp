@@ -4,12 +4,12 @@
 
 #include <bit>
 #include <cmath>
-#include <cstdlib>
 #include <list>
 #include <ranges>
 
 #include "base/check.h"
 #include "base/sabotage.h"
+#include "client/cluster/buffers.h"
 #include "client/cluster/metadata.h"
 #include "client/read/fetch.h"
 #include "client/read/layout_read.h"
@@ -26,8 +26,33 @@ using Slices = std::vector<std::shared_ptr<Slice>>;
 constexpr std::int64_t kMaxReaderBytes = 64 * kMiB;
 // One slice is fetched at most this often. If it still has no lease, its read asks.
 constexpr int kMaxFetches = 4;
+constexpr std::size_t kOpeningSteps = 3;
+
+// Sweeps that do not go forward in time go back, or on to the next variable, level or band. Along
+// the last dimension, readers rather take a wider box.
+void AddOtherMoves(const Box& first, const ArrayEntry& array, std::vector<Boxes>& reads) {
+  const int order_dim = array.layout->order_dim;
+  for (int dim = 0; dim < first.rank() && reads.size() < SliceQueue::kOpeningSlices; ++dim) {
+    if (dim != order_dim && dim + 1 == first.rank()) continue;
+    Box moved = first;
+    const std::int64_t shift = first[dim].count() * first[dim].step * (dim == order_dim ? -1 : 1);
+    moved[dim].start += shift;
+    moved[dim].stop += shift;
+    if (array.Admits(moved).ok()) reads.push_back({moved});
+  }
+}
 
 }  // namespace
+
+bool IsOpeningGuess(const Reader& reader, const Box& first, const Box& second) {
+  const auto facts = reader.array()->facts();
+  std::vector<Boxes> reads;
+  for (const Box& box : reader.Upcoming(kOpeningSteps, facts->entry.spec.shape)) {
+    if (facts->entry.Admits(box).ok()) reads.push_back({box});
+  }
+  AddOtherMoves(first, facts->entry, reads);
+  return std::ranges::any_of(reads, [&](const Boxes& read) { return read.front() == second; });
+}
 
 // Belongs to the fetcher's runtime.
 class FetchLoop {
@@ -63,6 +88,7 @@ class FetchLoop {
     std::int64_t hits_in_a_row = 0;
     std::size_t depth = 0;
     std::size_t boxes_per_read = 1;
+    std::optional<Box> opening;
 
     bool IsOutdated(const SliceQueue& queue) const {
       return !queue.declared && (queue.schedule.reads() != reads || queue.misses != misses);
@@ -134,13 +160,10 @@ void WakeFetchLoop(const std::shared_ptr<AheadState>& state) {
 
 Status MakeRoom(Slice& slice) {
   if (slice.cells) return {};
-  auto* cells = static_cast<std::byte*>(std::malloc(std::max<std::size_t>(slice.bytes, 1)));
-  if (cells == nullptr) {
-    return Error(Code::kLimitExceeded, "no memory for a block of {} bytes; read smaller boxes",
-                 slice.bytes);
-  }
-  slice.cells.reset(cells, std::free);
-  return {};
+  slice.cells = AllocateCells(slice.bytes);
+  if (slice.cells) return {};
+  return Error(Code::kLimitExceeded, "no memory for a block of {} bytes; read smaller boxes",
+               slice.bytes);
 }
 
 SliceBuffer::SliceBuffer(const Layout& layout, Slices slices)
@@ -241,8 +264,9 @@ MonotonicTime FetchLoop::Look() {
       failed = std::exchange(queue.unscored, std::nullopt);
       withdraws = queue.declared;
     }
-    return Seen{queue.schedule.reads(), queue.misses, queue.hits_in_a_row,
-                queue.declared ? 0 : queue.Depth(), queue.boxes_per_read};
+    return Seen{queue.schedule.reads(), queue.misses,
+                queue.hits_in_a_row,    queue.declared ? 0 : queue.Depth(),
+                queue.boxes_per_read,   queue.opening};
   });
   if (failed) state_.fetcher->commons().record.Score(*failed, false);
   budget().Withdraw(this);
@@ -269,14 +293,16 @@ std::vector<Boxes> FetchLoop::Foresee(const Seen& seen) {
   const Reader& reader = *state_.reader;
   const auto facts = reader.array()->facts();
   const ArrayEntry& entry = facts->entry;
-  const std::vector<Box> boxes =
-      reader.Upcoming(seen.depth * seen.boxes_per_read, entry.spec.shape);
+  // The opening's later steps serve a sweep that skips steps, and are kept for one that does not.
+  const std::size_t count = seen.opening ? kOpeningSteps : seen.depth + (seen.reads == 2 ? 1 : 0);
+  const std::vector<Box> boxes = reader.Upcoming(count * seen.boxes_per_read, entry.spec.shape);
   const auto unfit =
       std::ranges::find_if(boxes, [&](const Box& box) { return !entry.Admits(box).ok(); });
   std::vector<Boxes> reads;
   const auto size = static_cast<std::ptrdiff_t>(seen.boxes_per_read);
   for (auto first = boxes.begin(); unfit - first >= size; first += size)
     reads.emplace_back(first, first + size);
+  if (seen.opening) AddOtherMoves(*seen.opening, entry, reads);
   if (reads.empty() && unfit != boxes.end() && seen.hits_in_a_row > 0 && growth_.size() == 0 &&
       !reader.snapshot() && facts->info.latest) {
     const std::int64_t last_step = (*unfit)[reader.layout().order_dim].stop - 1;
@@ -496,6 +522,11 @@ MonotonicTime FetchLoop::NextLook(MonotonicTime to_fetch, MonotonicTime to_renew
     }
     next = std::min(next, to_fetch);
     const bool holds = !queue.slices.empty();
+    // The read that takes the last slice would have to wake the loop, which takes longer than the
+    // read.
+    if (queue.slices.size() == 1 && schedule.LookPeriod() > Duration{} &&
+        now < schedule.OverdueAt())
+      look_by(std::max(now, schedule.NeededAt(0)) + schedule.LookPeriod());
     if (holds && next == kNever) look_by(schedule.OverdueAt());
     if (holds || queue.unscored || growth_.size() > 0 || !unreported_.empty())
       look_by(schedule.GoneAt());

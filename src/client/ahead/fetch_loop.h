@@ -50,6 +50,9 @@ struct AheadState {
 // Makes the loop look at the queue, on the fetcher's runtime. It runs for as long as it has work.
 void WakeFetchLoop(const std::shared_ptr<AheadState>& state);
 
+// Whether `second` is among what may be fetched for a reader whose only read was `first`.
+bool IsOpeningGuess(const Reader& reader, const Box& first, const Box& second);
+
 // Gives the slice room for its cells, unless it has that.
 Status MakeRoom(Slice& slice);
 

@@ -2,6 +2,7 @@
 
 #include "base/limits.h"
 #include "base/sabotage.h"
+#include "client/cluster/buffers.h"
 #include "client/cluster/metadata.h"
 #include "client/read/layout_read.h"
 #include "client/read/read.h"
@@ -20,6 +21,8 @@ using Evidence = GuessRecord::Evidence;
 constexpr std::size_t kMaxDeclaredBlocks = 250'000;
 // A part of a slice is copied out by the thread that asks, which may hold Python's lock.
 constexpr std::int64_t kMaxPartBytes = 2 * kMiB;
+// After a larger first read, wrong guesses would cost too much.
+constexpr std::int64_t kMaxOpeningBytes = 8 * kMiB;
 
 std::shared_ptr<AheadState> NewState(std::shared_ptr<Reader> handle, ReadAhead::Kind kind,
                                      std::unique_ptr<Fetcher> fetcher) {
@@ -38,9 +41,8 @@ FreshShape NeededBy(const ReadOptions& options) {
 
 std::shared_ptr<std::byte> CopyOfPart(const Box& part, const Box& whole, const std::byte* cells,
                                       const Layout& layout) {
-  const auto copy = std::make_shared_for_overwrite<std::max_align_t[]>(
-      BytesOf(layout, part) / sizeof(std::max_align_t) + 1);
-  const std::shared_ptr<std::byte> bytes(copy, reinterpret_cast<std::byte*>(copy.get()));
+  const Bytes copy = AllocateMessageBuffer(BytesOf(layout, part));
+  const std::shared_ptr<std::byte> bytes(std::make_shared<Bytes>(copy), copy.mutable_data());
   CopyCells(part, whole, cells, part, bytes.get(), layout.cell_bytes());
   return bytes;
 }
@@ -282,6 +284,7 @@ Task<Result<ReadAhead::Block>> ReadAhead::Take(Client& client, Ticket ticket, Fr
     waiting.spent.fate = info.already_there ? kAlreadyThere : kAwaited;
   }
   state_->handle->Count(info, Now() - waiting.began, slice.bytes, 0, std::move(slice.pattern));
+  state_->handle->ReportWaits(client);
   co_return Block{std::move(slice.cells), info};
 }
 
@@ -347,17 +350,24 @@ Task<Result<ReadInfo>> ReadAhead::ReadPlainly(Client& client, std::span<const Bo
        std::ssize(out) <= kMaxPartBytes);
   Waiting waiting(state_);
   std::optional<Evidence> proved;
+  std::optional<Box> opening;
   const Evidence evidence = state_->With([&](SliceQueue& queue) {
     queue.schedule.BeginRead(waiting.began);
     queue.last_bytes = std::ssize(out);
     queue.boxes_per_read = boxes.size();
     queue.hits_in_a_row = right ? queue.hits_in_a_row + 1 : 0;
     queue.guessing = false;
+    const bool opens =
+        queue.schedule.reads() == 1 && boxes.size() == 1 && queue.last_bytes <= kMaxOpeningBytes;
+    opening = std::exchange(queue.opening, opens ? std::optional(boxes.front()) : std::nullopt);
     ++queue.misses;
     proved = std::exchange(queue.unscored, std::nullopt);
     return GuessRecord::EvidenceOf(queue.schedule.reads(), queue.hits_in_a_row);
   });
-  Score(proved, right);
+  // Guesses that were not fetched count too, or a process that has given them up would never
+  // resume.
+  Score(proved,
+        right || (opening && boxes.size() == 1 && IsOpeningGuess(reader, *opening, boxes.front())));
   const auto read = co_await upwell::Read(client, reader, boxes, out, options);
   UPWELL_CO_TRY(read);
   waiting.fetched = true;

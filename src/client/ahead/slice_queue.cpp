@@ -68,6 +68,7 @@ void SliceQueue::Claim(const std::shared_ptr<Slice>& slice, std::span<const Box>
     for (const Box& box : boxes) unheard.push_back({box, now});
   }
   ++hits_in_a_row;
+  opening.reset();
   schedule.BeginRead(now);
 }
 
@@ -96,6 +97,7 @@ std::size_t SliceQueue::Depth() const {
   if (declared) return schedule.has_fetched() ? kMaxSlices : 1;
   // Readers that never think are bound by their own threads, and would share the fetcher's one.
   if (!guessing || (competes && schedule.IsHurried(last_bytes))) return 0;
+  if (opening) return kOpeningSlices;
   // A sweep's last guesses are in vain, and are a smaller part of it the longer it has gone on.
   // So only slices that save by travelling together earn their depth quickly.
   const auto batch = static_cast<std::int64_t>(schedule.Batch(last_bytes));

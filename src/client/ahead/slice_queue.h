@@ -52,6 +52,7 @@ class FetchLoop;
 // Reads no clock and does no I/O. Not thread-safe.
 struct SliceQueue {
   static constexpr std::size_t kMaxSlices = 32;
+  static constexpr std::size_t kOpeningSlices = 6;
 
   // A read that the reader's model has yet to hear of.
   struct Unheard {
@@ -103,6 +104,8 @@ struct SliceQueue {
   std::int64_t hits_in_a_row = 0;
   std::optional<GuessRecord::Evidence> unscored;  // Of the guess that the next read will prove.
   bool guessing = false;
+  // The only read so far, if it is small enough to guess several next ones.
+  std::optional<Box> opening;
   std::int64_t misses = 0;           // Tells the fetch loop that its plan is out of date.
   std::int64_t rest_until_read = 0;  // Nothing is fetched before this many reads.
   std::int64_t rest_reads = 1;       // The length of the next such pause.

@@ -3,6 +3,7 @@
 #include "client/cluster/calls.h"
 #include "client/cluster/metadata.h"
 #include "client/write/write.h"
+#include "grid/reference.h"
 #include "grid/spec.h"
 #include "log/edit_rights.h"
 #include "wire/methods.h"
@@ -19,7 +20,7 @@ Task<Result<SnapshotInfo>> TakeSnapshot(Client& client, ArrayId array, std::stri
   const bool lasting = !name.empty();
   if (!lasting) name = fmt::format("{}{:016x}", kTemporaryPrefix, client.runtime().Random());
   UPWELL_CO_TRY(CheckName(name));
-  if (!group.empty()) UPWELL_CO_TRY(CheckName(group));
+  if (!group.empty()) UPWELL_CO_TRY(CheckNameOrReference(group));
   const std::uint64_t key = lasting ? 0 : client.runtime().Random() | 1U;
   pb::Edit edit;
   pb::Edit::TakeSnapshot& take = *edit.mutable_take_snapshot();

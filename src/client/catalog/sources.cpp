@@ -55,9 +55,10 @@ Task<Status> AddSlabs(Client& client, const ArrayEntry& array, std::vector<pb::S
   co_return Status();
 }
 
-Task<Status> Compare(Client& client, ArrayId array) {
+Task<Status> Compare(Client& client, ArrayId array, bool followed) {
   pb::CompareSourceRequest request;
   request.set_array(Raw(array));
+  request.set_followed(followed);
   for (bool is_last = false; !is_last; request.set_batch(request.batch() + 1)) {
     UPWELL_CO_LET(response, co_await AskAnyNode<CompareSourceMethod>(
                                 client, request, "compare the attached files", kLongestListing));
@@ -140,6 +141,9 @@ Task<Result<edit::Attach>> PrepareSource(Client& client, ArrayId array, int axis
     std::ranges::move(slabs, std::back_inserter(all));
   }
   UPWELL_CO_TRY(co_await AddSlabs(client, entry, std::move(all), attach));
+  // Only after the listing, so that a change of the store is either in that or noticed.
+  if (!entry.AwaitsSource() && entry.source && (parts.empty() || parts.front().skipped_steps > 0))
+    UPWELL_CO_TRY(co_await Compare(client, array, /*followed=*/true));
   source.set_stop(std::max(next, attach.start()));
   co_return edit::Attach{attach.start(), source.stop(), attach.SerializeAsString()};
 }
@@ -183,7 +187,7 @@ Task<Result<edit::Attach>> PrepareRefresh(Client& client, ArrayId array, bool tr
   *request.mutable_top() = source->top();
   request.set_renew(true);
   UPWELL_CO_LET(renewed, co_await Extend(client, facts->entry, request));
-  UPWELL_CO_TRY(co_await Compare(client, array));
+  UPWELL_CO_TRY(co_await Compare(client, array, /*followed=*/false));
   if (renewed.top().SerializeAsString() == source->top().SerializeAsString())
     co_return co_await PrepareSource(client, array, source->axis(), {});
   attach.set_builds_on(DigestOf(source));

@@ -10,7 +10,7 @@
 
 namespace upwell {
 
-// How often the map is asked for while a node that is needed stays silent.
+// How often a late call looks whether it is still worth waiting for.
 inline constexpr Duration kMapPollPeriod = 150ms;
 // How long a call may go unanswered before its node is probed.
 inline constexpr Duration kSilence = 250ms;
@@ -31,7 +31,9 @@ Task<std::optional<T>> Unless(Task<T> call, const Retry& retry, Duration silence
     changed.NotifyAll();
   };
   const auto watch = [&]() -> Task<> {
-    while (!co_await hopeless()) co_await Sleep(kMapPollPeriod);
+    for (MonotonicTime asked = Now(); !co_await hopeless(); asked = Now()) {
+      if (Now() < asked + kMapPollPeriod) co_await SleepUntil(asked + kMapPollPeriod);
+    }
     ended = true;
     changed.NotifyAll();
   };
@@ -50,7 +52,7 @@ Task<std::optional<T>> Unless(Task<T> call, const Retry& retry, Duration silence
 // the count of earlier `tries`, so that a slow network is not mistaken for a dead node for ever.
 Task<bool> IsLost(Client& client, const ClusterMap::Node& node, int tries);
 
-// Whether the map, asked for again, names another committer than this run of the node.
+// Whether the map, followed for a moment, names another committer than this run of the node.
 Task<bool> IsDeposed(Client& client, const ClusterMap::Node& committer);
 
 // Tries one node after another. A node may take `hold` to answer without seeming silent.
@@ -65,10 +67,11 @@ Task<Result<typename M::Response>> AskAnyNode(Client& client, const typename M::
     if (node != nullptr) {
       auto reply = co_await Unless(client.caller().Call<M>(node->address(), request, kNever), retry,
                                    hold + kSilence, [&] { return IsLost(client, *node, tries); });
+      client.LeaveSeed();
       if (reply && reply->ok()) co_return std::move((*reply)->message);
       if (reply && !MayPass(reply->code())) co_return reply->status();
       retry.NoteObstacle(reply ? reply->status() : Silence(*node));
-      client.StartRefresh();
+      client.FollowMap();
     } else if (const Status refreshed = co_await client.RefreshMap(); !refreshed.ok()) {
       if (!MayPass(refreshed.code())) co_return refreshed;
       retry.NoteObstacle(refreshed);
@@ -78,7 +81,8 @@ Task<Result<typename M::Response>> AskAnyNode(Client& client, const typename M::
   co_return retry.GiveUp(work);
 }
 
-// Refreshes the map, for as long as `retry` allows. Fails only if trying again is pointless.
+// Refreshes and follows the map, for as long as `retry` allows. Fails only if trying again is
+// pointless.
 Task<Status> RefreshWithin(Client& client, Retry& retry);
 
 // Sends the request, which must bear repeating, until the committer of the day answers it.

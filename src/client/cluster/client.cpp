@@ -1,7 +1,9 @@
 #include "client/cluster/client.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
-#include <bit>
+#include <set>
 #include <tuple>
 
 #include "base/sabotage.h"
@@ -14,17 +16,31 @@ namespace {
 
 constexpr std::int64_t kStagingMessages = 64;
 
-constexpr Duration kConnectLimit = 4s;
+// For some seed's machine to take the connection, and then for its node to answer. One node greets
+// a few thousand processes a second, and 18,000 may start together.
+constexpr Duration kDialLimit = 4s;
+constexpr Duration kConnectLimit = 30s;
 // Nodes that refuse outright may be restarting, but more likely the address is wrong.
 constexpr Duration kRefusalLimit = 1s;
 
+// The next node is asked too if a machine does not take the connection for this long. If it does,
+// its node is busy or paused, and gets the longer patience, which doubles with each node.
+constexpr Duration kDialPatience = 100ms;
+constexpr Duration kSeedPatience = 2s;
+constexpr Duration kRefreshPatience = 250ms;
 constexpr Duration kRefreshLimit = 1s;
 constexpr Duration kRefreshSpacing = 10ms;
-// How long one node may be silent before the next is asked too.
-constexpr Duration kAskStagger = 100ms;
+
+// A follower's call stands this long at its node, and following lasts as long after it was wanted.
+constexpr Duration kFollowHold = 1s;
+// Between calls that brought nothing, to a node that is failing or is too old to hold them.
+constexpr Duration kFollowSpacing = 250ms;
+constexpr Duration kNewsPeriod = 150ms;
 
 // Long, because a runtime that nobody drives may leave a probe half done.
 constexpr Duration kProbeLimit = 10s;
+// Not one byte for this long is more than lateness, and needs no budget.
+constexpr Duration kDeadSilence = 3s;
 constexpr Duration kRecheckPeriod = 500ms;
 constexpr Duration kComplaintPeriod = 400ms;
 
@@ -46,14 +62,33 @@ Client::Client(Runtime& runtime, std::shared_ptr<ClusterView> view, ClientOption
       staging_room_(kStagingMessages * options_.message_bytes) {}
 
 Task<Status> Client::Connect() {
-  const MonotonicTime deadline = Now() + std::min(options_.timeout, kConnectLimit);
   std::vector<std::string> seeds = view_->seeds();
   std::ranges::sort(seeds, {},
                     [&](const std::string& seed) { return Checksum(seed, order_seed_); });
-  // However many there are, each gets its turn in the first half of the time.
-  const Duration stagger = std::min(kAskStagger, (deadline - Now()) / (2 * std::ssize(seeds) + 1));
+  // A process that connects again and again keeps to one connection.
+  const std::vector<NodeId> contacts = connected_ ? Contacts() : std::vector<NodeId>();
+  if (!contacts.empty()) seeds.insert(seeds.begin(), view_->map()->Find(contacts[0])->address());
+  const Retry dialling(*this, std::min(options_.timeout, kDialLimit));
+  const Retry waiting(*this, std::min(options_.timeout, kConnectLimit));
+  const auto deadline = [&] {
+    const auto reached = [&](const auto& seed) { return caller_.StandingWith(seed).reached; };
+    return (std::ranges::any_of(seeds, reached) ? waiting : dialling).deadline();
+  };
+  const Duration patience = std::min(kSeedPatience, options_.timeout / 4);
   for (Retry retry(*this, std::min(options_.timeout, kRefusalLimit));; co_await retry.Pause()) {
-    const Status status = co_await AskInTurn(seeds, 0, stagger, deadline);
+    Status status = Error(Code::kUnavailable, "{} did not answer in time", fmt::join(seeds, ", "));
+    std::string answered;
+    Scope asking;
+    asking.Spawn(Into(AskInTurn(seeds, 0, patience, kNever, &answered), status));
+    while (!co_await asking.Join(deadline()) && Now() < deadline()) {
+    }
+    asking.Cancel();
+    if (status.ok() && !std::exchange(connected_, true)) {
+      seed_ = answered;
+      for (const std::string& seed : seeds) {
+        if (seed != seed_) caller_.HangUp(seed, Channel::kControl);
+      }
+    }
     if (status.code() != Code::kUnavailable) co_return status;
     if (retry.expired()) {
       co_return Error(Code::kUnavailable,
@@ -61,6 +96,14 @@ Task<Status> Client::Connect() {
                       status.message());
     }
   }
+}
+
+void Client::LeaveSeed() {
+  if (seed_.empty()) return;
+  const std::string seed = std::exchange(seed_, {});
+  const std::vector<NodeId> contacts = Contacts();
+  if (contacts.empty() || view_->map()->Find(contacts.front())->address() != seed)
+    caller_.HangUp(seed, Channel::kControl);
 }
 
 Task<Status> Client::RefreshMap() {
@@ -78,6 +121,25 @@ void Client::NoteMapVersion(std::uint64_t version) {
   if (!refresh_ && version > view_->map()->version()) StartRefresh();
 }
 
+bool Client::FollowMap() {
+  const MonotonicTime wanted_until = std::exchange(follow_until_, Now() + kFollowHold);
+  for (std::size_t place = 0; place < followed_.size(); ++place) {
+    if (followed_.at(place)) continue;
+    followed_.at(place).emplace();
+    Spawn(RunFollower(place));
+  }
+  return follows_well_ && Now() < wanted_until;
+}
+
+Task<> Client::AwaitNews() {
+  FollowMap();
+  co_await news_.Wait(Now() + kNewsPeriod);
+}
+
+Task<> Client::AwaitNewerMap(std::uint64_t version) {
+  while (view_->map()->version() <= version) co_await AwaitNews();
+}
+
 void Client::NotePosition(Version position) {
   if (position < position_) return;
   position_ = position;
@@ -90,27 +152,48 @@ Task<Version> Client::RecentPosition() {
   co_return position_;
 }
 
-std::vector<NodeId> Client::Contacts() const { return ContactsIn(*view_->routes()); }
-
-std::vector<NodeId> Client::ContactsIn(const ClusterView::Routes& routes) const {
-  std::vector<std::tuple<bool, std::uint64_t, NodeId>> ranked;
-  for (const ClusterMap::Node& node : routes.map->nodes()) {
+std::vector<NodeId> Client::Contacts() const {
+  const auto routes = view_->routes();
+  std::vector<std::tuple<bool, bool, std::uint64_t, NodeId>> ranked;
+  for (const ClusterMap::Node& node : routes->map->nodes()) {
     if (!IsRunning(node)) continue;
     const NodeId id{node.id()};
-    ranked.emplace_back(routes.suspects.contains(id), Checksum(node.address(), order_seed_), id);
+    ranked.emplace_back(routes->suspects.contains(id), node.address() != seed_,
+                        Checksum(node.address(), order_seed_), id);
   }
   std::ranges::sort(ranked);
   std::vector<NodeId> nodes;
-  for (const auto& [suspect, rank, id] : ranked) nodes.push_back(id);
+  for (const auto& [suspect, other, rank, id] : ranked) nodes.push_back(id);
   return nodes;
 }
 
 Task<bool> Client::Probe(NodeId node, Duration patience) {
   const Future<bool> probe = StartProbe(node);
-  const bool alive = co_await probe.Wait(Now() + patience) && probe.value();
-  if (!alive) view_->SetSuspect(node, true);
+  const MonotonicTime began = Now();
   // A node that was expelled for being slow still answers, but is not worth waiting for.
-  co_return alive && (IsRunning(*view_->map()->Find(node)) || Sabotaged("wait-for-expelled"));
+  const auto is_member = [&] {
+    const auto map = view_->map();
+    const ClusterMap::Node* listed = map->Find(node);
+    return listed != nullptr && (IsRunning(*listed) || Sabotaged("wait-for-expelled"));
+  };
+  const bool was_member = is_member();
+  for (const Retry wait(*this, patience); !probe.ready() && !wait.expired();) {
+    if (was_member && !is_member()) co_return false;
+    co_await news_.Wait(wait.deadline());
+  }
+  if (!is_member()) co_return false;
+  if (probe.ready()) co_return probe.value();
+  const auto map = view_->map();
+  co_return caller_.HeardAt(map->Find(node)->address()) >= began || !GivesUpOn(*map->Find(node));
+}
+
+bool Client::GivesUpOn(const ClusterMap::Node& silent) {
+  const NodeId node{silent.id()};
+  if (view_->routes()->suspects.contains(node)) return true;
+  const MonotonicTime since = std::max(probes_.at(node).began, caller_.HeardAt(silent.address()));
+  if (Now() < since + kDeadSilence && !view_->budget().TrySpend(node, Now())) return false;
+  view_->SetSuspect(node, true);
+  return true;
 }
 
 void Client::RecheckSuspects(const ClusterView::Routes& routes) {
@@ -123,52 +206,74 @@ void Client::RecheckSuspects(const ClusterView::Routes& routes) {
 }
 
 Task<Status> Client::AskForMap(std::string address, std::uint64_t known_version,
-                               MonotonicTime deadline, bool* sent) {
+                               MonotonicTime deadline, Duration hold) {
   pb::MapRequest request;
   request.set_known_version(known_version);
-  UPWELL_CO_LET(reply, co_await caller_.Call<MapMethod>(address, request, deadline, {}, sent));
+  request.set_wait_ms(hold / 1ms);
+  const Channel channel = caller_.StandingWith(address).open.value_or(Channel::kControl);
+  UPWELL_CO_LET(
+      reply, co_await caller_.Call<MapMethod>(address, request, deadline, {}, nullptr, 0, channel));
   if (reply.message.has_map()) {
     UPWELL_CO_LET(map, ClusterMap::Decode(std::move(*reply.message.mutable_map())));
     UPWELL_CO_TRY(view_->Offer(std::move(map)));
+    news_.NotifyAll();
   }
   NotePosition(Version{reply.message.position()});
   co_return Status();
 }
 
 Task<Status> Client::AskInTurn(std::vector<std::string> addresses, std::uint64_t known_version,
-                               Duration stagger, MonotonicTime deadline) {
+                               Duration patience, MonotonicTime deadline, std::string* answered) {
   Status outcome(Code::kUnavailable, "no node answered");
-  std::size_t pending = 0;
   Signal ended;
+  std::set<std::string> pending;
   const auto ask = [&](std::string address) -> Task<> {
-    Status status = co_await AskForMap(std::move(address), known_version, deadline);
+    Status status = co_await AskForMap(address, known_version, deadline);
+    if (status.ok() && answered != nullptr) *answered = address;
     // An answer, even a refusal, says more than another node's silence.
     if (status.ok() || outcome.code() == Code::kUnavailable) outcome = std::move(status);
-    --pending;
+    pending.erase(address);
     ended.NotifyAll();
   };
+  // However many machines are dead, each gets its turn in the first half of the time.
+  const Duration dial_patience = std::min(
+      kDialPatience, std::min(kDialLimit, options_.timeout) / (2 * std::ssize(addresses) + 1));
   Scope asking;
-  for (std::string& address : addresses) {
-    ++pending;
-    asking.Spawn(ask(std::move(address)));
-    co_await ended.Wait(Now() + stagger);
+  for (const std::string& address : addresses) {
+    if (!pending.insert(address).second) continue;
+    asking.Spawn(ask(address));
+    const auto waits = [&] { return !outcome.ok() && pending.contains(address); };
+    const Retry dialling(*this, dial_patience);
+    const Retry queued(*this, patience);
+    while (waits() && !dialling.expired()) co_await ended.Wait(dialling.deadline());
+    if (waits() && caller_.StandingWith(address).reached) {
+      while (waits() && !queued.expired()) co_await ended.Wait(queued.deadline());
+      patience *= 2;
+    }
     if (outcome.ok() || Now() >= deadline) break;
   }
-  while (!outcome.ok() && pending > 0) co_await ended.Wait();
+  while (!outcome.ok() && !pending.empty()) co_await ended.Wait();
   co_return outcome;
 }
 
-// A node that is cut off from the others answers with an old map, so rounds start at different
-// nodes. Each new node costs a connection, so they start at contact 0, 1, 0, 2, 0, 1, 0, 3...
-std::vector<std::string> Client::MapSources() {
+// Nodes that need no handshake come first, and take turns, since one that is cut off from the
+// others answers with an old map. Those that have left a call unanswered come after the rest.
+std::vector<std::string> Client::MapSources(std::size_t turn) const {
   const auto routes = view_->routes();
   std::vector<std::string> sources;
-  for (const NodeId node : ContactsIn(*routes))
-    sources.push_back(routes->map->Find(node)->address());
-  if (!sources.empty()) {
-    const std::ptrdiff_t first = std::countr_zero(++rounds_) % std::ssize(sources);
-    std::ranges::rotate(sources, sources.begin() + first);
+  std::vector<std::string> unopened;
+  std::vector<std::string> doubtful;
+  for (const NodeId node : Contacts()) {
+    const std::string& address = routes->map->Find(node)->address();
+    const Caller::Standing standing = caller_.StandingWith(address);
+    const bool owes = standing.open ? standing.owes_answer : standing.reached;
+    const bool doubted = owes || routes->suspects.contains(node);
+    (doubted ? doubtful : standing.open ? sources : unopened).push_back(address);
   }
+  if (!sources.empty())
+    std::ranges::rotate(sources, std::next(sources.begin(), std::ptrdiff_t(turn % sources.size())));
+  sources.insert(sources.end(), unopened.begin(), unopened.end());
+  sources.insert(sources.end(), doubtful.begin(), doubtful.end());
   for (const ClusterMap::Node& node : routes->map->nodes()) {
     if (!IsRunning(node)) sources.push_back(node.address());
   }
@@ -182,50 +287,89 @@ Task<> Client::RunRefresh(Future<Status> outcome) {
   // Even when this is in the past, it lets the operation that wanted the map go first.
   co_await SleepUntil(std::max(next_refresh_, Now()));
   next_refresh_ = Now() + kRefreshSpacing;
-  outcome.Set(co_await AskInTurn(MapSources(), view_->map()->version(), kAskStagger,
-                                 Now() + kRefreshLimit));
+  outcome.Set(co_await AskInTurn(MapSources(rounds_++), view_->map()->version(), kRefreshPatience,
+                                 Now() + kRefreshLimit, nullptr));
   refresh_.reset();
+}
+
+// The two keep to different machines, so that no one failure delays the news.
+Task<> Client::RunFollower(std::size_t place) {
+  std::set<std::string> failed;
+  while (Now() < follow_until_) {
+    const auto map = view_->map();
+    const auto machine_of = [&](const std::string& address) {
+      const auto node = std::ranges::find(map->nodes(), address, &ClusterMap::Node::address);
+      return node != map->nodes().end() ? node->machine() : address;
+    };
+    const std::string other = followed_.at(1 - place).value_or("");
+    const std::vector<std::string> sources = MapSources(0);
+    const std::string other_machine = machine_of(other);
+    const bool one_machine = std::ranges::all_of(
+        map->nodes(), [&](const auto& node) { return node.machine() == other_machine; });
+    const auto source = std::ranges::find_if(sources, [&](const std::string& address) {
+      return address != other && !failed.contains(address) &&
+             (one_machine || other.empty() || machine_of(address) != other_machine);
+    });
+    const MonotonicTime asked = Now();
+    if (source == sources.end()) {
+      failed.clear();
+      followed_.at(place) = "";
+    } else {
+      followed_.at(place) = *source;
+      follows_well_ =
+          (co_await AskForMap(*source, map->version(), asked + 3 * kFollowHold, kFollowHold)).ok();
+      if (!follows_well_) failed.insert(*source);
+    }
+    if (view_->map() == map) co_await SleepUntil(asked + kFollowSpacing);
+  }
+  followed_.at(place).reset();
 }
 
 Future<bool> Client::StartProbe(NodeId node) {
   const auto [probe, is_new] = probes_.try_emplace(node);
-  if (is_new) Spawn(RunProbe(node, probe->second));
-  return probe->second;
+  if (is_new) Spawn(RunProbe(node));
+  return probe->second.alive;
 }
 
 // The committer takes a node out if enough of its clients keep saying that they cannot reach it.
 void Client::Complain(const ClusterMap::Node& silent) {
-  view_->SetSuspect(NodeId{silent.id()}, true);
-  std::vector<NodeId> others = Contacts();
-  if (std::erase(others, NodeId{silent.id()}) == 0 || others.empty()) return;
+  std::vector<std::string> others = MapSources(0);
+  if (std::erase(others, silent.address()) == 0 || others.empty() || !IsRunning(silent)) return;
   pb::Complaint complaint;
   complaint.set_member(silent.member());
-  StartRefresh();
-  caller_.Tell<ComplainMethod>(view_->map()->Find(others.front())->address(), complaint);
+  const std::string& listener = others.front();
+  caller_.Tell<ComplainMethod>(listener, complaint,
+                               caller_.StandingWith(listener).open.value_or(Channel::kControl));
 }
 
-Task<> Client::RunProbe(NodeId node, Future<bool> outcome) {
+// The question goes by a connection that is open already, so any byte that arrives shows that it is
+// only queuing.
+Task<> Client::RunProbe(NodeId node) {
   const auto map = view_->map();
   const ClusterMap::Node* listed = map->Find(node);
   bool alive = false;
   if (listed != nullptr) {
+    const std::string& address = listed->address();
+    const bool was_open = caller_.StandingWith(address).open.has_value();
+    const bool lightly = Sabotaged("complain-lightly");
+    const MonotonicTime began = Now();
     Status asked;
-    bool sent = false;
     Scope asking;
-    asking.Spawn(
-        Into(AskForMap(listed->address(), map->version(), Now() + kProbeLimit, &sent), asked));
-    while (!co_await asking.Join(Now() + kComplaintPeriod)) {
+    asking.Spawn(Into(AskForMap(address, map->version(), began + kProbeLimit), asked));
+    for (Duration absence = runtime_.Absence(); !co_await asking.Join(Now() + kComplaintPeriod);) {
       // If this process is starved, no node seems to answer in time.
-      if (Sabotaged("complain-lightly") || ((co_await RefreshMap()).ok() && asking.size() > 0))
-        Complain(*listed);
+      const bool starved = std::exchange(absence, runtime_.Absence()) != runtime_.Absence();
+      if (!lightly && (starved || caller_.HeardAt(address) > Now() - kComplaintPeriod)) continue;
+      GivesUpOn(*listed);
+      Complain(*listed);
     }
     alive = asked.ok();
     // An old connection that turns out to be closed proves nothing, and nor does a refused call.
-    if (!sent || (!alive && Sabotaged("complain-lightly"))) Complain(*listed);
+    if (!alive && (lightly || (!was_open && caller_.HeardAt(address) < began))) Complain(*listed);
   }
-  if (alive) view_->SetSuspect(node, false);
-  outcome.Set(alive);
-  probes_.erase(node);
+  view_->SetSuspect(node, !alive);
+  probes_.extract(node).mapped().alive.Set(alive);
+  news_.NotifyAll();
 }
 
 }  // namespace upwell

@@ -4,6 +4,7 @@
 // snapshots.h and admin.h. All may be cancelled, and give up after `timeout` without progress.
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <optional>
@@ -27,6 +28,8 @@ struct ClientOptions {
   // Large reads and writes are cut into messages of about this size.
   std::int64_t message_bytes = 2 * kMiB;
   std::string name;  // See `Origin::client`.
+  // The batch job, if any, under which it tells the nodes of its waits. Without it, it tells none.
+  std::optional<std::string> job = {};
   Priority priority = Priority::kNormal;
   int max_streams = 1;  // See `CallerOptions`. One also says that there is only one core.
 
@@ -39,34 +42,44 @@ class Client {
  public:
   Client(Runtime& runtime, std::shared_ptr<ClusterView> view, ClientOptions options = {});
 
-  // Fetches a whole map from a seed. Fails within a few seconds if none answers, and with
-  // kOtherCluster if the view is another cluster's. Operations work without it, but take `timeout`
-  // to fail.
+  // Fetches a whole map from a seed. Fails within a few seconds if no seed's machine answers, but
+  // waits its turn at one that does. Fails with kOtherCluster if the view is another cluster's.
+  // Operations work without it, but take `timeout` to fail.
   Task<Status> Connect();
+  // The seed also answers the first question, which saves a handshake. Call this after that, so
+  // that the seeds do not keep a connection from every process.
+  void LeaveSeed();
 
   Runtime& runtime() { return runtime_; }
   Caller& caller() { return caller_; }
+  Sentries& sentries() { return sentries_; }
   Sessions& sessions() { return sessions_; }
   ClusterView& view() { return *view_; }
   const ClientOptions& options() const { return options_; }
   // Bounds the cells that all of this client's writes have copied out for sending.
   Semaphore& staging_room() { return staging_room_; }
 
-  // Whether the nodes last said that many clients write at once. A new client takes that for
-  // granted.
-  bool crowded() const { return crowded_; }
-  void NoteCrowded(bool crowded) { crowded_ = crowded; }
+  // Whether small writes go by a combiner. Only tests turn that off, since all their writes are
+  // small.
+  bool combines() const { return combines_; }
+  void SetCombines(bool combines) { combines_ = combines; }
 
   // Runs `task` until it ends, or this client does.
   void Spawn(Task<> task) { background_.Spawn(std::move(task)); }
 
-  // Asks some nodes for their map, and gives the first answer's status. Callers share one round,
+  // Asks a node for its map, on a connection that is open if there is one. Callers share one round,
   // which takes a second at most.
   Task<Status> RefreshMap();
   // The same, without waiting for it.
   void StartRefresh();
   // Call with the version that came with an answer.
   void NoteMapVersion(std::uint64_t version);
+  // For the next moments, has two nodes send each new map as soon as they have it. Gives whether
+  // they were doing so already.
+  bool FollowMap();
+  // Follows the map until that or a node's standing may have changed, or for a short while.
+  Task<> AwaitNews();
+  Task<> AwaitNewerMap(std::uint64_t version);
 
   // Call with a log position that a node has just reported.
   void NotePosition(Version position);
@@ -77,37 +90,53 @@ class Client {
   // of its own, so that clients spread over the nodes and each keeps to a few.
   std::vector<NodeId> Contacts() const;
 
-  // Whether the node answers a trivial call within `patience`, and is still a member. Updates the
-  // view's suspects.
+  // Whether the node is still a member, and worth waiting for. It is not if it refuses a trivial
+  // call, or sends no byte within `patience` and the budget allows another to be tried. It is then
+  // a suspect until it answers.
   Task<bool> Probe(NodeId node, Duration patience);
   // The same, without waiting for it.
   Future<bool> StartProbe(NodeId node);
+  // The cluster hears of it if the node stays silent.
+  void ReportSilent(const ClusterMap::Node& node) { StartProbe(NodeId{node.id()}); }
   // Gives each suspect a chance to clear itself, now and then, without waiting for it.
   void RecheckSuspects(const ClusterView::Routes& routes);
 
  private:
+  struct Probing {
+    Future<bool> alive;
+    MonotonicTime began = Now();
+  };
+
   Task<Status> AskForMap(std::string address, std::uint64_t known_version, MonotonicTime deadline,
-                         bool* sent = nullptr);
+                         Duration hold = {});
   Task<Status> AskInTurn(std::vector<std::string> addresses, std::uint64_t known_version,
-                         Duration stagger, MonotonicTime deadline);
-  std::vector<NodeId> ContactsIn(const ClusterView::Routes& routes) const;
-  std::vector<std::string> MapSources();
+                         Duration patience, MonotonicTime deadline, std::string* answered);
+  std::vector<std::string> MapSources(std::size_t turn) const;
   Task<> RunRefresh(Future<Status> outcome);
+  Task<> RunFollower(std::size_t place);
+  bool GivesUpOn(const ClusterMap::Node& silent);
   void Complain(const ClusterMap::Node& silent);
-  Task<> RunProbe(NodeId node, Future<bool> outcome);
+  Task<> RunProbe(NodeId node);
 
   Runtime& runtime_;
   const std::shared_ptr<ClusterView> view_;
   const ClientOptions options_;
   const std::uint64_t order_seed_;
   Caller caller_;
-  Sessions sessions_{runtime_, caller_, *view_};
+  Sentries sentries_{caller_, *view_, order_seed_};
+  Sessions sessions_{runtime_, caller_, *view_, sentries_};
   Semaphore staging_room_;
   std::optional<Future<Status>> refresh_;  // The round that is under way.
   std::uint64_t rounds_ = 0;
-  bool crowded_ = true;
+  bool connected_ = false;
+  std::string seed_;  // Until it is left.
+  MonotonicTime follow_until_ = MonotonicTime::min();
+  std::array<std::optional<std::string>, 2> followed_;  // The address of each follower that runs.
+  bool follows_well_ = false;                           // The last of their calls succeeded.
+  Signal news_;
+  bool combines_ = true;
   MonotonicTime next_refresh_ = MonotonicTime::min();
-  std::map<NodeId, Future<bool>> probes_;  // Those that are under way.
+  std::map<NodeId, Probing> probes_;  // Those that are under way.
   MonotonicTime next_recheck_ = MonotonicTime::min();
   Version position_{};
   MonotonicTime position_stale_at_ = MonotonicTime::min();

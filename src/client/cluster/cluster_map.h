@@ -33,6 +33,7 @@ class ClusterMap {
   std::uint64_t cluster_id() const { return message_.cluster_id(); }
   std::uint64_t life() const { return message_.life(); }
   std::uint32_t era() const { return message_.era(); }
+  bool one_machine() const { return message_.one_machine(); }
   Level level() const { return static_cast<Level>(message_.level()); }
   const auto& nodes() const { return message_.nodes(); }
   // Those that are neither down nor draining, by id.

@@ -13,7 +13,7 @@
 #include "client/cluster/guarded.h"
 #include "client/cluster/holders.h"
 #include "client/cluster/known_array.h"
-#include "client/cluster/node_clocks.h"
+#include "client/cluster/retry_budget.h"
 
 namespace upwell {
 
@@ -55,10 +55,8 @@ class ClusterView {
 
   // How many are under way.
   std::atomic<int>& large_reads() { return large_reads_; }
-  std::atomic<int>& writes() { return writes_; }
-  std::atomic<int>& most_writes() { return most_writes_; }  // That ever were at once.
-  NodeClocks& clocks() { return clocks_; }
   Holders& holders() { return holders_; }
+  RetryBudget& budget() { return budget_; }
 
  private:
   struct State {
@@ -72,10 +70,8 @@ class ClusterView {
   const std::vector<std::string> seeds_;
   Guarded<State> state_;
   std::atomic<int> large_reads_ = 0;
-  std::atomic<int> writes_ = 0;
-  std::atomic<int> most_writes_ = 0;
-  NodeClocks clocks_;
   Holders holders_;
+  RetryBudget budget_;
 };
 
 }  // namespace upwell

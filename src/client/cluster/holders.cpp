@@ -3,6 +3,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <cmath>
+#include <numbers>
 
 #include "base/bytes.h"
 
@@ -15,44 +17,71 @@ constexpr Duration kAdviceLasts = 10s;
 constexpr Duration kCrowdReturnsWithin = 10min;
 constexpr std::uint32_t kStepsAdvised = 4;
 constexpr std::size_t kMaxAdvisedTiles = 16'384;
+// Of one reader. Readers compare the newest step with some older ones, and each of those has a
+// crowd.
+constexpr std::size_t kMaxCrowds = 32;
+constexpr std::uint32_t kPatchTiles = 2;  // Along each side.
 constexpr std::size_t kHoldersTried = 4;
 
 constexpr int kLateWaits = 4;  // Times the usual.
 // Less than this is what any machine's scheduler, or a new connection, may cost.
 constexpr Duration kLeastPatience = 25ms;
 constexpr int kWaitMemory = 16;  // In answers.
-// Hedges may add this much to the requests. A reader that is stuck earns none, so time does too.
-constexpr double kHedgesPerAnswer = 0.03;
-constexpr double kMostSavedHedges = 16;
-constexpr Duration kFreeHedgePeriod = 5s;
 constexpr Duration kFirstPenalty = 250ms;
 constexpr Duration kLongestPenalty = 4s;
-
-// Stands for all the tiles of the chunk's step.
-ChunkKey WholeStep(ChunkKey chunk) {
-  chunk.tile.fill(UINT32_MAX);
-  return chunk;
-}
 
 // The same in every process. The step is left out, so that a sweep keeps its holder.
 std::uint64_t HashOfTile(const ChunkKey& chunk, std::uint64_t seed) {
   return Checksum(std::as_bytes(std::span(chunk.tile)), Raw(chunk.array) + seed);
 }
 
-NodeId HolderAt(const ClusterMap& map, std::span<const NodeId> members, ChunkKey chunk,
+// From 0 to 1. Neighbours lie far apart, so any region's tiles are dealt out evenly, as no hash
+// would do. Readers often want several variables of one region, so tiles that differ only in their
+// first dimension begin at the half, then at the quarters, and so on.
+double StartOf(const Layout& layout, ChunkKey chunk) {
+  constexpr std::array<double, kMaxRank> kPrimes{3, 2, 5, 7, 11, 13, 17, 19};
+  double start = std::numbers::phi * static_cast<double>(Raw(chunk.array) % 1024);
+  for (double part = 0.5; chunk.tile[0] != 0; chunk.tile[0] /= 2, part /= 2)
+    start += chunk.tile[0] % 2 * part;
+  for (int dim = 1; dim < layout.rank - 1; ++dim)
+    start += chunk.tile[dim] * std::sqrt(kPrimes[layout.rank - 2 - dim]);
+  return start - std::floor(start);
+}
+
+NodeId HolderAt(const ClusterMap& map, std::span<const NodeId> members, double start,
                 std::size_t place) {
   if (place < members.size()) return members[place];
+  const auto is_member = [&](NodeId node) { return std::ranges::count(members, node) != 0; };
+  const auto at = [place](std::span<const NodeId> nodes, double from) {
+    return nodes[(static_cast<std::size_t>(from * nodes.size()) + place) % nodes.size()];
+  };
   std::vector<NodeId> others(map.up_nodes().begin(), map.up_nodes().end());
-  std::erase_if(others, [&](NodeId node) { return std::ranges::count(members, node) != 0; });
-  if (others.empty()) return members[place % members.size()];
-  // Readers often want several variables of one region, so tiles that differ only in their first
-  // dimension begin far apart: at the half of the nodes, then at the quarters, and so on.
-  for (std::size_t part = others.size() / 2; chunk.tile[0] != 0; chunk.tile[0] /= 2, part /= 2)
-    place += chunk.tile[0] % 2 * part;
-  return others[(HashOfTile(chunk, 0) % others.size() + place) % others.size()];
+  if (std::erase_if(others, is_member); others.empty()) return members[place % members.size()];
+  // So a tile keeps its helpers from one step's shard to the next, unless they are members there.
+  const NodeId usual = at(map.up_nodes(), start);
+  return is_member(usual) ? at(others, start * 1000) : usual;
 }
 
 }  // namespace
+
+ChunkKey Holders::PatchOf(const Layout& layout, ChunkKey chunk) {
+  for (int dim = std::max(layout.rank - 3, 1); dim < layout.rank - 1; ++dim)
+    chunk.tile[dim] /= kPatchTiles;
+  return chunk;
+}
+
+// The advice may have come with a guess, which is a step ahead of its reader.
+bool Holders::Advice::Covers(std::uint32_t wanted, MonotonicTime now) const {
+  if (wanted > step) return wanted - step <= kStepsAdvised && now - when < kCrowdReturnsWithin;
+  return step - wanted <= 1 && now - when < kAdviceLasts;
+}
+
+bool Holders::State::IsCrowded(const ChunkKey& chunk, ReaderId reader, MonotonicTime now) const {
+  const auto found = crowds.find(reader);
+  return found != crowds.end() && std::ranges::any_of(found->second, [&](const Advice& crowd) {
+           return crowd.Covers(chunk.step, now);
+         });
+}
 
 std::uint32_t Holders::State::WidthFor(const Layout& layout, ChunkKey chunk,
                                        MonotonicTime now) const {
@@ -60,19 +89,13 @@ std::uint32_t Holders::State::WidthFor(const Layout& layout, ChunkKey chunk,
   const auto found = advice.find(chunk);
   if (found == advice.end()) return 0;
   const Advice& last = found->second;
-  // The advice may have come with a guess, which is a step ahead of its reader.
-  const bool same_shard =
-      step == last.step || step + 1 == last.step || layout.shard_strides[layout.order_dim] == 0;
-  const bool follows = step > last.step && step - last.step <= kStepsAdvised;
-  const bool holds = (same_shard && now - last.when < kAdviceLasts) ||
-                     (follows && now - last.when < kCrowdReturnsWithin);
-  return holds ? last.width : 0;
+  const bool one_shard = layout.shard_strides[layout.order_dim] == 0;
+  return last.Covers(step, now) || (one_shard && now - last.when < kAdviceLasts) ? last.width : 0;
 }
 
 double Holders::State::ShedBy(NodeId node, MonotonicTime now) const {
   const auto known = nodes.find(node);
-  return known != nodes.end() && now < known->second.answered + kAdviceLasts ? known->second.shed
-                                                                             : 0;
+  return known != nodes.end() && now < known->second.shed_until ? known->second.shed : 0;
 }
 
 std::optional<Holders::Choice> Holders::Choose(const ClusterMap& map,
@@ -89,7 +112,7 @@ std::optional<Holders::Choice> Holders::Choose(const ClusterMap& map,
   if (members.empty()) return std::nullopt;
   return state_.With([&](const State& state) -> std::optional<Choice> {
     Choice choice;
-    const bool crowded = state.WidthFor(layout, WholeStep(chunk), now) != 0;
+    const bool crowded = first && state.IsCrowded(chunk, reader, now);
     const std::uint32_t advised =
         wants_lease && !crowded ? 0
                                 : std::max(state.WidthFor(layout, chunk, now), crowded ? 1U : 0U);
@@ -103,20 +126,23 @@ std::optional<Holders::Choice> Holders::Choose(const ClusterMap& map,
     const auto own = static_cast<std::size_t>(width > 1 ? lot(Raw(reader)) * width : 0);
     const auto stride =
         1 + static_cast<std::size_t>(width > 2 ? lot(~Raw(reader)) * (width - 1) : 0);
+    const double start = StartOf(layout, crowded ? PatchOf(layout, chunk) : chunk);
     const auto holder = [&](std::size_t tries) {
       const std::size_t place = tries < width ? (own + tries * stride) % width : tries;
-      return HolderAt(map, members, chunk, place + (crowded ? members.size() : 0));
+      return HolderAt(map, members, start, place + (crowded ? members.size() : 0));
+    };
+    const auto shed = [&](std::size_t tries) {
+      return avoided.contains(holder(tries)) ? 1 : state.ShedBy(holder(tries), now);
     };
     // A tile that has one holder gives up whole steps, so that no chunk is needed on two nodes.
-    const bool sheds =
-        advised != 0 && lot(width > 1 || crowded ? Raw(reader) + 1 : chunk.step) <
-                            state.ShedBy(holder(0), now) - state.ShedBy(holder(1), now);
-    for (std::size_t tries = 0; tries < (advised == 0 ? members.size() : kHoldersTried); ++tries) {
-      choice.node = holder(sheds && tries < 2 ? 1 - tries : tries);
+    // One that has few readers stays, since nobody would share the copies.
+    const bool sheds = advised != 0 &&
+                       lot(width > 1 || crowded ? Raw(reader) + 1 : chunk.step) < shed(0) - shed(1);
+    for (std::size_t tries = sheds ? 1 : 0; tries < (advised == 0 ? members.size() : kHoldersTried);
+         ++tries) {
+      choice.node = holder(tries);
       choice.detour = choice.node != members.front();
-      const auto known = state.nodes.find(choice.node);
-      const bool late = known != state.nodes.end() && now < known->second.late_until;
-      if (!late && !avoided.contains(choice.node)) return choice;
+      if (shed(tries) < 1) return choice;
     }
     return std::nullopt;
   });
@@ -124,31 +150,50 @@ std::optional<Holders::Choice> Holders::Choose(const ClusterMap& map,
 
 // Holders differ a little in their advice, and each change moves readers, so the widest lasts.
 void Holders::NoteAdvice(const Layout& layout, const ChunkKey& chunk, const pb::Spread& advice,
-                         MonotonicTime now) {
+                         ReaderId reader, MonotonicTime now) {
   has_advice_ = true;
   state_.With([&](State& state) {
     if (state.advice.size() >= kMaxAdvisedTiles) state.advice.clear();
-    const auto note = [&](ChunkKey key, std::uint32_t width) {
-      const std::uint32_t old = state.WidthFor(layout, key, now);
-      const std::uint32_t step = std::exchange(key.step, 0);
-      if (width >= old - old / 4) state.advice[key] = {std::max(width, old), step, now};
-    };
-    note(chunk, advice.width());
-    if (advice.crowded()) note(WholeStep(chunk), 1);
+    const std::uint32_t old = state.WidthFor(layout, chunk, now);
+    if (advice.width() >= old - old / 4)
+      state.advice[{chunk.array, 0, chunk.tile}] = {std::max(advice.width(), old), chunk.step, now};
+    if (!advice.crowded()) return;
+    if (state.crowds.size() >= kMaxAdvisedTiles) state.crowds.clear();
+    std::vector<Advice>& crowds = state.crowds[reader];
+    std::erase_if(crowds, [&](const Advice& crowd) { return crowd.step == chunk.step; });
+    if (crowds.size() == kMaxCrowds) crowds.erase(crowds.begin());
+    crowds.push_back({1, chunk.step, now});
   });
 }
 
-void Holders::NoteAnswer(NodeId id, double shed, Duration waited, MonotonicTime now) {
+bool Holders::NoteAnswer(NodeId id, double shed, Duration waited, bool from_archive,
+                         MonotonicTime now) {
+  const bool timely = waited < Patience();
   state_.With([&](State& state) {
     // One slow node must not pass for the usual.
     const Duration most = std::max(kLeastPatience, 2 * state.usual_wait);
     state.answers = std::min(state.answers + 1, kWaitMemory);
     state.usual_wait += (std::min(waited, most) - state.usual_wait) / state.answers;
-    state.hedges = std::min(state.hedges + kHedgesPerAnswer, kMostSavedHedges);
     Node& node = state.nodes[id];
-    node.shed = shed;
+    node.late = !timely && !from_archive && node.answered != MonotonicTime::min();
     node.answered = now;
+    if (state.ShedBy(id, now) >= 1) return;
+    node.shed = shed;
+    node.shed_until = now + kAdviceLasts;
   });
+  return timely;
+}
+
+bool Holders::WasLate(NodeId id, MonotonicTime now) const {
+  return state_.With([&](const State& state) {
+    const auto known = state.nodes.find(id);
+    return known != state.nodes.end() && known->second.late &&
+           now < known->second.answered + kAdviceLasts;
+  });
+}
+
+bool Holders::IsBehind(NodeId id, MonotonicTime now) const {
+  return state_.With([&](const State& state) { return state.ShedBy(id, now) > 0; });
 }
 
 Duration Holders::Patience() const {
@@ -156,30 +201,22 @@ Duration Holders::Patience() const {
       [](const State& state) { return std::max(kLeastPatience, kLateWaits * state.usual_wait); });
 }
 
-bool Holders::TryHedge(MonotonicTime now) {
-  return state_.With([&](State& state) {
-    if (state.hedges >= 1) {
-      --state.hedges;
-    } else if (now >= state.next_free_hedge) {
-      state.next_free_hedge = now + kFreeHedgePeriod;
-    } else {
-      return false;
-    }
-    return true;
-  });
+bool Holders::has_answers() const {
+  return state_.With([](const State& state) { return state.answers > 0; });
 }
 
-bool Holders::NoteLate(NodeId id, MonotonicTime now) {
+bool Holders::NoteOvertaken(NodeId id, MonotonicTime now) {
   return state_.With([&](State& state) {
     Node& node = state.nodes[id];
+    node.late = true;
     // Then it is that request which is slow, as for a load. To send all of a busy process's readers
     // to the other members, whose memory is cold, would make those late in turn.
-    if (node.answered > now - kLeastPatience) return false;
-    state.hedges = std::min(state.hedges + 1, kMostSavedHedges);
-    if (now < node.late_until) return false;
-    const bool again = node.late_until > now - kLongestPenalty;
+    if (node.answered > now - kLeastPatience || state.ShedBy(id, now) >= 1) return false;
+    const bool again = node.overtaken > now - node.penalty - kLongestPenalty;
     node.penalty = again ? std::min(2 * node.penalty, kLongestPenalty) : kFirstPenalty;
-    node.late_until = now + node.penalty;
+    node.overtaken = now;
+    node.shed = 1;
+    node.shed_until = now + node.penalty;
     return again;
   });
 }

@@ -16,7 +16,7 @@ namespace upwell {
 
 // Every process computes the same list for a tile: its serving members, and then the other nodes
 // from a place that the tile picks. A reader asks the owner unless nodes have advised a wider part
-// of the list, and passes over a holder that was late or is shedding readers. Thread-safe.
+// of the list, and leaves a holder alone as far as that is behind. Thread-safe.
 class Holders {
  public:
   struct Choice {
@@ -32,41 +32,55 @@ class Holders {
                                const Layout& layout, ShardId shard,
                                const std::optional<ChunkKey>& first, bool wants_lease,
                                ReaderId reader, MonotonicTime now) const;
+  // A crowd's step is dealt out in patches of a few tiles, so that each chunk is copied to few
+  // helpers, and yet a small read goes to one or two.
+  static ChunkKey PatchOf(const Layout& layout, ChunkKey chunk);
   bool has_advice() const { return has_advice_; }
   void NoteAdvice(const Layout& layout, const ChunkKey& chunk, const pb::Spread& advice,
-                  MonotonicTime now);
-  void NoteAnswer(NodeId node, double shed, Duration waited, MonotonicTime now);
+                  ReaderId reader, MonotonicTime now);
+  // Gives whether it came in time. A wait for the archive is not its node's lateness.
+  bool NoteAnswer(NodeId node, double shed, Duration waited, bool from_archive, MonotonicTime now);
+  // Whether the node's last answer was late, which the next request tells it.
+  bool WasLate(NodeId node, MonotonicTime now) const;
+
+  // Whether it sheds readers.
+  bool IsBehind(NodeId node, MonotonicTime now) const;
 
   // How long a request may take before it is late.
   Duration Patience() const;
-  // Whether the budget allows a second request for late cells.
-  bool TryHedge(MonotonicTime now);
-  // A hedge has overtaken the node. That costs no budget, and the node is passed over for a while.
-  // Gives whether it was late before, too.
-  bool NoteLate(NodeId node, MonotonicTime now);
+  // Until some answer has come, there is no usual wait to compare another with.
+  bool has_answers() const;
+  // A hedge has overtaken the node. It is left alone for a while. Gives whether it was before, too.
+  bool NoteOvertaken(NodeId node, MonotonicTime now);
 
  private:
   struct Advice {
+    bool Covers(std::uint32_t wanted, MonotonicTime now) const;
+
     std::uint32_t width = 0;
     std::uint32_t step = 0;
     MonotonicTime when;
   };
   struct Node {
-    double shed = 0;
+    double shed = 0;  // The part of its reads that go elsewhere.
+    MonotonicTime shed_until = MonotonicTime::min();
     MonotonicTime answered = MonotonicTime::min();
+    bool late = false;
     Duration penalty{};
-    MonotonicTime late_until = MonotonicTime::min();
+    MonotonicTime overtaken = MonotonicTime::min();
   };
   struct State {
     std::uint32_t WidthFor(const Layout& layout, ChunkKey chunk, MonotonicTime now) const;
+    bool IsCrowded(const ChunkKey& chunk, ReaderId reader, MonotonicTime now) const;
     double ShedBy(NodeId node, MonotonicTime now) const;
 
     std::map<ChunkKey, Advice> advice;  // By tile, with a step of zero.
+    // The steps at which each reader was one of a crowd, oldest first. A sweep that only passes
+    // them has no reason to pay for copies.
+    std::map<ReaderId, std::vector<Advice>> crowds;
     std::map<NodeId, Node> nodes;
     Duration usual_wait = 20ms;  // A first read also opens its connections.
     int answers = 0;             // That `usual_wait` rests on.
-    double hedges = 3;           // Enough for a first read that meets a late node.
-    MonotonicTime next_free_hedge = MonotonicTime::min();
   };
 
   Guarded<State> state_;

@@ -1,5 +1,7 @@
 #include "client/cluster/known_array.h"
 
+#include "log/step_rules.h"
+
 namespace upwell {
 
 ArrayInfo InfoOf(const ArrayEntry& entry) {
@@ -10,8 +12,14 @@ ArrayInfo InfoOf(const ArrayEntry& entry) {
                  .shape_version = Raw(entry.shape_version)};
   info.spec.attributes = entry.attributes.Unpack();
   info.stored_steps = entry.layout->chunk_shape[info.order_dim];
-  for (const auto& [start, stop] : entry.dropped.runs()) info.dropped.push_back({start, stop});
-  for (const auto& [start, stop] : entry.published.runs()) info.published.push_back({start, stop});
+  info.dropped = entry.dropped.Ranges();
+  info.published = entry.published.Ranges();
+  info.withdrawn = WithdrawnSteps(entry).Ranges();
+  info.rewritten = entry.steps.rewritten.Ranges();
+  info.unwritten = entry.steps.unwritten.Ranges();
+  info.expired_steps = ExpiredSteps(entry);
+  info.restarts = entry.steps.restarts;
+  info.late = entry.steps.late;
   info.withdrawn_from = entry.withdrawn_from;
   if (entry.retained_steps > 0) info.retained_steps = entry.retained_steps;
   if (!entry.published.runs().empty()) info.latest = entry.published.runs().rbegin()->second - 1;

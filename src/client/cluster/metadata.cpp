@@ -6,6 +6,7 @@
 #include "log/catalog_writer.h"
 #include "log/edits.h"
 #include "log/encoding.h"
+#include "log/references.h"
 #include "wire/methods.h"
 
 namespace upwell {
@@ -25,6 +26,10 @@ Task<Status> Await(Client& client, typename M::Request request, MonotonicTime un
 // A name that was released and taken again means another snapshot.
 Task<Result<Description>> DescribeIn(Client& client, pb::DescribeRequest request,
                                      const std::optional<SnapshotInfo>& snapshot) {
+  const Reference reference = Reference::Parse(request.name());
+  request.set_name(reference.name + reference.below);
+  request.set_reference_id(reference.id);
+  request.set_below_bytes(reference.below.size());
   if (!request.name().empty()) UPWELL_CO_TRY(CheckName(request.name()));
   if (snapshot) request.set_snapshot(snapshot->name);
   auto description = co_await Describe(client, std::move(request));
@@ -54,7 +59,9 @@ Task<Result<Description>> Describe(Client& client, pb::DescribeRequest request) 
     UPWELL_CO_TRY(client.view().NoteCatalog(Version{response.position()}, known));
   }
   UPWELL_CO_LET(catalog, Decode(response.catalog()));
-  co_return Description{std::move(catalog), Version{response.position()}};
+  co_return Description{std::move(catalog), Version{response.position()},
+                        response.name().empty() ? request.name() : response.name(),
+                        response.catalog().reused_at()};
 }
 
 Task<Result<std::shared_ptr<Reader>>> OpenArray(Client& client,
@@ -64,7 +71,7 @@ Task<Result<std::shared_ptr<Reader>>> OpenArray(Client& client,
   ArrayId id{};
   pb::DescribeRequest request;
   if (name != nullptr) {
-    UPWELL_CO_TRY(CheckName(*name));
+    UPWELL_CO_TRY(CheckNameOrReference(*name));
     request.set_name(*name);
     request.set_levels(0);
   } else {
@@ -73,9 +80,9 @@ Task<Result<std::shared_ptr<Reader>>> OpenArray(Client& client,
   }
   UPWELL_CO_LET(found, co_await DescribeIn(client, std::move(request), snapshot));
   if (name != nullptr) {
-    const auto named = found.catalog.names.find(*name);
+    const auto named = found.catalog.names.find(found.name);
     if (named == found.catalog.names.end()) {
-      co_return Error(Code::kNotFound, "there is no array named '{}'; see `upwell ls`", *name);
+      co_return Error(Code::kNotFound, "there is no array named '{}'; see `upwell ls`", found.name);
     }
     id = named->second;
   }
@@ -104,11 +111,43 @@ Task<Result<Listing>> List(Client& client, std::string name, std::optional<Snaps
   request.set_name(std::move(name));
   UPWELL_CO_LET(found, co_await DescribeIn(client, std::move(request), snapshot));
   Listing listing;
+  listing.reused_at = found.reused_at;
   for (const auto& [array_name, id] : found.catalog.names) {
     listing.arrays.push_back(InfoOf(*found.catalog.Find(id)));
   }
-  for (const auto& [group, attributes] : found.catalog.groups) listing.groups[group] = *attributes;
+  for (const auto& [group, attributes] : found.catalog.groups) {
+    (listing.groups[group] = *attributes).erase(kGroupIdKey);
+    listing.group_ids[group] = GroupIdIn(*attributes);
+  }
+  listing.name = found.name;
+  const ArrayId* array = found.catalog.names.Get(found.name);
+  const auto* group = found.catalog.groups.Get(found.name);
+  const std::uint64_t id = array != nullptr   ? Raw(*array)
+                           : group != nullptr ? GroupIdIn(**group)
+                                              : 0;
+  listing.reference = Reference{found.name, id}.Text();
   co_return listing;
+}
+
+Task<Result<bool>> HasLevel(Client& client, Level level) {
+  const auto has_level = [&] { return client.view().map()->level() >= level; };
+  for (Retry retry(client); !has_level(); co_await retry.Pause()) {
+    if (retry.expired()) co_return retry.GiveUp("reach the cluster");
+    const Status refreshed = co_await client.RefreshMap();
+    if (refreshed.ok() && client.view().map()->shard_count() > 0) break;
+    if (!refreshed.ok() && !MayPass(refreshed.code())) co_return refreshed;
+  }
+  co_return has_level();
+}
+
+Task<Result<std::vector<std::string>>> ListDueCycles(Client& client) {
+  pb::DescribeRequest request;
+  request.set_list_due_cycles(true);
+  request.set_levels(0);  // So an older node lists nothing.
+  UPWELL_CO_LET(found, co_await Describe(client, std::move(request)));
+  std::vector<std::string> groups;
+  for (const auto& [group, attributes] : found.catalog.groups) groups.push_back(group);
+  co_return groups;
 }
 
 Task<Status> AwaitStep(Client& client, ArrayId array, std::int64_t step, MonotonicTime until) {

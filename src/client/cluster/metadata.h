@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <variant>
+#include <vector>
 
 #include "client/cluster/client.h"
 #include "client/cluster/reader.h"
@@ -18,6 +19,8 @@ Status Released(const SnapshotInfo& snapshot);
 struct Description {
   Catalog catalog;
   Version as_of{};
+  std::string name = {};        // What was asked for, as it is called at that version.
+  std::uint64_t reused_at = 0;  // As in `Listing`.
 };
 Task<Result<Description>> Describe(Client& client, pb::DescribeRequest request);
 
@@ -31,6 +34,12 @@ Task<Result<std::shared_ptr<KnownArray>>> RefreshArray(Client& client, ArrayId a
 Task<Result<Listing>> List(Client& client, std::string name,
                            std::optional<SnapshotInfo> snapshot = {},
                            std::optional<int> levels = {});
+
+// Asks for a new map first, if the one at hand shows a lower level.
+Task<Result<bool>> HasLevel(Client& client, Level level);
+
+// The groups that this client may write and in which a cycle has begun. See `kDueCyclesKey`.
+Task<Result<std::vector<std::string>>> ListDueCycles(Client& client);
 
 // Of one request to wait. Short enough that a reader soon leaves a node that has paused.
 inline constexpr Duration kLongestPoll = 1s;

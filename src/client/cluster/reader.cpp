@@ -1,5 +1,9 @@
 #include "client/cluster/reader.h"
 
+#include <numeric>
+
+#include "wire/wait_methods.h"
+
 namespace upwell {
 
 Reader::Reader(std::shared_ptr<KnownArray> array, std::optional<SnapshotInfo> snapshot, ReaderId id)
@@ -50,6 +54,35 @@ void Reader::Count(const ReadInfo& read, Duration waited, std::int64_t bytes, st
     stats.retries += retries;
     stats.pattern.swap(pattern);
   });
+}
+
+// The reports of one handle grow only as the logarithm of its wait, so lateness makes little work.
+void Reader::ReportWaits(Client& client) {
+  constexpr Duration kLeastReported = 10ms;
+  constexpr int kGrowthDivisor = 32;
+  if (!client.options().job) return;
+  pb::WaitReport report;
+  stats_.With([&](const ReaderStats& stats) {
+    const Duration reported = std::reduce(reported_waits_.begin(), reported_waits_.end());
+    const Duration fresh = std::reduce(stats.waited.begin(), stats.waited.end()) - reported;
+    if (fresh < std::max(kLeastReported, reported / kGrowthDivisor)) return;
+    for (int tier = 0; tier < kReportedTiers; ++tier) {
+      report.add_reads(stats.reads.at(tier) - reported_reads_.at(tier));
+      report.add_waited_ns((stats.waited.at(tier) - reported_waits_.at(tier)).count());
+    }
+    reported_reads_ = stats.reads;
+    reported_waits_ = stats.waited;
+  });
+  if (report.reads().empty()) return;
+  report.set_array(Raw(array_id()));
+  report.set_job(*client.options().job);
+  const auto map = client.view().map();
+  for (const NodeId node : client.Contacts()) {
+    const ClusterMap::Node* known = map->Find(node);
+    if (known == nullptr) continue;
+    if (const auto channel = client.caller().StandingWith(known->address()).open)
+      return client.caller().Tell<ReportWaitMethod>(known->address(), report, *channel);
+  }
 }
 
 void Reader::CountAhead(std::int64_t bytes, std::int64_t vain_bytes) {

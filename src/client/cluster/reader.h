@@ -42,6 +42,8 @@ class Reader {
   // For a stream's block, `pattern` is the stream's. `stats` shows that of the last read counted.
   void Count(const ReadInfo& read, Duration waited, std::int64_t bytes, std::int64_t retries,
              std::string pattern = {});
+  // Tells a node of the waits that were counted, once they have grown by enough to matter.
+  void ReportWaits(Client& client);
   void CountAhead(std::int64_t bytes, std::int64_t vain_bytes);
   ReaderStats stats() const;
 
@@ -52,6 +54,9 @@ class Reader {
   mutable std::atomic<std::uint64_t> siblings_ = 0;
   Guarded<ReaderModel> model_;
   Guarded<ReaderStats> stats_;
+  // These two are under the lock of `stats_`.
+  decltype(ReaderStats::reads) reported_reads_{};
+  decltype(ReaderStats::waited) reported_waits_{};
 };
 
 }  // namespace upwell

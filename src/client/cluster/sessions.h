@@ -11,13 +11,25 @@
 #include "base/scope.h"
 #include "base/semaphore.h"
 #include "client/cluster/cluster_view.h"
+#include "client/cluster/sentries.h"
 #include "rpc/caller.h"
 #include "wire/messages.pb.h"
 
 namespace upwell {
 
-// Lasts until its node recalls it or their connection breaks, and is then replaced. It belongs to
-// its client's runtime, but for `IsLeasedAt`.
+// A call that stands at a sentry. It does the recalling for a node that is paused with this
+// process.
+struct Alarm {
+  std::uint64_t id = 0;
+  Tripwire rung;  // Set once, before the sentry hears of it.
+  // Once it stands: a node that has applied less may have lost its seat before that.
+  std::optional<Version> settled_at;
+  bool one_machine = false;
+  Future<bool> ended;
+};
+
+// Lasts until its node recalls it, its alarm rings or a connection of theirs breaks, and is then
+// replaced. It belongs to its client's runtime, but for `IsLeasedAt`.
 class Session {
  public:
   // Whether the cells of its holds are still the newest. `now` must be after the read began. Any
@@ -33,14 +45,22 @@ class Session {
   friend class Sessions;
   friend class Guess;
 
+  bool IsTripped() const;
+
   std::uint64_t id_ = 0;
   NodeId node_{};
   std::string address_;
   std::uint64_t term_ = 0;  // Zero until its node has answered.
-  Tripwire recalled_;       // Set once, before any lease.
+  Tripwire recalled_;       // These two are set once, before any lease.
+  std::shared_ptr<Alarm> alarm_;
   std::atomic<MonotonicTime> expiry_ = MonotonicTime::min();
   bool ended_ = false;
   bool renewing_ = false;
+  struct {
+    MonotonicTime sent;
+    MonotonicTime until;
+    Version unconfirmed_at{};
+  } offer_{};                // The last lease from its node, which counts only with a word.
   pb::LeaseRequest report_;  // What its node has yet to hear.
 };
 
@@ -56,8 +76,8 @@ struct GrantedHold {
 // Belongs to one runtime.
 class Sessions {
  public:
-  Sessions(Runtime& runtime, Caller& caller, ClusterView& view)
-      : runtime_(runtime), caller_(caller), view_(view) {}
+  Sessions(Runtime& runtime, Caller& caller, ClusterView& view, Sentries& sentries)
+      : runtime_(runtime), caller_(caller), view_(view), sentries_(sentries) {}
 
   // How long its leases have lately been good for.
   Duration lease() const { return lease_; }
@@ -78,11 +98,39 @@ class Sessions {
  private:
   friend class Guess;
 
+  // The newest word, or question for one, and the newest from another group than that.
+  class LastOfTwoGroups {
+   public:
+    struct Entry {
+      std::uint32_t group = 0;
+      MonotonicTime sent = MonotonicTime::min();
+      MonotonicTime until = MonotonicTime::min();
+      Version settled_at{};
+      NodeId node{};
+    };
+
+    void Add(const Entry& entry);
+    const Entry& ApartFrom(std::uint32_t group) const {
+      return last_.group != group ? last_ : other_;
+    }
+
+   private:
+    Entry last_;
+    Entry other_;
+  };
+
   static constexpr std::int64_t kTurns = 24;  // With a batch each, they keep a thread busy.
 
   std::shared_ptr<Session> With(NodeId node, const std::string& address);
+  // Call as a request leaves that may bring a lease. Gives whether the node has a sentry.
+  bool Expect(NodeId node);
+  Task<> AskIfAlone(NodeId node, NodeId sentry);
+  Task<> Stand(NodeId sentry, std::shared_ptr<Alarm> alarm);
   void Note(const std::shared_ptr<Session>& session, MonotonicTime sent,
             const pb::ReadResponse& response);
+  void Hear(NodeId node, MonotonicTime sent, const pb::Word& word);
+  bool Confirm(Session& session);
+  void Extend(Session& session, MonotonicTime from, MonotonicTime until);
   Task<> Listen(std::shared_ptr<Session> session);
   Task<> AskToRenew(std::shared_ptr<Session> session);
   void End(Session& session);
@@ -90,6 +138,11 @@ class Sessions {
   Runtime& runtime_;
   Caller& caller_;
   ClusterView& view_;
+  Sentries& sentries_;
+  std::map<NodeId, std::shared_ptr<Alarm>> alarms_;  // By their sentries.
+  LastOfTwoGroups asked_;
+  LastOfTwoGroups heard_;
+  std::vector<std::shared_ptr<Session>> offered_;  // They still lack a word as new as their offer.
   std::map<NodeId, std::shared_ptr<Session>> open_;
   const std::uint64_t phase_ = runtime_.Random();
   std::uint64_t guesses_ = 0;

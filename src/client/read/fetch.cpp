@@ -27,6 +27,9 @@ constexpr std::int64_t kChunkDiscount = 16;
 constexpr std::int64_t kLeastPieceCostBytes = 2 * kKiB;
 constexpr std::size_t kLeastScanPieces = 65'536;
 constexpr std::int64_t kLargeReadMessages = 8;
+// A request costs about as much as this many bytes. A crowd gets no leases, so its reads make a
+// request even after a guess, and the guess only pays if it brings more.
+constexpr std::int64_t kRequestBytes = 64 * kKiB;
 constexpr int kPatienceOfGuesses = 4;
 // Its reader may come to wait for a guess, and then tries for itself. But a guess that is only
 // queuing must not be given up soon, since all of its cells would then travel twice.
@@ -86,6 +89,7 @@ class Round {
   Task<bool> Hedge(const Share& late, std::vector<Answered>& answers);
   pb::ReadRequest RequestTo(const Share& share);
   Task<Status> Accept(Share& share, const Reply<pb::ReadResponse>& reply);
+  Task<> ConfirmAnswers();
   Task<Status> Defer(Share& share, Status failure);
 
   Client& client_;
@@ -96,7 +100,9 @@ class Round {
   ReadOptions options_;
   Version at_{};
   Semaphore in_flight_;
+  Confirmation confirmation_{client_.sentries()};
   std::shared_ptr<const ClusterView::Routes> routes_;
+  std::vector<std::pair<Share, Version>> unconfirmed_;
   std::vector<Share> deferred_;
   bool troubled_ = false;  // Some of those need time to pass, or a newer map.
   // Somewhat more than was left when a node said that it was too little. Only if other answers
@@ -112,13 +118,18 @@ Task<Status> Round::Run(std::vector<Share> shares) {
     client_.RecheckSuspects(*routes_);
     std::vector<Share> routed;
     for (const Share& share : shares) UPWELL_CO_TRY(Route(share, routed));
-    if (first && hint_ != nullptr && !hint_->also_tell.empty()) {
-      std::vector<NodeId> asked(routed.size());
-      std::ranges::transform(routed, asked.begin(), &Share::node);
-      TellOwners(client_, reader_, *hint_, std::move(asked));
+    if (buffer_.holds != nullptr && buffer_.bytes < kRequestBytes * std::ssize(buffer_.boxes) &&
+        std::ranges::any_of(routed, IsCrowded)) {
+      co_return Status(Code::kUnavailable, "a crowd's small reads gain nothing by guesses");
     }
+    std::vector<NodeId> asked(routed.size());
+    std::ranges::transform(routed, asked.begin(), &Share::node);
+    if (first && buffer_.holds == nullptr && at_ == Version{} && !reader_.snapshot())
+      confirmation_.Begin(asked);
+    if (first && hint_ != nullptr) TellOwners(client_, reader_, *hint_, std::move(asked));
     UPWELL_CO_TRY(co_await ForEach(routed.size(), kMaxRequests,
                                    [&](std::size_t i) { return Ask(routed[i]); }));
+    if (!unconfirmed_.empty()) co_await ConfirmAnswers();
     shares = std::exchange(deferred_, {});
     if (shares.empty()) co_return version_gone_;
     if (retry_.expired() || retry_.deadline() - Now() < std::exchange(least_time_left_, {})) {
@@ -152,7 +163,8 @@ std::optional<Holders::Choice> Round::Choose(const PieceRef& piece, const Share:
   return node ? std::optional(Holders::Choice{*node}) : std::nullopt;
 }
 
-// All that is wanted of one shard goes to one holder, so spreading adds few requests.
+// All that is wanted of one shard goes to one holder, so spreading adds few requests. Only a
+// crowd's shard is cut up, or each helper would copy its neighbours' tiles too.
 Status Round::Route(const Share& share, std::vector<Share>& routed) {
   const std::int64_t max_bytes = client_.options().message_bytes;
   const std::int64_t chunk_cost =
@@ -162,11 +174,18 @@ Status Round::Route(const Share& share, std::vector<Share>& routed) {
       std::clamp(max_bytes * kChunkDiscount / chunk_cost, {1}, kMaxChunksPerMessage);
   const Share::History& history = share.history;
   std::map<std::pair<NodeId, bool>, std::size_t> filling;
-  std::map<ShardId, std::optional<Holders::Choice>> choices;
+  std::map<std::pair<ShardId, ChunkKey>, std::optional<Holders::Choice>> choices;
   Share stranded{.history = history};
   for (const PieceRef& piece : share.parcel.pieces) {
-    const auto [known, is_first] = choices.try_emplace(piece.shard);
-    if (is_first) known->second = Choose(piece, history);
+    auto known = choices.find({piece.shard, {}});
+    if (known == choices.end())
+      known = choices.try_emplace({piece.shard, {}}, Choose(piece, history)).first;
+    if (known->second && known->second->spread.crowded()) {
+      const ChunkKey patch = Holders::PatchOf(buffer_.layout, *SpreadableChunk(piece));
+      const auto [own, is_first] = choices.try_emplace({piece.shard, patch});
+      if (is_first) own->second = Choose(piece, history);
+      known = own;
+    }
     const std::optional<Holders::Choice>& choice = known->second;
     if (!choice) {
       if (!damage_.ok() && ChooseNode(*routes_, piece.shard)) return damage_;
@@ -211,14 +230,19 @@ Task<Status> Round::Ask(Share& share) {
   // A guess has time in hand, and a crowd's helper is mostly waiting for the members.
   const bool can_wait = buffer_.holds != nullptr || IsCrowded(share);
   const Duration patience = holders.Patience() * (can_wait ? kPatienceOfGuesses : 1);
+  const Duration absence = client_.runtime().Absence();
   const auto hopeless = [&]() -> Task<bool> {
-    overtaken = Now() - sent >= patience && hedges.empty() && co_await Hedge(share, hedges);
+    // Cells that are arriving are late only beside the answers of others.
+    const bool late =
+        Now() - sent - (client_.runtime().Absence() - absence) >= patience &&
+        (holders.has_answers() || client_.caller().HeardAt(node.address()) < Now() - patience / 2);
+    overtaken = late && hedges.empty() && co_await Hedge(share, hedges);
     co_return overtaken ||
         (Now() - sent >= kSilence && co_await IsLost(client_, node, share.history.failures));
   };
   const auto reply = co_await Unless(Send(share), retry_, std::min(patience, kSilence), hopeless);
   if (!reply && overtaken) {
-    if (holders.NoteLate(share.node, Now())) client_.StartProbe(share.node);
+    if (holders.NoteOvertaken(share.node, Now())) client_.StartProbe(share.node);
     for (Answered& hedge : hedges) UPWELL_CO_TRY(co_await Accept(hedge.share, hedge.reply));
     co_return Status();
   }
@@ -248,21 +272,21 @@ Task<Result<Reply<pb::ReadResponse>>> Round::Send(Share& share) {
   pb::ReadRequest request = RequestTo(share);
   const MonotonicTime sent = Now();
   ClusterView& view = client_.view();
-  view.clocks().Lend(share.node, sent, request);
   auto session =
       buffer_.holds != nullptr ? buffer_.holds->Ask(share.node, node.address(), request) : nullptr;
   auto reply = co_await client_.caller().Call<ReadMethod>(node.address(), request, kNever, {},
                                                           nullptr, share.parcel.bytes);
   UPWELL_CO_TRY(reply);
   const pb::ReadResponse& response = reply->message;
-  view.clocks().Note(share.node, sent, response);
-  view.holders().NoteAnswer(share.node, response.shed(), Now() - sent, Now());
+  if (view.holders().NoteAnswer(share.node, response.shed(), Now() - sent,
+                                response.tier() == Raw(Tier::kArchive), Now()))
+    view.budget().NoteTimely(share.node);
   for (const pb::Spread& advice : response.spreads()) {
     const auto first =
         std::ranges::find(share.parcel.pieces, ShardId{advice.shard()}, &PieceRef::shard);
     if (const auto chunk =
             first != share.parcel.pieces.end() ? SpreadableChunk(*first) : std::nullopt)
-      view.holders().NoteAdvice(buffer_.layout, *chunk, advice, Now());
+      view.holders().NoteAdvice(buffer_.layout, *chunk, advice, reader_.id(client_), Now());
   }
   if (session && HasCells(response)) {
     share.history.hold = buffer_.holds->Accept(std::move(session), sent, response);
@@ -271,12 +295,14 @@ Task<Result<Reply<pb::ReadResponse>>> Round::Send(Share& share) {
   co_return reply;
 }
 
-// Asks other members for the same cells, if the budget allows. Gives whether all of them came.
+// Asks other members for the same cells, if they keep up and the budget allows. Gives whether all
+// of the cells came.
 Task<bool> Round::Hedge(const Share& late, std::vector<Answered>& answers) {
-  if (late.history.failures > 0 || !client_.view().holders().TryHedge(Now())) co_return false;
+  if (late.history.failures > 0 || !client_.view().budget().TrySpend(late.node, Now()))
+    co_return false;
   for (const PieceRef& piece : late.parcel.pieces) {
     const std::optional<NodeId> node = ChooseNode(*routes_, piece.shard, {&late.node, 1});
-    if (!node) co_return false;
+    if (!node || client_.view().holders().IsBehind(*node, Now())) co_return false;
     auto part = std::ranges::find(answers, *node, [](const Answered& a) { return a.share.node; });
     if (part == answers.end())
       part = answers.insert(part, {{.node = *node, .detour = true, .history = late.history}});
@@ -299,6 +325,9 @@ pb::ReadRequest Round::RequestTo(const Share& share) {
   request.set_shape_version(options_.shape_version);
   request.set_any_steps(options_.any_steps);
   request.set_detour(share.detour);
+  request.set_was_late(client_.view().holders().WasLate(share.node, Now()));
+  request.set_takes_masks(buffer_.projection == nullptr);
+  request.set_has_sentry(!share.history.unconfirmed && client_.sentries().For(share.node));
   request.mutable_spreads()->Assign(share.spreads.begin(), share.spreads.end());
   const Share::History& history = share.history;
   request.set_may_redirect(!history.redirected && !history.direct && !history.held &&
@@ -311,14 +340,12 @@ pb::ReadRequest Round::RequestTo(const Share& share) {
 
 Task<Status> Round::Accept(Share& share, const Reply<pb::ReadResponse>& reply) {
   const pb::ReadResponse& response = reply.message;
-  if (response.unchanged() ? !share.history.held
-                           : std::cmp_not_equal(reply.cells.size(), share.parcel.bytes)) {
-    co_return Error(Code::kUnavailable, "node {} sent {} bytes of cells instead of {}",
-                    Raw(share.node), reply.cells.size(), share.parcel.bytes);
-  }
-  buffer_.received_bytes += std::ssize(reply.cells);
-  if (!reply.cells.empty()) {
-    const auto place = [&] { buffer_.Place(share.parcel, reply.cells); };
+  bool fits = share.history.held && reply.cells.empty();
+  if (!response.unchanged()) {
+    const auto place = [&] {
+      fits = buffer_.Place(share.parcel, reply.cells,
+                           std::span(response.masked_bytes().data(), response.masked_bytes_size()));
+    };
     // A lone large read is bound by this thread, so others put its cells in place. Several at once
     // use several cores already, and would only pay for the hand-offs.
     if (IsLarge(client_, buffer_) && client_.view().large_reads() == 1) {
@@ -327,16 +354,38 @@ Task<Status> Round::Accept(Share& share, const Reply<pb::ReadResponse>& reply) {
       place();
     }
   }
+  if (!fits) {
+    co_return Error(Code::kUnavailable,
+                    "node {} sent {} bytes that do not hold the {} bytes of cells", Raw(share.node),
+                    reply.cells.size(), share.parcel.bytes);
+  }
+  if (!response.unchanged()) buffer_.received_bytes += share.parcel.bytes;
   const auto tier =
       static_cast<Tier>(std::min<std::uint32_t>(response.tier(), Raw(Tier::kArchive)));
   buffer_.slowest = std::max(buffer_.slowest, tier);
   share.history.held = true;
   share.history.lo = Version{response.lo()};
   share.history.hi = Version{response.hi()};
-  buffer_.shares.push_back(std::move(share));
   client_.NoteMapVersion(response.map_version());
   retry_.NoteProgress();
+  // A guess's cells are used only under a lease, which has its own word, or once they are checked.
+  if (buffer_.holds == nullptr) confirmation_.Hear(share.node, response);
+  if (buffer_.holds == nullptr && response.unconfirmed_at() != 0) {
+    unconfirmed_.emplace_back(std::move(share), Version{response.unconfirmed_at()});
+  } else {
+    share.history.unconfirmed = false;
+    buffer_.shares.push_back(std::move(share));
+  }
   co_return Status();
+}
+
+// Those that are asked again have their cells, which mostly turn out to be unchanged.
+Task<> Round::ConfirmAnswers() {
+  const Duration patience = client_.view().holders().Patience();
+  for (auto& [share, at] : std::exchange(unconfirmed_, {})) {
+    share.history.unconfirmed = !co_await confirmation_.Confirms(share.node, at, patience);
+    (share.history.unconfirmed ? deferred_ : buffer_.shares).push_back(std::move(share));
+  }
 }
 
 Task<Status> Round::Defer(Share& share, Status failure) {
@@ -348,7 +397,12 @@ Task<Status> Round::Defer(Share& share, Status failure) {
   }
   const Code code = failure.code();
   if (code == Code::kNotFound && reader_.snapshot()) co_return Released(*reader_.snapshot());
-  if (failure.message().ends_with(kOtherCellsThanBefore)) co_return failure;
+  // Another node may never have read that file, and would not notice that it has changed. Nodes of
+  // 0.3.0 give no cause.
+  const bool may_have_changed = code == Code::kDataLoss &&
+                                routes_->map->level() < Level::kRelease04 &&
+                                reader_.array()->facts()->entry.source;
+  if (failure.cause() == Cause::kOtherCells || may_have_changed) co_return failure;
   if (code == Code::kDataLoss && share.parcel.pieces.size() > 1) {
     // The node may have the only good copy of the other pieces, so each is asked for alone.
     for (const PieceRef& piece : share.parcel.pieces) {

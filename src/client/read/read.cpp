@@ -68,6 +68,7 @@ Task<Result<ReadInfo>> Read(Client& client, Reader& reader, std::span<const Box>
   if (MayGainFromLayout(reader, boxes)) {
     if (auto read = co_await ReadSecondLayout(client, reader, boxes, out, shape_version)) {
       if (read->ok()) reader.Count(**read, Now() - began, std::ssize(out), 0);
+      reader.ReportWaits(client);
       co_return *std::move(read);
     }
   }
@@ -98,6 +99,7 @@ Task<Result<ReadInfo>> Read(Client& client, Reader& reader, std::span<const Box>
   }
   const ReadInfo info{.tier = Raw(buffer.slowest)};
   reader.Count(info, ended - began, std::ssize(out), buffer.retries);
+  reader.ReportWaits(client);
   co_return info;
 }
 

@@ -1,6 +1,6 @@
 #include "client/read/read_buffer.h"
 
-#include "grid/copy.h"
+#include "grid/chunk_cells.h"
 
 namespace upwell {
 
@@ -24,24 +24,41 @@ ReadBuffer::ReadBuffer(const Layout& of, std::span<const Box> wanted, Projection
   shares.front().parcel.pieces = std::move(all);
 }
 
-void ReadBuffer::Place(const PieceList& parcel, const Bytes& cells) const {
-  if (projection != nullptr) {
-    std::size_t offset = 0;
-    for (const PieceRef& piece : parcel.pieces) {
-      projection->Place(piece, cells.Slice(offset, piece.bytes));
-      offset += piece.bytes;
-    }
-    return;
+bool ReadBuffer::Place(const PieceList& parcel, const Bytes& cells,
+                       std::span<const std::int64_t> masked_bytes) const {
+  if (!masked_bytes.empty() &&
+      (projection != nullptr || masked_bytes.size() != parcel.pieces.size()))
+    return false;
+  // All are checked first, since the buffer may hold cells that a bad answer must not spoil.
+  std::vector<ChunkCells> sent;
+  sent.reserve(parcel.pieces.size());
+  std::int64_t offset = 0;
+  for (const PieceRef& piece : parcel.pieces) {
+    const std::int64_t masked = masked_bytes.empty() ? 0 : masked_bytes[sent.size()];
+    const std::int64_t size = masked != 0 ? masked : piece.bytes;
+    if (size < 0 || size > std::ssize(cells) - offset) return false;
+    Bytes form = cells.Slice(std::exchange(offset, offset + size), size);
+    auto one = masked == 0
+                   ? std::optional<ChunkCells>(std::move(form))
+                   : ChunkCells::FromMasked(std::move(form), piece.bytes / layout.cell_bytes(),
+                                            layout.cell_bytes());
+    if (!one) return false;
+    sent.push_back(*std::move(one));
   }
-  const std::byte* next = cells.data();
+  if (offset != std::ssize(cells)) return false;
+  auto next = sent.begin();
+  if (projection != nullptr) {
+    for (const PieceRef& piece : parcel.pieces) projection->Place(piece, (next++)->bytes());
+    return true;
+  }
   parcel.ForEachBox([&](std::uint32_t index, std::span<const PieceRef> of_box) {
     const Cuts cuts(layout, boxes[index]);
     for (const PieceRef& piece : of_box) {
       const Box cut = cuts[piece.ordinal].box;
-      CopyCells(cut, cut, next, boxes[index], outs[index], layout.cell_bytes());
-      next += piece.bytes;
+      (next++)->CopyTo(layout, cut, cut, boxes[index], outs[index]);
     }
   });
+  return true;
 }
 
 }  // namespace upwell

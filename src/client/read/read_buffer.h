@@ -21,9 +21,10 @@ struct Share {
     bool held = false;
     Version lo{};
     Version hi{};
-    GrantedHold hold = {};    // If it was fetched as a guess.
-    bool redirected = false;  // A crowded node has sent it away, which happens only once.
-    bool direct = false;      // Something has failed, so it goes to a member, and the owner first.
+    GrantedHold hold = {};     // If it was fetched as a guess.
+    bool redirected = false;   // A crowded node has sent it away, which happens only once.
+    bool direct = false;       // Something has failed, so it goes to a member, and the owner first.
+    bool unconfirmed = false;  // No sentry has confirmed its answer, so its node is to check.
     int failures = 0;
     int lacked_weights = 0;
     bool overdue = false;              // A node was too busy for it.
@@ -49,8 +50,10 @@ struct ReadBuffer {
   ReadBuffer(const Layout& of, std::span<const Box> wanted, Projection& through,
              std::vector<PieceRef> all);
 
-  // Copies an answer's cells to their places. Different parcels may be placed at once.
-  void Place(const PieceList& parcel, const Bytes& cells) const;
+  // Copies an answer's cells to their places, or gives false if they do not fit the parcel.
+  // `masked_bytes` is as in `ReadResponse`. Different parcels may be placed at once.
+  [[nodiscard]] bool Place(const PieceList& parcel, const Bytes& cells,
+                           std::span<const std::int64_t> masked_bytes) const;
 
   const Layout& layout;
   std::span<const Box> boxes;

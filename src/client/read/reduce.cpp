@@ -117,6 +117,7 @@ class Reducer {
           co_await (reader_.snapshot() ? FetchAll(reader_) : FetchInSnapshot(shape_version)));
     }
     reader_.Count({.tier = Raw(slowest_)}, Now() - began, received_bytes_, retries_);
+    reader_.ReportWaits(client_);
     co_return Status();
   }
 

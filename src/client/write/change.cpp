@@ -7,13 +7,14 @@
 #include <optional>
 
 #include "base/limits.h"
+#include "client/cluster/calls.h"
 #include "client/cluster/metadata.h"
-#include "client/write/message_buffers.h"
-#include "grid/compression.h"
 #include "grid/copy.h"
 #include "grid/defaults.h"
+#include "grid/reference.h"
 #include "grid/spec.h"
 #include "log/encoding.h"
+#include "log/step_rules.h"
 
 namespace upwell {
 namespace {
@@ -21,11 +22,13 @@ namespace {
 // Room for the id, and for four members' acknowledgements in each shard.
 constexpr std::int64_t kFixedOverheadBytes = 64;
 constexpr std::int64_t kAckBytesPerShard = 40;
+constexpr std::size_t kArraysCheckedAtOnce = 32;
 
 Status EncodeEdit(const edit::CreateArray& edit, pb::Edit& out) {
   UPWELL_LET(spec, CompleteSpec(edit.spec));
   Encode(spec, out.mutable_create_array()->mutable_spec());
   out.mutable_create_array()->set_attached(spec.attached);
+  if (edit.late) out.mutable_create_array()->set_late(*edit.late);
   // Each slice of an attached chunk would load all of it.
   if (spec.attached) return {};
   out.mutable_create_array()->set_slice_steps(SliceSteps(spec, std::ssize(spec.fill_value)));
@@ -33,7 +36,7 @@ Status EncodeEdit(const edit::CreateArray& edit, pb::Edit& out) {
 }
 
 Status EncodeEdit(const edit::CreateGroup& edit, pb::Edit& out) {
-  UPWELL_TRY(CheckName(edit.name));
+  UPWELL_TRY(CheckNameOrReference(edit.name));
   UPWELL_TRY(CheckAttributes(edit.attributes));
   out.mutable_create_group()->set_name(edit.name);
   Encode(edit.attributes, out.mutable_create_group()->mutable_attributes());
@@ -41,21 +44,21 @@ Status EncodeEdit(const edit::CreateGroup& edit, pb::Edit& out) {
 }
 
 Status EncodeEdit(const edit::Remove& edit, pb::Edit& out) {
-  UPWELL_TRY(CheckName(edit.name));
+  UPWELL_TRY(CheckNameOrReference(edit.name));
   out.set_remove(edit.name);
   return {};
 }
 
 Status EncodeEdit(const edit::Rename& edit, pb::Edit& out) {
-  UPWELL_TRY(CheckName(edit.from));
-  UPWELL_TRY(CheckName(edit.to));
+  UPWELL_TRY(CheckNameOrReference(edit.from));
+  UPWELL_TRY(CheckNameOrReference(edit.to));
   out.mutable_rename()->set_from(edit.from);
   out.mutable_rename()->set_to(edit.to);
   return {};
 }
 
 Status EncodeEdit(const edit::SetAttributes& edit, pb::Edit& out) {
-  if (!edit.group.empty()) UPWELL_TRY(CheckName(edit.group));
+  if (!edit.group.empty()) UPWELL_TRY(CheckNameOrReference(edit.group));
   UPWELL_TRY(CheckAttributes(edit.set));
   Attributes erased;
   for (const std::string& key : edit.erase) erased[key];
@@ -91,6 +94,17 @@ Status EncodeEdit(const edit::Publish& edit, pb::Edit& out) {
     return Error(Code::kOutOfRange, "no array has {} steps from step {}", edit.count, edit.step);
   }
   EncodeSteps(edit.array, edit.step, stop, *out.mutable_publish());
+  out.mutable_publish()->set_if_written(edit.if_written);
+  return {};
+}
+
+Status EncodeEdit(const edit::Take& edit, pb::Edit& out) {
+  pb::Edit::Take& take = *out.mutable_take();
+  take.set_array(edit.array);
+  take.set_start(edit.start);
+  take.set_stop(edit.stop);
+  take.set_emptied(edit.emptied);
+  take.set_relabels(edit.relabels);
   return {};
 }
 
@@ -163,17 +177,57 @@ Status CheckWrites(const Transaction& transaction, std::span<const BoxWrite* con
   return {};
 }
 
-Task<Result<std::shared_ptr<const Layout>>> CheckArray(Client& client,
-                                                       const Transaction& transaction, ArrayId id,
-                                                       std::span<const BoxWrite* const> writes,
-                                                       Goal goal) {
-  if (const auto known = client.view().FindArray(id)) {
+struct WrittenArray {
+  std::shared_ptr<const Layout> layout;
+  std::int64_t first_kept_step = 0;
+  Rounding rounding = {};
+};
+
+// A second layout gets cells that were rounded for its original.
+bool Rounds(const ArrayEntry& entry) { return entry.spec.keep_bits && entry.original == ArrayId{}; }
+
+Task<Result<WrittenArray>> CheckArray(Client& client, const Transaction& transaction, ArrayId id,
+                                      std::span<const BoxWrite* const> writes, Goal goal) {
+  // Rounding must spare a marker of missing cells, however lately an attribute has declared it.
+  if (const auto known = client.view().FindArray(id); known && !Rounds(known->facts()->entry)) {
     if (CheckWrites(transaction, writes, known->facts()->entry, goal).ok())
-      co_return known->layout();
+      co_return WrittenArray{known->layout()};
   }
   UPWELL_CO_LET(known, co_await RefreshArray(client, id));
-  UPWELL_CO_TRY(CheckWrites(transaction, writes, known->facts()->entry, goal));
-  co_return known->layout();
+  // A model that restarts from before its window writes steps that have expired already.
+  ArrayEntry entry = known->facts()->entry;
+  const std::int64_t expired = ExpiredSteps(entry);
+  for (const Range& run : WithdrawnSteps(entry).Ranges())
+    entry.dropped.Remove(run.start, std::min(run.stop, expired));
+  UPWELL_CO_TRY(CheckWrites(transaction, writes, entry, goal));
+  co_return WrittenArray{known->layout(), expired,
+                         Rounds(entry) ? Rounding(known->facts()->info.spec) : Rounding()};
+}
+
+// Leaves out the cells of expired steps.
+void AddWrite(const BoxWrite& write, const WrittenArray& array, PlannedChange& change) {
+  PlannedChange::Part part{.layout = array.layout,
+                           .box = write.box,
+                           .cells = write.cells.data(),
+                           .rounding = array.rounding};
+  if (Range& steps = part.box[array.layout->order_dim]; steps.start < array.first_kept_step) {
+    steps = Clip(steps, array.first_kept_step, steps.stop);
+    if (steps.count() == 0) return;
+    const Bytes& kept =
+        change.copies.emplace_back(Bytes::Allocate(BytesOf(*array.layout, part.box)));
+    CopyCells(part.box, write.box, part.cells, part.box, kept.mutable_data(),
+              array.layout->cell_bytes());
+    part.cells = kept.mutable_data();
+  }
+  pb::Part& encoded = *change.message.add_parts();
+  encoded.set_array(write.array);
+  Encode(part.box, encoded.mutable_box());
+  change.parts.push_back(std::move(part));
+}
+
+bool CreatesRounded(const Edit& edit) {
+  const auto* create = std::get_if<edit::CreateArray>(&edit);
+  return create != nullptr && create->spec.keep_bits;
 }
 
 Status CheckSize(const PlannedChange& change) {
@@ -204,34 +258,16 @@ Status CheckSize(const PlannedChange& change) {
 
 }  // namespace
 
+std::int64_t PlannedChange::bytes() const {
+  std::int64_t sum = 0;
+  for (const PieceRef& piece : pieces) sum += piece.bytes;
+  return sum;
+}
+
 void CutParts(PlannedChange& change) {
   for (std::uint32_t i = 0; i < change.parts.size(); ++i) {
     CutIntoPieces(*change.parts[i].layout, change.parts[i].box, i, change.pieces);
   }
-}
-
-Bytes PackPieces(const PlannedChange& change, std::span<const PieceRef> pieces, bool compresses,
-                 pb::StageRequest& request) {
-  std::int64_t bytes = 0;
-  for (const PieceRef& piece : pieces) bytes += piece.bytes;
-  const Bytes cells = AllocateMessageBuffer(bytes);
-  const Bytes scratch =
-      AllocateMessageBuffer(compresses ? std::ranges::max(pieces, {}, &PieceRef::bytes).bytes : 0);
-  request.clear_stored_bytes();
-  request.clear_plain_bytes();
-  std::size_t used = 0;
-  for (const PieceRef& piece : pieces) {
-    const PlannedChange::Part& part = change.parts[piece.box];
-    const Box cut = Cuts(*part.layout, part.box)[piece.ordinal].box;
-    const std::span out(cells.mutable_data() + used, piece.bytes);
-    CopyCells(cut, part.box, part.cells, cut, out.data(), part.layout->cell_bytes());
-    const std::size_t stored = compresses ? CompressInPlace(out, scratch) : out.size();
-    request.add_stored_bytes(stored);
-    if (stored < out.size()) request.set_plain_bytes(request.plain_bytes() + piece.bytes);
-    used += stored;
-  }
-  if (request.plain_bytes() == 0) request.clear_stored_bytes();
-  return cells.Slice(0, used);
 }
 
 Status ShapeChanged(const ArrayEntry& entry) {
@@ -241,23 +277,36 @@ Status ShapeChanged(const ArrayEntry& entry) {
 
 Task<Result<PlannedChange>> PlanChange(Client& client, const Transaction& transaction, Goal goal) {
   PlannedChange change;
+  const auto is_take = [](const Edit& edit) { return std::holds_alternative<edit::Take>(edit); };
+  const auto lacks_takes = [&] { return client.view().map()->level() < Level::kRelease04; };
+  if (lacks_takes() && std::ranges::any_of(transaction.edits, is_take))
+    std::ignore = co_await client.RefreshMap();
+  if (std::ranges::any_of(transaction.edits, CreatesRounded)) {
+    // An older level would create the array, and forget its setting.
+    UPWELL_CO_LET(rounds, co_await HasLevel(client, Level::kRelease04));
+    if (!rounds)
+      co_return Status(Code::kInvalidArgument, "keep_bits needs 0.4.0 on every node; upgrade them");
+  }
   for (const Edit& edit : transaction.edits) {
+    if (is_take(edit) && lacks_takes()) continue;  // Until then, publishing does its work.
     pb::Edit& out = *change.message.add_edits();
     UPWELL_CO_TRY(std::visit([&](const auto& kind) { return EncodeEdit(kind, out); }, edit));
   }
   std::map<ArrayId, std::vector<const BoxWrite*>> writes;
   for (const BoxWrite& write : transaction.writes) writes[ArrayId{write.array}].push_back(&write);
-  std::map<ArrayId, std::shared_ptr<const Layout>> layouts;
-  for (const auto& [id, of_array] : writes) {
-    UPWELL_CO_LET(layout, co_await CheckArray(client, transaction, id, of_array, goal));
-    layouts[id] = std::move(layout);
-  }
+  std::map<ArrayId, WrittenArray> arrays;
+  std::vector<ArrayId> ids;
+  for (const auto& [id, of_array] : writes) ids.push_back(id);
+  // After an append each array's shape is asked for, and the questions share their barriers.
+  UPWELL_CO_TRY(
+      co_await ForEach(ids.size(), kArraysCheckedAtOnce, [&](std::size_t i) -> Task<Status> {
+        UPWELL_CO_LET(array,
+                      co_await CheckArray(client, transaction, ids[i], writes.at(ids[i]), goal));
+        arrays[ids[i]] = std::move(array);
+        co_return Status();
+      }));
   for (const BoxWrite& write : transaction.writes) {
-    if (write.cells.empty()) continue;
-    change.parts.push_back({layouts.at(ArrayId{write.array}), write.box, write.cells.data()});
-    pb::Part& part = *change.message.add_parts();
-    part.set_array(write.array);
-    Encode(write.box, part.mutable_box());
+    if (!write.cells.empty()) AddWrite(write, arrays.at(ArrayId{write.array}), change);
   }
   UPWELL_CO_TRY(CheckSize(change));
   CutParts(change);

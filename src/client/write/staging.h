@@ -5,18 +5,14 @@
 #include <map>
 #include <set>
 
-#include "base/limits.h"
 #include "client/write/change.h"
+#include "client/write/packer.h"
 #include "client/write/reservations.h"
 
 namespace upwell {
 
-// A node that has been silent this long is probed, and gets as long again to answer that.
-inline constexpr Duration kWriterPatience = 400ms;
-// Between the probes of a node that is working on a writer's behalf.
-inline constexpr Duration kLongestWriterPause = 2 * kWriterPatience;
-
-// Its arguments must outlive it.
+// A message is sent again only if its call has failed, and is given up only if the map no longer
+// needs it. Its arguments must outlive it.
 class Staging {
  public:
   Staging(Client& client, const PlannedChange& change, WriteId id, Retry& retry);
@@ -29,10 +25,10 @@ class Staging {
   // give way to others on a member's disk. With null, it waits there.
   Task<Status> Complete(Reservations* reservations);
 
-  std::int64_t shard_count() const { return std::ssize(shards_); }
-
   // Whether any member may hold a piece.
   bool began_sending() const { return began_sending_; }
+  // The nodes that have all their pieces, the quickest first.
+  const std::vector<NodeId>& done_nodes() const { return done_nodes_; }
 
   // Sets the change's `began`, acknowledgements and receipts.
   void Attest(pb::Change& message) const;
@@ -40,44 +36,42 @@ class Staging {
  private:
   using Copy = std::pair<ShardId, MemberId>;  // A shard's pieces, on one member.
 
-  // Makes some copies with messages to one node, which forwards those that are not its own.
+  // Makes some copies on one member.
   struct Job {
-    NodeId node{};
+    ClusterMap::Member member;
     std::set<Copy> copies;
-    std::map<MemberId, NodeId> members;  // Those of the copies.
-    bool began = false;                  // It has had a turn in the window.
     Scope running;
-
-    bool forwards() const { return members.size() > 1 || members.begin()->second != node; }
   };
 
   // Starts and cancels jobs to suit the map. Gives what the commit is waiting for, if anything.
-  Status Plan(const ClusterView::Routes& routes);
+  Status Plan(const std::shared_ptr<const ClusterMap>& map);
   Task<> Run(Job& job, std::shared_ptr<const ClusterMap> map);
-  Task<Status> Send(pb::StageRequest request, const std::string& address, const PieceList& parcel,
-                    std::string& receipts, bool& watched);
-  Task<std::vector<Bytes>> Gather(const PieceList& parcel, pb::StageRequest& request) const;
+  // Gives the receipt.
+  Task<Result<std::string>> Send(pb::StageRequest request, const ClusterMap::Node& node,
+                                 const PieceList& parcel);
+  Task<Result<pb::StageResponse>> SendOnce(pb::StageRequest& request, const ClusterMap::Node& node,
+                                           const PieceList& parcel);
   bool IsFinal(const Status& failure) const;  // No further try can mend it.
-  Task<> Watch();
+  Task<> FollowMap();
 
   Client& client_;
   const PlannedChange& change_;
   const WriteId id_;
   Retry& retry_;
+  Packer packer_{client_, change_};
   std::set<ShardId> shards_;
   std::set<Copy> acks_;
   std::string receipts_;  // For exactly the pieces of `acks_`.
+  std::vector<NodeId> done_nodes_;
   bool began_sending_ = false;
   Reservations* reservations_ = nullptr;
   bool resumed_ = false;
+  bool needs_grants_ = false;
   Version began_ = kLatest;
-  MonotonicTime answered_at_ = MonotonicTime::min();
   Status refusal_;
   Signal changed_;
-  Signal hurry_;             // A member failed, so the map is wanted now.
-  bool sends_once_ = false;  // One member of each shard forwards to the others, until that fails.
-  std::int64_t crowded_window_bytes_ = kMaxBytesPerWrite;
-  Semaphore window_{kMaxBytesPerWrite};  // The bytes under way.
+  Signal map_wanted_;
+  Semaphore ungranted_{1};  // The bytes on their way to nodes of 0.3.0.
   std::list<Job> jobs_;
 };
 

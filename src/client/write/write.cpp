@@ -1,18 +1,20 @@
 #include "client/write/write.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <optional>
 
 #include "base/limits.h"
 #include "base/sabotage.h"
 #include "client/cluster/calls.h"
 #include "client/cluster/metadata.h"
+#include "client/write/doubt.h"
+#include "client/write/emptying.h"
+#include "client/write/member_calls.h"
 #include "client/write/staging.h"
 #include "client/write/tickets.h"
 #include "log/edits.h"
 #include "log/encoding.h"
 #include "log/prepared.h"
+#include "wire/forward_methods.h"
 #include "wire/methods.h"
 
 namespace upwell {
@@ -20,11 +22,8 @@ namespace {
 
 // A write that the horizon overtakes this often is too slow ever to commit.
 constexpr int kMaxIds = 3;
-// With more for each shard, a write's bytes cost more than its messages. The hop through a combiner
-// then pays only if each rank is a process, since those may be thousands, and not if ranks are
-// threads that share connections. See journal/write-path.md.
-constexpr std::int64_t kSmallBytesPerShard = 8 * kKiB;
-constexpr int kLeastThreadedWrites = 4;
+// A node that works on a writer's behalf is not thought silent for this long.
+constexpr Duration kLongestErrand = 500ms;
 constexpr std::size_t kShapesCheckedAtOnce = 32;
 // Waiting in line is no lack of progress, so the timeout runs only after this many turns in vain.
 constexpr int kFreeGiveWays = 4;
@@ -34,29 +33,36 @@ constexpr Duration kGiveUpTimeout = 250ms;
 constexpr Duration kLastTryMargin = 250ms;
 
 // Members free the pieces only on the log's word, or their receipts would stop being true. If this
-// fails, the horizon frees them.
-Task<> GiveUp(Client& client, WriteId id, Duration timeout = kGiveUpTimeout) {
+// fails, the horizon frees them. Gives the log's last word, if it came: the version at which the id
+// had committed already, or else `Version{}`.
+Task<std::optional<Version>> GiveUp(Client& client, WriteId id, Duration timeout = kGiveUpTimeout) {
   pb::Change request;
   SetId(id, &request);
   request.set_give_up(true);
   for (Retry brief(client, timeout); !brief.expired(); co_await brief.Pause()) {
     const auto answer =
         co_await AskCommitter<CommitMethod>(client, request, brief, "give up", nullptr, [] {});
-    if (!answer.ok() || answer->verdict() != pb::CommitResponse::VERDICT_NOT_NOW) break;
+    if (!answer.ok()) break;
+    if (answer->verdict() == pb::CommitResponse::VERDICT_COMMITTED)
+      co_return Version{answer->version()};
+    if (answer->verdict() == pb::CommitResponse::VERDICT_REFUSED) co_return Version{};
+    if (answer->verdict() != pb::CommitResponse::VERDICT_NOT_NOW) break;
     client.StartRefresh();
   }
+  co_return std::nullopt;
 }
 
 // One change under one id, from its first piece to the log's last word.
 class Attempt {
  public:
-  Attempt(Client& client, PlannedChange& change, Goal goal, bool& in_doubt)
+  Attempt(Client& client, PlannedChange& change, Goal goal, bool& in_doubt,
+          std::optional<WriteId> id)
       : client_(client),
         change_(change),
         goal_(goal),
         message_(change.message),
-        in_doubt_(in_doubt),
-        id_{client.runtime().Random(), client.runtime().Random()},
+        doubt_(in_doubt),
+        id_(id ? *id : WriteId{client.runtime().Random(), client.runtime().Random()}),
         retry_(client),
         reservations_(client, id_, goal == Goal::kPrepare || change.message.has_share()),
         staging_(client, change, id_, retry_) {}
@@ -73,35 +79,29 @@ class Attempt {
       const Status staged = co_await Stage();
       outcome = staged.ok() ? Result<Version>(Version{}) : staged;
     }
-    if (!in_doubt_ && !(outcome && outcome->ok()) && staging_.began_sending())
+    if (doubt_.clear() && !(outcome && outcome->ok()) && staging_.began_sending())
       co_await GiveUp(client_, id_);
     co_return outcome;
   }
 
  private:
-  const ClusterMap::Node* ChooseCombiner(const ClusterView::Routes& routes) const;
+  bool IsSmall() const;
   Task<Version> Combine();
   Task<Status> Stage();
   Task<std::optional<Result<Version>>> Commit();
+  const ClusterMap::Node* ChooseForwarder(const ClusterMap& map) const;
   Task<Result<pb::CommitResponse>> Propose();
   Task<Status> AwaitMap(std::uint64_t version);
-  void NoteTry(Version began);
-  bool ProvesExpired(const pb::CommitResponse& response);
-  Status Fail(const Status& cause) const;
 
   Client& client_;
   const PlannedChange& change_;
   const Goal goal_;
   pb::Change& message_;
-  // Whether the log may have taken a request, or may yet. Only its verdict can end that.
-  bool& in_doubt_;
-  bool doubted_before_try_ = false;
-  int tries_ = 0;
+  WriteDoubt doubt_;
+  bool proposed_ = false;
+  bool goes_direct_ = false;  // A try has failed, so the next go straight to the committer.
   std::uint32_t ranks_arrived_ = 0;
-  bool goes_direct_ = false;
   Version combined_at_ = kLatest;  // The `began` of a request to combine it, if that is in doubt.
-  Version doubt_began_ = kLatest;  // No request that is in doubt began later.
-  Version undecided_through_{};    // None of them had committed by this position.
   MonotonicTime tried_at_;
   const WriteId id_;
   Retry retry_;
@@ -114,66 +114,54 @@ Status Refusal(const pb::CommitResponse& response) {
   return {known ? static_cast<Code>(response.code()) : Code::kInvalidArgument, response.message()};
 }
 
-// The owner of the largest piece, which neighbouring ranks mostly have in common. Null unless it is
-// a small write in a crowd.
-const ClusterMap::Node* Attempt::ChooseCombiner(const ClusterView::Routes& routes) const {
-  std::int64_t bytes = 0;
-  for (const PieceRef& piece : change_.pieces) bytes += piece.bytes;
-  const bool pays = bytes <= staging_.shard_count() * kSmallBytesPerShard ||
-                    client_.view().most_writes() < kLeastThreadedWrites;
-  if (!client_.crowded() || !pays || routes.map->level() < Level::kRelease03 || bytes == 0 ||
-      bytes > client_.options().large_call_bytes() || !message_.prepared().empty() ||
-      message_.claim_key() != 0 || (EditsCatalog(message_) && !message_.has_share())) {
-    return nullptr;
-  }
-  const ShardId shard = std::ranges::max_element(change_.pieces, {}, &PieceRef::bytes)->shard;
-  for (const ClusterMap::Member& member : routes.map->WriteSet(shard)) {
-    if (member.role == pb::ROLE_SERVING && !routes.suspects.contains(member.node))
-      return routes.map->Find(member.node);
-  }
-  return nullptr;
+// Such a write costs messages and a commit, and little else. So a node combines it with others.
+bool Attempt::IsSmall() const {
+  return client_.combines() && !change_.pieces.empty() &&
+         change_.bytes() <= client_.options().large_call_bytes() && message_.prepared().empty() &&
+         message_.claim_key() == 0 && !message_.only_empties() &&
+         (!EditsCatalog(message_) || message_.has_share());
 }
 
-// Tries once. Gives no version unless it has committed.
+// Tries once, at the owner of the largest piece, which neighbouring ranks mostly have in common.
+// Gives no version unless it has committed.
 Task<Version> Attempt::Combine() {
-  if (ChooseCombiner(*client_.view().routes()) == nullptr) co_return Version{};
-  combined_at_ = co_await client_.RecentPosition();
-  const auto routes = client_.view().routes();
-  const ClusterMap::Node* node = ChooseCombiner(*routes);
-  if (node == nullptr) co_return Version{};
-  pb::StageRequest request;
-  *request.mutable_whole() = message_;
-  request.mutable_whole()->set_began(Raw(combined_at_));
-  std::vector cells{PackPieces(change_, change_.pieces, /*compresses=*/true, request)};
-  NoteTry(combined_at_);
-  doubted_before_try_ = in_doubt_;
-  const MonotonicTime began = Now();
-  const auto hopeless = [&]() -> Task<bool> {
-    if (!co_await client_.Probe(NodeId{node->id()}, kWriterPatience)) co_return true;
-    co_await Sleep(std::min((Now() - began) / 2, kLongestWriterPause));
-    co_return false;
+  const Version began = co_await client_.RecentPosition();
+  const auto map = client_.view().map();
+  const auto members =
+      map->WriteSet(std::ranges::max_element(change_.pieces, {}, &PieceRef::bytes)->shard);
+  const auto owner = std::ranges::find(members, pb::ROLE_SERVING, &ClusterMap::Member::role);
+  if (owner == members.end()) co_return Version{};
+  const ClusterMap::Node& node = *map->Find(owner->node);
+  const auto send = [&]() -> Task<Result<Reply<pb::StageResponse>>> {
+    pb::StageRequest request;
+    *request.mutable_whole() = message_;
+    request.mutable_whole()->set_began(Raw(began));
+    if (NeedsGrants(client_, change_.bytes()))
+      UPWELL_CO_TRY(co_await AwaitGrant(client_, node, request, change_.bytes(), retry_));
+    Packer packer(client_, change_);
+    std::vector<Bytes> cells = co_await packer.Pack(change_.pieces, request);
+    co_return co_await client_.caller().Call<StageMethod>(
+        node.address(), request, retry_.deadline(), std::move(cells), doubt_.Try(began));
   };
-  const auto reply = co_await Unless(
-      client_.caller().Call<StageMethod>(node->address(), request, retry_.deadline(),
-                                         std::move(cells), &in_doubt_),
-      retry_, kWriterPatience, hopeless);
+  const auto reply = co_await AwaitWhile(
+      client_, node, send(), retry_, message_.has_share() ? kLongestGathering : kLongestErrand,
+      [&](const ClusterMap& now) { return StillRuns(now, node); });
+  const Version committed{reply && reply->ok() ? (*reply)->message.committed() : 0};
+  client_.NotePosition(committed);
   // A request that was turned away at the door never reached the log.
-  if (reply && reply->code() == Code::kPermissionDenied) in_doubt_ = doubted_before_try_;
-  tries_ = in_doubt_ && !(reply && reply->ok()) ? 1 : 0;
-  in_doubt_ = tries_ > 0;
-  if (!in_doubt_) combined_at_ = kLatest;
-  if (!reply || !reply->ok()) co_return Version{};
-  client_.NoteCrowded((*reply)->message.crowded());
-  client_.NotePosition(Version{(*reply)->message.committed()});
-  co_return Version{(*reply)->message.committed()};
+  if (reply && (reply->ok() || reply->code() == Code::kPermissionDenied) && committed == Version{})
+    doubt_.TurnedDown();
+  if (!doubt_.clear()) combined_at_ = began;
+  co_return committed;
 }
 
 Task<Status> Attempt::Stage() {
   if (!message_.parts().empty()) {
-    UPWELL_CO_TRY(co_await staging_.Complete(tries_ == 0 ? &reservations_ : nullptr));
+    const bool may_give_way = !proposed_ && doubt_.clear();
+    UPWELL_CO_TRY(co_await staging_.Complete(may_give_way ? &reservations_ : nullptr));
     staging_.Attest(message_);
     // If that request has committed, the log must still know, or else refuse this one.
-    if (in_doubt_ && !Sabotaged("forget-combined-try"))
+    if (!doubt_.clear() && !Sabotaged("forget-combined-try"))
       message_.set_began(std::min(message_.began(), Raw(combined_at_)));
   }
   if (!message_.prepared().empty()) co_return co_await CompletePrepared(client_, message_, retry_);
@@ -182,136 +170,129 @@ Task<Status> Attempt::Stage() {
 
 Task<std::optional<Result<Version>>> Attempt::Commit() {
   if (message_.parts().empty()) message_.set_began(Raw(co_await client_.RecentPosition()));
-  if (const Version version = co_await Combine(); version != Version{}) co_return version;
-  while (true) {
-    if (const Status staged = co_await Stage(); !staged.ok()) co_return Fail(staged);
+  if (IsSmall()) {
+    if (const Version version = co_await Combine(); version != Version{}) co_return version;
+  }
+  for (Duration ask_after{};;) {
+    // If it stages again for longer than the log remembers, nothing can end its doubt. So it
+    // repeats its last request meanwhile, and the pieces that are on their way go on.
+    std::optional<Status> staged;
+    if (ask_after > 0ms) {
+      staged = co_await Within(Now() + ask_after, Stage());
+    } else {
+      staged = co_await Stage();
+    }
+    if (staged && !staged->ok()) co_return doubt_.Explain(*staged);
     const auto response = co_await Propose();
     if (!response.ok()) {
       // A request that was turned away at the door never reached the log.
-      if (response.code() == Code::kPermissionDenied) in_doubt_ = doubted_before_try_;
-      co_return Fail(response.status());
+      if (response.code() == Code::kPermissionDenied) doubt_.TurnedDown();
+      co_return doubt_.Explain(response.status());
     }
     const Duration round_trip = response->ranks_arrived() > 0 ? Duration{} : Now() - tried_at_;
     client_.NotePosition(Version{response->version()});
     client_.NoteMapVersion(response->map_version());
-    const bool expired = ProvesExpired(*response);
+    // Tickets and collective writes commit under other ids as well.
+    const bool expired =
+        !message_.has_share() && message_.prepared().empty() && doubt_.ProvesExpired(*response);
     switch (response->verdict()) {
       case pb::CommitResponse::VERDICT_COMMITTED:
         co_return Version{response->version()};
       case pb::CommitResponse::VERDICT_REFUSED:
-        if (Refusal(*response).code() == Code::kCancelled && message_.has_share()) {
-          in_doubt_ = false;
+        doubt_.Settled();
+        if (Refusal(*response).code() != Code::kCancelled) co_return Refusal(*response);
+        if (message_.has_share())
           co_return Status(Code::kUnavailable, "another rank gave the collective write up");
-        }
-        if (Refusal(*response).code() == Code::kCancelled && !change_.parts.empty()) {
-          // A member gave it up. Before level 3, the log may have forgotten an earlier try's
-          // verdict.
-          in_doubt_ = doubted_before_try_ && client_.view().map()->level() < Level::kRelease03;
-          co_return Fail(
-              {Code::kNoSpace, "the write fell silent while others waited for its room"});
-        }
-        in_doubt_ = false;
-        co_return Refusal(*response);
+        if (change_.parts.empty()) co_return Refusal(*response);
+        co_return Status(Code::kNoSpace, "the write fell silent while others waited for its room");
       case pb::CommitResponse::VERDICT_TURNED_AWAY:
-        in_doubt_ = doubted_before_try_;
-        co_return Fail(Refusal(*response));
+        doubt_.TurnedDown();
+        co_return doubt_.Explain(Refusal(*response));
       case pb::CommitResponse::VERDICT_TOO_OLD:
-        in_doubt_ = doubted_before_try_ && !expired;
-        if (!message_.prepared().empty()) co_return Fail(StaleTicket());
-        if (!in_doubt_) co_return std::nullopt;
-        co_return Fail({Code::kUnavailable, "the commit was delayed past the write window"});
+        doubt_.TurnedDown();
+        if (expired) doubt_.Settled();
+        if (!message_.prepared().empty()) co_return doubt_.Explain(StaleTicket());
+        if (doubt_.clear()) co_return std::nullopt;
+        co_return doubt_.Explain(
+            {Code::kUnavailable, "the commit was delayed past the write window"});
       case pb::CommitResponse::VERDICT_NOT_NOW:
-        in_doubt_ = doubted_before_try_;
+        doubt_.TurnedDown();
         retry_.NoteObstacle({Code::kUnavailable, response->message()});
         if (response->ranks_arrived() > ranks_arrived_) retry_.NoteProgress();
         ranks_arrived_ = std::max(ranks_arrived_, response->ranks_arrived());
         if (response->ranks_arrived() == 0) client_.StartRefresh();
         co_await SleepUntil(std::min(Now() + response->retry_after_ms() * 1ms, retry_.deadline()));
         // A try that the deadline cut short would turn this plain failure into a doubt.
-        if (!in_doubt_ && retry_.deadline() - Now() < kLastTryMargin + 2 * round_trip) {
+        if (doubt_.clear() && retry_.deadline() - Now() < kLastTryMargin + 2 * round_trip) {
           co_return retry_.GiveUp("commit");
         }
         break;
       default:
+        goes_direct_ = true;  // Its repeats must not wait behind the cells that it stages again.
         // The doubt stays: a copy of the request could arrive again, under another write set.
-        retry_.NoteObstacle({Code::kUnavailable, "its shards kept changing hands"});
+        if (staged) retry_.NoteObstacle({Code::kUnavailable, "its shards kept changing hands"});
+        if (!message_.has_share() && message_.prepared().empty())
+          ask_after = response->retry_after_ms() * 1ms;
         break;
     }
     co_await retry_.Pause();
     if (const Status map = co_await AwaitMap(response->map_version()); !map.ok()) {
-      co_return Fail(map);
+      co_return doubt_.Explain(map);
     }
   }
+}
+
+// Ranks go by a connection that they have, which spares the committer a handshake and two system
+// calls for each. Null for the committer itself.
+const ClusterMap::Node* Attempt::ChooseForwarder(const ClusterMap& map) const {
+  if (goes_direct_ || map.committer() == nullptr) return nullptr;
+  if (!message_.has_share() && (message_.parts().empty() || !message_.edits().empty()))
+    return nullptr;
+  const std::vector<NodeId> nodes =
+      staging_.done_nodes().empty() ? client_.Contacts() : staging_.done_nodes();
+  if (std::ranges::count(staging_.done_nodes(), NodeId{map.committer()->id()}) != 0) return nullptr;
+  for (const NodeId id : nodes) {
+    if (const ClusterMap::Node* node = map.Find(id); node != nullptr && IsRunning(*node))
+      return node;
+  }
+  return nullptr;
 }
 
 // After a lost answer it sends the same request again, whatever the map says by then: that is the
 // only way to learn whether the first one committed.
 Task<Result<pb::CommitResponse>> Attempt::Propose() {
-  const auto before_try = [this] {
-    ++tries_;
-    tried_at_ = Now();
-    doubted_before_try_ = in_doubt_;
-    NoteTry(Version{message_.began()});
-  };
-  // A second try would leave it in doubt whether tickets are stale or used, so their commit looks
-  // before it goes, and then keeps to its way for longer.
-  MonotonicTime detour_from = Now();
-  if (const auto map = client_.view().map(); !message_.prepared().empty() && map->committer()) {
-    std::ignore = co_await client_.Probe(NodeId{map->committer()->id()}, kWriterPatience);
-    detour_from += client_.options().timeout / 2;
-  }
-  // A crowd goes by the connections that it has, which spares the committer a handshake and two
-  // system calls for each rank.
   while (!retry_.expired()) {
-    const auto routes = client_.view().routes();
-    const ClusterMap& map = *routes->map;
-    const bool unreachable =
-        map.committer() != nullptr && routes->suspects.contains(NodeId{map.committer()->id()});
-    const bool spares =
-        !goes_direct_ && client_.crowded() && !message_.parts().empty() && message_.edits().empty();
-    const ClusterMap::Node* node = map.committer();
-    if (map.level() >= Level::kRelease03 &&
-        (unreachable || spares || (message_.has_share() && !goes_direct_))) {
-      const std::vector<NodeId> contacts = client_.Contacts();
-      if (!contacts.empty()) node = map.Find(contacts.front());
-      client_.RecheckSuspects(*routes);
-    }
-    if (node != nullptr) {
-      before_try();
+    const auto map = client_.view().map();
+    const ClusterMap::Node* forwarder = ChooseForwarder(*map);
+    if (const ClusterMap::Node* node = forwarder != nullptr ? forwarder : map->committer()) {
+      proposed_ = true;
+      tried_at_ = Now();
       const MonotonicTime deadline = message_.has_share() ? retry_.deadline() : kNever;
-      const auto deposed = [&]() -> Task<bool> {
-        if (node != map.committer()) co_return false;
-        co_return co_await IsDeposed(client_, *node);
+      const bool after_cells =
+          !goes_direct_ && std::ranges::count(staging_.done_nodes(), NodeId{node->id()}) != 0;
+      auto call = client_.caller().Call<CommitMethod>(
+          node->address(), message_, deadline, {}, doubt_.Try(Version{message_.began()}), 0,
+          after_cells ? Channel::kBulk : Channel::kControl);
+      // A node that forwards watches the committer itself.
+      const auto wanted = [&](const ClusterMap& now) {
+        if (forwarder != nullptr) return StillRuns(now, *node);
+        return now.committer() == nullptr || now.committer()->member() == node->member();
       };
-      const auto hopeless = [&]() -> Task<bool> {
-        if (co_await deposed()) co_return true;
-        // A silent committer may be replaced while its probe waits.
-        const std::optional<bool> alive = co_await Unless(
-            client_.Probe(NodeId{node->id()}, kWriterPatience), retry_, kMapPollPeriod, deposed);
-        if (!alive) co_return true;
-        if (!*alive)
-          co_return node != map.committer() ||
-              (map.level() >= Level::kRelease03 && !unreachable && Now() >= detour_from);
-        // It is only busy, or other ranks are late. A node that forwards watches the committer
-        // itself.
-        if (node != map.committer())
-          co_await Sleep(std::min((Now() - tried_at_) / 2, kLongestWriterPause));
-        co_return false;
-      };
-      auto reply = co_await Unless(
-          client_.caller().Call<CommitMethod>(node->address(), message_, deadline, {}, &in_doubt_),
-          retry_, node == map.committer() ? kMapPollPeriod : kWriterPatience, hopeless);
+      const Duration hold = message_.has_share()   ? kLongestGathering
+                            : forwarder != nullptr ? kLongestErrand
+                                                   : Duration{};
+      auto reply = co_await AwaitWhile(client_, *node, std::move(call), retry_, hold, wanted);
       if (reply && reply->ok()) co_return std::move((*reply)->message);
       if (reply && !MayPass(reply->code())) co_return reply->status();
       if (reply) retry_.NoteObstacle(reply->status());
+      if (reply) client_.ReportSilent(*node);
       retry_.NoteSilence(Silence(*node).message());
       goes_direct_ = true;
-      if (reply) std::ignore = co_await client_.Probe(NodeId{node->id()}, {});
     } else {
       retry_.NoteSilence("the cluster has no committer");
     }
     co_await retry_.Pause();
-    if (client_.view().map() == routes->map) UPWELL_CO_TRY(co_await RefreshWithin(client_, retry_));
+    if (client_.view().map() == map) UPWELL_CO_TRY(co_await RefreshWithin(client_, retry_));
   }
   co_return retry_.GiveUp("commit");
 }
@@ -324,43 +305,21 @@ Task<Status> Attempt::AwaitMap(std::uint64_t version) {
   co_return Status();
 }
 
-void Attempt::NoteTry(Version began) {
-  if (in_doubt_) {
-    doubt_began_ = std::max(doubt_began_, began);
-  } else {
-    doubt_began_ = undecided_through_ = began;
-  }
-}
-
-// Whether no request under this id has committed, or ever can. The log forgets, so that takes
-// answers which together cover all of it since the first request. Tickets and collective writes
-// commit under other ids as well.
-bool Attempt::ProvesExpired(const pb::CommitResponse& response) {
-  const std::uint64_t from = response.undecided_from();
-  if (from == 0 || message_.has_share() || !message_.prepared().empty()) return false;
-  if (from > Raw(undecided_through_) + 1 && !Sabotaged("overlook-forgotten-verdicts")) return false;
-  undecided_through_ = std::max(undecided_through_, Version{response.version()});
-  return doubt_began_ < Version{from};
-}
-
-Status Attempt::Fail(const Status& cause) const {
-  if (!in_doubt_ || Sabotaged("unknown-as-unavailable")) return cause;
-  return Error(Code::kOutcomeUnknown, "the change may or may not have committed ({}); read to see",
-               cause.message());
-}
-
-Task<Result<Version>> RunAttempts(Client& client, PlannedChange& change, Goal goal,
-                                  bool* in_doubt) {
-  ClusterView& view = client.view();
-  if (const int writes = ++view.writes(); writes > view.most_writes()) view.most_writes() = writes;
-  const absl::Cleanup ended = [&] { --view.writes(); };
+// Only a change without cells may have one `id` for all attempts.
+Task<Result<Version>> RunAttempts(Client& client, PlannedChange& change, Goal goal, bool* in_doubt,
+                                  std::optional<WriteId> id = {}) {
+  const auto too_old = [&] { return client.view().map()->level() == Level::kRelease02; };
+  if (too_old()) std::ignore = co_await client.RefreshMap();
+  if (too_old())
+    co_return Status(Code::kInvalidArgument,
+                     "the cluster is too old for this client; upgrade its nodes");
   bool unwatched = false;
   int gave_way = 0;
   std::optional<Retry> giving_way;
   Duration longest_pause = kFirstGiveWayPause;
   const Retry patience(client);  // One that the committer holds back expires too.
   for (int overtaken = 0; overtaken < kMaxIds || !patience.expired();) {
-    Attempt attempt(client, change, goal, in_doubt != nullptr ? *in_doubt : unwatched);
+    Attempt attempt(client, change, goal, in_doubt != nullptr ? *in_doubt : unwatched, id);
     auto outcome = co_await attempt.Run(gave_way > 0);
     if (!outcome) {
       ++overtaken;
@@ -412,46 +371,154 @@ Task<Result<PlannedChange>> PlanPart(Client& client, const Transaction& transact
   UPWELL_CO_TRY(co_await CheckShapesNow(client, transaction));
   auto change = co_await PlanChange(client, transaction, Goal::kPrepare);
   UPWELL_CO_TRY(change);
+  UPWELL_CO_TRY(co_await EmptyBoxes(client, transaction));
   auto& edits = *change->message.mutable_edits();
   edits.erase(std::remove_if(edits.begin(), edits.end(), std::mem_fn(&pb::Edit::has_expect_shape)),
               edits.end());
   co_return change;
 }
 
+WriteId SharedId(const std::string& name) { return {Checksum(name, 1), Checksum(name, 2)}; }
+
+WriteId MeetingId(const RankPart& share, std::uint64_t meeting) {
+  return SharedId(fmt::format("meeting {} {}", meeting, share.key));
+}
+
+WriteId IdOfWrite(const RankPart& share) {
+  const std::string run = share.run ? fmt::format("run {} ", Raw(share.run->met_at.load())) : "";
+  return SharedId(fmt::format("{}{} {}", run, share.number, share.key));
+}
+
+// Commits if a process says, at this write, that the run's key is not the run's alone.
+WriteId IdOfDispute(const RankPart& share) {
+  return SharedId(
+      fmt::format("dispute {} {} {}", Raw(share.run->met_at.load()), share.number, share.key));
+}
+
+void MarkShare(const RankPart& share, WriteId id, PlannedChange& change) {
+  pb::Change::Share& out = *change.message.mutable_share();
+  SetId(id, &out);
+  out.set_rank(share.rank);
+  out.set_ranks(share.ranks);
+}
+
+Task<Status> Attend(Client& client, const RankPart& share, std::uint64_t meeting) {
+  PlannedChange change;
+  MarkShare(share, MeetingId(share, meeting), change);
+  const auto met_at = co_await RunAttempts(client, change, Goal::kCommit, nullptr, share.run->id);
+  if (met_at.ok()) share.run->met_at = *met_at;
+  co_return met_at.status();
+}
+
+// Calls a meeting off, or learns that it took place, with this rank or without.
+Task<> SettleMeeting(Client& client, const RankPart& share, std::uint64_t meeting, Duration limit) {
+  RankRun& run = *share.run;
+  run.unsettled_meeting = meeting;
+  const std::optional<Version> met_at = co_await GiveUp(client, MeetingId(share, meeting), limit);
+  if (!met_at) co_return;
+  if (*met_at != Version{}) {
+    const Status attended = co_await Attend(client, share, meeting);
+    if (!attended.ok() && attended.code() != Code::kAlreadyExists) co_return;
+    if (!attended.ok()) run.disputed = true;
+    run.met_at = *met_at;
+  }
+  run.unsettled_meeting = RankRun::kNone;
+}
+
+// The other ranks wait to hear of a failure that is this rank's own.
+Duration TimeToTell(const Client& client, const Status& failure) {
+  const bool timed_out =
+      failure.code() == Code::kUnavailable || failure.code() == Code::kOutcomeUnknown;
+  return timed_out ? kGiveUpTimeout : client.options().timeout;
+}
+
+Status KeyIsDisputed() {
+  return {Code::kAlreadyExists, "two processes have had one rank; give each run a new key"};
+}
+
+// Gives the write's `failure` so far, or else one that keeps this rank out of the run.
+Task<Status> EnterRun(Client& client, const RankPart& share, Status failure) {
+  RankRun& run = *share.run;
+  if (share.abandoned && run.last_missed_write == share.number) co_return failure;
+  const auto met = [&] { return run.met_at.load() != Version{}; };
+  if (!met() && run.unsettled_meeting != RankRun::kNone)
+    co_await SettleMeeting(client, share, run.unsettled_meeting, TimeToTell(client, failure));
+  if (std::uint64_t meeting = run.missed_meetings; !met()) {
+    Status missed = failure;
+    if (run.unsettled_meeting != RankRun::kNone) {
+      missed = Status(Code::kUnavailable, "the cluster has not said whether the ranks have met");
+    } else {
+      if (missed.ok()) missed = co_await Attend(client, share, meeting);
+      if (!missed.ok()) co_await SettleMeeting(client, share, meeting, TimeToTell(client, missed));
+    }
+    if (!met()) {
+      run.missed_meetings.compare_exchange_strong(meeting, meeting + 1);
+      run.last_missed_write = share.number;
+      if (!failure.ok()) co_return failure;
+      // Whatever became of the meeting, no part of this write was sent.
+      if (missed.code() != Code::kOutcomeUnknown) co_return missed;
+      co_return Status(Code::kUnavailable, "the ranks could not meet, as the cluster was silent");
+    }
+  }
+  co_return failure.ok() && run.disputed ? KeyIsDisputed() : failure;
+}
+
+// Fails the write on all ranks. In a disputed run, which may be of two jobs, it first leaves word
+// of why. The other ranks look for that when their write fails, so their later ones fail too.
+Task<> GiveUpShare(Client& client, const RankPart& share, Duration limit) {
+  const bool disputed = share.run && share.run->disputed;
+  if (PlannedChange word; disputed)
+    std::ignore = co_await RunAttempts(client, word, Goal::kCommit, nullptr, IdOfDispute(share));
+  co_await GiveUp(client, IdOfWrite(share), limit);
+  if (!share.run || disputed) co_return;
+  const std::optional<Version> disputed_at = co_await GiveUp(client, IdOfDispute(share), limit);
+  if (disputed_at.value_or(Version{}) != Version{}) share.run->disputed = true;
+}
+
 Task<Result<Version>> CommitShare(Client& client, const Transaction& transaction, bool* in_doubt) {
   const RankPart& share = *transaction.share;
-  const std::string name = fmt::format("{} {}", share.number, share.key);
-  const WriteId id{Checksum(name, 1), Checksum(name, 2)};
   auto change = co_await PlanPart(client, transaction);
   if (change.code() == Code::kShapeChanged) co_return change.status();  // The rank may try again.
-  if (client.view().map()->level() < Level::kRelease03) std::ignore = co_await client.RefreshMap();
-  Result<Version> outcome = Status(Code::kCancelled, "this rank gave the collective write up");
-  if (!change.ok()) {
-    outcome = change.status();
-  } else if (client.view().map()->level() < Level::kRelease03) {
-    outcome = Status(Code::kInvalidArgument, "a collective write needs all nodes to be upgraded");
-  } else if (!share.abandoned) {
-    pb::Change::Share& out = *change->message.mutable_share();
-    SetId(id, &out);
-    out.set_rank(share.rank);
-    out.set_ranks(share.ranks);
-    outcome = co_await RunAttempts(client, *change, Goal::kCommit, in_doubt);
+  Status failure = change.status();
+  if (failure.ok() && share.abandoned)
+    failure = Status(Code::kCancelled, "this rank gave the collective write up");
+  if (share.run) {
+    failure = co_await EnterRun(client, share, failure);
+    if (share.run->met_at.load() == Version{}) co_return failure;
   }
-  // The other ranks wait to hear of a failure that is this rank's own.
-  const bool timed_out =
-      outcome.code() == Code::kUnavailable || outcome.code() == Code::kOutcomeUnknown;
-  if (!outcome.ok())
-    co_await GiveUp(client, id, timed_out ? kGiveUpTimeout : client.options().timeout);
-  co_return outcome;
+  if (failure.ok()) {
+    MarkShare(share, IdOfWrite(share), *change);
+    auto outcome = co_await RunAttempts(client, *change, Goal::kCommit, in_doubt);
+    if (outcome.ok()) co_return outcome;
+    failure = outcome.status();
+  }
+  co_await GiveUpShare(client, share, TimeToTell(client, failure));
+  const bool disputed = share.run && share.run->disputed;
+  co_return disputed&& failure.code() == Code::kUnavailable ? KeyIsDisputed() : failure;
 }
 
 }  // namespace
+
+Task<Status> MeetRanks(Client& client, const RankPart& part) {
+  UPWELL_CO_TRY(co_await KnowCluster(client));
+  const Status attended = co_await Attend(client, part, 0);
+  if (attended.code() != Code::kAlreadyExists) co_return attended;
+  // Those who met may write long before this process does.
+  const Duration limit = client.options().timeout;
+  const std::optional<Version> met_at = co_await GiveUp(client, MeetingId(part, 0), limit);
+  if (met_at.value_or(Version{}) == Version{}) co_return attended;
+  part.run->disputed = true;
+  part.run->met_at = *met_at;
+  co_await GiveUpShare(client, part, limit);
+  co_return attended;
+}
 
 Task<Result<Version>> Commit(Client& client, const Transaction& transaction, bool* in_doubt) {
   if (transaction.share) co_return co_await CommitShare(client, transaction, in_doubt);
   UPWELL_CO_LET(change, co_await PlanChange(client, transaction, Goal::kCommit));
   if (!transaction.tickets.empty()) UPWELL_CO_TRY(co_await KnowCluster(client));
   UPWELL_CO_TRY(AddTickets(client, transaction.tickets, change.message));
+  if (!transaction.emptied.empty()) UPWELL_CO_TRY(co_await EmptyBoxes(client, transaction));
   if (change.message.edits().empty() && !WritesCells(change.message)) co_return Version{};
   co_return co_await RunAttempts(client, change, Goal::kCommit, in_doubt);
 }
@@ -473,6 +540,12 @@ Task<Result<Version>> CommitUnderClaim(Client& client, const Transaction& transa
                                        std::uint64_t key) {
   UPWELL_CO_LET(change, co_await PlanChange(client, transaction, Goal::kCommit));
   change.message.set_claim_key(key);
+  co_return co_await RunAttempts(client, change, Goal::kCommit, nullptr);
+}
+
+Task<Result<Version>> CommitFill(Client& client, const Transaction& transaction) {
+  UPWELL_CO_LET(change, co_await PlanChange(client, transaction, Goal::kCommit));
+  change.message.set_only_empties(true);
   co_return co_await RunAttempts(client, change, Goal::kCommit, nullptr);
 }
 

@@ -1,11 +1,32 @@
 // Commits a change: stages its pieces, then has the log decide.
 #pragma once
 
+#include <atomic>
+
 #include "client/cluster/client.h"
 #include "client/write/change.h"
 #include "upwell/transaction.h"
 
 namespace upwell {
+
+// What a rank knows of its run. The ranks meet in an empty collective write, whose id follows from
+// their key. Its version names the run, and goes into the ids of all the run's writes.
+struct RankRun {
+  static constexpr std::uint64_t kNone = -1;
+
+  WriteId id;  // Of this rank's part in a meeting, so that it can ask again.
+  std::atomic<Version> met_at{};
+  // Two processes have claimed one rank, so those who met may be of two jobs. It writes no more.
+  std::atomic<bool> disputed = false;
+  // A write whose ranks do not meet fails on all of them, and the next tries a new meeting.
+  std::atomic<std::uint64_t> missed_meetings = 0;
+  std::atomic<std::uint64_t> last_missed_write = kNone;
+  std::atomic<std::uint64_t> unsettled_meeting = kNone;  // One that may have taken place.
+};
+
+// Waits for the other ranks at the first meeting. If it fails, the first write waits again. `part`
+// has that write's number.
+Task<Status> MeetRanks(Client& client, const RankPart& part);
 
 // Gives the commit's version, or `Version{}` if there was nothing to do. Fails with
 // kOutcomeUnknown if it may have committed; after any other failure it never will. A caller that
@@ -19,6 +40,9 @@ Task<Result<Version>> CommitEdit(Client& client, pb::Edit edit, bool* in_doubt =
 // The same for cells of a second layout, while the claim of that key holds.
 Task<Result<Version>> CommitUnderClaim(Client& client, const Transaction& transaction,
                                        std::uint64_t key);
+
+// The same for fill, which does not make its steps count as written.
+Task<Result<Version>> CommitFill(Client& client, const Transaction& transaction);
 
 // Stages the transaction's cells, commits nothing, and gives a ticket. See `Cluster::Prepare`.
 Task<Result<std::string>> Prepare(Client& client, const Transaction& transaction);

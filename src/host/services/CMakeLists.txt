@@ -1,3 +1,5 @@
+# AWS's libraries would choose libcrypto.a, beside the shared one that libssl brings.
+set(crypto_LIBRARY ${OPENSSL_CRYPTO_LIBRARY})
 find_package(aws-c-s3 QUIET GLOBAL)
 if(NOT aws-c-s3_FOUND)
   string(REGEX MATCH thread aws_sanitizer "${UPWELL_SANITIZE}")

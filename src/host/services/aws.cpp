@@ -8,16 +8,16 @@
 
 #include <algorithm>
 #include <csignal>
-#include <thread>
 
 #include "base/check.h"
 #include "base/status.h"
+#include "host/cores.h"
 
 namespace upwell {
 namespace {
 
 // Each moves about half a gigabyte a second through TLS.
-constexpr unsigned kMaxEventThreads = 4;
+constexpr std::size_t kMaxEventThreads = 4;
 constexpr std::size_t kMaxHostsRemembered = 8;
 
 aws_client_bootstrap* StartThreads() {
@@ -28,8 +28,7 @@ aws_client_bootstrap* StartThreads() {
   const absl::Cleanup restore = [&] { pthread_sigmask(SIG_SETMASK, &before, nullptr); };
 
   aws_event_loop_group* loops = aws_event_loop_group_new_default(
-      AwsAllocator(), std::clamp(std::thread::hardware_concurrency(), 1U, kMaxEventThreads),
-      nullptr);
+      AwsAllocator(), std::min(UsableCores(), kMaxEventThreads), nullptr);
   UPWELL_CHECK(loops != nullptr, "{}", aws_error_str(aws_last_error()));
   const aws_host_resolver_default_options resolver{.max_entries = kMaxHostsRemembered,
                                                    .el_group = loops};

@@ -148,7 +148,7 @@ Result<std::unique_ptr<AwsClient>> AwsClient::Open(HostRuntime& runtime,
   return client;
 }
 
-// Without the wait, a process that now exits would tear OpenSSL down under the library's threads.
+// The wait keeps the library's callbacks, which log, from outliving their owner.
 AwsClient::~AwsClient() {
   if (client_ == nullptr) return;
   aws_s3_client_release(client_);

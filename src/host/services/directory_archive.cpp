@@ -19,9 +19,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A shared file system is slow to answer, so it takes many requests at once to keep it busy.
-constexpr std::size_t kMaxGetThreads = 32;
-constexpr std::size_t kMaxPutThreads = 8;
+// A shared file system is slow to answer, so it takes many requests at once to keep it busy. The
+// callers' windows say how many, and threads are started only as those need them.
+constexpr std::size_t kMaxGetThreads = 1024;
+constexpr std::size_t kMaxPutThreads = 128;
 // Small parts are joined up to this, since a network file system may charge for each write.
 constexpr std::size_t kWriteBytes = kMiB;
 // Objects are written here first. No object's name has an underscore.

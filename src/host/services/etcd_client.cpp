@@ -46,6 +46,44 @@ Task<Status> EtcdClient::Compact(std::int64_t revision) {
       .status();
 }
 
+Task<std::optional<etcd::MemberStatus>> EtcdClient::StatusOf(std::size_t member) {
+  const auto answer = co_await Within(
+      Now() + kCallTimeout, members_[member].Call("/etcdserverpb.Maintenance/Status", Bytes()));
+  etcd::MemberStatus status;
+  if (!answer || !answer->ok() || !status.ParseFromString(**answer)) co_return std::nullopt;
+  co_return status;
+}
+
+Task<Result<bool>> EtcdClient::MoveLeaderFrom(std::vector<std::size_t> unfit) {
+  if (unfit.size() == members_.size()) co_return false;
+  std::optional<std::size_t> leader;
+  for (const std::size_t member : unfit) {
+    const auto status = co_await StatusOf(member);
+    if (status && status->leader() == status->header().member()) leader = member;
+  }
+  if (!leader) co_return false;
+
+  const Future<std::uint64_t> successor;
+  const auto ask = [&](std::size_t member) -> Task<> {
+    const auto status = co_await StatusOf(member);
+    if (status && !status->is_learner()) successor.Set(status->header().member());
+  };
+  Scope asking;
+  for (std::size_t member = 0; member < members_.size(); ++member) {
+    if (std::ranges::count(unfit, member) == 0) asking.Spawn(ask(member));
+  }
+  if (!co_await successor.Wait(Now() + kCallTimeout))
+    co_return Error(Code::kUnavailable, "etcd: no member on another machine answers");
+  etcd::MoveLeader request;
+  request.set_successor(successor.value());
+  const auto moved = co_await Within(
+      Now() + kCallTimeout, members_[*leader].Call("/etcdserverpb.Maintenance/MoveLeader",
+                                                   Bytes::Copy(request.SerializeAsString())));
+  if (!moved) co_return Error(Code::kUnavailable, "etcd: its leader did not hand over in time");
+  UPWELL_CO_TRY(*moved);
+  co_return true;
+}
+
 Task<Result<std::string>> EtcdClient::Call(std::string method, Bytes request) {
   const MonotonicTime deadline = Now() + kCallTimeout;
   Result<std::string> outcome = Error(Code::kUnavailable, "no member answered in time");

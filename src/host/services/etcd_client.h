@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,12 +20,16 @@ class EtcdClient {
   Task<Result<etcd::TxnResponse>> Run(const etcd::Txn& txn);
   // Frees the history before `revision`.
   Task<Status> Compact(std::int64_t revision);
+  // If one of the members with these indexes leads, it hands over to the first of the others to
+  // answer. Gives whether it did.
+  Task<Result<bool>> MoveLeaderFrom(std::vector<std::size_t> unfit);
 
   // How many tries were not the first of their call.
   std::uint64_t repeats() const { return repeats_; }
 
  private:
   Task<Result<std::string>> Call(std::string method, Bytes request);
+  Task<std::optional<etcd::MemberStatus>> StatusOf(std::size_t member);
 
   std::vector<GrpcClient> members_;
   std::size_t preferred_ = 0;  // The last to win.

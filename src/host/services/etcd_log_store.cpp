@@ -67,8 +67,10 @@ std::string_view ValueIn(const etcd::TxnResponse& response, int index) {
 
 class EtcdLogStore final : public LogStore {
  public:
-  EtcdLogStore(EtcdClient client, const std::string& prefix)
-      : client_(std::move(client)), root_(prefix + kLayoutVersion) {}
+  EtcdLogStore(EtcdClient client, const EtcdOptions& options)
+      : client_(std::move(client)),
+        on_this_machine_(options.on_this_machine),
+        root_(options.prefix + kLayoutVersion) {}
 
   Task<Result<bool>> Append(std::uint64_t number, std::string batch) override {
     const std::string key = Key(batch.size() < kLargeBatchBytes ? "small/" : "large/", number);
@@ -192,6 +194,8 @@ class EtcdLogStore final : public LogStore {
     co_return LogSnapshot{NumberIn(label), std::move(state)};
   }
 
+  Task<Result<bool>> MoveLeaderAway() override { return client_.MoveLeaderFrom(on_this_machine_); }
+
  private:
   static constexpr std::array kFamilies = {"small/", "large/"};
 
@@ -203,6 +207,7 @@ class EtcdLogStore final : public LogStore {
   }
 
   EtcdClient client_;
+  const std::vector<std::size_t> on_this_machine_;
   const std::string root_;
   const std::string head_ = root_ + "head";
   const std::string snapshot_ = root_ + "snapshot";
@@ -222,7 +227,7 @@ Result<std::unique_ptr<LogStore>> OpenEtcdLogStore(HostRuntime& runtime, EtcdOpt
     UPWELL_LET(address, ParseAddress(endpoint));
     members.emplace_back(runtime, TlsPeer{endpoint, address.host, TlsPeer::Kind::kEtcdGrpc}, *tls);
   }
-  return {std::make_unique<EtcdLogStore>(EtcdClient(std::move(members)), options.prefix)};
+  return {std::make_unique<EtcdLogStore>(EtcdClient(std::move(members)), options)};
 }
 
 }  // namespace upwell

@@ -16,6 +16,7 @@ struct EtcdOptions {
   std::vector<std::string> endpoints;  // "host:port" of each member's client port.
   std::string prefix = "upwell/";      // Of every key. Clusters that share an etcd differ in it.
   std::optional<TlsFiles> tls;         // From `Credentials::etcd`.
+  std::vector<std::size_t> on_this_machine = {};  // Indexes into `endpoints`.
 };
 
 // Connects on first use, so it succeeds while etcd is down.

@@ -41,13 +41,13 @@ class AccessControl {
     const Account& account = call.from->account;
     // The log judges a commit at its own position, and its writer must hear the verdict.
     if constexpr (std::is_same_v<M, CommitMethod>) co_return co_await handler;
-    Result<MonotonicTime> checked = MonotonicTime();
+    Status checked;
     Scope checking;
     // These hold no data, and are what finds the way round a node that is cut off.
-    if constexpr (!std::is_same_v<M, MapMethod> && !std::is_same_v<M, StatusMethod>) {
+    if constexpr (!std::is_same_v<M, MapMethod> && !std::is_same_v<M, StatusMethod> &&
+                  !std::is_same_v<M, ConfirmMethod> && !std::is_same_v<M, AlarmMethod>) {
       const bool trusts = Sabotaged("serve-revoked-user");
-      // A lease needs a second clock, which runs beside the handler. A read brings or asks for its
-      // own.
+      // A lease needs a second clock, which runs beside the handler. A read has its own.
       if (!trusts && barriers_.HasLease() && !std::is_same_v<typename M::Request, pb::ReadRequest>)
         checking.Spawn(Into(clock_.Check(), checked));
       if (!trusts) UPWELL_CO_TRY(co_await barriers_.FreshenCatalog());

@@ -5,6 +5,8 @@
 
 #include <set>
 
+#include "log/references.h"
+
 namespace upwell {
 namespace {
 
@@ -37,13 +39,18 @@ std::string Adding(const pb::User& user) {
 std::vector<std::string> AuditedDeeds(const pb::Change& change, const Catalog& catalog) {
   const std::set<std::string_view> made = NamesMadeBy(change);
   std::vector<std::string> deeds;
+  const auto name_of = [&catalog](const std::string& text) {
+    const auto name = Resolve(catalog, Reference::Parse(text));
+    return name.ok() ? *name : PlainName(text);
+  };
   for (const pb::Edit& edit : change.edits()) {
     if (edit.has_remove()) {
-      const char* verb = made.contains(edit.remove()) ? "replaced" : "deleted";
-      deeds.push_back(fmt::format("{} {:?}", verb, edit.remove()));
+      const std::string name = name_of(edit.remove());
+      const bool replaced = made.contains(name) || made.contains(edit.remove());
+      deeds.push_back(fmt::format("{} {:?}", replaced ? "replaced" : "deleted", name));
     } else if (edit.has_rename()) {
-      deeds.push_back(
-          fmt::format("renamed {:?} to {:?}", edit.rename().from(), edit.rename().to()));
+      deeds.push_back(fmt::format("renamed {:?} to {:?}", name_of(edit.rename().from()),
+                                  name_of(edit.rename().to())));
     } else if (edit.has_drop()) {
       deeds.push_back(Dropping(edit.drop(), catalog));
     } else if (edit.has_retain() && edit.retain().steps() > 0) {

@@ -6,10 +6,14 @@ Task<Result<pb::CommitResponse>> Forwarder::Commit(const pb::ForwardedCommit& fo
                                                    MonotonicTime deadline) {
   const MemberId committer = log_.state().committer;
   if (!log_.state().members.contains(committer)) co_return pb::CommitResponse();  // Not now.
-  co_return co_await Call<ForwardedCommitMethod>(
-      committer, forwarded, deadline,
-      forwarded.change().has_share() ? kLongestGathering : Duration{}, {},
-      [&] { return log_.state().committer == committer; });
+  bool sent = false;
+  auto response = co_await Call<ForwardedCommitMethod>(
+      committer, forwarded, deadline, {}, [&] { return log_.state().committer == committer; },
+      &sent);
+  if (response.ok() || sent) co_return response;
+  pb::CommitResponse not_now;
+  not_now.set_message(response.status().message());
+  co_return not_now;
 }
 
 void Encode(const Origin& origin, pb::Sender* sender) {

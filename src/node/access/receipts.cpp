@@ -71,7 +71,7 @@ std::string Receipts::Issue(const pb::StageRequest& request, Version staged_at,
 }
 
 Status Receipts::Check(const Catalog& catalog, const pb::Change& change, const Account& account) {
-  std::int64_t chunks_left = kMaxChunksPerWrite;
+  std::int64_t chunks_left = kMaxChunksPerCommit;
   for (const pb::Change& part : change.prepared()) {
     UPWELL_TRY(CheckOne(catalog, part, change.began(), account, chunks_left));
   }
@@ -93,7 +93,8 @@ Status Receipts::CheckOne(const Catalog& catalog, const pb::Change& change, std:
     UPWELL_LET(box, DecodeBox(part.box()));
     UPWELL_TRY(CheckWithinLargestShape(*array->layout, box));
     const Cuts cuts(*array->layout, box);
-    if (cuts.size() > chunks_left) return TooManyChunks();
+    if (cuts.size() > kMaxChunksPerWrite) return TooManyChunks(kMaxChunksPerWrite);
+    if (cuts.size() > chunks_left) return TooManyChunks(kMaxChunksPerCommit);
     chunks_left -= cuts.size();
     const Block name = NameOfPart(account, IdOf(change), index, part.array(), part.box());
     pending_.clear();

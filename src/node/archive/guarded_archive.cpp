@@ -13,7 +13,9 @@ namespace {
 // Calls share a check, so one that hung would hang them all for good.
 constexpr Duration kCheckTimeout = 30s;
 constexpr Duration kCatchUpTime = 2s;
-constexpr std::size_t kLooksAtOnce = 16;
+constexpr std::size_t kLooksAtOnce = 64;
+constexpr Duration kQuickestLasts = 10s;
+constexpr Duration kLeastRise = 100ms;
 // Less than `recover` watches a silent archive before it fences a life.
 constexpr Duration kInspectionLasts = 3 * kPulsePeriod + 500ms;
 
@@ -38,17 +40,27 @@ auto GuardedArchive::Busy() {
   });
 }
 
+// It rises by steps, since requests that hung through an outage say nothing of the next ones.
+void GuardedArchive::NoteRoundTrip(Duration took) {
+  if (round_trip_at_ && took > round_trip_ && Now() < *round_trip_at_ + kQuickestLasts) return;
+  round_trip_ = round_trip_at_ ? std::min(took, 2 * round_trip_ + kLeastRise) : took;
+  round_trip_at_ = Now();
+}
+
 Task<Status> GuardedArchive::Put(std::string name, std::vector<Bytes> parts) {
   const auto busy = Busy();
-  UPWELL_CO_LET(pinned, co_await Enter());
+  const auto covers = [&name](const std::weak_ptr<Uploads>& begun) {
+    return !begun.expired() && name.starts_with(begun.lock()->folder);
+  };
+  UPWELL_CO_LET(pinned,
+                co_await (std::ranges::any_of(uploads_, covers) ? EnterForUpload() : Enter()));
   const MonotonicTime began = Now();
   UPWELL_CO_TRY(co_await pinned.archive->Put(name, std::move(parts)));
   puts_.Add(Now() - began);
   bool noted = false;
   for (const std::weak_ptr<Uploads>& begun : uploads_) {
-    const std::shared_ptr<Uploads> uploads = begun.lock();
-    if (!uploads || !name.starts_with(uploads->folder)) continue;
-    uploads->names.push_back(name);
+    if (!covers(begun)) continue;
+    begun.lock()->names.push_back(name);
     noted = true;
   }
   if (noted) co_return Status();
@@ -194,11 +206,31 @@ Task<> GuardedArchive::AwaitIdle(MonotonicTime deadline) {
 // A look that calls share, so it may have begun before this one.
 Task<Result<Archive::Pinned>> GuardedArchive::Enter() {
   co_return co_await checks_.Run(true, [this]() -> Task<Result<Pinned>> {
-    const auto sight = co_await Within(Now() + kCheckTimeout, Look());
+    const MonotonicTime began = Now();
+    const auto sight = co_await Within(began + kCheckTimeout, Look());
+    forgetting_.Cancel();
+    just_seen_.reset();
     if (!sight) co_return Error(Code::kUnavailable, "the archive does not answer");
     UPWELL_CO_TRY(*sight);
+    NoteRoundTrip(Now() - began);
+    just_seen_ = (*sight)->pinned;
+    forgetting_.Spawn(ForgetSight(Now() + 2 * round_trip_));
     co_return (*sight)->pinned;
   });
+}
+
+// A pack that waited for its look would hold its memory twice as long. So while packs follow each
+// other, each goes by the look that the last one began. It counts only once it is confirmed.
+Task<Result<Archive::Pinned>> GuardedArchive::EnterForUpload() {
+  if (!just_seen_) co_return co_await Enter();
+  const auto look = [](GuardedArchive& self) -> Task<> { std::ignore = co_await self.Enter(); };
+  if (looking_.size() == 0) looking_.Spawn(look(*this));
+  co_return *just_seen_;
+}
+
+Task<> GuardedArchive::ForgetSight(MonotonicTime at) {
+  co_await SleepUntil(at);
+  just_seen_.reset();
 }
 
 // On S3 a read costs a twelfth of a listing, and finding the log's pulse says as much about the

@@ -47,6 +47,8 @@ class GuardedArchive final : public ScheduledArchive {
   Task<Status> Check() { co_return (co_await Survey()).status(); }
   // The same look that every call begins with. It is cheaper, and fails with kUnavailable.
   Task<Result<Pinned>> Enter();
+  // What the quickest of the recent looks took. Puts would count their own queue.
+  Duration round_trip() const { return round_trip_; }
   // Whether each request costs money, as on S3.
   bool is_billed() const { return billed_; }
 
@@ -71,6 +73,9 @@ class GuardedArchive final : public ScheduledArchive {
     std::optional<Markers> markers = std::nullopt;
   };
 
+  void NoteRoundTrip(Duration took);
+  Task<Result<Pinned>> EnterForUpload();
+  Task<> ForgetSight(MonotonicTime at);
   Task<Result<Bytes>> TimedGet(std::string name, std::int64_t offset, std::int64_t size);
   Task<Result<Sight>> Inspect();
   Task<Result<Version>> LoggedPulseIn(const Markers& markers, Version earlier_pulse);
@@ -89,10 +94,15 @@ class GuardedArchive final : public ScheduledArchive {
   bool billed_ = false;
   MonotonicTime inspected_at_ = MonotonicTime::min();
   Prober prober_;
+  Duration round_trip_{};
+  std::optional<MonotonicTime> round_trip_at_;
+  std::optional<Pinned> just_seen_;
+  Scope forgetting_;
   SingleFlight<bool, Result<Pinned>> checks_;
   std::vector<std::weak_ptr<Uploads>> uploads_;
   int transfers_ = 0;
   Signal idle_;
+  Scope looking_;
 };
 
 }  // namespace upwell

@@ -94,7 +94,9 @@ Task<Status> PulseKeeper::Beat() {
   record.mutable_pulse()->set_position(Raw(position));
   record.mutable_pulse()->set_follows(Raw(*beside));
   (void)co_await appender_.Append(std::move(record));  // The log's trouble is reported elsewhere.
-  if (!stored.empty()) removal_trouble_ = co_await RemoveOldPulses(std::move(stored));
+  // Beside the next pulse, which roots may be waiting for.
+  if (!stored.empty() && removing_.size() == 0)
+    removing_.Spawn(Into(RemoveOldPulses(std::move(stored)), removal_trouble_));
   co_return Status();
 }
 

@@ -37,6 +37,7 @@ class PulseKeeper {
   MonotonicTime surveyed_at_ = MonotonicTime::min();
   Status trouble_;
   Status removal_trouble_;
+  Scope removing_;
 };
 
 }  // namespace upwell

@@ -36,16 +36,16 @@ Task<Result<Bytes>> ReadEither(Archive& archive, Copies names, bool* mended = nu
   co_return sound.front();
 }
 
-Task<Result<LogState>> ReadState(Archive& archive, Copies names) {
-  UPWELL_CO_LET(point, co_await ReadEither(archive, names));
+}  // namespace
+
+Task<Result<LogState>> ReadRecoveryPoint(Archive& archive, Version taken_at) {
+  UPWELL_CO_LET(point, co_await ReadEither(archive, RecoveryPointCopies(taken_at)));
   if (BaseOfRecoveryPoint(point) == Version{}) co_return DecodeRecoveryPoint(point);
   UPWELL_CO_LET(object,
                 co_await ReadEither(archive, CatalogBaseCopies(BaseOfRecoveryPoint(point))));
   UPWELL_CO_LET(base, DecodeRecoveryPoint(object));
   co_return DecodeRecoveryPoint(point, *base.catalog);
 }
-
-}  // namespace
 
 Task<Result<RecoveryPoints>> RecoveryPoints::List(Archive& archive) {
   UPWELL_CO_LET(entries, co_await archive.List(std::string(kRecoveryFolder)));
@@ -67,7 +67,7 @@ Task<Result<RecoveryPoints::Found>> RecoveryPoints::NewestSound(std::uint32_t er
   Found found;
   for (const Version taken_at : points_) {
     if (EraOf(taken_at) > era) continue;
-    Result<LogState> state = co_await ReadState(*archive_, RecoveryPointCopies(taken_at));
+    Result<LogState> state = co_await ReadRecoveryPoint(*archive_, taken_at);
     if (state.code() == Code::kDataLoss) {
       found.damaged.push_back(RecoveryPointName(taken_at));
       continue;

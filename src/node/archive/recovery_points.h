@@ -12,6 +12,9 @@
 
 namespace upwell {
 
+// Fails with kDataLoss if both copies are missing or damaged.
+Task<Result<LogState>> ReadRecoveryPoint(Archive& archive, Version taken_at);
+
 class RecoveryPoints {
  public:
   struct Found {

@@ -1,9 +1,28 @@
 #include "node/committer/admin_service.h"
 
+#include "placement/homes.h"
+
 namespace upwell {
 namespace {
 
 constexpr Duration kAdminWait = 1s;
+
+// The operator counts on machines that the log has never heard of. Without the last that it knows,
+// writes would have to wait for them.
+Status CheckSecondMachineStays(const LogState& state, NodeId leaver) {
+  std::set<NodeId> nodes;
+  for (const auto& [id, node] : state.nodes) {
+    if (!node.draining) nodes.insert(id);
+  }
+  const auto has_homes = [](const ShardEntry& shard) { return shard.home_owner != NodeId{}; };
+  if (std::ranges::none_of(state.shards, has_homes) || !SpanMachines(state, nodes)) return {};
+  nodes.erase(leaver);
+  if (!AwaitSecondMachine(state, nodes)) return {};
+  return Error(Code::kUnavailable,
+               "without node {} one machine would be left, and only {} of the {} founding nodes "
+               "have joined; start the others, or new nodes in their place, and then drain it",
+               Raw(leaver), state.nodes.size(), state.found.founders());
+}
 
 pb::AdminResponse Progress(bool done, std::int64_t shards_left) {
   pb::AdminResponse response;
@@ -64,6 +83,7 @@ Task<Status> AdminService::Start(const pb::AdminRequest& request) {
   if (request.has_drain()) {
     const auto node = log_.state().nodes.find(NodeId{request.drain()});
     if (node != log_.state().nodes.end() && node->second.draining) co_return Status();
+    UPWELL_CO_TRY(CheckSecondMachineStays(log_.state(), NodeId{request.drain()}));
     co_return co_await LogDrain(NodeId{request.drain()}, false);
   }
   co_return Status();

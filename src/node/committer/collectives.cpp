@@ -10,6 +10,14 @@
 #include "wire/forward_methods.h"
 
 namespace upwell {
+namespace {
+
+// As at a meeting, where each process keeps one id.
+bool IsEmpty(const pb::Change& part) {
+  return part.parts().empty() && part.edits().empty() && part.prepared().empty();
+}
+
+}  // namespace
 
 Task<Result<pb::CommitResponse>> Collectives::Join(const pb::Change& part, const Account& account,
                                                    MonotonicTime deadline, const Decide& decide) {
@@ -32,6 +40,8 @@ Task<Result<pb::CommitResponse>> Collectives::Join(const pb::Change& part, const
     // A combined part has the cells of all its ranks, so a rank that came again alone is left out.
     for (const std::uint32_t rank : ranks) {
       const pb::Change*& known = gathering->parts[rank];
+      if (known != nullptr && IsEmpty(*known) && IsEmpty(part) && IdOf(*known) != IdOf(part))
+        gathering->disputed = true;
       if (known == nullptr || known->prepared().empty()) known = &part;
     }
     gathering->until =
@@ -49,7 +59,7 @@ Task<Result<pb::CommitResponse>> Collectives::Join(const pb::Change& part, const
         parts.insert(parts.end(), given->prepared().begin(), given->prepared().end());
         parts.emplace_back(*given).clear_prepared();
       }
-      AddParts(std::move(parts), whole);
+      if (!gathering->disputed) AddParts(std::move(parts), whole);
       gathering->answer.Set(co_await decide(std::move(whole)));
       gatherings_.erase(id);
     } else if (!co_await gathering->answer.Wait(gathering->until) && !gathering->answer.ready()) {

@@ -34,6 +34,8 @@ class Collectives {
     MonotonicTime until = kNever;
     std::map<std::uint32_t, const pb::Change*> parts;
     Future<Result<pb::CommitResponse>> answer;
+    // Two processes came to a meeting as one rank. It commits with nobody, so all are refused.
+    bool disputed = false;
 
     bool complete() const { return parts.size() == ranks; }
   };

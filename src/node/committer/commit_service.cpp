@@ -2,6 +2,7 @@
 
 #include "base/limits.h"
 #include "base/sabotage.h"
+#include "grid/reference.h"
 #include "grid/spec.h"
 #include "log/edits.h"
 #include "log/encoding.h"
@@ -23,6 +24,7 @@ constexpr std::int64_t kFreeWriteBytes = 4 * kKiB;
 constexpr std::int64_t kLeastRoomBytes = kMiB;
 // A trim may make room sooner than a client's share fades.
 constexpr Duration kLongestRetryPause = 1s;
+constexpr int kAsksPerWindow = 4;
 
 pb::CommitResponse Verdict(pb::CommitResponse::Verdict verdict, const Status& why = {}) {
   pb::CommitResponse response;
@@ -82,6 +84,7 @@ Task<> PlaceNewArrays(Runtime& runtime, const LogState& state, pb::Change& chang
   for (pb::Edit& edit : *change.mutable_edits()) {
     if (!edit.has_create_array()) continue;
     ArraySpec spec = Decode(edit.create_array().spec());
+    spec.name = PlainName(spec.name);
     if (!CheckSpec(spec).ok()) continue;  // The log will refuse it.
     const std::int64_t nodes = std::max<std::int64_t>(
         state.found.founders(),
@@ -206,12 +209,15 @@ Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& request
 
   // The log may have forgotten that it committed, and a member have given its ids up since.
   const bool too_old = Version{request.began()} < log_.state().horizon;
-  const bool given_up = outcome->status.code() == Code::kCancelled ||
-                        outcome->status.message() == TicketWasUsed().message();
+  const bool given_up =
+      outcome->status.code() == Code::kCancelled || outcome->status.cause() == Cause::kTicketUsed;
   if (outcome->status.code() == Code::kOutdated || (given_up && too_old && !request.give_up())) {
-    co_return Verdict(
-        too_old ? pb::CommitResponse::VERDICT_TOO_OLD : pb::CommitResponse::VERDICT_RESTAGE,
-        outcome->status);
+    pb::CommitResponse response =
+        Verdict(too_old ? pb::CommitResponse::VERDICT_TOO_OLD : pb::CommitResponse::VERDICT_RESTAGE,
+                outcome->status);
+    // The log remembers verdicts for one window, so the writer must ask again well within that.
+    response.set_retry_after_ms(options_.write_window / kAsksPerWindow / 1ms);
+    co_return response;
   }
   if (!outcome->status.ok())
     co_return Verdict(pb::CommitResponse::VERDICT_REFUSED, outcome->status);

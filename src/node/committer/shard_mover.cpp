@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/sabotage.h"
+#include "log/pause_groups.h"
 #include "placement/homes.h"
 #include "placement/moves.h"
 
@@ -107,7 +108,11 @@ std::vector<pb::Record> ShardMover::Plan() {
   if (planned_for_ == std::pair(state.map_version, state.level) && usable == usable_) return {};
   planned_for_ = {state.map_version, state.level};
   usable_ = std::move(usable);
-  if (std::optional<pb::Record> homes = PlanNewHomes(usable_)) return {*std::move(homes)};
+  if (AwaitsUnguardedLeases()) {
+    planned_for_ = {};
+  } else if (std::optional<pb::Record> homes = PlanNewHomes(usable_)) {
+    return {*std::move(homes)};
+  }
   for (pb::Move& move : PaceJoins(PlanMoves(state, usable_))) {
     *records.emplace_back().mutable_move() = std::move(move);
   }
@@ -156,6 +161,17 @@ std::vector<pb::Move> ShardMover::PaceJoins(std::vector<pb::Move> moves) {
 
 // Homes change when a node arrives, is drained or turns out to share its partner's machine, never
 // merely because one is down.
+// Once a second machine has homes, it may go on without the first. So the leases from before it
+// joined must have run out.
+bool ShardMover::AwaitsUnguardedLeases() {
+  if (NodesOfOutgrownGroup(log_.state()).empty()) {
+    outgrown_at_.reset();
+    return false;
+  }
+  if (!outgrown_at_) outgrown_at_ = Now();
+  return Now() < *outgrown_at_ + Lease::LongestLife(log_.state().lease());
+}
+
 std::optional<pb::Record> ShardMover::PlanNewHomes(const std::set<NodeId>& usable) const {
   const LogState& state = log_.state();
   std::set<NodeId> nodes = NodesWithHomes(state);
@@ -171,6 +187,8 @@ std::optional<pb::Record> ShardMover::PlanNewHomes(const std::set<NodeId>& usabl
       !(SpanMachines(state, nodes) && std::ranges::any_of(state.shards, on_one_machine))) {
     return std::nullopt;
   }
+  if (AwaitSecondMachine(state, nodes) && SpanMachines(state, NodesWithHomes(state)))
+    return std::nullopt;
   // A founder that is drained before there are homes must not be waited for.
   const std::size_t drained =
       std::ranges::count(state.nodes, true, [](const auto& node) { return node.second.draining; });
@@ -199,8 +217,7 @@ Task<Status> ShardMover::Rebalance() {
                     "rebalancing needs two nodes that are up, on two machines if there are two");
   }
   const LogState& state = log_.state();
-  if (NodesWithHomes(state).empty() && state.nodes.size() < state.found.founders() &&
-      !SpanMachines(state, usable_)) {
+  if (NodesWithHomes(state).empty() && AwaitSecondMachine(state, usable_)) {
     co_return Error(Code::kUnavailable,
                     "only one machine has joined; start another, or found the cluster anew with "
                     "`founders = 1`");

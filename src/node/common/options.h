@@ -22,6 +22,7 @@ struct NodeOptions {
   std::string listen;   // host:port
   std::string address;  // Where others reach it.
   std::string machine;  // Nodes that name the same one fail together. Empty: it has its own.
+  std::string boot_id;  // Its kernel's. Nodes that have the same one pause together.
   std::string rack;
   // For all but a machine's first node. It registers only once the cluster has formed, and has
   // reached the level that keeps a write's copies on two machines.

@@ -3,7 +3,6 @@
 #include "base/sabotage.h"
 #include "grid/copy.h"
 #include "tiers/common/compute.h"
-#include "tiers/common/stored.h"
 
 namespace upwell {
 namespace {
@@ -75,8 +74,8 @@ Task<Status> Assembler::Overlay(const Recipe& recipe, TierManager::Loaded& loade
   std::span pieces = recipe.pieces();
   const std::int64_t size = layout->chunk_bytes();
   const Box whole = layout->BoxOf(chunk);
-  const Bytes base = std::exchange(loaded.image.cells, {});
-  Bytes& cells = loaded.image.cells;
+  const ChunkCells base = std::exchange(loaded.image.cells, {});
+  Bytes cells;
   UPWELL_CHECK(loaded.image.version < pieces.front().version(),
                "the image of chunk {} would go back from version {} to {}", ToString(chunk),
                Raw(loaded.image.version), Raw(pieces.front().version()));
@@ -101,8 +100,8 @@ Task<Status> Assembler::Overlay(const Recipe& recipe, TierManager::Loaded& loade
     }
     cells = co_await Compute(runtime_, size, [=, layers = std::move(layers)]() mutable {
       if (cells.empty()) {
-        cells = base.empty() ? Bytes::Allocate(size) : Bytes::Copy(base.span());
-        if (base.empty()) FillCells(Writable(cells), layout->fill_value);
+        cells = Bytes::Allocate(size);
+        base.CopyTo(*layout, whole, whole, whole, cells.mutable_data());
       }
       for (const auto& [box, piece] : layers) {
         CopyCells(box, box, piece.data(), whole, cells.mutable_data(), layout->cell_bytes());
@@ -110,7 +109,14 @@ Task<Status> Assembler::Overlay(const Recipe& recipe, TierManager::Loaded& loade
       return cells;
     });
   }
+  loaded.image.cells = std::move(cells);
   co_return Status();
+}
+
+Task<ChunkCells> Assembler::WithoutLand(ChunkCells cells, std::int64_t cell_bytes) {
+  if (!cells.MayHaveLand(cell_bytes)) co_return cells;
+  co_return co_await Compute(runtime_, std::ssize(cells),
+                             [cells, cell_bytes] { return cells.WithoutLand(cell_bytes); });
 }
 
 Task<Result<std::vector<PeerPieces::Wanted>>> Assembler::Gather(

@@ -20,6 +20,9 @@ class Assembler {
 
   Task<Result<Built>> Build(const Recipe& recipe);
 
+  // The form in which memory keeps an image.
+  Task<ChunkCells> WithoutLand(ChunkCells cells, std::int64_t cell_bytes);
+
   // Requires a recipe whose base is in a root.
   Task<Result<Recipe::Base>> FindBase(const Recipe& recipe);
 

@@ -80,9 +80,11 @@ Task<Images::Room> Images::AwaitRoom(LayoutPtr layout, ChunkKey chunk, Moment mo
                                      Room room) {
   if (const auto remote = co_await FindRemote(layout, chunk, moment);
       remote.ok() && remote->bytes > 0) {
-    if (!room.archive_turn) room.archive_turn = co_await remote->scheduler->Turn(remote->bytes);
+    if (!remote->image || !tiers_.IsFetching(chunk, remote->image->version)) {
+      if (!room.archive_turn) room.archive_turn = co_await remote->scheduler->Turn(remote->bytes);
+      usage_.NoteArchiveRead(remote->bytes);
+    }
     if (use == MemoryUse::kLoads) use = MemoryUse::kColdLoads;
-    usage_.NoteArchiveRead(remote->bytes);
   }
   room.memory = co_await tiers_.memory().Reserve(use, 2 * layout->chunk_bytes());
   co_return room;
@@ -105,6 +107,8 @@ Task<Result<Images::Loaded>> Images::Build(LayoutPtr layout, ChunkKey chunk, Mom
       if (IsLoss(built.code())) Report(recipe, std::move(failure));
     }
     UPWELL_CO_TRY(built);
+    ChunkCells& cells = built->loaded.image.cells;
+    if (use) cells = co_await assembler_.WithoutLand(cells, layout->cell_bytes());
     room = {};
     if (use)
       Keep(*layout, chunk, built->loaded.image, built->newest_until, use == MemoryUse::kPrefetch);
@@ -203,7 +207,7 @@ Task<Result<Images::Remote>> Images::FindRemote(LayoutPtr layout, ChunkKey chunk
   if (tiers_.disk().VersionOf(chunk) == base.where.version) co_return Remote();
   if (base.in_source)
     co_return Remote{sources_.reader().LikelyBytes(*layout), &tiers_.SourceScheduler(chunk.array)};
-  co_return Remote{base.where.size_bytes, &tiers_.archive_scheduler()};
+  co_return Remote{base.where.size_bytes, &tiers_.archive_scheduler(), base.where};
 }
 
 Task<bool> Images::IsNear(LayoutPtr layout, ChunkKey chunk) {
@@ -215,25 +219,46 @@ Task<std::optional<Tier>> Images::Prefetch(upwell::Prefetch prefetch,
                                            std::function<bool()> wanted) {
   const auto& layout = prefetch.layout;
   const ChunkKey& chunk = prefetch.chunk;
-  const auto remote = co_await FindRemote(layout, chunk, {log_.state().version});
+  auto remote = co_await FindRemote(layout, chunk, {log_.state().version});
+  Semaphore::Permit ahead;
   Room room;
-  if (remote.ok() && remote->bytes > 0)
+  if (remote.ok() && remote->bytes > 0) {
+    if (remote->image) ahead = co_await tiers_.AwaitRoomAhead(remote->bytes, prefetch.due);
     room.archive_turn = co_await remote->scheduler->Turn(remote->bytes, prefetch.due);
-  if (!wanted() || (prefetch.to == Tier::kDisk && !room.archive_turn)) co_return std::nullopt;
+    remote = co_await FindRemote(layout, chunk, {log_.state().version});
+  }
+  const bool cold = remote.ok() && remote->bytes > 0;
+  if (!wanted()) co_return std::nullopt;
+  if (prefetch.to == Tier::kDisk ? !cold : Peek(*layout, chunk, log_.state().version) != nullptr)
+    co_return std::nullopt;
+  std::optional<TierManager::Fetched> fetched;
+  if (cold && remote->image) {
+    if (!tiers_.IsFetching(chunk, remote->image->version)) usage_.NoteArchiveRead(remote->bytes);
+    auto block = co_await tiers_.FetchAhead(chunk, *remote->image);
+    if (block.ok()) {
+      fetched = *std::move(block);
+      room = {};
+    } else if (prefetch.to == Tier::kDisk || block.code() == Code::kUnavailable) {
+      co_return std::nullopt;
+    }
+  }
   if (prefetch.to == Tier::kMemory) {
-    const Moment now{log_.state().version};
-    if (Peek(*layout, chunk, now.at) != nullptr) co_return std::nullopt;
-    const auto loaded =
-        co_await LoadShared(layout, chunk, now, MemoryUse::kPrefetch, std::move(room));
+    // To wait for more of a share while holding some could block it. `ahead` still bounds the
+    // block.
+    if (fetched) fetched->memory = {};
+    const auto loaded = co_await LoadShared(layout, chunk, {log_.state().version},
+                                            MemoryUse::kPrefetch, std::move(room));
     co_return loaded.ok() && loaded->from != Tier::kMemory ? std::optional(loaded->from)
                                                            : std::nullopt;
   }
-  const auto images = co_await tiers_.index().Find(log_.RootOf(layout->ShardOf(chunk)), chunk);
+  if (fetched) {
+    co_await tiers_.CopyToDisk(*std::move(fetched));
+    co_return Tier::kArchive;
+  }
   const auto array = log_.state().catalog->Find(chunk.array);
   const AttachedArray attached{layout, array && !array->AwaitsSource() ? array->source : nullptr};
-  if (!images.ok() || (images->empty() && !attached.Covers(chunk))) co_return std::nullopt;
-  const auto copied = co_await (images->empty() ? sources_.CopyToDisk(attached, chunk)
-                                                : tiers_.CopyToDisk(chunk, images->back()));
+  if (!attached.Covers(chunk)) co_return std::nullopt;
+  const auto copied = co_await sources_.CopyToDisk(attached, chunk);
   if (!copied.ok() || !*copied) co_return std::nullopt;
   usage_.NoteArchiveRead(remote->bytes);
   co_return Tier::kArchive;

@@ -41,7 +41,8 @@ class Images {
   // What `Load` would have to fetch from the archive, or from a source.
   struct Remote {
     std::int64_t bytes = 0;
-    LoadScheduler* scheduler = nullptr;  // The archive's or the source's, if there are bytes.
+    LoadScheduler* scheduler = nullptr;       // The archive's or the source's, if there are bytes.
+    std::optional<ArchivedImage> image = {};  // If they are the archive's.
   };
   Task<Result<Remote>> FindRemote(LayoutPtr layout, ChunkKey chunk, Moment moment);
   // Whether that is nothing, for the newest image.

@@ -11,7 +11,7 @@ Task<Result<Salvager::Salvage>> Salvager::Collect(const Recipe& recipe) {
   const std::vector<DirtyPiece>& pieces = recipe.pieces();
   std::optional<Salvage> salvage;
   if (const Image* image = recipe.base_image()) {
-    salvage = {Remnant(recipe.layout(), chunk, image->cells), image->version};
+    salvage = {Remnant(recipe.layout(), chunk, image->cells.Plain()), image->version};
   } else {
     UPWELL_CO_LET(base, co_await assembler_.FindBase(recipe));
     base.where.chunk = chunk;
@@ -105,7 +105,7 @@ Task<Result<Salvager::Salvage>> Salvager::Recover(AttachedArray array, ArchivedI
   // a remnant or nothing.
   const auto loaded = co_await tiers_.Load(layout, chunk, where);
   if (loaded.ok()) {
-    co_return Salvage{Remnant(layout, chunk, loaded->image.cells), where.version,
+    co_return Salvage{Remnant(layout, chunk, loaded->image.cells.Plain()), where.version,
                       /*gained=*/!block.ok() || remnant.ok()};
   }
   if (!IsLoss(loaded.code())) co_return loaded.status();
@@ -136,8 +136,9 @@ Task<Result<Salvager::Salvage>> Salvager::Recover(AttachedArray array, ArchivedI
 // Any failure counts, since write-back must not wait for files that are other people's.
 Task<Salvager::Salvage> Salvager::RecoverSource(AttachedArray array, ChunkKey chunk, Box written) {
   const auto loaded = co_await assembler_.sources().Load(array, chunk);
-  Salvage salvage{.remnant = {array.layout, chunk, loaded.ok() ? loaded->image.cells : Bytes()},
-                  .source_failure = loaded.status()};
+  Salvage salvage{
+      .remnant = {array.layout, chunk, loaded.ok() ? loaded->image.cells.Plain() : Bytes()},
+      .source_failure = loaded.status()};
   if (!loaded.ok()) salvage.remnant.LeaveIn({}, written);
   co_return salvage;
 }
@@ -159,8 +160,8 @@ Status Salvager::Explain(const Recipe& recipe, const Salvage& salvage) const {
                  cells);
   }
   if (const Status& failure = salvage.source_failure; !failure.ok()) {
-    return Error(IsLoss(failure.code()) ? Code::kDataLoss : Code::kUnavailable,
-                 "cannot read {}: {}", cells, failure.message());
+    return Status(IsLoss(failure.code()) ? Code::kDataLoss : Code::kUnavailable,
+                  fmt::format("cannot read {}: {}", cells, failure.message()), failure.cause());
   }
   const BlockPlace& place = salvage.remnant.base().place;
   if (place == kNowhere) {

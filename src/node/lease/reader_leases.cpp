@@ -28,10 +28,11 @@ std::shared_ptr<const ArrayEntry> FindIn(const Catalog& catalog, ArrayId array,
 
 }  // namespace
 
-ReaderLeases::ReaderLeases(const LogView& log, Barriers& barriers, const AccessControl& access,
-                           Caller& caller, Counters& counters)
+ReaderLeases::ReaderLeases(const LogView& log, Barriers& barriers, SecondClock& clock,
+                           const AccessControl& access, Caller& caller, Counters& counters)
     : log_(log),
       barriers_(barriers),
+      clock_(clock),
       access_(access),
       caller_(caller),
       granted_(counters["reader_leases"]),
@@ -53,12 +54,14 @@ void ReaderLeases::Release(const pb::LeaseRequest& request) {
 void ReaderLeases::Grant(const pb::ReadRequest& request, const Account& account,
                          std::span<const Cut> cuts, std::int64_t until,
                          pb::ReadResponse& response) {
+  clock_.AddWord(request, response);
   Session* session = Open(request.lease().session());
   if (session == nullptr) return;
   response.set_term(session->term);
   if (session->holds.empty()) session->account = account;
   if (!IsFounded(*session)) Recall(*session);
   if (session->recalled || !barriers_.HasLease() || account.grant != session->account.grant) return;
+  if (!request.has_sentry()) return;  // Nobody would recall it if this machine were paused.
 
   const auto array = FindIn(*log_.state().catalog, ArrayId{request.array()}, request.snapshot());
   if (array && held_count_ + std::ssize(cuts) <= kMaxHeldCuts) {
@@ -82,6 +85,7 @@ void ReaderLeases::Grant(const pb::ReadRequest& request, const Account& account,
                                    : std::min(barriers_.LeaseExpiry(), now + kLongestLease);
   session->expiry = std::max(session->expiry, expiry);
   response.set_lease_ns((expiry - now).count());
+  if (!Sabotaged("trust-own-clock")) response.set_unconfirmed_at(Raw(log_.state().version));
   ++granted_;
 }
 
@@ -138,26 +142,42 @@ Task<> ReaderLeases::AwaitEndedEverywhere(const pb::Change& change, Version vers
     const auto old = before != nullptr ? before->Find(ArrayId{edit.resize().array()}) : nullptr;
     // A member that has yet to hear that the array grows at all still answers for its length.
     return !array || !old || BreadthOf(*array) != BreadthOf(*old) ||
-           (array->first_grown > older_than_leases_ && !Sabotaged("first-growth-under-lease"));
+           (array->first_grown > older_than_leases_ && !array->length_unleased &&
+            !Sabotaged("first-growth-under-lease"));
   };
   const bool needed =
       state.last_freed >= version || std::ranges::any_of(change.edits(), may_end_leases);
   if (!needed || state.lease() == Duration{} || Sabotaged("edit-under-lease")) co_return;
   const MonotonicTime leases_over = Now() + Lease::LongestLife(state.lease());
-  const auto ask = [&](MemberId member, std::string address) -> Task<> {
-    pb::EndLeasesRequest request;
-    request.set_member(Raw(member));
-    request.set_version(Raw(version));
-    const auto answer = co_await caller_.Call<EndLeasesMethod>(address, request, leases_over);
+  pb::EndLeasesRequest request;
+  request.set_version(Raw(version));
+  std::vector<MemberId> answered;
+  const auto ask = [&](MemberId member) -> Task<> {
+    if (co_await EndAt(member, request, leases_over)) co_return answered.push_back(member);
     // A member is logged as gone only once its leases have ended.
-    while (!answer.ok() && state.members.contains(member) && co_await log_.NextBatch(leases_over)) {
+    while (state.members.contains(member) && co_await log_.NextBatch(leases_over)) {
     }
   };
   Scope asking;
-  for (const auto& [member, entry] : state.members) {
-    asking.Spawn(member == log_.self() ? EndUnfounded() : ask(member, log_.AddressOf(member)));
-  }
+  for (const auto& [member, entry] : state.members) asking.Spawn(ask(member));
+  const std::size_t asked = state.members.size();
   co_await asking.Join(leases_over);
+  asking.Cancel();
+  if (answered.size() == asked || Sabotaged("no-alarm-at-edit")) co_return;
+  // A silent member may be paused together with readers, whose leases then never run out.
+  request.set_raise_alarms(true);
+  const MonotonicTime deadline = Now() + state.lease();
+  std::vector<Task<bool>> raising;
+  for (const MemberId member : answered) raising.push_back(EndAt(member, request, deadline));
+  co_await WhenAll(std::move(raising));
+}
+
+Task<bool> ReaderLeases::EndAt(MemberId member, pb::EndLeasesRequest request,
+                               MonotonicTime deadline) {
+  request.set_member(Raw(member));
+  if (member == log_.self()) co_return (co_await EndLeases(request)).ok();
+  co_return (co_await caller_.Call<EndLeasesMethod>(log_.AddressOf(member), request, deadline))
+      .ok();
 }
 
 Answered<RecallMethod> ReaderLeases::AwaitRecall(const pb::RecallRequest& request) {
@@ -186,7 +206,7 @@ Answered<EndLeasesMethod> ReaderLeases::EndLeases(const pb::EndLeasesRequest& re
     co_return Error(Code::kWrongNode, "this node has rejoined");
   if (!co_await log_.WaitApplied(Version{request.version()}, Now() + log_.state().lease()))
     co_return Error(Code::kUnavailable, "this node is behind the log");
-  co_await EndUnfounded();
+  co_await (request.raise_alarms() ? clock_.RaiseAlarms() : EndUnfounded());
   co_return Answer<pb::Empty>{};
 }
 

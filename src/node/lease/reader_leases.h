@@ -21,11 +21,12 @@ namespace upwell {
 // ends no later than this member's own, so whoever waits that out has waited for the readers too.
 // Whatever would break the promise recalls the whole session, and waits until its client has ended
 // it or the lease has run out. Holds outlast the lease, so that one message can renew them all, and
-// so that a client whose clock has stopped is recalled too.
+// so that a client whose clock has stopped is recalled too. If this member is paused with it, the
+// alarm at the client's sentry does that.
 class ReaderLeases {
  public:
-  ReaderLeases(const LogView& log, Barriers& barriers, const AccessControl& access, Caller& caller,
-               Counters& counters);
+  ReaderLeases(const LogView& log, Barriers& barriers, SecondClock& clock,
+               const AccessControl& access, Caller& caller, Counters& counters);
 
   // Whether a write has lately had to wait for a lease on the chunk.
   bool IsContended(const ChunkKey& chunk) const { return contended_until_.contains(chunk); }
@@ -90,11 +91,13 @@ class ReaderLeases {
   bool IsFounded(const Hold& hold, const Account& account) const;
   bool IsFounded(Session& session);
   Task<> Age();
+  Task<bool> EndAt(MemberId member, pb::EndLeasesRequest request, MonotonicTime deadline);
   void Recall(Session& session);
   Task<> End(std::vector<Session*> sessions);
 
   const LogView& log_;
   Barriers& barriers_;
+  SecondClock& clock_;
   const AccessControl& access_;
   Caller& caller_;
   std::map<std::uint64_t, Session> sessions_;

@@ -4,6 +4,7 @@
 
 #include "base/sabotage.h"
 #include "node/member/identity.h"
+#include "placement/evidence.h"
 
 namespace upwell {
 namespace {
@@ -137,6 +138,8 @@ Task<Status> Membership::Found(bool directory_is_used) {
 }
 
 Task<Result<NodeExit>> Membership::Run(Future<bool> stop) {
+  Scope shedding;
+  shedding.Spawn(ShedLeaderInQuarantine());
   while (!stop.ready()) {
     const NodeEntry* own = id_ == NodeId{} ? nullptr : &log_.state().nodes.at(id_);
     if (own != nullptr && own->drained && own->member == log_.self()) {
@@ -152,6 +155,21 @@ Task<Result<NodeExit>> Membership::Run(Future<bool> stop) {
   stopping_ = true;
   co_await HandOver();
   co_return NodeExit::kStopped;
+}
+
+Task<> Membership::ShedLeaderInQuarantine() {
+  for (;; co_await Sleep(options_.failure_timeout)) {
+    while (id_ == NodeId{} || log_.state().nodes.at(id_).quarantine.empty())
+      co_await log_.NextBatch();
+    const Result<bool> moved = co_await log_store_.MoveLeaderAway();
+    if (!moved.ok()) {
+      spdlog::warn("etcd's leader stays on this machine: {}", moved.status().message());
+    } else if (*moved) {
+      spdlog::info("etcd's leader has moved off this machine, which is in quarantine");
+      // If the next machine is in quarantine too, the two must not keep passing it back and forth.
+      co_await Sleep(kSickLeaveTimeouts * options_.failure_timeout);
+    }
+  }
 }
 
 Task<> Membership::Register() {
@@ -179,6 +197,7 @@ pb::Record Membership::Registration() const {
   request->set_address(options_.address);
   request->set_rack(options_.rack);
   request->set_machine(options_.machine);
+  request->set_boot_id(options_.boot_id);
   request->set_empty_disk(empty_disk_ && log_.self() == MemberId{});
   request->set_pid(options_.pid);
   request->set_dir(options_.dir);

@@ -38,6 +38,8 @@ class Membership {
   bool stopping() const { return stopping_; }
 
  private:
+  // Every lease and commit passes etcd's leader, so a machine in quarantine must not keep it.
+  Task<> ShedLeaderInQuarantine();
   Task<Status> TryOpen();
   Task<Status> CheckLogAgainstArchive();
   Task<Status> Found(bool directory_is_used);

@@ -14,6 +14,8 @@ constexpr int kLateFactor = 3;
 constexpr int kLeastLatenessPerTimeout = 32;
 // Spot checks then cost a link 0.6 MB/s at most.
 constexpr int kSpotCheckTimeouts = 10;
+// Padding grows by this factor, from its square below the limit, while the links carry it easily.
+constexpr std::size_t kPaddingGrowth = 8;
 // TCP may take this many round trips to carry a padded probe there and back, on any link.
 constexpr int kRoundTripsOfPadding = 16;
 // A link that carries more than this in one direction may be full, but is not broken. It lies
@@ -34,6 +36,7 @@ Observer::Observer(const LogView& log, const NodeOptions& options, Runtime& runt
       counters_(counters),
       usage_(usage),
       adaptive_(adaptive),
+      padding_size_(options.limits.probe_padding_bytes / kPaddingGrowth / kPaddingGrowth),
       measured_at_(Now()) {}
 
 Task<> Observer::Run() {
@@ -42,12 +45,13 @@ Task<> Observer::Run() {
     ChooseSubjects();
     // All get the same probe, since they are compared.
     pb::ProbeRequest request;
-    if (std::ranges::any_of(subjects_ | std::views::values, &Subject::wants_padding))
-      request.mutable_padding()->resize(options_.limits.probe_padding_bytes);
+    if (ShouldPad()) request.mutable_padding()->resize(padding_size_);
     Scope round;
     for (auto& [node, subject] : subjects_) round.Spawn(Ask(node, subject, request));
     co_await round.Join();
-    for (auto& [node, subject] : subjects_) Judge(node, subject, !request.padding().empty());
+    const bool padded = !request.padding().empty();
+    padding_grows_ = padded && FitPadding();
+    for (auto& [node, subject] : subjects_) Compare(node, subject, padded);
     // The pause varies, or it could fall in step with a node that runs in fits and starts.
     const MonotonicTime due =
         Now() + timeout / 16 + Duration(runtime_.Random() % (timeout / 4).count());
@@ -100,11 +104,45 @@ Task<> Observer::AwaitCrash(std::string address, Subject& subject) {
   for (MonotonicTime dying_until;; co_await Sleep(Now() < dying_until ? 1ms : pause)) {
     const auto reply = co_await caller_.Call<WatchMethod>(address, {}, kNever);
     // A firewall can refuse connections too, but never closes one in good order.
-    if (reply.status().message().ends_with(kClosedInOrder) || Sabotaged("refusal-proves-crash"))
+    if (reply.status().cause() == Cause::kClosedInOrder || Sabotaged("refusal-proves-crash"))
       dying_until = Now() + pause;
-    if (reply.status().message().ends_with(kRefused) && Now() < std::exchange(dying_until, {}))
+    if (reply.status().cause() == Cause::kRefused && Now() < std::exchange(dying_until, {}))
       Find(subject, pb::Sighting::CRASHED);
   }
+}
+
+bool Observer::IsOut(NodeId node) const {
+  return subjects_.at(node).on_trial || !log_.state().nodes.at(node).quarantine.empty();
+}
+
+// Padding shows how thin an idle link is. Where there is work, that explains the lateness, and
+// padding would only add to it.
+bool Observer::ShouldPad() const {
+  bool wanted = padding_grows_;
+  bool at_ease = IsAtEase();
+  for (const auto& [node, subject] : subjects_) {
+    if (subject.wants_padding && IsOut(node)) return true;
+    wanted |= subject.wants_padding;
+    at_ease &= !subject.busy;
+  }
+  return wanted && at_ease;
+}
+
+// Keeps the padding to what the best link carries in a few milliseconds, however slow all links
+// are. Gives whether it grew.
+bool Observer::FitPadding() {
+  const Duration least = adaptive_.Timeout(Now()) / kLeastLatenessPerTimeout;
+  const std::size_t most = options_.limits.probe_padding_bytes;
+  const std::size_t before = padding_size_;
+  Duration best = Duration::max();
+  for (const Subject& subject : subjects_ | std::views::values) {
+    if (subject.delay)
+      best = std::min(best, *subject.delay - std::min(*subject.delay, subject.quickest));
+  }
+  if (best < least / kPaddingGrowth) padding_size_ = std::min(before * kPaddingGrowth, most);
+  if (best > least && before * kPaddingGrowth * kPaddingGrowth > most)
+    padding_size_ /= kPaddingGrowth;
+  return padding_size_ > before;
 }
 
 // What a padded probe may take, although the link is sound.
@@ -130,6 +168,7 @@ Task<> Observer::Ask(NodeId node, Subject& subject, pb::ProbeRequest request) {
       if (!padded) subject.quickest = std::min(subject.quickest, Now() - began);
       subject.delay = Now() - began;
       subject.on_trial = reply.ok() && reply->message.on_trial();
+      subject.busy = reply.ok() && reply->message.busy();
       co_return;
     }
   }
@@ -138,11 +177,10 @@ Task<> Observer::Ask(NodeId node, Subject& subject, pb::ProbeRequest request) {
 
 // A thin link that is idle passes a small probe almost at once, so a node under suspicion gets
 // padded ones. While it fails the small ones, those would only add to its load.
-void Observer::Judge(NodeId node, Subject& subject, bool padded) {
+void Observer::Compare(NodeId node, Subject& subject, bool padded) {
   const Duration least = adaptive_.Timeout(Now()) / kLeastLatenessPerTimeout;
-  // It is harder to come back than to stay, or a node at the limit would come and go.
-  const bool is_out = subject.on_trial || !log_.state().nodes.at(node).quarantine.empty();
   const bool was_well = subject.finding == pb::Sighting::NONE;
+  // It is harder to come back than to stay, or a node at the limit would come and go.
   const Duration limit = padded ? Allowance(subject) : least / (subject.on_trial ? 4 : 1);
   if (subject.delay)
     Find(subject,
@@ -151,7 +189,7 @@ void Observer::Judge(NodeId node, Subject& subject, bool padded) {
   const bool spot_check = !padded && Now() >= next_spot_check_ && IsOutdone(node) &&
                           subject.delay >= least / kLeastLatenessPerTimeout;
   if (spot_check) next_spot_check_ = Now() + kSpotCheckTimeouts * options_.failure_timeout;
-  const bool suspected = !was_well || spot_check || is_out;
+  const bool suspected = !was_well || spot_check || IsOut(node);
   subject.wants_padding = is_well ? suspected && !padded : padded && subject.delay;
 }
 
@@ -250,7 +288,9 @@ void Observer::Report(pb::HeartbeatRequest& heartbeat) {
     if (subject.finding != pb::Sighting::NONE) add(subject.member)->set_finding(subject.finding);
   }
   std::map<MemberId, std::uint32_t> counts;
-  for (const auto& [complaint, time] : complaints_) ++counts[complaint.first];
+  for (const auto& [complaint, time] : complaints_) {
+    if (time >= Now() - options_.failure_timeout / 2) ++counts[complaint.first];
+  }
   for (const auto& [member, count] : counts) add(member)->set_complaints(count);
 }
 
@@ -261,6 +301,7 @@ Answered<ProbeMethod> Observer::Probe(const pb::ProbeRequest& request) {
   Answer<pb::ProbeResponse> answer;
   answer.message.set_answers(MemberId{request.member()} == log_.self());
   answer.message.set_on_trial(IsOnTrial());
+  answer.message.set_busy(!IsAtEase());
   answer.message.set_padding(request.padding());
   co_return answer;
 }

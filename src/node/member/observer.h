@@ -46,15 +46,19 @@ class Observer {
     std::optional<Duration> delay = {};   // Of this round's answer.
     Duration quickest = Duration::max();  // Of its answers to small probes.
     bool on_trial = false;
+    bool busy = false;  // By its own account.
     bool wants_padding = false;
     Scope watching;
   };
 
   void ChooseSubjects();
   Task<> AwaitCrash(std::string address, Subject& subject);
+  bool IsOut(NodeId node) const;
+  bool ShouldPad() const;
+  bool FitPadding();
   Duration Allowance(const Subject& subject) const;
   Task<> Ask(NodeId node, Subject& subject, pb::ProbeRequest request);
-  void Judge(NodeId node, Subject& subject, bool padded);
+  void Compare(NodeId node, Subject& subject, bool padded);
   bool IsOutdone(NodeId node) const;
   void Find(Subject& subject, pb::Sighting::Finding finding);
   void MeasureLoad();
@@ -71,7 +75,9 @@ class Observer {
   std::map<std::pair<MemberId, std::uint32_t>, MonotonicTime> complaints_;  // And by which client.
   Signal found_;
   bool has_news_ = false;
-  std::int64_t padding_bytes_ = 0;
+  std::size_t padding_size_;  // Of the next padded probe.
+  bool padding_grows_ = false;
+  std::int64_t padding_bytes_ = 0;  // That others have sent, and have had back.
   MonotonicTime measured_at_;
   std::map<std::string, std::int64_t> carried_bytes_;  // By each interface, until then.
   std::int64_t own_bytes_ = 0;

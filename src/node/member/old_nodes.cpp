@@ -3,17 +3,22 @@
 #include <spdlog/spdlog.h>
 
 #include "base/scope.h"
-#include "wire/peer_methods.h"
+#include "wire/methods.h"
 
 namespace upwell {
 namespace {
 
+bool IsTooOld(const Result<Reply<pb::StatusResponse>>& reply) {
+  if (!reply.ok()) return reply.code() == Code::kInvalidArgument;  // It refused the hello.
+  const auto known = reply->message.counters().find("known_level_now");
+  return known != reply->message.counters().end() && known->second < Raw(kOldestAppendedLevel);
+}
+
 Task<> AwaitStopped(std::string address, Caller& caller, Duration timeout) {
   const pb::Empty request;
   for (bool warned = false;; warned = true) {
-    // Only a refused hello fails a poll in this way.
-    const auto reply = co_await caller.Call<PollMethod>(address, request, Now() + timeout);
-    if (reply.code() != Code::kInvalidArgument) co_return;
+    const auto reply = co_await caller.Call<StatusMethod>(address, request, Now() + timeout);
+    if (!IsTooOld(reply)) co_return;
     if (!warned) {
       spdlog::warn(
           "waiting to start: the node at {} runs a release that is too old to run beside "

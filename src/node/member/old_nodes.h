@@ -6,7 +6,7 @@
 
 namespace upwell {
 
-// Returns once no member of `state` answers in a version of the wire that is too old. Call before
+// Returns once no member of `state` answers as a release that is too old. Call before
 // the first append, whose level would stop all such members at once.
 Task<> AwaitOldNodesStopped(LogState state, Caller& caller, Duration timeout);
 

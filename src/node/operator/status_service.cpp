@@ -22,7 +22,8 @@ Answered<StatusMethod> StatusService::Report(const pb::Empty& /*request*/, const
     const auto array = log_.state().catalog->Find(id);
     return array && rights.MayRead(array->spec.name) ? &array->spec : nullptr;
   };
-  for (std::string& sweep : tiers_.policy().Sweeps(spec_of)) status.add_sweeps(std::move(sweep));
+  for (std::string& sweep : tiers_.policy().Sweeps(spec_of, Now()))
+    status.add_sweeps(std::move(sweep));
   for (std::string& advice : advice_.Give(*log_.state().catalog, rights, Now()))
     status.add_advice(std::move(advice));
   for (const ClientLoad& load : usage_.Busiest()) {

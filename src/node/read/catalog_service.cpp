@@ -1,7 +1,10 @@
 #include "node/read/catalog_service.h"
 
+#include "grid/spec.h"
 #include "log/edits.h"
 #include "log/encoding.h"
+#include "log/pause_groups.h"
+#include "log/references.h"
 #include "node/access/access_control.h"
 
 namespace upwell {
@@ -25,6 +28,8 @@ void EncodeMap(const LogState& state, pb::ClusterMap& map) {
   map.set_era(state.found.era());
   if (state.committer != MemberId{})
     map.set_committer_node(Raw(state.members.at(state.committer).node));
+  PauseGroups groups = state.lease() > Duration{} ? PauseGroupsOf(state) : PauseGroups();
+  map.set_one_machine(groups.one_machine);
   for (const auto& [id, node] : state.nodes) {
     pb::ClusterMap::Node* out = map.add_nodes();
     out->set_id(Raw(id));
@@ -32,6 +37,8 @@ void EncodeMap(const LogState& state, pb::ClusterMap& map) {
     out->set_address(node.registration.address());
     out->set_state(StateOf(state, node));
     out->set_machine(node.registration.machine());
+    if (Level{node.registration.level()} >= Level::kRelease04)
+      out->set_pause_group(groups.numbers[id]);
     out->set_quarantine(node.quarantine);
     out->set_rack(node.registration.rack());
     out->set_pid(node.registration.pid());
@@ -57,12 +64,17 @@ CatalogService::CatalogService(const LogView& log, const NodeOptions& options, R
     : log_(log), options_(options), runtime_(runtime), barriers_(barriers), clock_(clock) {}
 
 void CatalogService::OnRecord() {
+  if (std::exchange(seen_map_, log_.state().map_version) != log_.state().map_version)
+    map_changed_.NotifyAll();
   if (seen_ == log_.state().catalog) return;
   seen_ = log_.state().catalog;
   catalog_changed_.NotifyAll();
 }
 
 Answered<MapMethod> CatalogService::Map(const pb::MapRequest& request) {
+  const MonotonicTime until = Now() + 1ms * std::min<std::int64_t>(request.wait_ms(), kMaxAwaitMs);
+  while (log_.state().map_version <= Version{request.known_version()} && Now() < until)
+    co_await map_changed_.Wait(until);
   const LogState& state = log_.state();
   Answer<pb::MapResponse> answer;
   answer.message.set_position(Raw(state.version));
@@ -80,8 +92,6 @@ Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& req
   // from a wait for a step, or from being told that a name exists.
   UPWELL_CO_TRY(co_await barriers_.Pass());
   UPWELL_CO_LET(rights, RightsOf(log_.state(), call.from->account));
-  if (!request.name().empty() && !rights.MaySee(request.name()))
-    co_return rights.CheckRead(request.name());
   ListingJob job{.catalog = log_.state().catalog,
                  .name = request.name(),
                  .users = log_.state().users,
@@ -94,22 +104,41 @@ Answered<DescribeMethod> CatalogService::Describe(const pb::DescribeRequest& req
       co_return Error(Code::kNotFound, "there is no snapshot '{}'", request.snapshot());
     }
     job.snapshot = *snapshot;
+    if (job.snapshot->lasting)
+      job.snapshot_reused_at =
+          job.catalog->ended_names.LastEnded(EndedNames::Of::kSnapshot, request.snapshot());
     answer.message.set_position(Raw(job.snapshot->version));
   }
+  if (request.reference_id() != 0) {
+    const std::size_t cut =
+        job.name.size() - std::min<std::size_t>(request.below_bytes(), job.name.size());
+    const Reference reference{job.name.substr(0, cut), request.reference_id(),
+                              job.name.substr(cut)};
+    UPWELL_CO_LET(present, Resolve(*job.catalog, reference, job.snapshot.get()));
+    UPWELL_CO_TRY(CheckName(present));
+    job.name = present;
+    answer.message.set_name(present);
+  }
+  const std::string name = job.name;
+  if (!name.empty() && !rights.MaySee(name)) co_return rights.CheckRead(name);
   pb::Catalog& listing = *answer.message.mutable_catalog();
   if (const ArrayId id{request.array()}; id != ArrayId{}) {
     const auto array = job.snapshot ? job.catalog->Find(id, *job.snapshot) : job.catalog->Find(id);
     if (!array) co_return NoSuchArray(id);
     Encode(*array, listing.add_arrays());
   } else if (request.list_snapshots()) {
-    for (const auto& [name, snapshot] : job.catalog->snapshots) {
-      EncodeWithoutCopy(name, {snapshot->version, snapshot->lasting}, listing.add_snapshots());
+    for (const auto& [called, snapshot] : job.catalog->snapshots) {
+      EncodeWithoutCopy(called, {snapshot->version, snapshot->lasting}, listing.add_snapshots());
+    }
+  } else if (request.list_due_cycles()) {
+    for (const auto& [group, unused] : job.catalog->with_due_cycles()) {
+      if (rights.MayWrite(group)) listing.add_groups()->set_name(group);
     }
   } else {
     if (request.has_levels()) job.levels = std::min<std::uint32_t>(request.levels(), kMaxNameBytes);
     listing = co_await List(std::move(job));
-    if (!request.name().empty() && listing.ByteSizeLong() == 0) {
-      co_return Error(Code::kNotFound, "there is no array or group '{}'", request.name());
+    if (!name.empty() && listing.ByteSizeLong() == 0) {
+      co_return Error(Code::kNotFound, "there is no array or group '{}'", name);
     }
   }
   co_return answer;

@@ -43,6 +43,8 @@ class CatalogService {
   Semaphore large_listings_{kLargeListingsAtOnce};
   std::shared_ptr<const Catalog> seen_;
   Signal catalog_changed_;
+  Version seen_map_{};
+  Signal map_changed_;
 };
 
 }  // namespace upwell

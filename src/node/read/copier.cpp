@@ -7,6 +7,8 @@ namespace upwell {
 namespace {
 
 constexpr int kIdlePeriods = 30;
+constexpr int kCrowdPeriods = 2;
+constexpr std::size_t kMaxAwaited = 1024;
 // A helper has no other way to the cells, and giving up on a busy member would send it the whole
 // crowd besides. A member turns to the archive.
 constexpr int kHelperWaitsTimeouts = 4;
@@ -14,32 +16,71 @@ constexpr int kMemberWaitsPerTimeout = 4;
 
 }  // namespace
 
-Task<Result<bool>> Copier::Bring(const ReadPlan& plan) {
-  const Version at = plan.moment.at;
-  std::vector<std::pair<ChunkKey, Version>> lacking;  // With a version since which it is the same.
+Task<Result<bool>> Copier::Bring(const ReadPlan& plan, bool crowded) {
+  std::vector<ChunkKey> lacking;
   for (const Cut& cut : plan.selected.cuts) {
-    const ShardId shard = plan.layout->ShardOf(cut.chunk);
-    if (log_.Owns(shard)) continue;
-    const bool helps = log_.SeatIn(shard) == nullptr;
-    if (helps) {
-      if (last_helped_.size() >= options_.limits.helped_shards && !last_helped_.contains(shard))
-        co_return Error(Code::kWrongNode, "this node helps with too many shards");
-      last_helped_[shard] = Now();
-      dirty_.Follow(shard, true);
-    }
-    if (images_.Peek(*plan.layout, cut.chunk, at) != nullptr) continue;
-    const auto pieces = dirty_.Between(shard, cut.chunk, {}, at);
-    if (!helps && (!pieces.empty() || tiers_.disk().VersionOf(cut.chunk))) continue;
-    lacking.emplace_back(cut.chunk, pieces.empty() ? Version{} : pieces.back().version());
+    UPWELL_CO_LET(lacks, Lacks(*plan.layout, cut.chunk, plan.moment.at));
+    if (lacks) lacking.push_back(cut.chunk);
+    const ChunkKey next{cut.chunk.array, cut.chunk.step + 1, cut.chunk.tile};
+    if (crowded && awaited_.size() < kMaxAwaited && awaited_.insert(next).second)
+      awaiting_.Spawn(OnBehalfOf({.guess = true}, BringAhead(plan.layout, next)));
   }
   UPWELL_CO_TRY(co_await ForEach(lacking.size(), ImageService::kLoadsAtOnce, [&](std::size_t i) {
-    return fetches_.Run(lacking[i],
-                        std::bind_front(&Copier::Fetch, this, plan.layout, lacking[i].first, at));
+    return FetchOnce(plan.layout, lacking[i], plan.moment.at, crowded);
   }));
   co_return !lacking.empty();
 }
 
-Task<Status> Copier::Fetch(Images::LayoutPtr layout, ChunkKey chunk, Version at) {
+Result<bool> Copier::Lacks(const Layout& layout, const ChunkKey& chunk, Version at) {
+  const ShardId shard = layout.ShardOf(chunk);
+  if (log_.Owns(shard)) return false;
+  const bool helps = log_.SeatIn(shard) == nullptr;
+  if (helps) {
+    if (last_helped_.size() >= options_.limits.helped_shards && !last_helped_.contains(shard))
+      return Error(Code::kWrongNode, "this node helps with too many shards");
+    last_helped_[shard] = Now();
+    dirty_.Follow(shard, true);
+  }
+  return images_.Peek(layout, chunk, at) == nullptr &&
+         (helps ||
+          (dirty_.Between(shard, chunk, {}, at).empty() && !tiers_.disk().VersionOf(chunk)));
+}
+
+// A crowd comes back for the next step. If that is there already, it is copied once the crowd has
+// gone, and otherwise as soon as it has been written.
+Task<> Copier::BringAhead(Images::LayoutPtr layout, ChunkKey chunk) {
+  const auto bring = [&]() -> Task<> {
+    const Version at = log_.state().version;
+    const auto array = log_.state().catalog->Find(chunk.array);
+    if (!array || !array->HasCellsIn(chunk)) co_return;
+    if (const auto lacks = Lacks(*layout, chunk, at); lacks.ok() && *lacks)
+      std::ignore = co_await FetchOnce(layout, chunk, at, true);
+  };
+  const MonotonicTime began = Now();
+  const auto await_writers = [&](int periods) -> Task<bool> {
+    while (!dirty_.IsWhole(*layout, chunk)) {
+      if (!co_await log_.NextBatch(began + periods * options_.upkeep_period)) co_return false;
+    }
+    co_return true;
+  };
+  if (Lacks(*layout, chunk, log_.state().version).ok()) {
+    const bool written = co_await await_writers(kCrowdPeriods);
+    if (written || dirty_.Between(layout->ShardOf(chunk), chunk, {}, kLatest).empty())
+      co_await bring();
+    if (!written && co_await await_writers(kIdlePeriods)) co_await bring();
+    co_await SleepUntil(began + kIdlePeriods * options_.upkeep_period);
+  }
+  awaited_.erase(chunk);
+}
+
+Task<Status> Copier::FetchOnce(Images::LayoutPtr layout, ChunkKey chunk, Version at, bool crowded) {
+  const auto pieces = dirty_.Between(layout->ShardOf(chunk), chunk, {}, at);
+  const Version same_since = pieces.empty() ? Version{} : pieces.back().version();
+  co_return co_await fetches_.Run(
+      {chunk, same_since}, std::bind_front(&Copier::Fetch, this, layout, chunk, at, crowded));
+}
+
+Task<Status> Copier::Fetch(Images::LayoutPtr layout, ChunkKey chunk, Version at, bool crowded) {
   const auto room = co_await tiers_.memory().Reserve(MemoryUse::kHelping, layout->chunk_bytes());
   const ShardId shard = layout->ShardOf(chunk);
   const bool helps = log_.SeatIn(shard) == nullptr;
@@ -58,6 +99,8 @@ Task<Status> Copier::Fetch(Images::LayoutPtr layout, ChunkKey chunk, Version at)
   pb::CopyImageRequest request;
   Encode(chunk, request.mutable_chunk());
   request.set_at(Raw(at));
+  request.set_crowded(crowded);
+  request.set_takes_masks(true);
   const Duration timeout = options_.failure_timeout;
   const MonotonicTime deadline = Now() + timeout * kHelperWaitsTimeouts;
   Result<Reply<pb::CopyImageResponse>> reply = Status(Code::kUnavailable, "");
@@ -70,12 +113,17 @@ Task<Status> Copier::Fetch(Images::LayoutPtr layout, ChunkKey chunk, Version at)
   if (!reply.ok()) co_return without;
   const auto& [response, cells] = *reply;
   if (response.cold()) co_return Error(Code::kWrongNode, "only the owner asks the archive");
-  if ((!cells.empty() && std::ssize(cells) != layout->chunk_bytes()) ||
-      !co_await log_.WaitApplied(Version{response.last_freed()}, deadline)) {
+  std::optional<ChunkCells> image;
+  if (response.masked()) {
+    image = ChunkCells::FromMasked(cells, layout->BoxOf(chunk).cell_count(), layout->cell_bytes());
+  } else if (cells.empty() || std::ssize(cells) == layout->chunk_bytes()) {
+    image = cells;
+  }
+  if (!image || !co_await log_.WaitApplied(Version{response.last_freed()}, deadline)) {
     co_return without;
   }
   copied_bytes_ += std::ssize(cells);
-  images_.Keep(*layout, chunk, {cells, Version{response.version()}}, at, false);
+  images_.Keep(*layout, chunk, {*std::move(image), Version{response.version()}}, at, false);
   co_return Status();
 }
 
@@ -88,7 +136,8 @@ Answered<CopyImageMethod> Copier::Copy(const pb::CopyImageRequest& request, cons
   UPWELL_CO_TRY(service_.CheckServing(*array->layout, chunk));
   const Moment moment{Version{request.at()}};
   Answer<pb::CopyImageResponse> answer;
-  answer.message.set_cold(images_.Peek(*array->layout, chunk, moment.at) == nullptr &&
+  answer.message.set_cold(!request.crowded() &&
+                          images_.Peek(*array->layout, chunk, moment.at) == nullptr &&
                           !co_await images_.IsNear(array->layout, chunk));
   if (answer.message.cold()) co_return answer;
   UPWELL_CO_LET(loaded, co_await service_.Load(array->layout, chunk, moment));
@@ -96,7 +145,9 @@ Answered<CopyImageMethod> Copier::Copy(const pb::CopyImageRequest& request, cons
       co_await tiers_.memory().Reserve(MemoryUse::kPeers, array->layout->chunk_bytes()));
   answer.message.set_version(Raw(loaded.image.version));
   answer.message.set_last_freed(Raw(log_.state().last_freed));
-  if (!loaded.image.cells.empty()) answer.cells = {loaded.image.cells};
+  const ChunkCells& cells = loaded.image.cells;
+  answer.message.set_masked(request.takes_masks() && cells.is_masked());
+  if (!cells.empty()) answer.cells = {request.takes_masks() ? cells.bytes() : cells.Plain()};
   co_return answer;
 }
 

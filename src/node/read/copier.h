@@ -1,6 +1,8 @@
 // Brings a holder the images that it lacks from a member, so that only owners ask the archive.
 #pragma once
 
+#include <set>
+
 #include "node/read/image_service.h"
 #include "node/read/read_plan.h"
 #include "wire/holder_methods.h"
@@ -24,7 +26,7 @@ class Copier {
 
   // Puts into the cache those of the plan's images that this node could not build by itself. Gives
   // whether there were any. Fails with kWrongNode if the reader does better to ask the owner.
-  Task<Result<bool>> Bring(const ReadPlan& plan);
+  Task<Result<bool>> Bring(const ReadPlan& plan, bool crowded);
 
   Answered<CopyImageMethod> Copy(const pb::CopyImageRequest& request, const Call& call);
 
@@ -32,7 +34,11 @@ class Copier {
   Task<> Run();
 
  private:
-  Task<Status> Fetch(Images::LayoutPtr layout, ChunkKey chunk, Version at);
+  // Follows the chunk's shard, if it has no seat there.
+  Result<bool> Lacks(const Layout& layout, const ChunkKey& chunk, Version at);
+  Task<> BringAhead(Images::LayoutPtr layout, ChunkKey chunk);
+  Task<Status> FetchOnce(Images::LayoutPtr layout, ChunkKey chunk, Version at, bool crowded);
+  Task<Status> Fetch(Images::LayoutPtr layout, ChunkKey chunk, Version at, bool crowded);
 
   const LogView& log_;
   const NodeOptions& options_;
@@ -45,6 +51,8 @@ class Copier {
   std::map<ShardId, MonotonicTime> last_helped_;
   std::map<MemberId, MonotonicTime> shunned_until_;
   SingleFlight<std::pair<ChunkKey, Version>, Status> fetches_;
+  std::set<ChunkKey> awaited_;  // By `BringAhead`, now or lately.
+  Scope awaiting_;
 };
 
 }  // namespace upwell

@@ -12,11 +12,11 @@ constexpr Duration kFollowerGap = 1ms;  // About what a guess at a helper takes 
 
 }  // namespace
 
-GuessService::GuessService(const LogView& log, Counters& counters, SecondClock& clock,
+GuessService::GuessService(const LogView& log, Counters& counters, Barriers& barriers,
                            const DirtyChunks& dirty, Images& images, ImageService& service,
                            ReaderLeases& leases)
     : log_(log),
-      clock_(clock),
+      barriers_(barriers),
       dirty_(dirty),
       images_(images),
       service_(service),
@@ -38,7 +38,7 @@ void GuessService::Hear(const pb::LeaseRequest& report) {
 Task<> GuessService::Vouch(const pb::ReadRequest& request, const Call& call, const ReadPlan& plan,
                            Answer<pb::ReadResponse>& answer) {
   // They count as in vain until the client says otherwise, which one that has ended never will.
-  const std::int64_t bytes = answer.cell_bytes();
+  const std::int64_t bytes = answer.message.unchanged() ? 0 : plan.selected.bytes;
   sent_bytes_ += bytes;
   unused_bytes_ += bytes;
   const auto serves = [&](const Cut& cut) { return log_.Serves(plan.layout->ShardOf(cut.chunk)); };
@@ -50,9 +50,7 @@ Task<> GuessService::Vouch(const pb::ReadRequest& request, const Call& call, con
                                                !HasWholeChunks(plan));
   // Nothing may come between these two.
   const std::int64_t until = std::min(unwritten, FirstUnsettledStep(plan));
-  const bool may_hold = !clock_.PausesWith(*call.from);
-  leases_.Grant(request, call.from->account, plan.selected.cuts, may_hold ? until : 0,
-                answer.message);
+  leases_.Grant(request, call.from->account, plan.selected.cuts, until, answer.message);
   answer.message.set_awaits_writes(leases && until != kNoStep);
 }
 
@@ -61,13 +59,8 @@ Answered<RenewLeaseMethod> GuessService::Renew(const pb::ReadRequest& request, c
   Answer<pb::ReadResponse> answer;
   if (request.lease().only_reports()) co_return answer;
   co_await leases_.AwaitListener(request.lease().session());
-  std::optional<MonotonicTime> reading = clock_.ReadingIn(request, *call.from);
-  if (!reading) {
-    UPWELL_CO_LET(checked, co_await clock_.Check());
-    reading = checked;
-  }
+  if (!barriers_.HasLease()) UPWELL_CO_TRY(co_await barriers_.Pass());
   leases_.Grant(request, call.from->account, {}, 0, answer.message);
-  if (!Sabotaged("lease-outlives-member")) clock_.Sign(request, *reading, answer.message);
   co_return answer;
 }
 
@@ -91,16 +84,8 @@ Answered<AwaitWritesMethod> GuessService::AwaitWrites(const pb::ReadRequest& req
 }
 
 bool GuessService::HasWholeChunks(const ReadPlan& plan) const {
-  const Layout& layout = *plan.layout;
-  const auto array = log_.state().catalog->Find(layout.array);
-  return array && std::ranges::all_of(plan.selected.cuts, [&](const Cut& cut) {
-           std::int64_t missing_bytes =
-               array->InsideOf(cut.chunk).cell_count() * layout.cell_bytes();
-           for (const DirtyPiece& piece :
-                dirty_.Between(layout.ShardOf(cut.chunk), cut.chunk, {}, kLatest))
-             missing_bytes -= piece.BytesIn(cut.chunk);
-           return missing_bytes <= 0;
-         });
+  return std::ranges::all_of(
+      plan.selected.cuts, [&](const Cut& cut) { return dirty_.IsWhole(*plan.layout, cut.chunk); });
 }
 
 // A write of new cells must never wait for a reader, so only cells that seem written are held. A

@@ -5,14 +5,14 @@
 #include "node/lease/reader_leases.h"
 #include "node/read/image_service.h"
 #include "node/read/read_plan.h"
-#include "node/replica/second_clock.h"
+#include "node/replica/barriers.h"
 #include "node/write/dirty_chunks.h"
 
 namespace upwell {
 
 class GuessService {
  public:
-  GuessService(const LogView& log, Counters& counters, SecondClock& clock, const DirtyChunks& dirty,
+  GuessService(const LogView& log, Counters& counters, Barriers& barriers, const DirtyChunks& dirty,
                Images& images, ImageService& service, ReaderLeases& leases);
 
   // Takes in what a guess says of earlier ones, whatever becomes of the guess itself.
@@ -34,7 +34,7 @@ class GuessService {
   std::int64_t FirstUnsettledStep(const ReadPlan& plan) const;
 
   const LogView& log_;
-  SecondClock& clock_;
+  Barriers& barriers_;
   const DirtyChunks& dirty_;
   Images& images_;
   ImageService& service_;

@@ -13,6 +13,7 @@ namespace upwell {
 struct ListingJob {
   std::shared_ptr<const Catalog> catalog;
   std::shared_ptr<const SnapshotEntry> snapshot;  // Null: the present.
+  Version snapshot_reused_at{};                   // When its name last meant another.
   std::string name;
   std::optional<int> levels;
   Users users;  // Keeps `rights` valid.

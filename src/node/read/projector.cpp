@@ -5,7 +5,6 @@
 #include <cstring>
 
 #include "base/limits.h"
-#include "grid/copy.h"
 #include "grid/points.h"
 #include "log/encoding.h"
 
@@ -41,11 +40,10 @@ Status PlanPoints(const pb::ReadRequest& request, ReadPlan& plan) {
           most >= chunk_cells - OffsetsOf(last_cell, layout.BoxOf(cut.chunk), dims).front())
         return Malformed();
       const std::int64_t cells = std::ssize(*points) * Along(cut.box, ~dims).cell_count();
-      const auto make = [layout = plan.layout, cut, dims, points](std::span<const Bytes> images,
-                                                                  std::span<std::byte> out) {
-        if (images.front().empty()) return FillCells(out, layout->fill_value);
-        GatherCells(*points, OffsetsOf(cut.box, layout->BoxOf(cut.chunk), dims),
-                    images.front().data(), out.data(), layout->cell_bytes());
+      const auto make = [layout = plan.layout, cut, dims, points](
+                            std::span<const ChunkCells> images, std::span<std::byte> out) {
+        images.front().Gather(*layout, *points, OffsetsOf(cut.box, layout->BoxOf(cut.chunk), dims),
+                              out.data());
       };
       // Each cell may miss the processor's cache.
       plan.outputs.push_back({.cuts = 1,
@@ -58,18 +56,18 @@ Status PlanPoints(const pb::ReadRequest& request, ReadPlan& plan) {
 }
 
 void FoldBlock(const Layout& layout, const Folder& folder, const Box& block, const double* weights,
-               std::span<const Bytes> images, std::span<std::byte> out) {
+               std::span<const ChunkCells> images, std::span<std::byte> out) {
   const Cuts cuts(layout, block);
   const Bytes partials = cuts.size() > 1 ? Bytes::Allocate(out.size()) : Bytes();
   if (cuts.size() > 1) std::ranges::fill(out, std::byte{});
   for (std::int64_t i = 0; i < cuts.size(); ++i) {
     const Cut cut = cuts[i];
-    Dense<const std::byte> cells{layout.BoxOf(cut.chunk), images[i].data()};
-    Bytes fill;
-    if (images[i].empty()) {
-      fill = Bytes::Allocate(cut.box.cell_count() * layout.cell_bytes());
-      FillCells({fill.mutable_data(), fill.size()}, layout.fill_value);
-      cells = {cut.box, fill.data()};
+    Dense<const std::byte> cells{layout.BoxOf(cut.chunk), images[i].bytes().data()};
+    Bytes plain;
+    if (!images[i].is_plain()) {
+      plain = Bytes::Allocate(cut.box.cell_count() * layout.cell_bytes());
+      images[i].CopyTo(layout, cut.box, cells.box, cut.box, plain.mutable_data());
+      cells = {cut.box, plain.data()};
     }
     folder.Fold(cut.box, cells, {block, weights},
                 cuts.size() > 1 ? partials.mutable_data() : out.data());
@@ -128,8 +126,8 @@ Result<bool> Projector::PlanReduction(const pb::ReadRequest& request, ReadPlan& 
       if (std::ssize(*weights) != Along(block, reduction.weight_dims()).cell_count())
         return Malformed();
     }
-    const auto make = [layout = plan.layout, folder, block, weights](std::span<const Bytes> images,
-                                                                     std::span<std::byte> out) {
+    const auto make = [layout = plan.layout, folder, block, weights](
+                          std::span<const ChunkCells> images, std::span<std::byte> out) {
       FoldBlock(*layout, *folder, block, weights ? weights->data() : nullptr, images, out);
     };
     plan.outputs.push_back({.cuts = static_cast<std::size_t>(cuts),

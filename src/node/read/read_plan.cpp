@@ -1,6 +1,5 @@
 #include "node/read/read_plan.h"
 
-#include "grid/copy.h"
 #include "grid/points.h"
 #include "log/edits.h"
 #include "tiers/common/stored.h"
@@ -72,13 +71,17 @@ Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request)
     return Error(Code::kShapeChanged, "array '{}' has grown meanwhile", array->spec.name);
   }
   plan.layout = array->layout;
+  plan.masks = request.takes_masks();
   UPWELL_LET(selected, SelectCuts(*array, request.selections()));
   plan.selected = std::move(selected);
   if (plan.selected.cuts.empty()) return Error(Code::kInvalidArgument, "the read names no chunk");
   return plan;
 }
 
-CellCutter::CellCutter(Runtime& runtime, const ReadPlan& plan) : runtime_(runtime), plan_(plan) {
+CellCutter::CellCutter(Runtime& runtime, const ReadPlan& plan)
+    : runtime_(runtime),
+      plan_(plan),
+      masked_bytes_(std::make_shared<std::vector<std::int64_t>>(plan.selected.cuts.size())) {
   const auto& cuts = plan.selected.cuts;
   if (!plan.outputs.empty()) {
     joined_ = Bytes::Allocate(plan.selected.bytes);
@@ -86,7 +89,7 @@ CellCutter::CellCutter(Runtime& runtime, const ReadPlan& plan) : runtime_(runtim
     std::size_t offset = 0;
     for (const Output& output : plan.outputs) {
       making_.push_back({.first_cut = cut,
-                         .images = std::vector<Bytes>(output.cuts),
+                         .images = std::vector<ChunkCells>(output.cuts),
                          .out = joined_.Slice(offset, output.bytes)});
       cut += output.cuts;
       offset += output.bytes;
@@ -94,21 +97,22 @@ CellCutter::CellCutter(Runtime& runtime, const ReadPlan& plan) : runtime_(runtim
     return;
   }
   const auto shared = [&](const Cut& cut) { return CanShare(*plan.layout, cut); };
-  if (std::ranges::all_of(cuts, shared)) {
-    shared_.resize(cuts.size());
-    return;
-  }
+  if (std::ranges::all_of(cuts, shared)) shared_.resize(cuts.size());
   jobs_.reserve(cuts.size());
   offsets_.resize(cuts.size());
   for (std::size_t i = 1; i < cuts.size(); ++i)
     offsets_[i] = offsets_[i - 1] + cuts[i - 1].box.cell_count() * plan.layout->cell_bytes();
 }
 
-void CellCutter::Job::Run(const Layout& layout, std::byte* joined) const {
-  const std::span out(joined + offset, cut.box.cell_count() * layout.cell_bytes());
-  if (image.empty()) return FillCells(out, layout.fill_value);
-  CopyCells(cut.box, layout.BoxOf(cut.chunk), image.data(), cut.box, out.data(),
-            layout.cell_bytes());
+std::int64_t CellCutter::Job::MaskedBytes(const Layout& layout) const {
+  return image.is_plain() ? 0 : image.MaskedBytes(layout, cut.box, layout.BoxOf(cut.chunk));
+}
+
+void CellCutter::Job::Run(const Layout& layout, std::int64_t masked_bytes,
+                          std::byte* joined) const {
+  const Box chunk = layout.BoxOf(cut.chunk);
+  if (masked_bytes == 0) return image.CopyTo(layout, cut.box, chunk, cut.box, joined + offset);
+  image.CutMasked(layout, cut.box, chunk, std::span(joined + offset, masked_bytes));
 }
 
 void CellCutter::Take(std::size_t cut, const Image& image) {
@@ -116,16 +120,14 @@ void CellCutter::Take(std::size_t cut, const Image& image) {
   if (!making_.empty()) return TakeForOutput(cut, image);
   const Cut& taken = plan_.selected.cuts[cut];
   const std::int64_t bytes = taken.box.cell_count() * plan_.layout->cell_bytes();
-  if (shared_.empty()) {
-    jobs_.push_back({taken, image.cells, offsets_[cut]});
-  } else if (shared_[cut] = image.cells; image.cells.empty()) {
-    shared_[cut] = Bytes::Allocate(plan_.layout->chunk_bytes());
-    makes_.emplace_back([layout = plan_.layout, out = shared_[cut]]() mutable {
-      FillCells(Writable(out), layout->fill_value);
-    });
-  } else {
+  const bool whole_mask =
+      plan_.masks && image.cells.is_masked() && bytes == plan_.layout->chunk_bytes();
+  if (!shared_.empty() && (image.cells.is_plain() || whole_mask)) {
+    shared_[cut] = image.cells.bytes();
+    if (whole_mask) (*masked_bytes_)[cut] = std::ssize(shared_[cut]);
     return;
   }
+  jobs_.push_back({cut, taken, image.cells, offsets_[cut]});
   job_bytes_ += bytes;
 }
 
@@ -142,9 +144,13 @@ void CellCutter::TakeForOutput(std::size_t cut, const Image& image) {
 Task<> CellCutter::Copy() {
   if (joined_.empty() && !jobs_.empty()) joined_ = Bytes::Allocate(plan_.selected.bytes);
   auto copy = [layout = plan_.layout, joined = joined_, jobs = std::exchange(jobs_, {}),
-               makes = std::exchange(makes_, {})] {
+               makes = std::exchange(makes_, {}), masks = plan_.masks,
+               masked_bytes = masked_bytes_] {
     for (const auto& make : makes) make();
-    for (const Job& job : jobs) job.Run(*layout, joined.mutable_data());
+    for (const Job& job : jobs) {
+      if (masks) (*masked_bytes)[job.index] = job.MaskedBytes(*layout);
+      job.Run(*layout, (*masked_bytes)[job.index], joined.mutable_data());
+    }
     return true;
   };
   co_await runtime_.OffloadInBatch(std::exchange(job_bytes_, 0), std::move(copy));
@@ -152,18 +158,43 @@ Task<> CellCutter::Copy() {
 
 LateCells CellCutter::CopyLate() {
   if (jobs_.size() != plan_.selected.cuts.size() || job_bytes_ > kMaxLateBytes) return {};
-  return {static_cast<std::size_t>(job_bytes_),
-          [layout = plan_.layout, jobs = std::move(jobs_)](std::byte* joined) {
-            for (const Job& job : jobs) job.Run(*layout, joined);
+  std::size_t size = 0;
+  for (Job& job : jobs_) {
+    if (plan_.masks) (*masked_bytes_)[job.index] = job.MaskedBytes(*plan_.layout);
+    job.offset = std::exchange(size, size + SentBytes(job.index));
+  }
+  return {size, [layout = plan_.layout, jobs = std::move(jobs_),
+                 masked_bytes = masked_bytes_](std::byte* joined) {
+            for (const Job& job : jobs) job.Run(*layout, (*masked_bytes)[job.index], joined);
           }};
 }
 
-std::vector<Bytes> CellCutter::Finish() && {
-  if (shared_.empty()) return {std::move(joined_)};
+std::size_t CellCutter::SentBytes(std::size_t cut) const {
+  const std::int64_t masked = (*masked_bytes_)[cut];
+  return masked != 0 ? masked
+                     : plan_.selected.cuts[cut].box.cell_count() * plan_.layout->cell_bytes();
+}
+
+std::vector<Bytes> CellCutter::Finish() const {
+  if (!making_.empty()) return {joined_};
   std::vector<Bytes> parts;
-  for (std::size_t i = 0; i < shared_.size(); ++i)
-    AppendRuns(*plan_.layout, plan_.selected.cuts[i], shared_[i], parts);
+  for (std::size_t i = 0; i < offsets_.size(); ++i) {
+    if (shared_.empty() || shared_[i].empty()) {
+      const std::size_t first = offsets_[i];
+      while (shared_.empty() && (*masked_bytes_)[i] == 0 && i + 1 < offsets_.size()) ++i;
+      parts.push_back(joined_.Slice(first, offsets_[i] + SentBytes(i) - first));
+    } else if ((*masked_bytes_)[i] != 0) {
+      parts.push_back(shared_[i]);
+    } else {
+      AppendRuns(*plan_.layout, plan_.selected.cuts[i], shared_[i], parts);
+    }
+  }
   return parts;
+}
+
+void CellCutter::Describe(pb::ReadResponse& response) const {
+  if (std::ranges::any_of(*masked_bytes_, std::identity()))
+    response.mutable_masked_bytes()->Assign(masked_bytes_->begin(), masked_bytes_->end());
 }
 
 }  // namespace upwell

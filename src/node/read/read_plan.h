@@ -13,8 +13,8 @@ struct Output {
   std::size_t cuts = 1;
   std::int64_t bytes = 0;
   std::int64_t work_bytes = 0;  // It takes about as long as copying this much.
-  // Owns all that it touches. An empty image is all fill.
-  std::function<void(std::span<const Bytes> images, std::span<std::byte> out)> make;
+  // Owns all that it touches.
+  std::function<void(std::span<const ChunkCells> images, std::span<std::byte> out)> make;
 };
 
 struct ReadPlan {
@@ -22,6 +22,7 @@ struct ReadPlan {
   Moment moment;
   Selected selected;
   std::vector<Output> outputs = {};  // Empty if the cuts' cells are sent as they are.
+  bool masks = false;                // Whether the client takes cuts in the masked form.
 };
 
 Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request);
@@ -37,33 +38,38 @@ class CellCutter {
   // Cuts the cells out of the images that it keeps, on another thread if they are many. Calls may
   // overlap.
   Task<> Copy();
-  // In place of `Copy` and `Finish`, once every cut has been taken. Gives nothing, and changes
-  // nothing, if the answer is not one for the sending thread to cut.
+  // In place of `Copy` and `Finish`, once every cut has been taken in order. Gives nothing, and
+  // changes nothing, if the answer is not one for the sending thread to cut.
   LateCells CopyLate();
 
   // The newest version among the images.
   Version lo() const { return lo_; }
   // Requires that every cut has been taken and copied.
-  std::vector<Bytes> Finish() &&;
+  std::vector<Bytes> Finish() const;
+  // Says which cuts are masked. Call it after `CopyLate` has given cells, or beside `Finish`.
+  void Describe(pb::ReadResponse& response) const;
 
  private:
   struct Job {
+    std::size_t index = 0;
     Cut cut;
-    Bytes image;  // Empty if it is all fill.
+    ChunkCells image;
     std::size_t offset = 0;
 
-    void Run(const Layout& layout, std::byte* joined) const;
+    std::int64_t MaskedBytes(const Layout& layout) const;
+    void Run(const Layout& layout, std::int64_t masked_bytes, std::byte* joined) const;
   };
 
   // An output, with as many of its images as have come.
   struct Making {
     std::size_t first_cut = 0;
-    std::vector<Bytes> images;
+    std::vector<ChunkCells> images;
     std::size_t taken = 0;
     Bytes out;
   };
 
   void TakeForOutput(std::size_t cut, const Image& image);
+  std::size_t SentBytes(std::size_t cut) const;
 
   Runtime& runtime_;
   const ReadPlan& plan_;
@@ -73,7 +79,9 @@ class CellCutter {
   std::int64_t job_bytes_ = 0;
   Bytes joined_;                      // Empty until the first copy.
   std::vector<std::size_t> offsets_;  // Of the cuts in that.
-  std::vector<Bytes> shared_;         // The images, if the cuts are sent from those.
+  std::vector<Bytes> shared_;         // The images that cuts are sent from, if all cuts are large.
+  // For each cut, and zero if it is plain. The threads that copy fill it in.
+  std::shared_ptr<std::vector<std::int64_t>> masked_bytes_;
   Version lo_{};
 };
 

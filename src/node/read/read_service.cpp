@@ -20,14 +20,16 @@ std::int64_t WaitingBytes(Images& images, const ReadPlan& plan) {
 
 // New steps and their cells go on at once without a member that is taken for dead. A proxy can make
 // a living one look dead, so a lease does not speak for them.
-bool IsSettled(const LogState& state, const pb::ReadRequest& request, const ReadPlan& plan) {
+bool IsSettled(const LogState& state, const pb::ReadRequest& request, const ReadPlan& plan,
+               LengthLeases& lengths) {
   const auto array = state.catalog->Find(plan.layout->array);
   const std::int64_t unsettled = FirstUnleasedStep(*array);
   const auto is_settled = [&](const Cut& cut) {
     return cut.box[plan.layout->order_dim].stop <= unsettled;
   };
   const bool follows_steps =
-      request.shape_version() != 0 && !request.any_steps() && array->first_grown != Version{};
+      request.shape_version() != 0 && !request.any_steps() && !LengthLeases::Cover(*array);
+  if (follows_steps) lengths.NoteMiss(*array);
   return (!follows_steps && std::ranges::all_of(plan.selected.cuts, is_settled)) ||
          Sabotaged("lease-covers-new-steps");
 }
@@ -38,7 +40,7 @@ ReadService::ReadService(const LogView& log, const NodeOptions& options, Runtime
                          Counters& counters, Barriers& barriers, SecondClock& clock,
                          MemoryCache& memory, Images& images, ImageService& service,
                          Spreader& spreader, Voucher& voucher, Copier& copier,
-                         ReadAdmission& admission, GuessService& guesses)
+                         ReadAdmission& admission, GuessService& guesses, Appender& appender)
     : log_(log),
       options_(options),
       runtime_(runtime),
@@ -52,9 +54,11 @@ ReadService::ReadService(const LogView& log, const NodeOptions& options, Runtime
       copier_(copier),
       admission_(admission),
       guesses_(guesses),
+      lengths_(appender),
       requests_(counters["read_requests"]),
       reads_(counters["reads"]),
       reads_by_tier_{&counters["reads_ready"], &counters["reads_disk"], &counters["reads_archive"]},
+      lease_reads_(counters["lease_reads"]),
       barrier_reads_(counters["barrier_reads"]),
       helped_reads_(counters["helped_reads"]),
       waits_(counters, "read_wait") {}
@@ -70,10 +74,12 @@ Answered<ReadMethod> ReadService::Respond(const pb::ReadRequest& request, const 
   ++requests_;
   if (request.guess()) guesses_.Hear(request.lease());
   const Semaphore::Permit planning = co_await admission_.AwaitPlanning(request);
-  std::optional<MonotonicTime> reading;
-  UPWELL_CO_LET(plan, co_await PlanFreshly(request, call, reading));
+  bool by_lease = false;
+  UPWELL_CO_LET(plan, co_await PlanFreshly(request, call, by_lease));
+  const Version planned_at = log_.state().version;
   UPWELL_CO_LET(has_weights, projector_.Plan(request, plan));
   ReadAnswer answer;
+  clock_.AddWord(request, answer.message);
   answer.message.set_lacks_weights(!has_weights);
   if (!has_weights) co_return answer;
   answer.message.set_map_version(Raw(log_.state().map_version));
@@ -83,7 +89,8 @@ Answered<ReadMethod> ReadService::Respond(const pb::ReadRequest& request, const 
   const Version last_freed = log_.state().last_freed;
   Result<bool> copied = false;
   if (request.detour() && !plan.moment.pinned) {
-    copied = co_await copier_.Bring(plan);
+    copied =
+        co_await copier_.Bring(plan, std::ranges::any_of(request.spreads(), &pb::Spread::crowded));
     UPWELL_CO_TRY(copied);
     ++helped_reads_;
   }
@@ -102,23 +109,23 @@ Answered<ReadMethod> ReadService::Respond(const pb::ReadRequest& request, const 
     ++reads_;
     ++*reads_by_tier_.at(answer.message.tier());
   }
-  if (reading) clock_.Sign(request, *reading, answer.message);
+  if (by_lease && !request.guess()) answer.message.set_unconfirmed_at(Raw(planned_at));
   co_return answer;
 }
 
 // A refusal also takes a barrier, since this node may only be behind.
 Task<Result<ReadPlan>> ReadService::PlanFreshly(const pb::ReadRequest& request, const Call& call,
-                                                std::optional<MonotonicTime>& reading) {
+                                                bool& by_lease) {
   // Old versions never change, but a user's rights do, and a guess renews a lease on other cells.
   const bool timeless =
       request.at() != 0 && !request.guess() && call.from->account.grant == Version{};
-  reading = clock_.ReadingIn(request, *call.from);
+  bool checked = false;
   Version vouched_for{};  // The map that said which chunks are other nodes'.
   for (bool passed_barrier = Sabotaged("skip-barrier");;) {
     auto plan = PlanRead(log_.state(), request);
     Status status = plan.status();
     bool fresh = plan.ok() && (plan->moment.pinned || request.at() != 0 ||
-                               IsSettled(log_.state(), request, *plan));
+                               IsSettled(log_.state(), request, *plan, lengths_));
     bool helps = false;
     for (std::size_t i = 0; status.ok() && i < plan->selected.cuts.size(); ++i) {
       const ChunkKey& chunk = plan->selected.cuts[i].chunk;
@@ -133,17 +140,21 @@ Task<Result<ReadPlan>> ReadService::PlanFreshly(const pb::ReadRequest& request, 
     }
     if (passed_barrier) co_return status.ok() ? std::move(plan) : status;
     if (status.ok() && fresh) {
-      if (!reading && (helps || !timeless)) {
-        UPWELL_CO_LET(checked, co_await clock_.Check());
-        reading = checked;
+      by_lease = !checked && (helps || !timeless) && !Sabotaged("trust-own-clock");
+      if (by_lease && !(request.has_sentry() && barriers_.HasLease())) {
+        UPWELL_CO_TRY(co_await clock_.Check());
+        checked = true;
         continue;
       }
-      if (!helps || vouched_for == log_.state().map_version) co_return plan;
+      if (!helps || vouched_for == log_.state().map_version) {
+        lease_reads_ += timeless ? 0 : 1;
+        co_return plan;
+      }
       vouched_for = log_.state().map_version;
       if (co_await voucher_.Freshen(*plan)) continue;
     }
     ++barrier_reads_;
-    reading = Now();
+    by_lease = false;
     UPWELL_CO_TRY(co_await barriers_.Pass());
     passed_barrier = true;
   }
@@ -208,7 +219,8 @@ Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& 
   if (!request.guess()) waits_.Add(Now() - began);
   answer.message.set_lo(Raw(cutter.lo()));
   answer.message.set_tier(Raw(slowest));
-  if (answer.late.size == 0) answer.cells = std::move(cutter).Finish();
+  if (answer.late.size == 0) answer.cells = cutter.Finish();
+  cutter.Describe(answer.message);
   co_return Status();
 }
 

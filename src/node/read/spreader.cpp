@@ -15,7 +15,7 @@ constexpr std::int64_t kLeastRedirectedBytes = 16 * kKiB;
 void Spreader::Advise(const pb::ReadRequest& request, const ReadPlan& plan,
                       pb::ReadResponse& response) {
   if (!options_.helper_nodes) return;
-  meter_.NoteSentToPeers(peer_sent_bytes_ - std::exchange(counted_bytes_, peer_sent_bytes_), Now());
+  meter_.NoteWait(request.was_late());
   const Layout& layout = *plan.layout;
   absl::btree_map<ShardId, std::pair<ChunkKey, std::int64_t>> wanted;
   for (const Cut& cut : plan.selected.cuts) {
@@ -49,7 +49,6 @@ void Spreader::Advise(const pb::ReadRequest& request, const ReadPlan& plan,
 
 Task<> Spreader::Run() {
   for (pb::Load own; options_.helper_nodes; co_await Sleep(options_.upkeep_period / 2)) {
-    counted_bytes_ = peer_sent_bytes_;  // What it sends while nobody reads is no load.
     const bool was_idle = own.load() < 1;
     own.set_member(Raw(log_.self()));
     own.set_load(meter_.Load(Now()));
@@ -60,7 +59,7 @@ Task<> Spreader::Run() {
       // Without word of the others, this node takes itself for a typical one.
       mean = reply.ok() ? reply->message.load() : own.load();
     }
-    meter_.NoteMean(mean, own.load(), log_.state().members.size(), Now());
+    meter_.NoteMean(mean, log_.state().members.size(), Now());
   }
 }
 

@@ -1,4 +1,4 @@
-// Tells readers how to spread over the holders of their tiles, by this node's load and the mean.
+// Tells readers how to spread over the holders of their tiles, and whether this node is behind.
 #pragma once
 
 #include "node/common/options.h"
@@ -11,13 +11,8 @@ namespace upwell {
 
 class Spreader {
  public:
-  Spreader(const LogView& log, const NodeOptions& options, Counters& counters, Caller& caller,
-           MemoryCache& memory)
-      : log_(log),
-        options_(options),
-        caller_(caller),
-        memory_(memory),
-        peer_sent_bytes_(counters["peer_sent_bytes"]) {}
+  Spreader(const LogView& log, const NodeOptions& options, Caller& caller, MemoryCache& memory)
+      : log_(log), options_(options), caller_(caller), memory_(memory) {}
 
   // Counts the request. If the answer then says `redirect`, it is to have no cells.
   void Advise(const pb::ReadRequest& request, const ReadPlan& plan, pb::ReadResponse& response);
@@ -31,8 +26,6 @@ class Spreader {
   const NodeOptions& options_;
   Caller& caller_;
   MemoryCache& memory_;
-  const std::int64_t& peer_sent_bytes_;
-  std::int64_t counted_bytes_ = 0;
   LoadMeter meter_{options_.least_crowd};
   std::map<MemberId, double> loads_;
 };

@@ -4,11 +4,6 @@
 #include "wire/peer_names.h"
 
 namespace upwell {
-namespace {
-
-constexpr int kQuestionsPerLease = 16;
-
-}  // namespace
 
 Task<bool> Voucher::Freshen(const ReadPlan& plan) {
   std::map<MemberId, Future<bool>> answers;
@@ -31,19 +26,28 @@ Task<bool> Voucher::Freshen(const ReadPlan& plan) {
 Task<> Voucher::AskUntilIdle(MemberId owner) {
   while (!next_.at(owner).request.chunks().empty()) {
     const Question question = std::exchange(next_.at(owner), {});
-    question.fresh.Set(co_await Ask(owner, question.request));
+    Scope asking;
+    asking.Spawn(Ask(owner, question));
+    asking.Spawn(AwaitRenewal(question));
+    co_await question.fresh.Wait();
   }
   next_.erase(owner);
 }
 
 // This node's lease is the owner's second clock: if the cluster has gone on without the owner, this
 // node has heard.
-Task<bool> Voucher::Ask(MemberId owner, const pb::VouchRequest& request) {
-  if (!log_.state().InGoodStanding(owner)) co_return false;
-  const MonotonicTime deadline = Now() + log_.state().lease() / kQuestionsPerLease;
-  const auto reply = co_await caller_.Call<VouchMethod>(log_.AddressOf(owner), request, deadline);
-  co_return reply.ok() && (Sabotaged("helper-lags-voucher") ||
-                           co_await log_.WaitApplied(Version{reply->message.position()}, deadline));
+Task<> Voucher::Ask(MemberId owner, const Question& question) {
+  if (!log_.state().InGoodStanding(owner)) co_return question.fresh.Set(false);
+  const auto reply =
+      co_await caller_.Call<VouchMethod>(log_.AddressOf(owner), question.request, kNever);
+  if (reply.ok() && !Sabotaged("helper-lags-voucher"))
+    co_await log_.WaitApplied(Version{reply->message.position()}, kNever);
+  question.fresh.Set(reply.ok());
+}
+
+// A late owner makes no more work, since this barrier comes anyway.
+Task<> Voucher::AwaitRenewal(const Question& question) {
+  question.fresh.Set((co_await barriers_.AwaitRenewal()).ok());
 }
 
 Answered<VouchMethod> Voucher::Vouch(const pb::VouchRequest& request) {

@@ -11,11 +11,12 @@ namespace upwell {
 // asks the owner where the chunks last changed, and applies the log that far.
 class Voucher {
  public:
-  Voucher(const LogView& log, Caller& caller, const DirtyChunks& dirty, ImageService& service)
-      : log_(log), caller_(caller), dirty_(dirty), service_(service) {}
+  Voucher(const LogView& log, Caller& caller, Barriers& barriers, const DirtyChunks& dirty,
+          ImageService& service)
+      : log_(log), caller_(caller), barriers_(barriers), dirty_(dirty), service_(service) {}
 
   // Whether this node has now applied every commit that was acknowledged before the call, for the
-  // plan's chunks that it does not serve. If not, a barrier is quicker. Its own lease must have
+  // plan's chunks that it does not serve. If not, the owner has refused. Its own lease must have
   // held at the call. Reads that wait for one owner share a question.
   Task<bool> Freshen(const ReadPlan& plan);
 
@@ -28,10 +29,12 @@ class Voucher {
   };
 
   Task<> AskUntilIdle(MemberId owner);
-  Task<bool> Ask(MemberId owner, const pb::VouchRequest& request);
+  Task<> Ask(MemberId owner, const Question& question);
+  Task<> AwaitRenewal(const Question& question);
 
   const LogView& log_;
   Caller& caller_;
+  Barriers& barriers_;
   const DirtyChunks& dirty_;
   ImageService& service_;
   std::map<MemberId, Question> next_;  // Not yet sent, for each owner that is being asked.

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/check.h"
 #include "base/limits.h"
 #include "base/sabotage.h"
 #include "log/edits.h"
@@ -85,7 +86,11 @@ Task<> Appender::Run() {
     while (queue_.empty()) co_await queued_.Wait();
     const pb::Batch batch = TakeBatch();
     if (batch.records().empty()) continue;
+    const bool led = log_.IsCommitter();
     co_await Write(batch.SerializeAsString());
+    // What a deposed committer has queued would only make its successor's appends fail.
+    for (; led && !log_.IsCommitter() && !queue_.empty(); queue_.pop_front())
+      in_flight_.push_back(queue_.front().outcome);
     for (const auto& outcome : std::exchange(in_flight_, {})) {
       outcome.Set(Error(Code::kOutdated, "another node appended first"));
     }
@@ -94,6 +99,8 @@ Task<> Appender::Run() {
 
 // The append succeeds only if this node has applied the whole log, so it knows every repeat.
 pb::Batch Appender::TakeBatch() {
+  UPWELL_CHECK(in_flight_.empty(), "{} records would get another batch's verdicts",
+               in_flight_.size());
   pb::Batch batch;
   batch.set_format(Raw(std::min(NextLevel(log_.state()), options_.release.level)));
   batch.set_previous_checksum(log_.state().last_checksum);

@@ -11,6 +11,8 @@ constexpr Duration kBarrierRetryDelay = 20ms;
 // more would overload etcd too, and then no committer could come back.
 constexpr Duration kDirectGapPerMember = 1ms;
 
+Status OutOfTouch() { return {Code::kUnavailable, "this node cannot reach the log in etcd"}; }
+
 }  // namespace
 
 Task<> Barriers::Run() {
@@ -38,7 +40,14 @@ Task<Status> Barriers::Join(bool lazy) {
   }
   // A reader does better to ask the other member than to wait longer.
   if (co_await barrier.Wait(Now() + follower_.Timeout() * 5 / 4)) co_return barrier.value();
-  co_return Error(Code::kUnavailable, "this node cannot reach the log in etcd");
+  co_return OutOfTouch();
+}
+
+Task<Status> Barriers::AwaitRenewal() {
+  for (const MonotonicTime asked = Now(); renewal_began_ <= asked;) {
+    if (!co_await renewed_.Wait(asked + follower_.Timeout() * 5 / 4)) co_return OutOfTouch();
+  }
+  co_return Status();
 }
 
 Task<> Barriers::Serve() {
@@ -87,6 +96,9 @@ Task<Status> Barriers::PassOne(pb::FollowRequest::Wait wait) {
   }
   UPWELL_CO_TRY(status);
   lease_.Renew(began, log_.state().lease());
+  renewed_at_ = log_.state().version;
+  renewal_began_ = std::max(renewal_began_, began);
+  renewed_.NotifyAll();
   last_barrier_ = Now();
   co_return Status();
 }

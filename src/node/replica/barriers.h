@@ -24,12 +24,17 @@ class Barriers {
   // The same. A lazy caller starts no barrier, and waits for the next that comes anyway.
   Task<Status> Join(bool lazy);
 
+  // The same, by the lease's next renewal. That takes longer, and costs nothing.
+  Task<Status> AwaitRenewal();
+
   // On success, every edit of the catalog that was acknowledged before the call has been applied:
   // the committer acknowledges one only when every lease that ignores it has ended.
   Task<Status> FreshenCatalog();
 
   bool HasLease() const;
   MonotonicTime LeaseExpiry() const { return lease_.expiry(); }
+  // How far it had applied the log when it last earned a lease.
+  Version renewed_at() const { return renewed_at_; }
   // For good. A member that does this may log its own departure without waiting.
   void GiveUpLease() { gave_up_lease_ = true; }
   // Whether a barrier has lately succeeded.
@@ -45,6 +50,9 @@ class Barriers {
   Counters& counters_;
   Follower& follower_;
   Lease lease_;
+  Version renewed_at_{};
+  MonotonicTime renewal_began_ = MonotonicTime::min();
+  Signal renewed_;
   bool gave_up_lease_ = false;
   std::optional<MonotonicTime> last_barrier_;
   MonotonicTime shun_peers_until_ = MonotonicTime::min();

@@ -1,62 +1,69 @@
-// Checks this member's lease by another machine's clock, since a pause may have stopped its own.
+// Backs a lease with another machine's, since a pause may have stopped the clock that times it.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "node/replica/barriers.h"
-#include "rpc/call.h"
+#include "rpc/caller.h"
+#include "wire/ahead_methods.h"
 #include "wire/holder_methods.h"
 
 namespace upwell {
 
 // A paused machine may wake with a lease that looks valid long after the cluster has gone on
-// without it. So a lease counts only as far as a peer's clock or the reader's agrees.
+// without it. One pause stops only one pause group, so of two members in different groups, one has
+// a true lease. A member that has applied as much as the other's **word** names is thus as fresh
+// as a lease makes it, whichever of them was paused.
 //
-// Both give a **reading**: a time on this node's clock such that every lease of this member truly
-// had as long left as it seems to have from there. A client that adds the time since, by its own
-// clock, gets a reading for its next request. So a steady reader costs no message.
+// Readers fetch that word themselves: see client/cluster/sentries.h. This class gives it, and
+// fetches it for all other calls.
 class SecondClock {
  public:
   SecondClock(const LogView& log, Counters& counters, Caller& caller, Barriers& barriers)
-      : log_(log), caller_(caller), barriers_(barriers), checks_(counters["clock_checks"]) {}
+      : log_(log),
+        caller_(caller),
+        barriers_(barriers),
+        checks_(counters["clock_checks"]),
+        confirmations_(counters["confirmations"]) {}
 
   void OnRecord(const AppliedRecord& applied);
   Task<> Run();
 
-  // Whether one pause could stop this node and that reader while the cluster goes on. Its clock is
-  // then no second one, and nobody would be awake to recall its cells, so it may hold none.
-  bool PausesWith(const Origin& reader) const;
-  // The request's reading, if it shows that the lease holds.
-  std::optional<MonotonicTime> ReadingIn(const pb::ReadRequest& request,
-                                         const Origin& reader) const;
-  // Gives a reading for the time of the call, from a peer or else by a barrier. On success, this
-  // node has applied every edit that was acknowledged by then, and knows if it has lost a shard.
-  // All who wait at one time share one question.
-  Task<Result<MonotonicTime>> Check();
-
-  // Cuts the answer's lease to what is left at `reading`, and gives the client that reading.
-  void Sign(const pb::ReadRequest& request, MonotonicTime reading,
-            pb::ReadResponse& response) const;
+  // On success, this node has applied every edit that was acknowledged before the call, and knows
+  // if it has lost a shard. All who wait at one time share one question.
+  Task<Status> Check();
+  // Gives this node's word with the answer, if it has a lease.
+  void AddWord(const pb::ReadRequest& request, pb::ReadResponse& response);
+  // Answers every alarm that stands here. They have left on return.
+  Task<> RaiseAlarms();
 
   Answered<LeaseLeftMethod> LeaseLeft(const pb::Empty& request);
+  Answered<ConfirmMethod> Confirm(const pb::ConfirmRequest& request);
+  Answered<AlarmMethod> AwaitAlarm(const pb::ConfirmRequest& request);
 
  private:
-  using Reading = Future<Result<MonotonicTime>>;
-
-  Task<> AskPeer(MemberId peer, MonotonicTime began, Reading reading);
-  Task<> PassBarrier(MonotonicTime began, Reading reading);
-  MemberId NextPeer();
+  void FindPeers();
+  Result<pb::Word> GiveWord();
+  Task<> AskPeer(Future<Status> checked);
+  Task<> AwaitRenewal(Future<Status> checked);
+  void Ring();
 
   const LogView& log_;
   Caller& caller_;
   Barriers& barriers_;
   std::int64_t& checks_;
+  std::int64_t& confirmations_;
   Version last_edit_{};
-  struct {
-    MonotonicTime began;
-    MonotonicTime reading;
-  } last_check_{};
-  std::optional<Reading> next_;  // Not yet begun, so new callers may join it.
+  Version last_expulsion_{};
+  std::optional<Version> peers_as_of_;
+  bool one_machine_ = false;
+  std::vector<MemberId> peers_;         // In good standing, and in other groups.
+  std::size_t turn_ = 0;                // Moves on when a peer fails or is late.
+  std::optional<Future<Status>> next_;  // Not yet begun, so new callers may join it.
   Signal wanted_;
-  std::size_t turn_ = 0;  // Moves on when a peer is late.
+  absl::flat_hash_set<std::uint64_t> alarms_;  // Those that stand.
+  Signal alarm_set_;
+  Signal rung_;
 };
 
 }  // namespace upwell

@@ -37,6 +37,16 @@ ChunkNumbers NumbersOf(const ArrayEntry& array) {
   return {*array.layout, array.source->axis(), shape};
 }
 
+std::vector<ChunkKey> ChunksOfBatch(const ArrayEntry& array, std::int64_t batch) {
+  const ChunkNumbers numbers = NumbersOf(array);
+  std::vector<ChunkKey> chunks;
+  const std::int64_t first = batch * kChunksPerBatch;
+  for (std::int64_t i = std::min(first + kChunksPerBatch, numbers.size()); i-- > first;) {
+    if (array.HasCellsIn(numbers.At(i))) chunks.push_back(numbers.At(i));
+  }
+  return chunks;
+}
+
 }  // namespace
 
 Answered<BrowseMethod> SourceService::Browse(const pb::BrowseRequest& request) {
@@ -200,21 +210,15 @@ Answered<CompareSourceMethod> SourceService::Compare(const pb::CompareSourceRequ
   if (!array.source) co_return NothingAttached(array);
   const std::int64_t chunks = NumbersOf(array).size();
   const std::int64_t batch = std::clamp<std::int64_t>(request.batch(), 0, chunks);
-  UPWELL_CO_TRY(co_await Survey(array, batch, std::nullopt));
+  const AttachedArray attached{array.layout, array.source};
+  if (request.followed()) {
+    UPWELL_CO_TRY(co_await reader_.CheckFollowed(attached, ChunksOfBatch(array, batch)));
+  } else {
+    UPWELL_CO_TRY(co_await reader_.Survey(attached, ChunksOfBatch(array, batch), std::nullopt));
+  }
   Answer<pb::CompareSourceResponse> answer;
   answer.message.set_is_last(batch >= (chunks - 1) / kChunksPerBatch);
   co_return answer;
-}
-
-Task<Status> SourceService::Survey(const ArrayEntry& array, std::int64_t batch,
-                                   std::optional<std::int64_t> rate_bytes_per_s) {
-  const ChunkNumbers numbers = NumbersOf(array);
-  std::vector<ChunkKey> chunks;
-  const std::int64_t first = batch * kChunksPerBatch;
-  for (std::int64_t i = std::min(first + kChunksPerBatch, numbers.size()); i-- > first;) {
-    if (array.HasCellsIn(numbers.At(i))) chunks.push_back(numbers.At(i));
-  }
-  return reader_.Survey({array.layout, array.source}, std::move(chunks), rate_bytes_per_s);
 }
 
 // Arrays take turns, a batch each. The newest chunks come first, since an append may rewrite them.
@@ -237,7 +241,12 @@ Task<> SourceService::Run(const NodeOptions& options) {
         const std::int64_t batch =
             (done.stop < chunks ? done.stop : done.start - 1) / kChunksPerBatch;
         is_own = log_.Owns(static_cast<ShardId>((Raw(id) + batch) % log_.state().shards.size()));
-        if (is_own && !(co_await Survey(*array, batch, options.scrub_rate_bytes_per_s)).ok()) break;
+        if (is_own) {
+          const Status status =
+              co_await reader_.Survey({array->layout, array->source}, ChunksOfBatch(*array, batch),
+                                      options.scrub_rate_bytes_per_s);
+          if (!status.ok()) break;
+        }
         is_busy |= is_own;
         done = {std::min(done.start, batch * kChunksPerBatch),
                 std::clamp((batch + 1) * kChunksPerBatch, done.stop, chunks)};

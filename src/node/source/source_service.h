@@ -44,8 +44,6 @@ class SourceService {
   // The parts with the listings and checksums by which a change will be noticed.
   Task<Result<std::vector<pb::SourcePart>>> Record(AttachedArray array,
                                                    std::vector<pb::SourcePart> parts, bool renew);
-  Task<Status> Survey(const ArrayEntry& array, std::int64_t batch,
-                      std::optional<std::int64_t> rate_bytes_per_s);
 
   const LogView& log_;
   Barriers& barriers_;

@@ -7,6 +7,7 @@
 #include "base/counters.h"
 #include "client/write/change.h"
 #include "node/access/forwarder.h"
+#include "node/common/options.h"
 
 namespace upwell {
 

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/io/coded_stream.h>
 
+#include "base/check.h"
 #include "base/sabotage.h"
 #include "grid/cuts.h"
 
@@ -66,7 +67,11 @@ void DirtyChunks::OnRecord(const AppliedRecord& applied) {
   } else if (record.has_archived()) {
     const auto shard = shards_.find(ShardId{record.archived().shard()});
     if (shard == shards_.end()) return;
-    shard->second.archived_through = Version{record.archived().through()};
+    const Version through{record.archived().through()};
+    UPWELL_CHECK(through >= shard->second.archived_through,
+                 "the archive of shard {} would go back to {}, whose later pieces are freed",
+                 Raw(shard->first), Raw(through));
+    shard->second.archived_through = through;
     shard->second.unswept_from = ChunkKey{};
     if (sweeping_.size() == 0) sweeping_.Spawn(Sweep());
   } else if (record.has_move()) {
@@ -82,17 +87,28 @@ void DirtyChunks::OnRecord(const AppliedRecord& applied) {
 }
 
 void DirtyChunks::Add(const CommittedWrite& write, std::optional<ShardId> only) {
-  for (std::uint32_t place = 0; const CommittedWrite::Part& part : write.parts) {
-    const DirtyPiece piece(write.version, part, place++);
-    const Layout& layout = *piece.array().layout;
+  std::vector<ShardId> touched;
+  const auto ours = [&](ShardId id) { return shards_.contains(id) && only.value_or(id) == id; };
+  for (std::uint32_t place = 0; place < write.parts.size(); ++place) {
+    const CommittedWrite::Part& part = write.parts[place];
+    const Layout& layout = *part.array->layout;
     const Cuts cuts(layout, part.box);
+    // Most parts of a step from many ranks are other nodes'.
+    touched.clear();
+    cuts.AppendShards(touched);
+    if (std::ranges::none_of(touched, ours)) continue;
+    const DirtyPiece piece(write.version, part, place);
     for (std::int64_t i = 0; i < cuts.size(); ++i) {
       const ChunkKey chunk = cuts.ChunkAt(i);
       const ShardId id = layout.ShardOf(chunk);
       const auto shard = shards_.find(id);
       if (shard == shards_.end() || only.value_or(id) != id) continue;
       const std::int64_t bytes = piece.BytesIn(chunk);
-      shard->second.table[chunk].push_back(piece);
+      auto& listed = shard->second.table[chunk];
+      UPWELL_CHECK(listed.empty() || listed.back().version() <= write.version,
+                   "chunk {} would take version {} after a later one", ToString(chunk),
+                   Raw(write.version));
+      listed.push_back(piece);
       shard->second.bytes += bytes;
       if (shard->second.seated) pieces_.Require(piece.KeyIn(chunk), {id, write.version, bytes});
       if (log_.Owns(id)) on_written_(chunk, piece);
@@ -143,6 +159,15 @@ void DirtyChunks::SweepSome(Shard& shard) {
     entry = pieces.empty() ? shard.table.erase(entry) : std::next(entry);
   }
   shard.unswept_from = entry == shard.table.end() ? std::nullopt : std::optional(entry->first);
+}
+
+bool DirtyChunks::IsWhole(const Layout& layout, const ChunkKey& chunk) const {
+  const auto array = log_.state().catalog->Find(layout.array);
+  const auto pieces = Between(layout.ShardOf(chunk), chunk, {}, kLatest);
+  if (!array || pieces.empty()) return false;
+  std::int64_t missing_bytes = array->InsideOf(chunk).cell_count() * layout.cell_bytes();
+  for (const DirtyPiece& piece : pieces) missing_bytes -= piece.BytesIn(chunk);
+  return missing_bytes <= 0;
 }
 
 const Image* DirtyChunks::CachedImage(ShardId shard, const ChunkKey& chunk) const {

@@ -59,6 +59,8 @@ class DirtyChunks {
   // record.
   std::span<const DirtyPiece> Between(ShardId shard, const ChunkKey& chunk, Version after,
                                       Version through) const;
+  // Whether its pieces have as many cells as the chunk, so that its writers are probably done.
+  bool IsWhole(const Layout& layout, const ChunkKey& chunk) const;
   // The chunk's image in memory, unless it lacks a commit that `Between` no longer gives.
   const Image* CachedImage(ShardId shard, const ChunkKey& chunk) const;
   // Visits the shard's chunks in order, and lets other tasks run in between. Fails with kWrongNode

@@ -17,6 +17,7 @@ namespace {
 constexpr std::int64_t kBookkeepingBytes = 320;
 // Of the memory. While the archive is away, taking the model's writes matters more than the cache.
 constexpr std::int64_t kMaxBookkeepingEighths = 5;
+constexpr std::int64_t kDiskTableDivisor = 8;  // This part of the memory may list the disk cache.
 constexpr std::int64_t kFramingBytes = 128;
 constexpr std::int64_t kMinCommittedPieces = 20'000;
 // Short, because a waiting message holds memory that smaller ones behind it could use.
@@ -24,7 +25,7 @@ constexpr Duration kRoomWait = 250ms;
 constexpr Duration kRoomPoll = 5ms;
 // About half the time between two slices of write-back. What is withheld is at most the first part
 // of the journal, so that the archive never lacks work, and nothing below the second of a segment.
-constexpr Duration kWithheldHalfLife = 1s;
+constexpr Duration kLeastHalfLife = 1s;
 constexpr double kMostWithheldDivisor = 8;
 constexpr double kLeastWithheldDivisor = 4;
 // Releasing this many takes about a millisecond.
@@ -50,7 +51,9 @@ PieceStore::PieceStore(const LogView& log, const NodeOptions& options, Runtime& 
           std::max(kMinCommittedPieces,
                    options.memory_bytes / 8 * kMaxBookkeepingEighths / kBookkeepingBytes)),
       journal_(runtime, disk, capacity_bytes_, counters),
-      share_(options.disk_bytes, journal_, tiers.disk()) {}
+      share_(options.disk_bytes, journal_, tiers.disk()) {
+  tiers.disk().LimitTable(options.memory_bytes / kDiskTableDivisor);
+}
 
 Task<Status> PieceStore::Recover(bool had_left) {
   UPWELL_CO_LET(found, co_await journal_.Recover());
@@ -226,7 +229,8 @@ void PieceStore::ReportUnfinished(const std::set<ChunkKey>& chunks) {
 }
 
 std::int64_t PieceStore::BookkeepingBytes() const {
-  return std::ssize(held_) * kBookkeepingBytes + log_.machine().unarchived().memory_bytes();
+  return std::ssize(held_) * kBookkeepingBytes + log_.machine().unarchived().memory_bytes() +
+         tiers_.disk().table_bytes();
 }
 
 // Null for the pieces that are not wanted, or find no room.
@@ -325,8 +329,15 @@ std::int64_t PieceStore::WithheldBytes() {
     withheld_bytes = std::min(withheld_bytes + static_cast<double>(freed),
                               static_cast<double>(capacity_bytes_) / kMostWithheldDivisor);
   }
-  withheld_bytes *=
-      std::exp2(-Seconds(Now() - std::exchange(at, Now())) / Seconds(kWithheldHalfLife));
+  const double half_life_s = Seconds(std::max(half_life_, kLeastHalfLife));
+  withheld_bytes *= std::exp2(-Seconds(Now() - std::exchange(at, Now())) / half_life_s);
+  // A distant archive is slow to free its first room, so the last that is free is spread too.
+  if (Backpressure().ok()) {
+    const double part = (1 - Seconds(kLeastHalfLife) / half_life_s) / kMostWithheldDivisor;
+    withheld_bytes = std::max(withheld_bytes,
+                              std::min(part * static_cast<double>(capacity_bytes_),
+                                       static_cast<double>(capacity_bytes_ - written_bytes) / 2));
+  }
   if (withheld_bytes * kLeastWithheldDivisor < static_cast<double>(journal_.segment_bytes()))
     withheld_bytes = 0;
   return static_cast<std::int64_t>(withheld_bytes);

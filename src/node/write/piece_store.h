@@ -79,6 +79,8 @@ class PieceStore {
   // Write-back frees room in bursts. While writers wait, this much is still held back from them, so
   // that they go on evenly.
   std::int64_t WithheldBytes();
+  // How long write-back may take to free more. Half of the room is handed out in that time.
+  void SpreadRoomOver(Duration time) { half_life_ = time; }
   const Journal& journal() const { return journal_; }
   std::int64_t capacity_bytes() const { return capacity_bytes_; }
   // The journal never empties to its last byte.
@@ -151,6 +153,7 @@ class PieceStore {
     std::int64_t used_bytes = 0;
     double withheld_bytes = 0;
   } last_look_;
+  Duration half_life_{};
   MonotonicTime last_checkpoint_ = Now();
   bool release_again_ = false;  // More pieces became done while `releasing_` was on its way.
   Scope releasing_;

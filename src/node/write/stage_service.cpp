@@ -1,7 +1,5 @@
 #include "node/write/stage_service.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <map>
 
 #include "base/limits.h"
@@ -17,11 +15,7 @@ namespace upwell {
 namespace {
 
 constexpr std::size_t kShardsCopiedAtOnce = 8;
-// This many writers within that time, or small writes at once, are a model's ranks or threads, and
-// not a program that waits for each write.
-constexpr std::size_t kCrowdOfWriters = 8;
-constexpr Duration kCrowdPeriod = 1s;
-constexpr std::int64_t kSmallWriteBytes = kMiB / 2;
+constexpr Duration kLongestForwarding = 30s;
 
 }  // namespace
 
@@ -87,20 +81,17 @@ Task<Semaphore::Permit> StageService::Admit(std::uint16_t method, const std::str
   pb::StageRequest request;
   std::ignore = request.ParseFromString(head);
   bytes += std::clamp<std::int64_t>(request.plain_bytes(), 0, kMaxMessageCellBytes);
-  return memory_.Reserve(MemoryUse::kInbound, bytes);
+  return grants_.Admit(NameOfMessage(request), memory_.Reserve(MemoryUse::kInbound, bytes));
 }
 
 Answered<StageMethod> StageService::Stage(const pb::StageRequest& request, const Call& call,
                                           Bytes cells) {
-  const int small = request.copies().empty() && request.total_bytes() < kSmallWriteBytes ? 1 : 0;
-  calls_ += small;
-  const absl::Cleanup ended = [&] { calls_ -= small; };
-  NoteWriter(*call.from);
+  grants_.NoteArrived(NameOfMessage(request));
   auto staging = request.has_whole()
                      ? combiner_.Combine(request, call, std::move(cells))
                      : Take(request, *call.from, std::move(cells), /*trusted=*/false);
   UPWELL_CO_LET(response, co_await staging);
-  response.set_crowded(NoteWriter(*call.from));
+  response.set_crowded(true);
   co_return Answer<pb::StageResponse>{std::move(response)};
 }
 
@@ -113,16 +104,6 @@ Answered<StageMethod> StageService::StageForwarded(const pb::ForwardedStage& for
   co_return Answer<pb::StageResponse>{std::move(response)};
 }
 
-bool StageService::NoteWriter(const Origin& from) {
-  if (Now() - counting_since_ > kCrowdPeriod) {
-    counting_since_ = Now();
-    writers_.clear();
-  }
-  if (writers_.size() < kCrowdOfWriters) writers_.insert(from.requester.client);
-  if (std::max(writers_.size(), calls_) >= kCrowdOfWriters) crowded_until_ = Now() + kCrowdPeriod;
-  return Now() < crowded_until_;
-}
-
 Task<Result<pb::StageResponse>> StageService::Take(const pb::StageRequest& request,
                                                    const Origin& from, Bytes cells, bool trusted) {
   auto named = PiecesNamedBy(request, from.account);
@@ -131,8 +112,6 @@ Task<Result<pb::StageResponse>> StageService::Take(const pb::StageRequest& reque
     named = PiecesNamedBy(request, from.account);
   }
   UPWELL_CO_TRY(named);
-  if (!request.stored_bytes().empty() && log_.state().level < Level::kRelease03)
-    co_return Error(Code::kUnavailable, "compressed cells need all nodes to be upgraded");
   std::vector<std::int64_t> sizes;
   if (request.copy_began() == 0) {
     for (const PeerPieces::Wanted& piece : named->pieces) sizes.push_back(piece.size_bytes);
@@ -160,6 +139,7 @@ Task<Result<pb::StageResponse>> StageService::Take(const pb::StageRequest& reque
   co_return all;
 }
 
+// A client of 0.3.0 asks for this when a member has missed its probe.
 Task<Result<pb::StageResponse>> StageService::Forward(const pb::StageRequest& request,
                                                       const pb::StageRequest::Copy& copy,
                                                       const Origin& from, const Named& named) {
@@ -212,8 +192,8 @@ Task<Result<pb::StageResponse>> StageService::Forward(const pb::StageRequest& re
   }
   Encode(from, forwarded.mutable_sender());
   forwarded_bytes_ += static_cast<std::int64_t>(TotalSize(slices));
-  co_return co_await forwarder_.Call<ForwardedStageMethod>(member, forwarded, kNever, {},
-                                                           std::move(slices), seated);
+  co_return co_await forwarder_.Call<ForwardedStageMethod>(
+      member, forwarded, Now() + kLongestForwarding, std::move(slices), seated);
 }
 
 Task<Result<pb::StageResponse>> StageService::Keep(const pb::StageRequest& request,

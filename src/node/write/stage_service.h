@@ -1,8 +1,6 @@
 // Takes a write's pieces from its client or from other nodes, and gives receipts for them.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include "base/counters.h"
 #include "node/access/forwarder.h"
 #include "node/access/receipts.h"
@@ -11,6 +9,7 @@
 #include "node/replica/barriers.h"
 #include "node/replica/log_view.h"
 #include "node/write/combiner.h"
+#include "node/write/grants.h"
 #include "node/write/peer_pieces.h"
 #include "node/write/piece_store.h"
 #include "node/write/write_room.h"
@@ -37,7 +36,10 @@ class StageService {
         room_(room),
         leases_(leases),
         forwarder_(forwarder),
+        grants_(counters),
         combiner_(log, options, runtime, counters, forwarder) {}
+
+  Grants& grants() { return grants_; }
 
   Answered<StageMethod> Stage(const pb::StageRequest& request, const Call& call, Bytes cells);
   Answered<StageMethod> StageForwarded(const pb::ForwardedStage& forwarded, const Call& call,
@@ -63,7 +65,6 @@ class StageService {
                                           const pb::StageRequest::Copy& copy, const Origin& from,
                                           const Named& named);
   Task<Status> Copy(Named& named, Version began);
-  bool NoteWriter(const Origin& from);  // Gives whether many clients are writing at once.
 
   const LogView& log_;
   const NodeOptions& options_;
@@ -77,12 +78,9 @@ class StageService {
   WriteRoom& room_;
   ReaderLeases& leases_;
   Forwarder& forwarder_;
+  Grants grants_;
   Combiner combiner_;
   Receipts receipts_{options_.peer_token};
-  std::size_t calls_ = 0;                       // Of small writes, and under way.
-  absl::flat_hash_set<std::uint32_t> writers_;  // Since `counting_since_`.
-  MonotonicTime counting_since_ = Now();
-  MonotonicTime crowded_until_ = MonotonicTime::min();
 };
 
 }  // namespace upwell

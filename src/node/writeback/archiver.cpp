@@ -1,30 +1,24 @@
 #include "node/writeback/archiver.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
-
-#include <deque>
 
 #include "node/writeback/views.h"
 
 namespace upwell {
 namespace {
 
-// A slice of each shard must be worth many round trips to the archive, but end well before writers
-// give up.
+// A slice's root takes about this many round trips to confirm, while other shards keep the archive
+// busy. So a slice of each shard must be worth as many, but end well before writers give up.
+constexpr int kRoundTripsPerRoot = 8;
+constexpr int kStaggers = 4;
 constexpr Duration kLeastSliceTime = 2s;
 constexpr Duration kLeastBilledSliceTime = 6s;
-constexpr Duration kMostSliceTime = 16s;
-constexpr int kRoundTripsPerSlice = 20;
-constexpr Duration kLongestRound = 60s;
-// A node that had the archive to itself must soon cut smaller slices again, or it falls behind the
-// others, whose writers then wait for it at the checkpoint's end.
-constexpr double kRateDecay = 0.5;
+constexpr Duration kMostSliceTime = 60s;
 // Whatever the rate, a smaller slice is not worth its requests.
 constexpr std::int64_t kLeastSliceBytes = 128 * kKiB;
 constexpr std::int64_t kLeastBilledSliceBytes = 4 * kMiB;
 
-// The log has moved on meanwhile. That is no trouble: the next round starts from its new state.
+// The log has moved on meanwhile. That is no trouble: the next slice starts from its new state.
 bool Overtaken(const Status& status) {
   return status.code() == Code::kOutdated || MovedOn(status.code());
 }
@@ -36,98 +30,101 @@ void Archiver::OnRecord(const AppliedRecord& applied) {
   checkpoint_or_move_.NotifyAll();
 }
 
+Status Archiver::trouble() const {
+  for (const auto& [shard, status] : busy_) UPWELL_TRY(status);
+  return {};
+}
+
+// Each shard has its own task, so that one's trouble does not hold back the others.
 Task<> Archiver::Run() {
-  for (;;) {
-    std::vector<ShardId> shards = log_.SeatedShards();
-    std::erase_if(shards, [this](ShardId id) {
-      return !log_.Owns(id) || !log_.machine().BehindCheckpoint(id);
-    });
-    if (shards.empty()) {
-      trouble_ = {};
-      co_await checkpoint_or_move_.Wait();
-      continue;
+  for (Scope shards;; co_await checkpoint_or_move_.Wait()) {
+    for (const ShardId shard : log_.SeatedShards()) {
+      if (IsDue(shard) && busy_.try_emplace(shard).second) shards.Spawn(ArchiveShard(shard));
     }
-    const MonotonicTime began = Now();
-    Status status = (co_await archive_.Enter()).status();
-    const Duration slice_time =
-        std::clamp(kRoundTripsPerSlice * (Now() - began),
-                   archive_.is_billed() ? kLeastBilledSliceTime : kLeastSliceTime, kMostSliceTime);
-    if (status.ok()) status = co_await ArchiveShards(std::move(shards), slice_time);
+  }
+}
+
+bool Archiver::IsDue(ShardId shard) const {
+  return log_.Owns(shard) && log_.machine().BehindCheckpoint(shard);
+}
+
+// Tests that cut tiny slices thereby have one.
+bool Archiver::HasBacklog() const {
+  return pieces_.WantsCheckpoint() || options_.limits.most_slice_bytes < kLeastSliceBytes;
+}
+
+Task<> Archiver::ArchiveShard(ShardId shard) {
+  for (bool seen = false; IsDue(shard);) {
+    Status status = seen ? Status() : (co_await archive_.Enter()).status();
+    pieces_.SpreadRoomOver(kRoundTripsPerRoot * archive_.round_trip());
+    if (status.ok() && IsDue(shard))
+      status = co_await ArchiveSlice(shard, ViewsOf(log_.machine().checkpoint()));
     if (!Overtaken(status)) {
-      if (!status.ok() && trouble_.ok()) spdlog::warn("write-back failed: {}", status.message());
-      trouble_ = status;
+      if (!status.ok() && trouble().ok()) spdlog::warn("write-back failed: {}", status.message());
+      busy_[shard] = status;
     }
-    if (!status.ok()) co_await Sleep(options_.upkeep_period / 2);
+    seen = status.ok();
+    if (!status.ok()) {
+      co_await Sleep(options_.upkeep_period / 2);
+    } else if (log_.Owns(shard) && !IsDue(shard) && HasBacklog()) {
+      std::ignore = co_await ArchiveAhead(shard);  // The next checkpoint meets any trouble again.
+    }
   }
+  busy_.erase(shard);
 }
 
-// It ends in time for a shard that has failed, or is new to this node, to have its turn.
-Task<Status> Archiver::ArchiveShards(std::vector<ShardId> shards, Duration slice_time) {
-  const MonotonicTime end = Now() + kLongestRound;
-  std::deque waiting(shards.begin(), shards.end());
-  Status status;
-  // One shard's trouble must not hold back the others.
-  (void)co_await ForEach(kShardsAtOnce, kShardsAtOnce, [&](std::size_t) -> Task<Status> {
-    while (!waiting.empty()) {
-      const ShardId shard = waiting.front();
-      waiting.pop_front();
-      const auto share =
-          static_cast<std::int64_t>(rate_bytes_per_s_ * Seconds(slice_time)) / std::ssize(shards);
-      const std::int64_t least = archive_.is_billed() ? kLeastBilledSliceBytes : kLeastSliceBytes;
-      // In a full archive a node's rate only reflects the size of its slices, so small ones grow.
-      const Status archived =
-          co_await ArchiveSlice(shard, std::max(share, least + std::min(share, 2 * least)));
-      if (status.ok() || Overtaken(status)) status = archived.ok() ? status : archived;
-      if (status.ok() && Now() < end && log_.Owns(shard) && log_.machine().BehindCheckpoint(shard))
-        waiting.push_back(shard);
-    }
-    co_return Status();
-  });
-  co_return status;
-}
-
-Task<Status> Archiver::ArchiveSlice(ShardId shard, std::int64_t slice_bytes) {
-  if (!log_.Owns(shard) || !log_.machine().BehindCheckpoint(shard)) co_return Status();
+// A checkpoint ends with its slowest shard and then its recovery point, and the archive would idle
+// for some 25 round trips. So with a backlog, the next one's first slice is sent meanwhile. It is
+// built as if a checkpoint had been taken now, and its root waits for the real one.
+Task<Status> Archiver::ArchiveAhead(ShardId shard) {
+  const std::vector<ReadableView> views = ViewsOf(log_.state());
   const ShardRoot base = log_.RootOf(shard);
-  const std::vector<ReadableView> views = ViewsOf(log_.machine().checkpoint());
-  UPWELL_CO_LET(
-      slice, co_await packer_.NextSlice(base, views.back(),
-                                        std::min(slice_bytes, options_.limits.most_slice_bytes)));
-  const absl::Cleanup ended = [this, end = slice_ends_.insert(slice.through)] {
-    slice_ends_.erase(end);
-    slice_ended_.NotifyAll();
-  };
-  // Later commits free no room while older ones are left, so they wait, unless those are stuck.
-  co_await Yield();
-  for (const MonotonicTime end = Now() + kMostSliceTime; slice.first > *slice_ends_.begin();) {
-    if (!co_await slice_ended_.Wait(end)) break;
-  }
-  const MonotonicTime queued = Now();
-  const std::int64_t archived_before = archived_bytes_;
-  UPWELL_CO_LET(listed, co_await packer_.JobsFor(shard, views, slice.through));
-  const std::vector<ImagePacker::Job>& jobs = listed;
+  UPWELL_CO_LET(slice, co_await packer_.NextSlice(base, views.back(), SliceBytes()));
+  if (slice.through == views.back().version || log_.RootOf(shard).revision != base.revision)
+    co_return Status();
+  co_return co_await ArchiveSlice(shard, views);
+}
+
+Task<Status> Archiver::ArchiveSlice(ShardId shard, std::vector<ReadableView> views) {
+  const ShardRoot base = log_.RootOf(shard);
+  co_return co_await roots_.Advance(
+      base, views, [&](ShardUpdate& update) { return AddSlice(update, base, views); });
+}
+
+// The rate is known only once the archive has been kept busy, and changes with the other nodes. So
+// a slice goes on with more commits if it was sent in less time than its root will take, or was cut
+// for a far lower rate. Shards differ in how long, so that they do not all wait for roots together.
+Task<Result<RootWriter::WrittenBack>> Archiver::AddSlice(ShardUpdate& update, const ShardRoot& base,
+                                                         const std::vector<ReadableView>& views) {
+  const MonotonicTime end = Now() + kRoundTripsPerRoot * archive_.round_trip() *
+                                        (kStaggers + Raw(base.shard) % kStaggers) / kStaggers;
+  const std::int64_t most_bytes = options_.limits.most_slice_bytes;
+  RootWriter::WrittenBack written;
   std::int64_t bytes = 0;
-  for (const ImagePacker::Job& job : jobs) bytes += job.layout->chunk_bytes();
-  // Readers share the archive and the memory, so just enough shards go at once to keep it busy, and
-  // more if the disk is filling. With no such readers, or with writers waiting, only memory limits
-  // the uploads.
-  const bool hurry = packer_.TiersAreIdle() || !pieces_.Backpressure().ok();
-  const Requester urgency{.rank = pieces_.WantsCheckpoint() ? Rank::kHigh : Rank::kNormal};
-  std::vector<Semaphore::Permit> permits;
-  if (!hurry) permits.push_back(co_await OnBehalfOf(urgency, uploads_.Turn(bytes)));
-  permits.push_back(co_await packer_.Reserve(jobs));
-  const MonotonicTime began = Now();
-  UPWELL_CO_TRY(co_await roots_.Advance(
-      base, views, slice.through,
-      [&](ShardUpdate& update) { return packer_.AddImages(update, jobs, hurry); },
-      std::move(permits)));
-  if (!hurry) uploads_.OnAnswer(bytes, Now() - began);
-  archived_bytes_ += bytes;
-  const double rate =
-      static_cast<double>(archived_bytes_ - archived_before) / Seconds(Now() - queued + 1us);
-  // The first slices to end have seen few others do so, and say too little.
-  rate_bytes_per_s_ = std::max(rate, kRateDecay * rate_bytes_per_s_);
-  co_return Status();
+  do {
+    const std::int64_t wanted = bytes + SliceBytes();
+    UPWELL_CO_LET(slice, co_await packer_.NextSlice(base, views.back(), wanted));
+    if (slice.through <= written.through) break;
+    UPWELL_CO_LET(jobs,
+                  co_await packer_.JobsFor(base.shard, views, written.through, slice.through));
+    UPWELL_CO_TRY(co_await packer_.AddImages(
+        update, window_, jobs, std::max(slice.first, written.through), written.lost_bases));
+    written.through = slice.through;
+    for (const ImagePacker::Job& job : jobs) bytes += job.layout->chunk_bytes();
+  } while (written.through < views.back().version && bytes < most_bytes &&
+           (Now() < end || bytes < SliceBytes() / 2));
+  co_return written;
+}
+
+std::int64_t Archiver::SliceBytes() const {
+  const bool billed = archive_.is_billed();
+  const Duration time =
+      std::clamp(kRoundTripsPerRoot * archive_.round_trip(),
+                 billed ? kLeastBilledSliceTime : kLeastSliceTime, kMostSliceTime);
+  const auto share =
+      static_cast<std::int64_t>(window_.rate_bytes_per_s() * Seconds(time)) / std::ssize(busy_);
+  return std::min(std::max(share, billed ? kLeastBilledSliceBytes : kLeastSliceBytes),
+                  options_.limits.most_slice_bytes / 2 + 1);
 }
 
 }  // namespace upwell

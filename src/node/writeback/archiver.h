@@ -1,14 +1,13 @@
 // Writes an owner's shards back to the archive at each checkpoint.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "node/archive/guarded_archive.h"
 #include "node/common/options.h"
 #include "node/replica/log_view.h"
 #include "node/writeback/image_packer.h"
 #include "node/writeback/root_writer.h"
-#include "tiers/load_scheduler.h"
 
 namespace upwell {
 
@@ -22,6 +21,7 @@ class Archiver {
         options_(options),
         archive_(archive),
         pieces_(pieces),
+        window_(archive, pieces, packer.tiers()),
         packer_(packer),
         roots_(roots) {}
 
@@ -30,26 +30,26 @@ class Archiver {
   Task<> Run();
 
   // Why write-back last failed, until it next succeeds.
-  const Status& trouble() const { return trouble_; }
+  Status trouble() const;
 
  private:
-  static constexpr std::int64_t kShardsAtOnce = 32;
-
-  Task<Status> ArchiveShards(std::vector<ShardId> shards, Duration slice_time);
-  Task<Status> ArchiveSlice(ShardId shard, std::int64_t slice_bytes);
+  bool IsDue(ShardId shard) const;
+  bool HasBacklog() const;
+  Task<> ArchiveShard(ShardId shard);
+  Task<Status> ArchiveAhead(ShardId shard);
+  Task<Status> ArchiveSlice(ShardId shard, std::vector<ReadableView> views);
+  Task<Result<RootWriter::WrittenBack>> AddSlice(ShardUpdate& update, const ShardRoot& base,
+                                                 const std::vector<ReadableView>& views);
+  std::int64_t SliceBytes() const;
 
   const LogView& log_;
   const NodeOptions& options_;
   GuardedArchive& archive_;
   PieceStore& pieces_;
+  UploadWindow window_;
   ImagePacker& packer_;
   RootWriter& roots_;
-  LoadScheduler uploads_;              // Its loads are whole shards.
-  std::multiset<Version> slice_ends_;  // Of those under way, or waiting for older ones.
-  Signal slice_ended_;
-  std::int64_t archived_bytes_ = 0;
-  double rate_bytes_per_s_ = 0;  // At which all of this node's shards have lately been archived.
-  Status trouble_;
+  std::map<ShardId, Status> busy_;  // The shards under way, and why each last failed.
   Signal checkpoint_or_move_;
 };
 

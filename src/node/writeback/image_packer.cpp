@@ -9,28 +9,28 @@
 namespace upwell {
 namespace {
 
-constexpr std::size_t kImagesAtOnce = 16;
+constexpr std::size_t kImagesPerTurn = 16;
+constexpr std::int64_t kTaskBytes = 2 * kKiB;  // What building an image takes besides its cells.
+// For the update's index pages, and for the requests, which cost as much as these bytes.
+constexpr std::int64_t kLeastPackBytes = 64 * kKiB;
 // At most this part of a slice is chunks that a later one uploads again.
 constexpr std::int64_t kRepeatedUploadsDivisor = 4;
-constexpr Duration kIdleAfter = 5s;
 // Sorting a job takes as long as a pass over this many.
 constexpr std::int64_t kSortBytesPerJob = kKiB;
 
-}  // namespace
+std::int64_t CostOf(const ImagePacker::Job& job) { return job.layout->chunk_bytes() + kTaskBytes; }
 
-bool ImagePacker::TiersAreIdle() const { return tiers_.last_load() + kIdleAfter < Now(); }
-
-Task<Semaphore::Permit> ImagePacker::Reserve(std::span<const Job> jobs) {
+// The first jobs, as far as they cost no more than `most_bytes`, and their cost.
+std::pair<std::size_t, std::int64_t> JobsWithin(std::span<const ImagePacker::Job> jobs,
+                                                std::int64_t most_bytes) {
+  std::size_t count = 0;
   std::int64_t bytes = 0;
-  std::int64_t largest = 0;
-  for (const Job& job : jobs) {
-    bytes += job.layout->chunk_bytes();
-    largest = std::max(largest, job.layout->chunk_bytes());
-  }
-  // For the pack, the images on their way into it, and their blocks. One may outgrow a pack.
-  co_return co_await tiers_.memory().Reserve(MemoryUse::kWriteBack,
-                                             2 * (std::min(bytes, pack_bytes_) + largest));
+  while (count < jobs.size() && bytes + CostOf(jobs[count]) <= most_bytes)
+    bytes += CostOf(jobs[count++]);
+  return {count, bytes};
 }
+
+}  // namespace
 
 Task<Result<ImagePacker::Slice>> ImagePacker::NextSlice(ShardRoot root,
                                                         const ReadableView& last_view,
@@ -77,19 +77,18 @@ Task<Result<ImagePacker::Slice>> ImagePacker::NextSlice(ShardRoot root,
 }
 
 Task<Result<std::vector<ImagePacker::Job>>> ImagePacker::JobsFor(
-    ShardId shard, const std::vector<ReadableView>& views, Version through) const {
+    ShardId shard, const std::vector<ReadableView>& views, Version after, Version through) const {
   std::vector<Job> jobs;
   const auto add = [&](const ChunkKey& chunk, std::span<const DirtyPiece> all) {
-    Version last{};
+    Version last = after;
     for (const ReadableView& view : views) {
       if (&view != &views.back() && Sabotaged("forget-snapshots")) continue;
-      const auto after =
+      const auto end =
           std::ranges::upper_bound(all, std::min(view.version, through), {}, &DirtyPiece::version);
-      if (after == all.begin() || std::prev(after)->version() == last || !view.Sees(chunk))
-        continue;
-      last = std::prev(after)->version();
-      jobs.push_back({std::prev(after)->array().layout, chunk, last,
-                      std::prev(after)->array().source != nullptr});
+      if (end == all.begin() || std::prev(end)->version() <= last || !view.Sees(chunk)) continue;
+      const DirtyPiece& piece = *std::prev(end);
+      last = piece.version();
+      jobs.push_back({piece.array().layout, chunk, last, piece.array().source != nullptr});
     }
   };
   UPWELL_CO_TRY(co_await dirty_.ForEachIn(shard, add));
@@ -102,39 +101,69 @@ Task<Result<std::vector<ImagePacker::Job>>> ImagePacker::JobsFor(
   });
 }
 
-Task<Result<std::vector<LostPiece>>> ImagePacker::AddImages(ShardUpdate& update,
-                                                            std::span<const Job> jobs, bool hurry) {
-  if (hurry) {
-    update.OverlapUploads([this](std::int64_t bytes) {
-      return tiers_.memory().TryReserve(MemoryUse::kWriteBack, bytes);
-    });
-  }
-  std::vector<LostPiece> lost_bases;
-  for (std::size_t count = 0; !jobs.empty(); jobs = jobs.subspan(count)) {
-    std::vector<Task<Result<Bytes>>> encodings;
-    std::int64_t room = pack_bytes_ / 2;
-    for (count = 0; count < std::min(jobs.size(), kImagesAtOnce) && room >= 0; ++count) {
-      room -= jobs[count].layout->chunk_bytes();
-      encodings.push_back(EncodeImage(update, jobs[count], lost_bases));
+// All of a pack's memory is taken at once, or packs that are half full would wait for each other.
+// An image and its block need twice its size, in the part that the pack has yet to fill.
+Task<Status> ImagePacker::AddImages(ShardUpdate& update, UploadWindow& window,
+                                    std::span<const Job> jobs, Version first,
+                                    std::vector<LostPiece>& lost_bases) {
+  while (!jobs.empty()) {
+    const std::int64_t one = CostOf(jobs.front());
+    const std::int64_t most = std::max(pack_bytes_, one);
+    const std::int64_t size = std::max(JobsWithin(jobs, most).second, kLeastPackBytes);
+    const std::int64_t memory = std::min(2 * size, most + std::max(most / 4, one));
+    UPWELL_CO_TRY(update.SendPack());
+    const Turn turn = co_await window.Take(first, size, memory);
+    update.KeepForPack(turn);
+    std::int64_t chunk_bytes = 0;
+    for (std::int64_t gathered = 0; gathered < most - most / 8;
+         gathered = update.gathered_bytes()) {
+      const auto [count, bytes] =
+          JobsWithin(jobs, std::min(most - gathered, (memory - gathered) / 2));
+      if (count == 0) break;
+      UPWELL_CO_TRY(co_await AddBatch(update, jobs.first(count), turn, lost_bases));
+      jobs = jobs.subspan(count);
+      chunk_bytes += bytes - static_cast<std::int64_t>(count) * kTaskBytes;
     }
-    std::vector<Result<Bytes>> blocks = co_await WhenAll(std::move(encodings));
-    for (std::size_t i = 0; i < count; ++i) {
-      UPWELL_CO_TRY(blocks[i]);
-      UPWELL_CO_TRY(co_await update.Add(jobs[i].chunk, jobs[i].version, *std::move(blocks[i])));
-    }
-    co_await Yield();
+    turn->Filled(chunk_bytes, std::max<std::int64_t>(
+                                  memory - std::max(update.gathered_bytes(), kLeastPackBytes), 0));
   }
-  co_return lost_bases;
+  co_return Status();
 }
 
-Task<> ImagePacker::KeepOnDisk(Job job, Bytes block) {
+// All at once, since each may need a base from the archive.
+Task<Status> ImagePacker::AddBatch(ShardUpdate& update, std::span<const Job> jobs, Turn turn,
+                                   std::vector<LostPiece>& lost_bases) {
+  std::vector<Result<Bytes>> blocks(jobs.size(), Bytes());
+  Scope encoding;
+  for (std::size_t i = 0; i < jobs.size(); ++i) {
+    encoding.Spawn(Into(EncodeImage(update, jobs[i], turn, lost_bases), blocks[i]));
+    if ((i + 1) % kImagesPerTurn == 0) co_await Yield();
+  }
+  co_await encoding.Join();
+  for (std::size_t i = 0; i < jobs.size(); ++i) {
+    UPWELL_CO_TRY(blocks[i]);
+    UPWELL_CO_TRY(co_await update.Add(jobs[i].chunk, jobs[i].version, *std::move(blocks[i])));
+  }
+  co_return Status();
+}
+
+Task<> ImagePacker::KeepOnDisk(Job job, Bytes block, Turn /*turn*/) {
   co_await tiers_.disk().Put(job.chunk, job.version, std::move(block));
 }
 
+// A base shares the archive with readers like any load. A source is never waited for.
+Task<Result<Images::Loaded>> ImagePacker::Load(const Job& job) {
+  const auto remote = co_await images_.FindRemote(job.layout, job.chunk, {job.version});
+  Semaphore::Permit turn;
+  if (remote.ok() && remote->bytes > 0 && remote->scheduler == &tiers_.archive_scheduler())
+    turn = co_await OnBehalfOf({.rank = Rank::kNormal}, remote->scheduler->Turn(remote->bytes));
+  co_return co_await images_.Load(job.layout, job.chunk, {job.version}, std::nullopt);
+}
+
 // Also leaves the block in the disk cache, since the journal is about to free its pieces.
-Task<Result<Bytes>> ImagePacker::EncodeImage(ShardUpdate& update, const Job& job,
+Task<Result<Bytes>> ImagePacker::EncodeImage(ShardUpdate& update, const Job& job, const Turn& turn,
                                              std::vector<LostPiece>& lost_bases) {
-  const auto loaded = co_await images_.Load(job.layout, job.chunk, {job.version}, std::nullopt);
+  const auto loaded = co_await Load(job);
   const bool may_lack_source = job.attached && !loaded.ok() && !MovedOn(loaded.code());
   if (may_lack_source || images_.MayBeLost(job.chunk, loaded.code()))
     co_return co_await images_.EncodeRemnant(job.layout, job.chunk, job.version, lost_bases);
@@ -143,9 +172,9 @@ Task<Result<Bytes>> ImagePacker::EncodeImage(ShardUpdate& update, const Job& job
     co_return Error(Code::kOutdated, "another node archived the shard");
   const Bytes block =
       co_await Compute(runtime_, 8 * job.layout->chunk_bytes(), [job, cells = loaded->image.cells] {
-        return upwell::EncodeImage(*job.layout, job.chunk, job.version, cells);
+        return upwell::EncodeImage(*job.layout, job.chunk, job.version, cells.Plain());
       });
-  if (!block.empty()) co_await update.RunBeside(KeepOnDisk(job, block), std::ssize(block));
+  if (!block.empty()) update.RunBeside(KeepOnDisk(job, block, turn));
   // The source's cells must stay hidden, even after a rebuild of the index.
   if (block.empty() && job.attached) co_return EncodeTombstone(job.chunk, job.version);
   co_return block;

@@ -3,8 +3,8 @@
 
 #include "node/image/images.h"
 #include "node/replica/log_view.h"
+#include "node/writeback/upload_window.h"
 #include "runtime/runtime.h"
-#include "tiers/archive/shard_update.h"
 
 namespace upwell {
 
@@ -30,25 +30,27 @@ class ImagePacker {
   Task<Result<Slice>> NextSlice(ShardRoot root, const ReadableView& last_view,
                                 std::int64_t bytes) const;
 
-  // Each version of a dirty chunk up to `through` that some view sees, with a tile's steps
-  // together.
+  // Each version of a dirty chunk after `after` and up to `through` that some view sees, with a
+  // tile's steps together.
   Task<Result<std::vector<Job>>> JobsFor(ShardId shard, const std::vector<ReadableView>& views,
-                                         Version through) const;
+                                         Version after, Version through) const;
 
-  // Whether no reader has lately needed the slower tiers, which write-back would take from it.
-  bool TiersAreIdle() const;
+  // Sends all packs but the last, each in its turn for a slice that begins at `first`. Fails with
+  // kOutdated if another node has archived the shard meanwhile. Adds the lost bases of the
+  // remnants.
+  Task<Status> AddImages(ShardUpdate& update, UploadWindow& window, std::span<const Job> jobs,
+                         Version first, std::vector<LostPiece>& lost_bases);
 
-  // Waits for the memory that `AddImages` needs for these jobs.
-  Task<Semaphore::Permit> Reserve(std::span<const Job> jobs);
-
-  // Fails with kOutdated if another node has archived the shard meanwhile. With `hurry`, packs
-  // upload side by side as far as memory allows. Gives the lost bases of the remnants among them.
-  Task<Result<std::vector<LostPiece>>> AddImages(ShardUpdate& update, std::span<const Job> jobs,
-                                                 bool hurry);
+  TierManager& tiers() const { return tiers_; }
 
  private:
-  Task<> KeepOnDisk(Job job, Bytes block);
-  Task<Result<Bytes>> EncodeImage(ShardUpdate& update, const Job& job,
+  using Turn = std::shared_ptr<UploadWindow::Turn>;
+
+  Task<Status> AddBatch(ShardUpdate& update, std::span<const Job> jobs, Turn turn,
+                        std::vector<LostPiece>& lost_bases);
+  Task<> KeepOnDisk(Job job, Bytes block, Turn turn);
+  Task<Result<Images::Loaded>> Load(const Job& job);
+  Task<Result<Bytes>> EncodeImage(ShardUpdate& update, const Job& job, const Turn& turn,
                                   std::vector<LostPiece>& lost_bases);
 
   Runtime& runtime_;

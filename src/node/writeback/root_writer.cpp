@@ -20,27 +20,36 @@ RootWriter::RootWriter(const LogView& log, const NodeOptions& options, Appender&
       archive_(archive),
       pulse_(pulse),
       tiers_(tiers),
-      pack_bytes_(std::min(kMaxPackBytes, tiers.memory().share_bytes(MemoryUse::kWriteBack) / 8)) {}
+      pack_bytes_(std::min(kMaxPackBytes, tiers.memory().share_bytes(MemoryUse::kWriteBack) / 8)) {
+  tiers.index().compacting().SetCapacity(2 * pack_bytes_);
+}
 
-Task<Status> RootWriter::Advance(ShardRoot base, std::vector<ReadableView> views, Version through,
-                                 WriteBack write_back, std::vector<Semaphore::Permit> permits) {
+Task<Status> RootWriter::Advance(ShardRoot base, std::vector<ReadableView> views,
+                                 WriteBack write_back) {
   if (!pauses_[base.shard].expired())
     co_return Error(Code::kUnavailable, "the index of shard {} is being rebuilt", Raw(base.shard));
   const auto uploads = archive_.BeginUploads(ShardFolder(base.shard));
   ShardRoot root = base;
-  Result<std::vector<LostPiece>> lost_bases = std::vector<LostPiece>();
+  Result<WrittenBack> written = WrittenBack();
   for (int round = 0; round < kMaxTidyRounds; ++round) {
     ShardUpdate update(tiers_.index(), root, views, pack_bytes_);
-    if (round == 0) lost_bases = co_await write_back(update);
-    UPWELL_CO_TRY(lost_bases);
+    // Where requests are billed, objects are free to keep and cost money to read.
+    if (!archive_.is_billed()) update.JoinSmallPacks();
+    if (round == 0) written = co_await write_back(update);
+    UPWELL_CO_TRY(written);
     UPWELL_CO_LET(pointer, co_await update.Finish());
     root.pointer = std::move(pointer);
     if (!update.more_to_free()) break;
   }
-  permits.clear();
   // Pieces are released on a root's word, so all that it names must be in the archive for good.
   UPWELL_CO_TRY(co_await pulse_.Confirm(*uploads));
-  co_return co_await LogRoot(base, through, std::move(root.pointer), *std::move(lost_bases));
+  while (log_.machine().checkpoint().version < written->through) {
+    co_await log_.NextBatch();
+    if (!log_.Owns(base.shard) || !pauses_[base.shard].expired())
+      co_return Error(Code::kOutdated, "shard {} has moved, or is being rebuilt", Raw(base.shard));
+  }
+  co_return co_await LogRoot(base, written->through, std::move(root.pointer),
+                             std::move(written->lost_bases));
 }
 
 // Only the log's list leads to a remnant's lost base, so the root must not be there without it. The

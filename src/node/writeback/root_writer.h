@@ -17,16 +17,18 @@ namespace upwell {
 class RootWriter {
  public:
   using Edit = std::function<Task<Status>(ShardUpdate&)>;
-  // Gives the lost bases of the remnants that it has added.
-  using WriteBack = std::function<Task<Result<std::vector<LostPiece>>>(ShardUpdate&)>;
+  struct WrittenBack {
+    Version through{};                  // The shard then counts as archived up to here.
+    std::vector<LostPiece> lost_bases;  // Of the remnants that were added.
+  };
+  using WriteBack = std::function<Task<Result<WrittenBack>>(ShardUpdate&)>;
 
   RootWriter(const LogView& log, const NodeOptions& options, Appender& appender,
              GuardedArchive& archive, PulseKeeper& pulse, TierManager& tiers);
 
-  // Logs a root that has `base`, what `write_back` adds, and no image that `views` cannot see. The
-  // shard then counts as archived up to `through`. The permits end with the uploads.
-  Task<Status> Advance(ShardRoot base, std::vector<ReadableView> views, Version through,
-                       WriteBack write_back, std::vector<Semaphore::Permit> permits);
+  // Logs a root that has `base`, what `write_back` adds, and no image that `views` cannot see. If
+  // that goes past the newest checkpoint, it waits for the next.
+  Task<Status> Advance(ShardRoot base, std::vector<ReadableView> views, WriteBack write_back);
 
   // Logs a root that replaces what is damaged in `root` with what `mend` gives the update.
   Task<Status> Repair(ShardRoot root, Edit mend);

@@ -12,7 +12,6 @@ namespace {
 constexpr std::int64_t kJournalBytesPerS = 4 * kMiB;
 constexpr std::int64_t kRequestCostBytes = 64 * kKiB;  // So that tiny blocks are paced too.
 constexpr Duration kRest = 10s;                        // Between looks at what is due.
-// An archive that is never idle is still scrubbed, at one request in this time.
 constexpr Duration kMaxYield = 10s;
 // A slow pass begins at this part of its rate, and reaches it after this part of its period.
 constexpr double kSlowStart = 32;
@@ -104,14 +103,18 @@ Task<> Scrubber::Run() {
 }
 
 // The archive is the scarce tier, so the scrub keeps to its rate and then lets all others go first.
-// While jobs load chunks, a pass starts slowly, so that a small archive is not read in a rush.
+// It waits for them no longer than it has rested, so an archive that is never idle gets half of the
+// rate. While jobs load chunks, a pass starts slowly, so that a small archive is not read in a
+// rush.
 Task<> Scrubber::AwaitTurn(std::int64_t bytes_read) {
+  Duration rest = archive_.round_trip();
   if (const std::int64_t rate = options_.scrub_rate_bytes_per_s; rate > 0) {
     const double age = Seconds(Now() - pass_began_) / Seconds(options_.scrub_period);
     const double part = tiers_.last_load() + kRest < Now() ? 1 : kSlowStart * age + 1 / kSlowStart;
-    co_await Sleep(TimeFor(bytes_read, static_cast<double>(rate) * std::min(part, 1.0)));
+    rest = TimeFor(bytes_read, static_cast<double>(rate) * std::min(part, 1.0));
+    co_await Sleep(rest);
   }
-  co_await archive_.AwaitIdle(Now() + kMaxYield);
+  co_await archive_.AwaitIdle(Now() + std::min(rest, kMaxYield));
 }
 
 Task<Status> Scrubber::ScrubIndex(ShardId shard) {

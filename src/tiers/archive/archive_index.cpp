@@ -141,18 +141,27 @@ Task<Result<std::vector<ImageName>>> ArchiveIndex::UploadedFor(ShardId shard, Re
   co_return images;
 }
 
-Task<Result<Collection>> ArchiveIndex::CollectGarbage(ShardRoot root, Version spare_before) {
-  UPWELL_CO_LET(needed, co_await NeededObjects(pages_, root));
+Task<Result<Collection>> ArchiveIndex::CollectGarbage(ShardRoot root, Version spare_before,
+                                                      std::vector<ShardRoot> earlier) {
+  std::vector<ShardRoot> roots = std::move(earlier);
+  roots.push_back(root);
+  const bool is_empty = std::ranges::all_of(roots, &std::string::empty, &ShardRoot::pointer);
+  Needs needed;
+  std::vector<Revisions> holds{{root.revision, kLatest}, {Version{}, spare_before}};
+  for (const ShardRoot& kept : roots) {
+    UPWELL_CO_LET(more, co_await NeededObjects(pages_, kept));
+    needed.swap(more);
+    needed.merge(more);
+    const Result<RootPointer> pointer = DecodePointer(kept.pointer);
+    for (const Doubt& doubt : pointer->doubts) holds.push_back({{}, doubt.revision});
+  }
   UPWELL_CO_LET(garbage, co_await pages_.archive().List(ShardFolder(root.shard)));
   const std::int64_t listed = std::ssize(garbage);
   // A remnant's hold is on one revision, and an empty shard has no remnant left.
   const auto is_spent = [&](Revisions hold) {
-    return root.pointer.empty() && hold.stop <= root.revision && hold.first >= spare_before &&
+    return is_empty && hold.stop <= root.revision && hold.first >= spare_before &&
            Raw(hold.stop) == Raw(hold.first) + 1;
   };
-  std::vector<Revisions> holds{{root.revision, kLatest}, {Version{}, spare_before}};
-  const Result<RootPointer> pointer = DecodePointer(root.pointer);
-  for (const Doubt& doubt : pointer->doubts) holds.push_back({{}, doubt.revision});
   for (const ObjectEntry& entry : garbage) {
     if (ParseRebuildMarkName(root.shard, entry.name) >= root.revision)
       co_return Collection{.objects_left = listed, .met_rebuild = true};

@@ -76,15 +76,19 @@ class ArchiveIndex {
 
   // Deletes the shard's objects that were uploaded for a revision before `root.revision` and that
   // `root` does not need. The log can never name those again. Spares those under a
-  // hold: see `HoldName` and `Doubt`.
-  Task<Result<Collection>> CollectGarbage(ShardRoot root, Version spare_before = {});
+  // hold: see `HoldName` and `Doubt`. Also spares all that the `earlier` roots need.
+  Task<Result<Collection>> CollectGarbage(ShardRoot root, Version spare_before = {},
+                                          std::vector<ShardRoot> earlier = {});
 
   // For those who write the index.
   PageStore& pages() { return pages_; }
   std::size_t page_rows() const { return page_rows_; }
+  // Bounds the bytes that all updates together move out of old packs.
+  Semaphore& compacting() { return compacting_; }
 
  private:
   PageStore pages_;
+  Semaphore compacting_{0};
   std::size_t page_rows_;
   std::int64_t& collected_bytes_;
 };

@@ -1,5 +1,7 @@
 #include "tiers/archive/compaction.h"
 
+#include <ranges>
+
 #include "tiers/common/block.h"
 #include "tiers/common/compute.h"
 #include "tiers/common/loss.h"
@@ -8,6 +10,9 @@ namespace upwell {
 namespace {
 
 constexpr std::size_t kMaxPacks = 32;
+// Joining a pack costs two reads, and copies its bytes once more each time that it grows by half.
+constexpr std::int64_t kSmallPackBytes = 32 * kKiB;
+constexpr std::size_t kLeastJoined = 8;
 
 // Neighbours share a request, dead bytes between them and all.
 constexpr std::int64_t kMaxGapBytes = 64 * kKiB;
@@ -51,7 +56,7 @@ std::vector<std::pair<ImageRow, Bytes>> SoundBlocks(const std::vector<ImageRow>&
 Task<Result<SparsePacks>> ChooseSparsePacks(IndexTree<PackRow> packs, std::int64_t budget_bytes) {
   SparsePacks sparse;
   auto has_room = [&] {
-    const bool room = budget_bytes > 0 && sparse.chosen.size() < kMaxPacks;
+    const bool room = sparse.live_bytes < budget_bytes && sparse.chosen.size() < kMaxPacks;
     sparse.more |= !room;
     return room;
   };
@@ -60,9 +65,28 @@ Task<Result<SparsePacks>> ChooseSparsePacks(IndexTree<PackRow> packs, std::int64
       [&](const PackRow& row) {
         if (!row.sparse() || !has_room()) return;
         sparse.chosen.push_back(row);
-        budget_bytes -= row.live_bytes;
+        sparse.live_bytes += row.live_bytes;
       }));
   co_return sparse;
+}
+
+// A pack waits until the newer ones together are half as large, so a shard keeps few small ones.
+Task<Status> ChooseSmallPacks(IndexTree<PackRow> packs, std::int64_t added_bytes,
+                              SparsePacks& sparse) {
+  const Result<std::vector<PackRow>> newest = co_await packs.Last();
+  if (!newest.ok()) co_return IsLoss(newest.code()) ? Status() : newest.status();
+  std::vector<PackRow> small;
+  std::int64_t bytes = 0;
+  for (const PackRow& row : *newest | std::views::reverse) {
+    if (row.sparse() || row.live_bytes >= kSmallPackBytes || small.size() == kMaxPacks) continue;
+    if (row.live_bytes > 2 * (added_bytes + bytes)) continue;
+    small.push_back(row);
+    bytes += row.live_bytes;
+  }
+  if (small.size() < kLeastJoined) co_return Status();
+  sparse.chosen.insert(sparse.chosen.end(), small.rbegin(), small.rend());
+  sparse.live_bytes += bytes;
+  co_return Status();
 }
 
 Task<Status> ReadSurvivors(PageStore& pages, ShardId shard, PageRef images, PackRow pack,

@@ -1,4 +1,4 @@
-// Finds the packs that are mostly dead, and reads what is still needed from them.
+// Finds the packs that are mostly dead or too small, and reads what is still needed from them.
 #pragma once
 
 #include <cstdint>
@@ -12,11 +12,16 @@ namespace upwell {
 
 struct SparsePacks {
   std::vector<PackRow> chosen;
+  std::int64_t live_bytes = 0;
   bool more = false;
 };
 
 // A few dozen at most, with about `budget_bytes` live in them.
 Task<Result<SparsePacks>> ChooseSparsePacks(IndexTree<PackRow> packs, std::int64_t budget_bytes);
+
+// Adds those of the newest packs that are worth joining with `added_bytes` of new images.
+Task<Status> ChooseSmallPacks(IndexTree<PackRow> packs, std::int64_t added_bytes,
+                              SparsePacks& sparse);
 
 // Hands `keep` each needed image in the pack, with its block. Passes over damage, which must stay
 // where reads report it.

@@ -54,6 +54,15 @@ class IndexTree {
     co_return std::vector<Row>(std::ranges::upper_bound(rows, key, {}, &Row::key), rows.end());
   }
 
+  // The rows of the last page.
+  Task<Result<std::vector<Row>>> Last() const {
+    UPWELL_CO_LET(leaf, co_await Descend(Caching::kKeep, [](Links links) {
+                    return links.empty() ? links.end() : links.end() - 1;
+                  }));
+    const std::span<const Row> rows = PageRecords<Row>(leaf);
+    co_return std::vector<Row>(rows.begin(), rows.end());
+  }
+
   // Calls `follow(link)` for the top's links, and goes below those for which it gives true. Calls
   // `visit(row)` for the rows that it reaches, in no set order.
   template <typename Follow, typename Visit>

@@ -22,7 +22,7 @@ Task<Result<Bytes>> MergedReads::Get(std::string object, std::int64_t offset,
   const Wanted wanted = state.waiting.emplace_back(Wanted{offset, size_bytes});
   co_await wanted.bytes.Wait();
   if (const std::optional<Bytes>& bytes = wanted.bytes.value()) co_return *bytes;
-  co_return co_await archive_.Get(std::move(object), offset, size_bytes);
+  co_return co_await get_(std::move(object), offset, size_bytes);
 }
 
 Task<> MergedReads::Dispatch(std::string object, Duration delay) {
@@ -49,8 +49,7 @@ Task<> MergedReads::ReadRun(std::string object, std::vector<Wanted> run) {
   const std::int64_t start = run.front().offset;
   const std::int64_t size_bytes = run.back().offset + run.back().size_bytes - start;
   std::optional<Result<Bytes>> read;
-  if (run.size() > 1)
-    read = co_await Within(Now() + timeout_, archive_.Get(object, start, size_bytes));
+  if (run.size() > 1) read = co_await Within(Now() + timeout_, get_(object, start, size_bytes));
   const bool whole = read && read->ok() && std::ssize(**read) == size_bytes;
   for (const Wanted& wanted : run) {
     // A slice would keep the whole run in memory.

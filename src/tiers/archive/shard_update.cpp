@@ -14,14 +14,13 @@ constexpr std::int64_t kMaxPackBytes = kGiB;
 constexpr std::size_t kMaxImagesPerPack = 16'384;
 constexpr std::size_t kCompactionsInFlight = 4;
 
-Task<> RunHolding(Task<> task, Semaphore::Permit /*permit*/) { co_await task; }
-
 }  // namespace
 
 struct ShardUpdate::State {
   State(ArchiveIndex& index, ShardRoot from, std::vector<ReadableView> views, std::int64_t size)
       : pages(index.pages()),
         page_rows(index.page_rows()),
+        compacting(index.compacting()),
         base(std::move(from)),
         retention(std::move(views)),
         pack_bytes(std::clamp<std::int64_t>(size, 1, kMaxPackBytes)),
@@ -32,12 +31,14 @@ struct ShardUpdate::State {
   Task<Result<bool>> HasBlock(ChunkKey chunk);
   void ListPack();
   Task<Status> FlushPack();
-  Task<> AwaitUpload(Task<Status> upload, Semaphore::Permit memory);
+  static Task<Status> Store(Task<Status> upload, std::shared_ptr<PackRoom> held);
+  Task<> NoteFailure(Task<Status> upload);
   Task<Status> Compact(RootPointer root);
   std::vector<ImageRow> TakeAdded();
 
   PageStore& pages;
   const std::size_t page_rows;
+  Semaphore& compacting;
   const ShardRoot base;
   const Retention retention;
   const std::int64_t pack_bytes;
@@ -51,25 +52,24 @@ struct ShardUpdate::State {
   // Apart from the packs, so that the index can be rebuilt whole after the loss of any pages.
   PageObjects page_objects;
   IndexScrub renewed;
+  bool joins_small_packs = false;
   bool more_to_free = false;
-  Reserve reserve;
+  std::shared_ptr<PackRoom> room;
+  Semaphore::Permit compaction_room;
   Status failed_upload;
-  Semaphore held_beside{pack_bytes};
   Scope uploads;
 };
 
 Task<Status> ShardUpdate::State::Add(ChunkKey chunk, Version version, Bytes block) {
+  if (pack.size_bytes() >= pack_bytes || pack_images.size() >= kMaxImagesPerPack) {
+    ListPack();
+    UPWELL_CO_TRY(co_await FlushPack());
+  }
   BlockPlace& place = added[{chunk, version}];
   if (place.size_bytes > 0) pack_edits.For(place.object).freed_bytes += place.size_bytes;
   added_bytes += SizeOf(block);
   place = block.empty() ? BlockPlace() : pack.Append(std::move(block));
   pack_images.push_back({chunk, version});
-  if (pack.size_bytes() < pack_bytes && pack_images.size() < kMaxImagesPerPack) co_return Status();
-  UPWELL_CO_TRY(failed_upload);
-  ListPack();
-  auto memory = reserve ? reserve(pack.size_bytes()) : std::nullopt;
-  if (!memory) co_return co_await FlushPack();
-  uploads.Spawn(AwaitUpload(FlushPack(), *std::move(memory)));
   co_return Status();
 }
 
@@ -84,7 +84,13 @@ Task<Result<bool>> ShardUpdate::State::HasBlock(ChunkKey chunk) {
   co_return std::ranges::any_of(rows, [](const ImageRow& row) { return row.place.size_bytes > 0; });
 }
 
-Task<> ShardUpdate::State::AwaitUpload(Task<Status> upload, Semaphore::Permit /*memory*/) {
+Task<Status> ShardUpdate::State::Store(Task<Status> upload, std::shared_ptr<PackRoom> held) {
+  UPWELL_CO_TRY(co_await upload);
+  if (held) held->OnStored();
+  co_return Status();
+}
+
+Task<> ShardUpdate::State::NoteFailure(Task<Status> upload) {
   if (const Status status = co_await upload; !status.ok()) failed_upload = status;
 }
 
@@ -114,11 +120,16 @@ Task<Status> ShardUpdate::State::Compact(RootPointer root) {
   UPWELL_CO_LET(sparse, co_await ChooseSparsePacks({pages, base.shard, root.packs},
                                                    std::max(pack_bytes, added_bytes)));
   more_to_free |= sparse.more;
+  const std::size_t width = sparse.chosen.empty() ? SIZE_MAX : kCompactionsInFlight;
+  if (joins_small_packs && added_bytes > 0)
+    UPWELL_CO_TRY(co_await ChooseSmallPacks({pages, base.shard, root.packs}, added_bytes, sparse));
+  if (sparse.chosen.empty()) co_return Status();
+  compaction_room = co_await compacting.Acquire(std::min(sparse.live_bytes, pack_bytes));
   auto keep = [this](ImageRow row, Bytes block) -> Task<Status> {
     if (added.contains({row.key, row.version})) co_return Status();
     co_return co_await Add(row.key, row.version, std::move(block));
   };
-  co_return co_await ForEach(sparse.chosen.size(), kCompactionsInFlight, [&](std::size_t i) {
+  co_return co_await ForEach(sparse.chosen.size(), width, [&](std::size_t i) {
     pack_edits.For(sparse.chosen[i].key).compacted = true;
     return ReadSurvivors(pages, base.shard, root.images, sparse.chosen[i], retention, keep);
   });
@@ -147,12 +158,20 @@ Task<Status> ShardUpdate::Add(ChunkKey chunk, Version version, Bytes block) {
   co_return co_await state_->Add(chunk, version, std::move(block));
 }
 
-void ShardUpdate::OverlapUploads(Reserve reserve) { state_->reserve = std::move(reserve); }
+void ShardUpdate::KeepForPack(std::shared_ptr<PackRoom> room) { state_->room = std::move(room); }
 
-Task<> ShardUpdate::RunBeside(Task<> task, std::int64_t block_bytes) {
-  Semaphore::Permit permit = co_await state_->held_beside.Acquire(block_bytes);
-  state_->uploads.Spawn(RunHolding(std::move(task), std::move(permit)));
+std::int64_t ShardUpdate::gathered_bytes() const { return state_->pack.size_bytes(); }
+
+Status ShardUpdate::SendPack() {
+  State& state = *state_;
+  state.ListPack();
+  RunBeside(state.NoteFailure(State::Store(state.FlushPack(), std::exchange(state.room, {}))));
+  return state.failed_upload;
 }
+
+void ShardUpdate::RunBeside(Task<> task) { state_->uploads.Spawn(std::move(task)); }
+
+void ShardUpdate::JoinSmallPacks() { state_->joins_small_packs = true; }
 
 void ShardUpdate::Renew(const IndexScrub& scrub) { state_->renewed = scrub; }
 
@@ -183,7 +202,8 @@ Task<Result<std::string>> ShardUpdate::Finish() {
   next.images = images.AppendTop();
   next.packs = packs.AppendTop();
   UPWELL_CO_TRY(co_await ForEach(2, 2, [&](std::size_t i) {
-    return i == 0 ? state.FlushPack() : state.page_objects.Flush();
+    return i == 0 ? State::Store(state.FlushPack(), std::exchange(state.room, {}))
+                  : state.page_objects.Flush();
   }));
   co_await state.uploads.Join();
   UPWELL_CO_TRY(state.failed_upload);

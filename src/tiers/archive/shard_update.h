@@ -1,17 +1,21 @@
 // Uploads a shard's next state: new images in packs, and the index pages that change.
 #pragma once
 
-#include <functional>
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
-#include "base/semaphore.h"
 #include "tiers/archive/archive_index.h"
 #include "tiers/archive/retention.h"
 
 namespace upwell {
+
+// Whatever a pack needs to be let into the archive.
+class PackRoom {
+ public:
+  virtual ~PackRoom() = default;
+  virtual void OnStored() = 0;
+};
 
 // Uploads only objects with new names, so an update that is abandoned, or that the log refuses,
 // harms nothing. Holds about `pack_bytes` of blocks in memory at a time.
@@ -25,14 +29,17 @@ class ShardUpdate {
   // block means all fill. An image that the base has under that version is replaced: a repair.
   Task<Status> Add(ChunkKey chunk, Version version, Bytes block);
 
-  // Lets `Add` go on while a full pack uploads, whenever `reserve` finds memory for that many
-  // bytes.
-  using Reserve = std::function<std::optional<Semaphore::Permit>(std::int64_t)>;
-  void OverlapUploads(Reserve reserve);
+  // Keeps `room` for the pack that is being gathered, until that is stored.
+  void KeepForPack(std::shared_ptr<PackRoom> room);
+  std::int64_t gathered_bytes() const;
+  // Ends that pack, and uploads it while `Add` goes on. Fails if an earlier one has.
+  Status SendPack();
 
-  // Starts a task that holds on to a block, and that `Finish` waits for. It first waits while such
-  // tasks hold a pack's worth.
-  Task<> RunBeside(Task<> task, std::int64_t block_bytes);
+  // Starts a task that `Finish` waits for.
+  void RunBeside(Task<> task);
+
+  // Lets `Finish` move the images of the newest small packs to the new one.
+  void JoinSmallPacks();
 
   // Makes `Finish` store new copies of the pages that the scrub found damaged.
   void Renew(const IndexScrub& scrub);

@@ -2,6 +2,8 @@
 
 #include <blosc.h>
 
+#include <cstring>
+
 #include "base/status.h"
 #include "base/units.h"
 #include "grid/copy.h"
@@ -30,11 +32,43 @@ constexpr std::size_t kLeastSampledBytes = 8 * kSampleRuns * kSampleRunBytes;
 
 constexpr std::size_t kShuffleBlockBytes = 256 * kKiB;
 
+// Neighbours in a field differ little. Their difference is written in base -2, where a small one of
+// either sign starts with zeros, and the zeros that rounding left at its end stay.
+template <typename Bits, bool kUndo>
+void RecodeDifferences(std::span<const std::byte> from, std::byte* to) {
+  constexpr auto kOddBits = static_cast<Bits>(0xAAAA'AAAA'AAAA'AAAA);
+  Bits last = 0;
+  for (std::size_t at = 0; at + sizeof(Bits) <= from.size(); at += sizeof(Bits)) {
+    Bits in = 0;
+    std::memcpy(&in, &from[at], sizeof in);
+    const Bits out =
+        kUndo ? last + ((in ^ kOddBits) - kOddBits) : (in - last + kOddBits) ^ kOddBits;
+    std::memcpy(to + at, &out, sizeof out);
+    last = kUndo ? out : in;
+  }
+}
+
+// May work in place. False if no float has that size.
+template <bool kUndo>
+bool RecodeDifferences(std::span<const std::byte> from, std::byte* to, std::size_t cell_bytes) {
+  if (cell_bytes == 2) RecodeDifferences<std::uint16_t, kUndo>(from, to);
+  if (cell_bytes == 4) RecodeDifferences<std::uint32_t, kUndo>(from, to);
+  if (cell_bytes == 8) RecodeDifferences<std::uint64_t, kUndo>(from, to);
+  return (cell_bytes == 2 || cell_bytes == 4 || cell_bytes == 8) && from.size() % cell_bytes == 0;
+}
+
 // Gives nothing unless it saves enough.
 std::optional<Bytes> Compress(std::span<const std::byte> cells, Codec codec,
                               std::size_t cell_bytes) {
   if (cells.size() < kLeastCompressedBytes) return std::nullopt;
-  const bool zstd = codec == Codec::kZstd;
+  const bool zstd = codec != Codec::kLz4;
+  Bytes differences;
+  if (codec == Codec::kZstdOfDifferences) {
+    differences = Bytes::Allocate(cells.size());
+    if (!RecodeDifferences<false>(cells, differences.mutable_data(), cell_bytes))
+      return std::nullopt;
+    cells = differences.span();
+  }
   const Bytes out = Bytes::Allocate(cells.size() - (cells.size() / kLeastSavingDivisor));
   const int size = blosc_compress_ctx(
       /*clevel=*/zstd ? 1 : 9, BLOSC_SHUFFLE, cell_bytes, cells.size(), cells.data(),
@@ -111,7 +145,7 @@ Status VerifyBlock(const Bytes& block, std::uint64_t seal) {
 Result<Bytes> DecodeBlock(const Bytes& block, std::int64_t size_bytes, std::uint64_t seal) {
   UPWELL_TRY(VerifyBlock(block, seal));
   const auto header = RecordAt<Header>(block.span());
-  if (header.format != kFormat || header.codec > Raw(Codec::kLz4)) {
+  if (header.format != kFormat || header.codec > Raw(Codec::kZstdOfDifferences)) {
     return Error(Code::kDataLoss, "a block has format {} and codec {}; use a newer Upwell",
                  header.format, header.codec);
   }
@@ -126,7 +160,12 @@ Result<Bytes> DecodeBlock(const Bytes& block, std::int64_t size_bytes, std::uint
              blosc_cbuffer_validate(payload.data(), payload.size(), &size) == 0 &&
              size == header.size_bytes) {
     Bytes cells = Bytes::Allocate(size);
-    if (blosc_decompress_ctx(payload.data(), cells.mutable_data(), size, 1) == size_bytes) {
+    std::size_t cell_bytes = 0;
+    int flags = 0;
+    blosc_cbuffer_metainfo(payload.data(), &cell_bytes, &flags);
+    if (blosc_decompress_ctx(payload.data(), cells.mutable_data(), size, 1) == size_bytes &&
+        (header.codec != Raw(Codec::kZstdOfDifferences) ||
+         RecodeDifferences<true>(cells.span(), cells.mutable_data(), cell_bytes))) {
       return cells;
     }
   }

@@ -14,6 +14,8 @@ namespace upwell {
 namespace {
 
 constexpr std::int64_t kMaxWritingBytes = 16 * kMiB;
+constexpr std::int64_t kTableBytesPerBlock = 384;
+constexpr std::int64_t kUncountedBlocks = 4096;  // The process's allowance covers these.
 
 // Each extent costs a request, so more victims go before a block is cut finer than this. But no
 // more than this share of the cache is emptied for it.
@@ -79,6 +81,8 @@ struct DiskCache::State {
     for (const Extent& extent : extents) space.Free(extent);
   }
 
+  bool HasFreeRow() const { return std::ssize(entries) < std::min(limits.block_count, most_rows); }
+
   // `visit` gives whether it dropped the block. Other tasks run between the calls.
   Task<> Visit(std::function<bool(ChunkKey, const CachedBlock&)> visit);
   Task<Status> Open();
@@ -100,6 +104,7 @@ struct DiskCache::State {
   std::int64_t& written_bytes;
   std::int64_t& failures;
 
+  std::int64_t most_rows = INT64_MAX;
   bool open = false;
   ExtentAllocator space;
   absl::btree_map<ChunkKey, Entry> entries;
@@ -139,7 +144,9 @@ Task<Status> DiskCache::State::Open() {
 }
 
 void DiskCache::State::Adopt(ListedBlock listed) {
-  if (Find(listed.chunk) != nullptr || !LiesWithin(listed.block, files.blocks_bytes())) return;
+  if (std::ssize(entries) >= most_rows || Find(listed.chunk) != nullptr ||
+      !LiesWithin(listed.block, files.blocks_bytes()))
+    return;
   Extents claimed;
   for (const Extent& extent : listed.block.extents) {
     if (!space.Claim(extent)) {
@@ -172,7 +179,7 @@ std::optional<Extents> DiskCache::State::MakeRoom(std::int64_t size_bytes) {
   if (size_bytes > space.limit_bytes()) return std::nullopt;
   const std::int64_t most_free = size_bytes + (space.limit_bytes() / kMaxSlackDivisor);
   while (true) {
-    if (std::ssize(entries) < limits.block_count) {
+    if (HasFreeRow()) {
       const std::size_t max_extents =
           space.free_bytes() < most_free ? kFewExtents + (size_bytes / kLongExtentBytes) : SIZE_MAX;
       if (auto extents = space.Allocate(size_bytes, max_extents)) return extents;
@@ -300,6 +307,15 @@ Task<> DiskCache::Recover() {
   state_->scope.Spawn(state_->KeepFiles());
 }
 
+std::int64_t DiskCache::table_bytes() const {
+  return std::max<std::int64_t>(std::ssize(state_->entries) - kUncountedBlocks, 0) *
+         kTableBytesPerBlock;
+}
+
+void DiskCache::LimitTable(std::int64_t bytes) {
+  state_->most_rows = kUncountedBlocks + bytes / kTableBytesPerBlock;
+}
+
 std::uint64_t DiskCache::serial() const { return state_->changes; }
 
 std::optional<Version> DiskCache::VersionOf(const ChunkKey& chunk, std::uint64_t since) const {
@@ -338,8 +354,7 @@ void DiskCache::Promote(const ChunkKey& chunk) { state_->spares.erase(chunk); }
 bool DiskCache::HasRoomForSpare(std::int64_t size_bytes) const {
   const State& s = *state_;
   // Space that a growing journal is about to want back would only make writers wait.
-  return s.open && s.limits.blocks_bytes >= s.full_bytes / 4 * 3 &&
-         std::ssize(s.entries) < s.limits.block_count &&
+  return s.open && s.limits.blocks_bytes >= s.full_bytes / 4 * 3 && s.HasFreeRow() &&
          s.space.free_bytes() >= size_bytes + s.space.limit_bytes() / kSpareSlackDivisor;
 }
 

@@ -31,6 +31,11 @@ class DiskCache {
   // If they cannot be opened, it holds nothing and keeps trying.
   Task<> Recover();
 
+  // The memory that it takes to keep track of the blocks, here and in the hooks' owner. At the
+  // limit, a new block evicts another. Set that before `Recover`.
+  std::int64_t table_bytes() const;
+  void LimitTable(std::int64_t bytes);
+
   // Grows with every change.
   std::uint64_t serial() const;
   // Of the chunk's block, if that was stored after the serial `since`.

@@ -40,7 +40,6 @@ struct Request {
   std::vector<Piece> pieces;
   std::vector<JournalSlot> slots;  // Of the pieces that have a frame.
   std::size_t unsynced;
-  MonotonicTime began = Now();
   Future<Status> outcome;
 };
 
@@ -93,7 +92,7 @@ struct Journal::State {
   std::shared_ptr<JournalSegment> active;
   std::deque<std::shared_ptr<Request>> queue;  // The callers' memory budget bounds it.
   std::int64_t queued_bytes = 0;
-  std::multiset<MonotonicTime> waiting_since;
+  std::multiset<MonotonicTime> waiting_since;  // Of what the disk has been handed.
   int frames_in_flight = 0;
   Semaphore sync_turn{1};
   Signal work;
@@ -140,8 +139,10 @@ Frame Journal::State::TakeFrame() {
 
 Task<> Journal::State::Commit(Frame frame) {
   JournalSegment& segment = *frame.segment;
+  const auto waiting = waiting_since.insert(Now());
   Status status = co_await Write(frame);
   if (status.ok()) status = co_await Sync(segment);
+  waiting_since.erase(waiting);
   if (status.ok()) {
     segment.unsynced_frames.erase(frame.offset);
   } else {
@@ -196,7 +197,9 @@ Task<Status> Journal::State::Sync(JournalSegment& segment) {
 }
 
 Task<Status> Journal::State::OpenSegment() {
+  const auto waiting = waiting_since.insert(Now());
   Result<std::shared_ptr<JournalSegment>> segment = co_await segments.Take();
+  waiting_since.erase(waiting);
   if (segment.ok()) active = *segment;
   co_return segment.status();
 }
@@ -226,9 +229,7 @@ void Journal::State::Fail(const Status& failure) {
 }
 
 void Journal::State::Finish(Request& request, const Status& outcome) {
-  if (request.outcome.ready()) return;
-  waiting_since.erase(waiting_since.find(request.began));
-  request.outcome.Set(outcome);
+  if (!request.outcome.ready()) request.outcome.Set(outcome);
 }
 
 Journal::Journal(Runtime& runtime, Disk& disk, std::int64_t capacity_bytes, Counters& counters)
@@ -252,7 +253,6 @@ Task<Result<std::vector<JournalSlot>>> Journal::Append(std::vector<Piece> pieces
   }
   const auto request = std::make_shared<Request>(state_->segments, std::move(pieces));
   state_->queue.push_back(request);
-  state_->waiting_since.insert(request->began);
   state_->work.NotifyAll();
 
   co_await request->outcome.Wait();

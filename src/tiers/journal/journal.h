@@ -77,7 +77,7 @@ class Journal {
   std::int64_t unwritten_bytes() const;
   std::int64_t segment_bytes() const;
   Status health() const;
-  // How long the oldest append under way has waited.
+  // How long the disk has had its oldest job. Time in the queue shows load, and does not count.
   Duration lag() const;
 
  private:

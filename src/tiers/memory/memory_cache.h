@@ -8,18 +8,18 @@
 #include <functional>
 #include <optional>
 
-#include "base/bytes.h"
 #include "base/counters.h"
 #include "base/scope.h"
 #include "base/semaphore.h"
 #include "forecast/policy.h"
+#include "grid/chunk_cells.h"
 #include "tiers/memory/footprint.h"
 
 namespace upwell {
 
 // A whole chunk, as it was from `version` until the next commit that touches it.
 struct Image {
-  Bytes cells;  // Empty if every cell is fill. Never changed in place: clients may be copying them.
+  ChunkCells cells;
   Version version{};
 };
 

@@ -11,9 +11,6 @@
 
 namespace upwell {
 
-// Begins the message of a failure that is the store's own, whatever the file holds.
-inline constexpr std::string_view kSourceRefuses = "the source refuses: ";
-
 // These are kDataLoss, since trying again at once will not help.
 Status SourceChanged(const std::string& path);
 Status SourceGone(const std::string& path);

@@ -283,6 +283,40 @@ Task<Status> SourceReader::Survey(AttachedArray array, std::vector<ChunkKey> chu
   co_return Status();
 }
 
+Task<Status> SourceReader::CheckFollowed(AttachedArray array, std::vector<ChunkKey> chunks) {
+  const int axis = array.source->axis();
+  const Range store{array.source->last_start(), array.source->stop()};
+  std::erase_if(chunks, [&](const ChunkKey& chunk) {
+    return array.layout->BoxOf(chunk)[axis].stop <= store.start;
+  });
+  if (chunks.empty()) co_return Status();
+  const std::int64_t steps = array.layout->chunk_shape[axis];
+  UPWELL_CO_LET(newest, co_await manifests_.Find(array, {store.stop - steps, store.stop}));
+  const std::int64_t followed_ns = newest.empty() ? 0 : newest.back()->zarr().pinned_at_ns();
+  std::vector<Cut> cuts;
+  for (const ChunkKey& chunk : chunks) {
+    UPWELL_CO_LET(parts, co_await manifests_.Find(array, array.layout->BoxOf(chunk)[axis]));
+    for (const Cut& cut : CutsOf(array, chunk, parts)) {
+      if (cut.part->has_zarr() && cut.part->start() >= store.start) cuts.push_back(cut);
+    }
+    co_await Yield();
+  }
+  co_return co_await ForEach(cuts.size(), kMaxReadsAtOnce, [&](std::size_t i) -> Task<Status> {
+    Cut cut = cuts[i];
+    if ((co_await LookAt(cut)).ok()) co_return Status();
+    // What an earlier append wrote again was compared then. Or each would read all the others'.
+    if (cut.part->zarr().pinned_at_ns() < followed_ns &&
+        cut.part->start() + cut.box[axis].stop > FirstRewrittenStep(*cut.part, axis)) {
+      cut.part.any_stamp = true;
+      UPWELL_CO_LET(file, co_await LookAt(cut));
+      if (!file.stat.missing() && file.stat.changed_ns < followed_ns) co_return Status();
+    }
+    const auto memory = co_await RoomFor(cut);
+    std::uint64_t checksum = 0;
+    co_return (co_await ReadChecked(array, cuts[i], checksum)).status();
+  });
+}
+
 Task<> SourceReader::AddChecksums(AttachedArray array, pb::SourcePart& part, Range indices,
                                   MonotonicTime deadline) {
   Box box;
@@ -314,7 +348,7 @@ Task<Result<Bytes>> SourceReader::ReadChecked(const AttachedArray& array, Cut cu
   // A shard's index is cached only under its stamp, so that is tried first.
   cut.part.any_stamp = known && cut.part->zarr().shards().empty();
   auto cells = co_await Read(array, cut);
-  if (cells.status().message().starts_with(kSourceRefuses)) co_return cells;
+  if (cells.status().cause() == Cause::kSourceRefuses) co_return cells;
   if (cells.code() == Code::kDataLoss && !cut.part.any_stamp) {
     if (!known) zarr_.DropIndexes();  // The damage may be in one, and be mended later.
     if (!known) {
@@ -330,8 +364,10 @@ Task<Result<Bytes>> SourceReader::ReadChecked(const AttachedArray& array, Cut cu
     checksum = co_await ChecksumOf(array, *cells);
     if (!known) first_checksums_.Add(id, name, checksum);
     if (!known || *known == checksum || Sabotaged("ignore-source-checksum")) co_return cells;
-    cells = Error(Code::kDataLoss, "{}{}", SourceChanged(cut.part->path()).message(),
-                  kOtherCellsThanBefore);
+    cells = Status(
+        Code::kDataLoss,
+        SourceChanged(cut.part->path()).message() + "; its cells differ from an earlier read",
+        Cause::kOtherCells);
   }
   if (cells.code() != Code::kDataLoss) co_return cells;
   cut.part = {cut.part.part, INT64_MAX};  // The file's size or time may name the cause better.

@@ -29,6 +29,10 @@ class SourceReader {
   Task<Status> Survey(AttachedArray array, std::vector<ChunkKey> chunks,
                       std::optional<std::int64_t> rate_bytes_per_s);
 
+  // Fails with kDataLoss if the Zarr store with which the array ends has other cells in these
+  // chunks than were attached. Reads only files that have been touched.
+  Task<Status> CheckFollowed(AttachedArray array, std::vector<ChunkKey> chunks);
+
   // Records the checksums of the part's cells at those indices along the array's axis. Leaves out
   // those that are on tape or cannot be read, or not before the deadline.
   Task<> AddChecksums(AttachedArray array, pb::SourcePart& part, Range indices,

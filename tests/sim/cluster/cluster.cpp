@@ -32,6 +32,7 @@ Cluster::~Cluster() {
 
 Machine& Cluster::AddMachine() {
   Machine& machine = machines.emplace_back(world_, machines.size());
+  machine.shared_name = settings_.node.machine;
   if (settings_.nodes_in_pairs) machine.shared_name = fmt::format("m{}", (machine.index + 1) / 2);
   machine.disk.on_durable = [this, &machine](std::span<const std::byte> written) {
     if (on_durable) on_durable(machine, written);
@@ -52,6 +53,18 @@ void Cluster::PowerOff(Machine& machine, Duration downtime) {
   machine.process->PowerOff();
   machine.disk.AfterPowerLoss();
   StartAfter(downtime, machine);
+}
+
+std::vector<Process*> Cluster::ProcessesBeside(const Machine& machine) {
+  std::vector<Process*> processes;
+  for (const Machine& other : machines) {
+    const bool named = !machine.shared_name.empty() && other.shared_name == machine.shared_name;
+    const bool booted = !machine.boot_id.empty() && other.boot_id == machine.boot_id;
+    if (&other != &machine && !named && !booted) continue;
+    std::ranges::copy_if(world_.processes(), std::back_inserter(processes),
+                         [&](const Process* process) { return process->host() == other.host; });
+  }
+  return processes;
 }
 
 void Cluster::StartAll() {
@@ -84,6 +97,7 @@ void Cluster::Start(Machine& machine) {
   }
   options.listen = options.address = machine.address;
   options.machine = machine.shared_name;
+  options.boot_id = machine.boot_id;
   options.limits.probe_padding_bytes = 2 * kKiB;  // To suit the size of its chunks.
   options.dir = "/" + machine.host;
   options.pid = ++machine.runs;

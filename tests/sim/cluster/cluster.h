@@ -31,6 +31,7 @@ struct Machine {
   std::string host;
   std::string address;
   std::string shared_name;  // Its node's setting `machine`.
+  std::string boot_id;
   SimDisk disk;
   Process* process = nullptr;
   std::int64_t runs = 0;  // The present run reports this as its pid.
@@ -52,6 +53,9 @@ class Cluster {
   // Both do nothing unless the node is running. It starts again after `downtime`.
   void Kill(Machine& machine, Duration downtime);
   void PowerOff(Machine& machine, Duration downtime);
+
+  // All that one pause would stop with this node: the nodes and clients of its real machine.
+  std::vector<Process*> ProcessesBeside(const Machine& machine);
 
   void StartAll();  // Ends every downtime.
 

@@ -29,6 +29,7 @@ Nemesis::Nemesis(Testbed& testbed, Workload& workload, Watchers& watchers, const
       {"lost --accept", &Nemesis::AcceptLosses, Severity::kReckless},
       {"evict", &Nemesis::Evict, Severity::kMild},
       {"isolation", &Nemesis::Isolate, Severity::kMild},
+      {"isolation with a sentry", &Nemesis::IsolateWithSentry},
       {"partition", &Nemesis::Partition},
       {"one-way cut", &Nemesis::CutOneWay},
       {"slow processor", &Nemesis::SlowProcessor, Severity::kMild},
@@ -36,7 +37,8 @@ Nemesis::Nemesis(Testbed& testbed, Workload& workload, Watchers& watchers, const
       {"cut from clients", &Nemesis::CutFromClients},
       {"cut from peers", &Nemesis::CutFromPeers},
       {"blocked port", &Nemesis::BlockPort},
-      {"pause that stops the clock", &Nemesis::Freeze, Severity::kMild},
+      {"pause that stops a client's clock", &Nemesis::FreezeClient, Severity::kMild},
+      {"pause that stops a machine's clock", &Nemesis::FreezeMachine, Severity::kMild},
       {"connection reset", &Nemesis::ResetConnections, Severity::kMild},
       {"bad network", &Nemesis::UpsetNetwork},
       {"failing, full or slow disk", &Nemesis::UpsetDisk, Severity::kMild},
@@ -53,6 +55,13 @@ Nemesis::Nemesis(Testbed& testbed, Workload& workload, Watchers& watchers, const
     if (dice_.Chance(share)) faults_.push_back(fault);
   }
   faults_.push_back(dice_.Pick(all));
+  if (dice_.Chance(0.2))
+    faults_.push_back({"pause that stops a machine's clock", &Nemesis::FreezeMachine});
+  // Only then can a lease outlast its member's expulsion while two others take writes.
+  const NodeOptions& node = setup.cluster.node;
+  if (!mild() && node.founders >= 4 && node.lease > node.failure_timeout)
+    faults_.insert(faults_.end(), 1 + faults_.size() / 2,
+                   {"isolation with a sentry", &Nemesis::IsolateWithSentry});
   if (setup.disaster == Disaster::kRestore) faults_.push_back({"backup", &Nemesis::BackUp});
   if (reckless()) {
     testbed.witness.data_may_seem_lost = true;

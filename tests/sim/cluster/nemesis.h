@@ -69,10 +69,13 @@ class Nemesis {
   Task<> CutFromClients(Machine& victim);
   Task<> CutFromPeers(Machine& victim);
   Task<> BlockPort(Machine& victim);
-  Task<> Freeze(Machine& victim);
+  Task<> FreezeClient(Machine& victim);
+  Task<> FreezeMachine(Machine& victim);
+  Task<> FreezeAll(std::vector<Process*> processes, Duration length);
 
   // In nemesis_devices.cpp.
   Task<> Isolate(Machine& victim);
+  Task<> IsolateWithSentry(Machine& victim);
   Task<> Partition(Machine& victim);
   Task<> CutOneWay(Machine& victim);
   Task<> ResetConnections(Machine& victim);
@@ -101,6 +104,7 @@ class Nemesis {
   Machine* damaged_ = nullptr;  // Its disk has lost data that may have only one other copy.
   bool damage_is_latent_ = false;
   bool backing_up_ = false;
+  bool freezing_ = false;
   std::vector<const void*> overridden_;
   Scope tasks_;
 };

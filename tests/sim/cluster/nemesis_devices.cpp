@@ -79,6 +79,15 @@ Task<> Nemesis::Isolate(Machine& victim) {
   return CutFor(Between(side, Hosts()));
 }
 
+// Only with a reader and that reader's sentry on its side can a node misuse its lease.
+Task<> Nemesis::IsolateWithSentry(Machine& victim) {
+  const std::vector side{victim.host, watchers_.SentryOf(victim)};
+  Trace("cuts off {}", side);
+  Scope cut;
+  cut.Spawn(CutFor(Between(side, Hosts()), 2 * cluster_.settings().node.lease));
+  while (!co_await cut.Join(Now() + 200ms)) workload_.Burst();
+}
+
 Task<> Nemesis::Partition(Machine& /*victim*/) {
   std::vector<std::string> side = Hosts();
   std::erase_if(side, [this](const std::string&) { return dice_.Chance(0.5); });

@@ -1,4 +1,5 @@
 // Faults that leave a node alive, but slow or partly out of reach.
+#include "log/lease.h"
 #include "sim/cluster/nemesis.h"
 
 namespace upwell::sim {
@@ -68,18 +69,44 @@ Task<> Nemesis::BlockPort(Machine& victim) {
   co_await CutFor(std::move(links), SicknessLength());
 }
 
-// With a second fault, a stale read is no broken promise. So only mild runs have these.
-Task<> Nemesis::Freeze(Machine& victim) {
+// A paused reader that also misses a message may keep stale cells, so only mild runs have these.
+Task<> Nemesis::FreezeClient(Machine& /*victim*/) {
   if (!mild()) co_return;
-  const bool of_client = dice_.Chance(0.5);
-  Process& process = of_client ? *dice_.Pick(workload_.processes()) : *victim.process;
-  Trace("{} freezes", process.host());
-  {
-    process.Freeze();
-    const absl::Cleanup resume = [&process] { process.Resume(); };
-    co_await Sleep(FaultLength());
+  co_await FreezeAll({dice_.Pick(workload_.processes())}, FaultLength());
+}
+
+// Two machines are never paused within one lease, since that is the fault which leases cannot bear.
+Task<> Nemesis::FreezeMachine(Machine& victim) {
+  if (std::exchange(freezing_, true)) co_return;
+  const absl::Cleanup thaw = [this] { freezing_ = false; };
+  const std::vector<Process*> processes = cluster_.ProcessesBeside(victim);
+  const Duration length = SicknessLength();
+  Scope deaf;
+  // What is sent to a paused machine comes only when TCP repeats it.
+  if (!mild()) {
+    std::vector<std::pair<std::string, std::string>> links;
+    for (const std::string& host : Hosts()) {
+      if (std::ranges::count(processes, host, &Process::host) > 0) continue;
+      for (const Process* process : processes) links.emplace_back(host, process->host());
+    }
+    deaf.Spawn(CutFor(std::move(links), length + dice_.Between({0s, 400ms})));
   }
-  workload_.Burst();
+  co_await FreezeAll(processes, length);
+  co_await deaf.Join();
+  co_await Sleep(Lease::LongestLife(cluster_.settings().node.lease));
+}
+
+Task<> Nemesis::FreezeAll(std::vector<Process*> processes, Duration length) {
+  for (Process* process : processes) {
+    Trace("{} freezes", process->host());
+    process->Freeze();
+  }
+  const absl::Cleanup resume = [&] {
+    for (Process* process : processes) process->Resume();
+  };
+  for (const MonotonicTime end = Now() + length; Now() < end; workload_.Burst())
+    co_await SleepUntil(std::min(end, Now() + 700ms));
+  watchers_.LookAround(processes);
 }
 
 }  // namespace upwell::sim

@@ -122,6 +122,7 @@ Setup ChooseSetup(Dice& dice) {
     return setup;
   }
   setup.cluster.nodes_in_pairs = dice.Chance(0.2);
+  if (!setup.cluster.nodes_in_pairs && dice.Chance(0.15)) node.machine = "one";
   if (dice.Chance(0.5)) ShrinkLimits(node.limits, dice);
   if (setup.severity == Severity::kHarsh && dice.Chance(0.2)) {
     setup.disaster = dice.OneOf({Disaster::kLostLog, Disaster::kOldLog, Disaster::kRestore});

@@ -21,7 +21,7 @@ void Announce(Testbed& testbed, const Setup& setup) {
 
 void Torment(Testbed& testbed, const Setup& setup) {
   Workload workload(testbed, setup.severity);
-  Watchers watchers(testbed);
+  Watchers watchers(testbed, /*hold_cells=*/setup.severity == Severity::kMild);
   const Revoker revoker(testbed);
   const Nemesis nemesis(testbed, workload, watchers, setup);
   testbed.world.RunFor(setup.fault_time);

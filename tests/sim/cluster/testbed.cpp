@@ -3,11 +3,13 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <string_view>
 
 #include "client/catalog/admin.h"
 #include "client/catalog/snapshots.h"
 #include "client/cluster/metadata.h"
 #include "client/write/write.h"
+#include "log/records.pb.h"
 #include "recovery/backup.h"
 #include "recovery/recovery.h"
 
@@ -20,6 +22,8 @@ constexpr std::int64_t kLeastKeptCapBytes = 640 * kKiB;
 constexpr std::int64_t kTwoSegmentsBytes = 32 * kKiB;
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kTimeToRecover = 120s;
+// Each waits for a pulse, and where requests are billed those come this far apart.
+constexpr Duration kTimePerCappedSlice = 500ms;
 // Longer than any message or log call stays on its way once the faults are over.
 constexpr Duration kStragglerTime = 3s;
 
@@ -28,6 +32,11 @@ template <typename Nodes, typename AddressOf>
 const auto* NewestAt(const Nodes& nodes, const std::string& address, AddressOf address_of) {
   const auto found = std::ranges::find(nodes.rbegin(), nodes.rend(), address, address_of);
   return found == nodes.rend() ? nullptr : &*found;
+}
+
+// Whether a demand of this name waits for write-back.
+bool Flushes(std::string_view demand) {
+  return demand.starts_with("flush") || demand == "drain" || demand == "free the archive";
 }
 
 }  // namespace
@@ -45,6 +54,22 @@ Testbed::Testbed(World& simulated, ClusterSettings settings)
     witness.copies.Scan(in_pairs ? (machine.index + 1) / 2 : machine.index, synced);
     CheckCap(machine);
   };
+  if (cluster.settings().node.limits.most_slice_bytes == NodeLimits().most_slice_bytes) return;
+  cluster.log.on_append = [this, usual = cluster.log.on_append](const std::string& bytes) {
+    usual(bytes);
+    CountCappedSlices(bytes);
+  };
+}
+
+void Testbed::CountCappedSlices(const std::string& batch) {
+  pb::Batch parsed;
+  parsed.ParseFromString(batch);
+  for (const pb::Record& record : parsed.records()) {
+    std::uint64_t& through = archived_through_[record.archived().shard()];
+    if (record.archived().through() <= through) continue;
+    through = record.archived().through();
+    ++capped_slices_;
+  }
 }
 
 void Testbed::CheckCap(const Machine& machine) {
@@ -156,7 +181,14 @@ Task<bool> Testbed::Demand(const char* what, Task<> work) {
   Trace("demands: {}", what);
   Scope scope;
   scope.Spawn(std::move(work));
-  if (co_await scope.Join(Now() + kTimeToRecover)) co_return true;
+  // Real nodes make their slices larger until those keep the archive busy. A run that forbids this
+  // pays for each slice that brings a shard further, if it flushes to a billed archive.
+  for (MonotonicTime deadline = Now() + kTimeToRecover; Now() < deadline;) {
+    const std::int64_t before = capped_slices_;
+    if (co_await scope.Join(deadline)) co_return true;
+    if (!cluster.archive.billed || !Flushes(what)) break;
+    deadline += (capped_slices_ - before) * kTimePerCappedSlice;
+  }
   witness.Report(fmt::format("cannot {}", what), last_news_);
   co_return false;
 }

@@ -1,6 +1,7 @@
 // A simulated cluster with its witness and its operator, and the checks that end every run.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -63,6 +64,7 @@ class Testbed {
 
  private:
   void CheckCap(const Machine& machine);
+  void CountCappedSlices(const std::string& batch);
   Task<> Administer(pb::AdminRequest request);
   bool IsWhole(const ClusterStatus& status);
   Task<bool> Demand(const char* what, Task<> work);
@@ -81,6 +83,8 @@ class Testbed {
   Task<bool> DemandAllButLosses(Handle handle);
   Task<bool> RewriteLosses();
 
+  std::map<std::uint32_t, std::uint64_t> archived_through_;  // By shard.
+  std::int64_t capped_slices_ = 0;
   std::int64_t flushed_through_ = 0;  // On the history's clock.
   SimArchive backup_{world};
   std::int64_t backed_up_through_ = 0;

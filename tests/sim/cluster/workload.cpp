@@ -146,7 +146,7 @@ Task<> Workload::Write(Session& session) {
     ArrayModel* array = dice_.Pick(session.handles).array;
     targets.push_back({array, RandomBox(*array)});
   }
-  session.client.NoteCrowded(dice_.Chance(0.4));
+  session.client.SetCombines(dice_.Chance(0.4));
   (void)co_await witness_.Write(session.client, std::move(targets), {}, DrawParts(dice_));
 }
 

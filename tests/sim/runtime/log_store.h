@@ -30,6 +30,11 @@ class SimLogStore final : public LogStore, public Service {
   Task<Result<std::vector<std::string>>> Read(std::uint64_t first) override;
   Task<Status> Trim(LogSnapshot snapshot) override;
   Task<Result<LogSnapshot>> ReadSnapshot() override;
+  // The log has a machine of its own, so nothing moves.
+  Task<Result<bool>> MoveLeaderAway() override {
+    ++leader_moves_asked;
+    co_return false;
+  }
 
   // For old and lost logs: `Restore(earlier)`, `Restore({})`. It gives what it replaces.
   Contents Copy() const { return {snapshot_, batches_}; }
@@ -41,7 +46,8 @@ class SimLogStore final : public LogStore, public Service {
   // Tests may change these at any time.
   DurationRange read_lag{};
   std::size_t max_batches_per_read = 64;
-  std::int64_t barriers = 0;                                // That were asked for.
+  std::int64_t barriers = 0;  // That were asked for.
+  std::int64_t leader_moves_asked = 0;
   std::function<void(const std::string& batch)> on_append;  // Called from outside every task.
 
  private:

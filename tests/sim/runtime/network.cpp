@@ -83,6 +83,7 @@ struct SimNetwork::Link : std::enable_shared_from_this<Link> {
           if (!link->streams[0].ended) link->streams[0].Launch(message);
         });
       }
+      world.network().sent_bytes += message.size_bytes();
       stream.Launch(std::move(message));
     }
   }
@@ -161,11 +162,26 @@ class SimNetwork::Endpoint final : public Connection {
     };
   }
 
-  std::string PeerAddress() const override { return link_->streams.at(1 - side_).sender->host(); }
-  bool IsLocal() const override {
-    return !link_->world.network().conditions.containers &&
-           PeerAddress() == link_->streams.at(side_).sender->host();
+  // A message of many packets is arriving for as long as it is on its way.
+  PathState Path() const override {
+    PathState path;
+    for (const int side : {0, 1}) {
+      const Stream& stream = link_->streams.at(side);
+      if (stream.in_flight.empty()) continue;
+      const InFlight& next = stream.in_flight.front();
+      if (stream.ended || link_->IsHeldUp(side)) {
+        path.resending = true;
+      } else if (side != side_ &&
+                 (next.arrives <= link_->world.now() || next.size_bytes() > kPacketBytes)) {
+        path.silent_for = {};
+      }
+    }
+    const std::string& here = link_->streams.at(side_).sender->host();
+    path.resending |= link_->world.network().IsCut(PeerAddress(), here);
+    return path;
   }
+
+  std::string PeerAddress() const override { return link_->streams.at(1 - side_).sender->host(); }
 
   void Send(std::string head, std::vector<Bytes> cells, std::shared_ptr<void> keep) override {
     UPWELL_CHECK(std::ssize(head) <= kMaxMessageHeadBytes &&
@@ -201,7 +217,8 @@ class SimNetwork::Endpoint final : public Connection {
         break;
       }
     }
-    if (in.in_flight.front().in_order) co_return Error(Code::kUnavailable, "{}", kClosedInOrder);
+    if (in.in_flight.front().in_order)
+      co_return Status(Code::kUnavailable, "the other side closed it", Cause::kClosedInOrder);
     if (in.in_flight.front().ends_stream) co_return Broken();
     std::move(fail).Cancel();
     failed_ = false;
@@ -273,7 +290,9 @@ Task<Result<std::unique_ptr<Connection>>> SimNetwork::Connect(Process& process,
     const auto port = ports_.find(address);
     if (port == ports_.end() || (FirewallOf(port->second->host()) >= Firewall::kRejects &&
                                  port->second->host() != process.host())) {
-      co_return Error(Code::kUnavailable, "cannot connect to {}: {}", address, kRefused);
+      co_return Status(Code::kUnavailable,
+                       fmt::format("cannot connect to {}: Connection refused", address),
+                       Cause::kRefused);
     }
     const std::string& host = port->second->host();
     if (FirewallOf(host) != Firewall::kDrops && !IsCut(process.host(), host) &&

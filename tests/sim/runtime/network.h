@@ -29,7 +29,6 @@ class SimNetwork {
     double repeat_chance = 0;  // A message from the side that connected comes again, after `delay`.
     double reset_chance = 0;
     Duration cpu_cost = 10us;  // Of the sender's thread, and again of the receiver's.
-    bool containers = false;   // A host's processes do not see that they share it.
   };
 
   // One host's link to all the others. May change at any time.
@@ -67,6 +66,7 @@ class SimNetwork {
   void NoteClockChangeOf(const Process& process);
 
   Conditions conditions;
+  std::int64_t sent_bytes = 0;  // Of all messages that have set out.
   std::map<std::string, HostLink> host_links;
   // Asked before each delivery, from the receiver's task. A message for which it gives true waits
   // until `Reconsider` is called.

@@ -75,8 +75,10 @@ Task<> Process::RunElsewhere(std::function<void()> work) {
   work();
 }
 
-Task<Result<std::unique_ptr<Connection>>> Process::Connect(std::string address) {
-  return world_.network().Connect(*this, std::move(address));
+Task<Result<std::unique_ptr<Connection>>> Process::Dial(std::string address, bool* reached) {
+  auto connection = co_await world_.network().Connect(*this, std::move(address));
+  *reached = connection.ok();
+  co_return connection;
 }
 
 Result<std::unique_ptr<Listener>> Process::Listen(const std::string& address) {

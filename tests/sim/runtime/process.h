@@ -59,7 +59,7 @@ class Process final : public Runtime, private Network {
 
  private:
   Task<> RunElsewhere(std::function<void()> work) override;
-  Task<Result<std::unique_ptr<Connection>>> Connect(std::string address) override;
+  Task<Result<std::unique_ptr<Connection>>> Dial(std::string address, bool* reached) override;
   Result<std::unique_ptr<Listener>> Listen(const std::string& address) override;
 
   void End(State state);

@@ -36,6 +36,9 @@ class World {
   // Its clock starts anywhere, and runs at `clock_rate` times the world's.
   Process& Start(std::string host, double clock_rate = 1);
 
+  // Some may have ended.
+  const std::vector<Process*>& processes() const { return living_; }
+
   // Runs the world until the task, on `runtime()`, ends. Aborts if it never does.
   template <typename T>
   T Run(Task<T> task) {

@@ -18,8 +18,8 @@ NodeId AskedAfterAHedge(Duration since_last_answer) {
   }
   const MonotonicTime now(1h);
   Holders holders;
-  holders.NoteAnswer(NodeId{1}, 0, 1ms, now - since_last_answer);
-  holders.NoteLate(NodeId{1}, now);
+  holders.NoteAnswer(NodeId{1}, 0, 1ms, false, now - since_last_answer);
+  holders.NoteOvertaken(NodeId{1}, now);
   return holders.Choose(*ClusterMap::Decode(message), {}, {}, ShardId{0}, {}, false, {}, now)->node;
 }
 
@@ -27,6 +27,22 @@ TEST(Holders, ASilentNodeIsPassedOver) { EXPECT_EQ(AskedAfterAHedge(100ms), Node
 
 TEST(Holders, OneLateRequestLeavesTheReadersWithANodeThatAnswersOthers) {
   EXPECT_EQ(AskedAfterAHedge(1ms), NodeId{1});
+}
+
+TEST(Holders, ANodeHearsOfItsOwnLatenessButNotOfAHandshakeOrTheArchive) {
+  const MonotonicTime now(1h);
+  Holders holders;
+  const auto is_late_after = [&](Duration waited, bool from_archive) {
+    for (int i = 0; i < 16; ++i) holders.NoteAnswer(NodeId{2}, 0, 10ms, false, now);
+    holders.NoteAnswer(NodeId{1}, 0, waited, from_archive, now);
+    return holders.WasLate(NodeId{1}, now);
+  };
+  EXPECT_FALSE(is_late_after(200ms, false));
+  EXPECT_FALSE(is_late_after(200ms, true));
+  EXPECT_FALSE(is_late_after(20ms, false));
+  EXPECT_TRUE(is_late_after(200ms, false));
+  for (std::uint32_t i = 0; i < 64; ++i) holders.NoteAnswer(NodeId{i % 4}, 0, 200ms, false, now);
+  EXPECT_FALSE(holders.WasLate(NodeId{1}, now)) << "all are slow, so the cause is the reader's";
 }
 
 // Eighteen nodes, of which the first two are the members of the only shard.
@@ -55,7 +71,8 @@ class HoldersTest : public testing::Test {
     pb::Spread advice;
     advice.set_width(width);
     advice.set_crowded(crowded);
-    holders_.NoteAdvice(layout_, chunk, advice, now_);
+    for (std::uint64_t reader = 1; reader <= 1000; ++reader)
+      holders_.NoteAdvice(layout_, chunk, advice, ReaderId{reader}, now_);
   }
   // The nodes that a thousand readers ask.
   std::set<NodeId> Asked(const ChunkKey& chunk, bool wants_lease = false) {
@@ -84,9 +101,9 @@ class HoldersTest : public testing::Test {
 
 TEST_F(HoldersTest, AnOwnerShedsWholeStepsToAMemberThatIsLessBusy) {
   Advise(Chunk(0), 1);
-  holders_.NoteAnswer(NodeId{1}, 0.5, 1ms, now_);
+  holders_.NoteAnswer(NodeId{1}, 0.5, 1ms, false, now_);
   EXPECT_NEAR(StepsShed(), 100, 20);
-  holders_.NoteAnswer(NodeId{2}, 0.5, 1ms, now_);
+  holders_.NoteAnswer(NodeId{2}, 0.5, 1ms, false, now_);
   EXPECT_EQ(StepsShed(), 0);
 }
 
@@ -95,19 +112,20 @@ TEST_F(HoldersTest, AWideTileShedsOnlyToHoldersThatHaveItsCopies) {
   const std::set<NodeId> holders = Asked(Chunk(0));
   EXPECT_EQ(holders.size(), 4);
   EXPECT_EQ(Asked(Chunk(0), true), std::set{NodeId{1}});
-  for (const NodeId node : holders) holders_.NoteAnswer(node, node == NodeId{1} ? 1 : 0, 1ms, now_);
+  for (const NodeId node : holders)
+    holders_.NoteAnswer(node, node == NodeId{1} ? 0.9999 : 0, 1ms, false, now_);
   std::set<NodeId> others = holders;
   others.erase(NodeId{1});
   EXPECT_EQ(Asked(Chunk(0)), others);
 }
 
-TEST_F(HoldersTest, CrowdsForTwoVariablesShareNoHelperAndLeaveTheMembersAlone) {
+TEST_F(HoldersTest, CrowdsForTwoVariablesShareOnlyTwoHelpersAndLeaveTheMembersAlone) {
   std::set<NodeId> all;
   for (const std::uint32_t variable : {0, 1}) {
     Advise(Chunk(0, variable), 8, true);
     all.merge(Asked(Chunk(0, variable), true));
   }
-  EXPECT_EQ(all.size(), 16);
+  EXPECT_EQ(all.size(), 14) << "only those that stand in for the two members may be shared";
   EXPECT_GT(*all.begin(), NodeId{2});
 }
 

@@ -81,6 +81,13 @@ TEST_F(ReadTest, ASlowOwnerIsOvertakenAndThenPassedOver) {
   EXPECT_EQ(node(1).reads.size(), 1);
 }
 
+TEST_F(ReadTest, NoHedgeGoesToAMemberThatIsBehind) {
+  node(1).delay = 200ms;
+  client_->view().holders().NoteAnswer(NodeId{2}, 0.5, 1ms, false, MonotonicTime::max() - 1h);
+  EXPECT_TRUE(ReadCells({0, 1}).ok());
+  EXPECT_EQ(node(2).reads.size(), 0);
+}
+
 TEST_F(ReadTest, HedgesThatDoNotHelpStayWithinTheirBudget) {
   node(2).failure = {Code::kWrongNode, "only the owner asks the archive"};
   for (int read = 0; read < 1000; ++read) {

@@ -49,6 +49,7 @@ ScriptedCluster::ScriptedCluster() {
   client_ = std::make_unique<Client>(
       world_.runtime(), std::make_shared<ClusterView>(std::vector{AddressOf(1), AddressOf(4)}),
       ClientOptions{.timeout = kTimeout, .message_bytes = 4 * kChunk});
+  client_->SetCombines(false);  // Its writes go straight to their members.
   reader_ = *world_.Run(OpenArray(*client_, "a"));
 }
 
@@ -163,7 +164,9 @@ Task<> ScriptedCluster::Serve(int id) {
       });
   server.Handle<CommitMethod>(
       [&](const pb::Change& change, Bytes, const upwell::Call&) -> Answering<CommitMethod> {
-        if (change.give_up()) co_return Answer<pb::CommitResponse>{};
+        // A member forwards it, unless it finds no committer.
+        const bool leaderless = !node(static_cast<int>(map_.committer_node())).process->alive();
+        if (change.give_up() || leaderless) co_return Answer<pb::CommitResponse>{};
         commits_.push_back(change);
         if (before_commit_) before_commit_();
         co_await Sleep(self.delay);

@@ -91,7 +91,7 @@ struct Owner {
 
   std::vector<std::string> Sweeps() const {
     const ArraySpec spec{.name = "ocean", .dims = {"variable", "time", "lat", "lon"}};
-    return policy.Sweeps([&](ArrayId) { return &spec; });
+    return policy.Sweeps([&](ArrayId) { return &spec; }, now);
   }
 
   const std::shared_ptr<const Layout> layout = Ocean();
@@ -139,6 +139,17 @@ TEST(Policy, StopsForAReaderThatLeftAndThenForgetsIt) {
   EXPECT_EQ(owner.prefetches, prefetches);
   EXPECT_THAT(owner.Sweeps(), IsEmpty());
   EXPECT_EQ(owner.policy.NextPlan(), kNever);
+}
+
+TEST(Policy, ListsASweepOnlyWhileItsReaderIsAtWork) {
+  Owner owner;
+  const Hint promise = ReaderModel(owner.layout).Declare({{At(0), At(1)}}, owner.now);
+  owner.policy.OnHint(owner.layout, {ReaderId{1}}, promise.payload, owner.now);
+  EXPECT_EQ(owner.Sweeps().size(), 1);
+  for (int step = 0; step < 5; ++step) owner.Read(2, step, 1, step < 4 ? 1min : 0s);
+  EXPECT_THAT(owner.Sweeps(), ElementsAre("ocean: time +1 (1 sweep)"));
+  owner.Wait(90s);
+  EXPECT_THAT(owner.Sweeps(), ElementsAre("ocean: time +1 (1 sweep)"));
 }
 
 TEST(Policy, ALoopKeepsWhatItNeedsSoonest) {

@@ -94,6 +94,21 @@ TEST_F(Secrets, OpenOnlyTheirOwnClusterAndRole) {
   }
 }
 
+TEST_F(Secrets, ThatAreKeptOpenTheNextClusterToClientsButNotToOldNodes) {
+  Must(GenerateCredentials(scratch / "next", {.keep = scratch / "ours"}));
+  const Credentials node = Load("next/node");
+  EXPECT_TRUE(Call(Load("ours/admin"), node).ok());
+  EXPECT_THAT(Call(Load("ours/writer"), node).message(), HasSubstr("yours is read-write"));
+  EXPECT_EQ(Call(Load("ours/node"), node).code(), Code::kPermissionDenied);
+
+  EXPECT_FALSE(GenerateCredentials(scratch / "bad", {.keep = scratch / "absent"}).ok());
+  fs::copy_file(scratch / "ours/node/key.pem", scratch / "ours/authority/key.pem",
+                fs::copy_options::overwrite_existing);
+  EXPECT_EQ(GenerateCredentials(scratch / "bad", {.keep = scratch / "ours"}).code(),
+            Code::kInvalidArgument);
+  EXPECT_FALSE(fs::exists(scratch / "bad"));
+}
+
 TEST_F(Secrets, AreShownOnlyToANode) {
   const Credentials etcd{.tls = Must(LoadTlsContext(EtcdServerFiles(scratch / "ours/etcd")))};
   EXPECT_EQ(Call(Load("ours/admin"), etcd).code(), Code::kPermissionDenied);

@@ -129,6 +129,28 @@ TEST(EtcdLogStore, LosesNothingAsEachMemberIsPausedAndKilled) {
   EXPECT_EQ(Must(Persist(*loop, [&] { return log->Read(1); })), written);
 }
 
+TEST(EtcdLogStore, MovesTheLeaderOnlyOffThisMachineAndLosesNothing) {
+  const TestLoop loop;
+  const EtcdCluster cluster(*loop, 3, true);
+  const auto move_from = [&](std::vector<std::size_t> members) {
+    EtcdOptions options = cluster.options();
+    options.on_this_machine = std::move(members);
+    const auto log = Must(OpenEtcdLogStore(*loop, options));
+    return Must(Persist(*loop, [&] { return log->MoveLeaderAway(); }));
+  };
+  const auto log = Must(OpenEtcdLogStore(*loop, cluster.options()));
+  Must(Persist(*loop, [&] { return log->Append(1, "before"); }));
+  EXPECT_FALSE(move_from({}));
+  EXPECT_FALSE(move_from({0, 1, 2}));
+  move_from({1, 2});
+  Must(Persist(*loop, [&] { return log->Barrier(); }));
+  EXPECT_FALSE(move_from({1, 2}));
+  EXPECT_TRUE(move_from({0}));
+  EXPECT_FALSE(move_from({0}));
+  Must(Persist(*loop, [&] { return log->Append(2, "after"); }));
+  EXPECT_THAT(Must(Persist(*loop, [&] { return log->Read(1); })), ElementsAre("before", "after"));
+}
+
 TEST(EtcdLogStore, RefusesTheNodesOfAnotherCluster) {
   const TestLoop loop;
   const EtcdCluster cluster(*loop, 1, true);

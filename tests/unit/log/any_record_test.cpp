@@ -97,6 +97,7 @@ class RecordMaker {
            (kind > pb::Edit::kEndClaim && kind < pb::Edit::kAttach)) {
       kind = Below(pb::Edit::kAttach + 1);
     }
+    if (Below(20) == 0) kind = pb::Edit::kTake;
     switch (static_cast<pb::Edit::KindCase>(kind)) {
       case pb::Edit::KIND_NOT_SET:
       case pb::Edit::kCreateArray:
@@ -119,7 +120,14 @@ class RecordMaker {
       case pb::Edit::kDrop:
         return MakeSteps(*edit.mutable_drop());
       case pb::Edit::kPublish:
+        edit.mutable_publish()->set_if_written(Below(3) == 0);
         return MakeSteps(*edit.mutable_publish());
+      case pb::Edit::kTake:
+        edit.mutable_take()->set_start(Mostly(Below(8)));
+        edit.mutable_take()->set_stop(Mostly(Below(9)));
+        edit.mutable_take()->set_emptied(Below(2) == 0);
+        edit.mutable_take()->set_relabels(Below(2) == 0);
+        return edit.mutable_take()->set_array(Array());
       case pb::Edit::kUnpublish:
         return MakeSteps(*edit.mutable_unpublish());
       case pb::Edit::kRetain:
@@ -246,6 +254,10 @@ class RecordMaker {
         record.mutable_drain()->set_done(Below(2) == 0);
         break;
       case pb::Record::kPulse:  // Stands in for a number that the draw does not reach.
+        if (Below(2) == 0) {
+          record.set_lease_length(Position());
+          break;
+        }
         record.mutable_quarantine()->set_node(Node());
         record.mutable_quarantine()->set_member(KeyOf(state_.members));
         record.mutable_quarantine()->set_reason(std::string(Below(2), 'r'));

@@ -4,21 +4,32 @@
 
 #include "rpc/server.h"
 #include "sim/runtime/world.h"
+#include "wire/methods.h"
 
 namespace upwell {
 namespace {
 
-TEST(OldNodes, KeepANewOneWaitingUntilTheLastHasStopped) {
+// Releases 0.1.0 and 0.2.0, which have the same number for their wire and their level.
+class OldNodes : public testing::TestWithParam<std::uint8_t> {};
+INSTANTIATE_TEST_SUITE_P(, OldNodes, testing::Values(1, 2));
+
+TEST_P(OldNodes, KeepANewOneWaitingUntilTheLastHasStopped) {
   sim::World world;
   sim::Process& old = world.Start("old");
   Counters counters;
   std::optional<Server> server;
   {
     const Scheduler::Enter enter(old);
-    server.emplace(old, Server::Options{.wire = {1, 1}}, counters);
+    server.emplace(old, Server::Options{.wire = {GetParam(), GetParam()}}, counters);
+    server->Handle<StatusMethod>(
+        [](const pb::Empty&, const Bytes&, const Call&) -> Answered<StatusMethod> {
+          Answer<pb::StatusResponse> answer;
+          (*answer.message.mutable_counters())["known_level_now"] = GetParam();
+          co_return answer;
+        });
     ASSERT_TRUE(server->Listen("old:1").ok());
   }
-  LogState state{.level = Level::kRelease01};
+  LogState state{.level = Level{GetParam()}};
   for (const auto& [id, address] : {std::pair(1U, "stopped:1"), std::pair(2U, "old:1")}) {
     state.nodes[NodeId{id}].registration.set_address(address);
     state.members[MemberId{id}] = {.node = NodeId{id}};

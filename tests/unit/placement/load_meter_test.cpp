@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 namespace upwell {
 namespace {
 
@@ -13,8 +15,7 @@ class LoadMeterTest : public testing::Test {
   LoadMeter::Spread Play(int readers, int tiles, bool one_step, double others) {
     LoadMeter::Spread advice;
     for (int i = 0; i < 400; ++i, now_ += 10ms) {
-      const double own = meter_.Load(now_);
-      meter_.NoteMean(others * own, own, 16, now_);
+      meter_.NoteMean(others * meter_.Load(now_), 16, now_);
       ChunkKey chunk{ArrayId{1}, one_step ? 7U : i};
       chunk.tile[0] = i % tiles;
       advice = meter_.Note(layout_, chunk, ReaderId(i % readers), 1000, {}, now_);
@@ -29,7 +30,6 @@ class LoadMeterTest : public testing::Test {
 
 TEST_F(LoadMeterTest, APopularTileWidensThoughItsReadersAreAtDifferentSteps) {
   EXPECT_EQ(Play(101, 1, false, 0.35).width, 4);
-  EXPECT_GT(meter_.shed(), 0);
 }
 
 TEST_F(LoadMeterTest, AFewBusyReadersAreNotSpread) { EXPECT_EQ(Play(5, 1, true, 0).width, 0); }
@@ -39,18 +39,25 @@ TEST_F(LoadMeterTest, ANodeLikeTheOthersKeepsItsReaders) {
   EXPECT_EQ(meter_.shed(), 0);
 }
 
-TEST_F(LoadMeterTest, ANodeWithManyWarmTilesShedsSomeOfTheirReaders) {
-  for (int i = 0; i < 3; ++i) EXPECT_EQ(Play(101, 4, false, 0.7).width, 1);
-  EXPECT_GT(meter_.shed(), 0.3);
+TEST_F(LoadMeterTest, ANodeWithManyWarmTilesShedsTheirReadersOnlyIfTheyFindItLate) {
+  EXPECT_EQ(Play(101, 4, false, 0.7).width, 0);
+  for (int i = 0; i < 100; ++i) meter_.NoteWait(true);
+  meter_.NoteMean(meter_.Load(now_), 16, now_ += 4s);
+  EXPECT_EQ(Play(101, 4, false, 0.7).width, 1);
 }
 
-TEST_F(LoadMeterTest, ANodeShedsUntilItIsNearTheMeanAndNoFurther) {
-  constexpr double kMeanBytes = 4e6;  // In the meter's memory of 4 s.
-  for (const double means : {1.5, 2.5, 4.0, 1.0}) {
+// Its readers are late as far as it has more than nine tenths of what it can send, and report that
+// with their next read, 2 s later.
+TEST_F(LoadMeterTest, ANodeShedsUntilItKeepsUpAndNoFurther) {
+  std::deque<double> reports(4);
+  for (const double demand : {1.2, 2.0, 3.0, 0.8}) {
     for (int beat = 0; beat < 120; ++beat, now_ += 500ms) {
-      meter_.NoteSentToPeers(std::llround(means * (1 - meter_.shed()) * kMeanBytes / 8), now_);
-      meter_.NoteMean(kMeanBytes, meter_.Load(now_), 16, now_);
-      if (beat >= 60) EXPECT_NEAR(means * (1 - meter_.shed()), std::min(means, 1.15), 0.1) << means;
+      const double load = demand * (1 - meter_.shed());
+      reports.push_back(std::clamp((load - 0.9) * 2, 0.0, 1.0));
+      for (int i = 0; i < 100; ++i) meter_.NoteWait(i < 100 * reports.front());
+      reports.pop_front();
+      meter_.NoteMean(1, 16, now_);
+      if (beat >= 60) EXPECT_NEAR(load, std::min(demand, 0.95), 0.1) << demand;
     }
   }
 }

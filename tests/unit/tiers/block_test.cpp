@@ -39,6 +39,20 @@ TEST(Block, CompressesAFieldThatIsPartNoise) {
   }
 }
 
+TEST(Block, DifferencesShrinkASmoothFieldAndGiveBackAnyCells) {
+  const Bytes ramp = Ramp(32 * kKiB);
+  EXPECT_LT(EncodeBlock(ramp, Codec::kZstdOfDifferences, 4, kSeal).size(),
+            EncodeBlock(ramp, Codec::kZstd, 4, kSeal).size());
+  const Bytes cells = Bytes::Join(std::array{Noise(1, 16 * kKiB), ramp});
+  for (const int cell_bytes : {1, 2, 4, 8, 16}) {
+    const Bytes block = EncodeBlock(cells, Codec::kZstdOfDifferences, cell_bytes, kSeal);
+    EXPECT_EQ(block.size() < cells.size(), cell_bytes >= 2 && cell_bytes <= 8);
+    const Result<Bytes> decoded = DecodeBlock(block, SizeOf(cells), kSeal);
+    ASSERT_TRUE(decoded.ok()) << cell_bytes;
+    EXPECT_TRUE(decoded->text() == cells.text()) << cell_bytes;
+  }
+}
+
 TEST(Block, RefusesEveryFlippedBitAndEveryCut) {
   const Bytes cells = Ramp(500);
   for (const Codec codec : {Codec::kNone, Codec::kZstd}) {

@@ -132,6 +132,16 @@ TEST(DiskCache, ShrinkingKeepsTheBlocksThatThePolicyPrefers) {
   EXPECT_EQ(rig.right, 31U);
 }
 
+TEST(DiskCache, EvictsToKeepItsTableWithinItsMemory) {
+  CacheRig rig(1, 64 * kMiB);
+  rig.cache->LimitTable(100 * kKiB);
+  for (int step = 0; step < 6000; ++step) ASSERT_TRUE(rig.Put(step, 100));
+  EXPECT_NEAR(rig.cache->table_bytes(), 99 * kKiB, kKiB);
+  EXPECT_FALSE(rig.cache->VersionOf(Chunk(1, 0)));
+  rig.CheckAll();
+  EXPECT_EQ(rig.right, rig.order.size());
+}
+
 TEST(DiskCache, KeepsTheNewerVersion) {
   CacheRig rig(1, kMiB);
   EXPECT_TRUE(rig.Put(0, 100, Version{5}));

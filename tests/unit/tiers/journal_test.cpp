@@ -295,6 +295,17 @@ TEST(Journal, ReportsHowLongAnAppendHasWaited) {
   EXPECT_EQ(rig.journal->lag(), 0s);
 }
 
+TEST(Journal, DoesNotBlameTheDiskForALongQueue) {
+  JournalRig rig(1, 8 * kMiB);
+  rig.disk.conditions.latency = {100ms, 100ms};
+  for (int i = 0; i < 40; ++i) rig.appends.Spawn(rig.Append({100'000}));
+  Duration longest{};
+  for (; rig.appends.size() > 0; rig.world.RunFor(10ms))
+    longest = std::max(longest, rig.journal->lag());
+  EXPECT_GT(longest, 0s);
+  EXPECT_LT(longest, rig.world.now() / 4);
+}
+
 TEST(Journal, RefusesToStartOnAnUnknownFormatOrAnUnreadableDisk) {
   JournalRig rig(1, kMiB);
   rig.world.Run(rig.Append({100}));

@@ -125,7 +125,19 @@ TEST_P(Sharing, FillsAStoreWhoseLatencyVaries) {
   noisy.jitter = 60ms;
   cached.cached_percent = 30;
   slowed.quick_for = 2s;
-  for (const Store& store : {noisy, cached, slowed}) EXPECT_GT(Serve(store, {{256}})[0].share, 0.9);
+  EXPECT_GT(Serve(noisy, {{256}})[0].share, 0.9);
+  EXPECT_GT(Serve(cached, {{256}})[0].share, 0.9);
+  EXPECT_GT(Serve(slowed, {{256}})[0].share, 0.9);
+}
+
+// At 2 s, the timing includes the round trips in which the windows open.
+TEST_P(Sharing, AStoreThatBecomesFarSlowerIsSoonFullAgain) {
+  for (const Duration latency : {200ms, 2000ms}) {
+    const Store store{.chunk_bytes = 128 * kKiB, .latency = latency, .quick_for = 1s};
+    EXPECT_GT(Serve(store, {{1024}})[0].share, 0.65) << Seconds(latency);
+    const auto served = Serve(store, {{512}, {512}});
+    EXPECT_GT(served[0].share + served[1].share, 0.6) << Seconds(latency);
+  }
 }
 
 TEST_P(Sharing, TwoUsersFillAStoreThatHasBecomeSlower) {
@@ -188,6 +200,41 @@ Task<int> UploadsAtOnce(bool archive_is_full) {
 TEST(LoadScheduler, UploadsLeaveAFullArchiveToItsReadersAndFillADistantOne) {
   EXPECT_LE(sim::World().Run(UploadsAtOnce(true)), 3);
   EXPECT_EQ(sim::World().Run(UploadsAtOnce(false)), 32);
+}
+
+struct Hedged {
+  int requests = 0;
+  Duration longest{};
+};
+
+// A thousand loads, one every 10 ms. Requests take 50 ms, and one in `period` takes 2 s.
+Task<Hedged> LoadWithATail(int period) {
+  LoadScheduler scheduler;
+  Hedged hedged;
+  const auto request = [&]() -> Task<Result<Bytes>> {
+    co_await Sleep(++hedged.requests % period == 0 ? 2s : 50ms);
+    co_return Bytes::Allocate(kKiB);
+  };
+  const auto load = [&]() -> Task<> {
+    const MonotonicTime began = Now();
+    EXPECT_TRUE((co_await scheduler.Hedge(kKiB, [&] { return scheduler.Watch(request()); })).ok());
+    hedged.longest = std::max(hedged.longest, Now() - began);
+  };
+  Scope loads;
+  for (int i = 0; i < 1000; ++i) {
+    loads.Spawn(load());
+    co_await Sleep(10ms);
+  }
+  co_await loads.Join();
+  co_return hedged;
+}
+
+TEST(LoadScheduler, AsksAgainForWhatIsStuckButNeverForMuch) {
+  EXPECT_EQ(sim::World().Run(LoadWithATail(10'000)).requests, 1000);
+  const Hedged rare = sim::World().Run(LoadWithATail(100));
+  EXPECT_EQ(rare.requests, 1010);
+  EXPECT_LT(rare.longest, 200ms);
+  EXPECT_LE(sim::World().Run(LoadWithATail(3)).requests, 1050);
 }
 
 Task<std::string> OrderOfTurns() {

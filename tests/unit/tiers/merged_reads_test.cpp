@@ -12,7 +12,7 @@ class MergedReadsTest : public testing::Test {
  protected:
   // Two bytes from each offset, all at once.
   Task<std::vector<std::string>> Read(std::vector<std::int64_t> offsets) {
-    MergedReads reads(archive_, 1s);
+    MergedReads reads(std::bind_front(&Archive::Get, &archive_), 1s);
     std::vector<Task<Result<Bytes>>> gets;
     gets.reserve(offsets.size());
     for (const std::int64_t offset : offsets) gets.push_back(reads.Get("pack", offset, 2));

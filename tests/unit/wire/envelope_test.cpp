@@ -13,16 +13,18 @@ using namespace std::string_literals;
 const std::string kSample = "body\x02\x01\0\0\0\0\0\0\x07\0\x03\x04\x02"s;
 
 TEST(Envelope, KeepsItsLayout) {
-  EXPECT_EQ(EncodeEnvelope({Envelope::Kind::kAnswer, 258, 7, Code::kNotFound, "body"}), kSample);
-  EXPECT_THAT(*DecodeEnvelope(kSample),
-              testing::FieldsAre(Envelope::Kind::kAnswer, 258, 7, Code::kNotFound, "body", 0, 2));
+  const auto cause = static_cast<Cause>(7);
+  EXPECT_EQ(EncodeEnvelope({Envelope::Kind::kAnswer, 258, 0, Code::kNotFound, "body", 0, 2, cause}),
+            kSample);
+  EXPECT_THAT(*DecodeEnvelope(kSample), testing::FieldsAre(Envelope::Kind::kAnswer, 258, 0,
+                                                           Code::kNotFound, "body", 0, 2, cause));
 }
 
 TEST(Envelope, ACallCarriesItsTimeLeft) {
   const std::string head = EncodeEnvelope({Envelope::Kind::kCall, 1, 7, Code::kOk, "body", 9});
   EXPECT_THAT(head, testing::StartsWith("body\x09\0\0\0\x01"s));
-  EXPECT_THAT(*DecodeEnvelope(head),
-              testing::FieldsAre(Envelope::Kind::kCall, 1, 7, Code::kOk, "body", 9, 2));
+  EXPECT_THAT(*DecodeEnvelope(head), testing::FieldsAre(Envelope::Kind::kCall, 1, 7, Code::kOk,
+                                                        "body", 9, 2, Cause::kOther));
   EXPECT_FALSE(DecodeEnvelope(head.substr(5)).ok());
 }
 

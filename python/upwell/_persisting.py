@@ -1,0 +1,116 @@
+"""Keeps dask from taking cells that it has persisted for those that are in the cluster now.
+
+Dask takes tasks of one name for the same, and a persisted copy keeps its original's names. So the
+original would give the copy's cells. Here the copy gets names of its own.
+"""
+
+import functools
+import gc
+import importlib.util
+import inspect
+import uuid
+from collections.abc import Callable, Mapping
+from types import FunctionType
+from typing import Any
+
+# Begins the name of each dask array that xarray makes of a cluster's cells.
+NAME_PREFIX = "upwell-"
+
+
+def holds_handle(lazy: Any) -> bool:
+    """Whether it is an `Array`, or one lies in its layers or tasks, whatever those are called."""
+    unseen, seen = [lazy], set()
+    while unseen:
+        kind = type(part := unseen.pop())
+        if (kind.__module__, kind.__name__) == ("upwell._array", "Array"):
+            return True
+        is_layer = kind.__module__.startswith(("xarray.", "upwell.", "dask.")) or kind in (
+            dict,
+            tuple,
+        )
+        if is_layer and id(part) not in seen:
+            seen.add(id(part))
+            unseen += gc.get_referents(part)
+    return False
+
+
+def _reads_cells(layers: Mapping[Any, Any]) -> bool:
+    return any(str(name).startswith(NAME_PREFIX) for name in layers) or any(
+        layer.is_materialized() and holds_handle(layer) for layer in layers.values()
+    )
+
+
+def _same(block: Any) -> Any:
+    return block
+
+
+def _renamed(collection: Any) -> Any:
+    """The same results under new names, if they come from a cluster."""
+    from dask.base import get_collection_names, replace_name_in_key
+    from dask.core import flatten
+    from dask.highlevelgraph import HighLevelGraph
+
+    graph = collection.__dask_graph__() if hasattr(collection, "__dask_layers__") else None
+    if not isinstance(graph, HighLevelGraph):
+        return collection
+    if not _reads_cells(graph.layers):
+        return collection
+    names = {old: f"persisted-{uuid.uuid4().hex}" for old in get_collection_names(collection)}
+    layers = {new: dict[Any, Any]() for new in names.values()}
+    for key in flatten(collection.__dask_keys__()):
+        new = replace_name_in_key(key, names)
+        layers[new if isinstance(new, str) else new[0]][new] = (_same, key)
+    outputs = set(collection.__dask_layers__())
+    needs = {new: {old} if old in outputs else outputs for old, new in names.items()}
+    graph = HighLevelGraph({**graph.layers, **layers}, {**graph.dependencies, **needs})
+    rebuild, more = collection.__dask_postpersist__()
+    return rebuild(graph, *more, rename=names)
+
+
+def _persist(usual: Callable[..., Any], *args: Any, traverse: bool = True, **options: Any) -> Any:
+    from dask.base import unpack_collections
+
+    collections, repack = unpack_collections(*args, traverse=traverse)
+    return repack(usual(*map(_renamed, collections), **options))
+
+
+def _forward(*args: Any, _upwell_persist: Any, **options: Any) -> Any:
+    return _upwell_persist(*args, **options)
+
+
+@functools.cache
+def _wrap_dask() -> None:
+    """The function itself is changed, since `from dask import persist` may have bound it."""
+    import dask.base
+
+    bound: Any = inspect.unwrap(dask.base.persist)
+    if not isinstance(bound, FunctionType) or bound.__closure__:
+        wrapper = functools.partial(_persist, dask.base.persist)
+        dask.persist = dask.base.persist = wrapper  # type: ignore[attr-defined]
+    elif (code := bound.__code__) is not _forward.__code__:  # Another thread may have come first.
+        usual = FunctionType(code, bound.__globals__, argdefs=bound.__defaults__)
+        usual.__kwdefaults__ = defaults = bound.__kwdefaults__ or {}
+        bound.__kwdefaults__ = defaults | {"_upwell_persist": functools.partial(_persist, usual)}
+        bound.__code__ = _forward.__code__
+
+
+@functools.cache
+def _wrap_client() -> None:
+    from distributed import Client
+
+    usual: Callable[..., Any] = Client.persist
+
+    @functools.wraps(usual)
+    def persist(client: Any, collections: Any, *args: Any, **options: Any) -> Any:
+        if isinstance(collections, tuple | list | set | frozenset):
+            return usual(client, [*map(_renamed, collections)], *args, **options)
+        return usual(client, _renamed(collections), *args, **options)
+
+    Client.persist = persist  # type: ignore[method-assign, assignment]
+
+
+def install() -> None:
+    """Call it when dask is given cells. Its first computation would import `distributed` anyway."""
+    _wrap_dask()
+    if importlib.util.find_spec("distributed"):
+        _wrap_client()

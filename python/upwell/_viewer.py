@@ -1,0 +1,90 @@
+"""The process that serves one moment of an archive to this one, with the nodes' own code."""
+
+import json
+import os
+import subprocess
+import threading
+import weakref
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote, unquote
+
+from upwell.errors import StorageError, from_status
+
+NATIVE_COMMAND = Path(__file__).with_name("bin") / "upwell"
+# An archive's address is archive:LOCATION@VERSION, and holds no slash.
+ADDRESS_PREFIX = "archive:"
+
+
+@dataclass(frozen=True)
+class Moment:
+    """What an opened archive shows."""
+
+    version: int  # It has all commits up to this one, and no later one.
+    backed_up: datetime | None  # Only a backup knows.
+
+
+def _end(process: "subprocess.Popen[bytes]", owner: int) -> None:
+    for pipe in (process.stdin, process.stdout):
+        if pipe:
+            pipe.close()
+    # A fork may still be using it. The process ends once the last of them has closed its input.
+    if os.getpid() == owner:
+        threading.Thread(target=process.wait, daemon=True).start()
+
+
+class Viewer:
+    """Lives as long as a handle needs it. Unpickling starts one for the same moment."""
+
+    def __init__(self, location: str, *flags: str) -> None:
+        process = subprocess.Popen(
+            [NATIVE_COMMAND, "view", *flags, "--", location],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            start_new_session=True,  # Ctrl-C is for the read that is under way.
+        )
+        weakref.finalize(self, _end, process, os.getpid()).atexit = False
+        if not (line := process.stdout and process.stdout.readline()):
+            raise StorageError(f"the process that was to read {location} has ended")
+        answer = json.loads(line)
+        if "error" in answer:
+            raise from_status(answer["code"], answer["error"].encode())
+        self.nodes: str = answer["addresses"]
+        self.token: str = answer["token"]
+        made = datetime.fromisoformat(answer["made"]) if answer["made"] else None
+        self.moment = Moment(answer["version"], made)
+        self.address = f"{ADDRESS_PREFIX}{quote(location, safe='')}@{self.moment.version}"
+        _viewers[self.address] = self
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return viewer_at, (self.address,)
+
+
+_viewers = weakref.WeakValueDictionary[str, Viewer]()
+
+
+def open_viewer(location: str | os.PathLike[str], at: int | str | datetime | None) -> Viewer:
+    location = os.fspath(location)
+    if "://" not in location:
+        location = os.path.abspath(os.path.expanduser(location))
+    if isinstance(at, datetime):
+        at = (at.astimezone(UTC) if at.tzinfo else at).strftime("%Y-%m-%dT%H:%M:%S")
+    return Viewer(location, *([] if at is None else [f"--at={at}"]))
+
+
+def viewer_at(address: str) -> Viewer:
+    location, _, version = address.removeprefix(ADDRESS_PREFIX).rpartition("@")
+    with _starting:
+        return _viewers.get(address) or Viewer(unquote(location), f"--at={version}", "--again")
+
+
+def _new_lock() -> None:
+    """Keeps a worker's threads from each starting a viewer. A fork must not inherit it held."""
+    global _starting
+    _starting = threading.Lock()
+
+
+_starting = threading.Lock()
+os.register_at_fork(after_in_child=_new_lock)

@@ -1,0 +1,217 @@
+"""Puts xarray's datasets in the terms of `_agreement.compare`, and finds their regions."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, replace
+from typing import Any
+
+import numpy as np
+import xarray as xr
+from numpy.typing import NDArray
+
+from upwell import _native
+from upwell._agreement import (
+    Beside,
+    Difference,
+    Offer,
+    Surroundings,
+    compare,
+    labels_among,
+    outline,
+)
+from upwell._array import Array, open_arrays
+from upwell._blocks import BLOCK_BYTES, Box, boxes, grown
+from upwell._catalog import Contents
+from upwell._commit import Draft
+from upwell._fills import fill_means_missing
+from upwell._session import Session
+from upwell._spec import as_stored, dims_of
+from upwell._xarray.encoding import encode_like
+
+Region = str | Mapping[str, Any]
+
+_REMEDY = "make the data match, or use drop_vars({!r}) if what is stored holds for it too"
+
+
+def _equal(a: NDArray[Any], b: NDArray[Any]) -> NDArray[np.bool_]:
+    return np.asarray((a == b) | ((a != a) & (b != b)))
+
+
+@dataclass(frozen=True)
+class _Given:
+    """Cells as `array` would hold them. It pickles, so that a delayed write can compare again."""
+
+    array: Array
+    cells: Any
+    shape_version: int
+
+    def differs(self, box: Box) -> Difference | None:
+        array, shape, fills_in = self.array, self.cells.shape, False
+        info = array._native.info()
+        # Any fill stands for an unwritten cell in a frame, whose dimensions have their labels.
+        is_frame = not info.published and info.spec.name.rpartition("/")[2] not in info.spec.dims
+        unit = array.chunks if shape else ()
+        for part in boxes(shape, grown(unit, shape, array.dtype.itemsize, 8 * BLOCK_BYTES)):
+            spans = zip(box, part, strict=True)
+            stored = array[(*(slice(b.start + p.start, b.start + p.stop) for b, p in spans), ...)]
+            if (same := _equal(stored, as_stored(info.spec, self.cells[(*part, ...)]))).all():
+                continue
+            blank = _equal(stored, array.fill_value)
+            if not fill_means_missing(info.spec):
+                blank &= is_frame and blank.all()
+            if not (same | blank).all():
+                return Difference("the data")
+            fills_in = True
+        return Difference("the data", only_fills_in=True) if fills_in else None
+
+
+@dataclass
+class Plan:
+    """What an update writes, appends and adds, the last two by path."""
+
+    writes: list[tuple[Array, Box, Any]]
+    appended: dict[str, Any]
+    added: set[str]
+    agreed: list[tuple[_Given, Box]]
+    is_late: bool = False  # Whether any time may have passed since it was made.
+
+    def guard(self, draft: Draft) -> None:
+        """A restart gives steps other labels, and may have come since they were compared."""
+        for given, box in self.agreed:
+            native = given.array._native
+            info = native.refresh() if self.is_late else draft.info(native)
+            draft.follow_shape(info)
+            if (self.is_late or info.shape_version != given.shape_version) and given.differs(box):
+                raise ValueError(f"{info.spec.name!r} has changed meanwhile; nothing was written")
+
+
+def _find(dim: str, given: _Given | None, dataset: str) -> slice:
+    """Where the given labels stand among the stored ones."""
+    if given is None:
+        raise ValueError(f"region='auto' needs a coordinate {dim!r}; give a slice instead")
+    stored, labels = given.array[...], np.asarray(given.cells)
+    starts = np.flatnonzero(stored == labels[0]) if len(labels) else [0]
+    found = [int(at) for at in starts if np.array_equal(stored[at : at + len(labels)], labels)]
+    if len(found) != 1:
+        raise ValueError(
+            f"these labels of {dim!r} do not stand just once, in a row, among those of "
+            f"{dataset!r}; give a slice, or use append_dim= for new steps"
+        )
+    return slice(found[0], found[0] + len(labels))
+
+
+def _labels(dataset: xr.Dataset) -> set[str]:
+    variables = dataset.variables.items()
+    outlines = [outline(str(n), v.dims, v.dtype, v.attrs) for n, v in variables]
+    return {*map(str, dataset.coords), *labels_among(outlines, {"": dataset.attrs})}
+
+
+@dataclass
+class Update:
+    """A tree of datasets, parents first, and where it goes."""
+
+    session: Session
+    contents: Contents
+    tree: Mapping[str, xr.Dataset]
+    beside: Beside
+    region: Region | None = None
+    append_dim: str | None = None
+    adds: bool = False
+
+    def _spans(
+        self, dataset: xr.Dataset, given: Mapping[str, _Given], sizes: Mapping[str, int]
+    ) -> dict[str, slice | None]:
+        """Along those of the region's dimensions that the dataset has."""
+        if self.append_dim is not None:
+            return {self.append_dim: None}
+        region, spans = self.region or {}, dict[str, slice | None]()
+        if isinstance(region, str):
+            region = {str(dim): region for dim in dataset.indexes if dim in dataset.dims}
+        for dim, span in region.items():
+            if dim not in dataset.dims:
+                continue
+            if dim not in sizes:
+                raise ValueError(f"both datasets need the region's dimension {dim!r}")
+            if isinstance(span, str) and span == "auto":
+                span = _find(dim, given.get(dim), self.contents.name)
+            if not isinstance(span, slice) or span.step not in (None, 1):
+                raise TypeError(f"a region takes 'auto' or slices without steps, not {span!r}")
+            spans[dim] = slice(*span.indices(sizes[dim])[:2])
+        return spans
+
+    def _check_region_is_used(self, offers: list[Offer]) -> None:
+        used = {dim for offer in offers for dim in offer.spans}
+        if isinstance(self.region, Mapping) and (absent := sorted(self.region.keys() - used)):
+            raise ValueError(f"both datasets need the region's dimension {absent[0]!r}")
+        if self.region and not used:
+            raise ValueError("the region has no dimension; name one, with a slice")
+
+    def _in_full(self, stored: Surroundings) -> dict[str, xr.Dataset]:
+        """Each group with the stored indexes that it uses and inherits, which a tree leaves out."""
+        if not self.adds and (unknown := self.tree.keys() - dict(self.contents.walk()).keys()):
+            raise ValueError(
+                f"{self.contents.name!r} has no groups {sorted(unknown)}; add them with mode='a'"
+            )
+        full, indexes = {}, dict[str, dict[Any, xr.Variable]]()
+        for path, dataset in self.tree.items():
+            above = indexes.get(path.rpartition("/")[0], {})
+            indexes[path] = above | {dim: dataset.variables[dim] for dim in dataset.indexes}
+            used = {
+                dim: index
+                for dim, index in above.items()
+                if dim not in dataset.variables
+                and (dim in stored.own(path) or (dim in dataset.dims and stored.find(path, dim)))
+            }
+            full[path] = dataset.assign_coords(used) if used else dataset
+        return full
+
+    def _is_skipped(self, variable: xr.Variable) -> bool:
+        return self.beside == "skip" and self.append_dim not in variable.dims
+
+    def plan(self) -> Plan:
+        stored = Surroundings(self.session, self.contents)
+        offers, cells = list[Offer](), dict[str, _Given]()
+        for path, dataset in self._in_full(stored).items():
+            variables = {str(name): variable for name, variable in dataset.variables.items()}
+            labels, infos = _labels(dataset), dict[str, _native.ArrayInfo]()
+            for name, variable in list(variables.items()):
+                info = stored.find(path, name)
+                is_label = name in labels or (info and info.spec.name in stored.labelled)
+                if not is_label and self._is_skipped(variable):
+                    del variables[name]
+                elif info:
+                    infos[name] = info
+            encoded = encode_like(variables, {**stored.own(path), **infos})
+            arrays = open_arrays(self.session, {name: info.id for name, info in infos.items()})
+            given = {n: _Given(arrays[n], encoded[n], i.shape_version) for n, i in infos.items()}
+            spans = self._spans(dataset, given, stored.sizes(path))
+            for name, variable in variables.items():
+                sizes = {str(dim): length for dim, length in variable.sizes.items()}
+                offer = Offer(path, name, sizes, name in labels, spans)
+                if own := given.get(name):
+                    sizes = dict(zip(dims_of(infos[name].spec), own.cells.shape, strict=True))
+                    offer = replace(offer, sizes=sizes, differs=own.differs)
+                    cells[offer.path] = own
+                offers.append(offer)
+        self._check_region_is_used(offers)
+        verdict = compare(stored, offers, beside=self.beside, adds=self.adds, remedy=_REMEDY)
+        return Plan(
+            [(cells[o.path].array, box, cells[o.path].cells) for o, box in verdict.written.items()],
+            {offer.path: cells[offer.path].cells for offer in verdict.appended},
+            {offer.path for offer in verdict.added},
+            [(cells[offer.path], box) for offer, box in verdict.agreed.items()],
+        )
+
+
+def check_step_labels(
+    session: Session, contents: Contents, group: str, steps: xr.DataArray, dim: str
+) -> None:
+    """For cells that are appended as they are, but come with coordinates."""
+    stored = Surroundings(session, contents)
+    shared = {
+        name: label.variable
+        for name, label in steps.coords.items()
+        if (info := stored.find(group, str(name)))
+        and set(label.dims) == set(dims_of(info.spec))
+        and dim not in label.dims
+    }
+    Update(session, contents, {group: xr.Dataset(coords=shared)}, "skip", append_dim=dim).plan()

@@ -1,0 +1,383 @@
+// Plans an append, for every language: where its steps go, and what becomes of the cells there.
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <map>
+
+#include "api/step_labels.h"
+#include "base/limits.h"
+#include "base/range_set.h"
+#include "base/status.h"
+
+namespace upwell {
+namespace {
+
+// One array of the series, as the transaction's earlier edits leave it.
+struct SeriesArray {
+  SeriesArray(const ArrayInfo& array, const std::string& dim, const Transaction& transaction)
+      : info(&array),
+        axis(static_cast<int>(std::ranges::find(array.spec.dims, dim) - array.spec.dims.begin())),
+        shape(array.spec.shape) {
+    if (has_steps()) {
+      published = RangeSet::Of(array.published);
+      withdrawn = RangeSet::Of(array.withdrawn);
+      rewritten = RangeSet::Of(array.rewritten);
+      dropped = RangeSet::Of(array.dropped);
+      unwritten = RangeSet::Of(array.unwritten);
+    }
+    last_run = has_steps() ? array.withdrawn_from.value_or(kMaxExtent) : kMaxExtent;
+    for (const Edit& edit : transaction.edits) {
+      if (const auto* resize = std::get_if<edit::Resize>(&edit);
+          resize != nullptr && resize->array == array.id) {
+        for (std::size_t i = 0; i < std::min(shape.size(), resize->shape.size()); ++i)
+          shape[i] = std::max(shape[i], resize->shape[i]);
+      } else if (const auto* take = std::get_if<edit::Take>(&edit);
+                 take != nullptr && take->array == array.id && has_steps()) {
+        withdrawn.Remove(take->start, take->stop);
+        last_run = std::max(last_run, take->stop);
+      }
+    }
+    unwritten.Add(array.spec.shape[axis], kMaxExtent);
+  }
+
+  bool has_steps() const { return axis == info->order_dim; }
+  Box BoxOf(const Range& steps) const {
+    Box box;
+    for (const std::int64_t extent : shape) box.push_back({0, extent});
+    box[axis] = steps;
+    return box;
+  }
+
+  const ArrayInfo* info;
+  int axis;
+  std::vector<std::int64_t> shape;
+  RangeSet published, withdrawn, rewritten, dropped, unwritten;
+  std::int64_t last_run;  // Where the withdrawn steps that reach the end begin.
+  bool decides = false;
+  bool follows = false;
+  std::vector<StepLabel> stored, given;  // Only of a coordinate that is given labels.
+};
+
+bool Holds(const RangeSet& steps, std::int64_t step) { return steps.Covers(step, step + 1); }
+
+const StepLabel& LabelAt(const std::vector<StepLabel>& labels, std::int64_t step) {
+  static const StepLabel kMissing;
+  return step >= 0 && step < std::ssize(labels) ? labels[step] : kMissing;
+}
+
+class AppendPlanner {
+ public:
+  // The outermost coordinate comes before the others. `is_part` says that other arrays share its
+  // labels.
+  AppendPlanner(std::vector<SeriesArray> arrays, const NewSteps& steps, bool is_part)
+      : arrays_(std::move(arrays)), new_(steps), is_part_(is_part) {
+    std::optional<std::int64_t> last_run;
+    for (const SeriesArray& array : arrays_) {
+      length_ = std::min(length_, array.shape[array.axis]);
+      if (array.decides) last_run = std::max(last_run.value_or(0), array.last_run);
+      if (!array.given.empty() && coordinate_ == nullptr) coordinate_ = &array;
+    }
+    // A resize may have given steps their labels again, while their cells are still withdrawn.
+    if (last_run && coordinate_ != nullptr && coordinate_->has_steps())
+      last_run = std::max(*last_run, coordinate_->last_run);
+    next_ = std::min(last_run.value_or(length_), length_);
+  }
+
+  Result<Range> Plan(Transaction& transaction) const {
+    const std::int64_t start = new_.step ? *new_.step : PastDropped(Place());
+    if (start < 0 || start > length_ || new_.count > kMaxExtent - start) {
+      return Error(Code::kOutOfRange, "'{}' has {} steps, so step {} cannot be the next",
+                   arrays_.front().info->spec.name, length_, start);
+    }
+    const Range steps{start, start + new_.count};
+    if (steps.count() == 0) return steps;
+    for (const SeriesArray& array : arrays_) {
+      UPWELL_TRY(CheckMayTake(array, steps));
+      if (!new_.repeat_labels) UPWELL_TRY(CheckLabelsAreNew(array, steps));
+    }
+    std::vector<Edit> conditions;
+    const std::size_t emptied_before = transaction.emptied.size();
+    for (const SeriesArray& array : arrays_) {
+      if (!new_.step)
+        conditions.emplace_back(edit::ExpectShape{array.info->id, array.info->shape_version});
+      AddArray(array, steps, transaction);
+    }
+    // They speak of the shapes before the commit.
+    transaction.edits.insert(transaction.edits.begin(), conditions.begin(), conditions.end());
+    if (transaction.emptied.size() > emptied_before) EmptyLabelsFirst(steps, transaction);
+    return steps;
+  }
+
+ private:
+  bool IsWithdrawn(std::int64_t step) const {
+    const auto has_it = [&](const SeriesArray& a) {
+      return !a.decides || Holds(a.withdrawn, step);
+    };
+    return std::ranges::any_of(arrays_, &SeriesArray::decides) &&
+           std::ranges::all_of(arrays_, has_it);
+  }
+
+  // Whether an append at `start` gives the step the labels that it has.
+  bool KeepsLabel(std::int64_t step, std::int64_t start) const {
+    return coordinate_ != nullptr && std::ranges::all_of(arrays_, [&](const SeriesArray& array) {
+             const StepLabel& old = LabelAt(array.stored, step);
+             return array.given.empty() || (IsPresent(old) && old == array.given[step - start]);
+           });
+  }
+
+  bool Relabels(std::int64_t step, std::int64_t start) const {
+    return coordinate_ != nullptr && IsPresent(LabelAt(coordinate_->stored, step)) &&
+           !KeepsLabel(step, start);
+  }
+
+  // An append that failed may have emptied the label. An array that is ordered otherwise has no
+  // withdrawn steps to remember that by.
+  bool RelabelsFor(const SeriesArray& array, std::int64_t step, std::int64_t start) const {
+    return Relabels(step, start) ||
+           (!array.has_steps() && coordinate_ != nullptr && IsWithdrawn(step) &&
+            !Holds(coordinate_->unwritten, step) && !KeepsLabel(step, start));
+  }
+
+  std::int64_t Place() const {
+    if (coordinate_ == nullptr || !IsPresent(coordinate_->given.front())) return next_;
+    const std::vector<StepLabel>& stored = coordinate_->stored;
+    const StepLabel& first = coordinate_->given.front();
+    std::int64_t past_labels = next_;
+    bool is_latest = true;
+    for (std::int64_t step = next_; step < length_; ++step) {
+      const StepLabel& label = LabelAt(stored, step);
+      if (label == first) return MayPassOver(step) ? step : next_;
+      if (IsPresent(label)) past_labels = step + 1;
+      is_latest = is_latest && label < first;
+    }
+    for (std::int64_t start = 0; start + new_.count <= next_ && !new_.repeat_labels; ++start) {
+      std::int64_t step = start;
+      while (step < start + new_.count &&
+             LabelAt(stored, step) == coordinate_->given[step - start] && IsWithdrawn(step)) {
+        ++step;
+      }
+      if (step == start + new_.count) return start;
+    }
+    return is_latest && MayPassOver(past_labels) ? past_labels : next_;
+  }
+
+  // Steps that are passed over keep their labels for good, so those must be in order.
+  bool MayPassOver(std::int64_t stop) const {
+    const StepLabel& first = coordinate_->given.front();
+    const StepLabel* last = &LabelAt(coordinate_->stored, next_ - 1);
+    if (!std::holds_alternative<long double>(first) || first <= *last) return true;
+    for (std::int64_t step = next_; step < stop; ++step) {
+      const StepLabel& label = LabelAt(coordinate_->stored, step);
+      if (label <= *std::exchange(last, &label)) return false;
+    }
+    return *last < first;
+  }
+
+  // A dropped step never holds cells again. One that a window has dropped is taken all the same,
+  // since its cells would have expired, and so a restart keeps its indices.
+  std::int64_t PastDropped(std::int64_t start) const {
+    for (std::int64_t tried = -1; std::exchange(tried, start) != start;) {
+      for (const SeriesArray& array : arrays_) {
+        for (const auto& [from, to] : array.dropped.runs()) {
+          if (to > array.info->expired_steps && from < start + new_.count && to > start)
+            start = std::max(to, next_);
+        }
+      }
+    }
+    return start;
+  }
+
+  Status CheckMayTake(const SeriesArray& array, const Range& steps) const {
+    if (!array.decides) return {};
+    const std::string& name = array.info->spec.name;
+    if (array.published.Touches(steps)) {
+      return Error(Code::kInvalidArgument,
+                   "'{}' has published that step, and an append never overwrites one; append after "
+                   "the latest step or, for a restart, unpublish first",
+                   name);
+    }
+    for (std::int64_t step = steps.start; step < std::min(steps.stop, length_); ++step) {
+      if (!Relabels(step, steps.start)) continue;
+      if (is_part_) return RelabelsWithdrawnStep(array.info->spec, coordinate_->stored[step]);
+      if (!new_.step || (Holds(array.withdrawn, step) && !Holds(array.rewritten, step))) continue;
+      return Error(
+          Code::kInvalidArgument,
+          "that step of '{}' has the label {}, and its cells cannot get another; unpublish "
+          "it, and then write its cells in the same transaction as the append",
+          name, ToString(coordinate_->stored[step]));
+    }
+    return {};
+  }
+
+  // A label that repeats already, as the zero in NEMO's files does, may go on repeating. It excuses
+  // no other.
+  Status CheckLabelsAreNew(const SeriesArray& array, const Range& steps) const {
+    struct Uses {
+      int given = 0;
+      int kept = 0;
+    };
+    std::map<StepLabel, Uses> uses;
+    for (const StepLabel& label : array.given) {
+      if (IsPresent(label)) ++uses[label].given;
+    }
+    bool keeps_any = false;
+    for (std::int64_t step = 0; step < std::ssize(array.stored); ++step) {
+      const StepLabel& label = array.stored[step];
+      if (!IsPresent(label) || (steps.start <= step && step < steps.stop) || IsWithdrawn(step))
+        continue;
+      keeps_any = true;
+      if (const auto use = uses.find(label); use != uses.end()) ++use->second.kept;
+    }
+    const auto repeated = std::ranges::find_if(uses, [](const auto& use) {
+      return use.second.kept < 2 && use.second.kept + use.second.given > 1;
+    });
+    if (repeated == uses.end() || !keeps_any) return {};
+    return Error(Code::kInvalidArgument,
+                 "'{}' would have the label {} twice (as it is stored); if this append is a retry, "
+                 "the first one succeeded. To write steps again, unpublish them first{}",
+                 array.info->spec.name, ToString(repeated->first),
+                 new_.step ? ""
+                           : " or use region=. If the label is meant to repeat, pass "
+                             "repeat_labels=True");
+  }
+
+  // Whether the step may have cells that do not belong to what is being appended.
+  bool HasLeftovers(const SeriesArray& array, std::int64_t step, std::int64_t start) const {
+    if (Holds(array.unwritten, step) || Holds(array.dropped, step)) return false;
+    if (RelabelsFor(array, step, start)) return true;
+    const bool is_stale = Holds(array.withdrawn, step) && !Holds(array.rewritten, step);
+    // A late variable's cells were worked out from the step that is being replaced.
+    return is_stale && (array.follows || !KeepsLabel(step, start));
+  }
+
+  void AddArray(const SeriesArray& array, const Range& steps, Transaction& transaction) const {
+    const std::uint64_t id = array.info->id;
+    const auto cells = new_.cells.find(id);
+    const bool is_given = cells != new_.cells.end();
+    RangeSet leftovers;
+    RangeSet taken = RangeSet::Of({steps});
+    bool relabels = false;
+    for (std::int64_t step = steps.start; step < std::min(steps.stop, length_); ++step) {
+      relabels = relabels || RelabelsFor(array, step, steps.start);
+      if (!is_given && HasLeftovers(array, step, steps.start)) leftovers.Add(step, step + 1);
+      // Cells that are kept stay withdrawn until somebody publishes them.
+      if (!new_.publish && !is_given && !array.follows && Holds(array.withdrawn, step) &&
+          KeepsLabel(step, steps.start))
+        taken.Remove(step, step + 1);
+    }
+    for (const Range& run : leftovers.Ranges()) transaction.emptied.push_back(Emptying(array, run));
+    if (array.shape[array.axis] < steps.stop) {
+      edit::Resize resize{id, std::vector<std::int64_t>(array.shape.size(), -1)};
+      resize.shape[array.axis] = steps.stop;
+      transaction.edits.emplace_back(std::move(resize));
+    }
+    if (is_given && cells->second)
+      transaction.writes.push_back({id, array.BoxOf(steps), *cells->second});
+    if (!array.has_steps()) {
+      if (relabels) transaction.edits.emplace_back(edit::Take{.array = id, .relabels = true});
+      return;
+    }
+    // Labels may be published ahead of their steps, and a late variable may not have been
+    // withdrawn.
+    const bool is_published = array.published.Touches(steps);
+    if (is_published && relabels) transaction.edits.emplace_back(edit::Unpublish{id, steps.start});
+    if (!is_published || relabels) {
+      for (const auto& [start, stop] : taken.runs())
+        transaction.edits.emplace_back(
+            edit::Take{.array = id, .start = start, .stop = stop, .relabels = relabels});
+      for (const auto& [start, stop] : leftovers.runs())
+        transaction.edits.emplace_back(
+            edit::Take{.array = id, .start = start, .stop = stop, .emptied = true});
+    }
+    if (is_given || new_.publish) {
+      transaction.edits.emplace_back(
+          edit::Publish{id, steps.start, steps.count(), !is_given && array.follows});
+    }
+  }
+
+  // Nobody may take the fill for the cells of the old label.
+  void EmptyLabelsFirst(const Range& steps, Transaction& transaction) const {
+    RangeSet relabelled;
+    for (std::int64_t step = steps.start; step < std::min(steps.stop, length_); ++step) {
+      if (Relabels(step, steps.start)) relabelled.Add(step, step + 1);
+    }
+    for (const Range& run : relabelled.Ranges()) {
+      Emptied labels = Emptying(*coordinate_, run);
+      labels.labels = true;
+      transaction.emptied.insert(transaction.emptied.begin(), labels);
+    }
+  }
+
+  Emptied Emptying(const SeriesArray& array, const Range& steps) const {
+    const ArrayInfo& guard = *std::ranges::max_element(arrays_, {}, &SeriesArray::decides)->info;
+    Emptied emptied{array.info->id, array.BoxOf(steps), {guard.id, guard.shape_version}};
+    for (int dim = 0; dim < emptied.box.rank(); ++dim)
+      emptied.box[dim].stop = std::min(emptied.box[dim].stop, array.info->spec.shape[dim]);
+    return emptied;
+  }
+
+  const std::vector<SeriesArray> arrays_;
+  const NewSteps& new_;
+  const bool is_part_;
+  const SeriesArray* coordinate_ = nullptr;
+  std::int64_t length_ = kMaxExtent;
+  std::int64_t next_ = 0;  // The first of the withdrawn steps at the end, or else the end.
+};
+
+}  // namespace
+
+std::vector<ArrayInfo> GroupSteps::arrays() const {
+  std::vector<ArrayInfo> all = ordered_;
+  all.insert(all.end(), others_.begin(), others_.end());
+  return all;
+}
+
+Result<Range> GroupSteps::Append(const Cluster& cluster, const NewSteps& steps,
+                                 Transaction& transaction) const {
+  const std::vector<const ArrayInfo*> deciding = Deciding();
+  std::vector<SeriesArray> arrays;
+  std::vector<std::string> lacking;
+  std::size_t given = 0;
+  for (const auto* infos : {&ordered_, &others_}) {
+    for (const ArrayInfo& info : *infos) {
+      SeriesArray& array = arrays.emplace_back(info, dim_, transaction);
+      array.decides = std::ranges::binary_search(deciding, &info, std::less());
+      array.follows = Follows(info);
+      const auto cells = steps.cells.find(info.id);
+      if (cells == steps.cells.end()) {
+        if (!array.follows) lacking.push_back(info.spec.name);
+        continue;
+      }
+      ++given;
+      if (!cells->second) continue;
+      const std::int64_t count = array.BoxOf({0, steps.count}).cell_count();
+      if (std::ssize(*cells->second) / info.cell_bytes != count) {
+        return Error(Code::kInvalidArgument,
+                     "{} steps of '{}' have {} cells, but {} bytes were given", steps.count,
+                     info.spec.name, count, cells->second->size());
+      }
+      if (!IsCoordinate(info.spec, dim_)) continue;
+      array.given = ParseLabels(info, *cells->second);
+      UPWELL_LET(stored, ReadLabels(cluster, info, transaction));
+      array.stored = std::move(stored);
+    }
+  }
+  if (arrays.empty() || given != steps.cells.size() || steps.count < 0) {
+    return Error(Code::kInvalidArgument, "an append takes steps of the arrays that have '{}'",
+                 dim_);
+  }
+  if (!steps.step && steps.publish && !lacking.empty()) {
+    return Error(Code::kInvalidArgument,
+                 "an append along '{}' needs exactly the arrays that have it, and lacks '{}'", dim_,
+                 fmt::join(lacking, "', '"));
+  }
+  if (!steps.step) UPWELL_TRY(CheckNotInherited(cluster));
+  std::ranges::stable_sort(arrays, {}, [](const SeriesArray& array) {
+    return std::ranges::count(array.info->spec.name, '/');
+  });
+  const bool is_part =
+      name_.empty() && arrays.front().info->spec.name.find('/') != std::string::npos;
+  return AppendPlanner(std::move(arrays), steps, is_part).Plan(transaction);
+}
+
+}  // namespace upwell

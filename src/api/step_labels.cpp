@@ -1,0 +1,188 @@
+#include "api/step_labels.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+#include <set>
+
+#include "api/coding.h"
+#include "base/range_set.h"
+#include "base/status.h"
+#include "client/cluster/metadata.h"
+#include "client/read/read.h"
+#include "grid/cell_types.h"
+
+namespace upwell {
+namespace {
+
+std::int64_t LabelBytes(const ArrayInfo& coordinate) {
+  const std::vector<std::int64_t>& shape = coordinate.spec.shape;
+  return coordinate.cell_bytes * (shape.size() == 2 ? shape[1] : 1);
+}
+
+// Whether the write changes a label that cells may have been written under.
+Task<Result<bool>> ChangesLabels(Client& client, const BoxWrite& write) {
+  UPWELL_CO_LET(reader, co_await OpenArray(client, ArrayId{write.array}));
+  const auto facts = reader->array()->facts();
+  const ArrayInfo& info = facts->info;
+  const Range& steps = write.box[0];
+  // Whatever else is wrong with the write, the commit says so.
+  if (write.box.rank() != std::ssize(info.spec.shape) || steps.step <= 0 ||
+      std::ssize(write.cells) / LabelBytes(info) != steps.count()) {
+    co_return false;
+  }
+  Box box = write.box;
+  box[0].stop = std::min(steps.stop, info.spec.shape[0]);
+  const RangeSet withdrawn = RangeSet::Of(info.withdrawn);
+  const RangeSet& unwritten = facts->entry.steps.unwritten;
+  if (box[0].count() == 0 || !facts->entry.Admits(box).ok() ||
+      unwritten.Covers(box[0].start, box[0].stop))
+    co_return false;
+  std::vector<std::byte> cells(box[0].count() * LabelBytes(info));
+  const Status read = (co_await Read(client, *reader, {&box, 1}, cells)).status();
+  // Writing lost cells again is the way to mend them.
+  if (read.code() == Code::kDataLoss && !withdrawn.Touches(box[0])) co_return true;
+  UPWELL_CO_TRY(read);
+  bool changes = false;
+  const std::vector<StepLabel> stored = ParseLabels(info, cells);
+  const std::vector<StepLabel> given = ParseLabels(info, write.cells);
+  for (std::int64_t i = 0; i < std::ssize(stored); ++i) {
+    const Range step{steps.start + i * steps.step, steps.start + i * steps.step + 1};
+    if (unwritten.Touches(step) || !IsPresent(stored[i]) || stored[i] == given[i]) continue;
+    if (withdrawn.Touches(step)) co_return RelabelsWithdrawnStep(info.spec, stored[i]);
+    changes = true;
+  }
+  co_return changes;
+}
+
+}  // namespace
+
+std::string ToString(const StepLabel& label) {
+  if (const auto* number = std::get_if<long double>(&label)) return fmt::format("{:.19g}", *number);
+  std::string text = IsPresent(label) ? std::get<std::string>(label) : "";
+  std::erase_if(text, [](char letter) { return letter < ' ' || letter > '~'; });
+  return "'" + text + "'";
+}
+
+bool IsCoordinate(const ArraySpec& spec, const std::string& dim) {
+  const bool is_text = spec.dtype == "S1" && spec.dims.size() == 2 && spec.shape[1] > 0;
+  return !spec.scalar && std::string_view(spec.name).substr(spec.name.rfind('/') + 1) == dim &&
+         spec.dims[0] == dim && (spec.dims.size() == 1 || is_text);
+}
+
+std::vector<StepLabel> ParseLabels(const ArrayInfo& coordinate, std::span<const std::byte> cells) {
+  const Reduction plain{.statistic = Statistic::kCount, .dtype = coordinate.spec.dtype};
+  const auto coded = WithCoding({.statistic = Statistic::kCount}, coordinate.spec);
+  const Reduction& coding = coded.ok() ? *coded : plain;
+  const std::size_t width = LabelBytes(coordinate);
+  std::vector<StepLabel> labels(cells.size() / width);
+  const auto cell = [&](std::size_t step) {
+    return std::string_view(reinterpret_cast<const char*>(cells.data()) + step * width, width);
+  };
+  const auto is_marker = [&](std::size_t step) {
+    return std::ranges::count(coding.missing, cell(step)) > 0;
+  };
+  const bool are_numbers = WithCellType(coding.dtype, [&](auto value) {
+    for (std::size_t step = 0; step < labels.size(); ++step) {
+      std::memcpy(&value, &cells[step * width], sizeof value);
+      const auto number = static_cast<long double>(value);
+      if (!std::isnan(number) && !is_marker(step)) labels[step] = number;
+    }
+  });
+  for (std::size_t step = 0; !are_numbers && step < labels.size(); ++step) {
+    if (cell(step).find_first_not_of('\0') != std::string::npos && !is_marker(step))
+      labels[step] = std::string(cell(step));
+  }
+  return labels;
+}
+
+Result<std::vector<StepLabel>> ReadLabels(const Cluster& cluster, const ArrayInfo& coordinate,
+                                          const Transaction& transaction) {
+  const std::vector<std::int64_t>& shape = coordinate.spec.shape;
+  std::vector<StepLabel> labels(shape[0]);
+  const auto put = [&](const Range& steps, std::span<const std::byte> cells) {
+    if (steps.stop > std::ssize(labels)) labels.resize(steps.stop);
+    std::ranges::move(ParseLabels(coordinate, cells), labels.begin() + steps.start);
+  };
+  RangeSet stored;
+  stored.Add(0, shape[0]);
+  for (const auto* absent : {&coordinate.dropped, &coordinate.unwritten}) {
+    for (const Range& run : coordinate.order_dim == 0 ? *absent : std::vector<Range>())
+      stored.Remove(run.start, run.stop);
+  }
+  for (const Range& run : stored.Ranges()) {
+    UPWELL_LET(array, cluster.OpenArray(coordinate.id));
+    Box box{run};
+    if (shape.size() == 2) box.push_back({0, shape[1]});
+    std::vector<std::byte> cells(run.count() * LabelBytes(coordinate));
+    UPWELL_TRY(array.Read(box, cells));
+    put(run, cells);
+  }
+  // Zeros that nobody published are the fill of a coordinate that was made at its full length.
+  const RangeSet published = RangeSet::Of(coordinate.published);
+  const StepLabel fill = ParseLabels(coordinate, std::vector<std::byte>(LabelBytes(coordinate)))[0];
+  for (std::int64_t step = shape[0] - 1; step > 0; --step) {
+    if (IsPresent(labels[step]) && (labels[step] != fill || published.Covers(step, step + 1)))
+      break;
+    labels[step] = {};
+  }
+  RangeSet appended;
+  for (const Edit& edit : transaction.edits) {
+    const auto* take = std::get_if<edit::Take>(&edit);
+    if (take != nullptr && take->array == coordinate.id) appended.Add(take->start, take->stop);
+  }
+  for (const BoxWrite& write : transaction.writes) {
+    const Range& steps = write.box[0];
+    if (write.array == coordinate.id && steps.step == 1 &&
+        appended.Covers(steps.start, steps.stop) &&
+        std::ssize(write.cells) == steps.count() * LabelBytes(coordinate)) {
+      put(steps, write.cells);
+    }
+  }
+  return labels;
+}
+
+Task<Result<std::optional<Transaction>>> NoteRelabelling(Client& client, NamedLabels& named,
+                                                         const Transaction& transaction) {
+  std::optional<Transaction> noted;
+  std::set<std::uint64_t> appended;
+  for (const Edit& edit : transaction.edits) {
+    if (const auto* take = std::get_if<edit::Take>(&edit)) appended.insert(take->array);
+  }
+  std::uint64_t settled = 0;
+  // Every rank's tile changes with its neighbours', and thousands must not list their group.
+  const bool asks_for_names = !transaction.share || transaction.share->rank == 0;
+  for (const BoxWrite& write : transaction.writes) {
+    if (write.array == settled || appended.contains(write.array)) continue;
+    auto known = client.view().FindArray(ArrayId{write.array});
+    if (!known) {
+      UPWELL_CO_LET(found, co_await RefreshArray(client, ArrayId{write.array}));
+      known = found;
+    }
+    const auto facts = known->facts();
+    const ArraySpec& spec = facts->entry.spec;
+    const bool is_own = IsCoordinate(spec, spec.order);
+    if (spec.name.find('/') == std::string::npos || (!is_own && !asks_for_names)) {
+      settled = write.array;
+      continue;
+    }
+    auto comparing =
+        is_own ? ChangesLabels(client, write) : named.AreChangedBy(client, write, facts->entry);
+    UPWELL_CO_LET(changes, co_await comparing);
+    if (!changes) continue;
+    if (!noted) noted = transaction;
+    noted->edits.emplace_back(edit::Take{.array = write.array, .relabels = true});
+    if (!is_own) settled = write.array;
+  }
+  co_return noted;
+}
+
+Status RelabelsWithdrawnStep(const ArraySpec& coordinate, const StepLabel& old) {
+  return Error(
+      Code::kInvalidArgument,
+      "'{}' has the label {} at a withdrawn step, whose cells must not get another; append "
+      "to the group, or resize it with the new labels",
+      coordinate.name, ToString(old));
+}
+
+}  // namespace upwell

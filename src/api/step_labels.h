@@ -1,0 +1,41 @@
+// The labels of a series' steps, read from its coordinate, in a form that can be compared.
+#pragma once
+
+#include <span>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "api/named_labels.h"
+#include "client/cluster/client.h"
+#include "upwell/upwell.h"
+
+namespace upwell {
+
+// Missing, a number, or text.
+using StepLabel = std::variant<std::monostate, long double, std::string>;
+
+inline bool IsPresent(const StepLabel& label) { return label.index() != 0; }
+std::string ToString(const StepLabel& label);
+
+// Whether the array is named after `dim`, and has one label for each of its steps. netCDF's rows
+// of characters count as one label each.
+bool IsCoordinate(const ArraySpec& spec, const std::string& dim);
+
+// `cells` are some steps of the coordinate.
+std::vector<StepLabel> ParseLabels(const ArrayInfo& coordinate, std::span<const std::byte> cells);
+
+// All of its labels, with those of the transaction's appends.
+Result<std::vector<StepLabel>> ReadLabels(const Cluster& cluster, const ArrayInfo& coordinate,
+                                          const Transaction& transaction);
+
+// Refuses a plain write that would give a withdrawn step's cells another label. If one changes any
+// other label, gives the transaction with an edit that tells the log so. Only a write to a label
+// costs a round trip.
+Task<Result<std::optional<Transaction>>> NoteRelabelling(Client& client, NamedLabels& named,
+                                                         const Transaction& transaction);
+
+// What that check says.
+Status RelabelsWithdrawnStep(const ArraySpec& coordinate, const StepLabel& old);
+
+}  // namespace upwell

@@ -1,0 +1,68 @@
+#include "cli/moment_option.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/time/civil_time.h>
+
+#include "base/status.h"
+#include "host/services/open_archive.h"
+
+namespace upwell {
+namespace {
+
+constexpr absl::CivilSecond kUnixEpoch(1970);
+
+// A day or a minute includes all of its seconds.
+template <typename Unit>
+std::optional<std::int64_t> LastSecondOf(const std::string& text) {
+  Unit unit;
+  if (!absl::ParseCivilTime(text, &unit)) return std::nullopt;
+  // The parser would carry February 30 over into March.
+  if (absl::FormatCivilTime(unit) != text) return std::nullopt;
+  return absl::CivilSecond(unit + 1) - kUnixEpoch - 1;
+}
+
+Result<BackupMoment> ChooseMoment(const std::vector<BackupMoment>& moments, std::string at) {
+  std::uint64_t version = 0;
+  const bool is_version = absl::SimpleAtoi(at, &version);
+  if (at.ends_with('Z')) at.pop_back();
+  std::ranges::replace(at, ' ', 'T');
+  auto by_unix_s = LastSecondOf<absl::CivilSecond>(at);
+  if (!by_unix_s) by_unix_s = LastSecondOf<absl::CivilMinute>(at);
+  if (!by_unix_s) by_unix_s = LastSecondOf<absl::CivilDay>(at);
+  if (!is_version && !by_unix_s) {
+    return Error(Code::kInvalidArgument,
+                 "{:?} is not a moment; give a version, or a time in UTC such as 2027-01-05T06:00",
+                 at);
+  }
+  for (const BackupMoment& moment : moments) {
+    if (is_version ? Raw(moment.version) == version
+                   : moment.made_unix_s != 0 && moment.made_unix_s <= by_unix_s) {
+      return moment;
+    }
+  }
+  return Error(Code::kNotFound, "it keeps no moment {} {}; `upwell backup --list` shows them",
+               is_version ? "of version" : "made by", at);
+}
+
+}  // namespace
+
+Task<Result<OpenedMoment>> OpenMoment(HostRuntime& runtime, const Arguments& arguments,
+                                      std::string key) {
+  UPWELL_CO_LET(archive, OpenArchive(runtime, arguments.at(key)));
+  UPWELL_CO_LET(moments, co_await ListMoments(*archive));
+  UPWELL_CO_LET(moment, arguments.contains("at") ? ChooseMoment(moments, arguments.at("at"))
+                                                 : Result<BackupMoment>(moments.front()));
+  co_return OpenedMoment{moment, AsOf(std::move(archive), moment.taken_at)};
+}
+
+std::string TimeOf(const BackupMoment& moment) {
+  if (moment.made_unix_s == 0) return "";
+  return absl::FormatCivilTime(kUnixEpoch + moment.made_unix_s) + "Z";
+}
+
+std::string ToString(const BackupMoment& moment) {
+  return fmt::format("version {}{}{}", Raw(moment.version),
+                     moment.made_unix_s == 0 ? "" : ", backed up at ", TimeOf(moment));
+}
+
+}  // namespace upwell

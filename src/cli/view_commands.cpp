@@ -1,0 +1,158 @@
+// view, and `--archive` on the commands that only look.
+#include <netinet/in.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include <csignal>
+#include <future>
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/moment_option.h"
+#include "cli/target.h"
+#include "host/credentials.h"
+#include "host/paths.h"
+#include "host/services/source_places.h"
+#include "node/archive/markers.h"
+#include "recovery/archive_view.h"
+#include "recovery/backup.h"
+#include "report/json.h"
+#include "tiers/source/manifests.h"
+
+namespace upwell {
+namespace {
+
+// A running cluster changes its markers every few seconds. The rest allows for clocks that differ.
+constexpr auto kSurelyStoppedAfter = 5min;
+
+struct View {
+  std::string addresses;
+  std::string token;
+  BackupMoment moment;
+};
+
+// The socket keeps the port from others, until a node listens on it too.
+Result<std::pair<Fd, std::string>> HoldLoopbackPort() {
+  sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof address;
+  const int on = 1;
+  Fd holder(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (setsockopt(holder.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) != 0 ||
+      bind(holder.get(), reinterpret_cast<const sockaddr*>(&address), size) != 0 ||
+      getsockname(holder.get(), reinterpret_cast<sockaddr*>(&address), &size) != 0) {
+    return SystemError(Code::kUnavailable, "find a free port");
+  }
+  return std::pair(std::move(holder), fmt::format("127.0.0.1:{}", ntohs(address.sin_port)));
+}
+
+// Spares a directory the wait for a pulse.
+bool IsLongStopped(const std::filesystem::path& archive) {
+  std::error_code error;
+  const auto changed = std::filesystem::last_write_time(archive / kMarkerFolder, error);
+  return !error && changed < std::filesystem::file_time_type::clock::now() - kSurelyStoppedAfter;
+}
+
+// The view runs as its only reader, so it may open whatever that user can.
+std::vector<std::string> PlacesOfSources(const Catalog& catalog) {
+  std::set<std::string> places{"/"};
+  for (const auto& [id, array] : AttachedIn(catalog)) {
+    const std::string& path = array->source->path();
+    if (path.starts_with("s3://")) places.insert(path.substr(0, path.find('/', sizeof "s3:/")));
+  }
+  return {places.begin(), places.end()};
+}
+
+Task<Status> ServeView(HostRuntime& runtime, const Arguments& arguments,
+                       std::function<void(View)> on_open) {
+  UPWELL_CO_LET(opened, co_await OpenMoment(runtime, arguments, "archive"));
+  UPWELL_CO_LET(point, co_await ReadBackup(*opened.archive));
+  if (!arguments.contains("again") && !IsLongStopped(arguments.at("archive"))) {
+    UPWELL_CO_LET(live, co_await IsInUse(*opened.archive, point.found.cluster_id()));
+    if (live) {
+      co_return Error(Code::kPermissionDenied,
+                      "a cluster is running on it; connect to that, stop it, or open a backup");
+    }
+  }
+  UPWELL_CO_LET(sources, OpenSources(runtime, PlacesOfSources(*point.catalog)));
+  UPWELL_CO_LET(first, HoldLoopbackPort());
+  UPWELL_CO_LET(second, HoldLoopbackPort());
+  const ViewOptions options{{first.second, second.second},
+                            fmt::format("{:016x}{:016x}", runtime.Random(), runtime.Random())};
+  View view{first.second + "," + second.second, options.token, opened.moment};
+  on_open(std::move(view));
+  co_return co_await ServeArchive(runtime, *opened.archive, *sources, std::move(point), options);
+}
+
+// Serves on a thread of its own, for as long as `use` takes.
+Status WithView(Arguments arguments, const std::function<Status(const View&)>& use) {
+  UPWELL_LET(path, ExpandPath(arguments.at("archive")));
+  arguments["archive"] = path;
+  UPWELL_LET(runtime, HostRuntime::Create({.same_user = true}));
+  std::signal(SIGPIPE, SIG_IGN);
+  spdlog::set_level(spdlog::level::off);
+  std::promise<Result<View>> opened;
+  const std::jthread server([&](const std::stop_token& stop) {
+    bool is_open = false;
+    const auto on_open = [&](View view) {
+      is_open = true;
+      opened.set_value(std::move(view));
+    };
+    const auto failure = runtime->Run(ServeView(*runtime, arguments, on_open),
+                                      [&stop] { return stop.stop_requested(); });
+    if (failure && is_open) fmt::print(stderr, "upwell: {}: {}\n", path, failure->message());
+    if (failure && !is_open) opened.set_value(*failure);
+  });
+  UPWELL_LET(view, Blame(path, opened.get_future().get()));
+  return use(view);
+}
+
+// A failure is also an answer, so that the caller can tell its kind.
+Status RunView(const Arguments& arguments) {
+  const Status status = WithView(arguments, [](const View& view) {
+    fmt::print("{}\n", Dump({{"addresses", view.addresses},
+                             {"token", view.token},
+                             {"version", Raw(view.moment.version)},
+                             {"made", TimeOf(view.moment)}}));
+    std::fflush(stdout);
+    while (std::getchar() != EOF) {
+    }
+    return Status();
+  });
+  if (!status.ok())
+    fmt::print("{}\n",
+               Dump({{"code", static_cast<int>(status.code())}, {"error", status.message()}}));
+  return {};
+}
+
+}  // namespace
+
+Command WithArchiveOption(Command command) {
+  command.options.push_back({"--archive", "Look at a backup or a stopped cluster's archive"});
+  command.options.push_back(MomentOption());
+  command.run = [run = std::move(command.run)](Arguments arguments) -> Status {
+    if (arguments.contains(arguments.contains("archive") ? "cluster" : "at"))
+      return {Code::kInvalidArgument, "give either --cluster, or --archive and perhaps --at"};
+    if (!arguments.contains("archive")) return run(arguments);
+    return WithView(arguments, [&](const View& view) {
+      fmt::print(stderr, "As of {}.\n", ToString(view.moment));
+      arguments["cluster"] = view.addresses;
+      arguments["credentials"] = kNoCredentials;
+      arguments["view_token"] = view.token;
+      return run(arguments);
+    });
+  };
+  return command;
+}
+
+std::vector<Command> ViewCommands() {
+  return {{"view",
+           "Serve an archive to Python's open_archive, which runs this, until its input ends",
+           "upwell view /shared/upwell",
+           {{"ARCHIVE", "A backup, or a stopped cluster's archive", Option::kRequired},
+            MomentOption(),
+            {"--again", "This moment was opened before, so do not watch for a running cluster",
+             Option::kFlag}},
+           RunView}};
+}
+
+}  // namespace upwell

@@ -1,0 +1,45 @@
+#include "client/write/member_calls.h"
+
+#include "base/sabotage.h"
+#include "wire/room_methods.h"
+
+namespace upwell {
+namespace {
+
+constexpr Duration kReportPeriod = 400ms;
+// The first answer comes soon, to show that the node is within reach.
+constexpr Duration kFirstGrantWait = 250ms;
+constexpr int kGrantAnswersPerTimeout = 4;
+
+}  // namespace
+
+Task<> ReportSilence(Client& client, const ClusterMap::Node& node, Duration hold) {
+  for (co_await Sleep(hold + kReportPeriod);; co_await Sleep(kReportPeriod))
+    client.ReportSilent(node);
+}
+
+bool StillRuns(const ClusterMap& map, const ClusterMap::Node& node) {
+  const ClusterMap::Node* now = map.Find(NodeId{node.id()});
+  return now != nullptr && now->member() == node.member() &&
+         (IsRunning(*now) || Sabotaged("wait-for-expelled"));
+}
+
+Task<Result<bool>> AwaitGrant(Client& client, const ClusterMap::Node& node,
+                              const pb::StageRequest& message, std::int64_t bytes, Retry& retry) {
+  pb::GrantRequest request;
+  request.set_message(NameOfMessage(message));
+  request.set_bytes(bytes);
+  for (Duration wait = kFirstGrantWait;; wait = kLongestGrantWait) {
+    wait = std::min(wait, client.options().timeout / kGrantAnswersPerTimeout);
+    request.set_wait_ms(std::chrono::ceil<std::chrono::milliseconds>(wait).count());
+    Scope reporting;
+    reporting.Spawn(ReportSilence(client, node, wait));
+    const auto reply = co_await client.caller().Call<GrantMethod>(node.address(), request, kNever);
+    if (reply.code() == Code::kInvalidArgument) co_return false;
+    UPWELL_CO_TRY(reply);
+    if (!reply->message.queued()) co_return true;
+    retry.NoteProgress();
+  }
+}
+
+}  // namespace upwell

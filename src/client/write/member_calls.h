@@ -1,0 +1,41 @@
+// A writer's calls to one member. They wait for as long as the map lists it, however late it is.
+#pragma once
+
+#include "client/cluster/calls.h"
+
+namespace upwell {
+
+// Tells the cluster, again and again, if the node has not answered within `hold` and a little more.
+// Cancel it when the answer comes.
+Task<> ReportSilence(Client& client, const ClusterMap::Node& node, Duration hold);
+
+// Awaits a `call` to `node`, which may take `hold` to answer. Gives nothing once `retry` has
+// expired, or `wanted(map)` is false.
+template <typename T, typename Wanted>
+Task<std::optional<T>> AwaitWhile(Client& client, const ClusterMap::Node& node, Task<T> call,
+                                  const Retry& retry, Duration hold, Wanted wanted) {
+  const auto unwanted = [&]() -> Task<bool> {
+    Scope reporting;
+    reporting.Spawn(ReportSilence(client, node, hold));
+    for (auto map = client.view().map(); wanted(*map); map = client.view().map())
+      co_await client.AwaitNewerMap(map->version());
+    co_return true;
+  };
+  co_return co_await Unless(std::move(call), retry, kMapPollPeriod, unwanted);
+}
+
+// Whether that run of the node is still a member.
+bool StillRuns(const ClusterMap& map, const ClusterMap::Node& node);
+
+// Whether a write of this size is let in by grants. A smaller one is on its way in the time that it
+// would take to ask.
+inline bool NeedsGrants(const Client& client, std::int64_t bytes) {
+  return bytes > client.options().large_call_bytes() / 2;
+}
+
+// Waits until the node asks for a `message` of `bytes`. To be queued is progress. Gives false if
+// the node is of 0.3.0, and so grants nothing.
+Task<Result<bool>> AwaitGrant(Client& client, const ClusterMap::Node& node,
+                              const pb::StageRequest& message, std::int64_t bytes, Retry& retry);
+
+}  // namespace upwell

@@ -1,0 +1,31 @@
+// Copies a write's cells into messages, and compresses each piece once for both of its copies.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "client/write/change.h"
+
+namespace upwell {
+
+// Its arguments must outlive it.
+class Packer {
+ public:
+  Packer(Client& client, const PlannedChange& change) : client_(client), change_(change) {}
+
+  // The cells of these pieces, for one message. Says in `request` which are compressed.
+  Task<std::vector<Bytes>> Pack(std::span<const PieceRef> pieces, pb::StageRequest& request);
+
+ private:
+  using Key = std::pair<std::uint32_t, std::int64_t>;  // A piece's box and ordinal.
+
+  void Fill(std::span<const PieceRef> pieces, std::span<Bytes> packed) const;
+
+  Client& client_;
+  const PlannedChange& change_;
+  // Pieces that wait for their second message. Empty while another thread packs them.
+  absl::flat_hash_map<Key, Bytes> kept_;
+  std::int64_t kept_bytes_ = 0;
+  Signal filled_;
+};
+
+}  // namespace upwell

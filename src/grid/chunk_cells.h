@@ -1,0 +1,71 @@
+// The cells of a box, such as a chunk, held without their land where that saves room.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "grid/layout.h"
+
+namespace upwell {
+
+// Land is any one value that fills long runs of cells, compared bit for bit. The masked form is
+// that value, a bit for each cell in words of 64, and then the cells whose bits are set. Answers to
+// reads carry the same form.
+//
+// Immutable, so copies share their storage and any thread may use them. In every call, `whole` is
+// the box that it holds, and `part` is a part of that which is not empty.
+class ChunkCells {
+ public:
+  // Every cell is fill.
+  ChunkCells() = default;
+  // NOLINTNEXTLINE(google-explicit-constructor): plain cells are one of its forms.
+  ChunkCells(Bytes plain) : bytes_(std::move(plain)) {}
+
+  // Looks at a few cells only. If not, `WithoutLand` would change nothing.
+  bool MayHaveLand(std::int64_t cell_bytes) const;
+  // Stays as it is unless the mask saves room, and is smooth enough to be read quickly.
+  ChunkCells WithoutLand(std::int64_t cell_bytes) const;
+  // Checks bytes from elsewhere. Gives nothing unless they are the masked form of so many cells.
+  static std::optional<ChunkCells> FromMasked(Bytes masked, std::int64_t cell_count,
+                                              std::int64_t cell_bytes);
+
+  // The memory that it takes.
+  std::size_t size() const;
+  bool empty() const { return bytes_.empty(); }
+  bool is_masked() const { return index_ != nullptr; }
+  bool is_plain() const { return !empty() && !is_masked(); }
+  // In whichever form it has.
+  const Bytes& bytes() const { return bytes_; }
+
+  // Every cell, in a new buffer if it is masked. Empty if every cell is fill.
+  Bytes Plain() const;
+  // As `CopyCells` does.
+  void CopyTo(const Layout& layout, const Box& part, const Box& whole, const Box& to_box,
+              std::byte* to) const;
+  // As `GatherCells` does for points.
+  void Gather(const Layout& layout, std::span<const std::int64_t> points,
+              std::span<const std::int64_t> offsets, std::byte* to) const;
+
+  // The size of the part's masked form. Zero if that would save little, or be slow to make.
+  std::int64_t MaskedBytes(const Layout& layout, const Box& part, const Box& whole) const;
+  // Requires room of just that size.
+  void CutMasked(const Layout& layout, const Box& part, const Box& whole,
+                 std::span<std::byte> out) const;
+
+ private:
+  struct Index {
+    std::int64_t cell_count = 0;
+    std::int64_t cell_bytes = 0;
+    std::vector<std::uint32_t> kept_before;  // Each word of the mask, and the end.
+  };
+  class View;
+
+  Bytes bytes_;
+  std::shared_ptr<const Index> index_;  // Null unless it is masked.
+};
+
+}  // namespace upwell

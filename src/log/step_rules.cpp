@@ -1,0 +1,231 @@
+#include "log/step_rules.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
+#include <algorithm>
+
+#include "base/limits.h"
+#include "base/status.h"
+#include "log/catalog_rules.h"
+
+namespace upwell {
+namespace {
+
+// Scattered writes must not grow the catalog.
+constexpr std::size_t kMaxRunsOfWrites = 16;
+
+bool KeepsMarks(const LogState& state) { return state.level >= Level::kRelease04; }
+
+std::int64_t StepCount(const ArrayEntry& array) {
+  return array.spec.shape[array.layout->order_dim];
+}
+
+// An append or a read that was planned before must be refused, as after a resize.
+void NoteRestart(const LogState& state, ArrayEntry& array) {
+  array.shape_version = state.version;
+  if (KeepsMarks(state)) ++array.steps.restarts;
+}
+
+// The steps are withdrawn no longer. Withdrawn ones before them stay so.
+void Reinstate(const LogState& state, ArrayEntry& array, std::int64_t start, std::int64_t stop) {
+  StepMarks& marks = array.steps;
+  if (start >= stop || state.level < Level::kRelease03) return;
+  const bool reaches_last_run = array.withdrawn_from && *array.withdrawn_from < stop;
+  if (!reaches_last_run && !marks.passed_over.Touches({start, stop})) return;
+  if (reaches_last_run) {
+    if (KeepsMarks(state)) marks.passed_over.Add(*array.withdrawn_from, start);
+    array.withdrawn_from = stop < StepCount(array) ? std::optional(stop) : std::nullopt;
+  }
+  marks.passed_over.Remove(start, stop);
+  marks.rewritten.Remove(start, stop);
+  NoteRestart(state, array);
+}
+
+// A mask's rows are published too, so only time counts of the dimensions that do not order it.
+bool SharesRunningSteps(const Catalog& catalog, const std::string& group, const ArraySpec& spec) {
+  for (std::size_t axis = 0; axis < spec.dims.size(); ++axis) {
+    const std::string& dim = spec.dims[axis];
+    if ((dim == spec.order || absl::StrContains(absl::AsciiStrToLower(dim), "time")) &&
+        catalog.IsRunning(group, dim, spec.shape[axis])) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// The withdrawn steps that nothing has been written to since.
+RangeSet StaleSteps(const ArrayEntry& array) {
+  RangeSet stale = WithdrawnSteps(array);
+  for (const auto& [start, stop] : array.steps.rewritten.runs()) stale.Remove(start, stop);
+  return stale;
+}
+
+void NoteWrite(ArrayEntry& array, const Range& steps) {
+  StepMarks& marks = array.steps;
+  marks.unwritten.Remove(steps.start, steps.stop);
+  marks.unwritten.KeepLongestRuns(kMaxRunsOfWrites);
+  const RangeSet withdrawn = WithdrawnSteps(array);
+  for (const auto& [start, stop] : withdrawn.runs())
+    marks.rewritten.Add(std::max(start, steps.start), std::min(stop, steps.stop));
+  marks.rewritten.KeepLongestRuns(kMaxRunsOfWrites);
+}
+
+// Most writes tell nothing new, and must not cost a copy of the entry.
+bool IsNews(const ArrayEntry& array, const Range& steps) {
+  const StepMarks& marks = array.steps;
+  const Range all{steps.start, steps.stop};
+  const bool withdrawn =
+      array.withdrawn_from.value_or(kMaxExtent) < all.stop || marks.passed_over.Touches(all);
+  return marks.unwritten.Touches(all) ||
+         (withdrawn && !marks.rewritten.Covers(all.start, all.stop));
+}
+
+template <typename Change>
+void Restate(LogState& state, const ArrayEntry& old, Change change) {
+  auto array = std::make_shared<ArrayEntry>(old);
+  change(*array);
+  Catalog catalog = *state.catalog;
+  catalog.Put(std::move(array));
+  state.catalog = std::make_shared<const Catalog>(std::move(catalog));
+}
+
+void PublishWritten(const LogState& state, ArrayEntry& array, const pb::Edit::Steps& steps) {
+  RangeSet written;
+  written.Add(steps.start(), steps.stop());
+  for (const RangeSet& others : {array.steps.unwritten, array.dropped, StaleSteps(array)}) {
+    for (const auto& [start, stop] : others.runs()) written.Remove(start, stop);
+  }
+  for (const auto& [start, stop] : written.runs()) PublishSteps(state, array, start, stop);
+}
+
+}  // namespace
+
+RangeSet WithdrawnSteps(const ArrayEntry& array) {
+  RangeSet withdrawn = array.steps.passed_over;
+  if (array.withdrawn_from) withdrawn.Add(*array.withdrawn_from, StepCount(array));
+  return withdrawn;
+}
+
+std::int64_t ExpiredSteps(const ArrayEntry& array) {
+  const auto& dropped = array.dropped.runs();
+  if (array.retained_steps == 0 || !dropped.contains(0)) return 0;
+  return dropped.at(0) <= StepCount(array) - array.retained_steps ? dropped.at(0) : 0;
+}
+
+void NoteGrowth(const LogState& state, ArrayEntry& array, std::int64_t old_length) {
+  if (!KeepsMarks(state) || array.source) return;
+  array.steps.unwritten.Add(old_length, StepCount(array));
+}
+
+void PublishSteps(const LogState& state, ArrayEntry& array, std::int64_t start, std::int64_t stop) {
+  Reinstate(state, array, start, stop);
+  array.published.Add(start, stop);
+  array.steps.unwritten.Remove(start, stop);
+  array.steps.unwritten.KeepLongestRuns(kMaxRunsOfWrites);
+}
+
+void WithdrawSteps(const LogState& state, ArrayEntry& array, std::int64_t from) {
+  array.published.Remove(from, kMaxExtent);
+  array.steps.rewritten.Remove(from, kMaxExtent);
+  if (state.level < Level::kRelease03 || from >= array.withdrawn_from.value_or(StepCount(array)))
+    return;
+  array.steps.passed_over.Remove(from, kMaxExtent);
+  array.withdrawn_from = from;
+  NoteRestart(state, array);
+}
+
+Status TakeSteps(const LogState& state, ArrayEntry& array, const pb::Edit::Take& take) {
+  const Range steps{take.start(), take.stop()};
+  if (steps.start < 0 || steps.start > steps.stop || steps.stop > StepCount(array)) {
+    return Error(Code::kOutOfRange, "array '{}' has no steps {}:{}", array.spec.name, steps.start,
+                 steps.stop);
+  }
+  // Another part of the same commit may have published them, and that is no harm.
+  const auto before = state.catalog->Find(array.id());
+  if (before && before->published.Touches(steps) && array.published.Touches(steps)) {
+    return Error(Code::kInvalidArgument,
+                 "'{}' has published the step since this append was planned, so nothing was "
+                 "appended; to write a step again, unpublish it first",
+                 array.spec.name);
+  }
+  Reinstate(state, array, steps.start, steps.stop);
+  // Its readers must look at the labels again, though it may have withdrawn nothing itself.
+  if (take.relabels() && IsVariableOfGroup(array)) NoteRestart(state, array);
+  if (take.emptied()) array.steps.unwritten.Add(steps.start, steps.stop);
+  array.steps.unwritten.KeepLongestRuns(kMaxRunsOfWrites);
+  return {};
+}
+
+bool JoinsLate(const LogState& state, const ArrayEntry& array, const std::string& moved_from) {
+  if (!KeepsMarks(state) || !IsVariableOfGroup(array)) return false;
+  const Catalog& before = *state.catalog;
+  // A variable that is replaced, or renamed within its group, stays what it was.
+  if (const ArrayId* replaced = before.names.Get(array.spec.name);
+      replaced != nullptr && !before.groups.contains(moved_from)) {
+    return before.Find(*replaced)->steps.late;
+  }
+  if (!moved_from.empty() && ParentOf(moved_from) == ParentOf(array.spec.name) &&
+      !before.groups.contains(moved_from)) {
+    return array.steps.late;
+  }
+  const bool with_group = before.groups.contains(moved_from);
+  const auto old = before.Find(array.id());
+  // The groups that it has moved with are not joined.
+  std::string group = ParentOf(array.spec.name);
+  if (with_group && old) {
+    const std::size_t below = old->spec.name.size() - moved_from.size();
+    group = ParentOf(array.spec.name.substr(0, array.spec.name.size() - below));
+  }
+  for (; !group.empty(); group = ParentOf(group)) {
+    if (SharesRunningSteps(before, group, array.spec)) return true;
+  }
+  return with_group && array.steps.late;
+}
+
+std::vector<pb::Edit::Resize> GrowthOfLateArrays(const LogState& state, const Catalog& catalog,
+                                                 const std::set<ArrayId>& edited) {
+  std::vector<pb::Edit::Resize> growth;
+  std::set<std::pair<std::string, std::string>> seen;
+  for (const ArrayId id : edited) {
+    const auto array = catalog.Find(id);
+    const auto before = state.catalog->Find(id);
+    if (!KeepsMarks(state) || !array || !before || !IsVariableOfGroup(*array) ||
+        array->steps.late || StepCount(*array) == StepCount(*before) ||
+        !catalog.DisagreesWithGroup(array->spec) ||
+        !seen.emplace(ParentOf(array->spec.name), array->spec.order).second) {
+      continue;
+    }
+    catalog.ForEachBelow(ParentOf(array->spec.name), nullptr, 1, [&](const NamedEntry& entry) {
+      if (!entry.array || !entry.array->steps.late) return true;
+      const ArraySpec& spec = entry.array->spec;
+      const auto axis = std::ranges::find(spec.dims, array->spec.order) - spec.dims.begin();
+      if (axis == std::ssize(spec.dims) || spec.shape[axis] != StepCount(*before)) return true;
+      pb::Edit::Resize& resize = growth.emplace_back();
+      resize.set_array(Raw(entry.array->id()));
+      resize.mutable_shape()->Resize(entry.array->layout->rank, -1);
+      resize.set_shape(static_cast<int>(axis), StepCount(*array));
+      return true;
+    });
+  }
+  return growth;
+}
+
+void NoteWrittenSteps(LogState& state, const pb::Change& change, const CommittedWrite& write) {
+  if (!KeepsMarks(state) || change.only_empties()) return;
+  for (const CommittedWrite::Part& part : write.parts) {
+    const auto array = state.catalog->Find(part.array->id());
+    const Range& steps = part.box[part.array->layout->order_dim];
+    if (!array || part.box.cell_count() == 0 || !IsNews(*array, steps)) continue;
+    Restate(state, *array, [&](ArrayEntry& entry) { NoteWrite(entry, steps); });
+  }
+  for (const pb::Edit& edit : change.edits()) {
+    if (!edit.publish().if_written()) continue;
+    const auto array = state.catalog->Find(ArrayId{edit.publish().array()});
+    if (!array) continue;
+    Restate(state, *array,
+            [&](ArrayEntry& entry) { PublishWritten(state, entry, edit.publish()); });
+  }
+}
+
+}  // namespace upwell

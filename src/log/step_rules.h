@@ -1,0 +1,33 @@
+// What each edit and each write does to the state of an array's steps. docs/cycles.md has the
+// table.
+#pragma once
+
+#include <set>
+
+#include "log/commit_rules.h"
+#include "log/state.h"
+
+namespace upwell {
+
+RangeSet WithdrawnSteps(const ArrayEntry& array);
+// The leading steps that the array's window has dropped. A model may restart from among them.
+std::int64_t ExpiredSteps(const ArrayEntry& array);
+
+// Each of these is part of the edit that `state` is applying.
+void NoteGrowth(const LogState& state, ArrayEntry& array, std::int64_t old_length);
+void PublishSteps(const LogState& state, ArrayEntry& array, std::int64_t start, std::int64_t stop);
+void WithdrawSteps(const LogState& state, ArrayEntry& array, std::int64_t from);
+Status TakeSteps(const LogState& state, ArrayEntry& array, const pb::Edit::Take& take);
+
+// Whether an array is late if the edit that `state` is applying gives it its name. It has been
+// created, or with `moved_from` renamed, alone or with that group.
+bool JoinsLate(const LogState& state, const ArrayEntry& array, const std::string& moved_from = "");
+
+// The edits by which late arrays keep up with the `edited` ones of their groups.
+std::vector<pb::Edit::Resize> GrowthOfLateArrays(const LogState& state, const Catalog& catalog,
+                                                 const std::set<ArrayId>& edited);
+
+// Call once the change has been accepted, and its edits installed.
+void NoteWrittenSteps(LogState& state, const pb::Change& change, const CommittedWrite& write);
+
+}  // namespace upwell

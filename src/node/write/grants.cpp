@@ -1,0 +1,106 @@
+#include "node/write/grants.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+
+namespace upwell {
+namespace {
+
+// Two of the largest usual messages, so that one arrives while the next sender gets ready.
+constexpr std::int64_t kLeastCreditBytes = 4 * kMiB;
+constexpr std::int64_t kMostCreditBytes = 64 * kMiB;
+// The credit grows while messages take no longer than this beyond the round trip.
+constexpr Duration kToleratedQueue = 20ms;
+// A grant lapses once others have delivered the whole credit this often, or else after this time.
+// The time also ends a burst, and the next may come from elsewhere.
+constexpr std::int64_t kOvertakingCredits = 2;
+constexpr Duration kGrantLife = 1s;
+// Past this many, senders go without a grant.
+constexpr std::size_t kMaxTurns = 65'536;
+
+}  // namespace
+
+Grants::Grants(Counters& counters)
+    : lapsed_grants_(counters["lapsed_grants"]), credit_(kLeastCreditBytes) {}
+
+Answered<GrantMethod> Grants::Ask(const pb::GrantRequest& request) {
+  const std::uint64_t message = request.message();
+  Answer<pb::GrantResponse> answer;
+  if (!turns_.contains(message)) {
+    if (turns_.size() >= kMaxTurns) co_return answer;
+    if (turns_.empty() && Now() - last_arrival_ > kGrantLife) {
+      credit_.SetCapacity(kLeastCreditBytes);
+      least_round_trip_ = Duration::max();
+    }
+    Turn& added = *(turns_[message] = std::make_shared<Turn>());
+    added.bytes = std::clamp<std::int64_t>(request.bytes(), 1, credit_.capacity() / 2);
+    added.queueing.Spawn(Queue(message, added));
+  }
+  const std::shared_ptr<Turn> turn = turns_.at(message);
+  absl::Cleanup abandoned = [&] {
+    if (turn->granted_at == kNever && !FindGranted(message)) turns_.erase(message);
+  };
+  const Duration wait = std::min<Duration>(request.wait_ms() * 1ms, kLongestGrantWait);
+  if (turn->granted_at == kNever) co_await turn->granted.Wait(Now() + wait);
+  std::move(abandoned).Cancel();
+  answer.message.set_queued(turn->granted_at == kNever);
+  co_return answer;
+}
+
+Task<> Grants::Queue(std::uint64_t message, Turn& turn) {
+  Semaphore::Permit credit = co_await credit_.Acquire(turn.bytes);
+  // It may have been abandoned, while a repeat of its request still waits.
+  if (const auto listed = turns_.find(message);
+      listed == turns_.end() || listed->second.get() != &turn) {
+    co_return;
+  }
+  turn.granted_at = Now();
+  turn.lapses_at = Now() + kGrantLife;
+  turn.overtaken_at_bytes = arrived_bytes_ + kOvertakingCredits * credit_.capacity();
+  turn.granted.NotifyAll();
+  holding_.Spawn(Hold(message, std::move(credit)));
+}
+
+Task<> Grants::Hold(std::uint64_t message, Semaphore::Permit credit) {
+  const Turn& turn = *turns_.at(message);
+  while (!turn.arrived && Now() < turn.lapses_at && arrived_bytes_ < turn.overtaken_at_bytes)
+    co_await changed_.Wait(turn.lapses_at);
+  lapsed_grants_ += turn.arrived ? 0 : 1;
+  turns_.erase(message);
+  credit = {};
+}
+
+std::shared_ptr<Grants::Turn> Grants::FindGranted(std::uint64_t message) const {
+  const auto found = turns_.find(message);
+  return found != turns_.end() && found->second->granted_at != kNever ? found->second : nullptr;
+}
+
+Task<Semaphore::Permit> Grants::Admit(std::uint64_t message, Task<Semaphore::Permit> memory) {
+  const std::shared_ptr<Turn> turn = FindGranted(message);
+  if (!turn) co_return co_await memory;
+  least_round_trip_ = std::min(least_round_trip_, Now() - turn->granted_at);
+  const MonotonicTime lapses_at = std::exchange(turn->lapses_at, kNever);
+  const MonotonicTime began = Now();
+  const absl::Cleanup admitted = [&, &clock = Scheduler::Current()] {
+    if (lapses_at != kNever) turn->lapses_at = lapses_at + (clock.Now() - began);
+    changed_.NotifyAll();
+  };
+  co_return co_await memory;
+}
+
+void Grants::NoteArrived(std::uint64_t message) {
+  const std::shared_ptr<Turn> turn = FindGranted(message);
+  if (!turn || std::exchange(turn->arrived, true)) return;
+  arrived_bytes_ += turn->bytes;
+  last_arrival_ = Now();
+  changed_.NotifyAll();
+  const bool queued = Now() - turn->granted_at - kToleratedQueue > least_round_trip_;
+  const std::int64_t step = queued ? -turn->bytes : credit_.contended() ? turn->bytes : 0;
+  credit_.SetCapacity(
+      std::clamp(credit_.capacity() + step / 2, kLeastCreditBytes, kMostCreditBytes));
+}
+
+}  // namespace upwell

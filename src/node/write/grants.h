@@ -1,0 +1,56 @@
+// Tells the senders of large writes when to send, so that their cells wait with them and not in the
+// queues of this node's link, where reads and heartbeats would wait too.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/counters.h"
+#include "base/scope.h"
+#include "base/semaphore.h"
+#include "rpc/reply.h"
+#include "wire/room_methods.h"
+
+namespace upwell {
+
+// A few senders at a time have credit, in a fair order. There is as much of it as the link carries
+// in a round trip and a short queue. A sender that is slow loses its credit and nothing else: its
+// message is taken whenever it comes, as is one that never had a grant. So no promise rests on
+// this. See journal/write-grants.md.
+class Grants {
+ public:
+  explicit Grants(Counters& counters);
+
+  Answered<GrantMethod> Ask(const pb::GrantRequest& request);
+
+  // The head of that message has come. Its sender is not to blame for the wait for `memory`.
+  Task<Semaphore::Permit> Admit(std::uint64_t message, Task<Semaphore::Permit> memory);
+  // All of its cells have come.
+  void NoteArrived(std::uint64_t message);
+
+ private:
+  struct Turn {
+    std::int64_t bytes = 0;
+    MonotonicTime granted_at = kNever;
+    MonotonicTime lapses_at = kNever;
+    std::int64_t overtaken_at_bytes = 0;  // Of `arrived_bytes_`.
+    bool arrived = false;
+    Signal granted;
+    Scope queueing;
+  };
+
+  std::shared_ptr<Turn> FindGranted(std::uint64_t message) const;
+  Task<> Queue(std::uint64_t message, Turn& turn);
+  Task<> Hold(std::uint64_t message, Semaphore::Permit credit);
+
+  std::int64_t& lapsed_grants_;
+  Semaphore credit_;
+  std::int64_t arrived_bytes_ = 0;
+  MonotonicTime last_arrival_ = Now();
+  Duration least_round_trip_ = Duration::max();  // From a grant to its message's head.
+  Signal changed_;
+  std::map<std::uint64_t, std::shared_ptr<Turn>> turns_;  // By message.
+  Scope holding_;
+};
+
+}  // namespace upwell

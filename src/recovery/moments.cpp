@@ -1,0 +1,132 @@
+#include "recovery/moments.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <map>
+
+#include "base/status.h"
+#include "node/archive/archive_names.h"
+#include "node/archive/recovery_points.h"
+
+namespace upwell {
+namespace {
+
+// A stamp is an empty object.
+std::string StampName(const BackupMoment& moment) {
+  return fmt::format("{}upwell-moment-{}-{}-{}", kBackupFolder, Raw(moment.taken_at),
+                     Raw(moment.version), moment.made_unix_s);
+}
+
+Task<Result<std::vector<BackupMoment>>> ListStamps(Archive& backup) {
+  UPWELL_CO_LET(entries, co_await backup.List(std::string(kBackupFolder)));
+  std::vector<BackupMoment> stamps;
+  for (const ObjectEntry& entry : entries) {
+    const std::vector<std::string> parts = absl::StrSplit(entry.name, '-');
+    std::uint64_t taken_at = 0;
+    std::uint64_t version = 0;
+    std::int64_t made_unix_s = 0;
+    if (parts.size() != 5 || !absl::SimpleAtoi(parts[2], &taken_at) ||
+        !absl::SimpleAtoi(parts[3], &version) || !absl::SimpleAtoi(parts[4], &made_unix_s)) {
+      continue;
+    }
+    const BackupMoment moment{Version{taken_at}, Version{version}, made_unix_s};
+    if (StampName(moment) == entry.name) stamps.push_back(moment);
+  }
+  co_return stamps;
+}
+
+// Each point, newest first, with its stamp.
+using StampedPoints = std::map<Version, std::optional<BackupMoment>, std::greater<>>;
+
+Task<Result<StampedPoints>> ListStampedPoints(Archive& backup) {
+  UPWELL_CO_LET(entries, co_await backup.List(std::string(kRecoveryFolder)));
+  UPWELL_CO_LET(stamps, co_await ListStamps(backup));
+  StampedPoints points;
+  for (const ObjectEntry& entry : entries) {
+    if (const auto taken_at = ParseRecoveryPointName(entry.name)) points.try_emplace(*taken_at);
+  }
+  for (const BackupMoment& stamp : stamps) {
+    const auto point = points.find(stamp.taken_at);
+    if (point != points.end() && !point->second) point->second = stamp;
+  }
+  co_return points;
+}
+
+class EarlierArchive final : public Archive {
+ public:
+  EarlierArchive(std::shared_ptr<Archive> backup, Version taken_at)
+      : backup_(std::move(backup)), taken_at_(taken_at) {}
+
+  Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override {
+    return backup_->Get(std::move(name), offset, size);
+  }
+  Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override {
+    UPWELL_CO_LET(entries, co_await backup_->List(std::move(folder)));
+    std::erase_if(entries, [this](const ObjectEntry& entry) {
+      return ParseRecoveryPointName(entry.name).value_or(taken_at_) != taken_at_;
+    });
+    co_return entries;
+  }
+  Task<Status> Put(std::string name, std::vector<Bytes> /*parts*/) override { return Remove(name); }
+  Task<Status> Remove(std::string name) override {
+    co_return Error(Code::kIoError, "{} belongs to a moment, which cannot change", name);
+  }
+
+ private:
+  const std::shared_ptr<Archive> backup_;
+  const Version taken_at_;
+};
+
+}  // namespace
+
+Task<Result<std::vector<BackupMoment>>> ListMoments(Archive& backup) {
+  UPWELL_CO_LET(points, co_await ListStampedPoints(backup));
+  if (points.empty()) {
+    co_return Error(Code::kNotFound,
+                    "there is no finished backup there, nor an archive that was ever flushed; is "
+                    "it mounted?");
+  }
+  if (auto& [taken_at, newest] = *points.begin(); !newest) {
+    UPWELL_CO_LET(state, co_await ReadRecoveryPoint(backup, taken_at));
+    newest = BackupMoment{taken_at, state.version};
+  }
+  std::vector<BackupMoment> moments;
+  for (const auto& [taken_at, moment] : points) {
+    if (moment) moments.push_back(*moment);
+  }
+  co_return moments;
+}
+
+Task<Status> StampMoment(Archive& backup, BackupMoment moment) {
+  UPWELL_CO_LET(stamps, co_await ListStamps(backup));
+  if (std::ranges::count(stamps, moment.taken_at, &BackupMoment::taken_at) > 0) co_return Status();
+  co_return co_await backup.Put(StampName(moment), {});
+}
+
+Task<Result<std::vector<BackupMoment>>> ExpireMoments(Archive& backup, Version newest, int keep) {
+  UPWELL_CO_LET(points, co_await ListStampedPoints(backup));
+  std::vector<BackupMoment> kept;
+  for (const auto& [taken_at, moment] : points) {
+    if (taken_at >= newest) continue;
+    if (moment && std::ssize(kept) + 1 < keep) {
+      kept.push_back(*moment);
+    } else {
+      for (const std::string& copy : RecoveryPointCopies(taken_at))
+        UPWELL_CO_TRY(co_await backup.Remove(copy));
+    }
+  }
+  UPWELL_CO_LET(stamps, co_await ListStamps(backup));
+  for (const BackupMoment& stamp : stamps) {
+    if (stamp.taken_at < newest &&
+        std::ranges::count(kept, stamp.taken_at, &BackupMoment::taken_at) == 0)
+      UPWELL_CO_TRY(co_await backup.Remove(StampName(stamp)));
+  }
+  co_return kept;
+}
+
+std::unique_ptr<Archive> AsOf(std::shared_ptr<Archive> backup, Version taken_at) {
+  return std::make_unique<EarlierArchive>(std::move(backup), taken_at);
+}
+
+}  // namespace upwell

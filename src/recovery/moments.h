@@ -1,0 +1,35 @@
+// The moments that a backup keeps. Each is a recovery point, and they share the objects that did
+// not change between them.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "log/state.h"
+#include "runtime/archive.h"
+
+namespace upwell {
+
+inline constexpr std::string_view kBackupFolder = "backup/";
+
+struct BackupMoment {
+  Version taken_at{};            // Names its recovery point.
+  Version version{};             // It has all commits up to this one, and no later one.
+  std::int64_t made_unix_s = 0;  // When its backup began. Zero if that is not known.
+};
+
+// Newest first. The newest point is always one. An older point counts only if it has a stamp, since
+// a backup that lost its lock may store its point after the objects were deleted. Fails with
+// kNotFound if there is no point, and with kDataLoss if the newest is damaged and has no stamp.
+Task<Result<std::vector<BackupMoment>>> ListMoments(Archive& backup);
+
+// Call only while holding the backup's lock, and once the point is stored.
+Task<Status> StampMoment(Archive& backup, BackupMoment moment);
+
+// Removes the points before `newest` but for the last `keep - 1` moments, and gives those.
+Task<Result<std::vector<BackupMoment>>> ExpireMoments(Archive& backup, Version newest, int keep);
+
+// The backup as it was when that moment was its newest. It is only for reading.
+std::unique_ptr<Archive> AsOf(std::shared_ptr<Archive> backup, Version taken_at);
+
+}  // namespace upwell

@@ -1,0 +1,32 @@
+"""How the command is linked. The install stage asks the same of the wheel's."""
+
+import re
+import subprocess
+
+from harness import BINARY
+
+ALLOCATORS = {"malloc", "calloc", "realloc", "memalign", "posix_memalign", "aligned_alloc"}
+ALLOCATORS |= {"valloc", "pvalloc"}
+
+
+def symbols(file, which):
+    listed = subprocess.check_output(["nm", "-D", "-j", f"--{which}-only", file], text=True)
+    return {name.partition("@")[0] for name in listed.split()}
+
+
+def libraries(stem=""):
+    listed = subprocess.check_output(["ldd", BINARY], text=True)
+    return re.findall(rf"^\s*lib{stem}\S* => (\S+)", listed, re.MULTILINE)
+
+
+def test_all_cryptography_comes_from_one_shared_openssl():
+    assert len(libraries("crypto")) == len(libraries("ssl")) == 1
+    assert {"EVP_Digest", "SSL_new"} <= symbols(BINARY, "undefined")
+
+
+def test_jemalloc_has_every_allocator_whose_memory_it_is_given_to_free():
+    (jemalloc,) = libraries("jemalloc")
+    lacking = ALLOCATORS - symbols(jemalloc, "defined")
+    # libstdc++ uses `aligned_alloc` only in operators that jemalloc replaces.
+    for file in {BINARY, *libraries()} - {*libraries(r"stdc\+\+")}:
+        assert not lacking & symbols(file, "undefined"), file

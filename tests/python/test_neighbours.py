@@ -1,0 +1,183 @@
+"""What dask and xarray keep, share or rename never changes a value, or stops a dataset opening."""
+
+import subprocess
+import sys
+import threading
+
+import dask
+import dask.array as da
+import distributed
+import numpy as np
+import pytest
+import xarray as xr
+from loading import count_foreseen
+
+import upwell
+
+
+@pytest.fixture
+def field(store, name):
+    array = store.create_array(name, (8, 2), "f8", dims=("time", "x"), chunks=(2, 2))
+    array[:] = 1
+    return array
+
+
+@pytest.fixture(scope="module")
+def client():
+    options = {"host": "127.0.0.1", "dashboard_address": "127.0.0.1:0", "set_as_default": False}
+    with distributed.Client(n_workers=1, threads_per_worker=1, **options) as client:
+        yield client
+
+
+OPENINGS = [
+    lambda array: xr.open_dataset(array, chunks={}),
+    lambda array: xr.open_dataarray(array, chunks={}, inline_array=True) + 0,
+    lambda array: xr.open_dataarray(array).chunk(time=4).isel(time=[0, 5]),
+    lambda array: xr.open_dataarray(array, chunks={}).mean().data,
+    lambda array: da.from_array(array),
+    lambda array: dask.delayed(np.mean)(da.from_array(array)),
+]
+
+
+def values(lazy):
+    (done,) = dask.compute(lazy)
+    return set(np.ravel(done.to_dataarray() if isinstance(done, xr.Dataset) else done))
+
+
+@pytest.mark.parametrize("opening", OPENINGS)
+@pytest.mark.parametrize("way", ["threads", "method", "client"])
+def test_a_persisted_copy_leaves_its_original_fresh(field, client, opening, way):
+    with dask.config.set(scheduler="threads" if way == "threads" else client):
+        lazy = opening(field)
+        kept = client.persist(lazy) if way == "client" else lazy.persist()
+        assert values(kept) == {1}
+        field[:] = 3
+        assert (values(lazy), values(kept), values(lazy - kept)) == ({3}, {1}, {2})
+        assert values(lazy.persist()) == {3}
+
+
+BOUND_EARLY = """
+from dask import persist
+import sys, dask.array as da, upwell
+field = upwell.connect(sys.argv[1])[sys.argv[2]]
+lazy = da.from_array(field)
+(kept,), (plain,) = persist(lazy, scheduler="sync"), persist(da.ones(2), traverse=False)
+field[:] = 3
+print((lazy - kept).mean().compute(), plain.sum().compute())
+"""
+
+
+def test_persist_may_be_imported_before_upwell(store, field):
+    command = [sys.executable, "-c", BOUND_EARLY, store.address, field.name]
+    assert subprocess.check_output(command, text=True) == "2.0 2.0\n"
+
+
+def test_a_result_that_is_held_leaves_its_original_fresh(field, client):
+    lazy = xr.open_dataarray(field, chunks={}).data.mean()
+    held = client.compute(lazy)
+    assert held.result() == 1
+    field[:] = 3
+    assert client.compute(lazy).result() == 3
+
+
+def test_computations_that_overlap_are_foreseen_and_so_are_later_ones(field):
+    lazy = xr.open_dataarray(field, chunks={})
+    began, go_on = threading.Event(), threading.Event()
+    other = dask.delayed(lambda: (began.set(), go_on.wait()), name="other")()
+    thread = threading.Thread(target=other.compute, kwargs={"scheduler": "sync"})
+    before = count_foreseen()
+
+    def end_other(block):
+        go_on.set()
+        thread.join()
+        return block
+
+    thread.start()
+    began.wait()
+    lazy.data.map_blocks(end_other, meta=np.empty((0, 0))).compute(scheduler="sync")
+    lazy.compute(scheduler="sync")
+    assert count_foreseen() - before == 2 * lazy.data.npartitions
+
+
+WITHOUT_NAMES = """
+import sys, dask.array, dask.task_spec, distributed, xarray as xr
+from xarray.coding import variables
+from xarray.core import indexing
+
+for name in sys.argv[2:]:
+    exec(f"del {name}")
+for chunks in (None, {}):
+    ds = xr.open_dataarray(sys.argv[1], chunks=chunks)
+    assert ds.isel(time=slice(3)).sum() == 6 and ds.upwell.sum() == 16
+    assert [sample.sum() for sample in ds.upwell.stream([{"time": 1}])] == [2]
+    assert list(ds.upwell.sampler([1], lambda step: {"time": step})) == [1]
+    ds.upwell.stats()
+"""
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        "variables._apply_mask variables._scale_offset_decoding distributed.Scheduler._instances",
+        "dask.task_spec.Alias indexing.DaskIndexingAdapter._vindex_get",
+    ],
+)
+def test_private_names_are_needed_only_for_speed(store, name, names):
+    store.create_array(name, (8, 2), "f8", dims=("time", "x"), attrs={"units": "m"})[:] = 1
+    subprocess.run(
+        [sys.executable, "-c", WITHOUT_NAMES, store.url(name), *names.split()], check=True
+    )
+
+
+@pytest.mark.parametrize("compute", [True, False])
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda ds: ds.isel(time=slice(None, None, -1)),
+        lambda ds: ds.roll(time=3) - ds.mean(),
+        lambda ds: ds.assign(u=ds.v.compute(), v=ds.u),
+    ],
+)
+def test_blocks_never_read_what_other_blocks_have_overwritten(store, name, change, compute):
+    data = xr.Dataset({"u": ("time", np.arange(8.0)), "v": ("time", np.arange(8.0) ** 2)})
+    upwell.to_upwell(data, url := store.url(name), chunks={"time": 2})
+    with dask.config.set(scheduler="sync"):
+        changed = change(xr.open_dataset(url, chunks={}))
+        dask.compute(upwell.to_upwell(changed, url, mode="r+", atomic=False, compute=compute))
+    xr.testing.assert_equal(xr.load_dataset(url), change(data))
+
+
+def reused(make, wrap):
+    """One buffer, which holds each pair of steps in turn."""
+    buffer = make([0, 0])
+    for step in range(7):
+        buffer[:] = step, step + 1
+        yield wrap(buffer)
+
+
+@pytest.mark.parametrize("make", [list, np.array])
+def test_keys_mean_what_they_held_when_they_were_given(field, make):
+    field[:] = np.arange(8)[:, None]
+    data, pairs = xr.open_dataarray(field), [[step, step + 1] for step in range(7)]
+    streams = [
+        field.stream(reused(make, lambda steps: (steps, 0))),
+        (block for _, block in field.sweep(time=reused(make, lambda steps: steps), x=0)),
+        data.upwell.stream(reused(make, lambda steps: {"time": steps, "x": 0})),
+        data.upwell.sampler(reused(make, lambda steps: steps), lambda steps: {"time": steps}),
+    ]
+    for stream in streams:
+        assert [np.asarray(block).tolist() for block in stream] == pairs
+
+
+@pytest.mark.parametrize("workers", [0, 2])
+def test_a_sampler_gives_its_keys_as_they_are(field, workers):
+    keys = [0.5, "3", (1, 2), True, object(), 7]
+    sampler = xr.open_dataarray(field).upwell.sampler(
+        keys, lambda _: {"time": 0}, num_workers=workers
+    )
+    assert [(key, repr(key)) for key in sampler] == [(key, repr(key)) for key in keys]
+
+
+def test_a_sweep_refuses_a_mask(field):
+    with pytest.raises(TypeError, match="not a mask"):
+        list(field.sweep(time=np.arange(8) > 3))

@@ -1,0 +1,159 @@
+"""A restore gives back everything, under the labels that it had, or is refused."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+import xarray as xr
+from xarray.testing import assert_equal
+
+import upwell
+from upwell import to_upwell
+
+
+@pytest.fixture(scope="module")
+def store():
+    """A backup copies a whole cluster, so this one is apart from the other tests'."""
+    with upwell.local_cluster(nodes=2, memory="128MiB", disk="1GiB") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def backup(store, tmp_path):
+    def run(verb, *words):
+        command = [Path(sys.executable).with_name("upwell"), verb, tmp_path / "backup", *words]
+        return subprocess.run(
+            [*command, "--cluster", store.address], capture_output=True, text=True
+        )
+
+    def restore(name, new_name=None):
+        """Gives the complaint, if any."""
+        done = run("restore", name, "--as", new_name or name)
+        assert not [left for left in store if left.startswith("restoring-")]
+        return done.stderr if done.returncode else ""
+
+    def make():
+        run("backup").check_returncode()
+        return restore
+
+    return make
+
+
+def days(start="2030-01-01"):
+    coords = {"time": xr.date_range(start, periods=2), "name": ("x", ["a", "b"]), "height": 2.0}
+    cells = ("time", "x"), [[1.0, 2], [3, 4]]
+    return xr.Dataset({"v": cells, "w": cells}, coords)
+
+
+OTHERS = [
+    days("2030-02-01"),
+    days().isel(x=[1, 0]),
+    days().assign_coords(height=10.0),
+    days().assign_coords(level=850),
+    days().assign_coords(time=[0, 1]),
+]
+
+
+def test_an_array_joins_only_the_labels_that_it_had(store, name, url, backup):
+    to_upwell(days(), url)
+    restore = backup()
+    for other in OTHERS:
+        to_upwell(other.drop_vars("v"), url, mode="w")
+        assert "other labels" in restore(f"{name}/v")
+        assert "v" not in store[name]
+    same = days().assign_coords(month=("time", [1, 1]))
+    to_upwell(same.drop_vars("v"), url, mode="w")
+    assert not restore(f"{name}/v")
+    assert_equal(xr.load_dataset(url), same)
+
+
+def test_the_same_counts_in_other_units_are_other_dates(store, name, backup):
+    new_run(store, name, 2)
+    restore = backup()
+    store.delete(name)
+    new_run(store, name, 2, "2027-02-01")
+    assert "other labels" in restore(f"{name}/sst", f"{name}/old")
+
+
+def test_a_group_inherits_only_the_labels_that_it_had(store, name, url, backup):
+    def tree(data):
+        return xr.DataTree.from_dict({"/": data[["time"]], "/sea": data.drop_vars("time")})
+
+    to_upwell(tree(days()), url)
+    restore = backup()
+    assert not restore(f"{name}/sea", f"{name}/again")
+    to_upwell(tree(days("2030-02-01")), url, mode="w")
+    assert "other labels" in restore(f"{name}/sea", f"{name}/again")
+    assert not restore(name, f"{name}/whole")
+
+
+def test_labels_come_back_only_to_their_own_cells(store, name, url, backup):
+    to_upwell(days(), url)
+    restore = backup()
+    store.delete(f"{name}/time")
+    assert not restore(f"{name}/time")
+    assert_equal(xr.load_dataset(url), days())
+    to_upwell(days("2030-02-01").drop_vars("time"), url, mode="w")
+    assert "other labels" in restore(f"{name}/time")
+
+
+def append(run, *hours):
+    for hour in hours:
+        run.append({"time": hour, "sst": np.full(4, hour)})
+
+
+def new_run(store, name, steps, day="2027-01-06"):
+    run = store.create_group(name)
+    run.create_array("time", 0, "int64", dims="time", attrs={"units": f"hours since {day}"})
+    run.create_array("sst", (0, 4), "float32", dims=("time", "x"))
+    append(run, *range(steps))
+    return run
+
+
+def test_a_restore_drops_no_step(store, name, backup):
+    fast, slow = new_run(store, f"{name}/all/fast", 10), new_run(store, f"{name}/all/slow", 3)
+    store[f"{name}/all"].retain(steps=3)
+    restore = backup()
+    append(slow, *range(3, 10))
+    assert fast["sst"].dropped == [range(7)]
+    for old, new in (("all/fast", "fast"), ("all/fast", "all/again"), ("all", "both")):
+        assert not restore(f"{name}/{old}", f"{name}/{new}")
+    append(slow, 10)
+    for member in ("fast", "all/again", "both/fast"):
+        assert store[f"{name}/{member}/sst"][:, 0].tolist() == list(range(10))
+    append(store[f"{name}/both/slow"], 3)  # The window came back with the whole ensemble.
+    assert store[f"{name}/both/fast/sst"].dropped == [range(1)]
+
+
+def test_a_restore_deletes_no_cycle_and_its_own_stays(store, name, backup):
+    cycles = store.create_group(f"{name}/cycles")
+    cycles.retain_cycles(2)
+    for day in ("2027-01-05", "2027-01-06", "2027-01-01"):
+        new_run(cycles, day, 1, day)
+    held, restore = sorted(cycles), backup()
+    assert not restore(cycles.name, f"{name}/copy")
+    assert sorted(store[f"{name}/copy"]) == held
+    for day in ("2027-01-07", "2027-01-08"):
+        new_run(cycles, day, 1, day)
+    assert not restore(f"{cycles.name}/2027-01-05")
+    new_run(cycles, "2027-01-09", 1, "2027-01-09")
+    assert sorted(cycles) == ["2027-01-05", "2027-01-08", "2027-01-09"]
+
+
+def test_each_step_comes_back_in_its_state(store, name, backup):
+    def states(array):
+        info = array._native.refresh()
+        kinds = info.published, info.withdrawn, info.unwritten, info.dropped
+        return [[(run.start, run.stop) for run in runs] for runs in kinds]
+
+    run = new_run(store, f"{name}/run", 4)
+    run.unpublish(2)
+    append(run, 7, 8)
+    run.resize(time={"time": [9, 10]})
+    run.unpublish(5)
+    run.drop(time=0)
+    assert not backup()(run.name, f"{name}/copy")
+    assert states(run["sst"]) == [[(0, 2), (4, 5)], [(2, 4), (5, 8)], [(6, 8)], [(0, 1)]]
+    assert states(store[f"{name}/copy/sst"]) == states(run["sst"])

@@ -1,0 +1,135 @@
+"""Arrays with `keep_bits` round their cells as netCDF does, by whichever way they are written."""
+
+import subprocess
+
+import netCDF4
+import numcodecs
+import numpy as np
+import pytest
+import xarray as xr
+
+import upwell
+from upwell._local import NATIVE_COMMAND
+
+BIT_ROUND = {"quantize_mode": "BitRound", "significant_digits": 12}
+
+
+def by_netcdf(cells, bits, fill=None):
+    with netCDF4.Dataset("rounded", "w", memory=0) as file:
+        file.createDimension("cell", cells.size)
+        variable = file.createVariable(
+            "v", cells.dtype, "cell", fill_value=fill, quantize_mode="BitRound",
+            significant_digits=bits,
+        )  # fmt: skip
+        variable.set_auto_mask(False)
+        variable[:] = cells.ravel()
+        return variable[:].reshape(cells.shape)
+
+
+def field(shape, dtype="float32"):
+    return np.random.default_rng(1).normal(15, 9, shape).astype(dtype)
+
+
+def command(store, *words):
+    words = [NATIVE_COMMAND, *map(str, words), "--cluster", store.address]
+    return subprocess.run(words, capture_output=True, text=True, check=True).stdout
+
+
+@pytest.mark.parametrize(
+    ("dtype", "bits"), [("f4", 1), ("f4", 12), ("f4", 22), ("f8", 12), ("f8", 51)]
+)
+def test_any_cells_round_as_in_netcdf(store, name, dtype, bits):
+    cells = np.frombuffer(np.random.default_rng(bits).bytes(8 * 60_000), dtype).copy()
+    cells[np.isnan(cells)] = np.nan
+    tie = 1 + 2.0 ** -(bits + 1)
+    cells[:8] = [1e20, tie, -tie, 0.0, -0.0, np.inf, -np.inf, np.finfo(dtype).max]
+    cells = cells.reshape(-1, 300)
+    array = store.create_array(name, cells.shape, dtype, chunks=70, fill_value=1e20, keep_bits=bits)
+    given = cells.copy()
+    array[...] = given
+    assert array[...].tobytes() == by_netcdf(cells, bits, 1e20).tobytes()
+    assert given.tobytes() == cells.tobytes()
+    assert store[name].keep_bits == bits
+
+
+def test_float16_rounds_as_in_numcodecs_but_for_ties(store, name):
+    cells = np.arange(2**16, dtype="u2")
+    cells = cells[cells % 32 != 16].view("f2")
+    array = store.create_array(name, cells.shape, "f2", keep_bits=5)
+    array[:] = cells
+    wanted = np.where(np.isnan(cells), cells, numcodecs.BitRound(5).encode(cells).view("f2"))
+    assert array[:].tobytes() == wanted.tobytes()
+
+
+def test_no_cell_is_rounded_into_or_out_of_being_missing(store, name):
+    array = store.create_array(name, 5, "f4", fill_value=-999, keep_bits=12)
+    with upwell.connect(store.address) as other:
+        other[name].attrs["missing_value"] = 1e20
+    cells = np.array([-999, -999.01, 1e20, 0, 0.1], "f4")
+    cells.view("u4")[3] = 0x7F80_0001  # A NaN that rounding would make infinite.
+    array[:] = cells
+    assert array[:].tobytes() == np.append(cells[:4], by_netcdf(cells[4:], 12)).tobytes()
+
+
+def test_all_bits_are_kept_unless_asked(store, name):
+    cells = field(1000)
+    for path, options in {"default": {}, "all": {"keep_bits": 23}}.items():
+        array = store.create_array(f"{name}/{path}", 1000, "f4", **options)
+        array[:] = cells
+        assert array[:].tobytes() == cells.tobytes()
+    assert store[f"{name}/default"].keep_bits is None
+
+
+@pytest.mark.parametrize(
+    ("dtype", "bits"), [("f4", 0), ("f4", -1), ("f4", 24), ("f4", 1.5), ("f4", True), ("i4", 5)]
+)
+def test_a_bad_setting_is_refused(store, name, dtype, bits):
+    with pytest.raises((ValueError, TypeError)):
+        store.create_array(name, 4, dtype, keep_bits=bits)
+    assert name not in store
+
+
+def test_the_cells_and_the_setting_survive_a_layout_and_a_backup(store, name, tmp_path):
+    y, x = np.ogrid[:300, :400]
+    cells = (15 + 10 * np.sin(x / 50) * np.cos(y / 70)).astype("f4")
+    array = store.create_array(f"{name}/a", cells.shape, "f4", chunks=200, keep_bits=12)
+    array[...] = cells
+    array.add_layout({"dim_0": 300, "dim_1": 10})
+    assert array[:, 7].tobytes() == by_netcdf(cells[:, 7], 12).tobytes()
+    command(store, "backup", tmp_path / "backup")
+    command(store, "restore", tmp_path / "backup", f"{name}/a", "--as", f"{name}/b")
+    assert store[f"{name}/b"].keep_bits == 12
+    assert store[f"{name}/b"][...].tobytes() == by_netcdf(cells, 12).tobytes()
+    assert "12 bits" in command(store, "info", f"{name}/b")
+
+
+@pytest.mark.parametrize("lazy", [False, True])
+def test_a_dataset_rounds_what_is_written_and_appended(store, name, lazy):
+    whole = xr.Dataset(
+        {"sst": (("time", "x"), field((4, 50))), "depth": ("x", field(50))},
+        {"time": [0, 1, 2, 3], "x": field(50)},
+    )
+    whole = whole.chunk(time=1) if lazy else whole
+    url, encoding = store.url(name), {"sst": BIT_ROUND, "depth": BIT_ROUND}
+    upwell.to_upwell(whole.isel(time=[0, 1]), url, encoding=encoding)
+    upwell.to_upwell(whole.isel(time=[2, 3]), url, append_dim="time")
+    with xr.open_dataset(url) as stored:
+        for variable in encoding:
+            np.testing.assert_array_equal(stored[variable], by_netcdf(whole[variable].values, 12))
+        np.testing.assert_array_equal(stored.x, whole.x)
+
+
+@pytest.mark.parametrize(
+    "encoding",
+    [
+        {"sst": {"significant_digits": 3}},  # netCDF4 would take these as decimal digits.
+        {"sst": BIT_ROUND | {"quantize_mode": "BitGroom"}},
+        {"sst": BIT_ROUND | {"dtype": "int16", "scale_factor": 0.01, "_FillValue": -32768}},
+        {"x": BIT_ROUND},
+    ],
+)
+def test_other_rounding_is_refused(store, name, encoding):
+    dataset = xr.Dataset({"sst": ("x", field(5))}, {"x": field(5)})
+    with pytest.raises(ValueError, match=r"BitRound|rounded"):
+        upwell.to_upwell(dataset, store.url(name), encoding=encoding)
+    assert name not in store

@@ -1,0 +1,85 @@
+// Ranks of two jobs that share one key.
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "client/write/write.h"
+#include "scenarios/scenario.h"
+
+namespace upwell::sim {
+namespace {
+
+class TwoJobs : public testing::Test {
+ protected:
+  // Gives the process's index.
+  std::size_t Launch(int rank) {
+    User& user = scenario_.AddUser(fmt::format("process{}", processes_.size()));
+    const auto run = std::make_shared<RankRun>();
+    run->id = {processes_.size() + 1, 1};
+    const Process& process = processes_.emplace_back(
+        &user, RankPart{.key = "key", .rank = rank, .ranks = 2, .run = run});
+    Scenario::Start(user, MeetRanks(*user.client, process.part));
+    scenario_.world.RunFor(1s);
+    return processes_.size() - 1;
+  }
+
+  // Two processes hand over their parts of the write with that number.
+  std::vector<Code> WriteTogether(std::size_t first, std::size_t second, std::uint64_t number) {
+    std::vector<Future<Status>> writes;
+    for (const std::size_t index : {first, second}) {
+      const Process& process = processes_[index];
+      RankPart part = process.part;
+      part.number = number;
+      writes.push_back(Scenario::Start(*process.user, HandOver(*process.user->client, part)));
+    }
+    return {scenario_.Await(writes[0]).code(), scenario_.Await(writes[1]).code()};
+  }
+
+  const std::vector<Code> saved_{Code::kOk, Code::kOk};
+  const std::vector<Code> refused_{Code::kAlreadyExists, Code::kAlreadyExists};
+
+ private:
+  struct Process {
+    User* user;
+    RankPart part;
+  };
+
+  static Task<Status> HandOver(Client& client, RankPart part) {
+    Transaction transaction;
+    transaction.share = std::move(part);
+    co_return (co_await Commit(client, transaction)).status();
+  }
+
+  std::deque<Process> processes_;
+  Scenario scenario_{Scenario::Nodes(3)};
+};
+
+TEST_F(TwoJobs, AreBothRefusedIfARankComesTwiceToTheMeeting) {
+  const std::size_t old_first = Launch(0);
+  const std::size_t new_first = Launch(0);
+  const std::size_t second = Launch(1);
+  // With a later number, only the meeting itself can have told them.
+  EXPECT_EQ(WriteTogether(new_first, second, 5), refused_);
+  EXPECT_EQ(WriteTogether(old_first, second, 6), refused_);
+}
+
+TEST_F(TwoJobs, AreBothRefusedIfARankComesAgainBeforeTheFirstWrite) {
+  const std::size_t old_first = Launch(0);
+  const std::size_t new_second = Launch(1);
+  Launch(0);  // It never writes.
+  for (std::uint64_t number = 0; number < 3; ++number)
+    EXPECT_EQ(WriteTogether(old_first, new_second, number), refused_);
+}
+
+TEST_F(TwoJobs, LeaveARunThatHasWrittenAlone) {
+  const std::size_t first = Launch(0);
+  const std::size_t second = Launch(1);
+  EXPECT_EQ(WriteTogether(first, second, 0), saved_);
+  const std::size_t late_first = Launch(0);
+  const std::size_t late_second = Launch(1);
+  EXPECT_EQ(WriteTogether(late_first, late_second, 0), refused_);
+  EXPECT_EQ(WriteTogether(first, second, 1), saved_);
+}
+
+}  // namespace
+}  // namespace upwell::sim

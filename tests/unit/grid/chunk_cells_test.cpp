@@ -1,0 +1,143 @@
+// Compares every form of a chunk's cells with a plain array, on seeded random land and boxes.
+#include "grid/chunk_cells.h"
+
+#include <gtest/gtest.h>
+
+#include <cstring>
+#include <random>
+
+#include "grid/copy.h"
+#include "grid/points.h"
+
+namespace upwell {
+namespace {
+
+constexpr int kCases = 1000;
+
+class Case {
+ public:
+  explicit Case(int seed) : random_(seed) {
+    layout.fill_value = Noise(std::array{1, 2, 3, 4, 4, 4, 8, 16}[Between(0, 7)]);
+    for (std::int64_t dims = Between(1, 4); dims > 0; --dims) {
+      const std::int64_t start = Between(0, 50);
+      whole.push_back({start, start + (dims == 1 ? Between(1, 300) : Between(1, 6))});
+    }
+    const std::int64_t form = Between(0, 9);
+    const std::string land = form < 5 ? layout.fill_value : Noise(layout.cell_bytes());
+    const std::size_t bytes = whole.cell_count() * layout.cell_bytes();
+    const std::int64_t longest = Between(1, 300);
+    for (bool is_land = Between(0, 1) == 0; plain.size() < bytes; is_land = !is_land) {
+      for (std::int64_t run = Between(1, longest); run > 0 && plain.size() < bytes; --run)
+        plain += is_land || form == 0 || form == 9 ? land : Noise(layout.cell_bytes());
+    }
+    if (form != 0) cells = ChunkCells(Bytes::Copy(plain)).WithoutLand(layout.cell_bytes());
+  }
+
+  std::int64_t Between(std::int64_t least, std::int64_t most) {
+    return least + static_cast<std::int64_t>(random_() % (most - least + 1));
+  }
+
+  std::string Noise(std::int64_t bytes) {
+    std::string noise(bytes, 0);
+    for (char& byte : noise) byte = static_cast<char>(random_());
+    return noise;
+  }
+
+  Box PartOf(Box box) {
+    for (int dim = 0; dim < box.rank(); ++dim) {
+      if (Between(0, 2) == 0) continue;
+      Range& range = box[dim];
+      range.start += Between(0, range.count() - 1) * range.step;
+      range.stop = Between(range.start + 1, range.stop);
+      if (Between(0, 3) == 0) range.step *= Between(2, 3);
+    }
+    return box;
+  }
+
+  // A buffer for `to_box` that has the part's cells, and dots elsewhere.
+  std::string Copied(const ChunkCells& from, const Box& part, const Box& from_box,
+                     const Box& to_box) const {
+    std::string out(to_box.cell_count() * layout.cell_bytes(), '.');
+    from.CopyTo(layout, part, from_box, to_box, reinterpret_cast<std::byte*>(out.data()));
+    return out;
+  }
+  std::string Expected(const Box& part, const Box& to_box) const {
+    return Copied(Bytes::Copy(plain), part, whole, to_box);
+  }
+
+  Layout layout;
+  Box whole;
+  std::string plain;
+  ChunkCells cells;
+
+ private:
+  std::mt19937_64 random_;
+};
+
+TEST(ChunkCells, GiveWhatAPlainArrayGives) {
+  int masked = 0;
+  for (int seed = 0; seed < kCases; ++seed) {
+    SCOPED_TRACE(seed);
+    Case c(seed);
+    masked += c.cells.is_masked() ? 1 : 0;
+    ASSERT_LE(c.cells.size(), c.plain.size());
+    ASSERT_EQ(c.cells.Plain().text(), c.cells.empty() ? "" : c.plain);
+    const Box to_box = c.PartOf(c.whole);
+    const Box part = c.cells.empty() ? to_box : c.PartOf(to_box);
+    ASSERT_EQ(c.Copied(c.cells, part, c.whole, to_box), c.Expected(part, to_box));
+
+    const std::vector<std::int64_t> points = OffsetsOf(part, c.whole, 0);
+    const Bytes gathered = Bytes::Allocate(points.size() * c.layout.cell_bytes());
+    c.cells.Gather(c.layout, points, std::array<std::int64_t, 1>{}, gathered.mutable_data());
+    ASSERT_EQ(gathered.text(), c.Expected(part, part));
+  }
+  EXPECT_GT(masked, kCases / 3);
+}
+
+TEST(ChunkCells, TravelMaskedAndRefuseDamage) {
+  int masked = 0;
+  for (int seed = 0; seed < kCases; ++seed) {
+    SCOPED_TRACE(seed);
+    Case c(seed);
+    const Box part = c.PartOf(c.whole);
+    const Bytes sent = Bytes::Allocate(c.cells.MaskedBytes(c.layout, part, c.whole));
+    if (sent.empty()) continue;
+    ++masked;
+    c.cells.CutMasked(c.layout, part, c.whole, {sent.mutable_data(), sent.size()});
+    const auto receive = [&](std::string_view bytes) {
+      return ChunkCells::FromMasked(Bytes::Copy(bytes), part.cell_count(), c.layout.cell_bytes());
+    };
+    const Box to_box = seed % 2 == 0 ? part : c.whole;
+    ASSERT_EQ(c.Copied(receive(sent.text()).value(), part, part, to_box), c.Expected(part, to_box));
+
+    std::string damaged(sent.text());
+    ASSERT_FALSE(receive(damaged.substr(0, c.Between(0, std::ssize(damaged) - 1))));
+    ASSERT_FALSE(receive(damaged + c.layout.fill_value));
+    const std::int64_t bit = c.Between(0, (part.cell_count() + 63) / 64 * 64 - 1);
+    damaged[8 + bit / 8] = static_cast<char>(damaged[8 + bit / 8] ^ (1 << (bit % 8)));
+    ASSERT_FALSE(receive(damaged));
+  }
+  EXPECT_GT(masked, kCases / 5);
+}
+
+TEST(ChunkCells, RefuseAMaskWithBitsBeyondItsCells) {
+  const std::array<std::uint64_t, 3> form{0, 1U << 5, 7};
+  const Bytes bytes = Bytes::Copy(std::as_bytes(std::span(form)));
+  EXPECT_TRUE(ChunkCells::FromMasked(bytes, 6, 8));
+  EXPECT_FALSE(ChunkCells::FromMasked(bytes, 5, 8));
+}
+
+TEST(ChunkCells, LeaveOutLandOnlyWhereItLiesInRuns) {
+  const auto without_land = [](std::uint32_t period) {
+    std::vector<std::uint32_t> values(1 << 16);
+    for (std::uint32_t i = 0; i < values.size(); ++i) values[i] = i % period < period / 2 ? 7 : i;
+    return ChunkCells(Bytes::Copy(std::as_bytes(std::span(values)))).WithoutLand(4);
+  };
+  EXPECT_TRUE(without_land(1).is_plain());
+  EXPECT_FALSE(without_land(1).MayHaveLand(4));
+  EXPECT_TRUE(without_land(6).is_plain());
+  EXPECT_LT(without_land(256).size(), 0.55 * (4 << 16));
+}
+
+}  // namespace
+}  // namespace upwell
