@@ -36,6 +36,22 @@ TEST(Machines, NodesThatShareOneAreNeverAShardsOnlyKeepers) {
   EXPECT_EQ(scenario.Finish(), "");
 }
 
+TEST(Machines, StatusCountsAShardAsMovingUntilTwoNodesHoldIt) {
+  Scenario scenario(Scenario::Nodes(3));
+  scenario.cluster.Kill(scenario.cluster.machines[2], 4s);
+  scenario.world.RunFor(4s);
+  int moving = 0;
+  for (const Duration end = scenario.world.now() + 1s; scenario.world.now() < end;) {
+    const ClusterStatus status = StatusOf(scenario);
+    int held = 0;
+    for (const NodeStatus& node : status.nodes) held += node.shards_held;
+    ASSERT_LE(held - 2 * status.shards, status.shards_moving);
+    moving += status.shards_moving;
+  }
+  EXPECT_GT(moving, 0);
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
 TEST(Machines, WithOneOfTwoDownWritesWaitUntilItsNodesAreDrained) {
   Scenario scenario(Scenario::Nodes(4));
   Rehouse(scenario, "aabb");

@@ -103,7 +103,8 @@ void CountShards(const ClusterMap& map, ClusterStatus& cluster) {
         std::ranges::count(copies, copies.front()) == std::ssize(copies)) {
       ++cluster.shards_on_one_machine;
     }
-    cluster.shards_moving += moving ? 1 : 0;
+    // A third member serves from the end of its join until another is told to leave.
+    cluster.shards_moving += moving || serving > 2 ? 1 : 0;
   }
 }
 
