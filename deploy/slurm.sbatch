@@ -22,9 +22,17 @@ mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 first_three=$(IFS=, && echo "${hosts[*]:0:3}")
 head=$SLURMD_NODENAME # Runs this script.
 [[ ${hosts[0]} == "$head" ]] && deputy=${hosts[1]} || deputy=${hosts[0]}
+# A cancelled job has this many seconds. Half are for its command, and the rest for the flush.
+kill_wait=$(scontrol show config | awk '$1 == "KillWait" { print $3 }')
 
 # NFS may take a minute to show a new file, but shows new contents at once.
 stopped() { grep -q archived "$job/stop"; }
+
+# await SECONDS COMMAND... returns once the command succeeds, or that time has passed.
+await() {
+  local end=$((SECONDS + $1))
+  until "${@:2}" || ((SECONDS >= end)); do sleep 0.2; done
+}
 
 # Like a service manager, starts `upwell $1` again whenever it ends.
 keep_running() {
@@ -49,10 +57,14 @@ note_active_users() {
 }
 
 # The local disks go with the job, so the archive must have everything, even if the command fails.
+# Whoever still writes is refused from here on. Slurm may end this without notice, so it warns first.
 archive_and_stop() {
-  until stopped || timeout 10 upwell flush; do sleep 1; done
+  stopped || echo "Upwell is flushing. Unless it says that the flush has ended, the newest writes" \
+    "are only on the disks of $(<"$job/machines"), and $lock stays." >&2
+  until stopped || timeout 10 upwell close; do sleep 1; done
   [[ $(readlink "$lock") != "$job" ]] || stopped || note_active_users
   echo archived >"$job/stop"
+  echo "Upwell's flush has ended, and the archive has every acknowledged write." >&2
   [[ $(readlink "$lock") != "$job" ]] || rm -f "$lock"
 }
 
@@ -65,7 +77,8 @@ head_has_failed() {
 # If the head fails, Slurm either sends SIGTERM or lets the job go on without its script. The deputy
 # then ends the command, if need be, and archives in the head's place.
 stand_by() {
-  trap 'archive_and_stop; exit' TERM
+  # A cancelled job sends SIGTERM too. The command then has its time, and the head flushes.
+  trap 'trap "" TERM; await $((kill_wait / 2 + 1)) stopped; stopped || archive_and_stop; exit' TERM
   for ((second = 1; ; ++second)); do
     if stopped; then return; fi
     if ((second % 10 == 0)) && head_has_failed; then break; fi
@@ -84,7 +97,7 @@ run_on() {
   count=$(scontrol show hostnames "$1" | wc -l)
   srun --job-name=upwell-service --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none \
     --nodelist="$1" --nodes="$count" --ntasks="$count" --ntasks-per-node=1 \
-    bash -c "trap : TERM; $(declare -p shared job lock head && declare -f); $2"
+    bash -c "trap : TERM; $(declare -p shared job lock head kill_wait && declare -f); $2"
 }
 
 nodes_that_are() {
@@ -119,6 +132,7 @@ else
     mv -T "$job/lasting" "$shared/credentials"
   fi
   echo 'nodes_per_machine = "1"' >>"$job/upwell.toml" # etcd has the ports that more would take.
+  echo "flush_time = \"$((kill_wait * 1000 / 5 + 1))ms\"" >>"$job/upwell.toml"
   echo "$SLURM_JOB_NODELIST" >"$job/machines"
   : >"$job/stop"
   run_on "$first_three" 'upwell etcd --config "$job/upwell.toml" --found'
@@ -128,6 +142,8 @@ fi
 
 UPWELL_CLUSTER=$(printf "%s:$port," "${hosts[@]:0:3}")
 export UPWELL_CLUSTER=${UPWELL_CLUSTER%,} UPWELL_CREDENTIALS=$job/credentials/admin
+# From here on the nodes may take writes. If they never form a cluster, the link stays.
+trap 'if timeout 30 upwell close; then archive_and_stop; fi' EXIT
 run_on "$SLURM_JOB_NODELIST" "keep_running node" &
 run_on "$deputy" stand_by &
 deadline=$((SECONDS + 300))
@@ -139,6 +155,7 @@ until (($(nodes_that_are up | wc -l) >= ${#hosts[@]} || SECONDS > deadline)); do
 done
 # The archive also remembers the machines of earlier jobs.
 ((SECONDS > deadline)) || nodes_that_are down | xargs -r -n 1 upwell drain
+timeout 5m upwell reopen # The job whose disks this one took over may have closed the cluster.
 upwell status --wait 1min
 if [[ -e $shared/active-users ]]; then
   # Moved first, so that it can never undo what this job does.
@@ -148,15 +165,22 @@ if [[ -e $shared/active-users ]]; then
 fi
 echo "$UPWELL_CLUSTER" >"$shared/address"
 
+command_has_ended() { ! kill -0 -- "-$command" 2>/dev/null; }
+
 # SIGTERM comes three minutes before the time limit, which would end the nodes too.
 finish() {
   trap '' TERM
-  kill "$command" 2>/dev/null && wait "$command" || true
+  kill -- "-$command" 2>/dev/null || true
+  local seconds=$((kill_wait / 2))
+  [[ $(timeout 2 squeue --noheader --job "$SLURM_JOB_ID" --format %T) != RUNNING ]] || seconds=120
+  await $seconds command_has_ended
   archive_and_stop
   # A step waits for ever for its task on a machine that has failed.
   for _ in {1..30}; do [[ -z $(jobs -pr) ]] || sleep 1; done
 }
+set -m # The command gets a process group, so that what it starts is ended with it.
 "${@:2}" &
 command=$!
+set +m
 trap finish EXIT
 wait "$command"

@@ -234,9 +234,11 @@ class Cluster {
   // Whether listings keep `reused_at`, which they do once every node runs 0.4.0.
   Result<bool> NotesReusedNames() const;
 
-  // These three take as long as they need, while the cluster answers. `progress` may be empty.
+  // These four take as long as they need, while the cluster answers. `progress` may be empty.
   using Progress = std::function<void(std::int64_t shards_left)>;
   Status Flush(const Progress& progress = {}) const;
+  // Has every change refused, or taken again, and then flushes.
+  Status SetClosed(bool closed, const Progress& progress = {}) const;
   Status Drain(std::uint32_t node, const Progress& progress = {}) const;
   Status Rebalance(const Progress& progress = {}) const;
 

@@ -184,6 +184,18 @@ Status Cluster::Flush(const Progress& progress) const {
   return AdministerToEnd(*state_, request, progress);
 }
 
+Status Cluster::SetClosed(bool closed, const Progress& progress) const {
+  // An older committer would only flush.
+  UPWELL_LET(known,
+             state_->Run([](Client& client) { return HasLevel(client, Level::kRelease04); }));
+  if (closed && !known)
+    return {Code::kUnavailable,
+            "the cluster can be closed only once all of its nodes are upgraded"};
+  pb::AdminRequest request;
+  request.set_closed(closed);
+  return AdministerToEnd(*state_, request, progress);
+}
+
 Status Cluster::Drain(std::uint32_t node, const Progress& progress) const {
   pb::AdminRequest request;
   request.set_drain(node);

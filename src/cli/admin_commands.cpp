@@ -1,4 +1,4 @@
-// flush, evict, drain, rebalance, lost and repair.
+// flush, close, reopen, evict, drain, rebalance, lost and repair.
 #include <future>
 
 #include "base/status.h"
@@ -25,6 +25,12 @@ Status WithProgress(std::string_view phase, Work work) {
 
 Status Flush(const Cluster& cluster, const Arguments& /*arguments*/) {
   return WithProgress("archiving", [&](const auto& report) { return cluster.Flush(report); });
+}
+
+template <bool kClosed>
+Status SetClosed(const Cluster& cluster, const Arguments& /*arguments*/) {
+  return WithProgress("archiving",
+                      [&](const auto& report) { return cluster.SetClosed(kClosed, report); });
 }
 
 Status Evict(const Cluster& cluster, const Arguments& arguments) {
@@ -101,6 +107,10 @@ std::vector<Command> AdminCommands() {
   return {
       ClusterCommand("flush", "Wait until every acknowledged write is in the archive",
                      "upwell flush --cluster 10.0.0.1:7400", {}, Flush),
+      ClusterCommand("close", "Refuse all further changes, and then flush", "upwell close", {},
+                     SetClosed<true>),
+      ClusterCommand("reopen", "Take changes again after `upwell close`", "upwell reopen", {},
+                     SetClosed<false>),
       ClusterCommand("evict", "Drop cached copies, never a needed one", "upwell evict --tier disk",
                      {{"--tier", "memory, or disk, which implies memory", Option::kRequired}},
                      Evict),

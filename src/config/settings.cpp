@@ -165,6 +165,11 @@ std::span<const Setting> AllSettings() {
        UPWELL_PARSE(node.write_window, Period(text, 1s))},
       {"checkpoint_interval", kTunable, "The longest that writes wait for write-back (20s)",
        UPWELL_PARSE(node.checkpoint_interval, Period(text, 100ms))},
+      // Makes writers wait, so that a flush ends in about this time. It is off, since bursts then
+      // go at the archive's pace. Turn it on where the disks are lost at short notice, as the Slurm
+      // script does. See journal/bug-slurm-backlog.md.
+      {"flush_time", kTunable, "Writers wait while a flush would take longer than this (0: never)",
+       UPWELL_PARSE(node.flush_time, Period(text, 0ms))},
       {"scrub_period", kTunable, "The scrub reads the archive at most once in this time (24h)",
        UPWELL_PARSE(node.scrub_period, Period(text, 1s))},
       {"scrub_rate", kTunable, "The most that a node's scrub reads from the archive (2MiB/s)",

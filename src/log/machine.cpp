@@ -167,6 +167,9 @@ Status LogMachine::ApplyRecord(const pb::Record& record, const CommittedWrite*& 
       return ApplyLosses(record.damaged(), state_.shards.size(), state_.damaged);
     case pb::Record::kLeaseLength:
       return LeaseLength(state_, ArrayId{record.lease_length()});
+    case pb::Record::kClosed:
+      state_.closed = record.closed();
+      return {};
     case pb::Record::kRecoverable:
       return AcceptRecoveryPoint(Version{record.recoverable()});
     default:
@@ -194,6 +197,7 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
   for (const pb::Edit& edit : change.edits()) UPWELL_TRY(CheckKindExists(edit, state_.level));
 
   if (change.give_up()) return {Code::kCancelled, "its writer gave the change up"};
+  UPWELL_TRY(state_.CheckOpen());
 
   std::optional<EditedCatalog> edited;
   if (!EditsCatalog(change)) {

@@ -91,6 +91,12 @@ bool LogState::LacksSecondMachine(const ShardEntry& shard) const {
          !Sabotaged("two-copies-on-one-machine");
 }
 
+Status LogState::CheckOpen() const {
+  if (!closed) return {};
+  return {Code::kUnavailable,
+          "the cluster takes no changes from `upwell close` to `upwell reopen`"};
+}
+
 pb::State Encode(const LogState& state) {
   pb::State out;
   out.set_format(Raw(state.level));
@@ -107,6 +113,7 @@ pb::State Encode(const LogState& state) {
   out.set_recoverable(Raw(state.recoverable));
   out.set_pulse(Raw(state.pulse));
   out.set_pulse_wanted(Raw(state.pulse_wanted));
+  out.set_closed(state.closed);
   Encode(*state.catalog, out.mutable_catalog());
   state.users.Encode(out.mutable_users());
   for (const auto& [id, node] : state.nodes) {
@@ -153,6 +160,7 @@ Result<LogState> Decode(const pb::State& state) {
                .pulse = Version{state.pulse()},
                .pulse_wanted = Version{state.pulse_wanted()},
                .catalog = std::make_shared<const Catalog>(std::move(catalog))};
+  out.closed = state.closed();
   out.decided.assign(state.decided().begin(), state.decided().end());
   for (int i = 0; i + 1 < state.unsettled_cells_size(); i += 2)
     out.unsettled_cells[ArrayId{state.unsettled_cells(i)}] =

@@ -79,6 +79,7 @@ struct LogState {
   LostPieces damaged = {};  // Only tells owners which chunks to check. No read depends on it.
   // How much has been written of each array's first step that is not settled.
   std::map<ArrayId, std::int64_t> unsettled_cells = {};
+  bool closed = false;  // An operator has barred changes, so that a flush can be the last.
   // Only at a checkpoint: the low halves of the ids decided since the horizon. They let a recovery
   // tell which pieces on the nodes' disks it lacks. `Encode` sorts them.
   std::vector<std::uint64_t> decided;
@@ -86,6 +87,7 @@ struct LogState {
   bool founded() const { return !shards.empty(); }
   Duration lease() const { return Duration(found.lease_ns()); }
   const ShardEntry& shard(ShardId id) const { return shards[Raw(id)]; }
+  Status CheckOpen() const;
   // Whether the member is registered and not expelled.
   bool InGoodStanding(MemberId member) const;
   // Whether new steps may go on without it, although its lease may not have run out.

@@ -164,6 +164,7 @@ LogState BeginEra(LogState state, std::uint32_t era, std::uint64_t life, Recover
   state.committer = {};
   state.members.clear();
   state.decided.clear();
+  state.closed = false;
   // Any of them may have been revoked since, and a copy of the archive cannot tell which.
   state.users.SuspendAll();
   if (nodes == RecoveredNodes::kNew) state.nodes.clear();

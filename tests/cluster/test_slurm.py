@@ -28,6 +28,25 @@ with open("acknowledged", "a", buffering=1) as notes:
             break
 """
 
+# Writes on for a while after SIGTERM, as a model that saves a checkpoint does, or else for ever.
+SLOW_TO_STOP = """
+import math, signal, sys, time, upwell
+last = math.inf
+def stop(*_):
+    global last
+    last = min(last, step + float(sys.argv[1]))
+signal.signal(signal.SIGTERM, stop)
+steps = upwell.connect().create_array("steps", (100_000, 64), "int32", chunks=(1, 8))
+with open("acknowledged", "a", buffering=1) as notes:
+    for step in range(100_000):
+        steps[step] = step + 1
+        print(step, file=notes)
+        time.sleep(0.05)
+        if step >= last:
+            break
+print("saved")
+"""
+
 READER = """
 import numpy as np, upwell
 count = len(open("acknowledged").readlines())
@@ -62,6 +81,7 @@ def slurm(tmp_path):
     slurm = LocalSlurm(tmp_path, 4)
     slurm.environment |= {"UPWELL_MEMORY": "128MiB", "UPWELL_DISK": "256MiB"}
     (tmp_path / "writer.py").write_text(WRITER)
+    (tmp_path / "slow_to_stop.py").write_text(SLOW_TO_STOP)
     (tmp_path / "reader.py").write_text(READER)
     (tmp_path / "acknowledged").touch()
     try:
@@ -130,6 +150,39 @@ def test_a_cancelled_job_archives_its_writes(slurm):
     slurm.run(f"scancel {job}")
     await_archived(slurm)
     assert "all there" in read_back(slurm, "--nodes 3")
+
+
+def test_a_cancelled_job_archives_what_its_model_writes_as_it_stops(slurm):
+    job = submit(slurm, "slow_to_stop.py 40")
+    await_more_writes(slurm)
+    slurm.run(f"scancel {job}")
+    await_archived(slurm)
+    assert "all there" in read_back(slurm, "--nodes 3")
+    assert "flush has ended" in output_at_end(slurm, job)
+
+
+def test_the_time_limit_reaches_a_model_under_a_shell_script(slurm):
+    (slurm.dir / "wrapper.sh").write_text('"$@"\necho done\n')
+    job = submit(slurm, "slow_to_stop.py 40", launcher="bash wrapper.sh")
+    await_more_writes(slurm)
+    slurm.run(f"scancel --batch --signal=TERM {job}")  # As Slurm does ahead of the limit.
+    assert "saved" in output_at_end(slurm, job)
+    assert "all there" in read_back(slurm, "--nodes 3")
+
+
+def test_a_writer_that_outlives_the_command_is_refused(slurm):
+    (slurm.dir / "detach.sh").write_text('setsid "$@" &\nuntil [ -e enough ]; do sleep 0.1; done\n')
+    job = submit(slurm, "slow_to_stop.py inf", launcher="bash detach.sh")
+    await_more_writes(slurm)
+    (slurm.dir / "enough").touch()
+    assert "takes no changes" in output_at_end(slurm, job)
+    assert "all there" in read_back(slurm, "--nodes 3")
+
+
+def test_a_job_that_wrote_nothing_leaves_its_directory_usable(slurm):
+    output_at_end(slurm, submit(slurm, "mistyped.py"))
+    (slurm.dir / "second.py").write_text(GRANTER)
+    assert "granted" in output_at_end(slurm, submit(slurm, "second.py"))
 
 
 def test_a_job_on_the_same_machines_gets_stranded_writes_back(slurm):

@@ -101,6 +101,7 @@ class Attempt {
   bool proposed_ = false;
   bool goes_direct_ = false;  // A try has failed, so the next go straight to the committer.
   std::uint32_t ranks_arrived_ = 0;
+  std::uint64_t last_archived_ = 0;
   Version combined_at_ = kLatest;  // The `began` of a request to combine it, if that is in doubt.
   MonotonicTime tried_at_;
   const WriteId id_;
@@ -220,6 +221,8 @@ Task<std::optional<Result<Version>>> Attempt::Commit() {
         retry_.NoteObstacle({Code::kUnavailable, response->message()});
         if (response->ranks_arrived() > ranks_arrived_) retry_.NoteProgress();
         ranks_arrived_ = std::max(ranks_arrived_, response->ranks_arrived());
+        if (last_archived_ > 0 && response->last_archived() > last_archived_) retry_.NoteProgress();
+        last_archived_ = std::max(last_archived_, response->last_archived());
         if (response->ranks_arrived() == 0) client_.StartRefresh();
         co_await SleepUntil(std::min(Now() + response->retry_after_ms() * 1ms, retry_.deadline()));
         // A try that the deadline cut short would turn this plain failure into a doubt.

@@ -80,6 +80,12 @@ Task<> AdminService::Run() {
 
 Task<Status> AdminService::Start(const pb::AdminRequest& request) {
   if (request.has_rebalance()) co_return co_await mover_.Rebalance();
+  if (request.has_closed() && request.closed() != log_.state().closed) {
+    pb::Record record;
+    record.set_closed(request.closed());
+    UPWELL_CO_LET(outcome, co_await appender_.Append(std::move(record)));
+    co_return outcome.status;
+  }
   if (request.has_drain()) {
     const auto node = log_.state().nodes.find(NodeId{request.drain()});
     if (node != log_.state().nodes.end() && node->second.draining) co_return Status();

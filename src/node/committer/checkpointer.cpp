@@ -48,15 +48,18 @@ void Checkpointer::OnRecord(const AppliedRecord& applied) {
   if (!log_.IsCommitter()) followed_until_ = log_.state().version;
   CountChange(applied.record.has_change() ? applied.size_bytes : 0);
   overtook_ |= applied.record.has_recoverable() && !applied.outcome.status.ok();
+  backlog_.OnRecord(applied, Now());
   if (!applied.outcome.status.ok()) return;
   if (applied.record.has_archived()) {
+    last_archived_ = applied.outcome.version;
     last_progress_ = Now();
     archived_since_checkpoint_ = true;
     overtook_ |= Version{applied.record.archived().through()} < log_.machine().checkpoint().version;
   } else if (applied.record.has_recoverable()) {
     patience_ = 1;
   }
-  if (applied.record.has_change()) {
+  // A cluster that has changed nothing needs a recovery point too, since its archive is marked.
+  if (applied.record.has_change() || applied.record.has_found()) {
     last_change_ = applied.outcome.version;
     if (!dirty_since_) dirty_since_ = Now();
   } else if (IsRepair(applied.record)) {
@@ -165,7 +168,7 @@ bool Checkpointer::CheckpointIsDue() const {
   if (records > options_.limits.records_since_checkpoint) return true;
   if (LogIsFull() && byte_marks_.back().first > newest) return true;
   if (!dirty_since_) return false;
-  if (wanted_ > newest || Now() - *dirty_since_ >= interval) return true;
+  if (wanted_ > newest || backlog_.IsHalfSpent() || Now() - *dirty_since_ >= interval) return true;
   // Either limit tends to be reached in a step's burst, where write-back does the most harm. So a
   // checkpoint that is nearly due starts once a burst, and the reads that wait for it, are over.
   const bool nearly_due = records > options_.limits.records_since_checkpoint / 2 ||

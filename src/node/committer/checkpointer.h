@@ -7,6 +7,7 @@
 
 #include "node/archive/archive_names.h"
 #include "node/archive/pulse_keeper.h"
+#include "node/committer/backlog_budget.h"
 #include "node/common/options.h"
 #include "node/replica/appender.h"
 #include "node/replica/log_view.h"
@@ -48,6 +49,10 @@ class Checkpointer {
   // Of the changes that no trim can free yet.
   std::int64_t HeldBytes() const { return change_bytes_ - trimmable_bytes_; }
 
+  const BacklogBudget& backlog() const { return backlog_; }
+  // The newest root's record. Never zero.
+  Version last_archived() const { return last_archived_; }
+
   // Why the last recovery point could not be stored, or the older ones deleted.
   const Status& trouble() const { return trouble_; }
 
@@ -72,6 +77,8 @@ class Checkpointer {
   PulseKeeper& pulse_;
   LogStore& log_store_;
   Appender& appender_;
+  BacklogBudget backlog_{options_.flush_time};
+  Version last_archived_{1};
   Version wanted_{};
   Version last_change_{};
   Version last_repair_{};

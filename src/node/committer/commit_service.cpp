@@ -279,6 +279,7 @@ Status CommitService::Foresee(const pb::Change& change, const Origin& from, bool
   if (Version{change.began()} > state.version) {
     return {Code::kInvalidArgument, "the change began in the future"};
   }
+  if (!change.give_up()) UPWELL_TRY(state.CheckOpen());
   if (from.account.access == Access::kRead) {
     const auto snapshots = [](const pb::Edit& edit) {
       return edit.has_take_snapshot() || edit.has_release_snapshot();
@@ -308,9 +309,13 @@ Status CommitService::Foresee(const pb::Change& change, const Origin& from, bool
 
 std::optional<pb::CommitResponse> CommitService::HoldBack(const pb::Change& change,
                                                           const Origin& from) {
-  if (WritesCells(change) && TooMuchIsUnarchived(log_.machine().unarchived(), options_)) {
+  if (WritesCells(change) && (TooMuchIsUnarchived(log_.machine().unarchived(), options_) ||
+                              checkpointer_.backlog().IsSpent())) {
     checkpointer_.Want(log_.state().version);
-    return NotNow("the archive is behind: too many writes are waiting for it");
+    pb::CommitResponse response =
+        NotNow("the archive is behind: too many writes are waiting for it");
+    response.set_last_archived(Raw(checkpointer_.last_archived()));
+    return response;
   }
   // An admin must be able to revoke the very user who filled the log.
   if (from.account.access >= Access::kAdmin && change.edits_size() == 1 &&

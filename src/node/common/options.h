@@ -53,6 +53,7 @@ struct NodeOptions {
   Duration upkeep_period = 1s;         // Paces housekeeping, and the tries after one that failed.
   Duration write_window = 60s;         // A write must commit this soon after its first piece.
   Duration checkpoint_interval = 20s;  // The longest that commits wait for write-back to start.
+  Duration flush_time{};               // See `BacklogBudget`.
   Duration scrub_period = 24h;         // The scrub reads nothing twice in this time.
   std::int64_t scrub_rate_bytes_per_s = 2 * kMiB;  // From the archive, on each node.
 

@@ -110,6 +110,7 @@ void StatusService::AddProblems(pb::StatusResponse& status) const {
     if (++named <= kMaxLossesNamed) report("a chunk cannot be read", loss.why);
   }
   if (counters_["losses_now"] > 0) status.add_problems("its shards have losses; run `upwell lost`");
+  if (log_.IsCommitter()) report("writes are refused", log_.state().CheckOpen());
   if (log_.state().committer == MemberId{}) status.add_problems("it knows of no committer");
 }
 

@@ -258,6 +258,10 @@ class RecordMaker {
           record.set_lease_length(Position());
           break;
         }
+        if (state_.closed || Below(8) == 0) {
+          record.set_closed(!state_.closed);
+          break;
+        }
         record.mutable_quarantine()->set_node(Node());
         record.mutable_quarantine()->set_member(KeyOf(state_.members));
         record.mutable_quarantine()->set_reason(std::string(Below(2), 'r'));
