@@ -38,3 +38,5 @@ theirs. `tests/cluster/test_deployment.py` builds the same history.
 
 The price is that two stopped members no longer start without the third. They cannot tell their case from
 the one in which only the third holds a write. `--trust-disk` is the operator's word that no disk is old.
+
+Always replacing the third member turned out to lose writes, and is [no longer done](bug-etcd-restart-wipes-a-sound-member.md).

@@ -9,7 +9,6 @@
 #include "base/status.h"
 #include "etcd/programs.h"
 #include "host/address.h"
-#include "os/files.h"
 #include "os/process.h"
 
 namespace upwell {
@@ -19,7 +18,6 @@ constexpr Duration kPatience = 90s;
 // Short at first, because etcdctl that finds a port closed waits a second before it tries again.
 constexpr Duration kFirstCallTimeout = 300ms;
 constexpr Duration kLongestCallTimeout = 5s;
-constexpr std::string_view kReplacingMark = "being-replaced";
 // Members reach each other directly, whatever web proxy the site sets. Go reads this spelling
 // first.
 constexpr const char* kNoProxy = "NO_PROXY=*";
@@ -45,6 +43,12 @@ std::string EtcdEnsemble::PeerListenAddress(int member) const {
   return ListenAddress(members_[member].peer);
 }
 
+EtcdEnsemble EtcdEnsemble::WithClientAddress(int member, std::string address) const {
+  EtcdEnsemble changed = *this;
+  changed.members_[member].client = std::move(address);
+  return changed;
+}
+
 Result<std::vector<std::string>> EtcdEnsemble::Command(int member,
                                                        const std::filesystem::path& data_dir,
                                                        bool founding) const {
@@ -68,7 +72,7 @@ Result<std::vector<std::string>> EtcdEnsemble::Command(int member,
   set("pre-vote", true);
   set("auto-compaction-retention", "5m");
   set("snapshot-count", 10'000);  // It keeps this many entries in memory.
-  // That check waits five seconds after each start. `Replace` makes its own.
+  // That check waits five seconds after each start. `Rejoin` makes its own.
   set("strict-reconfig-check", false);
   set("logger", "zap");
   set("log-level", "warn");
@@ -115,8 +119,9 @@ Status EtcdEnsemble::Retry(const Watch& watch, const std::function<Status()>& at
   }
 }
 
+// Deleting a key that never exists goes through Raft like any write, even if etcd is full.
 Status EtcdEnsemble::Write(const std::vector<int>& members) const {
-  return Control(members, {"put", "upwell-probe", ""}).status();
+  return Control(members, {"del", "upwell-probe"}).status();
 }
 
 Status EtcdEnsemble::AwaitWrite(const std::vector<int>& members, const Watch& watch) {
@@ -156,45 +161,6 @@ Result<std::string> EtcdEnsemble::PredecessorOf(int member, int asked, const Wat
     return {};
   }));
   return url == PeerUrl(member) ? "" : std::string(absl::StripPrefix(url, Url("")));
-}
-
-Status EtcdEnsemble::Replace(int member, const std::vector<int>& others,
-                             const std::filesystem::path& data_dir,
-                             const std::function<Status()>& start, const Watch& watch) {
-  // Each step looks before it acts, since a call that timed out may have taken effect.
-  const auto step = [&](const auto& command_for) {
-    return Retry(watch, [&]() -> Status {
-      UPWELL_LET(identity, IdentityOf(member, others.front()));
-      const Words command = command_for(identity);
-      return command.empty() ? Status() : Control(others, command).status();
-    });
-  };
-  const auto await_others = [&]() -> Status {
-    for (const int other : others) UPWELL_TRY(AwaitWrite({other}, watch));
-    return {};
-  };
-  UPWELL_TRY(await_others());
-  std::filesystem::create_directories(data_dir);
-  UPWELL_TRY(ReplaceFile(data_dir / kReplacingMark, ""));
-  UPWELL_TRY(step([](const Identity& now) {
-    return now.id.empty() ? Words{} : Words{"member", "remove", now.id};
-  }));
-  std::filesystem::remove_all(data_dir / "member");
-  const Words add = {"member", "add", NameOf(member), "--learner",
-                     "--peer-urls=" + PeerUrl(member)};
-  UPWELL_TRY(step([&](const Identity& now) { return now.id.empty() ? add : Words{}; }));
-  UPWELL_TRY(await_others());  // The newcomer gives up if the peer that it asks does not know it.
-  UPWELL_TRY(start());
-  UPWELL_TRY(step([](const Identity& now) {
-    return now.learner ? Words{"member", "promote", now.id} : Words{};
-  }));
-  UPWELL_TRY(AwaitWrite({member}, watch));
-  std::filesystem::remove(data_dir / kReplacingMark);
-  return {};
-}
-
-bool EtcdEnsemble::IsBeingReplaced(const std::filesystem::path& data_dir) {
-  return std::filesystem::exists(data_dir / kReplacingMark);
 }
 
 }  // namespace upwell

@@ -1,4 +1,4 @@
-// The members of one etcd: how each is started, and how one is replaced.
+// The members of one etcd: how each is started, and how to ask those that run.
 #pragma once
 
 #include <filesystem>
@@ -18,6 +18,12 @@ class EtcdEnsemble {
     std::string client;  // host:port
     std::string peer;
   };
+  struct Identity {
+    std::string id;  // Empty if etcd has no such member.
+    bool learner = false;
+    std::string peer_url = {};
+  };
+  using Words = std::vector<std::string>;
   // Fails once something that a wait depends on has ended, which ends the wait with that failure.
   using Watch = std::function<Status()>;
 
@@ -31,40 +37,28 @@ class EtcdEnsemble {
   std::string PeerUrl(int member) const;
   std::string PeerListenAddress(int member) const;
 
+  // The same members, except that one of them serves its clients at `address`.
+  EtcdEnsemble WithClientAddress(int member, std::string address) const;
+
   // With `founding`, an empty `data_dir` starts a new etcd.
   Result<std::vector<std::string>> Command(int member, const std::filesystem::path& data_dir,
                                            bool founding) const;
 
   // Waits until a write through any of `members` has committed, and that member has applied it.
   Status AwaitWrite(const std::vector<int>& members, const Watch& watch);
-
-  // A member that forgot what it acknowledged could help to elect a leader that lacks it. So one
-  // whose disk may be old comes back under a new identity, with no vote until it has caught up.
-  // Once all `others` have committed a write, this removes the stopped member, empties `data_dir`
-  // and calls `start`. It may be repeated after any failure.
-  Status Replace(int member, const std::vector<int>& others, const std::filesystem::path& data_dir,
-                 const std::function<Status()>& start, const Watch& watch);
+  Status Write(const std::vector<int>& members) const;  // Tries only once.
 
   // The peer address of a member that has this one's place on another machine, or else nothing.
-  // `Replace` would remove that member. Both fail if etcd's members differ in any other way.
+  // `Rejoin` would remove that member. These two fail if etcd's members differ in any other way.
   Result<std::string> PredecessorOf(int member, int asked, const Watch& watch);
-
-  // Whether a replacement began there and did not end. Such a member must not start.
-  static bool IsBeingReplaced(const std::filesystem::path& data_dir);
-
- private:
-  using Words = std::vector<std::string>;
-  struct Identity {
-    std::string id;  // Empty if etcd has no such member.
-    bool learner = false;
-    std::string peer_url = {};
-  };
-
-  Result<std::string> Control(const std::vector<int>& members, Words words) const;
-  Status Write(const std::vector<int>& members) const;
   Result<Identity> IdentityOf(int member, int asked) const;
+
+  // Runs etcdctl once, and gives its output.
+  Result<std::string> Control(const std::vector<int>& members, Words words) const;
+  // Repeats `attempt` while it fails with kUnavailable, for a limited time.
   Status Retry(const Watch& watch, const std::function<Status()>& attempt);
 
+ private:
   std::vector<Member> members_;
   TlsFiles tls_;
   Duration call_timeout_{};

@@ -4,8 +4,12 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "base/status.h"
+#include "etcd/member_directory.h"
 #include "etcd/programs.h"
+#include "etcd/rejoin.h"
 #include "host/address.h"
 #include "host/posix.h"
 #include "os/files.h"
@@ -32,7 +36,7 @@ std::vector<EtcdEnsemble::Member> MembersOf(const Settings& settings) {
 }
 
 Result<RaftPosition> EndOfWholeLog(const fs::path& dir) {
-  return EtcdEnsemble::IsBeingReplaced(dir) ? RaftPosition() : EndOfEtcdLog(dir);
+  return IsBeingReplaced(dir) ? RaftPosition() : EndOfEtcdLog(dir);
 }
 
 }  // namespace
@@ -76,6 +80,7 @@ Result<std::vector<std::string>> OwnMember::AwaitCommand() {
   UPWELL_TRY(FindEtcd());
   if (fs::remove(dir_ / kFounding)) return ensemble_.Command(index_, dir_, /*founding=*/true);
   for (;;) {
+    if (IsAhead(dir_)) UPWELL_TRY(AwaitStopOfOthers());
     std::vector<int> running;
     UPWELL_LET(step, Decide(running));
     if (step == NextStep::kGiveUp) {
@@ -84,10 +89,10 @@ Result<std::vector<std::string>> OwnMember::AwaitCommand() {
                    "from its archive, run this once with --found on each of their machines");
     }
     if (step == NextStep::kStart) break;
-    spdlog::info("the other members have a quorum; catching up under a new identity");
-    const Status replaced = Replace(running);
-    if (replaced.ok()) break;
-    if (replaced.code() != Code::kOutdated) return replaced;
+    spdlog::info("the other members have a quorum; catching up with them");
+    const Status joined = CatchUp(running);
+    if (joined.ok()) break;
+    if (joined.code() != Code::kOutdated && !IsAhead(dir_)) return joined;
   }
   fs::remove(dir_ / kTrusted);
   return ensemble_.Command(index_, dir_, /*founding=*/false);
@@ -113,16 +118,29 @@ Result<NextStep> OwnMember::Decide(std::vector<int>& running) const {
   });
 }
 
-// Fails with kOutdated if one of the others stops meanwhile.
-Status OwnMember::Replace(const std::vector<int>& others) {
+// It does not answer the roll call meanwhile, so no other member can start beside those that run.
+Status OwnMember::AwaitStopOfOthers() const {
   UPWELL_LET(runtime, HostRuntime::Create());
-  Daemon learner(dir_, "catching-up");
+  spdlog::warn("{}. Waiting until they have all stopped", ExplainAhead(dir_));
+  for (int other = 0; other < ensemble_.size(); ++other) {
+    while (other != index_ &&
+           runtime->Run(CallMember(*runtime, ensemble_, other)).state == State::kRunning) {
+      std::this_thread::sleep_for(200ms);
+    }
+  }
+  ForgetAhead(dir_);
+  return {};
+}
+
+// Fails with kOutdated if one of the others stops while it is needed.
+Status OwnMember::CatchUp(const std::vector<int>& others) {
+  UPWELL_LET(runtime, HostRuntime::Create());
   const auto watch = [&]() -> Status {
     for (const int other : others) {
       if (runtime->Run(CallMember(*runtime, ensemble_, other)).state != State::kRunning)
         return {Code::kOutdated, "stopped"};
     }
-    return learner.ExitStatus() ? learner.Ended() : Status();
+    return {};
   };
   UPWELL_LET(predecessor, ensemble_.PredecessorOf(index_, others.front(), watch));
   if (!predecessor.empty() && runtime->Run(Listens(*runtime, predecessor))) {
@@ -131,13 +149,7 @@ Status OwnMember::Replace(const std::vector<int>& others) {
                  "replace it, stop it first",
                  predecessor);
   }
-  const auto start = [&]() -> Status {
-    UPWELL_LET(command, ensemble_.Command(index_, dir_, /*founding=*/false));
-    return learner.Start(command, /*tied=*/true);
-  };
-  const Status replaced = ensemble_.Replace(index_, others, dir_, start, watch);
-  UPWELL_TRY(Kill({learner}));
-  return replaced;
+  return Rejoin(ensemble_, index_, others, dir_, dir_, watch);
 }
 
 }  // namespace upwell

@@ -22,13 +22,14 @@ class OwnMember {
   Status Found() const;
   Status TrustDisk() const;
 
-  // Waits until the member is sure to lack nothing that it once acknowledged, or has been replaced,
-  // and gives the command that starts it.
+  // Waits until the member is sure to lack nothing that it once acknowledged, and gives the command
+  // that starts it.
   Result<std::vector<std::string>> AwaitCommand();
 
  private:
   Result<NextStep> Decide(std::vector<int>& running) const;
-  Status Replace(const std::vector<int>& others);
+  Status AwaitStopOfOthers() const;
+  Status CatchUp(const std::vector<int>& others);
 
   int index_;
   std::filesystem::path dir_;

@@ -90,7 +90,7 @@ std::vector<int> MembersIn(const std::vector<MemberStatus>& roll, State state) {
 }
 
 NextStep DecideStart(const std::vector<MemberStatus>& roll, int own, bool trusted) {
-  if (MembersIn(roll, State::kRunning).size() > roll.size() / 2) return NextStep::kReplace;
+  if (MembersIn(roll, State::kRunning).size() > roll.size() / 2) return NextStep::kRejoin;
   if (!trusted && !MembersIn(roll, State::kAbsent).empty()) return NextStep::kWait;
   const std::vector<int> waiting = MembersIn(roll, State::kWaiting);
   const int longest =

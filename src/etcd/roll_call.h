@@ -16,9 +16,9 @@ struct MemberStatus {
   RaftPosition log_end = {};  // Of one that waits. Zero if it has no whole log.
 };
 
-enum class NextStep : std::uint8_t { kWait, kStart, kReplace, kGiveUp };
+enum class NextStep : std::uint8_t { kWait, kStart, kRejoin, kGiveUp };
 
-// A member that finds a quorum running is replaced. Otherwise, once all have been heard, the
+// A member that finds a quorum running rejoins it. Otherwise, once all have been heard, the
 // longest logs start one by one until there is a quorum: unless two disks are old, it has every
 // committed entry. Gives up if no member has a log. With `trusted`, absent members are left out.
 NextStep DecideStart(const std::vector<MemberStatus>& roll, int own, bool trusted);

@@ -4,10 +4,12 @@
 #include <spdlog/spdlog.h>
 
 #include <fstream>
+#include <map>
 #include <set>
 
 #include "base/status.h"
 #include "etcd/wal.pb.h"
+#include "host/services/etcd.pb.h"
 
 namespace upwell {
 namespace {
@@ -26,6 +28,18 @@ bool IsTorn(std::string_view frame, std::uint64_t offset) {
     frame.remove_prefix(sector.size());
   }
   return false;
+}
+
+std::optional<LoggedAppend> AppendIn(const pb::EtcdWalEntry& entry) {
+  pb::EtcdWalRequest request;
+  etcd::Txn txn;
+  if (!request.ParseFromString(entry.request()) || !txn.ParseFromString(request.txn()) ||
+      txn.then_size() != 2 || !txn.then(0).has_put() || !txn.then(1).has_put()) {
+    return {};
+  }
+  const auto& batch = txn.then(0).put();
+  const auto& head = txn.then(1).put();
+  return LoggedAppend{batch.key(), batch.value(), head.key(), head.value()};
 }
 
 class LogReader {
@@ -54,7 +68,12 @@ class LogReader {
     return {};
   }
 
-  RaftPosition end() const { return end_; }
+  MemberLog Finish() && {
+    if (log_.end.index == 0) return {};
+    log_.last_append =
+        uncommitted_.empty() ? log_.last_committed_append : uncommitted_.rbegin()->second;
+    return std::move(log_);
+  }
 
  private:
   static Status Damaged(const fs::path& path, std::uint64_t offset) {
@@ -72,12 +91,22 @@ class LogReader {
   Status Apply(const Record& record, const fs::path& path) {
     pb::EtcdWalEntry entry;
     pb::EtcdWalSnapshot snapshot;
+    pb::EtcdWalMetadata metadata;
+    pb::EtcdWalState state;
     if (record.type() == Record::ENTRY && entry.ParseFromString(record.data())) {
-      end_ = {entry.term(), entry.index()};  // A later entry overrules those from its index on.
+      // A later entry overrules those from its index on.
+      log_.end = {entry.term(), entry.index()};
+      uncommitted_.erase(uncommitted_.lower_bound(entry.index()), uncommitted_.end());
+      if (auto append = AppendIn(entry)) uncommitted_[entry.index()] = *std::move(append);
     } else if (record.type() == Record::SNAPSHOT && snapshot.ParseFromString(record.data())) {
-      end_ = std::max(end_, RaftPosition{snapshot.term(), snapshot.index()});
-    } else if (record.type() != Record::METADATA && record.type() != Record::STATE &&
-               record.type() != Record::CHECKSUM) {
+      log_.end = std::max(log_.end, RaftPosition{snapshot.term(), snapshot.index()});
+    } else if (record.type() == Record::METADATA && metadata.ParseFromString(record.data())) {
+      log_.member_id = metadata.member_id();
+    } else if (record.type() == Record::STATE && state.ParseFromString(record.data())) {
+      while (!uncommitted_.empty() && uncommitted_.begin()->first <= state.commit()) {
+        log_.last_committed_append = std::move(uncommitted_.extract(uncommitted_.begin()).mapped());
+      }
+    } else if (record.type() != Record::CHECKSUM) {
       return Error(Code::kInvalidArgument,
                    "{} was written by a version of etcd that this Upwell does not know",
                    path.string());
@@ -86,7 +115,8 @@ class LogReader {
   }
 
   std::uint32_t crc_ = 0;
-  RaftPosition end_;
+  MemberLog log_;
+  std::map<std::uint64_t, LoggedAppend> uncommitted_;  // By index.
 };
 
 std::set<fs::path> Segments(const fs::path& data_dir) {
@@ -102,7 +132,7 @@ std::set<fs::path> Segments(const fs::path& data_dir) {
 
 bool HasEtcdLog(const fs::path& data_dir) { return !Segments(data_dir).empty(); }
 
-Result<RaftPosition> EndOfEtcdLog(const fs::path& data_dir) {
+Result<MemberLog> ReadEtcdLog(const fs::path& data_dir) {
   const std::set<fs::path> segments = Segments(data_dir);
   LogReader reader;
   for (const fs::path& segment : segments) {
@@ -110,10 +140,15 @@ Result<RaftPosition> EndOfEtcdLog(const fs::path& data_dir) {
     if (status.code() == Code::kInvalidArgument) return status;
     if (!status.ok()) {
       spdlog::warn("{}, so that member of etcd counts as having lost its data", status.message());
-      return RaftPosition();
+      return MemberLog();
     }
   }
-  return reader.end().index == 0 ? RaftPosition() : reader.end();
+  return std::move(reader).Finish();
+}
+
+Result<RaftPosition> EndOfEtcdLog(const fs::path& data_dir) {
+  UPWELL_LET(log, ReadEtcdLog(data_dir));
+  return log.end;
 }
 
 }  // namespace upwell

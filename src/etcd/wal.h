@@ -1,9 +1,11 @@
-// Finds how far a stopped etcd member's log reaches.
+// Finds whose log a stopped etcd member has, and how far it reaches.
 #pragma once
 
 #include <compare>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
+#include <string>
 
 #include "upwell/result.h"
 
@@ -19,8 +21,24 @@ struct RaftPosition {
 // Whether the member's data directory holds a log at all, sound or not.
 bool HasEtcdLog(const std::filesystem::path& data_dir);
 
-// The last entry that etcd would find there. Zero if there is none, or if the log is damaged other
-// than by a torn last write. Fails if the log is sound but holds records of an unknown kind.
+// A request to append a batch to Upwell's log. See host/services/etcd_log_store.cpp.
+struct LoggedAppend {
+  std::string key;
+  std::string batch;
+  std::string head_key;
+  std::string head;  // The batch's number, as text that sorts as the number does.
+};
+
+struct MemberLog {
+  RaftPosition end;  // The last entry that etcd would find there.
+  std::uint64_t member_id = 0;
+  std::optional<LoggedAppend> last_append;
+  std::optional<LoggedAppend> last_committed_append;  // As far as this member knew.
+};
+
+// Empty if there is no entry, or if the log is damaged other than by a torn last write. Fails if
+// the log is sound but holds records of an unknown kind.
+Result<MemberLog> ReadEtcdLog(const std::filesystem::path& data_dir);
 Result<RaftPosition> EndOfEtcdLog(const std::filesystem::path& data_dir);
 
 }  // namespace upwell

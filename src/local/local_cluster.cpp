@@ -37,6 +37,23 @@ auto FoundingValues(const Settings& settings) {
   return std::tie(settings.archive, settings.node.shards, settings.node.lease);
 }
 
+// A copy of the directory has the original's ports and secrets. It would take the original's etcd
+// for its own, or offer its own to the original's nodes.
+Status CheckPorts(const LocalPlan& plan, const LocalEtcd& etcd, const LocalNodes& nodes) {
+  bool any_running = nodes.AnyRunning();
+  for (int member = 0; member < kEtcdMembers; ++member) {
+    if (etcd.IsRunning(member)) {
+      any_running = true;
+    } else {
+      UPWELL_TRY(AwaitUnused(plan.etcd[member].client_port));
+    }
+  }
+  for (const LocalPlan::Node& node : plan.nodes) {
+    if (!any_running && !node.drained) UPWELL_TRY(AwaitUnused(node.port));
+  }
+  return {};
+}
+
 }  // namespace
 
 std::vector<Option> UpOptions() {
@@ -84,7 +101,9 @@ Result<std::string> LocalCluster::Up(const Arguments& arguments,
   }
   UPWELL_TRY(SaveSettings(OnlySettings(arguments)));
   if (seed) {
-    UPWELL_TRY(LocalEtcd(dir_, plan_, /*tied=*/true).Refound(seed));
+    LocalEtcd etcd(dir_, plan_, /*tied=*/true);
+    UPWELL_TRY(CheckPorts(plan_, etcd, Nodes()));
+    UPWELL_TRY(etcd.Refound(seed));
     plan_.etcd_founded = true;
     UPWELL_TRY(plan_.Save(dir_));
   }
@@ -114,6 +133,7 @@ Status LocalCluster::RefoundEtcd(bool discard, const std::function<Status()>& se
                  "etcd still has its data, so `upwell up` should bring back every write. To go "
                  "back to what is in the archive all the same, add --discard-etcd");
   }
+  UPWELL_TRY(CheckPorts(plan_, etcd, Nodes()));
   return etcd.Refound(seed);
 }
 
@@ -210,6 +230,7 @@ Status LocalCluster::PlanNodes(int count) {
 Result<std::string> LocalCluster::StartMissing() {
   progress_.Show("starting etcd");
   LocalEtcd etcd(dir_, plan_, tied_);
+  UPWELL_TRY(CheckPorts(plan_, etcd, Nodes()));
   UPWELL_TRY(plan_.etcd_founded ? etcd.Revive() : etcd.Found());
   plan_.etcd_founded = true;
   UPWELL_TRY(plan_.Save(dir_));

@@ -3,11 +3,19 @@
 #include <algorithm>
 
 #include "base/status.h"
+#include "etcd/member_directory.h"
+#include "etcd/rejoin.h"
 #include "etcd/wal.h"
+#include "host/posix.h"
 
 namespace upwell {
 namespace {
 
+namespace fs = std::filesystem;
+
+// The folder of a new etcd's members, before and after it is known to be whole.
+constexpr std::string_view kSeeding = "seeding-etcd";
+constexpr std::string_view kSeeded = "seeded-etcd";
 constexpr std::size_t kQuorum = 2;
 const std::vector<int> kEveryone = {0, 1, 2};
 
@@ -22,12 +30,15 @@ std::vector<EtcdEnsemble::Member> MembersOf(const LocalPlan& plan) {
 }  // namespace
 
 LocalEtcd::LocalEtcd(const std::filesystem::path& dir, const LocalPlan& plan, bool tied)
-    : dir_(dir), tied_(tied), ensemble_(MembersOf(plan), dir / "credentials/etcd") {
+    : dir_(dir),
+      data_root_(dir),
+      tied_(tied),
+      ensemble_(MembersOf(plan), dir / "credentials/etcd") {
   for (const int member : kEveryone) daemons_.emplace_back(dir, EtcdEnsemble::NameOf(member));
 }
 
 std::filesystem::path LocalEtcd::DataDir(int member) const {
-  return dir_ / daemons_[member].name();
+  return data_root_ / daemons_[member].name();
 }
 
 Status LocalEtcd::Start(int member, bool founding) {
@@ -44,6 +55,7 @@ Status LocalEtcd::AllRunning(const std::vector<int>& members) const {
 
 Status LocalEtcd::Found() {
   UPWELL_TRY(Stop());
+  UPWELL_TRY(FinishRefounding());
   for (const int member : kEveryone) {
     std::filesystem::remove_all(DataDir(member));
     UPWELL_TRY(Start(member, /*founding=*/true));
@@ -63,43 +75,46 @@ bool LocalEtcd::HasQuorumOfDisks() const {
 }
 
 Status LocalEtcd::Refound(const std::function<Status()>& seed) {
-  namespace fs = std::filesystem;
-  UPWELL_TRY(Stop());
-  fs::path aside;
-  for (int i = 1; !fs::create_directory(aside = dir_ / fmt::format("discarded-etcd-{}", i));) ++i;
-  const auto move_members = [&](const fs::path& from, const fs::path& to) {
-    for (const Daemon& daemon : daemons_) {
-      fs::remove_all(to / daemon.name());
-      if (fs::exists(from / daemon.name())) fs::rename(from / daemon.name(), to / daemon.name());
-    }
-  };
-  move_members(dir_, aside);
+  UPWELL_TRY(MakeDirectories(dir_ / kSeeding));
+  data_root_ = dir_ / kSeeding;
   Status status = Found();
   if (status.ok()) status = seed();
+  data_root_ = dir_;
   UPWELL_TRY(Stop());
-  if (!status.ok()) move_members(aside, dir_);
-  if (fs::is_empty(aside)) fs::remove(aside);
-  return status;
+  if (!status.ok()) {
+    fs::remove_all(dir_ / kSeeding);
+    return status;
+  }
+  fs::rename(dir_ / kSeeding, dir_ / kSeeded);
+  UPWELL_TRY(SyncDirectory(dir_));
+  return FinishRefounding();
 }
 
-Status LocalEtcd::Replace(int member, const std::vector<int>& others) {
-  std::vector<int> needed = others;
-  const auto watch = [&] { return AllRunning(needed); };
-  const auto start = [&] {
-    needed.push_back(member);
-    return Start(member, /*founding=*/false);
-  };
-  return ensemble_.Replace(member, others, DataDir(member), start, watch);
+// If this is interrupted, the next start goes on with it.
+Status LocalEtcd::FinishRefounding() const {
+  const fs::path seeded = dir_ / kSeeded;
+  if (!fs::exists(seeded)) return {};
+  fs::path aside;
+  for (int i = 1; !fs::create_directory(aside = dir_ / fmt::format("discarded-etcd-{}", i));) ++i;
+  for (const Daemon& daemon : daemons_) {
+    const std::string& name = daemon.name();
+    if (!fs::exists(seeded / name)) continue;
+    if (fs::exists(dir_ / name)) fs::rename(dir_ / name, aside / name);
+    fs::rename(seeded / name, dir_ / name);
+  }
+  if (fs::is_empty(aside)) fs::remove(aside);
+  fs::remove(seeded);
+  return SyncDirectory(dir_);
 }
 
 // Whatever was committed is in the longest log, unless two disks are old. A quorum of just two that
 // includes that log can elect no leader without it. Once they have committed a write they both
-// hold everything, and the third member can go.
+// hold everything, and the third member can rejoin.
 Status LocalEtcd::TryToRevive() {
   std::vector<int> members;
   std::vector<std::pair<RaftPosition, int>> stopped;
   for (const int member : kEveryone) {
-    if (EtcdEnsemble::IsBeingReplaced(DataDir(member))) {
+    if (IsBeingReplaced(DataDir(member))) {
       UPWELL_TRY(Kill({daemons_[member]}));
     } else if (daemons_[member].pid()) {
       members.push_back(member);
@@ -107,6 +122,10 @@ Status LocalEtcd::TryToRevive() {
       UPWELL_LET(end, EndOfEtcdLog(DataDir(member)));
       if (end != RaftPosition()) stopped.emplace_back(end, member);
     }
+  }
+  for (const int member : kEveryone) {
+    if (members.empty()) ForgetAhead(DataDir(member));
+    if (IsAhead(DataDir(member))) return {Code::kAlreadyExists, ExplainAhead(DataDir(member))};
   }
   if (members.size() + stopped.size() < kQuorum) {
     return Error(Code::kDataLoss,
@@ -123,7 +142,10 @@ Status LocalEtcd::TryToRevive() {
     members.push_back(member);
   }
   for (const int member : kEveryone) {
-    if (std::ranges::count(members, member) == 0) return Replace(member, members);
+    if (std::ranges::count(members, member) > 0) continue;
+    UPWELL_TRY(Rejoin(ensemble_, member, members, DataDir(member), dir_,
+                      [&] { return AllRunning(members); }));
+    UPWELL_TRY(Start(member, /*founding=*/false));
   }
   const auto watch = [&] { return AllRunning(kEveryone); };
   for (const int member : kEveryone) {
@@ -136,6 +158,7 @@ Status LocalEtcd::TryToRevive() {
 // A try fails with kUnavailable if a member ends: one with a damaged disk, or one that had been
 // killed but had not yet died.
 Status LocalEtcd::Revive() {
+  UPWELL_TRY(FinishRefounding());
   Status ended;
   for (int tries = 0; tries < kEtcdMembers; ++tries) {
     Status status = TryToRevive();

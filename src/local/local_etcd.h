@@ -17,12 +17,13 @@ class LocalEtcd {
 
   // Starts a new, empty etcd.
   Status Found();
-  // Brings back the members that are not running. One whose disk may be old is replaced.
+  // Brings back the members that are not running. One whose disk may be old catches up first.
   Status Revive();
   // Whether two members still have data, so that `Revive` may work.
   bool HasQuorumOfDisks() const;
-  // Sets the members' data aside, starts a new etcd and calls `seed`. Leaves etcd stopped, and
-  // after a failure puts the old data back.
+  bool IsRunning(int member) const { return daemons_[member].pid().has_value(); }
+  // Starts a new etcd in other directories and calls `seed`. Only if that works are the members'
+  // directories set aside for the new ones. Leaves etcd stopped.
   Status Refound(const std::function<Status()>& seed);
   Status Stop() const { return Kill(daemons_); }
 
@@ -31,10 +32,11 @@ class LocalEtcd {
 
   Status Start(int member, bool founding);
   Status AllRunning(const std::vector<int>& members) const;
-  Status Replace(int member, const std::vector<int>& others);
+  Status FinishRefounding() const;
   Status TryToRevive();
 
   std::filesystem::path dir_;
+  std::filesystem::path data_root_;
   bool tied_;
   EtcdEnsemble ensemble_;
   std::vector<Daemon> daemons_;

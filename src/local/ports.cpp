@@ -6,8 +6,10 @@
 #include <algorithm>
 #include <fstream>
 #include <random>
+#include <thread>
 
 #include "base/status.h"
+#include "local/plan.h"
 #include "os/files.h"
 
 namespace upwell {
@@ -18,6 +20,7 @@ namespace fs = std::filesystem;
 // Most well-known services lie below.
 constexpr int kFirstPort = 10'000;
 constexpr int kLastPort = 65'535;
+constexpr Duration kDyingTime = 5s;
 
 // Those in the ephemeral range come last, for machines where it leaves too few.
 std::vector<int> Candidates() {
@@ -31,11 +34,13 @@ std::vector<int> Candidates() {
   return ports;
 }
 
-bool IsFree(int port) {
+// With `reuse`, the closed connections of an earlier listener do not count.
+bool IsFree(int port, int reuse = 0) {
   const sockaddr_in address = {.sin_family = AF_INET,
                                .sin_port = htons(static_cast<std::uint16_t>(port)),
                                .sin_addr = {htonl(INADDR_LOOPBACK)}};
   const Fd probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
   return bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
 }
 
@@ -60,6 +65,20 @@ Result<std::vector<int>> ReservePorts(int count, const fs::path& holder) {
   }
   return Error(Code::kUnavailable, "too few ports are free; delete some of the clusters in {}",
                registry.string());
+}
+
+Status AwaitUnused(int port) {
+  for (const MonotonicTime end = BootTime() + kDyingTime; !IsFree(port, /*reuse=*/1);) {
+    if (BootTime() > end) {
+      return Error(Code::kAlreadyExists,
+                   "another process is using this cluster's address {}. If this directory is a "
+                   "copy, the original must be stopped while it runs; `up --from` starts a backup "
+                   "on other ports",
+                   LoopbackAddress(port));
+    }
+    std::this_thread::sleep_for(10ms);
+  }
+  return {};
 }
 
 }  // namespace upwell

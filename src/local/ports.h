@@ -12,4 +12,8 @@ namespace upwell {
 // other cluster of this user will be given for as long as `holder` exists.
 Result<std::vector<int>> ReservePorts(int count, const std::filesystem::path& holder);
 
+// Fails if another process listens on `port`. One that has just been killed gets a moment to let
+// go.
+Status AwaitUnused(int port);
+
 }  // namespace upwell

@@ -3,10 +3,12 @@
 import json
 import re
 import shutil
+import signal
+import subprocess
 
 import numpy as np
 import pytest
-from harness import upwell
+from harness import BINARY, upwell, wait_until
 
 from upwell import PermissionDenied
 
@@ -69,6 +71,21 @@ def test_recovers_the_flushed_state_and_names_what_is_lost(cluster):
     assert "Era 2 begins" in upwell("recover", "--dir", cluster.dir).stdout
     cluster.up()
     np.testing.assert_array_equal(cluster.connect().open("sea")[:], expected)
+
+
+def test_an_interrupted_recovery_leaves_etcd_as_it_was(make_cluster):
+    cluster = make_cluster(checkpoint_interval="1h")
+    sea = create(cluster.connect(), "sea")
+    cluster.run("flush")
+    sea[0] = 5
+    cluster.down()
+    recovery = subprocess.Popen([BINARY, "recover", "--dir", cluster.dir, "--discard-etcd"])
+    wait_until(lambda: cluster.pid("etcd-3"))
+    recovery.send_signal(signal.SIGINT)
+    assert recovery.wait() != 0
+    wait_until(lambda: not cluster.processes())
+    cluster.up()
+    np.testing.assert_array_equal(cluster.connect().open("sea")[0], 5)
 
 
 def test_refuses_while_the_log_is_there(cluster):

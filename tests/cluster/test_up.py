@@ -92,7 +92,7 @@ def test_an_old_etcd_disk_and_a_lagging_member_do_not_outvote_the_third(cluster,
     shutil.rmtree(cluster.dir / "etcd-1")
     (tmp_path / "old").rename(cluster.dir / "etcd-1")
     cluster.up()
-    assert etcd_identities(cluster)["etcd-1"] != before["etcd-1"]
+    assert etcd_identities(cluster) == before
     assert_holds(cluster, "early", "late")
 
 

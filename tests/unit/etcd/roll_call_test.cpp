@@ -11,7 +11,7 @@ namespace {
 using State = MemberStatus::State;
 
 // Members of any log length come up in any order, and look at the roll in any order.
-TEST(RollCall, TheFirstQuorumHoldsTheLongestLogAndTheRestAreReplaced) {
+TEST(RollCall, TheFirstQuorumHoldsTheLongestLogAndTheRestRejoin) {
   std::mt19937 random(1);
   for (int round = 0; round < 3000; ++round) {
     std::vector<MemberStatus> roll(1 + round % 3 * 2);
@@ -24,7 +24,7 @@ TEST(RollCall, TheFirstQuorumHoldsTheLongestLogAndTheRestAreReplaced) {
       if (roll[own].state != State::kWaiting) continue;
       const NextStep step = DecideStart(roll, own, false);
       if (step == NextStep::kWait) continue;
-      ASSERT_EQ(step, started > roll.size() / 2 ? NextStep::kReplace : NextStep::kStart);
+      ASSERT_EQ(step, started > roll.size() / 2 ? NextStep::kRejoin : NextStep::kStart);
       ASSERT_TRUE(started > 0 || roll[own].log_end == longest);
       roll[own].state = State::kRunning;
       ++started;

@@ -38,7 +38,7 @@ class EtcdLog : public testing::Test {
   void BeginSegment() {
     segments.emplace_back();
     Add(Record::CHECKSUM, "");
-    Add(Record::METADATA, "member");
+    Add(Record::METADATA, "\x08\x07");
   }
   void AddEntry(std::uint64_t term, std::uint64_t index) {
     pb::EtcdWalEntry entry;

@@ -1,0 +1,14 @@
+# `up` on a copy of a directory threw members out of the original's etcd
+
+**Found** on 0.3.0 by a tester, which was a model (`operator/up_on_a_copy_breaks_the_running_original`).
+
+**How it showed.** After a few tries on the copy, the original no longer started.
+
+**Cause.** The copy has the same ports and secrets, and `up` took the original's answers for those of its own members.
+
+**Fix.** `up` and `recover --dir` refuse if another process has the port of a member that is not running. If none of the
+directory's processes runs, they check the nodes' ports too, since the original's nodes would take the copy's etcd for theirs.
+
+**Cost.** The refusal takes 5 s, which a process that has just been killed gets to let go of its port.
+
+**Test.** `test_up_in_a_copy_of_the_directory_leaves_the_original_alone`.
