@@ -57,9 +57,10 @@ class Stepper:
         for count in itertools.count():
             process = self.start(*words)
             if not next(itertools.islice(self.steps(process), count, None), None):
-                return process
+                break
             process.kill()
             process.wait()
+        return process
 
 
 @pytest.fixture
@@ -225,6 +226,8 @@ def test_a_member_with_another_history_gets_the_others_keys(cluster, tmp_path):
         put_back(tmp_path / name, cluster.dir / name)
     run_etcd_alone()
     cluster.etcdctl("put", "history", "second")
+    cluster.kill("etcd-2")
+    run_etcd_alone()  # Which begins a later term.
     cluster.kill("etcd-1")
     put_back(tmp_path / "first", cluster.dir / "etcd-1")
     cluster.up()
