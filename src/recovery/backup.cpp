@@ -10,6 +10,7 @@
 #include "recovery/cluster_archive.h"
 #include "recovery/moments.h"
 #include "recovery/shard_copier.h"
+#include "recovery/whole_images.h"
 
 namespace upwell {
 namespace {
@@ -167,6 +168,7 @@ Task<Result<Backup>> CopyNewest(Runtime& runtime, Archive& source, const Spare& 
     UPWELL_CO_TRY(backup);
     UPWELL_CO_TRY(co_await CopyManifests(runtime, source, *pinned.archive, *point->state.catalog,
                                          options, *backup));
+    UPWELL_CO_TRY(co_await NoteLostCells(runtime, *pinned.archive, point->state, backup->damage));
     UPWELL_CO_TRY(co_await lock.Check());
     // A node that restarted may have collected an object. A newer point then does without it, so
     // only what that lacks too is damage.

@@ -13,8 +13,8 @@
 #include "log/step_rules.h"
 #include "log/windows.h"
 #include "recovery/backup.h"
+#include "recovery/whole_images.h"
 #include "tiers/archive/archive_index.h"
-#include "tiers/common/block.h"
 #include "tiers/common/compute.h"
 #include "tiers/common/loss.h"
 #include "tiers/source/manifests.h"
@@ -137,10 +137,8 @@ class Restorer {
  private:
   Task<Status> CopyShard(ShardRoot root, const ArrayEntry& array, std::uint64_t to) {
     UPWELL_CO_LET(pointer, DecodePointer(root.pointer));
-    for (const Doubt& doubt : pointer.doubts) {
-      if (doubt.buckets != 0 && doubt.first.array <= array.id() && array.id() <= doubt.last.array)
-        co_return Lacks(array, "part of the index was lost before the backup was made");
-    }
+    if (DoubtsArray(pointer, array.id()))
+      co_return Lacks(array, "part of the index was lost before the backup was made");
     ChunkKey after{.array = ArrayId{Raw(array.id()) - 1}, .step = UINT32_MAX};
     after.tile.fill(UINT32_MAX);
     while (after.array <= array.id()) {
@@ -167,7 +165,7 @@ class Restorer {
     Transaction transaction{.writes = std::vector<BoxWrite>(images.size())};
     UPWELL_CO_TRY(
         co_await ForEach(images.size(), kImagesReadAtOnce, [&](std::size_t i) -> Task<Status> {
-          const auto read = co_await ReadTwiceIfDamaged([&] { return Read(images[i], array); });
+          const auto read = co_await Read(images[i], array);
           if (IsLoss(read.code())) {
             co_return Lacks(
                 array, fmt::format("{} was lost, or object {} is missing or damaged",
@@ -186,25 +184,16 @@ class Restorer {
 
   // The chunk's cells that lie within the array.
   Task<Result<Bytes>> Read(ArchivedImage image, const ArrayEntry& array) {
-    if (image.size_bytes == 0) {  // Fill, which was written over the source's cells.
-      const Bytes fill =
-          Bytes::Allocate(array.InsideOf(image.chunk).cell_count() * array.layout->cell_bytes());
-      FillCells(Writable(fill), array.layout->fill_value);
-      co_return fill;
-    }
-    const auto block = co_await backup_.Get(image.object, image.offset, image.size_bytes);
-    UPWELL_CO_TRY(block);
-    const auto decode = [image, block = *block, layout = array.layout,
-                         inside = array.InsideOf(image.chunk)]() -> Result<Bytes> {
-      auto whole = DecodeBlock(block, layout->chunk_bytes(), ImageSeal(image.chunk, image.version));
+    UPWELL_CO_LET(whole, co_await ReadWholeImage(client_.runtime(), backup_, array.layout, image));
+    const auto cut = [image, whole, layout = array.layout, inside = array.InsideOf(image.chunk)] {
       const std::int64_t size_bytes = inside.cell_count() * layout->cell_bytes();
-      if (!whole.ok() || size_bytes == layout->chunk_bytes()) return whole;
+      if (size_bytes == layout->chunk_bytes()) return whole;
       const Bytes cells = Bytes::Allocate(size_bytes);
-      CopyCells(inside, layout->BoxOf(image.chunk), whole->data(), inside, cells.mutable_data(),
+      CopyCells(inside, layout->BoxOf(image.chunk), whole.data(), inside, cells.mutable_data(),
                 layout->cell_bytes());
       return cells;
     };
-    co_return co_await Compute(client_.runtime(), array.layout->chunk_bytes(), decode);
+    co_return co_await Compute(client_.runtime(), array.layout->chunk_bytes(), cut);
   }
 
   static Status Lacks(const ArrayEntry& array, std::string_view why) {

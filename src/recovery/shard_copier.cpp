@@ -1,7 +1,10 @@
 #include "recovery/shard_copier.h"
 
 #include "base/units.h"
+#include "tiers/archive/pack_reader.h"
 #include "tiers/common/compute.h"
+#include "tiers/common/loss.h"
+#include "tiers/common/stored.h"
 
 namespace upwell {
 namespace {
@@ -9,6 +12,38 @@ namespace {
 constexpr std::int64_t kMaxHeldBytes = 256 * kMiB;
 constexpr std::size_t kObjectsCopiedAtOnce = 4;  // Of each shard.
 constexpr int kReadAttempts = 3;                 // A bad transfer must not be taken for damage.
+
+// What the destination should have. An earlier moment may need any byte of `copy`, so one is
+// replaced only by a byte that has been checked.
+Bytes BestOf(ObjectId object, const Bytes& copy, const Bytes& original,
+             std::span<const SealedBlock> blocks) {
+  if (IsWholePack(object, original)) return original;
+  const Bytes best = Bytes::Copy((original.size() > copy.size() ? original : copy).span());
+  std::ranges::copy(copy.span(), best.mutable_data());
+  for (const SealedBlock& block : blocks) {
+    if (HoldsBlocks(original, {&block, 1}))
+      std::copy_n(original.data() + block.offset, block.size_bytes,
+                  best.mutable_data() + block.offset);
+  }
+  return best;
+}
+
+// For an object with a bad sector, which need not lie under a block that is still needed. The rest
+// reads as zeros.
+Task<Result<Bytes>> ReadBlockByBlock(Archive& archive, const std::string& name,
+                                     std::int64_t size_bytes, std::span<const SealedBlock> blocks) {
+  const Bytes bytes = Bytes::Allocate(size_bytes);
+  std::ranges::fill(Writable(bytes), std::byte{});
+  bool any = false;
+  for (const SealedBlock& block : blocks) {
+    if (std::int64_t{block.offset} + block.size_bytes > size_bytes) continue;
+    const Result<Bytes> read = co_await archive.Get(name, block.offset, block.size_bytes);
+    if (!IsLoss(read.code()) && read.code() != Code::kIoError) UPWELL_CO_TRY(read);
+    if (read.ok()) std::ranges::copy(read->span(), bytes.mutable_data() + block.offset);
+    any |= read.ok();
+  }
+  co_return any ? bytes : Bytes();
+}
 
 }  // namespace
 
@@ -40,6 +75,7 @@ Task<Status> ShardCopier::Copy(ShardRoot root, Backup& backup) {
   if (inventory.code() == Code::kDataLoss) {
     backup.damage.push_back(fmt::format("Shard {} has lost its index: {}", Raw(root.shard),
                                         inventory.status().message()));
+    if (!keep_damaged_) co_return Status();
     holds.push_back({Version{}, root.revision});
     inventory = Inventory();
   }
@@ -60,41 +96,52 @@ Task<Status> ShardCopier::Copy(ShardRoot root, Backup& backup) {
   co_return co_await ForEach(
       inventory->size(), kObjectsCopiedAtOnce, [&](std::size_t) -> Task<Status> {
         const auto& [object, blocks] = *next++;
-        const std::string name = ObjectName(root.shard, object);
-        co_return co_await CopyObject(name, blocks, originals, copies, backup);
+        co_return co_await CopyObject(root.shard, object, blocks, originals, copies, backup);
       });
 }
 
-Task<Status> ShardCopier::CopyObject(const std::string& name,
+Task<Status> ShardCopier::CopyObject(ShardId shard, ObjectId object,
                                      const std::vector<SealedBlock>& blocks,
                                      const ObjectSizes& originals, const ObjectSizes& copies,
                                      Backup& backup) {
+  const std::string name = ObjectName(shard, object);
   const ObjectSizes& known = originals.contains(name) ? originals : copies;
   const std::int64_t size_bytes = known.contains(name) ? known.at(name) : 0;
   ++backup.object_count;
   backup.size_bytes += size_bytes;
-  const bool same_size = copies.contains(name) && copies.at(name) == size_bytes;
-  if (same_size && (quick_ || checked_.contains(name))) co_return Status();
+  const bool right_size = copies.contains(name) && copies.at(name) >= size_bytes &&
+                          std::ranges::all_of(blocks, [&](const SealedBlock& block) {
+                            return std::int64_t{block.offset} + block.size_bytes <= copies.at(name);
+                          });
+  if (right_size && (quick_ || blocks.empty() || checked_.contains(name))) co_return Status();
 
-  const Semaphore::Permit permit = co_await memory_.Acquire(2 * size_bytes);
-  if (const Status copy = (co_await ReadSound(destination_, name, copies, blocks)).status();
-      copy.code() != Code::kDataLoss) {
-    UPWELL_CO_TRY(copy);
-    if (!blocks.empty()) checked_.insert(name);
-    if (same_size || !blocks.empty()) co_return Status();
+  const Semaphore::Permit permit =
+      co_await memory_.Acquire((copies.contains(name) ? 3 : 2) * size_bytes);
+  UPWELL_CO_LET(copy, co_await Read(destination_, name, copies, blocks));
+  bool sound = copy.sound;
+  if (!sound || blocks.empty()) {
+    UPWELL_CO_LET(original, co_await Read(source_, name, originals, blocks));
+    auto combine = [object, copy, original, blocks] {
+      if (copy.bytes.empty()) return original;
+      const Bytes best = BestOf(object, copy.bytes, original.bytes, blocks);
+      return Contents{best, HoldsBlocks(best, blocks)};
+    };
+    const Contents best = co_await Compute(runtime_, size_bytes, std::move(combine));
+    sound = best.sound;
+    // The other blocks of a damaged object are still worth having.
+    if ((sound || keep_damaged_) && best.bytes.text() != copy.bytes.text())
+      UPWELL_CO_TRY(co_await Store(name, best.bytes));
   }
-  const Result<Bytes> object = co_await ReadSound(source_, name, originals, blocks);
-  if (object.code() == Code::kDataLoss) {
-    backup.damage.push_back(object.status().message());
-    if (!keep_damaged_ || copies.contains(name)) co_return Status();
-    // Its other blocks are still worth having.
-    const Result<Bytes> damaged = co_await ReadSound(source_, name, originals, {});
-    co_return damaged.ok() ? co_await Store(name, *damaged) : Status();
+  // Nothing is known of a held object's blocks, and a later round may have an index that names
+  // some.
+  if (blocks.empty()) co_return Status();
+  if (sound) {
+    checked_.insert(name);
+  } else {
+    backup.damage.push_back(originals.contains(name)
+                                ? fmt::format("The archive's object {} is damaged", name)
+                                : fmt::format("The archive lacks {}", name));
   }
-  UPWELL_CO_TRY(object);
-  UPWELL_CO_TRY(co_await Store(name, *object));
-  // Without an index nothing was checked, and a later round may have one.
-  if (!blocks.empty()) checked_.insert(name);
   co_return Status();
 }
 
@@ -104,20 +151,24 @@ Task<Status> ShardCopier::Store(const std::string& name, Bytes object) {
   co_return co_await destination_.Put(name, std::move(parts));
 }
 
-// Fails with kDataLoss if the object is missing or damaged.
-Task<Result<Bytes>> ShardCopier::ReadSound(Archive& archive, const std::string& name,
-                                           const ObjectSizes& sizes,
-                                           const std::vector<SealedBlock>& blocks) {
-  const Status missing = Error(Code::kDataLoss, "The archive lacks {}", name);
-  if (!sizes.contains(name)) co_return missing;
-  for (int attempt = 0; attempt < kReadAttempts && sizes.at(name) > 0; ++attempt) {
-    const Result<Bytes> object = co_await archive.Get(name, 0, sizes.at(name));
-    if (object.code() == Code::kNotFound) co_return missing;
+Task<Result<ShardCopier::Contents>> ShardCopier::Read(Archive& archive, const std::string& name,
+                                                      const ObjectSizes& sizes,
+                                                      const std::vector<SealedBlock>& blocks) {
+  Contents contents;
+  if (!sizes.contains(name) || sizes.at(name) == 0) co_return contents;
+  for (int attempt = 1; attempt <= kReadAttempts && !contents.sound; ++attempt) {
+    Result<Bytes> object = co_await archive.Get(name, 0, sizes.at(name));
+    if (object.code() == Code::kNotFound) co_return Contents();
+    if (object.code() == Code::kDataLoss ||
+        (object.code() == Code::kIoError && &archive == &destination_)) {
+      if (attempt < kReadAttempts) continue;
+      object = co_await ReadBlockByBlock(archive, name, sizes.at(name), blocks);
+    }
     UPWELL_CO_TRY(object);
-    auto check = [bytes = *object, blocks] { return HoldsBlocks(bytes, blocks); };
-    if (co_await Compute(runtime_, std::ssize(*object), std::move(check))) co_return object;
+    auto check = [bytes = *object, blocks] { return !bytes.empty() && HoldsBlocks(bytes, blocks); };
+    contents = {*object, co_await Compute(runtime_, std::ssize(*object), std::move(check))};
   }
-  co_return Error(Code::kDataLoss, "The archive's object {} is damaged", name);
+  co_return contents;
 }
 
 Task<Status> ShardCopier::Prune(ShardRoot root, std::vector<ShardRoot> kept) {

@@ -26,10 +26,14 @@ class ShardCopier {
   std::int64_t copied_bytes() const { return copied_bytes_; }
 
  private:
-  Task<Status> CopyObject(const std::string& name, const std::vector<SealedBlock>& blocks,
+  Task<Status> CopyObject(ShardId shard, ObjectId object, const std::vector<SealedBlock>& blocks,
                           const ObjectSizes& originals, const ObjectSizes& copies, Backup& backup);
-  Task<Result<Bytes>> ReadSound(Archive& archive, const std::string& name, const ObjectSizes& sizes,
-                                const std::vector<SealedBlock>& blocks);
+  struct Contents {
+    Bytes bytes;         // What could be read. Empty if the object is missing.
+    bool sound = false;  // They hold all of the blocks.
+  };
+  Task<Result<Contents>> Read(Archive& archive, const std::string& name, const ObjectSizes& sizes,
+                              const std::vector<SealedBlock>& blocks);
   Task<Status> Store(const std::string& name, Bytes object);
 
   Runtime& runtime_;

@@ -41,6 +41,9 @@ class Archive {
     co_return Pinned{std::shared_ptr<Archive>(std::shared_ptr<void>(), this)};
   }
 
+  // Differs for a copy in another directory or bucket, and lasts through restarts. Zero if unknown.
+  virtual Task<Result<std::uint64_t>> Identify() { co_return 0; }
+
   // The object is the parts joined. It appears whole or not at all, and is durable on return.
   virtual Task<Status> Put(std::string name, std::vector<Bytes> parts) = 0;
   // Gives fewer bytes only where the object ends.

@@ -153,8 +153,8 @@ Task<Result<Bytes>> TierManager::FetchBlock(ChunkKey chunk, ArchivedImage where,
   });
   if (fetched.code() != Code::kDataLoss) co_return fetched;
   ++damaged_blocks_;
-  co_return Error(Code::kDataLoss, "chunk {} is damaged in archive object {}; restore the object",
-                  ToString(chunk), where.object);
+  co_return Error(Code::kDataLoss, "chunk {} is damaged in archive object {}: {}", ToString(chunk),
+                  where.object, fetched.status().message());
 }
 
 }  // namespace upwell

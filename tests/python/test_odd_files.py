@@ -297,6 +297,22 @@ def test_a_resumed_zarr_export_mends_what_a_power_loss_undid(ocean, monkeypatch)
     assert (zarr.open("out.zarr")[...] == ocean[...]).all()
 
 
+def test_a_resumed_zarr_export_does_not_take_the_page_cache_for_the_disk(ocean, monkeypatch):
+    stop_export(ocean, "out.zarr", monkeypatch)
+    chunk = next(Path().glob(".*/**/c/1/0/0"))
+    unwritten = {chunk.stat().st_ino}
+
+    def drop_cached_pages(descriptor, offset, size, advice):
+        if advice == os.POSIX_FADV_DONTNEED and os.fstat(descriptor).st_ino in unwritten:
+            unwritten.clear()
+            chunk.write_bytes(bytes(chunk.stat().st_size))
+
+    monkeypatch.setattr(os, "posix_fadvise", drop_cached_pages)
+    upwell.export_files(ocean, "out.zarr")
+    assert not unwritten
+    assert (zarr.open("out.zarr")[...] == ocean[...]).all()
+
+
 @pytest.mark.parametrize("target", ["out.nc", "out.zarr"])
 def test_an_export_is_durable_before_it_replaces_another(ocean, target, monkeypatch):
     upwell.export_files(ocean, target)

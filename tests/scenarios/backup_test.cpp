@@ -4,8 +4,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "client/catalog/admin.h"
 #include "client/write/write.h"
 #include "recovery/moments.h"
+#include "recovery/restore.h"
 #include "scenarios/scenario.h"
 
 namespace upwell::sim {
@@ -159,6 +161,82 @@ TEST_F(Backups, DamageInTheArchiveFailsItAndLeavesTheLastOneWhole) {
   EXPECT_EQ(Restore()->version, first);
   EXPECT_THAT(Run({.if_damaged = IfDamaged::kGoOn})->damage,
               testing::ElementsAre(testing::HasSubstr("is damaged")));
+}
+
+class BackupsOfDamage : public Backups {
+ protected:
+  BackupsOfDamage() {
+    destination.is_backup = true;
+    scenario.testbed.witness.data_may_seem_lost = true;
+    EXPECT_TRUE(world.Run(Evict(scenario.testbed.client, true)).ok());
+  }
+
+  // Write-back then archives what is left of each chunk, and holds the pack.
+  void CutThePackAndWriteIntoItsChunks() {
+    LargestIn(scenario.cluster.archive).resize(1);
+    for (std::int64_t y = 0; y < 10; y += 2) {
+      const Box row{{0, 2}, {y, y + 1}, {0, 16}};
+      ASSERT_TRUE(scenario.Await(scenario.Write(user, row)).ok());
+    }
+    world.Run(scenario.testbed.Flush());
+  }
+  Status RestoreTheArray() {
+    return world.Run(upwell::Restore(scenario.testbed.client, destination, "ocean", "again"))
+        .status();
+  }
+};
+
+TEST_F(BackupsOfDamage, KeepTheSoundCopyOfAHeldPackAndRestoreFromIt) {
+  ASSERT_TRUE(Run().ok());
+  const auto sound = destination.objects;
+  CutThePackAndWriteIntoItsChunks();
+  ASSERT_EQ(Run().status().message(), "");
+  EXPECT_THAT(destination.objects, testing::IsSupersetOf(sound));
+  EXPECT_EQ(RestoreTheArray().message(), "");
+}
+
+TEST_F(BackupsOfDamage, NameTheCellsThatWriteBackHasPassedOver) {
+  CutThePackAndWriteIntoItsChunks();
+  EXPECT_EQ(Run().code(), Code::kDataLoss);
+  EXPECT_THAT(Run({.if_damaged = IfDamaged::kGoOn})->damage,
+              testing::Contains(testing::HasSubstr("of 'ocean'")));
+}
+
+TEST_F(BackupsOfDamage, WithoutAnIndexReplaceNothing) {
+  ASSERT_TRUE(Run().ok());
+  const auto sound = destination.objects;
+  for (auto& [name, bytes] : scenario.cluster.archive.objects) {
+    if (name.starts_with("shards/0/")) bytes.resize(bytes.size() / 2);
+  }
+  EXPECT_EQ(Run().code(), Code::kDataLoss);
+  EXPECT_EQ(destination.objects, sound);
+  EXPECT_THAT(Run({.if_damaged = IfDamaged::kGoOn})->damage, testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(destination.objects, sound);
+}
+
+TEST_F(BackupsOfDamage, JoinTheSoundBlocksOfBothCopies) {
+  ASSERT_TRUE(Run().ok());
+  const auto sound = destination.objects;
+  LargestIn(destination)[20] ^= 1;
+  LargestIn(scenario.cluster.archive).resize(200);
+  EXPECT_EQ(Run().status().message(), "");
+  EXPECT_EQ(destination.objects, sound);
+}
+
+TEST_F(BackupsOfDamage, ReplaceACopyThatCannotBeRead) {
+  ASSERT_TRUE(Run().ok());
+  const std::string* largest = &LargestIn(destination);
+  for (const auto& [name, bytes] : destination.objects) {
+    if (&bytes == largest) destination.unreadable.insert(name);
+  }
+  EXPECT_EQ(Run().status().message(), "");
+  EXPECT_EQ(RestoreTheArray().message(), "");
+}
+
+TEST_F(Backups, NeedNoWriteToTheArchive) {
+  scenario.cluster.archive.read_only = scenario.cluster.archive.refuses_probes = true;
+  EXPECT_EQ(Run().status().message(), "");
+  EXPECT_TRUE(Restore().ok());
 }
 
 TEST_F(Backups, LeaveAllOtherFilesAlone) {

@@ -35,6 +35,19 @@ def sync_tree(root: Path, pool: Executor, window: int) -> None:
     sync(root)
 
 
+def _forget_cached(root: Path) -> None:
+    """Makes later reads of the files show what the disk has.
+
+    A page that could not be written stays in the cache as if it had been, and only one sync fails.
+    """
+    for folder, _, files in os.walk(root):
+        for name in files:
+            with Path(folder, name).open("rb") as file:
+                with contextlib.suppress(OSError):  # Whoever resumes checks what is there.
+                    os.fsync(file.fileno())
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 def _folder(target: Path) -> Path:
     return target.with_name(f".{target.name}.partial")
 
@@ -68,6 +81,7 @@ def workplace(target: Path) -> Iterator[Path]:
         _restore(target)
         for name in ("old", "new"):
             _remove(folder / name)
+        _forget_cached(folder / "work")
         try:
             yield folder / "work"
         except BaseException as error:

@@ -62,7 +62,12 @@ Status PutFile(const fs::path& draft, const fs::path& path, std::span<const Byte
 }
 
 Result<Bytes> GetFile(const fs::path& path, std::int64_t offset, std::int64_t size) {
-  UPWELL_LET(file, OpenDirect(path, O_RDONLY));
+  const Result<Fd> opened = OpenDirect(path, O_RDONLY);
+  // What this process lacks is no fault of the object.
+  if (!opened.ok() && (errno == EMFILE || errno == ENFILE || errno == ENOMEM))
+    return Status(Code::kUnavailable, opened.status().message());
+  UPWELL_TRY(opened);
+  const Fd& file = *opened;
   struct stat info{};
   if (fstat(file.get(), &info) != 0) return FileError("inspect", path);
   if (offset >= info.st_size) return Bytes();
@@ -133,6 +138,15 @@ class DirectoryArchive final : public Archive {
     UPWELL_CO_LET(pin,
                   co_await Run(shared_->readers, "", [root = root_] { return OpenRootAt(root); }));
     co_return Pinned{std::make_shared<DirectoryArchive>(shared_, pin), pin->place};
+  }
+
+  // The roots of two file systems often have one number, so that of the markers' folder counts too.
+  Task<Result<std::uint64_t>> Identify() override {
+    return Run(shared_->readers, "", [root = root_]() -> Result<std::uint64_t> {
+      UPWELL_LET(top, OpenRootAt(root));
+      UPWELL_LET(markers, OpenRootAt(root / "cluster"));
+      return Checksum(fmt::format("{} {}", top->place, markers->place));
+    });
   }
 
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override {

@@ -16,7 +16,9 @@ namespace fs = std::filesystem;
 
 Result<Fd> OpenDirect(const fs::path& path, int flags) {
   auto file = OpenFile(path, flags);
-  if (file.ok()) fcntl(file->get(), F_SETFL, O_DIRECT);  // Refused where there is no direct I/O.
+  // Where there is no direct I/O, the page cache may hold what a failed sync never wrote.
+  if (file.ok() && fcntl(file->get(), F_SETFL, O_DIRECT) != 0)
+    posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
   return file;
 }
 

@@ -64,6 +64,10 @@ class S3Archive final : public Archive {
     co_return Pinned{.archive = (co_await Archive::Pin())->archive, .billed = true};
   }
 
+  Task<Result<std::uint64_t>> Identify() override {
+    co_return Checksum(bucket_->name() + "/" + prefix_);
+  }
+
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override {
     const std::string key = prefix_ + name;
     const std::size_t size = TotalSize(parts);

@@ -28,7 +28,10 @@ Status Judge(const S3Request& request, const AwsResponse& response) {
   const long status = response.status;
   const bool succeeded = status / 100 == 2;
   const std::string_view method = request.method;
-  if (method == "GET" && (succeeded || (status == kHttpRangePastEnd && !request.range.empty()))) {
+  if (method == "GET" && status == kHttpRangePastEnd && !request.range.empty()) return {};
+  // A gateway's own page comes with a plain 200, and would be taken for a damaged object.
+  if (method == "GET" && succeeded &&
+      (status != kHttpOk || request.range.empty() || !response.etag.empty())) {
     return {};
   }
   // A change may report its failure in the body of a success. And journals are freed on the word

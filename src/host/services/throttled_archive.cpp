@@ -49,6 +49,8 @@ class ThrottledArchive final : public Archive {
     co_return pinned;
   }
 
+  Task<Result<std::uint64_t>> Identify() override { return archive_->Identify(); }
+
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override {
     co_await Sleep(latency_);
     co_await Transfer(TotalSize(parts));

@@ -21,6 +21,12 @@ constexpr Duration kInspectionLasts = 3 * kPulsePeriod + 500ms;
 
 Status Away(const Status& cause) { return {Code::kUnavailable, cause.message()}; }
 
+// An anchor is empty, so bytes have come from something else, such as a gateway's page.
+Task<bool> HasAnchor(Archive& archive, std::string name) {
+  const Result<Bytes> anchor = co_await archive.Get(std::move(name), 0, 1);
+  co_return anchor.ok() && anchor->empty();
+}
+
 }  // namespace
 
 GuardedArchive::GuardedArchive(const LogView& log, Runtime& runtime, Archive& store,
@@ -31,7 +37,8 @@ GuardedArchive::GuardedArchive(const LogView& log, Runtime& runtime, Archive& st
       failed_removals_(counters["archive_failed_removals"]),
       gets_(counters, "archive_get"),
       puts_(counters, "archive_put"),
-      prober_(log, runtime, store) {}
+      prober_(log, runtime, store),
+      adopter_(log, runtime, *this) {}
 
 auto GuardedArchive::Busy() {
   ++transfers_;
@@ -90,6 +97,8 @@ Task<Result<bool>> GuardedArchive::Holds(std::vector<std::string> names) {
 // A copy is made within one place, so the log's pulses form a chain that only one place follows.
 Task<Result<Version>> GuardedArchive::PutPulse(Version position) {
   UPWELL_CO_LET(sight, co_await Look());
+  UPWELL_CO_LET(identity, co_await sight.pinned.archive->Identify());
+  UPWELL_CO_TRY(co_await adopter_.Adopt(identity));
   const pb::Found found = log_.state().found;
   const Status copied = co_await sight.pinned.archive->Copy(
       AnchorName(found, sight.pulse), PulseName(found.cluster_id(), {position, found.life()}));
@@ -105,8 +114,15 @@ Task<Result<Bytes>> GuardedArchive::Get(std::string name, std::int64_t offset, s
   UPWELL_CO_LET(pinned, co_await Enter());
   data = co_await pinned.archive->Get(name, offset, size);
   if (data.code() != Code::kNotFound || Sabotaged("trust-the-path")) {
-    UPWELL_CO_TRY(co_await Look());
-    co_return data;
+    UPWELL_CO_LET(sight, co_await Look());
+    if (data.code() != Code::kIoError) co_return data;
+    // A key or a mount that can list but not read says nothing about this object.
+    if (!co_await HasAnchor(*sight.pinned.archive, AnchorName(log_.state().found, sight.pulse)))
+      co_return data;
+    data = co_await sight.pinned.archive->Get(name, offset, size);
+    if (data.code() == Code::kIoError) co_return Status(Code::kDataLoss, data.status().message());
+    if (data.ok() && std::ssize(*data) == size) co_return data;
+    co_return Error(Code::kUnavailable, "the archive was away for a moment");
   }
   UPWELL_CO_LET(held, co_await Holds({name}));
   if (held) co_return Error(Code::kUnavailable, "the archive was away for a moment");
@@ -134,6 +150,21 @@ Task<Result<std::vector<ObjectEntry>>> GuardedArchive::List(std::string folder) 
   auto entries = co_await pinned.archive->List(std::move(folder));
   UPWELL_CO_TRY(co_await Look());
   co_return entries;
+}
+
+Task<Result<std::vector<ObjectEntry>>> GuardedArchive::ListToRead(std::string folder) {
+  auto entries = co_await List(folder);
+  if (entries.ok() || !prober_.is_refused()) co_return entries;
+  UPWELL_CO_LET(pinned, co_await Enter());
+  entries = co_await pinned.archive->List(std::move(folder));
+  if (const Result<Sight> sight = co_await Inspect(); !sight.ok()) co_return Away(sight.status());
+  co_return entries;
+}
+
+// Its name is random, so no other place has it.
+Task<Status> GuardedArchive::Discard(std::string name) {
+  UPWELL_CO_LET(pinned, co_await Enter());
+  co_return co_await pinned.archive->Remove(std::move(name));
 }
 
 Task<Status> GuardedArchive::Remove(std::string name) {
@@ -239,7 +270,7 @@ Task<Result<GuardedArchive::Sight>> GuardedArchive::Look() {
   const Version pulse = log_.state().pulse;
   if (Sabotaged("trust-the-path") ||
       (place_ == 0 && pulse != Version{} && Now() < inspected_at_ + kInspectionLasts &&
-       (co_await store_.Get(AnchorName(log_.state().found, pulse), 0, 1)).ok())) {
+       co_await HasAnchor(store_, AnchorName(log_.state().found, pulse)))) {
     UPWELL_CO_LET(pinned, co_await store_.Pin());
     co_return Sight{pinned, pulse};
   }

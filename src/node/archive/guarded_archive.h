@@ -3,6 +3,7 @@
 
 #include "base/histogram.h"
 #include "base/single_flight.h"
+#include "node/archive/adopter.h"
 #include "node/archive/markers.h"
 #include "node/archive/prober.h"
 #include "node/common/exit.h"
@@ -16,8 +17,9 @@ namespace upwell {
 // The archive's path may show a mount point, another cluster's archive or a copy of this one, at
 // any instant. Calls then fail with kUnavailable. The real archive is the place that has the log's
 // pulse. A put that succeeds is in it, unless it is one of some `Uploads`, and an object that is
-// not found is really missing. Once a recovery has given the archive to another life of the
-// cluster, it ends the node.
+// not found is really missing. One that keeps failing while others can be read is damaged, and
+// gives kDataLoss. Once a recovery has given the archive to another life of the cluster, it ends
+// the node.
 class GuardedArchive final : public ScheduledArchive {
  public:
   GuardedArchive(const LogView& log, Runtime& runtime, Archive& store, ExitSignal& exit,
@@ -27,6 +29,13 @@ class GuardedArchive final : public ScheduledArchive {
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override;
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override;
   Task<Status> Remove(std::string name) override;
+
+  // Removes an object that this node uploaded for a root which it never proposed.
+  Task<Status> Discard(std::string name);
+
+  // As `List`, but an archive that takes no writes is listed without proof that the listing is its
+  // own. Nothing may be deleted or rebuilt on its word.
+  Task<Result<std::vector<ObjectEntry>>> ListToRead(std::string folder);
 
   // The puts into a folder while this is kept. They count only once `PulseKeeper` confirms them.
   struct Uploads {
@@ -38,7 +47,8 @@ class GuardedArchive final : public ScheduledArchive {
   // Whether all of the objects are in a place that has the log's pulse.
   Task<Result<bool>> Holds(std::vector<std::string> names);
 
-  // Stores a pulse as a copy of a logged one, and gives that one. Fails as `Copy`.
+  // Stores a pulse as a copy of a logged one, and gives that one. Fails as `Copy`, and as
+  // `Adopter`.
   Task<Result<Version>> PutPulse(Version position);
 
   // Whether the real archive is there now. Fails with kPermissionDenied if it is another cluster's
@@ -94,6 +104,7 @@ class GuardedArchive final : public ScheduledArchive {
   bool billed_ = false;
   MonotonicTime inspected_at_ = MonotonicTime::min();
   Prober prober_;
+  Adopter adopter_;
   Duration round_trip_{};
   std::optional<MonotonicTime> round_trip_at_;
   std::optional<Pinned> just_seen_;

@@ -24,6 +24,8 @@ class Prober {
   Task<Result<bool>> Holds(std::vector<std::string> names);
   // Whether the name has been seen in the real archive, so that removing it harms nobody else.
   Task<Result<bool>> IsOurs(std::string name);
+  // Whether the archive would not take the last probe, as when it is full or read-only.
+  bool is_refused() const { return refused_; }
 
  private:
   struct Listing {
@@ -37,6 +39,7 @@ class Prober {
   const LogView& log_;
   Runtime& runtime_;
   Archive& store_;
+  bool refused_ = false;
   absl::flat_hash_set<std::uint64_t> ours_;  // Checksums of names that were lately vouched for.
 };
 

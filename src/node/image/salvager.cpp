@@ -116,7 +116,7 @@ Task<Result<Salvager::Salvage>> Salvager::Recover(AttachedArray array, ArchivedI
          {ParseObjectName(shard, where.object).value_or(ObjectId()),
           static_cast<std::uint32_t>(where.offset), static_cast<std::uint32_t>(where.size_bytes)}},
         written);
-    co_return Salvage{nothing, where.version};
+    co_return Salvage{.remnant = nothing, .version = where.version, .base_failure = block.status()};
   }
   // The block is sound, so the load met another: a remnant that this image has since replaced.
   if (!remnant.ok()) co_return Error(Code::kUnavailable, "{}", remnant.status().message());
@@ -127,6 +127,7 @@ Task<Result<Salvager::Salvage>> Salvager::Recover(AttachedArray array, ArchivedI
                             place.size_bytes};
   UPWELL_CO_LET(base, co_await Recover(array, below, written));
   salvage.source_failure = base.source_failure;
+  salvage.base_failure = base.base_failure;
   co_return co_await Compute(runtime_, layout->chunk_bytes(), [=]() mutable {
     salvage.gained = salvage.remnant.Take(Remnant::Cell::kInBase, base.remnant);
     return salvage;
@@ -172,8 +173,9 @@ Status Salvager::Explain(const Recipe& recipe, const Salvage& salvage) const {
   }
   return Error(Code::kDataLoss,
                "archive object {} is damaged or missing, and with it {}; restore the object, write "
-               "those cells again, or drop them",
-               ObjectName(recipe.layout()->ShardOf(chunk), place.object), cells);
+               "those cells again, or drop them ({})",
+               ObjectName(recipe.layout()->ShardOf(chunk), place.object), cells,
+               salvage.base_failure.message());
 }
 
 Task<Result<Bytes>> Salvager::Pass(const Recipe& recipe, Salvage salvage,

@@ -26,6 +26,7 @@ class Salvager {
     bool unlisted = false;                   // It lacks a piece that the log does not list as lost.
     std::vector<LostPiece::Key> found = {};  // The listed pieces that it could fetch.
     Status source_failure = {};              // Why it lacks cells of attached files, if it does.
+    Status base_failure = {};                // Why it lacks cells of an archived image, if it does.
   };
 
   Salvager(const LogView& log, Runtime& runtime, Archive& archive, Counters& counters,

@@ -16,7 +16,7 @@ Status CheckName(const std::string& name) {
 
 Answered<ListObjectsMethod> BackupService::List(const pb::ListObjectsRequest& request) {
   UPWELL_CO_TRY(CheckName(request.folder()));
-  UPWELL_CO_LET(entries, co_await archive_.List(request.folder()));
+  UPWELL_CO_LET(entries, co_await archive_.ListToRead(request.folder()));
   Answer<pb::ListObjectsResponse> answer;
   for (const ObjectEntry& entry : entries) {
     if (!CheckName(entry.name).ok()) continue;

@@ -2,16 +2,16 @@
 #pragma once
 
 #include "base/semaphore.h"
+#include "node/archive/guarded_archive.h"
 #include "node/operator/backup_methods.h"
 #include "node/writeback/collector.h"
 #include "rpc/reply.h"
-#include "runtime/archive.h"
 
 namespace upwell {
 
 class BackupService {
  public:
-  BackupService(Archive& archive, Collector& collector)
+  BackupService(GuardedArchive& archive, Collector& collector)
       : archive_(archive), collector_(collector) {}
 
   Answered<ListObjectsMethod> List(const pb::ListObjectsRequest& request);
@@ -21,7 +21,7 @@ class BackupService {
  private:
   static constexpr std::int64_t kMaxReadingBytes = 4 * kMaxObjectReadBytes;  // More must wait.
 
-  Archive& archive_;
+  GuardedArchive& archive_;
   Collector& collector_;
   Semaphore reading_{kMaxReadingBytes};
 };

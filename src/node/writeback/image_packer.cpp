@@ -174,7 +174,9 @@ Task<Result<Bytes>> ImagePacker::EncodeImage(ShardUpdate& update, const Job& job
       co_await Compute(runtime_, 8 * job.layout->chunk_bytes(), [job, cells = loaded->image.cells] {
         return upwell::EncodeImage(*job.layout, job.chunk, job.version, cells.Plain());
       });
-  if (!block.empty()) update.RunBeside(KeepOnDisk(job, block, turn));
+  // This image may never reach the archive, so it must not replace the last copy of its base.
+  if (!block.empty() && !tiers_.disk().IsProtected(job.chunk))
+    update.RunBeside(KeepOnDisk(job, block, turn));
   // The source's cells must stay hidden, even after a rebuild of the index.
   if (block.empty() && job.attached) co_return EncodeTombstone(job.chunk, job.version);
   co_return block;

@@ -1,5 +1,7 @@
 #include "node/writeback/root_writer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "node/writeback/views.h"
 
 namespace upwell {
@@ -7,10 +9,36 @@ namespace {
 
 constexpr std::int64_t kMaxPackBytes = 64 * kMiB;
 constexpr int kMaxTidyRounds = 16;
+constexpr std::size_t kDiscardsAtOnce = 16;
 // An upload is worth a few tries at logging its root, for as long as an election takes.
 constexpr int kMaxLogTries = 5;
 
 }  // namespace
+
+class RootWriter::Attempt {
+ public:
+  Attempt(RootWriter& writer, const ShardRoot& base)
+      : abandoned_(writer.abandoned_[base.shard]), revision_(base.revision) {}
+  Attempt(const Attempt&) = delete;
+  Attempt& operator=(const Attempt&) = delete;
+  ~Attempt() {
+    if (objects_.empty()) return;
+    if (std::exchange(abandoned_.revision, revision_) != revision_) abandoned_.objects.clear();
+    abandoned_.objects.insert(abandoned_.objects.end(), objects_.begin(), objects_.end());
+  }
+
+  // Keep what it gives for just as long as the update.
+  auto Track(const ShardUpdate& update) {
+    return absl::Cleanup(
+        [this, &update] { std::ranges::move(update.objects(), std::back_inserter(objects_)); });
+  }
+  void WillPropose() { objects_.clear(); }
+
+ private:
+  Abandoned& abandoned_;
+  Version revision_;
+  std::vector<std::string> objects_;
+};
 
 RootWriter::RootWriter(const LogView& log, const NodeOptions& options, Appender& appender,
                        GuardedArchive& archive, PulseKeeper& pulse, TierManager& tiers)
@@ -28,15 +56,21 @@ Task<Status> RootWriter::Advance(ShardRoot base, std::vector<ReadableView> views
                                  WriteBack write_back) {
   if (!pauses_[base.shard].expired())
     co_return Error(Code::kUnavailable, "the index of shard {} is being rebuilt", Raw(base.shard));
+  co_await DiscardAbandoned(base.shard);
+  Attempt attempt(*this, base);
   const auto uploads = archive_.BeginUploads(ShardFolder(base.shard));
   ShardRoot root = base;
   Result<WrittenBack> written = WrittenBack();
   for (int round = 0; round < kMaxTidyRounds; ++round) {
     ShardUpdate update(tiers_.index(), root, views, pack_bytes_);
+    const auto tracked = attempt.Track(update);
     // Where requests are billed, objects are free to keep and cost money to read.
     if (!archive_.is_billed()) update.JoinSmallPacks();
     if (round == 0) written = co_await write_back(update);
     UPWELL_CO_TRY(written);
+    Result<Semaphore::Permit> extra = Semaphore::Permit();
+    if (round == 0 && extra_) extra = co_await extra_(base, update);
+    UPWELL_CO_TRY(extra);
     UPWELL_CO_LET(pointer, co_await update.Finish());
     root.pointer = std::move(pointer);
     if (!update.more_to_free()) break;
@@ -48,8 +82,21 @@ Task<Status> RootWriter::Advance(ShardRoot base, std::vector<ReadableView> views
     if (!log_.Owns(base.shard) || !pauses_[base.shard].expired())
       co_return Error(Code::kOutdated, "shard {} has moved, or is being rebuilt", Raw(base.shard));
   }
+  attempt.WillPropose();
   co_return co_await LogRoot(base, written->through, std::move(root.pointer),
                              std::move(written->lost_bases));
+}
+
+// The collector spares all that was uploaded for the shard's present root, so an update that keeps
+// failing would fill the archive. After a new root they are the collector's, which knows of
+// rebuilds.
+Task<> RootWriter::DiscardAbandoned(ShardId shard) {
+  const Abandoned abandoned = std::exchange(abandoned_[shard], {});
+  const auto discard = [&](std::size_t i) -> Task<Status> {
+    if (log_.RootOf(shard).revision != abandoned.revision) co_return Status();
+    co_return co_await archive_.Discard(abandoned.objects[i]);
+  };
+  std::ignore = co_await ForEach(abandoned.objects.size(), kDiscardsAtOnce, discard);
 }
 
 // Only the log's list leads to a remnant's lost base, so the root must not be there without it. The
@@ -96,6 +143,7 @@ RootWriter::Pause RootWriter::PauseWriteBack(ShardId shard) {
 }
 
 Task<Status> RootWriter::Repair(ShardRoot root, Edit mend) {
+  co_await DiscardAbandoned(root.shard);
   // The newest checkpoint's views are the right ones only for a root that has reached it.
   if (log_.machine().BehindCheckpoint(root.shard) ||
       log_.RootOf(root.shard).revision != root.revision) {
@@ -103,10 +151,13 @@ Task<Status> RootWriter::Repair(ShardRoot root, Edit mend) {
   }
   const Version through = log_.machine().checkpoint().version;
   const auto uploads = archive_.BeginUploads(ShardFolder(root.shard));
+  Attempt attempt(*this, root);
   ShardUpdate update(tiers_.index(), root, ViewsOf(log_.machine().checkpoint()), pack_bytes_);
+  auto tracked = attempt.Track(update);
   UPWELL_CO_TRY(co_await mend(update));
   UPWELL_CO_LET(pointer, co_await update.Finish());
   UPWELL_CO_TRY(co_await pulse_.Confirm(*uploads));
+  std::move(tracked).Cancel();
   co_return co_await LogRoot(root, through, std::move(pointer));
 }
 

@@ -26,6 +26,10 @@ class RootWriter {
   RootWriter(const LogView& log, const NodeOptions& options, Appender& appender,
              GuardedArchive& archive, PulseKeeper& pulse, TierManager& tiers);
 
+  // Whatever else a new root should have. Gives the memory that this holds until it is uploaded.
+  using Extra = std::function<Task<Result<Semaphore::Permit>>(const ShardRoot&, ShardUpdate&)>;
+  void AddToEachWriteBack(Extra extra) { extra_ = std::move(extra); }
+
   // Logs a root that has `base`, what `write_back` adds, and no image that `views` cannot see. If
   // that goes past the newest checkpoint, it waits for the next.
   Task<Status> Advance(ShardRoot base, std::vector<ReadableView> views, WriteBack write_back);
@@ -50,6 +54,14 @@ class RootWriter {
   std::int64_t pack_bytes() const { return pack_bytes_; }
 
  private:
+  // The objects of an update, which are abandoned with it unless its root is proposed.
+  class Attempt;
+  struct Abandoned {
+    Version revision{};
+    std::vector<std::string> objects;
+  };
+
+  Task<> DiscardAbandoned(ShardId shard);
   Task<Status> LogRoot(const ShardRoot& base, Version through, std::string pointer,
                        std::vector<LostPiece> lost_bases = {});
 
@@ -60,6 +72,8 @@ class RootWriter {
   PulseKeeper& pulse_;
   TierManager& tiers_;
   std::int64_t pack_bytes_;
+  Extra extra_;
+  std::map<ShardId, Abandoned> abandoned_;
   std::map<ShardId, Pause::weak_type> pauses_;
 };
 

@@ -33,7 +33,7 @@ PageRef ObjectWriter::AppendPage(Bytes page, std::int64_t record_bytes, std::uin
 
 Task<Status> ObjectWriter::Flush() {
   if (blocks_.empty()) return []() -> Task<Status> { co_return Status(); }();
-  std::string name = ObjectName(shard_, object_);
+  std::string name = flushed_.emplace_back(ObjectName(shard_, object_));
   object_.nonce = pages_.runtime().Random();
   size_bytes_ = 0;
   return pages_.Upload(std::move(name), std::exchange(blocks_, {}));

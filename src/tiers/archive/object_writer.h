@@ -28,6 +28,8 @@ class ObjectWriter {
   Task<Status> Flush();
 
   std::int64_t size_bytes() const { return size_bytes_; }
+  // The names of the objects that it has begun to upload.
+  const std::vector<std::string>& flushed() const { return flushed_; }
 
  private:
   PageRef AppendPage(Bytes page, std::int64_t record_bytes, std::uint32_t height,
@@ -37,6 +39,7 @@ class ObjectWriter {
   ShardId shard_;
   ObjectId object_;
   std::vector<Bytes> blocks_;
+  std::vector<std::string> flushed_;
   std::int64_t size_bytes_ = 0;
 };
 

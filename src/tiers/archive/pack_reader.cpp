@@ -13,16 +13,19 @@ namespace {
 
 constexpr std::int64_t kEndBytes = sizeof(PageRef);
 
+bool IsListingOf(ObjectId object, std::int64_t size_bytes, const PageRef& ref) {
+  return ref.place.object == object && ref.twin == BlockPlace() &&
+         std::int64_t{ref.place.offset} + ref.place.size_bytes <= size_bytes;
+}
+
 // Fails with `IsLoss` if the object is no pack, or if its listing is damaged.
 Task<Result<ListedPack>> ReadListing(PageStore& pages, ShardId shard, ObjectId object,
                                      std::int64_t size_bytes) {
   UPWELL_CO_LET(end, co_await pages.archive().Get(ObjectName(shard, object), size_bytes - kEndBytes,
                                                   kEndBytes));
   const auto ref = SizeOf(end) == kEndBytes ? RecordAt<PageRef>(end.span()) : PageRef();
-  if (ref.place.object != object || ref.twin != BlockPlace() ||
-      std::int64_t{ref.place.offset} + ref.place.size_bytes > size_bytes) {
+  if (!IsListingOf(object, size_bytes, ref))
     co_return Error(Code::kNotFound, "the object holds only index pages");
-  }
   UPWELL_CO_LET(page, co_await pages.Load(shard, ref, sizeof(ImageName), Caching::kOnce));
   const std::span<const ImageName> images = PageRecords<ImageName>(page);
   co_return ListedPack{ref, {images.begin(), images.end()}};
@@ -98,6 +101,17 @@ Task<Result<std::map<ImageName, LocatedImage>>> LocateImages(PageStore& pages, S
   });
   if (!IsLoss(read.code())) UPWELL_CO_TRY(read);
   co_return std::move(located.places);
+}
+
+bool IsWholePack(ObjectId object, const Bytes& bytes) {
+  if (SizeOf(bytes) < kEndBytes) return false;
+  const auto ref = RecordAt<PageRef>(bytes.span().last(kEndBytes));
+  if (!IsListingOf(object, SizeOf(bytes), ref)) return false;
+  const Result<Bytes> page = DecodeBlock(bytes.Slice(ref.place.offset, ref.place.size_bytes),
+                                         ref.count * std::int64_t{sizeof(ImageName)}, ref.seal);
+  if (!page.ok()) return false;
+  const std::span<const ImageName> images = PageRecords<ImageName>(*page);
+  return MatchBlocks({ref, {images.begin(), images.end()}}, bytes.Slice(0, ref.place.offset)).sound;
 }
 
 }  // namespace upwell

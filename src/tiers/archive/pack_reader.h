@@ -29,4 +29,7 @@ Task<Result<std::vector<ListedPack>>> ListPacks(PageStore& pages, ShardId shard,
 Task<Result<std::map<ImageName, LocatedImage>>> LocateImages(PageStore& pages, ShardId shard,
                                                              const ListedPack& pack);
 
+// Whether the bytes are that pack, with its listing and every block sound. Pure and thread-safe.
+bool IsWholePack(ObjectId object, const Bytes& bytes);
+
 }  // namespace upwell

@@ -212,4 +212,11 @@ Task<Result<std::string>> ShardUpdate::Finish() {
 
 bool ShardUpdate::more_to_free() const { return state_->more_to_free; }
 
+std::vector<std::string> ShardUpdate::objects() const {
+  std::vector<std::string> names = state_->pack.flushed();
+  for (const ObjectWriter* writer : {&state_->page_objects.first, &state_->page_objects.second})
+    names.insert(names.end(), writer->flushed().begin(), writer->flushed().end());
+  return names;
+}
+
 }  // namespace upwell

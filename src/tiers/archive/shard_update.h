@@ -53,6 +53,9 @@ class ShardUpdate {
   // more.
   bool more_to_free() const;
 
+  // The names of the objects that it has stored, or tried to.
+  std::vector<std::string> objects() const;
+
  private:
   struct State;
   std::unique_ptr<State> state_;

@@ -97,6 +97,7 @@ struct DiskCache::State {
   Task<> KeepFiles();
 
   Hooks hooks;
+  std::function<bool(const ChunkKey&)> is_last_copy = [](const ChunkKey&) { return false; };
   CacheFiles files;
   CacheFiles::Limits limits;
   const std::int64_t full_bytes = limits.blocks_bytes;  // Before the journal takes any.
@@ -109,6 +110,7 @@ struct DiskCache::State {
   ExtentAllocator space;
   absl::btree_map<ChunkKey, Entry> entries;
   absl::btree_set<ChunkKey> spares;
+  absl::btree_set<ChunkKey> withheld;  // Last copies, which the hooks take to be gone.
   std::uint64_t changes = 0;
   Semaphore writing{kMaxWritingBytes};
   Semaphore resizing{1};
@@ -171,7 +173,7 @@ bool DiskCache::State::Drop(ChunkKey chunk) {
   entries.erase(found);
   spares.erase(chunk);
   ++changes;
-  hooks.dropped(chunk);
+  if (withheld.erase(chunk) == 0) hooks.dropped(chunk);
   return true;
 }
 
@@ -185,6 +187,11 @@ std::optional<Extents> DiskCache::State::MakeRoom(std::int64_t size_bytes) {
       if (auto extents = space.Allocate(size_bytes, max_extents)) return extents;
     }
     const std::optional<ChunkKey> victim = spares.empty() ? hooks.victim() : *spares.begin();
+    if (victim && Find(*victim) != nullptr && is_last_copy(*victim)) {
+      spares.erase(*victim);
+      if (withheld.insert(*victim).second) hooks.dropped(*victim);
+      continue;
+    }
     if (!victim || !Drop(*victim)) return std::nullopt;
     ++evictions;
   }
@@ -254,7 +261,7 @@ Task<bool> DiskCache::State::Resize(std::int64_t capacity_bytes) {
       co_await Visit([&](ChunkKey chunk, const CachedBlock& block) {
         if (LiesWithin(block, space.limit_bytes())) return false;
         outside_bytes += block.size_bytes;
-        if (outside_bytes > kMaxMovedBytes) return Drop(chunk);
+        if (outside_bytes > kMaxMovedBytes && !is_last_copy(chunk)) return Drop(chunk);
         movable.push_back(chunk);
         return false;
       });
@@ -279,6 +286,11 @@ Task<> DiskCache::State::KeepFiles() {
   }
   for (std::uint64_t saved = changes;;) {
     co_await Sleep(kSaveInterval + (std::ssize(entries) * kSaveIntervalPerBlock));
+    absl::erase_if(withheld, [this](const ChunkKey& chunk) {
+      if (is_last_copy(chunk)) return false;
+      hooks.stored(chunk, Find(chunk)->block.size_bytes);
+      return true;
+    });
     if (std::exchange(saved, changes) == changes) continue;
     std::optional<ChunkKey> last;
     auto next = [&] {
@@ -358,11 +370,19 @@ bool DiskCache::HasRoomForSpare(std::int64_t size_bytes) const {
          s.space.free_bytes() >= size_bytes + s.space.limit_bytes() / kSpareSlackDivisor;
 }
 
+void DiskCache::Protect(std::function<bool(const ChunkKey&)> is_last_copy) {
+  state_->is_last_copy = std::move(is_last_copy);
+}
+
+bool DiskCache::IsProtected(const ChunkKey& chunk) const {
+  return state_->Find(chunk) != nullptr && state_->is_last_copy(chunk);
+}
+
 void DiskCache::Drop(const ChunkKey& chunk) { state_->Drop(chunk); }
 
 Task<> DiskCache::DropIf(std::function<bool(const ChunkKey&)> unwanted) {
   co_return co_await state_->Visit([&](ChunkKey chunk, const CachedBlock& /*block*/) {
-    if (!unwanted(chunk)) return false;
+    if (!unwanted(chunk) || state_->is_last_copy(chunk)) return false;
     return state_->Drop(chunk);
   });
 }

@@ -13,7 +13,7 @@
 
 namespace upwell {
 
-// One version of each chunk, many to a file, in files named "cache-...". Nothing here is needed,
+// One version of each chunk, many to a file, in files named "cache-...". The archive has them all,
 // so nothing is synced, and a failure only loses copies. The caller verifies what it reads.
 class DiskCache {
  public:
@@ -48,6 +48,10 @@ class DiskCache {
   void Promote(const ChunkKey& chunk);  // It is no longer spare.
   // Whether such a block would evict nothing, and leave some room for others.
   bool HasRoomForSpare(std::int64_t size_bytes) const;
+
+  // While `is_last_copy` holds for a chunk, its block is not evicted, and `DropIf` passes it over.
+  void Protect(std::function<bool(const ChunkKey&)> is_last_copy);
+  bool IsProtected(const ChunkKey& chunk) const;
 
   void Drop(const ChunkKey& chunk);
   // Lets other tasks run as it goes.

@@ -266,7 +266,13 @@ Task<Result<Bytes>> Journal::Read(PieceKey key, JournalSlot slot) {
     co_return Error(Code::kDataLoss, "a piece of chunk {} has left the journal",
                     ToString(key.chunk));
   }
-  co_return co_await ReadPiece(state_->runtime, segment->file, key, slot);
+  Result<Bytes> cells = co_await ReadPiece(state_->runtime, segment->file, key, slot);
+  if (cells.code() == Code::kIoError) {
+    // The piece's next copy must not land on the same sectors.
+    segment->unreadable = true;
+    if (segment == state_->active) state_->CloseSegment();
+  }
+  co_return cells;
 }
 
 void Journal::Release(JournalSlot slot) { state_->segments.Release(slot.segment); }

@@ -64,7 +64,7 @@ class Journal {
   Task<Result<std::vector<JournalSlot>>> Append(std::vector<Piece> pieces);
 
   // Fails with kDataLoss unless the cells are sound and are that piece's. Fails cleanly, too, if
-  // the slot is released meanwhile.
+  // the slot is released meanwhile. Fails with kIoError only after several tries.
   Task<Result<Bytes>> Read(PieceKey key, JournalSlot slot);
 
   // Once for each slot that `Recover` or `Append` gave.

@@ -150,7 +150,9 @@ std::vector<Journal::Found> DecodeFrameHead(FramePlace place, std::span<const st
 Task<Result<Bytes>> ReadPiece(Runtime& runtime, std::shared_ptr<File> file, PieceKey key,
                               JournalSlot slot) {
   co_return co_await ReadTwiceIfDamaged([&]() -> Task<Result<Bytes>> {
-    UPWELL_CO_LET(read, co_await ReadExactly(file, slot.offset, slot.stored_bytes));
+    std::int64_t unreadable = 0;
+    const auto attempt = [&] { return ReadExactly(file, slot.offset, slot.stored_bytes); };
+    UPWELL_CO_LET(read, co_await Insist(attempt, unreadable));
     auto check = [key, slot, cells = read]() -> Result<Bytes> {
       if (PieceChecksum(key, cells) == slot.checksum) {
         // The piece may be kept as an image. With its sectors, it would take the allocator's next
@@ -195,8 +197,9 @@ Task<Result<std::vector<Journal::Found>>> ScanSegment(Runtime& runtime, std::sha
   std::vector<bool> torn(listed.size());
   auto check = [&](std::size_t i) -> Task<Status> {
     if (EndOf(listed[i].slot) > std::min(synced_bytes, file_bytes)) {
-      auto read = [&] { return ReadPiece(runtime, file, listed[i].key, listed[i].slot); };
-      torn[i] = !(co_await Insist(read, unreadable)).ok();
+      const Code read = (co_await ReadPiece(runtime, file, listed[i].key, listed[i].slot)).code();
+      torn[i] = read != Code::kOk;
+      if (read == Code::kIoError) ++unreadable;
     }
     co_return Status();
   };

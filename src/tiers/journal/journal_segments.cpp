@@ -112,7 +112,7 @@ Task<Result<std::shared_ptr<JournalSegment>>> JournalSegments::Create() {
 }
 
 Task<Status> JournalSegments::Retire(std::shared_ptr<JournalSegment> segment) {
-  if (segment->failure.ok() && std::ssize(spares_) < max_spares_ &&
+  if (segment->failure.ok() && !segment->unreadable && std::ssize(spares_) < max_spares_ &&
       segment->file_bytes >= segment_bytes_) {
     const std::uint64_t salt = runtime_.Random();
     segment->failure = co_await disk_.Rename(SegmentName(segment->salt), SegmentName(salt));

@@ -26,7 +26,8 @@ struct JournalSegment {
   std::set<std::int64_t> unsynced_frames;  // Their offsets.
   std::uint64_t frames_written = 0;
   std::uint64_t frames_synced = 0;
-  Status failure;  // Once set, nothing more in it is acknowledged.
+  Status failure;           // Once set, nothing more in it is acknowledged.
+  bool unreadable = false;  // Somewhere, so the file is not used again.
 };
 
 // A sync is cheapest in a file whose blocks have all been written before, because the file system

@@ -55,6 +55,7 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
                    "{} was given two contents", name);
     }
     (Strays(name) ? *stand_in : shown())[name] = object.text();
+    unreadable.erase(name);
     ++puts;
     bytes_written += std::ssize(object);
     return {};
@@ -67,6 +68,7 @@ Task<Result<Bytes>> SimArchive::Get(std::string name, std::int64_t offset, std::
     const auto& place = shown();
     const auto object = place.find(name);
     if (object == place.end()) return Error(Code::kNotFound, "the archive has no {}", name);
+    if (unreadable.contains(name)) return Error(Code::kIoError, "cannot read {}", name);
     const std::string_view whole = object->second;
     const Bytes part = Bytes::Copy(whole.substr(std::min(offset, std::ssize(whole)), size));
     if (!part.empty() && dice().Chance(garble_chance)) {
@@ -113,6 +115,7 @@ Task<Status> SimArchive::Copy(std::string from, std::string to) {
     ++billed_calls;
     const bool probe = to.find(kProbeMark) != to.npos;
     if (!probe && (read_only || (unwritable && to.starts_with(*unwritable)))) return ReadOnly();
+    if (probe && refuses_probes) return ReadOnly();
     if (!probe && full) return Error(Code::kNoSpace, "the simulated archive is full");
     auto& place = shown();
     if (!place.contains(from)) return Error(Code::kNotFound, "the archive has no {}", from);

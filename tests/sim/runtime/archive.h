@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "runtime/archive.h"
@@ -20,6 +21,7 @@ class SimArchive final : public Archive, public Service {
   Task<Result<Pinned>> Pin() override {
     co_return Pinned{.archive = (co_await Archive::Pin())->archive, .billed = billed};
   }
+  Task<Result<std::uint64_t>> Identify() override { co_return identity; }
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override;
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override;
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override;
@@ -42,6 +44,9 @@ class SimArchive final : public Archive, public Service {
   std::optional<std::string> stand_in_folder;
   std::optional<std::string> undeletable;  // Names that begin so cannot be removed.
   bool is_backup = false;                  // A sound copy may then replace one with damage.
+  std::set<std::string> unreadable;        // Reads of these objects fail, until they are put again.
+  std::uint64_t identity = 0;
+  bool refuses_probes = false;  // As a bucket does that takes no writes.
   bool billed = false;
   bool full = false;
   bool read_only = false;

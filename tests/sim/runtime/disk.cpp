@@ -27,9 +27,11 @@ class SimDisk::OpenFile final : public File {
   Task<Result<Bytes>> Read(std::int64_t offset, std::int64_t size) override {
     CheckAligned(offset);
     CheckAligned(size);
-    return disk_.Attempt(
-        disk_.conditions.read_error_chance,
-        [image = image_, offset, size]() -> Result<Bytes> { return image->Read(offset, size); });
+    return disk_.Attempt(disk_.conditions.read_error_chance,
+                         [image = image_, offset, size]() -> Result<Bytes> {
+                           if (image->HasBadPage(offset, size)) return IoError();
+                           return image->Read(offset, size);
+                         });
   }
 
   Task<Status> Write(std::int64_t offset, Bytes data) override {

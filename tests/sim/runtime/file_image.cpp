@@ -116,6 +116,11 @@ void FileImage::FlipBit(std::int64_t offset, int bit) {
   pages_[page_offset] = durable_pages_[page_offset] = whole;
 }
 
+bool FileImage::BreakSomePage(Dice& dice) {
+  if (!pages_.empty()) BreakPage(dice.Pick(pages_).first);
+  return !pages_.empty();
+}
+
 bool FileImage::Rot(Dice& dice) {
   if (pages_.empty()) return false;
   const auto& [offset, page] = dice.Pick(pages_);

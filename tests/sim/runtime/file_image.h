@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "base/bytes.h"
 #include "sim/runtime/dice.h"
@@ -36,6 +37,13 @@ class FileImage {
   void FlipBit(std::int64_t offset, int bit);
   // Flips one bit in a page that was written. Gives false if there is none.
   bool Rot(Dice& dice);
+  // Reads of that page fail from now on, even if it is written again.
+  void BreakPage(std::int64_t offset) { bad_pages_.insert(offset / kPageBytes * kPageBytes); }
+  // The same for a page that was written. Gives false if there is none.
+  bool BreakSomePage(Dice& dice);
+  bool HasBadPage(std::int64_t offset, std::int64_t size) const {
+    return bad_pages_.lower_bound(offset) != bad_pages_.lower_bound(offset + size);
+  }
 
  private:
   using Pages = std::map<std::int64_t, Bytes>;  // By offset. Missing ones are zeros.
@@ -51,6 +59,7 @@ class FileImage {
 
   Pages pages_;
   Pages durable_pages_;
+  std::set<std::int64_t> bad_pages_;
   std::int64_t size_bytes_ = 0;
   std::int64_t durable_size_bytes_ = 0;
   bool has_strips_ = false;

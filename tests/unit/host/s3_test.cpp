@@ -18,6 +18,11 @@ TEST_F(ScriptedS3, RetriesPassingFaultsAndCutsAWholeObject) {
   EXPECT_EQ(Must(loop->Run(archive->Get("a", 4, 3))).text(), "o w");
 }
 
+TEST_F(ScriptedS3, AGatewaysPageIsNotTakenForTheObject) {
+  scope.Spawn(Serve({{200, "<html>Down for maintenance</html>", ""}, {206, "cel", ""}}));
+  EXPECT_EQ(Must(loop->Run(archive->Get("a", 0, 3))).text(), "cel");
+}
+
 TEST_F(ScriptedS3, OnlyAMissingKeyIsNotFound) {
   scope.Spawn(
       Serve({{404, S3Error("NoSuchBucket")}, {404, "a proxy"}, {404, S3Error("NoSuchKey")}}));

@@ -73,6 +73,25 @@ class CacheRig {
   Scope calls;
 };
 
+TEST(DiskCache, KeepsALastCopyForAsLongAsItIsOne) {
+  CacheRig rig(1, kMiB);
+  bool is_last = true;
+  rig.cache->Protect([&](const ChunkKey& chunk) { return is_last && chunk == Chunk(1, 0); });
+  const auto fill = [&](std::int64_t first) {
+    for (std::int64_t step = first; step < first + 40; ++step) ASSERT_TRUE(rig.Put(step, 50'000));
+  };
+  fill(0);
+  rig.world.Run(rig.cache->SetCapacity(kMiB / 4));
+  rig.world.Run(rig.cache->DropIf([](const ChunkKey&) { return true; }));
+  EXPECT_EQ(rig.cache->KeysAfter({}, SIZE_MAX), std::vector{Chunk(1, 0)});
+
+  is_last = false;
+  rig.world.RunFor(5s);
+  fill(40);
+  EXPECT_FALSE(rig.cache->VersionOf(Chunk(1, 0)));
+  rig.CheckAll();
+}
+
 TEST(DiskCache, GivesTheRightBytesOrNoneWhileEverythingRaces) {
   for (std::uint64_t seed = 1; seed <= 40; ++seed) {
     SCOPED_TRACE(seed);

@@ -1,0 +1,34 @@
+// Keeps a cluster from moving to a copy of its archive that is not whole.
+#pragma once
+
+#include <set>
+
+#include "node/replica/log_view.h"
+#include "runtime/archive.h"
+#include "runtime/runtime.h"
+
+namespace upwell {
+
+// The first pulse in a copy makes the original the older one, for good. A copy that is still being
+// made looks like an archive that has lost objects, which must go on. So an archive has an object
+// that names the place where it was last used, and any other place must first be found whole.
+class Adopter {
+ public:
+  Adopter(const LogView& log, Runtime& runtime, Archive& archive)
+      : log_(log), runtime_(runtime), archive_(archive) {}
+
+  // Succeeds if pulses may go to the place with that identity. Zero stands for any.
+  Task<Status> Adopt(std::uint64_t identity);
+
+ private:
+  // An object that the log counts on and the archive lacks, or "".
+  Task<Result<std::string>> FindMissing();
+
+  const LogView& log_;
+  Runtime& runtime_;
+  Archive& archive_;
+  std::uint64_t adopted_ = 0;
+  std::set<ShardId> whole_;  // So far, since a large archive takes several calls.
+};
+
+}  // namespace upwell
