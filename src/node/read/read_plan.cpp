@@ -2,6 +2,7 @@
 
 #include "grid/points.h"
 #include "log/edits.h"
+#include "node/archive/archive_names.h"
 #include "tiers/common/stored.h"
 
 namespace upwell {
@@ -64,6 +65,8 @@ Result<ReadPlan> PlanRead(const LogState& state, const pb::ReadRequest& request)
   }
   if (plan.moment.at > state.version)
     return Error(Code::kVersionGone, "the log has no such version");
+  if (pinned == nullptr && EraOf(plan.moment.at) != EraOf(state.version))
+    return Error(Code::kVersionGone, "the cluster has been recovered since that version");
   const ArrayId id{request.array()};
   const auto array = pinned != nullptr ? catalog->Find(id, *pinned) : catalog->Find(id);
   if (!array) return NoSuchArray(id);

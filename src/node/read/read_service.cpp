@@ -2,6 +2,7 @@
 
 #include "base/sabotage.h"
 #include "log/breadth.h"
+#include "node/archive/archive_names.h"
 
 namespace upwell {
 namespace {
@@ -17,6 +18,10 @@ std::int64_t WaitingBytes(Images& images, const ReadPlan& plan) {
            return images.Peek(*plan.layout, cut.chunk, plan.moment.at) == nullptr;
          });
 }
+
+// A recovery may have undone any write, and leaves chunks with their old versions. So nothing is
+// known to be unchanged since before its era.
+Version LeastLo(const ReadPlan& plan) { return FirstVersionOfEra(EraOf(plan.moment.at)); }
 
 // New steps and their cells go on at once without a member that is taken for dead. A proxy can make
 // a living one look dead, so a lease does not speak for them.
@@ -217,7 +222,7 @@ Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& 
         }));
   }
   if (!request.guess()) waits_.Add(Now() - began);
-  answer.message.set_lo(Raw(cutter.lo()));
+  answer.message.set_lo(Raw(std::max(cutter.lo(), LeastLo(plan))));
   answer.message.set_tier(Raw(slowest));
   if (answer.late.size == 0) answer.cells = cutter.Finish();
   cutter.Describe(answer.message);
@@ -225,7 +230,7 @@ Task<Status> ReadService::Serve(const pb::ReadRequest& request, const ReadPlan& 
 }
 
 Task<bool> ReadService::Unchanged(const ReadPlan& plan, Version known_lo) {
-  Version lo{};
+  Version lo = LeastLo(plan);
   for (const Cut& cut : plan.selected.cuts) {
     const auto version = co_await images_.VersionOf(plan.layout, cut.chunk, plan.moment);
     if (!version.ok()) co_return false;
