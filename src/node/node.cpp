@@ -358,7 +358,12 @@ class Node {
                   .find_user = std::bind_front(&AccessControl::FindUser, &access_),
                   .wire = options_.release.wire,
                   .others_wait = [this] { return tiers_.memory().ConnectionsContend(); },
-                  .usage = usage_},
+                  .usage = usage_,
+                  .cluster =
+                      [this] {
+                        const pb::Found& found = log_.state().found;
+                        return ClusterIdentity{found.cluster_id(), found.life(), found.era()};
+                      }},
                  counters_};
   bool open_ = false;
   DiskProbe disk_probe_;

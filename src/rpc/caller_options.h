@@ -2,10 +2,12 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 
 #include "base/time.h"
 #include "upwell/user.h"
+#include "wire/handshake.h"
 
 namespace upwell {
 
@@ -19,6 +21,8 @@ struct CallerOptions {
   // spread over more connections, until this many are busy with them.
   int max_streams = 1;
   std::int64_t large_call_bytes = 0;
+  // Asked at each new connection, which a node of another cluster then refuses. May be empty.
+  std::function<ClusterIdentity()> cluster = nullptr;
 };
 
 }  // namespace upwell

@@ -33,6 +33,10 @@ Link::Link(Runtime& runtime, std::string address, const CallerOptions& options)
   hello.set_client(options.client);
   hello.set_priority(Raw(options.priority));
   hello.set_oldest_version(ThisRelease().wire.oldest);
+  const ClusterIdentity meant = options.cluster ? options.cluster() : ClusterIdentity();
+  hello.set_cluster_id(meant.id);
+  hello.set_life(meant.life);
+  hello.set_era(meant.era);
   scope_.Spawn(Run(hello.SerializeAsString()));
 }
 

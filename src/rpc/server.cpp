@@ -302,6 +302,10 @@ Task<Result<Origin>> Server::State::Authenticate(Session& session, MessageHead h
     co_return Error(Code::kInvalidArgument, "a connection must start with a hello");
   }
   UPWELL_CO_LET(account, co_await AccountOf(hello.token()));
+  if (options.cluster) {
+    UPWELL_CO_TRY(
+        CheckSameCluster({hello.cluster_id(), hello.life(), hello.era()}, options.cluster()));
+  }
   const auto priority = std::min<std::uint32_t>(hello.priority(), Raw(account.priority));
   co_return Origin{.account = account,
                    .address = session.connection->PeerAddress(),

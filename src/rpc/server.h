@@ -14,6 +14,7 @@
 #include "rpc/reply.h"
 #include "rpc/usage.h"
 #include "runtime/runtime.h"
+#include "wire/handshake.h"
 #include "wire/method.h"
 
 namespace upwell {
@@ -42,6 +43,8 @@ class Server {
     // See `Connection::HurryWhile`. May be empty.
     std::function<bool()> others_wait = nullptr;
     std::shared_ptr<Usage> usage = std::make_shared<Usage>();
+    // Callers that mean another are refused. May be empty.
+    std::function<ClusterIdentity()> cluster = nullptr;
   };
 
   Server(Runtime& runtime, Options options, Counters& counters);

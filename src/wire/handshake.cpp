@@ -22,4 +22,14 @@ Result<std::uint8_t> AgreeOnVersion(WireVersions caller, WireVersions node) {
   return std::min(caller.newest, node.newest);
 }
 
+Status CheckSameCluster(ClusterIdentity known, ClusterIdentity found) {
+  if (known.id == 0) return {};
+  if (found.id != known.id)
+    return {Code::kOtherCluster, "another cluster now answers at this address; connect again"};
+  // Versions grow with the era, but a restored backup may use the same ones again.
+  if (found.life != known.life && found.era <= known.era)
+    return {Code::kOtherCluster, std::string(kClusterWentBack)};
+  return {};
+}
+
 }  // namespace upwell

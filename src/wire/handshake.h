@@ -1,4 +1,4 @@
-// How the two ends of a connection agree on a version of the wire.
+// How the two ends of a connection agree on a version of the wire, and on the cluster.
 #pragma once
 
 #include "base/release.h"
@@ -8,5 +8,17 @@ namespace upwell {
 
 // The newest version that both speak. A failure says which side to upgrade.
 Result<std::uint8_t> AgreeOnVersion(WireVersions caller, WireVersions node);
+
+struct ClusterIdentity {
+  std::uint64_t id = 0;  // Zero: not known yet.
+  std::uint64_t life = 0;
+  std::uint32_t era = 0;
+};
+
+// Fails with kOtherCluster unless `found` is the `known` cluster, or what a recovery made of it.
+Status CheckSameCluster(ClusterIdentity known, ClusterIdentity found);
+
+inline constexpr std::string_view kClusterWentBack =
+    "the cluster has been restored to an earlier time; connect again";
 
 }  // namespace upwell

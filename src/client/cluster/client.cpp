@@ -58,7 +58,8 @@ Client::Client(Runtime& runtime, std::shared_ptr<ClusterView> view, ClientOption
                         .priority = options_.priority,
                         .patience = options_.timeout,
                         .max_streams = options_.max_streams,
-                        .large_call_bytes = options_.large_call_bytes()}),
+                        .large_call_bytes = options_.large_call_bytes(),
+                        .cluster = [this] { return view_->map()->identity(); }}),
       staging_room_(kStagingMessages * options_.message_bytes) {}
 
 Task<Status> Client::Connect() {

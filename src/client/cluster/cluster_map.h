@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "base/release.h"
 #include "upwell/result.h"
+#include "wire/handshake.h"
 #include "wire/messages.pb.h"
 
 namespace upwell {
@@ -31,8 +32,7 @@ class ClusterMap {
 
   std::uint64_t version() const { return message_.version(); }
   std::uint64_t cluster_id() const { return message_.cluster_id(); }
-  std::uint64_t life() const { return message_.life(); }
-  std::uint32_t era() const { return message_.era(); }
+  ClusterIdentity identity() const { return {cluster_id(), message_.life(), message_.era()}; }
   bool one_machine() const { return message_.one_machine(); }
   Level level() const { return static_cast<Level>(message_.level()); }
   const auto& nodes() const { return message_.nodes(); }

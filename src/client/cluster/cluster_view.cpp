@@ -3,13 +3,9 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/status.h"
+
 namespace upwell {
-namespace {
-
-constexpr std::string_view kWentBack =
-    "the cluster has been restored to an earlier time; connect again";
-
-}  // namespace
 
 std::shared_ptr<const ClusterView::Routes> ClusterView::routes() const {
   return state_.With([](State& state) { return state.routes; });
@@ -19,14 +15,7 @@ Status ClusterView::Offer(ClusterMap map) {
   auto offered = std::make_shared<const ClusterMap>(std::move(map));
   return state_.With([&](State& state) -> Status {
     const ClusterMap& known = *state.routes->map;
-    if (known.cluster_id() != 0 && offered->cluster_id() != known.cluster_id()) {
-      return {Code::kOtherCluster, "another cluster now answers at this address; connect again"};
-    }
-    // Versions grow with the era, but a restored backup may use the same ones again.
-    if (known.cluster_id() != 0 && offered->life() != known.life() &&
-        offered->era() <= known.era()) {
-      return {Code::kOtherCluster, std::string(kWentBack)};
-    }
+    UPWELL_TRY(CheckSameCluster(known.identity(), offered->identity()));
     if (offered->version() > known.version()) {
       state.routes = std::make_shared<Routes>(Routes{offered, state.routes->suspects});
     }
@@ -39,7 +28,7 @@ Version ClusterView::catalog_position() const {
 }
 
 Status ClusterView::NoteCatalog(Version position, Version position_when_asked) {
-  if (position < position_when_asked) return {Code::kUnavailable, std::string(kWentBack)};
+  if (position < position_when_asked) return {Code::kUnavailable, std::string(kClusterWentBack)};
   state_.With(
       [&](State& state) { state.catalog_position = std::max(state.catalog_position, position); });
   return {};
