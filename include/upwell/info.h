@@ -166,6 +166,7 @@ struct ClusterStatus {
   int shards_moving = 0;
   int shards_on_one_machine = 0;  // Although the cluster has two.
   bool upgrading = false;         // Some node has yet to run this release.
+  int shards_in_one_rack = 0;     // Or on one kernel, although the cluster has another.
 };
 
 }  // namespace upwell

@@ -3,9 +3,11 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <atomic>
 #include <csignal>
 #include <fstream>
 #include <future>
+#include <thread>
 
 #include "base/counters.h"
 #include "base/status.h"
@@ -33,21 +35,27 @@ void AddResidentMemory(Counters& counters, std::int64_t nodes) {
   }
 }
 
-// A cluster on one machine is for trials, and may live in memory.
-bool RisksWrites(const NodeOptions& options) {
-  if (!IsInMemory(options.dir)) return false;
-  spdlog::warn("{} is in memory, so a reboot loses the writes that are not yet archived",
-               options.dir);
-  const Result<Address> address = ParseAddress(options.address);
-  return !address.ok() || !address->IsLoopback();
-}
-
 // Whether `upwell etcd` is meant to run a member here.
 bool HostsEtcd(const Settings& settings) {
   return !settings.etcd_dir.empty() &&
          std::ranges::any_of(settings.etcd, [](const std::string& member) {
            return IsThisMachine(ParseAddress(member)->host);
          });
+}
+
+// Whether a reboot would empty a directory that acknowledged writes depend on. The archive's mount
+// may hang, which must not hold the node up, so a thread of its own looks there.
+std::shared_ptr<std::atomic<bool>> RisksWrites(const Settings& settings) {
+  auto at_risk = std::make_shared<std::atomic<bool>>(
+      IsInMemory(settings.node.dir) || (HostsEtcd(settings) && IsInMemory(settings.etcd_dir)));
+  if (*at_risk) spdlog::warn("`dir` or `etcd_dir` is in memory, so a reboot loses writes");
+  std::thread([at_risk, place = std::filesystem::path(settings.archive)]() mutable {
+    // A new cluster has yet to make it.
+    for (std::error_code ignored; place.has_relative_path() && !exists(place, ignored);)
+      place = place.parent_path();
+    if (place.is_absolute() && IsInMemory(place)) *at_risk = true;
+  }).detach();
+  return at_risk;
 }
 
 // One of the machine's `nodes`. They share the process, so each counts its part of the memory.
@@ -59,10 +67,10 @@ Task<Status> Serve(HostRuntime& runtime, const NodeSetup& machine, NodeSetup set
   if (auto& resident = options.process_memory.resident_bytes)
     resident = [whole = resident, nodes] { return whole() / nodes; };
   UPWELL_CO_LET(disk, Blame("dir", OpenDisk(runtime, options.dir)));
-  options.annotate = [&setup, nodes, at_risk = RisksWrites(options),
+  options.annotate = [&setup, nodes, at_risk = RisksWrites(setup.settings),
                       hosts_etcd = HostsEtcd(setup.settings)](Counters& counters) {
     counters["hosts_etcd_now"] = hosts_etcd ? 1 : 0;
-    counters["dir_in_memory_now"] = at_risk ? 1 : 0;
+    counters["dir_in_memory_now"] = *at_risk ? 1 : 0;
     AddResidentMemory(counters, nodes);
     counters["memory_cap_bytes_now"] = setup.settings.node.memory_bytes;
     counters["disk_cap_bytes_now"] = setup.settings.node.disk_bytes;

@@ -6,6 +6,7 @@
 
 #include "base/status.h"
 #include "config/quantity.h"
+#include "report/health.h"
 #include "upwell/upwell.h"
 
 namespace upwell {
@@ -15,6 +16,12 @@ namespace fs = std::filesystem;
 
 // Without any change in what is awaited.
 constexpr Duration kPatience = 120s;
+
+void WarnIfInMemory(const ClusterStatus& status, const Progress& progress) {
+  if (CounterOf(Totals(status), "dir_in_memory_now") == 0) return;
+  progress.Clear();
+  fmt::print(stderr, "{}\n", Judge(status).sentences.front());
+}
 
 }  // namespace
 
@@ -70,7 +77,10 @@ Status LocalNodes::Revive(const fs::path& config, const Progress& progress) {
     }
     Result<std::string> now = std::string("a node to answer");
     if (cluster) {
-      if (const auto status = cluster->GetStatus(); status.ok()) now = Awaited(*status);
+      if (const auto status = cluster->GetStatus(); status.ok()) {
+        now = Awaited(*status);
+        if (now.ok() && now->empty()) WarnIfInMemory(*status, progress);
+      }
     }
     if (!now.ok() || now->empty()) return now.status();
     if (*now != awaited) changed_at = std::chrono::steady_clock::now();
@@ -98,7 +108,8 @@ Result<std::string> LocalNodes::Awaited(const ClusterStatus& status) {
   }
   if (!late.empty()) return late.size() == 1 ? late.front() : Count(late.size(), "node");
   const int unsettled =
-      std::max(status.shards_moving, status.shards_with_one_copy + status.shards_with_no_copy);
+      std::max({status.shards_moving, status.shards_with_one_copy + status.shards_with_no_copy,
+                status.upgrading ? 0 : status.shards_in_one_rack});
   if (status.shards == 0) return std::string("the shards to be placed");
   return unsettled > 0 ? Count(unsettled, "shard") + " to settle" : "";
 }

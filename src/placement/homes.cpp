@@ -19,10 +19,7 @@ struct Pair {
 class Dealer {
  public:
   Dealer(const LogState& state, const std::vector<NodeId>& nodes, std::vector<Pair>& homes)
-      : state_(state),
-        nodes_(nodes),
-        homes_(homes),
-        spans_machines_(SpanMachines(state, {nodes.begin(), nodes.end()})) {}
+      : nodes_(nodes), homes_(homes), all_(nodes.begin(), nodes.end()), spacing_(state, all_) {}
 
   void Deal(NodeId Pair::* place, NodeId Pair::* partner) {
     load_.clear();
@@ -45,16 +42,14 @@ class Dealer {
     while (LevelOnce(place, partner)) {
     }
     // Owners bear the reads, so they are levelled even where that displaces a second.
-    while (place == &Pair::owner && spans_machines_ && LevelOnce(place, nullptr)) {
+    while (place == &Pair::owner && spacing_.spans_machines() && LevelOnce(place, nullptr)) {
     }
   }
 
  private:
   int Clash(NodeId a, NodeId b) const {
     if (b == NodeId{} || !load_.contains(a) || !load_.contains(b)) return 0;
-    if (a == b) return 3;
-    if (spans_machines_ && state_.ShareMachine(a, b)) return 2;
-    return ShareRack(state_, a, b) ? 1 : 0;
+    return spacing_.Clash(a, b);
   }
 
   // Ties go round the nodes: owners in the lattice's order, and seconds at a distance that varies,
@@ -96,10 +91,10 @@ class Dealer {
     return moved;
   }
 
-  const LogState& state_;
   const std::vector<NodeId>& nodes_;
   std::vector<Pair>& homes_;
-  const bool spans_machines_;
+  const std::set<NodeId> all_;
+  const Spacing spacing_;
   absl::flat_hash_map<NodeId, int> load_;
 };
 
@@ -126,6 +121,35 @@ bool CanTakeWrites(const LogState& state, const std::set<NodeId>& nodes) {
 bool ShareRack(const LogState& state, NodeId a, NodeId b) {
   const std::string& rack = state.nodes.at(a).registration.rack();
   return !rack.empty() && rack == state.nodes.at(b).registration.rack();
+}
+
+Spacing::Spacing(const LogState& state, const std::set<NodeId>& nodes)
+    : state_(state), nodes_(nodes), spans_machines_(SpanMachines(state, nodes)) {
+  std::set<std::string_view> kernels;
+  std::set<std::string_view> racks;
+  for (const NodeId node : nodes) {
+    const pb::Register& told = state.nodes.at(node).registration;
+    if (!told.boot_id().empty()) kernels.insert(told.boot_id());
+    racks.insert(told.rack());
+  }
+  spans_kernels_ = spans_machines_ && kernels.size() > 1;
+  spans_racks_ = racks.size() > 1;
+}
+
+int Spacing::Clash(NodeId a, NodeId b) const {
+  const auto kernel = [this](NodeId node) -> std::string_view {
+    return state_.nodes.at(node).registration.boot_id();
+  };
+  if (a == b) return 8;
+  if (spans_machines_ && state_.ShareMachine(a, b)) return 4;
+  const bool same_kernel = spans_kernels_ && !kernel(a).empty() && kernel(a) == kernel(b);
+  return (same_kernel ? 2 : 0) + (spans_racks_ && ShareRack(state_, a, b) ? 1 : 0);
+}
+
+bool Spacing::CanImprove(NodeId first, NodeId second) const {
+  const int clash = Clash(first, second);
+  return clash > 0 &&
+         std::ranges::any_of(nodes_, [&](NodeId node) { return Clash(first, node) < clash; });
 }
 
 pb::Homes PlanHomes(const LogState& state, const std::vector<NodeId>& nodes) {

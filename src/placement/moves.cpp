@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <tuple>
 
 #include "base/check.h"
 #include "placement/homes.h"
@@ -10,17 +9,15 @@
 namespace upwell {
 namespace {
 
-// Up to two nodes: the homes, then those that already have the shard, then the least busy. With
-// `apart`, they are on two machines.
-std::vector<NodeId> Wanted(const LogState& state, const ShardEntry& shard, bool apart,
+// Up to two nodes: the homes, then those that already have the shard, then the least busy. The
+// second is as far from the first as any usable node.
+std::vector<NodeId> Wanted(const ShardEntry& shard, const Spacing& spacing,
                            std::map<NodeId, int>& seats_of_usable) {
   std::vector<NodeId> wanted;
-  const auto free = [&](NodeId node) {
-    return wanted.empty() ||
-           (node != wanted.front() && !(apart && state.ShareMachine(node, wanted.front())));
-  };
   const auto consider = [&](NodeId node) {
-    if (wanted.size() < 2 && seats_of_usable.contains(node) && free(node)) wanted.push_back(node);
+    if (wanted.size() == 2 || !seats_of_usable.contains(node)) return;
+    if (wanted.empty() || (node != wanted.front() && !spacing.CanImprove(wanted.front(), node)))
+      wanted.push_back(node);
   };
   consider(shard.home_owner);
   consider(shard.home_second);
@@ -31,8 +28,7 @@ std::vector<NodeId> Wanted(const LogState& state, const ShardEntry& shard, bool 
   }
   while (wanted.size() < std::min<std::size_t>(2, seats_of_usable.size())) {
     const auto stand_in = std::ranges::min_element(seats_of_usable, {}, [&](const auto& node) {
-      const bool same_rack = !wanted.empty() && ShareRack(state, node.first, wanted.front());
-      return std::tuple(!free(node.first), same_rack, node.second);
+      return std::pair(wanted.empty() ? 0 : spacing.Clash(wanted.front(), node.first), node.second);
     });
     ++stand_in->second;
     wanted.push_back(stand_in->first);
@@ -59,12 +55,13 @@ std::vector<pb::Move> PlanMoves(const LogState& state, const std::set<NodeId>& u
       if (usable.contains(seat.node) && seat.role != pb::ROLE_LEAVING) ++seats[seat.node];
     }
   }
-  const bool apart = SpanMachines(state, usable);
+  const Spacing spacing(state, usable);
+  const bool apart = spacing.spans_machines();
   std::vector<pb::Move> moves;
   for (std::uint32_t id = 0; id < state.shards.size(); ++id) {
     const ShardEntry& shard = state.shards[id];
     if (shard.home_owner == NodeId{}) continue;
-    const std::vector<NodeId> wanted = Wanted(state, shard, apart, seats);
+    const std::vector<NodeId> wanted = Wanted(shard, spacing, seats);
     UPWELL_CHECK(
         wanted.size() < 2 ||
             (wanted[0] != wanted[1] && !(apart && state.ShareMachine(wanted[0], wanted[1]))),

@@ -56,12 +56,19 @@ std::string Verdict(const ClusterStatus& status) {
                            : "They take no writes until a node of another has joined them. If the "
                              "others are gone for good, drain their nodes.");
   }
+  if (status.shards_in_one_rack > 0) {
+    return fmt::format(
+        "AT RISK: {} of {} have both copies in one rack, or in containers of one host. They move "
+        "apart {}.",
+        status.shards_in_one_rack, Count(status.shards, "shard"),
+        status.upgrading ? "once every node is upgraded" : "as soon as a node elsewhere is up");
+  }
   if (PiecesWithOneCopy(status) > 0)
     return "AT RISK: some recent writes have one sound copy. A second is being fetched.";
   if (const std::vector<std::uint32_t> ids = NodesInMemory(status); !ids.empty()) {
     return fmt::format(
-        "AT RISK: {} would lose recent writes in a reboot, since `dir` is in memory. Put it on a "
-        "disk.",
+        "AT RISK: {} would lose writes in a reboot, since `dir`, `etcd_dir` or `archive` is in "
+        "memory. Put it on a disk.",
         NameNodes(ids));
   }
   return fmt::format("The data is safe: each of the {} is served by two nodes.",
@@ -82,7 +89,7 @@ Health Judge(const ClusterStatus& status) {
   const bool two_copies = status.shards > 0 && status.shards_with_no_copy == 0 &&
                           status.shards_with_one_copy == 0 && !HasLosses(status) &&
                           PiecesWithOneCopy(status) == 0 && NodesInMemory(status).empty();
-  health.safe = two_copies && status.shards_on_one_machine == 0;
+  health.safe = two_copies && status.shards_on_one_machine == 0 && status.shards_in_one_rack == 0;
   // An upgrade waits for health after each node, and only its end moves copies apart.
   health.healthy = (status.upgrading ? two_copies : health.safe) && by_problem.empty() &&
                    !by_state.contains("down") && !by_state.contains("unreachable");
@@ -159,6 +166,7 @@ std::string StatusJson(const ClusterStatus& status) {
                {"shards", status.shards},
                {"shards_with_one_copy", status.shards_with_one_copy},
                {"shards_on_one_machine", status.shards_on_one_machine},
+               {"shards_in_one_rack", status.shards_in_one_rack},
                {"shards_with_no_copy", status.shards_with_no_copy},
                {"shards_moving", status.shards_moving},
                {"totals", totals},

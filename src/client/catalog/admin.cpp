@@ -69,22 +69,44 @@ Task<Status> AskStatus(Client& client, const ClusterMap::Node& node, NodeStatus&
   co_return Status();
 }
 
+// One kind of thing that nodes may share, such as a machine or a rack.
+class Sharing {
+ public:
+  using Name = const std::string& (ClusterMap::Node::*)() const;
+
+  Sharing(const ClusterMap& map, Name name, bool unnamed_is_apart) : name_(name) {
+    for (const ClusterMap::Node& node : map.nodes()) {
+      const bool stays = node.state() != pb::ClusterMap::NODE_DRAINING &&
+                         node.state() != pb::ClusterMap::NODE_DRAINED;
+      if (stays && (unnamed_is_apart || !(node.*name)().empty())) names_.insert((node.*name)());
+    }
+  }
+
+  bool has_several() const { return names_.size() > 1; }
+
+  // Whether one of them holds all of several copies, although the cluster has another.
+  bool HoldsAll(const std::vector<const ClusterMap::Node*>& copies) const {
+    if (!has_several() || copies.size() < 2) return false;
+    const std::string& first = (copies.front()->*name_)();
+    return !first.empty() && std::ranges::count(copies, first, name_) == std::ssize(copies);
+  }
+
+ private:
+  Name name_;
+  std::set<std::string> names_;
+};
+
 // A copy on a node that does not answer is not counted, even before the cluster has noticed.
 void CountShards(const ClusterMap& map, ClusterStatus& cluster) {
   std::map<NodeId, NodeStatus*> nodes;
   for (NodeStatus& node : cluster.nodes) nodes[NodeId{node.id}] = &node;
-  std::set<std::string> machines;
-  for (const ClusterMap::Node& node : map.nodes()) {
-    if (node.state() != pb::ClusterMap::NODE_DRAINING &&
-        node.state() != pb::ClusterMap::NODE_DRAINED)
-      machines.insert(node.machine());
-  }
-  machines.erase("");  // Nodes of 0.2.0 name none.
+  const Sharing machine(map, &ClusterMap::Node::machine, /*unnamed_is_apart=*/false);
+  const Sharing rack(map, &ClusterMap::Node::rack, /*unnamed_is_apart=*/true);
   cluster.upgrading = map.level() < kNewestLevel;
   cluster.shards = static_cast<int>(map.shard_count());
   for (std::uint32_t shard = 0; shard < map.shard_count(); ++shard) {
     int serving = 0;
-    std::vector<std::string> copies;  // Their machines.
+    std::vector<const ClusterMap::Node*> copies;
     bool moving = false;
     for (const ClusterMap::Member& member : map.WriteSet(ShardId{shard})) {
       NodeStatus& node = *nodes.at(member.node);
@@ -95,15 +117,15 @@ void CountShards(const ClusterMap& map, ClusterStatus& cluster) {
       }
       ++node.shards_held;
       if (serving++ == 0) ++node.shards_owned;
-      if (node.state != "unreachable") copies.push_back(node.machine);
+      if (node.state != "unreachable") copies.push_back(map.Find(member.node));
     }
     cluster.shards_with_no_copy += copies.empty() ? 1 : 0;
     cluster.shards_with_one_copy += copies.size() == 1 ? 1 : 0;
-    if (machines.size() > 1 && copies.size() > 1 && !copies.front().empty() &&
-        std::ranges::count(copies, copies.front()) == std::ssize(copies)) {
+    if (machine.HoldsAll(copies)) {
       ++cluster.shards_on_one_machine;
+    } else if (rack.HoldsAll(copies)) {
+      ++cluster.shards_in_one_rack;
     }
-    // A third member serves from the end of its join until another is told to leave.
     cluster.shards_moving += moving || serving > 2 ? 1 : 0;
   }
 }

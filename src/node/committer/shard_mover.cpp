@@ -159,8 +159,6 @@ std::vector<pb::Move> ShardMover::PaceJoins(std::vector<pb::Move> moves) {
   return moves;
 }
 
-// Homes change when a node arrives, is drained or turns out to share its partner's machine, never
-// merely because one is down.
 // Once a second machine has homes, it may go on without the first. So the leases from before it
 // joined must have run out.
 bool ShardMover::AwaitsUnguardedLeases() {
@@ -172,6 +170,8 @@ bool ShardMover::AwaitsUnguardedLeases() {
   return Now() < *outgrown_at_ + Lease::LongestLife(log_.state().lease());
 }
 
+// Homes change when a node arrives, is drained or turns out to share its partner's machine or rack,
+// never merely because one is down.
 std::optional<pb::Record> ShardMover::PlanNewHomes(const std::set<NodeId>& usable) const {
   const LogState& state = log_.state();
   std::set<NodeId> nodes = NodesWithHomes(state);
@@ -180,13 +180,12 @@ std::optional<pb::Record> ShardMover::PlanNewHomes(const std::set<NodeId>& usabl
       std::erase_if(nodes, [&state](NodeId node) { return state.nodes.at(node).draining; });
   const std::size_t stayers = nodes.size();
   nodes.insert(usable.begin(), usable.end());
-  const auto on_one_machine = [&state](const ShardEntry& shard) {
-    return state.ShareMachine(shard.home_owner, shard.home_second);
+  const Spacing spacing(state, nodes);
+  const auto too_close = [&](const ShardEntry& shard) {
+    return !founding && spacing.CanImprove(shard.home_owner, shard.home_second);
   };
-  if (leavers == 0 && nodes.size() == stayers &&
-      !(SpanMachines(state, nodes) && std::ranges::any_of(state.shards, on_one_machine))) {
+  if (leavers == 0 && nodes.size() == stayers && std::ranges::none_of(state.shards, too_close))
     return std::nullopt;
-  }
   if (AwaitSecondMachine(state, nodes) && SpanMachines(state, NodesWithHomes(state)))
     return std::nullopt;
   // A founder that is drained before there are homes must not be waited for.

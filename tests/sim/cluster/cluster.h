@@ -32,6 +32,7 @@ struct Machine {
   std::string address;
   std::string shared_name;  // Its node's setting `machine`.
   std::string boot_id;
+  std::string rack;
   SimDisk disk;
   Process* process = nullptr;
   std::int64_t runs = 0;  // The present run reports this as its pid.

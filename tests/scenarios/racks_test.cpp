@@ -1,0 +1,91 @@
+// A shard's two copies stay as far apart as the nodes that are up allow, and `status` says if not.
+#include <gtest/gtest.h>
+
+#include "client/catalog/admin.h"
+#include "scenarios/scenario.h"
+
+namespace upwell::sim {
+namespace {
+
+class Racks : public testing::Test {
+ protected:
+  // Restarts the nodes one at a time. Each letter is one node's rack, or its kernel.
+  void Rename(std::string Machine::* field, std::string_view names) {
+    for (Machine& node : scenario.cluster.machines) {
+      node.*field = names.substr(node.index, 1);
+      scenario.cluster.Kill(node, 0s);
+      scenario.AwaitWhole();
+    }
+    scenario.world.RunFor(5s);
+  }
+
+  int TilesWithOne(std::string Machine::* field) {
+    int count = 0;
+    for (int tile = 0; tile < 40; ++tile) {
+      const std::vector<Machine*> keepers = scenario.Keepers(tile / 8, tile % 8);
+      count += keepers.at(0)->*field == keepers.at(1)->*field ? 1 : 0;
+    }
+    return count;
+  }
+
+  void Stop(std::initializer_list<int> nodes) {
+    for (const int node : nodes) {
+      scenario.cluster.machines[node].dead = true;
+      scenario.cluster.Kill(scenario.cluster.machines[node], 0s);
+    }
+    scenario.world.RunFor(10s);
+  }
+
+  void Start(std::initializer_list<int> nodes) {
+    for (const int node : nodes) scenario.cluster.machines[node].dead = false;
+    scenario.cluster.StartAll();
+    scenario.world.RunFor(10s);
+  }
+
+  int ShardsInOneRack() {
+    return scenario.world.Run(GetStatus(scenario.testbed.client))->shards_in_one_rack;
+  }
+
+  static constexpr int kShards = 30;
+  Scenario scenario{[] {
+    NodeOptions options = Scenario::Nodes(6);
+    options.shards = kShards;
+    return options;
+  }()};
+};
+
+TEST_F(Racks, ThatAreNamedOrChangedLaterMoveCopiesApart) {
+  for (const char* racks : {"abcabc", "aabbcc"}) {
+    Rename(&Machine::rack, racks);
+    EXPECT_EQ(TilesWithOne(&Machine::rack), 0) << racks;
+    EXPECT_EQ(ShardsInOneRack(), 0) << racks;
+  }
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
+TEST_F(Racks, StandInsLeaveTheirPartnersRackOnceAnotherIsUp) {
+  Rename(&Machine::rack, "abcabc");
+  Stop({0, 3});
+  Stop({2, 5});
+  EXPECT_EQ(ShardsInOneRack(), kShards);
+  Start({2, 3, 5});
+  EXPECT_EQ(TilesWithOne(&Machine::rack), 0);
+  EXPECT_EQ(ShardsInOneRack(), 0);
+  Start({0});
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
+TEST_F(Racks, OneThatHoldsTheWholeClusterIsNoRisk) {
+  Rename(&Machine::rack, "aaaaaa");
+  EXPECT_EQ(ShardsInOneRack(), 0);
+}
+
+TEST_F(Racks, ContainersOfOneHostAreKeptApartLikewise) {
+  for (Machine& node : scenario.cluster.machines) node.shared_name = node.host;
+  Rename(&Machine::boot_id, "xxxyyy");
+  EXPECT_EQ(TilesWithOne(&Machine::boot_id), 0);
+  EXPECT_EQ(ShardsInOneRack(), 0);
+}
+
+}  // namespace
+}  // namespace upwell::sim
