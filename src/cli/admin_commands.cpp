@@ -41,14 +41,27 @@ Status Evict(const Cluster& cluster, const Arguments& arguments) {
 // All at once, or each would pass its shards to the next.
 Status DrainMachine(const Cluster& cluster, const ClusterStatus& status,
                     const std::string& machine) {
-  std::vector<std::future<Status>> drains;
+  std::vector<std::uint32_t> leaving;
+  int staying = 0;
   for (const NodeStatus& node : status.nodes) {
-    if (!machine.empty() && node.machine == machine)
-      drains.push_back(std::async(std::launch::async, [&] { return cluster.Drain(node.id, {}); }));
+    if (!machine.empty() && node.machine == machine) {
+      leaving.push_back(node.id);
+    } else if (!node.state.starts_with("drain")) {
+      ++staying;
+    }
   }
-  if (drains.empty())
+  if (leaving.empty())
     return Error(Code::kInvalidArgument,
                  "NODE_ID: {:?} is no node's number or machine; see `upwell status`", machine);
+  // The log would refuse only the last ones, once the others were gone for good.
+  if (staying < 2)
+    return Error(Code::kInvalidArgument,
+                 "draining {} would leave fewer than two nodes; add one first", machine);
+  std::vector<std::future<Status>> drains;
+  drains.reserve(leaving.size());
+  for (const std::uint32_t node : leaving)
+    drains.push_back(
+        std::async(std::launch::async, [&cluster, node] { return cluster.Drain(node, {}); }));
   for (std::future<Status>& drain : drains) UPWELL_TRY(drain.get());
   return {};
 }

@@ -1,0 +1,14 @@
+# A refused drain retired nodes
+
+**Found by** a tester, which was a model, on 0.3.0 (`refused_drain_retires_nodes`).
+
+**How it showed.** `upwell drain MACHINE` exited with 2, saying that fewer than two nodes would be left. It had retired two of that machine's three nodes for good.
+
+**Cause.** The command asked for each node alone, and the log refused only the last.
+
+**Fix.** The command counts the nodes that would stay before it asks for the first.
+
+**A fix that failed.** I had the committer refuse any one node whose whole machine it could not spare while founders are missing. That also refused a single node that
+can go, as `LateFounder.KeepsTheSecondMachineFromBeingDrained` showed.
+
+**Test.** `tests/cluster/test_drain_machine.py`.
