@@ -56,6 +56,7 @@ void BindInfo(nb::module_& module) {
       .def_ro("retained_steps", &ArrayInfo::retained_steps)
       .def_ro("withdrawn_from", &ArrayInfo::withdrawn_from)
       .def_ro("withdrawn", &ArrayInfo::withdrawn)
+      .def_ro("rewritten", &ArrayInfo::rewritten)
       .def_ro("unwritten", &ArrayInfo::unwritten)
       .def_ro("restarts", &ArrayInfo::restarts)
       .def_ro("late", &ArrayInfo::late)

@@ -73,6 +73,11 @@ def text_dtype(texts: Iterable[Any], name: str) -> np.dtype[Any]:
     for text in texts:
         if not isinstance(text, str | bytes):
             raise TypeError(f"{name!r} holds {text!r}; of Python objects only text can be stored")
+        if text[-1:] in ("\0", b"\0"):
+            raise ValueError(
+                f"{name!r} holds text that ends with a zero, which text of a fixed width would "
+                "lose; leave it out, or store it as numbers"
+            )
         kinds.add("S" if isinstance(text, bytes) else "U")
         longest = max(longest, len(text))
     if len(kinds) > 1:

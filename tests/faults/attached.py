@@ -38,13 +38,13 @@ class AttachedLife(Life):
 
     def attach(self, cluster, name, part, steps):
         """A first attempt may have worked, and a second is then refused. An append reads the
-        stored times, and gives a plain OSError if a fault keeps it from them."""
+        stored times, which a fault may keep from it."""
         cells = encode(ORIGINAL, POSITIONS[steps])
         path = sources.put(self.place, self.file(part), cells, self.chunks, steps.start)
         while name not in cluster or cluster[f"{name}/a0"].shape[0] < steps.stop:
             try:
                 upwell.attach_files(path, cluster, name, append=bool(part), workers=1)
-            except (upwell.Error, OSError) as error:
+            except upwell.Error as error:
                 from_fault = "within" in str(error) or "of the dataset" in str(error)
                 if not isinstance(error, PASSING) and not from_fault:
                     raise

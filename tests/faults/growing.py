@@ -28,7 +28,4 @@ class Grower(Client):
         """Following reads the stored times. If a fault in the archive hides them, that is recorded
         like any read that fails, and so needs the fault's excuse."""
         with self.record.observe("follow"):
-            try:
-                upwell.attach_files([], self.cluster, self.scene.name, append=True)
-            except OSError as error:
-                raise error.__cause__ or error from None
+            upwell.attach_files([], self.cluster, self.scene.name, append=True)

@@ -191,13 +191,13 @@ def stopped_import(store, name, load, tmp_path, monkeypatch):
     monkeypatch.setattr(importing, "SAVE_EVERY_S", 0)
     monkeypatch.setattr(importing, "BLOCKS_PER_TASK", 2)
     source = zarr.create_array(tmp_path / "in.zarr", data=np.ones((8, 10)), chunks=(1, 10))
-    copy = upwell.Array.__setitem__
+    copy = importing._write
 
-    def logged(array, box, cells):
+    def logged(attempt, array, box, cells):
         if box[0].start == 5 and not (tmp_path / "mended").exists():
             raise upwell.Unavailable("a failure")
         (tmp_path / f"copied-{box[0].start}").touch()
-        copy(array, box, cells)
+        return copy(attempt, array, box, cells)
 
     def again():
         for mark in tmp_path.glob("copied-*"):
@@ -205,7 +205,7 @@ def stopped_import(store, name, load, tmp_path, monkeypatch):
         array = load(tmp_path / "in.zarr", chunks={"dim_0": 1})
         return array, sorted(int(mark.name[-1]) for mark in tmp_path.glob("copied-*"))
 
-    monkeypatch.setattr(upwell.Array, "__setitem__", logged)
+    monkeypatch.setattr(importing, "_write", logged)
     with pytest.raises(upwell.Unavailable):
         again()
     assert name not in store

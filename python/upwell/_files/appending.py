@@ -17,9 +17,10 @@ from upwell._array import Array
 from upwell._blocks import BLOCK_BYTES, Box, boxes, grown, in_order, spool
 from upwell._catalog import Contents, join
 from upwell._commit import Draft, check_write_size, commit
-from upwell._files import netcdf_source, series
+from upwell._files import netcdf_source, overwrites, series
 from upwell._files.labels import grid_variables
-from upwell._files.recoding import Share, coding, encoded_as
+from upwell._files.packing import FACTORS
+from upwell._files.recoding import Share, coding, counted_with, encoded_as
 from upwell._files.source import Cells, Part, Source
 from upwell._fills import cf_attrs
 from upwell._growing import append_to_all
@@ -33,7 +34,7 @@ from upwell.errors import ShapeChanged, Unavailable
 MAX_ATTEMPTS = 20
 
 _REMEDY = "import it apart, or use --skip {} if what is stored holds for it too"
-_NOTES = ("text", "enum", "deflate", "latin1")
+_NOTES = ("text", "enum", "deflate", "latin1", "unpacked")
 
 
 class _Overtaken(Exception):
@@ -75,14 +76,38 @@ def _copy_cells(pool: Executor, window: int, share: Share, array: Array) -> None
         pass
 
 
-def _copy_steps(old: _native.ArrayInfo, new: _native.ArrayInfo, draft: Draft) -> None:
-    """Gives `new` the published steps and the retention of `old`."""
-    if dims_of(old.spec) and old.spec.order == new.spec.order:
-        for run in old.published:
-            draft.edits.publish(new.id, run.start, run.stop - run.start)
-        draft.edits.retain(new.id, old.retained_steps or 0)
-    elif old.latest == old.spec.shape[old.order_dim] - 1:  # Its one step gains a dimension.
-        draft.edits.publish(new.id, 0, new.spec.shape[new.order_dim])
+def _copy_settings(old: _native.ArraySpec, new: _native.ArraySpec) -> None:
+    new.codec = old.codec
+    if dims_of(old) == dims_of(new):
+        new.chunks, new.order, new.partition = old.chunks, old.order, old.partition
+    # Rounding would change values that were unpacked or converted.
+    if all(old.attributes.get(key) == new.attributes.get(key) for key in (*FACTORS, "units")):
+        new.keep_bits = old.keep_bits
+
+
+def _copy_layouts(old: _native.ArrayInfo, copy: Array) -> None:
+    for layout in old.layouts:
+        lengths = zip(old.spec.dims, layout.chunks, strict=True)
+        copy.add_layout({dim: n for dim, n in lengths if dim in copy.dims}, wait=False)
+
+
+def _copy_steps(old: _native.ArrayInfo, copy: Array, draft: Draft) -> None:
+    """Gives `copy` the state of each step of `old`, and its retention."""
+    new, edits = copy._native.info(), draft.edits
+    length = new.spec.shape[new.order_dim]
+    if not dims_of(old.spec) or old.spec.order != new.spec.order:  # Its step gains a dimension.
+        if old.latest == old.spec.shape[old.order_dim] - 1:
+            edits.publish(new.id, 0, length)
+        return
+    if old.withdrawn:
+        edits.unpublish(new.id, old.withdrawn[0].start)
+    for run in old.published:
+        edits.publish(new.id, run.start, run.stop - run.start)
+    edits.retain(new.id, old.retained_steps or 0)
+    for run in old.rewritten:  # Only a write marks them.
+        box = [slice(0, 1)] * len(new.spec.shape)
+        box[new.order_dim] = slice(run.start, run.stop)
+        draft.write(new, tuple(box), copy[tuple(box)])
 
 
 def _cut(source: Source, paths: Collection[str]) -> Source:
@@ -155,6 +180,14 @@ class Append:
         self, files: Sequence[Source], joined: Source, path: str, dim: str
     ) -> NDArray[Any] | None:
         """The new cells of one array. Notes in `_recoded` if the stored ones must give way."""
+        cells = joined.cells[path]
+        if cells.axis is not None and (cells.parts[0].recoded or cells.parts[0].stacked):
+            with contextlib.suppress(ValueError):  # It does not hold them exactly.
+                if share := self._in_stored_encoding(files, path, dim):
+                    return self._filled(share)
+        return self._in_joined_encoding(joined, path)
+
+    def _in_joined_encoding(self, joined: Source, path: str) -> NDArray[Any] | None:
         variable, cells = joined.schema.variables[path], joined.cells[path]
         head, *tail = cells.parts
         if cells.axis is None:
@@ -162,13 +195,18 @@ class Append:
                 self._recoded[path] = Share(variable, cells)
             return None
         if head.recoded or head.stacked:
-            try:
-                if share := self._in_stored_encoding(files, path, dim):
-                    return self._filled(share)
-            except ValueError:
-                pass  # It does not hold them exactly.
             self._recoded[path] = along(variable, cells.axis, [head])
         return self._filled(along(variable, cells.axis, tail))
+
+    def _all_steps(self, files: Sequence[Source], joined: Source, dim: str) -> dict[str, Any]:
+        """A time and its bounds give way together, or not at all."""
+        steps = {path: self._steps(files, joined, path, dim) for path in joined.cells}
+        for path in [path for path, share in self._recoded.items() if share.cells.parts[0].recoded]:
+            for other in counted_with(self._stored, path) - self._recoded.keys():
+                if other not in steps:
+                    raise ValueError(f"{path!r} must be converted, but the files lack {other!r}")
+                steps[other] = self._in_joined_encoding(joined, other)
+        return steps
 
     def _recode(self, dim: str) -> None:
         """Replaces arrays by others with the same values, in one commit."""
@@ -188,9 +226,11 @@ class Append:
         for path, info in old.items():
             if watched[path].dropped or watched[path].spec.attributes != info.spec.attributes:
                 raise _Overtaken
-        variables = {path: self._laid_out(path, share) for path, share in self._recoded.items()}
+        variables = {path: share.variable for path, share in self._recoded.items()}
         groups = {path.rpartition("/")[0]: GroupSchema({}) for path in variables}
         specs = array_specs(Schema(groups, variables, [dim]), None, None)
+        for path, spec in specs.items():
+            _copy_settings(old[path].spec, spec)
         staging = Staging(self.session, self.name, replace=True, remedy="")
 
         tries = itertools.count()
@@ -201,23 +241,22 @@ class Append:
             for path, info in old.items():
                 draft.edits.expect_unwritten(info.id, key)
                 draft.edits.remove(info.spec.name)
-                _copy_steps(watched[path], arrays[path]._native.info(), draft)
+                _copy_steps(watched[path], arrays[path], draft)
+            if any(info.source for info in old.values()):
+                draft.edits.set_attributes(0, self.name, overwrites.ATTACHED_NOTE, [])
 
         with staging.attempt(resumable=False):
             staging.create({path: {} for path in groups}, specs)
             for path, array in (arrays := staging.arrays(specs)).items():
                 _copy_cells(self.pool, self.window, self._recoded[path], array)
+            latest = infos_by_path(self._check_unchanged())  # A new layout ends no watch.
+            for path, array in arrays.items():
+                _copy_layouts(latest[path], array)
             staging.merge(specs, swap, publish=False)
         now = infos_by_path(Contents.fetch(self.session, self.name))
         self._infos |= {
             path: now[path] for path in specs if now[path].spec.shape == specs[path].shape
         }
-
-    def _laid_out(self, path: str, share: Share) -> Variable:
-        """In the stored array's chunks, where its dimensions are the same."""
-        spec = self._infos[path].spec
-        is_alike = dims_of(spec) == share.variable.dims and not spec.scalar
-        return replace(share.variable, asked_chunks=tuple(spec.chunks) if is_alike else None)
 
     def _differs(
         self, info: _native.ArrayInfo, files: Sequence[Source], path: str, _: Box
@@ -259,8 +298,8 @@ class Append:
             dim = dim or series.series_dim(self.pool, [stored, *family])
             agreed = self._compare(stored, given, dim)
             family, joined = series.extend(self.pool, stored, family, dim, sort, agreed)
-            for path in joined.cells:
-                if (cells := self._steps(family, joined, path, dim)) is None:
+            for path, cells in self._all_steps(family, joined, dim).items():
+                if cells is None:
                     kept.add(path)
                 elif (known := steps.setdefault(path, cells)) is not cells:
                     kept |= {path} if known.tobytes() != cells.tobytes() else set()

@@ -106,7 +106,8 @@ def _create(
     specs = array_specs(replaced(schema, variables=variables), None, order)
     for path in attached:
         specs[path].attached = True
-    staging.create(group_attributes(schema), specs)
+    groups = {at: own | overwrites.ATTACHED_NOTE for at, own in group_attributes(schema).items()}
+    staging.create(groups, specs)
 
     def fill(path: str, array: Array) -> None:
         variable, cells, spec = schema.variables[path], source.cells[path], specs[path]

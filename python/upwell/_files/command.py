@@ -43,21 +43,33 @@ def _pairs(text: str) -> list[tuple[str, str]]:
     return [(dim, value) for dim, _, value in (pair.rpartition("=") for pair in text.split(","))]
 
 
-def lengths(text: str) -> dict[str, int]:
-    return {dim: int(value) for dim, value in _pairs(text)}
+class _ByDimension(argparse.Action):
+    """Gathers what all uses of a flag give."""
+
+    def __call__(self, _: Any, options: argparse.Namespace, pairs: Any, __: Any = None) -> None:
+        known = dict(getattr(options, self.dest) or {})
+        for dim, value in pairs:
+            if dim in known:
+                raise argparse.ArgumentError(self, f"{dim!r} is given twice")
+            known[dim] = value
+        setattr(options, self.dest, known)
 
 
-def slices(text: str) -> dict[str, slice]:
-    result = {}
+def lengths(text: str) -> list[tuple[str, int]]:
+    return [(dim, int(value)) for dim, value in _pairs(text)]
+
+
+def slices(text: str) -> list[tuple[str, slice]]:
+    result = []
     for dim, value in _pairs(text):
         # A time of day has colons too, but only a date begins with a year and a dash.
         if dates := re.fullmatch(r"(|\d{4}-.*?):(|\d{4}-.*)", value):
-            result[dim] = slice(dates[1] or None, dates[2] or None)
+            result.append((dim, slice(dates[1] or None, dates[2] or None)))
         elif re.match(r"\d{4}-", value):
-            result[dim] = slice(value, value)
+            result.append((dim, slice(value, value)))
         else:
             start, stop = (int(bound) if bound else None for bound in value.split(":"))
-            result[dim] = slice(start, stop)
+            result.append((dim, slice(start, stop)))
     return result
 
 
@@ -102,7 +114,11 @@ def _parser() -> argparse.ArgumentParser:
     ]:
         adds["attach"](flag, action="store_true", help=text)
     adds["import"](
-        "--chunks", type=lengths, metavar="DIM=N,...", help="chunk lengths; -1 is the whole"
+        "--chunks",
+        type=lengths,
+        action=_ByDimension,
+        metavar="DIM=N,...",
+        help="chunk lengths; -1 is the whole",
     )
 
     add = verbs.add_parser("export", description=_EXPORT_HELP, **style).add_argument
@@ -111,6 +127,7 @@ def _parser() -> argparse.ArgumentParser:
     add(
         "--select",
         type=slices,
+        action=_ByDimension,
         metavar="DIM=A:B,...",
         help="only indices A to B-1, or dates A to B",
     )

@@ -6,8 +6,8 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from upwell._array import Array
-from upwell._catalog import join
-from upwell._dates import as_steps
+from upwell._catalog import Contents, join
+from upwell._dates import as_dates, as_steps
 from upwell._files import netcdf_target, placing, zarr_target
 from upwell._files.finding import has_metadata
 from upwell._files.gathering import gathered
@@ -15,6 +15,7 @@ from upwell._files.outgoing import Outgoing
 from upwell._files.progress import progress_bar
 from upwell._group import Group
 from upwell._interrupts import threads
+from upwell._session import Session
 from upwell._withdrawn import withdrawn_steps
 
 DEFAULT_WORKERS = 8
@@ -28,6 +29,31 @@ def _check_target(target: Path, replace: bool) -> None:
         raise FileExistsError(f"{target} exists already; pick another name, or pass --replace")
     if target.is_dir() and not has_metadata(target) and any(target.iterdir()):
         raise FileExistsError(f"{target} is a directory, but no Zarr store; move it away first")
+
+
+def _cuts(session: Session, root: Contents, dim: str, span: slice) -> dict[str, slice]:
+    """The indices for each group that has `dim`. Each goes by its own dates, or those above it."""
+    sizes = {at: n for at, group in root.walk() if (n := group.sizes().get(dim)) is not None}
+    if not sizes:
+        raise ValueError(f"{root.name!r} has no dimension {dim!r}")
+    cuts = {}
+    dated: dict[str, int | None] = {}  # The length of the coordinate that each group has or sees.
+    for at, group in root.walk():
+        above = dated.get(at.rpartition("/")[0])
+        dated[at] = sizes.get(at) if dim in group.arrays else above
+        if at in sizes:
+            if as_dates(span) and dated[at] not in (None, sizes[at]):
+                raise ValueError(f"{group.name!r} has no dates of its own along {dim!r}")
+            cuts[at] = as_steps(session, group.ref, dim, span)
+    if not any(range(sizes[at])[cut] for at, cut in cuts.items()):
+        if as_dates(span):
+            raise ValueError(f"no step of {root.name!r} has those dates along {dim!r}")
+        if length := max(sizes.values()):
+            raise ValueError(
+                f"{dim!r} has the length {length}, so those indices select nothing; to select "
+                "dates, give at least the month, as in 2030-01"
+            )
+    return cuts
 
 
 def export_files(
@@ -60,22 +86,17 @@ def export_files(
         raise FileNotFoundError(f"there is no directory {path.parent}")
     _check_target(path, replace)
     with gathered(source) as (session, root):
-        given = cuts
-        cuts = {dim: as_steps(session, source._ref, dim, span) for dim, span in given.items()}
-        for dim, span in cuts.items():
-            if span is not given[dim] and span.start == span.stop:
-                raise ValueError(f"no step of {source.name!r} has those dates along {dim!r}")
+        found = {dim: _cuts(session, root, dim, span) for dim, span in cuts.items()}
         withdrawn = withdrawn_steps(root)
         arrays = {
             "" if root.lone else join(at, name): Outgoing.of(
-                handles[name], info, cuts, withdrawn[at], compress
+                handles[name], info, own, withdrawn[at], compress
             )
             for at, group in root.walk()
             for handles in [group.open(session)]
+            for own in [{dim: spans[at] for dim, spans in found.items() if at in spans}]
             for name, info in group.ordered_arrays().items()
         }
-        if unknown := cuts.keys() - {dim for one in arrays.values() for dim in one.array.dims}:
-            raise ValueError(f"{root.name!r} has no dimension {unknown.pop()!r}")
         total_bytes = sum(one.nbytes for one in arrays.values())
         with (
             placing.workplace(path) as work,

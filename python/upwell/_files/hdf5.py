@@ -38,6 +38,29 @@ def dataset_of(raw: Any, variable: Any) -> Any:
     return h5d.open(raw, renamed if is_renamed else f"{group}/{variable.name}".encode())
 
 
+def lost_source(dataset: Any, file: str) -> str | None:
+    """A dataset that a virtual one draws on, if it has gone. HDF5 would read fill in its place."""
+    creation, folder = dataset.get_create_plist(), os.path.dirname(file)
+    prefixes = os.environ.get("HDF5_VDS_PREFIX", "").replace("${ORIGIN}", folder).split(":")
+    for number in range(
+        creation.get_virtual_count() if creation.get_layout() == h5d.VIRTUAL else 0
+    ):
+        name, inner = creation.get_virtual_filename(number), creation.get_virtual_dsetname(number)
+        if "%b" in name + inner:  # A pattern, which takes the files that there are.
+            continue
+        name = file if name == "." else name.replace("%%", "%")
+        last = os.path.basename(name) if os.path.isabs(name) else name
+        near = [os.path.join(prefix, last) for prefix in (*filter(None, prefixes), folder, "")]
+        places = [name] * os.path.isabs(name) + near
+        try:
+            with opened(place := next(filter(os.path.isfile, places), name)) as raw:
+                if deeper := lost_source(h5d.open(raw, inner.encode()), place):
+                    return deeper
+        except (OSError, KeyError):
+            return f"{inner!r} of {name}"
+    return None
+
+
 def is_plain(cell: Any) -> bool:
     """Whether the bytes of this type are numpy's as they lie. HDF5 converts all others as it reads:
     integers with spare bits, floats of any design, and padded text."""

@@ -1,5 +1,6 @@
 """`import_files`: copies netCDF files or Zarr stores into a cluster."""
 
+import functools
 import hashlib
 import itertools
 import math
@@ -16,6 +17,7 @@ from upwell import _native
 from upwell._array import Array
 from upwell._blocks import BLOCK_BYTES, Box, all_fill, boxes, grown, in_order, shape_of_box
 from upwell._cluster import Cluster
+from upwell._commit import Draft, commit
 from upwell._files import appending, netcdf_source, series, zarr_source
 from upwell._files.finding import StrPath, expand, is_store
 from upwell._files.progress import progress_bar
@@ -51,16 +53,23 @@ def _read(cells: Cells, box: Box, array: Array) -> tuple[Array, Box, NDArray[Any
     return array, box, block
 
 
-def _write(array: Array, box: Box, block: NDArray[Any]) -> int:
+def _write(attempt: str, array: Array, box: Box, block: NDArray[Any]) -> int:
+    """Fails once another run has taken the arrays over, since it renames the group `attempt`."""
+
+    def build(draft: Draft) -> None:
+        draft.edits.set_attributes(0, attempt, {}, [])
+        draft.write(draft.info(array._native), box, block)
+
     if not all_fill(block, array.fill_value):
-        array[box] = block
+        commit(array._session, build)
     return block.nbytes
 
 
-def _copy(*blocks: tuple[Cells, Box, Array]) -> list[int]:
+def _copy(attempt: str, *blocks: tuple[Cells, Box, Array]) -> list[int]:
     """Reads each block while those before it are being written. Returns their sizes."""
+    write = functools.partial(_write, attempt)
     with ThreadPoolExecutor(BLOCKS_PER_TASK) as writers:
-        return list(in_order(writers, _write, itertools.starmap(_read, blocks), BLOCKS_PER_TASK))
+        return list(in_order(writers, write, itertools.starmap(_read, blocks), BLOCKS_PER_TASK))
 
 
 def _blocks(source: Source, specs: Mapping[str, _native.ArraySpec]) -> Iterator[tuple[str, Box]]:
@@ -132,7 +141,8 @@ def import_files(
             )
             save_at = 0.0
             tasks = iter(lambda: tuple(itertools.islice(blocks, BLOCKS_PER_TASK)), ())
-            for copied in in_order(pool, _copy, tasks, 4 * workers):
+            copy = functools.partial(_copy, staging.hidden_name.rpartition("/")[0])
+            for copied in in_order(pool, copy, tasks, 4 * workers):
                 done, done_bytes = done + len(copied), done_bytes + sum(copied)
                 bar.update(sum(copied))
                 if time.monotonic() >= save_at:

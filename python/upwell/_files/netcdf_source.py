@@ -64,7 +64,9 @@ def _written_shape(variable: Any) -> tuple[int, ...]:
     is_classic = variable.group().data_model.startswith("NETCDF3")
     if is_classic or not any(dim.isunlimited() for dim in variable.get_dims()[1:]):
         return tuple(variable.shape)
-    from upwell._files import hdf5  # It brings a second HDF5 library, which few files need.
+    from upwell._files import (
+        hdf5,
+    )  # It brings a second HDF5 library, which classic files do not need.
 
     with hdf5.opened(variable.group().filepath()) as raw:
         return tuple(hdf5.dataset_of(raw, variable).shape)
@@ -162,6 +164,22 @@ def _add_group(source: Source, group: Any, path: str, skip: Collection[str]) -> 
             _add_group(source, child, join(path, name), skip)
 
 
+def _check_virtual(source: Source, local: str, dataset: netCDF4.Dataset) -> None:
+    """The netCDF library shows a virtual dataset as a contiguous one."""
+    paths = [path for path, own in source.schema.variables.items() if not own.source_chunks]
+    if dataset.disk_format != "HDF5" or not paths:
+        return
+    from upwell._files import hdf5
+
+    with hdf5.opened(local) as raw:
+        for path in paths:
+            if lost := hdf5.lost_source(hdf5.dataset_of(raw, dataset[path]), local):
+                raise ValueError(
+                    f"{path!r} of {source.file} takes cells from {lost}, which cannot be read; put "
+                    f"that back, or use --skip {path}"
+                )
+
+
 def _checked_header(file: str, local: str, dataset: netCDF4.Dataset) -> classic.Header | None:
     """The library reads zeros past the end of a classic file. HDF5 checks the length itself."""
     if not dataset.data_model.startswith("NETCDF3"):
@@ -197,6 +215,7 @@ def scanning(
         with _open(local) as dataset:
             header = _checked_header(file, local, dataset)
             _add_group(source, dataset, "", skip)
+            _check_virtual(source, local, dataset)
             yield source, dataset, header
     except (OSError, RuntimeError, UnicodeError) as error:
         raise unreadable(file, local, error) from error

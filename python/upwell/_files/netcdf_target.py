@@ -23,6 +23,8 @@ from upwell._files.placing import sync
 from upwell._files.zarr_source import is_bookkeeping
 from upwell._fills import NOT_A_TIME, TIME_UNITS, markers
 
+GAP = float(netCDF4.default_fillvals["f8"])  # Marks unpacked cells, since NCO cannot skip NaN.
+
 
 def _rounds_writes(attribute: str) -> bool:
     """Whether the library, on finding it in a file, would round the cells that are written."""
@@ -147,7 +149,7 @@ class _Layout:
         lengths = zip(dims, source.shape + sample.shape[1:], strict=True)
         attrs = source.attrs | type_attrs(array.dtype)
         kind: Any = str if sample.dtype == object else np.dtype(sample.dtype.str).newbyteorder("=")
-        fill = attrs.pop("_FillValue", None)
+        fill = attrs.pop("_FillValue", GAP if source.has_bare_gaps else None)
         if array.dtype.kind == "c":
             # As netCDF4 names it. Its `auto_complex` also takes real pairs.
             title = f"_PFNC_{'FLOAT' if array.dtype == np.complex64 else 'DOUBLE'}_COMPLEX_TYPE"
@@ -231,6 +233,8 @@ def _fetch(
     cells = source.read(box)
     if cells.dtype.kind == "c":
         cells = np.where(np.isin(cells, markers(source.attrs, cells.dtype)), np.nan, cells)
+    if source.has_bare_gaps:
+        cells = np.where(np.isnan(cells), cells.dtype.type(GAP), cells)
     return variable, box, key, cells, digest_of(cells)
 
 

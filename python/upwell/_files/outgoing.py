@@ -15,7 +15,7 @@ from upwell import _attributes, _native
 from upwell._array import Array
 from upwell._blocks import BLOCK_BYTES, Box, boxes, grown
 from upwell._catalog import Contents
-from upwell._fills import cf_attrs, has_time_units, markers
+from upwell._fills import MARKER_KEYS, cf_attrs, has_time_units, markers
 from upwell._spec import shape_of
 from upwell._withdrawn import Withdrawn
 from upwell.errors import Dropped
@@ -62,6 +62,11 @@ class Described:
             else:
                 del attrs["_FillValue"]
         return attrs
+
+    @property
+    def has_bare_gaps(self) -> bool:
+        """Whether a series has made NaN of its files' missing cells, and nothing declares that."""
+        return bool(self.note("unpacked")) and not self.stored.keys() & MARKER_KEYS
 
     def note(self, key: str, default: Any = None) -> Any:
         return _attributes.note(self.stored, key, default)

@@ -5,10 +5,13 @@ Attaching leaves a watch on each array, which the cluster ends at any write or e
 
 import hashlib
 
-from upwell import _native
+from upwell import _attributes, _native
 from upwell._commit import Draft
 from upwell._session import Session
 from upwell.errors import ShapeChanged
+
+# On the groups of a dataset that was attached, since its arrays may have no source, or lose it.
+ATTACHED_NOTE = _attributes.encode({}, {"attached": True})
 
 
 def _key(name: str, listing: _native.Listing) -> int:
@@ -39,8 +42,9 @@ def expect_untouched(session: Session, name: str, draft: Draft) -> bool:
 
 
 def check_replaceable(session: Session, name: str, draft: Draft) -> None:
-    arrays = session.list(name).arrays
-    if not any(info.source for info in arrays):
+    arrays = (listing := session.list(name)).arrays
+    is_noted = any(ATTACHED_NOTE.keys() <= stored.keys() for stored in listing.groups.values())
+    if not (is_noted or any(info.source for info in arrays)):
         return
     if any(info.layouts for info in arrays) or not expect_untouched(session, name, draft):
         raise ValueError(

@@ -4,6 +4,7 @@ xarray decodes each file's cells as if that file stood alone.
 """
 
 import functools
+import itertools
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, replace
@@ -23,6 +24,7 @@ from upwell._fills import NOT_A_TIME, counts_time, has_time_units, markers
 from upwell._schema import Variable, text_dtype
 
 _CODING = (*PACKING, *LIMITS, "units", "calendar", "dtype", "_Encoding")
+_REMARKS = ("long_name", "standard_name", "description", "comment", "history", "units", *PACKING)
 
 
 @dataclass(frozen=True)
@@ -52,18 +54,31 @@ class Share:
         return Share(replace(self.variable, **changes), Cells([part]))
 
 
+def _bounded(source: Source) -> list[tuple[str, str]]:
+    """The path of each date or duration that has bounds, and theirs."""
+    variables = source.schema.variables
+    return [
+        (path, bounds)
+        for path, own in variables.items()
+        for key in ("bounds", "climatology")
+        if key in own.attrs and (has_time_units(own.attrs) or times.duration_units(own.attrs))
+        for group, slash, _ in [path.rpartition("/")]
+        if (bounds := f"{group}{slash}{own.attrs[key]}") in variables
+    ]
+
+
+def counted_with(source: Source, path: str) -> set[str]:
+    """A time with its bounds, which CF counts in one way. Any other variable stands alone."""
+    pairs = _bounded(source)
+    near = {at for pair in pairs if path in pair for at in pair}
+    return {path, *(at for pair in pairs if near.intersection(pair) for at in pair)}
+
+
 def coding(source: Source, path: str) -> dict[str, Any]:
     """A variable's attributes. The bounds of a time take the units and calendar that they lack."""
     variables = source.schema.variables
-    group, _, name = path.rpartition("/")
-    own = variables[path].attrs
-    for at, other in variables.items():
-        if "bounds" not in other.attrs and "climatology" not in other.attrs:
-            continue
-        is_bounded = name in (str(other.attrs.get("bounds")), str(other.attrs.get("climatology")))
-        if is_bounded and at.rpartition("/")[0] == group and has_time_units(other.attrs):
-            return {k: other.attrs[k] for k in ("units", "calendar") if k in other.attrs} | own
-    return own
+    time = next((variables[at].attrs for at, bounds in _bounded(source) if bounds == path), {})
+    return {key: time[key] for key in ("units", "calendar") if key in time} | variables[path].attrs
 
 
 def _with_gaps(share: Share, box: Box) -> tuple[NDArray[Any], NDArray[np.bool_]]:
@@ -131,9 +146,13 @@ def _as_numbers(shares: Sequence[Share]) -> list[Share]:
     read, attrs = functools.partial(_read_numbers, dtype), _plain_attrs(shares)
     if _differ(shares, ["dtype"]):  # Only some of them are bool.
         attrs.pop("dtype", None)
+    may_mask = any(share.variable.attrs.keys() & {*PACKING, *LIMITS} for share in shares)
+    notes = shares[0].variable.notes | (
+        {"unpacked": True} if may_mask and dtype.kind == "f" else {}
+    )
     on_nodes = {key: packing.on_nodes(dtype) for key, packing in packings.items()}
     return [
-        share.recoded(read, stored, dtype=dtype, attrs=attrs, fill_value=None)
+        share.recoded(read, stored, dtype=dtype, attrs=attrs, fill_value=None, notes=notes)
         for share, unpack in zip(shares, map(on_nodes.get, keys), strict=True)
         for stored in [unpack(share.stored, share.variable) if unpack and share.stored else None]
     ]
@@ -171,12 +190,23 @@ def _read_times(scale: times.Scale, share: Share, box: Box) -> NDArray[Any]:
     return scale.count(share.variable.attrs, *_with_gaps(share, box))
 
 
-def _as_times(pool: Executor, path: str, shares: Sequence[Share]) -> list[Share]:
-    surveys = list(pool.map(_survey, shares, [False] * len(shares)))
+def _are_times(shares: Sequence[Share]) -> bool:
+    attrs = [share.variable.attrs for share in shares]
+    if any(share.variable.dtype.kind not in "biufc" for share in shares):
+        return False
+    are_durations = all(map(times.duration_units, attrs)) and any(map(times.is_timedelta, attrs))
+    return are_durations or all(map(has_time_units, attrs))
+
+
+def _as_times(
+    pool: Executor, path: str, shares: Sequence[Share], scaled: Sequence[Share]
+) -> list[Share]:
+    """In a scale that holds all of `scaled`."""
+    surveys = list(pool.map(_survey, scaled, [False] * len(scaled)))
     if len({survey.calendar is None for survey in surveys}) > 1:  # Some are beyond NumPy's years.
-        surveys = list(pool.map(_survey, shares, [True] * len(shares)))
-    _require_same(path, "calendar", shares, [survey.calendar for survey in surveys])
-    scale = times.common_scale([share.variable.attrs for share in shares], surveys)
+        surveys = list(pool.map(_survey, scaled, [True] * len(scaled)))
+    _require_same(path, "calendar", scaled, [survey.calendar for survey in surveys])
+    scale = times.common_scale([share.variable.attrs for share in scaled], surveys)
     read, attrs = functools.partial(_read_times, scale), _counted_anew(shares) | scale.attrs
     return [
         share.recoded(read, dtype=scale.dtype, attrs=attrs, fill_value=None) for share in shares
@@ -295,6 +325,47 @@ def encoded_as(share: Share, like: Variable, default_fill: Any) -> Share:
     return _transposed(share, like.dims).recoded(read, dtype=like.dtype, attrs=ours)
 
 
+def _is_same(ours: Any, theirs: Any) -> bool:
+    """Numbers count as far as float32 holds them."""
+    pair = np.ravel(ours), np.ravel(theirs)
+    if all(values.dtype.kind in "iuf" for values in pair):
+        return np.array_equal(pair[0].astype("f4"), pair[1].astype("f4"), equal_nan=True)
+    return bool(pair[0].tolist() == pair[1].tolist())
+
+
+def _check_mapping(files: Sequence[Source], path: str, shares: Sequence[Share]) -> None:
+    """A grid mapping's value means nothing. Its attributes say where the grid lies."""
+    variables, first = files[0].schema.variables, shares[0].variable.attrs
+    named = {str(variable.attrs.get("grid_mapping", "")) for variable in variables.values()}
+    # Either one name, or each with its coordinates, as in "crs: x y".
+    names = {word[:-1] for text in named for word in text.split() if word.endswith(":")} | named
+    if path.rpartition("/")[2] not in names - {""} and "grid_mapping_name" not in first:
+        mapped = [share for share in shares if "grid_mapping" in share.variable.attrs]
+        _require_same(
+            path, "grid_mapping", mapped, [str(s.variable.attrs["grid_mapping"]) for s in mapped]
+        )
+        return
+    for share in shares[1:]:
+        other = share.variable.attrs
+        keys = (first.keys() | other.keys()) - {*_REMARKS, "coordinates"}
+        shared = keys & first.keys() & other.keys()
+        for key in sorted(keys):
+            ours, theirs = first.get(key), other.get(key)
+            # Some writers repeat the parameters as text.
+            repeats = shared and key not in shared and isinstance((first | other)[key], str)
+            if not (repeats or _is_same(ours, theirs)):
+                _require_same(path, key, [shares[0], share], [str(ours), str(theirs)])
+
+
+def _coded(share: Share, file: Source, path: str) -> Share:
+    return replace(share, variable=replace(share.variable, attrs=coding(file, path)))
+
+
+def _agree(shares: Sequence[Share]) -> bool:
+    types = {share.variable.dtype.newbyteorder("=") for share in shares}
+    return len(types) == 1 and not _differ(shares, _CODING)
+
+
 def unify(pool: Executor, files: Sequence[Source], path: str, dim: str | None) -> list[Share]:
     """Each file's share of a variable, all in one type and encoding: that of the first share.
 
@@ -307,24 +378,30 @@ def unify(pool: Executor, files: Sequence[Source], path: str, dim: str | None) -
         pairs = zip(unify(pool, few, path, dim), few, strict=True)
         if all(share.cells is file.cells[path] for share, file in pairs):
             return given
+    _check_mapping(files, path, given)
     dims = (widened := _with_one_width(given, dim))[0].variable.dims
     given = [_transposed(share, dims) for share in widened]
     _require_same(path, "dimensions", given, [share.variable.dims for share in given])
     _require_same(path, "enumeration", given, [s.variable.notes.get("enum") for s in given])
     if any(share.variable.dtype.kind not in "biufc" for share in given):
         return _as_widest(path, given)
-    shares = [
-        replace(share, variable=replace(share.variable, attrs=coding(file, path)))
-        for share, file in zip(given, files, strict=True)
+    shares = [_coded(share, file, path) for share, file in zip(given, files, strict=True)]
+    bounds = {at for _, at in _bounded(files[0])}
+    kin = [  # The time comes first, since it gives the scale its origin.
+        [_coded(Share(f.schema.variables[at], f.cells[at]), f, at) for f in files]
+        if at != path
+        else shares
+        for at in sorted(counted_with(files[0], path), key=lambda at: (at in bounds, at))
+        if all(at in file.schema.variables for file in files)
     ]
-    if len({s.variable.dtype.newbyteorder("=") for s in shares}) == 1 and not _differ(
-        shares, _CODING
-    ):
+    if not _are_times([*itertools.chain(*kin)]):
+        kin = [shares]
+    if all(map(_agree, kin)):
         return given
+    if _are_times(scaled := [*itertools.chain(*kin)]):
+        return _as_times(pool, path, shares, scaled)
     attrs = [share.variable.attrs for share in shares]
     units = [times.duration_units(own) for own in attrs]
-    if all(map(has_time_units, attrs)) or (all(units) and any(map(times.is_timedelta, attrs))):
-        return _as_times(pool, path, shares)
     if all(units) and len(set(units)) > 1:
         return _as_durations(shares)
     if not all(units):

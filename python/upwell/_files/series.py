@@ -8,13 +8,17 @@ from dataclasses import replace
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from upwell._files.labels import grid_variables
 from upwell._files.packing import unpacked
-from upwell._files.recoding import Share, coding, unify
+from upwell._files.recoding import Share, coding, counted_with, unify
 from upwell._files.source import Cells, Source, read_each
 from upwell._fills import has_time_units
 from upwell._schema import Variable
+
+_TEXT_DATE = re.compile(r"\d{4}[-/]?(0[1-9]|1[0-2])[-/]?[0-3]\d[-_ T:.\d]*Z?")
+_DATE_DIGITS = 23  # Down to nanoseconds.
 
 
 def first_to_differ(pool: Executor, files: Sequence[Source], path: str) -> Source | None:
@@ -52,16 +56,61 @@ def series_dim(pool: Executor, files: Sequence[Source]) -> str:
     raise ValueError(f"{first.file} has no time to join the files along; name one with --dim")
 
 
+def _text_dates(cells: NDArray[Any]) -> list[int]:
+    """Numbers that sort as the dates do. There are none unless all that is not blank is a date."""
+    rows = (
+        row.tobytes() if cells.dtype.kind == "S" else row for row in cells.reshape(len(cells), -1)
+    )
+    texts = [row.decode("latin-1") if isinstance(row, bytes) else "".join(row) for row in rows]
+    known = [text for text in (text.strip("\0 ") for text in texts) if text]
+    if not all(map(_TEXT_DATE.fullmatch, known)):
+        return []
+    return [int(re.sub(r"\D", "", text).ljust(_DATE_DIGITS, "0")) for text in known]
+
+
 def _labels(pool: Executor, files: Sequence[Source], path: str, dim: str) -> list[list[Any]]:
     """Each file's known values of one variable, comparable with the others'."""
     shares = unify(pool, [with_dim(file, path, dim) for file in files], path, dim)
     wholes = [tuple(slice(0, length) for length in share.variable.shape) for share in shares]
-    cells = [raw.ravel() for raw in read_each(pool, [s.cells for s in shares], wholes)]
+    cells = read_each(pool, [share.cells for share in shares], wholes)
+    if shares[0].variable.dtype.kind in "SU":
+        return [_text_dates(raw) if raw.size else [] for raw in cells]
+    cells = [raw.ravel() for raw in cells]
     joined = unpacked(shares[0].variable.attrs, np.concatenate(cells))
     labels = np.split(joined, np.cumsum([raw.size for raw in cells[:-1]], dtype=int))
     known = (values[values == values] for values in labels)
     # Python's integers can be negated, whatever their type was.
     return [(at.view("i8") if at.dtype.kind in "Mm" else at).tolist() for at in known]
+
+
+def _in_turn(path: str, labels: Sequence[list[Any]], files: Sequence[Source]) -> list[Source]:
+    """Files without labels come last. Raises ValueError if labels overlap."""
+    labelled = list(zip(labels, files, strict=True))
+    pairs = [(at, file) for at, file in labelled if at]
+    sign = -1 if any(at[0] > at[-1] for at, _ in pairs) else 1
+    pairs.sort(key=lambda pair: sign * pair[0][0])
+    for (earlier, a), (later, b) in itertools.pairwise(pairs):
+        if not max(sign * at for at in earlier) < min(sign * at for at in later):
+            raise _misfit(f"{a.file} and {b.file} overlap in {path!r}")
+    return [file for _, file in pairs] + [file for at, file in labelled if not at]
+
+
+def _misfit(problem: str) -> ValueError:
+    return ValueError(f"{problem}; leave one out, or pass --keep-order to join them as given")
+
+
+def _by_times(pool: Executor, files: Sequence[Source], paths: list[str], dim: str) -> list[Source]:
+    """Each group may have a time of its own. All must put the files in the same order."""
+    files = _in_turn(paths[0], _labels(pool, files, paths[0], dim), files)
+    for path in paths[1:]:
+        labels = _labels(pool, files, path, dim)
+        labelled = (file for at, file in zip(labels, files, strict=True) if at)
+        for ours, theirs in zip(labelled, _in_turn(path, labels, files), strict=False):
+            if ours is not theirs:
+                raise _misfit(
+                    f"{ours.file} comes before {theirs.file} in {paths[0]!r}, but not in {path!r}"
+                )
+    return files
 
 
 def _by_labels(pool: Executor, files: Sequence[Source], dim: str) -> list[Source] | None:
@@ -75,24 +124,24 @@ def _by_labels(pool: Executor, files: Sequence[Source], dim: str) -> list[Source
         for path, v in variables.items()
         if path.rpartition("/")[2] == dim and v.dims in ((), (dim,)) and v.dtype.kind in "iufMm"
     ]
-    clocks = _clocks(files[0], (dim,))
+    if timed := [path for path in own if _is_time(files[0], path)]:
+        return _by_times(pool, files, timed, dim)
+    texts = [  # Such as WRF's `Times`.
+        path
+        for path, v in variables.items()
+        if v.dtype.kind in "SU" and v.dims[:1] == (dim,) and len(v.dims) == 1 + (v.dtype == "S1")
+    ]
     overlap = None
     # Other times come before labels that are no times, since NEMO's are all zero.
-    for path in [path for path in own if _is_time(files[0], path)][:1] or [*clocks, *own]:
-        labelled = list(zip(_labels(pool, files, path, dim), files, strict=True))
-        pairs = [(at, file) for at, file in labelled if at]
-        sign = -1 if any(at[0] > at[-1] for at, _ in pairs) else 1
-        pairs.sort(key=lambda pair: sign * pair[0][0])
-        clashes = (
-            f"{a.file} and {b.file} overlap in {path!r}"
-            for (earlier, a), (later, b) in itertools.pairwise(pairs)
-            if not max(sign * at for at in earlier) < min(sign * at for at in later)
-        )
-        if (clash := next(clashes, None)) is None:
-            return [file for _, file in pairs] + [file for at, file in labelled if not at]
-        overlap = overlap or clash
+    for path in [*_clocks(files[0], (dim,)), *own] or texts:
+        labels = _labels(pool, files, path, dim)
+        try:
+            if path not in texts or any(labels):
+                return _in_turn(path, labels, files)
+        except ValueError as error:
+            overlap = overlap or error
     if overlap:
-        raise ValueError(f"{overlap}; leave one out, or pass --keep-order to join them as given")
+        raise overlap
     return None
 
 
@@ -180,6 +229,11 @@ def _concatenate(
                 f"{path!r} does not lie along {dim!r}, yet differs between {first.file} and "
                 f"{other.file}; import them apart, or leave it out with --skip {path}"
             )
+    for path, cells in result.cells.items():  # Bounds that stay must follow a time that does not.
+        kin = counted_with(first, path)
+        if cells.axis is None and any(result.cells[at].axis is not None for at in kin):
+            share = unify(pool, files, path, None)[0]
+            result.schema.variables[path], result.cells[path] = share.variable, share.cells
     return result
 
 
@@ -232,6 +286,7 @@ def _merge(pool: Executor, result: Source, other: Source) -> None:
     sizes = {
         d: n for v in result.schema.variables.values() for d, n in zip(v.dims, v.shape, strict=True)
     }
+    added = other.cells.keys() - result.cells.keys()
     for path, variable in other.schema.variables.items():
         for dim, length in zip(variable.dims, variable.shape, strict=True):
             if dim and sizes.get(dim, length) != length:
@@ -240,6 +295,9 @@ def _merge(pool: Executor, result: Source, other: Source) -> None:
             result.schema.variables[path], result.cells[path] = variable, other.cells[path]
         elif first_to_differ(pool, [result, other], path):
             raise refuse(repr(path))
+    for path in added:  # Bounds now stand beside a time that may count in another way.
+        if coding(result, path).get("units") != (attrs := coding(other, path)).get("units"):
+            result.schema.variables[path] = replace(result.schema.variables[path], attrs=attrs)
     result.schema.groups = other.schema.groups | result.schema.groups
 
 

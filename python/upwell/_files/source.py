@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from upwell._blocks import BLOCK_BYTES, Box, boxes, grown, shape_of_box
 from upwell._files.stored import Stored, Unattachable
 from upwell._schema import Schema
-from upwell.errors import Unavailable
+from upwell.errors import Error
 
 
 @dataclass(frozen=True)
@@ -48,12 +48,11 @@ class Part:
     def read(self, box: Box) -> NDArray[Any]:
         try:
             cells = np.asarray(self.reader(box[self.stacked :]))
-        except Unavailable:  # The cluster is away, and nothing is wrong with the file.
-            raise
         except Exception as error:  # Each codec has errors of its own, and none names the file.
             if not self.recoded:
-                raise OSError(f"cannot read {self.path!r} of {self.file}: {error}") from error
-            if isinstance(error, ValueError):
+                kind = type(error) if isinstance(error, Error) else OSError
+                raise kind(f"cannot read {self.path!r} of {self.file}: {error}") from error
+            if isinstance(error, ValueError) and not isinstance(error, Error):
                 raise ValueError(f"cannot join {self.path!r} of {self.file}: {error}") from error
             raise
         steps = shape_of_box(box[: self.stacked])

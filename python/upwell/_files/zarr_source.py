@@ -1,16 +1,20 @@
 """Reads one Zarr store, of version 2 or 3."""
 
+import asyncio
 import base64
 import functools
+import json
+import re
 import struct
 from collections.abc import Callable, Collection
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Executor, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import zarr
 from zarr.abc.store import Store
+from zarr.buffer import default_buffer_prototype
 from zarr.errors import GroupNotFoundError
 from zarr.storage import LocalStore, ZipStore
 
@@ -24,6 +28,7 @@ from upwell._schema import GroupSchema, Variable, text_dtype
 MAX_OPEN_ARRAYS = 16
 
 _RANGES = ("valid_min", "valid_max", "valid_range", "actual_range")
+_CHUNK_FILE = re.compile(r"(c\.)?\d+(\.\d+)*")
 
 
 def is_bookkeeping(attribute: str) -> bool:
@@ -113,6 +118,41 @@ def _children(folder: AnyPath, group: Any) -> list[str]:
     return sorted(c.name for c in folders if not c.name.startswith(".") or has_metadata(c))
 
 
+def _holds_chunks(folder: AnyPath) -> bool:
+    return folder.is_dir() and any(
+        _holds_chunks(child) if child.is_dir() else _CHUNK_FILE.fullmatch(child.name)
+        for child in folder.iterdir()
+        if child.name == "c" or _CHUNK_FILE.fullmatch(child.name)
+    )
+
+
+def _consolidated(store: Store) -> list[tuple[str, str]]:
+    """The path and the file of each array, or set of attributes, that a store's summary lists."""
+
+    def document(key: str) -> Any:
+        found = asyncio.run(store.get(key, default_buffer_prototype()))
+        return json.loads(found.to_bytes()) if found else {}
+
+    if top := document("zarr.json"):
+        nodes = (top.get("consolidated_metadata") or {}).get("metadata", {})
+        return [(at, "zarr.json") for at, n in nodes.items() if "shape" in n or n.get("attributes")]
+    files = document(".zmetadata").get("metadata", {})
+    keys = (key.rpartition("/") for key, content in files.items() if content)
+    return [(at, name) for at, _, name in keys if name in (".zarray", ".zattrs")]
+
+
+def _check_listed(root: AnyPath, store: Store, skip: Collection[str], pool: Executor) -> None:
+    def check(path: str, name: str) -> None:
+        is_skipped = any(f"{path}/".startswith(f"{other}/") for other in skip)
+        if not (is_skipped or asyncio.run(store.exists(key := join(path, name)))):
+            raise ValueError(
+                f"{root} lacks {key}, which its consolidated metadata lists; copy the store again, "
+                f"consolidate it anew, or use --skip {path}"
+            )
+
+    list(pool.map(lambda pair: check(*pair), pool.submit(_consolidated, store).result()))
+
+
 def describe(
     root: AnyPath,
     store: Store,
@@ -127,6 +167,11 @@ def describe(
         if isinstance(node, zarr.Array):
             source.schema.variables[path], arrays[path] = _describe(node, path), node
             return
+        if node is None and path and _holds_chunks(root / path):
+            raise ValueError(
+                f"{root} has chunks of {path!r}, but not its metadata; copy the store again, or "
+                f"use --skip {path}"
+            )
         known = len(groups), len(arrays)
         paths = [p for name in _children(root / path, node) if (p := join(path, name)) not in skip]
         for inner, child in zip(paths, pool.map(opener, [store] * len(paths), paths), strict=True):
@@ -136,6 +181,7 @@ def describe(
 
     with ThreadPoolExecutor(MAX_OPEN_ARRAYS) as pool:  # A store may be far away.
         add("", opener(store, ""))
+        _check_listed(root, store, skip, pool)
     if not groups and not arrays:
         raise ValueError(f"{root} is no Zarr store, and holds no netCDF files")
     return source, arrays

@@ -39,8 +39,8 @@ def _missing_value(value: Any, dtype: np.dtype[Any]) -> Any:
 def unpacks_to_float32(source: Described) -> bool:
     attrs = source.attrs
     is_scaled = bool(attrs.keys() & _SCALING) and not has_time_units(attrs)
-    is_real = source.dtype.kind in "iuf"
-    return is_scaled and is_real and unpacked(attrs, np.empty(0, source.dtype)).dtype == "f4"
+    fits = source.dtype.kind in "iuf" and np.can_cast(source.dtype, np.float32)
+    return is_scaled and fits and unpacked(attrs, np.empty(0, source.dtype)).dtype == "f4"
 
 
 def float_counts(attrs: Mapping[str, Any], cells: NDArray[Any]) -> NDArray[Any]:
