@@ -3,6 +3,7 @@
 import contextlib
 import math
 import re
+import zlib
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass, replace
 from typing import Any
@@ -21,6 +22,7 @@ from upwell._serving.dap_types import (
     attribute_lines,
     escaped,
     exported,
+    is_netcdf,
     quoted,
     variable_names,
 )
@@ -36,6 +38,7 @@ from upwell.errors import (
 
 BLOCK_BYTES = 16 << 20  # A reply of this size is made whole before it is sent.
 MAX_REPLY_BYTES = 64 << 30
+MAX_COOKIE_BYTES = 4000  # Clients drop a longer one.
 _PROJECTION = re.compile(r"([^\[\]&]+)((?:\[[0-9]{1,18}(?::[0-9]{1,18}){0,2}\])*)")
 
 
@@ -50,8 +53,17 @@ class _Selected:
         return math.prod(map(len, self.taken))
 
 
+def _tag(text: str) -> str:
+    return f"{zlib.crc32(text.encode(errors='backslashreplace')):08x}"
+
+
 class _Dataset:
-    """A group's own arrays, or one array, with their coordinates from the groups above."""
+    """A group's own arrays, or one array, with their coordinates from the groups above.
+
+    netCDF's client asks for a whole variable without indices, and lays the cells out in the shape
+    that it saw when it opened the dataset. So each .dds sets a cookie with the lengths of the
+    dimensions, and that supplies the indices which a .dods leaves out.
+    """
 
     def __init__(self, query: Query, name: str) -> None:
         self.address = query.address
@@ -65,12 +77,43 @@ class _Dataset:
         }
         # netCDF's client hides empty variables, and mistakes one for a variable that follows it.
         self.variables = dict(sorted(variables.items(), key=lambda item: 0 in item[1].shape))
+        self._own_tag = _tag(str(replace(self.address, path=name)))
+        self._opened: dict[str, int] = {}
+        self._needs_lengths = False
+        if self.address.path.endswith(".dods"):
+            self._needs_lengths = is_netcdf(query.agent)
+            if query.cookie.startswith(self._own_tag):
+                pairs = re.findall(r"-([0-9a-f]{8})([0-9]{1,18})", query.cookie)
+                self._opened = {tag: int(length) for tag, length in pairs}
+
+    def cookie(self) -> str:
+        lengths = {
+            _tag(dim): length
+            for variable in self.variables.values()
+            for dim, length in zip(variable.info.spec.dims, variable.shape, strict=False)
+        }
+        text = self._own_tag + "".join(f"-{tag}{length}" for tag, length in lengths.items())
+        return f"{text}-"[:MAX_COOKIE_BYTES].rpartition("-")[0]
+
+    def _whole(self, name: str, first_axis: int = 0) -> list[range]:
+        """All indices that the client knows of, for the dimensions from `first_axis` on."""
+        variable, taken = self.variables[name], []
+        for dim, length in [*zip(variable.info.spec.dims, variable.shape, strict=False)][
+            first_axis:
+        ]:
+            if self._needs_lengths and _tag(dim) not in self._opened:
+                raise InvalidArgument(
+                    f"no cookie says how long {dim!r} was when you opened {self.root.name!r}; open "
+                    "it again, let cookies pass, or ask for part of the variable"
+                )
+            taken.append(range(self._opened.get(_tag(dim), length)))
+        return taken
 
     def select(self, constraint: str) -> list[_Selected]:
         """In the dataset's order. Without a constraint, that is all that can be served."""
         if not (text := unquote(constraint).strip()):
             return [
-                _Selected(name, variable, [*map(range, variable.shape)])
+                _Selected(name, variable, self._whole(name))
                 for name, variable in self.variables.items()
                 if not variable.refusal
             ]
@@ -90,14 +133,14 @@ class _Dataset:
             )
         if variable.refusal:
             raise InvalidArgument(f"{name!r} cannot be served: {variable.refusal}; read it as Zarr")
-        taken = [*map(range, variable.shape)]
+        taken, shape = [], variable.shape
         cuts = [[*map(int, cut.split(":"))] for cut in re.findall(r"[0-9:]+", match[2])]
         for axis, cut in enumerate(cuts):
             first, last, stride = cut[0], cut[-1], cut[1] if len(cut) == 3 else 1
-            if axis >= len(taken) or not (stride and first <= last < len(taken[axis])):
-                raise OutOfRange(f"{text} is not within the shape {variable.shape}")
-            taken[axis] = range(first, last + 1, stride)
-        return _Selected(name, variable, taken)
+            if axis >= len(shape) or not (stride and first <= last < shape[axis]):
+                raise OutOfRange(f"{text} is not within the shape {shape}")
+            taken.append(range(first, last + 1, stride))
+        return _Selected(name, variable, taken + self._whole(name, len(cuts)))
 
     def structure(self, selection: list[_Selected]) -> bytes:
         lines = []
@@ -208,10 +251,9 @@ def answer(query: Query) -> Reply:
         return _data(query, name)
     dataset = _Dataset(query, name)
     if request == "das":
-        text = dataset.attributes()
-    else:
-        text = dataset.structure(dataset.select(query.constraint))
-    return Reply(PLAIN_TEXT, [text])
+        return Reply(PLAIN_TEXT, [dataset.attributes()])
+    text = dataset.structure(dataset.select(query.constraint))
+    return Reply(PLAIN_TEXT, [text], cookie=dataset.cookie())
 
 
 def error_body(status: int, message: str) -> bytes:

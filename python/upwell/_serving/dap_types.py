@@ -10,7 +10,6 @@ from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any
 
-import netCDF4
 import numpy as np
 from numpy.typing import NDArray
 
@@ -114,9 +113,7 @@ class Variable:
 
     @functools.cached_property
     def source(self) -> Unpacked:
-        return Unpacked(
-            self.info.spec, float(netCDF4.default_fillvals["f8"])
-        )  # NCO cannot skip NaN.
+        return Unpacked(self.info.spec, netcdf_target.GAP)
 
     @property
     def _is_escaped(self) -> bool:

@@ -40,6 +40,7 @@ _STATUSES: list[tuple[Any, int]] = [
     ((errors.Unavailable, errors.OutcomeUnknown, errors.TimedOut), 503),
 ]
 _HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
+_COOKIE = "upwell-shape"
 _log = logging.getLogger("upwell serve")
 
 
@@ -57,10 +58,10 @@ def _token(request: web.BaseRequest) -> str:
     return str(basic.password or basic.login).strip()
 
 
-def _answer(endpoint: Endpoint, token: str, target: Address, constraint: str, agent: str) -> Reply:
+def _answer(endpoint: Endpoint, token: str, target: Address, *details: str) -> Reply:
     def use(session: Session) -> Reply:
         answer = views.current if target.asks_current else _PROTOCOLS[target.protocol]
-        return answer(Query(session, target, constraint, agent))
+        return answer(Query(session, target, *details))
 
     if target.path.startswith("."):  # The cluster does not note when such names are used again.
         raise errors.NotFound("names that begin with a dot are not served")
@@ -119,7 +120,8 @@ class _Server:
         async with self._turns:
             try:
                 token, agent = _token(request), request.headers.get("User-Agent", "")
-                reply = await asyncio.to_thread(self._answer, token, target, constraint, agent)
+                details = constraint, agent, request.cookies.get(_COOKIE, "")
+                reply = await asyncio.to_thread(self._answer, token, target, *details)
             except Exception as error:
                 return _failure(request, target, error)
             return await _send(request, target, reply)
@@ -130,6 +132,8 @@ async def _send(request: web.BaseRequest, target: Address, reply: Reply) -> web.
     if target.protocol == "dap":  # By these, netCDF-Java and libdap know a DAP2 server.
         kind = target.path.rpartition(".")[2].replace("dods", "data")
         response.headers.update({"Content-Description": f"dods_{kind}", "XDODS-Server": "dods/3.2"})
+    if reply.cookie:
+        response.set_cookie(_COOKIE, reply.cookie)
     parts, rest = [memoryview(part) for part in reply.start], reply.rest
     if rest is None:
         response.content_length = sum(map(len, parts))

@@ -37,6 +37,10 @@ class Unpacked(Described):
         is_scaled = stored.kind in "iuf" and bool(self._packed.keys() & packing.FACTORS)
         return is_scaled and packing.unpacked(self._packed, np.empty(0, stored)).dtype.kind == "f"
 
+    @property
+    def _gains_marker(self) -> bool:
+        return self.has_bare_gaps and not np.isnan(self.marker)
+
     @functools.cached_property
     def dtype(self) -> np.dtype[Any]:
         return self.values(np.empty(0, super().dtype)).dtype
@@ -45,7 +49,7 @@ class Unpacked(Described):
     def attrs(self) -> dict[str, Any]:
         attrs, stored = dict(self._packed), super().dtype
         if not self.is_packed:
-            return attrs
+            return attrs | ({"_FillValue": stored.type(self.marker)} if self._gains_marker else {})
         applied = [key for key in packing.LIMITS if packing.in_counts(attrs, key, stored)]
         kept = {k: v for k, v in attrs.items() if k not in (*packing.PACKING, *applied)}
         return kept | {"_FillValue": self.dtype.type(self.marker)}
@@ -55,6 +59,8 @@ class Unpacked(Described):
         return self.values(np.asarray(fill_of(self.spec)))[()]
 
     def values(self, cells: NDArray[Any]) -> NDArray[Any]:
+        if self._gains_marker and not self.is_packed:
+            return np.where(np.isnan(cells), cells.dtype.type(self.marker), cells)
         if not self.is_packed:
             return cells
         with np.errstate(all="ignore"):

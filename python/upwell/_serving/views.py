@@ -24,6 +24,7 @@ class Query:
     address: Address
     constraint: str  # What follows the "?", as it was sent.
     agent: str  # What the client calls itself.
+    cookie: str = ""  # That of the last reply that gave this client one.
 
 
 @dataclass(frozen=True)
@@ -33,6 +34,7 @@ class Reply:
     content_type: str
     start: Sequence[Any]
     rest: Generator[Any, None, None] | None = None
+    cookie: str = ""
 
 
 @dataclass(frozen=True)

@@ -14,6 +14,7 @@ import warnings
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
+from urllib.parse import quote
 
 import numcodecs
 import numpy as np
@@ -151,6 +152,11 @@ def _group_documents(group: Contents, version: int) -> dict[str, Any]:
     return {".zgroup": {"zarr_format": 2}, ".zattrs": attrs}
 
 
+def _spelled(path: str) -> str:
+    """Clients put a listed name into a URL as it is. Cut short there, each chunk would be fill."""
+    return re.sub(r"[#?\0-\x1f]|%(?=[0-9A-Fa-f]{2})", lambda odd: quote(odd[0]), path)
+
+
 def _tree_documents(query: Query, name: str, version: int) -> dict[str, dict[str, Any]]:
     """Those of a group and all below it, at one version, by their relative paths."""
     query.address.check(top := Contents.fetch(query.session, name))
@@ -169,7 +175,7 @@ def _tree_documents(query: Query, name: str, version: int) -> dict[str, dict[str
         zarr_target.check_name(path)
         if path.rpartition("/")[2] in _DOCUMENTS:
             raise InvalidArgument(f"Zarr cannot hold the name {path!r}; rename it")
-    return found
+    return {_spelled(path): documents for path, documents in found.items()}
 
 
 def _steps_beside(query: Query, array: Contents) -> Steps:

@@ -1,0 +1,126 @@
+"""A served client gets the shape and the cells of what it opened, or an error that it notices."""
+
+import sys
+
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+from served import needs, serving, tool
+
+import upwell
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+@pytest.fixture(scope="module")
+def _running(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("cluster")
+    with (
+        upwell.local_cluster(2, directory=directory, memory="256MiB", disk="1GiB") as cluster,
+        serving(cluster.address, directory / "credentials/reader") as server,
+    ):
+        yield cluster, server
+
+
+@pytest.fixture
+def store(_running):
+    return _running[0]
+
+
+@pytest.fixture
+def server(_running):
+    return _running[1]
+
+
+def steps(start, stop, width=5000):
+    cells = 100.0 * np.arange(3)[:, None, None] + np.arange(start, stop)[:, None] + np.zeros(width)
+    time = xr.date_range("2030-01-01", periods=stop)[start:]
+    return xr.Dataset({"state": (("kind", "time", "x"), cells)}, {"time": time})
+
+
+@pytest.mark.parametrize("view", ["", "/published", "/window"])
+def test_each_netcdf_client_keeps_the_shape_that_it_opened(server, name, url, view):
+    upwell.to_upwell(steps(0, 4), url, append_dim="time")
+    with server.netcdf(f"{view}/dap/{name}") as early:
+        upwell.to_upwell(steps(4, 5), url, append_dim="time")
+        with server.netcdf(f"{view}/dap/{name}") as late:
+            upwell.to_upwell(steps(5, 6), url, append_dim="time")
+            np.testing.assert_array_equal(early["state"][:], steps(0, 4).state)
+            np.testing.assert_array_equal(late["state"][:], steps(0, 5).state)
+
+
+def test_a_netcdf_client_keeps_the_width_that_it_opened(server, store, name):
+    array = store.create_array(name, (3, 5000), "i4", dims=("time", "x"))
+    array[...] = cells = np.arange(15000).reshape(3, 5000)
+    with server.netcdf(f"/dap/{name}") as file:
+        array.resize(x=5001)
+        np.testing.assert_array_equal(file[name][:], cells)
+
+
+@pytest.mark.parametrize("view", ["", "/published"])
+def test_a_netcdf_client_fails_on_steps_that_were_withdrawn_since(server, store, name, url, view):
+    upwell.to_upwell(steps(0, 4), url, append_dim="time")
+    with server.netcdf(f"{view}/dap/{name}") as file:
+        store[name].unpublish(3)
+        np.testing.assert_array_equal(file["state"][:, :3], steps(0, 3).state)
+        with pytest.raises((OSError, RuntimeError)):
+            file["state"][:]
+
+
+def test_a_netcdf_client_whose_cookie_was_lost_gets_no_cells_without_indices(server, ocean):
+    def status(constraint):
+        address = f"{server.with_password(f'/dap/{ocean.name}')}.dods?{ocean.name}{constraint}"
+        words = ["-gs", "-A", "oc4.9", "-o", "/dev/null", "-w", "%{http_code}", address]
+        return tool("curl", *words).stdout
+
+    assert (status(""), status("[0][0][0:8]")) == ("400", "203")
+
+
+def test_a_jar_of_cookies_holds_no_later_program_back(server, name, url, tmp_path):
+    (tmp_path / ".ncrc").write_text(f"HTTP.COOKIEJAR={tmp_path}/cookies\n")
+    program = "import sys, netCDF4; f = netCDF4.Dataset(sys.argv[1]); print(f['state'][:][1, :, 0])"
+    for stop in (2, 4):
+        upwell.to_upwell(steps(stop - 2, stop), url, append_dim="time")
+        address = server.with_password(f"/window/dap/{name}")
+        done = tool(sys.executable, "-c", f"{program}; f.close()", address, HOME=str(tmp_path))
+        assert done.stdout.strip() == str(100.0 + np.arange(stop))
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_names_that_a_url_would_cut_are_spelled_out(server, store, name, version):
+    spellings = {"a#1": "a%231", "a?": "a%3F", "a%231": "a%25231", "g#/v": "g%23/v", "5%": "5%"}
+    for number, key in enumerate(spellings):
+        store.create_array(f"{name}/{key}", 2, "f4", dims="x")[:] = number
+    group = server.zarr(f"/zarr/{name}", version)
+    assert {key for key, _ in group.members(None)} == {"g%23", *spellings.values()}
+    assert [group[key][0] for key in spellings.values()] == [*range(len(spellings))]
+
+
+@needs("cdo")
+def test_cdo_knows_the_missing_cells_of_an_unpacked_series(server, store, name, tmp_path):
+    for day, scale in ((1, 0.5), (2, 0.25)):
+        labels = {"time": [np.datetime64(f"2030-01-0{day}", "ns")], "lat": [0.0], "lon": [0.0, 2.0]}
+        data = xr.Dataset({"sst": (("time", "lat", "lon"), [[[np.nan, 15.0]]])}, labels)
+        packing = {"dtype": "i2", "scale_factor": scale, "_FillValue": -1}
+        data.to_netcdf(tmp_path / f"{day}.nc", encoding={"sst": packing})
+    upwell.import_files(tmp_path, store, name, workers=2)
+    means = tool("cdo", "-s", "output", "-fldmean", server.with_password(f"/dap/{name}"))
+    assert means.stdout.split() == ["15", "15"]
+
+
+@pytest.mark.xfail(strict=True, reason="no request of Zarr says which read it belongs to")
+def test_one_zarr_read_of_several_chunks_is_one_version(server, store, name, monkeypatch):
+    array = store.create_array(name, 2, "i4", chunks=(1,))
+    array[:] = 1
+    served = server.zarr(f"/zarr/{name}")
+    get = type(served.store).get
+
+    async def get_and_then_write(*arguments, **options):
+        chunk = await get(*arguments, **options)
+        array[:] = 2
+        return chunk
+
+    monkeypatch.setattr(type(served.store), "get", get_and_then_write)
+    with zarr.config.set({"async.concurrency": 1}):
+        assert len(set(served[:])) == 1
