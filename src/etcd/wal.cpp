@@ -1,7 +1,9 @@
 #include "etcd/wal.h"
 
 #include <aws/checksums/crc.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <map>
@@ -9,6 +11,7 @@
 
 #include "base/status.h"
 #include "etcd/wal.pb.h"
+#include "host/posix.h"
 #include "host/services/etcd.pb.h"
 
 namespace upwell {
@@ -119,6 +122,19 @@ class LogReader {
   std::map<std::uint64_t, LoggedAppend> uncommitted_;  // By index.
 };
 
+// A page that could not be written stays in the cache as if it had been. A member that started on
+// it would append behind a hole, and lose all of that at the next reboot.
+void ForgetCachedPages(const fs::path& data_dir) {
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(data_dir / "member", error), end;
+       !error && entry != end; entry.increment(error)) {
+    const Result<Fd> file = OpenFile(entry->path(), O_RDONLY);
+    if (!file.ok()) continue;
+    fsync(file->get());  // If it fails, the log is judged by what the disk has.
+    posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+}
+
 std::set<fs::path> Segments(const fs::path& data_dir) {
   std::set<fs::path> segments;
   std::error_code missing;
@@ -133,6 +149,7 @@ std::set<fs::path> Segments(const fs::path& data_dir) {
 bool HasEtcdLog(const fs::path& data_dir) { return !Segments(data_dir).empty(); }
 
 Result<MemberLog> ReadEtcdLog(const fs::path& data_dir) {
+  ForgetCachedPages(data_dir);
   const std::set<fs::path> segments = Segments(data_dir);
   LogReader reader;
   for (const fs::path& segment : segments) {

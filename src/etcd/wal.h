@@ -37,7 +37,8 @@ struct MemberLog {
 };
 
 // Empty if there is no entry, or if the log is damaged other than by a torn last write. Fails if
-// the log is sound but holds records of an unknown kind.
+// the log is sound but holds records of an unknown kind. It first drops the member's files from the
+// page cache, so that it, and etcd if it is started next, see what the disk has.
 Result<MemberLog> ReadEtcdLog(const std::filesystem::path& data_dir);
 Result<RaftPosition> EndOfEtcdLog(const std::filesystem::path& data_dir);
 

@@ -52,6 +52,7 @@ int TakeHeaders(aws_s3_meta_request*, const aws_http_headers* headers, int, void
   take("Last-Modified", response.last_modified);
   take("Content-Range", response.content_range);
   take("Date", response.date);
+  take("x-amz-expiration", response.expiration);
   take("x-amz-bucket-region", response.bucket_region);
   return AWS_OP_SUCCESS;
 }

@@ -30,10 +30,11 @@ struct AwsRequest {
 
 struct AwsResponse {
   long status = 0;
-  std::string etag;  // These five are headers.
+  std::string etag;  // These six are headers.
   std::string last_modified;
   std::string content_range;
   std::string date;
+  std::string expiration;  // When a rule of the bucket will delete the object.
   std::string bucket_region;
   Bytes body;
   int tries = 0;  // How often the request was sent.

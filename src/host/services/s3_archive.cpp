@@ -55,6 +55,14 @@ Status AsArchiveFailure(const Status& status) {
                                                   : status;
 }
 
+// An object that will expire does not count as stored, since it may be the only copy by then.
+Status CheckKept(const Result<AwsResponse>& receipt) {
+  if (!receipt.ok() || receipt->expiration.empty()) return receipt.status();
+  return Error(Code::kIoError,
+               "a lifecycle rule of the bucket will delete Upwell's objects ({}); remove the rule",
+               receipt->expiration);
+}
+
 class S3Archive final : public Archive {
  public:
   S3Archive(HostRuntime& runtime, std::unique_ptr<S3Bucket> bucket, std::string prefix)
@@ -72,7 +80,7 @@ class S3Archive final : public Archive {
     const std::string key = prefix_ + name;
     const std::size_t size = TotalSize(parts);
     if (size <= kPartBytes) {
-      co_return (co_await Send({.method = "PUT", .key = key, .body = std::move(parts)})).status();
+      co_return CheckKept(co_await Send({.method = "PUT", .key = key, .body = std::move(parts)}));
     }
 
     UPWELL_CO_LET(begun, co_await Send({"POST", key, {{"uploads", ""}}}));
@@ -123,6 +131,10 @@ class S3Archive final : public Archive {
   Task<Status> Copy(std::string from, std::string to) override {
     UPWELL_CO_LET(response,
                   co_await Send({.method = "PUT", .key = prefix_ + to, .copy_of = prefix_ + from}));
+    if (const Status kept = CheckKept(response); !kept.ok()) {
+      std::ignore = co_await Remove(to);
+      co_return kept;
+    }
     co_return response.tries > 1 ? Error(Code::kOutdated, "{} was sent twice", to) : Status();
   }
 
@@ -136,8 +148,8 @@ class S3Archive final : public Archive {
       co_return response.status();
     };
     UPWELL_CO_TRY(co_await ForEach(runs.size(), kPartsAtOnce, send_part));
-    co_return (co_await Send({"POST", key, {{"uploadId", upload}}, {CompletionOf(etags)}}))
-        .status();
+    co_return CheckKept(
+        co_await Send({"POST", key, {{"uploadId", upload}}, {CompletionOf(etags)}}));
   }
 
   Task<Result<AwsResponse>> Send(S3Request request) {

@@ -1,7 +1,9 @@
 // Reading etcd's log. The cluster tests read those that real members wrote.
 #include "etcd/wal.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <boost/crc.hpp>
@@ -68,6 +70,30 @@ TEST_F(EtcdLog, EndsAtTheLastEntryOfAnySegment) {
   EXPECT_EQ(*End(), (RaftPosition{2, 7}));
   fs::remove(dir / "member/wal/0.wal");  // As etcd does after a snapshot.
   EXPECT_EQ(*EndOfEtcdLog(dir), (RaftPosition{2, 7}));
+}
+
+TEST_F(EtcdLog, AMemberStartsOnWhatTheDiskHasAndNotOnThePageCache) {
+  const fs::path database = dir / "member/db";
+  const auto write = [&] { std::ofstream(database, std::ios::app) << "a page"; };
+  write();
+  const int file = open(database.c_str(), O_RDONLY);
+  const auto is_cached = [file] {
+    void* page = mmap(nullptr, 1, PROT_READ, MAP_SHARED, file, 0);
+    unsigned char resident = 0;
+    EXPECT_EQ(mincore(page, 1, &resident), 0);
+    munmap(page, 1);
+    return (resident & 1) != 0;
+  };
+  fsync(file);
+  posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
+  const bool can_drop = !is_cached();
+  write();
+  AddEntry(1, 1);
+  EXPECT_EQ(*End(), (RaftPosition{1, 1}));
+  const bool still_cached = is_cached();
+  close(file);
+  if (!can_drop) GTEST_SKIP() << "this file system keeps its files in memory";
+  EXPECT_FALSE(still_cached);
 }
 
 TEST_F(EtcdLog, ATornLastWriteDoesNotCount) {

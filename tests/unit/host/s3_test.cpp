@@ -23,6 +23,16 @@ TEST_F(ScriptedS3, AGatewaysPageIsNotTakenForTheObject) {
   EXPECT_EQ(Must(loop->Run(archive->Get("a", 0, 3))).text(), "cel");
 }
 
+TEST_F(ScriptedS3, AnObjectThatARuleWillDeleteIsNotStored) {
+  const std::string expires = "ETag: \"e\"\r\nx-amz-expiration: rule-id=\"month\"\r\n";
+  scope.Spawn(Serve({{200, "", expires},
+                     {200, "<CopyObjectResult><ETag>e</ETag></CopyObjectResult>", expires},
+                     {204, ""}}));
+  EXPECT_THAT(loop->Run(archive->Put("a", {Bytes::Copy("cells")})).message(), HasSubstr("month"));
+  EXPECT_EQ(loop->Run(archive->Copy("from", "to")).code(), Code::kIoError);
+  EXPECT_EQ(requests.back(), "DELETE /bucket/to");
+}
+
 TEST_F(ScriptedS3, OnlyAMissingKeyIsNotFound) {
   scope.Spawn(
       Serve({{404, S3Error("NoSuchBucket")}, {404, "a proxy"}, {404, S3Error("NoSuchKey")}}));

@@ -1,0 +1,16 @@
+# A bucket's lifecycle rule could delete the only copy unnoticed
+
+**Found** in 0.3.0's own manual (row 18 of the admitted bugs). It had no script.
+
+**Cause.** A receipt from S3 counted as stored for good, whatever it said.
+
+**Fix.** S3 announces an expiry in the receipt's header `x-amz-expiration`, which takes no further rights. Such a put or pulse now fails
+and names the rule. So the journals keep their writes, and `status` reports a new rule within seconds, also in an idle cluster. A backup
+to such a bucket fails. An object in a cold class is a loss like any unreadable one (`bug-unreadable-pack.md`).
+
+**Cost.** A cluster whose bucket has such a rule stops archiving until the rule is gone.
+
+**What is left.** Upwell cannot stop the bucket's owner: what is already archived expires if the rule stays. A rule for a cold class
+and versioning are not announced. The first shows once an object is read, and the second only wastes space.
+
+**Test.** `ScriptedS3.AnObjectThatARuleWillDeleteIsNotStored`, against scripted answers. No real rule was tried.
