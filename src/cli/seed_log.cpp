@@ -2,6 +2,7 @@
 
 #include "cli/moment_option.h"
 #include "recovery/backup.h"
+#include "recovery/restoring_copy.h"
 #include "report/progress.h"
 
 namespace upwell {
@@ -15,26 +16,34 @@ Task<Result<Recovery>> SeedLog(HostRuntime& runtime, const NodeSetup& setup,
                                const Arguments& arguments, RecoveredNodes nodes) {
   UPWELL_CO_LET(stores, OpenSharedStores(runtime, setup));
   const auto if_damaged = arguments.contains("allow_missing") ? IfDamaged::kGoOn : IfDamaged::kFail;
+  // The new etcd may have been started a moment ago.
+  for (const MonotonicTime deadline = Now() + kEtcdPatience; Now() < deadline;
+       co_await Sleep(100ms)) {
+    if ((co_await stores.log->Barrier()).code() != Code::kUnavailable) break;
+  }
+  UPWELL_CO_TRY(co_await CheckLogIsEmpty(*stores.log));
   if (arguments.contains("from")) {
     UPWELL_CO_LET(backup, Blame("--from", co_await OpenMoment(runtime, arguments, "from")));
     const Progress progress;
     const auto show = [&](std::int64_t done, std::int64_t all) {
       progress.Show("copying", done, all);
     };
-    const auto copied = co_await CopyBackup(runtime, *backup.archive, *stores.archive,
-                                            {.if_damaged = if_damaged, .on_progress = show});
+    Status copied = co_await BeginRestoringCopy(*backup.archive, *stores.archive);
+    if (copied.ok()) {
+      const BackupOptions options = {.if_damaged = if_damaged, .on_progress = show};
+      copied = (co_await CopyBackup(runtime, *backup.archive, *stores.archive, options)).status();
+    }
     if (copied.code() == Code::kAlreadyExists) {
       co_return Error(Code::kAlreadyExists, "--from needs an empty archive, and {} is in use",
                       setup.settings.archive);
     }
-    UPWELL_CO_TRY(Blame("--from", copied.status()));
+    UPWELL_CO_TRY(Blame("--from", copied));
   }
-  // The new etcd may have been started a moment ago.
-  for (const MonotonicTime deadline = Now() + kEtcdPatience; Now() < deadline;
-       co_await Sleep(100ms)) {
-    if ((co_await stores.log->Barrier()).code() != Code::kUnavailable) break;
-  }
-  co_return co_await RecoverLog(runtime, *stores.log, *stores.archive, if_damaged, nodes);
+  UPWELL_CO_LET(recovery,
+                co_await RecoverLog(runtime, *stores.log, *stores.archive, if_damaged, nodes));
+  // If the mark stays, the cluster's first pulse makes it void.
+  std::ignore = co_await EndRestoringCopy(*stores.archive);
+  co_return recovery;
 }
 
 }  // namespace upwell

@@ -105,8 +105,7 @@ Task<Status> Fence(Archive& archive, const pb::Found& found, Markers before, Ver
 // Fails with kOutdated if the life before has changed the archive meanwhile.
 Task<Result<Recovery>> TryRecovery(Runtime& runtime, LogStore& log, Archive& store,
                                    IfDamaged if_damaged, RecoveredNodes nodes) {
-  UPWELL_CO_LET(end, co_await log.Barrier());
-  if (end != 0) co_return NotEmpty();
+  UPWELL_CO_TRY(co_await CheckLogIsEmpty(log));
   UPWELL_CO_LET(pinned, co_await store.Pin());
   Archive& archive = *pinned.archive;
 
@@ -175,6 +174,11 @@ LogState BeginEra(LogState state, std::uint32_t era, std::uint64_t life, Recover
     shard.revision = shard.archived_through = start;
   }
   return state;
+}
+
+Task<Status> CheckLogIsEmpty(LogStore& log) {
+  UPWELL_CO_LET(end, co_await log.Barrier());
+  co_return end == 0 ? Status() : NotEmpty();
 }
 
 Task<Result<bool>> IsInUse(Archive& archive, std::uint64_t cluster_id) {

@@ -34,6 +34,9 @@ enum class RecoveredNodes : std::uint8_t { kSame, kNew };
 // The state in which a new life of the cluster begins, given a recovery point.
 LogState BeginEra(LogState state, std::uint32_t era, std::uint64_t life, RecoveredNodes nodes);
 
+// Fails with kAlreadyExists, as `RecoverLog` would, if it is not.
+Task<Status> CheckLogIsEmpty(LogStore& log);
+
 // Whether a cluster is running on it. Unless it is a backup, that takes some seconds to rule out.
 Task<Result<bool>> IsInUse(Archive& archive, std::uint64_t cluster_id);
 

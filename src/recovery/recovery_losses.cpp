@@ -7,6 +7,7 @@
 #include "base/scope.h"
 #include "node/archive/archive_names.h"
 #include "node/archive/recovery_points.h"
+#include "node/member/identity.h"
 #include "tiers/archive/archive_index.h"
 #include "tiers/journal/journal_files.h"
 
@@ -94,12 +95,19 @@ Task<Result<std::vector<LostWrites>>> FindLostWrites(Runtime& runtime, Archive& 
     point_of_era.push_back(found.state.value_or(LogState()));
     UPWELL_CO_TRY(co_await AddArchivedLater(index, era, point_of_era.back(), lost));
   }
+  UPWELL_CO_LET(current, co_await points.NewestSound(points.newest_era()));
+  const std::uint64_t life = current.state ? current.state->found.life() : 0;
   for (Disk* disk : disks) {
-    UPWELL_CO_LET(pieces, co_await InspectJournals(runtime, *disk));
-    for (const Journal::Found& piece : pieces) {
-      const std::uint32_t era = EraOf(piece.staged_at);
-      if (era < point_of_era.size() && !IsCovered(piece, point_of_era[era])) {
-        lost[piece.key.chunk.array].insert(piece.key.chunk);
+    UPWELL_CO_LET(identity, co_await ReadIdentity(*disk));
+    for (const bool set_aside : {true, false}) {
+      // Going back to a backup begins an era again that another life may have had, or passed.
+      const bool of_another_life = set_aside || (identity && identity->life != life);
+      UPWELL_CO_LET(pieces, co_await InspectJournals(runtime, *disk, set_aside));
+      for (const Journal::Found& piece : pieces) {
+        const std::uint32_t era = EraOf(piece.staged_at);
+        if (era < point_of_era.size() ? !IsCovered(piece, point_of_era[era]) : of_another_life) {
+          lost[piece.key.chunk.array].insert(piece.key.chunk);
+        }
       }
     }
   }

@@ -23,7 +23,8 @@ class LogStore {
   virtual ~LogStore() = default;
 
   // Stores the batch if and only if the log ends at `number - 1`, and gives whether it did.
-  // Success is also a barrier. False does not prove that an earlier try of it failed.
+  // Success is also a barrier. False does not prove that an earlier try of it failed, and
+  // nor does kLimitExceeded, with which a server refuses a batch for its size.
   virtual Task<Result<bool>> Append(std::uint64_t number, std::string batch) = 0;
 
   // The number of the last batch, at some moment during the call. Never stale.

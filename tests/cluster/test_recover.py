@@ -88,6 +88,49 @@ def test_an_interrupted_recovery_leaves_etcd_as_it_was(make_cluster):
     np.testing.assert_array_equal(cluster.connect().open("sea")[0], 5)
 
 
+def test_going_back_to_a_backup_lists_the_writes_since_an_earlier_recovery(make_cluster, tmp_path):
+    cluster = make_cluster(checkpoint_interval="1h")
+    create(cluster.connect(), "sea")
+    cluster.run("backup", tmp_path / "backup")
+    words = ["recover", "--dir", cluster.dir, "--discard-etcd", "--from", tmp_path / "backup"]
+    for step in (0, 3):
+        cluster.connect().open("sea")[step] = 2
+        cluster.down()
+        shutil.rmtree(cluster.dir / "archive")
+        report = upwell(*words).stdout
+        cluster.up()
+    assert "[3:4, 0:40]" in report
+    cluster.connect().open("sea")[6] = 2  # Which is not lost.
+    cluster.down()
+    assert upwell("recover", "--dir", cluster.dir, "--losses").stdout in report
+
+
+def test_a_recovery_from_a_backup_gives_that_backup_whatever_was_tried_before(cluster, tmp_path):
+    sea, archive = create(cluster.connect(), "sea"), cluster.dir / "archive"
+    for value, day in enumerate(["monday", "tuesday"], 1):
+        sea[:] = value
+        cluster.run("backup", tmp_path / day)
+    cluster.down()
+    shutil.rmtree(archive)
+    words = ["recover", "--dir", cluster.dir, "--discard-etcd", "--from"]
+
+    shutil.copytree(tmp_path / "tuesday", archive)
+    before = archive_of(cluster)
+    assert "needs an empty archive" in upwell(*words, tmp_path / "monday", check=False).stderr
+    assert archive_of(cluster) == before
+    shutil.rmtree(archive)
+
+    # This fails the try at its last step in the archive, after the copy and the new life's pulse.
+    obstacle = archive / f"recovery/{1 << 48:020}"
+    obstacle.mkdir(parents=True)
+    assert upwell(*words, tmp_path / "tuesday", check=False).returncode == 1
+    assert list(archive.glob("cluster/*-*"))
+    obstacle.rmdir()
+    upwell(*words, tmp_path / "monday")
+    cluster.up()
+    np.testing.assert_array_equal(cluster.connect().open("sea")[:], 1)
+
+
 def test_refuses_while_the_log_is_there(cluster):
     create(cluster.connect(), "sea")[0] = 5
     assert upwell("recover", "--dir", cluster.dir, check=False).returncode != 0

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/scope.h"
 
@@ -23,7 +24,15 @@ constexpr std::size_t kMaxTriesAtOnce = 12;
 constexpr Duration kRefusalDelay = 50ms;
 // Its gRPC code also stands for passing overload, so only the text tells.
 constexpr std::string_view kFullAlarm = "database space exceeded";
+// What etcd says of a request past its limit, and what gRPC says of one far past it.
+constexpr std::array<std::string_view, 2> kTooLarge = {"request is too large", "larger than max"};
 constexpr Duration kWarningInterval = 1min;
+
+bool IsRefusedForSize(const Status& status) {
+  return std::ranges::any_of(kTooLarge, [&](std::string_view text) {
+    return status.message().find(text) != std::string::npos;
+  });
+}
 
 }  // namespace
 
@@ -97,6 +106,11 @@ Task<Result<std::string>> EtcdClient::Call(std::string method, Bytes request) {
     if (outcome.ok()) {
       preferred_ = member;
       stretch_ = {2 * (Now() - began), Now() + kStretchLife};
+    } else if (IsRefusedForSize(outcome.status())) {
+      outcome = Error(Code::kLimitExceeded,
+                      "etcd refuses a request of {} bytes; give it a --max-request-bytes of at "
+                      "least its default, 1.5 MiB",
+                      request.size());
     }
     try_ended.NotifyAll();
   };
@@ -115,7 +129,7 @@ Task<Result<std::string>> EtcdClient::Call(std::string method, Bytes request) {
       co_await try_ended.Wait(Now() + kRefusalDelay);
     }
   }
-  if (outcome.ok()) co_return outcome;
+  if (outcome.ok() || outcome.code() == Code::kLimitExceeded) co_return outcome;
   // Tries that were neither answered nor refused: etcd may be slower than a whole call.
   if (tries.size() > 1) stretch_ = {2 * hedge_delay, Now() + kStretchLife};
   if (const std::string& message = outcome.status().message(); message.ends_with(kFullAlarm)) {

@@ -14,6 +14,8 @@ std::string MarkerName(std::uint64_t cluster_id) {
   return fmt::format("{}{:016x}", kMarkerFolder, cluster_id);
 }
 
+bool Pulse::IsFirst() const { return position == FirstVersionOfEra(EraOf(position)); }
+
 std::string PulseName(std::uint64_t cluster_id, Pulse pulse) {
   return fmt::format("{}-{:016x}-{:016x}", MarkerName(cluster_id), Raw(pulse.position), pulse.life);
 }
@@ -46,9 +48,11 @@ Markers::Markers(std::span<const ObjectEntry> entries, std::uint64_t cluster_id)
 
 bool Markers::Has(Pulse pulse) const { return std::ranges::count(pulses, pulse) > 0; }
 
+// A recovery that has seen this life begins a later era. So another first pulse of this era is from
+// a try that failed, whose request may have landed at any time.
 bool Markers::Outlive(const pb::Found& found) const {
   return std::ranges::any_of(pulses, [&](Pulse pulse) {
-    return pulse.life != found.life() && EraOf(pulse.position) >= found.era();
+    return pulse.life != found.life() && pulse.position > FirstVersionOfEra(found.era());
   });
 }
 

@@ -23,6 +23,9 @@ struct Pulse {
   Version position{};  // Of the log, so it also tells the era.
   std::uint64_t life = 0;
   auto operator<=>(const Pulse&) const = default;
+
+  // Whether a recovery stored it, and not a cluster that ran.
+  bool IsFirst() const;
 };
 std::string PulseName(std::uint64_t cluster_id, Pulse pulse);
 

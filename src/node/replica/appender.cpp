@@ -84,10 +84,15 @@ Task<Status> Appender::Propose(std::vector<pb::Record> records) {
 Task<> Appender::Run() {
   for (;;) {
     while (queue_.empty()) co_await queued_.Wait();
-    const pb::Batch batch = TakeBatch();
+    pb::Batch batch = TakeBatch();
     if (batch.records().empty()) continue;
     const bool led = log_.IsCommitter();
-    co_await Write(batch.SerializeAsString());
+    const Status fits = co_await Write(std::move(batch));
+    // Of several records, each may yet fit when it is sent again.
+    if (!fits.ok() && in_flight_.size() == 1) {
+      in_flight_.front().Set(Outcome{.status = fits});
+      in_flight_.clear();
+    }
     // What a deposed committer has queued would only make its successor's appends fail.
     for (; led && !log_.IsCommitter() && !queue_.empty(); queue_.pop_front())
       in_flight_.push_back(queue_.front().outcome);
@@ -149,18 +154,29 @@ pb::Batch Appender::TakeBatch() {
   return batch;
 }
 
-// An append whose reply was lost may land at any time. Repeating the same bytes under the same
-// number, until that number is filled, leaves no doubt.
-Task<> Appender::Write(std::string batch) {
+// An append whose reply was lost may land at any time. Trying until its number is filled leaves no
+// doubt. If the batch is too large for the store, an empty one fills the number, and this fails.
+Task<Status> Appender::Write(pb::Batch batch) {
   const std::uint64_t number = log_.state().last_batch + 1;
+  const MonotonicTime began = Now();
+  std::string bytes = batch.SerializeAsString();
+  Status fits;
   while (log_.state().last_batch < number) {
-    const Result<bool> stored = co_await log_store_.Append(number, batch);
+    const Result<bool> stored = co_await log_store_.Append(number, bytes);
+    if (stored.code() == Code::kLimitExceeded) {
+      fits = stored.status();
+      batch.clear_records();
+      bytes = batch.SerializeAsString();
+    }
+    if (Now() > began + options_.failure_timeout) trouble_ = stored.status();
     if (stored.ok() && *stored) {
-      replica_.Apply(number, Bytes::Copy(batch));
+      replica_.Apply(number, Bytes::Copy(bytes));
     } else if (!stored.ok() || !(co_await follower_.DirectBarrier()).ok()) {
       co_await Sleep(kRetryDelay);
     }
   }
+  trouble_ = {};
+  co_return fits;
 }
 
 }  // namespace upwell

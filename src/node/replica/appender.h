@@ -36,6 +36,9 @@ class Appender {
   // The same through the committer, wherever it is. Success means only that they were logged.
   Task<Status> Propose(std::vector<pb::Record> records);
 
+  // Why the batch in flight cannot be stored, once that has lasted for a while.
+  const Status& trouble() const { return trouble_; }
+
  private:
   struct Entry {
     pb::Record record;
@@ -45,7 +48,7 @@ class Appender {
 
   Future<Result<Outcome>> Enqueue(pb::Record record);
   pb::Batch TakeBatch();
-  Task<> Write(std::string batch);
+  Task<Status> Write(pb::Batch batch);
 
   const LogView& log_;
   const NodeOptions& options_;
@@ -57,6 +60,7 @@ class Appender {
   Barriers& barriers_;
   std::deque<Entry> queue_;
   Signal queued_;
+  Status trouble_;
   std::uint64_t nonce_ = 0;                        // Of the batch in flight.
   std::deque<Future<Result<Outcome>>> in_flight_;  // One for each of its records.
 };

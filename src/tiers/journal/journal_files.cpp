@@ -74,15 +74,14 @@ Task<Result<std::vector<Piece>>> ReadSetAside(Runtime& runtime, Disk& disk,
   co_return pieces;
 }
 
-Task<Result<std::vector<Journal::Found>>> InspectJournals(Runtime& runtime, Disk& disk) {
+Task<Result<std::vector<Journal::Found>>> InspectJournals(Runtime& runtime, Disk& disk,
+                                                          bool set_aside) {
   std::vector<Journal::Found> found;
-  for (const std::string_view prefix : {kAsidePrefix, std::string_view()}) {
-    UPWELL_CO_LET(files, co_await ListAfterPrefix(disk, prefix));
-    for (const auto& [entry, salt] : files) {
-      UPWELL_CO_LET(file, co_await disk.Open(entry.name));
-      UPWELL_CO_LET(pieces, co_await ScanSegment(runtime, file, salt, entry.size_bytes));
-      found.insert(found.end(), pieces.begin(), pieces.end());
-    }
+  UPWELL_CO_LET(files, co_await ListAfterPrefix(disk, set_aside ? kAsidePrefix : ""));
+  for (const auto& [entry, salt] : files) {
+    UPWELL_CO_LET(file, co_await disk.Open(entry.name));
+    UPWELL_CO_LET(pieces, co_await ScanSegment(runtime, file, salt, entry.size_bytes));
+    found.insert(found.end(), pieces.begin(), pieces.end());
   }
   co_return found;
 }

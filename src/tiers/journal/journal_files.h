@@ -27,7 +27,8 @@ Task<Status> SetJournalAside(Disk& disk);
 Task<Result<std::vector<Piece>>> ReadSetAside(Runtime& runtime, Disk& disk,
                                               std::set<PieceKey> wanted);
 
-// The pieces in the journal and in all that was set aside, released ones too. Changes nothing.
-Task<Result<std::vector<Journal::Found>>> InspectJournals(Runtime& runtime, Disk& disk);
+// The pieces in the journal, or else in all that was set aside, released ones too. Changes nothing.
+Task<Result<std::vector<Journal::Found>>> InspectJournals(Runtime& runtime, Disk& disk,
+                                                          bool set_aside);
 
 }  // namespace upwell

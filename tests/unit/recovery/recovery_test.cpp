@@ -180,6 +180,20 @@ TEST_F(RecoveryTest, RefusesAnObjectThatACopyCutShort) {
   }
 }
 
+TEST_F(RecoveryTest, ALatePulseOfAFailedTryDoesNotEndTheLifeThatTheNextTryBegan) {
+  pb::Found found = point_.found;
+  found.set_era(1);
+  found.set_life(7);
+  const auto is_outlived_by = [&](Pulse other) {
+    const std::vector<ObjectEntry> entries = {
+        {MarkerName(5)}, {PulseName(5, {FirstVersionOfEra(1), 7})}, {PulseName(5, other)}};
+    return Markers(entries, 5).Outlive(found);
+  };
+  EXPECT_FALSE(is_outlived_by({FirstVersionOfEra(1), 9}));
+  EXPECT_TRUE(is_outlived_by({Version{Raw(FirstVersionOfEra(1)) + 1}, 9}));
+  EXPECT_TRUE(is_outlived_by({FirstVersionOfEra(2), 9}));
+}
+
 TEST_F(RecoveryTest, ListsJustTheChunksOfLaterWrites) {
   Stage({{{{0, 1}, 0, Chunk(7, 0)}, Version{40}},              // Behind the horizon.
          {{{0, kDecidedWrite}, 0, Chunk(0, 0)}, Version{89}},  // Committed before the checkpoint.

@@ -282,7 +282,11 @@ TEST(Journal, WhatIsSetAsideIsLeftAloneAndCanBeInspected) {
   EXPECT_EQ(rig.Restart(), 2U);
   rig.world.Run(rig.Append({300}));
   rig.Stop();
-  EXPECT_EQ(rig.world.Run(InspectJournals(rig.world.runtime(), rig.disk))->size(), 3U);
+  const auto count = [&](bool set_aside) {
+    return rig.world.Run(InspectJournals(rig.world.runtime(), rig.disk, set_aside))->size();
+  };
+  EXPECT_EQ(count(/*set_aside=*/true), 2U);
+  EXPECT_EQ(count(/*set_aside=*/false), 1U);
 }
 
 TEST(Journal, ReportsHowLongAnAppendHasWaited) {
