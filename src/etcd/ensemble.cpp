@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/status.h"
+#include "base/units.h"
 #include "etcd/programs.h"
 #include "host/address.h"
 #include "os/process.h"
@@ -72,6 +73,8 @@ Result<std::vector<std::string>> EtcdEnsemble::Command(int member,
   set("pre-vote", true);
   set("auto-compaction-retention", "5m");
   set("snapshot-count", 10'000);  // It keeps this many entries in memory.
+  // The default of 2 GiB has no room for a full log beside the old and the new copy of a catalog.
+  set("quota-backend-bytes", 8 * kGiB);
   // That check waits five seconds after each start. `Rejoin` makes its own.
   set("strict-reconfig-check", false);
   set("logger", "zap");
