@@ -90,10 +90,16 @@ struct ExpectUnwritten {
   std::uint64_t array = 0;
   std::uint64_t key = 0;
 };
-// Refuses the transaction, with kShapeChanged, unless this is the array's shape version.
+// Refuses the transaction, with kShapeChanged, unless this is the array's shape version. In a
+// prepared or collective part it is checked when the part is made.
 struct ExpectShape {
   std::uint64_t array = 0;
   std::uint64_t shape_version = 0;
+  // With that version's `ArrayInfo::restarts`, growth is let pass, so it only guards the labels.
+  std::optional<std::int64_t> restarts = {};
+  // Set by `GroupSteps::Append`, for the steps that it adds. The commit of a part checks it again.
+  std::optional<std::int64_t> first_step = {};
+  std::uint64_t cells_digest = 0;
 };
 // Made by `Cluster::PrepareSource`. It attaches the indices from `start` to `stop` along the axis.
 struct Attach {
@@ -151,7 +157,7 @@ struct Transaction {
   std::vector<Edit> edits = {};
   std::vector<BoxWrite> writes = {};
   // From `Cluster::Prepare`. Their edits come before these edits, and their writes before these
-  // writes, in order. An edit that several of them have is made once.
+  // writes, in order. Several of them may have the same edit, such as a resize.
   std::vector<std::string> tickets = {};
   std::optional<RankPart> share = {};
   // They may be larger than a commit, so they become fill beforehand, even if this one then fails.

@@ -153,7 +153,10 @@ class Cluster {
   // `addresses` is "host:port[,host:port...]". Any one node that answers is enough.
   static Result<Cluster> Connect(const std::string& addresses, ConnectOptions options = {});
 
+  // These give the very one that they made, whatever has its name by then. For a group, that is its
+  // `Listing::reference`.
   Result<Array> CreateArray(ArraySpec spec) const;
+  Result<std::string> CreateGroup(const std::string& name, Attributes attributes) const;
   // With `snapshot`, the handle reads that snapshot, keeps it alive, and refuses writes.
   Result<Array> OpenArray(const std::string& name, const Snapshot* snapshot = nullptr) const;
   Result<Array> OpenArray(std::uint64_t id, const Snapshot* snapshot = nullptr) const;

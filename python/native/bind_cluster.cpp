@@ -37,7 +37,7 @@ nb::bytes ReadSource(const Cluster& cluster, const std::string& path, std::int64
 }  // namespace
 
 void BindCluster(nb::module_& module) {
-  nb::class_<Snapshot>(module, "Snapshot")
+  nb::class_<Snapshot>(module, "Snapshot", nb::is_weak_referenceable())
       .def_prop_ro("info", &Snapshot::info, nb::rv_policy::copy)
       .def("release", Blocking(&Snapshot::Release));
 
@@ -49,6 +49,7 @@ void BindCluster(nb::module_& module) {
       .def_static("connect", Connect, nb::arg(), nb::arg(), nb::arg(), nb::arg(), nb::arg(),
                   nb::arg().none())
       .def("create_array", Blocking(&Cluster::CreateArray))
+      .def("create_group", Blocking(&Cluster::CreateGroup))
       .def("open_array", Blocking(open_by_name), nb::arg(), nb::arg().none())
       .def("open_array", Blocking(open_by_id), nb::arg(), nb::arg().none())
       .def("listing", Blocking(&Cluster::List), nb::arg(), nb::arg().none(), nb::arg().none())

@@ -7,6 +7,7 @@
 #include "bindings.h"
 #include "blocking.h"
 #include "cells.h"
+#include "client/write/tickets.h"
 #include "upwell/upwell.h"
 
 namespace upwell::python {
@@ -84,7 +85,9 @@ void BindTransaction(nb::module_& module) {
       .def("expect_unwritten", AddEdit<edit::ExpectUnwritten, Id, std::uint64_t>)
       .def("add_ticket", [](Transaction& self,
                             const nb::bytes& ticket) { self.tickets.push_back(FromBytes(ticket)); })
+      .def("shapes_in_tickets", [](const Transaction& self) { return ShapesIn(self.tickets); })
       .def("expect_shape", AddEdit<edit::ExpectShape, Id, std::uint64_t>)
+      .def("expect_labels", AddEdit<edit::ExpectShape, Id, std::uint64_t, Step>)
       .def("attach", AddEdit<edit::Attach, edit::Attach>)
       .def("share",
            [](Transaction& self, RankPart part, Id number, bool abandoned) {

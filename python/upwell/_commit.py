@@ -1,10 +1,11 @@
 """Builds one commit from shapes that may be out of date, and builds it again if they were."""
 
+import contextlib
 import itertools
 import math
 import random
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, TypeVar
 
 import numpy as np
@@ -16,7 +17,7 @@ from upwell._indexing import Grid, Planner, plan_numpy
 from upwell._point_limits import check_write
 from upwell._session import Session
 from upwell._spec import dims_of, extents, shape_of
-from upwell.errors import LimitExceeded, ShapeChanged, Unavailable
+from upwell.errors import Error, LimitExceeded, OutcomeUnknown, ShapeChanged, Unavailable
 
 T = TypeVar("T")
 U = TypeVar("U")
@@ -56,6 +57,13 @@ class Draft:
         self._infos: dict[int, _native.ArrayInfo] = {}
         self._resized: dict[int, tuple[int, ...]] = {}
         self._expected: set[int] = set()
+        self._grown_by_tickets: dict[int, list[int]] = {}
+
+    def add_tickets(self, tickets: Sequence[bytes]) -> None:
+        """Call it first, since their changes come before the draft's own."""
+        for ticket in tickets:
+            self.edits.add_ticket(ticket)
+        self._grown_by_tickets = self.edits.shapes_in_tickets()
 
     def info(self, array: _native.Array) -> _native.ArrayInfo:
         """As last seen on the first attempt, and fresh on later ones."""
@@ -65,12 +73,17 @@ class Draft:
         return self._infos[info.id]
 
     def shape(self, info: _native.ArrayInfo) -> tuple[int, ...]:
-        return self._resized.get(info.id) or shape_of(info.spec)
+        shape = self._resized.get(info.id) or shape_of(info.spec)
+        return tuple(map(max, shape, self._grown_by_tickets.get(info.id, shape)))
 
     def expect_shape(self, info: _native.ArrayInfo) -> None:
         if info.id not in self._expected:
             self._expected.add(info.id)
             self.edits.expect_shape(info.id, info.shape_version)
+
+    def expect_labels(self, info: _native.ArrayInfo) -> None:
+        """The array may grow, but its steps must keep their labels."""
+        self.edits.expect_labels(info.id, info.shape_version, info.restarts)
 
     def follow_shape(self, info: _native.ArrayInfo) -> None:
         if self._attempt < CHECKED_ATTEMPTS:
@@ -168,6 +181,15 @@ def commit(session: Session, build: Callable[[Draft], T]) -> T:
     """Commits what `build` puts in a draft, and returns its result."""
     client = session.writer()
     return send(build, lambda edits: client.commit(edits) if edits else None)[0]
+
+
+@contextlib.contextmanager
+def after_commit(done: str) -> Iterator[None]:
+    """For work that follows a commit, where any other error would promise that nothing changed."""
+    try:
+        yield
+    except Error as error:
+        raise OutcomeUnknown(f"{done}, but could not be opened: {error}") from None
 
 
 def prepare(session: Session, build: Callable[[Draft], object]) -> bytes:

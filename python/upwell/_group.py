@@ -19,7 +19,7 @@ from upwell._session import Session
 from upwell._spec import Chunks, make_spec
 from upwell._steps import checked_step, checked_window, steps_to_drop, wait_limit
 from upwell._transaction import Transaction
-from upwell.errors import NotFound, OutcomeUnknown, TimedOut, Unavailable
+from upwell.errors import NotFound, TimedOut
 
 
 class Namespace:
@@ -62,13 +62,7 @@ class Namespace:
 
     def create_group(self, name: str, attrs: Mapping[str, Any] | None = None) -> "Group":
         path, stored = join(self._ref, name), _attributes.encode(attrs or {})
-        commit(self._session, lambda draft: draft.edits.create_group(path, stored))
-        try:
-            return Group(self._session, Contents.fetch(self._session, path, levels=0).ref)
-        except Unavailable as error:  # That would promise that nothing had changed.
-            raise OutcomeUnknown(
-                f"{name!r} was created, but could not be opened: {error}"
-            ) from None
+        return Group(self._session, self._session.writer().create_group(path, stored))
 
     def open(self, name: str, *, read_only: bool = False, snapshot: str | None = None) -> Any:
         """The `Array` or `Group` of that name, as it is now or in a named snapshot."""

@@ -49,17 +49,22 @@ class Transaction:
         session.writer()
         self._session = session
         self._steps: list[Callable[[Draft], object]] | None = []
+        self._tickets: list[bytes] = []
 
-    def _add_step(self, step: Callable[[Draft], object], *targets: Target) -> None:
+    def _open_steps(self) -> list[Callable[[Draft], object]]:
         if self._steps is None:
             raise RuntimeError("this transaction has ended; begin another")
+        return self._steps
+
+    def _add_step(self, step: Callable[[Draft], object], *targets: Target) -> None:
+        steps = self._open_steps()
         for target in targets:
             target._session.writer()
             if target._session.endpoint.address != self._session.endpoint.address:
                 raise ValueError(
                     f"{target.name!r} was opened at another address than the transaction"
                 )
-        self._steps.append(step)
+        steps.append(step)
 
     def _add(self, array: Array, step: Callable[[Draft, Any], object]) -> None:
         self._add_step(lambda draft: step(draft, draft.info(array._native)), array)
@@ -103,13 +108,10 @@ class Transaction:
             isinstance(ticket, bytes | bytearray | memoryview) for ticket in given
         ):
             raise TypeError("give a list of tickets, each the bytes of a part's `ticket`")
-        kept = [bytes(ticket) for ticket in given]
-
-        def build(draft: Draft) -> None:
-            for ticket in kept:
-                draft.edits.add_ticket(ticket)
-
-        self._add_step(build)
+        steps = self._open_steps()
+        if given and not self._tickets:
+            steps.insert(0, lambda draft: draft.add_tickets(self._tickets))
+        self._tickets += map(bytes, given)
 
     def set_attrs(self, array: Array, values: Mapping[str, Any]) -> None:
         stored = _attributes.encode(values)

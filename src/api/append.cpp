@@ -5,6 +5,7 @@
 #include <map>
 
 #include "api/step_labels.h"
+#include "base/bytes.h"
 #include "base/limits.h"
 #include "base/range_set.h"
 #include "base/status.h"
@@ -98,8 +99,7 @@ class AppendPlanner {
     std::vector<Edit> conditions;
     const std::size_t emptied_before = transaction.emptied.size();
     for (const SeriesArray& array : arrays_) {
-      if (!new_.step)
-        conditions.emplace_back(edit::ExpectShape{array.info->id, array.info->shape_version});
+      if (!new_.step) conditions.emplace_back(Condition(*array.info, start));
       AddArray(array, steps, transaction);
     }
     // They speak of the shapes before the commit.
@@ -109,6 +109,14 @@ class AppendPlanner {
   }
 
  private:
+  edit::ExpectShape Condition(const ArrayInfo& array, std::int64_t start) const {
+    edit::ExpectShape condition{array.id, array.shape_version};
+    condition.first_step = start;
+    if (const auto given = new_.cells.find(array.id); given != new_.cells.end() && given->second)
+      condition.cells_digest = Checksum(*given->second);
+    return condition;
+  }
+
   bool IsWithdrawn(std::int64_t step) const {
     const auto has_it = [&](const SeriesArray& a) {
       return !a.decides || Holds(a.withdrawn, step);

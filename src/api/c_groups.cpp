@@ -47,8 +47,8 @@ upwell_code upwell_group_create(const upwell_cluster* cluster, const char* name,
                                 upwell_group** group) {
   if (group != nullptr) *group = nullptr;
   return Report({cluster, name, group}, [&]() -> Status {
-    UPWELL_TRY(cluster->cluster.Commit({.edits = {edit::CreateGroup{name}}}));
-    const Status opened = OpenGroup(cluster->cluster, name, group);
+    UPWELL_LET(reference, cluster->cluster.CreateGroup(name, {}));
+    const Status opened = OpenGroup(cluster->cluster, reference.c_str(), group);
     if (opened.ok()) return {};
     return Error(Code::kOutcomeUnknown, "group '{}' was created, but could not be opened: {}", name,
                  opened.message());

@@ -15,6 +15,7 @@
 #include "client/labels/shared_labels.h"
 #include "client/write/tickets.h"
 #include "client/write/write.h"
+#include "grid/reference.h"
 
 namespace upwell {
 namespace {
@@ -85,6 +86,19 @@ Task<Status> CommitForStatus(Client& client, NamedLabels& named, const Transacti
   co_return outcome.status();
 }
 
+Task<Result<std::uint64_t>> CreateAndNote(Client& client, NamedLabels& named, const Edit& edit,
+                                          bool* in_doubt) {
+  const auto id = co_await Create(client, edit, in_doubt);
+  named.NoteEdits({edit});
+  co_return id;
+}
+
+// Any other code would promise that nothing had changed.
+Status MadeButNotOpened(const std::string& name, const Status& failure) {
+  return Error(Code::kOutcomeUnknown, "'{}' was created, but could not be opened: {}",
+               PlainName(name), failure.message());
+}
+
 Task<Result<std::string>> PrepareChecked(Client& client, NamedLabels& named,
                                          const Transaction& transaction) {
   UPWELL_CO_LET(noted, co_await NoteRelabelling(client, named, transaction));
@@ -113,12 +127,19 @@ Result<Cluster> Cluster::Connect(const std::string& addresses, ConnectOptions op
 
 Result<Array> Cluster::CreateArray(ArraySpec spec) const {
   const std::string name = spec.name;
-  UPWELL_TRY(Commit({.edits = {edit::CreateArray{std::move(spec)}}}));
-  auto array = OpenArray(name);
-  if (array.code() != Code::kUnavailable && array.code() != Code::kCancelled) return array;
-  // Those two codes would promise that nothing had changed.
-  return Error(Code::kOutcomeUnknown, "array '{}' was created, but could not be opened: {}", name,
-               array.status().message());
+  UPWELL_LET(id, state_->RunChange(CreateAndNote, *state_->named_labels,
+                                   Edit(edit::CreateArray{std::move(spec)})));
+  auto array = id != 0 ? OpenArray(id) : OpenArray(name);
+  return array.ok() ? array : MadeButNotOpened(name, array.status());
+}
+
+Result<std::string> Cluster::CreateGroup(const std::string& name, Attributes attributes) const {
+  UPWELL_LET(id, state_->RunChange(CreateAndNote, *state_->named_labels,
+                                   Edit(edit::CreateGroup{name, std::move(attributes)})));
+  if (id != 0) return Reference{PlainName(name), id}.Text();
+  const auto listing = List(name, nullptr, 0);
+  if (!listing.ok()) return MadeButNotOpened(name, listing.status());
+  return listing->reference;
 }
 
 Result<Array> Cluster::OpenArray(const std::string& name, const Snapshot* snapshot) const {

@@ -252,6 +252,13 @@ Result<Transaction> Cluster::PlanRetainCycles(const std::string& group, std::int
                            .erase = {kRetainedCyclesKey, kDueCyclesKey}};
   if (cycles == 0) return Transaction{.edits = {note}};
   note.set[kRetainedCyclesKey] = std::to_string(cycles);
+  UPWELL_LET(goes_by_dates,
+             state_->Run([](Client& client) { return HasLevel(client, Level::kRelease04); }));
+  if (!goes_by_dates && cycles != RetainedCycles(listing.groups[listing.name])) {
+    return Error(Code::kInvalidArgument,
+                 "until every node has 0.4.0, cycles expire by their numbers and not by their "
+                 "dates, so nothing was changed; finish the upgrade first");
+  }
 
   std::vector<Cycle> all = NumberedChildren(listing);
   if (all.empty() && !listing.arrays.empty()) {

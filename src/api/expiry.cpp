@@ -123,6 +123,12 @@ Result<Transaction> Cluster::PlanDropDates(const std::string& name, const std::s
     }
     if (found.count() > 0) AddDrops(arrays, found.start, found.stop, transaction);
   }
+  if (transaction.edits.empty()) return transaction;
+  // A model that restarts meanwhile may give those steps other dates.
+  std::vector<Edit> conditions;
+  for (const ArrayInfo& array : steps.arrays())
+    conditions.emplace_back(edit::ExpectShape{array.id, array.shape_version, array.restarts});
+  transaction.edits.insert(transaction.edits.begin(), conditions.begin(), conditions.end());
   return transaction;
 }
 

@@ -2,6 +2,7 @@
 #include "client/catalog/layouts.h"
 
 #include "api/handles.h"
+#include "base/status.h"
 
 namespace upwell {
 namespace {
@@ -17,7 +18,10 @@ Status Array::AddLayout(const std::vector<std::int64_t>& chunks, bool wait) cons
   UPWELL_TRY(CheckNoSnapshot(*state_));
   const ArrayId array = state_->reader->array_id();
   UPWELL_TRY(state_->cluster->RunChange(upwell::AddLayout, array, chunks));
-  return wait ? state_->cluster->RunLong(AwaitLayout, array, chunks) : Status();
+  const Status built = wait ? state_->cluster->RunLong(AwaitLayout, array, chunks) : Status();
+  if (built.code() != Code::kUnavailable) return built;
+  return Error(Code::kOutcomeUnknown, "the layout was added, but may not be built yet: {}",
+               built.message());
 }
 
 Status Array::RemoveLayout(const std::vector<std::int64_t>& chunks) const {

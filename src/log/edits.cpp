@@ -157,8 +157,10 @@ class Editor {
           if (edit.take().relabels()) EndName(array.spec.name);
           // Writes that were planned under the old labels must look again. The append that
           // empties a label beforehand is such a write.
-          if (edit.take().relabels() && !change_.only_empties())
+          if (edit.take().relabels() && !change_.only_empties()) {
             array.shape_version = state_.version;
+            if (!IsVariableOfGroup(array)) ++array.steps.restarts;  // `TakeSteps` counts those.
+          }
           return TakeSteps(state_, array, edit.take());
         });
       case pb::Edit::kWatch:
@@ -171,8 +173,13 @@ class Editor {
       case pb::Edit::kRetain:
         return Retain(edit.retain());
       case pb::Edit::kAttach:
-        return Modify(edit.attach().array(),
-                      [&](ArrayEntry& array) { return Attach(array, edit.attach()); });
+        return Modify(edit.attach().array(), [&](ArrayEntry& array) {
+          const std::int64_t stop = array.source ? array.source->stop() : 0;
+          UPWELL_TRY(Attach(array, edit.attach()));
+          if (state_.level >= Level::kRelease04 && array.source && array.source->stop() > stop)
+            UncoverAttached(array, array.source->axis(), edit.attach().start());
+          return Status();
+        });
       case pb::Edit::kAddLayout:
         return AddLayout(edit.add_layout());
       case pb::Edit::kRemoveLayout:
@@ -199,7 +206,7 @@ class Editor {
       case pb::Edit::kResumeUser:
         return result_.users.Resume(edit.resume_user());
       case pb::Edit::kExpectShape:
-        return CheckShape(catalog_, edit.expect_shape());
+        return CheckShape(state_.level, catalog_, edit.expect_shape());
       case pb::Edit::KIND_NOT_SET:
         break;
     }
@@ -242,8 +249,10 @@ class Editor {
     const std::uint64_t id = TakeId(attributes);
     UPWELL_TRY(CheckAttributes(attributes));
     UPWELL_TRY(Claim(name));
-    if (state_.level >= Level::kRelease04)
-      attributes[kGroupIdKey] = std::to_string(is_moved ? id : result_.next_array++);
+    if (state_.level >= Level::kRelease04) {
+      if (!is_moved) result_.created = result_.next_array++;
+      attributes[kGroupIdKey] = std::to_string(is_moved ? id : result_.created);
+    }
     PutGroup(name, std::move(attributes));
     return {};
   }
@@ -272,6 +281,7 @@ class Editor {
     const bool is_told = create.has_late() && state_.level >= Level::kRelease04;
     entry.steps.late = is_told ? create.late() : JoinsLate(state_, entry);
     Put(std::make_shared<const ArrayEntry>(std::move(entry)));
+    result_.created = id;
     return {};
   }
 
@@ -625,10 +635,20 @@ bool MayVisitCatalog(const pb::Change& change) {
       change.edits(), [](const pb::Edit& edit) { return edit.has_remove() || edit.has_rename(); });
 }
 
-Status CheckShape(const Catalog& catalog, const pb::Edit::ExpectShape& expected) {
+Status CheckShape(Level level, const Catalog& catalog, const pb::Edit::ExpectShape& expected) {
   const auto array = catalog.Find(ArrayId{expected.array()});
   if (!array) return NoSuchArray(ArrayId{expected.array()});
   if (array->shape_version == Version{expected.shape_version()}) return {};
+  if (level >= Level::kRelease04 && expected.has_restarts() &&
+      expected.restarts() == array->steps.restarts) {
+    return {};
+  }
+  if (expected.of_part()) {  // Whoever commits it cannot plan it again.
+    return Error(Code::kInvalidArgument,
+                 "the steps of '{}' have changed since a part that adds some was made, so nothing "
+                 "was committed; make the parts again",
+                 array->spec.name);
+  }
   return Error(Code::kShapeChanged, "array '{}' has grown meanwhile", array->spec.name);
 }
 

@@ -15,6 +15,7 @@ struct EditedCatalog {
   bool frees_data = false;
   // If the edits moved a window. The change's own writes may reach into what that freed.
   std::optional<Catalog> before_expiry = {};
+  std::uint64_t created = 0;  // The id of the last array or group that they made.
 };
 
 // `state.version` is the change's own. Fails if any edit does or is beyond its author's rights, or
@@ -31,7 +32,7 @@ Status LeaseLength(LogState& state, ArrayId id);
 bool EditsCatalog(const pb::Change& change);
 // Whether it may take time in proportion to the catalog, as an edit of a whole group does.
 bool MayVisitCatalog(const pb::Change& change);
-Status CheckShape(const Catalog& catalog, const pb::Edit::ExpectShape& expected);
+Status CheckShape(Level level, const Catalog& catalog, const pb::Edit::ExpectShape& expected);
 
 Status NoSuchArray(ArrayId id);
 

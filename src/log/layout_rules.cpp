@@ -145,6 +145,27 @@ void UncoverWritten(LogState& state, const CommittedWrite& write) {
   Install(std::move(revised), state);
 }
 
+void UncoverAttached(ArrayEntry& array, int axis, std::int64_t start) {
+  const int order = array.layout->order_dim;
+  const Range steps =
+      axis == order ? Range{start, array.source->stop()} : Range{0, array.spec.shape[order]};
+  for (SecondLayout& layout : array.layouts) {
+    if (!Relies(layout, steps)) continue;
+    Uncover(layout, steps);
+    layout.unbuilt.Add(steps.start, std::min(steps.stop, array.spec.shape[order]));
+  }
+}
+
+void UncoverAllAttached(LogState& state) {
+  Revised revised;
+  for (const auto& [id, unused] : state.catalog->with_layouts()) {
+    const ArrayEntry& array = *state.catalog->arrays.at(id);
+    if (array.source && array.source->axis() != array.layout->order_dim)
+      UncoverAttached(revised.try_emplace(id, array).first->second, array.source->axis(), 0);
+  }
+  Install(std::move(revised), state);
+}
+
 void UncoverLost(LogState& state, const pb::Losses& losses) {
   if (losses.action() != pb::Losses::NOTE) return;
   Revised revised;

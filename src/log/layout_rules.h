@@ -20,6 +20,10 @@ Status CheckClaimed(const Catalog& catalog, const ArrayEntry& copy, const Box& b
                     std::uint64_t key);
 // Takes the steps that have just been written out of every cover and claim.
 void UncoverWritten(LogState& state, const CommittedWrite& write);
+// Has the steps built again that an attach along `axis` has just given cells, from `start` on.
+void UncoverAttached(ArrayEntry& array, int axis, std::int64_t start);
+// Below level 4 they stayed covered, so this is done for every attached array as the level rises.
+void UncoverAllAttached(LogState& state);
 // Has the steps of a copy that lost a write built again. No flush can wait for the builders.
 void UncoverLost(LogState& state, const pb::Losses& losses);
 

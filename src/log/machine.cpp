@@ -37,6 +37,8 @@ Status Damaged(std::uint64_t batch) {
   return Error(Code::kDataLoss, "batch {} of the log is damaged", batch);
 }
 
+Status HorizonInFuture() { return {Code::kInvalidArgument, "a horizon in the future"}; }
+
 // Two committers may each have found the last pulse in a place of their own. Only one goes on.
 Status ApplyPulse(LogState& state, const pb::Pulse& pulse) {
   const Version position{pulse.position()};
@@ -87,7 +89,10 @@ Status LogMachine::Apply(std::string_view batch, const Observer& observer) {
   }
   UPWELL_TRY(CheckFollows(parsed));
   const Level before = std::exchange(state_.level, Level{parsed.format()});
-  if (before < Level::kRelease04 && state_.level >= Level::kRelease04) GiveGroupsIds(state_);
+  if (before < Level::kRelease04 && state_.level >= Level::kRelease04) {
+    GiveGroupsIds(state_);
+    UncoverAllAttached(state_);
+  }
   state_.last_batch = number;
   state_.last_checksum = Checksum(batch);
   pb::Record record;
@@ -104,8 +109,11 @@ Status LogMachine::Apply(std::string_view batch, const Observer& observer) {
     if (status.ok() && !record.has_checkpoint() && state_.level >= Level::kRelease02) {
       state_.accepted_hash = (state_.accepted_hash ^ Raw(state_.version)) * kHashMultiplier;
     }
-    observer(
-        {record, std::ssize(bytes), parsed.nonce(), {state_.version, std::move(status)}, write});
+    observer({record,
+              std::ssize(bytes),
+              parsed.nonce(),
+              {state_.version, std::move(status), CreatedAt(state_.version)},
+              write});
   }
   return {};
 }
@@ -145,6 +153,10 @@ Status LogMachine::ApplyRecord(const pb::Record& record, const CommittedWrite*& 
     }
     case pb::Record::kHorizon:
       return AdvanceHorizon(Version{record.horizon()});
+    case pb::Record::kWriteHorizon:
+      if (Version{record.write_horizon()} >= state_.version) return HorizonInFuture();
+      state_.write_horizon = std::max(state_.write_horizon, Version{record.write_horizon()});
+      return {};
     case pb::Record::kCheckpoint:
       std::erase_if(state_.unsettled_cells,
                     [this](const auto& array) { return !state_.catalog->Find(array.first); });
@@ -192,7 +204,7 @@ Status LogMachine::Found(const pb::Found& found) {
 
 Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write) {
   const Version began{change.began()};
-  if (began < state_.horizon) return {Code::kOutdated, "the change began too long ago"};
+  if (state_.HasExpired(change)) return {Code::kOutdated, "the change began too long ago"};
   if (began >= state_.version) return {Code::kInvalidArgument, "the change began in the future"};
   for (const pb::Edit& edit : change.edits()) UPWELL_TRY(CheckKindExists(edit, state_.level));
 
@@ -202,7 +214,7 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
   std::optional<EditedCatalog> edited;
   if (!EditsCatalog(change)) {
     for (const pb::Edit& edit : change.edits())
-      UPWELL_TRY(CheckShape(*state_.catalog, edit.expect_shape()));
+      UPWELL_TRY(CheckShape(state_.level, *state_.catalog, edit.expect_shape()));
   } else {
     UPWELL_LET(result, ApplyEdits(state_, change));
     edited = std::move(result);
@@ -215,6 +227,7 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
     state_.catalog = std::make_shared<const Catalog>(std::move(edited->catalog));
     state_.users = std::move(edited->users);
     state_.next_array = edited->next_array;
+    if (edited->created != 0) created_[state_.version] = edited->created;
     if (edited->frees_data) state_.last_freed = state_.version;
   }
   if (!checked->shards.empty()) {
@@ -232,7 +245,7 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
 }
 
 Status LogMachine::AdvanceHorizon(Version horizon) {
-  if (horizon >= state_.version) return {Code::kInvalidArgument, "a horizon in the future"};
+  if (horizon >= state_.version) return HorizonInFuture();
   if (horizon <= state_.horizon) return {};
   state_.horizon = horizon;
   if (Raw(horizon) - Raw(swept_to_) >= decided_.size() / kSweepShare) {
@@ -240,6 +253,7 @@ Status LogMachine::AdvanceHorizon(Version horizon) {
     swept_to_ = horizon;
   }
   refusals_.erase(refusals_.begin(), refusals_.lower_bound(horizon));
+  created_.erase(created_.begin(), created_.lower_bound(horizon));
   return {};
 }
 
@@ -278,7 +292,13 @@ std::optional<Outcome> LogMachine::Decided(WriteId id) const {
   const auto decided = decided_.find(id);
   if (decided == decided_.end() || decided->second < state_.horizon) return std::nullopt;
   const auto refusal = refusals_.find(decided->second);
-  return Outcome{decided->second, refusal == refusals_.end() ? Status() : refusal->second};
+  return Outcome{decided->second, refusal == refusals_.end() ? Status() : refusal->second,
+                 CreatedAt(decided->second)};
+}
+
+std::uint64_t LogMachine::CreatedAt(Version version) const {
+  const auto created = created_.find(version);
+  return created == created_.end() ? 0 : created->second;
 }
 
 bool LogMachine::BehindCheckpoint(ShardId shard) const {

@@ -19,6 +19,7 @@ namespace upwell {
 struct Outcome {
   Version version{};
   Status status;  // kOutdated if it came too late or too early, and a new try may succeed.
+  std::uint64_t created = 0;  // As in `EditedCatalog`.
 };
 
 // What it refers to lasts only for the call that reports it.
@@ -83,6 +84,7 @@ class LogMachine {
   Status AcceptRoot(const pb::Archived& archived);
   Status AcceptRecoveryPoint(Version taken_at);
   void ForgetArchivedCommits();
+  std::uint64_t CreatedAt(Version version) const;
 
   Options options_;
   LogState state_;
@@ -94,6 +96,7 @@ class LogMachine {
   absl::flat_hash_map<WriteId, Version> decided_;
   Version swept_to_{};  // `decided_` still lists the changes between this and the horizon.
   std::map<Version, Status> refusals_;
+  std::map<Version, std::uint64_t> created_;
 };
 
 }  // namespace upwell

@@ -3,10 +3,14 @@
 #include <blosc.h>
 
 #include <algorithm>
-#include <set>
+#include <list>
+#include <map>
+#include <utility>
 
 #include "base/check.h"
 #include "base/limits.h"
+#include "base/status.h"
+#include "log/catalog_rules.h"
 #include "log/encoding.h"
 
 namespace upwell {
@@ -18,19 +22,82 @@ constexpr std::size_t kBlockBytes = kMiB;
 
 Status Malformed() { return {Code::kInvalidArgument, "the prepared parts are malformed"}; }
 
+// Whether it only sets what a later edit may set otherwise.
+bool Overwrites(const pb::Edit& edit) {
+  return edit.has_set_attributes() || edit.has_publish() || edit.has_unpublish() ||
+         edit.has_take() || edit.has_retain() || edit.has_watch();
+}
+
+// The names that it takes or frees.
+std::vector<std::string> NamesMovedBy(const pb::Edit& edit) {
+  if (edit.has_create_array()) return {edit.create_array().spec().name()};
+  if (edit.has_create_group()) return {edit.create_group().name()};
+  if (edit.has_remove()) return {edit.remove()};
+  if (edit.has_rename()) return {edit.rename().from(), edit.rename().to()};
+  return {};
+}
+
+// Of equal edits that overwrite, the first stays because others may need it, and the last because
+// it wins. Of the other kinds, a later part's goes, unless a part between has moved its name.
+std::vector<pb::Edit> MergeEdits(const std::vector<pb::Change>& parts) {
+  std::list<pb::Edit> edits;
+  std::map<std::string, std::size_t> made_by;  // Serialized edits, and the parts' places.
+  std::map<std::string, std::size_t> moved_by;
+  std::map<std::string, std::list<pb::Edit>::iterator> repeats;
+  const auto moved_since = [&](const pb::Edit& edit, std::size_t place) {
+    for (std::string name : NamesMovedBy(edit)) {
+      for (; !name.empty(); name = ParentOf(name)) {
+        if (moved_by.contains(name) && moved_by.at(name) > place) return true;
+      }
+    }
+    return false;
+  };
+  std::vector<std::string> last_keys;
+  for (std::size_t place = 0; place < parts.size(); ++place) {
+    std::vector<std::string> keys;
+    for (const pb::Edit& edit : parts[place].edits()) keys.push_back(edit.SerializeAsString());
+    if (keys.empty() || keys == std::exchange(last_keys, keys)) continue;
+    for (auto key = keys.begin(); const pb::Edit& edit : parts[place].edits()) {
+      const auto [made, is_first] = made_by.try_emplace(*key++, place);
+      if (!Overwrites(edit) && made->second < place && !moved_since(edit, made->second)) continue;
+      made->second = place;
+      for (const std::string& name : NamesMovedBy(edit)) moved_by[name] = place;
+      const auto added = edits.insert(edits.end(), edit);
+      if (is_first || !Overwrites(edit)) continue;
+      if (const auto [repeat, is_new] = repeats.try_emplace(made->first, added); !is_new)
+        edits.erase(std::exchange(repeat->second, added));
+    }
+  }
+  return {edits.begin(), edits.end()};
+}
+
+// Each has chosen its steps without knowing of the others.
+Status CheckAppendsAgree(const std::vector<pb::Edit>& edits) {
+  std::map<std::pair<std::uint64_t, std::int64_t>, std::uint64_t> digests;
+  for (const pb::Edit& edit : edits) {
+    const pb::Edit::ExpectShape& append = edit.expect_shape();
+    if (append.cells_digest() == 0) continue;
+    const std::pair place(append.array(), append.first_step());
+    if (digests.try_emplace(place, append.cells_digest()).first->second == append.cells_digest())
+      continue;
+    return Error(Code::kInvalidArgument,
+                 "the parts of this commit give step {} different labels or cells, as each adds it "
+                 "at the end; add all the steps in one place",
+                 append.first_step());
+  }
+  return {};
+}
+
 }  // namespace
 
-void AddParts(std::vector<pb::Change> parts, pb::Change& change) {
-  std::vector<pb::Edit> edits;
-  std::set<std::string> seen;
+Status AddParts(std::vector<pb::Change> parts, pb::Change& change) {
+  std::vector<pb::Edit> edits = MergeEdits(parts);
+  edits.insert(edits.end(), change.edits().begin(), change.edits().end());
+  UPWELL_TRY(CheckAppendsAgree(edits));
   for (pb::Change& part : parts) {
-    for (pb::Edit& edit : *part.mutable_edits()) {
-      if (seen.insert(edit.SerializeAsString()).second) edits.push_back(std::move(edit));
-    }
     part.clear_edits();
     if (IdOf(part) != WriteId{}) *change.add_prepared() = std::move(part);
   }
-  edits.insert(edits.end(), change.edits().begin(), change.edits().end());
   // Conditions speak of the shapes before the commit, which a part may have grown.
   change.clear_edits();
   for (const bool conditions : {true, false}) {
@@ -38,6 +105,7 @@ void AddParts(std::vector<pb::Change> parts, pb::Change& change) {
       if (edit.has_expect_shape() == conditions) *change.add_edits() = edit;
     }
   }
+  return {};
 }
 
 void PackPrepared(pb::Change& change) {

@@ -9,9 +9,10 @@
 
 namespace upwell {
 
-// Lists the parts in `change.prepared`, but for those without an id, and puts their edits, each
-// once, before its own.
-void AddParts(std::vector<pb::Change> parts, pb::Change& change);
+// Lists the parts in `change.prepared`, and puts their edits before its own. Thousands of parts may
+// have the same edits, so it leaves out the repeats that would change nothing, or only fail.
+// Refuses appends that would put different cells in one step.
+Status AddParts(std::vector<pb::Change> parts, pb::Change& change);
 
 // Turns a request's `prepared` into the form that is logged. A step of 3,000 ranks and 30 variables
 // takes megabytes to describe, but says nearly the same thing over and over.

@@ -91,6 +91,14 @@ bool LogState::LacksSecondMachine(const ShardEntry& shard) const {
          !Sabotaged("two-copies-on-one-machine");
 }
 
+bool LogState::HasExpired(const pb::Change& change) const {
+  if (Version{change.began()} < horizon) return true;
+  if (change.asked_at() != 0) return Version{change.asked_at()} < write_horizon;
+  // A client of 0.3.0 does not say when it asked to commit its tickets.
+  const bool has_tickets = !change.prepared().empty() || !change.prepared_ids().empty();
+  return !has_tickets && Version{change.began()} < write_horizon;
+}
+
 Status LogState::CheckOpen() const {
   if (!closed) return {};
   return {Code::kUnavailable,
@@ -114,6 +122,7 @@ pb::State Encode(const LogState& state) {
   out.set_pulse(Raw(state.pulse));
   out.set_pulse_wanted(Raw(state.pulse_wanted));
   out.set_closed(state.closed);
+  out.set_write_horizon(Raw(state.write_horizon));
   Encode(*state.catalog, out.mutable_catalog());
   state.users.Encode(out.mutable_users());
   for (const auto& [id, node] : state.nodes) {
@@ -161,6 +170,7 @@ Result<LogState> Decode(const pb::State& state) {
                .pulse_wanted = Version{state.pulse_wanted()},
                .catalog = std::make_shared<const Catalog>(std::move(catalog))};
   out.closed = state.closed();
+  out.write_horizon = Version{state.write_horizon()};
   out.decided.assign(state.decided().begin(), state.decided().end());
   for (int i = 0; i + 1 < state.unsettled_cells_size(); i += 2)
     out.unsettled_cells[ArrayId{state.unsettled_cells(i)}] =

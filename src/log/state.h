@@ -63,6 +63,7 @@ struct LogState {
   // Of the positions of all accepted records, so that a verdict counts after its effect is gone.
   std::uint64_t accepted_hash = 0;
   Version horizon{};
+  Version write_horizon{};  // Ahead of `horizon` only while that waits for held parts.
   MemberId committer{};
   Version map_version{};  // The last record that changed what clients route by.
   std::uint64_t next_array = 1;
@@ -88,6 +89,8 @@ struct LogState {
   Duration lease() const { return Duration(found.lease_ns()); }
   const ShardEntry& shard(ShardId id) const { return shards[Raw(id)]; }
   Status CheckOpen() const;
+  // Whether it is too late to commit. A hold keeps prepared parts, but no request to commit.
+  bool HasExpired(const pb::Change& change) const;
   // Whether the member is registered and not expelled.
   bool InGoodStanding(MemberId member) const;
   // Whether new steps may go on without it, although its lease may not have run out.

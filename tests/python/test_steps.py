@@ -179,7 +179,7 @@ def test_an_append_that_was_prepared_cannot_land_on_a_step_published_since(store
     with store.prepare() as part:
         part.resize(run, time={"time": [30]})
     add(run, 24)
-    with pytest.raises(ValueError, match="published"):
+    with pytest.raises(ValueError, match="have changed since"):
         store.commit([part.ticket])
     assert hours_shown(run) == [0, 6, 12, 18, 24]
 

@@ -1,6 +1,8 @@
 // What may happen between a part's staging and its commit.
 #include <gtest/gtest.h>
 
+#include "client/write/tickets.h"
+#include "log/prepared.h"
 #include "scenarios/scenario.h"
 #include "wire/methods.h"
 
@@ -57,6 +59,37 @@ TEST(PreparedParts, AreRefusedOnceTheHorizonHasPassedThem) {
                                      InParts{.pause = 8s})));
   EXPECT_EQ(status.code(), Code::kTimedOut) << status.message();
   EXPECT_EQ(scenario.Finish(), "");
+}
+
+TEST(PreparedParts, TheirHoldDoesNotKeepALateCommitAlive) {
+  using Way = std::optional<InParts>;
+  for (const Way& way : {Way(), Way(InParts{}), Way(InParts{.collective = true})}) {
+    NodeOptions options = Scenario::Nodes(3);
+    options.write_window = 2s;
+    Scenario scenario(options);
+    User& holder = scenario.AddUser("holder");
+    User& writer = scenario.AddUser("writer", {.timeout = 1s});
+    const auto hold = [&]() -> Task<Status> {
+      for (const MonotonicTime began = Now(); Now() < began + 20s;) {
+        UPWELL_CO_LET(again, co_await HoldParts(*holder.client, Now() - began));
+        co_await Sleep(again);
+      }
+      co_return Status();
+    };
+    const Future<Status> held = Scenario::Start(holder, hold());
+    scenario.world.RunFor(1s);
+    scenario.Hold([](const Message& m) { return m.Calls<CommitMethod>(); });
+    const std::vector<Target> targets{{&scenario.array, scenario.whole_step}};
+    const Future<Status> write =
+        Scenario::Start(writer, scenario.testbed.witness.Write(*writer.client, targets, {}, way));
+    EXPECT_EQ(scenario.Await(write).code(), Code::kOutcomeUnknown);
+    scenario.world.RunFor(3 * options.write_window);
+    scenario.Release();
+    EXPECT_FALSE(
+        scenario.LogsWithin(2s, [](const pb::Record& r) { return WritesCells(r.change()); }));
+    EXPECT_TRUE(scenario.Await(held).ok());
+    EXPECT_EQ(scenario.Finish(), "");
+  }
 }
 
 // It commits, but the log has forgotten that by the time its writer can ask again.

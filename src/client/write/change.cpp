@@ -9,6 +9,7 @@
 #include "base/limits.h"
 #include "client/cluster/calls.h"
 #include "client/cluster/metadata.h"
+#include "client/write/tickets.h"
 #include "grid/copy.h"
 #include "grid/defaults.h"
 #include "grid/reference.h"
@@ -134,6 +135,9 @@ Status EncodeEdit(const edit::ExpectUnwritten& edit, pb::Edit& out) {
 Status EncodeEdit(const edit::ExpectShape& edit, pb::Edit& out) {
   out.mutable_expect_shape()->set_array(edit.array);
   out.mutable_expect_shape()->set_shape_version(edit.shape_version);
+  if (edit.restarts) out.mutable_expect_shape()->set_restarts(*edit.restarts);
+  if (edit.first_step) out.mutable_expect_shape()->set_first_step(*edit.first_step);
+  out.mutable_expect_shape()->set_cells_digest(edit.cells_digest);
   return {};
 }
 
@@ -144,22 +148,23 @@ Status EncodeEdit(const edit::Attach& edit, pb::Edit& out) {
 
 // What the log will say about the writes to one array, as far as `entry` can tell. It has the last
 // word, but by then the cells have travelled.
-Status CheckWrites(const Transaction& transaction, std::span<const BoxWrite* const> writes,
-                   const ArrayEntry& entry, Goal goal) {
+Status CheckWrites(const Transaction& transaction, const TicketShapes& grown,
+                   std::span<const BoxWrite* const> writes, const ArrayEntry& entry, Goal goal) {
   std::optional<ArrayEntry> resized;
+  const auto grow = [&](const std::vector<std::int64_t>& extents) {
+    std::vector<std::int64_t>& shape = (resized ? *resized : resized.emplace(entry)).spec.shape;
+    std::ranges::transform(shape, extents, shape.begin(), std::ranges::max);
+    return CheckSpec(resized->spec);
+  };
+  if (grown.contains(Raw(entry.id()))) UPWELL_TRY(grow(grown.at(Raw(entry.id()))));
   for (const Edit& edit : transaction.edits) {
     const auto* expect = std::get_if<edit::ExpectShape>(&edit);
-    if (expect != nullptr && ArrayId{expect->array} == entry.id() &&
+    if (expect != nullptr && ArrayId{expect->array} == entry.id() && !expect->restarts &&
         Version{expect->shape_version} != entry.shape_version) {
       return ShapeChanged(entry);
     }
     const auto* resize = std::get_if<edit::Resize>(&edit);
-    if (resize == nullptr || ArrayId{resize->array} != entry.id()) continue;
-    std::vector<std::int64_t>& shape = (resized ? *resized : resized.emplace(entry)).spec.shape;
-    for (std::size_t dim = 0; dim < std::min(shape.size(), resize->shape.size()); ++dim) {
-      shape[dim] = std::max(shape[dim], resize->shape[dim]);
-    }
-    UPWELL_TRY(CheckSpec(resized->spec));
+    if (resize != nullptr && ArrayId{resize->array} == entry.id()) UPWELL_TRY(grow(resize->shape));
   }
   if (goal == Goal::kPrepare && !entry.spec.scalar) {
     const Layout& layout = *entry.layout;
@@ -186,11 +191,12 @@ struct WrittenArray {
 // A second layout gets cells that were rounded for its original.
 bool Rounds(const ArrayEntry& entry) { return entry.spec.keep_bits && entry.original == ArrayId{}; }
 
-Task<Result<WrittenArray>> CheckArray(Client& client, const Transaction& transaction, ArrayId id,
+Task<Result<WrittenArray>> CheckArray(Client& client, const Transaction& transaction,
+                                      const TicketShapes& grown, ArrayId id,
                                       std::span<const BoxWrite* const> writes, Goal goal) {
   // Rounding must spare a marker of missing cells, however lately an attribute has declared it.
   if (const auto known = client.view().FindArray(id); known && !Rounds(known->facts()->entry)) {
-    if (CheckWrites(transaction, writes, known->facts()->entry, goal).ok())
+    if (CheckWrites(transaction, grown, writes, known->facts()->entry, goal).ok())
       co_return WrittenArray{known->layout()};
   }
   UPWELL_CO_LET(known, co_await RefreshArray(client, id));
@@ -199,7 +205,7 @@ Task<Result<WrittenArray>> CheckArray(Client& client, const Transaction& transac
   const std::int64_t expired = ExpiredSteps(entry);
   for (const Range& run : WithdrawnSteps(entry).Ranges())
     entry.dropped.Remove(run.start, std::min(run.stop, expired));
-  UPWELL_CO_TRY(CheckWrites(transaction, writes, entry, goal));
+  UPWELL_CO_TRY(CheckWrites(transaction, grown, writes, entry, goal));
   co_return WrittenArray{known->layout(), expired,
                          Rounds(entry) ? Rounding(known->facts()->info.spec) : Rounding()};
 }
@@ -297,11 +303,12 @@ Task<Result<PlannedChange>> PlanChange(Client& client, const Transaction& transa
   std::map<ArrayId, WrittenArray> arrays;
   std::vector<ArrayId> ids;
   for (const auto& [id, of_array] : writes) ids.push_back(id);
+  const TicketShapes grown = ids.empty() ? TicketShapes() : ShapesIn(transaction.tickets);
   // After an append each array's shape is asked for, and the questions share their barriers.
   UPWELL_CO_TRY(
       co_await ForEach(ids.size(), kArraysCheckedAtOnce, [&](std::size_t i) -> Task<Status> {
-        UPWELL_CO_LET(array,
-                      co_await CheckArray(client, transaction, ids[i], writes.at(ids[i]), goal));
+        UPWELL_CO_LET(array, co_await CheckArray(client, transaction, grown, ids[i],
+                                                 writes.at(ids[i]), goal));
         arrays[ids[i]] = std::move(array);
         co_return Status();
       }));

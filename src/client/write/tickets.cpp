@@ -39,13 +39,17 @@ std::string OwnerMark(const Client& client, const pb::Change& change) {
       .substr(0, kOwnerBytes);
 }
 
-Result<pb::Change> Open(Client& client, std::string_view bytes, std::size_t index) {
+bool ParseTicket(std::string_view bytes, pb::Ticket& ticket) {
   const Header header = HeaderOf(bytes);
   const std::string_view body = bytes.substr(std::min(bytes.size(), sizeof header));
+  return header.format == kTicketFormat && header.size_bytes == body.size() &&
+         header.checksum == Checksum(body) &&
+         ticket.ParseFromArray(body.data(), static_cast<int>(body.size()));
+}
+
+Result<pb::Change> Open(Client& client, std::string_view bytes, std::size_t index) {
   pb::Ticket ticket;
-  if (header.format != kTicketFormat || header.size_bytes != body.size() ||
-      header.checksum != Checksum(body) ||
-      !ticket.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
+  if (!ParseTicket(bytes, ticket)) {
     return Error(Code::kInvalidArgument,
                  "ticket {} (counting from 0) is damaged, or is no ticket; pass it on unchanged",
                  index);
@@ -108,6 +112,21 @@ std::vector<std::string> SplitTickets(std::string_view bytes) {
   return tickets;
 }
 
+TicketShapes ShapesIn(std::span<const std::string> tickets) {
+  TicketShapes shapes;
+  pb::Ticket ticket;
+  for (const std::string& bytes : tickets) {
+    if (!ParseTicket(bytes, ticket)) continue;
+    for (const pb::Edit& edit : ticket.change().edits()) {
+      if (!edit.has_resize()) continue;
+      std::vector<std::int64_t>& shape = shapes[edit.resize().array()];
+      shape.resize(edit.resize().shape_size(), -1);
+      std::ranges::transform(shape, edit.resize().shape(), shape.begin(), std::ranges::max);
+    }
+  }
+  return shapes;
+}
+
 Status AddTickets(Client& client, std::span<const std::string> tickets, pb::Change& change) {
   if (tickets.empty()) return {};
   if (std::ssize(tickets) > kMaxTickets) {
@@ -120,10 +139,9 @@ Status AddTickets(Client& client, std::span<const std::string> tickets, pb::Chan
     if (part.ack_shards_size() != part.ack_members_size()) {
       return Error(Code::kInvalidArgument, "ticket {} is malformed", index);
     }
-    if (part.parts().empty()) SetId({}, &part);  // It has only edits, and may be used again.
     if (!Sabotaged("commit-first-ticket-only") || index == 0) parts.push_back(std::move(part));
   }
-  AddParts(std::move(parts), change);
+  UPWELL_TRY(AddParts(std::move(parts), change));
   if (change.ByteSizeLong() <= kMaxTicketBytes) return {};
   return Error(Code::kLimitExceeded, "the tickets of one commit may take {} MiB; split it",
                kMaxTicketBytes / kMiB);
@@ -139,7 +157,8 @@ Task<Status> CompletePrepared(Client& client, pb::Change& change, Retry& retry) 
     return CopyToNewMembers(client, *lacking[i], retry);
   }));
   for (const pb::Change& part : change.prepared()) {
-    change.set_began(std::min(change.began(), part.began()));
+    // 0.3.0 did not say when a part without cells began.
+    if (part.began() != 0) change.set_began(std::min(change.began(), part.began()));
   }
   co_return Status();
 }

@@ -1,6 +1,7 @@
 // Tickets stand for parts that are staged, and that a later commit will show.
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
 #include <string_view>
@@ -17,8 +18,12 @@ std::string MakeTicket(Client& client, const pb::Change& staged);
 // Cuts apart tickets that lie end to end. Damage shows when they are added to a change.
 std::vector<std::string> SplitTickets(std::string_view bytes);
 
-// Adds the tickets' parts to `change`, and puts their edits, each once, before its own. Refuses a
-// ticket that is damaged, or from another cluster or user.
+// By array, the largest extents that the tickets resize it to, or -1. Skips a damaged ticket.
+using TicketShapes = std::map<std::uint64_t, std::vector<std::int64_t>>;
+TicketShapes ShapesIn(std::span<const std::string> tickets);
+
+// Adds the tickets' parts to `change`, as `AddParts` does. Refuses a ticket that is damaged, or
+// from another cluster or user.
 Status AddTickets(Client& client, std::span<const std::string> tickets, pb::Change& change);
 
 // Has the members that joined a write set since a part was staged copy its pieces from the others,

@@ -72,6 +72,7 @@ class Attempt {
   Task<std::optional<Result<Version>>> Run(bool queues) {
     SetId(id_, &message_);
     if (queues) UPWELL_CO_TRY(co_await reservations_.Await(change_, retry_));
+    if (message_.parts().empty()) message_.set_began(Raw(co_await client_.RecentPosition()));
     std::optional<Result<Version>> outcome;
     if (goal_ == Goal::kCommit) {
       outcome = co_await Commit();
@@ -94,7 +95,7 @@ class Attempt {
   Task<Status> AwaitMap(std::uint64_t version);
 
   Client& client_;
-  const PlannedChange& change_;
+  PlannedChange& change_;
   const Goal goal_;
   pb::Change& message_;
   WriteDoubt doubt_;
@@ -165,12 +166,13 @@ Task<Status> Attempt::Stage() {
     if (!doubt_.clear() && !Sabotaged("forget-combined-try"))
       message_.set_began(std::min(message_.began(), Raw(combined_at_)));
   }
-  if (!message_.prepared().empty()) co_return co_await CompletePrepared(client_, message_, retry_);
+  if (message_.prepared().empty()) co_return Status();
+  UPWELL_CO_TRY(co_await CompletePrepared(client_, message_, retry_));
+  message_.set_asked_at(Raw(co_await client_.RecentPosition()));
   co_return Status();
 }
 
 Task<std::optional<Result<Version>>> Attempt::Commit() {
-  if (message_.parts().empty()) message_.set_began(Raw(co_await client_.RecentPosition()));
   if (IsSmall()) {
     if (const Version version = co_await Combine(); version != Version{}) co_return version;
   }
@@ -198,6 +200,7 @@ Task<std::optional<Result<Version>>> Attempt::Commit() {
         !message_.has_share() && message_.prepared().empty() && doubt_.ProvesExpired(*response);
     switch (response->verdict()) {
       case pb::CommitResponse::VERDICT_COMMITTED:
+        change_.created = response->created();
         co_return Version{response->version()};
       case pb::CommitResponse::VERDICT_REFUSED:
         doubt_.Settled();
@@ -375,9 +378,15 @@ Task<Result<PlannedChange>> PlanPart(Client& client, const Transaction& transact
   auto change = co_await PlanChange(client, transaction, Goal::kPrepare);
   UPWELL_CO_TRY(change);
   UPWELL_CO_TRY(co_await EmptyBoxes(client, transaction));
+  // Only an append's must hold at the commit too, or it would overwrite another's step.
   auto& edits = *change->message.mutable_edits();
-  edits.erase(std::remove_if(edits.begin(), edits.end(), std::mem_fn(&pb::Edit::has_expect_shape)),
-              edits.end());
+  const auto is_settled = [](const pb::Edit& edit) {
+    return edit.has_expect_shape() && !edit.expect_shape().has_first_step();
+  };
+  edits.erase(std::remove_if(edits.begin(), edits.end(), is_settled), edits.end());
+  for (pb::Edit& edit : edits) {
+    if (edit.has_expect_shape()) edit.mutable_expect_shape()->set_of_part(true);
+  }
   co_return change;
 }
 
@@ -524,6 +533,13 @@ Task<Result<Version>> Commit(Client& client, const Transaction& transaction, boo
   if (!transaction.emptied.empty()) UPWELL_CO_TRY(co_await EmptyBoxes(client, transaction));
   if (change.message.edits().empty() && !WritesCells(change.message)) co_return Version{};
   co_return co_await RunAttempts(client, change, Goal::kCommit, in_doubt);
+}
+
+Task<Result<std::uint64_t>> Create(Client& client, Edit edit, bool* in_doubt) {
+  const Transaction transaction{.edits = {std::move(edit)}};
+  UPWELL_CO_LET(change, co_await PlanChange(client, transaction, Goal::kCommit));
+  UPWELL_CO_TRY(co_await RunAttempts(client, change, Goal::kCommit, in_doubt));
+  co_return change.created;
 }
 
 Task<Result<std::string>> Prepare(Client& client, const Transaction& transaction) {

@@ -211,7 +211,12 @@ Task<> Checkpointer::AdvanceHorizon() {
     if (!log_.IsCommitter()) continue;
     pb::Record record;
     record.set_horizon(Raw(horizon));
-    (void)co_await appender_.Append(std::move(record));
+    std::vector records{std::move(record)};
+    const auto fresh = std::ranges::partition_point(
+        positions_, [&](const auto& was) { return Now() - was.first >= options_.write_window; });
+    if (fresh != positions_.begin() && state.level >= Level::kRelease04)
+      records.emplace_back().set_write_horizon(Raw(std::prev(fresh)->second));
+    (void)co_await appender_.AppendAll(std::move(records));
   }
 }
 

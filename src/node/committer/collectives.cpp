@@ -17,6 +17,14 @@ bool IsEmpty(const pb::Change& part) {
   return part.parts().empty() && part.edits().empty() && part.prepared().empty();
 }
 
+pb::CommitResponse TurnedAway(const Status& why) {
+  pb::CommitResponse response;
+  response.set_verdict(pb::CommitResponse::VERDICT_TURNED_AWAY);
+  response.set_code(Raw(why.code()));
+  response.set_message(why.message());
+  return response;
+}
+
 }  // namespace
 
 Task<Result<pb::CommitResponse>> Collectives::Join(const pb::Change& part, const Account& account,
@@ -59,8 +67,14 @@ Task<Result<pb::CommitResponse>> Collectives::Join(const pb::Change& part, const
         parts.insert(parts.end(), given->prepared().begin(), given->prepared().end());
         parts.emplace_back(*given).clear_prepared();
       }
-      if (!gathering->disputed) AddParts(std::move(parts), whole);
-      gathering->answer.Set(co_await decide(std::move(whole)));
+      // No hold covers a collective write.
+      whole.set_asked_at(whole.began());
+      const Status added = gathering->disputed ? Status() : AddParts(std::move(parts), whole);
+      if (added.ok()) {
+        gathering->answer.Set(co_await decide(std::move(whole)));
+      } else {
+        gathering->answer.Set(TurnedAway(added));
+      }
       gatherings_.erase(id);
     } else if (!co_await gathering->answer.Wait(gathering->until) && !gathering->answer.ready()) {
       Dismiss(id);

@@ -73,7 +73,8 @@ std::int64_t CostOf(const pb::Change& change) {
 
 bool OnlyFrees(const pb::Change& change) {
   const auto frees = [](const pb::Edit& edit) {
-    return edit.has_drop() || edit.has_remove() || edit.has_release_snapshot();
+    return edit.has_drop() || edit.has_remove() || edit.has_release_snapshot() ||
+           edit.has_expect_shape();
   };
   return change.parts().empty() && !change.by_reader() &&
          std::ranges::all_of(change.edits(), frees);
@@ -150,7 +151,7 @@ Task<Result<pb::CommitResponse>> CommitService::Gather(const pb::Change& part, c
   if (!log_.IsCommitter()) co_return NotNow("the committer has changed");
   const std::optional<Outcome> decided = log_.machine().Decided(IdOf(part.share()));
   // The log may have forgotten a commit of this part, and have refused the id since.
-  if (Version{part.began()} < log_.state().horizon && !(decided && decided->status.ok())) {
+  if (log_.state().HasExpired(part) && !(decided && decided->status.ok())) {
     co_return Verdict(pb::CommitResponse::VERDICT_TOO_OLD);
   }
   if (decided && !decided->status.ok())
@@ -208,10 +209,11 @@ Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& request
   UPWELL_CO_TRY(outcome);
 
   // The log may have forgotten that it committed, and a member have given its ids up since.
-  const bool too_old = Version{request.began()} < log_.state().horizon;
+  const bool forgotten = Version{request.began()} < log_.state().horizon;
   const bool given_up =
       outcome->status.code() == Code::kCancelled || outcome->status.cause() == Cause::kTicketUsed;
-  if (outcome->status.code() == Code::kOutdated || (given_up && too_old && !request.give_up())) {
+  if (outcome->status.code() == Code::kOutdated || (given_up && forgotten && !request.give_up())) {
+    const bool too_old = log_.state().HasExpired(request);
     pb::CommitResponse response =
         Verdict(too_old ? pb::CommitResponse::VERDICT_TOO_OLD : pb::CommitResponse::VERDICT_RESTAGE,
                 outcome->status);
@@ -234,6 +236,7 @@ Task<Result<pb::CommitResponse>> CommitService::Decide(const pb::Change& request
   }
   pb::CommitResponse response = Verdict(pb::CommitResponse::VERDICT_COMMITTED);
   response.set_version(Raw(outcome->version));
+  response.set_created(outcome->created);
   co_return response;
 }
 
@@ -242,7 +245,7 @@ Task<std::optional<pb::CommitResponse>> CommitService::Screen(pb::Change& change
                                                               const Origin& from, bool vouched) {
   for (bool passed_barrier = false;; passed_barrier = true) {
     if (log_.machine().Decided(IdOf(change))) co_return std::nullopt;
-    const bool too_old = Version{change.began()} < log_.state().horizon;
+    const bool too_old = log_.state().HasExpired(change);
     const Status foreseen = too_old ? Status() : Foresee(change, from, vouched);
     if (!too_old && foreseen.ok()) break;
     if (passed_barrier) {
@@ -297,6 +300,11 @@ Status CommitService::Foresee(const pb::Change& change, const Origin& from, bool
     UPWELL_TRY(receipts_.Check(*state.catalog, change, from.account));
   // A trial doubles the edits' cost on this node, so those who may edit anything are spared it.
   if (rights.MayWrite("") || !EditsCatalog(change)) return {};
+  // A ticket that has been used would fail by its own first commit, and gets a plainer answer.
+  const auto is_used = [&](const pb::Change& part) {
+    return log_.machine().Decided(IdOf(part)).has_value();
+  };
+  if (std::ranges::any_of(change.prepared(), is_used)) return {};
   pb::Change trial = change;
   for (pb::Edit& edit : *trial.mutable_edits()) {
     if (!edit.has_create_array()) continue;

@@ -32,7 +32,8 @@ Result<std::vector<PlannedChange::Part>> Combiner::Check(const pb::Change& write
   const Status unfit(Code::kInvalidArgument, "the write cannot be combined");
   if (write.parts().empty() || log_.machine().Decided(IdOf(write))) return unfit;
   for (const pb::Edit& edit : write.edits()) {
-    if (!write.has_share()) UPWELL_TRY(CheckShape(*log_.state().catalog, edit.expect_shape()));
+    if (!write.has_share())
+      UPWELL_TRY(CheckShape(log_.state().level, *log_.state().catalog, edit.expect_shape()));
   }
   std::vector<PlannedChange::Part> parts;
   std::int64_t bytes_left = kMaxMessageCellBytes;
@@ -144,7 +145,8 @@ Task<Result<Version>> Combiner::Commit(Batch& batch, const Origin& from) {
   // Whoever forgets that a write's id is used has a horizon past this.
   for (const pb::Change& write : batch.writes)
     change.set_began(std::min(change.began(), write.began()));
-  AddParts(batch.writes, change);
+  change.set_asked_at(change.began());
+  if (!AddParts(batch.writes, change).ok()) co_return Version{};
   const auto answer = co_await forwarder_.Commit(forwarded, batch.deadline);
   if (!answer.ok()) co_return Status(Code::kUnavailable, answer.status().message());
   client_->NoteMapVersion(answer->map_version());

@@ -237,6 +237,7 @@ class RecordMaker {
         break;
       case pb::Record::kHorizon:
         record.set_horizon(Position());
+        if (Below(4) == 0) record.set_write_horizon(Position());
         break;
       case pb::Record::kExpel:
         record.set_expel(KeyOf(state_.members));
