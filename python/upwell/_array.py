@@ -6,7 +6,8 @@ import functools
 import itertools
 import math
 import uuid
-from collections.abc import Iterable, Iterator, Mapping
+import weakref
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from numbers import Number
 from typing import Any, Self
@@ -16,7 +17,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from upwell import _native, _persisting, _reading, _reducing, _streams, _weighing
 from upwell._attributes import Attributes
-from upwell._commit import Draft, commit
+from upwell._commit import Draft, after_commit, commit
 from upwell._dates import DatesOrSteps, as_steps
 from upwell._fills import fill_of
 from upwell._indexing import Planner, plan_numpy, plan_outer, plan_points
@@ -26,8 +27,8 @@ from upwell._layouts import Layout, layout_chunks
 from upwell._session import Session
 from upwell._spec import Chunks, dims_of, extents, shape_of
 from upwell._stats import ReaderStats
-from upwell._steps import checked_step, checked_window, steps_to_drop, wait_limit
-from upwell.errors import NotFound
+from upwell._steps import checked_step, checked_window, kept_runs, steps_to_drop, wait_limit
+from upwell.errors import Dropped, NotFound
 
 # Copies of one pickled handle are one reader in each process, so the prefetcher sees their sweep.
 MAX_SHARED_HANDLES = 1024
@@ -106,7 +107,20 @@ class Array:
     def __getitem__(self, key: Any) -> Any:
         """Never stale, never torn."""
         cells = self._native.read_plain(key, self.dtype)
-        return _reading.read(self._native, key, plan_numpy) if cells is None else cells
+        return self._read(key, plan_numpy) if cells is None else cells
+
+    def _read(self, key: Any, planner: Planner, out: NDArray[Any] | None = None) -> Any:
+        return self._outrunning_drops(lambda array: _reading.read(array._native, key, planner, out))
+
+    def _outrunning_drops(self, read: Callable[["Array"], Any]) -> Any:
+        """A window may drop the step that was last before each try gets to read it."""
+        before = self._native.info()
+        try:
+            return read(self)
+        except Dropped:
+            if self._session.snapshot or kept_runs(self._native.refresh()) == kept_runs(before):
+                raise
+        return read(self.snapshot())
 
     def __setitem__(self, key: Any, value: Any) -> None:
         """Atomic, and durable on two nodes when it returns."""
@@ -131,7 +145,7 @@ class Array:
 
     def read(self, key: Any = ..., *, out: NDArray[Any] | None = None) -> Any:
         """`self[key]`, into `out` if given. After an error, `out` holds nothing useful."""
-        return self[key] if out is None else _reading.read(self._native, key, plan_numpy, out)
+        return self[key] if out is None else self._read(key, plan_numpy, out)
 
     def reduce(
         self, statistic: str, over: _reducing.Dims = None, *, index: Any = ..., weights: Any = None
@@ -144,7 +158,14 @@ class Array:
         """
         if hasattr(weights, "dims"):
             weights = _weighing.matched(self, weights)
-        return _weighing.reduce(self._session, self._native, statistic, over, index, weights, {})
+
+        def reduce(array: Array) -> Any:
+            return _weighing.reduce(
+                array._session, array._native, statistic, over, index, weights, {}
+            )
+
+        is_frozen = isinstance(weights, _weighing.StoredWeights)  # They take their own snapshot.
+        return reduce(self) if is_frozen else self._outrunning_drops(reduce)
 
     async def read_async(self, key: Any = ..., *, out: NDArray[Any] | None = None) -> Any:
         return await asyncio.to_thread(self.read, key, out=out)
@@ -169,7 +190,8 @@ class Array:
         """A handle to this version. With a name, it lasts until `Cluster.delete_snapshot`."""
         array = self._native.info().id
         session = self._session.frozen(array, "", name)
-        return Array(session, session.open_array(array))
+        with after_commit(f"the snapshot {name!r} was taken") if name else contextlib.nullcontext():
+            return Array(session, session.open_array(array))
 
     def publish(self, step: int) -> None:
         """Says that a step of the ordering dimension is whole."""
@@ -233,15 +255,22 @@ class Array:
         if len(steps) != 1:
             raise TypeError(f"name the steps to drop, as in drop({self.order}=slice(0, 10))")
         ((dim, taken),) = steps.items()
-        info = self._native.refresh()
         if dim != self.order:
             raise ValueError(
                 f"{self._last_name!r} drops steps along its ordering dimension {self.order!r}, "
                 f"not along {dim!r}"
             )
-        taken = as_steps(self._session, self._ref, dim, taken)
-        start, stop = steps_to_drop(taken, info.spec.shape[info.order_dim])
-        commit(self._session, lambda d: d.edits.drop(info, start, stop) if stop else None)
+
+        def build(draft: Draft) -> None:
+            info = self._native.refresh()
+            found = as_steps(self._session, self._ref, dim, taken)
+            start, stop = steps_to_drop(found, info.spec.shape[info.order_dim])
+            if stop and found is not taken:  # A restart may give the steps other dates.
+                draft.expect_labels(info)
+            if stop:
+                draft.edits.drop(info, start, stop)
+
+        commit(self._session, build)
 
     def add_layout(self, chunks: Chunks, *, wait: bool = True) -> None:
         """Keeps a copy in other chunks, as in `{"time": 512, "lat": 16, "lon": 16}`, which reads
@@ -293,7 +322,9 @@ class Array:
         self._session.leave()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _reopen, (self._session, self._last_name, self._native.info().id, self._token)
+        snapshot = self._session.snapshot
+        reopen = _reopen if snapshot is None or snapshot.info.lasting else _reopen_while_held
+        return reopen, (self._session, self._last_name, self._native.info().id, self._token)
 
     def __dask_tokenize__(self) -> str:
         _persisting.install()
@@ -313,7 +344,7 @@ class Indexer:
     planner: Planner
 
     def __getitem__(self, key: Any) -> Any:
-        return _reading.read(self.array._native, key, self.planner)
+        return self.array._read(key, self.planner)
 
     def __setitem__(self, key: Any, value: Any) -> None:
         self.array._write(key, value, self.planner)
@@ -333,4 +364,14 @@ def _reopen(session: Session, name: str, array: int, token: str) -> Array:
         raise NotFound(f"{name!r} was replaced after this handle was pickled; open it again")
     handle = Array(session, native)
     handle._token = token
+    return handle
+
+
+_held = weakref.WeakValueDictionary[tuple[Session, str], Array]()
+
+
+def _reopen_while_held(session: Session, name: str, array: int, token: str) -> Array:
+    """A cached handle would keep its snapshot from ending."""
+    if (handle := _held.get((session, token))) is None:
+        handle = _held[session, token] = _reopen.__wrapped__(session, name, array, token)
     return handle

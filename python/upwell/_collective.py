@@ -88,11 +88,20 @@ class Collective:
     ) -> None:
         self._session, self._number = session, -1  # Of the last write.
         self._place = _native.RankPart.join(session.writer(), key, rank, ranks, broadcast)
-        _watch_child(os.getpid())
+        self._spares: list[NDArray[Any]] = []
+        self._start_thread()
+
+    def _start_thread(self) -> None:
+        self._process = os.getpid()
+        _watch_child(self._process)
         self._thread = ThreadPoolExecutor(1, "upwell-collective")
         self._thread.submit(int).result()  # Or the first write would wait for the thread to start.
         self._started: Future[None] | None = None
-        self._spares: list[NDArray[Any]] = []
+
+    def _follow_fork(self) -> None:
+        """A child has neither its parent's thread nor the write that was under way."""
+        if self._process != os.getpid():
+            self._start_thread()
 
     @contextlib.contextmanager
     def part(self) -> Iterator[Transaction]:
@@ -134,10 +143,12 @@ class Collective:
     @property
     def busy(self) -> bool:
         """Whether `wait` would block."""
+        self._follow_fork()
         return self._started is not None and not self._started.done()
 
     def wait(self) -> None:
         """Returns once the last write is saved for all ranks, or raises its failure."""
+        self._follow_fork()
         if self._started is not None:
             self._started.exception()  # An interrupt here leaves it to be waited for again.
             started, self._started = self._started, None

@@ -2,7 +2,7 @@
 
 import operator
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
@@ -12,6 +12,7 @@ from upwell import _native, _reading
 from upwell._fills import NOT_A_TIME
 from upwell._keys import parse
 from upwell._spec import dims_of, shape_of
+from upwell.errors import Dropped
 
 STATISTICS = ("sum", "mean", "min", "max", "count", "std")  # In the order of upwell/reduction.h.
 
@@ -21,11 +22,13 @@ Dims = str | int | Iterable[str | int] | None
 @dataclass(frozen=True)
 class NamedWeights:
     """`values` have these dimensions, each as long as the selection or as the whole array. Where
-    `places` has a dimension, it gives the place in `values` of each index of the array, or -1."""
+    `places` has a dimension, it gives the place in `values` of each index of the array, or -1.
+    `dropped` broadcasts to `values`, and marks those that may not be selected."""
 
     values: Any
     dims: Sequence[str]
     places: Mapping[str, NDArray[np.intp]] = field(default_factory=dict)
+    dropped: NDArray[np.bool_] | None = None
 
 
 def _axes(over: Dims, dims: Sequence[str], sliced: Sequence[int]) -> list[int]:
@@ -136,6 +139,10 @@ def reduce(
         axes = _axes(over, dims_of(spec), sliced)
         if statistic in ("min", "max") and not all(ranges[dim] for dim in axes):
             raise ValueError(f"an empty selection has no {statistic}")
+        if isinstance(weights, NamedWeights) and weights.dropped is not None:
+            marks = replace(weights, values=np.broadcast_to(weights.dropped, weights.values.shape))
+            if _weights(marks, spec, taken, sliced, axes)[0].any():
+                raise Dropped("the selection includes steps that were dropped from the weights")
         given, weight_dims = (
             (np.empty(0), []) if weights is None else _weights(weights, spec, taken, sliced, axes)
         )

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import os
 import uuid
+import weakref
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
 from typing import Any, NamedTuple
@@ -50,6 +51,11 @@ class _Identity(NamedTuple):
         return cls(snapshot.info.name, snapshot.info.version, snapshot.info.lasting)
 
 
+# The unnamed snapshots that this process holds, for copies of their handles to share. No cache may
+# keep one, since it lasts for as long as it is held.
+_held = weakref.WeakValueDictionary[tuple[Endpoint, _Identity], _native.Snapshot]()
+
+
 @dataclass(frozen=True)
 class Session:
     endpoint: Endpoint
@@ -57,6 +63,7 @@ class Session:
     read_only: bool = False
     snapshot: _native.Snapshot | None = None
     temporary: bool = False  # Whether leaving a `with` block releases the snapshot.
+    process: int = field(default_factory=os.getpid)  # A forked child's block releases nothing.
 
     def open_array(self, name_or_id: str | int) -> _native.Array:
         return self.client.open_array(name_or_id, self.snapshot)
@@ -97,17 +104,18 @@ class Session:
             raise ValueError("a snapshot's name cannot be empty; leave it out for a temporary one")
         client = self.client if name is None else self.writer()
         snapshot = client.take_snapshot(array, group, name or "")
-        return replace(self, snapshot=snapshot, temporary=name is None)
+        _held[self.endpoint, _Identity.of(snapshot)] = snapshot
+        return replace(self, snapshot=snapshot, temporary=name is None, process=os.getpid())
 
     def at(self, snapshot: str) -> "Session":
         return replace(self, snapshot=self.client.open_snapshot(snapshot), temporary=False)
 
-    def _again(self, wanted: _Identity) -> "Session":
+    def _again(self, wanted: _Identity) -> _native.Snapshot:
         """That very snapshot. Its name may have passed to another."""
         with contextlib.suppress(NotFound):
             snapshot = self.client.open_snapshot(wanted.name)
             if _Identity.of(snapshot) == wanted:
-                return replace(self, snapshot=snapshot, temporary=False)
+                return snapshot
         if wanted.lasting:
             raise NotFound(f"the snapshot {wanted.name!r} of this handle was deleted")
         raise NotFound(
@@ -116,16 +124,26 @@ class Session:
         )
 
     def leave(self) -> None:
-        if self.snapshot is not None and self.temporary:
+        if self.snapshot is not None and self.temporary and self.process == os.getpid():
+            _held.pop((self.endpoint, _Identity.of(self.snapshot)), None)
             self.snapshot.release()
 
     def __reduce__(self) -> tuple[Any, ...]:
         snapshot = None if self.snapshot is None else _Identity.of(self.snapshot)
-        return _resume, (self.endpoint, self.read_only, snapshot)
+        is_passing = snapshot is not None and not snapshot.lasting
+        return _share if is_passing else _resume, (self.endpoint, self.read_only, snapshot)
 
 
 @functools.lru_cache(MAX_SHARED_SESSIONS)
 def _resume(endpoint: Endpoint, read_only: bool, snapshot: _Identity | None) -> Session:
     if snapshot is None:
         return Session(endpoint, endpoint.connect(), read_only)
-    return _resume(endpoint, read_only, None)._again(snapshot)
+    live = _resume(endpoint, read_only, None)
+    return replace(live, snapshot=live._again(snapshot))
+
+
+def _share(endpoint: Endpoint, read_only: bool, wanted: _Identity) -> Session:
+    live = _resume(endpoint, read_only, None)
+    if (snapshot := _held.get((endpoint, wanted))) is None:
+        snapshot = _held[endpoint, wanted] = live._again(wanted)
+    return replace(live, snapshot=snapshot)

@@ -24,6 +24,17 @@ CLEANUP_WAIT_S = 2.0
 Hook = Callable[[Draft], None]
 
 
+def check_no_frame_waits(session: Session, target: str) -> None:
+    """A region may be meant for the new dataset, and must not go to the old one in silence."""
+    for name, notes in session.list(STAGING_GROUP, levels=1).groups.items():
+        if _attributes.note(notes, "for") == target and _attributes.note(notes, "put_off"):
+            raise ValueError(
+                f"{target!r} is replaced only once the Delayed of that write is computed, as its "
+                "dask arrays may read the old cells. For a frame that appears at once, write "
+                f"xarray.zeros_like(dataset) instead. To keep the old dataset, delete {name!r}"
+            )
+
+
 class Staging:
     """One attempt at making `target`. Its group keeps notes, and holds the dataset as "data"."""
 
@@ -81,6 +92,11 @@ class Staging:
     def save(self, source: str, progress: Any) -> None:
         """Lets a later attempt from the same `source` go on from here."""
         notes = _attributes.encode({}, {"source": source, "progress": progress})
+        commit(self._session, lambda draft: draft.edits.set_attributes(0, self._group, notes, []))
+
+    def put_off(self) -> None:
+        """Notes that the target stays as it is for now, although its replacer has returned."""
+        notes = _attributes.encode({}, {"put_off": True})
         commit(self._session, lambda draft: draft.edits.set_attributes(0, self._group, notes, []))
 
     def resume(self, source: str) -> Any:

@@ -23,7 +23,14 @@ def steps_to_drop(given: slice | range | int, length: int) -> tuple[int, int]:
     if isinstance(given, bool) or given is None or given == slice(None):
         raise TypeError(f"{given} names no step to drop; give a slice, a range or one step")
     if not isinstance(given, slice):
-        given = slice(step := range(length)[operator.index(given)], step + 1)
+        if (step := operator.index(given)) >= length:
+            raise IndexError(f"there are {length} steps, so there is no step {step}")
+        given = slice(step, step + 1)
+    if any(end is not None and operator.index(end) < 0 for end in (given.start, given.stop)):
+        raise IndexError(
+            "steps are counted from 0, so a negative one cannot be dropped; to keep the newest "
+            "steps, use retain"
+        )
     if given.stop is not None and operator.index(given.stop) > length:
         raise IndexError(
             f"there are {length} steps, so {given} would free all the newest; "

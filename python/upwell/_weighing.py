@@ -11,6 +11,7 @@ import numpy as np
 from upwell import _native, _reducing
 from upwell._labels import labels_of
 from upwell._session import Session
+from upwell._steps import kept_runs
 from upwell.errors import OutcomeUnknown, PermissionDenied, Unavailable
 
 
@@ -47,11 +48,43 @@ def _at_one_version(
         ) from error
     except OutcomeUnknown as error:  # Only the snapshot is in doubt, and it ends by itself.
         raise Unavailable(f"could not take a snapshot of {names[0]!r} and its weights") from error
+    is_silent = False
     try:
         yield [frozen.open_array(info.id) for info in infos]
+    except Unavailable:
+        is_silent = True  # To release it would take another timeout.
+        raise
     finally:
         with contextlib.suppress(OutcomeUnknown, Unavailable):  # It then ends for want of renewal.
-            frozen.leave()
+            if not is_silent:
+                frozen.leave()
+
+
+def _kept_weights(stored: _native.Array, weights: StoredWeights) -> _reducing.NamedWeights:
+    """Their dropped steps do no harm unless the reduction selects them."""
+
+    def read(index: Any) -> Any:
+        # A sum over no dimension gives each cell's value, and zero for a missing one.
+        return _reducing.reduce(stored, "sum", (), index, None, weights.coding)
+
+    info = stored.refresh()
+    items = [slice(None)] * len(info.spec.shape) if weights.index is ... else list(weights.index)
+    if not info.dropped or not isinstance(items[info.order_dim], slice):
+        return _reducing.NamedWeights(read(weights.index), weights.dims, weights.places)
+    before, after = items[: info.order_dim], items[info.order_dim + 1 :]
+    steps = np.arange(info.spec.shape[info.order_dim])[items[info.order_dim]]
+    axis = sum(isinstance(item, slice) for item in before)
+    shape = list(read((*before, slice(0, 0), *after)).shape)
+    shape[axis] = len(steps)
+    values, dropped = np.zeros(shape), np.ones(len(steps), bool)
+    for run in kept_runs(info):
+        if (kept := np.flatnonzero((run.start <= steps) & (steps < run.stop))).size:
+            kept = kept[np.argsort(steps[kept])]
+            span = slice(steps[kept[0]], steps[kept[-1]] + 1, abs(items[info.order_dim].step or 1))
+            np.moveaxis(values, axis, 0)[kept] = np.moveaxis(read((*before, span, *after)), axis, 0)
+            dropped[kept] = False
+    gaps = np.expand_dims(dropped, [other for other in range(len(shape)) if other != axis])
+    return _reducing.NamedWeights(values, weights.dims, weights.places, gaps)
 
 
 def reduce(
@@ -67,9 +100,7 @@ def reduce(
     if not isinstance(weights, StoredWeights):
         return _reducing.reduce(array, statistic, over, index, weights, coding)
     with _at_one_version(session, array, weights) as (cells, stored):
-        # A sum over no dimension gives each cell's value, and zero for a missing one.
-        values = _reducing.reduce(stored, "sum", (), weights.index, None, weights.coding)
-        named = _reducing.NamedWeights(values, weights.dims, weights.places)
+        named = _kept_weights(stored, weights)
         return _reducing.reduce(cells, statistic, over, index, named, coding)
 
 

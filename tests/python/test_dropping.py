@@ -60,7 +60,7 @@ def preallocated(store, name, hours):
 DAY = slice(None, "2027-01-06")
 
 
-@pytest.mark.parametrize("steps", [DAY, slice("2027", None), slice(0, None), slice(None, -2)])
+@pytest.mark.parametrize("steps", [DAY, slice("2027", None), slice(0, None), slice(None, 8)])
 @pytest.mark.parametrize("hours", [[0, 6, 12, 18], [0, 1, 2, 3, *[0] * 6], range(10)])
 @pytest.mark.parametrize("leaf", ["", "/sst"])
 def test_steps_that_are_still_to_come_stay(store, name, hours, steps, leaf):
@@ -80,7 +80,7 @@ def test_zeros_that_pad_the_times_are_no_dates(store, name, hours, count):
     assert run["sst"].dropped == [range(count)]
 
 
-@pytest.mark.parametrize("steps", [slice(0, None), slice(None, -2), slice(0, 6)])
+@pytest.mark.parametrize("steps", [slice(0, None), slice(None, 8), slice(0, 6)])
 def test_an_array_in_no_group_keeps_its_steps_to_come_too(store, name, steps):
     sst = store.create_array(name, (10, 2), "f4", dims=("time", "x"))
     sst[:4] = 1

@@ -79,7 +79,7 @@ class Plan:
         for given, box in self.agreed:
             native = given.array._native
             info = native.refresh() if self.is_late else draft.info(native)
-            draft.follow_shape(info)
+            draft.expect_labels(info)
             if (self.is_late or info.shape_version != given.shape_version) and given.differs(box):
                 raise ValueError(f"{info.spec.name!r} has changed meanwhile; nothing was written")
 

@@ -1,12 +1,12 @@
 """Makes the arrays of a new dataset, or adds some to a stored one. They appear in one commit."""
 
-from collections.abc import Collection, Mapping
+import contextlib
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, replace
 from typing import Any
 
 import dask.array as da
 import xarray as xr
-from dask.delayed import delayed
 
 from upwell import _attributes, _native
 from upwell._catalog import Contents, exists, join
@@ -19,9 +19,9 @@ from upwell._xarray.coding import CODING_KEYS
 from upwell._xarray.comparing import Update
 from upwell._xarray.encoding import Encoded, encode_new
 from upwell._xarray.parts import Write
-from upwell._xarray.storing import Label, reads_from, write_in_blocks
-from upwell._xarray.updating import agreed_labels, staged, write_later
-from upwell.errors import InvalidArgument, NotFound
+from upwell._xarray.storing import Label, may_read, write_in_blocks
+from upwell._xarray.updating import agreed_labels, check_size, staged, write_later
+from upwell.errors import Error, InvalidArgument, NotFound
 
 
 @dataclass(frozen=True)
@@ -76,14 +76,15 @@ def _write(
     return later, [Label(*now[path][:2]) for path in labels & now.keys() if later]
 
 
-def _deferred(writes: list[Write], labels: list[Label]) -> Any:
-    for array in [*(array for array, *_ in writes), *(label.array for label in labels)]:
-        array._native.refresh()  # A node of 0.3.0 finds a pickled handle by its name.
-    return write_in_blocks([write for write in writes if isinstance(write[2], da.Array)], labels)
-
-
-def _finish(staging: Staging, *after: object) -> None:
-    staging.finish()
+def _deferred(
+    writes: list[Write], labels: list[Label], last: Callable[[], object] | None = None
+) -> Any:
+    """It follows a commit, and so must not fail."""
+    with contextlib.suppress(Error):
+        for array in [*(array for array, *_ in writes), *(label.array for label in labels)]:
+            array._native.refresh()  # A node of 0.3.0 finds a pickled handle by its name.
+    lazy = [write for write in writes if isinstance(write[2], da.Array)]
+    return write_in_blocks(lazy, labels, last)
 
 
 def create(
@@ -103,9 +104,10 @@ def create(
         staging.create(group_attributes(schema), specs)
         later, labels = _write(staging, tree, encoded, compute)
         lazy = [cells for *_, cells in later]
-        if replace and reads_from(lazy, session.name_of(name)) and exists(session, name):
+        if replace and may_read(lazy, session.name_of(name)) and exists(session, name):
             # The old cells must last until the new ones have been computed from them.
-            return delayed(_finish)(staging, _deferred(later, labels))
+            staging.put_off()
+            return _deferred(later, labels, staging.finish)
         staging.finish(publish=compute)
     return None if compute else _deferred(later, labels)
 
@@ -163,6 +165,7 @@ def add(
     if contents.lone:
         raise ValueError(f"{contents.name!r} is an array; only a group can be given variables")
     plan = Update(session, contents, tree, "write", adds=True).plan()
+    check_size(plan)
     stored = dict(contents.walk())
     schema, encoded = _encode(tree, layout, compute, plan.added)
     described = {}

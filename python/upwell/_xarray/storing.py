@@ -2,10 +2,11 @@
 
 import gc
 import hashlib
+import itertools
 import uuid
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
-from types import FunctionType, ModuleType
+from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any
 
 import dask.array as da
@@ -19,8 +20,19 @@ from upwell._cluster import URL_SCHEME, Cluster
 from upwell._commit import Draft, commit
 from upwell._group import Group
 from upwell._interrupts import threads
+from upwell._xarray.once import Once
 
 WRITE_THREADS = 8
+# Code that reads only what it is given, and the parts of it that open things by name.
+PLAIN_CODE = (
+    "builtins", "_abc", "_functools", "_operator", "_thread", "cftime", "collections", "cytoolz",
+    "dask", "datetime", "enum", "functools", "inspect", "numpy", "operator", "pandas", "toolz",
+    "upwell._xarray", "weakref", "xarray",
+)  # fmt: skip
+OPENING_CODE = (
+    "pandas.io", "upwell._xarray.backend", "xarray.backends.api", "xarray.backends.file_manager",
+    "xarray.backends.zarr",
+)  # fmt: skip
 
 
 def _inside(box: Box, part: Box) -> Box:
@@ -47,7 +59,7 @@ class Label:
     def guard(self, draft: Draft) -> None:
         """Whatever changes a label gives its array another shape version."""
         info = draft.info(self.array._native)
-        draft.follow_shape(info)
+        draft.expect_labels(info)
         if info.shape_version != self._shape_version and self._read() != self._digest:
             raise ValueError(f"{info.spec.name!r} has changed meanwhile; no more is written")
         self._shape_version = info.shape_version
@@ -56,13 +68,15 @@ class Label:
 class _Window:
     """A region of an array, as a target for dask. Writes need no lock, however they line up."""
 
-    def __init__(self, array: Array, box: Box, labels: Sequence[Label]) -> None:
-        self._array, self._box, self._labels = array, box, labels
+    def __init__(self, array: Array, box: Box, labels: Sequence[Label], once: Once) -> None:
+        self._array, self._box, self._labels, self._once = array, box, labels, once
 
     def __dask_tokenize__(self) -> str:
         return uuid.uuid4().hex  # Dask must not skip a write because it has seen the same before.
 
     def __setitem__(self, key: Box, cells: Any) -> None:
+        if self._once.is_done():
+            return
         cells, box = np.asarray(cells), _inside(self._box, key)
         # Dask's chunks may be larger than a node's memory.
         block = grown(self._array.chunks, cells.shape, cells.itemsize, 4 * BLOCK_BYTES)
@@ -75,12 +89,17 @@ class _Window:
         draft.write(draft.info(self._array._native), box, cells)
 
 
-def write_in_blocks(writes: list[tuple[Array, Box, Any]], labels: Sequence[Label] = ()) -> Any:
-    """Writes NumPy cells now, and returns a `Delayed` that writes the dask arrays. Each block
-    commits only under the same `labels`."""
+def write_in_blocks(
+    writes: list[tuple[Array, Box, Any]],
+    labels: Sequence[Label] = (),
+    last: Callable[[], object] | None = None,
+) -> Any:
+    """Writes NumPy cells now, and returns a `Delayed` that writes the dask arrays and then calls
+    `last`. Each block commits only under the same `labels`."""
+    once = Once()
     lazy = [write for write in writes if isinstance(write[2], da.Array)]
     tasks = (
-        (_Window(array, box, labels), part, cells[(*part, ...)])
+        (_Window(array, box, labels, once), part, cells[(*part, ...)])
         for array, box, cells in writes
         if not isinstance(cells, da.Array)
         for part in boxes(
@@ -90,13 +109,15 @@ def write_in_blocks(writes: list[tuple[Array, Box, Any]], labels: Sequence[Label
     with threads(WRITE_THREADS) as pool:
         for _ in in_order(pool, _Window.__setitem__, tasks, 2 * WRITE_THREADS):
             pass
-    windows: list[Any] = [_Window(array, box, labels) for array, box, _ in lazy]
+    windows: list[Any] = [_Window(array, box, labels, once) for array, box, _ in lazy]
     sources = [cells for *_, cells in lazy]
-    return delayed(_finished)(da.store(sources, windows, lock=False, compute=False) if lazy else ())
+    stored = da.store(sources, windows, lock=False, compute=False) if lazy else ()
+    return delayed(_finished)(once, last, stored)
 
 
-def _finished(writes: object) -> None:
+def _finished(once: Once, last: Callable[[], object] | None, writes: object) -> None:
     """Depends on every write, and holds nothing."""
+    once.finish(last)
 
 
 def _referents(holder: Any) -> list[Any]:
@@ -113,19 +134,29 @@ def _referents(holder: Any) -> list[Any]:
     )
 
 
-def _sources(arrays: list[da.Array]) -> Iterator[Array | Group | Cluster | str]:
-    """The handles and the URLs that their tasks hold."""
+def _parts(arrays: list[da.Array]) -> Iterator[Any]:
+    """All that their tasks hold, down to the handles."""
     unseen: list[Any] = [array.dask for array in arrays]
     seen = {}
     while unseen:
         if id(part := unseen.pop()) in seen:
             continue
         seen[id(part)] = part
-        is_url = isinstance(part, str) and part.startswith(URL_SCHEME)
-        if is_url or isinstance(part, Array | Group | Cluster):
-            yield part
-        else:
+        yield part
+        if not _is_source(part):
             unseen += _referents(part)
+
+
+def _is_source(part: Any) -> bool:
+    is_url = isinstance(part, str) and part.startswith(URL_SCHEME)
+    return is_url or isinstance(part, Array | Group | Cluster)
+
+
+def _is_plain(part: Any) -> bool:
+    code = part if isinstance(part, FunctionType | BuiltinFunctionType | type) else type(part)
+    name = part.__name__ if isinstance(part, ModuleType) else code.__module__ or "builtins"
+    packages = set(itertools.accumulate(name.split("."), "{}.{}".format))
+    return not packages.isdisjoint(PLAIN_CODE) and packages.isdisjoint(OPENING_CODE)
 
 
 def _name_read(source: Array | Group | Cluster | str) -> str:
@@ -140,14 +171,19 @@ def _overlaps(read: str, name: str) -> bool:
     return not read or f"{read}/".startswith(f"{name}/") or name.startswith(f"{read}/")
 
 
-def reads_from(arrays: list[da.Array], name: str) -> bool:
-    """Whether their tasks may read something at, below or above `name`."""
-    return any(_overlaps(_name_read(source), name) for source in _sources(arrays))
+def may_read(arrays: list[da.Array], name: str) -> bool:
+    """Whether their tasks may read something at, below or above `name`. Any code but that of the
+    array libraries may, and so may a future."""
+    return any(
+        _overlaps(_name_read(part), name) if _is_source(part) else not _is_plain(part)
+        for part in _parts(arrays)
+    )
 
 
 def reads_own_writes(writes: list[tuple[Array, Box, Any]]) -> bool:
     """Whether a block could read cells that another has overwritten. A snapshot's never change."""
-    sources = _sources([cells for *_, cells in writes if isinstance(cells, da.Array)])
+    lazy = [cells for *_, cells in writes if isinstance(cells, da.Array)]
+    sources = filter(_is_source, _parts(lazy))
     live = [s for s in sources if isinstance(s, str) or s._session.snapshot is None]
     names = {array.name for array, *_ in writes}
     return any(_overlaps(read, name) for read in map(_name_read, live) for name in names)

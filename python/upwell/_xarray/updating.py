@@ -15,6 +15,7 @@ from upwell._catalog import Contents, join
 from upwell._commit import Draft, Promised, check_write_size, commit
 from upwell._growing import append_to_all
 from upwell._xarray.comparing import Plan, Update
+from upwell._xarray.once import Once
 from upwell._xarray.parts import delayed_tickets, is_lazy, tickets_for
 from upwell._xarray.storing import Label
 from upwell.errors import NotFound, TimedOut
@@ -80,7 +81,7 @@ def append(update: Update, repeat_labels: bool) -> range:
     return commit(session, build)
 
 
-def _check_size(plan: Plan) -> None:
+def check_size(plan: Plan) -> None:
     size_bytes = sum(cells.nbytes for *_, cells in plan.writes)
     check_write_size(size_bytes, "write it in parts, or use region= with atomic=False")
 
@@ -88,7 +89,7 @@ def _check_size(plan: Plan) -> None:
 def staged(plan: Plan, tickets: list[bytes] | None = None) -> Callable[[Draft], None]:
     """Stages the lazy cells, unless `tickets` stand for them, and returns what puts all the cells
     in one commit."""
-    _check_size(plan)
+    check_size(plan)
     parts = tickets_for(plan.writes) if tickets is None else tickets
 
     def build(draft: Draft) -> None:
@@ -118,9 +119,12 @@ class _Commit:
     """The last task of a delayed write. As an object, it keeps dask from gathering the cells."""
 
     def __init__(self, plan: Plan) -> None:
-        self._plan = replace(plan, is_late=True)
+        self._plan, self._once = replace(plan, is_late=True), Once()
 
     def __call__(self, tickets: list[bytes], *after: object) -> None:
+        self._once.finish(lambda: self._commit(tickets))
+
+    def _commit(self, tickets: list[bytes]) -> None:
         try:
             write_atomically(self._plan, tickets)
         except TimedOut:  # Nobody held the parts while dask ran. This task does.
@@ -129,5 +133,5 @@ class _Commit:
 
 def write_later(plan: Plan, *after: object) -> Any:
     """A `Delayed` for `write_atomically`. `after` are results that dask must have first."""
-    _check_size(plan)
+    check_size(plan)
     return delayed(_Commit(plan), pure=False)(delayed_tickets(plan.writes), *after)

@@ -9,8 +9,9 @@ import xarray as xr
 from upwell._agreement import Beside
 from upwell._catalog import Contents, exists
 from upwell._cluster import locate
-from upwell._commit import check_write_size
+from upwell._commit import after_commit, check_write_size
 from upwell._group import Group
+from upwell._staging import check_no_frame_waits
 from upwell._xarray.comparing import Update
 from upwell._xarray.creating import Layout, add, create
 from upwell._xarray.encoding import check_encoding
@@ -62,7 +63,8 @@ def to_upwell(
     append repeats a label of an axis whose labels are unique only with `repeat_labels`.
 
     With `compute=False`, dask arrays are left to the returned `Delayed`. A new dataset then appears
-    at once, with fill in their place, as a frame for regions.
+    at once, with fill in their place, as a frame for regions. It replaces an old one only once they
+    are computed, unless they plainly cannot read it.
     """
     if mode == "r+" and append_dim is None and region is None:
         region = {}
@@ -88,8 +90,9 @@ def to_upwell(
     if region is None and not (extends and exists(session, ref)):
         try:
             pending = create(session, ref, tree, layout, replace=mode == "w", compute=compute)
-            if isinstance(target, Group) and not exists(session, ref):  # It asked for this one.
-                target._ref = Contents.fetch(session, name, levels=0).ref
+            with after_commit(f"{name!r} was written"):
+                if isinstance(target, Group) and not exists(session, ref):  # It asked for this one.
+                    target._ref = Contents.fetch(session, name, levels=0).ref
             if append_dim is None:
                 return pending
             return range(next(d.sizes[append_dim] for d in tree.values() if append_dim in d.dims))
@@ -104,6 +107,7 @@ def to_upwell(
         return append(Update(session, contents, tree, beside, append_dim=append_dim), repeat_labels)
     if region is None:
         return add(session, contents, tree, layout, compute=compute)
+    check_no_frame_waits(session, contents.name)
     plan = Update(session, contents, tree, "compare" if region else "write", region).plan()
     if not atomic and reads_own_writes(plan.writes):
         remedy = "these cells are computed from those that they replace, so read a snapshot"
