@@ -11,10 +11,10 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import quote, unquote
 
-from upwell.errors import StorageError, from_status
+from upwell.errors import NotFound, StorageError, from_status
 
 NATIVE_COMMAND = Path(__file__).with_name("bin") / "upwell"
-# An archive's address is archive:LOCATION@VERSION, and holds no slash.
+# An archive's address is archive:LOCATION@VERSION-HISTORY, and holds no slash.
 ADDRESS_PREFIX = "archive:"
 
 
@@ -55,7 +55,8 @@ class Viewer:
         self.token: str = answer["token"]
         made = datetime.fromisoformat(answer["made"]) if answer["made"] else None
         self.moment = Moment(answer["version"], made)
-        self.address = f"{ADDRESS_PREFIX}{quote(location, safe='')}@{self.moment.version}"
+        moment = f"{self.moment.version}-{answer['history']}"
+        self.address = f"{ADDRESS_PREFIX}{quote(location, safe='')}@{moment}"
         _viewers[self.address] = self
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -75,9 +76,13 @@ def open_viewer(location: str | os.PathLike[str], at: int | str | datetime | Non
 
 
 def viewer_at(address: str) -> Viewer:
-    location, _, version = address.removeprefix(ADDRESS_PREFIX).rpartition("@")
+    quoted, _, moment = address.removeprefix(ADDRESS_PREFIX).rpartition("@")
+    location, version = unquote(quoted), moment.partition("-")[0]
     with _starting:
-        return _viewers.get(address) or Viewer(unquote(location), f"--at={version}", "--again")
+        viewer = _viewers.get(address) or Viewer(location, f"--at={version}", "--again")
+    if viewer.address != address:
+        raise NotFound(f"{location} no longer holds the moment that was opened; open it again")
+    return viewer
 
 
 def _new_lock() -> None:

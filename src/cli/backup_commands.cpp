@@ -40,12 +40,11 @@ Task<Status> BackUpWith(HostRuntime& runtime, Client& client, const Arguments& a
   int keep = BackupOptions().keep;
   if (arguments.contains("keep") && (!absl::SimpleAtoi(arguments.at("keep"), &keep) || keep < 1))
     co_return Error(Code::kInvalidArgument, "--keep takes a number of moments, at least 1");
-  const std::int64_t began_unix_s = absl::ToUnixSeconds(absl::Now());
   const Progress progress;
   if (!arguments.contains("no_flush")) UPWELL_CO_TRY(co_await FlushFirst(client, progress));
   BackupOptions options{
       .keep = keep,
-      .made_unix_s = began_unix_s,
+      .read_unix_s = [] { return absl::ToUnixSeconds(absl::Now()); },
       .quick = arguments.contains("quick"),
       .if_damaged = arguments.contains("allow_missing") ? IfDamaged::kGoOn : IfDamaged::kFail,
       .on_progress = [&](std::int64_t done,

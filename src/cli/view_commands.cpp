@@ -29,6 +29,7 @@ struct View {
   std::string addresses;
   std::string token;
   BackupMoment moment;
+  std::string history;  // Tells the moment from others of its version.
 };
 
 // The socket keeps the port from others, until a node listens on it too.
@@ -78,7 +79,9 @@ Task<Status> ServeView(HostRuntime& runtime, const Arguments& arguments,
   UPWELL_CO_LET(second, HoldLoopbackPort());
   const ViewOptions options{{first.second, second.second},
                             fmt::format("{:016x}{:016x}", runtime.Random(), runtime.Random())};
-  View view{first.second + "," + second.second, options.token, opened.moment};
+  View view{
+      first.second + "," + second.second, options.token, opened.moment,
+      fmt::format("{:016x}", point.found.cluster_id() ^ point.found.life() ^ point.last_checksum)};
   on_open(std::move(view));
   co_return co_await ServeArchive(runtime, *opened.archive, *sources, std::move(point), options);
 }
@@ -112,6 +115,7 @@ Status RunView(const Arguments& arguments) {
     fmt::print("{}\n", Dump({{"addresses", view.addresses},
                              {"token", view.token},
                              {"version", Raw(view.moment.version)},
+                             {"history", view.history},
                              {"made", TimeOf(view.moment)}}));
     std::fflush(stdout);
     while (std::getchar() != EOF) {

@@ -70,6 +70,21 @@ Task<Status> ClaimDestination(Archive& destination, const pb::Found& found) {
   co_return co_await destination.Put(MarkerName(found.cluster_id()), {});
 }
 
+// A cluster whose directories were put back keeps its id and its life, and uses versions again.
+Task<Status> CheckIsNotBehind(Archive& destination, const Point& point) {
+  const Result<RecoveryPoints> stored = co_await RecoveryPoints::List(destination);
+  if (!stored.ok()) co_return stored.code() == Code::kNotFound ? Status() : stored.status();
+  if (stored->newest() < point.taken_at) co_return Status();
+  if (stored->newest() == point.taken_at) {
+    const Result<LogState> state = co_await ReadRecoveryPoint(destination, point.taken_at);
+    if (!state.ok()) co_return state.code() == Code::kDataLoss ? Status() : state.status();
+    if (state->last_checksum == point.state.last_checksum) co_return Status();
+  }
+  co_return Error(Code::kAlreadyExists,
+                  "the destination has a later moment than the one to be copied, as after a "
+                  "cluster was put back to an earlier state; choose a new one");
+}
+
 ShardRoot RootIn(const LogState& point, std::size_t shard) {
   return {static_cast<ShardId>(shard), point.shards[shard].revision, point.shards[shard].root};
 }
@@ -94,8 +109,9 @@ Task<Status> Prune(Archive& destination, const LogState& newest,
 }
 
 // The new point goes in last, and only then may a moment expire. Gives how many are left.
-Task<Result<std::size_t>> Publish(Archive& destination, const Point& point, ShardCopier& copier,
-                                  BackupLock& lock, const BackupOptions& options) {
+Task<Result<std::size_t>> Publish(Archive& destination, const Point& point,
+                                  std::int64_t made_unix_s, ShardCopier& copier, BackupLock& lock,
+                                  const BackupOptions& options) {
   UPWELL_CO_TRY(co_await CheckDestination(destination, point.state.found));
   // The last backup may have ended before its stamp, or been made by a release that had none.
   const auto earlier = co_await ListMoments(destination);
@@ -106,8 +122,8 @@ Task<Result<std::size_t>> Publish(Archive& destination, const Point& point, Shar
   UPWELL_CO_TRY(co_await PutCopies(destination, RecoveryPointCopies(point.taken_at),
                                    EncodeRecoveryPoint(point.state)));
   UPWELL_CO_TRY(co_await lock.Check());
-  if (options.made_unix_s != 0) {
-    const BackupMoment moment{point.taken_at, point.state.version, options.made_unix_s};
+  if (made_unix_s != 0) {
+    const BackupMoment moment{point.taken_at, point.state.version, made_unix_s};
     UPWELL_CO_TRY(co_await StampMoment(destination, moment));
   }
   UPWELL_CO_LET(kept, co_await ExpireMoments(destination, point.taken_at, options.keep));
@@ -163,6 +179,8 @@ Task<Result<Backup>> CopyNewest(Runtime& runtime, Archive& source, const Spare& 
   ShardCopier copier(runtime, source, *pinned.archive, options);
   std::set<std::string> earlier_damage;
   for (int round = 0; round < kMaxRounds; ++round) {
+    const std::int64_t made_unix_s = options.read_unix_s ? options.read_unix_s() : 0;
+    UPWELL_CO_TRY(co_await CheckIsNotBehind(*pinned.archive, *point));
     co_await spare(point->taken_at);
     Result<Backup> backup = co_await CopyPoint(point->state, copier, options);
     UPWELL_CO_TRY(backup);
@@ -188,7 +206,8 @@ Task<Result<Backup>> CopyNewest(Runtime& runtime, Archive& source, const Spare& 
       if (options.if_damaged != IfDamaged::kGoOn) co_return whole;
       backup->damage.emplace_back("Some writes were only on nodes that were down");
     }
-    UPWELL_CO_LET(moment_count, co_await Publish(*pinned.archive, *point, copier, lock, options));
+    UPWELL_CO_LET(moment_count,
+                  co_await Publish(*pinned.archive, *point, made_unix_s, copier, lock, options));
     backup->moment_count = moment_count;
     co_return backup;
   }

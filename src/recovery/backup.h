@@ -12,8 +12,8 @@
 namespace upwell {
 
 struct BackupOptions {
-  int keep = 7;                  // Moments, with the new one. At least 1.
-  std::int64_t made_unix_s = 0;  // See `BackupMoment`.
+  int keep = 7;                                    // Moments, with the new one. At least 1.
+  std::function<std::int64_t()> read_unix_s = {};  // Without a clock, the moment gets no stamp.
   // Trusts an object that is in the destination with the right size, instead of reading it again.
   bool quick = false;
   IfDamaged if_damaged = IfDamaged::kFail;
@@ -34,8 +34,8 @@ struct Backup {
 
 // `destination` must be unused, or hold a backup of the same life of this cluster, to which it
 // adds a moment. Until it succeeds, the earlier ones stay whole. Fails with kDataLoss if there is
-// `damage`, and with kAlreadyExists while another backup writes there. It leaves all other files
-// alone.
+// `damage`, and with kAlreadyExists while another backup writes there, or if it has a later moment.
+// It leaves all other files alone.
 Task<Result<Backup>> BackUp(Client& client, Archive& destination, BackupOptions options = {});
 
 // The same from one backup to another place, such as the empty archive of a cluster to be

@@ -15,7 +15,7 @@ inline constexpr std::string_view kBackupFolder = "backup/";
 struct BackupMoment {
   Version taken_at{};            // Names its recovery point.
   Version version{};             // It has all commits up to this one, and no later one.
-  std::int64_t made_unix_s = 0;  // When its backup began. Zero if that is not known.
+  std::int64_t made_unix_s = 0;  // It has no later write. Zero if that is not known.
 };
 
 // Newest first. The newest point is always one. An older point counts only if it has a stamp, since

@@ -5,6 +5,7 @@ import json
 import multiprocessing
 import os
 import pickle
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -102,6 +103,24 @@ def test_each_moment_of_a_backup_opens(destination, cluster, tmp_path):  # noqa:
     export = [Path(sys.executable).with_name("upwell"), "export", "ocean", tmp_path / "out.nc"]
     subprocess.run([*export, *then], check=True)
     np.testing.assert_array_equal(xr.load_dataset(tmp_path / "out.nc").sst, CELLS)
+
+
+def test_a_handle_does_not_read_another_recovery_at_the_same_path(cluster, tmp_path):
+    array = cluster.connect().create_array("sst", 4, "i4")
+    rehearsal, sent = tmp_path / "rehearsal", b""
+    for value in (1, 2):
+        array[:] = value
+        cluster.run("backup", tmp_path / "backup")
+        shutil.rmtree(rehearsal, ignore_errors=True)
+        try:
+            command("up", "--dir", rehearsal, "--from", tmp_path / "backup")
+        finally:
+            command("down", "--dir", rehearsal)
+        os.utime(rehearsal / "archive/cluster", (0, 0))  # So that it counts as long stopped.
+        sent = sent or pickle.dumps(upwell.open_archive(rehearsal / "archive")["sst"])
+    gc.collect()
+    with pytest.raises(upwell.NotFound):
+        pickle.loads(sent)[:]
 
 
 def test_attached_files_are_read_where_they_are(make_cluster, tmp_path):

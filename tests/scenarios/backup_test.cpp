@@ -140,10 +140,11 @@ TEST_F(Backups, KeepTheLastMomentsWholeAndFreeTheRest) {
   const std::size_t objects_of_one = destination.objects.size();
   for (int day = 1; day <= 5; ++day) {
     Rewrite();
-    made.push_back(Run({.keep = 3, .made_unix_s = day})->version);
+    made.push_back(Run({.keep = 3, .read_unix_s = [day] { return day; }})->version);
     if (made.size() > 3) made.erase(made.begin());
     // A repeat with nothing new must not push a moment out.
-    EXPECT_EQ(Run({.keep = 3, .made_unix_s = day + 100})->moment_count, made.size());
+    EXPECT_EQ(Run({.keep = 3, .read_unix_s = [day] { return day + 100; }})->moment_count,
+              made.size());
     EXPECT_EQ(SoundMoments(), made);
     EXPECT_EQ(world.Run(ListMoments(destination))->front().made_unix_s, day);
   }
@@ -231,6 +232,29 @@ TEST_F(BackupsOfDamage, ReplaceACopyThatCannotBeRead) {
   }
   EXPECT_EQ(Run().status().message(), "");
   EXPECT_EQ(RestoreTheArray().message(), "");
+}
+
+TEST_F(Backups, AMomentIsNotDatedBeforeAWriteThatItHas) {
+  destination.conditions.latency = {1s, 1s};
+  const auto clock = [&] { return world.now() / 1s; };
+  ASSERT_TRUE(Run({.read_unix_s = clock}).ok());
+  Rewrite();
+  const std::int64_t began = clock();
+  ASSERT_TRUE(Run({.read_unix_s = clock}).ok());
+  // It may choose a newer point for as long as it waits for the destination.
+  EXPECT_GT(world.Run(ListMoments(destination))->front().made_unix_s, began);
+}
+
+TEST_F(Backups, OneOfAnEarlierStateIsRefusedAndHarmsNoMoment) {
+  ASSERT_TRUE(Run().ok());
+  SimArchive earlier(world);
+  earlier.objects = destination.objects;
+  Rewrite();
+  ASSERT_TRUE(Run().ok());
+  const auto sound = destination.objects;
+  EXPECT_EQ(world.Run(CopyBackup(world.runtime(), earlier, destination)).code(),
+            Code::kAlreadyExists);
+  EXPECT_EQ(destination.objects, sound);
 }
 
 TEST_F(Backups, NeedNoWriteToTheArchive) {
