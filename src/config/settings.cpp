@@ -132,10 +132,11 @@ std::span<const Setting> AllSettings() {
       {"shards", kFounding,
        "How many shards there are (8 for each first node, and at least 64 unless on S3)",
        UPWELL_PARSE(node.shards, ParseInteger(text, 1, kMaxShards))},
-      // Zero makes reads safe even if two machines are paused with their clocks. It is not the
-      // default, since every read then waits for the log. Use it on a hypervisor that pauses
-      // guests. See journal/second-clock.md.
-      {"lease", kFounding, "How long a node reads without a barrier; 0 trusts no clock (800ms)",
+      // With 800ms, most reads wait for neither the log nor a node, and the main job stalls about
+      // 0.1% of its time instead of 4%. It is off, since a pause that stops a clock can then give a
+      // stale read. Turn it on where no node's or reader's clock ever stops, as on bare metal. See
+      // journal/bug-paused-clock-stale-read.md.
+      {"lease", kFounding, "How long reads may skip the log; only for clocks that never stop (0)",
        UPWELL_PARSE(node.lease, Period(text, 0ms))},
 
       {"memory", kTunable, "Memory for cells, on each node (256MiB)",

@@ -154,7 +154,7 @@ def main():
     parser.add_argument("--faults", nargs="+", choices=kinds, help="some run only by name")
     parser.add_argument("--timeout", type=float, default=3, help="of the clients, in seconds")
     parser.add_argument("--disaster", choices=nemesis.DISASTERS, help="comes last")
-    parser.add_argument("--settings", type=json.loads, default={}, help='as {"lease": "0"}')
+    parser.add_argument("--settings", type=json.loads, default={}, help='as {"lease": "800ms"}')
     parser.add_argument("--narrow", action="store_true", help="no attached files, and no server")
     parser.add_argument("--only", nargs="+", default=(), choices=SCENES, help="a lighter load")
     parser.add_argument(

@@ -12,9 +12,9 @@ from history import OK
 CAMPAIGNS = {
     "crashes": (
         ["kill_committer", "pause_node", "pause_readers", "wipe_disk", "kill_everything"],
-        {},
+        {"lease": "800ms"},
     ),
-    "damage": (["corrupt_disk", "kill_while_draining"], {"lease": "0", "tls": "on"}),
+    "damage": (["corrupt_disk", "kill_while_draining"], {"tls": "on"}),
 }
 
 
@@ -24,15 +24,19 @@ def test_the_promises_hold_under(name, tmp_path):
     verdict, witnessed = campaign.campaign(tmp_path, faults, seed=1, nodes=4, **settings)
     assert not verdict.violations, str(verdict)
     assert all(verdict.counts[kind, OK] for kind in ("write", "read", "append", "snapshot", "wait"))
-    assert bool(witnessed["reads_already_there"]) == ("lease" not in settings)
-    assert bool(witnessed["lease_recalls"]) == ("lease" not in settings)
+    assert bool(witnessed["reads_already_there"]) == ("lease" in settings)
+    assert bool(witnessed["lease_recalls"]) == ("lease" in settings)
 
 
-def test_the_promises_hold_when_clocks_stop(tmp_path):
+@pytest.mark.parametrize("settings", [{}, {"lease": "800ms"}], ids=["by default", "with leases"])
+def test_the_promises_hold_when_clocks_stop(tmp_path, settings):
     faults, scenes = ["freeze_node", "freeze_readers"], ["swept", "ranked", "asleep", "mobbed"]
-    verdict, witnessed = campaign.campaign(tmp_path, faults, seed=1, only=scenes, nodes=4)
+    verdict, witnessed = campaign.campaign(
+        tmp_path, faults, seed=1, only=scenes, nodes=4, **settings
+    )
     assert not verdict.violations, str(verdict)
-    assert verdict.ambushes and verdict.collectives and witnessed["helped_reads"]
+    assert bool(verdict.ambushes) == ("lease" in settings)
+    assert verdict.collectives and witnessed["helped_reads"]
 
 
 def can_cut():

@@ -21,6 +21,13 @@ from upwell._xarray.cells import deliveries
 STEPS = 48
 
 
+@pytest.fixture(scope="module")
+def store():
+    """Only under a lease is a read already there."""
+    with upwell.local_cluster(nodes=3, memory="128MiB", disk="1GiB", lease="800ms") as cluster:
+        yield cluster
+
+
 @pytest.fixture
 def url(store, name):
     rng = np.random.default_rng(0)

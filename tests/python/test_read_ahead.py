@@ -12,6 +12,13 @@ import upwell
 STEPS = 40
 
 
+@pytest.fixture(scope="module")
+def store():
+    """Only under a lease is a read already there."""
+    with upwell.local_cluster(nodes=3, memory="128MiB", disk="1GiB", lease="800ms") as cluster:
+        yield cluster
+
+
 @pytest.fixture
 def steps(store, name):
     array = store.create_array(

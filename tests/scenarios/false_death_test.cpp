@@ -19,7 +19,7 @@ struct FalseDeath {
   explicit FalseDeath(bool has_grown = true) {
     const Transaction grow{.edits = {edit::Resize{scenario.array.id, {has_grown ? 3 : 2, 10, 16}}}};
     EXPECT_TRUE(scenario.world.Run(Commit(scenario.testbed.client, grow)).ok());
-    scenario.world.RunFor(3 * NodeOptions().lease);
+    scenario.world.RunFor(3 * Scenario::kLease);
     std::int64_t column = 0;
     while (scenario.Keepers(0, column).front() == &scenario.Committer()) ++column;
     cells = {{0, 1}, {0, 2}, {2 * column, 2 * column + 2}};
@@ -36,7 +36,7 @@ struct FalseDeath {
     network.Cut(victim->host, SimLogStore::kHost);
     network.SetFirewall(victim->host, SimNetwork::Firewall::kDeadProxy);
     EXPECT_TRUE(scenario.world.Run(Commit(scenario.testbed.client, change)).ok());
-    return scenario.world.now() - began < NodeOptions().lease / 2;
+    return scenario.world.now() - began < Scenario::kLease / 2;
   }
 
   struct Outcome {

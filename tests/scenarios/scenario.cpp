@@ -42,7 +42,11 @@ ArraySpec Scenario::Tiles() {
 }
 
 NodeOptions Scenario::Nodes(int count) {
-  return {.memory_bytes = kMiB, .disk_bytes = 4 * kMiB, .founders = count, .shards = count};
+  return {.memory_bytes = kMiB,
+          .disk_bytes = 4 * kMiB,
+          .founders = count,
+          .shards = count,
+          .lease = kLease};
 }
 
 Scenario::Scenario(const NodeOptions& options, std::uint64_t seed, const ArraySpec& spec)

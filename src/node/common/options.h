@@ -44,10 +44,12 @@ struct NodeOptions {
   std::map<std::string, Access> tokens;  // See `Server::Options`.
   std::string peer_token;                // What it shows to other nodes.
 
-  // These three count only on the node that finds the log empty.
-  int founders = 2;        // Shards get their homes once this many nodes have registered.
-  int shards = 0;          // Zero: eight for each founder, and at least 64.
-  Duration lease = 800ms;  // Zero: every read takes a barrier, and safety rests on no clock.
+  // These two count only on the node that finds the log empty.
+  int founders = 2;  // Shards get their homes once this many nodes have registered.
+  int shards = 0;    // Zero: eight for each founder, and at least 64.
+  // Zero: every read takes a barrier, and safety rests on no clock. No node takes a longer lease
+  // than the one that found the log empty. See the setting `lease`.
+  Duration lease{};
 
   Duration failure_timeout = 1s;       // A node that is silent this long is replaced.
   Duration upkeep_period = 1s;         // Paces housekeeping, and the tries after one that failed.

@@ -93,6 +93,10 @@ Task<Status> Membership::TryOpen() {
   UPWELL_CO_TRY(co_await follower_.DirectBarrier());
   if (!log_.state().founded()) UPWELL_CO_TRY(co_await Found(identity.has_value()));
   UPWELL_CO_TRY(bookmark_.Check());
+  if (options_.lease > log_.state().lease()) {
+    spdlog::warn("`lease` counts only up to the {} s that the cluster was founded with",
+                 Seconds(log_.state().lease()));
+  }
 
   // An archive that is away does not stop a node: nothing is written to it without its marker.
   const auto marked =

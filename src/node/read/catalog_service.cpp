@@ -20,7 +20,7 @@ pb::ClusterMap::NodeState StateOf(const LogState& state, const NodeEntry& node) 
   return node.draining ? pb::ClusterMap::NODE_DRAINING : pb::ClusterMap::NODE_UP;
 }
 
-void EncodeMap(const LogState& state, pb::ClusterMap& map) {
+void EncodeMap(const LogState& state, bool leases, pb::ClusterMap& map) {
   map.set_version(Raw(state.map_version));
   map.set_cluster_id(state.found.cluster_id());
   map.set_life(state.found.life());
@@ -28,7 +28,7 @@ void EncodeMap(const LogState& state, pb::ClusterMap& map) {
   map.set_era(state.found.era());
   if (state.committer != MemberId{})
     map.set_committer_node(Raw(state.members.at(state.committer).node));
-  PauseGroups groups = state.lease() > Duration{} ? PauseGroupsOf(state) : PauseGroups();
+  PauseGroups groups = leases ? PauseGroupsOf(state) : PauseGroups();
   map.set_one_machine(groups.one_machine);
   for (const auto& [id, node] : state.nodes) {
     pb::ClusterMap::Node* out = map.add_nodes();
@@ -79,7 +79,7 @@ Answered<MapMethod> CatalogService::Map(const pb::MapRequest& request) {
   Answer<pb::MapResponse> answer;
   answer.message.set_position(Raw(state.version));
   if (state.map_version > Version{request.known_version()}) {
-    EncodeMap(state, *answer.message.mutable_map());
+    EncodeMap(state, barriers_.LeaseLength() > Duration{}, *answer.message.mutable_map());
   } else if (!barriers_.ReachesLog()) {
     co_return Error(Code::kUnavailable, "node {} cannot reach the log in etcd", options_.address);
   }

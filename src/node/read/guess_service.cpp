@@ -44,7 +44,7 @@ Task<> GuessService::Vouch(const pb::ReadRequest& request, const Call& call, con
   const auto serves = [&](const Cut& cut) { return log_.Serves(plan.layout->ShardOf(cut.chunk)); };
   const bool is_member = std::ranges::all_of(plan.selected.cuts, serves);
   const std::int64_t unwritten = co_await FirstUnwrittenStep(plan);
-  const bool leases = log_.state().lease() > Duration{};
+  const bool leases = barriers_.LeaseLength() > Duration{};
   if (!is_member)
     co_return answer.message.set_awaits_writes(leases && unwritten != kNoStep &&
                                                !HasWholeChunks(plan));

@@ -95,7 +95,7 @@ Task<Status> Barriers::PassOne(pb::FollowRequest::Wait wait) {
     status = co_await follower_.DirectBarrier();
   }
   UPWELL_CO_TRY(status);
-  lease_.Renew(began, log_.state().lease());
+  if (LeaseLength() > Duration{}) lease_.Renew(began, LeaseLength());
   renewed_at_ = log_.state().version;
   renewal_began_ = std::max(renewal_began_, began);
   renewed_.NotifyAll();

@@ -31,6 +31,9 @@ class Barriers {
   // the committer acknowledges one only when every lease that ignores it has ended.
   Task<Status> FreshenCatalog();
 
+  // This node's own setting, within what the cluster was founded with, which is all that the others
+  // wait for. Zero if it takes no leases.
+  Duration LeaseLength() const { return std::min(options_.lease, log_.state().lease()); }
   bool HasLease() const;
   MonotonicTime LeaseExpiry() const { return lease_.expiry(); }
   // How far it had applied the log when it last earned a lease.

@@ -69,18 +69,31 @@ Task<> Nemesis::BlockPort(Machine& victim) {
   co_await CutFor(std::move(links), SicknessLength());
 }
 
-// A paused reader that also misses a message may keep stale cells, so only mild runs have these.
+// Under a lease, a paused reader that also misses a message may keep stale cells.
 Task<> Nemesis::FreezeClient(Machine& /*victim*/) {
-  if (!mild()) co_return;
+  if (!mild() && cluster_.settings().node.lease > 0s) co_return;
   co_await FreezeAll({dice_.Pick(workload_.processes())}, FaultLength());
 }
 
-// Two machines are never paused within one lease, since that is the fault which leases cannot bear.
+// Leases cannot bear two machines that are paused within one lease. Without them, any may be.
 Task<> Nemesis::FreezeMachine(Machine& victim) {
+  const Duration lease = cluster_.settings().node.lease;
   if (std::exchange(freezing_, true)) co_return;
   const absl::Cleanup thaw = [this] { freezing_ = false; };
-  const std::vector<Process*> processes = cluster_.ProcessesBeside(victim);
-  const Duration length = SicknessLength();
+  std::vector<Process*> processes = cluster_.ProcessesBeside(victim);
+  if (!mild() && lease == 0s) {
+    for (Machine& other : cluster_.machines) {
+      if (!dice_.Chance(0.3)) continue;
+      for (Process* process : cluster_.ProcessesBeside(other)) {
+        if (std::ranges::count(processes, process) == 0) processes.push_back(process);
+      }
+    }
+  }
+  co_await FreezeAll(processes, SicknessLength());
+  co_await Sleep(Lease::LongestLife(lease));
+}
+
+Task<> Nemesis::FreezeAll(std::vector<Process*> processes, Duration length) {
   Scope deaf;
   // What is sent to a paused machine comes only when TCP repeats it.
   if (!mild()) {
@@ -91,22 +104,19 @@ Task<> Nemesis::FreezeMachine(Machine& victim) {
     }
     deaf.Spawn(CutFor(std::move(links), length + dice_.Between({0s, 400ms})));
   }
-  co_await FreezeAll(processes, length);
-  co_await deaf.Join();
-  co_await Sleep(Lease::LongestLife(cluster_.settings().node.lease));
-}
-
-Task<> Nemesis::FreezeAll(std::vector<Process*> processes, Duration length) {
   for (Process* process : processes) {
     Trace("{} freezes", process->host());
     process->Freeze();
   }
-  const absl::Cleanup resume = [&] {
-    for (Process* process : processes) process->Resume();
-  };
-  for (const MonotonicTime end = Now() + length; Now() < end; workload_.Burst())
-    co_await SleepUntil(std::min(end, Now() + 700ms));
-  watchers_.LookAround(processes);
+  {
+    const absl::Cleanup resume = [&] {
+      for (Process* process : processes) process->Resume();
+    };
+    for (const MonotonicTime end = Now() + length; Now() < end; workload_.Burst())
+      co_await SleepUntil(std::min(end, Now() + 700ms));
+    watchers_.LookAround(processes);
+  }
+  co_await deaf.Join();
 }
 
 }  // namespace upwell::sim

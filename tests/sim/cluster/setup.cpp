@@ -6,6 +6,7 @@ namespace upwell::sim {
 namespace {
 
 constexpr LongestWaits kFailoverTimes{.read = 2s, .change = 3s};
+constexpr Duration kAdvisedLease = 800ms;
 constexpr double kAttachChance = 0.2;
 // The fastest clock gains 9.9% on the slowest, just within what leases assume.
 constexpr double kMaxClockDrift = 0.047;
@@ -20,7 +21,7 @@ NodeOptions ChooseNodeOptions(Dice& dice) {
           .tokens = {{"", Access::kNode}},  // So that any other token is looked up as a user's.
           .founders = dice.OneOf({2, 3, 3, 4, 5}),
           .shards = dice.OneOf({1, 2, 4, 7}),
-          .lease = dice.OneOf<Duration>({0s, 200ms, 800ms, 800ms, 2s}),
+          .lease = dice.OneOf<Duration>({0s, 200ms, 800ms, 0s, 2s}),
           .failure_timeout = dice.OneOf<Duration>({400ms, 1s}),
           .write_window = dice.OneOf<Duration>({2s, 6s}),
           .checkpoint_interval = dice.OneOf<Duration>({300ms, 1s, 4s}),
@@ -115,7 +116,7 @@ Setup ChooseSetup(Dice& dice) {
     node.founders = std::max(node.founders, 3);
     node.memory_bytes = kMiB;
     node.disk_bytes = 16 * kMiB;
-    node.lease = std::min(node.lease, shipped.lease);
+    node.lease = std::min(node.lease, kAdvisedLease);
     node.failure_timeout = shipped.failure_timeout;
     node.write_window = 6s;
     setup.fault_time *= 2;
