@@ -99,6 +99,12 @@ struct SourcePart {
   std::int64_t skipped_steps = 0;
 };
 
+// A file, or a Zarr array's folder, that an array reads.
+struct AttachedFile {
+  std::string path;
+  std::int64_t start = 0;  // Along the axis, with any skipped steps.
+};
+
 // What an array knows of its source.
 struct SourceInfo {
   std::string path;       // Of its first part.

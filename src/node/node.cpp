@@ -190,6 +190,7 @@ class Node {
     Route<BrowseMethod>(attach_guard_, &AttachGuard::Browse);
     Route<ExtendManifestMethod>(attach_guard_, &AttachGuard::Extend);
     Route<CompareSourceMethod>(sources_, &SourceService::Compare);
+    Route<ListAttachedMethod>(sources_, &SourceService::ListAttached);
     Route<StatusMethod>(status_, &StatusService::Report);
     Route<ReportWaitMethod>(waits_, &WaitService::Report);
     Route<WaitsMethod>(waits_, &WaitService::List);

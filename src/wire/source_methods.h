@@ -14,6 +14,8 @@ using ExtendManifestMethod = Method<91, pb::ExtendManifestRequest, pb::ExtendMan
                                     Access::kWrite, Channel::kBulk>;
 using CompareSourceMethod = Method<210, pb::CompareSourceRequest, pb::CompareSourceResponse,
                                    Access::kWrite, Channel::kBulk, IfAbandoned::kCancel>;
+using ListAttachedMethod = Method<92, pb::ListAttachedRequest, pb::ListAttachedResponse,
+                                  Access::kRead, Channel::kBulk, IfAbandoned::kCancel>;
 
 // The longest that a node reads cells for the checksums of one `ExtendManifestRequest`.
 inline constexpr Duration kLongestChecksumming = 30s;

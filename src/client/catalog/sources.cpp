@@ -1,5 +1,7 @@
 #include "client/catalog/sources.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <cmath>
 
 #include "client/cluster/calls.h"
@@ -55,8 +57,10 @@ Task<Status> AddSlabs(Client& client, const ArrayEntry& array, std::vector<pb::S
   co_return Status();
 }
 
-Task<Status> Compare(Client& client, ArrayId array, bool followed) {
+Task<Status> Compare(Client& client, ArrayId array, bool followed,
+                     std::optional<std::int64_t> missing_from = {}) {
   pb::CompareSourceRequest request;
+  if (missing_from) request.set_missing_from(*missing_from);
   request.set_array(Raw(array));
   request.set_followed(followed);
   for (bool is_last = false; !is_last; request.set_batch(request.batch() + 1)) {
@@ -194,6 +198,27 @@ Task<Result<edit::Attach>> PrepareRefresh(Client& client, ArrayId array, bool tr
   attach.set_renews(true);
   *attach.mutable_source()->mutable_top() = renewed.top();
   co_return edit::Attach{0, source->stop(), attach.SerializeAsString()};
+}
+
+Task<Status> ChecksumSource(Client& client, ArrayId array, std::int64_t start) {
+  return Compare(client, array, /*followed=*/false, start);
+}
+
+Task<Result<std::vector<AttachedFile>>> ListAttached(Client& client, ArrayId array) {
+  std::vector<AttachedFile> files;
+  pb::ListAttachedRequest request;
+  request.set_array(Raw(array));
+  do {
+    UPWELL_CO_LET(response, co_await AskAnyNode<ListAttachedMethod>(client, request,
+                                                                    "list the attached files"));
+    for (const pb::ListAttachedResponse::File& file : response.files()) {
+      // Without the mark by which `Rights::Confine` keeps a user's links within a place.
+      const std::string path = absl::StrReplaceAll(file.path(), {{"/./", "/"}});
+      if (files.empty() || files.back().path != path) files.push_back({path, file.start()});
+    }
+    request.set_start(response.next());
+  } while (request.start() > 0);
+  co_return files;
 }
 
 }  // namespace upwell

@@ -12,6 +12,7 @@ namespace {
 
 // As many as fit in one message, with long names.
 constexpr std::size_t kMaxListedEntries = 100'000;
+constexpr std::int64_t kIndicesPerListing = 1024;
 constexpr std::size_t kFilesAtOnce = 32;
 constexpr std::size_t kManifestObjectBytes = 8 * kMiB;
 constexpr std::int64_t kMaxOffset = INT64_MAX / 2;
@@ -208,16 +209,46 @@ Answered<CompareSourceMethod> SourceService::Compare(const pb::CompareSourceRequ
   UPWELL_CO_LET(found, co_await FindWritable(ArrayId{request.array()}, call));
   const ArrayEntry& array = *found;
   if (!array.source) co_return NothingAttached(array);
-  const std::int64_t chunks = NumbersOf(array).size();
-  const std::int64_t batch = std::clamp<std::int64_t>(request.batch(), 0, chunks);
+  const ChunkNumbers numbers = NumbersOf(array);
+  const std::int64_t chunks = numbers.size();
+  const std::int64_t from =
+      std::clamp<std::int64_t>(request.missing_from(), 0, array.source->stop());
+  const std::int64_t batch = numbers.FirstAt(from) / kChunksPerBatch +
+                             std::clamp<std::int64_t>(request.batch(), 0, chunks);
   const AttachedArray attached{array.layout, array.source};
   if (request.followed()) {
     UPWELL_CO_TRY(co_await reader_.CheckFollowed(attached, ChunksOfBatch(array, batch)));
   } else {
-    UPWELL_CO_TRY(co_await reader_.Survey(attached, ChunksOfBatch(array, batch), std::nullopt));
+    UPWELL_CO_TRY(co_await reader_.Survey(attached, ChunksOfBatch(array, batch),
+                                          request.has_missing_from(), std::nullopt));
   }
   Answer<pb::CompareSourceResponse> answer;
   answer.message.set_is_last(batch >= (chunks - 1) / kChunksPerBatch);
+  co_return answer;
+}
+
+Answered<ListAttachedMethod> SourceService::ListAttached(const pb::ListAttachedRequest& request,
+                                                         const Call& call) {
+  UPWELL_CO_TRY(co_await barriers_.Pass());
+  const ArrayId id{request.array()};
+  auto array = log_.state().catalog->Find(id);
+  if (!array) array = AttachedIn(*log_.state().catalog)[id];  // A snapshot may still hold it.
+  if (!array) co_return NoSuchArray(id);
+  UPWELL_CO_LET(rights, RightsOf(log_.state(), call.from->account));
+  UPWELL_CO_TRY(rights.CheckRead(array->spec.name));
+  if (!array->source) co_return NothingAttached(*array);
+  const std::int64_t start = std::clamp<std::int64_t>(request.start(), 0, array->source->stop());
+  std::int64_t next = start + kIndicesPerListing;
+  const AttachedArray attached{array->layout, array->source};
+  UPWELL_CO_LET(parts, co_await reader_.manifests().Find(attached, {start, next}));
+  Answer<pb::ListAttachedResponse> answer;
+  for (const Manifests::Part& part : parts) {
+    pb::ListAttachedResponse::File& file = *answer.message.add_files();
+    file.set_path(part->path());
+    file.set_start(part->start());
+    next = std::max(next, part->start() + part->shape(array->source->axis()));
+  }
+  answer.message.set_next(next < array->source->stop() ? next : 0);
   co_return answer;
 }
 
@@ -244,7 +275,7 @@ Task<> SourceService::Run(const NodeOptions& options) {
         if (is_own) {
           const Status status =
               co_await reader_.Survey({array->layout, array->source}, ChunksOfBatch(*array, batch),
-                                      options.scrub_rate_bytes_per_s);
+                                      /*only_missing=*/true, options.scrub_rate_bytes_per_s);
           if (!status.ok()) break;
         }
         is_busy |= is_own;

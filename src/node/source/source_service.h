@@ -29,6 +29,8 @@ class SourceService {
   Answered<BrowseMethod> Browse(const pb::BrowseRequest& request);
   Answered<ExtendManifestMethod> Extend(const pb::ExtendManifestRequest& request, const Call& call);
   Answered<CompareSourceMethod> Compare(const pb::CompareSourceRequest& request, const Call& call);
+  Answered<ListAttachedMethod> ListAttached(const pb::ListAttachedRequest& request,
+                                            const Call& call);
 
   // Takes the checksums that attaching had no time for, of this node's share of the chunks.
   Task<> Run(const NodeOptions& options);

@@ -37,6 +37,10 @@ class ChunkNumbers {
 
   std::int64_t size() const { return grid_[axis_] * per_step_; }
   std::int64_t Of(const ChunkKey& chunk) const;
+  // The first of the chunks that hold this index along the axis.
+  std::int64_t FirstAt(std::int64_t index) const {
+    return index / layout_.chunk_shape[axis_] * per_step_;
+  }
   ChunkKey At(std::int64_t number) const;
 
  private:

@@ -234,7 +234,7 @@ Task<std::uint64_t> SourceReader::ChecksumOf(const AttachedArray& array, Bytes c
 }
 
 Task<Status> SourceReader::Survey(AttachedArray array, std::vector<ChunkKey> chunks,
-                                  std::optional<std::int64_t> rate_bytes_per_s) {
+                                  bool only_missing, std::optional<std::int64_t> rate_bytes_per_s) {
   const ArrayId id = array.layout->array;
   const int axis = array.source->axis();
   const MonotonicTime turn_ends = Now() + kSurveyTurn;
@@ -242,7 +242,7 @@ Task<Status> SourceReader::Survey(AttachedArray array, std::vector<ChunkKey> chu
   for (const ChunkKey& chunk : chunks) {
     UPWELL_CO_LET(parts, co_await manifests_.Find(array, array.layout->BoxOf(chunk)[axis]));
     for (const Cut& cut : CutsOf(array, chunk, parts)) {
-      if (!rate_bytes_per_s || NeedsChecksum(array, cut)) batches[cut.batch].push_back(cut);
+      if (!only_missing || NeedsChecksum(array, cut)) batches[cut.batch].push_back(cut);
     }
     co_await Yield();
   }
@@ -252,7 +252,7 @@ Task<Status> SourceReader::Survey(AttachedArray array, std::vector<ChunkKey> chu
     const auto survey = [&](std::size_t i) -> Task<Status> {
       const Cut& cut = cuts[i];
       const std::uint64_t name = NameOfCells(*cut.part, cut.box);
-      if (stored.contains(name) && rate_bytes_per_s) co_return Status();
+      if (stored.contains(name) && only_missing) co_return Status();
       if (stored.contains(name)) first_checksums_.Add(id, name, stored[name]);
       const bool is_needed = NeedsChecksum(array, cut);
       if (!is_needed && !RecordedChecksum(*cut.part, cut.box) && !first_checksums_.Find(id, name))
@@ -276,8 +276,14 @@ Task<Status> SourceReader::Survey(AttachedArray array, std::vector<ChunkKey> chu
     };
     const Status status =
         co_await ForEach(cuts.size(), rate_bytes_per_s ? 1 : kMaxReadsAtOnce, survey);
-    if (stored.size() > stored_before)
-      UPWELL_CO_TRY(co_await manifests_.StoreChecksums(id, batch, stored));
+    if (stored.size() > stored_before) {
+      // Another survey may have stored more meanwhile.
+      UPWELL_CO_LET(newest, co_await manifests_.LoadChecksums(id, batch));
+      const std::size_t newest_before = newest.size();
+      newest.merge(stored);
+      if (newest.size() > newest_before)
+        UPWELL_CO_TRY(co_await manifests_.StoreChecksums(id, batch, newest));
+    }
     UPWELL_CO_TRY(status);
   }
   co_return Status();
@@ -429,7 +435,12 @@ Task<Result<ZarrReader::Chunk>> SourceReader::Fetch(const Cut& cut, std::int64_t
   for (int dim = 0; dim < part.shape_size(); ++dim) number = number * grid[dim] + cut.place[dim];
   const pb::SourcePart::Listed& listed = part.listed();
   const int row = static_cast<int>(number);
-  if (listed.sizes(row) == 0) co_return ZarrReader::Chunk{part.path()};
+  if (listed.sizes(row) == 0) {
+    // No checksum can show that the chunk is still absent, so the file's size and time must.
+    const PinnedPart pinned{cut.part.part, cut.part.any_stamp ? INT64_MAX : cut.part.vouched_at_ns};
+    UPWELL_CO_TRY(co_await files_.ReadPinned(pinned, 0, 0));
+    co_return ZarrReader::Chunk{part.path()};
+  }
   if (listed.sizes(row) > most_bytes)
     co_return SourceOversized(part.path(), listed.sizes(row), most_bytes);
   if (!listed.skipped_codecs().empty()) skipped_codecs = listed.skipped_codecs(row);
