@@ -226,6 +226,10 @@ class Cluster {
   // empty. With `trust_times` it compares nothing, and the edit vouches that a file with no
   // checksum is unchanged now if it has its old size and modification time.
   Result<edit::Attach> PrepareRefresh(std::uint64_t array, bool trust_times = false) const;
+  // Takes the checksums that the array's files lack, from that index along their axis on.
+  Status ChecksumSource(std::uint64_t array, std::int64_t start) const;
+  // The array's files, in order. Fails with kInvalidArgument at a node of an earlier release.
+  Result<std::vector<AttachedFile>> ListAttached(std::uint64_t array) const;
 
   // Of the array `array`, or if that is zero, of `group` with all below it. With a `name`, the
   // snapshot lasts until it is released.

@@ -68,6 +68,8 @@ void BindCluster(nb::module_& module) {
       .def("list_source", Blocking(&Cluster::ListSource))
       .def("read_source", ReadSource, nb::arg(), nb::arg(), nb::arg(), nb::arg("pin") = "")
       .def("prepare_source", Blocking(&Cluster::PrepareSource))
+      .def("checksum_source", Blocking(&Cluster::ChecksumSource))
+      .def("list_attached", Blocking(&Cluster::ListAttached))
       .def("prepare_refresh", Blocking(&Cluster::PrepareRefresh))
       .def("take_snapshot", Blocking(&Cluster::TakeSnapshot))
       .def("open_snapshot", Blocking(&Cluster::OpenSnapshot))

@@ -95,6 +95,10 @@ void BindSource(nb::module_& module) {
 
   nb::class_<SourcePart>(module, "SourcePart").def_static("of", PartOf);
 
+  nb::class_<AttachedFile>(module, "AttachedFile")
+      .def_ro("path", &AttachedFile::path)
+      .def_ro("start", &AttachedFile::start);
+
   nb::class_<SourceInfo>(module, "SourceInfo")
       .def_ro("path", &SourceInfo::path)
       .def_ro("last_path", &SourceInfo::last_path)

@@ -80,6 +80,7 @@ void BindTransaction(nb::module_& module) {
                       Step stop) { AddDrops({&array}, start, stop, self); })
       .def("publish", AddEdit<edit::Publish, Id, Step, Step>)
       .def("unpublish", AddEdit<edit::Unpublish, Id, Step>)
+      .def("take", AddEdit<edit::Take, Id, Step, Step, bool>)
       .def("retain", AddEdit<edit::Retain, Id, Step>)
       .def("watch", AddEdit<edit::Watch, Id, std::uint64_t>)
       .def("expect_unwritten", AddEdit<edit::ExpectUnwritten, Id, std::uint64_t>)

@@ -27,4 +27,12 @@ Result<edit::Attach> Cluster::PrepareRefresh(std::uint64_t array, bool trust_tim
   return state_->Run(upwell::PrepareRefresh, ArrayId{array}, trust_times);
 }
 
+Status Cluster::ChecksumSource(std::uint64_t array, std::int64_t start) const {
+  return state_->Run(upwell::ChecksumSource, ArrayId{array}, start);
+}
+
+Result<std::vector<AttachedFile>> Cluster::ListAttached(std::uint64_t array) const {
+  return state_->Run(upwell::ListAttached, ArrayId{array});
+}
+
 }  // namespace upwell

@@ -3,6 +3,7 @@
 import netCDF4
 import numpy as np
 import pytest
+import xarray as xr
 
 import upwell
 
@@ -38,3 +39,41 @@ def test_a_netcdf_chunk_that_was_unwritten_is_fill_until_its_file_is_written(db,
     for call in (lambda: array[1], lambda: upwell.refresh_files(array)):
         with pytest.raises(upwell.DataLoss, match="has changed"):
             call()
+
+
+def steps(start, stop):
+    cells = np.arange(start * 4, stop * 4, dtype="f4").reshape(-1, 4) + 1
+    return xr.Dataset({"v": (("time", "x"), cells)}, {"time": np.arange(start, stop)})
+
+
+@pytest.mark.parametrize("suffix", ["zarr", "nc"])
+def test_an_export_replaces_no_source(db, folder, tmp_path, suffix):
+    files = [folder / f"{number}.{suffix}" for number in range(3)]
+    for number, file in enumerate(files):
+        part = steps(1500 * number, 1500 * number + 1500)
+        part.to_zarr(file) if suffix == "zarr" else part.to_netcdf(file)
+    group, other = attach(db, files, "d"), db.create_array("other", 2, "i4")
+    (tmp_path / "link").symlink_to(folder)
+    snapshot = group.snapshot("kept")
+    for file in files:
+        for source, target in [(group, file), (other, tmp_path / "link" / file.name)]:
+            with pytest.raises(FileExistsError, match="attached array 'd/"):
+                upwell.export_files(source, target, replace=True)
+    db.delete("d")
+    with pytest.raises(FileExistsError, match="attached array 'd/"):
+        upwell.export_files(snapshot, files[1], replace=True)
+    for _ in range(2):
+        upwell.export_files(snapshot, folder / f"new.{suffix}", replace=True)
+
+
+def test_a_series_whose_last_store_was_not_noted_is_followed(db, folder, monkeypatch):
+    """As 0.2.0 left it."""
+    stores = [folder / "a.zarr", folder / "b.zarr"]
+    for store, span in zip(stores, [(0, 6), (6, 9)], strict=True):
+        steps(*span).to_zarr(store, encoding={"v": {"chunks": (1, 4)}, "time": {"chunks": (1,)}})
+    group = attach(db, stores, "d")
+    steps(9, 11).to_zarr(stores[1], append_dim="time")
+    monkeypatch.setattr(upwell._native.SourceInfo, "last_start", 0)
+    monkeypatch.setattr(upwell._native.SourceInfo, "last_path", property(lambda own: own.path))
+    attach(db, [], "d", append=True)
+    np.testing.assert_array_equal(group["v"][:], steps(0, 11).v)

@@ -104,7 +104,7 @@ def test_replacing_keeps_writes_when_no_array_has_a_source_any_more(load, attach
 def test_an_array_that_an_append_copies_keeps_all_its_state(load):
     def state(group):
         info = group["sst"]._native.refresh()
-        runs = (info.published, info.withdrawn, info.rewritten)
+        runs = (info.published, info.withdrawn, info.rewritten, info.unwritten)
         return [[(run.start, run.stop) for run in own] for own in runs], xr.load_dataset(group)
 
     states = []

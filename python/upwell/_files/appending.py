@@ -99,8 +99,11 @@ def _copy_steps(old: _native.ArrayInfo, copy: Array, draft: Draft) -> None:
         if old.latest == old.spec.shape[old.order_dim] - 1:
             edits.publish(new.id, 0, length)
         return
-    if old.withdrawn:
-        edits.unpublish(new.id, old.withdrawn[0].start)
+    for run in old.unwritten:
+        edits.take(new.id, run.start, run.stop, True)
+    for run in old.withdrawn:
+        edits.unpublish(new.id, run.start)
+        edits.take(new.id, run.stop, length, False)
     for run in old.published:
         edits.publish(new.id, run.start, run.stop - run.start)
     edits.retain(new.id, old.retained_steps or 0)

@@ -34,14 +34,16 @@ class AppendInPlace(appending.Append):
     finished: bool = False  # Whether the user says that no store is being appended to.
 
     def _attempt(self, files: Sequence[Source], dim: str | None, sort: bool) -> None:
-        last = following.last_stores(self._infos)
+        last = following.last_stores(self.session, self._infos)
         stores = [file for file in files if file.file in last and file.is_store]
         new = [file for file in files if not any(file is store for store in stores)]
         if not self.finished:
             in_place.check_ended(self.session, new)
         for store in stores:
             is_untouched = overwrites.expect_untouched(self.session, self.name, Draft(0))
-            gained = following.new_steps(self.pool, self._stored, self._infos, store, is_untouched)
+            gained = following.new_steps(
+                self.pool, self._stored, self._infos, store, last[store.file], is_untouched
+            )
             # Preparing no parts compares the old files, as preparing the new steps does later.
             growing = gained[0].cells.keys() - label_variables(store.schema) if gained else set()
             for path, info in self._infos.items():

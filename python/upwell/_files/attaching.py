@@ -47,7 +47,7 @@ def _stores_to_follow(session: Session, name: str) -> list[RemotePath]:
     from upwell._files import appending, following
 
     infos = appending.infos_by_path(Contents.fetch(session, name))
-    stores = _pinned(session, sorted(following.last_stores(infos)))
+    stores = _pinned(session, sorted(following.last_stores(session, infos)))
     if not stores or not all(store.is_dir() for store in stores):
         raise ValueError(f"{name!r} does not end with a Zarr store; name the files to append")
     return stores

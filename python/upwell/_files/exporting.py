@@ -1,6 +1,8 @@
 """`export_files`: copies an array or a group to a Zarr store or a netCDF file."""
 
 import contextlib
+import dataclasses
+import functools
 import os
 from collections.abc import Mapping
 from pathlib import Path
@@ -8,7 +10,7 @@ from pathlib import Path
 from upwell._array import Array
 from upwell._catalog import Contents, join
 from upwell._dates import as_dates, as_steps
-from upwell._files import netcdf_target, placing, zarr_target
+from upwell._files import netcdf_target, placing, remote, zarr_target
 from upwell._files.finding import has_metadata
 from upwell._files.gathering import gathered
 from upwell._files.outgoing import Outgoing
@@ -17,6 +19,7 @@ from upwell._group import Group
 from upwell._interrupts import threads
 from upwell._session import Session
 from upwell._withdrawn import withdrawn_steps
+from upwell.errors import DataLoss, LimitExceeded, NotFound, PermissionDenied
 
 DEFAULT_WORKERS = 8
 _WRITERS = {".zarr": zarr_target.write, ".nc": netcdf_target.write, ".nc4": netcdf_target.write}
@@ -29,6 +32,32 @@ def _check_target(target: Path, replace: bool) -> None:
         raise FileExistsError(f"{target} exists already; pick another name, or pass --replace")
     if target.is_dir() and not has_metadata(target) and any(target.iterdir()):
         raise FileExistsError(f"{target} is a directory, but no Zarr store; move it away first")
+
+
+def _check_is_no_source(target: Path, source: Array | Group) -> None:
+    """Of what is exported, or of any other dataset that the user can see."""
+    if not os.path.lexists(target):
+        return
+
+    @functools.cache
+    def lies_in_target(file: str) -> bool:
+        places = (
+            p for path in (file, os.path.realpath(file)) for p in (Path(path), *Path(path).parents)
+        )
+        named = (place for place in places if place.name == target.name and place.parent.is_dir())
+        return any(place.parent.samefile(target.parent) for place in named)
+
+    session = source._session
+    infos = session.list(source._ref).arrays
+    with contextlib.suppress(PermissionDenied, LimitExceeded):
+        infos += dataclasses.replace(session, snapshot=None).list("").arrays
+    for info in {info.id: info for info in infos if info.source}.values():
+        with contextlib.suppress(NotFound, DataLoss):  # It reads no file any more.
+            if any(lies_in_target(file) for file, _ in remote.attached_files(session, info)):
+                raise FileExistsError(
+                    f"{target} holds the cells of the attached array {info.spec.name!r}; export to "
+                    "another name"
+                )
 
 
 def _cuts(session: Session, root: Contents, dim: str, span: slice) -> dict[str, slice]:
@@ -85,6 +114,7 @@ def export_files(
     if not path.parent.is_dir():
         raise FileNotFoundError(f"there is no directory {path.parent}")
     _check_target(path, replace)
+    _check_is_no_source(path, source)
     with gathered(source) as (session, root):
         found = {dim: _cuts(session, root, dim, span) for dim, span in cuts.items()}
         withdrawn = withdrawn_steps(root)
@@ -108,4 +138,5 @@ def export_files(
                     bar.update(size)
             placing.sync_tree(work / "data", pool, 2 * workers)
             _check_target(path, replace)
+            _check_is_no_source(path, source)
             placing.put_in_place(work / "data", path)

@@ -12,22 +12,35 @@ from upwell import _native
 from upwell._blocks import BLOCK_BYTES, Box, boxes, grown, in_order
 from upwell._files import series
 from upwell._files.labels import grid_variables
+from upwell._files.remote import attached_files
 from upwell._files.source import Cells, Part, Source
 from upwell._fills import markers
 from upwell._schema import Variable
+from upwell._session import Session
 
 Infos = Mapping[str, _native.ArrayInfo]  # By their paths in the dataset.
 
 
-def last_stores(infos: Infos) -> dict[str, tuple[str, int]]:
+def _last_file(session: Session, info: _native.ArrayInfo) -> tuple[str, int]:
+    assert info.source is not None
+    noted = info.source.last_path, info.source.last_start
+    # 0.2.0 did not note it, so its series look like one file.
+    return noted if info.source.last_start else [noted, *attached_files(session, info)][-1]
+
+
+def last_stores(session: Session, infos: Infos) -> dict[str, tuple[str, int]]:
     """The stores with which a dataset ends, and the dimension and index at which each begins."""
-    ends = [(path, info, info.source) for path, info in infos.items() if info.source]
+    ends = [
+        (path, info.spec.dims[info.source.axis], *_last_file(session, info))
+        for path, info in infos.items()
+        if info.source
+    ]
     # What lacks the dimension of a series stays with its first store.
-    start = max((source.last_start for _, _, source in ends), default=0)
+    last = max((start for *_, start in ends), default=0)
     return {
-        source.last_path.removesuffix(f"/{path}"): (info.spec.dims[source.axis], start)
-        for path, info, source in ends
-        if source.last_start == start
+        file.removesuffix(f"/{path}"): (dim, last)
+        for path, dim, file, start in ends
+        if start == last
     }
 
 
@@ -114,11 +127,16 @@ def _check_begins(
 
 
 def new_steps(
-    pool: Executor, dataset: Source, infos: Infos, store: Source, is_untouched: bool
+    pool: Executor,
+    dataset: Source,
+    infos: Infos,
+    store: Source,
+    begins: tuple[str, int],
+    is_untouched: bool,
 ) -> tuple[Source, str] | None:
     """What one of the `last_stores` has gained, and along which dimension. Names the dimensions
     that have none, in both sources. Raises ValueError if the store has changed in another way."""
-    series_dim, first = last_stores(infos)[store.file]
+    series_dim, first = begins
     held = dataset.schema.variables
     shared = {path: own for path, own in store.schema.variables.items() if path in held}
     store = replace(store, schema=replace(store.schema, variables=shared))

@@ -7,7 +7,9 @@ from dataclasses import dataclass
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
+from upwell import _native
 from upwell._session import Session
+from upwell.errors import InvalidArgument
 
 BUCKET_SCHEME = "s3://"
 
@@ -21,6 +23,16 @@ class Entry(NamedTuple):
 def entries(session: Session, paths: Sequence[str]) -> list[Entry]:
     """Raises PermissionDenied for a path that the setting `sources` does not allow."""
     return [Entry(e.kind, e.size_bytes, e.pin) for e in session.client.stat_sources(list(paths))]
+
+
+def attached_files(session: Session, info: _native.ArrayInfo) -> list[tuple[str, int]]:
+    """The files that an array reads, each with the index at which it begins."""
+    if not (source := info.source):
+        return []
+    try:
+        return [(file.path, file.start) for file in session.client.list_attached(info.id)]
+    except InvalidArgument:  # A node of an earlier release tells only of these two.
+        return [(source.path, 0), (source.last_path, source.last_start)]
 
 
 @dataclass(eq=False)

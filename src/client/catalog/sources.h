@@ -25,9 +25,7 @@ Task<Result<edit::Attach>> PrepareCopyOfSource(
     Client& client, ArrayId array, const ArrayEntry& original,
     std::span<const std::shared_ptr<const pb::SourcePart>> parts);
 Task<Result<edit::Attach>> PrepareRefresh(Client& client, ArrayId array, bool trust_times = false);
-// Takes the checksums that the array's files lack, from that index along their axis on.
 Task<Status> ChecksumSource(Client& client, ArrayId array, std::int64_t start);
-// In order. Fails with kInvalidArgument at a node of an earlier release.
 Task<Result<std::vector<AttachedFile>>> ListAttached(Client& client, ArrayId array);
 
 }  // namespace upwell
