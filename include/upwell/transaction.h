@@ -100,6 +100,10 @@ struct ExpectShape {
   // Set by `GroupSteps::Append`, for the steps that it adds. The commit of a part checks it again.
   std::optional<std::int64_t> first_step = {};
   std::uint64_t cells_digest = 0;
+  // Set by it too, if it has gone by which of these steps have been written to. The number is that
+  // of the unwritten ones, less the rewritten ones, so a first write lowers it.
+  Range judged_steps = {};
+  std::int64_t untouched = 0;
 };
 // Made by `Cluster::PrepareSource`. It attaches the indices from `start` to `stop` along the axis.
 struct Attach {
@@ -128,7 +132,7 @@ struct RankRun;
 struct Emptied {
   std::uint64_t array = 0;
   Box box;
-  edit::ExpectShape guard;  // Fails once another append has taken the step.
+  std::vector<edit::ExpectShape> guards;  // Fails once another append has taken the step.
   bool labels = false;
 };
 
@@ -162,6 +166,8 @@ struct Transaction {
   std::optional<RankPart> share = {};
   // They may be larger than a commit, so they become fill beforehand, even if this one then fails.
   std::vector<Emptied> emptied = {};
+  bool keeps_all_bits =
+      false;  // Despite `ArraySpec::keep_bits`, for cells that were stored before.
 };
 
 }  // namespace upwell

@@ -1,6 +1,5 @@
 """A handle to one array."""
 
-import asyncio
 import contextlib
 import functools
 import itertools
@@ -15,7 +14,7 @@ from typing import Any, Self
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from upwell import _native, _persisting, _reading, _reducing, _streams, _weighing
+from upwell import _interrupts, _native, _persisting, _reading, _reducing, _streams, _weighing
 from upwell._attributes import Attributes
 from upwell._commit import Draft, after_commit, commit
 from upwell._dates import DatesOrSteps, as_steps
@@ -168,11 +167,11 @@ class Array:
         return reduce(self) if is_frozen else self._outrunning_drops(reduce)
 
     async def read_async(self, key: Any = ..., *, out: NDArray[Any] | None = None) -> Any:
-        return await asyncio.to_thread(self.read, key, out=out)
+        return await _interrupts.in_thread(lambda: self.read(key, out=out))
 
     async def write_async(self, key: Any, value: Any) -> None:
         """Leave `value` unchanged until this returns. A cancelled write may still commit."""
-        await asyncio.to_thread(self.__setitem__, key, value)
+        await _interrupts.in_thread(lambda: self.__setitem__(key, value))
 
     def stream(self, keys: Iterable[Any]) -> Iterator[Any]:
         """`self[key]` for each key, fetched ahead yet never stale. Takes `keys` ahead too."""

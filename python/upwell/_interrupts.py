@@ -1,11 +1,14 @@
 """Carries Ctrl-C to calls that are blocked in other threads, which get no signals."""
 
+import asyncio
 import contextlib
 import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
 
+_T = TypeVar("_T")
 _this_thread = threading.local()
 
 
@@ -34,3 +37,29 @@ def check() -> None:
     interrupted = isinstance(getattr(sys, "last_value", None), KeyboardInterrupt)
     if (abandoned is not None and abandoned.is_set()) or (exiting and interrupted):
         raise KeyboardInterrupt
+
+
+async def in_thread(call: Callable[[], _T]) -> _T:
+    """Like `asyncio.to_thread`. But a cancel interrupts the call and waits for its end, so that
+    the caller's buffers are its own again."""
+    abandoned = threading.Event()
+
+    def run() -> _T:
+        _this_thread.abandoned = abandoned
+        try:
+            check()
+            return call()
+        except KeyboardInterrupt:  # It would end the event loop.
+            raise asyncio.CancelledError from None
+        finally:
+            _this_thread.abandoned = None
+
+    done = asyncio.get_running_loop().run_in_executor(None, run)
+    try:
+        return await asyncio.shield(done)
+    except asyncio.CancelledError:
+        abandoned.set()
+        while not done.done():
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.wait([done])
+        raise

@@ -3,12 +3,15 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "api/step_labels.h"
 #include "base/bytes.h"
 #include "base/limits.h"
 #include "base/range_set.h"
 #include "base/status.h"
+#include "grid/labels.h"
+#include "log/step_rules.h"
 
 namespace upwell {
 namespace {
@@ -56,8 +59,16 @@ struct SeriesArray {
   std::int64_t last_run;  // Where the withdrawn steps that reach the end begin.
   bool decides = false;
   bool follows = false;
+  bool is_other_time = false;            // It dates the steps, though it is not their index.
   std::vector<StepLabel> stored, given;  // Only of a coordinate that is given labels.
 };
+
+std::size_t DistinctLabels(const SeriesArray& array) {
+  std::set<StepLabel> labels(array.stored.begin(), array.stored.end());
+  labels.insert(array.given.begin(), array.given.end());
+  labels.erase(StepLabel());
+  return labels.size();
+}
 
 bool Holds(const RangeSet& steps, std::int64_t step) { return steps.Covers(step, step + 1); }
 
@@ -76,7 +87,8 @@ class AppendPlanner {
     for (const SeriesArray& array : arrays_) {
       length_ = std::min(length_, array.shape[array.axis]);
       if (array.decides) last_run = std::max(last_run.value_or(0), array.last_run);
-      if (!array.given.empty() && coordinate_ == nullptr) coordinate_ = &array;
+      if (!array.given.empty() && (coordinate_ == nullptr || DatesBetter(array, *coordinate_)))
+        coordinate_ = &array;
     }
     // A resize may have given steps their labels again, while their cells are still withdrawn.
     if (last_run && coordinate_ != nullptr && coordinate_->has_steps())
@@ -94,12 +106,13 @@ class AppendPlanner {
     if (steps.count() == 0) return steps;
     for (const SeriesArray& array : arrays_) {
       UPWELL_TRY(CheckMayTake(array, steps));
-      if (!new_.repeat_labels) UPWELL_TRY(CheckLabelsAreNew(array, steps));
+      if (!new_.repeat_labels && (!array.is_other_time || IsOneTimeForEachStep(array)))
+        UPWELL_TRY(CheckLabelsAreNew(array, steps));
     }
     std::vector<Edit> conditions;
     const std::size_t emptied_before = transaction.emptied.size();
     for (const SeriesArray& array : arrays_) {
-      if (!new_.step) conditions.emplace_back(Condition(*array.info, start));
+      if (!new_.step) conditions.emplace_back(Condition(array, steps));
       AddArray(array, steps, transaction);
     }
     // They speak of the shapes before the commit.
@@ -109,12 +122,33 @@ class AppendPlanner {
   }
 
  private:
-  edit::ExpectShape Condition(const ArrayInfo& array, std::int64_t start) const {
-    edit::ExpectShape condition{array.id, array.shape_version};
-    condition.first_step = start;
-    if (const auto given = new_.cells.find(array.id); given != new_.cells.end() && given->second)
-      condition.cells_digest = Checksum(*given->second);
+  edit::ExpectShape Condition(const SeriesArray& array, const Range& steps) const {
+    const ArrayInfo& info = *array.info;
+    edit::ExpectShape condition{info.id, info.shape_version};
+    condition.first_step = steps.start;
+    if (const auto given = new_.cells.find(info.id); given != new_.cells.end()) {
+      if (given->second) condition.cells_digest = Checksum(*given->second);
+    } else if (array.has_steps() && (array.withdrawn.Touches(steps) || IsWithdrawn(steps.start))) {
+      // What becomes of its cells depends on whether anybody has written them.
+      condition.judged_steps = steps;
+      condition.untouched = UntouchedSteps(RangeSet::Of(info.unwritten), array.rewritten, steps);
+    }
     return condition;
+  }
+
+  // An index comes first. Of other times, the one that a forecast is valid for varies most.
+  static bool DatesBetter(const SeriesArray& array, const SeriesArray& than) {
+    return than.is_other_time &&
+           (!array.is_other_time || DistinctLabels(array) > DistinctLabels(than));
+  }
+
+  // Observations may share a time, but then it is unlikely that none has done so.
+  bool IsOneTimeForEachStep(const SeriesArray& array) const {
+    const auto repeats = [](std::vector<StepLabel> labels) {
+      std::erase(labels, StepLabel());
+      return std::set(labels.begin(), labels.end()).size() < labels.size();
+    };
+    return &array == coordinate_ && !repeats(array.stored) && !repeats(array.given);
   }
 
   bool IsWithdrawn(std::int64_t step) const {
@@ -139,10 +173,10 @@ class AppendPlanner {
   }
 
   // An append that failed may have emptied the label. An array that is ordered otherwise has no
-  // withdrawn steps to remember that by.
+  // withdrawn steps to remember that by, and a late one may have been written under the old label.
   bool RelabelsFor(const SeriesArray& array, std::int64_t step, std::int64_t start) const {
     return Relabels(step, start) ||
-           (!array.has_steps() && coordinate_ != nullptr && IsWithdrawn(step) &&
+           ((!array.has_steps() || array.follows) && coordinate_ != nullptr && IsWithdrawn(step) &&
             !Holds(coordinate_->unwritten, step) && !KeepsLabel(step, start));
   }
 
@@ -273,7 +307,10 @@ class AppendPlanner {
           KeepsLabel(step, steps.start))
         taken.Remove(step, step + 1);
     }
-    for (const Range& run : leftovers.Ranges()) transaction.emptied.push_back(Emptying(array, run));
+    for (const Range& run : leftovers.Ranges()) {
+      transaction.emptied.push_back(Emptying(array, run));
+      if (!relabels) transaction.emptied.back().guards.push_back(Condition(array, steps));
+    }
     if (array.shape[array.axis] < steps.stop) {
       edit::Resize resize{id, std::vector<std::int64_t>(array.shape.size(), -1)};
       resize.shape[array.axis] = steps.stop;
@@ -318,7 +355,7 @@ class AppendPlanner {
 
   Emptied Emptying(const SeriesArray& array, const Range& steps) const {
     const ArrayInfo& guard = *std::ranges::max_element(arrays_, {}, &SeriesArray::decides)->info;
-    Emptied emptied{array.info->id, array.BoxOf(steps), {guard.id, guard.shape_version}};
+    Emptied emptied{array.info->id, array.BoxOf(steps), {{guard.id, guard.shape_version}}};
     for (int dim = 0; dim < emptied.box.rank(); ++dim)
       emptied.box[dim].stop = std::min(emptied.box[dim].stop, array.info->spec.shape[dim]);
     return emptied;
@@ -331,6 +368,21 @@ class AppendPlanner {
   std::int64_t length_ = kMaxExtent;
   std::int64_t next_ = 0;  // The first of the withdrawn steps at the end, or else the end.
 };
+
+// The coordinates that date the steps, if no index does.
+std::set<std::string> OtherTimes(const std::vector<ArrayInfo>& arrays, const std::string& dim) {
+  std::set<std::string> times;
+  for (const ArrayInfo& array : arrays) {
+    if (IsCoordinate(array.spec, dim) && HoldsTimes(array.spec)) return {};
+    if (IsOtherTime(array.spec, dim)) times.insert(array.spec.name);
+  }
+  if (times.empty()) return {};
+  DatasetSpec dataset;
+  for (const ArrayInfo& array : arrays) dataset.arrays.push_back(array.spec);
+  const auto labels = LabelledArrays(dataset);
+  std::erase_if(times, [&](const std::string& name) { return !labels.contains(name); });
+  return times;
+}
 
 }  // namespace
 
@@ -346,6 +398,7 @@ Result<Range> GroupSteps::Append(const Cluster& cluster, const NewSteps& steps,
   std::vector<SeriesArray> arrays;
   std::vector<std::string> lacking;
   std::size_t given = 0;
+  const std::set<std::string> other_times = OtherTimes(this->arrays(), dim_);
   for (const auto* infos : {&ordered_, &others_}) {
     for (const ArrayInfo& info : *infos) {
       SeriesArray& array = arrays.emplace_back(info, dim_, transaction);
@@ -364,7 +417,8 @@ Result<Range> GroupSteps::Append(const Cluster& cluster, const NewSteps& steps,
                      "{} steps of '{}' have {} cells, but {} bytes were given", steps.count,
                      info.spec.name, count, cells->second->size());
       }
-      if (!IsCoordinate(info.spec, dim_)) continue;
+      array.is_other_time = other_times.contains(info.spec.name);
+      if (!IsCoordinate(info.spec, dim_) && !array.is_other_time) continue;
       array.given = ParseLabels(info, *cells->second);
       UPWELL_LET(stored, ReadLabels(cluster, info, transaction));
       array.stored = std::move(stored);

@@ -28,10 +28,11 @@ using CycleDate = std::array<int, 6>;
 struct Cycle {
   std::string name;
   std::string reference;
-  std::uint64_t array = 0;  // If it is one.
-  bool kept = false;
+  std::vector<edit::SetAttributes> kept;  // They erase the marks of restores anywhere in it.
   Listing contents;
+  std::string dim;
   bool published = false;
+  bool may_begin_later = false;     // Some series of it has no date yet.
   std::optional<CycleDate> begins;  // At its first published step.
   std::optional<CycleDate> origin;  // At step 0.
   std::optional<CycleDate> named;
@@ -84,18 +85,19 @@ std::vector<Cycle> NumberedChildren(const Listing& listing) {
     if (name == listing.name) continue;
     Cycle& child = child_of(name);
     child.contents.groups[name] = attributes;
-    if (!is_child(name)) continue;
-    child.reference = Reference{name, listing.group_ids.at(name)}.Text();
-    child.kept = attributes.contains(kKeptKey);
+    const std::string reference = Reference{name, listing.group_ids.at(name)}.Text();
+    if (attributes.contains(kKeptKey))
+      child.kept.push_back({.group = reference, .erase = {kKeptKey}});
+    if (is_child(name)) child.reference = reference;
   }
   for (const ArrayInfo& array : listing.arrays) {
     Cycle& child = child_of(array.spec.name);
     child.contents.arrays.push_back(array);
+    if (array.spec.attributes.contains(kKeptKey))
+      child.kept.push_back({.array = array.id, .erase = {kKeptKey}});
     if (!is_child(array.spec.name)) continue;
     const bool takes_references = listing.reference != listing.name;
     child.reference = Reference{array.spec.name, takes_references ? array.id : 0}.Text();
-    child.array = array.id;
-    child.kept = array.spec.attributes.contains(kKeptKey);
   }
   std::vector<Cycle> numbered;
   for (auto& [name, child] : children) {
@@ -110,7 +112,9 @@ std::vector<Cycle> NumberedChildren(const Listing& listing) {
 // are read only `for_unpublished`.
 Status ReadDates(const Cluster& cluster, Cycle& cycle, bool for_unpublished) {
   const auto steps = GroupSteps::Of(cycle.contents);
+  if (steps.ok()) cycle.dim = steps->dim();
   std::set<std::string> dated;  // One member stands for all that are named like it.
+  std::set<std::string> awaited;
   for (const auto& [group, arrays] : steps.ok() ? steps->Series() : decltype(steps->Series())()) {
     std::optional<std::int64_t> first;
     for (const ArrayInfo* array : arrays) {
@@ -118,19 +122,27 @@ Status ReadDates(const Cluster& cluster, Cycle& cycle, bool for_unpublished) {
         first = std::min(first.value_or(INT64_MAX), array->published.front().start);
     }
     cycle.published |= first.has_value();
+    if (!first) awaited.insert(CyclePattern(group));
     if ((!first && !for_unpublished) || dated.contains(CyclePattern(group))) continue;
-    const std::int64_t last = first.value_or(std::clamp(steps->length() - 1, 0L, 1L));
+    const std::int64_t length = arrays.front()->spec.shape[arrays.front()->order_dim];
+    const bool is_later = first.value_or(0) > 0;
+    const std::int64_t last = is_later ? *first : std::clamp(length - 1, 0L, 1L);
     const auto dates = cluster.DatesOf(group, steps->dim(), {0, last + 1, std::max(last, 1L)});
     if (dates.code() == Code::kInvalidArgument || dates.code() == Code::kOutOfRange ||
         dates.code() == Code::kDropped) {
       continue;
     }
     UPWELL_TRY(dates);
-    if (!first && last > 0 && dates->front() == dates->back()) continue;  // Both are fill.
+    if (last > 0 && dates->front() == dates->back()) {  // Both are fill.
+      awaited.insert(CyclePattern(group));
+      continue;
+    }
     dated.insert(CyclePattern(group));
     cycle.origin = std::max(cycle.origin, ParseCycleDate(dates->front()));
-    cycle.begins = std::max(cycle.begins, ParseCycleDate(first ? dates->back() : dates->front()));
+    cycle.begins =
+        std::max(cycle.begins, ParseCycleDate(is_later ? dates->back() : dates->front()));
   }
+  cycle.may_begin_later = !std::ranges::includes(dated, awaited);
   cycle.named = DateInName(cycle.name, cycle.begins.has_value());
   return {};
 }
@@ -153,13 +165,16 @@ Status ReadAllDates(const Cluster& cluster, std::vector<Cycle>& cycles, bool for
 // As an ensemble's members have, or a dataset's variables.
 bool HaveSameDates(const Cycle& a, const Cycle& b) {
   if (a.named && b.named && a.named != b.named) return false;
-  if (!a.begins || !b.begins) return a.named && b.named;
+  if (!a.begins || !b.begins || a.may_begin_later || b.may_begin_later) return a.named && b.named;
   return a.begins == b.begins || (a.origin && a.origin == b.origin);
 }
 
 // False also where nothing shows which is older.
 bool IsOlder(const Cycle& a, const Cycle& b) {
-  if (a.begins && b.begins && a.begins != b.begins) return a.begins < b.begins;
+  if (a.begins && b.begins && a.begins != b.begins &&
+      !(a.begins < b.begins ? a : b).may_begin_later) {
+    return a.begins < b.begins;
+  }
   return a.named && b.named && a.named < b.named;
 }
 
@@ -179,7 +194,9 @@ void RemoveOld(const std::vector<Cycle>& all, std::int64_t keep, bool all_count,
   }
   for (const Cycle* cycle : cycles) {
     const auto is_newer = [&](const Cycle* other) {
-      return (all_count || other->published) && IsOlder(*cycle, *other);
+      // The rows of a mask are published too.
+      const bool has_steps = other->begins || other->dim == cycle->dim || !cycle->published;
+      return (all_count || (other->published && has_steps)) && IsOlder(*cycle, *other);
     };
     if (!spared.contains(cycle->name) && std::ranges::count_if(cycles, is_newer) >= keep)
       transaction.edits.emplace_back(edit::Remove{cycle->reference});
@@ -221,7 +238,7 @@ Status ExpireCyclesOf(const Cluster& cluster, const std::string& group) {
   for (const std::string& name : begun) series[CyclePattern(name)];
   for (Cycle& cycle : NumberedChildren(listing)) {
     const auto alike = series.find(CyclePattern(cycle.name));
-    if (!cycle.kept && alike != series.end()) alike->second.push_back(std::move(cycle));
+    if (cycle.kept.empty() && alike != series.end()) alike->second.push_back(std::move(cycle));
   }
   Transaction transaction{
       .edits = {edit::SetAttributes{.group = listing.reference, .erase = {kDueCyclesKey}}}};
@@ -270,13 +287,8 @@ Result<Transaction> Cluster::PlanRetainCycles(const std::string& group, std::int
   if (none_publishes) UPWELL_TRY(ReadAllDates(*this, all, /*for_unpublished=*/true));
   UPWELL_TRY(CheckAreCycles(listing.name, all, none_publishes));
   Transaction transaction{.edits = {note}};
-  for (const Cycle& cycle : all) {
-    if (!cycle.kept) continue;
-    transaction.edits.emplace_back(
-        edit::SetAttributes{.array = cycle.array,
-                            .group = cycle.array == 0 ? cycle.reference : "",
-                            .erase = {kKeptKey}});
-  }
+  for (const Cycle& cycle : all)
+    transaction.edits.insert(transaction.edits.end(), cycle.kept.begin(), cycle.kept.end());
   RemoveOld(all, cycles, none_publishes, {}, transaction);
   return transaction;
 }

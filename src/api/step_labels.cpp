@@ -11,6 +11,8 @@
 #include "client/cluster/metadata.h"
 #include "client/read/read.h"
 #include "grid/cell_types.h"
+#include "grid/labels.h"
+#include "log/catalog_rules.h"
 
 namespace upwell {
 namespace {
@@ -18,6 +20,17 @@ namespace {
 std::int64_t LabelBytes(const ArrayInfo& coordinate) {
   const std::vector<std::int64_t>& shape = coordinate.spec.shape;
   return coordinate.cell_bytes * (shape.size() == 2 ? shape[1] : 1);
+}
+
+// A variable may have withdrawn a step whose label is still published.
+Task<Result<RangeSet>> WithdrawnUnder(Client& client, const ArrayInfo& coordinate) {
+  RangeSet withdrawn = RangeSet::Of(coordinate.withdrawn);
+  const auto listing = co_await List(client, ParentOf(coordinate.spec.name));
+  if (listing.code() == Code::kPermissionDenied) co_return withdrawn;
+  UPWELL_CO_TRY(listing);
+  for (const Range& run : GroupSteps::Along(*listing, coordinate.spec.order).withdrawn())
+    withdrawn.Add(run.start, run.stop);
+  co_return withdrawn;
 }
 
 // Whether the write changes a label that cells may have been written under.
@@ -33,7 +46,6 @@ Task<Result<bool>> ChangesLabels(Client& client, const BoxWrite& write) {
   }
   Box box = write.box;
   box[0].stop = std::min(steps.stop, info.spec.shape[0]);
-  const RangeSet withdrawn = RangeSet::Of(info.withdrawn);
   const RangeSet& unwritten = facts->entry.steps.unwritten;
   if (box[0].count() == 0 || !facts->entry.Admits(box).ok() ||
       unwritten.Covers(box[0].start, box[0].stop))
@@ -41,18 +53,22 @@ Task<Result<bool>> ChangesLabels(Client& client, const BoxWrite& write) {
   std::vector<std::byte> cells(box[0].count() * LabelBytes(info));
   const Status read = (co_await Read(client, *reader, {&box, 1}, cells)).status();
   // Writing lost cells again is the way to mend them.
-  if (read.code() == Code::kDataLoss && !withdrawn.Touches(box[0])) co_return true;
+  if (read.code() == Code::kDataLoss && !RangeSet::Of(info.withdrawn).Touches(box[0]))
+    co_return true;
   UPWELL_CO_TRY(read);
-  bool changes = false;
+  std::optional<RangeSet> withdrawn;
   const std::vector<StepLabel> stored = ParseLabels(info, cells);
   const std::vector<StepLabel> given = ParseLabels(info, write.cells);
   for (std::int64_t i = 0; i < std::ssize(stored); ++i) {
     const Range step{steps.start + i * steps.step, steps.start + i * steps.step + 1};
     if (unwritten.Touches(step) || !IsPresent(stored[i]) || stored[i] == given[i]) continue;
-    if (withdrawn.Touches(step)) co_return RelabelsWithdrawnStep(info.spec, stored[i]);
-    changes = true;
+    if (!withdrawn) {
+      UPWELL_CO_LET(in_group, co_await WithdrawnUnder(client, info));
+      withdrawn = std::move(in_group);
+    }
+    if (withdrawn->Touches(step)) co_return RelabelsWithdrawnStep(info.spec, stored[i]);
   }
-  co_return changes;
+  co_return withdrawn.has_value();
 }
 
 }  // namespace
@@ -68,6 +84,11 @@ bool IsCoordinate(const ArraySpec& spec, const std::string& dim) {
   const bool is_text = spec.dtype == "S1" && spec.dims.size() == 2 && spec.shape[1] > 0;
   return !spec.scalar && std::string_view(spec.name).substr(spec.name.rfind('/') + 1) == dim &&
          spec.dims[0] == dim && (spec.dims.size() == 1 || is_text);
+}
+
+bool IsOtherTime(const ArraySpec& spec, const std::string& dim) {
+  return !spec.scalar && spec.dims == std::vector{dim} && !IsCoordinate(spec, dim) &&
+         HoldsTimes(spec);
 }
 
 std::vector<StepLabel> ParseLabels(const ArrayInfo& coordinate, std::span<const std::byte> cells) {
@@ -118,12 +139,21 @@ Result<std::vector<StepLabel>> ReadLabels(const Cluster& cluster, const ArrayInf
     UPWELL_TRY(array.Read(box, cells));
     put(run, cells);
   }
-  // Zeros that nobody published are the fill of a coordinate that was made at its full length.
+  // Zeros that nobody published are the fill of a coordinate that was made at its full length,
+  // unless the labels before lead up to zero.
   const RangeSet published = RangeSet::Of(coordinate.published);
-  const StepLabel fill = ParseLabels(coordinate, std::vector<std::byte>(LabelBytes(coordinate)))[0];
-  for (std::int64_t step = shape[0] - 1; step > 0; --step) {
-    if (IsPresent(labels[step]) && (labels[step] != fill || published.Covers(step, step + 1)))
+  const StepLabel zero = ParseLabels(coordinate, std::vector<std::byte>(LabelBytes(coordinate)))[0];
+  const bool fills_with_zero =
+      coordinate.spec.fill_value.find_first_not_of('\0') == std::string::npos;
+  for (std::int64_t step = shape[0] - 1; step > 0 && fills_with_zero; --step) {
+    const StepLabel& before = labels[step - 1];
+    const bool leads_to_zero =
+        IsPresent(before) &&
+        (before < zero || (before > zero && step > 1 && labels[step - 2] > before));
+    if (IsPresent(labels[step]) &&
+        (labels[step] != zero || leads_to_zero || published.Covers(step, step + 1))) {
       break;
+    }
     labels[step] = {};
   }
   RangeSet appended;
@@ -170,6 +200,8 @@ Task<Result<std::optional<Transaction>>> NoteRelabelling(Client& client, NamedLa
         is_own ? ChangesLabels(client, write) : named.AreChangedBy(client, write, facts->entry);
     UPWELL_CO_LET(changes, co_await comparing);
     if (!changes) continue;
+    if (!is_own && IsOtherTime(facts->info.spec, spec.order))
+      UPWELL_CO_TRY(co_await ChangesLabels(client, write));
     if (!noted) noted = transaction;
     noted->edits.emplace_back(edit::Take{.array = write.array, .relabels = true});
     if (!is_own) settled = write.array;

@@ -22,6 +22,9 @@ std::string ToString(const StepLabel& label);
 // of characters count as one label each.
 bool IsCoordinate(const ArraySpec& spec, const std::string& dim);
 
+// Whether it has one time for each step under another name, as WRF's XTIME has.
+bool IsOtherTime(const ArraySpec& spec, const std::string& dim);
+
 // `cells` are some steps of the coordinate.
 std::vector<StepLabel> ParseLabels(const ArrayInfo& coordinate, std::span<const std::byte> cells);
 

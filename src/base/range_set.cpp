@@ -10,6 +10,15 @@ RangeSet RangeSet::Of(const std::vector<Range>& runs) {
   return set;
 }
 
+std::int64_t RangeSet::CountIn(std::int64_t start, std::int64_t stop) const {
+  std::int64_t count = 0;
+  for (const auto& [from, to] : runs_) {
+    if (from < stop && start < to && start < stop)
+      count += std::min(to, stop) - std::max(from, start);
+  }
+  return count;
+}
+
 std::vector<Range> RangeSet::Ranges() const {
   std::vector<Range> ranges;
   for (const auto& [start, stop] : runs_) ranges.push_back({start, stop});

@@ -23,6 +23,8 @@ class RangeSet {
   bool Covers(std::int64_t start, std::int64_t stop) const;
   // Whether any index of `range` is in the set.
   bool Touches(const Range& range) const;
+  // How many of start..stop-1 are in the set.
+  std::int64_t CountIn(std::int64_t start, std::int64_t stop) const;
 
   // From start to stop. Runs neither overlap nor touch.
   const std::map<std::int64_t, std::int64_t>& runs() const { return runs_; }

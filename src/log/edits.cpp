@@ -280,6 +280,7 @@ class Editor {
     NoteGrowth(state_, entry, 0);
     const bool is_told = create.has_late() && state_.level >= Level::kRelease04;
     entry.steps.late = is_told ? create.late() : JoinsLate(state_, entry);
+    UPWELL_TRY(OutdateRestarts(entry));
     Put(std::make_shared<const ArrayEntry>(std::move(entry)));
     result_.created = id;
     return {};
@@ -348,10 +349,22 @@ class Editor {
       if (!moved->published.runs().empty()) begun_.insert(to);
       moved->spec.name = to + array->spec.name.substr(from.size());
       moved->steps.late = JoinsLate(state_, *moved, from);
+      UPWELL_TRY(OutdateRestarts(*moved));
       // A copy's name lies below its array's, which has just been claimed.
       UPWELL_TRY(moved->original == ArrayId{} ? Claim(moved->spec.name)
                                               : CheckName(moved->spec.name));
       Put(std::move(moved));
+    }
+    return {};
+  }
+
+  // An append that was planned without the newcomer would leave its cells under another label.
+  Status OutdateRestarts(const ArrayEntry& newcomer) {
+    for (const ArrayId id : RestartingBeside(state_, catalog_, newcomer)) {
+      UPWELL_TRY(Revise(Raw(id), [this](ArrayEntry& array) {
+        array.shape_version = state_.version;
+        return Status();
+      }));
     }
     return {};
   }
@@ -638,9 +651,14 @@ bool MayVisitCatalog(const pb::Change& change) {
 Status CheckShape(Level level, const Catalog& catalog, const pb::Edit::ExpectShape& expected) {
   const auto array = catalog.Find(ArrayId{expected.array()});
   if (!array) return NoSuchArray(ArrayId{expected.array()});
-  if (array->shape_version == Version{expected.shape_version()}) return {};
-  if (level >= Level::kRelease04 && expected.has_restarts() &&
-      expected.restarts() == array->steps.restarts) {
+  const bool is_new_level = level >= Level::kRelease04;
+  const bool same_shape =
+      array->shape_version == Version{expected.shape_version()} ||
+      (is_new_level && expected.has_restarts() && expected.restarts() == array->steps.restarts);
+  const Range judged{expected.judged_start(), expected.judged_stop()};
+  if (same_shape &&
+      (!is_new_level || expected.untouched() == UntouchedSteps(array->steps.unwritten,
+                                                               array->steps.rewritten, judged))) {
     return {};
   }
   if (expected.of_part()) {  // Whoever commits it cannot plan it again.

@@ -183,6 +183,29 @@ bool JoinsLate(const LogState& state, const ArrayEntry& array, const std::string
   return with_group && array.steps.late;
 }
 
+std::vector<ArrayId> RestartingBeside(const LogState& state, const Catalog& catalog,
+                                      const ArrayEntry& newcomer) {
+  std::vector<ArrayId> found;
+  if (!KeepsMarks(state) || !newcomer.steps.late) return found;
+  for (std::string group = ParentOf(newcomer.spec.name); !group.empty(); group = ParentOf(group)) {
+    catalog.ForEachBelow(group, nullptr, 1, [&](const NamedEntry& entry) {
+      if (!entry.array || entry.array->original != ArrayId{} ||
+          std::ranges::count(newcomer.spec.dims, entry.array->spec.order) == 0 ||
+          WithdrawnSteps(*entry.array).runs().empty()) {
+        return true;
+      }
+      found.push_back(entry.array->id());
+      return false;
+    });
+  }
+  return found;
+}
+
+std::int64_t UntouchedSteps(const RangeSet& unwritten, const RangeSet& rewritten,
+                            const Range& steps) {
+  return unwritten.CountIn(steps.start, steps.stop) - rewritten.CountIn(steps.start, steps.stop);
+}
+
 std::vector<pb::Edit::Resize> GrowthOfLateArrays(const LogState& state, const Catalog& catalog,
                                                  const std::set<ArrayId>& edited) {
   std::vector<pb::Edit::Resize> growth;

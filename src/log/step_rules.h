@@ -23,6 +23,14 @@ Status TakeSteps(const LogState& state, ArrayEntry& array, const pb::Edit::Take&
 // created, or with `moved_from` renamed, alone or with that group.
 bool JoinsLate(const LogState& state, const ArrayEntry& array, const std::string& moved_from = "");
 
+// For a late array, one array of each group around it that has withdrawn some of its steps.
+std::vector<ArrayId> RestartingBeside(const LogState& state, const Catalog& catalog,
+                                      const ArrayEntry& newcomer);
+
+// See `edit::ExpectShape::untouched`.
+std::int64_t UntouchedSteps(const RangeSet& unwritten, const RangeSet& rewritten,
+                            const Range& steps);
+
 // The edits by which late arrays keep up with the `edited` ones of their groups.
 std::vector<pb::Edit::Resize> GrowthOfLateArrays(const LogState& state, const Catalog& catalog,
                                                  const std::set<ArrayId>& edited);

@@ -176,6 +176,7 @@ class Restorer {
           transaction.writes[i] = {to, array.InsideOf(images[i].chunk), cells[i].span()};
           co_return Status();
         }));
+    transaction.keeps_all_bits = true;
     UPWELL_CO_TRY(co_await Commit(client_, transaction));
     restored.cell_bytes += static_cast<std::int64_t>(TotalSize(cells));
     if (on_progress_) on_progress_(restored);

@@ -157,3 +157,25 @@ def test_each_step_comes_back_in_its_state(store, name, backup):
     assert not backup()(run.name, f"{name}/copy")
     assert states(run["sst"]) == [[(0, 2), (4, 5)], [(2, 4), (5, 8)], [(6, 8)], [(0, 1)]]
     assert states(store[f"{name}/copy/sst"]) == states(run["sst"])
+
+
+def test_a_variable_that_is_restored_into_an_expired_cycle_stays(store, name, backup):
+    cycles = store.create_group(name)
+    cycles.retain_cycles(1)
+    new_run(cycles, "2027-01-05", 1, "2027-01-05")
+    restore = backup()
+    new_run(cycles, "2027-01-06", 1, "2027-01-06")
+    assert not restore(f"{name}/2027-01-05/sst")
+    new_run(cycles, "2027-01-07", 1, "2027-01-07")
+    assert sorted(cycles) == ["2027-01-05", "2027-01-07"]
+    cycles.retain_cycles(1)
+    assert sorted(cycles) == ["2027-01-07"]
+
+
+def test_a_restore_rounds_no_cell_again(store, name, backup):
+    marker = {"missing_value": np.float32(-999)}
+    array = store.create_array(f"{name}/a", 1, "float32", keep_bits=4, attrs=marker)
+    array[:] = -999
+    del array.attrs["missing_value"]
+    assert not backup()(array.name, f"{name}/b")
+    assert store[f"{name}/b"][0] == -999

@@ -161,3 +161,30 @@ def test_cycles_that_never_publish_expire_when_asked(top):
         run.resize(time={"time": [24 * day, 24 * day + 6]})
     top.retain_cycles(2)
     assert set(top) == {"run6", "run7"}
+
+
+def test_a_grid_is_not_a_cycles_first_step(top):
+    new_run(top, "2027-01-05", 0, 6)
+    top.retain_cycles(1)
+    top.create_array("2027-01-06/mask", (3, 4), "f4", dims=("y", "x")).publish(0)
+    top.retain_cycles(1)
+    assert set(top) == {"2027-01-05", "2027-01-06"}
+
+
+def test_a_climatology_does_not_date_a_cycle_whose_forecast_has_yet_to_begin(top):
+    for day, hours in ((4, [96]), (5, [120]), (6, [])):
+        new_run(top, f"run{day}/climatology", 0, 6, since="2000-01-01")
+        new_run(top, f"run{day}/ocean", *hours)
+    top.retain_cycles(1)
+    assert set(top) == {"run5", "run6"}
+
+
+def test_times_that_are_still_fill_do_not_date_a_cycle(top):
+    new_run(top, "2027-01-05", 96, 102)
+    today = top.create_group("2027-01-06")
+    time = today.create_array("time", 2, "i8", dims="time")
+    time.attrs["units"] = "hours since 2027-01-01"
+    today.create_array("sst", (2, 2), "f4", dims=("time", "x"))
+    today.publish(0)
+    top.retain_cycles(1)
+    assert set(top) == {"2027-01-06"}

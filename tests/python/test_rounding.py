@@ -133,3 +133,11 @@ def test_other_rounding_is_refused(store, name, encoding):
     with pytest.raises(ValueError, match=r"BitRound|rounded"):
         upwell.to_upwell(dataset, store.url(name), encoding=encoding)
     assert name not in store
+
+
+def test_a_marker_that_the_same_commit_declares_is_not_rounded(store, name):
+    array = store.create_array(name, 2, "float32", keep_bits=8)
+    with store.transaction() as change:
+        change.set_attrs(array, {"missing_value": np.float32(-9999)})
+        change.write(array, np.s_[:], [-9999, -9998])
+    assert array[:].tolist() == [-9999, -9984]

@@ -26,7 +26,7 @@ from upwell._group import Group
 from upwell._session import Session
 from upwell._spec import dims_of, shape_of
 from upwell._xarray import accessor, foresight, hooks
-from upwell._xarray.cells import KeptLabels, LazyCells
+from upwell._xarray.cells import BlankedCells, KeptLabels, LazyCells
 from upwell._xarray.dates import as_dates
 from upwell._xarray.restarts import RestartGuard, RestartGuards
 from upwell.errors import NotFound
@@ -102,21 +102,32 @@ def _dims(name: str, spec: _native.ArraySpec, sizes: dict[str, int]) -> list[str
 def _published(root: Contents) -> dict[str, dict[str, Any]]:
     """For each group that has steps, selects those that are published and not dropped. Groups that
     share their steps with one above them get the same, or they would not open as a tree."""
-    try:
-        dim = _native.GroupSteps.of(root.listing(), "").dim
-    except NotFound:
-        return {}
-    selections: dict[str, dict[str, Any]] = {}
-    for path, group in root.walk():
-        if path in selections or dim not in group.sizes():
-            continue
-        runs = _native.GroupSteps.of(group.listing(), dim).readable
-        spans = [slice(run.start, run.stop) for run in runs] or [slice(0, 0)]
-        kept = spans[0] if len(spans) == 1 else np.r_[tuple(spans)]
-        for inner, below in group.walk(path):
-            if below.sizes().get(dim) == group.sizes()[dim]:
-                selections[inner] = {dim: kept}
+    selections: dict[str, dict[str, Any]] = {path: {} for path, _ in root.walk()}
+    for dim in _step_dims(root):
+        for path, group in root.walk():
+            if dim in selections[path] or dim not in group.sizes():
+                continue
+            runs = _native.GroupSteps.of(group.listing(), dim).readable
+            spans = [slice(run.start, run.stop) for run in runs] or [slice(0, 0)]
+            kept = spans[0] if len(spans) == 1 else np.r_[tuple(spans)]
+            for inner, below in group.walk(path):
+                if below.sizes().get(dim) == group.sizes()[dim]:
+                    selections[inner][dim] = kept
     return selections
+
+
+def _step_dims(root: Contents) -> set[str]:
+    """The group's own, and any other along which steps are withdrawn."""
+    try:
+        dims = {_native.GroupSteps.of(root.listing(), "").dim}
+    except NotFound:
+        return set()
+    return dims | {
+        info.spec.order
+        for _, group in root.walk()
+        for info in group.arrays.values()
+        if info.withdrawn
+    }
 
 
 def _decode(
@@ -132,11 +143,13 @@ def _decode(
     attrs = {name: cf_attrs(spec) for name, spec in specs.items()}
     dated, sizes = with_bounds(attrs), dict[str, int]()
     for name, spec in specs.items():
-        array, dims = arrays[name], _dims(name, spec, sizes)
+        array, info, dims = arrays[name], contents.arrays[name], _dims(name, spec, sizes)
         dtype = np.dtype(object) if _attributes.note(spec.attributes, "text") else array.dtype
         cells: LazyCells = _Cells(array, shape_of(spec), dtype, guards.get(name))
-        if dims == [name] and contents.arrays[name].dropped:
-            cells = KeptLabels(array, contents.arrays[name], dtype)
+        if dims == [name] and info.dropped:
+            cells = KeptLabels(array, info, dtype)
+        elif info.late and info.withdrawn and spec.order in steps:
+            cells = BlankedCells(cells, info)
         encoding = {"preferred_chunks": dict(zip(dims, array.chunks, strict=True))}
         variable = xr.Variable(dims, LazilyIndexedArray(cells), attrs[name], encoding)
         if has_time_units(dated[name]) and dtype.kind in "iuf":
@@ -183,11 +196,11 @@ class UpwellBackend(BackendEntrypoint):
         """Takes xarray's options, and `snapshot`, `group`, `credentials` and `published`, which
         shows only the steps that are published and not dropped."""
         session, root, steps = _fetch(filename_or_obj, options)
-        return _decode(session, root, steps.get("", {}), RestartGuards(root), **options)
+        return _decode(session, root, steps.get("", {}), RestartGuards(), **options)
 
     def open_groups_as_dict(self, filename_or_obj: Any, **options: Any) -> dict[str, xr.Dataset]:
         session, root, steps = _fetch(filename_or_obj, options)
-        restarts = RestartGuards(root)
+        restarts = RestartGuards()
         return {
             f"/{path}": _decode(session, group, steps.get(path, {}), restarts, **options)
             for path, group in root.walk()

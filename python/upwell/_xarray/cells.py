@@ -197,3 +197,19 @@ class KeptLabels(LazyCells):
 
     def __getitem__(self, key: Key) -> NDArray[Any]:
         return np.asarray(self._labels[key.tuple], self.dtype)
+
+
+class BlankedCells(LazyCells):
+    """A late variable whose withdrawn steps read as fill, since the model has gone on without."""
+
+    def __init__(self, cells: LazyCells, info: _native.ArrayInfo) -> None:
+        super().__init__(cells.handle, cells.shape, cells.dtype, cells.guard)
+        lengths = [n if axis == info.order_dim else 1 for axis, n in enumerate(self.shape)]
+        self._blank = np.zeros(lengths, bool)
+        for run in info.withdrawn:
+            self._blank.flat[run.start : run.stop] = True
+
+    def __getitem__(self, key: Key) -> NDArray[Any]:
+        everywhere = indexing.NumpyIndexingAdapter(np.broadcast_to(self._blank, self.shape))
+        fill = np.asarray(self.handle.fill_value, self.dtype)
+        return np.where(indexing.apply_indexer(everywhere, key), fill, super().__getitem__(key))

@@ -9,7 +9,7 @@ import numpy as np
 from xarray import Variable
 from xarray.core import indexing
 
-from upwell._xarray.cells import KeptLabels, Key, LazyCells
+from upwell._xarray.cells import BlankedCells, KeptLabels, Key, LazyCells
 from upwell._xarray.guards import only_for_speed
 
 
@@ -43,7 +43,7 @@ class Layers:
         cells, decoders, (selecting, wrapping) = data, list[Any](), _kinds()
         while isinstance(cells, indexing.ExplicitlyIndexedNDArrayMixin | wrapping):
             cells = getattr(cells, "array", None)
-        if not isinstance(cells, LazyCells) or isinstance(cells, KeptLabels):
+        if not isinstance(cells, LazyCells) or isinstance(cells, KeptLabels | BlankedCells):
             return None
         while data.array is not cells:
             if isinstance(data, selecting):  # As loading would, pass it on to the layers below.

@@ -10,7 +10,7 @@ from upwell import _native
 from upwell._array import Array
 from upwell._catalog import Contents
 from upwell._steps import kept_runs
-from upwell.errors import Dropped, InvalidArgument, NotFound
+from upwell.errors import Dropped
 
 
 class _Labels:
@@ -36,19 +36,16 @@ class _Labels:
 
 
 @dataclass
-class RestartGuard:
-    """For one variable. Labels are read again only if the model has restarted."""
-
-    labels: _Labels
+class _AxisGuard:
+    labels: list[_Labels]
     axis: int
     seen: tuple[int, NDArray[np.bool_] | None]  # The restarts, and the labels that had changed.
 
     def check(self, info: _native.ArrayInfo, key: tuple[Any, ...]) -> None:
-        """Call after reading `key`, with an `info` that has every restart before those cells."""
         restarts, changed = self.seen
         steps = key[self.axis]
         if info.restarts != restarts or self._is_withdrawn(info, steps):
-            changed = self.labels.changed()
+            changed = np.any([label.changed() for label in self.labels], axis=0)
             self.seen = info.restarts, changed if changed.any() else None
         if changed is not None and changed[steps].any():
             raise Dropped(
@@ -64,33 +61,48 @@ class RestartGuard:
         return any(np.any((run.start <= steps) & (steps < run.stop)) for run in runs)
 
 
+@dataclass
+class RestartGuard:
+    """For one variable. Labels are read again only if the model has restarted."""
+
+    axes: list[_AxisGuard]
+
+    def check(self, info: _native.ArrayInfo, key: tuple[Any, ...]) -> None:
+        """Call after reading `key`, with an `info` that has every restart before those cells."""
+        for axis in self.axes:
+            axis.check(info, key)
+
+
 class RestartGuards:
     """Makes the guards of a tree. Give it each group after those above it."""
 
-    def __init__(self, root: Contents) -> None:
-        self._labels: dict[str, _Labels] = {}  # By group.
-        try:
-            self._dim: str | None = _native.GroupSteps.of(root.listing(), "").dim
-        except (NotFound, InvalidArgument):  # Nothing says along which dimension it might restart.
-            self._dim = None
+    def __init__(self) -> None:
+        self._labels: dict[tuple[str, str], list[_Labels]] = {}  # By group and dimension.
 
     def of(self, group: Contents, arrays: dict[str, Array]) -> dict[str, RestartGuard]:
-        dim = self._dim
-        if dim is None or group.lone or not group.sizes().get(dim):
-            return {}
-        along = group.along(dim)
-        own = [name for name in sorted(group.labels(dim)) if along[name].spec.dims[0] == dim]
-        own = [name for name in own if along[name].order_dim == 0]
+        guards: dict[str, RestartGuard] = {}
+        for dim, length in {} if group.lone else group.sizes().items():
+            labels = self._labels_of(group, arrays, dim) if length else []
+            if not labels or labels[0]._length != length:
+                continue
+            for name, info in group.along(dim).items():
+                axis = _AxisGuard(labels, info.spec.dims.index(dim), (info.restarts, None))
+                guards.setdefault(name, RestartGuard([])).axes.append(axis)
+        return guards
+
+    def _labels_of(self, group: Contents, arrays: dict[str, Array], dim: str) -> list[_Labels]:
+        """Its own, or else those of the nearest group above."""
+        along, named = group.along(dim), group.labels(dim)
+        ordered = {name for name, info in along.items() if info.spec.order == dim}
+        has_inner_groups = any(path for path, _ in group.walk())
+        own = [
+            _Labels(arrays[name], along[name])
+            for name in (named & ordered if ordered - named or has_inner_groups else ())
+            if along[name].order_dim == 0 and len(along[name].spec.dims) <= 2
+        ]
         if own:
-            name = dim if dim in own else own[0]
-            self._labels[group.name] = _Labels(arrays[name], along[name])
+            self._labels[group.name, dim] = own
         above = group.name
-        while above and above not in self._labels:
+        while above and (above, dim) not in self._labels:
             above = above.rpartition("/")[0]
-        labels = self._labels.get(above)
-        if labels is None or labels._length != group.sizes()[dim]:
-            return {}
-        return {
-            name: RestartGuard(labels, info.spec.dims.index(dim), (info.restarts, None))
-            for name, info in along.items()
-        }
+        return self._labels.get((above, dim), [])

@@ -138,6 +138,9 @@ Status EncodeEdit(const edit::ExpectShape& edit, pb::Edit& out) {
   if (edit.restarts) out.mutable_expect_shape()->set_restarts(*edit.restarts);
   if (edit.first_step) out.mutable_expect_shape()->set_first_step(*edit.first_step);
   out.mutable_expect_shape()->set_cells_digest(edit.cells_digest);
+  out.mutable_expect_shape()->set_judged_start(edit.judged_steps.start);
+  out.mutable_expect_shape()->set_judged_stop(edit.judged_steps.stop);
+  out.mutable_expect_shape()->set_untouched(edit.untouched);
   return {};
 }
 
@@ -191,6 +194,17 @@ struct WrittenArray {
 // A second layout gets cells that were rounded for its original.
 bool Rounds(const ArrayEntry& entry) { return entry.spec.keep_bits && entry.original == ArrayId{}; }
 
+// The transaction's own edits may declare a marker of missing cells.
+Rounding RoundingAfter(const Transaction& transaction, ArrayId id, ArraySpec spec) {
+  for (const Edit& edit : transaction.edits) {
+    const auto* change = std::get_if<edit::SetAttributes>(&edit);
+    if (change == nullptr || change->array != Raw(id)) continue;
+    for (const std::string& key : change->erase) spec.attributes.erase(key);
+    for (const auto& [key, value] : change->set) spec.attributes[key] = value;
+  }
+  return Rounding(spec);
+}
+
 Task<Result<WrittenArray>> CheckArray(Client& client, const Transaction& transaction,
                                       const TicketShapes& grown, ArrayId id,
                                       std::span<const BoxWrite* const> writes, Goal goal) {
@@ -207,7 +221,9 @@ Task<Result<WrittenArray>> CheckArray(Client& client, const Transaction& transac
     entry.dropped.Remove(run.start, std::min(run.stop, expired));
   UPWELL_CO_TRY(CheckWrites(transaction, grown, writes, entry, goal));
   co_return WrittenArray{known->layout(), expired,
-                         Rounds(entry) ? Rounding(known->facts()->info.spec) : Rounding()};
+                         Rounds(entry) && !transaction.keeps_all_bits
+                             ? RoundingAfter(transaction, id, known->facts()->info.spec)
+                             : Rounding()};
 }
 
 // Leaves out the cells of expired steps.

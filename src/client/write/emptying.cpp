@@ -21,7 +21,7 @@ Task<Status> EmptyBox(Client& client, const Emptied& emptied) {
   FillCells(fill, known->facts()->entry.spec.fill_value);
   const Cuts cuts(layout, emptied.box);
   for (std::int64_t next = 0; next < cuts.size();) {
-    Transaction commit{.edits = {emptied.guard}};
+    Transaction commit{.edits = {emptied.guards.begin(), emptied.guards.end()}};
     if (emptied.labels)
       commit.edits.emplace_back(edit::Take{.array = emptied.array, .relabels = true});
     for (std::int64_t bytes = 0; next < cuts.size() && bytes < kEmptiedBytesPerCommit &&
