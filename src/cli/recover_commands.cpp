@@ -5,6 +5,7 @@
 #include "cli/seed_log.h"
 #include "config/machine_nodes.h"
 #include "config/node_setup.h"
+#include "etcd/salvage.h"
 #include "host/services/directory_disk.h"
 #include "local/local_cluster.h"
 #include "recovery/recovery_losses.h"
@@ -14,8 +15,23 @@ namespace {
 
 using Paths = std::vector<std::filesystem::path>;
 
+Task<Status> Salvage(HostRuntime& runtime, const NodeSetup& setup, std::string member_dir) {
+  UPWELL_CO_LET(stores, OpenSharedStores(runtime, setup));
+  UPWELL_CO_TRY(co_await AwaitEmptyLog(*stores.log));
+  UPWELL_CO_LET(last,
+                Blame("--from-etcd", co_await SalvageLog(runtime, setup, member_dir, *stores.log)));
+  fmt::print(
+      "Copied the log, up to batch {}, into the new etcd. Start all nodes. If one stops because "
+      "the "
+      "log has gone backwards, that member had lagged; recover from the archive then.\n",
+      last);
+  co_return Status();
+}
+
 Task<Status> SeedAndReport(HostRuntime& runtime, const NodeSetup& setup,
                            const Arguments& arguments) {
+  if (arguments.contains("from_etcd"))
+    co_return co_await Salvage(runtime, setup, arguments.at("from_etcd"));
   const auto recovery = co_await SeedLog(runtime, setup, arguments, RecoveredNodes::kSame);
   if (recovery.ok()) fmt::print("{}", ToString(*recovery));
   co_return recovery.status();
@@ -50,6 +66,7 @@ Status RecoverLocal(HostRuntime& runtime, const Arguments& arguments) {
       return runtime.Run(SeedAndReport(runtime, setup, arguments));
     }));
   }
+  if (arguments.contains("from_etcd")) return {};
   return runtime.Run(ListLosses(runtime, setup, *node_dirs));
 }
 
@@ -59,6 +76,8 @@ Status Recover(const Arguments& arguments) {
   }
   if (arguments.contains("at") && !arguments.contains("from"))
     return Error(Code::kInvalidArgument, "--at goes with --from");
+  if (arguments.contains("from_etcd") && arguments.count("from") + arguments.count("losses") > 0)
+    return Error(Code::kInvalidArgument, "--from-etcd goes with neither --from nor --losses");
   UPWELL_LET(created, HostRuntime::Create());
   HostRuntime& runtime = *created;
   if (arguments.contains("dir")) return RecoverLocal(runtime, arguments);
@@ -81,6 +100,7 @@ std::vector<Command> RecoverCommands() {
         {"--discard-etcd", "With --dir: go on although two etcd members still have data",
          Option::kFlag},
         {"--config", "A real cluster's settings. Its nodes are stopped, and its etcd is new"},
+        {"--from-etcd", "Take the log from this directory of a surviving member, not the archive"},
         {"--from", "First copy this backup into the archive, which must be empty"},
         MomentOption(),
         // Reopens what is left, but gives up chunks that might yet return. For when they cannot.

@@ -12,16 +12,20 @@ constexpr Duration kEtcdPatience = 30s;
 
 }  // namespace
 
+Task<Status> AwaitEmptyLog(LogStore& log) {
+  // The new etcd may have been started a moment ago.
+  for (const MonotonicTime deadline = Now() + kEtcdPatience; Now() < deadline;
+       co_await Sleep(100ms)) {
+    if ((co_await log.Barrier()).code() != Code::kUnavailable) break;
+  }
+  co_return co_await CheckLogIsEmpty(log);
+}
+
 Task<Result<Recovery>> SeedLog(HostRuntime& runtime, const NodeSetup& setup,
                                const Arguments& arguments, RecoveredNodes nodes) {
   UPWELL_CO_LET(stores, OpenSharedStores(runtime, setup));
   const auto if_damaged = arguments.contains("allow_missing") ? IfDamaged::kGoOn : IfDamaged::kFail;
-  // The new etcd may have been started a moment ago.
-  for (const MonotonicTime deadline = Now() + kEtcdPatience; Now() < deadline;
-       co_await Sleep(100ms)) {
-    if ((co_await stores.log->Barrier()).code() != Code::kUnavailable) break;
-  }
-  UPWELL_CO_TRY(co_await CheckLogIsEmpty(*stores.log));
+  UPWELL_CO_TRY(co_await AwaitEmptyLog(*stores.log));
   if (arguments.contains("from")) {
     UPWELL_CO_LET(backup, Blame("--from", co_await OpenMoment(runtime, arguments, "from")));
     const Progress progress;

@@ -6,6 +6,9 @@
 
 namespace upwell {
 
+// Waits for a new etcd to answer, and fails if it holds a log.
+Task<Status> AwaitEmptyLog(LogStore& log);
+
 // Heeds the arguments "from", "at" and "allow_missing".
 Task<Result<Recovery>> SeedLog(HostRuntime& runtime, const NodeSetup& setup,
                                const Arguments& arguments, RecoveredNodes nodes);

@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <thread>
@@ -10,6 +12,7 @@
 #include "base/units.h"
 #include "etcd/programs.h"
 #include "host/address.h"
+#include "host/posix.h"
 #include "os/process.h"
 
 namespace upwell {
@@ -32,6 +35,17 @@ std::string ListenAddress(const std::string& address) {
 }
 
 }  // namespace
+
+Result<std::string> UnusedLoopbackAddress() {
+  sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof address;
+  const Fd probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  auto* generic = reinterpret_cast<sockaddr*>(&address);
+  if (bind(probe.get(), generic, size) != 0 || getsockname(probe.get(), generic, &size) != 0) {
+    return SystemError(Code::kIoError, "find a free port");
+  }
+  return fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
+}
 
 EtcdEnsemble::EtcdEnsemble(std::vector<Member> members, const std::filesystem::path& role_directory)
     : members_(std::move(members)), tls_(EtcdServerFiles(role_directory)) {}

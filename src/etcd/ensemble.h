@@ -11,6 +11,9 @@
 
 namespace upwell {
 
+// For a member that runs only briefly, and that no node is to find.
+Result<std::string> UnusedLoopbackAddress();
+
 // Members are counted from zero. Talks to them through etcdctl.
 class EtcdEnsemble {
  public:

@@ -1,15 +1,12 @@
 #include "etcd/rejoin.h"
 
-#include <netinet/in.h>
 #include <spdlog/spdlog.h>
-#include <sys/socket.h>
 
 #include <regex>
 
 #include "base/status.h"
 #include "etcd/member_directory.h"
 #include "etcd/wal.h"
-#include "host/posix.h"
 #include "os/process.h"
 
 namespace upwell {
@@ -22,17 +19,6 @@ using Words = EtcdEnsemble::Words;
 // A process that ends may only have been killed.
 constexpr int kTriesWithOwnData = 3;
 constexpr const char* kTimeToHash = "--command-timeout=20s";
-
-Result<std::string> UnusedAddress() {
-  sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  socklen_t size = sizeof address;
-  const Fd probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  auto* generic = reinterpret_cast<sockaddr*>(&address);
-  if (bind(probe.get(), generic, size) != 0 || getsockname(probe.get(), generic, &size) != 0) {
-    return SystemError(Code::kIoError, "find a free port");
-  }
-  return fmt::format("127.0.0.1:{}", ntohs(address.sin_port));
-}
 
 // In JSON that etcdctl printed among its warnings. It leaves out zeros.
 std::uint64_t Field(const std::string& output, std::string_view name) {
@@ -162,7 +148,7 @@ class Rejoining {
   // Fails with kDataLoss if the member cannot run on its data, or comes to other keys than the
   // rest.
   Status CatchUp() {
-    UPWELL_LET(address, UnusedAddress());
+    UPWELL_LET(address, UnusedLoopbackAddress());
     EtcdEnsemble hidden = ensemble_.WithClientAddress(member_, address);
     UPWELL_LET(command, hidden.Command(member_, dir_, /*founding=*/false));
     UPWELL_TRY(process_.Start(command, /*tied=*/true));

@@ -52,6 +52,7 @@ class LogReader {
     std::ifstream file(path, std::ios::binary);
     std::error_code error;
     const std::uint64_t size = fs::file_size(path, error);
+    end_offset_ = 0;
     for (std::uint64_t offset = 0, header = 0; file && offset + sizeof header <= size;) {
       if (!file.read(reinterpret_cast<char*>(&header), sizeof header) || header == 0) break;
       offset += sizeof header;
@@ -65,10 +66,29 @@ class LogReader {
         return last && IsTorn(frame, offset) ? Status() : Damaged(path, offset);
       }
       UPWELL_TRY(Apply(record, path));
-      offset += padded;
+      end_offset_ = offset += padded;
     }
     if (error || !file) return Error(Code::kIoError, "cannot read {}", path.string());
     return {};
+  }
+
+  // Replaces whatever follows the last sound record of `path`, which was read last.
+  Status AppendCommitOfAll(const fs::path& path) {
+    state_.set_term(std::max(state_.term(), log_.end.term));
+    state_.set_commit(log_.end.index);
+    Record record;
+    record.set_type(Record::STATE);
+    record.set_data(state_.SerializeAsString());
+    record.set_crc(CrcAfter(crc_, record.data()));
+    const std::string bytes = record.SerializeAsString();
+    const std::uint64_t padding = -bytes.size() % 8;
+    const std::uint64_t header = bytes.size() | (padding == 0 ? 0 : (0x80 | padding) << 56);
+    const std::string frame = std::string(reinterpret_cast<const char*>(&header), sizeof header) +
+                              bytes + std::string(padding, '\0');
+    fs::resize_file(path, end_offset_);
+    UPWELL_LET(file, OpenFile(path, O_WRONLY));
+    return WriteAt(file, static_cast<std::int64_t>(end_offset_), std::as_bytes(std::span(frame)),
+                   path);
   }
 
   MemberLog Finish() && {
@@ -85,17 +105,22 @@ class LogReader {
 
   // One CRC-32C runs through all records' data. Each segment begins by stating it so far.
   bool Verify(const Record& record) {
-    if (record.type() == Record::CHECKSUM && crc_ == 0) crc_ = record.crc();
-    crc_ = aws_checksums_crc32c(reinterpret_cast<const std::uint8_t*>(record.data().data()),
-                                static_cast<int>(record.data().size()), crc_);
-    return crc_ == record.crc() && record.type() != Record::NONE;
+    const bool begins = record.type() == Record::CHECKSUM && crc_ == 0;
+    if (record.crc() != CrcAfter(begins ? record.crc() : crc_, record.data())) return false;
+    if (record.type() == Record::NONE) return false;
+    crc_ = record.crc();
+    return true;
+  }
+
+  static std::uint32_t CrcAfter(std::uint32_t crc, const std::string& data) {
+    return aws_checksums_crc32c(reinterpret_cast<const std::uint8_t*>(data.data()),
+                                static_cast<int>(data.size()), crc);
   }
 
   Status Apply(const Record& record, const fs::path& path) {
     pb::EtcdWalEntry entry;
     pb::EtcdWalSnapshot snapshot;
     pb::EtcdWalMetadata metadata;
-    pb::EtcdWalState state;
     if (record.type() == Record::ENTRY && entry.ParseFromString(record.data())) {
       // A later entry overrules those from its index on.
       log_.end = {entry.term(), entry.index()};
@@ -105,8 +130,8 @@ class LogReader {
       log_.end = std::max(log_.end, RaftPosition{snapshot.term(), snapshot.index()});
     } else if (record.type() == Record::METADATA && metadata.ParseFromString(record.data())) {
       log_.member_id = metadata.member_id();
-    } else if (record.type() == Record::STATE && state.ParseFromString(record.data())) {
-      while (!uncommitted_.empty() && uncommitted_.begin()->first <= state.commit()) {
+    } else if (record.type() == Record::STATE && state_.ParseFromString(record.data())) {
+      while (!uncommitted_.empty() && uncommitted_.begin()->first <= state_.commit()) {
         log_.last_committed_append = std::move(uncommitted_.extract(uncommitted_.begin()).mapped());
       }
     } else if (record.type() != Record::CHECKSUM) {
@@ -118,6 +143,8 @@ class LogReader {
   }
 
   std::uint32_t crc_ = 0;
+  std::uint64_t end_offset_ = 0;  // Of the last record, in its segment.
+  pb::EtcdWalState state_;
   MemberLog log_;
   std::map<std::uint64_t, LoggedAppend> uncommitted_;  // By index.
 };
@@ -166,6 +193,16 @@ Result<MemberLog> ReadEtcdLog(const fs::path& data_dir) {
 Result<RaftPosition> EndOfEtcdLog(const fs::path& data_dir) {
   UPWELL_LET(log, ReadEtcdLog(data_dir));
   return log.end;
+}
+
+Status CommitWholeEtcdLog(const fs::path& data_dir) {
+  const std::set<fs::path> segments = Segments(data_dir);
+  if (segments.empty()) return Error(Code::kNotFound, "{} holds no log", data_dir.string());
+  LogReader reader;
+  for (const fs::path& segment : segments) {
+    UPWELL_TRY(reader.ReadSegment(segment, segment == *segments.rbegin()));
+  }
+  return reader.AppendCommitOfAll(*segments.rbegin());
 }
 
 }  // namespace upwell

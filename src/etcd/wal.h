@@ -42,4 +42,8 @@ struct MemberLog {
 Result<MemberLog> ReadEtcdLog(const std::filesystem::path& data_dir);
 Result<RaftPosition> EndOfEtcdLog(const std::filesystem::path& data_dir);
 
+// Notes in a sound log that all its entries are committed. A member hears of a commit only after
+// it was acknowledged, and one that is forced to go on alone drops the entries after that.
+Status CommitWholeEtcdLog(const std::filesystem::path& data_dir);
+
 }  // namespace upwell

@@ -130,7 +130,8 @@ Status LocalEtcd::TryToRevive() {
   if (members.size() + stopped.size() < kQuorum) {
     return Error(Code::kDataLoss,
                  "two of the three etcd members in {} have lost their data or cannot start. "
-                 "If the data is gone for good, `upwell recover` reopens what is in the archive",
+                 "If the data is gone for good, `upwell recover` goes on from the third with "
+                 "--from-etcd, or else from the archive",
                  dir_.string());
   }
   std::ranges::sort(stopped, std::greater());

@@ -105,6 +105,16 @@ TEST_F(EtcdLog, ATornLastWriteDoesNotCount) {
   EXPECT_EQ(*End(), (RaftPosition{1, 1}));
 }
 
+TEST_F(EtcdLog, CommittingAllOfItReplacesATornLastWrite) {
+  AddEntry(1, 1);
+  const std::size_t sound = segments[0].size();
+  AddEntry(1, 2);
+  segments[0].replace(3072, 512, 512, '\0');
+  ASSERT_TRUE(End().ok() && CommitWholeEtcdLog(dir).ok());
+  EXPECT_EQ(*EndOfEtcdLog(dir), (RaftPosition{1, 1}));
+  EXPECT_LT(fs::file_size(dir / "member/wal/0.wal"), sound + 64);
+}
+
 TEST_F(EtcdLog, NoFlippedBitMakesItLookLonger) {
   AddEntry(1, 1);
   const std::size_t second = segments[0].size();
