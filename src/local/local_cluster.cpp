@@ -54,6 +54,12 @@ Status CheckPorts(const LocalPlan& plan, const LocalEtcd& etcd, const LocalNodes
   return {};
 }
 
+Result<std::string> ArchiveOf(const fs::path& dir, const fs::path& config) {
+  UPWELL_LET(settings, ReadConfigFile(dir / config, ""));
+  UPWELL_TRY(AnchorPaths(settings, dir));
+  return ValueOr(settings, "archive", "");
+}
+
 }  // namespace
 
 std::vector<Option> UpOptions() {
@@ -100,6 +106,7 @@ Result<std::string> LocalCluster::Up(const Arguments& arguments,
         GenerateCredentials(dir_ / "credentials", {.tls = plan_.tls, .will_be_announced = true}));
   }
   UPWELL_TRY(SaveSettings(OnlySettings(arguments)));
+  UPWELL_TRY(ClaimArchive());
   if (seed) {
     LocalEtcd etcd(dir_, plan_, /*tied=*/true);
     UPWELL_TRY(CheckPorts(plan_, etcd, Nodes()));
@@ -114,6 +121,7 @@ Result<std::string> LocalCluster::Up(const Arguments& arguments,
 
 Result<std::string> LocalCluster::AddNode() {
   UPWELL_LET(lock, LockAndLoad());
+  UPWELL_TRY(ClaimArchive());
   UPWELL_TRY(PlanNodes(1));
   return StartMissing();
 }
@@ -127,6 +135,7 @@ Status LocalCluster::RefoundEtcd(bool discard, const std::function<Status()>& se
   UPWELL_LET(lock, LockAndLoad());
   if (Nodes().AnyRunning())
     return Error(Code::kUnavailable, "nodes are running; `upwell down` stops them");
+  UPWELL_TRY(ClaimArchive());
   LocalEtcd etcd(dir_, plan_, /*tied=*/true);
   if (!discard && etcd.HasQuorumOfDisks()) {
     return Error(Code::kAlreadyExists,
@@ -168,6 +177,26 @@ Status LocalCluster::Create(const Arguments& arguments) {
   plan_.tls = *UsesTls(arguments);
   plan_.racks = *RackCount(arguments);
   return PlanNodes(plan_.founders);
+}
+
+// Once a copy had used an archive outside the directory, the original could never start again.
+Status LocalCluster::ClaimArchive() const {
+  const fs::path note = dir_ / "run/last-path";
+  const Result<std::string> last = ReadWholeFile(note);
+  if (last.ok() && *last == dir_) return {};
+  if (std::error_code gone; last.ok() && !fs::equivalent(*last, dir_, gone)) {
+    UPWELL_LET(own, ArchiveOf(dir_, ConfigPath().filename()));
+    if (const auto theirs = ArchiveOf(*last, ConfigPath().filename());
+        theirs.ok() && *theirs == own) {
+      return Error(
+          Code::kAlreadyExists,
+          "{} is a copy of {}, which has the same archive, {}. To move the cluster, first "
+          "delete or rename the original. To run a second one, use `up --from` and a backup",
+          dir_.string(), *last, own);
+    }
+  }
+  UPWELL_TRY(MakeDirectories(note.parent_path()));
+  return ReplaceFile(note, dir_.native());
 }
 
 Status LocalCluster::CheckLayout(const Arguments& arguments) const {

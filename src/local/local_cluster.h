@@ -41,6 +41,7 @@ class LocalCluster {
  private:
   Result<Fd> LockAndLoad();
   Status Create(const Arguments& arguments);
+  Status ClaimArchive() const;
   Status CheckLayout(const Arguments& arguments) const;
   Status SaveSettings(const Arguments& changes);
   Status PlanNodes(int count);

@@ -300,3 +300,19 @@ def test_up_in_a_copy_of_the_directory_leaves_the_original_alone(cluster, tmp_pa
     cluster.up()
     assert etcd_identities(cluster) == before
     assert_holds(cluster, "a", "b")
+
+
+def test_a_copy_of_the_directory_does_not_take_the_originals_archive(make_cluster, tmp_path):
+    cluster, copy = make_cluster(archive=tmp_path / "archive"), LocalCluster(tmp_path / "copy")
+    write(cluster, "a")
+    cluster.down()
+    subprocess.run(["cp", "-a", "--sparse=always", cluster.dir, copy.dir], check=True)
+    try:
+        for words in (["up"], ["add-node"], ["recover", "--discard-etcd"]):
+            assert "same archive" in upwell(*words, "--dir", copy.dir, check=False).stderr
+        cluster.destroy()
+        (cluster.dir / "upwell.toml").unlink()
+        copy.up()
+        assert_holds(copy, "a")
+    finally:
+        copy.destroy()

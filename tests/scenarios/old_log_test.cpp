@@ -170,6 +170,20 @@ TEST_F(OldLog, StopsNodesWhoseDisksWentBackWithIt) {
   ExpectAllStop("the archive has seen");
 }
 
+TEST_F(OldLog, StopsNodesWhoseDisksWentBackWithItOnceALateArchiveAnswers) {
+  scenario_.world.RunFor(5s);  // For a first pulse.
+  const SimLogStore::Contents before = cluster_.log.Copy();
+  scenario_.world.RunFor(60s);
+  PowerOffAll(1ms);
+  cluster_.log.Restore(before);
+  for (Machine& machine : cluster_.machines) machine.disk.Restore(old_disks_[machine.index]);
+  cluster_.archive.conditions.away = true;
+  scenario_.world.RunFor(10s);
+  cluster_.archive.conditions.away = false;
+  scenario_.world.RunFor(10s);
+  ExpectAllStop("the archive has seen");
+}
+
 TEST_F(OldLog, IsNoticedAlthoughItHasGrownAgain) {
   cluster_.archive.conditions.away = true;  // So that it tells nothing, and nothing is trimmed.
   EXPECT_THAT(ExitAfterLogGrewFor(30s), HasSubstr("is not the one that this node has read"));

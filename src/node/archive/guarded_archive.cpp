@@ -205,13 +205,13 @@ Task<Result<Markers>> GuardedArchive::Survey() {
   co_return sight.markers.value();
 }
 
-Task<Result<Version>> GuardedArchive::NewestPulse() {
+Task<Result<std::vector<Version>>> GuardedArchive::OwnPulses() {
   UPWELL_CO_LET(markers, co_await ReadMarkers(store_, log_.state().found.cluster_id()));
-  Version newest{};
+  std::vector<Version> own;
   for (const Pulse pulse : markers.pulses) {
-    if (pulse.life == log_.state().found.life()) newest = std::max(newest, pulse.position);
+    if (pulse.life == log_.state().found.life()) own.push_back(pulse.position);
   }
-  co_return newest;
+  co_return own;
 }
 
 Task<Result<bool>> GuardedArchive::IsMarked() {

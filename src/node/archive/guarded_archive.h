@@ -62,8 +62,8 @@ class GuardedArchive final : public ScheduledArchive {
   // Whether each request costs money, as on S3.
   bool is_billed() const { return billed_; }
 
-  // The furthest position of the log at which this life stored a pulse, in whatever is at the path.
-  Task<Result<Version>> NewestPulse();
+  // The positions of this life's pulses in whatever is at the path, oldest first.
+  Task<Result<std::vector<Version>>> OwnPulses();
 
   // Whether any cluster has marked the place. It needs no log.
   Task<Result<bool>> IsMarked();

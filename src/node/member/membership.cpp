@@ -13,6 +13,8 @@ constexpr int kShardsPerFounder = 8;
 constexpr int kMinShards = 64;
 constexpr int kHandOverTimeouts = 20;
 constexpr int kArchiveCheckTimeouts = 2;
+// That were stored but never logged. An archive in use keeps twice as many.
+constexpr std::size_t kMaxStrayPulses = 4;
 
 bool MayPass(const Status& status) {
   return status.code() == Code::kUnavailable || status.code() == Code::kWrongNode ||
@@ -108,14 +110,34 @@ Task<Status> Membership::TryOpen() {
 
 // For a node whose disk is as old as the log, or empty.
 Task<Status> Membership::CheckLogAgainstArchive() {
-  const auto pulse = co_await Within(Now() + kArchiveCheckTimeouts * options_.failure_timeout,
-                                     archive_.NewestPulse());
-  if (!pulse || !pulse->ok() || **pulse <= log_.state().version) co_return Status();
-  UPWELL_CO_TRY(co_await follower_.DirectBarrier());
-  if (**pulse <= log_.state().version) co_return Status();
+  const LogState& state = log_.state();
+  const Version logged = state.pulse;
+  const auto listed = co_await Within(Now() + kArchiveCheckTimeouts * options_.failure_timeout,
+                                      archive_.OwnPulses());
+  if (!listed || !listed->ok()) co_return Status();
+  const std::vector<Version>& pulses = **listed;
+  const Version newest = pulses.empty() ? Version{} : pulses.back();
+  // Restarts make an old log long again, but only a later log has the archive drop its pulse.
+  const auto is_later = [&] {
+    return newest > state.version ||
+           (state.pulse != Version{} && pulses.size() > kMaxStrayPulses && pulses[0] > state.pulse);
+  };
+  if (is_later()) UPWELL_CO_TRY(co_await follower_.DirectBarrier());
+  if (!is_later()) {
+    archive_seen_ = newest >= logged;  // Or else it is not mounted, or is an older copy.
+    co_return Status();
+  }
   co_return LogWentBackwards(
-      fmt::format("it ends at version {}, but the archive has seen version {}",
-                  Raw(log_.state().version), Raw(**pulse)));
+      fmt::format("its last pulse is at version {}, but the archive has seen version {}",
+                  Raw(state.pulse), Raw(newest)));
+}
+
+Task<> Membership::CheckLogOnceArchiveAnswers() {
+  while (!archive_seen_) {
+    co_await Sleep(kPulsePeriod);
+    if (const Status log = co_await CheckLogAgainstArchive(); log.code() == Code::kDataLoss)
+      exit_.Set(log);
+  }
 }
 
 Task<Status> Membership::Found(bool directory_is_used) {
@@ -142,8 +164,9 @@ Task<Status> Membership::Found(bool directory_is_used) {
 }
 
 Task<Result<NodeExit>> Membership::Run(Future<bool> stop) {
-  Scope shedding;
-  shedding.Spawn(ShedLeaderInQuarantine());
+  Scope duties;
+  duties.Spawn(ShedLeaderInQuarantine());
+  duties.Spawn(CheckLogOnceArchiveAnswers());
   while (!stop.ready()) {
     const NodeEntry* own = id_ == NodeId{} ? nullptr : &log_.state().nodes.at(id_);
     if (own != nullptr && own->drained && own->member == log_.self()) {

@@ -42,6 +42,7 @@ class Membership {
   Task<> ShedLeaderInQuarantine();
   Task<Status> TryOpen();
   Task<Status> CheckLogAgainstArchive();
+  Task<> CheckLogOnceArchiveAnswers();
   Task<Status> Found(bool directory_is_used);
   Task<> Register();
   pb::Record Registration() const;
@@ -66,6 +67,7 @@ class Membership {
   bool snapshot_loaded_ = false;
   bool empty_disk_ = false;
   bool stopping_ = false;
+  bool archive_seen_ = false;
   NodeId id_{};  // Known once it has registered.
   std::uint64_t nonce_ = 0;
 };
