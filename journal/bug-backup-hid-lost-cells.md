@@ -12,6 +12,9 @@ remnants.
 lost from the destination, with the same function, and names those that are not whole. It also names the arrays of which a
 rebuilt index is in doubt.
 
-**Cost.** While a write is given up, or lies over an attached file that is gone, a backup needs `--allow-missing`.
+A first form also refused a remnant over attached files that were away, which the simulator showed to be wrong: no backup holds those.
+`restore` now reads them through the copy.
+
+**Cost.** While a write is given up, a backup needs `--allow-missing`.
 
 **Tests.** `BackupsOfDamage.NameTheCellsThatWriteBackHasPassedOver` and `KeepTheSoundCopyOfAHeldPackAndRestoreFromIt`.

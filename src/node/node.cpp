@@ -99,12 +99,13 @@ class Node {
     tasks_.Spawn(collector_.Run());
     tasks_.Spawn(manifests_.Run());
     tasks_.Spawn(sources_.Run(options_));
+    tasks_.Spawn(rescuer_.Run());
     tasks_.Spawn(scrubber_.Run());
     tasks_.Spawn(damage_.Run());
     tasks_.Spawn(mender_.Run());
     tasks_.Spawn(doctor_.Run());
     tasks_.Spawn(layouts_.Run());
-    tasks_.Spawn(disk_probe_.Run(world_.disk, options_.failure_timeout / 4));
+    tasks_.Spawn(disk_probe_.Run(options_.failure_timeout / 4));
     if (options_.process_memory.resident_bytes) tasks_.Spawn(tiers_.memory().WatchProcess());
     tasks_.Spawn(TidyCaches(log_, options_, tiers_));
     const Future<bool> may_leave;
@@ -211,7 +212,7 @@ class Node {
     pb::HeartbeatRequest vitals;
     vitals.set_member(Raw(log_.self()));
     vitals.set_stopping(membership_.stopping());
-    vitals.set_disk_failed(!pieces_.journal().health().ok());
+    vitals.set_disk_failed(!pieces_.DiskHealth().ok());
     vitals.set_disk_lag_ns(std::max(pieces_.journal().lag(), disk_probe_.lag()).count());
     vitals.set_wants_checkpoint(pieces_.WantsCheckpoint());
     vitals.set_write_back_fails(!archiver_.trouble().ok());
@@ -305,7 +306,9 @@ class Node {
                      .page_links = options_.limits.manifest_page_links},
        .decoding_bytes = options_.memory_bytes / 8},
       counters_};
-  PieceStore pieces_{log_, options_, world_.runtime, world_.disk, pacer_, counters_, tiers_};
+  DiskProbe disk_probe_{world_.disk};
+  PieceStore pieces_{log_,        options_, world_.runtime, world_.disk,
+                     disk_probe_, pacer_,   counters_,      tiers_};
   PeerPieces peers_{log_, options_, caller_, pieces_, tiers_.memory()};
   WriteRoom write_room_{log_, counters_, appender_, pieces_};
   StageService stages_{log_,    options_, world_.runtime, counters_, barriers_, tiers_.memory(),
@@ -335,15 +338,16 @@ class Node {
   BackupService backups_{archive_, collector_};
   Inspector inspector_{log_, tiers_, images_};
   StoredSizes sizes_{log_, tiers_.index(), dirty_};
-  Scrubber scrubber_{log_,   options_, world_.runtime, archive_, counters_,
-                     tiers_, pieces_,  images_,        roots_,   appender_};
+  Rescuer rescuer_{log_, options_, world_.runtime, caller_, counters_, tiers_, roots_};
+  Scrubber scrubber_{log_,    options_, world_.runtime, archive_, counters_, tiers_,
+                     pieces_, images_,  roots_,         rescuer_, appender_};
   Mender mender_{log_,    options_, counters_,          appender_, tiers_,
                  pieces_, dirty_,   images_.salvager(), roots_};
-  IndexDoctor doctor_{log_, counters_, archive_, tiers_.index(), roots_};
+  IndexDoctor doctor_{log_, counters_, archive_, tiers_.index(), roots_, rescuer_};
   ManifestKeeper manifests_{log_, options_, world_.runtime, archive_, tiers_.index(), collector_};
-  DamageList damage_{log_, options_, appender_, images_, scrubber_};
-  LossService losses_{log_,    barriers_, pieces_,    images_, scrubber_,
-                      mender_, doctor_,   manifests_, damage_};
+  DamageList damage_{log_, options_, appender_, images_, scrubber_, rescuer_};
+  LossService losses_{log_,     barriers_, pieces_, images_,    scrubber_,
+                      rescuer_, mender_,   doctor_, manifests_, damage_};
   LayoutBuilder layouts_{log_, options_, world_.runtime, counters_, tiers_.memory(), *usage_};
   SourceService sources_{log_, barriers_, world_.sources, source_tier_.reader(), archive_, pulse_};
   AttachGuard attach_guard_{log_, sources_};
@@ -367,7 +371,6 @@ class Node {
                       }},
                  counters_};
   bool open_ = false;
-  DiskProbe disk_probe_;
   Scope tasks_;
 };
 

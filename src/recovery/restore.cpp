@@ -6,6 +6,7 @@
 #include "client/catalog/sources.h"
 #include "client/cluster/metadata.h"
 #include "client/labels/shared_labels.h"
+#include "client/read/read.h"
 #include "client/write/write.h"
 #include "grid/copy.h"
 #include "grid/spec.h"
@@ -91,6 +92,7 @@ class Restorer {
     UPWELL_CO_TRY(co_await Commit(client_, {.edits = {edit::CreateArray{spec, array.steps.late}}}));
     UPWELL_CO_LET(reader, co_await OpenArray(client_, name));
     const std::uint64_t id = Raw(reader->array_id());
+    copy_ = reader;
     if (array.source) {
       UPWELL_CO_LET(
           parts, co_await manifests_.Find({array.layout, array.source}, {0, array.source->stop()}));
@@ -185,7 +187,9 @@ class Restorer {
 
   // The chunk's cells that lie within the array.
   Task<Result<Bytes>> Read(ArchivedImage image, const ArrayEntry& array) {
-    UPWELL_CO_LET(whole, co_await ReadWholeImage(client_.runtime(), backup_, array.layout, image));
+    const auto unwritten = [&] { return ReadCopy(array, image.chunk); };
+    UPWELL_CO_LET(
+        whole, co_await ReadWholeImage(client_.runtime(), backup_, array.layout, image, unwritten));
     const auto cut = [image, whole, layout = array.layout, inside = array.InsideOf(image.chunk)] {
       const std::int64_t size_bytes = inside.cell_count() * layout->cell_bytes();
       if (size_bytes == layout->chunk_bytes()) return whole;
@@ -197,6 +201,21 @@ class Restorer {
     co_return co_await Compute(client_.runtime(), array.layout->chunk_bytes(), cut);
   }
 
+  // The whole chunk, as the copy has it so far.
+  Task<Result<Bytes>> ReadCopy(const ArrayEntry& array, ChunkKey chunk) {
+    const Layout& layout = *array.layout;
+    const Box inside = array.InsideOf(chunk);
+    const Bytes cells = Bytes::Allocate(inside.cell_count() * layout.cell_bytes());
+    const auto read = co_await upwell::Read(client_, *copy_, {&inside, 1}, Writable(cells));
+    // The attached files are at fault, and not the backup.
+    if (!read.ok()) co_return Status(Code::kUnavailable, read.status().message());
+    const Bytes whole = Bytes::Allocate(layout.chunk_bytes());
+    FillCells(Writable(whole), layout.fill_value);
+    CopyCells(inside, inside, cells.data(), layout.BoxOf(chunk), whole.mutable_data(),
+              layout.cell_bytes());
+    co_return whole;
+  }
+
   static Status Lacks(const ArrayEntry& array, std::string_view why) {
     return Error(Code::kDataLoss, "the backup lacks cells of '{}': {}", array.spec.name, why);
   }
@@ -206,6 +225,7 @@ class Restorer {
   const LogState& point_;
   std::function<void(const Restored&)> on_progress_;
   std::map<ArrayId, ArrayId> label_copies_;
+  std::shared_ptr<Reader> copy_;  // Of the array that is being copied.
   Counters counters_;
   ArchiveIndex index_{client_.runtime(), backup_, kRestoreCacheBytes, counters_};
   Manifests manifests_{client_.runtime(), backup_, {}};

@@ -26,13 +26,16 @@ Task<Result<Bytes>> ReadSoundBlock(Runtime& runtime, Archive& archive, const Arc
 }  // namespace
 
 Task<Result<Bytes>> ReadWholeImage(Runtime& runtime, Archive& archive,
-                                   std::shared_ptr<const Layout> layout, ArchivedImage image) {
+                                   std::shared_ptr<const Layout> layout, ArchivedImage image,
+                                   ReadUnwritten unwritten) {
   const std::int64_t size_bytes = layout->chunk_bytes();
   std::optional<Remnant> above;
   for (;;) {
     Result<Bytes> cells = Bytes();
     std::optional<Remnant> remnant;
-    if (image.size_bytes > 0) {
+    if (image.version == Version{}) {
+      cells = co_await unwritten();
+    } else if (image.size_bytes > 0) {
       UPWELL_CO_LET(block, co_await ReadSoundBlock(runtime, archive, image));
       if (DecodedSizeOf(block) > size_bytes) {
         UPWELL_CO_LET(decoded, Remnant::Decode(layout, image.chunk, image.version, block));
@@ -52,7 +55,7 @@ Task<Result<Bytes>> ReadWholeImage(Runtime& runtime, Archive& archive,
     }
     if (above->whole()) co_return above->cells();
     const Remnant::Base base = above->base();
-    if (above->Has(Remnant::Cell::kLost) || above->MissingObject().empty())
+    if (above->Has(Remnant::Cell::kLost) || base.place == kNowhere)
       co_return Error(Code::kDataLoss, "some of its cells were lost");
     image = {image.chunk, base.version, above->MissingObject(), base.place.offset,
              base.place.size_bytes};
@@ -89,8 +92,10 @@ Task<Status> NoteLostCells(Runtime& runtime, Archive& copy, const LogState& poin
     const ShardEntry& entry = point.shard(shard);
     const auto images = co_await index.Find({shard, entry.revision, entry.root}, chunk);
     Status read = images.status();
+    // A backup never holds the attached files.
+    const auto any = []() -> Task<Result<Bytes>> { co_return Bytes(); };
     for (std::size_t i = 0; read.ok() && i < images->size(); ++i)
-      read = (co_await ReadWholeImage(runtime, copy, array->layout, (*images)[i])).status();
+      read = (co_await ReadWholeImage(runtime, copy, array->layout, (*images)[i], any)).status();
     if (read.ok()) continue;
     if (!IsLoss(read.code())) co_return read;
     damage.push_back(fmt::format("The archive lacks cells in {} of '{}'",

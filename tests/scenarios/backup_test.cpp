@@ -5,6 +5,9 @@
 #include <gtest/gtest.h>
 
 #include "client/catalog/admin.h"
+#include "client/catalog/sources.h"
+#include "client/cluster/metadata.h"
+#include "client/read/read.h"
 #include "client/write/write.h"
 #include "recovery/moments.h"
 #include "recovery/restore.h"
@@ -255,6 +258,35 @@ TEST_F(Backups, OneOfAnEarlierStateIsRefusedAndHarmsNoMoment) {
   EXPECT_EQ(world.Run(CopyBackup(world.runtime(), earlier, destination)).code(),
             Code::kAlreadyExists);
   EXPECT_EQ(destination.objects, sound);
+}
+
+TEST_F(Backups, HaveAWriteOverAttachedFilesThatAreAway) {
+  Client& client = scenario.testbed.client;
+  SimSources& sources = scenario.testbed.sources;
+  const ArraySpec spec{.name = "a", .shape = {3}, .dtype = "S1", .chunks = {4}, .attached = true};
+  ASSERT_TRUE(world.Run(Commit(client, {.edits = {edit::CreateArray{spec}}})).ok());
+  const ArrayId id = (*world.Run(OpenArray(client, "a")))->array_id();
+  const SourcePart part{.path = "/data/abc",
+                        .pin = sources.Put("/data/abc", "abc"),
+                        .shape = {3},
+                        .encoding = {.dtype = "S1"},
+                        .plain = PlainCells{0, {1}}};
+  const edit::Attach attach = *world.Run(PrepareSource(client, id, 0, {&part, 1}));
+  ASSERT_TRUE(world.Run(Commit(client, {.edits = {attach}})).ok());
+  sources.mounted = false;
+  const BoxWrite write{Raw(id), {{1, 2}}, std::as_bytes(std::span("X", 1))};
+  ASSERT_TRUE(world.Run(Commit(client, {.writes = {write}})).ok());
+  world.Run(scenario.testbed.Flush());
+  ASSERT_EQ(Run().status().message(), "");
+
+  sources.mounted = true;
+  ASSERT_EQ(world.Run(upwell::Restore(client, destination, "a", "b")).status().message(), "");
+  const auto copy = *world.Run(OpenArray(client, "b"));
+  const Box all{{0, 3}};
+  std::string letters(3, 0);
+  ASSERT_TRUE(
+      world.Run(Read(client, *copy, {&all, 1}, std::as_writable_bytes(std::span(letters)))).ok());
+  EXPECT_EQ(letters, "aXc");
 }
 
 TEST_F(Backups, NeedNoWriteToTheArchive) {

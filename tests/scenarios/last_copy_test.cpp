@@ -65,8 +65,81 @@ class LastCopy : public testing::Test {
   const Box second_step_{{1, 2}, {0, 10}, {0, 16}};
 };
 
+class LastCopyInOnePass : public LastCopy {
+ protected:
+  LastCopyInOnePass() : LastCopy(Options(24h)) {}
+};
+
+TEST_F(LastCopyInOnePass, IsArchivedAgainWhileWriteBackNeverRests) {
+  FlipFirstImage();
+  archive_.put_rate_bytes_per_s = 100;
+  ASSERT_TRUE(Write(second_step_).ok());
+  Scope flushing;
+  const auto flush_for_ever = [&]() -> Task<> {
+    for (;;) co_await scenario_.testbed.Flush();
+  };
+  world_.Run([&]() -> Task<> { co_return flushing.Spawn(flush_for_ever()); }());
+  for (const Duration end = world_.now() + 4min; world_.now() < end; world_.RunFor(1s))
+    ASSERT_TRUE(Write(second_step_).ok());
+  EXPECT_EQ(Total("repaired_images"), 1);
+  flushing.Cancel();
+  archive_.put_rate_bytes_per_s = 0;
+  Flush();
+  ExpectWholeInTheArchive();
+}
+
 TEST_F(LastCopy, OfAPackThatCannotBeReadIsArchivedAgain) {
   archive_.unreadable.insert(FirstImage().object);
+  world_.RunFor(1min);
+  ExpectWholeInTheArchive();
+}
+
+TEST_F(LastCopy, OfAMissingPackOutlastsAnEvictionAsSoonAsTheLossIsKnown) {
+  archive_.objects.erase(FirstImage().object);
+  EXPECT_GT(CountLosses(), 0U);
+  EvictAll();
+  world_.RunFor(10s);
+  ExpectWholeInTheArchive();
+}
+
+TEST_F(LastCopy, IsKeptAndReportedThroughRestartsWhileTheArchiveIsFull) {
+  FlipFirstImage();
+  archive_.full = true;
+  world_.RunFor(1min);
+  for (Machine& machine : scenario_.cluster.machines) {
+    EXPECT_GT(Total("losses_now"), 0);
+    EvictAll();
+    world_.RunFor(5s);
+    scenario_.cluster.Kill(machine, 1ms);
+    world_.RunFor(10s);
+  }
+  archive_.full = false;
+  world_.RunFor(10s);
+  ExpectWholeInTheArchive();
+}
+
+TEST_F(LastCopy, IsNotReplacedByAWriteBackThatFails) {
+  FlipFirstImage();
+  archive_.unwritable = "shards/";
+  world_.RunFor(1min);
+  for (int i = 0; i < 2; ++i) {
+    ASSERT_TRUE(Write({{0, 1}, {0, 1}, {i, i + 1}}).ok());
+    world_.RunFor(90s);
+    EvictAll();
+  }
+  archive_.unwritable.reset();
+  Flush();
+  world_.RunFor(10s);
+  ExpectWholeInTheArchive();
+}
+
+TEST_F(LastCopy, IsFetchedFromTheSecondNode) {
+  Machine& owner = *scenario_.Keepers()[0];
+  for (const FileEntry& file : owner.disk.entries()) {
+    if (file.name.starts_with("cache-")) owner.disk.file(file.name).Resize(0);
+  }
+  ASSERT_TRUE(world_.Run(Evict(scenario_.testbed.client, false)).ok());
+  FlipFirstImage();
   world_.RunFor(1min);
   ExpectWholeInTheArchive();
 }
@@ -105,6 +178,59 @@ TEST_F(LastCopy, AWriteBackThatKeepsFailingLeavesNoMoreAndMoreBehind) {
   archive_.unwritable.reset();
   Flush();
   ExpectWholeInTheArchive();
+}
+
+class LastPiece : public LastCopy {
+ protected:
+  LastPiece() {
+    archive_.read_only = true;
+    EXPECT_TRUE(Write(scenario_.whole_step).ok());
+  }
+};
+
+TEST_F(LastPiece, OnABadSectorIsFetchedAgain) {
+  const std::vector<Machine*> keepers = scenario_.Keepers();
+  for (const FileEntry& file : keepers[1]->disk.entries()) {
+    for (std::int64_t at = 0; file.name.starts_with("journal-") && at < file.size_bytes;
+         at += FileImage::kPageBytes) {
+      if (keepers[1]
+              ->disk.file(file.name)
+              .Read(at, FileImage::kPageBytes)
+              .text()
+              .find_first_not_of('\0') != std::string_view::npos) {
+        keepers[1]->disk.file(file.name).BreakPage(at);
+      }
+    }
+  }
+  world_.RunFor(5min);
+  EXPECT_EQ(Total("uncopied_pieces_now"), 0);
+  scenario_.cluster.PowerOff(*keepers[0], 1h);
+  world_.RunFor(5s);
+  EXPECT_EQ(Read(scenario_.whole_step).message(), "");
+}
+
+TEST_F(LastPiece, OnADeadDiskDoesNotCount) {
+  SimDisk::Conditions& disk = scenario_.Keepers()[1]->disk.conditions;
+  disk.read_error_chance = disk.write_error_chance = disk.sync_error_chance = 1;
+  world_.RunFor(3s);
+  EXPECT_GT(Total("uncopied_pieces_now"), 0);
+  disk = {};
+  world_.RunFor(3s);
+  EXPECT_EQ(Total("uncopied_pieces_now"), 0);
+}
+
+TEST(DeadDisk, IsReplacedThoughNobodyWrites) {
+  Scenario scenario(Scenario::Nodes(4));
+  scenario.cluster.archive.read_only = true;
+  User& user = scenario.AddUser("user");
+  ASSERT_TRUE(scenario.Await(scenario.Write(user, scenario.one_chunk)).ok());
+  const std::vector<Machine*> keepers = scenario.Keepers();
+  SimDisk::Conditions& disk = keepers[1]->disk.conditions;
+  disk.read_error_chance = disk.write_error_chance = disk.sync_error_chance = 1;
+  scenario.world.RunFor(10s);
+  scenario.cluster.PowerOff(*keepers[0], 1h);
+  scenario.world.RunFor(5s);
+  EXPECT_EQ(scenario.Await(scenario.Read(user, scenario.one_chunk)).message(), "");
 }
 
 class MovedArchive : public LastCopy {

@@ -54,8 +54,7 @@ void StatusService::ReadGauges() {
   Counters& counters = counters_;
   counters["backlog_bytes_now"] = dirty_.BacklogBytes();
   counters["missing_pieces_now"] = std::ssize(pieces_.missing());
-  counters["uncopied_pieces_now"] = std::ranges::count_if(
-      pieces_.missing(), [this](const auto& piece) { return log_.Serves(piece.second.shard); });
+  counters["uncopied_pieces_now"] = pieces_.CountUncopied();
   counters["losses_now"] =
       std::max<std::int64_t>({std::ssize(losses_.Known()), std::ssize(images_.losses()),
                               scrubber_.trouble().ok() ? 0 : 1});
@@ -95,7 +94,7 @@ void StatusService::AddProblems(pb::StatusResponse& status) const {
     status.add_problems(
         fmt::format("it lacks {} pieces of recent writes, and is asking its peers", missing));
   }
-  report("its disk has failed", pieces_.journal().health());
+  report("its disk has failed", pieces_.DiskHealth());
   report("it cannot use the archive", pulse_.trouble());
   report("the archive hangs", archive_.silence());
   if (archive_.silence().ok()) report("reads are being refused", admission_.trouble());

@@ -17,6 +17,9 @@ Task<> DamageList::Run() {
   for (std::set<ChunkKey> logged;;) {
     std::set<ChunkKey> found;
     for (const auto& [shard, chunk] : scrubber_.lost_chunks()) found.insert(chunk);
+    for (const auto& [name, known] : rescuer_.cases()) {
+      if (known.secured) found.insert(name.chunk);
+    }
     for (const auto& [chunk, met] : images_.losses()) {
       if (!met.object.empty() || met.in_source) found.insert(chunk);
     }
@@ -55,13 +58,22 @@ Task<> DamageList::Review(ShardId shard) {
   for (const auto& [key, piece] : listed) {
     if (!log_.Owns(shard)) co_return;
     if (piece->shard != shard || images_.losses().contains(key.chunk) ||
-        scrubber_.lost_chunks().contains({shard, key.chunk})) {
+        rescuer_.HasCase(key.chunk) || scrubber_.lost_chunks().contains({shard, key.chunk})) {
       continue;
     }
-    const auto array = log_.state().catalog->FindReadable(key.chunk);
-    if (!array || co_await images_.IsReadable(array->layout, key.chunk)) mended.push_back(*piece);
+    if (co_await IsMended(shard, key.chunk)) mended.push_back(*piece);
   }
   if (log_.Owns(shard)) std::ignore = co_await Log(pb::Losses::FORGET, std::move(mended));
+}
+
+// A cache may make the chunk readable while the archive still lacks it. The archive is asked first,
+// since that also finds a copy that only another node has.
+Task<bool> DamageList::IsMended(ShardId shard, ChunkKey chunk) {
+  const auto array = log_.state().catalog->FindReadable(chunk);
+  if (!array) co_return true;
+  const Status archived = co_await scrubber_.RecheckChunk(shard, chunk);
+  co_return co_await images_.IsReadable(array->layout, chunk) && archived.ok() &&
+      !rescuer_.HasCase(chunk);
 }
 
 Task<Status> DamageList::Log(pb::Losses::Action action, std::vector<LostPiece> chunks) {

@@ -13,8 +13,13 @@ namespace upwell {
 class DamageList {
  public:
   DamageList(const LogView& log, const NodeOptions& options, Appender& appender, Images& images,
-             const Scrubber& scrubber)
-      : log_(log), options_(options), appender_(appender), images_(images), scrubber_(scrubber) {}
+             Scrubber& scrubber, const Rescuer& rescuer)
+      : log_(log),
+        options_(options),
+        appender_(appender),
+        images_(images),
+        scrubber_(scrubber),
+        rescuer_(rescuer) {}
 
   Task<> Run();
 
@@ -23,13 +28,15 @@ class DamageList {
 
  private:
   Task<> ReviewOwnShards();
+  Task<bool> IsMended(ShardId shard, ChunkKey chunk);
   Task<Status> Log(pb::Losses::Action action, std::vector<LostPiece> chunks);
 
   const LogView& log_;
   const NodeOptions& options_;
   Appender& appender_;
   Images& images_;
-  const Scrubber& scrubber_;
+  Scrubber& scrubber_;
+  const Rescuer& rescuer_;
 };
 
 }  // namespace upwell

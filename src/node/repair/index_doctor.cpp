@@ -30,11 +30,12 @@ std::vector<Doubt> DoubtsOf(const std::string& pointer) {
 }  // namespace
 
 IndexDoctor::IndexDoctor(const LogView& log, Counters& counters, Archive& archive,
-                         ArchiveIndex& index, RootWriter& roots)
+                         ArchiveIndex& index, RootWriter& roots, Rescuer& rescuer)
     : log_(log),
       archive_(archive),
       index_(index),
       roots_(roots),
+      rescuer_(rescuer),
       rebuilt_indexes_(counters["rebuilt_indexes"]) {}
 
 Task<> IndexDoctor::Run() {
@@ -116,14 +117,20 @@ Task<Status> IndexDoctor::FindMissing(const ShardRoot& root, bool whole_index, D
   std::set<std::string> objects(missing.begin(), missing.end());
   const std::string nowhere = ObjectName(root.shard, kNowhere.object);
   if (whole_index) objects.insert(nowhere);
-  for (ChunkKey after; !objects.empty() && damage.chunks.size() < kMaxChunksListed;) {
+  for (ChunkKey after; !objects.empty();) {
     UPWELL_CO_LET(images, co_await index_.ImagesAfter(root, after));
     if (images.empty()) break;
     after = images.back().chunk;
     for (const ArchivedImage& image : images) {
-      if (objects.contains(image.object) && log_.state().catalog->FindReadable(image.chunk))
-        damage.chunks[image.chunk] = image.object == nowhere ? "" : image.object;
+      if (!objects.contains(image.object) || !log_.state().catalog->FindReadable(image.chunk))
+        continue;
+      const bool listed = damage.chunks.size() < kMaxChunksListed;
+      if (listed) damage.chunks[image.chunk] = image.object == nowhere ? "" : image.object;
+      // Other nodes are asked for a copy only once.
+      const bool news = listed && !patients_[root.shard].damage.chunks.contains(image.chunk);
+      if (news || rescuer_.HasCopy(image)) rescuer_.Note(root.shard, image);
     }
+    co_await Yield();
   }
   co_return Status();
 }

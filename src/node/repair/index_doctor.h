@@ -6,6 +6,7 @@
 #include "base/counters.h"
 #include "node/image/remnant.h"
 #include "node/replica/log_view.h"
+#include "node/writeback/rescuer.h"
 #include "node/writeback/root_writer.h"
 #include "runtime/archive.h"
 
@@ -24,7 +25,7 @@ class IndexDoctor {
   };
 
   IndexDoctor(const LogView& log, Counters& counters, Archive& archive, ArchiveIndex& index,
-              RootWriter& roots);
+              RootWriter& roots, Rescuer& rescuer);
 
   Task<> Run();
 
@@ -66,6 +67,7 @@ class IndexDoctor {
   Archive& archive_;
   ArchiveIndex& index_;
   RootWriter& roots_;
+  Rescuer& rescuer_;
   std::int64_t& rebuilt_indexes_;
   std::map<ShardId, Patient> patients_;
   Semaphore rebuilding_{1};  // One at a time, since each holds a shard's rows in memory.

@@ -61,15 +61,20 @@ Task<Result<pb::LossesResponse>> LossService::Act(ShardId shard, pb::LossesReque
   co_return response;
 }
 
-// A missing image may still be in the disk cache, where the scrub could come too late for it.
+// An image that the archive lacks may still be in a cache.
 Task<Status> LossService::Repair(ShardId shard) {
   UPWELL_CO_TRY(co_await doctor_.Repair(shard));
   UPWELL_CO_LET(damage, co_await doctor_.Examine(shard));
-  for (const auto& [chunk, object] : damage.chunks) {
-    const Status mended = co_await scrubber_.RecheckChunk(shard, chunk);
-    if (!IsLoss(mended.code())) UPWELL_CO_TRY(mended);
+  std::set<ChunkKey> chunks;
+  for (const auto& [chunk, object] : damage.chunks) chunks.insert(chunk);
+  for (const auto& [key, piece] : log_.state().damaged) {
+    if (piece->shard == shard) chunks.insert(key.chunk);
   }
-  co_return Status();
+  for (const ChunkKey& chunk : chunks) {
+    const Status checked = co_await scrubber_.RecheckChunk(shard, chunk);
+    if (!IsLoss(checked.code())) UPWELL_CO_TRY(checked);
+  }
+  co_return co_await rescuer_.Rescue(shard);
 }
 
 std::vector<Loss> LossService::Known() const {
@@ -135,6 +140,9 @@ std::vector<Loss> LossService::KnownIn(ShardId shard) const {
   }
   for (const auto& [in_shard, chunk] : scrubber_.lost_chunks())
     add(chunk, Loss::Cause::kObject, "");
+  for (const auto& [name, known] : rescuer_.cases()) {
+    if (known.secured) add(name.chunk, Loss::Cause::kObject, known.image.object);
+  }
   return losses;
 }
 

@@ -17,13 +17,14 @@ namespace upwell {
 class LossService {
  public:
   LossService(const LogView& log, Barriers& barriers, const PieceStore& pieces,
-              const Images& images, Scrubber& scrubber, Mender& mender, IndexDoctor& doctor,
-              ManifestKeeper& manifests, DamageList& damage)
+              const Images& images, Scrubber& scrubber, Rescuer& rescuer, Mender& mender,
+              IndexDoctor& doctor, ManifestKeeper& manifests, DamageList& damage)
       : log_(log),
         barriers_(barriers),
         pieces_(pieces),
         images_(images),
         scrubber_(scrubber),
+        rescuer_(rescuer),
         mender_(mender),
         doctor_(doctor),
         manifests_(manifests),
@@ -50,6 +51,7 @@ class LossService {
   const PieceStore& pieces_;
   const Images& images_;
   Scrubber& scrubber_;
+  Rescuer& rescuer_;
   Mender& mender_;
   IndexDoctor& doctor_;
   ManifestKeeper& manifests_;

@@ -37,11 +37,12 @@ constexpr std::int64_t kMaxMovedBytes = 4 * kMiB;
 }  // namespace
 
 PieceStore::PieceStore(const LogView& log, const NodeOptions& options, Runtime& runtime, Disk& disk,
-                       Pacer& pacer, Counters& counters, TierManager& tiers)
+                       DiskProbe& probe, Pacer& pacer, Counters& counters, TierManager& tiers)
     : log_(log),
       options_(options),
       runtime_(runtime),
       disk_(disk),
+      probe_(probe),
       pacer_(pacer),
       counters_(counters),
       unfinished_chunks_(counters["unfinished_chunks"]),
@@ -433,23 +434,30 @@ Task<Status> PieceStore::Move(std::vector<Piece> pieces, std::int64_t bytes) {
 }
 
 Task<Result<Bytes>> PieceStore::Read(PieceKey key) {
+  const auto piece = held_.find(key);
+  if (piece == held_.end() || !piece->second.in_memory) co_return co_await ReadFromDisk(key);
+  const Bytes stored = piece->second.in_memory->cells;
+  const std::uint32_t size_bytes = piece->second.slot.size_bytes;
+  if (stored.size() == size_bytes) co_return stored;
+  co_return co_await Compute(runtime_, size_bytes,
+                             [stored, size_bytes] { return Decompress(stored, size_bytes); });
+}
+
+Task<Result<Bytes>> PieceStore::ReadFromDisk(PieceKey key) {
   for (;;) {
     auto piece = held_.find(key);
     if (piece == held_.end()) co_return Error(Code::kNotFound, "this node lacks the piece");
     const JournalSlot slot = piece->second.slot;
-    if (const InMemory* kept = piece->second.in_memory.get()) {
-      if (kept->cells.size() == slot.size_bytes) co_return kept->cells;
-      co_return co_await Compute(runtime_, slot.size_bytes, [slot, stored = kept->cells] {
-        return Decompress(stored, slot.size_bytes);
-      });
-    }
     auto cells = co_await journal_.Read(key, slot);
+    // A bad sector is damage. A disk that gives nothing may come back, and the probe reports it.
+    if (cells.code() == Code::kIoError && (co_await probe_.Read()).ok())
+      cells = Status(Code::kDataLoss, cells.status().message());
     piece = held_.find(key);
     if (piece == held_.end()) co_return cells;
     Held& held = piece->second;
     if (held.slot.segment != slot.segment || held.slot.offset != slot.offset) continue;
     if (cells.ok() && std::exchange(held.damaged, false)) missing_.erase(key);
-    // An I/O error may pass, and an intent is never fetched from a peer.
+    // An intent is never fetched from a peer.
     if (cells.code() == Code::kDataLoss && held.committed != Version{} &&
         !std::exchange(held.damaged, true)) {
       spdlog::warn("a piece of chunk {} is damaged on disk", ToString(key.chunk));
@@ -500,6 +508,19 @@ void PieceStore::NoteSought(const PieceKey& key, bool found) {
 
 void PieceStore::ForgetNeeds(ShardId shard) {
   absl::erase_if(missing_, [shard](const auto& piece) { return piece.second.shard == shard; });
+}
+
+std::int64_t PieceStore::CountUncopied() const {
+  std::int64_t count = std::ranges::count_if(
+      missing_, [this](const auto& piece) { return log_.Serves(piece.second.shard); });
+  for (const auto& [shard, pieces] : committed_in_shard_) {
+    if (!probe_.trouble().ok() && log_.Serves(shard)) count += pieces;
+  }
+  return count;
+}
+
+Status PieceStore::DiskHealth() const {
+  return probe_.trouble().ok() ? journal_.health() : probe_.trouble();
 }
 
 bool PieceStore::WantsCheckpoint() const {

@@ -11,6 +11,7 @@
 #include "base/counters.h"
 #include "node/common/options.h"
 #include "node/common/pacer.h"
+#include "node/member/disk_probe.h"
 #include "node/replica/log_view.h"
 #include "node/write/disk_share.h"
 #include "runtime/disk.h"
@@ -34,7 +35,7 @@ class PieceStore {
   };
 
   PieceStore(const LogView& log, const NodeOptions& options, Runtime& runtime, Disk& disk,
-             Pacer& pacer, Counters& counters, TierManager& tiers);
+             DiskProbe& probe, Pacer& pacer, Counters& counters, TierManager& tiers);
 
   // Call once, with the log applied as far as a barrier. If the log shows that the node's last run
   // `had_left`, it lacks no verdict that the run was owed.
@@ -54,6 +55,7 @@ class PieceStore {
   // Fails with kNotFound if it lacks the piece. A damaged piece counts as missing, but is kept and
   // tried again until a sound copy replaces it.
   Task<Result<Bytes>> Read(PieceKey key);
+  Task<Result<Bytes>> ReadFromDisk(PieceKey key);  // Even if it is in memory too.
   bool IsInMemory(const PieceKey& key) const;
   void ForgetCells(const PieceKey& key);
   // Zero if it lacks the piece.
@@ -70,6 +72,11 @@ class PieceStore {
   void NoteSought(const PieceKey& key, bool found);
   void ForgetNeeds(ShardId shard);
   const absl::btree_map<PieceKey, Need>& missing() const { return missing_; }
+
+  // The committed pieces of the shards that it serves of which it has no readable copy.
+  std::int64_t CountUncopied() const;
+  // Why the disk cannot be written or read, if it cannot.
+  Status DiskHealth() const;
 
   bool WantsCheckpoint() const;
   // Why a writer has lately had to wait for room, if one has.
@@ -131,6 +138,7 @@ class PieceStore {
   const NodeOptions& options_;
   Runtime& runtime_;
   Disk& disk_;
+  DiskProbe& probe_;
   Pacer& pacer_;
   Counters& counters_;
   std::int64_t& unfinished_chunks_;

@@ -16,6 +16,8 @@ constexpr Duration kMaxYield = 10s;
 // A slow pass begins at this part of its rate, and reaches it after this part of its period.
 constexpr double kSlowStart = 32;
 constexpr int kYoungCheckpoints = 3;
+constexpr int kTriesPerImage = 3;
+constexpr int kRetriesPerPeriod = 16;  // Of a shard that could not be checked to its end.
 constexpr std::size_t kPagesPerRepair = 64;
 // Those beyond it are found again by a later pass.
 constexpr std::size_t kMaxLostChunks = 32'768;
@@ -47,7 +49,7 @@ Task<> Scrubber::ScrubJournal() {
       }
       due[*key] = Now() + options_.scrub_period;
       const std::int64_t bytes = pieces_.SizeOf(*key);
-      (void)co_await pieces_.Read(*key);
+      if ((co_await pieces_.ReadFromDisk(*key)).code() == Code::kIoError) due.erase(*key);
       scrubbed_bytes_ += bytes;
       co_await Sleep(TimeFor(bytes, kJournalBytesPerS));
     }
@@ -96,8 +98,10 @@ Task<> Scrubber::Run() {
       co_await AwaitTurn(0);
       if (!(co_await archive_.Enter()).ok()) break;  // An outage must not use up the pass.
       due[shard] = Now() + options_.scrub_period;
-      (void)co_await ScrubIndex(shard);
-      co_await ScrubImages(shard);
+      const Status index = co_await ScrubIndex(shard);
+      const Status images = co_await ScrubImages(shard);
+      if (!index.ok() || !images.ok())
+        due[shard] = Now() + options_.scrub_period / kRetriesPerPeriod;
     }
   }
 }
@@ -151,46 +155,67 @@ Task<Status> Scrubber::RenewPages(ShardId shard, IndexScrub& scrub) {
   co_return Status();
 }
 
-Task<> Scrubber::ScrubImages(ShardId shard) {
+Task<Status> Scrubber::ScrubImages(ShardId shard) {
+  Status unchecked;
   for (ChunkKey after; log_.Owns(shard);) {
     const ShardRoot root = log_.RootOf(shard);
     const auto images = co_await tiers_.index().ImagesAfter(root, after);
-    if (!images.ok() || images->empty()) break;  // `ScrubIndex` reports a lost page.
+    if (!images.ok() && log_.RootOf(shard).revision != root.revision) continue;
+    // `ScrubIndex` reports a lost page.
+    if (!images.ok()) co_return images.code() == Code::kDataLoss ? unchecked : images.status();
+    if (images->empty()) break;
     for (const ArchivedImage& image : *images) {
       // A new root may have moved it. Look again from here.
       if (log_.RootOf(shard).revision != root.revision && image.chunk != after) break;
       after = image.chunk;
       if (image.size_bytes == 0) continue;
-      const Status status = co_await ScrubImage(root, image);
-      if (status.code() == Code::kDataLoss && log_.RootOf(shard).revision == root.revision) {
+      const Status status = co_await ScrubImageToTheEnd(root, image);
+      if (status.code() == Code::kDataLoss) {
         if (lost_chunks_.size() < kMaxLostChunks) lost_chunks_.emplace(shard, image.chunk);
         trouble_ = status;
+      } else if (!status.ok()) {
+        unchecked = status;
       }
       co_await AwaitTurn(image.size_bytes);
     }
   }
+  co_return unchecked;
+}
+
+// An outage says nothing about the image. Nor does a loss under a root that has been replaced,
+// whose objects may have been collected.
+Task<Status> Scrubber::ScrubImageToTheEnd(ShardRoot root, const ArchivedImage& image) {
+  Status status = co_await ScrubImage(root, image);
+  for (int tries = 1; !status.ok() && tries < kTriesPerImage; ++tries) {
+    if (status.code() == Code::kDataLoss && log_.RootOf(root.shard).revision == root.revision)
+      break;
+    while (!(co_await archive_.Enter()).ok()) co_await Sleep(kRest);
+    root = log_.RootOf(root.shard);
+    status = co_await RecheckChunk(root.shard, image.chunk);
+  }
+  co_return status;
 }
 
 Task<Status> Scrubber::ScrubImage(const ShardRoot& root, const ArchivedImage& image) {
   if (log_.state().catalog->FindReadable(image.chunk) == nullptr) co_return Status();
+  const Status stored = co_await CheckBlocks(image);
+  if (!IsLoss(stored.code())) co_return stored;
+  if (co_await rescuer_.Secure(root.shard, image)) {
+    spdlog::warn("{}; uploading it again from the disk cache", stored.message());
+    co_return Status();
+  }
+  (void)co_await RebuildIfLayout(root.shard, image);  // The next recheck tries again.
+  co_return Error(Code::kDataLoss, "{}", stored.message());
+}
+
+// Drops the cached block if it is damaged, and gives the state of the archived one.
+Task<Status> Scrubber::CheckBlocks(const ArchivedImage& image) {
   const auto permit = co_await tiers_.memory().Reserve(MemoryUse::kPrefetch, 2 * image.size_bytes);
-  auto cached = co_await tiers_.disk().Get(image.chunk, image.version);
-  if (cached.ok() && !VerifyBlock(*cached, ImageSeal(image.chunk, image.version)).ok()) {
+  const auto cached = co_await tiers_.disk().Get(image.chunk, image.version);
+  if (cached.ok() && !VerifyBlock(*cached, ImageSeal(image.chunk, image.version)).ok())
     tiers_.disk().Drop(image.chunk);
-    cached = Status(Code::kNotFound, "");
-  }
-  const auto stored = co_await tiers_.FetchBlock(image.chunk, image);
   scrubbed_bytes_ += image.size_bytes;
-  if (!IsLoss(stored.code())) co_return stored.status();
-  if (!cached.ok()) {
-    (void)co_await RebuildIfLayout(root.shard, image);  // The next recheck tries again.
-    co_return Error(Code::kDataLoss, "{}", stored.status().message());
-  }
-  spdlog::warn("{}; uploading it again from the disk cache", stored.status().message());
-  UPWELL_CO_TRY(co_await roots_.Repair(
-      root, [&](ShardUpdate& update) { return update.Add(image.chunk, image.version, *cached); }));
-  ++repaired_images_;
-  co_return Status();
+  co_return (co_await tiers_.FetchBlock(image.chunk, image)).status();
 }
 
 // The log marks the steps of a layout as unbuilt when it lists one of their chunks as lost.

@@ -10,20 +10,21 @@
 #include "node/image/images.h"
 #include "node/replica/log_view.h"
 #include "node/write/piece_store.h"
+#include "node/writeback/rescuer.h"
 #include "node/writeback/root_writer.h"
 #include "runtime/runtime.h"
 
 namespace upwell {
 
-// A damaged piece is fetched from a peer. A damaged image in the archive is uploaded again from the
-// disk cache, if it is there, or built again if it is a second layout's. An index page or a
+// A damaged piece is fetched from a peer. A damaged image in the archive goes to the rescuer, if a
+// cache has it, or is built again if it is a second layout's. An index page or a
 // recovery point is stored again from its twin. It passes over each shard at most once in
 // `scrub_period`, and gives way to all other transfers.
 class Scrubber {
  public:
   Scrubber(const LogView& log, const NodeOptions& options, Runtime& runtime,
            GuardedArchive& archive, Counters& counters, TierManager& tiers, PieceStore& pieces,
-           const Images& images, RootWriter& roots, Appender& appender)
+           const Images& images, RootWriter& roots, Rescuer& rescuer, Appender& appender)
       : log_(log),
         options_(options),
         runtime_(runtime),
@@ -31,11 +32,11 @@ class Scrubber {
         scrubbed_bytes_(counters["scrubbed_bytes"]),
         repaired_recovery_points_(counters["repaired_recovery_points"]),
         repaired_index_pages_(counters["repaired_index_pages"]),
-        repaired_images_(counters["repaired_images"]),
         tiers_(tiers),
         pieces_(pieces),
         images_(images),
         roots_(roots),
+        rescuer_(rescuer),
         appender_(appender) {}
 
   Task<> Run();
@@ -47,7 +48,7 @@ class Scrubber {
   // Some of the chunks whose archived image it found damaged, with no other copy.
   const std::set<std::pair<ShardId, ChunkKey>>& lost_chunks() const { return lost_chunks_; }
 
-  // Checks the chunk's images now, and stores a bad one again if the disk cache has it.
+  // Checks the chunk's images now. Fails with kDataLoss if one is bad, and no cache has it.
   Task<Status> RecheckChunk(ShardId shard, ChunkKey chunk);
 
  private:
@@ -55,8 +56,10 @@ class Scrubber {
   Task<> ScrubRecoveryPoint();
   Task<Status> ScrubIndex(ShardId shard);
   Task<Status> RenewPages(ShardId shard, IndexScrub& scrub);
-  Task<> ScrubImages(ShardId shard);
+  Task<Status> ScrubImages(ShardId shard);
+  Task<Status> ScrubImageToTheEnd(ShardRoot root, const ArchivedImage& image);
   Task<Status> ScrubImage(const ShardRoot& root, const ArchivedImage& image);
+  Task<Status> CheckBlocks(const ArchivedImage& image);
   Task<Status> RebuildIfLayout(ShardId shard, const ArchivedImage& image);
   Task<> RecheckLosses();
   Task<Status> RecheckIndex(ShardId shard, IndexScrub& from);
@@ -71,11 +74,11 @@ class Scrubber {
   std::int64_t& scrubbed_bytes_;
   std::int64_t& repaired_recovery_points_;
   std::int64_t& repaired_index_pages_;
-  std::int64_t& repaired_images_;
   TierManager& tiers_;
   PieceStore& pieces_;
   const Images& images_;
   RootWriter& roots_;
+  Rescuer& rescuer_;
   Appender& appender_;
   std::map<ShardId, IndexScrub> lost_pages_;  // Where a scrub meets the shard's first.
   std::set<std::pair<ShardId, ChunkKey>> lost_chunks_;

@@ -38,16 +38,28 @@ constexpr int kReadAttempts = 4;
 constexpr std::int64_t kMaxUnreadable = 16;
 
 template <typename Read>
-Task<Result<Bytes>> Insist(Read read, std::int64_t& unreadable) {
+Task<Result<Bytes>> Insist(Read read) {
   for (int attempt = 1;; ++attempt) {
     Result<Bytes> bytes = co_await read();
-    if (bytes.code() != Code::kIoError) co_return bytes;
-    if (attempt == kReadAttempts) {
-      ++unreadable;
-      co_return bytes;
-    }
+    if (bytes.code() != Code::kIoError || attempt == kReadAttempts) co_return bytes;
   }
 }
+
+// The least number of bad sectors that the failed reads show. Small pieces share one.
+class BadSectors {
+ public:
+  void NoteRead(Code code, std::int64_t offset, std::int64_t size) {
+    if (code != Code::kIoError) return;
+    const std::int64_t start = FloorToSector(offset);
+    const std::int64_t stop = CeilToSector(offset + size);
+    const auto overlaps = [&](const auto& bad) { return bad.first < stop && start < bad.second; };
+    if (std::ranges::none_of(ranges_, overlaps)) ranges_.emplace_back(start, stop);
+  }
+  std::int64_t count() const { return std::ssize(ranges_); }
+
+ private:
+  std::vector<std::pair<std::int64_t, std::int64_t>> ranges_;
+};
 
 std::uint64_t MarkOf(FramePlace place) { return Checksum(BytesOf(place)); }
 
@@ -75,15 +87,17 @@ Task<std::int64_t> SearchForFrame(File& file, FramePlace from, std::int64_t file
 }
 
 // Empty if there seems to be none.
-Task<Bytes> ReadHead(std::shared_ptr<File> file, FramePlace place, std::int64_t& unreadable) {
-  Result<Bytes> head =
-      co_await Insist([&] { return file->Read(place.offset, kSectorBytes); }, unreadable);
-  const auto size = head.ok() ? PeekHeadBytes(place, head->span()) : std::nullopt;
+Task<Result<Bytes>> ReadHead(std::shared_ptr<File> file, FramePlace place, BadSectors& bad) {
+  Result<Bytes> head = co_await Insist([&] { return file->Read(place.offset, kSectorBytes); });
+  bad.NoteRead(head.code(), place.offset, kSectorBytes);
+  UPWELL_CO_TRY(head);
+  const auto size = PeekHeadBytes(place, head->span());
   if (!size) co_return Bytes();
   if (*size > SizeOf(*head)) {
-    head = co_await Insist([&] { return ReadExactly(file, place.offset, *size); }, unreadable);
+    head = co_await Insist([&] { return ReadExactly(file, place.offset, *size); });
+    bad.NoteRead(head.code(), place.offset, *size);
   }
-  co_return head.ok() ? *head : Bytes();
+  co_return head.code() == Code::kDataLoss ? Bytes() : head;
 }
 
 std::int64_t EndOf(const JournalSlot& slot) {
@@ -150,9 +164,8 @@ std::vector<Journal::Found> DecodeFrameHead(FramePlace place, std::span<const st
 Task<Result<Bytes>> ReadPiece(Runtime& runtime, std::shared_ptr<File> file, PieceKey key,
                               JournalSlot slot) {
   co_return co_await ReadTwiceIfDamaged([&]() -> Task<Result<Bytes>> {
-    std::int64_t unreadable = 0;
     const auto attempt = [&] { return ReadExactly(file, slot.offset, slot.stored_bytes); };
-    UPWELL_CO_LET(read, co_await Insist(attempt, unreadable));
+    UPWELL_CO_LET(read, co_await Insist(attempt));
     auto check = [key, slot, cells = read]() -> Result<Bytes> {
       if (PieceChecksum(key, cells) == slot.checksum) {
         // The piece may be kept as an image. With its sectors, it would take the allocator's next
@@ -169,23 +182,24 @@ Task<Result<Bytes>> ReadPiece(Runtime& runtime, std::shared_ptr<File> file, Piec
 
 Task<Result<std::vector<Journal::Found>>> ScanSegment(Runtime& runtime, std::shared_ptr<File> file,
                                                       std::uint64_t salt, std::int64_t file_bytes) {
-  const std::int64_t most_unreadable = std::min(kMaxUnreadable, file_bytes / kSectorBytes / 4);
-  std::int64_t unreadable = 0;
+  const std::int64_t most_unreadable =
+      std::clamp<std::int64_t>(file_bytes / kSectorBytes / 4, 1, kMaxUnreadable);
+  BadSectors bad;
   std::vector<Journal::Found> listed;
   std::int64_t synced_bytes = 0;
-  for (std::int64_t offset = 0; offset < file_bytes && unreadable <= most_unreadable;) {
-    const std::int64_t unreadable_before = unreadable;
-    Bytes head = co_await ReadHead(file, {salt, offset}, unreadable);
-    std::vector<Journal::Found> pieces = DecodeFrameHead({salt, offset}, head.span());
-    if (pieces.empty() && unreadable == unreadable_before) {  // It may have been garbled.
-      head = co_await ReadHead(file, {salt, offset}, unreadable);
-      pieces = DecodeFrameHead({salt, offset}, head.span());
+  for (std::int64_t offset = 0; offset < file_bytes && bad.count() <= most_unreadable;) {
+    Result<Bytes> head = Bytes();
+    std::vector<Journal::Found> pieces;
+    for (int reads = 0; reads < 2 && head.ok() && pieces.empty(); ++reads) {  // One may be garbled.
+      head = co_await ReadHead(file, {salt, offset}, bad);
+      if (head.ok()) pieces = DecodeFrameHead({salt, offset}, head->span());
     }
     if (pieces.empty()) {
       offset = co_await SearchForFrame(*file, {salt, offset + kSectorBytes}, file_bytes);
       continue;
     }
-    synced_bytes = std::max<std::int64_t>(synced_bytes, RecordAt<Header>(head.span()).synced_bytes);
+    synced_bytes =
+        std::max<std::int64_t>(synced_bytes, RecordAt<Header>(head->span()).synced_bytes);
     listed.insert(listed.end(), pieces.begin(), pieces.end());
     offset = pieces.front().slot.offset;
     for (const Journal::Found& piece : pieces) offset += piece.slot.size_bytes;
@@ -199,12 +213,12 @@ Task<Result<std::vector<Journal::Found>>> ScanSegment(Runtime& runtime, std::sha
     if (EndOf(listed[i].slot) > std::min(synced_bytes, file_bytes)) {
       const Code read = (co_await ReadPiece(runtime, file, listed[i].key, listed[i].slot)).code();
       torn[i] = read != Code::kOk;
-      if (read == Code::kIoError) ++unreadable;
+      bad.NoteRead(read, listed[i].slot.offset, listed[i].slot.stored_bytes);
     }
     co_return Status();
   };
   std::ignore = co_await ForEach(listed.size(), kChecksInFlight, check);
-  if (unreadable > most_unreadable) {
+  if (bad.count() > most_unreadable) {
     co_return Error(Code::kIoError,
                     "the journal cannot be read; mend the disk, or start on an empty directory");
   }

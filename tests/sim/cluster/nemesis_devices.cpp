@@ -177,6 +177,12 @@ Task<> Nemesis::RotDisk(Machine& victim) {
     for (int flips = dice_.OneOf({0, 1, 5}); flips > 0; --flips) {
       if (target.disk.file(entry.name).Rot(dice_)) Trace("rots {}:{}", target.host, entry.name);
     }
+    // A node refuses to start on a journal with many bad sectors.
+    FileImage& file = target.disk.file(entry.name);
+    if (entry.name.starts_with("journal-") && !file.HasBadPage(0, entry.size_bytes) &&
+        dice_.Chance(0.2) && file.BreakSomePage(dice_)) {
+      Trace("breaks a sector of {}:{}", target.host, entry.name);
+    }
   }
 }
 
@@ -242,7 +248,10 @@ Task<> Nemesis::DamageAndRestoreArchive(Machine& /*victim*/) {
   auto backup = co_await DamageObjects();
   co_await Sleep(FaultLength());
   Trace("restores the damaged objects");
-  for (auto& [name, bytes] : backup) cluster_.archive.objects[name] = std::move(bytes);
+  for (auto& [name, bytes] : backup) {
+    cluster_.archive.objects[name] = std::move(bytes);
+    cluster_.archive.unreadable.erase(name);
+  }
 }
 
 Task<Objects> Nemesis::DamageObjects() {
@@ -254,6 +263,8 @@ Task<Objects> Nemesis::DamageObjects() {
     Trace("damages {}", name);
     if (bytes.empty() || dice_.Chance(0.3)) {
       objects.erase(std::string(name));
+    } else if (dice_.Chance(0.3)) {
+      cluster_.archive.unreadable.insert(name);
     } else if (dice_.Chance(0.3)) {
       bytes.resize(dice_.Below(bytes.size()));
     } else {

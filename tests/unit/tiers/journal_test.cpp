@@ -220,6 +220,18 @@ TEST(Journal, AFlippedBitCostsOneFrameAtMost) {
   }
 }
 
+TEST(Journal, ABadSectorUnderManySmallPiecesCostsOnlyThose) {
+  JournalRig rig(1, 64 * kMiB);
+  rig.world.Run(rig.Append(std::vector<std::int64_t>(200, 100)));
+  const JournalSlot last = rig.kept.rbegin()->second;
+  rig.Stop();
+  for (const FileEntry& file : rig.disk.entries())
+    rig.disk.file(file.name).BreakPage(last.offset - 2000);
+  EXPECT_LE(rig.Restart(), 42U);
+  EXPECT_GT(rig.kept.size(), 150U);
+  rig.ExpectAllReadable();
+}
+
 TEST(Journal, OmitsThePiecesThatATruncatedFileLacks) {
   JournalRig rig(1, 64 * kMiB);
   for (int i = 0; i < 10; ++i) rig.world.Run(rig.Append({8000}));

@@ -1,0 +1,25 @@
+# Damage in the archive was forgotten, and its last sound copy evicted
+
+**Found** on 0.3.0 by two testers, which were models (`storage/scrub_forgets_damage_while_writing`, `operator/evict_drops_last_copy`).
+
+**How it showed.** The scrub met a flipped bit while the shard was being written back, logged that it would mend it, and did
+not. `status` said safe, and the cached copy was then evicted. `upwell evict` also dropped the copy of a pack that `upwell lost`
+had just reported.
+
+**Cause.** A repair was tried once, and its failure dropped. It could not succeed on a shard that was behind its checkpoint.
+Nothing told the disk cache that a block had become the last copy. A missing pack was only listed. And an owner took a chunk off
+the log's list of damage as soon as it could read it, if only from its cache.
+
+**Fix.** `Rescuer` takes every image that the scrub or the index's doctor finds bad. It gets a copy into the disk cache, from
+memory or the shard's second node if need be, and archives it until that has succeeded. A busy shard takes it along with its next
+root. Meanwhile the chunk is reported and listed in the log, and no node's disk cache evicts a listed chunk or replaces it by an
+image that is not yet archived. A chunk leaves the list only once the archive's own copy has been read. The scrub waits out an
+outage, and comes back early to a shard that it could not finish.
+
+**Cost.** A chunk that is only in a cache makes `status` say DAMAGED until it is archived again, mostly for a second or two.
+
+**What is left.** Damage that nobody has read is unknown, so an eviction can still come first (row 35 of the admitted bugs). To
+rule that out, each eviction would have to read the archive. The journal may also take the room of last copies that do not fit
+in the cache's least share of the disk.
+
+**Tests.** `LastCopy.*` in `tests/scenarios/last_copy_test.cpp`, and `DiskCache.KeepsALastCopyForAsLongAsItIsOne`.
