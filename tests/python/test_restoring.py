@@ -174,7 +174,7 @@ def test_a_variable_that_is_restored_into_an_expired_cycle_stays(store, name, ba
 
 def test_a_restore_rounds_no_cell_again(store, name, backup):
     marker = {"missing_value": np.float32(-999)}
-    array = store.create_array(f"{name}/a", 1, "float32", keep_bits=4, attrs=marker)
+    array = store.create_array(f"{name}/a", 1, "f4", keep_bits=4, fill_value=0, attrs=marker)
     array[:] = -999
     del array.attrs["missing_value"]
     assert not backup()(array.name, f"{name}/b")
