@@ -87,5 +87,24 @@ TEST_P(NoLeases, MachinesThatArePausedTogetherGiveNoOldCells) {
   EXPECT_EQ(ReadAfterPause(paused), "");
 }
 
+TEST_P(NoLeases, ADropThatOneReaderHasMetIsMetByEveryOther) {
+  reader.handle.ahead = nullptr;
+  std::array<Box, 2> owned;  // By the committer, and by the one that is made to lag.
+  const Machine* lagging = nullptr;
+  for (std::int64_t column = 0; column < 8; ++column) {
+    const Machine* owner = scenario.Keepers(0, column).front();
+    const bool commits = owner == &scenario.Committer();
+    if (!commits) lagging = owner;
+    owned.at(commits ? 0 : 1) = {{0, 1}, {0, 2}, {2 * column, 2 * column + 2}};
+  }
+  User& other = scenario.AddUser("other");
+  User& dropper = scenario.AddUser("dropper");
+  scenario.world.network().Cut(scenario.Committer().host, lagging->host);
+  Scenario::Start(dropper, scenario.testbed.witness.Drop(*dropper.client, scenario.array, 0));
+  scenario.world.RunFor(20ms);
+  EXPECT_EQ(scenario.Await(scenario.Read(reader, owned[0])).code(), Code::kDropped);
+  EXPECT_EQ(scenario.Await(scenario.Read(other, owned[1])).code(), Code::kDropped);
+}
+
 }  // namespace
 }  // namespace upwell::sim
