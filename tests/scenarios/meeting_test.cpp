@@ -17,7 +17,7 @@ class TwoJobs : public testing::Test {
     const auto run = std::make_shared<RankRun>();
     run->id = {processes_.size() + 1, 1};
     const Process& process = processes_.emplace_back(
-        &user, RankPart{.key = "key", .rank = rank, .ranks = 2, .run = run});
+        &user, RankPart{.key = "key", .rank = rank, .ranks = 2, .run = run}, run);
     Scenario::Start(user, MeetRanks(*user.client, process.part));
     scenario_.world.RunFor(1s);
     return processes_.size() - 1;
@@ -35,6 +35,17 @@ class TwoJobs : public testing::Test {
     return {scenario_.Await(writes[0]).code(), scenario_.Await(writes[1]).code()};
   }
 
+  // That process hears nothing for a while, from just before the next comes.
+  void LaunchWhileDeaf(std::size_t deaf, int rank, Duration time) {
+    for (const Machine& node : scenario_.cluster.machines)
+      scenario_.world.network().Cut(node.host, fmt::format("process{}", deaf));
+    Launch(rank);
+    scenario_.world.RunFor(time);
+    scenario_.world.network().HealAll();
+  }
+
+  void RunFor(Duration time) { scenario_.world.RunFor(time); }
+
   const std::vector<Code> saved_{Code::kOk, Code::kOk};
   const std::vector<Code> refused_{Code::kAlreadyExists, Code::kAlreadyExists};
 
@@ -42,6 +53,7 @@ class TwoJobs : public testing::Test {
   struct Process {
     User* user;
     RankPart part;
+    std::shared_ptr<RankRun> run;  // As the program's handle holds it.
   };
 
   static Task<Status> HandOver(Client& client, RankPart part) {
@@ -51,7 +63,13 @@ class TwoJobs : public testing::Test {
   }
 
   std::deque<Process> processes_;
-  Scenario scenario_{Scenario::Nodes(3)};
+  static NodeOptions Options() {
+    NodeOptions options = Scenario::Nodes(3);
+    options.write_window = 60s;
+    return options;
+  }
+
+  Scenario scenario_{Options()};
 };
 
 TEST_F(TwoJobs, AreBothRefusedIfARankComesTwiceToTheMeeting) {
@@ -69,6 +87,15 @@ TEST_F(TwoJobs, AreBothRefusedIfARankComesAgainBeforeTheFirstWrite) {
   Launch(0);  // It never writes.
   for (std::uint64_t number = 0; number < 3; ++number)
     EXPECT_EQ(WriteTogether(old_first, new_second, number), refused_);
+}
+
+using OneJob = TwoJobs;
+
+TEST_F(OneJob, WritesThoughARankMissedTheAnswerToTheMeeting) {
+  const std::size_t first = Launch(0);
+  LaunchWhileDeaf(first, 1, 35s);
+  RunFor(120s);
+  EXPECT_EQ(WriteTogether(first, first + 1, 0), saved_);
 }
 
 TEST_F(TwoJobs, LeaveARunThatHasWrittenAlone) {

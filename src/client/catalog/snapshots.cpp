@@ -69,7 +69,11 @@ Task<> RenewSnapshots(Client& client) {
     for (std::string& name : client.view().held_snapshots()) request.add_snapshots(std::move(name));
     // A snapshot outlives many missed renewals, and its reader hears if it does not.
     if (!request.snapshots().empty()) {
-      std::ignore = co_await AskCommitter<RenewMethod>(client, request, "renew snapshots");
+      Retry brief(client, kRenewalPeriod);
+      const auto renewed =
+          co_await AskCommitter<RenewMethod>(client, request, brief, "renew", nullptr, [] {});
+      request.set_pass_on(true);
+      if (!renewed.ok()) std::ignore = co_await AskAnyNode<RenewMethod>(client, request, "renew");
     }
     co_await Sleep(kRenewalPeriod);
   }

@@ -45,7 +45,7 @@ class WriteDoubt {
     const bool gap = Raw(from) > Raw(undecided_through_) + 1;
     if (from == Version{} || (gap && !Sabotaged("overlook-forgotten-verdicts"))) return false;
     undecided_through_ = std::max(undecided_through_, Version{response.version()});
-    return latest_began_ < from;
+    return latest_began_ < std::max(from, Version{response.write_horizon()});
   }
 
   // What the caller is told if the write ends now.

@@ -175,16 +175,26 @@ Task<Result<Duration>> HoldParts(Client& client, Duration age) {
   pb::HoldRequest request;
   request.set_age_ms(std::chrono::ceil<std::chrono::milliseconds>(age).count());
   const auto map = client.view().map();
+  std::vector<const ClusterMap::Node*> nodes;
   std::vector<Task<Result<Reply<pb::HoldResponse>>>> calls;
   for (const ClusterMap::Node& node : map->nodes()) {
     if (!IsRunning(node)) continue;
+    nodes.push_back(&node);
     calls.push_back(
         client.caller().Call<HoldMethod>(node.address(), request, Now() + kHoldTimeout));
   }
   Duration again = kHoldTimeout;
-  for (const auto& reply : co_await WhenAll(std::move(calls))) {
+  std::vector<const ClusterMap::Node*> reached;
+  for (auto node = nodes.begin(); const auto& reply : co_await WhenAll(std::move(calls))) {
     if (!reply.ok() && !MayPass(reply.code())) co_return reply.status();
     if (reply.ok()) again = reply->message.again_ms() * 1ms;
+    if (reply.ok()) reached.push_back(*node);
+    ++node;
+  }
+  if (!reached.empty() && std::ranges::count(reached, map->committer()) == 0) {
+    request.set_pass_on(true);
+    std::ignore = co_await client.caller().Call<HoldMethod>(reached.front()->address(), request,
+                                                            Now() + kHoldTimeout);
   }
   co_return again;
 }

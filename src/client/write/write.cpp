@@ -31,6 +31,7 @@ constexpr Duration kFirstGiveWayPause = 250ms;
 constexpr Duration kLastGiveWayPause = 4s;
 constexpr Duration kGiveUpTimeout = 250ms;
 constexpr Duration kLastTryMargin = 250ms;
+constexpr Duration kMeetingPause = 250ms;
 
 // Members free the pieces only on the log's word, or their receipts would stop being true. If this
 // fails, the horizon frees them. Gives the log's last word, if it came: the version at which the id
@@ -195,9 +196,8 @@ Task<std::optional<Result<Version>>> Attempt::Commit() {
     const Duration round_trip = response->ranks_arrived() > 0 ? Duration{} : Now() - tried_at_;
     client_.NotePosition(Version{response->version()});
     client_.NoteMapVersion(response->map_version());
-    // Tickets and collective writes commit under other ids as well.
-    const bool expired =
-        !message_.has_share() && message_.prepared().empty() && doubt_.ProvesExpired(*response);
+    // Tickets commit under other ids as well. A rank's part is logged under its own.
+    const bool expired = message_.prepared().empty() && doubt_.ProvesExpired(*response);
     switch (response->verdict()) {
       case pb::CommitResponse::VERDICT_COMMITTED:
         change_.created = response->created();
@@ -468,6 +468,12 @@ Task<Status> EnterRun(Client& client, const RankPart& share, Status failure) {
       run.last_missed_write = share.number;
       if (!failure.ok()) co_return failure;
       // Whatever became of the meeting, no part of this write was sent.
+      if (missed.code() == Code::kUnavailable && meeting > 0) {
+        co_return Error(Code::kUnavailable,
+                        "the ranks have failed to meet again ({}); if one was cut off "
+                        "for longer than the write window, start over with a new key",
+                        missed.message());
+      }
       if (missed.code() != Code::kOutcomeUnknown) co_return missed;
       co_return Status(Code::kUnavailable, "the ranks could not meet, as the cluster was silent");
     }
@@ -513,7 +519,16 @@ Task<Result<Version>> CommitShare(Client& client, const Transaction& transaction
 
 Task<Status> MeetRanks(Client& client, const RankPart& part) {
   UPWELL_CO_TRY(co_await KnowCluster(client));
-  const Status attended = co_await Attend(client, part, 0);
+  Status attended = co_await Attend(client, part, 0);
+  // The others may have met with this rank, and the log may forget that before the first write.
+  const bool in_doubt = attended.code() == Code::kOutcomeUnknown;
+  while (in_doubt && (attended.code() == Code::kOutcomeUnknown || MayPass(attended.code()))) {
+    co_await Sleep(kMeetingPause);
+    const RankRun& run = *part.run;
+    if (part.run.use_count() == 1 || run.met_at.load() != Version{} || run.missed_meetings > 0)
+      co_return attended;
+    attended = co_await Attend(client, part, 0);
+  }
   if (attended.code() != Code::kAlreadyExists) co_return attended;
   // Those who met may write long before this process does.
   const Duration limit = client.options().timeout;

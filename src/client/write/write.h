@@ -25,7 +25,7 @@ struct RankRun {
 };
 
 // Waits for the other ranks at the first meeting. If it fails, the first write waits again. `part`
-// has that write's number.
+// has that write's number. While it is in doubt it keeps asking, as long as others hold the run.
 Task<Status> MeetRanks(Client& client, const RankPart& part);
 
 // Gives the commit's version, or `Version{}` if there was nothing to do. Fails with

@@ -177,6 +177,8 @@ bool Checkpointer::CheckpointIsDue() const {
 }
 
 Answered<HoldMethod> Checkpointer::Hold(const pb::HoldRequest& request) {
+  if (!log_.IsCommitter() && request.pass_on())
+    co_return co_await appender_.PassOn<HoldMethod>(request);
   const Duration period = options_.write_window / kHoldsPerWindow;
   const Duration age = 1ms * std::clamp<std::int64_t>(request.age_ms(), 0, kLongestHold / 1ms);
   // Rounded, so that one job's requests share an entry, and the entries are few.

@@ -140,6 +140,7 @@ Answered<CommitMethod> CommitService::Serve(const pb::Change& change, const Orig
       !log_.machine().Decided(IdOf(change))) {
     // A horizon of 0 would say nothing, and no change began before position 1.
     response->set_undecided_from(std::max<std::uint64_t>(Raw(log_.state().horizon), 1));
+    response->set_write_horizon(Raw(log_.state().write_horizon));
   }
   response->set_map_version(Raw(log_.state().map_version));
   co_return Answer<pb::CommitResponse>{*std::move(response)};
@@ -169,6 +170,8 @@ Task<Result<pb::CommitResponse>> CommitService::Gather(const pb::Change& part, c
   pb::Change repeat;
   SetId(IdOf(part.share()), &repeat);
   if (decided) repeat.add_edits()->mutable_rename();
+  // Only answers that leave no gap in the log can end the doubt of a rank that has lost a call.
+  deadline = std::min(deadline, Now() + 2 * options_.write_window / kAsksPerWindow);
   auto deciding =
       decided ? decide(std::move(repeat)) : collectives_.Join(part, from.account, deadline, decide);
   auto response = co_await deciding;

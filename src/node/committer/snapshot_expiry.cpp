@@ -10,6 +10,8 @@ constexpr Duration kSnapshotLife = 60s;
 }  // namespace
 
 Answered<RenewMethod> SnapshotExpiry::Renew(const pb::RenewRequest& request) {
+  if (!log_.IsCommitter() && request.pass_on())
+    co_return co_await appender_.PassOn<RenewMethod>(request);
   if (!log_.IsCommitter()) co_return Error(Code::kWrongNode, "the committer has changed");
   for (const std::string& name : request.snapshots()) {
     if (log_.state().catalog->snapshots.contains(name)) renewed_[name] = Now();

@@ -6,8 +6,10 @@
 
 #include "node/common/options.h"
 #include "node/replica/barriers.h"
+#include "node/replica/call_committer.h"
 #include "node/replica/log_view.h"
 #include "rpc/caller.h"
+#include "rpc/reply.h"
 #include "runtime/log_store.h"
 #include "runtime/runtime.h"
 #include "wire/peer_methods.h"
@@ -38,6 +40,14 @@ class Appender {
 
   // Why the batch in flight cannot be stored, once that has lasted for a while.
   const Status& trouble() const { return trouble_; }
+
+  // Hands a client's request on to the committer, for a client that cannot reach it.
+  template <typename M>
+  Answered<M> PassOn(M::Request request) {
+    request.clear_pass_on();
+    UPWELL_CO_LET(reply, co_await CallCommitter<M>(caller_, log_, request, follower_.Timeout()));
+    co_return Answer<typename M::Response>{std::move(reply.message)};
+  }
 
  private:
   struct Entry {
