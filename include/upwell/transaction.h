@@ -153,6 +153,7 @@ struct RankPart {
   // From `Cluster::JoinRun`. Without it, all of the process's parts with this key and rank are of
   // one run.
   std::shared_ptr<RankRun> run = {};
+  bool timed_out = false;  // With `abandoned`: the cluster is silent, so it is only told briefly.
 };
 
 // The edits apply in order, then the writes. It is refused whole if it would leave two arrays of

@@ -49,7 +49,8 @@ nb::object ReadPlain(const Array& array, nb::handle key, nb::handle dtype, bool 
   std::shared_ptr<std::byte> early;
   options.hand_over = &early;
   const Result<ReadInfo> read = Unlocked([&] { return array.Read(index->box, out, options); });
-  if (!ShapeHeld(read.status())) return nb::none();
+  // An old shape may be at fault for that too.
+  if (read.code() == Code::kDropped || !ShapeHeld(read.status())) return nb::none();
   return early ? adopt(std::move(early)) : AsIndexingResult(std::move(cells));
 }
 

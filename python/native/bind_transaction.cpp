@@ -91,9 +91,10 @@ void BindTransaction(nb::module_& module) {
       .def("expect_labels", AddEdit<edit::ExpectShape, Id, std::uint64_t, Step>)
       .def("attach", AddEdit<edit::Attach, edit::Attach>)
       .def("share",
-           [](Transaction& self, RankPart part, Id number, bool abandoned) {
+           [](Transaction& self, RankPart part, Id number, bool abandoned, bool timed_out) {
              part.number = number;
              part.abandoned = abandoned;
+             part.timed_out = timed_out;
              self.share = std::move(part);
            })
       .def("extend",

@@ -16,7 +16,7 @@ from upwell import _native
 from upwell._commit import Draft, send
 from upwell._session import Session
 from upwell._transaction import Transaction
-from upwell.errors import Error
+from upwell.errors import Error, OutcomeUnknown, Unavailable
 
 # After multiprocessing has flushed its queues.
 LAST_FINALIZER = -1000
@@ -126,18 +126,20 @@ class Collective:
         _unheard.add(self._started)
         self._started.add_done_callback(_forget_if_saved)
 
-    def _commit(self, number: int, steps: list[Callable[[Draft], object]] | None) -> None:
+    def _commit(
+        self, number: int, steps: list[Callable[[Draft], object]] | None, timed_out: bool = False
+    ) -> None:
         def build(draft: Draft) -> None:
-            draft.edits.share(self._place, number, steps is None)
+            draft.edits.share(self._place, number, steps is None, timed_out)
             for step in steps or ():
                 step(draft)
 
         try:
             send(build, self._session.writer().commit)
-        except Exception:
+        except Exception as error:
             if steps is not None:  # It may never have got as far as the cluster.
                 with contextlib.suppress(Error):
-                    self._commit(number, None)
+                    self._commit(number, None, isinstance(error, Unavailable | OutcomeUnknown))
             raise
 
     @property

@@ -32,6 +32,26 @@ def test_the_last_step_is_read_though_each_try_is_overtaken(store, name, monkeyp
         now[0]
 
 
+def test_a_follower_that_lags_behind_the_window_reads_the_last_step(store, name):
+    now = store.create_array(name, (0, 1), "i4", dims=("time", "x"))
+    now.retain(1)
+    now.append([0])
+    follower = upwell.connect(store.address, timeout=31)[name]
+    for step in range(1, 4):
+        now.append([step])
+        assert follower[-1] == step
+
+
+def test_a_reduction_that_timed_out_does_not_wait_to_release_its_snapshot(ocean, monkeypatch):
+    def silence(*_):
+        raise upwell.Unavailable("no node answers")
+
+    monkeypatch.setattr(upwell._reducing, "reduce", silence)
+    monkeypatch.setattr(upwell._session.Session, "leave", lambda _: pytest.fail("it waited"))
+    with pytest.raises(upwell.Unavailable):
+        ocean.reduce("mean", weights=ocean)
+
+
 def test_weights_may_have_dropped_steps_that_are_not_selected(store, name):
     run, cells = store.create_group(name), np.random.default_rng(1).random((2, 7, 4))
     for array, values in zip(("temp", "thickness"), cells, strict=True):

@@ -76,5 +76,22 @@ TEST(AwayFromCommitter, ARankWaitsPastTheWindowThoughItsCallWasLost) {
   EXPECT_TRUE(scenario.Await(early).ok());
 }
 
+TEST(AwayFromCommitter, ARankThatHasTimedOutDoesNotWaitAsLongToGiveUp) {
+  Scenario scenario(Scenario::Nodes(3));
+  User& user = scenario.AddUser("user");
+  ASSERT_TRUE(scenario.Await(scenario.Write(user, scenario.one_chunk)).ok());
+  for (const Machine& node : scenario.cluster.machines)
+    scenario.world.network().Cut("user", node.host);
+  const auto give_up = [&]() -> Task<Status> {
+    const MonotonicTime began = Now();
+    Transaction transaction;
+    transaction.share = RankPart{.key = "key", .abandoned = true, .timed_out = true};
+    const auto outcome = co_await Commit(*user.client, transaction);
+    EXPECT_LT(Now() - began, 1s);
+    co_return outcome.status();
+  };
+  EXPECT_EQ(scenario.Await(Scenario::Start(user, give_up())).code(), Code::kUnavailable);
+}
+
 }  // namespace
 }  // namespace upwell::sim

@@ -498,8 +498,10 @@ Task<Result<Version>> CommitShare(Client& client, const Transaction& transaction
   auto change = co_await PlanPart(client, transaction);
   if (change.code() == Code::kShapeChanged) co_return change.status();  // The rank may try again.
   Status failure = change.status();
-  if (failure.ok() && share.abandoned)
-    failure = Status(Code::kCancelled, "this rank gave the collective write up");
+  if (failure.ok() && share.abandoned) {
+    failure = Status(share.timed_out ? Code::kUnavailable : Code::kCancelled,
+                     "this rank gave the collective write up");
+  }
   if (share.run) {
     failure = co_await EnterRun(client, share, failure);
     if (share.run->met_at.load() == Version{}) co_return failure;

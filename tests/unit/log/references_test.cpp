@@ -1,5 +1,6 @@
 #include "log/references.h"
 
+#include "log/source_rules.h"
 #include "log/windows.h"
 #include "unit/log/test_log.h"
 
@@ -59,6 +60,47 @@ TEST_F(References, OldGroupsGetTheirIdsWhenTheLevelRises) {
   EXPECT_EQ(std::set({0UL, Raw(array), IdOfGroup("a"), IdOfGroup("a/b")}).size(), 4);
   const Reference reference{"once", IdOfGroup("a/b"), "/v"};
   EXPECT_EQ(*Resolve(*Decode(Encode(state()))->catalog, reference), "a/b/v");
+}
+
+TEST_F(References, LayoutsOfAttachedArraysAreBuiltAgainWhenTheLevelRises) {
+  GoBackToLevel3();
+  ASSERT_TRUE(Commit([](pb::Edit& edit) {
+                Encode(*CompleteSpec({.name = "v",
+                                      .shape = {4, 1},
+                                      .dtype = "int8",
+                                      .chunks = {1, 1},
+                                      .dims = {"time", "member"}}),
+                       edit.mutable_create_array()->mutable_spec());
+                edit.mutable_create_array()->mutable_shard_strides()->Resize(2, 0);
+                edit.mutable_create_array()->set_attached(true);
+              }).ok());
+  const ArrayId id = state().catalog->names.at("v");
+  const auto array = [&] { return state().catalog->Find(id); };
+  ASSERT_TRUE(Commit([&](pb::Edit& edit) {
+                edit.mutable_add_layout()->set_array(Raw(id));
+                edit.mutable_add_layout()->mutable_chunks()->Resize(2, 4);
+                edit.mutable_add_layout()->mutable_shard_strides()->Resize(2, 0);
+              }).ok());
+  pb::Edit::LayoutClaim claim;
+  claim.set_array(Raw(id));
+  claim.set_layout(Raw(array()->layouts[0].id()));
+  claim.set_key(1);
+  claim.set_stop(4);
+  ASSERT_TRUE(Commit([&](pb::Edit& edit) { *edit.mutable_claim_steps() = claim; }).ok());
+  ASSERT_TRUE(Commit([&](pb::Edit& edit) { *edit.mutable_end_claim() = claim; }).ok());
+  ASSERT_TRUE(Commit([&](pb::Edit& edit) {
+                edit.mutable_attach()->set_array(Raw(id));
+                edit.mutable_attach()->set_builds_on(DigestOf(array()->source.get()));
+                edit.mutable_attach()->mutable_source()->set_axis(1);
+                edit.mutable_attach()->mutable_source()->set_stop(1);
+              }).ok());
+  EXPECT_TRUE(array()->layouts[0].covered.Covers(0, 4));
+
+  pb::Batch batch;
+  batch.set_format(Raw(Level::kRelease04));
+  batch.set_previous_checksum(state().last_checksum);
+  ASSERT_TRUE(machine.Apply(batch.SerializeAsString(), [](const AppliedRecord&) {}).ok());
+  EXPECT_TRUE(array()->layouts[0].covered.runs().empty());
 }
 
 TEST_F(References, OnlyTheLogGivesIdsAndNoneComesBack) {
