@@ -13,7 +13,7 @@ the log's list of damage as soon as it could read it, if only from its cache.
 **Fix.** `Rescuer` takes every image that the scrub or the index's doctor finds bad. It gets a copy into the disk cache, from
 memory or the shard's second node if need be, and archives it until that has succeeded. A busy shard takes it along with its next
 root. Meanwhile the chunk is reported and listed in the log, and no node's disk cache evicts a listed chunk or replaces it by an
-image that is not yet archived. A chunk leaves the list only once the archive's own copy has been read. The scrub waits out an
+image that is not yet archived. A chunk leaves the list only once the archive's own copy has been read, and counts as lost until a new owner has done so. The scrub waits out an
 outage, and comes back early to a shard that it could not finish.
 
 **Cost.** A chunk that is only in a cache makes `status` say DAMAGED until it is archived again, mostly for a second or two.

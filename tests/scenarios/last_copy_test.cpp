@@ -118,6 +118,17 @@ TEST_F(LastCopy, IsKeptAndReportedThroughRestartsWhileTheArchiveIsFull) {
   ExpectWholeInTheArchive();
 }
 
+TEST_F(LastCopy, IsReportedAfterARestartEvenIfTheArchiveCannotBeRead) {
+  FlipFirstImage();
+  archive_.full = true;
+  world_.RunFor(1min);
+  for (Machine& machine : scenario_.cluster.machines) scenario_.cluster.Kill(machine, 1ms);
+  world_.RunFor(100ms);
+  archive_.conditions.away = true;
+  world_.RunFor(20s);
+  EXPECT_GT(Total("losses_now"), 0);
+}
+
 TEST_F(LastCopy, IsNotReplacedByAWriteBackThatFails) {
   FlipFirstImage();
   archive_.unwritable = "shards/";

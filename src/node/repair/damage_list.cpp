@@ -46,6 +46,10 @@ Task<> DamageList::Run() {
 Task<> DamageList::ReviewOwnShards() {
   for (;;) {
     co_await Sleep(options_.upkeep_period);
+    std::erase_if(reviewed_, [this](const ChunkKey& chunk) {
+      const auto listed = log_.state().damaged.find({chunk, Version{}, LostPiece::kImage});
+      return listed == log_.state().damaged.end() || !log_.Owns(listed->second->shard);
+    });
     std::set<ShardId> shards;
     for (const auto& [key, piece] : log_.state().damaged) shards.insert(piece->shard);
     for (const ShardId shard : shards) co_await Review(shard);
@@ -72,8 +76,17 @@ Task<bool> DamageList::IsMended(ShardId shard, ChunkKey chunk) {
   const auto array = log_.state().catalog->FindReadable(chunk);
   if (!array) co_return true;
   const Status archived = co_await scrubber_.RecheckChunk(shard, chunk);
-  co_return co_await images_.IsReadable(array->layout, chunk) && archived.ok() &&
-      !rescuer_.HasCase(chunk);
+  const bool readable = co_await images_.IsReadable(array->layout, chunk);
+  if (readable && (archived.ok() || IsLoss(archived.code()))) reviewed_.insert(chunk);
+  co_return readable&& archived.ok() && !rescuer_.HasCase(chunk);
+}
+
+std::vector<ChunkKey> DamageList::Unreviewed(ShardId shard) const {
+  std::vector<ChunkKey> chunks;
+  for (const auto& [key, piece] : log_.state().damaged) {
+    if (piece->shard == shard && !reviewed_.contains(key.chunk)) chunks.push_back(key.chunk);
+  }
+  return chunks;
 }
 
 Task<Status> DamageList::Log(pb::Losses::Action action, std::vector<LostPiece> chunks) {

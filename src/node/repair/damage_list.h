@@ -25,6 +25,8 @@ class DamageList {
 
   // Reads the shard's listed chunks now, unless this node already knows them to be lost.
   Task<> Review(ShardId shard);
+  // The shard's listed chunks of which this node knows nothing yet. They count as lost.
+  std::vector<ChunkKey> Unreviewed(ShardId shard) const;
 
  private:
   Task<> ReviewOwnShards();
@@ -37,6 +39,7 @@ class DamageList {
   Images& images_;
   Scrubber& scrubber_;
   const Rescuer& rescuer_;
+  std::set<ChunkKey> reviewed_;
 };
 
 }  // namespace upwell

@@ -143,6 +143,7 @@ std::vector<Loss> LossService::KnownIn(ShardId shard) const {
   for (const auto& [name, known] : rescuer_.cases()) {
     if (known.secured) add(name.chunk, Loss::Cause::kObject, known.image.object);
   }
+  for (const ChunkKey& chunk : damage_.Unreviewed(shard)) add(chunk, Loss::Cause::kObject, "");
   return losses;
 }
 
