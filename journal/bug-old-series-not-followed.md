@@ -11,3 +11,4 @@ A tester, which was a model, found it in 0.3.0 (`upgrade/series_attached_before_
 
 **Test.** `test_a_series_whose_last_store_was_not_noted_is_followed` in `tests/cluster/test_source_guards.py`. It
 hides the note, since no stored cluster of 0.2.0 has a series. The script uses the real release.
+It passed in a copy that upgrades by way of 0.3.0, since 0.4.0 does not run beside 0.2.0.

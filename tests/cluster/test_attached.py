@@ -315,7 +315,7 @@ def test_a_file_that_is_touched_before_it_has_a_checksum_needs_a_users_word(
 ):
     cluster = make_cluster(sources=folder, scrub_rate="10KiB/s")
     file = too_large_to_checksum(folder / "in", kind)
-    array = attach(cluster.connect(), folder / "in", "d")["v"]
+    array = attach(cluster.connect(), folder / "in", "d", checksum_later=True)["v"]
     array[2, 0, 0] = -1
     file.chmod(0o400)
     for call in (lambda: array[1], lambda: upwell.refresh_files(array)):
@@ -330,7 +330,7 @@ def test_a_file_that_is_touched_before_it_has_a_checksum_needs_a_users_word(
 def test_a_large_source_gets_checksums_that_last(make_cluster, folder, kind, how, tmp_path):
     cluster = make_cluster(sources=folder, scrub_rate="10KiB/s" if how == "refresh" else "100GiB/s")
     file = too_large_to_checksum(folder / "in", kind)
-    group = attach(cluster.connect(), folder / "in", "d")
+    group = attach(cluster.connect(), folder / "in", "d", checksum_later=True)
     if how == "refresh":
         upwell.refresh_files(group)
     wait_until(lambda: list(cluster.dir.glob("archive/manifests/*-0000000000000000")), 60)
@@ -352,7 +352,7 @@ def test_a_large_source_gets_checksums_that_last(make_cluster, folder, kind, how
 @pytest.mark.parametrize("kind", ["zarr", "netcdf"])
 def test_a_large_file_that_is_rewritten_under_its_old_time_gives_an_error(db, folder, kind):
     file = too_large_to_checksum(folder / "in", kind)
-    array = attach(db, folder / "in", "d")["v"]
+    array = attach(db, folder / "in", "d", checksum_later=True)["v"]
     turn_twos_into_nines(file)
     for call in (lambda: array[1], lambda: upwell.refresh_files(array), lambda: array[1]):
         with pytest.raises(upwell.DataLoss, match="has changed"):

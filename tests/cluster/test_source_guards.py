@@ -1,9 +1,12 @@
 """What keeps an attached source whole, and its changes from passing unseen."""
 
+import os
+
 import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 
 import upwell
 
@@ -77,3 +80,30 @@ def test_a_series_whose_last_store_was_not_noted_is_followed(db, folder, monkeyp
     monkeypatch.setattr(upwell._native.SourceInfo, "last_path", property(lambda own: own.path))
     attach(db, [], "d", append=True)
     np.testing.assert_array_equal(group["v"][:], steps(0, 11).v)
+
+
+@pytest.mark.parametrize("append", [False, True])
+def test_a_large_source_has_its_checksums_when_attach_returns(db, folder, append):
+    """It has 5 GiB, of which only a few steps take any room."""
+    for name, length in [("small", 1), ("large", 1280)]:
+        array = zarr.create_group(folder / name).create_array(
+            "v",
+            shape=(length, 1024, 1024),
+            chunks=(1, 1024, 1024),
+            dtype="f4",
+            compressors=None,
+            dimension_names=["time", "y", "x"],
+        )
+        array[:3] = array[-1] = 2
+    if append:
+        attach(db, folder / "small", "d")
+    array = attach(db, folder / "large", "d", append=append, keep_order=True)["v"]
+    for step in (1, 1279):
+        (folder / f"large/v/c/{step}/0/0").chmod(0o400)
+        assert array[step + append, 0, 0] == 2
+    old = (damaged := folder / "large/v/c/2/0/0").stat()
+    damaged.write_bytes(bytes(old.st_size))
+    os.utime(damaged, ns=(old.st_atime_ns, old.st_mtime_ns))
+    db.evict("disk")
+    with pytest.raises(upwell.DataLoss, match="its cells differ"):
+        array[2 + append]

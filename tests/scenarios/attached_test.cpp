@@ -177,6 +177,17 @@ TEST_F(Attached, AFileThatWasNotReadAtFirstSoonGetsAChecksumForAllNodes) {
   EXPECT_THAT(Read(8, 10), HasSubstr("/data/ghij has changed"));
 }
 
+TEST_F(Attached, AStoredChecksumFindsDamageUnderTheOldStampAfterARestart) {
+  sources.on_tape.insert("/data/ghij");
+  ASSERT_TRUE(Change({.edits = {Prepare(6, "ghij"), edit::Resize{id(), {10}}}}).ok());
+  sources.on_tape.clear();
+  ASSERT_TRUE(world.Run(ChecksumSource(client, reader->array_id(), 6)).ok());
+  for (Machine& machine : scenario.cluster.machines) scenario.cluster.Kill(machine, 1s);
+  sources.PutUnseen("/data/ghij", "ghxx");
+  world.RunFor(10s);
+  EXPECT_THAT(Read(8, 10), HasSubstr("/data/ghij has changed"));
+}
+
 TEST_F(Attached, ABackupHoldsTheManifestsAndSaysWhatItLacks) {
   world.Run(scenario.testbed.Flush());
   const std::vector<std::string> names = Manifests(archive);

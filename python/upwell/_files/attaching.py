@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import warnings
 from collections.abc import Collection, Iterable, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import replace as replaced
@@ -22,9 +23,11 @@ from upwell._files.remote import RemotePath
 from upwell._files.scans import SavedScans, scan_all
 from upwell._files.source import Cells, Source, read_each
 from upwell._group import Group
+from upwell._interrupts import threads as interruptible_threads
 from upwell._schema import Variable, array_specs, group_attributes
 from upwell._session import Session
 from upwell._staging import Staging
+from upwell.errors import Error
 
 DEFAULT_WORKERS = min(32, 2 * _native.usable_cores())
 MAX_ARRAYS_AT_ONCE = 32
@@ -124,6 +127,30 @@ def _create(
         list(threads.map(fill, arrays, arrays.values()))
 
 
+def _attached_ends(session: Session, name: str) -> dict[int, int]:
+    """How far each array's files reach, by its id."""
+    return {info.id: info.source.stop for info in session.list(name).arrays if info.source}
+
+
+def _take_checksums(
+    session: Session, name: str, known: dict[int, int], progress: bool | None
+) -> None:
+    """Of what lies past the `known` ends. The dataset stands already, so a failure only warns."""
+    try:
+        new = [id_ for id_, end in _attached_ends(session, name).items() if end > known.get(id_, 0)]
+        with (
+            progress_bar("checksums", len(new), progress, "array") as bar,
+            interruptible_threads(MAX_ARRAYS_AT_ONCE) as pool,
+        ):
+            for _ in pool.map(session.client.checksum_source, new, [known.get(n, 0) for n in new]):
+                bar.update(1)
+    except Error as error:
+        warnings.warn(
+            f"{name!r} is attached, but lacks some checksums ({error}); --refresh takes them",
+            stacklevel=1,
+        )
+
+
 def attach_files(
     sources: StrPath | Iterable[StrPath],
     cluster: Cluster,
@@ -133,6 +160,7 @@ def attach_files(
     discard_writes: bool = False,
     append: bool = False,
     finished: bool = False,
+    checksum_later: bool = False,
     dim: str | None = None,
     keep_order: bool = False,
     skip: Collection[str] = (),
@@ -149,6 +177,8 @@ def attach_files(
     It refuses steps with any missing cell, unless `finished` says that their writer has ended.
     A new store needs `finished` only if its last step lacks a chunk that its first has.
     `replace` refuses an attached dataset that has been written or edited, unless `discard_writes`.
+    Once the dataset stands, the nodes read the new cells for their checksums. The call waits for
+    that, unless `checksum_later`.
     """
     if append and replace:
         raise ValueError("an attach either appends or replaces; pass only one of them")
@@ -167,6 +197,7 @@ def attach_files(
             overwrites.check_replaceable(session, name, draft)
 
     check_replaceable(Draft(0))
+    known = {} if staging else _attached_ends(session, name)
     workers, check = min(workers, len(files)), functools.partial(_check_unchanged, session, files)
     identity = session.endpoint.address, session.endpoint.credentials, name, skip, dim
     with SavedScans(*identity) as saved, _pool(files, workers) as pool:
@@ -177,19 +208,21 @@ def attach_files(
 
             appender = AppendInPlace(session, name, pool, 2 * workers, check, finished=finished)
             appender.run(scanned, dim, not keep_order)
-            return cluster[name]
-        if not finished:
-            in_place.check_ended(session, scanned)
-        source, order = scanned[0], None
-        if len(scanned) > 1:
-            from upwell._files import series  # One Zarr store needs none of its libraries.
+        else:
+            if not finished:
+                in_place.check_ended(session, scanned)
+            source, order = scanned[0], None
+            if len(scanned) > 1:
+                from upwell._files import series  # One Zarr store needs none of its libraries.
 
-            source, order = series.combine(pool, scanned, dim, sort=not keep_order), dim
-        with staging.attempt(resumable=False):
-            _create(session, staging, pool, source, order, dim)
-            check()
-            watch = functools.partial(overwrites.watch, session, staging.hidden_name)
-            staging.finish(first=check_replaceable, last=watch)
+                source, order = series.combine(pool, scanned, dim, sort=not keep_order), dim
+            with staging.attempt(resumable=False):
+                _create(session, staging, pool, source, order, dim)
+                check()
+                watch = functools.partial(overwrites.watch, session, staging.hidden_name)
+                staging.finish(first=check_replaceable, last=watch)
+    if not checksum_later:
+        _take_checksums(session, name, known, progress)
     return cluster[name]
 
 

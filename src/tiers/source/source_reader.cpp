@@ -182,6 +182,10 @@ Task<Result<Bytes>> SourceReader::Load(AttachedArray array, ChunkKey chunk) {
   std::vector<std::pair<Box, Bytes>> layers;
   const auto width = std::clamp<std::int64_t>(reserved_bytes / largest_bytes, 1, kMaxReadsAtOnce);
   const Status status = co_await ForEach(cuts.size(), width, [&](std::size_t i) -> Task<Status> {
+    if (NeedsChecksum(array, cuts[i]) &&
+        !first_checksums_.Find(layout->array, NameOfCells(*cuts[i].part, cuts[i].box))) {
+      UPWELL_CO_TRY(co_await LoadChecksum(layout->array, cuts[i]));  // Damage changes no stamp.
+    }
     std::uint64_t checksum = 0;
     UPWELL_CO_LET(cells, co_await ReadChecked(array, cuts[i], checksum));
     if (cells.empty()) co_return Status();
@@ -345,6 +349,16 @@ Task<> SourceReader::AddChecksums(AttachedArray array, pb::SourcePart& part, Ran
   std::ignore = co_await Within(deadline, ForEach(chunks.size(), kMaxReadsAtOnce, add));
 }
 
+Task<Result<std::optional<std::uint64_t>>> SourceReader::LoadChecksum(ArrayId array,
+                                                                      const Cut& cut) {
+  UPWELL_CO_LET(stored, co_await manifests_.LoadChecksums(array, cut.batch));
+  for (const auto& [name, sum] : stored) first_checksums_.Add(array, name, sum);
+  const auto own = stored.find(NameOfCells(*cut.part, cut.box));
+  if (own == stored.end()) co_return std::optional<std::uint64_t>();
+  first_checksums_.Add(array, own->first, own->second);  // Another may have taken its place.
+  co_return std::optional(own->second);
+}
+
 Task<Result<Bytes>> SourceReader::ReadChecked(const AttachedArray& array, Cut cut,
                                               std::uint64_t& checksum) {
   const ArrayId id = array.layout->array;
@@ -358,10 +372,9 @@ Task<Result<Bytes>> SourceReader::ReadChecked(const AttachedArray& array, Cut cu
   if (cells.code() == Code::kDataLoss && !cut.part.any_stamp) {
     if (!known) zarr_.DropIndexes();  // The damage may be in one, and be mended later.
     if (!known) {
-      UPWELL_CO_LET(stored, co_await manifests_.LoadChecksums(id, cut.batch));
-      if (!stored.contains(name)) co_return cells;
-      for (const auto& [other, sum] : stored) first_checksums_.Add(id, other, sum);
-      known = stored[name];
+      UPWELL_CO_LET(stored, co_await LoadChecksum(id, cut));
+      if (!stored) co_return cells;
+      known = stored;
     }
     cut.part.any_stamp = true;
     cells = co_await Read(array, cut);

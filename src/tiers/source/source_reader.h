@@ -63,6 +63,8 @@ class SourceReader {
   Task<bool> IsOnTape(const Cut& cut);
   Task<Semaphore::Permit> RoomFor(const Cut& cut);
   Task<std::uint64_t> ChecksumOf(const AttachedArray& array, Bytes cells);
+  // The cut's, if its batch has stored one. It remembers the others too.
+  Task<Result<std::optional<std::uint64_t>>> LoadChecksum(ArrayId array, const Cut& cut);
   // The cut's cells, in the array's type and C order. Empty if they are the array's fill.
   Task<Result<Bytes>> ReadChecked(const AttachedArray& array, Cut cut, std::uint64_t& checksum);
   // These go by the file's stamp alone.
