@@ -107,3 +107,19 @@ def test_a_large_source_has_its_checksums_when_attach_returns(db, folder, append
     db.evict("disk")
     with pytest.raises(upwell.DataLoss, match="its cells differ"):
         array[2 + append]
+
+
+@pytest.mark.parametrize("steps_in_chunk", [1, 4])
+def test_a_store_without_labels_is_not_followed_past_steps_of_ones_own(db, folder, steps_in_chunk):
+    def unlabelled(start, stop):
+        return steps(start, stop).drop_vars("time")
+
+    unlabelled(0, 6).to_zarr(folder / "in", encoding={"v": {"chunks": (steps_in_chunk, 4)}})
+    group = attach(db, folder / "in", "d")
+    group["v"][5] = -1
+    unlabelled(6, 7).to_zarr(folder / "in", append_dim="time")
+    attach(db, [], "d", append=True)
+    group.append({"v": np.full(4, -2)})
+    unlabelled(7, 9).to_zarr(folder / "in", append_dim="time")
+    with pytest.raises(ValueError, match="no longer how"):
+        attach(db, [], "d", append=True)

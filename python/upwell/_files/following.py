@@ -104,6 +104,7 @@ def _check_begins(
     """Compares what the dataset may have copied, and so the nodes cannot: labels, and the steps
     that completed a chunk. Unless it `is_untouched`, the latter may have been written since."""
     grid = grid_variables(store.schema)
+    is_labelled = any(path.rpartition("/")[2] == dim for path in store.schema.variables)
     for path, own in store.schema.variables.items():
         info, held = infos[path], dataset.schema.variables[path]
         if dim not in own.dims:
@@ -114,11 +115,15 @@ def _check_begins(
             axis = own.dims.index(dim)
             length, steps = held.shape[axis], info.spec.chunks[axis]
             first = start if path.rpartition("/")[2] == dim else (length - 1) // steps * steps
+            is_compared = is_untouched or path.rpartition("/")[2] == dim
+            if info.source and not is_untouched and not is_labelled:
+                # Nothing else tells the store's steps from those that were appended in Upwell.
+                first, is_compared = info.source.stop, True
             first = max([first, start, *(run.stop for run in info.dropped)])
             pair = [
                 _steps_of(dataset, dim, first, length),
                 _steps_of(store, dim, first - start, length - start),
-            ] * (first < length and (is_untouched or path.rpartition("/")[2] == dim))
+            ] * (first < length and is_compared)
         if pair and series.first_to_differ(pool, pair, path):
             raise ValueError(
                 f"{dataset.file} is no longer how {store.file} begins, since {path!r} differs; "
