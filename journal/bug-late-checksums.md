@@ -25,3 +25,6 @@ and one store.
 `--trust-times` still accepts whatever the user vouches for. A Zarr array that 0.2.0 attached goes by times until
 `--refresh` or its first checksums, because nothing else was recorded of it (row 15). Refusing to read it would break
 the promise that old data opens.
+
+A call that may take an hour, as this one may, did not probe its node for that hour. It now does after a minute, so
+that a hung node cannot hold `attach` up. That came from reading, and has no test.

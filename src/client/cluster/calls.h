@@ -55,6 +55,9 @@ Task<bool> IsLost(Client& client, const ClusterMap::Node& node, int tries);
 // Whether the map, followed for a moment, names another committer than this run of the node.
 Task<bool> IsDeposed(Client& client, const ClusterMap::Node& committer);
 
+// However long a call may take, its node is probed after this.
+inline constexpr Duration kLongestUnwatched = 1min;
+
 // Tries one node after another. A node may take `hold` to answer without seeming silent.
 template <typename M>
 Task<Result<typename M::Response>> AskAnyNode(Client& client, const typename M::Request& request,
@@ -66,7 +69,8 @@ Task<Result<typename M::Response>> AskAnyNode(Client& client, const typename M::
     const auto* node = contacts.empty() ? nullptr : map->Find(contacts[tries % contacts.size()]);
     if (node != nullptr) {
       auto reply = co_await Unless(client.caller().Call<M>(node->address(), request, kNever), retry,
-                                   hold + kSilence, [&] { return IsLost(client, *node, tries); });
+                                   std::min(hold, kLongestUnwatched) + kSilence,
+                                   [&] { return IsLost(client, *node, tries); });
       client.LeaveSeed();
       if (reply && reply->ok()) co_return std::move((*reply)->message);
       if (reply && !MayPass(reply->code())) co_return reply->status();
