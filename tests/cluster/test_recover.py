@@ -79,7 +79,10 @@ def test_an_interrupted_recovery_leaves_etcd_as_it_was(make_cluster):
     cluster.run("flush")
     sea[0] = 5
     cluster.down()
-    recovery = subprocess.Popen([BINARY, "recover", "--dir", cluster.dir, "--discard-etcd"])
+    heeding = ["env", "--default-signal=INT"]  # A shell's background jobs ignore it.
+    recovery = subprocess.Popen(
+        [*heeding, BINARY, "recover", "--dir", cluster.dir, "--discard-etcd"]
+    )
     wait_until(lambda: cluster.pid("etcd-3"))
     recovery.send_signal(signal.SIGINT)
     assert recovery.wait() != 0
