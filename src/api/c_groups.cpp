@@ -48,7 +48,7 @@ upwell_code upwell_group_create(const upwell_cluster* cluster, const char* name,
   if (group != nullptr) *group = nullptr;
   return Report({cluster, name, group}, [&]() -> Status {
     UPWELL_LET(reference, cluster->cluster.CreateGroup(name, {}));
-    const Status opened = OpenGroup(cluster->cluster, reference.c_str(), group);
+    const Status opened = OpenGroup(cluster->cluster, reference, group);
     if (opened.ok()) return {};
     return Error(Code::kOutcomeUnknown, "group '{}' was created, but could not be opened: {}", name,
                  opened.message());
