@@ -35,11 +35,12 @@ std::string SuggestedChunks(const ArrayEntry& array) {
 
 void LayoutAdvice::Note(const Layout& layout, const pb::ReadRequest& request,
                         std::span<const Cut> cuts, MonotonicTime now) {
-  if (cuts.front().chunk.step == cuts.back().chunk.step ||
+  // A guess may be a far larger box than anybody reads.
+  if (request.guess() || cuts.front().chunk.step == cuts.back().chunk.step ||
       layout.chunk_shape[layout.order_dim] * kLeastWaste > kSuggestedSteps) {
     return;
   }
-  // A sweep that is read ahead also brings cuts of several steps, and one node's may be slivers.
+  // A read of a few steps may also bring cuts of several, and one node's may be slivers.
   const auto box = DecodeBox(request.selections(0).box());
   if (!box.ok() || (*box)[layout.order_dim].count() < kLeastWaste) return;
   std::int64_t wanted_bytes = 0;
