@@ -85,6 +85,8 @@ TEST_F(Racks, ContainersOfOneHostAreKeptApartLikewise) {
   Rename(&Machine::boot_id, "xxxyyy");
   EXPECT_EQ(TilesWithOne(&Machine::boot_id), 0);
   EXPECT_EQ(ShardsInOneRack(), 0);
+  Stop({3, 4, 5});
+  EXPECT_EQ(ShardsInOneRack(), kShards);
 }
 
 }  // namespace

@@ -101,6 +101,7 @@ void CountShards(const ClusterMap& map, ClusterStatus& cluster) {
   std::map<NodeId, NodeStatus*> nodes;
   for (NodeStatus& node : cluster.nodes) nodes[NodeId{node.id}] = &node;
   const Sharing machine(map, &ClusterMap::Node::machine, /*unnamed_is_apart=*/false);
+  const Sharing kernel(map, &ClusterMap::Node::boot_id, /*unnamed_is_apart=*/false);
   const Sharing rack(map, &ClusterMap::Node::rack, /*unnamed_is_apart=*/true);
   cluster.upgrading = map.level() < kNewestLevel;
   cluster.shards = static_cast<int>(map.shard_count());
@@ -123,7 +124,7 @@ void CountShards(const ClusterMap& map, ClusterStatus& cluster) {
     cluster.shards_with_one_copy += copies.size() == 1 ? 1 : 0;
     if (machine.HoldsAll(copies)) {
       ++cluster.shards_on_one_machine;
-    } else if (rack.HoldsAll(copies)) {
+    } else if (rack.HoldsAll(copies) || (machine.has_several() && kernel.HoldsAll(copies))) {
       ++cluster.shards_in_one_rack;
     }
     cluster.shards_moving += moving || serving > 2 ? 1 : 0;

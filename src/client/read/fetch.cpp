@@ -47,6 +47,16 @@ bool HasCells(const pb::ReadResponse& response) {
   return !response.busy() && !response.redirect() && !response.lacks_weights();
 }
 
+// Whether the node's barriers explain a silence of that length. Another member's would be as slow.
+Task<bool> WaitsForLog(Client& client, std::string address, Duration silence) {
+  pb::MapRequest request;
+  request.set_known_version(Raw(kLatest));
+  const Channel channel = client.caller().StandingWith(address).open.value_or(Channel::kControl);
+  const auto reply = co_await client.caller().Call<MapMethod>(address, request, Now() + silence, {},
+                                                              nullptr, 0, channel);
+  co_return reply.ok() && Duration(reply->message.barrier_wait_ns()) >= silence / 2;
+}
+
 // Asks for some shares until each has an answer: a fresh one, or one at a given version.
 class Round {
  public:
@@ -233,9 +243,10 @@ Task<Status> Round::Ask(Share& share) {
   const Duration absence = client_.runtime().Absence();
   const auto hopeless = [&]() -> Task<bool> {
     // Cells that are arriving are late only beside the answers of others.
-    const bool late =
-        Now() - sent - (client_.runtime().Absence() - absence) >= patience &&
-        (holders.has_answers() || client_.caller().HeardAt(node.address()) < Now() - patience / 2);
+    const bool late = Now() - sent - (client_.runtime().Absence() - absence) >= patience &&
+                      (holders.has_answers() ||
+                       (client_.caller().HeardAt(node.address()) < Now() - patience / 2 &&
+                        !co_await WaitsForLog(client_, node.address(), patience)));
     overtaken = late && hedges.empty() && co_await Hedge(share, hedges);
     co_return overtaken ||
         (Now() - sent >= kSilence && co_await IsLost(client_, node, share.history.failures));

@@ -40,6 +40,7 @@ void EncodeMap(const LogState& state, bool leases, pb::ClusterMap& map) {
     if (Level{node.registration.level()} >= Level::kRelease04)
       out->set_pause_group(groups.numbers[id]);
     out->set_quarantine(node.quarantine);
+    out->set_boot_id(node.registration.boot_id());
     out->set_rack(node.registration.rack());
     out->set_pid(node.registration.pid());
     out->set_dir(node.registration.dir());
@@ -78,6 +79,7 @@ Answered<MapMethod> CatalogService::Map(const pb::MapRequest& request) {
   const LogState& state = log_.state();
   Answer<pb::MapResponse> answer;
   answer.message.set_position(Raw(state.version));
+  answer.message.set_barrier_wait_ns(barriers_.LatestWait().count());
   if (state.map_version > Version{request.known_version()}) {
     EncodeMap(state, barriers_.LeaseLength() > Duration{}, *answer.message.mutable_map());
   } else if (!barriers_.ReachesLog()) {

@@ -32,6 +32,10 @@ bool Barriers::ReachesLog() const {
   return last_barrier_ && Now() - *last_barrier_ < 2 * follower_.Timeout();
 }
 
+Duration Barriers::LatestWait() const {
+  return std::max(last_wait_, under_way_since_ ? Now() - *under_way_since_ : Duration{});
+}
+
 Task<Status> Barriers::Join(bool lazy) {
   const Future<Status> barrier = next_barrier_;
   if (!lazy) {
@@ -61,10 +65,13 @@ Task<> Barriers::Serve() {
     const auto attempt = [&]() -> Task<> {
       barrier.Set(co_await PassOne(pb::FollowRequest::WAIT_BARRIER));
     };
+    const MonotonicTime began = under_way_since_.emplace(Now());
     for (Scope attempts; !barrier.ready();) {
       attempts.Spawn(attempt());
       co_await barrier.Wait(Now() + follower_.Timeout() / 2);
     }
+    under_way_since_.reset();
+    last_wait_ = Now() - began;
     if (!barrier.value().ok()) co_await Sleep(kBarrierRetryDelay);
   }
 }

@@ -42,6 +42,8 @@ class Barriers {
   void GiveUpLease() { gave_up_lease_ = true; }
   // Whether a barrier has lately succeeded.
   bool ReachesLog() const;
+  // How long the last shared barrier took, or the one under way if that is longer.
+  Duration LatestWait() const;
 
  private:
   Task<> Serve();
@@ -61,6 +63,8 @@ class Barriers {
   MonotonicTime shun_peers_until_ = MonotonicTime::min();
   MonotonicTime next_direct_ = MonotonicTime::min();
   Future<Status> next_barrier_;
+  std::optional<MonotonicTime> under_way_since_;
+  Duration last_wait_{};
   bool barrier_wanted_ = false;
   Signal barrier_asked_;
 };
