@@ -179,6 +179,11 @@ std::span<const Setting> AllSettings() {
       // give wrong answers. Use it only as recovery.md says. See journal/levels.md.
       {"ignore_hashes_through", kTunable, "Trusts its own state up to this batch; see recovery.md",
        UPWELL_PARSE(node.ignore_hashes_through, ParseInteger(text, 0, INT64_MAX))},
+      // Lets a node that was away start without the log's last members. It is off, since only they
+      // can tell that etcd was put back. For when none of them can start. See
+      // journal/bug-rollback-spares-absent-node.md.
+      {"trust_log_through", kTunable, "Takes a log that ends by this batch for the newest",
+       UPWELL_PARSE(node.trust_log_through, ParseInteger(text, 0, INT64_MAX))},
       {"log_level", kTunable, "debug, info, warning or error (info)",
        UPWELL_PARSE(log_level, LogLevel(text))},
   };

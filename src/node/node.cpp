@@ -13,6 +13,7 @@
 #include "node/image/merger.h"
 #include "node/layout/layout_builder.h"
 #include "node/member/disk_probe.h"
+#include "node/member/log_witness.h"
 #include "node/member/membership.h"
 #include "node/member/old_nodes.h"
 #include "node/operator/backup_service.h"
@@ -116,6 +117,7 @@ class Node {
   Task<Status> Open() {
     UPWELL_CO_TRY(co_await membership_.Open());
     co_await AwaitOldNodesStopped(log_.state(), caller_, options_.failure_timeout);
+    UPWELL_CO_TRY(co_await AwaitLogWitness(log_, options_, caller_, follower_, bookmark_.node()));
     UPWELL_CO_TRY(co_await pieces_.Recover(bookmark_.had_left()));
     co_await tiers_.disk().Recover();
     co_return server_.Listen(options_.listen);
@@ -169,6 +171,7 @@ class Node {
     Route<ConfirmMethod>(second_clock_, &SecondClock::Confirm);
     Route<AlarmMethod>(second_clock_, &SecondClock::AwaitAlarm);
     Route<FollowMethod>(relay_, &Relay::Follow);
+    Route<BookmarkMethod>(bookmark_, &LogBookmark::Note);
     Route<FetchPiecesMethod>(peers_, &PeerPieces::Serve);
     Route<ListBlocksMethod>(mirror_, &Mirror::List);
     Route<CopyBlockMethod>(mirror_, &Mirror::Copy);
@@ -251,7 +254,7 @@ class Node {
          commits_.OnBatch();
        }}};
   const LogView& log_ = replica_.view();
-  LogBookmark bookmark_{log_, world_.runtime, world_.disk};
+  LogBookmark bookmark_{log_, world_.runtime, world_.disk, caller_};
   GuardedArchive archive_{log_, world_.runtime, world_.archive, exit_, counters_};
   AdaptiveTimeout adaptive_{options_.failure_timeout};
   Follower follower_{log_, options_, world_.log, caller_, exit_, replica_, adaptive_};
@@ -352,10 +355,10 @@ class Node {
   SourceService sources_{log_, barriers_, world_.sources, source_tier_.reader(), archive_, pulse_};
   AttachGuard attach_guard_{log_, sources_};
   WaitService waits_{log_};
-  StatusService status_{log_,       options_, counters_,       barriers_,         tiers_,
-                        pieces_,    dirty_,   images_,         archiver_,         scrubber_,
-                        collector_, pulse_,   checkpointer_,   losses_,           archive_,
-                        admission_, *usage_,  reads_.advice(), world_.log_members};
+  StatusService status_{log_,       options_, counters_,       barriers_, tiers_,
+                        pieces_,    dirty_,   images_,         archiver_, scrubber_,
+                        collector_, pulse_,   checkpointer_,   losses_,   archive_,
+                        admission_, *usage_,  reads_.advice(), appender_, world_.log_members};
 
   Server server_{world_.runtime,
                  {.tokens = options_.tokens,

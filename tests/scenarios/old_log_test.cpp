@@ -51,6 +51,37 @@ class OldLog : public testing::Test {
     return committer;
   }
 
+  Future<Status> Edit() {
+    const auto commit = [](Client& client, std::uint64_t array) -> Task<Status> {
+      const Transaction edit{
+          .edits = {edit::SetAttributes{.array = array, .set = {{"title", "1"}}}}};
+      co_return (co_await Commit(client, edit)).status();
+    };
+    return Scenario::Start(user_, commit(*user_.client, scenario_.array.id));
+  }
+
+  Machine& StopOneForMaintenance() {
+    Machine& machine = cluster_.machines[&scenario_.Committer() == &cluster_.machines[0] ? 1 : 0];
+    machine.dead = true;
+    machine.stop.Set(true);
+    scenario_.world.RunFor(30s);
+    return machine;
+  }
+
+  // Gives how many nodes then refuse the log.
+  std::int64_t StopsAfterPowerCutWith(const SimLogStore::Contents& log) {
+    for (Machine& machine : cluster_.machines) {
+      cluster_.Kill(machine, 1ms);
+      machine.disk.LoseUnsynced();
+      machine.disk.conditions = {};
+    }
+    cluster_.log.Restore(log);
+    scenario_.world.RunFor(5s);
+    return std::ranges::count_if(cluster_.machines, [](const Machine& machine) {
+      return machine.last_exit.message().find("has gone backwards") != std::string::npos;
+    });
+  }
+
   // The others, with disks as old as the log, go on for that long. Then the first node returns.
   std::string ExitAfterLogGrewFor(Duration time) {
     PowerOffAll(1ms);
@@ -107,12 +138,7 @@ TEST_F(OldLog, IsNoticedThoughThePowerFailedAsTheWriteWasAcknowledged) {
 }
 
 TEST_F(OldLog, IsNoticedThoughThePowerFailedAsAnEditWasAcknowledged) {
-  const Transaction edit{
-      .edits = {edit::SetAttributes{.array = scenario_.array.id, .set = {{"title", "1"}}}}};
-  const auto commit = [&]() -> Task<Status> {
-    co_return (co_await Commit(*user_.client, edit)).status();
-  };
-  const auto start = [&] { return Scenario::Start(user_, commit()); };
+  const auto start = [this] { return Edit(); };
   EXPECT_THAT(ForgetLastCommit(start, /*power_cut=*/true).last_exit.message(),
               HasSubstr("has gone backwards"));
 }
@@ -154,6 +180,54 @@ TEST_F(OldLog, APlannedRestartReportsNoWriteThatWasLeftUnfinished) {
   scenario_.world.RunFor(2 * NodeOptions().write_window);
   scenario_.AwaitWhole();
   EXPECT_EQ(scenario_.testbed.node_counters["unfinished_chunks"], 0);
+}
+
+TEST_F(OldLog, IsNoticedThoughEveryDiskWasSlow) {
+  cluster_.archive.conditions.away = true;
+  const SimLogStore::Contents before = cluster_.log.Copy();
+  for (Machine& machine : cluster_.machines) machine.disk.conditions.sync_delay = 400ms;
+  ASSERT_TRUE(scenario_.Await(scenario_.Write(user_, scenario_.one_chunk)).ok());
+  EXPECT_GT(StopsAfterPowerCutWith(before), 0);
+}
+
+TEST_F(OldLog, IsNoticedThoughTheCommittersDiskWasFailing) {
+  cluster_.archive.conditions.away = true;
+  const SimLogStore::Contents before = cluster_.log.Copy();
+  for (Machine& machine : cluster_.machines) machine.disk.conditions.latency = {20ms, 20ms};
+  scenario_.Committer().disk.conditions.write_error_chance = 1;
+  ASSERT_TRUE(scenario_.Await(Edit()).ok());
+  EXPECT_GT(StopsAfterPowerCutWith(before), 0);
+}
+
+TEST_F(OldLog, IsNotTakenOverByANodeThatWasAway) {
+  cluster_.archive.conditions.away = true;
+  Machine& away = StopOneForMaintenance();
+  const SimLogStore::Contents before = cluster_.log.Copy();
+  ASSERT_TRUE(scenario_.Await(scenario_.Write(user_, scenario_.whole_step)).ok());
+  scenario_.world.RunFor(200ms);
+  const SimLogStore::Contents newest = cluster_.log.Copy();
+  EXPECT_EQ(StopsAfterPowerCutWith(before), 2);
+  const std::uint64_t end = cluster_.log.last_batch();
+  away.dead = false;
+  cluster_.StartAll();
+  scenario_.world.RunFor(60s);
+  EXPECT_EQ(cluster_.log.last_batch(), end);
+
+  PowerOffAll(1ms);
+  cluster_.log.Restore(newest);
+  cluster_.archive.conditions.away = false;
+  EXPECT_EQ(scenario_.Finish(), "");
+}
+
+TEST_F(OldLog, ANodeThatWasAwayGoesOnAloneIfTheOperatorTrustsTheLog) {
+  Machine& away = StopOneForMaintenance();
+  PowerOffAll(1ms);
+  for (Machine& machine : cluster_.machines) machine.dead = &machine != &away;
+  scenario_.world.RunFor(1s);
+  const std::uint64_t end = cluster_.node_options().trust_log_through = cluster_.log.last_batch();
+  cluster_.StartAll();
+  scenario_.world.RunFor(10s);
+  EXPECT_GT(cluster_.log.last_batch(), end);
 }
 
 TEST_F(OldLog, StopsNodesThatAreRunning) {

@@ -101,10 +101,11 @@ Task<Status> Membership::TryOpen() {
   }
 
   // An archive that is away does not stop a node: nothing is written to it without its marker.
-  const auto marked =
-      co_await Within(Now() + kArchiveCheckTimeouts * options_.failure_timeout, archive_.Check());
+  // Under a log that has gone back, the archive's own check waits, so the log's comes first.
+  const MonotonicTime deadline = Now() + kArchiveCheckTimeouts * options_.failure_timeout;
+  UPWELL_CO_TRY(co_await CheckLogAgainstArchive());
+  const auto marked = co_await Within(deadline, archive_.Check());
   if (marked && marked->code() == Code::kPermissionDenied) co_return *marked;
-  if (marked) UPWELL_CO_TRY(co_await CheckLogAgainstArchive());
   co_return co_await ClaimDirectory(runtime_, disk_, log_.state().found);
 }
 

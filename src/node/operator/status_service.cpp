@@ -89,6 +89,7 @@ void StatusService::AddProblems(pb::StatusResponse& status) const {
     status.add_problems("a second layout cannot be kept up; see `upwell layout ls`");
     break;
   }
+  report("nothing can commit", appender_.trouble());
   report("writers are being slowed", pieces_.Backpressure());
   if (const std::size_t missing = pieces_.missing().size(); missing > 0) {
     status.add_problems(

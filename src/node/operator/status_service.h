@@ -26,7 +26,8 @@ class StatusService {
                 const Scrubber& scrubber, const Collector& collector, const PulseKeeper& pulse,
                 const Checkpointer& checkpointer, const LossService& losses,
                 const GuardedArchive& archive, const ReadAdmission& admission, Usage& usage,
-                const LayoutAdvice& advice, std::span<const LogMember> log_members)
+                const LayoutAdvice& advice, const Appender& appender,
+                std::span<const LogMember> log_members)
       : log_(log),
         options_(options),
         counters_(counters),
@@ -45,6 +46,7 @@ class StatusService {
         admission_(admission),
         usage_(usage),
         advice_(advice),
+        appender_(appender),
         log_members_(log_members) {}
 
   Answered<StatusMethod> Report(const pb::Empty& request, const Call& call);
@@ -72,6 +74,7 @@ class StatusService {
   const ReadAdmission& admission_;
   Usage& usage_;
   const LayoutAdvice& advice_;
+  const Appender& appender_;
   std::span<const LogMember> log_members_;
 };
 

@@ -63,6 +63,12 @@ Future<Result<Outcome>> Appender::Enqueue(pb::Record record) {
 }
 
 Task<Result<Outcome>> Appender::Append(pb::Record record) {
+  // In the queue its writer would learn neither the cause nor the outcome.
+  if (record.has_change() && !trouble_.ok()) {
+    const Status refusal(Code::kOutdated, trouble_.message());
+    co_await Sleep(kRetryDelay);
+    co_return refusal;
+  }
   co_return co_await Await(Enqueue(std::move(record)));
 }
 

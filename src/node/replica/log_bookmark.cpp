@@ -19,6 +19,7 @@ constexpr std::int64_t kUnsyncedSlot = kSyncedSlots;
 // Unless a commit waits for it, the bookmark may lag by this much.
 constexpr Duration kGapBetweenSyncs = 100ms;
 constexpr Duration kGapBetweenWrites = 2ms;
+constexpr Duration kNoteTimeout = 10s;
 
 struct StoredPlace {
   std::uint64_t checksum;
@@ -36,10 +37,11 @@ Status LogWentBackwards(std::string_view evidence) {
                evidence);
 }
 
-LogBookmark::LogBookmark(const LogView& log, Runtime& runtime, Disk& disk)
+LogBookmark::LogBookmark(const LogView& log, Runtime& runtime, Disk& disk, Caller& caller)
     : log_(log),
       runtime_(runtime),
       disk_(disk),
+      caller_(caller),
       written_{&LogBookmark::SaveUnsynced, kGapBetweenWrites},
       synced_{&LogBookmark::Save, kGapBetweenSyncs} {}
 
@@ -132,13 +134,57 @@ Task<> LogBookmark::Follow(Track& track) {
   }
 }
 
-Task<> LogBookmark::AwaitSynced(Duration patience) {
+Task<bool> LogBookmark::AwaitOwn(std::uint64_t batch, std::optional<Duration> patience) {
   Track& track = synced_;
-  const std::uint64_t batch = track.awaited_batch = log_.state().last_batch;
+  track.awaited_batch = std::max(track.awaited_batch, batch);
   if (track.saved_batch < batch) track.awaited.NotifyAll();
-  while (track.saved_batch < batch && !track.failing &&
-         co_await track.tried.Wait(track.saving_since.value_or(Now()) + patience)) {
+  while (track.saved_batch < batch) {
+    if (patience && track.failing) co_return false;
+    if (!co_await track.tried.Wait(patience ? track.saving_since.value_or(Now()) + *patience
+                                            : kNever)) {
+      co_return false;
+    }
   }
+  co_return true;
+}
+
+Task<> LogBookmark::AwaitSynced(Duration patience) {
+  const std::uint64_t batch = log_.state().last_batch;
+  if (co_await AwaitOwn(batch, patience)) co_return;
+  const Future<bool> noted;
+  pb::BookmarkRequest request;
+  request.set_batch(batch);
+  const auto ask = [&](MemberId member) -> Task<> {
+    const bool done = member == log_.self()
+                          ? co_await AwaitOwn(batch)
+                          : (co_await caller_.Call<BookmarkMethod>(log_.AddressOf(member), request,
+                                                                   Now() + kNoteTimeout))
+                                .ok();
+    if (!done) co_return;
+    noted.Set(true);
+    if (member != log_.self()) stand_in_ = member;
+  };
+  Scope asking;
+  asking.Spawn(ask(log_.self()));
+  // It begins with the member that helped last, and asks one more whenever its patience runs out.
+  for (MemberId next = stand_in_; !noted.ready();) {
+    const auto& members = log_.state().members;
+    auto member = members.lower_bound(next);
+    if (member == members.end()) member = members.begin();
+    if (member != members.end()) {
+      next = MemberId{Raw(member->first) + 1};
+      if (member->first == log_.self() && members.size() > 1) continue;
+      if (member->first != log_.self()) asking.Spawn(ask(member->first));
+    }
+    co_await noted.Wait(Now() + patience);
+  }
+}
+
+Answered<BookmarkMethod> LogBookmark::Note(const pb::BookmarkRequest& request) {
+  if (!co_await Within(Now() + kNoteTimeout, AwaitOwn(request.batch()))) {
+    co_return Error(Code::kUnavailable, "its disk has not noted batch {}", request.batch());
+  }
+  co_return Answer<pb::Empty>{};
 }
 
 Task<Status> LogBookmark::Save(Place place) {

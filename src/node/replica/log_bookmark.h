@@ -6,8 +6,11 @@
 
 #include "base/signal.h"
 #include "node/replica/log_view.h"
+#include "rpc/caller.h"
+#include "rpc/reply.h"
 #include "runtime/disk.h"
 #include "runtime/runtime.h"
+#include "wire/peer_methods.h"
 
 namespace upwell {
 
@@ -27,7 +30,7 @@ class LogBookmark {
     std::uint64_t batch_checksum = 0;
   };
 
-  LogBookmark(const LogView& log, Runtime& runtime, Disk& disk);
+  LogBookmark(const LogView& log, Runtime& runtime, Disk& disk, Caller& caller);
 
   // Call before the log is read. Fails on a format that it does not know.
   Task<Status> Load();
@@ -37,13 +40,16 @@ class LogBookmark {
   Status Check() const;
   // Whether the node had read of its own departure, as it has after a planned stop.
   bool had_left() const { return had_left_; }
+  // The node that left the bookmark, if any has.
+  NodeId node() const { return IsOfThisLog() ? NodeId{loaded_->node} : NodeId{}; }
 
   // Moves the bookmark along with the log. Requires that `Check` passed.
   Task<> Run();
 
-  // Waits until the bookmark has reached the log's present end, and is synced. It does not wait for
-  // a disk that is failing, or has kept a save waiting for `patience`.
+  // Waits until a bookmark has reached the log's present end, and is synced. If this disk is
+  // failing, or has kept a save waiting for `patience`, another member's will do.
   Task<> AwaitSynced(Duration patience);
+  Answered<BookmarkMethod> Note(const pb::BookmarkRequest& request);
 
  private:
   // One way of saving the place, and how far it has come.
@@ -60,6 +66,7 @@ class LogBookmark {
 
   bool IsOfThisLog() const;
   Task<> Follow(Track& track);
+  Task<bool> AwaitOwn(std::uint64_t batch, std::optional<Duration> patience = {});
   Task<Status> Save(Place place);
   Task<Status> SaveUnsynced(Place place);
   Task<Status> Write(std::int64_t slot, Place place);
@@ -67,6 +74,8 @@ class LogBookmark {
   const LogView& log_;
   Runtime& runtime_;
   Disk& disk_;
+  Caller& caller_;
+  MemberId stand_in_{};  // The member that last noted a batch for this one.
   std::shared_ptr<File> file_;
   std::optional<Place> loaded_;
   bool batch_differs_ = false;

@@ -41,6 +41,8 @@ Task<> Nemesis::Die(Machine& victim) {
     co_return;
   }
   victim.dead = true;
+  // It may have been the last member, and the manual says to start the others so.
+  cluster_.node_options().trust_log_through = UINT64_MAX;
   cluster_.PowerOff(victim, {});
   testbed_.WillDrain(victim);
   if (is_needed) cluster_.AddMachine();
