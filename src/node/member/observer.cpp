@@ -89,6 +89,8 @@ void Observer::ChooseSubjects() {
     const bool chosen = own_place && places.contains(id) &&
                         (state.InGoodStanding(node.member) || !node.quarantine.empty()) &&
                         (observes(1) || observes(2) || observes(3));
+    // Its new observers had no connection to it, so they cannot tell that it has crashed.
+    if (state.InGoodStanding(node.member) && SawCrashOf(node.member)) continue;
     if (subjects_.contains(id) && (!chosen || subjects_.at(id).member != node.member))
       subjects_.erase(id);
     if (!chosen || subjects_.contains(id)) continue;
