@@ -9,7 +9,7 @@ import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from numbers import Number
-from typing import Any, Self
+from typing import Any, NoReturn, Self
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -21,7 +21,6 @@ from upwell._dates import DatesOrSteps, as_steps
 from upwell._fills import fill_of
 from upwell._indexing import Planner, plan_numpy, plan_outer, plan_points
 from upwell._interrupts import threads
-from upwell._labels import check_labels
 from upwell._layouts import Layout, layout_chunks
 from upwell._session import Session
 from upwell._spec import Chunks, dims_of, extents, shape_of
@@ -32,6 +31,8 @@ from upwell.errors import Dropped, NotFound
 # Copies of one pickled handle are one reader in each process, so the prefetcher sees their sweep.
 MAX_SHARED_HANDLES = 1024
 OPEN_THREADS = 16
+
+_NOT_ITS_CELLS = "a handle is not its cells; compare array[...] instead"
 
 
 class Array:
@@ -127,10 +128,12 @@ class Array:
             self._write(key, value, plan_numpy)
 
     def _write(self, key: Any, value: Any, planner: Planner) -> None:
-        check_labels(self, key, value)
-        commit(
-            self._session, lambda draft: draft.write(draft.info(self._native), key, value, planner)
-        )
+        def build(draft: Draft) -> None:
+            draft.assign(self._session, draft.info(self._native), key, value, planner)
+            for coordinate in draft.labels.run():  # A restart may come before the commit.
+                draft.expect_labels(coordinate)
+
+        commit(self._session, build)
 
     @property
     def oindex(self) -> "Indexer":
@@ -303,10 +306,11 @@ class Array:
     def __bool__(self) -> bool:
         return True  # Not by its length, which would ask the cluster.
 
-    def __eq__(self, other: object) -> bool:
-        if isinstance(other, Number):  # Or `array[array == 0] = 1` would be `array[False] = 1`.
-            raise TypeError("a handle is not its cells; compare array[...] instead")
-        return NotImplemented
+    def __eq__(self, other: object) -> Any:
+        return _compared(other, self is other)
+
+    def __ne__(self, other: object) -> Any:
+        return _compared(other, self is not other)
 
     def __hash__(self) -> int:
         return id(self)
@@ -333,6 +337,27 @@ class Array:
         lengths = zip(self.dims, self._native.info().spec.shape, strict=False)
         shape = ", ".join(f"{dim}: {length}" for dim, length in lengths)
         return f"<upwell.Array {self._last_name!r} ({shape}) {self.dtype}>"
+
+
+@dataclass(frozen=True)
+class _Identity:
+    """Says whether a handle is some other object, as `in` and dask ask. It is no index or mask,
+    or `array[array != ""] = "x"` would be `array[True] = "x"`."""
+
+    holds: bool
+
+    def __bool__(self) -> bool:
+        return self.holds
+
+    def __array__(self, *args: object, **options: object) -> NoReturn:
+        raise TypeError(_NOT_ITS_CELLS)
+
+
+def _compared(other: object, holds: bool) -> Any:
+    if isinstance(other, Number):
+        raise TypeError(_NOT_ITS_CELLS)
+    # NumPy and its kin read the cells, and compare those.
+    return NotImplemented if hasattr(other, "__array_ufunc__") else _Identity(holds)
 
 
 @dataclass(frozen=True)

@@ -11,20 +11,18 @@ from typing import Any, TypeVar
 import numpy as np
 
 from upwell import _native
-from upwell._casting import cast_exactly
-from upwell._fills import masked_cell
-from upwell._indexing import Grid, Planner, plan_numpy
+from upwell._indexing import Grid, Plan, Planner, plan_numpy
+from upwell._keys import CHECKED_ATTEMPTS
+from upwell._labels import LabelChecks
 from upwell._point_limits import check_write
 from upwell._session import Session
 from upwell._spec import dims_of, extents, shape_of
+from upwell._values import Values
 from upwell.errors import Error, LimitExceeded, OutcomeUnknown, ShapeChanged, Unavailable
 
 T = TypeVar("T")
 U = TypeVar("U")
 
-# An index such as `:` or -1 is checked against the shape this often. Then it takes the shape as
-# of its last try, so that steady appends cannot starve it.
-CHECKED_ATTEMPTS = 3
 # An append must win outright. Each loss is another client's success.
 MAX_APPEND_ATTEMPTS = 200
 MAX_BACKOFF_S = 1.0
@@ -53,6 +51,7 @@ class Draft:
 
     def __init__(self, attempt: int) -> None:
         self.edits = _native.Transaction()
+        self.labels = LabelChecks()
         self._attempt = attempt
         self._infos: dict[int, _native.ArrayInfo] = {}
         self._resized: dict[int, tuple[int, ...]] = {}
@@ -89,15 +88,42 @@ class Draft:
         if self._attempt < CHECKED_ATTEMPTS:
             self.expect_shape(info)
 
-    def write(
-        self, info: _native.ArrayInfo, key: Any, value: Any, planner: Planner = plan_numpy
-    ) -> None:
+    def _plan(self, info: _native.ArrayInfo, key: Any, planner: Planner) -> Plan:
         dtype = np.dtype(info.spec.dtype)
         plan = planner(key, Grid(self.shape(info), dtype.itemsize, check_points=check_write))
         check_write_size(math.prod(plan.buffer_shape) * dtype.itemsize, "write it in parts")
         if plan.key.follows_shape:
             self.follow_shape(info)
-        self.edits.write(info.id, plan.boxes, plan.buffer(plain_cells(value, info.spec), dtype))
+        return plan
+
+    def _put(self, info: _native.ArrayInfo, plan: Plan, cells: Any) -> None:
+        buffer = plan.buffer(cells, np.dtype(info.spec.dtype))
+        self.labels.note_write(info, plan.boxes, buffer)
+        self.edits.write(info.id, plan.boxes, buffer)
+
+    def write(self, info: _native.ArrayInfo, key: Any, cells: Any) -> None:
+        """For cells that stand for nothing but themselves."""
+        self._put(info, self._plan(info, key, plan_numpy), Values(cells, info.spec).cells)
+
+    def assign(
+        self,
+        session: Session,
+        info: _native.ArrayInfo,
+        key: Any,
+        value: Any,
+        planner: Planner = plan_numpy,
+    ) -> None:
+        """For a caller's value, which may have names and labels, or its `Values`."""
+        plan, dims = self._plan(info, key, planner), dims_of(info.spec)
+        values = value if isinstance(value, Values) else Values(value, info.spec)
+        if values.labelled:
+            selected = plan.selected_axes(self.shape(info))
+            axes = [{dims[dim]: at for dim, at in axis.items()} for axis in selected]
+            values.check_dims(axes)
+            places = {dim: at for axis in axes for dim, at in axis.items()}
+            for labelled in values.labelled:
+                self.labels.expect(session, info, places, labelled.indexes)
+        self._put(info, plan, values.cells)
 
     def resize(self, info: _native.ArrayInfo, lengths: Mapping[str, int]) -> None:
         dims = dims_of(info.spec)
@@ -123,7 +149,13 @@ class Draft:
         several, by the arrays' ids. The C++ client decides where they go."""
         series = _native.GroupSteps.along(listing, dim)
         infos = {info.id: info for info in series.arrays}
-        cells = {array: self._steps(infos[array], dim, value) for array, value in values.items()}
+        converted = {
+            array: value
+            if isinstance(value, Promised)
+            else Values(value, infos[array].spec, exact=True)
+            for array, value in values.items()
+        }
+        cells = {array: self._steps(infos[array], dim, own) for array, own in converted.items()}
         counts = {
             infos[array].spec.name: steps.shape[infos[array].spec.dims.index(dim)]
             for array, steps in cells.items()
@@ -136,45 +168,39 @@ class Draft:
         added = series.append(session.writer(), self.edits, count, given, publish, repeat_labels)
         for info in infos.values() if count else ():
             shape, axis = list(self.shape(info)), info.spec.dims.index(dim)
-            if isinstance(promised := values.get(info.id), Promised):
-                rest = (slice(0, length) for length in shape[axis + 1 :])
-                promised.box = (*[slice(None)] * axis, slice(added.start, added.stop), *rest)
+            spans = [range(length) for length in shape]
+            spans[axis] = range(added.start, added.stop)
+            if isinstance(own := converted.get(info.id), Promised):
+                own.box = (*[slice(None)] * axis, *(slice(s.start, s.stop) for s in spans[axis:]))
+            elif own is not None:
+                boxes = np.array([[(span.start, span.stop, 1) for span in spans]])
+                self.labels.note_write(info, boxes, cells[info.id])
+                places = dict(zip(info.spec.dims, spans, strict=True))
+                for labelled in own.labelled:
+                    self.labels.expect(session, info, places, labelled.indexes)
             shape[axis] = max(shape[axis], added.stop)
             self._resized[info.id] = tuple(shape)
             self._expected.add(info.id)
         return range(added.start, added.stop)
 
-    def _steps(self, info: _native.ArrayInfo, dim: str, value: Any) -> Any:
-        """`value` as whole steps of the array, in its type."""
+    def _steps(self, info: _native.ArrayInfo, dim: str, value: Values | Promised) -> Any:
+        """`value` as whole steps of the array."""
         shape, axis = self.shape(info), info.spec.dims.index(dim)
-        is_promised = isinstance(value, Promised)
-        cells = value if is_promised else plain_cells(value, info.spec, exact=True)
-        if cells.ndim == len(shape) - 1:
+        cells: Any = value if isinstance(value, Promised) else value.cells
+        given_shape, is_one_step = cells.shape, cells.ndim == len(shape) - 1
+        if isinstance(value, Values):
+            value.check_dims([[d] for d in info.spec.dims if d != dim or not is_one_step])
+        if is_one_step:
             cells = np.expand_dims(cells, axis)
         step_shape = shape[:axis] + shape[axis + 1 :]
         if cells.ndim != len(shape) or cells.shape[:axis] + cells.shape[axis + 1 :] != step_shape:
             raise ValueError(
                 f"a step of {info.spec.name!r} along {dim!r} has shape {step_shape}, "
-                f"so values of shape {np.shape(value)} cannot be appended"
+                f"so values of shape {given_shape} cannot be appended"
             )
-        return cells if is_promised else np.ascontiguousarray(cells, info.spec.dtype)
-
-
-def plain_cells(value: Any, spec: _native.ArraySpec, *, exact: bool = False) -> Any:
-    """`value` without what NumPy would ignore: masked cells become fill, and labelled dimensions
-    must be in the array's order. With `exact`, an array of the stored type."""
-    given, dims = getattr(value, "dims", None), spec.dims
-    shared = [dim for dim in given if dim in dims] if isinstance(given, tuple) else []
-    if shared != sorted(shared, key=dims.index):
-        raise ValueError(
-            f"{spec.name!r} has the dimensions {tuple(dims)}, but these values have {given}; "
-            "transpose them first"
+        return (
+            cells if isinstance(value, Promised) else np.ascontiguousarray(cells, info.spec.dtype)
         )
-    if hasattr(value, "_mask") and np.ma.is_masked(value):  # Importing np.ma would hold a rank up.
-        cells = np.full(value.shape, masked_cell(spec), spec.dtype)
-        cells[~value.mask] = plain_cells(value.compressed(), spec, exact=exact)
-        return cells
-    return cast_exactly(np.asarray(value), spec.dtype, spec.name) if exact else value
 
 
 def commit(session: Session, build: Callable[[Draft], T]) -> T:
@@ -202,6 +228,7 @@ def send(build: Callable[[Draft], T], deliver: Callable[[_native.Transaction], U
         draft, began = Draft(attempt), time.monotonic()
         try:
             result = build(draft)
+            draft.labels.run()
         except (IndexError, ValueError):
             if attempt:
                 raise

@@ -19,6 +19,16 @@ def _holders(contents: Contents, dim: str, path: str = "") -> Iterator[tuple[str
             yield from _holders(group, dim, join(path, name))
 
 
+def _check_coords(
+    session: Session, contents: Contents, dim: str, values: Mapping[str, Any]
+) -> None:
+    for path, value in values.items():
+        if getattr(value, "coords", None):
+            from upwell._xarray.comparing import check_step_labels  # It brings in dask.
+
+            check_step_labels(session, contents, path.rpartition("/")[0], value, dim)
+
+
 def append_to_all(
     session: Session,
     draft: Draft,
@@ -40,11 +50,7 @@ def append_to_all(
             f"an append to {contents.name!r} along {dim!r} needs exactly {along}, "
             f"but got {sorted(values)}"
         )
-    for path, value in values.items():
-        if getattr(value, "coords", None):
-            from upwell._xarray.comparing import check_step_labels  # It brings in dask.
-
-            check_step_labels(session, contents, path.rpartition("/")[0], value, dim)
+    _check_coords(session, contents, dim, values)
     steps = []
     for (_, group), own in zip(holders, ids, strict=True):
         cells = {own[name]: value for name, value in values.items() if name in own}
@@ -70,6 +76,7 @@ def grow(
     if unknown := labels.keys() - along.keys():
         raise ValueError(f"{contents.name!r} has no arrays {sorted(unknown)} along {dim!r}")
     if isinstance(length, Mapping):
+        _check_coords(session, contents, dim, labels)
         cells = {along[name].id: value for name, value in labels.items()}
         length = draft.append(session, contents.listing(), dim, cells, publish=False).stop
         is_new = True  # Or withdrawn, and then the labels that are not given may become fill.

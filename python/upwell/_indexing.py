@@ -1,5 +1,6 @@
 """Turns any NumPy index into boxes, and arranges their cells as NumPy would."""
 
+import itertools
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -61,6 +62,37 @@ class Plan:
         for axis, indices in self.takes.items():
             cells = cells.take(indices, axis)
         return cells[tuple(self.key.inner)]
+
+    def selected_axes(self, shape: Sequence[int]) -> list[dict[int, range | Indices | None]]:
+        """For each axis of the result, the array's dimensions that vary along it, and their indices
+        unless those vary along other axes too."""
+        key, dims = self.key, iter(range(len(shape)))
+        lists = {dim: at % max(shape[dim], 1) for dim, at in key.lists.items()}
+        taken = sum(not (i is None or i is ... or isinstance(i, bool)) for i in key.inner)
+        axes: list[dict[int, range | Indices | None]] = []
+        picks: dict[int, int] = {}  # For the items that make no axis, how many come before.
+        for slot, item in enumerate(key.inner):
+            if item is None:
+                axes.append({})
+            elif item is ...:
+                axes += [{d: key.ranges[d]} for d in itertools.islice(dims, len(shape) - taken)]
+            elif isinstance(item, slice):
+                dim = next(dims)
+                axes.append({dim: lists[dim] if dim in lists else key.ranges[dim][item]})
+            else:
+                picks[slot] = len(axes)
+                if not isinstance(item, bool):
+                    next(dims)
+        axes += [{dim: key.ranges[dim]} for dim in dims]
+        ranks = [np.ndim(i) or 1 for i in key.inner if isinstance(i, bool | np.ndarray)]
+        # NumPy puts the points where their indices stand, if those stand together.
+        first = picks[min(picks)] if ranks and max(picks) - min(picks) < len(picks) else 0
+        for back in range(1, max(ranks, default=0) + 1):
+            along = {d: at for d, at in lists.items() if at.ndim >= back}
+            along = {d: at for d, at in along.items() if at.shape[-back] > 1 or at.size == 1}
+            alone = {d: at.ravel() for d, at in along.items() if at.size == at.shape[-back]}
+            axes.insert(first, {dim: alone.get(dim) for dim in along})
+        return axes
 
     def buffer(self, value: Any, dtype: np.dtype[Any]) -> NDArray[Any]:
         """The cells to write, with `value` cast and broadcast as by NumPy's assignment."""

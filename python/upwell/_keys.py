@@ -11,6 +11,10 @@ from numpy.typing import NDArray
 
 Indices = NDArray[np.int64]
 
+# An index such as `:` or -1 is checked against the shape this often. Then it takes the shape as
+# of its last try, so that steady appends cannot starve it.
+CHECKED_ATTEMPTS = 3
+
 
 @dataclass
 class ParsedKey:

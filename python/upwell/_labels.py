@@ -2,70 +2,130 @@
 
 import contextlib
 import posixpath
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
+from upwell import _native
+from upwell._fills import cf_attrs, fill_means_missing, fill_of, markers
+from upwell._indexing import plan_numpy
+from upwell._keys import Indices
+from upwell._reading import read
+from upwell._session import Session
+from upwell._spec import dims_of
 from upwell.errors import NotFound, PermissionDenied
 
 
-def _coordinate(array: Any, dim: str) -> Any:
+def _coordinate(session: Session, name: str, dim: str) -> _native.Array | None:
     """As in netCDF, it is in the array's group or one above."""
-    session, group = array._session, array.name
+    group = name
     while group:
         group = posixpath.dirname(group)
         with contextlib.suppress(NotFound, PermissionDenied):
-            coordinate = type(array)(session, session.open_array(posixpath.join(group, dim)))
-            if coordinate.dims == (dim,):
+            coordinate = session.open_array(posixpath.join(group, dim))
+            if dims_of(coordinate.info().spec) == (dim,):
                 return coordinate
     return None
 
 
-def _decoded(coordinate: Any) -> Any:
-    import xarray as xr  # It takes over a second to load.
-
-    return xr.open_dataset(coordinate, engine="upwell").indexes[coordinate.dims[0]]
-
-
 def labels_of(array: Any, dim: str) -> Any:
     """Those of a handle's dimension, or None."""
-    coordinate = _coordinate(array, dim)
-    return None if coordinate is None else _decoded(coordinate)
+    import xarray as xr  # It takes over a second to load.
+
+    if (coordinate := _coordinate(array._session, array.name, dim)) is None:
+        return None
+    return xr.open_dataset(type(array)(array._session, coordinate), engine="upwell").indexes[dim]
 
 
-def _places(array: Any, key: Any) -> dict[str, Any]:
-    """The indices that `key` selects along each dimension that it indexes by itself."""
-    keys = [k for k in (key if isinstance(key, tuple) else (key,)) if k is not None]
-    if any(k is not ... and not isinstance(k, slice) and np.ndim(k) > 1 for k in keys):
-        return {}
-    rest = next((at for at, k in enumerate(keys) if k is ...), len(keys))
-    keys[rest : rest + 1] = [slice(None)] * (array.ndim - len(keys) + (rest < len(keys)))
-    places = {}
-    for dim, length, k in zip(array.dims, array.shape, keys, strict=False):
-        with contextlib.suppress(IndexError):  # The write says so itself.
-            places[dim] = np.arange(length)[k if isinstance(k, slice) else np.asarray(k)]
-    return places
+def _are_numbers(labels: Any) -> bool:
+    return labels.dtype.kind in "biuf"
 
 
-def check_labels(array: Any, key: Any, value: Any) -> None:
-    """Refuses an xarray value whose cells `array[key]` would put under other labels."""
-    if not hasattr(value, "xindexes") or "/" not in array.name:
-        return
-    for dim, places in _places(array, key).items():
-        if dim not in value.indexes or places.shape != value[dim].shape:
-            continue
-        coordinate = _coordinate(array, dim)
-        if coordinate is None or coordinate.name == array.name or "/" not in coordinate.name:
-            continue
-        info, stored = coordinate._native.refresh(), _decoded(coordinate)
-        known = places < len(stored)
+def _decoded(spec: _native.ArraySpec, cells: NDArray[Any], like: Any) -> tuple[Any, Any]:
+    """Which cells hold labels, and those. Times stay numbers if the labels `like` are."""
+    import xarray as xr
+
+    (dim,), attrs = spec.dims, cf_attrs(spec)
+    known = (cells == cells) & ~np.isin(cells, markers(attrs, cells.dtype))
+    if fill_means_missing(spec):
+        known &= cells != fill_of(spec)
+    dataset = xr.decode_cf(
+        xr.Dataset({dim: (dim, cells[known], attrs)}),
+        decode_times=bool(known.any()) and not _are_numbers(like),
+        decode_timedelta=like.dtype.kind == "m",
+    )
+    return known, dataset.indexes[dim]
+
+
+def _compare(name: str, dim: str, ours: Any, theirs: Any) -> None:
+    if ours.dtype.kind == theirs.dtype.kind == "f":  # Either may have been stored in fewer bits.
+        narrower = min(ours.dtype, theirs.dtype, key=lambda dtype: dtype.itemsize)
+        ours, theirs = ours.astype(narrower), theirs.astype(narrower)
+    if (differ := np.flatnonzero(ours != theirs)).size:
+        raise ValueError(
+            f"these values have {theirs[differ[0]]} for {dim!r} where {name!r} has "
+            f"{ours[differ[0]]}; reorder them, or give their .values to ignore the labels"
+        )
+
+
+class LabelChecks:
+    """Compares the indexes of one commit's values with the labels as that commit leaves them."""
+
+    def __init__(self) -> None:
+        self._written: dict[int, list[tuple[Indices, NDArray[Any]]]] = {}
+        self._expected: list[tuple[Session, _native.ArrayInfo, str, Indices, Any]] = []
+
+    def note_write(self, info: _native.ArrayInfo, boxes: Indices, cells: NDArray[Any]) -> None:
+        """`boxes` and `cells` are as in a `Plan`."""
+        if info.spec.dims == [posixpath.basename(info.spec.name)] and len(boxes):
+            self._written.setdefault(info.id, []).append((boxes, cells))
+
+    def expect(
+        self,
+        session: Session,
+        info: _native.ArrayInfo,
+        places: Mapping[str, range | Indices | None],
+        indexes: Mapping[Any, Any],
+    ) -> None:
+        """Cells with those `indexes` go to those `places` of the array."""
+        for dim, at in places.items():
+            if at is not None and dim in indexes and len(at) == len(indexes[dim]) > 0:
+                self._expected.append((session, info, dim, np.asarray(at), indexes[dim]))
+
+    def _cells_at(
+        self, coordinate: _native.Array, places: Indices
+    ) -> Iterator[tuple[Indices, NDArray[Any], bool]]:
+        """Positions among the places, their cells, and whether this commit writes those. A place
+        that has no label yet is left out."""
+        info, left = coordinate.info(), np.ones(len(places), bool)
+        for boxes, cells in reversed(self._written.get(info.id, [])):
+            written = np.concatenate([np.arange(*box[0]) for box in boxes])  # Ascending.
+            if (covered := np.flatnonzero(left & np.isin(places, written))).size:
+                yield covered, cells.ravel()[np.searchsorted(written, places[covered])], True
+                left[covered] = False
+        left &= places < info.spec.shape[0]
         for run in info.unwritten + info.dropped:
-            known &= (places < run.start) | (places >= run.stop)
-        ours, theirs = stored[places[known]], value.indexes[dim][known]
-        if ours.dtype.kind == theirs.dtype.kind == "f":
-            ours, theirs = ours.astype("f4"), theirs.astype("f4")  # Either may have been stored so.
-        if (differ := np.flatnonzero((ours != theirs) & ours.notna())).size:
-            raise ValueError(
-                f"these values have {theirs[differ[0]]} for {dim!r} where {array.name!r} has "
-                f"{ours[differ[0]]}; reorder them, or assign their .values to ignore the labels"
-            )
+            left &= (places < run.start) | (places >= run.stop)
+        if left.any():
+            yield np.flatnonzero(left), read(coordinate, places[left], plan_numpy, None), False
+
+    def run(self) -> list[_native.ArrayInfo]:
+        """Refuses the values so far whose cells would lie under other labels than their own.
+        Returns the coordinates, as they were before they were read."""
+        expected, self._expected, compared = self._expected, [], []
+        for session, info, dim, places, theirs in expected:
+            name = session.open_array(info.id).info().spec.name  # It may have been renamed.
+            coordinate = _coordinate(session, name, dim) if "/" in name else None
+            if coordinate is None:
+                continue
+            if (own := coordinate.refresh()).id == info.id or "/" not in own.spec.name:
+                continue
+            compared.append(own)
+            for at, cells, is_new in self._cells_at(coordinate, places):
+                known, ours = _decoded(own.spec, cells, theirs)
+                # An append may count its steps in plain numbers, which no date can contradict.
+                if known.any() and not (is_new and _are_numbers(ours) != _are_numbers(theirs)):
+                    _compare(name, dim, ours, theirs[at[known]])
+        return compared

@@ -9,9 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from upwell import _native
-from upwell._commit import CHECKED_ATTEMPTS
 from upwell._indexing import Grid, Planner
-from upwell._keys import ParsedKey
+from upwell._keys import CHECKED_ATTEMPTS, ParsedKey
 from upwell._point_limits import check_read
 from upwell._spec import shape_of
 from upwell.errors import Dropped, LimitExceeded, ShapeChanged

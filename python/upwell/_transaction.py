@@ -14,11 +14,11 @@ from numpy.typing import NDArray
 from upwell import _attributes
 from upwell._array import Array
 from upwell._catalog import Contents
-from upwell._commit import Draft, commit, plain_cells, prepare
+from upwell._commit import Draft, commit, prepare
 from upwell._growing import grow
-from upwell._labels import check_labels
 from upwell._session import Session
 from upwell._steps import checked_step
+from upwell._values import Values
 from upwell.errors import Error
 
 # Soon enough for the shortest write window, and late enough that small jobs never ask.
@@ -74,11 +74,9 @@ class Transaction:
 
     def write(self, array: Array, key: Any, value: Any) -> None:
         """`array[key] = value`. Takes a copy, so the caller may reuse its buffer."""
-        check_labels(array, key, value)
         key = copy.deepcopy(key)
-        value = plain_cells(value, array._native.info().spec)
-        value = self._copy(value) if hasattr(value, "__array__") else copy.deepcopy(value)
-        self._add(array, lambda draft, info: draft.write(info, key, value))
+        values = Values(value, array._native.info().spec, copier=self._copy)
+        self._add(array, lambda draft, info: draft.assign(array._session, info, key, values))
 
     def resize(self, target: Target, /, **lengths: Any) -> None:
         """As `Array.resize` or `Group.resize`."""

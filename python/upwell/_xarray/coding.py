@@ -5,7 +5,8 @@ and units of time. Values in memory and in dask take the same path.
 """
 
 import warnings
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from functools import partial
 from typing import Any
 
 import dask.array as da
@@ -85,6 +86,8 @@ def _marker(dtype: np.dtype[Any], coding: Mapping[str, Any], values: NDArray[Any
         return declared[0]
     if dtype.kind in "fc":
         return np.nan
+    if dtype.kind in "SUMm":
+        return "" if dtype.kind in "SU" else "NaT"
     return NOT_A_TIME if dtype == np.int64 and is_time(values) else None
 
 
@@ -110,6 +113,9 @@ def _encode_run(
     else:
         plain = cast_exactly(values, bool, label) if coding.get("dtype") == "bool" else values
         counts, kept = cast_exactly(plain, counting, label), np.ones(values.shape, bool)
+        if counting.kind in "iu" and counting.itemsize == 8 and markers(coding, dtype).size:
+            with np.errstate(invalid="ignore"):  # xarray makes floats of integers that it masks.
+                kept = counts.astype(np.float64).astype(counting) == counts
     cells = counts.view(dtype)
     for taken in markers(coding, dtype):
         kept &= cells != taken
@@ -118,13 +124,38 @@ def _encode_run(
     return np.where(missing, np.array(marker, dtype), cells) if has_missing else cells
 
 
+def _around_mask(
+    block: Any,
+    label: str,
+    dtype: np.dtype[Any],
+    coding: Mapping[str, Any],
+    convert: Callable[[NDArray[Any]], NDArray[Any]],
+) -> NDArray[Any]:
+    """Dask's blocks may be masked arrays, whose masked cells xarray takes for missing values."""
+    if not np.ma.is_masked(block):
+        return convert(np.asarray(block))
+    known = np.ma.compressed(block)
+    if (marker := _marker(dtype, coding, known)) is None:
+        raise _unfit(label, dtype, coding, np.ma.masked)
+    cells = np.full(block.shape, marker, dtype)
+    cells[~np.ma.getmaskarray(block)] = convert(known)
+    return cells
+
+
 def _encode_block(
-    values: Any, label: str, stored: np.dtype[Any], coding: Mapping[str, Any], exact: bool
+    block: Any, label: str, stored: np.dtype[Any], coding: Mapping[str, Any], exact: bool
+) -> NDArray[Any]:
+    convert = partial(_encode_cells, label=label, stored=stored, coding=coding, exact=exact)
+    return _around_mask(block, label, stored, coding, convert)
+
+
+def _encode_cells(
+    values: NDArray[Any], label: str, stored: np.dtype[Any], coding: Mapping[str, Any], exact: bool
 ) -> NDArray[Any]:
     if stored.kind == "S" and values.dtype.kind == "U":
         values = np.char.encode(values, coding.get("_Encoding", "utf-8"))
     if stored.kind in "SUMm":
-        return _cast(values, label, stored)
+        return cast_exactly(values, stored, label)
     flat = np.ravel(values)
     cells = np.empty(flat.size, stored)
     for start in range(0, flat.size, RUN_CELLS):
@@ -133,15 +164,19 @@ def _encode_block(
     return cells.reshape(np.shape(values))
 
 
-def as_announced(name: str, variable: xr.Variable) -> Any:
+def as_announced(name: str, variable: xr.Variable, attrs: Mapping[str, Any]) -> Any:
     """Its cells. Dask's blocks need not have the type that it announced, and must not be cut."""
     data, dtype = variable.data, variable.dtype
     meta = np.empty((0,) * variable.ndim, dtype)
-    return data if variable.chunks is None else data.map_blocks(_cast, name, dtype, meta=meta)
+    if variable.chunks is None:
+        return data
+    coding = {key: attrs[key] for key in MARKER_KEYS if key in attrs}
+    return data.map_blocks(_cast, label=name, stored=dtype, coding=coding, meta=meta)
 
 
-def _cast(block: Any, label: str, dtype: np.dtype[Any]) -> NDArray[Any]:
-    return cast_exactly(np.asarray(block), dtype, label)
+def _cast(block: Any, label: str, stored: np.dtype[Any], coding: Mapping[str, Any]) -> NDArray[Any]:
+    convert = partial(cast_exactly, dtype=stored, name=label)
+    return _around_mask(block, label, stored, coding, convert)
 
 
 def _is_exact(variable: xr.Variable, coding: Mapping[str, Any]) -> bool:
@@ -166,7 +201,7 @@ def encode(name: str, variable: xr.Variable, dtype: np.dtype[Any], attrs: Mappin
     declared = markers(coding, dtype)
     is_coded = coding.keys() & {*SCALE_KEYS, "_Unsigned", "dtype"} or (declared == declared).any()
     if variable.dtype == dtype and not is_coded:
-        return as_announced(name, variable)
+        return as_announced(name, variable, variable.attrs)
     exact = _is_exact(variable, coding)
     settings = {"label": name, "stored": dtype, "coding": coding, "exact": exact}
     if variable.chunks is None:

@@ -3,6 +3,7 @@
 import contextlib
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any
 
 import dask.array as da
@@ -10,7 +11,7 @@ import xarray as xr
 
 from upwell import _attributes, _native
 from upwell._catalog import Contents, exists, join
-from upwell._commit import Draft
+from upwell._commit import Draft, commit
 from upwell._schema import GroupSchema, Schema, array_specs, group_attributes
 from upwell._session import Session
 from upwell._staging import Staging
@@ -58,13 +59,18 @@ def _encode(
 
 
 def _write(
-    staging: Staging, tree: Mapping[str, xr.Dataset], encoded: Mapping[str, Encoded], compute: bool
-) -> tuple[list[Write], list[Label]]:
+    session: Session,
+    staging: Staging,
+    tree: Mapping[str, xr.Dataset],
+    encoded: Mapping[str, Encoded],
+    compute: bool,
+) -> tuple[list[Write], list[Label], Callable[[], None]]:
     """Returns the writes that are left for later, which without `compute` are the caller's dask
-    arrays, and the coordinates that have been written for them."""
+    arrays, the coordinates that have been written for them, and what publishes the steps then."""
     now: dict[str, Write] = {}
     later: list[Write] = []
-    for path, array in staging.arrays(encoded).items():
+    arrays = staging.arrays(encoded)
+    for path, array in arrays.items():
         cells = encoded[path].cells
         box = tuple(slice(0, length) for length in cells.shape)
         if encoded[path].is_lazy and not compute:
@@ -73,12 +79,29 @@ def _write(
             now[path] = array, box, cells
     write_in_blocks(list(now.values())).compute()
     labels = {join(path, str(name)) for path, dataset in tree.items() for name in dataset.coords}
-    return later, [Label(*now[path][:2]) for path in labels & now.keys() if later]
+    infos = [array._native.info() for array in arrays.values()]
+    lengths = {info.id: info.spec.shape[info.order_dim] for info in infos}
+    guards = [Label(*now[path][:2]) for path in labels & now.keys() if later]
+    return later, guards, partial(_publish, session, lengths)
 
 
-def _deferred(
-    writes: list[Write], labels: list[Label], last: Callable[[], object] | None = None
-) -> Any:
+def _publish(session: Session, lengths: Mapping[int, int]) -> None:
+    """That many steps of each array, by its id, except those that have been withdrawn."""
+
+    def build(draft: Draft) -> None:
+        for array, length in lengths.items():
+            with contextlib.suppress(NotFound):
+                withdrawn = session.open_array(array).info().withdrawn
+                starts = [0, *(run.stop for run in withdrawn)]
+                stops = [*(min(run.start, length) for run in withdrawn), length]
+                for start, stop in zip(starts, stops, strict=True):
+                    if start < stop:
+                        draft.edits.publish(array, start, stop - start)
+
+    commit(session, build)
+
+
+def _deferred(writes: list[Write], labels: list[Label], last: Callable[[], object]) -> Any:
     """It follows a commit, and so must not fail."""
     with contextlib.suppress(Error):
         for array in [*(array for array, *_ in writes), *(label.array for label in labels)]:
@@ -102,14 +125,14 @@ def create(
     specs = array_specs(schema, layout.chunks, layout.order)
     with staging.attempt(resumable=False):
         staging.create(group_attributes(schema), specs)
-        later, labels = _write(staging, tree, encoded, compute)
+        later, labels, publish = _write(session, staging, tree, encoded, compute)
         lazy = [cells for *_, cells in later]
         if replace and may_read(lazy, session.name_of(name)) and exists(session, name):
             # The old cells must last until the new ones have been computed from them.
             staging.put_off()
             return _deferred(later, labels, staging.finish)
         staging.finish(publish=compute)
-    return None if compute else _deferred(later, labels)
+    return None if compute else _deferred(later, labels, publish)
 
 
 def _merged_attributes(
@@ -184,7 +207,7 @@ def add(
     staging = Staging(session, contents.ref, replace=True, remedy="")
     with staging.attempt(resumable=False):
         staging.create({path: {} for path in groups}, specs)
-        later, labels = _write(staging, tree, encoded, compute)
+        later, labels, publish = _write(session, staging, tree, encoded, compute)
         labels += agreed_labels(plan) if later else []
         new = {path: array._native.info() for path, array in staging.arrays(encoded).items()}
         overwrite = staged(plan if compute else replace(plan, writes=[]))
@@ -205,4 +228,4 @@ def add(
 
         staging.merge(encoded, update, publish=False)
     # New variables may be computed from the cells that are to be overwritten.
-    return None if compute else write_later(plan, _deferred(later, labels))
+    return None if compute else write_later(plan, _deferred(later, labels, publish))

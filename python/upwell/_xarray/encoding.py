@@ -337,9 +337,11 @@ def _encode_as(
         raise ValueError(f"{name!r} is stored with dimensions {dims}, not {variable.dims}")
     variable = variable.transpose(*dims)
     if variable.dtype == dtype and _same_coding(ours, theirs):
-        return as_announced(name, variable)
+        return as_announced(name, variable, ours)
     if variable.dtype.kind in "iuf":  # It may be packed, or count time, in its own way.
         variable.attrs = theirs
+        if variable.chunks is not None and theirs.keys() & CODING_KEYS:  # Decoding drops masks.
+            variable.data = as_announced(name, variable, theirs)
         decoded = conventions.decode_cf_variable(name, variable, decode_timedelta=False)
         variable = prepared(name, decoded, ours) if theirs.keys() & CODING_KEYS else variable
     _check_suits(name, variable, dtype, ours)

@@ -115,11 +115,18 @@ def write_atomically(plan: Plan, tickets: list[bytes] | None = None) -> None:
         commit(plan.writes[0][0]._session, staged(plan, tickets))
 
 
+def _own(cells: Any) -> Any:
+    """The caller may fill its buffer again before they are used."""
+    return cells if isinstance(cells, da.Array) else np.array(cells)
+
+
 class _Commit:
     """The last task of a delayed write. As an object, it keeps dask from gathering the cells."""
 
     def __init__(self, plan: Plan) -> None:
-        self._plan, self._once = replace(plan, is_late=True), Once()
+        writes = [(array, box, _own(cells)) for array, box, cells in plan.writes]
+        agreed = [(replace(given, cells=_own(given.cells)), box) for given, box in plan.agreed]
+        self._plan, self._once = replace(plan, writes=writes, agreed=agreed, is_late=True), Once()
 
     def __call__(self, tickets: list[bytes], *after: object) -> None:
         self._once.finish(lambda: self._commit(tickets))

@@ -45,7 +45,7 @@ def _plain(name: str, objects: NDArray[Any]) -> NDArray[Any]:
 
 
 def _marked(name: str, variable: xr.Variable, marker: str | bytes) -> xr.Variable:
-    cells = np.asarray(variable.values, object)
+    cells = np.asarray(variable.compute().values, object)
     missing = np.asarray(pd.isnull(cells))
     if marker in cells[~missing].tolist():
         raise ValueError(f"{name!r} holds {marker!r}, which it also uses for missing text")
@@ -62,7 +62,7 @@ def prepared(name: str, variable: xr.Variable, coding: Mapping[str, Any]) -> xr.
         variable = _marked(name, variable, marker)
     if not isinstance(variable.dtype, np.dtype) or variable.dtype.kind in "OT":
         # Only the objects themselves tell their type and width.
-        data = variable.data if variable.chunks is None else variable.values
+        data = variable.data if variable.chunks is None else variable.compute().values
         objects = np.asarray(data.astype(object), object)
         if has_time_units(variable.encoding) and pd.isnull(objects).all():
             cells = np.full(variable.shape, "NaT", "M8[ns]")

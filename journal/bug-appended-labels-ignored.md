@@ -1,0 +1,18 @@
+# Appended xarray values went under other labels
+
+A tester, which was a model, found it in the work on 0.4.0 (`appended_labels_are_not_compared`). Steps for the hours 18
+and 12 were stored under 12 and 18 by `Group.append`, and by a `resize` and a `write` in one transaction. `Array.append`
+and `Group.resize` compared no labels. The same tester suspected that float labels were compared as float32, and they
+were.
+
+**Cause.** Each caller compared for itself, before its commit was built, and so with the labels that were stored by
+then.
+
+**Fix.** A draft notes its values' indexes and its writes to coordinates. `LabelChecks` compares them when the draft is
+whole. Floats are compared in the narrower of their two types. An assignment commits only if the labels that it compared
+have not changed.
+
+**Limits.** A transaction is not bound to the labels in that way, since its tickets or its other ranks may change them,
+and it does not see the labels that those write. New labels that are plain numbers are not compared with dates.
+
+**Tests.** `test_new_steps_must_have_the_labels_of_their_commit` and the two after it in `tests/python/test_values.py`.

@@ -1,0 +1,98 @@
+"""The one way in for the values of assignments, transactions, parts and appends."""
+
+import copy
+from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from upwell import _native
+from upwell._casting import cast_exactly
+from upwell._fills import masked_cell
+
+Copier = Callable[[NDArray[Any]], NDArray[Any]]
+
+_SCALARS = (int, float, complex, str, bytes, np.generic, type(None))
+
+
+@dataclass(frozen=True)
+class Labelled:
+    """What an xarray value says of its cells."""
+
+    sizes: Mapping[Any, int]
+    indexes: Mapping[Any, Any]
+
+
+class Values:
+    """A caller's values, with what NumPy would lose on the way: masks, names and large integers.
+
+    With `exact`, `cells` is an array of the stored type. Otherwise NumPy's assignment is left to
+    cast them. With a `copier`, they share no memory with the caller.
+    """
+
+    def __init__(
+        self,
+        value: Any,
+        spec: _native.ArraySpec,
+        *,
+        exact: bool = False,
+        copier: Copier | None = None,
+    ) -> None:
+        self._spec, self._exact, self._copier = spec, exact, copier
+        self.labelled: list[Labelled] = []  # The value itself, or those in its lists.
+        self.cells: Any = self._convert(value)
+
+    def _convert(self, value: Any) -> Any:
+        if isinstance(value, _SCALARS):
+            return self._cast(value)
+        if isinstance(value, Sequence) and not isinstance(value, memoryview | bytearray):
+            return self._convert_list(list(value))
+        if not hasattr(value, "__array__") and not isinstance(value, memoryview):
+            return self._cast(copy.deepcopy(value) if self._copier else value)
+        if isinstance(getattr(value, "dims", None), tuple):
+            sizes = dict(zip(value.dims, value.shape, strict=True))
+            self.labelled.append(Labelled(sizes, dict(getattr(value, "indexes", {}))))
+        return self._convert_array(value)
+
+    def _convert_list(self, items: list[Any]) -> Any:
+        kinds = set(map(type, items))
+        if all(issubclass(kind, _SCALARS) for kind in kinds):
+            if not self._exact:
+                return items
+            cells = np.asarray(items)
+            has_integers = any(issubclass(kind, int | np.integer) for kind in kinds)
+            if not (has_integers and cells.dtype.kind in "fc"):  # Or they may have been rounded.
+                return self._cast(cells)
+        converted = [self._convert(item) for item in items]
+        return np.array(converted, self._spec.dtype) if self._exact else converted
+
+    def _convert_array(self, value: Any) -> Any:
+        is_lazy = hasattr(value, "__dask_graph__") and value.__dask_graph__() is not None
+        cells = np.asanyarray(getattr(value, "data", value).compute() if is_lazy else value)
+        if hasattr(cells, "_mask") and np.ma.is_masked(cells):  # Importing np.ma holds a rank up.
+            filled = np.full(cells.shape, masked_cell(self._spec), self._spec.dtype)
+            filled[~np.ma.getmaskarray(cells)] = self._cast(np.ma.compressed(cells))
+            return filled
+        cells = np.asarray(cells)
+        if not cells.ndim and not isinstance(value, np.ndarray):
+            # NumPy takes it for a number, whose range it checks.
+            return self._cast(cells.item() if cells.dtype.kind in "iuf" else cells[()])
+        return self._cast(self._copier(cells) if self._copier else cells)
+
+    def _cast(self, value: Any) -> Any:
+        spec = self._spec
+        return cast_exactly(np.asarray(value), spec.dtype, spec.name) if self._exact else value
+
+    def check_dims(self, axes: Sequence[Collection[str]]) -> None:
+        """Refuses cells that would lie along another dimension than the one that they name. `axes`
+        are the array's dimensions that vary along each axis of the selection."""
+        for sizes in (labelled.sizes for labelled in self.labelled):
+            for dim, along in zip([*sizes][::-1], axes[::-1], strict=False):
+                if dim in self._spec.dims and dim not in along and sizes[dim] > 1:
+                    selected = tuple("+".join(names) or None for names in axes)
+                    raise ValueError(
+                        f"these cells of {self._spec.name!r} have the dimensions {selected}, but "
+                        f"the values have {tuple(sizes)}; transpose or broadcast them first"
+                    )
