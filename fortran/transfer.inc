@@ -1,4 +1,4 @@
-! Reads and writes for one cell type. The includer defines the names that end this file.
+! The calls for one cell type. The includer defines the names that end this file.
 !
 ! `values` is not declared `contiguous`, because gfortran then takes some sections, such as those
 ! named by `associate`, for contiguous without packing them. They are packed here instead.
@@ -20,7 +20,7 @@ subroutine WRITE_CELLS(array, values, start, count, stride, stat, errmsg)
     cells = c_loc(packed)
   end if
   call move_cells(.true., array, DTYPE, cells, shape(values, int64), storage_size(values), &
-                  start, count, stride, code, stat, errmsg)
+                  is_contiguous(values), start, count, stride, code, stat, errmsg)
 end subroutine
 
 subroutine ADD_CELLS(transaction, array, values, start, count, stride, stat, errmsg)
@@ -52,11 +52,38 @@ subroutine READ_CELLS(array, values, start, count, stride, stat, errmsg)
     cells = c_loc(packed)
   end if
   call move_cells(.false., array, DTYPE, cells, shape(values, int64), storage_size(values), &
-                  start, count, stride, code, stat, errmsg)
+                  is_contiguous(values), start, count, stride, code, stat, errmsg)
   if (code == upwell_ok .and. allocated(packed)) then
 #define EACH_RANK(n) rank (n); values = reshape(packed, shape(values, int64))
 #include "ranks.inc"
   end if
+end subroutine
+
+! gfortran gives a `class(*)` list the wrong memory if it is a component, as in `table%code`. So an
+! attribute's list comes in by its type, and goes on as a copy.
+subroutine SET_LIST(item, name, values, stat, errmsg)
+  class(upwell_item), intent(in) :: item
+  character(*), intent(in) :: name
+  CELL_TYPE, intent(in) :: values(:)
+  integer, intent(out), optional :: stat
+  character(*), intent(inout), optional :: errmsg
+  CELL_TYPE, allocatable :: packed(:)
+  allocate (packed(size(values)))
+  packed(:) = values
+  call set_values(item, name, packed, stat, errmsg)
+end subroutine
+
+subroutine GET_LIST(item, name, values, stat, errmsg)
+  class(upwell_item), intent(in) :: item
+  character(*), intent(in) :: name
+  CELL_TYPE, intent(inout) :: values(:)
+  integer, intent(out), optional :: stat
+  character(*), intent(inout), optional :: errmsg
+  CELL_TYPE, allocatable :: packed(:)
+  allocate (packed(size(values)))
+  packed(:) = values
+  call get_values(item, name, packed, stat, errmsg)
+  values = packed
 end subroutine
 
 #undef CELL_TYPE
@@ -64,3 +91,5 @@ end subroutine
 #undef WRITE_CELLS
 #undef READ_CELLS
 #undef ADD_CELLS
+#undef SET_LIST
+#undef GET_LIST

@@ -35,9 +35,14 @@ module upwell
     procedure :: drop, publish, unpublish, retain, get_latest, get_attribute_length
     procedure :: wait => wait_for_step
     procedure :: close => close_item
-    procedure, private :: set_value, set_values, get_value, get_values
-    generic :: set_attribute => set_value, set_values
-    generic :: get_attribute => get_value, get_values
+    procedure, private :: set_value, set_float32, set_float64, set_int8, set_int16, &
+      set_int32, set_int64, set_complex64, set_complex128
+    generic :: set_attribute => set_value, set_float32, set_float64, set_int8, set_int16, &
+      set_int32, set_int64, set_complex64, set_complex128
+    procedure, private :: get_value, get_float32, get_float64, get_int8, get_int16, &
+      get_int32, get_int64, get_complex64, get_complex128
+    generic :: get_attribute => get_value, get_float32, get_float64, get_int8, get_int16, &
+      get_int32, get_int64, get_complex64, get_complex128
   end type
 
   type, public, extends(upwell_item) :: upwell_group
@@ -296,6 +301,8 @@ contains
 #define WRITE_CELLS write_float32
 #define READ_CELLS read_float32
 #define ADD_CELLS add_float32
+#define SET_LIST set_float32
+#define GET_LIST get_float32
 #include "transfer.inc"
 
 #define CELL_TYPE real(real64)
@@ -303,6 +310,8 @@ contains
 #define WRITE_CELLS write_float64
 #define READ_CELLS read_float64
 #define ADD_CELLS add_float64
+#define SET_LIST set_float64
+#define GET_LIST get_float64
 #include "transfer.inc"
 
 #define CELL_TYPE integer(int8)
@@ -310,6 +319,8 @@ contains
 #define WRITE_CELLS write_int8
 #define READ_CELLS read_int8
 #define ADD_CELLS add_int8
+#define SET_LIST set_int8
+#define GET_LIST get_int8
 #include "transfer.inc"
 
 #define CELL_TYPE integer(int16)
@@ -317,6 +328,8 @@ contains
 #define WRITE_CELLS write_int16
 #define READ_CELLS read_int16
 #define ADD_CELLS add_int16
+#define SET_LIST set_int16
+#define GET_LIST get_int16
 #include "transfer.inc"
 
 #define CELL_TYPE integer(int32)
@@ -324,6 +337,8 @@ contains
 #define WRITE_CELLS write_int32
 #define READ_CELLS read_int32
 #define ADD_CELLS add_int32
+#define SET_LIST set_int32
+#define GET_LIST get_int32
 #include "transfer.inc"
 
 #define CELL_TYPE integer(int64)
@@ -331,6 +346,8 @@ contains
 #define WRITE_CELLS write_int64
 #define READ_CELLS read_int64
 #define ADD_CELLS add_int64
+#define SET_LIST set_int64
+#define GET_LIST get_int64
 #include "transfer.inc"
 
 #define CELL_TYPE complex(real32)
@@ -338,6 +355,8 @@ contains
 #define WRITE_CELLS write_complex64
 #define READ_CELLS read_complex64
 #define ADD_CELLS add_complex64
+#define SET_LIST set_complex64
+#define GET_LIST get_complex64
 #include "transfer.inc"
 
 #define CELL_TYPE complex(real64)
@@ -345,13 +364,15 @@ contains
 #define WRITE_CELLS write_complex128
 #define READ_CELLS read_complex128
 #define ADD_CELLS add_complex128
+#define SET_LIST set_complex128
+#define GET_LIST get_complex128
 #include "transfer.inc"
 
   ! Without `count`, the box has the shape of the values, and one cell along any further dimensions.
   ! `cells` is their address, in array element order and with no gaps.
-  subroutine move_cells(writes, array, dtype, cells, extents, cell_bits, start, count, stride, &
-                        code, stat, errmsg)
-    logical, intent(in) :: writes
+  subroutine move_cells(writes, array, dtype, cells, extents, cell_bits, dense, start, count, &
+                        stride, code, stat, errmsg)
+    logical, intent(in) :: writes, dense
     class(upwell_array), intent(in) :: array
     character(*), intent(in) :: dtype
     type(c_ptr), intent(in) :: cells
@@ -376,6 +397,12 @@ contains
                   stat, errmsg)
       return
     end if
+    if (dense .and. may_be_assumed_size(extents, count)) then
+      if (array%collects) call spoil(array%transaction)
+      call refuse("these values have no known size: pass a section of an assumed-size array, "// &
+                  "and write an empty section as (1:0)", stat, errmsg)
+      return
+    end if
     box%rank = n
     box%start(:n) = reversed(start) - 1
     if (present(stride)) box%stride(:n) = reversed(stride)
@@ -383,7 +410,7 @@ contains
       box%count(:n) = reversed(count)
     else
       box%count(:n) = 1
-      box%count(n:n + 1 - size(extents):-1) = max(extents, 0_int64)  ! gfortran has -1 for (2:0).
+      box%count(n:n + 1 - size(extents):-1) = max(extents, 0_int64)  ! gfortran has -2 for (3:0).
     end if
     cell_count = product(max(extents, 0_int64))
     if (from_c(c_dtype(array%handle)) /= "float32" .or. dtype /= "float64") then
@@ -424,6 +451,18 @@ contains
     end function
 
   end subroutine
+
+  ! Such an array ends with the extent -1. So does the section (2:0) in gfortran, and only gaps
+  ! between its columns can tell it from one.
+  pure logical function may_be_assumed_size(extents, count)
+    integer(int64), intent(in) :: extents(:)
+    integer, intent(in), optional :: count(:)
+    integer :: last
+    last = size(extents)
+    may_be_assumed_size = last > 0
+    if (last > 0) may_be_assumed_size = extents(last) == -1 .and. all(extents(:last - 1) > 0)
+    if (present(count)) may_be_assumed_size = may_be_assumed_size .and. all(count /= 0)
+  end function
 
   ! Compares bits, because comparing a NaN stops a model that traps invalid operations.
   elemental logical function overflows_float32(number)

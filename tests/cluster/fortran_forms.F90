@@ -102,7 +102,23 @@ program fortran_forms
   call a%write(h(3:i, 1:3), start=[1, 1])
   call a%write(h(3:i, 2:i), start=[1, 1])
   call a%read(h(1:4, 2:i), start=[1, 1])
+  call a%write(back(:, 1:i), start=[1, 1])
+  call a%write(back(:, 2:i), start=[1, 1], count=[4, 0])
   call stored(__LINE__)
+
+  call of_unknown_size(back, back)
+  call stored(__LINE__)
+
+  points%after = reshape([(i, i=1, 12)], [4, 3])
+  call a%set_attribute("codes", points(:, 2)%after)
+  points%after = -7
+  call a%get_attribute("codes", points(:, 1)%after)
+  call expect(all(points(:, 1)%after == [5, 6, 7, 8]) .and. all(points%before == -7), __LINE__)
+  associate (x => points(:, 1)%after)
+    call a%set_attribute("codes", x(4:1:-1))
+  end associate
+  call a%get_attribute("codes", flat(1:8:2))
+  call expect(all(flat(1:8:2) == [8, 7, 6, 5]), __LINE__)
 
   h = -7
   call a%read(h(1:4, 1:3), start=[2, 1], stat=stat)
@@ -152,6 +168,20 @@ contains
   subroutine through_assumed_size(x)
     real, intent(inout) :: x(4, *)
     MOVES(x(:, :3), x(:, :3))
+  end subroutine
+
+  subroutine of_unknown_size(x, y)
+    real, intent(inout) :: x(4, *), y(*)
+    call refused(x)
+    call refused(y)
+  end subroutine
+
+  subroutine refused(x)
+    real, intent(inout) :: x(..)
+    call a%write(x, start=[1, 1], stat=stat)
+    call expect(stat == upwell_invalid_argument, __LINE__)
+    call a%read(x, start=[1, 1], stat=stat)
+    call expect(stat == upwell_invalid_argument, __LINE__)
   end subroutine
 
   subroutine through_class(x)
