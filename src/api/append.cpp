@@ -73,7 +73,7 @@ std::size_t DistinctLabels(const SeriesArray& array) {
 bool Holds(const RangeSet& steps, std::int64_t step) { return steps.Covers(step, step + 1); }
 
 const StepLabel& LabelAt(const std::vector<StepLabel>& labels, std::int64_t step) {
-  static const StepLabel kMissing;
+  static const auto& kMissing = *new StepLabel();
   return step >= 0 && step < std::ssize(labels) ? labels[step] : kMissing;
 }
 

@@ -5,6 +5,7 @@
 
 #include "api/c_handles.h"
 #include "api/dropping.h"
+#include "base/per_thread.h"
 #include "base/sizes.h"
 #include "grid/spec.h"
 
@@ -17,7 +18,7 @@ static_assert(UPWELL_NO_SPACE == static_cast<int>(Code::kNoSpace));
 
 constexpr double kLongestSeconds = 1e9;
 
-thread_local std::string last_error;
+std::string& LastError() { return PerThread<std::string, upwell_code>(); }
 
 Result<std::chrono::milliseconds> Milliseconds(double seconds) {
   if (std::isnan(seconds)) return Status(Code::kInvalidArgument, "the timeout is not a number");
@@ -86,7 +87,7 @@ Status Free(const upwell_array& array, const char* dim, Edit edit) {
 }  // namespace
 
 upwell_code CodeOf(const Status& status) {
-  if (!status.ok()) last_error = status.message();
+  if (!status.ok()) LastError() = status.message();
   return static_cast<upwell_code>(status.code());
 }
 
@@ -124,7 +125,7 @@ Result<Box> BoxOf(const upwell_array& array, const upwell_box& given, const char
 
 extern "C" {
 
-const char* upwell_error() { return last_error.c_str(); }
+const char* upwell_error() { return LastError().c_str(); }
 
 upwell_code upwell_connect(const char* addresses, double timeout_s, upwell_cluster** cluster) {
   const upwell_connect_options options = {.timeout_s = timeout_s};

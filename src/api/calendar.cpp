@@ -23,7 +23,7 @@ std::int64_t FloorDiv(std::int64_t a, std::int64_t b) { return a / b - (a % b < 
 }  // namespace
 
 Result<Calendar> Calendar::Named(const std::string& name) {
-  static const std::map<std::string, Kind> kKinds{
+  static const auto& kKinds = *new std::map<std::string, Kind>{
       {"", Kind::kMixed},          {"standard", Kind::kMixed},
       {"gregorian", Kind::kMixed}, {"proleptic_gregorian", Kind::kGregorian},
       {"julian", Kind::kJulian},   {"noleap", Kind::k365Days},
@@ -50,7 +50,7 @@ std::int64_t Calendar::DayNumber(std::int64_t year, int month, int day) const {
 }
 
 Result<Calendar::Period> Calendar::Parse(const std::string& date) const {
-  static const std::regex kForm(
+  static const auto& kForm = *new std::regex(
       R"( *(-?\d{1,6})(?:-(\d\d?)(?:-(\d\d?)(?:(?:T| +)(\d\d?)(?::(\d\d?)(?::(\d\d?))"
       R"((?:\.(\d{1,9})\d*)?)?)?(?: *([+-])(\d\d?):?(\d\d)?)?)?)?)? *(?:Z|UTC|GMT)? *)",
       std::regex::icase);
@@ -102,23 +102,23 @@ std::string Calendar::Format(Instant instant) const {
 }
 
 Result<Calendar::Units> Calendar::ParseUnits(const std::string& units) const {
-  static const std::map<std::string, std::int64_t> kLengths{{"week", 7 * kDay},
-                                                            {"day", kDay},
-                                                            {"d", kDay},
-                                                            {"hour", kHour},
-                                                            {"hr", kHour},
-                                                            {"h", kHour},
-                                                            {"minute", kMinute},
-                                                            {"min", kMinute},
-                                                            {"second", kSecond},
-                                                            {"sec", kSecond},
-                                                            {"s", kSecond},
-                                                            {"millisecond", 1'000'000},
-                                                            {"ms", 1'000'000},
-                                                            {"microsecond", 1000},
-                                                            {"us", 1000},
-                                                            {"nanosecond", 1},
-                                                            {"ns", 1}};
+  static const auto& kLengths = *new std::map<std::string, std::int64_t>{{"week", 7 * kDay},
+                                                                         {"day", kDay},
+                                                                         {"d", kDay},
+                                                                         {"hour", kHour},
+                                                                         {"hr", kHour},
+                                                                         {"h", kHour},
+                                                                         {"minute", kMinute},
+                                                                         {"min", kMinute},
+                                                                         {"second", kSecond},
+                                                                         {"sec", kSecond},
+                                                                         {"s", kSecond},
+                                                                         {"millisecond", 1'000'000},
+                                                                         {"ms", 1'000'000},
+                                                                         {"microsecond", 1000},
+                                                                         {"us", 1000},
+                                                                         {"nanosecond", 1},
+                                                                         {"ns", 1}};
   const std::string_view since = " since ";
   const std::size_t at = units.find(since);
   std::string unit = boost::to_lower_copy(boost::trim_copy(units.substr(0, at)));

@@ -1,16 +1,17 @@
 // The public `Cluster`.
 #include <unistd.h>
 
-#include <mutex>
 #include <random>
 
 #include <thread>
 
 #include "api/cycles.h"
+#include "api/declared_fill.h"
 #include "api/handles.h"
 #include "api/step_labels.h"
 #include "client/catalog/admin.h"
 #include "client/catalog/losses.h"
+#include "client/cluster/guarded.h"
 #include "client/cluster/metadata.h"
 #include "client/labels/shared_labels.h"
 #include "client/write/tickets.h"
@@ -64,22 +65,25 @@ std::shared_ptr<RankRun> NewRun() {
   return run;
 }
 
+using RunsOfProcess = std::map<std::tuple<pid_t, std::string, int>, std::shared_ptr<RankRun>>;
+const auto& runs_of_process = *new Guarded<RunsOfProcess>();
+
 // For callers that keep no run themselves. It must outlast their connections, which they may open
 // anew for each write.
 Transaction WithRunOfProcess(Transaction transaction) {
   if (!transaction.share || !MustMeet(*transaction.share)) return transaction;
-  static std::mutex mutex;
-  static auto& runs = *new std::map<std::tuple<pid_t, std::string, int>, std::shared_ptr<RankRun>>;
-  const std::scoped_lock lock(mutex);
-  auto& run = runs[{getpid(), transaction.share->key, transaction.share->rank}];
-  if (!run) run = NewRun();
-  transaction.share->run = run;
+  transaction.share->run = runs_of_process.With([&](RunsOfProcess& runs) {
+    auto& run = runs[{getpid(), transaction.share->key, transaction.share->rank}];
+    if (!run) run = NewRun();
+    return run;
+  });
   return transaction;
 }
 
 Task<Status> CommitForStatus(Client& client, NamedLabels& named, const Transaction& transaction,
                              bool* in_doubt) {
   UPWELL_CO_TRY(co_await CheckMoveKeepsLabels(client, transaction));
+  UPWELL_CO_TRY(co_await CheckDeclaredFills(client, transaction));
   UPWELL_CO_LET(noted, co_await NoteRelabelling(client, named, transaction));
   const auto outcome = co_await Commit(client, noted ? *noted : transaction, in_doubt);
   named.NoteEdits(transaction.edits);
@@ -101,6 +105,7 @@ Status MadeButNotOpened(const std::string& name, const Status& failure) {
 
 Task<Result<std::string>> PrepareChecked(Client& client, NamedLabels& named,
                                          const Transaction& transaction) {
+  UPWELL_CO_TRY(co_await CheckDeclaredFills(client, transaction));
   UPWELL_CO_LET(noted, co_await NoteRelabelling(client, named, transaction));
   co_return co_await Prepare(client, noted ? *noted : transaction);
 }

@@ -54,10 +54,10 @@ std::optional<CycleDate> ParseCycleDate(const std::string& text) {
 // Only a date with the year first. Two digits that stand apart after it may number a member, so
 // they count as the hour only if they are marked as one, or if nothing else dates the cycle.
 std::optional<CycleDate> DateInName(const std::string& name, bool has_dates) {
-  static const std::regex kDay(
-      R"((?:\D*\d+\D+|\D*)(\d{4})[-_.]?(\d\d)[-_.]?(\d\d))"
-      R"((?:([-_. ]?[Tt]?)(\d\d)(?::?(\d\d))?(?::?(\d\d))?([ZzHh]?))?(?:\D.*)?)");
-  static const std::regex kMonth(R"(\D*(\d{4})[-_.](\d\d)\D*)");
+  static const auto& kDay =
+      *new std::regex(R"((?:\D*\d+\D+|\D*)(\d{4})[-_.]?(\d\d)[-_.]?(\d\d))"
+                      R"((?:([-_. ]?[Tt]?)(\d\d)(?::?(\d\d))?(?::?(\d\d))?([ZzHh]?))?(?:\D.*)?)");
+  static const auto& kMonth = *new std::regex(R"(\D*(\d{4})[-_.](\d\d)\D*)");
   std::smatch match;
   if (!std::regex_match(name, match, kDay) && !std::regex_match(name, match, kMonth)) return {};
   const auto number = [&match](int i) { return match[i].matched ? std::stoi(match[i]) : 0; };

@@ -13,9 +13,9 @@ namespace {
 // For a dimension that nobody has named. The first one is the ordering one by default, though it
 // may be a map's rows or an ensemble's members, and a group may have several kinds of time.
 Status CheckIsTheTime(const Cluster& cluster, const Listing& listing, const std::string& chosen) {
-  static const std::regex kTimes(R"(t|.*(time|step|date).*)", std::regex::icase);
-  static const std::regex kCounters(R"(dim_\d|.*(hour|day|month|year|lead|frame|record|iter).*)",
-                                    std::regex::icase);
+  static const auto& kTimes = *new std::regex(R"(t|.*(time|step|date).*)", std::regex::icase);
+  static const auto& kCounters = *new std::regex(
+      R"(dim_\d|.*(hour|day|month|year|lead|frame|record|iter).*)", std::regex::icase);
   if (chosen == "time") return {};
   std::map<std::string, std::string> groups;  // One for each dimension that orders variables.
   for (const ArrayInfo& array : listing.arrays) {
@@ -47,7 +47,7 @@ Status CheckIsTheTime(const Cluster& cluster, const Listing& listing, const std:
 
 // An ensemble's members have the same date at each index, and daily cycles do not.
 Status CheckSameDates(const Cluster& cluster, const std::string& name, const GroupSteps& steps) {
-  static const std::regex kDated(R"(.*(\d{6}|\d{4}\D\d\d).*)");
+  static const auto& kDated = *new std::regex(R"(.*(\d{6}|\d{4}\D\d\d).*)");
   const auto all = steps.Series();
   std::optional<std::vector<std::string>> first;
   const std::int64_t length = steps.latest().value_or(steps.length() - 1) + 1;

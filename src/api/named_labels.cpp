@@ -48,15 +48,16 @@ bool OverwritesValues(const ArrayEntry& array, const BoxWrite& write,
 
 Task<Result<bool>> NamedLabels::IsLabel(Client& client, const BoxWrite& write,
                                         const ArrayEntry& known) {
-  {
-    const std::scoped_lock lock(mutex_);
-    if (answers_.size() > kMaxLabelAnswers) answers_.clear();
-    const auto [answer, is_first] = answers_.try_emplace(write.array);
-    if (answer->second) co_return *answer->second;
+  const std::optional<bool> at_once = answers_.With([&](auto& answers) -> std::optional<bool> {
+    if (answers.size() > kMaxLabelAnswers) answers.clear();
+    const auto [answer, is_first] = answers.try_emplace(write.array);
+    if (answer->second) return answer->second;
     const bool is_hidden = ("/" + known.spec.name).find("/.") != std::string::npos;
     // What is being filled for the first time, or is hidden from readers, need not wait.
-    if ((is_first && GoesToNewSteps(write, known)) || is_hidden) co_return false;
-  }
+    if ((is_first && GoesToNewSteps(write, known)) || is_hidden) return false;
+    return std::nullopt;
+  });
+  if (at_once) co_return *at_once;
   UPWELL_CO_LET(fresh, co_await RefreshArray(client, ArrayId{write.array}));
   const std::string group = ParentOf(fresh->facts()->entry.spec.name);
   if (group.empty()) co_return false;
@@ -67,10 +68,11 @@ Task<Result<bool>> NamedLabels::IsLabel(Client& client, const BoxWrite& write,
   DatasetSpec dataset{.groups = listing->groups};
   for (const ArrayInfo& array : listing->arrays) dataset.arrays.push_back(array.spec);
   const auto labelled = LabelledArrays(dataset);
-  const std::scoped_lock lock(mutex_);
-  for (const ArrayInfo& array : listing->arrays)
-    answers_[array.id] = labelled.contains(array.spec.name);
-  co_return answers_[write.array].value_or(false);
+  co_return answers_.With([&](auto& answers) {
+    for (const ArrayInfo& array : listing->arrays)
+      answers[array.id] = labelled.contains(array.spec.name);
+    return answers[write.array].value_or(false);
+  });
 }
 
 Task<Result<bool>> NamedLabels::AreChangedBy(Client& client, const BoxWrite& write,
@@ -99,8 +101,9 @@ void NamedLabels::NoteEdits(const std::vector<Edit>& edits) {
                              : std::holds_alternative<edit::Rename>(edit);
   };
   if (std::ranges::none_of(edits, may_name_labels)) return;
-  const std::scoped_lock lock(mutex_);
-  for (auto& [array, answer] : answers_) answer.reset();
+  answers_.With([](auto& answers) {
+    for (auto& [array, answer] : answers) answer.reset();
+  });
 }
 
 }  // namespace upwell

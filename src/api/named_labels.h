@@ -2,10 +2,10 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 #include <optional>
 
 #include "client/cluster/client.h"
+#include "client/cluster/guarded.h"
 #include "upwell/transaction.h"
 
 namespace upwell {
@@ -23,9 +23,8 @@ class NamedLabels {
  private:
   Task<Result<bool>> IsLabel(Client& client, const BoxWrite& write, const ArrayEntry& known);
 
-  std::mutex mutex_;
   // By id. An array that has been written to, and not asked about, has no value.
-  std::map<std::uint64_t, std::optional<bool>> answers_;
+  Guarded<std::map<std::uint64_t, std::optional<bool>>> answers_;
 };
 
 }  // namespace upwell

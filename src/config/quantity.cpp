@@ -51,7 +51,7 @@ Result<std::int64_t> ParseRate(std::string_view text) {
 }
 
 Result<Duration> ParseDuration(std::string_view text) {
-  static const std::map<std::string, Duration> kUnits = {
+  static const auto& kUnits = *new std::map<std::string, Duration>{
       {"us", 1us},       {"µs", 1us},    {"ms", 1ms},     {"msec", 1ms}, {"s", 1s},
       {"sec", 1s},       {"second", 1s}, {"seconds", 1s}, {"m", 1min},   {"min", 1min},
       {"h", 1h},         {"d", 24h},     {"day", 24h},    {"days", 24h}, {"minute", 1min},

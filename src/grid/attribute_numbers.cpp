@@ -72,4 +72,14 @@ std::optional<std::string> CellEqualTo(long double number, std::string_view dtyp
   return bytes;
 }
 
+std::vector<std::string> MarkersOf(const Attributes& attributes, std::string_view dtype) {
+  std::vector<std::string> markers;
+  for (const char* key : {"_FillValue", "missing_value"}) {
+    for (const long double number : NumbersOf(attributes, key)) {
+      if (auto cell = CellEqualTo(number, dtype, /*rounds=*/true)) markers.push_back(*cell);
+    }
+  }
+  return markers;
+}
+
 }  // namespace upwell

@@ -18,4 +18,7 @@ AttributeNumbers NumbersOf(const Attributes& attributes, const std::string& key)
 // The cell of that type that equals `number`, or with `rounds` the float nearest to it.
 std::optional<std::string> CellEqualTo(long double number, std::string_view dtype, bool rounds);
 
+// The cells of that type that `_FillValue`, and then `missing_value`, declare to be missing.
+std::vector<std::string> MarkersOf(const Attributes& attributes, std::string_view dtype);
+
 }  // namespace upwell

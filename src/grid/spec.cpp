@@ -8,6 +8,7 @@
 
 #include "base/limits.h"
 #include "base/status.h"
+#include "grid/attribute_numbers.h"
 #include "grid/defaults.h"
 #include "grid/dtype.h"
 #include "grid/reference.h"
@@ -100,7 +101,10 @@ Status CheckPartition(const ArraySpec& spec) {
 Status Complete(ArraySpec& spec) {
   UPWELL_TRY(CheckShape(spec));
   UPWELL_LET(fill, DefaultFillOf(spec.dtype));
-  if (spec.fill_value.empty()) spec.fill_value = fill;
+  if (spec.fill_value.empty()) {
+    const std::vector<std::string> markers = MarkersOf(spec.attributes, spec.dtype);
+    spec.fill_value = markers.empty() || spec.dtype == "bool" ? fill : markers.front();
+  }
   if (spec.codec.empty()) spec.codec = "zstd";
   if (spec.dims.empty()) spec.dims = DefaultDims(spec);
   UPWELL_TRY(CheckDims(spec));

@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "base/crypto.h"
 #include "base/openssl_use.h"
+#include "base/per_thread.h"
 #include "base/status.h"
 #include "base/units.h"
 #include "host/openssl.h"
@@ -38,7 +39,7 @@ constexpr std::size_t kLargestBatchBytes = 256 * kKiB;
 constexpr std::size_t kReceiveBufferBytes = 64 * kKiB;
 
 // Passes from one connection to the next, and so stays in the processor's cache.
-thread_local std::string spare_outgoing;
+std::string& SpareOutgoing() { return PerThread<std::string, TlsContext>(); }
 
 class TlsStream final : public ByteStream {
  public:
@@ -127,7 +128,7 @@ class TlsStream final : public ByteStream {
  private:
   // Small parts share a record. Large ones are sealed where they lie.
   Status SealBatch(std::span<const iovec> parts, std::size_t total) {
-    if (outgoing_.empty()) outgoing_.swap(spare_outgoing);
+    if (outgoing_.empty()) outgoing_.swap(SpareOutgoing());
     outgoing_.reserve(total + total / 64 + 64);
 
     std::array<char, kRecordBytes> record;
@@ -163,7 +164,7 @@ class TlsStream final : public ByteStream {
     drained_bytes_ += put;
     if (drained_bytes_ == outgoing_.size()) {
       outgoing_.clear();
-      if (outgoing_.capacity() > spare_outgoing.capacity()) outgoing_.swap(spare_outgoing);
+      if (outgoing_.capacity() > SpareOutgoing().capacity()) outgoing_.swap(SpareOutgoing());
       outgoing_.shrink_to_fit();
       drained_bytes_ = 0;
     }

@@ -1,9 +1,10 @@
 #include "log/packed_attributes.h"
 
-#include <vector>
+#include <array>
 
 #include "base/bytes.h"
 #include "base/check.h"
+#include "base/per_thread.h"
 #include "log/encoding.h"
 
 namespace upwell {
@@ -30,7 +31,7 @@ PackedAttributes::PackedAttributes(const Attributes& attributes) {
   std::string text = holder.SerializeAsString();
   const std::uint64_t digest = Checksum(text);
 
-  thread_local std::vector<std::weak_ptr<const Block>> recent(kRecentSlots);
+  auto& recent = PerThread<std::array<std::weak_ptr<const Block>, kRecentSlots>, Block>();
   std::weak_ptr<const Block>& slot = recent[digest % kRecentSlots];
   block_ = slot.lock();
   if (block_ && block_->text == text) return;

@@ -234,6 +234,38 @@ def test_a_c_program_fails_if_a_commit_that_it_never_waited_for_does(cluster, pr
     assert field[0] == 6
 
 
+def test_a_c_append_dates_the_right_steps_or_none(cluster, prefix):
+    program = compile_with_pkg_config("gcc", ROOT / "tests/cluster/first_step.c", "upwell", prefix)
+    store = cluster.connect()
+    for name in ("clocks/time", "members/ice/time", "members/ocean/time"):
+        store.create_array(name, 0, "f8", dims="time")
+        store.create_array(f"{name}_series", 0, "f8", dims="time")
+    daily = store.create_array("clocks/time_daily", 1, "f8", dims="time_daily")
+    daily[0] = 0.5
+    store.create_array("clocks/mean", (1, 2, 2), "f8", dims=("time_daily", "y", "x"))
+    run(program, "clocks", UPWELL_CLUSTER=cluster.address)
+    assert (store["clocks/time"][:].tolist(), daily[0], daily.latest()) == ([6], 0.5, None)
+    with pytest.raises(AssertionError, match="times of their own"):
+        run(program, "members", UPWELL_CLUSTER=cluster.address)
+    assert store["members/ocean"].sizes == store["members/ice"].sizes == {"time": 0}
+
+
+@pytest.mark.parametrize("tls", ["off", "on"])
+def test_a_program_saves_its_last_step_in_a_destructor(make_cluster, prefix, tls):
+    cluster = make_cluster(nodes=2, tls=tls)
+    source = ROOT / "tests/cluster/at_exit.cpp"
+    program = compile_with_pkg_config("g++", source, "upwell", prefix, "-std=c++20")
+    for number in range(5):
+        group = cluster.connect().create_group(f"late{number}")
+        group.create_array("time", 0, "f8", dims="time", attrs={"units": "hours since 2027-01-06"})
+        # So that whatever is freed is overwritten at once.
+        tunables = "glibc.malloc.tcache_count=0:glibc.malloc.perturb=85"
+        said = run(program, group.name, UPWELL_CLUSTER=cluster.address, GLIBC_TUNABLES=tunables)
+        assert said.count("no_such_array") == 2
+        assert group.latest() == 1
+        assert group["packed"][1].tolist() == [1, -99]
+
+
 def test_an_xarray_job_follows_an_mpi_model_that_is_killed(cluster, examples, tmp_path):
     def model(ranks, *words):
         return mpirun(cluster, ranks, examples / "model", *words)

@@ -1,0 +1,14 @@
+// Keeps an attribute from promising a fill value that the array does not have.
+#pragma once
+
+#include "client/cluster/client.h"
+#include "upwell/transaction.h"
+
+namespace upwell {
+
+// As in netCDF, a program may set `_FillValue` before it writes, and expect unwritten cells to be
+// missing. An array's fill is fixed when it is made, so this refuses the attribute if the steps
+// that are still to be written would read as zeros.
+Task<Status> CheckDeclaredFills(Client& client, const Transaction& transaction);
+
+}  // namespace upwell
