@@ -1,10 +1,13 @@
 """Runs `upwell serve`, and the clients that read from it."""
 
 import contextlib
+import http.client
+import http.server
 import os
 import shutil
 import subprocess
 import sys
+import threading
 import urllib.error
 import urllib.request
 from dataclasses import dataclass
@@ -76,17 +79,41 @@ class Server:
 
     def gdal(self, path, target, **variables):
         """Copies a 2-d array to a file of raw cells."""
-        source = f'ZARR:"/vsicurl/{self.url}{path}"'
-        netrc = target.with_name("netrc")
-        netrc.write_text(f"machine 127.0.0.1 login me password {self.token}\n")
-        words = ["gdal_translate", "-q", "-of", "ENVI", source, target]
-        # It looks for a coordinate x as far up as http://x/. As its proxy, the server gets those.
-        variables |= {
-            "GDAL_HTTP_PROXY": self.url,
-            "no_proxy": "127.0.0.1",
-            "GDAL_HTTP_NETRC_FILE": str(netrc),
-        }
-        return tool(*words, check=False, **variables)
+        with _adding_token(self) as url:
+            words = ["gdal_translate", "-q", "-of", "ENVI", f'ZARR:"/vsicurl/{url}{path}"', target]
+            # It looks for a coordinate x as far up as http://x/. The relay, its proxy, ends that.
+            variables |= {"GDAL_HTTP_PROXY": url, "no_proxy": "127.0.0.1", "GDAL_HTTP_NETRC": "NO"}
+            return tool(*words, check=False, **variables)
+
+
+@contextlib.contextmanager
+def _adding_token(server):
+    """Relays to the server, so that a tool which may ask other hosts never has the token."""
+
+    class Relay(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            if not self.path.startswith("/"):
+                self.send_error(404)
+                return
+            onward = http.client.HTTPConnection(server.url.removeprefix("http://"), timeout=120)
+            with contextlib.closing(onward):
+                onward.request(self.command, self.path, None, dict(self.headers) | server.headers)
+                reply = onward.getresponse()
+                self.send_response_only(reply.status)
+                for name, value in reply.getheaders():
+                    if name.lower() != "transfer-encoding":
+                        self.send_header(name, value)
+                self.end_headers()
+                self.wfile.write(reply.read())
+
+        do_HEAD = do_GET
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Relay) as relay:
+        threading.Thread(target=relay.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{relay.server_port}"
+        finally:
+            relay.shutdown()
 
 
 @contextlib.contextmanager
