@@ -9,10 +9,11 @@ were.
 then.
 
 **Fix.** A draft notes its values' indexes and its writes to coordinates. `LabelChecks` compares them when the draft is
-whole. Floats are compared in the narrower of their two types. An assignment commits only if the labels that it compared
-have not changed.
+whole. Floats are compared in the narrower of their two types. The commit is bound to the labels that it compared and
+does not itself write.
 
-**Limits.** A transaction is not bound to the labels in that way, since its tickets or its other ranks may change them,
-and it does not see the labels that those write. New labels that are plain numbers are not compared with dates.
+**Limits.** Prepared parts, a commit with tickets and a rank's part are compared, but not bound, since the other parts
+may change the labels. They do not see the labels that those write. New labels that are plain numbers are not compared
+with dates.
 
-**Tests.** `test_new_steps_must_have_the_labels_of_their_commit` and the two after it in `tests/python/test_values.py`.
+**Tests.** `test_new_steps_must_have_the_labels_of_their_commit` and the four after it in `tests/python/test_values.py`.

@@ -130,8 +130,6 @@ class Array:
     def _write(self, key: Any, value: Any, planner: Planner) -> None:
         def build(draft: Draft) -> None:
             draft.assign(self._session, draft.info(self._native), key, value, planner)
-            for coordinate in draft.labels.run():  # A restart may come before the commit.
-                draft.expect_labels(coordinate)
 
         commit(self._session, build)
 

@@ -52,7 +52,7 @@ class Draft:
     def __init__(self, attempt: int) -> None:
         self.edits = _native.Transaction()
         self.labels = LabelChecks()
-        self._attempt = attempt
+        self._attempt, self._has_tickets = attempt, False
         self._infos: dict[int, _native.ArrayInfo] = {}
         self._resized: dict[int, tuple[int, ...]] = {}
         self._expected: set[int] = set()
@@ -62,6 +62,7 @@ class Draft:
         """Call it first, since their changes come before the draft's own."""
         for ticket in tickets:
             self.edits.add_ticket(ticket)
+        self._has_tickets = True
         self._grown_by_tickets = self.edits.shapes_in_tickets()
 
     def info(self, array: _native.Array) -> _native.ArrayInfo:
@@ -83,6 +84,13 @@ class Draft:
     def expect_labels(self, info: _native.ArrayInfo) -> None:
         """The array may grow, but its steps must keep their labels."""
         self.edits.expect_labels(info.id, info.shape_version, info.restarts)
+
+    def bind_to_labels(self) -> None:
+        """Compares the values' labels, and makes them a condition, unless this commit may itself
+        change them."""
+        for info in self.labels.run():
+            if not (self._has_tickets or info.id in self._resized or self.labels.writes(info)):
+                self.expect_labels(info)
 
     def follow_shape(self, info: _native.ArrayInfo) -> None:
         if self._attempt < CHECKED_ATTEMPTS:
@@ -206,7 +214,13 @@ class Draft:
 def commit(session: Session, build: Callable[[Draft], T]) -> T:
     """Commits what `build` puts in a draft, and returns its result."""
     client = session.writer()
-    return send(build, lambda edits: client.commit(edits) if edits else None)[0]
+
+    def build_whole(draft: Draft) -> T:
+        result = build(draft)
+        draft.bind_to_labels()
+        return result
+
+    return send(build_whole, lambda edits: client.commit(edits) if edits else None)[0]
 
 
 @contextlib.contextmanager

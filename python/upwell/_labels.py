@@ -82,6 +82,9 @@ class LabelChecks:
         if info.spec.dims == [posixpath.basename(info.spec.name)] and len(boxes):
             self._written.setdefault(info.id, []).append((boxes, cells))
 
+    def writes(self, coordinate: _native.ArrayInfo) -> bool:
+        return coordinate.id in self._written
+
     def expect(
         self,
         session: Session,

@@ -11,6 +11,7 @@ import xarray as xr
 from numpy.testing import assert_array_equal
 
 import upwell
+from upwell import _labels
 
 DIMS = ("time", "y", "x")
 HOURS = {"units": "hours since 2027-01-06"}
@@ -202,6 +203,20 @@ def test_a_transaction_may_write_labels_after_their_cells(run):
         change.write(run["sst"], 0, row)
         change.write(run["x"], np.s_[::-1], [7, 5])
     assert run["sst"][0].tolist() == [1, 2]
+
+
+@pytest.mark.parametrize("write", [assign, transact])
+def test_values_do_not_commit_under_labels_that_changed_meanwhile(store, run, monkeypatch, write):
+    row, compare = xr.DataArray([1, 2], {"x": run["x"][:]}), _labels._compare
+
+    def relabel_after(*arguments):
+        compare(*arguments)
+        run["x"][:] = [5, 7]
+
+    monkeypatch.setattr(_labels, "_compare", relabel_after)
+    with pytest.raises(ValueError, match="reorder"):
+        write(store, run["sst"], 0, row)
+    assert run["sst"][0].tolist() == [0, 0]
 
 
 def test_labels_that_differ_only_in_float64_are_told_apart(run):
