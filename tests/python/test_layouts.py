@@ -150,7 +150,7 @@ def test_status_suggests_a_layout_that_the_command_adds(store, maps):
     for x in range(8):
         array[:, 0, x * x]
     chunks = "time=512,y=16,x=16"
-    advice = f'upwell layout add "{array.name}" --chunks {chunks}'
+    advice = f"upwell layout add '{array.name}' --chunks='{chunks}'"
     assert advice in command(store, "status").stdout
     assert command(store, "layout", "add", array.name, "--chunks", chunks).returncode == 0
     assert advice not in command(store, "status").stdout
@@ -159,3 +159,20 @@ def test_status_suggests_a_layout_that_the_command_adds(store, maps):
     assert "DIM=LENGTH" in command(store, "layout", "add", array.name, "--chunks", "4").stderr
     assert command(store, "layout", "remove", array.name, "--chunks", chunks).returncode == 0
     assert array.layouts == []
+
+
+def test_a_shell_takes_the_names_in_an_advised_command_as_text(store, name, tmp_path):
+    dims = ("time", "y", "x`touch by-dimension`")
+    array = store.create_array(
+        f"{name}/it's $(touch by-name)", (128, 256, 256), "f4", dims=dims, chunks=(1, 256, 256)
+    )
+    array[:, 0, 0] = 1
+    array[:, 5, 5]
+    nodes = json.loads(command(store, "status", "--json").stdout)["nodes"]
+    advice = next(line for node in nodes for line in node["advice"] if name in line)
+    arguments = advice.partition("upwell layout add")[2]
+    echoed = subprocess.check_output(
+        f"printf '%s|' {arguments}", shell=True, cwd=tmp_path, text=True
+    )
+    assert echoed == f"{array.name}|--chunks=time=512,y=16,{dims[2]}=16|"
+    assert not list(tmp_path.iterdir())

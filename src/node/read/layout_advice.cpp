@@ -1,5 +1,7 @@
 #include "node/read/layout_advice.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -29,6 +31,22 @@ std::string SuggestedChunks(const ArrayEntry& array) {
     lengths[dim] = fmt::format("{}={}", spec.dims[dim], length);
   }
   return fmt::to_string(fmt::join(lengths, ","));
+}
+
+std::string ShellWord(const std::string& text) {
+  return "'" + absl::StrReplaceAll(text, {{"'", R"('\'')"}}) + "'";
+}
+
+// Any user may choose the names, and an operator pastes this into a shell. Quotes do not tame a
+// name that would be an option, or that a terminal would act on.
+std::string AdvisedCommand(const ArrayEntry& array) {
+  const std::string chunks = SuggestedChunks(array);
+  if (array.spec.name.starts_with('-') ||
+      std::ranges::any_of(array.spec.name + chunks, absl::ascii_iscntrl)) {
+    return "upwell layout";
+  }
+  return fmt::format("upwell layout add {} --chunks={}", ShellWord(array.spec.name),
+                     ShellWord(chunks));
 }
 
 }  // namespace
@@ -65,9 +83,9 @@ std::vector<std::string> LayoutAdvice::Give(const Catalog& catalog, const Rights
       continue;
     }
     advice.push_back(fmt::format(
-        "Series of {0:?} load far more than they return. A second layout would make them cheap: "
-        "use add_layout, or upwell layout add {0:?} --chunks {1}",
-        array->spec.name, SuggestedChunks(*array)));
+        "Series of {:?} load far more than they return. A second layout would make them cheap: "
+        "use add_layout, or {}",
+        array->spec.name, AdvisedCommand(*array)));
   }
   return advice;
 }
