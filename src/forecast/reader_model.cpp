@@ -97,11 +97,11 @@ Hint ReaderModel::Declare(std::span<const Box> boxes, MonotonicTime /*now*/) {
                 {.pace = s.pace.pace()}, unbounded);
 }
 
-std::vector<Box> ReaderModel::Upcoming(std::size_t count,
-                                       std::span<const std::int64_t> shape) const {
+std::vector<Box> ReaderModel::Upcoming(std::size_t count, std::span<const std::int64_t> shape,
+                                       bool may_enclose) const {
   const State& s = *state_;
   std::vector<Box> wanted;
-  if (!s.declaration.open() && s.learner.exact_reads() < kReadsToTrustPattern)
+  if (may_enclose && !s.declaration.open() && s.learner.exact_reads() < kReadsToTrustPattern)
     wanted = Envelopes(s.learner.reads(), *s.layout, s.pace.pace().interval);
   if (const Forecast* forecast = s.Best(); wanted.empty() && forecast != nullptr) {
     for (std::int64_t i = forecast->next; i < forecast->end && wanted.size() < count; ++i)

@@ -49,8 +49,10 @@ class ReaderModel {
 
   // Up to `count` boxes that it expects next, in order. They are cut to `shape` as the reader would
   // cut them, but those that begin past the last step are not: the array may yet grow. If its reads
-  // keep missing their pattern by a little, these boxes are larger, and are expected to hold them.
-  std::vector<Box> Upcoming(std::size_t count, std::span<const std::int64_t> shape) const;
+  // keep missing their pattern by a little, these boxes are larger, and are expected to hold them,
+  // unless `may_enclose` is false.
+  std::vector<Box> Upcoming(std::size_t count, std::span<const std::int64_t> shape,
+                            bool may_enclose = true) const;
 
   // What it has learned, in plain words. `dims` are the dimensions' names.
   std::string Describe(std::span<const std::string> dims) const;

@@ -295,7 +295,9 @@ std::vector<Boxes> FetchLoop::Foresee(const Seen& seen) {
   const ArrayEntry& entry = facts->entry;
   // The opening's later steps serve a sweep that skips steps, and are kept for one that does not.
   const std::size_t count = seen.opening ? kOpeningSteps : seen.depth + (seen.reads == 2 ? 1 : 0);
-  const std::vector<Box> boxes = reader.Upcoming(count * seen.boxes_per_read, entry.spec.shape);
+  // A read is cut out of a larger guess only under a lease.
+  const std::vector<Box> boxes = reader.Upcoming(count * seen.boxes_per_read, entry.spec.shape,
+                                                 client_.view().map()->has_leases());
   const auto unfit =
       std::ranges::find_if(boxes, [&](const Box& box) { return !entry.Admits(box).ok(); });
   std::vector<Boxes> reads;

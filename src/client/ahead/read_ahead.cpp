@@ -343,7 +343,8 @@ Task<Result<ReadInfo>> ReadAhead::ReadPlainly(Client& client, std::span<const Bo
   }
   const auto facts = reader.array()->facts();
   std::ignore = state_->InformModel(Now());
-  const std::vector<Box> foreseen = reader.Upcoming(boxes.size(), facts->entry.spec.shape);
+  const std::vector<Box> foreseen =
+      reader.Upcoming(boxes.size(), facts->entry.spec.shape, client.view().map()->has_leases());
   const bool right =
       std::ranges::equal(foreseen, boxes) ||
       (foreseen.size() == 1 && boxes.size() == 1 && IsPartOf(boxes.front(), foreseen.front()) &&

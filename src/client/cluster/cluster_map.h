@@ -1,6 +1,7 @@
 // Who keeps each shard, as one node last reported it.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <set>
 #include <span>
@@ -32,6 +33,8 @@ class ClusterMap {
 
   std::uint64_t version() const { return message_.version(); }
   std::uint64_t cluster_id() const { return message_.cluster_id(); }
+  // Only then do its nodes have pause groups.
+  bool has_leases() const { return std::ranges::any_of(message_.nodes(), &Node::pause_group); }
   ClusterIdentity identity() const { return {cluster_id(), message_.life(), message_.era()}; }
   bool one_machine() const { return message_.one_machine(); }
   Level level() const { return static_cast<Level>(message_.level()); }

@@ -34,8 +34,10 @@ Hint Reader::Declare(std::span<const Box> boxes, MonotonicTime now) {
   return model_.With([&](ReaderModel& model) { return model.Declare(boxes, now); });
 }
 
-std::vector<Box> Reader::Upcoming(std::size_t count, std::span<const std::int64_t> shape) const {
-  return model_.With([&](const ReaderModel& model) { return model.Upcoming(count, shape); });
+std::vector<Box> Reader::Upcoming(std::size_t count, std::span<const std::int64_t> shape,
+                                  bool may_enclose) const {
+  return model_.With(
+      [&](const ReaderModel& model) { return model.Upcoming(count, shape, may_enclose); });
 }
 
 std::string Reader::Pattern() const {

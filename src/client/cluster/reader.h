@@ -35,7 +35,8 @@ class Reader {
   Hint BeforeFetch(const Box& last, const FetchProgress& progress,
                    std::span<const std::int64_t> shape);
   Hint Declare(std::span<const Box> boxes, MonotonicTime now);
-  std::vector<Box> Upcoming(std::size_t count, std::span<const std::int64_t> shape) const;
+  std::vector<Box> Upcoming(std::size_t count, std::span<const std::int64_t> shape,
+                            bool may_enclose = true) const;
 
   // What its model has learned, in plain words.
   std::string Pattern() const;

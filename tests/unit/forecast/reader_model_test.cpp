@@ -185,11 +185,11 @@ TEST(ReaderModel, FollowsADriftingBox) {
 }
 
 // How many of the reads lay inside the box that was expected just before.
-int Enclosed(const Boxes& boxes) {
+int Enclosed(const Boxes& boxes, bool may_enclose = true) {
   Handle handle;
   int enclosed = 0;
   for (const Box& box : boxes) {
-    const Boxes next = handle.model.Upcoming(1, kShape);
+    const Boxes next = handle.model.Upcoming(1, kShape, may_enclose);
     enclosed += !next.empty() && IsPartOf(box, next.front()) ? 1 : 0;
     handle.Read(box);
   }
@@ -209,6 +209,15 @@ TEST(ReaderModel, EnclosesReadsThatMissTheirPatternByALittle) {
   EXPECT_GE(Enclosed(Each(300, [&](int) { return At(step += 3 + draw(3), 0, {0, 30}, {0, 30}); })),
             270);
   EXPECT_LE(Enclosed(Each(300, [&](int) { return At(draw(9000), 0, {0, 30}, {0, 30}); })), 3);
+}
+
+TEST(ReaderModel, EnclosesNoneForAReaderThatCouldNotUseIt) {
+  std::mt19937 random(1);
+  int step = 0;
+  const Boxes reads = Each(300, [&](int) {
+    return At(step += 3 + static_cast<int>(random() % 3), 0, {0, 30}, {0, 30});
+  });
+  EXPECT_LT(Enclosed(reads, /*may_enclose=*/false), Enclosed(reads) / 2);
 }
 
 TEST(ReaderModel, FollowsSeriesFromPointToPoint) {
