@@ -147,6 +147,9 @@ Status Dispatch(LogState& state, const pb::Record& record) {
     case pb::Record::kLead:
       if (!state.InGoodStanding(MemberId{record.lead()})) return Outdated();
       state.committer = MemberId{record.lead()};
+      // It cannot tell how old the positions from before it registered are, so they count as old.
+      if (state.level >= Level::kRelease04)
+        state.write_horizon = std::max(state.write_horizon, Version{record.lead()});
       return {};
     case pb::Record::kMove:
       return Move(state, record.move());

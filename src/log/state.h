@@ -63,7 +63,7 @@ struct LogState {
   // Of the positions of all accepted records, so that a verdict counts after its effect is gone.
   std::uint64_t accepted_hash = 0;
   Version horizon{};
-  Version write_horizon{};  // Ahead of `horizon` only while that waits for held parts.
+  Version write_horizon{};  // Ahead of `horizon` after a hold, a stall or a restart.
   MemberId committer{};
   Version map_version{};  // The last record that changed what clients route by.
   std::uint64_t next_array = 1;

@@ -215,7 +215,12 @@ Task<std::optional<Result<Version>>> Attempt::Commit() {
       case pb::CommitResponse::VERDICT_TOO_OLD:
         doubt_.TurnedDown();
         if (expired) doubt_.Settled();
-        if (!message_.prepared().empty()) co_return doubt_.Explain(StaleTicket());
+        if (!message_.prepared().empty()) {
+          // If the tickets are still good, only the request was too old, and a new one will do.
+          const std::uint64_t horizon = response->undecided_from();
+          if (horizon == 0 || message_.began() < horizon) co_return doubt_.Explain(StaleTicket());
+          break;
+        }
         if (doubt_.clear()) co_return std::nullopt;
         co_return doubt_.Explain(
             {Code::kUnavailable, "the commit was delayed past the write window"});

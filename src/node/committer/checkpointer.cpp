@@ -23,6 +23,7 @@ constexpr std::int64_t kLogReserveDivisor = 4;
 constexpr std::int64_t kStuckTrimDivisor = 8;
 constexpr std::int64_t kMaxStoredBacklogBytes = 16 * kMiB;
 constexpr int kTicksPerPeriod = 40;
+constexpr int kStalledPeriods = 2;  // Positions that were noted further apart have a gap.
 // A trim may write this many bytes of catalog for each that it frees. A record counts as so many.
 constexpr std::int64_t kTrimCostFactor = 8;
 constexpr std::int64_t kRecordBytes = 256;
@@ -197,16 +198,19 @@ Duration Checkpointer::WriteWindow() {
 
 // The record is also the committer's sign of life, so it is logged even if nothing moves.
 Task<> Checkpointer::AdvanceHorizon() {
+  MonotonicTime last_passed_at = kNever;  // When the newest position behind the window was reached.
   for (;;) {
     co_await Sleep(options_.upkeep_period);
     const LogState& state = log_.state();
     Version horizon = state.horizon;
-    positions_.emplace_back(Now(), state.version);
+    if (positions_.empty() || positions_.back().second != state.version)
+      positions_.emplace_back(Now(), state.version);
     const Duration window = WriteWindow();
-    while (Now() - positions_.front().first >= window ||
-           Raw(state.version) - Raw(positions_.front().second) >
-               options_.limits.records_since_horizon) {
+    while (positions_.size() > 1 && (Now() - positions_.front().first >= window ||
+                                     Raw(state.version) - Raw(positions_.front().second) >
+                                         options_.limits.records_since_horizon)) {
       horizon = std::max(horizon, positions_.front().second);
+      last_passed_at = positions_.front().first;
       positions_.pop_front();
     }
     if (trim_point_ && !log_.IsCommitter() && horizon > trim_point_->version) trim_point_.reset();
@@ -216,8 +220,16 @@ Task<> Checkpointer::AdvanceHorizon() {
     std::vector records{std::move(record)};
     const auto fresh = std::ranges::partition_point(
         positions_, [&](const auto& was) { return Now() - was.first >= options_.write_window; });
-    if (fresh != positions_.begin() && state.level >= Level::kRelease04)
-      records.emplace_back().set_write_horizon(Raw(std::prev(fresh)->second));
+    std::uint64_t write_horizon = 0;
+    if (fresh != positions_.begin()) {
+      last_passed_at = std::prev(fresh)->first;
+      write_horizon = Raw(std::prev(fresh)->second);
+    }
+    // The log or this node stood still there, so a request that began just after may be as old.
+    if (last_passed_at < Now() - options_.write_window - kStalledPeriods * options_.upkeep_period)
+      write_horizon = fresh != positions_.end() ? Raw(fresh->second) : Raw(state.version) + 1;
+    if (write_horizon > Raw(state.write_horizon) && state.level >= Level::kRelease04)
+      records.emplace_back().set_write_horizon(write_horizon);
     (void)co_await appender_.AppendAll(std::move(records));
   }
 }

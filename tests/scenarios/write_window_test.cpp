@@ -1,0 +1,81 @@
+// A request to commit that was delayed past the write window, by committers that saw little of it.
+#include <gtest/gtest.h>
+
+#include "scenarios/scenario.h"
+#include "wire/methods.h"
+
+namespace upwell::sim {
+namespace {
+
+class DelayedCommit : public testing::Test {
+ protected:
+  static constexpr Duration kWindow = 20s;
+
+  static NodeOptions Options() {
+    NodeOptions options = Scenario::Nodes(3);
+    options.write_window = kWindow;
+    return options;
+  }
+
+  DelayedCommit() {
+    change.set_id_low(1);
+    change.set_began(Raw(scenario.world.Run(scenario.testbed.client.RecentPosition())));
+    change.add_edits()->mutable_create_group()->set_name("late");
+  }
+
+  void RestartEachNode() {
+    for (Machine& machine : scenario.cluster.machines) {
+      scenario.cluster.Kill(machine, 100ms);
+      scenario.AwaitRecord([](const pb::Record& record) { return record.has_register_member(); });
+      scenario.AwaitWhole();
+    }
+  }
+
+  pb::CommitResponse::Verdict Deliver() {
+    Caller caller(scenario.world.runtime(), {});
+    const std::string address = scenario.Committer().address;
+    return scenario.world.Run(caller.Call<CommitMethod>(address, change, kNever))
+        ->message.verdict();
+  }
+
+  Scenario scenario{Options()};
+  pb::Change change;
+};
+
+TEST_F(DelayedCommit, StandsWithinTheWindow) {
+  scenario.world.RunFor(kWindow / 2);
+  EXPECT_EQ(Deliver(), pb::CommitResponse::VERDICT_COMMITTED);
+}
+
+TEST_F(DelayedCommit, IsRefusedByACommitterThatStartedSince) {
+  scenario.world.RunFor(kWindow * 3 / 4);
+  RestartEachNode();
+  scenario.world.RunFor(kWindow / 3);
+  EXPECT_EQ(Deliver(), pb::CommitResponse::VERDICT_TOO_OLD);
+}
+
+TEST_F(DelayedCommit, IsRefusedOnceTheLogIsBackFromALongOutage) {
+  scenario.cluster.log.conditions.away = true;
+  change.set_began(Raw(scenario.world.Run(scenario.testbed.client.RecentPosition())));
+  scenario.world.RunFor(2 * kWindow);
+  scenario.cluster.log.conditions.away = false;
+  scenario.AwaitRecord([](const pb::Record& record) { return record.has_horizon(); });
+  scenario.world.RunFor(3s);
+  EXPECT_EQ(Deliver(), pb::CommitResponse::VERDICT_TOO_OLD);
+}
+
+TEST_F(DelayedCommit, OfTicketsIsAskedForAgainByAWriterThatStillWaits) {
+  User& writer = scenario.AddUser("writer");
+  scenario.Hold([](const Message& m) { return m.Calls<CommitMethod>(); });
+  const std::vector<Target> targets{{&scenario.array, scenario.whole_step}};
+  const Future<Status> write = Scenario::Start(
+      writer, scenario.testbed.witness.Write(*writer.client, targets, {}, InParts{}));
+  scenario.AwaitHeld();
+  for (Machine& machine : scenario.cluster.machines) scenario.cluster.Kill(machine, 100ms);
+  scenario.Release();
+  EXPECT_EQ(scenario.Await(write).message(), "");
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
+}  // namespace
+}  // namespace upwell::sim
