@@ -44,7 +44,9 @@ Answered<GrantMethod> Grants::Ask(const pb::GrantRequest& request) {
     if (turn->granted_at == kNever && !FindGranted(message)) turns_.erase(message);
   };
   const Duration wait = std::min<Duration>(request.wait_ms() * 1ms, kLongestGrantWait);
+  turn->silent_since = kNever;
   if (turn->granted_at == kNever) co_await turn->granted.Wait(Now() + wait);
+  turn->silent_since = Now();
   std::move(abandoned).Cancel();
   answer.message.set_queued(turn->granted_at == kNever);
   co_return answer;
@@ -58,7 +60,8 @@ Task<> Grants::Queue(std::uint64_t message, Turn& turn) {
     co_return;
   }
   turn.granted_at = Now();
-  turn.lapses_at = Now() + kGrantLife;
+  // Otherwise the senders of a job that has stopped would each hold the credit in turn.
+  turn.lapses_at = std::min(Now(), turn.silent_since) + kGrantLife;
   turn.overtaken_at_bytes = arrived_bytes_ + kOvertakingCredits * credit_.capacity();
   turn.granted.NotifyAll();
   holding_.Spawn(Hold(message, std::move(credit)));

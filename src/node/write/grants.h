@@ -32,6 +32,7 @@ class Grants {
   struct Turn {
     std::int64_t bytes = 0;
     MonotonicTime granted_at = kNever;
+    MonotonicTime silent_since = kNever;  // It was told to ask again, and has yet to.
     MonotonicTime lapses_at = kNever;
     std::int64_t overtaken_at_bytes = 0;  // Of `arrived_bytes_`.
     bool arrived = false;
