@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <array>
 #include <optional>
+#include <utility>
 
 #include "base/status.h"
+#include "log/layout_rules.h"
+#include "log/references.h"
 #include "log/state.h"
 
 namespace upwell {
@@ -42,6 +45,13 @@ Level NextLevel(const LogState& state) {
     if (!node.drained) known_to_all = std::min(known_to_all.value_or(known), known);
   }
   return std::max(least, known_to_all.value_or(least));
+}
+
+void RaiseLevel(LogState& state, Level level) {
+  if (std::exchange(state.level, level) < Level::kRelease04 && level >= Level::kRelease04) {
+    GiveGroupsIds(state);
+    UncoverAllAttached(state);
+  }
 }
 
 Status CheckKindExists(const pb::Record& record, Level level) {

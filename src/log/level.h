@@ -13,6 +13,9 @@ struct LogState;
 // node that is not drained, up or down, has registered a higher one.
 Level NextLevel(const LogState& state);
 
+// Gives the state what the new level has. Requires that it is no lower than the state's.
+void RaiseLevel(LogState& state, Level level);
+
 // Each refuses a kind that was added after `level`, as a release that ends there would.
 Status CheckKindExists(const pb::Record& record, Level level);
 Status CheckKindExists(const pb::Edit& edit, Level level);

@@ -12,7 +12,6 @@
 #include "log/level.h"
 #include "log/membership.h"
 #include "log/prepared.h"
-#include "log/references.h"
 #include "log/step_rules.h"
 
 namespace upwell {
@@ -88,11 +87,7 @@ Status LogMachine::Apply(std::string_view batch, const Observer& observer) {
     return Damaged(number);
   }
   UPWELL_TRY(CheckFollows(parsed));
-  const Level before = std::exchange(state_.level, Level{parsed.format()});
-  if (before < Level::kRelease04 && state_.level >= Level::kRelease04) {
-    GiveGroupsIds(state_);
-    UncoverAllAttached(state_);
-  }
+  RaiseLevel(state_, Level{parsed.format()});
   state_.last_batch = number;
   state_.last_checksum = Checksum(batch);
   pb::Record record;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/scope.h"
+#include "log/level.h"
 #include "node/archive/archive_names.h"
 #include "node/archive/markers.h"
 #include "node/node.h"
@@ -71,6 +72,8 @@ NodeOptions OptionsOfViewer(const std::string& address, const std::string& token
 Task<Status> ServeArchive(Runtime& runtime, Archive& archive, SourceStore& sources, LogState point,
                           ViewOptions options) {
   const std::uint32_t era = EraOf(point.version) + 1;
+  // The nodes would raise the level themselves, but give the groups other ids in each process.
+  RaiseLevel(point, kNewestLevel);
   const LogState seed =
       BeginEra(std::move(point), era, runtime.Random() | 1U, RecoveredNodes::kNew);
   ShieldedArchive shielded(archive);

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 import stored_attached
 import xarray as xr
-from harness import ROOT, upwell
+from harness import ROOT, upwell, wait_until
 from stored_cluster import (
     ATTRIBUTES,
     COAST,
@@ -82,6 +82,19 @@ def test_its_archive_alone_recovers_all_that_was_flushed(stored):
     upwell("recover", "--dir", stored.dir)
     stored.up()
     assert_holds(stored, "flush")
+
+
+def url_with_id(archive):
+    store = package.open_archive(archive)
+    wait_until(lambda: "//@" in store.url(store["sea"]))
+    return store.url(store["sea"])
+
+
+def test_a_group_of_its_archive_is_the_same_in_another_process(tmp_path):
+    bundle = ROOT / "tests/stored/0.3.0.tar.xz"
+    subprocess.run(["tar", "-xf", bundle, "--no-same-owner", "-C", tmp_path], check=True)
+    # Each opening starts a viewer of its own, as another process would.
+    assert url_with_id(tmp_path / "archive") == url_with_id(tmp_path / "archive")
 
 
 @pytest.fixture
