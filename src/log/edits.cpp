@@ -114,7 +114,7 @@ class Editor {
 
   Status Expire() {
     if (state_.level >= Level::kRelease04) UPWELL_TRY(UpdateRetention());
-    const auto first_kept = FirstKeptSteps(catalog_, published_);
+    const auto first_kept = FirstKeptSteps(state_.level, catalog_, published_);
     std::set<std::string> cycles;
     if (state_.level < Level::kRelease04) cycles = ExpiredCycles(catalog_, begun_);
     if (first_kept.empty() && cycles.empty()) return {};
@@ -279,7 +279,7 @@ class Editor {
     UPWELL_TRY(Claim(entry.spec.name));
     NoteGrowth(state_, entry, 0);
     const bool is_told = create.has_late() && state_.level >= Level::kRelease04;
-    entry.steps.late = is_told ? create.late() : JoinsLate(state_, entry);
+    entry.steps.late = is_told ? create.late() : JoinsLate(state_, entry, labels_ahead_);
     UPWELL_TRY(OutdateRestarts(entry));
     Put(std::make_shared<const ArrayEntry>(std::move(entry)));
     result_.created = id;
@@ -348,7 +348,7 @@ class Editor {
       moved->watch_key = 0;
       if (!moved->published.runs().empty()) begun_.insert(to);
       moved->spec.name = to + array->spec.name.substr(from.size());
-      moved->steps.late = JoinsLate(state_, *moved, from);
+      moved->steps.late = JoinsLate(state_, *moved, labels_ahead_, from);
       UPWELL_TRY(OutdateRestarts(*moved));
       // A copy's name lies below its array's, which has just been claimed.
       UPWELL_TRY(moved->original == ArrayId{} ? Claim(moved->spec.name)
@@ -577,6 +577,7 @@ class Editor {
   std::set<ArrayId> edited_arrays_;
   std::set<ArrayId> published_;
   std::set<std::string> begun_;  // As `ExpiredCycles` takes them.
+  LabelsAhead labels_ahead_;
   std::int64_t copied_bytes_ = 0;
   bool may_grow_ = false;
   bool drops_ = false;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 
@@ -14,6 +15,8 @@ namespace {
 
 // Scattered writes must not grow the catalog.
 constexpr std::size_t kMaxRunsOfWrites = 16;
+// Of a write that skips steps, only so many of the last are noted one by one.
+constexpr std::int64_t kMaxStridesNoted = 64;
 
 bool KeepsMarks(const LogState& state) { return state.level >= Level::kRelease04; }
 
@@ -42,16 +45,39 @@ void Reinstate(const LogState& state, ArrayEntry& array, std::int64_t start, std
   NoteRestart(state, array);
 }
 
+bool OnlyLabelsRun(const Catalog& catalog, const std::string& group, const std::string& dim,
+                   LabelsAhead& known) {
+  const auto [answer, is_new] = known.try_emplace({group, dim});
+  if (!is_new) return answer->second;
+  std::vector<std::shared_ptr<const ArrayEntry>> running;
+  catalog.ForEachBelow(group, nullptr, 1, [&](const NamedEntry& entry) {
+    if (entry.array && entry.array->spec.order == dim && IsVariableOfGroup(*entry.array) &&
+        (entry.array->withdrawn_from || !entry.array->published.runs().empty())) {
+      running.push_back(entry.array);
+    }
+    return true;
+  });
+  return answer->second = AreAllLabels(catalog, running);
+}
+
 // A mask's rows are published too, so only time counts of the dimensions that do not order it.
-bool SharesRunningSteps(const Catalog& catalog, const std::string& group, const ArraySpec& spec) {
+bool SharesRunningSteps(const Catalog& catalog, const std::string& group, const ArraySpec& spec,
+                        LabelsAhead& known) {
   for (std::size_t axis = 0; axis < spec.dims.size(); ++axis) {
     const std::string& dim = spec.dims[axis];
     if ((dim == spec.order || absl::StrContains(absl::AsciiStrToLower(dim), "time")) &&
-        catalog.IsRunning(group, dim, spec.shape[axis])) {
+        catalog.IsRunning(group, dim, spec.shape[axis]) &&
+        !OnlyLabelsRun(catalog, group, dim, known)) {
       return true;
     }
   }
   return false;
+}
+
+// 0.3.0's restore makes and publishes one array after another there, and says nothing of lateness.
+bool IsBeingRestored(absl::string_view name) {
+  return absl::ConsumePrefix(&name, "restoring-") &&
+         name.find_first_not_of("0123456789abcdef") == 8 && name[8] == '/';
 }
 
 // The withdrawn steps that nothing has been written to since.
@@ -63,11 +89,19 @@ RangeSet StaleSteps(const ArrayEntry& array) {
 
 void NoteWrite(ArrayEntry& array, const Range& steps) {
   StepMarks& marks = array.steps;
-  marks.unwritten.Remove(steps.start, steps.stop);
-  marks.unwritten.KeepLongestRuns(kMaxRunsOfWrites);
   const RangeSet withdrawn = WithdrawnSteps(array);
-  for (const auto& [start, stop] : withdrawn.runs())
-    marks.rewritten.Add(std::max(start, steps.start), std::min(stop, steps.stop));
+  const std::int64_t length = steps.step == 1 ? steps.count() : 1;
+  const std::int64_t runs = steps.count() / length;
+  const std::int64_t earlier = std::max<std::int64_t>(runs - kMaxStridesNoted, 0);
+  // As when runs are forgotten, the steps among those count as written, and none as rewritten.
+  marks.unwritten.Remove(steps.start, steps.start + earlier * steps.step);
+  for (std::int64_t run = earlier; run < runs; ++run) {
+    const std::int64_t first = steps.start + run * steps.step;
+    marks.unwritten.Remove(first, first + length);
+    for (const auto& [start, stop] : withdrawn.runs())
+      marks.rewritten.Add(std::max(start, first), std::min(stop, first + length));
+  }
+  marks.unwritten.KeepLongestRuns(kMaxRunsOfWrites);
   marks.rewritten.KeepLongestRuns(kMaxRunsOfWrites);
 }
 
@@ -157,8 +191,35 @@ Status TakeSteps(const LogState& state, ArrayEntry& array, const pb::Edit::Take&
   return {};
 }
 
-bool JoinsLate(const LogState& state, const ArrayEntry& array, const std::string& moved_from) {
+DatasetSpec DatasetIn(const Catalog& catalog, const std::string& group) {
+  DatasetSpec dataset{.groups = {{group, *catalog.groups.at(group)}}};
+  catalog.ForEachBelow(group, nullptr, 1, [&dataset](const NamedEntry& entry) {
+    if (entry.array)
+      dataset.arrays.emplace_back(entry.array->spec).attributes = entry.array->attributes.Unpack();
+    return true;
+  });
+  return dataset;
+}
+
+bool AreAllLabels(const Catalog& catalog,
+                  const std::vector<std::shared_ptr<const ArrayEntry>>& arrays) {
+  std::map<std::pair<std::string, std::string>, std::set<std::string>> labels;
+  return std::ranges::all_of(arrays, [&](const auto& array) {
+    const ArraySpec& spec = array->spec;
+    const auto [own, is_new] = labels.try_emplace({ParentOf(spec.name), spec.order});
+    if (is_new) {
+      const DatasetSpec dataset = DatasetIn(catalog, ParentOf(spec.name));
+      own->second = StepLabels(dataset, spec.order);
+      for (const auto& [label, labelled] : LabelledArrays(dataset)) own->second.insert(label);
+    }
+    return own->second.contains(spec.name);
+  });
+}
+
+bool JoinsLate(const LogState& state, const ArrayEntry& array, LabelsAhead& known,
+               const std::string& moved_from) {
   if (!KeepsMarks(state) || !IsVariableOfGroup(array)) return false;
+  if (moved_from.empty() && IsBeingRestored(array.spec.name)) return false;
   const Catalog& before = *state.catalog;
   // A variable that is replaced, or renamed within its group, stays what it was.
   if (const ArrayId* replaced = before.names.Get(array.spec.name);
@@ -178,7 +239,7 @@ bool JoinsLate(const LogState& state, const ArrayEntry& array, const std::string
     group = ParentOf(array.spec.name.substr(0, array.spec.name.size() - below));
   }
   for (; !group.empty(); group = ParentOf(group)) {
-    if (SharesRunningSteps(before, group, array.spec)) return true;
+    if (SharesRunningSteps(before, group, array.spec, known)) return true;
   }
   return with_group && array.steps.late;
 }

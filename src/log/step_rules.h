@@ -2,8 +2,10 @@
 // table.
 #pragma once
 
+#include <map>
 #include <set>
 
+#include "grid/labels.h"
 #include "log/commit_rules.h"
 #include "log/state.h"
 
@@ -19,9 +21,20 @@ void PublishSteps(const LogState& state, ArrayEntry& array, std::int64_t start, 
 void WithdrawSteps(const LogState& state, ArrayEntry& array, std::int64_t from);
 Status TakeSteps(const LogState& state, ArrayEntry& array, const pb::Edit::Take& take);
 
+// What is directly in the group, with its attributes.
+DatasetSpec DatasetIn(const Catalog& catalog, const std::string& group);
+// Whether each is a coordinate of its group, or the bounds of one. A run may store and publish
+// those ahead of its steps. Reads all the attributes of their groups.
+bool AreAllLabels(const Catalog& catalog,
+                  const std::vector<std::shared_ptr<const ArrayEntry>>& arrays);
+
+// By group and dimension, whether only labels had been published before a commit.
+using LabelsAhead = std::map<std::pair<std::string, std::string>, bool>;
+
 // Whether an array is late if the edit that `state` is applying gives it its name. It has been
 // created, or with `moved_from` renamed, alone or with that group.
-bool JoinsLate(const LogState& state, const ArrayEntry& array, const std::string& moved_from = "");
+bool JoinsLate(const LogState& state, const ArrayEntry& array, LabelsAhead& known,
+               const std::string& moved_from = "");
 
 // For a late array, one array of each group around it that has withdrawn some of its steps.
 std::vector<ArrayId> RestartingBeside(const LogState& state, const Catalog& catalog,

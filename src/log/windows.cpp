@@ -11,6 +11,7 @@
 #include "grid/labels.h"
 #include "log/catalog_rules.h"
 #include "log/references.h"
+#include "log/step_rules.h"
 
 namespace upwell {
 namespace {
@@ -63,17 +64,6 @@ std::int64_t CoveredSteps(const Catalog& catalog, const ArrayEntry& array) {
   return outermost == spec.shape[array.layout->order_dim] ? steps : 0;
 }
 
-std::set<std::string> StepLabelsIn(const Catalog& catalog, const std::string& group,
-                                   const std::string& dim) {
-  DatasetSpec dataset{.groups = {{group, *catalog.groups.at(group)}}};
-  catalog.ForEachBelow(group, nullptr, 1, [&dataset](const NamedEntry& entry) {
-    if (entry.array)
-      dataset.arrays.emplace_back(entry.array->spec).attributes = entry.array->attributes.Unpack();
-    return true;
-  });
-  return StepLabels(dataset, dim);
-}
-
 }  // namespace
 
 std::string SharedWindow(std::int64_t steps, const std::string& dim) {
@@ -103,7 +93,7 @@ std::map<ArrayId, std::int64_t> ChangedWindows(const Catalog& before, const Cata
     }
   }
   for (const auto& [group, dim] : relabelled) {
-    const std::set<std::string> labels = StepLabelsIn(after, group, dim);
+    const std::set<std::string> labels = StepLabels(DatasetIn(after, group), dim);
     std::vector<ArrayId> joining;
     std::set<bool> others_expire;
     after.ForEachBelow(group, nullptr, 1, [&](const NamedEntry& entry) {
@@ -139,7 +129,7 @@ std::string WindowOwner(const Catalog& catalog, const std::string& array) {
   return array;
 }
 
-std::map<ArrayId, std::int64_t> FirstKeptSteps(const Catalog& catalog,
+std::map<ArrayId, std::int64_t> FirstKeptSteps(Level level, const Catalog& catalog,
                                                const std::set<ArrayId>& published) {
   std::set<std::pair<std::string, std::string>> windows;  // By owner and dimension.
   for (const ArrayId id : published) {
@@ -171,8 +161,17 @@ std::map<ArrayId, std::int64_t> FirstKeptSteps(const Catalog& catalog,
       common.Remove(gap_start, kMaxExtent);
     }
     if (common.runs().empty()) continue;
+    const std::int64_t end = common.runs().rbegin()->second;
+    const auto would_begin = [end](const auto& array) {
+      return array->dropped.runs().empty() && end > array->retained_steps;
+    };
+    // Coordinates that were stored ahead of the variables do not show how far the model has come.
+    if (level >= Level::kRelease04 && catalog.groups.contains(owner) &&
+        std::ranges::all_of(arrays, would_begin) && AreAllLabels(catalog, arrays)) {
+      continue;
+    }
     for (const auto& array : arrays) {
-      const std::int64_t first = common.runs().rbegin()->second - array->retained_steps;
+      const std::int64_t first = end - array->retained_steps;
       if (first > 0 && !array->dropped.Covers(0, first)) first_kept[array->id()] = first;
     }
   }

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "base/release.h"
 #include "log/catalog.h"
 
 namespace upwell {
@@ -31,7 +32,7 @@ std::map<ArrayId, std::int64_t> ChangedWindows(const Catalog& before, const Cata
                                                const std::set<ArrayId>& edited);
 
 // For each array whose window follows one of `published`, the first step that it keeps.
-std::map<ArrayId, std::int64_t> FirstKeptSteps(const Catalog& catalog,
+std::map<ArrayId, std::int64_t> FirstKeptSteps(Level level, const Catalog& catalog,
                                                const std::set<ArrayId>& published);
 
 // Zero if a group with these attributes keeps all.

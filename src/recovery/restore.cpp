@@ -51,10 +51,15 @@ Task<Status> CheckRoomFor(Client& client, const ArrayEntry* array, const std::st
   co_return CheckSharedDims(catalog, moved->spec);
 }
 
-// The edits that give the steps of the copy `id` the states that they have in `array`.
-Transaction StepStatesOf(const ArrayEntry& array, std::uint64_t id) {
+// The edits that give the steps of `copy` the states that they have in `array`.
+Transaction StepStatesOf(const ArrayEntry& array, const ArrayEntry& copy) {
+  const std::uint64_t id = Raw(copy.id());
   const std::int64_t length = array.spec.shape[array.layout->order_dim];
   Transaction marks;
+  // A step that was written with nothing but fill had no cells to copy. These count all as written.
+  if (!copy.steps.unwritten.runs().empty()) {
+    marks.edits = {edit::Publish{id, 0, length}, edit::Unpublish{id, 0}, edit::Take{id, 0, length}};
+  }
   for (const Range& run : array.steps.unwritten.Ranges())
     marks.edits.emplace_back(edit::Take{id, run.start, run.stop, /*emptied=*/true});
   for (const Range& run : WithdrawnSteps(array).Ranges()) {
@@ -103,7 +108,9 @@ class Restorer {
       const ShardEntry& shard = point_.shards[i];
       return CopyShard({static_cast<ShardId>(i), shard.revision, shard.root}, array, id);
     }));
-    UPWELL_CO_TRY(co_await Commit(client_, StepStatesOf(array, id)));
+    UPWELL_CO_LET(copy, co_await RefreshArray(client_, ArrayId{id}));
+    UPWELL_CO_TRY(co_await Commit(client_, StepStatesOf(array, copy->facts()->entry)));
+    UPWELL_CO_TRY(co_await MarkRewritten(array, *reader));
     for (const SecondLayout& second : array.layouts) {
       const Coords& chunks = second.layout->chunk_shape;
       UPWELL_CO_TRY(co_await AddLayout(client_, ArrayId{id},
@@ -137,6 +144,28 @@ class Restorer {
   Restored restored;
 
  private:
+  // Only a write marks a withdrawn step as written again, so one cell of each is written back.
+  Task<Status> MarkRewritten(const ArrayEntry& array, Reader& copy) {
+    RangeSet rewritten = array.steps.rewritten;
+    for (const auto& [start, stop] : array.dropped.runs()) rewritten.Remove(start, stop);
+    const std::int64_t steps_at_once =
+        std::max<std::int64_t>(kBytesPerCommit / array.layout->chunk_bytes(), 1) *
+        array.layout->chunk_shape[array.layout->order_dim];
+    Box box;
+    for (int dim = 0; dim < array.layout->rank; ++dim) box.push_back({0, 1});
+    for (const auto& [start, stop] : rewritten.runs()) {
+      for (std::int64_t step = start; step < stop; step += steps_at_once) {
+        box[array.layout->order_dim] = {step, std::min(stop, step + steps_at_once)};
+        std::vector<std::byte> cells(box.cell_count() * array.layout->cell_bytes());
+        UPWELL_CO_TRY(co_await upwell::Read(client_, copy, {&box, 1}, cells));
+        Transaction transaction{.writes = {{Raw(copy.array_id()), box, cells}}};
+        transaction.keeps_all_bits = true;
+        UPWELL_CO_TRY(co_await Commit(client_, transaction));
+      }
+    }
+    co_return Status();
+  }
+
   Task<Status> CopyShard(ShardRoot root, const ArrayEntry& array, std::uint64_t to) {
     UPWELL_CO_LET(pointer, DecodePointer(root.pointer));
     if (DoubtsArray(pointer, array.id()))

@@ -179,3 +179,21 @@ def test_a_restore_rounds_no_cell_again(store, name, backup):
     del array.attrs["missing_value"]
     assert not backup()(array.name, f"{name}/b")
     assert store[f"{name}/b"][0] == -999
+
+
+def test_steps_that_were_written_again_or_with_fill_come_back_so(store, name, backup):
+    run = store.create_group(name)
+    run.create_array("time", 0, "i8", dims="time")
+    run.create_array("sst", (0, 2), "f4", dims=("time", "x"))
+    for hour in range(3):
+        run.append({"time": hour, "sst": np.ones(2)})
+    run.create_array("ice", (3, 2), "f4", dims=("time", "x"))[:] = 5
+    run.create_array("count", (3, 2), "i4", dims=("time", "x"), chunks=(1, 2))[0] = 0
+    run.unpublish(1)
+    run["ice"][2] = 7
+    assert not backup()(name, f"{name}-back")
+    back = store[f"{name}-back"]
+    back.publish(0)
+    back.append({"time": [1, 2], "sst": np.ones((2, 2))})
+    np.testing.assert_array_equal(back["ice"][:, 0], [5, np.nan, 7])
+    assert back["count"].latest() == 0

@@ -1,0 +1,69 @@
+"""What a variable or a group that joins a dataset counts for, and what a window frees of it."""
+
+import numpy as np
+import pytest
+import xarray as xr
+from test_steps import add, add_diagnostic, new_run
+
+import upwell
+
+HOURS = np.arange(10) * 6
+TIMES = np.datetime64("2027-01-06", "s") + HOURS.astype("m8[h]")
+AHEAD = {
+    "lead": xr.Dataset(coords={"time": TIMES, "lead": ("time", HOURS)}),
+    "nest": xr.Dataset(coords={"time": TIMES, "lon": (("time", "x"), np.ones((10, 4)))}),
+}
+
+
+@pytest.mark.parametrize("window_first", [False, True])
+@pytest.mark.parametrize("coordinates", AHEAD)
+def test_coordinates_stored_ahead_publish_no_step(store, name, url, coordinates, window_first):
+    upwell.to_upwell(AHEAD[coordinates], url)
+    run = store[name]
+    if window_first:
+        run.retain(steps=3)
+    sst = run.create_array("sst", (10, 4), "f4", dims=("time", "x"))
+    sst[0] = 1
+    run.publish(0)
+    run.retain(steps=3)
+    assert run.latest() == 0
+    assert xr.open_dataset(run, published=True).sst.values.tolist() == [[1] * 4]
+    for step in range(1, 4):
+        run.publish(step)
+    assert sst.dropped == [range(1)]
+
+
+def test_a_diagnostic_is_late_beside_bounds_that_came_first(store, name):
+    run = store.create_group(name)
+    units = {"units": "hours since 2027-01-06", "bounds": "edges"}
+    run.create_array("time", 3, "i8", dims="time", attrs=units)
+    run.create_array("edges", (3, 2), "i8", dims=("time", "side"))
+    for step in range(3):
+        run.publish(step)
+    run.create_array("sst", (3, 4), "f4", dims=("time", "x"))[0] = 1
+    run.publish(0)
+    run.create_array("ice", (3, 4), "f4", dims=("time", "x"))
+    assert run.latest() == 0
+
+
+def test_the_restore_of_an_earlier_release_makes_no_variable_late(store, name):
+    copy = store.create_group("restoring-0badcafe/copy")
+    for variable in "uv":
+        copy.create_array(variable, (2, 4), "f4", dims=("time", "x")).publish(0)
+    store.rename("restoring-0badcafe/copy", name)
+    store.delete("restoring-0badcafe")
+    store[name]["u"].publish(1)
+    assert store[name].latest() == 0
+
+
+def test_a_strided_write_counts_only_for_its_own_steps(store, name):
+    run = new_run(store, name)
+    kelvin = add_diagnostic(run)
+    ice = run.create_array("ice", (4, 4), "f4", dims=("time", "x"))
+    ice[0:4:3] = 1
+    run.publish(2)
+    assert ice.latest() is None
+    run.unpublish(1)
+    kelvin[1:4:2] = 7
+    add(run, 6, 12, 18)
+    np.testing.assert_array_equal(kelvin[:, 0], [273, 7, np.nan, 7])
