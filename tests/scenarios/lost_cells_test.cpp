@@ -447,6 +447,17 @@ TEST_F(LostCells, WriteBackPassesALostIndexAndRestoringTheObjectsLaterMendsIt) {
   EXPECT_EQ(scenario_.Finish(), "");
 }
 
+TEST_F(LostCells, ARepairDoesWithoutAnOverwriteThatWasDroppedAfterASnapshot) {
+  const Handle snapshot = Snapshot();
+  ASSERT_TRUE(Write(scenario_.array.Slab(0, 2)).ok());
+  Flush();
+  ASSERT_TRUE(world_.Run(testbed_.witness.Drop(testbed_.client, scenario_.array, 0)).ok());
+  Flush();
+  LoseIndex(/*packs_too=*/false);
+  EXPECT_THAT(Losses(LossAction::kRepair), IsEmpty());
+  EXPECT_EQ(ReadCold(snapshot).message(), "");
+}
+
 TEST_F(LostCells, ASnapshotsImageReturnsLongAfterARepairThatCouldProveOnlyTheNewest) {
   auto& objects = scenario_.cluster.archive.objects;
   const Handle snapshot = Snapshot();

@@ -21,6 +21,8 @@ using Buckets = std::uint64_t;  // A bit for each of a census.
 
 Buckets BitOf(const ChunkKey& chunk) { return Buckets{1} << Census::BucketOf(chunk); }
 
+ImageName NameOf(const ImageRow& row) { return {row.key, row.version}; }
+
 ChunkKey LastKey() {
   ChunkKey key{ArrayId{UINT64_MAX}, UINT32_MAX};
   key.tile.fill(UINT32_MAX);
@@ -78,7 +80,10 @@ class Rebuild {
   Task<Result<Buckets>> AdoptProved(const Doubt& doubt, Buckets wanted);
   Task<Result<Places>> Candidates(const Doubt& doubt, Buckets wanted);
   void KeepNeeded(Places& places) const;
-  bool Prove(const Doubt& doubt, std::uint32_t bucket, const Rows& candidates);
+  // Whether the lost root is taken to have a dropped image that is newer than a snapshot's.
+  enum class Overwrites : std::uint8_t { kAll, kSome };
+  bool Prove(const Doubt& doubt, std::uint32_t bucket, const Rows& candidates,
+             Overwrites overwrites);
   void Adopt(const Doubt& doubt, const Rows& rows, bool snapshots_are_whole);
   bool IsWholeFrom(Version revision, const ChunkKey& chunk) const;
   bool IsSeen(const ChunkKey& chunk, Version before = kLatest) const;
@@ -237,7 +242,10 @@ Task<Result<Buckets>> Rebuild::AdoptProved(const Doubt& doubt, Buckets wanted) {
   Buckets proved = 0;
   for (std::uint32_t bucket = 0; bucket < Census::kBuckets; ++bucket) {
     const Buckets bit = Buckets{1} << bucket;
-    if ((wanted & bit) != 0 && Prove(doubt, bucket, buckets[bucket])) proved |= bit;
+    if ((wanted & bit) != 0 && (Prove(doubt, bucket, buckets[bucket], Overwrites::kAll) ||
+                                Prove(doubt, bucket, buckets[bucket], Overwrites::kSome))) {
+      proved |= bit;
+    }
     co_await Yield();
   }
   co_return proved;
@@ -295,31 +303,43 @@ void Rebuild::KeepNeeded(Places& places) const {
 }
 
 // Packs also have images of steps that were dropped. The lost root had those that were dropped
-// after its own checkpoint, and only the census can tell which they are.
-bool Rebuild::Prove(const Doubt& doubt, std::uint32_t bucket, const Rows& candidates) {
+// after its own checkpoint, and only the census can tell which they are. Such an image may be
+// the newest of a chunk of which a snapshot keeps an older one.
+bool Rebuild::Prove(const Doubt& doubt, std::uint32_t bucket, const Rows& candidates,
+                    Overwrites overwrites) {
+  const Retention retention(views_);
   Rows seen;
   std::map<ChunkKey, Rows> dropped;  // By step, or for an array that is gone, by array.
-  for (const ImageRow& row : candidates) {
+  for (std::size_t i = 0; i < candidates.size(); ++i) {
+    const ImageRow& row = candidates[i];
+    const bool sure =
+        overwrites == Overwrites::kAll ? IsSeen(row.key) : retention.Needs(candidates, i);
     const bool exists = LastArrayIn(views_, row.key.array, row.key.array) != ArrayId{};
-    (IsSeen(row.key) ? seen : dropped[{row.key.array, exists ? row.key.step : 0}]).push_back(row);
+    (sure ? seen : dropped[{row.key.array, exists ? row.key.step : 0}]).push_back(row);
   }
   const auto sum_of = [bucket](const Rows& rows) {
     Census census;
     census.Add(rows);
     return census.newest[bucket];
   };
+  const auto with = [](const Rows& rows, const Rows& more) {
+    Rows all;
+    std::ranges::merge(rows, more, std::back_inserter(all), {}, NameOf, NameOf);
+    return all;
+  };
+  const std::uint64_t of_seen = sum_of(seen);
   std::vector<std::pair<const Rows*, std::uint64_t>> tried;
   for (auto step = dropped.rbegin(); step != dropped.rend() && tried.size() < kMaxDroppedStepsTried;
        ++step) {
-    tried.emplace_back(&step->second, sum_of(step->second));
+    tried.emplace_back(&step->second, sum_of(with(seen, step->second)) - of_seen);
   }
-  const std::uint64_t lacking = doubt.census.newest[bucket] - sum_of(seen);
+  const std::uint64_t lacking = doubt.census.newest[bucket] - of_seen;
   for (std::uint32_t choice = 0; choice < 1U << tried.size(); ++choice) {
     std::uint64_t sum = 0;
     for (std::size_t i = 0; i < tried.size(); ++i) sum += (choice >> i & 1U) * tried[i].second;
     if (sum != lacking) continue;
     for (std::size_t i = 0; i < tried.size(); ++i) {
-      if ((choice >> i & 1U) != 0) std::ranges::copy(*tried[i].first, std::back_inserter(seen));
+      if ((choice >> i & 1U) != 0) seen = with(seen, *tried[i].first);
     }
     Census census;
     census.Add(seen);
