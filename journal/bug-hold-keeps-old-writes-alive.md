@@ -12,8 +12,7 @@ tickets says when it was asked for, and only its parts get the held horizon. It 
 committer, so that a new committer knows it.
 
 **What is left.** The rule needs level 4, and a client of 0.3.0 does not say when it asked to commit its tickets. A hold
-still delays the freeing of dead writers' cells. By reading, a committer that has just restarted knows no earlier positions,
-so a request can outlive its window by up to one more.
+still delays the freeing of dead writers' cells.
 
 **Cost.** One more small record for each horizon during a hold.
 
