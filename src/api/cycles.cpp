@@ -169,11 +169,18 @@ bool HaveSameDates(const Cycle& a, const Cycle& b) {
   return a.begins == b.begins || (a.origin && a.origin == b.origin);
 }
 
+bool HasRestarted(const Cycle& cycle) {
+  return std::ranges::any_of(cycle.contents.arrays,
+                             [](const ArrayInfo& array) { return array.restarts > 0; });
+}
+
 // False also where nothing shows which is older.
 bool IsOlder(const Cycle& a, const Cycle& b) {
   if (a.begins && b.begins && a.begins != b.begins &&
       !(a.begins < b.begins ? a : b).may_begin_later) {
-    return a.begins < b.begins;
+    // A restart may have given either another first time. Then their names must not disagree.
+    const bool is_doubtful = (HasRestarted(a) || HasRestarted(b)) && a.named && b.named;
+    return a.begins < b.begins && !(is_doubtful && b.named < a.named);
   }
   return a.named && b.named && a.named < b.named;
 }
