@@ -8,6 +8,7 @@
 #include "api/cycles.h"
 #include "api/declared_fill.h"
 #include "api/handles.h"
+#include "api/joining.h"
 #include "api/step_labels.h"
 #include "client/catalog/admin.h"
 #include "client/catalog/losses.h"
@@ -172,13 +173,22 @@ Result<std::chrono::milliseconds> Cluster::HoldParts(std::chrono::milliseconds a
 Status Cluster::Commit(const Transaction& transaction) const {
   if (transaction.share && MustMeet(*transaction.share))
     return Commit(WithRunOfProcess(transaction));
-  UPWELL_TRY(state_->RunChange(CommitForStatus, *state_->named_labels, transaction));
+  UPWELL_LET(exemptions, ExemptOtherDates(*this, transaction));
+  std::optional<Transaction> exempting;
+  if (!exemptions.empty()) {
+    UPWELL_TRY(state_->Run(CheckMoveKeepsLabels, transaction));  // Later it is no mere move.
+    exempting = transaction;
+    exempting->edits.insert(exempting->edits.begin(), exemptions.begin(), exemptions.end());
+  }
+  UPWELL_TRY(state_->RunChange(CommitForStatus, *state_->named_labels,
+                               exempting ? *exempting : transaction));
   if (MayBeginCycle(transaction)) ExpireDueCycles(state_, transaction);
   return {};
 }
 
 void Cluster::CommitAsync(Transaction transaction, std::function<void(Status)> done) const {
-  if (MayBeginCycle(transaction)) {  // What follows it blocks, which an I/O thread must not.
+  // What comes before or after those blocks, which an I/O thread must not.
+  if (MayJoinWindow(transaction) || MayBeginCycle(transaction)) {
     return std::thread([cluster = *this, owned = std::move(transaction), done = std::move(done)] {
              done(cluster.Commit(owned));
            })

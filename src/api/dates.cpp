@@ -1,4 +1,6 @@
 // Finds the steps that lie between two dates, and the dates of steps.
+#include "api/dates.h"
+
 #include <cmath>
 #include <cstring>
 
@@ -119,19 +121,25 @@ Result<RangeSet> UndatedSteps(const Array& coordinate, const ArrayInfo& info,
 
 }  // namespace
 
-Result<std::vector<std::string>> Cluster::DatesOf(const std::string& name, const std::string& dim,
-                                                  const Range& steps) const {
-  UPWELL_LET(coordinate, OpenCoordinate(*this, name, dim, nullptr));
-  const auto info = coordinate.info();
-  UPWELL_LET(axis, AxisOf(info->spec));
-  std::vector<std::byte> cells(steps.count() * info->cell_bytes);
-  if (!cells.empty()) UPWELL_TRY(coordinate.Read(Box{steps}, cells));
+Result<std::vector<std::string>> DatesIn(const ArrayInfo& coordinate,
+                                         std::span<const std::byte> cells) {
+  UPWELL_LET(axis, AxisOf(coordinate.spec));
   std::vector<std::string> dates;
-  for (std::size_t at = 0; at < cells.size(); at += info->cell_bytes) {
+  for (std::size_t at = 0; at < cells.size(); at += coordinate.cell_bytes) {
     const std::optional<Instant> time = axis.At(&cells[at]);
     dates.push_back(time ? axis.calendar.Format(*time) : "");
   }
   return dates;
+}
+
+Result<std::vector<std::string>> Cluster::DatesOf(const std::string& name, const std::string& dim,
+                                                  const Range& steps) const {
+  UPWELL_LET(coordinate, OpenCoordinate(*this, name, dim, nullptr));
+  const auto info = coordinate.info();
+  UPWELL_TRY(AxisOf(info->spec));
+  std::vector<std::byte> cells(steps.count() * info->cell_bytes);
+  if (!cells.empty()) UPWELL_TRY(coordinate.Read(Box{steps}, cells));
+  return DatesIn(*info, cells);
 }
 
 Result<Range> Cluster::FindDates(const std::string& name, const std::string& dim,

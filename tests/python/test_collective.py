@@ -128,6 +128,19 @@ def test_a_key_that_is_used_again_never_mixes_two_runs(store, name, whole_steps,
     assert (field[:, 0] == field[:, 1]).all()
 
 
+@pytest.mark.xfail(strict=True, reason="they send just what the two ranks of one job would")
+def test_two_jobs_with_one_key_share_no_step_before_any_rank_comes_twice(store, name):
+    members = [store.create_array(f"{name}/m{number}", 2, "i4") for number in range(2)]
+    ranks = join(store, 2, name)  # Rank 0 is of one member's job, and rank 1 of the other's.
+    for rank, steps in enumerate(ranks):
+        with steps.part() as part:
+            part.write(members[rank], rank, 1)
+    for steps in ranks:
+        with contextlib.suppress(upwell.Error):
+            steps.wait()
+    assert [len(set(member[:].tolist())) for member in members] == [1, 1]
+
+
 def test_a_run_whose_key_is_disputed_writes_no_more(store, field):
     """For all that anyone knows, its two ranks are of two jobs."""
     ranks = join(store, 2, field.name)

@@ -67,3 +67,38 @@ def test_a_strided_write_counts_only_for_its_own_steps(store, name):
     kelvin[1:4:2] = 7
     add(run, 6, 12, 18)
     np.testing.assert_array_equal(kelvin[:, 0], [273, 7, np.nan, 7])
+
+
+def store_at_once(store, name, hours):
+    times = np.datetime64("2027-01-06", "s") + np.array(hours, "m8[h]")
+    cells = ("time", "x"), np.ones((len(hours), 4))
+    upwell.to_upwell(xr.Dataset({"sst": cells}, {"time": times}), store.url(name))
+
+
+def append_at_once(store, name, hours):
+    add(new_run(store, name, ()), *hours)
+
+
+@pytest.mark.parametrize("join", [store_at_once, append_at_once, new_run])
+@pytest.mark.parametrize(
+    ("hours", "is_member"), [(HOURS, True), (HOURS - 2400, False), (HOURS // 6, False)]
+)
+def test_a_window_covers_only_groups_that_join_with_its_dates(store, name, join, hours, is_member):
+    member = new_run(store, f"{name}/m0", HOURS)
+    store[name].retain(steps=3)
+    join(store, f"{name}/other", hours.tolist())
+    add(member, 60)
+    assert store[f"{name}/other/sst"].dropped == [range(7)] * is_member
+    assert member["sst"].dropped == [range(7 if is_member else 8)]
+
+
+def test_a_cycle_that_restarts_later_does_not_push_a_newer_one_out(store, name):
+    old = new_run(store, f"{name}/2027-01-06", (0, 6))
+    new_run(store, f"{name}/2027-01-07", (24, 30))
+    store[name].retain_cycles(2)
+    old.unpublish(0)
+    add(old, 36)
+    new_run(store, f"{name}/2027-01-08", (48,))
+    assert list(store[name]) == ["2027-01-06", "2027-01-07", "2027-01-08"]
+    new_run(store, f"{name}/2027-01-09", (72,))
+    assert list(store[name]) == ["2027-01-08", "2027-01-09"]
