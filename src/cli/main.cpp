@@ -1,4 +1,6 @@
 // The `upwell` command.
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -23,6 +25,7 @@ int main(int argc, char** argv) {
     files.rlim_cur = files.rlim_max;
     setrlimit(RLIMIT_NOFILE, &files);
   }
+  spdlog::set_default_logger(spdlog::stderr_color_mt("upwell"));  // Scripts read standard output.
   std::vector<Command> commands;
   for (const auto family :
        {LocalCommands, DeployCommands, NodeCommands, WatchCommands, CatalogCommands, CycleCommands,

@@ -170,6 +170,20 @@ Result<EtcdEnsemble::Identity> EtcdEnsemble::IdentityOf(int member, int asked) c
   return found;
 }
 
+Result<std::string> EtcdEnsemble::PresentMembersFlag(const std::vector<int>& asked,
+                                                     const Watch& watch) {
+  Words peers;
+  UPWELL_TRY(Retry(watch, [&]() -> Status {
+    UPWELL_LET(list, Control(asked, {"member", "list"}));
+    for (int member = 0; member < size(); ++member) {
+      if (list.find(PeerUrl(member) + ",") != std::string::npos)
+        peers.push_back(NameOf(member) + "=" + PeerUrl(member));
+    }
+    return {};
+  }));
+  return fmt::format("--initial-cluster={}", fmt::join(peers, ","));
+}
+
 Result<std::string> EtcdEnsemble::PredecessorOf(int member, int asked, const Watch& watch) {
   std::string url;
   UPWELL_TRY(Retry(watch, [&]() -> Status {

@@ -56,6 +56,9 @@ class EtcdEnsemble {
   Result<std::string> PredecessorOf(int member, int asked, const Watch& watch);
   Result<Identity> IdentityOf(int member, int asked) const;
 
+  // For the command of a newcomer, which must name just the members that etcd has now.
+  Result<std::string> PresentMembersFlag(const std::vector<int>& asked, const Watch& watch);
+
   // Runs etcdctl once, and gives its output.
   Result<std::string> Control(const std::vector<int>& members, Words words) const;
   // Repeats `attempt` while it fails with kUnavailable, for a limited time.

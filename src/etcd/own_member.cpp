@@ -88,7 +88,17 @@ Result<std::vector<std::string>> OwnMember::AwaitCommand() {
                    "no member of etcd has any data. If the cluster is new, or is to be recovered "
                    "from its archive, run this once with --found on each of their machines");
     }
-    if (step == NextStep::kStart) break;
+    if (step == NextStep::kStart) {
+      const Status sound = TryDisk();
+      if (sound.ok()) break;
+      if (sound.code() != Code::kUnavailable || ensemble_.size() == 1) return sound;
+      spdlog::warn("{}", sound.message());
+    }
+    if (step != NextStep::kRejoin) {
+      spdlog::warn("this member cannot go on from its data, and leaves the start to the others");
+      stands_back_ = true;
+      continue;
+    }
     spdlog::info("the other members have a quorum; catching up with them");
     const Status joined = CatchUp(running);
     if (joined.ok()) break;
@@ -99,9 +109,12 @@ Result<std::vector<std::string>> OwnMember::AwaitCommand() {
 }
 
 Result<NextStep> OwnMember::Decide(std::vector<int>& running) const {
-  UPWELL_LET(end, EndOfWholeLog(dir_));
+  UPWELL_LET(log, stands_back_ || IsBeingReplaced(dir_) ? MemberLog() : ReadEtcdLog(dir_));
+  const RaftPosition end = log.end;
+  const MemberStatus own = {State::kWaiting, end, log.last_committed_batch};
   std::vector<std::string> told;
-  return AwaitTurn(ensemble_, index_, end, [&](const std::vector<MemberStatus>& roll) {
+  return AwaitTurn(ensemble_, index_, own, [&](const std::vector<MemberStatus>& roll) {
+    if (IsSuperseded(log, roll)) return NextStep::kStandBack;
     running = MembersIn(roll, State::kRunning);
     const NextStep step = DecideStart(roll, index_, fs::exists(dir_ / kTrusted));
     std::vector<std::string> absent;
@@ -116,6 +129,25 @@ Result<NextStep> OwnMember::Decide(std::vector<int>& running) const {
     }
     return step;
   });
+}
+
+// Once this process has become etcd, it could not tell the others that it fails to start.
+Status OwnMember::TryDisk() const {
+  UPWELL_LET(runtime, HostRuntime::Create());
+  Daemon trial(dir_, "trial");
+  for (int tries = 0; tries < kTriesWithOwnData; ++tries) {
+    UPWELL_LET(address, UnusedLoopbackAddress());
+    const EtcdEnsemble hidden = ensemble_.WithClientAddress(index_, address);
+    UPWELL_LET(command, hidden.Command(index_, dir_, /*founding=*/false));
+    UPWELL_TRY(Kill({trial}));
+    UPWELL_TRY(trial.Start(command, /*tied=*/true));
+    while (!trial.ExitStatus()) {
+      if (runtime->Run(CallMember(*runtime, ensemble_, index_)).state == State::kRunning)
+        return Kill({trial});
+      std::this_thread::sleep_for(20ms);
+    }
+  }
+  return trial.Ended();
 }
 
 // It does not answer the roll call meanwhile, so no other member can start beside those that run.

@@ -28,12 +28,14 @@ class OwnMember {
 
  private:
   Result<NextStep> Decide(std::vector<int>& running) const;
+  Status TryDisk() const;
   Status AwaitStopOfOthers() const;
   Status CatchUp(const std::vector<int>& others);
 
   int index_;
   std::filesystem::path dir_;
   EtcdEnsemble ensemble_;
+  bool stands_back_ = false;  // It counts as having no log until the others have a quorum.
 };
 
 }  // namespace upwell

@@ -16,8 +16,7 @@ namespace fs = std::filesystem;
 using Identity = EtcdEnsemble::Identity;
 using Words = EtcdEnsemble::Words;
 
-// A process that ends may only have been killed.
-constexpr int kTriesWithOwnData = 3;
+constexpr Duration kFirstStillTime = 5s;  // It doubles with each try.
 constexpr const char* kTimeToHash = "--command-timeout=20s";
 
 // In JSON that etcdctl printed among its warnings. It leaves out zeros.
@@ -25,6 +24,18 @@ std::uint64_t Field(const std::string& output, std::string_view name) {
   std::smatch number;
   const std::regex pattern(fmt::format(R"("{}":(\d+))", name));
   return std::regex_search(output, number, pattern) ? std::stoull(number[1]) : 0;
+}
+
+// Of a member's log and snapshots.
+fs::file_time_type LastChange(const fs::path& data_dir) {
+  auto last = fs::file_time_type::min();
+  std::error_code gone;
+  for (const char* folder : {"member/wal", "member/snap"}) {
+    for (const auto& entry : fs::directory_iterator(data_dir / folder, gone)) {
+      last = std::max(last, entry.last_write_time(gone));
+    }
+  }
+  return last;
 }
 
 class Rejoining {
@@ -46,18 +57,19 @@ class Rejoining {
     UPWELL_LET(identity, AwaitIdentity());
     UPWELL_LET(term, AwaitTermAfter(0));
     if (identity.id == fmt::format("{:x}", log.member_id) &&
-        identity.peer_url == ensemble_.PeerUrl(member_) && log.end.term <= term) {
+        identity.peer_url == ensemble_.PeerUrl(member_) && log.end.term <= term &&
+        log.committed_index <= their_index_) {
       // A leader counts on what its followers once had, but a new one asks them.
       UPWELL_TRY(AwaitTermAfter(term));
       UPWELL_TRY(AwaitOthers());
       for (int tries = 0; tries < kTriesWithOwnData; ++tries) {
-        Status status = CatchUp();
+        Status status = CatchUp(kFirstStillTime * (1 << tries));
         if (status.code() != Code::kDataLoss) return status;
         spdlog::warn("{}", status.message());
       }
     }
     UPWELL_TRY(TakeNewIdentity());
-    const Status status = CatchUp();
+    const Status status = CatchUp(Duration::max());
     return status.code() == Code::kDataLoss ? Status(Code::kUnavailable, status.message()) : status;
   }
 
@@ -100,6 +112,7 @@ class Rejoining {
       for (const int other : others_) {
         UPWELL_LET(state, ensemble_.Control({other}, {"endpoint", "status", "-w=json"}));
         term = Field(state, "raftTerm");
+        their_index_ = Field(state, "raftIndex");
         if (term > past) return {};
         const std::uint64_t id = Field(state, "member_id");
         if (id != Field(state, "leader")) follower = id;
@@ -147,17 +160,21 @@ class Rejoining {
 
   // Fails with kDataLoss if the member cannot run on its data, or comes to other keys than the
   // rest.
-  Status CatchUp() {
+  Status CatchUp(Duration still_time) {
     UPWELL_LET(address, UnusedLoopbackAddress());
     EtcdEnsemble hidden = ensemble_.WithClientAddress(member_, address);
     UPWELL_LET(command, hidden.Command(member_, dir_, /*founding=*/false));
+    if (IsBeingReplaced(dir_)) {
+      UPWELL_LET(flag, ensemble_.PresentMembersFlag(others_, watch_others_));
+      command.push_back(flag);
+    }
     UPWELL_TRY(process_.Start(command, /*tied=*/true));
-    const Status status = Supervise(hidden);
+    const Status status = Supervise(hidden, still_time);
     UPWELL_TRY(Kill({process_}));
     return status;
   }
 
-  Status Supervise(EtcdEnsemble& hidden) {
+  Status Supervise(EtcdEnsemble& hidden, Duration still_time) {
     const auto watch_own = [&] {
       return process_.ExitStatus() ? Status(Code::kDataLoss, process_.Ended().message()) : Status();
     };
@@ -172,7 +189,13 @@ class Rejoining {
       UPWELL_TRY(EndReplacement(dir_));
     }
     // From here on it has a vote, and makes up for another member that fails.
-    UPWELL_TRY(hidden.AwaitWrite({member_}, watch_own));
+    const auto began = fs::file_time_type::clock::now();
+    UPWELL_TRY(hidden.AwaitWrite({member_}, [&]() -> Status {
+      // One that has committed other entries than the leader's takes no more, and never says so.
+      if (fs::file_time_type::clock::now() - std::max(began, LastChange(dir_)) > still_time)
+        return Error(Code::kDataLoss, "{} does not catch up", dir_.string());
+      return watch_own();
+    }));
     return hidden.Retry(watch_own, [&] { return CompareKeys(hidden); });
   }
 
@@ -206,6 +229,7 @@ class Rejoining {
   const fs::path dir_;
   const EtcdEnsemble::Watch watch_others_;
   Daemon process_;
+  std::uint64_t their_index_ = 0;  // How far the others have committed.
 };
 
 }  // namespace

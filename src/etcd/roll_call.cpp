@@ -25,10 +25,14 @@ constexpr std::size_t kMaxAnswerBytes = 1024;
 std::optional<MemberStatus> Understand(const std::string& answer) {
   static const std::regex kRunning(R"(^HTTP/1\.\d 404 )");
   static const std::regex kWaiting(R"(^HTTP/1\.\d 200 [^]*\r\n\r\n(\d{1,19}) (\d{1,19})\n$)");
+  static const std::regex kBatch(R"(\nbatch (\d{1,19})\r)");
   if (std::regex_search(answer, kRunning)) return MemberStatus{State::kRunning};
   std::smatch end;
   if (!std::regex_search(answer, end, kWaiting)) return {};
-  return MemberStatus{State::kWaiting, {std::stoull(end[1]), std::stoull(end[2])}};
+  std::smatch batch;
+  return MemberStatus{State::kWaiting,
+                      {std::stoull(end[1]), std::stoull(end[2])},
+                      std::regex_search(answer, batch, kBatch) ? std::stoull(batch[1]) : 0};
 }
 
 // It does not read to the stream's end, since etcd takes seconds to close it.
@@ -62,16 +66,18 @@ Result<std::unique_ptr<StreamListener>> Listen(Poller& poller, const std::string
 }
 
 Task<Result<NextStep>> Attend(HostRuntime& runtime, const EtcdEnsemble& ensemble, int own,
-                              RaftPosition log_end, const Decide& decide) {
+                              MemberStatus status, const Decide& decide) {
   UPWELL_CO_LET(tls, LoadTlsContext(ensemble.tls()));
   UPWELL_CO_LET(listener, Listen(runtime.poller(), ensemble.PeerListenAddress(own), tls));
   Scope answering;
   answering.Spawn(ServeHttp(*listener, [&](HttpRequest request) -> Task<HttpResponse> {
     if (request.path != kPath) co_return HttpResponse{503, "waiting to start\n"};
-    co_return HttpResponse{200, fmt::format("{} {}\n", log_end.term, log_end.index)};
+    // 0.3.0 reads only what follows the last empty line.
+    co_return HttpResponse{200, fmt::format("batch {}\r\n\r\n{} {}\n", status.last_committed_batch,
+                                            status.log_end.term, status.log_end.index)};
   }));
   for (;; co_await Sleep(kCallInterval)) {
-    std::vector<MemberStatus> roll(ensemble.size(), {State::kWaiting, log_end});
+    std::vector<MemberStatus> roll(ensemble.size(), status);
     for (int member = 0; member < ensemble.size(); ++member) {
       if (member != own) roll[member] = co_await CallMember(runtime, ensemble, member);
     }
@@ -87,6 +93,12 @@ std::vector<int> MembersIn(const std::vector<MemberStatus>& roll, State state) {
     if (roll[member].state == state) members.push_back(member);
   }
   return members;
+}
+
+bool IsSuperseded(const MemberLog& log, const std::vector<MemberStatus>& roll) {
+  return log.last_batch > 0 && std::ranges::any_of(roll, [&](const MemberStatus& other) {
+           return log.end >= other.log_end && log.last_batch < other.last_committed_batch;
+         });
 }
 
 NextStep DecideStart(const std::vector<MemberStatus>& roll, int own, bool trusted) {
@@ -111,10 +123,10 @@ Task<bool> Listens(HostRuntime& runtime, std::string address) {
   co_return stream && stream->ok();
 }
 
-Result<NextStep> AwaitTurn(const EtcdEnsemble& ensemble, int own, RaftPosition log_end,
+Result<NextStep> AwaitTurn(const EtcdEnsemble& ensemble, int own, MemberStatus status,
                            const Decide& decide) {
   UPWELL_LET(runtime, HostRuntime::Create());
-  return runtime->Run(Attend(*runtime, ensemble, own, log_end, decide));
+  return runtime->Run(Attend(*runtime, ensemble, own, status, decide));
 }
 
 }  // namespace upwell

@@ -1,5 +1,6 @@
 #include "etcd/wal.h"
 
+#include <absl/strings/numbers.h>
 #include <aws/checksums/crc.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
@@ -43,6 +44,11 @@ std::optional<LoggedAppend> AppendIn(const pb::EtcdWalEntry& entry) {
   const auto& batch = txn.then(0).put();
   const auto& head = txn.then(1).put();
   return LoggedAppend{batch.key(), batch.value(), head.key(), head.value()};
+}
+
+std::uint64_t NumberOf(const LoggedAppend& append) {
+  std::uint64_t number = 0;
+  return absl::SimpleAtoi(append.head, &number) ? number : 0;
 }
 
 class LogReader {
@@ -95,6 +101,11 @@ class LogReader {
     if (log_.end.index == 0) return {};
     log_.last_append =
         uncommitted_.empty() ? log_.last_committed_append : uncommitted_.rbegin()->second;
+    log_.committed_index = state_.commit();
+    log_.last_batch = log_.last_committed_batch;
+    for (const auto& [index, append] : uncommitted_) {
+      log_.last_batch = std::max(log_.last_batch, NumberOf(append));
+    }
     return std::move(log_);
   }
 
@@ -127,12 +138,18 @@ class LogReader {
       uncommitted_.erase(uncommitted_.lower_bound(entry.index()), uncommitted_.end());
       if (auto append = AppendIn(entry)) uncommitted_[entry.index()] = *std::move(append);
     } else if (record.type() == Record::SNAPSHOT && snapshot.ParseFromString(record.data())) {
+      if (RaftPosition{snapshot.term(), snapshot.index()} > log_.end) {
+        uncommitted_.clear();
+        log_.last_committed_batch = 0;
+      }
       log_.end = std::max(log_.end, RaftPosition{snapshot.term(), snapshot.index()});
     } else if (record.type() == Record::METADATA && metadata.ParseFromString(record.data())) {
       log_.member_id = metadata.member_id();
     } else if (record.type() == Record::STATE && state_.ParseFromString(record.data())) {
       while (!uncommitted_.empty() && uncommitted_.begin()->first <= state_.commit()) {
         log_.last_committed_append = std::move(uncommitted_.extract(uncommitted_.begin()).mapped());
+        log_.last_committed_batch =
+            std::max(log_.last_committed_batch, NumberOf(*log_.last_committed_append));
       }
     } else if (record.type() != Record::CHECKSUM) {
       return Error(Code::kInvalidArgument,

@@ -32,8 +32,13 @@ struct LoggedAppend {
 struct MemberLog {
   RaftPosition end;  // The last entry that etcd would find there.
   std::uint64_t member_id = 0;
+  std::uint64_t committed_index = 0;
   std::optional<LoggedAppend> last_append;
   std::optional<LoggedAppend> last_committed_append;  // As far as this member knew.
+  // The highest numbers of Upwell's batches among its entries, and among the committed ones. Zero
+  // if it has had none since a leader last sent it a snapshot.
+  std::uint64_t last_batch = 0;
+  std::uint64_t last_committed_batch = 0;
 };
 
 // Empty if there is no entry, or if the log is damaged other than by a torn last write. Fails if

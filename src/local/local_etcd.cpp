@@ -1,10 +1,12 @@
 #include "local/local_etcd.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/status.h"
 #include "etcd/member_directory.h"
 #include "etcd/rejoin.h"
+#include "etcd/roll_call.h"
 #include "etcd/wal.h"
 #include "host/posix.h"
 
@@ -113,15 +115,22 @@ Status LocalEtcd::FinishRefounding() const {
 Status LocalEtcd::TryToRevive() {
   std::vector<int> members;
   std::vector<std::pair<RaftPosition, int>> stopped;
+  std::map<int, MemberLog> logs;
+  std::vector<MemberStatus> roll;
   for (const int member : kEveryone) {
     if (IsBeingReplaced(DataDir(member))) {
       UPWELL_TRY(Kill({daemons_[member]}));
     } else if (daemons_[member].pid()) {
       members.push_back(member);
     } else if (!daemons_[member].started()) {  // Or else its disk has just failed to start it.
-      UPWELL_LET(end, EndOfEtcdLog(DataDir(member)));
-      if (end != RaftPosition()) stopped.emplace_back(end, member);
+      UPWELL_LET(log, ReadEtcdLog(DataDir(member)));
+      roll.push_back({MemberStatus::State::kWaiting, log.end, log.last_committed_batch});
+      logs[member] = std::move(log);
     }
+  }
+  for (const auto& [member, log] : logs) {
+    if (log.end != RaftPosition() && !IsSuperseded(log, roll))
+      stopped.emplace_back(log.end, member);
   }
   for (const int member : kEveryone) {
     if (members.empty()) ForgetAhead(DataDir(member));

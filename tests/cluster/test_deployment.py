@@ -18,17 +18,18 @@ MACHINES = (1, 2, 3)
 
 
 class Deployment:
-    def __init__(self, root, host="127.0.0.{}"):
+    def __init__(self, root, host="127.0.0.{}", members=MACHINES):
+        self.members = members
         self.host = host.format
         self.root = root
-        self.port = free_ports(9)
+        self.port = free_ports(11)
         self.address = f"{self.host(1)}:{self.port}"
         self.running = {}
         self.init()
 
     def init(self):
         root = self.root
-        etcd = ",".join(f"{self.host(m)}:{self.port + 2 * m - 1}" for m in MACHINES)
+        etcd = ",".join(f"{self.host(m)}:{self.port + 2 * m - 1}" for m in self.members)
         upwell("init", root / "etc", "--etcd", etcd, "--archive", root / "archive", "--founders=3")
 
     def command(self, kind, machine):
@@ -52,7 +53,7 @@ class Deployment:
             time.sleep(0.05)
 
     def found(self, before_nodes=lambda: None):
-        for machine in MACHINES:
+        for machine in self.members:
             upwell(*self.command("etcd", machine), "--found")
             self.start("etcd", machine)
         before_nodes()

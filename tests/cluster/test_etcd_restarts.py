@@ -199,11 +199,12 @@ def test_a_disk_from_before_the_others_were_replaced_catches_up(cluster, tmp_pat
 def test_a_damaged_directory_is_kept(cluster):
     cluster.kill("etcd-2")
     (cluster.dir / "etcd-2/member/snap/db").write_bytes(b"rubbish" * 10000)
-    cluster.up()
+    assert upwell("up", "--dir", cluster.dir).stdout == cluster.address + "\n"
     assert list(cluster.dir.glob("etcd-2/aside-*/member/wal/*.wal"))
 
 
-def test_a_member_with_another_history_gets_the_others_keys(cluster, tmp_path):
+@pytest.mark.parametrize("longer", [False, True])
+def test_a_member_with_another_history_gets_the_others_keys(cluster, tmp_path, longer):
     """Both histories go on from one copy, with no node running."""
 
     def run_etcd_alone():
@@ -217,7 +218,7 @@ def test_a_member_with_another_history_gets_the_others_keys(cluster, tmp_path):
     for name in ETCD:
         subprocess.run(["cp", "-a", "--sparse=always", cluster.dir / name, tmp_path], check=True)
     run_etcd_alone()
-    for _ in range(3):
+    for _ in range(30 if longer else 3):
         cluster.etcdctl("put", "history", "first")
     cluster.down()
     (cluster.dir / "etcd-1").rename(tmp_path / "first")
@@ -225,9 +226,8 @@ def test_a_member_with_another_history_gets_the_others_keys(cluster, tmp_path):
     for name in ETCD:
         put_back(tmp_path / name, cluster.dir / name)
     run_etcd_alone()
-    cluster.etcdctl("put", "history", "second")
-    cluster.kill("etcd-2")
-    run_etcd_alone()  # Which begins a later term.
+    for _ in range(10):
+        cluster.etcdctl("put", "history", "second")
     cluster.kill("etcd-1")
     put_back(tmp_path / "first", cluster.dir / "etcd-1")
     cluster.up()
@@ -316,3 +316,57 @@ def test_a_copy_of_the_directory_does_not_take_the_originals_archive(make_cluste
         assert_holds(copy, "a")
     finally:
         copy.destroy()
+
+
+def test_two_sound_members_start_although_the_longest_log_has_a_damaged_database(site):
+    site.stop("etcd", 2)
+    site.stop("etcd", 3)
+    stop_all(site)
+    (site.root / "etcd-1/member/snap/db").write_bytes(b"rubbish" * 10000)
+    start_all(site, "etcd")
+    start_all(site, "node")
+    assert site.run("reader", "status", "--wait=2min").returncode == 0
+    assert site.connect("reader")["a"][0] == 1
+
+
+def test_a_member_from_before_a_recovery_does_not_lead_after_a_power_cut(site):
+    for machine in MACHINES:  # Each restart begins a later term.
+        site.stop("etcd", machine)
+        site.start("etcd", machine)
+        site.await_etcd(machine)
+    stop_all(site)
+    for machine in (1, 2):
+        shutil.rmtree(site.root / f"etcd-{machine}")
+        upwell(*site.command("etcd", machine), "--found")
+        site.start("etcd", machine)
+    config = site.root / "etc/upwell.toml"
+    upwell("recover", "--config", config, "--from-etcd", site.root / "etcd-3")
+    start_all(site, "node")
+    wait_until(lambda: site.run("admin", "flush").returncode == 0)
+    site.connect("writer")["a"][0] = 2
+    stop_all(site)
+    start_all(site, "etcd")
+    start_all(site, "node")
+    assert site.run("reader", "status", "--wait=2min").returncode == 0
+    assert site.connect("reader")["a"][0] == 2
+
+
+def test_two_of_five_members_come_back_with_empty_disks_at_once(tmp_path):
+    site = Deployment(tmp_path, members=range(1, 6))
+
+    def is_whole():
+        for machine in (4, 5):
+            if site.running["etcd", machine].poll() is not None:
+                site.start("etcd", machine)  # As its unit does.
+        return site.run("reader", "status", "--check").returncode == 0
+
+    try:
+        site.found()
+        for machine in (4, 5):
+            site.stop("etcd", machine)
+            shutil.rmtree(tmp_path / f"etcd-{machine}")
+        for machine in (4, 5):
+            site.start("etcd", machine)
+        wait_until(is_whole, 120)
+    finally:
+        site.scrap()
