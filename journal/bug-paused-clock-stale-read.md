@@ -18,9 +18,10 @@ others wait for. That needs no new record or level, and each node is safe from t
 **Cheaper designs that I rejected.** Asking both members of a shard is wrong if both were paused and replaced, which is possible once the archive has their pieces. Asking a
 majority of nodes is right only if no expulsion takes effect until a majority has applied it, and that is a second consensus beside etcd's.
 
-**Cost.** On 0.3.0, three pairs of runs of `forecast` at `real` with TLS stalled 3.8 to 4.6% with `lease = 0`, against 0.08 to 0.09%. No read is "already there" any more. Reads wait whenever
+**Cost.** On 0.3.0, three pairs of runs of `forecast` at `real` with TLS stalled 3.8 to 4.6% with `lease = 0`, against 0.08 to 0.09%. No read is "already there" any more. Reads wait whenever their relay (up to 0.5 s in a scenario),
 etcd or the committer does. `lease = "800ms"` gives the speed back where clocks never stop, but only to a cluster that was founded with it.
 
 **Tests.** `tests/scenarios/no_leases_test.cpp` has a paused reader that loses packets, and two machines that are paused together, in a new cluster and in one that was
 founded with leases. All four cases failed with the old default. The simulator has leases off in two runs of five, and there it pauses any set of machines, and readers whose packets are lost.
-The fault tests stop clocks with and without leases. Tests of leases turn them on.
+The fault tests stop clocks with and without leases. Tests of leases turn them on, and so do most scenarios. With leases off, those that failed expected leases, but for
+[one finding](bug-crowd-hedges-barriers.md). A copy of the first script that founds its cluster on 0.3.0 and upgrades it also gives no old cells.

@@ -11,4 +11,6 @@
 **A fix that failed.** I had the committer refuse any one node whose whole machine it could not spare while founders are missing. That also refused a single node that
 can go, as `LateFounder.KeepsTheSecondMachineFromBeingDrained` showed.
 
+**What is left.** The committer still judges each node alone. So some nodes can be retired before a refusal if founders have never joined, if another node is both down and being drained, or if two drains race.
+
 **Test.** `tests/cluster/test_drain_machine.py`.

@@ -1,5 +1,7 @@
 # A second clock for a member's lease
 
+This applies only where leases are turned on. [They are off by default](bug-paused-clock-stale-read.md), because of what is left at the end.
+
 ## The problem
 
 A hypervisor may stop a guest's clocks while it is paused. A node then wakes with a lease that seems valid,
