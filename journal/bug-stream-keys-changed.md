@@ -1,7 +1,7 @@
 # A stream read keys that had changed since they were given
 
 A tester, which was a model, found it in 0.3.0 (`tools/stream_order_shuffled_in_place`). A generator shuffled its order
-in place, and got other steps than it had asked for.
+in place, and got other steps than it had asked for. So did one that refilled a list (`more-datasets/stream_reused_index_list`).
 
 **Cause.** A stream takes keys ahead, and kept them by reference.
 

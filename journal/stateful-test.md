@@ -91,3 +91,14 @@ The counts are of the 140 reports among the first 92,000 sequences, where each m
 | A step is not published, or was published unasked | 5 | 1890586, 1420593 | A variable was added or restored across a restart. |
 | Ordinary work failed | 3 | 1710580 | An append raises `Dropped` after a withdrawn step was dropped by hand under a window. |
 | A dataset went away | 2 | 1671330 | A cycle restarted with a later first time, and so counted as the newest. Its name says otherwise. |
+
+Of the two kinds that free data, the cycle is [fixed](bug-restarted-cycle-counts-as-newest.md). The member with a window of its own is no bug:
+the ensemble's window frees nothing of that member, and the manual says that it does not wait for it.
+
+Two leads from reading the code were judged with them.
+
+- A window was widened during a restart. The next appends passed over the dropped steps, so the coordinate had hours 30 and 36 twice, once at
+  withdrawn and dropped steps. `published=True` showed each hour once, with its own cells. Keeping the indices would discard cells that the wider
+  window is meant to keep, so the manual now says what happens.
+- `rename` can move one run's `time` beside cells that have no labels. That is how a user gives them labels, as creating the array there would be,
+  so it stays. This was not run.
