@@ -185,7 +185,7 @@ TEST_F(OldLog, APlannedRestartReportsNoWriteThatWasLeftUnfinished) {
 TEST_F(OldLog, IsNoticedThoughEveryDiskWasSlow) {
   cluster_.archive.conditions.away = true;
   const SimLogStore::Contents before = cluster_.log.Copy();
-  for (Machine& machine : cluster_.machines) machine.disk.conditions.sync_delay = 400ms;
+  for (Machine& machine : cluster_.machines) machine.disk.conditions.latency = {400ms, 400ms};
   ASSERT_TRUE(scenario_.Await(scenario_.Write(user_, scenario_.one_chunk)).ok());
   EXPECT_GT(StopsAfterPowerCutWith(before), 0);
 }
