@@ -33,7 +33,7 @@ Duration TimeARead(Scenario& scenario, User& reader, const Box& box) {
 
 // Sixty readers of one chunk, on six nodes.
 struct Crowd {
-  explicit Crowd(int rounds = 3) {
+  explicit Crowd(int rounds = 3, std::uint64_t seed = 1) : scenario(Scenario::Nodes(6), seed) {
     for (int i = 0; i < 60; ++i) readers.push_back(&scenario.AddUser(fmt::format("r{}", i)));
     scenario.world.RunFor(1s);
     for (int round = 0; round < rounds; ++round) ReadInTurn();
@@ -85,15 +85,20 @@ struct Crowd {
     co_return co_await client.caller().Call<ReadMethod>(node.address, request, kNever);
   }
 
-  Scenario scenario{Scenario::Nodes(6)};
+  Scenario scenario;
   Box box = scenario.one_chunk;
   std::vector<User*> readers;
 };
 
+// Only in some runs does a lagging helper still have its lease when it is asked.
 bool HelpersLag() {
-  Crowd crowd;
-  const std::string owner = crowd.scenario.Keepers().front()->host;
-  return crowd.SeesAnOverwrite([&](const std::string& host) { return host != owner; });
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    Crowd crowd(3, seed);
+    const std::string owner = crowd.scenario.Keepers().front()->host;
+    if (!crowd.SeesAnOverwrite([&](const std::string& host) { return host != owner; }))
+      return false;
+  }
+  return true;
 }
 
 TEST(Holders, ACrowdSpreadsOverAllNodesAndCostsTheArchiveNothing) {

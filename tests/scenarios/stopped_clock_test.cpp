@@ -313,6 +313,17 @@ TEST(StoppedMachine, ThatIsAloneIsNotReplacedByNewcomers) {
   }));
 }
 
+// Newcomers that come later do not even start, for want of a member that has seen the log's end.
+TEST(StoppedMachine, ThatIsAloneIsNotReplacedByNewcomersThatHaveJustRegistered) {
+  Holder holder("aa");
+  holder.scenario.world.Run(holder.scenario.testbed.Flush());
+  holder.AddTwoMachines();
+  for (int i = 0; i < 2; ++i) holder.scenario.AwaitRecord(&pb::Record::has_register_member);
+  holder.scenario.world.RunFor(100ms);
+  EXPECT_TRUE(holder.SurvivesPause(
+      [&] { EXPECT_FALSE(holder.scenario.LogsWithin(20s, &pb::Record::has_lead)); }));
+}
+
 // As when one container is checkpointed.
 TEST(OneMachine, ANodeThatIsPausedAloneGivesNoOldCells) {
   Holder holder("aaaa", "xxxx");
