@@ -17,7 +17,11 @@ time limit). The deputy waits that long too. The manual's other "flush, then sto
 Rejected: flushing until nothing new has come, which leaves a gap before the nodes stop; and ending all writers, which cannot
 reach those of other jobs.
 
+The first form refused unnamed snapshots too, and so exports. A tester, which was a model, found that. It also found that a closed
+cluster revokes no user. That stays, since a revocation after the last flush would be lost.
+
 **Cost.** A new record and a field of the state at level 4, and two commands. A write that comes too late is refused.
 
 **Tests.** `LastFlush.NoWriteIsAcknowledgedAfterItThoughTheCommitterChanges`, and in `tests/cluster/test_slurm.py` the model
 that writes as it stops, the model under a shell script, and the writer that outlives the command.
+`test_a_closed_cluster_takes_only_the_snapshots_that_reads_need`.

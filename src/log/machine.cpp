@@ -204,7 +204,7 @@ Status LogMachine::Commit(const pb::Change& change, const CommittedWrite*& write
   for (const pb::Edit& edit : change.edits()) UPWELL_TRY(CheckKindExists(edit, state_.level));
 
   if (change.give_up()) return {Code::kCancelled, "its writer gave the change up"};
-  UPWELL_TRY(state_.CheckOpen());
+  UPWELL_TRY(state_.CheckOpenFor(change));
 
   std::optional<EditedCatalog> edited;
   if (!EditsCatalog(change)) {

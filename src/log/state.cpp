@@ -8,6 +8,7 @@
 #include "log/catalog_writer.h"
 #include "log/encoding.h"
 #include "log/level.h"
+#include "log/prepared.h"
 
 namespace upwell {
 namespace {
@@ -103,6 +104,18 @@ Status LogState::CheckOpen() const {
   if (!closed) return {};
   return {Code::kUnavailable,
           "the cluster takes no changes from `upwell close` to `upwell reopen`"};
+}
+
+Status LogState::CheckOpenFor(const pb::Change& change) const {
+  const auto serves_reads = [this](const pb::Edit& edit) {
+    if (edit.has_take_snapshot()) return !edit.take_snapshot().lasting();
+    if (!edit.has_release_snapshot()) return false;
+    const auto* snapshot = catalog->snapshots.Get(edit.release_snapshot().name());
+    return snapshot == nullptr || !(*snapshot)->lasting;
+  };
+  if (!closed || (!WritesCells(change) && std::ranges::all_of(change.edits(), serves_reads)))
+    return {};
+  return CheckOpen();
 }
 
 pb::State Encode(const LogState& state) {

@@ -89,6 +89,8 @@ struct LogState {
   Duration lease() const { return Duration(found.lease_ns()); }
   const ShardEntry& shard(ShardId id) const { return shards[Raw(id)]; }
   Status CheckOpen() const;
+  // The same, but for the unnamed snapshots that reads take.
+  Status CheckOpenFor(const pb::Change& change) const;
   // Whether it is too late to commit. A hold keeps prepared parts, but no request to commit.
   bool HasExpired(const pb::Change& change) const;
   // Whether the member is registered and not expelled.

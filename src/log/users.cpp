@@ -10,6 +10,7 @@
 #include "base/limits.h"
 #include "base/status.h"
 #include "grid/spec.h"
+#include "log/catalog_rules.h"
 
 namespace upwell {
 namespace {
@@ -82,6 +83,14 @@ Status CheckUser(const User& user) {
         place.substr(0, kMaxNameBytes));
   }
   return {};
+}
+
+std::string StagingGroupFor(std::string_view id, std::string target) {
+  constexpr std::size_t kMaxLabelBytes = 256;  // Leaves most of a name for the paths below it.
+  for (;; target = ParentOf(target)) {
+    const std::string label = absl::StrReplaceAll(target, {{"%", "%25"}, {"/", "%2F"}});
+    if (label.size() <= kMaxLabelBytes) return fmt::format("{}/{}:{}", kStagingGroup, id, label);
+  }
 }
 
 void Encode(const User& user, pb::User* out) {

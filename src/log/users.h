@@ -21,6 +21,9 @@ struct UserEntry {
 Status CheckUser(const User& user);
 
 void Encode(const User& user, pb::User* out);
+
+// A hidden group to build `target` in, which has its rights.
+std::string StagingGroupFor(std::string_view id, std::string target);
 User Decode(const pb::User& user);
 
 // A copy takes constant time.

@@ -268,7 +268,8 @@ Task<Result<Restored>> Restore(Client& client, Archive& backup, std::string name
   UPWELL_CO_TRY(CheckName(name));
   UPWELL_CO_TRY(CheckName(new_name));
   UPWELL_CO_LET(point, co_await ReadBackup(backup));
-  const std::string staging = fmt::format("restoring-{:08x}", client.runtime().Random() >> 32);
+  const std::string staging =
+      StagingGroupFor(fmt::format("restoring-{:08x}", client.runtime().Random() >> 32), new_name);
   const auto staged = [&](const std::string& old) {
     return staging + "/copy" + old.substr(name.size());
   };

@@ -232,3 +232,12 @@ def test_attaching_from_a_place_is_a_right_of_its_own(make_cluster, tmp_path):
         with pytest.raises((upwell.PermissionDenied, upwell.DataLoss), match="--attach"):
             upwell.attach_files(path, ana, "ana/leak")["v"][:]
     assert str(public) in cluster.run("user", "ls").stdout
+
+
+def test_a_user_restores_into_its_own_group_and_no_other(cluster, tmp_path):
+    bo = add(cluster, "bo", "--write", "scratch/bo")
+    cluster.run("backup", tmp_path / "backup")
+    restore = ["restore", tmp_path / "backup", "scratch/bo/notes", "--credentials", bo, "--as"]
+    cluster.run(*restore, "scratch/bo/again")
+    assert (cluster.connect()["scratch/bo/again"][:] == 5).all()
+    assert "may not write" in cluster.run(*restore, "forecast/notes", check=False).stderr

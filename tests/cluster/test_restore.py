@@ -47,7 +47,8 @@ def check(db, name, cells):
 
 def names(cluster):
     listing = json.loads(cluster.run("ls", "--json", "--all").stdout)
-    return sorted([array["name"] for array in listing["arrays"]] + listing["groups"])
+    found = [array["name"] for array in listing["arrays"]] + listing["groups"]
+    return sorted(name for name in found if name != ".staging")  # It stays, with nothing in it.
 
 
 def test_one_name_comes_back_whole_or_not_at_all(cluster, tmp_path):

@@ -31,7 +31,7 @@ def backup(store, tmp_path):
     def restore(name, new_name=None):
         """Gives the complaint, if any."""
         done = run("restore", name, "--as", new_name or name)
-        assert not [left for left in store if left.startswith("restoring-")]
+        assert not [left for left in store.list(hidden=True) if "restoring-" in left]
         return done.stderr if done.returncode else ""
 
     def make():

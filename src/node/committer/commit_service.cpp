@@ -285,7 +285,7 @@ Status CommitService::Foresee(const pb::Change& change, const Origin& from, bool
   if (Version{change.began()} > state.version) {
     return {Code::kInvalidArgument, "the change began in the future"};
   }
-  if (!change.give_up()) UPWELL_TRY(state.CheckOpen());
+  if (!change.give_up()) UPWELL_TRY(state.CheckOpenFor(change));
   if (from.account.access == Access::kRead) {
     const auto snapshots = [](const pb::Edit& edit) {
       return edit.has_take_snapshot() || edit.has_release_snapshot();
