@@ -91,7 +91,7 @@ struct ExpectUnwritten {
   std::uint64_t key = 0;
 };
 // Refuses the transaction, with kShapeChanged, unless this is the array's shape version. In a
-// prepared or collective part it is checked when the part is made.
+// prepared or collective part it is checked when the part is made, and with `restarts` at commit.
 struct ExpectShape {
   std::uint64_t array = 0;
   std::uint64_t shape_version = 0;

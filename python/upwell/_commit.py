@@ -214,13 +214,7 @@ class Draft:
 def commit(session: Session, build: Callable[[Draft], T]) -> T:
     """Commits what `build` puts in a draft, and returns its result."""
     client = session.writer()
-
-    def build_whole(draft: Draft) -> T:
-        result = build(draft)
-        draft.bind_to_labels()
-        return result
-
-    return send(build_whole, lambda edits: client.commit(edits) if edits else None)[0]
+    return send(build, lambda edits: client.commit(edits) if edits else None)[0]
 
 
 @contextlib.contextmanager
@@ -242,7 +236,7 @@ def send(build: Callable[[Draft], T], deliver: Callable[[_native.Transaction], U
         draft, began = Draft(attempt), time.monotonic()
         try:
             result = build(draft)
-            draft.labels.run()
+            draft.bind_to_labels()
         except (IndexError, ValueError):
             if attempt:
                 raise

@@ -663,10 +663,11 @@ Status CheckShape(Level level, const Catalog& catalog, const pb::Edit::ExpectSha
     return {};
   }
   if (expected.of_part()) {  // Whoever commits it cannot plan it again.
-    return Error(Code::kInvalidArgument,
-                 "the steps of '{}' have changed since a part that adds some was made, so nothing "
-                 "was committed; make the parts again",
-                 array->spec.name);
+    return Error(
+        Code::kInvalidArgument,
+        "the steps of '{}' have changed since a part that relies on them was made, so nothing "
+        "was committed; make the parts again",
+        array->spec.name);
   }
   return Error(Code::kShapeChanged, "array '{}' has grown meanwhile", array->spec.name);
 }

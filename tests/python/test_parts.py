@@ -1,6 +1,7 @@
 """Many processes prepare parts, and one commit shows all of them or none."""
 
 import time
+from contextlib import nullcontext, suppress
 
 import dask
 import dask.array as da
@@ -163,3 +164,31 @@ def test_dask_may_take_longer_than_the_write_window(hasty, compute):
     if not compute:
         later.compute()
     assert xr.open_dataset(url).a.values.tolist() == [1, 1]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("collective", [False, True])
+def test_a_part_commits_only_under_the_labels_of_its_values(store, name, collective, restarts):
+    def hour(number):
+        return xr.Dataset({"sst": ("time", [float(number)])}, {"time": [number]})
+
+    upwell.to_upwell(hour(12), store.url(name), append_dim="time")
+    run = store[name]
+    ranks = [store.collective(key=name, rank=rank, ranks=2) for rank in range(2 * collective)]
+    with ranks[0].part() if collective else store.prepare() as part:
+        part.write(run["sst"], np.s_[:1], hour(12).sst + 0.5)
+    time.sleep(0.5 * collective)  # If the part is later than the restart, it is refused as well.
+    if restarts:
+        run.unpublish(0)
+    upwell.to_upwell(hour(18 - 9 * restarts), store.url(name), append_dim="time")
+    with pytest.raises((ValueError, upwell.Unavailable)) if restarts else nullcontext():
+        if collective:
+            with ranks[1].part():
+                pass
+            ranks[1].wait()
+        else:
+            store.commit([part.ticket])
+    for steps in ranks:
+        with suppress(ValueError, upwell.Unavailable):
+            steps.close()
+    assert run["sst"][:].tolist() == ([9] if restarts else [12.5, 18])

@@ -383,10 +383,17 @@ Task<Result<PlannedChange>> PlanPart(Client& client, const Transaction& transact
   auto change = co_await PlanChange(client, transaction, Goal::kPrepare);
   UPWELL_CO_TRY(change);
   UPWELL_CO_TRY(co_await EmptyBoxes(client, transaction));
-  // Only an append's must hold at the commit too, or it would overwrite another's step.
+  // Only an append's must hold at the commit too, or it would overwrite another's step, and those
+  // that guard labels. Below level 4 the log would refuse the latter for mere growth.
   auto& edits = *change->message.mutable_edits();
-  const auto is_settled = [](const pb::Edit& edit) {
-    return edit.has_expect_shape() && !edit.expect_shape().has_first_step();
+  bool guards_labels = false;
+  if (std::ranges::any_of(edits, [](const auto& e) { return e.expect_shape().has_restarts(); })) {
+    UPWELL_CO_LET(counts_restarts, co_await HasLevel(client, Level::kRelease04));
+    guards_labels = counts_restarts;
+  }
+  const auto is_settled = [guards_labels](const pb::Edit& edit) {
+    return edit.has_expect_shape() && !edit.expect_shape().has_first_step() &&
+           !(guards_labels && edit.expect_shape().has_restarts());
   };
   edits.erase(std::remove_if(edits.begin(), edits.end(), is_settled), edits.end());
   for (pb::Edit& edit : edits) {
