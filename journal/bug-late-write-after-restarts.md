@@ -17,6 +17,11 @@ Fetching the notes from a peer was not built: after a restart of all nodes, no p
 **Left.** After an outage of the log that is longer than the window, the write horizon moves one `upkeep_period` after the log is back. A cluster
 whose level rises to 4 gets the rule at its next election.
 
-**Cost.** A write that is under way while the node that becomes committer restarts sends its cells again.
+**Cost.** A write that is under way while the node that becomes committer restarts sends its cells again. A client of 0.3.0 cannot
+tell that it may, so at level 4 its plain write then ends with `OutcomeUnknown` if it has also lost a call.
+
+**A bug of the fix.** A second tester, also a model, found that this failed a rank of 0.3.0 that waited for a slower one through a rolling
+restart (`old_rank_fails_in_rolling_restart`). Exempting old ranks would give them the lost write back. So the committer asks such a rank to
+repeat its request, which a delayed message cannot do, though two delayed copies would pass for that. New ranks say when they asked, and are never revived, since they may have started again.
 
 **Test.** `tests/scenarios/write_window_test.cpp`. The script passed 3 of 3.

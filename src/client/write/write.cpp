@@ -167,6 +167,7 @@ Task<Status> Attempt::Stage() {
     if (!doubt_.clear() && !Sabotaged("forget-combined-try"))
       message_.set_began(std::min(message_.began(), Raw(combined_at_)));
   }
+  if (message_.has_share()) message_.set_asked_at(message_.began());  // 0.3.0 does not say.
   if (message_.prepared().empty()) co_return Status();
   UPWELL_CO_TRY(co_await CompletePrepared(client_, message_, retry_));
   message_.set_asked_at(Raw(co_await client_.RecentPosition()));

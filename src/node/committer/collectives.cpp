@@ -58,17 +58,18 @@ Task<Result<pb::CommitResponse>> Collectives::Join(const pb::Change& part, const
       pb::Change whole;
       SetId(id, &whole);
       whole.set_began(Raw(kLatest));
+      whole.set_asked_at(Raw(kLatest));
       std::vector<pb::Change> parts;
       std::set<const pb::Change*> taken;
       for (const auto& [rank, given] : gathering->parts) {
         if (!taken.insert(given).second || (rank == 0 && Sabotaged("collective-lacks-a-rank")))
           continue;
         whole.set_began(std::min(whole.began(), given->began()));
+        // No hold covers a collective write.
+        whole.set_asked_at(std::min(whole.asked_at(), std::max(given->began(), given->asked_at())));
         parts.insert(parts.end(), given->prepared().begin(), given->prepared().end());
         parts.emplace_back(*given).clear_prepared();
       }
-      // No hold covers a collective write.
-      whole.set_asked_at(whole.began());
       const Status added = gathering->disputed ? Status() : AddParts(std::move(parts), whole);
       if (added.ok()) {
         gathering->answer.Set(co_await decide(std::move(whole)));
