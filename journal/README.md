@@ -4,6 +4,8 @@ Each file records one decision: the problem, the options tried with their number
 and the reason for the choice. Files describe the code as it was when they were written.
 [The manual](../README.md#manual) describes it as it is. In entries up to 0.3.0, a table's rows often include the changes above them.
 
+Each file `bug-NAME.md` records one bug: who found it, its cause, the fix and the test. [The testers' findings](testers.md) sum up the search for them.
+
 ## Keeping the promises
 
 - [A shard is its archived root plus the log's later commits](checkpoints.md)

@@ -1,0 +1,68 @@
+# The search for bugs in 0.4.0
+
+All testers were models that had written none of the code. Each ran the real programs, on one busy machine, for 20 to 55 minutes.
+
+| Part | Code | Finds |
+| --- | --- | --- |
+| A recorded history | `5e7c3ae` | 4, one of them a loss |
+| Clients and connectors | `5e7c3ae` | 15, most in the rules for restarts and cycles |
+| The operator's tools | `5e7c3ae` | 8 |
+| The fixes of etcd, storage and backups | `f838869` | 6 |
+| The fixes of leases, holds, parts and dask | `6233bff`, `bdc5abb` | 4. Three more histories, of 312,000 calls and 60 faults, had no stale, torn, lost or late write. |
+
+Each find has a file `bug-NAME.md`.
+
+## The first history, promise by promise
+
+This is from before the fixes, and so with leases. The promises are numbered by their kind: B for the brief, W for writes, R for reads, and so on.
+
+```text
+run checker              settings                                                 calls  faults  failed (unknown)  violations
+1   machines.py          defaults                                               185,923   24      3 (0)*           0*
+2   ranks.py             timeout 1.5 s, window 3 s, overlapping faults          110,783   24    415 (91)           0
+3   ranks.py             defaults, two processes on one machine, clocks stopped 181,105   26      0                0
+4   ranks.py             timeout 0.7 s, window 2 s, slow archive                 89,527   20  1,413 (520)          0
+5   ranks.py             defaults, outages of 40 and 70 s                       199,737    4     60 (27)           0   (all with two etcd members paused)
+6   crowds.py            default timeout, crowded steps overwritten              53,071   16      0                0
+7   crowds.py            chunks of 4 steps, timeout 3 s, overlapping faults      63,737   23      2 (1)            0
+8   record_and_check.py  default timeout, small disks, slow archive              32,184   21      0                0   (549 times the known weighted_reduction_fails_after_any_drop)
+9   ranks.py             timeout 2 s, window 4 s, overlapping faults            148,772   26    294 (97)           0
+    total                                                                     1,064,839  184  (faults include drains, rolling restarts and flush with evict)
+* Besides, its `cycles` client was refused throughout, rightly, since 0.4.0 wants dates in cycles' names. The 3 were connects while all machines were off.
+Left out: a run of 32,968 calls with 263 mismatches. Those that I read were all of drops of unwritten steps, which 0.4.0 spares as documented. Run 8 avoids such drops, and had none.
+Planted violations were caught in every run. The added check of W2's deadline (runs 4, 5, 9) has no planted case.
+New paths: 67,002 ranks' calls, 509,083 helped reads (nodes' counters). Also, with no record: 24 steps of 150 ranks with 8 to 64 MiB of memory (8 with a kill or pause),
+all saved and right; and 7,161 reads of 147 arrays with land, of 13 types, against NumPy, none wrong.
+Faults, many on the committer: kill, pause, stopped clock, power loss (one, all), cuts (both ways, one way, peers, etcd, writers), feigned crash, resets, loss, slow link,
+empty and old disks, etcd killed, wiped, one or two paused, drain, rolling restart, flush and evict, clients paused and killed.
+
+BROKEN
+W2, and so B1, B4   late_write_after_restarts. In the record, 736 calls with unknown outcomes were whole or absent, and none of the 644 in runs 4, 5 and 9 was late.
+T3, W14             missed_meeting_fails_every_write, failover_fails_wait_for_slow_rank. Otherwise no call failed under one node's fault with the default timeout.
+R13, W20, W15       stopped_job_blocks_large_writes. Also W15: a collective call took 70 s with a timeout of 30 s in run 5 (probably the known calls_outlive_their_timeout),
+                    and with full disks and no archive, writes failed after up to 13.7 s with a timeout of 4 s.
+N5, N6              The known weighted_reduction_fails_after_any_drop, at 5e7c3ae. No wrong value.
+
+HELD
+B1, B4              In all runs, but for the find above
+B2, B3, B6, B7, R1, W3   All runs
+B5, O15             Flush and evict under load, and a final read after both in each run
+B12, R3             Runs 1, 3, 6, 8 (stopped clocks, also with the machine's own readers). The scripts in stale/ were not run.
+B13, O2, O6, O8     Empty and old disks, power loss of one and all (runs 1, 3, 4, 7, 8, 9)
+O1, O3, O4          No failed call with one faulty node and the default timeout (runs 1, 3, 5, 6, 8). Delays not judged.
+O9                  One member killed, paused or wiped; with two paused, calls failed honestly
+O16, O19            No failed call in drains or rolling restarts with the default timeout
+W1                  For the record's refused writes and edits. The known cases were not rerun.
+W4, W5, W6 (boxes, strides, points), W10, W11, W13, W17, D2   Run 8, and W10 in runs 1 to 5 and 9
+W8                  Cells only, in the comparison with NumPy
+R2, R5              Sweeps, streams, helpers and crowds, all runs. Hedges are not counted apart.
+C1, C2, C3 (without labels), C7, C8, C16, C17, C18 (while held)   Run 8: 2,670 reads in 206 snapshots
+T1, T2              Runs 1 to 5, 8, 9, and the steps of 150 ranks
+T4                  Cells only: 74 commits of tickets
+N1, N3 (integers), N9, N10, N12   Run 8. The record does not show which reads used a layout.
+H1, H2              Only just after one kill (run 8)
+
+NOT CHECKED
+B8 to B11, B14, B15; W7, W9, W12, W16, W18, W19, W21, W22; R4, R6 to R12, R14 to R17; C4 to C6, C9 to C15; T5 to T8; D1, D3 to D16; N2, N4, N7, N8, N11, N13, N14;
+O5, O7, O10 to O14, O17, O18, O20 to O28; H3 to H7; all F, S, L, V, A, M and I.
+```
