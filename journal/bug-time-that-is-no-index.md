@@ -10,11 +10,12 @@ a withdrawn step's time once its coordinate was published again.
 looked at the coordinate's withdrawn steps, and not the group's.
 
 **Fix.** If no index holds dates, the coordinates that do are labels, and the one that varies most places the append. It is
-refused as a repeat only if no time has repeated so far, since observations may share one. The guard watches every label of every
+refused as a repeat only if the dimension's name has "time" in it, and no time has repeated so far. The guard watches every label of every
 dimension that orders a variable. A plain write that changes a label lists the group.
 
-A first try counted any array of times, and refused an append to a plain variable of dates.
+A first try counted any array of times, and refused an append to a plain variable of dates. A second refused a repeat along any dimension, and a
+tester found that members with one reference time could then not be appended. Along `member`, `obs` or `step`, a retry cannot be told from a new row.
 
-**Cost.** An append of one observation with the time of the one before needs `repeat_labels`, if it is the first such.
+**Cost.** Along a dimension that is called a time, the first repeat of such a coordinate needs `repeat_labels`.
 
 **Test.** `tests/python/test_restarts.py`: the tests with `unindexed`, the second time axis, and the plain write.

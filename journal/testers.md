@@ -9,6 +9,10 @@ All testers were models that had written none of the code. Each ran the real pro
 | The operator's tools | `5e7c3ae` | 8 |
 | The fixes of etcd, storage and backups | `f838869` | 6 |
 | The fixes of leases, holds, parts and dask | `6233bff`, `bdc5abb` | 4. Three more histories, of 312,000 calls and 60 faults, had no stale, torn, lost or late write. |
+| The fixes of values, labels, files and serving | `3de9625` | 6, four of them caused by fixes |
+
+A model that had written none of them compared the changed tests with their earlier form. It found three tests of grants that had been deleted by mistake, which are back.
+Most scenarios still turn leases on, so the default is met by few of them, and by the simulator and the fault campaigns.
 
 Each find has a file `bug-NAME.md`.
 

@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <map>
 #include <set>
 
@@ -142,13 +143,14 @@ class AppendPlanner {
            (!array.is_other_time || DistinctLabels(array) > DistinctLabels(than));
   }
 
-  // Observations may share a time, but then it is unlikely that none has done so.
+  // Members and observations may share a time, so the dimension must be called a time.
   bool IsOneTimeForEachStep(const SeriesArray& array) const {
     const auto repeats = [](std::vector<StepLabel> labels) {
       std::erase(labels, StepLabel());
       return std::set(labels.begin(), labels.end()).size() < labels.size();
     };
-    return &array == coordinate_ && !repeats(array.stored) && !repeats(array.given);
+    return &array == coordinate_ && boost::icontains(array.info->spec.dims[0], "time") &&
+           !repeats(array.stored) && !repeats(array.given);
   }
 
   bool IsWithdrawn(std::int64_t step) const {

@@ -16,7 +16,7 @@ def hour(number):
     return START + np.array([number], "m8[h]")
 
 
-def step_with(times, number, dim="step"):
+def step_with(times, number, dim="Time"):
     coords = {name: (dim, hour(value)) for name, value in times.items()}
     return xr.Dataset({"sst": ((dim, "x"), np.full((1, 4), float(number)))}, coords)
 
@@ -33,7 +33,7 @@ def test_a_last_step_at_hour_zero_keeps_its_cells(store, name, hours):
 def unindexed(request, store, name, url):
     def append(number):
         upwell.to_upwell(
-            step_with({**request.param, "valid": number}, number), url, append_dim="step"
+            step_with({**request.param, "valid": number}, number), url, append_dim="Time"
         )
 
     for number in (0, 6, 12):
@@ -68,11 +68,12 @@ def test_an_open_dataset_notices_that_any_of_a_steps_times_has_changed(unindexed
         before.sst[2].load()
 
 
-def test_observations_may_share_a_time(store, name, url):
-    for numbers in ([0, 0], [0, 6], [6]):
+@pytest.mark.parametrize("batches", [[[0, 0], [0, 6], [6]], [[0], [0], [0]], [[0], [6], [6]]])
+def test_observations_may_share_a_time(store, name, url, batches):
+    for numbers in batches:
         rows = [step_with({"time": number}, number, "obs") for number in numbers]
         upwell.to_upwell(xr.concat(rows, "obs"), url, append_dim="obs")
-    assert store[name]["sst"][:, 0].tolist() == [0, 0, 0, 6, 6]
+    assert store[name]["sst"][:, 0].tolist() == [n for numbers in batches for n in numbers]
 
 
 def test_a_restart_along_a_second_time_axis(store, name):
