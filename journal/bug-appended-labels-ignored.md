@@ -17,3 +17,6 @@ may change the labels. They do not see the labels that those write. New labels t
 with dates.
 
 **Tests.** `test_new_steps_must_have_the_labels_of_their_commit` and the four after it in `tests/python/test_values.py`.
+
+`test_values_keep_their_labels_if_another_part_writes_the_coordinate` in `tests/cluster/test_open_bugs.py` shows the
+limit for tickets and ranks, and is expected to fail.

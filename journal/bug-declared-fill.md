@@ -16,3 +16,6 @@ for stored cells. Cells that were left out then still read as zero.
 
 **Tests.** `test_a_marker_is_refused_while_unwritten_cells_would_read_as_zero` in `tests/python/test_values.py`, and for
 C++ `tests/cluster/at_exit.cpp`.
+
+`test_cells_that_were_left_out_are_missing_under_a_late_fill_value` in `tests/cluster/test_open_bugs.py` shows those
+zeros, and is expected to fail.

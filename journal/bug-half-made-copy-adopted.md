@@ -20,3 +20,6 @@ is whole, reads of what it lacks fail with `DataLoss`.
 
 **Tests.** `MovedArchive.*`. The script did not expect `flush` to wait on such a copy, as it does while the archive is away, and stopped
 there. A copy of it that gives the flush up after 30 s passes: the original has every cell.
+
+`test_a_half_made_copy_at_another_s3_endpoint_is_not_adopted` in `tests/cluster/test_open_bugs.py` shows what is left,
+and is expected to fail.

@@ -23,3 +23,6 @@ rule that out, each eviction would have to read the archive. The journal may als
 in the cache's least share of the disk.
 
 **Tests.** `LastCopy.*` in `tests/scenarios/last_copy_test.cpp`, and `DiskCache.KeepsALastCopyForAsLongAsItIsOne`.
+
+`test_evict_keeps_the_last_copy_of_a_chunk_whose_damage_nobody_has_met` in `tests/cluster/test_open_bugs.py` shows what
+is left, and is expected to fail.

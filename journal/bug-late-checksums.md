@@ -28,3 +28,6 @@ the promise that old data opens.
 
 A call that may take an hour, as this one may, did not probe its node for that hour. It now does after a minute, so
 that a hung node cannot hold `attach` up. That came from reading, and has no test.
+
+`test_a_change_that_keeps_a_files_size_and_times_is_noticed_before_its_checksum` in `tests/cluster/test_open_bugs.py`
+shows what `--checksum-later` still misses, and is expected to fail.

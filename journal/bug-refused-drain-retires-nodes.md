@@ -14,3 +14,6 @@ can go, as `LateFounder.KeepsTheSecondMachineFromBeingDrained` showed.
 **What is left.** The committer still judges each node alone. So some nodes can be retired before a refusal if founders have never joined, if another node is both down and being drained, or if two drains race.
 
 **Test.** `tests/cluster/test_drain_machine.py`.
+
+`test_a_refused_drain_retires_no_node_while_another_is_down_and_draining` in `tests/cluster/test_open_bugs.py` shows
+the second case that is left, and is expected to fail.

@@ -22,3 +22,6 @@ names a batch, so one that is left in the file does no harm later.
 
 **What remains.** If the nodes' disks go back along with etcd, only the archive can tell, and old cells are served until it
 is mounted.
+
+`test_no_node_serves_an_old_copy_of_etcd` in `tests/cluster/test_etcd_known_issues.py` shows that, and is expected to
+fail.
