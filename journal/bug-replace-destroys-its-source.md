@@ -15,8 +15,8 @@ regions meanwhile, because they may be meant for the frame.
 Rejected: always waiting, which breaks the frames that the manual describes. Swapping back when the `Delayed` starts comes
 too late for persisted tasks.
 
-**What is left.** `atomic=False` still looks only for handles and URLs when it decides whether blocks read each other's
-cells.
+**What was left** is in two later entries, on [later writes](bug-put-off-replace-swallows-writes.md) and on
+[persisted regions](bug-persisted-region-reads-own-writes.md).
 
 **Cost.** A frame over an old dataset must be made of plain arrays, as by `zeros_like`. Each write of a region costs one more
 listing. A `Delayed` that is never computed blocks regions until the dataset is replaced, or the group that the error names

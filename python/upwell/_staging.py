@@ -3,7 +3,8 @@
 import contextlib
 import threading
 import uuid
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from functools import partial
 from typing import Any
 
 from upwell import _attributes, _native
@@ -24,15 +25,25 @@ CLEANUP_WAIT_S = 2.0
 Hook = Callable[[Draft], None]
 
 
-def check_no_frame_waits(session: Session, target: str) -> None:
-    """A region may be meant for the new dataset, and must not go to the old one in silence."""
+def check_no_frame_waits(session: Session, groups: Collection[str]) -> None:
+    """A write to these groups may be meant for a new dataset, and must not go to the old one in
+    silence."""
     for name, notes in session.list(STAGING_GROUP, levels=1).groups.items():
-        if _attributes.note(notes, "for") == target and _attributes.note(notes, "put_off"):
+        target = _attributes.note(notes, "for")
+        is_within = any(f"{group}/".startswith(f"{target}/") for group in groups)
+        if is_within and _attributes.note(notes, "put_off"):
             raise ValueError(
                 f"{target!r} is replaced only once the Delayed of that write is computed, as its "
                 "dask arrays may read the old cells. For a frame that appears at once, write "
                 f"xarray.zeros_like(dataset) instead. To keep the old dataset, delete {name!r}"
             )
+
+
+def _outline(listing: _native.Listing) -> set[object]:
+    """What appends, new variables, new labels and attributes change."""
+    groups = {(name, frozenset(attrs.items())) for name, attrs in listing.groups.items()}
+    arrays = {(i.id, i.shape_version, frozenset(i.spec.attributes.items())) for i in listing.arrays}
+    return {*groups, *arrays}
 
 
 class Staging:
@@ -94,10 +105,24 @@ class Staging:
         notes = _attributes.encode({}, {"source": source, "progress": progress})
         commit(self._session, lambda draft: draft.edits.set_attributes(0, self._group, notes, []))
 
-    def put_off(self) -> None:
-        """Notes that the target stays as it is for now, although its replacer has returned."""
+    def put_off(self) -> Callable[[], None]:
+        """Notes that the target stays as it is for now, although its replacer has returned. Returns
+        what finishes the attempt, or gives it up if the target has gained something by then."""
+        outline = _outline(self._session.list(self._target))
         notes = _attributes.encode({}, {"put_off": True})
         commit(self._session, lambda draft: draft.edits.set_attributes(0, self._group, notes, []))
+        return partial(self.finish, first=partial(self._check_nothing_gained, outline))
+
+    def _check_nothing_gained(self, outline: set[object], draft: Draft) -> None:
+        listing = self._session.list(self._target)
+        if not _outline(listing) <= outline:
+            self._give_up()
+            raise AlreadyExists(
+                f"{self._target!r} has been written to since its replacement was asked for, so it "
+                "stays; to replace it all the same, write the new dataset again"
+            )
+        for info in listing.arrays:
+            draft.expect_shape(info)
 
     def resume(self, source: str) -> Any:
         """Takes over an attempt that saved `source` and returns its progress, or returns None.

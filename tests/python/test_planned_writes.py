@@ -243,6 +243,81 @@ def test_a_dataset_outlasts_whatever_may_read_it(store, name, url, workers, sour
     to_upwell(steps(6, value=5), url, region="auto")
 
 
+def put_off(url):
+    """Stores ones, and returns what replaces them with twos."""
+    to_upwell(xr.DataTree.from_dict({"sea": steps(0, 6, value=1)}), url)
+    new = steps(0, 6).assign(v=("time", da.ones(2).map_blocks(lambda block: block * 2)))
+    return to_upwell(xr.DataTree.from_dict({"sea": new}), url, mode="w", compute=False)
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        lambda url: to_upwell(xr.Dataset({"ice": 1}), f"{url}/run", mode="a"),
+        lambda url: to_upwell(steps(12), f"{url}/run/sea", append_dim="time"),
+        lambda url: to_upwell(steps(6), f"{url}/run/sea", region="auto"),
+        lambda url: to_upwell(steps(6), f"{url}/run/sea", mode="w"),
+        lambda url: to_upwell(steps(6), f"{url}/run/land"),
+        lambda url: to_upwell(xr.DataTree.from_dict({"run/sea": steps(6)}), url, region="auto"),
+    ],
+)
+def test_a_dataset_that_waits_to_be_replaced_refuses_other_writes(store, name, url, write):
+    pending = put_off(f"{url}/run")
+    with pytest.raises(ValueError, match="only once the Delayed"):
+        write(url)
+    to_upwell(steps(0), f"{url}/run2")
+    pending.compute()
+    assert store[name]["run/sea/v"][:].tolist() == [2, 2]
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        lambda sea: sea.append({"time": 12, "v": 1}),
+        lambda sea: sea.create_array("ice", 2, "f4", dims="time"),
+        lambda sea: sea.attrs.update(title="new"),
+        pytest.param(
+            lambda sea: sea["v"].__setitem__(1, 5),
+            marks=pytest.mark.xfail(reason="an array does not tell whether its cells have changed"),
+        ),
+    ],
+)
+def test_a_delayed_replacement_deletes_nothing_newer_than_itself(store, name, url, write):
+    pending = put_off(url)
+    write(store[name]["sea"])
+    with pytest.raises(upwell.AlreadyExists, match="has been written to since"):
+        pending.compute()
+    assert store[name]["sea/v"][0] == 1
+    to_upwell(steps(6), f"{url}/sea", region="auto")
+
+
+def read_backwards(address, name, step):
+    time.sleep(0.3 * step)  # Lets the other block be written first, if it may be.
+    return read_by_name(address, name)[::-1][step : step + 1]
+
+
+@pytest.mark.parametrize(
+    "way",
+    [
+        "persisted",
+        "persisted and large",
+        pytest.param(
+            "by name", marks=pytest.mark.xfail(reason="the graph shows no such read", strict=False)
+        ),
+    ],
+)
+def test_blocks_wait_for_hidden_reads_of_their_cells(store, name, url, workers, monkeypatch, way):
+    to_upwell(steps(0, 6).assign(v=("time", [1.0, 2.0])), url)
+    reads = [dask.delayed(read_backwards)(store.address, name, step) for step in range(2)]
+    cells = da.concatenate([da.from_delayed(read, (1,), float) for read in reads])
+    if way == "persisted and large":
+        monkeypatch.setattr(upwell._native, "MAX_BYTES_PER_WRITE", 8)
+    with dask.config.set(scheduler=workers):
+        cells = cells if way == "by name" else workers.persist(cells)
+        to_upwell(xr.Dataset({"v": ("time", cells)}), url, mode="r+", atomic=False)
+    assert store[name]["v"][:].tolist() == [2, 1]
+
+
 @pytest.mark.parametrize(
     "make",
     [

@@ -129,8 +129,7 @@ def create(
         lazy = [cells for *_, cells in later]
         if replace and may_read(lazy, session.name_of(name)) and exists(session, name):
             # The old cells must last until the new ones have been computed from them.
-            staging.put_off()
-            return _deferred(later, labels, staging.finish)
+            return _deferred(later, labels, staging.put_off())
         staging.finish(publish=compute)
     return None if compute else _deferred(later, labels, publish)
 

@@ -3,6 +3,7 @@
 import gc
 import hashlib
 import itertools
+import sys
 import uuid
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
@@ -17,7 +18,7 @@ from upwell import _native
 from upwell._array import Array
 from upwell._blocks import BLOCK_BYTES, Box, boxes, grown, in_order
 from upwell._cluster import URL_SCHEME, Cluster
-from upwell._commit import Draft, commit
+from upwell._commit import Draft, check_write_size, commit
 from upwell._group import Group
 from upwell._interrupts import threads
 from upwell._xarray.once import Once
@@ -180,10 +181,29 @@ def may_read(arrays: list[da.Array], name: str) -> bool:
     )
 
 
-def reads_own_writes(writes: list[tuple[Array, Box, Any]]) -> bool:
+def _reads_own_writes(writes: list[tuple[Array, Box, Any]]) -> bool:
     """Whether a block could read cells that another has overwritten. A snapshot's never change."""
     lazy = [cells for *_, cells in writes if isinstance(cells, da.Array)]
     sources = filter(_is_source, _parts(lazy))
     live = [s for s in sources if isinstance(s, str) or s._session.snapshot is None]
     names = {array.name for array, *_ in writes}
     return any(_overlaps(read, name) for read in map(_name_read, live) for name in names)
+
+
+def can_go_in_blocks(writes: list[tuple[Array, Box, Any]]) -> bool:
+    """Whether each block may commit by itself. Nobody can tell what a persisted array reads, so it
+    goes in one commit if it fits, and is otherwise waited for here."""
+    size_bytes = sum(cells.nbytes for *_, cells in writes)
+    if _reads_own_writes(writes):
+        remedy = "these cells are computed from those that they replace, so read a snapshot"
+        check_write_size(size_bytes, remedy)
+        return False
+    distributed = sys.modules.get("distributed")
+    lazy = [cells for *_, cells in writes if isinstance(cells, da.Array)]
+    if distributed is None or not (futures := distributed.futures_of(lazy)):
+        return True
+    if size_bytes <= _native.MAX_BYTES_PER_WRITE:
+        return False
+    with futures[0].client.as_current():
+        distributed.wait(futures)
+    return True

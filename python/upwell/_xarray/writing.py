@@ -9,13 +9,13 @@ import xarray as xr
 from upwell._agreement import Beside
 from upwell._catalog import Contents, exists
 from upwell._cluster import locate
-from upwell._commit import after_commit, check_write_size
+from upwell._commit import after_commit
 from upwell._group import Group
 from upwell._staging import check_no_frame_waits
 from upwell._xarray.comparing import Update
 from upwell._xarray.creating import Layout, add, create
 from upwell._xarray.encoding import check_encoding
-from upwell._xarray.storing import reads_own_writes, write_in_blocks
+from upwell._xarray.storing import can_go_in_blocks, write_in_blocks
 from upwell._xarray.updating import agreed_labels, append, write_atomically, write_later
 from upwell.errors import AlreadyExists
 
@@ -88,6 +88,8 @@ def to_upwell(
     layout = Layout(chunks, order or append_dim, append_dim, encodings)
     extends = append_dim is not None or mode == "a"
     if region is None and not (extends and exists(session, ref)):
+        if parent := name.rpartition("/")[0]:  # One that waits for this very name is given up.
+            check_no_frame_waits(session, [parent])
         try:
             pending = create(session, ref, tree, layout, replace=mode == "w", compute=compute)
             with after_commit(f"{name!r} was written"):
@@ -100,6 +102,7 @@ def to_upwell(
             if not extends:  # Otherwise another client only came sooner.
                 raise
     contents = Contents.fetch(session, ref)
+    check_no_frame_waits(session, [f"{contents.name}/{path}" for path in tree])
     if append_dim is not None:
         for path, own in encodings.items():  # Only a first append uses it, but any may misspell it.
             check_encoding(tree.get(path, xr.Dataset()), own)
@@ -107,12 +110,8 @@ def to_upwell(
         return append(Update(session, contents, tree, beside, append_dim=append_dim), repeat_labels)
     if region is None:
         return add(session, contents, tree, layout, compute=compute)
-    check_no_frame_waits(session, contents.name)
     plan = Update(session, contents, tree, "compare" if region else "write", region).plan()
-    if not atomic and reads_own_writes(plan.writes):
-        remedy = "these cells are computed from those that they replace, so read a snapshot"
-        check_write_size(sum(cells.nbytes for *_, cells in plan.writes), remedy)
-    elif not atomic:
+    if not atomic and can_go_in_blocks(plan.writes):
         pending = write_in_blocks(plan.writes, agreed_labels(plan))
         return pending.compute() if compute else pending
     return write_atomically(plan) if compute else write_later(plan)
