@@ -18,3 +18,9 @@ dimension past about the first 300, which fill the cookie.
 
 The first version also refused withdrawn labels. The library fetches those together with its first read of anything,
 so every read failed.
+
+**A regression.** Another model found that the cookie mixed up unnamed dimensions
+(`dap_cookie_mixes_unnamed_dimensions`). They are `dim_0` and `dim_1` in every array, whatever their lengths, and the
+cookie had one length for each name. A larger array read as uninitialised memory, and a smaller one failed. An axis that
+differs from the first of its name now has an entry of its own, which counts towards the 300. The test is
+`test_unnamed_dimensions_keep_their_own_lengths`.

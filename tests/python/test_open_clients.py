@@ -50,6 +50,16 @@ def test_each_netcdf_client_keeps_the_shape_that_it_opened(server, name, url, vi
             np.testing.assert_array_equal(late["state"][:], steps(0, 5).state)
 
 
+@pytest.mark.parametrize("shapes", [[(500, 60), (30, 40)], [(3, 4), (5, 6), (3, 6)]])
+def test_unnamed_dimensions_keep_their_own_lengths(server, store, name, shapes):
+    arrays = {f"v{n}": np.arange(y * x).reshape(y, x) for n, (y, x) in enumerate(shapes)}
+    for key, cells in arrays.items():
+        store.create_array(f"{name}/{key}", cells.shape, "i4")[...] = cells
+    with server.netcdf(f"/dap/{name}") as file:
+        for key, cells in arrays.items():
+            np.testing.assert_array_equal(file[key][:], cells)
+
+
 def test_a_netcdf_client_keeps_the_width_that_it_opened(server, store, name):
     array = store.create_array(name, (3, 5000), "i4", dims=("time", "x"))
     array[...] = cells = np.arange(15000).reshape(3, 5000)

@@ -57,6 +57,10 @@ def _tag(text: str) -> str:
     return f"{zlib.crc32(text.encode(errors='backslashreplace')):08x}"
 
 
+def _axes(variable: Variable) -> list[tuple[str, int]]:
+    return [*zip(variable.info.spec.dims, variable.shape, strict=False)]
+
+
 class _Dataset:
     """A group's own arrays, or one array, with their coordinates from the groups above.
 
@@ -87,26 +91,30 @@ class _Dataset:
                 self._opened = {tag: int(length) for tag, length in pairs}
 
     def cookie(self) -> str:
-        lengths = {
-            _tag(dim): length
-            for variable in self.variables.values()
-            for dim, length in zip(variable.info.spec.dims, variable.shape, strict=False)
-        }
+        """Axes that differ from their namesakes, as unnamed ones may, have entries of their own.
+        Those come first, so that a cookie which is cut short gives none of them another's length.
+        """
+        shared: dict[str, int] = {}
+        own = {}
+        for name, variable in self.variables.items():
+            for axis, (dim, length) in enumerate(_axes(variable)):
+                if shared.setdefault(_tag(dim), length) != length:
+                    own[_tag(f"{name}/{axis}")] = length
+        lengths = own | shared
         text = self._own_tag + "".join(f"-{tag}{length}" for tag, length in lengths.items())
         return f"{text}-"[:MAX_COOKIE_BYTES].rpartition("-")[0]
 
     def _whole(self, name: str, first_axis: int = 0) -> list[range]:
         """All indices that the client knows of, for the dimensions from `first_axis` on."""
-        variable, taken = self.variables[name], []
-        for dim, length in [*zip(variable.info.spec.dims, variable.shape, strict=False)][
-            first_axis:
-        ]:
-            if self._needs_lengths and _tag(dim) not in self._opened:
+        taken = []
+        for axis, (dim, length) in enumerate(_axes(self.variables[name])[first_axis:], first_axis):
+            opened = self._opened.get(_tag(f"{name}/{axis}"), self._opened.get(_tag(dim)))
+            if self._needs_lengths and opened is None:
                 raise InvalidArgument(
                     f"no cookie says how long {dim!r} was when you opened {self.root.name!r}; open "
                     "it again, let cookies pass, or ask for part of the variable"
                 )
-            taken.append(range(self._opened.get(_tag(dim), length)))
+            taken.append(range(length if opened is None else opened))
         return taken
 
     def select(self, constraint: str) -> list[_Selected]:
