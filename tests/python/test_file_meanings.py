@@ -240,6 +240,37 @@ def test_dates_in_text_label_steps(load, form):
     assert load("6.nc", append=True)["v"][:].tolist() == [1, 2, 3]
 
 
+def with_texts(dim, texts, numbers):
+    for step, (text, number) in enumerate(zip(texts, numbers, strict=True)):
+        made = xr.Dataset({"v": (dim, [step]), "written": (dim, [text])})
+        made.to_netcdf(f"{number}.nc", unlimited_dims=[dim])
+    return [f"{number}.nc" for number in sorted(numbers)]
+
+
+@pytest.mark.parametrize("days", [(3, 1, 2), (1, 1, 1)])
+def test_dates_in_text_do_not_label_what_is_no_time(load, days):
+    files = with_texts("member", [f"2030-01-0{day}" for day in days], range(3))
+    assert load(files, dim="member")["v"][:].tolist() == [0, 1, 2]
+
+
+@pytest.mark.parametrize(
+    "texts",
+    [
+        ("2030-01-06 0:00", "2030-01-06 6:00", "2030-01-06 12:00"),
+        ("2030-9-9", "2030-9-10", "2030-10-10"),
+        ("20300106_000", "20300106_600", "20300106_1200"),
+        ("2030-01-06 6:0:9.25", "2030-01-06 6:0:9.5", "2030-01-06 6:0:10"),
+    ],
+)
+def test_dates_in_text_need_no_leading_zeros(load, texts):
+    assert load(with_texts("time", texts, (2, 1, 0)))["v"][:].tolist() == [0, 1, 2]
+
+
+def test_text_labels_no_file_unless_all_of_it_is_dates(load):
+    files = with_texts("time", ["start", "2030-01-06", "2030-01-07"], range(3))
+    assert load(files)["v"][:].tolist() == [0, 1, 2]
+
+
 def test_an_unpacked_series_is_exported_with_a_marker(load):
     files = [packed("a.nc", [0, 1], 0.5, [np.nan, 3]), packed("b.nc", [2], 0.25)]
     upwell.export_files(group := load(files), "out.nc")

@@ -18,6 +18,8 @@ from upwell._fills import has_time_units
 from upwell._schema import Variable
 
 _TEXT_DATE = re.compile(r"\d{4}[-/]?(0[1-9]|1[0-2])[-/]?[0-3]\d[-_ T:.\d]*Z?")
+_SHORT_FIELD = re.compile(r"(?<![\d.])(\d\d){0,2}\d(?!\d)")  # It lacks its leading zero.
+_TIME_NAME = re.compile(r"(valid_?)?(date|time|date_?time|timestamp)s?", re.IGNORECASE)
 _DATE_DIGITS = 23  # Down to nanoseconds.
 
 
@@ -56,15 +58,15 @@ def series_dim(pool: Executor, files: Sequence[Source]) -> str:
     raise ValueError(f"{first.file} has no time to join the files along; name one with --dim")
 
 
-def _text_dates(cells: NDArray[Any]) -> list[int]:
-    """Numbers that sort as the dates do. There are none unless all that is not blank is a date."""
+def _text_dates(cells: NDArray[Any]) -> list[int] | None:
+    """Numbers that sort as the dates do, or None unless all that is not blank is a date."""
     rows = (
         row.tobytes() if cells.dtype.kind == "S" else row for row in cells.reshape(len(cells), -1)
     )
     texts = [row.decode("latin-1") if isinstance(row, bytes) else "".join(row) for row in rows]
-    known = [text for text in (text.strip("\0 ") for text in texts) if text]
+    known = [_SHORT_FIELD.sub(r"0\g<0>", bare) for text in texts if (bare := text.strip("\0 "))]
     if not all(map(_TEXT_DATE.fullmatch, known)):
-        return []
+        return None
     return [int(re.sub(r"\D", "", text).ljust(_DATE_DIGITS, "0")) for text in known]
 
 
@@ -74,7 +76,8 @@ def _labels(pool: Executor, files: Sequence[Source], path: str, dim: str) -> lis
     wholes = [tuple(slice(0, length) for length in share.variable.shape) for share in shares]
     cells = read_each(pool, [share.cells for share in shares], wholes)
     if shares[0].variable.dtype.kind in "SU":
-        return [_text_dates(raw) if raw.size else [] for raw in cells]
+        dates = [_text_dates(raw) if raw.size else [] for raw in cells]
+        return [[] for _ in dates] if None in dates else [own or [] for own in dates]
     cells = [raw.ravel() for raw in cells]
     joined = unpacked(shares[0].variable.attrs, np.concatenate(cells))
     labels = np.split(joined, np.cumsum([raw.size for raw in cells[:-1]], dtype=int))
@@ -130,6 +133,7 @@ def _by_labels(pool: Executor, files: Sequence[Source], dim: str) -> list[Source
         path
         for path, v in variables.items()
         if v.dtype.kind in "SU" and v.dims[:1] == (dim,) and len(v.dims) == 1 + (v.dtype == "S1")
+        if "time" in dim.lower() or any(map(_TIME_NAME.fullmatch, (dim, path.rpartition("/")[2])))
     ]
     overlap = None
     # Other times come before labels that are no times, since NEMO's are all zero.
