@@ -10,6 +10,10 @@ the user can see, also through links.
 
 **Cost.** Replacing a target reads the manifests of all those arrays, twice. A node of 0.3.0 lacks the request, so
 during an upgrade only first and last files may be guarded. Sources of datasets that the user may not read, or that
-only another snapshot holds, are not.
+only somebody's unnamed snapshot holds, are not.
 
 **Test.** `test_an_export_replaces_no_source` in `tests/cluster/test_source_guards.py`.
+
+**A gap.** A later tester's lead was that the first fix passed over a source which only a named snapshot still used.
+The export now lists every named snapshot too, at two requests for each. The test is
+`test_an_export_replaces_no_source_that_a_snapshot_holds`.

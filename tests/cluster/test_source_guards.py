@@ -69,6 +69,19 @@ def test_an_export_replaces_no_source(db, folder, tmp_path, suffix):
         upwell.export_files(snapshot, folder / f"new.{suffix}", replace=True)
 
 
+@pytest.mark.parametrize("held", ["top", "top/d/v"])
+def test_an_export_replaces_no_source_that_a_snapshot_holds(db, folder, held):
+    steps(0, 3).to_netcdf(file := folder / "in.nc")
+    attach(db, file, "top/d")
+    other = db.create_array("other", 2, "i4")
+    db[held].snapshot("kept")
+    db.delete("top")
+    with pytest.raises(FileExistsError, match=r"attached array 'top/d/.* snapshot 'kept'"):
+        upwell.export_files(other, file, replace=True)
+    db.delete_snapshot("kept")
+    upwell.export_files(other, file, replace=True)
+
+
 def test_a_series_whose_last_store_was_not_noted_is_followed(db, folder, monkeypatch):
     """As 0.2.0 left it."""
     stores = [folder / "a.zarr", folder / "b.zarr"]
@@ -123,3 +136,15 @@ def test_a_store_without_labels_is_not_followed_past_steps_of_ones_own(db, folde
     unlabelled(7, 9).to_zarr(folder / "in", append_dim="time")
     with pytest.raises(ValueError, match="no longer how"):
         attach(db, [], "d", append=True)
+
+
+def test_an_export_from_an_archive_replaces_its_target(cluster, tmp_path):
+    db = cluster.connect()
+    array = db.create_array("v", 2, "i4")
+    array.snapshot("kept")
+    array[:] = 7
+    db.flush()
+    cluster.down()
+    (target := tmp_path / "out.nc").touch()
+    upwell.export_files(upwell.open_archive(cluster.dir / "archive")["v"], target, replace=True)
+    assert xr.load_dataset(target).v.values.tolist() == [7, 7]

@@ -35,7 +35,7 @@ def _check_target(target: Path, replace: bool) -> None:
 
 
 def _check_is_no_source(target: Path, source: Array | Group) -> None:
-    """Of what is exported, or of any other dataset that the user can see."""
+    """Of what is exported, or of any other dataset that the user can see, also in a snapshot."""
     if not os.path.lexists(target):
         return
 
@@ -48,15 +48,19 @@ def _check_is_no_source(target: Path, source: Array | Group) -> None:
         return any(place.parent.samefile(target.parent) for place in named)
 
     session = source._session
-    infos = session.list(source._ref).arrays
-    with contextlib.suppress(PermissionDenied, LimitExceeded):
-        infos += dataclasses.replace(session, snapshot=None).list("").arrays
-    for info in {info.id: info for info in infos if info.source}.values():
+    live = dataclasses.replace(session, snapshot=None)
+    attached = {info.id: (info, "") for info in session.list(source._ref).arrays if info.source}
+    for name in ["", *(held.name for held in live.client.list_snapshots() if held.lasting)]:
+        with contextlib.suppress(PermissionDenied, LimitExceeded, NotFound):
+            for info in (live.at(name) if name else live).list("").arrays:
+                if info.source:
+                    attached.setdefault(info.id, (info, name and f" in the snapshot {name!r}"))
+    for info, where in attached.values():
         with contextlib.suppress(NotFound, DataLoss):  # It reads no file any more.
             if any(lies_in_target(file) for file, _ in remote.attached_files(session, info)):
                 raise FileExistsError(
-                    f"{target} holds the cells of the attached array {info.spec.name!r}; export to "
-                    "another name"
+                    f"{target} holds the cells of the attached array {info.spec.name!r}{where}; "
+                    "export to another name"
                 )
 
 
