@@ -128,7 +128,8 @@ class Draft:
             selected = plan.selected_axes(self.shape(info))
             axes = [{dims[dim]: at for dim, at in axis.items()} for axis in selected]
             values.check_dims(axes)
-            places = {dim: at for axis in axes for dim, at in axis.items()}
+            picked = {dims[d]: at for d, at in plan.key.ranges.items() if d not in plan.key.lists}
+            places = picked | {dim: at for axis in axes for dim, at in axis.items()}
             for labelled in values.labelled:
                 self.labels.expect(session, info, places, labelled.indexes)
         self._put(info, plan, values.cells)

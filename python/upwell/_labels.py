@@ -18,6 +18,15 @@ from upwell._spec import dims_of
 from upwell.errors import NotFound, PermissionDenied
 
 
+def _is_text(spec: _native.ArraySpec) -> bool:
+    """Whether each row spells a label, as in classic netCDF."""
+    return np.dtype(spec.dtype) == "S1" and len(spec.dims) == 2 and spec.shape[1] > 0
+
+
+def _is_coordinate(spec: _native.ArraySpec, dim: str) -> bool:
+    return dims_of(spec) == (dim,) or (_is_text(spec) and spec.dims[0] == dim)
+
+
 def _coordinate(session: Session, name: str, dim: str) -> _native.Array | None:
     """As in netCDF, it is in the array's group or one above."""
     group = name
@@ -25,7 +34,7 @@ def _coordinate(session: Session, name: str, dim: str) -> _native.Array | None:
         group = posixpath.dirname(group)
         with contextlib.suppress(NotFound, PermissionDenied):
             coordinate = session.open_array(posixpath.join(group, dim))
-            if dims_of(coordinate.info().spec) == (dim,):
+            if _is_coordinate(coordinate.info().spec, dim):
                 return coordinate
     return None
 
@@ -44,10 +53,17 @@ def _are_numbers(labels: Any) -> bool:
 
 
 def _decoded(spec: _native.ArraySpec, cells: NDArray[Any], like: Any) -> tuple[Any, Any]:
-    """Which cells hold labels, and those. Times stay numbers if the labels `like` are."""
+    """Which cells hold labels, and those as a variable. Times stay numbers, and characters stay
+    bytes, if the labels `like` are."""
     import xarray as xr
 
-    (dim,), attrs = spec.dims, cf_attrs(spec)
+    dim, attrs = spec.dims[0], cf_attrs(spec)
+    if _is_text(spec):
+        known = ((cells != b"") & (cells != fill_of(spec))).any(axis=1)
+        words = cells[known].view(f"S{cells.shape[1]}").ravel()
+        if not isinstance(like[0], bytes):
+            words = np.char.decode(words, attrs.get("_Encoding", "utf-8"), "surrogateescape")
+        return known, xr.IndexVariable(dim, words)
     known = (cells == cells) & ~np.isin(cells, markers(attrs, cells.dtype))
     if fill_means_missing(spec):
         known &= cells != fill_of(spec)
@@ -56,14 +72,32 @@ def _decoded(spec: _native.ArraySpec, cells: NDArray[Any], like: Any) -> tuple[A
         decode_times=bool(known.any()) and not _are_numbers(like),
         decode_timedelta=like.dtype.kind == "m",
     )
-    return known, dataset.indexes[dim]
+    return known, dataset.variables[dim]
 
 
-def _compare(name: str, dim: str, ours: Any, theirs: Any) -> None:
+def _round_to(cells: NDArray[Any], decoded: Any, theirs: Any) -> Any:
+    """Which of their labels the coordinate would store as those cells, if storing rounds them."""
+    import xarray as xr
+
+    keys = ("units", "calendar", "scale_factor", "add_offset")
+    coding = {key: decoded.encoding[key] for key in keys if key in decoded.encoding}
+    is_float, kind = cells.dtype.kind == "f", decoded.dtype.kind
+    rounds = bool(coding) if is_float else "scale_factor" in coding
+    if not rounds or kind not in "fMm" or kind != theirs.dtype.kind:
+        return np.zeros(len(cells), bool)
+    given = xr.Variable(decoded.dims, theirs.values, encoding=coding | {"dtype": np.dtype("f8")})
+    numbers = xr.conventions.encode_cf_variable(given).values
+    return cells == (numbers.astype(cells.dtype) if is_float else numbers.round())
+
+
+def _compare(name: str, dim: str, cells: NDArray[Any], decoded: Any, theirs: Any) -> None:
+    ours, given = decoded.to_index(), theirs
     if ours.dtype.kind == theirs.dtype.kind == "f":  # Either may have been stored in fewer bits.
         narrower = min(ours.dtype, theirs.dtype, key=lambda dtype: dtype.itemsize)
         ours, theirs = ours.astype(narrower), theirs.astype(narrower)
     if (differ := np.flatnonzero(ours != theirs)).size:
+        differ = differ[~_round_to(cells[differ], decoded, given[differ])]
+    if differ.size:
         raise ValueError(
             f"these values have {theirs[differ[0]]} for {dim!r} where {name!r} has "
             f"{ours[differ[0]]}; reorder them, or give their .values to ignore the labels"
@@ -79,8 +113,15 @@ class LabelChecks:
 
     def note_write(self, info: _native.ArrayInfo, boxes: Indices, cells: NDArray[Any]) -> None:
         """`boxes` and `cells` are as in a `Plan`."""
-        if info.spec.dims == [posixpath.basename(info.spec.name)] and len(boxes):
-            self._written.setdefault(info.id, []).append((boxes, cells))
+        spec = info.spec
+        if not (len(boxes) and _is_coordinate(spec, posixpath.basename(spec.name))):
+            return
+        if _is_text(spec) and (boxes[:, 1] != (0, spec.shape[1], 1)).any():
+            # Parts of words leave their labels unknown.
+            rows = np.unique(np.concatenate([np.arange(*box[0]) for box in boxes]))
+            boxes = np.array([[(row, row + 1, 1)] for row in rows])
+            cells = np.zeros((len(rows), spec.shape[1]), spec.dtype)
+        self._written.setdefault(info.id, []).append((boxes, cells.reshape(-1, *spec.shape[1:])))
 
     def writes(self, coordinate: _native.ArrayInfo) -> bool:
         return coordinate.id in self._written
@@ -94,8 +135,9 @@ class LabelChecks:
     ) -> None:
         """Cells with those `indexes` go to those `places` of the array."""
         for dim, at in places.items():
-            if at is not None and dim in indexes and len(at) == len(indexes[dim]) > 0:
-                self._expected.append((session, info, dim, np.asarray(at), indexes[dim]))
+            if at is not None and len(at) and dim in indexes and len(indexes[dim]) in (1, len(at)):
+                theirs = indexes[dim].repeat(len(at) // len(indexes[dim]))  # One is broadcast.
+                self._expected.append((session, info, dim, np.asarray(at), theirs))
 
     def _cells_at(
         self, coordinate: _native.Array, places: Indices
@@ -106,7 +148,7 @@ class LabelChecks:
         for boxes, cells in reversed(self._written.get(info.id, [])):
             written = np.concatenate([np.arange(*box[0]) for box in boxes])  # Ascending.
             if (covered := np.flatnonzero(left & np.isin(places, written))).size:
-                yield covered, cells.ravel()[np.searchsorted(written, places[covered])], True
+                yield covered, cells[np.searchsorted(written, places[covered])], True
                 left[covered] = False
         left &= places < info.spec.shape[0]
         for run in info.unwritten + info.dropped:
@@ -130,5 +172,5 @@ class LabelChecks:
                 known, ours = _decoded(own.spec, cells, theirs)
                 # An append may count its steps in plain numbers, which no date can contradict.
                 if known.any() and not (is_new and _are_numbers(ours) != _are_numbers(theirs)):
-                    _compare(name, dim, ours, theirs[at[known]])
+                    _compare(name, dim, cells[known], ours, theirs[at[known]])
         return compared

@@ -25,6 +25,11 @@ class Labelled:
     indexes: Mapping[Any, Any]
 
 
+def _are_unnamed(dims: Collection[Any]) -> bool:
+    """Whether they have the default names, which say nothing but their order."""
+    return all(dim == f"dim_{axis}" for axis, dim in enumerate(dims))
+
+
 class Values:
     """A caller's values, with what NumPy would lose on the way: masks, names and large integers.
 
@@ -88,7 +93,10 @@ class Values:
     def check_dims(self, axes: Sequence[Collection[str]]) -> None:
         """Refuses cells that would lie along another dimension than the one that they name. `axes`
         are the array's dimensions that vary along each axis of the selection."""
-        for sizes in (labelled.sizes for labelled in self.labelled):
+        for labelled in self.labelled:
+            sizes = labelled.sizes
+            if _are_unnamed(sizes) and _are_unnamed(self._spec.dims) and not labelled.indexes:
+                continue
             for dim, along in zip([*sizes][::-1], axes[::-1], strict=False):
                 if dim in self._spec.dims and dim not in along and sizes[dim] > 1:
                     selected = tuple("+".join(names) or None for names in axes)
