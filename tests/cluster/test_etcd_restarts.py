@@ -334,6 +334,9 @@ def test_a_member_from_before_a_recovery_does_not_lead_after_a_power_cut(site):
         site.stop("etcd", machine)
         site.start("etcd", machine)
         site.await_etcd(machine)
+    assert site.run("reader", "status", "--wait=2min").returncode == 0
+    site.stop("etcd", 1)  # So the third has all that a node has read, and can be recovered from.
+    site.connect("writer")["a"][0] = 1
     stop_all(site)
     for machine in (1, 2):
         shutil.rmtree(site.root / f"etcd-{machine}")

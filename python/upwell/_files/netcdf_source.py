@@ -4,6 +4,7 @@ import contextlib
 import functools
 import os
 import re
+import weakref
 from collections.abc import Collection, Iterator
 from typing import Any
 
@@ -36,7 +37,16 @@ def _open(file: str) -> netCDF4.Dataset:
     return dataset
 
 
-_open_shared = functools.lru_cache(MAX_OPEN_FILES)(_open)
+class _OpenFile:
+    """Closes the file as soon as the cache drops it. A dataset refers to itself, so it would wait
+    for the collector, which may run in any thread, while another is inside HDF5."""
+
+    def __init__(self, file: str) -> None:
+        self.dataset = _open(file)
+        weakref.finalize(self, self.dataset.close).atexit = False
+
+
+_open_shared = functools.lru_cache(MAX_OPEN_FILES)(_OpenFile)
 
 
 def _complex_dtype(dtype: np.dtype[Any]) -> np.dtype[Any] | None:
@@ -64,9 +74,7 @@ def _written_shape(variable: Any) -> tuple[int, ...]:
     is_classic = variable.group().data_model.startswith("NETCDF3")
     if is_classic or not any(dim.isunlimited() for dim in variable.get_dims()[1:]):
         return tuple(variable.shape)
-    from upwell._files import (
-        hdf5,
-    )  # It brings a second HDF5 library, which classic files do not need.
+    from upwell._files import hdf5  # It brings a second HDF5 library.
 
     with hdf5.opened(variable.group().filepath()) as raw:
         return tuple(hdf5.dataset_of(raw, variable).shape)
@@ -96,7 +104,7 @@ def read_whole(variable: Any) -> NDArray[Any]:
 
 def _read(file: str, path: str, written: tuple[int, ...], box: Box) -> NDArray[Any]:
     workers.note_file(file)
-    return _read_within(_open_shared(file)[path], written, box)
+    return _read_within(_open_shared(file).dataset[path], written, box)
 
 
 def read_once(file: str, path: str, box: Box) -> NDArray[Any]:
