@@ -9,6 +9,7 @@ import subprocess
 import numpy as np
 import pytest
 from harness import BINARY, upwell, wait_until
+from test_etcd_restarts import Stepper
 
 from upwell import PermissionDenied
 
@@ -73,7 +74,8 @@ def test_recovers_the_flushed_state_and_names_what_is_lost(cluster):
     np.testing.assert_array_equal(cluster.connect().open("sea")[:], expected)
 
 
-def test_an_interrupted_recovery_leaves_etcd_as_it_was(make_cluster):
+def test_an_interrupted_recovery_leaves_etcd_as_it_was(make_cluster, tmp_path):
+    stepper = Stepper(tmp_path / "bin")
     cluster = make_cluster(checkpoint_interval="1h")
     sea = create(cluster.connect(), "sea")
     cluster.run("flush")
@@ -81,9 +83,9 @@ def test_an_interrupted_recovery_leaves_etcd_as_it_was(make_cluster):
     cluster.down()
     heeding = ["env", "--default-signal=INT"]  # A shell's background jobs ignore it.
     recovery = subprocess.Popen(
-        [*heeding, BINARY, "recover", "--dir", cluster.dir, "--discard-etcd"]
+        [*heeding, BINARY, "recover", "--dir", cluster.dir, "--discard-etcd"], env=stepper.env
     )
-    wait_until(lambda: cluster.pid("etcd-3"))
+    assert any(cluster.pid("etcd-3") for _ in stepper.steps(recovery))  # It stays at that step.
     recovery.send_signal(signal.SIGINT)
     assert recovery.wait() != 0
     wait_until(lambda: not cluster.processes())

@@ -36,8 +36,9 @@ def test_old_handles_fail_and_a_new_connection_sees_the_restored_cluster(cluster
 
 
 def test_an_old_connection_neither_reads_nor_changes_a_new_cluster_at_its_address(cluster):
+    cluster.connect().create_array("sea", (4,), "int32")[:] = 1
     old = cluster.connect(timeout=2)
-    old.create_array("sea", (4,), "int32")[:] = 1
+    assert old["sea"][:].tolist() == [1] * 4
     cluster.down()
     for path in [*cluster.dir.glob("node-*"), *cluster.dir.glob("etcd-*"), cluster.dir / "archive"]:
         shutil.rmtree(path)

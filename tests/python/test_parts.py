@@ -1,5 +1,6 @@
 """Many processes prepare parts, and one commit shows all of them or none."""
 
+import threading
 import time
 from contextlib import nullcontext, suppress
 
@@ -10,6 +11,7 @@ import pytest
 import xarray as xr
 
 import upwell
+from upwell import _collective
 
 
 def ticket_for(cluster, array, key, value):
@@ -141,12 +143,20 @@ def test_tickets_go_stale_unless_they_are_held(hasty, store):
     with pytest.raises(upwell.InvalidArgument, match="another cluster"):
         store.commit([forgotten])
     time.sleep(5)
-    with hasty.hold_parts():
-        held = ticket_for(hasty, array, 1, 2)
-        time.sleep(5)
-    with pytest.raises(upwell.TimedOut, match="stale"):
-        hasty.commit([held, forgotten])
-    hasty.commit([held])
+    deadline = time.monotonic() + 120
+    while True:
+        with hasty.hold_parts():
+            held = ticket_for(hasty, array, 1, 2)
+            time.sleep(5)
+            released = time.monotonic()
+        with pytest.raises(upwell.TimedOut, match="stale"):
+            hasty.commit([held, forgotten])
+        try:
+            hasty.commit([held])
+            break
+        except upwell.TimedOut:  # Which is right only if this process was too slow for the window.
+            if not released + 1 < time.monotonic() < deadline:
+                raise
     assert array[...].tolist() == [0, 2]
 
 
@@ -168,7 +178,16 @@ def test_dask_may_take_longer_than_the_write_window(hasty, compute):
 
 @pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("collective", [False, True])
-def test_a_part_commits_only_under_the_labels_of_its_values(store, name, collective, restarts):
+def test_a_part_commits_only_under_the_labels_of_its_values(
+    store, name, collective, restarts, monkeypatch
+):
+    planned, send = threading.Event(), _collective.send
+
+    def watched_send(build, deliver):
+        return send(build, lambda edits: planned.set() or deliver(edits))
+
+    monkeypatch.setattr(_collective, "send", watched_send)
+
     def hour(number):
         return xr.Dataset({"sst": ("time", [float(number)])}, {"time": [number]})
 
@@ -177,7 +196,7 @@ def test_a_part_commits_only_under_the_labels_of_its_values(store, name, collect
     ranks = [store.collective(key=name, rank=rank, ranks=2) for rank in range(2 * collective)]
     with ranks[0].part() if collective else store.prepare() as part:
         part.write(run["sst"], np.s_[:1], hour(12).sst + 0.5)
-    time.sleep(0.5 * collective)  # If the part is later than the restart, it is refused as well.
+    assert not collective or planned.wait(60)  # A rank plans its part in the background.
     if restarts:
         run.unpublish(0)
     upwell.to_upwell(hour(18 - 9 * restarts), store.url(name), append_dim="time")
