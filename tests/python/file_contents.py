@@ -46,7 +46,7 @@ def of_netcdf(path):
 
 
 def of_upwell(cluster, name):
-    """All of an array or a group but its chunks and whether it was attached, by relative name."""
+    """All of an array or a group but its chunks, by relative name."""
     listing = cluster._session.list(name)
     arrays = {
         spec.name.removeprefix(name): (
@@ -56,10 +56,7 @@ def of_upwell(cluster, name):
         for info in listing.arrays
         for spec in [info.spec]
     }
-    return arrays | {
-        path.removeprefix(name): {k: v for k, v in attrs.items() if k != "upwell:attached"}
-        for path, attrs in listing.groups.items()
-    }
+    return arrays | {path.removeprefix(name): attrs for path, attrs in listing.groups.items()}
 
 
 def of_zarr(node):

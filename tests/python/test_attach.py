@@ -63,7 +63,11 @@ def both(store, name, attach):
     def run(files, **options):
         attached = attach(files, **options)
         copied = upwell.import_files(files, store, f"{name}/copied", workers=2, **options)
-        assert of_upwell(store, attached.name) == of_upwell(store, copied.name)
+        contents = of_upwell(store, attached.name)
+        for entry in contents.values():
+            if isinstance(entry, dict):  # A group's attributes.
+                entry.pop("upwell:attached", None)
+        assert contents == of_upwell(store, copied.name)
         return attached
 
     return run
