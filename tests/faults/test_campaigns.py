@@ -9,11 +9,10 @@ import campaign
 import pytest
 from history import OK
 
+CRASHES = ["kill_committer", "pause_node", "pause_readers", "wipe_disk", "kill_everything"]
 CAMPAIGNS = {
-    "crashes": (
-        ["kill_committer", "pause_node", "pause_readers", "wipe_disk", "kill_everything"],
-        {"lease": "800ms"},
-    ),
+    "crashes": (CRASHES, {}),
+    "crashes with leases": (CRASHES, {"lease": "800ms"}),
     "damage": (["corrupt_disk", "kill_while_draining"], {"tls": "on"}),
 }
 
