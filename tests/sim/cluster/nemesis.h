@@ -104,6 +104,7 @@ class Nemesis {
   Machine* damaged_ = nullptr;  // Its disk has lost data that may have only one other copy.
   bool damage_is_latent_ = false;
   bool backing_up_ = false;
+  int deaths_ = 0;  // From which the cluster is not yet whole again.
   bool freezing_ = false;
   std::vector<const void*> overridden_;
   Scope tasks_;

@@ -43,6 +43,7 @@ Task<> Nemesis::Die(Machine& victim) {
   victim.dead = true;
   // It may have been the last member, and the manual says to start the others so.
   cluster_.node_options().trust_log_through = UINT64_MAX;
+  ++deaths_;
   cluster_.PowerOff(victim, {});
   testbed_.WillDrain(victim);
   if (is_needed) cluster_.AddMachine();
@@ -50,6 +51,7 @@ Task<> Nemesis::Die(Machine& victim) {
   co_await Sleep(FaultLength());
   co_await testbed_.Drain(victim);
   co_await testbed_.AwaitWhole();
+  if (--deaths_ == 0) cluster_.node_options().trust_log_through = 0;
   damaged_ = nullptr;
 }
 
