@@ -6,7 +6,7 @@
 
 **Cause.** The pulse is copied as early as any other object, and was all that a node asked of a place.
 
-**Fix.** The archive has an empty object in `place/`, named after the directory's inodes or the bucket and prefix. Where that name
+**Fix.** The archive has an empty object in `place/`, named after the directory's inodes or the endpoint, bucket and prefix. Where that name
 does not fit, the committer stores no pulse until it has found every object that the log's roots and manifests name. Without a
 pulse nothing counts as archived, so the original stays good. The check is repeated until the copy is whole.
 
@@ -15,11 +15,11 @@ Rejected: checking at every start. An original that has lost a pack would then s
 **Cost.** One pass over the index after a move, and once after the upgrade to 0.4.0. If objects are really lost then, write-back
 waits for the operator, and `status` names the object to create.
 
-**What is left.** A copy behind the same bucket name and prefix, at another endpoint, is not told from the original. Until a copy
+A first version left the endpoint out, and adopted a copy with the same bucket and prefix elsewhere. Nodes that reach one bucket by different URLs now repeat
+the pass when the committer moves between them. Until a copy
 is whole, reads of what it lacks fail with `DataLoss`.
 
 **Tests.** `MovedArchive.*`. The script did not expect `flush` to wait on such a copy, as it does while the archive is away, and stopped
 there. A copy of it that gives the flush up after 30 s passes: the original has every cell.
 
-`test_a_half_made_copy_at_another_s3_endpoint_is_not_adopted` in `tests/cluster/test_open_bugs.py` shows what is left,
-and is expected to fail.
+`test_a_half_made_copy_at_another_s3_endpoint_is_not_adopted` in `tests/cluster/test_last_copy.py` covers the endpoint.

@@ -18,11 +18,15 @@ outage, and comes back early to a shard that it could not finish.
 
 **Cost.** A chunk that is only in a cache makes `status` say DAMAGED until it is archived again, mostly for a second or two.
 
-**What is left.** Damage that nobody has read is unknown, so an eviction can still come first (row 35 of the admitted bugs). To
-rule that out, each eviction would have to read the archive. The journal may also take the room of last copies that do not fit
-in the cache's least share of the disk.
+**Damage that nobody has met.** `upwell evict --tier disk` now reads each cached block's copy in the archive before it drops the block. It
+keeps one whose copy is bad, and the owner archives it again. A first version did that in one request, which timed out on a large cache, so a node
+now answers every half second with the place to go on from. The command costs one read of the cache's size from the archive, and fails while the archive is away.
+Tests that lose a chunk on purpose now empty the caches before they harm the archive, and assert what they did before.
 
-**Tests.** `LastCopy.*` in `tests/scenarios/last_copy_test.cpp`, and `DiskCache.KeepsALastCopyForAsLongAsItIsOne`.
+**What is left.** Making room in a full cache does not read the archive first. A check there cannot remove the loss. Damage that comes a
+moment after the check has the same result, since the archive holds the only durable copy of archived cells, as the brief asks. A check would
+also read everything twice, and stop the journal from taking the cache's room while the archive is away, which is when writers need it. The journal may also take
+the room of last copies that do not fit in the cache's least share of the disk.
 
-`test_evict_keeps_the_last_copy_of_a_chunk_whose_damage_nobody_has_met` in `tests/cluster/test_open_bugs.py` shows what
-is left, and is expected to fail.
+**Tests.** `LastCopy.*` in `tests/scenarios/last_copy_test.cpp`, `DiskCache.KeepsALastCopyForAsLongAsItIsOne`, and
+`tests/cluster/test_last_copy.py`. There, `test_a_full_cache_keeps_the_last_copy_of_a_chunk_whose_damage_nobody_has_met` shows what is left, and is expected to fail.

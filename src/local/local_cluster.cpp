@@ -169,7 +169,7 @@ Status LocalCluster::Create(const Arguments& arguments) {
     }
   }
   fs::create_directory(dir_ / "run");
-  UPWELL_LET(ports, ReservePorts(2 * kEtcdMembers, dir_ / "run"));
+  UPWELL_LET(ports, ReservePorts(2 * kEtcdMembers, dir_ / "run", held_ports_));
   for (int i = 0; i < kEtcdMembers; ++i) {
     plan_.etcd.push_back({ports.at(i), ports.at(kEtcdMembers + i)});
   }
@@ -248,7 +248,7 @@ Status LocalCluster::SaveSettings(const Arguments& changes) {
 }
 
 Status LocalCluster::PlanNodes(int count) {
-  UPWELL_LET(ports, ReservePorts(2 * count, dir_ / "run"));
+  UPWELL_LET(ports, ReservePorts(2 * count, dir_ / "run", held_ports_));
   for (int i = 0; i < count; ++i) {
     const int id = std::ssize(plan_.nodes) + 1;
     plan_.nodes.push_back({.id = id, .port = ports.at(i), .http_port = ports.at(count + i)});

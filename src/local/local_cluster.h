@@ -52,6 +52,7 @@ class LocalCluster {
   std::filesystem::path dir_;
   bool tied_;
   LocalPlan plan_;
+  std::vector<Fd> held_ports_;
   Progress progress_;
 };
 

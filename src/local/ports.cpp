@@ -35,19 +35,21 @@ std::vector<int> Candidates() {
 }
 
 // With `reuse`, the closed connections of an earlier listener do not count.
-bool IsFree(int port, int reuse = 0) {
+std::optional<Fd> Bind(int port, int reuse) {
   const sockaddr_in address = {.sin_family = AF_INET,
                                .sin_port = htons(static_cast<std::uint16_t>(port)),
                                .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  const Fd probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  Fd probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
-  return bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+  if (bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
+    return std::nullopt;
+  return probe;
 }
 
 }  // namespace
 
 // A reservation is a link to its holder, named after the port.
-Result<std::vector<int>> ReservePorts(int count, const fs::path& holder) {
+Result<std::vector<int>> ReservePorts(int count, const fs::path& holder, std::vector<Fd>& held) {
   UPWELL_LET(rendezvous, RendezvousDirectory());
   const fs::path registry = rendezvous / "reserved-ports";
   fs::create_directories(registry);
@@ -58,7 +60,12 @@ Result<std::vector<int>> ReservePorts(int count, const fs::path& holder) {
   std::vector<int> ports;
   for (const int port : Candidates()) {
     const fs::path link = registry / std::to_string(port);
-    if (fs::is_symlink(link) || !IsFree(port)) continue;
+    if (fs::is_symlink(link)) continue;
+    std::optional<Fd> bound = Bind(port, /*reuse=*/0);
+    if (!bound) continue;
+    const int reuse = 1;  // Lets a listener in, but nobody who looks for a free port.
+    setsockopt(bound->get(), SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
+    held.push_back(*std::move(bound));
     fs::create_symlink(holder, link);
     ports.push_back(port);
     if (std::ssize(ports) == count) return ports;
@@ -68,7 +75,7 @@ Result<std::vector<int>> ReservePorts(int count, const fs::path& holder) {
 }
 
 Status AwaitUnused(int port) {
-  for (const MonotonicTime end = BootTime() + kDyingTime; !IsFree(port, /*reuse=*/1);) {
+  for (const MonotonicTime end = BootTime() + kDyingTime; !Bind(port, /*reuse=*/1);) {
     if (BootTime() > end) {
       return Error(Code::kAlreadyExists,
                    "another process is using this cluster's address {}. If this directory is a "

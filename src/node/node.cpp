@@ -339,11 +339,11 @@ class Node {
   Archiver archiver_{log_, options_, archive_, pieces_, packer_, roots_};
   Collector collector_{log_, options_, tiers_.index(), roots_};
   BackupService backups_{archive_, collector_};
-  Inspector inspector_{log_, tiers_, images_};
   StoredSizes sizes_{log_, tiers_.index(), dirty_};
   Rescuer rescuer_{log_, options_, world_.runtime, caller_, counters_, tiers_, roots_};
   Scrubber scrubber_{log_,    options_, world_.runtime, archive_, counters_, tiers_,
                      pieces_, images_,  roots_,         rescuer_, appender_};
+  Inspector inspector_{log_, tiers_, images_, scrubber_};
   Mender mender_{log_,    options_, counters_,          appender_, tiers_,
                  pieces_, dirty_,   images_.salvager(), roots_};
   IndexDoctor doctor_{log_, counters_, archive_, tiers_.index(), roots_, rescuer_};

@@ -21,7 +21,8 @@ using RenewMethod = Method<9, pb::RenewRequest, pb::Empty, Access::kRead, Channe
 using StatusMethod = Method<10, pb::Empty, pb::StatusResponse, Access::kRead, Channel::kControl>;
 using AdminMethod =
     Method<11, pb::AdminRequest, pb::AdminResponse, Access::kAdmin, Channel::kControl>;
-using EvictMethod = Method<12, pb::EvictRequest, pb::Empty, Access::kAdmin, Channel::kControl>;
+using EvictMethod =
+    Method<12, pb::EvictRequest, pb::EvictResponse, Access::kAdmin, Channel::kControl>;
 using UsersMethod = Method<30, pb::Empty, pb::UsersResponse, Access::kAdmin, Channel::kControl>;
 using HoldMethod = Method<70, pb::HoldRequest, pb::HoldResponse, Access::kWrite, Channel::kControl>;
 using AwaitNameMethod =

@@ -4,46 +4,17 @@ The README's known issues describe them.
 """
 
 import contextlib
-import os
 import subprocess
 import tempfile
 from pathlib import Path
-from unittest import mock
 
 import numpy as np
 import pytest
 import xarray as xr
-from buckets import Endpoint
 from harness import BINARY, free_ports, wait_until
-from harness import upwell as command
 from test_attached import attach, too_large_to_checksum
 
 import upwell
-
-
-def cells_or_error(cluster):
-    try:
-        return cluster.connect(timeout=5)["a"][:]
-    except upwell.Error as error:
-        return error
-
-
-@pytest.mark.xfail(reason="an eviction does not read the archive's copy first", strict=False)
-def test_evict_keeps_the_last_copy_of_a_chunk_whose_damage_nobody_has_met(cluster):
-    cells = np.random.default_rng(0).random((1, 256, 256))
-    array = cluster.connect().create_array("a", cells.shape, "float64", chunks=cells.shape)
-    array[:] = cells
-    cluster.run("flush")
-    pack = max(cluster.dir.glob("archive/shards/*/*"), key=lambda path: path.stat().st_size)
-    damaged = bytearray(pack.read_bytes())
-    damaged[len(damaged) // 2] ^= 1
-    pack.write_bytes(damaged)
-    cluster.run("evict", "--tier", "memory")
-    assert np.array_equal(array[:], cells)
-
-    cluster.run("evict", "--tier", "disk", check=False)
-    cluster.run("repair", check=False)
-    assert np.array_equal(cells_or_error(cluster), cells)
 
 
 @pytest.mark.xfail(reason="a step that is partly written counts as written", strict=False)
@@ -122,33 +93,3 @@ def test_a_change_that_keeps_a_files_size_and_times_is_noticed_before_its_checks
         mapped[0] = 9
         with contextlib.suppress(upwell.DataLoss):
             assert array[1, 0, 0] == 2
-
-
-@contextlib.contextmanager
-def s3_endpoint(objects):
-    """Processes that start meanwhile use this endpoint."""
-    with mock.patch.dict(os.environ), Endpoint() as endpoint:
-        endpoint.objects = objects
-        try:
-            yield
-        finally:
-            endpoint.shutdown()
-
-
-@pytest.mark.xfail(reason="a place in S3 is known by its bucket and prefix alone", strict=False)
-def test_a_half_made_copy_at_another_s3_endpoint_is_not_adopted(make_cluster):
-    with s3_endpoint(original := {}):
-        cluster = make_cluster(archive=Endpoint.location)
-        cluster.connect().create_array("a", (2, 64), "int8", chunks=(1, 1))[0] = 1
-        cluster.run("flush")
-        cluster.run("evict", "--tier", "disk")
-        cluster.down()
-    with s3_endpoint({key: body for key, body in original.items() if "/shards/1" not in key}):
-        cluster.up()
-        cluster.connect()["a"][1] = 2
-        with contextlib.suppress(subprocess.TimeoutExpired):  # It should wait for a whole copy.
-            cluster.run("flush", check=False, timeout=5)
-        cluster.down()
-    with s3_endpoint(original):
-        command("up", "--dir", cluster.dir, check=False)
-        assert np.array_equal(cells_or_error(cluster), [[1] * 64, [2] * 64])

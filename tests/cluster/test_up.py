@@ -217,6 +217,27 @@ def test_up_touches_nothing_after_a_bad_flag_or_in_a_strangers_directory(tmp_pat
     assert [path.read_text() for path in tmp_path.iterdir()] == ["mine"]
 
 
+def test_chosen_ports_do_not_look_free_to_another_user_before_they_are_in_use(tmp_path):
+    etcd, go = tmp_path / "etcd", tmp_path / "go"
+    real = shutil.which("etcd")
+    etcd.write_text(f"#!/bin/sh\nuntil [ -e '{go}' ]; do sleep 0.1; done\nexec '{real}' \"$@\"\n")
+    etcd.chmod(0o755)
+    cluster = LocalCluster(tmp_path / "cluster")
+    environment = os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    with ThreadPoolExecutor() as pool:
+        up = pool.submit(upwell, "up", "--dir", cluster.dir, "--disk=64MiB", env=environment)
+        try:
+            wait_until((cluster.dir / "cluster.json").exists)
+            plan = json.loads((cluster.dir / "cluster.json").read_text())
+            for port in (plan["nodes"][0]["port"], plan["etcd"][0]["client_port"]):
+                with socket.socket() as probe, pytest.raises(OSError, match="in use"):
+                    probe.bind(("127.0.0.1", port))
+        finally:
+            go.touch()
+            up.result()
+            cluster.destroy()
+
+
 def test_up_says_how_to_get_etcd(tmp_path):
     refused = upwell("up", "--dir", tmp_path, check=False, env={"PATH": str(tmp_path)})
     assert refused.returncode == 1

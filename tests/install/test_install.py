@@ -158,6 +158,7 @@ def test_the_wheel_needs_nothing_but_python_and_the_oldest_glibc(work, wheel_for
     sandbox += ["--ro-bind", libraries, "/lib64", "--ro-bind", "/etc", "/etc"]
     sandbox += ["--setenv", "PATH", prefix / "bin"]
     run(*sandbox, prefix / "bin/pip", "install", "--no-cache-dir", "--only-binary=:all:", wheel)
+    sandbox += ["--unshare-net"]  # With its own /tmp, it cannot see which ports are reserved.
     assert run(*sandbox, *main_job(work, prefix)).endswith("glibc 2.28\n")
 
 

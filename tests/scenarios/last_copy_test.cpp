@@ -102,6 +102,14 @@ TEST_F(LastCopy, OfAMissingPackOutlastsAnEvictionAsSoonAsTheLossIsKnown) {
   ExpectWholeInTheArchive();
 }
 
+TEST_F(LastCopyInOnePass, OutlastsAnEvictionThatIsTheFirstToMeetTheDamage) {
+  world_.RunFor(5min);
+  FlipFirstImage();
+  EvictAll();
+  world_.RunFor(10s);
+  ExpectWholeInTheArchive();
+}
+
 TEST_F(LastCopy, IsKeptAndReportedThroughRestartsWhileTheArchiveIsFull) {
   FlipFirstImage();
   archive_.full = true;

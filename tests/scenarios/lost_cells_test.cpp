@@ -38,8 +38,10 @@ class LostCells : public testing::Test {
   }
 
   Status Write(const Box& box) { return scenario_.Await(scenario_.Write(user_, box)); }
+  // Before the archive is harmed, since an eviction keeps the last sound copy.
+  void EmptyCaches() { EXPECT_TRUE(world_.Run(Evict(testbed_.client, true)).ok()); }
   Status ReadCold(const Box& box) {
-    EXPECT_TRUE(world_.Run(Evict(testbed_.client, true)).ok());
+    EmptyCaches();
     return scenario_.Await(scenario_.Read(user_, box));
   }
   Handle Snapshot() {
@@ -47,7 +49,7 @@ class LostCells : public testing::Test {
     return *world_.Run(testbed_.witness.Open(testbed_.client, scenario_.array, taken));
   }
   Status ReadCold(const Handle& snapshot) {
-    EXPECT_TRUE(world_.Run(Evict(testbed_.client, true)).ok());
+    EmptyCaches();
     return world_.Run(testbed_.witness.Read(testbed_.client, snapshot, {scenario_.one_chunk}));
   }
   bool FlushesWithin(Duration limit) {
@@ -77,6 +79,7 @@ class LostCells : public testing::Test {
     Flush();
     for (const auto& [name, bytes] : std::map(objects)) {
       if (before.contains(name) || !name.starts_with("shards/")) continue;
+      EmptyCaches();
       objects.erase(name);
       if (!ReadCold(scenario_.one_chunk).ok()) return {name, bytes};
       objects[name] = bytes;
@@ -87,6 +90,7 @@ class LostCells : public testing::Test {
 
   // Spoils the images in the packs, and leaves their listings and the index.
   void SpoilBlocks(const std::map<std::string, std::string>& spared) {
+    EmptyCaches();
     for (auto& [name, bytes] : scenario_.cluster.archive.objects) {
       const auto object = ParseObjectName(ShardId{0}, name);
       if (!object || spared.contains(name)) continue;
@@ -135,7 +139,7 @@ class LostCells : public testing::Test {
   std::map<std::string, std::string> LoseIndex(bool packs_too) {
     auto& objects = scenario_.cluster.archive.objects;
     world_.RunFor(5s);
-    EXPECT_TRUE(world_.Run(Evict(testbed_.client, true)).ok());
+    EmptyCaches();
     world_.RunFor(5s);  // Until the caches are saved, a restart brings their blocks back.
     const RecoveryPoints points = *world_.Run(RecoveryPoints::List(scenario_.cluster.archive));
     const PageRef top =
@@ -277,7 +281,6 @@ TEST_F(LostCells, ALayoutThatAReadFindsDamagedIsBuiltAgain) {
   Flush();
   world_.RunFor(2min);  // The scrub has had its pass.
   SpoilBlocks(/*spared=*/of_the_array);
-  ASSERT_TRUE(world_.Run(Evict(testbed_.client, true)).ok());
   EXPECT_TRUE(
       scenario_.Await(scenario_.Read(scenario_.AddUser("reader"), scenario_.array.Slab(0, 2)))
           .ok());

@@ -131,7 +131,8 @@ void CountShards(const ClusterMap& map, ClusterStatus& cluster) {
   }
 }
 
-Task<Status> EvictNode(Client& client, NodeId id, const pb::EvictRequest& request) {
+Task<Status> EvictNode(Client& client, NodeId id, pb::EvictRequest request) {
+  request.mutable_after();
   Retry retry(client);
   for (int tries = 0; !retry.expired(); ++tries) {
     const auto map = client.view().map();
@@ -140,6 +141,11 @@ Task<Status> EvictNode(Client& client, NodeId id, const pb::EvictRequest& reques
     const auto reply =
         co_await Unless(client.caller().Call<EvictMethod>(node->address(), request, kNever), retry,
                         kSilence, [&] { return IsLost(client, *node, tries); });
+    if (reply && reply->ok() && (*reply)->message.has_after()) {
+      *request.mutable_after() = (*reply)->message.after();
+      retry.NoteProgress();
+      continue;
+    }
     if (reply && !MayPass(reply->code())) co_return reply->status();
     retry.NoteObstacle(reply ? reply->status() : Silence(*node));
     co_await retry.Pause();

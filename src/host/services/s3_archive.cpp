@@ -73,7 +73,7 @@ class S3Archive final : public Archive {
   }
 
   Task<Result<std::uint64_t>> Identify() override {
-    co_return Checksum(bucket_->name() + "/" + prefix_);
+    co_return Checksum(bucket_->endpoint() + bucket_->name() + "/" + prefix_);
   }
 
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override {

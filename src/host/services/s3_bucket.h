@@ -30,6 +30,8 @@ class S3Bucket {
            std::unique_ptr<AwsClient> client);
 
   const std::string& name() const { return name_; }
+  // Empty for AWS, where a bucket's name is enough to know it by.
+  std::string endpoint() const { return settings_.s3_is_aws ? "" : settings_.s3_url; }
 
   // As `AwsClient::Send`. A request whose key has been rotated is sent again with the new one, and
   // one that went to the wrong region is sent to the bucket's own, as all later ones are.

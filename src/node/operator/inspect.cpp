@@ -4,6 +4,7 @@
 #include "grid/spec.h"
 #include "log/edits.h"
 #include "log/encoding.h"
+#include "wire/peer_names.h"
 
 namespace upwell {
 namespace {
@@ -11,7 +12,7 @@ namespace {
 // Between these, other tasks get their turn.
 constexpr std::int64_t kKeysAtOnce = 4096;
 constexpr std::size_t kLoadsAtOnce = 16;
-constexpr Duration kWarmSlice = 500ms;
+constexpr Duration kSlice = 500ms;
 
 }  // namespace
 
@@ -53,7 +54,7 @@ Answered<WarmMethod> Inspector::Warm(const pb::WarmRequest& request) {
   UPWELL_CO_TRY(CheckBox(box, array->spec.shape));
   const Cuts cuts(*array->layout, box);
   const Tier tier = request.to_memory() ? Tier::kMemory : Tier::kDisk;
-  const MonotonicTime until = Now() + kWarmSlice;
+  const MonotonicTime until = Now() + kSlice;
   std::int64_t next = std::max<std::int64_t>(request.first(), 0);
   std::int64_t warm = 0;
   const auto work = [&](std::size_t /*worker*/) -> Task<Status> {
@@ -76,12 +77,36 @@ Answered<WarmMethod> Inspector::Warm(const pb::WarmRequest& request) {
 }
 
 Answered<EvictMethod> Inspector::Evict(const pb::EvictRequest& request) {
-  const auto all = [](const ChunkKey& /*chunk*/) { return true; };
-  if (request.disk()) co_await images_.sources().Forget();
-  tiers_.memory().DropIf(all);
-  if (request.disk()) co_await tiers_.disk().DropIf(all);
+  Answer<pb::EvictResponse> answer;
+  if (request.disk()) {
+    co_await images_.sources().Forget();
+    const MonotonicTime until = request.has_after() ? Now() + kSlice : kNever;
+    ChunkKey after = Decode(request.after());
+    const auto work = [&](std::size_t /*worker*/) -> Task<Status> {
+      do {
+        const std::vector<ChunkKey> next = tiers_.disk().KeysAfter(after, 1);
+        if (next.empty()) break;
+        after = next.front();
+        UPWELL_CO_TRY(co_await DropIfArchived(after));
+        co_await Yield();
+      } while (Now() < until);
+      co_return Status();
+    };
+    UPWELL_CO_TRY(co_await ForEach(kLoadsAtOnce, kLoadsAtOnce, work));
+    if (!tiers_.disk().KeysAfter(after, 1).empty()) {
+      Encode(after, answer.message.mutable_after());
+      co_return answer;
+    }
+  }
+  tiers_.memory().DropIf([](const ChunkKey& /*chunk*/) { return true; });
   co_await tiers_.memory().AwaitDrops();
-  co_return Answer<pb::Empty>{};
+  co_return answer;
+}
+
+Task<Status> Inspector::DropIfArchived(ChunkKey chunk) {
+  UPWELL_CO_LET(last, co_await scrubber_.HasLastCopy(chunk));
+  if (!last && !tiers_.disk().IsProtected(chunk)) tiers_.disk().Drop(chunk);
+  co_return Status();
 }
 
 Task<bool> Inspector::IsWarm(const ArrayEntry& array, ChunkKey chunk, Tier tier) {

@@ -273,4 +273,22 @@ Task<Status> Scrubber::RecheckChunk(ShardId shard, ChunkKey chunk) {
   co_return Status();
 }
 
+Task<Result<bool>> Scrubber::HasLastCopy(ChunkKey chunk) {
+  while (const auto array = log_.state().catalog->FindReadable(chunk)) {
+    const ShardRoot root = log_.RootOf(array->layout->ShardOf(chunk));
+    const auto images = co_await tiers_.index().Find(root, chunk);
+    Status stored = images.status();
+    for (const ArchivedImage& image : images.ok() ? *images : std::vector<ArchivedImage>()) {
+      if (image.size_bytes == 0 || tiers_.disk().VersionOf(chunk) != image.version) continue;
+      stored = co_await CheckBlocks(image);
+      if (IsLoss(stored.code()) && log_.Owns(root.shard)) rescuer_.Note(root.shard, image);
+    }
+    if (stored.ok()) break;
+    if (!IsLoss(stored.code())) co_return stored;
+    // An older root's objects may have been collected.
+    if (log_.RootOf(root.shard).revision == root.revision) co_return true;
+  }
+  co_return false;
+}
+
 }  // namespace upwell

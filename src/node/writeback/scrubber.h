@@ -51,6 +51,10 @@ class Scrubber {
   // Checks the chunk's images now. Fails with kDataLoss if one is bad, and no cache has it.
   Task<Status> RecheckChunk(ShardId shard, ChunkKey chunk);
 
+  // Reads from the archive what the disk cache has of the chunk, and gives true if that is bad.
+  // The shard's owner then archives it again. Fails while the archive is away.
+  Task<Result<bool>> HasLastCopy(ChunkKey chunk);
+
  private:
   Task<> ScrubJournal();
   Task<> ScrubRecoveryPoint();

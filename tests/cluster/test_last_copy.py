@@ -1,0 +1,82 @@
+"""A sound copy is not given up for one in the archive that is damaged or unfinished."""
+
+import contextlib
+import os
+import subprocess
+from unittest import mock
+
+import numpy as np
+import pytest
+from buckets import Endpoint
+from harness import upwell as command
+
+import upwell
+
+
+def cells_or_error(cluster):
+    try:
+        return cluster.connect(timeout=5)["a"][:]
+    except upwell.Error as error:
+        return error
+
+
+def cached_but_damaged_in_the_archive(cluster):
+    cells = np.random.default_rng(0).random((1, 256, 256))
+    array = cluster.connect().create_array("a", cells.shape, "float64", chunks=cells.shape)
+    array[:] = cells
+    cluster.run("flush")
+    pack = max(cluster.dir.glob("archive/shards/*/*"), key=lambda path: path.stat().st_size)
+    damaged = bytearray(pack.read_bytes())
+    damaged[len(damaged) // 2] ^= 1
+    pack.write_bytes(damaged)
+    cluster.run("evict", "--tier", "memory")
+    assert np.array_equal(array[:], cells)
+    return cells
+
+
+def test_evict_keeps_the_last_copy_of_a_chunk_whose_damage_nobody_has_met(cluster):
+    cells = cached_but_damaged_in_the_archive(cluster)
+    cluster.run("evict", "--tier", "disk")
+    assert np.array_equal(cells_or_error(cluster), cells)
+
+
+@pytest.mark.xfail(reason="making room does not read the archive's copy first", strict=False)
+def test_a_full_cache_keeps_the_last_copy_of_a_chunk_whose_damage_nobody_has_met(make_cluster):
+    cluster = make_cluster(nodes=2, memory="16MiB", disk="16MiB", scrub_rate="1KiB/s")
+    cells = cached_but_damaged_in_the_archive(cluster)
+    other = cluster.connect().create_array("b", (128, 256, 256), "float64", chunks=cells.shape)
+    for step in range(len(other)):
+        other[step] = cells[0] + step
+        for _ in range(3):
+            other[step // 2]
+    cluster.run("flush")
+    assert np.array_equal(cells_or_error(cluster), cells)
+
+
+@contextlib.contextmanager
+def s3_endpoint(objects):
+    """Processes that start meanwhile use this endpoint."""
+    with mock.patch.dict(os.environ), Endpoint() as endpoint:
+        endpoint.objects = objects
+        try:
+            yield
+        finally:
+            endpoint.shutdown()
+
+
+def test_a_half_made_copy_at_another_s3_endpoint_is_not_adopted(make_cluster):
+    with s3_endpoint(original := {}):
+        cluster = make_cluster(archive=Endpoint.location)
+        cluster.connect().create_array("a", (2, 64), "int8", chunks=(1, 1))[0] = 1
+        cluster.run("flush")
+        cluster.run("evict", "--tier", "disk")
+        cluster.down()
+    with s3_endpoint({key: body for key, body in original.items() if "/shards/1" not in key}):
+        cluster.up()
+        cluster.connect()["a"][1] = 2
+        with contextlib.suppress(subprocess.TimeoutExpired):  # It should wait for a whole copy.
+            cluster.run("flush", check=False, timeout=5)
+        cluster.down()
+    with s3_endpoint(original):
+        command("up", "--dir", cluster.dir, check=False)
+        assert np.array_equal(cells_or_error(cluster), [[1] * 64, [2] * 64])
