@@ -208,8 +208,8 @@ class Cluster {
   // ranks then meet in the background, and not only at their first write.
   RankPart JoinRun(RankPart part) const;
 
-  // These three show the nodes' view of the places that their setting `sources` lists, and need a
-  // right to write. Other paths fail with kPermissionDenied. A read gives fewer bytes only where
+  // These three show the nodes' view of the places that their setting `sources` lists, and need the
+  // right to attach. Other paths fail with kPermissionDenied. A read gives fewer bytes only where
   // the file ends, and with a `pin`, fails with kDataLoss if the file has another.
   Result<std::vector<SourceEntry>> StatSources(const std::vector<std::string>& paths) const;
   Result<std::vector<SourceEntry>> ListSource(const std::string& folder) const;

@@ -11,7 +11,12 @@ from harness import wait_until
 import upwell
 
 
-def test_old_handles_fail_and_a_new_connection_sees_the_restored_cluster(cluster, tmp_path):
+@pytest.mark.parametrize("lease", ["0", "800ms"])
+def test_old_handles_fail_and_a_new_connection_sees_the_restored_cluster(
+    make_cluster, tmp_path, lease
+):
+    cluster = make_cluster(lease=lease)
+
     def restore():
         cluster.down()
         shutil.rmtree(cluster.dir / "archive")

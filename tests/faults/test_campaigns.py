@@ -1,5 +1,6 @@
 """Short campaigns of faults on real processes. campaign.py runs long ones."""
 
+import json
 import os
 import shutil
 import subprocess
@@ -15,6 +16,9 @@ CAMPAIGNS = {
     "crashes with leases": (CRASHES, {"lease": "800ms"}),
     "damage": (["corrupt_disk", "kill_while_draining"], {"tls": "on"}),
 }
+either_way = pytest.mark.parametrize(
+    "settings", [{}, {"lease": "800ms"}], ids=["by default", "with leases"]
+)
 
 
 @pytest.mark.parametrize("name", CAMPAIGNS)
@@ -27,7 +31,7 @@ def test_the_promises_hold_under(name, tmp_path):
     assert bool(witnessed["lease_recalls"]) == ("lease" in settings)
 
 
-@pytest.mark.parametrize("settings", [{}, {"lease": "800ms"}], ids=["by default", "with leases"])
+@either_way
 def test_the_promises_hold_when_clocks_stop(tmp_path, settings):
     faults, scenes = ["freeze_node", "freeze_readers"], ["swept", "ranked", "asleep", "mobbed"]
     verdict, witnessed = campaign.campaign(
@@ -45,11 +49,16 @@ def can_cut():
 
 
 @pytest.mark.skipif(not can_cut(), reason="needs root, namespaces, nftables and iproute2")
-def test_the_promises_hold_when_the_committer_is_cut_off(tmp_path):
-    flags = ["--narrow", "--rounds=1", "--faults=cut_committer", '--settings={"nodes": 3}']
+@either_way
+def test_the_promises_hold_when_the_committer_is_cut_off(tmp_path, settings):
+    flags = ["--narrow", "--rounds=1", "--faults=cut_committer"]
+    flags.append("--settings=" + json.dumps({"nodes": 3} | settings))
     subprocess.run([sys.executable, campaign.__file__, tmp_path, *flags], check=True)
 
 
-def test_a_cluster_that_really_loses_writes_is_caught(tmp_path):
-    verdict, _ = campaign.campaign(tmp_path, [], seed=1, disaster="rewind_everything", nodes=3)
+@either_way
+def test_a_cluster_that_really_loses_writes_is_caught(tmp_path, settings):
+    verdict, _ = campaign.campaign(
+        tmp_path, [], seed=1, disaster="rewind_everything", nodes=3, **settings
+    )
     assert any("several appends" in line or "were published" in line for line in verdict.violations)

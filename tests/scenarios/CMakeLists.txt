@@ -3,6 +3,15 @@ add_executable(scenarios_test ${sources})
 target_link_libraries(scenarios_test upwell_sim_cluster GTest::gmock GTest::gtest_main)
 gtest_discover_tests(scenarios_test DISCOVERY_MODE PRE_TEST)
 
+# Once more with the default settings, but for the stories that count on cells being held early.
+set(about_leases
+    FalseDeath.Costs* Holders.AHelpersCopyIsChecked* Holders.AHelperTellsAGuess*
+    Holders.AFollowerMayFetch* LargeCluster.ARelayThatHangs* ReadAhead* Crash.AnOverwriteDoes
+    SecondClock.* StoppedMachine.* OneMachine.* Sweep* LongChunks.TheirNextStep*)
+list(JOIN about_leases : about_leases)
+gtest_discover_tests(scenarios_test DISCOVERY_MODE PRE_TEST TEST_PREFIX WithoutLeases.
+                     TEST_FILTER "-${about_leases}" PROPERTIES ENVIRONMENT UPWELL_NO_LEASES=1)
+
 if(UPWELL_SABOTAGE)
   add_test(NAME Sabotage.scenarios COMMAND scenarios_test --gtest_filter=Sabotage.*)
   set_tests_properties(Sabotage.scenarios PROPERTIES LABELS sabotage)

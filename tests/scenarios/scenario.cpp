@@ -46,7 +46,7 @@ NodeOptions Scenario::Nodes(int count) {
           .disk_bytes = 4 * kMiB,
           .founders = count,
           .shards = count,
-          .lease = kLease};
+          .lease = std::getenv("UPWELL_NO_LEASES") != nullptr ? NodeOptions().lease : kLease};
 }
 
 Scenario::Scenario(const NodeOptions& options, std::uint64_t seed, const ArraySpec& spec)

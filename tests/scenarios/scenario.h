@@ -35,7 +35,8 @@ struct Message {
 // if what they wait for never comes.
 class Scenario {
  public:
-  // These take leases, so that their stories meet the fast path as well as barriers.
+  // These take leases, so that their stories meet the fast path as well as barriers. With
+  // UPWELL_NO_LEASES set, they have the default.
   static constexpr Duration kLease = 800ms;
   static NodeOptions Nodes(int count);
   static ArraySpec Tiles();
