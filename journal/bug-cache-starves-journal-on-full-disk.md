@@ -1,16 +1,19 @@
-# Open: cache starves journal on full disk
+# The cache starved the journal on a small file system
 
-**Found** on 0.3.0 by a tester, which was a model.
+**Found** on 0.3.0 by a tester, which was a model (`disks/cache_starves_journal_on_full_disk`).
 
-**How it shows, and why.** If a node's file system has less room than `disk`, the cache takes it all, and writes fail for
-good.
+**How it showed.** With less room than `disk`, every node said in the end that its disk had failed, although nearly all of its files
+were a cache. Neither `flush`, `evict` nor a restart helped. A bulk load met the file system's end instead of slowing down.
 
-Here `disk` is 256 MiB on file systems of 320 MiB, on each of which another program keeps 130
-MiB. The cache's file only grows. It takes whatever the journal frees, and gives nothing back
-when the journal meets ENOSPC. In the end every node says that its disk has failed, although
-nearly all of its files are a cache of what the archive has. Neither `flush`, `evict` nor a
-restart helps.
+**Cause.** The cache, the journal and the journal's segments were sized from `disk` alone.
 
-**Fix.** None has been tried yet.
+**Fix.** `DiskShare` looks at the free room twice a second, and after each sixteenth of it that is written. The node uses seven eighths
+of what it has and what is free, and the three sizes follow. A quota does not show there, so the cache is also halved whenever the
+journal has found no room. A write that seems too large is still let in. If it does not fit, the disk has failed as before, and other
+nodes stand in.
 
-**Test.** `tests/known_bugs/disks/cache_starves_journal_on_full_disk.py`, expected to fail.
+**Cost.** A node with little room now slows all writers to the archive's rate, where it used to be expelled. Under a quota, a bulk
+load can still meet its end, and the node then takes no writes until write-back has freed some.
+
+**Tests.** `BulkLoad.SlowsWithoutFailingOnFileSystemsFarSmallerThanTheSetting` and
+`BulkLoad.GetsTheCachesRoomOnceOtherFilesOrAQuotaHaveTakenTheRest`.

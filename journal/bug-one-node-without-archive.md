@@ -1,24 +1,23 @@
-# Open: one node without archive
+# One node without the archive stopped all writers
 
-**Found** on 0.3.0 by a tester, which was a model.
+**Found** on 0.3.0 by a tester, which was a model (`disks/one_node_without_archive_stops_all_writers` and
+`disks/one_node_with_hung_archive_fails_cold_reads`).
 
-**How it shows, and why.** One machine of four loses its mount of the archive, and soon no write of a step succeeds
-anywhere.
+**How it showed.** One machine of four lost its mount, and once the journals were full no write of a step succeeded. If its link
+hung instead, every cold read of its shards failed. Killing the node cured both.
 
-The node keeps its shards, and the role of committer if it has it, although their second nodes
-and every other node reach the archive. Its shards are never written back (nobody's are, if it
-is the committer), so the journals fill, and writers fail for as long as the node lives. Killing
-it cures the cluster within seconds, so this fault is worse than its crash. The victim is an
-ordinary node, or with the argument `committer` the committer.
+**Cause.** The node answered its peers, so it kept its shards, and the committer's role if it had that. Nothing that chose nodes
+looked at the archive.
 
-Only one node's link to the archive hangs, and every cold read that touches its shards fails,
-for as long as that lasts.
+**Fix.** A node with trouble makes a trial each second: it looks at the archive, and stores and removes a probe (`ReachCheck`). The
+committer has three others make the same trial. A node whose trials fail while another's pass, for four timeouts and for four times
+as long as the other's take, gets no shards. It hands the committer's role on, and fails its late reads so that clients turn to the
+second node. If writes need its machine, it keeps its seats, and the homes are turned so that it owns nothing.
 
-The second node of each shard reaches the archive, and serves the read at once if the node has
-crashed, or if its requests fail instead of hanging. But the node answers its probes, so it
-keeps its shards and clients keep asking it, although it reports that the archive hangs. In the
-control that node's requests are refused.
+An earlier attempt broke an archive that was merely slow for all. So no node is judged by a fixed time, and nothing but the trials is
+cut short. An archive that is slow, hung or away for all has no witness, and nothing moves.
 
-**Fix.** None has been tried yet.
+**Cost.** Three requests a second from each of those nodes while the fault lasts. If the committer changes while homes are turned,
+they stay so until `upwell rebalance`. Nodes of 0.3.0 make no trials, so they are neither judged nor witnesses.
 
-**Test.** `tests/known_bugs/disks/one_node_without_archive_stops_all_writers.py` and `tests/known_bugs/disks/one_node_with_hung_archive_fails_cold_reads.py`, expected to fail.
+**Tests.** `NodeWithoutArchive.*` and `ArchiveOfAllNodes.*` in `tests/scenarios/archive_hangs_test.cpp`.

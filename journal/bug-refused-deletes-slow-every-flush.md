@@ -1,15 +1,14 @@
-# Open: refused deletes slow every flush
+# Refused deletes slowed every flush
 
-**Found** on 0.3.0 by a tester, which was a model.
+**Found** on 0.3.0 by a tester, which was a model (`disks/refused_deletes_slow_every_flush`).
 
-**How it shows, and why.** While S3 refuses deletes, each recovery point and each flush takes longer than the last, without
-bound.
+**How it showed.** While S3 refused deletes, at 100 ms a request, a flush grew from 2.0 to 7.6 s in 25 flushes.
 
-The manual says only that the archive grows. But every listing leaves a probe that cannot be
-removed, and every later listing of that folder tries to remove all the earlier ones, one after
-another. The committer lists `recovery/` for each point. Each request takes 100 ms here. The
-control allows deletes.
+**Cause.** Each listing left its probe behind, and tried to remove all the earlier ones, one after another.
 
-**Fix.** None has been tried yet.
+**Fix.** A listing removes others' probes only if it could remove its own, and then at most 16, side by side. The script's 43 flushes
+now take 2.0 to 3.5 s, with no trend.
 
-**Test.** `tests/known_bugs/disks/refused_deletes_slow_every_flush.py`, expected to fail.
+**Cost.** None. What cannot be deleted still lengthens a listing, by one request for each thousand objects.
+
+**Test.** `RefusedDeletes.DoNotSlowFlushes`.

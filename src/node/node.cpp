@@ -16,6 +16,7 @@
 #include "node/member/log_witness.h"
 #include "node/member/membership.h"
 #include "node/member/old_nodes.h"
+#include "node/member/reach_check.h"
 #include "node/operator/backup_service.h"
 #include "node/operator/inspect.h"
 #include "node/operator/status_service.h"
@@ -87,6 +88,7 @@ class Node {
     tasks_.Spawn(mover_.Run());
     tasks_.Spawn(admin_.Run());
     tasks_.Spawn(pulse_.Run());
+    tasks_.Spawn(reach_.Run());
     tasks_.Spawn(checkpointer_.Run());
     tasks_.Spawn(snapshot_expiry_.Run());
     tasks_.Spawn(pieces_.Run());
@@ -221,7 +223,14 @@ class Node {
     vitals.set_write_back_fails(!archiver_.trouble().ok());
     vitals.set_lacks_pieces(std::ranges::any_of(
         pieces_.missing(), [this](const auto& piece) { return log_.Serves(piece.second.shard); }));
+    vitals.set_writers_wait(!pieces_.Backpressure().ok());
+    reach_.Report(vitals);
     return vitals;
+  }
+
+  void OnHeartbeatReply(const pb::HeartbeatResponse& reply) {
+    reach_.OnReply(reply);
+    archiver_.SetWritersWait(reply.writers_wait());
   }
 
   bool OwnsChunk(const Layout& layout, const ChunkKey& chunk) const {
@@ -267,9 +276,16 @@ class Node {
   Appender appender_{log_,    options_, world_.runtime, world_.log,
                      caller_, replica_, follower_,      barriers_};
   Observer observer_{log_, options_, world_.runtime, caller_, counters_, *usage_, adaptive_};
-  Election election_{log_,      options_,  caller_,
-                     counters_, follower_, appender_,
-                     adaptive_, observer_, [this] { return Vitals(); }};
+  Election election_{log_,
+                     options_,
+                     caller_,
+                     counters_,
+                     follower_,
+                     appender_,
+                     adaptive_,
+                     observer_,
+                     [this] { return Vitals(); },
+                     std::bind_front(&Node::OnHeartbeatReply, this)};
   Membership membership_{log_,       options_,  world_.runtime, world_.disk, archive_,
                          world_.log, exit_,     replica_,       bookmark_,   follower_,
                          barriers_,  appender_, leases_,        election_};
@@ -337,6 +353,8 @@ class Node {
   RootWriter roots_{log_, options_, appender_, archive_, pulse_, tiers_};
   ImagePacker packer_{world_.runtime, tiers_, dirty_, images_, roots_.pack_bytes()};
   Archiver archiver_{log_, options_, archive_, pieces_, packer_, roots_};
+  ReachCheck reach_{options_, archive_,
+                    [this] { return !pulse_.trouble().ok() || !archiver_.trouble().ok(); }};
   Collector collector_{log_, options_, tiers_.index(), roots_};
   BackupService backups_{archive_, collector_};
   StoredSizes sizes_{log_, tiers_.index(), dirty_};

@@ -21,6 +21,10 @@ constexpr int kSlowDiskTimeouts = 2;
 // Idle peers have no lag, so they say nothing of what a load does to a disk. Every write goes to
 // two nodes, so load shows in at least one more. Such disks get this many timeouts.
 constexpr int kSlowDiskTimeoutsInCompany = 10;
+// A member lacks the archive once its trials have failed, and another's have passed, for this many
+// timeouts and for this many times as long as the other's take.
+constexpr int kArchivePatience = 4;
+constexpr std::size_t kArchiveWitnesses = 3;
 
 std::set<MemberId> Seated(const LogState& state) {
   std::set<MemberId> seated;
@@ -60,6 +64,34 @@ bool FailureDetector::DiskIsBad(const Record& record, MonotonicTime now) const {
          (!most_lag && Duration(record.vitals.disk_lag_ns()) > timeouts * adaptive_.Timeout(now));
 }
 
+bool FailureDetector::FailsTrials(const Record& record) const {
+  const pb::Reach& reach = record.vitals.reach();
+  return Duration(reach.failed_for_ns()) > std::max(timeout_, 2 * Duration(reach.took_ns()));
+}
+
+// An archive that is away or slow for all has no witness, so nothing moves for it.
+void FailureDetector::CompareTrials(const LogState& state, MonotonicTime now) {
+  witnesses_.clear();
+  without_archive_.clear();
+  if (std::ranges::none_of(records_, [this](auto& entry) { return FailsTrials(entry.second); }))
+    return;
+  Duration patience = Duration::max();
+  for (const auto& [id, record] : records_ | std::views::reverse) {
+    if (!record.ever_heard || now - record.last_heartbeat > 2 * timeout_ || FailsTrials(record))
+      continue;
+    if (witnesses_.size() < kArchiveWitnesses) witnesses_.insert(id);
+    const pb::Reach& reach = record.vitals.reach();
+    const Duration wait = kArchivePatience * std::max(timeout_, Duration(reach.took_ns()));
+    if (Duration(reach.passed_for_ns()) >= wait) patience = std::min(patience, wait);
+  }
+  for (const auto& [id, record] : records_) {
+    if (Duration(record.vitals.reach().failed_for_ns()) < patience || !FailsTrials(record))
+      continue;
+    without_archive_.insert(id);
+    shunned_until_[state.members.at(id).node] = now + kSickLeaveTimeouts * timeout_;
+  }
+}
+
 Evidence FailureDetector::Gather(const LogState& state, MonotonicTime now) const {
   Evidence evidence(state);
   for (const auto& [id, record] : records_) {
@@ -89,6 +121,7 @@ std::map<MemberId, std::string> FailureDetector::ToExpel(const LogState& state, 
   const bool outnumbered = quiet > 1 && 2 * quiet >= records_.size();
   const Duration least_wait = outnumbered ? kPatienceWhenOutnumbered * timeout_ : timeout_;
 
+  CompareTrials(state, now);
   const Evidence evidence = Gather(state, now);
   // Nodes of 0.2.0 observe nobody.
   const bool has_observers = records_.size() > 2 && state.level >= Level::kRelease03;
@@ -149,7 +182,7 @@ std::set<NodeId> FailureDetector::Usable(const LogState& state, MonotonicTime no
       usable.insert(node);
     }
   }
-  // Short of two machines, it takes those whose disks were bad longest ago.
+  // Short of two machines, it takes those that were shunned longest ago.
   for (const auto& [until, node] : shunned) {
     if (!awaited && !CanTakeWrites(state, usable)) usable.insert(node);
   }
@@ -165,7 +198,7 @@ std::optional<MemberId> FailureDetector::Successor(const LogState& state, Monoto
   // The newest, since a rolling restart is done with it.
   for (const auto& [id, record] : records_ | std::views::reverse) {
     if (record.ever_heard && now - record.last_heard <= timeout_ / 4 && id != state.committer &&
-        !Leaves(state, id) && !record.vitals.on_trial())
+        !Leaves(state, id) && !record.vitals.on_trial() && !LacksArchive(id))
       return id;
   }
   return std::nullopt;

@@ -38,6 +38,10 @@ class FailureDetector {
 
   // Whether it is stopping or being drained.
   bool Leaves(const LogState& state, MemberId member) const;
+  // Whether it cannot use the archive, although another member can. Call after `ToExpel`.
+  bool LacksArchive(MemberId member) const { return without_archive_.contains(member); }
+  // Whether its trials of the archive are wanted, since another member's fail.
+  bool IsWitness(MemberId member) const { return witnesses_.contains(member); }
   // Who could take over from the committer.
   std::optional<MemberId> Successor(const LogState& state, MonotonicTime now) const;
 
@@ -50,6 +54,8 @@ class FailureDetector {
   };
 
   bool DiskIsBad(const Record& record, MonotonicTime now) const;
+  bool FailsTrials(const Record& record) const;
+  void CompareTrials(const LogState& state, MonotonicTime now);
 
   Duration timeout_;
   AdaptiveTimeout& adaptive_;
@@ -57,6 +63,8 @@ class FailureDetector {
   std::map<MemberId, Record> records_;
   std::map<MemberId, MonotonicTime> lagged_at_;  // Those whose disks have lately been slow.
   std::map<NodeId, MonotonicTime> shunned_until_;
+  std::set<MemberId> witnesses_;
+  std::set<MemberId> without_archive_;
 };
 
 }  // namespace upwell

@@ -48,6 +48,8 @@ class Archive {
   virtual Task<Status> Put(std::string name, std::vector<Bytes> parts) = 0;
   // Gives fewer bytes only where the object ends.
   virtual Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) = 0;
+  // Whether reads of the object are known to hang, while others do not.
+  virtual bool Hangs(const std::string& /*name*/) const { return false; }
   // The objects directly in `folder`, which ends in "/", under their whole names, sorted. An
   // archive that cannot be pinned also takes the start of a name.
   virtual Task<Result<std::vector<ObjectEntry>>> List(std::string folder) = 0;

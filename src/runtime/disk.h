@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -49,6 +50,8 @@ class Disk {
   virtual Task<Status> Rename(std::string from, std::string to) = 0;
   // Succeeds if the file is missing. Those who have it open can still use it.
   virtual Task<Status> Remove(std::string name) = 0;
+  // What its file system has left, if that is known.
+  virtual Task<std::optional<std::int64_t>> FreeBytes() { co_return std::nullopt; }
 };
 
 }  // namespace upwell

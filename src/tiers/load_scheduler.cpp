@@ -309,8 +309,10 @@ void LoadScheduler::CountRequests(int change) {
   requests_ += change;
 }
 
+Duration LoadScheduler::patience() const { return kLeastHang + 2 * outlook(Rank::kHigh).lead; }
+
 bool LoadScheduler::hangs() const {
-  const Duration patience = kLeastHang + 2 * outlook(Rank::kHigh).lead;
+  const Duration patience = this->patience();
   const Duration since = Now() - changed_at_;
   if (requests_ > 0) return silent_for_ + since >= patience;
   return silent_for_ >= patience && since < kStretch * patience;

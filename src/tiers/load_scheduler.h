@@ -48,6 +48,8 @@ class LoadScheduler {
   Task<Result<Bytes>> Hedge(std::int64_t bytes, std::function<Task<Result<Bytes>>()> request);
 
   Outlook outlook(Rank rank) const;
+  // A request that takes this long may hang.
+  Duration patience() const;
   // Whether requests have long gone unanswered, as on a hard mount, which never reports an error.
   bool hangs() const;
 

@@ -121,6 +121,43 @@ TEST_P(BulkLoad, UploadsWhatABacklogOverwritesOnlyOnce) {
   EXPECT_LT(scenario_.cluster.archive.bytes_written, 15 * kMiB);
 }
 
+TEST_P(BulkLoad, SlowsWithoutFailingOnFileSystemsFarSmallerThanTheSetting) {
+  scenario_.cluster.node_options().disk_bytes = 64 * kGiB;
+  for (Machine& machine : scenario_.cluster.machines) {
+    machine.disk.conditions.capacity_bytes = 40 * kMiB;
+    scenario_.cluster.Kill(machine, 1s);
+  }
+  world_.RunFor(10s);
+  for (std::int64_t step = 0; step < 160 * kMiB / step_bytes_ && !HasFailure(); ++step) Write(step);
+  for (const Machine& machine : scenario_.cluster.machines)
+    EXPECT_EQ(machine.disk.failed_changes, 0);
+}
+
+TEST_P(BulkLoad, GetsTheCachesRoomOnceOtherFilesOrAQuotaHaveTakenTheRest) {
+  std::int64_t step = 0;
+  for (const bool is_quota : {false, true}) {
+    for (Machine& machine : scenario_.cluster.machines) machine.disk.conditions = {};
+    world_.RunFor(11min);
+    for (int i = 0; i < 60 * kMiB / step_bytes_; ++i) Write(step++);
+    world_.Run(scenario_.testbed.Flush());
+    world_.RunFor(1min);
+    for (Machine& machine : scenario_.cluster.machines) {
+      machine.disk.conditions.capacity_bytes = machine.disk.used_bytes();
+      machine.disk.conditions.is_quota = is_quota;
+    }
+    scenario_.cluster.archive.conditions.away = true;
+    for (int i = 0; i < 24 * kMiB / step_bytes_ && !HasFailure(); ++i) Write(step++);
+    scenario_.cluster.archive.conditions.away = false;
+  }
+}
+
+// One round takes the archive over twice a writer's timeout, and the disks hold more than a round.
+TEST_P(BulkLoad, ThatOverwritesARingSlowsWithoutStopping) {
+  const std::int64_t ring = 66 * kMiB / step_bytes_;
+  for (std::int64_t step = 0; step < 5 * ring && !HasFailure(); ++step)
+    EXPECT_LT(Write(step % ring), 15s);
+}
+
 // Each chunk is a commit of its own, as from the ranks of a model, in an archive with no cap.
 class DistantArchive : public testing::Test {
  protected:

@@ -103,6 +103,7 @@ struct Shared {
   HostRuntime& runtime;
   const fs::path path;
   std::set<std::pair<std::uint64_t, fs::path>> durable_folders;  // Each with its place.
+  bool existed = false;  // Then its loss is a lost mount, and it must not be made again.
   MonotonicTime next_sweep = MonotonicTime::min();
   ThreadPool readers{"upwell-get", kMaxGetThreads};
   ThreadPool writers{"upwell-put", kMaxPutThreads};
@@ -137,6 +138,7 @@ class DirectoryArchive final : public Archive {
   Task<Result<Pinned>> Pin() override {
     UPWELL_CO_LET(pin,
                   co_await Run(shared_->readers, "", [root = root_] { return OpenRootAt(root); }));
+    shared_->existed = true;
     co_return Pinned{std::make_shared<DirectoryArchive>(shared_, pin), pin->place};
   }
 
@@ -154,7 +156,9 @@ class DirectoryArchive final : public Archive {
         root_ / kDraftFolder / fmt::format("{}{:016x}", kDraftPrefix, shared_->runtime.Random());
     const bool sweep = pin_ && Now() >= shared_->next_sweep;
     if (sweep) shared_->next_sweep = Now() + kAbandonedAfter;
-    auto put = [draft, sweep, path = root_ / name, parts = std::move(parts)] {
+    auto put = [draft, sweep, path = root_ / name, parts = std::move(parts), root = root_,
+                must_exist = !pin_ && shared_->existed]() -> Status {
+      if (must_exist) UPWELL_TRY(OpenRootAt(root));
       if (sweep) RemoveAbandonedDrafts(draft.parent_path());
       return PutFile(draft, path, parts);
     };
@@ -221,7 +225,9 @@ Result<std::unique_ptr<Archive>> OpenDirectoryArchive(HostRuntime& runtime, cons
   // It may be a mount point that is still bare, so nothing is made yet.
   const auto directory = OpenFile(root, O_RDONLY | O_DIRECTORY);
   if (directory.code() != Code::kNotFound) UPWELL_TRY(directory);
-  return {std::make_unique<DirectoryArchive>(std::make_shared<Shared>(runtime, root))};
+  auto shared = std::make_shared<Shared>(runtime, root);
+  shared->existed = directory.ok();
+  return {std::make_unique<DirectoryArchive>(std::move(shared))};
 }
 
 }  // namespace upwell

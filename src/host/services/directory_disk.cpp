@@ -120,6 +120,14 @@ class DirectoryDisk final : public Disk {
     return Offload([path = directory_->path / name] { return RemoveFile(path); });
   }
 
+  Task<std::optional<std::int64_t>> FreeBytes() override {
+    return Offload([path = directory_->path]() -> std::optional<std::int64_t> {
+      struct statfs system{};
+      if (statfs(path.c_str(), &system) != 0 || system.f_blocks == 0) return std::nullopt;
+      return static_cast<std::int64_t>(system.f_bavail * system.f_frsize);
+    });
+  }
+
  private:
   template <typename Work>
   Task<std::invoke_result_t<Work>> Offload(Work work) {

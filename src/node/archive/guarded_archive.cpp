@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/sabotage.h"
 #include "base/scope.h"
+#include "node/archive/archive_names.h"
 
 namespace upwell {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 // Calls share a check, so one that hung would hang them all for good.
 constexpr Duration kCheckTimeout = 30s;
 constexpr Duration kCatchUpTime = 2s;
+constexpr Duration kLateAfter = 2s;
 constexpr std::size_t kLooksAtOnce = 64;
 constexpr Duration kQuickestLasts = 10s;
 constexpr Duration kLeastRise = 100ms;
@@ -47,6 +49,11 @@ auto GuardedArchive::Busy() {
   });
 }
 
+auto GuardedArchive::Waiting() {
+  return absl::Cleanup(
+      [this, since = waiting_since_.insert(Now())] { waiting_since_.erase(since); });
+}
+
 // It rises by steps, since requests that hung through an outage say nothing of the next ones.
 void GuardedArchive::NoteRoundTrip(Duration took) {
   if (round_trip_at_ && took > round_trip_ && Now() < *round_trip_at_ + kQuickestLasts) return;
@@ -56,6 +63,7 @@ void GuardedArchive::NoteRoundTrip(Duration took) {
 
 Task<Status> GuardedArchive::Put(std::string name, std::vector<Bytes> parts) {
   const auto busy = Busy();
+  const auto waiting = Waiting();
   const auto covers = [&name](const std::weak_ptr<Uploads>& begun) {
     return !begun.expired() && name.starts_with(begun.lock()->folder);
   };
@@ -64,6 +72,7 @@ Task<Status> GuardedArchive::Put(std::string name, std::vector<Bytes> parts) {
   const MonotonicTime began = Now();
   UPWELL_CO_TRY(co_await pinned.archive->Put(name, std::move(parts)));
   puts_.Add(Now() - began);
+  last_transfer_ = Now();
   bool noted = false;
   for (const std::weak_ptr<Uploads>& begun : uploads_) {
     if (!covers(begun)) continue;
@@ -96,6 +105,7 @@ Task<Result<bool>> GuardedArchive::Holds(std::vector<std::string> names) {
 
 // A copy is made within one place, so the log's pulses form a chain that only one place follows.
 Task<Result<Version>> GuardedArchive::PutPulse(Version position) {
+  const auto waiting = Waiting();
   UPWELL_CO_LET(sight, co_await Look());
   UPWELL_CO_LET(identity, co_await sight.pinned.archive->Identify());
   UPWELL_CO_TRY(co_await adopter_.Adopt(identity));
@@ -106,8 +116,13 @@ Task<Result<Version>> GuardedArchive::PutPulse(Version position) {
   co_return sight.pulse;
 }
 
-// Blocks are sealed, so a whole answer needs no check, wherever it came from.
 Task<Result<Bytes>> GuardedArchive::Get(std::string name, std::int64_t offset, std::int64_t size) {
+  return hung_reads_.Watch(name, offset, scheduler().patience(), GuardedGet(name, offset, size));
+}
+
+// Blocks are sealed, so a whole answer needs no check, wherever it came from.
+Task<Result<Bytes>> GuardedArchive::GuardedGet(std::string name, std::int64_t offset,
+                                               std::int64_t size) {
   const auto busy = Busy();
   Result<Bytes> data = co_await TimedGet(name, offset, size);
   if (data.ok() ? std::ssize(*data) == size : data.code() == Code::kUnavailable) co_return data;
@@ -134,12 +149,31 @@ Task<Result<Bytes>> GuardedArchive::TimedGet(std::string name, std::int64_t offs
   const MonotonicTime began = Now();
   Result<Bytes> data = co_await scheduler().Watch(store_.Get(std::move(name), offset, size));
   if (data.code() != Code::kUnavailable) gets_.Add(Now() - began);
+  if (data.ok()) last_transfer_ = Now();
   co_return data;
 }
 
 Status GuardedArchive::silence() const {
+  UPWELL_TRY(hung_reads_.trouble());
   if (!scheduler().hangs()) return {};
   return {Code::kUnavailable, "it answers no reads; cells in memory and on disk are still served"};
+}
+
+bool GuardedArchive::IsLate() const {
+  return scheduler().hangs() ||
+         (!waiting_since_.empty() && Now() - *waiting_since_.begin() > kLateAfter + round_trip_);
+}
+
+Task<Status> GuardedArchive::TryOut() {
+  UPWELL_CO_LET(sight, co_await Look());
+  Archive& archive = *sight.pinned.archive;
+  // Each trial has the same name, so refused deletes leave just one.
+  const std::string probe = fmt::format("{}{}{:016x}", kRecoveryFolder, kProbeMark,
+                                        log_.state().found.cluster_id() ^ Raw(log_.self()));
+  const Status copied = co_await archive.Copy(AnchorName(log_.state().found, sight.pulse), probe);
+  if (!copied.ok() && copied.code() != Code::kOutdated) co_return copied;
+  std::ignore = co_await archive.Remove(probe);
+  co_return Status();
 }
 
 Task<Result<std::vector<ObjectEntry>>> GuardedArchive::List(std::string folder) {
@@ -220,8 +254,8 @@ Task<Result<bool>> GuardedArchive::IsMarked() {
 }
 
 Task<Status> GuardedArchive::MarkIfNew() {
-  const auto is_new = [&state = log_.state()] {
-    return state.pulse == Version{} && state.recoverable == Version{} &&
+  const auto is_new = [this, &state = log_.state()] {
+    return !place_ && state.pulse == Version{} && state.recoverable == Version{} &&
            std::ranges::all_of(state.shards, &std::string::empty, &ShardEntry::root);
   };
   if (!is_new() || (co_await Check()).code() != Code::kNotFound || !is_new()) co_return Status();
@@ -267,6 +301,7 @@ Task<> GuardedArchive::ForgetSight(MonotonicTime at) {
 // On S3 a read costs a twelfth of a listing, and finding the log's pulse says as much about the
 // place. Only a listing shows a fence, so nothing is confirmed without one. See `PulseKeeper`.
 Task<Result<GuardedArchive::Sight>> GuardedArchive::Look() {
+  const auto waiting = Waiting();
   const Version pulse = log_.state().pulse;
   if (Sabotaged("trust-the-path") ||
       (place_ == 0 && pulse != Version{} && Now() < inspected_at_ + kInspectionLasts &&
@@ -279,6 +314,7 @@ Task<Result<GuardedArchive::Sight>> GuardedArchive::Look() {
 }
 
 Task<Result<GuardedArchive::Sight>> GuardedArchive::Inspect() {
+  const auto waiting = Waiting();
   const MonotonicTime began = Now();
   const Version earlier_pulse = log_.state().pulse;
   UPWELL_CO_LET(pinned, co_await store_.Pin());

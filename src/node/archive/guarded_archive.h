@@ -1,9 +1,12 @@
 // The one way from a node to the archive. It acts only on the archive that the log describes.
 #pragma once
 
+#include <set>
+
 #include "base/histogram.h"
 #include "base/single_flight.h"
 #include "node/archive/adopter.h"
+#include "node/archive/hung_reads.h"
 #include "node/archive/markers.h"
 #include "node/archive/prober.h"
 #include "node/common/exit.h"
@@ -27,6 +30,7 @@ class GuardedArchive final : public ScheduledArchive {
 
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override;
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override;
+  bool Hangs(const std::string& name) const override { return !hung_reads_.Check(name).ok(); }
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override;
   Task<Status> Remove(std::string name) override;
 
@@ -67,11 +71,20 @@ class GuardedArchive final : public ScheduledArchive {
 
   // Whether any cluster has marked the place. It needs no log.
   Task<Result<bool>> IsMarked();
-  // Marks an unmarked place, if the cluster has never stored anything.
+  // Marks an unmarked place, if the cluster has never stored anything and this node has seen no
+  // other.
   Task<Status> MarkIfNew();
 
   // Why reads from the archive hang, if they do.
   Status silence() const;
+  // Whether reads hang, or some look or put has been waiting for seconds.
+  bool IsLate() const;
+  // When a read or a put last succeeded.
+  MonotonicTime last_transfer() const { return last_transfer_; }
+  // Looks, stores a probe, and removes it.
+  Task<Status> TryOut();
+  // See `HungReads`.
+  void GiveUpLateReadsUntil(MonotonicTime end) { hung_reads_.GiveUpLateReadsUntil(end); }
 
   // Waits until this node has no read or upload under way, or until the deadline.
   Task<> AwaitIdle(MonotonicTime deadline);
@@ -86,6 +99,7 @@ class GuardedArchive final : public ScheduledArchive {
   void NoteRoundTrip(Duration took);
   Task<Result<Pinned>> EnterForUpload();
   Task<> ForgetSight(MonotonicTime at);
+  Task<Result<Bytes>> GuardedGet(std::string name, std::int64_t offset, std::int64_t size);
   Task<Result<Bytes>> TimedGet(std::string name, std::int64_t offset, std::int64_t size);
   Task<Result<Sight>> Inspect();
   Task<Result<Version>> LoggedPulseIn(const Markers& markers, Version earlier_pulse);
@@ -93,6 +107,7 @@ class GuardedArchive final : public ScheduledArchive {
   Task<Result<Sight>> Look();
   void AssertUnneeded(const std::string& name) const;
   auto Busy();
+  auto Waiting();
 
   const LogView& log_;
   Archive& store_;
@@ -111,9 +126,13 @@ class GuardedArchive final : public ScheduledArchive {
   Scope forgetting_;
   SingleFlight<bool, Result<Pinned>> checks_;
   std::vector<std::weak_ptr<Uploads>> uploads_;
+  std::multiset<MonotonicTime> waiting_since_;
+  MonotonicTime last_transfer_ = MonotonicTime::min();
   int transfers_ = 0;
   Signal idle_;
   Scope looking_;
+  HungReads hung_reads_{store_,
+                        [this]() -> Task<Status> { co_return (co_await Enter()).status(); }};
 };
 
 }  // namespace upwell

@@ -1,12 +1,14 @@
 #include "node/archive/prober.h"
 
 #include "base/sabotage.h"
+#include "base/scope.h"
 #include "node/archive/markers.h"
 
 namespace upwell {
 namespace {
 
 constexpr std::size_t kMaxRememberedNames = 16'384;
+constexpr std::size_t kMostLeftoversPerListing = 16;
 
 }  // namespace
 
@@ -18,20 +20,23 @@ Task<Result<Prober::Listing>> Prober::Probe(std::string start) {
   if (!copied.ok() && copied.code() != Code::kOutdated)
     co_return Status(Code::kUnavailable, copied.message());
   auto entries = co_await store_.List(std::move(start));
-  std::ignore = co_await store_.Remove(probe);
+  const bool may_remove = (co_await store_.Remove(probe)).ok();
   if (!entries.ok()) co_return Status(Code::kUnavailable, entries.status().message());
   const auto seen = std::ranges::find(*entries, probe, &ObjectEntry::name);
   if (seen == entries->end())
     co_return Error(Code::kUnavailable, "the archive was away for a moment");
   Listing listing{.vouched_page = seen->page};
+  std::vector<std::string> leftovers;
   for (const ObjectEntry& entry : *entries) {
     if (entry.name.find(kProbeMark) == std::string::npos) {
       listing.entries.push_back(entry);
-    } else if (entry.name != probe) {
-      // It was left by a node that crashed, or else its listing is tried again.
-      std::ignore = co_await store_.Remove(entry.name);
+    } else if (entry.name != probe && may_remove && leftovers.size() < kMostLeftoversPerListing) {
+      // A crash or a refused delete has left it, or else its listing is tried again.
+      leftovers.push_back(entry.name);
     }
   }
+  std::ignore = co_await ForEach(leftovers.size(), kMostLeftoversPerListing,
+                                 [&](std::size_t i) { return store_.Remove(leftovers[i]); });
   co_return listing;
 }
 

@@ -1,11 +1,19 @@
 #include "node/committer/member_service.h"
 
 namespace upwell {
+namespace {
+
+// Room comes in bursts, so writers that go at the archive's rate do not wait all the time.
+constexpr Duration kWritersWaitLasts = 10s;
+
+}  // namespace
 
 Answered<HeartbeatMethod> MemberService::Heartbeat(const pb::HeartbeatRequest& request) {
   Answer<pb::HeartbeatResponse> answer;
   answer.message.set_leading(log_.IsCommitter() && barriers_.ReachesLog());
-  answer.message.set_delay_ns(mover_.OnHeartbeat(request).count());
+  mover_.OnHeartbeat(request, answer.message);
+  if (request.writers_wait()) writers_wait_until_ = Now() + kWritersWaitLasts;
+  answer.message.set_writers_wait(Now() < writers_wait_until_);
   answer.message.set_at_ease(mover_.at_ease() && election_.IsAtEase());
   if (request.write_back_fails()) checkpointer_.NoteStuckShard();
   if (request.wants_checkpoint()) checkpointer_.WantRoom();

@@ -31,6 +31,7 @@ class MemberService {
   const Election& election_;
   ShardMover& mover_;
   Checkpointer& checkpointer_;
+  MonotonicTime writers_wait_until_ = MonotonicTime::min();
 };
 
 }  // namespace upwell

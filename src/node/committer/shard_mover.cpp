@@ -48,12 +48,14 @@ void ShardMover::OnRecord(const AppliedRecord& applied) {
   if (!log_.IsCommitter()) detector_.reset();
 }
 
-Duration ShardMover::OnHeartbeat(const pb::HeartbeatRequest& heartbeat) {
-  if (!detector_) return {};
+void ShardMover::OnHeartbeat(const pb::HeartbeatRequest& heartbeat, pb::HeartbeatResponse& reply) {
+  if (!detector_) return;
   detector_->Heard(heartbeat, Now());
   if (std::ranges::count(heartbeat.sightings(), pb::Sighting::CRASHED, &pb::Sighting::finding) > 0)
     crash_reported_.NotifyAll();
-  return adaptive_.Delay(Now());
+  reply.set_delay_ns(adaptive_.Delay(Now()).count());
+  reply.set_try_archive(detector_->IsWitness(MemberId{heartbeat.member()}));
+  reply.set_lacks_archive(detector_->LacksArchive(MemberId{heartbeat.member()}));
 }
 
 void ShardMover::OnVouched(MemberId member) {
@@ -95,9 +97,10 @@ std::vector<pb::Record> ShardMover::Plan() {
     }
   }
   if (!records.empty()) return records;
-  // Otherwise commits would wait for an election.
+  // Otherwise commits would wait for an election, or all write-back for a pulse.
   const std::optional<MemberId> successor = detector_->Successor(state, Now());
-  if (successor && detector_->Leaves(state, log_.self())) {
+  if (successor &&
+      (detector_->Leaves(state, log_.self()) || detector_->LacksArchive(log_.self()))) {
     records.emplace_back().set_lead(Raw(*successor));
     return records;
   }
@@ -105,18 +108,65 @@ std::vector<pb::Record> ShardMover::Plan() {
   std::set<NodeId> usable = detector_->Usable(state, Now());
   records = PlanQuarantines(evidence, usable);
   if (!records.empty()) return records;
+  NoteWhoLacksArchive();
   if (planned_for_ == std::pair(state.map_version, state.level) && usable == usable_) return {};
   planned_for_ = {state.map_version, state.level};
   usable_ = std::move(usable);
   if (AwaitsUnguardedLeases()) {
     planned_for_ = {};
-  } else if (std::optional<pb::Record> homes = PlanNewHomes(usable_)) {
+  } else if (std::optional<pb::Record> turned = PlanOwnersWithArchive()) {
+    return {*std::move(turned)};
+  } else if (auto homes = turned_homes_ ? std::nullopt : PlanNewHomes(usable_)) {
     return {*std::move(homes)};
   }
   for (pb::Move& move : PaceJoins(PlanMoves(state, usable_))) {
     *records.emplace_back().mutable_move() = std::move(move);
   }
   return records;
+}
+
+void ShardMover::NoteWhoLacksArchive() {
+  for (const auto& [id, node] : log_.state().nodes) {
+    if (!detector_->LacksArchive(node.member)) continue;
+    const MonotonicTime until = Now() + kSickLeaveTimeouts * options_.failure_timeout;
+    if (!without_archive_.insert_or_assign(id, until).second) continue;
+    spdlog::warn("node {} cannot use the archive, although others can; they take over its work",
+                 Raw(id));
+    planned_for_ = {};
+  }
+  if (std::erase_if(without_archive_, [](const auto& node) { return node.second < Now(); }) > 0)
+    planned_for_ = {};
+}
+
+// A node that lacks the archive keeps its seats if writes need its machine. It must then not be the
+// owner, and only homes say who is.
+std::optional<pb::Record> ShardMover::PlanOwnersWithArchive() {
+  const LogState& state = log_.state();
+  if (without_archive_.empty()) {
+    if (!std::exchange(turned_homes_, false)) return std::nullopt;
+    std::set<NodeId> nodes = NodesWithHomes(state);
+    nodes.insert(usable_.begin(), usable_.end());
+    return HomesRecord(state, nodes);
+  }
+  pb::Record record;
+  for (const ShardId id : log_.AllShards()) {
+    const ShardEntry& shard = state.shard(id);
+    const Seat* owner = shard.SeatOf(shard.Owner());
+    if (owner == nullptr || !usable_.contains(owner->node) ||
+        !without_archive_.contains(owner->node))
+      continue;
+    const auto heir = std::ranges::find_if(shard.write_set, [this](const Seat& seat) {
+      return seat.role == pb::ROLE_SERVING && usable_.contains(seat.node) &&
+             !without_archive_.contains(seat.node);
+    });
+    if (heir == shard.write_set.end()) continue;
+    pb::Homes& homes = *record.mutable_homes();
+    homes.add_shards(Raw(id));
+    homes.add_owners(Raw(heir->node));
+    homes.add_seconds(Raw(owner->node));
+  }
+  turned_homes_ |= record.has_homes();
+  return record.has_homes() ? std::optional(record) : std::nullopt;
 }
 
 std::vector<pb::Record> ShardMover::PlanQuarantines(const Evidence& evidence,

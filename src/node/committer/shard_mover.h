@@ -22,8 +22,8 @@ class ShardMover {
   // Idle while another node is the committer.
   Task<> Run();
 
-  // Gives the delays that the member should allow for. See `AdaptiveTimeout`.
-  Duration OnHeartbeat(const pb::HeartbeatRequest& heartbeat);
+  // Fills in the delays that the member should allow for, and what concerns its archive.
+  void OnHeartbeat(const pb::HeartbeatRequest& heartbeat, pb::HeartbeatResponse& reply);
 
   void OnVouched(MemberId member);
   // Whether this committer's work would not explain a late answer.
@@ -38,9 +38,11 @@ class ShardMover {
  private:
   std::vector<pb::Record> PlanQuarantines(const Evidence& evidence, const std::set<NodeId>& usable);
   std::vector<pb::Record> Plan();
+  void NoteWhoLacksArchive();
   // Leaves some joins for later, if there are very many unarchived commits.
   std::vector<pb::Move> PaceJoins(std::vector<pb::Move> moves);
   bool AwaitsUnguardedLeases();
+  std::optional<pb::Record> PlanOwnersWithArchive();
   std::optional<pb::Record> PlanNewHomes(const std::set<NodeId>& usable) const;
 
   const LogView& log_;
@@ -57,6 +59,8 @@ class ShardMover {
   MonotonicTime next_joins_at_ = MonotonicTime::min();
   std::pair<Version, Level> planned_for_{};
   std::set<NodeId> usable_;
+  std::map<NodeId, MonotonicTime> without_archive_;  // And until when each counts as such.
+  bool turned_homes_ = false;                        // For their sake.
   bool at_ease_ = false;
   Signal crash_reported_;
 };

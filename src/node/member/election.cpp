@@ -37,7 +37,7 @@ bool MayLead(const LogState& state, MemberId self) {
 
 Election::Election(const LogView& log, const NodeOptions& options, Caller& caller,
                    Counters& counters, const Follower& follower, Appender& appender,
-                   AdaptiveTimeout& adaptive, Observer& observer, Report report)
+                   AdaptiveTimeout& adaptive, Observer& observer, Report report, OnReply on_reply)
     : log_(log),
       options_(options),
       caller_(caller),
@@ -47,6 +47,7 @@ Election::Election(const LogView& log, const NodeOptions& options, Caller& calle
       adaptive_(adaptive),
       observer_(observer),
       report_(std::move(report)),
+      on_reply_(std::move(on_reply)),
       last_answer_(Now()),
       last_led_(Now()),
       last_record_(Now()) {}
@@ -114,7 +115,7 @@ Task<> Election::Run() {
 bool Election::RelayWillDo(const pb::HeartbeatRequest& vitals) const {
   const Duration timeout = options_.failure_timeout;
   const bool news = vitals.stopping() || vitals.disk_failed() || vitals.wants_checkpoint() ||
-                    vitals.write_back_fails() || vitals.lacks_pieces() ||
+                    vitals.write_back_fails() || vitals.lacks_pieces() || vitals.has_reach() ||
                     Duration(vitals.disk_lag_ns()) > timeout / 4;
   return !news && follower_.place().relay != MemberId{} && follower_.IsInTouch() &&
          Now() - timeout < last_heartbeat_;
@@ -146,6 +147,7 @@ Task<> Election::SendHeartbeat() {
   const auto reply = co_await CallCommitter<HeartbeatMethod>(caller_, log_, heartbeat, timeout);
   if (asked != log_.state().committer) co_return;
   if (!reply.ok()) co_return;
+  on_reply_(reply->message);
   // A sick committer cannot be relied on to judge itself. So an answer that is late without excuse
   // counts as none, and so do those that come with it.
   if (reply->message.at_ease() && Now() - began > timeout / 4) late_at_ = Now();

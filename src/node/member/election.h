@@ -18,10 +18,11 @@ namespace upwell {
 class Election {
  public:
   using Report = std::function<pb::HeartbeatRequest()>;
+  using OnReply = std::function<void(const pb::HeartbeatResponse&)>;
 
   Election(const LogView& log, const NodeOptions& options, Caller& caller, Counters& counters,
            const Follower& follower, Appender& appender, AdaptiveTimeout& adaptive,
-           Observer& observer, Report report);
+           Observer& observer, Report report, OnReply on_reply);
 
   void OnRecord(const AppliedRecord& applied);
 
@@ -53,6 +54,7 @@ class Election {
   AdaptiveTimeout& adaptive_;
   Observer& observer_;
   Report report_;
+  OnReply on_reply_;
   MemberId committer_{};
   MonotonicTime last_heartbeat_ = MonotonicTime::min();  // When one was last answered.
   MonotonicTime last_answer_;

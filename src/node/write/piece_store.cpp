@@ -47,16 +47,16 @@ PieceStore::PieceStore(const LogView& log, const NodeOptions& options, Runtime& 
       counters_(counters),
       unfinished_chunks_(counters["unfinished_chunks"]),
       tiers_(tiers),
-      capacity_bytes_(options.disk_bytes / 4 * 3),
       max_committed_pieces_(
           std::max(kMinCommittedPieces,
                    options.memory_bytes / 8 * kMaxBookkeepingEighths / kBookkeepingBytes)),
-      journal_(runtime, disk, capacity_bytes_, counters),
-      share_(options.disk_bytes, journal_, tiers.disk()) {
+      journal_(runtime, disk, DiskShare::JournalPart(options.disk_bytes), counters),
+      share_(options.disk_bytes, disk, journal_, tiers.disk()) {
   tiers.disk().LimitTable(options.memory_bytes / kDiskTableDivisor);
 }
 
 Task<Status> PieceStore::Recover(bool had_left) {
+  co_await share_.Measure();
   UPWELL_CO_LET(found, co_await journal_.Recover());
   for (const Journal::Found& piece : found) {
     // With a damaged identity, the journal may be of another life, whose log was longer.
@@ -307,9 +307,10 @@ Task<Result<Version>> PieceStore::Store(std::vector<Piece> pieces,
 
 Task<Status> PieceStore::AwaitRoom(WriteId id, std::int64_t bytes, std::int64_t leave_bytes) {
   const MonotonicTime deadline = Now() + kRoomWait;
+  share_.Expect(bytes);
   while (share_.journal_bytes() - journal_.unwritten_bytes() + WithheldBytes() + bytes +
                  leave_bytes >
-             capacity_bytes_ ||
+             capacity_bytes() ||
          committed_pieces_ > max_committed_pieces_ ||
          std::ssize(held_) - committed_pieces_ > options_.limits.intents) {
     last_full_ = Now();
@@ -328,7 +329,7 @@ std::int64_t PieceStore::WithheldBytes() {
   const std::int64_t freed = std::exchange(used_bytes, written_bytes) - written_bytes;
   if (freed > 0 && !Backpressure().ok()) {
     withheld_bytes = std::min(withheld_bytes + static_cast<double>(freed),
-                              static_cast<double>(capacity_bytes_) / kMostWithheldDivisor);
+                              static_cast<double>(capacity_bytes()) / kMostWithheldDivisor);
   }
   const double half_life_s = Seconds(std::max(half_life_, kLeastHalfLife));
   withheld_bytes *= std::exp2(-Seconds(Now() - std::exchange(at, Now())) / half_life_s);
@@ -336,8 +337,8 @@ std::int64_t PieceStore::WithheldBytes() {
   if (Backpressure().ok()) {
     const double part = (1 - Seconds(kLeastHalfLife) / half_life_s) / kMostWithheldDivisor;
     withheld_bytes = std::max(withheld_bytes,
-                              std::min(part * static_cast<double>(capacity_bytes_),
-                                       static_cast<double>(capacity_bytes_ - written_bytes) / 2));
+                              std::min(part * static_cast<double>(capacity_bytes()),
+                                       static_cast<double>(capacity_bytes() - written_bytes) / 2));
   }
   if (withheld_bytes * kLeastWithheldDivisor < static_cast<double>(journal_.segment_bytes()))
     withheld_bytes = 0;
@@ -355,8 +356,9 @@ Status PieceStore::NoRoom() const {
                  options_.address);
   }
   return Error(Code::kUnavailable,
-               "the archive is behind: the disk of node {} is full of writes that wait for it",
-               options_.address);
+               "the archive is behind: the disk of node {} is full of writes that wait for it{}",
+               options_.address,
+               share_.is_cramped() ? ", and its file system has less room than `disk`" : "");
 }
 
 Task<> PieceStore::Run() {
@@ -372,7 +374,7 @@ Task<> PieceStore::Run() {
 // journal, and stop all writers: those of a shard that cannot be archived, of prepared parts, or of
 // writers that have died.
 Task<> PieceStore::MoveStragglers() {
-  if (journal_.used_bytes() < capacity_bytes_ / 2 ||
+  if (journal_.used_bytes() < capacity_bytes() / 2 ||
       Now() - last_checkpoint_ < options_.upkeep_period)
     co_return;
   const Version checkpoint = log_.machine().checkpoint().version;
@@ -524,7 +526,7 @@ Status PieceStore::DiskHealth() const {
 }
 
 bool PieceStore::WantsCheckpoint() const {
-  return committed_bytes_ > capacity_bytes_ / 4 ||
+  return committed_bytes_ > capacity_bytes() / 4 ||
          committed_pieces_ >
              std::max(kMinCommittedPieces, max_committed_pieces_ / kMaxBookkeepingEighths) / 2 ||
          !Backpressure().ok();

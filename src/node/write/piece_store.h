@@ -89,9 +89,10 @@ class PieceStore {
   // How long write-back may take to free more. Half of the room is handed out in that time.
   void SpreadRoomOver(Duration time) { half_life_ = time; }
   const Journal& journal() const { return journal_; }
-  std::int64_t capacity_bytes() const { return capacity_bytes_; }
-  // The journal never empties to its last byte.
-  std::int64_t most_bytes_per_write() const { return capacity_bytes_ / 4 * 3; }
+  // These three are `DiskShare`'s.
+  std::int64_t capacity_bytes() const { return share_.journal_capacity_bytes(); }
+  std::int64_t most_bytes_per_write() const { return share_.most_bytes_per_write(); }
+  void Expect(std::int64_t write_bytes) { share_.Expect(write_bytes); }
   std::int64_t held_bytes() const { return intent_bytes_ + committed_bytes_; }
 
  private:
@@ -143,7 +144,6 @@ class PieceStore {
   Counters& counters_;
   std::int64_t& unfinished_chunks_;
   TierManager& tiers_;
-  std::int64_t capacity_bytes_;
   std::int64_t max_committed_pieces_;
   Journal journal_;
   DiskShare share_;

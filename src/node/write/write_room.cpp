@@ -33,6 +33,7 @@ Result<std::shared_ptr<void>> WriteRoom::Enter(const pb::StageRequest& request,
     const std::int64_t total = std::max(request.total_bytes(), bytes);
     const std::int64_t divisor = total == bytes ? kOneMessageDivisor : kTinyDivisor;
     if (!request.may_give_way() || total <= pieces_.capacity_bytes() / divisor) return {nullptr};
+    pieces_.Expect(total);
     Measure();
     auto room = room_.TryAcquire(total);
     if (!room) return Status(Code::kNoSpace, pieces_.NoteFull().message());
@@ -63,6 +64,7 @@ Answered<ReserveMethod> WriteRoom::Reserve(const pb::ReserveRequest& request) {
       writes_.size() >= kMaxWrites) {
     co_return answer;
   }
+  pieces_.Expect(request.total_bytes());
   Measure();
   if (!write) {
     write = Add(IdOf(request), request.prepared());

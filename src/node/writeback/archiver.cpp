@@ -14,6 +14,8 @@ constexpr int kStaggers = 4;
 constexpr Duration kLeastSliceTime = 2s;
 constexpr Duration kLeastBilledSliceTime = 6s;
 constexpr Duration kMostSliceTime = 60s;
+// Writers get no room until a slice ends, so one that overwrites make longer is then cut short.
+constexpr Duration kLongestStall = 8s;
 // Whatever the rate, a smaller slice is not worth its requests.
 constexpr std::int64_t kLeastSliceBytes = 128 * kKiB;
 constexpr std::int64_t kLeastBilledSliceBytes = 4 * kMiB;
@@ -104,11 +106,16 @@ Task<Result<RootWriter::WrittenBack>> Archiver::AddSlice(ShardUpdate& update, co
   do {
     const std::int64_t wanted = bytes + SliceBytes();
     UPWELL_CO_LET(slice, co_await packer_.NextSlice(base, views.back(), wanted));
-    if (slice.through <= written.through) break;
+    const bool stalls = slice.early_end != Version{} && slice.bytes > BytesIn(kLongestStall);
+    const bool cut = stalls && writers_wait_;
+    if (cut) slice.through = slice.early_end;
+    if (slice.through <= written.through || (stalls && !cut && bytes > 0)) break;
     UPWELL_CO_LET(jobs,
                   co_await packer_.JobsFor(base.shard, views, written.through, slice.through));
-    UPWELL_CO_TRY(co_await packer_.AddImages(
-        update, window_, jobs, std::max(slice.first, written.through), written.lost_bases));
+    Task<Status> adding = packer_.AddImages(
+        update, window_, jobs, std::max(slice.first, written.through), written.lost_bases);
+    if (stalls && !cut) adding = UnlessWritersWait(std::move(adding));
+    UPWELL_CO_TRY(co_await adding);
     written.through = slice.through;
     for (const ImagePacker::Job& job : jobs) bytes += job.layout->chunk_bytes();
   } while (written.through < views.back().version && bytes < most_bytes &&
@@ -116,14 +123,27 @@ Task<Result<RootWriter::WrittenBack>> Archiver::AddSlice(ShardUpdate& update, co
   co_return written;
 }
 
+Task<Status> Archiver::UnlessWritersWait(Task<Status> work) const {
+  Status status;
+  Scope working;
+  working.Spawn(Into(std::move(work), status));
+  while (!co_await working.Join(Now() + options_.upkeep_period)) {
+    if (writers_wait_) co_return Error(Code::kOutdated, "writers need a shorter slice");
+  }
+  co_return status;
+}
+
+// What each shard that is under way can upload in that time.
+std::int64_t Archiver::BytesIn(Duration time) const {
+  return static_cast<std::int64_t>(window_.rate_bytes_per_s() * Seconds(time)) / std::ssize(busy_);
+}
+
 std::int64_t Archiver::SliceBytes() const {
   const bool billed = archive_.is_billed();
   const Duration time =
       std::clamp(kRoundTripsPerRoot * archive_.round_trip(),
                  billed ? kLeastBilledSliceTime : kLeastSliceTime, kMostSliceTime);
-  const auto share =
-      static_cast<std::int64_t>(window_.rate_bytes_per_s() * Seconds(time)) / std::ssize(busy_);
-  return std::min(std::max(share, billed ? kLeastBilledSliceBytes : kLeastSliceBytes),
+  return std::min(std::max(BytesIn(time), billed ? kLeastBilledSliceBytes : kLeastSliceBytes),
                   options_.limits.most_slice_bytes / 2 + 1);
 }
 

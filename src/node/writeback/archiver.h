@@ -29,6 +29,9 @@ class Archiver {
 
   Task<> Run();
 
+  // Whether writers wait for room anywhere. A shard's second node may fill before its owner does.
+  void SetWritersWait(bool wait) { writers_wait_ = wait; }
+
   // Why write-back last failed, until it next succeeds.
   Status trouble() const;
 
@@ -40,6 +43,8 @@ class Archiver {
   Task<Status> ArchiveSlice(ShardId shard, std::vector<ReadableView> views);
   Task<Result<RootWriter::WrittenBack>> AddSlice(ShardUpdate& update, const ShardRoot& base,
                                                  const std::vector<ReadableView>& views);
+  Task<Status> UnlessWritersWait(Task<Status> work) const;
+  std::int64_t BytesIn(Duration time) const;
   std::int64_t SliceBytes() const;
 
   const LogView& log_;
@@ -50,6 +55,7 @@ class Archiver {
   ImagePacker& packer_;
   RootWriter& roots_;
   std::map<ShardId, Status> busy_;  // The shards under way, and why each last failed.
+  bool writers_wait_ = false;
   Signal checkpoint_or_move_;
 };
 

@@ -65,15 +65,23 @@ Task<Result<ImagePacker::Slice>> ImagePacker::NextSlice(ShardRoot root,
     co_await Yield();
   }
   Chunks sum;
+  Slice early;
+  const auto ending_at = [&](Version through) {
+    const bool saves = sum.begun_bytes >= 2 * early.bytes;
+    return Slice{oldest, through, sum.begun_bytes, saves ? early.through : Version{}};
+  };
   for (const auto& [version, chunks] : commits) {
     sum = {sum.begun_bytes + chunks.begun_bytes, sum.ended_bytes + chunks.ended_bytes,
            sum.open_dropped + chunks.open_dropped};
     if (sum.ended_bytes >= bytes && sum.open_dropped == 0 && version != commits.rbegin()->first &&
         sum.begun_bytes - sum.ended_bytes <= sum.ended_bytes / kRepeatedUploadsDivisor) {
-      co_return Slice{oldest, version};
+      co_return ending_at(version);
     }
+    // It takes along the commits that add no chunk.
+    if (sum.open_dropped == 0 && (early.bytes < bytes || early.bytes == sum.begun_bytes))
+      early = {oldest, version, sum.begun_bytes};
   }
-  co_return Slice{oldest, last_view.version};
+  co_return ending_at(last_view.version);
 }
 
 Task<Result<std::vector<ImagePacker::Job>>> ImagePacker::JobsFor(

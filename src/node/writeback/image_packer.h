@@ -26,6 +26,10 @@ class ImagePacker {
   struct Slice {
     Version first{};
     Version through{};
+    std::int64_t bytes = 0;
+    // An end that takes half of those bytes at most, at the price of uploading chunks again. Zero
+    // if there is none.
+    Version early_end{};
   };
   Task<Result<Slice>> NextSlice(ShardRoot root, const ReadableView& last_view,
                                 std::int64_t bytes) const;

@@ -92,9 +92,13 @@ Task<Status> ChooseSmallPacks(IndexTree<PackRow> packs, std::int64_t added_bytes
 Task<Status> ReadSurvivors(PageStore& pages, ShardId shard, PageRef images, PackRow pack,
                            const Retention& retention,
                            std::function<Task<Status>(ImageRow, Bytes)> keep) {
+  const std::string name = ObjectName(shard, pack.key);
+  const auto pass_over = [&](const Status& failure) {
+    return IsLoss(failure.code()) || pages.archive().Hangs(name) ? Status() : failure;
+  };
   const Result<Bytes> listing =
       co_await pages.Load(shard, pack.listing, sizeof(ImageName), Caching::kOnce);
-  if (!listing.ok()) co_return IsLoss(listing.code()) ? Status() : listing.status();
+  if (!listing.ok()) co_return pass_over(listing.status());
 
   const IndexTree<ImageRow> tree(pages, shard, images);
   const std::span<const ImageName> names = PageRecords<ImageName>(*listing);
@@ -115,9 +119,9 @@ Task<Status> ReadSurvivors(PageStore& pages, ShardId shard, PageRef images, Pack
   const std::vector<std::vector<ImageRow>> runs = CutIntoRuns(std::move(needed));
   co_return co_await ForEach(runs.size(), kRunsInFlight, [&](std::size_t i) -> Task<Status> {
     const std::int64_t start = runs[i].front().place.offset;
-    const Result<Bytes> bytes = co_await pages.archive().Get(ObjectName(shard, pack.key), start,
-                                                             EndOf(runs[i].back()) - start);
-    if (!bytes.ok()) co_return IsLoss(bytes.code()) ? Status() : bytes.status();
+    const Result<Bytes> bytes =
+        co_await pages.archive().Get(name, start, EndOf(runs[i].back()) - start);
+    if (!bytes.ok()) co_return pass_over(bytes.status());
     auto check = [run = runs[i], read = *bytes] { return SoundBlocks(run, read); };
     for (auto& [row, block] : co_await Compute(pages.runtime(), SizeOf(*bytes), std::move(check))) {
       UPWELL_CO_TRY(co_await keep(row, std::move(block)));

@@ -24,7 +24,7 @@ Task<Status> ChooseSmallPacks(IndexTree<PackRow> packs, std::int64_t added_bytes
                               SparsePacks& sparse);
 
 // Hands `keep` each needed image in the pack, with its block. Passes over damage, which must stay
-// where reads report it.
+// where reads report it, and over a pack that hangs.
 Task<Status> ReadSurvivors(PageStore& pages, ShardId shard, PageRef images, PackRow pack,
                            const Retention& retention,
                            std::function<Task<Status>(ImageRow, Bytes)> keep);

@@ -98,7 +98,9 @@ Task<Result<Bytes>> PageStore::Fetch(ShardId shard, BlockPlace place, std::uint6
 
 Task<> PageStore::Share(ShardId shard, PageRef ref, std::int64_t size_bytes) {
   Result<Bytes> page = co_await Fetch(shard, ref.place, ref.seal, size_bytes);
-  if (!page.ok() && page.code() != Code::kUnavailable && ref.twin.size_bytes > 0) {
+  const bool twin_may_help =
+      page.code() != Code::kUnavailable || archive_.Hangs(ObjectName(shard, ref.place.object));
+  if (!page.ok() && twin_may_help && ref.twin.size_bytes > 0) {
     ++twin_loads_;
     Result<Bytes> twin = co_await Fetch(shard, ref.twin, ref.seal, size_bytes);
     // The page is lost only if both copies are.

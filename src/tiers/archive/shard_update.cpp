@@ -129,9 +129,12 @@ Task<Status> ShardUpdate::State::Compact(RootPointer root) {
     if (added.contains({row.key, row.version})) co_return Status();
     co_return co_await Add(row.key, row.version, std::move(block));
   };
-  co_return co_await ForEach(sparse.chosen.size(), width, [&](std::size_t i) {
-    pack_edits.For(sparse.chosen[i].key).compacted = true;
-    return ReadSurvivors(pages, base.shard, root.images, sparse.chosen[i], retention, keep);
+  co_return co_await ForEach(sparse.chosen.size(), width, [&](std::size_t i) -> Task<Status> {
+    const PackRow& row = sparse.chosen[i];
+    UPWELL_CO_TRY(co_await ReadSurvivors(pages, base.shard, root.images, row, retention, keep));
+    if (!pages.archive().Hangs(ObjectName(base.shard, row.key)))
+      pack_edits.For(row.key).compacted = true;
+    co_return Status();
   });
 }
 

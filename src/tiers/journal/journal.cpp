@@ -118,7 +118,7 @@ Task<> Journal::State::Dispatch() {
 
 Frame Journal::State::TakeFrame() {
   Frame frame{.segment = active, .offset = active->end_bytes};
-  const std::int64_t room = std::min(kFrameBytes, segments.segment_bytes() - frame.offset);
+  const std::int64_t room = std::min(kFrameBytes, active->usual_bytes - frame.offset);
   while (!queue.empty() && frame.size_bytes() < room && frame.pieces.size() < kMaxPiecesPerFrame) {
     Request& request = *queue.front();
     const std::size_t index = request.slots.size();
@@ -133,7 +133,7 @@ Frame Journal::State::TakeFrame() {
   queued_bytes -= frame.cell_bytes;
   active->unsynced_frames.insert(frame.offset);
   segments.Extend(*active, frame.offset + CeilToSector(frame.size_bytes()));
-  if (active->end_bytes >= segments.segment_bytes()) CloseSegment();
+  if (active->end_bytes >= active->usual_bytes) CloseSegment();
   return frame;
 }
 
@@ -236,6 +236,14 @@ Journal::Journal(Runtime& runtime, Disk& disk, std::int64_t capacity_bytes, Coun
     : state_(std::make_unique<State>(runtime, disk, capacity_bytes, counters)) {}
 
 Journal::~Journal() = default;
+
+void Journal::SetCapacity(std::int64_t capacity_bytes) {
+  State& state = *state_;
+  state.segments.SetCapacity(capacity_bytes);
+  // While the health is bad, a probe may be using the segment.
+  if (state.health.ok() && state.active && state.active->usual_bytes > 2 * segment_bytes())
+    state.CloseSegment();
+}
 
 Task<Result<std::vector<Journal::Found>>> Journal::Recover() {
   Result<std::vector<Found>> found = co_await state_->segments.Recover();

@@ -53,6 +53,9 @@ class Journal {
   Journal(Runtime& runtime, Disk& disk, std::int64_t capacity_bytes, Counters& counters);
   ~Journal();
 
+  // Sizes later segments for a capacity below the first one.
+  void SetCapacity(std::int64_t capacity_bytes);
+
   // Call once, first. Gives the pieces that earlier runs left, released ones and repeats perhaps
   // among them. All are synced, and none was torn by a crash, but it reads few of their cells.
   // Skips what is damaged, and finds what follows it. Fails on an unknown format version,

@@ -9,6 +9,7 @@ namespace {
 
 // One piece keeps a whole segment, so each is a small part of the disk.
 constexpr std::int64_t kSegmentsPerDisk = 64;
+constexpr std::int64_t kLeastSegmentsPerDisk = 48;
 constexpr std::int64_t kMinSegmentBytes = 16 * kKiB;
 constexpr std::int64_t kMaxSegmentBytes = 256 * kMiB;
 constexpr std::int64_t kMaxSpares = 4;
@@ -26,6 +27,24 @@ JournalSegments::JournalSegments(Runtime& runtime, Disk& disk, std::int64_t capa
                                 kMaxSegmentBytes)),
       // With the segment that takes appends, they stay within a quarter of the capacity.
       max_spares_(std::min((capacity_bytes / 4 / segment_bytes_) - 1, kMaxSpares)) {}
+
+// By halves, so that the size seldom changes.
+void JournalSegments::SetCapacity(std::int64_t capacity_bytes) {
+  capacity_bytes_ = capacity_bytes;
+  std::int64_t bytes = most_segment_bytes_;
+  while (bytes > capacity_bytes / kLeastSegmentsPerDisk && bytes >= 2 * kMinSegmentBytes)
+    bytes = FloorToSector(bytes / 2);
+  if (std::exchange(segment_bytes_, bytes) <= bytes) return;
+  emptied_.insert(emptied_.end(), spares_.begin(), spares_.end());
+  spares_.clear();
+  work_.NotifyAll();
+}
+
+std::int64_t JournalSegments::spare_bytes() const {
+  std::int64_t bytes = 0;
+  for (const auto& spare : spares_) bytes += spare->file_bytes;
+  return bytes;
+}
 
 Task<Result<std::vector<Journal::Found>>> JournalSegments::Recover() {
   UPWELL_CO_LET(files, co_await ListSegments(disk_));
@@ -93,8 +112,8 @@ void JournalSegments::Extend(JournalSegment& segment, std::int64_t end_bytes) {
 std::shared_ptr<JournalSegment> JournalSegments::NewSegment(std::uint64_t salt,
                                                             std::int64_t file_bytes) {
   used_bytes_ += file_bytes;
-  return std::make_shared<JournalSegment>(
-      JournalSegment{.number = ++last_number_, .salt = salt, .file_bytes = file_bytes});
+  return std::make_shared<JournalSegment>(JournalSegment{
+      .number = ++last_number_, .salt = salt, .file_bytes = file_bytes, .usual_bytes = file_bytes});
 }
 
 Task<Result<std::shared_ptr<JournalSegment>>> JournalSegments::Create() {
@@ -103,7 +122,7 @@ Task<Result<std::shared_ptr<JournalSegment>>> JournalSegments::Create() {
   segment->failure = file.status();
   if (file.ok()) {
     segment->file = *file;
-    segment->failure = co_await segment->file->Resize(segment_bytes_);
+    segment->failure = co_await segment->file->Resize(segment->usual_bytes);
   }
   if (segment->failure.ok()) co_return segment;
   emptied_.push_back(segment);
@@ -115,17 +134,18 @@ Task<Status> JournalSegments::Retire(std::shared_ptr<JournalSegment> segment) {
   if (segment->failure.ok() && !segment->unreadable && std::ssize(spares_) < max_spares_ &&
       segment->file_bytes >= segment_bytes_) {
     const std::uint64_t salt = runtime_.Random();
+    const std::int64_t bytes = segment_bytes_;
     segment->failure = co_await disk_.Rename(SegmentName(segment->salt), SegmentName(salt));
     if (segment->failure.ok()) {
       segment->salt = salt;
-      segment->failure = co_await segment->file->Resize(segment_bytes_);
+      segment->failure = co_await segment->file->Resize(bytes);
     } else {
       // The file may have either name now.
       emptied_.push_back(NewSegment(salt, 0));
       emptied_.back()->failure = segment->failure;
     }
     if (segment->failure.ok()) {
-      spares_.push_back(NewSegment(salt, segment_bytes_));
+      spares_.push_back(NewSegment(salt, bytes));
       spares_.back()->file = segment->file;
       used_bytes_ -= segment->file_bytes;
       co_return Status();

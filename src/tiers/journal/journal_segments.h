@@ -19,6 +19,7 @@ struct JournalSegment {
   std::uint64_t salt = 0;
   std::shared_ptr<File> file;
   std::int64_t file_bytes = 0;
+  std::int64_t usual_bytes = 0;  // It takes no more frames after these.
 
   // Pieces not yet released, and one more while it takes appends.
   std::int64_t holds = 0;
@@ -36,6 +37,8 @@ class JournalSegments {
  public:
   JournalSegments(Runtime& runtime, Disk& disk, std::int64_t capacity_bytes);
 
+  void SetCapacity(std::int64_t capacity_bytes);
+
   // Takes over the files of earlier runs, with a hold for each piece. They get no more appends.
   Task<Result<std::vector<Journal::Found>>> Recover();
 
@@ -50,7 +53,7 @@ class JournalSegments {
   void Extend(JournalSegment& segment, std::int64_t end_bytes);
 
   std::int64_t segment_bytes() const { return segment_bytes_; }
-  std::int64_t spare_bytes() const { return std::ssize(spares_) * segment_bytes_; }
+  std::int64_t spare_bytes() const;
   std::int64_t used_bytes() const { return used_bytes_; }
 
  private:
@@ -62,8 +65,9 @@ class JournalSegments {
 
   Runtime& runtime_;
   Disk& disk_;
-  const std::int64_t capacity_bytes_;
-  const std::int64_t segment_bytes_;
+  std::int64_t capacity_bytes_;
+  std::int64_t segment_bytes_;
+  const std::int64_t most_segment_bytes_ = segment_bytes_;
   const std::int64_t max_spares_;
 
   std::uint32_t last_number_ = 0;

@@ -63,6 +63,7 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
 }
 
 Task<Result<Bytes>> SimArchive::Get(std::string name, std::int64_t offset, std::int64_t size) {
+  while (hung.contains(name)) co_await Sleep(100ms);
   if (dice().Chance(stall_chance)) co_await Sleep(dice().Between(kStall));
   co_return co_await Call([this, name, offset, size]() -> Result<Bytes> {
     const auto& place = shown();
@@ -98,7 +99,7 @@ Task<Result<std::vector<ObjectEntry>>> SimArchive::List(std::string folder) {
 
 Task<Status> SimArchive::Remove(std::string name) {
   return Call([this, name]() -> Status {
-    if (name.find(kProbeMark) != name.npos) {
+    if (name.find(kProbeMark) != name.npos && !keeps_probes) {
       shown().erase(name);
       return {};
     }

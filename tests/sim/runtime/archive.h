@@ -45,8 +45,11 @@ class SimArchive final : public Archive, public Service {
   std::optional<std::string> undeletable;  // Names that begin so cannot be removed.
   bool is_backup = false;                  // A sound copy may then replace one with damage.
   std::set<std::string> unreadable;        // Reads of these objects fail, until they are put again.
+  std::set<std::string> hung;        // Reads of these objects wait while they are listed here.
+  std::set<std::string> hung_hosts;  // So do all calls from these hosts.
   std::uint64_t identity = 0;
   bool refuses_probes = false;  // As a bucket does that takes no writes.
+  bool keeps_probes = false;    // As one does that refuses deletes.
   bool billed = false;
   bool full = false;
   bool read_only = false;
@@ -64,6 +67,11 @@ class SimArchive final : public Archive, public Service {
   std::int64_t bytes_read = 0;
 
  private:
+  template <typename Effect>
+  Task<std::invoke_result_t<Effect>> Call(Effect request) {
+    while (hung_hosts.contains(Process::Current().host())) co_await Sleep(100ms);
+    co_return co_await Service::Call(std::move(request));
+  }
   bool Strays(const std::string& name) const {
     return stand_in && stand_in_folder && name.starts_with(*stand_in_folder);
   }

@@ -19,6 +19,7 @@ class SimDisk final : public Disk {
     DurationRange latency{20us, 300us};
     Duration sync_delay{};  // On top, as when its queue of writes is long.
     std::int64_t capacity_bytes = INT64_MAX;
+    bool is_quota = false;  // Then `FreeBytes` does not show that limit.
     double read_error_chance = 0;
     double write_error_chance = 0;  // Also for Open, Resize, Rename and Remove.
     double sync_error_chance = 0;   // It tears what was unsynced.
@@ -31,6 +32,10 @@ class SimDisk final : public Disk {
   Task<Result<std::vector<FileEntry>>> List() override;
   Task<Status> Rename(std::string from, std::string to) override;
   Task<Status> Remove(std::string name) override;
+  Task<std::optional<std::int64_t>> FreeBytes() override {
+    if (conditions.capacity_bytes == INT64_MAX || conditions.is_quota) co_return std::nullopt;
+    co_return std::max<std::int64_t>(conditions.capacity_bytes - used_bytes(), 0);
+  }
 
   // Call one of these when its user has ended. Operations under way happen at once or never.
   void AfterKill() { operations_.Interrupt(); }

@@ -120,6 +120,15 @@ TEST(DirectoryArchive, OpeningItMakesNothing) {
   EXPECT_FALSE(std::filesystem::exists(on.scratch / "archive"));
 }
 
+TEST(DirectoryArchive, OneThatHasVanishedIsNotMadeAgain) {
+  InDirectory on;
+  std::filesystem::create_directory(on.scratch / "archive");
+  const auto archive = Must(OpenArchive(*on.loop, on.scratch / "archive"));
+  std::filesystem::remove(on.scratch / "archive");
+  EXPECT_EQ(on.Run(archive->Put("cluster/a", {})).code(), Code::kNotFound);
+  EXPECT_FALSE(std::filesystem::exists(on.scratch / "archive"));
+}
+
 TEST(DirectoryArchive, APinFollowsItsDirectoryAndTellsItFromACopy) {
   InDirectory on;
   Must(on.Run(on.archive->Put("f/a", {Bytes::Copy("a")})));

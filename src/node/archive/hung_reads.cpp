@@ -1,0 +1,73 @@
+#include "node/archive/hung_reads.h"
+
+namespace upwell {
+namespace {
+
+constexpr Duration kLateReadPoll = 250ms;
+constexpr Duration kProbePause = 1s;
+// A probe may take this many times as long as a look. An object that has answered one is left alone
+// for as many times as long as that took, so one that is only slow can be read.
+constexpr int kSlownessFactor = 4;
+
+Status CutOff() { return {Code::kUnavailable, "the archive does not answer this node"}; }
+
+}  // namespace
+
+Task<Result<Bytes>> HungReads::Watch(std::string name, std::int64_t offset, Duration patience,
+                                     Task<Result<Bytes>> read) {
+  UPWELL_CO_TRY(Check(name));
+  // Those that queued behind a late one would each wait as long again.
+  if (Now() < refusing_until_) co_return CutOff();
+  Result<Bytes> answer = Bytes();
+  Scope reading;
+  reading.Spawn(Into(std::move(read), answer));
+  for (Duration wait = patience; !co_await reading.Join(Now() + wait); wait = kLateReadPoll) {
+    UPWELL_CO_TRY(Check(name));
+    if (Now() < giving_up_until_) {
+      refusing_until_ = giving_up_until_;
+      co_return CutOff();
+    }
+    if (suspects_.try_emplace(name, false).second)
+      examinations_.Spawn(Examine(name, offset, patience));
+  }
+  co_return answer;
+}
+
+// A read may be late for its size, or by bad luck. A probe is a read of one byte.
+Task<> HungReads::Examine(std::string name, std::int64_t offset, Duration patience) {
+  const MonotonicTime began = Now();
+  if ((co_await look_()).ok()) {
+    const Future<bool> answered;
+    Scope probes;
+    // One that hangs may keep a thread for good, so they grow rarer. Only a new one would find a
+    // file that has been replaced.
+    for (Duration wait = patience + kSlownessFactor * (Now() - began);; wait *= 2) {
+      probes.Spawn(Probe(name, offset, answered));
+      if (co_await answered.Wait(Now() + wait)) break;
+      if (!suspects_[name] && (co_await look_()).ok()) suspects_[name] = !answered.ready();
+    }
+    suspects_[name] = false;
+  }
+  co_await Sleep(patience + kSlownessFactor * (Now() - began));
+  suspects_.erase(name);
+}
+
+Task<> HungReads::Probe(std::string name, std::int64_t offset, Future<bool> answered) {
+  while ((co_await store_.Get(name, offset, 1)).code() == Code::kUnavailable)
+    co_await Sleep(kProbePause);
+  answered.Set(true);
+}
+
+Status HungReads::Check(const std::string& name) const {
+  const auto suspect = suspects_.find(name);
+  if (suspect == suspects_.end() || !suspect->second) return {};
+  return Error(Code::kUnavailable, "the archive's object {} does not answer, although others do",
+               name);
+}
+
+Status HungReads::trouble() const {
+  for (const auto& [name, hangs] : suspects_) UPWELL_TRY(Check(name));
+  return {};
+}
+
+}  // namespace upwell

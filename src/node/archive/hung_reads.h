@@ -1,0 +1,44 @@
+// Notices the objects whose reads hang while the rest of the archive answers.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "base/scope.h"
+#include "runtime/archive.h"
+
+namespace upwell {
+
+// A file hangs while its storage target is down, or while it waits for a tape. Its reads would keep
+// their turns and their memory from all others. So they fail instead, until it answers again.
+class HungReads {
+ public:
+  // `look` succeeds if the archive answers.
+  HungReads(Archive& store, std::function<Task<Status>()> look)
+      : store_(store), look_(std::move(look)) {}
+
+  // Gives what `read` gives, or fails with kUnavailable. A read is late after `patience`.
+  Task<Result<Bytes>> Watch(std::string name, std::int64_t offset, Duration patience,
+                            Task<Result<Bytes>> read);
+
+  // Until then all late reads fail, so that their clients turn to a node that reaches the archive.
+  void GiveUpLateReadsUntil(MonotonicTime end) { giving_up_until_ = end; }
+
+  Status Check(const std::string& name) const;
+  // Names an object that hangs, if one does.
+  Status trouble() const;
+
+ private:
+  Task<> Examine(std::string name, std::int64_t offset, Duration patience);
+  Task<> Probe(std::string name, std::int64_t offset, Future<bool> answered);
+
+  Archive& store_;
+  const std::function<Task<Status>()> look_;
+  MonotonicTime giving_up_until_ = MonotonicTime::min();
+  MonotonicTime refusing_until_ = MonotonicTime::min();
+  std::map<std::string, bool> suspects_;  // And whether each hangs.
+  Scope examinations_;
+};
+
+}  // namespace upwell

@@ -1,0 +1,183 @@
+// Faults of the archive that hit only one object, one node or one kind of request.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "client/catalog/admin.h"
+#include "scenarios/scenario.h"
+#include "tiers/archive/pack_reader.h"
+
+namespace upwell::sim {
+namespace {
+
+constexpr int kShards = 8;
+
+NodeOptions Roomy(int nodes) {
+  NodeOptions options = Scenario::Nodes(nodes);
+  options.shards = kShards;
+  options.memory_bytes = 16 * kMiB;
+  return options;
+}
+
+// A cluster whose archive has every cell, and whose caches have none.
+struct ColdCluster : Scenario {
+  explicit ColdCluster(int nodes) : Scenario(Roomy(nodes)) { Chill(); }
+
+  void Chill() {
+    world.Run(testbed.Flush());
+    EXPECT_TRUE(world.Run(Evict(testbed.client, /*disk=*/true)).ok());
+  }
+  bool FlushesWithin(Duration time) {
+    const auto flush = [this]() -> Task<bool> {
+      co_await testbed.Flush();
+      co_return true;
+    };
+    const auto timed = [&]() -> Task<bool> {
+      co_return (co_await Within(Now() + time, flush())).has_value();
+    };
+    return world.Run(timed());
+  }
+  // All packs, and with `pages` one of each shard's two objects of index pages.
+  std::set<std::string> Packs(bool pages = false) const {
+    std::set<std::string> names;
+    for (std::uint32_t shard = 0; shard < kShards; ++shard) {
+      bool wants_pages = pages;
+      for (const auto& [name, object] : archive.objects) {
+        const std::optional<ObjectId> id = ParseObjectName(ShardId{shard}, name);
+        if (id && (IsWholePack(*id, Bytes::Copy(object)) || std::exchange(wants_pages, false)))
+          names.insert(name);
+      }
+    }
+    return names;
+  }
+  std::vector<std::int64_t> OwnedShards() {
+    std::vector<std::int64_t> owned;
+    const ClusterStatus status = *world.Run(GetStatus(testbed.client));
+    for (const NodeStatus& node : status.nodes) owned.push_back(node.shards_owned);
+    return owned;
+  }
+
+  SimArchive& archive = cluster.archive;
+  User& user = AddUser("user");
+  const Box second_step{{1, 2}, {0, 10}, {0, 16}};
+};
+
+TEST(HungObject, HoldsUpOnlyTheReadsThatNeedIt) {
+  ColdCluster cold(3);
+  const std::set<std::string> older = cold.Packs();
+  ASSERT_TRUE(cold.Await(cold.Write(cold.user, cold.second_step)).ok());
+  cold.Chill();
+  cold.archive.hung = older;
+  User& stuck = cold.AddUser("stuck", {.timeout = 100s});
+  const Future<Status> waiting = cold.Read(stuck, cold.whole_step);
+  cold.world.RunFor(40s);
+
+  User& hasty = cold.AddUser("hasty", {.timeout = 2s});
+  EXPECT_EQ(cold.Await(cold.Read(hasty, cold.second_step)).message(), "");
+  EXPECT_FALSE(waiting.ready());
+  cold.archive.hung.clear();
+  EXPECT_EQ(cold.Await(waiting).message(), "");
+  EXPECT_EQ(cold.Finish(), "");
+}
+
+// The first packs become sparse, and the index's pages have their twins.
+TEST(HungObject, DoesNotStopWriteBack) {
+  ColdCluster cold(3);
+  cold.archive.hung = cold.Packs(/*pages=*/true);
+  for (Machine& machine : cold.cluster.machines) cold.cluster.Kill(machine, 1s);
+  cold.world.RunFor(10s);
+  ASSERT_TRUE(cold.Await(cold.Write(cold.user, cold.second_step)).ok());
+  ASSERT_TRUE(cold.Await(cold.Write(cold.user, {{0, 1}, {0, 6}, {0, 16}})).ok());
+  EXPECT_TRUE(cold.FlushesWithin(60s));
+  cold.archive.hung.clear();
+  EXPECT_EQ(cold.Finish(), "");
+}
+
+struct Outage {
+  const char* name;
+  int nodes = 0;
+  int victims = 0;
+  bool of_committer = false;
+  bool hangs = false;
+};
+
+class NodeWithoutArchive : public testing::TestWithParam<Outage> {};
+
+TEST_P(NodeWithoutArchive, HandsItsWorkOverAndGetsItBack) {
+  const Outage outage = GetParam();
+  ColdCluster cold(outage.nodes);
+  const std::vector<std::int64_t> owned = cold.OwnedShards();
+  const std::size_t first = cold.Committer().index + (outage.of_committer ? 0 : 1);
+  for (int i = 0; i < outage.victims; ++i) {
+    const std::string& host = cold.cluster.machines[(first + i) % outage.nodes].host;
+    if (outage.hangs) {
+      cold.archive.hung_hosts.insert(host);
+    } else {
+      cold.world.network().Cut(host, SimArchive::kHost);
+    }
+  }
+  EXPECT_EQ(cold.Await(cold.Read(cold.user, cold.whole_step)).message(), "");
+  for (int i = 0; i < 3; ++i) {
+    EXPECT_EQ(cold.Await(cold.Write(cold.user, cold.whole_step)).message(), "");
+    ASSERT_TRUE(cold.FlushesWithin(i == 0 ? 25s : 5s));
+    cold.world.RunFor(1min);
+  }
+
+  cold.archive.hung_hosts.clear();
+  cold.world.network().HealAll();
+  cold.world.RunFor(1min);
+  EXPECT_THAT(cold.OwnedShards(), testing::UnorderedElementsAreArray(owned));
+  EXPECT_EQ(cold.Finish(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Outages, NodeWithoutArchive,
+                         testing::Values(Outage{"Refused", 4, 1, false, false},
+                                         Outage{"Hung", 4, 1, false, true},
+                                         Outage{"RefusedCommitter", 4, 1, true, false},
+                                         Outage{"HungCommitter", 3, 1, true, true},
+                                         Outage{"OneOfTwo", 2, 1, true, true},
+                                         Outage{"AllButOne", 4, 3, true, false}),
+                         [](const auto& info) { return info.param.name; });
+
+bool Moves(const pb::Record& record) {
+  return record.has_move() || record.has_lead() || record.has_homes();
+}
+
+TEST(ArchiveOfAllNodes, ThatIsSlowGetsItsFlushAndMovesNothing) {
+  ColdCluster cold(4);
+  cold.archive.conditions.latency = {2500ms, 2500ms};
+  const Future<Status> read = cold.Read(cold.user, cold.one_chunk);
+  const Future<Status> wrote = cold.Write(cold.user, cold.second_step);
+  EXPECT_FALSE(cold.LogsWithin(3min, Moves));
+  EXPECT_EQ(cold.Await(read).message(), "");
+  EXPECT_EQ(cold.Await(wrote).message(), "");
+  ASSERT_TRUE(cold.Await(cold.Write(cold.user, cold.second_step)).ok());
+  EXPECT_TRUE(cold.FlushesWithin(5min));
+}
+
+TEST(ArchiveOfAllNodes, ThatHangsOrIsAwayMovesNothing) {
+  ColdCluster cold(4);
+  ASSERT_TRUE(cold.Await(cold.Write(cold.user, cold.second_step)).ok());
+  for (const Machine& machine : cold.cluster.machines) cold.archive.hung_hosts.insert(machine.host);
+  EXPECT_FALSE(cold.LogsWithin(100s, Moves));
+  cold.archive.hung_hosts.clear();
+  EXPECT_FALSE(cold.LogsWithin(20s, Moves));
+  cold.archive.conditions.away = true;
+  EXPECT_FALSE(cold.LogsWithin(100s, Moves));
+  cold.archive.conditions.away = false;
+  EXPECT_FALSE(cold.LogsWithin(20s, Moves));
+  EXPECT_EQ(cold.Finish(), "");
+}
+
+TEST(RefusedDeletes, DoNotSlowFlushes) {
+  ColdCluster cold(3);
+  cold.archive.undeletable = "";
+  cold.archive.keeps_probes = true;
+  cold.archive.conditions.latency = {50ms, 50ms};
+  for (int i = 0; i < 60; ++i) {
+    ASSERT_TRUE(cold.Await(cold.Write(cold.user, cold.one_chunk)).ok());
+    ASSERT_TRUE(cold.FlushesWithin(5s)) << i;
+  }
+}
+
+}  // namespace
+}  // namespace upwell::sim
