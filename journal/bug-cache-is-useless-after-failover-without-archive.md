@@ -1,16 +1,18 @@
-# Open: cache is useless after failover without archive
+# The cache was useless after a failover without the archive
 
-**Found** on 0.3.0 by a tester, which was a model.
+**Found** on 0.3.0 by a tester, which was a model (`disks/cache_is_useless_after_failover_without_archive`).
 
-**How it shows, and why.** While the archive is away, a node's crash or restart makes cells unreadable that lie on the
-survivors' disks.
+**How it showed.** While the archive was away, a node's crash or restart made cells unreadable that lay on the survivors' disks, and
+also partial writes that had just been acknowledged.
 
-A node finds a cached chunk, or learns that a partly written one has no base, only through the
-shard's index. The index's pages are held in the owner's memory alone: not on its disk, and not
-by the second node, which mirrors the blocks. So after a failover or restart both the disk cache
-and writes that were acknowledged a moment ago cannot be read until the archive is back. The
-control leaves the nodes running, and empties their memory with `evict`.
+**Cause.** A node finds a cached chunk, or learns that a partly written one has no base, only through the shard's index. The index's
+pages were in the owner's memory alone.
 
-**Fix.** None has been tried yet.
+**Fix.** Pages that are written or read also go to the disk cache, under keys of no array (`PageCopies`). So they last through a restart,
+and the second node mirrors them like any block. A copy is read only if the archive fails, or has not answered in 250 ms. Reading it
+first would hide a page that the archive has lost. Copies that the newest root does not need are dropped, and `evict` leaves the others.
 
-**Test.** `tests/known_bugs/disks/cache_is_useless_after_failover_without_archive.py`, expected to fail.
+**Cost.** A few small writes to each of two disks for each new root. Beyond a 32nd of the cache, the oldest leaves are evicted first,
+and their chunks then need the archive as before. The second node has a new root's pages a second or two after the owner.
+
+**Test.** `CachedCells.*` in `tests/scenarios/archive_hangs_test.cpp`.

@@ -9,6 +9,7 @@ namespace upwell {
 namespace {
 
 constexpr Duration kArchiveReadTimeout = 60s;
+constexpr std::int64_t kPageCopiesDivisor = 32;  // This part of the disk cache is for the index.
 constexpr std::uint64_t kMaxSourceSchedulers = 1024;  // Further arrays share them.
 
 }  // namespace
@@ -21,19 +22,32 @@ TierManager::TierManager(Runtime& runtime, Disk& disk, ScheduledArchive& archive
       merged_reads_(std::bind_front(&TierManager::GetHedged, this), kArchiveReadTimeout),
       policy_(WithOutlook(options)),
       memory_(options.memory_bytes, std::move(process), policy_, counters),
-      disk_(runtime, disk, options.disk_bytes,
-            {.stored = [this](
-                           const ChunkKey& chunk,
-                           std::int64_t /*bytes*/) { policy_.OnStored(chunk, Tier::kDisk, Now()); },
-             .dropped = [this](const ChunkKey& chunk) { policy_.OnDropped(chunk, Tier::kDisk); },
-             .victim = [this] { return policy_.Victim(Tier::kDisk, Now()); }},
-            counters),
+      disk_(runtime, disk, options.disk_bytes, DiskHooks(), counters),
+      page_copies_(disk_, options.disk_bytes / kPageCopiesDivisor),
       index_(runtime, archive, index.cache_bytes, counters, index.page_rows),
       fetching_ahead_(memory_.share_bytes(MemoryUse::kPrefetch) / 8 * 7,
                       Semaphore::Beside::kSameOrHigherRank),
       disk_read_bytes_(counters["disk_read_bytes"]),
       archive_read_bytes_(counters["archive_read_bytes"]),
-      damaged_blocks_(counters["damaged_blocks"]) {}
+      damaged_blocks_(counters["damaged_blocks"]) {
+  index_.pages().UseCopies(page_copies_);
+}
+
+// The policy ranks only cells.
+DiskCache::Hooks TierManager::DiskHooks() {
+  const auto stored = [this](const ChunkKey& key, std::int64_t bytes) {
+    PageCopies::IsPage(key) ? page_copies_.OnStored(key, bytes)
+                            : policy_.OnStored(key, Tier::kDisk, Now());
+  };
+  const auto dropped = [this](const ChunkKey& key) {
+    PageCopies::IsPage(key) ? page_copies_.OnDropped(key) : policy_.OnDropped(key, Tier::kDisk);
+  };
+  const auto victim = [this] {
+    const auto chunk = page_copies_.is_full() ? std::nullopt : policy_.Victim(Tier::kDisk, Now());
+    return chunk ? chunk : page_copies_.Victim();
+  };
+  return {stored, dropped, victim};
+}
 
 Policy::Options TierManager::WithOutlook(Policy::Options options) {
   options.outlook = [this](Tier from, ArrayId array, Rank rank) {

@@ -73,6 +73,7 @@ class TierManager {
 
  private:
   Policy::Options WithOutlook(Policy::Options options);
+  DiskCache::Hooks DiskHooks();
   Task<Result<std::shared_ptr<HeldBlock>>> FetchShared(ChunkKey chunk, ArchivedImage where,
                                                        bool merge);
   Task<Result<std::shared_ptr<HeldBlock>>> FetchAndHold(ChunkKey chunk, ArchivedImage where,
@@ -89,6 +90,7 @@ class TierManager {
   Policy policy_;
   MemoryCache memory_;
   DiskCache disk_;
+  PageCopies page_copies_;
   ArchiveIndex index_;
   Semaphore fetching_ahead_;
   std::map<std::pair<ChunkKey, Version>, std::weak_ptr<HeldBlock>> held_;

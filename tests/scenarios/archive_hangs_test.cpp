@@ -168,6 +168,54 @@ TEST(ArchiveOfAllNodes, ThatHangsOrIsAwayMovesNothing) {
   EXPECT_EQ(cold.Finish(), "");
 }
 
+// The parameter says whether the archive hangs, or refuses.
+class CachedCells : public testing::TestWithParam<bool> {
+ protected:
+  static NodeOptions Options() {
+    NodeOptions options = Roomy(3);
+    options.limits.index_page_rows = 4;
+    return options;
+  }
+
+  void LoseArchive() {
+    scenario.world.RunFor(15s);  // For the mirror of the cache, and for its listing.
+    scenario.cluster.archive.conditions.away = !GetParam();
+    for (const Machine& machine : scenario.cluster.machines) {
+      if (GetParam()) scenario.cluster.archive.hung_hosts.insert(machine.host);
+    }
+  }
+  std::string ReadAll() {
+    std::ignore = scenario.world.Run(Evict(scenario.testbed.client, /*disk=*/false));
+    return scenario.Await(scenario.Read(user, {{0, 2}, {0, 10}, {0, 16}})).message();
+  }
+
+  Scenario scenario{Options()};
+  User& user = scenario.AddUser("user");
+};
+
+TEST_P(CachedCells, AreReadWithoutTheArchiveAfterAFailoverAndAfterRestarts) {
+  for (int i = 0; i < 3; ++i) {
+    ASSERT_TRUE(scenario.Await(scenario.Write(user, scenario.one_chunk)).ok());
+    scenario.world.Run(scenario.testbed.Flush());
+  }
+  LoseArchive();
+  ASSERT_TRUE(scenario.Await(scenario.Write(user, {{1, 2}, {0, 1}, {0, 16}})).ok());
+  scenario.cluster.Kill(scenario.cluster.machines[0], 1min);
+  scenario.world.RunFor(5s);
+  EXPECT_EQ(ReadAll(), "");
+  scenario.world.RunFor(2min);
+  EXPECT_EQ(ReadAll(), "");
+  for (Machine& machine : scenario.cluster.machines) scenario.cluster.Kill(machine, 1s);
+  scenario.world.RunFor(30s);
+  EXPECT_EQ(ReadAll(), "");
+
+  scenario.cluster.archive.conditions.away = false;
+  scenario.cluster.archive.hung_hosts.clear();
+  EXPECT_EQ(scenario.Finish(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(AwayOrHung, CachedCells, testing::Bool());
+
 TEST(RefusedDeletes, DoNotSlowFlushes) {
   ColdCluster cold(3);
   cold.archive.undeletable = "";

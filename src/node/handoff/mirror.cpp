@@ -5,6 +5,7 @@
 namespace upwell {
 namespace {
 
+constexpr std::int64_t kUsualPageBytes = 32 * kKiB;  // Of the index, as stored.
 constexpr std::size_t kBlocksPerPage = 4096;
 // A pass looks through all of the owner's blocks, so a large disk gets fewer.
 constexpr Duration kPausePerPage = 100ms;
@@ -91,6 +92,7 @@ bool Mirror::IsWarming(ShardId shard) const {
 }
 
 std::optional<ShardId> Mirror::ShardOf(const ChunkKey& chunk) const {
+  if (PageCopies::IsPage(chunk)) return PageCopies::ShardOf(chunk);
   const auto array = log_.state().catalog->Find(chunk.array);
   return array ? std::optional(array->layout->ShardOf(chunk)) : std::nullopt;
 }
@@ -147,10 +149,13 @@ Task<Status> Mirror::CopyBlock(const std::string& address, const Feed& feed,
   const std::optional<ShardId> shard = ShardOf(chunk);
   DiskCache& disk = tiers_.disk();
   if (!shard) co_return Status();
-  const bool spare = !Needs(feed, *shard);
+  const bool is_page =
+      PageCopies::IsPage(chunk);  // Without those, not even new writes can be read.
+  const bool spare = !Needs(feed, *shard) && !is_page;
   if (!spare) disk.Promote(chunk);
   if (disk.VersionOf(chunk) >= version) co_return Status();
-  const std::int64_t most_bytes = log_.state().catalog->Find(chunk.array)->layout->chunk_bytes();
+  const std::int64_t most_bytes =
+      is_page ? kUsualPageBytes : log_.state().catalog->Find(chunk.array)->layout->chunk_bytes();
   if (spare && !disk.HasRoomForSpare(most_bytes)) co_return Error(Code::kNoSpace, "no free space");
   const auto turn = spare ? co_await spare_turns_.Acquire() : Semaphore::Permit();
   const MonotonicTime began = Now();

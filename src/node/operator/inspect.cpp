@@ -104,6 +104,7 @@ Answered<EvictMethod> Inspector::Evict(const pb::EvictRequest& request) {
 }
 
 Task<Status> Inspector::DropIfArchived(ChunkKey chunk) {
+  if (PageCopies::IsPage(chunk)) co_return Status();  // The index stays in memory too.
   UPWELL_CO_LET(last, co_await scrubber_.HasLastCopy(chunk));
   if (!last && !tiers_.disk().IsProtected(chunk)) tiers_.disk().Drop(chunk);
   co_return Status();

@@ -7,7 +7,8 @@
 
 namespace upwell {
 
-// Frees the copies of what was dropped, and loads the index of each shard that the node owns.
+// Frees the copies of what was dropped, loads the index of each shard that the node owns, and keeps
+// the disk's index pages to those of the newest roots.
 Task<> TidyCaches(const LogView& log, const NodeOptions& options, TierManager& tiers);
 
 }  // namespace upwell

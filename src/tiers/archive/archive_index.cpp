@@ -121,6 +121,25 @@ Task<Status> ArchiveIndex::Preload(ShardRoot root) {
   co_return Status();
 }
 
+Task<Status> ArchiveIndex::TidyCopies(ShardRoot root) {
+  UPWELL_CO_LET(pointer, DecodePointer(root.pointer));
+  std::set<ChunkKey> wanted;
+  for (std::vector<PageRef> left{pointer.images}; !left.empty();) {
+    const PageRef ref = left.back();
+    left.pop_back();
+    if (ref.count == 0) continue;
+    wanted.insert(PageCopies::KeyOf(root.shard, ref));
+    const std::int64_t record_bytes = IndexTree<ImageRow>::RecordBytes(ref);
+    pages_.RestoreCopy(root.shard, ref, record_bytes);
+    if (ref.height == 0) continue;
+    UPWELL_CO_LET(page, co_await pages_.LoadNear(root.shard, ref, record_bytes));
+    for (const auto& link : PageRecords<PageLink<ImageRow>>(page)) left.push_back(link.page);
+    co_await Yield();
+  }
+  co_await pages_.copies()->DropAllBut(root.shard, root.revision, std::move(wanted));
+  co_return Status();
+}
+
 Task<Result<std::vector<std::string>>> ArchiveIndex::MissingObjects(ShardRoot root) {
   UPWELL_CO_LET(needed, co_await NeededObjects(pages_, root));
   UPWELL_CO_LET(present, co_await pages_.archive().List(ShardFolder(root.shard)));

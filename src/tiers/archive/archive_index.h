@@ -67,6 +67,10 @@ class ArchiveIndex {
   // Loads the root and the newest pages, while the cache has room, so that reads need not.
   Task<Status> Preload(ShardRoot root);
 
+  // Keeps on the disk just the pages by which that root finds images, as far as they are at hand.
+  // Fails if an upper page is not. Requires `PageStore::UseCopies`.
+  Task<Status> TidyCopies(ShardRoot root);
+
   // The objects that the root needs and the archive lacks, or has cut short. Reads no images.
   Task<Result<std::vector<std::string>>> MissingObjects(ShardRoot root);
 

@@ -30,6 +30,10 @@ class IndexTree {
 
   const PageRef& top() const { return top_; }
 
+  static std::int64_t RecordBytes(const PageRef& ref) {
+    return ref.height == 0 ? sizeof(Row) : sizeof(PageLink<Row>);
+  }
+
   Task<Result<Bytes>> Load(PageRef ref, Caching caching) const {
     return pages_.Load(shard_, ref, RecordBytes(ref), caching);
   }
@@ -102,10 +106,6 @@ class IndexTree {
 
  private:
   using Links = std::span<const PageLink<Row>>;
-
-  static std::int64_t RecordBytes(const PageRef& ref) {
-    return ref.height == 0 ? sizeof(Row) : sizeof(PageLink<Row>);
-  }
 
   // Gives the leaf that `choose` leads to, or an empty one if it chooses no link.
   template <typename Choose>

@@ -8,7 +8,7 @@ namespace upwell {
 namespace {
 
 // Larger requests gain little, and their first blocks would wait for their last.
-constexpr std::int64_t kMaxRunBytes = 2 * kMiB;
+constexpr std::int64_t kMaxMergedBytes = 2 * kMiB;
 // A long read asks for its next blocks one by one, as it finishes with earlier ones.
 constexpr Duration kGatheringTime = 2ms;
 
@@ -33,7 +33,7 @@ Task<> MergedReads::Dispatch(std::string object, Duration delay) {
   Scope runs;
   for (auto first = waiting.begin(), last = first; first != waiting.end(); first = last) {
     for (std::int64_t end = first->offset;
-         last != waiting.end() && last->offset == end && end - first->offset < kMaxRunBytes;) {
+         last != waiting.end() && last->offset == end && end - first->offset < kMaxMergedBytes;) {
       end += (last++)->size_bytes;
     }
     runs.Spawn(ReadRun(object, {first, last}));

@@ -1,7 +1,5 @@
 #include "tiers/archive/object_writer.h"
 
-#include "tiers/common/block.h"
-
 namespace upwell {
 
 ObjectWriter::ObjectWriter(PageStore& pages, ShardId shard, Version base_revision)
@@ -19,15 +17,16 @@ BlockPlace ObjectWriter::Append(Bytes block) {
 PageRef ObjectWriter::AppendPage(Bytes page, std::int64_t record_bytes, std::uint32_t height,
                                  ObjectWriter* twin) {
   if (page.empty()) return {};
-  // Shuffled by record, a page's fields become columns, and most of those are nearly constant.
   const std::uint64_t seal = Checksum(page.span());
-  const Bytes block = EncodeBlock(page, Codec::kZstd, record_bytes, seal);
+  const Bytes block = EncodePage(page, record_bytes, seal);
   const PageRef ref{.place = Append(block),
                     .twin = twin == nullptr ? BlockPlace() : twin->Append(block),
                     .seal = seal,
                     .count = static_cast<std::uint32_t>(SizeOf(page) / record_bytes),
                     .height = height};
-  if (twin != nullptr) pages_.Keep(ref.place, std::move(page));
+  if (twin == nullptr) return ref;
+  pages_.Keep(ref.place, std::move(page));
+  if (pages_.copies() != nullptr) pages_.copies()->Store(shard_, ref, block);
   return ref;
 }
 

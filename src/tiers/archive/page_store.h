@@ -13,6 +13,7 @@
 #include "runtime/archive.h"
 #include "runtime/runtime.h"
 #include "tiers/archive/index_format.h"
+#include "tiers/archive/page_copies.h"
 #include "tiers/common/stored.h"
 
 namespace upwell {
@@ -26,6 +27,9 @@ std::span<const Record> PageRecords(const Bytes& page) {
 // One pass over many pages should not push out those that readers use.
 enum class Caching : std::uint8_t { kKeep, kOnce };
 
+// Shuffled by record, a page's fields become columns, and most of those are nearly constant.
+Bytes EncodePage(const Bytes& page, std::int64_t record_bytes, std::uint64_t seal);
+
 class PageStore {
  public:
   PageStore(Runtime& runtime, Archive& archive, std::int64_t cache_bytes, Counters& counters);
@@ -34,6 +38,9 @@ class PageStore {
   // both copies are missing or damaged.
   Task<Result<Bytes>> Load(ShardId shard, PageRef ref, std::int64_t record_bytes, Caching caching);
 
+  // From memory or the disk alone. Fails with kNotFound if neither has it.
+  Task<Result<Bytes>> LoadNear(ShardId shard, PageRef ref, std::int64_t record_bytes);
+
   // Reads both copies of a tree's page, whatever is cached, and gives whether both are sound.
   Task<Result<bool>> BothCopiesAreSound(ShardId shard, PageRef ref, std::int64_t record_bytes);
 
@@ -41,6 +48,12 @@ class PageStore {
   Task<Status> Upload(std::string name, std::vector<Bytes> blocks);
 
   void Keep(BlockPlace place, Bytes page);
+  // The trees' pages then also go to the disk. They are read from there only if the archive is slow
+  // or away, so that its losses still come to light.
+  void UseCopies(PageCopies& copies) { copies_ = &copies; }
+  PageCopies* copies() const { return copies_; }
+  // Stores the copy of a page that is in memory, if the disk lacks it and has room.
+  void RestoreCopy(ShardId shard, const PageRef& ref, std::int64_t record_bytes);
   // Counts the pages on their way too.
   bool half_empty() const { return cached_bytes_ + loading_bytes_ < capacity_bytes_ / 2; }
 
@@ -61,11 +74,16 @@ class PageStore {
   };
 
   Task<Result<Bytes>> Fetch(ShardId shard, BlockPlace place, std::uint64_t seal,
-                            std::int64_t size_bytes);
+                            std::int64_t size_bytes, Bytes* sound_block = nullptr);
+  Task<Result<Bytes>> Decode(Bytes block, std::uint64_t seal, std::int64_t size_bytes);
+  Task<Result<Bytes>> FetchEither(ShardId shard, PageRef ref, std::int64_t size_bytes);
+  Task<Result<Bytes>> FetchOrUseCopy(ShardId shard, PageRef ref, std::int64_t size_bytes);
+  Task<Result<Bytes>> ReadCopy(ShardId shard, PageRef ref, std::int64_t size_bytes);
   Task<> Share(ShardId shard, PageRef ref, std::int64_t size_bytes);
 
   Runtime& runtime_;
   Archive& archive_;
+  PageCopies* copies_ = nullptr;
   const std::int64_t capacity_bytes_;
   std::int64_t cached_bytes_ = 0;
   std::int64_t loading_bytes_ = 0;
