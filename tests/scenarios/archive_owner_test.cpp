@@ -57,6 +57,7 @@ class Swap : public testing::TestWithParam<StandIn> {
     const Objects copy = archive.objects;
     EXPECT_TRUE(scenario.Await(scenario.Write(user, scenario.whole_step)).ok());
     scenario.world.Run(scenario.testbed.Flush());
+    scenario.world.RunFor(1s);  // A delete that has been sent goes wherever the path then leads.
     return GetParam() == StandIn::kOlderCopy ? copy : foreign;
   }
 
