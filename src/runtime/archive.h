@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -43,6 +44,9 @@ class Archive {
 
   // Differs for a copy in another directory or bucket, and lasts through restarts. Zero if unknown.
   virtual Task<Result<std::uint64_t>> Identify() { co_return 0; }
+
+  // What its file system has left, if that is known.
+  virtual Task<std::optional<std::int64_t>> FreeBytes() { co_return std::nullopt; }
 
   // The object is the parts joined. It appears whole or not at all, and is durable on return.
   virtual Task<Status> Put(std::string name, std::vector<Bytes> parts) = 0;

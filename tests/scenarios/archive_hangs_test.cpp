@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "client/catalog/admin.h"
+#include "client/cluster/metadata.h"
+#include "client/write/write.h"
 #include "scenarios/scenario.h"
 #include "tiers/archive/pack_reader.h"
 
@@ -215,6 +217,34 @@ TEST_P(CachedCells, AreReadWithoutTheArchiveAfterAFailoverAndAfterRestarts) {
 }
 
 INSTANTIATE_TEST_SUITE_P(AwayOrHung, CachedCells, testing::Bool());
+
+// Its own writes fill it, and a small one outlives the delete.
+TEST(FullArchive, IsFreedByDeletingAnArray) {
+  ColdCluster cold(3);
+  cold.cluster.on_durable = {};
+  cold.archive.capacity_bytes = 6 * kMiB;
+  Client& client = cold.testbed.client;
+  constexpr std::int64_t kRow = 256 * kKiB;
+  const ArraySpec spec{
+      .name = "bulk", .shape = {1000, kRow}, .dtype = "uint8", .chunks = {1, 512}, .codec = "none"};
+  ASSERT_TRUE(cold.world.Run(Commit(client, {.edits = {edit::CreateArray{spec}}})).ok());
+  const std::uint64_t id = Raw((*cold.world.Run(OpenArray(client, "bulk")))->array_id());
+  const std::string cells(kRow, 'x');
+  std::int64_t row = 0;
+  const auto write = [&] {
+    const BoxWrite box{id, {{row, row + 1}, {0, kRow}}, std::as_bytes(std::span(cells))};
+    ++row;
+    ASSERT_EQ(cold.world.Run(Commit(client, {.writes = {box}})).status().message(), "");
+  };
+  while (!HasFailure() && cold.FlushesWithin(20s)) write();
+  ASSERT_TRUE(cold.Await(cold.Write(cold.user, cold.whole_step)).ok());
+  cold.world.RunFor(20s);
+
+  ASSERT_TRUE(cold.world.Run(Commit(client, {.edits = {edit::Remove{"bulk"}}})).ok());
+  ASSERT_TRUE(cold.FlushesWithin(1min));
+  cold.world.RunFor(10s);
+  EXPECT_GT(cold.world.Run(cold.archive.FreeBytes()), 5 * kMiB);
+}
 
 TEST(RefusedDeletes, DoNotSlowFlushes) {
   ColdCluster cold(3);

@@ -11,6 +11,7 @@
 
 #include "base/status.h"
 #include "base/units.h"
+#include "host/services/directory_disk.h"
 #include "host/services/files.h"
 #include "host/thread_pool.h"
 
@@ -149,6 +150,11 @@ class DirectoryArchive final : public Archive {
       UPWELL_LET(markers, OpenRootAt(root / "cluster"));
       return Checksum(fmt::format("{} {}", top->place, markers->place));
     });
+  }
+
+  Task<std::optional<std::int64_t>> FreeBytes() override {
+    return shared_->runtime.OffloadTo(shared_->readers,
+                                      [pin = pin_, root = root_] { return FreeBytesIn(root); });
   }
 
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override {

@@ -121,11 +121,7 @@ class DirectoryDisk final : public Disk {
   }
 
   Task<std::optional<std::int64_t>> FreeBytes() override {
-    return Offload([path = directory_->path]() -> std::optional<std::int64_t> {
-      struct statfs system{};
-      if (statfs(path.c_str(), &system) != 0 || system.f_blocks == 0) return std::nullopt;
-      return static_cast<std::int64_t>(system.f_bavail * system.f_frsize);
-    });
+    return Offload([path = directory_->path] { return FreeBytesIn(path); });
   }
 
  private:
@@ -150,6 +146,12 @@ Result<std::unique_ptr<Disk>> OpenDisk(HostRuntime& runtime, const fs::path& dir
   }
   return {std::make_unique<DirectoryDisk>(
       std::make_shared<Directory>(runtime, directory, std::move(lock)))};
+}
+
+std::optional<std::int64_t> FreeBytesIn(const fs::path& directory) {
+  struct statfs system{};
+  if (statfs(directory.c_str(), &system) != 0 || system.f_blocks == 0) return std::nullopt;
+  return static_cast<std::int64_t>(system.f_bavail * system.f_frsize);
 }
 
 bool IsInMemory(const fs::path& directory) {

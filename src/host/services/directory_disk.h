@@ -18,4 +18,7 @@ Result<std::unique_ptr<Disk>> OpenDisk(HostRuntime& runtime,
 // Whether its file system keeps files only in memory, so that a sync means nothing.
 bool IsInMemory(const std::filesystem::path& directory);
 
+// What the directory's file system has left, if it says.
+std::optional<std::int64_t> FreeBytesIn(const std::filesystem::path& directory);
+
 }  // namespace upwell

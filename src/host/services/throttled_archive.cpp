@@ -50,6 +50,7 @@ class ThrottledArchive final : public Archive {
   }
 
   Task<Result<std::uint64_t>> Identify() override { return archive_->Identify(); }
+  Task<std::optional<std::int64_t>> FreeBytes() override { return archive_->FreeBytes(); }
 
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override {
     co_await Sleep(latency_);

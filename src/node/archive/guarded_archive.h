@@ -33,6 +33,7 @@ class GuardedArchive final : public ScheduledArchive {
   bool Hangs(const std::string& name) const override { return !hung_reads_.Check(name).ok(); }
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override;
   Task<Status> Remove(std::string name) override;
+  Task<std::optional<std::int64_t>> FreeBytes() override { return store_.FreeBytes(); }
 
   // Removes an object that this node uploaded for a root which it never proposed.
   Task<Status> Discard(std::string name);

@@ -12,6 +12,10 @@ constexpr int kMaxTidyRounds = 16;
 constexpr std::size_t kDiscardsAtOnce = 16;
 // An upload is worth a few tries at logging its root, for as long as an election takes.
 constexpr int kMaxLogTries = 5;
+// What it takes to free room: each shard's new index pages, and a recovery point with its base.
+constexpr std::int64_t kLeastReserveBytes = kMiB;
+constexpr std::int64_t kReserveBytesPerShard = 32 * kKiB;
+constexpr std::int64_t kReservedCatalogs = 4;
 
 }  // namespace
 
@@ -54,6 +58,28 @@ RootWriter::RootWriter(const LogView& log, const NodeOptions& options, Appender&
 
 Task<Status> RootWriter::Advance(ShardRoot base, std::vector<ReadableView> views,
                                  WriteBack write_back) {
+  const Status status = co_await TryToAdvance(base, std::move(views), std::move(write_back));
+  out_of_room_.erase(base.shard);
+  if (status.code() == Code::kNoSpace) out_of_room_.insert(base.shard);
+  co_return status;
+}
+
+// Nothing is collected before a new recovery point, so cells must leave room for one. They leave as
+// much again until something has been freed, for the writes that the point must then include.
+Task<Status> RootWriter::CheckReserve() {
+  const std::optional<std::int64_t> free_bytes = co_await archive_.FreeBytes();
+  const LogState& state = log_.state();
+  const bool frees = log_.machine().checkpoint().last_freed > state.recoverable;
+  const std::int64_t reserve_bytes =
+      (frees ? 1 : 2) * (kLeastReserveBytes + std::ssize(state.shards) * kReserveBytesPerShard +
+                         kReservedCatalogs * state.catalog->charge_bytes());
+  if (free_bytes.value_or(reserve_bytes) >= reserve_bytes) co_return Status();
+  co_return Error(Code::kNoSpace,
+                  "the archive is full, but for the room that it takes to free more");
+}
+
+Task<Status> RootWriter::TryToAdvance(ShardRoot base, std::vector<ReadableView> views,
+                                      WriteBack write_back) {
   if (!pauses_[base.shard].expired())
     co_return Error(Code::kUnavailable, "the index of shard {} is being rebuilt", Raw(base.shard));
   co_await DiscardAbandoned(base.shard);
@@ -66,12 +92,14 @@ Task<Status> RootWriter::Advance(ShardRoot base, std::vector<ReadableView> views
     const auto tracked = attempt.Track(update);
     // Where requests are billed, objects are free to keep and cost money to read.
     if (!archive_.is_billed()) update.JoinSmallPacks();
+    if (out_of_room_.contains(base.shard)) update.SkipCompaction();
     if (round == 0) written = co_await write_back(update);
     UPWELL_CO_TRY(written);
     Result<Semaphore::Permit> extra = Semaphore::Permit();
     if (round == 0 && extra_) extra = co_await extra_(base, update);
     UPWELL_CO_TRY(extra);
     UPWELL_CO_LET(pointer, co_await update.Finish());
+    if (update.added_bytes() > 0) UPWELL_CO_TRY(co_await CheckReserve());
     root.pointer = std::move(pointer);
     if (!update.more_to_free()) break;
   }

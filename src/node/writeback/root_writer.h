@@ -61,6 +61,8 @@ class RootWriter {
     std::vector<std::string> objects;
   };
 
+  Task<Status> TryToAdvance(ShardRoot base, std::vector<ReadableView> views, WriteBack write_back);
+  Task<Status> CheckReserve();
   Task<> DiscardAbandoned(ShardId shard);
   Task<Status> LogRoot(const ShardRoot& base, Version through, std::string pointer,
                        std::vector<LostPiece> lost_bases = {});
@@ -74,6 +76,7 @@ class RootWriter {
   std::int64_t pack_bytes_;
   Extra extra_;
   std::map<ShardId, Abandoned> abandoned_;
+  std::set<ShardId> out_of_room_;  // When they last tried.
   std::map<ShardId, Pause::weak_type> pauses_;
 };
 

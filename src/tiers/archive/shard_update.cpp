@@ -53,6 +53,7 @@ struct ShardUpdate::State {
   PageObjects page_objects;
   IndexScrub renewed;
   bool joins_small_packs = false;
+  bool compacts = true;
   bool more_to_free = false;
   std::shared_ptr<PackRoom> room;
   Semaphore::Permit compaction_room;
@@ -176,12 +177,14 @@ void ShardUpdate::RunBeside(Task<> task) { state_->uploads.Spawn(std::move(task)
 
 void ShardUpdate::JoinSmallPacks() { state_->joins_small_packs = true; }
 
+void ShardUpdate::SkipCompaction() { state_->compacts = false; }
+
 void ShardUpdate::Renew(const IndexScrub& scrub) { state_->renewed = scrub; }
 
 Task<Result<std::string>> ShardUpdate::Finish() {
   State& state = *state_;
   UPWELL_CO_LET(root, DecodePointer(state.base.pointer));
-  UPWELL_CO_TRY(co_await state.Compact(root));
+  if (state.compacts) UPWELL_CO_TRY(co_await state.Compact(root));
   state.ListPack();
 
   RootPointer next = root;
@@ -214,6 +217,8 @@ Task<Result<std::string>> ShardUpdate::Finish() {
 }
 
 bool ShardUpdate::more_to_free() const { return state_->more_to_free; }
+
+std::int64_t ShardUpdate::added_bytes() const { return state_->added_bytes; }
 
 std::vector<std::string> ShardUpdate::objects() const {
   std::vector<std::string> names = state_->pack.flushed();

@@ -41,6 +41,9 @@ class ShardUpdate {
   // Lets `Finish` move the images of the newest small packs to the new one.
   void JoinSmallPacks();
 
+  // Makes `Finish` move no images at all.
+  void SkipCompaction();
+
   // Makes `Finish` store new copies of the pages that the scrub found damaged.
   void Renew(const IndexScrub& scrub);
 
@@ -52,6 +55,9 @@ class ShardUpdate {
   // Freeing is bounded. After `Finish`: whether another update, even with no images, would free
   // more.
   bool more_to_free() const;
+
+  // Of the blocks that it was given, and those that `Finish` has moved.
+  std::int64_t added_bytes() const;
 
   // The names of the objects that it has stored, or tried to.
   std::vector<std::string> objects() const;

@@ -27,6 +27,13 @@ std::vector<ObjectEntry> Listing(const std::map<std::string, std::string>& place
 
 }  // namespace
 
+std::optional<std::int64_t> SimArchive::Room() const {
+  if (!capacity_bytes) return std::nullopt;
+  std::int64_t room = *capacity_bytes;
+  for (const auto& [name, object] : objects) room -= std::ssize(object);
+  return room;
+}
+
 Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
   UPWELL_CHECK(name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789./-") == name.npos, "{}",
                name);
@@ -39,8 +46,9 @@ Task<Status> SimArchive::Put(std::string name, std::vector<Bytes> parts) {
   co_return co_await Call([this, name, parts]() -> Status {
     ++billed_calls;
     if (read_only || (unwritable && name.starts_with(*unwritable))) return ReadOnly();
-    if (full) return Error(Code::kNoSpace, "the simulated archive is full");
     const Bytes object = Bytes::Join(parts);
+    if (full || Room().value_or(INT64_MAX) < std::ssize(object))
+      return Error(Code::kNoSpace, "the simulated archive is full");
     // An object of checksums may gain more, but none of them may ever differ.
     static const std::regex kOfChecksums(R"(manifests/[0-9a-f]{16}-0{8}[0-9a-f]{8}(\.copy)?)");
     std::vector<std::pair<std::string, std::string_view>> contents{{name, object.text()}};

@@ -22,6 +22,7 @@ class SimArchive final : public Archive, public Service {
     co_return Pinned{.archive = (co_await Archive::Pin())->archive, .billed = billed};
   }
   Task<Result<std::uint64_t>> Identify() override { co_return identity; }
+  Task<std::optional<std::int64_t>> FreeBytes() override { co_return Room(); }
   Task<Status> Put(std::string name, std::vector<Bytes> parts) override;
   Task<Result<Bytes>> Get(std::string name, std::int64_t offset, std::int64_t size) override;
   Task<Result<std::vector<ObjectEntry>>> List(std::string folder) override;
@@ -52,6 +53,7 @@ class SimArchive final : public Archive, public Service {
   bool keeps_probes = false;    // As one does that refuses deletes.
   bool billed = false;
   bool full = false;
+  std::optional<std::int64_t> capacity_bytes;
   bool read_only = false;
   std::optional<std::string> unwritable;  // A folder that takes no objects.
   double garble_chance = 0;               // That one `Get` gives a flipped bit.
@@ -72,6 +74,7 @@ class SimArchive final : public Archive, public Service {
     while (hung_hosts.contains(Process::Current().host())) co_await Sleep(100ms);
     co_return co_await Service::Call(std::move(request));
   }
+  std::optional<std::int64_t> Room() const;
   bool Strays(const std::string& name) const {
     return stand_in && stand_in_folder && name.starts_with(*stand_in_folder);
   }

@@ -1,0 +1,14 @@
+# Open: a full archive is not freed while many writes wait for it
+
+**Found** while checking [the fix of a full archive](bug-full-archive.md).
+
+**How it shows, and why.** Deleting an array frees nothing while more writes wait than the reserve holds. Its objects go only after a
+newer recovery point, and that point must have every earlier write. Deleting those writes too, or adding room for them, ends it.
+
+The reserve also needs a file system that tells its free room, and that others leave it. So it does not help at a bucket's or a user's quota.
+
+**What was considered.** The owners could delete at once the packs that hold only deleted cells. But the last recovery point names them, so
+a loss of etcd before the next one would leave no whole moment to recover. That would trade a wait for a loss, and was not built. For quotas,
+an object that is deleted when the archive is full could stand in for the reserve. That has not been tried.
+
+**Test.** `tests/known_bugs/disks/full_archive_is_not_freed_behind_a_backlog.py`, expected to fail.
