@@ -10,7 +10,11 @@
 **Fix.** Ranks [meet once](collective-runs.md), which costs a commit and names their run. A failure that nobody waited for is raised when
 the writer is closed, or ends the program with status 1.
 
-**Still open:** `collective_key_shared_by_two_members`. Two jobs use one key, against the manual, and rank 0 of one and rank 1 of the other
+A meeting's id also holds what the launcher's environment says of the job and its step, so ranks of two launches never meet. The cost is that
+one run's ranks must be started together, unless their key is broadcast. `test_ranks_meet_only_those_of_their_own_launch` sets those
+variables itself, and no real launcher was tried.
+
+**Still open:** `collective_key_shared_by_two_members`, where no launcher tells the jobs apart. Two jobs use one key, against the manual, and rank 0 of one and rank 1 of the other
 meet and write before any other rank has started. Their messages are exactly those of one job with two ranks, which must succeed, so no rule
 in the cluster can refuse them. Holding the meeting open for a while would only move the limit. A key from a communicator is never shared.
 

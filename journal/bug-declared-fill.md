@@ -7,15 +7,12 @@ packed variable from Fortran or C++ read as 273.15 K.
 in any language.
 
 **Fix.** `CompleteSpec` takes the fill from them. A later marker is refused if the fill is zero, and the array has no
-steps or unwritten ones. Changing the fill instead was weighed and not built: every node and open handle holds it, and
+steps or unwritten ones. `_FillValue` is refused after that too, as in netCDF: written steps may have gaps, and so may later ones. Changing the fill instead was weighed and not built: every node and open handle holds it, and
 other ranks may be writing by then.
 
 **Cost.** A C or Fortran program that set the attribute before it wrote must now give `fill_value`, even if it writes
-every cell. Once every step has been written to, the attribute is taken, since that is the only way to declare a marker
-for stored cells. Cells that were left out then still read as zero.
+every cell. One that set it afterwards must do the same, or set `missing_value`, which is taken once every step has been written
+to, and speaks only of stored cells. A first fix took `_FillValue` then too, and cells that were left out read as zero.
 
 **Tests.** `test_a_marker_is_refused_while_unwritten_cells_would_read_as_zero` in `tests/python/test_values.py`, and for
 C++ `tests/cluster/at_exit.cpp`.
-
-`test_cells_that_were_left_out_are_missing_under_a_late_fill_value` in `tests/cluster/test_open_bugs.py` shows those
-zeros, and is expected to fail.

@@ -35,11 +35,15 @@ struct NewSteps {
 class GroupSteps {
  public:
   // Without `dim`, the steps run along the ordering dimension of the group's variables. Inner
-  // groups take part, unless they give the dimension another length than a group above them.
+  // groups take part, unless their steps are their own, as docs/cycles.md describes.
   // Fails with kNotFound if no array is ordered by it.
   static Result<GroupSteps> Of(const Listing& listing, const std::string& dim = "");
   // The same, though the dimension may order no array. Then it is good only for `Append`.
   static GroupSteps Along(const Listing& listing, const std::string& dim);
+
+  // Without the inner groups that have a coordinate of their own and no steps yet, unless one of
+  // their arrays is `given`. Nothing else says whether such a group is to grow with the others.
+  GroupSteps Growing(const std::set<std::uint64_t>& given) const;
 
   const std::string& dim() const { return dim_; }
   // The arrays that it orders.
@@ -67,7 +71,7 @@ class GroupSteps {
   // another client came first, so list the group and append again.
   Result<Range> Append(const Cluster& cluster, const NewSteps& steps,
                        Transaction& transaction) const;
-  // Fails if a group above has the dimension at the same length, so that these cannot grow alone.
+  // Fails if a group above shares these steps, so that they cannot grow alone.
   Status CheckNotInherited(const Cluster& cluster) const;
   // Makes every array that has the dimension at least this long.
   void Grow(std::int64_t length, Transaction& transaction) const;
@@ -90,6 +94,8 @@ class GroupSteps {
  private:
   friend class Cluster;
 
+  Result<Range> AppendToAll(const Cluster& cluster, const NewSteps& steps,
+                            Transaction& transaction) const;
   // The arrays that decide whether a step is published.
   std::vector<const ArrayInfo*> Deciding() const;
   // Whether it is late, in a series that has a variable which is not.

@@ -88,7 +88,11 @@ void BindTransaction(nb::module_& module) {
                             const nb::bytes& ticket) { self.tickets.push_back(FromBytes(ticket)); })
       .def("shapes_in_tickets", [](const Transaction& self) { return ShapesIn(self.tickets); })
       .def("expect_shape", AddEdit<edit::ExpectShape, Id, std::uint64_t>)
-      .def("expect_labels", AddEdit<edit::ExpectShape, Id, std::uint64_t, Step>)
+      .def("expect_labels",  // As they were before the transaction's own edits.
+           [](Transaction& self, Id array, std::uint64_t shape_version, Step restarts) {
+             self.edits.emplace(self.edits.begin(),
+                                edit::ExpectShape{array, shape_version, restarts});
+           })
       .def("attach", AddEdit<edit::Attach, edit::Attach>)
       .def("share",
            [](Transaction& self, RankPart part, Id number, bool abandoned, bool timed_out) {
@@ -112,6 +116,7 @@ void BindTransaction(nb::module_& module) {
       .def_static("of", [](const Listing& listing,
                            const Name& dim) { return Check(GroupSteps::Of(listing, dim)); })
       .def_static("along", &GroupSteps::Along)
+      .def("growing", &GroupSteps::Growing)
       .def_prop_ro("dim", &GroupSteps::dim)
       .def_prop_ro("arrays", &GroupSteps::arrays)
       .def_prop_ro("length", &GroupSteps::length)

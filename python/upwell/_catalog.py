@@ -1,6 +1,6 @@
 """One group's arrays and attributes, as they all were at one version."""
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from dataclasses import dataclass
 
 from upwell import _attributes, _native
@@ -94,14 +94,23 @@ class Contents:
             raise ValueError(f"{self.name!r} has no dimension {dim!r}, only {tuple(self.sizes())}")
         return found
 
-    def sharing(self, dim: str) -> dict[str, _native.ArrayInfo]:
-        """`along`, with the arrays of inner groups that have `dim` at the same length, by path.
-        xarray opens a tree only while they agree."""
-        found, length = self.along(dim), self.sizes()[dim]
-        for path, group in self.walk():
-            if path and group.sizes().get(dim) == length:
-                found |= {join(path, name): info for name, info in group.along(dim).items()}
-        return found
+    def sharing(
+        self, dim: str, given: Container[str] | None = None
+    ) -> dict[str, _native.ArrayInfo]:
+        """`along`, with the arrays of the inner groups that share those steps, by path. With
+        `given`, only those that grow when these paths get steps."""
+        self.along(dim)
+        infos = {join(path, n): i for path, group in self.walk() for n, i in group.arrays.items()}
+        series = _native.GroupSteps.along(self.listing(), dim)
+        if given is not None:
+            series = series.growing({info.id for path, info in infos.items() if path in given})
+        ids = {info.id for info in series.arrays}
+        return {path: info for path, info in infos.items() if info.id in ids}
+
+    def groups_sharing(self, dim: str, path: str = "") -> set[str]:
+        """The paths of this group, which is at `path`, and of those that share its steps."""
+        groups = {name.rpartition("/")[0] for name in self.sharing(dim)}
+        return {join(path, group) if group else path for group in groups}
 
     def labels(self, dim: str) -> set[str]:
         """The arrays that label a dimension: its coordinate, times along it, and their bounds."""

@@ -52,7 +52,7 @@ class Draft:
     def __init__(self, attempt: int) -> None:
         self.edits = _native.Transaction()
         self.labels = LabelChecks()
-        self._attempt, self._has_tickets = attempt, False
+        self._attempt = attempt
         self._infos: dict[int, _native.ArrayInfo] = {}
         self._resized: dict[int, tuple[int, ...]] = {}
         self._expected: set[int] = set()
@@ -62,7 +62,6 @@ class Draft:
         """Call it first, since their changes come before the draft's own."""
         for ticket in tickets:
             self.edits.add_ticket(ticket)
-        self._has_tickets = True
         self._grown_by_tickets = self.edits.shapes_in_tickets()
 
     def info(self, array: _native.Array) -> _native.ArrayInfo:
@@ -86,10 +85,10 @@ class Draft:
         self.edits.expect_labels(info.id, info.shape_version, info.restarts)
 
     def bind_to_labels(self) -> None:
-        """Compares the values' labels, and makes them a condition, unless this commit may itself
-        change them."""
+        """Compares the values' labels, and makes the stored ones a condition, unless this commit
+        appends to them."""
         for info in self.labels.run():
-            if not (self._has_tickets or info.id in self._resized or self.labels.writes(info)):
+            if not (info.id in self._resized and self.labels.writes(info)):
                 self.expect_labels(info)
 
     def follow_shape(self, info: _native.ArrayInfo) -> None:
@@ -156,7 +155,7 @@ class Draft:
     ) -> range:
         """Adds steps to the listing's arrays, and gives their indices. `values` are one step or
         several, by the arrays' ids. The C++ client decides where they go."""
-        series = _native.GroupSteps.along(listing, dim)
+        series = _native.GroupSteps.along(listing, dim).growing(set(values))
         infos = {info.id: info for info in series.arrays}
         converted = {
             array: value

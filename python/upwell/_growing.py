@@ -10,13 +10,20 @@ from upwell._fills import MARKER_KEYS, fill_means_missing, is_hand_made
 from upwell._session import Session
 
 
-def _holders(contents: Contents, dim: str, path: str = "") -> Iterator[tuple[str, Contents]]:
-    """The outermost groups that have `dim`."""
-    if dim in contents.sizes():
-        yield path, contents
-    else:
-        for name, group in contents.groups.items():
-            yield from _holders(group, dim, join(path, name))
+def _holders(
+    contents: Contents, dim: str, values: Mapping[str, Any]
+) -> Iterator[tuple[Contents, dict[str, int]]]:
+    """The outermost group of each series that gets steps, with the ids of its arrays by path. That
+    of `contents` always does. An inner group whose steps are its own must have values."""
+    taken: set[str] = set()
+    for path, group in contents.walk():
+        prefix = f"{path}/" if path else ""
+        given = {name.removeprefix(prefix) for name in values if name.startswith(prefix)}
+        if dim not in group.sizes() or path in taken or (path and not given):
+            continue
+        ids = {prefix + name: info.id for name, info in group.sharing(dim, given).items()}
+        taken |= {name.rpartition("/")[0] for name in ids}
+        yield group, ids
 
 
 def _check_coords(
@@ -38,13 +45,10 @@ def append_to_all(
     repeat_labels: bool = False,
 ) -> range:
     """`values` are stored cells, by relative path, for the arrays that share `dim`."""
-    holders = [
-        (path, group)
-        for path, group in _holders(contents, dim)
-        if not path or any(name.startswith(f"{path}/") for name in values)
-    ] or [("", contents)]
-    ids = [{join(p, name): info.id for name, info in g.sharing(dim).items()} for p, g in holders]
-    along = sorted(name for own in ids for name in own)
+    holders = list(_holders(contents, dim, values))
+    if not holders:
+        contents.along(dim)  # Says which dimensions there are.
+    along = sorted(name for _, own in holders for name in own)
     if not values or values.keys() - along:
         raise ValueError(
             f"an append to {contents.name!r} along {dim!r} needs exactly {along}, "
@@ -52,7 +56,7 @@ def append_to_all(
         )
     _check_coords(session, contents, dim, values)
     steps = []
-    for (_, group), own in zip(holders, ids, strict=True):
+    for group, own in holders:
         cells = {own[name]: value for name, value in values.items() if name in own}
         steps += [draft.append(session, group.listing(), dim, cells, repeat_labels=repeat_labels)]
     if len(set(map(len, steps))) > 1:
@@ -71,8 +75,8 @@ def grow(
     session: Session, draft: Draft, contents: Contents, dim: str, length: int | Mapping[str, Any]
 ) -> None:
     """`length` may be the new steps' labels, by relative path."""
-    along = contents.sharing(dim)
     labels = length if isinstance(length, Mapping) else {}
+    along = contents.sharing(dim, labels)
     if unknown := labels.keys() - along.keys():
         raise ValueError(f"{contents.name!r} has no arrays {sorted(unknown)} along {dim!r}")
     if isinstance(length, Mapping):

@@ -158,7 +158,7 @@ class LabelChecks:
 
     def run(self) -> list[_native.ArrayInfo]:
         """Refuses the values so far whose cells would lie under other labels than their own.
-        Returns the coordinates, as they were before they were read."""
+        Returns the coordinates that they rely on, as those were before they were read."""
         expected, self._expected, compared = self._expected, [], []
         for session, info, dim, places, theirs in expected:
             name = session.open_array(info.id).info().spec.name  # It may have been renamed.
@@ -167,10 +167,13 @@ class LabelChecks:
                 continue
             if (own := coordinate.refresh()).id == info.id or "/" not in own.spec.name:
                 continue
-            compared.append(own)
+            written = 0
             for at, cells, is_new in self._cells_at(coordinate, places):
+                written += len(at) * is_new
                 known, ours = _decoded(own.spec, cells, theirs)
                 # An append may count its steps in plain numbers, which no date can contradict.
                 if known.any() and not (is_new and _are_numbers(ours) != _are_numbers(theirs)):
                     _compare(name, dim, cells[known], ours, theirs[at[known]])
+            if written < len(places):
+                compared.append(own)
         return compared

@@ -15,11 +15,10 @@ def withdrawn_steps(root: Contents) -> dict[str, Withdrawn]:
     infos = [info for _, group in root.walk() for info in group.arrays.values()]
     for dim in {info.spec.order for info in infos if info.withdrawn}:
         for path, group in root.walk():
-            if dim in found[path] or (length := group.sizes().get(dim)) is None:
+            if dim in found[path] or dim not in group.sizes():
                 continue
             with contextlib.suppress(NotFound):  # It orders none of this group's arrays.
                 runs = _native.GroupSteps.of(group.listing(), dim).withdrawn
-                for inner, below in group.walk(path):
-                    if below.sizes().get(dim, length) == length:
-                        found[inner][dim] = runs
+                for inner in group.groups_sharing(dim, path):
+                    found[inner][dim] = runs
     return found

@@ -351,6 +351,9 @@ class AppendPlanner {
     for (const Range& run : relabelled.Ranges()) {
       Emptied labels = Emptying(*coordinate_, run);
       labels.labels = true;
+      for (const SeriesArray& array : arrays_) {
+        if (array.decides) labels.guards.push_back({array.info->id, array.info->shape_version});
+      }
       transaction.emptied.insert(transaction.emptied.begin(), labels);
     }
   }
@@ -358,6 +361,8 @@ class AppendPlanner {
   Emptied Emptying(const SeriesArray& array, const Range& steps) const {
     const ArrayInfo& guard = *std::ranges::max_element(arrays_, {}, &SeriesArray::decides)->info;
     Emptied emptied{array.info->id, array.BoxOf(steps), {{guard.id, guard.shape_version}}};
+    // Another client may publish the step in this array alone.
+    emptied.guards.push_back({array.info->id, array.info->shape_version});
     for (int dim = 0; dim < emptied.box.rank(); ++dim)
       emptied.box[dim].stop = std::min(emptied.box[dim].stop, array.info->spec.shape[dim]);
     return emptied;
@@ -396,6 +401,14 @@ std::vector<ArrayInfo> GroupSteps::arrays() const {
 
 Result<Range> GroupSteps::Append(const Cluster& cluster, const NewSteps& steps,
                                  Transaction& transaction) const {
+  std::set<std::uint64_t> given;
+  for (const auto& [array, cells] : steps.cells) given.insert(array);
+  for (const BoxWrite& write : transaction.writes) given.insert(write.array);
+  return Growing(given).AppendToAll(cluster, steps, transaction);
+}
+
+Result<Range> GroupSteps::AppendToAll(const Cluster& cluster, const NewSteps& steps,
+                                      Transaction& transaction) const {
   const std::vector<const ArrayInfo*> deciding = Deciding();
   std::vector<SeriesArray> arrays;
   std::vector<std::string> lacking;
@@ -435,7 +448,7 @@ Result<Range> GroupSteps::Append(const Cluster& cluster, const NewSteps& steps,
                  "an append along '{}' needs exactly the arrays that have it, and lacks '{}'", dim_,
                  fmt::join(lacking, "', '"));
   }
-  if (!steps.step) UPWELL_TRY(CheckNotInherited(cluster));
+  if (!steps.step || *steps.step > length() - steps.count) UPWELL_TRY(CheckNotInherited(cluster));
   std::ranges::stable_sort(arrays, {}, [](const SeriesArray& array) {
     return std::ranges::count(array.info->spec.name, '/');
   });

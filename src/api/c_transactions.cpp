@@ -10,6 +10,7 @@
 #include "api/exit_status.h"
 #include "api/step_labels.h"
 #include "base/bytes.h"
+#include "base/range_set.h"
 #include "client/write/tickets.h"
 #include "grid/attribute_numbers.h"
 #include "log/catalog_rules.h"
@@ -69,7 +70,41 @@ Result<std::string> CellOf(const ArraySpec& spec, double time) {
                spec.name, dtype, time);
 }
 
-Status Append(Collected& to, const upwell_group& group, std::int64_t step, double time) {
+// Gives the append the step's other times, such as an inner group's, from the transaction's writes.
+Status AddOtherTimes(const GroupSteps& steps, const Transaction& changes, NewSteps& added) {
+  const std::int64_t step = *added.step;
+  std::set<std::uint64_t> written;
+  for (const BoxWrite& write : changes.writes) written.insert(write.array);
+  for (const ArrayInfo& array : steps.Growing(written).arrays()) {
+    const bool is_index = IsCoordinate(array.spec, steps.dim());
+    if (array.id == steps.coordinate()->id || (!is_index && !IsOtherTime(array.spec, steps.dim())))
+      continue;
+    bool is_written =
+        step < array.spec.shape[0] && !RangeSet::Of(array.unwritten).Covers(step, step + 1);
+    for (const BoxWrite& write : changes.writes) {
+      if (write.array != array.id || write.box.rank() == 0) continue;
+      const Range& box = write.box[0];
+      if (step < box.start || step >= box.stop) continue;
+      is_written = true;
+      if (array.spec.dims.size() == 1 && box.step == 1)
+        added.cells[array.id] =
+            write.cells.subspan((step - box.start) * array.cell_bytes, array.cell_bytes);
+    }
+    if (is_index && !is_written && !changes.share && changes.tickets.empty()) {
+      return Error(Code::kInvalidArgument,
+                   "the step would be labelled with the fill value of '{}'; write its time in the "
+                   "same transaction",
+                   array.spec.name);
+    }
+  }
+  return {};
+}
+
+void AppendLater(Collected& to, const upwell_group& group, std::int64_t step, double time);
+
+// Until `is_final`, more writes may follow.
+Status Append(Collected& to, const upwell_group& group, std::int64_t step, double time,
+              bool is_final) {
   UPWELL_LET(steps, group.cluster.StepsOf(group.name));
   const ArrayInfo* coordinate = steps.coordinate();
   if (coordinate == nullptr) {
@@ -85,9 +120,22 @@ Status Append(Collected& to, const upwell_group& group, std::int64_t step, doubl
                  "the groups in '{}' have times of their own; append to each", group.name);
   }
   UPWELL_LET(cell, CellOf(coordinate->spec, time));
+  const auto is_another_time = [&](const ArrayInfo& array) {
+    return array.id != coordinate->id &&
+           (IsCoordinate(array.spec, steps.dim()) || IsOtherTime(array.spec, steps.dim()));
+  };
+  if (!is_final && std::ranges::any_of(steps.ordered(), is_another_time)) {
+    AppendLater(to, group, step, time);
+    return {};
+  }
   const Bytes& kept = to.cells.emplace_back(Bytes::Copy(cell));
-  const NewSteps added{.cells = {{coordinate->id, kept.span()}}, .step = step};
+  NewSteps added{.cells = {{coordinate->id, kept.span()}}, .step = step};
+  UPWELL_TRY(AddOtherTimes(steps, to.changes, added));
   return steps.Append(group.cluster, added, to.changes).status();
+}
+
+void AppendLater(Collected& to, const upwell_group& group, std::int64_t step, double time) {
+  to.later.emplace_back([=](Collected& all) { return Append(all, group, step, time, true); });
 }
 
 Status Finish(Collected& collected) {
@@ -229,9 +277,9 @@ upwell_code upwell_transaction_publish(upwell_transaction* transaction, const up
 upwell_code upwell_transaction_append(upwell_transaction* transaction, const upwell_group* group,
                                       int64_t step, double time) {
   return Collect(transaction, {group}, [&](Collected& to) {
-    if (!transaction->share && !transaction->started.valid()) return Append(to, *group, step, time);
-    to.later.emplace_back(
-        [=, named = *group](Collected& all) { return Append(all, named, step, time); });
+    if (!transaction->share && !transaction->started.valid())
+      return Append(to, *group, step, time, false);
+    AppendLater(to, *group, step, time);
     return Status();
   });
 }

@@ -15,6 +15,7 @@
 #include "client/cluster/guarded.h"
 #include "client/cluster/metadata.h"
 #include "client/labels/shared_labels.h"
+#include "client/write/launcher.h"
 #include "client/write/tickets.h"
 #include "client/write/write.h"
 #include "grid/reference.h"
@@ -63,6 +64,7 @@ std::shared_ptr<RankRun> NewRun() {
   std::uniform_int_distribution<std::uint64_t> random;
   auto run = std::make_shared<RankRun>();
   run->id = {random(device), random(device)};
+  run->launch = LaunchOfProcess();
   return run;
 }
 
@@ -173,13 +175,9 @@ Result<std::chrono::milliseconds> Cluster::HoldParts(std::chrono::milliseconds a
 Status Cluster::Commit(const Transaction& transaction) const {
   if (transaction.share && MustMeet(*transaction.share))
     return Commit(WithRunOfProcess(transaction));
-  UPWELL_LET(exemptions, ExemptOtherDates(*this, transaction));
-  std::optional<Transaction> exempting;
-  if (!exemptions.empty()) {
-    UPWELL_TRY(state_->Run(CheckMoveKeepsLabels, transaction));  // Later it is no mere move.
-    exempting = transaction;
-    exempting->edits.insert(exempting->edits.begin(), exemptions.begin(), exemptions.end());
-  }
+  UPWELL_LET(exempting, ExemptOtherDates(*this, transaction));
+  // Later it is no mere move.
+  if (exempting) UPWELL_TRY(state_->Run(CheckMoveKeepsLabels, transaction));
   UPWELL_TRY(state_->RunChange(CommitForStatus, *state_->named_labels,
                                exempting ? *exempting : transaction));
   if (MayBeginCycle(transaction)) ExpireDueCycles(state_, transaction);

@@ -12,6 +12,7 @@
 #include "base/status.h"
 #include "client/cluster/metadata.h"
 #include "grid/reference.h"
+#include "log/catalog_rules.h"
 #include "log/windows.h"
 
 namespace upwell {
@@ -36,6 +37,8 @@ struct Cycle {
   std::optional<CycleDate> begins;  // At its first published step.
   std::optional<CycleDate> origin;  // At step 0.
   std::optional<CycleDate> named;
+  std::set<std::string> variables;  // Those that have begun, as `VariablesIn` names them.
+  std::set<std::string> dating;     // Those of them that gave `begins`.
 };
 
 // Takes what `Calendar::Format` gives.
@@ -107,6 +110,33 @@ std::vector<Cycle> NumberedChildren(const Listing& listing) {
   return numbered;
 }
 
+// By their paths within the cycle, with a zero for each number in the name of their group.
+std::set<std::string> VariablesIn(const Cycle& cycle, const std::vector<ArrayInfo>& arrays,
+                                  bool for_unpublished) {
+  std::set<std::string> paths;
+  for (const ArrayInfo& array : arrays) {
+    if (array.published.empty() && !for_unpublished) continue;
+    const std::string path = array.spec.name.substr(PlainName(cycle.reference).size());
+    paths.insert(CyclePattern(ParentOf(path)) + path.substr(ParentOf(path).size()));
+  }
+  return paths;
+}
+
+// Also those of the inner groups whose steps are their own.
+std::map<std::string, std::vector<ArrayInfo>> EverySeries(Listing rest, const std::string& dim) {
+  std::map<std::string, std::vector<ArrayInfo>> all;
+  for (;;) {
+    const GroupSteps steps = GroupSteps::Along(rest, dim);
+    for (const auto& [group, arrays] : steps.Series()) {
+      for (const ArrayInfo* array : arrays) all[group].push_back(*array);
+    }
+    std::set<std::uint64_t> taken;
+    for (const ArrayInfo& array : steps.arrays()) taken.insert(array.id);
+    if (taken.empty()) return all;
+    std::erase_if(rest.arrays, [&](const ArrayInfo& array) { return taken.contains(array.id); });
+  }
+}
+
 // Where inner groups differ, the latest date counts, so that a climatology beside the forecast
 // never makes a cycle look old. The times of a step that is not published may be unwritten, so they
 // are read only `for_unpublished`.
@@ -115,16 +145,18 @@ Status ReadDates(const Cluster& cluster, Cycle& cycle, bool for_unpublished) {
   if (steps.ok()) cycle.dim = steps->dim();
   std::set<std::string> dated;  // One member stands for all that are named like it.
   std::set<std::string> awaited;
-  for (const auto& [group, arrays] : steps.ok() ? steps->Series() : decltype(steps->Series())()) {
+  for (const auto& [group, arrays] : EverySeries(cycle.contents, cycle.dim)) {
     std::optional<std::int64_t> first;
-    for (const ArrayInfo* array : arrays) {
-      if (!array->published.empty())
-        first = std::min(first.value_or(INT64_MAX), array->published.front().start);
+    for (const ArrayInfo& array : arrays) {
+      if (!array.published.empty())
+        first = std::min(first.value_or(INT64_MAX), array.published.front().start);
     }
     cycle.published |= first.has_value();
+    const std::set<std::string> variables = VariablesIn(cycle, arrays, for_unpublished);
+    cycle.variables.insert(variables.begin(), variables.end());
     if (!first) awaited.insert(CyclePattern(group));
     if ((!first && !for_unpublished) || dated.contains(CyclePattern(group))) continue;
-    const std::int64_t length = arrays.front()->spec.shape[arrays.front()->order_dim];
+    const std::int64_t length = arrays.front().spec.shape[arrays.front().order_dim];
     const bool is_later = first.value_or(0) > 0;
     const std::int64_t last = is_later ? *first : std::clamp(length - 1, 0L, 1L);
     const auto dates = cluster.DatesOf(group, steps->dim(), {0, last + 1, std::max(last, 1L)});
@@ -139,8 +171,10 @@ Status ReadDates(const Cluster& cluster, Cycle& cycle, bool for_unpublished) {
     }
     dated.insert(CyclePattern(group));
     cycle.origin = std::max(cycle.origin, ParseCycleDate(dates->front()));
-    cycle.begins =
-        std::max(cycle.begins, ParseCycleDate(is_later ? dates->back() : dates->front()));
+    const auto begins = ParseCycleDate(is_later ? dates->back() : dates->front());
+    if (begins > cycle.begins) cycle.dating.clear();
+    if (begins && begins >= cycle.begins) cycle.dating.insert(variables.begin(), variables.end());
+    cycle.begins = std::max(cycle.begins, begins);
   }
   cycle.may_begin_later = !std::ranges::includes(dated, awaited);
   cycle.named = DateInName(cycle.name, cycle.begins.has_value());
@@ -174,10 +208,26 @@ bool HasRestarted(const Cycle& cycle) {
                              [](const ArrayInfo& array) { return array.restarts > 0; });
 }
 
+// Whether it has begun a variable that dates the other. If not, it may have only a climatology.
+bool HasWhatDates(const Cycle& cycle, const Cycle& other) {
+  return std::ranges::any_of(
+      other.dating, [&](const std::string& name) { return cycle.variables.contains(name); });
+}
+
+// Whether `next` has begun more than what is static, as far as `cycle` shows what there is to
+// begin.
+bool MayReplace(const Cycle& next, const Cycle& cycle) {
+  if (cycle.begins && next.begins > cycle.begins) return true;
+  if (cycle.begins && !HasWhatDates(next, cycle)) return false;
+  return next.variables == cycle.variables ||
+         !std::ranges::includes(cycle.variables, next.variables);
+}
+
 // False also where nothing shows which is older.
 bool IsOlder(const Cycle& a, const Cycle& b) {
-  if (a.begins && b.begins && a.begins != b.begins &&
-      !(a.begins < b.begins ? a : b).may_begin_later) {
+  const Cycle& earlier = a.begins < b.begins ? a : b;
+  if (a.begins && b.begins && a.begins != b.begins && !earlier.may_begin_later &&
+      HasWhatDates(earlier, &earlier == &a ? b : a)) {
     // A restart may have given either another first time. Then their names must not disagree.
     const bool is_doubtful = (HasRestarted(a) || HasRestarted(b)) && a.named && b.named;
     return a.begins < b.begins && !(is_doubtful && b.named < a.named);
@@ -203,7 +253,8 @@ void RemoveOld(const std::vector<Cycle>& all, std::int64_t keep, bool all_count,
     const auto is_newer = [&](const Cycle* other) {
       // The rows of a mask are published too.
       const bool has_steps = other->begins || other->dim == cycle->dim || !cycle->published;
-      return (all_count || (other->published && has_steps)) && IsOlder(*cycle, *other);
+      return (all_count || (other->published && has_steps && MayReplace(*other, *cycle))) &&
+             IsOlder(*cycle, *other);
     };
     if (!spared.contains(cycle->name) && std::ranges::count_if(cycles, is_newer) >= keep)
       transaction.edits.emplace_back(edit::Remove{cycle->reference});

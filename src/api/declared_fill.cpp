@@ -11,7 +11,9 @@ namespace {
 
 bool WouldShowZeros(const ArrayInfo& array, const Attributes& set) {
   const ArraySpec& spec = array.spec;
-  const bool awaits_cells = spec.shape[array.order_dim] == 0 || !array.unwritten.empty();
+  // Written steps may have gaps, and more may follow. `missing_value` speaks only of stored cells.
+  const bool awaits_cells = spec.shape[array.order_dim] == 0 || !array.unwritten.empty() ||
+                            (set.contains("_FillValue") && !spec.attached);
   const std::string zero(spec.fill_value.size(), '\0');
   if (!awaits_cells || spec.fill_value != zero || spec.dtype == "bool") return false;
   if (!MarkersOf(spec.attributes, spec.dtype).empty()) return false;  // Its maker chose zero.
@@ -27,10 +29,12 @@ Task<Status> CheckDeclaredFills(Client& client, const Transaction& transaction) 
     if (edit == nullptr || edit->array == 0 || MarkersOf(edit->set, "float64").empty()) continue;
     UPWELL_CO_LET(array, co_await RefreshArray(client, ArrayId{edit->array}));
     if (const auto facts = array->facts(); WouldShowZeros(facts->info, edit->set)) {
-      co_return Error(Code::kInvalidArgument,
-                      "the unwritten cells of '{}' would read as zero, and not as missing; give "
-                      "this marker as the fill_value when you create the array",
-                      facts->info.spec.name);
+      co_return Error(
+          Code::kInvalidArgument,
+          "the unwritten cells of '{}' would read as zero, and not as missing; give "
+          "this marker as the fill_value when you create the array, or mark cells that are "
+          "stored already with the attribute missing_value",
+          facts->info.spec.name);
     }
   }
   co_return Status();

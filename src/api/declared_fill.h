@@ -7,8 +7,8 @@
 namespace upwell {
 
 // As in netCDF, a program may set `_FillValue` before it writes, and expect unwritten cells to be
-// missing. An array's fill is fixed when it is made, so this refuses the attribute if the steps
-// that are still to be written would read as zeros.
+// missing. An array's fill is fixed when it is made, so this refuses the attribute if cells that
+// are left out would read as zeros.
 Task<Status> CheckDeclaredFills(Client& client, const Transaction& transaction);
 
 }  // namespace upwell

@@ -11,6 +11,8 @@
 #include "grid/labels.h"
 #include "grid/reference.h"
 #include "log/catalog_rules.h"
+#include "log/own_steps.h"
+#include "log/users.h"
 #include "log/windows.h"
 #include "upwell/upwell.h"
 
@@ -31,6 +33,17 @@ std::int64_t LengthOf(const ArrayInfo& array, const std::string& dim) {
 
 bool IsNamedAfter(const ArrayInfo& array, const std::string& dim) {
   return array.spec.name == Sibling(ParentOf(array.spec.name), dim);
+}
+
+std::map<std::string, StepsInGroup> StepsByGroup(const Listing& listing, const std::string& dim) {
+  std::map<std::string, StepsInGroup> groups;
+  for (const ArrayInfo& array : listing.arrays) {
+    if (Has(array, dim)) groups[ParentOf(array.spec.name)].length = LengthOf(array, dim);
+  }
+  groups.erase("");  // Arrays outside groups share nothing.
+  for (const auto& [group, attributes] : listing.groups)
+    groups[group].is_marked = attributes.contains(OwnStepsKey(dim));
+  return groups;
 }
 
 // A mask or a coordinate is ordered by some dimension too, so the candidates are ranked: "time"
@@ -91,18 +104,12 @@ GroupSteps GroupSteps::Along(const Listing& listing, const std::string& dim) {
   GroupSteps steps;
   steps.dim_ = dim;
   if (!listing.groups.empty()) steps.name_ = listing.groups.begin()->first;
-  std::map<std::string, std::int64_t> length_in_group;
+  auto groups = StepsByGroup(listing, dim);
+  const auto steps_in = [&groups](const std::string& group) { return groups[group]; };
   for (const ArrayInfo& array : listing.arrays) {
     if (array.retained_steps) steps.retaining_.push_back(array.id);
-    if (Has(array, dim)) length_in_group[ParentOf(array.spec.name)] = LengthOf(array, dim);
-  }
-  for (const ArrayInfo& array : listing.arrays) {
-    if (!Has(array, dim)) continue;
-    std::int64_t outermost = LengthOf(array, dim);
-    for (std::string group = ParentOf(array.spec.name); !group.empty(); group = ParentOf(group)) {
-      if (length_in_group.contains(group)) outermost = length_in_group[group];
-    }
-    if (outermost != LengthOf(array, dim)) continue;
+    if (!Has(array, dim) || !SharesSteps(array.spec.name, LengthOf(array, dim), "", steps_in))
+      continue;
     (array.spec.order == dim ? steps.ordered_ : steps.others_).push_back(array);
   }
   steps.labels_ = LabelsOf(listing, dim);
@@ -116,6 +123,27 @@ GroupSteps GroupSteps::Along(const Listing& listing, const std::string& dim) {
               .Text());
   }
   return steps;
+}
+
+GroupSteps GroupSteps::Growing(const std::set<std::uint64_t>& given) const {
+  GroupSteps growing = *this;
+  if (length() > 0) return growing;
+  const std::vector<ArrayInfo> all = arrays();
+  for (const ArrayInfo& coordinate : ordered_) {
+    const std::string group = ParentOf(coordinate.spec.name);
+    const auto is_inside = [&](const ArrayInfo& array) { return IsWithin(array.spec.name, group); };
+    const auto is_given = [&](const ArrayInfo& a) { return is_inside(a) && given.contains(a.id); };
+    const auto is_above = [&](const ArrayInfo& array) {
+      return IsWithin(ParentOf(group), ParentOf(array.spec.name));
+    };
+    if (!IsNamedAfter(coordinate, dim_) || group.empty() || std::ranges::none_of(all, is_above) ||
+        std::ranges::any_of(all, is_given)) {
+      continue;
+    }
+    std::erase_if(growing.ordered_, is_inside);
+    std::erase_if(growing.others_, is_inside);
+  }
+  return growing;
 }
 
 std::int64_t GroupSteps::length() const {
@@ -193,14 +221,18 @@ const ArrayInfo* GroupSteps::Awaited(std::int64_t step) const {
 Status GroupSteps::CheckNotInherited(const Cluster& cluster) const {
   if (ordered_.empty() && others_.empty()) return {};
   const std::int64_t own = LengthOf((ordered_.empty() ? others_ : ordered_).front(), dim_);
+  if (own == 0 && coordinate() != nullptr) return {};  // See `Growing`.
   for (std::string above = ParentOf(name_); !above.empty(); above = ParentOf(above)) {
     const auto listing = cluster.List(above, nullptr, 1);
     if (listing.code() == Code::kPermissionDenied) continue;  // Nor can the caller open that tree.
     UPWELL_TRY(listing);
-    const auto shares = [&](const ArrayInfo& array) {
-      return Has(array, dim_) && LengthOf(array, dim_) == own;
+    auto groups = StepsByGroup(*listing, dim_);
+    const auto is_marked = [this](const auto& group) {
+      return group.second.is_marked && IsWithin(name_, group.first);
     };
-    if (std::ranges::none_of(listing->arrays, shares)) continue;
+    const std::optional<std::int64_t> length = std::exchange(groups[above], {}).length;
+    if (std::ranges::any_of(groups, is_marked) || length.value_or(own) != own) break;
+    if (!length) continue;
     return Error(Code::kInvalidArgument,
                  "'{0}' shares '{1}' with '{2}', which would no longer open as a tree; add the "
                  "steps to '{2}' and its groups at once",

@@ -4,10 +4,13 @@
 #include <set>
 
 #include "api/dates.h"
+#include "api/step_labels.h"
 #include "base/range_set.h"
 #include "base/status.h"
 #include "grid/reference.h"
 #include "log/catalog_rules.h"
+#include "log/own_steps.h"
+#include "log/users.h"
 #include "log/windows.h"
 
 namespace upwell {
@@ -74,7 +77,7 @@ Result<std::string> DateOfStep(const Cluster& cluster, const ArrayInfo& coordina
     UPWELL_TRY(array.Read(Box{{step, step + 1}}, cell));
   }
   const auto dates = DatesIn(coordinate, cell);
-  return dates.ok() ? dates->front() : "no date";
+  return dates.ok() ? dates->front() : ToString(ParseLabels(coordinate, cell).front());
 }
 
 // The longest coordinate of the series that the window frees, apart from `newcomer`.
@@ -95,6 +98,13 @@ const ArrayInfo* LeadingCoordinate(const Listing& listing, const GroupSteps& ste
   return leading;
 }
 
+// Whether another group of the series has a name that differs only in its numbers, as members do.
+bool HasNamesake(const GroupSteps& steps, const std::string& group) {
+  return std::ranges::any_of(steps.Series(), [&](const auto& other) {
+    return other.first != group && CyclePattern(other.first) == CyclePattern(group);
+  });
+}
+
 class Exempter {
  public:
   Exempter(const Cluster& cluster, const Transaction& transaction)
@@ -111,7 +121,9 @@ class Exempter {
     for (const auto& [group, arrays] : steps.Series()) {
       // What it replaces has no say.
       const std::string future = PlainName(rename.to) + group.substr(moved->name.size());
-      UPWELL_TRY(Compare(*moved, steps, group, LeadingCoordinate(around, members, future)));
+      UPWELL_LET(differs,
+                 Differ(OwnCoordinate(steps, group), LeadingCoordinate(around, members, future)));
+      if (differs) Exempt(*moved, steps, group);
     }
     return {};
   }
@@ -119,6 +131,7 @@ class Exempter {
   Status NotePublished(const std::set<std::uint64_t>& ids) {
     const auto first = cluster_.OpenArray(*ids.begin());
     if (!first.ok()) return IsOutOfSight(first.status()) ? Status() : first.status();
+    UPWELL_TRY(PartInnerGroups(ids, *first->info()));
     UPWELL_LET(window, WindowAround(cluster_, ParentOf(first->info()->spec.name)));
     if (!window) return {};
     UPWELL_LET(around, cluster_.List(window->owner));
@@ -132,42 +145,102 @@ class Exempter {
     for (const auto& [group, arrays] : members.Series()) {
       if (group != around.name && std::ranges::any_of(arrays, begins) &&
           std::ranges::all_of(arrays, is_young)) {
-        UPWELL_TRY(Compare(around, members, group, LeadingCoordinate(around, members, group)));
+        UPWELL_TRY(CompareBeginner(around, members, group));
       }
     }
     return {};
   }
 
   std::vector<Edit> edits;
+  std::set<std::uint64_t> parted;  // The arrays of inner groups whose steps are their own.
 
  private:
-  Status Compare(const Listing& listing, const GroupSteps& steps, const std::string& group,
-                 const ArrayInfo* leading) {
-    const ArrayInfo* own = OwnCoordinate(steps, group);
-    if (own == nullptr || leading == nullptr || !listing.group_ids.contains(group) ||
-        listing.groups.at(group).contains(kSharedWindowKey)) {
+  Result<bool> Differ(const ArrayInfo* one, const ArrayInfo* another) const {
+    for (std::int64_t step = 0; one != nullptr && another != nullptr && step < kTellingSteps;
+         ++step) {
+      UPWELL_LET(date, DateOfStep(cluster_, *one, step, transaction_));
+      UPWELL_LET(other, DateOfStep(cluster_, *another, step, transaction_));
+      if (!date.empty() && !other.empty() && date != other) return true;
+    }
+    return false;
+  }
+
+  // Gives the group a window of its own, which keeps all.
+  void Exempt(const Listing& listing, const GroupSteps& steps, const std::string& group) {
+    if (!listing.group_ids.contains(group) || listing.groups.at(group).contains(kSharedWindowKey))
+      return;
+    edits.emplace_back(
+        edit::SetAttributes{.group = Reference{group, listing.group_ids.at(group)}.Text(),
+                            .set = {{kSharedWindowKey, SharedWindow(0, steps.dim())}}});
+    const auto series = steps.Series();
+    for (const ArrayInfo* array : series.at(group)) {
+      if (array->retained_steps) edits.emplace_back(edit::Retain{array->id, 0});
+    }
+  }
+
+  // Until the window has freed something, it is in doubt which of two series it was meant for.
+  Status CompareBeginner(const Listing& around, const GroupSteps& members,
+                         const std::string& group) {
+    const ArrayInfo* leading = LeadingCoordinate(around, members, group);
+    UPWELL_LET(differs, Differ(OwnCoordinate(members, group), leading));
+    if (!differs) return {};
+    const std::string leader = ParentOf(leading->spec.name);
+    const bool is_sure = leader == around.name || HasNamesake(members, leader) ||
+                         !members.Series().at(leader).front()->dropped.empty();
+    if (!is_sure) Exempt(around, members, leader);
+    if (is_sure || !HasNamesake(members, group)) Exempt(around, members, group);
+    return {};
+  }
+
+  // The log sees for itself where lengths differ. Groups that grow in this commit grow together.
+  Status PartInnerGroups(const std::set<std::uint64_t>& ids, const ArrayInfo& first) {
+    const std::string& dim = first.spec.order;
+    const std::string group = ParentOf(first.spec.name);
+    if (group.empty() || std::ranges::any_of(transaction_.edits, [&](const Edit& edit) {
+          return std::holds_alternative<edit::Resize>(edit) &&
+                 ids.contains(std::get<edit::Resize>(edit).array);
+        })) {
       return {};
     }
-    for (std::int64_t step = 0; step < kTellingSteps; ++step) {
-      UPWELL_LET(date, DateOfStep(cluster_, *own, step, transaction_));
-      UPWELL_LET(other, DateOfStep(cluster_, *leading, step, transaction_));
-      if (date.empty() || other.empty() || date == other) continue;
-      // A window of its own, which keeps all.
-      edits.emplace_back(
-          edit::SetAttributes{.group = Reference{group, listing.group_ids.at(group)}.Text(),
-                              .set = {{kSharedWindowKey, SharedWindow(0, steps.dim())}}});
-      const auto series = steps.Series();
-      for (const ArrayInfo* array : series.at(group)) {
-        if (array->retained_steps) edits.emplace_back(edit::Retain{array->id, 0});
+    auto listing = cluster_.List(group);
+    // A group's own arrays may be younger than those of an inner one.
+    for (const std::uint64_t id : ids) {
+      if (!listing.ok() || std::ranges::count(listing->arrays, id, &ArrayInfo::id) > 0) continue;
+      const auto other = cluster_.OpenArray(id);
+      const std::string above = other.ok() ? ParentOf(other->info()->spec.name) : "";
+      if (above.empty() || !IsWithin(listing->name, above)) continue;
+      listing = cluster_.List(above);
+    }
+    if (!listing.ok()) return IsOutOfSight(listing.status()) ? Status() : listing.status();
+    const GroupSteps steps = GroupSteps::Along(*listing, dim);
+    for (const auto& [inner, id] : listing->group_ids) {
+      if (inner == listing->name || id == 0) continue;
+      UPWELL_LET(differs, Differ(OwnCoordinate(steps, inner), OwnCoordinate(steps, listing->name)));
+      if (!differs) continue;
+      edits.emplace_back(edit::SetAttributes{.group = Reference{inner, id}.Text(),
+                                             .set = {{OwnStepsKey(dim), "true"}}});
+      for (const ArrayInfo& array : steps.ordered()) {
+        if (!IsWithin(array.spec.name, inner)) continue;
+        parted.insert(array.id);
+        if (array.retained_steps && HasOuterWindow(*listing, array))
+          edits.emplace_back(edit::Retain{array.id, 0});
       }
-      break;
     }
     return {};
+  }
+
+  static bool HasOuterWindow(const Listing& listing, const ArrayInfo& array) {
+    std::string group = ParentOf(array.spec.name);
+    while (group != listing.name && !listing.groups.at(group).contains(kSharedWindowKey))
+      group = ParentOf(group);
+    return group == listing.name;
   }
 
   const Cluster& cluster_;
   const Transaction& transaction_;
 };
+
+bool IsRename(const Edit& edit) { return std::holds_alternative<edit::Rename>(edit); }
 
 bool PublishesTellingStep(const Edit& edit) {
   const auto* publish = std::get_if<edit::Publish>(&edit);
@@ -179,12 +252,13 @@ bool PublishesTellingStep(const Edit& edit) {
 bool MayJoinWindow(const Transaction& transaction) {
   if (transaction.share && transaction.share->rank != 0) return false;
   return std::ranges::any_of(transaction.edits, [](const Edit& edit) {
-    return PublishesTellingStep(edit) || std::holds_alternative<edit::Rename>(edit);
+    return PublishesTellingStep(edit) || IsRename(edit);
   });
 }
 
-Result<std::vector<Edit>> ExemptOtherDates(const Cluster& cluster, const Transaction& transaction) {
-  if (!MayJoinWindow(transaction)) return std::vector<Edit>();
+Result<std::optional<Transaction>> ExemptOtherDates(const Cluster& cluster,
+                                                    const Transaction& transaction) {
+  if (!MayJoinWindow(transaction)) return std::optional<Transaction>();
   Exempter exempter(cluster, transaction);
   std::set<std::uint64_t> published;
   for (const Edit& edit : transaction.edits) {
@@ -193,7 +267,18 @@ Result<std::vector<Edit>> ExemptOtherDates(const Cluster& cluster, const Transac
     if (PublishesTellingStep(edit)) published.insert(std::get<edit::Publish>(edit).array);
   }
   if (!published.empty()) UPWELL_TRY(exempter.NotePublished(published));
-  return std::move(exempter.edits);
+  if (exempter.edits.empty()) return std::optional<Transaction>();
+  Transaction exempting = transaction;
+  // The step was published for the outer group. A dataset that is being named publishes all of its
+  // own.
+  if (std::ranges::none_of(transaction.edits, IsRename)) {
+    std::erase_if(exempting.edits, [&](const Edit& edit) {
+      const auto* publish = std::get_if<edit::Publish>(&edit);
+      return publish != nullptr && publish->count == 1 && exempter.parted.contains(publish->array);
+    });
+  }
+  exempting.edits.insert(exempting.edits.begin(), exempter.edits.begin(), exempter.edits.end());
+  return std::optional(std::move(exempting));
 }
 
 }  // namespace upwell

@@ -9,6 +9,7 @@
 #include "base/limits.h"
 #include "base/status.h"
 #include "log/catalog_rules.h"
+#include "log/own_steps.h"
 
 namespace upwell {
 namespace {
@@ -240,6 +241,7 @@ bool JoinsLate(const LogState& state, const ArrayEntry& array, LabelsAhead& know
   }
   for (; !group.empty(); group = ParentOf(group)) {
     if (SharesRunningSteps(before, group, array.spec, known)) return true;
+    if (StepsIn(before, group, array.spec.order).is_marked) break;
   }
   return with_group && array.steps.late;
 }

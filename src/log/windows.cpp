@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "grid/labels.h"
 #include "log/catalog_rules.h"
+#include "log/own_steps.h"
 #include "log/references.h"
 #include "log/step_rules.h"
 
@@ -56,12 +57,10 @@ std::int64_t CoveredSteps(const Catalog& catalog, const ArrayEntry& array) {
       spec.name.find("/.", owner.size()) != std::string::npos) {
     return 0;
   }
-  std::int64_t outermost = spec.shape[array.layout->order_dim];
-  for (std::string group = spec.name; group != owner;) {
-    group = ParentOf(group);
-    outermost = catalog.LengthIn(group, spec.order).value_or(outermost);
-  }
-  return outermost == spec.shape[array.layout->order_dim] ? steps : 0;
+  const auto steps_in = [&](const std::string& group) {
+    return StepsIn(catalog, group, spec.order);
+  };
+  return SharesSteps(spec.name, spec.shape[array.layout->order_dim], owner, steps_in) ? steps : 0;
 }
 
 }  // namespace

@@ -128,7 +128,35 @@ def test_a_key_that_is_used_again_never_mixes_two_runs(store, name, whole_steps,
     assert (field[:, 0] == field[:, 1]).all()
 
 
-@pytest.mark.xfail(strict=True, reason="they send just what the two ranks of one job would")
+LAUNCHES = [
+    {"SLURM_JOB_ID": "{}"},
+    {"SLURM_JOB_ID": "7", "SLURM_STEP_ID": "{}"},
+    {"SLURM_JOB_ID": "7", "PMIX_NAMESPACE": "prterun-{}@1"},
+    {"PBS_JOBID": "{}.server"},
+]
+
+
+@pytest.mark.parametrize("launch", LAUNCHES, ids="+".join)
+def test_ranks_meet_only_those_of_their_own_launch(store, name, monkeypatch, launch):
+    members = [store.create_array(f"{name}/m{number}", 2, "i4") for number in range(2)]
+    ranks = []
+    for job, rank in [(0, 0), (1, 1), (1, 0), (0, 1)]:
+        for variable, value in launch.items():
+            monkeypatch.setenv(variable, value.format(job))
+        ranks.append(store.collective(key=name, rank=rank, ranks=2))
+        with ranks[-1].part() as part:
+            part.write(members[job], rank, job + 1)
+        if len(ranks) == 3:
+            ranks[1].wait()
+            assert [member[:].tolist() for member in members] == [[0, 0], [2, 2]]
+    for steps in ranks:
+        steps.wait()
+    assert members[0][:].tolist() == [1, 1]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="with no launcher, they send just what the two ranks of one job would"
+)
 def test_two_jobs_with_one_key_share_no_step_before_any_rank_comes_twice(store, name):
     members = [store.create_array(f"{name}/m{number}", 2, "i4") for number in range(2)]
     ranks = join(store, 2, name)  # Rank 0 is of one member's job, and rank 1 of the other's.

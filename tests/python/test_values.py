@@ -327,7 +327,10 @@ def test_a_marker_is_refused_while_unwritten_cells_would_read_as_zero(store, nam
         array = store.create_array(f"{name}/{number}/v", shape, "int16")
         with pytest.raises(upwell.InvalidArgument, match="fill_value"):
             array.attrs["_FillValue"] = -99
-    array[:] = 1
-    array.attrs["_FillValue"] = -99
+    for written in (np.s_[:, 0], np.s_[:]):  # Even then, the next step may have gaps.
+        array[written] = 1
+        with pytest.raises(upwell.InvalidArgument, match="missing_value"):
+            array.attrs["_FillValue"] = -99
+    array.attrs["missing_value"] = -99
     store.create_array(f"{name}/floats", 2, "float32").attrs["_FillValue"] = -99
     store.create_array(f"{name}/declared", 2, "int16", fill_value=-99).attrs["_FillValue"] = -99

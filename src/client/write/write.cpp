@@ -406,7 +406,7 @@ Task<Result<PlannedChange>> PlanPart(Client& client, const Transaction& transact
 WriteId SharedId(const std::string& name) { return {Checksum(name, 1), Checksum(name, 2)}; }
 
 WriteId MeetingId(const RankPart& share, std::uint64_t meeting) {
-  return SharedId(fmt::format("meeting {} {}", meeting, share.key));
+  return SharedId(fmt::format("meeting {} {}{}", meeting, share.run->launch, share.key));
 }
 
 WriteId IdOfWrite(const RankPart& share) {
@@ -486,6 +486,10 @@ Task<Status> EnterRun(Client& client, const RankPart& share, Status failure) {
                         "the ranks have failed to meet again ({}); if one was cut off "
                         "for longer than the write window, start over with a new key",
                         missed.message());
+      }
+      if (missed.code() == Code::kUnavailable && !run.launch.empty()) {
+        co_return Error(Code::kUnavailable, "{}; only processes with {}count as ranks of this run",
+                        missed.message(), run.launch);
       }
       if (missed.code() != Code::kOutcomeUnknown) co_return missed;
       co_return Status(Code::kUnavailable, "the ranks could not meet, as the cluster was silent");

@@ -1,0 +1,54 @@
+"""The append of C and Fortran keeps the rules of Python's."""
+
+import contextlib
+import ctypes
+
+import numpy as np
+import pytest
+from stateful.c_client import CClient, Refused, _Box
+from test_steps import new_run
+
+
+@pytest.fixture
+def append(store):
+    """Writes the other times, by path, only after it has asked for the append."""
+
+    def append(run, step, time, others=()):
+        change = client._make("transaction_begin", client.cluster)
+        cleanup.callback(client._library.upwell_transaction_close, change)
+        group = client.open_group(run.name, cleanup)
+        client.call("transaction_append", change, group, step, float(time))
+        for path, label in dict(others).items():
+            array, box = client.open_array(f"{run.name}/{path}", cleanup), _Box(1, (step,), (1,))
+            cell = np.int64(label).tobytes(), ctypes.c_size_t(8)
+            client.call("transaction_write", change, array, ctypes.byref(box), "int64", *cell)
+        client.call("transaction_commit", change)
+
+    with contextlib.closing(CClient(store.address)) as client, contextlib.ExitStack() as cleanup:
+        yield append
+
+
+def test_a_nest_needs_a_new_time_and_does_not_grow_alone(store, name, append):
+    run = new_run(store, name, ())
+    nest = new_run(run, "nest", ())
+    append(run, 0, 6, {"nest/time": 6})
+    with pytest.raises(Refused, match="fill value"):
+        append(run, 1, 12)
+    with pytest.raises(Refused, match="twice"):
+        append(run, 1, 12, {"nest/time": 6})
+    with pytest.raises(Refused, match="shares"):
+        append(nest, 1, 12)
+    append(run, 1, 12, {"nest/time": 12})
+    assert (nest["time"][:].tolist(), nest.latest()) == ([6, 12], 1)
+
+
+def test_a_time_under_another_name_relabels_its_step(store, name, append):
+    run = store.create_group(name)
+    run.create_array("time", 0, "i8", dims="time")
+    run.create_array("valid", 0, "i8", dims="time", attrs={"units": "hours since 2027-01-06"})
+    run.create_array("sst", (0, 2), "f4", dims=("time", "x"), attrs={"coordinates": "valid"})
+    append(run, 0, 0, {"valid": 6})
+    run["sst"][0] = 1
+    run.unpublish(0)
+    append(run, 0, 0, {"valid": 9})
+    assert run["valid"][0] == 9 and np.isnan(run["sst"][0]).all()

@@ -1,0 +1,137 @@
+"""A group inside a run may have steps of its own, whatever their number is at the moment."""
+
+import numpy as np
+import pytest
+import xarray as xr
+from test_steps import add, new_run
+
+import upwell
+
+MONTHS = 4
+CELLS = np.arange(MONTHS * 4.0).reshape(MONTHS, 4)
+DAYS = 30 * np.arange(MONTHS)
+
+
+def by_hand(run, steps=MONTHS, dated=True):
+    normals = run.create_group("normals")
+    normals.create_array("sst", (steps, 4), "f4", dims=("time", "x"))[:] = CELLS[:steps]
+    if dated:
+        units = {"units": "days since 2000-01-01"}
+        normals.create_array("time", steps, "i8", dims="time", attrs=units)[:] = DAYS[:steps]
+    return normals
+
+
+def dated(store, run):
+    return by_hand(run)
+
+
+def undated(store, run):
+    return by_hand(run, dated=False)
+
+
+def from_xarray(store, run):
+    times = np.datetime64("2000-01-01", "s") + DAYS.astype("m8[D]")
+    data = xr.Dataset({"sst": (("time", "x"), CELLS)}, {"time": times})
+    upwell.to_upwell(data, store.url(f"{run.name}/normals"))
+    return run["normals"]
+
+
+def assert_untouched(normals, latest):
+    assert normals["sst"][:].tolist() == CELLS.tolist()
+    assert normals["sst"].latest() == latest
+    assert normals["sst"].retained_steps is None
+
+
+JOINS = [(make, steps) for make in (dated, from_xarray) for steps in (0, 2, MONTHS)]
+
+
+@pytest.mark.parametrize("grow", ["append", "resize"])
+def test_an_empty_inner_group_with_its_own_times_does_not_stop_the_run(store, name, grow):
+    run = new_run(store, name, ())
+    normals = by_hand(run, 0)
+    add(run, 0) if grow == "append" else run.resize(time={"time": [0]})
+    assert (run["sst"].shape[0], normals["sst"].shape[0]) == (1, 0)
+
+
+def preallocated(parent, name):
+    run = new_run(parent, name, ())
+    run.resize(time={"time": range(MONTHS)})
+    return run
+
+
+@pytest.mark.parametrize("make", [dated, from_xarray])
+def test_a_run_of_the_same_length_leaves_other_dates_alone(store, name, make):
+    run = preallocated(store, name)
+    run.retain(2)
+    normals = make(store, run)
+    latest = normals.latest()
+    for step in range(MONTHS):
+        run["sst"][step] = step
+        run.publish(step)
+    run.unpublish(MONTHS - 1)
+    assert run["sst"].dropped == [range(2)]
+    assert_untouched(normals, latest)
+
+
+def test_a_nest_that_is_appended_with_its_run_shares_its_steps(store, name):
+    run = new_run(store, name, ())
+    nest = new_run(run, "nest", ())
+    run.retain(2)
+    for hour in range(4):
+        cells = {"time": hour, "sst": np.full(4, hour)}
+        run.append(cells | {f"nest/{key}": value for key, value in cells.items()})
+    run.unpublish(3)
+    assert (nest.latest(), nest["sst"].dropped) == (2, [range(2)])
+
+
+@pytest.mark.parametrize("members", [["m0", "m1"], ["ocean"]])
+def test_a_window_spares_a_neighbour_that_was_filled_before_the_members_began(store, name, members):
+    runs = [new_run(store, f"{name}/{member}", ()) for member in members]
+    normals = by_hand(store[name], 0)
+    store[name].retain(2)
+    normals.append({"time": DAYS[:3], "sst": CELLS[:3]})
+    for hour in range(6):
+        for run in runs:
+            add(run, hour)
+    normals.append({"time": DAYS[3:], "sst": CELLS[3:]})
+    assert_untouched(normals, MONTHS - 1)
+    if len(runs) > 1:
+        assert [run["sst"].dropped for run in runs] == [[range(4)]] * 2
+
+
+@pytest.mark.parametrize("static", ["mask", "normals/sst"])
+@pytest.mark.parametrize("dated", [False, True])
+def test_what_is_static_does_not_begin_a_cycle(store, name, static, dated):
+    def store_static(day):
+        store.create_array(f"{name}/{day}/{static}", (1, 4), "f4", dims=("time", "x")).publish(0)
+
+    top = store.create_group(name)
+    top.retain_cycles(1)
+    if dated:
+        new_run(top, "2027-01-06")
+    else:
+        store_static("2027-01-06")
+        top.create_array("2027-01-06/ocean/sst", (0, 4), "f4", dims=("time", "x")).append(CELLS)
+    store_static("2027-01-07")
+    top.retain_cycles(1)
+    assert set(top) == {"2027-01-06", "2027-01-07"}
+
+
+@pytest.mark.parametrize("names", [("2027-01-05", "2027-01-06", "2027-01-07"), ("r1", "r2", "r3")])
+def test_a_cycle_that_has_only_a_climatology_is_neither_old_nor_new(store, name, names):
+    top = store.create_group(name)
+    for day, cycle in enumerate(names):
+        if day < 2:
+            new_run(top, cycle, [24 * day])
+        normals = by_hand(top.create_group(cycle) if day == 2 else top[cycle], 0)
+        normals.append({"time": DAYS, "sst": CELLS})
+    top.retain_cycles(1)
+    assert set(top) == set(names[1:])
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells it from a lagged member")
+def test_a_neighbour_with_other_dates_does_not_hold_up_an_ensemble(store, name):
+    for number in range(2):
+        new_run(store, f"{name}/m{number}", range(MONTHS + 1))
+    by_hand(store[name], 0).append({"time": DAYS, "sst": CELLS})
+    assert store[name].latest() == MONTHS

@@ -1,0 +1,86 @@
+"""Parts are made apart, so their commit must see what each has relied on."""
+
+import numpy as np
+import pytest
+import xarray as xr
+from test_steps import new_run
+
+from upwell._commit import Draft
+from upwell._growing import grow
+from upwell.errors import ShapeChanged
+
+
+def commit_parts(store, key, how, *parts):
+    def fill(part, writes):
+        for write in writes:
+            part.write(*write)
+
+    if how == "ranks":
+        ranks = [store.collective(key=key, rank=rank, ranks=2) for rank in range(2)]
+        for rank, writes in zip(ranks, parts, strict=True):
+            with rank.part() as part:
+                fill(part, writes)
+        with ranks[0]:
+            ranks[1].close()
+        return
+    tickets = []
+    for writes in parts if how == "tickets" else parts[:1]:
+        with store.prepare() as part:
+            fill(part, writes)
+        tickets.append(part.ticket)
+    with store.transaction() as change:
+        change.add_tickets(tickets)
+        fill(change, [] if how == "tickets" else parts[1])
+
+
+def grid(store, name, size):
+    run, labels = store.create_group(name), 10 * np.arange(1, size + 1)
+    run.create_array("x", size, "int64", dims="x")[:] = labels
+    run.create_array("sst", (2, size), "int64", dims=("time", "x"))
+    return run, labels
+
+
+def values(run, step, labels, at=np.s_[:]):
+    return run["sst"], (step, at), xr.DataArray(labels[at], {"x": labels[at]})
+
+
+HOW = pytest.mark.parametrize("how", ["tickets", "ranks", "ticket and transaction"])
+
+
+@HOW
+@pytest.mark.parametrize("tiles", [(np.s_[:], np.s_[:]), (np.s_[:2], np.s_[2:])])
+def test_parts_that_agree_may_rewrite_the_labels(store, name, how, tiles):
+    run, old = grid(store, name, 4)
+    parts = [[(run["x"], at, old[at] + 1), values(run, 0, old + 1, at)] for at in tiles]
+    commit_parts(store, name, how, *parts)
+    assert run["x"][:].tolist() == run["sst"][0].tolist() == (old + 1).tolist()
+
+
+def stage(store, run, step, value, publish=True):
+    with store.prepare() as part:
+        part.write(run["sst"], step, value)
+        if publish:
+            part.publish(run, step)
+    return part.ticket
+
+
+def test_tickets_from_after_a_restart_commit_one_by_one(store, name):
+    run = new_run(store, name)
+    run.unpublish(2)
+    for ticket in [stage(store, run, step, -step) for step in (2, 3)]:
+        store.commit([ticket])
+    assert (run.latest(), run["sst"][2:, 0].tolist()) == (3, [-2, -3])
+
+
+def test_a_planned_restart_empties_nothing_that_is_published_meanwhile(store, name):
+    run = new_run(store, name, ())
+    ice = run.create_array("zice", (0, 4), "f4", dims=("time", "x"))
+    run.append({"time": 6, "sst": np.ones(4), "zice": np.ones(4)})
+    run.unpublish(0)
+    draft = Draft(0)
+    grow(run._session, draft, run._contents(), "time", {"time": [3]})
+    ice[0] = 7
+    ice.publish(0)
+    with pytest.raises(ShapeChanged):
+        run._session.writer().commit(draft.edits)
+    assert (ice[0, 0], run["time"][0]) == (7, 6)
